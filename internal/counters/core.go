@@ -57,6 +57,12 @@ func newCore(cfg Config, start Start) *core {
 // Idle reports that no request has come lately, so that work in bulk may take all the cores.
 func (c *core) Idle() bool { return c.Host.Now()-c.askedAt > time.Second }
 
+func (c *core) progress() {
+	if !c.jobs.closed.Load() {
+		c.Progress()
+	}
+}
+
 // change replaces the setting by an edited copy.
 func (c *core) change(edit func(*inline.Setting)) {
 	next := *c.setting

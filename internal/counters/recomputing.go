@@ -110,7 +110,7 @@ func (r *recomputer) recomputeIfDue() {
 	wanted := r.firstWantedAfter(r.position)
 	if wanted != 0 && wanted <= replaced.Through() {
 		replaced = replaced.Covering(wanted)
-	} else if r.Host.Now()-r.oldest < r.RecomputeEvery && len(replaced) < mostProvisional && !r.importsAlone() {
+	} else if r.skimming || r.Host.Now()-r.oldest < r.RecomputeEvery && len(replaced) < mostProvisional && !r.importsAlone() {
 		return
 	}
 	replaced = recompute.Next(replaced, mostProvisional, r.budget().step)

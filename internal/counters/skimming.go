@@ -1,6 +1,7 @@
 package counters
 
 import (
+	"math"
 	"time"
 
 	"example.com/velocity/internal/counters/fold"
@@ -12,21 +13,26 @@ import (
 
 const (
 	// A replica skims from when it is skimFrom behind, and perResident more for each record that it will have to look at afterwards.
-	skimFrom    = 3 * time.Second
+	skimFrom    = time.Second
 	perResident = 200 * time.Nanosecond
-	// It stops while it is still skimUntil behind, so that the stream has caught up before requests come.
-	skimUntil = time.Second
-	// Its steps take about a second at most, since it falls behind again while it waits for the last.
+	// It takes the rows of one step while it sorts those of another.
 	skimStep   = 32 << 20
 	mostRounds = 10
+	// steadyAfter so long without skimming, a replica that is level has caught up for good.
+	steadyAfter = 10 * time.Second
 )
 
 // A skimmer has a replica that is far behind feed only the stream, which takes a row a third of the work, on more threads.
 // The resident records and the id index are out of date meanwhile. So whatever uses them calls level first.
 type skimmer struct {
 	*core
+	warmer *warmer
 	wanted bool
-	rounds int // since the replica fell behind. Each leaves it cold, and so makes the next wait twice as long
+	// closing says that the log has been reached. The steps then follow each other for as long as each halves the backlog.
+	closing bool
+	backlog int64 // at the last of those
+	endedAt time.Duration
+	rounds  int // since the replica fell behind. Each leaves it cold, and so makes the next wait twice as long
 
 	// These are from when it began.
 	from     uint64       // the stream's position
@@ -37,15 +43,29 @@ type skimmer struct {
 // Behind says how far a replica that takes no requests is behind its peers' log, or else zero.
 func (k *skimmer) Behind(by time.Duration) {
 	records, _ := k.crew.Resident()
-	k.wanted = by > skimFrom<<k.rounds+time.Duration(records)*perResident || k.wanted && by > skimUntil
-	if by == 0 {
+	k.wanted = by > skimFrom<<k.rounds+time.Duration(records)*perResident || k.wanted && (by > 0 || k.skimming)
+	if by > 0 || !k.closing {
+		k.closing, k.backlog = by == 0, math.MaxInt64
+	}
+	if by == 0 && k.Host.Now()-k.endedAt > steadyAfter {
 		k.rounds = 0
 	}
 }
 
+// Replayed follows the last entry of a Start's replay. Progress is called once the store isn't Skimming.
+func (k *skimmer) Replayed() {
+	k.wanted = false
+	k.schedule()
+}
+
+// Skimming reports that a request would have to wait for the rows which only the stream has been given.
+func (k *skimmer) Skimming() bool { return (k.skimming || k.resets > 0) && !k.streamIsStuck() }
+
+func (k *skimmer) streamIsStuck() bool { return k.jobs.broken || len(k.jobs.waiting) > 0 }
+
 // maySkim leaves erasures to the request path, since their corrections rest on what it has counted.
 func (k *skimmer) maySkim() bool {
-	return k.wanted && k.resets == 0 && k.setting.Doubts == nil && k.amendment == nil && !k.jobs.broken
+	return k.wanted && k.resets == 0 && k.setting.Doubts == nil && k.amendment == nil && !k.streamIsStuck()
 }
 
 // takesRows is false while the workers finish before it skims, and whenever it then waits for the stream.
@@ -72,12 +92,22 @@ func (k *skimmer) skim(b *Batch, index uint64) bool {
 
 // wantsStep reports that the stream should take one now.
 func (k *skimmer) wantsStep() bool {
-	return k.skimming && (!k.maySkim() || k.stream.Lag(0).Bytes >= skimStep)
+	return k.skimming && (k.closing || !k.maySkim() || k.stream.Lag(0).Bytes >= skimStep/2)
+}
+
+// noteStep follows the start of one.
+func (k *skimmer) noteStep(backlog int64) {
+	if k.skimming && k.closing && backlog < skimStep {
+		k.wanted, k.backlog = k.wanted && backlog < k.backlog/2, backlog
+	}
 }
 
 func (k *skimmer) levelIfDue() {
-	if k.skimming && !k.maySkim() && (k.stream.Lag(0).Bytes == 0 || k.jobs.broken) {
+	if k.skimming && (k.closing || !k.maySkim()) && (k.stream.Lag(0).Bytes == 0 || k.streamIsStuck()) {
 		k.levelNow()
+	}
+	if !k.wanted && !k.Skimming() {
+		k.warmer.warmIfDue()
 	}
 }
 
@@ -86,7 +116,11 @@ func (k *skimmer) levelNow() {
 	if !k.skimming || k.jobs.closed.Load() {
 		return
 	}
-	k.skimming, k.wanted, k.rounds = false, false, min(k.rounds+1, mostRounds)
+	k.skimming, k.wanted, k.endedAt = false, false, k.Host.Now()
+	had, _ := k.crew.Resident()
+	if had > 0 {
+		k.rounds = min(k.rounds+1, mostRounds)
+	}
 	var batches []*ids.Batch
 	for _, piece := range k.stream.Pieces() {
 		batches = append(batches, &ids.Batch{Rows: piece.Rows, Index: piece.Index, HeldAt: k.Host.Now()})
@@ -103,6 +137,11 @@ func (k *skimmer) levelNow() {
 	give := k.crew.Reset(k.setting, func() {
 		k.resets--
 		newer.Release()
+		if has, _ := k.crew.Resident(); has < had/2 {
+			k.warmer.due = !k.StartsCold
+		}
+		k.schedule()
+		k.progress()
 	})
 	startJob(&k.jobs, host.Urgent, job.Base, func() (none fold.Files, err error) {
 		f := fold.New(job)

@@ -22,8 +22,8 @@ func TestAReplicaThatIsFarBehindTouchesNoKeyAndThenDropsOnlyThoseThatHaveChanged
 	}
 	s.sync()
 	s.Behind(0)
-	if s.TakesBulk() || !s.Warming() {
-		t.Error("it goes on before the stream has caught up")
+	if !s.Skimming() || !s.Warming() {
+		t.Error("it would take requests before the stream has caught up")
 	}
 	s.await("the end of skimming", func() bool { return s.TakesBulk() && !s.Warming() })
 	if hits := s.Stats().Hits - before.Hits; hits != 0 {

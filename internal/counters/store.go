@@ -83,6 +83,7 @@ type Start struct {
 	Runs     runs.Set  // from Folder.Open; the store takes them over
 	IDs      tiers.Set // likewise, from tiers.Open
 	Position uint64    // the entry after which the log must be applied: their last, if there are any
+	Replays  bool      // no request comes before Replayed
 	LogTime  int64
 	Rules    *record.Rules
 	Amended  int             // the tombstones that the exact runs are counted with
@@ -94,7 +95,7 @@ func New(cfg Config, start Start) *Store {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{core: newCore(cfg, start)}
 	s.schedule, s.tick, s.catalog.changed = s.startWhatIsDue, s.Tick, s.runsChanged
-	s.skimmer, s.level = skimmer{core: s.core}, s.levelNow
+	s.skimmer, s.level = skimmer{core: s.core, warmer: &s.warmer, wanted: start.Replays}, s.levelNow
 	s.merger = merger{core: s.core}
 	s.tierKeeper = tierKeeper{core: s.core, starting: len(start.IDs) > 0}
 	s.streamer = streamer{core: s.core, recomputer: &s.recomputer, skimmer: &s.skimmer, logTime: start.LogTime}
@@ -102,10 +103,10 @@ func New(cfg Config, start Start) *Store {
 	s.recomputer = recomputer{core: s.core, merger: &s.merger, corrector: &s.corrector, snapshot: s.Snapshot, position: start.Position}
 	s.amender = amender{core: s.core, streamer: &s.streamer, recomputer: &s.recomputer, corrector: &s.corrector, tierKeeper: &s.tierKeeper}
 	s.lapper = lapper{core: s.core, merger: &s.merger, recomputer: &s.recomputer}
-	s.warmer = warmer{core: s.core, active: len(start.Runs) > 0 && !cfg.StartsCold}
+	s.warmer = warmer{core: s.core, due: len(start.Runs) > 0 && !cfg.StartsCold}
 	s.fillFilters(len(start.Runs) > 0)
 	s.resumeRecompute()
-	s.warmer.warm()
+	s.levelIfDue()
 	return s
 }
 
@@ -190,12 +191,6 @@ func (s *Store) command(b *Batch, q Query) *inline.Command {
 		s.askedAt = s.epochAt
 	}
 	return &inline.Command{Setting: s.setting, Rows: b.Rows, Reading: q.Reading, AsOf: q.AsOf, Progress: q.Progress}
-}
-
-func (s *Store) progress() {
-	if !s.jobs.closed.Load() {
-		s.Progress()
-	}
 }
 
 // Logged says which entry has a batch that was counted. Entries come in order.

@@ -49,11 +49,15 @@ func (st *streamer) stepIfDue() {
 	} else if lag.Age < st.RecomputeEvery/streamsPerRecompute-st.early && !large && st.durableTime-st.logTime < quietStep {
 		return
 	}
+	if st.skimming {
+		most = min(most, skimStep)
+	}
 	step := st.stream.Next(min(through, st.recent.countedThrough()), most)
 	if step.Through <= position {
 		return
 	}
 	st.running, st.logTime = true, st.durableTime
+	st.skimmer.noteStep(lag.Bytes)
 	st.early = time.Duration(st.Host.Rand() % uint64(st.RecomputeEvery/streamsPerRecompute/3+1))
 	if large && 2*st.recent.offered.bytes < lag.Bytes { // an import can wait
 		st.gauge.pressIfSlow(now, st.took, lag.Age)
@@ -86,7 +90,8 @@ func (st *streamer) job(pressed, heavy bool) (fold.Job, host.Priority) {
 		job.Helpers = st.jobs.helpers(priority)
 	}
 	if st.skimming { // the workers' cores are free
-		job.Helpers.Count = st.Host.Workers()
+		job.Helpers = st.jobs.helpers(host.Urgent)
+		job.Helpers.Count = st.Host.Workers() * 3 / 2
 	}
 	return job, priority
 }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// mostPerWarmStep bytes of runs are scanned by one job.
+	// mostPerWarmStep bytes of runs are scanned at once.
 	mostPerWarmStep = 32 << 20
 	// warmedAtOnce records hold the workers up for about 100 µs.
 	warmedAtOnce = 512
@@ -23,40 +23,49 @@ const (
 // a request a random read. A key is regular if it has more than one event, and where room is short the latest are taken.
 type warmer struct {
 	*core
-	active bool
-	from   uint64 // the high bits of the first key that is still to come
+	due   bool
+	lanes int // that are at work, each on its own range of keys
 }
 
 // Warming reports that the store is still loading its regular keys, or its filters, or has yet to recover from skimming. It serves meanwhile.
 func (s *Store) Warming() bool {
-	return (s.warmer.active || s.tierKeeper.starting || s.filling || s.skimming || s.resets > 0) && !s.jobs.broken
+	return (s.warmer.due || s.warmer.lanes > 0 || s.tierKeeper.starting || s.filling || s.skimming || s.resets > 0) && !s.jobs.broken
 }
 
-// warm takes the next range of keys. It gives up during an erasure, which changes records outside the workers' sight.
-func (w *warmer) warm() {
-	then, scan := w.setting, w.scan(host.Stream)
-	w.active = w.active && w.canWarm(then)
-	if !w.active {
+func (w *warmer) warmIfDue() {
+	if !w.due || w.lanes > 0 {
 		return
 	}
-	steps := uint64(then.Runs.Sizes().Disk/max(min(w.Memory()/32, mostPerWarmStep), leastJobMemory)) + 1
-	last := w.from + min(math.MaxUint64/steps, math.MaxUint64-w.from)
-	room := then.Memory * 3 / 4 / int64(steps)
-	scan.From = event.Hash{Hi: w.from}
+	lanes := uint64(w.Host.Workers())
+	steps := uint64(w.setting.Runs.Sizes().Disk/max(min(w.Memory()/32, mostPerWarmStep), leastJobMemory)) + 1
+	w.due, w.lanes = false, int(lanes)
+	for lane := range lanes {
+		w.warm(lane*steps, (lane+1)*steps, lanes*steps)
+	}
+}
+
+// warm takes the keys' parts from one to before another. It gives up during an erasure, which changes records outside the workers' sight.
+func (w *warmer) warm(part, end, parts uint64) {
+	then, scan := w.setting, w.scan(host.Stream)
+	if part == end || !w.canWarm(then) {
+		w.lanes, w.due = w.lanes-1, w.due || w.skimming
+		return
+	}
+	width, last := math.MaxUint64/parts, uint64(math.MaxUint64)
+	if part+1 < parts {
+		last = (part+1)*width - 1
+	}
+	room := then.Memory * 3 / 4 / int64(parts)
+	scan.From = event.Hash{Hi: part * width}
 	var regulars []inline.Stored
-	w.jobs.start(host.Stream, then.Runs, func() (_ runs.Set, err error) {
+	w.jobs.start(host.Urgent, then.Runs, func() (_ runs.Set, err error) { // it gives way, but takes no thread from the stream
 		regulars, err = findRegulars(then.Runs, &scan, last, room)
 		return nil, err
-	}, func(runs.Set) {
-		w.offer(then, regulars, func() {
-			w.from, w.active = last+1, last != math.MaxUint64
-			w.warm()
-		})
-	})
+	}, func(runs.Set) { w.offer(then, regulars, func() { w.warm(part+1, end, parts) }) })
 }
 
 func (w *warmer) canWarm(since *inline.Setting) bool {
-	return w.setting.Rules == since.Rules && w.setting.Doubts == nil && w.amendment == nil && !w.retired && !w.jobs.closed.Load()
+	return w.setting.Rules == since.Rules && w.setting.Doubts == nil && w.amendment == nil && !w.skimming && !w.retired && !w.jobs.closed.Load()
 }
 
 // offer hands the workers a few records at a time, which were read under some setting.

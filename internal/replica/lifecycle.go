@@ -31,6 +31,7 @@ type lifecycle struct {
 	r            *Replica
 	opener       files.Opener
 	replay       *files.Replay // while Replaying
+	replayed     func()        // waits for the stream to take what that has applied
 	damage       damage
 	intact       intactSeats
 	listensUntil time.Duration // while Listening
@@ -164,6 +165,7 @@ func (l *lifecycle) startCounters(published fold.Files) {
 		Progress: l.countersProgressed, Failed: func(err error) { l.countersFailed(open, err) }, Logger: c.Log, StartsCold: r.config.Sizes.StartsCold,
 	}, counters.Start{
 		Runs: published.Runs, IDs: published.IDs, Position: c.Applied, LogTime: c.Time, Rules: machine{r}.rules(), Amended: c.Amended, Doubted: r.eraser.Flagged(),
+		Replays: true,
 	})
 	c.Counters, open.Busy = store, func() bool { return !store.Closed() }
 }
@@ -185,12 +187,21 @@ func (l *lifecycle) startReplay(group *raft.Group) {
 			l.fail(files.LogFault, err)
 			return
 		}
-		open := c.Files
-		r.member.Disk().WhenJudged(func() {
-			if c.Files == open {
-				l.join(group)
-			}
-		})
+		l.replayed = func() { l.joinOnceJudged(group) }
+		if c.HasCounters() {
+			c.Counters.Replayed()
+		}
+		l.countersProgressed()
+	})
+}
+
+func (l *lifecycle) joinOnceJudged(group *raft.Group) {
+	open := l.r.core.Files
+	l.replayed = nil
+	l.r.member.Disk().WhenJudged(func() {
+		if l.r.core.Files == open {
+			l.join(group)
+		}
 	})
 }
 
@@ -202,11 +213,15 @@ func (l *lifecycle) join(group *raft.Group) {
 }
 
 func (l *lifecycle) countersProgressed() {
-	if c := &l.r.core; c.IsRunning() {
+	switch c := &l.r.core; {
+	case c.IsRunning():
 		c.Group.Resume()
 		l.r.inbox.CountersProgressed()
-	} else if c.Stage() == core.Replaying {
+	case c.Stage() != core.Replaying:
+	case l.replayed == nil:
 		l.replay.Resume()
+	case !c.HasCounters() || !c.Counters.Skimming():
+		l.replayed()
 	}
 }
 
@@ -274,7 +289,7 @@ func (l *lifecycle) close() {
 	r.lender.Closed()
 	r.borrower.Closed()
 	l.opener.Close()
-	c.Files, c.Counters, c.Group, l.replay = nil, nil, nil, nil
+	c.Files, c.Counters, c.Group, l.replay, l.replayed = nil, nil, nil, nil, nil
 	if stage := c.Stage(); stage != core.Closed && stage != core.Stopped {
 		c.Enter(core.Closed)
 	}

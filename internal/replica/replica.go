@@ -165,7 +165,7 @@ func (r *Replica) Delete() error {
 
 // behind returns the age of what the replica is applying while it leaves requests to the others, or else zero.
 func (r *Replica) behind() time.Duration {
-	if c := &r.core; c.IsRunning() && r.member.View().Lagging() {
+	if c := &r.core; r.member.View().Behind() {
 		return time.Duration(c.Host.Wall()-c.Time) * time.Millisecond
 	}
 	return 0
@@ -183,7 +183,9 @@ func (r *Replica) Tick() time.Duration {
 		c.Files.ReclaimIfDue(c.Node.Map())
 	}
 	if c.HasCounters() {
-		c.Counters.Behind(r.behind())
+		if c.IsRunning() {
+			c.Counters.Behind(r.behind())
+		}
 		c.Counters.Tick()
 	}
 	if !c.IsRunning() {

@@ -23,13 +23,14 @@ type lag struct {
 	levelAt  time.Duration
 	target   uint64        // what they had applied
 	targetAt time.Duration // no earlier than this
-	aside    bool
+	behind   bool
+	aside    bool // it is behind, or its counters have yet to recover from that
 }
 
 func (l *lag) update() {
 	now := l.Host.Now()
 	if !l.peers.othersCan(now, takesWrites) {
-		l.aside = false
+		l.behind, l.aside = false, false
 		return
 	}
 	others := l.slowestOfMajority(now)
@@ -39,7 +40,8 @@ func (l *lag) update() {
 	if l.Applied >= others.applied {
 		l.levelAt, l.target, l.targetAt = now, others.applied, now
 	}
-	l.aside = now-l.levelAt > stepAsideAt || l.aside && now-l.levelAt > stepBackAt
+	l.behind = now-l.levelAt > stepAsideAt || l.aside && now-l.levelAt > stepBackAt
+	l.aside = l.behind || l.HasCounters() && l.Counters.Skimming()
 }
 
 // slowestOfMajority returns the last of the peers that take writes, make a majority, and have applied most.

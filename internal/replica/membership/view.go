@@ -32,6 +32,9 @@ func (v View) Serving() bool { return v.m.self.serving }
 // Unconfirmed reports that the replica must take no part in Raft until its peers have confirmed its seat, or noted that it has moved.
 func (v View) Unconfirmed() bool { return v.m.peers.awaitsPeers() }
 
+// Behind reports that the replica is Lagging, and has yet to reach the others' log.
+func (v View) Behind() bool { return v.m.lag.behind }
+
 // Lagging reports that the replica is far behind a majority, and should leave requests to them.
 func (v View) Lagging() bool { return v.m.lag.aside }
 

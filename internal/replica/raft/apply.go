@@ -56,8 +56,9 @@ func (g *Group) applyNext() bool {
 		g.applyQueue[0], g.applyQueue = nil, g.applyQueue[1:]
 		g.deliver(batch.GetResponses())
 		g.tail.trim(min(g.KeepBytes, mostKeptBytes), g.writer.savedCommit) // only now does Raft know that it won't read them again
-		if m := g.deferred; m != nil {
-			g.deferred = nil
+		deferred := g.deferred
+		g.deferred, g.deferredBytes = nil, 0
+		for _, m := range deferred {
 			g.Step(Message{m})
 		}
 		return true

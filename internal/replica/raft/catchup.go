@@ -2,6 +2,7 @@ package raft
 
 import (
 	"errors"
+	"slices"
 	"sort"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	leastCatchUpBytes = 256 << 10
 	mostCatchUpBytes  = 4 << 20
 	catchUpStepBytes  = 64 << 10
+	// One unansweredShare of what a member may have unapplied is sent ahead of its answers.
+	unansweredShare = 4
 )
 
 // receiptContext marks the heartbeat that follows old entries. Its response says that they have arrived, without
@@ -28,14 +31,28 @@ const receiptContext = "receipt"
 var errMessageFull = errors.New("message is full")
 
 // A laggard is a member that needs entries older than the tail. The leader sends it the appends that Raft itself would
-// have sent, had it been able to wait for the disk, one at a time.
+// have sent, had it been able to wait for the disk. One is on the network at a time, while the member writes those before it.
 type laggard struct {
 	heardAt, sentAt time.Duration
 	sentFrom        uint64
-	queued          bool // for a turn
-	reading         int  // jobs
+	unanswered      []sentAppend // each continues the one before
+	accepts         bool         // its last answer was no rejection
+	queued          bool         // for a turn
+	reading         int          // jobs
 	turn            *turn
 	logBytes        int // tail.totalBytes at the last append
+}
+
+type sentAppend struct {
+	through uint64
+	bytes   int
+}
+
+func (l *laggard) unansweredBytes() (total int) {
+	for _, sent := range l.unanswered {
+		total += sent.bytes
+	}
+	return total
 }
 
 func (l *laggard) endTurn() {
@@ -88,12 +105,25 @@ func (g *Group) noteResponse(m *raftpb.Message) {
 		g.laggards[member] = l
 	}
 	l.heardAt = g.Host.Now()
-	switch overdue := l.sentAt == 0 || l.heardAt-l.sentAt > catchUpRetry; {
-	case g.Machine.Stalled(): // a turn, or a background job, can be seconds away on busy cores
+	overdue := l.sentAt == 0 || l.heardAt-l.sentAt > catchUpRetry
+	if answersAppend || overdue {
+		l.accepts = answersAppend && !m.GetReject()
+		l.unanswered = slices.DeleteFunc(l.unanswered, func(sent sentAppend) bool { return sent.through < next || !l.accepts })
+	}
+	switch {
+	case g.Machine.Stalled(): // a turn, or a job that gives way, can be seconds away on busy cores
 		if overdue || next != l.sentFrom {
+			l.accepts, l.unanswered = false, nil
 			g.sendOldEntries(member, l, host.Urgent)
 		}
-	case !l.queued && l.reading == 0 && (overdue || answersAppend):
+	case overdue || answersAppend:
+		g.queueTurn(member, l)
+	}
+}
+
+// queueTurn does nothing while the member has enough to write.
+func (g *Group) queueTurn(member uint64, l *laggard) {
+	if !l.queued && l.reading == 0 && l.unansweredBytes() < g.maxUnappliedBytes()/unansweredShare {
 		l.queued = true
 		g.Pacer.take(func(t *turn) { g.Host.After(0, func() { g.startTurn(member, l, t) }) })
 	}
@@ -122,40 +152,49 @@ func (g *Group) startTurn(member uint64, l *laggard, t *turn) {
 // sendOldEntries starts a job that sends the next append, unless the member needs none or has fallen silent.
 func (g *Group) sendOldEntries(member uint64, l *laggard, priority host.Priority) (started bool) {
 	next := g.neededFromDisk(member)
-	if l.sentAt = g.Host.Now(); next == 0 || l.sentAt-l.heardAt > catchUpRetry {
+	if next != 0 && len(l.unanswered) > 0 {
+		next = l.unanswered[len(l.unanswered)-1].through + 1
+	}
+	now := g.Host.Now()
+	if next == 0 || next > g.tail.before || now-l.heardAt > catchUpRetry {
 		return false
 	}
 	m := &raftpb.Message{Type: raftpb.MsgApp.Enum(), From: new(g.id), To: new(member), Term: new(g.Term())}
 	size := min(leastCatchUpBytes+(g.tail.totalBytes-l.logBytes)*3/2, mostCatchUpBytes, g.maxUnappliedBytes())
-	l.logBytes, l.sentFrom = g.tail.totalBytes, next
+	l.logBytes, l.sentFrom, l.sentAt = g.tail.totalBytes, next, now
 	m.Commit = new(g.tail.before)
 	l.reading++
-	g.Host.Go(priority, func() {
+	g.Host.Go(host.Urgent, func() { // a step of the stream may have all its threads for seconds
 		err := g.readEntries(m, next, size, priority)
 		g.Host.After(0, func() {
 			if l.reading--; l.turn != nil {
 				l.turn.send()
 			}
-			g.sendRead(m, next, err)
+			g.sendRead(l, m, next, err)
 		})
 	})
 	return true
 }
 
 // sendRead sends an append that readEntries has filled.
-func (g *Group) sendRead(m *raftpb.Message, next uint64, err error) {
+func (g *Group) sendRead(l *laggard, m *raftpb.Message, next uint64, err error) {
 	from := m.GetIndex() + 1
 	switch {
 	case g.stopped || from < g.Log.First(): // the entries expired meanwhile
 	case err != nil && !errors.Is(err, errMessageFull) && m.Entries == nil: // or else those before the damage go first
-		g.laggards[m.GetTo()].endTurn()
+		l.endTurn()
 		g.Machine.ReadFailed(err)
 	case g.id == m.GetFrom() && g.Leading() && g.Term() == m.GetTerm():
 		if from > next {
 			g.Machine.SendRebase(m.GetTo(), m.GetIndex(), m.GetLogTerm())
 		}
 		g.send(m)
+		through := m.GetIndex() + uint64(len(m.GetEntries()))
+		l.unanswered = append(l.unanswered, sentAppend{through, dataBytes(m)})
 		g.send(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: m.From, To: m.To, Term: m.Term, Context: []byte(receiptContext)})
+		if l.accepts {
+			g.queueTurn(m.GetTo(), l)
+		}
 	}
 }
 

@@ -1,6 +1,6 @@
 // Package raft runs one replica of a shard log on go.etcd.io/raft, and keeps that library's types to itself.
 //
-// A Group has no timers and no randomness: its owner decides when to campaign and when to send heartbeats.
+// A Group has no election timer: its owner decides when to campaign and when to send heartbeats.
 // It runs on the loop, and so does every callback. Only appending to the log and reading old entries are jobs.
 package raft
 
@@ -15,8 +15,7 @@ import (
 )
 
 const (
-	maxMessageBytes  = 512 << 10
-	maxInflightBytes = mostUnappliedBytes
+	maxMessageBytes = 512 << 10
 
 	unappliedPerKeptByte = 16
 	leastUnappliedBytes  = 2 * maxMessageBytes
@@ -79,13 +78,14 @@ type Group struct {
 	tail *tail
 
 	applyQueue []*raftpb.Message // MsgStorageApply, whose first entries may be applied already
-	deferred   *raftpb.Message   // an append that came while too much was unapplied
+	deferred   []*raftpb.Message // the appends that came while too much was unapplied
 	applier    host.Task
 	applying   bool // the applier is running, or has been woken
 	stopped    bool
 
-	writer   writer
-	laggards map[uint64]*laggard
+	deferredBytes int
+	writer        writer
+	laggards      map[uint64]*laggard
 }
 
 // Open reads the uncommitted end of the log. It blocks, so a job calls it. Call Restart next.
@@ -106,14 +106,14 @@ func (g *Group) Restart(id uint64, members Members) {
 		g.writer.dirty = true
 	}
 	g.id, g.applyQueue, g.deferred, g.laggards = id, nil, nil, map[uint64]*laggard{}
-	g.writer.responses = nil
+	g.writer.responses, g.deferredBytes = nil, 0
 	g.tail.members = members
 	node, err := etcd.NewRawNode(&etcd.Config{
 		ID: id, Storage: g.tail, Applied: g.tail.applied, Logger: quietLogger{},
 		ElectionTick: 10, HeartbeatTick: 1, PreVote: true, StepDownOnRemoval: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
 		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: uint64(g.maxUnappliedBytes()),
-		MaxInflightMsgs: 4096, MaxInflightBytes: maxInflightBytes,
+		MaxInflightMsgs: 4096, MaxInflightBytes: uint64(g.maxUnappliedBytes()),
 	})
 	if err != nil {
 		g.fail(err)
@@ -221,8 +221,8 @@ func (g *Group) Step(message Message) {
 	case m.GetType() == raftpb.MsgHeartbeat && m.GetCommit() > g.tail.last() && m.GetTerm() >= g.tail.term:
 		g.fail(fmt.Errorf("%w: entry %d was acknowledged", ErrLogRegressed, m.GetCommit()))
 		return
-	case m.GetType() == raftpb.MsgApp && g.Congested() && len(g.applyQueue) > 0:
-		g.deferred = m
+	case m.GetType() == raftpb.MsgApp && (g.Congested() || g.deferred != nil) && len(g.applyQueue) > 0:
+		g.putOff(m)
 		return
 	}
 	g.skipConflict(m)
@@ -233,6 +233,13 @@ func (g *Group) Step(message Message) {
 	}
 	g.noteResponse(m)
 	g.takeReady()
+}
+
+// putOff keeps an append until a batch has been applied, or drops it if too many wait.
+func (g *Group) putOff(m *raftpb.Message) {
+	if g.deferredBytes < g.maxUnappliedBytes() {
+		g.deferred, g.deferredBytes = append(g.deferred, m), g.deferredBytes+overhead+dataBytes(m)
+	}
 }
 
 // contain turns Raft's panic at a message or a change that contradicts the log into the failure of this one replica.

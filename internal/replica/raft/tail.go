@@ -48,10 +48,10 @@ func toDisk(e *raftpb.Entry) shardlog.Entry {
 	return shardlog.Entry{Index: e.GetIndex(), Term: e.GetTerm(), Type: uint8(e.GetType()), Data: e.GetData()}
 }
 
-func weight(e *raftpb.Entry) int {
-	const overhead = 128
-	return overhead + len(e.GetData())
-}
+// overhead is about the memory of an entry or a message, besides its data.
+const overhead = 128
+
+func weight(e *raftpb.Entry) int { return overhead + len(e.GetData()) }
 
 func (t *tail) last() uint64 { return t.before + uint64(len(t.entries)) }
 
