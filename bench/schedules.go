@@ -1,8 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"debug/buildinfo"
 	"fmt"
+	"runtime/debug"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -12,7 +17,7 @@ import (
 )
 
 const (
-	victim = 2 // the node that a case with one fault takes
+	victim = 0 // stands for the shard's leader, whose loss costs the most
 
 	// In seconds:
 	faultLasts = 7
@@ -29,6 +34,7 @@ var (
 	killing  = outage{"killed", "ready", stopWith(syscall.SIGKILL), (*subject).bringBack}
 	stopping = outage{"stopped", "ready", stopWith(syscall.SIGTERM), (*subject).bringBack}
 	pausing  = outage{"paused", "resumed", signalWith(syscall.SIGSTOP), signalWith(syscall.SIGCONT)}
+	slowing  = outage{"slow disk", "normal disk", (*subject).toggleSlowDisk, (*subject).toggleSlowDisk}
 	cutting  = outage{
 		"cut off", "reconnected",
 		func(s *subject, ctx context.Context, id int) error {
@@ -48,6 +54,20 @@ func stopWith(signal syscall.Signal) func(*subject, context.Context, int) error 
 
 func (s *subject) bringBack(ctx context.Context, id int) error { return s.revive(id)(ctx) }
 
+// slowDiskTag builds a node whose syncs a signal makes slow. Slowing one process's share of a real disk takes privileges.
+const slowDiskTag = "slowdisk"
+
+func (s *subject) toggleSlowDisk(_ context.Context, id int) error {
+	built, err := buildinfo.ReadFile(s.program)
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(built.Settings, func(s debug.BuildSetting) bool { return s.Key == "-tags" && strings.Contains(s.Value, slowDiskTag) }) {
+		return fmt.Errorf("slow-disk needs a --velocity that was built with -tags %s", slowDiskTag)
+	}
+	return s.node(id).Signal(syscall.SIGUSR2)
+}
+
 // A spell is one outage in a run. It begins once the one before has ended, and one that lasts past the run ends after it.
 type spell struct {
 	outage
@@ -56,10 +76,11 @@ type spell struct {
 
 // schedules are the words of a case that add faults to a run of so many seconds.
 var schedules = map[string]func(seconds int) []spell{
-	"kill":  func(seconds int) []spell { return []spell{{killing, victim, seconds / 3, seconds}} },
-	"pause": func(seconds int) []spell { return briefly(pausing, seconds) },
-	"cut":   func(seconds int) []spell { return briefly(cutting, seconds) },
-	"away":  func(seconds int) []spell { return []spell{{killing, victim, 1, 1 + seconds/2}} },
+	"kill":      func(seconds int) []spell { return []spell{{killing, victim, seconds / 3, seconds}} },
+	"pause":     func(seconds int) []spell { return briefly(pausing, seconds) },
+	"cut":       func(seconds int) []spell { return briefly(cutting, seconds) },
+	"slow-disk": func(seconds int) []spell { return briefly(slowing, seconds) },
+	"away":      func(seconds int) []spell { return []spell{{killing, victim, 1, 1 + seconds/2}} },
 	"restarts": func(int) (spells []spell) {
 		for node := 1; node <= results.Nodes; node++ {
 			spells = append(spells, spell{stopping, node, 1, 1})
@@ -83,7 +104,12 @@ func briefly(o outage, seconds int) []spell {
 // loadThroughFaults runs a trial, and leaves every node ready.
 func (s *subject) loadThroughFaults(ctx context.Context, t trial, spells []spell) (*results.Run, error) {
 	var unended *spell
+	leader, err := s.cluster.Leader(ctx)
+	if err != nil {
+		return nil, err
+	}
 	for _, each := range spells {
+		each.node = cmp.Or(each.node, leader)
 		t.actions = append(t.actions, velocity.Action{Second: each.from, Do: func(mark func(string)) error {
 			unended = &each
 			mark(fmt.Sprintf("n%d %s", each.node, each.began))

@@ -25,6 +25,7 @@ var summaryColumns = []struct {
 	{"reads", 2, func(r *Run) float64 { return r.Classes["reads"].P99 }},
 	{"worst", 1, func(r *Run) float64 { return r.WorstSecond }},
 	{"call", 1, func(r *Run) float64 { return r.LongestCall }},
+	{"gap", 1, func(r *Run) float64 { return r.LongestGap }},
 	{"late", 2, func(r *Run) float64 { return r.Lateness.P99 }},
 	{"ok%", 4, func(r *Run) float64 { return 100 * r.OKShare }},
 	{"wrong", 0, func(r *Run) float64 { return float64(r.Wrong) }},

@@ -87,6 +87,13 @@ func (r *Run) String() string {
 			}
 			lines = append(lines, strings.Join(words, " "))
 		}
+		thousands := []byte("oks")
+		for _, second := range series {
+			thousands = fmt.Appendf(thousands, " %d", second.OK/1000)
+		}
+		if r.OKShare < 1 {
+			lines = append(lines, string(thousands))
+		}
 	}
 	return strings.Join(lines, "\n"+indent)
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -190,6 +191,24 @@ func (c *Cluster) Revive(ctx context.Context, n *Node) error {
 		response, err := c.get(ctx, n, "/readyz")
 		return err == nil && response.Body.Close() == nil
 	})
+}
+
+// Leader returns the number of the node that leads the first shard.
+func (c *Cluster) Leader(ctx context.Context) (int, error) {
+	var status struct {
+		Shards []struct {
+			ID     int
+			Leader string
+		}
+	}
+	report, err := c.Report(ctx, "status")
+	err = errors.Join(err, json.Unmarshal(report, &status))
+	for _, shard := range status.Shards {
+		if i := slices.IndexFunc(c.Nodes, func(n *Node) bool { return n.Name == shard.Leader }); i >= 0 && shard.ID == 0 {
+			return i + 1, nil
+		}
+	}
+	return 0, errors.Join(errors.New("the status names no leader"), err)
 }
 
 // Usage adds up the nodes' usage.

@@ -48,6 +48,7 @@ const (
 
 // NewWriter uses the thread alone where there is no asynchronous I/O, or the machine's allowance of it is used up.
 func (osFS) NewWriter(loop host.Loop, done func(error)) Writer {
+	done = laterIfSlowed(loop, done)
 	w := &aioWriter{threadWriter: newThreadWriter(loop, done), loop: loop, done: done}
 	w.watcher, _ = loop.(host.Watcher)
 	if w.watcher == nil {
