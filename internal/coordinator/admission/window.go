@@ -12,7 +12,9 @@ const (
 	shardsPerCall = 4
 	// A shard that is far away gets headroom round trips' worth of calls.
 	headroom = 3
-	// Timeouts may only be too short, so they leave one narrowShare of a window.
+	// An answer is late once it takes mostQueued more than those. That is far short of a replica's wait for a confirmation.
+	mostQueued = 50 * time.Millisecond
+	// Delays may have other causes, so they leave one narrowShare of a window.
 	narrowShare = 8
 	// leastWindow is where one starts again that has been shut.
 	leastWindow = 16
@@ -22,7 +24,7 @@ const (
 )
 
 // A window is how many calls may be with a shard at once. It grows with the distance to the shard, but not with its queues.
-// A call that is declined halves it, one that times out takes one place, and two that are prompt give one back.
+// A call that is declined halves it, one that is late or times out takes one place, and two that are prompt give one back.
 type window struct {
 	inFlight int
 	size     float64    // under 1 while it is shut
@@ -54,7 +56,10 @@ func (w *window) hasRoom(factor int, now time.Duration) bool {
 }
 
 func (w *window) resize(now time.Duration) {
-	const creep = 256
+	creep := time.Duration(256)
+	if w.size <= w.narrowest() { // the delay isn't this window's doing
+		creep = 1
+	}
 	if w.quickest != 0 {
 		w.roundTrip = min(cmp.Or(w.roundTrip+w.roundTrip/creep, w.quickest), w.quickest)
 	}
@@ -68,15 +73,21 @@ func (w *window) resize(now time.Duration) {
 // NoteAnswer takes a call that the shard has answered, some time after it was sent and with some time left.
 func (w *window) NoteAnswer(took, left, now time.Duration) {
 	w.answers, w.quickest = w.answers+1, min(cmp.Or(w.quickest, took), took)
-	if now-took > w.halvedAt && (took < left || w.size < leastWindow) {
+	late := w.roundTrip != 0 && took > headroom*w.roundTrip+mostQueued
+	switch {
+	case late && w.size >= w.narrowest():
+		w.NoteTimeout(now)
+	case now-took > w.halvedAt && (took < left || w.size < leastWindow):
 		w.size = min(max(w.size+0.5, leastWindow), float64(w.widest))
 	}
 }
 
 // NoteTimeout takes a call whose time has run out while the shard had it.
 func (w *window) NoteTimeout(now time.Duration) {
-	w.size, w.cutAt = max(w.size-1, min(w.size, float64(max(w.widest/narrowShare, leastWindow)))), now
+	w.size, w.cutAt = max(w.size-1, min(w.size, w.narrowest())), now
 }
+
+func (w *window) narrowest() float64 { return float64(max(w.widest/narrowShare, leastWindow)) }
 
 // halve follows a decline. The calls that were sent before the last one say nothing new.
 func (w *window) halve(sentAt, now time.Duration) {
