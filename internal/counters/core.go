@@ -50,7 +50,7 @@ func newCore(cfg Config, start Start) *core {
 	c.crew = inline.NewCrew(cfg.Host, c.setting, c.jobs.fail)
 	c.judge = judge.New(judge.Config{Host: cfg.Host, Crew: c.crew, Log: cfg.Log, Failed: c.jobs.fail}, start.Position)
 	c.judge.Follow(start.IDs, start.Position)
-	c.gauge = gauge{memory: cfg.Memory, crew: c.crew, judge: c.judge, recent: &c.recent, stream: c.stream}
+	c.gauge = gauge{memory: cfg.Memory, unlogged: cfg.Unlogged, crew: c.crew, judge: c.judge, recent: &c.recent, stream: c.stream}
 	return c
 }
 

@@ -15,13 +15,15 @@ const (
 	pressedFor = 10 * time.Second
 )
 
-// A gauge tells how far a store's workers and its stream are behind, for the memory that it has.
+// A gauge tells how far a store's workers are behind, and keeps its replica's budget: an eighth of the memory, for all
+// that the runs lack. A row takes its part from when it is held, and rows that are offered in bulk leave a third to live writes.
 type gauge struct {
-	memory func() int64
-	crew   *inline.Crew
-	judge  *judge.Judge
-	recent *recent
-	stream *stream.Stream
+	memory   func() int64
+	unlogged func(budget int64) int64
+	crew     *inline.Crew
+	judge    *judge.Judge
+	recent   *recent
+	stream   *stream.Stream
 	// Until then the stream doesn't give way to requests, or they would keep it from making room for them.
 	pressedUntil time.Duration
 }
@@ -43,17 +45,19 @@ func (g *gauge) backlog() int64 {
 	return rows + g.recent.extra.bytes + g.crew.Excess()
 }
 
-func (g *gauge) streamIsFull() bool { return g.backlog() > g.memory()/8 }
+func (g *gauge) streamIsFull() bool { return g.backlog() > g.budget() }
 
-// fullForWrites leaves out what offered rows take beyond their share. Only the leader can hold those back, and it hears late of a
+func (g *gauge) budget() int64    { return g.memory() / 8 }
+func (g *gauge) bulkShare() int64 { return g.memory() / 12 }
+func (g *gauge) used() int64      { return g.backlog() + g.unlogged(g.budget()) }
+
+// fill leaves out what offered rows take beyond their share. Only the leader can hold those back, and it hears late of a
 // follower's backlog, so they may take all the room.
-func (g *gauge) fullForWrites() bool {
-	return g.backlog()-max(g.recent.offered.bytes-g.bulkShare(), 0) > g.memory()/8
+func (g *gauge) fill() float64 {
+	return float64(g.used()-max(g.recent.offered.bytes-g.bulkShare(), 0)) / float64(g.budget()+1)
 }
 
-func (g *gauge) bulkShare() int64 { return g.memory() / 12 }
-
-func (g *gauge) roomForBulk() int64 { return g.bulkShare() - g.backlog() }
+func (g *gauge) roomForBulk() int64 { return g.bulkShare() - g.used() }
 
 // pressed reports that the stream doesn't give way to requests.
 func (g *gauge) pressed(now time.Duration) bool { return now < g.pressedUntil }

@@ -47,6 +47,8 @@ type Config struct {
 	Search   amend.Search // in that log
 	// Memory returns the store's share of its node's.
 	Memory func() int64
+	// Unlogged returns how much of a budget is taken by the writes that the log has yet to bring. It may be nil.
+	Unlogged func(budget int64) int64
 	// RecomputeEvery is about how long a logged row waits for the recompute. It waits a third of that for the stream.
 	RecomputeEvery time.Duration
 	// StartsCold leaves every key absent until it is asked for. It is for tests of cold keys.
@@ -73,9 +75,8 @@ type Store struct {
 
 	filling    bool // the runs' filters
 	epochAt    time.Duration
-	roomAt     time.Duration // of the last tick at which it wasn't Full
-	bulk       int           // the bytes of CountBulk's rows that the workers have yet to pass
-	queuedBulk int           // and of those that they have passed, and not completed
+	bulk       int // the bytes of CountBulk's rows that the workers have yet to pass
+	queuedBulk int // and of those that they have passed, and not completed
 }
 
 // A Start is where a Store begins.
@@ -93,6 +94,9 @@ type Start struct {
 // New starts a store in which no key is resident yet.
 func New(cfg Config, start Start) *Store {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	if cfg.Unlogged == nil {
+		cfg.Unlogged = func(int64) int64 { return 0 }
+	}
 	s := &Store{core: newCore(cfg, start)}
 	s.schedule, s.tick, s.catalog.changed = s.startWhatIsDue, s.Tick, s.runsChanged
 	s.skimmer, s.level = skimmer{core: s.core, warmer: &s.warmer, wanted: start.Replays}, s.levelNow
@@ -226,17 +230,20 @@ func (s *Store) Horizon() int64 { return s.setting.Horizon }
 // Busy reports that the workers are too far behind to take more requests.
 func (s *Store) Busy() bool { return !s.retired && s.gauge.workersBehind(1) }
 
-// Full reports that the stream is too far behind for more writes.
-func (s *Store) Full() bool { return !s.retired && s.gauge.fullForWrites() }
+// Fill returns the share of the replica's budget that live writes find taken.
+func (s *Store) Fill() float64 { return s.gauge.fill() }
+
+// Budget returns its bytes.
+func (s *Store) Budget() int64 { return s.gauge.budget() }
+
+// Full reports that it has no room for more writes.
+func (s *Store) Full() bool { return s.Fill() >= 1 }
 
 // NearlyFull reports that more rows in bulk could soon make the store Full.
 func (s *Store) NearlyFull() bool { return s.RoomForBulk() < 0 }
 
 // RoomForBulk returns how many more bytes of rows leave the store short of NearlyFull. The rest is kept for live writes.
 func (s *Store) RoomForBulk() int64 { return s.gauge.roomForBulk() }
-
-// StaysFull reports that it has been Full for longer than it takes peers to hear of that, and of its end.
-func (s *Store) StaysFull() bool { return s.Full() && s.Host.Now()-s.roomAt > time.Second }
 
 // TakesBulk reports whether CountBulk may be called.
 func (s *Store) TakesBulk() bool {
@@ -260,9 +267,6 @@ func (s *Store) Tick() {
 	if now-s.epochAt >= epochLength {
 		s.epochAt = now
 		s.nextEpoch()
-	}
-	if !s.Full() {
-		s.roomAt = now
 	}
 	s.keepSpares()
 	if !s.Folder.Space.NearlyFull() {

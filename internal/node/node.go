@@ -30,10 +30,8 @@ const (
 	defaultRecomputeEvery = 30 * time.Second
 
 	// Each replica's buffers are a share of the node's memory.
-	memoryPerTailByte     = 1 << 10
-	mostLogTail           = 4 << 20
-	memoryPerUnloggedByte = 32
-	leastUnlogged         = 4 << 20
+	memoryPerTailByte = 1 << 10
+	mostLogTail       = 4 << 20
 
 	walFolder = "wal"
 )
@@ -81,7 +79,6 @@ func (c *Config) fillDefaults() {
 	c.Memory = cmp.Or(c.Memory, defaultMemory)
 	logTail := min(c.Memory/memoryPerTailByte, mostLogTail)
 	c.Sizes.LogTail = cmp.Or(c.Sizes.LogTail, int(logTail))
-	c.Sizes.Unlogged = cmp.Or(c.Sizes.Unlogged, int(max(c.Memory/memoryPerUnloggedByte, leastUnlogged)))
 }
 
 // A Node belongs to its host's loop. Other threads may call only Map, Removed, Receive, ReceiveMaps, the Note methods and its Operator.

@@ -73,7 +73,7 @@ type Sizes struct {
 	MarkedFor time.Duration // how long the log keeps a call's marks
 	Segment   int64         // bytes of entries; by default a share of the memory
 	LogTail   int           // bytes of applied entries kept in memory for slow followers
-	Unlogged  int           // bytes of rows that the log lacks, at which the replica refuses writes
+	Unlogged  int           // bytes of rows that the log lacks, which fill the replica's budget; by default as many as that has
 	PassRows  int           // rows that one pass of a backfill offers
 
 	StartsCold bool // as in counters.Config

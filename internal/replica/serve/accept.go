@@ -146,7 +146,7 @@ func (p *Path) add(h *held) *frame {
 	f := p.tracker.Hold(h.ID, true, h.Arrived)
 	f.Data = h
 	p.orderer.Add(&h.Write)
-	p.crowding.note(p.unloggedShare())
+	p.crowding.note(p.fill())
 	p.task.Wake()
 	return f
 }

@@ -11,7 +11,7 @@ import (
 const (
 	// mostOpen bounds the frames that are owed an answer.
 	mostOpen = 1 << 15
-	// Their rows and values may take twice the bound on unlogged rows, so that writes meet that one first, and at least leastOwedBytes.
+	// Their rows and values may take half as much as the replica's budget, and at least leastOwedBytes.
 	leastOwedBytes = 8 << 20
 )
 
@@ -36,12 +36,12 @@ func (owed *answers) oldestLate() *answer {
 }
 
 func (p *Path) owesTooMuch() bool {
-	return p.answers.count >= mostOpen || p.answers.bytes >= max(2*p.config.MostUnlogged, leastOwedBytes)
+	return p.answers.count >= mostOpen || int64(p.answers.bytes) >= max(p.Counters.Budget()/2, leastOwedBytes)
 }
 
 // makeRoom gives up the oldest answers while they lack only their cover. No peer lists the frames of a caller that reaches none.
 func (p *Path) makeRoom() {
-	for p.owesTooMuch() {
+	for p.HasCounters() && p.owesTooMuch() {
 		a := p.answers.oldestLate()
 		if a == nil || a.covered || a.owesSynced {
 			return

@@ -52,7 +52,7 @@ type Config struct {
 	Replica Replica
 	Member  membership.View
 	Witness *witness.Witness
-	// MostUnlogged is the bytes of unlogged rows at which writes are refused.
+	// MostUnlogged is for tests. Unless it is zero, so many bytes of unlogged rows fill the budget.
 	MostUnlogged int
 }
 
@@ -107,7 +107,7 @@ func (p *Path) Orderer() *ordering.Orderer { return p.orderer }
 // Tick does whatever is due.
 func (p *Path) Tick() {
 	p.orderer.Tick()
-	p.crowding.tick(p.unloggedShare())
+	p.crowding.tick(p.fill())
 	p.reviewShares()
 	p.slabs.tick(p.Host.Now())
 	p.vouch()

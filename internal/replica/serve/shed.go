@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -20,13 +21,12 @@ func (p *Path) sheds(id wire.FrameID) bool {
 	return shed > 0 && xxhash.Sum64(id.Append(make([]byte, 0, 32)))%math.MaxUint8 < shed
 }
 
-// full reports that the replica has reached one of its bounds on memory.
-func (p *Path) full() bool { return p.unloggedShare() >= 1 || p.Counters.Full() || p.Counters.Busy() }
+// full reports that the replica has used up its budget, or that its workers are far behind.
+func (p *Path) full() bool { return p.Counters.Full() || p.Counters.Busy() }
 
-// spares reports whether a write is taken even while others are declined. Light callers have a reserve, which is a quarter
-// of the lesser bound on rows. It is counted apart, since a flood's rows pass the bounds as they move from one to the next.
+// spares reports whether a write is taken even while others are declined. Light callers have a reserve beyond the budget.
 func (p *Path) spares(id wire.FrameID, size int) bool {
-	return p.shares.light(id.Coordinator, size, min(int64(p.config.MostUnlogged), p.Counters.Memory()/8)/4)
+	return p.shares.light(id.Coordinator, size, min(p.mostUnlogged(p.Counters.Budget()), p.Counters.Budget())/4)
 }
 
 // reviewShares remembers a flood for as long as it keeps other writes out altogether.
@@ -41,30 +41,43 @@ func (p *Path) reviewShares() {
 
 // Shed returns the replica's own membership.Condition.Shed.
 func (p *Path) Shed() uint8 {
-	if p.HasCounters() && p.Counters.StaysFull() {
-		return math.MaxUint8
-	}
 	room := 1 - float64(p.crowding)
 	return uint8(math.MaxUint8 * (1 - room*room))
 }
 
-func (p *Path) unloggedShare() float64 {
-	return float64(p.orderer.Bytes()) / float64(p.config.MostUnlogged)
+// leastUnlogged bytes outlast an election, however small the budget is.
+const leastUnlogged = 4 << 20
+
+// mostUnlogged returns the bytes of unlogged rows that fill a budget by themselves.
+func (p *Path) mostUnlogged(budget int64) int64 {
+	return cmp.Or(int64(p.config.MostUnlogged), max(budget, leastUnlogged))
 }
 
-// crowding is zero until the unlogged rows reach their bound. It then follows their peaks, from one there to zero at half of it.
+// UnloggedPart implements counters.Config.Unlogged.
+func (p *Path) UnloggedPart(budget int64) int64 {
+	return int64(float64(p.orderer.Bytes()) / float64(p.mostUnlogged(budget)) * float64(budget))
+}
+
+func (p *Path) fill() float64 {
+	if !p.HasCounters() {
+		return 0
+	}
+	return p.Counters.Fill()
+}
+
+// crowding is zero until the budget is used up. It then follows the peaks of its use, from one there to zero at three quarters.
 type crowding float64
 
 // crowdingFades is longer than the log's ups and downs, and than peers take to hear of a change.
-const crowdingFades = time.Second
+const crowdingFades = 400 * time.Millisecond
 
-func (c *crowding) note(unloggedShare float64) {
-	if *c > 0 || unloggedShare >= 1 {
-		*c = max(*c, crowding(min(2*unloggedShare-1, 1)))
+func (c *crowding) note(fill float64) {
+	if *c > 0 || fill >= 1 {
+		*c = max(*c, crowding(min(4*fill-3, 1)))
 	}
 }
 
-func (c *crowding) tick(unloggedShare float64) {
+func (c *crowding) tick(fill float64) {
 	*c = max(*c-crowding(core.TickEvery)/crowding(crowdingFades), 0)
-	c.note(unloggedShare)
+	c.note(fill)
 }
