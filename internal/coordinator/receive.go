@@ -72,6 +72,9 @@ func (c *Coordinator) receiveReply(f *frame, from cluster.NodeID, reply *wire.Re
 		if f.stored = f.stored || progressed; progressed {
 			c.view.shard(f.Shard).unwritableSince = 0
 		}
+		if reply.Crowded {
+			c.gate.Flow(f.route()).NoteCrowded(f.madeAt, now)
+		}
 	}
 	usable := func(cover *wire.Majority) bool { return f.Kind != wire.Write || f.stored && f.confirms(cover) }
 	exact := len(reply.Cover.Voices()) > 0 && usable(&reply.Cover)
@@ -156,7 +159,7 @@ func (c *Coordinator) checkHope(f *frame, refusal wire.Refusal, now time.Duratio
 	refused := f.Kind == wire.Write && declined == len(f.targets) && (refusal != wire.NotRefused || declined == 0)
 	f.refusal = weightier(f.refusal, refusal)
 	if fails && f.refusal == wire.Overloaded {
-		c.gate.Flow(admission.Route{Caller: f.caller, Shard: f.Shard, Writes: f.Kind != wire.Read}).NoteDeclined(f.madeAt, now)
+		c.gate.Flow(f.route()).NoteDeclined(f.madeAt, now)
 	}
 	if !f.failed && refusal == wire.NotRefused {
 		return
@@ -180,6 +183,10 @@ func (c *Coordinator) checkHope(f *frame, refusal wire.Refusal, now time.Duratio
 			c.giveUpOnFrame(r.call, r.part, now)
 		}
 	}
+}
+
+func (f *frame) route() admission.Route {
+	return admission.Route{Caller: f.caller, Shard: f.Shard, Writes: f.Kind != wire.Read}
 }
 
 func (c *Call) latestFrame(p *part) *frame {

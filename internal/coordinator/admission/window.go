@@ -89,6 +89,13 @@ func (w *window) NoteTimeout(now time.Duration) {
 
 func (w *window) narrowest() float64 { return float64(max(w.widest/narrowShare, leastWindow)) }
 
+// NoteCrowded takes a shard's warning, on calls that were sent at some time. Unlike a decline, it never shuts the window.
+func (w *window) NoteCrowded(sentAt, now time.Duration) {
+	least := min(w.size, leastWindow)
+	w.halve(sentAt, now)
+	w.size = max(w.size, least)
+}
+
 // halve follows a decline. The calls that were sent before the last one say nothing new.
 func (w *window) halve(sentAt, now time.Duration) {
 	if sentAt > w.halvedAt {

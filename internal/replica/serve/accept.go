@@ -53,8 +53,9 @@ func (p *Path) Accept(q *Request) {
 	a := p.newAnswer(q, voice)
 	var refusal wire.Refusal
 	if q.Kind == wire.Write && f == nil {
-		refusal = p.cannotStore(q.ID, len(q.Rows), q.Now)
-		if refusal == wire.NotRefused && p.sheds(q.ID) && !p.spares(q.ID, len(q.Rows)) {
+		shed := p.member.ShedByMajority(p.Shed())
+		refusal, a.crowded = p.cannotStore(q.ID, len(q.Rows), q.Now), shed > 0
+		if refusal == wire.NotRefused && isShed(q.ID, shed) && !p.spares(q.ID, len(q.Rows)) {
 			refusal = wire.Overloaded
 		}
 	}

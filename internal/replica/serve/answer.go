@@ -26,6 +26,7 @@ type answer struct {
 	progress func()
 
 	owesSynced bool
+	crowded    bool
 	journalEnd uint64
 
 	batch   *counters.Batch
@@ -106,7 +107,7 @@ func (a *answer) advance() {
 		a.note(timeline.Synced, synced)
 	}
 	if a.owesSynced && synced {
-		reply.Synced, reply.Voice, a.owesSynced = true, a.voice, false
+		reply.Synced, reply.Voice, reply.Crowded, a.owesSynced = true, a.voice, a.crowded, false
 	}
 	switch {
 	case !a.command.Passed() || a.mute:

@@ -14,11 +14,14 @@ import (
 // A write that only a minority takes is never acknowledged, yet the log brings it to the others. Replicas that each took
 // whatever came just as they had room would so keep each other full, for as long as the load lasts. So they agree on the
 // share of writes to decline, and all choose the same ones.
+// Before that they warn the callers, which then hold writes back. One that a shard declines may be stored by the others, and has to be delivered.
 
-// sheds reports whether a write is among those.
-func (p *Path) sheds(id wire.FrameID) bool {
-	shed := uint64(p.member.ShedByMajority(p.Shed()))
-	return shed > 0 && xxhash.Sum64(id.Append(make([]byte, 0, 32)))%math.MaxUint8 < shed
+// warnFrom is a share of the budget.
+const warnFrom = 7. / 8
+
+// isShed reports whether a write is among those that are declined at some level. The first level only warns.
+func isShed(id wire.FrameID, shed uint8) bool {
+	return shed > 1 && xxhash.Sum64(id.Append(make([]byte, 0, 32)))%(math.MaxUint8-1) < uint64(shed-1)
 }
 
 // full reports that the replica has used up its budget, or that its workers are far behind.
@@ -42,7 +45,10 @@ func (p *Path) reviewShares() {
 // Shed returns the replica's own membership.Condition.Shed.
 func (p *Path) Shed() uint8 {
 	room := 1 - float64(p.crowding)
-	return uint8(math.MaxUint8 * (1 - room*room))
+	if room == 1 && p.fill() < warnFrom {
+		return 0
+	}
+	return max(uint8(math.MaxUint8*(1-room*room)), 1)
 }
 
 // leastUnlogged bytes outlast an election, however small the budget is.

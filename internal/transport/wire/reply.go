@@ -57,6 +57,8 @@ type Reply struct {
 	// Synced says that the frame is on the disk of the replica that Voice names.
 	Synced bool
 	Voice  Voice
+	// Crowded, with Synced, says that the shard will soon decline writes unless fewer come.
+	Crowded bool
 	// Values is a sequence of Figures. Those of a key that had to wait come in a later reply.
 	Values []byte
 	// Cover has the replicas whose frames the values count. Without any the values are stale, and
@@ -67,11 +69,11 @@ type Reply struct {
 
 // Append appends the message:
 //
-//	ReplyMessage | number | refusal (1) | synced (1), and if so the voice | count (1) and voices of the cover | age in ms | values
+//	ReplyMessage | number | refusal (1) | synced (1), and if so the voice and crowded (1) | count (1) and voices of the cover | age in ms | values
 func (r *Reply) Append(dst []byte) []byte {
 	dst = codec.AppendBool(append(binary.AppendUvarint(append(dst, ReplyMessage), r.Number), byte(r.Refusal)), r.Synced)
 	if r.Synced {
-		dst = r.Voice.Append(dst)
+		dst = codec.AppendBool(r.Voice.Append(dst), r.Crowded)
 	}
 	dst = append(dst, byte(r.Cover.size))
 	for _, v := range r.Cover.Voices() {
@@ -88,7 +90,7 @@ func (r *Reply) Decode(data []byte) error {
 	in := codec.NewReader(data)
 	*r = Reply{Number: in.Uvarint(), Refusal: Refusal(in.Byte()), Synced: in.Bool()}
 	if r.Synced {
-		r.Voice = ReadVoice(&in)
+		r.Voice, r.Crowded = ReadVoice(&in), in.Bool()
 	}
 	if r.Cover.size = int(in.Byte()); r.Cover.size > len(r.Cover.voices) {
 		return codec.ErrMalformed
