@@ -39,6 +39,7 @@ type replica struct {
 	log            memoryLog
 	memory         int64
 	recomputeEvery time.Duration
+	skimsReplay    bool
 	warms          bool
 
 	versions   []*feature.Set
@@ -103,7 +104,7 @@ func (r *replica) open(h host.Loop, files vfs.FS) error {
 		set.Release()
 		return err
 	}
-	from := counters.Start{Runs: set, IDs: listed, Position: set.Through(), LogTime: r.now}
+	from := counters.Start{Runs: set, IDs: listed, Position: set.Through(), LogTime: r.now, Replays: r.skimsReplay}
 	r.swept = folder.Amended
 	if len(set) == 0 {
 		r.swept = len(r.erasures)
@@ -120,6 +121,10 @@ func (r *replica) open(h host.Loop, files vfs.FS) error {
 		}
 	}
 	r.Applied(r.applied(), r.now)
+	if r.skimsReplay {
+		r.Durable(r.applied(), r.now)
+		r.Replayed()
+	}
 	for _, f := range r.unlogged {
 		f.Batch = r.frameOf(f.auths()).Batch
 		r.Count(&f.Batch, counters.Query{})

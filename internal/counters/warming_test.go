@@ -33,3 +33,23 @@ func TestAfterARestartTheLatestRegularKeysAreResident(t *testing.T) {
 		t.Errorf("some were cold, or too many were loaded: %+v", stats)
 	}
 }
+
+func TestAReplayLoadsNoKeyAndIsFollowedByTheRegularOnes(t *testing.T) {
+	t.Parallel()
+	const keys = 2000
+	y := newTally(t, 16<<20)
+	y.send(keys, func(n int) int { return 1 + n })
+	y.recompute()
+	y.send(keys, func(n int) int { return 1 + n })
+	y.sync()
+	y.warms, y.skimsReplay = true, true
+	y.restart()
+	if !y.Skimming() {
+		t.Error("it had nothing to replay")
+	}
+	y.awaitWarmth()
+	y.send(keys, func(n int) int { return 1 + n })
+	if stats := y.Stats(); stats.Loads > 0 {
+		t.Errorf("some were cold: %+v", stats)
+	}
+}

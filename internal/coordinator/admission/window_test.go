@@ -130,3 +130,25 @@ func TestALongOutageLeavesTheWindowAsItWas(t *testing.T) {
 		}
 	}
 }
+
+// serve has a shard answer whole windows for some rounds, each in a time that depends on its size. It returns the last one's.
+func (w *window) serve(now *time.Duration, rounds int, takes func(calls int) time.Duration) (took time.Duration) {
+	for range rounds {
+		w.hasRoom(1, *now)
+		took = takes(int(w.size))
+		w.fill(now, took, func() { w.NoteAnswer(took, time.Minute, *now) })
+	}
+	return took
+}
+
+func TestLateAnswersNarrowAWindowUnlessThatIsNoHelp(t *testing.T) {
+	w, now := newWindow(func() int { return usualWindow }), time.Second
+	w.serve(&now, 200, func(int) time.Duration { return time.Millisecond })
+	queueing := func(calls int) time.Duration { return time.Duration(calls) * 150 * time.Microsecond }
+	if took := w.serve(&now, 10, queueing); took > 2*mostQueued {
+		t.Errorf("calls still queue for %v", took)
+	}
+	if w.serve(&now, 30, func(int) time.Duration { return 120 * time.Millisecond }); w.size < usualWindow {
+		t.Errorf("a shard that is only slow is sent %v calls at a time", w.size)
+	}
+}

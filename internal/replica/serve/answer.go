@@ -100,14 +100,14 @@ func (a *answer) advance() {
 	if !a.covered && a.frame != nil {
 		a.seekCover()
 	}
-	reply, synced := wire.Reply{Number: a.id.Number}, a.journalEnd <= a.path.synced
+	reply, synced := wire.Reply{Number: a.id.Number, Crowded: a.crowded}, a.journalEnd <= a.path.synced
 	if timeline.Enabled {
 		a.note(timeline.Counted, a.command.Complete())
 		a.note(timeline.Covered, a.covered)
 		a.note(timeline.Synced, synced)
 	}
 	if a.owesSynced && synced {
-		reply.Synced, reply.Voice, reply.Crowded, a.owesSynced = true, a.voice, a.crowded, false
+		reply.Synced, reply.Voice, a.owesSynced = true, a.voice, false
 	}
 	switch {
 	case !a.command.Passed() || a.mute:

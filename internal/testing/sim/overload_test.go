@@ -215,3 +215,27 @@ func TestAnEventThatIsStoredAfterItsTimeoutNeedsNoDelivery(t *testing.T) {
 		}
 	}
 }
+
+// One shard's stream takes less than is offered. A write that it declined would be stored by the other.
+func TestACallerHoldsWritesBackBeforeAShardHasToDeclineThem(t *testing.T) {
+	t.Parallel()
+	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 6, Shards: 2, Memory: 24 << 20})
+	w.gentle = false
+	for _, id := range w.layout.Shard(1).Seats {
+		h := w.machines[id-1].host
+		for p, delay := range map[host.Priority]time.Duration{host.Urgent: 20 * time.Millisecond, host.Stream: time.Second, host.Pressing: 5 * time.Second} {
+			h.Delay(p, delay)
+			defer h.Delay(p, 0)
+		}
+	}
+	outcomes := map[answer.Outcome]int{}
+	for n := range 60_000 {
+		w.traffic.plainCall(w.callers[0], n, true, func(c *coordinator.Call) { outcomes[c.Outcome]++ })
+		if n%100 == 0 {
+			w.Run(20 * time.Millisecond)
+		}
+	}
+	if w.Run(2 * time.Second); outcomes[answer.Refused] == 0 || outcomes[answer.Unknown] > 0 {
+		t.Errorf("the writes ended as %v", outcomes)
+	}
+}
