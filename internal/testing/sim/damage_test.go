@@ -322,7 +322,9 @@ func TestTheOnlyCopyOfAnEntryIsKeptBesideTwoDamagedOnes(t *testing.T) {
 	// The first two have different damage. The third gets that of the second, so the first has that entry alone.
 	holders[2].damageLogAt(t, w.hash("damaged", 1).Append(nil))
 	for _, m := range holders {
-		m.findDamage(t)
+		if !m.foundDamage { // as it does when a peer asks it for that entry
+			m.findDamage(t)
+		}
 		w.Run(10 * time.Second)
 		w.mustRebuildLogs(t, m)
 	}
