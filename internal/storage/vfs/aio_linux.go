@@ -8,6 +8,7 @@ import (
 
 	"example.com/velocity/internal/platform/descriptor"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/slowdisk"
 )
 
 // An aioWriter submits a write from the loop itself, by Linux's asynchronous I/O. The thread gets those that the kernel
@@ -48,7 +49,7 @@ const (
 
 // NewWriter uses the thread alone where there is no asynchronous I/O, or the machine's allowance of it is used up.
 func (osFS) NewWriter(loop host.Loop, done func(error)) Writer {
-	done = laterIfSlowed(loop, done)
+	done = slowdisk.Later(loop, done)
 	w := &aioWriter{threadWriter: newThreadWriter(loop, done), loop: loop, done: done}
 	w.watcher, _ = loop.(host.Watcher)
 	if w.watcher == nil {

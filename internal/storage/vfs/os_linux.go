@@ -7,6 +7,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/velocity/internal/platform/slowdisk"
 )
 
 func (o osFS) OpenDirect(path string) (File, error) {
@@ -52,7 +54,7 @@ func (f *osFile) ExpectRandomReads() {
 }
 
 func (f *osFile) WriteOut(offset, size int64) error {
-	waitIfSlowed()
+	slowdisk.Wait()
 	err := unix.SyncFileRange(f.fd, offset, size, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 	if err != nil && !errors.Is(err, unix.ENOSYS) { // which a sandbox may say
 		return &fs.PathError{Op: "write", Path: f.Name(), Err: err}
@@ -66,7 +68,7 @@ func (f *osFile) Forget(offset, size int64) {
 }
 
 func (f *osFile) Sync() error {
-	waitIfSlowed()
+	slowdisk.Wait()
 	err := unix.Fdatasync(f.fd)
 	for errors.Is(err, unix.EINTR) {
 		err = unix.Fdatasync(f.fd)

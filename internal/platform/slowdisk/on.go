@@ -1,6 +1,6 @@
 //go:build slowdisk
 
-package vfs
+package slowdisk
 
 import (
 	"os"
@@ -12,7 +12,7 @@ import (
 	"example.com/velocity/internal/platform/host"
 )
 
-// This build is for the benchmark's slow-disk case. From one SIGUSR2 to the next, each sync takes slowedBy longer.
+// From one SIGUSR2 to the next, each sync takes slowedBy longer.
 const slowedBy = 100 * time.Millisecond
 
 var slowed atomic.Bool
@@ -27,13 +27,15 @@ func init() {
 	}()
 }
 
-func waitIfSlowed() {
+// Wait comes before a sync.
+func Wait() {
 	if slowed.Load() {
 		time.Sleep(slowedBy)
 	}
 }
 
-func laterIfSlowed(loop host.Loop, done func(error)) func(error) {
+// Later wraps what a loop calls when a synced write has ended.
+func Later(loop host.Loop, done func(error)) func(error) {
 	return func(err error) {
 		if slowed.Load() {
 			loop.After(slowedBy, func() { done(err) })

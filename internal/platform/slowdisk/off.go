@@ -1,0 +1,12 @@
+//go:build !slowdisk
+
+// Package slowdisk lets the benchmark slow one node's syncs. It does nothing without the build tag slowdisk.
+package slowdisk
+
+import "example.com/velocity/internal/platform/host"
+
+// Wait comes before a sync.
+func Wait() {}
+
+// Later wraps what a loop calls when a synced write has ended.
+func Later(_ host.Loop, done func(error)) func(error) { return done }
