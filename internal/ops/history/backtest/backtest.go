@@ -114,9 +114,10 @@ func (b *Backtest) read(ctx context.Context, hasher *event.Hasher, copies *sorte
 	for range b.workers {
 		in := copies.inlet()
 		var body []byte
+		recent := new(recentIDs)
 		inlets, scan.Takers = append(inlets, in), append(scan.Takers, func(row *importer.Scanned) error {
 			body = append(row.AppendServed(body[:0]), row.Encoded...)
-			return in.add(order{event.ReadHash(row.Encoded), row.Arrived, row.Place}, body)
+			return in.add(recent.scatter(order{event.ReadHash(row.Encoded), row.Arrived, row.Place}), body)
 		})
 	}
 	report, err := scan.Run(ctx)
@@ -147,7 +148,11 @@ func (b *Backtest) pass(ctx context.Context, name string, from *sorter, newStage
 		group.Go(func() error {
 			s, m := newStage(), merger{sorter: from, progress: &progress.done}
 			for turn := taken.Add(1) - 1; turn < parts; turn = taken.Add(1) - 1 {
-				if err := m.each(ctx, turns[turn], s.take); err != nil {
+				each := m.each
+				if from.sizeOf(turns[turn]) > from.size/int64(b.workers) { // the other workers will end first
+					each = m.eachAhead
+				}
+				if err := each(ctx, turns[turn], s.take); err != nil {
 					return err
 				}
 			}

@@ -112,6 +112,40 @@ func (m *merger) each(ctx context.Context, part int, visit func(order, []byte) e
 	return cmp.Or(err, ctx.Err())
 }
 
+// eachAhead is each with the merging on another goroutine.
+func (m *merger) eachAhead(ctx context.Context, part int, visit func(order, []byte) error) (err error) {
+	const ahead = 16 // batches
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var mergeErr error
+	merged := make(chan []byte, ahead)
+	go func() {
+		defer close(merged)
+		var rooms [ahead + 2][]byte // one more is being visited, and one filled
+		turn := 0
+		mergeErr = m.each(ctx, part, func(o order, body []byte) error {
+			rooms[turn] = appendItem(rooms[turn], o, body)
+			if len(rooms[turn]) >= mostBuffer {
+				merged <- rooms[turn]
+				turn = (turn + 1) % len(rooms)
+				rooms[turn] = rooms[turn][:0]
+			}
+			return nil
+		})
+		merged <- rooms[turn]
+	}()
+	for items := range merged {
+		for len(items) > 0 && err == nil {
+			size := sizeOf(items)
+			err, items = visit(orderOf(items), items[headSize:size:size]), items[size:]
+		}
+		if err != nil {
+			cancel()
+		}
+	}
+	return cmp.Or(err, mergeErr)
+}
+
 func (m *merger) replaceFirst(n *next) {
 	heap, at := m.heap, 0
 	for child := 1; child < len(heap); at, child = child, 2*child+1 {

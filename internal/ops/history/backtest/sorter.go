@@ -174,11 +174,15 @@ func (s *sorter) largestFirst() []int {
 	var sizes [parts]int64
 	turns := make([]int, parts)
 	for part := range turns {
-		turns[part] = part
-		for _, r := range s.runs {
-			sizes[part] += r[part+1] - r[part]
-		}
+		turns[part], sizes[part] = part, s.sizeOf(part)
 	}
 	slices.SortStableFunc(turns, func(a, b int) int { return cmp.Compare(sizes[b], sizes[a]) })
 	return turns
+}
+
+func (s *sorter) sizeOf(part int) (size int64) {
+	for _, r := range s.runs {
+		size += r[part+1] - r[part]
+	}
+	return size
 }

@@ -38,13 +38,17 @@ func (s *splitter) take(o order, body []byte) error {
 			s.row.Families |= 1 << family.Slot
 		}
 	}
+	if id := event.ReadHash(body[len(served):]); id != o.group { // it was scattered
+		s.changes = s.rules.AppendChanges(s.changes[:0], &s.row)
+		return s.toJudge(id, s.changes, o)
+	}
 	if o.group != s.id {
 		s.id, s.first = o.group, s.rules.AppendChanges(s.first[:0], &s.row)
 		return s.toKeys(s.first, o)
 	}
-	err := s.toJudge(s.first, order{})
+	err := s.toJudge(s.id, s.first, order{})
 	s.first, s.changes = s.first[:0], s.rules.AppendChanges(s.changes[:0], &s.row)
-	return cmp.Or(err, s.toJudge(s.changes, o))
+	return cmp.Or(err, s.toJudge(s.id, s.changes, o))
 }
 
 func (s *splitter) toKeys(changes []record.Change, o order) (err error) {
@@ -55,10 +59,10 @@ func (s *splitter) toKeys(changes []record.Change, o order) (err error) {
 	return err
 }
 
-func (s *splitter) toJudge(changes []record.Change, o order) (err error) {
+func (s *splitter) toJudge(id event.Hash, changes []record.Change, o order) (err error) {
 	for i := 0; i < len(changes) && err == nil; i++ {
 		key := changes[i].Key
-		o.group, s.body = s.id.Combine(key), appendTouch(key.Append(s.body[:0]), &changes[i])
+		o.group, s.body = id.Combine(key), appendTouch(key.Append(s.body[:0]), &changes[i])
 		err = s.repeats.add(o, s.body)
 	}
 	return err
@@ -66,4 +70,24 @@ func (s *splitter) toJudge(changes []record.Change, o order) (err error) {
 
 func (s *splitter) finish() error {
 	return cmp.Or(s.repeats.flush(), s.touches.flush(), s.heads.flush())
+}
+
+// recentIDs are those that one reader has seen last.
+type recentIDs [parts]struct {
+	order
+	repeated bool
+}
+
+// scatter gives a copy a group of its own if an earlier one is known, and a second one has kept the id's.
+// So an id that is on very many rows is split by all workers.
+func (r *recentIDs) scatter(o order) order {
+	switch seen := &r[o.part()]; {
+	case seen.group != o.group:
+		seen.order, seen.repeated = o, false
+	case seen.repeated && seen.before(&o):
+		o.group = event.Hash{Hi: o.place}.Combine(o.group)
+	default:
+		seen.repeated = true
+	}
+	return o
 }
