@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -19,54 +20,110 @@ import (
 var (
 	activeCPUs  = flag.String("active-cpus", "", `the cores of the benchmark's three active nodes, such as "0-4 5-9 10-14"`)
 	standbyCPUs = flag.String("standby-cpus", "", "and those of its standby's")
-	peak        = flag.Int("peak", 165_000, "the events a second that the standby follows")
+	peak        = flag.Int("peak", 165_000, "the events a second that are followed")
+	peakFor     = flag.Duration("peak-for", 30*time.Second, "how long each load lasts")
+	backupDir   = flag.String("backup-dir", "", "a folder for the backups, best on another disk than the nodes'")
 )
 
-// BenchmarkStandby times a first backup and restore, the peak without and with a standby, and a switch. Run it with -benchtime 1x.
+// A timed cluster has three nodes.
+type timed struct {
+	*devcluster.Cluster
+	b *testing.B
+}
+
+func startTimed(b *testing.B, cpus string, o devcluster.Options) timed {
+	o.Nodes, o.Memory, o.CPUs = 3, 8<<30, strings.Fields(cpus)
+	return timed{devtest.Start(b, o), b}
+}
+
+func (c timed) command(args string) *exec.Cmd {
+	return exec.CommandContext(c.b.Context(), devtest.Binary(c.b), append(strings.Fields(args), "--addr", c.Nodes[0].Addr)...)
+}
+
+// A timing is what a command reported, and how long it took.
+type timing struct {
+	Events  float64 `json:"events"`
+	P99     float64 `json:"p99_ms"`
+	Share   float64 `json:"ok_share"`
+	seconds float64
+}
+
+func (t timing) rate() float64 { return t.Events / t.seconds }
+
+func (c timed) run(args string) (t timing) {
+	began := time.Now()
+	must.Succeed(c.b, json.Unmarshal(must.Get(c.command(args+" --json").Output()), &t))
+	t.seconds = time.Since(began).Seconds()
+	return t
+}
+
+func (c timed) follow(args string) (stop func()) {
+	follower := c.command(args + " --follow")
+	must.Succeed(c.b, follower.Start())
+	return func() {
+		must.Succeed(c.b, follower.Process.Signal(os.Interrupt))
+		must.Succeed(c.b, follower.Wait())
+	}
+}
+
+func (c timed) load(name string) {
+	t := c.run(fmt.Sprintf("load --warmup 2s --duration %s --rate %d", *peakFor, *peak))
+	c.b.ReportMetric(t.P99, name+"-p99-ms")
+	c.b.ReportMetric(t.Share, name+"-ok")
+}
+
+func newPlace(b *testing.B) string {
+	place := must.Get(os.MkdirTemp(*backupDir, "backup"))
+	b.Cleanup(func() { must.Succeed(b, os.RemoveAll(place)) })
+	return place
+}
+
+// awaitPacking returns the share of the first node's log that is in segments, once that has stopped growing.
+func (c timed) awaitPacking() (share float64) {
+	size := func(pattern string) (bytes float64) {
+		for _, name := range must.Get(filepath.Glob(filepath.Join(c.Nodes[0].DataDir, "shards/[0-9]*/log", pattern))) {
+			if info, err := os.Stat(name); err == nil {
+				bytes += float64(info.Size())
+			}
+		}
+		return bytes
+	}
+	for before := -1.0; share > before; {
+		time.Sleep(5 * time.Second)
+		before, share = share, size("*.segment")/size("*")
+	}
+	return share
+}
+
+// BenchmarkBackup times the peak alone, a first backup of its events, and the peak with a backup that follows. Run it with -benchtime 1x.
+func BenchmarkBackup(b *testing.B) {
+	c, place := startTimed(b, *activeCPUs, devcluster.Options{}), newPlace(b)
+	c.load("alone")
+	c.run("recompute")
+	b.ReportMetric(c.awaitPacking(), "packed")
+	b.ReportMetric(c.run("backup "+place).rate(), "backup-events/s")
+	b.ReportMetric(c.run("backup "+place).seconds, "idle-backup-s")
+	defer c.follow("backup " + place)()
+	c.load("followed")
+}
+
+// BenchmarkStandby finds a standby's greatest age at the peak, and times a switch. Run it with -benchtime 1x.
 func BenchmarkStandby(b *testing.B) {
-	const cards, memory = 3_000_000, 4 << 30
-	dir, place := b.TempDir(), b.TempDir()
-	active := devtest.Start(b, devcluster.Options{Nodes: 3, Memory: memory, CPUs: strings.Fields(*activeCPUs)})
+	dir, place := b.TempDir(), newPlace(b)
+	active := startTimed(b, *activeCPUs, devcluster.Options{})
 	writeFile(b, filepath.Join(dir, "credentials", security.SecretFile), readFile(b, active.CredentialsFile(security.SecretFile)))
-	standby := devtest.Start(b, devcluster.Options{Nodes: 3, Memory: memory, CPUs: strings.Fields(*standbyCPUs), Dir: dir, Standby: true})
-	command := func(c *devcluster.Cluster, args string) *exec.Cmd {
-		return exec.CommandContext(b.Context(), devtest.Binary(b), append(strings.Fields(args), "--addr", c.Nodes[0].Addr)...)
-	}
-	timed := func(c *devcluster.Cluster, args string) float64 {
-		began := time.Now()
-		if output, err := command(c, args).CombinedOutput(); err != nil {
-			b.Fatalf("%s: %v: %s", args, err, output)
-		}
-		return time.Since(began).Seconds()
-	}
-	load := func(name string) {
-		var report struct {
-			P99   float64 `json:"p99_ms"`
-			Share float64 `json:"ok_share"`
-		}
-		must.Succeed(b, json.Unmarshal(must.Get(command(active, fmt.Sprint("load --json --warmup 2s --duration 10s --rate ", *peak)).Output()), &report))
-		b.ReportMetric(report.P99, name+"-p99-ms")
-		b.ReportMetric(report.Share, name+"-ok")
-	}
-	timed(active, fmt.Sprint("load --preload-cards ", cards))
-	timed(active, "recompute")
-	b.ReportMetric(cards/timed(active, "backup "+place), "backup-events/s")
-	b.ReportMetric(timed(active, "backup "+place), "idle-backup-s")
-	load("alone")
-	timed(active, "backup "+place)
-	b.ReportMetric(float64(cards+*peak*12)/timed(standby, "restore "+place), "restore-events/s")
-	for _, follower := range []*exec.Cmd{command(active, "backup --follow "+place), command(standby, "restore --follow "+place)} {
-		must.Succeed(b, follower.Start())
-		b.Cleanup(func() { _ = follower.Wait() }) // the benchmark's end has killed it
-	}
-	time.Sleep(2 * time.Second)
+	standby := startTimed(b, *standbyCPUs, devcluster.Options{Dir: dir, Standby: true})
+	active.run("backup " + place)
+	standby.run("restore " + place)
+	defer active.follow("backup " + place)()
+	defer standby.follow("restore " + place)()
 	r := &recorder{t: b, feature: "card_auths_30d", checked: map[string]int{}}
 	stop := r.flood([]string{active.Nodes[0].Addr, standby.Nodes[0].Addr, standby.Nodes[1].Addr})
-	load("followed")
+	active.load("source")
 	stop()
 	b.ReportMetric(r.oldest.Seconds(), "oldest-s")
 	b.ReportMetric(float64(r.checked["stale"]), "ages-checked")
-	b.ReportMetric(timed(active, "demote")+timed(standby, "promote"), "switch-s")
+	b.ReportMetric(active.run("demote").seconds+standby.run("promote").seconds, "switch-s")
 	if got := r.call(standby.Nodes[2].Addr, 0, true); got.String() != "stored ok " {
 		b.Errorf("after the switch, an event was %v", got)
 	}
