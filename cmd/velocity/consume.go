@@ -86,9 +86,6 @@ func (c *consumeCommand) Run(ctx context.Context) (err error) {
 	o.Live, o.Old = client.Over(connections, nil), importer.NewLoader(history, connections.Hasher(), view.Map)
 	defer o.Live.Close()
 	o.LiveFor = time.Duration(view.Map.Features.IDMemory) * time.Millisecond
-	if os.Getenv("CONSUME_BULK") != "" { // a trial
-		o.LiveFor = 0
-	}
 	return consume.Run(ctx, o)
 }
 

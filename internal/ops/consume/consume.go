@@ -6,12 +6,9 @@
 package consume
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
-	"os"
-	"strconv"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -22,16 +19,11 @@ import (
 )
 
 const (
+	batchRecords = 2048
+	workers      = 16
 	// finishWithin is how long a consumer that is told to stop waits for the records that it has begun.
 	finishWithin = 5 * time.Second
 )
-
-var batchRecords, workers = trial("CONSUME_BATCH", 2048), trial("CONSUME_WORKERS", 16)
-
-func trial(name string, usual int) int {
-	n, _ := strconv.Atoi(os.Getenv(name))
-	return cmp.Or(n, usual)
-}
 
 // Options describe one consumer.
 type Options struct {
