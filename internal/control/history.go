@@ -94,21 +94,21 @@ func TakeNote(m *cluster.Map, note Note, completes uint32, now int64) (*cluster.
 		if len(defs.Restoring) > 0 {
 			end = max(end, now)
 		}
-		defs = defs.WithoutEventsBefore(end, now).WithoutGaps(now)
+		defs = defs.History().WithoutEventsBefore(end, now).History().WithoutGaps(now)
 	default:
-		defs = defs.WithoutGapsOf(func(f *feature.Feature) bool { return slices.Contains(note.Only, f.Name) }, now)
+		defs = defs.History().WithoutGapsOf(func(f *feature.Feature) bool { return slices.Contains(note.Only, f.Name) }, now)
 	}
-	defs = defs.WithGaps(note.Gaps, now).WithRestores(note.after(defs.Restores))
+	defs = defs.History().WithGaps(note.Gaps, now).History().WithRestores(note.after(defs.Restores))
 	defs.Settled = m.Features.Settled
 	goesOn := note.Again && slices.Contains(m.Features.Restoring, note.Import) // so every coordinator flags all already
-	holdsBack := !goesOn && defs.ReachesInto(note.Gaps, now)
+	holdsBack := !goesOn && defs.History().ReachesInto(note.Gaps, now)
 	next, err := Erase(m, note.Tombstones)
 	switch {
 	case err != nil:
 		return nil, err
 	case m.Upcoming != nil, holdsBack && defs.Backfilling: // the first was made of the definitions as they are
 		return nil, ErrNotYetNoted
-	case sameDefinitions(defs, m.Features.WithGaps(feature.Gaps{}, now)) && (!closesAll || m.Coverage.GapsEnd() == 0):
+	case sameDefinitions(defs, m.Features.History().WithGaps(feature.Gaps{}, now)) && (!closesAll || m.Coverage.GapsEnd() == 0):
 		return next, nil
 	case next == nil:
 		next = m.Next()
@@ -121,7 +121,7 @@ func TakeNote(m *cluster.Map, note Note, completes uint32, now int64) (*cluster.
 		defs.Settled++
 	}
 	allFlagged := len(m.Features.Restoring) > 0 // and every coordinator has had to hear of that
-	if next.Features = defs; holdsBack && !allFlagged && (len(defs.Restoring) > 0 || defs.WaitsLongerThan(m.Features)) {
+	if next.Features = defs; holdsBack && !allFlagged && (len(defs.Restoring) > 0 || defs.History().WaitsLongerThan(m.Features)) {
 		next.Upcoming = defs.Fencing()
 	}
 	return next, nil
@@ -130,7 +130,7 @@ func TakeNote(m *cluster.Map, note Note, completes uint32, now int64) (*cluster.
 // HasGaps reports whether a note of some gaps would add nothing to the latest definitions.
 func HasGaps(m *cluster.Map, gaps feature.Gaps, now int64) bool {
 	defs := m.LatestFeatures()
-	return gaps.Empty() || sameDefinitions(defs.WithGaps(gaps, now), defs.WithGaps(feature.Gaps{}, now))
+	return gaps.Empty() || sameDefinitions(defs.History().WithGaps(gaps, now), defs.History().WithGaps(feature.Gaps{}, now))
 }
 
 func sameDefinitions(a, b *feature.Set) bool {

@@ -31,7 +31,7 @@ func Grant(m *cluster.Map, pleas []cluster.Plea, now int64) *cluster.Map {
 	}
 	next = cmp.Or(next, m.Next())
 	if lostShard {
-		defs = defs.WithoutEventsBefore(now, now)
+		defs = defs.History().WithoutEventsBefore(now, now)
 	}
 	next.Upcoming = defs.Renewed(families, ids)
 	next.Upcoming.Forks = feature.JoinForks(defs.Forks, forks)

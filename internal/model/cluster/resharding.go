@@ -63,7 +63,7 @@ func (m *Map) EndBackfill(logFrom, now int64) {
 	defs := m.Features
 	retires := func(s Shard) bool { return defs.Routing.Retires(s.ID) }
 	if logFrom != 0 && slices.ContainsFunc(m.Shards, retires) { // the log that shows what has expired is about to go
-		defs = defs.WithoutEventsBefore(logFrom, now)
+		defs = defs.History().WithoutEventsBefore(logFrom, now)
 	}
 	m.Upcoming = defs.Backfilled(logFrom, now)
 	if defs.Routing.Step == routing.Leaving {

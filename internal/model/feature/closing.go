@@ -10,27 +10,27 @@ import (
 // WithoutGaps returns the same version of definitions that aren't Backfilling, in which every feature is Whole.
 // A gap moves back only as far as some feature now reads its event type, or its field on an event type.
 // The rest remains, for features that are added later.
-func (s *Set) WithoutGaps(now int64) *Set {
-	return s.WithRestores(Restores{}).WithoutGapsOf(func(*Feature) bool { return true }, now)
+func (h History) WithoutGaps(now int64) *Set {
+	return h.WithRestores(Restores{}).History().WithoutGapsOf(func(*Feature) bool { return true }, now)
 }
 
 // WithoutGapsOf is WithoutGaps for only some features. It ends no restore.
-func (s *Set) WithoutGapsOf(closes func(*Feature) bool, now int64) *Set {
-	next, additions := s.clone(), s.additionsByName()
+func (h History) WithoutGapsOf(closes func(*Feature) bool, now int64) *Set {
+	next, additions := h.clone(), h.additionsByName()
 	closed := &Set{Features: slices.DeleteFunc(slices.Clone(next.Features), func(f *Feature) bool { return !closes(f) })}
 	next.FieldsByType = nil
-	fields, types := additions[:len(s.Fields)], additions[len(s.Fields):]
+	fields, types := additions[:len(h.Fields)], additions[len(h.Fields):]
 	missing := slices.Clone(types) // an event that is missing lacks every field
 	for t := range types {
-		types[t].At = min(types[t].At, closed.readFrom(t, 0, now))
+		types[t].At = min(types[t].At, closed.History().readFrom(t, 0, now))
 	}
-	for i, field := range s.Fields {
-		left := make([]int64, len(s.Types))
-		for t, name := range s.Types {
-			left[t] = min(max(fields[i].At, missing[t].At, s.FieldsByType[name][field.Name]), closed.readFrom(t, 1<<i, now))
+	for i, field := range h.Fields {
+		left := make([]int64, len(h.Types))
+		for t, name := range h.Types {
+			left[t] = min(max(fields[i].At, missing[t].At, h.FieldsByType[name][field.Name]), closed.History().readFrom(t, 1<<i, now))
 		}
 		fields[i].At = slices.Min(append(left, fields[i].At))
-		for t, name := range s.Types {
+		for t, name := range h.Types {
 			if left[t] > max(fields[i].At, types[t].At) {
 				next.FieldsByType.Raise(name, field.Name, left[t])
 			}
@@ -44,8 +44,8 @@ func (s *Set) WithoutGapsOf(closes func(*Feature) bool, now int64) *Set {
 }
 
 // Closed returns the ClosedTo of each feature that has had no gap since.
-func (s *Set) Closed() (closed Times) {
-	for _, f := range s.Features {
+func (h History) Closed() (closed Times) {
+	for _, f := range h.Features {
 		if f.WholeFrom == 0 && !f.restoring {
 			closed.Raise(f.Name, f.ClosedTo)
 		}
@@ -55,10 +55,10 @@ func (s *Set) Closed() (closed Times) {
 
 // MayClose names the features of a standby that wait only for gaps which its source has closed.
 // It restored none of the source's events from before a time.
-func (s *Set) MayClose(closed Times, restoredFrom, now int64) (names []string) {
-	for _, f := range s.Features {
+func (h History) MayClose(closed Times, restoredFrom, now int64) (names []string) {
+	for _, f := range h.Features {
 		ownLack := restoredFrom
-		if f.WholeFrom > s.declaredAt(f) { // its own log had let those events go
+		if f.WholeFrom > h.declaredAt(f) { // its own log had let those events go
 			ownLack = max(ownLack, f.WholeFrom)
 		}
 		if start := f.WindowStart(now); f.WholeFrom > start && closed[f.Name] != 0 && ownLack <= max(closed[f.Name], start) {
@@ -69,9 +69,9 @@ func (s *Set) MayClose(closed Times, restoredFrom, now int64) (names []string) {
 }
 
 // readFrom returns the earliest start of a window that reads some fields of an event type, or the end of time.
-func (s *Set) readFrom(eventType int, fields event.FieldMask, now int64) int64 {
+func (h History) readFrom(eventType int, fields event.FieldMask, now int64) int64 {
 	from := int64(math.MaxInt64)
-	for f := range s.Parts() {
+	for f := range h.Parts() {
 		if f.Takes(uint8(eventType)) && f.Needs&fields == fields {
 			from = min(from, f.WindowStart(now))
 		}

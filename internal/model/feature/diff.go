@@ -98,15 +98,15 @@ func (c Comparison) Caveats(now int64) (caveats []string) {
 	for _, f := range c.to.Features {
 		switch kept := c.from.Reach(); {
 		case !f.AwaitsBackfill():
-		case c.to.declaredAt(f) == notYet && f.Calendar != nil:
+		case c.to.History().declaredAt(f) == notYet && f.Calendar != nil:
 			caveats = append(caveats, fmt.Sprintf("%s needs a field or event type that logged events lack, so it will be unavailable until the next %s.",
 				f.Name, f.Calendar.Period))
-		case c.to.declaredAt(f) == notYet:
+		case c.to.History().declaredAt(f) == notYet:
 			caveats = append(caveats, fmt.Sprintf("%s needs a field or event type that logged events lack, so it will be unavailable for its first %s.",
 				f.Name, FormatDuration(f.Window)))
-		case c.to.declaredAt(f) > f.WindowStart(now):
+		case c.to.History().declaredAt(f) > f.WindowStart(now):
 			caveats = append(caveats, fmt.Sprintf("The log has all that %s needs only from %s on, so it will be "+
-				"unavailable until its window starts there.", f.Name, time.UnixMilli(c.to.declaredAt(f)).UTC().Format(time.RFC3339)))
+				"unavailable until its window starts there.", f.Name, time.UnixMilli(c.to.History().declaredAt(f)).UTC().Format(time.RFC3339)))
 		case f.Window+f.Bucket > kept:
 			caveats = append(caveats, fmt.Sprintf("%s looks back further than the %s for which the log is sure to be whole. If events have expired, it will be "+
 				"unavailable until the log covers its window.", f.Name, FormatDuration(kept)))

@@ -20,10 +20,10 @@ func (s *Set) Evolve(wanted *Set) (*Set, error) {
 	}
 	next := s.successor()
 	next.Backfilling, next.Progress = true, 0
-	if err := next.declare(wanted); err != nil {
+	if err := next.draft().declare(wanted); err != nil {
 		return nil, err
 	}
-	kept := next.dropAllBut(wanted)
+	kept := next.draft().dropAllBut(wanted)
 	for _, f := range wanted.clone().Features {
 		if i := slices.IndexFunc(kept, f.same); i >= 0 {
 			kept[i].ReplyTo = f.ReplyTo
@@ -31,13 +31,13 @@ func (s *Set) Evolve(wanted *Set) (*Set, error) {
 			continue
 		}
 		f.WholeFrom = notYet
-		if err := next.add(f); err != nil {
+		if err := next.draft().add(f); err != nil {
 			return nil, fmt.Errorf("%w, counting those that this change frees: drop features first, and add the new ones afterwards", err)
 		}
 	}
-	next.regroup()
+	next.draft().regroup()
 	// This comes last, so that a slot never means two families in versions that are in use together.
-	next.dropFamilies(func(f *Family) bool { return !f.Replaced && !next.needs(f) })
+	next.draft().dropFamilies(func(f *Family) bool { return !f.Replaced && !next.draft().needs(f) })
 	return next.clone(), nil
 }
 
@@ -61,26 +61,26 @@ func (s *Set) successor() *Set {
 }
 
 // declare adds the fields and event types that are new in wanted.
-func (s *Set) declare(wanted *Set) error {
-	addition := Addition{Version: s.Version, FirstField: len(s.Fields), FirstType: len(s.Types), At: notYet}
+func (d draft) declare(wanted *Set) error {
+	addition := Addition{Version: d.Version, FirstField: len(d.Fields), FirstType: len(d.Types), At: notYet}
 	for _, field := range wanted.Fields {
-		if number, known := s.FieldNumber(field.Name); !known {
-			s.Fields, addition.Derives = append(s.Fields, field), addition.Derives || field.Type == Network
-		} else if s.Fields[number] != field {
+		if number, known := d.FieldNumber(field.Name); !known {
+			d.Fields, addition.Derives = append(d.Fields, field), addition.Derives || field.Type == Network
+		} else if d.Fields[number] != field {
 			return fmt.Errorf("field %s can't change from %s to %s, because stored events hold it as it was: declare a field with a new name",
-				field.Name, s.Fields[number].Kind(), field.Kind())
+				field.Name, d.Fields[number].Kind(), field.Kind())
 		}
 	}
 	for _, name := range wanted.Types {
-		if !slices.Contains(s.Types, name) {
-			s.Types = append(s.Types, name)
+		if !slices.Contains(d.Types, name) {
+			d.Types = append(d.Types, name)
 		}
 	}
-	if len(s.Fields) > event.MaxFields || len(s.Types) > MaxTypes {
+	if len(d.Fields) > event.MaxFields || len(d.Types) > MaxTypes {
 		return errTooManyNames
 	}
-	if len(s.Fields) > addition.FirstField || len(s.Types) > addition.FirstType {
-		s.Additions = append(s.Additions, addition)
+	if len(d.Fields) > addition.FirstField || len(d.Types) > addition.FirstType {
+		d.Additions = append(d.Additions, addition)
 	}
 	return nil
 }
@@ -88,15 +88,15 @@ func (s *Set) declare(wanted *Set) error {
 var errTooManyNames = errors.New("a cluster can have at most 64 fields and 64 event types, counting those of its earlier feature files")
 
 // dropAllBut empties Features. It returns those that wanted has too, and hides the rest.
-func (s *Set) dropAllBut(wanted *Set) (kept []*Feature) {
-	for _, f := range s.Features {
+func (d draft) dropAllBut(wanted *Set) (kept []*Feature) {
+	for _, f := range d.Features {
 		if slices.ContainsFunc(wanted.Features, f.same) {
 			kept = append(kept, f)
 		} else {
-			f.Hidden, f.ReplyTo, s.Dropped = true, nil, append(s.Dropped, f)
+			f.Hidden, f.ReplyTo, d.Dropped = true, nil, append(d.Dropped, f)
 		}
 	}
-	s.Features = nil
+	d.Features = nil
 	return kept
 }
 
@@ -110,4 +110,11 @@ func (s *Set) everyFeature() []*Feature {
 	return slices.SortedStableFunc(slices.Values(slices.Concat(s.Features, s.Dropped)), func(a, b *Feature) int {
 		return cmp.Compare(a.Bit, b.Bit)
 	})
+}
+
+// Fencing returns the definitions that follow s and count the same. They are Backfilling, so shards come to refuse calls under s.
+func (s *Set) Fencing() *Set {
+	next := s.successor()
+	next.Backfilling, next.Progress = true, 0
+	return next
 }

@@ -21,15 +21,15 @@ func TestAGapHoldsBackOnlyTheFeaturesThatReachIntoIt(t *testing.T) {
 		"before short windows": {feature.Gaps{Types: feature.Times{"auth": old}}, []string{"spend"}},
 	} {
 		all := file(t, fields, count, spend, largest, byIP)
-		existing := all.WithGaps(c.gaps, now)
-		few := file(t, fields, "name: other, events: [auth, login], by: [card], window: 1s").WithGaps(c.gaps, now)
+		existing := all.History().WithGaps(c.gaps, now)
+		few := file(t, fields, "name: other, events: [auth, login], by: [card], window: 1s").History().WithGaps(c.gaps, now)
 		for _, defs := range []*feature.Set{existing, evolve(t, few, all).Backfilled(0, now)} {
 			var waiting []string
 			for _, f := range defs.Features {
 				if !f.Whole(now) {
 					waiting = append(waiting, f.Name)
 				}
-				if !f.Whole(now+feature.Day+feature.Hour) || !defs.WithoutGaps(now).Feature(f.Name).Whole(now) {
+				if !f.Whole(now+feature.Day+feature.Hour) || !defs.History().WithoutGaps(now).Feature(f.Name).Whole(now) {
 					t.Errorf("%s: %s waits for good", name, f.Name)
 				}
 			}
@@ -47,15 +47,15 @@ func TestGapsPassFromOneClusterToTheNext(t *testing.T) {
 	source, declared := filling.Backfilled(now-feature.Day, now), now+2*feature.Minute
 	want := feature.Gaps{Fields: feature.Times{"net": declared}, Types: feature.Times{"auth": now - 25*feature.Hour, "refund": declared}}
 	for _, defs := range []*feature.Set{filling, source} {
-		if got := defs.Gaps(now, true); !reflect.DeepEqual(got, want) {
+		if got := defs.History().Gaps(now, true); !reflect.DeepEqual(got, want) {
 			t.Errorf("version %d lacks %v, not %v", defs.Version, got, want)
 		}
 	}
-	restored := wanted.WithGaps(want, now)
-	if got := restored.Gaps(now, false); !reflect.DeepEqual(got, want) || restored.Version != 1 || !restored.Upgradable(1) {
+	restored := wanted.History().WithGaps(want, now)
+	if got := restored.History().Gaps(now, false); !reflect.DeepEqual(got, want) || restored.Version != 1 || !restored.Upgradable(1) {
 		t.Errorf("the restored cluster lacks %v, not %v", got, want)
 	}
-	if noted := source.WithGaps(feature.Gaps{Fields: feature.Times{"card": 1}}, now); noted.Upgradable(1) || !noted.Upgradable(2) {
+	if noted := source.History().WithGaps(feature.Gaps{Fields: feature.Times{"card": 1}}, now); noted.Upgradable(1) || !noted.Upgradable(2) {
 		t.Errorf("the note has changed which events lack the network: %+v", noted.Additions)
 	}
 }

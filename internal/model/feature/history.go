@@ -1,140 +1,142 @@
 package feature
 
-import (
-	"math"
-	"slices"
+import "slices"
 
-	"example.com/velocity/internal/model/event"
-)
+// A History is a Set as a record of what its cluster's log lacks. It reports gaps, and returns Sets with more or fewer.
+type History struct{ *Set }
 
-// notYet stands for a time that is known only once the backfill has ended.
-const notYet = math.MaxInt64
+// History returns that side of the definitions.
+func (s *Set) History() History { return History{s} }
 
-// derivedSlack covers events that were stamped in the future by a coordinator which didn't derive a field yet.
-const derivedSlack = 2 * Minute
-
-// An Addition is fields and event types that earlier events lack: those from two numbers on, up to the next Addition's.
-// A change that declares some makes one, and so does an import that leaves a gap.
-type Addition struct {
-	Version    uint32 `json:"version"`
-	FirstField int    `json:"first_field"`
-	FirstType  int    `json:"first_type"`
-	Derives    bool   `json:"derives,omitempty"` // one of the fields is a Network
-	At         int64  `json:"at_ms"`             // events from this time on have them
+// Gaps returns what a log under these definitions lacks now. expired says that it has let some events go.
+func (h History) Gaps(now int64, expired bool) (gaps Gaps) {
+	gaps.Add(Gaps{FieldsByType: h.FieldsByType, Respelled: h.EndRespelling(now).Respelled})
+	for i, a := range h.additionsByName() {
+		at := min(a.At, now+derivedSlack)
+		if i < len(h.Fields) {
+			gaps.Fields.Raise(h.Fields[i].Name, at)
+			continue
+		}
+		if len(h.Restoring) > 0 {
+			at = now + derivedSlack
+		} else if expired {
+			at = max(at, h.loggedFrom(uint8(a.FirstType), now))
+		}
+		gaps.Types.Raise(h.Types[a.FirstType], at)
+	}
+	return gaps
 }
 
-// Backfilled returns the definitions that follow s once every shard has replayed its log, which was whole from logFrom on.
-func (s *Set) Backfilled(logFrom, now int64) *Set {
-	next := s.successor()
-	if s.Resharding() {
-		next.Routing.Advance(next.Version)
-		next.Fenced = s.Version
-	}
-	if next.dropFamilies((*Family).isReplaced) {
-		next.Fenced = s.Version
-	}
-	for i := range next.Additions {
-		if a := &next.Additions[i]; a.At == notYet && a.Derives {
-			a.At = now + derivedSlack
-		} else if a.At == notYet {
-			a.At = now
+// SettledGaps is Gaps for a log that has let nothing go, without those of the names that a backfill is still declaring.
+func (h History) SettledGaps(now int64) Gaps {
+	settled := *h.Set
+	settled.Additions = slices.Clone(h.Additions)
+	for i := range settled.Additions {
+		if a := &settled.Additions[i]; a.At == notYet {
+			a.At = 0
 		}
 	}
-	for _, f := range next.everyFeature() {
-		if f.AwaitsBackfill() {
-			f.WholeFrom = max(logFrom, next.declaredAt(f))
+	return settled.History().Gaps(now, false)
+}
+
+// loggedFrom returns a time from which the log has every event of a type: at least what the type's features have.
+func (h History) loggedFrom(eventType uint8, now int64) int64 {
+	from := now
+	for _, f := range h.Features {
+		if f.Takes(eventType) || f.IsResetBy(eventType) {
+			from = min(from, max(f.WholeFrom, now-f.Window-f.Bucket))
 		}
 	}
-	next.Backfilling, next.Progress = next.endRegrouping(now) || next.Resharding(), 0
-	return next.clone()
+	return from
+}
+
+// WithGaps returns the same version of the definitions, in which no feature is Whole while its window reaches into a gap.
+// That includes the features that are added later.
+func (h History) WithGaps(gaps Gaps, now int64) *Set {
+	next, additions := h.clone(), h.additionsByName()
+	for i := range additions {
+		if a := &additions[i]; i < len(h.Fields) {
+			a.At = max(a.At, gaps.Fields[h.Fields[i].Name])
+		} else {
+			a.At = max(a.At, gaps.Types[h.Types[a.FirstType]])
+		}
+	}
+	next.Additions, next.Respelled = compact(additions), max(h.Respelled, gaps.Respelled)
+	for _, name := range h.Types {
+		for _, field := range h.Fields {
+			next.FieldsByType.Raise(name, field.Name, gaps.FieldsByType[name][field.Name])
+		}
+	}
+	for _, f := range next.Features {
+		if from := next.History().declaredAt(f); from > f.WindowStart(now) {
+			f.WholeFrom = max(f.WholeFrom, from)
+		}
+	}
+	return next
+}
+
+// ReachesInto reports whether the window of some feature that has been backfilled reaches into one of the gaps.
+func (h History) ReachesInto(gaps Gaps, now int64) bool {
+	bare := *h.Set
+	bare.Additions, bare.FieldsByType = nil, nil
+	only := bare.History().WithGaps(gaps, now)
+	return slices.ContainsFunc(only.Features, func(f *Feature) bool {
+		return !f.AwaitsBackfill() && only.History().declaredAt(f) > f.WindowStart(now)
+	})
+}
+
+// WaitsLongerThan reports whether some feature becomes Whole later than in other definitions of the same version.
+func (h History) WaitsLongerThan(other *Set) bool {
+	return slices.ContainsFunc(h.Features, func(f *Feature) bool { return f.WholeFrom > other.Features[f.Index].WholeFrom })
+}
+
+// compact undoes additionsByName, as far as the times allow.
+func compact(additions []Addition) []Addition {
+	return slices.CompactFunc(additions, func(a, b Addition) bool { return a.Version == b.Version && a.At == b.At })
+}
+
+// additionsByName returns Additions that mean the same as the Set's, with one for each field, and then one for each event type.
+func (h History) additionsByName() []Addition {
+	each := make([]Addition, len(h.Fields)+len(h.Types))
+	fields, types := each[:len(h.Fields)], each[len(h.Fields):]
+	for _, a := range append([]Addition{{}}, h.Additions...) {
+		for i := a.FirstField; i < len(fields); i++ {
+			fields[i] = Addition{a.Version, i, 0, a.Derives, a.At}
+		}
+		for i := a.FirstType; i < len(types); i++ {
+			types[i] = Addition{a.Version, len(fields), i, a.Derives, a.At}
+		}
+	}
+	return each
+}
+
+// WithoutEventsBefore returns the same version of the definitions, with a gap in every type of event up to a time.
+func (h History) WithoutEventsBefore(end, now int64) *Set {
+	var gaps Gaps
+	for _, name := range h.Types {
+		gaps.Types.Raise(name, end)
+	}
+	return h.WithGaps(gaps, now)
 }
 
 // declaredAt returns the time from which events have all the fields and types that a feature reads.
-func (s *Set) declaredAt(f *Feature) (at int64) {
+func (h History) declaredAt(f *Feature) (at int64) {
 	if f.Resets != nil {
-		at = s.declaredAt(f.Resets)
+		at = h.declaredAt(f.Resets)
 	}
 	fields, types := uint64(f.Needs), f.types
-	for _, a := range slices.Backward(s.Additions) {
+	for _, a := range slices.Backward(h.Additions) {
 		if fields>>a.FirstField != 0 || types>>a.FirstType != 0 {
 			at = max(at, a.At)
 		}
 		fields, types = fields&(1<<a.FirstField-1), types&(1<<a.FirstType-1)
 	}
 	for _, name := range f.Events {
-		for field, from := range s.FieldsByType[name] {
-			if number, _ := s.FieldNumber(field); f.Needs.Has(number) {
+		for field, from := range h.FieldsByType[name] {
+			if number, _ := h.FieldNumber(field); f.Needs.Has(number) {
 				at = max(at, from)
 			}
 		}
 	}
 	return at
-}
-
-// WithProgress returns s with another Progress. The two share all else.
-func (s *Set) WithProgress(percent uint8) *Set {
-	updated := *s
-	updated.Progress = percent
-	return &updated
-}
-
-// Unfilled returns the families that the backfill must fill, and how long after its time an event can matter to them.
-func (s *Set) Unfilled() (families event.FamilyMask, retention int64) {
-	for _, f := range s.shownOrToBe() {
-		if f.AwaitsBackfill() {
-			families, retention = families|1<<f.Slot, max(retention, f.Family.retention())
-		}
-	}
-	return families, retention
-}
-
-// Affected returns the families in which an event, or another copy that it hides, may count in a read as of horizon or later.
-func (s *Set) Affected(e *event.Event, horizon int64) event.FamilyMask {
-	return s.affected(e, horizon, math.MaxInt64)
-}
-
-func (s *Set) affected(e *event.Event, horizon, mostIDMemory int64) (families event.FamilyMask) {
-	for _, family := range s.Families {
-		for _, f := range family.Features {
-			if f.Takes(e.Type) && e.Time >= horizon-f.Window-f.Bucket-min(f.IDMemory, mostIDMemory) {
-				families |= 1 << family.Slot
-				break
-			}
-		}
-	}
-	return families
-}
-
-// Upgradable reports whether an event that was encoded under a version would have the same fields under s.
-func (s *Set) Upgradable(version uint32) bool {
-	return s.DescendsFrom(version) && !slices.ContainsFunc(s.Additions, func(a Addition) bool {
-		return a.Derives && a.Version > version
-	})
-}
-
-// AwaitsBackfill reports whether the log has yet to be replayed for the feature.
-func (f *Feature) AwaitsBackfill() bool { return f.WholeFrom == notYet }
-
-// Whole reports whether the feature has every event of its window at asOf.
-func (f *Feature) Whole(asOf int64) bool {
-	return !f.restoring && !f.AwaitsRefill(asOf) && (f.WholeFrom == 0 || f.WindowStart(asOf) >= f.WholeFrom)
-}
-
-// WholeAt returns the first as_of at which a feature that no longer awaits its backfill is Whole.
-func (f *Feature) WholeAt() int64 {
-	if f.Calendar != nil {
-		return f.Calendar.startFrom(f.WholeFrom)
-	}
-	return f.BucketStart(f.WholeFrom+f.Bucket-1) + f.Window
-}
-
-// Percent says how far a feature that isn't Whole has come, from 0 to 99:
-// through the backfill, and after that in covering its window.
-func (s *Set) Percent(f *Feature, asOf int64) uint8 {
-	if f.AwaitsBackfill() {
-		return s.Progress
-	} else if f.restoring || f.AwaitsRefill(asOf) {
-		return 0
-	}
-	return uint8(min(max(100*(asOf-f.WholeFrom)/max(f.WholeAt()-f.WholeFrom, 1), 0), 99))
 }

@@ -150,7 +150,7 @@ func (s *Set) Renewed(families event.FamilyMask, pleas []uint64) *Set {
 	if restarted {
 		next.Fenced = next.Version
 	}
-	next.abandonRegrouping()
+	next.draft().abandonRegrouping()
 	for _, f := range next.Features {
 		if families>>f.Slot&1 != 0 {
 			f.Family.Since, f.WholeFrom = next.Version, notYet

@@ -18,14 +18,14 @@ func (s *Set) EndRefilling() *Set {
 }
 
 // refillMattersUntil returns the as_of from which no copy that was left out can hide one in a feature's window.
-func (s *Set) refillMattersUntil(f *Feature) int64 {
+func (d draft) refillMattersUntil(f *Feature) int64 {
 	switch {
-	case !s.Refilling:
+	case !d.Refilling:
 		return 0
-	case s.Respelling():
+	case d.Respelling():
 		return notYet
 	}
-	return s.Respelled + f.IDMemory - s.IDMemory
+	return d.Respelled + f.IDMemory - d.IDMemory
 }
 
 // AwaitsRefill reports whether a value may count a copy that the refill will hide.

@@ -30,19 +30,19 @@ func (f *Family) shown() []*Feature {
 }
 
 // regroup fills the families of this version with understudies for older ones on their keys, smallest first.
-func (s *Set) regroup() {
+func (d draft) regroup() {
 	// An accepted risk may have lost the home of an event that a family from before it still counts.
-	older := slices.DeleteFunc(slices.Clone(s.Families), func(f *Family) bool {
-		return f.Since == s.Version || f.Since < s.RenewedIn || len(f.shown()) == 0
+	older := slices.DeleteFunc(slices.Clone(d.Families), func(f *Family) bool {
+		return f.Since == d.Version || f.Since < d.RenewedIn || len(f.shown()) == 0
 	})
 	slices.SortStableFunc(older, func(a, b *Family) int { return cmp.Compare(placesOf(a.shown()), placesOf(b.shown())) })
-	for _, family := range s.Families { // without those that it adds
-		if family.Since != s.Version {
+	for _, family := range d.Families { // without those that it adds
+		if family.Since != d.Version {
 			continue
 		}
 		reach := mostLonger * family.retention()
 		older = slices.DeleteFunc(older, func(other *Family) bool {
-			return mayJoin(family, other.shown(), reach) && s.takeIn(family, other.shown())
+			return mayJoin(family, other.shown(), reach) && d.takeIn(family, other.shown())
 		})
 	}
 }
@@ -53,26 +53,26 @@ func mayJoin(family *Family, features []*Feature, reach int64) bool {
 }
 
 // takeIn adds an understudy for each of an older family's features, or reports false. Those that don't fit get a new family.
-func (s *Set) takeIn(family *Family, features []*Feature) bool {
+func (d draft) takeIn(family *Family, features []*Feature) bool {
 	var overflow *Family
-	if !s.hasRoom(family, features...) {
-		if !slices.ContainsFunc(features, func(f *Feature) bool { return s.hasRoom(family, f) }) || !slices.Contains(s.bySlot[:], nil) {
+	if !d.hasRoom(family, features...) {
+		if !slices.ContainsFunc(features, func(f *Feature) bool { return d.hasRoom(family, f) }) || !slices.Contains(d.bySlot[:], nil) {
 			return false
 		}
-		overflow = s.addFamily()
+		overflow = d.addFamily()
 	}
 	for _, f := range features {
-		if s.hasRoom(family, f) {
-			s.addUnderstudy(family, f)
+		if d.hasRoom(family, f) {
+			d.addUnderstudy(family, f)
 		} else {
-			s.addUnderstudy(overflow, f)
+			d.addUnderstudy(overflow, f)
 		}
 	}
 	return true
 }
 
-func (s *Set) addUnderstudy(family *Family, f *Feature) {
-	for _, former := range s.Dropped {
+func (d draft) addUnderstudy(family *Family, f *Feature) {
+	for _, former := range d.Dropped {
 		if former.Name == f.Name {
 			former.standDown()
 		}
@@ -80,8 +80,8 @@ func (s *Set) addUnderstudy(family *Family, f *Feature) {
 	understudy := *f
 	understudy.Slot, understudy.WholeFrom = family.Slot, notYet
 	understudy.Hidden, understudy.Understudy = true, true
-	s.Dropped = append(s.Dropped, &understudy)
-	_ = s.link(&understudy) // as the feature itself was
+	d.Dropped = append(d.Dropped, &understudy)
+	_ = d.link(&understudy) // as the feature itself was
 	if f.AwaitsBackfill() { // nobody reads it yet
 		f.changePlaces(&understudy)
 	}
@@ -109,15 +109,15 @@ func (f *Family) Backfills(e *event.Event) bool {
 
 // endRegrouping follows a backfill, and reports whether it has replaced any family. An understudy that lacks more of its
 // window than its feature does stays hidden for good.
-func (s *Set) endRegrouping(now int64) (replaced bool) {
-	for _, understudy := range s.Dropped {
-		if f := s.standsBehind(understudy); f != nil && s.hasAllOf(understudy, f, now) {
+func (d draft) endRegrouping(now int64) (replaced bool) {
+	for _, understudy := range d.Dropped {
+		if f := d.standsBehind(understudy); f != nil && d.hasAllOf(understudy, f, now) {
 			f.changePlaces(understudy)
 		}
 		understudy.standDown()
 	}
-	for _, family := range s.Families {
-		family.Replaced = !s.shows(family)
+	for _, family := range d.Families {
+		family.Replaced = !d.shows(family)
 		replaced = replaced || family.Replaced
 	}
 	return replaced
@@ -131,15 +131,15 @@ func (s *Set) hasAllOf(understudy, f *Feature, now int64) bool {
 }
 
 // abandonRegrouping follows an accepted risk, after which neither an understudy nor a replaced family can be trusted.
-func (s *Set) abandonRegrouping() {
-	s.dropFamilies(func(f *Family) bool { return !s.shows(f) })
-	for _, f := range s.Dropped {
+func (d draft) abandonRegrouping() {
+	d.dropFamilies(func(f *Family) bool { return !d.shows(f) })
+	for _, f := range d.Dropped {
 		f.standDown()
 	}
 }
 
-func (s *Set) shows(family *Family) bool {
-	return slices.ContainsFunc(s.Features, func(f *Feature) bool { return f.Family == family })
+func (d draft) shows(family *Family) bool {
+	return slices.ContainsFunc(d.Features, func(f *Feature) bool { return f.Family == family })
 }
 
 // shownOrToBe returns the features that are shown, and the understudies.
@@ -148,26 +148,26 @@ func (s *Set) shownOrToBe() []*Feature {
 }
 
 // needs reports whether a family has a feature that is shown, or an understudy for one.
-func (s *Set) needs(family *Family) bool {
-	return s.shows(family) || slices.ContainsFunc(family.Features, func(f *Feature) bool { return s.standsBehind(f) != nil })
+func (d draft) needs(family *Family) bool {
+	return d.shows(family) || slices.ContainsFunc(family.Features, func(f *Feature) bool { return d.standsBehind(f) != nil })
 }
 
 // standsBehind returns the feature whose place another is to take, or nil.
-func (s *Set) standsBehind(understudy *Feature) *Feature {
+func (d draft) standsBehind(understudy *Feature) *Feature {
 	if !understudy.Understudy {
 		return nil
-	} else if f := s.Feature(understudy.Name); f != nil && f.same(understudy) && f.Family.Since < understudy.Family.Since {
+	} else if f := d.Feature(understudy.Name); f != nil && f.same(understudy) && f.Family.Since < understudy.Family.Since {
 		return f
 	}
 	return nil
 }
 
 // dropFamilies reports whether it has dropped any. They must have no feature that is shown.
-func (s *Set) dropFamilies(which func(*Family) bool) bool {
-	before := len(s.Families)
-	s.Dropped = slices.DeleteFunc(s.Dropped, func(f *Feature) bool { return which(f.Family) })
-	s.Families = slices.DeleteFunc(s.Families, which)
-	return len(s.Families) < before
+func (d draft) dropFamilies(which func(*Family) bool) bool {
+	before := len(d.Families)
+	d.Dropped = slices.DeleteFunc(d.Dropped, func(f *Feature) bool { return which(f.Family) })
+	d.Families = slices.DeleteFunc(d.Families, which)
+	return len(d.Families) < before
 }
 
 func (f *Family) isReplaced() bool { return f.Replaced }

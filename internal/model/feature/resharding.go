@@ -13,15 +13,6 @@ func (s *Set) Resharded(from, to routing.Table) *Set {
 	return next
 }
 
-// WithoutEventsBefore returns the same version of the definitions, with a gap in every type of event up to a time.
-func (s *Set) WithoutEventsBefore(end, now int64) *Set {
-	var gaps Gaps
-	for _, name := range s.Types {
-		gaps.Types.Raise(name, end)
-	}
-	return s.WithGaps(gaps, now)
-}
-
 // MayLackKeys reports that a shard which skips from the definitions in its log to s may lack rows of the keys that it is read for.
 // Either its log is from before it took them, or it gave them away under definitions that were abandoned.
 func (s *Set) MayLackKeys(logged *Set) bool {

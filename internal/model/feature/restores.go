@@ -19,14 +19,14 @@ type Restores struct {
 }
 
 // WithRestores returns the same version of the definitions with other Restores.
-func (s *Set) WithRestores(r Restores) *Set {
-	changed := *s
+func (h History) WithRestores(r Restores) *Set {
+	changed := *h.Set
 	changed.Restores = r
 	return changed.clone()
 }
 
 // LacksBackupRows reports whether some window reaches into a backup that isn't known to have been restored whole.
-func (s *Set) LacksBackupRows(now int64) bool {
-	return len(s.Restoring) > 0 ||
-		s.Unrestored != 0 && slices.ContainsFunc(s.Features, func(f *Feature) bool { return f.WindowStart(now) < s.Unrestored })
+func (h History) LacksBackupRows(now int64) bool {
+	return len(h.Restoring) > 0 ||
+		h.Unrestored != 0 && slices.ContainsFunc(h.Features, func(f *Feature) bool { return f.WindowStart(now) < h.Unrestored })
 }

@@ -54,101 +54,11 @@ type Set struct {
 func New(fields []Field, features []*Feature, idMemory int64) (*Set, error) {
 	s := &Set{Version: 1, IDRule: IDRule{cmp.Or(idMemory, leastIDMemory), idMemory != DefaultIDMemory}, Schema: Schema{Fields: fields}}
 	for _, f := range features {
-		if err := s.add(f); err != nil {
+		if err := s.draft().add(f); err != nil {
 			return nil, err
 		}
 	}
 	return s, nil
-}
-
-// add puts a new feature in a family of this version that has room, or else in a new one.
-func (s *Set) add(f *Feature) error {
-	types := slices.Concat(f.Events, f.ReplyTo)
-	if f.ResetOn != nil {
-		types = append(types, f.ResetOn.Events...)
-	}
-	for _, name := range types {
-		if !slices.Contains(s.Types, name) {
-			s.Types = append(s.Types, name)
-		}
-	}
-	home := slices.IndexFunc(s.Families, func(family *Family) bool {
-		return family.Since == s.Version && slices.Equal(family.Features[0].By, f.By) && s.hasRoom(family, f)
-	})
-	if home < 0 {
-		if !slices.Contains(s.bySlot[:], nil) {
-			return fmt.Errorf("feature %s: the features need more than %d groups of keys", f.Name, MaxFamilies)
-		}
-		home = len(s.Families)
-		s.addFamily()
-	}
-	f.Slot, f.Index = s.Families[home].Slot, len(s.Features)
-	s.Features = append(s.Features, f)
-	return s.link(f)
-}
-
-// addFamily needs a free slot.
-func (s *Set) addFamily() *Family {
-	family := &Family{Slot: uint8(slices.Index(s.bySlot[:], nil)), Since: s.Version}
-	s.Families, s.bySlot[family.Slot] = append(s.Families, family), family
-	return family
-}
-
-func (s *Set) hasRoom(family *Family, more ...*Feature) bool {
-	operands := slices.Clone(family.Operands)
-	for _, f := range more {
-		field, _ := s.FieldNumber(f.Of)
-		if operand := (Operand{field, f.Kind == Distinct}); f.Of != "" && !slices.Contains(operands, operand) {
-			operands = append(operands, operand)
-		}
-	}
-	return len(family.Features)+placesOf(more) <= FamilySize && len(operands) <= MaxOperands
-}
-
-// link resolves a feature's names and adds it to its family.
-func (s *Set) link(f *Feature) (err error) {
-	family := s.Family(f.Slot)
-	if family == nil || !s.hasRoom(family, f) || len(f.By) == 0 || f.Bucket <= 0 || f.Kind >= KindCount ||
-		f.ResetOn != nil && !f.Kind.CanBeReset() || f.Calendar != nil && (!f.Calendar.Period.Valid() || len(f.Calendar.Offsets) == 0) {
-		return fmt.Errorf("feature %s is malformed", f.Name)
-	}
-	if len(s.Fields) > event.MaxFields || len(s.Types) > MaxTypes {
-		return fmt.Errorf("there can be at most %d fields and %d event types", event.MaxFields, MaxTypes)
-	}
-	need := func(name string) uint8 {
-		number, ok := s.FieldNumber(name)
-		if !ok {
-			err = fmt.Errorf("feature %s: field %q is not declared", f.Name, name)
-		}
-		f.Needs |= 1 << number
-		return number
-	}
-	family.By = family.By[:0]
-	for _, name := range f.By {
-		family.By = append(family.By, need(name))
-		family.ByMask |= 1 << need(name)
-	}
-	for i := range f.Where {
-		f.Where[i].number = need(f.Where[i].Field)
-	}
-	if f.Of != "" {
-		operand := Operand{need(f.Of), f.Kind == Distinct}
-		if !slices.Contains(family.Operands, operand) {
-			family.Operands = append(family.Operands, operand)
-		}
-		f.of, f.Operand = 1<<operand.Field, uint8(slices.Index(family.Operands, operand))
-	}
-	f.types = s.typeMask(f.Events)
-	f.replies = f.types | s.typeMask(f.ReplyTo)
-	f.IDMemory, f.restoring = s.idMemoryOf(f), len(s.Restoring) > 0
-	f.refillUntil = s.refillMattersUntil(f)
-	f.Step = f.step()
-	family.join(f)
-	if f.ResetOn == nil || err != nil {
-		return err
-	}
-	f.Resets = f.newResets()
-	return s.link(f.Resets)
 }
 
 // UnmarshalJSON restores a Set that encoding/json wrote.
@@ -169,7 +79,7 @@ func (s *Set) UnmarshalJSON(data []byte) error {
 		f.Index = i
 	}
 	for _, f := range s.everyFeature() {
-		if err := s.link(f); err != nil {
+		if err := s.draft().link(f); err != nil {
 			return err
 		}
 	}

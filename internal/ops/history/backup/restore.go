@@ -179,7 +179,7 @@ func (p *pass) followFeatures(ctx context.Context) (err error) {
 
 // isUntouched reports that a standby has restored nothing, and knows of no gap.
 func isUntouched(m *cluster.Map, now int64) bool {
-	gaps := m.LatestFeatures().Gaps(now, false)
+	gaps := m.LatestFeatures().History().Gaps(now, false)
 	return m.Coverage.Standby.AsOf == 0 && len(m.Coverage.Positions.Backups) == 0 && m.Coverage.GapsEnd() == 0 && gaps.Empty()
 }
 
@@ -229,7 +229,7 @@ func (p *pass) end(ctx context.Context, l *loader) error {
 // followClosing closes a standby's gaps as far as an operator has closed its source's.
 func (p *pass) followClosing(ctx context.Context) error {
 	m := p.view.Map
-	names := m.Features.MayClose(p.backup.Whole.Closed, m.Coverage.Positions.From, p.view.Clock.Millis())
+	names := m.Features.History().MayClose(p.backup.Whole.Closed, m.Coverage.Positions.From, p.view.Clock.Millis())
 	if len(names) == 0 || m.Upcoming != nil || m.Features.Backfilling || !m.Coverage.TakesFeaturesOf(m.ID, p.source) || !m.Features.Matches(p.wanted) {
 		return nil
 	}

@@ -114,14 +114,14 @@ func (w *Writer) look(ctx context.Context) (current.View, error) {
 func describe(start *cluster.Map, asOf int64, end current.View, expired bool) *whole {
 	latest := *start
 	latest.Features = start.LatestFeatures() // which the manifest has
-	before := latest.Features.Closed()
+	before := latest.Features.History().Closed()
 	w := &whole{Note: transfer.NewExportNote(&latest, asOf, expired), Life: start.Life(), Coverage: start.Coverage}
 	w.Note.AddGapsOf(start, asOf, expired)
 	w.Note.AddGapsOf(end.Map, end.Clock.Millis(), expired)
-	w.Note.Tombstones, w.Closed = nil, end.Map.LatestFeatures().Closed()
+	w.Note.Tombstones, w.Closed = nil, end.Map.LatestFeatures().History().Closed()
 	maps.DeleteFunc(w.Closed, func(name string, to int64) bool { return before[name] != to }) // the round may lack the events that filled it
 	w.Lasting.Types = latest.Features.GapsOfAll(0).Types
-	w.Lasting.Add(end.Map.LatestFeatures().SettledGaps(end.Clock.Millis()))
+	w.Lasting.Add(end.Map.LatestFeatures().History().SettledGaps(end.Clock.Millis()))
 	return w
 }
 

@@ -96,7 +96,7 @@ func (r *run) finish(ctx context.Context, book *ledger) (refusal, err error) {
 		return transfer.ErrRiskAccepted, nil
 	case !defs.Matches(r.cluster.Map.Features):
 		return errFeaturesChanged, nil
-	case defs.LacksBackupRows(view.Clock.Millis()) && !vouches(book, defs), lacksBackup(view):
+	case defs.History().LacksBackupRows(view.Clock.Millis()) && !vouches(book, defs), lacksBackup(view):
 		return errPartialRestore, nil
 	default:
 		return refusal, r.sendNote(ctx, control.Note{Gaps: book.Gaps}, defs.Version)

@@ -73,7 +73,7 @@ func (l *Loader) Load(ctx context.Context, events []*intake.Event) ([]Result, er
 func (l *Loader) noteExpired(ctx context.Context, gaps feature.Gaps, view current.View, latestEnd int64) error {
 	var note control.Note
 	for eventType, end := range gaps.Types {
-		if end > view.Map.Features.Gaps(view.Clock.Millis(), false).Types[eventType] {
+		if end > view.Map.Features.History().Gaps(view.Clock.Millis(), false).Types[eventType] {
 			note.Types.Raise(eventType, latestEnd)
 		}
 	}

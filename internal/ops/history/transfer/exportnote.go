@@ -47,8 +47,8 @@ func NewExportNote(m *cluster.Map, asOf int64, expired bool) ExportNote {
 
 // AddGapsOf widens the gaps by what a cluster's log lacks at some time.
 func (n *ExportNote) AddGapsOf(m *cluster.Map, now int64, expired bool) {
-	n.Add(m.Features.Gaps(now, expired))
-	n.Add(m.LatestFeatures().Gaps(now, expired)) // shards may let events go by these already
+	n.Add(m.Features.History().Gaps(now, expired))
+	n.Add(m.LatestFeatures().History().Gaps(now, expired)) // shards may let events go by these already
 }
 
 // AddLackOfOthers widens the gaps by what a cluster lacks of other clusters' events, since an export doesn't carry its coverage.

@@ -1,0 +1,118 @@
+package feature
+
+import (
+	"math"
+	"slices"
+
+	"example.com/velocity/internal/model/event"
+)
+
+// notYet stands for a time that is known only once the backfill has ended.
+const notYet = math.MaxInt64
+
+// derivedSlack covers events that were stamped in the future by a coordinator which didn't derive a field yet.
+const derivedSlack = 2 * Minute
+
+// An Addition is fields and event types that earlier events lack: those from two numbers on, up to the next Addition's.
+// A change that declares some makes one, and so does an import that leaves a gap.
+type Addition struct {
+	Version    uint32 `json:"version"`
+	FirstField int    `json:"first_field"`
+	FirstType  int    `json:"first_type"`
+	Derives    bool   `json:"derives,omitempty"` // one of the fields is a Network
+	At         int64  `json:"at_ms"`             // events from this time on have them
+}
+
+// Backfilled returns the definitions that follow s once every shard has replayed its log, which was whole from logFrom on.
+func (s *Set) Backfilled(logFrom, now int64) *Set {
+	next := s.successor()
+	if s.Resharding() {
+		next.Routing.Advance(next.Version)
+		next.Fenced = s.Version
+	}
+	if next.draft().dropFamilies((*Family).isReplaced) {
+		next.Fenced = s.Version
+	}
+	for i := range next.Additions {
+		if a := &next.Additions[i]; a.At == notYet && a.Derives {
+			a.At = now + derivedSlack
+		} else if a.At == notYet {
+			a.At = now
+		}
+	}
+	for _, f := range next.everyFeature() {
+		if f.AwaitsBackfill() {
+			f.WholeFrom = max(logFrom, next.History().declaredAt(f))
+		}
+	}
+	next.Backfilling, next.Progress = next.draft().endRegrouping(now) || next.Resharding(), 0
+	return next.clone()
+}
+
+// WithProgress returns s with another Progress. The two share all else.
+func (s *Set) WithProgress(percent uint8) *Set {
+	updated := *s
+	updated.Progress = percent
+	return &updated
+}
+
+// Unfilled returns the families that the backfill must fill, and how long after its time an event can matter to them.
+func (s *Set) Unfilled() (families event.FamilyMask, retention int64) {
+	for _, f := range s.shownOrToBe() {
+		if f.AwaitsBackfill() {
+			families, retention = families|1<<f.Slot, max(retention, f.Family.retention())
+		}
+	}
+	return families, retention
+}
+
+// Affected returns the families in which an event, or another copy that it hides, may count in a read as of horizon or later.
+func (s *Set) Affected(e *event.Event, horizon int64) event.FamilyMask {
+	return s.affected(e, horizon, math.MaxInt64)
+}
+
+func (s *Set) affected(e *event.Event, horizon, mostIDMemory int64) (families event.FamilyMask) {
+	for _, family := range s.Families {
+		for _, f := range family.Features {
+			if f.Takes(e.Type) && e.Time >= horizon-f.Window-f.Bucket-min(f.IDMemory, mostIDMemory) {
+				families |= 1 << family.Slot
+				break
+			}
+		}
+	}
+	return families
+}
+
+// Upgradable reports whether an event that was encoded under a version would have the same fields under s.
+func (s *Set) Upgradable(version uint32) bool {
+	return s.DescendsFrom(version) && !slices.ContainsFunc(s.Additions, func(a Addition) bool {
+		return a.Derives && a.Version > version
+	})
+}
+
+// AwaitsBackfill reports whether the log has yet to be replayed for the feature.
+func (f *Feature) AwaitsBackfill() bool { return f.WholeFrom == notYet }
+
+// Whole reports whether the feature has every event of its window at asOf.
+func (f *Feature) Whole(asOf int64) bool {
+	return !f.restoring && !f.AwaitsRefill(asOf) && (f.WholeFrom == 0 || f.WindowStart(asOf) >= f.WholeFrom)
+}
+
+// WholeAt returns the first as_of at which a feature that no longer awaits its backfill is Whole.
+func (f *Feature) WholeAt() int64 {
+	if f.Calendar != nil {
+		return f.Calendar.startFrom(f.WholeFrom)
+	}
+	return f.BucketStart(f.WholeFrom+f.Bucket-1) + f.Window
+}
+
+// Percent says how far a feature that isn't Whole has come, from 0 to 99:
+// through the backfill, and after that in covering its window.
+func (s *Set) Percent(f *Feature, asOf int64) uint8 {
+	if f.AwaitsBackfill() {
+		return s.Progress
+	} else if f.restoring || f.AwaitsRefill(asOf) {
+		return 0
+	}
+	return uint8(min(max(100*(asOf-f.WholeFrom)/max(f.WholeAt()-f.WholeFrom, 1), 0), 99))
+}

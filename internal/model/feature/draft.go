@@ -1,0 +1,103 @@
+package feature
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/velocity/internal/model/event"
+)
+
+// A draft is a Set that nobody else has yet. Only its methods add features and families, or take them away.
+type draft struct{ *Set }
+
+func (s *Set) draft() draft { return draft{s} }
+
+// add puts a new feature in a family of this version that has room, or else in a new one.
+func (d draft) add(f *Feature) error {
+	types := slices.Concat(f.Events, f.ReplyTo)
+	if f.ResetOn != nil {
+		types = append(types, f.ResetOn.Events...)
+	}
+	for _, name := range types {
+		if !slices.Contains(d.Types, name) {
+			d.Types = append(d.Types, name)
+		}
+	}
+	home := slices.IndexFunc(d.Families, func(family *Family) bool {
+		return family.Since == d.Version && slices.Equal(family.Features[0].By, f.By) && d.hasRoom(family, f)
+	})
+	if home < 0 {
+		if !slices.Contains(d.bySlot[:], nil) {
+			return fmt.Errorf("feature %s: the features need more than %d groups of keys", f.Name, MaxFamilies)
+		}
+		home = len(d.Families)
+		d.addFamily()
+	}
+	f.Slot, f.Index = d.Families[home].Slot, len(d.Features)
+	d.Features = append(d.Features, f)
+	return d.link(f)
+}
+
+// addFamily needs a free slot.
+func (d draft) addFamily() *Family {
+	family := &Family{Slot: uint8(slices.Index(d.bySlot[:], nil)), Since: d.Version}
+	d.Families, d.bySlot[family.Slot] = append(d.Families, family), family
+	return family
+}
+
+func (d draft) hasRoom(family *Family, more ...*Feature) bool {
+	operands := slices.Clone(family.Operands)
+	for _, f := range more {
+		field, _ := d.FieldNumber(f.Of)
+		if operand := (Operand{field, f.Kind == Distinct}); f.Of != "" && !slices.Contains(operands, operand) {
+			operands = append(operands, operand)
+		}
+	}
+	return len(family.Features)+placesOf(more) <= FamilySize && len(operands) <= MaxOperands
+}
+
+// link resolves a feature's names and adds it to its family.
+func (d draft) link(f *Feature) (err error) {
+	family := d.Family(f.Slot)
+	if family == nil || !d.hasRoom(family, f) || len(f.By) == 0 || f.Bucket <= 0 || f.Kind >= KindCount ||
+		f.ResetOn != nil && !f.Kind.CanBeReset() || f.Calendar != nil && (!f.Calendar.Period.Valid() || len(f.Calendar.Offsets) == 0) {
+		return fmt.Errorf("feature %s is malformed", f.Name)
+	}
+	if len(d.Fields) > event.MaxFields || len(d.Types) > MaxTypes {
+		return fmt.Errorf("there can be at most %d fields and %d event types", event.MaxFields, MaxTypes)
+	}
+	need := func(name string) uint8 {
+		number, ok := d.FieldNumber(name)
+		if !ok {
+			err = fmt.Errorf("feature %s: field %q is not declared", f.Name, name)
+		}
+		f.Needs |= 1 << number
+		return number
+	}
+	family.By = family.By[:0]
+	for _, name := range f.By {
+		family.By = append(family.By, need(name))
+		family.ByMask |= 1 << need(name)
+	}
+	for i := range f.Where {
+		f.Where[i].number = need(f.Where[i].Field)
+	}
+	if f.Of != "" {
+		operand := Operand{need(f.Of), f.Kind == Distinct}
+		if !slices.Contains(family.Operands, operand) {
+			family.Operands = append(family.Operands, operand)
+		}
+		f.of, f.Operand = 1<<operand.Field, uint8(slices.Index(family.Operands, operand))
+	}
+	f.types = d.typeMask(f.Events)
+	f.replies = f.types | d.typeMask(f.ReplyTo)
+	f.IDMemory, f.restoring = d.idMemoryOf(f), len(d.Restoring) > 0
+	f.refillUntil = d.refillMattersUntil(f)
+	f.Step = f.step()
+	family.join(f)
+	if f.ResetOn == nil || err != nil {
+		return err
+	}
+	f.Resets = f.newResets()
+	return d.link(f.Resets)
+}
