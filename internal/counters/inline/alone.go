@@ -1,11 +1,13 @@
 package inline
 
 import (
+	"math"
 	"math/bits"
 
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/prefetch"
 )
 
 // fewRecords stay in a core's own cache.
@@ -17,7 +19,9 @@ type Alone struct {
 	residents residents
 	command   Command
 	touch     touch
-	kept      int // the records that the last sweep left
+	kept      int   // the records that the last sweep left
+	soonest   int64 // the earliest expiry that it found among the last key's
+	lines     prefetch.Burst
 }
 
 // NewAlone returns a worker that has no record.
@@ -25,6 +29,14 @@ func NewAlone(rules *record.Rules) *Alone {
 	a := &Alone{command: Command{Setting: &Setting{Rules: rules}, Reading: ScoredValues}}
 	a.residents.Setting = a.command.Setting
 	return a
+}
+
+// Expect brings the places of a later copy's members into the CPU's cache.
+func (a *Alone) Expect(c *record.Change) {
+	for m := c.Shape.Leads(c.Features); m != 0; m &= m - 1 {
+		a.residents.table.prefetchSlot(&a.lines, a.residents.Rules.Member(c, uint8(bits.TrailingZeros8(m))))
+	}
+	a.lines.Issue()
 }
 
 // Score counts a copy, and appends the wire.Figures of its reply. On one key, asOf must never fall.
@@ -45,17 +57,26 @@ func (a *Alone) Score(dst []byte, c *record.Change, verdict *ids.Verdict, asOf i
 func (a *Alone) sweep(newKey bool) {
 	rs := &a.residents
 	if newKey {
-		rs.Epoch++
+		rs.Epoch, a.soonest = rs.Epoch+1, 0
 	}
 	if newKey && a.kept > fewRecords {
 		a.Free()
-	} else if rs.table.keys > 2*a.kept+fewRecords {
+	} else if rs.table.keys > 2*a.kept+fewRecords && a.soonest <= rs.Horizon {
+		a.soonest = math.MaxInt64
 		for i := range rs.table.parts {
 			rs.table.removeAllIf(&rs.table.parts[i], func(_ event.Hash, e entry) bool {
-				return e.stamp() != rs.stamp() || rs.Rules.ShapeOf(e.record()).Until(record.Newest(e.record())) <= rs.Horizon
+				if e.stamp() != rs.stamp() {
+					return true
+				}
+				until := rs.Rules.ShapeOf(e.record()).Until(record.Newest(e.record()))
+				a.soonest = min(a.soonest, until)
+				return until <= rs.Horizon
 			})
 		}
 		a.kept = rs.table.keys
+		if a.kept < fewRecords { // too few to go by
+			a.soonest = 0
+		}
 	}
 }
 

@@ -148,11 +148,13 @@ func (b *Backtest) pass(ctx context.Context, name string, from *sorter, newStage
 		group.Go(func() error {
 			s, m := newStage(), merger{sorter: from, progress: &progress.done}
 			for turn := taken.Add(1) - 1; turn < parts; turn = taken.Add(1) - 1 {
-				each := m.each
-				if from.sizeOf(turns[turn]) > from.size/int64(b.workers) { // the other workers will end first
-					each = m.eachAhead
+				var err error
+				if part := turns[turn]; from.sizeOf(part) > from.size/int64(b.workers) { // the other workers will end first
+					err = m.eachAhead(ctx, part, s)
+				} else {
+					err = m.each(ctx, part, s.take)
 				}
-				if err := each(ctx, turns[turn], s.take); err != nil {
+				if err != nil {
 					return err
 				}
 			}

@@ -17,9 +17,9 @@ type counter struct {
 	worker  *inline.Alone
 	ledger  *ledger // nil unless the key needs one
 
-	own     record.Change
-	verdict ids.Verdict
-	body    []byte
+	own, later record.Change
+	verdict    ids.Verdict
+	body       []byte
 }
 
 func newCounter(rules *record.Rules, places spread, figures *sorter) *counter {
@@ -51,6 +51,13 @@ func (c *counter) take(o order, touch []byte) error {
 		c.correct(verdict, o.arrived)
 	}
 	return c.figures.add(c.places.figures(o.place), c.body)
+}
+
+func (c *counter) expect(o order, touch []byte) {
+	if len(touch) > 0 {
+		readTouch(new(codec.NewReader(touch)), &c.later, o.group, c.rules)
+		c.worker.Expect(&c.later)
+	}
 }
 
 // correct enters the last touch in the ledger, and reads it again if an extreme was unsure.

@@ -112,8 +112,8 @@ func (m *merger) each(ctx context.Context, part int, visit func(order, []byte) e
 	return cmp.Or(err, ctx.Err())
 }
 
-// eachAhead is each with the merging on another goroutine.
-func (m *merger) eachAhead(ctx context.Context, part int, visit func(order, []byte) error) (err error) {
+// eachAhead is each with the merging on another goroutine. A stage that can expect items is shown each batch beforehand.
+func (m *merger) eachAhead(ctx context.Context, part int, s stage) (err error) {
 	const ahead = 16 // batches
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -134,10 +134,14 @@ func (m *merger) eachAhead(ctx context.Context, part int, visit func(order, []by
 		})
 		merged <- rooms[turn]
 	}()
+	planner, plans := s.(interface{ expect(order, []byte) })
 	for items := range merged {
+		for later := items; plans && len(later) > 0; later = later[sizeOf(later):] {
+			planner.expect(orderOf(later), later[headSize:sizeOf(later)])
+		}
 		for len(items) > 0 && err == nil {
 			size := sizeOf(items)
-			err, items = visit(orderOf(items), items[headSize:size:size]), items[size:]
+			err, items = s.take(orderOf(items), items[headSize:size:size]), items[size:]
 		}
 		if err != nil {
 			cancel()
