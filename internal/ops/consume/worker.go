@@ -19,6 +19,8 @@ const (
 	// callTimeout is long, so that calls wait their turn at a busy cluster.
 	callTimeout = 10 * time.Second
 	retryPause  = 250 * time.Millisecond
+	// callsTogether share frames.
+	callsTogether = 256
 )
 
 // A worker stores one batch at a time, and reuses its memory.
@@ -124,11 +126,8 @@ func (w *worker) try(ctx context.Context, items []*item) (pending []*item) {
 
 func (w *worker) recordLive(ctx context.Context, items []*item) (pending []*item) {
 	w.waiting.Store(int64(len(items)) + 1)
-	for _, it := range items {
-		if err := w.Live.StartRecord(&it.call, &it.event); err != nil {
-			it.call.Reply = client.Reply{Mistake: err}
-			w.takeReply(nil)
-		}
+	for some := range slices.Chunk(items, callsTogether) {
+		w.Live.Together(func() { w.start(some) })
 	}
 	w.takeReply(nil)
 	select {
@@ -136,6 +135,15 @@ func (w *worker) recordLive(ctx context.Context, items []*item) (pending []*item
 		return slices.DeleteFunc(items, w.settle)
 	case <-ctx.Done():
 		return items
+	}
+}
+
+func (w *worker) start(items []*item) {
+	for _, it := range items {
+		if err := w.Live.StartRecord(&it.call, &it.event); err != nil {
+			it.call.Reply = client.Reply{Mistake: err}
+			w.takeReply(nil)
+		}
 	}
 }
 
