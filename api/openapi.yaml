@@ -139,7 +139,7 @@ paths:
                 required: [over_ms, keys, missing_shards]
                 properties:
                   over_ms: { type: integer }
-                  missing_shards: { type: array, items: { type: integer }, description: The shards for which no leader answered. }
+                  missing_shards: { type: array, items: { type: integer }, description: The shards for which no replica answered. }
                   keys:
                     type: array
                     items:

@@ -51,6 +51,7 @@ type Client struct {
 	observe Observer
 	totals  *totals
 	closed  atomic.Bool
+	dialed  Options
 }
 
 // An Observer sees each reply and how long it took, for metrics. It must not block or keep the reply.
@@ -78,7 +79,7 @@ func DialOn(ctx context.Context, o Options, thread host.Rounds) (*Client, error)
 	if err != nil {
 		return nil, fmt.Errorf("velocity: %w", err)
 	}
-	return &Client{cluster: p, observe: o.Observe, totals: counted}, nil
+	return &Client{cluster: p, observe: o.Observe, totals: counted, dialed: o}, nil
 }
 
 // Over is how a Velocity node makes a Client of the connections that it already has. Applications use [Dial].

@@ -37,7 +37,7 @@ func (c *topCommand) Run(ctx context.Context) error {
 	if err := c.print(top, func() { printTop(top) }); err != nil || len(top.Missing) == 0 {
 		return err
 	}
-	return fmt.Errorf(`that leaves out shard %s, for which no leader answered; see "velocity status"`, shardAndOthers(top.Missing[0], len(top.Missing)))
+	return fmt.Errorf(`that leaves out shard %s, for which no replica answered; see "velocity status"`, shardAndOthers(top.Missing[0], len(top.Missing)))
 }
 
 func printTop(top *admin.Top) {

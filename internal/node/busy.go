@@ -8,12 +8,12 @@ import (
 	"example.com/velocity/internal/replica/inspect"
 )
 
-// BusyKeys answers a query for each shard that the node leads, so that a cluster samples each once.
+// BusyKeys answers a query for each shard that the node leads, or that has no leader. So a cluster normally samples each once.
 func (o Operator) BusyKeys(ctx context.Context, q inspect.BusyQuery) map[cluster.ShardID][]inspect.BusyKey {
 	found := map[cluster.ShardID][]inspect.BusyKey{}
 	status := host.Await(o.loop(), o.node.Status)
 	for _, s := range status.Shards {
-		if s.Shard == cluster.Control || s.Leader != status.ID {
+		if s.Shard == cluster.Control || s.Leader != status.ID && s.Leader != 0 && !q.Followers {
 			continue
 		}
 		var keys []inspect.BusyKey

@@ -42,6 +42,7 @@ type entrance struct {
 	fronts       *realhost.Fronts
 	accounts     *accounts
 	draining     atomic.Bool
+	top          grpcapi.TopFunc // nil in a proxy
 
 	// These are set by open.
 	port     *port
@@ -90,6 +91,7 @@ func listen(addr *net.TCPAddr) (listener net.Listener, err error) {
 func (e *entrance) open(listener net.Listener, routes *http.ServeMux, routable func() bool, serveLink func(*connection)) {
 	e.stopping, e.stop = context.WithCancel(context.Background())
 	e.rpc = grpcapi.New(routable)
+	e.rpc.ServeTop(e.top)
 	e.startWeb(routes)
 	places := newPlaces(descriptorLimit(), e.memory, e.credentials != nil)
 	e.port = newPort(listener, e.credentials, places, protocols{link: serveLink, http2: e.serveHTTP2}, e.quiet)

@@ -36,6 +36,7 @@ func (s *server) routes(others *admin.Client) *http.ServeMux {
 		Self: s.id, Version: s.Version, Node: local, Others: others, ChangeMap: local.ChangeMap, Audited: s.metrics.ObserveAudit,
 		Explainer: s.operator, Hasher: event.NewHasher(s.Secret), Log: s.Log,
 	})
+	s.top = topOverGRPC(operations)
 	mount(admin.ExplainPath, security.Read, s.buffered(s.adminAction(operations)))
 	mount(admin.TopPath, security.Read, operations) // it isn't logged, since its field could be an identifier by mistake
 	mount(admin.Prefix, security.Admin, s.adminAction(operations))

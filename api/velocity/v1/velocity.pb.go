@@ -858,6 +858,194 @@ func (x *Error) GetMessage() string {
 	return ""
 }
 
+type TopRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only the keys that have this field.
+	Field string `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
+	// How many keys of each kind, up to 100. The default is 5.
+	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TopRequest) Reset() {
+	*x = TopRequest{}
+	mi := &file_velocity_v1_velocity_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TopRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TopRequest) ProtoMessage() {}
+
+func (x *TopRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_velocity_v1_velocity_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TopRequest.ProtoReflect.Descriptor instead.
+func (*TopRequest) Descriptor() ([]byte, []int) {
+	return file_velocity_v1_velocity_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *TopRequest) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
+func (x *TopRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type TopResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time that the rates are of.
+	OverMs int64 `protobuf:"varint,1,opt,name=over_ms,json=overMs,proto3" json:"over_ms,omitempty"`
+	// Busiest first.
+	Keys []*BusyKey `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The shards for which no replica answered.
+	MissingShards []uint32 `protobuf:"varint,3,rep,packed,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TopResponse) Reset() {
+	*x = TopResponse{}
+	mi := &file_velocity_v1_velocity_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TopResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TopResponse) ProtoMessage() {}
+
+func (x *TopResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_velocity_v1_velocity_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TopResponse.ProtoReflect.Descriptor instead.
+func (*TopResponse) Descriptor() ([]byte, []int) {
+	return file_velocity_v1_velocity_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *TopResponse) GetOverMs() int64 {
+	if x != nil {
+		return x.OverMs
+	}
+	return 0
+}
+
+func (x *TopResponse) GetKeys() []*BusyKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *TopResponse) GetMissingShards() []uint32 {
+	if x != nil {
+		return x.MissingShards
+	}
+	return nil
+}
+
+type BusyKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key's fields.
+	By []string `protobuf:"bytes,1,rep,name=by,proto3" json:"by,omitempty"`
+	// For each of them, a label or an identifier's hash, as exports have it.
+	Key       []string `protobuf:"bytes,2,rep,name=key,proto3" json:"key,omitempty"`
+	PerSecond float64  `protobuf:"fixed64,3,opt,name=per_second,json=perSecond,proto3" json:"per_second,omitempty"`
+	// Those of a few of its events.
+	Ids           []string `protobuf:"bytes,4,rep,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BusyKey) Reset() {
+	*x = BusyKey{}
+	mi := &file_velocity_v1_velocity_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BusyKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BusyKey) ProtoMessage() {}
+
+func (x *BusyKey) ProtoReflect() protoreflect.Message {
+	mi := &file_velocity_v1_velocity_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BusyKey.ProtoReflect.Descriptor instead.
+func (*BusyKey) Descriptor() ([]byte, []int) {
+	return file_velocity_v1_velocity_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *BusyKey) GetBy() []string {
+	if x != nil {
+		return x.By
+	}
+	return nil
+}
+
+func (x *BusyKey) GetKey() []string {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *BusyKey) GetPerSecond() float64 {
+	if x != nil {
+		return x.PerSecond
+	}
+	return 0
+}
+
+func (x *BusyKey) GetIds() []string {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 var File_velocity_v1_velocity_proto protoreflect.FileDescriptor
 
 const file_velocity_v1_velocity_proto_rawDesc = "" +
@@ -924,7 +1112,21 @@ const file_velocity_v1_velocity_proto_rawDesc = "" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\tR\amessage*`\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\"8\n" +
+	"\n" +
+	"TopRequest\x12\x14\n" +
+	"\x05field\x18\x01 \x01(\tR\x05field\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"w\n" +
+	"\vTopResponse\x12\x17\n" +
+	"\aover_ms\x18\x01 \x01(\x03R\x06overMs\x12(\n" +
+	"\x04keys\x18\x02 \x03(\v2\x14.velocity.v1.BusyKeyR\x04keys\x12%\n" +
+	"\x0emissing_shards\x18\x03 \x03(\rR\rmissingShards\"\\\n" +
+	"\aBusyKey\x12\x0e\n" +
+	"\x02by\x18\x01 \x03(\tR\x02by\x12\x10\n" +
+	"\x03key\x18\x02 \x03(\tR\x03key\x12\x1d\n" +
+	"\n" +
+	"per_second\x18\x03 \x01(\x01R\tperSecond\x12\x10\n" +
+	"\x03ids\x18\x04 \x03(\tR\x03ids*`\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eOUTCOME_STORED\x10\x01\x12\x13\n" +
@@ -934,11 +1136,12 @@ const file_velocity_v1_velocity_proto_rawDesc = "" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tSTATUS_OK\x10\x01\x12\x10\n" +
 	"\fSTATUS_STALE\x10\x02\x12\x16\n" +
-	"\x12STATUS_UNAVAILABLE\x10\x032\xde\x01\n" +
+	"\x12STATUS_UNAVAILABLE\x10\x032\x98\x02\n" +
 	"\x0fVelocityService\x12A\n" +
 	"\x06Record\x12\x1a.velocity.v1.RecordRequest\x1a\x1b.velocity.v1.RecordResponse\x12A\n" +
 	"\x06Counts\x12\x1a.velocity.v1.CountsRequest\x1a\x1b.velocity.v1.CountsResponse\x12E\n" +
-	"\x06Stream\x12\x1a.velocity.v1.StreamRequest\x1a\x1b.velocity.v1.StreamResponse(\x010\x01B1Z/example.com/velocity/api/velocity/v1;velocityv1b\x06proto3"
+	"\x06Stream\x12\x1a.velocity.v1.StreamRequest\x1a\x1b.velocity.v1.StreamResponse(\x010\x01\x128\n" +
+	"\x03Top\x12\x17.velocity.v1.TopRequest\x1a\x18.velocity.v1.TopResponseB1Z/example.com/velocity/api/velocity/v1;velocityv1b\x06proto3"
 
 var (
 	file_velocity_v1_velocity_proto_rawDescOnce sync.Once
@@ -953,7 +1156,7 @@ func file_velocity_v1_velocity_proto_rawDescGZIP() []byte {
 }
 
 var file_velocity_v1_velocity_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_velocity_v1_velocity_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_velocity_v1_velocity_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_velocity_v1_velocity_proto_goTypes = []any{
 	(Outcome)(0),           // 0: velocity.v1.Outcome
 	(Status)(0),            // 1: velocity.v1.Status
@@ -966,15 +1169,18 @@ var file_velocity_v1_velocity_proto_goTypes = []any{
 	(*Feature)(nil),        // 8: velocity.v1.Feature
 	(*Warning)(nil),        // 9: velocity.v1.Warning
 	(*Error)(nil),          // 10: velocity.v1.Error
-	nil,                    // 11: velocity.v1.RecordRequest.FieldsEntry
-	nil,                    // 12: velocity.v1.CountsRequest.FieldsEntry
+	(*TopRequest)(nil),     // 11: velocity.v1.TopRequest
+	(*TopResponse)(nil),    // 12: velocity.v1.TopResponse
+	(*BusyKey)(nil),        // 13: velocity.v1.BusyKey
+	nil,                    // 14: velocity.v1.RecordRequest.FieldsEntry
+	nil,                    // 15: velocity.v1.CountsRequest.FieldsEntry
 }
 var file_velocity_v1_velocity_proto_depIdxs = []int32{
-	11, // 0: velocity.v1.RecordRequest.fields:type_name -> velocity.v1.RecordRequest.FieldsEntry
+	14, // 0: velocity.v1.RecordRequest.fields:type_name -> velocity.v1.RecordRequest.FieldsEntry
 	0,  // 1: velocity.v1.RecordResponse.outcome:type_name -> velocity.v1.Outcome
 	8,  // 2: velocity.v1.RecordResponse.features:type_name -> velocity.v1.Feature
 	9,  // 3: velocity.v1.RecordResponse.warnings:type_name -> velocity.v1.Warning
-	12, // 4: velocity.v1.CountsRequest.fields:type_name -> velocity.v1.CountsRequest.FieldsEntry
+	15, // 4: velocity.v1.CountsRequest.fields:type_name -> velocity.v1.CountsRequest.FieldsEntry
 	8,  // 5: velocity.v1.CountsResponse.features:type_name -> velocity.v1.Feature
 	9,  // 6: velocity.v1.CountsResponse.warnings:type_name -> velocity.v1.Warning
 	2,  // 7: velocity.v1.StreamRequest.record:type_name -> velocity.v1.RecordRequest
@@ -983,17 +1189,20 @@ var file_velocity_v1_velocity_proto_depIdxs = []int32{
 	5,  // 10: velocity.v1.StreamResponse.counts:type_name -> velocity.v1.CountsResponse
 	10, // 11: velocity.v1.StreamResponse.error:type_name -> velocity.v1.Error
 	1,  // 12: velocity.v1.Feature.status:type_name -> velocity.v1.Status
-	2,  // 13: velocity.v1.VelocityService.Record:input_type -> velocity.v1.RecordRequest
-	4,  // 14: velocity.v1.VelocityService.Counts:input_type -> velocity.v1.CountsRequest
-	6,  // 15: velocity.v1.VelocityService.Stream:input_type -> velocity.v1.StreamRequest
-	3,  // 16: velocity.v1.VelocityService.Record:output_type -> velocity.v1.RecordResponse
-	5,  // 17: velocity.v1.VelocityService.Counts:output_type -> velocity.v1.CountsResponse
-	7,  // 18: velocity.v1.VelocityService.Stream:output_type -> velocity.v1.StreamResponse
-	16, // [16:19] is the sub-list for method output_type
-	13, // [13:16] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 13: velocity.v1.TopResponse.keys:type_name -> velocity.v1.BusyKey
+	2,  // 14: velocity.v1.VelocityService.Record:input_type -> velocity.v1.RecordRequest
+	4,  // 15: velocity.v1.VelocityService.Counts:input_type -> velocity.v1.CountsRequest
+	6,  // 16: velocity.v1.VelocityService.Stream:input_type -> velocity.v1.StreamRequest
+	11, // 17: velocity.v1.VelocityService.Top:input_type -> velocity.v1.TopRequest
+	3,  // 18: velocity.v1.VelocityService.Record:output_type -> velocity.v1.RecordResponse
+	5,  // 19: velocity.v1.VelocityService.Counts:output_type -> velocity.v1.CountsResponse
+	7,  // 20: velocity.v1.VelocityService.Stream:output_type -> velocity.v1.StreamResponse
+	12, // 21: velocity.v1.VelocityService.Top:output_type -> velocity.v1.TopResponse
+	18, // [18:22] is the sub-list for method output_type
+	14, // [14:18] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_velocity_v1_velocity_proto_init() }
@@ -1018,7 +1227,7 @@ func file_velocity_v1_velocity_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_velocity_v1_velocity_proto_rawDesc), len(file_velocity_v1_velocity_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

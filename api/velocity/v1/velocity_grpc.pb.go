@@ -24,6 +24,7 @@ const (
 	VelocityService_Record_FullMethodName = "/velocity.v1.VelocityService/Record"
 	VelocityService_Counts_FullMethodName = "/velocity.v1.VelocityService/Counts"
 	VelocityService_Stream_FullMethodName = "/velocity.v1.VelocityService/Stream"
+	VelocityService_Top_FullMethodName    = "/velocity.v1.VelocityService/Top"
 )
 
 // VelocityServiceClient is the client API for VelocityService service.
@@ -41,6 +42,8 @@ type VelocityServiceClient interface {
 	Counts(ctx context.Context, in *CountsRequest, opts ...grpc.CallOption) (*CountsResponse, error)
 	// Carries many requests at once. Each is answered as soon as it is ready, so replies may overtake each other.
 	Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[StreamRequest, StreamResponse], error)
+	// Lists the busiest keys. It samples the last few seconds of the log, so it is for people, not for scoring. A proxy doesn't serve it.
+	Top(ctx context.Context, in *TopRequest, opts ...grpc.CallOption) (*TopResponse, error)
 }
 
 type velocityServiceClient struct {
@@ -84,6 +87,16 @@ func (c *velocityServiceClient) Stream(ctx context.Context, opts ...grpc.CallOpt
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type VelocityService_StreamClient = grpc.BidiStreamingClient[StreamRequest, StreamResponse]
 
+func (c *velocityServiceClient) Top(ctx context.Context, in *TopRequest, opts ...grpc.CallOption) (*TopResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TopResponse)
+	err := c.cc.Invoke(ctx, VelocityService_Top_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // VelocityServiceServer is the server API for VelocityService service.
 // All implementations must embed UnimplementedVelocityServiceServer
 // for forward compatibility.
@@ -99,6 +112,8 @@ type VelocityServiceServer interface {
 	Counts(context.Context, *CountsRequest) (*CountsResponse, error)
 	// Carries many requests at once. Each is answered as soon as it is ready, so replies may overtake each other.
 	Stream(grpc.BidiStreamingServer[StreamRequest, StreamResponse]) error
+	// Lists the busiest keys. It samples the last few seconds of the log, so it is for people, not for scoring. A proxy doesn't serve it.
+	Top(context.Context, *TopRequest) (*TopResponse, error)
 	mustEmbedUnimplementedVelocityServiceServer()
 }
 
@@ -117,6 +132,9 @@ func (UnimplementedVelocityServiceServer) Counts(context.Context, *CountsRequest
 }
 func (UnimplementedVelocityServiceServer) Stream(grpc.BidiStreamingServer[StreamRequest, StreamResponse]) error {
 	return status.Error(codes.Unimplemented, "method Stream not implemented")
+}
+func (UnimplementedVelocityServiceServer) Top(context.Context, *TopRequest) (*TopResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Top not implemented")
 }
 func (UnimplementedVelocityServiceServer) mustEmbedUnimplementedVelocityServiceServer() {}
 func (UnimplementedVelocityServiceServer) testEmbeddedByValue()                         {}
@@ -182,6 +200,24 @@ func _VelocityService_Stream_Handler(srv interface{}, stream grpc.ServerStream) 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type VelocityService_StreamServer = grpc.BidiStreamingServer[StreamRequest, StreamResponse]
 
+func _VelocityService_Top_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TopRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VelocityServiceServer).Top(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: VelocityService_Top_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VelocityServiceServer).Top(ctx, req.(*TopRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // VelocityService_ServiceDesc is the grpc.ServiceDesc for VelocityService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -196,6 +232,10 @@ var VelocityService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Counts",
 			Handler:    _VelocityService_Counts_Handler,
+		},
+		{
+			MethodName: "Top",
+			Handler:    _VelocityService_Top_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -18,6 +18,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/ops/current"
+	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/server/httpapi"
 )
 
@@ -101,8 +102,14 @@ type handler struct {
 	sampling   sync.Mutex // held while the cluster is asked for its busiest keys
 }
 
+// A Handler also finds the busiest keys for callers that don't use HTTP.
+type Handler interface {
+	http.Handler
+	Top(context.Context, inspect.BusyQuery) (*Top, error)
+}
+
 // NewHandler serves the paths under Prefix, ExplainPath and TopPath. Authentication is the server's job.
-func NewHandler(config Config) http.Handler {
+func NewHandler(config Config) Handler {
 	h := &handler{Config: config, prover: Prover{config.Self, config.Node, config.Others}, explaining: make(chan struct{}, explainsAtOnce)}
 	mux := http.NewServeMux()
 	mux.Handle("GET "+mapPath, reply(func(*http.Request) (*cluster.Map, error) { return h.Node.Map(), nil }))
@@ -150,7 +157,10 @@ func NewHandler(config Config) http.Handler {
 	mux.Handle("POST "+localAcceptRiskPath, onReplica(h, func(_ *http.Request, shard cluster.ShardID) (done, error) {
 		return done{}, h.Node.AcceptRisk(shard)
 	}))
-	return mux
+	return struct {
+		*handler
+		*http.ServeMux
+	}{h, mux}
 }
 
 // done is the reply of an action that has nothing to report.

@@ -3,7 +3,6 @@ package admin
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -27,11 +26,11 @@ const (
 type Top struct {
 	OverMS int64             `json:"over_ms"`
 	Keys   []inspect.BusyKey `json:"keys"`
-	// Missing has the shards for which no leader answered.
+	// Missing has the shards for which no replica answered.
 	Missing []cluster.ShardID `json:"missing_shards"`
 }
 
-// BusyKeys are those of the shards that one node leads.
+// BusyKeys are those that one node has found.
 type BusyKeys = map[cluster.ShardID][]inspect.BusyKey
 
 // Top asks for the busiest keys. A zero limit is the default.
@@ -41,16 +40,22 @@ func (c *Client) Top(ctx context.Context, q inspect.BusyQuery) (*Top, error) {
 }
 
 func encodeBusyQuery(q inspect.BusyQuery) string {
-	return "?" + url.Values{"field": {q.Field}, "limit": {strconv.Itoa(q.Limit)}}.Encode()
+	return "?" + url.Values{"field": {q.Field}, "limit": {strconv.Itoa(q.Limit)}, "followers": {strconv.FormatBool(q.Followers)}}.Encode()
 }
 
-func (h *handler) readBusyQuery(r *http.Request) (inspect.BusyQuery, error) {
-	q := inspect.BusyQuery{Field: r.URL.Query().Get("field"), Limit: defaultBusyKeys}
-	if text := r.URL.Query().Get("limit"); text != "" && text != "0" {
-		q.Limit, _ = strconv.Atoi(text) // it is out of range if that fails
+func readBusyQuery(r *http.Request) inspect.BusyQuery {
+	limit, err := strconv.Atoi(cmp.Or(r.URL.Query().Get("limit"), "0"))
+	if err != nil {
+		limit = -1
 	}
+	return inspect.BusyQuery{Field: r.URL.Query().Get("field"), Limit: limit}
+}
+
+// checkBusyQuery also fills in the default limit.
+func (h *handler) checkBusyQuery(q inspect.BusyQuery) (inspect.BusyQuery, error) {
+	q.Limit = cmp.Or(q.Limit, defaultBusyKeys)
 	if q.Limit < 1 || q.Limit > mostBusyKeys {
-		return q, fmt.Errorf("%w: limit must be from 1 to %d", errInvalid, mostBusyKeys)
+		return q, intake.Errorf(intake.InvalidRequest, "limit", "limit must be from 1 to %d", mostBusyKeys)
 	}
 	var fields []string
 	for _, f := range h.Node.Map().Features.Features {
@@ -63,22 +68,38 @@ func (h *handler) readBusyQuery(r *http.Request) (inspect.BusyQuery, error) {
 }
 
 func (h *handler) top(r *http.Request) (*Top, error) {
+	if err := CheckCluster(h.Node.Map(), r); err != nil {
+		return nil, err
+	}
+	return h.Top(r.Context(), readBusyQuery(r))
+}
+
+func (h *handler) Top(ctx context.Context, q inspect.BusyQuery) (*Top, error) {
 	m := h.Node.Map()
-	q, err := h.readBusyQuery(r)
-	if err := cmp.Or(CheckCluster(m, r), err); err != nil {
+	q, err := h.checkBusyQuery(q)
+	if err != nil {
 		return nil, err
 	}
 	h.sampling.Lock()
 	defer h.sampling.Unlock()
-	if err := r.Context().Err(); err != nil {
+	ask := func() []BusyKeys {
+		found, _ := AskAll(ctx, h.Others, m, h.Self, localTopPath+encodeBusyQuery(q), func() BusyKeys { return h.Explainer.BusyKeys(ctx, q) })
+		return found
+	}
+	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	found, _ := AskAll(r.Context(), h.Others, m, h.Self, localTopPath+encodeBusyQuery(q), func() BusyKeys { return h.Explainer.BusyKeys(r.Context(), q) })
-	return TopOf(m, found, q.Limit), nil
+	top := TopOf(m, ask(), q.Limit)
+	if len(top.Missing) > 0 { // a leader may have gone without its followers' knowing yet
+		q.Followers = true
+		top = TopOf(m, ask(), q.Limit)
+	}
+	return top, nil
 }
 
 func (h *handler) localTop(r *http.Request) (BusyKeys, error) {
-	q, err := h.readBusyQuery(r)
+	q, err := h.checkBusyQuery(readBusyQuery(r))
+	q.Followers = r.URL.Query().Get("followers") == "true"
 	if err != nil {
 		return nil, err
 	}

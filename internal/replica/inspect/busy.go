@@ -26,6 +26,8 @@ const (
 type BusyQuery struct {
 	Field string
 	Limit int
+	// Followers asks every replica, and not only each shard's leader.
+	Followers bool
 }
 
 // A BusyKey is a key that has had many events lately.

@@ -77,6 +77,10 @@ func (s *Server) open(conn *h2.Conn, head *h2.Head, caller Caller) (err error) {
 		return openUnary(conn, &t, countsRequest)
 	case pb.VelocityService_Stream_FullMethodName:
 		return openStream(conn, &t)
+	case pb.VelocityService_Top_FullMethodName:
+		if err := t.authorize(countsRequest); err != nil {
+			return err
+		}
 	}
 	return s.openStandard(conn, head.Path, &t)
 }
