@@ -73,7 +73,7 @@ func (c timed) load(name string) {
 }
 
 func newPlace(b *testing.B) string {
-	place := must.Get(os.MkdirTemp(*backupDir, "backup"))
+	place := must.Get(os.MkdirTemp(*backupDir, "backup")) //nolint:usetesting // it is on another disk
 	b.Cleanup(func() { must.Succeed(b, os.RemoveAll(place)) })
 	return place
 }
