@@ -3,6 +3,8 @@ package inline
 import (
 	"cmp"
 	"slices"
+
+	"example.com/velocity/internal/platform/offheap"
 )
 
 // A free place serves only records of its own class, so records that grow together leave their former places unused.
@@ -36,7 +38,17 @@ func (h *heap) startEmptying() {
 			chunks = append(chunks, ref(i))
 		}
 	}
-	slices.SortStableFunc(chunks, func(a, b ref) int { return cmp.Compare(h.uses[a].bytes, h.uses[b].bytes) })
+	// Eviction leaves all about equally full. Among those the highest go first, so that whole huge pages come free.
+	mean := int32(chunkSize * h.bytes / (h.bytes + h.unused))
+	fullness := func(chunk ref) int32 {
+		if bytes := h.uses[chunk].bytes; bytes < mean/2 || bytes > (mean+3*chunkSize)/4 {
+			return bytes
+		}
+		return mean
+	}
+	slices.SortStableFunc(chunks, func(a, b ref) int {
+		return cmp.Or(cmp.Compare(fullness(a), fullness(b)), cmp.Compare(offheap.Height(h.chunks[b]), offheap.Height(h.chunks[a])), cmp.Compare(h.uses[a].bytes, h.uses[b].bytes))
+	})
 	clear(h.free[:])
 	h.vacated = 0
 	var moved int64

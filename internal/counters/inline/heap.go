@@ -84,7 +84,7 @@ func (h *heap) addChunk() (r ref) {
 	} else {
 		h.chunks, h.uses = append(h.chunks, nil), append(h.uses, chunkUse{})
 	}
-	h.chunks[r>>chunkBits], h.unused = offheap.Make[byte](offheap.ForRequests, chunkSize), h.unused+chunkSize
+	h.chunks[r>>chunkBits], h.unused = offheap.Make[byte](offheap.ForRecords, chunkSize), h.unused+chunkSize
 	return r
 }
 

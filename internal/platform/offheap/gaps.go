@@ -37,3 +37,20 @@ func (g *gaps) give(first, pages int) {
 	}
 	*g = slices.Replace(*g, from, to, freed)
 }
+
+// aligned counts the free ranges of so many pages that start at a multiple of that, and returns the start of the last.
+func (g *gaps) aligned(pages int) (count, last int) {
+	for _, r := range *g {
+		if within := r.end/pages - (r.first+pages-1)/pages; within > 0 {
+			count, last = count+within, (r.end/pages-1)*pages
+		}
+	}
+	return count, last
+}
+
+// cut takes a range of pages that is free.
+func (g *gaps) cut(first, pages int) {
+	i := slices.IndexFunc(*g, func(r run) bool { return r.end > first })
+	left := slices.DeleteFunc([]run{{(*g)[i].first, first}, {first + pages, (*g)[i].end}}, func(r run) bool { return r.first == r.end })
+	*g = slices.Replace(*g, i, i+1, left...)
+}

@@ -19,3 +19,5 @@ func advise(from, size, advice uintptr) {
 
 func preferHugePages(from, size uintptr)  { advise(from, size, syscall.MADV_HUGEPAGE) }
 func preferSmallPages(from, size uintptr) { advise(from, size, syscall.MADV_NOHUGEPAGE) }
+
+func giveBack(memory []byte) { advise(address(memory), uintptr(len(memory)), syscall.MADV_DONTNEED) }

@@ -8,3 +8,5 @@ func reserve(int) []byte { return nil }
 func preferHugePages(_, _ uintptr) {}
 
 func preferSmallPages(_, _ uintptr) {}
+
+func giveBack([]byte) {}

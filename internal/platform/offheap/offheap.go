@@ -18,28 +18,39 @@ type Use int
 const (
 	ForJobs     Use = iota // which take their own page faults
 	ForRequests            // whose pages are touched ahead of need
+	// ForRecords is ForRequests for chunks of one size, whose owners free the highest first. What they leave goes back to the system.
+	ForRecords
 )
 
-var regions [ForRequests + 1]atomic.Pointer[region]
+var regions [ForRecords + 1]atomic.Pointer[region]
 
 // Start reserves addresses for up to limit bytes of tables of each use. If the system refuses, tables stay on the Go heap.
-// It calls grew whenever Resident has risen.
-func Start(limit int64, grew func()) {
+// It calls changed whenever Resident may have.
+func Start(limit int64, changed func()) {
 	for use := range regions {
 		if r := newRegion(int(limit)); r != nil && regions[use].CompareAndSwap(nil, r) {
-			go r.watch(Use(use) == ForRequests, grew)
+			go r.watch(Use(use), changed)
 		}
 	}
 }
 
-// Resident returns the memory that the regions have taken from the system. They never give any back.
+// Resident returns the memory that the regions have from the system.
 func Resident() (bytes int64) {
 	for use := range regions {
 		if r := regions[use].Load(); r != nil {
-			bytes += max(r.touched.Load(), r.end.Load())
+			bytes += r.resident()
 		}
 	}
 	return bytes
+}
+
+// Height returns how far into the region ForRecords a chunk lies, or zero for one on the Go heap.
+func Height(chunk []byte) uintptr {
+	r := regions[ForRecords].Load()
+	if r == nil || address(chunk)-address(r.memory) >= uintptr(len(r.memory)) {
+		return 0
+	}
+	return address(chunk) - address(r.memory)
 }
 
 // TouchHeap has the pages of some of the Go heap faulted in, as huge ones if possible.

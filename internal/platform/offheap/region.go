@@ -23,13 +23,16 @@ const (
 
 // A region hands out runs of pages from a range of addresses. It is safe for concurrent use.
 type region struct {
-	memory  []byte
-	end     atomic.Int64 // of the huge pages that have ever been handed out
-	touched atomic.Int64
-	grew    chan struct{}
+	memory        []byte
+	end           atomic.Int64 // of the huge pages that have ever been handed out
+	touched       atomic.Int64
+	changed       chan struct{}
+	returnedBytes atomic.Int64
+	returned      []int // huge pages, by their first bytes; only for watch
 
 	mu       spin.Mutex
 	fromHeap int
+	freed    int // since watch was last told
 	free     gaps
 }
 
@@ -39,7 +42,7 @@ func newRegion(limit int) *region {
 		return nil
 	}
 	preferHugePages(address(memory), uintptr(len(memory)))
-	return &region{memory: alignedToHugePage(memory)[:limit/hugePage*hugePage], grew: make(chan struct{}, 1)}
+	return &region{memory: alignedToHugePage(memory)[:limit/hugePage*hugePage], changed: make(chan struct{}, 1)}
 }
 
 func alignedToHugePage(memory []byte) []byte {
@@ -61,6 +64,9 @@ func (r *region) take(bytes int) unsafe.Pointer {
 	}
 	for {
 		if first, found := r.free.take(pagesIn(bytes)); found {
+			if r.returnedBytes.Load() > 0 {
+				r.noteChange()
+			}
 			return unsafe.Pointer(&r.memory[first*pageSize])
 		}
 		if int(r.end.Load())+bytes > len(r.memory) {
@@ -73,8 +79,12 @@ func (r *region) take(bytes int) unsafe.Pointer {
 func (r *region) extendLocked() {
 	r.free.give(int(r.end.Load())/pageSize, hugePage/pageSize)
 	r.end.Add(hugePage)
+	r.noteChange()
+}
+
+func (r *region) noteChange() {
 	select {
-	case r.grew <- struct{}{}:
+	case r.changed <- struct{}{}:
 	default:
 	}
 }
@@ -88,16 +98,32 @@ func (r *region) give(p unsafe.Pointer, bytes int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.free.give(int(offset/pageSize), pagesIn(bytes))
+	r.freed += bytes
+	if r.freed >= leastKept {
+		r.freed = 0
+		r.noteChange()
+	}
 }
 
 // watch follows the region's growth. Touching ahead takes the page faults, which can last milliseconds each, so that no request does.
-func (r *region) watch(touchAhead bool, grew func()) {
-	for range r.grew {
-		for at := r.touched.Load(); touchAhead && at < r.ahead(); at = r.touched.Add(hugePage) {
+func (r *region) watch(use Use, changed func()) {
+	for was := int64(0); ; {
+		<-r.changed
+		if use == ForRecords {
+			r.fit()
+		}
+		for at := r.touched.Load(); use != ForJobs && at < r.ahead(); at = r.touched.Add(hugePage) {
 			touch(r.memory[at:][:hugePage])
 		}
-		grew()
+		if now := r.resident(); now != was {
+			was = now
+			changed()
+		}
 	}
+}
+
+func (r *region) resident() int64 {
+	return max(r.touched.Load(), r.end.Load()) - r.returnedBytes.Load()
 }
 
 // touch faults pages in without changing them. MADV_POPULATE_WRITE would lock the whole address space, and the Go heap's

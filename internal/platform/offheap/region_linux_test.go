@@ -78,3 +78,33 @@ func TestTheHeapServesASmallProcessAndAFullRegion(t *testing.T) {
 		t.Fatal("a full region handed out a page")
 	}
 }
+
+func TestFreeHugePagesGoToTheSystemAndComeBack(t *testing.T) {
+	const chunk, chunks = hugePage / 8, 400
+	r := newRegion(1 << 30)
+	r.fromHeap = heapFirst
+	var tables [][]byte
+	grow := func() {
+		for len(tables) < chunks {
+			table := unsafe.Slice((*byte)(r.take(chunk)), chunk)
+			table[0], table[chunk-1], tables = 1, 1, append(tables, table)
+			r.fit()
+		}
+	}
+	grow()
+	for _, table := range tables[chunks/4+1 : chunks-1] {
+		r.give(unsafe.Pointer(&table[0]), chunk)
+	}
+	tables = slices.Delete(tables, chunks/4+1, chunks-1)
+	r.fit()
+	if r.resident() > chunks*chunk/2 {
+		t.Errorf("a quarter of %d bytes keep %d", chunks*chunk, r.resident())
+	}
+	grow()
+	if r.resident() != chunks*chunk || r.end.Load() != chunks*chunk {
+		t.Errorf("%d bytes again take %d, and reach to %d", chunks*chunk, r.resident(), r.end.Load())
+	}
+	if slices.ContainsFunc(tables, func(table []byte) bool { return table[0]&table[chunk-1] != 1 }) {
+		t.Error("a table that was in use has gone to the system")
+	}
+}
