@@ -178,7 +178,7 @@ func (m *amender) finishAmendment(a *amendment, residents *batching) {
 		residents.correct(end)
 	}, done: func() {
 		r := m.recomputer
-		r.oldest, r.oldestLeft = 0, 0
+		r.owed = nil
 		if len(m.catalog.current.Provisional()) > 0 {
 			r.noteStreamed(m.Host.Now())
 		}

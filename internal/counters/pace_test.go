@@ -69,3 +69,25 @@ func TestAMergeForAStarvedRecomputeDoesNotGiveWay(t *testing.T) {
 		t.Errorf("the steps by priority were %v", steps)
 	}
 }
+
+func TestARecomputeThatIsBehindTakesNoRests(t *testing.T) {
+	s, steps := newPacedStory(t, roomy)
+	stream := func(id int) {
+		s.load([]auth{{id: id, device: id, time: s.now}})
+		s.streamAtOnce()
+	}
+	s.process.Hold(host.Batch)
+	for id := range 8 {
+		stream(1 + id)
+	}
+	clear(steps)
+	s.process.Release(host.Batch)
+	s.await("the first job", func() bool { return s.Recomputed() > 0 })
+	if steps[host.Stream] == 0 || steps[host.Batch] > 0 {
+		t.Errorf("with two jobs to do, its steps by priority were %v", steps)
+	}
+	s.recompute()
+	if steps[host.Batch] == 0 {
+		t.Errorf("with one job left, its steps by priority were %v", steps)
+	}
+}

@@ -1,6 +1,8 @@
 package counters
 
 import (
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/counters/fold"
@@ -28,12 +30,19 @@ type recomputer struct {
 	claimed  uint64     // the last entry of the latest job
 	merging  []runs.Set // provisional runs, in the order of the log
 	waiters  []waiter   // in the order of their entries
-	// The oldest rows of the provisional runs came at these times: those of all, and those that no running job covers.
-	oldest, oldestLeft time.Duration
+	owed     []owedStep // in the provisional runs, oldest first
+	// catchesUp has its job give way only as the stream does. A Batch job's rests would let the debt grow under a load that lasts.
+	catchesUp atomic.Bool
 
 	count, rows, rewritten int64
 	endedAt                int64
 	took                   time.Duration
+}
+
+// An owedStep is one of the stream's, and when its oldest row came.
+type owedStep struct {
+	through uint64
+	began   time.Duration
 }
 
 type waiter struct {
@@ -59,12 +68,33 @@ func (r *recomputer) firstWantedAfter(position uint64) uint64 {
 }
 
 func (r *recomputer) noteStreamed(oldest time.Duration) {
-	if r.oldest == 0 {
-		r.oldest = oldest
+	r.owed = append(r.owed, owedStep{r.catalog.current.Through(), oldest})
+}
+
+// lag returns the age of the provisional runs' oldest row.
+func (r *recomputer) lag() time.Duration {
+	if len(r.owed) == 0 {
+		return 0
 	}
-	if r.oldestLeft == 0 {
-		r.oldestLeft = oldest
+	return r.Host.Now() - r.owed[0].began
+}
+
+// setPace has a recompute catch up whose next job is due already, but not beside a step of the stream that is pressed.
+func (r *recomputer) setPace(streamPresses bool) {
+	r.catchesUp.Store(len(r.owed) >= 2*mostProvisional && !streamPresses)
+}
+
+// runsForJob returns how many of some runs have a job's steps. Those that were merged while they waited have more than one.
+func (r *recomputer) runsForJob(provisional runs.Set) int {
+	if len(r.owed) <= mostProvisional {
+		return mostProvisional
 	}
+	through := r.owed[mostProvisional-1].through
+	past := slices.IndexFunc(provisional, func(run *runs.Run) bool { return run.After >= through })
+	if past < 0 {
+		return mostProvisional
+	}
+	return min(max(past, 1), mostProvisional)
 }
 
 func (r *recomputer) failWaiters(err error) {
@@ -110,18 +140,15 @@ func (r *recomputer) recomputeIfDue() {
 	wanted := r.firstWantedAfter(r.position)
 	if wanted != 0 && wanted <= replaced.Through() {
 		replaced = replaced.Covering(wanted)
-	} else if r.skimming || r.Host.Now()-r.oldest < r.RecomputeEvery && len(replaced) < mostProvisional && !r.importsAlone() {
+	} else if r.skimming || r.lag() < r.RecomputeEvery && len(replaced) < mostProvisional && !r.importsAlone() {
 		return
 	}
-	replaced = recompute.Next(replaced, mostProvisional, r.budget().step)
-	if replaced.Through() == r.stream.Position() {
-		r.oldestLeft = 0
-	}
+	replaced = recompute.Next(replaced, r.runsForJob(replaced), r.budget().step)
 	r.running, r.claimed = true, replaced.Through()
 	exact, provisional := r.catalog.files().Exact(), r.catalog.files().Part(replaced)
 	r.recompute(exact, provisional, func(job *recompute.Job) (fold.Files, error) { return job.Replace(provisional) }, func(made fold.Files) {
 		r.catalog.replaceFiles(replaced, made, func() {
-			r.running, r.oldest = false, r.oldestLeft
+			r.running = false
 			r.corrector.suspects.noteDisplaced(replaced)
 			r.recomputed()
 		})
@@ -157,6 +184,13 @@ func (r *recomputer) mergeWaitingIfDue() {
 func (r *recomputer) recompute(base, others fold.Files, work func(*recompute.Job) (fold.Files, error), done func(made fold.Files)) {
 	began := r.Host.Now()
 	job := &recompute.Job{Job: r.foldJob(host.Batch, base), LogTime: r.durableTime, StepBytes: r.budget().step}
+	resting, steady := job.Pace, r.jobs.pace(host.Stream)
+	job.Pace = func() error {
+		if r.catchesUp.Load() {
+			return steady()
+		}
+		return resting()
+	}
 	job.Policy.Room = max(job.Policy.Room-r.IDFolder.Memory(), r.Memory()/8) // for the tiers that it has yet to publish
 	if behind := r.amendment != nil || len(r.catalog.current.Provisional()) > mostProvisional; behind && !r.Host.Busy() {
 		job.Helpers = r.jobs.helpers(host.Batch)
@@ -175,6 +209,7 @@ func (r *recomputer) recompute(base, others fold.Files, work func(*recompute.Job
 // recomputed follows the publishing of exact runs.
 func (r *recomputer) recomputed() {
 	r.position = max(r.position, r.catalog.current.Exact().Through())
+	r.owed = slices.DeleteFunc(r.owed, func(step owedStep) bool { return step.through <= r.position })
 	r.corrector.correctSuspects()
 	r.answerWaiters()
 	r.schedule()

@@ -92,8 +92,8 @@ func (s *Store) Stats() Stats {
 		Recomputes: r.count, RecomputedCopies: r.rows, RewrittenRuns: r.rewritten, LastRecompute: r.endedAt, LastRecomputeTook: r.took,
 		ColdKeys: sizes.Records, DiskBytes: sizes.Disk, Runs: len(s.catalog.current),
 	}
-	if r.oldest != 0 {
-		stats.RecomputeLag = now - r.oldest
+	if len(r.owed) > 0 {
+		stats.RecomputeLag = r.lag()
 	}
 	stats.LiveKeys, stats.ResidentBytes = s.crew.Resident()
 	idFiles, idBytes := s.catalog.ids.Disk()

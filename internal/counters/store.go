@@ -283,6 +283,7 @@ func (s *Store) startWhatIsDue() {
 	if !s.jobs.closed.Load() && !s.retired {
 		s.levelIfDue()
 		s.streamer.stepIfDue()
+		s.setPace(s.streamer.running && s.streamer.presses)
 		s.recomputeIfDue()
 		s.amendIfDue()
 		s.mergeWaitingIfDue()

@@ -21,6 +21,7 @@ type streamer struct {
 	skimmer    *skimmer
 
 	running    bool
+	presses    bool          // its last step doesn't give way
 	holds      int           // it takes no step while somebody needs its position to stay
 	logTime    int64         // at its last step
 	took, work time.Duration // by that step, and on all its threads
@@ -64,6 +65,7 @@ func (st *streamer) stepIfDue() {
 	}
 	job, priority := st.job(st.skimming || st.gauge.pressed(now), large && 2*st.work > lag.Age || st.Idle() && lag.Bytes > mostUnfinished)
 	logTime := st.durableTime
+	st.presses = priority == host.Pressing
 	startJob(&st.jobs, priority, job.Base, func() (fold.Files, error) { return step.Run(job, logTime) }, func(made fold.Files) {
 		st.took = st.Host.Now() - now
 		st.work = st.took * time.Duration(1+job.Helpers.Count)
