@@ -197,6 +197,8 @@ func limitProcess(cores int, memory int64) error {
 		runtime.GOMAXPROCS(cores)
 	}
 	machine.LimitMemory(memory)
-	thread.AllotCores()
+	if !thread.X('n') {
+		thread.AllotCores()
+	}
 	return nil
 }

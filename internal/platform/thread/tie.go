@@ -41,7 +41,9 @@ func (t *Tie) Renew(now time.Duration) {
 	if now-t.renewedAt >= renewEvery {
 		t.renewedAt = now
 		began := time.Now()
-		goyield() // or Go would interrupt it at a worse moment, and offer it to any thread
+		if !X('y') {
+			goyield()
+		}
 		if timeline.Enabled && time.Since(began) > followEvery {
 			timeline.NoteSpan(timeline.Yield, 0, time.Since(began), 0)
 		}
