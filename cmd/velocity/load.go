@@ -11,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/velocity/internal/platform/thread"
 	"example.com/velocity/internal/testing/load"
 	"example.com/velocity/internal/testing/load/driver"
 	"example.com/velocity/internal/testing/load/traffic"
@@ -135,9 +134,6 @@ func (c *loadCommand) Run(ctx context.Context) error {
 	}
 	if c.PreloadCards > 0 {
 		return c.preload(ctx, way, schema)
-	}
-	if thread.X('a') {
-		thread.AllotCores()
 	}
 	return c.measure(ctx, way, schema, plan)
 }

@@ -197,8 +197,6 @@ func limitProcess(cores int, memory int64) error {
 		runtime.GOMAXPROCS(cores)
 	}
 	machine.LimitMemory(memory)
-	if !thread.X('n') {
-		thread.AllotCores()
-	}
+	thread.AllotCores()
 	return nil
 }

@@ -7,7 +7,6 @@ import (
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/platform/fifo"
 	"example.com/velocity/internal/platform/spin"
-	"example.com/velocity/internal/platform/thread"
 )
 
 const (
@@ -45,7 +44,7 @@ func (p *Pool) Submit(call *coordinator.Call) {
 	q.mu.Lock()
 	first := q.calls.Len() == 0
 	q.calls.Add(call)
-	if (!call.Write || q.calls.Len() >= 24 && thread.X('f')) && q.readsDueAt < q.dueAt {
+	if !call.Write && q.readsDueAt < q.dueAt {
 		q.dueAt, first = q.readsDueAt, true
 	}
 	if q.holding > 0 && q.calls.Len() < mostHeld && !q.closed {

@@ -32,7 +32,7 @@ func become(name string, class Class) {
 
 // makeOrdinary undoes become for any of the process's threads. Its timers stay exact, which does no harm.
 func makeOrdinary(thread int) {
-	schedule(thread, unix.SCHED_NORMAL, ordinarySlice)
+	schedule(thread, unix.SCHED_NORMAL, 0)
 	rename(thread, processName)
 }
 

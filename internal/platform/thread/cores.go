@@ -48,7 +48,7 @@ func (ts *ties) move(c *claim, from, to int) (freed bool) {
 	if freed {
 		delete(ts.byThread, from)
 	}
-	if X('k') && to == 0 || !freed && c.reviewed != ts.reviews { // a review that missed it may have given its core away
+	if !freed && c.reviewed != ts.reviews { // a review that missed it may have given its core away
 		c.own, c.wants = nil, 0
 	}
 	if to != 0 {

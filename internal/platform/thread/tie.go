@@ -41,9 +41,7 @@ func (t *Tie) Renew(now time.Duration) {
 	if now-t.renewedAt >= renewEvery {
 		t.renewedAt = now
 		began := time.Now()
-		if !X('y') {
-			goyield()
-		}
+		goyield() // or Go would interrupt it at a worse moment, and offer it to any thread
 		if timeline.Enabled && time.Since(began) > followEvery {
 			timeline.NoteSpan(timeline.Yield, 0, time.Since(began), 0)
 		}

@@ -6,19 +6,13 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/velocity/internal/platform/host"
-	"example.com/velocity/internal/platform/thread"
 )
 
 // leastTurn is what each replica has of a round, however short that is.
 const leastTurn = 100 * time.Microsecond
 
 // ApplyUntil says how long entries are applied before the loop's other work has a turn.
-func ApplyUntil(h host.Loop) time.Duration {
-	if thread.X('l') {
-		return h.Now() + leastTurn/4
-	}
-	return max(h.Now()+leastTurn, h.TurnEnds())
-}
+func ApplyUntil(h host.Loop) time.Duration { return max(h.Now()+leastTurn, h.TurnEnds()) }
 
 // Resume makes the group act on whatever is due, such as an entry that the machine turned down before.
 func (g *Group) Resume() {

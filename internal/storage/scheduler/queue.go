@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/velocity/internal/platform/host"
-	"example.com/velocity/internal/platform/thread"
 )
 
 const (
@@ -48,12 +47,7 @@ type lane struct {
 }
 
 // pace is a little above the demand of a lane that often runs out of work, and twice that of one that never does.
-func (l *lane) pace() float64 {
-	if thread.X('q') {
-		return l.demand * (1 + 0.35*l.busy*l.busy*l.busy)
-	}
-	return l.demand * (1 + l.busy*l.busy*l.busy)
-}
+func (l *lane) pace() float64 { return l.demand * (1 + l.busy*l.busy*l.busy) }
 
 // A turn is a task's permission to advance.
 type turn struct {
@@ -113,9 +107,6 @@ func (q *queue) next(now time.Duration, idle bool) (next turn, wait time.Duratio
 	q.accrue(now)
 	working, all := q.paces()
 	stride, most := int64(min(q.owed, 1+working*q.took.Seconds())), -1.0
-	if thread.X('2') {
-		stride = min(stride, 2)
-	}
 	if idle {
 		stride = idleStride
 	}
@@ -147,9 +138,6 @@ func (q *queue) taken(t turn, finished bool, start, end time.Duration) {
 func (t *task) fit(stride int64) int64 {
 	if t.steps < 2*stride {
 		stride = min(t.steps, max(stride, longestStride))
-	}
-	if thread.X('2') && stride <= longestStride {
-		stride = min(stride, 2)
 	}
 	return max(1, stride)
 }

@@ -3,8 +3,6 @@ package realhost
 import (
 	"sync/atomic"
 	"time"
-
-	"example.com/velocity/internal/platform/thread"
 )
 
 const (
@@ -34,9 +32,6 @@ func (d *duty) note(worked, now time.Duration) {
 		return
 	}
 	load, extra := float64(d.worked.Swap(0))/float64(span), d.extra.Load()
-	if thread.X('d') {
-		load *= 1.3
-	}
 	if load > (1-spareShare)*float64(extra) {
 		d.extra.Store(max(extra, int32(load/fullShare)))
 		d.neededAt.Store(int64(now))
