@@ -54,10 +54,11 @@ type Frame[T any] struct {
 
 // A Tracker is one replica's frames and streams. T is what its owner keeps with each frame.
 type Tracker[T any] struct {
-	owner    Owner
-	frames   map[wire.FrameID]*Frame[T]
-	position uint64
-	made     slab.Of[Frame[T]]
+	owner      Owner
+	frames     map[wire.FrameID]*Frame[T]
+	position   uint64
+	made       slab.Of[Frame[T]]
+	madeLately int // since Forget
 	// Each is oldest first. Frames that only peers hold are among the reads.
 	writes, reads fifo.Queue[remembered[T]]
 	past          past
@@ -95,6 +96,7 @@ func (t *Tracker[T]) get(id wire.FrameID) (f *Frame[T], isNew bool) {
 
 func (t *Tracker[T]) make(id wire.FrameID) *Frame[T] {
 	f := t.made.New()
+	t.madeLately++
 	f.ID, f.covers, t.frames[id] = id, f.room[:0], f
 	return f
 }
@@ -147,10 +149,13 @@ func (t *Tracker[T]) Covered(f *Frame[T], own wire.Voice, by *wire.Majority) (po
 	return position, len(voices) > len(f.covers) && by.Find(own, voices)
 }
 
-// Forget drops some of the frames that are no longer needed, and reports whether more are due.
+// Forget drops some of the frames that are no longer needed, and reports whether more are due. They fall due by the
+// thousand, on all replicas at once, and each misses the cache. So it takes only a few steps, besides those that new frames will need.
 func (t *Tracker[T]) Forget(now time.Duration) (more bool) {
-	const atOnce = 512
-	for range atOnce {
+	const fewSteps, stepsPerFrame = 16, 3
+	steps := fewSteps + stepsPerFrame*t.madeLately
+	t.madeLately = 0
+	for range steps {
 		switch {
 		case t.reads.Len() > 0 && now-t.reads.At(0).since > rememberReads:
 			if f := t.reads.TakeFirst().frame; !f.write {

@@ -9,7 +9,7 @@ import (
 )
 
 // leastTurn is what each replica has of a round, however short that is.
-const leastTurn = 100 * time.Microsecond
+const leastTurn = 25 * time.Microsecond
 
 // ApplyUntil says how long entries are applied before the loop's other work has a turn.
 func ApplyUntil(h host.Loop) time.Duration { return max(h.Now()+leastTurn, h.TurnEnds()) }
