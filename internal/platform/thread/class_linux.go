@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -13,6 +14,7 @@ import (
 // From Linux 6.12, a thread that wakes displaces one with a longer slice, and a thread that yields loses the rest of its own.
 const (
 	promptSlice = 100 * time.Microsecond // the shortest
+	shortSlice  = 3 * promptSlice / 2
 	lowSlice    = 2 * promptSlice
 )
 
@@ -30,9 +32,20 @@ func become(name string, class Class) {
 	rename(threadID(), name)
 }
 
+// ordinarySlice is zero for the kernel's own, of about 3 ms.
+var ordinarySlice atomic.Int64
+
+// shortenSlices lets ordinary threads displace Low ones, and each other. New threads inherit that.
+func shortenSlices() {
+	ordinarySlice.Store(int64(shortSlice))
+	for _, thread := range allThreads() {
+		schedule(thread, unix.SCHED_NORMAL, shortSlice)
+	}
+}
+
 // makeOrdinary undoes become for any of the process's threads. Its timers stay exact, which does no harm.
 func makeOrdinary(thread int) {
-	schedule(thread, unix.SCHED_NORMAL, 0)
+	schedule(thread, unix.SCHED_NORMAL, time.Duration(ordinarySlice.Load()))
 	rename(thread, processName)
 }
 

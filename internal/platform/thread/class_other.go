@@ -10,3 +10,5 @@ func threadID() int        { return 1 }
 
 // Yield lets another goroutine run.
 func Yield() { runtime.Gosched() }
+
+func shortenSlices() {}
