@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/velocity/internal/platform/thread"
 	"example.com/velocity/internal/testing/load"
 	"example.com/velocity/internal/testing/load/driver"
 	"example.com/velocity/internal/testing/load/traffic"
@@ -134,6 +135,9 @@ func (c *loadCommand) Run(ctx context.Context) error {
 	}
 	if c.PreloadCards > 0 {
 		return c.preload(ctx, way, schema)
+	}
+	if c.Via == "go" && options.Child == nil { // other lanes poll, and divide the cores themselves
+		thread.AllotCores()
 	}
 	return c.measure(ctx, way, schema, plan)
 }
