@@ -12,8 +12,8 @@ const (
 	Gap = 100 * time.Microsecond
 	// A quiet client may save up gaps, so that a call which comes close behind another by chance doesn't wait either.
 	savedGaps = 3
-	// writeGap is a busy client's while it has no read to send. A write waits for a sync in any case.
-	writeGap = 5 * Gap / 2
+	// writeGap is a busy client's while it has no read to send, and fewer than ampleWrites. A write waits for a sync in any case.
+	writeGap, ampleWrites = 5 * Gap / 2, 32
 	// nodeGap is a node's. Several nodes coordinate at once, on cores that their replicas need too.
 	nodeGap = 2 * Gap
 

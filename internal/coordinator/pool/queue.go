@@ -44,7 +44,7 @@ func (p *Pool) Submit(call *coordinator.Call) {
 	q.mu.Lock()
 	first := q.calls.Len() == 0
 	q.calls.Add(call)
-	if !call.Write && q.readsDueAt < q.dueAt {
+	if (!call.Write || q.calls.Len() >= ampleWrites) && q.readsDueAt < q.dueAt {
 		q.dueAt, first = q.readsDueAt, true
 	}
 	if q.holding > 0 && q.calls.Len() < mostHeld && !q.closed {
