@@ -7,7 +7,9 @@
 package offheap
 
 import (
+	"slices"
 	"sync/atomic"
+	"time"
 	"unsafe"
 )
 
@@ -61,7 +63,10 @@ func TouchHeap(memory []byte) {
 	memory = alignedToHugePage(memory)
 	memory = memory[:len(memory)/hugePage*hugePage]
 	preferHugePages(address(memory), uintptr(len(memory)))
-	touch(memory)
+	for page := range slices.Chunk(memory, hugePage) {
+		touch(page)
+		time.Sleep(time.Millisecond) // gigabytes at full speed hold up a virtual machine's disk
+	}
 	preferSmallPages(address(memory), uintptr(len(memory))) // for what Go gives back and takes again: a huge page's fault is one long stall
 }
 
