@@ -66,6 +66,7 @@ func add(m Mark) {
 type Turn struct {
 	began  time.Time
 	before usage
+	worked time.Duration
 }
 
 type usage struct {
@@ -92,6 +93,11 @@ func (t *Turn) Begin() {
 // End ends it. One that has changed threads counts as having slept.
 func (t *Turn) End(kind Kind) {
 	m := Mark{Kind: kind, Took: time.Since(t.began), Slept: 1}
+	t.worked += m.Took
+	if t.worked > 10*longTurn {
+		add(Mark{Kind: Worked, Subject: uint64(kind), Took: t.worked})
+		t.worked = 0
+	}
 	if m.Took < longTurn {
 		return
 	}

@@ -26,7 +26,11 @@ const (
 	// Long turns have their thread's CPU time as their Subject, and its page faults as their Size.
 	LoopTurn
 	WorkerTurn
+	JudgeTurn
+	SenderTurn
 	CallerTurn
+
+	Worked // sums up some turns of any length, and has their kind as its Subject
 )
 
 // A Mark is one record of a timeline's file.

@@ -10,6 +10,7 @@ import (
 
 	"example.com/velocity/internal/platform/prefetch"
 	"example.com/velocity/internal/platform/thread"
+	"example.com/velocity/internal/platform/timeline"
 	"example.com/velocity/internal/testing/load/check"
 	"example.com/velocity/internal/testing/load/cores"
 	"example.com/velocity/internal/testing/load/driver"
@@ -99,6 +100,7 @@ func (l *lane) pace(ctx context.Context) {
 	defer l.place.Release()
 	tie := thread.Tie{Name: "lane"}
 	defer tie.Loosen()
+	var turn timeline.Turn
 	for due := l.generator.Gap() - l.config.Warmup; due < l.config.Duration && ctx.Err() == nil; {
 		now := l.clock.now()
 		tie.Renew(now + l.config.Warmup)
@@ -109,7 +111,9 @@ func (l *lane) pace(ctx context.Context) {
 		if now-due > l.config.Timeout {
 			l.skip(due, now, errTooLate)
 		} else if s := l.take(); s != nil {
+			turn.Begin()
 			l.start(s, due, now)
+			turn.End(timeline.SenderTurn)
 		} else {
 			l.skip(due, now, errTooMany)
 		}

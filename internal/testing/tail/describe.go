@@ -12,7 +12,8 @@ import (
 
 var kindNames = []string{
 	timeline.JournalWrite: "journal", timeline.DiskStep: "step", timeline.Yield: "yield", timeline.Collection: "gc",
-	timeline.LoopTurn: "loop", timeline.WorkerTurn: "worker", timeline.CallerTurn: "caller",
+	timeline.LoopTurn: "loop", timeline.WorkerTurn: "worker", timeline.JudgeTurn: "judge",
+	timeline.SenderTurn: "sender", timeline.CallerTurn: "caller",
 }
 
 func ms(d time.Duration) string {
@@ -52,7 +53,7 @@ func (r *run) describe(stalls int) string {
 	for kind := timeline.JournalWrite; kind <= timeline.CallerTurn; kind++ {
 		text.WriteString(r.describeKind(kind))
 	}
-	text.WriteString("p99s:")
+	text.WriteString("cores:" + r.busiest() + "\np99s:")
 	for _, second := range r.cut(time.Second) {
 		fmt.Fprintf(&text, " %.2g", times(second).at(0.99).Seconds()*1000)
 	}
@@ -135,6 +136,24 @@ func (r *run) describeKind(kind timeline.Kind) string {
 		}
 	}
 	return text.String() + "\n"
+}
+
+// busiest gives the most time that any process spent in each kind of turn, in cores.
+func (r *run) busiest() (text string) {
+	var most [timeline.Worked]time.Duration
+	for _, p := range r.processes() {
+		var sums [timeline.Worked]time.Duration
+		for _, m := range p.during(timeline.Worked, r.from, r.to) {
+			sums[m.Subject] += m.Took
+			most[m.Subject] = max(most[m.Subject], sums[m.Subject])
+		}
+	}
+	for kind, sum := range most {
+		if sum > 0 {
+			text += fmt.Sprintf(" %s %.2f", kindNames[kind], float64(sum)/float64(r.to-r.from))
+		}
+	}
+	return text
 }
 
 // ownFaults may be those of the timeline itself.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"example.com/velocity/internal/platform/thread"
-	"example.com/velocity/internal/platform/timeline"
 )
 
 // A loop is busy from when it makes busyRounds within busySpan, until it has had nothing to do for thread.LongestDoze.
@@ -17,7 +16,6 @@ const (
 // wakes two threads, and that would be much of an idle node's CPU time.
 type tenancy struct {
 	tie    thread.Tie
-	turn   timeline.Turn
 	since  time.Duration
 	rounds int
 }

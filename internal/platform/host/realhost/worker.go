@@ -28,13 +28,17 @@ type workers struct {
 type share struct {
 	tasks inbox
 	taken atomic.Bool
+	turn  timeline.Turn
+	kind  timeline.Kind
 }
 
 func (s *share) waits() bool { return s.tasks.filled() && !s.taken.Load() }
 
 func startWorkers(count int, now func() time.Duration) *workers {
 	w := &workers{shares: make([]share, count+1), now: now}
-	for range count {
+	w.shares[count].kind = timeline.JudgeTurn
+	for number := range count {
+		w.shares[number].kind = timeline.WorkerTurn
 		w.bells = append(w.bells, thread.NewBell())
 	}
 	for number := range count {
@@ -85,9 +89,9 @@ func (w *workers) work(number int, own *tenancy) {
 			wokeAt = since
 			w.wakeAnother(since-began > helpAfter)
 		}
-		own.turn.Begin()
+		s.turn.Begin()
 		s.tasks.drain(runTask)
-		own.turn.End(timeline.WorkerTurn)
+		s.turn.End(s.kind)
 		s.taken.Store(false)
 		now := w.now()
 		w.duty.note(now-since, now)
