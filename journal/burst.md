@@ -64,7 +64,7 @@ To renew it, merge new ones from `/debug/pprof/profile` with `go tool pprof -pro
 ## Left
 
 - The four senders are busy for three quarters of the time, so much of the tail is their own queue. The machine has no cores for more.
-- Single seconds of 20 to 46 ms, once or twice in a run. We didn't trace them, nor the earlier stalls of 70 to 340 ms, which no quiet run here showed.
+- Single seconds of 20 to 46 ms, once or twice in a run. [They were traced later](tail.md).
 - A rolling restart of nodes with one core, at 45% of their rate and with files in RAM, flagged nothing in two runs. A third was void, since answers were flagged before any restart.
 - Kills and pauses of 7 s, one every 12 s for a minute, flagged nothing at 44,000/s on nodes of two cores. The worst second was 187 ms.
 - A slow disk wasn't timed, for want of a way to slow one of three nodes' without privileges.

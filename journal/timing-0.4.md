@@ -34,7 +34,7 @@ Single runs of the new build:
 | the wide feature file at 64,000/s | 0.86 | 4.51 | 8.0 | 7.5 | 9.4 | 0.67 | 1.46 | 0.00 |
 
 The burst's median second had a p99 of about 8 ms, and none was under 2.9. Afterwards half of the seconds were near 2 ms, and 15 in a row had 7 to 17. We didn't look at what ran then.
-The pause's worst second came after the node had resumed. The wide file had 1.25 and 1.41 ms before [the threads](own-cores.md) and the client's lanes changed, so that is a loss, and the fix of the lanes didn't undo it.
+The pause's worst second came after the node had resumed. The wide file had 1.25 and 1.41 ms before [the threads](own-cores.md) and the client's lanes changed, so that is a loss, and the fix of the lanes didn't undo it. [The cause was found later](tail.md).
 
 Single runs of a build from 30 minutes before, whose client still had that bug:
 
