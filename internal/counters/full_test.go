@@ -155,3 +155,17 @@ func BenchmarkWorkersThatEvict(b *testing.B) {
 	crew.Stop(setting, nil)
 	h.runTasks()
 }
+
+func TestATableThatHasLostRoomLeavesItToRecordsAndNotToSlots(t *testing.T) {
+	t.Parallel()
+	y := newTally(t, 48<<20)
+	for round := range 500 {
+		if round == 200 {
+			y.memory /= 8
+		}
+		y.send(1000, func(int) int { return y.ids })
+	}
+	if stats := y.Stats(); stats.LiveKeys < 11_000 {
+		t.Errorf("it holds few keys: %+v", stats)
+	}
+}

@@ -117,6 +117,10 @@ func (s *sweeper) crowded(slots []slot) bool {
 func (s *sweeper) evictSome(rounds int) (slots int) {
 	hand := &s.evicting
 	p, from, to := hand.next(&s.table)
+	if from == 0 && s.table.shrink(p) {
+		hand.slot = 0
+		p, from, to = hand.next(&s.table)
+	}
 	ages := (hand.round+hand.part)%rounds == 0 && s.crowded(p.slots[from:to])
 	s.table.removeIf(p, from, to, 0, s.evicts)
 	if ages {

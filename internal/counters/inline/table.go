@@ -218,9 +218,23 @@ func (s spot) seenAgain() { s.part.slots[s.at] += min(creditPerTouch, mostCredit
 
 // grow gives each part its own sizes, so that they don't all fill at once.
 func (t *table) grow(p *part, number uint64) {
-	old := p.slots
 	p.number = int32(number)
-	p.slots = offheap.Zeroed[slot](offheap.ForRequests, len(old)*3/2+8+int(number%5)+int(number)*min(len(old), 64)>>(partBits+1))
+	t.resize(p, len(p.slots)*3/2+8+int(number%5)+int(number)*min(len(p.slots), 64)>>(partBits+1))
+}
+
+// shrink takes a part that is at its fullest, and reports whether that had many more slots than it needs, as after the table has lost room.
+func (t *table) shrink(p *part) bool {
+	fitting := int(p.keys)*5/3 + slotsAtOnce/4
+	if 4*len(p.slots) < 5*fitting {
+		return false
+	}
+	t.resize(p, fitting)
+	return true
+}
+
+func (t *table) resize(p *part, slots int) {
+	old := p.slots
+	p.slots = offheap.Zeroed[slot](offheap.ForRequests, slots)
 	for _, s := range old {
 		if s != 0 {
 			i := p.home(s.tag())
