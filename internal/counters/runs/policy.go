@@ -12,6 +12,8 @@ const (
 	leastMerged = 6
 	mostMerged  = 32
 	manyRuns    = 4 * leastMerged
+	// During a lap the stream's own runs are merged however small the base is, or dozens would gather. They take at most firstMerge bytes, and half the memory.
+	firstMerge = 4 << 30
 	// mostMerges of exact runs are under way at once, beside a lap.
 	mostMerges = 3
 	// A slice is made of at most mostPerSlice bytes of other files. Sums can be longer than their parts, but not twice as long.
@@ -64,6 +66,9 @@ func (p Policy) NextMerge(s Set, underWay []Set, nextLap uint64) Set {
 	}
 	b, later := s.Exact().split()
 	lap, most := max(b.lap.through, nextLap), p.lapSize(b)/2 // the next lap would soon read a larger one again
+	if lap != 0 {
+		most = max(most, min(p.Memory/2, firstMerge))
+	}
 	if len(later.after(lap)) > manyRuns {
 		most = max(most, later.after(lap).Sizes().Disk/2)
 	}
