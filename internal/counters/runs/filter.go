@@ -13,6 +13,9 @@ import (
 // its members, and waits for each read. Only a cold key asks those of the keys.
 var bitsPerKey = [tableCount]int64{Members: 32, Keys: 20}
 
+// bitsInRAM leave the members' filter wrong about one in 8,000.
+var bitsInRAM = [tableCount]int64{Members: 24, Keys: 20}
+
 // lineWords are the words in each line of a stored filter.
 const lineWords = prefetch.LineSize / 8
 

@@ -17,9 +17,9 @@ type FilterRoom struct{ size, wanted atomic.Int64 }
 func (r *FilterRoom) Set(bytes int64) { r.size.Store(bytes) }
 
 // wordsFor gives a filter its share by its size. A small one is asked as often as a large one, so no share is under leastShare.
-func (r *FilterRoom) wordsFor(size int64) uint64 {
+func (r *FilterRoom) wordsFor(size, words int64) uint64 {
 	const leastShare = 64
-	return uint64(min(lineWords*r.size.Load()/max(min(r.wanted.Load(), leastShare*size), 1), lineWords))
+	return uint64(min(words*r.size.Load()/max(min(r.wanted.Load(), leastShare*size), 1), words))
 }
 
 // canBuild reports whether a writer may hold all of a filter until its table ends.
@@ -29,12 +29,24 @@ func (t *table) filterAt() int64 { return t.offsets[len(t.firsts)] }
 
 // want counts a table's filter among those that share the room, until freeFilters.
 func (r *Run) want(t *table) {
-	r.wanted += t.filterSize
-	r.folder.Filters.wanted.Add(t.filterSize)
+	size := t.filterSize / lineWords * r.wordsWanted(t)
+	r.wanted += size
+	r.folder.Filters.wanted.Add(size)
+}
+
+// wordsWanted are fewer for a filter that was made for more keys than it got.
+func (r *Run) wordsWanted(t *table) int64 {
+	kind := Keys
+	if t == &r.tables[Members] {
+		kind = Members
+	}
+	size := max(t.filterSize, 1)
+	return min(max((t.count*bitsInRAM[kind]+size-1)/size, lineWords/2), lineWords)
 }
 
 func (r *Run) wordsFor(t *table) uint64 {
-	return r.folder.Filters.wordsFor(t.filterSize * int64(r.stretch))
+	wanted := r.wordsWanted(t)
+	return r.folder.Filters.wordsFor(t.filterSize/lineWords*wanted*int64(r.stretch), wanted)
 }
 
 func (r *Run) freeFilters() {
