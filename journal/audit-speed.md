@@ -58,3 +58,18 @@ A row is known by its entry and 20 bits of its id, since its number in the entry
 
 20,000 events in 48 KiB take 3 passes, and 79 without the file. Members and extremes still take a pass for each share that fits. With 4 million events that are all within their windows, and 1 MB, that was 136.
 For the reference features they are ten minutes' worth, however long the log is.
+
+## Members and extremes on the disk
+
+A `distinct` or a `max` of 30 days still made the time grow with the square of the log. The second round now writes each event's member or extreme to the scratch file, in about 35 bytes, and ranks one list of 1,024 at a time.
+The lists go by the member's hash and not the key's, so one key with millions of members spreads over all of them. The first round shows how much room that needs.
+Spilling from the first round on would save a pass, but its tables keep only hashes, so what they held already couldn't be written out.
+
+The 20,000 events take 4 passes with every kind of feature, where they took 53. One node with the reference features and 6 GiB, on busy cores, one run each:
+
+| events | CPU time | for each |
+| --- | --- | --- |
+| 5 million | 13.3 s | 2.7 µs |
+| 50 million | 161 s | 3.2 µs |
+
+Those two ran before this change, which they don't need. Listing the buckets that differ, and `export buckets`, still take a round for each share that fits.

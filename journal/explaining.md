@@ -56,3 +56,11 @@ We had also blamed restores, which keep every copy. With the wait for confirmati
 
 It is an explanation of each value of some keys. Keys drawn evenly from the log would have nothing in their short windows, so each is drawn from a random feature's window.
 It repairs nothing, since a mistake in the recount would have every replica rebuild itself for days. 30 keys had 106 values, and took 14 s on that node.
+
+## Many segments
+
+A search now has the disk start on the likely pages of the next eight segments' indexes. At full size that is one read of about 50 kB for each of 3,700 segments, eight at a time, in place of 8,000 one after another.
+At 0.25 ms a read and 0.12 ms to search a page, 2.4 s become about 0.6. That is arithmetic, since the largest log here had seven segments.
+
+With 50 million events, on cores that were several times oversubscribed, 26 calls for cards with 80 events took 0.11 to 0.36 s, with a median of 0.21. Starting the command was 0.05 s of that, and a key without events took 0.10.
+The node's CPU time was 0.08 s a call: half in system calls, a fifth in unpacking, and a sixth in dating the events.

@@ -62,8 +62,28 @@ A tier spans 4.4 days, so an id outlasts its row by half of that on average.
 | with the marks, by arithmetic | 106 | 117 | 125 |
 | with the guests' ids too | 106 | 134 | 157 |
 
-The aim of 100 on one shard is met, and **that of 112 on ten is missed**. By arithmetic, a third age at 25 hours would save 1.6 bytes, and slimming the guests that outlast two days about 2.
-Slimming all of them as they are packed would save about 8 for no more writing, but then none could stand in for a lost home, even for a minute.
+That met the aim of 100 on one shard, and missed that of 112 on ten.
+
+### The last three bytes
+
+| option | bytes on ten shards | outcome |
+| --- | --- | --- |
+| A third age, at 25 hours | −1.6, by arithmetic | Not built. It would write three more rows an event, for about a sixth more CPU |
+| Slim all guests as they are packed | −8, likewise | Not built. None could stand in for a lost home, even for a minute |
+| Keep one guest of each event whole, and slim the others as they are packed | −3.6, likewise | Not built. A shard can't tell afterwards which other shard had which key |
+| **Slim the guests that outlast a pruning** | −2.1 | Chosen. The segment is being written anyway. A guest now stands in for a lost home for 2 days, and no longer for up to 14 |
+| **A column for the two digits of a UUID that hold its version and variant** | −0.8 | Chosen. They take 2 bits in place of 8, and any other UUID still comes back whole |
+
+The two were measured together on ten shards. The second was measured alone on one, at 0.71 bytes a row, and the split follows from that.
+
+| bytes | 1 shard | 3 | 10 |
+| --- | --- | --- | --- |
+| rows and index, just before | 86.1 | 94.5 | 98.2 |
+| with both changes | 85.4 | 92.4 | 95.3 |
+| **with the ids as above** | **97.1** | **106.0** | **111.2** |
+
+The margin is thin. The first row had been 99.4 on ten shards, and we didn't trace the change that lowered it. Only the first shard is packed, so the figure depends on which hot keys fall there.
+Of a home's 85 bytes, 59 are identifiers, 15 the UUID and 9 the index. All other columns take 2.4.
 
 ## Left
 

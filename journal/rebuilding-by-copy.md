@@ -57,4 +57,8 @@ The replica still waits until it can be spared, and then opens its files again, 
 After an accepted risk for most of a shard's disks, the shard still waits until an emptied replica has the log. It copies now, which is about ten times quicker, but the wait grows with the log.
 Ending that needs a replica that votes with only the log's end, and fills in the rest later.
 
-A restart reads its runs' filters and block indexes before it follows the log, which is about 10 GB at full size. Only the ids' filters load beside it.
+## Filters after a restart
+
+A restart read its runs' filters before it followed the log, which is about 7 GB at full size. It now only sets their memory aside, and reads them beside its other work, newest first. A run whose filter hasn't come may have any key.
+So folds and cold keys read in vain meanwhile, and `/readyz` waits. Reading a filter when it is first asked wasn't built, since a worker would then wait for hundreds of megabytes.
+Damage in a filter is now found a moment after the opening. The block indexes are still read first, since no record can be found without them.

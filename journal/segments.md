@@ -64,3 +64,13 @@ The host was starved in five runs of six, less so with each:
 | 3 | 7.8 (92) | 2.54 (5) |
 
 No answer was wrong. The nodes' processor time was 111 to 118 s each without packing, and 113 to 115 s with it, in runs 2 and 3.
+
+## Scanning faster
+
+A backup of packed segments made 1.2 to 1.4 million events a second, on one thread. Unpacking was over half of its time, and its profile is flat: copies 25%, the id's hash 14%, spelling the UUID 14%.
+
+| option | outcome |
+| --- | --- |
+| Spell a UUID from a table, in whole words | Kept. A scan went from 397 to 349 ns an event for live rows, and from 349 to 323 for imported ones, in single runs on busy cores |
+| Visit one window while other threads unpack the next | Not built. A visitor may block on a slow reader, and would then hold a thread of the stream's |
+| **Unpack the blocks of a megabyte on three threads, and then visit them** | Kept. It begins with a scan's second window, so a search for one entry pays nothing. Batch jobs and a busy node use one thread |
