@@ -23,6 +23,8 @@ const (
 	// While keys move, a node rests at most for restPerStep after each delivery.ImportStep that it offers, and after any smaller pass.
 	restPerStep = 20 * time.Millisecond
 	paceRows    = 512
+	// offersInWindow last for a round trip, at the rates that go with their size.
+	offersInWindow = 96
 	// recordEvery is how often progress is logged.
 	recordEvery = time.Second
 )
@@ -38,7 +40,6 @@ type replayer struct {
 	read     uint64
 	offered  []*pass // between the two, in order
 	open     int     // their share of the window
-	window   int
 	gap      bool
 	reading  bool
 	dueAt    time.Duration
@@ -60,7 +61,7 @@ func (r *Rollout) replay(step, logged, end uint64) {
 	if p.reading || p.read >= end || now < p.dueAt || r.Saved < end {
 		return
 	}
-	if p.open < p.window {
+	if p.open < r.window() {
 		p.reading = true
 		r.startPass(p, end)
 	}
@@ -69,13 +70,16 @@ func (r *Rollout) replay(step, logged, end uint64) {
 // replayerOf starts afresh in a new term, version or step.
 func (r *Rollout) replayerOf(step uint64) *replayer {
 	if p := r.replayer; p == nil || p.term != r.Group.Term() || p.version != r.Defs.Version || p.step != step {
-		r.replayer = &replayer{term: r.Group.Term(), version: r.Defs.Version, step: step, window: r.window()}
+		r.replayer = &replayer{term: r.Group.Term(), version: r.Defs.Version, step: step}
 	}
 	return r.replayer
 }
 
 // window returns how much the leader may have offered and not seen taken. Givers that outnumber their takers share one.
 func (r *Rollout) window() int {
+	if !r.Defs.Resharding() { // all of it may be ahead of requests that begin, or that have paused
+		return min(delivery.Window(r.Counters.Memory(), delivery.SeatsOfANode(r.Node.Map())), offersInWindow*r.node.OfferSize())
+	}
 	routes := &r.Defs.Routing
 	sharers := routes.GiversPerTaker()
 	if routes.Retires(r.Shard) {
@@ -156,7 +160,7 @@ func (r *Rollout) startPass(p *replayer, end uint64) {
 	}
 	next := &pass{
 		after: p.read, through: end, layout: layout, rowRule: rule, readFrom: rule.oldest, maxRows: r.PassRows,
-		maxBytes: min(len(layout.Shards)*delivery.ImportStep, p.window/4), step: r.node.OfferSize(), rows: rowsByKind{{}, {}},
+		maxBytes: min(len(layout.Shards)*delivery.ImportStep, r.window()/4), step: r.node.OfferSize(), rows: rowsByKind{{}, {}},
 	}
 	next.giving = r.giving()
 	if next.giving != nil {
