@@ -73,3 +73,17 @@ A segment is written again whole, since scrubbing it in place would break copies
 2,700 erasures a day touch all 6,100 of a shard's, which is 13 hours of one core. So sweeps begin at most every 12 hours there. One that has just missed a sweep is gone after about 27, and a lap.
 
 With any tombstone, each key of each event costs a keyed hash and two look-ups on every path. That is the largest item in every profile here, and was left.
+
+## A long list at the peak
+
+`bench erase` at 169,000 events/s left every answer `ok`, but its p99 was 12.9 ms, with a worst second of 33 and 2.1 just before. The host was starved: the run before it had 6.3 ms with no erasure.
+The list took 22 s to come into effect, and was off the disks after 84. A profile of 34 s, of one node at 30,000 events/s, showed these. Their gains weren't timed apart.
+
+| cost | CPU time | change |
+| --- | --- | --- |
+| Older copies were sought for 8,192 ids at a time, in the order of their hashes, so each time every entry was read again | 9.4 s | They are sought in the log's order |
+| Every read of a `distinct` searched the list of erased members, several times | 2.3 s on the workers | A bitmap of the listed keys comes first |
+| Every key's identifiers were hashed again, to see whether they are doubted | 0.8 s on the workers | Only in a frame that has a tombstone |
+| The caller's index of tombstones grew into fresh pages, under its lock | 5 s in the generator, all on one load and one store | The pages are written before they are read. That it was their second fault is a guess |
+
+With 50 million events that had just been imported, on starved cores, the list wasn't in effect after 130 s. The searches go by when rows were logged, so they read that whole log.

@@ -1,0 +1,64 @@
+# Imports and backfills at a million events a second
+
+## The problem
+
+Three nodes of six cores imported 253,000 events a second with the recompute, and backfilled 166,000. The aim is 1,000,000 for a shard, and a p99 of 2 ms for the peak beside a slower one.
+At the peak, an import took the p99 to 4.5 ms.
+
+The roofline is the nodes' CPU. An imported event costs a replica about 6 µs, for the log, the request path, the stream, the recompute, merges and packing. So six cores would just reach a million if nothing ever waited.
+
+## What held it back
+
+None of it was the counting. Each cause hid the next.
+
+| cause | how we knew | change |
+| --- | --- | --- |
+| Each row was compared with its earlier copies, to report `outranked`, on two threads | 2 µs a row, and the top of the node's profile | The id filters are asked first. They clear nearly all rows |
+| The survey of amounts read one file at a time, and searched every cell for an export's note | a fifth of the import's time | Files are surveyed side by side, and a table without a `hashed` column isn't searched |
+| The recompute began after four steps of 1.5 million rows, and then ran on one thread | 6 s after an import of 5 million | With no requests it begins at once, with helpers |
+| Only 256 KiB could be on the way through the log | The leader's queue was always full, while a write took up to 13 ms | With no requests, a node has 4 MiB under way |
+| Splitting chunks waited for a thread behind the stream's steps | That queue ran empty during each step | With no requests, it runs as Pressing |
+| A backfill rested 20 ms for each 256 KiB | its steady 13 MB/s | It shares the imports' pace |
+
+These are single runs of one node on a shared machine, in thousands of events a second with the recompute. They show only roughly what each step gained.
+
+| build | cores | million events | import | backfill |
+| --- | --- | --- | --- | --- |
+| before | 6, shared | 5 | 218 | about 150 |
+| the filters | 6, shared | 5 | 247 | |
+| the survey, the recompute, 1 MiB under way, and no rest | 8 | 10 | 419 | 447 |
+| 4 MiB, Pressing, and [a faster scan](segments.md#scanning-faster) | 9 | 10 | 549 | 719 |
+
+On a quiet machine, with `bench import`, one run each. The build before had 4 million events, and the one after 20 million.
+
+| | import before | after | backfill before | after |
+| --- | --- | --- | --- | --- |
+| three nodes of six cores, with one disk | 253 | 708 | 166 | 821 |
+| one node of 18 cores | | 1,115 | | 735 |
+
+That last backfill was acknowledged at 1,129,000 a second, and its recompute then took 9.5 s, since its helpers queued behind merges and packing. They now take the stream's threads.
+
+**Not built: skimming.** Feeding only the stream would save about 1.5 µs of the 6. But the first request afterwards waits for a fold of up to 64 MB, which is half a second, and could time out.
+Putting off the packing would gain 1.4 µs in a benchmark, and nothing in an import that lasts a day.
+
+## Beside requests
+
+Offers shrink to one entry of 32 KiB, and leave evenly. The rate used to rise by a quarter every half second, until the mean wait had doubled. By then the p99 is several times its usual value.
+
+| rule, at 169,000 requests a second | p99 beside an import | worst second | beside a backfill | worst second |
+| --- | --- | --- | --- | --- |
+| the mean, and a backfill's fixed rest | 4.45 | 7.58 | 2.50 | 3.68 |
+| rise by a quarter until the p99 is 1.2 times the usual | 2.53 | 5.95 | 3.25 | 7.26 |
+
+**Wrong guess:** that watching the p99 would be enough. Most of a row's work comes seconds later, in the stream and the recompute, so the rate had overshot before the tail moved.
+Rising slowly always would leave a lightly loaded cluster at the first rate, since the p99 of a few calls is noise. So the rule counts late calls.
+The rate rises by a quarter while they are under 100 in a review, by 2% while they are under one in a hundred, and otherwise falls. The mean is no longer looked at.
+
+With 20 shards, each leader had a window of its own, so over 100 MB could be queued. When requests paused for two seconds, all of that left at once, and a tenth of the next writes were refused.
+The seats of a node now share one window, which is shorter beside requests. Two more such runs refused nothing.
+
+**Another wrong guess** cost two runs: a generator that started during a backfill showed every answer as flagged and a second late. It had learned of the new feature, which is `unavailable` until the backfill ends.
+
+## Left
+
+A retiring shard's rows are old copies, at about 40 µs each, and nothing here helps those. A log of one shard is read for a backfill by one job at a time.
