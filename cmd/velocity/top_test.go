@@ -47,9 +47,7 @@ features:
 	}()
 	var top admin.Top
 	for ctx := devtest.Context(t); len(top.Keys) < 3 && ctx.Err() == nil; {
-		if result := devtest.Run(t, "top", "--json", "--limit", "1", "--addr", c.Nodes[0].Addr); result.Code == 0 { // a shard may be electing
-			must.Succeed(t, json.Unmarshal([]byte(result.Stdout), &top))
-		}
+		must.Succeed(t, json.Unmarshal([]byte(expectOutput(t, c, "top --json --limit 1", 0)), &top))
 	}
 	exported := expectOutput(t, c, "export events", 0)
 	var kinds []string
