@@ -15,7 +15,7 @@ None of it was the counting. Each cause hid the next.
 | --- | --- | --- |
 | Each row was compared with its earlier copies, to report `outranked`, on two threads | 2 µs a row, and the top of the node's profile | The id filters are asked first. They clear nearly all rows |
 | The survey of amounts read one file at a time, and searched every cell for an export's note | a fifth of the import's time | Files are surveyed side by side, and a table without a `hashed` column isn't searched |
-| The recompute began after four steps of 1.5 million rows, and then ran on one thread | 6 s after an import of 5 million | With no requests it begins at once, with helpers |
+| The recompute began after four steps of about 2 million rows, and then ran on one thread | 6 s after an import of 5 million | With no requests it begins at once, with helpers |
 | Only 256 KiB could be on the way through the log | The leader's queue was always full, while a write took up to 13 ms | With no requests, a node has 4 MiB under way |
 | Splitting chunks waited for a thread behind the stream's steps | That queue ran empty during each step | With no requests, it runs as Pressing |
 | A backfill rested 20 ms for each 256 KiB | its steady 13 MB/s | It shares the imports' pace |
@@ -24,7 +24,7 @@ These are single runs of one node on a shared machine, in thousands of events a 
 
 | build | cores | million events | import | backfill |
 | --- | --- | --- | --- | --- |
-| before | 6, shared | 5 | 218 | about 150 |
+| before | 6, shared | 5 | 218 | about 130 |
 | the filters | 6, shared | 5 | 247 | |
 | the survey, the recompute, 1 MiB under way, and no rest | 8 | 10 | 419 | 447 |
 | 4 MiB, Pressing, and [a faster scan](segments.md#scanning-faster) | 9 | 10 | 549 | 719 |
@@ -62,3 +62,5 @@ The seats of a node now share one window, which is shorter beside requests. Two 
 ## Left
 
 A retiring shard's rows are old copies, at about 40 µs each, and nothing here helps those. A log of one shard is read for a backfill by one job at a time.
+
+Three nodes of one core with 20 shards failed no call at 1,500 requests a second, beside an import and a backfill, nor did nodes of three cores at 10,000. Cores that are full already, and faults, weren't tried again.

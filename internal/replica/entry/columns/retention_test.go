@@ -3,8 +3,10 @@ package columns
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
+	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
@@ -60,5 +62,39 @@ func BenchmarkRetention(b *testing.B) {
 				b.ReportMetric(rows*perEvent, fmt.Sprintf("rows-of-%dd/event", days))
 			}
 		})
+	}
+}
+
+func TestAGuestThatOutlastsAPruningIsSlimAndCountsAsBefore(t *testing.T) {
+	s := newSender(true)
+	s.share = firstShard(10, map[int64]float64{})
+	rules, horizon := record.NewRules(reference, nil, hasher.Marker()), s.now()+3*feature.Day
+	needed := func(data []byte) (changes []record.Change, homes, wholeGuests int) {
+		must.Get(entry.EachFrame(data, func(f *entry.Frame) error {
+			return event.EachRow(f.Rows, func(row *event.Row) error {
+				if row.Event.Time+reference.NeededFor(row) >= horizon {
+					changes = rules.AppendChanges(changes, row)
+				}
+				switch {
+				case len(row.Event.ID()) == 0:
+				case row.Flags == event.Home:
+					homes++
+				default:
+					wholeGuests++
+				}
+				return nil
+			})
+		}))
+		return changes, homes, wholeGuests
+	}
+	logged := s.entry()
+	pruned := entry.Prune(reference, horizon, shardlog.Entry{Data: logged})
+	before, homesBefore, _ := needed(logged)
+	after, homes, wholeGuests := needed(pruned)
+	if !slices.Equal(after, before) || homes != homesBefore || wholeGuests > 0 {
+		t.Errorf("%d changes of %d, %d whole homes of %d, and %d whole guests", len(after), len(before), homes, homesBefore, wholeGuests)
+	}
+	if entry.Prune(reference, horizon, shardlog.Entry{Data: pruned}) != nil {
+		t.Error("a second pruning changes it again")
 	}
 }
