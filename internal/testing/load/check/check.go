@@ -8,10 +8,10 @@ package check
 import (
 	"math"
 	"slices"
-	"sync"
 
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/platform/spin"
 	"example.com/velocity/internal/testing/load/traffic"
 )
 
@@ -64,7 +64,7 @@ func (c *Checker) addRule(r rule) {
 
 // An Event is what the copies of one event share. Its first copy must be its earliest. The zero value is a new event.
 type Event struct {
-	mu               sync.Mutex
+	mu               spin.Mutex
 	earliest, latest int64 // the times of the copies sent; 0 before the first
 	acked            bool
 }
