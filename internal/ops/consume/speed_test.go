@@ -26,7 +26,7 @@ func BenchmarkBacklog(b *testing.B) {
 			if b.N == 1 {
 				return
 			}
-			r := newRigOf(b, devcluster.Options{Nodes: 3, Memory: 3 << 30, CPUs: strings.Fields(*nodeCPUs)})
+			r := newRigOf(b, devcluster.Options{Nodes: 3, Memory: 16 << 30, CPUs: strings.Fields(*nodeCPUs)})
 			auths := r.produceTraffic(b.N, age)
 			b.ResetTimer()
 			c := r.start(topic, "g")

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,6 +21,7 @@ import (
 var (
 	activeCPUs  = flag.String("active-cpus", "", `the cores of the benchmark's three active nodes, such as "0-4 5-9 10-14"`)
 	standbyCPUs = flag.String("standby-cpus", "", "and those of its standby's")
+	loadCPUs    = flag.String("load-cpus", "", "and the generator's")
 	peak        = flag.Int("peak", 165_000, "the events a second that are followed")
 	peakFor     = flag.Duration("peak-for", 30*time.Second, "how long each load lasts")
 	backupDir   = flag.String("backup-dir", "", "a folder for the backups, best on another disk than the nodes'")
@@ -32,12 +34,16 @@ type timed struct {
 }
 
 func startTimed(b *testing.B, cpus string, o devcluster.Options) timed {
-	o.Nodes, o.Memory, o.CPUs = 3, 8<<30, strings.Fields(cpus)
+	o.Nodes, o.Memory, o.CPUs = 3, 16<<30, strings.Fields(cpus)
 	return timed{devtest.Start(b, o), b}
 }
 
 func (c timed) command(args string) *exec.Cmd {
-	return exec.CommandContext(c.b.Context(), devtest.Binary(c.b), append(strings.Fields(args), "--addr", c.Nodes[0].Addr)...)
+	words := slices.Concat([]string{devtest.Binary(c.b)}, strings.Fields(args), []string{"--addr", c.Nodes[0].Addr})
+	if words[1] == "load" && *loadCPUs != "" {
+		words = append([]string{"taskset", "-c", *loadCPUs}, words...)
+	}
+	return exec.CommandContext(c.b.Context(), words[0], words[1:]...)
 }
 
 // A timing is what a command reported, and how long it took.
@@ -78,8 +84,8 @@ func newPlace(b *testing.B) string {
 	return place
 }
 
-// awaitPacking returns the share of the first node's log that is in segments, once that has stopped growing.
-func (c timed) awaitPacking() (share float64) {
+// awaitPacking returns once nearly all of the first node's log is in segments, which takes minutes.
+func (c timed) awaitPacking() {
 	size := func(pattern string) (bytes float64) {
 		for _, name := range must.Get(filepath.Glob(filepath.Join(c.Nodes[0].DataDir, "shards/[0-9]*/log", pattern))) {
 			if info, err := os.Stat(name); err == nil {
@@ -88,21 +94,25 @@ func (c timed) awaitPacking() (share float64) {
 		}
 		return bytes
 	}
-	for before := -1.0; share > before; {
-		time.Sleep(5 * time.Second)
-		before, share = share, size("*.segment")/size("*")
+	for size("*.segment") < 0.85*size("*") {
+		time.Sleep(time.Second)
 	}
-	return share
 }
 
-// BenchmarkBackup times the peak alone, a first backup of its events, and the peak with a backup that follows. Run it with -benchtime 1x.
+// BenchmarkBackup times a first backup of the peak's events, once they are packed, and one that finds nothing. Run it with -benchtime 1x.
 func BenchmarkBackup(b *testing.B) {
 	c, place := startTimed(b, *activeCPUs, devcluster.Options{}), newPlace(b)
-	c.load("alone")
-	c.run("recompute")
-	b.ReportMetric(c.awaitPacking(), "packed")
+	c.load("source")
+	c.awaitPacking()
 	b.ReportMetric(c.run("backup "+place).rate(), "backup-events/s")
 	b.ReportMetric(c.run("backup "+place).seconds, "idle-backup-s")
+}
+
+// BenchmarkFollowing times the peak alone, and then with a backup that follows. Run it with -benchtime 1x.
+func BenchmarkFollowing(b *testing.B) {
+	c, place := startTimed(b, *activeCPUs, devcluster.Options{}), newPlace(b)
+	c.load("alone")
+	b.ReportMetric(c.run("backup "+place).rate(), "backup-events/s")
 	defer c.follow("backup " + place)()
 	c.load("followed")
 }
