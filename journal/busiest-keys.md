@@ -14,3 +14,10 @@ until it has 16,384 rows, so the sample is even over time without knowing the ra
 Each kind of key has its own places. An operator learns the address from an event id, in their own records.
 
 `velocity top` took 0.11 s on three nodes at 5,800 events a second, on a busy machine. The price is resolution: at 165,000 a second on one shard, a key needs about 30 a second to be seen three times.
+
+## Without a leader
+
+At first a shard without a leader was simply missing, and an attack is just when leaders change. Having every replica sample would triple the cost of each refresh of the status page.
+So a replica also samples while it knows of no leader. If a shard is still missing, since its followers have yet to notice, `top` asks once more, and then every replica answers.
+
+The Go client asks over HTTP. A new kind of frame would have kept `net/http` out of it, but puts an operator's call on the links that carry requests.

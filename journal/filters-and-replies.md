@@ -59,3 +59,14 @@ We wanted a copy from before an erasure to exclude a later copy of its id too. B
 
 Nodes must agree on a zone's rules, and neither a machine's files nor a release's copy are the same everywhere. So the definitions hold the zone's changes for 52 fixed years, which is about 2 KB for a feature.
 The price is that a change in the law doesn't reach a feature that exists.
+
+## An outside model of the rules
+
+A script that shares no code with the product worked out 14 features from the documented rules. They mixed filters, statistics, `exclude_current`, resets, calendar days and `reply_to`.
+It sent 1,500 events with differing copies over HTTP to two shards, and compared every reply. It then compared reads after a backfill, a recompute, an erasure and a switch to a standby, `explain --at`, and a backtest of the export.
+
+All of those agreed, but for replies in one case that the manual hadn't settled: the event's earliest copy lies before the window, and the reply must include it all the same.
+The model took the earliest copy's amount and time, and the product takes those of the copy in hand. A reset still goes by the earliest. The manual now says so.
+
+The same kinds were timed in backtests of 200,000 rows: on many keys, on one, on one with events up to a day late, and on one with many differing copies.
+With up to 10,080 buckets, a row took 4.5 to 12.6 µs of CPU on busy cores, against 4.7 to 6.7 for a plain count. So nothing stood out to be fixed.

@@ -107,3 +107,6 @@ a tally for each file, and dating the rows that no note accounts for. An import 
 
 A first try deleted the check of the latest row too, and let any import end another's open gap. Four tests of earlier finds then passed a history that they had been written to refuse, so both stayed.
 The search for an export among the files stayed for the same reason: it flags before the first row, and spares a cluster's own export.
+
+In all, "Stop guessing which export some rows are of" took out 196 lines and added 81, tests included, of about 1,250. A second reading found no more that can go while `import` restores exports:
+each remaining rule has a test of a low value that it prevents. Refusing exported rows in `import` would delete nearly all of it, and break the documented restore of three releases.

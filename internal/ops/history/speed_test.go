@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -34,7 +35,7 @@ type timed struct {
 }
 
 func startTimed(b *testing.B, cpus string, o devcluster.Options) timed {
-	o.Nodes, o.Memory, o.CPUs = 3, 16<<30, strings.Fields(cpus)
+	o.Nodes, o.Memory, o.CPUs = 3, cmp.Or(o.Memory, 16<<30), strings.Fields(cpus)
 	return timed{devtest.Start(b, o), b}
 }
 
@@ -99,10 +100,10 @@ func (c timed) awaitPacking() {
 	}
 }
 
-// BenchmarkBackup times a first backup of the peak's events, once they are packed, and one that finds nothing. Run it with -benchtime 1x.
+// BenchmarkBackup times a first backup of everyday events, once they are packed, and one that finds nothing. Run it with -benchtime 1x.
 func BenchmarkBackup(b *testing.B) {
-	c, place := startTimed(b, *activeCPUs, devcluster.Options{}), newPlace(b)
-	c.load("source")
+	c, place := startTimed(b, *activeCPUs, devcluster.Options{Memory: 512 << 20}), newPlace(b) // so that segments are small
+	c.run("load --rate 50000 --duration 150s")
 	c.awaitPacking()
 	b.ReportMetric(c.run("backup "+place).rate(), "backup-events/s")
 	b.ReportMetric(c.run("backup "+place).seconds, "idle-backup-s")
