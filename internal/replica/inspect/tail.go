@@ -11,6 +11,7 @@ import (
 // A TailQuery asks for the whole events that a shard has logged after an entry.
 type TailQuery struct {
 	After     uint64
+	Entries   uint64 // the most to read, or zero for all
 	Bytes     int    // after which the answer may end, between two entries
 	RenewedIn uint32 // as in the current definitions
 }
@@ -25,9 +26,12 @@ type TailEnd struct {
 // Tail emits the events whose home the shard is, and those that may lack one. Each has a stamp.
 func (v View) Tail(ctx context.Context, q TailQuery, emit func(encoded []byte) error) (TailEnd, error) {
 	end, pace := TailEnd{Through: max(v.through, q.After)}, v.pacer(ctx)
+	if q.Entries != 0 && q.After+q.Entries < v.through {
+		end.Through, end.More = q.After+q.Entries, true
+	}
 	size, current := 0, q.After
 	var stamped []byte
-	err := v.open.DatedRows(q.After+1, v.through, func(index uint64, logged int64, row *event.Row) error {
+	err := v.open.DatedRows(q.After+1, min(end.Through, v.through), func(index uint64, logged int64, row *event.Row) error {
 		if index != current && size > q.Bytes {
 			end.Through, end.More = index-1, true
 			return entry.ErrEnough

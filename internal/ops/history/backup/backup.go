@@ -60,8 +60,8 @@ func (o *Options) Persist(ctx context.Context, step func() error) error {
 // A Writer adds to one backup.
 type Writer struct {
 	Options
-	id         string
-	roundBytes int
+	id                       string
+	roundBytes, stretchBytes int
 
 	last   manifest
 	tag    string
@@ -73,7 +73,7 @@ type Writer struct {
 
 // Open finds the backup, or prepares a new one.
 func Open(ctx context.Context, o Options) (w *Writer, err error) {
-	w = &Writer{Options: o, id: rand.Text(), roundBytes: usualRoundBytes, unsure: true, known: new(cluster.Map)}
+	w = &Writer{Options: o, id: rand.Text(), roundBytes: usualRoundBytes, stretchBytes: usualStretchBytes, unsure: true, known: new(cluster.Map)}
 	err = o.Persist(ctx, func() (err error) {
 		w.last, w.tag, err = readManifest(ctx, o.Store)
 		if errors.Is(err, fs.ErrNotExist) {

@@ -140,6 +140,19 @@ func TestEachCommandCopiesOnlyWhatIsNew(t *testing.T) {
 	}
 }
 
+func TestALogThatIsReadInStretchesLosesNothing(t *testing.T) {
+	s := newSite(t)
+	for _, stretch := range []int{100, 777, 5000} {
+		s.record(1000, time.Hour)
+		w := s.writer()
+		w.roundBytes, w.stretchBytes = 20*stretch, stretch
+		if report := must.Get(w.CatchUp(t.Context())); report.Events != 1000 {
+			t.Errorf("in stretches of %d bytes, it copied %d events", stretch, report.Events)
+		}
+		s.expectRestores()
+	}
+}
+
 func TestPartsGoWhenTheLogsWould(t *testing.T) {
 	s := newSite(t)
 	w := s.writer()

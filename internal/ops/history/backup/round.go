@@ -148,31 +148,13 @@ func (w *Writer) copyLogs(ctx context.Context, r *round, m *cluster.Map) error {
 		if r.Risks == w.last.Risks { // or else the position may name another entry now
 			q.After = w.last.Positions[shard.ID]
 		}
-		readers.Go(func() error { return w.copyLog(ctx, r, shard.ID, q) })
+		readers.Go(func() error { return w.copyLog(ctx, r, shard.ID, q, 1+(stretchesAtOnce-1)/len(m.Shards)) })
 	}
 	err := readers.Wait()
 	if err == nil && r.rest.Events > 0 {
 		r.writePart(ctx, &r.rest)
 	}
 	return errors.Join(err, r.writes.Wait())
-}
-
-// copyLog may add some events twice, if a replica fails halfway.
-func (w *Writer) copyLog(ctx context.Context, r *round, shard cluster.ShardID, q inspect.TailQuery) error {
-	from := transfer.AnyReplica{Shard: shard}
-	return w.Cluster.OnAnyNode(ctx, "the request for a shard's log", func(node transfer.Client) error {
-		var filling part
-		end, err := node.Tail(ctx, from, q, func(e *event.Event) error { return r.add(ctx, &filling, e) })
-		if err != nil {
-			from.Turn++
-			return err
-		}
-		r.filling.Lock()
-		defer r.filling.Unlock()
-		r.Positions[shard], r.more, r.expired = end.Through, r.more || end.More, r.expired || end.Expired
-		r.addRest(ctx, &filling)
-		return nil
-	})
 }
 
 func (r *round) add(ctx context.Context, to *part, e *event.Event) error {
@@ -182,13 +164,15 @@ func (r *round) add(ctx context.Context, to *part, e *event.Event) error {
 	if to.Events == 0 {
 		to.content = append(to.content, r.header...)
 	}
+	if len(to.content) > partBytes/64 && cap(to.content) < partBytes { // growing by steps would copy it five times over
+		to.content = slices.Grow(to.content, partBytes)
+	}
 	to.content = codec.AppendBytes(to.content, e.Bytes())
 	stamp, _ := e.Stamp()
 	to.add(1, e.Time, e.Time)
 	to.addOrigin(cmp.Or(stamp.Origin, r.origin))
 	if len(to.content) >= partBytes {
 		r.writePart(ctx, to)
-		to.content = make([]byte, 0, partBytes+partBytes/16)
 	}
 	return nil
 }

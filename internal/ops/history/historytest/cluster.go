@@ -204,7 +204,7 @@ func (n node) Buckets(_ context.Context, shard cluster.ShardID, _ int64, _ []eve
 func (n node) Tail(ctx context.Context, shard cluster.ShardID, q inspect.TailQuery, emit func([]byte) error) (end inspect.TailEnd, err error) {
 	size := 0
 	err = n.Rows(ctx, shard, func(row *event.Row) error {
-		end.More = size > q.Bytes
+		end.More = size > q.Bytes || q.Entries != 0 && end.Through == q.After+q.Entries
 		if end.More {
 			return nil
 		}

@@ -1,0 +1,74 @@
+package backup
+
+import (
+	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/ops/history/transfer"
+	"example.com/velocity/internal/replica/inspect"
+)
+
+// One thread at each end limits a stream, so a long log is read in stretches, side by side.
+const usualStretchBytes, stretchesAtOnce = 16 << 20, 6
+
+// copyLog reads one stretch to learn how many entries make one, and then so many at a time.
+func (w *Writer) copyLog(ctx context.Context, r *round, shard cluster.ShardID, q inspect.TailQuery, atOnce int) (err error) {
+	ends := make([]inspect.TailEnd, max(q.Bytes/w.stretchBytes, 1))
+	q.Bytes = min(q.Bytes, w.stretchBytes)
+	ends[0], err = w.copyStretch(ctx, r, shard, q)
+	if err != nil {
+		return err
+	}
+	q.Entries, q.Bytes = ends[0].Through-q.After, 8*q.Bytes // later entries may be larger
+	startOf := func(i int) uint64 { return q.After + uint64(i)*q.Entries }
+	meetsNext := func(i int) bool { return ends[i].More && ends[i].Through == startOf(i+1) }
+
+	var readers errgroup.Group
+	readers.SetLimit(atOnce)
+	var ended atomic.Bool
+	started := 1
+	for ; meetsNext(0) && started < len(ends) && !ended.Load(); started++ {
+		i, stretch := started, q
+		stretch.After = startOf(i)
+		readers.Go(func() (err error) {
+			ends[i], err = w.copyStretch(ctx, r, shard, stretch)
+			if err != nil || !meetsNext(i) {
+				ended.Store(true)
+			}
+			return err
+		})
+	}
+	err = readers.Wait()
+
+	last := 0 // the events of any later stretch come again in the next round
+	for last+1 < started && meetsNext(last) {
+		last++
+	}
+	r.filling.Lock()
+	defer r.filling.Unlock()
+	r.Positions[shard], r.more = ends[last].Through, r.more || ends[last].More
+	return err
+}
+
+// copyStretch may add some events twice, if a replica fails halfway.
+func (w *Writer) copyStretch(ctx context.Context, r *round, shard cluster.ShardID, q inspect.TailQuery) (end inspect.TailEnd, err error) {
+	from := transfer.AnyReplica{Shard: shard}
+	err = w.Cluster.OnAnyNode(ctx, "the request for a shard's log", func(node transfer.Client) (err error) {
+		var filling part
+		end, err = node.Tail(ctx, from, q, func(e *event.Event) error { return r.add(ctx, &filling, e) })
+		if err != nil {
+			from.Turn++
+			return err
+		}
+		r.filling.Lock()
+		defer r.filling.Unlock()
+		r.expired = r.expired || end.Expired
+		r.addRest(ctx, &filling)
+		return nil
+	})
+	return end, err
+}
