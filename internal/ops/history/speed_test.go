@@ -96,7 +96,7 @@ func (c timed) awaitPacking() {
 		return bytes
 	}
 	for size("*.segment") < 0.85*size("*") {
-		time.Sleep(time.Second)
+		c.run("load --rate 10 --duration 5s") // an idle log's time stands still
 	}
 }
 
