@@ -34,6 +34,8 @@ const (
 	frameHeaderSize = 9
 	frameTarget     = 128 << 10
 	maxFrame        = 8 << 20
+	// A producer goes on while a frame is sent, until it has mostUnsent.
+	mostUnsent = 8 * frameTarget
 
 	heartbeatEvery = time.Second
 	// slowReaderLimit is how long a node waits for a reader to take one frame. A stream pins files until it ends, or its replica closes.
@@ -58,7 +60,7 @@ type streamWriter struct {
 func writeStream(ctx context.Context, out io.Writer, produce func(emit func(record []byte) error) error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	s := &streamWriter{out: out, full: make(chan struct{}), records: make([]byte, frameHeaderSize), sending: make([]byte, frameHeaderSize)}
+	s := &streamWriter{out: out, full: make(chan struct{}, 1), records: make([]byte, frameHeaderSize), sending: make([]byte, frameHeaderSize)}
 	result := make(chan error, 1)
 	go func() { result <- produce(func(record []byte) error { return s.add(ctx, record) }) }()
 	heartbeat := time.NewTicker(heartbeatEvery)
@@ -85,10 +87,11 @@ func writeStream(ctx context.Context, out io.Writer, produce func(emit func(reco
 
 func (s *streamWriter) add(ctx context.Context, record []byte) error {
 	s.mu.Lock()
+	before := len(s.records)
 	s.records = codec.AppendBytes(s.records, record)
-	full := len(s.records) >= frameTarget
+	size := len(s.records)
 	s.mu.Unlock()
-	if !full {
+	if size < mostUnsent && (size < frameTarget || before >= frameTarget) {
 		return nil
 	}
 	select {
