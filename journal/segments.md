@@ -74,3 +74,14 @@ A backup of packed segments made 1.2 to 1.4 million events a second, on one thre
 | Spell a UUID from a table, in whole words | Kept. A scan went from 397 to 349 ns an event for live rows, and from 349 to 323 for imported ones, in single runs on busy cores |
 | Visit one window while other threads unpack the next | Not built. A visitor may block on a slow reader, and would then hold a thread of the stream's |
 | **Unpack the blocks of a megabyte on three threads, and then visit them** | Kept. It begins with a scan's second window, so a search for one entry pays nothing. Batch jobs and a busy node use one thread |
+
+**Wrong guess:** that this would speed a backup up. It gained nothing, since the reading thread waited for every frame's write: having woken the sender, it found the buffer still full. It now goes on for up to a megabyte.
+One node of six cores sent 5 million events, of which 86% of the bytes were packed, as one stream that was thrown away. The host was starved, which makes waking a thread dear.
+
+| build | seconds, in two runs |
+| --- | --- |
+| three threads unpack, and the reader waits | 6.2, 6.3 |
+| one thread unpacks, and the reader goes on | 3.8, 3.7 |
+| both | 3.2, 2.9 |
+
+With both, and with [its stretches read side by side](backups.md#speed), a backup took 2.3 to 2.4 s, which is 2.1 million events a second. It had taken 6.0 to 6.4.
