@@ -9,6 +9,8 @@ On one machine all nodes share its cores, so more nodes can't serve more, and a 
 3. Does a power cut under load lose anything with the present write-ahead log and segments?
 4. What do three zones 1 ms apart add?
 5. Do 18 machines of eight cores serve 1,000,000 events/s, all `ok`?
+6. Do 1, 2 and 5 change with the new admission rule and fewer log entries? On one machine, twelve nodes' profile shows no cost of sharding but rows and packets, and the caller runs out of cores first.
+7. Do 300 small machines serve 500,000 events/s over 300 million cards, while a zone is lost? One machine has neither the cores nor the disk.
 
 ## Method
 
