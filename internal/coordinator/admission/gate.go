@@ -47,6 +47,7 @@ type Gate[C any] struct {
 	tick          func()
 	ticking       bool
 	group         *Group
+	quickest      quickest
 	shardsPerNode int
 	flows         [][]*[2]*Flow[C] // by caller, by shard, and by kind
 	listed        []*Flow[C]       // those that may have waiting calls
@@ -56,8 +57,9 @@ type Gate[C any] struct {
 
 // A Group is the gates of one caller. They share its windows, and its bound on waiting calls.
 type Group struct {
-	waiting atomic.Int64
-	others  atomic.Int32
+	waiting   atomic.Int64
+	others    atomic.Int32
+	roundTrip atomic.Int64
 }
 
 // SetBusy says how many of the gates are in use. At first one is.

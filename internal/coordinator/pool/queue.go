@@ -169,7 +169,8 @@ func (p *Pool) schedule(l *lane, now time.Duration) {
 		q.dueAt = min(max(q.dueAt, now-savedGaps*Gap), now) + Gap
 		q.readsDueAt = q.dueAt
 	default:
-		q.dueAt, q.readsDueAt = now+writeGap, now+Gap
+		least := p.networkGap()
+		q.dueAt, q.readsDueAt = now+max(writeGap, least), now+max(Gap, least)
 	}
 }
 
