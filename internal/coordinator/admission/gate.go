@@ -57,9 +57,8 @@ type Gate[C any] struct {
 
 // A Group is the gates of one caller. They share its windows, and its bound on waiting calls.
 type Group struct {
-	waiting   atomic.Int64
-	others    atomic.Int32
-	roundTrip atomic.Int64
+	waiting atomic.Int64
+	others  atomic.Int32
 }
 
 // SetBusy says how many of the gates are in use. At first one is.

@@ -25,16 +25,6 @@ const (
 	laneShare = 0.3
 )
 
-// networkGap lets calls gather for a part of their round trip. In a large cluster each flush is a packet to every node, so a
-// network that queues packets gets fewer and fuller ones. On a prompt one this is under the usual gap. See journal/scaling.md.
-func (p *Pool) networkGap() time.Duration {
-	const flushesPerRoundTrip, longest = 4, 50 * time.Millisecond
-	if !p.Map().Large() {
-		return 0
-	}
-	return min(p.gates.RoundTrip()/flushesPerRoundTrip, longest)
-}
-
 func (p *Pool) fullBatch() int { return max(leastBatch, batchPerNode*len(p.Map().Nodes)) }
 
 // turns has a client's lanes take turns, so that replies are read side by side. One that is busy, or has lost its core, is passed over.

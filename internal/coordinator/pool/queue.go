@@ -169,8 +169,7 @@ func (p *Pool) schedule(l *lane, now time.Duration) {
 		q.dueAt = min(max(q.dueAt, now-savedGaps*Gap), now) + Gap
 		q.readsDueAt = q.dueAt
 	default:
-		least := p.networkGap()
-		q.dueAt, q.readsDueAt = now+max(writeGap, least), now+max(Gap, least)
+		q.dueAt, q.readsDueAt = now+writeGap, now+Gap
 	}
 }
 
