@@ -41,15 +41,14 @@ type Coordinator struct {
 
 	tombstones atomic.Pointer[tombstones] // the layout's; it is read without the lock
 
-	mu          spin.Mutex
-	closed      bool
-	view        view
-	outbox      outbox
-	gate        *admission.Gate[*Call]
-	active      []*Call
-	finished    *Call         // a list of the calls whose Done is due
-	timerAt     time.Duration // of the one timer that counts, or zero
-	nextFlushAt time.Duration
+	mu       spin.Mutex
+	closed   bool
+	view     view
+	outbox   outbox
+	gate     *admission.Gate[*Call]
+	active   []*Call
+	finished *Call         // a list of the calls whose Done is due
+	timerAt  time.Duration // of the one timer that counts, or zero
 }
 
 // New returns a coordinator that takes every node to be reachable until it hears otherwise.

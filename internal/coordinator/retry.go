@@ -99,19 +99,16 @@ func (c *Coordinator) checkCalls() {
 			c.finish(call, now)
 		}
 	}
-	c.flushIfDue(now, now+confirmWithin/2)
+	c.outbox.flush(now, now+confirmWithin/2)
 	c.timerAt = 0
 	earliest := time.Duration(1<<63 - 1)
 	for _, n := range c.view.nodes.unsent {
-		earliest = min(earliest, max(n.sendBy, c.nextFlushAt))
-	}
-	if len(c.outbox.frames.unsent) > 0 {
-		earliest = min(earliest, c.nextFlushAt)
+		earliest = min(earliest, n.sendBy)
 	}
 	for _, call := range c.active {
 		earliest = min(earliest, call.deadline, call.retryAt)
 	}
-	if len(c.active)+len(c.view.nodes.unsent)+len(c.outbox.frames.unsent) > 0 {
+	if len(c.active)+len(c.view.nodes.unsent) > 0 {
 		c.setTimer(max(earliest, now+timerGrain), now)
 	}
 }

@@ -69,24 +69,7 @@ func (c *Coordinator) Flush() {
 	now := c.config.Host.Now()
 	c.mu.Lock()
 	defer c.unlock()
-	c.flushIfDue(now, now)
-}
-
-// In a large cluster a busy caller's every flush is a packet to each node, so it flushes only a few times in a round trip.
-// A network that queues packets then gets fewer and fuller ones, and on a prompt one nothing waits. See journal/scaling.md.
-const flushesPerRoundTrip, longestGap = 4, 50 * time.Millisecond
-
-func (c *Coordinator) flushIfDue(now, confirmationsDueBy time.Duration) {
-	if now < c.nextFlushAt {
-		c.outbox.hasUnsent.Store(false)
-		c.setTimer(c.nextFlushAt, now)
-		return
-	}
-	gap := min(c.gate.RoundTrip()/flushesPerRoundTrip, longestGap)
-	if gap >= timerGrain && c.view.layout.Large() && len(c.active) > manyCalls && len(c.outbox.frames.unsent) > 0 {
-		c.nextFlushAt = now + gap
-	}
-	c.outbox.flush(now, confirmationsDueBy)
+	c.outbox.flush(now, now)
 }
 
 // HasUnsent reports whether any call waits for Flush.

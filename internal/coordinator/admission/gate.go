@@ -47,7 +47,6 @@ type Gate[C any] struct {
 	tick          func()
 	ticking       bool
 	group         *Group
-	quickest      quickest
 	shardsPerNode int
 	flows         [][]*[2]*Flow[C] // by caller, by shard, and by kind
 	listed        []*Flow[C]       // those that may have waiting calls
