@@ -412,18 +412,22 @@ func TestAnArrivalOnAShardThatIsAboutToRetireIsKept(t *testing.T) {
 	r := beginResharding(t, 2, 1, false)
 	r.reach(routing.Switched)
 	r.Run(3 * time.Second)
+	before := r.stampedGuests(r.taker) // the first event may have gone unconfirmed too
 	r.strand(slices.Concat(r.holders(r.giver), r.holders(r.taker))...)
 	r.finish()
-	stamps := 0
-	must.Succeed(t, withView(r.holders(r.taker)[0].node.Replica(r.taker), func(v inspect.View) error {
+	if r.stampedGuests(r.taker) == before {
+		t.Error("the taker lacks the giver's arrival")
+	}
+}
+
+func (r *resharding) stampedGuests(id cluster.ShardID) (rows int) {
+	must.Succeed(r.t, withView(r.holders(id)[0].node.Replica(id), func(v inspect.View) error {
 		return v.Rows(func(row *event.Row) error {
 			if row.Flags == 0 && row.MayLackHome(0) {
-				stamps++
+				rows++
 			}
 			return nil
 		})
 	}))
-	if stamps != 1 {
-		t.Errorf("the taker has %d arrivals of guests", stamps)
-	}
+	return rows
 }
