@@ -87,6 +87,8 @@ We killed one shard of ten for 15 s at a time, at 3,000 events/s on a crowded ma
 
 We had expected deliveries, and they weren't in the difference of the profiles. It was frames: 40% of the answers are flagged, and their hedges went through further gateways, in frames of their own.
 
+On 14 cores of their own, with 10 s each way and one run each, the rise was 16% for a quiet client at 1,000 events/s, and none for a busy one at 30,000.
+
 ## The first searches
 
 Of 1,160 seeds of the four kinds, three failed, and each time the check was wrong. In two, so many nodes were draining that no shard could be added. In the third, an accepted risk lost every disk that had a retired shard's events. About 1,000 later seeds passed.
@@ -103,6 +105,9 @@ The last export lacked 15,000 old ids, which looked like a loss. They were exact
 
 The busiest of the ten shards had 5%, 18%, 19% and 21% more touches than the mean, in four runs that far, and it wasn't always the same one. The aged traffic has so few keys that one hot key probably does that.
 [With the everyday mix](scaling.md#a-million-events-a-second), six shards were within 3%.
+That traffic has 14 merchants, and the first is in a fifth of all events. We repeated the tour on 243,000 aged events, with 300 requests a second of the everyday mix beside the checker.
+The busiest shard was 2.6% over the mean. All 88,310 answers were `ok` and right, 5,206 old ids were duplicates, both audits were clean, and the export lacked only events older than any that it had.
+The way back took 174 s, where a smaller history had taken 679.
 
 ## Speed
 
@@ -177,6 +182,23 @@ We can't show that the earlier failures had the same cause.
 
 On a crowded machine, ten shards of a tiny cluster were to take 48 minutes to become one. The pace compares requests with how they fared before it began, and that standard was renewed only in a pause.
 So once they took over 10 ms for any other reason, the move stayed at its least rate for good. At that rate it can't be the cause, so the standard now rises to what requests take. Imports share the rule.
+
+### A giver that couldn't gain
+
+Twenty shards with 600 events took over 90 s to become one, at 250 requests a second. The stream's lag of 10 s was no sign: a quiet stream steps that seldom.
+
+A retiring shard's bytes count 16 times, so the first rate is 128 KB/s for it, and the least 16. The load wrote about 100 KB/s, which the givers pursued before double writes began.
+So the move barely gained on a busy machine, and lost once requests took 10 ms for any reason. We had blamed a change to the rule that ends the pursuit.
+
+| option | outcome |
+| --- | --- |
+| End the pursuit as soon as it can't gain | Tried, and taken out. What the first round let pile up is still to be copied |
+| Tie the least rate to the log's | Not built. At a real load no taker could keep up with old copies |
+| **Copy nothing before double writes, unless a taker is new** | Chosen. Calls wait for an old taker anyway, and a second family in a frame costs far less than an old copy. The amount to copy is fixed |
+| **Never pace a move below the first rate** | Chosen too. That is about 5% of a core |
+
+On two crowded cores, side by side, the old build was still `sending` after 35 s, and the new had ended in 27. We didn't time the two changes apart.
+Twenty shards cost a node 0.4 of a core at that load. With all three nodes on one core, calls still time out during the move.
 
 ### Why retiring stays slow
 

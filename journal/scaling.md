@@ -37,6 +37,19 @@ All three ratios are missed. No checked answer was wrong.
 The first row measured the clients. A client's window was three of its *quickest* round trips, or 2,048 calls, while the usual one here took 30 to 50 ms. So each stopped near 50,000 a second, with half of the nodes' cores idle.
 Admission has been rewritten since. In the second row nodes used about 3.2 cores, tunnels included, and the larger clusters were more likely to have a starved one.
 
+### With the new admission rule
+
+The build was "Give an idle store's recompute the stream's threads as helpers", with three clients on each generator. The second ladder put the three small clusters on other machines.
+
+| nodes | 3 | 6 | 12 | 30 |
+| --- | --- | --- | --- | --- |
+| the most `ok` a second, in two ladders | 191,000; 210,000 | 276,000; 267,000 | 377,000; 400,000 | 751,000; 672,000 |
+| against three nodes | 1 | 1.44; 1.27 | 1.97; 1.91 | 3.9; 3.2 |
+| the highest rate tried with all `ok` | 180,000; 210,000 | 180,000; 230,000 | none; 368,000 | none; none |
+
+The means meet the model, and one of the six ratios misses it. No checked answer was wrong. Most nodes lost under 0.5 of a core to their hosts, and some 2.
+Thirty nodes were erratic: 99.4% `ok` at 744,000 a second, but 87% at 384,000 while seven nodes were starved.
+
 ## Light load
 
 p50 and p99 in ms, from one quiet Go client.
@@ -48,6 +61,8 @@ p50 and p99 in ms, from one quiet Go client.
 | 12 | 1,000; 5,000 | 27, 83; 17, 33 | 8.5, 25; 14, 29 | 3.3; 1.1 |
 | 30 | 5,000 | 33, 122 | 40, 114 | 1.1 |
 | 3, once the other machines had gone | 2,000, twice | 7.0, 16; 6.5, 14 | 2.3, 5.9; 2.6, 8.4 | 2.8; 1.7 |
+
+The later build, twice each at 2,000 events/s, had 1.3 and 2.5 times the floor's p99 on 3 nodes, 3.0 and 0.9 on 6, 1.1 and 1.9 on 12, and 2.2 and 1.0 on 30.
 
 The aim of 1.5 is met only where starvation hides the difference. A quiet client relays through a node, so it takes two and a half round trips where the floor takes one. That is cheap only while round trips are.
 
@@ -89,6 +104,10 @@ A node used 4.2 cores, and its tunnels 1.5 more. A seventh of its profile was po
 Every event waits for the slowest of about four shards, and two starved replicas in any one are enough. **Past saturation the rate fell by a third**, which needs a look on quiet machines.
 The six shards' touches were within 3% of their mean.
 
+A later build did worse on worse hosts: 444,000 `ok` of 810,000, 549,000 of 1,020,000, and then about 400,000 at any rate. Seven nodes lost 2 to 4.7 cores at some time.
+**Two replicas that were starved once stayed at under half their peers' CPU for the remaining 100 s**, one of them with hardly any steal, and some answers said `catching_up`. So their shards had no spare.
+We suspected that old entries go one message at a time, but a message grows with the log, up to 4 MiB. The cause isn't known.
+
 ## 300 nodes on one machine
 
 **This failed, twice.** The nodes had 128 MiB each and kept their files in RAM. One quiet Go client sent 200 events/s, with a timeout of 5 s. Thirty nodes answer all of that, also while a zone is lost.
@@ -100,9 +119,34 @@ The six shards' touches were within 3% of their mean.
 
 No answer was wrong. Leaders were spread over the zones: 36, 32 and 32, and then 29, 34 and 37.
 
-We first blamed the other work, and the second run refutes that. The cause isn't established. In the first run the one client had dialled some 235 nodes, and a node's median number of sockets had risen from 16 to 96.
-So our guess is a storm that feeds itself: a gateway's first calls dial hundreds of nodes, the relay's link to it falls silent, and the relay takes the next, which dials them all again.
-The next step is to send the same load over HTTP through one node, which would tell that from the cost of the frames.
+We first blamed the other work, and then a storm of dials. **The cause is plain CPU.** Sixty nodes with the same load for each took 1.8% of a core when idle, and 5.9% under it, with hardly more sockets.
+So 300 need 18 cores. A node gets nine frames a second, and wakes 46 times for each. Half of its profile is system calls, and a third Go's scheduler. The dials are an effect: late calls are hedged through further gateways.
 
-Between the runs, a coordinator with over 16 links down began to dial each once a second, and no longer ten times. Its gain wasn't measured.
-A node that takes HTTP calls still keeps a link to every node that they need. The wider window of a move wasn't timed either.
+Nearly every frame was an entry of its own, so a leader now gathers for 20 ms times the number of shards, up to 300. Side by side on very crowded cores, 48 nodes took 2.8% each against 3.1%.
+
+| 300 nodes on 14 cores, with that | cores idle | under the load | with a zone lost | `ok` within 5 s |
+| --- | --- | --- | --- | --- |
+| 200 events/s | 5.5 | 12.4 | 12.8 | 83% |
+| 50 events/s | 5.7 | 8.4 | 8.8 | all 2,676, at a p99 of 1.2 s |
+
+Each is one run. We didn't try 32 cores. What is left is spread thin: ticks, beats, and two goroutines that carry each message to and from the loop.
+A node that takes HTTP calls still keeps a link to every node that they need.
+
+## 300 machines
+
+**Missed.** The nodes had two cores each, in three zones. Fourteen generators of eight cores had one client each. The preload was built with 40,000 calls in flight, in place of 2,048.
+
+| a client's flushes | the preload, in all |
+| --- | --- |
+| as they are | 120,000 events/s. A generator's tunnel was full at 55,000 packets a second, which is six for each event. A node used a quarter of a core |
+| its queue waits a quarter of the quickest recent round trip ("Let a large cluster's callers gather calls for a part of the round trip") | About 480,000 after 25 s, and less later. Each client swung between 60,000 and 12,000. Calls that a window lets go don't pass the queue |
+| the coordinator waits so ("Space a large cluster's flushes in the coordinator…") | 930,000 at first, falling under 100,000 within 40 s |
+
+Each try began again at the first card, so the last sent only old ids, which cost a node several times as much. That spoils the comparison. We stopped with about 60 million cards of 300 million, and read 40 million.
+
+With the third build we offered 504,000 events/s, with a timeout of 5 s. Of 30 s, 42% were `ok`, and the rate fell from 310,000 to 140,000. Of another 60 s, 54% were, and a zone was killed halfway.
+**The rate rose then, from 120,000 to about 400,000.** So packets were the limit, and not the nodes' work. None of 8.2 million checked answers was wrong.
+Six shards showed as unavailable as the load ended, and none a few seconds later. The 200 nodes then answered all of 3,000 events/s `ok`. Some very late answers said `clock_skew`, though no clock was changed.
+
+We took the spacing out again, since it didn't cure the collapse, and wasn't tried on a prompt network. A client needs something like it: a frame of one or two rows is what fills the tunnels.
+Our guess for the rest is that late confirmations make every shard deliver to every other. One node had 1,400 connections. Reproduce that on one machine, with a limit on packets, before borrowing 300 again.

@@ -17,3 +17,11 @@ It now runs four packages at a time, and the simulator afterwards. That spares t
 
 A fourth run, on calm cores, failed otherwise: the move to one shard outlasted the command's 90 s. All four had the change "Stop a giver's rounds as soon as their pace shows that it can't gain", and two runs under load had passed before it.
 We took it out, and the test then passed in 64 s beside the rest of its package. That is one run, and it doesn't explain the late proof.
+
+## Later
+
+[The slow move](../resharding.md#a-giver-that-couldnt-gain) had a cause of its own, and the stream's lag was the usual one.
+
+With three such nodes on one core beside four busy loops, the command took 3.1 and 5.1 s. A change is three rounds in turn: the commit, a proof that the replica is complete, and word that a majority has saved the newest map.
+This change makes the control shard start a resharding at once, so the proof ends on a later map. The node then proved it all again, and each attempt of 3 s starts from nothing.
+It now only checks that the proven map still has the change. We didn't time that by itself, and never saw the full 9 s again, so this stays open.
