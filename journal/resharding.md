@@ -187,7 +187,7 @@ So once they took over 10 ms for any other reason, the move stayed at its least 
 
 Twenty shards with 600 events took over 90 s to become one, at 250 requests a second. The stream's lag of 10 s was no sign: a quiet stream steps that seldom.
 
-A retiring shard's bytes count 16 times, so the first rate is 128 KB/s for it, and the least 16. The load wrote about 100 KB/s, which the givers pursued before double writes began.
+A retiring shard's bytes count 16 times, so the first rate is 128 KB/s for it, and the least 16. By arithmetic the load wrote about 100 KB/s, which the givers pursued before double writes began.
 So the move barely gained on a busy machine, and lost once requests took 10 ms for any reason. We had blamed a change to the rule that ends the pursuit.
 
 | option | outcome |

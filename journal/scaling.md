@@ -48,7 +48,7 @@ The build was "Give an idle store's recompute the stream's threads as helpers", 
 | the highest rate tried with all `ok` | 180,000; 210,000 | 180,000; 230,000 | none; 368,000 | none; none |
 
 The means meet the model, and one of the six ratios misses it. No checked answer was wrong. Most nodes lost under 0.5 of a core to their hosts, and some 2.
-Thirty nodes were erratic: 99.4% `ok` at 744,000 a second, but 87% at 384,000 while seven nodes were starved.
+Thirty nodes were erratic: 99.4% `ok` at 744,000 a second, but 87% at 384,000 while six nodes were starved.
 
 ## Light load
 
@@ -104,7 +104,7 @@ A node used 4.2 cores, and its tunnels 1.5 more. A seventh of its profile was po
 Every event waits for the slowest of about four shards, and two starved replicas in any one are enough. **Past saturation the rate fell by a third**, which needs a look on quiet machines.
 The six shards' touches were within 3% of their mean.
 
-A later build did worse on worse hosts: 444,000 `ok` of 810,000, 549,000 of 1,020,000, and then about 400,000 at any rate. Seven nodes lost 2 to 4.7 cores at some time.
+A later build did worse on worse hosts: 444,000 `ok` of 810,000, 549,000 of 1,020,000, and then about 400,000 at any rate. Six nodes lost 2 to 4.7 cores at some time.
 **Two replicas that were starved once stayed at under half their peers' CPU for the remaining 100 s**, one of them with hardly any steal, and some answers said `catching_up`. So their shards had no spare.
 We suspected that old entries go one message at a time, but a message grows with the log, up to 4 MiB. The cause isn't known.
 
@@ -139,13 +139,13 @@ A node that takes HTTP calls still keeps a link to every node that they need.
 | a client's flushes | the preload, in all |
 | --- | --- |
 | as they are | 120,000 events/s. A generator's tunnel was full at 55,000 packets a second, which is six for each event. A node used a quarter of a core |
-| its queue waits a quarter of the quickest recent round trip ("Let a large cluster's callers gather calls for a part of the round trip") | About 480,000 after 25 s, and less later. Each client swung between 60,000 and 12,000. Calls that a window lets go don't pass the queue |
+| its queue waits a quarter of the quickest recent round trip ("Let a large cluster's callers gather calls for a part of the round trip") | About 440,000 after 25 s, and less later. Each client swung between 60,000 and 12,000. Calls that a window lets go don't pass the queue |
 | the coordinator waits so ("Space a large cluster's flushes in the coordinator…") | 930,000 at first, falling under 100,000 within 40 s |
 
 Each try began again at the first card, so the last sent only old ids, which cost a node several times as much. That spoils the comparison. We stopped with about 60 million cards of 300 million, and read 40 million.
 
 With the third build we offered 504,000 events/s, with a timeout of 5 s. Of 30 s, 42% were `ok`, and the rate fell from 310,000 to 140,000. Of another 60 s, 54% were, and a zone was killed halfway.
-**The rate rose then, from 120,000 to about 400,000.** So packets were the limit, and not the nodes' work. None of 8.2 million checked answers was wrong.
+**The rate rose then, from 120,000 to about 400,000.** That points to packets as the limit, and not to the nodes' work. None of 8.2 million checked answers was wrong.
 Six shards showed as unavailable as the load ended, and none a few seconds later. The 200 nodes then answered all of 3,000 events/s `ok`. Some very late answers said `clock_skew`, though no clock was changed.
 
 We took the spacing out again, since it didn't cure the collapse, and wasn't tried on a prompt network. A client needs something like it: a frame of one or two rows is what fills the tunnels.
