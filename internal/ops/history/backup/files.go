@@ -76,6 +76,17 @@ var (
 	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(transfers), zstd.WithDecoderMaxMemory(8*partBytes))
 )
 
+// A room holds a part. They are reused, since fresh memory cost a sixth of the command's CPU time.
+type room [partBytes + partBytes/16]byte
+
+var rooms = sync.Pool{New: func() any { return new(room) }}
+
+func reuse(buffer []byte) {
+	if cap(buffer) == len(room{}) {
+		rooms.Put((*room)(buffer[:cap(buffer)]))
+	}
+}
+
 // transfers is how many files are read or written at once.
 const transfers = 8
 
@@ -114,12 +125,16 @@ type edit struct {
 }
 
 func (e *edit) write(ctx context.Context, content []byte) (file, error) {
-	data := packer.EncodeAll(content, nil)
+	data := packer.EncodeAll(content, rooms.Get().(*room)[:0])
 	f := file{Name: prefixOf(e.Serial) + rand.Text(), SHA256: hashOf(data), Round: e.Round}
 	e.mu.Lock()
 	e.Added = append(e.Added, f.Name)
 	e.mu.Unlock()
-	return f, e.store.Put(ctx, f.Name, data)
+	err := e.store.Put(ctx, f.Name, data)
+	if err == nil { // or else a request may still be reading it
+		reuse(data)
+	}
+	return f, err
 }
 
 func (e *edit) writeList(ctx context.Context, files []file, level int) (file, error) {

@@ -165,7 +165,7 @@ func (r *round) add(ctx context.Context, to *part, e *event.Event) error {
 		to.content = append(to.content, r.header...)
 	}
 	if len(to.content) > partBytes/64 && cap(to.content) < partBytes { // growing by steps would copy it five times over
-		to.content = slices.Grow(to.content, partBytes)
+		to.content = append(rooms.Get().(*room)[:0], to.content...)
 	}
 	to.content = codec.AppendBytes(to.content, e.Bytes())
 	stamp, _ := e.Stamp()
@@ -197,6 +197,7 @@ func (r *round) writePart(ctx context.Context, p *part) {
 	r.writes.Go(func() error {
 		written, err := r.write(ctx, full.content)
 		written.span = full.span
+		reuse(full.content)
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.Parts, r.events = append(r.Parts, written), r.events+full.Events
