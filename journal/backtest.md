@@ -65,3 +65,19 @@ A row's CPU time didn't fall: it was 11 to 12 µs on eight workers, and 13 to 14
 
 The last three are bound by one worker: counting one key takes 1.1 to 1.3 µs a row, and splitting one id's copies 1.1. Since then the largest part starts first, and four goroutines write each run.
 That was timed only on a busy machine, twice in turn: the one id went from 201 and 212 to 224 and 223, and the one device from 242 and 215 to 236 and 296.
+
+## More for one worker's inputs
+
+- A reader that has seen an id twice knows that a later copy isn't the first, and gives it a group of its own. So all workers split one id's copies. On busy cores that step fell from 4.4 s to 1.3, though not in turn.
+- A part that is larger than a worker's share is merged on another goroutine.
+- The busy device's worker spent a third of its time on cache misses in its table of members, and an eighth on sweeps that found nothing expired. It now fetches a batch's slots ahead, and sweeps only once some member can have expired.
+
+These are single runs on 14 cores of a busy machine, at different times, so they show little. Thousands of rows a second:
+
+| input | the first two changes | all three |
+| --- | --- | --- |
+| every row on the same keys | 252 | 378 |
+| one device | 230 | 284 |
+| one id | 282 | 310 |
+
+The first input has no members, so its rise is the machine's. Counting one key is still half of the time. It can't be cut by time, since each piece would need a whole window before it.

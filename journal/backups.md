@@ -44,8 +44,27 @@ These are single runs, of one shard into a folder, with events that weren't pack
 
 The quiet runs have other changes between them too, so they don't show the gain of those two.
 
-**On packed segments the target of 2 million is missed.** Three runs on quiet cores, with 2.1 million events of the everyday mix, gave 1.2 to 1.4 million a second. The table's events were a preload's, so packing isn't the only difference.
-One thread reads a shard's log. On busy cores the nodes took about 0.65 µs for each of those events, and 0.5 µs before they were packed. Unpacking blocks side by side is the next thing to try. Shards are already read side by side.
+On packed segments of the everyday mix, one stream made only 1.2 to 1.4 million a second on quiet cores. It has one thread at each end, and leaves two replicas idle.
+
+### Stretches
+
+So a long log is read in stretches, side by side, from all its replicas. Positions count entries and not bytes, so the first stretch is read alone, to learn how many entries make 16 MiB.
+The position ends at the first stretch that doesn't meet the next.
+
+These are of 3.56 million packed events, with three nodes sharing eight or nine cores and the command on five or six others, into a folder in RAM. The rest of the machine was busy, and its host withheld CPU.
+Only the rows of one group ran in turn.
+
+| group | reading | million events a second |
+| --- | --- | --- |
+| 1 | one stream | 0.68, 0.72, 0.87 |
+| 1 | six stretches | 1.75, 1.78, 1.84 |
+| 2 | six stretches | 1.76, 1.62, 1.73 |
+| 2 | and parts' memory reused | 1.78, 1.76, 1.95 |
+| 3 | the same | 2.41, 2.17, 2.37 |
+| 3 | **twelve stretches** | 2.65, 2.44, 2.65 |
+| 3 | twelve of 8 MiB | 2.43, 2.55, 2.44 |
+
+So the target of 2 million was reached only when the machine was calmer. The command takes 1.3 µs for an event. What twelve readers do to requests' p99 during a first backup wasn't measured.
 
 A round that finds nothing takes 0.05 s. On busy cores a restore ran at 211,000 to 350,000 events a second.
 Following 100,000 events a second into MinIO, the backup was 1.1 to 1.5 s behind, also 3 s after the store had stalled for 5 s.

@@ -16,7 +16,7 @@ Only `kfake` has been tried, and no real broker.
 
 ## Speed
 
-Recent events go as live calls, and only old ones as an import. Importing all would leave one path and may cost less, but beside live traffic a node starts an import at 13,000 events a second, so the lag could grow without end. The two weren't compared.
+Recent events go as live calls, and only old ones as an import. Importing all would leave one path and may cost less, but beside live traffic a node starts an import at 13,000 events a second, so the lag could grow without end.
 
 The target of 500,000 events a second is **missed**. On quiet cores, `BenchmarkBacklog` stored 187,000 and 199,000 a second in three nodes of three cores each, with every checked count right. The nodes were the limit there.
 The best single run on a busy machine, whose nodes weren't confined, was 297,000.
@@ -34,4 +34,16 @@ The consumer spends about 10 µs of CPU on an event, so the target would take fi
 We guessed that a batch had left the cache by the time that its calls began. "Start a consumer's calls as their records are decoded, a few hundred at a time" tried that. Three sizes took 8.8 to 10.7 µs against 10.1 to 10.4,
 which is noise, and on quiet cores the rate was the same. It was removed.
 
-Nearly half of the cost is for calls whose counts nobody reads. The next thing to try is a write that asks for none. The import's path is one, but it is paced, and can't tell a replay of an erased event that has no time.
+Nearly half of the cost is for calls whose counts nobody reads. "Try consuming every event as an import does" measured the import's path, which asks for none.
+These are single runs of 2.5 million events, on nodes of three cores, while the host withheld much CPU.
+
+| path | events a second | the consumer's µs for each |
+| --- | --- | --- |
+| live calls | 80,000 | 16.2 |
+| imports of 2,048 | 104,000 | 7.0 |
+| imports of 8,192 | 155,000 | 7.6 |
+
+Live calls stayed all the same. Imports are that fast only while no scorer calls, which is never so in production, and they can't tell a replay of an erased event that has no time.
+The next thing to try is a live write that asks for no values, which needs a new kind of frame.
+
+Calls now start together, 256 at a time. Submitting fell from about a fifth of the consumer's profile to under a tenth. Its gain in rate wasn't timed by itself.

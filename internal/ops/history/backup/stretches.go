@@ -13,7 +13,7 @@ import (
 )
 
 // One thread at each end limits a stream, so a long log is read in stretches, side by side.
-const usualStretchBytes, stretchesAtOnce = 16 << 20, 6
+const usualStretchBytes, stretchesAtOnce = 16 << 20, 12
 
 // copyLog reads one stretch to learn how many entries make one, and then so many at a time.
 func (w *Writer) copyLog(ctx context.Context, r *round, shard cluster.ShardID, q inspect.TailQuery, atOnce int) (err error) {
