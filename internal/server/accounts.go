@@ -61,6 +61,7 @@ func (e *entrance) accountOf(r *http.Request) *account.Account {
 func (e *entrance) frontOf(c *connection) host.Rounds {
 	if c.front == nil {
 		c.front = e.fronts.Next()
+		c.socket.WaitIn(e.lines[c.front])
 	}
 	return c.front
 }

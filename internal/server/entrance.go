@@ -14,6 +14,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/platform/dirlock"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/host/realhost"
 	"example.com/velocity/internal/platform/quota"
 	"example.com/velocity/internal/server/grpcapi"
@@ -21,6 +22,7 @@ import (
 	"example.com/velocity/internal/server/httpapi"
 	"example.com/velocity/internal/server/metrics"
 	"example.com/velocity/internal/transport/security"
+	"example.com/velocity/internal/transport/stream"
 )
 
 const (
@@ -45,6 +47,7 @@ type entrance struct {
 	top          grpcapi.TopFunc // nil in a proxy
 
 	// These are set by open.
+	lines    map[host.Rounds]*stream.Line // in which each front thread's replies wait
 	port     *port
 	web      *http.Server
 	express  *httpapi.Express
@@ -90,6 +93,10 @@ func listen(addr *net.TCPAddr) (listener net.Listener, err error) {
 // open starts serving. It adds the calls that go to the cluster, and the metrics, to the routes.
 func (e *entrance) open(listener net.Listener, routes *http.ServeMux, routable func() bool, serveLink func(*connection)) {
 	e.stopping, e.stop = context.WithCancel(context.Background())
+	e.lines = map[host.Rounds]*stream.Line{}
+	for _, front := range e.fronts.All() {
+		e.lines[front] = stream.NewLine(front)
+	}
 	e.rpc = grpcapi.New(routable)
 	e.rpc.ServeTop(e.top)
 	e.startWeb(routes)

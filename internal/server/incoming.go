@@ -77,8 +77,7 @@ func (in incoming) serveCaller(conn *link.Conn, c *connection) error {
 	switch {
 	case in.hello.Relay:
 		conn.Limit(relay.MaxRequest)
-		thread = s.fronts.Next()
-		begin = s.relaySession(thread, guard.granted)
+		thread, begin = s.frontOf(c), s.relaySession(c, guard.granted)
 	case !guard.granted.Role.Includes(security.Client): // it came only for the map
 		conn.Close()
 		return nil
@@ -93,13 +92,13 @@ func (in incoming) serveCaller(conn *link.Conn, c *connection) error {
 // beginSession passes a coordinator's frames to the node.
 func (s *server) beginSession(send func([]byte)) link.Handler { return s.node.NewSession(send) }
 
-func (s *server) relaySession(thread host.Rounds, who security.Caller) link.Begin {
+func (s *server) relaySession(c *connection, who security.Caller) link.Begin {
 	caller := relay.Caller{
 		MayWrite: who.Role.Includes(security.Record), MayHash: who.Role.Includes(security.Client),
-		Submit: s.pool.Load().ShareOf(who.Name).Submit, Memory: s.buffers.For(who.Name),
+		Submit: s.pool.Load().ShareOf(who.Name).Submit, Memory: s.buffers.For(who.Name), Hurry: c.socket.Hurry,
 		Report: func(t wire.Totals) { s.metrics.ObserveClient(t.Calls, t.Flagged, t.Unstored, t.Rejected) },
 	}
-	return func(send func([]byte)) link.Handler { return s.desks[thread].NewSession(caller, send) }
+	return func(send func([]byte)) link.Handler { return s.desks[c.front].NewSession(caller, send) }
 }
 
 // openDesks gives each front thread a desk for relayed calls.

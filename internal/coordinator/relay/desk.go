@@ -49,6 +49,8 @@ type Caller struct {
 	MayWrite, MayHash bool
 	// Submit has a call coordinated.
 	Submit func(*coordinator.Call)
+	// Hurry, unless nil, follows the answer to a read, which shouldn't wait behind those to writes.
+	Hurry func()
 	// Report takes its totals.
 	Report func(wire.Totals)
 	// Memory is charged for the calls in flight, beyond what every connection may have.
@@ -219,6 +221,9 @@ func (d *Desk) reply(done []*job) {
 			a := wire.Answer{Number: j.number, Whole: !call.Unanswered(), Outcome: call.Outcome, Duplicate: call.Duplicate, AsOf: call.AsOf}
 			d.message = call.Values.Append(a.Append(d.message[:0]))
 			s.send(d.message)
+			if !call.Write && s.caller.Hurry != nil {
+				s.caller.Hurry()
+			}
 		}
 		s.release(j.bytes)
 		j.session = nil

@@ -81,6 +81,9 @@ func (x *exchange) end() {
 	x.mistake = cmp.Or(x.mistake, x.call.Reply.Mistake)
 	x.account.Reject(x.mistake, x.kind == recordRequest)
 	x.owner.answered(x)
+	if x.kind == countsRequest {
+		x.conn.Hurry()
+	}
 	x.conn, x.account, x.owner = nil, nil, nil
 	exchanges.Put(x)
 }

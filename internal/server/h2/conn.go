@@ -115,6 +115,9 @@ func (c *Conn) Thread() host.Rounds { return c.thread }
 // Footprint is what the connection fetches when something arrives.
 func (c *Conn) Footprint() *prefetch.Footprint { return &c.wire.Footprints.Reading }
 
+// Hurry is that of the connection's stream.
+func (c *Conn) Hurry() { c.wire.Hurry() }
+
 // Post has the connection's thread call f, even after the connection has ended. Any goroutine may call it.
 func (c *Conn) Post(f func()) { c.posted.Put(f) }
 

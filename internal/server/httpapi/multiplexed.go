@@ -72,6 +72,9 @@ func (m *multiplexed) Receive(body []byte, ended bool) (used int) {
 func (m *multiplexed) reply() {
 	scratch := newScratch()
 	defer scratch.release()
+	if m.route == countsRoute {
+		m.stream.Conn().Hurry()
+	}
 	var status int
 	scratch.body, status, m.held = m.exchange.finish(scratch.body[:0])
 	m.exchange = nil

@@ -119,6 +119,9 @@ func (s *session) admit(h *head) *account.Account {
 func (s *session) reply() {
 	scratch := newScratch()
 	defer scratch.release()
+	if s.exchange.route == countsRoute {
+		s.wire.Hurry()
+	}
 	var status int
 	scratch.body, status, s.held = s.exchange.finish(scratch.body[:0])
 	s.exchange = nil

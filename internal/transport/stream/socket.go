@@ -21,6 +21,7 @@ type Socket struct {
 	ordinary net.Conn // closed while a thread has the connection
 	stream   *Stream  // nil unless one does
 	closed   bool
+	line     *Line // may be nil
 
 	fd       descriptor.Socket
 	readable bool

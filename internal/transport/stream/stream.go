@@ -57,6 +57,8 @@ type Stream struct {
 	text    io.ReadWriter
 	handler Handler
 	flush   host.Task
+	line    *Line // may be nil
+	inLine  bool
 
 	input    []byte // what the handler has left
 	output   []byte
@@ -99,7 +101,7 @@ func (s *Socket) Serve(thread host.Rounds, text io.ReadWriter, unread []byte, be
 		text, unread = wrapper.Unwrap()
 		input = append(input, unread...)
 	}
-	stream := &Stream{thread: thread, watcher: watcher, socket: s, text: text, input: input}
+	stream := &Stream{thread: thread, watcher: watcher, socket: s, text: text, line: s.line, input: input}
 	endRound := stream.endRound
 	stream.flush = thread.NewLastTask(endRound)
 	return s.attach(stream, func() {
@@ -114,7 +116,7 @@ func (s *Socket) Serve(thread host.Rounds, text io.ReadWriter, unread []byte, be
 	})
 }
 
-// Write copies data, which leaves at the end of the round.
+// Write copies data, which leaves at the end of the round, or in its turn if the stream has a Line.
 func (s *Stream) Write(data []byte) {
 	if !s.open() {
 		return
@@ -122,7 +124,7 @@ func (s *Stream) Write(data []byte) {
 	if s.lent == nil {
 		s.lent = outputs.Get().(*[]byte)
 		s.output = *s.lent
-		s.flush.Wake()
+		s.flushInTurn()
 	}
 	s.output = append(s.output, data...)
 }
@@ -134,7 +136,7 @@ func (s *Stream) Unsent() int { return len(s.output) + s.kept }
 // It replaces any earlier function.
 func (s *Stream) WhenSent(f func()) {
 	s.whenSent = f
-	s.flush.Wake()
+	s.flushInTurn()
 }
 
 // Behind reports that the kernel has no room for some of them.
