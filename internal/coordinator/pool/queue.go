@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"slices"
 	"time"
 
 	"example.com/velocity/internal/coordinator"
@@ -22,6 +23,7 @@ const (
 type queue struct {
 	mu         spin.Mutex
 	calls      fifo.Queue[*coordinator.Call]
+	someRead   *coordinator.Call // one of those, or nil
 	spare      [][]*coordinator.Call
 	dueAt      time.Duration // of the next flush
 	roundAt    time.Duration // for which a front thread has set a timer
@@ -45,6 +47,9 @@ func (p *Pool) Submit(call *coordinator.Call) {
 	first := q.calls.Len() == 0
 	q.calls.Add(call)
 	if (!call.Write || q.calls.Len() >= ampleWrites) && q.readsDueAt < q.dueAt {
+		if !call.Write {
+			q.someRead = call
+		}
 		q.dueAt, first = q.readsDueAt, true
 	}
 	if q.holding > 0 && q.calls.Len() < mostHeld && !q.closed {
@@ -185,6 +190,10 @@ func (q *queue) take(batch int) (calls []*coordinator.Call) {
 	for range count {
 		calls = append(calls, q.calls.TakeFirst())
 	}
+	if read := slices.Index(calls, q.someRead); read > 0 { // so that the reads' frame is counted first, and its cover lacks these writes
+		calls[0], calls[read] = calls[read], calls[0]
+	}
+	q.someRead = nil
 	return calls
 }
 
