@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -95,7 +96,9 @@ func (e *entrance) open(listener net.Listener, routes *http.ServeMux, routable f
 	e.stopping, e.stop = context.WithCancel(context.Background())
 	e.lines = map[host.Rounds]*stream.Line{}
 	for _, front := range e.fronts.All() {
-		e.lines[front] = stream.NewLine(front)
+		if os.Getenv("NOLINE") == "" {
+			e.lines[front] = stream.NewLine(front)
+		}
 	}
 	e.rpc = grpcapi.New(routable)
 	e.rpc.ServeTop(e.top)

@@ -1,6 +1,7 @@
 package realhost
 
 import (
+	"os"
 	"sync/atomic"
 
 	"example.com/velocity/internal/platform/host"
@@ -21,7 +22,7 @@ type Fronts struct {
 // StartFronts starts as many as suit the process's cores.
 func StartFronts() (*Fronts, error) {
 	f, clock := new(Fronts), New()
-	for range min(max(thread.Cores()/coresPerFront, 1), mostFronts) {
+	for range min(max(thread.Cores()/coresPerFront, 1), mostFronts) + len(os.Getenv("THIRD")) {
 		t, err := startThread("front", clock)
 		if err != nil {
 			f.Close()
