@@ -2,6 +2,7 @@ package relay
 
 import (
 	"cmp"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -31,6 +32,8 @@ type errand struct {
 	// The call has the values of the best answer so far, unless that has no merit.
 	merit int
 }
+
+var patient = os.Getenv("FLOOR") != ""
 
 // A pending send has yet to be answered.
 type pending struct {
@@ -108,6 +111,9 @@ func (r *Relay) lookAgain(e *errand, at time.Duration) {
 
 func (r *Relay) send(e *errand, n *node, hedge bool, now time.Duration) {
 	doublings := r.doublingsFor(e, n, now)
+	if patient && e.call.Timeout >= 4*r.tail.usual() {
+		doublings = max(doublings, 1)
+	}
 	call, patience := e.call, r.tail.usual()<<doublings
 	sent := wire.Call{
 		Definitions: call.Map.Features.Version, Marks: call.Marks(), Clock: e.clock + (now - call.Began()).Milliseconds(),
