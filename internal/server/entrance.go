@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -96,9 +95,7 @@ func (e *entrance) open(listener net.Listener, routes *http.ServeMux, routable f
 	e.stopping, e.stop = context.WithCancel(context.Background())
 	e.lines = map[host.Rounds]*stream.Line{}
 	for _, front := range e.fronts.All() {
-		if os.Getenv("NOLINE") == "" {
-			e.lines[front] = stream.NewLine(front)
-		}
+		e.lines[front] = stream.NewLine(front)
 	}
 	e.rpc = grpcapi.New(routable)
 	e.rpc.ServeTop(e.top)

@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"os"
 	"slices"
 	"time"
 
@@ -36,8 +35,6 @@ type queue struct {
 	briskness briskness
 	turns     turns
 }
-
-var readsFirst = os.Getenv("NOLINE") == ""
 
 // Submit starts a call. It may write to sockets, but never waits.
 func (p *Pool) Submit(call *coordinator.Call) {
@@ -193,7 +190,7 @@ func (q *queue) take(batch int) (calls []*coordinator.Call) {
 	for range count {
 		calls = append(calls, q.calls.TakeFirst())
 	}
-	if read := slices.Index(calls, q.someRead); read > 0 && readsFirst { // so that the reads' frame is counted first, and its cover lacks these writes
+	if read := slices.Index(calls, q.someRead); read > 0 { // so that the reads' frame is counted first, and its cover lacks these writes
 		calls[0], calls[read] = calls[read], calls[0]
 	}
 	q.someRead = nil

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"cmp"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -32,8 +31,6 @@ type errand struct {
 	// The call has the values of the best answer so far, unless that has no merit.
 	merit int
 }
-
-var patient = os.Getenv("FLOOR") != ""
 
 // A pending send has yet to be answered.
 type pending struct {
@@ -111,9 +108,6 @@ func (r *Relay) lookAgain(e *errand, at time.Duration) {
 
 func (r *Relay) send(e *errand, n *node, hedge bool, now time.Duration) {
 	doublings := r.doublingsFor(e, n, now)
-	if patient && e.call.Timeout >= 4*r.tail.usual() {
-		doublings = max(doublings, 1)
-	}
 	call, patience := e.call, r.tail.usual()<<doublings
 	sent := wire.Call{
 		Definitions: call.Map.Features.Version, Marks: call.Marks(), Clock: e.clock + (now - call.Began()).Milliseconds(),

@@ -2,7 +2,6 @@ package thread
 
 import (
 	"cmp"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -63,7 +62,7 @@ func (a *allotter) allot(claims []*claim, now time.Duration) (changed bool) {
 
 // takeCoreFor returns nil if none can be had.
 func (a *allotter) takeCoreFor(c *claim, claims []*claim) (core []int) {
-	if free := a.shared(claims); len(free) > SharedCores(len(a.cores))-len(os.Getenv("MORE")) {
+	if free := a.shared(claims); len(free) > SharedCores(len(a.cores)) {
 		at := max(slices.Index(free, int(c.ranOn.Load())), 0) // where it is, it is least likely to meet another program
 		return free[at : at+1]
 	}

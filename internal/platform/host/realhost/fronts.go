@@ -1,7 +1,6 @@
 package realhost
 
 import (
-	"os"
 	"sync/atomic"
 
 	"example.com/velocity/internal/platform/host"
@@ -22,7 +21,7 @@ type Fronts struct {
 // StartFronts starts as many as suit the process's cores.
 func StartFronts() (*Fronts, error) {
 	f, clock := new(Fronts), New()
-	for range min(max(thread.Cores()/coresPerFront, 1), mostFronts) + len(os.Getenv("THIRD")) {
+	for range min(max(thread.Cores()/coresPerFront, 1), mostFronts) {
 		t, err := startThread("front", clock)
 		if err != nil {
 			f.Close()
