@@ -5,14 +5,19 @@ import (
 	"example.com/velocity/internal/platform/host"
 )
 
-// A round writes to leastWrites of the streams in a line, or to a share of them if that is more.
-const leastWrites, writeShare = 3, 8
+const (
+	// A round writes to leastWrites of the streams in a line, or to a share of them if that is more.
+	leastWrites, writeShare = 3, 8
+	// That delays the rest, so it goes on only for so many writes after a stream was hurried.
+	spreadWrites = 256
+)
 
 // A Line spreads the writes of a thread's streams over several rounds. One sync ends dozens of calls, each reply is a system call,
-// and whatever came meanwhile would otherwise wait for them all. See journal/reads-among-writes.md.
+// and a read that came meanwhile would otherwise wait for them all. See journal/reads-among-writes.md.
 type Line struct {
 	waiting fifo.Queue[*Stream]
 	task    host.Task
+	spreads int // for so many more writes
 }
 
 // NewLine returns one for a thread.
@@ -29,7 +34,12 @@ func (s *Socket) WaitIn(l *Line) { s.line = l }
 func (s *Socket) Hurry() { s.stream.Hurry() }
 
 // Hurry has the output leave at the end of this round, even if the stream is in a line.
-func (s *Stream) Hurry() { s.flush.Wake() }
+func (s *Stream) Hurry() {
+	s.flush.Wake()
+	if s.line != nil {
+		s.line.spreads = spreadWrites
+	}
+}
 
 func (s *Stream) flushInTurn() {
 	switch {
@@ -43,7 +53,12 @@ func (s *Stream) flushInTurn() {
 }
 
 func (l *Line) writeSome() {
-	for range min(max(l.waiting.Len()/writeShare, leastWrites), l.waiting.Len()) {
+	count := l.waiting.Len()
+	if l.spreads > 0 {
+		count = min(max(count/writeShare, leastWrites), count)
+		l.spreads -= count
+	}
+	for range count {
 		s := l.waiting.TakeFirst()
 		s.inLine = false
 		s.endRound()

@@ -36,6 +36,7 @@ func TestALineLetsLaterWorkPassItsWritesAndLosesNone(t *testing.T) {
 		streams[i].WhenSent(func() { sent <- i })
 	}
 	thread.After(0, func() {
+		streams[0].Hurry()
 		for i := 1; i < count; i++ {
 			reply(i)
 		}
