@@ -183,7 +183,7 @@ func (r *Relay) judgeNode(n *node, s *send, a *wire.Answer, now time.Duration) {
 		r.strandedSince = 0
 	}
 	if a.Whole {
-		r.tail.note(now-s.at, s.patience>>s.doublings)
+		r.tail.note(now-s.at, s.patience>>s.doublings, now)
 	}
 	switch {
 	case a.Whole && !s.overdue:

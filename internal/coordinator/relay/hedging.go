@@ -7,12 +7,14 @@ type tail struct {
 	mean, deviation time.Duration
 	samples         time.Duration // up to tailMemory
 	doublings       int           // of the patience, since the last prompt answer
+	shortStallAt    time.Duration // when a late answer last came soon after all, as in a short stall of every disk
 }
 
 const (
 	tailMemory = 64
 	// One hedge from each of a thousand callers adds about 5 ms to the next calls, so patience must grow by more than that.
 	doublingsAtOnce, mostDoublings = 2, 5
+	stallMemory                    = time.Minute
 	// A node that has answered within aliveFor is more likely slow than gone.
 	aliveFor = 200 * time.Millisecond
 	// firstPatience is for a caller that has had no answer yet. Sooner than leastPatience, a hedge would seldom win.
@@ -30,11 +32,14 @@ func (r *Relay) doublingsFor(e *errand, to *node, now time.Duration) int {
 			away++
 		}
 	}
+	stallsBriefly := r.tail.shortStallAt != 0 && now-r.tail.shortStallAt < stallMemory
 	switch {
 	case 3*away >= len(r.nodes):
 		return max(r.tail.doublings, doublingsAtOnce)
 	case now-to.heardAt > aliveFor:
 		return min(r.tail.doublings, len(e.pending))
+	case stallsBriefly && e.call.Timeout >= r.tail.usual()<<doublingsAtOnce: // it has time to see whether this is such a stall too
+		return max(r.tail.doublings, 1)
 	}
 	return r.tail.doublings
 }
@@ -54,9 +59,11 @@ func (t *tail) usual() time.Duration {
 
 // note takes an answer's time, and what was usual when it was asked for.
 // A late one counts as just late, so that one pause doesn't make the caller slow to notice the next.
-func (t *tail) note(took, usual time.Duration) {
+func (t *tail) note(took, usual, now time.Duration) {
 	if took < usual {
 		t.doublings = 0
+	} else if took < usual<<doublingsAtOnce {
+		t.shortStallAt = now
 	}
 	t.samples = min(t.samples+1, tailMemory)
 	off := min(took, usual) - t.mean

@@ -190,6 +190,32 @@ func TestAHedgeThatWinsEndsTheWaitOfCallsThatWereSentMeanwhile(t *testing.T) {
 	}
 }
 
+func TestAfterAShortStallOnlyCallsWithTimeToSpareAreHedgedLater(t *testing.T) {
+	for timeout, doublings := range map[time.Duration]int{4 * time.Millisecond: 0, time.Second: 1} {
+		r := newRig(t, 3)
+		for i := range 50 {
+			first := len(r.taken)
+			r.record()
+			if i == 40 {
+				r.Run(leastPatience + time.Millisecond)
+			}
+			for _, send := range r.taken[first:] {
+				send.succeed()
+			}
+			r.Run(time.Millisecond)
+		}
+		call, first, want := r.prepare(true), len(r.taken), r.tail.usual()<<doublings
+		call.Timeout = timeout
+		r.start(call)
+		r.Run(call.Began() + want - time.Millisecond/2 - r.host.Now())
+		early := len(r.taken) - first
+		r.Run(time.Millisecond / 2)
+		if sends := len(r.taken) - first; early != 1 || sends != 2 {
+			t.Errorf("a call with %v had %d sends just before %v, and %d then", timeout, early, want, sends)
+		}
+	}
+}
+
 func TestAnEventIsRefusedOnlyIfEverySendWas(t *testing.T) {
 	refuse := func(_ *rig, first taken) { first.Refuse(answer.NoMajority) }
 	for name, c := range map[string]struct {
