@@ -32,6 +32,12 @@ A killed node costs each client about 45 µs at once. A child has 111 of them, s
 
 The checker's maps took 1.5 µs a request in page faults, so it now has tables that are touched beforehand.
 
+## Lanes that changed threads
+
+With TLS or reads, HTTP's lanes were 0.5 to 1.7 ms late at p99. Lanes that poll didn't yield, so Go interrupted them all every 10 ms, and could give each another's thread and core.
+They now yield as a node's threads do, and read three replies between looks at the clock. The bookkeeping of each second, which runs on their cores, yields too.
+Together those took the lateness to between 0.10 and 0.17 ms in three runs at 211,000 requests a second, on another host. A fourth, with a stall, had 0.79.
+
 ## One client in a process
 
 A process that only sleeps and makes 165 blocking calls a second was profiled on a starved host. Over half of its time was Go's scheduler and poller, waking and going back to sleep: 2.8 more sleeps for each call.

@@ -5,17 +5,17 @@
 **How it was found.** In a profile, functions that only pass a call on had 0.2 to 0.3 µs of their own: `Overhead`, which returns 16, took 0.24. That is one cache miss each.
 A connection is used every 6 ms, and its request passes through about 25 objects, each found only by way of the one before.
 
-**Decision.** Each connection lists those objects once, in a footprint, and fetches them side by side: one list when something arrives, and one at the reply. Connections share one `tls.Config`, and looking up a token allocates nothing.
+**Decision.** Each connection lists those objects once, in a footprint, and fetches them side by side: one list when something arrives, and one just before the reply is encrypted. Connections share one `tls.Config`, and looking up a token allocates nothing.
 
 | option | verdict |
 | --- | --- |
 | Our own record layer on the handshake's keys, or the kernel's | Not built. Go gives the keys out only through its debugging log, and key updates, alerts and TLS 1.2 would be a second way to serve a request |
 | **Fetch the library's objects** | Reflection finds them by the names of private fields, and nothing is read or written. If Go renames one, requests get slower and a test fails |
-| One list, fetched when the request arrives | The reply's misses stayed in the profile, which was of a starved host |
+| One list, fetched when the request arrives | In profiles of a starved host, TLS's writing took 0.28 to 0.32 of the system call's time, as with no list. Fetched when the reply is queued, 0.26 with the fetching; just before it leaves, **0.20** |
 | Remember each connection's token | The digest is 0.2 µs once the token is in the cache. Not worth a second place that must follow a revocation |
 | A shorter way to write an `ok` value | 1.12 and 1.20 µs a reply, against 1.17 and 0.92. Dropped |
 
-The change by itself, on a calm host, in single runs of 9 s at 169,000 events/s. Times are in ms, and the generator's CPU in µs a request:
+The change by itself, with the second list still fetched early, on a calm host, in single runs of 9 s at 169,000 events/s. Times are in ms, and the generator's CPU in µs a request:
 
 | | p50 before; after | p99 | generator's CPU |
 | --- | --- | --- | --- |
@@ -39,8 +39,8 @@ The roofline's system calls are [a C program's](front-threads.md#what-a-call-cos
 | fetching | | 1.1 | 1.5 | 0 | |
 | the token and the role | 1.2 | 0.4 | 0.2 | 0.1 | no allocation |
 | the head and JSON, both ways | 3.9 | 3.1 | | 2.4 | the last option above |
-| checking, hashing and queueing | 3.0 | 2.6 | 1.9 | 1 | |
-| frames, values, and changing threads | 5.9 | 5.6 | 4.0 | 1 | By arithmetic, frames for each thread cost as much, or add 0.1 ms |
+| checking, hashing and queueing | 3.0 | 2.6 | 1.9 | 1 | nothing |
+| frames, values, and changing threads | 5.9 | 5.6 | 4.0 | 1 | Building the reply on the thread that took the request: 6.5 against 6.7, so it was removed. By arithmetic, frames for each thread cost as much, or add 0.1 ms |
 
 A relayed read has 1.9 µs that HTTP's lacks. When a second small segment comes before the first was answered, Linux acknowledges both from inside `recvfrom`.
 So a backlog makes each call dearer at both ends. No socket option turns that off.

@@ -67,6 +67,24 @@ Eightfold alone sent new calls, with all that patience, to a paused node that th
 
 **Cost.** With one node of three away, a call is hedged only after 8 ms. A second fault would stop its shard anyway.
 
+## Short stalls
+
+The longest call hid another cost. In the busy crowd, a stall of 3 ms puts 375 calls over 2 ms without hedges, 4,900 with them, and 400 if the first patience is 4 ms. Real disks stall like that about every second.
+
+1,000 Go clients at the peak, in single runs of 6 s on one host, in ms:
+
+| the first patience | p99 of writes; of reads among them | the leader is killed: the worst second's p99 | the longest call |
+| --- | --- | --- | --- |
+| as usual, about 2 ms | 4.38; 1.78 | 17.3, 17.5 | 66, 34 |
+| twice that | 1.81; 1.02 | 3.5 | 10.1 |
+
+The first figures had a tenth of a core of steal, and the second a hundredth. The kills show that the section above didn't end the storm at the moment of a leader's death, when no caller knows of it yet.
+
+Twice the patience for all would leave a scorer with a budget of 4 ms no hedge, and cost every pause 2 ms more. So it is only for a call whose timeout is four times the usual patience,
+and only for a minute after a late answer has come within that time. The runs above had the first condition alone.
+
+Through one proxy, 14,000 events/s beside the rest of the peak had a p99 of 1.55, against 1.36 without it. With the leader killed, the longest call was 5.0.
+
 ## Wrong guesses
 
 - **A node that flags an answer is at fault.** With one shard of ten down, every such answer moved the caller on, so three nodes sent frames where one had. A node is now avoided only once another has done better. The gain in CPU wasn't measured here.
