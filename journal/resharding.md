@@ -145,7 +145,8 @@ On a quiet machine, with nodes of four cores, an idle shard gave 5.25 million ro
 | 32 offers, or 8 MiB | 13.7, 14.9 and 15.2 s | 350,000 |
 | 16 MiB, saved at once | 9.2, 9.1 and 9.1 s | 577,000 |
 
-The giver reads a row in about 0.6 µs on one thread, and so was idle for almost half of that. The rate matches the window over a round trip of three beats, so the window is now 32 MiB. That hasn't been timed.
+The giver reads a row in about 0.6 µs on one thread, and so was idle for almost half of that. The rate matches the window over a round trip of three beats, so the window is now 32 MiB. That hasn't been timed there.
+On a busy host, with takers of three cores, 3.2 million rows then took 8.9 s, in one run. A taker spent 4 µs on a row, over a quarter of it on the first touch of new memory.
 Past a million rows a second, the giver would have to read two passes at once.
 
 A pass used to end after a fixed number of rows, so with 100 shards each offer had 40. It now has a full offer for each shard, and rests for longer.
