@@ -18,7 +18,7 @@ type Reset struct{ given atomic.Pointer[Afresh] }
 type Afresh struct {
 	// Drops reports whether a key or a member is to be loaded from the runs again. Any thread may call it.
 	Drops func(event.Hash) bool
-	// ChangedAfter, unless it is nil, also drops the records that have been changed or loaded since that epoch.
+	// ChangedAfter, unless it is nil, also drops the records that have been changed since that epoch.
 	ChangedAfter *Epoch
 	// Records are those of them for which the runs aren't complete.
 	Records []fold.Touched
@@ -50,7 +50,9 @@ func (w *worker) readyFor(r *Reset) bool {
 	if given.ChangedAfter != nil {
 		then.Streamed = *given.ChangedAfter
 	}
-	drops := func(key event.Hash, e entry) bool { return !then.streamed(e.stamp()) || given.Drops(key) }
+	drops := func(key event.Hash, e entry) bool {
+		return e.stamp()&asLoaded == 0 && !then.streamed(e.stamp()) || given.Drops(key)
+	}
 	for slots := 0; w.resetParts < len(w.table.parts); w.resetParts++ {
 		if slots >= slotsPerResetTurn {
 			w.task.Wake()
