@@ -16,10 +16,9 @@ import (
 
 const (
 	catchUpRetry = 500 * time.Millisecond
-	// A message also has half as much again as the log has grown since the one before, so a member gains however slow the pace.
-	leastCatchUpBytes = 256 << 10
-	mostCatchUpBytes  = 4 << 20
-	catchUpStepBytes  = 64 << 10
+	// Besides what the Pacer allows, a message has half as much again as the log has grown since the one before, so a member gains however slow the pace.
+	mostCatchUpBytes = 4 << 20
+	catchUpStepBytes = 64 << 10
 	// One unansweredShare of what a member may have unapplied is sent ahead of its answers.
 	unansweredShare = 4
 )
@@ -160,7 +159,7 @@ func (g *Group) sendOldEntries(member uint64, l *laggard, priority host.Priority
 		return false
 	}
 	m := &raftpb.Message{Type: raftpb.MsgApp.Enum(), From: new(g.id), To: new(member), Term: new(g.Term())}
-	size := min(leastCatchUpBytes+(g.tail.totalBytes-l.logBytes)*3/2, mostCatchUpBytes, g.maxUnappliedBytes())
+	size := min(g.Pacer.size()+(g.tail.totalBytes-l.logBytes)*3/2, mostCatchUpBytes, g.maxUnappliedBytes())
 	l.logBytes, l.sentFrom, l.sentAt = g.tail.totalBytes, next, now
 	m.Commit = new(g.tail.before)
 	l.reading++

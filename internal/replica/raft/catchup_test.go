@@ -96,7 +96,7 @@ func TestAMemberWritesManyOldAppendsInOneSync(t *testing.T) {
 	m := leftBehind(t)
 	m.process.Delay(host.Urgent, 20*time.Millisecond)
 	m.shard.beatFor(time.Minute)
-	if appends := missedEntries * entrySize / leastCatchUpBytes; m.applied != missedEntries || m.writes > appends/4 {
+	if appends := missedEntries * entrySize / leastSize; m.applied != missedEntries || m.writes > appends/4 {
 		t.Errorf("it applied %d entries after %d writes", m.applied, m.writes)
 	}
 }

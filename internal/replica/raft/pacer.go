@@ -9,6 +9,9 @@ import (
 const (
 	longestTurn = 200 * time.Millisecond
 	longestRest = 100 * time.Millisecond
+	// Messages grow from leastSize to mostSize while they arrive within quickTurn.
+	quickTurn           = 2 * time.Millisecond
+	leastSize, mostSize = 256 << 10, 1 << 20
 )
 
 // A Pacer lets a node's groups send old entries one message at a time, and rests after each for as long as it took to
@@ -18,6 +21,7 @@ type Pacer struct {
 	Host host.Host
 
 	busy    bool
+	extra   int // bytes past leastSize
 	waiting []func(*turn)
 }
 
@@ -49,6 +53,16 @@ func (p *Pacer) next() {
 	send(t)
 }
 
+func (p *Pacer) size() int { return leastSize + p.extra }
+
+func (p *Pacer) resize(took time.Duration) {
+	step := p.size() / 8
+	if took > quickTurn {
+		step = -step
+	}
+	p.extra = min(max(p.extra+step, 0), mostSize-leastSize)
+}
+
 // send says that the message is leaving.
 func (t *turn) send() { t.sent, t.sentAt = true, t.pacer.Host.Now() }
 
@@ -62,6 +76,7 @@ func (t *turn) end() {
 		var rest time.Duration
 		if t.sent {
 			rest = min(h.Now()-t.sentAt, longestRest)
+			t.pacer.resize(rest)
 		}
 		h.After(rest, t.pacer.next)
 	})
