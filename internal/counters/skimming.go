@@ -13,8 +13,9 @@ import (
 
 const (
 	// A replica skims from when it is skimFrom behind, and perResident more for each record that it will have to look at afterwards.
-	skimFrom    = time.Second
-	perResident = 200 * time.Nanosecond
+	// One that has yet to load its regular keys has none to lose.
+	skimFrom, skimColdFrom = 10 * time.Second, time.Second
+	perResident            = 200 * time.Nanosecond
 	// It takes the rows of one step while it sorts those of another.
 	skimStep   = 32 << 20
 	mostRounds = 10
@@ -43,7 +44,11 @@ type skimmer struct {
 // Behind says how far a replica that takes no requests is behind its peers' log, or else zero.
 func (k *skimmer) Behind(by time.Duration) {
 	records, _ := k.crew.Resident()
-	k.wanted = by > skimFrom<<k.rounds+time.Duration(records)*perResident || k.wanted && (by > 0 || k.skimming)
+	from := skimFrom
+	if k.warmer.due || k.warmer.lanes > 0 {
+		from = skimColdFrom
+	}
+	k.wanted = by > from<<k.rounds+time.Duration(records)*perResident || k.wanted && (by > 0 || k.skimming)
 	if by > 0 || !k.closing {
 		k.closing, k.backlog = by == 0, math.MaxInt64
 	}
