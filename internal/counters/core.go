@@ -28,6 +28,8 @@ type core struct {
 	schedule, tick func()
 	// level ends any skimming, so that the commands and orders after it find all the rows.
 	level func()
+	// recovering reports that a catch-up needs the cores.
+	recovering func() bool
 
 	applied     uint64
 	durable     uint64 // the last entry that a restart would find applied

@@ -140,7 +140,7 @@ func (r *recomputer) recomputeIfDue() {
 	wanted := r.firstWantedAfter(r.position)
 	if wanted != 0 && wanted <= replaced.Through() {
 		replaced = replaced.Covering(wanted)
-	} else if r.skimming || r.lag() < r.RecomputeEvery && len(replaced) < mostProvisional && !r.importsAlone() {
+	} else if r.recovering() || r.lag() < r.RecomputeEvery && len(replaced) < mostProvisional && !r.importsAlone() {
 		return
 	}
 	replaced = recompute.Next(replaced, r.runsForJob(replaced), r.budget().step)

@@ -19,6 +19,8 @@ const (
 	// It takes the rows of one step while it sorts those of another.
 	skimStep   = 32 << 20
 	mostRounds = 10
+	// Its regular keys have a headStart on the rows that follow a skim, which would otherwise load them one by one.
+	headStart = 2 * time.Second
 	// steadyAfter so long without skimming, a replica that is level has caught up for good.
 	steadyAfter = 10 * time.Second
 )
@@ -33,7 +35,8 @@ type skimmer struct {
 	closing bool
 	backlog int64 // at the last of those
 	endedAt time.Duration
-	rounds  int // since the replica fell behind. Each leaves it cold, and so makes the next wait twice as long
+	unasked bool // nothing has needed the records since a catch-up's skim ended
+	rounds  int  // since the replica fell behind. Each leaves it cold, and so makes the next wait twice as long
 
 	// These are from when it began.
 	from     uint64       // the stream's position
@@ -45,7 +48,7 @@ type skimmer struct {
 func (k *skimmer) Behind(by time.Duration) {
 	records, _ := k.crew.Resident()
 	from := skimFrom
-	if k.warmer.due || k.warmer.lanes > 0 {
+	if k.warmer.unfinished() && k.rounds == 0 {
 		from = skimColdFrom
 	}
 	k.wanted = by > from<<k.rounds+time.Duration(records)*perResident || k.wanted && (by > 0 || k.skimming)
@@ -63,8 +66,18 @@ func (k *skimmer) Replayed() {
 	k.schedule()
 }
 
-// Skimming reports that a request would have to wait for the rows which only the stream has been given.
-func (k *skimmer) Skimming() bool { return (k.skimming || k.resets > 0) && !k.streamIsStuck() }
+// Skimming reports that a request would have to wait for the rows which only the stream has been given, or for the keys that those have dropped.
+func (k *skimmer) Skimming() bool {
+	return (k.skimming || k.resets > 0 || k.warmsFirst()) && !k.streamIsStuck()
+}
+
+func (k *skimmer) warmsFirst() bool {
+	return k.unasked && (k.resets > 0 || k.warmer.unfinished()) && k.Host.Now()-k.endedAt < headStart
+}
+
+func (k *skimmer) isRecovering() bool {
+	return k.skimming || (k.resets > 0 || k.warmer.unfinished()) && k.Host.Now()-k.endedAt < steadyAfter
+}
 
 func (k *skimmer) streamIsStuck() bool { return k.jobs.broken || len(k.jobs.waiting) > 0 }
 
@@ -78,7 +91,7 @@ func (k *skimmer) takesRows() bool {
 	if k.skimming {
 		return k.maySkim() && k.stream.Lag(0).Bytes < 2*skimStep
 	}
-	return !k.maySkim() || k.crew.Unfinished() == 0
+	return !k.warmsFirst() && (!k.maySkim() || k.crew.Unfinished() == 0)
 }
 
 // skim takes a logged batch in place of the request path, or reports false. A touch that waited could load rows that came after it, so none may.
@@ -110,20 +123,22 @@ func (k *skimmer) noteStep(backlog int64) {
 func (k *skimmer) levelIfDue() {
 	if k.skimming && (k.closing || !k.maySkim()) && (k.stream.Lag(0).Bytes == 0 || k.streamIsStuck()) {
 		k.levelNow()
+		k.unasked = k.closing
 	}
-	if !k.wanted && !k.Skimming() {
+	if !k.wanted && !k.skimming && k.resets == 0 {
 		k.warmer.warmIfDue()
 	}
 }
 
 // levelNow gives the id index the rows that the runs lack. It drops the records that may be out of date, and replaces those that these rows touch.
 func (k *skimmer) levelNow() {
+	k.unasked = false
 	if !k.skimming || k.jobs.closed.Load() {
 		return
 	}
 	k.skimming, k.wanted, k.endedAt = false, false, k.Host.Now()
 	had, _ := k.crew.Resident()
-	if had > 0 {
+	if had > 0 || k.closing {
 		k.rounds = min(k.rounds+1, mostRounds)
 	}
 	var batches []*ids.Batch

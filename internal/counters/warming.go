@@ -29,14 +29,16 @@ type warmer struct {
 
 // Warming reports that the store is still loading its regular keys, or its filters, or has yet to recover from skimming. It serves meanwhile.
 func (s *Store) Warming() bool {
-	return (s.warmer.due || s.warmer.lanes > 0 || s.tierKeeper.starting || s.filling || s.skimming || s.resets > 0) && !s.jobs.broken
+	return (s.warmer.unfinished() || s.tierKeeper.starting || s.filling || s.skimming || s.resets > 0) && !s.jobs.broken
 }
+
+func (w *warmer) unfinished() bool { return w.due || w.lanes > 0 }
 
 func (w *warmer) warmIfDue() {
 	if !w.due || w.lanes > 0 {
 		return
 	}
-	lanes := uint64(w.Host.Workers())
+	lanes := uint64(w.Host.Workers() + 1)
 	steps := uint64(w.setting.Runs.Sizes().Disk/max(min(w.Memory()/32, mostPerWarmStep), leastJobMemory)) + 1
 	w.due, w.lanes = false, int(lanes)
 	for lane := range lanes {

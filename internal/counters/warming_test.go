@@ -2,6 +2,7 @@ package counters_test
 
 import (
 	"testing"
+	"time"
 
 	"example.com/velocity/internal/model/feature"
 )
@@ -51,5 +52,23 @@ func TestAReplayLoadsNoKeyAndIsFollowedByTheRegularOnes(t *testing.T) {
 	y.send(keys, func(n int) int { return 1 + n })
 	if stats := y.Stats(); stats.Loads > 0 {
 		t.Errorf("some were cold: %+v", stats)
+	}
+}
+
+func TestAfterASkimTheRegularKeysAreLoadedBeforeMoreRowsAreTaken(t *testing.T) {
+	s := newStory(t, func(r *replica) { r.warms = true })
+	s.record(auth{id: 1, device: 1, time: start})
+	s.recompute()
+	s.Behind(time.Minute)
+	s.await("room for rows", s.TakesBulk)
+	s.apply(s.frameOf([]auth{{id: 2, device: 1, time: start}}))
+	s.sync()
+	s.Behind(0)
+	s.await("the end of the skim", func() bool { return !s.TakesBulk() })
+	s.await("room for rows", s.TakesBulk)
+	before := s.Stats()
+	s.want(s.readDevice(1), longSlot, countBit, 2)
+	if loads := s.Stats().Loads - before.Loads; loads != 0 {
+		t.Errorf("a regular key took %d loads", loads)
 	}
 }

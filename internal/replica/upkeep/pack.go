@@ -51,7 +51,7 @@ type Packer struct {
 // Tick takes the next step, if one is due.
 func (p *Packer) Tick() {
 	p.freeIfDue()
-	if p.busy || p.Defs == nil || p.Counters.Skimming() && p.Files.Space.Ample() {
+	if p.busy || p.Defs == nil || p.Counters.Warming() && p.Files.Space.Ample() {
 		return
 	}
 	log, space := p.Files.Log, p.Files.Space
