@@ -40,10 +40,10 @@ refused 15% of writes for as long as the load lasted. A reader's test of real pr
 | a whole window for each | 35,000 | 264 | 7,778 |
 | **a caller's busy lanes share one, and so do a node's shards past four** | 52,000 | 45 | 7,935 |
 
-The gain over the first row is probably the engine's. We didn't trace why more writes end `unknown`.
+The gain over the first row is probably the engine's. [Why more writes ended `unknown`](one-budget.md) was traced later.
 With one shard and 350,000 offered, the seconds served 95,000 to 140,000, but for one of 12,000. So 90% of saturation throughout is missed.
 
 **Cost.** While a shard stalls but isn't yet unreachable, a write that needs it waits or is refused whole. With a short timeout it used to get the other shards' values.
 A call that a shut window holds back is refused after 5 ms, not at once.
 
-**Not done.** A replica still has its separate bounds. One budget in bytes would not replace those on how far the workers and the disk are behind, which limit time and not memory.
+**Later.** A replica got [one budget](one-budget.md), and late answers narrow a window too.
