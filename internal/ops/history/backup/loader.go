@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"reflect"
 	"slices"
 	"sync"
 
@@ -47,6 +48,14 @@ func newLoader(p *pass) *loader {
 
 // goesOn reports that the cluster has restored this backup since the end of its source's gaps.
 func (l *loader) goesOn() bool { return l.from > l.backup.Whole.Note.End() }
+
+// restoredFrom returns a time before which the pass may have left out events, or zero.
+func (l *loader) restoredFrom() int64 {
+	if l.leftOut || !l.goesOn() && !reflect.DeepEqual(l.backup.Whole.Note.Gaps, l.backup.Whole.Lasting) {
+		return l.oldest
+	}
+	return 0
+}
 
 // has reports whether the cluster has the events of an origin already: it logged them first, or has restored them before.
 func (l *loader) has(o event.Origin) bool {
@@ -120,17 +129,26 @@ func (l *loader) erase(ctx context.Context, f file) error {
 }
 
 func (l *loader) addToWave(ctx context.Context, part file) error {
-	if l.inWave >= waveEvents || len(l.wave) >= waveParts {
+	if l.inWave >= waveEvents || len(l.wave) >= cmp.Or(l.waveParts, waveParts) {
 		if err := l.loadWave(ctx); err != nil {
 			return err
 		}
-		if _, err := l.change(ctx, control.CoverageChange{Positions: []coverage.Position{l.position(part.Round - 1)}}); err != nil {
+		if err := l.advance(ctx, part.Round-1); err != nil {
 			return err
 		}
 		l.Progress(Report{Events: l.report.Events + l.events, AsOf: l.report.AsOf})
 	}
 	l.wave, l.inWave = append(l.wave, part), l.inWave+part.Events
 	return nil
+}
+
+// advance notes the gaps before the position, since a pass that goes on from there no longer sees them.
+func (l *loader) advance(ctx context.Context, round int64) error {
+	if err := l.noteGaps(ctx, l); err != nil {
+		return err
+	}
+	_, err := l.change(ctx, control.CoverageChange{Positions: []coverage.Position{l.position(round)}, From: l.restoredFrom()})
+	return err
 }
 
 func (l *loader) loadWave(ctx context.Context) error {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"reflect"
 	"time"
 
 	"example.com/velocity/internal/control"
@@ -24,6 +23,8 @@ const restoreEvery = 200 * time.Millisecond
 type Restore struct {
 	Options
 	Hasher *event.Hasher
+
+	waveParts int // zero but in tests
 
 	follows bool
 	report  Report
@@ -216,9 +217,7 @@ func (p *pass) end(ctx context.Context, l *loader) error {
 		}
 		change.Positions = l.positions()
 	}
-	if l.leftOut || !l.goesOn() && !reflect.DeepEqual(p.backup.Whole.Note.Gaps, p.backup.Whole.Lasting) {
-		change.From = l.oldest
-	}
+	change.From = l.restoredFrom()
 	if _, err := p.change(ctx, change); err != nil {
 		return err
 	}
