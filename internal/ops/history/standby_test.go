@@ -249,3 +249,30 @@ func TestAReplayOfWhatALostRegionTookUndoesNoErasure(t *testing.T) {
 		t.Errorf("with one event since its erasure, the card reads %s", got)
 	}
 }
+
+func TestAPromotedStandbyServesWhatItsSourceAcceptedAsLost(t *testing.T) {
+	t.Parallel()
+	first, second := startRegions(t, t.TempDir())
+	second.awaitFollowing()
+	first.stopCalling()
+	more := strings.Replace(features, "fields: {", "fields: {till: key, ", 1) + "  - {name: tills, events: auth, by: till, window: 7d}\n"
+	first.run("features apply " + writeFile(t, filepath.Join(t.TempDir(), "more.yaml"), []byte(more)))
+	record(t, first.Nodes[0], []body{{"with-till", "auth", time.Now().UnixMilli(), map[string]any{"till": "t"}}})
+	awaitWaiting := func(code int) {
+		devtest.Eventually(t, func() error {
+			if got := devtest.Run(t, "accept-loss", "--addr", second.Nodes[1].Addr); got.Code != code { // which only lists what waits
+				return fmt.Errorf("the standby says: %s", got.Stdout)
+			}
+			return nil
+		})
+	}
+	awaitWaiting(1)
+	first.run("accept-loss --yes")
+	awaitWaiting(0)
+	first.run("demote")
+	second.run("promote")
+	second.await("stored ok")
+	if got := read(t, second.Nodes[2], "tills", "till", "t"); got != "1" {
+		t.Errorf("the new feature reads %s", got)
+	}
+}
