@@ -92,7 +92,10 @@ At first a standby only ever widened its gaps. So a feature that its source serv
 
 Its own lack is what its log had let go when a window was lengthened, and what its restores left out as too old. The time at which it declared a new field isn't, since it loads no event with that field before.
 
-Working this out found a low value. A restore left out old events in silence, trusting the source to report its own expiry. But a log goes only in whole files, so the source could still have them.
+A test with real processes then found gaps echoing. A source that had just been demoted took its follower's gap from that one's backup, which was a second old, and passed it back in its final one.
+It now takes no gaps from its own follower, unless it loads events from it too.
+
+Working this out also found a low value. A restore left out old events in silence, trusting the source to report its own expiry. But a log goes only in whole files, so the source could still have them.
 A window that was lengthened later was then whole on both, and lower on the standby. A restore now notes that gap itself.
 
 ## Founding

@@ -93,3 +93,17 @@ func TestAStandbyWaitsForOldEventsThatOnlyItLacks(t *testing.T) {
 	r.acceptLoss()
 	r.expectWhole(true, false)
 }
+
+func TestADemotedClusterDoesNotTakeBackTheGapsThatItClosed(t *testing.T) {
+	t.Parallel()
+	r := newRegions(t, 2)
+	source, standby := r.sites[0], r.sites[1]
+	r.addFeature(", till: key", "window: 7d, by: till", 0)
+	r.expectWhole(false, false)
+	standby.backUp()
+	r.restore(source, standby)
+	r.acceptLoss()
+	r.demote(source)
+	r.restore(source, standby)
+	r.expectWhole(true, true)
+}

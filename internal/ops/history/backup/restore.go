@@ -211,10 +211,15 @@ func (p *pass) end(ctx context.Context, l *loader) error {
 		}
 	}
 	change := control.CoverageChange{End: p.source}
-	if l.events > 0 || l.leftOut || p.view.Map.Coverage.Standby != nil || l.from == 0 {
+	m, hasNews := p.view.Map, l.events > 0 || l.leftOut || l.from == 0
+	standby := m.Coverage.Standby
+	// The gaps of a cluster's own follower are echoes of those that it may have closed since.
+	if hasNews || standby != nil && (standby.Active != m.ID || m.Coverage.TakesFeaturesOf(m.ID, p.source)) {
 		if err := p.noteGaps(ctx, l); err != nil {
 			return err
 		}
+	}
+	if hasNews || standby != nil {
 		change.Positions = l.positions()
 	}
 	change.From = l.restoredFrom()
