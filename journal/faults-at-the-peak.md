@@ -26,6 +26,9 @@ The rolling restart got worse, probably because a restart now skims. A node that
 **Higher rates.** At 500,000/s this state stored 262,000, and had fallen behind before the kill; the three cases before it had left it more to hold. Offered 1,000,000/s, both builds stored about 230,000.
 The generator was itself a second late there, so those runs don't show what callers see at twice saturation.
 
+**The final build** ran only at 16,000 events/s, on young state and a host that withheld two or three cores. Faults of 7 s, every 12 s for 150 s, left every answer `ok` on nodes of three cores, and the audit passed.
+A killed node was ready 1.6 to 3.1 s after its start. Two rolling restarts of one-core nodes flagged nothing, so that known issue was neither reproduced nor explained.
+
 ## A slow disk
 
 Slowing one process's share of a real disk takes privileges, and on one ext4 journal would slow the other nodes too. So a build with `-tags slowdisk` adds 100 ms to each sync, from one signal to the next. Its reads stay quick.

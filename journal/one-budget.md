@@ -12,10 +12,22 @@ Three nodes of two cores and 512 MiB, with six shards, were offered 100,000 even
 | late answers narrow a window | 311; 335 | 5,755; 2,973 | 0; 50 | 69; 71 |
 | **SYNCED warns at seven eighths of the budget** | 256; 244 | 2,397; 0 | 484; 0 | 90; 101 |
 
-The first two rows ran in turn, and the second also had the one budget. The third ran two minutes later, so we can't tell whether the warning or the host cost a fifth of the rate.
+The first two rows ran in turn, and the second also had the one budget. The third ran two minutes later.
 An earlier run of the first row stored 219,000, with 12,822 `unknown` and 12,116 timeouts.
 
-There were two causes.
+The warning by itself, on the final build and in turn:
+
+| | stored, thousands | `unknown` |
+| --- | --- | --- |
+| six shards, without | 349; 442 | 5,920; 6,168 |
+| six shards, **with** | 356; 429 | 518; 1,515 |
+| one shard of 256 MiB, offered 140,000/s for 50 s, without | 2,208 | 18,256 |
+| the same, with | 2,204 | 19,926 |
+
+So it costs no rate. The one shard must meet some other bound, which we didn't trace. Its rate fell from 75,000 to 30,000 a second as its state outgrew its memory, so 90% of saturation throughout is still missed.
+The node that we sampled stayed inside its memory.
+
+There were two causes on six shards.
 
 - **Nothing kept a window's queue short of the timeout.** It shrank only once calls had timed out. Past about 190 ms, confirmations are late too, and every row is delivered again.
   Now an answer that takes three round trips and 50 ms costs a place. If the narrowest window is no help, the shard is taken to be that slow, and the window opens again.
