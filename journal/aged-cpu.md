@@ -51,11 +51,33 @@ Real reads left 0.15 of those, and took most of that back in the bursts. The bur
 
 | idea | at most, µs | why not |
 | --- | --- | --- |
-| Hashing a row's keys once, and not on each worker | 0.4 | It needs a stage before the judge, and the touches would cross cores |
 | Asking the id filters on any worker | none | It would lift the judge's cap of about 500,000 events/s on aged state |
-| Editing a record in place | 0.3 | Its parity must be renewed anyway |
 
 ## More loads on a folder that is used again
 
 Three runs on one aged folder loaded 9, 26 and 32 records for 100 events. Each run adds some million members and keys with a single event, the next draws from the same keys,
 and a restart warms neither kind. That follows from the rules, and the loads weren't counted by kind. From a fresh copy of the folder, six runs loaded 9.6 to 9.7.
+
+## Tombstones, and routing a row once
+
+No benchmark state had tombstones. With 40,000, a profile of a starved node gave them 5 of its 45 µs an event. Every worker hashed every key, and asked two filters for each of its identifiers, through three dependent loads.
+
+| change | gain by itself |
+| --- | --- |
+| The first worker to reach a frame turns its rows into notes for all, and asks one flat filter once for each identifier | In such profiles, decoding, keys and tombstones took the workers 1.8 µs in place of 5.7. The loop took 2.6 in both |
+| The stream trusts the request path that a frame has no erased identifier. The recompute looks for itself | 0.5 µs likewise |
+| An id filter's probe keeps its blocks and masks | The judge's probes 1.1 µs in place of 1.35, and the recompute's 0.6 in place of 0.8 |
+| An event in the same second as its key's last raises the record in place | 160 ns in place of 224 for a busy card, in `BenchmarkCountInPlace`, and it spares a copy |
+| A fold prefetches its rows and pages | None that could be told from the noise |
+
+In turn on a quiet machine, with the release's profile, two runs of 10 s took **18.9 and 18.2 µs in place of 20.9 and 21.3**. Both new runs were on a starved host, and had a p99 of 4.64 and 3.36 ms, against 2.13 and 2.78.
+With 165 features at 64,000 events/s, one run took 22.1 µs in place of 23.9, and its p99 was 1.74 ms in place of 4.74. Other changes lay between those builds too.
+
+| tried | outcome |
+| --- | --- |
+| Nine planes in the id filters, in place of eight | 1.9% of new ids read a page, but an id takes 1.35 bytes, over the bound of 1.3 |
+| `GOAMD64=v3` | No change in counting a record |
+| Skipping empty series sooner | No change |
+| Asking the tombstones' filter for one identifier at a time | **Wrong guess:** that 128 KB would stay in a cache. Each probe took 54 ns, so they now go 16 rows together |
+
+**13 µs is still missed.** What is left of the tombstones is about 0.6 µs, of which half is SipHash. A recompute that checked a linear digest in place of sorting would save about 0.3 µs by arithmetic, since ids and members need their look-ups anyway.

@@ -12,7 +12,7 @@ type markIndex struct {
 	adding sync.Mutex
 	// Each part grows by itself, and at a load of its own, so that no addition takes long.
 	parts [markParts]atomic.Pointer[markTable]
-	// filter is a Bloom filter that stays in a core's cache. With 40,000 tombstones it errs for one mark in 400, and with 400,000 for one in 3.
+	// filter is a Bloom filter, which takes one load. With 40,000 tombstones it errs for one mark in 400, and with 400,000 for one in 3.
 	filter [1 << 14]atomic.Uint64
 }
 
