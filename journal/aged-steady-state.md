@@ -27,3 +27,27 @@ In that run loads rose from 9 for 100 events to about 75, and from the 77th seco
 - **Merging the stream's runs also between laps.** With 1 MiB, a late stretch of load read the runs 20,000 times in place of 11,600, and a test of that failed. **Wrong guess:** that the merged runs' filters lacked room. Making merges depend on that changed nothing, and the cause wasn't found.
 - **Lending the records' free pages to jobs** wasn't built. They come free in pieces of 256 KB, and a filter needs megabytes in a row.
 
+## Where it stands
+
+These are single runs on a quiet machine, with the release's profile and all of the above. No checked answer was wrong, and no audit followed. A star marks a starved host.
+
+| case | s | `ok` | p99, ms | loads for 100 events | |
+| --- | --- | --- | --- | --- | --- |
+| `aged-tenth` | 10 | all | 2.56 | 9.5 | 18.9 µs. The whole history took 18.2 and 18.9, with an earlier build on another host |
+| `aged-tenth`* | 110 | all | 22 | 27 | The recompute ended 46 s behind, and there were up to 37 runs |
+| `full`* | 180 | 97.8% | | 36 | Most seconds of the first minute had 1.4 to 3 ms. Some answers weren't `ok` from the 120th. The recompute was up to 60 s behind |
+| `burst+aged-tenth`*, on nodes of seven cores | 15 | 63% | | 8.9 | 315,000/s, while 3.6 cores were stolen |
+| `alone+aged-tenth+uncached-ids`, patched to give the id filters three quarters of what they want | 25 | all | 21 | 8.7 | 10% of ids were looked up, and the longest call took 49 ms |
+| `alone+aged-tenth+uncached@30000`, after that run, with 225 MiB for 2,254 | 20 | 36% | | 440 | Such a node has 58 MiB for its counters |
+
+On a starved machine, a node of 330 MiB with the whole history, which is 3.3 GB, answered all of 30,000/s `ok` with its runs uncached. It loaded 43 records for 100 events, and its p99 of 40 ms says little.
+So the last row's loads are probably filters without room, and not its keys.
+
+**A node of six cores doesn't sustain the peak once it loads a key for every third event.** Batch jobs then got 0.6 to 0.7 cores and waited 0.4 to 0.6 more, and the stream waited nearly as long as it ran.
+So their two shared cores are full, and no rule of pacing can bound the debt. Runs pile up, which makes every absent key and every fold dearer. Merging during laps didn't prevent that, and the collections were back at two a second by the end.
+
+| not built | why it might help |
+| --- | --- |
+| Lending jobs the cores of workers that only poll | Polling took 7.9 µs an event, which is 1.3 cores |
+| A member's record that says that no older run matters | A fold reads a busy member from every run, only to learn its newest bucket: 1.4 µs |
+| Putting packing off while the recompute is behind | 1.3 µs on the shared cores, and its debt makes nothing dearer |
