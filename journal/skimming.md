@@ -50,8 +50,9 @@ All figures are single runs. Steal is the cores, of 14, that the host withheld.
 | as it was; 1.0 million rows missed | 210,000 | 10.4 s | 1.7 |
 | all of the above | 800,000 | 4.7 s | 0 |
 | appends grow to 1 MiB while they arrive within 2 ms | 1,000,000 | 5.0 s | 0 |
+| the final build, with the head start below | 350,000 | 7.1 s | 1.8 |
 
-The first two rows aren't a fair pair. With 3 to 5 cores of steal, the new code also skims only 110,000 to 230,000 rows/s: each turn still needs about eight threads to wake, and a rest as long.
+Only the first and last rows had a like host, and the last also has a faster stream. With 3 to 5 cores of steal, the new code also skims only 110,000 to 230,000 rows/s: each turn still needs about eight threads to wake, and a rest as long.
 So does a long round trip limit it, to 256 KiB and the log's growth for every two.
 
 **At the peak that gained nothing.** On a quiet machine, at 169,000 events/s and away for 20 s, the old build was ready after 23.0 s and the new after 23.5, both after the load had ended.
