@@ -85,7 +85,7 @@ func (r stalledReceiver) Write(p []byte) (int, error) {
 func TestAStalledExportDoesNotKeepAReplicaClosed(t *testing.T) {
 	t.Parallel()
 	n := startLoneNode(t)
-	must.Succeed(t, n.operator.Import(devtest.Context(t), n.eventsOf("a", 5000)))
+	must.Succeed(t, n.operator.Import(devtest.Context(t), n.eventsOf("a", 40_000))) // more than an export reads ahead
 	stalled, ended := make(chan struct{}), make(chan struct{})
 	receiver := stalledReceiver{httptest.NewRecorder(), sync.OnceFunc(func() { close(stalled) }), make(chan struct{})}
 	letGo := sync.OnceFunc(func() { close(receiver.letGo) })
