@@ -117,3 +117,50 @@ The pages on faults, security, backups, Kafka, erasing and importing were read f
 | A consumer that set every record aside had no lag, and no alert of its own | Fixed by an alert, whose test failed before |
 | `--sasl PLAIN` without TLS sends the password in the clear | Left, since that is what the operator asked of Kafka |
 | `explain` shows a value that a read would call `stale` without saying so | Left. It lists exactly the events that it counts |
+
+## The third part
+
+**Problem.** Shrinking, imports, backfills, pruning, hedging, catching up and the standby's gaps all changed within two hours.
+
+**Method.** The second part's recorder, with more faults: rolling restarts, shard counts that go down and up in turn, and damage around an erasure, also with five seats.
+It sends undated replays after a forced promotion again. They were refused (`erasing`) at first and stored later, and no identifier came back. The cores were busy, so nothing here is a timing.
+
+| commit | runs | writes acknowledged | values checked | faults and operations |
+| --- | --- | --- | --- | --- |
+| six, from 5bae0112 to 005140eb | 38 | 2.61 million | 18.8 million | 570 |
+| **af3fe36d, the last** | 10 | 0.47 million | 4.7 million | 175 |
+
+Most of the writes are imported history. No run lost an event or gave a wrong value. Killed clusters of 0.1, 0.2 and 0.3 kept their counts on the last commit.
+That commit had no run with a planned switch, joining nodes, small memory, a list of 40,000 erasures, folders that were left behind, or TLS. Earlier ones did.
+
+**Scripts for single changes.** All passed. The first three fail on ef709a26, as they must.
+
+| change | what was done | last on |
+| --- | --- | --- |
+| Translated hosts of 0.1 | Reads after a direct upgrade, one through every release, a backfill, a resharding, imports and a promotion | af3fe36d |
+| No token without TLS | 22 commands through a relay that keeps every byte | af3fe36d |
+| Regrouping after a risk accepted on 0.2 or 0.3 | One shard of two lost its events. Then came the upgrade, two backfills and two reshardings | 5bae0112 |
+| Mending beside an erasure | Two or three logs damaged in different entries. With an erasure due, the logs that were looked at were rebuilt whole, so the race itself wasn't reached | af3fe36d |
+| A standby's gaps | `accept-loss`, a later gap, and `import --complete` while both commands were killed | af3fe36d |
+| Pruned and slim guests | After a resharding, 11 minutes of waiting, and kills, segments went from 3.1 to 2.4 MB. Then a recount, erasures, a backfill, a copy and reshardings | 77370b61 |
+
+**Seen, and not traced.** While one shard became four, with no fault in force, about half the writes were `unknown` for 10 s, on 5bae0112. A second such run and one without faults didn't repeat it.
+`audit --sample 200` took 76 s on 51,000 events, as slowly as before.
+
+**Changed tests.** Every change since before b6835af0 that removes lines from a test or from CI's script was read. CI runs the same steps. These tests ask less or something else:
+
+| test | verdict |
+| --- | --- |
+| `top`'s passed over any failure | It is strict again |
+| `rollout.AGiverIsLevelOnceLittleIsLeftOrItCannotGain` | Looser: twice the rate within 3 minutes, where it was six times within 65 s. The early stop that it held was taken out |
+| `sim.AnArrivalOnAShardThatIsAboutToRetireIsKept` | It still fails without its fix, but no longer bounds the stamps |
+| The skimming test asks `Skimming` | That is what keeps requests away. It no longer holds that bulk rows wait too |
+| A damaged filter is reported on reading it | Later than on opening, since filters are now read later. It also checks more keys |
+
+A stalled export's test got more events, and is as strict. With the former number it fails on the new reader and passes on the old one.
+
+**Wrong guesses.** An idle log's time stands still, so the first run for pruning pruned nothing. Two runs for mending damaged no file, since they waited for segments.
+A standby seemed not to follow `accept-loss`, but the script's read named a field that wasn't declared yet.
+
+**Not covered.** A restore that is interrupted after it left out old events. Real power cuts, wrong clocks, slow or full disks, S3, Kafka, state older than 15 minutes, and the simulator's seeds.
+Rates stayed under about 10,000 calls a second, and nothing shows that a replica's budget was reached.
