@@ -36,7 +36,8 @@ On a quiet machine, with `bench import`, one run each. The build before had 4 mi
 | three nodes of six cores, with one disk | 253 | 708 | 166 | 821 |
 | one node of 18 cores | | 1,115 | | 735 |
 
-That last backfill was acknowledged at 1,129,000 a second, and its recompute then took 9.5 s, since its helpers queued behind merges and packing. They now take the stream's threads.
+That last backfill was acknowledged at 1,129,000 a second, and its recompute then took 9.5 s. **Wrong guess:** that its helpers queued behind merges and packing.
+With the stream's threads as helpers, and a round of other work on the counters, that node imported 1,205,000 and backfilled 813,000, and the recompute still took 8.7 s. The cause isn't known.
 
 **Not built: skimming.** Feeding only the stream would save about 1.5 µs of the 6. But the first request afterwards waits for a fold of up to 64 MB, which is half a second, and could time out.
 Putting off the packing would gain 1.4 µs in a benchmark, and nothing in an import that lasts a day.
@@ -53,6 +54,9 @@ Offers shrink to one entry of 32 KiB, and leave evenly. The rate used to rise by
 **Wrong guess:** that watching the p99 would be enough. Most of a row's work comes seconds later, in the stream and the recompute, so the rate had overshot before the tail moved.
 Rising slowly always would leave a lightly loaded cluster at the first rate, since the p99 of a few calls is noise. So the rule counts late calls.
 The rate rises by a quarter while they are under 100 in a review, by 2% while they are under one in a hundred, and otherwise falls. The mean is no longer looked at.
+
+With that rule, a run of 16 s had a p99 of 1.83 ms with a backfill from its fifth second on, and a worst second of 2.35. The import's run had 7.97, on a starved host whose worst second was 11.2 before the import began.
+Every answer was `ok`. Those runs are too short to show where the rate settles.
 
 With 20 shards, each leader had a window of its own, so over 100 MB could be queued. When requests paused for two seconds, all of that left at once, and a tenth of the next writes were refused.
 The seats of a node now share one window, which is shorter beside requests. Two more such runs refused nothing.

@@ -86,4 +86,7 @@ The list took 22 s to come into effect, and was off the disks after 84. A profil
 | Every key's identifiers were hashed again, to see whether they are doubted | 0.8 s on the workers | Only in a frame that has a tombstone |
 | The caller's index of tombstones grew into fresh pages, under its lock | 5 s in the generator, all on one load and one store | The pages are written before they are read. That it was their second fault is a guess |
 
+Afterwards, on a quiet host, the list was in effect after 10 s and off the disks after 49. Once it was in effect, the worst second's p99 was 4.3 ms.
+**But before that, 0.3% of the run's answers weren't `ok`**, and its p99 was 59 ms. Their reasons weren't recorded, and the earlier run had none, so a change in between may have caused it. That is open.
+
 With 50 million events that had just been imported, on starved cores, the list wasn't in effect after 130 s. The searches go by when rows were logged, so they read that whole log.

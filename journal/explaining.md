@@ -63,4 +63,5 @@ A search now has the disk start on the likely pages of the next eight segments' 
 At 0.25 ms a read and 0.12 ms to search a page, 2.4 s become about 0.6. That is arithmetic, since the largest log here had seven segments.
 
 With 50 million events, on cores that were several times oversubscribed, 26 calls for cards with 80 events took 0.11 to 0.36 s, with a median of 0.21. Starting the command was 0.05 s of that, and a key without events took 0.10.
-The node's CPU time was 0.08 s a call: half in system calls, a fifth in unpacking, and a sixth in dating the events.
+With 5 million, on cores of its own, ten calls took 0.14 to 0.20 s.
+With 50, the node's CPU time was 0.08 s a call: half in system calls, a fifth in unpacking, and a sixth in dating the events.

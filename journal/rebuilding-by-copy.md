@@ -41,7 +41,9 @@ Three nodes on cores that were full of other work, with one disk, and the lender
 | idle, 6 million | 829 MB | 2.1 s, or 400 MB/s | 4.0 s |
 | the same beside 40,000 events/s | 852 MB | 9.5 s, or 90 MB/s | 18.4 s |
 
-Under that load every answer was `ok`, and the log grew by 5 MB/s. **What a copy does to p99 at the peak is unmeasured**: on those cores it was 3 to 9 ms before, and 6 to 29 during the copy.
+Under that load every answer was `ok`, and the log grew by 5 MB/s.
+At 169,000 events/s on a quiet machine (`bench death`, with 2 million cards), an emptied node took 17 s to catch up, which was a second after the load had ended. So that run doesn't show that it gains at the peak.
+The p99 was within 3 ms in 13 of those 16 seconds, and 3.1, 4.4 and 6.1 in the others, all in the second half. Every answer was `ok`.
 The disk's scheduler is all that paces it, and the lender makes a megabyte of garbage for each chunk. Both are the first things to look at.
 
 ## Mending
