@@ -81,3 +81,5 @@ These are single runs on 14 cores of a busy machine, at different times, so they
 | one id | 282 | 310 |
 
 The first input has no members, so its rise is the machine's. Counting one key is still half of the time. It can't be cut by time, since each piece would need a whole window before it.
+
+With all three, one run on 16 quiet cores gave 525,000 rows a second on the same keys, 517,000 on one device, and 621,000 with one id. It wasn't in turn with the earlier code.

@@ -66,5 +66,7 @@ Only the rows of one group ran in turn.
 
 So the target of 2 million was reached only when the machine was calmer. The command takes 1.3 µs for an event. What twelve readers do to requests' p99 during a first backup wasn't measured.
 
+On a quiet machine, with nodes of six cores and the command on three, everyday events that weren't packed yet went at 2.71 and 2.72 million a second. Packed ones weren't timed there.
+
 A round that finds nothing takes 0.05 s. On busy cores a restore ran at 211,000 to 350,000 events a second.
 Following 100,000 events a second into MinIO, the backup was 1.1 to 1.5 s behind, also 3 s after the store had stalled for 5 s.

@@ -21,6 +21,8 @@ Recent events go as live calls, and only old ones as an import. Importing all wo
 The target of 500,000 events a second is **missed**. On quiet cores, `BenchmarkBacklog` stored 187,000 and 199,000 a second in three nodes of three cores each, with every checked count right. The nodes were the limit there.
 The best single run on a busy machine, whose nodes weren't confined, was 297,000.
 
+With nodes of six cores on a quiet machine, two runs of 8 million events both gave 399,000. The time includes joining the group, and ends at a commit, of which there is one a second.
+
 The consumer spends about 10 µs of CPU on an event, so the target would take five cores for it alone. No one part is most of that:
 
 | part | share |

@@ -64,12 +64,22 @@ A switch took 2.6 to 3.2 s, and a forced promotion 0.7 to 0.9 s.
 An import repeated its offer to a dead leader only after 10 s. Repeating it whenever the lane stalled logged a slow import twice, so it now repeats when the node's own replica has a new leader. Offers to other nodes' shards still wait.
 A standby doesn't pace imports, since it has no live writes to protect.
 
-**An age under 5 s at 165,000 events a second is missed**, as far as it could be measured. `BenchmarkStandby` had the source on quiet cores, three a node, and the standby on busy ones.
+The first timing at 165,000 events a second had the source on quiet cores, three a node, and the standby on busy ones.
 The age reached 9.4 s, and every age was true. That standby restored only 162,000 events a second. Two runs with both clusters on busy cores gave 5.1 and 8.6 s, but their source refused most of the load.
 
 In that run the source went from all answers `ok` and a p99 of 29 ms to 98.1% and 1 s. But both clusters shared a disk, and the commands shared cores with the load.
 So a second source was run with and without `backup --follow` alone, in turn. It was past its limit, and gave 87.9 and 82.1% `ok` alone, and 86.9 and 82.2% followed.
-Following thus takes little of its capacity. What it adds to the p99 of a source with room to spare isn't known.
+Following thus takes little of its capacity.
+
+On a quiet machine, with the backup in a folder in RAM, and no change to how the commands follow:
+
+| at 165,000 events a second | cores a node | result |
+| --- | --- | --- |
+| `BenchmarkStandby`, one run of 25 s | 4, in both clusters | The greatest of 19,906 ages was 4.9 s, and all were true. The source's p99 was 4.5 ms, on a disk that the standby shared. A switch took 3.2 s |
+| `BenchmarkFollowing`, two runs of 15 s | 6 | p99 was 1.43 and 1.52 ms alone, and 1.41 and 1.42 followed |
+
+So the age is under 5 s with almost no margin. Imports had also become faster meanwhile, so the quiet cores aren't the only difference from 9.4 s.
+A restore loads one round before it looks for the next, and overlapping those is the next thing to try.
 
 ## What is left
 
