@@ -92,3 +92,18 @@ The costly kinds got fewer seeds: for 50 of most kinds, 30 of `aging5` and `cram
 | `3e4706c`, the last to change simulated code | 43,439 | `older3` 70000984, with [a low `ok` value](bugs/s4-seed-older-folder-noticed-for-some-shards.md) |
 
 That seed fails on all four. The scenarios passed 200 fresh seeds at `3e4706c`.
+
+## A search that follows the code
+
+With 39 kinds, a seed costs about 4 s of CPU on a busy machine: from 0.6 s for `left3` to 14 for `reshardrisks`. So 100,000 in equal numbers would take 110 core-hours.
+
+We hoped for one hot spot, and there is none. The largest parts are judging copies in folds (10%), the simulated disk (9%), the map's JSON (5%) and cover (5%). One process for each kind, on one core, saved a tenth.
+Nothing was changed. A profile misleads here unless each stack is cut at its innermost `RunUntil`, since a job that gives way runs other hosts' events on its own stack.
+
+The search instead gave each kind the same time, and took the newest commit for each round. All 20,628 fresh seeds passed: from 86 of the dearest kind to 1,616 of the cheapest.
+**They are spread over 14 commits.** The code of `af3fe36d`, which ended that stretch of work, had 4,792.
+
+## A test result that was kept too long
+
+Tests of real clusters build the program in another process, so Go didn't know that they depend on its source, and repeated a pass after the coordinator had changed.
+They now list the program's source folders, which Go does watch.
