@@ -66,7 +66,8 @@ A script that shares no code with the product worked out 14 features from the do
 It sent 1,500 events with differing copies over HTTP to two shards, and compared every reply. It then compared reads after a backfill, a recompute, an erasure and a switch to a standby, `explain --at`, and a backtest of the export.
 
 All of those agreed, but for replies in one case that the manual hadn't settled: the event's earliest copy lies before the window, and the reply must include it all the same.
-The model took the earliest copy's amount and time, and the product takes those of the copy in hand. A reset still goes by the earliest. The manual now says so.
+The model took the earliest copy's amount and time, and the product takes those of the copy in hand. A reset still goes by the earliest. We first wrote that into the manual, but it contradicts the rule that the earliest copy counts, so it is now a known bug.
+The fix isn't built. A verdict would carry the earliest copy of each unseen feature, as it does for `exclude_current`, and the worker would load that copy's member. The checkers that accept today's reply must change with it.
 
 The same kinds were timed in backtests of 200,000 rows: on many keys, on one, on one with events up to a day late, and on one with many differing copies.
 With up to 10,080 buckets, a row took 4.5 to 12.6 µs of CPU on busy cores, against 4.7 to 6.7 for a plain count. So nothing stood out to be fixed.
