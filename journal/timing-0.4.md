@@ -44,3 +44,47 @@ Single runs of a build from 30 minutes before, whose client still had that bug:
 | `go+pause` | a worst second of 3.8 from the pause on |
 | `go+away`, for 8 s | ready 6.7 s after its start, against the target of 4 |
 | `go+1000+pause` | a worst second of 3.3, and a longest call of 11 |
+
+## The second comparison
+
+`88a08be4` (new) ran in turn with `0858792d` (old), each with its profile and its own generator, after 3 s of warm-up. No answer was wrong, and no audit followed.
+The old build aged one cluster, which therefore has no tombstones, and each aged run got a fresh copy. A star marks a starved host.
+
+| case | build | round | p50 | p99 | p99.9 | worst second | longest call | lateness | `ok` | node's CPU | generator's CPU | floor | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `aged`, 10 s | old | 1* | 0.92 | 1.79 | 5.5 | 5.4 | 12.9 | 0.20 | all | 23.5 | 25.1 | 1.63 | 0.01 |
+| | | 2 | 0.82 | 2.11 | 15.0 | 15.0 | 24.6 | 0.18 | all | 23.5 | 24.3 | 1.23 | 0.01 |
+| | | 3 | 0.94 | 1.99 | 5.0 | 3.6 | 10.9 | 0.21 | all | 23.8 | 25.3 | 1.30 | 0.02 |
+| | new | 1 | 0.88 | 1.77 | 4.5 | 3.1 | 7.3 | 0.11 | all | 24.0 | 26.8 | 1.20 | 0.01 |
+| | | 2 | 0.85 | 1.43 | 2.4 | 1.6 | 5.2 | 0.09 | all | 23.7 | 26.2 | 1.28 | 0.01 |
+| `go+reads`, 8 s | old | 1 | 0.75 | 1.51 | 3.9 | 1.9 | 14.6 | 0.19 | all | 16.3 | 25.1 | 1.17 | 0.01 |
+| | | 2 | 0.76 | 1.66 | 5.2 | 3.3 | 9.8 | 0.18 | all | 15.3 | 24.8 | 1.08 | 0.01 |
+| | | 3* | 4.48 | 14.5 | 21.0 | 18.2 | 23.0 | 6.01 | all | 13.6 | 23.1 | 3.43 | 6.14 |
+| | new | 1 | 0.75 | 1.29 | 2.3 | 1.5 | 7.8 | 0.09 | all | 15.3 | 27.0 | 1.17 | 0.01 |
+| | | 2 | 0.80 | 1.44 | 3.1 | 2.2 | 5.8 | 0.10 | all | 16.0 | 27.2 | 1.08 | 0.01 |
+| `go+1000`, 8 s | old | 1 | 0.85 | 1.68 | 4.1 | 2.0 | 11.0 | 0.07 | all | 32.2 | 34.4 | 1.22 | 0.01 |
+| | | 2 | 0.73 | 1.36 | 3.5 | 1.4 | 5.7 | 0.06 | all | 29.7 | 29.9 | 1.31 | 0.00 |
+| | | 3* | 14.1 | 78.9 | 96.3 | 92.2 | 143 | 15.2 | all | 26.2 | 39.5 | 2.59 | 4.67 |
+| | new | 1 | 0.76 | 1.38 | 4.0 | 3.5 | 7.7 | 0.05 | all | 31.1 | 32.5 | 1.17 | 0.00 |
+| | | 2 | 0.83 | 1.70 | 2.7 | 2.1 | 4.7 | 0.05 | all | 31.0 | 35.2 | 1.24 | 0.02 |
+| `http+1000`, 8 s | old | 1 | 0.83 | 3.04 | 10.4 | 6.3 | 38.9 | 0.31 | all | 31.7 | 23.5 | 1.30 | 0.00 |
+| | | 2 | 0.78 | 2.64 | 12.9 | 11.3 | 38.5 | 0.20 | all | 31.7 | 22.5 | 1.33 | 0.00 |
+| | | 3* | 1,286 | 1,507 | 1,548 | 1,548 | 1,583 | 11.6 | 3.2% | 696 | 23.1 | 2.21 | 5.72 |
+| | new | 1 | 0.83 | 1.76 | 6.4 | 3.4 | 29.9 | 0.07 | all | 32.2 | 24.6 | 1.19 | 0.01 |
+| | | 2 | 0.81 | 3.95 | 10.2 | 9.1 | 18.9 | 0.08 | all | 32.1 | 24.5 | 1.31 | 0.03 |
+| `burst`, 60 s | old | 1 | 1.33 | 18.3 | 44.3 | 47.4 | 55.8 | 3.94 | all | 12.4 | 11.2 | 1.06 | 0.01 |
+| | new | 1 | 1.34 | 1,004 | 1,004 | 1,004 | 648 | 3.62 | **97.1%** | 12.2 | 12.4 | 1.12 | 0.01 |
+| `burst`, 12 s | old | 2 | 1.05 | 4.16 | 7.0 | 4.9 | 10.1 | 2.02 | all | 11.0 | 10.7 | 1.07 | 0.00 |
+| | | 3* | 1.22 | 25.3 | 47.4 | 48.6 | 51.1 | 7.78 | all | 11.3 | 11.1 | 1.17 | 0.53 |
+| | new | 2 | 1.17 | 3.60 | 9.0 | 8.0 | 15.1 | 1.86 | all | 11.2 | 12.8 | 1.08 | 0.02 |
+| `aged+restarts`, 30 s | old | 1 | 0.94 | 4.70 | 13.2 | 16.2 | 22.2 | 0.27 | all | | 25.6 | 1.48 | 0.01 |
+| | new | 1 | 0.85 | 3.94 | 9.2 | 9.9 | 17.9 | 0.09 | all | | 26.0 | 1.38 | 0.01 |
+
+- **The long burst got worse.** The new build stored 489,000/s against 504,000. The host was calm, so steal doesn't explain this run, and probably not [the like one before](tail.md#the-last-runs). The cause wasn't sought.
+- **One busy client gained** in both pairs, on young and on aged state. Its reads' p99 went from 1.00, 1.14 and 12.0* to 0.73 and 0.80. The generator is also 0.1 ms less late, so part of the gain is its own.
+- **A thousand callers show no gain** beyond the spread.
+- **The rolling restart's [110 ms](faults-at-the-peak.md) didn't recur.** Nodes were ready 4.0, 4.4 and 5.0 s after they were told to stop, against 6.3, 10.6 and 13.8. The new build's longest gap was 14.9 ms, against the target of 10.
+- Ten seconds flatter the aged state: nodes loaded only 9 records for 100 events. [Longer runs miss badly](aged-steady-state.md).
+
+**What wasn't timed.** Building and aging took 468 s, so time ran out before the new build's third round. It therefore has no runs on the starved host, and the old build's third round compares with nothing.
+Its `aged+1000` was cut off by that limit, while the host was still starved; the one second that it printed had a p99 of 46. TLS, gRPC, `go+1000+kill` and `aged+away` didn't run.
