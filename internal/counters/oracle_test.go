@@ -205,6 +205,20 @@ type expectation struct {
 	figure
 	mayBeUnsure bool
 	mayDoubt    func() bool
+	// If the scored event lies before the window, these are its copies, and the figure with one of those in place of the first.
+	outside []*sent
+	with    func(auth) figure
+}
+
+// takesARememberedCopy says whether a figure is right for a replica that may have forgotten the scored event's first copies.
+func (x *expectation) takesARememberedCopy(got figure, scored auth, forgotten func(*sent) bool) bool {
+	copies := append(slices.Clone(x.outside), &sent{auth: scored})
+	for i, c := range x.outside {
+		if forgotten(c) && got == x.with(copies[i+1].auth) {
+			return true
+		}
+	}
+	return false
 }
 
 // expect works out a feature of the key that a copy has. If it is scored, the figure has its event once.
@@ -216,15 +230,18 @@ func (o *oracle) expect(f *feature.Feature, of auth, scored bool, asOf int64) (x
 	if f.Clears != nil { // it has no value of its own
 		return x
 	}
-	winners, mayBeUnsure := o.winners(f, of, scored, start)
+	var resets []auth
+	winners, outside, mayBeUnsure := o.winners(f, of, scored, start)
 	if f.ResetOn != nil {
-		var resets []auth
-		resets, mayBeUnsure = o.winners(f.Resets, of, scored, start)
-		winners = slices.DeleteFunc(winners, func(a auth) bool {
-			return slices.ContainsFunc(resets, func(reset auth) bool { return reset.time >= start && reset.time >= a.time })
-		})
+		resets, _, mayBeUnsure = o.winners(f.Resets, of, scored, start)
 	}
-	x.figure, x.mayBeUnsure = figureOf(f, winners), mayBeUnsure
+	afterResets := func(events []auth) figure {
+		return figureOf(f, slices.DeleteFunc(events, func(a auth) bool {
+			return slices.ContainsFunc(resets, func(reset auth) bool { return reset.time >= start && reset.time >= a.time })
+		}))
+	}
+	x.figure, x.outside, x.mayBeUnsure = afterResets(slices.Clone(winners)), outside, mayBeUnsure
+	x.with = func(a auth) figure { return afterResets(append(slices.Clone(winners[:len(winners)-1]), a)) }
 	return x
 }
 
@@ -236,8 +253,8 @@ func windowStart(f *feature.Feature, asOf int64) int64 {
 	return time.Date(year, month, day, 0, 0, 0, 0, testZone).UnixMilli()
 }
 
-// winners returns the copies that a reply counts, before any reset.
-func (o *oracle) winners(f *feature.Feature, of auth, scored bool, start int64) (winners []auth, mayBeUnsure bool) {
+// winners returns the copies that a reply counts, before any reset. If the last is there only for being scored, outside has its event.
+func (o *oracle) winners(f *feature.Feature, of auth, scored bool, start int64) (winners []auth, outside []*sent, mayBeUnsure bool) {
 	events := eventsOf(f, o.memory(f), only(o.onKey(f.Family, of), func(c *sent) bool { return o.counts(f, c.auth) }))
 	own := eventOf(events, o.memory(f), of)
 	excludes := scored && f.ExcludeCurrent && own != nil && !o.erasures.cover(of, f.By...) // an erased copy is part of no event
@@ -256,13 +273,13 @@ func (o *oracle) winners(f *feature.Feature, of auth, scored bool, start int64) 
 		winners = slices.DeleteFunc(winners, func(a auth) bool { return a.id == of.id })
 	}
 	if scored && !f.ExcludeCurrent && (o.erasures.cover(of, f.By...) && passes(f, of) || o.counts(f, of) && (own == nil || own[0].time < start)) {
-		if own != nil && !o.erasures.cover(of, f.By...) && (f.ResetOn != nil || f.Clears != nil) {
-			of.time = own[0].time // resets go by the copy that counts
+		if own != nil && !o.erasures.cover(of, f.By...) {
+			of, outside = own[0].auth, own
 		}
 		winners = append(winners, of)
 	}
 	// It takes three displaced copies to leave a bucket unsure, or two and an excluded one.
-	return winners, f.Kind.IsExtreme() && (unsettled && losers >= 3 || excludes && losers >= 2)
+	return winners, outside, f.Kind.IsExtreme() && (unsettled && losers >= 3 || excludes && losers >= 2)
 }
 
 func (o *oracle) awaitsRecompute(id int) bool {

@@ -224,7 +224,7 @@ func (w *world) recall() {
 }
 
 func (w *world) anyExpired(id int) bool {
-	return slices.ContainsFunc(w.copies, func(c *sent) bool { return c.id == id && c.index != 0 && (c.index <= w.expired || w.departed(c)) })
+	return slices.ContainsFunc(w.copies, func(c *sent) bool { return c.id == id && w.outlived(c) })
 }
 
 // order logs some of the held frames, in any order.

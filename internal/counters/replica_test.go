@@ -218,6 +218,11 @@ func (r *replica) departed(c *sent) bool {
 	return c.flags == 0 && c.index != 0 && c.time+r.defs().NeededFor(&row) < r.now-feature.Minute
 }
 
+// outlived reports that the log or the tiers may have let a copy go.
+func (r *replica) outlived(c *sent) bool {
+	return c.index != 0 && (c.index <= r.expired || r.departed(c))
+}
+
 // redefine replaces the family by card.
 func (r *replica) redefine(cardWindow int64) {
 	r.versions = append(r.versions, must.Get(r.defs().Evolve(testDefs(cardWindow, r.idMemory, r.everyRule))))
@@ -357,7 +362,7 @@ func (x *reply) check(want *wantedKey, v values) (complaint string) {
 			if !expected.mayBeUnsure {
 				return fmt.Sprintf("feature %d of slot %d is unsure for no reason", bit, v.Slot)
 			}
-		case got != expected.figure:
+		case got != expected.figure && !expected.takesARememberedCopy(got, want.of, x.replica.outlived):
 			return fmt.Sprintf("feature %d of slot %d is %+v, want %+v", bit, v.Slot, got, expected.figure)
 		}
 	}

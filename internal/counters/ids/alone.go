@@ -13,7 +13,7 @@ func (c *Copies) Add(v *Verdict, change *record.Change, asOf int64) {
 	if v.Unseen == nil {
 		v.Unseen = new([feature.MaxFamilies]uint8)
 	}
-	v.Changes, v.Excluded, v.Unseen[change.Shape.Family.Slot] = v.Changes[:0], v.Excluded[:0], 0
+	v.Changes, v.Counted, v.Unseen[change.Shape.Family.Slot] = v.Changes[:0], v.Counted[:0], 0
 	a := arrival{Change: change, changes: &v.Changes}
 	c.list = c.list.add(&a)
 	v.describe(c.list, &a, asOf)

@@ -166,19 +166,23 @@ func (v *Verdict) describe(list chains, a *arrival, asOf int64) {
 	if c := list.near(anyCopy, a); c != nil && (c.shared || c.sender != a.sender) {
 		v.Duplicate |= 1 << family.Slot
 	}
+	wanted := a.Shape.Excluding | a.Shape.Resettable
 	for m := a.Features; m != 0; m &= m - 1 {
 		bit := uint8(bits.TrailingZeros8(m))
 		f, c := family.Features[bit], list.near(bit, a)
 		if c == nil || c.first.time < f.WindowStart(asOf) && f.Clears == nil { // a reset from before the window stays out
 			v.Unseen[family.Slot] |= 1 << bit
+			if c != nil && (c.first.time != a.Time || c.operand != a.operand(bit)) {
+				wanted |= 1 << bit
+			}
 		}
 	}
-	for m := a.Shape.Excluding | a.Shape.Resettable; m != 0; m &= m - 1 {
+	for m := wanted; m != 0; m &= m - 1 {
 		f := family.Features[bits.TrailingZeros8(m)]
 		if c := list.near(f.Bit, a); c != nil {
 			counted := record.Change{Shape: a.Shape, Key: a.Key, Time: c.first.time, Features: 1 << f.Bit}
 			counted.Operands[f.Operand] = c.operand
-			v.Excluded = append(v.Excluded, counted)
+			v.Counted = append(v.Counted, counted)
 		}
 	}
 }

@@ -26,8 +26,9 @@ type Verdict struct {
 	// Unseen has, by family slot, the features whose window holds no counted copy of the event.
 	// It is nil if the row is as good as the counted copy.
 	Unseen *[feature.MaxFamilies]uint8
-	// Excluded goes with Unseen. It has the event's counted copies in the features that have exclude_current or reset_on.
-	Excluded []record.Change
+	// Counted goes with Unseen. It has the copy that stands for the event in each feature that has exclude_current or reset_on,
+	// and in each unseen one where that copy differs from the row.
+	Counted []record.Change
 }
 
 // Pending is a verdict to come. Any thread may ask for it.

@@ -101,7 +101,7 @@ func (c *coldKeys) gather(t *touch) bool {
 	}
 	if verdict, _ := t.final(); verdict != nil {
 		atHand = c.gatherMembers(t, verdict.Changes) && atHand
-		atHand = c.gatherMembers(t, verdict.Excluded) && atHand
+		atHand = c.gatherMembers(t, verdict.Counted) && atHand
 	}
 	if t.command.Doubts != nil && t.command.Reading != NoValues {
 		t.reading().eachSuspect(func(shape *record.Shape, key event.Hash, _ uint8) { atHand = c.atHand(t, shape, key) && atHand })

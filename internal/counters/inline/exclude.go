@@ -16,8 +16,8 @@ func (rs *residents) exclude(values *record.Values, t *touch, verdict *ids.Verdi
 		}
 		return
 	}
-	for i := range verdict.Excluded {
-		if c := &verdict.Excluded[i]; c.Key == t.Key {
+	for i := range verdict.Counted {
+		if c := &verdict.Counted[i]; c.Key == t.Key {
 			rs.readWithout(values, t, c)
 		}
 	}

@@ -50,18 +50,21 @@ func (rs *residents) possibleResets(t *touch, verdict *ids.Verdict, key record.H
 	return rs.times
 }
 
-// clear takes what the key's resets have cleared out of the values that were read with an unseen edit.
-func (rs *residents) clear(values *record.Values, t *touch, verdict *ids.Verdict, unseen *record.Edit) {
+// clear takes what the key's resets have cleared out of the values.
+func (rs *residents) clear(values *record.Values, t *touch, verdict *ids.Verdict) {
 	for m := t.Shape.Resettable; m != 0; m &= m - 1 {
 		f := t.Shape.Family.Features[bits.TrailingZeros8(m)]
 		reset, found := values.LastReset(f, t.command.AsOf)
 		if !found {
 			continue
 		}
-		own := *unseen
+		var own record.Edit
 		if counted := t.countedCopy(verdict, f.Bit); counted != nil { // it says whether the event is cleared
 			own.Set(counted)
 			own.Undo, own.Features = true, t.Shape.Excluding
+		} else if t.command.Reading == ScoredValues {
+			own.Set(&t.Change)
+			own.Features = t.unseenIn(verdict)
 		}
 		step := rs.held(t.Shape.Members[f.Bit].StepKey(t.Key, reset))
 		rs.editor.ReadAfter(values, rs.held(t.Key), step, t.Shape, f.Bit, reset, &own)
@@ -73,8 +76,8 @@ func (t *touch) countedCopy(verdict *ids.Verdict, bit uint8) *record.Change {
 	switch {
 	case t.command.Reading != ScoredValues:
 	case verdict != nil && verdict.Unseen != nil:
-		for i := range verdict.Excluded {
-			if c := &verdict.Excluded[i]; c.Key == t.Key && c.Features>>bit&1 != 0 {
+		for i := range verdict.Counted {
+			if c := &verdict.Counted[i]; c.Key == t.Key && c.Features>>bit&1 != 0 {
 				return c
 			}
 		}

@@ -19,7 +19,7 @@ type residents struct {
 	newestWaiting func(event.Hash) int64
 
 	editor         record.Editor
-	change, unseen record.Edit
+	change         record.Edit
 	values         record.Values
 	edited, member []byte // room for records
 	times          []int64
@@ -154,13 +154,14 @@ func (rs *residents) stamp() uint16 { return uint16(rs.Epoch) & epochMask }
 func (rs *residents) read(dst []byte, t *touch, verdict *ids.Verdict, current []byte, counted bool) []byte {
 	asOf, family := t.command.AsOf, t.Shape.Family
 	figures := wire.Figures{Row: t.row, Slot: family.Slot, Duplicate: verdict != nil && verdict.Duplicate>>family.Slot&1 != 0}
-	unseen, values := &rs.unseen, &rs.values
-	unseen.Features = 0
-	if t.command.Reading == ScoredValues {
-		rs.findUnseen(unseen, t, verdict)
+	values := &rs.values
+	if !counted {
+		rs.editor.Read(values, current, t.Shape, asOf, &noEdit)
 	}
-	if !counted || unseen.Features != 0 {
-		rs.editor.Read(values, current, t.Shape, asOf, unseen)
+	if t.command.Reading == ScoredValues {
+		if unseen := t.unseenIn(verdict); unseen != 0 {
+			rs.includeUnseen(values, t, verdict, current, unseen)
+		}
 	}
 	if t.command.Doubts != nil {
 		figures.Doubtful = rs.doubtful(t, current, values)
@@ -172,32 +173,8 @@ func (rs *residents) read(dst []byte, t *touch, verdict *ids.Verdict, current []
 		rs.exclude(values, t, verdict)
 	}
 	if t.Shape.Resettable != 0 {
-		rs.clear(values, t, verdict, unseen)
+		rs.clear(values, t, verdict)
 	}
 	figures.Empty, figures.Overflow, figures.Unsure = values.Empty, values.Overflow, values.Unsure
 	return figures.Append(dst, values.Numbers[:len(family.Features)])
-}
-
-// findUnseen works out where the scored event must be added to the record's figures, so that each has it once.
-func (rs *residents) findUnseen(unseen *record.Edit, t *touch, verdict *ids.Verdict) {
-	features := t.Features &^ t.Shape.Excluding
-	switch {
-	case !t.stored:
-	case verdict != nil && verdict.Unseen != nil:
-		features &= verdict.Unseen[t.Shape.Family.Slot]
-	default:
-		features &= t.Shape.Before(t.Time, t.command.AsOf)
-	}
-	if features == 0 {
-		return
-	}
-	unseen.Set(&t.Change)
-	unseen.Features = features &^ t.Shape.Distinct
-	for m := features & t.Shape.Distinct; m != 0; m &= m - 1 {
-		bit := uint8(bits.TrailingZeros8(m))
-		member := t.memberIn(bit)
-		if member.shape.LastBuckets(rs.view(rs.table.find(member.key), t.command.AsOf, &rs.member), t.command.AsOf)[bit] == 0 {
-			unseen.Features |= 1 << bit
-		}
-	}
 }

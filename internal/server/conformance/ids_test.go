@@ -64,6 +64,14 @@ func theEarliestCopyIsExact(s *session) {
 	s.expect(s.readCard(), want{"auths_10m": 0, "auths_1h": 0, "auths_30d": 1, "spend_24h": 20, "merchants_24h": 1})
 }
 
+func aReplyTakesTheEarliestCopy(s *session) {
+	e := s.auth(fields{"amount": "5", "merchant": "a"})
+	s.send(e.at(ago(time.Hour)))
+	s.send(s.auth(fields{"amount": "100", "merchant": "a"}))
+	s.sendAgain(e.with("amount", "7").with("merchant", "b"), want{"auths_10m": 2, "spend_10m": 105, "merchants_10m": 1, "spend_24h": 105})
+	s.expect(s.readCard(), want{"auths_10m": 1, "spend_10m": 100})
+}
+
 func anExtremeFollowsItsCopy(s *session) {
 	e := s.auth(fields{"amount": "500"}).at(ago(time.Minute))
 	s.send(e)

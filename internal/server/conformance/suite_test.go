@@ -38,6 +38,7 @@ var checks = map[string]func(*session){
 	"a replay after a day counts once": aReplayAfterADayCountsOnce,
 	"an outcome is added later":        anOutcomeIsAddedLater,
 	"the earliest copy is exact":       theEarliestCopyIsExact,
+	"a reply takes the earliest copy":  aReplyTakesTheEarliestCopy,
 	"simultaneous attempts":            simultaneousAttempts,
 	"mistakes store nothing":           mistakesStoreNothing,
 	"a bad value escapes no counter":   aBadValueEscapesNoCounter,

@@ -79,13 +79,8 @@ func counted(f *feature.Feature, rows []sent) (copies []sent) {
 			isOwn := id == own.id && rest[0].time-f.IDMemory <= own.time && own.time <= rest[n-1].time+f.IDMemory
 			switch {
 			case isOwn && f.ExcludeCurrent:
-			case rest[0].time >= f.WindowStart(own.arrived):
+			case rest[0].time >= f.WindowStart(own.arrived), isOwn && own.countsIn(f) && f.Clears == nil:
 				copies = append(copies, rest[0])
-			case isOwn && own.countsIn(f) && f.ResetOn != nil:
-				copies = append(copies, own)
-				copies[len(copies)-1].time = rest[0].time
-			case isOwn && own.countsIn(f) && f.Clears == nil:
-				copies = append(copies, own)
 			}
 		}
 	}

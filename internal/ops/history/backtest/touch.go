@@ -13,7 +13,7 @@ import (
 // A touch is what one copy means to one key. Only a copy that isn't its id's first has a verdict.
 //
 //	touch   = shape, change [ verdict ]
-//	verdict = unseen features, changes, excluded changes
+//	verdict = unseen features, changes, counted copies
 //	change  = time, features, flags, each operand that isn't zero
 //
 // The flags have a bit for each such operand, and then this one.
@@ -30,7 +30,7 @@ func readTouch(in *codec.Reader, c *record.Change, key event.Hash, rules *record
 
 func appendVerdict(dst []byte, v *ids.Verdict, shape *record.Shape) []byte {
 	dst = append(dst, v.Unseen[shape.Family.Slot])
-	for _, changes := range [...][]record.Change{v.Changes, v.Excluded} {
+	for _, changes := range [...][]record.Change{v.Changes, v.Counted} {
 		dst = binary.AppendUvarint(dst, uint64(len(changes)))
 		for i := range changes {
 			dst = appendChange(dst, &changes[i])
@@ -68,7 +68,7 @@ func readChange(in *codec.Reader, c *record.Change) {
 
 func readVerdict(in *codec.Reader, v *ids.Verdict, own *record.Change) {
 	v.Unseen[own.Shape.Family.Slot] = in.Byte()
-	for _, changes := range [...]*[]record.Change{&v.Changes, &v.Excluded} {
+	for _, changes := range [...]*[]record.Change{&v.Changes, &v.Counted} {
 		*changes = (*changes)[:0]
 		for i := range in.Uvarint() {
 			*changes = append(*changes, *own)
