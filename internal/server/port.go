@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"example.com/velocity/internal/transport/link"
@@ -138,11 +139,18 @@ func (p *port) secure(c *connection) error {
 	}
 	secured := tls.Server(c.replay, p.credentials.ServerTLS())
 	if err := secured.Handshake(); err != nil {
-		p.quiet.warn("a TLS handshake failed", "from", c.RemoteAddr().String(), "error", err)
+		if !hungUp(err) {
+			p.quiet.warn("a TLS handshake failed", "from", c.RemoteAddr().String(), "error", err)
+		}
 		return err
 	}
 	c.replay, c.secure, c.nodeName = &replay{Conn: secured}, true, security.NodeName(secured.ConnectionState())
 	return c.sniff()
+}
+
+// hungUp reports that a dialer left without a complaint, as a probe does, or a client that another node has answered first.
+func hungUp(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
 }
 
 func (p *port) track(c *connection) error {
