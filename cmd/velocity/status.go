@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
@@ -94,7 +95,8 @@ func printStandby(s *admin.Standby) {
 
 func printNodes(nodes []admin.NodeStatus) {
 	var problems []string
-	rows := [][]any{{"NODE", "ADDRESS", "STATE", "SERVING", "STREAM LAG", "LAST RECOMPUTE", "COUNTERS", "DISK", "VERSION"}}
+	slices.SortFunc(nodes, func(a, b admin.NodeStatus) int { return compareNames(a.Name, b.Name) })
+	rows := [][]any{{"NODE", "ADDRESS", "STATE", "SERVING", "STREAM LAG", "LAST RECOMPUTE", "COUNTERS", "DISK", "VERSION", "ZONE"}}
 	for _, n := range nodes {
 		if problem := cmp.Or(n.Error, n.DiskError, n.Problem); problem != "" {
 			problems = append(problems, n.Name+": "+problem)
@@ -104,7 +106,7 @@ func printNodes(nodes []admin.NodeStatus) {
 				"Delete what you no longer need.", n.Name, english.WordSeries(n.KeptLogs, "and")))
 		}
 		if !n.Up {
-			rows = append(rows, []any{n.Name, n.Addr, "down", "-", "-", "-", "-", "-", "-"})
+			rows = append(rows, []any{n.Name, n.Addr, "down", "-", "-", "-", "-", "-", "-", cmp.Or(n.Zone, "-")})
 			continue
 		}
 		state, recomputed := "not ready", "none yet"
@@ -117,11 +119,17 @@ func printNodes(nodes []admin.NodeStatus) {
 		}
 		rows = append(rows, []any{
 			n.Name, n.Addr, state, fmt.Sprintf("%d/%d", n.Serving, n.Replicas),
-			milliseconds(n.StreamLagMS), recomputed, byteSize(n.MemoryBytes), byteSize(n.DiskBytes), n.Version,
+			milliseconds(n.StreamLagMS), recomputed, byteSize(n.MemoryBytes), byteSize(n.DiskBytes), n.Version, cmp.Or(n.Zone, "-"),
 		})
 	}
 	printTable(rows)
 	printSome(problems)
+}
+
+// compareNames puts n9 before n10.
+func compareNames(a, b string) int {
+	stem := func(name string) string { return strings.TrimRightFunc(name, unicode.IsDigit) }
+	return cmp.Or(cmp.Compare(stem(a), stem(b)), len(a)-len(b), cmp.Compare(a, b))
 }
 
 // troubledShards describes the shards that aren't whole, or have a replica that serves while it waits for a repair.
