@@ -66,10 +66,13 @@ func (f *backupFlags) options(ctx context.Context, log *slog.Logger, gauge prome
 		o.Patience = max(f.Wait, 1)
 	}
 	asOf, logged := promauto.With(registry).NewGauge(gauge), time.Now()
+	if f.Follow { // so that its first step is logged
+		logged = time.Time{}
+	}
 	o.Log, o.Progress = log, func(r backup.Report) {
 		asOf.Set(float64(max(r.AsOf.UnixMilli(), 0)) / 1000)
 		if time.Since(logged) > 10*time.Second {
-			log.Info("copying", "events", r.Events, "as_of", r.AsOf)
+			log.Info("copying", "backup", o.Store.URL(), "events", r.Events, "as_of", r.AsOf)
 			logged = time.Now()
 		}
 	}
