@@ -1,128 +1,22 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
-
-	pb "example.com/velocity/api/velocity/v1"
-	"example.com/velocity/client"
 	"example.com/velocity/internal/testing/devcluster"
 	"example.com/velocity/internal/testing/devcluster/devtest"
 	"example.com/velocity/internal/testing/must"
 )
 
-type sentEvent struct {
-	ID       string         `json:"id"`
-	Type     string         `json:"type"`
-	Fields   map[string]any `json:"fields"`
-	Features []string       `json:"features,omitempty"`
-}
-
-// A way records an event. It returns the reply's ok values as NAME=VALUE, and !FIELD for each warning.
-type way func(*testing.T, *devcluster.Node, sentEvent) []string
-
-var ways = map[string]way{"HTTP": recordOverHTTP, "gRPC": recordOverGRPC, "Go": recordInGo}
-
-func spellValue(name string, ok bool, value *int64) string {
-	if !ok {
-		return name + " is flagged"
-	}
-	return name + "=" + string(must.Get(json.Marshal(value)))
-}
-
-func recordOverHTTP(t *testing.T, node *devcluster.Node, e sentEvent) (got []string) {
-	response, err := http.Post("http://"+node.Addr+"/v1/events", "", strings.NewReader(string(must.Get(json.Marshal(e)))))
-	must.Succeed(t, err)
-	defer response.Body.Close()
-	var reply struct {
-		Features map[string]struct {
-			Status string
-			Value  *int64
-		}
-		Warnings []struct{ Field string }
-	}
-	must.Succeed(t, json.NewDecoder(response.Body).Decode(&reply))
-	for name, f := range reply.Features {
-		got = append(got, spellValue(name, f.Status == "ok", f.Value))
-	}
-	for _, w := range reply.Warnings {
-		got = append(got, "!"+w.Field)
-	}
-	return got
-}
-
-func recordOverGRPC(t *testing.T, node *devcluster.Node, e sentEvent) (got []string) {
-	connection := must.Get(grpc.NewClient(node.Addr, grpc.WithTransportCredentials(insecure.NewCredentials())))
-	defer connection.Close()
-	request := &pb.RecordRequest{Id: e.ID, Type: e.Type, Fields: map[string]string{}, Features: e.Features}
-	for name, value := range e.Fields {
-		request.Fields[name] = fmt.Sprint(value)
-	}
-	reply := must.Get(pb.NewVelocityServiceClient(connection).Record(t.Context(), request))
-	for _, f := range reply.GetFeatures() {
-		got = append(got, spellValue(f.GetName(), f.GetStatus() == pb.Status_STATUS_OK, f.Value))
-	}
-	for _, w := range reply.GetWarnings() {
-		got = append(got, "!"+w.GetField())
-	}
-	return got
-}
-
-func recordInGo(t *testing.T, node *devcluster.Node, e sentEvent) (got []string) {
-	c := must.Get(client.Dial(t.Context(), client.Options{Addrs: []string{node.Addr}}))
-	defer c.Close()
-	sent := client.Event{ID: e.ID, Type: e.Type, Features: e.Features}
-	for name, value := range e.Fields {
-		switch value := value.(type) {
-		case bool:
-			sent.Fields = append(sent.Fields, client.Bool(name, value))
-		case int:
-			sent.Fields = append(sent.Fields, client.Int(name, int64(value)))
-		case string:
-			sent.Fields = append(sent.Fields, client.Text(name, value))
-		}
-	}
-	reply := must.Get(c.Record(t.Context(), sent))
-	for _, f := range reply.Features {
-		value := &f.Value
-		if f.Empty {
-			value = nil
-		}
-		got = append(got, spellValue(f.Name, f.Status == client.OK, value))
-	}
-	for _, w := range reply.Warnings {
-		got = append(got, "!"+w.Field)
-	}
-	return got
-}
-
-// expectEveryWay sends an event each way, with an id and a card of that way's own, unless its card is empty.
-func expectEveryWay(t *testing.T, c *devcluster.Cluster, e sentEvent, want string) {
-	t.Helper()
-	for name, record := range ways {
-		own := e
-		own.ID, own.Fields = name+e.ID, map[string]any{"card": name}
-		maps.Copy(own.Fields, e.Fields)
-		if got := strings.Join(slices.Sorted(slices.Values(record(t, c.Nodes[1], own))), " "); got != want {
-			t.Errorf("%+v got %q, not %q", own, got, want)
-		}
-	}
-}
-
-func featureFile(t *testing.T, text string) string {
+func featureFile(t testing.TB, text string) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "features.yaml")
 	must.Succeed(t, os.WriteFile(path, []byte(text), 0o600))
