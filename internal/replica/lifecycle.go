@@ -196,14 +196,16 @@ func (l *lifecycle) startReplay(group *raft.Group) {
 	})
 }
 
+// joinOnceJudged joins in a turn of its own. The verdict can come while the node is retiring its replicas, with this one still to go.
 func (l *lifecycle) joinOnceJudged(group *raft.Group) {
-	open := l.r.core.Files
+	c, open := &l.r.core, l.r.core.Files
 	l.replayed = nil
-	l.r.member.Disk().WhenJudged(func() {
-		if l.r.core.Files == open {
+	join := func() {
+		if c.Files == open {
 			l.join(group)
 		}
-	})
+	}
+	l.r.member.Disk().WhenJudged(func() { c.Host.After(0, join) })
 }
 
 func (l *lifecycle) join(group *raft.Group) {

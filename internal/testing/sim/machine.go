@@ -44,6 +44,8 @@ type machine struct {
 	debts       debts
 	// checkedMap is the last of its maps that watchNumbers has seen.
 	checkedMap *cluster.Map
+	// wrapDisk, if set, comes between the next process and the disk.
+	wrapDisk func(*simfs.FS) vfs.FS
 
 	host    *simhost.Host // nil while no process runs
 	view    *simfs.FS
@@ -84,6 +86,9 @@ func (m *machine) start() {
 		LongJob:    new(atomic.Bool), Memory: cmp.Or(w.Memory, pick[int64](w, 16<<20, 1<<20)), RecomputeEvery: pick(w, 300*time.Millisecond, 3*time.Second, time.Minute), WALFile: 16 << 10,
 		ReplaceAfter: replaceAfter, FoldersNeverCopied: w.NeverCopied, Halt: m.halt, Hasher: w.hasher,
 		Sizes: w.someSizes(),
+	}
+	if m.wrapDisk != nil {
+		config.FS = m.wrapDisk(m.view)
 	}
 	if w.Risks {
 		config.ReplaceAfter = time.Hour // the ledger couldn't tell what a lost move loses

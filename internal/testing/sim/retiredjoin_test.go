@@ -1,22 +1,55 @@
 package sim
 
 import (
-	"errors"
-	"strings"
 	"testing"
+	"time"
 
-	"example.com/velocity/internal/testing/knownbug"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/storage/simfs"
+	"example.com/velocity/internal/storage/vfs"
 )
 
-// One map retires two of a node's shards. Removing the first ends the wait for the folder's verdict, so the second joins a shard that has gone.
-func TestKnownBugAStartingReplicaJoinsAShardThatHasRetired(t *testing.T) {
-	t.Parallel()
-	var crash error
-	for _, broken := range Run(Options{Seed: 432878002, Seats: 3, Reshards: true, Risks: true, Features: true}).Broken {
-		if !strings.Contains(broken, "nil pointer") || !strings.Contains(broken, "(*Member).Join") {
-			t.Fatal(broken)
-		}
-		crash = errors.New("its node panics")
+// A slowFolder is a disk on which the first attempt to make one folder lasts until meanwhile returns.
+type slowFolder struct {
+	*simfs.FS
+	dir       string
+	meanwhile func()
+}
+
+func (s *slowFolder) MkdirAll(dir string) error {
+	if meanwhile := s.meanwhile; dir == s.dir && meanwhile != nil {
+		s.meanwhile = nil
+		meanwhile()
 	}
-	knownbug.Shows(t, "a starting replica joins a shard that has retired", crash)
+	return s.FS.MkdirAll(dir)
+}
+
+// One map retires two of a node's shards. Removing the one that is still opening ends the other's wait for the folder's verdict.
+func TestANodeStartsWhileItsShardsRetire(t *testing.T) {
+	t.Parallel()
+	for _, slow := range []string{"1", "2"} {
+		w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 3, Reshards: true})
+		m, staged := w.machines[0], false
+		w.operator.fixShards(1)
+		w.mustAwait("the start", func() bool { return w.newestMap().Features.Resharding() })
+		m.kill()
+		w.mustAwait("the retirement", func() bool { return w.newestMap().Shard(1) == nil && w.newestMap().Shard(2) == nil })
+		for _, peer := range w.machines[1:] {
+			w.network.cut[[2]cluster.NodeID{peer.id, m.id}] = true
+		}
+		m.wrapDisk = func(disk *simfs.FS) vfs.FS {
+			return &slowFolder{disk, dataDir + "/shards/" + slow, func() {
+				w.Run(time.Second) // the other replicas read their logs
+				staged = m.node.Replica(1) != nil && m.node.Replica(2) != nil
+				clear(w.network.cut)
+				w.mustAwait("the map", func() bool { return m.node.Map().Shard(1) == nil })
+			}}
+		}
+		m.start()
+		m.wrapDisk = nil
+		w.awaitHealth("after the start")
+		if !staged {
+			t.Error("the node knew of the retirement too soon")
+		}
+	}
 }
