@@ -11,6 +11,15 @@ import (
 // definitions were not outdated, and its caller's clock was within the replicas' tolerance.
 func (c *Call) Unanswered() bool { return c.unresolved > 0 }
 
+// resolveAsFlagged makes every value unavailable for good, so that no shard is asked or blamed.
+func (c *Call) resolveAsFlagged(reason answer.Reason) {
+	c.FlagAll(reason, 0)
+	for i := range c.parts {
+		c.parts[i].resolved = true
+	}
+	c.unresolved = 0
+}
+
 // The rest is for a call that has begun here, and that a node coordinates.
 
 // Marks returns what tells the call's copies of its event from other calls'.

@@ -118,11 +118,7 @@ func (c *Coordinator) endRecallIfDue(call *Call, now time.Duration) {
 	call.recall.asking = false
 	c.divideAgain(call, now)
 	if call.mayReplayLackingEvent() {
-		call.FlagAll(answer.Erasing, 0)
-		for i := range call.parts {
-			call.parts[i].resolved = true
-		}
-		call.unresolved = 0
+		call.resolveAsFlagged(answer.Erasing)
 		c.finish(call, now)
 		return
 	}
