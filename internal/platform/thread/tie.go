@@ -40,14 +40,22 @@ func (t *Tie) Renew(now time.Duration) {
 	t.followedAt = now
 	if now-t.renewedAt >= renewEvery {
 		t.renewedAt = now
-		began := time.Now()
-		goyield() // or Go would interrupt it at a worse moment, and offer it to any thread
-		if timeline.Enabled && time.Since(began) > followEvery {
-			timeline.NoteSpan(timeline.Yield, 0, time.Since(began), 0)
-		}
+		yield() // or Go would interrupt it at a worse moment, and offer it to any thread
 		t.claim.ranOn.Store(int32(currentCore()))
 	}
 	t.moveTo(threadID())
+}
+
+func yield() {
+	if !timeline.Enabled {
+		goyield()
+		return
+	}
+	began := time.Now()
+	goyield()
+	if took := time.Since(began); took > followEvery {
+		timeline.NoteSpan(timeline.Yield, 0, took, 0)
+	}
 }
 
 // Loosen makes the goroutine and its thread ordinary ones.
