@@ -319,7 +319,7 @@ components:
           description: With the reason backfilling, the percentage of the backfill that is done, and after that of the window that is covered.
     Explanation:
       type: object
-      required: [feature, as_of, window_start, bucket_ms, value, recounted, matches, node, shard, positions, buckets, total_events, events]
+      required: [feature, as_of, window_start, bucket_ms, value, recounted, matches, status, node, shard, positions, buckets, total_events, events]
       properties:
         feature: { type: string }
         as_of: { type: string, format: date-time }
@@ -328,6 +328,9 @@ components:
         value: { type: [integer, "null"], format: int64, description: What the replica serves. }
         recounted: { type: [integer, "null"], format: int64, description: What the buckets come to. }
         matches: { type: boolean }
+        status: { type: string, enum: [ok, stale], description: It is stale if the cluster knows that it may lack events. }
+        reason: { type: string, enum: [backfilling, standby], description: Why it is stale. }
+        age_ms: { type: integer, format: int64, description: A stale value has every event that was acknowledged longer ago than this. }
         node: { type: string }
         shard: { type: integer }
         positions:

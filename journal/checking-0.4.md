@@ -116,7 +116,7 @@ The pages on faults, security, backups, Kafka, erasing and importing were read f
 | A command without `--ca`, or a Go client without `TLS`, sent its token in the clear, and only then failed | Fixed: no token is sent, since a plain node asks for none. `velocity.ACallerThatForgetsTLSKeepsItsTokenToItself` failed before |
 | A consumer that set every record aside had no lag, and no alert of its own | Fixed by an alert, whose test failed before |
 | `--sasl PLAIN` without TLS sends the password in the clear | Left, since that is what the operator asked of Kafka |
-| `explain` shows a value that a read would call `stale` without saying so | Left. It lists exactly the events that it counts |
+| `explain` shows a value that a read would call `stale` without saying so | Left at first, since it lists exactly the events that it counts. But on a standby or after a forced promotion, that passed a low count for the whole. It now has a status, a reason and an age |
 
 ## The third part
 

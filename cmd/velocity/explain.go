@@ -10,6 +10,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/ops/explain"
 )
@@ -74,6 +75,9 @@ func printExplanation(r *explain.Report) {
 		source = fmt.Sprintf("on %s (shard %d)", r.Node, r.Shard)
 	}
 	fmt.Printf("%s is %s as of %s, %s.\n", r.Feature, figureText(r.Value), timeText(r.AsOf), source)
+	if r.Status == answer.Stale {
+		fmt.Printf("That is stale (%s): it may lack events of the last %v.\n", r.Reason, milliseconds(r.AgeMS))
+	}
 	if r.LoggedLater > 0 {
 		fmt.Printf("That leaves out %s logged later. Any that a restore or a retired shard brought may have counted.\n",
 			english.Plural(r.LoggedLater, "event", ""))

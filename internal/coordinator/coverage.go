@@ -38,8 +38,7 @@ func (c *Call) flagLacking(now time.Duration) {
 		case v.Status == answer.Stale && wall-v.Age.Milliseconds() < t.LoadedAt+coverage.ClocksAgree: // its replica may lack the last restore
 			c.Values.Set(i, answer.Value{Status: answer.Unavailable, Reason: v.Reason})
 		case until != coverage.Whole:
-			lacks := time.Duration(max(wall-until, 0)+coverage.ClocksAgree) * time.Millisecond
-			v.Status, v.Reason, v.Age = answer.Stale, reason, max(v.Age, lacks)
+			v.Status, v.Reason, v.Age = answer.Stale, reason, max(v.Age, coverage.Age(until, wall))
 			c.Values.Set(i, v)
 		}
 	}

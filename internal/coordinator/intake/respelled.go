@@ -89,9 +89,9 @@ func (r *Request) respelledValue(f *feature.Feature, value answer.Value, asOf in
 	return answer.Value{Status: answer.Unavailable, Reason: answer.Backfilling, Progress: r.defs.Percent(f, asOf)}
 }
 
-// networkValue makes a value stale if it may lack hosts behind a translator. Any event of the window may be one, so the age spans it.
-func (r *Request) networkValue(f *feature.Feature, value answer.Value, asOf int64) answer.Value {
-	if (value.Status == answer.OK || value.Status == answer.Stale) && r.defs.MayLackTranslatedHosts(f, asOf) {
+// NetworkValue makes a value stale if it may lack hosts behind a translator. Any event of the window may be one, so the age spans it.
+func NetworkValue(defs *feature.Set, f *feature.Feature, value answer.Value, asOf int64) answer.Value {
+	if (value.Status == answer.OK || value.Status == answer.Stale) && defs.MayLackTranslatedHosts(f, asOf) {
 		window := time.Duration(asOf-f.WindowStart(asOf)+coverage.DatedAhead) * time.Millisecond
 		value.Status, value.Reason, value.Age = answer.Stale, answer.Backfilling, max(value.Age, window)
 	}

@@ -116,6 +116,11 @@ func (t *Table) HasUntil(windowStart int64) int64 {
 	return until
 }
 
+// Age returns that of a value which has every event until some time, by another cluster's clock.
+func Age(until, now int64) time.Duration {
+	return time.Duration(max(now-until, 0)+ClocksAgree) * time.Millisecond
+}
+
 // GapsEnd returns the latest End of an open gap, or zero.
 func (t *Table) GapsEnd() (end int64) {
 	for _, g := range t.Gaps {

@@ -85,9 +85,18 @@ func (h *handler) explain(r *http.Request, view current.View) (*explain.Report, 
 	case <-time.After(explainQueue):
 		return nil, errExplaining
 	}
+	ask := f.explainPresent
 	if request.at != 0 {
-		return f.explainPast(ctx, request, id)
+		ask = f.explainPast
 	}
+	report, err := ask(ctx, request, id)
+	if err == nil {
+		report.SetStatus(view.Map, request.at != 0)
+	}
+	return report, err
+}
+
+func (f *fanout) explainPresent(ctx context.Context, request figureRequest, id cluster.ShardID) (*explain.Report, error) {
 	var found figureReply
 	node, err := f.askAny(ctx, id, localExplainPath, request, &found)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/event"
 )
 
@@ -39,6 +40,11 @@ type Report struct {
 	Value     *int64 `json:"value"`     // as the replica serves it
 	Recounted *int64 `json:"recounted"` // what the buckets come to
 	Matches   bool   `json:"matches"`
+
+	// These are as in a reply. The value is stale if the cluster knows that it may lack events.
+	Status answer.Status `json:"status"`
+	Reason answer.Reason `json:"reason,omitempty"`
+	AgeMS  int64         `json:"age_ms,omitempty"`
 
 	Node      string    `json:"node"`
 	Shard     uint16    `json:"shard"`

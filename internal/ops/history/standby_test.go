@@ -1,6 +1,7 @@
 package history
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/ops/explain"
 	"example.com/velocity/internal/testing/devcluster"
 	"example.com/velocity/internal/testing/devcluster/devtest"
 	"example.com/velocity/internal/testing/must"
@@ -77,6 +80,16 @@ func (r *region) expectRefusal(command, phrase string) {
 	}
 }
 
+func (r *region) expectExplained(status answer.Status, reason answer.Reason) {
+	r.t.Helper()
+	var got explain.Report
+	must.Succeed(r.t, json.Unmarshal([]byte(r.run("explain card_auths card=c --json")), &got))
+	stale, text := status == answer.Stale, r.run("explain card_auths card=c")
+	if got.Status != status || got.Reason != reason || got.AgeMS > 0 != stale || strings.Contains(text, "stale") != stale {
+		r.t.Errorf("a value that is %s %s is explained as %+v, and as %s", status, reason, got, text)
+	}
+}
+
 // await waits until an event gets such an outcome, status and reason.
 func (r *region) await(want string) {
 	r.t.Helper()
@@ -107,6 +120,8 @@ func (r *region) expectSameEvents() {
 	r.stopCalling()
 	r.other.stopCalling()
 	r.other.awaitFollowing()
+	r.expectExplained("ok", "")
+	r.other.expectExplained("stale", "standby")
 	if ours, theirs := exportedEvents(r.t, r.Nodes[0]), exportedEvents(r.t, r.other.Nodes[0]); !slices.Equal(ours, theirs) {
 		r.t.Errorf("the active cluster has %d events, and the standby %d", len(ours), len(theirs))
 	}
@@ -171,6 +186,7 @@ func takeTurns(t *testing.T, place string, stall func()) {
 	step("the second is killed")
 	first.run("promote --yes")
 	first.await("stored stale backfilling")
+	first.expectExplained("stale", "backfilling")
 	step("the first is promoted by force")
 
 	for _, n := range second.Nodes {

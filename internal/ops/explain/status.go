@@ -1,0 +1,23 @@
+package explain
+
+import (
+	"example.com/velocity/internal/coordinator/intake"
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/coverage"
+)
+
+// SetStatus flags a report as a read would its value. Only the map knows what the whole cluster may lack.
+// A report of the past must be of a time by which the cluster has every event.
+func (r *Report) SetStatus(m *cluster.Map, past bool) {
+	f, asOf := m.Features.Feature(r.Feature), r.AsOf.UnixMilli()
+	v := answer.Value{Status: answer.OK}
+	if until := m.Coverage.HasUntil(f.WindowStart(asOf)); until != coverage.Whole && !past {
+		v = answer.Value{Status: answer.Stale, Reason: answer.Backfilling, Age: coverage.Age(until, asOf)}
+		if m.Coverage.Standby != nil {
+			v.Reason = answer.Standby
+		}
+	}
+	v = intake.NetworkValue(m.Features, f, v, asOf)
+	r.Status, r.Reason, r.AgeMS = v.Status, v.Reason, v.Age.Milliseconds()
+}
