@@ -21,3 +21,9 @@ The first strict recount asked for more, and failed on two seeds, whose copies w
 A feature that counts an earlier copy, but not the one being scored, doesn't get the event back once it has left the window. The reply includes the event as it was sent.
 
 **Tests.** These failed before the fix: the three in `latecopy_test.go`, `counters.EveryReadAgreesWithARecountWhateverThePathsAreDoing` and `backtest.EveryReplyEqualsARecountOfWhatHadArrived`.
+
+| checker | why it had missed the bug | now |
+| --- | --- | --- |
+| the fault test | It let a value take any copy that had been sent, and a dated copy differed in its time or in a field, never both | A copy that is later than an acknowledged one may not count, and copies differ in both. Without the fix, a short run had 9 wrong values of 241,104 |
+| the simulator | All copies had one amount, and none was sent after its window | The kind `outranked3` sends such copies. Without the fix, three seeds of three failed |
+| the load generator | Its retries have the same fields, and it checks no feature that takes a time | Unchanged, since both readings give it the same bounds |

@@ -13,6 +13,8 @@ const (
 	keysPerField = 2
 	groupSize    = 60
 	never        = time.Duration(1<<63 - 1)
+	// outrankedAmount is added to that of a copy which must not count. Only one attempt of a group has such copies.
+	outrankedAmount = 1 << groupSize
 )
 
 // A ledger is what callers sent and were told. It shares no code with the counting.
@@ -24,11 +26,12 @@ type ledger struct {
 
 // A group is up to groupSize attempts on a few keys of their own, so that a set of them fits in one number.
 type group struct {
-	number   int
-	strict   bool
-	closed   bool // the clocks have leapt since it began, so it takes no more copies
-	attempts []*attempt
-	keyless  []event.Head // the acknowledged events of its time that have no key
+	number    int
+	strict    bool
+	closed    bool // the clocks have leapt since it began, so it takes no more copies
+	attempts  []*attempt
+	outranked *attempt     // the one whose later copies have the outrankedAmount, if any
+	keyless   []event.Head // the acknowledged events of its time that have no key
 	// uneven says that an accepted risk may have left some of its events on only some keys.
 	uneven bool
 	// The tombstones of its cards, if they were proposed; whether they may no longer be lost; and whether they are in effect.
@@ -44,6 +47,7 @@ type attempt struct {
 	keys   [keyFields]int
 	member int
 	time   int64
+	old    bool // that time is before every window
 	// The times of the copies that may have been stored.
 	earliest, latest int64
 
@@ -99,6 +103,9 @@ func (l *ledger) newAttempt() (*group, *attempt) {
 		member:         l.rng.IntN(groupSize / 3),
 		time:           l.Wall() - pick(l, 0, 0, l.rng.Int64N(l.layout.Features.Features[attempts].Window/5)),
 		acknowledgedAt: never, declineAcknowledgedAt: never,
+	}
+	if l.Outranked && l.chance(0.5) {
+		a.time, a.old = a.time-2*l.layout.Features.Features[spend].Window, true
 	}
 	a.earliest, a.latest = a.time, a.time
 	g.attempts = append(g.attempts, a)
@@ -167,7 +174,7 @@ func (l *ledger) check(r *request) {
 		l.report.Trace = l.report.Trace*1099511628211 ^ uint64(v.Value) ^ uint64(l.Now())
 	}
 	l.checkStopped(r)
-	if r.Write {
+	if r.Write && !r.attempt.old {
 		l.checkLimits(r)
 	}
 	switch r.Outcome {
@@ -218,6 +225,14 @@ func (l *ledger) checkValue(r *request, field, kind int, v answer.Value) {
 	high := r.figures(field,
 		func(a *attempt) bool { return a.latest >= start && a.copies > 0 },
 		func(a *attempt) bool { return a.latest >= start && a.declinedCopies > 0 })[kind]
+	if a := r.group.outranked; a != nil && a.acknowledgedAt >= cutoff { // so the value may lack the copy that counts
+		switch kind {
+		case spend:
+			high |= outrankedAmount
+		case largest:
+			high = outrankedAmount | 1<<a.bit
+		}
+	}
 	if field == 0 && r.group.tombstones != nil {
 		low = 0
 	}

@@ -61,7 +61,8 @@ func TestSeeds(t *testing.T) {
 		"rules3":       {Seats: 3, Rules: true, Leaps: true, Features: true}, "rules5": {Seats: 5, Rules: true, Cramped: true, Moves: true},
 		"rulesreshard": {Seats: 3, Rules: true, Reshards: true, Relays: true}, "rulesrisks": {Seats: 3, Rules: true, Risks: true, Features: true},
 		"demoted3": {Seats: 3, Demotions: true, Relays: true}, "demoted5": {Seats: 5, Demotions: true, Features: true, Reshards: true},
-		"cramped3": {Seats: 3, Cramped: true}, "cramped5": {Seats: 5, Cramped: true, Moves: true, Features: true},
+		"outranked3": {Seats: 3, Outranked: true, Reshards: true, Features: true},
+		"cramped3":   {Seats: 3, Cramped: true}, "cramped5": {Seats: 5, Cramped: true, Moves: true, Features: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -152,6 +152,10 @@ func (tr *traffic) compose(wall int64) (*request, *event.Builder, event.Head) {
 		stamp = wall - tr.rng.Int64N(2000)
 	}
 	b, head := tr.describe(r, stamp)
+	if tr.Outranked && a.acknowledgedAt != never && stamp > a.latest && (g.outranked == nil || g.outranked == a) {
+		g.outranked = a
+		b.SetInteger(amountField, outrankedAmount|1<<a.bit)
+	}
 	return r, b, head
 }
 

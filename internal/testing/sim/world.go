@@ -28,6 +28,8 @@ type Options struct {
 	Features bool
 	// Rules adds a feature of each rarer kind, filter and option.
 	Rules bool
+	// Outranked dates some events before every window, and gives another amount to copies that are later than an acknowledged one.
+	Outranked bool
 	// Reshards adds and retires shards during the faults.
 	Reshards bool
 	// Leaps moves every clock forward by hours at a time, so that windows pass and logs expire.

@@ -69,20 +69,27 @@ func (l ledger) bounds(f *rules.Feature, op *record.Op, cutoff time.Duration) (l
 	}
 	if scored { // it counts once, whatever its time and outcome
 		visible, _ = inWindow(visible[:0], copiesByID[op.ID], cutoff, op.End, math.MinInt64)
-		t.add(append(visible, claim{}.on(f, &op.Event)), true)
+		if !op.MayCount() { // so the ledger lacks it
+			visible = append(visible, claim{}.on(f, &op.Event))
+		}
+		t.add(visible, true)
 	}
 	return t.bounds()
 }
 
-// inWindow appends the copies of one id that a reply may have counted. The reply may go by any one
-// copy that had been sent, so the id is certain to count only if none of those can lie before the window.
+// inWindow appends the copies of one id that a reply may have counted. The reply may go by any copy that had been sent,
+// unless an earlier one was acknowledged. So the id is certain to count only if none of those can lie before the window.
 func inWindow(dst, copies []claim, cutoff, replied time.Duration, windowStart int64) (_ []claim, certain bool) {
-	acknowledged, allInside := false, true
+	acknowledged, allInside, countsBy := false, true, int64(math.MaxInt64)
 	for _, c := range copies {
-		if c.sent > replied {
+		if c.acknowledged < cutoff {
+			acknowledged, countsBy = true, min(countsBy, c.latest)
+		}
+	}
+	for _, c := range copies {
+		if c.sent > replied || c.earliest > countsBy {
 			continue
 		}
-		acknowledged = acknowledged || c.acknowledged < cutoff
 		allInside = allInside && c.earliest >= windowStart
 		if c.latest >= windowStart {
 			dst = append(dst, c)

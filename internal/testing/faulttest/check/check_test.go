@@ -146,7 +146,8 @@ var twists = []twist{
 	{"a window keeps an old event", "ok whole", func(s *story) { s.set("final", "auths", 3) }},
 	{"a window drops an event early", "ok whole", func(s *story) { s.set("final", "auths", 0) }},
 	{"an unknown event counts for a while", "", func(s *story) { s.set("read", "auths", 3) }},
-	{"a live read takes the other copy", "", func(s *story) { s.set("read", "spend", 65) }},
+	{"a live read takes the later copy", "ok", func(s *story) { s.set("read", "spend", 65) }},
+	{"a reply takes its own later copy", "ok", func(s *story) { s.set("first again", "spend", 70) }},
 	{"a stale value is older than it says", "stale", func(s *story) { *s.op["stale"].Features["auths"].AgeMS = 100 }},
 	{"a stale value is too high", "stale", func(s *story) { s.set("stale", "auths", 3) }},
 	{"unavailable comes with a zero", "flagged", func(s *story) {

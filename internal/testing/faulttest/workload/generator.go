@@ -29,7 +29,7 @@ const (
 	freshValues
 )
 
-// An original is the first copy of an event. Its later copies differ in at most one respect, so that
+// An original is the first copy of an event. Its later copies differ in their time and in at most one field, so that
 // the documented tie-break always names one winner.
 type original struct {
 	record.Event
@@ -115,6 +115,9 @@ func (g *generator) copyOfEarlier(now time.Time) record.Event {
 	default:
 		e.Fields = maps.Clone(e.Fields)
 		e.Fields[first.differsIn] = g.value(first.differsIn)
+		if g.percent(50) {
+			e.Time = g.eventTime(now)
+		}
 	}
 	return e
 }
