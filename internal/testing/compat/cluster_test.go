@@ -26,7 +26,9 @@ const (
 	patience = 10 * time.Second
 )
 
-var hasher = event.NewHasher([]byte("the secret of the archived clusters"))
+const secret = "the secret of the archived clusters"
+
+var hasher = event.NewHasher([]byte(secret))
 
 // A testCluster runs nodes on simulated time, which starts on the same date in every run, so nothing expires.
 type testCluster struct {
@@ -155,11 +157,11 @@ func (c *testCluster) record(e *intake.Event) (duplicate bool) {
 }
 
 // read returns the values of a key's features, by name.
-func (c *testCluster) read(key intake.Field) map[string]int64 {
+func (c *testCluster) read(key ...intake.Field) map[string]int64 {
 	c.t.Helper()
 	var request intake.Request
 	defs := c.nodes[0].Map().Features
-	c.must(request.Read(defs, hasher, &intake.Query{Fields: []intake.Field{key}}))
+	c.must(request.Read(defs, hasher, &intake.Query{Fields: key}))
 	values := map[string]int64{}
 	for i, v := range c.call(&coordinator.Call{Event: request.Encoded, Families: request.Families}).Values.All() {
 		if v.Status == answer.OK {
@@ -172,8 +174,8 @@ func (c *testCluster) read(key intake.Field) map[string]int64 {
 // eachReplica visits every replica of the data shards.
 func (c *testCluster) eachReplica(visit func(*replica.Replica)) {
 	for _, n := range c.nodes {
-		for id := range cluster.ShardID(len(n.Map().Shards)) {
-			visit(n.Replica(id))
+		for _, shard := range n.Map().Shards {
+			visit(n.Replica(shard.ID))
 		}
 	}
 }

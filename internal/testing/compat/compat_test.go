@@ -21,7 +21,7 @@ import (
 var save = flag.String("save", "", "keep the fresh folders in this archive")
 
 // firstWithRuns is the earliest archive whose views this version keeps. It rebuilds the others' from the logs.
-const firstWithRuns = "formats-7.tar.gz"
+const firstWithRuns = "formats-7-released.tar.gz"
 
 func TestArchivedFolders(t *testing.T) {
 	names, err := filepath.Glob("testdata/*.tar.gz")
@@ -82,7 +82,8 @@ func TestFreshFolders(t *testing.T) {
 	disk := writeHistory(t)
 	for _, pattern := range []string{
 		"map", "wal/*", "shards/control/log/*.log", "shards/?/log/*.log", "shards/?/log/*.sealed", "shards/?/log/*.segment",
-		"shards/?/views/runs/*.run", "shards/?/views/swept",
+		"shards/?/views/runs/*.run", "shards/?/views/runs/*.ids", "shards/?/views/swept", "shards/?/log/owner", "shards/?/log/opening",
+		"homes", "tombstones", "tombstones.head", "shards/?/log/tombstones",
 	} {
 		if !hasFile(disk, "/n1/"+pattern) {
 			t.Errorf("the history leaves no %s among %v", pattern, disk.Files("/n1"))
@@ -163,7 +164,20 @@ func checkArchive(t *testing.T, packed []byte, keepsViews bool) {
 	c.checkAudits()
 }
 
-func (c *testCluster) checkCounts(when string) { c.checkOKCounts(when, false) }
+func (c *testCluster) checkCounts(when string) {
+	c.checkOKCounts(when, false)
+	if c.nodes[0].Map().Features.Feature("least") == nil {
+		return
+	}
+	want := map[string]int64{
+		"least": 2, "mean": 351, "spread": 202, "small_today": 48 - 5, "since_550": (551+699)*149/2 - 600, "devices_1h": 350, "devices_24h": 350,
+	}
+	got := c.read(intake.Text("card", "busy"), intake.Text("email", "ada@example.com"))
+	maps.DeleteFunc(got, func(name string, _ int64) bool { return want[name] == 0 })
+	if !maps.Equal(got, want) {
+		c.t.Errorf("%s, the later kinds of features read %v, want %v", when, got, want)
+	}
+}
 
 func (c *testCluster) checkOKCounts(when string, mayBeFlagged bool) {
 	const quietSpend = 100 + 200 + 300 + 400 + 500 + 600 + 700

@@ -1,8 +1,11 @@
-// Package compat tests that this version reads the data folders that earlier ones wrote.
+// Package compat tests that this version reads what earlier ones stored.
 //
-// Each archive in testdata holds the folders of three nodes that recorded one fixed history, and were then killed.
-// The first two releases wrote formats-4-released and formats-5-released. The one in testdata/imported has another history.
-// Never replace an archive of released formats. After a change of format, add another:
+// Each archive in testdata holds the folders of three nodes that recorded one fixed history, and were then killed. They run on
+// simulated time, so the events never expire. Releases 0.1 to 0.4 wrote formats-4-released, -5-released, -6 and -7-released.
+// The one in testdata/imported has another history. testdata/binary has what only a real process writes: a backup, exports,
+// a witness and an identity.
 //
-//	go test ./internal/testing/compat -run Fresh -save testdata/formats-7.tar.gz
+// Never replace the files of a release. After a change of format, add others:
+//
+//	go test ./internal/testing/compat -run Fresh -save testdata/formats-8.tar.gz -keep testdata/binary/0.5
 package compat

@@ -11,6 +11,8 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/platform/host/simhost"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/storage/simfs"
 )
 
@@ -26,6 +28,15 @@ features:
   - { name: declines_1h, events: [auth], by: [card], window: 1h, where: { outcome: [declined] } }
   - { name: email_auths_1h, events: [auth], by: [email], window: 1h }
   - { name: net_cards_1h, events: [auth], by: [net], window: 1h, distinct: card }
+
+  # Archives from before release 0.4 lack these.
+  - { name: least, events: [auth], by: [card, email], window: 24h, min: amount }
+  - { name: mean, events: [auth], by: [card, email], window: 24h, avg: amount, exclude_current: true }
+  - { name: spread, events: [auth], by: [card, email], window: 24h, stddev: amount }
+  - { name: small_today, events: [auth], by: [card, email], window: day, timezone: Europe/Paris, where: { amount: { lt: 50 }, outcome: { not: [declined] } } }
+  - { name: since_550, events: [auth], by: [card, email], window: 24h, sum: amount, reset_on: { events: [auth], where: { amount: { ge: 550, le: 550 } } } }
+  - { name: devices_1h, events: [auth], by: [card, email], window: 1h, distinct: device, reply_to: [login] }
+  - { name: devices_24h, events: [auth], by: [card, email], window: 24h, distinct: device, reply_to: [login] }
 `
 
 // Payments up to recomputed are in the batch views, those up to logged in the shard logs, and the rest only in the
@@ -77,8 +88,10 @@ func writeHistory(t *testing.T) *simfs.FS {
 	disk := simfs.New(1)
 	c := start(t, disk, m, 70*time.Second)
 	c.recordPayments(0, recomputed)
+	c.retireAShard()
 	c.erase("erased")
 	c.recompute()
+	c.writeBases()
 	c.recordPayments(recomputed, logged-10)
 	c.Run(time.Minute) // for the next payments to make the stream save itself
 	c.recordPayments(logged-10, logged)
@@ -87,12 +100,40 @@ func writeHistory(t *testing.T) *simfs.FS {
 	return disk.Clone()
 }
 
+// retireAShard leaves moved ranges and stamped events.
+func (c *testCluster) retireAShard() {
+	next := control.FixShards(c.nodes[0].Map(), 2)
+	c.must(c.nodes[0].ProposeMap(next))
+	c.Run(10 * time.Second) // for most of its steps
+	for _, n := range c.nodes {
+		c.await("a shard to retire", func() bool {
+			return len(n.Map().Shards) == next.FixedShards && n.Map().Upcoming == nil && !n.Map().Features.Backfilling
+		})
+	}
+	c.coordinator.SetMap(c.nodes[0].Map())
+}
+
+func (c *testCluster) writeBases() {
+	c.eachReplica(func(r *replica.Replica) {
+		if group := r.Inspector().Group; group.Leading() {
+			group.Propose(entry.Encode(entry.Lap, 0))
+		}
+	})
+	c.eachReplica(func(r *replica.Replica) { c.await("a lap", func() bool { return r.Status().Counts.Laps > 0 }) })
+}
+
+// erase also erases enough unused cards to fill a page of tombstones.
 func (c *testCluster) erase(card string) {
-	tombstone := event.Tombstone{Mark: hasher.Marker().Mark(hasher.Identifier([]byte(card))), At: c.Wall()}
-	next, err := control.Erase(c.nodes[0].Map(), event.TombstoneList{}.With(tombstone))
+	const count = 1100
+	var list event.TombstoneList
+	for n := range count {
+		list = list.With(event.Tombstone{Mark: hasher.Marker().Mark(hasher.Identifier([]byte(card))), At: c.Wall()})
+		card = fmt.Sprint("unused-", n)
+	}
+	next, err := control.Erase(c.nodes[0].Map(), list)
 	c.must(err)
 	c.must(c.nodes[0].ProposeMap(next))
 	for _, n := range c.nodes {
-		c.await("the erasure", func() bool { return new(n.Status()).ErasuresOffDisk() == 1 })
+		c.await("the erasure", func() bool { return new(n.Status()).ErasuresOffDisk() == count })
 	}
 }
