@@ -164,3 +164,14 @@ A standby seemed not to follow `accept-loss`, but the script's read named a fiel
 
 **Not covered.** A restore that is interrupted after it left out old events. Real power cuts, wrong clocks, slow or full disks, S3, Kafka, state older than 15 minutes, and the simulator's seeds.
 Rates stayed under about 10,000 calls a second, and nothing shows that a replica's budget was reached.
+
+## Earlier releases and today's formats
+
+| check, on f3a5c400 | result |
+| --- | --- |
+| A cluster of each of 0.1, 0.2 and 0.3 was killed under load, started on 0.4, and given two more faults | About 140,000 values each, none wrong |
+| Their documented `curl` calls, feature files, Go examples and 20 command lines ran against 0.4 | All passed. Every flag in their help still exists. Examples that need other machines, Helm or `grpcurl` weren't run |
+| The table of formats against the code, and against 0.3's | It gave the import's checkpoint as 8, which is 9, and had no row for the stored map. Each format that 0.3 can't read has another number |
+
+The fixtures of 0.4's data folders come from production nodes on simulated time. A real binary's would expire with the calendar, and it makes segments only from much more data.
+It does write the backup, exports, witness and identity, and the test loads those into a cluster whose clock is set back. No fixture has a `lost` record or a pruned segment.
