@@ -60,10 +60,11 @@ func (st *streamer) stepIfDue() {
 	st.running, st.logTime = true, st.durableTime
 	st.skimmer.noteStep(lag.Bytes)
 	st.early = time.Duration(st.Host.Rand() % uint64(st.RecomputeEvery/streamsPerRecompute/3+1))
+	gathered := lag.TimeToGather(most)
 	if large && 2*st.recent.offered.bytes < lag.Bytes { // an import can wait
-		st.gauge.pressIfSlow(now, st.took, lag.Age)
+		st.gauge.pressIfSlow(now, st.took, gathered)
 	}
-	job, priority := st.job(st.skimming || st.gauge.pressed(now), large && 2*st.work > lag.Age || st.Idle() && lag.Bytes > mostUnfinished)
+	job, priority := st.job(st.skimming || st.gauge.pressed(now), large && 2*st.work > gathered || st.Idle() && lag.Bytes > mostUnfinished)
 	logTime := st.durableTime
 	st.presses = priority == host.Pressing
 	startJob(&st.jobs, priority, job.Base, func() (fold.Files, error) { return step.Run(job, logTime) }, func(made fold.Files) {

@@ -67,6 +67,14 @@ type Lag struct {
 	Age         time.Duration // of the oldest row
 }
 
+// TimeToGather returns about how long so many of its bytes took to come. A step of that size must be quicker, or the lag grows.
+func (l Lag) TimeToGather(bytes int64) time.Duration {
+	if l.Bytes <= bytes {
+		return l.Age
+	}
+	return time.Duration(float64(l.Age) * float64(bytes) / float64(l.Bytes))
+}
+
 // Lag returns how far the stream is behind the log.
 func (s *Stream) Lag(now time.Duration) Lag {
 	if len(s.pieces) == 0 || s.stopped {
