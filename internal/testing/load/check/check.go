@@ -29,7 +29,7 @@ type Checker struct {
 	groups         []group
 	features       int
 	preloadedCards uint64
-	memberLife     int64
+	members        members
 	ledgers        [ledgerCount]ledger
 }
 
@@ -45,9 +45,10 @@ func New(schema *traffic.Schema, counters int, preloadedCards uint64) *Checker {
 		}
 		c.addRule(r)
 		if r.kind == feature.Distinct {
-			c.memberLife = max(c.memberLife, r.window+r.bucket+2*slack)
+			c.members.life = max(c.members.life, r.window+r.bucket+2*slack)
 		}
 	}
+	c.members.init(counters / 4)
 	for i := range c.ledgers {
 		c.ledgers[i].init(counters / ledgerCount)
 	}
@@ -115,11 +116,10 @@ func (c *Checker) beginTracked(a *Attempt, g *group) place {
 	key := g.key(a.request)
 	l := c.lock(key)
 	defer l.Unlock()
-	l.turn(a.began, c.memberLife)
 	at := place{key, l.place(key, len(g.rules))}
 	l.warm(at.first, len(g.rules))
 	for i := range g.rules {
-		if t := a.tally(l, at, g, i); t.applies(a.request) {
+		if t := c.tally(a, l, at, g, i); t.applies(a.request) {
 			a.least[t.index] = t.least(a.began)
 			t.recordSent()
 		}
@@ -155,7 +155,7 @@ func (c *Checker) endTracked(j *judgement, g *group, at place) {
 	defer l.Unlock()
 	l.warm(at.first, len(g.rules))
 	for i := range g.rules {
-		t := j.tally(l, at, g, i)
+		t := c.tally(j.Attempt, l, at, g, i)
 		if !t.applies(j.request) {
 			continue
 		}

@@ -23,9 +23,6 @@ type bucket struct {
 	next   int32 // 0 ends the list
 }
 
-// A member is the latest buckets in which a distinct member was sent and acknowledged; 0 for never.
-type member struct{ sent, acked int64 }
-
 // sums are a counter's totals from the bucket first on, and from the one after it on.
 type sums struct {
 	first        int64
@@ -54,16 +51,11 @@ type ledger struct {
 	counters []counter
 	buckets  []bucket // the first is unused
 	free     int32
-
-	// A member that isn't touched for two turns has left every window, and goes with its generation.
-	members, oldMembers table[member]
-	nextTurn            int64
 }
 
 func (l *ledger) init(counters int) {
 	l.keys = newTable[int32](counters / 2)
 	l.counters, l.buckets = touched[counter](0, counters), touched[bucket](1, 1+counters)
-	l.members, l.oldMembers = newTable[member](counters/8), newTable[member](0)
 }
 
 // touched makes a slice whose page faults are taken before the run.
@@ -139,24 +131,14 @@ func (l *ledger) sum(c *counter, first, keep int64) *sums {
 	return &c.sums
 }
 
-func (l *ledger) member(name uint64) member {
-	if c := l.members.find(name); c.taken {
-		return c.value
-	}
-	return l.oldMembers.find(name).value
-}
-
 // raise moves a member of a counter up to the given buckets, where they are later than its own.
-func (l *ledger) raise(c *counter, name uint64, to member) {
-	m := l.member(name)
+func (l *ledger) raise(c *counter, m, to member) {
 	if to.sent > m.sent {
 		l.move(c, m.sent, to.sent, total{sent: 1})
 	}
 	if to.acked > m.acked {
 		l.move(c, m.acked, to.acked, total{acked: 1})
 	}
-	latest, _ := l.members.add(name)
-	*latest = member{max(m.sent, to.sent), max(m.acked, to.acked)}
 }
 
 // move takes an amount out of one bucket, unless that is 0, and puts it in another.
@@ -165,16 +147,4 @@ func (l *ledger) move(c *counter, from, to int64, amount total) {
 		l.add(c, from, total{-amount.sent, -amount.acked})
 	}
 	l.add(c, to, amount)
-}
-
-// turn starts a new generation of members once in each period.
-func (l *ledger) turn(now, period int64) {
-	if now < l.nextTurn {
-		return
-	}
-	if l.nextTurn != 0 {
-		l.oldMembers.clear()
-		l.members, l.oldMembers = l.oldMembers, l.members
-	}
-	l.nextTurn = now + period
 }

@@ -18,6 +18,8 @@ func (c *Checker) lock(key uint64) *ledger {
 type tally struct {
 	*rule
 	ledger  *ledger
+	members *members
+	began   int64
 	key     uint64
 	counter *counter
 	request *traffic.Request
@@ -25,18 +27,22 @@ type tally struct {
 }
 
 // tally returns the view of a group's i-th counter.
-func (a *Attempt) tally(l *ledger, at place, g *group, i int) tally {
-	return tally{&g.rules[i], l, at.key, &l.counters[int(at.first)+i], a.request, a.event}
+func (c *Checker) tally(a *Attempt, l *ledger, at place, g *group, i int) tally {
+	return tally{&g.rules[i], l, &c.members, a.began, at.key, &l.counters[int(at.first)+i], a.request, a.event}
 }
 
 func (t *tally) memberName() uint64 {
 	return traffic.Scramble(traffic.Scramble(t.key+uint64(t.index)) + t.request.Values[t.of])
 }
 
+func (t *tally) raiseMember(to member) {
+	t.ledger.raise(t.counter, t.members.raise(t.memberName(), to, t.began), to)
+}
+
 // scored returns the buckets in which the ledger already holds what the request adds.
 func (t *tally) scored() (held member) {
 	if t.sharesMember(t.request) {
-		return t.ledger.member(t.memberName())
+		return t.members.get(t.memberName())
 	}
 	held.sent = t.bucketOf(t.event.latest)
 	if t.event.acked {
@@ -73,7 +79,7 @@ func (t *tally) recordSent() {
 	weight, to := t.weight(t.request), t.bucketOf(t.request.Time)
 	switch from := t.bucketOf(t.event.latest); {
 	case t.sharesMember(t.request):
-		t.ledger.raise(t.counter, t.memberName(), member{sent: to})
+		t.raiseMember(member{sent: to})
 	case weight != 0 && to > from:
 		t.ledger.move(t.counter, from, to, total{sent: weight})
 	}
@@ -82,7 +88,7 @@ func (t *tally) recordSent() {
 func (t *tally) recordAcked() {
 	switch weight, in := t.weight(t.request), t.bucketOf(t.event.earliest); {
 	case t.sharesMember(t.request):
-		t.ledger.raise(t.counter, t.memberName(), member{acked: in})
+		t.raiseMember(member{acked: in})
 	case weight != 0:
 		t.ledger.add(t.counter, in, total{acked: weight})
 	}
