@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"time"
 
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/event"
@@ -56,6 +57,20 @@ func (c *Call) recordSide(family *feature.Family, figures *wire.Figures, numbers
 			c.Values.Set(f.Index, first[i])
 		}
 	}
+}
+
+// flagIfOnlyOnTakers makes the takers' values stale if their giver hasn't stored the event. An accepted risk may have calls read
+// from the giver again, and those wouldn't see this attempt.
+func (c *Call) flagIfOnlyOnTakers(giver *part, reason answer.Reason, now time.Duration) {
+	if giver.stored || !c.Map.Features.Routing.ReadsTakers() {
+		return
+	}
+	c.eachFeature(giver.Unread, func(index int) {
+		if v := c.Values.At(index); v.Status == answer.OK {
+			v.Status, v.Age, v.Reason = answer.Stale, max(now-c.began, time.Millisecond), reason
+			c.Values.Set(index, v)
+		}
+	})
 }
 
 // valuesOf leaves those of hidden features without a Status.

@@ -104,6 +104,7 @@ func (seen *view) salvage(call *Call, p *part, now time.Duration) {
 		s.frame.takeKeptAsStale()
 	}
 	reason := p.refusal.Reason()
+	call.flagIfOnlyOnTakers(p, reason, now)
 	call.eachFeature(p.lacking&p.stale, func(index int) {
 		if v := call.Values.At(index); v.Status == answer.Stale {
 			v.Age, v.Reason = max(v.Age+now-call.began, time.Millisecond), reason

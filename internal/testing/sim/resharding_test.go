@@ -120,9 +120,9 @@ func (r *resharding) strand(on ...*machine) {
 	r.Run(10 * time.Millisecond)
 }
 
-func (r *resharding) hinderOffers(to cluster.ShardID, delay time.Duration) (undo func()) {
+func (r *resharding) hinderOffers(to cluster.ShardID) (undo func()) {
 	for _, m := range r.holders(to) {
-		r.network.hinderKind(hindrance{to: m, kind: offerMessage, delay: delay})
+		r.network.hinderKind(hindrance{to: m, kind: offerMessage})
 	}
 	return func() {
 		r.network.hindered = slices.DeleteFunc(r.network.hindered, func(h hindrance) bool { return h.kind == offerMessage })
@@ -199,6 +199,29 @@ func TestRuleAWriteThatReadsBothSidesKeepsTheGreaterCount(t *testing.T) {
 	}
 }
 
+// The accepted risk makes calls read from the giver again, which lacks the second attempt.
+func TestAnAttemptThatOnlyItsTakerStoredPassesNoLimit(t *testing.T) {
+	r := beginResharding(t, 1, 2, false)
+	r.group.strict = true
+	r.reach(routing.Switched)
+	r.Run(3 * time.Second)
+	undo, c := r.hinderOffers(r.giver), r.caller()
+	c.reachOnly(r.holders(r.taker)...)
+	second, b, head := r.attempt()
+	if got := r.traffic.call(c, second, b, head).Values.At(attempts); got.Status != answer.Stale || got.Value != 2 || got.Reason == "" {
+		t.Errorf("an attempt that reached only the taker saw %+v", got)
+	}
+	for _, m := range r.holders(r.giver)[1:] {
+		m.kill()
+		m.wipe()
+		m.start()
+	}
+	defer r.operator.keepAccepting()()
+	r.reach(routing.Copying)
+	r.store()
+	undo()
+}
+
 func TestRuleARowThatIsLoggedAfterItsKeyHasMovedFollowsIt(t *testing.T) {
 	r := beginResharding(t, 1, 2, false)
 	undo := r.network.keepUnlogged()
@@ -213,7 +236,7 @@ func TestRuleARowThatIsLoggedAfterItsKeyHasMovedFollowsIt(t *testing.T) {
 func TestRuleWhatWasOwedToAGiverIsOwedToItsTaker(t *testing.T) {
 	r := beginResharding(t, 2, 3, true)
 	r.Run(3 * time.Second)
-	undo := r.hinderOffers(r.giver, 0)
+	undo := r.hinderOffers(r.giver)
 	r.strand(r.holders(r.device)...)
 	r.Run(3 * time.Second)
 	r.reach(routing.Copying)
@@ -225,7 +248,7 @@ func TestRuleAnImportThatWasDividedBeforeTheMoveIsDividedAgain(t *testing.T) {
 	r := beginResharding(t, 1, 2, false)
 	importer := r.machines[len(r.machines)-1]
 	r.Run(3 * time.Second)
-	undo := r.hinderOffers(r.giver, 0)
+	undo := r.hinderOffers(r.giver)
 	sent, b, head := r.attempt()
 	r.traffic.setKeys(sent, b)
 	head.Version = importer.node.Map().Features.Version
@@ -243,7 +266,7 @@ func TestRuleAnImportThatWasDividedBeforeTheMoveIsDividedAgain(t *testing.T) {
 func TestRuleAShardRetiresOnlyOnceItOwesNothing(t *testing.T) {
 	r := beginResharding(t, 3, 2, true)
 	r.reach(routing.Switched)
-	undo := r.hinderOffers(r.taker, 0)
+	undo := r.hinderOffers(r.taker)
 	r.strand(r.holders(r.giver)...)
 	r.release()
 	r.Run(15 * time.Second)
