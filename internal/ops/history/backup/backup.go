@@ -17,7 +17,9 @@ import (
 
 const (
 	followEvery = time.Second
-	retryPause  = 500 * time.Millisecond
+	// After a round with busyRound events, which is half a part, the next comes in half the time. That makes few more files.
+	busyRound  = 30_000
+	retryPause = 500 * time.Millisecond
 	// usualRoundBytes bounds what a killed backup has to do again.
 	usualRoundBytes = 1 << 30
 )
@@ -98,8 +100,15 @@ func (w *Writer) CatchUp(ctx context.Context) (_ Report, err error) {
 
 // Follow catches up again and again until ctx ends, which is no error.
 func (w *Writer) Follow(ctx context.Context) (Report, error) {
-	err := repeat(ctx, followEvery, func() error {
-		_, err := w.CatchUp(ctx)
+	rests := false
+	err := repeat(ctx, followEvery/2, func() error {
+		if rests {
+			rests = false
+			return nil
+		}
+		before := w.report.Events
+		after, err := w.CatchUp(ctx)
+		rests = after.Events-before < busyRound
 		return err
 	})
 	return w.report, err
