@@ -25,6 +25,8 @@ const (
 // A loader stores the erasures and events of one pass that the cluster lacks.
 type loader struct {
 	*pass
+	// earlier is a pass that was still under way when this one began, or nil. Until it has ended, this one may only load events.
+	earlier  *outcome
 	life     uint64
 	features string             // the digest of the cluster's feature file
 	had      coverage.Positions // as the pass began
@@ -37,10 +39,14 @@ type loader struct {
 	events int64
 }
 
-func newLoader(p *pass) *loader {
+func newLoader(p *pass, earlier *outcome) *loader {
 	m := p.view.Map
-	l := &loader{pass: p, life: m.Life(), features: digestOf(m.Features.File()), had: m.Coverage.Positions}
-	l.from = max(l.had.Of(p.backup.tag(), l.life, l.features), p.reached.Of(p.backup.tag(), l.life, l.features))
+	l := &loader{pass: p, earlier: earlier, life: m.Life(), features: digestOf(m.Features.File()), had: m.Coverage.Positions}
+	if earlier != nil {
+		l.from = earlier.pass.backup.Round
+	} else {
+		l.from = max(l.had.Of(p.backup.tag(), l.life, l.features), p.reached.Of(p.backup.tag(), l.life, l.features))
+	}
 	l.oldest = p.view.Clock.Millis() - retentionOf(m)
 	l.leftOut = p.backup.Pruned && l.from <= p.backup.PrunedTo
 	return l
@@ -81,11 +87,7 @@ func (l *loader) positions() []coverage.Position {
 	return all
 }
 
-// load applies the erasures first, so that no erased identifier is ever stored.
-func (l *loader) load(ctx context.Context) error {
-	if err := l.each(ctx, l.backup.Tombstones, l.erase); err != nil {
-		return err
-	}
+func (l *loader) loadEvents(ctx context.Context) error {
 	if err := l.each(ctx, l.backup.Parts, l.addToWave); err != nil {
 		return err
 	}
@@ -144,6 +146,9 @@ func (l *loader) addToWave(ctx context.Context, part file) error {
 
 // advance notes the gaps before the position, since a pass that goes on from there no longer sees them.
 func (l *loader) advance(ctx context.Context, round int64) error {
+	if err := l.earlier.await(); err != nil {
+		return err
+	}
 	if err := l.noteGaps(ctx, l); err != nil {
 		return err
 	}

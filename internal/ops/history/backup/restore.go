@@ -16,9 +16,6 @@ import (
 	"example.com/velocity/internal/ops/current"
 )
 
-// restoreEvery is how often a following restore looks at the backup.
-const restoreEvery = 200 * time.Millisecond
-
 // A Restore loads a backup into a cluster, which keeps how far that has come.
 type Restore struct {
 	Options
@@ -43,16 +40,6 @@ func (r *Restore) Run(ctx context.Context) (_ Report, m *cluster.Map, err error)
 	return r.report, m, err
 }
 
-// Follow runs again and again until ctx ends, which is no error. It also waits for a first backup.
-func (r *Restore) Follow(ctx context.Context) (Report, error) {
-	r.follows = true
-	err := repeat(ctx, restoreEvery, func() error {
-		_, _, err := r.Run(ctx)
-		return err
-	})
-	return r.report, err
-}
-
 // A pass loads one state of the backup.
 type pass struct {
 	*Restore
@@ -63,26 +50,49 @@ type pass struct {
 
 func (r *Restore) catchUp(ctx context.Context) (*cluster.Map, error) {
 	p := &pass{Restore: r}
+	if err := p.look(ctx); err != nil {
+		return nil, err
+	}
+	l, err := p.prepare(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	if err := p.finish(ctx, l); err != nil {
+		return nil, err
+	}
+	return p.view.Map, nil
+}
+
+// prepare does all that comes before the events. That includes the erasures, so that no erased identifier is ever stored.
+func (p *pass) prepare(ctx context.Context, earlier *outcome) (*loader, error) {
 	if err := p.begin(ctx); err != nil {
 		return nil, err
 	}
 	if err := p.followFeatures(ctx); err != nil {
 		return nil, err
 	}
-	l := newLoader(p)
-	err := l.load(ctx)
-	r.report.Events += l.events
-	if errors.As(err, new(refusalError)) && p.wasPruned(ctx) {
-		return nil, errors.New("the backup let old files go while it was read")
-	} else if err != nil {
-		return nil, err
+	l := newLoader(p, earlier)
+	return l, l.each(ctx, l.backup.Tombstones, l.erase)
+}
+
+// finish loads the events, and tells the cluster that it has them.
+func (p *pass) finish(ctx context.Context, l *loader) error {
+	loadErr := l.loadEvents(ctx)
+	if err := l.earlier.await(); err != nil {
+		return err
+	}
+	p.report.Events += l.events
+	if errors.As(loadErr, new(refusalError)) && p.wasPruned(ctx) {
+		return errors.New("the backup let old files go while it was read")
+	} else if loadErr != nil {
+		return loadErr
 	}
 	if err := p.end(ctx, l); err != nil {
-		return nil, err
+		return err
 	}
-	r.report.AsOf = time.UnixMilli(p.source.AsOf).UTC()
-	r.Progress(r.report)
-	return p.view.Map, nil
+	p.report.AsOf = time.UnixMilli(p.source.AsOf).UTC()
+	p.Progress(p.report)
+	return nil
 }
 
 // notYet is a refusal, unless the restore follows.
@@ -93,8 +103,8 @@ func (p *pass) notYet(format string, args ...any) error {
 	return refuse(format, args...)
 }
 
-// begin returns once the cluster flags what the backup shows it to lack.
-func (p *pass) begin(ctx context.Context) (err error) {
+// look reads the backup and the cluster's map, and checks that they fit. It changes nothing.
+func (p *pass) look(ctx context.Context) (err error) {
 	p.backup, err = openBackup(ctx, p.Store)
 	if errors.Is(err, fs.ErrNotExist) {
 		return p.notYet(`there is no backup there, or it lacks its %s. An export is loaded by "velocity import"`, manifestName)
@@ -115,6 +125,11 @@ func (p *pass) begin(ctx context.Context) (err error) {
 	if err := p.backup.Whole.Note.Fits(p.view.Map.Features); err != nil {
 		return refusalError{err}
 	}
+	return nil
+}
+
+// begin returns once the cluster flags what the backup shows it to lack.
+func (p *pass) begin(ctx context.Context) error {
 	p.markIfOwed(ctx)
 	changed, err := p.change(ctx, control.CoverageChange{Begin: p.source})
 	if changed && err == nil {
