@@ -16,7 +16,7 @@ import (
 func BenchmarkKinds(b *testing.B) {
 	for _, rule := range []string{
 		"reply_to: e", "sum: n", "distinct: m", "max: n", "last_seen: true", "avg: n", "stddev: n",
-		"max: n, exclude_current: true", "stddev: n, exclude_current: true", "sum: n, reset_on: {events: e}",
+		"max: n, exclude_current: true", "last_seen: true, exclude_current: true", "stddev: n, exclude_current: true", "sum: n, reset_on: {events: e}",
 	} {
 		for _, key := range []struct {
 			name, bucket string

@@ -37,6 +37,9 @@ func (rs *residents) readWithout(values *record.Values, t *touch, c *record.Chan
 	var undo record.Edit
 	undo.Set(c)
 	undo.Undo, undo.Features = true, c.Features&shape.Excluding&^shape.Before(c.Time, asOf)
+	if c == &t.Change { // the values are those of the record alone
+		undo.Features &^= shape.Beating(values, &undo)
+	}
 	var without record.Values
 	for m := undo.Features & shape.Distinct; m != 0; m &= m - 1 {
 		bit := uint8(bits.TrailingZeros8(m))

@@ -228,6 +228,9 @@ func (x *Editor) summarize(s *series, pages []page, first uint32, time int64) []
 }
 
 func (s *series) appendBestOf(dst []Ranking, pages []page) []Ranking {
+	if s.holds == rankedTimes {
+		pages = s.outermost(pages)
+	}
 	var best *page
 	for i := range pages {
 		if p := &pages[i]; !p.vacant && (best == nil || p.figure > best.figure || p.figure == best.figure && best.unsure) {
@@ -242,6 +245,19 @@ func (s *series) appendBestOf(dst []Ranking, pages []page) []Ranking {
 		r.count = 1
 	}
 	return append(dst, r)
+}
+
+// outermost returns the page with the best time, if any. That is the first or the last which isn't vacant, since pages are in order of time.
+func (s *series) outermost(pages []page) []page {
+	for i := range pages {
+		if !s.kind.KeepsLeast() {
+			i = len(pages) - 1 - i
+		}
+		if !pages[i].vacant {
+			return pages[i : i+1]
+		}
+	}
+	return nil
 }
 
 // Ranking returns a copy of the bucket that holds a time, in one of a record's extremes.

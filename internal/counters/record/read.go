@@ -151,6 +151,19 @@ func wideSum(limbs []int64) (low, high int64) {
 	return low, high
 }
 
+// Beating returns the extremes whose values are better than an edit's, and so the same without it.
+func (s *Shape) Beating(v *Values, e *Edit) (features uint8) {
+	for i := range s.series {
+		if each := &s.series[i]; !each.additive() {
+			order := each.newRanking(0)
+			if order.Order(v.Numbers[each.bit], each.value(e)) < 0 {
+				features |= 1 << each.bit
+			}
+		}
+	}
+	return features &^ (v.Empty | v.Unsure)
+}
+
 // Before returns the features whose windows, as of some time, start after an event's.
 func (s *Shape) Before(time, asOf int64) (features uint8) {
 	if time >= asOf-s.shortest {
