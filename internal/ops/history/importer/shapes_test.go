@@ -69,7 +69,7 @@ func TestFilesOfOtherShapesNameTheOptionThatTheyNeed(t *testing.T) {
 	const header = "id,type,time,merchant\na,auth,NOW,"
 	storeNothing(t, map[string]valueCase{
 		"an unknown member":   {content: `{"id":"a","type":"auth","time":"NOW","crad":"c"}`, want: `members ["crad"]`},
-		"nested JSON":         {content: nestedLine, want: `"card.token" "card.bin"], which the cluster doesn't declare`},
+		"nested JSON":         {content: nestedLine, want: `"card.token" "card.bin"], which the feature file doesn't declare`},
 		"nested Parquet":      {content: nestedRow(t), want: "--column NAME=FIELD"},
 		"a member twice":      {content: `{"id":"a","type":"auth","time":"NOW","card":"c","fields":{"card":"d"}}`, want: "given twice"},
 		"two flat objects":    {content: strings.Repeat(`{"id":"a","type":"auth","time":"NOW","card":"c"}`, 2), want: "not one valid JSON object"},

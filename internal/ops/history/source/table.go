@@ -182,6 +182,6 @@ func (o Options) undeclared(what string, names []string) error {
 	for i := range names {
 		names[i] = intake.Mention(names[i])
 	}
-	return UndeclaredError{names, fmt.Errorf("%s %q, which the cluster doesn't declare (it has %s); "+
+	return UndeclaredError{names, fmt.Errorf("%s %q, which the feature file doesn't declare (it has %s); "+
 		"pass --column NAME=FIELD if that is a field under another name, or else --ignore NAME", what, names, strings.Join(o.Fields, ", "))}
 }
