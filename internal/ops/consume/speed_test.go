@@ -2,7 +2,6 @@ package consume_test
 
 import (
 	"flag"
-	"fmt"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -13,6 +12,7 @@ import (
 
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/testing/devcluster"
+	"example.com/velocity/internal/testing/load/driver"
 	"example.com/velocity/internal/testing/load/traffic"
 	"example.com/velocity/internal/testing/must"
 )
@@ -67,21 +67,11 @@ func (r *rig) produceTraffic(records int, age time.Duration) map[string]int64 {
 					auths[string(q.AppendValue(nil, traffic.Card))]++
 					mu.Unlock()
 				}
-				producer.Produce(r.t.Context(), kgo.SliceRecord(bodyOf(&q)), nil)
+				producer.Produce(r.t.Context(), kgo.SliceRecord(driver.AppendEvent(make([]byte, 0, 400), &q)), nil)
 			}
 			_ = producer.Flush(r.t.Context()) // a loss shows in the counts
 		})
 	}
 	lanes.Wait()
 	return auths
-}
-
-func bodyOf(q *traffic.Request) []byte {
-	body := fmt.Appendf(make([]byte, 0, 400), `{"id":"%s","type":"%s","time":%d,"fields":{`, q.AppendID(nil), q.Type, q.Time)
-	for f := range traffic.FieldCount {
-		if q.Present.Has(f) {
-			body = append(q.AppendValue(append(body, `"`+f.String()+`":"`...), f), `",`...)
-		}
-	}
-	return append(body[:len(body)-1], "}}"...)
 }

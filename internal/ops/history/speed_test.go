@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,8 +14,11 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/testing/devcluster"
 	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/load/driver"
+	everyday "example.com/velocity/internal/testing/load/traffic"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/transport/security"
 )
@@ -85,8 +89,23 @@ func newPlace(b *testing.B) string {
 	return place
 }
 
-// awaitPacking returns once nearly all of the first node's log is in segments, which takes minutes.
+// importTraffic loads everyday events. Unlike live ones, they may be packed at once.
+func (c timed) importTraffic(events int) {
+	mix := &everyday.Mix{
+		Schema: must.Get(everyday.NewSchema(featurefile.Reference())), Plan: must.Get(everyday.NewPlan(1, nil)), Seed: rand.Uint64(), Namespace: 1, Lanes: 1,
+	}
+	generator, lines := everyday.NewGenerator(mix, 0), make([]byte, 0, 300*events)
+	var q everyday.Request
+	for range events {
+		generator.Next(&q, time.Now().UnixMilli())
+		lines = append(driver.AppendEvent(lines, &q), '\n')
+	}
+	c.run("import " + writeFile(c.b, filepath.Join(newPlace(c.b), "history.jsonl"), lines))
+}
+
+// awaitPacking returns once most of the first node's log is in segments. Its last five files may never fill one.
 func (c timed) awaitPacking() {
+	c.run("recompute")
 	size := func(pattern string) (bytes float64) {
 		for _, name := range must.Get(filepath.Glob(filepath.Join(c.Nodes[0].DataDir, "shards/[0-9]*/log", pattern))) {
 			if info, err := os.Stat(name); err == nil {
@@ -95,17 +114,25 @@ func (c timed) awaitPacking() {
 		}
 		return bytes
 	}
-	for size("*.segment") < 0.85*size("*") {
-		c.run("load --rate 10 --duration 5s") // an idle log's time stands still
+	packed := func() float64 { return size("*.segment") / (size("*.segment") + size("*.log")) }
+	for packed() < 0.72 {
+		c.run("load --rate 10 --duration 1s") // an idle log's time stands still
 	}
+	c.b.ReportMetric(packed(), "packed")
 }
 
-// BenchmarkBackup times a first backup of everyday events, once they are packed, and one that finds nothing. Run it with -benchtime 1x.
+// BenchmarkBackup times a first backup of packed events, one after a tenth more have come, and one that finds nothing. Run it with -benchtime 1x.
 func BenchmarkBackup(b *testing.B) {
-	c, place := startTimed(b, *activeCPUs, devcluster.Options{Memory: 512 << 20}), newPlace(b) // so that segments are small
-	c.run("load --rate 50000 --duration 150s")
+	const events = 6_000_000
+	smallSegments := devcluster.Options{Memory: 1 << 30, RecomputeEvery: 2 * time.Second}
+	c, place := startTimed(b, *activeCPUs, smallSegments), newPlace(b)
+	c.importTraffic(events)
 	c.awaitPacking()
-	b.ReportMetric(c.run("backup "+place).rate(), "backup-events/s")
+	first := c.run("backup " + place)
+	b.ReportMetric(first.rate(), "backup-events/s")
+	b.ReportMetric(first.seconds, "first-backup-s")
+	c.importTraffic(events / 10)
+	b.ReportMetric(c.run("backup "+place).seconds, "tenth-backup-s")
 	b.ReportMetric(c.run("backup "+place).seconds, "idle-backup-s")
 }
 

@@ -46,6 +46,9 @@ var build = sync.OnceValues(func() (string, error) {
 	if binaryDir == "" {
 		return "", errors.New("the package's TestMain must call devtest.Main")
 	}
+	if given := os.Getenv("VELOCITY_TEST_BINARY"); given != "" {
+		return given, nil
+	}
 	path := filepath.Join(binaryDir, "velocity")
 	command := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-o", path, program)
 	if output, err := command.CombinedOutput(); err != nil {
@@ -65,6 +68,7 @@ func listSources() error {
 }
 
 // Binary returns the path of the velocity binary, which is built once for all of a package's tests.
+// To time a release's build instead, put its absolute path in VELOCITY_TEST_BINARY.
 func Binary(tb testing.TB) string {
 	tb.Helper()
 	path, err := build()

@@ -14,7 +14,7 @@ func (t *httpTransport) encode(host string, batch []*Exchange) {
 	case first.Class == traffic.Read:
 		path, t.body = "/v1/counts", appendFields(append(t.body[:0], '{'), first)
 	default:
-		t.body = appendEvent(t.body[:0], first)
+		t.body = AppendEvent(t.body[:0], first)
 	}
 	b := appendAll(t.request[:0], "POST ", path, t.query, " HTTP/1.1\r\nHost: ", host, "\r\nContent-Type: application/json\r\n")
 	if t.options.Token != "" {
@@ -27,12 +27,13 @@ func (t *httpTransport) encode(host string, batch []*Exchange) {
 func appendBatch(dst []byte, batch []*Exchange) []byte {
 	dst = append(dst, `{"events":[`...)
 	for _, x := range batch {
-		dst = append(appendEvent(dst, &x.Request), ',')
+		dst = append(AppendEvent(dst, &x.Request), ',')
 	}
 	return append(dst[:len(dst)-1], "]}"...)
 }
 
-func appendEvent(dst []byte, q *traffic.Request) []byte {
+// AppendEvent appends the body that records a request's event.
+func AppendEvent(dst []byte, q *traffic.Request) []byte {
 	dst = appendAll(q.AppendID(append(dst, `{"id":"`...)), `","type":"`, q.Type.String(), `","time":`)
 	return appendFields(append(strconv.AppendInt(dst, q.Time, 10), ','), q)
 }
