@@ -81,7 +81,8 @@ func (x *suspects) noteErased(rules *record.Rules, doubted *event.Erasures, hori
 	return func(rows []byte) {
 		_ = event.EachRow(rows, func(row *event.Row) error { // whoever counts them finds any that are malformed
 			e := &row.Event
-			if x.noteCopy(rules, row); doubted.TimesIn(e, e.Identifiers) == nil {
+			x.noteCopy(rules, row)
+			if !doubted.Has(e) {
 				return nil
 			}
 			lost := doubted.Fields(e)

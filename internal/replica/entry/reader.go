@@ -58,6 +58,18 @@ func (l *Reader) Rows(from, to uint64, visit func(index uint64, row *event.Row) 
 	return l.scan(host.Urgent, from, to, l.eachRow(visit))
 }
 
+// RowsIf is Rows for only the frames whose rows are wanted, as the log has them. It takes its turns on the disk after the log's writes.
+func (l *Reader) RowsIf(wanted func(rows []byte) (bool, error), from, to uint64, visit func(index uint64, row *event.Row) error) error {
+	eachRow := l.eachRow(visit)
+	return l.scan(host.Stream, from, to, func(index uint64, f *Frame) error {
+		isWanted, err := wanted(f.Rows)
+		if !isWanted || err != nil {
+			return err
+		}
+		return eachRow(index, f)
+	})
+}
+
 // RowsWith is Rows for only the entries that have an identifier.
 func (l *Reader) RowsWith(identifier event.Hash, from, to uint64, visit func(index uint64, row *event.Row) error) error {
 	return l.read(&from, l.eachRow(visit), func(each func(shardlog.Entry) error) error {

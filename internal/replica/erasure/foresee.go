@@ -17,11 +17,31 @@ import (
 // A read looks for only so many tombstones' members. So a long list would flag every distinct count until it had been searched for.
 // The replicas therefore search while it is only in the map, and the leader logs it once they have.
 
-// patience is how much longer than its own search took a leader waits for the others', besides leastPatience.
 const (
-	patience      = 2
+	// patience is how many times its own search a leader waits for the others', besides leastPatience.
+	// A search on crowded cores gets about a twentieth of one.
+	patience      = 20
 	leastPatience = time.Second
+	// The batches of one list reach the map within batchGap of each other.
+	batchGap = time.Second
 )
+
+// An arrival follows the map's tombstones, so that a list of many batches is searched for once.
+type arrival struct {
+	count   int
+	nextDue time.Duration // zero unless the last batch was full
+}
+
+func (a *arrival) note(count int, now time.Duration) {
+	added := count - a.count
+	if added == 0 {
+		return
+	}
+	*a = arrival{count: count}
+	if added%event.BatchTombstones == 0 {
+		a.nextDue = now + batchGap
+	}
+}
 
 // A foresight is the search for some tombstones that the log has yet to bring.
 type foresight struct {
@@ -85,9 +105,10 @@ func (r *Eraser) loggable(ofMap event.Sequence) event.Sequence {
 
 func (r *Eraser) foreseeIfDue() {
 	ofMap, f, now := r.Node.Map().Tombstones, r.finder.foresight, r.Host.Now()
+	r.finder.arrival.note(ofMap.Len(), now)
 	switch {
 	case f == nil:
-		if r.needsForesight(ofMap) {
+		if now >= r.finder.arrival.nextDue && r.needsForesight(ofMap) {
 			r.foresee(ofMap)
 		}
 	case !r.foresees(f) || !ofMap.Reaches(f.sequence.Place()):

@@ -23,6 +23,7 @@ type finder struct {
 	found     inline.ErasedMembers
 	handedOn  bool // to the counters
 	busy      bool
+	arrival   arrival
 	foresight *foresight // nil unless the map has a long list that the log lacks
 	gaveUpFor int        // a search for so many tombstones has failed, so the next waits until those are amended
 }

@@ -80,12 +80,3 @@ func (v View) pace(ctx context.Context) error {
 	v.open.Host.Pace(host.Stream)
 	return cmp.Or(ctx.Err(), v.open.CheckOpen())
 }
-
-func (v View) rowsIn(some spans, visit func(index uint64, row *event.Row) error) error {
-	for _, span := range some {
-		if err := v.open.Rows(span.From, span.To, visit); err != nil {
-			return err
-		}
-	}
-	return nil
-}

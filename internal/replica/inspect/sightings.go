@@ -120,14 +120,25 @@ func (v View) Sight(ctx context.Context, marker event.Marker, q *Query) (*Found,
 	if len(q.Marks) == 0 {
 		return found, nil
 	}
-	step := v.pacer(ctx)
 	within := shardlog.Span{From: v.open.LastBefore(q.Since-loggedEarly, 0, v.through) + 1, To: v.through}
 	some, err := v.find(ctx, q.erasures(marker).MarksIn(1<<len(q.Fields)-1), within)
-	if err != nil {
-		return nil, err
+	for recent := v.anyDatedFrom(ctx, q.Since); len(some) > 0 && err == nil; some = some[1:] {
+		err = v.open.RowsIf(recent, some[0].From, some[0].To, func(_ uint64, row *event.Row) error {
+			note(row)
+			return nil
+		})
 	}
-	return found, v.rowsIn(some, func(_ uint64, row *event.Row) error {
-		note(row)
-		return step()
-	})
+	return found, err
+}
+
+// anyDatedFrom returns a paced test of rows that hashes nothing. A long list has no use for the index, so it tests all of a busy minute.
+func (v View) anyDatedFrom(ctx context.Context, time int64) func(rows []byte) (bool, error) {
+	step := v.pacer(ctx)
+	return func(rows []byte) (found bool, err error) {
+		err = event.EachRow(rows, func(row *event.Row) error {
+			found = found || row.Event.Time >= time
+			return step()
+		})
+		return found, err
+	}
 }

@@ -18,15 +18,19 @@ const manyTombstones = 2*event.BatchTombstones + 100
 func (x *erasure) eraseAmongMany() (all event.Sequence) {
 	list := x.tombstone.Append(x.strangers(manyTombstones))
 	x.mustAwait("the tombstones", func() bool {
-		x.operator.changeMap(func(next *cluster.Map) {
-			if erased, _ := control.Erase(next, list); erased != nil {
-				next.SetTombstones(erased.Tombstones)
-			}
-		})
+		x.eraseABatchOf(list)
 		x.Run(100 * time.Millisecond)
 		return x.newestMap().Erased.Count == list.Len()
 	})
 	return all.With(list)
+}
+
+func (x *erasure) eraseABatchOf(list event.TombstoneList) {
+	x.operator.changeMap(func(next *cluster.Map) {
+		if erased, _ := control.Erase(next, list); erased != nil {
+			next.SetTombstones(erased.Tombstones)
+		}
+	})
 }
 
 func (x *erasure) awaitEverywhere(all event.Sequence) {

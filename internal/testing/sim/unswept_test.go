@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
@@ -122,7 +121,19 @@ func TestOldErasuresFlagNothingWhileAReplicaIsRebuilt(t *testing.T) {
 }
 
 func TestALongListNeverFlagsAnotherKey(t *testing.T) {
-	t.Parallel()
+	for name, followersTake := range map[string]time.Duration{"alike": searchStep, "slow followers": 15 * searchStep} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			eraseALongList(t, followersTake)
+		})
+	}
+}
+
+// searchStep is what each job of a leader's search takes, as on a large log.
+const searchStep = 200 * time.Millisecond
+
+func eraseALongList(t *testing.T, followersTake time.Duration) {
+	t.Helper()
 	x := newErasure(calmWorld(t, 3, 1))
 	x.gentle = false
 	elsewhere, head := x.payment(x.bystander, 64)
@@ -130,15 +141,14 @@ func TestALongListNeverFlagsAnotherKey(t *testing.T) {
 	x.traffic.exchange(elsewhere, head)
 	x.holdSweeps(true)
 	for _, m := range x.machines {
-		m.host.Delay(host.Batch, 200*time.Millisecond) // as its searches are on a large log
+		m.host.Delay(host.Batch, followersTake)
+		if m.node.Replica(0).Leader() == m.id {
+			m.host.Delay(host.Batch, searchStep)
+		}
 	}
 	list := x.tombstone.Append(x.strangers(manyTombstones))
 	for logged := 0; logged < list.Len() && x.Now() < time.Minute; logged = x.someReplica(0).Erasures().Logged {
-		x.operator.changeMap(func(next *cluster.Map) {
-			if erased, _ := control.Erase(next, list); erased != nil {
-				next.SetTombstones(erased.Tombstones)
-			}
-		})
+		x.eraseABatchOf(list)
 		if got := x.traffic.exchange(elsewhere, event.Head{})[featuresPerKey+members]; got != (answer.Value{Status: answer.OK, Value: 1}) {
 			t.Fatalf("with %d tombstones logged, the other device's members are %+v", logged, got)
 		}
@@ -152,4 +162,19 @@ func TestALongListNeverFlagsAnotherKey(t *testing.T) {
 	x.holdSweeps(false)
 	x.awaitOffDisk()
 	x.expect("after it", 0, 63, 1)
+}
+
+func TestALongListIsSearchedForOnce(t *testing.T) {
+	t.Parallel()
+	x := newErasure(calmWorld(t, 3, 1))
+	x.gentle = false
+	list := x.tombstone.Append(x.strangers(manyTombstones))
+	for x.newestMap().Erased.Count < list.Len() && x.Now() < time.Minute {
+		if logged := x.someReplica(0).Erasures().Logged; logged > 0 {
+			t.Fatalf("%d tombstones have had a search of their own", logged)
+		}
+		x.eraseABatchOf(list)
+		x.Run(900 * time.Millisecond)
+	}
+	x.awaitOffDisk()
 }
