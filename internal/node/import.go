@@ -64,9 +64,7 @@ func (im *importer) misrouted(under *cluster.Map) bool {
 // node stops, so an interrupted import leaves every event on all its keys or on none.
 func (im *importer) deliver(split *importSplit, done func(error)) {
 	n, rest := im.node, split.offers(delivery.ImportRest)
-	withdraw := im.pace.expect(rest)
-	im.offerAll(split.offers(delivery.ImportHome), func(err error) { withdraw(); done(err) }, func(homes []takenOffer) {
-		withdraw()
+	im.offerAll(split.offers(delivery.ImportHome), done, func(homes []takenOffer) {
 		im.offerAll(rest, done, func([]takenOffer) {
 			for _, home := range homes {
 				shardHost{n}.Send(home.leader, home.shard, delivery.Delivered{Origin: n.config.ID, Token: home.token})

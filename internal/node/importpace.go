@@ -12,25 +12,23 @@ import (
 // leave over. Priorities alone don't protect them: an import at full speed fills every core's queue, and the disk's.
 
 const (
-	firstImportRate = 2 << 20 // bytes a second, which is about 13,000 events
-	leastImportRate = firstImportRate / 8
+	gentleImportRate = 2 << 20 // bytes a second, which is about 13,000 events
+	// It begins at leastImportRate, since every node sends as much, and small nodes would be swamped before the first review.
+	leastImportRate = gentleImportRate / 8
 	reviewEvery     = 500 * time.Millisecond
 	speedUp         = 1.25
 	slowDown        = 0.7
 	// A call is late if it takes mostLater times the usual p99. The rate rises quickly while there are fewLate in a review,
 	// and by creepUp while they are under one in a hundred. Much of a row's work comes seconds later, so it mustn't run ahead.
 	mostLater, fewLate, creepUp = 1.1, 100, 1.02
-	// Only overload, or a p99 of harmfulTail and of mostSlowed times the usual, holds an import below its first rate, so that it ends beside steady traffic.
+	// Only overload, or a p99 of harmfulTail and of mostSlowed times the usual, holds an import below its gentle rate, so that it ends beside steady traffic.
 	harmfulTail, mostSlowed = 25 * time.Millisecond, 2
-	// Whatever requests take, the queue leaves within this time, or its chunks would time out and be sent again.
-	longestQueue = 40 * time.Second
 )
 
 // An importPace queues offers.
 type importPace struct {
 	loop       host.Loop
 	rest, home []pacedOffer // what has been begun goes first
-	queued     int          // their bytes, and those of the offers that are to follow them
 	running    bool
 	giverRests bool // a resharding has been held back since the last review
 	rate       importRate
@@ -46,12 +44,12 @@ type importRate struct {
 	bytesPerSecond float64 // zero for no limit
 	reviewedAt     time.Duration
 	totals         Traffic       // the node's, at that time
-	usualTail      time.Duration // the p99 at up to the first rate
+	usualTail      time.Duration // the p99 at up to the gentle rate
 	importing      bool          // an offer has gone out since
 }
 
-// review takes the node's totals. The rate rises past the first only while it is what holds offers back.
-func (r *importRate) review(t *Traffic, busy, holdingBack bool, queued int) {
+// review takes the node's totals. The rate rises past the gentle one only while it is what holds offers back.
+func (r *importRate) review(t *Traffic, busy, holdingBack bool) {
 	recent := t.Latencies.since(&r.totals.Latencies)
 	calls, tail, late, importing := recent.Calls(), recent.Quantile(0.99), r.countLate(recent), r.importing
 	declined, overloaded := t.declined > r.totals.declined, t.overloaded > r.totals.overloaded
@@ -61,9 +59,9 @@ func (r *importRate) review(t *Traffic, busy, holdingBack bool, queued int) {
 		r.bytesPerSecond = 0
 		return
 	}
-	least, few := cmp.Or(r.bytesPerSecond*speedUp, firstImportRate), min(fewLate, calls/4)
+	least, few := cmp.Or(r.bytesPerSecond*speedUp, leastImportRate), min(fewLate, calls/4)
 	switch {
-	case (importing || holdingBack) && (overloaded || tail > max(harmfulTail, mostSlowed*r.usualTail)):
+	case !importing && !holdingBack, overloaded, tail > max(harmfulTail, mostSlowed*r.usualTail):
 		r.bytesPerSecond, least = r.bytesPerSecond*slowDown, leastImportRate
 	case calls == 0, !importing, busy, late > few+calls/100: // without calls it is catching up, and can't tell how the others fare
 		r.bytesPerSecond *= slowDown
@@ -72,8 +70,7 @@ func (r *importRate) review(t *Traffic, busy, holdingBack bool, queued int) {
 	case holdingBack:
 		r.bytesPerSecond *= speedUp
 	}
-	least = max(least, float64(queued)/longestQueue.Seconds())
-	r.bytesPerSecond = max(r.bytesPerSecond, min(least, firstImportRate))
+	r.bytesPerSecond = max(r.bytesPerSecond, min(least, gentleImportRate))
 }
 
 func (r *importRate) countLate(calls *Latencies) (late uint64) {
@@ -85,9 +82,9 @@ func (r *importRate) countLate(calls *Latencies) (late uint64) {
 	return late
 }
 
-// followTail keeps usualTail current. At up to the first rate, offers aren't what makes requests slow.
+// followTail keeps usualTail current. At up to the gentle rate, offers aren't what makes requests slow.
 func (r *importRate) followTail(tail time.Duration) {
-	switch gentle := !r.importing || r.bytesPerSecond != 0 && r.bytesPerSecond <= firstImportRate; {
+	switch gentle := !r.importing || r.bytesPerSecond != 0 && r.bytesPerSecond <= gentleImportRate; {
 	case tail == 0:
 	case r.usualTail > mostSlowed*tail, gentle && r.usualTail == 0:
 		r.usualTail = tail
@@ -111,16 +108,16 @@ func (p *importPace) tick(traffic *Traffic, busy, standby bool) {
 		p.rate = importRate{totals: *traffic}
 	} else if now := p.loop.Now(); now-p.rate.reviewedAt >= reviewEvery {
 		p.rate.reviewedAt = now
-		p.rate.review(traffic, busy, p.running || p.giverRests, p.queued)
+		p.rate.review(traffic, busy, p.running || p.giverRests)
 		p.giverRests = false
 	}
 }
 
-// RestAfter lets a shard that passes on its keys go at the same rate, but no slower than the first. That takes a few percent of a core,
+// RestAfter lets a shard that passes on its keys go at the same rate, but no slower than the gentle one. That takes a few percent of a core,
 // so it isn't what makes requests slow, and an overloaded cluster needs its move to end.
 func (n shardHost) RestAfter(bytes int) time.Duration {
 	p := &n.importer.pace
-	rest := min(p.rate.spend(bytes), time.Duration(bytes)*time.Second/firstImportRate)
+	rest := min(p.rate.spend(bytes), time.Duration(bytes)*time.Second/gentleImportRate)
 	p.giverRests = p.giverRests || rest > time.Millisecond
 	return rest
 }
@@ -142,23 +139,13 @@ func (n shardHost) BulkPriority() host.Priority {
 	return host.Stream
 }
 
-// expect counts offers that will go ahead of the queue later, until they are withdrawn.
-func (p *importPace) expect(offers []addressedOffer) (withdraw func()) {
-	bytes := 0
-	for _, offer := range offers {
-		bytes += len(offer.Rows)
-	}
-	p.queued += bytes
-	return func() { p.queued -= bytes }
-}
-
 // add calls send in the offer's turn.
 func (p *importPace) add(offer delivery.Offer, send func()) {
 	queue := &p.home
 	if offer.Kind == delivery.ImportRest {
 		queue = &p.rest
 	}
-	*queue, p.queued = append(*queue, pacedOffer{len(offer.Rows), send}), p.queued+len(offer.Rows)
+	*queue = append(*queue, pacedOffer{len(offer.Rows), send})
 	if !p.running {
 		p.running = true
 		p.loop.After(0, p.sendNext)
@@ -174,7 +161,7 @@ func (p *importPace) sendNext() {
 		return
 	}
 	next := (*queue)[0]
-	(*queue)[0], *queue, p.queued = pacedOffer{}, (*queue)[1:], p.queued-next.bytes
+	(*queue)[0], *queue = pacedOffer{}, (*queue)[1:]
 	p.loop.After(p.rate.spend(next.bytes), p.sendNext)
 	next.send()
 }

@@ -1,15 +1,9 @@
 package node
 
 import (
-	"slices"
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/feature/featurefile"
-	"example.com/velocity/internal/platform/host/simhost"
-	"example.com/velocity/internal/replica/delivery"
-	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -17,20 +11,23 @@ func TestAnImportTakesOnlyWhatRequestsLeave(t *testing.T) {
 	const calls = 1000
 	var r importRate
 	var traffic Traffic
+	for _, wait := range []time.Duration{time.Second, time.Millisecond} { // a slow start isn't usual
+		traffic.noteAnswered(calls, wait)
+		r.review(&traffic, false, false)
+	}
+	r.bytesPerSecond = gentleImportRate
 	for _, step := range []struct {
 		what            string
 		wait            time.Duration // zero for no requests
 		importing, busy bool
 		want            float64 // times the first rate
 	}{
-		{"a slow start", time.Second, false, false, 1},
-		{"requests alone", time.Millisecond, false, false, 1},
 		{"room to spare", time.Millisecond, true, false, speedUp},
 		{"about as quick", 1010 * time.Microsecond, true, false, speedUp * speedUp},
 		{"slower", 1500 * time.Microsecond, true, false, speedUp * speedUp * slowDown},
 		{"busy cores", time.Millisecond, true, true, 1},
 		{"no requests", 0, true, true, 0},
-		{"requests again", time.Millisecond, true, true, 1},
+		{"requests again", time.Millisecond, true, true, 1.0 * leastImportRate / gentleImportRate},
 	} {
 		if step.importing {
 			r.spend(1)
@@ -38,9 +35,9 @@ func TestAnImportTakesOnlyWhatRequestsLeave(t *testing.T) {
 		if step.wait != 0 {
 			traffic.noteAnswered(calls, step.wait)
 		}
-		r.review(&traffic, step.busy, step.importing, 0)
-		if int(r.bytesPerSecond) != int(step.want*firstImportRate) {
-			t.Errorf("%s: %.2f times the first rate, want %.2f", step.what, r.bytesPerSecond/firstImportRate, step.want)
+		r.review(&traffic, step.busy, step.importing)
+		if int(r.bytesPerSecond) != int(step.want*gentleImportRate) {
+			t.Errorf("%s: %.2f times the first rate, want %.2f", step.what, r.bytesPerSecond/gentleImportRate, step.want)
 		}
 	}
 }
@@ -48,12 +45,12 @@ func TestAnImportTakesOnlyWhatRequestsLeave(t *testing.T) {
 func TestAnImportSpeedsUpByHowManyCallsAreLate(t *testing.T) {
 	for late, factor := range map[int]float64{50: speedUp, 500: creepUp, 2000: slowDown} {
 		var traffic Traffic
-		r := importRate{bytesPerSecond: 4 * firstImportRate, usualTail: time.Millisecond}
+		r := importRate{bytesPerSecond: 4 * gentleImportRate, usualTail: time.Millisecond}
 		r.spend(1)
 		traffic.noteAnswered(80_000, time.Millisecond/2)
 		traffic.noteAnswered(late, 2*time.Millisecond)
-		r.review(&traffic, false, true, 0)
-		if r.bytesPerSecond != 4*firstImportRate*factor {
+		r.review(&traffic, false, true)
+		if r.bytesPerSecond != 4*gentleImportRate*factor {
 			t.Errorf("after %d late calls, the rate is %.0f", late, r.bytesPerSecond)
 		}
 	}
@@ -65,23 +62,21 @@ func TestAnImportGivesWayToRequestsThatItHarms(t *testing.T) {
 	quick := func() { traffic.noteAnswered(100, time.Millisecond) }
 	slow := func() { traffic.noteAnswered(100, 100*time.Millisecond) }
 	quick()
-	r.review(&traffic, false, false, 0)
+	r.review(&traffic, false, false)
 	for _, step := range []struct {
 		what     string
 		requests func()
-		queued   int
 		want     float64
 	}{
-		{"slow requests", slow, 0, leastImportRate},
-		{"quick ones", quick, 0, firstImportRate},
-		{"overload", func() { quick(); traffic.noteRefusal(wire.Overloaded) }, 0, leastImportRate},
-		{"a long queue", slow, firstImportRate / 2 * int(longestQueue.Seconds()), firstImportRate / 2},
-		{"a node that is catching up", func() { traffic.noteRefusal(wire.NotServing) }, 0, firstImportRate},
+		{"slow requests", slow, leastImportRate},
+		{"quick ones", quick, gentleImportRate},
+		{"overload", func() { quick(); traffic.noteRefusal(wire.Overloaded) }, leastImportRate},
+		{"a node that is catching up", func() { traffic.noteRefusal(wire.NotServing) }, gentleImportRate},
 	} {
 		for range 20 {
 			r.spend(1)
 			step.requests()
-			r.review(&traffic, true, true, step.queued)
+			r.review(&traffic, true, true)
 		}
 		if r.bytesPerSecond != step.want {
 			t.Errorf("after %s, the rate is %.0f, and not %.0f", step.what, r.bytesPerSecond, step.want)
@@ -89,18 +84,17 @@ func TestAnImportGivesWayToRequestsThatItHarms(t *testing.T) {
 	}
 }
 
-func TestAnImportsQueueCountsTheRowsThatWillGoAheadOfIt(t *testing.T) {
-	layout := must.Get(cluster.NewMap("test", "", []cluster.Node{{ID: 1}}, 1, 20, featurefile.Reference()))
-	events := [][]byte{authOnEveryKey(layout, 1)}
-	split := newImportSplit(layout, 0, delivery.ImportStep, events)
-	must.Succeed(t, split.addAll(events, nil))
-	rest, bytes := split.offers(delivery.ImportRest), 0
-	for _, offer := range slices.Concat(split.offers(delivery.ImportHome), rest) {
-		bytes += len(offer.Rows)
-	}
-	im := newImporter(&Node{config: Config{Host: simhost.New(1).NewHost()}})
-	if im.deliver(split, nil); len(rest) == 0 || im.pace.queued != bytes {
-		t.Errorf("with %d offers to follow, it counts %d bytes of %d", len(rest), im.pace.queued, bytes)
+func TestAnImportBesideRequestsBeginsSlowly(t *testing.T) {
+	var traffic Traffic
+	for _, before := range []float64{0, gentleImportRate} {
+		r := importRate{bytesPerSecond: before}
+		for range 10 {
+			traffic.noteAnswered(10, time.Millisecond)
+			r.review(&traffic, false, false)
+		}
+		if r.bytesPerSecond != leastImportRate {
+			t.Errorf("after a rate of %.0f and a pause, it would begin at %.0f", before, r.bytesPerSecond)
+		}
 	}
 }
 
@@ -112,12 +106,12 @@ func TestBulkWorkIsNotHeldBackForGoodBySlownessThatItDoesNotCause(t *testing.T) 
 		for range span / reviewEvery {
 			r.spend(1)
 			traffic.noteAnswered(100, wait)
-			r.review(&traffic, false, true, 0)
+			r.review(&traffic, false, true)
 		}
 	}
 	traffic.noteAnswered(100, time.Millisecond)
-	r.review(&traffic, false, false, 0)
-	if run(30*time.Millisecond, 30*time.Second); r.bytesPerSecond < firstImportRate {
+	r.review(&traffic, false, false)
+	if run(30*time.Millisecond, 30*time.Second); r.bytesPerSecond < gentleImportRate {
 		t.Errorf("beside requests that stay slow, the rate is %.0f", r.bytesPerSecond)
 	}
 	run(time.Millisecond, reviewEvery)

@@ -32,8 +32,8 @@ const (
 	concurrentImports, memoryPerChunkByte = 16, 16
 	// concurrentQuestions bounds the memory for the comparisons with earlier copies.
 	concurrentQuestions = 2
-	// importLimit is how long a node tries to store a chunk. Beside many requests, chunks wait long for their turn.
-	importLimit = 2 * time.Minute
+	// importLimit is for a node that is stuck. At the slowest pace a chunk may wait for half of it, and a shard that takes nothing ends it sooner.
+	importLimit = 20 * time.Minute
 	readLimit   = time.Minute
 	// futureLimit is twice the limit for events, which leaves room for the difference between nodes' clocks.
 	futureLimit = 2 * time.Minute
@@ -201,7 +201,7 @@ func (h *handler) load(w http.ResponseWriter, r *http.Request) {
 	}
 	release, err := h.awaitRoom(r)
 	if err != nil {
-		httpapi.WriteError(w, http.StatusServiceUnavailable, "busy", "the node is busy with other imports")
+		httpapi.WriteError(w, http.StatusServiceUnavailable, busyCode, "the node is busy with other imports")
 		return
 	}
 	defer release()
@@ -240,6 +240,9 @@ func (h *handler) load(w http.ResponseWriter, r *http.Request) {
 		return err
 	})
 }
+
+// busyCode is that of an Error from a node that has as many chunks as it takes.
+const busyCode = "busy"
 
 // StandbyCode is that of an Error for ErrStandby.
 const StandbyCode = "standby"

@@ -130,10 +130,12 @@ func (s *Sender) OnAnyNode(ctx context.Context, what string, store func(Client) 
 		if err == nil || ctx.Err() != nil {
 			return err
 		}
-		if refusal, ok := errors.AsType[*Error](err); ok && isFinal(refusal.Status) {
+		refusal, refused := errors.AsType[*Error](err)
+		if refused && isFinal(refusal.Status) {
 			return fmt.Errorf("%s refused %s: %w", node.client.Addr, what, err)
 		}
-		if s.outOfPatience(began) {
+		awaitsItsTurn := refused && refusal.Code == busyCode // the chunks ahead of it end by themselves
+		if !awaitsItsTurn && s.outOfPatience(began) {
 			return fmt.Errorf("no node took %s for %s; the last tried was %s: %w", what, s.patience, node.client.Addr, err)
 		}
 	}

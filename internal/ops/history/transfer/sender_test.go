@@ -28,3 +28,20 @@ func TestAChunkWaitsItsTurnForAsLongAsOthersAreStored(t *testing.T) {
 		t.Error("it gives up though another chunk has just been stored")
 	}
 }
+
+func TestAChunkOutwaitsANodeThatIsBusyWithOthers(t *testing.T) {
+	t.Parallel()
+	for code, waits := range map[string]bool{busyCode: true, "catching_up": false} {
+		s, tries := NewSender(Client{}, new(cluster.Map), "", 0), 0
+		err := s.OnAnyNode(t.Context(), "it", func(Client) error {
+			tries++
+			if tries < 3 {
+				return &Error{Status: http.StatusServiceUnavailable, Code: code}
+			}
+			return nil
+		})
+		if (err == nil) != waits {
+			t.Errorf("after %q it ends with %v", code, err)
+		}
+	}
+}
