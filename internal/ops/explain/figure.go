@@ -23,7 +23,7 @@ type Copy struct {
 	feature.Fact
 	Index uint64 // of its log entry
 	Text  string // of its id, if the row has it
-	// LoggedAt takes the place of Index in a copy from any shard.
+	// LoggedAt is the time of that entry. A copy from any shard has no Index.
 	LoggedAt time.Time
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/storage/shardlog"
 )
 
@@ -22,8 +21,26 @@ func Arrival(e *event.Event, logged int64) int64 {
 	return min(e.Time, logged)
 }
 
-// DatedRows is Rows with the time of each row's entry. One that has none takes the next entry's, or the log's.
-func (l *Reader) DatedRows(from, to uint64, visit func(index uint64, logged int64, row *event.Row) error) error {
+// A DatedVisitor takes a row with the time of its entry. One that has none takes the next entry's, or the log's.
+type DatedVisitor func(index uint64, logged int64, row *event.Row) error
+
+// DatedRows is Rows with those times.
+func (l *Reader) DatedRows(from, to uint64, visit DatedVisitor) error {
+	return l.readDated(&from, visit, func(each func(shardlog.Entry) error) error { return l.Log.Scan(from, to, each) })
+}
+
+// RowsWith is DatedRows for only the entries that have an identifier, in a few short spans that are in order. It may shorten those.
+func (l *Reader) RowsWith(identifier event.Hash, spans []shardlog.Span, pace func(), visit DatedVisitor) error {
+	var next uint64
+	return l.readDated(&next, visit, func(each func(shardlog.Entry) error) error {
+		for i := range spans {
+			spans[i].From = max(spans[i].From, next)
+		}
+		return l.Log.ScanFor(identifier.Append(nil), spans, pace, each)
+	})
+}
+
+func (l *Reader) readDated(next *uint64, visit DatedVisitor, read func(each func(shardlog.Entry) error) error) error {
 	var logged int64
 	dated := func(index uint64, row *event.Row) error {
 		if logged == 0 {
@@ -31,11 +48,8 @@ func (l *Reader) DatedRows(from, to uint64, visit func(index uint64, logged int6
 		}
 		return visit(index, logged, row)
 	}
-	return l.read(&from, l.eachRow(dated), func(each func(shardlog.Entry) error) error {
-		if from > to {
-			return nil
-		}
-		return l.Log.ScanAs(host.Urgent, from, to, func(stored shardlog.Entry) error {
+	return l.read(next, l.eachRow(dated), func(each func(shardlog.Entry) error) error {
+		return read(func(stored shardlog.Entry) error {
 			logged = timeOf(stored)
 			return each(stored)
 		})

@@ -70,13 +70,6 @@ func (l *Reader) RowsIf(wanted func(rows []byte) (bool, error), from, to uint64,
 	})
 }
 
-// RowsWith is Rows for only the entries that have an identifier.
-func (l *Reader) RowsWith(identifier event.Hash, from, to uint64, visit func(index uint64, row *event.Row) error) error {
-	return l.read(&from, l.eachRow(visit), func(each func(shardlog.Entry) error) error {
-		return l.Log.ScanFor(identifier.Append(nil), from, to, each)
-	})
-}
-
 func (l *Reader) eachRow(visit func(index uint64, row *event.Row) error) func(uint64, *Frame) error {
 	return func(index uint64, f *Frame) error {
 		erasures, defs := l.erasures.Load(), l.defs.Load()

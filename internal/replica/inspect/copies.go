@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/tiers"
@@ -37,7 +38,7 @@ func (v View) copiesOf(ctx context.Context, figure *Figure) ([]explain.Copy, err
 	}
 	slices.Sort(s.entries)
 	for _, index := range slices.Compact(s.entries) {
-		if err := s.open.Rows(index, index, s.copiesAmong(s.noteBefore)); err != nil {
+		if err := s.open.DatedRows(index, index, s.copiesAmong(s.noteBefore)); err != nil {
 			return nil, err
 		}
 	}
@@ -50,8 +51,8 @@ func (v View) copiesOf(ctx context.Context, figure *Figure) ([]explain.Copy, err
 }
 
 // loggedBefore returns an entry after which every event of some time or later lies.
-func (s *search) loggedBefore(time int64) uint64 {
-	return s.open.LastBefore(time-entry.ExpirySlack, 0, s.Positions.Applied)
+func (s *search) loggedBefore(at int64) uint64 {
+	return s.open.LastBefore(at-entry.ExpirySlack, 0, s.Positions.Applied)
 }
 
 // eachCopy visits what the feature counts on the key, in the entries after one and up to another.
@@ -60,12 +61,12 @@ func (s *search) eachCopy(ctx context.Context, after, through uint64, visit func
 }
 
 // copiesAmong returns a visitor of rows that passes those on.
-func (s *search) copiesAmong(visit func(explain.Copy)) func(uint64, *event.Row) error {
+func (s *search) copiesAmong(visit func(explain.Copy)) entry.DatedVisitor {
 	f := s.Feature
-	return func(index uint64, row *event.Row) error {
+	return func(index uint64, logged int64, row *event.Row) error {
 		if e := &row.Event; countsOn(row, f.Family) && f.Family.Key(e) == s.key && e.Time >= s.start-f.IDMemory {
 			if fact := f.Family.Fact(e); fact.Counts>>f.Bit&1 != 0 {
-				visit(explain.Copy{Fact: fact, Index: index, Text: string(e.ID())})
+				visit(explain.Copy{Fact: fact, Index: index, Text: string(e.ID()), LoggedAt: time.UnixMilli(logged).UTC()})
 			}
 		}
 		if len(s.copies) > s.MostCopies {

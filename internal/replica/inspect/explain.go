@@ -92,13 +92,7 @@ func (v View) Explain(ctx context.Context, figure *Figure, page explain.Page) (*
 		copies = append(copies, resets...)
 	}
 	figure.Erasing = figure.Erasing || v.open.Erasures() != figure.query.Erasures
-	report, applied := figure.Explain(copies, page), figure.Positions.Applied
-	for i := range report.Events {
-		if logged := v.open.TimeAt(report.Events[i].Index, applied); logged != 0 {
-			report.Events[i].LoggedAt = time.UnixMilli(logged).UTC()
-		}
-	}
-	return report, nil
+	return figure.Explain(copies, page), nil
 }
 
 func countsOn(row *event.Row, family *feature.Family) bool {

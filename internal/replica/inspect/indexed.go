@@ -8,6 +8,7 @@ import (
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/storage/shardlog"
 )
@@ -27,10 +28,10 @@ func (v View) find(ctx context.Context, marks iter.Seq[event.Hash], within shard
 }
 
 // rowsOfKey visits at least the rows of a span that have all of some fields of an event. It goes by the rarest identifier.
-func (v View) rowsOfKey(ctx context.Context, e *event.Event, fields event.FieldMask, within shardlog.Span, visit func(uint64, *event.Row) error) error {
+func (v View) rowsOfKey(ctx context.Context, e *event.Event, fields event.FieldMask, within shardlog.Span, visit entry.DatedVisitor) error {
 	fields &= e.Identifiers
 	if fields == 0 {
-		return v.open.Rows(within.From, within.To, visit)
+		return v.open.DatedRows(within.From, within.To, visit)
 	}
 	var rarest event.Hash
 	least := spans{within}
@@ -46,13 +47,14 @@ func (v View) rowsOfKey(ctx context.Context, e *event.Event, fields event.FieldM
 			rarest, least = e.Identifier(field), found
 		}
 	}
-	upcoming := slices.Clone(least)
+	upcoming, pace := slices.Clone(least), func() { v.open.Host.Pace(host.Stream) }
 	for taken, begun := 0, 0; len(least) > 0; taken++ {
-		for ; len(upcoming) > 0 && begun < min(taken+stepsAtOnce, hurriedSteps); begun++ {
-			v.open.Log.ReadAhead(upcoming.takeStep())
+		for ; begun < min(taken+2, hurriedSteps); begun++ {
+			for _, span := range upcoming.takeStep() {
+				v.open.Log.ReadAhead(span)
+			}
 		}
-		step := least.takeStep()
-		if err := cmp.Or(v.open.RowsWith(rarest, step.From, step.To, visit), v.pace(ctx)); err != nil {
+		if err := cmp.Or(v.open.RowsWith(rarest, least.takeStep(), pace, visit), v.pace(ctx)); err != nil {
 			return err
 		}
 	}
@@ -60,18 +62,20 @@ func (v View) rowsOfKey(ctx context.Context, e *event.Event, fields event.FieldM
 }
 
 const (
-	// A search pauses after each step.
-	entriesInStep = 16
-	// The disk is given its first hurriedSteps, about 100 MB, a few at once. Any more take turns with the log's writes.
-	hurriedSteps, stepsAtOnce = 400, 4
+	// A step's spans are searched side by side.
+	spansInStep, entriesInSpan = 12, 16
+	// The disk is given the first hurriedSteps, about 100 MB, two at once. Any more take turns with the log's writes.
+	hurriedSteps = 32
 )
 
-func (s *spans) takeStep() shardlog.Span {
-	first := &(*s)[0]
-	step := shardlog.Span{From: first.From, To: min(first.From+entriesInStep-1, first.To)}
-	first.From = step.To + 1
-	if step.To == first.To {
-		*s = (*s)[1:]
+func (s *spans) takeStep() (step spans) {
+	for len(*s) > 0 && len(step) < spansInStep {
+		first := &(*s)[0]
+		span := shardlog.Span{From: first.From, To: min(first.From+entriesInSpan-1, first.To)}
+		step, first.From = append(step, span), span.To+1
+		if span.To == first.To {
+			*s = (*s)[1:]
+		}
 	}
 	return step
 }

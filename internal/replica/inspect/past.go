@@ -1,7 +1,6 @@
 package inspect
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -29,9 +28,6 @@ type pastSearch struct {
 	key       event.Hash
 	start, at int64 // of the window
 	step      func() error
-
-	entry  uint64 // the last that had a copy
-	logged int64  // its time
 }
 
 // Past answers a query from the events whose home the shard is, and those that may lack one.
@@ -56,7 +52,7 @@ func (v View) Past(ctx context.Context, q PastQuery) (explain.Past, error) {
 	return s.Past, nil
 }
 
-func (s *pastSearch) visit(index uint64, row *event.Row) error {
+func (s *pastSearch) visit(_ uint64, logged int64, row *event.Row) error {
 	e, family := &row.Event, s.feature.Family
 	whole := row.Flags&event.Home != 0 || row.MayLackHome(s.snapshot.Rules.Defs.RenewedIn)
 	if !whole || e.Time < s.start-s.feature.IDMemory || e.Time > s.at+loggedEarly || !family.HasKey(e) || family.Key(e) != s.key {
@@ -66,11 +62,8 @@ func (s *pastSearch) visit(index uint64, row *event.Row) error {
 	if fact.Counts&s.feature.Bits() == 0 {
 		return s.step()
 	}
-	if index != s.entry {
-		s.entry, s.logged = index, cmp.Or(s.open.TimeAt(index, s.through), s.open.Log.State().Time)
-	}
-	if entry.Arrival(e, s.logged) <= s.at {
-		s.Copies = append(s.Copies, explain.Copy{Fact: fact, Text: string(e.ID()), LoggedAt: time.UnixMilli(s.logged).UTC()})
+	if entry.Arrival(e, logged) <= s.at {
+		s.Copies = append(s.Copies, explain.Copy{Fact: fact, Text: string(e.ID()), LoggedAt: time.UnixMilli(logged).UTC()})
 	} else if s.start <= e.Time && e.Time <= s.at {
 		s.Later = append(s.Later, fact.ID)
 	}

@@ -66,7 +66,8 @@ func (h *harness) verifyScanFor(m *model) error {
 			want = append(want, index)
 		}
 	}
-	err := h.log.ScanFor(sought, h.log.First(), h.log.Last(), func(e Entry) error {
+	middle := (h.log.First() + h.log.Last()) / 2
+	err := h.log.ScanFor(sought, []Span{{From: h.log.First(), To: middle}, {From: middle + 1, To: h.log.Last()}}, func() {}, func(e Entry) error {
 		got = append(got, e.Index)
 		return nil
 	})

@@ -32,12 +32,6 @@ func (l *Log) ScanAs(p host.Priority, from, to uint64, visit func(Entry) error) 
 	return s.run(to)
 }
 
-// ScanFor is Scan for only the entries that have some bytes, which the Codec must keep together. It unpacks no block without them.
-func (l *Log) ScanFor(sought []byte, from, to uint64, visit func(Entry) error) error {
-	s := scanner{log: l, fs: l.fs, next: from, sought: sought, visit: visit}
-	return s.run(to)
-}
-
 // ReadAhead has the disk start on some entries that a ScanFor is about to need, which will meet any error again.
 func (l *Log) ReadAhead(entries Span) {
 	s := scanner{log: l, fs: l.plain, next: entries.From, ahead: true}
