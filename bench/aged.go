@@ -58,7 +58,7 @@ func (s *subject) provideAged(ctx context.Context, wanted setup) error {
 		events /= 10
 	}
 	history := []string{"--month-events", strconv.Itoa(events), "--cards", strconv.Itoa(s.AgedCards)}
-	recipe := fmt.Sprintln(history, s.Features, s.DevArg)
+	recipe := fmt.Sprintln(history, agedTombstones, s.Features, s.DevArg)
 	if made, _ := os.ReadFile(folder.recipe()); string(made) == recipe { // without the file, it is made anew
 		return nil
 	}
