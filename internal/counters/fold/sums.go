@@ -119,7 +119,7 @@ func (l *lane) sumMembers(part int, visit visitor) error {
 		} else if s.shape.IsStep() { // it has no moves
 			return visit(&s)
 		}
-		earlier, err := l.earlier.Record(runs.Members, s.hash)
+		earlier, err := l.memberBefore(group)
 		if err != nil {
 			return err
 		}
@@ -129,6 +129,16 @@ func (l *lane) sumMembers(part int, visit visitor) error {
 		}
 		return visit(&s)
 	})
+}
+
+// memberBefore returns as much of a member's record in Base as tells how some of its items move it.
+func (l *lane) memberBefore(group []item) ([]byte, error) {
+	for i := range group {
+		if group[i].head&undoes != 0 {
+			return l.earlier.Record(runs.Members, group[0].key())
+		}
+	}
+	return l.earlier.Latest(group[0].key())
 }
 
 func (l *lane) sumKeys(part int, visit visitor) error {

@@ -67,6 +67,28 @@ func (s *Shape) LastBuckets(member []byte, asOf int64) (last LastBuckets) {
 	return last
 }
 
+// Supersedes reports that a part of a member's record has its LastBuckets, whatever is in earlier parts that are needed until some time.
+// Those add up to no negative count, so it is enough that each series here counts an event which is as new as any of theirs.
+func (s *Shape) Supersedes(part []byte, earlierUntil int64) bool {
+	newest, rest, single := split(part)
+	if s.Until(newest) < earlierUntil {
+		return false
+	} else if single {
+		return !s.statesFeatures() || rest[0] == s.features
+	}
+	for range s.series {
+		var body []byte
+		body, rest = nextSeries(rest)
+		if len(body) == 0 || body[0] != 0 { // its last bucket isn't that of the newest event
+			return false
+		}
+		if head, _ := uvarint(body, 1); unzigzag(head) <= 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // MoveAll is Move for some features of one member.
 func (e *Edit) MoveAll(features uint8, from, to *LastBuckets) {
 	for m := features; m != 0; m &= m - 1 {

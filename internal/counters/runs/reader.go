@@ -23,17 +23,45 @@ func (s Set) NewReader(rules *record.Rules, horizon int64) *Reader {
 func (r *Reader) Record(t Table, key event.Hash) ([]byte, error) {
 	r.sum.reset()
 	for _, found := range r.candidates(&Sought{t, key, r.sum.horizon, math.MaxUint64}) {
-		c, run := &r.cursors[found.position][t], found.Run
-		if c.run != run { // as for another slice
-			*c = cursor{run: run, table: &run.tables[t], file: run.file, window: c.window[:0]}
-		}
-		part, err := c.find(key)
-		if err != nil {
+		if err := r.addPart(found, t, key); err != nil {
 			return nil, err
 		}
-		r.sum.add(part)
 	}
 	return r.sum.record, nil
+}
+
+// Latest returns a record with a member's LastBuckets, or nil. It has those that the whole would have, also once more
+// events are added, but not once any is taken back. A busy member is in every run, and this usually reads only the newest.
+func (r *Reader) Latest(member event.Hash) ([]byte, error) {
+	found := r.candidates(&Sought{Members, member, r.sum.horizon, math.MaxUint64})
+	if len(found) == 0 {
+		return nil, nil
+	}
+	older, newest := found[:len(found)-1], found[len(found)-1]
+	r.sum.reset()
+	err := r.addPart(newest, Members, member)
+	if err != nil || len(older) == 0 || r.sum.record != nil && r.sum.shape.Supersedes(r.sum.record, lastNeeded(older)) {
+		return r.sum.record, err
+	}
+	return r.Record(Members, member)
+}
+
+// lastNeeded returns the time from which no read needs any member of some runs.
+func lastNeeded(runs []candidate) (until int64) {
+	for _, r := range runs {
+		until = max(until, r.tables[Members].until)
+	}
+	return until
+}
+
+func (r *Reader) addPart(in candidate, t Table, key event.Hash) error {
+	c, run := &r.cursors[in.position][t], in.Run
+	if c.run != run { // as for another slice
+		*c = cursor{run: run, table: &run.tables[t], file: run.file, window: c.window[:0]}
+	}
+	part, err := c.find(key)
+	r.sum.add(part)
+	return err
 }
 
 // An adder sums one key's records, oldest first. It leaves out those that have expired, or whose family is gone.
