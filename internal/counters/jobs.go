@@ -25,6 +25,8 @@ type jobs struct {
 	broken  bool  // one has failed
 	stalled error // of one that the runs wait for, which is any but a request's
 	closed  atomic.Bool
+	// catchesUp says that the recompute is behind.
+	catchesUp atomic.Bool
 
 	waiting []func() // work that found the disk full
 	retryAt time.Duration
@@ -103,6 +105,15 @@ func (j *jobs) pace(p host.Priority) func() error {
 		}
 		return nil
 	}
+}
+
+// keepUp is the pace of the recompute and of merges, whose debt makes every event dearer. A Batch job's rests would let that
+// grow under a load that lasts, so while they catch up they give way only as the stream does. Laps and packing then wait.
+func (j *jobs) keepUp() error {
+	if j.catchesUp.Load() {
+		return j.pace(host.Stream)()
+	}
+	return j.pace(host.Batch)()
 }
 
 // helpers take a fold to two threads for every three workers, which is about its cost beside theirs.

@@ -70,6 +70,8 @@ func (m *merger) mergeIfDue(nextLap uint64) {
 		return
 	}
 	if some := m.policy().NextMerge(m.catalog.current, m.exact, nextLap); some != nil {
-		m.merge(host.Batch, some, m.scan(host.Batch), &m.exact, m.schedule)
+		scan := m.scan(host.Batch)
+		scan.Pace = m.jobs.keepUp
+		m.merge(host.Batch, some, scan, &m.exact, m.schedule)
 	}
 }

@@ -2,7 +2,6 @@ package counters
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/counters/fold"
@@ -31,8 +30,6 @@ type recomputer struct {
 	merging  []runs.Set // provisional runs, in the order of the log
 	waiters  []waiter   // in the order of their entries
 	owed     []owedStep // in the provisional runs, oldest first
-	// catchesUp has its job give way only as the stream does. A Batch job's rests would let the debt grow under a load that lasts.
-	catchesUp atomic.Bool
 
 	count, rows, rewritten int64
 	endedAt                int64
@@ -81,7 +78,7 @@ func (r *recomputer) lag() time.Duration {
 
 // setPace has a recompute catch up whose next job is due already, but not beside a step of the stream that is pressed.
 func (r *recomputer) setPace(streamPresses bool) {
-	r.catchesUp.Store(len(r.owed) >= 2*mostProvisional && !streamPresses)
+	r.jobs.catchesUp.Store(len(r.owed) >= 2*mostProvisional && !streamPresses)
 }
 
 // runsForJob returns how many of some runs have a job's steps. Those that were merged while they waited have more than one.
@@ -184,13 +181,7 @@ func (r *recomputer) mergeWaitingIfDue() {
 func (r *recomputer) recompute(base, others fold.Files, work func(*recompute.Job) (fold.Files, error), done func(made fold.Files)) {
 	began := r.Host.Now()
 	job := &recompute.Job{Job: r.foldJob(host.Batch, base), LogTime: r.durableTime, StepBytes: r.budget().step}
-	resting, steady := job.Pace, r.jobs.pace(host.Stream)
-	job.Pace = func() error {
-		if r.catchesUp.Load() {
-			return steady()
-		}
-		return resting()
-	}
+	job.Pace = r.jobs.keepUp
 	job.Policy.Room = max(job.Policy.Room-r.IDFolder.Memory(), r.Memory()/8) // for the tiers that it has yet to publish
 	if behind := r.amendment != nil || len(r.catalog.current.Provisional()) > mostProvisional; behind && !r.Host.Busy() {
 		job.Helpers = r.jobs.helpers(host.Batch)

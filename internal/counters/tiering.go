@@ -34,15 +34,14 @@ func (t *tierKeeper) tend() {
 		t.editsExact = true
 		t.edit(&t.editsExact, nil, func(current tiers.Set) tiers.Set { return current.Unexpired(first) })
 	}
-	t.mergeIfDue(&t.editsExact, &policy, exact, host.Batch, host.Batch)
+	t.mergeIfDue(&t.editsExact, &policy, exact, host.Batch, tiers.Job{Priority: host.Batch, Pace: t.jobs.keepUp})
 	provisional := files.Runs.Provisional()
 	for i := range provisional { // those of runs that have been merged while they wait for the recompute
-		t.mergeIfDue(&t.editsProvisional, &policy, files.Part(provisional[i:i+1]).IDs, host.Pressing, host.Stream)
+		t.mergeIfDue(&t.editsProvisional, &policy, files.Part(provisional[i:i+1]).IDs, host.Pressing, tiers.Job{Priority: host.Stream, Pace: t.jobs.pace(host.Pressing)})
 	}
 }
 
-// mergeIfDue takes the priorities of the job, and of its reads and writes.
-func (t *tierKeeper) mergeIfDue(underWay *bool, policy *tiers.Policy, among tiers.Set, p, onDisk host.Priority) {
+func (t *tierKeeper) mergeIfDue(underWay *bool, policy *tiers.Policy, among tiers.Set, p host.Priority, job tiers.Job) {
 	if *underWay || t.Host.Now() < t.putOffUntil {
 		return
 	}
@@ -51,7 +50,6 @@ func (t *tierKeeper) mergeIfDue(underWay *bool, policy *tiers.Policy, among tier
 		return
 	}
 	*underWay = true
-	job := tiers.Job{Priority: onDisk, Pace: t.jobs.pace(p)}
 	startMerge(t.core, &t.putOffUntil, p, m.Replaced, func() (tiers.Set, error) { return m.Run(job) }, func(made tiers.Set, failed bool) {
 		if failed {
 			*underWay = false
