@@ -12,7 +12,8 @@ const (
 	leastMerged = 6
 	mostMerged  = 32
 	manyRuns    = 4 * leastMerged
-	// During a lap the stream's own runs are merged however small the base is, or dozens would gather. They take at most firstMerge bytes, and half the memory.
+	// The stream's own runs are merged if they are smaller than the base, and during a lap in any case, or dozens would gather.
+	// They take at most firstMerge bytes, and half the memory.
 	firstMerge = 4 << 30
 	// mostMerges of exact runs are under way at once, beside a lap.
 	mostMerges = 3
@@ -66,8 +67,10 @@ func (p Policy) NextMerge(s Set, underWay []Set, nextLap uint64) Set {
 	}
 	b, later := s.Exact().split()
 	lap, most := max(b.lap.through, nextLap), p.lapSize(b)/2 // the next lap would soon read a larger one again
-	if lap != 0 {
-		most = max(most, min(p.Memory/2, firstMerge))
+	if ofStream := min(p.Memory/2, firstMerge); b.lap.count > 0 {
+		most = max(most, ofStream)
+	} else {
+		most = max(most, min(ofStream, b.sizes.Disk))
 	}
 	if len(later.after(lap)) > manyRuns {
 		most = max(most, later.after(lap).Sizes().Disk/2)
@@ -76,7 +79,7 @@ func (p Policy) NextMerge(s Set, underWay []Set, nextLap uint64) Set {
 		most = min(most, other.Sizes().Disk/leastMerged)
 	}
 	some := later.after(lap).afterAll(underWay).mergeable(mostMerged, most)
-	if lapped := later.Covering(lap); some == nil && len(lapped) > manyRuns/2 { // they are asked for as long as the lap takes
+	if lapped := later.Covering(lap); some == nil && (b.lap.count == 0 || len(lapped) > manyRuns/2) { // they are asked for as long as the lap takes
 		return lapped.afterAll(underWay).mergeable(mostMerged, most)
 	}
 	return some
