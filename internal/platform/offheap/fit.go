@@ -11,7 +11,7 @@ const leastKept = 4 * hugePage
 const pagesPerHuge = hugePage / pageSize
 
 // fit keeps about as many free huge pages at hand as are touched ahead. It returns the others to the system, and takes
-// them back before they are needed. Records fill a young node's memory, and must later leave most of it to filters.
+// them back before they are needed. Records and their index fill a young node's memory, and must later leave most of it to filters.
 func (r *region) fit() {
 	kept := int(max(min(r.resident()/aheadShare, mostAhead), leastKept) / hugePage)
 	for at, found := r.takeSurplus(kept); found; at, found = r.takeSurplus(kept) {
@@ -40,6 +40,9 @@ func (r *region) freeHugePages() int {
 func (r *region) takeSurplus(kept int) (at int, found bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	for r.returnedBytes.Load() > 0 && r.end.Load() < r.touched.Load() { // it has stopped growing
+		r.extendLocked()
+	}
 	count, last := r.free.aligned(pagesPerHuge)
 	if count <= kept {
 		return 0, false

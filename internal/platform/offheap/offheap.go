@@ -19,8 +19,8 @@ type Use int
 // The uses.
 const (
 	ForJobs     Use = iota // which take their own page faults
-	ForRequests            // whose pages are touched ahead of need
-	// ForRecords is ForRequests for chunks of one size, whose owners free the highest first. What they leave goes back to the system.
+	ForRequests            // whose pages are touched ahead of need, and go back to the system once many are free
+	// ForRecords is ForRequests for chunks of one size, whose owners free the highest first.
 	ForRecords
 )
 

@@ -109,7 +109,7 @@ func (r *region) give(p unsafe.Pointer, bytes int) {
 func (r *region) watch(use Use, changed func()) {
 	for was := int64(0); ; {
 		<-r.changed
-		if use == ForRecords {
+		if use != ForJobs {
 			r.fit()
 		}
 		for at := r.touched.Load(); use != ForJobs && at < r.ahead(); at = r.touched.Add(hugePage) {
@@ -140,5 +140,8 @@ func touch(memory []byte) {
 // ahead returns how far the region should be touched.
 func (r *region) ahead() int64 {
 	end := r.end.Load()
+	if r.returnedBytes.Load() > 0 { // those pages come first
+		return end
+	}
 	return min(end+min(end/aheadShare, mostAhead), int64(len(r.memory)))
 }
