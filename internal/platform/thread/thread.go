@@ -44,6 +44,10 @@ func Reserve(n int) {
 // AnyReserved reports that the process has such threads, as a node or a proxy does. The client reserves none in an application.
 func AnyReserved() bool { return slots.extra.Load() > 0 }
 
+// NewTurn tells Go's scheduler that the goroutine hasn't kept its slot all this while. Waits in system calls don't tell it so. After 10 ms
+// of those, Go's monitor takes the slot away, and then wakes about fifty times in the next few milliseconds.
+func NewTurn() { goyield() }
+
 // Start runs a function on a thread of its own, which ends with it.
 func Start(name string, class Class, run func()) (ended <-chan struct{}) {
 	done := make(chan struct{})
