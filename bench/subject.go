@@ -140,6 +140,7 @@ func (s *subject) load(ctx context.Context, t trial) (*results.Run, error) {
 	err := s.whileCheckingHistory(ctx, func() (err error) {
 		run, err = s.cluster.Load(ctx, velocity.Load{
 			Args: slices.Concat(args, t.args, s.LoadArg), Progress: progress, Actions: t.actions, SampleLags: t.sampleLags,
+			ByMinute: t.duration > time.Minute,
 		})
 		return err
 	})

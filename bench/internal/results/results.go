@@ -127,6 +127,7 @@ type Run struct {
 	State   *State          `json:"state,omitempty"`
 	Marks   []Mark          `json:"marks,omitempty"`
 	Lags    []Lag           `json:"lags,omitempty"`
+	Minutes []Minute        `json:"minutes,omitempty"`
 	Command []string        `json:"command,omitempty"`
 	Report  json.RawMessage `json:"report,omitempty"` // all that the command printed
 }

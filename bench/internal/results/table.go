@@ -76,6 +76,9 @@ func (r *Run) String() string {
 	if r.Threads != nil {
 		lines = append(lines, r.Threads.String())
 	}
+	for i, minute := range r.Minutes {
+		lines = append(lines, fmt.Sprintf("minute %d: %v", i+1, minute))
+	}
 	for _, phase := range r.Phases() {
 		lines = append(lines, phase.String())
 	}

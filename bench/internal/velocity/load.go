@@ -29,6 +29,8 @@ type Load struct {
 	// Actions are done in order, each after the one before. Without any, the run measures the servers' cost.
 	Actions    []Action
 	SampleLags bool
+	// ByMinute has the nodes' state noted for each minute.
+	ByMinute bool
 }
 
 // Load runs the generator to its end. A wrong answer is not an error here: it shows in the run's figures.
@@ -44,7 +46,7 @@ func (c *Cluster) Load(ctx context.Context, l Load) (*results.Run, error) {
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}
-	w := watcher{cluster: c, run: run, actions: l.Actions, measures: len(l.Actions) == 0}
+	w := watcher{cluster: c, run: run, actions: l.Actions, measures: len(l.Actions) == 0, byMinute: l.ByMinute}
 	sampling, stopSampling := context.WithCancel(ctx)
 	var sampler errgroup.Group
 	began := time.Now()
@@ -76,11 +78,13 @@ type watcher struct {
 	run      *results.Run
 	actions  []Action
 	measures bool
+	byMinute bool
 
 	started time.Time
 	usage   []machine.Usage           // at the end of each second
 	threads map[string]machine.Thread // at the end of the latest
 	first   metrics                   // at the end of the first second
+	minute  []metrics                 // since this minute began
 	err     error
 }
 
@@ -105,6 +109,10 @@ func (w *watcher) secondEnded(ctx context.Context, second int) error {
 		w.noteThreads()
 		if second == 1 && err == nil {
 			w.first, err = w.cluster.metrics(ctx)
+			w.minute = []metrics{w.first}
+		}
+		if w.byMinute && second%secondsPerSample == 0 && err == nil {
+			err = w.sampleMinute(ctx)
 		}
 		return err
 	}

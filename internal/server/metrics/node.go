@@ -103,19 +103,20 @@ func (g gauges) count(name, help string, value int64) {
 }
 
 func (g gauges) setCounters(replicas []replica.Status) {
-	var runs, evictions, idLookups, idReads, idFilterBytes int64
+	var runs, slicesLeft, evictions, idLookups, idReads, idFilterBytes int64
 	for _, replica := range replicas {
 		if replica.Shard == cluster.Control {
 			continue
 		}
 		c := replica.Counts
-		runs, evictions = runs+int64(c.Runs), evictions+c.Evictions
+		runs, slicesLeft, evictions = runs+int64(c.Runs), slicesLeft+int64(c.SlicesLeft), evictions+c.Evictions
 		idLookups, idReads, idFilterBytes = idLookups+c.IDLookups, idReads+c.IDReads, idFilterBytes+c.IDFilterBytes
 		for path, entry := range map[string]uint64{"applied": c.Applied, "stream": c.Stream, "recompute": c.Batch} {
 			g <- prometheus.MustNewConstMetric(logPosition, prometheus.GaugeValue, float64(entry), admin.ShardName(replica.Shard), path)
 		}
 	}
 	g.set("runs", "Sorted files of the counters. A key that isn't resident is sought in each whose filter may have it.", float64(runs))
+	g.set("lap_slices_left", "Slices of the base that laps under way have yet to write.", float64(slicesLeft))
 	g.count("cache_evictions_total", "Records that left memory.", evictions)
 	g.count("id_lookups_total", "Ids that requests have sought on disk.", idLookups)
 	g.count("id_reads_total", "Pages of id files that were read for look-ups, on any path.", idReads)
