@@ -113,9 +113,11 @@ func (f *filter) mayHave(p place, set *keyBits) bool {
 	return true
 }
 
+// prefetch takes both ends of the words that are asked first, since a thinned line may lie in two of the CPU's.
 func (f *filter) prefetch(lines *prefetch.Burst, p place) {
-	if f.words > 0 {
-		lines.Add(&f.bytes[f.offset(p)])
+	if at := f.offset(p); f.words > 0 {
+		lines.Add(&f.bytes[at])
+		lines.Add(&f.bytes[at+8*min(f.words, 4)-1])
 	}
 }
 
