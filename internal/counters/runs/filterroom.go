@@ -102,8 +102,8 @@ func (s Set) FillFilters(pace func() error) (all bool, _ error) {
 }
 
 func (r *Run) loadFilters(f vfs.File) error {
-	buffer := writeBuffers.Get().(*[stepSize]byte)
-	defer writeBuffers.Put(buffer)
+	buffer := stepBuffers.Get().(*[stepSize]byte)
+	defer stepBuffers.Put(buffer)
 	for i := range r.tables {
 		var sum uint32
 		t := &r.tables[i]

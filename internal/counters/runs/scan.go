@@ -34,7 +34,9 @@ func (s Set) each(last uint64, scan *Scan, t Table, visit func(key event.Hash, a
 			return r.folder.missing(err)
 		}
 		defer file.Close() // it is only read
-		c := &cursor{run: r, table: &r.tables[t], file: file, readAhead: stepSize}
+		window := stepBuffers.Get().(*[stepSize]byte)
+		defer stepBuffers.Put(window)
+		c := &cursor{run: r, table: &r.tables[t], file: file, readAhead: stepSize, window: window[:0]}
 		c.block = max(c.table.blocksUpTo(scan.From, r.placeOf(scan.From))-1, 0)
 		open, at = append(open, c), append(at, c)
 	}

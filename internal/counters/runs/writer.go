@@ -22,7 +22,7 @@ const (
 	checksumSize = 4
 )
 
-var writeBuffers = sync.Pool{New: func() any { return new([stepSize]byte) }}
+var stepBuffers = sync.Pool{New: func() any { return new([stepSize]byte) }}
 
 // A Writer makes a run, one table after another and each in the order of its keys. It blocks.
 // After an error it does nothing, and Finish reports that.
@@ -51,7 +51,7 @@ type Writer struct {
 func (f *Folder) NewWriter(p host.Priority, info Info, size int64) *Writer {
 	w := NewTrial(info)
 	w.run.folder, w.run.number = f, f.lastNumber.Add(1)
-	w.fs, w.buffer = f.Paced(p), writeBuffers.Get().(*[stepSize]byte)[:0]
+	w.fs, w.buffer = f.Paced(p), stepBuffers.Get().(*[stepSize]byte)[:0]
 	w.file, w.filled, w.err = f.Create(w.fs, w.run.path(), size)
 	if paced, ok := w.file.(interface{ KeepCached() }); ok { // or every cold key would go to the disk after each merge
 		paced.KeepCached()
@@ -157,7 +157,7 @@ func (w *Writer) Finish(cause error) (*Run, error) {
 		w.endTable()
 		w.writeFooter()
 	}
-	writeBuffers.Put((*[stepSize]byte)(w.buffer[:stepSize]))
+	stepBuffers.Put((*[stepSize]byte)(w.buffer[:stepSize]))
 	w.buffer = nil
 	err := errors.Join(cause, w.err)
 	if w.file != nil {
