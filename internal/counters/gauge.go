@@ -71,7 +71,7 @@ func (g *gauge) pressIfFilling(now time.Duration) {
 
 // pressIfSlow takes the time of the last step, and that in which the rows of the next have come. So a burst is met before the memory fills.
 func (g *gauge) pressIfSlow(now, took, gathered time.Duration) {
-	const quickerIfPressed = 3
+	const quickerIfPressed = 2
 	if took > gathered || g.pressed(now) && quickerIfPressed*took > gathered {
 		g.pressedUntil = now + pressedFor
 	}

@@ -76,9 +76,9 @@ func (r *recomputer) lag() time.Duration {
 	return r.Host.Now() - r.owed[0].began
 }
 
-// setPace has a recompute catch up whose next job is due already, but not beside a step of the stream that is pressed.
+// setPace has a recompute catch up whose next job is half due, but not beside a step of the stream that is pressed.
 func (r *recomputer) setPace(streamPresses bool) {
-	r.jobs.catchesUp.Store(len(r.owed) >= 2*mostProvisional && !streamPresses)
+	r.jobs.catchesUp.Store(len(r.owed) >= mostProvisional*3/2 && !streamPresses)
 }
 
 // runsForJob returns how many of some runs have a job's steps. Those that were merged while they waited have more than one.
