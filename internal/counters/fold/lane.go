@@ -29,6 +29,7 @@ type lane struct {
 
 	table   table
 	earlier *runs.Reader
+	sieve   sieve
 	changes []record.Change
 	editor  record.Editor
 	edits   record.Sum

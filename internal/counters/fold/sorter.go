@@ -129,8 +129,13 @@ func (t *table) free() {
 
 // eachIn visits the items of each key in a part, in the order of the keys, and those of one key in the order in which they were collected.
 func (s *sorter) eachIn(part int, on *table, pace func() error, visit func(group []item) error) error {
+	return eachGroup(s.sort(on, s.parts[part]), pace, visit)
+}
+
+// eachGroup visits the items of each key among some that are sorted.
+func eachGroup(sorted []item, pace func() error, visit func(group []item) error) error {
 	unpaced := itemsPerStep
-	for rest := s.sort(on, s.parts[part]); len(rest) > 0; {
+	for rest := sorted; len(rest) > 0; {
 		n := groupSize(rest)
 		err := visit(rest[:n])
 		rest, unpaced = rest[n:], unpaced+n

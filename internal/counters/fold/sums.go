@@ -112,14 +112,20 @@ func (l *lane) sumMembers(part int, visit visitor) error {
 	var e record.Edit
 	var s summed
 	var whole []byte
-	return l.byMember.eachIn(part, &l.table, l.Pace, func(group []item) (err error) {
+	sorted := l.byMember.sort(&l.table, l.byMember.parts[part])
+	l.sieve.start(sorted)
+	return eachGroup(sorted, l.Pace, func(group []item) (err error) {
 		s.hash, s.key = group[0].key(), group[0].membersKey()
+		mayBeKnown := l.sieve.next(l.earlier)
 		if s.shape, s.record, err = l.sum(group, &e, nil); err != nil {
 			return err
 		} else if s.shape.IsStep() { // it has no moves
 			return visit(&s)
 		}
-		earlier, err := l.memberBefore(group)
+		var earlier []byte
+		if mayBeKnown {
+			earlier, err = l.memberBefore(group)
+		}
 		if err != nil {
 			return err
 		}

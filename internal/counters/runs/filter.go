@@ -77,6 +77,12 @@ func (b *keyBits) set(key event.Hash) {
 	b.first[0], b.first[1], b.first[2], b.first[3], b.places = 1<<(p&63), 1<<(p>>6&63), 1<<(p>>12&63), 1<<(p>>18&63), p
 }
 
+// lacking is zero if the first four words of a line have the bits.
+func (b *keyBits) lacking(line *[32]byte) uint64 {
+	order := binary.LittleEndian
+	return b.first[0]&^order.Uint64(line[:]) | b.first[1]&^order.Uint64(line[8:]) | b.first[2]&^order.Uint64(line[16:]) | b.first[3]&^order.Uint64(line[24:])
+}
+
 func (f *filter) offset(p place) uint64 { return p.among(f.lines) * 8 * f.words }
 
 // add needs a filter that has all its words.
@@ -98,12 +104,8 @@ func (f *filter) add(p place, key event.Hash) {
 // mayHave asks four words together, which nearly always settles it with no branch that the CPU could guess wrong.
 func (f *filter) mayHave(p place, set *keyBits) bool {
 	line := f.bytes[f.offset(p):]
-	if f.words >= 4 {
-		first := (*[32]byte)(line)
-		lacks := func(n int) uint64 { return set.first[n] &^ binary.LittleEndian.Uint64(first[8*n:]) }
-		if lacks(0)|lacks(1)|lacks(2)|lacks(3) != 0 {
-			return false
-		}
+	if f.words >= 4 && set.lacking((*[32]byte)(line)) != 0 {
+		return false
 	}
 	for n := range f.words {
 		if binary.LittleEndian.Uint64(line[8*n:])>>(set.places>>(6*n)&63)&1 == 0 {

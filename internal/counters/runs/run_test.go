@@ -65,10 +65,20 @@ func (c counts) addRun(f *Folder, set Set, random *rand.Rand) (Set, error) {
 	return append(slices.Clip(set), run), err
 }
 
-// check reads every key in each of the three ways.
+// check reads every key in each way.
 func (c counts) check(t *testing.T, set Set) {
 	t.Helper()
 	sim, reader := simhost.New(1), set.NewReader(rules, 0)
+	var sifted []Sifted
+	for _, key := range slices.SortedFunc(maps.Keys(c), event.Hash.Compare) {
+		sifted = append(sifted, Sifted{Key: key})
+	}
+	for some := range slices.Chunk(sifted, 7) {
+		reader.Sift(some)
+	}
+	if slices.ContainsFunc(sifted, func(m Sifted) bool { return !m.Maybe && c[m.Key] > 0 }) {
+		t.Fatal("sifting has lost a member")
+	}
 	for table := range tableCount {
 		loaded, scanned, scan := counts{}, counts{}, fullScan
 		loader := NewLoader(sim.NewHost(), func() {}, func(key event.Hash, _ *record.Shape, sum []byte) { loaded[key] += eventsIn(sum) })
