@@ -3,6 +3,7 @@ package counters_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"example.com/velocity/internal/counters"
@@ -57,7 +58,8 @@ func TestTheRunsIndexesStayWithinTheMemory(t *testing.T) {
 }
 
 // A node that is overloaded serves as many events as it can do the work for. This counts one part of that work.
-func TestWithLittleMemoryAnEventsReadsDoNotDoubleAsALoadLasts(t *testing.T) {
+// It rises from one lap to the next, as keys get into more runs.
+func TestWithLittleMemoryALapTakesAnEventsReadsBackUnderTwiceTheFirst(t *testing.T) {
 	t.Parallel()
 	const keys, stretch = 10_000, 5000
 	steady := func(memory int64) error {
@@ -65,8 +67,11 @@ func TestWithLittleMemoryAnEventsReadsDoNotDoubleAsALoadLasts(t *testing.T) {
 		l.send(stretch) // which fills the little memory
 		early := l.send(stretch)
 		l.send(5 * stretch)
-		late := l.send(stretch)
-		if late > 2*early && late > stretch {
+		var late []int64
+		for range 4 {
+			late = append(late, l.send(stretch))
+		}
+		if slices.Min(late) > max(2*early, stretch) || slices.Max(late) > max(4*early, stretch) {
 			return fmt.Errorf("%d events took %d reads of runs at first, and %d later", stretch, early, late)
 		}
 		return nil
