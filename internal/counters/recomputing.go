@@ -15,7 +15,7 @@ import (
 const mostProvisional = 4
 
 // Once mostWaiting provisional runs wait for a recompute that is starved, slow or put off, they are merged without it.
-const mostWaiting = 3 * mostProvisional
+const mostWaiting = 5 * mostProvisional
 
 // A recomputer has the recompute run, and answers those who wait for it.
 type recomputer struct {
