@@ -15,7 +15,7 @@ import (
 // Each erased card has so many events of the last hour, on a device of its own. The load's checker knows nothing of them.
 const erasedCards, eventsOfACard = 100_000, 5
 
-// erase has a long list erased beside the peak, until it is off every disk.
+// erase has a long list erased beside the peak. Its amendment and its sweep go on for the rest of the run.
 func (s *subject) erase(ctx context.Context) error {
 	t, history, list := s.newTrial("erase", s.peak), filepath.Join(s.scratch, "erased.csv"), filepath.Join(s.scratch, "list.csv")
 	if err := cmp.Or(s.prepare(ctx, t.setup, t.events()), writeErased(history, list)); err != nil {
@@ -26,12 +26,8 @@ func (s *subject) erase(ctx context.Context) error {
 	}
 	t.actions = []velocity.Action{{Second: 2, Do: func(mark func(string)) error {
 		mark("erase begins")
-		if _, err := s.cluster.Report(ctx, "erase", "--from", list, "--yes"); err != nil {
-			return err
-		}
-		mark("in effect")
-		defer mark("off the disks")
-		_, err := s.cluster.Report(ctx, "erase", "--wait")
+		defer mark("in effect")
+		_, err := s.cluster.Report(ctx, "erase", "--from", list, "--yes")
 		return err
 	}}}
 	return s.measurePrepared(ctx, t)

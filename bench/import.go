@@ -89,7 +89,7 @@ func (s *subject) timeInBulk(ctx context.Context, name string, besideLoad bool, 
 		return s.timeCommand(ctx, name, command)
 	}
 	t := s.newTrial("beside-"+strings.TrimSuffix(name, "-live"), s.peak)
-	t.actions = []velocity.Action{{Second: max(int(t.duration.Seconds())/4, 1), Do: func(mark func(string)) error {
+	t.actions = []velocity.Action{{Second: 1, Do: func(mark func(string)) error {
 		mark("it begins")
 		defer mark("it ends")
 		return s.timeCommand(ctx, name, command)
