@@ -44,6 +44,7 @@ type Figures struct {
 	} `json:"generator_lateness"`
 	Classes map[string]Latency `json:"classes,omitempty"`
 	Flagged Latency            `json:"flagged_answers,omitzero"` // the true waits of those that weren't ok
+	Reasons map[string]int64   `json:"flagged,omitempty"`
 }
 
 // A Latency is that of one class of requests.

@@ -68,7 +68,7 @@ func (r *Run) String() string {
 		}
 	}
 	if r.Flagged != (Latency{}) {
-		lines = append(lines, "not ok: "+r.Flagged.String())
+		lines = append(lines, "not ok: "+r.Flagged.String(), fmt.Sprint("why: ", r.Reasons))
 	}
 	if r.State != nil {
 		lines = append(lines, r.State.String())
@@ -82,7 +82,7 @@ func (r *Run) String() string {
 	for _, phase := range r.Phases() {
 		lines = append(lines, phase.String())
 	}
-	if series, err := r.Series(); err == nil && r.HasTimeline() {
+	if series, err := r.Series(); err == nil && len(series) > 0 && (r.HasTimeline() || len(r.Marks) > 0) {
 		for _, name := range slices.Sorted(maps.Keys(curves)) {
 			words := []string{name}
 			for i := range series {
