@@ -14,6 +14,8 @@ type past struct {
 	writes fifo.Queue[pastWrite]
 	places map[wire.FrameID]int // counted from the first write that was ever added
 	gone   int
+	// forgotten is the last entry that had one of those.
+	forgotten uint64
 }
 
 // A pastWrite is what a Frame was when it was put away.
@@ -41,11 +43,15 @@ func (p *past) find(id wire.FrameID) *pastWrite {
 }
 
 func (p *past) dropOldest() wire.FrameID {
-	id := p.writes.TakeFirst().id
-	delete(p.places, id)
-	p.gone++
-	return id
+	w := p.writes.TakeFirst()
+	delete(p.places, w.id)
+	p.gone, p.forgotten = p.gone+1, w.index
+	return w.id
 }
+
+// Forgotten returns the last entry with a write that the tracker no longer knows. A peer that has yet to apply it may
+// hold such writes as unlogged, and they would pass for new ones.
+func (t *Tracker[T]) Forgotten() uint64 { return t.past.forgotten }
 
 // putAway moves a logged write to the past. One that somebody waits for also stays as it is.
 func (t *Tracker[T]) putAway(f *Frame[T], loggedAt time.Duration) {

@@ -33,6 +33,14 @@ func isSound(p *peer) bool     { return takesWrites(p) && !p.damaged }
 // OthersTakeWrites reports that the shard stores writes without this replica.
 func (v View) OthersTakeWrites() bool { return v.m.peers.othersCan(v.m.self.Host.Now(), takesWrites) }
 
+// MajorityHasApplied reports that this replica makes a majority with peers that take writes, and have applied an entry.
+func (v View) MajorityHasApplied(index uint64) bool {
+	now := v.m.self.Host.Now()
+	return v.m.peers.majorityTime(now, func(p *peer) time.Duration {
+		return onlyIf(takesWrites(p) && p.reliedOn(now) && p.applied >= index, now)
+	}) != 0
+}
+
 // CanBeSpared reports whether the others have taken writes and voted since this replica found its log damaged, and have saved
 // what this one had applied by then: a peer whose disk hangs still serves, but stores nothing.
 // Of several damaged replicas, the first seat goes first.

@@ -112,7 +112,7 @@ func (node) Plead(cluster.Plea) {}
 func (n node) Send(_ cluster.NodeID, _ cluster.ShardID, m message.Message) {
 	in, leader := codec.NewReader(m.Append(nil)[1:]), n.r.peer
 	n.r.pushes++
-	leader.Receive(DecodePush(&in), func(id wire.FrameID) (uint64, bool) {
+	leader.Receive(DecodePush(&in), 0, func(id wire.FrameID) (uint64, bool) {
 		return leader.indexOf[id], leader.held[id] != nil || leader.indexOf[id] != 0
 	})
 }

@@ -83,8 +83,9 @@ func (o *Orderer) push() {
 
 // Receive has a leader propose the writes that a follower won't otherwise see applied.
 // held says whether this replica holds a frame, and if it has applied it, in which entry.
-func (o *Orderer) Receive(m Push, held func(wire.FrameID) (index uint64, isHeld bool)) {
-	if !o.Group.Leading() || !o.mayPropose() {
+// It has forgotten those of the entries up to some index, so a follower that lacks any of these must apply them first.
+func (o *Orderer) Receive(m Push, forgotten uint64, held func(wire.FrameID) (index uint64, isHeld bool)) {
+	if !o.Group.Leading() || !o.mayPropose() || m.applied < forgotten {
 		return
 	}
 	var entries [][]byte

@@ -96,7 +96,7 @@ func (p *Path) Advance() {
 
 // ReceivePush takes a follower's overdue writes.
 func (p *Path) ReceivePush(m ordering.Push) {
-	p.orderer.Receive(m, func(id wire.FrameID) (index uint64, isHeld bool) {
+	p.orderer.Receive(m, p.tracker.Forgotten(), func(id wire.FrameID) (index uint64, isHeld bool) {
 		if f := p.tracker.Find(id); f != nil {
 			return f.Index, true
 		}

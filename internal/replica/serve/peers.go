@@ -35,7 +35,7 @@ func (p *Path) ReceivePrompt(from cluster.NodeID, message []byte) {
 	}
 	switch in, now := codec.NewReader(message), p.Host.Now(); in.Byte() {
 	case cover.NoticeKind:
-		if p.answering() {
+		if p.follows(from) {
 			p.tracker.TakeNotice(from, &in, now)
 			p.task.Wake()
 		}
@@ -74,10 +74,9 @@ func (p *Path) startPatrol() {
 func (p *Path) chase() {
 	now := p.Host.Now()
 	p.patrolling = false
-	if p.answers.review(now); p.answers.late.Len() > 0 && p.answering() {
-		for node := range p.member.ServingPeers() {
-			p.tracker.Query(node, now-staleAfter, now)
-		}
+	p.answers.review(now)
+	if p.answers.late.Len() > 0 {
+		p.queryQuiet(now - staleAfter)
 	}
 	if p.answering() {
 		p.tracker.Missing(now, p.fetch)
@@ -88,13 +87,25 @@ func (p *Path) chase() {
 	}
 }
 
-// reviewStreams has one from each peer that serves, and no others.
+// follows reports whether the replica takes a peer's notices. One that is back after a while lists writes that were logged
+// long ago. Fetching those would hold up every answer while their ids are sought on disk, so it is left out unless it is needed.
+func (p *Path) follows(node cluster.NodeID) bool {
+	forgotten := p.tracker.Forgotten()
+	return p.answering() && (p.member.AppliedBy(node) >= forgotten || !p.member.MajorityHasApplied(forgotten))
+}
+
+// reviewStreams has one from each peer that serves and is followed, and no others.
 func (p *Path) reviewStreams() {
 	p.tracker.EndStreams(func(node cluster.NodeID) bool { return !p.member.Hears(node) })
-	p.tracker.DropStreams(func(node cluster.NodeID) bool { return !p.member.Hears(node) || !p.answering() })
+	p.tracker.DropStreams(func(node cluster.NodeID) bool { return !p.member.Hears(node) || !p.follows(node) })
+	p.queryQuiet(p.orderer.Newest() - quietFor)
+}
+
+// queryQuiet asks the peers that have sent no notice since a time.
+func (p *Path) queryQuiet(since time.Duration) {
 	for node := range p.member.ServingPeers() {
-		if p.answering() {
-			p.tracker.Query(node, p.orderer.Newest()-quietFor, p.Host.Now())
+		if p.follows(node) {
+			p.tracker.Query(node, since, p.Host.Now())
 		}
 	}
 }
