@@ -106,14 +106,7 @@ func (f *Folder) Open() (set Set, err error) {
 		r.reserveFilters()
 		kept = append(kept, r.path())
 	}
-	names, err := f.FS.List(f.Dir)
-	for _, name := range names {
-		if path := filepath.Join(f.Dir, name); !slices.Contains(kept, path) && filepath.Ext(name) != IDFileSuffix {
-			err = errors.Join(err, f.FS.RemoveAll(path))
-		}
-	}
-	// An earlier process may have ended before its manifest was durable, and files that the one before names are gone now.
-	return set, errors.Join(err, f.FS.SyncDir(f.Dir))
+	return set, f.RemoveStrays(func(path string) bool { return !slices.Contains(kept, path) && filepath.Ext(path) != IDFileSuffix })
 }
 
 // appendName appends what a manifest knows a file by.

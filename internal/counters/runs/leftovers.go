@@ -3,6 +3,7 @@ package runs
 import (
 	"errors"
 	"io/fs"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -43,6 +44,38 @@ func (f *Folder) RemoveLeftovers() {
 		f.Host.Go(host.Stream, func() { f.remove(path) })
 	}
 	l.paths = nil
+}
+
+// RemoveStrays removes the files that an earlier process has left. Their names go at once, and their blocks in steps
+// afterwards, since freeing them together can stall the disk for tens of milliseconds. It blocks.
+func (f *Folder) RemoveStrays(isStray func(path string) bool) error {
+	var strays []vfs.File
+	names, err := f.FS.List(f.Dir)
+	for _, name := range names {
+		path := filepath.Join(f.Dir, name)
+		if !isStray(path) {
+			continue
+		}
+		file, unopened := f.Paced(host.Batch).Open(path)
+		if unopened == nil {
+			strays = append(strays, file)
+		}
+		err = errors.Join(err, f.FS.RemoveAll(path))
+	}
+	if strays != nil {
+		f.Host.Go(host.Batch, func() { free(strays) })
+	}
+	// That process may have ended before its manifest was durable, and files that the one before names are gone now.
+	return errors.Join(err, f.FS.SyncDir(f.Dir))
+}
+
+func free(removed []vfs.File) {
+	for _, file := range removed {
+		if !file.HasMoreNamesThan(0) {
+			_ = file.Truncate(0) // or else closing frees it
+		}
+		_ = file.Close() // nothing in it is wanted
+	}
 }
 
 // HasOnly reports that no file is left but those of a set, so many id files, and the spares.

@@ -2,7 +2,6 @@ package tiers
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"sync/atomic"
@@ -49,13 +48,7 @@ func (f *Folder) removeAllBut(set Set) error {
 			kept[file.path()] = true
 		}
 	}
-	names, err := f.disk.FS.List(f.disk.Dir)
-	for _, name := range names {
-		if path := filepath.Join(f.disk.Dir, name); filepath.Ext(name) == runs.IDFileSuffix && !kept[path] {
-			err = errors.Join(err, f.disk.FS.RemoveAll(path))
-		}
-	}
-	return errors.Join(err, f.disk.FS.SyncDir(f.disk.Dir))
+	return f.disk.RemoveStrays(func(path string) bool { return filepath.Ext(path) == runs.IDFileSuffix && !kept[path] })
 }
 
 // Publish has write put next in the manifest. The files that only former has go once nothing retains them. It blocks.

@@ -100,13 +100,3 @@ func ReadAll(f File) ([]byte, error) {
 	_, err = io.ReadFull(io.NewSectionReader(f, 0, size), data)
 	return data, err
 }
-
-// Stored reads a file that an earlier process may have left unsynced. What it gives is durable.
-func Stored(f File) (*io.SectionReader, error) {
-	if err := f.Sync(); err != nil {
-		return nil, err
-	}
-	f.Evict()
-	size, err := f.Size()
-	return io.NewSectionReader(f, 0, size), err
-}
