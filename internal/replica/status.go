@@ -89,6 +89,11 @@ func (r *Replica) phase() (phase membership.Phase, waitingFor string) {
 
 func (r *Replica) isWarming() bool { return r.core.HasCounters() && r.core.Counters.Warming() }
 
+// CatchesUp reports that the replica is counting its own log again, or is far behind the others'.
+func (r *Replica) CatchesUp() bool {
+	return r.core.Stage() == core.Replaying || r.core.IsRunning() && r.member.View().Lagging()
+}
+
 // Failed reports that an error has closed the replica's files, and that it doesn't run again yet.
 func (r *Replica) Failed() bool { return !r.core.IsRunning() && r.lifecycle.problem != nil }
 
