@@ -55,7 +55,7 @@ func (g *Group) applyNext() bool {
 		batch := g.applyQueue[0]
 		g.applyQueue[0], g.applyQueue = nil, g.applyQueue[1:]
 		g.deliver(batch.GetResponses())
-		g.tail.trim(min(g.KeepBytes, mostKeptBytes), g.writer.savedCommit) // only now does Raft know that it won't read them again
+		g.tail.trim(g.keptBytes(), g.writer.savedCommit) // only now does Raft know that it won't read them again
 		deferred := g.deferred
 		g.deferred, g.deferredBytes = nil, 0
 		for _, m := range deferred {

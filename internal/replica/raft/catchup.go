@@ -36,6 +36,7 @@ type laggard struct {
 	sentFrom        uint64
 	unanswered      []sentAppend // each continues the one before
 	accepts         bool         // its last answer was no rejection
+	nearlyLevel     bool         // its last append had all that the tail lacked
 	queued          bool         // for a turn
 	reading         int          // jobs
 	turn            *turn
@@ -128,6 +129,17 @@ func (g *Group) queueTurn(member uint64, l *laggard) {
 	}
 }
 
+// keptBytes returns how much of the applied entries the tail keeps. It waits for a member that is nearly level, which would
+// otherwise find with each answer that the tail had moved on.
+func (g *Group) keptBytes() int {
+	for _, l := range g.laggards {
+		if l.nearlyLevel && g.Host.Now()-l.sentAt < catchUpRetry {
+			return g.maxUnappliedBytes() / unansweredShare
+		}
+	}
+	return min(g.KeepBytes, mostKeptBytes)
+}
+
 // neededFromDisk returns the next entry that a leader owes a member if that is older than the tail, and otherwise zero.
 func (g *Group) neededFromDisk(member uint64) (next uint64) {
 	if g.stopped || !g.Leading() {
@@ -159,14 +171,16 @@ func (g *Group) sendOldEntries(member uint64, l *laggard, priority host.Priority
 		return false
 	}
 	m := &raftpb.Message{Type: raftpb.MsgApp.Enum(), From: new(g.id), To: new(member), Term: new(g.Term())}
-	size := min(g.Pacer.size()+(g.tail.totalBytes-l.logBytes)*3/2, mostCatchUpBytes, g.maxUnappliedBytes())
+	growth := (g.tail.totalBytes - l.logBytes) * 3 / 2
+	size := min(g.Pacer.size()+growth, mostCatchUpBytes, g.maxUnappliedBytes())
 	l.logBytes, l.sentFrom, l.sentAt = g.tail.totalBytes, next, now
 	m.Commit = new(g.tail.before)
 	l.reading++
 	g.Host.Go(host.Urgent, func() { // a step of the stream may have all its threads for seconds
-		err := g.readEntries(m, next, size, priority)
+		err := g.readEntries(m, next, size, growth, priority)
 		g.Host.After(0, func() {
-			if l.reading--; l.turn != nil {
+			l.reading--
+			if l.turn != nil && size > growth { // or else the member may be losing ground, and there is no time to rest
 				l.turn.send()
 			}
 			g.sendRead(l, m, next, err)
@@ -189,7 +203,7 @@ func (g *Group) sendRead(l *laggard, m *raftpb.Message, next uint64, err error) 
 		}
 		g.send(m)
 		through := m.GetIndex() + uint64(len(m.GetEntries()))
-		l.unanswered = append(l.unanswered, sentAppend{through, dataBytes(m)})
+		l.unanswered, l.nearlyLevel = append(l.unanswered, sentAppend{through, dataBytes(m)}), through >= m.GetCommit()
 		g.send(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: m.From, To: m.To, Term: m.Term, Context: []byte(receiptContext)})
 		if l.accepts {
 			g.queueTurn(m.GetTo(), l)
@@ -198,7 +212,8 @@ func (g *Group) sendRead(l *laggard, m *raftpb.Message, next uint64, err error) 
 }
 
 // readEntries fills an append with about size bytes of the entries from next up to its commit index. It blocks.
-func (g *Group) readEntries(m *raftpb.Message, next uint64, size int, priority host.Priority) error {
+// It gives way only after the bytes that make up for the log's growth, since on full cores each time costs milliseconds.
+func (g *Group) readEntries(m *raftpb.Message, next uint64, size, growth int, priority host.Priority) error {
 	previous := max(next, g.Log.First()) - 1
 	previousTerm, _ := g.Log.Term(previous)
 	m.Index, m.LogTerm = new(previous), new(previousTerm)
@@ -213,7 +228,7 @@ func (g *Group) readEntries(m *raftpb.Message, next uint64, size int, priority h
 		if read >= size {
 			return errMessageFull
 		}
-		if read/catchUpStepBytes != before/catchUpStepBytes {
+		if read > growth && read/catchUpStepBytes != before/catchUpStepBytes {
 			g.Host.Pace(priority)
 		}
 		return nil

@@ -19,8 +19,9 @@ const (
 
 type testShard struct {
 	*simhost.Scheduler
-	members [4]*testMember
-	loses   func() bool // a message to the member that returns
+	members  [4]*testMember
+	loses    func() bool   // a message to the member that returns
+	distance time.Duration // to that member
 }
 
 type testMember struct {
@@ -47,7 +48,11 @@ func (m *testMember) Apply(e Entry) bool {
 
 func (m *testMember) SendRaft(id uint64, message Message) {
 	if to := m.shard.members[id]; id != returning || !m.shard.loses() {
-		m.shard.After(100*time.Microsecond, func() {
+		delay := 100 * time.Microsecond
+		if id == returning {
+			delay += m.shard.distance
+		}
+		m.shard.After(delay, func() {
 			to.received += dataBytes(message.decoded)
 			to.Step(message)
 		})
@@ -120,5 +125,59 @@ func TestAMemberCatchesUpThoughAppendsAreLost(t *testing.T) {
 	m.shard.loses = func() bool { return m.process.Rand()%10 == 0 }
 	if m.shard.beatFor(time.Minute); m.applied != missedEntries {
 		t.Errorf("it applied %d entries", m.applied)
+	}
+}
+
+// growFor adds entries at about 50 MB/s.
+func (s *testShard) growFor(span time.Duration) {
+	for n := range int(span / time.Millisecond) {
+		s.members[leader].Propose(numbered(missedEntries + n))
+		s.Run(time.Millisecond)
+		if n%50 == 0 {
+			s.members[leader].Heartbeat()
+		}
+	}
+}
+
+func TestASlowMemberRejoinsALogThatKeepsGrowing(t *testing.T) {
+	m := leftBehind(t)
+	m.process.Delay(host.Urgent, 20*time.Millisecond)
+	m.shard.growFor(3 * time.Second)
+	if next := m.shard.members[leader].neededFromDisk(returning); next != 0 {
+		t.Errorf("entry %d must still be read from the disk", next)
+	}
+}
+
+func TestADistantMemberGainsOnALogThatGrowsFast(t *testing.T) {
+	m := leftBehind(t)
+	m.shard.distance = 45 * time.Millisecond
+	m.shard.growFor(3 * time.Second)
+	if behind := m.shard.members[leader].applied - m.applied; behind > missedEntries/2 {
+		t.Errorf("it is %d entries behind", behind)
+	}
+}
+
+// A crowdedHost counts how often jobs give way, each of which would cost them milliseconds.
+type crowdedHost struct {
+	host.Loop
+	gaveWay int
+}
+
+func (h *crowdedHost) Pace(p host.Priority) {
+	if p != host.Urgent {
+		h.gaveWay++
+	}
+}
+
+func TestALeaderDoesNotGiveWayWhileItReadsWhatTheLogHasGrownBy(t *testing.T) {
+	g := leftBehind(t).shard.members[leader]
+	crowded := &crowdedHost{Loop: g.Host}
+	g.Host = crowded
+	g.raft.ReportUnreachable(returning)
+	l := &laggard{heardAt: g.Host.Now()} // all of the log has come since its last append
+	g.sendOldEntries(returning, l, host.Stream)
+	g.shard.RunUntil(func() bool { return l.reading == 0 }, time.Second)
+	if l.unansweredBytes() < mostCatchUpBytes || crowded.gaveWay > leastSize/catchUpStepBytes {
+		t.Errorf("it gave way %d times in %d bytes", crowded.gaveWay, l.unansweredBytes())
 	}
 }

@@ -63,7 +63,7 @@ func (p *Pacer) resize(took time.Duration) {
 	p.extra = min(max(p.extra+step, 0), mostSize-leastSize)
 }
 
-// send says that the message is leaving.
+// send says that the message is leaving, and that a rest is to follow it.
 func (t *turn) send() { t.sent, t.sentAt = true, t.pacer.Host.Now() }
 
 func (t *turn) end() {
