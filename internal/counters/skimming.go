@@ -1,6 +1,7 @@
 package counters
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -35,8 +36,10 @@ type skimmer struct {
 	closing bool
 	backlog int64 // at the last of those
 	endedAt time.Duration
-	unasked bool // nothing has needed the records since a catch-up's skim ended
-	rounds  int  // since the replica fell behind. Each leaves it cold, and so makes the next wait twice as long
+	// chasingSince is when the request path began to catch up on more than a skim would leave, or zero.
+	chasingSince time.Duration
+	unasked      bool // nothing has needed the records since a catch-up's skim ended
+	rounds       int  // since the replica fell behind. Each leaves it cold, and so makes the next wait twice as long
 
 	// These are from when it began.
 	from     uint64       // the stream's position
@@ -51,13 +54,23 @@ func (k *skimmer) Behind(by time.Duration) {
 	if k.warmer.unfinished() && k.rounds == 0 {
 		from = skimColdFrom
 	}
-	k.wanted = by > from<<k.rounds+time.Duration(records)*perResident || k.wanted && (by > 0 || k.skimming)
+	k.wanted = by+k.chased(by) > from<<k.rounds+time.Duration(records)*perResident || k.wanted && (by > 0 || k.skimming)
 	if by > 0 || !k.closing {
 		k.closing, k.backlog = by == 0, math.MaxInt64
 	}
 	if by == 0 && k.Host.Now()-k.endedAt > steadyAfter {
 		k.rounds = 0
 	}
+}
+
+// chased returns how long the request path has been catching up. That counts as lag, since beside peers that are as busy as they can be it gains little.
+func (k *skimmer) chased(by time.Duration) time.Duration {
+	if by <= headStart || k.skimming {
+		k.chasingSince = 0
+		return 0
+	}
+	k.chasingSince = cmp.Or(k.chasingSince, k.Host.Now())
+	return k.Host.Now() - k.chasingSince
 }
 
 // Replayed follows the last entry of a Start's replay. Progress is called once the store isn't Skimming.

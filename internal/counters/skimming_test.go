@@ -56,3 +56,20 @@ func TestAnUnloggedWriteKeepsNoSkimmedRowsInMemory(t *testing.T) {
 	s.apply(s.unlogged[0])
 	s.want(s.readDevice(1), longSlot, countBit, 1)
 }
+
+func TestAReplicaSkimsOnceItHasLongFailedToGain(t *testing.T) {
+	const lag, step = 5 * time.Second, 500 * time.Millisecond
+	for _, gain := range []time.Duration{0, step} {
+		s := newStory(t)
+		s.record(auth{id: -1, device: 1, time: start})
+		for id := range 14 {
+			s.Behind(max(lag-time.Duration(id)*gain, step))
+			s.await("room for rows", s.TakesBulk)
+			s.apply(s.frameOf([]auth{{id: id, device: 1, time: start}}))
+			s.sim.Run(step)
+		}
+		if s.Skimming() != (gain == 0) {
+			t.Errorf("gaining %v in each %v, it skims: %v", gain, step, s.Skimming())
+		}
+	}
+}
