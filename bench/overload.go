@@ -3,28 +3,39 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"example.com/velocity/bench/internal/results"
 	"example.com/velocity/bench/internal/velocity"
 )
 
-// recoveryTime is how long latency may take to be normal again once the load has fallen.
-const recoveryTime = 2 * time.Second
+const (
+	// The peak runs alone for calmTime before an overload, and after it.
+	calmTime = 8 * time.Second
+	// recoveryTime is how long latency may take to be normal again once the load has fallen.
+	recoveryTime = time.Second
+)
 
-// overload holds the peak rate, and for a third of the time has a second generator bring it to twice saturation.
+// overload holds the peak rate on full memory, and has a second generator bring it to twice saturation for a while.
 func (s *subject) overload(ctx context.Context) error {
-	steady, err := s.prepareOverload(ctx, "overload")
+	steady, err := s.prepareOverload(ctx, "overload", full)
 	if err != nil {
 		return err
 	}
-	return s.measurePrepared(ctx, steady)
+	if err := s.measurePrepared(ctx, steady); err != nil {
+		return err
+	}
+	both := s.results.Runs[len(s.results.Runs)-2:]
+	served, err := results.Served(both[1], both[0])
+	fmt.Printf("thousands of ok answers in each second of the overload, where saturation is %d: %v\n", s.saturation()/1000, served)
+	return err
 }
 
 // priorities is overload with a recompute always running, so that requests, the stream and the recompute all want the cores.
 // The lags of each phase show which gave way.
 func (s *subject) priorities(ctx context.Context) error {
-	steady, err := s.prepareOverload(ctx, "priorities")
+	steady, err := s.prepareOverload(ctx, "priorities", young)
 	if err != nil {
 		return err
 	}
@@ -46,14 +57,14 @@ func (s *subject) priorities(ctx context.Context) error {
 }
 
 // prepareOverload returns a trial at the peak rate, which runs and records the second generator too.
-func (s *subject) prepareOverload(ctx context.Context, name string) (trial, error) {
-	steady, burst := s.newTrial(name, s.peak), s.newTrial(name+"-burst", 2*s.saturation()-s.peak, "--check-events=100000")
+func (s *subject) prepareOverload(ctx context.Context, name string, on state) (trial, error) {
+	steady, burst := s.newTrial(name, s.peak), s.newTrial(name+"-burst", 2*s.saturation()-s.peak, "--check-events=100000", "--callers=4", "--lanes=4")
 	if burst.rate <= 0 {
 		return steady, errors.New("it needs a saturation rate above half the peak: run the ladder first, or give --saturation")
 	}
-	burst.warmup, burst.duration = 0, s.Duration/3
-	steady.sampleLags = true
-	steady.actions = []velocity.Action{{Second: int(burst.duration.Seconds()), Do: func(mark func(string)) error {
+	burst.warmup, steady.duration = 0, burst.duration+2*calmTime
+	steady.setup.state, steady.sampleLags = on, true
+	steady.actions = []velocity.Action{{Second: int(calmTime.Seconds()), Do: func(mark func(string)) error {
 		mark("overload")
 		run, err := s.load(ctx, burst)
 		if err != nil {
