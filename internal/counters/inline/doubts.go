@@ -23,6 +23,7 @@ type Doubts struct {
 	found    ErasedMembers
 	stale    map[event.Hash]bool
 	marks    [event.MaxFields][]event.Hash // of the other erasures, for each field that is some feature's members
+	anyMarks bool
 }
 
 // NewDoubts returns nil if there are no erasures. stale has the keys whose resident records await a correction that
@@ -36,9 +37,16 @@ func NewDoubts(erasures *event.Erasures, found ErasedMembers, stale map[event.Ha
 	for field := range uint8(event.MaxFields) {
 		if members.Has(field) {
 			d.marks[field] = firstMarks(erasures.From(found.Through), field)
+			d.anyMarks = d.anyMarks || d.marks[field] != nil
 		}
 	}
 	return d
+}
+
+// concern reports whether they may flag a key that hasn't been erased itself.
+func (d *Doubts) concern(shape *record.Shape, key event.Hash) bool {
+	_, stale := d.stale[key]
+	return stale || shape.Distinct != 0 && (d.anyMarks || len(d.found.of(key)) > 0)
 }
 
 // firstMarks stops at one more than a read looks for.

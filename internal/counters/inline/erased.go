@@ -18,7 +18,7 @@ type ErasedMembers struct {
 	// Through is how many of the sequence's tombstones it is for.
 	Through    int
 	list, late []erasedMember // each sorted
-	listed     []uint64       // a bit for each of list's keys, so that few others need a search
+	listed     []uint64       // three bits for each of list's keys, so that few others need a search
 }
 
 type erasedMember struct {
@@ -32,7 +32,7 @@ func (a erasedMember) compare(b erasedMember) int {
 
 // of returns a key's, but not many more than a read looks for.
 func (m ErasedMembers) of(key event.Hash) []erasedMember {
-	if len(m.list) == 0 || *m.wordOf(key)>>(key.Hi%64)&1 == 0 {
+	if len(m.list) == 0 || listedBits(key)&^*m.wordOf(key) != 0 {
 		return membersOf(key, m.late)
 	}
 	return append(membersOf(key, m.list), membersOf(key, m.late)...)
@@ -41,6 +41,8 @@ func (m ErasedMembers) of(key event.Hash) []erasedMember {
 func (m ErasedMembers) wordOf(key event.Hash) *uint64 {
 	return &m.listed[uint64(key.Lo)*uint64(len(m.listed))>>32]
 }
+
+func listedBits(key event.Hash) uint64 { return 1<<(key.Hi%64) | 1<<(key.Hi>>6%64) | 1<<(key.Hi>>12%64) }
 
 func membersOf(key event.Hash, list []erasedMember) []erasedMember {
 	from := sort.Search(len(list), func(i int) bool { return !list[i].key.Less(key) })
@@ -124,7 +126,7 @@ func (s *MemberSearch) Found() ErasedMembers {
 	m := ErasedMembers{Through: s.sought.Through(), list: s.list, listed: make([]uint64, len(s.list)/4+1)}
 	for i := range m.list {
 		key := m.list[i].key
-		*m.wordOf(key) |= 1 << (key.Hi % 64)
+		*m.wordOf(key) |= listedBits(key)
 	}
 	return m
 }

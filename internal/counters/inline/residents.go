@@ -163,7 +163,7 @@ func (rs *residents) read(dst []byte, t *touch, verdict *ids.Verdict, current []
 			rs.includeUnseen(values, t, verdict, current, unseen)
 		}
 	}
-	if t.command.Doubts != nil {
+	if t.doubted {
 		figures.Doubtful = rs.doubtful(t, current, values)
 	}
 	if !t.stored && t.command.Reading == ScoredValues { // any of the key's later events may be a copy of this erased one

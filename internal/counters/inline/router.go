@@ -27,7 +27,7 @@ type note struct {
 	amounts [feature.MaxOperands]uint64
 
 	slot, features, withMembers uint8
-	stored                      bool // as in a touch
+	stored, doubted             bool // as in a touch
 }
 
 func (n *note) key() event.Hash { return event.Hash{Hi: n.hi, Lo: n.lo} }
@@ -151,11 +151,9 @@ func (rt *routes) addRow(rules *record.Rules, row *event.Row, ordinal int) {
 		n := addNote(notes, c.Key)
 		n.row, n.time, n.amounts[0], n.amounts[1] = uint32(ordinal), c.Time, c.Operands[0].Hi, c.Operands[1].Hi
 		n.slot, n.features, n.withMembers, n.stored = m.First(), c.Features, cmd.membersNeeded(&c), stored
+		n.doubted = cmd.Doubts != nil && cmd.Reading != NoValues && rt.doubt(rules, &c, &row.Event)
 		for members := n.withMembers; members != 0; members &= members - 1 {
 			addNote(notes, rules.Member(&c, uint8(bits.TrailingZeros8(members))))
-		}
-		if cmd.Doubts != nil && cmd.Reading != NoValues && rules.Erasures != nil {
-			rt.noteErased(c.Key, cmd.Doubts.erasedKey(cmd.Rules, c.Shape.Family, &row.Event))
 		}
 	}
 }
@@ -183,12 +181,19 @@ func (c *Command) membersNeeded(change *record.Change) uint8 {
 	return needed
 }
 
-func (rt *routes) noteErased(key event.Hash, erased *erasedKey) {
+// doubt reports whether an erasure may flag any value of a change's key. rules have no erasures if the event is clear of them.
+func (rt *routes) doubt(rules *record.Rules, c *record.Change, e *event.Event) bool {
+	var erased *erasedKey
+	cmd := rt.command
+	if rules.Erasures != nil {
+		erased = cmd.Doubts.erasedKey(cmd.Rules, c.Shape.Family, e)
+	}
 	if erased == nil {
-		return
+		return cmd.Doubts.concern(c.Shape, c.Key)
 	}
 	if rt.erased == nil {
 		rt.erased = map[event.Hash]*erasedKey{}
 	}
-	rt.erased[key] = erased
+	rt.erased[c.Key] = erased
+	return true
 }
