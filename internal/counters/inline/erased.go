@@ -42,7 +42,9 @@ func (m ErasedMembers) wordOf(key event.Hash) *uint64 {
 	return &m.listed[uint64(key.Lo)*uint64(len(m.listed))>>32]
 }
 
-func listedBits(key event.Hash) uint64 { return 1<<(key.Hi%64) | 1<<(key.Hi>>6%64) | 1<<(key.Hi>>12%64) }
+func listedBits(key event.Hash) uint64 {
+	return 1<<(key.Hi%64) | 1<<(key.Hi>>6%64) | 1<<(key.Hi>>12%64)
+}
 
 func membersOf(key event.Hash, list []erasedMember) []erasedMember {
 	from := sort.Search(len(list), func(i int) bool { return !list[i].key.Less(key) })
