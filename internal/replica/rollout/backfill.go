@@ -25,7 +25,7 @@ const (
 	paceRows    = 512
 	// offersInWindow last for a round trip, at the rates that go with their size.
 	offersInWindow = 96
-	// recordEvery is how often progress is logged.
+	// recordEvery is how often progress is logged, short of the end.
 	recordEvery = time.Second
 )
 
@@ -44,6 +44,7 @@ type replayer struct {
 	reading  bool
 	dueAt    time.Duration
 	loggedAt time.Duration
+	proposed uint64 // what was to be logged then
 	pursuit  pursuit
 }
 
@@ -54,8 +55,8 @@ func (r *Rollout) replay(step, logged, end uint64) {
 	}
 	p, now := r.replayerOf(step), r.Host.Now()
 	p.through, p.read = max(p.through, logged), max(p.read, logged)
-	if p.through > logged && now-p.loggedAt >= recordEvery {
-		p.loggedAt = now
+	if p.through > logged && (now-p.loggedAt >= recordEvery || p.through >= end && p.proposed < end) {
+		p.loggedAt, p.proposed = now, p.through
 		r.Group.Propose(r.stepEntry(step, p.through, entry.Flag(p.gap)))
 	}
 	if p.reading || p.read >= end || now < p.dueAt || r.Saved < end {
