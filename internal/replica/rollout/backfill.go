@@ -163,6 +163,7 @@ func (r *Rollout) startPass(p *replayer, end uint64) {
 		after: p.read, through: end, layout: layout, rowRule: rule, readFrom: rule.oldest, maxRows: r.PassRows,
 		maxBytes: min(len(layout.Shards)*delivery.ImportStep, r.window()/4), step: r.node.OfferSize(), rows: rowsByKind{{}, {}},
 	}
+	priority := r.node.BulkPriority()
 	next.giving = r.giving()
 	if next.giving != nil {
 		next.readFrom = min(next.readFrom, next.giving.oldest())
@@ -170,9 +171,12 @@ func (r *Rollout) startPass(p *replayer, end uint64) {
 		if next.giving.retires || r.Defs.Routing.WritesTwice() { // the taker's requests wait behind each offer
 			next.step /= delivery.OldCopyCost
 		}
+		if priority == host.Pressing { // no request waits, and a scan unpacks blocks side by side only once it is under way
+			next.maxBytes = r.window() / 4
+		}
 	}
 	open, first, began := r.Files, !p.begun, r.Host.Now()
-	open.Jobs.Run(r.node.BulkPriority(), func() error {
+	open.Jobs.Run(priority, func() error {
 		if first { // skip the entries that are too old to matter
 			next.after = open.LastBefore(next.readFrom-entry.ExpirySlack, next.after, next.through-1)
 		}

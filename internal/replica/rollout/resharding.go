@@ -71,7 +71,7 @@ func (g *giving) add(to delivery.RowsByShard, index uint64, logged int64, row *e
 		} else {
 			g.encoded = e.AppendSlim(g.encoded[:0], g.defs.Needs(part.Families))
 		}
-		to.Add(part.Shard, flags, part.Families, g.encoded, step, 0)
+		to.Add(part.Shard, flags, part.Families, g.encoded, step, min(offered.bytes, step+step/16)) // a long pass fills its lists
 		offered.add(g.encoded)
 	}
 }
