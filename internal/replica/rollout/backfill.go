@@ -25,6 +25,8 @@ const (
 	paceRows    = 512
 	// offersInWindow last for a round trip, at the rates that go with their size.
 	offersInWindow = 96
+	// An offer that is taken promptly is far from being repeated.
+	promptly = 500 * time.Millisecond
 	// recordEvery is how often progress is logged, short of the end.
 	recordEvery = time.Second
 )
@@ -40,12 +42,25 @@ type replayer struct {
 	read     uint64
 	offered  []*pass // between the two, in order
 	open     int     // their share of the window
+	widening int     // of a retiring shard's window, since its takers keep up
 	gap      bool
 	reading  bool
 	dueAt    time.Duration
 	loggedAt time.Duration
 	proposed uint64 // what was to be logged then
 	pursuit  pursuit
+}
+
+// endOldest follows the last answer to a pass. The window widens while passes are taken promptly.
+func (p *replayer) endOldest(now time.Duration) {
+	taken := p.offered[0]
+	if now-taken.offeredAt < promptly {
+		p.widening = min(p.widening+taken.open, p.open)
+	} else {
+		p.widening = max(p.widening-taken.open/2, 0)
+	}
+	p.through, p.gap, p.offered = max(p.through, taken.through), p.gap || taken.gap, slices.Delete(p.offered, 0, 1)
+	p.open -= taken.open
 }
 
 // replay goes on with a backfill or a refill, which has been logged to be done through an entry.
@@ -82,11 +97,12 @@ func (r *Rollout) window() int {
 		return min(delivery.Window(r.Counters.Memory(), delivery.SeatsOfANode(r.Node.Map())), offersInWindow*r.node.OfferSize())
 	}
 	routes := &r.Defs.Routing
-	sharers := routes.GiversPerTaker()
-	if routes.Retires(r.Shard) {
-		sharers *= delivery.OldCopyCost
+	memory, sharers := r.Counters.Memory(), routes.GiversPerTaker()
+	whole := delivery.Window(memory, sharers)
+	if routes.Retires(r.Shard) { // its rows may be old copies
+		return min(delivery.Window(memory, sharers*delivery.OldCopyCost)+r.replayer.widening, whole)
 	}
-	return delivery.Window(r.Counters.Memory(), sharers)
+	return whole
 }
 
 // restAfter returns the time from the start of a pass to that of the next.
@@ -117,6 +133,7 @@ type pass struct {
 	rows       rowsByKind
 	unanswered int
 	open       int // its share of the window
+	offeredAt  time.Duration
 }
 
 // A rowRule says which rows a replay offers.
@@ -263,9 +280,7 @@ func (r *Rollout) offerPass(p *replayer, next *pass) {
 	answered := func() {
 		next.unanswered--
 		for len(p.offered) > 0 && p.offered[0].unanswered == 0 {
-			taken := p.offered[0]
-			p.through, p.gap, p.offered = max(p.through, taken.through), p.gap || taken.gap, slices.Delete(p.offered, 0, 1)
-			p.open -= taken.open
+			p.endOldest(r.Host.Now())
 			goOn()
 		}
 	}
@@ -279,7 +294,7 @@ func (r *Rollout) offerPass(p *replayer, next *pass) {
 			r.replayer = nil
 		}
 	}
-	next.unanswered = 1
+	next.unanswered, next.offeredAt = 1, r.Host.Now()
 	for kind, byShard := range next.rows {
 		for _, shard := range slices.Sorted(maps.Keys(byShard)) {
 			for _, rows := range byShard[shard] {
