@@ -144,7 +144,7 @@ That commit had no run with a planned switch, joining nodes, small memory, a lis
 | A standby's gaps | `accept-loss`, a later gap, and `import --complete` while both commands were killed | af3fe36d |
 | Pruned and slim guests | After a resharding, 11 minutes of waiting, and kills, segments went from 3.1 to 2.4 MB. Then a recount, erasures, a backfill, a copy and reshardings | 77370b61 |
 
-**Seen, and not traced.** While one shard became four, with no fault in force, about half the writes were `unknown` for 10 s, on 5bae0112. A second such run and one without faults didn't repeat it.
+**Also seen.** While one shard became four, with no fault in force, about half the writes were `unknown` for 10 s, on 5bae0112. [The whole machine had stalled](bugs/unknown-writes-during-a-growth.md).
 `audit --sample 200` took 76 s on 51,000 events, as slowly as before.
 
 **Changed tests.** Every change since before b6835af0 that removes lines from a test or from CI's script was read. CI runs the same steps. These tests ask less or something else:
