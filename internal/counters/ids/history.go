@@ -114,7 +114,7 @@ func (x *Index) consult(h *history, q *question) Verdict {
 			x.shrink(h)
 			return v
 		}
-		x.want(h, q)
+		x.want(h)
 	}
 	p := &Pending{question: *q, at: q.row.at}
 	p.question.row, h.waiting = nil, append(h.waiting, p)

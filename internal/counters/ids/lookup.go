@@ -5,7 +5,6 @@ import (
 
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/model/routing"
 )
 
 // olderCopies says which of an id's copies in Older a history has taken in.
@@ -18,9 +17,6 @@ type olderCopies struct {
 // A Lookup asks for the copies of an id that the Index no longer has.
 type Lookup struct {
 	Sought
-	// Expected says that the row may be a moving key's, whose event the shard usually has for another key. Other look-ups mostly find nothing.
-	Expected bool
-
 	history *history
 	index   *Index
 }
@@ -71,9 +67,8 @@ func (x *Index) Relist() { x.relists++ }
 // Renew says that Older has been made again after an erasure, and may name other copies than it did.
 func (x *Index) Renew() { x.renewals++ }
 
-func (x *Index) want(h *history, q *question) {
-	moved := q.adds && q.rules.Defs.Routing.Step == routing.Copying && q.batch.Entry() != 0
-	x.wanted = append(x.wanted, &Lookup{Sought{ID: h.id, Need: h.older.met}, moved, h, x})
+func (x *Index) want(h *history) {
+	x.wanted = append(x.wanted, &Lookup{Sought{ID: h.id, Need: h.older.met}, h, x})
 }
 
 // Wanted returns the look-ups that have become necessary since it was last called. Each is for all the rows that wait by now.
@@ -120,7 +115,7 @@ func (x *Index) Resolve(l *Lookup, found Found, visit func(*Verdict)) (all bool)
 	for ; len(h.waiting) > 0; h.waiting = h.waiting[1:] {
 		q := h.waiting[0].decoded(&x.scratch.waiting)
 		if h.lacksOlder(x, &q) {
-			x.want(h, &q)
+			x.want(h)
 			return false
 		}
 		v := h.decide(x, &q)

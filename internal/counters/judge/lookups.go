@@ -40,11 +40,7 @@ func (c *court) lookUp() {
 	for wanted := c.index.Wanted(); ; {
 		for _, lookup := range wanted {
 			c.lookedUp.Add(1)
-			if lookup.Expected { // the checker would read its page only for the job to read it again
-				l.listed = append(l.listed, lookup)
-			} else {
-				l.checker.Start(c.older, lookup)
-			}
+			l.checker.Start(c.older, lookup)
 		}
 		l.listed = l.checker.Collect(l.listed, resolve)
 		wanted = c.index.Wanted()
