@@ -12,6 +12,8 @@ const (
 	streamsPerRecompute = 3
 	// A quiet shard makes a run whenever its log's time has moved so far, so that the ones before can expire.
 	quietStep = feature.Hour
+	// With no requests, bulkStepRows make a step however small they are, so that the recompute works beside the import and not after it.
+	bulkStepRows = 1 << 20
 )
 
 // A streamer has the stream take its steps.
@@ -45,6 +47,7 @@ func (st *streamer) stepIfDue() {
 	}
 	lag, most := st.stream.Lag(st.Host.Now()), st.budget().step
 	through, large := min(st.durable, st.applied), lag.Bytes >= most || st.gauge.backlog() > st.Memory()/24 || st.skimmer.wantsStep()
+	large = large || lag.Rows >= bulkStepRows && st.recomputer.importsAlone()
 	if wanted := st.recomputer.firstWantedAfter(position); wanted != 0 {
 		through = min(through, wanted)
 	} else if lag.Age < st.RecomputeEvery/streamsPerRecompute-st.early && !large && st.durableTime-st.logTime < quietStep {
