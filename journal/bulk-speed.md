@@ -68,3 +68,31 @@ The seats of a node now share one window, which is shorter beside requests. Two 
 A retiring shard's rows are old copies, at about 40 µs each, and nothing here helps those. A log of one shard is read for a backfill by one job at a time.
 
 Three nodes of one core with 20 shards failed no call at 1,500 requests a second, beside an import and a backfill, nor did nodes of three cores at 10,000. Cores that are full already, and faults, weren't tried again.
+
+## The recompute after a backfill
+
+Those 8.7 s were the size of a step. Steps go by bytes or by age, and a backfill's rows have a third of the usual size, so one had 7 to 10 s of rows.
+At the end, up to two of them had yet to be sorted twice. With no requests, a million rows now make a step.
+
+Reading was wasteful too. A pass ended after 256 KiB of rows, just when its scan had unpacked another 1 MiB. An idle node's pass is now a quarter of its window.
+
+One node and 8 million events, one run each, in seconds. Both machines' disks were busy, so only the differences count.
+
+| | backfill | its recompute | CPU time until idle |
+| --- | --- | --- | --- |
+| 14 cores, before | 12.7 | 1.5 | 45 |
+| with both changes | 13.0 | 0.3 | 46 |
+| 17 busy cores, before | 16.9 | 2.5 | 41 |
+| with both changes | 13.4 | 1.0 | 39 |
+
+The steps can change only the second column, and the passes only the first. That wait doesn't grow with the log, so it never mattered at full size. Nor do the two seconds in which a rollout's maps spread.
+
+## Beginning slowly
+
+Every node began at 2 MiB/s, whatever its size. With three nodes, that is 120,000 of a backfill's rows a second on each replica, before any review. It is the likely cause of [the first seconds' failures](bugs/s3-load-2-backfill-with-many-shards.md#what-is-left).
+The rate now begins at an eighth of that, and takes five seconds to get there. That makes a short backfill about three seconds longer.
+
+The scene of that bug failed no request in four runs with the change. **But nor did it in three runs without**, on cores of its own or busy ones. So the node's one window had probably ended it already.
+
+An import also couldn't slow down with many shards, since its chunks would have timed out after two minutes. A floor on the rate prevented that, by counting the queue and the offers that would jump it.
+All of that is deleted. An offer already gives up once its shard has taken nothing for a minute, so a chunk may wait far longer, and a sender outwaits a node that is busy with other chunks.

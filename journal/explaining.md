@@ -65,3 +65,18 @@ At 0.25 ms a read and 0.12 ms to search a page, 2.4 s become about 0.6. That is 
 With 50 million events, on cores that were several times oversubscribed, 26 calls for cards with 80 events took 0.11 to 0.36 s, with a median of 0.21. Starting the command was 0.05 s of that, and a key without events took 0.10.
 With 5 million, on cores of its own, ten calls took 0.14 to 0.20 s.
 With 50, the node's CPU time was 0.08 s a call: half in system calls, a fifth in unpacking, and a sixth in dating the events.
+
+## Three threads
+
+A key without events still took 0.05 s on the node. The last two minutes of the log have no index, and one thread unpacked all of them. Each event's block was then read and unpacked a second time, only to date it.
+Now twelve spans are searched side by side, the disk is given the next twelve meanwhile, and an event takes its date from the first reading. The two changes weren't timed apart; dating was 7% of the profile.
+
+One node with 50 million events, on busy cores. Ten cards had 111 to 165 events. Times are in seconds, with the median first.
+
+| | before | after |
+| --- | --- | --- |
+| the HTTP call, with the segments dropped from the page cache each time | 0.16; 0.12 to 0.36 | 0.13; 0.08 to 0.15 |
+| the same, cached | 0.12; 0.10 to 0.13 | 0.07; 0.06 to 0.08 |
+| the command, cached | 0.17; 0.14 to 0.20 | 0.15; 0.12 to 0.18 |
+
+Starting the program is now half of the command's time on such cores. An index in memory for the newest files wasn't built, since every write would pay for it.
