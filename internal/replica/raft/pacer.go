@@ -16,7 +16,7 @@ const (
 
 // A Pacer lets a node's groups send old entries one message at a time, and rests after each for as long as it took to
 // arrive. So catching up adds at most one message to any queue, and takes less of a network the busier it is.
-// Reading a message earns no rest: that job gives way to requests by itself, and is slowest just when the log grows fastest.
+// The network also rests while a message is read, so that time is taken off.
 type Pacer struct {
 	Host host.Host
 
@@ -27,9 +27,9 @@ type Pacer struct {
 
 // A turn lasts from reading a message until the receiver has it.
 type turn struct {
-	pacer       *Pacer
-	sentAt      time.Duration
-	sent, ended bool
+	pacer           *Pacer
+	beganAt, sentAt time.Duration
+	sent, ended     bool
 }
 
 // take calls send once the turns before it have ended.
@@ -48,7 +48,7 @@ func (p *Pacer) next() {
 	}
 	send := p.waiting[0]
 	p.waiting[0], p.waiting = nil, p.waiting[1:]
-	t := &turn{pacer: p}
+	t := &turn{pacer: p, beganAt: p.Host.Now()}
 	p.Host.After(longestTurn, t.end)
 	send(t)
 }
@@ -75,8 +75,9 @@ func (t *turn) end() {
 		t.ended = true
 		var rest time.Duration
 		if t.sent {
-			rest = min(h.Now()-t.sentAt, longestRest)
-			t.pacer.resize(rest)
+			reading, sending := t.sentAt-t.beganAt, h.Now()-t.sentAt
+			rest = max(min(sending, longestRest)-reading, 0)
+			t.pacer.resize(sending)
 		}
 		h.After(rest, t.pacer.next)
 	})

@@ -26,7 +26,7 @@ func TestTurnsComeOneAtATimeWithARestAsLongAsEach(t *testing.T) {
 	}
 }
 
-func TestASlowReadEarnsNoRest(t *testing.T) {
+func TestASlowReadIsRestEnough(t *testing.T) {
 	const reading, arriving = 80 * time.Millisecond, 10 * time.Millisecond
 	clock := simhost.New(1)
 	h := clock.NewHost()
@@ -40,7 +40,7 @@ func TestASlowReadEarnsNoRest(t *testing.T) {
 		})
 	}
 	clock.Run(time.Second)
-	if len(began) != 2 || (began[1]-began[0]).Round(arriving) != reading+2*arriving {
+	if len(began) != 2 || (began[1]-began[0]).Round(arriving) != reading+arriving {
 		t.Errorf("the turns began at %v", began)
 	}
 }
