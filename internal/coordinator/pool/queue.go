@@ -44,22 +44,28 @@ func (p *Pool) Submit(call *coordinator.Call) {
 		return
 	}
 	q.mu.Lock()
-	first := q.calls.Len() == 0
-	q.calls.Add(call)
-	if (!call.Write || q.calls.Len() >= ampleWrites) && q.readsDueAt < q.dueAt {
-		if !call.Write {
-			q.someRead = call
-		}
-		q.dueAt, first = q.readsDueAt, true
-	}
+	sooner := q.add(call)
 	if q.holding > 0 && q.calls.Len() < mostHeld && !q.closed {
-		if first {
+		if sooner {
 			p.setAlarm(longestHold)
 		}
 		q.mu.Unlock()
 		return
 	}
-	p.sendIfDueUnlocking(now, first)
+	p.sendIfDueUnlocking(now, sooner)
+}
+
+// add reports whether the call has made a flush due, or due sooner.
+func (q *queue) add(call *coordinator.Call) (sooner bool) {
+	q.calls.Add(call)
+	if !call.Write && q.someRead == nil {
+		q.someRead = call
+	}
+	if (!call.Write || q.calls.Len() >= ampleWrites) && q.readsDueAt < q.dueAt {
+		q.dueAt = q.readsDueAt
+		return true
+	}
+	return q.calls.Len() == 1
 }
 
 // Together runs submit, and lets all the calls that it submits share their frames. It must not wait for any of them.
@@ -190,10 +196,10 @@ func (q *queue) take(batch int) (calls []*coordinator.Call) {
 	for range count {
 		calls = append(calls, q.calls.TakeFirst())
 	}
-	if read := slices.Index(calls, q.someRead); read > 0 { // so that the reads' frame is counted first, and its cover lacks these writes
-		calls[0], calls[read] = calls[read], calls[0]
+	if read := slices.Index(calls, q.someRead); read >= 0 { // so that the reads' frame is counted first, and its cover lacks these writes
+		copy(calls[1:], calls[:read])
+		calls[0], q.someRead = q.someRead, nil
 	}
-	q.someRead = nil
 	return calls
 }
 
