@@ -12,3 +12,5 @@ func threadID() int        { return 1 }
 func Yield() { runtime.Gosched() }
 
 func shortenSlices() {}
+
+func rename(int, string) {}
