@@ -36,7 +36,7 @@ type ties struct {
 	// byThread has each thread's latest, since one may take a thread before another knows that it has left.
 	byThread map[int]*claim
 	reviews  int
-	shared   []int // nil without AllotCores
+	shared   []int // nil while no thread is confined
 }
 
 var tied = ties{byThread: map[int]*claim{}, some: make(chan struct{}, 1)}
@@ -67,6 +67,18 @@ func (ts *ties) move(c *claim, to int) (freed int, ready bool) {
 	delete(ts.byThread, from)
 	ts.keep(to, c)
 	return from, false
+}
+
+func (ts *ties) give(c *claim, cores []int) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if len(cores) == 0 {
+		return
+	}
+	c.own = cores
+	if ts.shared == nil {
+		ts.shared = ownCores()
+	}
 }
 
 func (ts *ties) keep(thread int, c *claim) {
