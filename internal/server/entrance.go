@@ -135,4 +135,7 @@ func (e *entrance) drain(delay time.Duration, giveUp func()) {
 func (e *entrance) close() {
 	e.port.close()
 	e.serving.Wait()
+	for _, line := range e.lines {
+		line.Close()
+	}
 }

@@ -10,6 +10,7 @@ import (
 type Vigil struct {
 	longest time.Duration
 	short   bool // the last wait was
+	turn    int  // among the chores
 }
 
 // leastVigilCores leave one for whoever is waited for.
@@ -30,17 +31,30 @@ func Polled() time.Duration { return time.Duration(polled.Load()) }
 
 // Wait returns once poll has reported true, or else after sleep.
 func (v *Vigil) Wait(poll func() bool, sleep func()) {
-	began := time.Now()
+	began, helped := time.Now(), time.Duration(0)
 	for v.short && time.Since(began) < v.longest {
 		if poll() {
-			polled.Add(int64(time.Since(began)))
+			polled.Add(int64(time.Since(began) - helped))
 			return
 		}
-		Yield() // a thread of the same class that wakes on this core would otherwise wait
+		helped += v.help()
 	}
 	if v.short {
-		polled.Add(int64(v.longest))
+		polled.Add(int64(max(v.longest-helped, 0)))
 	}
 	sleep()
 	v.short = time.Since(began) < 2*v.longest
+}
+
+// help takes a step of some chore, and returns how long that took.
+func (v *Vigil) help() time.Duration {
+	all, began := allChores(), time.Now()
+	for range all {
+		v.turn++
+		if all[v.turn%len(all)].Step() {
+			return time.Since(began)
+		}
+	}
+	Yield() // a thread of the same class that wakes on this core would otherwise wait
+	return 0
 }

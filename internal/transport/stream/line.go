@@ -1,8 +1,11 @@
 package stream
 
 import (
+	"slices"
+
 	"example.com/velocity/internal/platform/fifo"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/thread"
 )
 
 const (
@@ -14,18 +17,27 @@ const (
 
 // A Line spreads the writes of a thread's streams over several rounds. One sync ends dozens of calls, each reply is a system call,
 // and a read that came meanwhile would otherwise wait for them all. See journal/reads-among-writes.md.
+//
+// Those system calls are half of a front thread's work, so any thread that has nothing to do but poll makes some. See journal/shared-writes.md.
 type Line struct {
-	waiting fifo.Queue[*Stream]
-	task    host.Task
-	spreads int // for so many more writes
+	waiting  fifo.Queue[*Stream]
+	packed   fifo.Queue[*Stream] // those on the shelf, in its order
+	leaving  []*Stream           // those that have been taken from it, until their parcels are sent
+	shelf    *shelf
+	task     host.Task
+	withdraw func()
+	spreads  int // for so many more writes
 }
 
 // NewLine returns one for a thread.
-func NewLine(thread host.Rounds) *Line {
-	l := new(Line)
-	l.task = thread.NewLastTask(l.writeSome)
+func NewLine(owner host.Rounds) *Line {
+	l := &Line{shelf: new(shelf)}
+	l.task, l.withdraw = owner.NewLastTask(l.writeSome), thread.OfferChore(l.shelf)
 	return l
 }
+
+// Close ends other threads' help.
+func (l *Line) Close() { l.withdraw() }
 
 // WaitIn has the socket's output wait in a line, whenever the line's thread serves it. It comes before Serve.
 func (s *Socket) WaitIn(l *Line) { s.line = l }
@@ -53,17 +65,37 @@ func (s *Stream) flushInTurn() {
 }
 
 func (l *Line) writeSome() {
-	count := l.waiting.Len()
+	for range min(l.waiting.Len(), l.shelf.room()) {
+		s := l.waiting.TakeFirst()
+		s.inLine = false
+		if s.pack() {
+			l.shelf.add(s)
+			l.packed.Add(s)
+		} else {
+			s.endRound()
+		}
+	}
+	count := l.shelf.len()
 	if l.spreads > 0 {
 		count = min(max(count/writeShare, leastWrites), count)
 		l.spreads -= count
 	}
-	for range count {
-		s := l.waiting.TakeFirst()
-		s.inLine = false
-		s.endRound()
+	for ; count > 0 && l.shelf.Step(); count-- {
+		(*l.packed.At(0)).watcher.KeepCore()
 	}
-	if l.waiting.Len() > 0 {
+	l.unpackSent()
+	if l.waiting.Len()+l.packed.Len()+len(l.leaving) > 0 {
 		l.task.Wake()
 	}
+}
+
+// unpackSent goes on with the streams that have left the shelf. A thread that is slow to send one holds up no other.
+func (l *Line) unpackSent() {
+	for l.packed.Len() > l.shelf.len() {
+		l.leaving = append(l.leaving, l.packed.TakeFirst())
+	}
+	l.leaving = slices.DeleteFunc(l.leaving, func(s *Stream) bool {
+		s.endRound()
+		return s.parcel.data == nil
+	})
 }

@@ -25,8 +25,10 @@ type Socket struct {
 
 	fd       descriptor.Socket
 	readable bool
-	sending  []byte // what is left of the backlog's last chunk to be taken
-	backlog  Backlog
+
+	output  sync.Mutex // comes after mu, and is apart so that reading doesn't wait for another thread's write
+	sending []byte     // what is left of the backlog's last chunk to be taken
+	backlog Backlog
 }
 
 // NewSocket wraps a connection.
@@ -41,7 +43,7 @@ func (s *Socket) Read(b []byte) (int, error) {
 		s.mu.Unlock()
 		return conn.Read(b)
 	}
-	defer s.mu.Unlock()
+	s.mu.Unlock()
 	if !s.readable {
 		return 0, errDrained
 	}
@@ -60,7 +62,9 @@ func (s *Socket) Write(b []byte) (int, error) {
 		s.mu.Unlock()
 		return conn.Write(b)
 	}
-	defer s.mu.Unlock()
+	s.output.Lock()
+	defer s.output.Unlock()
+	s.mu.Unlock()
 	rest := b
 	if s.unsentLocked() == 0 {
 		sent, err := s.fd.Send(b)
@@ -75,8 +79,8 @@ func (s *Socket) Write(b []byte) (int, error) {
 
 // catchUp writes some of what was kept.
 func (s *Socket) catchUp() (sent int, err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.output.Lock()
+	defer s.output.Unlock()
 	if len(s.sending) == 0 {
 		s.sending = s.backlog.Take()
 	}
@@ -89,8 +93,8 @@ func (s *Socket) catchUp() (sent int, err error) {
 }
 
 func (s *Socket) unsent() int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.output.Lock()
+	defer s.output.Unlock()
 	return s.unsentLocked()
 }
 
@@ -119,6 +123,8 @@ func (s *Socket) attach(stream *Stream, start func()) (err error) {
 func (s *Socket) detach() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.output.Lock()
+	defer s.output.Unlock()
 	s.stream, s.sending, s.backlog = nil, nil, Backlog{}
 	_ = s.fd.Close()
 }
@@ -127,6 +133,8 @@ func (s *Socket) detach() {
 func (s *Socket) restore() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.output.Lock()
+	defer s.output.Unlock()
 	s.stream = nil
 	if s.closed {
 		return errors.Join(net.ErrClosed, s.fd.Close())

@@ -59,6 +59,7 @@ type Stream struct {
 	flush   host.Task
 	line    *Line // may be nil
 	inLine  bool
+	parcel  parcel
 
 	input    []byte // what the handler has left
 	output   []byte
@@ -130,7 +131,13 @@ func (s *Stream) Write(data []byte) {
 }
 
 // Unsent returns how many bytes the kernel has yet to take.
-func (s *Stream) Unsent() int { return len(s.output) + s.kept }
+func (s *Stream) Unsent() int {
+	unsent := len(s.output) + s.kept
+	if s.parcel.data != nil {
+		unsent += len(*s.parcel.data)
+	}
+	return unsent
+}
 
 // WhenSent calls f once, at the end of the first round that leaves nothing unsent, unless the stream ends first.
 // It replaces any earlier function.
@@ -255,10 +262,10 @@ func (s *Stream) deliver(input []byte) {
 }
 
 func (s *Stream) endRound() {
-	if s.ended {
+	s.watcher.KeepCore()
+	if s.ended || !s.unpack() { // its line comes back once the parcel is sent
 		return
 	}
-	s.watcher.KeepCore()
 	if s.err == nil {
 		s.Fail(s.write())
 	}
@@ -302,12 +309,16 @@ func (s *Stream) write() error {
 		s.Footprints.Writing.Fetch()
 		_, err = s.text.Write(s.output)
 	}
-	if s.lent != nil && cap(s.output) <= keptBuffer {
-		*s.lent = s.output[:0]
-		outputs.Put(s.lent)
-	}
+	giveBack(s.lent, s.output)
 	s.output, s.lent, s.kept = nil, nil, s.socket.unsent()
 	return err
+}
+
+func giveBack(lent *[]byte, output []byte) {
+	if lent != nil && cap(output) <= keptBuffer {
+		*lent = output[:0]
+		outputs.Put(lent)
+	}
 }
 
 func (s *Stream) await(wanted interest) {
