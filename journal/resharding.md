@@ -52,6 +52,17 @@ The design asked that a returning range's former rows neither count nor hide a c
 `sim.AKeyThatComesBackHasAllThatHappenedMeanwhile` has a key return after another event, an earlier copy, an erasure, a backfill and expiry, and all passed as the code stood.
 Pruning stays unbuilt. A record's key doesn't show its range, so it would take a rewrite of the log and a recount on every giver, to free a disk at most one retention sooner.
 
+**Expiry bounds it already, and pruning would free little.** What a giver has given away gets no more rows, so its disk never passes what it would have been without the move.
+Most of that disk is whole events, which stay at their home whoever has their keys. By [the sizes of an event](pruning.md#what-an-event-takes) and of a key, this is what pruning could free, by arithmetic:
+
+| move | guests, of the giver's disk | records | the share of its keys that go | freed |
+| --- | --- | --- | --- | --- |
+| 1 to 2 shards | none | 3% | a half | 1.5% |
+| 3 to 4 | 8% | 3% | a quarter | 3% |
+| 10 to 20 | 12% | 3% | a half | 8% |
+
+To relieve a full disk at once, homes would have to move.
+
 **Ids are never used again.** A node that was down could bring back the folder and write-ahead records of an earlier shard of that number. There are 65,535, and the witness's slots are shared modulo 4,095.
 
 ## The table
