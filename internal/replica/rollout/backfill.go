@@ -181,15 +181,15 @@ func (r *Rollout) startPass(p *replayer, end uint64) {
 		maxBytes: min(len(layout.Shards)*delivery.ImportStep, r.window()/4), step: r.node.OfferSize(), rows: rowsByKind{{}, {}},
 	}
 	priority := r.node.BulkPriority()
+	if priority == host.Pressing { // no request waits, and a scan unpacks blocks side by side only once it is under way
+		next.maxBytes = r.window() / 4
+	}
 	next.giving = r.giving()
 	if next.giving != nil {
 		next.readFrom = min(next.readFrom, next.giving.oldest())
 		next.step = delivery.BulkStep(r.Counters.Memory())
 		if next.giving.retires || r.Defs.Routing.WritesTwice() { // the taker's requests wait behind each offer
 			next.step /= delivery.OldCopyCost
-		}
-		if priority == host.Pressing { // no request waits, and a scan unpacks blocks side by side only once it is under way
-			next.maxBytes = r.window() / 4
 		}
 	}
 	open, first, began := r.Files, !p.begun, r.Host.Now()
