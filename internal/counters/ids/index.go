@@ -12,7 +12,6 @@ import (
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/offheap"
-	"example.com/velocity/internal/platform/prefetch"
 )
 
 // An Index is not safe for concurrent use.
@@ -77,16 +76,14 @@ func (x *Index) Check(dst []Verdict, b *Batch, rules *record.Rules, asOf int64) 
 
 func (x *Index) judgeAll(dst []Verdict, q question) []Verdict {
 	for at := 0; at < len(q.batch.Rows); {
-		var lines prefetch.List
 		count := 0
 		for ; count < rowsTogether && at < len(q.batch.Rows); count++ {
 			row := &x.scratch.rows[count]
 			row.size, _ = row.Decode(q.batch.Rows[at:])
 			row.at, at = at, at+row.size
-			x.table.prefetch(&lines, row.Event.Copy.ID())
 			x.scratch.probes[count] = Probe{ID: row.Event.Copy.ID(), Need: NeedOf(q.rules, &row.Row)}
 		}
-		lines.Issue()
+		x.table.prefetch(x.scratch.probes[:count])
 		if q.adds {
 			x.older.Probe(x.scratch.probes[:count])
 		}

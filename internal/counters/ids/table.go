@@ -58,10 +58,19 @@ func (t *table) position(s slot) (position uint64, held bool) {
 	return position, position <= t.end
 }
 
-func (t *table) prefetch(lines *prefetch.List, id event.Hash) {
-	if p := t.partOf(id); p.slots != nil {
-		lines.Write(prefetch.Address(&p.slots[p.home(fingerprint(id))]))
+// prefetch asks for some ids' parts, which another core may have changed, and then for their slots.
+func (t *table) prefetch(ids []Probe) {
+	var lines prefetch.List
+	for i := range ids {
+		lines.Write(prefetch.Address(t.partOf(ids[i].ID)))
 	}
+	lines.Issue()
+	for i := range ids {
+		if p := t.partOf(ids[i].ID); p.slots != nil {
+			lines.Write(prefetch.Address(&p.slots[p.home(fingerprint(ids[i].ID))]))
+		}
+	}
+	lines.Issue()
 }
 
 // find appends the slots that may be the id's, and returns a free one for take. They are valid until the next find.
