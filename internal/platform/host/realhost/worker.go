@@ -85,7 +85,7 @@ func (w *workers) run(number int) {
 func (w *workers) work(number int, own *tenancy) {
 	began := w.now()
 	wokeAt, freeSince := began, began
-	for i := number; w.hasWork() && !w.stopped.Load(); i = (i + 1) % len(w.shares) {
+	for i := number; w.hasWork() && !w.stopped.Load(); i = w.after(i, number) {
 		s := &w.shares[i]
 		if !s.waits() || w.isAnothers(i, number) && w.now()-freeSince < leftFor || s.taken.Swap(true) {
 			continue
@@ -108,10 +108,27 @@ func (w *workers) work(number int, own *tenancy) {
 	}
 }
 
-// isAnothers reports that a share's usual thread is awake, and isn't this one. That of host.BesideWorkers has none.
+// usualThread divides the shares among the threads on duty. The last of those also has that of host.BesideWorkers.
+func (w *workers) usualThread(share int) int {
+	if share == len(w.bells) {
+		return len(w.onDuty()) - 1
+	}
+	return share % len(w.onDuty())
+}
+
+// isAnothers reports that a share's usual thread is awake, and isn't this one.
 func (w *workers) isAnothers(share, number int) bool {
-	usual := share % len(w.onDuty())
-	return share < len(w.bells) && usual != number && !w.bells[usual].Asleep()
+	usual := w.usualThread(share)
+	return usual != number && !w.bells[usual].Asleep()
+}
+
+// after returns the share that a thread looks at next. All wait for that of host.BesideWorkers, so its usual thread
+// keeps to it while at least two others are on duty.
+func (w *workers) after(share, number int) int {
+	if beside := len(w.bells); number > 1 && number == w.usualThread(beside) && w.shares[beside].waits() {
+		return beside
+	}
+	return (share + 1) % len(w.shares)
 }
 
 func (w *workers) onDuty() []*thread.Bell { return w.bells[:min(w.duty.count(), len(w.bells))] }
