@@ -29,32 +29,38 @@ var polled atomic.Int64
 // Polled returns how long the process's threads have polled with nothing to do.
 func Polled() time.Duration { return time.Duration(polled.Load()) }
 
-// Wait returns once poll has reported true, or else after sleep.
+// Wait returns once poll has reported true, or else after sleep. It does chores meanwhile, and doesn't sleep while there are any.
 func (v *Vigil) Wait(poll func() bool, sleep func()) {
-	began, helped := time.Now(), time.Duration(0)
-	for v.short && time.Since(began) < v.longest {
+	v.short = v.short || v.longest > 0 && v.help()
+	began := time.Now()
+	for idle := time.Duration(0); v.short && idle < v.longest; idle = time.Since(began) {
 		if poll() {
-			polled.Add(int64(time.Since(began) - helped))
+			polled.Add(int64(time.Since(began)))
 			return
 		}
-		helped += v.help()
+		helped := v.help()
+		if helped {
+			polled.Add(int64(idle))
+			began = time.Now()
+		} else {
+			Yield() // a thread of the same class that wakes on this core would otherwise wait
+		}
 	}
 	if v.short {
-		polled.Add(int64(max(v.longest-helped, 0)))
+		polled.Add(int64(v.longest))
 	}
 	sleep()
 	v.short = time.Since(began) < 2*v.longest
 }
 
-// help takes a step of some chore, and returns how long that took.
-func (v *Vigil) help() time.Duration {
-	all, began := allChores(), time.Now()
+// help takes a step of some chore, and reports whether there was one.
+func (v *Vigil) help() bool {
+	all := allChores()
 	for range all {
 		v.turn++
 		if all[v.turn%len(all)].Step() {
-			return time.Since(began)
+			return true
 		}
 	}
-	Yield() // a thread of the same class that wakes on this core would otherwise wait
-	return 0
+	return false
 }

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A round writes to leastWrites of the streams in a line, or to a share of them if that is more.
+	// While there are reads, a round writes to leastWrites of the streams in a line, or to a share of them if that is more.
 	leastWrites, writeShare = 3, 8
 	// That delays the rest, so it goes on only for so many writes after a stream was hurried.
 	spreadWrites = 256
@@ -65,6 +65,7 @@ func (s *Stream) flushInTurn() {
 }
 
 func (l *Line) writeSome() {
+	count := max(l.shelf.len(), leastWrites) // other threads have had a round for those
 	for range min(l.waiting.Len(), l.shelf.room()) {
 		s := l.waiting.TakeFirst()
 		s.inLine = false
@@ -75,9 +76,9 @@ func (l *Line) writeSome() {
 			s.endRound()
 		}
 	}
-	count := l.shelf.len()
 	if l.spreads > 0 {
-		count = min(max(count/writeShare, leastWrites), count)
+		all := l.shelf.len() + l.waiting.Len()
+		count = min(max(all/writeShare, leastWrites), all)
 		l.spreads -= count
 	}
 	for ; count > 0 && l.shelf.Step(); count-- {
