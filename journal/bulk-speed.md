@@ -96,3 +96,12 @@ The scene of that bug failed no request in four runs with the change. **But nor 
 
 An import also couldn't slow down with many shards, since its chunks would have timed out after two minutes. A floor on the rate prevented that, by counting the queue and the offers that would jump it.
 All of that is deleted. An offer already gives up once its shard has taken nothing for a minute, so a chunk may wait far longer, and a sender outwaits a node that is busy with other chunks.
+
+Three nodes with 20 shards then shared two busy cores, with an import for 40 s:
+
+| requests a second | before | after |
+| --- | --- | --- |
+| 1,500 | all `ok`; the worst second's p99 was 475 ms; 13,900 rows/s | all `ok`; 226 ms; 7,100 rows/s |
+| 5,000, which those cores could barely serve alone | 51% not stored | 54% not stored |
+
+So it doesn't help cores that are full already, and that stays a known issue.

@@ -90,3 +90,20 @@ Afterwards, on a quiet host, the list was in effect after 10 s and off the disks
 **But before that, 0.3% of the run's answers weren't `ok`**, and its p99 was 59 ms. Their reasons weren't recorded, and the earlier run had none, so a change in between may have caused it. That is open.
 
 With 50 million events that had just been imported, on starved cores, the list wasn't in effect after 130 s. The searches go by when rows were logged, so they read that whole log.
+
+## Other keys, again
+
+We couldn't get the quiet host back to reproduce that 0.3%, and on starved cores the p99 is 4 to 50 ms before an erasure begins. So these come from timelines, profiles and the simulator.
+
+| found | how | change |
+| --- | --- | --- |
+| A leader waited for its peers only a second, and twice its own search. But a search on crowded cores gets a twentieth of one. A peer that hadn't finished flagged every `distinct` count | `sim.ALongListNeverFlagsAnotherKey` fails with slow followers | It waits twenty times its own |
+| The search began with the list's first batch, so the log was searched two or three times | The timeline had 2 batches logged, and 11 more three seconds later | A full batch means that another may follow, so the search waits up to a second for it |
+| The command's search for missed events read the last 70 s of the log in the same lane of the disk as the log's writes, and hashed every row | Reading the code. A list has too many keys for the index | It takes the stream's lane, and first looks at the rows' times |
+| Until the amendment ended, every key of every request left the plain path, to find that it wasn't concerned | 0.36 s of the workers' 1.45, where they took 0.90 before the erasure | The router decides that once. It is now 0.07 s of 1.16, against 0.83 |
+
+With the first three, one node at 169,000 events/s had the list in effect after 5.1 s, in place of 7.4. Every answer was `ok` in both runs. Their p99s were 7.4 and 6.7 ms with a core stolen, which shows nothing.
+The first could explain the flags, and the third the delay. Neither is proven to be what happened. With 50 million events and no load, the list took 77 s, of which 35 were CPU time.
+
+**Wrong guesses.** That replicas decline writes while each batch spreads: on three nodes at 10,000 events/s, none was declined.
+And that an amendment begins with the first batch that is logged: it waits for a save, and the next batch comes sooner. Its test passed without the change, so we took that out.

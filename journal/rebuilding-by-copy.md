@@ -64,3 +64,8 @@ Ending that needs a replica that votes with only the log's end, and fills in the
 A restart read its runs' filters before it followed the log, which is about 7 GB at full size. It now only sets their memory aside, and reads them beside its other work, newest first. A run whose filter hasn't come may have any key.
 So folds and cold keys read in vain meanwhile, and `/readyz` waits. Reading a filter when it is first asked wasn't built, since a worker would then wait for hundreds of megabytes.
 Damage in a filter is now found a moment after the opening. The block indexes are still read first, since no record can be found without them.
+
+## Reusing the lender's buffers
+
+We tried freeing a chunk's buffer once its message had been encoded. The simulator refused that at once: a message may never change after it is sent, and it checks by encoding each again later.
+That rule is worth more than the garbage, so the change was dropped.

@@ -1,6 +1,6 @@
 # With many shards on few cores, a backfill left live events `unknown`
 
-**Found** by a tester, on real processes. It was a regression since fcd9a36. No count was seen to be wrong. **Fixed, but for [its first seconds](#what-is-left).**
+**Found** by a tester, on real processes. It was a regression since fcd9a36. No count was seen to be wrong. **Fixed.**
 
 **How it showed.** Three nodes with `--memory 512MiB --cores 2` share three cores, and have 20 shards, as an upgraded cluster does. They hold 150,000 imported events.
 While `features apply` adds two features, 30 events a second come with the default timeout. About a quarter were `unknown`, with `stale` values (`no_majority`), though nothing had failed.
@@ -49,3 +49,5 @@ The last was the test of the known bug. The simulator starves no cores, so it sh
 
 The failures after the fix all came in the third and fourth second, when every shard takes its first rows at once. Two of four further runs of 6 s left 3 of 180 `unknown`, and two of fcd9a36 left none.
 The loops' rounds then last 150 to 390 ms, and a request needs several. The likely cause is that the bound on rows in bulk is each replica's, so a node takes 20 times as much at once. That isn't established.
+
+Those failures no longer show, in seven runs. [A node now has one window, and begins slowly](../bulk-speed.md#beginning-slowly).
