@@ -15,7 +15,6 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl/plain"
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 
-	"example.com/velocity/client"
 	"example.com/velocity/internal/ops/consume"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/history/importer"
@@ -83,7 +82,7 @@ func (c *consumeCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	o.Live, o.Old = client.Over(connections, nil), importer.NewLoader(history, connections.Hasher(), view.Map)
+	o.Live, o.Old = connections, importer.NewLoader(history, connections.Hasher(), view.Map)
 	defer o.Live.Close()
 	o.LiveFor = time.Duration(view.Map.Features.IDMemory) * time.Millisecond
 	return consume.Run(ctx, o)

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/velocity/client"
+	"example.com/velocity/internal/coordinator/pool"
 	"example.com/velocity/internal/ops/history/importer"
 )
 
@@ -28,7 +29,7 @@ const (
 // Options describe one consumer.
 type Options struct {
 	Kafka
-	Live *client.Client
+	Live *pool.Pool
 	Old  *importer.Loader
 	// LiveFor is the greatest age of a live event.
 	LiveFor time.Duration
@@ -64,7 +65,8 @@ func Run(ctx context.Context, o Options) error {
 	unstored, ordered := make(chan *batch), make(chan *batch, 2*workers)
 	group.Go(func() error { return poll(polling, k, unstored, ordered) })
 	for range workers {
-		group.Go(func() error { return (&worker{Options: &o, kafka: k}).run(working, unstored) })
+		w := &worker{Options: &o, kafka: k, client: client.Over(o.Live.NewBatcher(), nil)}
+		group.Go(func() error { return w.run(working, unstored) })
 	}
 	group.Go(func() error { return markInOrder(working, k, ordered) })
 	group.Go(func() error {

@@ -26,7 +26,8 @@ const (
 // A worker stores one batch at a time, and reuses its memory.
 type worker struct {
 	*Options
-	kafka *connection
+	kafka  *connection
+	client *client.Client
 
 	decoder jsonbody.Decoder
 	items   []*item
@@ -127,7 +128,7 @@ func (w *worker) try(ctx context.Context, items []*item) (pending []*item) {
 func (w *worker) recordLive(ctx context.Context, items []*item) (pending []*item) {
 	w.waiting.Store(int64(len(items)) + 1)
 	for some := range slices.Chunk(items, callsTogether) {
-		w.Live.Together(func() { w.start(some) })
+		w.client.Together(func() { w.start(some) })
 	}
 	w.takeReply(nil)
 	select {
@@ -140,7 +141,7 @@ func (w *worker) recordLive(ctx context.Context, items []*item) (pending []*item
 
 func (w *worker) start(items []*item) {
 	for _, it := range items {
-		if err := w.Live.StartRecord(&it.call, &it.event); err != nil {
+		if err := w.client.StartRecord(&it.call, &it.event); err != nil {
 			it.call.Reply = client.Reply{Mistake: err}
 			w.takeReply(nil)
 		}

@@ -1,0 +1,59 @@
+package pool
+
+import (
+	"sync"
+
+	"example.com/velocity/internal/coordinator"
+)
+
+// A Batcher is one goroutine's way into a client's pool. Its Together takes the queue's lock once for all its calls.
+// Goroutines that take it for every call manage only 400,000 a second between them. See journal/kafka.md.
+type Batcher struct {
+	*Pool
+
+	mu        sync.Mutex // a call that is checked again is submitted by another goroutine
+	gathering bool
+	calls     []*coordinator.Call
+}
+
+// NewBatcher returns one that needs no closing.
+func (p *Pool) NewBatcher() *Batcher { return &Batcher{Pool: p} }
+
+// Submit is Pool.Submit.
+func (b *Batcher) Submit(call *coordinator.Call) {
+	if call.Map.Provisional() || !b.gather(call) {
+		b.Pool.Submit(call)
+	}
+}
+
+func (b *Batcher) gather(call *coordinator.Call) (gathered bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.gathering {
+		call.Begin(b.host)
+		b.calls = append(b.calls, call)
+	}
+	return b.gathering
+}
+
+// Together runs submit, and then sends the calls that it has submitted.
+func (b *Batcher) Together(submit func()) {
+	b.setGathering(true)
+	submit()
+	b.setGathering(false)
+
+	now := b.host.Now()
+	b.queue.mu.Lock()
+	for _, call := range b.calls {
+		b.queue.calls.Add(call)
+	}
+	b.sendUnlocking(nil, now)
+	clear(b.calls)
+	b.calls = b.calls[:0]
+}
+
+func (b *Batcher) setGathering(gathering bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.gathering = gathering
+}
