@@ -58,7 +58,11 @@ type Gate[C any] struct {
 type Group struct {
 	waiting atomic.Int64
 	others  atomic.Int32
+	extra   atomic.Int32 // windows
 }
+
+// Widen gives the caller some times the usual windows.
+func (g *Group) Widen(times int) { g.extra.Store(int32(times - 1)) }
 
 // SetBusy says how many of the gates are in use. At first one is.
 func (g *Group) SetBusy(gates int) { g.others.Store(int32(gates - 1)) }
@@ -72,7 +76,8 @@ func New[C any](owner Owner[C], h host.Host, tick func(), group *Group) *Gate[C]
 func (g *Gate[C]) SetShardsPerNode(shards int) { g.shardsPerNode = shards }
 
 func (g *Gate[C]) usualWindow() int {
-	return max(usualWindow*shardsPerCall/max(g.shardsPerNode, shardsPerCall)/int(1+g.group.others.Load()), leastWindow)
+	whole := usualWindow * int(1+g.group.extra.Load())
+	return max(whole*shardsPerCall/max(g.shardsPerNode, shardsPerCall)/int(1+g.group.others.Load()), leastWindow)
 }
 
 // Flow returns a route's.

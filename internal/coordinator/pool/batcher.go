@@ -19,6 +19,9 @@ type Batcher struct {
 // NewBatcher returns one that needs no closing.
 func (p *Pool) NewBatcher() *Batcher { return &Batcher{Pool: p} }
 
+// Widen lets some times the usual number of calls be in flight. When the cluster is busy, other callers wait behind them.
+func (p *Pool) Widen(times int) { p.gates.Widen(times) }
+
 // Submit is Pool.Submit.
 func (b *Batcher) Submit(call *coordinator.Call) {
 	if call.Map.Provisional() || !b.gather(call) {

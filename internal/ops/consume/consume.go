@@ -22,6 +22,8 @@ import (
 const (
 	batchRecords = 2048
 	workers      = 16
+	// One usual window of calls in flight leaves nodes idle. Many would make scorers wait. See journal/kafka.md.
+	windows = 2
 	// finishWithin is how long a consumer that is told to stop waits for the records that it has begun.
 	finishWithin = 5 * time.Second
 )
@@ -52,6 +54,7 @@ func Run(ctx context.Context, o Options) error {
 		return err
 	}
 	defer k.close()
+	o.Live.Widen(windows)
 	finishing, giveUp := context.WithCancel(context.WithoutCancel(ctx))
 	defer giveUp()
 	group, working := errgroup.WithContext(finishing)
