@@ -28,7 +28,7 @@ when the round began, and other names are testers' finds. The decisions behind t
 | storage | [the write-ahead log](write-ahead-log.md), [the shard log](shard-log.md), [segments](segments.md), [pruning](pruning.md), [tombstones](tombstones.md), [rebuilding by copy](rebuilding-by-copy.md), [the memory limit](memory-limit.md) |
 | faults | [recovery](recovery.md), [founding](founding.md), [lost disks](lost-disks.md), [two killed nodes of three](restarted-majority.md), [bad RAM](bad-ram.md), [accepted risks](accepted-risks.md), [a node's death](node-death.md), [what belongs](what-belongs.md), [comparing replicas](comparing-replicas.md) |
 | growth | [placement](placement.md), [handing over a seat](handover.md), [resharding](resharding.md), [scaling on separate machines](scaling.md), [a replica's stages](replica-stages.md) |
-| history | [import and export](import-export.md), [import speed](import-speed.md), [imports and backfills again](bulk-speed.md), [reading values](reading-values.md), [gaps](gaps.md), [backups](backups.md), [the standby](standby.md), [Kafka](kafka.md), [backtests](backtest.md), [filters and replies](filters-and-replies.md), [resets](resets.md) |
+| history | [import and export](import-export.md), [import speed](import-speed.md), [imports and backfills again](bulk-speed.md), [reading values](reading-values.md), [gaps](gaps.md), [backups](backups.md), [the standby](standby.md), [Kafka](kafka.md), [the cost of each kind](kinds-speed.md), [backtests](backtest.md), [filters and replies](filters-and-replies.md), [resets](resets.md) |
 | operators | [changing features](changing-features.md), [regrouping](regrouping.md), [erasure](erasure.md), [erasing by key](erasing-by-key.md), [explaining](explaining.md), [the status page](status-page.md), [the busiest keys](busiest-keys.md) |
 | checks | [the simulator](simulator.md), [the fault test](fault-test.md), [the load checker](load-checker.md), [many callers](many-callers-load.md), [an aged cluster](aged-state.md), [checking 0.4](checking-0.4.md), [the independent check](independent-check.md), [separate machines](separate-machines.md), [tidying safely](upkeep.md) |
 

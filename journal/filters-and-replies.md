@@ -70,4 +70,4 @@ The model took the earliest copy's amount and time, and the product takes those 
 The fix isn't built. A verdict would carry the earliest copy of each unseen feature, as it does for `exclude_current`, and the worker would load that copy's member. The checkers that accept today's reply must change with it.
 
 The same kinds were timed in backtests of 200,000 rows: on many keys, on one, on one with events up to a day late, and on one with many differing copies.
-With up to 10,080 buckets, a row took 4.5 to 12.6 µs of CPU on busy cores, against 4.7 to 6.7 for a plain count. So nothing stood out to be fixed.
+With up to 10,080 buckets, a row took 4.5 to 12.6 µs of CPU on busy cores, against 4.7 to 6.7 for a plain count. Nothing stood out until they were [timed on a cluster](kinds-speed.md).

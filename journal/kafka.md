@@ -18,7 +18,7 @@ Only `kfake` has been tried, and no real broker.
 
 Recent events go as live calls, and only old ones as an import. Importing all would leave one path and may cost less, but beside live traffic a node starts an import at 13,000 events a second, so the lag could grow without end.
 
-The target of 500,000 events a second is **missed**. On quiet cores, `BenchmarkBacklog` stored 187,000 and 199,000 a second in three nodes of three cores each, with every checked count right. The nodes were the limit there.
+The target of 500,000 events a second was long missed. On quiet cores, `BenchmarkBacklog` stored 187,000 and 199,000 a second in three nodes of three cores each, with every checked count right. The nodes were the limit there.
 The best single run on a busy machine, whose nodes weren't confined, was 297,000.
 
 With nodes of six cores on a quiet machine, two runs of 8 million events both gave 399,000. The time includes joining the group, and ends at a commit, of which there is one a second.
@@ -46,6 +46,27 @@ These are single runs of 2.5 million events, on nodes of three cores, while the 
 | imports of 8,192 | 155,000 | 7.6 |
 
 Live calls stayed all the same. Imports are that fast only while no scorer calls, which is never so in production, and they can't tell a replay of an erased event that has no time.
-The next thing to try is a live write that asks for no values, which needs a new kind of frame.
+We then meant to try a live write that asks for no values, which needs a new kind of frame.
 
 Calls now start together, 256 at a time. Submitting fell from about a fifth of the consumer's profile to under a tenth. Its gain in rate wasn't timed by itself.
+
+## The real limit was a lock
+
+All of the above looked at CPU time, and that was the mistake. At 390,000 events a second the consumer used four of its eight cores, and no thread of the node was busy for over 70% of the time.
+One node gave the same rate as three had. At 10 µs an event, the consumer's cores allow 800,000. A node's three workers, at about 4 µs, allow 750,000.
+
+These are single runs into one node of six cores, with the consumer and `kfake` on eight others, while the host withheld some CPU. They give the usual second, without the start and the last commit.
+
+| guess | trial | thousands of events a second |
+| --- | --- | --- |
+| | as it was, in four runs | 380 to 400 |
+| `kfake`, or the one goroutine that polls | decode the records, and send nothing | 2,200 |
+| too few calls in flight | 8,192 and 16,384 in place of 2,048 | 390 to 400 |
+| the values | imports of 2,048, which have none | 310 to 400, at 4.3 µs |
+| **the pool's lock** | each worker takes it once for 256 calls | 420 to 600, at 8.4 µs |
+| and the collector | `GOGC=400` | 480 to 620 |
+| and too many lanes | two in place of four | 400 to 550 |
+| and too few calls in flight | 8,192 | 630 to 680 |
+
+A count of where the workers were found it. Fifteen of the sixteen had a batch, about one waited for replies, and hardly a call waited for room. So the rest were asleep on the lock of the pool's queue, which a CPU profile doesn't show.
+`Together` shares frames, but still takes that lock for every call. Each worker now has a `pool.Batcher`. So writes without values were never needed.

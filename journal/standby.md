@@ -79,7 +79,30 @@ On a quiet machine, with the backup in a folder in RAM, and no change to how the
 | `BenchmarkFollowing`, two runs of 15 s | 6 | p99 was 1.43 and 1.52 ms alone, and 1.41 and 1.42 followed |
 
 So the age is under 5 s with almost no margin. Imports had also become faster meanwhile, so the quiet cores aren't the only difference from 9.4 s.
-A restore loads one round before it looks for the next, and overlapping those is the next thing to try.
+
+### Where the 4.9 s went
+
+We timed each step of a restore, on a standby of three nodes under a light load.
+
+| part of the greatest age | seconds |
+| --- | --- |
+| the allowance for clocks | 1 |
+| the time between two rounds | 1 |
+| writing a round, and noticing it | 0.2 to 0.5 |
+| waiting for a majority to say that it has saved the events | 0.2 to 0.3 |
+| changing the map, and proving that | 0.35 |
+
+That makes 2.8 s. The last two wait for replicas' beats, and the standby's workers are idle meanwhile. At the peak they cost more than they seem to, since the next pass has that much more to load.
+If loading keeps a standby busy for a share *u* of the time, a pass lasts 0.6 / (1 − *u*) seconds, and the age has two passes in it. A node of four cores has one worker, so *u* is about two thirds, and two passes take 3.6 s.
+That is arithmetic which fits the 4.9 s. We couldn't trace the peak itself, since the source collapsed on the cores that were free.
+
+| option | verdict |
+| --- | --- |
+| Ask for beats at once when something waits | It would speed up every change of the map. But it changes membership's traffic, for the sake of one command. Not built |
+| Load parts ahead, and keep passes in turn | A pass would still wait for the newest round. On paper 3.1 s. Not built |
+| **Let up to four passes load side by side, and end in order** | Chosen. They overlap only on a standby, and only while no role, feature or gap has changed on either side. Erasures are still applied before the next pass begins |
+| A round every 0.5 s | Twice the files for a quiet cluster, which has 5 million already |
+| **The same, only after a round of 30,000 events** | Chosen. Such rounds fill parts anyway |
 
 ## What is left
 
