@@ -179,9 +179,10 @@ func (m *Member) YieldLead(toAny bool) {
 }
 
 // ProposeInTurn has a leader propose a change of the state. Changing reports true until that is applied.
-func (m *Member) ProposeInTurn(data []byte) {
-	m.self.Group.Propose(data)
+func (m *Member) ProposeInTurn(data []byte) (proposed bool) {
+	_, proposed = m.self.Group.Propose(data)
 	m.seating.proposed()
+	return proposed
 }
 
 // Changing reports that the state may yet change by something that this leader, or an earlier one, has proposed.

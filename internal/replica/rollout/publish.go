@@ -57,7 +57,15 @@ func (r *Rollout) publish(kind byte, version uint64, document []byte) {
 	r.leader.ProposeInTurn(append(entry.Encode(kind, version), document...))
 }
 
+// pleadIfDue first commits an entry. A leader that has been replaced, and doesn't know it, would otherwise go by an outdated log.
 func (r *Rollout) pleadIfDue(plea cluster.Plea) {
+	if r.checkedFor != plea.Version {
+		proposed := r.leader.ProposeInTurn(nil)
+		if proposed {
+			r.checkedFor = plea.Version
+		}
+		return
+	}
 	if now := r.Host.Now(); now-r.pleadedAt >= reportEvery {
 		r.pleadedAt = now
 		r.Node.Plead(plea)

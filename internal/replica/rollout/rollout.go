@@ -42,6 +42,8 @@ type Rollout struct {
 
 	replayer *replayer
 
+	checkedFor uint32 // the latest definitions for which it has proposed an empty entry, to see that it still leads
+
 	// Its reports:
 	version    uint32 // of the definitions that it reports
 	appliedBy  uint64 // an entry at or after theirs
@@ -59,7 +61,7 @@ type Rollout struct {
 // A Leader proposes changes of the logged state one at a time, as a membership.Member does.
 type Leader interface {
 	Changing() bool
-	ProposeInTurn(data []byte)
+	ProposeInTurn(data []byte) (proposed bool)
 }
 
 // A Replica says how far its other parts have come.

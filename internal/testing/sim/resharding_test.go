@@ -222,6 +222,24 @@ func TestAnAttemptThatOnlyItsTakerStoredPassesNoLimit(t *testing.T) {
 	undo()
 }
 
+// It still takes itself for the leader when it gets the map, and its log is from before the keys moved.
+func TestALeaderThatWasCutOffThroughAReshardingAsksForNoBackfill(t *testing.T) {
+	r := beginResharding(t, 1, 2, false)
+	deposed := r.machines[r.holders(r.taker)[0].node.Replica(r.taker).Leader()-1]
+	reconnect := isolate(deposed)
+	r.finish()
+	undo := r.network.hinderKind(hindrance{to: deposed, kind: raftMessage})
+	reconnect()
+	r.Run(3 * time.Second)
+	if deposed.node.Map().Features.Routing.Final == 0 || deposed.node.Replica(r.taker).Leader() != deposed.id {
+		t.Fatal("no former leader has the new map")
+	}
+	undo()
+	if version := r.newestMap().LatestFeatures().RenewedIn; version != 0 {
+		t.Errorf("the features were started afresh in version %d", version)
+	}
+}
+
 func TestRuleARowThatIsLoggedAfterItsKeyHasMovedFollowsIt(t *testing.T) {
 	r := beginResharding(t, 1, 2, false)
 	undo := r.network.keepUnlogged()
