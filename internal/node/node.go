@@ -168,9 +168,6 @@ func (n *Node) tick() {
 	next := replica.RestingTickEvery
 	for _, r := range n.startable() {
 		next = min(next, r.Tick())
-		if r.CatchesUp() { // its peers take the requests meanwhile, perhaps on the same disk
-			n.disk.NoteRequestWrite()
-		}
 	}
 	n.steering.tick()
 	n.calls.tick()

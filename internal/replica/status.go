@@ -89,9 +89,10 @@ func (r *Replica) phase() (phase membership.Phase, waitingFor string) {
 
 func (r *Replica) isWarming() bool { return r.core.HasCounters() && r.core.Counters.Warming() }
 
-// CatchesUp reports that the replica is counting its own log again, or is far behind the others'.
+// CatchesUp reports that the replica is counting its own log again, or has a seat and is far behind the others.
 func (r *Replica) CatchesUp() bool {
-	return r.core.Stage() == core.Replaying || r.core.IsRunning() && r.member.View().Lagging()
+	member := r.member.View()
+	return r.core.Stage() == core.Replaying || member.Serving() && member.Lagging()
 }
 
 // Failed reports that an error has closed the replica's files, and that it doesn't run again yet.
