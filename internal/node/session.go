@@ -80,9 +80,6 @@ func (s *Session) serve(l *layout, q *serve.Request) error {
 		return err
 	}
 	s.node.traffic.note(q, homes)
-	if r != nil && q.Kind == wire.Write && r.CatchesUp() { // its peers store the write, perhaps on the same disk
-		s.node.disk.NoteRequestWrite()
-	}
 	if r == nil || !s.node.takesRequests(l.Map, q.Now) {
 		q.Decline(wire.NotServing)
 	} else {

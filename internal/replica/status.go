@@ -89,12 +89,6 @@ func (r *Replica) phase() (phase membership.Phase, waitingFor string) {
 
 func (r *Replica) isWarming() bool { return r.core.HasCounters() && r.core.Counters.Warming() }
 
-// CatchesUp reports that the replica is counting its own log again, or has a seat and is far behind the others.
-func (r *Replica) CatchesUp() bool {
-	member := r.member.View()
-	return r.core.Stage() == core.Replaying || member.Serving() && member.Lagging()
-}
-
 // Failed reports that an error has closed the replica's files, and that it doesn't run again yet.
 func (r *Replica) Failed() bool { return !r.core.IsRunning() && r.lifecycle.problem != nil }
 

@@ -78,7 +78,7 @@ func (s *Scheduler) For(p host.Priority) vfs.FS { return &s.views[p] }
 // Totals returns a priority's running totals.
 func (s *Scheduler) Totals(p host.Priority) *Totals { return &s.views[p].totals }
 
-// NoteRequestWrite says that the write-ahead log is in use, or a peer's in its place. It costs a reading of the clock.
+// NoteRequestWrite says that the write-ahead log is in use. It costs a reading of the clock.
 func (s *Scheduler) NoteRequestWrite() { s.busyUntil.Store(int64(s.host.Now() + idleAfter)) }
 
 func (s *Scheduler) idle() bool { return s.host.Now() >= time.Duration(s.busyUntil.Load()) }

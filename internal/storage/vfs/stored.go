@@ -2,8 +2,8 @@ package vfs
 
 import "io"
 
-// storedStep takes about as long as a sync. The system's own read-ahead can be 8 MiB, which holds up every node on the disk.
-const storedStep = 256 << 10
+// storedStep takes about half a millisecond. The system's own read-ahead can be 8 MiB, which holds up every node on the disk.
+const storedStep = 512 << 10
 
 // Stored reads a file that an earlier process may have left unsynced, from its start to its end. What it gives is durable.
 // One goroutine at a time may use it.

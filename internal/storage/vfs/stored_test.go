@@ -30,7 +30,7 @@ func TestAStoredFileIsReadWholeInSmallSteps(t *testing.T) {
 	f := &meteredFile{File: must.Get(simfs.New(1).Create("/f"))}
 	must.Get(f.WriteAt(data, 0))
 	must.Succeed(t, iotest.TestReader(must.Get(vfs.Stored(f)), data))
-	if !f.random || f.largest > 256<<10 {
+	if !f.random || f.largest > 512<<10 {
 		t.Errorf("a read took %d bytes; without read-ahead: %v", f.largest, f.random)
 	}
 }
