@@ -62,16 +62,18 @@ func (f *Folder) RemoveStrays(isStray func(path string) bool) error {
 		}
 		err = errors.Join(err, f.FS.RemoveAll(path))
 	}
-	if strays != nil {
-		f.Host.Go(host.Batch, func() { free(strays) })
-	}
 	// That process may have ended before its manifest was durable, and files that the one before names are gone now.
-	return errors.Join(err, f.FS.SyncDir(f.Dir))
+	err = errors.Join(err, f.FS.SyncDir(f.Dir))
+	if strays != nil {
+		f.Host.Go(host.Batch, func() { free(strays, err == nil) })
+	}
+	return err
 }
 
-func free(removed []vfs.File) {
+// free empties no file that a power cut could bring back.
+func free(removed []vfs.File, durably bool) {
 	for _, file := range removed {
-		if !file.HasMoreNamesThan(0) {
+		if durably && !file.HasMoreNamesThan(0) {
 			_ = file.Truncate(0) // or else closing frees it
 		}
 		_ = file.Close() // nothing in it is wanted
