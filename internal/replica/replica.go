@@ -163,12 +163,12 @@ func (r *Replica) Delete() error {
 	return r.lifecycle.delete()
 }
 
-// behind returns the age of what the replica is applying while it leaves requests to the others, or else zero.
+// behind returns the age of what the replica is applying while it leaves requests to the others. A new shard can be behind too.
 func (r *Replica) behind() time.Duration {
 	if c := &r.core; r.member.View().Behind() {
 		return time.Duration(c.Host.Wall()-c.Time) * time.Millisecond
 	}
-	return 0
+	return r.rollout.Behind()
 }
 
 // Tick does whatever is due, and returns how soon it must be called again.

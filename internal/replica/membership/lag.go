@@ -41,7 +41,7 @@ func (l *lag) update() {
 		l.levelAt, l.target, l.targetAt = now, others.applied, now
 	}
 	l.behind = now-l.levelAt > stepAsideAt || l.aside && now-l.levelAt > stepBackAt
-	l.aside = l.behind || l.HasCounters() && l.Counters.Skimming()
+	l.aside = l.behind || l.aside && l.HasCounters() && l.Counters.Skimming()
 }
 
 // slowestOfMajority returns the last of the peers that take writes, make a majority, and have applied most.

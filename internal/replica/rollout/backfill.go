@@ -310,6 +310,9 @@ func (r *Rollout) offerPass(p *replayer, next *pass) {
 
 // backfillPercent returns how much of its replay a leader has done.
 func (r *Rollout) backfillPercent() uint64 {
+	if r.backfill.done() { // perhaps by an earlier leader
+		return 100
+	}
 	p, end := r.replayer, r.backfill.End
 	if p == nil || p.version != r.Defs.Version || end <= p.from {
 		return 0

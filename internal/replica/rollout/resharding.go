@@ -1,10 +1,13 @@
 package rollout
 
 import (
+	"time"
+
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/routing"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/delivery"
 	"example.com/velocity/internal/replica/entry"
 )
@@ -91,7 +94,7 @@ func (r *Rollout) followRouting(former *feature.Set, before *Backfill, index uin
 }
 
 // mayEndStep holds a step of a resharding until the events that only this shard had under the one before are on all their shards,
-// and until a taker has corrected for the erasures from before its time. A giver must have caught up with its log.
+// and until a new shard has stopped skimming, and corrected for the erasures from before its time. A giver must have caught up with its log.
 func (r *Rollout) mayEndStep() bool {
 	if !r.Defs.Resharding() {
 		return true
@@ -99,8 +102,28 @@ func (r *Rollout) mayEndStep() bool {
 	if r.pursues() && !r.replayerOf(replayedStep).pursuit.level {
 		return false
 	}
-	isNew := r.Defs.Routing.Step == routing.Sending && !r.Defs.Routing.Ranges.Has(r.Shard)
-	return r.replica.DeliveredThrough(r.backfill.End) && (!isNew || r.replica.ErasuresFinished())
+	return r.replica.DeliveredThrough(r.backfill.End) && (!r.isNew() || r.replica.ErasuresFinished() && !r.Counters.Skimming())
+}
+
+// isNew reports that the shard is being sent its first keys, and that no call knows of it yet.
+func (r *Rollout) isNew() bool {
+	return r.Defs != nil && r.Defs.Routing.Step == routing.Sending && !r.Defs.Routing.Ranges.Has(r.Shard)
+}
+
+// On a node without requests, a new shard's counters skim once they are skimFromBytes behind, or less with little memory.
+// They stop at skimToPercent of the move, so that the latest rows bring the keys that are in use into RAM.
+const skimFromBytes, skimToPercent = 8 * delivery.ImportStep, 90
+
+// Behind is for counters.Store's Behind, and zero unless the shard is new and has much still to come.
+// It is then the least time, which lets a skim go on, or enough to begin one.
+func (r *Rollout) Behind() time.Duration {
+	switch {
+	case !r.isNew() || r.node.BulkPriority() != host.Pressing || r.Node.Map().Features.Progress >= skimToPercent:
+		return 0
+	case int64(r.Group.Unapplied()) < min(r.Counters.Memory()/256, skimFromBytes):
+		return time.Nanosecond
+	}
+	return 24 * time.Hour
 }
 
 // LastToDeliver returns the last entry whose rows may be delivered. A retiring shard goes once it has delivered up to its last drain.
