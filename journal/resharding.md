@@ -158,9 +158,35 @@ On a quiet machine, with nodes of four cores, an idle shard gave 5.25 million ro
 
 The giver reads a row in about 0.6 µs on one thread, and so was idle for almost half of that. The rate matches the window over a round trip of three beats, so the window is now 32 MiB. That hasn't been timed there.
 On a busy host, with takers of three cores, 3.2 million rows then took 8.9 s, in one run. A taker spent 4 µs on a row, over a quarter of it on the first touch of new memory.
-Past a million rows a second, the giver would have to read two passes at once.
 
 A pass used to end after a fixed number of rows, so with 100 shards each offer had 40. It now has a full offer for each shard, and rests for longer.
+
+### A million rows a second
+
+We had guessed that the giver must read two passes at once. A trace of both leaders, every 50 ms, showed three other things.
+
+- The giver offered 640,000 rows a second from packed segments, and over twice that from plain files. A pass was 512 KiB, and ended before the scan had much use for its three threads.
+- The taker's request path managed 1.15 million, and then stopped for 1.3 s while its stream caught up.
+- The end of the copy waited up to a second to be logged.
+
+Six nodes of four cores and 4 GiB shared 14 cores and one disk. Each row adds to those above, and each figure is one run.
+
+| change | `sending`, 3.75 million rows | rows a second, of 6 million | a taker's CPU in that step |
+| --- | --- | --- | --- |
+| before | 9.0 s | | |
+| "Log the end of a replay at once" | 8.4 s | | |
+| "Let an idle giver read its log in long passes" | 6.8 s | 858,000 | 22 s |
+| "Take smaller steps beside an idle node's backfill", and others' changes | | 909,000 | 24 s |
+| **a new shard [skims](skimming.md)**, without and with the row above | 6.0 s | **1,252,000; 1,247,000** | 15 s; 16 s |
+
+The rate is from the first row that a majority of the taker applies to the last. The step takes about 3.5 s more, however long the history, so over the whole step those runs come to 740,000 and 710,000.
+Of the CPU that seems saved, 2 to 4 s is the recompute's, which only came later. The giver is the limit again, at about 1.1 million from segments.
+
+Skimming leaves a shard cold, and its first calls would load every key. So it starts only with a backlog, which a paced move seldom has, and ends at 90%. The step waits until the leader has warmed its keys.
+A replica that skims used to leave requests to the others, and here all three would have. Now only one that was behind its peers does.
+
+We took skimming out once, since it adds two thresholds and helps only a move that runs flat out. The longer runs then showed that nothing else reached the aim.
+The simulator seldom has such a backlog, so we also ran 100 of its seeds with every new shard skimming. All passed.
 
 ### Growing under load
 
@@ -221,7 +247,20 @@ Most is reading and scanning pages of the id tiers: twice on the request path, a
 | --- | --- |
 | List each copy's families in the tiers | Not built. It saves the log's read, and not the page's. Keys that return have true copies anyway |
 | Ask no tier from before the range arrived, as a backfill does | Not built. It helps one giver's keys on their first visit, but another giver's rows have the same ids |
-| Hand the checker's page on to the look-up | Not built. It would save about a fifth |
+| Send a moved row's look-up past the checker | Tried in "Send a moved row's look-up straight to a job" (6ef6d689), and taken out. Reads of pages fell from 216,000 a second to 158,000, but rows stayed at 56,000, on the same 3.2 cores |
+| Let a fold keep the first listing of an id, and not ask again | Not built. It is at most an eighth of the profile |
 | Feed moved rows only to the stream | Not built. It would take them out of the requests' way, but a returning key's resident record must then be found and dropped |
 
-At a real size those pages are on disk, so retiring a full shard would take weeks. That is the main thing left to do here.
+We concluded that retiring a full shard would take weeks. But all of those runs had young events. [Guests and their ids are pruned](pruning.md) after 2 to 14 days, and an old event is then on its home alone.
+So unless the cluster has grown within its retention, most of a full shard's rows should be new to their takers.
+
+**Such rows were slow for another reason.** A retiring shard's window was a sixteenth of a giver's, so that slow takers wouldn't be sent repeats. It now widens while passes are taken within half a second, and narrows otherwise.
+With features on one key alone, no row is an old copy. Two idle shards became one, on nodes of four cores, in one run each:
+
+| window | rows a second | a taker's cores |
+| --- | --- | --- |
+| 2 MiB | 140,000 | 0.5 |
+| **following the taker** | **610,000**, and 770,000 once it has widened | 1.9 |
+
+Old copies are as slow as they were. Skipping their look-ups needs each shard to record when it last held each range, which is a change of format.
+A full shard is unmeasured. Its rows also ask id tiers that are over 31 days old, whose filters are in RAM only if there is room to spare.
