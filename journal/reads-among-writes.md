@@ -23,3 +23,5 @@ The third row's host was calmer than the second's too. It leaves one core for al
 
 **Left.** HTTP misses because 70,000 requests a second nearly fill a node's two front threads: the writes' p50 is 1.2 ms, against 0.8 at 56,000. [Their profile](cold-connections.md#socket-to-socket) says what was tried.
 A read also waits up to 0.2 ms for its frame. A shorter gap [lost](front-threads.md#what-a-call-costs-and-what-is-left-to-take).
+
+**A bug found later.** The queue noted a read only when that made its flush due sooner, which never holds in a node. So for a time only a busy client's reads went first, and not behind 32 writes. The mend wasn't timed by itself.
