@@ -24,6 +24,9 @@ func AllotCores() {
 	}
 }
 
+// PauseLending keeps Borrowing threads to the shared cores for the next few seconds.
+func PauseLending() { tied.unlentFor.Store(int64(5 * time.Second / reviewEvery)) }
+
 // usage is what a thread has had of the cores so far.
 type usage struct{ ran, waited time.Duration }
 
@@ -32,11 +35,15 @@ type ties struct {
 	idle atomic.Bool // the allotting waits for some
 	some chan struct{}
 
+	borrowers sync.Map     // by thread
+	unlentFor atomic.Int64 // so many more reviews
+
 	mu sync.Mutex
 	// byThread has each thread's latest, since one may take a thread before another knows that it has left.
 	byThread map[int]*claim
 	reviews  int
 	shared   []int // nil while no thread is confined
+	borrowed []int // the shared cores, and those that are lent
 }
 
 var tied = ties{byThread: map[int]*claim{}, some: make(chan struct{}, 1)}
@@ -108,6 +115,9 @@ func (ts *ties) coresOf(thread int) []int {
 	if c := ts.byThread[thread]; c != nil && c.own != nil {
 		return c.own
 	}
+	if _, borrows := ts.borrowers.Load(thread); borrows && ts.borrowed != nil {
+		return ts.borrowed
+	}
 	return ts.shared
 }
 
@@ -175,12 +185,14 @@ func (ts *ties) measure(before, after map[int]usage, span time.Duration) {
 func (ts *ties) review(a *allotter, now time.Duration) (changed bool) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	claims, was := slices.Collect(maps.Values(ts.byThread)), ts.shared
+	claims, was := slices.Collect(maps.Values(ts.byThread)), slices.Concat(ts.shared, ts.borrowed)
 	ts.reviews++
 	for _, c := range claims {
 		c.reviewed = ts.reviews
 	}
 	changed = a.allot(claims, now)
 	ts.shared = a.shared(claims)
-	return changed || !slices.Equal(ts.shared, was)
+	lends := ts.unlentFor.Add(-1) < 0
+	ts.borrowed = a.shared(slices.DeleteFunc(claims, func(c *claim) bool { return lends && c.givesWay }))
+	return changed || !slices.Equal(slices.Concat(ts.shared, ts.borrowed), was)
 }

@@ -43,3 +43,19 @@ func TestGoroutinesThatChangePlacesLeaveTheThreadsOnTheirCores(t *testing.T) {
 		t.Errorf("it freed thread %d, and the cores went from %v to %v", freed, before, coresOf(1, 9, 3))
 	}
 }
+
+func TestOnlyTheCoreOfAGoroutineThatGivesWayIsLentAndNotDuringAPause(t *testing.T) {
+	const loop, worker, borrower, other = 1, 2, 3, 4
+	ts, a := &ties{byThread: map[int]*claim{}}, &allotter{cores: []int{0, 1, 2, 3}}
+	ts.move(&claim{wants: 1}, loop)
+	ts.move(&claim{wants: 1, givesWay: true}, worker)
+	ts.borrowers.Store(borrower, true)
+	ts.unlentFor.Store(1)
+	mayUse := func(thread, owner int) bool { return slices.Contains(ts.coresOf(thread), ts.coresOf(owner)[0]) }
+	for _, lent := range []bool{false, true} {
+		changed := ts.review(a, 0)
+		if !changed || mayUse(borrower, worker) != lent || mayUse(borrower, loop) || mayUse(other, worker) {
+			t.Errorf("the borrower has %v, the worker %v and the loop %v", ts.coresOf(borrower), ts.coresOf(worker), ts.coresOf(loop))
+		}
+	}
+}

@@ -27,7 +27,7 @@ type Tie struct {
 	claim                 claim
 }
 
-// GiveWay has the goroutine keep a core of its own only while no other kind lacks one. It comes before Renew.
+// GiveWay has the goroutine keep a core of its own only while no other kind lacks one, and lend that to Borrowing threads. It comes before Renew.
 func (t *Tie) GiveWay() { t.claim.givesWay = true }
 
 // Own gives the goroutine cores of its own, in a process that doesn't allot them. It comes before Renew.
