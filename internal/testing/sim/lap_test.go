@@ -29,7 +29,7 @@ func TestALapFindsTheOddOneOutWithoutAScan(t *testing.T) {
 	w := comparingWorld(t)
 	odd := w.machines[0]
 	id := odd.falsifyViews(t)
-	w.Memory = 256 << 10 // so that laps follow each other
+	w.Memory = 160 << 10 // so that laps follow each other, before a merge makes one empty run of six
 	for _, m := range w.machines {
 		for kill(m)(); m.config.RecomputeEvery != 3*time.Second; {
 			kill(m)()
