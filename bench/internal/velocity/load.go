@@ -155,6 +155,9 @@ func (w *watcher) finish(ctx context.Context) error {
 	}
 	w.run.Threads.Divide(float64(w.run.Nodes * (len(w.usage) - 1)))
 	last, err := w.cluster.metrics(ctx)
+	if err == nil && len(w.minute) == samplesPerMinute { // the last second has no line
+		err = w.sampleMinute(ctx)
+	}
 	if err != nil {
 		return err
 	}
