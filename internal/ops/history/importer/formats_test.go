@@ -143,7 +143,7 @@ func TestEveryFormOfAFileGivesTheSameEvents(t *testing.T) {
 func TestAFileThatCannotBeReadSaysWhy(t *testing.T) {
 	whole := sampleParquet(t, 41)
 	for want, content := range map[string]string{
-		`["crad"], which the cluster`: edit("card", "crad"),
+		`["crad"], which the feature`: edit("card", "crad"),
 		`no column "time"`:            edit("time", "when"),
 		`no column "id"`:              "just some text",
 		"hold the same thing":         edit("email", "CARD"),
