@@ -70,3 +70,13 @@ These are single runs into one node of six cores, with the consumer and `kfake` 
 
 A count of where the workers were found it. Fifteen of the sixteen had a batch, about one waited for replies, and hardly a call waited for room. So the rest were asleep on the lock of the pool's queue, which a CPU profile doesn't show.
 `Together` shares frames, but still takes that lock for every call. Each worker now has a `pool.Batcher`. So writes without values were never needed.
+
+More calls in flight make scorers wait while a backlog is worked off. These are two runs in turn of 6 million events, from the start to the last commit, beside 1,000 calls a second from `velocity load`.
+
+| calls in flight | thousands of events a second | the scorers' p50, ms | their p99 |
+| --- | --- | --- | --- |
+| 2,048, as in any client | 498, 498 | 3.7, 3.7 | 11, 11 |
+| **4,096** | 597, 543 | 5.2, 5.2 | 13, 12 |
+| 8,192 | 597, 598 | 11.0, 9.3 | 24, 24 |
+
+So a consumer with a backlog takes scorers past their 2 ms with any of these. It would have to follow their p99, as an import does, and could then fall behind for good.

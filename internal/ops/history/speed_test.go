@@ -92,7 +92,8 @@ func newPlace(b *testing.B) string {
 // importTraffic loads everyday events. Unlike live ones, they may be packed at once.
 func (c timed) importTraffic(events int) {
 	mix := &everyday.Mix{
-		Schema: must.Get(everyday.NewSchema(featurefile.Reference())), Plan: must.Get(everyday.NewPlan(1, nil)), Seed: rand.Uint64(), Namespace: 1, Lanes: 1,
+		Schema: must.Get(everyday.NewSchema(featurefile.Reference())), Plan: must.Get(everyday.NewPlan(1, nil)),
+		Seed: rand.Uint64(), Namespace: rand.Uint64N(1 << everyday.NamespaceBits), Lanes: 1,
 	}
 	generator, lines := everyday.NewGenerator(mix, 0), make([]byte, 0, 300*events)
 	var q everyday.Request
@@ -123,7 +124,7 @@ func (c timed) awaitPacking() {
 
 // BenchmarkBackup times a first backup of packed events, one after a tenth more have come, and one that finds nothing. Run it with -benchtime 1x.
 func BenchmarkBackup(b *testing.B) {
-	const events = 6_000_000
+	const events = 4_000_000
 	smallSegments := devcluster.Options{Memory: 1 << 30, RecomputeEvery: 2 * time.Second}
 	c, place := startTimed(b, *activeCPUs, smallSegments), newPlace(b)
 	c.importTraffic(events)
