@@ -3,7 +3,7 @@
 **Problem.** Runs were cut only by time. At Tallowmere's density a cold key was in about seven. One merge ran at a time, and the largest took hours,
 so in a simulation the number of runs settled above 400. A real node with 344 answered 70% of 55,000 events/s.
 
-**Choice.** Old runs go into a base that is cut by key. [Counters](../docs/counters.md#the-base) describes it.
+**Choice.** Old runs go into a base that is cut by key. [Counters](../docs/formats/runs.md#the-base) describes it.
 
 ## How it fits the code
 
