@@ -1,5 +1,9 @@
 -- Recounts the reference features from events.jsonl, and lists each row in which that differs from buckets.jsonl.
--- docs/import-export.md says how to run it in DuckDB.
+-- Take both exports while no late events arrive, and use the as_of that the first prints:
+--
+--   velocity export buckets -o buckets.jsonl
+--   velocity export events -o events.jsonl
+--   duckdb -cmd "SET VARIABLE as_of = '2027-01-05T10:00:00.000Z'; SET VARIABLE close_after = '1 minute'" < examples/recount.sql
 WITH features(feature, types, key_fields, span, bucket, sum_of, distinct_of) AS (VALUES
   ('card_auths_1m',              ['auth'],          ['card'],               '1m',  '1s',  NULL,     NULL),
   ('card_auths_1h',              ['auth'],          ['card'],               '1h',  '1m',  NULL,     NULL),
