@@ -43,11 +43,11 @@ func run(ctx context.Context, s *settings) (err error) {
 		}
 	}
 	if slices.Contains(s.Pieces, "network") || slices.ContainsFunc(s.Cases, cutsOff) {
-		if err := loopback.Claim(ctx); err != nil {
+		if err := loopback.Reserve(ctx); err != nil {
 			return err
 		}
 	}
-	if b.machine, err = machine.Claim(ctx, s.ServerCores, s.GeneratorCores); err != nil {
+	if b.machine, err = machine.Reserve(ctx, s.ServerCores, s.GeneratorCores); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(s.Out, 0o755); err != nil {

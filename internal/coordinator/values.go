@@ -57,7 +57,7 @@ func (c *Call) record(family *feature.Family, figures *wire.Figures, numbers *[f
 	if c.standsIn {
 		return
 	}
-	usual := like.Status == answer.OK && figures.Empty|figures.Doubtful|figures.Unsure|figures.Overflow == 0 && !figures.Gone
+	usual := like.Status == answer.OK && figures.Empty|figures.Erasing|figures.Unsure|figures.Overflow == 0 && !figures.Gone
 	for bit, f := range family.Features {
 		number := numbers[bit%feature.FamilySize]
 		if figures.Empty>>bit&1 == 0 {
@@ -71,7 +71,7 @@ func (c *Call) record(family *feature.Family, figures *wire.Figures, numbers *[f
 			c.Values.Set(f.Index, answer.Value{Status: answer.Unavailable, Reason: answer.Backfilling, Progress: c.Map.Features.Percent(f, c.AsOf)})
 		case usual:
 			c.Values.SetOK(f.Index, number)
-		case figures.Doubtful>>bit&1 != 0:
+		case figures.Erasing>>bit&1 != 0:
 			c.Values.Set(f.Index, answer.Value{Status: answer.Unavailable, Reason: answer.Erasing})
 		case figures.Unsure>>bit&1 != 0:
 			c.Values.Set(f.Index, answer.Value{Status: answer.Unavailable, Reason: answer.Correcting})

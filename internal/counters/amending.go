@@ -48,11 +48,11 @@ type amendment struct {
 	erased         *suspects // its passes' own
 }
 
-// Amend brings the runs and the resident records up to the erasures that are doubted now, which the log on disk must have.
-// It calls done at once after that, since those need no longer be doubted. It doesn't if the store is closed first.
+// Amend brings the runs and the resident records up to the erasures that are unamended now, which the log on disk must have.
+// It calls done at once after that, since those need no longer flag values. It doesn't if the store is closed first.
 func (m *amender) Amend(done func()) {
 	m.amendment = &amendment{
-		rules: m.setting.Rules, added: m.setting.Doubts.Erasures, mustPass: m.applied, done: done, erased: newSuspects(m.budget().erased),
+		rules: m.setting.Rules, added: m.setting.Unamended.Erasures, mustPass: m.applied, done: done, erased: newSuspects(m.budget().erased),
 	}
 	m.recomputer.Recompute(func(snapshot *Snapshot, err error) { // this has the stream come as far
 		if err == nil {
@@ -86,10 +86,10 @@ func (m *amender) amendIfDue() {
 // beginAmendment amends the exact runs, and counts the rows from there to the erasures.
 func (m *amender) beginAmendment(a *amendment) {
 	a.begun, a.running, a.after = true, true, m.recomputer.position
-	rules, doubted := m.setting.Rules, m.setting.Doubts.Erasures
+	rules, unamended := m.setting.Rules, m.setting.Unamended.Erasures
 	exact := &amend.Job{
 		Search: m.Search, Through: a.after, Added: a.added, LogTime: m.durableTime,
-		Memory: m.Memory() / 16, Notice: a.erased.noteAllCopies(rules, doubted, m.setting.Horizon),
+		Memory: m.Memory() / 16, Notice: a.erased.noteAllCopies(rules, unamended, m.setting.Horizon),
 	}
 	m.recomputer.recompute(m.catalog.files().Exact(), fold.Files{}, func(job *recompute.Job) (fold.Files, error) {
 		job.Rules = rules.WithErasures(a.rules.Erasures)
@@ -101,7 +101,7 @@ func (m *amender) beginAmendment(a *amendment) {
 		defer amended.Release()
 		first := *job
 		first.Base = fold.Files{Runs: slices.Concat(job.Base.Runs, amended.Runs), IDs: amended.IDs}
-		made, err := a.count(&first, rules, doubted, a.after, a.mustPass)
+		made, err := a.count(&first, rules, unamended, a.after, a.mustPass)
 		if err != nil {
 			return fold.Files{}, err
 		}
@@ -117,24 +117,24 @@ func (m *amender) beginAmendment(a *amendment) {
 // takePass counts the rows that the stream has done since the last. Exact runs must all be counted with the same erasures.
 func (m *amender) takePass(a *amendment) {
 	a.running = true
-	rules, doubted, after, through, holding := m.setting.Rules, m.setting.Doubts.Erasures, a.through, m.stream.Position(), a.holding
+	rules, unamended, after, through, holding := m.setting.Rules, m.setting.Unamended.Erasures, a.through, m.stream.Position(), a.holding
 	if after == through {
 		m.endPass(a, fold.Files{}, through)
 		return
 	}
 	base := fold.Files{Runs: m.catalog.current.Exact()}.Then(a.made)
 	m.recomputer.recompute(base, fold.Files{}, func(job *recompute.Job) (fold.Files, error) {
-		job.Provisional = doubted.Through() > a.added.Through()
+		job.Provisional = unamended.Through() > a.added.Through()
 		if holding {
 			job.Pace = m.jobs.pace(host.Pressing)
 		}
-		return a.count(job, rules, doubted, after, through)
+		return a.count(job, rules, unamended, after, through)
 	}, func(made fold.Files) { m.endPass(a, made, through) })
 }
 
-// count also notes the resident records that any of the doubted erasures change. It blocks.
-func (a *amendment) count(job *recompute.Job, rules *record.Rules, doubted *event.Erasures, after, through uint64) (fold.Files, error) {
-	job.Notice = a.erased.noteErased(rules, doubted, job.Horizon)
+// count also notes the resident records that any of the unamended erasures change. It blocks.
+func (a *amendment) count(job *recompute.Job, rules *record.Rules, unamended *event.Erasures, after, through uint64) (fold.Files, error) {
+	job.Notice = a.erased.noteErased(rules, unamended, job.Horizon)
 	job.Stepped = func(stepped fold.Job) error {
 		stepped.Rules = rules
 		return a.erased.noteOlderCopies(stepped)
@@ -172,9 +172,9 @@ func (m *amender) finishAmendment(a *amendment, residents *batching) {
 		return made.IDs
 	}, first: func() {
 		m.corrector.staleKeys = residents.stale
-		m.corrector.SetRules(m.setting.Rules, m.setting.Doubts.Erasures, false)
+		m.corrector.SetRules(m.setting.Rules, m.setting.Unamended.Erasures, false)
 		m.judge.Renew()
-		m.crew.Amended(m.setting)
+		m.workers.Amended(m.setting)
 		residents.correct(end)
 	}, done: func() {
 		r := m.recomputer

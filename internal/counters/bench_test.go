@@ -244,10 +244,10 @@ func benchmarkWorkers(b *testing.B, workers int) {
 	h, index := &directHost{workers: workers}, ids.New(new(tiers.Prober), offheap.ForRequests)
 	defer index.Free()
 	setting := &inline.Setting{Rules: referenceRules, Horizon: start, Epoch: 1, Memory: 1 << 40}
-	crew := inline.NewCrew(h, setting, func(err error) { b.Error(err) })
+	pool := inline.NewWorkerPool(h, setting, func(err error) { b.Error(err) })
 	count := func(frames [][]byte, verdicts [][]ids.Verdict) {
 		for i, rows := range frames {
-			crew.Issue(&inline.Command{Setting: setting, Rows: rows, Verdicts: verdicts[i], Counts: true, Reading: inline.ScoredValues, AsOf: lastTime})
+			pool.Issue(&inline.Command{Setting: setting, Rows: rows, Verdicts: verdicts[i], Counts: true, Reading: inline.ScoredValues, AsOf: lastTime})
 			h.runTasks()
 		}
 	}
@@ -258,9 +258,9 @@ func benchmarkWorkers(b *testing.B, workers int) {
 	const warm = (stretches - 1) * framesPerStretch
 	count(referenceFrames()[:warm], verdicts)
 	measure(b, eventsPerStretch, func() { count(referenceFrames()[warm:], verdicts[warm:]) })
-	records, bytes := crew.Resident()
+	records, bytes := pool.Resident()
 	b.ReportMetric(float64(records), "records")
 	b.ReportMetric(float64(bytes)/float64(records), "B/record")
-	crew.Stop(setting, nil)
+	pool.Stop(setting, nil)
 	h.runTasks()
 }

@@ -17,7 +17,7 @@ import (
 type core struct {
 	Config
 	setting *inline.Setting
-	crew    *inline.Crew
+	workers *inline.WorkerPool
 	judge   *judge.Judge
 	recent  recent
 	stream  *stream.Stream
@@ -45,14 +45,14 @@ func newCore(cfg Config, start Start) *core {
 	c.jobs.host, c.jobs.failed = cfg.Host, cfg.Failed
 	c.catalog = catalog{folder: cfg.Folder, jobs: &c.jobs, current: start.Runs, ids: start.IDs, amended: start.Amended}
 	c.setting = &inline.Setting{
-		Rules: start.Rules, Doubts: inline.NewDoubts(start.Doubted, inline.ErasedMembers{}, nil, start.Rules.Defs), Horizon: start.LogTime - readSlack,
+		Rules: start.Rules, Unamended: inline.NewUnamended(start.Unamended, inline.ErasedMembers{}, nil, start.Rules.Defs), Horizon: start.LogTime - readSlack,
 		Runs: start.Runs, Epoch: 1,
 	}
 	c.setting.Memory = c.budget().resident
-	c.crew = inline.NewCrew(cfg.Host, c.setting, c.jobs.fail)
-	c.judge = judge.New(judge.Config{Host: cfg.Host, Crew: c.crew, Log: cfg.Log, Failed: c.jobs.fail}, start.Position)
+	c.workers = inline.NewWorkerPool(cfg.Host, c.setting, c.jobs.fail)
+	c.judge = judge.New(judge.Config{Host: cfg.Host, WorkerPool: c.workers, Log: cfg.Log, Failed: c.jobs.fail}, start.Position)
 	c.judge.Follow(start.IDs, start.Position)
-	c.gauge = gauge{memory: cfg.Memory, unlogged: cfg.Unlogged, crew: c.crew, judge: c.judge, recent: &c.recent, stream: c.stream}
+	c.gauge = gauge{memory: cfg.Memory, unlogged: cfg.Unlogged, workers: c.workers, judge: c.judge, recent: &c.recent, stream: c.stream}
 	return c
 }
 

@@ -19,7 +19,7 @@ type corrector struct {
 
 	suspects      *suspects
 	unscrubbed    []*stream.Piece      // the batches of LoggedWithout, which are few: those that were held throughout a peer's sweep
-	staleKeys     map[event.Hash]bool  // as in inline.NewDoubts
+	staleKeys     map[event.Hash]bool  // as in inline.NewUnamended
 	watch         *inline.MemberSearch // may be nil
 	erasedMembers inline.ErasedMembers
 	// The tail is being counted anew, for these erasures.
@@ -44,11 +44,11 @@ func (c *corrector) correct(x *suspects, tail []*stream.Piece, done func()) {
 	}
 	x.memory = 0 // the workers have its keys now
 	correction, job := &inline.Correction{Keys: x.keys}, c.foldJob(host.Urgent, c.catalog.files())
-	c.crew.Correct(c.setting, correction, done)
+	c.workers.Correct(c.setting, correction, done)
 	var corrected inline.Corrected
 	startJob(&c.jobs, host.Urgent, job.Base, func() (fold.Files, error) {
 		return fold.Files{}, x.recount(&corrected, job, tail)
-	}, func(fold.Files) { c.crew.Give(correction, &corrected) })
+	}, func(fold.Files) { c.workers.Give(correction, &corrected) })
 }
 
 // reset is correct for suspects that aren't listed. It drops their records, and replaces those that the tail touches.
@@ -57,7 +57,7 @@ func (c *corrector) reset(x *suspects, done func()) {
 	if c.correctingTail && x.tailThrough < c.tailErasures.Through() { // or the filter could take an erased member, by which a key that isn't corrected yet is flagged
 		afresh.Drops = func(event.Hash) bool { return true }
 	}
-	tail, job, give := c.tail(), c.foldJob(host.Urgent, c.catalog.files()), c.crew.Reset(c.setting, done)
+	tail, job, give := c.tail(), c.foldJob(host.Urgent, c.catalog.files()), c.workers.Reset(c.setting, done)
 	startJob(&c.jobs, host.Urgent, job.Base, func() (none fold.Files, err error) {
 		f := fold.New(job)
 		defer f.Free()

@@ -9,21 +9,21 @@ import (
 	"example.com/velocity/internal/platform/host"
 )
 
-// SetRules takes new definitions or erasures. doubted are the erasures that the runs haven't been amended for, or nil.
+// SetRules takes new definitions or erasures. unamended are the erasures that the runs haven't been amended for, or nil.
 // With newErasures, the rows that the runs lack are counted anew, since the stream will see them without the identifiers.
-func (c *corrector) SetRules(rules *record.Rules, doubted *event.Erasures, newErasures bool) {
-	if doubted == nil {
+func (c *corrector) SetRules(rules *record.Rules, unamended *event.Erasures, newErasures bool) {
+	if unamended == nil {
 		c.erasedMembers = inline.ErasedMembers{}
 	} else {
 		c.level()
 	}
 	c.change(func(next *inline.Setting) {
-		next.Rules, next.Doubts = rules, inline.NewDoubts(doubted, c.erasedMembers, c.staleKeys, rules.Defs)
+		next.Rules, next.Unamended = rules, inline.NewUnamended(unamended, c.erasedMembers, c.staleKeys, rules.Defs)
 	})
 	if !newErasures {
 		return
 	}
-	c.tailErasures = doubted
+	c.tailErasures = unamended
 	if !c.correctingTail {
 		c.correctingTail, c.streamer.holds = true, c.streamer.holds+1
 		c.correctTail(0)
@@ -59,9 +59,9 @@ func (c *corrector) Narrow(found inline.ErasedMembers) bool {
 	if c.correctingTail {
 		return false
 	}
-	if doubts := c.setting.Doubts; doubts != nil && found.Through > c.erasedMembers.Through {
+	if pending := c.setting.Unamended; pending != nil && found.Through > c.erasedMembers.Through {
 		c.erasedMembers = found
-		c.SetRules(c.setting.Rules, doubts.Erasures, false)
+		c.SetRules(c.setting.Rules, pending.Erasures, false)
 	}
 	return true
 }

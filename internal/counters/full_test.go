@@ -123,7 +123,7 @@ func BenchmarkWorkersThatEvict(b *testing.B) {
 	offheap.Start(4<<30, func() {})
 	h, job := &directHost{workers: 3}, foldJob(b)
 	setting := &inline.Setting{Rules: referenceRules, Horizon: start, Epoch: 1, Memory: 400 << 20}
-	crew := inline.NewCrew(h, setting, func(err error) { b.Error(err) })
+	pool := inline.NewWorkerPool(h, setting, func(err error) { b.Error(err) })
 	var all runs.Set
 	for s := stream.New(0); all.Through() < stretches*framesPerStretch; s.Advance(all.Through()) {
 		for i, rows := range referenceFrames()[all.Through():][:framesPerRun] {
@@ -139,20 +139,20 @@ func BenchmarkWorkersThatEvict(b *testing.B) {
 			next.Runs, next.Streamed, next.Epoch = all.Covering(r.After), setting.Epoch, setting.Epoch+1
 			setting = &next
 			for _, rows := range referenceFrames()[r.After:r.Through] {
-				crew.Issue(&inline.Command{Setting: setting, Rows: rows, Counts: true, Reading: inline.ScoredValues, AsOf: lastTime})
+				pool.Issue(&inline.Command{Setting: setting, Rows: rows, Counts: true, Reading: inline.ScoredValues, AsOf: lastTime})
 				h.runTasks()
 			}
 		}
 	}
 	warm := all.Covering((stretches - 1) * framesPerStretch)
 	count(warm)
-	loadsBefore, readsBefore, evictionsBefore := crew.Loads()
+	loadsBefore, readsBefore, evictionsBefore := pool.Loads()
 	measure(b, eventsPerStretch, func() { count(all[len(warm):]) })
-	loads, reads, evictions := crew.Loads()
+	loads, reads, evictions := pool.Loads()
 	b.ReportMetric(float64(loads-loadsBefore)/eventsPerStretch, "loads/event")
 	b.ReportMetric(float64(reads-readsBefore)/eventsPerStretch, "reads/event")
 	b.ReportMetric(float64(evictions-evictionsBefore)/eventsPerStretch, "evictions/event")
-	crew.Stop(setting, nil)
+	pool.Stop(setting, nil)
 	h.runTasks()
 }
 

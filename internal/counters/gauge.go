@@ -20,7 +20,7 @@ const (
 type gauge struct {
 	memory   func() int64
 	unlogged func(budget int64) int64
-	crew     *inline.Crew
+	workers  *inline.WorkerPool
 	judge    *judge.Judge
 	recent   *recent
 	stream   *stream.Stream
@@ -31,8 +31,8 @@ type gauge struct {
 // workersBehind reports that the rows which the workers have yet to finish pass one part of their bounds.
 // One that waits for the disk takes many times its own size.
 func (g *gauge) workersBehind(parts int64) bool {
-	waiting := parts * (g.crew.Waiting() + g.judge.Waiting())
-	return parts*int64(g.crew.Unfinished()) > mostUnfinished || waiting > leastWaiting && waiting > g.memory()/4
+	waiting := parts * (g.workers.Waiting() + g.judge.Waiting())
+	return parts*int64(g.workers.Unfinished()) > mostUnfinished || waiting > leastWaiting && waiting > g.memory()/4
 }
 
 // backlog returns the memory that only the stream's steps can free: its rows, their ids' histories, and the records
@@ -42,7 +42,7 @@ func (g *gauge) backlog() int64 {
 	if rows == 0 {
 		return 0
 	}
-	return rows + g.recent.extra.bytes + g.crew.Excess()
+	return rows + g.recent.extra.bytes + g.workers.Excess()
 }
 
 func (g *gauge) streamIsFull() bool { return g.backlog() > g.budget() }

@@ -9,7 +9,7 @@ import (
 
 // differs returns an error if a feature of a reply's first row has a value, and not the given one.
 func differs(x *reply, slot uint8, bit int, number int64) error {
-	if v := x.got[place{0, slot}]; v.numbers[bit] != number && v.Doubtful>>bit&1 == 0 {
+	if v := x.got[place{0, slot}]; v.numbers[bit] != number && v.Erasing>>bit&1 == 0 {
 		return fmt.Errorf("it reads %d, not %d", v.numbers[bit], number)
 	}
 	return nil

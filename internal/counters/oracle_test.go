@@ -62,7 +62,7 @@ type oracle struct {
 	idMemory   int64 // as the feature file has it
 	copies     []*sent
 	erasures   erasures
-	swept      int    // so many of those are no longer doubted
+	swept      int    // so many of those no longer flag values
 	recomputed uint64 // the last entry whose extremes must be exact
 	expired    uint64 // the last entry that has left the log
 }
@@ -204,7 +204,7 @@ func statisticOf(f *feature.Feature, events []auth, mean *big.Rat) figure {
 type expectation struct {
 	figure
 	mayBeUnsure bool
-	mayDoubt    func() bool
+	mayFlag     func() bool
 	// If the scored event lies before the window, these are its copies, and the figure with one of those in place of the first.
 	outside []*sent
 	with    func(auth) figure
@@ -224,7 +224,7 @@ func (x *expectation) takesARememberedCopy(got figure, scored auth, forgotten fu
 // expect works out a feature of the key that a copy has. If it is scored, the figure has its event once.
 func (o *oracle) expect(f *feature.Feature, of auth, scored bool, asOf int64) (x expectation) {
 	swept, start := o.swept, windowStart(f, asOf)
-	x.mayDoubt = func() bool {
+	x.mayFlag = func() bool {
 		return o.affected(o.erasures[swept:], f, of) || scored && o.erasures.cover(of, f.By...) && o.usedSinceErasure(f, of)
 	}
 	if f.Clears != nil { // it has no value of its own
@@ -287,10 +287,10 @@ func (o *oracle) awaitsRecompute(id int) bool {
 }
 
 // affected says whether some erasures may flag a feature of a key: it has an erased member, or is erased and has a later event.
-func (o *oracle) affected(doubted erasures, f *feature.Feature, of auth) bool {
+func (o *oracle) affected(unamended erasures, f *feature.Feature, of auth) bool {
 	return slices.ContainsFunc(o.onKey(f.Family, of), func(c *sent) bool {
 		later := slices.ContainsFunc(o.erasures, func(e erasure) bool { return erasures{e}.name(of, f.By...) && c.time > e.at })
-		return doubted.name(c.auth, f.Of) || doubted.name(of, f.By...) && later
+		return unamended.name(c.auth, f.Of) || unamended.name(of, f.By...) && later
 	})
 }
 

@@ -26,7 +26,7 @@ type recomputer struct {
 
 	position uint64 // the last entry that the exact runs have
 	running  bool
-	claimed  uint64     // the last entry of the latest job
+	assigned uint64     // the last entry of the latest job
 	merging  []runs.Set // provisional runs, in the order of the log
 	waiters  []waiter   // in the order of their entries
 	owed     []owedStep // in the provisional runs, oldest first
@@ -131,7 +131,7 @@ func (r *recomputer) recomputeIfDue() {
 	if len(r.merging) > 0 {
 		replaced = replaced.Covering(r.merging[0][0].After)
 	}
-	if r.running || len(replaced) == 0 || r.setting.Doubts != nil {
+	if r.running || len(replaced) == 0 || r.setting.Unamended != nil {
 		return
 	}
 	wanted := r.firstWantedAfter(r.position)
@@ -141,7 +141,7 @@ func (r *recomputer) recomputeIfDue() {
 		return
 	}
 	replaced = recompute.Next(replaced, r.runsForJob(replaced), r.budget().step)
-	r.running, r.claimed = true, replaced.Through()
+	r.running, r.assigned = true, replaced.Through()
 	exact, provisional := r.catalog.files().Exact(), r.catalog.files().Part(replaced)
 	r.recompute(exact, provisional, func(job *recompute.Job) (fold.Files, error) { return job.Replace(provisional) }, func(made fold.Files) {
 		r.catalog.replaceFiles(replaced, made, func() {
@@ -161,14 +161,14 @@ func (r *recomputer) mergeWaitingIfDue() {
 	if len(waiting) < mostWaiting || r.merger.isPutOff() {
 		return
 	}
-	claimed := r.claimed
+	assigned := r.assigned
 	if len(r.waiters) > 0 {
-		claimed = max(claimed, r.waiters[len(r.waiters)-1].index)
+		assigned = max(assigned, r.waiters[len(r.waiters)-1].index)
 	}
 	if len(r.merging) > 0 {
-		claimed = max(claimed, r.merging[len(r.merging)-1].Through())
+		assigned = max(assigned, r.merging[len(r.merging)-1].Through())
 	}
-	some := waiting[len(waiting.Covering(claimed)):].Mergeable()
+	some := waiting[len(waiting.Covering(assigned)):].Mergeable()
 	if some == nil {
 		return
 	}

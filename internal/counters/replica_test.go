@@ -78,7 +78,7 @@ func (r *replica) remember(idMemory int64) {
 func (r *replica) defs() *feature.Set { return r.versions[len(r.versions)-1] }
 func (r *replica) applied() uint64    { return uint64(len(r.log.entries)) }
 
-func (r *replica) rules() (rules *record.Rules, doubted *event.Erasures) {
+func (r *replica) rules() (rules *record.Rules, unamended *event.Erasures) {
 	return record.NewRules(r.defs(), r.erased, hasher.Marker()), r.tombstonesFrom(r.swept)
 }
 
@@ -110,7 +110,7 @@ func (r *replica) open(h host.Loop, files vfs.FS) error {
 		r.swept = len(r.erasures)
 	}
 	from.Amended = r.swept
-	from.Rules, from.Doubted = r.rules()
+	from.Rules, from.Unamended = r.rules()
 	r.Store = counters.New(counters.Config{
 		Host: h, Folder: folder, IDFolder: idFolder, Log: &r.log, Search: r.log.search, Memory: func() int64 { return r.memory }, RecomputeEvery: r.recomputeEvery,
 		StartsCold: !r.warms, Progress: func() {}, Failed: func(err error) { r.failed(err) },
@@ -230,8 +230,8 @@ func (r *replica) redefine(cardWindow int64) {
 }
 
 func (r *replica) setRules(newErasures bool) {
-	rules, doubted := r.rules()
-	r.SetRules(rules, doubted, newErasures)
+	rules, unamended := r.rules()
+	r.SetRules(rules, unamended, newErasures)
 }
 
 func (r *replica) erase(e erasure) {
@@ -244,8 +244,8 @@ func (r *replica) erase(e erasure) {
 
 // findMembers searches the log for those of the erasures that have come since it last did.
 func (r *replica) findMembers() {
-	if rules, doubted := r.rules(); doubted != nil {
-		search := r.members.Search(rules, doubted, roomy)
+	if rules, unamended := r.rules(); unamended != nil {
+		search := r.members.Search(rules, unamended, roomy)
 		if err := r.log.Scan(1, r.applied(), func(_ uint64, rows []byte) error { return search.Note(rows) }); err == nil {
 			r.members = search.Found()
 			r.Narrow(r.members)
@@ -354,10 +354,10 @@ func (x *reply) check(want *wantedKey, v values) (complaint string) {
 	}
 	for bit, expected := range want.features {
 		got := figure{v.numbers[bit], v.Empty>>bit&1 != 0, v.Overflow>>bit&1 != 0}
-		switch doubtful := v.Doubtful>>bit&1 != 0; {
-		case doubtful && !expected.mayDoubt():
-			return fmt.Sprintf("feature %d of slot %d is doubtful for no reason", bit, v.Slot)
-		case doubtful:
+		switch flagged := v.Erasing>>bit&1 != 0; {
+		case flagged && !expected.mayFlag():
+			return fmt.Sprintf("feature %d of slot %d is flagged for no reason", bit, v.Slot)
+		case flagged:
 		case v.Unsure>>bit&1 != 0:
 			if !expected.mayBeUnsure {
 				return fmt.Sprintf("feature %d of slot %d is unsure for no reason", bit, v.Slot)

@@ -20,7 +20,7 @@ type Residents struct {
 func (v *Snapshot) Residents(t runs.Table, keys []event.Hash, done func(Residents, error)) {
 	v.onLoop(done, func(s *Store) {
 		then := s.setting
-		s.crew.Inspect(then, t, keys, v.streamed, func(found []inline.Sighting) {
+		s.workers.Inspect(then, t, keys, v.streamed, func(found []inline.Sighting) {
 			for i := 0; i < len(found) && then.Rules != v.Rules; i++ {
 				found[i].Unknown = false // its family may be gone
 			}
@@ -50,7 +50,7 @@ func (v *Snapshot) TouchedResidents(t runs.Table, keys []event.Hash, done func(R
 			}
 			return f.Records(wanted)
 		}
-		s.crew.Inspect(then, t, keys, then.Epoch, func(found []inline.Sighting) { done(Residents{found, then.Horizon, recount}, nil) })
+		s.workers.Inspect(then, t, keys, then.Epoch, func(found []inline.Sighting) { done(Residents{found, then.Horizon, recount}, nil) })
 	})
 }
 

@@ -21,7 +21,7 @@ func (s *Store) Retired() bool { return s.retired }
 
 // retireIfStuck keeps work that will never end from filling the memory, and so from stopping the replica's log.
 func (s *Store) retireIfStuck() {
-	if s.jobs.broken && (s.NearlyFull() || s.crew.Unfinished() >= mostUnfinished/2) {
+	if s.jobs.broken && (s.NearlyFull() || s.workers.Unfinished() >= mostUnfinished/2) {
 		s.Retire()
 	}
 }

@@ -133,8 +133,8 @@ func TestAnErasedCardFlagsOnlyItsDevicesCardsUntilTheSweep(t *testing.T) {
 	s.want(s.answer(s.read(s.frameOf([]auth{{card: 1}}), inline.KeyValues, s.now)), cardSlot, countBit, 0)
 	s.want(s.readDevice(1), longSlot, countBit, 2)
 	s.want(s.readDevice(2), longSlot, distinctBit, 1)
-	if doubtful := s.readDevice(1).got[place{0, longSlot}].Doubtful; doubtful != 1<<distinctBit {
-		t.Fatalf("the doubtful features are %b", doubtful)
+	if flagged := s.readDevice(1).got[place{0, longSlot}].Erasing; flagged != 1<<distinctBit {
+		t.Fatalf("the flagged features are %b", flagged)
 	}
 	s.sweep()
 	s.await("the sweep", func() bool { return !s.rebuilding && s.Purged() })
@@ -147,7 +147,7 @@ func TestAnErasedCopyIsNotAddedToALaterCopyOfItsID(t *testing.T) {
 	old := auth{id: 1, device: 1, card: 1, time: start - 2*feature.Second}
 	s.want(s.record(old), cardSlot, countBit, 1)
 	s.want(s.record(auth{id: 1, device: 1, card: 1, time: start}), cardSlot, countBit, 1)
-	if v := s.record(old).got[place{0, cardSlot}]; v.Doubtful>>countBit&1 == 0 {
+	if v := s.record(old).got[place{0, cardSlot}]; v.Erasing>>countBit&1 == 0 {
 		t.Errorf("the reply has %+v", v)
 	}
 	s.want(s.answer(s.read(s.frameOf([]auth{old}), inline.KeyValues, s.now)), cardSlot, countBit, 1)
@@ -240,7 +240,7 @@ func TestWithVeryManyErasuresEveryDistinctCountOfAKeyInUseIsFlagged(t *testing.T
 	for card := range 100 {
 		s.erase(erasure{"card", 2 + card, start})
 	}
-	if doubtful := s.readDevice(1).got[place{0, shortSlot}].Doubtful; doubtful != 1<<distinctBit { // the other has a window of a minute
-		t.Fatalf("the doubtful features are %b", doubtful)
+	if flagged := s.readDevice(1).got[place{0, shortSlot}].Erasing; flagged != 1<<distinctBit { // the other has a window of a minute
+		t.Fatalf("the flagged features are %b", flagged)
 	}
 }

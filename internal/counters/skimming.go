@@ -49,7 +49,7 @@ type skimmer struct {
 
 // Behind says how far a replica that takes no requests is behind its peers' log, or else zero.
 func (k *skimmer) Behind(by time.Duration) {
-	records, _ := k.crew.Resident()
+	records, _ := k.workers.Resident()
 	from := skimFrom
 	if k.warmer.unfinished() && k.rounds == 0 {
 		from = skimColdFrom
@@ -96,7 +96,7 @@ func (k *skimmer) streamIsStuck() bool { return k.jobs.broken || len(k.jobs.wait
 
 // maySkim leaves erasures to the request path, since their corrections rest on what it has counted.
 func (k *skimmer) maySkim() bool {
-	return k.wanted && k.resets == 0 && k.setting.Doubts == nil && k.amendment == nil && !k.streamIsStuck()
+	return k.wanted && k.resets == 0 && k.setting.Unamended == nil && k.amendment == nil && !k.streamIsStuck()
 }
 
 // takesRows is false while the workers finish before it skims, and whenever it then waits for the stream.
@@ -104,12 +104,12 @@ func (k *skimmer) takesRows() bool {
 	if k.skimming {
 		return k.maySkim() && k.stream.Lag(0).Bytes < 2*skimStep
 	}
-	return !k.warmsFirst() && (!k.maySkim() || k.crew.Unfinished() == 0)
+	return !k.warmsFirst() && (!k.maySkim() || k.workers.Unfinished() == 0)
 }
 
 // skim takes a logged batch in place of the request path, or reports false. A touch that waited could load rows that came after it, so none may.
 func (k *skimmer) skim(b *Batch, index uint64) bool {
-	if !k.skimming && k.maySkim() && k.crew.Unfinished() == 0 {
+	if !k.skimming && k.maySkim() && k.workers.Unfinished() == 0 {
 		k.skimming, k.from, k.streamed = true, k.stream.Position(), k.setting.Streamed
 	}
 	if k.skimming {
@@ -150,7 +150,7 @@ func (k *skimmer) levelNow() {
 		return
 	}
 	k.skimming, k.wanted, k.endedAt = false, false, k.Host.Now()
-	had, _ := k.crew.Resident()
+	had, _ := k.workers.Resident()
 	if had > 0 || k.closing {
 		k.rounds = min(k.rounds+1, mostRounds)
 	}
@@ -167,10 +167,10 @@ func (k *skimmer) levelNow() {
 	afresh := &inline.Afresh{Drops: newer.MayHave, ChangedAfter: new(k.streamed)}
 	k.resets++
 	tail, job := k.tail(), k.foldJob(host.Urgent, k.catalog.files())
-	give := k.crew.Reset(k.setting, func() {
+	give := k.workers.Reset(k.setting, func() {
 		k.resets--
 		newer.Release()
-		if has, _ := k.crew.Resident(); has < had/2 {
+		if has, _ := k.workers.Resident(); has < had/2 {
 			k.warmer.due = !k.StartsCold
 		}
 		k.schedule()

@@ -95,15 +95,15 @@ func (s *Store) Stats() Stats {
 	if len(r.owed) > 0 {
 		stats.RecomputeLag = r.lag()
 	}
-	stats.LiveKeys, stats.ResidentBytes = s.crew.Resident()
+	stats.LiveKeys, stats.ResidentBytes = s.workers.Resident()
 	idFiles, idBytes := s.catalog.ids.Disk()
 	stats.IDFiles, stats.DiskBytes = idFiles, stats.DiskBytes+idBytes
 	stats.IDTiers, stats.IDFilterBytes, stats.IDReads = len(s.catalog.ids), s.IDFolder.Memory(), s.IDFolder.Reads()
 	stats.IDLookups = s.judge.LookedUp()
 	stats.MemoryBytes = stats.ResidentBytes + sizes.Memory + stats.IDFilterBytes + s.judge.Bytes()
-	stats.Loads, stats.LoadReads, stats.Evictions = s.crew.Loads()
+	stats.Loads, stats.LoadReads, stats.Evictions = s.workers.Loads()
 	_, written, slices := s.catalog.current.Lap()
 	stats.Laps, stats.SlicesLeft = s.lapper.count, slices-written
-	stats.Hits = s.crew.Hits()
+	stats.Hits = s.workers.Hits()
 	return stats
 }

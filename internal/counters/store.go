@@ -81,14 +81,14 @@ type Store struct {
 
 // A Start is where a Store begins.
 type Start struct {
-	Runs     runs.Set  // from Folder.Open; the store takes them over
-	IDs      tiers.Set // likewise, from tiers.Open
-	Position uint64    // the entry after which the log must be applied: their last, if there are any
-	Replays  bool      // no request comes before Replayed
-	LogTime  int64
-	Rules    *record.Rules
-	Amended  int             // the tombstones that the exact runs are counted with
-	Doubted  *event.Erasures // the others, as for SetRules
+	Runs      runs.Set  // from Folder.Open; the store takes them over
+	IDs       tiers.Set // likewise, from tiers.Open
+	Position  uint64    // the entry after which the log must be applied: their last, if there are any
+	Replays   bool      // no request comes before Replayed
+	LogTime   int64
+	Rules     *record.Rules
+	Amended   int             // the tombstones that the exact runs are counted with
+	Unamended *event.Erasures // the others, as for SetRules
 }
 
 // New starts a store in which no key is resident yet.
@@ -186,7 +186,7 @@ func (s *Store) Read(b *Batch, q Query) *inline.Command {
 	if q.Reading == inline.ScoredValues {
 		s.judge.Issue(cmd, &b.Batch)
 	} else {
-		s.crew.Issue(cmd)
+		s.workers.Issue(cmd)
 	}
 	return cmd
 }
@@ -215,7 +215,7 @@ func (s *Store) Applied(index uint64, logTime int64) {
 	s.applied = max(s.applied, index)
 	if logTime-readSlack >= s.setting.Horizon+feature.Second {
 		s.change(func(next *inline.Setting) { next.Horizon = logTime - readSlack })
-		s.crew.Expire(s.setting.Horizon)
+		s.workers.Expire(s.setting.Horizon)
 	}
 }
 
@@ -306,7 +306,7 @@ func (s *Store) runsChanged(former runs.Set, first func()) {
 	if first != nil {
 		first()
 	}
-	s.crew.Adopt(s.setting, former.Release)
+	s.workers.Adopt(s.setting, former.Release)
 }
 
 // Close stops the store. Its files are in use until Closed.
@@ -322,7 +322,7 @@ func (s *Store) Close() {
 	s.catalog.abandon()
 	s.jobs.retry()
 	s.jobs.running++
-	s.crew.Stop(s.setting, func() {
+	s.workers.Stop(s.setting, func() {
 		s.jobs.running--
 		s.catalog.files().Release()
 	})

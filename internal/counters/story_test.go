@@ -110,7 +110,7 @@ func (s *story) recompute() {
 // want checks a feature of a reply's first row.
 func (s *story) want(x *reply, slot uint8, bit int, number int64) {
 	s.t.Helper()
-	if v := x.got[place{0, slot}]; v.numbers[bit] != number || (v.Doubtful|v.Unsure|v.Overflow|v.Empty)>>bit&1 != 0 {
+	if v := x.got[place{0, slot}]; v.numbers[bit] != number || (v.Erasing|v.Unsure|v.Overflow|v.Empty)>>bit&1 != 0 {
 		s.t.Fatalf("feature %d of slot %d: got %+v, want %d", bit, slot, v, number)
 	}
 }

@@ -76,21 +76,21 @@ func (x *suspects) noteDisplaced(set runs.Set) {
 }
 
 // noteErased returns a function that notes the keys that count some rows differently after some erasures than before, as of a horizon or later.
-func (x *suspects) noteErased(rules *record.Rules, doubted *event.Erasures, horizon int64) func(rows []byte) {
+func (x *suspects) noteErased(rules *record.Rules, unamended *event.Erasures, horizon int64) func(rows []byte) {
 	_, membersLast := rules.Defs.ErasableMembers()
 	return func(rows []byte) {
 		_ = event.EachRow(rows, func(row *event.Row) error { // whoever counts them finds any that are malformed
 			e := &row.Event
 			x.noteCopy(rules, row)
-			if !doubted.Has(e) {
+			if !unamended.Has(e) {
 				return nil
 			}
-			lost := doubted.Fields(e)
+			lost := unamended.Fields(e)
 			if e.Time+membersLast < horizon {
 				lost = 0
 			}
 			for _, c := range rules.AppendChanges(nil, row) {
-				returned := doubted.TimesIn(e, c.Shape.Family.ByMask) != nil
+				returned := unamended.TimesIn(e, c.Shape.Family.ByMask) != nil
 				if returned {
 					x.returned[c.Key] = true
 				}
@@ -152,8 +152,8 @@ func (x *suspects) noteCopy(rules *record.Rules, row *event.Row) {
 }
 
 // noteAllCopies is noteErased for rows that are all the copies of their ids so far.
-func (x *suspects) noteAllCopies(rules *record.Rules, doubted *event.Erasures, horizon int64) func(rows []byte) {
-	note := x.noteErased(rules, doubted, horizon)
+func (x *suspects) noteAllCopies(rules *record.Rules, unamended *event.Erasures, horizon int64) func(rows []byte) {
+	note := x.noteErased(rules, unamended, horizon)
 	return func(rows []byte) {
 		note(rows)
 		if event.CountRows(rows) > 1 {
@@ -163,7 +163,7 @@ func (x *suspects) noteAllCopies(rules *record.Rules, doubted *event.Erasures, h
 	}
 }
 
-// noteOlderCopies notes all that a job's base has of the named ids. While an erased one was doubted, any of the others
+// noteOlderCopies notes all that a job's base has of the named ids. Until the amendment for an erased one, any of the others
 // may have been taken for the one that counts. It blocks.
 func (x *suspects) noteOlderCopies(job fold.Job) error {
 	err := x.eachNamed(idsTogether, job.Pace, func(some []event.Hash) error {

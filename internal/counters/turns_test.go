@@ -41,19 +41,19 @@ func TestWorkersOnTheLoopKeepUpWithLongRounds(t *testing.T) {
 	r, h := newReplica(t.Fatalf), &directHost{workers: 1, onLoop: true}
 	rules, _ := r.rules()
 	setting := &inline.Setting{Rules: rules, Horizon: start, Epoch: 1, Memory: 1 << 30}
-	crew := inline.NewCrew(h, setting, func(err error) { t.Error(err) })
+	pool := inline.NewWorkerPool(h, setting, func(err error) { t.Error(err) })
 	for round := range rounds {
-		earlier := crew.Unfinished()
+		earlier := pool.Unfinished()
 		for n := range framesPerRound {
 			rows := r.frameOf([]auth{{id: round*framesPerRound + n, device: n, time: start}}).Rows
-			crew.Issue(&inline.Command{Setting: setting, Rows: rows, Counts: true, Reading: inline.ScoredValues, AsOf: start})
+			pool.Issue(&inline.Command{Setting: setting, Rows: rows, Counts: true, Reading: inline.ScoredValues, AsOf: start})
 		}
-		own := crew.Unfinished() - earlier
-		if h.runRound(); crew.Unfinished() > own {
-			t.Errorf("after round %d of %d bytes, %d are unfinished", round, own, crew.Unfinished())
+		own := pool.Unfinished() - earlier
+		if h.runRound(); pool.Unfinished() > own {
+			t.Errorf("after round %d of %d bytes, %d are unfinished", round, own, pool.Unfinished())
 		}
 	}
-	crew.Stop(setting, nil)
+	pool.Stop(setting, nil)
 	h.runTasks()
 }
 
@@ -64,12 +64,12 @@ func TestABusyKeysQueueEndsWhileItsRowsKeepComing(t *testing.T) {
 	r, h := newReplica(t.Fatalf), &directHost{workers: 1, onLoop: true}
 	rules, _ := r.rules()
 	setting := &inline.Setting{Rules: rules, Horizon: start, Epoch: 1, Memory: 1 << 30}
-	crew := inline.NewCrew(h, setting, func(err error) { t.Error(err) })
+	pool := inline.NewWorkerPool(h, setting, func(err error) { t.Error(err) })
 	var row event.Row
 	must.Get(row.Decode(r.frameOf([]auth{{device: 1, time: start}}).Rows))
 	_, key := rules.Key(longSlot, &row.Event)
 	wait := &inline.Correction{Keys: map[event.Hash]bool{key: false}}
-	crew.Correct(setting, wait, nil)
+	pool.Correct(setting, wait, nil)
 
 	var rows []byte
 	for round := range rounds {
@@ -78,15 +78,15 @@ func TestABusyKeysQueueEndsWhileItsRowsKeepComing(t *testing.T) {
 			copies[n] = auth{id: round*rowsPerRound + n, device: 1, time: start}
 		}
 		rows = r.frameOf(copies).Rows
-		crew.Issue(&inline.Command{Setting: setting, Rows: rows, Counts: true})
+		pool.Issue(&inline.Command{Setting: setting, Rows: rows, Counts: true})
 		if h.runRound(); round == 1 {
-			crew.Give(wait, new(inline.Corrected))
+			pool.Give(wait, new(inline.Corrected))
 		}
 	}
-	if crew.Unfinished() > len(rows) {
-		t.Errorf("a key waited for two rounds, and long afterwards it is %d rounds behind", crew.Unfinished()/len(rows))
+	if pool.Unfinished() > len(rows) {
+		t.Errorf("a key waited for two rounds, and long afterwards it is %d rounds behind", pool.Unfinished()/len(rows))
 	}
-	crew.Stop(setting, nil)
+	pool.Stop(setting, nil)
 	h.runTasks()
 }
 
@@ -119,7 +119,7 @@ func TestWorkersGoOnlySoFarAheadOfOneThatIsHeldUp(t *testing.T) {
 	r, h := newReplica(t.Fatalf), &directHost{workers: 3}
 	rules, _ := r.rules()
 	setting := &inline.Setting{Rules: rules, Horizon: start, Epoch: 1, Memory: 1 << 30}
-	crew := inline.NewCrew(h, setting, func(err error) { t.Error(err) })
+	pool := inline.NewWorkerPool(h, setting, func(err error) { t.Error(err) })
 	all := h.tasks
 	h.tasks = all[:len(all)-1]
 	for frame := range frames {
@@ -127,15 +127,15 @@ func TestWorkersGoOnlySoFarAheadOfOneThatIsHeldUp(t *testing.T) {
 		for n := range copies {
 			copies[n] = auth{id: frame*rowsPerFrame + n, device: 1 + n, time: start}
 		}
-		crew.Issue(&inline.Command{Setting: setting, Rows: r.frameOf(copies).Rows, Counts: true})
+		pool.Issue(&inline.Command{Setting: setting, Rows: r.frameOf(copies).Rows, Counts: true})
 		h.runTasks()
 	}
-	ahead := crew.Hits()
+	ahead := pool.Hits()
 	h.tasks = all
 	h.runTasks()
-	if ahead == 0 || ahead > crew.Hits()/4 || crew.Unfinished() != 0 {
-		t.Errorf("two workers did %d of %d touches without the third, and %d bytes are unfinished", ahead, crew.Hits(), crew.Unfinished())
+	if ahead == 0 || ahead > pool.Hits()/4 || pool.Unfinished() != 0 {
+		t.Errorf("two workers did %d of %d touches without the third, and %d bytes are unfinished", ahead, pool.Hits(), pool.Unfinished())
 	}
-	crew.Stop(setting, nil)
+	pool.Stop(setting, nil)
 	h.runTasks()
 }

@@ -20,8 +20,8 @@ func (s *Store) LoggedValue(f *feature.Feature, of *event.Event, asOf int64, don
 		return
 	}
 	var values record.Values
-	var doubtful uint8
-	only, doubts := newSuspects(0), s.setting.Doubts
+	var flagged uint8
+	only, pending := newSuspects(0), s.setting.Unamended
 	only.noteKey(key, false)
 	startJob(&s.jobs, host.Stream, job.Base, func() (none fold.Files, err error) {
 		defer func() {
@@ -43,12 +43,12 @@ func (s *Store) LoggedValue(f *feature.Feature, of *event.Event, asOf int64, don
 			}
 			editor.ReadAfter(&values, record.Held{Record: found.Records[key]}, record.Held{Record: found.Records[step]}, shape, f.Bit, reset, new(record.Edit))
 		}
-		if doubts != nil {
-			doubtful, err = doubts.InRuns(job.Base.Runs.NewReader(job.Rules, job.Horizon), job.Rules, f.Slot, of, asOf, found.Records[key], &values)
+		if pending != nil {
+			flagged, err = pending.InRuns(job.Base.Runs.NewReader(job.Rules, job.Horizon), job.Rules, f.Slot, of, asOf, found.Records[key], &values)
 		}
 		return none, err
 	}, func(fold.Files) {
-		if (values.Empty|values.Overflow|values.Unsure|doubtful)>>f.Bit&1 != 0 {
+		if (values.Empty|values.Overflow|values.Unsure|flagged)>>f.Bit&1 != 0 {
 			done(nil, values.Unsure>>f.Bit&1 != 0, nil)
 			return
 		}

@@ -67,7 +67,7 @@ func (w *warmer) warm(part, end, parts uint64) {
 }
 
 func (w *warmer) canWarm(since *inline.Setting) bool {
-	return w.setting.Rules == since.Rules && w.setting.Doubts == nil && w.amendment == nil && !w.skimming && !w.retired && !w.jobs.closed.Load()
+	return w.setting.Rules == since.Rules && w.setting.Unamended == nil && w.amendment == nil && !w.skimming && !w.retired && !w.jobs.closed.Load()
 }
 
 // offer hands the workers a few records at a time, which were read under some setting.
@@ -77,7 +77,7 @@ func (w *warmer) offer(readIn *inline.Setting, records []inline.Stored, done fun
 		return
 	}
 	some := records[:min(len(records), warmedAtOnce)]
-	w.crew.Offer(w.setting, some, readIn.Runs.Through(), func() { w.offer(readIn, records[len(some):], done) })
+	w.workers.Offer(w.setting, some, readIn.Runs.Through(), func() { w.offer(readIn, records[len(some):], done) })
 }
 
 // findRegulars returns those among a range of keys that fit in some room. It blocks.

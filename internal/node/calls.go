@@ -98,7 +98,7 @@ func (n *Node) problem() string {
 		return "its cluster is being founded"
 	case n.Removed():
 		return "it was removed from the cluster, and can join again with an empty folder"
-	case n.claimed(n.config.Host.Now()):
+	case n.hasRival(n.config.Host.Now()):
 		return "it answers nothing while a node of another cluster with this name and secret calls it a member; its log says which"
 	case !n.calls.reached && len(n.replicas()) == 0:
 		return "it has yet to reach another member"

@@ -14,16 +14,16 @@ import (
 //  3. The other shards start from empty disks.
 //  4. The map says Founded. From then on nodes take requests, and only a shard that it lists as Founding starts from empty disks.
 
-// claimedFor is how long another cluster's call stops a node.
-const claimedFor = 5 * time.Second
+// rivalStopsFor is how long another cluster's call stops a node.
+const rivalStopsFor = 5 * time.Second
 
 // founding is what a node has heard since it started. Other threads use it too.
 type founding struct {
-	allowed      atomic.Bool   // by an operator
-	standby      atomic.Bool   // it is to be founded as one
-	newestMap    atomic.Uint64 // the latest version that a peer has
-	control      atomic.Bool   // that the control shard has a leader
-	claimedUntil atomic.Int64  // a time.Duration
+	allowed    atomic.Bool   // by an operator
+	standby    atomic.Bool   // it is to be founded as one
+	newestMap  atomic.Uint64 // the latest version that a peer has
+	control    atomic.Bool   // that the control shard has a leader
+	rivalUntil atomic.Int64  // a time.Duration
 }
 
 // AllowFounding lets the control shard start from empty disks, until the node finds a cluster or stops. Any thread may call it.
@@ -56,15 +56,15 @@ func (n *Node) NoteMapVersion(version uint64) {
 	}
 }
 
-// NoteClaim says that another cluster with this one's name and secret has this node as a member, and nodes that this one lacks.
+// NoteRival says that another cluster with this one's name and secret has this node as a member, and nodes that this one lacks.
 // This cluster may then have been founded by mistake, and count from zero.
-func (n *Node) NoteClaim() { n.founding.claimedUntil.Store(int64(n.config.Host.Now() + claimedFor)) }
+func (n *Node) NoteRival() { n.founding.rivalUntil.Store(int64(n.config.Host.Now() + rivalStopsFor)) }
 
-func (n *Node) claimed(now time.Duration) bool { return int64(now) < n.founding.claimedUntil.Load() }
+func (n *Node) hasRival(now time.Duration) bool { return int64(now) < n.founding.rivalUntil.Load() }
 
 // takesRequests waits for Founded, since until then a shard that lost its disks would start again from zero.
 func (n *Node) takesRequests(m *cluster.Map, now time.Duration) bool {
-	return m.Founded && !n.claimed(now)
+	return m.Founded && !n.hasRival(now)
 }
 
 // awaitsMap reports that the node has only its settings, and has heard of a cluster. It takes part in nothing until it has the map.

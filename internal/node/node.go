@@ -90,22 +90,22 @@ type Node struct {
 	kept   *files.Kept
 	closed bool
 
-	layout      atomic.Pointer[layout]
-	leaving     []*replica.Replica // being deleted
-	undeleted   []*replica.Replica // waiting for another try
-	definitions atomic.Pointer[definitions]
-	maps        maps
-	proposing   chan struct{} // holds a value while an operator's change of the map is proposed
-	founding    founding
-	calls       calls
-	journal     *journal.Journal
-	outbox      *outbox
-	offers      offers
-	importer    importer
-	steering    steering
-	traffic     Traffic
-	prompt      []byte // scratch
-	pacer       *raft.Pacer
+	layout       atomic.Pointer[layout]
+	leaving      []*replica.Replica // being deleted
+	undeleted    []*replica.Replica // waiting for another try
+	definitions  atomic.Pointer[definitions]
+	maps         maps
+	proposing    chan struct{} // holds a value while an operator's change of the map is proposed
+	founding     founding
+	calls        calls
+	journal      *journal.Journal
+	outbox       *outbox
+	offers       offers
+	importer     importer
+	controlAgent controlAgent
+	traffic      Traffic
+	prompt       []byte // scratch
+	pacer        *raft.Pacer
 }
 
 // Open replays the write-ahead log and starts the replicas, which catch up in the background.
@@ -117,7 +117,7 @@ func Open(config Config) (*Node, error) {
 	n.calls.node = n
 	n.maps.sentAt = map[cluster.NodeID]time.Duration{}
 	n.outbox = newOutbox(config.Host, n.Map, n.sendParcel)
-	n.offers, n.importer, n.steering = newOffers(n), newImporter(n), steering{node: n}
+	n.offers, n.importer, n.controlAgent = newOffers(n), newImporter(n), controlAgent{node: n}
 	first, err := n.loadMap()
 	if err != nil {
 		return nil, err
@@ -149,7 +149,7 @@ func Open(config Config) (*Node, error) {
 		r.Start()
 	}
 	config.Host.After(replica.TickEvery, n.tick)
-	config.Host.After(replica.TickEvery, n.steering.reportOnTheSecond)
+	config.Host.After(replica.TickEvery, n.controlAgent.reportOnTheSecond)
 	return n, nil
 }
 
@@ -169,7 +169,7 @@ func (n *Node) tick() {
 	for _, r := range n.startable() {
 		next = min(next, r.Tick())
 	}
-	n.steering.tick()
+	n.controlAgent.tick()
 	n.calls.tick()
 	n.outbox.tick()
 	n.journal.Tick()

@@ -20,7 +20,7 @@ const (
 	mapItem                           // a cluster map
 	reportItem                        // a node's report to the control shard's leader
 	relayedItem                       // nothing; a report was passed on
-	pleaItem                          // whether it was passed on, and a shard's plea to the control shard's leader
+	changeRequestItem                 // whether it was passed on, and a shard's request to the control shard's leader
 	callItem                          // nothing; see calls.go
 	answerItem                        // nothing
 	askTombstonesItem                 // a place
@@ -114,17 +114,17 @@ func (n *Node) decodeItem(from cluster.NodeID, mapVersion uint64, kind byte, ite
 		return func() { n.takeTombstones(d) }, err
 	case reportItem:
 		report, err := control.DecodeReport(item.Rest())
-		return func() { n.steering.receiveReport(from, report) }, err
+		return func() { n.controlAgent.receiveReport(from, report) }, err
 	case relayedItem:
-		return n.steering.reportRelayed, nil
+		return n.controlAgent.reportRelayed, nil
 	case callItem:
 		return func() { n.calls.receiveCall(from, mapVersion) }, nil
 	case answerItem:
 		return func() { n.calls.receiveAnswer(from) }, nil
-	case pleaItem:
+	case changeRequestItem:
 		relayed := item.Bool()
-		plea, err := cluster.DecodePlea(item.Rest())
-		return func() { n.steering.receivePlea(relayed, plea) }, err
+		request, err := cluster.DecodeChangeRequest(item.Rest())
+		return func() { n.controlAgent.receiveChangeRequest(relayed, request) }, err
 	}
 	item.Fail()
 	return nil, item.Err()
@@ -133,8 +133,8 @@ func (n *Node) decodeItem(from cluster.NodeID, mapVersion uint64, kind byte, ite
 func (n *Node) receiveMessage(from cluster.NodeID, id cluster.ShardID, m message.Message) {
 	if r := n.Replica(id); r != nil {
 		r.Receive(from, m)
-	} else if membership.Summons(m) {
-		n.answerSummons(id)
+	} else if membership.AsksForReplica(m) {
+		n.addAwaitedReplica(id)
 	}
 }
 

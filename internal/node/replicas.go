@@ -155,8 +155,8 @@ func (n *Node) lacks(id cluster.ShardID) bool {
 	return n.Replica(id) == nil && !slices.ContainsFunc(n.leaving, func(r *replica.Replica) bool { return r.Shard() == id })
 }
 
-// answerSummons adds an empty replica for a shard that waits to hear from this node. The shard releases it once it has resumed.
-func (n *Node) answerSummons(id cluster.ShardID) {
+// addAwaitedReplica adds an empty replica for a shard that waits to hear from this node. The shard releases it once it has resumed.
+func (n *Node) addAwaitedReplica(id cluster.ShardID) {
 	if l := n.layout.Load(); l.Shard(id) != nil && n.lacks(id) {
 		n.layout.Store(newLayout(l.Map, append(slices.Clone(l.list), n.newReplica(id))))
 	}

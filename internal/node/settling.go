@@ -41,7 +41,7 @@ func (n *Node) settle(m *cluster.Map) {
 	}
 	n.maps.settling = m
 	h.Go(host.Urgent, func() {
-		err := n.journal.Claim(m)
+		err := n.journal.LabelFolder(m)
 		h.After(0, func() {
 			if err != nil {
 				n.config.Halt(err)

@@ -180,7 +180,7 @@ func (r *Replica) Tick() time.Duration {
 	}
 	r.lifecycle.reviewDamage()
 	if c.IsOpen() {
-		c.Files.ReclaimIfDue(c.Node.Map())
+		c.Files.RelabelIfDue(c.Node.Map())
 	}
 	if c.HasCounters() {
 		if c.IsRunning() {

@@ -19,22 +19,22 @@ const (
 	heardLately = 3 * membership.BeatEvery
 )
 
-// intactSeats has the latest claim to each of the other seats that a replica has heard while its own files were closed.
-// A former holder's folder claims its seat too, so a claim counts only from a node that the map names, and unless another outdates it.
+// intactSeats has the latest word of each of the other seats that a replica has heard while its own files were closed.
+// A former holder's folder says so too, so that word counts only from a node that the map names, and unless another outdates it.
 type intactSeats [cluster.MaxSeats]struct {
-	membership.Claim
+	membership.IntactSeat
 	at time.Duration
 }
 
 func (s *intactSeats) hear(c *core.Core, from cluster.NodeID, m message.Message) {
-	claim, ok := membership.ClaimIn(m)
+	said, ok := membership.IntactSeatIn(m)
 	placed := c.Placement()
-	if !ok || claim.Seat >= len(placed.Seats) {
+	if !ok || said.Seat >= len(placed.Seats) {
 		return
 	}
-	nodes := []cluster.NodeID{placed.Seats[claim.Seat], placed.Wanted(claim.Seat)}
+	nodes := []cluster.NodeID{placed.Seats[said.Seat], placed.Wanted(said.Seat)}
 	if slices.Contains(nodes, from) && !slices.Contains(nodes, c.Self) {
-		s[claim.Seat].Claim, s[claim.Seat].at = claim, c.Host.Now()
+		s[said.Seat].IntactSeat, s[said.Seat].at = said, c.Host.Now()
 	}
 }
 

@@ -58,7 +58,7 @@ func (s *server) join(ctx context.Context) (*cluster.Map, error) {
 		return nil, err
 	}
 	own := identity{self.ID, s.Name, first.Cluster, first.Fingerprint}
-	if s.id, err = claimFolder(s.DataDir, own); err != nil {
+	if s.id, err = checkIdentity(s.DataDir, own); err != nil {
 		return nil, err
 	}
 	edited := stored != nil && stored.Provisional() && first.Provisional() && !bytes.Equal(stored.Encode(), first.Encode())
@@ -124,9 +124,9 @@ func (i identity) write(dir string) error {
 	return vfs.WriteAtomic(vfs.OS, filepath.Join(dir, identityFile), text)
 }
 
-// claimFolder keeps a node from starting on another's data, or under a secret that would make every key read zero.
+// checkIdentity keeps a node from starting on another's data, or under a secret that would make every key read zero.
 // It returns the id that the folder was first used with, which an edited list of peers must not change.
-func claimFolder(dir string, self identity) (cluster.NodeID, error) {
+func checkIdentity(dir string, self identity) (cluster.NodeID, error) {
 	path := filepath.Join(dir, identityFile)
 	text, err := vfs.ReadChecked(vfs.OS, path)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, vfs.ErrDamaged) {

@@ -54,8 +54,8 @@ func (s *server) admit(c *connection, h *link.Hello) (link.Welcome, error) {
 	switch {
 	case s.Credentials != nil && !c.secure:
 		return link.Welcome{}, errNeedsTLS
-	case s.claimsThisNode(c, h, v):
-		s.node.NoteClaim()
+	case s.isFromRival(c, h, v):
+		s.node.NoteRival()
 		return link.Welcome{}, fmt.Errorf("%s answers nothing while %q calls it a member of another cluster with this name and secret. "+
 			"If that one was given up, stop %[2]q. If not, this one was founded by mistake: export its events, and empty its folders", s.Name, h.Name)
 	case role == security.Nobody:
@@ -108,9 +108,9 @@ func (s *server) isLaterMember(c *connection, h *link.Hello) bool {
 		(v.memberFor(h) == nil || h.Check(v.Map, s.id) != nil)
 }
 
-// claimsThisNode reports a call from another cluster's node that this cluster lacks, as when its first nodes were emptied together.
+// isFromRival reports a call from another cluster's node that this cluster lacks, as when its first nodes were emptied together.
 // A caller whose name it has is one of its own nodes, on a former cluster's folder.
-func (s *server) claimsThisNode(c *connection, h *link.Hello, v *view) bool {
+func (s *server) isFromRival(c *connection, h *link.Hello, v *view) bool {
 	return s.isFromNode(c, h, v) && !v.MayBe(h.ClusterID) && v.NodeNamed(h.Name) == nil
 }
 

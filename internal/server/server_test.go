@@ -124,11 +124,11 @@ func TestAnEditedFeatureFileChangesNothingEvenOnAnEmptiedNode(t *testing.T) {
 func TestAFolderKeepsItsNodeIDAndRefusesAnotherSecret(t *testing.T) {
 	dir := t.TempDir()
 	for _, id := range []cluster.NodeID{2, 3} {
-		if got, err := claimFolder(dir, identity{id, "n2", "c", "secret"}); got != 2 || err != nil {
+		if got, err := checkIdentity(dir, identity{id, "n2", "c", "secret"}); got != 2 || err != nil {
 			t.Errorf("as node %d: got id %d, %v", id, got, err)
 		}
 	}
-	if _, err := claimFolder(dir, identity{2, "n2", "c", "another"}); err == nil {
+	if _, err := checkIdentity(dir, identity{2, "n2", "c", "another"}); err == nil {
 		t.Error("the folder was opened under another secret")
 	}
 }

@@ -50,7 +50,7 @@ func (s *server) mapChanged(m *cluster.Map) {
 	next := &view{&shown, digest(names, m.Shards, m.Control, m.Features), m}
 	s.view.Store(next)
 	if old = cmp.Or(old, next); old.ID != m.ID {
-		s.claimWitness(m)
+		s.bindWitness(m)
 	}
 	s.peers.follow(old.Map, next.Map)
 	if coordinators := s.pool.Load(); coordinators != nil {
@@ -58,8 +58,8 @@ func (s *server) mapChanged(m *cluster.Map) {
 	}
 }
 
-func (s *server) claimWitness(m *cluster.Map) {
-	if err := s.witness.Claim(witness.MemberOf(m.ID, s.id)); err != nil {
+func (s *server) bindWitness(m *cluster.Map) {
+	if err := s.witness.Bind(witness.MemberOf(m.ID, s.id)); err != nil {
 		s.Log.Error("a witness may still vouch for a former folder of this node, which must not be started again", "error", err)
 	}
 }

@@ -22,4 +22,4 @@ The middle of a whole, split backup looks like that too. So that mark is kept un
 **Cost.** After a killed import of a split backup, `--complete` must name the backup, as after a stopped one. A batch with the latest row so far changes the map once, if that row is later than every known note.
 
 **Tests.** `importer.AKilledImportRemembersItsRowsWithoutNotes`, `importer.AStoppedImportRemembersThePartThatOvertookAnotherFile` and `importer.ABackupThatEndsBeforeARestoredRowMakesUpForNothing` failed before.
-`importer.ASplitBackupThatAddsUpLeavesNoDoubt` holds the taking back. The tester's script passes with Ctrl-C and with SIGKILL.
+`importer.ASplitBackupThatAddsUpLeavesNothingFlagged` holds the taking back. The tester's script passes with Ctrl-C and with SIGKILL.

@@ -51,4 +51,4 @@ Letting a whole own export close the first would close the second, which is find
 **Fix.** The number comes from what names the checkpoint, and from the first rows: the files' paths, sizes and times, the options and the declared fields. A stop leaves the mark under it, as a kill does.
 So the same command takes it back if the files add up, with or without `--resume`. A command with a pipe keeps its random number.
 
-**Tests.** `ASplitBackupThatAddsUpAfterAStopLeavesNoDoubt` failed before. `OtherFilesDoNotTakeBackTheDoubtOfAStoppedRestore` guards the other side.
+**Tests.** `ASplitBackupThatAddsUpAfterAStopLeavesNothingFlagged` failed before. `OtherFilesDoNotTakeBackTheFlagsOfAStoppedRestore` guards the other side.

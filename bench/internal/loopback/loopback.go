@@ -21,8 +21,8 @@ const (
 
 var errShared = errors.New("dropping packets needs a network namespace of its own: run this under `unshare -rn`")
 
-// Claim brings up the loopback interface of a fresh namespace, and refuses any namespace that is in use.
-func Claim(ctx context.Context) error {
+// Reserve brings up the loopback interface of a fresh namespace, and refuses any namespace that is in use.
+func Reserve(ctx context.Context) error {
 	interfaces, err := net.Interfaces()
 	if err != nil {
 		return err

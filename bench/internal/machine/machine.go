@@ -50,10 +50,10 @@ type Machine struct {
 	Generator Cores  `json:"generator_cores"`
 }
 
-// Claim divides the cores that this process may use, and moves it to the generator's.
+// Reserve divides the cores that this process may use, and moves it to the generator's.
 // With serverCores 0, the servers get 18 of every 32, and at most 18. The generator gets some of the rest,
 // and unless it has no other, not the last, which often takes the disk's interrupts.
-func Claim(ctx context.Context, serverCores, mostForGenerator int) (*Machine, error) {
+func Reserve(ctx context.Context, serverCores, mostForGenerator int) (*Machine, error) {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		return nil, err

@@ -14,7 +14,7 @@ func TestTheFunctionsAgreeWithARecount(t *testing.T) {
 	if err != nil {
 		t.Fatal("needs redis-server on PATH")
 	}
-	m, err := machine.Claim(t.Context(), 1, 12)
+	m, err := machine.Reserve(t.Context(), 1, 12)
 	if err != nil {
 		t.Fatal(err)
 	}

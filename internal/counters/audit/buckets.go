@@ -34,7 +34,7 @@ func Buckets(snapshot *counters.Snapshot, asOf, closeAfter int64, keys map[event
 	}
 	quarter := *snapshot
 	quarter.Memory /= 4
-	x := &export{scope: newScope(snapshot, asOf, closeAfter, shown), visit: visit, wanted: wanted, doubted: map[event.Hash][]string{}}
+	x := &export{scope: newScope(snapshot, asOf, closeAfter, shown), visit: visit, wanted: wanted, unclear: map[event.Hash][]string{}}
 	x.sums = newRecount(newScope(&quarter, asOf, closeAfter, func(f *feature.Feature) bool { return shown(f) && f.Kind == feature.Sum && f.ResetOn == nil }))
 	x.steps = x.Runs.Exact().NewReader(x.Rules, x.Horizon)
 	defer x.sums.free()
@@ -60,7 +60,7 @@ func Buckets(snapshot *counters.Snapshot, asOf, closeAfter int64, keys map[event
 // An export gathers as many records as fit in memory, finds their keys' texts in the log, and repeats.
 //
 // Records leave out a sum's bucket whose amounts add up to zero. A key that has a copy in a bucket which its record lacks
-// is doubted, and a recount tells whether any such copy counts.
+// is unclear, and a recount tells whether any such copy counts.
 type export struct {
 	*scope
 	visit  func(Bucket) error
@@ -74,11 +74,11 @@ type export struct {
 	unvisited int
 
 	sums    *recount
-	doubted map[event.Hash][]string // with their texts
+	unclear map[event.Hash][]string // with their texts
 }
 
-// bytesPerDoubt is about what a doubted key takes.
-const bytesPerDoubt = 160
+// bytesPerUnclearKey is about what an unclear key takes.
+const bytesPerUnclearKey = 160
 
 type gathered struct {
 	start     uint32 // in records
@@ -133,7 +133,7 @@ func (x *export) flush() error {
 	}
 	x.gathered.free()
 	x.records = nil
-	if err == nil && int64(len(x.doubted))*bytesPerDoubt > x.Memory/8 {
+	if err == nil && int64(len(x.unclear))*bytesPerUnclearKey > x.Memory/8 {
 		return x.visitZeroSums()
 	}
 	return err
@@ -148,7 +148,7 @@ func (x *export) meet(c *record.Change, e *event.Event) error {
 	family, stored := c.Shape.Family, c.Shape.Exact(x.records[g.start:])
 	wanted := x.wanted(family.Route(e))
 	if wanted && x.lacksSum(stored, c) {
-		x.doubted[c.Key] = family.KeyText(e)
+		x.unclear[c.Key] = family.KeyText(e)
 	}
 	if !g.unvisited {
 		return nil
@@ -185,17 +185,17 @@ func (x *export) lacksSum(stored []byte, c *record.Change) bool {
 }
 
 func (x *export) visitZeroSums() error {
-	if len(x.doubted) == 0 {
+	if len(x.unclear) == 0 {
 		return nil
 	}
-	defer clear(x.doubted)
-	buckets := &bucketLedger{wanted: func(key event.Hash) bool { return x.doubted[key] != nil }}
+	defer clear(x.unclear)
+	buckets := &bucketLedger{wanted: func(key event.Hash) bool { return x.unclear[key] != nil }}
 	buckets.settled = func(keys span) error {
 		return buckets.each(keys, x.Pace, func(b recounted) error {
 			if b.figure != (figure{}) {
 				return nil
 			}
-			return x.visit(Bucket{Feature: b.feature(x.Rules.Defs).Name, Key: x.doubted[b.key], Start: b.start})
+			return x.visit(Bucket{Feature: b.feature(x.Rules.Defs).Name, Key: x.unclear[b.key], Start: b.start})
 		})
 	}
 	return x.sums.run(buckets, nil)

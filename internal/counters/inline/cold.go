@@ -103,7 +103,7 @@ func (c *coldKeys) gather(t *touch) bool {
 		atHand = c.gatherMembers(t, verdict.Changes) && atHand
 		atHand = c.gatherMembers(t, verdict.Counted) && atHand
 	}
-	if t.doubted {
+	if t.unamended {
 		t.reading().eachSuspect(func(shape *record.Shape, key event.Hash, _ uint8) { atHand = c.atHand(t, shape, key) && atHand })
 	}
 	return atHand

@@ -24,7 +24,7 @@ type Corrected struct {
 }
 
 // Correct puts a correction among the commands, and calls done, unless it is nil, once it has been made.
-func (c *Crew) Correct(s *Setting, correction *Correction, done func()) {
+func (c *WorkerPool) Correct(s *Setting, correction *Correction, done func()) {
 	keys := slices.SortedFunc(maps.Keys(correction.Keys), event.Hash.Compare)
 	c.onEach(s, func(w *worker) {
 		for _, key := range keys {
@@ -43,7 +43,7 @@ func (c *Crew) Correct(s *Setting, correction *Correction, done func()) {
 }
 
 // Give hands the workers a correction's records.
-func (c *Crew) Give(correction *Correction, corrected *Corrected) {
+func (c *WorkerPool) Give(correction *Correction, corrected *Corrected) {
 	correction.given.Store(corrected)
 	c.Wake()
 }
@@ -72,12 +72,12 @@ func (rs *residents) correct(t *touch) {
 }
 
 // Amended follows the publishing of runs that an erasure has changed. They have records that no row has touched, so absent keys
-// are sought in all of them. They no longer show why a stale key is doubtful, which the touches that wait don't know either.
-func (c *Crew) Amended(s *Setting) {
+// are sought in all of them. They no longer show why a stale key is flagged, which the touches that wait don't know either.
+func (c *WorkerPool) Amended(s *Setting) {
 	c.onEach(s, func(w *worker) {
 		w.evicted.forgottenThrough = w.Runs.Through()
 		for key, q := range w.queues.byKey {
-			if _, stale := s.Doubts.stale[key]; stale {
+			if _, stale := s.Unamended.stale[key]; stale {
 				q.overtake()
 			}
 		}

@@ -75,11 +75,11 @@ type MemberSearch struct {
 	outgrown bool
 }
 
-// Search begins one for the doubted erasures that m doesn't cover. It takes over what m knows of the others.
-func (m ErasedMembers) Search(rules *record.Rules, doubted *event.Erasures, memory int64) *MemberSearch {
+// Search begins one for the unamended erasures that m doesn't cover. It takes over what m knows of the others.
+func (m ErasedMembers) Search(rules *record.Rules, unamended *event.Erasures, memory int64) *MemberSearch {
 	members, _ := rules.Defs.ErasableMembers()
-	list := slices.DeleteFunc(slices.Concat(m.list, m.late), func(e erasedMember) bool { return doubted.TimesOfMark(e.field, e.mark) == nil })
-	return &MemberSearch{rules, doubted.From(m.Through), members, int(memory / int64(unsafe.Sizeof(erasedMember{}))), list, false}
+	list := slices.DeleteFunc(slices.Concat(m.list, m.late), func(e erasedMember) bool { return unamended.TimesOfMark(e.field, e.mark) == nil })
+	return &MemberSearch{rules, unamended.From(m.Through), members, int(memory / int64(unsafe.Sizeof(erasedMember{}))), list, false}
 }
 
 // Note takes rows as the log has them.

@@ -18,7 +18,7 @@ type Sighting struct {
 }
 
 // Inspect calls done with a sighting of each key or member, unless it has been touched after an epoch.
-func (c *Crew) Inspect(s *Setting, t runs.Table, keys []event.Hash, through Epoch, done func([]Sighting)) {
+func (c *WorkerPool) Inspect(s *Setting, t runs.Table, keys []event.Hash, through Epoch, done func([]Sighting)) {
 	found, then := make([]Sighting, len(keys)), Setting{Epoch: s.Epoch, Streamed: through}
 	c.onEach(s, func(w *worker) {
 		var lines prefetch.Burst

@@ -21,7 +21,7 @@ func RoomFor(record []byte) int64 {
 
 // Offer makes records resident that nobody has asked for yet, where there is room, and then calls done. They are from runs
 // that went through some entry, so it passes over every key that may have changed since.
-func (c *Crew) Offer(s *Setting, records []Stored, through uint64, done func()) {
+func (c *WorkerPool) Offer(s *Setting, records []Stored, through uint64, done func()) {
 	c.onEach(s, func(w *worker) {
 		var lines prefetch.Burst
 		for _, r := range records {

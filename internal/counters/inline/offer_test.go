@@ -10,13 +10,13 @@ import (
 
 func TestAnOfferPassesOverKeysThatMayHaveChanged(t *testing.T) {
 	sim, setting := simhost.New(1), &Setting{Memory: 1 << 20}
-	crew := NewCrew(sim.NewHost(), setting, func(err error) { t.Error(err) })
-	w, untouched, resident, evicted, loading := crew.workers[0], event.Hash{Lo: 1}, event.Hash{Lo: 2}, event.Hash{Lo: 3}, event.Hash{Lo: 4}
+	pool := NewWorkerPool(sim.NewHost(), setting, func(err error) { t.Error(err) })
+	w, untouched, resident, evicted, loading := pool.workers[0], event.Hash{Lo: 1}, event.Hash{Lo: 2}, event.Hash{Lo: 3}, event.Hash{Lo: 4}
 	w.put(w.table.find(resident), resident, []byte{2}, 0)
 	w.evicted.add(evicted, 6, 0)
 	w.cold.loading[loading] = nil
 	offer := func(key event.Hash) (taken bool) {
-		crew.Offer(setting, []Stored{{key, []byte{1}}}, 5, nil)
+		pool.Offer(setting, []Stored{{key, []byte{1}}}, 5, nil)
 		sim.Run(time.Second)
 		found := w.table.find(key).entry.record()
 		return found != nil && found[0] == 1

@@ -10,7 +10,7 @@ const outputRoom = 32 << 10
 // output is where a worker writes its commands' values. It has two buffers, and reuses one once the loop has copied all from it.
 type output struct {
 	inUse, spare buffer
-	taken        *atomic.Uint64 // the crew's
+	taken        *atomic.Uint64 // the pool's
 }
 
 type buffer struct {

@@ -25,7 +25,7 @@ type Afresh struct {
 }
 
 // Reset puts a reset among the commands, and calls done, unless it is nil, once it has been made. give must follow.
-func (c *Crew) Reset(s *Setting, done func()) (give func(*Afresh)) {
+func (c *WorkerPool) Reset(s *Setting, done func()) (give func(*Afresh)) {
 	r := new(Reset)
 	cmd := eachCommand(s, func(w *worker) { w.finishReset(r.given.Load()) }, done)
 	cmd.reset = r

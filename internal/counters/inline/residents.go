@@ -163,11 +163,11 @@ func (rs *residents) read(dst []byte, t *touch, verdict *ids.Verdict, current []
 			rs.includeUnseen(values, t, verdict, current, unseen)
 		}
 	}
-	if t.doubted {
-		figures.Doubtful = rs.doubtful(t, current, values)
+	if t.unamended {
+		figures.Erasing = rs.flagged(t, current, values)
 	}
 	if !t.stored && t.command.Reading == ScoredValues { // any of the key's later events may be a copy of this erased one
-		figures.Doubtful |= t.Shape.Features() &^ t.Shape.Before(record.Newest(current), asOf)
+		figures.Erasing |= t.Shape.Features() &^ t.Shape.Before(record.Newest(current), asOf)
 	}
 	if t.Shape.Excluding != 0 && t.command.Reading == ScoredValues {
 		rs.exclude(values, t, verdict)

@@ -27,7 +27,7 @@ type note struct {
 	amounts [feature.MaxOperands]uint64
 
 	slot, features, withMembers uint8
-	stored, doubted             bool // as in a touch
+	stored, unamended           bool // as in a touch
 }
 
 func (n *note) key() event.Hash { return event.Hash{Hi: n.hi, Lo: n.lo} }
@@ -40,7 +40,7 @@ type routes struct {
 	command *Command
 	notes   [][]note                  // by share
 	gone    []byte                    // the figures of the keys whose families have gone
-	erased  map[event.Hash]*erasedKey // nil without Doubts
+	erased  map[event.Hash]*erasedKey // nil without Unamended
 	room    int                       // for so many notes
 }
 
@@ -151,7 +151,7 @@ func (rt *routes) addRow(rules *record.Rules, row *event.Row, ordinal int) {
 		n := addNote(notes, c.Key)
 		n.row, n.time, n.amounts[0], n.amounts[1] = uint32(ordinal), c.Time, c.Operands[0].Hi, c.Operands[1].Hi
 		n.slot, n.features, n.withMembers, n.stored = m.First(), c.Features, cmd.membersNeeded(&c), stored
-		n.doubted = cmd.Doubts != nil && cmd.Reading != NoValues && rt.doubt(rules, &c, &row.Event)
+		n.unamended = cmd.Unamended != nil && cmd.Reading != NoValues && rt.doubt(rules, &c, &row.Event)
 		for members := n.withMembers; members != 0; members &= members - 1 {
 			addNote(notes, rules.Member(&c, uint8(bits.TrailingZeros8(members))))
 		}
@@ -186,10 +186,10 @@ func (rt *routes) doubt(rules *record.Rules, c *record.Change, e *event.Event) b
 	var erased *erasedKey
 	cmd := rt.command
 	if rules.Erasures != nil {
-		erased = cmd.Doubts.erasedKey(cmd.Rules, c.Shape.Family, e)
+		erased = cmd.Unamended.erasedKey(cmd.Rules, c.Shape.Family, e)
 	}
 	if erased == nil {
-		return cmd.Doubts.concern(c.Shape, c.Key)
+		return cmd.Unamended.concern(c.Shape, c.Key)
 	}
 	if rt.erased == nil {
 		rt.erased = map[event.Hash]*erasedKey{}

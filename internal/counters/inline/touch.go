@@ -15,7 +15,7 @@ type touch struct {
 	row           int
 	verdict       *ids.Verdict // nil for the only copy of an id
 	stored        bool         // false if the key has been erased since the event
-	doubted       bool         // an erasure may flag its values
+	unamended     bool         // an erasure may flag its values
 
 	withMembers uint8        // the Leads whose members or steps it needs
 	overtaken   bool         // it has waited until the runs may no longer show what an erasure did to its key
@@ -42,7 +42,7 @@ func (x *target) set(key event.Hash, shape *record.Shape, vain bool) {
 func (t *touch) take(n *note, verdict *ids.Verdict) {
 	t.Shape, t.Key, t.Time, t.Features = t.targets[0].shape, n.key(), n.time, n.features
 	t.Operands[0].Hi, t.Operands[1].Hi = n.amounts[0], n.amounts[1]
-	t.row, t.verdict, t.stored, t.doubted, t.withMembers = int(n.row), verdict, n.stored, n.doubted, n.withMembers
+	t.row, t.verdict, t.stored, t.unamended, t.withMembers = int(n.row), verdict, n.stored, n.unamended, n.withMembers
 }
 
 // isProvided reports that a touch of a group needs no load.

@@ -25,7 +25,7 @@ type worker struct {
 	share
 	host       host.Loop
 	task, done host.Task
-	stopping   *atomic.Bool // the crew's
+	stopping   *atomic.Bool // the pool's
 
 	evicted  evictedKeys
 	cold     coldKeys

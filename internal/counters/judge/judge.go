@@ -19,9 +19,9 @@ import (
 
 // Config is what a Judge needs.
 type Config struct {
-	Host host.Loop
-	Crew *inline.Crew
-	Log  tiers.Log
+	Host       host.Loop
+	WorkerPool *inline.WorkerPool
+	Log        tiers.Log
 	// Failed is called on the loop if an id's older copies can't be read. Its rows then wait for good.
 	Failed func(error)
 }
@@ -45,15 +45,15 @@ type Judge struct {
 type order struct {
 	command *inline.Command
 	batch   *ids.Batch
-	do      func(*court)
+	do      func(*taskState)
 }
 
 // New starts a judge for a store whose runs reach as far as an entry. Follow must come first, and Stop last.
 func New(cfg Config, position uint64) *Judge {
 	j := &Judge{Config: cfg}
-	c := newCourt(j, position)
-	j.task = cfg.Host.NewTask(host.BesideWorkers, c.work)
-	c.lookups.checker = tiers.NewChecker(cfg.Host, j.task.Wake)
+	t := newTaskState(j, position)
+	j.task = cfg.Host.NewTask(host.BesideWorkers, t.work)
+	t.lookups.checker = tiers.NewChecker(cfg.Host, j.task.Wake)
 	return j
 }
 
@@ -62,48 +62,48 @@ func (j *Judge) order(o order) {
 	j.task.Wake()
 }
 
-// Issue is Crew.Issue for a command that needs verdicts. If it counts, the index takes in its batch.
+// Issue is WorkerPool.Issue for a command that needs verdicts. If it counts, the index takes in its batch.
 func (j *Judge) Issue(cmd *inline.Command, b *ids.Batch) {
-	j.Crew.IssueHeld(cmd)
+	j.WorkerPool.IssueHeld(cmd)
 	j.order(order{command: cmd, batch: b})
 }
 
 // Follow takes the published tiers, and the entry that they reach.
 func (j *Judge) Follow(set tiers.Set, through uint64) {
 	set.Retain()
-	j.order(order{do: func(c *court) { c.follow(set, through) }})
+	j.order(order{do: func(t *taskState) { t.follow(set, through) }})
 }
 
 // Renew says that those tiers were made again after an erasure.
-func (j *Judge) Renew() { j.order(order{do: func(c *court) { c.index.Renew() }}) }
+func (j *Judge) Renew() { j.order(order{do: func(t *taskState) { t.index.Renew() }}) }
 
 // Restart has the index forget all, and take in the batches that the published tiers lack. Their verdicts aren't wanted.
 func (j *Judge) Restart(batches []*ids.Batch, rules *record.Rules) {
-	j.order(order{do: func(c *court) { c.restart(rules) }})
+	j.order(order{do: func(t *taskState) { t.restart(rules) }})
 	for _, b := range batches {
-		j.order(order{batch: b, do: func(c *court) { c.index.Add(nil, b, rules, 0) }})
+		j.order(order{batch: b, do: func(t *taskState) { t.index.Add(nil, b, rules, 0) }})
 	}
 }
 
 // Trim has the index drop the rows that have been in RAM long enough, or for which it has no room.
 func (j *Judge) Trim(room int64) {
 	if j.canDrop.Load() {
-		j.order(order{do: func(c *court) { c.room, c.trimming = room, true }})
+		j.order(order{do: func(t *taskState) { t.room, t.trimming = room, true }})
 	}
 }
 
 // Ask has the task call look, in its turn, and the loop then call done. older stands for the rows that have left the index.
 func (j *Judge) Ask(look func(index *ids.Index, older tiers.Set), done func()) {
-	j.order(order{do: func(c *court) {
-		look(c.index, c.older)
+	j.order(order{do: func(t *taskState) {
+		look(t.index, t.older)
 		j.Host.After(0, done)
 	}})
 }
 
 // Stop frees the index, and then calls done on the loop. The verdicts that wait are never given.
 func (j *Judge) Stop(done func()) {
-	j.order(order{do: func(c *court) {
-		c.stop()
+	j.order(order{do: func(t *taskState) {
+		t.stop()
 		j.Host.After(0, done)
 	}})
 }

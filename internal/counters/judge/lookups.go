@@ -24,10 +24,10 @@ type fetched struct {
 }
 
 // lookUp gives the verdicts whose look-ups have ended, and starts those that are wanted.
-func (c *court) lookUp() {
-	l, resolved := &c.lookups, false
+func (t *taskState) lookUp() {
+	l, resolved := &t.lookups, false
 	resolve := func(lookup *ids.Lookup, found ids.Found) {
-		c.index.Resolve(lookup, found, c.noteDisplaced)
+		t.index.Resolve(lookup, found, t.noteDisplaced)
 		resolved = true
 	}
 	l.taken = l.fetched.take(l.taken)
@@ -37,36 +37,36 @@ func (c *court) lookUp() {
 			resolve(lookup, job.found[i])
 		}
 	}
-	for wanted := c.index.Wanted(); ; {
+	for wanted := t.index.Wanted(); ; {
 		for _, lookup := range wanted {
-			c.lookedUp.Add(1)
-			l.checker.Start(c.older, lookup)
+			t.lookedUp.Add(1)
+			l.checker.Start(t.older, lookup)
 		}
 		l.listed = l.checker.Collect(l.listed, resolve)
-		wanted = c.index.Wanted()
+		wanted = t.index.Wanted()
 		if len(wanted) == 0 {
 			break
 		}
 	}
 	if len(l.listed) > 0 && l.jobs < mostJobs {
-		c.fetch(l.listed)
+		t.fetch(l.listed)
 		l.listed, l.jobs = nil, l.jobs+1
 	}
 	if resolved {
-		c.Crew.Wake()
+		t.WorkerPool.Wake()
 	}
 }
 
-func (c *court) fetch(lookups []*ids.Lookup) {
-	set := c.older.Retain()
-	c.Host.Go(host.Urgent, func() {
+func (t *taskState) fetch(lookups []*ids.Lookup) {
+	set := t.older.Retain()
+	t.Host.Go(host.Urgent, func() {
 		defer set.Release()
-		found, err := set.Copies(c.Log, ids.SoughtBy(lookups))
+		found, err := set.Copies(t.Log, ids.SoughtBy(lookups))
 		if err != nil {
-			c.Host.After(0, func() { c.Failed(err) })
+			t.Host.After(0, func() { t.Failed(err) })
 			return
 		}
-		c.lookups.fetched.put(fetched{lookups, found})
-		c.task.Wake()
+		t.lookups.fetched.put(fetched{lookups, found})
+		t.task.Wake()
 	})
 }

@@ -32,12 +32,12 @@ func (m *Map) Outdates(version uint32) bool {
 	return version < m.Features.Version || m.LatestFeatures().Skipped(version) != nil
 }
 
-// A Plea tells the control shard that a shard has resumed, or where its log and the map disagree. Both take an accepted risk.
-type Plea struct {
+// A ChangeRequest tells the control shard that a shard has resumed, or where its log and the map disagree. Both take an accepted risk.
+type ChangeRequest struct {
 	// Families are those of a version of the definitions for which the log doesn't prove a backfill.
 	Version  uint32
 	Families event.FamilyMask
-	// ID is what the definitions that grant the plea must name.
+	// ID is what the definitions that grant the request must name.
 	ID uint64
 	// Forks are abandoned versions whose events are in the log, and share fewer numbers with those definitions than they say.
 	Forks []feature.Skip
@@ -47,8 +47,8 @@ type Plea struct {
 	Tombstones event.TombstoneList
 }
 
-// Append appends the plea's encoding, which has its fields in order.
-func (p *Plea) Append(dst []byte) []byte {
+// Append appends the request's encoding, which has its fields in order.
+func (p *ChangeRequest) Append(dst []byte) []byte {
 	dst = codec.AppendUvarints(dst, uint64(p.Version), uint64(p.Families), p.ID, uint64(len(p.Forks)))
 	for _, f := range p.Forks {
 		dst = codec.AppendUvarints(dst, uint64(f.After), uint64(f.Before), uint64(f.Fields), uint64(f.Types))
@@ -56,14 +56,14 @@ func (p *Plea) Append(dst []byte) []byte {
 	return append(codec.AppendBool(dst, p.LostShard), p.Tombstones...)
 }
 
-// DecodePlea decodes what Append wrote.
-func DecodePlea(data []byte) (Plea, error) {
+// DecodeChangeRequest decodes what Append wrote.
+func DecodeChangeRequest(data []byte) (ChangeRequest, error) {
 	r := codec.NewReader(data)
-	plea := Plea{Version: uint32(r.Uvarint()), Families: event.FamilyMask(r.Uvarint()), ID: r.Uvarint()}
+	request := ChangeRequest{Version: uint32(r.Uvarint()), Families: event.FamilyMask(r.Uvarint()), ID: r.Uvarint()}
 	for forks := r.Uvarint(); forks > 0 && r.Err() == nil; forks-- {
-		plea.Forks = append(plea.Forks, feature.Skip{After: uint32(r.Uvarint()), Before: uint32(r.Uvarint()), Fields: int(r.Byte()), Types: int(r.Byte())})
+		request.Forks = append(request.Forks, feature.Skip{After: uint32(r.Uvarint()), Before: uint32(r.Uvarint()), Fields: int(r.Byte()), Types: int(r.Byte())})
 	}
-	plea.LostShard = r.Bool()
-	plea.Tombstones = bytes.Clone(r.Rest())
-	return plea, r.Err()
+	request.LostShard = r.Bool()
+	request.Tombstones = bytes.Clone(r.Rest())
+	return request, r.Err()
 }

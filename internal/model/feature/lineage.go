@@ -141,10 +141,10 @@ func (s *Set) Fence() uint32 {
 	return fence
 }
 
-// Renewed returns the definitions that follow s, in which some families start empty and are backfilled, as the pleas asked.
-func (s *Set) Renewed(families event.FamilyMask, pleas []uint64) *Set {
+// Renewed returns the definitions that follow s, in which some families start empty and are backfilled, as shards have requested.
+func (s *Set) Renewed(families event.FamilyMask, requests []uint64) *Set {
 	next := s.successor()
-	next.Backfilling, next.Progress, next.RenewedFor = s.Backfilling || families != 0, 0, slices.Concat(s.RenewedFor, pleas)
+	next.Backfilling, next.Progress, next.RenewedFor = s.Backfilling || families != 0, 0, slices.Concat(s.RenewedFor, requests)
 	next.Fenced, next.RenewedIn = s.Fence(), next.Version
 	restarted := next.Routing.Restart(next.Version) // a taker may have lost rows
 	if restarted {

@@ -30,7 +30,7 @@ func TestAFieldThatAnotherResumeDeclaredIsNotTakenForThisOnes(t *testing.T) {
 		t.Errorf("with the forks %+v, a merchant is taken for a device, or a device is lost", resumed.Forks)
 	}
 	if again := resumed.ForksIn(withMerchant); len(again) > 0 {
-		t.Errorf("the shard would plead again, for %+v", again)
+		t.Errorf("the shard would ask again, for %+v", again)
 	}
 	third := withDevice.Reissued(now + feature.Hour)
 	if third.Forks = third.ForksIn(resumed); keeps(third, withMerchant.Version) {

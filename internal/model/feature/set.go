@@ -42,7 +42,7 @@ type Set struct {
 	Lineage
 	// Fenced is a version before which calls are refused, although the families that needed that have been renewed.
 	Fenced uint32 `json:"fenced,omitempty"`
-	// RenewedFor names the shards' pleas that this version grants.
+	// RenewedFor names the shards' requests that this version grants.
 	RenewedFor []uint64 `json:"renewed_for,omitempty"`
 	// RenewedIn is the latest version that granted any. Every accepted risk leads to one.
 	RenewedIn uint32 `json:"renewed_in,omitempty"`

@@ -31,7 +31,7 @@ type storedRecord struct {
 // If the disk can't read the log, Restored reports false until it can, or until the log has been given up.
 func Open(config Config) (*Journal, error) {
 	j := &Journal{Config: config}
-	if err := j.Claim(config.Map()); err != nil {
+	if err := j.LabelFolder(config.Map()); err != nil {
 		return nil, err
 	}
 	j.Space.Measured(space.Reserve) // until the disk says
@@ -50,9 +50,9 @@ func Open(config Config) (*Journal, error) {
 	return j, nil
 }
 
-// Claim checks that the folder is this node's. Open does that too, but perhaps before the cluster's id is known. It blocks.
-func (j *Journal) Claim(m *cluster.Map) error {
-	return owner.NewLabel(m, j.Self, "the write-ahead log").Claim(j.FS, j.Dir)
+// LabelFolder checks that the folder is this node's. Open does that too, but perhaps before the cluster's id is known. It blocks.
+func (j *Journal) LabelFolder(m *cluster.Map) error {
+	return owner.NewLabel(m, j.Self, "the write-ahead log").Apply(j.FS, j.Dir)
 }
 
 // Restored reports that the replicas have the writes that the log held at the start. They mustn't open their files before.

@@ -19,8 +19,8 @@ const (
 // SharedCores returns how many of a process's cores are never given out.
 func SharedCores(cores int) int { return max((cores+1)/3, 2) }
 
-// A claim is what is known of a tied goroutine.
-type claim struct {
+// A candidate is a tied goroutine, which may get a core of its own.
+type candidate struct {
 	ranOn    atomic.Int32 // a core, lately
 	thread   atomic.Int32 // that is kept for it, if any
 	givesWay bool
@@ -37,24 +37,24 @@ type allotter struct {
 	pausedUntil, pause time.Duration
 }
 
-// allot takes cores from claims and gives them to others, and reports whether it has.
-func (a *allotter) allot(claims []*claim, now time.Duration) (changed bool) {
-	if noteCrowding(claims) {
+// allot takes cores from candidates and gives them to others, and reports whether it has.
+func (a *allotter) allot(candidates []*candidate, now time.Duration) (changed bool) {
+	if noteCrowding(candidates) {
 		if now > a.pausedUntil+longestPause {
 			a.pause = 0
 		}
 		a.pause = min(max(2*a.pause, firstPause), longestPause)
 		a.pausedUntil = now + a.pause
 	}
-	for _, c := range claims {
+	for _, c := range candidates {
 		if c.own != nil && (c.wants < keepShare || now < a.pausedUntil) {
 			c.own, changed = nil, true
 		}
 	}
-	slices.SortFunc(claims, func(a, b *claim) int { return cmp.Compare(b.wants, a.wants) })
-	for _, c := range claims {
+	slices.SortFunc(candidates, func(a, b *candidate) int { return cmp.Compare(b.wants, a.wants) })
+	for _, c := range candidates {
 		if c.own == nil && c.wants >= takeShare && now >= a.pausedUntil {
-			c.own = a.takeCoreFor(c, claims)
+			c.own = a.takeCoreFor(c, candidates)
 			changed = changed || c.own != nil
 		}
 	}
@@ -62,12 +62,12 @@ func (a *allotter) allot(claims []*claim, now time.Duration) (changed bool) {
 }
 
 // takeCoreFor returns nil if none can be had.
-func (a *allotter) takeCoreFor(c *claim, claims []*claim) (core []int) {
-	if free := a.shared(claims); len(free) > SharedCores(len(a.cores)) {
+func (a *allotter) takeCoreFor(c *candidate, candidates []*candidate) (core []int) {
+	if free := a.shared(candidates); len(free) > SharedCores(len(a.cores)) {
 		at := max(slices.Index(free, int(c.ranOn.Load())), 0) // where it is, it is least likely to meet another program
 		return free[at : at+1]
 	}
-	for _, other := range slices.Backward(claims) {
+	for _, other := range slices.Backward(candidates) {
 		if other.own != nil && other.givesWay && !c.givesWay {
 			core, other.own = other.own, nil
 			break
@@ -76,8 +76,8 @@ func (a *allotter) takeCoreFor(c *claim, claims []*claim) (core []int) {
 	return core
 }
 
-func noteCrowding(claims []*claim) (lasts bool) {
-	for _, c := range claims {
+func noteCrowding(candidates []*candidate) (lasts bool) {
+	for _, c := range candidates {
 		c.crowded++
 		if c.own == nil || c.waited < crowdedShare || c.givesWay { // that one also waits for Borrowing threads
 			c.crowded = 0
@@ -87,9 +87,9 @@ func noteCrowding(claims []*claim) (lasts bool) {
 	return lasts
 }
 
-// shared returns the cores that no claim has for itself.
-func (a *allotter) shared(claims []*claim) []int {
+// shared returns the cores that no candidate has for itself.
+func (a *allotter) shared(candidates []*candidate) []int {
 	return slices.DeleteFunc(slices.Clone(a.cores), func(core int) bool {
-		return slices.ContainsFunc(claims, func(c *claim) bool { return slices.Contains(c.own, core) })
+		return slices.ContainsFunc(candidates, func(c *candidate) bool { return slices.Contains(c.own, core) })
 	})
 }

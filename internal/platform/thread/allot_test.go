@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-func owned(claims []*claim) (cores []int) {
-	for _, c := range claims {
+func owned(candidates []*candidate) (cores []int) {
+	for _, c := range candidates {
 		cores = append(cores, c.own...)
 	}
 	slices.Sort(cores)
@@ -16,29 +16,29 @@ func owned(claims []*claim) (cores []int) {
 
 func TestTheBusiestGetCoresAndTwoAreLeftToTheRest(t *testing.T) {
 	a := allotter{cores: []int{4, 5, 6, 7}}
-	light, busy, busier, busiest := &claim{wants: 0.2}, &claim{wants: 0.5}, &claim{wants: 0.8}, &claim{wants: 1}
+	light, busy, busier, busiest := &candidate{wants: 0.2}, &candidate{wants: 0.5}, &candidate{wants: 0.8}, &candidate{wants: 1}
 	busier.ranOn.Store(6)
 	busiest.ranOn.Store(6)
-	claims := []*claim{light, busy, busier, busiest}
-	a.allot(claims, time.Second)
-	if !slices.Equal(busiest.own, []int{6}) || !slices.Equal(busier.own, []int{4}) || !slices.Equal(a.shared(claims), []int{5, 7}) {
-		t.Fatalf("they have %v and %v, and %v are left", busiest.own, busier.own, a.shared(claims))
+	candidates := []*candidate{light, busy, busier, busiest}
+	a.allot(candidates, time.Second)
+	if !slices.Equal(busiest.own, []int{6}) || !slices.Equal(busier.own, []int{4}) || !slices.Equal(a.shared(candidates), []int{5, 7}) {
+		t.Fatalf("they have %v and %v, and %v are left", busiest.own, busier.own, a.shared(candidates))
 	}
-	if busier.wants = 0.2; a.allot(claims, 2*time.Second) {
+	if busier.wants = 0.2; a.allot(candidates, 2*time.Second) {
 		t.Error("a core changed hands while it was in use")
 	}
 	busier.wants, busiest.wants = 0, 0
-	if !a.allot(claims, 3*time.Second) || busy.own == nil || len(owned(claims)) != 1 {
-		t.Errorf("%v are owned, and the one that is busy has %v", owned(claims), busy.own)
+	if !a.allot(candidates, 3*time.Second) || busy.own == nil || len(owned(candidates)) != 1 {
+		t.Errorf("%v are owned, and the one that is busy has %v", owned(candidates), busy.own)
 	}
 }
 
 func TestCoresThatAnotherProgramUsesAreGivenUpForEverLonger(t *testing.T) {
 	a := allotter{cores: []int{0, 1, 2, 3}}
-	claims := []*claim{{wants: 1, waited: 0.5}, {wants: 1}}
+	candidates := []*candidate{{wants: 1, waited: 0.5}, {wants: 1}}
 	var held, heldLate time.Duration
 	for now := reviewEvery; now <= 5*time.Minute; now += reviewEvery {
-		if a.allot(claims, now); owned(claims) != nil {
+		if a.allot(candidates, now); owned(candidates) != nil {
 			held += reviewEvery
 			if now > 2*time.Minute {
 				heldLate += reviewEvery
@@ -50,14 +50,14 @@ func TestCoresThatAnotherProgramUsesAreGivenUpForEverLonger(t *testing.T) {
 	}
 }
 
-func TestAClaimThatGivesWayLosesItsCoreToOneThatDoesNot(t *testing.T) {
+func TestACandidateThatGivesWayLosesItsCoreToOneThatDoesNot(t *testing.T) {
 	a := allotter{cores: []int{0, 1, 2, 3}}
-	first, extra, later, laterExtra := &claim{wants: 0.3}, &claim{wants: 1, givesWay: true}, &claim{wants: 0.5}, &claim{wants: 1, givesWay: true}
-	a.allot([]*claim{first, extra}, 0)
-	if changed := a.allot([]*claim{first, extra, laterExtra}, 0); changed || extra.own == nil {
+	first, extra, later, laterExtra := &candidate{wants: 0.3}, &candidate{wants: 1, givesWay: true}, &candidate{wants: 0.5}, &candidate{wants: 1, givesWay: true}
+	a.allot([]*candidate{first, extra}, 0)
+	if changed := a.allot([]*candidate{first, extra, laterExtra}, 0); changed || extra.own == nil {
 		t.Fatal("it gave way to one of its own kind")
 	}
-	a.allot([]*claim{first, extra, later}, 0)
+	a.allot([]*candidate{first, extra, later}, 0)
 	if first.own == nil || later.own == nil || extra.own != nil {
 		t.Errorf("the first has %v, the later %v, and the one that gives way %v", first.own, later.own, extra.own)
 	}

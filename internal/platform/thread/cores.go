@@ -40,17 +40,17 @@ type ties struct {
 
 	mu sync.Mutex
 	// byThread has each thread's latest, since one may take a thread before another knows that it has left.
-	byThread map[int]*claim
+	byThread map[int]*candidate
 	reviews  int
 	shared   []int // nil while no thread is confined
 	borrowed []int // the shared cores, and those that are lent
 }
 
-var tied = ties{byThread: map[int]*claim{}, some: make(chan struct{}, 1)}
+var tied = ties{byThread: map[int]*candidate{}, some: make(chan struct{}, 1)}
 
 // move notes that a goroutine is on a thread, or with zero on none. It returns the thread that this leaves without a tie, if any,
 // and reports whether the new one has its class and its core already.
-func (ts *ties) move(c *claim, to int) (freed int, ready bool) {
+func (ts *ties) move(c *candidate, to int) (freed int, ready bool) {
 	defer ts.resumeAllotting()
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
@@ -76,7 +76,7 @@ func (ts *ties) move(c *claim, to int) (freed int, ready bool) {
 	return from, false
 }
 
-func (ts *ties) give(c *claim, cores []int) {
+func (ts *ties) give(c *candidate, cores []int) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	if len(cores) == 0 {
@@ -88,7 +88,7 @@ func (ts *ties) give(c *claim, cores []int) {
 	}
 }
 
-func (ts *ties) keep(thread int, c *claim) {
+func (ts *ties) keep(thread int, c *candidate) {
 	c.thread.Store(int32(thread))
 	if thread != 0 {
 		ts.byThread[thread] = c
@@ -185,14 +185,14 @@ func (ts *ties) measure(before, after map[int]usage, span time.Duration) {
 func (ts *ties) review(a *allotter, now time.Duration) (changed bool) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	claims, was := slices.Collect(maps.Values(ts.byThread)), slices.Concat(ts.shared, ts.borrowed)
+	candidates, was := slices.Collect(maps.Values(ts.byThread)), slices.Concat(ts.shared, ts.borrowed)
 	ts.reviews++
-	for _, c := range claims {
+	for _, c := range candidates {
 		c.reviewed = ts.reviews
 	}
-	changed = a.allot(claims, now)
-	ts.shared = a.shared(claims)
+	changed = a.allot(candidates, now)
+	ts.shared = a.shared(candidates)
 	lends := ts.unlentFor.Add(-1) < 0
-	ts.borrowed = a.shared(slices.DeleteFunc(claims, func(c *claim) bool { return lends && c.givesWay }))
+	ts.borrowed = a.shared(slices.DeleteFunc(candidates, func(c *candidate) bool { return lends && c.givesWay }))
 	return changed || !slices.Equal(slices.Concat(ts.shared, ts.borrowed), was)
 }

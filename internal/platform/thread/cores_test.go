@@ -7,7 +7,7 @@ import (
 
 func TestNoCoreIsLeftIdleAfterAGoroutineHasRested(t *testing.T) {
 	for _, reviewedMeanwhile := range []bool{false, true} {
-		ts, a, c := &ties{byThread: map[int]*claim{}}, &allotter{cores: []int{0, 1, 2}}, &claim{wants: 1}
+		ts, a, c := &ties{byThread: map[int]*candidate{}}, &allotter{cores: []int{0, 1, 2}}, &candidate{wants: 1}
 		ts.move(c, 7)
 		ts.review(a, 0)
 		own := ts.coresOf(7)
@@ -23,22 +23,22 @@ func TestNoCoreIsLeftIdleAfterAGoroutineHasRested(t *testing.T) {
 }
 
 func TestGoroutinesThatChangePlacesLeaveTheThreadsOnTheirCores(t *testing.T) {
-	ts, claims := &ties{byThread: map[int]*claim{}}, []*claim{{wants: 1}, {wants: 1}, {wants: 1}}
-	for i, c := range claims {
+	ts, candidates := &ties{byThread: map[int]*candidate{}}, []*candidate{{wants: 1}, {wants: 1}, {wants: 1}}
+	for i, c := range candidates {
 		ts.move(c, 1+i)
 	}
 	ts.review(&allotter{cores: []int{0, 1, 2, 3, 4}}, 0)
 	coresOf := func(a, b, c int) []int { return slices.Concat(ts.coresOf(a), ts.coresOf(b), ts.coresOf(c)) }
 	before := coresOf(1, 2, 3)
 	for i, to := range []int{2, 3, 1} {
-		freed, ready := ts.move(claims[i], to)
+		freed, ready := ts.move(candidates[i], to)
 		if freed != 0 || !ready || !slices.Equal(coresOf(1, 2, 3), before) {
 			t.Fatalf("move %d freed thread %d, and the cores went from %v to %v", i, freed, before, coresOf(1, 2, 3))
 		}
 	}
 
-	ts.move(claims[0], 3)
-	freed, ready := ts.move(claims[1], 9) // which has lost its thread to the first, and got an ordinary one
+	ts.move(candidates[0], 3)
+	freed, ready := ts.move(candidates[1], 9) // which has lost its thread to the first, and got an ordinary one
 	if freed != 2 || ready || !slices.Equal(coresOf(1, 9, 3), before) {
 		t.Errorf("it freed thread %d, and the cores went from %v to %v", freed, before, coresOf(1, 9, 3))
 	}
@@ -46,9 +46,9 @@ func TestGoroutinesThatChangePlacesLeaveTheThreadsOnTheirCores(t *testing.T) {
 
 func TestOnlyTheCoreOfAGoroutineThatGivesWayIsLentAndNotDuringAPause(t *testing.T) {
 	const loop, worker, borrower, other = 1, 2, 3, 4
-	ts, a := &ties{byThread: map[int]*claim{}}, &allotter{cores: []int{0, 1, 2, 3}}
-	ts.move(&claim{wants: 1}, loop)
-	ts.move(&claim{wants: 1, givesWay: true}, worker)
+	ts, a := &ties{byThread: map[int]*candidate{}}, &allotter{cores: []int{0, 1, 2, 3}}
+	ts.move(&candidate{wants: 1}, loop)
+	ts.move(&candidate{wants: 1, givesWay: true}, worker)
 	ts.borrowers.Store(borrower, true)
 	ts.unlentFor.Store(1)
 	mayUse := func(thread, owner int) bool { return slices.Contains(ts.coresOf(thread), ts.coresOf(owner)[0]) }

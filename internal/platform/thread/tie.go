@@ -24,14 +24,14 @@ type Tie struct {
 	thread                int // on which it last found itself; zero while it is loose
 	slot                  int // in Go's scheduler; it nearly always changes when the thread does
 	renewedAt, followedAt time.Duration
-	claim                 claim
+	candidate             candidate
 }
 
 // GiveWay has the goroutine keep a core of its own only while no other kind lacks one, and lend that to Borrowing threads. It comes before Renew.
-func (t *Tie) GiveWay() { t.claim.givesWay = true }
+func (t *Tie) GiveWay() { t.candidate.givesWay = true }
 
 // Own gives the goroutine cores of its own, in a process that doesn't allot them. It comes before Renew.
-func (t *Tie) Own(cores []int) { tied.give(&t.claim, cores) }
+func (t *Tie) Own(cores []int) { tied.give(&t.candidate, cores) }
 
 // Holds reports whether the goroutine is tied.
 func (t *Tie) Holds() bool { return t.thread != 0 }
@@ -45,7 +45,7 @@ func (t *Tie) Renew(now time.Duration) {
 	if now-t.renewedAt >= renewEvery {
 		t.renewedAt = now
 		yield() // or Go would interrupt it at a worse moment, and offer it to any thread
-		t.claim.ranOn.Store(int32(currentCore()))
+		t.candidate.ranOn.Store(int32(currentCore()))
 	}
 	t.moveTo(threadID())
 }
@@ -79,11 +79,11 @@ func (t *Tie) Loosen() { t.moveTo(0) }
 // moveTo gets the goroutine's core back before anything else. It moves mostly during a collection, when the shared cores are crowded,
 // and a change of class would put it last in their queue. See journal/trading-cores.md.
 func (t *Tie) moveTo(thread int) {
-	if thread == t.thread && thread == int(t.claim.thread.Load()) {
+	if thread == t.thread && thread == int(t.candidate.thread.Load()) {
 		return
 	}
 	t.thread = thread
-	freed, ready := tied.move(&t.claim, thread)
+	freed, ready := tied.move(&t.candidate, thread)
 	if ready {
 		rename(thread, t.Name)
 		return

@@ -37,8 +37,8 @@ type Node interface {
 	Map() *cluster.Map
 	// Send sends a message to a node's replica of a shard. It may be lost.
 	Send(to cluster.NodeID, shard cluster.ShardID, m message.Message)
-	// Plead sends a plea to the control shard. It may be lost.
-	Plead(cluster.Plea)
+	// RequestChange sends a request to the control shard. It may be lost.
+	RequestChange(cluster.ChangeRequest)
 }
 
 // Unlogged are the writes that a replica has accepted, and has yet to apply from its log. They outlast its files.

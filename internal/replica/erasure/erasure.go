@@ -87,7 +87,7 @@ func (r *Eraser) publishTombstones() {
 	}
 	if m.Resumed != 0 && m.HasTombstones() && !logged.Within(m.Tombstones) {
 		r.publishedAt = now
-		r.Node.Plead(cluster.Plea{Tombstones: logged.Without(m.Tombstones)})
+		r.Node.RequestChange(cluster.ChangeRequest{Tombstones: logged.Without(m.Tombstones)})
 	}
 }
 

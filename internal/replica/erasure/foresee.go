@@ -132,17 +132,17 @@ func (r *Eraser) endForesight() {
 // foresee reads the log twice, so that the loop has to watch the rows only from when it is nearly level.
 func (r *Eraser) foresee(ofMap event.Sequence) {
 	names := r.Defs.FieldNames()
-	rules, doubted := record.NewRules(r.Defs, ofMap.Erasures(r.marker, 0, names), r.marker), ofMap.Erasures(r.marker, r.Amended, names)
+	rules, unamended := record.NewRules(r.Defs, ofMap.Erasures(r.marker, 0, names), r.marker), ofMap.Erasures(r.marker, r.Amended, names)
 	f := &foresight{sequence: ofMap, defs: r.Defs, began: r.Host.Now(), peers: map[cluster.NodeID]int{}}
 	r.finder.foresight = f
 	earlier, memory, read := r.finder.found, r.Counters.Memory()/memoryPerMemberByte, r.Saved
-	first := r.searchOfLog(doubted.From(earlier.Through), 0, read)
+	first := r.searchOfLog(unamended.From(earlier.Through), 0, read)
 	r.stepOf(f, func() error {
-		f.search = earlier.Search(rules, doubted, memory)
+		f.search = earlier.Search(rules, unamended, memory)
 		return first(f.search)
 	}, func() {
-		f.watch = inline.ErasedMembers{}.Search(rules, doubted.From(earlier.Through), memory)
-		tail, second := r.Counters.Watch(f.watch), r.searchOfLog(doubted.From(earlier.Through), read, r.Saved)
+		f.watch = inline.ErasedMembers{}.Search(rules, unamended.From(earlier.Through), memory)
+		tail, second := r.Counters.Watch(f.watch), r.searchOfLog(unamended.From(earlier.Through), read, r.Saved)
 		r.stepOf(f, func() error {
 			err := second(f.search)
 			for i := 0; i < len(tail) && err == nil; i++ {

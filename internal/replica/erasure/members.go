@@ -37,11 +37,11 @@ func (r *Eraser) findMembersIfDue() {
 	if f.busy || r.flagged == nil || unsearched <= mostUnsearched || f.gaveUpFor > r.Amended || r.Defs == nil || r.Saved < r.state.Index {
 		return
 	}
-	open, rules, doubted, memory := r.Files, record.NewRules(r.Defs, r.Erasures, r.marker), r.flagged, r.Counters.Memory()
-	found, searchLog := f.found, r.searchOfLog(doubted.From(f.found.Through), 0, r.state.Index)
+	open, rules, unamended, memory := r.Files, record.NewRules(r.Defs, r.Erasures, r.marker), r.flagged, r.Counters.Memory()
+	found, searchLog := f.found, r.searchOfLog(unamended.From(f.found.Through), 0, r.state.Index)
 	f.busy = true
 	open.Jobs.Run(host.Batch, func() error {
-		search := found.Search(rules, doubted, memory/memoryPerMemberByte)
+		search := found.Search(rules, unamended, memory/memoryPerMemberByte)
 		err := searchLog(search)
 		found = search.Found()
 		return err

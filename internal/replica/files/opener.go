@@ -51,7 +51,7 @@ func (o *Opener) quiet() bool {
 // After an error, or if the opener has been stopped, done must call Close.
 func (o *Opener) Open(m *cluster.Map, load func(*Set) (Fault, error), done func(*Set, Fault, error)) {
 	previous, repair := o.latest, o.Repair
-	s := &Set{Config: &o.Config, Jobs: Jobs{Loop: o.Host}, claimedFor: m.ID}
+	s := &Set{Config: &o.Config, Jobs: Jobs{Loop: o.Host}, labelledFor: m.ID}
 	s.Runs = &runs.Folder{FS: o.FS, Paced: o.Scheduled, Dir: o.RunsPath(), Host: o.Host, Space: o.Space}
 	s.Runs.Filters.Set(o.FilterRoom)
 	s.Reader.Failed = func(err error) { s.Fail(LogFault, err) }
@@ -86,7 +86,7 @@ func (s *Set) closeLog() {
 }
 
 func (s *Set) openLog(m *cluster.Map, repair Repair) (setAside bool, _ Fault, _ error) {
-	if kind, err := s.claim(m); err != nil {
+	if kind, err := s.label(m); err != nil {
 		return false, kind, err
 	}
 	names, err := s.FS.List(s.Dir)

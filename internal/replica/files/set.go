@@ -95,7 +95,7 @@ func (j *Jobs) Hold() (release func()) {
 	return func() { j.running.Add(-1) }
 }
 
-// A Set is a replica's files from one opening until they are closed. Jobs may use it, but for FailNow, RunLong and ReclaimIfDue.
+// A Set is a replica's files from one opening until they are closed. Jobs may use it, but for FailNow, RunLong and RelabelIfDue.
 type Set struct {
 	*Config
 	entry.Reader
@@ -112,7 +112,7 @@ type Set struct {
 	Busy func() bool
 
 	opened, closed bool
-	claimedFor     string // the cluster id that the folders were last checked against
+	labelledFor    string // the cluster id that the folders were last checked against
 }
 
 // Fail reports a fault from a job.

@@ -55,7 +55,7 @@ type beat struct {
 	releases               bool // the shard is whole without the receiver
 	prompt                 bool // answer at once
 	shortOfMemory          bool // its counters have no room for an import
-	summons                bool // the shard can't resume until the receiver has a replica that answers
+	asksForReplica         bool // the shard can't resume until the receiver has a replica that answers
 	accepted               bool // it has an operator's acceptance of risk
 	unconfirmed            bool // it has restarted or moved, and neither votes nor serves until its peers have answered
 	timely                 bool // a majority agrees with its clock
@@ -65,7 +65,7 @@ type beat struct {
 func (b *beat) flags() []*bool {
 	return []*bool{
 		&b.held, &b.seated, &b.serving, &b.voter, &b.leading, &b.follows, &b.led, &b.blank, &b.damaged, &b.releases, &b.prompt,
-		&b.shortOfMemory, &b.summons, &b.handedOver, &b.accepted, &b.unconfirmed, &b.timely, &b.storesNothing,
+		&b.shortOfMemory, &b.asksForReplica, &b.handedOver, &b.accepted, &b.unconfirmed, &b.timely, &b.storesNothing,
 	}
 }
 
@@ -176,7 +176,7 @@ func (b *beats) describe() beat {
 }
 
 // announce sends a beat to every peer.
-func (b *beats) announce(summon func(now time.Duration) []cluster.NodeID, canRelease func(cluster.NodeID) bool) {
+func (b *beats) announce(findUnplaced func(now time.Duration) []cluster.NodeID, canRelease func(cluster.NodeID) bool) {
 	now, involved := b.Host.Now(), b.peers.involved()
 	b.peers.list = slices.DeleteFunc(b.peers.list, func(p *peer) bool {
 		return now-p.heardAt > forgetAfter && !slices.Contains(involved, p.node)
@@ -184,10 +184,10 @@ func (b *beats) announce(summon func(now time.Duration) []cluster.NodeID, canRel
 	for _, node := range involved {
 		b.peers.get(node)
 	}
-	own, summoned := b.describe(), summon(now)
+	own, unplaced := b.describe(), findUnplaced(now)
 	for _, p := range b.peers.list {
 		own.prompt = b.peers.awaitsAnswer(p, now)
-		own.summons = slices.Contains(summoned, p.node)
+		own.asksForReplica = slices.Contains(unplaced, p.node)
 		own.releases = !slices.Contains(involved, p.node) && canRelease(p.node)
 		b.send(own, p)
 	}

@@ -9,19 +9,19 @@ import (
 
 // handOver proposes the seat entry, and reports whether it did. The seat is then out of service until it has drained.
 // So the others must have answered just now, a running holder's successor must be level, and nothing may wait for an election.
-func (l *seating) handOver(seat int, claimant *peer) bool {
+func (l *seating) handOver(seat int, nextHolder *peer) bool {
 	now := l.Host.Now()
 	switch {
-	case !l.othersCanMark(seat, claimant, 0):
+	case !l.othersCanMark(seat, nextHolder, 0):
 	case seat == l.seat:
 		l.elections.yieldLead()
 	case l.peers.polledAt == 0 || now-l.peers.polledAt > aliveFor:
 		l.peers.polledAt, l.polledIndex = now, l.Applied
 		l.announce()
-	case l.peers.live(l.state.Seats[seat].Holder) && claimant.applied < l.polledIndex:
-	case l.othersCanMark(seat, claimant, l.peers.polledAt):
+	case l.peers.live(l.state.Seats[seat].Holder) && nextHolder.applied < l.polledIndex:
+	case l.othersCanMark(seat, nextHolder, l.peers.polledAt):
 		l.peers.polledAt = 0
-		l.Group.Propose(entry.Encode(entry.Seat, uint64(seat), claimant.id))
+		l.Group.Propose(entry.Encode(entry.Seat, uint64(seat), nextHolder.id))
 		return true
 	}
 	return false
@@ -30,8 +30,8 @@ func (l *seating) handOver(seat int, claimant *peer) bool {
 // othersCanMark reports whether the other seats' holders make a majority, and have answered a beat sent since a time.
 // Founders that have yet to drain need what is on this seat's disk, so they count only if the seat stays on its node.
 // A holder that is running is stopped only for others that serve and vote.
-func (l *seating) othersCanMark(seat int, claimant *peer, since time.Duration) bool {
-	live, stays := 0, core.NodeOf(l.state.Seats[seat].Holder) == claimant.node
+func (l *seating) othersCanMark(seat int, nextHolder *peer, since time.Duration) bool {
+	live, stays := 0, core.NodeOf(l.state.Seats[seat].Holder) == nextHolder.node
 	running := l.peers.live(l.state.Seats[seat].Holder)
 	for i, s := range l.state.Seats {
 		p := l.peers.livePeer(s.Holder)

@@ -152,7 +152,7 @@ func (m *Member) updateLiveness() {
 	m.clock.update()
 }
 
-func (m *Member) announce() { m.beats.announce(m.resume.summoned, m.seating.canRelease) }
+func (m *Member) announce() { m.beats.announce(m.resume.unplaced, m.seating.canRelease) }
 
 func (m *Member) announceServing() {
 	m.updateLiveness()

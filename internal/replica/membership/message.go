@@ -29,10 +29,10 @@ func Decode(kind byte, r *codec.Reader) Message {
 	return nil
 }
 
-// Summons reports whether a node without a replica of the message's shard should make an empty one.
-func Summons(m message.Message) bool {
+// AsksForReplica reports whether a node without a replica of the message's shard should make an empty one.
+func AsksForReplica(m message.Message) bool {
 	b, isBeat := m.(*beat)
-	return isBeat && b.summons
+	return isBeat && b.asksForReplica
 }
 
 // Heard notes that a message of any kind has come from a node.

@@ -52,9 +52,9 @@ func (v View) CanBeSpared(since time.Duration, applied uint64) bool {
 	})
 }
 
-// OthersDoubtLess reports that the others have recounted for more erasures, and can give values.
+// OthersAmendedMore reports that the others have recounted for more erasures, and can give values.
 // The order is strict, so replicas never all leave the values to each other.
-func (v View) OthersDoubtLess(now time.Duration) bool {
+func (v View) OthersAmendedMore(now time.Duration) bool {
 	own := uint64(v.m.self.Amended)
 	return v.m.peers.othersCan(now, func(p *peer) bool { return p.recounted > own && p.serving && p.timely && !p.damaged })
 }
@@ -73,16 +73,16 @@ func (v View) TooFewStore(now time.Duration) bool {
 	return refusing > 0 && v.m.self.Seats()-refusing < v.m.self.Majority()
 }
 
-// A Claim is a peer's word that it has a seat's disk, which isn't known to have lost data.
-type Claim struct {
+// An IntactSeat is a peer's word that it has a seat's disk, which isn't known to have lost data.
+type IntactSeat struct {
 	Seat  int
 	Known [cluster.MaxSeats]uint64 // the incarnations that it knows of
 }
 
-// ClaimIn returns what a message claims, if it is such a beat. It is for a replica whose files are closed, and which so has no peers.
-func ClaimIn(m message.Message) (_ Claim, ok bool) {
+// IntactSeatIn returns what a message says of its seat, if it is such a beat. It is for a replica whose files are closed, and which so has no peers.
+func IntactSeatIn(m message.Message) (_ IntactSeat, ok bool) {
 	if b, isBeat := m.(*beat); isBeat && b.held && !b.blank {
-		return Claim{int(b.seat), b.known}, true
+		return IntactSeat{int(b.seat), b.known}, true
 	}
-	return Claim{}, false
+	return IntactSeat{}, false
 }

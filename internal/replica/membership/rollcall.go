@@ -28,9 +28,9 @@ func (r *resume) callRoll() rollCall {
 	return roll
 }
 
-// summoned returns the nodes that a stuck shard waits for, if the map names none of them.
+// unplaced returns the nodes that a stuck shard waits for, if the map names none of them.
 // Such a node took over a seat, and has no replica to answer with if its disk has lost that since.
-func (r *resume) summoned(now time.Duration) []cluster.NodeID {
+func (r *resume) unplaced(now time.Duration) []cluster.NodeID {
 	if !r.stuck(now) {
 		return nil
 	}
@@ -149,28 +149,28 @@ func countNonzero(nodes []cluster.NodeID) (count int) {
 	return count
 }
 
-// A claim ranks a replica's right to a seat in a resume. Of two equal ones, the replica that has applied more is right.
-type claim struct{ rank, applied uint64 }
+// A seatRank ranks a replica's right to a seat in a resume. Of two equal ones, the replica that has applied more is right.
+type seatRank struct{ rank, applied uint64 }
 
-// claimTo ranks later incarnations first, and within one the keeper before the replica that handed over to it, since that
+// rankFor ranks later incarnations first, and within one the keeper before the replica that handed over to it, since that
 // keeper may not know yet that it has drained. Last comes the node that the map names.
-func (roll rollCall) claimTo(seat int, p *peer) claim {
+func (roll rollCall) rankFor(seat int, p *peer) seatRank {
 	switch {
 	case int(p.seat) == seat && (p.held || p.handedOver):
-		return claim{2 + 2*p.known[seat] + entry.Flag(p.held), p.applied}
+		return seatRank{2 + 2*p.known[seat] + entry.Flag(p.held), p.applied}
 	case p.node == roll.Placement().Seats[seat]:
-		return claim{rank: 1}
+		return seatRank{rank: 1}
 	}
-	return claim{}
+	return seatRank{}
 }
 
 // assignSeats gives each seat to its latest keeper, as far as anyone present knows.
 func (roll rollCall) assignSeats() []cluster.NodeID {
 	holders := make([]cluster.NodeID, roll.Seats())
 	for seat := range holders {
-		var best claim
+		var best seatRank
 		for _, p := range roll.present {
-			c := roll.claimTo(seat, p)
+			c := roll.rankFor(seat, p)
 			if (c.rank > best.rank || c.rank == best.rank && c.applied > best.applied) && !slices.Contains(holders[:seat], p.node) {
 				holders[seat], best = p.node, c
 			}

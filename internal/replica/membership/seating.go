@@ -49,7 +49,7 @@ func (l *seating) manageSeats() {
 	if l.Node.Map().Version < l.state.MapVersion || l.awaiting() {
 		return
 	}
-	for _, step := range [...]func(seat int) bool{l.removeRetiring, l.promoteHolder, l.admitClaimant} {
+	for _, step := range [...]func(seat int) bool{l.removeRetiring, l.promoteHolder, l.admitNextHolder} {
 		for seat := range l.state.Seats {
 			if step(seat) {
 				l.proposed()
@@ -110,8 +110,8 @@ func (l *seating) promoteHolder(seat int) bool {
 	return true
 }
 
-// admitClaimant proposes the next step toward a seat being held by the node that should, and reports whether it did.
-func (l *seating) admitClaimant(seat int) bool {
+// admitNextHolder proposes the next step toward a seat being held by the node that should, and reports whether it did.
+func (l *seating) admitNextHolder(seat int) bool {
 	s, wanted := &l.state.Seats[seat], l.Placement().Wanted(seat)
 	if s.Holder != s.Voter && l.peers.livePeer(s.Holder) != nil {
 		return false
@@ -121,25 +121,25 @@ func (l *seating) admitClaimant(seat int) bool {
 	} else if !l.peers.live(s.Holder) && l.state.holdsAnother(seat, wanted) || l.awaitedInOwnSeat(wanted) {
 		wanted = l.Placement().Seats[seat] // a move's target can give up its other seat only once this one serves
 	}
-	var claimant *peer
+	var nextHolder *peer
 	if wanted != l.Self {
-		claimant = l.peers.livePeer(l.peers.get(wanted).id)
+		nextHolder = l.peers.livePeer(l.peers.get(wanted).id)
 	}
 	switch {
-	case claimant == nil || claimant.seated || claimant.id == s.Holder:
+	case nextHolder == nil || nextHolder.seated || nextHolder.id == s.Holder:
 		if s.Learner == 0 || core.NodeOf(s.Learner) == wanted {
 			return false
 		}
 		l.proposeChange(raft.Remove, s.Learner, seat)
-	case !l.sharesHistory(claimant):
+	case !l.sharesHistory(nextHolder):
 		return false
-	case l.makeLearner(claimant.id, seat):
-	case s.Learner != claimant.id && s.Voter != claimant.id: // it has yet to leave another seat
+	case l.makeLearner(nextHolder.id, seat):
+	case s.Learner != nextHolder.id && s.Voter != nextHolder.id: // it has yet to leave another seat
 		return false
-	case l.Group.Matched(claimant.id) == 0 || claimant.applied+nearlyCaughtUp < l.Applied:
+	case l.Group.Matched(nextHolder.id) == 0 || nextHolder.applied+nearlyCaughtUp < l.Applied:
 		return false
 	default:
-		return l.handOver(seat, claimant)
+		return l.handOver(seat, nextHolder)
 	}
 	return true
 }

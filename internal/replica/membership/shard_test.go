@@ -91,7 +91,7 @@ type savedState struct {
 	Index uint64
 }
 
-func (*testNode) Plead(cluster.Plea) {}
+func (*testNode) RequestChange(cluster.ChangeRequest) {}
 
 func (n *testNode) start() {
 	s := n.shard

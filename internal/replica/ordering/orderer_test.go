@@ -106,8 +106,8 @@ func (r *replica) Apply(e raft.Entry) bool {
 
 type node struct{ r *replica }
 
-func (node) Map() *cluster.Map  { return new(cluster.Map) }
-func (node) Plead(cluster.Plea) {}
+func (node) Map() *cluster.Map                   { return new(cluster.Map) }
+func (node) RequestChange(cluster.ChangeRequest) {}
 
 func (n node) Send(_ cluster.NodeID, _ cluster.ShardID, m message.Message) {
 	in, leader := codec.NewReader(m.Append(nil)[1:]), n.r.peer

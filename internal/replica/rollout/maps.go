@@ -14,7 +14,7 @@ import (
 //	a place that the log has reached | the tombstones from there to the map's, as bytes | the JSON
 const withTombstones = 1
 
-// mostRegained is how many tombstones the log can take from the node's map after an accepted risk. Shards plead for any others.
+// mostRegained is how many tombstones the log can take from the node's map after an accepted risk. Shards ask for any others.
 const mostRegained = 48 * event.BatchTombstones
 
 // Tombstones are those in a replica's state.

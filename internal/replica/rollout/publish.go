@@ -13,8 +13,8 @@ import (
 
 // A leader copies the map's definitions to its log. They follow each other in steps that every shard has confirmed (report.go),
 // but an accepted risk can lose such a step from the shard's log, or from the control shard's. The leader then takes only the
-// families that its own log shows to be filled. For any others it pleads with the control shard, which has them backfilled again.
-// A shard that has resumed always pleads, and serves only once that is granted, since the map on its own nodes may be old too.
+// families that its own log shows to be filled. For any others it asks the control shard, which has them backfilled again.
+// A shard that has resumed always asks, and serves only once that is granted, since the map on its own nodes may be old too.
 
 // Publish makes a leader bring the log up to the map's definitions, or on the control shard go on after an accepted risk.
 func (r *Rollout) Publish() {
@@ -38,7 +38,7 @@ func (r *Rollout) publishDefinitions(m *cluster.Map, risk uint64) {
 		unproven, forks := defs.NotFilledIn(own), defs.ForksIn(own)
 		id := risk ^ logged<<16 ^ uint64(r.Shard)
 		if !slices.Contains(defs.RenewedFor, id) && (risk != 0 || unproven != 0 || len(forks) > 0) {
-			r.pleadIfDue(cluster.Plea{Version: defs.Version, Families: unproven, ID: id, Forks: forks, LostShard: unproven != 0 && lostShard(m, own)})
+			r.requestChangeIfDue(cluster.ChangeRequest{Version: defs.Version, Families: unproven, ID: id, Forks: forks, LostShard: unproven != 0 && lostShard(m, own)})
 			return
 		}
 		kind = entry.Renewal
@@ -57,17 +57,17 @@ func (r *Rollout) publish(kind byte, version uint64, document []byte) {
 	r.leader.ProposeInTurn(append(entry.Encode(kind, version), document...))
 }
 
-// pleadIfDue first commits an entry. A leader that has been replaced, and doesn't know it, would otherwise go by an outdated log.
-func (r *Rollout) pleadIfDue(plea cluster.Plea) {
-	if r.checkedFor != plea.Version {
+// requestChangeIfDue first commits an entry. A leader that has been replaced, and doesn't know it, would otherwise go by an outdated log.
+func (r *Rollout) requestChangeIfDue(request cluster.ChangeRequest) {
+	if r.checkedFor != request.Version {
 		proposed := r.leader.ProposeInTurn(nil)
 		if proposed {
-			r.checkedFor = plea.Version
+			r.checkedFor = request.Version
 		}
 		return
 	}
-	if now := r.Host.Now(); now-r.pleadedAt >= reportEvery {
-		r.pleadedAt = now
-		r.Node.Plead(plea)
+	if now := r.Host.Now(); now-r.requestedAt >= reportEvery {
+		r.requestedAt = now
+		r.Node.RequestChange(request)
 	}
 }

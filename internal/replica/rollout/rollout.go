@@ -45,12 +45,12 @@ type Rollout struct {
 	checkedFor uint32 // the latest definitions for which it has proposed an empty entry, to see that it still leads
 
 	// Its reports:
-	version    uint32 // of the definitions that it reports
-	appliedBy  uint64 // an entry at or after theirs
-	reported   Report
-	newsAt     time.Duration // when that changed
-	reportedAt time.Duration
-	pleadedAt  time.Duration
+	version     uint32 // of the definitions that it reports
+	appliedBy   uint64 // an entry at or after theirs
+	reported    Report
+	newsAt      time.Duration // when that changed
+	reportedAt  time.Duration
+	requestedAt time.Duration
 
 	// On the control shard:
 	reports    map[cluster.ShardID]Report // the furthest from each shard

@@ -50,7 +50,7 @@ type answer struct {
 func (p *Path) newAnswer(q *Request, voice wire.Voice) *answer {
 	a := &answer{
 		path: p, to: q.From, id: q.ID, rows: q.Count, began: q.Now, voice: voice, complete: p.member.CompleteAt(),
-		kind: q.Kind, asOf: q.AsOf, mute: q.Kind != wire.Recall && p.member.OthersDoubtLess(q.Now),
+		kind: q.Kind, asOf: q.AsOf, mute: q.Kind != wire.Recall && p.member.OthersAmendedMore(q.Now),
 	}
 	a.progress = a.advance
 	a.note(timeline.Accepted, true)

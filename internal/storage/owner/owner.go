@@ -44,9 +44,9 @@ func (l Label) fits(other Label) bool {
 	return l == other
 }
 
-// Claim makes a folder if need be, and labels it, unless it has another's label. Call it again once the cluster's id is known.
+// Apply makes a folder if need be, and labels it, unless it has another's label. Call it again once the cluster's id is known.
 // A folder without a readable label is taken as it is.
-func (l Label) Claim(files vfs.FS, dir string) error {
+func (l Label) Apply(files vfs.FS, dir string) error {
 	switch found, err := Read(files, dir); {
 	case err != nil:
 		return err

@@ -58,7 +58,7 @@ func Open(dataDir string, member Member) (*Witness, error) {
 		if former := Member(w.memory.member.Load()); former != member && former != 0 && member != 0 {
 			w.Clear() // it is about another folder that was once at this path
 		}
-		if err := w.Claim(member); err != nil {
+		if err := w.Bind(member); err != nil {
 			return nil, errors.Join(err, w.Close())
 		}
 		return w, nil

@@ -29,8 +29,8 @@ func MemberOf(clusterID string, node cluster.NodeID) Member {
 	return Member(binary.LittleEndian.Uint64(sum[:]) | 1)
 }
 
-// Claim makes this the member's only witness.
-func (w *Witness) Claim(member Member) (err error) {
+// Bind makes this the member's only witness.
+func (w *Witness) Bind(member Member) (err error) {
 	if w.file == nil || member == 0 {
 		return nil
 	}

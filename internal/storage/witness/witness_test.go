@@ -79,7 +79,7 @@ func TestAMemberHasOneWitness(t *testing.T) {
 	if got := contents(w); got != [6]uint64{1, 2, 3, 4, 5, 6} {
 		t.Errorf("after a move: %v", got)
 	}
-	must.Succeed(t, errors.Join(w.Close(), open(t, third).Claim(member)))
+	must.Succeed(t, errors.Join(w.Close(), open(t, third).Bind(member)))
 	if got := contents(open(t, second)); got != [6]uint64{} {
 		t.Errorf("after it began anew in an empty folder: %v", got)
 	}

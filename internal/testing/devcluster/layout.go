@@ -31,7 +31,7 @@ type layout struct {
 	Seats   int   `json:"seats,omitempty"`
 	Shards  int   `json:"shards,omitempty"`
 
-	claims []net.PacketConn
+	reserved []net.PacketConn
 }
 
 // loadLayout returns the remembered layout, or a new one whose ports are zero.
@@ -85,27 +85,27 @@ func (l *layout) choosePorts(first int) (err error) {
 
 func (l *layout) freePort(from int) (int, error) {
 	for port := from; port <= maxPort; port++ {
-		if !slices.Contains(l.Ports, port) && l.claim(port) && probe(port) == nil {
+		if !slices.Contains(l.Ports, port) && l.reserve(port) && probe(port) == nil {
 			return port, nil
 		}
 	}
 	return 0, errors.New("too few free ports follow the first")
 }
 
-// claim holds the UDP port of the same number, so that no other cluster chooses a port whose node hasn't started yet, or is down.
-func (l *layout) claim(port int) bool {
+// reserve holds the UDP port of the same number, so that no other cluster chooses a port whose node hasn't started yet, or is down.
+func (l *layout) reserve(port int) bool {
 	conn, err := net.ListenPacket("udp", loopback(port))
 	if err == nil {
-		l.claims = append(l.claims, conn)
+		l.reserved = append(l.reserved, conn)
 	}
 	return err == nil
 }
 
 func (l *layout) releasePorts() {
-	for _, conn := range l.claims {
+	for _, conn := range l.reserved {
 		_ = conn.Close() // nothing was sent
 	}
-	l.claims = nil
+	l.reserved = nil
 }
 
 func probe(port int) error {

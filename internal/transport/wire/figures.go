@@ -14,8 +14,8 @@ type Figures struct {
 	Row       int // its place in the frame
 	Slot      uint8
 	Duplicate bool
-	// These have a bit for each feature whose number means nothing. Doubtful is by an erasure, and Unsure by displaced copies.
-	Empty, Overflow, Doubtful, Unsure uint8
+	// These have a bit for each feature whose number means nothing. Erasing is by an erasure, and Unsure by displaced copies.
+	Empty, Overflow, Erasing, Unsure uint8
 	// Gone says that the replica no longer has the family. No numbers follow.
 	Gone bool
 }
@@ -32,10 +32,10 @@ func (f *Figures) Append(dst []byte, numbers []int64) []byte {
 		head |= duplicateFlag
 	}
 	dst = binary.AppendUvarint(dst, uint64(f.Row))
-	if f.Empty|f.Overflow|f.Doubtful|f.Unsure == 0 && !f.Gone {
+	if f.Empty|f.Overflow|f.Erasing|f.Unsure == 0 && !f.Gone {
 		dst = append(dst, head)
 	} else {
-		dst = codec.AppendBool(append(dst, head|unusualFlag, f.Empty, f.Overflow, f.Doubtful, f.Unsure), f.Gone)
+		dst = codec.AppendBool(append(dst, head|unusualFlag, f.Empty, f.Overflow, f.Erasing, f.Unsure), f.Gone)
 	}
 	for _, number := range numbers {
 		dst = binary.AppendVarint(dst, number)
@@ -48,6 +48,6 @@ func (f *Figures) Read(in *codec.Reader) {
 	row, head := in.Uvarint(), in.Byte()
 	*f = Figures{Row: int(min(row, 1<<30)), Slot: head % feature.MaxFamilies, Duplicate: head&duplicateFlag != 0}
 	if head&unusualFlag != 0 {
-		f.Empty, f.Overflow, f.Doubtful, f.Unsure, f.Gone = in.Byte(), in.Byte(), in.Byte(), in.Byte(), in.Bool()
+		f.Empty, f.Overflow, f.Erasing, f.Unsure, f.Gone = in.Byte(), in.Byte(), in.Byte(), in.Byte(), in.Bool()
 	}
 }

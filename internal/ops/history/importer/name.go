@@ -22,7 +22,7 @@ func (r *run) commandName() []byte {
 	return name.Sum(nil)[:8]
 }
 
-// runID is what the cluster keeps its doubt of a restore under. Runs that read the same files share it. It is never zero.
+// runID is what the cluster notes an unfinished restore under. Runs that read the same files share it. It is never zero.
 func (r *run) runID() uint64 {
 	if !allRegular(r.inputs) {
 		return rand.Uint64() | 1

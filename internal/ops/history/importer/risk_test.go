@@ -20,7 +20,7 @@ var resumes = map[string]func(*cluster.Map){
 		m.Features, m.Upcoming = m.Upcoming, nil
 	},
 	"a data shard": func(m *cluster.Map) {
-		m.Features = control.Grant(m, []cluster.Plea{{Version: m.Features.Version, ID: 1}}, time.Now().UnixMilli()).Upcoming
+		m.Features = control.Grant(m, []cluster.ChangeRequest{{Version: m.Features.Version, ID: 1}}, time.Now().UnixMilli()).Upcoming
 	},
 }
 

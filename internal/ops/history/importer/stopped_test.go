@@ -86,7 +86,7 @@ func TestAStoppedImportRemembersThePartThatOvertookAnotherFile(t *testing.T) {
 	}))
 }
 
-func TestASplitBackupThatAddsUpLeavesNoDoubt(t *testing.T) {
+func TestASplitBackupThatAddsUpLeavesNothingFlagged(t *testing.T) {
 	t.Parallel()
 	parts, c := strings.SplitAfterN(exported(t, startWithRows(t, 3), export.Options{}), "\n", 3), historytest.Start(t, "secret")
 	must.Get(Run(t.Context(), optionsFor(t, c, parts...)))

@@ -207,7 +207,7 @@ func stopAtItsFirstNote(t *testing.T, o Options) {
 	}
 }
 
-func TestASplitBackupThatAddsUpAfterAStopLeavesNoDoubt(t *testing.T) {
+func TestASplitBackupThatAddsUpAfterAStopLeavesNothingFlagged(t *testing.T) {
 	t.Parallel()
 	rows := exportedLines(t, startWithRows(t, 3))
 	for _, killed := range []bool{false, true} {
@@ -228,7 +228,7 @@ func TestASplitBackupThatAddsUpAfterAStopLeavesNoDoubt(t *testing.T) {
 	}
 }
 
-func TestASplitBackupThatAddsUpAfterAStopWithinAPartLeavesNoDoubt(t *testing.T) {
+func TestASplitBackupThatAddsUpAfterAStopWithinAPartLeavesNothingFlagged(t *testing.T) {
 	t.Parallel()
 	rows, c := exportedLines(t, startWithRows(t, 20_000)), historytest.Start(t, "secret") // more than a batch
 	o := optionsFor(t, c, rows[0], strings.Join(rows[1:], ""))
@@ -243,7 +243,7 @@ func TestASplitBackupThatAddsUpAfterAStopWithinAPartLeavesNoDoubt(t *testing.T) 
 }
 
 // The files keep their names, and the first rows of each.
-func TestOtherFilesDoNotTakeBackTheDoubtOfAStoppedRestore(t *testing.T) {
+func TestOtherFilesDoNotTakeBackTheFlagsOfAStoppedRestore(t *testing.T) {
 	t.Parallel()
 	rows, c := exportedLines(t, startWithRows(t, 20_000)), historytest.Start(t, "secret")
 	other := strings.Replace(rows[1], `"id":"e`, `"id":"other`, 1)

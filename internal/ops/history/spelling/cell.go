@@ -36,11 +36,11 @@ func (c *Column) Clean(cell string) (string, error) {
 	case slices.Contains(c.Null, trimmed):
 		return "", nil
 	case !c.Verbatim && standsForNothing(trimmed):
-		doubt := fmt.Sprintf("%s may mean that there is no value; pass --null '%[1]s' if so", trimmed)
+		hint := fmt.Sprintf("%s may mean that there is no value; pass --null '%[1]s' if so", trimmed)
 		if c.Exact {
-			doubt += fmt.Sprintf(", or --as-text %s if live events send it too", c.Name)
+			hint += fmt.Sprintf(", or --as-text %s if live events send it too", c.Name)
 		}
-		return "", errors.New(doubt)
+		return "", errors.New(hint)
 	case c.Trim:
 		return trimmed, nil
 	}

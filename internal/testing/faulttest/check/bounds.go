@@ -9,8 +9,8 @@ import (
 	"example.com/velocity/internal/testing/faulttest/rules"
 )
 
-// A claim is what is known of one copy of an event.
-type claim struct {
+// A knownCopy is what is known of one copy of an event.
+type knownCopy struct {
 	sent, acknowledged time.Duration
 	earliest, latest   int64 // its time, which is uncertain if the reply with its stamp was lost
 	amount             int64
@@ -18,7 +18,7 @@ type claim struct {
 }
 
 // A counter holds the copies that one feature would count on one key, by event id.
-type counter map[string][]claim
+type counter map[string][]knownCopy
 
 type counterName struct {
 	feature *rules.Feature
@@ -29,7 +29,7 @@ type counterName struct {
 type ledger map[counterName]counter
 
 // add enters a copy on each counter that would count it.
-func (l ledger) add(set *rules.Set, e *record.Event, c claim) {
+func (l ledger) add(set *rules.Set, e *record.Event, c knownCopy) {
 	for _, f := range set.Features {
 		if !f.Counts(e.Type, e.Fields) {
 			continue
@@ -43,7 +43,7 @@ func (l ledger) add(set *rules.Set, e *record.Event, c claim) {
 	}
 }
 
-func (c claim) on(f *rules.Feature, e *record.Event) claim {
+func (c knownCopy) on(f *rules.Feature, e *record.Event) knownCopy {
 	c.amount, c.member = f.Amount(e.Fields), e.Fields[f.Distinct]
 	return c
 }
@@ -56,7 +56,7 @@ func (l ledger) bounds(f *rules.Feature, op *record.Op, cutoff time.Duration) (l
 	scored := op.IsWrite() && f.Counts(op.Type, op.Fields)
 	windowStart := f.WindowStart(op.AsOf)
 	t := tally{distinct: f.Distinct != ""}
-	var visible []claim
+	var visible []knownCopy
 	for id, copies := range copiesByID {
 		if scored && id == op.ID {
 			continue
@@ -70,7 +70,7 @@ func (l ledger) bounds(f *rules.Feature, op *record.Op, cutoff time.Duration) (l
 	if scored { // it counts once, whatever its time and outcome
 		visible, _ = inWindow(visible[:0], copiesByID[op.ID], cutoff, op.End, math.MinInt64)
 		if !op.MayCount() { // so the ledger lacks it
-			visible = append(visible, claim{}.on(f, &op.Event))
+			visible = append(visible, knownCopy{}.on(f, &op.Event))
 		}
 		t.add(visible, true)
 	}
@@ -79,7 +79,7 @@ func (l ledger) bounds(f *rules.Feature, op *record.Op, cutoff time.Duration) (l
 
 // inWindow appends the copies of one id that a reply may have counted. The reply may go by any copy that had been sent,
 // unless an earlier one was acknowledged. So the id is certain to count only if none of those can lie before the window.
-func inWindow(dst, copies []claim, cutoff, replied time.Duration, windowStart int64) (_ []claim, certain bool) {
+func inWindow(dst, copies []knownCopy, cutoff, replied time.Duration, windowStart int64) (_ []knownCopy, certain bool) {
 	acknowledged, allInside, countsBy := false, true, int64(math.MaxInt64)
 	for _, c := range copies {
 		if c.acknowledged < cutoff {
@@ -107,7 +107,7 @@ type tally struct {
 }
 
 // add counts one id, which contributes as one of its copies or, unless certain, as none.
-func (t *tally) add(copies []claim, certain bool) {
+func (t *tally) add(copies []knownCopy, certain bool) {
 	least, most := copies[0].amount, copies[0].amount
 	for _, c := range copies[1:] {
 		least, most = min(least, c.amount), max(most, c.amount)

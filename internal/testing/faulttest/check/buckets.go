@@ -24,13 +24,13 @@ func (b bucketName) String() string {
 func recount(set *rules.Set, events []record.Event) map[bucketName]int64 {
 	l := ledger{}
 	for i := range events {
-		l.add(set, &events[i], claim{earliest: events[i].Time})
+		l.add(set, &events[i], knownCopy{earliest: events[i].Time})
 	}
 	buckets := map[bucketName]int64{}
 	for name, copiesByID := range l {
 		latestOf := map[string]int64{} // by member
 		for _, copies := range copiesByID {
-			first := slices.MinFunc(copies, func(a, b claim) int {
+			first := slices.MinFunc(copies, func(a, b knownCopy) int {
 				return cmp.Or(cmp.Compare(a.earliest, b.earliest), cmp.Compare(a.amount, b.amount), cmp.Compare(a.member, b.member))
 			})
 			if name.feature.Distinct == "" {

@@ -126,7 +126,7 @@ func eventsAreWhole(e *evidence, r *Result) {
 	}
 	logged := ledger{}
 	for _, row := range e.rows {
-		c := claim{earliest: row.Time, latest: row.Time}
+		c := knownCopy{earliest: row.Time, latest: row.Time}
 		if slices.ContainsFunc(row.sources, func(op *record.Op) bool { return !maps.Equal(op.Fields, row.sources[0].Fields) }) {
 			c.acknowledged = record.Never // the hashes don't tell which of these copies it is
 		}

@@ -21,7 +21,7 @@ func (e *evidence) sentLedger() ledger {
 		if !op.MayCount() {
 			continue
 		}
-		c := claim{sent: op.Start, acknowledged: record.Never, earliest: timeOf(op), latest: timeOf(op)}
+		c := knownCopy{sent: op.Start, acknowledged: record.Never, earliest: timeOf(op), latest: timeOf(op)}
 		if op.Outcome == record.Stored {
 			c.acknowledged = op.End
 		}

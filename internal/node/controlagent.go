@@ -27,54 +27,54 @@ const (
 	planEveryPerNode = 3 * time.Millisecond
 )
 
-type steering struct {
+type controlAgent struct {
 	node                  *Node
 	reportedAt, plannedAt time.Duration
 
 	relay      int // how many relays the node has given up on
 	answeredAt time.Duration
 	inbox      []control.Report
-	pleas      []cluster.Plea
+	requests   []cluster.ChangeRequest
 	controller *control.Controller // nil unless this node leads; a planning job has it to itself
 	planning   bool
 }
 
-func (s *steering) tick() {
-	n := s.node
+func (a *controlAgent) tick() {
+	n := a.node
 	now, m := n.config.Host.Now(), n.Map()
-	if !m.Founded && s.controlLeader() != 0 {
+	if !m.Founded && a.controlLeader() != 0 {
 		n.founding.control.Store(true)
 	}
-	if now-s.reportedAt >= reportChangesEvery && (!m.Founded || s.hasMove()) {
-		s.reportedAt = now
-		s.report(m, now)
+	if now-a.reportedAt >= reportChangesEvery && (!m.Founded || a.hasMove()) {
+		a.reportedAt = now
+		a.report(m, now)
 	}
-	if now-s.plannedAt >= planEvery+time.Duration(len(m.Nodes))*planEveryPerNode {
-		s.plannedAt = now
-		s.startPlanning()
+	if now-a.plannedAt >= planEvery+time.Duration(len(m.Nodes))*planEveryPerNode {
+		a.plannedAt = now
+		a.startPlanning()
 	}
 }
 
 // reportOnTheSecond has all nodes report together, as far as their clocks agree, so that a relay wakes once for many.
-func (s *steering) reportOnTheSecond() {
-	n := s.node
+func (a *controlAgent) reportOnTheSecond() {
+	n := a.node
 	if n.closed {
 		return
 	}
 	h := n.config.Host
-	s.report(n.Map(), h.Now())
+	a.report(n.Map(), h.Now())
 	now := time.UnixMilli(h.Wall())
-	h.After(now.Add(control.ReportEvery).Round(control.ReportEvery).Sub(now), s.reportOnTheSecond)
+	h.After(now.Add(control.ReportEvery).Round(control.ReportEvery).Sub(now), a.reportOnTheSecond)
 }
 
-func (s *steering) hasMove() bool {
-	l := s.node.layout.Load()
+func (a *controlAgent) hasMove() bool {
+	l := a.node.layout.Load()
 	return slices.ContainsFunc(l.list, func(r *replica.Replica) bool { return l.Shard(r.Shard()).Move != nil })
 }
 
 // report says nothing while the disk fails or hangs, so that such a node gets no seats and in time loses its own.
-func (s *steering) report(m *cluster.Map, now time.Duration) {
-	n := s.node
+func (a *controlAgent) report(m *cluster.Map, now time.Duration) {
+	n := a.node
 	if !n.journal.Healthy() || n.awaitsMap() {
 		return
 	}
@@ -83,7 +83,7 @@ func (s *steering) report(m *cluster.Map, now time.Duration) {
 		if report.HasAddrs && n.config.AddrOf(&member) != member.Addr {
 			report.Moved = append(report.Moved, control.Address{Node: member.ID, Addr: n.config.AddrOf(&member)})
 		}
-		if member.Leaving == cluster.Removing && s.reliesOn(m, member.ID) {
+		if member.Leaving == cluster.Removing && a.reliesOn(m, member.ID) {
 			report.ReliesOn = append(report.ReliesOn, member.ID)
 		}
 	}
@@ -92,17 +92,17 @@ func (s *steering) report(m *cluster.Map, now time.Duration) {
 			report.Shards = append(report.Shards, control.Holding{Shard: r.Shard(), Condition: ConditionOf(status)})
 		}
 	}
-	s.answeredAt = cmp.Or(s.answeredAt, now)
-	if now-s.answeredAt > relayPatience {
-		s.relay, s.answeredAt = s.relay+1, now
+	a.answeredAt = cmp.Or(a.answeredAt, now)
+	if now-a.answeredAt > relayPatience {
+		a.relay, a.answeredAt = a.relay+1, now
 	}
-	relay := m.Control.Seats[(int(n.config.ID)+s.relay)%len(m.Control.Seats)]
-	s.sendReport(relay, &report)
+	relay := m.Control.Seats[(int(n.config.ID)+a.relay)%len(m.Control.Seats)]
+	a.sendReport(relay, &report)
 }
 
 // reliesOn reports whether a resume of a shard that the map puts here may wait for another node.
-func (s *steering) reliesOn(m *cluster.Map, other cluster.NodeID) bool {
-	n := s.node
+func (a *controlAgent) reliesOn(m *cluster.Map, other cluster.NodeID) bool {
+	n := a.node
 	return slices.ContainsFunc(n.replicas(), func(r *replica.Replica) bool {
 		return slices.Contains(m.Shard(r.Shard()).Seats, n.config.ID) && slices.Contains(n.reliesOn(r), other)
 	})
@@ -115,35 +115,35 @@ func servesAnotherSeat(self cluster.NodeID, placement *cluster.Shard, status rep
 }
 
 // ConditionOf sums up a replica's status for planning.
-func ConditionOf(s replica.Status) control.Condition {
+func ConditionOf(a replica.Status) control.Condition {
 	switch {
-	case s.Phase != membership.Serving:
+	case a.Phase != membership.Serving:
 		return control.Absent
-	case s.Settled:
+	case a.Settled:
 		return control.Settled
 	}
 	return control.Serving
 }
 
 // sendReport lets the reports that it relays wait for each other.
-func (s *steering) sendReport(to cluster.NodeID, report *control.Report) {
-	send := s.node.outbox.send
-	if report.Node != s.node.config.ID {
-		send = s.node.outbox.sendWithTick
+func (a *controlAgent) sendReport(to cluster.NodeID, report *control.Report) {
+	send := a.node.outbox.send
+	if report.Node != a.node.config.ID {
+		send = a.node.outbox.sendWithTick
 	}
 	send(to, func(dst []byte) []byte { return report.Append(append(dst, reportItem)) })
 }
 
 // controlLeader returns zero unless this node has a control replica that has seen a working leader lately.
-func (s *steering) controlLeader() cluster.NodeID {
-	if r := s.node.Replica(cluster.Control); r != nil {
+func (a *controlAgent) controlLeader() cluster.NodeID {
+	if r := a.node.Replica(cluster.Control); r != nil {
 		return r.Leader()
 	}
 	return 0
 }
 
-func (s *steering) receiveReport(from cluster.NodeID, report control.Report) {
-	n, leader, firstHand := s.node, s.controlLeader(), from == report.Node
+func (a *controlAgent) receiveReport(from cluster.NodeID, report control.Report) {
+	n, leader, firstHand := a.node, a.controlLeader(), from == report.Node
 	if leader == 0 {
 		if report.MapVersion > n.Map().Version {
 			n.shareMap(from) // like any frame, it gets the newer map back, from which a resume should go on
@@ -154,37 +154,37 @@ func (s *steering) receiveReport(from cluster.NodeID, report control.Report) {
 		n.outbox.sendWithTick(from, func(dst []byte) []byte { return append(dst, relayedItem) })
 	}
 	if leader == n.config.ID {
-		if len(s.inbox) < 4*control.MaxNodes { // more means that planning is held up
-			s.inbox = append(s.inbox, report)
+		if len(a.inbox) < 4*control.MaxNodes { // more means that planning is held up
+			a.inbox = append(a.inbox, report)
 		}
 	} else if firstHand {
-		s.sendReport(leader, &report)
+		a.sendReport(leader, &report)
 	}
 }
 
-func (s *steering) reportRelayed() {
-	s.node.founding.control.Store(true)
-	s.answeredAt = s.node.config.Host.Now()
+func (a *controlAgent) reportRelayed() {
+	a.node.founding.control.Store(true)
+	a.answeredAt = a.node.config.Host.Now()
 }
 
-func (s *steering) startPlanning() {
-	n, h := s.node, s.node.config.Host
-	if s.controlLeader() != n.config.ID {
-		s.controller, s.inbox, s.pleas = nil, nil, nil
+func (a *controlAgent) startPlanning() {
+	n, h := a.node, a.node.config.Host
+	if a.controlLeader() != n.config.ID {
+		a.controller, a.inbox, a.requests = nil, nil, nil
 		return
 	}
-	if s.planning || n.Map().Provisional() && !n.founding.allowed.Load() { // only init knows whether to found a standby
+	if a.planning || n.Map().Provisional() && !n.founding.allowed.Load() { // only init knows whether to found a standby
 		return
 	}
-	if s.controller == nil {
-		s.controller = control.NewController(cmp.Or(n.config.ReplaceAfter, control.DefaultReplaceAfter))
+	if a.controller == nil {
+		a.controller = control.NewController(cmp.Or(n.config.ReplaceAfter, control.DefaultReplaceAfter))
 	}
-	p := plan{s.controller, h.Now(), n.Map(), s.inbox, s.pleas, n.founding.standby.Load()}
-	s.planning, s.inbox, s.pleas = true, nil, nil
+	p := plan{a.controller, h.Now(), n.Map(), a.inbox, a.requests, n.founding.standby.Load()}
+	a.planning, a.inbox, a.requests = true, nil, nil
 	h.Go(host.Stream, func() {
 		next := p.nextMap(h)
 		h.After(0, func() {
-			if s.planning = false; next != nil {
+			if a.planning = false; next != nil {
 				_ = n.ProposeMap(next) // a lost proposal is planned again
 			}
 		})
@@ -197,7 +197,7 @@ type plan struct {
 	now        time.Duration
 	layout     *cluster.Map
 	reports    []control.Report
-	pleas      []cluster.Plea
+	requests   []cluster.ChangeRequest
 	standby    bool // what a cluster that has no id yet is to be
 }
 
@@ -207,7 +207,7 @@ func (p plan) nextMap(h host.Host) *cluster.Map {
 		p.controller.Observe(p.now, report)
 	}
 	m := p.layout
-	next := cmp.Or(control.Grant(m, p.pleas, h.Wall()), p.controller.Next(p.now, m))
+	next := cmp.Or(control.Grant(m, p.requests, h.Wall()), p.controller.Next(p.now, m))
 	if m.Provisional() {
 		next = cmp.Or(next, m.Next())
 		next.ID = fmt.Sprintf("%016x", h.Rand())

@@ -11,14 +11,14 @@ import (
 	"example.com/velocity/internal/model/feature"
 )
 
-// mostMarks is how many members a read looks for. With more, a distinct count of a key in use is doubtful.
+// mostMarks is how many members a read looks for. With more, a distinct count of a key in use is flagged.
 const mostMarks = 128
 
-// Doubts are the erasures that the counts haven't been made again for. Until they have, they are wrong in two ways:
+// Unamended has the erasures that the counts haven't been made again for. Until they have, they are wrong in two ways:
 // a distinct feature still has an erased member, and an event that is dated after its key's erasure but was counted
 // before it is under the key's former hash. Either may also keep another copy of its id from counting, and its record then
 // has that copy's trace. So a read goes by those records' times, and flags only the values that they reach.
-type Doubts struct {
+type Unamended struct {
 	Erasures *event.Erasures
 	found    ErasedMembers
 	stale    map[event.Hash]bool
@@ -26,13 +26,13 @@ type Doubts struct {
 	anyMarks bool
 }
 
-// NewDoubts returns nil if there are no erasures. stale has the keys whose resident records await a correction that
+// NewUnamended returns nil if there are no erasures. stale has the keys whose resident records await a correction that
 // the runs have had: of all their features if true, and otherwise of the distinct ones.
-func NewDoubts(erasures *event.Erasures, found ErasedMembers, stale map[event.Hash]bool, defs *feature.Set) *Doubts {
+func NewUnamended(erasures *event.Erasures, found ErasedMembers, stale map[event.Hash]bool, defs *feature.Set) *Unamended {
 	if erasures == nil {
 		return nil
 	}
-	d := &Doubts{Erasures: erasures, found: found, stale: stale}
+	d := &Unamended{Erasures: erasures, found: found, stale: stale}
 	members, _ := defs.ErasableMembers()
 	for field := range uint8(event.MaxFields) {
 		if members.Has(field) {
@@ -44,7 +44,7 @@ func NewDoubts(erasures *event.Erasures, found ErasedMembers, stale map[event.Ha
 }
 
 // concern reports whether they may flag a key that hasn't been erased itself.
-func (d *Doubts) concern(shape *record.Shape, key event.Hash) bool {
+func (d *Unamended) concern(shape *record.Shape, key event.Hash) bool {
 	_, stale := d.stale[key]
 	return stale || shape.Distinct != 0 && (d.anyMarks || len(d.found.of(key)) > 0)
 }
@@ -85,7 +85,7 @@ type erasedKey struct {
 	former []event.Hash
 }
 
-func (d *Doubts) erasedKey(rules *record.Rules, family *feature.Family, e *event.Event) *erasedKey {
+func (d *Unamended) erasedKey(rules *record.Rules, family *feature.Family, e *event.Event) *erasedKey {
 	if d.Erasures.TimesIn(e, family.ByMask) == nil {
 		return nil
 	}
@@ -99,9 +99,9 @@ func (d *Doubts) erasedKey(rules *record.Rules, family *feature.Family, e *event
 	return erased
 }
 
-// A reading is the key whose values may be doubted.
+// A reading is the key whose values may be flagged.
 type reading struct {
-	*Doubts
+	*Unamended
 	shape  *record.Shape
 	key    event.Hash
 	erased *erasedKey
@@ -109,10 +109,10 @@ type reading struct {
 }
 
 func (t *touch) reading() reading {
-	return reading{t.command.Doubts, t.Shape, t.Key, t.erased, t.command.AsOf}
+	return reading{t.command.Unamended, t.Shape, t.Key, t.erased, t.command.AsOf}
 }
 
-// eachSuspect visits the records that would make some features of the key doubtful.
+// eachSuspect visits the records that would flag some features of the key.
 func (r reading) eachSuspect(visit func(shape *record.Shape, key event.Hash, features uint8)) {
 	if r.erased != nil {
 		for _, former := range r.erased.former {
@@ -133,7 +133,7 @@ func (r reading) reaches(shape *record.Shape, found []byte) uint8 {
 	return shape.Features() &^ shape.Before(record.Newest(found), r.asOf)
 }
 
-// confirms reports whether a suspect's record makes its features doubtful.
+// confirms reports whether a suspect's record flags its features.
 func (r reading) confirms(shape *record.Shape, found []byte, features uint8) bool {
 	if shape.IsMember() {
 		return r.reaches(shape, found)&features != 0
@@ -141,43 +141,43 @@ func (r reading) confirms(shape *record.Shape, found []byte, features uint8) boo
 	return record.Newest(found) > r.erased.at
 }
 
-// unsearched returns the features that are doubtful because they have too many suspects to look for.
-func (r reading) unsearched(own []byte, values *record.Values) (doubtful uint8) {
+// unsearched returns the features that are flagged because they have too many suspects to look for.
+func (r reading) unsearched(own []byte, values *record.Values) (flagged uint8) {
 	inUse := r.reaches(r.shape, own)
 	for m := r.shape.Distinct; m != 0; m &= m - 1 {
 		bit := bits.TrailingZeros8(m)
 		if _, tooMany := r.marksOf(bit); tooMany && (inUse>>bit&1 != 0 || values.Numbers[bit] != 0) {
-			doubtful |= 1 << bit
+			flagged |= 1 << bit
 		}
 	}
-	return doubtful
+	return flagged
 }
 
-func (rs *residents) doubtful(t *touch, own []byte, values *record.Values) uint8 {
+func (rs *residents) flagged(t *touch, own []byte, values *record.Values) uint8 {
 	r := t.reading()
-	doubtful := r.unsearched(own, values)
+	flagged := r.unsearched(own, values)
 	if wholly, stale := r.stale[t.Key]; wholly {
 		return t.Shape.Features()
 	} else if stale {
-		doubtful |= t.Shape.Distinct
+		flagged |= t.Shape.Distinct
 	}
 	r.eachSuspect(func(shape *record.Shape, key event.Hash, features uint8) {
 		if t.overtaken || r.confirms(shape, rs.table.find(key).record(), features) || !shape.IsMember() && rs.newestWaiting(key) > t.erased.at {
-			doubtful |= features
+			flagged |= features
 		}
 	})
-	return doubtful
+	return flagged
 }
 
-// InRuns returns the doubtful features among the values of an event's key, if only the runs were counted before the erasures. It blocks.
-func (d *Doubts) InRuns(from *runs.Reader, rules *record.Rules, slot uint8, e *event.Event, asOf int64, own []byte, values *record.Values) (doubtful uint8, err error) {
+// InRuns returns the flagged features among the values of an event's key, if only the runs were counted before the erasures. It blocks.
+func (d *Unamended) InRuns(from *runs.Reader, rules *record.Rules, slot uint8, e *event.Event, asOf int64, own []byte, values *record.Values) (flagged uint8, err error) {
 	shape, key := rules.Key(slot, e)
 	r := reading{d, shape, key, d.erasedKey(rules, shape.Family, e), asOf}
 	r.eachSuspect(func(shape *record.Shape, key event.Hash, features uint8) {
 		found, readErr := from.Record(tableOf(shape), key)
 		if err = errors.Join(err, readErr); r.confirms(shape, found, features) {
-			doubtful |= features
+			flagged |= features
 		}
 	})
-	return doubtful | r.unsearched(own, values), err
+	return flagged | r.unsearched(own, values), err
 }

@@ -28,12 +28,12 @@ const (
 
 // A Setting is what commands are carried out under. It never changes.
 type Setting struct {
-	Rules  *record.Rules
-	Doubts *Doubts // nil unless the counts may hold something that has been erased
+	Rules     *record.Rules
+	Unamended *Unamended // nil unless the counts may hold something that has been erased
 	// No read is as of an earlier time than Horizon.
 	Horizon int64
 	// Runs have only rows whose commands are complete, and all those of the epochs up to Streamed.
-	// The crew's owner retains them until a command with another Setting has been passed.
+	// The pool's owner retains them until a command with another Setting has been passed.
 	Runs            runs.Set
 	Epoch, Streamed Epoch
 	Memory          int64 // for all the workers' records
@@ -83,8 +83,8 @@ func (c *Command) Passed() bool { return c.passed }
 // Complete reports that nothing of the command is left to do.
 func (c *Command) Complete() bool { return c.passed && c.queued.Load() == 0 }
 
-// A Crew is a replica's workers, as the loop sees them. Only the loop may call it, but for Release and Wake.
-type Crew struct {
+// A WorkerPool is a replica's workers, as the loop sees them. Only the loop may call it, but for Release and Wake.
+type WorkerPool struct {
 	workers  []*worker
 	collect  host.Task
 	stopping atomic.Bool
@@ -96,9 +96,9 @@ type Crew struct {
 	values         slab.Of[byte]
 }
 
-// NewCrew starts the workers. Every key is absent. failed is called on the loop if a record can't be read from the runs.
-func NewCrew(h host.Loop, first *Setting, failed func(error)) *Crew {
-	c := &Crew{oldest: new(Command)}
+// NewWorkerPool starts the workers. Every key is absent. failed is called on the loop if a record can't be read from the runs.
+func NewWorkerPool(h host.Loop, first *Setting, failed func(error)) *WorkerPool {
+	c := &WorkerPool{oldest: new(Command)}
 	c.newest, c.collect = c.oldest, h.NewTask(host.OnLoop, c.takeResults)
 	for number := range h.Workers() {
 		w := &worker{share: share{number, h.Workers()}, host: h, last: c.oldest, done: c.collect, stopping: &c.stopping}
@@ -110,26 +110,26 @@ func NewCrew(h host.Loop, first *Setting, failed func(error)) *Crew {
 }
 
 // Issue hands a command to the workers.
-func (c *Crew) Issue(cmd *Command) {
+func (c *WorkerPool) Issue(cmd *Command) {
 	c.append(cmd)
 	c.Wake()
 }
 
 // IssueHeld gives a command its place. The workers take neither it nor any later one until its Release.
-func (c *Crew) IssueHeld(cmd *Command) {
+func (c *WorkerPool) IssueHeld(cmd *Command) {
 	cmd.held.Store(true)
 	c.append(cmd)
 }
 
 // Release follows setting the Verdicts of held commands.
-func (c *Crew) Release(commands []*Command) {
+func (c *WorkerPool) Release(commands []*Command) {
 	for _, cmd := range commands {
 		cmd.held.Store(false)
 	}
 	c.Wake()
 }
 
-func (c *Crew) append(cmd *Command) {
+func (c *WorkerPool) append(cmd *Command) {
 	cmd.number, cmd.sections = c.newest.number+1, c.sections.Make(len(c.workers))
 	cmd.workersLeft.Store(int32(len(c.workers)))
 	c.newest.next.Store(cmd)
@@ -137,7 +137,7 @@ func (c *Crew) append(cmd *Command) {
 }
 
 // Wake has the workers look again at the touches that wait for verdicts or corrections.
-func (c *Crew) Wake() {
+func (c *WorkerPool) Wake() {
 	for _, w := range c.workers {
 		w.task.Wake()
 	}
@@ -145,17 +145,17 @@ func (c *Crew) Wake() {
 
 // Expire has no read as of an earlier time than a horizon answered, whenever it was issued. What such a read
 // has waited for may come without the events that it needs.
-func (c *Crew) Expire(horizon int64) {
+func (c *WorkerPool) Expire(horizon int64) {
 	for _, w := range c.workers {
 		w.latestHorizon.Store(horizon)
 	}
 }
 
 // Unfinished returns the bytes of the rows whose commands aren't complete.
-func (c *Crew) Unfinished() int { return c.unfinished }
+func (c *WorkerPool) Unfinished() int { return c.unfinished }
 
 // Waiting returns about the memory of the touches that wait in their keys' queues.
-func (c *Crew) Waiting() (bytes int64) {
+func (c *WorkerPool) Waiting() (bytes int64) {
 	for _, w := range c.workers {
 		bytes += w.pressure.waiting.Load() * 2 * int64(unsafe.Sizeof(touch{})) // as much again for the queue and the load
 	}
@@ -163,7 +163,7 @@ func (c *Crew) Waiting() (bytes int64) {
 }
 
 // Excess returns the memory of the records that there is no room for, and that haven't been evicted yet.
-func (c *Crew) Excess() (bytes int64) {
+func (c *WorkerPool) Excess() (bytes int64) {
 	for _, w := range c.workers {
 		bytes += w.pressure.excess.Load()
 	}
@@ -171,7 +171,7 @@ func (c *Crew) Excess() (bytes int64) {
 }
 
 // Resident returns how many records are in RAM, and the bytes that they take.
-func (c *Crew) Resident() (records, bytes int64) {
+func (c *WorkerPool) Resident() (records, bytes int64) {
 	for _, w := range c.workers {
 		records, bytes = records+w.shared.keys.Load(), bytes+w.shared.bytes.Load()
 	}
@@ -179,7 +179,7 @@ func (c *Crew) Resident() (records, bytes int64) {
 }
 
 // Hits counts the touches that were done without a wait.
-func (c *Crew) Hits() (hits int64) {
+func (c *WorkerPool) Hits() (hits int64) {
 	for _, w := range c.workers {
 		hits += w.shared.hits.Load()
 	}
@@ -187,14 +187,14 @@ func (c *Crew) Hits() (hits int64) {
 }
 
 // Loads counts the records that have been sought in the runs, the blocks read for that, and the records that have been evicted.
-func (c *Crew) Loads() (loads, reads, evictions int64) {
+func (c *WorkerPool) Loads() (loads, reads, evictions int64) {
 	for _, w := range c.workers {
 		loads, reads, evictions = loads+w.shared.loads.Load(), reads+w.shared.reads.Load(), evictions+w.shared.evictions.Load()
 	}
 	return loads, reads, evictions
 }
 
-func (c *Crew) takeResults() {
+func (c *WorkerPool) takeResults() {
 	for cmd := c.oldest.next.Load(); cmd != nil && cmd.workersLeft.Load() == 0; cmd = cmd.next.Load() {
 		c.oldest.next.Store(nil) // or whoever keeps a command would keep all the later ones
 		c.oldest = cmd
@@ -213,7 +213,7 @@ func (c *Crew) takeResults() {
 }
 
 // join takes the values that have come late, and yet first. It empties the sections.
-func (c *Crew) join(late []byte, sections [][]byte) []byte {
+func (c *WorkerPool) join(late []byte, sections [][]byte) []byte {
 	size := len(late)
 	for _, section := range sections {
 		size += len(section)
@@ -226,7 +226,7 @@ func (c *Crew) join(late []byte, sections [][]byte) []byte {
 	return values
 }
 
-func (c *Crew) report(cmd *Command) {
+func (c *WorkerPool) report(cmd *Command) {
 	progress := cmd.Progress
 	if cmd.Complete() {
 		c.unfinished, cmd.Progress, cmd.Verdicts = c.unfinished-len(cmd.Rows), nil, nil
@@ -237,7 +237,7 @@ func (c *Crew) report(cmd *Command) {
 }
 
 // onEach has every worker call a function in its turn, and then the loop another.
-func (c *Crew) onEach(s *Setting, each func(*worker), then func()) {
+func (c *WorkerPool) onEach(s *Setting, each func(*worker), then func()) {
 	c.Issue(eachCommand(s, each, then))
 }
 
@@ -252,10 +252,10 @@ func eachCommand(s *Setting, each func(*worker), then func()) *Command {
 }
 
 // Adopt moves the workers to a setting, and calls then once none uses an earlier one's runs.
-func (c *Crew) Adopt(s *Setting, then func()) { c.onEach(s, func(*worker) {}, then) }
+func (c *WorkerPool) Adopt(s *Setting, then func()) { c.onEach(s, func(*worker) {}, then) }
 
 // Stop frees the records. No command may follow, and the touches that wait are never done.
-func (c *Crew) Stop(s *Setting, then func()) {
+func (c *WorkerPool) Stop(s *Setting, then func()) {
 	c.stopping.Store(true)
 	c.onEach(s, (*worker).stop, then)
 }

@@ -9,16 +9,16 @@ import (
 	"example.com/velocity/internal/model/feature"
 )
 
-// Grant returns the map that has the pleas' tombstones, and announces that their families are backfilled again. It returns nil if
-// there is nothing to do yet. Shards repeat their pleas.
-func Grant(m *cluster.Map, pleas []cluster.Plea, now int64) *cluster.Map {
+// Grant returns the map that has the requests' tombstones, and announces that their families are backfilled again. It returns nil if
+// there is nothing to do yet. Shards repeat their requests.
+func Grant(m *cluster.Map, requests []cluster.ChangeRequest, now int64) *cluster.Map {
 	defs := m.LatestFeatures()
 	var tombstones event.TombstoneList
 	var families event.FamilyMask
 	var ids []uint64
 	var forks []feature.Skip
 	var lostShard bool
-	for _, p := range pleas {
+	for _, p := range requests {
 		tombstones = append(tombstones, p.Tombstones...)
 		if p.Version == defs.Version && !slices.Contains(ids, p.ID) {
 			families, ids, forks = families|p.Families, append(ids, p.ID), append(forks, p.Forks...)

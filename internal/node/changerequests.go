@@ -1,0 +1,30 @@
+package node
+
+import (
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
+)
+
+// RequestChange tells any control seat, which passes it on.
+func (n shardHost) RequestChange(request cluster.ChangeRequest) {
+	seats := n.Map().Control.Seats
+	n.controlAgent.sendChangeRequest(seats[n.config.Host.Rand()%uint64(len(seats))], false, request)
+}
+
+func (a *controlAgent) sendChangeRequest(to cluster.NodeID, relayed bool, request cluster.ChangeRequest) {
+	a.node.outbox.send(to, func(dst []byte) []byte {
+		return request.Append(codec.AppendBool(append(dst, changeRequestItem), relayed))
+	})
+}
+
+func (a *controlAgent) receiveChangeRequest(relayed bool, request cluster.ChangeRequest) {
+	switch n, leader := a.node, a.controlLeader(); {
+	case leader == 0:
+	case leader == n.config.ID:
+		if len(a.requests) < 4*len(n.Map().Shards) { // more means that planning is held up
+			a.requests = append(a.requests, request)
+		}
+	case !relayed:
+		a.sendChangeRequest(leader, true, request)
+	}
+}
