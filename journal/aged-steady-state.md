@@ -1,5 +1,7 @@
 # An aged node after its first minute at the peak
 
+**Continued** in [keeping up](keeping-up.md), which has the causes that this left open.
+
 **Problem.** Every figure for the [aged state](aged-state.md) came from runs of 8 to 30 s. A node of 2 GiB only begins to evict after 30 s.
 The first run of three minutes on a quiet machine gave no figures, because the recompute was still going 55 s after the load.
 
