@@ -104,6 +104,15 @@ That is arithmetic which fits the 4.9 s. We couldn't trace the peak itself, sinc
 | A round every 0.5 s | Twice the files for a quiet cluster, which has 5 million already |
 | **The same, only after a round of 30,000 events** | Chosen. Such rounds fill parts anyway |
 
+These are single runs of `BenchmarkStandby`, of 20 s at 70,000 events a second. The standby's nodes had one core each, which makes them about as busy as larger ones at the peak. The host withheld some CPU.
+
+| | the greatest age, s |
+| --- | --- |
+| as it was | 5.4 |
+| only rounds every 0.5 s | 5.0 |
+| only passes that overlap | 4.3 |
+| **both** | 3.5 |
+
 ## What is left
 
 - A source that is cut off from its own backup, and not from its callers, goes on after `promote --yes`. Nothing can tell it.

@@ -104,7 +104,7 @@ func (c timed) importTraffic(events int) {
 	c.run("import " + writeFile(c.b, filepath.Join(newPlace(c.b), "history.jsonl"), lines))
 }
 
-// awaitPacking returns once most of the first node's log is in segments. Its last five files may never fill one.
+// awaitPacking returns once the first node's segments have stopped growing. Its last few files fill none.
 func (c timed) awaitPacking() {
 	c.run("recompute")
 	size := func(pattern string) (bytes float64) {
@@ -115,16 +115,15 @@ func (c timed) awaitPacking() {
 		}
 		return bytes
 	}
-	packed := func() float64 { return size("*.segment") / (size("*.segment") + size("*.log")) }
-	for packed() < 0.72 {
-		c.run("load --rate 10 --duration 1s") // an idle log's time stands still
+	for before := -1.0; size("*.segment*") != before; time.Sleep(3 * time.Second) {
+		before = size("*.segment*")
 	}
-	c.b.ReportMetric(packed(), "packed")
+	c.b.ReportMetric(size("*.segment")/(size("*.segment")+size("*.log")), "packed")
 }
 
 // BenchmarkBackup times a first backup of packed events, one after a tenth more have come, and one that finds nothing. Run it with -benchtime 1x.
 func BenchmarkBackup(b *testing.B) {
-	const events = 4_000_000
+	const events = 4_400_000
 	smallSegments := devcluster.Options{Memory: 1 << 30, RecomputeEvery: 2 * time.Second}
 	c, place := startTimed(b, *activeCPUs, smallSegments), newPlace(b)
 	c.importTraffic(events)
