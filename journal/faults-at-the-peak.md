@@ -22,6 +22,7 @@ Every answer was `ok`, and none was wrong. Every row misses 3 ms, as do some sec
 **A return costs far more than a loss.** The slow second comes when the node starts to skim. In a smaller run, 97% of such a stall was the wait for syncs, which took 20 ms on all three nodes at once.
 A node that takes no requests writes at the disk's full speed, and here that is its peers' disk too. Nodes with their own disks should be spared, which wasn't measured.
 The rolling restart got worse, probably because a restart now skims. A node that was paused for under 10 s no longer does.
+[A later trace](returning.md) showed that this was the least of three causes.
 
 **Higher rates.** At 500,000/s this state stored 262,000, and had fallen behind before the kill; the three cases before it had left it more to hold. Offered 1,000,000/s, both builds stored about 230,000.
 The generator was itself a second late there, so those runs don't show what callers see at twice saturation.

@@ -108,7 +108,7 @@ The six shards' touches were within 3% of their mean.
 
 A later build did worse on worse hosts: 444,000 `ok` of 810,000, 549,000 of 1,020,000, and then about 400,000 at any rate. Six nodes lost 2 to 4.7 cores at some time.
 **Two replicas that were starved once stayed at under half their peers' CPU for the remaining 100 s**, one of them with hardly any steal, and some answers said `catching_up`. So their shards had no spare.
-We suspected that old entries go one message at a time, but a message grows with the log, up to 4 MiB. The cause isn't known.
+We suspected that old entries go one message at a time, but a message grows with the log, up to 4 MiB. [Four causes were found later](staying-behind.md).
 
 ## 300 nodes on one machine
 
