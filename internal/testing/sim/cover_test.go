@@ -244,7 +244,8 @@ func TestRuleAPeerThatCanNoLongerSendAFrameStartsAgain(t *testing.T) {
 	s.mustBeOK(t, s.attempt(now(s.leader), now(a), now(b)), promptly)
 	s.Run(7 * time.Second)
 	b.kill()
-	s.Run(time.Second) // its peers drop its streams, and the new ones list the frame
+	s.leader.kill()    // so b is needed, however far behind it is
+	s.Run(time.Second) // its stream is dropped, and the new one lists the frame
 	b.start()
 	s.awaitServing(t, b)
 	s.Run(time.Second)
