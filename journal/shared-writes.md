@@ -64,7 +64,7 @@ Single profiles of the lone node, in µs a request. The first column's host with
 | the head and JSON, or the relay's reply | 5.6 | 5.0 | 5.7 | 1.1; 1.0 | 2.4 | [Earlier](http-and-grpc.md#what-a-front-thread-pays). No function has over 0.6 |
 | checking, hashing and queueing | 2.4 | 2.3 | 2.4 | 1.4; 1.3 | 1 | Nothing. Its largest part is an address, at 0.3 |
 | frames and values | 3.6 | 3.7 | 3.7 | 2.2; 1.8 | 1 | [Building the reply on its own thread](cold-connections.md#socket-to-socket), earlier |
-| the line, and the rounds | 2.9 | 2.7 | 3.7 | 2.3; 2.2 | 0.2 | Parcels add about 0.1 |
+| the line, and the rounds | 2.9 | 2.7 | 3.7 | 2.3; 2.2 | 0.2 | Packing and unpacking add about 0.4 |
 | all but polling | 29.8 | 22.9 | 27.3 | 20.5; 15.6 | | |
 
 Rounds of 12 sockets in place of 64, and frames 300 µs apart, were built for the reads' sake. Only the starved set had them, so nothing is known.

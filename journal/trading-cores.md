@@ -1,6 +1,6 @@
 # Trading cores in a collection
 
-**Problem.** No call may take over 10 ms while a node dies, yet one collection of garbage on a survivor made calls of 15 to 20. Go's own pauses in it are under 1 ms each.
+**Problem.** No call may take over 10 ms while a node dies, yet one collection of garbage on a survivor made calls of 15 to 20. Go's own pauses in it are about 1 ms each.
 
 **How it was found.** In Go's trace, each [tied goroutine](own-cores.md#threads-that-arent-locked) changes threads two to four times in a collection. The largest sum of waits, 28 ms in ten collections, was in our own `sched_setattr`.
 A goroutine that landed on an ordinary thread first changed that thread's class. That put it last in the queue of a shared core, behind the marking threads. Only then did it ask for its own core.
@@ -27,7 +27,9 @@ Each column is one set of runs on a busy machine. The runs on the quiet machine 
 | locked to its thread while Go marks | | 10.4 | |
 | both of those | | 11.7 | |
 
-So trading gains an eighth to a quarter. Looking often showed no gain in its one clean pair. It stays for the second column, which is weak evidence.
+A last set, at 50,000 requests a second, showed no gain: 16.7 before, and 18.4 and 14.7 after. With [shared writes](shared-writes.md) too it had 13.8 and 11.8.
+
+So trading gains between nothing and a quarter. Looking often showed no gain in its one clean pair. It stays for the second column, which is weak evidence.
 Fewer slots would let jobs keep urgent goroutines waiting. Locking removed three quarters of the moves and little of the wait, and needs a private variable of the runtime.
 
 **Wrong guess.** That the thread which restarts the world is displaced by the markers that it wakes, and so holds everyone up. That fitted one collection of the five that were read. The others' first pause was about 1 ms.
