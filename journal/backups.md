@@ -70,3 +70,6 @@ On a quiet machine, with nodes of six cores and the command on three, everyday e
 
 A round that finds nothing takes 0.05 s. On busy cores a restore ran at 211,000 to 350,000 events a second.
 Following 100,000 events a second into MinIO, the backup was 1.1 to 1.5 s behind, also 3 s after the store had stalled for 5 s.
+
+`BenchmarkBackup` took over five minutes to get its events packed, so it was never run. It now imports them, which needs no wait for calls' marks. Two versions then waited for ever for a share of the log that its last files kept them from.
+One run with nodes of four cores, which the command shared, copied 4.4 million events into a folder on their disk at 3.7 million a second. Nine tenths of the log was packed. A tenth more took 0.26 s against 1.19, and nothing new 0.04.
