@@ -32,7 +32,10 @@ func (f agedFolder) record() string  { return filepath.Join(string(f), "record")
 // recipe is written last, and says what the cluster was made with.
 func (f agedFolder) recipe() string { return filepath.Join(string(f), "recipe") }
 
-func (s *subject) agedFolder(of setup) agedFolder {
+// An ager makes aged clusters, and checks them against their histories.
+type ager struct{ *subject }
+
+func (s ager) agedFolder(of setup) agedFolder {
 	name := string(of.state)
 	if of.alone {
 		name += "-alone"
@@ -40,19 +43,8 @@ func (s *subject) agedFolder(of setup) agedFolder {
 	return agedFolder(filepath.Join(s.AgedDir, name))
 }
 
-// age makes the aged clusters that the cases need.
-func (s *subject) age(ctx context.Context) error {
-	cases, err := s.parseCases()
-	for _, c := range cases {
-		if c.setup.state.isAged() && err == nil {
-			err = s.provideAged(ctx, c.setup)
-		}
-	}
-	return err
-}
-
 // provideAged makes an aged cluster, unless its folder has one that was made with the same settings.
-func (s *subject) provideAged(ctx context.Context, wanted setup) error {
+func (s ager) provideAged(ctx context.Context, wanted setup) error {
 	folder, events := s.agedFolder(wanted), s.AgedEvents
 	if wanted.state == agedTenth {
 		events /= 10
@@ -74,7 +66,7 @@ func (s *subject) provideAged(ctx context.Context, wanted setup) error {
 }
 
 // playHistory runs this repository's nodes under a leaping clock, which ends at the true time.
-func (s *subject) playHistory(ctx context.Context, wanted setup, history []string) (err error) {
+func (s ager) playHistory(ctx context.Context, wanted setup, history []string) (err error) {
 	folder := s.agedFolder(wanted)
 	clock, err := leapclock.New(ctx, s.scratch, agedFor)
 	if err != nil {
@@ -93,7 +85,7 @@ func (s *subject) playHistory(ctx context.Context, wanted setup, history []strin
 		return err
 	}
 	defer func() { err = errors.Join(err, cluster.Stop()) }()
-	if err := s.eraseLongAgo(ctx, cluster); err != nil {
+	if err := eraseLongAgo(ctx, cluster, s.scratch); err != nil {
 		return err
 	}
 	play := cluster.Caller(ctx, filepath.Join(programs, "aging"), append([]string{"play", "--clock", clock.File, "--record", folder.record()}, history...)...)
@@ -105,8 +97,8 @@ func (s *subject) playHistory(ctx context.Context, wanted setup, history []strin
 }
 
 // eraseLongAgo leaves tombstones, in which every later event's identifiers are sought.
-func (s *subject) eraseLongAgo(ctx context.Context, cluster *velocity.Cluster) error {
-	list, cards := filepath.Join(s.scratch, "forgotten.csv"), []byte("card\n")
+func eraseLongAgo(ctx context.Context, cluster *velocity.Cluster, scratch string) error {
+	list, cards := filepath.Join(scratch, "forgotten.csv"), []byte("card\n")
 	for card := range agedTombstones {
 		cards = fmt.Appendf(cards, "forgotten-%d\n", card)
 	}
@@ -118,7 +110,7 @@ func (s *subject) eraseLongAgo(ctx context.Context, cluster *velocity.Cluster) e
 }
 
 // whileCheckingHistory does some work while old keys and ids are checked against the record of an aged cluster.
-func (s *subject) whileCheckingHistory(ctx context.Context, work func() error) error {
+func (s ager) whileCheckingHistory(ctx context.Context, work func() error) error {
 	if !s.setup.state.isAged() {
 		return work()
 	}

@@ -33,8 +33,11 @@ var loadWords = map[string]string{
 // scenarioWords add a scenario at this rate.
 var scenarioWords = map[string]int{"hot-key": 50_000, "cold-reads": 20_000, "fresh-devices": 25_000, "wide-ip": 17_000}
 
+// A caseRunner measures what --cases names.
+type caseRunner struct{ *subject }
+
 // parseCase reads words joined by +, and an optional @RATE, as in http+1000+tls@80000.
-func (s *subject) parseCase(name string) (c benchCase, err error) {
+func (s caseRunner) parseCase(name string) (c benchCase, err error) {
 	words, rate, hasRate := strings.Cut(name, "@")
 	c.trial = s.newTrial(words, s.peak)
 	if hasRate {
@@ -89,7 +92,7 @@ func isNumber(word string) bool {
 	return err == nil
 }
 
-func (s *subject) parseCases() (cases []benchCase, err error) {
+func (s caseRunner) parseCases() (cases []benchCase, err error) {
 	for _, name := range s.Cases {
 		c, err := s.parseCase(name)
 		if err != nil {
@@ -100,7 +103,7 @@ func (s *subject) parseCases() (cases []benchCase, err error) {
 	return cases, nil
 }
 
-func (s *subject) cases(ctx context.Context) error {
+func (s caseRunner) cases(ctx context.Context) error {
 	cases, err := s.parseCases()
 	if err != nil {
 		return err
@@ -115,7 +118,7 @@ func (s *subject) cases(ctx context.Context) error {
 	return nil
 }
 
-func (s *subject) measureCase(ctx context.Context, c benchCase) error {
+func (s caseRunner) measureCase(ctx context.Context, c benchCase) error {
 	if err := s.prepare(ctx, c.setup, c.events()); err != nil {
 		return err
 	}
@@ -148,17 +151,17 @@ func (s *subject) measureCase(ctx context.Context, c benchCase) error {
 }
 
 // loadRestOfPeak has one Go client send what a trial lacks of the peak, for a little longer. It is checked, and not timed.
-func (s *subject) loadRestOfPeak(ctx context.Context, t trial) error {
+func (s caseRunner) loadRestOfPeak(ctx context.Context, t trial) error {
 	_, err := s.cluster.Report(ctx, "load", "--rate", strconv.Itoa(s.peak-t.rate), "--duration", (t.warmup + t.duration + time.Second).String())
 	return err
 }
 
-func (s *subject) loadCase(ctx context.Context, c benchCase) ([]*results.Run, error) {
+func (s caseRunner) loadCase(ctx context.Context, c benchCase) ([]*results.Run, error) {
 	if c.uncached != "" {
 		return s.loadUncached(ctx, c)
 	}
 	if c.schedule != nil {
-		run, err := s.loadThroughFaults(ctx, c.trial, c.schedule(int(c.duration.Seconds())))
+		run, err := saboteur(s).loadThroughFaults(ctx, c.trial, c.schedule(int(c.duration.Seconds())))
 		return []*results.Run{run}, err
 	}
 	trials := []trial{c.trial}
@@ -171,7 +174,7 @@ func (s *subject) loadCase(ctx context.Context, c benchCase) ([]*results.Run, er
 }
 
 // loadAndSettle runs trials with no rest between them, and also measures the work that they leave for later.
-func (s *subject) loadAndSettle(ctx context.Context, trials []trial) (runs []*results.Run, _ error) {
+func (s caseRunner) loadAndSettle(ctx context.Context, trials []trial) (runs []*results.Run, _ error) {
 	before, err := s.cluster.Work(ctx)
 	if err != nil {
 		return nil, err
@@ -195,4 +198,26 @@ func (s *subject) loadAndSettle(ctx context.Context, trials []trial) (runs []*re
 		run.Cost.SettledCPU = float64((after - before).Microseconds()) / max(events, 1)
 	}
 	return runs, err
+}
+
+// loadUncached is loadCase with some files kept out of the page cache.
+func (s caseRunner) loadUncached(ctx context.Context, c benchCase) (runs []*results.Run, err error) {
+	suffix := c.uncached
+	c.uncached = ""
+	err = whileEvicting(ctx, s.cluster, suffix, 0, func() (err error) {
+		runs, err = s.loadCase(ctx, c)
+		return err
+	})
+	return runs, err
+}
+
+// age makes the aged clusters that the cases need.
+func (s caseRunner) age(ctx context.Context) error {
+	cases, err := s.parseCases()
+	for _, c := range cases {
+		if c.setup.state.isAged() && err == nil {
+			err = ager(s).provideAged(ctx, c.setup)
+		}
+	}
+	return err
 }

@@ -13,6 +13,7 @@ import (
 
 	"example.com/velocity/bench/internal/machine"
 	"example.com/velocity/bench/internal/results"
+	"example.com/velocity/bench/internal/velocity"
 )
 
 // viewSuffix ends the names of the runs; see docs/formats/runs.md.
@@ -21,19 +22,10 @@ const viewSuffix = ".run"
 // uncachedWords are the words of a case that keep the files with a suffix out of the page cache.
 var uncachedWords = map[string]string{"uncached": viewSuffix, "uncached-ids": ".ids"}
 
-// loadUncached is loadCase with some files kept out of the page cache.
-func (s *subject) loadUncached(ctx context.Context, c benchCase) (runs []*results.Run, err error) {
-	suffix := c.uncached
-	c.uncached = ""
-	err = s.whileEvicting(ctx, suffix, 0, func() (err error) {
-		runs, err = s.loadCase(ctx, c)
-		return err
-	})
-	return runs, err
-}
+// A coldRunner measures nodes whose data is many times their memory bound.
+type coldRunner struct{ *subject }
 
-// cold measures nodes whose data is many times their memory bound.
-func (s *subject) cold(ctx context.Context) error {
+func (s coldRunner) cold(ctx context.Context) error {
 	cards, devArgs := s.cards, s.DevArg
 	defer func() { s.cards, s.DevArg = cards, devArgs }()
 	s.DevArg = append(slices.Clone(devArgs), fmt.Sprintf("--memory=%dMiB", s.ColdMiB))
@@ -47,7 +39,7 @@ func (s *subject) cold(ctx context.Context) error {
 		return err
 	}
 	for _, rate := range []int{s.peak / 16, s.peak} { // most events now wait for the disk, which the three nodes share
-		if err := s.whileEvicting(ctx, viewSuffix, s.ColdCached, func() error { return s.measureState(ctx, "cold-evicted", rate) }); err != nil {
+		if err := whileEvicting(ctx, s.cluster, viewSuffix, s.ColdCached, func() error { return s.measureState(ctx, "cold-evicted", rate) }); err != nil {
 			return err
 		}
 	}
@@ -55,7 +47,7 @@ func (s *subject) cold(ctx context.Context) error {
 }
 
 // fill preloads an empty cluster, and records the cost up to the end of a recompute. Then it times a restart.
-func (s *subject) fill(ctx context.Context, name string, cards int) error {
+func (s coldRunner) fill(ctx context.Context, name string, cards int) error {
 	s.cards = 0
 	if err := s.replaceCluster(ctx, setup{state: young}); err != nil {
 		return err
@@ -78,15 +70,15 @@ func (s *subject) fill(ctx context.Context, name string, cards int) error {
 	if run.State, err = s.describeState(); err != nil {
 		return err
 	}
-	if run.State.RestartSeconds, err = s.timeRestart(ctx); err != nil {
+	if run.State.RestartSeconds, err = timeRestart(ctx, s.cluster); err != nil {
 		return err
 	}
 	return s.record(run)
 }
 
 // timeRestart kills a node, and times it to readiness with none of its files in the page cache. Then it reads its views back.
-func (s *subject) timeRestart(ctx context.Context) (seconds float64, err error) {
-	node := s.cluster.Nodes[1]
+func timeRestart(ctx context.Context, cluster *velocity.Cluster) (seconds float64, err error) {
+	node := cluster.Nodes[1]
 	if err := node.Signal(syscall.SIGKILL); err != nil {
 		return 0, err
 	}
@@ -95,13 +87,13 @@ func (s *subject) timeRestart(ctx context.Context) (seconds float64, err error) 
 		return 0, err
 	}
 	began := time.Now()
-	if err := s.cluster.Revive(ctx, node); err != nil {
+	if err := cluster.Revive(ctx, node); err != nil {
 		return 0, err
 	}
 	return time.Since(began).Seconds(), machine.CacheFiles(node.DataDir, viewSuffix)
 }
 
-func (s *subject) measureState(ctx context.Context, name string, rate int) error {
+func (s coldRunner) measureState(ctx context.Context, name string, rate int) error {
 	run, err := s.load(ctx, s.newTrial(name, rate))
 	if err != nil {
 		return err
@@ -113,7 +105,7 @@ func (s *subject) measureState(ctx context.Context, name string, rate int) error
 }
 
 // describeState describes the first node's files, and the most memory that any node has had.
-func (s *subject) describeState() (*results.State, error) {
+func (s coldRunner) describeState() (*results.State, error) {
 	state, shards := &results.State{Bound: s.ColdMiB << 20}, filepath.Join(s.cluster.Nodes[0].DataDir, "shards")
 	for _, node := range s.cluster.Nodes {
 		usage, err := machine.Measure(node.PID)
@@ -129,8 +121,8 @@ func (s *subject) describeState() (*results.State, error) {
 }
 
 // whileEvicting limits the page cache without privileges: it drops some files from it, but for a share of each, first and then twice a second.
-func (s *subject) whileEvicting(ctx context.Context, suffix string, keep float64, work func() error) error {
-	evict := func() error { return machine.EvictFiles(filepath.Dir(s.cluster.Nodes[0].DataDir), suffix, keep) }
+func whileEvicting(ctx context.Context, cluster *velocity.Cluster, suffix string, keep float64, work func() error) error {
+	evict := func() error { return machine.EvictFiles(filepath.Dir(cluster.Nodes[0].DataDir), suffix, keep) }
 	if err := evict(); err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ import (
 const erasedCards, eventsOfACard = 100_000, 5
 
 // erase has a long list erased beside the peak. Its amendment and its sweep go on for the rest of the run.
-func (s *subject) erase(ctx context.Context) error {
+func (s bulkRunner) erase(ctx context.Context) error {
 	t, history, list := s.newTrial("erase", s.peak), filepath.Join(s.scratch, "erased.csv"), filepath.Join(s.scratch, "list.csv")
 	if err := cmp.Or(s.prepare(ctx, t.setup, t.events()), writeErased(history, list)); err != nil {
 		return err

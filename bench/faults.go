@@ -21,8 +21,11 @@ type fault struct {
 	ended string // unless empty, marks when do returned
 }
 
+// A saboteur takes nodes away under load, and brings them back.
+type saboteur struct{ *subject }
+
 // death pauses and resumes a node at peak, then kills it and brings it back with an empty disk.
-func (s *subject) death(ctx context.Context) error {
+func (s saboteur) death(ctx context.Context) error {
 	return s.withFaults(ctx, results.Death,
 		fault{tenth: 1, what: "paused", do: s.signal(2, syscall.SIGSTOP)},
 		fault{tenth: 2, what: "resumed", do: s.signal(2, syscall.SIGCONT)},
@@ -32,7 +35,7 @@ func (s *subject) death(ctx context.Context) error {
 }
 
 // network cuts a node off at peak, and later kills another, and loses packets.
-func (s *subject) network(ctx context.Context) error {
+func (s saboteur) network(ctx context.Context) error {
 	cutOff := func(ctx context.Context) error { return loopback.CutOff(ctx, s.node(2).PID, 2) }
 	return s.withFaults(ctx, results.Network,
 		fault{tenth: 1, what: "cut off", do: cutOff},
@@ -44,7 +47,7 @@ func (s *subject) network(ctx context.Context) error {
 	)
 }
 
-func (s *subject) withFaults(ctx context.Context, name string, faults ...fault) error {
+func (s saboteur) withFaults(ctx context.Context, name string, faults ...fault) error {
 	t := s.newTrial(name, s.peak)
 	t.duration = max(t.duration, time.Duration(faults[len(faults)-1].tenth+2)*time.Second)
 	step := max(int(t.duration.Seconds())/10, 1)
@@ -64,13 +67,13 @@ func (s *subject) withFaults(ctx context.Context, name string, faults ...fault) 
 	return s.measurePrepared(ctx, t)
 }
 
-func (s *subject) node(id int) *velocity.Node { return s.cluster.Nodes[id-1] }
+func (s saboteur) node(id int) *velocity.Node { return s.cluster.Nodes[id-1] }
 
-func (s *subject) signal(id int, signal syscall.Signal) func(context.Context) error {
+func (s saboteur) signal(id int, signal syscall.Signal) func(context.Context) error {
 	return func(context.Context) error { return s.node(id).Signal(signal) }
 }
 
-func (s *subject) reviveEmpty(id int) func(context.Context) error {
+func (s saboteur) reviveEmpty(id int) func(context.Context) error {
 	return func(ctx context.Context) error {
 		if err := s.node(id).Wipe(); err != nil {
 			return err
@@ -79,7 +82,7 @@ func (s *subject) reviveEmpty(id int) func(context.Context) error {
 	}
 }
 
-func (s *subject) revive(id int) func(context.Context) error {
+func (s saboteur) revive(id int) func(context.Context) error {
 	return func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeoutCause(ctx, catchUpPatience, errors.New("the node didn't catch up"))
 		defer cancel()

@@ -12,8 +12,11 @@ import (
 	"example.com/velocity/bench/internal/velocity"
 )
 
+// A hotKeyRunner measures the peak with a hot key.
+type hotKeyRunner struct{ *subject }
+
 // hotKey adds a hot key of each kind to the peak, and then kills the node that leads a hot key's shard.
-func (s *subject) hotKey(ctx context.Context) error {
+func (s hotKeyRunner) hotKey(ctx context.Context) error {
 	for _, field := range []string{"card", "account", "device", "ip"} {
 		if err := s.measure(ctx, s.hotTrial("hot-"+field, field)); err != nil {
 			return err
@@ -22,23 +25,23 @@ func (s *subject) hotKey(ctx context.Context) error {
 	return s.hotLeaderDies(ctx)
 }
 
-func (s *subject) hotTrial(name, field string) trial {
+func (s hotKeyRunner) hotTrial(name, field string) trial {
 	return s.newTrial(name, s.peak, fmt.Sprintf("--scenario=hot-key=%d", min(s.machine.Scale(50_000)[0], s.peak)), "--hot-field="+field)
 }
 
-func (s *subject) hotLeaderDies(ctx context.Context) error {
+func (s hotKeyRunner) hotLeaderDies(ctx context.Context) error {
 	t := s.hotTrial("hot-leader", "device")
 	t.duration = max(t.duration, 3*time.Second)
 	if err := s.prepare(ctx, t.setup, t.events()); err != nil {
 		return err
 	}
-	before, err := s.shards(ctx)
+	before, err := shards(ctx, s.cluster)
 	if err != nil {
 		return err
 	}
 	var leader *velocity.Node
 	t.actions = []velocity.Action{{Second: int(t.duration.Seconds()) / 2, Do: func(mark func(string)) error {
-		if leader, err = s.awaitBusiestLeader(ctx, before); err != nil {
+		if leader, err = awaitBusiestLeader(ctx, s.cluster, before); err != nil {
 			return err
 		}
 		mark("leader killed")
@@ -63,9 +66,9 @@ func (s shard) applied() (most int64) {
 	return most
 }
 
-func (s *subject) shards(ctx context.Context) ([]shard, error) {
+func shards(ctx context.Context, cluster *velocity.Cluster) ([]shard, error) {
 	var status struct{ Shards []shard }
-	report, err := s.cluster.Report(ctx, "status")
+	report, err := cluster.Report(ctx, "status")
 	if err != nil {
 		return nil, err
 	}
@@ -74,10 +77,10 @@ func (s *subject) shards(ctx context.Context) ([]shard, error) {
 }
 
 // awaitBusiestLeader outlasts an election, which starved nodes can be holding at any moment.
-func (s *subject) awaitBusiestLeader(ctx context.Context, before []shard) (*velocity.Node, error) {
+func awaitBusiestLeader(ctx context.Context, cluster *velocity.Cluster, before []shard) (*velocity.Node, error) {
 	const pause, patience = 100 * time.Millisecond, 30 * time.Second
 	for began := time.Now(); ; time.Sleep(pause) {
-		if leader, err := s.busiestLeader(ctx, before); !errors.Is(err, errNoLeader) || time.Since(began) > patience {
+		if leader, err := busiestLeader(ctx, cluster, before); !errors.Is(err, errNoLeader) || time.Since(began) > patience {
 			return leader, err
 		}
 	}
@@ -86,8 +89,8 @@ func (s *subject) awaitBusiestLeader(ctx context.Context, before []shard) (*velo
 var errNoLeader = errors.New("the hot key's shard has no leader")
 
 // busiestLeader returns the leader of the shard whose log has grown most since an earlier status.
-func (s *subject) busiestLeader(ctx context.Context, before []shard) (*velocity.Node, error) {
-	now, err := s.shards(ctx)
+func busiestLeader(ctx context.Context, cluster *velocity.Cluster, before []shard) (*velocity.Node, error) {
+	now, err := shards(ctx, cluster)
 	if err != nil {
 		return nil, err
 	}
@@ -97,9 +100,9 @@ func (s *subject) busiestLeader(ctx context.Context, before []shard) (*velocity.
 			leader, most = now[i].Leader, grown
 		}
 	}
-	i := slices.IndexFunc(s.cluster.Nodes, func(n *velocity.Node) bool { return n.Name == leader })
+	i := slices.IndexFunc(cluster.Nodes, func(n *velocity.Node) bool { return n.Name == leader })
 	if i < 0 {
 		return nil, errNoLeader
 	}
-	return s.cluster.Nodes[i], nil
+	return cluster.Nodes[i], nil
 }

@@ -42,7 +42,10 @@ var importCases = []importCase{
 // addedFeature counts every event of a month's history, nearly always on a key of its own.
 const addedFeature = "  - { name: email_merchant_events_30d, events: [auth, login], by: [email, merchant], window: 30d }\n"
 
-func (s *subject) imports(ctx context.Context) error {
+// A bulkRunner times imports, backfills and erasures.
+type bulkRunner struct{ *subject }
+
+func (s bulkRunner) imports(ctx context.Context) error {
 	cards := s.cards
 	defer func() { s.cards = cards }()
 	s.cards = 0
@@ -60,7 +63,7 @@ func (s *subject) imports(ctx context.Context) error {
 	return errors.Join(s.audit(ctx), s.removeCluster())
 }
 
-func (s *subject) importHistory(ctx context.Context, c importCase) error {
+func (s bulkRunner) importHistory(ctx context.Context, c importCase) error {
 	dir, err := os.MkdirTemp(s.scratch, "history")
 	if err != nil {
 		return err
@@ -84,7 +87,7 @@ func (s *subject) importHistory(ctx context.Context, c importCase) error {
 
 const referenceFeatures = "../internal/model/feature/featurefile/tallowmere.yaml"
 
-func (s *subject) timeInBulk(ctx context.Context, name string, besideLoad bool, command []string) error {
+func (s bulkRunner) timeInBulk(ctx context.Context, name string, besideLoad bool, command []string) error {
 	if !besideLoad {
 		return s.timeCommand(ctx, name, command)
 	}
@@ -99,7 +102,7 @@ func (s *subject) timeInBulk(ctx context.Context, name string, besideLoad bool, 
 
 // timeCommand times one that goes through the history's events. It includes the recompute of what is still in memory at the end,
 // so that no work is left out.
-func (s *subject) timeCommand(ctx context.Context, name string, command []string) error {
+func (s bulkRunner) timeCommand(ctx context.Context, name string, command []string) error {
 	before, err := s.cluster.Usage()
 	if err != nil {
 		return err

@@ -17,8 +17,11 @@ const (
 	recoveryTime = time.Second
 )
 
+// An overloader offers more than the cluster can take.
+type overloader struct{ *subject }
+
 // overload holds the peak rate on full memory, and has a second generator bring it to twice saturation for a while.
-func (s *subject) overload(ctx context.Context) error {
+func (s overloader) overload(ctx context.Context) error {
 	steady, err := s.prepareOverload(ctx, "overload", full)
 	if err != nil {
 		return err
@@ -34,7 +37,7 @@ func (s *subject) overload(ctx context.Context) error {
 
 // priorities is overload with a recompute always running, so that requests, the stream and the recompute all want the cores.
 // The lags of each phase show which gave way.
-func (s *subject) priorities(ctx context.Context) error {
+func (s overloader) priorities(ctx context.Context) error {
 	steady, err := s.prepareOverload(ctx, "priorities", young)
 	if err != nil {
 		return err
@@ -57,7 +60,7 @@ func (s *subject) priorities(ctx context.Context) error {
 }
 
 // prepareOverload returns a trial at the peak rate, which runs and records the second generator too.
-func (s *subject) prepareOverload(ctx context.Context, name string, on state) (trial, error) {
+func (s overloader) prepareOverload(ctx context.Context, name string, on state) (trial, error) {
 	steady, burst := s.newTrial(name, s.peak), s.newTrial(name+"-burst", 2*s.saturation()-s.peak, "--check-events=100000", "--callers=4", "--lanes=4")
 	if burst.rate <= 0 {
 		return steady, errors.New("it needs a saturation rate above half the peak: run the ladder first, or give --saturation")
@@ -78,7 +81,7 @@ func (s *subject) prepareOverload(ctx context.Context, name string, on state) (t
 	return steady, s.prepare(ctx, steady.setup, steady.events()+burst.events()/2)
 }
 
-func (s *subject) saturation() int {
+func (s overloader) saturation() int {
 	saturation := s.Saturation
 	for _, run := range s.results.Runs {
 		if s.Saturation == 0 && run.System == s.Label && run.Case == results.Ladder {

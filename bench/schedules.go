@@ -27,37 +27,37 @@ const (
 // An outage takes a node away, and brings it back.
 type outage struct {
 	began, ended string // its marks
-	begin, end   func(s *subject, ctx context.Context, id int) error
+	begin, end   func(s saboteur, ctx context.Context, id int) error
 }
 
 var (
-	killing  = outage{"killed", "ready", stopWith(syscall.SIGKILL), (*subject).bringBack}
-	stopping = outage{"stopped", "ready", stopWith(syscall.SIGTERM), (*subject).bringBack}
+	killing  = outage{"killed", "ready", stopWith(syscall.SIGKILL), saboteur.bringBack}
+	stopping = outage{"stopped", "ready", stopWith(syscall.SIGTERM), saboteur.bringBack}
 	pausing  = outage{"paused", "resumed", signalWith(syscall.SIGSTOP), signalWith(syscall.SIGCONT)}
-	slowing  = outage{"slow disk", "normal disk", (*subject).toggleSlowDisk, (*subject).toggleSlowDisk}
+	slowing  = outage{"slow disk", "normal disk", saboteur.toggleSlowDisk, saboteur.toggleSlowDisk}
 	cutting  = outage{
 		"cut off", "reconnected",
-		func(s *subject, ctx context.Context, id int) error {
+		func(s saboteur, ctx context.Context, id int) error {
 			return loopback.CutOff(ctx, s.node(id).PID, uint8(id))
 		},
-		func(_ *subject, ctx context.Context, _ int) error { return loopback.Mend(ctx) },
+		func(_ saboteur, ctx context.Context, _ int) error { return loopback.Mend(ctx) },
 	}
 )
 
-func signalWith(signal syscall.Signal) func(*subject, context.Context, int) error {
-	return func(s *subject, ctx context.Context, id int) error { return s.signal(id, signal)(ctx) }
+func signalWith(signal syscall.Signal) func(saboteur, context.Context, int) error {
+	return func(s saboteur, ctx context.Context, id int) error { return s.signal(id, signal)(ctx) }
 }
 
-func stopWith(signal syscall.Signal) func(*subject, context.Context, int) error {
-	return func(s *subject, ctx context.Context, id int) error { return s.node(id).Stop(ctx, signal) }
+func stopWith(signal syscall.Signal) func(saboteur, context.Context, int) error {
+	return func(s saboteur, ctx context.Context, id int) error { return s.node(id).Stop(ctx, signal) }
 }
 
-func (s *subject) bringBack(ctx context.Context, id int) error { return s.revive(id)(ctx) }
+func (s saboteur) bringBack(ctx context.Context, id int) error { return s.revive(id)(ctx) }
 
 // slowDiskTag builds a node whose syncs a signal makes slow. Slowing one process's share of a real disk takes privileges.
 const slowDiskTag = "slowdisk"
 
-func (s *subject) toggleSlowDisk(_ context.Context, id int) error {
+func (s saboteur) toggleSlowDisk(_ context.Context, id int) error {
 	built, err := buildinfo.ReadFile(s.program)
 	if err != nil {
 		return err
@@ -102,7 +102,7 @@ func briefly(o outage, seconds int) []spell {
 }
 
 // loadThroughFaults runs a trial, and leaves every node ready.
-func (s *subject) loadThroughFaults(ctx context.Context, t trial, spells []spell) (*results.Run, error) {
+func (s saboteur) loadThroughFaults(ctx context.Context, t trial, spells []spell) (*results.Run, error) {
 	var unended *spell
 	leader, err := s.cluster.Leader(ctx)
 	if err != nil {

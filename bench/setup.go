@@ -55,7 +55,7 @@ func (s *subject) replaceCluster(ctx context.Context, wanted setup) (err error) 
 	}
 	s.setup, s.stored = wanted, float64(s.cards)
 	if wanted.state.isAged() {
-		err = s.provideAged(ctx, wanted)
+		err = ager{s}.provideAged(ctx, wanted)
 	}
 	if err == nil {
 		s.cluster, err = velocity.Start(ctx, s.clusterOptions(wanted))
@@ -76,7 +76,7 @@ func (s *subject) clusterOptions(wanted setup) velocity.Options {
 		options.Nodes, args = 1, append(args, "--seats=1")
 	}
 	if wanted.state.isAged() {
-		args, options.Kept = append(args, "--memory="+s.AgedMemory), s.agedFolder(wanted).cluster()
+		args, options.Kept = append(args, "--memory="+s.AgedMemory), ager{s}.agedFolder(wanted).cluster()
 	}
 	if wanted.state == full {
 		args = append(args, "--memory="+s.FullMemory)

@@ -15,7 +15,6 @@ import (
 	"strings"
 	"time"
 
-	"example.com/velocity/bench/internal/machine"
 	"example.com/velocity/bench/internal/results"
 	"example.com/velocity/bench/internal/velocity"
 )
@@ -40,13 +39,9 @@ type subject struct {
 func (b *bench) measureVelocity(ctx context.Context) (err error) {
 	s := &subject{bench: b, program: b.Velocity, peak: cmp.Or(b.Peak, b.machine.Scale(peakRate)[0])}
 	s.cards = *cmp.Or(b.Cards, &b.machine.Scale(30_000_000)[0])
-	pieces := map[string]func(context.Context) error{
-		"ladder": s.ladder, "death": s.death, "erase": s.erase, "network": s.network, "cases": s.cases, "overload": s.overload, "tail": s.tail, "import": s.imports,
-		"hot-key": s.hotKey, "cold": s.cold, "age": s.age, "touch": machine.TouchMemory, "priorities": s.priorities,
-	}
 	defer func() { err = errors.Join(err, s.removeCluster()) }()
 	for _, name := range b.Pieces {
-		if piece := pieces[name]; piece != nil {
+		if piece := s.pieces()[name]; piece != nil {
 			if err := piece(ctx); err != nil {
 				return fmt.Errorf("%s: %w", name, err)
 			}
@@ -137,7 +132,7 @@ func (s *subject) load(ctx context.Context, t trial) (*results.Run, error) {
 		progress = os.Stderr
 	}
 	var run *results.Run
-	err := s.whileCheckingHistory(ctx, func() (err error) {
+	err := ager{s}.whileCheckingHistory(ctx, func() (err error) {
 		run, err = s.cluster.Load(ctx, velocity.Load{
 			Args: slices.Concat(args, t.args, s.LoadArg), Progress: progress, Actions: t.actions, SampleLags: t.sampleLags,
 			ByMinute: t.duration > time.Minute,
