@@ -16,7 +16,7 @@ when the round began, and other names are testers' finds. The decisions behind t
 | --- | --- |
 | the request path | [cover](cover.md), [quiet callers](quiet-callers.md), [hedging](hedging.md), [front threads](front-threads.md), [cold connections](cold-connections.md), [idle threads write the replies](shared-writes.md), [trading cores in a collection](trading-cores.md), [reads among writes](reads-among-writes.md), [a thousand clients' process](callers-process.md), [frames that are never covered](uncovered-frames.md) |
 | counting | [the id index](id-index.md), [tiers of ids](id-tiers.md), [records](records.md), [cheaper records](record-speed.md), [runs](runs.md), [the base](base-and-laps.md), [full memory](cold-loads.md), [an aged node's CPU](aged-cpu.md) and [tail](aged-tail.md), [its steady state](aged-steady-state.md), [keeping up](keeping-up.md), [skimming](skimming.md), [the audit](audit-speed.md) |
-| speed | [the second engine's speed](second-engine-speed.md), [the loop](loop.md), [ids off the loop, and folds on several threads](more-threads.md), [timing 0.4](timing-0.4.md), [the figures of 0.3](figures-of-0.3.md), [the burst](burst.md), [where the tail is](tail.md), [cores of their own](own-cores.md), [one admission rule](one-window.md), [one budget](one-budget.md), [faults at the peak](faults-at-the-peak.md), [a node that returns](returning.md), [staying behind](staying-behind.md), [the disk scheduler](disk-scheduler.md) |
+| speed | [the second engine's speed](second-engine-speed.md), [the loop](loop.md), [ids off the loop, and folds on several threads](more-threads.md), [timing 0.4](timing-0.4.md), [the figures of 0.3](figures-of-0.3.md), [the burst](burst.md), [a burst that lasts a minute](long-burst.md), [where the tail is](tail.md), [cores of their own](own-cores.md), [one admission rule](one-window.md), [one budget](one-budget.md), [faults at the peak](faults-at-the-peak.md), [a node that returns](returning.md), [staying behind](staying-behind.md), [the disk scheduler](disk-scheduler.md) |
 | the code | [taking the replica apart](splitting-the-replica.md) |
 
 ## Both engines

@@ -80,7 +80,7 @@ The old build aged one cluster, which therefore has no tombstones, and each aged
 | `aged+restarts`, 30 s | old | 1 | 0.94 | 4.70 | 13.2 | 16.2 | 22.2 | 0.27 | all | | 25.6 | 1.48 | 0.01 |
 | | new | 1 | 0.85 | 3.94 | 9.2 | 9.9 | 17.9 | 0.09 | all | | 26.0 | 1.38 | 0.01 |
 
-- **The long burst got worse.** The new build stored 489,000/s against 504,000. The host was calm, so steal doesn't explain this run, and probably not [the like one before](tail.md#the-last-runs). The cause wasn't sought.
+- **The long burst got worse.** The new build stored 489,000/s against 504,000. The host was calm, so steal doesn't explain this run, and probably not [the like one before](tail.md#the-last-runs). [The cause was found later](long-burst.md).
 - **One busy client gained** in both pairs, on young and on aged state. Its reads' p99 went from 1.00, 1.14 and 12.0* to 0.73 and 0.80. The generator is also 0.1 ms less late, so part of the gain is its own.
 - **A thousand callers show no gain** beyond the spread.
 - **The rolling restart's [110 ms](faults-at-the-peak.md) didn't recur.** Nodes were ready 4.0, 4.4 and 5.0 s after they were told to stop, against 6.3, 10.6 and 13.8. The new build's longest gap was 14.9 ms, against the target of 10.
