@@ -73,3 +73,4 @@ Following 100,000 events a second into MinIO, the backup was 1.1 to 1.5 s behind
 
 `BenchmarkBackup` took over five minutes to get its events packed, so it was never run. It now imports them, which needs no wait for calls' marks. Two versions then waited for ever for a share of the log that its last files kept them from.
 One run with nodes of four cores, which the command shared, copied 4.4 million events into a folder on their disk at 3.7 million a second. Nine tenths of the log was packed. A tenth more took 0.26 s against 1.19, and nothing new 0.04.
+On a quiet machine, with nodes of six cores and the command on thirteen, three runs gave 6.8, 6.5 and 7.1 million. Each took under 0.7 s, so they say nothing of a log that isn't in the page cache.

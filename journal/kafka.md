@@ -80,3 +80,5 @@ More calls in flight make scorers wait while a backlog is worked off. These are 
 | 8,192 | 597, 598 | 11.0, 9.3 | 24, 24 |
 
 So a consumer with a backlog takes scorers past their 2 ms with any of these. It would have to follow their p99, as an import does, and could then fall behind for good.
+
+On a quiet machine, with three nodes of six cores and a release's build, three runs of 12 million events gave **665,000, 665,000 and 748,000** a second, at 8.1 to 8.6 µs. The 399,000 above had a build without a profile, and didn't run in turn with these.

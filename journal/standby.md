@@ -113,6 +113,11 @@ These are single runs of `BenchmarkStandby`, of 20 s at 70,000 events a second. 
 | only passes that overlap | 4.3 |
 | **both** | 3.5 |
 
+At the peak on a quiet machine, as above, three runs then gave **3.7, 4.1 and 4.2 s**, and switches of 2.8 to 3.0 s. The arithmetic says 2.6 s, so about 1.4 s are still unexplained. Stalls of the disk that all six nodes share are the first suspect.
+
+Following into a folder on the nodes' own disk gave a p99 of 2.72, 1.70 and 1.56 ms, against 2.27, 1.48 and 1.30 just before. So it costs 0.2 to 0.45 ms there, where a folder in RAM had cost nothing.
+We didn't time whether the shorter rounds are part of that. The first run missed 2 ms even without a backup, while the host withheld 0.09 of a core.
+
 ## What is left
 
 - A source that is cut off from its own backup, and not from its callers, goes on after `promote --yes`. Nothing can tell it.
