@@ -85,6 +85,9 @@ func (l *Line) writeSome() {
 		(*l.packed.At(0)).watcher.KeepCore()
 	}
 	l.unpackSent()
+	if len(l.leaving) > 0 && l.packed.Len() == 0 {
+		thread.Yield() // only another thread's write is left, and that thread may be waiting for this core
+	}
 	if l.waiting.Len()+l.packed.Len()+len(l.leaving) > 0 {
 		l.task.Wake()
 	}
