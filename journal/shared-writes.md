@@ -52,6 +52,21 @@ Unary gRPC at 57,000 went from 0.90; 2.70; 6.5 to 0.48; 1.68; 4.9.
 Two runs of 8 s with a timeline show the unsteadiness itself, for HTTP at 57,000. Without help, stalls of 1.5 to 2.7 ms made requests slow for 42 to 186 ms, and 615 rounds had over 1 ms of work.
 With it, stalls of 6 and 7 ms did so for 30 and 26 ms, and 43 rounds had.
 
+## With the whole peak on the node
+
+A busy Go client sent the rest of 165,000 events/s. The loop still had no peers. Switched within each run as above, with two cores of steal; 40 stands for 40 or more.
+
+| HTTP requests a second | without help | with it |
+| --- | --- | --- |
+| 57,000 | 0.50; 1.30; 4.4 | 0.40; 1.00; 14.9 |
+| 80,000 | 1.94; 6.54; 40 | 0.64; 2.30; 6.7 |
+| 70,000, a fifth of them reads: the writes | 3.32; 19.3; 40 | 1.18; 4.78; 19.1 |
+| its reads | 1.16; 18.9; 39 | 0.50; 3.38; 17.6 |
+
+**Whole runs at 57,000 were less clear.** The longest call in seven runs with help took 11 to 54 ms, and 11 to 23 in six without. The two of over 50 ms came on a host with steal, and weren't explained.
+One suspect was that a front thread kept its core while it waited for another thread's write. It now yields, which wasn't timed by itself.
+In four pairs after that, other programs crowded the node's cores. The p50 was then 1.0 to 9.2 ms with help, and from 4.7 to over 1,000 without.
+
 ## What a front thread still pays
 
 Single profiles of the lone node, in µs a request. The first column's host withheld three cores, and the others' one. The roofline is [the earlier one](cold-connections.md#socket-to-socket).
@@ -67,4 +82,11 @@ Single profiles of the lone node, in µs a request. The first column's host with
 | the line, and the rounds | 2.9 | 2.7 | 3.7 | 2.3; 2.2 | 0.2 | Packing and unpacking add about 0.4 |
 | all but polling | 29.8 | 22.9 | 27.3 | 20.5; 15.6 | | |
 
-Rounds of 12 sockets in place of 64, and frames 300 µs apart, were built for the reads' sake. Only the starved set had them, so nothing is known.
+Two more changes were tried for reads, each switched within one run with the whole peak. Neither was kept.
+
+| reads' p50 and p90, ms | without | with |
+| --- | --- | --- |
+| rounds of 8 sockets in place of 64 | 0.40; 3.30 | 0.40; 3.38 |
+| a read waits 100 µs for its frame, in place of 200 | 0.30; 0.52 | 0.22; 0.54 |
+
+The second would double the frames of loops that are already 65% busy with three nodes.
