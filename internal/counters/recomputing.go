@@ -1,9 +1,7 @@
 package counters
 
 import (
-	"os"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +9,7 @@ import (
 	"example.com/velocity/internal/counters/recompute"
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/x"
 )
 
 // mostProvisional runs start a recompute before its time, as an import does. A job takes about as many, so that a backlog
@@ -83,7 +82,7 @@ func (r *recomputer) lag() time.Duration {
 
 // setPace has a recompute catch up whose next job is due already, but not beside a step of the stream that is pressed.
 func (r *recomputer) setPace(streamPresses bool) {
-	r.catchesUp.Store(len(r.owed) >= 2*mostProvisional && !streamPresses && !strings.Contains(os.Getenv("X"), "a"))
+	r.catchesUp.Store(len(r.owed) >= 2*mostProvisional && !streamPresses && !x.On['a'])
 }
 
 // runsForJob returns how many of some runs have a job's steps. Those that were merged while they waited have more than one.
@@ -163,7 +162,7 @@ func (r *recomputer) importsAlone() bool { return r.recent.offered.bytes > mostU
 // mergeWaitingIfDue leaves alone the runs that a job has, and those that a waiter's snapshot must end among.
 func (r *recomputer) mergeWaitingIfDue() {
 	waiting := r.catalog.current.Provisional()
-	if len(waiting) < mostWaiting || r.merger.isPutOff() {
+	if len(waiting) < mostWaiting || x.On['m'] || r.merger.isPutOff() {
 		return
 	}
 	claimed := r.claimed
