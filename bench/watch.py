@@ -18,13 +18,13 @@ def sample():
     s=open(f'/proc/{pid}/stat').read().split(); m['flt']=int(s[9]); m['sys']=int(s[14])
     m['steal']=sum(int(l.split()[8]) for l in open('/proc/stat') if re.match(r'cpu\d',l) and int(l.split()[0][3:]) in cpus)
     return m
-names=['loop','work','stre','pres','batc','urge','wal','other']
+names=['stre','pres','batc','other']
 def row(a,b):
     dt=b['t']-a['t']; c=collections.Counter(); r=lambda k:(b[k]-a[k])/dt
     for k,v in b.items():
         if k[0]=='T' and k in a: c[v[0][:4] if v[0][:4] in names else 'other']+=(v[1]-a[k][1])/1e7/dt
-    return ' '.join('%.0f'%c[n] for n in names)+' %.0f|'%r('sys')+' '.join('%.0f'%x for x in [b['stream_behind_rows']/1e5,b['recompute_lag_seconds'],b['runs'],b['process_resident_memory_bytes']/1e9,b['go_gc_duration_seconds_count']-a['go_gc_duration_seconds_count'],r('flt')/1e3,r('w')/1e6,1e6*r('sync_duration_seconds_sum')/max(r('sync_duration_seconds_count'),1),r('cache_misses_total')/1e3,r('steal')])
-out=['p99s|'+' '.join(names)+' sys|behind/1e5 recLag runs GB gcs kflt MB/s syncus kmiss steal']; ps=[]; last=None; rest=[]
+    return ' '.join('%.0f'%c[n] for n in names)+' %.0f|'%r('sys')+' '.join('%.0f'%x for x in [b['stream_behind_rows']/1e5,b['recompute_lag_seconds'],b['runs'],b['process_resident_memory_bytes']/1e9,b['go_gc_duration_seconds_count']-a['go_gc_duration_seconds_count'],r('flt')/1e3,r('w')/1e6,r('background_bytes_total{direction="written",work="log"}')/1e6,1e6*r('sync_duration_seconds_sum')/max(r('sync_duration_seconds_count'),1),r('cache_misses_total')/1e3,r('steal')])
+out=['p99s|'+' '.join(names)+' sys|behind/1e5 recLag runs GB gcs kflt MB/s urgentMB syncus kmiss steal']; ps=[]; last=None; rest=[]
 for l in p.stdout:
     g=re.match(r' *(\d+)s +(\d+) ok +(\d+) flagged.*p99 ([\d.]+)',l)
     if not g: rest.append(re.sub(' +',' ',l.strip())); continue

@@ -3,6 +3,7 @@ package counters
 import (
 	"time"
 
+	"example.com/velocity/internal/platform/x"
 	"example.com/velocity/internal/counters/fold"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/host"
@@ -44,6 +45,9 @@ func (st *streamer) stepIfDue() {
 		return
 	}
 	lag, most := st.stream.Lag(st.Host.Now()), st.budget().step
+	if x.On['s'] {
+		most /= 3
+	}
 	through, large := min(st.durable, st.applied), lag.Bytes >= most || st.gauge.backlog() > st.Memory()/24 || st.skimmer.wantsStep()
 	if wanted := st.recomputer.firstWantedAfter(position); wanted != 0 {
 		through = min(through, wanted)
@@ -60,10 +64,17 @@ func (st *streamer) stepIfDue() {
 	st.running, st.logTime = true, st.durableTime
 	st.skimmer.noteStep(lag.Bytes)
 	st.early = time.Duration(st.Host.Rand() % uint64(st.RecomputeEvery/streamsPerRecompute/3+1))
-	if large && 2*st.recent.offered.bytes < lag.Bytes { // an import can wait
-		st.gauge.pressIfSlow(now, st.took, lag.Age)
+	gathered, slow := lag.Age, lag.Age
+	if x.On['h'] {
+		gathered = time.Duration(float64(lag.Age) * min(float64(most)/float64(lag.Bytes+1), 1))
 	}
-	job, priority := st.job(st.skimming || st.gauge.pressed(now), large && 2*st.work > lag.Age || st.Idle() && lag.Bytes > mostUnfinished)
+	if x.On['p'] {
+		slow = gathered
+	}
+	if large && 2*st.recent.offered.bytes < lag.Bytes { // an import can wait
+		st.gauge.pressIfSlow(now, st.took, slow)
+	}
+	job, priority := st.job(st.skimming || st.gauge.pressed(now), large && 2*st.work > gathered || st.Idle() && lag.Bytes > mostUnfinished)
 	logTime := st.durableTime
 	st.presses = priority == host.Pressing
 	startJob(&st.jobs, priority, job.Base, func() (fold.Files, error) { return step.Run(job, logTime) }, func(made fold.Files) {
@@ -86,6 +97,9 @@ func (st *streamer) job(pressed, heavy bool) (fold.Job, host.Priority) {
 	job, priority := st.foldJob(host.Stream, st.catalog.files()), host.Stream
 	if pressed { // the disk's scheduler sees only this step's writes, and not that another step waits
 		job.Priority, priority = host.Urgent, host.Pressing
+	}
+	if heavy && x.On['u'] {
+		job.Priority = host.Urgent
 	}
 	job.Pace = st.jobs.pace(priority)
 	if pressed || heavy {
