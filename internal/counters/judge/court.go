@@ -10,6 +10,7 @@ import (
 	"example.com/velocity/internal/counters/tiers"
 	"example.com/velocity/internal/platform/offheap"
 	"example.com/velocity/internal/platform/prefetch"
+	"example.com/velocity/internal/platform/x"
 )
 
 const (
@@ -86,8 +87,10 @@ func (c *court) obey() {
 }
 
 func (c *court) judge(cmd *inline.Command, b *ids.Batch) {
-	c.lines.AddAll(b.Rows[:min(len(b.Rows), bytesPerTurn)]) // from the loop's cache
-	c.lines.Issue()
+	if x.Variant.Load()&2 != 0 {
+		c.lines.AddAll(b.Rows[:min(len(b.Rows), bytesPerTurn)]) // from the loop's cache
+		c.lines.Issue()
+	}
 	c.judged, c.rules = append(c.judged, cmd), cmd.Rules
 	if !cmd.Counts {
 		cmd.Verdicts = c.index.Check(nil, b, cmd.Rules, cmd.AsOf)

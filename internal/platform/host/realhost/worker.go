@@ -8,6 +8,7 @@ import (
 
 	"example.com/velocity/internal/platform/thread"
 	"example.com/velocity/internal/platform/timeline"
+	"example.com/velocity/internal/platform/x"
 )
 
 // A thread that has worked for wakeAfter wakes another that is on duty, for the shares that still wait. Waking takes half of that.
@@ -84,7 +85,7 @@ func (w *workers) work(number int, own *tenancy) {
 	wokeAt, freeSince := began, began
 	for i := number; w.hasWork() && !w.stopped.Load(); i = (i + 1) % len(w.shares) {
 		s := &w.shares[i]
-		if !s.waits() || w.isAnothers(i, number) && w.now()-freeSince < leftFor || s.taken.Swap(true) {
+		if !s.waits() || w.isAnothers(i, number) && w.now()-freeSince < [...]time.Duration{0, 5000, 30000, 100000}[x.Variant.Load()] || s.taken.Swap(true) {
 			continue
 		}
 		since := w.now()
@@ -97,6 +98,9 @@ func (w *workers) work(number int, own *tenancy) {
 		s.turn.End(s.kind)
 		s.taken.Store(false)
 		freeSince = w.now()
+		if x.On['v'] {
+			x.Spent[x.Variant.Load()][i/len(w.bells)].Add(int64(freeSince - since))
+		}
 		w.duty.note(freeSince-since, freeSince)
 		if number < w.duty.count() {
 			own.noteRound(freeSince)
