@@ -14,6 +14,9 @@ import (
 // One that is off duty shares a core with the jobs, where it may hold up the share that it takes. So it is woken only after helpAfter.
 const wakeAfter, helpAfter = 100 * time.Microsecond, time.Millisecond
 
+// A thread with nothing else to do leaves a share to its usual thread for leftFor, since that one's cache has the share's busiest lines.
+const leftFor = 5 * time.Microsecond
+
 // workers run the tasks of each share on one thread at a time. A wake-up costs more than a small frame's work, so any
 // thread takes any share, and those that are on duty poll for a moment before they sleep.
 type workers struct {
@@ -78,10 +81,10 @@ func (w *workers) run(number int) {
 // work takes shares for as long as any waits.
 func (w *workers) work(number int, own *tenancy) {
 	began := w.now()
-	wokeAt := began
+	wokeAt, freeSince := began, began
 	for i := number; w.hasWork() && !w.stopped.Load(); i = (i + 1) % len(w.shares) {
 		s := &w.shares[i]
-		if !s.waits() || s.taken.Swap(true) {
+		if !s.waits() || w.isAnothers(i, number) && w.now()-freeSince < leftFor || s.taken.Swap(true) {
 			continue
 		}
 		since := w.now()
@@ -93,12 +96,18 @@ func (w *workers) work(number int, own *tenancy) {
 		s.tasks.drain(runTask)
 		s.turn.End(s.kind)
 		s.taken.Store(false)
-		now := w.now()
-		w.duty.note(now-since, now)
+		freeSince = w.now()
+		w.duty.note(freeSince-since, freeSince)
 		if number < w.duty.count() {
-			own.noteRound(now)
+			own.noteRound(freeSince)
 		}
 	}
+}
+
+// isAnothers reports that a share's usual thread is awake, and isn't this one. That of host.BesideWorkers has none.
+func (w *workers) isAnothers(share, number int) bool {
+	usual := share % len(w.onDuty())
+	return share < len(w.bells) && usual != number && !w.bells[usual].Asleep()
 }
 
 func (w *workers) onDuty() []*thread.Bell { return w.bells[:min(w.duty.count(), len(w.bells))] }
