@@ -13,6 +13,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/offheap"
 	"example.com/velocity/internal/platform/prefetch"
+	trial "example.com/velocity/internal/platform/x"
 )
 
 // An Index is not safe for concurrent use.
@@ -78,15 +79,25 @@ func (x *Index) Check(dst []Verdict, b *Batch, rules *record.Rules, asOf int64) 
 func (x *Index) judgeAll(dst []Verdict, q question) []Verdict {
 	for at := 0; at < len(q.batch.Rows); {
 		var lines prefetch.List
-		count := 0
+		count, two := 0, trial.Variant.Load()&2 != 0
 		for ; count < rowsTogether && at < len(q.batch.Rows); count++ {
 			row := &x.scratch.rows[count]
 			row.size, _ = row.Decode(q.batch.Rows[at:])
 			row.at, at = at, at+row.size
-			x.table.prefetch(&lines, row.Event.Copy.ID())
+			if two {
+				lines.Write(prefetch.Address(x.table.partOf(row.Event.Copy.ID())))
+			} else {
+				x.table.prefetch(&lines, row.Event.Copy.ID())
+			}
 			x.scratch.probes[count] = Probe{ID: row.Event.Copy.ID(), Need: NeedOf(q.rules, &row.Row)}
 		}
 		lines.Issue()
+		if two {
+			for i := range count {
+				x.table.prefetch(&lines, x.scratch.probes[i].ID)
+			}
+			lines.Issue()
+		}
 		if q.adds {
 			x.older.Probe(x.scratch.probes[:count])
 		}

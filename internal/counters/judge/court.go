@@ -9,6 +9,8 @@ import (
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/tiers"
 	"example.com/velocity/internal/platform/offheap"
+	"example.com/velocity/internal/platform/prefetch"
+	"example.com/velocity/internal/platform/x"
 )
 
 const (
@@ -25,6 +27,7 @@ type court struct {
 	rules   *record.Rules // of the latest command
 	lookups lookups
 	stopped bool
+	lines   prefetch.Burst
 
 	published      tiers.Set // retained once
 	streamed       uint64    // the last entry that those have
@@ -84,6 +87,10 @@ func (c *court) obey() {
 }
 
 func (c *court) judge(cmd *inline.Command, b *ids.Batch) {
+	if x.Variant.Load()&2 != 0 {
+		c.lines.AddAll(b.Rows[:min(len(b.Rows), bytesPerTurn)]) // from the loop's cache
+		c.lines.Issue()
+	}
 	c.judged, c.rules = append(c.judged, cmd), cmd.Rules
 	if !cmd.Counts {
 		cmd.Verdicts = c.index.Check(nil, b, cmd.Rules, cmd.AsOf)

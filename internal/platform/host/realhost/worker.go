@@ -8,6 +8,7 @@ import (
 
 	"example.com/velocity/internal/platform/thread"
 	"example.com/velocity/internal/platform/timeline"
+	"example.com/velocity/internal/platform/x"
 )
 
 // A thread that has worked for wakeAfter wakes another that is on duty, for the shares that still wait. Waking takes half of that.
@@ -97,9 +98,15 @@ func (w *workers) work(number int, own *tenancy) {
 		s.turn.End(s.kind)
 		s.taken.Store(false)
 		freeSince = w.now()
+		if x.On['v'] {
+			x.Spent[x.Variant.Load()][i/len(w.bells)].Add(int64(freeSince - since))
+		}
 		w.duty.note(freeSince-since, freeSince)
 		if number < w.duty.count() {
 			own.noteRound(freeSince)
+		}
+		if number > 1 && number == len(w.onDuty())-1 && x.Variant.Load()&1 != 0 && w.shares[len(w.bells)].waits() {
+			i = len(w.bells) - 1
 		}
 	}
 }
@@ -107,6 +114,12 @@ func (w *workers) work(number int, own *tenancy) {
 // isAnothers reports that a share's usual thread is awake, and isn't this one. That of host.BesideWorkers has none.
 func (w *workers) isAnothers(share, number int) bool {
 	usual := share % len(w.onDuty())
+	if x.On['n'] {
+		return false
+	}
+	if share == len(w.bells) && x.Variant.Load()&1 != 0 {
+		usual, share = len(w.onDuty())-1, 0
+	}
 	return share < len(w.bells) && usual != number && !w.bells[usual].Asleep()
 }
 

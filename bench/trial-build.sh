@@ -1,0 +1,7 @@
+#!/bin/bash
+export CGO_ENABLED=0 GOFLAGS="-buildvcs=false -trimpath"; B=$(realpath ../bin); [ -d $B ] && exit; mkdir $B
+go mod download
+(cd bench && go build -o $B/bench . && $B/bench touch) &
+deploy/build.sh test $B/v &
+go build -pgo=cmd/velocity/release.pgo -tags timeline -o $B/tl ./cmd/velocity &
+go build -o $B/tail ./internal/testing/tail; wait; ls $B/{v,tl,bench,tail}
