@@ -3,6 +3,7 @@ package counters
 import (
 	"time"
 
+	"example.com/velocity/internal/platform/x"
 	"example.com/velocity/internal/counters/fold"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/host"
@@ -46,6 +47,12 @@ func (st *streamer) stepIfDue() {
 		return
 	}
 	lag, most := st.stream.Lag(st.Host.Now()), st.budget().step
+	if x.On['s'] {
+		most /= 2
+	}
+	if x.On['z'] {
+		most -= most * int64(st.early/1e6) / int64(st.RecomputeEvery/streamsPerRecompute/1e6+1) * 2
+	}
 	through, large := min(st.durable, st.applied), lag.Bytes >= most || st.gauge.backlog() > st.Memory()/24 || st.skimmer.wantsStep()
 	large = large || lag.Rows >= bulkStepRows && st.recomputer.importsAlone()
 	if wanted := st.recomputer.firstWantedAfter(position); wanted != 0 {

@@ -38,6 +38,6 @@ func init() {
 			}
 		}()
 	} else if On['w'] {
-		Variant.Store(2)
+		Variant.Store(3)
 	}
 }
