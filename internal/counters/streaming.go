@@ -6,6 +6,7 @@ import (
 	"example.com/velocity/internal/counters/fold"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/x"
 )
 
 const (
@@ -46,6 +47,12 @@ func (st *streamer) stepIfDue() {
 		return
 	}
 	lag, most := st.stream.Lag(st.Host.Now()), st.budget().step
+	if x.On['s'] {
+		most /= 2
+	}
+	if x.On['z'] {
+		most -= most * int64(st.early/1e6) / int64(st.RecomputeEvery/streamsPerRecompute/1e6+1) * 2
+	}
 	through, large := min(st.durable, st.applied), lag.Bytes >= most || st.gauge.backlog() > st.Memory()/24 || st.skimmer.wantsStep()
 	large = large || lag.Rows >= bulkStepRows && st.recomputer.importsAlone()
 	if wanted := st.recomputer.firstWantedAfter(position); wanted != 0 {
@@ -92,7 +99,7 @@ func (st *streamer) job(pressed, heavy bool) (fold.Job, host.Priority) {
 		job.Priority, priority = host.Urgent, host.Pressing
 	}
 	job.Pace = st.jobs.pace(priority)
-	if pressed || heavy {
+	if (pressed || heavy) && (!x.On['1'] || st.gauge.backlog() > st.Memory()/10) {
 		job.Helpers = st.jobs.helpers(priority)
 	}
 	if st.skimming { // the workers' cores are free
