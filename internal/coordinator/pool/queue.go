@@ -8,7 +8,10 @@ import (
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/platform/fifo"
 	"example.com/velocity/internal/platform/spin"
+	"example.com/velocity/internal/platform/timeline"
 )
+
+var nodeGapNow = timeline.Pick('l', 3*Gap, nodeGap)
 
 const (
 	// timerGrace lets a caller find a flush due before the timer has to wake a goroutine for it.
@@ -175,7 +178,10 @@ func (p *Pool) schedule(l *lane, now time.Duration) {
 		q.dueAt = now
 		p.setAlarm(0)
 	case p.options.Fronts != nil:
-		q.dueAt, q.readsDueAt = now+nodeGap, now+nodeGap
+		q.dueAt, q.readsDueAt = now+nodeGapNow, now+nodeGapNow
+		if timeline.Half('R') {
+			q.readsDueAt = now + Gap
+		}
 	case l == p.relay:
 		q.dueAt = min(max(q.dueAt, now-savedGaps*Gap), now) + Gap
 		q.readsDueAt = q.dueAt

@@ -1,6 +1,7 @@
 package thread
 
 import (
+	"example.com/velocity/internal/platform/timeline"
 	"maps"
 	"runtime"
 	"slices"
@@ -51,7 +52,7 @@ func (ts *ties) move(c *claim, to int) (freed int, ready bool) {
 	switch {
 	case other == c:
 		return 0, true
-	case other != nil && other.own != nil && c.own != nil && from != 0:
+	case !timeline.X('o') && other != nil && other.own != nil && c.own != nil && from != 0:
 		// Go often gives two goroutines each other's threads. They trade cores too, so that neither thread has to move.
 		c.own, other.own = other.own, c.own
 		ts.keep(to, c)
@@ -182,5 +183,8 @@ func (ts *ties) review(a *allotter, now time.Duration) (changed bool) {
 	}
 	changed = a.allot(claims, now)
 	ts.shared = a.shared(claims)
+	if changed || !slices.Equal(ts.shared, was) {
+		timeline.NoteSpan(32, uint64(len(claims)), 0, len(ts.shared))
+	}
 	return changed || !slices.Equal(ts.shared, was)
 }

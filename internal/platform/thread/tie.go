@@ -1,6 +1,7 @@
 package thread
 
 import (
+	"runtime"
 	"time"
 	_ "unsafe" // for the runtime's functions
 
@@ -25,6 +26,17 @@ type Tie struct {
 	slot                  int // in Go's scheduler; it nearly always changes when the thread does
 	renewedAt, followedAt time.Duration
 	claim                 claim
+	lockedAt              time.Duration
+	moved                 bool
+}
+
+var follows, locks = !timeline.X('o') && !timeline.X('f'), timeline.X('k')
+
+//go:linkname writeBarrier runtime.writeBarrier
+var writeBarrier struct {
+	enabled bool
+	pad     [3]byte
+	alignme uint64
 }
 
 // GiveWay has the goroutine keep a core of its own only while no other kind lacks one. It comes before Renew.
@@ -41,12 +53,24 @@ func (t *Tie) Renew(now time.Duration) {
 	if t.Holds() && now-t.followedAt < followEvery {
 		return
 	}
+	if t.Holds() && now-t.followedAt > 700*time.Microsecond {
+		moved := 0
+		if t.moved || threadID() != t.thread {
+			moved = 1
+		}
+		timeline.NoteSpan(31, uint64(t.Name[0])<<8|uint64(t.Name[1]), now-t.followedAt, moved)
+	}
 	t.followedAt = now
-	if now-t.renewedAt >= renewEvery {
+	if t.lockedAt != 0 && now-t.lockedAt > 3*time.Millisecond && !writeBarrier.enabled {
+		t.lockedAt = 0
+		runtime.UnlockOSThread()
+	}
+	if now-t.renewedAt >= renewEvery && t.lockedAt == 0 {
 		t.renewedAt = now
 		yield() // or Go would interrupt it at a worse moment, and offer it to any thread
 		t.claim.ranOn.Store(int32(currentCore()))
 	}
+	t.moved = threadID() != t.thread
 	t.moveTo(threadID())
 }
 
@@ -67,9 +91,16 @@ func yield() {
 func (t *Tie) Follow() {
 	slot := procPin()
 	procUnpin()
-	if slot != t.slot && t.Holds() {
+	if slot != t.slot && t.Holds() && follows {
 		t.slot = slot
+		t.moved = t.moved || threadID() != t.thread
 		t.moveTo(threadID())
+	}
+	if locks && writeBarrier.enabled && t.Holds() {
+		if t.lockedAt == 0 {
+			runtime.LockOSThread()
+		}
+		t.lockedAt = t.followedAt
 	}
 }
 
@@ -86,6 +117,17 @@ func (t *Tie) moveTo(thread int) {
 	freed, ready := tied.move(&t.claim, thread)
 	if ready {
 		rename(thread, t.Name)
+		return
+	}
+	if timeline.X('o') {
+		if freed != 0 {
+			makeOrdinary(freed)
+			tied.place(freed)
+		}
+		if thread != 0 {
+			become(t.Name, Prompt)
+			tied.place(thread)
+		}
 		return
 	}
 	tied.place(thread)

@@ -44,6 +44,7 @@ var (
 // A lane sends its share of the requests on schedule, whether or not the earlier ones were answered.
 type lane struct {
 	*run
+	halves     [2][2][2000]int32
 	index      int
 	poll       func() // nil unless the lane takes its own replies
 	sleepless  bool
@@ -253,6 +254,10 @@ func (s *slot) done() {
 	s.warm()
 	l := s.lane
 	s.sample.Done = l.clock.now()
+	if took := s.sample.Done - s.sample.Due; s.sample.Due > 0 && (took > 2*time.Millisecond || took > time.Millisecond && s.sample.Class == traffic.Read) {
+		timeline.NoteSpan(30, uint64(s.sample.Due), took, int((s.sample.Sent-s.sample.Due)/1000))
+	}
+	l.noteHalf(&s.sample)
 	s.sample.Verdict = l.checker.End(&s.attempt, &s.Reply, l.clock.unixMilli(s.sample.Done))
 	l.recorder.Answered(&s.sample, &s.Reply)
 	for s.next = l.answered.Load(); !l.answered.CompareAndSwap(s.next, s); {

@@ -93,6 +93,7 @@ func Run(ctx context.Context, d driver.Driver, schema *traffic.Schema, config Co
 	sending := r.watch(ctx)
 	own, children := r.worked(lanes)
 	pacers.Wait()
+	printHalves(lanes)
 	return r.collector.Finish(report.Run{
 		Seed: config.Seed, Offered: config.Plan.Rate(), Started: r.clock.zero,
 		TrackedShare: r.mix.Tracked, SkippedFeatures: r.checker.Skipped,

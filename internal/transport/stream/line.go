@@ -6,6 +6,7 @@ import (
 	"example.com/velocity/internal/platform/fifo"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/thread"
+	"example.com/velocity/internal/platform/timeline"
 )
 
 const (
@@ -66,15 +67,26 @@ func (s *Stream) flushInTurn() {
 
 func (l *Line) writeSome() {
 	count := max(l.shelf.len(), leastWrites) // other threads have had a round for those
-	for range min(l.waiting.Len(), l.shelf.room()) {
+	helps := timeline.Helps()
+	atOnce := !helps && timeline.X('b')
+	helps = helps || atOnce
+	n := min(l.waiting.Len(), l.shelf.room())
+	if !helps && l.spreads > 0 {
+		n = min(max(n/writeShare, leastWrites), n)
+		l.spreads -= n
+	}
+	for range n {
 		s := l.waiting.TakeFirst()
 		s.inLine = false
-		if s.pack() {
+		if helps && s.pack() {
 			l.shelf.add(s)
 			l.packed.Add(s)
 		} else {
 			s.endRound()
 		}
+	}
+	if atOnce {
+		count = l.shelf.len()
 	}
 	if l.spreads > 0 {
 		all := l.shelf.len() + l.waiting.Len()
@@ -85,6 +97,9 @@ func (l *Line) writeSome() {
 		(*l.packed.At(0)).watcher.KeepCore()
 	}
 	l.unpackSent()
+	if len(l.leaving) > 0 && l.packed.Len() == 0 {
+		thread.Yield() // only another thread's write is left, and that thread may be waiting for this core
+	}
 	if l.waiting.Len()+l.packed.Len()+len(l.leaving) > 0 {
 		l.task.Wake()
 	}

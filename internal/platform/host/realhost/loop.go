@@ -5,6 +5,7 @@ import (
 
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/thread"
+	"example.com/velocity/internal/platform/timeline"
 )
 
 const (
@@ -45,6 +46,7 @@ func newLoop(cores int) (*Loop, error) {
 		workers = 0
 	}
 	l := &Loop{Thread: own, threads: workers + max(leastSlots-cores, 0)}
+	l.threads -= timeline.Pick('s', 5, 0)
 	thread.Reserve(l.threads)
 	l.stream, l.batch = newJobQueue("stream", thread.Low, streamers), newJobQueue("batch", thread.Low, batchers)
 	l.pressing = newJobQueue("pressing", thread.Ordinary, max(streamers, workers+1)) // a stream that skims has the workers' cores

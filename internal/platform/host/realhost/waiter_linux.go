@@ -12,7 +12,10 @@ import (
 	"example.com/velocity/internal/platform/descriptor"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/thread"
+	"example.com/velocity/internal/platform/timeline"
 )
+
+var readyNow = timeline.Pick[uintptr]('m', 12, 64)
 
 // mostReady bounds a round. The kernel hands out the other descriptors first in the next.
 const mostReady = 64
@@ -106,7 +109,11 @@ func (w *waiter) rest() {
 //
 //go:noinline
 func (w *waiter) collect(timeout time.Duration) (timedOut bool) {
-	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(w.epoll), uintptr(unsafe.Pointer(&w.events)), mostReady,
+	readyNow := readyNow
+	if timeline.Half('M') {
+		readyNow = 8
+	}
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(w.epoll), uintptr(unsafe.Pointer(&w.events)), readyNow,
 		uintptr(timeout.Milliseconds()), 0, 0)
 	if w.ready = int(n); errno != 0 { // a signal
 		w.ready = 0
