@@ -78,7 +78,7 @@ func (a *allotter) takeCoreFor(c *claim, claims []*claim) (core []int) {
 func noteCrowding(claims []*claim) (lasts bool) {
 	for _, c := range claims {
 		c.crowded++
-		if c.own == nil || c.waited < crowdedShare {
+		if c.own == nil || c.waited < crowdedShare || c.givesWay { // that one also waits for Borrowing threads
 			c.crowded = 0
 		}
 		lasts = lasts || c.crowded > 1

@@ -25,7 +25,7 @@ func become(name string, class Class) {
 	case Prompt:
 		slice = promptSlice
 		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(time.Microsecond), 0, 0, 0)
-	case Low:
+	case Low, Borrowing:
 		policy = unix.SCHED_BATCH
 	}
 	schedule(threadID(), policy, slice)

@@ -32,10 +32,13 @@ type ties struct {
 	idle atomic.Bool // the allotting waits for some
 	some chan struct{}
 
+	borrowers sync.Map // by thread
+
 	mu sync.Mutex
 	// byThread has each thread's latest, since one may take a thread before another knows that it has left.
 	byThread map[int]*claim
 	reviews  int
+	borrowed []int // the shared cores, and those that are lent
 	shared   []int // nil without AllotCores
 }
 
@@ -75,6 +78,9 @@ func (ts *ties) coresOf(thread int) []int {
 	defer ts.mu.Unlock()
 	if c := ts.byThread[thread]; c != nil && c.own != nil {
 		return c.own
+	}
+	if _, borrows := ts.borrowers.Load(thread); borrows && ts.borrowed != nil {
+		return ts.borrowed
 	}
 	return ts.shared
 }
@@ -137,12 +143,13 @@ func (ts *ties) measure(before, after map[int]usage, span time.Duration) {
 func (ts *ties) review(a *allotter, now time.Duration) (changed bool) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	claims, was := slices.Collect(maps.Values(ts.byThread)), ts.shared
+	claims, was := slices.Collect(maps.Values(ts.byThread)), slices.Concat(ts.shared, ts.borrowed)
 	ts.reviews++
 	for _, c := range claims {
 		c.reviewed = ts.reviews
 	}
 	changed = a.allot(claims, now)
 	ts.shared = a.shared(claims)
-	return changed || !slices.Equal(ts.shared, was)
+	ts.borrowed = a.shared(slices.DeleteFunc(claims, func(c *claim) bool { return c.givesWay }))
+	return changed || !slices.Equal(slices.Concat(ts.shared, ts.borrowed), was)
 }

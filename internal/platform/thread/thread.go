@@ -18,6 +18,8 @@ const (
 	// Low threads displace no other when they wake, and are meant to Yield often. They have no lower share of a core:
 	// each collection of garbage stops the whole process until every thread has had a turn.
 	Low
+	// Borrowing threads are Low ones that may also run on the cores of goroutines that GiveWay. They get those while the owner polls.
+	Borrowing
 )
 
 var slots struct {
@@ -55,6 +57,10 @@ func Start(name string, class Class, run func()) (ended <-chan struct{}) {
 		defer close(done)
 		runtime.LockOSThread() // for good, so that no other goroutine inherits the class
 		become(name, class)
+		if class == Borrowing {
+			tied.borrowers.Store(threadID(), true)
+			defer tied.borrowers.Delete(threadID())
+		}
 		run()
 	}()
 	return done

@@ -26,7 +26,7 @@ type Tie struct {
 	claim                 claim
 }
 
-// GiveWay has the goroutine keep a core of its own only while no other kind lacks one. It comes before Renew.
+// GiveWay has the goroutine keep a core of its own only while no other kind lacks one, and lend that to Borrowing threads. It comes before Renew.
 func (t *Tie) GiveWay() { t.claim.givesWay = true }
 
 // Holds reports whether the goroutine is tied.
