@@ -22,6 +22,7 @@ func SharedCores(cores int) int { return max((cores+1)/3, 2) }
 // A claim is what is known of a tied goroutine.
 type claim struct {
 	ranOn    atomic.Int32 // a core, lately
+	thread   atomic.Int32 // that is kept for it, if any
 	givesWay bool
 
 	own           []int   // its core, if it has one

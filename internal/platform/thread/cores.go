@@ -44,30 +44,50 @@ type ties struct {
 
 var tied = ties{byThread: map[int]*claim{}, some: make(chan struct{}, 1)}
 
-// move reports whether the thread that is left now has no tie. Zero is no thread.
-// A goroutine that rests keeps its core until the next review, since no other thread could have it before.
-func (ts *ties) move(c *claim, from, to int) (freed bool) {
+// move notes that a goroutine is on a thread, or with zero on none. It returns the thread that this leaves without a tie, if any,
+// and reports whether the new one has its class and its core already.
+func (ts *ties) move(c *claim, to int) (freed int, ready bool) {
+	defer ts.resumeAllotting()
 	ts.mu.Lock()
-	freed = ts.byThread[from] == c
-	if freed {
-		delete(ts.byThread, from)
+	defer ts.mu.Unlock()
+	from, other := int(c.thread.Load()), ts.byThread[to]
+	switch {
+	case other == c:
+		return 0, true
+	case other != nil && other.own != nil && c.own != nil && from != 0:
+		// Go often gives two goroutines each other's threads. They trade cores too, so that neither thread has to move.
+		c.own, other.own = other.own, c.own
+		ts.keep(to, c)
+		ts.keep(from, other)
+		return 0, true
+	case other != nil:
+		other.thread.Store(0)
 	}
-	if !freed && c.reviewed != ts.reviews { // a review that missed it may have given its core away
+	// A goroutine that rests keeps its core until the next review, since no other thread could have it before.
+	if from == 0 && c.reviewed != ts.reviews {
 		c.own, c.wants = nil, 0
 	}
-	if to != 0 {
-		ts.byThread[to] = c
+	delete(ts.byThread, from)
+	ts.keep(to, c)
+	return from, false
+}
+
+func (ts *ties) keep(thread int, c *claim) {
+	c.thread.Store(int32(thread))
+	if thread != 0 {
+		ts.byThread[thread] = c
 	}
-	ts.mu.Unlock()
+}
+
+func (ts *ties) resumeAllotting() {
 	if ts.idle.Swap(false) {
 		ts.some <- struct{}{}
 	}
-	return freed
 }
 
-// place confines a thread to where it belongs. It holds no lock meanwhile, since moving a running thread waits for that thread.
+// place confines a thread, if any, to where it belongs. It holds no lock meanwhile, since moving a running thread waits for that thread.
 func (ts *ties) place(thread int) {
-	for done, cores := []int(nil), ts.coresOf(thread); !slices.Equal(cores, done); cores = ts.coresOf(thread) {
+	for done, cores := []int(nil), ts.coresOf(thread); thread != 0 && !slices.Equal(cores, done); cores = ts.coresOf(thread) {
 		confine(thread, cores)
 		done = cores
 	}

@@ -21,7 +21,7 @@ const (
 // as Go does every 10 ms, and several times in each collection of garbage. So the thread's class follows the goroutine instead.
 type Tie struct {
 	Name                  string
-	thread                int // zero while it is loose
+	thread                int // on which it last found itself; zero while it is loose
 	renewedAt, followedAt time.Duration
 	claim                 claim
 }
@@ -61,19 +61,25 @@ func yield() {
 // Loosen makes the goroutine and its thread ordinary ones.
 func (t *Tie) Loosen() { t.moveTo(0) }
 
+// moveTo gets the goroutine's core back before anything else. It moves mostly during a collection, when the shared cores are crowded,
+// and a change of class would put it last in their queue. See journal/trading-cores.md.
 func (t *Tie) moveTo(thread int) {
-	if thread == t.thread {
+	if thread == t.thread && thread == int(t.claim.thread.Load()) {
 		return
 	}
-	left := t.thread
 	t.thread = thread
-	if tied.move(&t.claim, left, thread) {
-		makeOrdinary(left)
-		tied.place(left)
+	freed, ready := tied.move(&t.claim, thread)
+	if ready {
+		rename(thread, t.Name)
+		return
 	}
+	tied.place(thread)
+	tied.place(freed)
 	if thread != 0 {
 		become(t.Name, Prompt)
-		tied.place(thread)
+	}
+	if freed != 0 {
+		makeOrdinary(freed)
 	}
 }
 
