@@ -17,12 +17,15 @@ const reviewEvery = 100 * time.Millisecond
 // AllotCores gives busy tied goroutines cores of their own from now on. It does nothing if the process may run on more cores
 // than it may use, as under a CPU quota, since those aren't its own. It must come before any thread has a class.
 func AllotCores() {
-	if cores := ownCores(); len(cores) > SharedCores(len(cores)) && len(cores) <= Cores() {
+	if cores := coresAtStart; len(cores) > SharedCores(len(cores)) && len(cores) <= Cores() {
 		runtime.GOMAXPROCS(runtime.GOMAXPROCS(0)) // or Go would fit its slots to the cores that are left to its monitor
 		shortenSlices()
 		go tied.keepAllotting(&allotter{cores: cores})
 	}
 }
+
+// coresAtStart are the process's, before it confines any thread.
+var coresAtStart = ownCores()
 
 // usage is what a thread has had of the cores so far.
 type usage struct{ ran, waited time.Duration }
@@ -39,7 +42,7 @@ type ties struct {
 	byThread map[int]*claim
 	reviews  int
 	borrowed []int // the shared cores, and those that are lent
-	shared   []int // nil without AllotCores
+	shared   []int // nil while no thread is confined
 }
 
 var tied = ties{byThread: map[int]*claim{}, some: make(chan struct{}, 1)}
@@ -70,6 +73,14 @@ func (ts *ties) move(c *claim, to int) (freed int, ready bool) {
 	delete(ts.byThread, from)
 	ts.keep(to, c)
 	return from, false
+}
+
+func (ts *ties) give(c *claim, cores []int) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if len(cores) > 0 {
+		c.own, ts.shared = cores, coresAtStart
+	}
 }
 
 func (ts *ties) keep(thread int, c *claim) {

@@ -29,6 +29,9 @@ type Tie struct {
 // GiveWay has the goroutine keep a core of its own only while no other kind lacks one, and lend that to Borrowing threads. It comes before Renew.
 func (t *Tie) GiveWay() { t.claim.givesWay = true }
 
+// Own gives the goroutine cores of its own, in a process that doesn't allot them. It comes before Renew.
+func (t *Tie) Own(cores []int) { tied.give(&t.claim, cores) }
+
 // Holds reports whether the goroutine is tied.
 func (t *Tie) Holds() bool { return t.thread != 0 }
 

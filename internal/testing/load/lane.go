@@ -47,7 +47,7 @@ type lane struct {
 	index      int
 	poll       func() // nil unless the lane takes its own replies
 	sleepless  bool
-	place      cores.Keeper // of one that is
+	cores      cores.Set    // of one that is
 	polled     atomic.Int64 // nanoseconds in which it found nothing to do
 	generator  *traffic.Generator
 	recorder   *report.Recorder
@@ -86,7 +86,7 @@ func newLane(r *run, index int) *lane {
 		unmade:    max(r.config.MaxInFlight/r.mix.Lanes, 1) + retryCandidates,
 	}
 	if fleet, is := r.driver.(*driver.Fleet); is {
-		l.poll, l.sleepless, l.place.Set = fleet.Poll(index), fleet.Polls, fleet.Cores(index)
+		l.poll, l.sleepless, l.cores = fleet.Poll(index), fleet.Polls, fleet.Cores(index)
 	}
 	stalled := int(r.config.Plan.Rate()*readyFor.Seconds()) / r.mix.Lanes
 	for range min(readySlots+stalled, l.unmade) {
@@ -97,8 +97,8 @@ func newLane(r *run, index int) *lane {
 
 // pace sends until the run's end or an interrupt, and then waits for the replies.
 func (l *lane) pace(ctx context.Context) {
-	defer l.place.Release()
 	tie := thread.Tie{Name: "lane"}
+	tie.Own(l.cores)
 	defer tie.Loosen()
 	var turn timeline.Turn
 	for due := l.generator.Gap() - l.config.Warmup; due < l.config.Duration && ctx.Err() == nil; {
@@ -133,7 +133,6 @@ func (l *lane) idle(now, untilDue time.Duration) {
 	switch {
 	case l.collect():
 	case l.sleepless:
-		l.place.Keep()
 		thread.Yield()
 		l.polled.Add(int64(l.clock.now() - now))
 	case l.poll != nil && l.inFlight > 0:

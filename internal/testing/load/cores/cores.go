@@ -24,27 +24,3 @@ func (s Set) During(f func()) {
 	confine(threadID(), s)
 	f()
 }
-
-// A Keeper keeps a goroutine on some cores without locking it to a thread, for the reason that a thread.Tie doesn't.
-type Keeper struct {
-	Set
-	thread int // zero for none
-}
-
-// Keep confines the caller's thread, and frees the one that it has left.
-func (k *Keeper) Keep() {
-	if len(k.Set) == 0 || k.thread == threadID() {
-		return
-	}
-	k.Release()
-	k.thread = threadID()
-	confine(k.thread, k.Set)
-}
-
-// Release frees the thread.
-func (k *Keeper) Release() {
-	if k.thread != 0 {
-		confine(k.thread, own())
-	}
-	k.thread = 0
-}
