@@ -8,6 +8,8 @@ type Watcher interface {
 	AwaitRoom(fd int, wanted bool)
 	// Unwatch comes before fd is closed. Unless it is called on the loop, one more call of ready may follow.
 	Unwatch(fd int)
+	// KeepCore belongs between the steps of a long round. It takes the thread's work back to its own core, if that has been moved.
+	KeepCore()
 }
 
 // Rounds is a thread that works in rounds: it reads its sockets, runs what After was given, and then runs its tasks.

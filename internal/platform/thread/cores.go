@@ -116,6 +116,12 @@ func (ts *ties) coresOf(thread int) []int {
 	return ts.shared
 }
 
+func (ts *ties) has(thread int) bool {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	return ts.byThread[thread] != nil
+}
+
 func (ts *ties) threads() []int {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()

@@ -2,7 +2,7 @@ package thread
 
 import (
 	"time"
-	_ "unsafe" // for goyield
+	_ "unsafe" // for the runtime's functions
 
 	"example.com/velocity/internal/platform/timeline"
 )
@@ -22,6 +22,7 @@ const (
 type Tie struct {
 	Name                  string
 	thread                int // on which it last found itself; zero while it is loose
+	slot                  int // in Go's scheduler; it nearly always changes when the thread does
 	renewedAt, followedAt time.Duration
 	claim                 claim
 }
@@ -61,6 +62,17 @@ func yield() {
 	}
 }
 
+// Follow takes the goroutine back to its core if Go has just moved it. That must happen before the kernel takes the shared core away
+// that it has landed on, so this costs only nanoseconds, and belongs between any two small steps.
+func (t *Tie) Follow() {
+	slot := procPin()
+	procUnpin()
+	if slot != t.slot && t.Holds() {
+		t.slot = slot
+		t.moveTo(threadID())
+	}
+}
+
 // Loosen makes the goroutine and its thread ordinary ones.
 func (t *Tie) Loosen() { t.moveTo(0) }
 
@@ -81,7 +93,7 @@ func (t *Tie) moveTo(thread int) {
 	if thread != 0 {
 		become(t.Name, Prompt)
 	}
-	if freed != 0 {
+	if freed != 0 && !tied.has(freed) {
 		makeOrdinary(freed)
 	}
 }
@@ -91,3 +103,11 @@ func (t *Tie) moveTo(thread int) {
 //
 //go:linkname goyield runtime.goyield
 func goyield()
+
+// procPin returns the number of the goroutine's slot. The runtime keeps it and procUnpin as it does goyield.
+//
+//go:linkname procPin runtime.procPin
+func procPin() int
+
+//go:linkname procUnpin runtime.procUnpin
+func procUnpin()

@@ -203,6 +203,7 @@ func (s *Stream) goOn() {
 }
 
 func (s *Stream) ready() {
+	s.watcher.KeepCore()
 	s.Footprints.Reading.Fetch()
 	switch {
 	case s.Behind():
@@ -257,6 +258,7 @@ func (s *Stream) endRound() {
 	if s.ended {
 		return
 	}
+	s.watcher.KeepCore()
 	if s.err == nil {
 		s.Fail(s.write())
 	}

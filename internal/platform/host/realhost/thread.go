@@ -91,8 +91,8 @@ func (t *Thread) run() {
 		t.timers.runDue(now)
 		after()
 		t.turnEnds = 2*t.Now() - began
-		t.tasks.drain(runTask)
-		t.lastTasks.drain(runTask)
+		t.tasks.drain(t.runTask)
+		t.lastTasks.drain(t.runTask)
 		t.round.end()
 		turn.End(kind)
 		if t.isGuest {
@@ -102,6 +102,14 @@ func (t *Thread) run() {
 		}
 	}
 }
+
+func (t *Thread) runTask(c *call) {
+	t.KeepCore()
+	runTask(c)
+}
+
+// KeepCore implements host.Watcher.
+func (t *Thread) KeepCore() { t.tenancy.tie.Follow() }
 
 // Asleep reports that the thread has nothing to do.
 func (t *Thread) Asleep() bool { return t.asleep.Load() }
@@ -116,7 +124,10 @@ func (t *Thread) await() {
 	}
 }
 
-func (t *Thread) look() bool { return t.poll() || t.hasWork() || t.timers.next() <= t.Now() }
+func (t *Thread) look() bool {
+	t.KeepCore()
+	return t.poll() || t.hasWork() || t.timers.next() <= t.Now()
+}
 
 func (t *Thread) sleep() {
 	t.asleep.Store(true)

@@ -62,8 +62,11 @@ func (w *workers) run(number int) {
 	if number > 0 { // another replica hides a worker's stall, and none hides a front thread's
 		own.tie.GiveWay()
 	}
-	hasWork := w.hasWork
-	sleep := func() { w.bells[number].Await(hasWork, own.end) }
+	hasWork := func() bool {
+		own.tie.Follow()
+		return w.hasWork()
+	}
+	sleep := func() { w.bells[number].Await(w.hasWork, own.end) }
 	for !w.stopped.Load() {
 		if number < w.duty.count() {
 			vigil.Wait(hasWork, sleep)
@@ -84,6 +87,7 @@ func (w *workers) work(number int, own *tenancy) {
 		if !s.waits() || s.taken.Swap(true) {
 			continue
 		}
+		own.tie.Follow()
 		since := w.now()
 		if since-wokeAt > wakeAfter && w.hasWork() {
 			wokeAt = since
