@@ -1,7 +1,9 @@
 package thread
 
 import (
+	"fmt"
 	"maps"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -186,7 +188,24 @@ func (ts *ties) review(a *allotter, now time.Duration) (changed bool) {
 		c.reviewed = ts.reviews
 	}
 	changed = a.allot(claims, now)
+	dbg(a, claims, now)
 	ts.shared = a.shared(claims)
-	ts.borrowed = a.shared(slices.DeleteFunc(claims, func(c *claim) bool { return c.givesWay }))
+	ts.borrowed = a.shared(slices.DeleteFunc(claims, func(c *claim) bool { return c.givesWay && Variant()&1 != 0 }))
 	return changed || !slices.Equal(slices.Concat(ts.shared, ts.borrowed), was)
 }
+
+var variants = os.Getenv("VARY")
+
+// Variant changes every five seconds.
+func Variant() int {
+	if variants == "" {
+		return 1
+	}
+	return int(variants[time.Now().Unix()/5%int64(len(variants))] - '0')
+}
+
+var line string
+func dbg(a *allotter, claims []*claim, now time.Duration) { n:=0; for _,c:=range claims { if c.own!=nil {n++} }
+ if os.Args[1]!="serve" {return}
+ if now<a.pausedUntil { line+="P" } else if n==len(claims) { line+=fmt.Sprint(n) } else { line+=string(rune(96+n)) }
+ if len(line)%100==0 { os.WriteFile(fmt.Sprint(os.TempDir(),"/allot.",os.Getpid()),[]byte(line),0o644) } }

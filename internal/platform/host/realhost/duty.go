@@ -3,6 +3,8 @@ package realhost
 import (
 	"sync/atomic"
 	"time"
+
+	"example.com/velocity/internal/platform/thread"
 )
 
 const (
@@ -32,6 +34,10 @@ func (d *duty) note(worked, now time.Duration) {
 		return
 	}
 	load, extra := float64(d.worked.Swap(0))/float64(span), d.extra.Load()
+	fullShare, spareShare := fullShare, spareShare
+	if thread.Variant()&2 != 0 {
+		fullShare, spareShare = 0.55, 0.55
+	}
 	if load > (1-spareShare)*float64(extra) {
 		d.extra.Store(max(extra, int32(load/fullShare)))
 		d.neededAt.Store(int64(now))
