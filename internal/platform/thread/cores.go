@@ -19,7 +19,7 @@ const reviewEvery = 100 * time.Millisecond
 // AllotCores gives busy tied goroutines cores of their own from now on. It does nothing if the process may run on more cores
 // than it may use, as under a CPU quota, since those aren't its own. It must come before any thread has a class.
 func AllotCores() {
-	if cores := coresAtStart; len(cores) > SharedCores(len(cores)) && len(cores) <= Cores() {
+	if cores := ownCores(); len(cores) > SharedCores(len(cores)) && len(cores) <= Cores() {
 		runtime.GOMAXPROCS(runtime.GOMAXPROCS(0)) // or Go would fit its slots to the cores that are left to its monitor
 		shortenSlices()
 		go tied.keepAllotting(&allotter{cores: cores})
