@@ -35,7 +35,7 @@ After the first three changes the recompute still ended 95 s behind, with 0.7 co
 
 A polling worker yields, and a job yields every 100 µs. So it is enough to let a Batch thread onto that core. Lending pauses for 5 s after any Pressing job, since in a burst the workers have no time to spare.
 
-Three nodes on a quiet machine changed variant every 5 s for 100 s. These are the quartiles of the seconds' p99s, in ms:
+Three nodes on a quiet machine changed variant every 5 s for 100 s (`7499e7b1`). These are the quartiles of the seconds' p99s, in ms:
 
 | | no lending | lending |
 | --- | --- | --- |

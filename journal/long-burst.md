@@ -130,3 +130,7 @@ This is a profile of one node of seven cores at 300,000/s, on a busy machine. Th
 - **The pressed stream has little to spare.** Its two threads get 1.2 of the two shared cores.
 - **The generator's eight client lanes share six cores,** and displace each other for 80 to 200 ms a second.
 - The aged state wasn't timed here.
+
+## The code of the trials
+
+`6f003885` has the first trials and the script that prints each second. `18090bfd` and `42adf521` have the usual threads, and `fcdffbc1` the sizes of steps.

@@ -90,3 +90,5 @@ Two more changes were tried for reads, each switched within one run with the who
 | a read waits 100 µs for its frame, in place of 200 | 0.30; 0.52 | 0.22; 0.54 |
 
 The second would double the frames of loops that are already 65% busy with three nodes.
+
+The variants that lost are in `7b421bee`.
