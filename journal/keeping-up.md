@@ -42,7 +42,7 @@ Three nodes on a quiet machine changed variant every 5 s for 100 s (`7499e7b1`).
 | another worker comes on duty at 80% | 1.51, 1.59, 1.70 | **1.50, 1.59, 1.75** |
 | at 55% | 1.53, 1.61, 1.67 | 1.54, 1.61, 1.83 |
 
-So it costs the tail little. **Its gain is unproved:** over the first 55 s, one node's lag was the same without it. It was kept as slack, since the stream and Batch jobs alone took 1.26 of the two shared cores there, and waited for 0.63 more.
+So it costs the tail little. **Its gain is unproved:** over the first 55 s, one node's lag was the same without it, and so it was in three minutes on crowded cores. It was kept as slack, since the stream and Batch jobs alone took 1.26 of the two shared cores there, and waited for 0.63 more.
 
 | not built | why |
 | --- | --- |
@@ -73,8 +73,29 @@ These are three nodes on a quiet machine. The build had a timeline, and the aged
 - **No calm run lasted three minutes.** In the last 15 s of `full`, the median second had 2.38 ms.
 - The third run's median second had 1.5 to 1.8 ms for a minute, 2.6 to 2.9 in the next, and up to 5 in the last. Eviction began after that first minute, and when the steal began isn't known.
 - **What is left of the tail is the disk.** In the first run, counting took 0.59 ms at p99 and the sync 1.21. Of the rows over 2 ms, over four in five waited for the sync. At the worst moments all three nodes' writes took 2 to 7 ms together.
-- **A node of 340 MiB with 3,450 MiB of state** and uncached runs answered all of 34,000/s `ok` on the busy machine, with a p50 of 1.0 ms and a p99 of 6.2, where 3 is wanted. It loaded 41 records for 100 events.
-  It collects twice a second, and no other replica hides that. Its heap's room is half its live data, though its limit would allow three times as much room. Using that wasn't tried.
+
+### Ten times the memory
+
+One node of 340 MiB had the aged state, which is 3,450 MiB. Its runs were dropped from the page cache twice a second, and it took 30,000 events/s with attacks on top. All answers were `ok` in both runs.
+
+| s | steal, cores | p50 | p99 | p99.9 | loads for 100 events |
+| --- | --- | --- | --- | --- | --- |
+| 25 | 0.2 | 1.01 | 6.21 | 11.4 | 41 |
+| 30 | none | 0.43 | **1.74** | 12.4 | 44, and 38 touches waited |
+
+It collects twice a second, and no other replica hides that. Its heap's limit would allow about three times as much garbage. Using that wasn't tried.
+
+### Three minutes of one node
+
+These had the whole history. A search of seeds ran on the same cores, so they show backlogs and loads, and no latency.
+
+| memory | `ok` | loads for 100 events, by minute | evicts from | time in a lap | most runs | longest lag |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 GiB | 99.98% | 9, 28, 34 | 45 s | 42% | 19 | 19 s |
+| 2 GiB | 86.5% | 17, 38, 53 | 30 s | 58% | 24 | 27 s |
+| 2 GiB, without lending | 85.2% | 15, 36, 50 | 30 s | | 22 | 23 s |
+
+So 3 GiB is about the most at which every minute has eviction. Its loads never fell under 7.3 for 15 s.
 
 ## Against the roofline
 
@@ -96,6 +117,9 @@ These are three nodes on a quiet machine. The build had a timeline, and the aged
 | all | 19.4 | 24.5 | 4.8 | |
 
 No line could give the 6 µs that are lacking. Folds that cost nothing would still leave 14.
+
+Steal inflates these. The three minutes on 3 GiB had none, and took 15.7 µs with the backlog paid. That flatters it, since polling is subtracted by the clock, and so includes waits for a core.
+A renewed profile for the release gained nothing, and wasn't kept: 14.7 and 15.3 µs in runs of 9 s, against 14.5 and 15.6.
 
 ## Two tests rested on when laps fell
 
