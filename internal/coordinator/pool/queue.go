@@ -34,6 +34,7 @@ type queue struct {
 
 	briskness briskness
 	turns     turns
+	roundTrip roundTrip
 }
 
 // Submit starts a call. It may write to sockets, but never waits.
@@ -150,7 +151,7 @@ func (p *Pool) sendUnlocking(l *lane, now time.Duration) {
 	if l == nil && !closed {
 		l = p.laneFor(calls, now)
 	}
-	p.schedule(l, now)
+	p.schedule(l, calls[len(calls)-1], now)
 	q.mu.Unlock()
 
 	if closed {
@@ -168,8 +169,8 @@ func (p *Pool) sendUnlocking(l *lane, now time.Duration) {
 	q.spare = append(q.spare, calls[:0])
 }
 
-// schedule sets the time of the next flush, after one on some lane.
-func (p *Pool) schedule(l *lane, now time.Duration) {
+// schedule sets the time of the next flush, after one on some lane. It may time that one's last call.
+func (p *Pool) schedule(l *lane, last *coordinator.Call, now time.Duration) {
 	switch q := &p.queue; {
 	case q.calls.Len() > 0:
 		q.dueAt = now
@@ -179,6 +180,10 @@ func (p *Pool) schedule(l *lane, now time.Duration) {
 	case l == p.relay:
 		q.dueAt = min(max(q.dueAt, now-savedGaps*Gap), now) + Gap
 		q.readsDueAt = q.dueAt
+	case p.Map().Large():
+		q.roundTrip.watch(last, p.host.Now)
+		least := q.roundTrip.gap()
+		q.dueAt, q.readsDueAt = now+max(writeGap, least), now+max(Gap, least)
 	default:
 		q.dueAt, q.readsDueAt = now+writeGap, now+Gap
 	}
