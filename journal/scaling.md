@@ -13,6 +13,7 @@ On one machine all nodes share its cores, so more nodes can't serve more, and a 
 7. Do 300 small machines serve 500,000 events/s over 300 million cards, while a zone is lost? One machine has neither the cores nor the disk.
 8. Does growing from 3 nodes to 6 at half of saturation keep the p99 within 1.5 times? On one machine it doubles, but there six nodes share one disk, and are as slow after the move. It needs 6 machines.
 9. Do 1, 2 and 5 change with the final engine? Since those runs, a replica that has fallen behind skims and gains on a fast log. On one machine 18 nodes can't have eight cores each.
+10. Does a client that gathers calls for a part of its round trip change 5, and 1 at 30 nodes? One machine has no network that queues packets.
 
 ## Method
 
