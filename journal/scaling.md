@@ -113,7 +113,7 @@ We suspected that old entries go one message at a time, but a message grows with
 
 ## 300 nodes on one machine
 
-**This failed, twice.** The nodes had 128 MiB each and kept their files in RAM. One quiet Go client sent 200 events/s, with a timeout of 5 s. Thirty nodes answer all of that, also while a zone is lost.
+**At first this failed, twice.** The nodes had 128 MiB each and kept their files in RAM. One quiet Go client sent 200 events/s, with a timeout of 5 s. Thirty nodes answer all of that, also while a zone is lost.
 
 | cores | founding | idle | under the load |
 | --- | --- | --- | --- |
@@ -132,8 +132,11 @@ Nearly every frame was an entry of its own, so a leader now gathers for 20 ms ti
 | 200 events/s | 5.5 | 12.4 | 12.8 | 83% |
 | 50 events/s | 5.7 | 8.4 | 8.8 | all 2,676, at a p99 of 1.2 s |
 
-Each is one run. We didn't try 32 cores. What is left is spread thin: ticks, beats, and two goroutines that carry each message to and from the loop.
+Each is one run. What is left is spread thin: ticks, beats, and two goroutines that carry each message to and from the loop.
 A node that takes HTTP calls still keeps a link to every node that they need.
+
+**With the whole machine it passed.** On b9e6da0d and 31 cores, in one run at 200 events/s, all 9,636 answers were `ok` and right. The p99 was 5.6 ms and the longest 35, with 100 nodes killed halfway.
+The nodes took 2.2 cores when idle, 7.5 under the load, and 7.7 with the zone lost. Nothing was changed for this, and we don't know why that is so far below the earlier runs. The host withheld little this time.
 
 ## 300 machines
 
@@ -153,3 +156,69 @@ Six shards showed as unavailable as the load ended, and none a few seconds later
 
 We took the spacing out again, since it didn't cure the collapse, and wasn't tried on a prompt network. A client needs something like it: a frame of one or two rows is what fills the tunnels.
 Our guess for the rest is that late confirmations make every shard deliver to every other. One node had 1,400 connections. Reproduce that on one machine, with a limit on packets, before borrowing 300 again.
+
+## The final engine
+
+The engine was b9e6da0d, in a release build. The method is as above, and the runs took 84 core-hours. No checked answer was wrong in any of them.
+
+| the most `ok` a second | 3 nodes | 6 | 12 | 30 | 30, [gathering calls](#gathering-calls) |
+| --- | --- | --- | --- | --- | --- |
+| three clients on each generator | 180,000 | 284,000 | 422,000 | 645,000 | 731,000 |
+| against three nodes | 1 | 1.58 | 2.34 | 3.58 | 4.06 |
+| the highest rate with all `ok` | 180,000 | 230,000 | none | none | none |
+| one client on each | 227,000 | 298,000 | 405,000 | not run | 720,000 |
+| against three nodes | 1 | 1.31 | 1.78 | | 3.17 |
+| the highest rate with all `ok` | 180,000 | 270,000 | 270,000 | | 720,000 |
+
+The last column ran on other machines. The first ladder meets the model, and the second misses it by 1% at 12 and 30 nodes.
+
+### Gathering calls
+
+One client at only 40,000 events/s had half of its calls refused by 30 nodes, which used 0.4 of a core each. It flushes up to every 100 µs, and each flush is a packet to nearly every node.
+We take it that its own tunnel was full, as on 300 machines. That brought back the rule which we had tried there and taken out.
+
+Eighteen machines of eight cores had twelve generators, with one client each. These are thousands of `ok` answers a second. A star means that all were.
+
+| offered | 480 | 720 | 864 | 1,008 | 1,008 | 1,008 | 1,200 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| as it was | 379 | 509 | 570 | 651 | 607 | | 636 |
+| 84f5dfcd again, on the same machines | 480 | 713 | 848 | 746 | 651 | | 511 |
+| **as chosen**, on other machines | 480* | 720* | 864* | **1,008*** | 989 | | 965 |
+| as it was, next on those | 480 | 699 | 337 | 400 | 221 | | 243 |
+| as chosen, next on those | | | 708 | 879 | 569 | 338 | |
+
+The chosen rule is "Let a large cluster's busy client gather calls for a quarter of its round trip". It times one call of each flush, where 84f5dfcd had admission time every shard's answer.
+At 480,000 it cut the p50 from 30 ms to 10, and the p99 from 104 to 25. The run with all of 1,008,000 `ok` had a p99 of 43 ms. The lone client of 30 nodes now has every answer `ok`.
+
+**The million was reached once in five runs, so it isn't dependable here.** In every ladder some node lost 4 of its 8 cores or nearly, and in the last three nodes lost 2 to 4 for most of the time.
+**The rate still falls as an overload lasts**, and some answers then say `catching_up`. A few replicas ran at under two thirds of their peers' CPU with little steal. We didn't trace that.
+
+**What a real cluster pays**, by arithmetic, since we timed no prompt network with so many nodes. The rule applies to busy clients of more than 16 nodes, and only while their quickest call takes over 1 ms. So one zone pays nothing.
+With zones 1 ms apart the quickest write takes about 1.5 ms, and the gap grows from 250 µs to 375. That adds about 60 µs to a write on average, and 125 at most.
+A read's gap grows from 100 µs, which adds 140 on average and 275 at most. A full batch still leaves at once.
+
+### Growing
+
+Three machines of four cores became six at 90,000 events/s, which is about half of saturation, with 1.6 million events before. These are the medians of each second's p99, in ms.
+
+| step | before | `sending` | `copying` | `ready` | `switched` | `leaving` | after |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| seconds | 13 | 26; 25 | 8; 9 | 2 | 1 | 2 | 21 |
+| p99 | 13.6; 14.1 | 7.6; 5.8 | 10.0; 10.4 | 12.0; 11.8 | 15.3; 11.8 | 27.6; 12.8 | 14.3; 11.6 |
+
+All answers were `ok`, and the whole runs' p99 was 14.4 and 13.2 ms. That is within 1.5 times, except for one run's `leaving`. But a p99 of 14 ms would hide the millisecond that one machine showed.
+We don't know why it falls while keys are sent. A third run, at 100,000, went from 11.8 to 9.0 and 12.9, and its load ended in `copying`.
+Two more, on other machines, were overloaded before the move began, and had 79% and 93% `ok`. The second got worse from `ready` on.
+
+Under this load the giver copied only about 170,000 events a second. So it gained slowly, and left 8 s of work for `copying`.
+
+### Light load
+
+The p99 in ms of one Go client, and then the floor's, in one run of 5 s each. The aim of 1.5 times is met in half of them and missed in three. The last is on the line.
+
+| nodes | 3 | 6 | 12 | 30 |
+| --- | --- | --- | --- | --- |
+| 2,000 events/s, through a node | 14.5, 4.3 | 8.3, 10.5 | 10.4, 11.2 | 15.3, 27.1 |
+| 40,000, straight to the replicas | 6.2, 3.9 | 15.7, 18.5 | 40.4, 11.0 | 120, 80, gathering calls |
+
+Twelve nodes may have the same trouble with packets, but they are under the rule's 16.
