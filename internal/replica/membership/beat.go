@@ -210,7 +210,7 @@ func (b *beats) send(own beat, to *peer) {
 	if !b.peers.servesInMajority(now) || !to.serving && now-to.heardAt < aliveFor {
 		own.reminders = b.disk.Folder().RemindersFor(to.node)
 	} else {
-		own.reminders = []trust.Reminder{b.peers.reminderFor(to.node)}
+		own.reminders = b.peers.remindersFor(to.node)
 	}
 	b.Send(to.node, &own)
 }

@@ -31,7 +31,9 @@ func (u diskUser) SavedLog() (log trust.Log, open bool) {
 	return log, true
 }
 
-func (u diskUser) ReminderFor(node cluster.NodeID) trust.Reminder { return u.peers.reminderFor(node) }
+func (u diskUser) RemindersFor(node cluster.NodeID) []trust.Reminder {
+	return u.peers.remindersFor(node)
+}
 
 // Distrusted also ends an operator's acceptance of risk.
 func (u diskUser) Distrusted(why trust.Verdict) {
@@ -41,12 +43,26 @@ func (u diskUser) Distrusted(why trust.Verdict) {
 	}
 }
 
-// reminderFor returns what this replica's log and the node's earlier beats show.
-func (ps *peers) reminderFor(node cluster.NodeID) (r trust.Reminder) {
+// remindersFor returns what this replica's log and the node's earlier beats show. A reminder has room for one log's move.
+func (ps *peers) remindersFor(node cluster.NodeID) []trust.Reminder {
 	if !ps.IsOpen() {
-		return r
+		return nil
 	}
-	r.Shard, r.Move = ps.Shard, ps.savedMoveOf(node)
+	all, blank := []trust.Reminder{ps.seatReminder(node)}, trust.Reminder{Shard: ps.Shard}
+	for i, move := range ps.savedMovesOf(node) {
+		if i > 0 {
+			all = append(all, blank)
+		}
+		all[i].Move = move
+	}
+	if all[0] == blank {
+		return nil
+	}
+	return all
+}
+
+func (ps *peers) seatReminder(node cluster.NodeID) trust.Reminder {
+	r := trust.Reminder{Shard: ps.Shard}
 	for _, t := range ps.replaced {
 		if core.NodeOf(t.Log) == node {
 			r.Replaced = t
@@ -56,14 +72,14 @@ func (ps *peers) reminderFor(node cluster.NodeID) (r trust.Reminder) {
 		if core.NodeOf(seat.Holder) != node {
 			continue
 		}
-		r = trust.Reminder{Shard: r.Shard, Move: r.Move, Replaced: r.Replaced, Holder: seat.Holder, Known: ps.state.Known()}
+		r = trust.Reminder{Shard: r.Shard, Replaced: r.Replaced, Holder: seat.Holder, Known: ps.state.Known()}
 		// A founder's entry can be committed before its own disk has the term. Its marker comes only after that.
 		marked := slices.ContainsFunc(ps.state.Seats, func(other Seat) bool { return other.Marked>>i&1 != 0 })
 		r.Term, r.Index = seat.Reached.Term*entry.Flag(marked), seat.Reached.Index
 		// What it said in an earlier incarnation may be of a history that an operator has given up.
-		if p := ps.find(node); p != nil && sameDisk(seat.Holder, p.heard.id) && p.heard.incarnation >= seat.Incarnation {
-			r.Index = max(r.Index, p.heard.saved)
-			r.Stranger = p.heard.id * entry.Flag(!ps.hasProof()) // a grant gives the proof up
+		if h := ps.heardOf(seat.Holder); h.id != 0 && h.incarnation >= seat.Incarnation {
+			r.Index = max(r.Index, h.saved)
+			r.Stranger = h.id * entry.Flag(!ps.hasProof()) // a grant gives the proof up
 		}
 	}
 	return r

@@ -9,7 +9,7 @@ import (
 	"example.com/velocity/internal/storage/trust"
 )
 
-// heard is how far a peer has said its present disk to be, and where. It is saved with each write of this replica's log, so that
+// heard is how far a peer has said one of its logs to be, and where. It is saved with each write of this replica's log, so that
 // a disk that has gone back in time is found out even after every machine has rebooted. Its id is the holder's, or that of a
 // stranger that has since run on the same log.
 type heard struct {
@@ -34,8 +34,37 @@ func (h heard) with(b *beat) heard {
 }
 
 func (ps *peers) hear(p *peer, b *beat) {
-	next := p.heard.with(b)
+	next := ps.heardOf(b.id).with(b)
+	if !sameDisk(p.heard.id, b.id) {
+		p.former = slices.DeleteFunc(append(p.former, p.heard), func(h heard) bool { return sameDisk(h.id, b.id) || !h.isEvidence() })
+	}
 	p.heard, ps.heardMore = next, ps.heardMore || next != p.heard
+}
+
+// heardOf returns what is known of the log with a Raft id, which may be nothing.
+func (ps *peers) heardOf(id uint64) heard {
+	p := ps.find(core.NodeOf(id))
+	if p == nil {
+		return heard{}
+	}
+	if sameDisk(p.heard.id, id) {
+		return p.heard
+	}
+	for _, h := range p.former {
+		if sameDisk(h.id, id) {
+			return h
+		}
+	}
+	return heard{}
+}
+
+func (h heard) isEvidence() bool { return h.saved != 0 || h.home != 0 }
+
+// logShowsMoreThan reports that the node has drained in a later incarnation than it was heard in.
+func (ps *peers) logShowsMoreThan(h heard) bool {
+	return slices.ContainsFunc(ps.state.Seats, func(s Seat) bool {
+		return core.NodeOf(s.keeper()) == core.NodeOf(h.id) && s.DrainedAt != 0 && s.Incarnation > h.incarnation
+	})
 }
 
 // noteReplaced precedes a grant or a founding entry. The resume may seat the nodes' present logs and go on, before this log shows that they have served.
@@ -98,14 +127,14 @@ func decodeNote(data []byte) (n note) {
 
 func (s *self) savedNote() note { return decodeNote(s.Files.Log.State().Note) }
 
-// savedMoveOf returns where the log has saved a node's folder to be, if that has ever moved.
-func (s *self) savedMoveOf(node cluster.NodeID) trust.Move {
+// savedMovesOf returns where the log has saved a node's logs to be, for those that have ever moved.
+func (s *self) savedMovesOf(node cluster.NodeID) (moves []trust.Move) {
 	for _, h := range s.savedNote().heard {
 		if core.NodeOf(h.id) == node && h.home != 0 {
-			return trust.Move{Tenure: trust.Tenure{Log: trust.Tag(h.id), Incarnation: h.incarnation}, To: h.home}
+			moves = append(moves, trust.Move{Tenure: trust.Tenure{Log: trust.Tag(h.id), Incarnation: h.incarnation}, To: h.home})
 		}
 	}
-	return trust.Move{}
+	return moves
 }
 
 // Recall takes back what a log that was just opened has noted, unless this process knows better. It comes before Join.
@@ -115,6 +144,8 @@ func (m *Member) Recall() {
 	for _, h := range saved.heard {
 		if p := m.peers.get(core.NodeOf(h.id)); p.heard.id == 0 {
 			p.heard = h
+		} else if m.peers.heardOf(h.id).id == 0 {
+			p.former = append(p.former, h)
 		}
 	}
 	s.knownAt, m.peers.replaced = saved.knownAt, saved.replaced
@@ -129,9 +160,11 @@ func (m *Member) Note() []byte {
 	m.peers.replaced = slices.DeleteFunc(m.peers.replaced, m.peers.logShowsFateOf)
 	n := note{knownAt: m.self.knownAt, replaced: m.peers.replaced}
 	for _, p := range m.peers.list {
-		if p.heard.saved != 0 || p.heard.home != 0 {
+		if p.heard.isEvidence() {
 			n.heard = append(n.heard, p.heard)
 		}
+		p.former = slices.DeleteFunc(p.former, m.peers.logShowsMoreThan)
+		n.heard = append(n.heard, p.former...)
 	}
 	return n.encode()
 }

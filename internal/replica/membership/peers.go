@@ -27,6 +27,7 @@ type peer struct {
 	skew     time.Duration
 	proof    proof // what this replica has proven to the peer
 	heard    heard
+	former   []heard // of the logs that its node ran from before, and may go back to
 }
 
 func (p *peer) alive(now time.Duration) bool { return p.echoedAt != 0 && now-p.echoedAt < aliveFor }

@@ -27,8 +27,8 @@ const (
 type Replica interface {
 	// SavedLog describes the replica's log, if that is open.
 	SavedLog() (_ Log, open bool)
-	// ReminderFor returns what the open log knows of a node's, which may be nothing but the shard.
-	ReminderFor(cluster.NodeID) Reminder
+	// RemindersFor returns what the open log knows of a node's logs.
+	RemindersFor(cluster.NodeID) []Reminder
 	// Distrusted has the replica go on as a stranger.
 	Distrusted(Verdict)
 }

@@ -102,9 +102,7 @@ func (f *Folder) carryOut(v Verdict, named *Disk) error {
 // RemindersFor returns what the node's open logs know of another node's.
 func (f *Folder) RemindersFor(node cluster.NodeID) (reminders []Reminder) {
 	for _, d := range f.disks {
-		if r := d.replica.ReminderFor(node); r != (Reminder{Shard: r.Shard}) {
-			reminders = append(reminders, r)
-		}
+		reminders = append(reminders, d.replica.RemindersFor(node)...)
 	}
 	return reminders
 }

@@ -68,9 +68,9 @@ type testReplica struct {
 	open bool
 }
 
-func (r *testReplica) SavedLog() (Log, bool)             { return r.log, r.open }
-func (*testReplica) ReminderFor(cluster.NodeID) Reminder { return Reminder{} }
-func (*testReplica) Distrusted(Verdict)                  {}
+func (r *testReplica) SavedLog() (Log, bool)                { return r.log, r.open }
+func (*testReplica) RemindersFor(cluster.NodeID) []Reminder { return nil }
+func (*testReplica) Distrusted(Verdict)                     {}
 
 func (r *testReplica) openLog(id uint64) {
 	r.log, r.open = Log{ID: id, Seq: 5}, true

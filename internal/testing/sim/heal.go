@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -73,7 +74,11 @@ func (ex *examiner) heal() {
 		if attempt > 0 { // a replica that was rebuilt for one refuses audits until it has swept
 			ex.await(ex.swept)
 		}
-		if problem := ex.audit(); problem == nil {
+		problem := ex.audit()
+		if problem == nil && !ex.everyMachine(func(m *machine) bool { return !m.flipped || m.node.Ready() }) {
+			problem = errors.New("a node with a flipped byte is no longer ready")
+		}
+		if problem == nil {
 			ex.gentle = true
 			ex.reader = newCaller(ex.world) // the first was kept from hearing of maps
 			ex.checkKeyless()

@@ -251,3 +251,45 @@ func TestKnownBugAFolderWhoseEmptySuccessorTheThirdNodeNeverHeard(t *testing.T) 
 	s.resumeWithAnEmptyFolder(t, func() { cutLinks(s.leader, "can't reach one node", true, true, s.followers[1:]) })
 	s.showsLostEvent(t, "a folder whose empty successor the third node never heard")
 }
+
+// runOnceFromAnotherLog has the third node hear of a new log of a follower, which then stops on the folder that it had before.
+func (s *stage) runOnceFromAnotherLog(empty bool) {
+	m := s.followers[0]
+	moveBack := m.moveElsewhere()
+	if empty {
+		m.wipe()
+	}
+	m.start()
+	s.leader.start()
+	s.Run(3 * time.Second) // a copy is found out, and takes a new tag
+	moveBack()
+	for _, m := range s.machines {
+		m.cutPower()
+	}
+}
+
+func TestRuleAFolderThatWasLeftIsFoundOutAfterItsNodeHasRunFromAnotherLog(t *testing.T) {
+	for _, empty := range []bool{false, true} {
+		t.Run(fmt.Sprint("empty=", empty), func(t *testing.T) {
+			s := newStageOfThree(t)
+			right := s.resumeElsewhere(t, func() {})
+			s.runOnceFromAnotherLog(empty)
+			s.mustAskAnOperator(t, right)
+		})
+	}
+}
+
+func TestRuleAnOlderFolderIsFoundOutAfterItsNodeHasRunFromAnotherLog(t *testing.T) {
+	for _, empty := range []bool{false, true} {
+		t.Run(fmt.Sprint("empty=", empty), func(t *testing.T) {
+			s := newStageOfThree(t)
+			right := s.storeAndRollBack(t, func() {
+				s.traffic.mustRecord(t, s.callers[0])
+				s.Run(time.Second)
+				s.leader.cutPower()
+			})
+			s.runOnceFromAnotherLog(empty)
+			s.mustAskAnOperator(t, right)
+		})
+	}
+}
