@@ -123,5 +123,5 @@ A renewed profile for the release gained nothing, and wasn't kept: 14.7 and 15.3
 
 ## Two tests rested on when laps fell
 
-- One said that a store with 1 MiB reads less than twice as often late in a load as early. It took one late sample, which came just after a lap: 11,219 reads, between 19,094 and 14,327. That is why merging between laps once seemed to fail. It now takes four.
+- One said that a store with 1 MiB reads less than twice as often late in a load as early. It took one late sample, which came just after a lap: 11,219 reads, between 19,094 and 14,327. That is why merging between laps once seemed to fail. It now takes four. They are 20,161, 11,300, 14,768 and 18,870, after 5,791, so the old bound stays as the test of a known bug.
 - A scenario brought laps about with empty runs, which were now merged first. It has less memory now, and the same assertions.

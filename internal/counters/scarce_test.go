@@ -8,6 +8,8 @@ import (
 
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/testing/knownbug"
+	"example.com/velocity/internal/testing/must"
 )
 
 // A steadyLoad is new events on a fixed number of devices and cards.
@@ -57,31 +59,41 @@ func TestTheRunsIndexesStayWithinTheMemory(t *testing.T) {
 	}
 }
 
-// A node that is overloaded serves as many events as it can do the work for. This counts one part of that work.
-// It rises from one lap to the next, as keys get into more runs.
-func TestWithLittleMemoryALapTakesAnEventsReadsBackUnderTwiceTheFirst(t *testing.T) {
+// readsAsALoadLasts counts the reads of runs in an early stretch of a load, and in four later ones.
+// They rise from one lap to the next, as keys get into more runs, and an overloaded node then serves fewer events.
+func readsAsALoadLasts(t *testing.T, memory int64) (early int64, late []int64) {
+	t.Helper()
+	l := newSteadyLoad(t, memory, 2*steadyStretch)
+	l.send(steadyStretch) // which fills a little memory
+	early = l.send(steadyStretch)
+	l.send(5 * steadyStretch)
+	for range 4 {
+		late = append(late, l.send(steadyStretch))
+	}
+	return early, late
+}
+
+const steadyStretch = 5000 // events
+
+func checkReads(early, late, times int64) error {
+	if late > max(times*early, steadyStretch) {
+		return fmt.Errorf("%d events took %d reads of runs at first, and %d later", steadyStretch, early, late)
+	}
+	return nil
+}
+
+func TestWithRoomForEveryKeyAnEventsReadsDoNotDouble(t *testing.T) {
 	t.Parallel()
-	const keys, stretch = 10_000, 5000
-	steady := func(memory int64) error {
-		l := newSteadyLoad(t, memory, keys)
-		l.send(stretch) // which fills the little memory
-		early := l.send(stretch)
-		l.send(5 * stretch)
-		var late []int64
-		for range 4 {
-			late = append(late, l.send(stretch))
-		}
-		if slices.Min(late) > max(2*early, stretch) || slices.Max(late) > max(4*early, stretch) {
-			return fmt.Errorf("%d events took %d reads of runs at first, and %d later", stretch, early, late)
-		}
-		return nil
-	}
-	if err := steady(roomy); err != nil {
-		t.Fatal("with room for every key,", err)
-	}
-	if err := steady(1 << 20); err != nil {
-		t.Fatal(err)
-	}
+	early, late := readsAsALoadLasts(t, roomy)
+	must.Succeed(t, checkReads(early, slices.Max(late), 2))
+}
+
+func TestKnownBugWithLittleMemoryAnEventsReadsDoubleBetweenLaps(t *testing.T) {
+	t.Parallel()
+	early, late := readsAsALoadLasts(t, 1<<20)
+	must.Succeed(t, checkReads(early, slices.Min(late), 2))
+	must.Succeed(t, checkReads(early, slices.Max(late), 4))
+	knownbug.Shows(t, "with little memory, each event takes more reads as a load lasts", checkReads(early, slices.Max(late), 2))
 }
 
 func TestRecordsThatWereOnlyReadGoWhileAWriteCannotBeLogged(t *testing.T) {
