@@ -22,7 +22,7 @@ func readSettings(file io.Reader) (s settingsFile, _ error) {
 		case errors.Is(err, io.EOF):
 			return s, nil
 		case err != nil:
-			return nil, fmt.Errorf("reading settings: %w", err)
+			return nil, fmt.Errorf("reading settings: %w (look in the --config file for tabs, no-break spaces and code fences)", err)
 		case len(s) == 0:
 			s = document
 		case len(document) > 0:

@@ -20,3 +20,14 @@ func TestSettingsInASecondDocumentAreNotDropped(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestPastedSettingsAreRefusedWithTheCause(t *testing.T) {
+	for cause, text := range map[string]string{
+		"code fences":     "```yaml\nname: n1\ndata-dir: /data\n```\n",
+		"no-break spaces": "name:\u00a0n1\ndata-dir:\u00a0/data\n",
+	} {
+		if _, err := parseServe(t, text); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%s: got %v", cause, err)
+		}
+	}
+}
