@@ -175,3 +175,67 @@ Rates stayed under about 10,000 calls a second, and nothing shows that a replica
 
 The fixtures of 0.4's data folders come from production nodes on simulated time. A real binary's would expire with the calendar, and it makes segments only from much more data.
 It does write the backup, exports, witness and identity, and the test loads those into a cluster whose clock is set back. No fixture has a `lost` record or a pruned segment.
+
+## The fourth part
+
+**Problem.** Five fixes and many changes for speed came within two hours, and no recorded check had gone over 10,000 calls a second.
+
+**Method.** The third part's recorder, made strict: a value may not take a copy that is later than one which is surely there. On 26fbf89a it now finds 48 wrong replies in 12 s, as it must.
+It gained `min`, extremes and `distinct` with `exclude_current`, windows of 7,200 buckets, and Kafka, where a committed offset counts as the acknowledgement.
+Up to five clusters shared eight cores, so nothing here is a timing.
+
+| commit | runs | writes acknowledged | values checked | faults and operations |
+| --- | --- | --- | --- | --- |
+| four, from 8a825971 to 1426e0b6 | 17 | 10.3 million | 46.0 million | 250 |
+| **9f308545, the last fix** | 41 | 6.3 million | 45.2 million | 575 |
+
+No run lost an event or gave a wrong value. Seven in ten of the values had only one possible answer. Killed clusters of 0.1, 0.2 and 0.3 kept their counts on the last commit.
+A cluster of 17 nodes passed too, as did the two older recorders. Seven of the last commit's runs had a build that counts how often some paths are taken.
+
+**High rates.** These runs keep every write, but check only a fifth of the plain replies, and fewer on hot keys. All were overloaded for part or all of the time.
+
+| commit | features, memory | calls a second | for | acknowledged | also |
+| --- | --- | --- | --- | --- | --- |
+| 609da924 | 10, 256 MiB | 50,000 | 280 s | 7.7 of 14.1 million | 8 to 11 million evictions on each node |
+| 9f308545 | 10, 128 MiB | 50,000 | 65 s | 2.2 of 3.3 million | 3 to 8 laps since each node's last start |
+| 9f308545 | 31, 512 MiB | 50,000 | 30 s | 0.4 of 1.5 million | pauses of 8 s |
+
+**Single changes.** Each was read, and then tried. None broke.
+
+| change | what was done | how often its path was taken |
+| --- | --- | --- |
+| [Evidence of former logs](bugs/another-log-erased-the-evidence.md) | Two older folders, after a start from an empty one, a copy, or both. 2c515832 read `ok` 3 of 5 each time, and now the shard waits. Also 12 rounds of folders that were left behind | |
+| An intact folder after such a start | It serves beside a wiped one if its machine has rebooted. If not, the shard waits, as before the fix | |
+| A taker's values | The giver's majority was paused in the step `switched` | over 1,000 values |
+| A deposed leader, and a retired shard | A node was cut off or down through a whole resharding, eight times | not counted. The race at a start needs a slow disk |
+| A returning peer | It was away for 6 to 11 s, and then another failed | left out over 60 times. No notice or push was seen to be ignored |
+| Members from the newest run | Few keys, undone copies, erasures and laps | over 2,000 times |
+| Overlapping passes of a standby | Kills, pauses, lost packets and erasures | only 2 to 7 times in a process |
+| A new shard's skimming | 500,000 events, with calls that return at any moment | about once on a node |
+| Replies that other threads write | 400 callers with and without TLS, who pipeline, read slowly, close half or vanish. A build of 58037754 with the race detector was quiet | over 30,000 times in a run |
+
+**Seen, and left.**
+
+- Under lasting overload, `erase --wait` had not returned after 4 minutes, and after 2 the hash was still on one node. Two runs on starved cores passed 2 minutes too.
+- Beside faults and a consumer's replays, reshardings of about 100,000 events took 90, 135 and 317 s. One profile had a third of its time in look-ups of ids. Another took over 170 s after faults and imports.
+  Calm ones took 21 and 10 s, and as long on 26fbf89a, side by side.
+- Copies of an id with different members leave a trace that is dated an id memory ahead. While an older run has one, hardly any member is read from the newest run alone: under 8 of over 1,000. That costs only time.
+- `audit --sample 200` didn't end within 2 minutes on 8 million events.
+
+**Changed tests.** Every change since 26fbf89a that removes lines from a test was read. CI's script is unchanged.
+
+| test | verdict |
+| --- | --- |
+| The reads of a store with little memory | Looser: the former bound fails, with 20,161 reads after 5,791. But 26fbf89a passed only by where it looked, since it reaches 22,821. The strict bound is back, as a known bug's test |
+| The counters' oracle | Stricter about the earliest copy. It allows the next one where the log may have let that go, as the manual says |
+| The fault test's bounds and workload | Stricter. The simulator skips limits only for a new kind of attempt, which is before every window |
+| The import's pace | Its bound on the queue went with that mechanism, and its first rate is lower |
+| A stored file's reads, and the pacer's rest | Steps may be twice as large, and a slow read needs no rest. Both follow their designs |
+| The lap scenario, the forgotten frame's scenario, the examiner's second audit, and three refitted flaws | They assert the same |
+
+**Wrong guesses.** The strict model raised five kinds of false alarm. It didn't exclude an id whose new copy lacks the amount. It took a refused copy for one that is there.
+It counted a replay that had lost its member to an erasure. It held the replies of 0.1 and 0.2 to today's rule. And an older recorder still wanted the later copy.
+The recorder itself crashed once, on a batch that a node turned away whole as `overloaded` after a pause. That run is void. A repeat showed that such a batch stores nothing.
+
+**Not covered.** Real power cuts, wrong clocks, slow or full disks, S3, a real broker, calendar windows, `avg` and `stddev`, and state older than ten minutes.
+High rates ran on one shard, with no standby.
