@@ -1,6 +1,73 @@
 # Timing 0.4
 
-`1d4964fc`, built with its profile, ran in turn with `1f0389dd`, three times, on one machine. Each had its own generator. [The manual](../docs/performance.md#method) has the method.
+**Problem.** The manual's figures came from single runs of about 10 s, on several builds. Those are [at the end](#the-first-comparison).
+The final engine was timed again by [the manual's method](../docs/performance.md#method), in three series, each on a fresh machine. Every run is here.
+
+Each series began with 10 s of spinning on all cores, and was to be given up if the host withheld much. None was. A star marks a starved run: the floor's p99 was over 1.5 ms, or steal over a tenth of a core.
+Times are in ms, CPU is in µs for an event and includes polling, and steal is in cores. Percentiles are of writes. An answer that isn't `ok` counts as a whole second, so such percentiles say "missed".
+
+## The consumer, backups and the standby
+
+These are the benchmarks of `internal/ops/consume` and `internal/ops/history`, at `b9e6da0d`. They measure no floor. Every answer was `ok`, and their checks of counts and ages passed.
+
+| | each run | steal |
+| --- | --- | --- |
+| `consume`, 12 million events, in events/s | 665,175; 665,004; 748,044 | 0.10, 0.03, 0.01 |
+| a standby's greatest age over 25 s of the peak, with the backup in RAM, in s | 3.68, 4.07, 4.17 | 0.03, 0.03, 0.00 |
+| the switch to it, in s | 2.82, 2.99, 2.81 | |
+| its source's p99, on nodes of four cores with a generator on three | 3.94, 4.10, 3.23 | |
+| p99 over 15 s while a backup follows, onto the nodes' disk | 2.72, 1.70, 1.56 | 0.09, 0.01, 0.00 |
+| the same without a backup | 2.27, 1.48, 1.30 | |
+| a backup of those unpacked events, in million events/s | 2.14, 2.52, 2.30 | |
+| a backup of a log that is nine tenths packed, likewise | 6.79, 6.51, 7.09 | 0.00 |
+| its first part; a tenth more; nothing new, in s | 0.65, 0.68, 0.62; 0.22, 0.21, 0.22; 0.04 | |
+
+Following adds 0.2 to 0.45 ms. Its first run missed 2 ms with or without a backup, on a host just short of a star.
+
+## Aged state
+
+`609da924` aged one cluster, with its tombstones, in 250 s. Each run had a fresh copy, on nodes of 2 GiB. The runs of 180 s copied everything but the log's segments.
+The others also linked the runs and id files, which spares a node the freeing of those that it replaces. No answer was wrong, nor any old key or id that was checked beside the load. No audit followed.
+
+| case | s | p50 | p99 | p99.9 | worst second | longest call | gap | lateness | `ok` | node's CPU | generator's CPU | floor | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `aged` | 180 | 1.01 | 2.43 | 5.6 | 12.2 | 15.3 | 13.1 | 0.09 | all | 32.8 | 27.6 | 1.21 | 0.02 |
+| | | 0.91 | 1.91 | 5.2 | 11.1 | 19.2 | 16.4 | 0.08 | all | 32.0 | 25.9 | 1.16 | 0.01 |
+| | | 0.95 | 1.99 | 5.5 | 7.7 | 14.7 | 11.6 | 0.09 | all | 32.2 | 26.4 | 1.20 | 0.01 |
+| `aged+1000+kill` | 30 | 0.77 | 22.4 | 48.6 | 55.0 | 62.5 | 23.8 | 0.05 | all | | 32.2 | 1.20 | 0.00 |
+| | | 0.73 | 10.2 | 32.4 | 38.1 | 46.2 | 10.4 | 0.04 | all | | 31.1 | 1.06 | 0.00 |
+| | | 0.89 | 12.3 | 31.4 | 33.5 | 56.4 | 8.3 | 0.06 | all | | 36.5 | 1.49 | 0.01 |
+| `burst+aged`, seven cores a node | 60 | 28.3 | missed | | | 66.5 | 864 | 0.14 | 64.2% | 19.2 | 12.8 | 1.12 | 0.01 |
+| | | 29.4 | missed | | | 148 | 986 | 0.15 | 59.5% | 20.4 | 13.1 | 1.11 | 0.01 |
+| | | 30.9 | missed | | | 154 | 286 | 0.26 | 62.3% | 20.2 | 13.8 | 1.28 | 0.04 |
+| the peak after each of those | 60 | 0.97 | 7.01 | 18.6 | 24.4 | 29.4 | 11.9 | 0.09 | all | 37.3 | 24.1 | | 0.01 |
+| | | 1.00 | 4.13 | 11.0 | 13.3 | 16.6 | 10.2 | 0.09 | all | 37.2 | 25.1 | | 0.01 |
+| | | 1.01 | 2.72 | 19.6 | 25.7 | 32.9 | 10.8 | 0.10 | all | 36.8 | 25.2 | | 0.01 |
+| `aged+away` | 40 | 0.89 | 3.62 | 19.2 | 26.1 | 34.6 | 26.5 | 0.09 | all | | 26.5 | 1.22 | 0.01 |
+| `aged+pause` | 21 | 0.88 | 2.13 | 5.9 | 3.6 | 12.1 | 9.2 | 0.08 | all | | 26.0 | 1.41 | 0.01 |
+| `aged+restarts` | 24 | 1.02 | 8.89 | 20.9 | 20.9 | 28.2 | 23.2 | 0.09 | all | | 26.4 | 1.27 | 0.01 |
+| `aged+hot-key+kill` | 12 | 0.96 | 3.02 | 18.0 | 18.6 | 25.8 | 9.2 | 0.10 | all | | 23.0 | 1.25 | 0.01 |
+| `aged+slow-disk`* | 12 | 1.10 | 5.05 | 7.7 | 7.6 | 12.2 | 5.6 | 0.49 | all | | 28.0 | 1.11 | 0.48 |
+| `aged+cut`* | 12 | 3.21 | 20.9 | 34.6 | 35.1 | 50.8 | 22.2 | 2.29 | all | | 26.5 | 1.92 | 5.13 |
+| `burst+aged+kill`* | 12 | 35.3 | missed | | | 93.6 | 15.6 | 25.0 | 60.7% | | 13.0 | 1.52 | 4.69 |
+| `aged+faults`* | 61 | 4.74 | missed | | | 450 | 349 | 2.32 | 97.9% | | 28.2 | 1.68 | 4.39 |
+| 165 features at 64,000/s, young | 30 | 0.96 | 2.48 | 4.6 | 5.1 | 8.7 | 3.7 | 0.96 | all | 41.5 | 47.4 | 1.31 | 0.06 |
+| `aged`* | 10 | 1.21 | 3.92 | 5.6 | 4.6 | 11.5 | 3.8 | 0.29 | all | 26.7 | 28.8 | 1.45 | 0.62 |
+| `aged+1000`* | 30 | 58.4 | missed | | | 308 | 49.6 | 11.1 | 68.3% | 38.6 | 46.9 | 1.83 | 4.75 |
+
+Every answer that wasn't `ok` said `overloaded`.
+
+- **Three minutes are now all `ok`, and on the edge of 2 ms.** The median second had 1.78, 1.58 and 1.64, and 71, 42 and 49 seconds were over 2. A lap was under way for 56% to 92% of each minute, and the recompute was at most 23 s behind.
+- **Those runs hadn't settled.** Loads for 100 events were 19, 40 and about 61 by minute, in all three. A longer run would probably be slower.
+- **CPU with the backlog paid, and without polling,** was 25.8 in the first long run. It was 20.7* over 10 s, at 9 loads for 100 events. The target is 13.
+- **A thousand callers don't keep 2 ms when a node dies.** The second of the kill had only 3.0 to 4.9. The slow seconds were scattered over the next 20, while two nodes served all callers. Before the kill, the median second had 1.5 to 2.4, and the worst 5.8, 2.6 and 14. The cause wasn't sought.
+- **The aged burst is an overload from its first second.** Nodes stored 323,000, 300,000 and 314,000 events/s, at 29 loads for 100 events. In two runs no answer was `ok` for most of a second.
+- **The node that was away for 20 s** was ready 15 s after its start, against the target of 7. The worst second was 11 while it was dead, and 26 as it came back. In the rolling restart, nodes were ready 4.5, 5.3 and 6.1 s after they were told to stop.
+- **Wrong guess: that spinning shows a starved host.** The host became starved after 28 minutes. Spinning then lost only 0.4 to 0.9 cores, so the series went on, and four real runs lost 4 to 5. They weren't repeated, for lack of time.
+
+## The first comparison
+
+`1d4964fc`, built with its profile, ran in turn with `1f0389dd`, three times, on one machine. Each had its own generator. Runs without faults lasted 8 to 22 s unless stated.
 Every answer was `ok`, and none was wrong. Times are in ms and CPU in µs an event. Steal is in cores.
 
 | case | build | p50 | p99 | p99.9 | the generator's lateness | node's CPU | generator's CPU | floor | steal |
