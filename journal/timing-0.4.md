@@ -65,6 +65,56 @@ Every answer that wasn't `ok` said `overloaded`.
 - **The node that was away for 20 s** was ready 15 s after its start, against the target of 7. The worst second was 11 while it was dead, and 26 as it came back. In the rolling restart, nodes were ready 4.5, 5.3 and 6.1 s after they were told to stop.
 - **Wrong guess: that spinning shows a starved host.** The host became starved after 28 minutes. Spinning then lost only 0.4 to 0.9 cores, so the series went on, and four real runs lost 4 to 5. They weren't repeated, for lack of time.
 
+## Young and full state, beside the peers
+
+This is `28229be3`, in three rounds with release 0.3 (`16eb646`), the first version (`4b96473`), Redis 8.8.0 and the floor. Today's benchmark drove all builds, and each used its own generator. No answer was wrong.
+A round's first three cases of 0.4 shared a cluster, in the order below. The third round's audit compared 209 million buckets, and found no difference. `full` had 30 million cards, and the first version none.
+
+| case | s | p50 | p99 | p99.9 | reads | worst second | longest call | gap | lateness | node's CPU | generator's CPU | floor | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `go+reads` | 30 | 1.04 | 5.44* | 9.7 | 3.87 | 10.8 | 15.4 | 4.2 | 0.68 | 16.3 | 27.8 | 1.20 | 1.18 |
+| | | 0.89 | 1.56 | 3.2 | 0.84 | 2.7 | 8.0 | 0.6 | 0.10 | 16.5 | 28.3 | 1.13 | 0.01 |
+| | | 0.85 | 1.47 | 2.4 | 0.77 | 3.1 | 6.8 | 0.5 | 0.09 | 15.9 | 27.2 | 1.12 | 0.01 |
+| the same with 0.3 | 30 | 1.05 | 4.51* | 8.0 | 3.10 | 8.0 | | 3.9 | 1.76 | 13.2 | | 1.18 | 0.86 |
+| | | 0.91 | 1.81 | 3.1 | 1.25 | 2.4 | | 7.6 | 0.36 | 13.0 | | 1.02 | 0.02 |
+| | | 0.86 | 1.64 | 2.4 | 1.14 | 2.5 | | 2.9 | 0.28 | 12.6 | | 1.12 | 0.01 |
+| `go+1000` | 30 | 1.14 | 5.70* | 10.1 | | 10.3 | 17.3 | 8.5 | 0.06 | 32.1 | 38.0 | 1.68 | 0.59 |
+| | | 0.80 | 2.08 | 5.9 | | 4.9 | 12.6 | 6.5 | 0.04 | 32.6 | 36.4 | 1.32 | 0.02 |
+| | | 0.81 | 1.49* | 3.5 | | 3.3 | 11.1 | 3.0 | 0.04 | 32.5 | 34.7 | 1.50 | 0.01 |
+| `http+1000` | 30 | 1.09 | 6.11* | 21.1 | | 23.2 | 31.5 | 20.1 | 0.09 | 32.5 | 28.3 | 1.33 | 0.36 |
+| | | 0.89 | 3.84 | 29.1 | | 31.7 | 44.7 | 23.1 | 0.07 | 32.6 | 26.7 | 1.39 | 0.07 |
+| | | 0.92 | 4.13* | 7.4 | | 6.9 | 16.9 | 6.3 | 0.08 | 32.6 | 27.5 | 1.32 | 0.12 |
+| 0.3 over HTTP, 334 connections a node | 10 | 2.38 | 21.6* | 26.2 | | 25.3 | | 3.0 | 1.50 | 28.2 | | 1.12 | 0.24 |
+| | | 1.74 | 23.6 | 29.2 | | 28.7 | | 2.2 | 1.35 | 27.3 | | 1.02 | 0.01 |
+| the same, 95.6% `ok` | | 52.0 | missed* | | | | | 3.1 | 3.21 | 29.4 | | 1.12 | 1.87 |
+| `full` | 180 | 1.01 | 3.20* | 7.5 | | 13.9 | 19.8 | 17.3 | 0.10 | 30.8 | 27.3 | 1.42 | 0.11 |
+| | | 0.94 | 2.29 | 6.5 | | 8.8 | 18.0 | 14.4 | 0.08 | 29.1 | 26.5 | 1.48 | 0.01 |
+| | | 1.00 | 3.06 | 7.7 | | 19.7 | 26.1 | 21.7 | 0.10 | 30.3 | 27.2 | 1.38 | 0.09 |
+| `go+1000+tls+reads` | 12 | 1.08 | 2.99 | 4.9 | 1.42 | 4.2 | 14.2 | 0.5 | 0.04 | 25.6 | 38.5 | 1.17 | 0.05 |
+| `http+1000+tls+reads` | 12 | 1.27 | 4.42 | 8.8 | 2.16 | 6.5 | 19.0 | 1.0 | 0.16 | 26.8 | 31.2 | 1.41 | 0.06 |
+| `grpc-stream+1000` | 12 | 0.82 | 1.50 | 3.2 | | 2.2 | 5.2 | 3.7 | 0.06 | 32.0 | 22.7 | 1.21 | 0.01 |
+| `grpc+1000` | 12 | 0.79 | 1.31* | 5.4 | | 4.5 | 16.0 | 1.1 | 0.07 | 30.7 | 23.7 | 1.63 | 0.00 |
+| `go+1000+kill` | 12 | 0.82 | 2.14 | 4.0 | | 3.2 | 7.7 | 3.3 | 0.04 | | 37.5 | 1.09 | 0.05 |
+| `go+1000+pause` | 12 | 0.83 | 2.61 | 5.2 | | 3.7 | 11.5 | 3.9 | 0.04 | | 35.4 | 1.45 | 0.06 |
+| `http+100+at-peak@14000` | 12 | 0.83 | 1.47 | 1.9 | | 1.6 | 2.6 | 1.7 | 0.17 | | 71.4 | 1.13 | 0.03 |
+| the same with `proxy` | 12 | 0.92 | 1.67* | 4.6 | | 4.7 | 6.3 | 4.0 | 0.20 | | 69.7 | 1.57 | 0.01 |
+
+All other answers in that table were `ok`. The generator of 0.3 has no independent Go clients, so that case has no pair.
+
+| at the peak | s | each run |
+| --- | --- | --- |
+| the first version, with reads | 10 | no `ok` answer in any. Its generator was a second late. The floor was 1.10, 1.18 and 1.24, and steal 0.36\*, 0.02 and 1.34\* |
+| synced Redis, empty, without reads or attacks | 8 | 96,000, 97,000 and 86,000 events/s, at p99s of 5,991, 6,021 and 6,852. Steal wasn't noted |
+| the floor | 8 | p99s of 1.12, 1.18 and 1.13 |
+
+The first two are overloaded, so this says only that they can't serve the peak. [At lower rates](first-engine-performance.md#beside-redis-and-the-floor) they do answer.
+
+- **One busy client gained about 0.2 ms on 0.3** in both calm pairs, and its reads 0.4. It lost the starved pair, and a node takes 3 µs more. The large gain is HTTP's.
+- **HTTP misses 2 ms in runs of 30 s,** where some runs of 8 s had met it. Its median second had 2.3 even on the calm host. It always ran third, after 11 million events, and we didn't separate the two causes.
+- **Full memory is now all `ok`, but misses 2 ms.** Loads for 100 events were 20, 38 and 49 by minute. The recompute was up to 47, 37 and 42 s behind in the last.
+
+**Not timed,** since time ran out: the burst on young state, one node alone, overload, the proxy through faults, each way's highest rate, imports, backfills, erasures and an emptied node. Starred runs weren't repeated.
+
 ## The first comparison
 
 `1d4964fc`, built with its profile, ran in turn with `1f0389dd`, three times, on one machine. Each had its own generator. Runs without faults lasted 8 to 22 s unless stated.
