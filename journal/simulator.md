@@ -107,3 +107,17 @@ The search instead gave each kind the same time, and took the newest commit for 
 
 Tests of real clusters build the program in another process, so Go didn't know that they depend on its source, and repeated a pass after the coordinator had changed.
 They now list the program's source folders, which Go does watch.
+
+## 100,000 seeds on one commit
+
+Equal time for each kind would have taken 37 core-hours. A build with a profile saved nothing that we could measure. So cheap kinds got more seeds: from 294 of `reshard5` to 17,990 of `left3`, in 21 core-hours.
+**The dear kinds are thinly covered,** and they had two of the three bugs in the product.
+
+| commit | fresh seeds | failed |
+| --- | --- | --- |
+| several, before the engine was frozen | about 10,000 | Three, from two bugs: a taker's values when its giver hadn't stored the event, and a deposed leader's backfill |
+| `b9e6da0d` | about 27,000 | [Lost events, and a false alarm](bugs/another-log-erased-the-evidence.md) |
+| `9f308545`, the last to change the simulated product | 102,967 | One false alarm |
+
+That last one was `demoted3` 610036044. The only running node had been rolled back to a map from before a promotion, and the simulated operator took that for a new demotion.
+It then blamed an active cluster for storing events. It now ignores maps of earlier terms. The 200 seeds around that one pass since, but the search wasn't run again.

@@ -33,7 +33,7 @@ func (op *operator) takeTurns(end time.Duration) {
 		switch now := op.Now(); {
 		case t.Standby == nil && op.chance(0.1) && now < end: // a paused node may propose it much later
 			change(control.CoverageChange{Term: term, Demote: true})
-		case t.Stopped() && promoteAt == never:
+		case t.Stopped() && t.Term == term && promoteAt == never: // the only node that runs may have a map from before a promotion
 			promoteAt = now + op.upTo(3*time.Second)
 			l.stops = append(l.stops, stop{now, promoteAt})
 		case now >= promoteAt:
