@@ -205,3 +205,15 @@ The old build aged one cluster, which therefore has no tombstones, and each aged
 
 **What wasn't timed.** Building and aging took 468 s, so time ran out before the new build's third round. It therefore has no runs on the starved host, and the old build's third round compares with nothing.
 Its `aged+1000` was cut off by that limit, while the host was still starved; the one second that it printed had a p99 of 46. TLS, gRPC, `go+1000+kill` and `aged+away` didn't run.
+
+## A seventh core doesn't mend the aged kill
+
+**Wrong guess:** that two survivors lack cores for 1,000 callers on aged state, since the loop and two front threads leave the workers only one of their own.
+`28229be3` ran `aged-tenth+1000+kill` for 24 s, with six and seven cores a node in turn. All answers were `ok`, and none was wrong.
+
+| cores | p50 | p99 | worst second | floor | steal |
+| --- | --- | --- | --- | --- | --- |
+| 6 | 0.99, 0.95, 0.95 | 17, 17, 20 | 35, 34, 40 | 1.23, 1.16, 1.12 | 0.03, 0.03, 0.04 |
+| 7 | 1.07, 1.01, 1.33 | 30, 15, 14 | 246, 34, 24 | 1.22, 1.14, 1.18 | 0.02, 0.01, 0.15 |
+
+So it takes only a tenth of the history. Young nodes, which have free memory, had a worst second of 3.2. The next suspect is how often a node of 2 GiB collects garbage, with no third replica to hide that.
