@@ -10,8 +10,12 @@ import "fmt"
 // A Cluster is a cluster version.
 type Cluster uint16
 
-// First is the version that a cluster of an earlier release takes when it first starts on 0.4.
-const First Cluster = 1
+const (
+	// First is the version of release 0.4, which the clusters of earlier releases take too.
+	First Cluster = 1
+	// Second is the version of release 0.5.
+	Second Cluster = 2
+)
 
 // Formats are what a node writes while a cluster version is active.
 type Formats struct {
@@ -33,10 +37,31 @@ type Formats struct {
 // spoken has the one or two cluster versions that this build speaks, the older first.
 var spoken = []Formats{
 	{
-		Cluster: 1,
+		Cluster: First,
 		Release: "0.4",
 
 		Link: 8,
+
+		WAL: 2,
+
+		ShardLog: 4,
+
+		LastEntry: 13,
+
+		ShardState: 6,
+		LostRecord: 1,
+		Homes:      1,
+
+		Run:         4,
+		RunManifest: 6,
+
+		IDFile: 1,
+	},
+	{
+		Cluster: Second,
+		Release: "0.5",
+
+		Link: 9,
 
 		WAL: 2,
 

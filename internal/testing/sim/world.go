@@ -15,6 +15,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/platform/host/simhost"
 )
 
@@ -56,6 +57,8 @@ type Options struct {
 	Demotions bool
 	// Relays sends most calls through a node, with hedges.
 	Relays bool
+	// Active, unless zero, is the cluster version that the run begins with, in place of the newest.
+	Active version.Cluster
 	// Nodes and Shards, unless zero, fix the cluster's size.
 	Nodes, Shards int
 	// Memory and Unlogged, unless zero, fix each node's memory and its bound on unlogged rows.
@@ -160,6 +163,7 @@ func newWorld(options Options, defs *feature.Set) *world {
 	if err != nil {
 		panic(err)
 	}
+	layout.Active = cmp.Or(options.Active, version.Newest().Cluster)
 	w.layout, w.network = layout, newNetwork(w)
 	for _, n := range nodes {
 		w.machines = append(w.machines, newMachine(w, n.ID))
