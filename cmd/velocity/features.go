@@ -205,7 +205,8 @@ func (c *featuresApplyCommand) awaitRollout(ctx context.Context, m *cluster.Map,
 			return nil, err
 		}
 	}
-	return nil, errors.New("another feature file was applied before this one's backfill had ended")
+	return nil, errors.New("another feature file was applied before this one's backfill had ended, " +
+		"or the node has other rules for a time zone than this command")
 }
 
 func printRollout(r admin.Rollout) {

@@ -8,9 +8,9 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"time"
-	_ "time/tzdata" // --timezone must work in an image without system files
 
 	"example.com/velocity/internal/coordinator/pool"
+	"example.com/velocity/internal/model/zones"
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/history/importer"
@@ -161,7 +161,7 @@ func (f *readingFlags) reading() (r importer.Reading, err error) {
 	r.Scale, r.AsNumber, r.AsText, r.OneHeader = f.Scale, f.AsNumber, f.AsText, f.OneHeader
 	r.Times = spelling.Times{DateOrder: f.DateOrder, Unit: f.TimeUnit}
 	if f.Timezone != "" {
-		if r.Times.Zone, err = time.LoadLocation(f.Timezone); err != nil {
+		if r.Times.Zone, err = zones.Load(f.Timezone); err != nil {
 			return r, fmt.Errorf("--timezone: %w", err)
 		}
 	}

@@ -2,9 +2,13 @@ package feature
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"sort"
 	"sync/atomic"
 	"time"
+
+	"example.com/velocity/internal/model/zones"
 )
 
 // A Period is a unit of the calendar.
@@ -34,18 +38,30 @@ func (o Offset) ahead() int64 { return o[1] * Second }
 // quarter divides every offset that is in use.
 const quarter = 15 * Minute
 
+// pastAnyPeriod is longer than a month in any zone.
+const pastAnyPeriod = 33 * Day
+
 // A Calendar has its zone's rules between these years. They are fixed, so that a file always gives the same definitions.
 const firstYear, lastYear = 2024, 2075
 
 // UseCalendar gives the feature a calendar's window. Its Window is then the longest period, and its Bucket divides every period.
 func (f *Feature) UseCalendar(period Period, zone *time.Location) error {
-	f.Calendar, f.Bucket = &Calendar{Period: period, Zone: zone.String()}, Day
+	return f.useCalendarFrom(period, time.Date(firstYear, 1, 1, 0, 0, 0, 0, zone))
+}
+
+// useCalendarFrom takes the zone from the time.
+func (f *Feature) useCalendarFrom(period Period, from time.Time) error {
+	f.Calendar, f.Bucket = &Calendar{Period: period, Zone: from.Location().String()}, Day
 	least, most := Day, -Day
-	for at := time.Date(firstYear, 1, 1, 0, 0, 0, 0, zone); !at.IsZero() && at.Year() <= lastYear; at = nextChange(at) {
+	for at := from; !at.IsZero() && at.Year() <= lastYear; at = nextChange(at) {
 		_, seconds := at.Zone()
 		o := Offset{at.Unix(), int64(seconds)}
 		f.Calendar.Offsets = append(f.Calendar.Offsets, o)
-		f.Bucket, least, most = commonDivisor(commonDivisor(f.Bucket, o.ahead()), o.from()), min(least, o.ahead()), max(most, o.ahead())
+		f.Bucket, least, most = commonDivisor(f.Bucket, o.ahead()), min(least, o.ahead()), max(most, o.ahead())
+		// Some zones used to change their clocks at 00:01, when no period starts.
+		if o.from()%quarter == 0 || f.Calendar.findStart(o.from()) == o.from() {
+			f.Bucket = commonDivisor(f.Bucket, o.from())
+		}
 	}
 	f.Window = usualLengths[period] + most - least
 	if f.Bucket%quarter != 0 {
@@ -53,6 +69,44 @@ func (f *Feature) UseCalendar(period Period, zone *time.Location) error {
 	}
 	return nil
 }
+
+// WithCalendarsFrom returns the same version of the definitions, with calendars that are right for reads from some time on.
+// A cluster reads only as of recent times, and so doesn't store the rules of earlier years.
+func (s *Set) WithCalendarsFrom(asOf int64) (*Set, error) {
+	year, month, day := time.UnixMilli(asOf - pastAnyPeriod).UTC().Date()
+	if year >= firstYear {
+		return s, nil
+	}
+	next := s.clone()
+	for _, f := range next.everyFeature() {
+		if f.Calendar == nil {
+			continue
+		}
+		zone, err := zones.Load(f.Calendar.Zone)
+		if err == nil {
+			err = f.useCalendarFrom(f.Calendar.Period, time.Date(year, month, day, 0, 0, 0, 0, zone))
+		}
+		if err != nil {
+			return nil, fmt.Errorf("feature %s: timezone %s since %d: %w", f.Name, f.Calendar.Zone, year, err)
+		}
+	}
+	return next.clone(), nil
+}
+
+// differsFrom returns the first time at which two calendars of one zone have different offsets. Either may be nil.
+func (c *Calendar) differsFrom(other *Calendar) (at int64, differs bool) {
+	if c == nil || other == nil {
+		return 0, false
+	}
+	for _, o := range slices.Concat(c.Offsets, other.Offsets) {
+		if from := o.from(); c.aheadAt(from) != other.aheadAt(from) && (!differs || from < at) {
+			at, differs = from, true
+		}
+	}
+	return at, differs
+}
+
+func (c *Calendar) aheadAt(at int64) int64 { return c.Offsets[c.placeOf(at)].ahead() }
 
 // nextChange returns when a zone's offset next changes, or the zero time.
 func nextChange(at time.Time) time.Time {
@@ -86,7 +140,7 @@ func (c *Calendar) Start(asOf int64) int64 {
 }
 
 func (c *Calendar) findStart(asOf int64) int64 {
-	local := time.UnixMilli(asOf + c.Offsets[c.placeOf(asOf)].ahead()).UTC()
+	local := time.UnixMilli(asOf + c.aheadAt(asOf)).UTC()
 	midnight := local.UnixMilli() / Day * Day
 	switch c.Period {
 	case "week":
@@ -114,5 +168,5 @@ func (c *Calendar) placeOf(at int64) int {
 // startFrom returns the first start of a period at or after a time.
 func (c *Calendar) startFrom(at int64) int64 {
 	first := at / quarter * quarter
-	return first + quarter*int64(sort.Search(int(33*Day/quarter), func(i int) bool { return c.findStart(first+int64(i)*quarter) >= at }))
+	return first + quarter*int64(sort.Search(int(pastAnyPeriod/quarter), func(i int) bool { return c.findStart(first+int64(i)*quarter) >= at }))
 }

@@ -2,18 +2,19 @@ package feature_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
-	_ "time/tzdata"
 
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/zones"
 	"example.com/velocity/internal/testing/must"
 )
 
 // Havana and Santiago change their clocks at midnight, and Lord Howe by half an hour.
 func TestACalendarsWindowStartsWhenTheLocalPeriodDoes(t *testing.T) {
 	for _, name := range []string{"UTC", "Europe/London", "America/Havana", "America/Santiago", "Asia/Kathmandu", "Australia/Lord_Howe", "Pacific/Kiritimati", "Africa/Casablanca"} {
-		zone := must.Get(time.LoadLocation(name))
+		zone := must.Get(zones.Load(name))
 		for period, numberOf := range map[string]func(time.Time) int{
 			"day": time.Time.Day, "week": func(t time.Time) int { _, week := t.ISOWeek(); return week }, "month": func(t time.Time) int { return int(t.Month()) },
 		} {
@@ -42,5 +43,37 @@ func TestACalendarsWindowWaitsForAWholePeriod(t *testing.T) {
 		if f := defs.Feature("f"); f.WholeAt() != want || f.Whole(want-1) || !f.Whole(want) || defs.Percent(f, want-1) > 99 {
 			t.Errorf("with a log from %d, it is whole at %d", logFrom-now, f.WholeAt()-now)
 		}
+	}
+}
+
+// St John's changed its clocks at 00:01, Apia skipped a day, and Singapore and Moscow changed their standard times.
+func TestACalendarCanReachBackBeforeItsStoredYears(t *testing.T) {
+	for name, year := range map[string]int{"America/St_Johns": 1988, "Pacific/Apia": 2011, "Asia/Singapore": 1981, "Europe/Moscow": 2014, "America/Sao_Paulo": 2017} {
+		zone := must.Get(zones.Load(name))
+		from := time.Date(year, 1, 1, 0, 0, 0, 0, zone)
+		defs := file(t, fields, "name: f, events: auth, by: card, window: day, timezone: "+name)
+		f, start := must.Get(defs.WithCalendarsFrom(from.UnixMilli())).Feature("f"), from
+		for at := from; at.Year() < year+2; at = at.Add(15 * time.Minute) {
+			date, current := at.Format(time.DateOnly), start.Format(time.DateOnly)
+			if date > current {
+				start = at
+			}
+			if got := f.WindowStart(at.UnixMilli()); date >= current && (got != start.UnixMilli() || got%f.Bucket != 0) {
+				t.Fatalf("the day of %v starts at %v, in buckets of %d", at, time.UnixMilli(got).In(zone), f.Bucket)
+			}
+		}
+	}
+}
+
+func TestAChangeOfAZonesRulesChangesItsFeatures(t *testing.T) {
+	const today = "name: today, events: auth, by: card, window: day, timezone: America/"
+	stored, wanted := file(t, fields, count, today+"Los_Angeles"), file(t, fields, count, today+"Vancouver")
+	stored.Feature("today").Calendar.Zone = "America/Vancouver" // as its rules were
+	diff := feature.Compare(stored, wanted).Diff()
+	if len(diff) != 1 || !strings.HasSuffix(diff[0].Before, "UTC-08:00 on 2026-11-01)") || !strings.HasSuffix(diff[0].After, "UTC-07:00 on 2026-11-01)") {
+		t.Errorf("the differences are %v", diff)
+	}
+	if next := evolve(t, stored, wanted); !next.Feature("today").AwaitsBackfill() || next.Feature("count").AwaitsBackfill() {
+		t.Error("just that feature must be counted afresh")
 	}
 }

@@ -51,6 +51,8 @@ func (c Comparison) Diff() (diff []Difference) {
 			diff = append(diff, Difference{Add, "feature", f.Name, "", f.Rule()})
 		} else if old.Rule() != f.Rule() {
 			diff = append(diff, Difference{Change, "feature", f.Name, old.Rule(), f.Rule()})
+		} else if at, differs := old.Calendar.differsFrom(f.Calendar); differs {
+			diff = append(diff, Difference{Change, "feature", f.Name, old.ruleWithOffsetAt(at), f.ruleWithOffsetAt(at)})
 		}
 	}
 	for _, f := range c.from.Features {
@@ -155,7 +157,13 @@ func (f *Feature) Rule() string {
 	return f.countingRule() + ", reply_to: " + sortedList(f.ReplyTo)
 }
 
-// countingRule is the same for features that count the same.
+// ruleWithOffsetAt is Rule, with what the zone's rules say of some time.
+func (f *Feature) ruleWithOffsetAt(at int64) string {
+	local := time.UnixMilli(at).In(time.FixedZone("", int(f.Calendar.aheadAt(at)/Second)))
+	return fmt.Sprintf("%s (by zone rules that give UTC%s on %s)", f.Rule(), local.Format("-07:00"), local.Format(time.DateOnly))
+}
+
+// countingRule is the same for features that count the same, given the same rules for their zone.
 func (f *Feature) countingRule() string {
 	rule := fmt.Sprintf("events: %s, by: [%s], window: %s",
 		sortedList(f.Events), strings.Join(f.By, ", "), f.spellWindow())

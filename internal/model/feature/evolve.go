@@ -102,7 +102,11 @@ func (d draft) dropAllBut(wanted *Set) (kept []*Feature) {
 
 // same reports whether two features have one name and count the same.
 func (f *Feature) same(other *Feature) bool {
-	return f.Name == other.Name && f.countingRule() == other.countingRule()
+	if f.Name != other.Name {
+		return false
+	}
+	_, otherOffsets := f.Calendar.differsFrom(other.Calendar)
+	return f.countingRule() == other.countingRule() && !otherOffsets
 }
 
 // everyFeature returns the features, hidden ones too, in the order in which they joined their families.

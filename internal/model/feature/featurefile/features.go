@@ -8,6 +8,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/zones"
 )
 
 const maxFeatures = feature.MaxFamilies * feature.FamilySize
@@ -132,7 +133,7 @@ func readCalendar(f *feature.Feature, m *mapping, period feature.Period) error {
 	if node == nil {
 		return f.UseCalendar(period, time.UTC)
 	}
-	zone, err := time.LoadLocation(node.Value)
+	zone, err := zones.Load(node.Value)
 	if err != nil || node.Value == "" || zone == time.Local {
 		return mistake(node, "timezone %q is not a zone's name, such as Europe/London or UTC", node.Value)
 	} else if err := f.UseCalendar(period, zone); err != nil {

@@ -11,6 +11,7 @@ import (
 	"io"
 	"math"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -39,6 +40,8 @@ type Backtest struct {
 	workers  int
 	rules    *record.Rules
 	step     atomic.Pointer[step]
+
+	firstArrivals []int64 // of the rows that each worker has read
 }
 
 // A step is a part of the work, and how far that has come.
@@ -70,7 +73,7 @@ func (b *Backtest) Run(ctx context.Context, out io.Writer) (report importer.Repo
 		return report, err
 	}
 	hasher := event.NewHasher(nil) // hashes break some ties, and every run must break them alike
-	b.workers, b.rules = min(runtime.GOMAXPROCS(0), mostWorkers), record.NewRules(b.Features, nil, hasher.Marker())
+	b.workers = min(runtime.GOMAXPROCS(0), mostWorkers)
 	var copies, repeats, touches, figures, packs sorter
 	for _, s := range []*sorter{&copies, &repeats, &touches, &figures, &packs} {
 		if err := s.open(b.TempDir, cmp.Or(b.runBytes, min(allRunsBytes/b.workers, mostRunBytes))); err != nil {
@@ -81,6 +84,11 @@ func (b *Backtest) Run(ctx context.Context, out io.Writer) (report importer.Repo
 	if report, err = b.read(ctx, hasher, &copies); err != nil {
 		return report, err
 	}
+	defs, err := b.Features.WithCalendarsFrom(slices.Min(b.firstArrivals))
+	if err != nil {
+		return report, err
+	}
+	b.rules = record.NewRules(defs, nil, hasher.Marker())
 	places := newSpread(copies.lastPlace)
 	err = b.pass(ctx, "2/6 matching ids", &copies, func() stage {
 		return &splitter{rules: b.rules, places: places, repeats: repeats.inlet(), touches: touches.inlet(), heads: figures.inlet()}
@@ -111,11 +119,15 @@ func (b *Backtest) read(ctx context.Context, hasher *event.Hasher, copies *sorte
 		b.begin(fmt.Sprintf("1/6 reading, %d rows", t.Rows), whole).done.Store(int64(share * whole))
 	}
 	var inlets []*inlet
-	for range b.workers {
+	b.firstArrivals = slices.Repeat([]int64{math.MaxInt64}, b.workers)
+	for worker := range b.workers {
 		in := copies.inlet()
 		var body []byte
 		recent := new(recentIDs)
 		inlets, scan.Takers = append(inlets, in), append(scan.Takers, func(row *importer.Scanned) error {
+			if row.Arrived < b.firstArrivals[worker] {
+				b.firstArrivals[worker] = row.Arrived
+			}
 			body = append(row.AppendServed(body[:0]), row.Encoded...)
 			return in.add(recent.scatter(order{event.ReadHash(row.Encoded), row.Arrived, row.Place}), body)
 		})
