@@ -33,6 +33,7 @@ func (s *Set) Backfilled(logFrom, now int64) *Set {
 	if next.draft().dropFamilies((*Family).isReplaced) {
 		next.Fenced = s.Version
 	}
+	next.draft().noteExpiry(logFrom)
 	for i := range next.Additions {
 		if a := &next.Additions[i]; a.At == notYet && a.Derives {
 			a.At = now + derivedSlack

@@ -39,7 +39,8 @@ func TestACalendarsWindowStartsWhenTheLocalPeriodDoes(t *testing.T) {
 
 func TestACalendarsWindowWaitsForAWholePeriod(t *testing.T) {
 	for logFrom, want := range map[int64]int64{now + 1: now + feature.Day, now + feature.Day: now + feature.Day} {
-		defs := evolve(t, file(t, fields, count), file(t, fields, "name: f, events: auth, by: card, window: day")).Backfilled(logFrom, now)
+		old := file(t, fields, "name: other, events: auth, by: ip, window: day")
+		defs := evolve(t, old, file(t, fields, "name: f, events: auth, by: card, window: day")).Backfilled(logFrom, now)
 		if f := defs.Feature("f"); f.WholeAt() != want || f.Whole(want-1) || !f.Whole(want) || defs.Percent(f, want-1) > 99 {
 			t.Errorf("with a log from %d, it is whole at %d", logFrom-now, f.WholeAt()-now)
 		}

@@ -18,7 +18,7 @@ func (h History) WithoutGaps(now int64) *Set {
 func (h History) WithoutGapsOf(closes func(*Feature) bool, now int64) *Set {
 	next, additions := h.clone(), h.additionsByName()
 	closed := &Set{Features: slices.DeleteFunc(slices.Clone(next.Features), func(f *Feature) bool { return !closes(f) })}
-	next.FieldsByType = nil
+	next.FieldsByType, next.Expired = nil, h.expiredOutside(closed, now)
 	fields, types := additions[:len(h.Fields)], additions[len(h.Fields):]
 	missing := slices.Clone(types) // an event that is missing lacks every field
 	for t := range types {

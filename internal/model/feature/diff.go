@@ -111,7 +111,7 @@ func (c Comparison) Caveats(now int64) (caveats []string) {
 				"unavailable until its window starts there.", f.Name, time.UnixMilli(c.to.History().declaredAt(f)).UTC().Format(time.RFC3339)))
 		case f.Window+f.Bucket > kept:
 			caveats = append(caveats, fmt.Sprintf("%s looks back further than the %s for which the log is sure to be whole. If events have expired, it will be "+
-				"unavailable until the log covers its window.", f.Name, FormatDuration(kept)))
+				"unavailable until the log covers its window and its id memory.", f.Name, FormatDuration(kept)))
 		}
 	}
 	if before, after := c.from.Retention(), c.to.Retention(); after != before {

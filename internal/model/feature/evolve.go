@@ -38,6 +38,7 @@ func (s *Set) Evolve(wanted *Set) (*Set, error) {
 	next.draft().regroup()
 	// This comes last, so that a slot never means two families in versions that are in use together.
 	next.draft().dropFamilies(func(f *Family) bool { return !f.Replaced && !next.draft().needs(f) })
+	next.draft().noteLongerIDMemory(s)
 	return next.clone(), nil
 }
 

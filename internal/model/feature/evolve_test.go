@@ -119,7 +119,7 @@ func TestWhenABackfilledFeatureIsWhole(t *testing.T) {
 		"the log is whole":          {fields, "name: f, events: [auth], by: [card, ip], window: 30d", 0, 0},
 		"the log covers the window": {fields, "name: f, events: [auth], by: [ip], window: 1h", now - feature.Day, 0},
 		"the log has expired": {
-			fields, "name: f, events: [auth], by: [ip], window: 30d", now - feature.Day, 29 * feature.Day,
+			fields, "name: f, events: [auth], by: [ip], window: 30d", now - feature.Day, (29 + 30) * feature.Day, // window and id memory
 		},
 		"another field is new": {fields + ", shop: key", "name: f, events: [auth], by: [ip], window: 1h", 0, 0},
 		"its field is new": {

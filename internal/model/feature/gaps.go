@@ -12,6 +12,8 @@ type Gaps struct {
 	Types  Times `json:"types,omitempty"`
 	// FieldsByType are the gaps of fields that remain for some event types, after they were closed for others.
 	FieldsByType TimesByType `json:"fields_by_type,omitempty"`
+	// Expired has, for event types, a time before which copies may have expired. They matter for an id memory longer.
+	Expired Times `json:"expired,omitempty"`
 	// Respelled is as in a Set. It is a gap only for some keys.
 	Respelled int64 `json:"respelled,omitempty"`
 }
@@ -47,7 +49,7 @@ func (t *TimesByType) Raise(eventType, field string, at int64) {
 
 // Empty reports whether nothing is lacking.
 func (g *Gaps) Empty() bool {
-	return len(g.Fields)+len(g.Types)+len(g.FieldsByType) == 0 && g.Respelled == 0
+	return len(g.Fields)+len(g.Types)+len(g.FieldsByType)+len(g.Expired) == 0 && g.Respelled == 0
 }
 
 // End returns the time from which nothing is lacking.
@@ -68,6 +70,9 @@ func (g *Gaps) Add(more Gaps) {
 	}
 	for name, at := range more.Types {
 		g.Types.Raise(name, at)
+	}
+	for name, at := range more.Expired {
+		g.Expired.Raise(name, at)
 	}
 	for eventType, times := range more.FieldsByType {
 		for field, at := range times {

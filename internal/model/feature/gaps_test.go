@@ -46,7 +46,8 @@ func TestGapsPassFromOneClusterToTheNext(t *testing.T) {
 	filling := evolve(t, file(t, fields, spend), wanted)
 	source, declared := filling.Backfilled(now-feature.Day, now), now+2*feature.Minute
 	want := feature.Gaps{Fields: feature.Times{"net": declared}, Types: feature.Times{"auth": now - 25*feature.Hour, "refund": declared}}
-	for _, defs := range []*feature.Set{filling, source} {
+	for defs, authsKept := range map[*feature.Set]int64{filling: wanted.Retention(), source: feature.Day + wanted.Feature("spend").IDMemory} {
+		want.Expired = feature.Times{"auth": now - authsKept, "refund": now - wanted.Retention()}
 		if got := defs.History().Gaps(now, true); !reflect.DeepEqual(got, want) {
 			t.Errorf("version %d lacks %v, not %v", defs.Version, got, want)
 		}

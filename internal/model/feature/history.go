@@ -10,7 +10,7 @@ func (s *Set) History() History { return History{s} }
 
 // Gaps returns what a log under these definitions lacks now. expired says that it has let some events go.
 func (h History) Gaps(now int64, expired bool) (gaps Gaps) {
-	gaps.Add(Gaps{FieldsByType: h.FieldsByType, Respelled: h.EndRespelling(now).Respelled})
+	gaps.Add(Gaps{FieldsByType: h.FieldsByType, Expired: h.Expired, Respelled: h.EndRespelling(now).Respelled})
 	for i, a := range h.additionsByName() {
 		at := min(a.At, now+derivedSlack)
 		if i < len(h.Fields) {
@@ -21,6 +21,7 @@ func (h History) Gaps(now int64, expired bool) (gaps Gaps) {
 			at = now + derivedSlack
 		} else if expired {
 			at = max(at, h.loggedFrom(uint8(a.FirstType), now))
+			gaps.Expired.Raise(h.Types[a.FirstType], now-h.Retention())
 		}
 		gaps.Types.Raise(h.Types[a.FirstType], at)
 	}
@@ -36,7 +37,12 @@ func (h History) SettledGaps(now int64) Gaps {
 			a.At = 0
 		}
 	}
-	return settled.History().Gaps(now, false)
+	settled.Expired = nil
+	gaps := settled.History().Gaps(now, false)
+	for name, end := range gaps.Types { // only what never reached the log
+		gaps.Expired.Raise(name, min(h.Expired[name], end))
+	}
+	return gaps
 }
 
 // loggedFrom returns a time from which the log has every event of a type: at least what the type's features have.
@@ -63,6 +69,7 @@ func (h History) WithGaps(gaps Gaps, now int64) *Set {
 	}
 	next.Additions, next.Respelled = compact(additions), max(h.Respelled, gaps.Respelled)
 	for _, name := range h.Types {
+		next.Expired.Raise(name, gaps.Expired[name])
 		for _, field := range h.Fields {
 			next.FieldsByType.Raise(name, field.Name, gaps.FieldsByType[name][field.Name])
 		}
@@ -78,7 +85,7 @@ func (h History) WithGaps(gaps Gaps, now int64) *Set {
 // ReachesInto reports whether the window of some feature that has been backfilled reaches into one of the gaps.
 func (h History) ReachesInto(gaps Gaps, now int64) bool {
 	bare := *h.Set
-	bare.Additions, bare.FieldsByType = nil, nil
+	bare.Additions, bare.FieldsByType, bare.Expired = nil, nil, nil
 	only := bare.History().WithGaps(gaps, now)
 	return slices.ContainsFunc(only.Features, func(f *Feature) bool {
 		return !f.AwaitsBackfill() && only.History().declaredAt(f) > f.WindowStart(now)
@@ -119,10 +126,11 @@ func (h History) WithoutEventsBefore(end, now int64) *Set {
 	return h.WithGaps(gaps, now)
 }
 
-// declaredAt returns the time from which events have all the fields and types that a feature reads.
+// declaredAt returns the time from which events have all the fields and types that a feature reads, and their earliest copies.
 func (h History) declaredAt(f *Feature) (at int64) {
+	at = h.hidesUntil(f)
 	if f.Resets != nil {
-		at = h.declaredAt(f.Resets)
+		at = max(at, h.declaredAt(f.Resets))
 	}
 	fields, types := uint64(f.Needs), f.types
 	for _, a := range slices.Backward(h.Additions) {

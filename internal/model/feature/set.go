@@ -26,6 +26,10 @@ type Set struct {
 	Additions []Addition `json:"additions,omitempty"`
 	// FieldsByType has the gaps that Additions can't hold, as in Gaps.
 	FieldsByType TimesByType `json:"fields_by_type,omitempty"`
+	// Expired is as in Gaps.
+	Expired Times `json:"expired,omitempty"`
+	// FormerIDMemory is the longest for which the logs were kept, while a longer one is being backfilled.
+	FormerIDMemory int64 `json:"former_id_memory_ms,omitempty"`
 	Restores
 	// Backfilling says that shards have yet to stop taking events under earlier versions,
 	// and to replay their logs for new families.

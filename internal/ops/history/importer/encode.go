@@ -79,7 +79,7 @@ func (e *rowEncoder) encodeBatch(ctx context.Context, j *job, path string, rows 
 			j.problems = append(j.problems, e.problem(path, table, row, rejected, err))
 		case e.request.Time < oldest:
 			j.totals.Expired++
-			j.gaps.Types.Raise(parsed.Type, e.request.Time+e.defs.IDMemory+1) // it would have hidden later copies
+			j.gaps.AddExpired(e.defs, parsed.Type, e.request.Time)
 		default:
 			j.totals.Loaded++
 			chunk.Add(e.request.Encoded)

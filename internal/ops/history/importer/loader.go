@@ -51,7 +51,7 @@ func (l *Loader) Load(ctx context.Context, events []*intake.Event) ([]Result, er
 			results[i].Mistake = err
 		case request.Time < oldest:
 			results[i].Expired = true
-			gaps.Types.Raise(e.Type, request.Time+defs.IDMemory+1) // it would have hidden later copies
+			gaps.AddExpired(defs, e.Type, request.Time)
 		default:
 			results[i].Incomplete = len(request.Warnings) > 0
 			if chunks[len(chunks)-1].Size() > transfer.MaxChunk/2 {
@@ -65,16 +65,17 @@ func (l *Loader) Load(ctx context.Context, events []*intake.Event) ([]Result, er
 			err = l.sender.Import(ctx, chunk)
 		}
 	}
-	return results, cmp.Or(err, l.noteExpired(ctx, gaps, view, oldest+defs.IDMemory))
+	return results, cmp.Or(err, l.noteExpired(ctx, gaps, view, oldest))
 }
 
 // noteExpired widens a gap that the cluster doesn't know to the latest end that any expired event could give it.
 // Otherwise each further load of a long history would change the map.
-func (l *Loader) noteExpired(ctx context.Context, gaps feature.Gaps, view current.View, latestEnd int64) error {
+func (l *Loader) noteExpired(ctx context.Context, gaps feature.Gaps, view current.View, oldest int64) error {
 	var note control.Note
-	for eventType, end := range gaps.Types {
-		if end > view.Map.Features.History().Gaps(view.Clock.Millis(), false).Types[eventType] {
-			note.Types.Raise(eventType, latestEnd)
+	for eventType, end := range gaps.Expired {
+		known := view.Map.Features.History().Gaps(view.Clock.Millis(), false)
+		if end > known.Expired[eventType] || gaps.Types[eventType] > known.Types[eventType] {
+			note.AddExpired(view.Map.Features, eventType, oldest-1)
 		}
 	}
 	if note.Empty() {

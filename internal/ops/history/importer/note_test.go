@@ -39,7 +39,7 @@ features:
 			t.Fatal(err)
 		}
 		now, same, longer := time.Now().UnixMilli(), restored.Map.Features.Feature("same"), restored.Map.Features.Feature("longer")
-		if !same.Whole(now) || longer.Whole(now) == expired || !longer.Whole(now+10*feature.Day) {
+		if !same.Whole(now) || longer.Whole(now) == expired || longer.Whole(now+18*feature.Day) == expired || !longer.Whole(now+20*feature.Day) {
 			t.Errorf("with expired %v, the features are %+v and %+v", expired, same, longer)
 		}
 	}

@@ -1,0 +1,57 @@
+package feature
+
+import "cmp"
+
+// A copy that has expired may have been the first of an event whose later copies remain, and those would pass for a new event.
+// So a feature is whole only once its window starts its own id memory after the last such copy. The features that let a copy
+// expire always are, but one with a longer id memory has to wait.
+
+// AddExpired widens the gaps by an event that is left out, because it is too old for some definitions.
+func (g *Gaps) AddExpired(defs *Set, eventType string, time int64) {
+	g.Expired.Raise(eventType, time+1)
+	g.Types.Raise(eventType, time+1+defs.IDMemory) // no feature's is shorter
+}
+
+// hidesUntil returns the time before which a copy that a feature counts may belong to an event that has expired.
+func (h History) hidesUntil(f *Feature) (until int64) {
+	for _, name := range f.Events {
+		if before := h.Expired[name]; before != 0 {
+			until = max(until, before+f.IDMemory)
+		}
+	}
+	return until
+}
+
+// noteLongerIDMemory follows a change of the features.
+func (d draft) noteLongerIDMemory(former *Set) {
+	if memory := former.LongestIDMemory(); d.LongestIDMemory() > memory {
+		d.FormerIDMemory = min(cmp.Or(d.FormerIDMemory, memory), memory)
+	}
+}
+
+// noteExpiry follows a backfill from logs that were whole for the former features from logFrom on. Zero is for all of history.
+func (d draft) noteExpiry(logFrom int64) {
+	if d.FormerIDMemory == 0 {
+		return
+	}
+	for number, a := range d.History().additionsByName()[len(d.Fields):] {
+		if a.At != notYet { // or the type is new, and none of its events was ever logged
+			d.Expired.Raise(d.Types[number], logFrom-d.FormerIDMemory)
+		}
+	}
+	d.FormerIDMemory = 0
+}
+
+// expiredOutside returns what remains of Expired once some features are taken for whole.
+func (h History) expiredOutside(closed *Set, now int64) (left Times) {
+	for number, name := range h.Types {
+		before := h.Expired[name]
+		for f := range closed.Parts() {
+			if f.Takes(uint8(number)) {
+				before = min(before, f.WindowStart(now)-f.IDMemory)
+			}
+		}
+		left.Raise(name, before)
+	}
+	return left
+}

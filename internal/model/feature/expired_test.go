@@ -1,0 +1,35 @@
+package feature_test
+
+import (
+	"testing"
+
+	"example.com/velocity/internal/model/feature"
+)
+
+// A payment of 15 days ago has expired, and its replay of 9 days ago would count in the longer window.
+func TestALongerFeatureWaitsUntilNoExpiredCopyCanHideOneInItsWindow(t *testing.T) {
+	const (
+		week    = "name: week, events: [auth], by: [card], window: 7d"
+		longer  = "name: longer, events: [auth], by: [card], window: 10d"
+		shorter = "name: shorter, events: [auth], by: [card], window: 6d"
+		twin    = "name: twin, events: [auth], by: [ip], window: 10d"
+	)
+	old, wanted := file(t, fields, week), file(t, fields, week, longer, shorter)
+	var leftOut feature.Gaps
+	leftOut.AddExpired(old, "auth", now-old.Retention()-1)
+	for how, defs := range map[string]*feature.Set{
+		"in the log":   evolve(t, old, wanted).Backfilled(now-old.Reach(), now),
+		"in an import": evolve(t, old.History().WithGaps(leftOut, now), wanted).Backfilled(0, now),
+		"in an export": wanted.History().WithGaps(old.History().Gaps(now, true), now),
+	} {
+		defs = evolve(t, defs, file(t, fields, week, longer, shorter, twin)).Backfilled(0, now)
+		for _, f := range defs.Features {
+			if waits := f.Window > 7*feature.Day; f.Whole(now) == waits || f.Whole(now+5*feature.Day) == waits || !f.Whole(now+7*feature.Day) {
+				t.Errorf("after an expiry %s, %s is whole from hour %d", how, f.Name, (f.WholeFrom-now)/feature.Hour)
+			}
+		}
+		if closed := defs.History().WithoutGaps(now).History().WithGaps(feature.Gaps{}, now); !closed.Feature("longer").Whole(now) {
+			t.Errorf("after an expiry %s, the gap can't be closed", how)
+		}
+	}
+}
