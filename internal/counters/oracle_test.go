@@ -234,10 +234,14 @@ func (o *oracle) expect(f *feature.Feature, of auth, scored bool, asOf int64) (x
 	winners, outside, mayBeUnsure := o.winners(f, of, scored, start)
 	if f.ResetOn != nil {
 		resets, _, mayBeUnsure = o.winners(f.Resets, of, scored, start)
+		all := eventsOf(f.Resets, o.memory(f), only(o.onKey(f.Family, of), func(c *sent) bool { return o.counts(f.Resets, c.auth) }))
+		if own := eventOf(all, o.memory(f), of); scored && own != nil && own[0].time < start && !o.erasures.cover(of, f.By...) {
+			resets = append(resets, own[0].auth) // only the scored event can be as old
+		}
 	}
 	afterResets := func(events []auth) figure {
 		return figureOf(f, slices.DeleteFunc(events, func(a auth) bool {
-			return slices.ContainsFunc(resets, func(reset auth) bool { return reset.time >= start && reset.time >= a.time })
+			return slices.ContainsFunc(resets, func(reset auth) bool { return reset.time >= a.time })
 		}))
 	}
 	x.figure, x.outside, x.mayBeUnsure = afterResets(slices.Clone(winners)), outside, mayBeUnsure
@@ -279,7 +283,7 @@ func (o *oracle) winners(f *feature.Feature, of auth, scored bool, start int64) 
 		winners = append(winners, of)
 	}
 	// It takes three displaced copies to leave a bucket unsure, or two and an excluded one.
-	return winners, outside, f.Kind.IsExtreme() && (unsettled && losers >= 3 || excludes && losers >= 2)
+	return winners, outside, f.Kind.IsExtreme() && unsettled && (losers >= 3 || excludes && losers >= 2)
 }
 
 func (o *oracle) awaitsRecompute(id int) bool {

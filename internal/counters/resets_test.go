@@ -47,3 +47,13 @@ func TestAResetThatIsMovedEarlierUncoversTheOneBeforeItOnAColdKey(t *testing.T) 
 	s.restart()
 	s.want(s.record(auth{id: 3, device: 1, time: start - 2*feature.Hour, declined: true}), 0, 2, 7)
 }
+
+func TestAResetFromBeforeTheWindowClearsItselfAndNoOther(t *testing.T) {
+	s := newStory(t, resetByDeclines)
+	s.record(auth{id: 1, device: 1, time: start - feature.Hour, amount: 7})
+	reset := auth{id: 2, device: 1, time: start - 8*feature.Day, amount: 100, declined: true}
+	s.want(s.record(reset), 0, 2, 7)
+	s.want(s.record(reset), 0, 2, 7)
+	s.want(s.record(auth{id: 2, device: 1, time: reset.time, amount: 100}), 0, 2, 7)
+	s.want(s.record(auth{id: 3, device: 1, time: reset.time - 1, amount: 20}), 0, 2, 27)
+}

@@ -43,7 +43,7 @@ func (f *Fold) recountUnsure(through uint64) error {
 	r, after := recount{lane: f.own(), contests: map[event.Hash][]*contest{}}, through
 	for _, key := range f.displacedKeys() {
 		for _, b := range f.restated[key] {
-			if b.Unsure() {
+			if b.Unsure() || b.of.ExcludeCurrent && b.NearlyUnsure() { // a reply may leave that one out
 				b.Clear()
 				b.recounted = true
 				r.contests[key] = append(r.contests[key], &contest{bucket: b, key: key})

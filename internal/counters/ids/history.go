@@ -166,11 +166,11 @@ func (v *Verdict) describe(list chains, a *arrival, asOf int64) {
 	if c := list.near(anyCopy, a); c != nil && (c.shared || c.sender != a.sender) {
 		v.Duplicate |= 1 << family.Slot
 	}
-	wanted := a.Shape.Excluding | a.Shape.Resettable
+	wanted := a.Shape.Excluding | a.Shape.Resettable | a.Shape.Resettable<<1 // the last are their resets
 	for m := a.Features; m != 0; m &= m - 1 {
 		bit := uint8(bits.TrailingZeros8(m))
 		f, c := family.Features[bit], list.near(bit, a)
-		if c == nil || c.first.time < f.WindowStart(asOf) && f.Clears == nil { // a reset from before the window stays out
+		if c == nil || c.first.time < f.WindowStart(asOf) && f.Clears == nil { // a reset from before the window clears no other event
 			v.Unseen[family.Slot] |= 1 << bit
 			if c != nil && (c.first.time != a.Time || c.operand != a.operand(bit)) {
 				wanted |= 1 << bit

@@ -1,6 +1,7 @@
 package inline
 
 import (
+	"cmp"
 	"math/bits"
 
 	"example.com/velocity/internal/counters/ids"
@@ -69,6 +70,21 @@ func (rs *residents) clear(values *record.Values, t *touch, verdict *ids.Verdict
 		step := rs.held(t.Shape.Members[f.Bit].StepKey(t.Key, reset))
 		rs.editor.ReadAfter(values, rs.held(t.Key), step, t.Shape, f.Bit, reset, &own)
 	}
+}
+
+// clearedByItself returns those of some features in which a scored event is also a reset, and is dated no later than that.
+func (t *touch) clearedByItself(verdict *ids.Verdict, features uint8) (cleared uint8) {
+	for m := features & t.Shape.Resettable; m != 0; m &= m - 1 {
+		bit := uint8(bits.TrailingZeros8(m))
+		counted, reset := cmp.Or(t.countedCopy(verdict, bit), &t.Change), t.countedCopy(verdict, bit+1)
+		if reset == nil && t.Features>>(bit+1)&1 != 0 {
+			reset = &t.Change
+		}
+		if reset != nil && reset.Time >= counted.Time {
+			cleared |= 1 << bit
+		}
+	}
+	return cleared
 }
 
 // countedCopy returns the copy by which the records have a scored event in a feature, or nil.

@@ -24,6 +24,7 @@ func (t *touch) unseenIn(verdict *ids.Verdict) uint8 {
 
 // includeUnseen adds the scored event to the values that lack it. Each takes the earliest copy that its feature counts.
 func (rs *residents) includeUnseen(values *record.Values, t *touch, verdict *ids.Verdict, current []byte, unseen uint8) {
+	unseen &^= t.clearedByItself(verdict, unseen)
 	for i := 0; verdict != nil && t.stored && i < len(verdict.Counted); i++ {
 		if c := &verdict.Counted[i]; c.Key == t.Key && c.Features&unseen != 0 {
 			rs.readWith(values, t, current, c, c.Features)

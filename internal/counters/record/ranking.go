@@ -37,6 +37,9 @@ func (s *series) newRanking(bucket uint32) Ranking {
 // Unsure reports that all the ranked values have been taken back, so that only the log can tell the bucket's extreme.
 func (r *Ranking) Unsure() bool { return r.count == 0 && r.more }
 
+// NearlyUnsure reports that the bucket would be Unsure without one more value.
+func (r *Ranking) NearlyUnsure() bool { return r.count == 1 && r.more }
+
 func (r *Ranking) vacant() bool { return r.count == 0 && !r.more }
 
 // stored is how many of the scores mean something.

@@ -108,7 +108,10 @@ func (r *request) resetBounds(start int64, cutoff time.Duration) (earliest, late
 		if a.keys[deviceField] != r.keys[deviceField] || !a.isMiddling() {
 			continue
 		}
-		own := a == r.attempt && r.declined
+		own, start := a == r.attempt && r.declined, start
+		if a == r.attempt { // it clears itself, however late it is
+			start = 0
+		}
 		if a.earliest >= start && (own || a.declineAcknowledgedAt < cutoff) {
 			earliest = max(earliest, a.earliest)
 		}

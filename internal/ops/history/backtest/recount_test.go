@@ -79,7 +79,7 @@ func counted(f *feature.Feature, rows []sent) (copies []sent) {
 			isOwn := id == own.id && rest[0].time-f.IDMemory <= own.time && own.time <= rest[n-1].time+f.IDMemory
 			switch {
 			case isOwn && f.ExcludeCurrent:
-			case rest[0].time >= f.WindowStart(own.arrived), isOwn && own.countsIn(f) && f.Clears == nil:
+			case rest[0].time >= f.WindowStart(own.arrived), isOwn && (own.countsIn(f) || f.Clears != nil):
 				copies = append(copies, rest[0])
 			}
 		}
