@@ -256,7 +256,7 @@ components:
 
     EventReply:
       type: object
-      required: [id, outcome, duplicate, time, as_of, features]
+      required: [id, outcome, duplicate, as_of, features]
       properties:
         id: { type: string }
         outcome:
@@ -267,7 +267,7 @@ components:
             unknown: in the end it counts on all its keys or on none; send it again with the same id.
             refused: this request stored nothing anywhere.
         duplicate: { type: boolean, description: Some key had the id already. }
-        time: { type: string, format: date-time }
+        time: { type: string, format: date-time, description: "As it was sent or stamped. Left out if the event had none, and wasn't stored because of clock_skew." }
         as_of: { type: string, format: date-time }
         features: { $ref: "#/components/schemas/Features" }
         warnings: { $ref: "#/components/schemas/Warnings" }

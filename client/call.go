@@ -26,6 +26,7 @@ type Call struct {
 	Reply Reply
 
 	started time.Time
+	stamped bool // the event has this client's time
 	client  *Client
 	request intake.Request
 	sent    coordinator.Call
@@ -89,6 +90,7 @@ func (c *Client) begin(call *Call) {
 }
 
 func (c *Client) prepareEvent(call *Call, defs *feature.Set, e *Event, now int64) error {
+	call.stamped = e.Time.IsZero()
 	err := call.request.Record(defs, c.cluster.Hasher(), e, now)
 	if err == nil && !c.cluster.MayHash() {
 		call.sent.Plain, err = call.request.AppendPlain(call.sent.Plain[:0], e.ID, e.Type, e.Fields)
@@ -130,6 +132,7 @@ func (call *Call) finish() {
 	*reply = Reply{AsOf: time.UnixMilli(sent.AsOf), Features: slices.Grow(reply.Features[:0], call.request.AnswerCount()), Warnings: call.request.Warnings}
 	if sent.Write {
 		reply.Outcome, reply.Duplicate, reply.Time = sent.Outcome, sent.Duplicate, time.UnixMilli(call.request.Time)
+		call.withholdWrongTime(sent)
 	}
 	for f, v := range call.request.Answers(&sent.Values, sent.AsOf) {
 		reply.Features = append(reply.Features, Feature{})
@@ -138,6 +141,13 @@ func (call *Call) finish() {
 		to.Age = (v.Age + time.Millisecond - 1).Truncate(time.Millisecond) // rounding down would promise too much
 	}
 	call.end()
+}
+
+// withholdWrongTime keeps a caller from sending the event again with the stamp of a clock that may be wrong.
+func (call *Call) withholdWrongTime(sent *coordinator.Call) {
+	if call.Reply.Outcome != Stored && call.stamped && sent.ClockDisputed() {
+		call.Reply.Time = time.Time{}
+	}
 }
 
 func (call *Call) end() {

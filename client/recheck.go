@@ -89,6 +89,7 @@ func (r *recheck) refuse(reason answer.Reason) {
 	*reply = Reply{AsOf: time.UnixMilli(r.sent.AsOf), Features: reply.Features[:0]}
 	if r.event != nil {
 		reply.Outcome, reply.Time = Refused, time.UnixMilli(cmp.Or(r.event.Time, reply.AsOf).UnixMilli())
+		call.withholdWrongTime(&r.sent)
 	}
 	for _, name := range r.features(call.sent.Map.Features) {
 		reply.Features = append(reply.Features, Feature{Name: name, Status: answer.Unavailable, Reason: reason})

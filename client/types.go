@@ -111,7 +111,7 @@ type Feature struct {
 type Reply struct {
 	Outcome   Outcome
 	Duplicate bool      // some key had the id already
-	Time      time.Time // the event's time, as it was sent or stamped
+	Time      time.Time // the event's time, as it was sent or stamped; zero if the stamp met with ClockSkew
 	AsOf      time.Time // the moment from which windows were measured
 	Features  []Feature // in the order of the feature file
 	Warnings  []Warning

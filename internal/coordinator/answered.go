@@ -11,6 +11,16 @@ import (
 // definitions were not outdated, and its caller's clock was within the replicas' tolerance.
 func (c *Call) Unanswered() bool { return c.unresolved > 0 }
 
+// ClockDisputed reports that a call has ended unanswered, since a node found its caller's clock outside the tolerance.
+func (c *Call) ClockDisputed() bool {
+	for i := 0; c.Unanswered() && i < len(c.Map.Features.Features); i++ {
+		if c.Values.At(i).Reason == answer.ClockSkew {
+			return true
+		}
+	}
+	return false
+}
+
 // resolveAsFlagged makes every value unavailable for good, so that no shard is asked or blamed.
 func (c *Call) resolveAsFlagged(reason answer.Reason) {
 	c.FlagAll(reason, 0)

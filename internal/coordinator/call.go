@@ -158,9 +158,10 @@ func (c *Call) divide() {
 func (p *part) noteRefusal(refusal wire.Refusal) { p.refusal = weightier(p.refusal, refusal) }
 
 // weightier returns the later refusal, but for two cases. Overload outranks any other, since it ends the call at once.
-// A replica that doesn't serve knows less of the cause than one that sees no majority.
+// A replica that doesn't serve knows less of the cause than one that sees no majority, or a wrong clock.
 func weightier(earlier, later wire.Refusal) wire.Refusal {
-	if later == wire.NotRefused || earlier == wire.Overloaded || earlier == wire.NoMajority && later == wire.NotServing {
+	knowsCause := earlier == wire.NoMajority || earlier == wire.ClockSkew
+	if later == wire.NotRefused || earlier == wire.Overloaded || knowsCause && later == wire.NotServing {
 		return earlier
 	}
 	return later

@@ -66,8 +66,11 @@ type featureStorage struct {
 
 func (r *responder) recordResponse(id []byte, reply *client.Reply) *pb.RecordResponse {
 	r.record = pb.RecordResponse{
-		Id: unsafe.String(unsafe.SliceData(id), len(id)), Outcome: outcomeOf(reply.Outcome), Duplicate: reply.Duplicate, TimeMs: reply.Time.UnixMilli(),
+		Id: unsafe.String(unsafe.SliceData(id), len(id)), Outcome: outcomeOf(reply.Outcome), Duplicate: reply.Duplicate,
 		AsOfMs: reply.AsOf.UnixMilli(), Features: r.featureMessages(reply.Features), Warnings: warningMessages(reply.Warnings),
+	}
+	if !reply.Time.IsZero() {
+		r.record.TimeMs = reply.Time.UnixMilli()
 	}
 	return &r.record
 }

@@ -14,7 +14,9 @@ func appendEventReply(dst []byte, id string, r *client.Reply) []byte {
 	dst = appendString(append(dst, `{"id":`...), id)
 	dst = append(append(dst, `,"outcome":"`...), r.Outcome...)
 	dst = strconv.AppendBool(append(dst, `","duplicate":`...), r.Duplicate)
-	dst = appendTime(append(dst, `,"time":`...), r.Time)
+	if !r.Time.IsZero() {
+		dst = appendTime(append(dst, `,"time":`...), r.Time)
+	}
 	return appendFigures(append(dst, ','), r)
 }
 

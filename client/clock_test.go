@@ -1,0 +1,38 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/velocity/client"
+	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/server/apitest"
+)
+
+func TestARefusalHandsOutNoStampOfAWrongClock(t *testing.T) {
+	given := time.UnixMilli(time.Now().UnixMilli())
+	for _, field := range []string{"card", "undeclared"} {
+		for _, reason := range []client.Reason{client.ClockSkew, client.Overloaded} {
+			cluster := &apitest.Cluster{Answer: func(call *coordinator.Call) {
+				call.Begin(stillHost{})
+				call.Refuse(reason)
+			}}
+			c, e := cluster.Client(), client.Event{ID: "a", Type: "auth", Fields: []client.Field{client.Int(field, 1)}}
+			if reply, _ := c.Record(t.Context(), e); reply.Outcome != client.Refused || reply.Time.IsZero() != (reason == client.ClockSkew) {
+				t.Errorf("with %s, the reply is %+v", reason, reply)
+			}
+			e.Time = given
+			if reply, _ := c.Record(t.Context(), e); !reply.Time.Equal(given) {
+				t.Errorf("with %s, the caller's own time came back as %v", reason, reply.Time)
+			}
+		}
+	}
+}
+
+// A stillHost has what a call needs to begin.
+type stillHost struct{ host.Host }
+
+func (stillHost) Now() time.Duration { return 1 }
+func (stillHost) Wall() int64        { return time.Now().UnixMilli() }
+func (stillHost) Rand() uint64       { return 1 }
