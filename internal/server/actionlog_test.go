@@ -1,8 +1,12 @@
 package server
 
 import (
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"regexp"
+	"strings"
 	"testing"
 
 	"example.com/velocity/client"
@@ -31,6 +35,44 @@ func TestJoinsAndWhoGetsTheSecretAreLogged(t *testing.T) {
 	} {
 		if !regexp.MustCompile(want).Match(log) {
 			t.Errorf("the log lacks %s:\n%s", want, log)
+		}
+	}
+}
+
+// loggedFor returns what a node logs of some requests, each a client's address, a method and a URL.
+func loggedFor(t *testing.T, requests ...string) string {
+	var log strings.Builder
+	s := unstarted(Config{Log: slog.New(slog.NewTextHandler(&log, nil))})
+	routes := http.NewServeMux()
+	for _, pattern := range []string{"POST /v1/admin/erase", "POST /v1/explain", "POST /v1/admin/init", "POST /v1/admin/nodes/{action}", "GET /v1/admin/history/tail"} {
+		routes.Handle(pattern, http.NotFoundHandler())
+	}
+	for _, request := range requests {
+		words := strings.Fields(request)
+		r := httptest.NewRequestWithContext(withConnection(t.Context(), new(connection)), words[1], words[2], nil)
+		r.RemoteAddr = words[0]
+		s.adminAction(routes).ServeHTTP(httptest.NewRecorder(), r)
+	}
+	return log.String()
+}
+
+func TestNoPartOfAMistakenRequestBringsAnIdentifierIntoTheLog(t *testing.T) {
+	const card = "4000056655665556"
+	for _, request := range []string{
+		"POST /v1/admin/erase?card=%", "POST /v1/admin/erase?%", "POST /v1/admin/erase?name=%", "POST /v1/admin/erase?count=%",
+		"POST /v1/admin/erase/%", "GET /v1/explain?card=%", "POST /v1/admin/nodes/%", "% /v1/admin/erase", "GET /debug/pprof/%",
+	} {
+		if log := loggedFor(t, "192.0.2.1:1 "+strings.ReplaceAll(request, "%", card)); strings.Contains(log, card) || !strings.Contains(log, "192.0.2.1") {
+			t.Errorf("%s is logged as %q", request, log)
+		}
+	}
+}
+
+func TestARepeatedActionIsLoggedForEachHost(t *testing.T) {
+	for _, request := range []string{" GET /v1/admin/history/tail?shard=2", " POST /v1/admin/init?standby=true"} {
+		log := loggedFor(t, "192.0.2.1:1"+request, "192.0.2.2:1"+request)
+		if strings.Count(log, strings.Fields(request)[1]) != 2 || !strings.Contains(log, "192.0.2.2") {
+			t.Errorf("the log of%s from two hosts is %q", request, log)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package server
 
 import (
 	"io"
-	"time"
 
 	"example.com/velocity/internal/coordinator/relay"
 	"example.com/velocity/internal/model/cluster"
@@ -72,7 +71,7 @@ func (promptPeer) End() {}
 // serveCaller gives a relay's link to a front thread, and a coordinator's to the loop.
 func (in incoming) serveCaller(conn *link.Conn, c *connection) error {
 	identify := func() security.Caller { return in.server.identify(c, in.hello.Token) }
-	s, guard := in.server, &roleGuard{incoming: in, identify: identify, granted: identify(), checkedAt: time.Now()}
+	s, guard := in.server, &roleGuard{incoming: in, identify: identify, granted: identify()}
 	thread, begin := host.Rounds(s.loop), s.beginSession
 	switch {
 	case in.hello.Relay:
@@ -122,24 +121,22 @@ func (s *server) newestMap() *cluster.Map {
 type roleGuard struct {
 	incoming
 	link.Handler
-	identify  func() security.Caller
-	granted   security.Caller
-	checkedAt time.Time
-	checked   *view // the last that the link was checked against
+	identify func() security.Caller
+	granted  security.Caller
+	// The link was last checked against these.
+	view   *view
+	tokens security.Edition
 }
 
 func (g *roleGuard) Handle(frame []byte) error {
-	if v := g.server.view.Load(); v != g.checked {
+	if v, tokens := g.server.view.Load(), g.server.Credentials.Edition(); v != g.view || tokens != g.tokens {
 		if err := g.check(); err != nil {
 			return err
 		}
-		g.checked = v
-	}
-	if g.server.Credentials != nil && time.Since(g.checkedAt) > reloadEvery {
-		g.checkedAt = time.Now()
 		if g.identify() != g.granted { // the caller learns a new role by dialling again
 			return errUnauthenticated
 		}
+		g.view, g.tokens = v, tokens
 	}
 	return g.Handler.Handle(frame)
 }

@@ -2,10 +2,8 @@ package server
 
 import (
 	"context"
-	"log/slog"
 	"net/http"
 	"net/http/pprof"
-	"strings"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
@@ -38,13 +36,13 @@ func (s *server) routes(others *admin.Client) *http.ServeMux {
 	})
 	s.top = topOverGRPC(operations)
 	mount(admin.ExplainPath, security.Read, s.buffered(s.adminAction(operations)))
-	mount(admin.TopPath, security.Read, operations) // it isn't logged, since its field could be an identifier by mistake
+	mount(admin.TopPath, security.Read, operations)
 	mount(admin.Prefix, security.Admin, s.adminAction(operations))
 	prover := admin.Prover{Self: s.id, Node: local, Others: others}
 	mount(transfer.Prefix, security.Admin, s.adminAction(transfer.NewHandler(s.id, local, prover, others.Call)))
-	mount("/debug/pprof/", security.Admin, s.adminAction(http.HandlerFunc(pprof.Index)))
-	mount("/debug/pprof/profile", security.Admin, s.adminAction(http.HandlerFunc(pprof.Profile)))
-	mount("/debug/pprof/trace", security.Admin, s.adminAction(http.HandlerFunc(pprof.Trace)))
+	mount(profilesPath, security.Admin, s.adminAction(http.HandlerFunc(pprof.Index)))
+	mount(profilesPath+"profile", security.Admin, s.adminAction(http.HandlerFunc(pprof.Profile)))
+	mount(profilesPath+"trace", security.Admin, s.adminAction(http.HandlerFunc(pprof.Trace)))
 	return mux
 }
 
@@ -75,16 +73,7 @@ func (n shownNode) ChangeMap(ctx context.Context, change func(*cluster.Map) (*cl
 // adminAction logs who asked for what, checks that it is for this cluster, and lets it take as long as it needs.
 func (s *server) adminAction(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		caller := s.callerOf(r).Name
-		about := []any{"caller", caller, "from", r.RemoteAddr, "method", r.Method, "url", r.URL.RequestURI()}
-		switch {
-		case admin.IsRoutine(r.URL.Path):
-			s.Log.Debug("admin action", about...)
-		case strings.HasPrefix(r.URL.Path, transfer.Prefix): // an import is hundreds of requests a second
-			s.quiet.logOnce(caller+r.Method+r.URL.Path, slog.LevelInfo, "admin action", about...)
-		default:
-			s.Log.Info("admin action", about...)
-		}
+		s.logAction(next, r)
 		if err := admin.CheckCluster(s.view.Load().Map, r); err != nil {
 			httpapi.WriteError(w, http.StatusServiceUnavailable, "unavailable", err.Error())
 			return

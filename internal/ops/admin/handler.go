@@ -43,16 +43,6 @@ const (
 	localAcceptRiskPath = localPrefix + "accept-risk"
 )
 
-// IsRoutine reports whether a path only looks, or is a step of an action that another node was asked for.
-func IsRoutine(path string) bool {
-	switch path {
-	case mapPath, statusPath, erasuresPath, localStatusPath, hurryPath, localHurryPath, localRecomputePath, localAuditPath, localExplainPath, localIDsPath,
-		localPastPath, localSightPath, localTopPath, currentPath, localProofPath, localClockPath, initPath, localInitPath:
-		return true
-	}
-	return false
-}
-
 var pathsOfANewNode = []string{mapPath, statusPath, localStatusPath, initPath, localInitPath}
 
 // CheckCluster refuses a call that was meant for another cluster. A node that has yet to find its own only describes itself, or founds one.

@@ -117,6 +117,17 @@ func (c *Credentials) Callers() []Caller { return c.tokens.Load().callers() }
 // Caller returns whom a token stands for.
 func (c *Credentials) Caller(token string) Caller { return c.tokens.Load().lookUp(token) }
 
+// An Edition equals an earlier one only if every token still stands for the same Caller.
+type Edition struct{ tokens *tokenTable }
+
+// Edition returns that of the accepted tokens. Nil Credentials always have the same.
+func (c *Credentials) Edition() Edition {
+	if c == nil {
+		return Edition{}
+	}
+	return Edition{c.tokens.Load()}
+}
+
 // Expiry returns when the node's certificate ends, or an authority that it needs.
 func (c *Credentials) Expiry() time.Time { return c.current.Load().expiry }
 

@@ -1,0 +1,28 @@
+package admin
+
+import (
+	"path"
+	"slices"
+)
+
+// OnlyLooks reports whether a route only tells how the cluster is.
+func OnlyLooks(route string) bool {
+	return slices.Contains([]string{mapPath, statusPath, erasuresPath, currentPath, localStatusPath, localProofPath, localClockPath}, route)
+}
+
+// IsStep reports whether nodes call a route for an action that one of them was asked for.
+func IsStep(route string) bool {
+	return slices.Contains([]string{
+		localHurryPath, localRecomputePath, localAuditPath, localExplainPath, localIDsPath, localPastPath, localSightPath, localTopPath, localInitPath,
+	}, route)
+}
+
+// IsPolled reports whether a command repeats an action until it is done.
+func IsPolled(route string) bool { return route == initPath || route == hurryPath }
+
+// ChangesNode reports whether a path names a NodeAction.
+func ChangesNode(route string) bool {
+	prefix, action := path.Split(route)
+	_, departs := departures[NodeAction(action)]
+	return (prefix == nodesPath || prefix == localNodesPath) && (departs || NodeAction(action) == Join)
+}
