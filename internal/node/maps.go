@@ -1,28 +1,26 @@
 package node
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/smallfile"
 	"example.com/velocity/internal/storage/vfs"
 )
 
 const sendMapEvery = 200 * time.Millisecond
 
-// mapFiles are two copies, so that damage to one can't make a folder forget whose cluster it is of.
-var mapFiles = []string{"map", "map.copy"}
+// mapFile is kept twice, so that damage can't make a folder forget whose cluster it is of.
+const mapFile = "map"
 
 // maps is the state of keeping and spreading the cluster map. Every frame carries its sender's version, and gets a newer map back.
 type maps struct {
 	sentAt map[cluster.NodeID]time.Duration
-	// onDisk is the stored map while a newer one is being saved, and otherwise nil.
-	onDisk *cluster.Map
+	file   smallfile.Value[*cluster.Map]
 	// settling is the first map with the cluster's id, from when the folder is checked against it.
 	settling *cluster.Map
 
@@ -34,26 +32,30 @@ func (n *Node) writeMap(m *cluster.Map) error {
 	if err := n.maps.tombstones.save(&n.config, m); err != nil {
 		return err
 	}
-	encoded := m.Encode()
-	for _, name := range mapFiles {
-		if err := vfs.WriteAtomic(n.config.FS, filepath.Join(n.config.Dir, name), encoded); err != nil {
-			return err
-		}
-	}
-	return nil
+	return smallfile.Write(n.config.FS, filepath.Join(n.config.Dir, mapFile), m.Encode())
 }
 
 // StoredMap returns the map in a node's folder, or nil. Damaged ones are as good as none, since peers have it too.
 func StoredMap(files vfs.FS, dir string) (*cluster.Map, error) {
-	for _, name := range mapFiles {
-		switch data, err := vfs.ReadChecked(files, filepath.Join(dir, name)); {
-		case err == nil:
-			return cluster.DecodeMap(data)
-		case !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, vfs.ErrDamaged):
-			return nil, err
-		}
+	data, err := smallfile.Read(files, filepath.Join(dir, mapFile))
+	if smallfile.Gone(err) {
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("neither copy of the cluster map can be read; if that lasts, delete both, and the node gets it from a peer: %w", err)
 	}
-	return nil, nil
+	return cluster.DecodeMap(data)
+}
+
+// keepMapSaved follows loadMap.
+func (n *Node) keepMapSaved(stored *cluster.Map) {
+	n.maps.file = smallfile.Value[*cluster.Map]{
+		Host: n.config.Host, Logger: n.config.Log, What: "the cluster map", Write: n.writeMap, Stored: stored,
+		Saved: func() {
+			if !n.closed {
+				n.arrange(n.Map())
+			}
+		},
+	}
 }
 
 // loadMap returns the newer of the stored and the given map.
@@ -124,28 +126,10 @@ func (n *Node) moveTo(m *cluster.Map) {
 		x.gathering, x.askedAt = cluster.Gathering{}, 0
 	}
 	n.arrange(m)
-	if n.maps.onDisk == nil {
-		n.saveMap(former)
-	}
+	n.maps.file.Set(m)
 	if changed := n.config.MapChanged; changed != nil {
 		n.config.Host.Go(host.Urgent, func() { changed(m) })
 	}
-}
-
-// saveMap writes the newest map, until no newer one has come meanwhile.
-func (n *Node) saveMap(onDisk *cluster.Map) {
-	h, m := n.config.Host, n.Map()
-	n.maps.onDisk = onDisk
-	h.Go(host.Urgent, func() {
-		if err := n.writeMap(m); err != nil {
-			n.config.Log.Warn("can't save the cluster map", "error", err)
-		}
-		h.After(0, func() {
-			if n.maps.onDisk = nil; m != n.Map() {
-				n.saveMap(m)
-			}
-		})
-	})
 }
 
 // shareMap sends the map to a peer that has an older one.

@@ -122,11 +122,12 @@ func Open(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.keepMapSaved(first)
 	n.kept = &files.Kept{FS: config.FS, Dir: filepath.Join(config.Dir, shardsFolder, keptFolder), Host: config.Host, Logger: config.Log}
 	if err := n.kept.Load(); err != nil {
 		return nil, err
 	}
-	n.folder, err = trust.Open(config.FS, config.Dir, config.Witness, config.Log)
+	n.folder, err = trust.Open(config.Host, config.FS, config.Dir, config.Witness, config.Log)
 	if err != nil {
 		return nil, err
 	}
@@ -134,12 +135,13 @@ func Open(config Config) (*Node, error) {
 	if err := n.folder.StartAt(config.Place); err != nil {
 		return nil, err
 	}
-	if err := n.createReplicas(first); err != nil {
+	hadReplicas, err := n.createReplicas(first)
+	if err != nil {
 		return nil, err
 	}
 	n.journal, err = journal.Open(journal.Config{
 		Self: config.ID, Host: config.Host, FS: config.FS, Background: n.disk.For(host.Stream),
-		Dir: filepath.Join(config.Dir, walFolder), FileSize: config.WALFile, Space: &n.space,
+		Dir: filepath.Join(config.Dir, walFolder), Existed: hadReplicas, FileSize: config.WALFile, Space: &n.space,
 		Witness: config.Witness, Folder: n.folder, Logger: config.Log, Map: n.Map, Replicas: n.replicas, Synced: n.disk.NoteRequestWrite,
 	})
 	if err != nil {

@@ -110,26 +110,27 @@ func unknownShards(m *cluster.Map, folders []string) (unknown []cluster.ShardID)
 }
 
 // createReplicas makes one for each shard that the map puts here, and for each that has a folder and so may still be needed.
-func (n *Node) createReplicas(m *cluster.Map) error {
+// It reports whether any had one, which is made only after the write-ahead log.
+func (n *Node) createReplicas(m *cluster.Map) (hadFolder bool, _ error) {
 	dir := filepath.Join(n.config.Dir, shardsFolder)
 	if err := n.config.FS.MkdirAll(dir); err != nil {
-		return err
+		return false, err
 	}
 	folders, err := n.config.FS.List(dir)
 	if err != nil {
-		return err
+		return false, err
 	}
 	var replicas []*replica.Replica
 	for id, placement := range m.AllShards() {
-		if slices.Contains(placement.Nodes(), n.config.ID) || slices.Contains(folders, folderOf(id)) {
-			replicas = append(replicas, n.newReplica(id))
+		if found := slices.Contains(folders, folderOf(id)); found || slices.Contains(placement.Nodes(), n.config.ID) {
+			replicas, hadFolder = append(replicas, n.newReplica(id)), hadFolder || found
 		}
 	}
 	n.layout.Store(newLayout(m, replicas))
 	for _, id := range unknownShards(m, folders) {
 		n.retire(n.newReplica(id))
 	}
-	return nil
+	return hadFolder, nil
 }
 
 // arrange moves to a map. The replicas that it adds start at the next tick, and those of retired shards stop at once.
@@ -143,21 +144,22 @@ func (n *Node) arrange(m *cluster.Map) {
 		}
 	}
 	for id, placement := range m.AllShards() {
-		if slices.Contains(placement.Nodes(), n.config.ID) && n.lacks(id) {
+		if slices.Contains(placement.Nodes(), n.config.ID) && n.mayAdd(id) {
 			replicas = append(replicas, n.newReplica(id))
 		}
 	}
 	n.layout.Store(newLayout(m, replicas))
 }
 
-// lacks reports that the node has no replica of a shard, not even one that is being deleted.
-func (n *Node) lacks(id cluster.ShardID) bool {
-	return n.Replica(id) == nil && !slices.ContainsFunc(n.leaving, func(r *replica.Replica) bool { return r.Shard() == id })
+// mayAdd reports that a restart would know of a shard, and that the node has no replica of it, not even one that is being deleted.
+func (n *Node) mayAdd(id cluster.ShardID) bool {
+	return n.maps.file.Stored.Shard(id) != nil && n.Replica(id) == nil &&
+		!slices.ContainsFunc(n.leaving, func(r *replica.Replica) bool { return r.Shard() == id })
 }
 
 // addAwaitedReplica adds an empty replica for a shard that waits to hear from this node. The shard releases it once it has resumed.
 func (n *Node) addAwaitedReplica(id cluster.ShardID) {
-	if l := n.layout.Load(); l.Shard(id) != nil && n.lacks(id) {
+	if l := n.layout.Load(); l.Shard(id) != nil && n.mayAdd(id) {
 		n.layout.Store(newLayout(l.Map, append(slices.Clone(l.list), n.newReplica(id))))
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/storage/owner"
+	"example.com/velocity/internal/storage/smallfile"
 	"example.com/velocity/internal/storage/trust"
 	"example.com/velocity/internal/storage/vfs"
 )
@@ -74,7 +75,7 @@ func ForgetGuess(files vfs.FS, dir string) (forgotten bool, _ error) {
 	if belonged, err := hasBelonged(files, dir); err != nil || belonged {
 		return false, err
 	}
-	for _, name := range append([]string{shardsFolder, walFolder, trust.File, trust.HomesFile, tombstonesHeadFile, tombstonesFile}, mapFiles...) {
+	for _, name := range append([]string{shardsFolder, walFolder, trust.File, trust.HomesFile, tombstonesHeadFile, tombstonesFile}, smallfile.Copies(mapFile)...) {
 		if err := files.RemoveAll(filepath.Join(dir, name)); err != nil {
 			return false, err
 		}

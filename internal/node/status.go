@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/velocity/internal/model/cluster"
@@ -57,6 +58,8 @@ func (n *Node) Status() Status {
 		s.WALError = err.Error()
 	} else if n.journal.NearlyFull() {
 		s.WALError = journal.ErrNearlyFull.Error()
+	} else if err := cmp.Or(n.maps.file.Err(), n.folder.Unsaved()); err != nil {
+		s.WALError = err.Error()
 	}
 	for priority := range s.Background {
 		totals := n.disk.Totals(host.Priority(priority))
@@ -85,8 +88,8 @@ func (n *Node) reliesOn(r *replica.Replica) []cluster.NodeID {
 		return nil
 	}
 	nodes := r.ReliesOn()
-	for _, m := range []*cluster.Map{n.Map(), n.maps.onDisk} {
-		if m != nil && m.Shard(r.Shard()) != nil {
+	for _, m := range []*cluster.Map{n.Map(), n.maps.file.Stored} {
+		if m.Shard(r.Shard()) != nil {
 			nodes = append(nodes, m.Shard(r.Shard()).Nodes()...)
 		}
 	}

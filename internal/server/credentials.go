@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"example.com/velocity/internal/storage/smallfile"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/transport/security"
 )
@@ -18,22 +20,32 @@ const (
 	historyFile = "token-history"
 )
 
-// followCredentials keeps them current until stop, and their history in the data folder.
-func (s *server) followCredentials(ctx context.Context) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	path := filepath.Join(s.DataDir, historyFile)
-	saved, err := vfs.ReadChecked(vfs.OS, path)
-	if err == nil {
-		err = s.Credentials.Recall(saved)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+func (s *server) recallTokens(path string) error {
+	saved, err := smallfile.Read(vfs.OS, path)
+	switch {
+	case err == nil:
+		return s.Credentials.Recall(saved)
+	case !smallfile.Gone(err):
+		return fmt.Errorf("neither copy of the tokens' history can be read; if that lasts, delete both, which forgets the revoked tokens: %w", err)
+	case !errors.Is(err, fs.ErrNotExist):
 		s.Log.Warn("this node has forgotten which tokens were revoked, and accepts all that the file lists", "error", err)
 	}
+	return nil
+}
+
+// followCredentials keeps them current until stop, and their history in the data folder.
+func (s *server) followCredentials(ctx context.Context) (stop func(), _ error) {
+	path := filepath.Join(s.DataDir, historyFile)
+	if err := s.recallTokens(path); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var saved []byte // nothing at first, so that a damaged copy is mended
 	reloaded, ended := make(chan struct{}, 1), make(chan struct{})
 	go s.reloadCredentials(ctx, reloaded)
 	save := func() {
 		if history := s.Credentials.History(); !bytes.Equal(history, saved) {
-			if err := vfs.WriteAtomic(vfs.OS, path, history); err != nil {
+			if err := smallfile.Write(vfs.OS, path, history); err != nil {
 				s.quiet.warn("the tokens' history can't be saved", "error", err)
 				return
 			}
@@ -50,7 +62,7 @@ func (s *server) followCredentials(ctx context.Context) (stop func()) {
 	return func() {
 		cancel()
 		<-ended
-	}
+	}, nil
 }
 
 // reloadCredentials signals each reload, and closes the channel at its end.

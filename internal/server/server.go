@@ -129,7 +129,11 @@ func (s *server) run(ctx context.Context) error {
 		return fmt.Errorf("%s: %w", s.DataDir, err)
 	}
 	if s.Credentials != nil {
-		defer s.followCredentials(ctx)()
+		stop, err := s.followCredentials(ctx)
+		if err != nil {
+			return err
+		}
+		defer stop()
 	}
 	first, err := s.join(ctx)
 	if err != nil {

@@ -36,6 +36,7 @@ type Config struct {
 	// Background is FS for the work that no request waits for.
 	Background vfs.FS
 	Dir        string
+	Existed    bool // the node has had a write-ahead log before this start
 	FileSize   int64
 	Space      *space.Gauge // the journal keeps it current
 	Witness    *witness.Witness

@@ -57,7 +57,7 @@ func newTestNode(t testing.TB) *testNode {
 
 func (n *testNode) boot() {
 	n.host, n.Witness, n.replicas = n.NewHost(), witness.InMemory(), nil
-	n.Host, n.Folder = n.host, must.Get(trust.Open(n.disk, "/", n.Witness, n.Logger))
+	n.Host, n.Folder = n.host, must.Get(trust.Open(n.host, n.disk, "/", n.Witness, n.Logger))
 	for id := range movedAway {
 		n.replicas = append(n.replicas, replica.New(n.host, replica.Config{Hasher: event.NewHasher(nil), Shard: id, Self: 1, Witness: n.Witness, Folder: n.Folder, Log: n.Logger}))
 	}

@@ -61,7 +61,7 @@ func (j *Journal) Restored() bool { return j.restored }
 func (j *Journal) logConfig() wal.Config {
 	return wal.Config{
 		FS: j.FS, Background: j.Background, Dir: j.Dir, Host: j.Host, Witness: j.Witness, Version: recordVersion, FileSize: j.FileSize,
-		Synced: j.noteSynced, Failed: j.noteFailure,
+		Existed: j.Existed || j.restored, Synced: j.noteSynced, Failed: j.noteFailure,
 	}
 }
 

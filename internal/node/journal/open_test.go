@@ -45,6 +45,7 @@ var errMarking = errors.New("no file can be made")
 type unmarkable struct{ vfs.FS }
 
 func (unmarkable) Create(string) (vfs.File, error) { return nil, errMarking }
+func (unmarkable) Rename(_, _ string) error        { return errMarking }
 
 func TestAnOlderLogThatCannotBeMarkedIsClosedAndStaysOlder(t *testing.T) {
 	n := newTestNode(t)
@@ -56,7 +57,7 @@ func TestAnOlderLogThatCannotBeMarkedIsClosedAndStaysOlder(t *testing.T) {
 	for attempt := range 2 {
 		n.host.Kill()
 		n.host = n.NewHost()
-		n.Host, n.Folder = n.host, must.Get(trust.Open(unmarkable{older}, "/", n.Witness, n.Logger))
+		n.Host, n.Folder = n.host, must.Get(trust.Open(n.host, unmarkable{older}, "/", n.Witness, n.Logger))
 		n.replicas = []*replica.Replica{replica.New(n.host, replica.Config{Hasher: event.NewHasher(nil), Self: 1, Folder: n.Folder, Witness: n.Witness, Log: n.Logger})}
 		_, err := Open(n.Config)
 		if n.Run(time.Second); !errors.Is(err, errMarking) || older.open != 0 {

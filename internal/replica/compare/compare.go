@@ -104,6 +104,9 @@ func (c *Comparer) Suspect() bool { return c.suspect }
 // Opened follows an opening of the files, whose views may have been left in doubt.
 func (c *Comparer) Opened(notes files.Notes) {
 	c.suspect, c.copied, c.auditsCopy, c.laps.own = c.suspect || notes.Doubted, notes.Copied, false, Digest{}
+	if c.suspect && !notes.Doubted {
+		c.Files.NoteDoubt()
+	}
 }
 
 // Receive takes a peer's digest.

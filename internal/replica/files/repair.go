@@ -9,6 +9,7 @@ import (
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/smallfile"
 )
 
 // A restart mustn't trust what the process before it had found wrong. So each finding leaves a note, which is an empty file.
@@ -42,12 +43,12 @@ func (o *Opener) NoteRepair() {
 	} else if o.Repair.SetLogAside && o.Repair.KeepLog == nil {
 		note = wrongLogNote
 	}
-	s.Jobs.Go(host.Urgent, func() { s.leaveNote(s.Dir, note) })
+	s.leaveNote(filepath.Join(s.Dir, note), func() bool { return o.latest != s })
 }
 
 // NoteDoubt has the views stay in doubt over a restart.
 func (s *Set) NoteDoubt() {
-	s.Jobs.Go(host.Urgent, func() { s.leaveNote(s.Path(ViewsFolder), doubtNote) })
+	s.leaveNote(filepath.Join(s.Path(ViewsFolder), doubtNote), func() bool { return s.closed })
 }
 
 // Notes are what is known against a replica's views.
@@ -66,14 +67,12 @@ func (s *Set) EndDoubt(done func()) {
 	}, func(error) { done() })
 }
 
-func (s *Set) leaveNote(dir, name string) {
-	file, err := s.FS.Create(filepath.Join(dir, name))
-	if err == nil {
-		err = errors.Join(file.Close(), s.FS.SyncDir(dir))
+func (s *Set) leaveNote(path string, tooLate func() bool) {
+	note := smallfile.Value[bool]{
+		Host: &s.Jobs, Logger: s.Logger, What: "what was found wrong with a replica's files", Ended: tooLate,
+		Write: func(bool) error { return smallfile.Mark(s.FS, path) },
 	}
-	if err != nil {
-		s.Logger.Warn("can't note what was found wrong with a replica's files, so a restart would forget it", "error", err)
-	}
+	note.Set(true)
 }
 
 // repairFolders carries out a repair, and any that has been noted. It may be repeated after a failure at any step. It blocks.

@@ -15,6 +15,7 @@ import (
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/host/simhost"
 	"example.com/velocity/internal/storage/simfs"
+	"example.com/velocity/internal/storage/smallfile"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/testing/must"
 )
@@ -83,8 +84,8 @@ func TestAHalfDeletedReplicaDoesNotPassForMoreThanItIs(t *testing.T) {
 	for _, kept := range []Folder{LogFolder, ViewsFolder} {
 		f := newFixture(t, 1)
 		c, disk := f.opener.Config, f.opener.FS.(*simfs.FS)
-		f.set.leaveNote(c.Dir, wrongLogNote)
-		f.set.leaveNote(c.Path(ViewsFolder), SweptFile)
+		must.Succeed(t, smallfile.Mark(f.set.FS, c.Dir+"/"+wrongLogNote))
+		must.Succeed(t, smallfile.Mark(f.set.FS, c.Path(ViewsFolder)+"/"+SweptFile))
 		has := func(path ...string) bool { return len(disk.Files(filepath.Join(path...))) > 0 }
 		if c.FS = (keepingFS{disk, c.Path(kept)}); c.Delete() == nil {
 			t.Fatalf("keeping the %s, the deletion succeeded", kept)

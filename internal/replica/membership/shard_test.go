@@ -114,7 +114,7 @@ func (n *testNode) start() {
 	n.core.Group, err = raft.Open(raft.Config{Host: n.host, Log: log, Machine: testMachine{n}, Pacer: &raft.Pacer{Host: n.host}})
 	s.must(err)
 	n.core.Enter(core.Running)
-	folder, err := trust.Open(n.disk, "", n.witness, n.core.Log)
+	folder, err := trust.Open(n.core.Host, n.disk, "", n.witness, n.core.Log)
 	s.must(err)
 	n.Member = New(n.core, n.state, folder, n)
 	n.Recall()

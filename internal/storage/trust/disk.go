@@ -105,9 +105,6 @@ func (d *Disk) Confirm() { d.confirmed = true }
 // Note keeps the witness current.
 func (d *Disk) Note(savedID, seq uint64, serving bool) {
 	f, standing := d.folder, max(d.witnessed().Standing, witness.Unproven)
-	if serving && standing == witness.Lost && f.record.unsaved {
-		f.warnUnsaved(f.record.save()) // or the file might name the log under any tag
-	}
 	if serving {
 		standing, d.confirmed, d.unchecked = witness.Proven, true, false
 	}

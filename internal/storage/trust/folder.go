@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/smallfile"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/storage/witness"
 )
@@ -30,17 +32,22 @@ type Folder struct {
 }
 
 // Open reads a folder's record. It blocks.
-func Open(files vfs.FS, dir string, w *witness.Witness, logger *slog.Logger) (*Folder, error) {
+func Open(loop host.Loop, files vfs.FS, dir string, w *witness.Witness, logger *slog.Logger) (*Folder, error) {
 	f := &Folder{witness: w, logger: logger, record: record{files: files, path: filepath.Join(dir, File)}}
+	f.record.saving = smallfile.Value[int]{Host: loop, Logger: logger, What: "which replicas have lost data", Write: f.record.write, OnLoop: true}
+	f.record.reserve()
 	return f, f.record.load()
 }
+
+// Unsaved returns why the record is out of date, or nil.
+func (f *Folder) Unsaved() error { return f.record.saving.Err() }
 
 // Add returns the disk of a replica that has yet to open its files.
 func (f *Folder) Add(shard cluster.ShardID, r Replica) *Disk {
 	d := &Disk{folder: f, shard: shard, replica: r, unchecked: true}
 	d.unwitnessed = d.witnessed().Standing == witness.Unknown
 	f.disks = append(f.disks, d)
-	if f.record.damaged {
+	if f.record.namesAll {
 		f.record.set(shard, anyTag)
 	}
 	return d
@@ -62,13 +69,7 @@ func (f *Folder) CheckWAL(found WAL) (Verdict, error) {
 // judge is for evidence about one disk's log.
 func (f *Folder) judge(e Evidence, named *Disk) {
 	if verdict := Judge(e); verdict != Whole {
-		f.warnUnsaved(f.carryOut(verdict, named))
-	}
-}
-
-func (f *Folder) warnUnsaved(err error) {
-	if err != nil {
-		f.logger.Warn("can't save which replicas have lost data, so a reboot would forget it", "error", err)
+		_ = f.carryOut(verdict, named) // the record has said so, and keeps trying
 	}
 }
 

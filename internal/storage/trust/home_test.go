@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/velocity/internal/platform/host/simhost"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/storage/witness"
 	"example.com/velocity/internal/testing/must"
@@ -14,7 +15,7 @@ import (
 
 func TestACopyTakesANewHomeAndARestartOrARenameDoesNot(t *testing.T) {
 	homesOf := func(dir string) Homes {
-		f := must.Get(Open(vfs.OS, dir, witness.InMemory(), slog.New(slog.DiscardHandler)))
+		f := must.Get(Open(simhost.New(1).NewHost(), vfs.OS, dir, witness.InMemory(), slog.New(slog.DiscardHandler)))
 		must.Succeed(t, f.StartAt(PlaceOf(dir)))
 		return f.Homes()
 	}

@@ -8,6 +8,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/storage/smallfile"
 	"example.com/velocity/internal/storage/vfs"
 )
 
@@ -26,8 +27,10 @@ type record struct {
 	path  string
 
 	tags    map[cluster.ShardID]uint64
-	unsaved bool
-	damaged bool // so it may have named any log
+	changes int
+	saving  smallfile.Value[int] // counts those
+	// namesAll says that the file is empty or damaged, and so condemns every log.
+	namesAll bool
 }
 
 type recordFile struct {
@@ -42,7 +45,7 @@ func (r *record) load() error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	r.damaged = damaged
+	r.namesAll = damaged
 	return err
 }
 
@@ -53,26 +56,37 @@ func (r *record) names(shard cluster.ShardID, tag uint64) bool {
 
 func (r *record) set(shard cluster.ShardID, tag uint64) {
 	if listed, found := r.tags[shard]; !found || listed != tag {
-		r.tags[shard], r.unsaved = tag, true
+		r.tags[shard] = tag
+		r.changes++
 	}
 }
 
 func (r *record) drop(shard cluster.ShardID) {
 	if _, found := r.tags[shard]; found {
 		delete(r.tags, shard)
-		r.unsaved = true
+		r.changes++
 	}
 }
 
+// save returns an error if a reboot would forget an entry.
 func (r *record) save() error {
-	if !r.unsaved {
+	if r.saving.Set(r.changes); r.namesAll {
 		return nil
 	}
+	return r.saving.Err()
+}
+
+// write falls back on an empty file, which needs no room.
+func (r *record) write(int) error {
 	err := writeJSON(r.files, r.path, recordFile{version.Newest().LostRecord, r.tags})
-	if err == nil {
-		r.unsaved, r.damaged = false, false
+	if r.namesAll = err != nil && (r.namesAll || smallfile.Mark(r.files, r.path) == nil); err == nil {
+		r.reserve()
 	}
 	return err
+}
+
+func (r *record) reserve() {
+	_ = smallfile.Reserve(r.files, r.path) // a full disk mustn't stop a start, and Mark tries again
 }
 
 // readJSON fills file, of which format is a member, unless the checksum fails.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/platform/host/simhost"
 	"example.com/velocity/internal/storage/simfs"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/storage/witness"
@@ -81,7 +82,7 @@ func (r *testReplica) openLog(id uint64) {
 type testNode []*testReplica
 
 func start(files vfs.FS, w *witness.Witness) (n testNode) {
-	folder := must.Get(Open(files, "/", w, slog.New(slog.DiscardHandler)))
+	folder := must.Get(Open(simhost.New(1).NewHost(), files, "/", w, slog.New(slog.DiscardHandler)))
 	for shard := range cluster.ShardID(4) {
 		r := new(testReplica)
 		r.Disk = folder.Add(shard, r)

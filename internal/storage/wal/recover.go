@@ -35,6 +35,9 @@ type survey struct {
 
 func (l *Log) recover(replay func(int, []byte)) (Recovery, error) {
 	files, err := l.folder.list()
+	if err == nil && len(files) == 0 && l.cfg.Existed {
+		files, err = l.folder.startAfterLoss(min(firstFileSize, l.cfg.FileSize))
+	}
 	if err != nil {
 		return Recovery{}, err
 	}
@@ -60,6 +63,17 @@ func (l *Log) recover(replay func(int, []byte)) (Recovery, error) {
 		return Recovery{}, errors.Join(err, closeAll(l.files.takeHandles()))
 	}
 	return found, nil
+}
+
+// startAfterLoss makes a file whose number shows, to this and any later Open, that earlier ones are missing.
+func (d *folder) startAfterLoss(size int64) ([]*file, error) {
+	d.lastNumber = 1
+	f, err := d.create(size)
+	if err != nil {
+		return nil, err
+	}
+	err, f.handle = f.handle.Close(), nil
+	return []*file{f}, err
 }
 
 // add surveys the files from one on. It does no harm to survey the last ones twice.

@@ -37,6 +37,8 @@ type Config struct {
 	Witness    *witness.Witness
 	// Version is the format of the records that will be appended, from 1. Open refuses a file of a later one.
 	Version int
+	// Existed says that the folder has had a log. If it has no file now, that is a hole and not a first start.
+	Existed bool
 	// FileSize is the size that files grow to under load. They start at 256 KiB at most.
 	FileSize int64
 	// Synced is called on the loop whenever more records are durable, with the position after them.
