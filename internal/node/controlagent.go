@@ -9,6 +9,7 @@ import (
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/coverage"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/membership"
@@ -179,7 +180,7 @@ func (a *controlAgent) startPlanning() {
 	if a.controller == nil {
 		a.controller = control.NewController(cmp.Or(n.config.ReplaceAfter, control.DefaultReplaceAfter))
 	}
-	p := plan{a.controller, h.Now(), n.Map(), a.inbox, a.requests, n.founding.standby.Load()}
+	p := plan{a.controller, h.Now(), n.Map(), a.inbox, a.requests, n.founding.standby.Load(), version.Cluster(n.founding.active.Load())}
 	a.planning, a.inbox, a.requests = true, nil, nil
 	h.Go(host.Stream, func() {
 		next := p.nextMap(h)
@@ -198,7 +199,9 @@ type plan struct {
 	layout     *cluster.Map
 	reports    []control.Report
 	requests   []cluster.ChangeRequest
-	standby    bool // what a cluster that has no id yet is to be
+	// What a cluster that has no id yet is to be:
+	standby bool
+	active  version.Cluster
 }
 
 // nextMap returns nil if nothing should change.
@@ -210,7 +213,7 @@ func (p plan) nextMap(h host.Host) *cluster.Map {
 	next := cmp.Or(control.Grant(m, p.requests, h.Wall()), p.controller.Next(p.now, m))
 	if m.Provisional() {
 		next = cmp.Or(next, m.Next())
-		next.ID = fmt.Sprintf("%016x", h.Rand())
+		next.ID, next.Active = fmt.Sprintf("%016x", h.Rand()), max(m.Active, p.active)
 		if p.standby {
 			next.Coverage = coverage.NewStandby()
 		}

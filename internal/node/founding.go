@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/version"
 )
 
 // Nodes whose disks are all empty are new, or have lost everything. They can't tell which, so only an operator founds a cluster:
@@ -21,6 +22,7 @@ const rivalStopsFor = 5 * time.Second
 type founding struct {
 	allowed    atomic.Bool   // by an operator
 	standby    atomic.Bool   // it is to be founded as one
+	active     atomic.Uint32 // the cluster version that it is to be founded with, or zero for its settings'
 	newestMap  atomic.Uint64 // the latest version that a peer has
 	control    atomic.Bool   // that the control shard has a leader
 	rivalUntil atomic.Int64  // a time.Duration
@@ -37,8 +39,11 @@ func (n *Node) AllowFounding() {
 // AllowFounding is the Node's.
 func (o Operator) AllowFounding() { o.node.AllowFounding() }
 
-// FoundAsStandby says what the cluster is to be, if this node is the one to draw its id.
-func (o Operator) FoundAsStandby(standby bool) { o.node.founding.standby.Store(standby) }
+// FoundAs says what the cluster is to be, if this node is the one to draw its id.
+func (o Operator) FoundAs(standby bool, active version.Cluster) {
+	o.node.founding.standby.Store(standby)
+	o.node.founding.active.Store(uint32(active))
+}
 
 // HasBelonged reports whether the node knows of its cluster, or its folder has anything of one.
 func (o Operator) HasBelonged() (bool, error) {

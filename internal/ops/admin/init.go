@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -35,8 +37,8 @@ type Founder interface {
 	HasBelonged() (bool, error)
 	// MapDigest is equal on nodes that were given the same settings for a new cluster.
 	MapDigest() string
-	// FoundAsStandby comes before AllowFounding.
-	FoundAsStandby(bool)
+	// FoundAs comes before AllowFounding.
+	FoundAs(standby bool, active version.Cluster)
 	AllowFounding()
 }
 
@@ -73,10 +75,7 @@ func (c *Client) Init(ctx context.Context, standby bool, waiting func(forWhat st
 		}
 		last = Init{New: last.New || step.New, WaitsFor: step.WaitsFor, ClusterID: step.ClusterID}
 		if last.WaitsFor == "" {
-			if last.New && version.Oldest() != version.Newest() { // empty nodes start with the older of their versions, in case their cluster is being upgraded
-				_, err = c.FinishUpgrade(ctx)
-			}
-			return &last, err
+			return &last, nil
 		}
 		if err := waiting(last.WaitsFor); err != nil {
 			return nil, err
@@ -96,16 +95,19 @@ type start struct {
 	Fingerprint string `json:"fingerprint"`
 	MapDigest   string `json:"map_digest"`
 	HasBelonged bool   `json:"has_belonged"`
+	// Speaks is its newest cluster version. A node of release 0.4 leaves it out.
+	Speaks version.Cluster `json:"speaks"`
 }
 
 func (h *handler) describeStart(*http.Request) (start, error) {
 	m := h.Node.Map()
 	belonged, err := h.Node.HasBelonged()
-	return start{cmp.Or(m.Node(h.Self), &cluster.Node{}).Name, m.Cluster, m.Fingerprint, h.Node.MapDigest(), belonged}, err
+	return start{cmp.Or(m.Node(h.Self), &cluster.Node{}).Name, m.Cluster, m.Fingerprint, h.Node.MapDigest(), belonged, version.Newest().Cluster}, err
 }
 
 func (h *handler) allowFounding(r *http.Request) (done, error) {
-	h.Node.FoundAsStandby(asksForStandby(r))
+	active, _ := strconv.ParseUint(r.URL.Query().Get("active"), 10, 16) // without one, the cluster takes the oldest
+	h.Node.FoundAs(asksForStandby(r), min(version.Cluster(active), version.Newest().Cluster))
 	h.Node.AllowFounding()
 	return done{}, nil
 }
@@ -140,7 +142,8 @@ func (h *handler) init(r *http.Request) (*Init, error) {
 				control.ErrRefused, m.Nodes[0].Name, n.Name)
 		}
 	}
-	_, silent = askAll[done](r.Context(), h.Others, m, http.MethodPost, localInitPath+standbyQuery(asksForStandby(r)))
+	spokenByAll := slices.MinFunc(starts, func(a, b *start) int { return cmp.Compare(a.Speaks, b.Speaks) }).Speaks
+	_, silent = askAll[done](r.Context(), h.Others, m, http.MethodPost, fmt.Sprint(localInitPath, standbyQuery(asksForStandby(r)), "&active=", spokenByAll))
 	return &Init{New: true, WaitsFor: cmp.Or(silent, "every shard to start"), Lost: h.foundingIsLost(r.Context())}, nil
 }
 

@@ -12,7 +12,7 @@ func TestAStandbyIsFoundedAsOneThoughNodesRestart(t *testing.T) {
 		w := newWorld(told(Options{Seed: seed, Seats: 3, Nodes: 3, Shards: 1}), features(feature.Hour, feature.DefaultIDMemory))
 		runInit := func() {
 			for _, m := range w.machines {
-				m.node.Operator().FoundAsStandby(true)
+				m.node.Operator().FoundAs(true, w.layout.Active)
 				m.node.AllowFounding()
 			}
 		}
