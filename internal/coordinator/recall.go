@@ -22,13 +22,6 @@ type recall struct {
 	scrubbed      []byte // the event without the lost fields, if there are any
 }
 
-// lostIfSeenAt leaves to the replicas what the event loses by its own time.
-func (r *recall) lostIfSeenAt(e event.Event, firstSeen int64) event.FieldMask {
-	anyway := r.erasures.Fields(&e)
-	e.Time = firstSeen
-	return r.erasures.Fields(&e) &^ anyway
-}
-
 // beginRecalls is for calls that have yet to ask anything.
 func (t *tombstones) beginRecalls(calls []*Call) {
 	if t.index == nil {
@@ -45,12 +38,14 @@ func (t *tombstones) beginRecalls(calls []*Call) {
 func (c *Call) recallIfErased(erasures *event.Erasures) (begun bool) {
 	var e event.Event
 	from, judged := c.AsOf-c.Map.Features.Retention(), c.recall != nil && c.recall.erasures == erasures
-	if judged || !c.stores() || e.Decode(c.Event) != nil || !erasures.ErasedBetween(from, &e) {
+	if judged || !c.stores() || e.Decode(c.Event) != nil {
 		return false
 	}
-	c.recall = &recall{erasures: erasures, asking: true}
-	c.recall.atStake = c.recall.lostIfSeenAt(e, from)
-	return true
+	atStake := erasures.LostIfSeenAt(&e, from)
+	if atStake != 0 {
+		c.recall = &recall{erasures: erasures, asking: true, atStake: atStake}
+	}
+	return atStake != 0
 }
 
 func (c *Call) recalling() bool { return c.recall != nil && c.recall.asking }
@@ -100,7 +95,7 @@ func (c *Coordinator) takeRecalled(f *frame, values []byte, now time.Duration) e
 				r.part.recalled, r.part.askedAt = true, 0
 				r.part.leaveFlow()
 			}
-			r.call.recall.lost |= r.call.recall.lostIfSeenAt(e, firstSeen)
+			r.call.recall.lost |= r.call.recall.erasures.LostIfSeenAt(&e, firstSeen)
 			c.endRecallIfDue(r.call, now)
 		}
 	}
@@ -131,7 +126,7 @@ func (c *Coordinator) endRecallIfDue(call *Call, now time.Duration) {
 func (c *Call) mayReplayLackingEvent() bool {
 	var e event.Event
 	until := c.Map.Coverage.HasUntil(c.AsOf - c.Map.Features.IDMemory)
-	return e.Decode(c.Event) == nil && c.recall.lostIfSeenAt(e, until)&c.recall.atStake&^c.recall.lost != 0
+	return e.Decode(c.Event) == nil && c.recall.erasures.LostIfSeenAt(&e, until)&c.recall.atStake&^c.recall.lost != 0
 }
 
 // reviewRecall comes before a call asks again. Its frames leave under the present map, which may have brought a tombstone meanwhile.

@@ -86,8 +86,8 @@ func (r machine) applyRows(e raft.Entry) {
 	if c.HasCounters() {
 		c.Counters.Applied(c.Applied, c.Time)
 	}
-	if rows.Erased {
-		r.eraser.NoteErased(e.Index)
+	if rows.Erased && r.eraser.NoteErased(e.Index) {
+		r.saving.changed = true
 	}
 	if lacking != nil {
 		r.forwarder.NoteLacking(e.Index, lacking)

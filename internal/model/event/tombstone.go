@@ -3,6 +3,7 @@ package event
 import (
 	"encoding/binary"
 	"iter"
+	"math"
 	"slices"
 )
 
@@ -224,7 +225,24 @@ func (x *Erasures) erasedAt(e *Event, field uint8) int64 {
 	return 0
 }
 
-// Fields returns the fields that e must lose: the identifiers that were erased at or after its time.
+// A copy is old for a tombstone that is dated at or after the earliest time of any copy of its id, and then loses the identifier.
+// Each tombstone is judged by itself, since a replica may have only the earlier of two.
+
+// between returns those of e's identifiers that have a tombstone dated from one time through another.
+func (x *Erasures) between(e *Event, from, through int64) (erased FieldMask) {
+	if x == nil || x.newest < from || !x.mayHave(e) {
+		return 0
+	}
+	within := func(at int64) bool { return from <= at && at <= through }
+	for m := e.Identifiers; m != 0; m &= m - 1 {
+		if slices.ContainsFunc(x.Times(m.first(), e.Identifier(m.first())), within) {
+			erased |= 1 << m.first()
+		}
+	}
+	return erased
+}
+
+// Fields returns the fields that e must lose by its own time, which a replica can tell by itself.
 func (x *Erasures) Fields(e *Event) FieldMask {
 	if x == nil || e.Time > x.newest {
 		return 0
@@ -232,29 +250,14 @@ func (x *Erasures) Fields(e *Event) FieldMask {
 	return x.fields(e)
 }
 
-func (x *Erasures) fields(e *Event) (erased FieldMask) {
-	if !x.mayHave(e) {
-		return 0
-	}
-	for m := e.Identifiers; m != 0; m &= m - 1 {
-		if at := x.erasedAt(e, m.first()); at != 0 && e.Time <= at {
-			erased |= 1 << m.first()
-		}
-	}
-	return erased
-}
+// fields is apart so that Fields is inlined.
+//
+//go:noinline
+func (x *Erasures) fields(e *Event) FieldMask { return x.between(e, e.Time, math.MaxInt64) }
 
-// ErasedBetween reports whether any of e's identifiers was erased from some time on, and before e's own.
-func (x *Erasures) ErasedBetween(from int64, e *Event) bool {
-	if x == nil || x.newest < from || !x.mayHave(e) {
-		return false
-	}
-	for m := e.Identifiers; m != 0; m &= m - 1 {
-		if at := x.erasedAt(e, m.first()); at != 0 && from <= at && at < e.Time {
-			return true
-		}
-	}
-	return false
+// LostIfSeenAt returns the fields that e must lose if its id was first seen at some earlier time.
+func (x *Erasures) LostIfSeenAt(e *Event, firstSeen int64) FieldMask {
+	return x.between(e, firstSeen, e.Time-1)
 }
 
 // Scrubbed returns e's encoding without the fields that it must lose, or nil if there are none.

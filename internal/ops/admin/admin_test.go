@@ -40,6 +40,8 @@ type fakeNode struct {
 	changed    *cluster.Map               // what its last change made of the map
 	changing   func()                     // unless nil, it comes before each
 	rows       map[cluster.ShardID][]byte // in its logs
+	// holdsOldWrite says that its replica has one from before any tombstone, which no log has.
+	holdsOldWrite bool
 
 	mu      sync.Mutex
 	actions []string
@@ -80,7 +82,10 @@ func (n *fakeNode) AgreedTime() int64 {
 func (n *fakeNode) Status() node.Status {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	logged := erasure.Status{Logged: math.MaxInt}
+	logged := erasure.Status{Logged: math.MaxInt, Drained: math.MaxInt}
+	if n.holdsOldWrite {
+		logged.Drained = 0
+	}
 	if n.lagsFor > 0 {
 		if n.lagsFor, logged.Logged = n.lagsFor-1, 0; n.lagsFor == 0 {
 			n.rows = n.rowsAfterLag

@@ -11,7 +11,6 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/ops/current"
-	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/replica/membership"
 	"example.com/velocity/internal/server/httpapi"
 	"example.com/velocity/internal/transport/wire"
@@ -49,8 +48,7 @@ func (c *Client) Erase(ctx context.Context, requests ...EraseRequest) (*Erasure,
 	return erasure, c.postErase(ctx, erasePath, requests, erasure)
 }
 
-// erase stores tombstones, and then looks for what they came too early for: events that are dated ahead, and replays that a shard
-// stamped anew before it knew of them. Those need another set, which needs the same search if it is stored late in turn.
+// erase stores tombstones, and then more for any events that those have missed.
 func (h *handler) erase(r *http.Request, view current.View) (*Erasure, error) {
 	marks, err := h.readMarks(r, view.Map.Features)
 	if err != nil {
@@ -75,30 +73,17 @@ type eraser struct {
 	marks []event.Hash
 
 	stored Erasure
-	m      *cluster.Map // has that
-	late   bool         // it was stored after its own time
-	// lead is how much further ahead the next is dated, so that a control shard which stays slow is in time at last.
+	began  time.Time    // the storing of that
+	m      *cluster.Map // has it
+	// lead is how much further ahead the next is dated, so that a cluster which stays slow is in time at last.
 	lead time.Duration
-}
-
-func (e *eraser) coverMissed(ctx context.Context) error {
-	for searched := false; !searched || e.late; searched = true {
-		newest, err := e.newestMissed(ctx)
-		if err != nil || newest == 0 {
-			return err
-		}
-		if err := e.store(ctx, newest); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // store adds tombstones for the events up to now, or to a later time.
 func (e *eraser) store(ctx context.Context, through int64) error {
 	// A caller whose clock is ahead may be stamping an event with a time that is still to come.
-	began := e.clock.Now()
-	at := max(through, began.Add(wire.MaxAhead+e.lead).UnixMilli())
+	e.began = e.clock.Now()
+	at := max(through, e.began.Add(wire.MaxAhead+e.lead).UnixMilli())
 	erasure := Erasure{At: time.UnixMilli(at).UTC()}
 	var added event.TombstoneList
 	for _, mark := range e.marks {
@@ -116,44 +101,8 @@ func (e *eraser) store(ctx context.Context, through int64) error {
 	}
 	erasure.Number, erasure.Resumed = e.m.Erased.Count, e.m.Resumed
 	e.stored = erasure
-	if e.late = e.clock.Millis() > at; e.late {
-		e.lead = e.clock.Now().Sub(began)
-	}
 	e.Log.Info("erasing identifiers", "number", e.stored.Number, "at", e.stored.At, "marks", erasure.Marks[:min(len(e.marks), mostMarksLogged)])
 	return nil
-}
-
-// newestMissed waits until the tombstones are in effect. It returns a time that no event which they missed is dated after, or zero for none.
-func (e *eraser) newestMissed(ctx context.Context) (newest int64, err error) {
-	missedFrom, warned := e.stored.At.UnixMilli()+1, false
-	for ; ctx.Err() == nil; time.Sleep(ErasurePoll) {
-		if own := e.Node.Map(); own.Follows(e.m) {
-			e.m = own
-		}
-		if e.m.Resumed != e.stored.Resumed {
-			return 0, ErrErasuresResumed
-		}
-		progress, allAnswered := e.progress(ctx, e.m)
-		if progress.InEffect < e.stored.Number {
-			continue
-		}
-		found, err := e.newFanout(e.m).sight(ctx, inspect.Query{Marks: e.marks, Since: missedFrom})
-		if err != nil {
-			if !warned {
-				e.Log.Warn("an erasure can't yet search for events that it missed", "number", e.stored.Number, "error", err)
-			}
-			warned = true
-			continue
-		}
-		if e.late && !allAnswered { // a silent node may hold a replay that it has yet to pass on
-			newest = missedFrom
-		}
-		for _, sighting := range found.Sightings {
-			newest = max(newest, sighting.Newest)
-		}
-		return newest, nil
-	}
-	return 0, ctx.Err()
 }
 
 func (h *handler) localErase(r *http.Request) (*cluster.Map, error) {

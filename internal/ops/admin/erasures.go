@@ -42,8 +42,8 @@ func (h *handler) erasures(r *http.Request, view current.View) (*Erasures, error
 	return progress, nil
 }
 
-// progress asks all nodes how far a map's tombstones have come.
-func (h *handler) progress(ctx context.Context, m *cluster.Map) (e *Erasures, allAnswered bool) {
+// progress asks all nodes how far a map's tombstones have come. drained counts those for which every replica has drained.
+func (h *handler) progress(ctx context.Context, m *cluster.Map) (e *Erasures, drained int) {
 	locals, errs := AskAll(ctx, h.Others, m, h.Self, localStatusPath, h.ownStatus)
 	stored := m.Erased.Count
 	e = &Erasures{Stored: stored, InEffect: stored, OffDisk: stored, WaitingFor: []string{}, MapResumed: m.Resumed}
@@ -59,10 +59,22 @@ func (h *handler) progress(ctx context.Context, m *cluster.Map) (e *Erasures, al
 			e.OffDisk, e.WaitingFor = min(e.OffDisk, clean), append(e.WaitingFor, n.Name)
 		}
 	}
+	drained = stored
 	for _, s := range Summarize(m, locals, errs).Shards {
-		e.InEffect = min(e.InEffect, s.inEffect())
+		e.InEffect, drained = min(e.InEffect, s.inEffect()), min(drained, s.drained(m.Shard(s.ID).Nodes()))
 	}
-	return e, errors.Join(errs...) == nil
+	return e, drained
+}
+
+// drained counts the tombstones for which the replicas on some nodes have all drained.
+func (s *ShardStatus) drained(nodes []cluster.NodeID) int {
+	each := make([]int, len(nodes)) // zeros stand in for silent ones
+	for _, replica := range s.Replicas {
+		if i := slices.Index(nodes, replica.NodeID); i >= 0 {
+			each[i] = replica.Erasures.Drained
+		}
+	}
+	return slices.Min(each)
 }
 
 // inEffect counts the tombstones that a majority has, so that every read meets them.

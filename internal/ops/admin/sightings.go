@@ -33,20 +33,26 @@ func (f *fanout) sight(ctx context.Context, q inspect.Query) (*inspect.Found, er
 	if err := asking.Wait(); err != nil {
 		return nil, err
 	}
-	all := &inspect.Found{Sightings: inspect.Sightings{}, Guests: map[uint64]inspect.Guest{}}
+	all := &inspect.Found{Sightings: inspect.Sightings{}, Guests: map[uint64]inspect.Guest{}, Homes: map[uint64][]inspect.Guest{}}
 	for _, found := range answers {
 		for field, sighting := range found.Sightings {
 			all.Add(field, sighting)
 		}
 		maps.Copy(all.Guests, found.Guests)
 		all.AtHome = append(all.AtHome, found.AtHome...)
+		for id, copies := range found.Homes {
+			if len(copies) > len(all.Homes[id]) {
+				all.Homes[id] = copies
+			}
+		}
 	}
 	return all, nil
 }
 
 // losses counts each event at its home, or once if it is only a guest on other shards.
 func (f *fanout) losses(ctx context.Context, marks []event.Hash) (inspect.Sightings, error) {
-	all, err := f.sight(ctx, inspect.Query{Marks: marks, WithGuests: true, RenewedIn: f.m.LatestFeatures().RenewedIn})
+	retiring := slices.ContainsFunc(f.m.Shards, func(s cluster.Shard) bool { return f.m.LatestFeatures().Routing.Retires(s.ID) })
+	all, err := f.sight(ctx, inspect.Query{Marks: marks, WithGuests: true, RenewedIn: f.m.LatestFeatures().RenewedIn, ListsHomes: retiring})
 	if err != nil {
 		return nil, err
 	}
@@ -62,6 +68,11 @@ func (f *fanout) losses(ctx context.Context, marks []event.Hash) (inspect.Sighti
 	}
 	for _, guest := range all.Guests {
 		all.AddEvent(guest.Fields, guest.Time, 1)
+	}
+	for _, copies := range all.Homes {
+		for _, c := range copies {
+			all.AddEvent(c.Fields, c.Time, 1)
+		}
 	}
 	return all.Sightings, nil
 }

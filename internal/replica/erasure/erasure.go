@@ -32,6 +32,7 @@ type Eraser struct {
 	logged      int // so many tombstones are in effect
 	publishedAt time.Duration
 	flagged     *event.Erasures // those that the counters haven't been amended for, or nil
+	drain       drain
 
 	// Each opening of the files has new ones.
 	finder  *finder
@@ -66,6 +67,7 @@ func (r *Eraser) Tick(logDamaged bool) {
 	if r.HasCounters() {
 		r.foreseeIfDue()
 	}
+	r.followDrain()
 	r.publishTombstones()
 	r.findMembersIfDue()
 	if !logDamaged && r.Defs != nil && r.Saved >= r.state.Index {
@@ -129,8 +131,14 @@ func (r *Eraser) flagErasures() {
 // Flagged returns the erasures that the counters haven't been amended for, or nil.
 func (r *Eraser) Flagged() *event.Erasures { return r.flagged }
 
-// NoteErased follows an entry that held an erased identifier when it was applied.
-func (r *Eraser) NoteErased(index uint64) { r.sweep.erasedAt = index }
+// NoteErased follows an entry that held an erased identifier when it was applied. It reports whether the state must be saved,
+// which it needn't be while a sweep that is yet to begin is owed already.
+func (r *Eraser) NoteErased(index uint64) (changed bool) {
+	covered := max(r.sweep.done.through, r.sweep.target.through)
+	changed = r.state.Returned <= covered && covered < index
+	r.state.Returned = max(r.state.Returned, index)
+	return changed
+}
 
 // Finished reports that the counters have been amended for all the map's tombstones, and so match a recount of the log.
 func (r *Eraser) Finished() bool {
@@ -140,8 +148,9 @@ func (r *Eraser) Finished() bool {
 
 // Status counts the map's tombstones, from the oldest, that have reached each stage on a replica.
 type Status struct {
-	Logged int `json:"logged"` // in effect, also after a restart
-	Swept  int `json:"swept"`  // gone from the replica's files
+	Logged  int `json:"logged"`  // in effect, also after a restart
+	Drained int `json:"drained"` // the log has every write that it took without knowing of them
+	Swept   int `json:"swept"`   // gone from the replica's files
 }
 
 // Status says how far the tombstones have come. It may be called while the files are closed.
@@ -152,7 +161,10 @@ func (r *Eraser) Status() Status {
 	s := Status{Logged: min(r.logged, r.state.sequence.Len())}
 	s.Swept = min(r.swept(), s.Logged)
 	ofMap := r.Node.Map().Tombstones
-	return Status{ofMap.CountIn(r.state.sequence, s.Logged), ofMap.CountIn(r.state.sequence, s.Swept)}
+	return Status{
+		Logged: ofMap.CountIn(r.state.sequence, s.Logged), Swept: ofMap.CountIn(r.state.sequence, s.Swept),
+		Drained: ofMap.CountIn(r.drain.done, r.drain.done.Len()),
+	}
 }
 
 // SweptFor returns the tombstones whose identifiers are in none of the replica's files. It may be called while those are closed.

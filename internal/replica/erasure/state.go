@@ -9,6 +9,8 @@ import (
 type State struct {
 	tombstones.Head
 	Index uint64 `json:"index"` // the last entry of a data shard that added some
+	// Returned is the last entry that held an erased identifier when this replica applied it.
+	Returned uint64 `json:"returned,omitempty"`
 
 	sequence event.Sequence
 }

@@ -45,7 +45,6 @@ type Swept struct {
 // A sweeper takes erased identifiers off a replica's disk. One sweep covers all the tombstones that the counters have been amended for.
 // It leaves the identifiers of later ones, since their own amendment finds its rows by them.
 type sweeper struct {
-	erasedAt     uint64 // the last entry that held an erased identifier when it was applied
 	done, target Swept
 	step         sweepStep
 	busy         bool
@@ -57,7 +56,7 @@ type sweeper struct {
 
 // unswept reports whether the files may hold an erased identifier.
 func (r *Eraser) unswept() bool {
-	return r.state.Index != 0 && r.sweep.done.tombstones < r.state.sequence.Len() || r.sweep.erasedAt > r.sweep.done.through
+	return r.state.Index != 0 && r.sweep.done.tombstones < r.state.sequence.Len() || r.state.Returned > r.sweep.done.through
 }
 
 // Hurry has the tombstones that the map has now swept without a rest.
@@ -102,6 +101,7 @@ func (r *Eraser) beginSweep() {
 	s, open := r.sweep, r.Files
 	s.beganAt = r.Host.Now()
 	target, erasures := Swept{r.Amended, r.Applied}, open.Amended.Load()
+	s.target = target
 	marks := erasures.From(s.done.tombstones).MarksIn(r.Defs.Identifiers())
 	rewriting := &shardlog.Rewriting{Edit: func(e shardlog.Entry) []byte { return entry.Scrub(erasures, e) }}
 	s.busy = open.RunLong(files.LogFault, func() (err error) {
@@ -116,7 +116,7 @@ func (r *Eraser) beginSweep() {
 		if !ok || r.Files != open {
 			return
 		}
-		s.target, s.rewriting, s.step, s.restsUntil = target, rewriting, rewriteLog, 0
+		s.rewriting, s.step, s.restsUntil = rewriting, rewriteLog, 0
 		if target.tombstones > s.done.tombstones {
 			r.Counters.Purge()
 		}
@@ -166,7 +166,7 @@ func (s Swept) encode() []byte { return codec.AppendUvarints(nil, uint64(s.tombs
 
 // SweptRecord returns what the record of the last sweep says, or nil if an entry has brought an identifier back since.
 func (r *Eraser) SweptRecord() []byte {
-	if r.sweep.erasedAt > r.sweep.done.through {
+	if r.state.Returned > r.sweep.done.through {
 		return nil
 	}
 	return r.sweep.done.encode()

@@ -39,6 +39,8 @@ type Query struct {
 	WithGuests bool
 	Calls      []uint64
 	RenewedIn  uint32 // as in the current map
+	// ListsHomes asks for Homes in the place of Copies. While a shard retires, its events are at home on its takers too.
+	ListsHomes bool
 }
 
 // Found is one shard's answer to a Query.
@@ -47,7 +49,8 @@ type Found struct {
 	// Guests are the events, by call, that the shard has without knowing their home to have them. If their home
 	// moved before it was delivered to, or has lost its disks, no shard has them as its own.
 	Guests map[uint64]Guest
-	AtHome []uint64 // of the query's calls
+	AtHome []uint64           // of the query's calls
+	Homes  map[uint64][]Guest // the copies, by id and time
 }
 
 // A Guest is such an event.
@@ -75,7 +78,7 @@ func (q *Query) erasures(marker event.Marker) *event.Erasures {
 
 // Search returns a function that adds a row to what is found.
 func (q *Query) Search(marker event.Marker) (*Found, func(*event.Row)) {
-	found, wanted := &Found{Sightings: Sightings{}, Guests: map[uint64]Guest{}}, q.erasures(marker)
+	found, wanted := &Found{Sightings: Sightings{}, Guests: map[uint64]Guest{}, Homes: map[uint64][]Guest{}}, q.erasures(marker)
 	calls := slices.Sorted(slices.Values(q.Calls))
 	return found, func(row *event.Row) {
 		e := &row.Event
@@ -86,7 +89,11 @@ func (q *Query) Search(marker event.Marker) (*Found, func(*event.Row)) {
 		switch {
 		case erased == 0:
 		case row.Flags&event.Home != 0:
-			found.AddEvent(erased, e.Time, 1)
+			if q.ListsHomes {
+				found.Homes[call&^senderBits] = append(found.Homes[call&^senderBits], Guest{erased, e.Time})
+			} else {
+				found.AddEvent(erased, e.Time, 1)
+			}
 			found.AtHome = appendSameCalls(found.AtHome, calls, call)
 		default:
 			if found.AddEvent(erased, e.Time, 0); q.WithGuests && row.MayLackHome(q.RenewedIn) {

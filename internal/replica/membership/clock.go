@@ -9,6 +9,8 @@ import (
 const (
 	// ClockTolerance is how far apart two nodes' clocks may be and still confirm each other.
 	ClockTolerance = time.Second
+	// StoresAloneFor is how long a replica that is cut off from its peers may go on taking writes.
+	StoresAloneFor = aliveFor
 	// disagreeFor is how long a majority may fail to confirm a clock, since a delayed beat looks like skew.
 	disagreeFor = 3 * time.Second
 )

@@ -114,7 +114,7 @@ func (p *Path) cannotAnswer(q *Request) wire.Refusal {
 func (p *Path) mayBringBackErased(q *Request) (found bool) {
 	from := q.AsOf - p.Defs.Retention()
 	_ = event.EachRow(q.Rows, func(row *event.Row) error { // they are well formed
-		found = found || q.MayLack.ErasedBetween(from, &row.Event)
+		found = found || q.MayLack.LostIfSeenAt(&row.Event, from) != 0
 		return nil
 	})
 	return found

@@ -1,0 +1,116 @@
+package admin
+
+import (
+	"context"
+	"time"
+
+	"example.com/velocity/internal/replica/inspect"
+	"example.com/velocity/internal/replica/membership"
+	"example.com/velocity/internal/transport/wire"
+)
+
+// A tombstone misses the old copies that are dated after it: events that were dated ahead, and replays that got a new time before
+// their replicas knew of it. So an erasure ends only with a tombstone that no such copy is dated after. Where the copies can be
+// searched, it goes by the newest. Where they can't, it goes by the latest time that any could have.
+
+const (
+	// strayAhead is how long after a tombstone has come into effect a replay that a silent replica has taken can be dated.
+	strayAhead = membership.StoresAloneFor + membership.ClockTolerance + wire.MaxAhead
+	// drainWithin is how long replicas are waited for, before they are taken for silent.
+	drainWithin = time.Second
+)
+
+// coverMissed follows the first tombstones.
+func (e *eraser) coverMissed(ctx context.Context) error {
+	unseen, err := e.awaitOtherClusters(ctx)
+	if err != nil {
+		return err
+	}
+	for first := true; ; first = false {
+		inEffectBy, drained, err := e.awaitEffect(ctx)
+		if err != nil {
+			return err
+		}
+		strays := inEffectBy.Add(strayAhead)
+		if !first && !e.stored.At.Before(strays) {
+			return nil
+		}
+		if !drained {
+			unseen = max(unseen, strays.UnixMilli())
+		}
+		newest, err := e.newestMissed(ctx)
+		if newest = max(newest, unseen); err != nil || newest <= e.stored.At.UnixMilli() {
+			return err
+		}
+		e.lead = inEffectBy.Sub(e.began)
+		if !first || !drained { // or the next would end no better
+			e.lead += strayAhead
+		}
+		if err := e.store(ctx, newest); err != nil {
+			return err
+		}
+	}
+}
+
+// poll repeats a step, under the node's latest map, until it reports true.
+func (e *eraser) poll(ctx context.Context, step func() (done bool)) error {
+	for ; ctx.Err() == nil; time.Sleep(ErasurePoll) {
+		if own := e.Node.Map(); own.Follows(e.m) {
+			e.m = own
+		}
+		if e.m.Resumed != e.stored.Resumed {
+			return ErrErasuresResumed
+		}
+		if step() {
+			return nil
+		}
+	}
+	return ctx.Err()
+}
+
+// awaitOtherClusters waits until the events that other clusters acknowledged before the request have been restored.
+// Failing that, it returns the latest time that they can have, once that has come.
+func (e *eraser) awaitOtherClusters(ctx context.Context) (unseen int64, err error) {
+	requested, waitsFrom := e.began.UnixMilli(), e.clock.Now()
+	err = e.poll(ctx, func() bool {
+		unseen = e.m.Coverage.LatestLacking(requested)
+		return unseen <= e.clock.Millis()
+	})
+	e.began = e.began.Add(e.clock.Now().Sub(waitsFrom)) // the next tombstones won't take that long
+	return unseen, err
+}
+
+// awaitEffect waits until the tombstones are in effect. drained says that no replica still holds a write from before them.
+func (e *eraser) awaitEffect(ctx context.Context) (inEffectBy time.Time, drained bool, err error) {
+	var askedAt time.Time
+	err = e.poll(ctx, func() bool {
+		now := e.clock.Now()
+		progress, drainedFor := e.progress(ctx, e.m)
+		if inEffectBy.IsZero() && progress.InEffect >= e.stored.Number {
+			askedAt, inEffectBy = now, e.clock.Now()
+		}
+		drained = drainedFor >= e.stored.Number
+		return !inEffectBy.IsZero() && (drained || e.clock.Now().Sub(askedAt) >= drainWithin)
+	})
+	return inEffectBy, drained, err
+}
+
+// newestMissed returns the time of the newest logged event that the tombstones have missed, or zero.
+func (e *eraser) newestMissed(ctx context.Context) (newest int64, err error) {
+	warned := false
+	err = e.poll(ctx, func() bool {
+		found, err := e.newFanout(e.m).sight(ctx, inspect.Query{Marks: e.marks, Since: e.stored.At.UnixMilli() + 1})
+		if err != nil {
+			if !warned {
+				e.Log.Warn("an erasure can't yet search for events that it missed", "number", e.stored.Number, "error", err)
+			}
+			warned = true
+			return false
+		}
+		for _, sighting := range found.Sightings {
+			newest = max(newest, sighting.Newest)
+		}
+		return true
+	})
+	return newest, err
+}

@@ -1,0 +1,85 @@
+package admin
+
+import (
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/coverage"
+	"example.com/velocity/internal/model/routing"
+	"example.com/velocity/internal/testing/must"
+)
+
+func cardOf(n *fakeNode) EraseRequest {
+	return EraseRequest{Fields: Fields{n.m.Features.Fields[0].Name: "c"}}
+}
+
+func TestAnErasureCoversAReplayThatNoSearchCanFind(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(*fakeNode){
+		"on a silent node":            func(n *fakeNode) { n.server.Close() },
+		"on a node that is just back": func(n *fakeNode) { n.holdsOldWrite = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			client, fakes := startFakes(t)
+			spoil(fakes[2])
+			// It takes writes for 750 ms more. Its clock may be a second ahead, and its caller's another.
+			replayedAt := time.Now().Add(2750 * time.Millisecond)
+			if erasure := must.Get(client.Erase(t.Context(), cardOf(fakes[0]))); erasure.At.Before(replayedAt) {
+				t.Errorf("the erasure ends %v before the replay", replayedAt.Sub(erasure.At))
+			}
+		})
+	}
+}
+
+func TestAnErasureOnAStandbyCoversWhatItHadYetToRestore(t *testing.T) {
+	t.Parallel()
+	client, fakes := startFakes(t)
+	n, datedAt := fakes[0], time.Now().Add(3*time.Second).UnixMilli()
+	n.m.Coverage.Standby = &coverage.Standby{AsOf: time.Now().Add(-time.Minute).UnixMilli()}
+	restore := func() {
+		for _, each := range fakes {
+			each.rows = rowsOfCardAt(datedAt)
+		}
+		next := n.Map().Next()
+		next.Coverage.Standby = &coverage.Standby{AsOf: datedAt, Final: true}
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.changed = next
+	}
+	go func() {
+		for n.Map().Erased.Count == 0 && t.Context().Err() == nil {
+			time.Sleep(ErasurePoll)
+		}
+		time.AfterFunc(3*ErasurePoll, restore)
+	}()
+	if erasure := must.Get(client.Erase(t.Context(), cardOf(n))); erasure.At.UnixMilli() < datedAt {
+		t.Errorf("the erasure ends %d ms before the event", datedAt-erasure.At.UnixMilli())
+	}
+}
+
+func TestAnErasureCoversWhatALostRegionMayHaveDatedAhead(t *testing.T) {
+	t.Parallel()
+	client, fakes := startFakes(t)
+	gap := coverage.Gap{Cluster: "lost", Until: time.Now().Add(-58 * time.Second).UnixMilli()}
+	fakes[0].m.Coverage.Gaps = []coverage.Gap{gap}
+	if erasure := must.Get(client.Erase(t.Context(), cardOf(fakes[0]))); erasure.At.UnixMilli() < gap.End() {
+		t.Errorf("the erasure ends %d ms before the gap", gap.End()-erasure.At.UnixMilli())
+	}
+}
+
+func TestAPreviewCountsARetiringShardsEventsOnce(t *testing.T) {
+	t.Parallel()
+	client, fakes := startFakes(t)
+	m, given, notYetGiven := fakes[0].m, rowsOfCardAt(1)[0], rowsOfCardAt(2)[0]
+	m.Shards, m.Features = append(m.Shards, m.Shards[0]), m.Features.Fencing()
+	m.NumberShards()
+	m.Features.Routing = routing.Routing{Step: routing.Copying, Ranges: routing.Even(2), Target: routing.Even(1)}
+	for _, n := range fakes {
+		n.rows = map[cluster.ShardID][]byte{0: given, 1: append(notYetGiven, given...)}
+	}
+	if losses := must.Get(client.PreviewErasure(t.Context(), cardOf(fakes[0]))).Losses; len(losses) != 1 || losses[0].Copies != 2 {
+		t.Errorf("got %+v", losses)
+	}
+}
