@@ -2,6 +2,7 @@ package featurefile
 
 import (
 	"math"
+	"regexp"
 	"strconv"
 
 	"go.yaml.in/yaml/v3"
@@ -54,8 +55,28 @@ func readLabels(node *yaml.Node, what string) (values []string, not bool, err er
 		}
 		node, not = m.get("not"), true
 	}
-	values, err = readList(node, what, maxFilterValues, readText)
+	values, err = readList(node, what, maxFilterValues, readLabel)
 	return values, not, err
+}
+
+// slips are what a label without quotes has only by mistake. It would match nothing, and leave its feature at 0.
+var slips = []struct {
+	pattern *regexp.Regexp
+	advice  string
+}{
+	{regexp.MustCompile(`^(True|TRUE|False|FALSE)$`), "a boolean's label is true or false, in small letters"},
+	{regexp.MustCompile(`^[\p{Pi}\p{Pf}„‚\x60]|[\p{Pi}\p{Pf}]$`), `only straight quotes, " or ', enclose a value`},
+	{regexp.MustCompile(`[^\PZ ]|\p{Cf}`), "remove its invisible character, or put a plain space there"},
+	{regexp.MustCompile(`[,;，；、\[\]]`), "write several values as [a, b], or {not: [a, b]}"},
+}
+
+func readLabel(node *yaml.Node, what string) (string, error) {
+	for _, slip := range slips {
+		if node.Style == 0 && slip.pattern.MatchString(node.Value) {
+			return "", mistake(node, "%s has the value %q; %s. If events send just that text, put it in quotes", what, node.Value, slip.advice)
+		}
+	}
+	return readText(node, what)
 }
 
 // readRange reads bounds such as {ge: 100, lt: 200}.
