@@ -82,7 +82,7 @@ func (c *promoteCommand) Run(ctx context.Context) error {
 		promotion.Open = func(string) (objects.Store, error) { return objects.Open(c.Backup) }
 	}
 	report, err := promotion.Run(ctx)
-	if errors.As(err, new(backup.UnclaimedError)) {
+	if errors.As(err, new(backup.UnclaimedError)) && !errors.Is(err, backup.ErrOtherFeatures) {
 		return fmt.Errorf(`%w. Run "velocity demote" on the active cluster, and let its backup be restored here. If it is lost, add --yes`, err)
 	} else if err != nil {
 		return err

@@ -47,7 +47,7 @@ type Standby struct {
 	Backup Place `json:"backup,omitzero"`
 	// Final says that the active cluster has been demoted, and that this one has all its events.
 	Final bool `json:"final,omitempty"`
-	// Features is a digest of the source's feature file, as of the last time that this cluster took it.
+	// Features is a digest of the source's feature file, which only commands of 0.4 set and read.
 	Features string `json:"features,omitempty"`
 }
 

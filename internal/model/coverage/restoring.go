@@ -52,10 +52,32 @@ func (t *Table) follows(self string, l lead) bool {
 	return t.Standby != nil && (l.term == t.Term || l.term > t.Term && l.Active != self)
 }
 
-// TakesFeaturesOf reports that this is a standby, and that the source has the features of another cluster whose term it is.
-func (t *Table) TakesFeaturesOf(self string, s *Source) bool {
-	return t.follows(self, s.lead()) && s.lead().Active != self
+// TakesTurnsWith reports whether a source is of this cluster's line.
+func (t *Table) TakesTurnsWith(self string, s *Source) bool { return s.line() == cmp.Or(t.Line, self) }
+
+func (s *Source) line() string { return cmp.Or(s.Table.Line, s.Cluster) }
+
+// Follows reports that this is a standby, and that the source has the history of another cluster whose term it is.
+func (t *Table) Follows(self string, s *Source) bool {
+	return t.TakesTurnsWith(self, s) && t.follows(self, s.lead()) && s.lead().Active != self
 }
+
+// TakesFeaturesOf reports that it Follows a source, and has heard of nothing later from any other.
+func (t *Table) TakesFeaturesOf(self string, s *Source) bool {
+	l := s.lead()
+	return t.Follows(self, s) && s.Cluster != self && (l.Active == s.Cluster || l.AsOf >= t.Standby.AsOf)
+}
+
+// ReliesUntil returns the time from which a cluster that doesn't follow a source of its line has every event without it.
+func (t *Table) ReliesUntil(self string, s *Source) int64 {
+	if s.lead().Active == self { // whatever the source has noted since, it noted as a standby
+		return min(t.GapsEnd(), t.PromotedAt+DatedAhead)
+	}
+	return t.GapsEnd()
+}
+
+// IsBlank reports that this is a standby which has yet to begin its first restore, and so has never stored an event.
+func (t *Table) IsBlank() bool { return t.Standby != nil && t.Standby.Active == "" }
 
 // InLife returns a Clone that claims nothing which was restored in an earlier life.
 func (t *Table) InLife(self string, life uint64) Table {
@@ -75,9 +97,9 @@ func (t *Table) InLife(self string, life uint64) Table {
 func (t *Table) BeginRestore(self string, s *Source, now int64) {
 	l := s.lead()
 	if t.Standby != nil {
-		if line := cmp.Or(s.Table.Line, s.Cluster); line != cmp.Or(t.Line, self) { // it has nothing of that history
+		if !t.TakesTurnsWith(self, s) { // it has nothing of that history
 			t.Fence.renewIf(t.Standby.AsOf != 0)
-			t.Line, t.Term, t.Standby = line, l.term, &Standby{Active: l.Active, Backup: l.Backup}
+			t.Line, t.Term, t.Standby = s.line(), l.term, &Standby{Active: l.Active, Backup: l.Backup}
 		}
 		return
 	}
@@ -185,5 +207,12 @@ func (p *Positions) Advance(life uint64, to Position) {
 		p.Backups = append(p.Backups, to)
 	case to.Through > p.Backups[i].Through || p.Backups[i].Partial != "" && to.Partial != p.Backups[i].Partial:
 		p.Backups[i] = to
+	}
+}
+
+// Rewind has every backup loaded again.
+func (p *Positions) Rewind() {
+	for i := range p.Backups {
+		p.Backups[i].Through = 0
 	}
 }

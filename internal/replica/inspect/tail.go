@@ -21,6 +21,12 @@ type TailEnd struct {
 	Through uint64 `json:"through"`
 	More    bool   `json:"more"`    // the log goes on
 	Expired bool   `json:"expired"` // it has let some entries go
+
+	// A node of 0.4 gives none of these.
+	First uint64          `json:"first"` // of the entries that the log had throughout
+	Last  uint64          `json:"last"`
+	Began entry.Signature `json:"began"` // of the query's After
+	Ended entry.Signature `json:"ended"` // of Through
 }
 
 // Tail emits the events whose home the shard is, and those that may lack one. Each has a stamp.
@@ -47,6 +53,12 @@ func (v View) Tail(ctx context.Context, q TailQuery, emit func(encoded []byte) e
 	if errors.Is(err, entry.ErrEnough) {
 		err = nil
 	}
-	end.Expired = v.Expired()
+	if err == nil && q.After <= v.through {
+		end.Began, err = v.open.Sign(q.After)
+	}
+	if end.Ended = end.Began; err == nil && end.Through > q.After {
+		end.Ended, err = v.open.Sign(end.Through)
+	}
+	end.First, end.Last, end.Expired = v.open.Log.First(), v.through, v.Expired()
 	return end, err
 }

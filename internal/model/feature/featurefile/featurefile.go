@@ -40,12 +40,18 @@ func Reference() *feature.Set {
 
 // Parse reads a feature file. An error starts with name and says which line is wrong.
 func Parse(name string, data []byte) (*feature.Set, error) {
+	if len(data) > MaxFileSize {
+		return nil, fmt.Errorf("%s: a feature file can be at most %d KiB", name, MaxFileSize>>10)
+	}
 	set, err := parse(data)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	return set, nil
 }
+
+// ParseWritten reads what Set.File wrote. That spells out shared lists, so it may be larger than any file that Parse takes.
+func ParseWritten(text string) (*feature.Set, error) { return parse([]byte(text)) }
 
 func parse(data []byte) (*feature.Set, error) {
 	root, err := decode(data)
@@ -74,9 +80,6 @@ func parse(data []byte) (*feature.Set, error) {
 
 // decode returns the root of the file's only document.
 func decode(data []byte) (*yaml.Node, error) {
-	if len(data) > MaxFileSize {
-		return nil, fmt.Errorf("a feature file can be at most %d KiB", MaxFileSize>>10)
-	}
 	var root *yaml.Node
 	for decoder := yaml.NewDecoder(bytes.NewReader(data)); ; {
 		var document yaml.Node

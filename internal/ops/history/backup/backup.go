@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
-	"net/http"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
@@ -18,8 +17,7 @@ import (
 const (
 	followEvery = time.Second
 	// After a round with busyRound events, which is half a part, the next comes in half the time. That makes few more files.
-	busyRound  = 30_000
-	retryPause = 500 * time.Millisecond
+	busyRound = 30_000
 	// usualRoundBytes bounds what a killed backup has to do again.
 	usualRoundBytes = 1 << 30
 )
@@ -44,24 +42,9 @@ type Report struct {
 	Final bool `json:"final,omitempty"`
 }
 
-// Persist repeats a step that fails, unless it was refused.
-func (o *Options) Persist(ctx context.Context, step func() error) error {
-	for began, warned := time.Now(), (time.Time{}); ; time.Sleep(retryPause) {
-		err := step()
-		answer, _ := errors.AsType[*transfer.Error](err)
-		forbidden := answer != nil && (answer.Status == http.StatusUnauthorized || answer.Status == http.StatusForbidden)
-		if err == nil || ctx.Err() != nil || forbidden || errors.As(err, new(refusalError)) || o.Patience != 0 && time.Since(began) > o.Patience {
-			return err
-		} else if time.Since(warned) > 10*time.Second {
-			o.Log.Warn("a step failed, and is tried again", "error", err)
-			warned = time.Now()
-		}
-	}
-}
-
 // A Writer adds to one backup.
 type Writer struct {
-	Options
+	command
 	id                       string
 	roundBytes, stretchBytes int
 
@@ -75,7 +58,7 @@ type Writer struct {
 
 // Open finds the backup, or prepares a new one.
 func Open(ctx context.Context, o Options) (w *Writer, err error) {
-	w = &Writer{Options: o, id: rand.Text(), roundBytes: usualRoundBytes, stretchBytes: usualStretchBytes, unsure: true, known: new(cluster.Map)}
+	w = &Writer{command: command{Options: o}, id: rand.Text(), roundBytes: usualRoundBytes, stretchBytes: usualStretchBytes, unsure: true, known: new(cluster.Map)}
 	err = o.Persist(ctx, func() (err error) {
 		w.last, w.tag, err = readManifest(ctx, o.Store)
 		if errors.Is(err, fs.ErrNotExist) {
@@ -89,7 +72,7 @@ func Open(ctx context.Context, o Options) (w *Writer, err error) {
 // CatchUp adds all that the cluster has logged since the last time.
 func (w *Writer) CatchUp(ctx context.Context) (_ Report, err error) {
 	for more := true; more && err == nil; {
-		err = w.Persist(ctx, func() (err error) {
+		err = w.persist(ctx, func() (err error) {
 			more, err = w.step(ctx)
 			w.unsure = err != nil
 			return err
@@ -150,6 +133,7 @@ func (w *Writer) step(ctx context.Context) (more bool, err error) {
 	if whole := w.last.Whole; whole != nil {
 		w.report.AsOf, w.report.Final = time.UnixMilli(whole.Note.AsOf).UTC(), whole.Coverage.Stopped()
 	}
+	w.noteProgress()
 	w.Progress(w.report)
 	if w.unsure || len(w.last.Dropped) > 0 {
 		err = w.last.tidy(ctx, w.Store)

@@ -165,6 +165,7 @@ func (e *edit) prune(ctx context.Context, files []file) (kept []file, _ error) {
 		switch {
 		case f.Level == 0 && f.Latest < e.PrunedTo:
 			e.Dropped, e.Pruned = append(e.Dropped, f.Name), true
+			e.LetGo = pruning{max(e.LetGo.Round, f.Round), max(e.LetGo.Latest, f.Latest)}
 		case f.Level == 0 || f.Earliest >= e.PrunedTo:
 			kept = append(kept, f)
 		default:

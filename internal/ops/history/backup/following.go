@@ -16,10 +16,10 @@ const (
 
 // Follow runs again and again until ctx ends, which is no error. It also waits for a first backup.
 func (r *Restore) Follow(ctx context.Context) (Report, error) {
-	r.follows = true
+	r.follows, r.command = true, &command{Options: r.Options}
 	f := &follower{Restore: r}
 	err := repeat(ctx, restoreEvery, func() error {
-		return r.Persist(ctx, func() error {
+		return r.persist(ctx, func() error {
 			err := f.step(ctx)
 			if err != nil {
 				return cmp.Or(f.awaitAll(), err)
@@ -118,6 +118,6 @@ func (p *pass) setting() []any {
 	m, b := p.view.Map, &p.backup
 	return []any{
 		m.Life(), m.Coverage.Line, m.Coverage.Term, m.Coverage.Standby == nil, m.Features.Version, m.LatestFeatures().Version,
-		b.ID, b.Features, b.mark.Mark, b.Whole.Life, b.Whole.Coverage, b.Whole.Lasting, b.Whole.Closed,
+		b.ID, b.Features, b.Definitions, b.mark.Mark, b.Whole.Life, b.Whole.Coverage, b.Whole.Lasting, b.Whole.Closed,
 	}
 }

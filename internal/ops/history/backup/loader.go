@@ -3,7 +3,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"reflect"
 	"slices"
 	"sync"
 
@@ -30,7 +29,10 @@ type loader struct {
 	life     uint64
 	features string             // the digest of the cluster's feature file
 	had      coverage.Positions // as the pass began
-	from     int64              // this backup's, among those
+	tag      uint64             // that stands for this backup in those
+	recorded int64              // its position there
+	from     int64              // the last round that the pass needn't load
+	lost     int64              // the last round of the cluster's own backup that it may lack, or zero
 	oldest   int64              // the time of the earliest event that can still count
 	leftOut  bool               // the source may have earlier ones, which the cluster never gets
 
@@ -39,37 +41,33 @@ type loader struct {
 	events int64
 }
 
-func newLoader(p *pass, earlier *outcome) *loader {
+func newLoader(ctx context.Context, p *pass, earlier *outcome) (l *loader, err error) {
 	m := p.view.Map
-	l := &loader{pass: p, earlier: earlier, life: m.Life(), features: digestOf(m.Features.File()), had: m.Coverage.Positions}
+	l = &loader{pass: p, earlier: earlier, life: m.Life(), features: digestOf(m.Features), had: m.Coverage.Positions, tag: p.backup.tag()}
+	if p.backup.ClusterID == m.ID {
+		l.lost, err = p.backup.wentBackFrom(ctx, p.Cluster, m)
+		l.tag += uint64(l.lost) // positions from before the loss are void
+	}
+	l.recorded = l.had.Of(l.tag, l.life, l.features)
+	l.from, l.oldest = l.recorded, p.view.Clock.Millis()-retentionOf(m)
 	if earlier != nil {
 		l.from = earlier.pass.backup.Round
-	} else {
-		l.from = max(l.had.Of(p.backup.tag(), l.life, l.features), p.reached.Of(p.backup.tag(), l.life, l.features))
+	} else if p.reached == (progress{l.recorded, l.position(p.reached.Through), l.life}) {
+		l.from = p.reached.Through
 	}
-	l.oldest = p.view.Clock.Millis() - retentionOf(m)
-	l.leftOut = p.backup.Pruned && l.from <= p.backup.PrunedTo
-	return l
-}
-
-// goesOn reports that the cluster has restored this backup since the end of its source's gaps.
-func (l *loader) goesOn() bool { return l.from > l.backup.Whole.Note.End() }
-
-// restoredFrom returns a time before which the pass may have left out events, or zero.
-func (l *loader) restoredFrom() int64 {
-	if l.leftOut || !l.goesOn() && !reflect.DeepEqual(l.backup.Whole.Note.Gaps, l.backup.Whole.Lasting) {
-		return l.oldest
-	}
-	return 0
+	return l, err
 }
 
 // has reports whether the cluster has the events of an origin already: it logged them first, or has restored them before.
 func (l *loader) has(o event.Origin) bool {
+	if l.lost != 0 {
+		return o.Backup == l.backup.tag() && o.Round > l.lost
+	}
 	return o.Life == l.life || o.Round <= l.had.Of(o.Backup, l.life, l.features)
 }
 
 func (l *loader) position(round int64) coverage.Position {
-	p := coverage.Position{Backup: l.backup.tag(), Through: round}
+	p := coverage.Position{Backup: l.tag, Through: round}
 	if !keepsAll(l.view.Map.Features, l.wanted) {
 		p.Partial = l.features
 	}
@@ -107,7 +105,10 @@ func (l *loader) each(ctx context.Context, files []file, visit func(context.Cont
 			err = visit(ctx, f)
 		default:
 			var listed []file
-			listed, err = f.readList(ctx, l.Store)
+			err = l.persist(ctx, func() (err error) {
+				listed, err = f.readList(ctx, l.Store)
+				return err
+			})
 			err = cmp.Or(err, l.each(ctx, listed, visit))
 		}
 	}
@@ -115,7 +116,7 @@ func (l *loader) each(ctx context.Context, files []file, visit func(context.Cont
 }
 
 func (l *loader) read(ctx context.Context, f file) (content []byte, err error) {
-	err = l.Persist(ctx, func() (err error) {
+	err = l.persist(ctx, func() (err error) {
 		content, err = f.read(ctx, l.Store)
 		return err
 	})
@@ -138,6 +139,7 @@ func (l *loader) addToWave(ctx context.Context, part file) error {
 		if err := l.advance(ctx, part.Round-1); err != nil {
 			return err
 		}
+		l.noteProgress()
 		l.Progress(Report{Events: l.report.Events + l.events, AsOf: l.report.AsOf})
 	}
 	l.wave, l.inWave = append(l.wave, part), l.inWave+part.Events
@@ -149,7 +151,7 @@ func (l *loader) advance(ctx context.Context, round int64) error {
 	if err := l.earlier.await(); err != nil {
 		return err
 	}
-	if err := l.noteGaps(ctx, l); err != nil {
+	if err := l.noteGaps(ctx); err != nil {
 		return err
 	}
 	_, err := l.change(ctx, control.CoverageChange{Positions: []coverage.Position{l.position(round)}, From: l.restoredFrom()})

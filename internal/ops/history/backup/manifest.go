@@ -17,6 +17,7 @@ import (
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/history/objects"
 	"example.com/velocity/internal/ops/history/transfer"
+	"example.com/velocity/internal/replica/entry"
 )
 
 const (
@@ -36,13 +37,23 @@ type manifest struct {
 	Round    int64  `json:"round"`
 	Serial   uint64 `json:"serial"`   // counts the rounds, and is in the names of their files
 	Writer   string `json:"writer"`   // the run that wrote this round
-	Features string `json:"features"` // the source's feature file
+	Features string `json:"features"` // the source's feature file, which 0.4 goes by
+	// Definitions is the JSON of the source's Rules. It is nil if 0.4 wrote the round.
+	Definitions json.RawMessage `json:"definitions,omitempty"`
 
 	// Whole is of the last round that reached the end of every log, or nil if none has.
 	Whole *whole `json:"whole"`
 
 	Positions map[cluster.ShardID]uint64 `json:"positions"` // the last entry of each log that it has
 	Risks     cluster.Risks              `json:"risks"`     // which those hold for
+	// These show whether the cluster still has the history that was read.
+	Signatures map[cluster.ShardID]entry.Signature `json:"signatures,omitempty"`
+	MapVersion uint64                              `json:"map_version,omitempty"`
+	// WentBack is the last round that they say nothing of, so that the cluster may have lost its events.
+	WentBack int64 `json:"went_back,omitempty"`
+
+	Missed lack    `json:"missed,omitzero"` // what had left the logs before it was read
+	LetGo  pruning `json:"let_go,omitzero"` // since the logs were last read from their start
 
 	Parts        []file `json:"parts"`
 	Tombstones   []file `json:"tombstones"`
@@ -59,10 +70,11 @@ type manifest struct {
 type whole struct {
 	Note transfer.ExportNote `json:"note"`
 	// Lasting is the note's gaps without those of expiry, or of names that were still being declared.
-	Lasting  feature.Gaps   `json:"lasting_gaps"`
-	Closed   feature.Times  `json:"closed_gaps,omitempty"` // by the features' names
-	Life     uint64         `json:"life,string"`
-	Coverage coverage.Table `json:"coverage"`
+	Lasting   feature.Gaps   `json:"lasting_gaps"`
+	Declaring feature.Gaps   `json:"declaring_gaps,omitzero"` // those of such names too
+	Closed    feature.Times  `json:"closed_gaps,omitempty"`   // by the features' names
+	Life      uint64         `json:"life,string"`
+	Coverage  coverage.Table `json:"coverage"`
 }
 
 // tag stands for the backup in events' origins and in clusters' positions.
@@ -114,6 +126,9 @@ func readManifest(ctx context.Context, store objects.Store) (m manifest, tag str
 		return m, "", refuse("the backup has format %d, and this release reads format %d", stored.Version, formatVersion)
 	} else if err != nil || hashOf(stored.Backup) != stored.SHA256 || json.Unmarshal(stored.Backup, &m) != nil {
 		return m, "", refuse("the backup's %s is cut short or altered", manifestName)
+	}
+	if m.Definitions == nil {
+		m.assumeLacks()
 	}
 	return m, tag, nil
 }

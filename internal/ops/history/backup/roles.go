@@ -84,6 +84,8 @@ type Promoted struct {
 // An UnclaimedError says why a promotion would have to be forced.
 type UnclaimedError struct{ error }
 
+func (e UnclaimedError) Unwrap() error { return e.error }
+
 // Run leaves its mark before it changes the cluster. If it is killed between the two, it can be run again.
 func (p Promotion) Run(ctx context.Context) (Promoted, error) {
 	view, err := p.Cluster.View(ctx)
@@ -110,7 +112,7 @@ func (p Promotion) awaitFinal(ctx context.Context, start current.View) (current.
 	began, deadline := start.Clock.Millis(), time.Now().Add(finalWithin)
 	return awaitMap(ctx, p.Cluster, func(m *cluster.Map) bool {
 		s := m.Coverage.Standby
-		return s == nil || s.Final || s.Active == "" || s.AsOf > began+coverage.ClocksAgree || time.Now().After(deadline)
+		return s == nil || s.Final && m.Upcoming == nil || s.Active == "" || s.AsOf > began+coverage.ClocksAgree || time.Now().After(deadline)
 	})
 }
 
@@ -163,6 +165,11 @@ func (p Promotion) mark(ctx context.Context, view current.View) (found marking) 
 	}
 	ours := coverage.Mark{By: m.ID, Term: m.Coverage.Term + 1, At: view.Clock.Millis()}
 	found.unclaimed = whyNotFinal(m)
+	if differs := b.checkFeatures(m); differs != nil && found.unclaimed != nil {
+		found.unclaimed = fmt.Errorf("%w, and %w", found.unclaimed, differs)
+	} else if differs != nil {
+		found.unclaimed = differs
+	}
 	if latest := b.source(store).LatestPromotion(); latest.By != m.ID && latest.Term > m.Coverage.Term {
 		found.overtaken, ours.Term = &latest, latest.Term+1
 		found.unclaimed = fmt.Errorf("cluster %s has been promoted since", latest.By)

@@ -20,6 +20,7 @@ import (
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/history/transfer"
+	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/inspect"
 )
 
@@ -40,14 +41,16 @@ type round struct {
 	header []byte       // of its parts
 	origin event.Origin // of the cluster's own events
 	// demoting says that a round in the next moments will be final.
-	demoting bool
-	writes   errgroup.Group
-	events   int64 // in its parts, under the edit's lock
+	demoting  bool
+	fromStart bool // it reads the logs again, whatever the positions
+	writes    errgroup.Group
+	events    int64 // in its parts, under the edit's lock
 
 	filling sync.Mutex // for what follows, and Positions
 	rest    part       // what is left of the shards' last ones
 	more    bool       // some log goes on
 	expired bool       // some has let events go
+	missed  bool       // before the backup had read them
 }
 
 // A part is events on their way into a file.
@@ -64,7 +67,14 @@ func (w *Writer) gather(ctx context.Context) (*round, error) {
 	}
 	asOf := start.Clock.Millis()
 	r := w.newRound(start.Map, asOf)
-	if err := w.copyLogs(ctx, r, start.Map); err != nil {
+	err = w.copyLogs(ctx, r, start.Map)
+	if errors.Is(err, errWentBack) {
+		w.Log.Warn(`the cluster has gone back to an earlier state, so its logs are read again. "velocity restore" of this backup brings back what it lost`)
+		w.unsure, r = true, w.newRound(start.Map, asOf)
+		r.startOver(w.last.Round)
+		err = w.copyLogs(ctx, r, start.Map)
+	}
+	if err != nil {
 		return nil, err
 	}
 	end, err := w.Cluster.View(ctx)
@@ -73,8 +83,12 @@ func (w *Writer) gather(ctx context.Context) (*round, error) {
 	} else if end.Map.Risks() != r.Risks {
 		return nil, errClusterChanged
 	}
+	described := describe(start.Map, asOf, end, r.expired)
+	if r.missed {
+		r.Missed = r.Missed.with(r.Round, described.Note.Gaps)
+	}
 	if !r.more {
-		r.Whole = describe(start.Map, asOf, end, r.expired)
+		r.Whole, r.Missed = described, r.Missed.within(described.Note.Gaps)
 	} else if r.Whole != nil && r.Features != w.last.Features { // the names may mean other features now
 		r.Whole = new(*r.Whole)
 		r.Whole.Closed = nil
@@ -122,6 +136,7 @@ func describe(start *cluster.Map, asOf int64, end current.View, expired bool) *w
 	maps.DeleteFunc(w.Closed, func(name string, to int64) bool { return before[name] != to }) // the round may lack the events that filled it
 	w.Lasting.Types = latest.Features.GapsOfAll(0).Types
 	w.Lasting.Add(end.Map.LatestFeatures().History().SettledGaps(end.Clock.Millis()))
+	w.Declaring = end.Map.LatestFeatures().History().Gaps(end.Clock.Millis(), false)
 	return w
 }
 
@@ -129,6 +144,12 @@ func (w *Writer) newRound(m *cluster.Map, now int64) *round {
 	r := &round{edit: edit{manifest: w.last, store: w.Store}, defs: m.LatestFeatures()}
 	r.ClusterID, r.Fingerprint, r.Writer, r.Risks, r.Features = m.ID, m.Fingerprint, w.id, m.Risks(), r.defs.File()
 	r.Round, r.Serial = max(r.Round+1, now), r.Serial+1
+	r.Definitions, _ = json.Marshal(r.defs.Rules()) // definitions always encode
+	r.MapVersion, r.Signatures = m.Version, map[cluster.ShardID]entry.Signature{}
+	mayHaveSkipped, wantsPruned := w.last.Definitions == nil, r.LetGo.Latest >= now-retentionOf(m)
+	if r.Risks != w.last.Risks || mayHaveSkipped || wantsPruned {
+		r.startOver(w.last.Round)
+	}
 	r.origin = event.Origin{Life: m.Life(), Backup: r.tag(), Round: r.Round}
 	t := &m.Coverage
 	r.demoting = t.AwaitsFinalBackup(m.ID) || t.Standby != nil && t.Fence.Wanted && (t.Fence.Version != 0 || !r.defs.Backfilling)
@@ -141,11 +162,14 @@ func (w *Writer) newRound(m *cluster.Map, now int64) *round {
 }
 
 func (w *Writer) copyLogs(ctx context.Context, r *round, m *cluster.Map) error {
+	if !r.fromStart && m.Version < w.last.MapVersion {
+		return errWentBack
+	}
 	var readers errgroup.Group
 	readers.SetLimit(max(len(m.Nodes), 4*transfers))
 	for _, shard := range m.Shards {
 		q := inspect.TailQuery{Bytes: w.roundBytes / len(m.Shards), RenewedIn: r.defs.RenewedIn}
-		if r.Risks == w.last.Risks { // or else the position may name another entry now
+		if !r.fromStart {
 			q.After = w.last.Positions[shard.ID]
 		}
 		readers.Go(func() error { return w.copyLog(ctx, r, shard.ID, q, 1+(stretchesAtOnce-1)/len(m.Shards)) })

@@ -22,6 +22,8 @@ func (w *Writer) copyLog(ctx context.Context, r *round, shard cluster.ShardID, q
 	ends[0], err = w.copyStretch(ctx, r, shard, q)
 	if err != nil {
 		return err
+	} else if !r.fromStart && !w.last.isContinuedBy(shard, ends[0]) {
+		return errWentBack
 	}
 	q.Entries, q.Bytes = ends[0].Through-q.After, 8*q.Bytes // later entries may be larger
 	startOf := func(i int) uint64 { return q.After + uint64(i)*q.Entries }
@@ -51,6 +53,13 @@ func (w *Writer) copyLog(ctx context.Context, r *round, shard cluster.ShardID, q
 	r.filling.Lock()
 	defer r.filling.Unlock()
 	r.Positions[shard], r.more = ends[last].Through, r.more || ends[last].More
+	r.Signatures[shard] = ends[last].Ended
+	for i, end := range ends[:last+1] {
+		r.missed = r.missed || end.First > startOf(i)+1
+	}
+	if ends[0].First == 0 && ends[0].Expired { // a node of 0.4 doesn't say which entries
+		r.missed = r.missed || q.After == 0 || r.Round-w.last.Round > r.defs.Reach()
+	}
 	return err
 }
 

@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/coverage"
@@ -23,6 +25,7 @@ import (
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/history/transfer"
+	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/inspect"
 )
 
@@ -95,6 +98,16 @@ func (c *Cluster) Log() [][]byte {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return slices.Clone(c.log)
+}
+
+// Snapshot returns a function that puts the map and the log back as they are now.
+func (c *Cluster) Snapshot() (goBack func()) {
+	m, log := c.Map, c.Log()
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.Map, c.log = m, slices.Clone(log)
+	}
 }
 
 // Distinct returns the stored events, sorted and without repeats.
@@ -217,5 +230,16 @@ func (n node) Tail(ctx context.Context, shard cluster.ShardID, q inspect.TailQue
 	})
 	end.Through = max(end.Through, q.After)
 	end.Expired, _ = n.Expired(shard)
+	log := n.shared.Log()
+	sign := func(index uint64) entry.Signature {
+		if index == 0 || index > uint64(len(log)) {
+			return entry.Signature{}
+		}
+		return entry.Signature{From: index, Sum: xxhash.Sum64(log[index-1])}
+	}
+	end.First, end.Last, end.Began, end.Ended = 1, uint64(len(log)), sign(q.After), sign(end.Through)
+	if end.Expired {
+		end.First = 2
+	}
 	return end, err
 }

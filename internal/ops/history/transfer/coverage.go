@@ -11,13 +11,15 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/server/httpapi"
 )
 
-// A coverageRequest may also have a feature file for a standby to take, whose digest is the change's Features.
+// A coverageRequest may instead have definitions for a standby to take. Release 0.4 sends and reads them only as a feature file.
 type coverageRequest struct {
 	control.CoverageChange
-	FeatureFile string `json:"feature_file,omitempty"`
+	Definitions *feature.Set `json:"definitions,omitempty"`
+	FeatureFile string       `json:"feature_file,omitempty"`
 }
 
 // ChangeCoverage has the cluster make a change that was worked out from a map, and returns a map that has it.
@@ -25,9 +27,13 @@ func (s *Sender) ChangeCoverage(ctx context.Context, from *cluster.Map, change c
 	return s.postCoverage(ctx, from, coverageRequest{CoverageChange: change})
 }
 
-// FollowFeatures has a standby take its source's feature file, and returns a map that has or announces its features.
-func (s *Sender) FollowFeatures(ctx context.Context, from *cluster.Map, file, digest string) (*cluster.Map, error) {
-	return s.postCoverage(ctx, from, coverageRequest{control.CoverageChange{Features: digest}, file})
+// FollowFeatures has a standby take its source's definitions, as control.FollowFeatures says, and returns its map.
+func (s *Sender) FollowFeatures(ctx context.Context, from *cluster.Map, wanted *feature.Set) (*cluster.Map, error) {
+	request := coverageRequest{Definitions: wanted}
+	if from.Active < version.Second && !from.Coverage.IsBlank() { // a node of 0.4 would leave a blank standby with gaps
+		request.FeatureFile = wanted.File()
+	}
+	return s.postCoverage(ctx, from, request)
 }
 
 func (s *Sender) postCoverage(ctx context.Context, from *cluster.Map, request coverageRequest) (*cluster.Map, error) {
@@ -43,18 +49,18 @@ func (s *Sender) postCoverage(ctx context.Context, from *cluster.Map, request co
 
 func (h *handler) changeCoverage(ctx context.Context, w http.ResponseWriter, body io.Reader, now int64) {
 	var request coverageRequest
-	var wanted *feature.Set
 	err := json.NewDecoder(body).Decode(&request)
-	if err == nil && request.FeatureFile != "" {
-		wanted, err = featurefile.Parse("the source's feature file", []byte(request.FeatureFile))
+	wanted := request.Definitions
+	if err == nil && wanted == nil && request.FeatureFile != "" {
+		wanted, err = featurefile.ParseWritten(request.FeatureFile)
 	}
 	if err != nil {
 		httpapi.WriteError(w, http.StatusBadRequest, "invalid_request", err.Error())
 		return
 	}
 	h.replyWithMap(w, h.node.ChangeMap(ctx, func(m *cluster.Map) (*cluster.Map, error) {
-		if wanted != nil && m.Coverage.Standby != nil && !m.LatestFeatures().Matches(wanted) {
-			return control.ChangeFeatures(m, wanted)
+		if wanted != nil && m.Coverage.Standby != nil && !control.HasFeaturesOf(m, wanted) {
+			return control.FollowFeatures(m, wanted)
 		}
 		return control.ChangeCoverage(m, request.CoverageChange, now)
 	}))

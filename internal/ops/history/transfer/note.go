@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	maxNote       = 1 << 20
+	maxNote       = 4 * cluster.MaxBytes // definitions may come in two forms
 	askAgainAfter = 20 * time.Millisecond
 	// noteSlack allows for a gap that ends in the future, as that of a new network does, and for clocks that differ.
 	noteSlack = 5 * time.Minute

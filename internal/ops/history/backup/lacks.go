@@ -1,0 +1,69 @@
+package backup
+
+import (
+	"example.com/velocity/internal/model/feature"
+)
+
+// A lack is old events that a backup's source has had, and that the backup doesn't have.
+type lack struct {
+	// Round is the last that could have had any. A cluster that has restored it doesn't lack them.
+	Round int64 `json:"round"`
+	feature.Gaps
+}
+
+func (l lack) with(round int64, gaps feature.Gaps) lack {
+	wider := lack{Round: max(l.Round, round)}
+	wider.Add(l.Gaps)
+	wider.Add(feature.Gaps{Types: gaps.Types, Expired: gaps.Expired})
+	return wider
+}
+
+// within returns what remains of a lack once the backup has all of a log with some gaps.
+func (l lack) within(log feature.Gaps) (left lack) {
+	for name, end := range l.Types {
+		left.Types.Raise(name, min(end, log.Types[name]))
+	}
+	for name, end := range l.Expired {
+		left.Expired.Raise(name, min(end, log.Expired[name]))
+	}
+	if !left.Empty() {
+		left.Round = l.Round
+	}
+	return left
+}
+
+// expiredThrough returns the gaps of a history without its events up to a time.
+func expiredThrough(defs *feature.Set, latest int64) (gaps feature.Gaps) {
+	for _, name := range defs.Types {
+		gaps.AddExpired(defs, name, latest)
+	}
+	return gaps
+}
+
+// A pruning sums up the parts that a backup has dropped.
+type pruning struct {
+	Round  int64 `json:"round"`     // the last that had one
+	Latest int64 `json:"latest_ms"` // of their events
+}
+
+// lacksAfter returns what a cluster that has restored a round can't get from the backup any more.
+func (m *manifest) lacksAfter(round int64, defs *feature.Set) (gaps feature.Gaps) {
+	if round < m.Missed.Round {
+		gaps.Add(m.Missed.Gaps)
+	}
+	if round < m.LetGo.Round {
+		gaps.Add(expiredThrough(defs, m.LetGo.Latest))
+	}
+	return gaps
+}
+
+// assumeLacks gives a manifest of 0.4, which recorded none, the most that it may lack.
+func (m *manifest) assumeLacks() {
+	if m.Pruned {
+		m.LetGo = pruning{Round: m.PrunedTo + 1, Latest: m.PrunedTo}
+	}
+	if m.Whole != nil {
+		m.Missed = lack{}.with(m.Whole.Note.End()+1, m.Whole.Note.Gaps)
+		m.Whole.Declaring = m.Whole.Note.Gaps
+	}
+}
