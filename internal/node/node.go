@@ -42,7 +42,6 @@ type Config struct {
 	Host    host.Loop
 	FS      vfs.FS
 	Dir     string
-	Place   trust.Place
 	Witness *witness.Witness
 	// Map is the first map. A newer one on disk or from a peer replaces it.
 	Map *cluster.Map
@@ -132,9 +131,6 @@ func Open(config Config) (*Node, error) {
 		return nil, err
 	}
 	n.folder.NeverCopied = config.FoldersNeverCopied
-	if err := n.folder.StartAt(config.Place); err != nil {
-		return nil, err
-	}
 	hadReplicas, err := n.createReplicas(first)
 	if err != nil {
 		return nil, err

@@ -75,7 +75,7 @@ func ForgetGuess(files vfs.FS, dir string) (forgotten bool, _ error) {
 	if belonged, err := hasBelonged(files, dir); err != nil || belonged {
 		return false, err
 	}
-	for _, name := range append([]string{shardsFolder, walFolder, trust.File, trust.HomesFile, tombstonesHeadFile, tombstonesFile}, smallfile.Copies(mapFile)...) {
+	for _, name := range append([]string{shardsFolder, walFolder, trust.File, tombstonesHeadFile, tombstonesFile}, smallfile.Copies(mapFile)...) {
 		if err := files.RemoveAll(filepath.Join(dir, name)); err != nil {
 			return false, err
 		}

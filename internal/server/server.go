@@ -24,7 +24,6 @@ import (
 	"example.com/velocity/internal/platform/dirlock"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/host/realhost"
-	"example.com/velocity/internal/storage/trust"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/storage/witness"
 	"example.com/velocity/internal/transport/security"
@@ -222,7 +221,7 @@ func (s *server) openNode(first *cluster.Map, parcels sender, halt func(error)) 
 		}
 	}
 	config := node.Config{
-		ID: s.id, Host: s.loop, FS: s.metrics.TimeSyncs(vfs.OS), Dir: s.DataDir, Place: trust.PlaceOf(s.DataDir), Witness: s.witness,
+		ID: s.id, Host: s.loop, FS: s.metrics.TimeSyncs(vfs.OS), Dir: s.DataDir, Witness: s.witness,
 		Map: first, Send: parcels.add, SendPrompt: s.peers.sendPrompt, MapChanged: mapChanged, Memory: nodeMemory(s.Memory),
 		CloseAfter: s.CloseAfter, RecomputeEvery: s.RecomputeEvery, ReplaceAfter: s.ReplaceAfter, FoldersNeverCopied: s.FoldersNeverCopied, Log: s.Log,
 		Hasher: event.NewHasher(s.Secret), Halt: halt,

@@ -28,7 +28,6 @@ type Formats struct {
 	LastEntry   byte // the highest kind of log entry
 	ShardState  byte
 	LostRecord  byte
-	Homes       byte
 	Run         byte
 	RunManifest byte
 	IDFile      byte
@@ -50,7 +49,6 @@ var spoken = []Formats{
 
 		ShardState: 6,
 		LostRecord: 1,
-		Homes:      1,
 
 		Run:         4,
 		RunManifest: 6,
@@ -71,7 +69,6 @@ var spoken = []Formats{
 
 		ShardState: 6,
 		LostRecord: 1,
-		Homes:      1,
 
 		Run:         4,
 		RunManifest: 6,

@@ -67,12 +67,15 @@ func (s *State) applySeat(body *codec.Reader) {
 		return
 	}
 	if own.DrainedAt != 0 {
-		own.Former = own.Holder
+		own.Former, own.FormerReached = own.Holder, own.Reached
 	}
 	s.Incarnations++
 	*own = Seat{
 		Learner: own.Learner, Holder: id, Voter: own.Voter, Former: own.Former, Retiring: own.Retiring, Incarnation: s.Incarnations,
-		Waived: own.waived(),
+		Waived: own.waived(), FormerReached: own.FormerReached,
+	}
+	if body.Len() > 0 { // as since release 0.5
+		own.Reached.Index = body.Uvarint()
 	}
 }
 
@@ -120,7 +123,7 @@ func (s *State) applyFounding(index, term uint64, body *codec.Reader) {
 		case first&jumpMask != 0:
 			own.Waived = true
 		default:
-			own.Former, own.Waived = before[seat].keeper(), before[seat].waived()
+			own.Former, own.FormerReached, own.Waived = before[seat].keeper(), before[seat].FormerReached, before[seat].waived()
 		}
 		s.checkDrained(seat, index)
 	}

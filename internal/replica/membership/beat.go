@@ -40,9 +40,10 @@ type beat struct {
 	known                  [cluster.MaxSeats]uint64
 	proven                 proof
 	reminders              []trust.Reminder
-	homes                  trust.Homes
-	mapVersion, tombstones uint64 // of its node's map
-	recounted              uint64 // as in a Core
+	homes                  []uint64 // only received; see homes.go
+	moves                  []move   // only sent
+	mapVersion, tombstones uint64   // of its node's map
+	recounted              uint64   // as in a Core
 
 	held                   bool // by its log, its disk is that of the seat's keeper, perhaps under an id that it has given up
 	handedOver             bool // its disk is that of the keeper before, which still votes for the seat
@@ -57,7 +58,7 @@ type beat struct {
 	shortOfMemory          bool // its counters have no room for an import
 	asksForReplica         bool // the shard can't resume until the receiver has a replica that answers
 	accepted               bool // it has an operator's acceptance of risk
-	unconfirmed            bool // it has restarted or moved, and neither votes nor serves until its peers have answered
+	unconfirmed            bool // it has restarted, and neither votes nor serves until its peers have answered
 	timely                 bool // a majority agrees with its clock
 	storesNothing          bool // as in a Condition
 }
@@ -80,17 +81,30 @@ func (b *beat) Append(dst []byte) []byte {
 		b.saved, b.end.term, b.end.index, uint64(b.seat), uint64(b.reach), uint64(b.shed), b.proven.stamp, b.proven.index,
 		b.mapVersion, b.tombstones, b.recounted)
 	dst = codec.AppendUvarints(dst, b.known[:]...)
-	dst = codec.AppendUvarints(dst, uint64(len(b.reminders)))
+	dst = codec.AppendUvarints(dst, uint64(len(b.reminders)+len(b.moves)))
 	for _, r := range b.reminders {
-		dst = codec.AppendUvarints(dst, uint64(r.Shard), r.Holder, r.Stranger, r.Term, r.Index)
-		dst = codec.AppendUvarints(dst, r.Known[:]...)
-		dst = codec.AppendUvarints(dst, r.Move.Log, r.Move.Incarnation, uint64(r.Move.To), r.Replaced.Log, r.Replaced.Incarnation)
+		dst = appendReminder(dst, r, move{})
 	}
-	dst = codec.AppendUvarints(dst, uint64(len(b.homes)))
-	for _, home := range b.homes {
-		dst = codec.AppendUvarints(dst, uint64(home))
+	for _, m := range b.moves {
+		dst = appendReminder(dst, trust.Reminder{Shard: m.shard}, m)
 	}
-	return dst
+	return append(dst, 0) // no homes
+}
+
+// unused fills a field that only release 0.4 reads.
+const unused = 0
+
+func appendReminder(dst []byte, r trust.Reminder, m move) []byte {
+	dst = codec.AppendUvarints(dst, uint64(r.Shard), r.Holder, unused, r.Term, r.Index)
+	dst = codec.AppendUvarints(dst, r.Known[:]...)
+	return codec.AppendUvarints(dst, m.tag, m.incarnation, m.home, r.Promise.ID, r.Promise.Term)
+}
+
+func readReminder(in *codec.Reader) (r trust.Reminder) {
+	r.Shard, r.Holder, _, r.Term, r.Index = cluster.ShardID(in.Uvarint()), in.Uvarint(), in.Uvarint(), in.Uvarint(), in.Uvarint()
+	r.Known = readIncarnations(in)
+	_, _, _, r.Promise = in.Uvarint(), in.Uvarint(), in.Uvarint(), readPromise(in)
+	return r
 }
 
 func decodeBeat(r *codec.Reader) *beat {
@@ -105,13 +119,10 @@ func decodeBeat(r *codec.Reader) *beat {
 		*flag = flags>>i&1 != 0
 	}
 	for left := r.Uvarint(); left > 0 && r.Err() == nil; left-- {
-		b.reminders = append(b.reminders, trust.Reminder{
-			Shard: cluster.ShardID(r.Uvarint()), Holder: r.Uvarint(), Stranger: r.Uvarint(), Term: r.Uvarint(), Index: r.Uvarint(),
-			Known: readIncarnations(r), Move: trust.Move{Tenure: readTenure(r), To: trust.Home(r.Uvarint())}, Replaced: readTenure(r),
-		})
+		b.reminders = append(b.reminders, readReminder(r))
 	}
 	for left := r.Uvarint(); left > 0 && r.Err() == nil; left-- {
-		b.homes = append(b.homes, trust.Home(r.Uvarint()))
+		b.homes = append(b.homes, r.Uvarint())
 	}
 	if b.seat >= cluster.MaxSeats {
 		r.Fail()
@@ -119,8 +130,12 @@ func decodeBeat(r *codec.Reader) *beat {
 	return b
 }
 
-func readTenure(r *codec.Reader) trust.Tenure {
-	return trust.Tenure{Log: r.Uvarint(), Incarnation: r.Uvarint()}
+// readPromise passes over the bare tag that release 0.4 has in this place, as that release passes over a whole id.
+func readPromise(r *codec.Reader) trust.Promise {
+	if p := (trust.Promise{ID: r.Uvarint(), Term: r.Uvarint()}); p.ID != trust.Tag(p.ID) {
+		return p
+	}
+	return trust.Promise{}
 }
 
 func readIncarnations(r *codec.Reader) (known [cluster.MaxSeats]uint64) {
@@ -163,13 +178,13 @@ func (b *beats) describe() beat {
 	return beat{
 		id: b.id, stamp: b.peers.stampOrigin + uint64(now), wall: b.Host.Wall(), term: position.Term,
 		applied: position.Applied, appliedTerm: position.AppliedTerm, saved: b.InEffect(), end: endOf(position),
-		seat: uint8(max(seat, 0)), reach: b.peers.reach(now), known: b.state.Known(), homes: b.disk.Folder().Homes(),
+		seat: uint8(max(seat, 0)), reach: b.peers.reach(now), known: b.state.Known(),
 		held: seat != noSeat && keeps(b.state.Seats[seat]), handedOver: seat != noSeat && handedOver(b.state.Seats[seat]),
 		seated: b.seat != noSeat, serving: b.serving, voter: b.isVoter(),
 		leading: position.Leader == b.id && b.elections.healthy(),
 		follows: position.Leader != 0, led: b.elections.led(now),
 		blank: position.Term == 0 || condition.LogSetAside || b.disk.State() == trust.Lost, damaged: condition.LogSetAside || condition.LogDamaged,
-		shortOfMemory: condition.ShortOfMemory, shed: condition.Shed, accepted: b.acceptedWith != nil, unconfirmed: b.peers.awaitsPeers(),
+		shortOfMemory: condition.ShortOfMemory, shed: condition.Shed, accepted: b.acceptedWith != nil, unconfirmed: b.unconfirmed(),
 		timely: b.elections.clock.trusted(now, b.Host.Wall()), storesNothing: condition.StoresNothing,
 		mapVersion: b.Node.Map().Version, tombstones: uint64(b.Node.Map().Erased.Count), recounted: uint64(b.Amended),
 	}
@@ -212,5 +227,6 @@ func (b *beats) send(own beat, to *peer) {
 	} else {
 		own.reminders = b.peers.remindersFor(to.node)
 	}
+	own.moves = b.savedMovesOf(to.node)
 	b.Send(to.node, &own)
 }

@@ -23,6 +23,7 @@ func (u diskUser) SavedLog() (log trust.Log, open bool) {
 		return log, false
 	}
 	log = trust.Log{ID: u.SavedID, Seq: u.Files.Log.Seq(), Term: u.Files.Log.State().Term, Index: u.Saved}
+	log.LastTerm, _ = u.Files.Log.Term(u.Files.Log.Last())
 	for i, seat := range u.state.Seats {
 		if sameDisk(seat.Holder, u.SavedID) {
 			log.Held[i] = seat.Incarnation
@@ -43,44 +44,41 @@ func (u diskUser) Distrusted(why trust.Verdict) {
 	}
 }
 
-// remindersFor returns what this replica's log and the node's earlier beats show. A reminder has room for one log's move.
-func (ps *peers) remindersFor(node cluster.NodeID) []trust.Reminder {
+// remindersFor returns what this replica's log, and the node's earlier beats and promises, show.
+func (ps *peers) remindersFor(node cluster.NodeID) (all []trust.Reminder) {
 	if !ps.IsOpen() {
 		return nil
 	}
-	all, blank := []trust.Reminder{ps.seatReminder(node)}, trust.Reminder{Shard: ps.Shard}
-	for i, move := range ps.savedMovesOf(node) {
-		if i > 0 {
-			all = append(all, blank)
+	for i, seat := range ps.state.Seats {
+		if core.NodeOf(seat.Holder) == node {
+			all = append(all, ps.reminder(seat.Holder, ps.reachedBy(i)))
 		}
-		all[i].Move = move
+		if keeper := seat.keeper(); core.NodeOf(keeper) == node && !sameDisk(keeper, seat.Holder) {
+			all = append(all, ps.reminder(keeper, seat.FormerReached))
+		}
 	}
-	if all[0] == blank {
-		return nil
+	if i := slices.IndexFunc(ps.promises, func(p trust.Promise) bool { return core.NodeOf(p.ID) == node }); i >= 0 {
+		if all == nil {
+			all = []trust.Reminder{{Shard: ps.Shard}}
+		}
+		all[0].Promise = ps.promises[i]
 	}
 	return all
 }
 
-func (ps *peers) seatReminder(node cluster.NodeID) trust.Reminder {
-	r := trust.Reminder{Shard: ps.Shard}
-	for _, t := range ps.replaced {
-		if core.NodeOf(t.Log) == node {
-			r.Replaced = t
-		}
+func (s *self) reminder(id uint64, reached Progress) trust.Reminder {
+	return trust.Reminder{Shard: s.Shard, Holder: id, Term: reached.Term, Index: reached.Index, Known: s.state.Known()}
+}
+
+// reachedBy returns how far the log of a seat's holder has been saved.
+func (ps *peers) reachedBy(i int) Progress {
+	seat := &ps.state.Seats[i]
+	// Under release 0.4 a founder's entry can be committed before its own disk has the term. Its marker comes only after that.
+	marked := slices.ContainsFunc(ps.state.Seats, func(other Seat) bool { return other.Marked>>i&1 != 0 })
+	reached := Progress{seat.Reached.Term * entry.Flag(marked), seat.Reached.Index}
+	// What it said in an earlier incarnation may be of a history that an operator has given up.
+	if h := ps.heardOf(seat.Holder); h.incarnation >= seat.Incarnation {
+		reached.Index = max(reached.Index, h.saved)
 	}
-	for i, seat := range ps.state.Seats {
-		if core.NodeOf(seat.Holder) != node {
-			continue
-		}
-		r = trust.Reminder{Shard: r.Shard, Replaced: r.Replaced, Holder: seat.Holder, Known: ps.state.Known()}
-		// A founder's entry can be committed before its own disk has the term. Its marker comes only after that.
-		marked := slices.ContainsFunc(ps.state.Seats, func(other Seat) bool { return other.Marked>>i&1 != 0 })
-		r.Term, r.Index = seat.Reached.Term*entry.Flag(marked), seat.Reached.Index
-		// What it said in an earlier incarnation may be of a history that an operator has given up.
-		if h := ps.heardOf(seat.Holder); h.id != 0 && h.incarnation >= seat.Incarnation {
-			r.Index = max(r.Index, h.saved)
-			r.Stranger = h.id * entry.Flag(!ps.hasProof()) // a grant gives the proof up
-		}
-	}
-	return r
+	return reached
 }

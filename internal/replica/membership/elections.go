@@ -53,7 +53,7 @@ func (e *elections) led(now time.Duration) bool {
 // liveVoters counts this replica and the peers that say that they vote. With every holder present, none stays unconfirmed.
 func (e *elections) liveVoters(now time.Duration) (voters int) {
 	allPresent := e.peers.holdersPresent(now)
-	if e.isVoter() && (allPresent || !e.peers.awaitsPeers()) {
+	if e.isVoter() && (allPresent || !e.unconfirmed()) {
 		voters++
 	}
 	for _, p := range e.peers.list {
@@ -141,7 +141,7 @@ func (e *elections) pauseCampaigns() {
 }
 
 func (e *elections) wantsElection(now time.Duration) bool {
-	if !e.isVoter() || e.peers.awaitsPeers() || e.Applied < e.StateIndex || !e.healthy() || e.lag.aside {
+	if !e.isVoter() || e.unconfirmed() || e.Applied < e.StateIndex || !e.healthy() || e.lag.aside {
 		return false
 	}
 	_, waiting := e.Unlogged.Oldest()

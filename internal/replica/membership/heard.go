@@ -3,30 +3,28 @@ package membership
 import (
 	"slices"
 
-	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/storage/trust"
 )
 
-// heard is how far a peer has said one of its logs to be, and where. It is saved with each write of this replica's log, so that
-// a disk that has gone back in time is found out even after every machine has rebooted. Its id is the holder's, or that of a
-// stranger that has since run on the same log.
+// heard is how far a peer has said one of its logs to be. It is saved with each write of this replica's log, so that
+// a disk that has gone back in time is found out even after every machine has rebooted.
 type heard struct {
 	id, incarnation, saved uint64
-	home                   trust.Home
+	home                   uint64 // see homes.go
 }
 
 // with returns what is known after another beat.
 func (h heard) with(b *beat) heard {
-	latest := heard{b.id, b.known[b.seat], b.saved, b.homes.Present()}
+	latest := heard{id: b.id, incarnation: b.known[b.seat], saved: b.saved}
+	if len(b.homes) > 0 {
+		latest.home = b.homes[len(b.homes)-1]
+	}
 	if !sameDisk(h.id, b.id) || latest.incarnation > h.incarnation { // it may have resumed from an older log, as an operator asked
 		return latest
 	}
 	h.saved = max(h.saved, b.saved)
-	if !b.seated && latest.incarnation == h.incarnation {
-		h.id = b.id
-	}
 	if h.home == 0 || slices.Contains(b.homes, h.home) { // or else the beat is from a folder that was left behind
 		h.home = latest.home
 	}
@@ -67,28 +65,9 @@ func (ps *peers) logShowsMoreThan(h heard) bool {
 	})
 }
 
-// noteReplaced precedes a grant or a founding entry. The resume may seat the nodes' present logs and go on, before this log shows that they have served.
-func (ps *peers) noteReplaced() {
-	for _, seat := range ps.state.Seats {
-		former := trust.Tenure{Log: trust.Tag(seat.keeper()), Incarnation: seat.Incarnation}
-		p := ps.find(core.NodeOf(former.Log))
-		if p != nil && p.heard.id != 0 && !sameDisk(p.heard.id, former.Log) {
-			ps.replaced = append(slices.DeleteFunc(ps.replaced, func(t trust.Tenure) bool { return core.NodeOf(t.Log) == p.node }), former)
-		}
-	}
-}
-
-// logShowsFateOf reports that a later holder of the seat has drained.
-func (ps *peers) logShowsFateOf(t trust.Tenure) bool {
-	return !slices.ContainsFunc(ps.state.Seats, func(s Seat) bool {
-		return sameDisk(s.keeper(), t.Log) && (s.DrainedAt == 0 || s.Incarnation <= t.Incarnation)
-	})
-}
-
 // A note is what a log saves beside its term and vote.
 type note struct {
-	knownAt  trust.Home // of this replica's own folder; see moved.go
-	replaced []trust.Tenure
+	promises []trust.Promise
 	heard    []heard
 }
 
@@ -96,9 +75,9 @@ type note struct {
 const withHomes = 0
 
 func (n note) encode() []byte {
-	data := codec.AppendUvarints(nil, withHomes, uint64(n.knownAt), uint64(len(n.replaced)))
-	for _, t := range n.replaced {
-		data = codec.AppendUvarints(data, t.Log, t.Incarnation)
+	data := codec.AppendUvarints(nil, withHomes, unused, uint64(len(n.promises)))
+	for _, p := range n.promises {
+		data = codec.AppendUvarints(data, p.ID, p.Term)
 	}
 	for _, h := range n.heard {
 		data = codec.AppendUvarints(data, h.id, h.incarnation, h.saved, uint64(h.home))
@@ -110,15 +89,17 @@ func decodeNote(data []byte) (n note) {
 	in, hasHomes := codec.NewReader(data), len(data) > 0 && data[0] == withHomes
 	if hasHomes {
 		in.Byte()
-		n.knownAt = trust.Home(in.Uvarint())
+		in.Uvarint() // unused
 		for left := in.Uvarint(); left > 0 && in.Err() == nil; left-- {
-			n.replaced = append(n.replaced, readTenure(&in))
+			if p := readPromise(&in); p.ID != 0 {
+				n.promises = append(n.promises, p)
+			}
 		}
 	}
 	for in.Len() > 0 && in.Err() == nil {
 		h := heard{id: in.Uvarint(), incarnation: in.Uvarint(), saved: in.Uvarint()}
 		if hasHomes {
-			h.home = trust.Home(in.Uvarint())
+			h.home = in.Uvarint()
 		}
 		n.heard = append(n.heard, h)
 	}
@@ -127,20 +108,9 @@ func decodeNote(data []byte) (n note) {
 
 func (s *self) savedNote() note { return decodeNote(s.Files.Log.State().Note) }
 
-// savedMovesOf returns where the log has saved a node's logs to be, for those that have ever moved.
-func (s *self) savedMovesOf(node cluster.NodeID) (moves []trust.Move) {
-	for _, h := range s.savedNote().heard {
-		if core.NodeOf(h.id) == node && h.home != 0 {
-			moves = append(moves, trust.Move{Tenure: trust.Tenure{Log: trust.Tag(h.id), Incarnation: h.incarnation}, To: h.home})
-		}
-	}
-	return moves
-}
-
 // Recall takes back what a log that was just opened has noted, unless this process knows better. It comes before Join.
 func (m *Member) Recall() {
-	s := &m.self
-	saved := s.savedNote()
+	saved := m.self.savedNote()
 	for _, h := range saved.heard {
 		if p := m.peers.get(core.NodeOf(h.id)); p.heard.id == 0 {
 			p.heard = h
@@ -148,17 +118,15 @@ func (m *Member) Recall() {
 			p.former = append(p.former, h)
 		}
 	}
-	s.knownAt, m.peers.replaced = saved.knownAt, saved.replaced
-	if s.SavedID == 0 { // no other folder has this log
-		s.knownAt = s.home()
+	if m.peers.promises == nil {
+		m.peers.promises = saved.promises
 	}
 }
 
 // Note returns what the log's next write must save.
 func (m *Member) Note() []byte {
 	m.peers.heardMore = false
-	m.peers.replaced = slices.DeleteFunc(m.peers.replaced, m.peers.logShowsFateOf)
-	n := note{knownAt: m.self.knownAt, replaced: m.peers.replaced}
+	n := note{promises: m.peers.promises}
 	for _, p := range m.peers.list {
 		if p.heard.isEvidence() {
 			n.heard = append(n.heard, p.heard)

@@ -5,7 +5,7 @@
 //	proofs.go               up to when this replica holds every acknowledged event
 //	elections.go            who leads
 //	role.go, raftid.go      this replica's seat and Raft id
-//	disk.go                 what its files show of its own disk and its peers', with heard.go and moved.go
+//	disk.go                 what its files show of its own disk and its peers', with heard.go and promises.go
 //	seating.go, markers.go  replacing a replica, with handover.go
 //	resume.go, rollcall.go  restarting a shard that lost its majority, with risk.go and diverged.go
 //	state.go, apply.go      what the log says about the seats
@@ -57,7 +57,6 @@ type self struct {
 	seat     int    // noSeat unless the log names this id as a seat's holder
 	serving  bool
 	disk     *trust.Disk
-	knownAt  trust.Home // where its peers know its folder to be; see moved.go
 	joinedAt time.Duration
 
 	// foundingAt is the founding entry that this replica appended and has yet to apply. Its members are in effect already.

@@ -22,9 +22,9 @@ func Decode(kind byte, r *codec.Reader) Message {
 	case message.DivergedKind:
 		return diverged{r.Uvarint(), r.Bool()}
 	case message.BallotKind:
-		return ballot{message.ReadTerm(r), logEnd{r.Uvarint(), r.Uvarint()}, r.Bool()}
+		return decodeBallot(r)
 	case message.GrantKind:
-		return grant{r.Uvarint(), r.Uvarint(), r.Bool()}
+		return grant{r.Uvarint(), r.Uvarint(), r.Bool(), r.Len() > 0 && r.Bool()}
 	}
 	return nil
 }
@@ -65,9 +65,6 @@ func (b *beat) receive(m *Member, from cluster.NodeID) (changed bool) {
 	m.peers.hear(p, b)
 	m.self.disk.Folder().Heed(b.reminders)
 	m.role.confirm()
-	if m.self.moved() {
-		m.role.update()
-	}
 	m.peers.updateMajority()
 	m.clock.compareWith(p)
 	if !m.resume.ballots.recent(now) {

@@ -14,13 +14,12 @@ func TestMessagesDecodeToWhatWasSent(t *testing.T) {
 		&beat{
 			id: 1, stamp: 2, echo: 3, wall: -4, term: 5, applied: 6, appliedTerm: 7, saved: 8, end: logEnd{9, 10}, seat: 4, reach: 3,
 			known: [cluster.MaxSeats]uint64{11, 12, 13, 14, 15}, proven: proof{16, 17}, recounted: 18, held: true, leading: true, prompt: true,
-			reminders: []trust.Reminder{{Shard: cluster.Control, Holder: 19, Term: 20, Index: 21, Known: [cluster.MaxSeats]uint64{4: 22}}, {Holder: 23, Stranger: 24, Move: trust.Move{Tenure: trust.Tenure{Log: 25, Incarnation: 26}, To: 27}},
-				{Replaced: trust.Tenure{Log: 30, Incarnation: 31}}},
-			homes: trust.Homes{28, 29},
+			reminders: []trust.Reminder{{Shard: cluster.Control, Holder: 19, Term: 20, Index: 21, Known: [cluster.MaxSeats]uint64{4: 22}}, {Holder: 23, Promise: trust.Promise{ID: 25, Term: 26}}},
 		},
 		diverged{1, true},
-		ballot{1, logEnd{2, 3}, true},
-		grant{1, 2, true},
+		ballot{1, logEnd{2, 3}, true, nil},
+		ballot{1, logEnd{2, 3}, true, []uint64{4, 5}},
+		grant{1, 2, true, true},
 	} {
 		r := codec.NewReader(sent.Append(nil))
 		if got := Decode(r.Byte(), &r); r.Err() != nil || !reflect.DeepEqual(got, sent) {

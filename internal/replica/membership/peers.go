@@ -41,11 +41,11 @@ func (p *peer) keptSeat(log *State) bool {
 type peers struct {
 	*self
 	list          []*peer
-	stampOrigin   uint64         // keeps this replica's stamps apart from an earlier process's
-	majorityUntil time.Duration  // when the round trips to a serving majority run out
-	polledAt      time.Duration  // when this leader asked its peers to answer at once, before it stops a holder
-	replaced      []trust.Tenure // see noteReplaced
-	heardMore     bool           // since the last Note
+	stampOrigin   uint64        // keeps this replica's stamps apart from an earlier process's
+	majorityUntil time.Duration // when the round trips to a serving majority run out
+	polledAt      time.Duration // when this leader asked its peers to answer at once, before it stops a holder
+	promises      []trust.Promise
+	heardMore     bool // since the last Note
 }
 
 func (ps *peers) find(node cluster.NodeID) *peer {

@@ -7,15 +7,15 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/entry"
-	"example.com/velocity/internal/replica/message"
 	"example.com/velocity/internal/replica/raft"
 )
 
 // A shard with too few proven replicas to elect a leader resumes once every seat is present. So does a new shard.
 //
 // The replica with the most complete log sends a ballot. Each of the others grants it if its own log is no more complete,
-// and takes a new Raft id. With all grants, the founder appends a founding entry that seats those ids, and is the only
-// one that may stand for election until that entry is applied. All then drain for each other before any serves.
+// and promises its term under a new Raft id. The founder then does the same, and sends the ballot round again with all those ids.
+// Once all have saved them, it appends a founding entry that seats those ids, and is the only one that may stand for election
+// until that entry is applied. All then drain for each other before any serves.
 // A founder without a seat votes, as one more member, only until then.
 //
 // A replica that is behind, and has nothing unlogged, has nothing to drain. Its grant stands for its markers, so that the
@@ -65,27 +65,10 @@ type ownBallot struct {
 	called  map[cluster.NodeID]uint64 // each node's Raft id at the roll call
 	lost    uint64
 	grants  map[cluster.NodeID]grant
-	waitFor []cluster.NodeID
-}
-
-type ballot struct {
-	term uint64
-	end  logEnd
-	// accepted asks the receiver to grant it only if it still has an operator's acceptance, since its beat may be old.
-	accepted bool
-}
-
-func (m ballot) Append(dst []byte) []byte {
-	return message.Append(dst, message.BallotKind, m.term, m.end.term, m.end.index, entry.Flag(m.accepted))
-}
-
-type grant struct {
-	term, id uint64
-	drained  bool
-}
-
-func (m grant) Append(dst []byte) []byte {
-	return message.Append(dst, message.GrantKind, m.term, m.id, entry.Flag(m.drained))
+	asked   []cluster.NodeID
+	waitFor []cluster.NodeID // in this round
+	// savedPromise says that the founder's own is on its disk.
+	savedPromise bool
 }
 
 // stuck reports whether the shard can't go on by ordinary elections.
@@ -147,9 +130,10 @@ func newBallot(roll rollCall, holders []cluster.NodeID, risk bool, wall int64) *
 	for _, p := range roll.present {
 		own.term, own.called[p.node] = max(own.term, p.term+1), p.id
 		if p.node != here.node && slices.Contains(holders, p.node) {
-			own.waitFor = append(own.waitFor, p.node)
+			own.asked = append(own.asked, p.node)
 		}
 	}
+	own.waitFor = slices.Clone(own.asked)
 	if risk {
 		own.term = max(own.term+riskJump, uint64(max(wall, 0)))
 	}
@@ -163,37 +147,76 @@ func (r *resume) sendBallot() {
 		m.accepted = own.risk && slices.Contains(r.acceptedWith, node)
 		r.Send(node, m)
 	}
-	if len(own.waitFor) == 0 {
-		r.found(own)
-	}
+	r.advance(own)
 }
 
 func (r *resume) considerBallot(m ballot, from cluster.NodeID) {
 	b, now, position := &r.ballots, r.Host.Now(), r.Group.Position()
 	if b.granted.term != m.term || b.granted.id != r.id || b.grantee != from {
+		if !m.isFirstRound() {
+			return
+		}
 		if m.term <= position.Term || m.end.before(endOf(position)) || r.elections.led(now) || m.accepted && r.acceptedWith == nil {
 			return
 		}
-		r.peers.noteReplaced()
 		r.Group.Promise(m.term, nil)
 		r.role.abandon("the shard is resuming")
 		drained := endOf(position).before(m.end) && r.AllLogged()
-		b.own, b.granted, b.grantee, b.at = nil, grant{m.term, r.id, drained}, from, now
+		b.own, b.granted, b.grantee, b.at = nil, grant{m.term, r.id, drained, true}, from, now
+	}
+	if b.granted.firstRound && !m.isFirstRound() {
+		b.granted.firstRound, b.at = false, now
+		r.peers.notePromises(m)
+		r.Group.Save()
 	}
 	granted := b.granted
-	r.Waiters.Add(func() bool { return r.SavedID == granted.id }, now+ballotPause, func() { r.Send(from, granted) })
+	granted.firstRound = m.isFirstRound()
+	r.Waiters.Add(func() bool { return r.SavedID == granted.id && r.hasSavedPromises(m) }, now+ballotPause, func() { r.Send(from, granted) })
 }
 
 func (r *resume) countGrant(m grant, from cluster.NodeID) {
 	own := r.ballots.own
-	if own == nil || own.term != m.term || core.NodeOf(m.id) != from {
+	if own == nil || own.term != m.term || core.NodeOf(m.id) != from || !own.isFirstRound() && (m.firstRound || m.id != own.grants[from].id) {
 		return
 	}
 	own.grants[from] = m
 	own.waitFor = slices.DeleteFunc(own.waitFor, func(n cluster.NodeID) bool { return n == from })
-	if len(own.waitFor) == 0 {
+	r.advance(own)
+}
+
+// advance ends a round that all have answered.
+func (r *resume) advance(own *ownBallot) {
+	switch {
+	case len(own.waitFor) > 0:
+	case endOf(r.Group.Position()).before(own.end) || own.risk && r.acceptedWith == nil:
+		r.ballots.own = nil
+	case own.isFirstRound():
+		r.promise(own)
+	case own.savedPromise:
 		r.found(own)
 	}
+}
+
+// promise starts the second round, once the founder's own disk has what that tells of it.
+func (r *resume) promise(own *ownBallot) {
+	if r.Group.Position().Term >= own.term {
+		r.ballots.own = nil
+		return
+	}
+	for _, node := range own.asked {
+		own.promised = append(own.promised, own.grants[node].id)
+	}
+	r.peers.notePromises(own.ballot)
+	r.Group.Promise(own.term, nil)
+	r.role.abandon("the shard is resuming")
+	id, now := r.id, r.Host.Now()
+	own.grants[r.Self], own.promised, r.ballots.at = grant{id: id}, append(own.promised, id), now
+	r.Waiters.Add(func() bool { return r.SavedID == id }, now+ballotPause, func() {
+		if r.ballots.own == own {
+			own.savedPromise, own.waitFor, r.ballots.at = true, slices.Clone(own.asked), r.Host.Now()
+			r.sendBallot()
+		}
+	})
 }
 
 // firstField is that of the founding entry. A disk that has changed since the roll call counts as lost.
@@ -209,11 +232,9 @@ func (b *ownBallot) firstField() uint64 {
 // found appends the founding entry and stands for election.
 func (r *resume) found(own *ownBallot) {
 	r.ballots.own = nil
-	if position := r.Group.Position(); position.Term >= own.term || endOf(position).before(own.end) || own.risk && r.acceptedWith == nil {
+	if r.Group.Position().Term != own.term || r.id != own.grants[r.Self].id {
 		return
 	}
-	r.role.abandon("the shard is resuming")
-	own.grants[r.Self] = grant{id: r.id}
 	fields, members := []uint64{own.firstField()}, raft.Members{}
 	if own.risk {
 		fields[0] |= riskBit | clockBit | riskJump
@@ -228,7 +249,6 @@ func (r *resume) found(own *ownBallot) {
 	if !slices.Contains(members.Voters, r.id) {
 		members.Voters = append(members.Voters, r.id)
 	}
-	r.peers.noteReplaced()
 	r.Group.Promise(own.term, entry.Encode(entry.Founding, fields...))
 	r.role.restartGroup(members)
 	r.foundingAt, r.founders, r.ballots.at = r.Group.Position().Last, members.Voters, r.Host.Now()

@@ -21,8 +21,9 @@ type role struct {
 	peers     *peers
 	proofs    *proofs
 	elections *elections
-	announce  func() // tells the peers that it has begun to serve
+	announce  func() // sends beats at once
 
+	admittedAs  uint64        // the last Raft id that it has saved as a learner's
 	servedAt    time.Duration // when this former holder last saw a majority serve
 	succeededAt time.Duration // when this holder first heard that it has been replaced
 }
@@ -83,7 +84,7 @@ func (r *role) update() {
 	r.seat = seat
 	wasServing := r.serving
 	drained := seat != noSeat && r.state.Seats[seat].DrainedAt != 0
-	if !r.serving && drained && !r.peers.awaitsPeers() && r.Applied >= max(r.StateIndex, r.Unlogged.LastApplied()) {
+	if !r.serving && drained && !r.unconfirmed() && r.Applied >= max(r.StateIndex, r.Unlogged.LastApplied()) {
 		// The replica must come back from a restart knowing that it has drained.
 		r.serving = r.Saved >= r.state.Seats[seat].DrainedAt && r.SavedID == r.id
 		if !r.serving && r.Group.WriteAge() == 0 {
@@ -92,10 +93,22 @@ func (r *role) update() {
 	}
 	r.disk.Note(r.SavedID, r.Files.Log.Seq(), r.serving)
 	if r.serving && !wasServing {
-		r.peers.heardMore, r.knownAt = r.peers.heardMore || r.knownAt != r.home(), r.home()
 		r.Log.Debug("serving", "seat", seat, "incarnation", r.state.Seats[seat].Incarnation)
 		r.owner.BeganServing()
 		r.announce()
+	}
+	r.reportAdmission()
+}
+
+// reportAdmission has a new learner save that it is one, and say so, since its seat waits for that.
+func (r *role) reportAdmission() {
+	switch {
+	case r.admittedAs == r.id || !slices.ContainsFunc(r.state.Seats, func(s Seat) bool { return s.Learner == r.id }):
+	case r.Saved >= r.StateIndex:
+		r.admittedAs = r.id
+		r.announce()
+	case r.Saved < r.Applied && r.Group.WriteAge() == 0:
+		r.Group.Save()
 	}
 }
 

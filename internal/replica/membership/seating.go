@@ -13,6 +13,7 @@ import (
 //
 //  1. The leader adds it as a learner, and it copies the log.
 //  2. A seat entry gives the seat a new incarnation. From then on the others' replies void the old holder's.
+//     It says how far the learner has saved the log, which is further than any folder that its node has left behind.
 //  3. Each of the others applies all that it has unlogged, and then writes a marker.
 //  4. With markers from a majority it holds every acknowledged event, serves, and is made a voter.
 //
@@ -31,6 +32,8 @@ type seating struct {
 
 	term, index uint64 // of its latest proposal about the state
 	polledIndex uint64 // what it had applied when it polled its peers
+	// admitted has each seat's next holder, and an entry that was applied only after that had taken its Raft id.
+	admitted [cluster.MaxSeats]struct{ id, index uint64 }
 }
 
 // awaiting reports that the state may yet change by something that this leader proposed.
@@ -136,12 +139,21 @@ func (l *seating) admitNextHolder(seat int) bool {
 	case l.makeLearner(nextHolder.id, seat):
 	case s.Learner != nextHolder.id && s.Voter != nextHolder.id: // it has yet to leave another seat
 		return false
-	case l.Group.Matched(nextHolder.id) == 0 || nextHolder.applied+nearlyCaughtUp < l.Applied:
+	case !l.savedAdmission(seat, nextHolder) || l.Group.Matched(nextHolder.id) == 0 || nextHolder.applied+nearlyCaughtUp < l.Applied:
 		return false
 	default:
 		return l.handOver(seat, nextHolder)
 	}
 	return true
+}
+
+// savedAdmission reports that a seat's next holder has saved the entry that made it a member.
+func (l *seating) savedAdmission(seat int, p *peer) bool {
+	admitted := &l.admitted[seat]
+	if admitted.id != p.id {
+		admitted.id, admitted.index = p.id, l.StateIndex
+	}
+	return p.saved >= admitted.index
 }
 
 // awaitedInOwnSeat reports that a node must take back the seat that it had, since the founders need what is on its disk.

@@ -38,8 +38,9 @@ type Seat struct {
 	Vouched uint8 `json:"vouched,omitempty"`
 	// DrainedAt is the entry from which the holder may serve, or zero.
 	DrainedAt uint64 `json:"drained_at,omitempty"`
-	// Reached is what the holder's log must have saved to come this far.
-	Reached Progress `json:"reached,omitzero"`
+	// Reached is what the holder's log must have saved to come this far, and FormerReached the same for the former one.
+	Reached       Progress `json:"reached,omitzero"`
+	FormerReached Progress `json:"former_reached,omitzero"`
 }
 
 func (s *State) members() (m raft.Members) {

@@ -61,8 +61,6 @@ func (v View) Phase() (phase Phase, waitingFor string) {
 		return Minority, "a majority of the shard's replicas"
 	case s.unconfirmed():
 		return Joining, "the other replicas to confirm that it still has its seat"
-	case m.peers.unaware() != nil:
-		return Joining, s.names(m.peers.unaware()) + " to note that this node's folder has moved"
 	case s.foundingAt != 0:
 		return Joining, "the other replicas to copy its log"
 	case s.seat == noSeat:

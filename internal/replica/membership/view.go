@@ -29,8 +29,8 @@ func (v View) State() *State { return v.m.self.state }
 // Serving reports that the replica holds a seat, and has drained.
 func (v View) Serving() bool { return v.m.self.serving }
 
-// Unconfirmed reports that the replica must take no part in Raft until its peers have confirmed its seat, or noted that it has moved.
-func (v View) Unconfirmed() bool { return v.m.peers.awaitsPeers() }
+// Unconfirmed reports that the replica must take no part in Raft until its peers have confirmed its seat.
+func (v View) Unconfirmed() bool { return v.m.self.unconfirmed() }
 
 // Behind reports that the replica is Lagging, and has yet to reach the others' log.
 func (v View) Behind() bool { return v.m.lag.behind }

@@ -26,7 +26,6 @@ type Folder struct {
 	witness *witness.Witness
 	logger  *slog.Logger
 	record  record
-	homes   Homes
 	disks   []*Disk
 	waiting []func() // for the logs to be read
 }
@@ -117,7 +116,7 @@ func (f *Folder) Heed(reminders []Reminder) {
 		}
 		d := f.disks[i]
 		if log, open := d.replica.SavedLog(); open {
-			f.judge(Evidence{Homes: f.homes, Log: log, State: d.State(), Reminder: r}, d)
+			f.judge(Evidence{Log: log, State: d.State(), Reminder: r}, d)
 		}
 	}
 }

@@ -39,14 +39,21 @@ type recordFile struct {
 }
 
 func (r *record) load() error {
-	file := recordFile{Tags: map[cluster.ShardID]uint64{}}
-	r.tags = file.Tags
-	damaged, err := readJSON(r.files, r.path, &file, &file.Format, version.Newest().LostRecord)
-	if errors.Is(err, fs.ErrNotExist) {
+	r.tags = map[cluster.ShardID]uint64{}
+	text, err := vfs.ReadChecked(r.files, r.path)
+	if r.namesAll = errors.Is(err, vfs.ErrDamaged); r.namesAll || errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if err != nil {
+		return err
 	}
-	r.namesAll = damaged
-	return err
+	file := recordFile{Tags: r.tags}
+	if err := json.Unmarshal(text, &file); err != nil {
+		return fmt.Errorf("%s: %w", r.path, err)
+	}
+	if newest := version.Newest().LostRecord; file.Format > newest {
+		return fmt.Errorf("%s has format %d, and this version reads up to %d", r.path, file.Format, newest)
+	}
+	return nil
 }
 
 func (r *record) names(shard cluster.ShardID, tag uint64) bool {
@@ -78,7 +85,8 @@ func (r *record) save() error {
 
 // write falls back on an empty file, which needs no room.
 func (r *record) write(int) error {
-	err := writeJSON(r.files, r.path, recordFile{version.Newest().LostRecord, r.tags})
+	text, _ := json.Marshal(recordFile{version.Newest().LostRecord, r.tags}) // numbers always encode
+	err := vfs.WriteAtomic(r.files, r.path, text)
 	if r.namesAll = err != nil && (r.namesAll || smallfile.Mark(r.files, r.path) == nil); err == nil {
 		r.reserve()
 	}
@@ -87,26 +95,4 @@ func (r *record) write(int) error {
 
 func (r *record) reserve() {
 	_ = smallfile.Reserve(r.files, r.path) // a full disk mustn't stop a start, and Mark tries again
-}
-
-// readJSON fills file, of which format is a member, unless the checksum fails.
-func readJSON(files vfs.FS, path string, file any, format *byte, newest byte) (damaged bool, _ error) {
-	text, err := vfs.ReadChecked(files, path)
-	if errors.Is(err, vfs.ErrDamaged) {
-		return true, nil
-	} else if err != nil {
-		return false, err
-	}
-	if err := json.Unmarshal(text, file); err != nil {
-		return false, fmt.Errorf("%s: %w", path, err)
-	}
-	if *format > newest {
-		return false, fmt.Errorf("%s has format %d, and this version reads up to %d", path, *format, newest)
-	}
-	return false, nil
-}
-
-func writeJSON(files vfs.FS, path string, file any) error {
-	text, _ := json.Marshal(file) // numbers always encode
-	return vfs.WriteAtomic(files, path, text)
 }

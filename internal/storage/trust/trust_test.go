@@ -22,7 +22,7 @@ const (
 type incarnations = [cluster.MaxSeats]uint64
 
 func TestJudge(t *testing.T) {
-	log, known := Log{ID: id, Seq: 5, Term: 2, Index: 9, Held: incarnations{1: 4}}, incarnations{3, 4, 5}
+	log, known := Log{ID: id, Seq: 5, Term: 2, Index: 9, LastTerm: 1, Held: incarnations{1: 4}}, incarnations{3, 4, 5}
 	seen := func(s witness.Standing, id, seq uint64) Evidence {
 		return Evidence{Log: log, Witnessed: witness.Record{Standing: s, RaftID: id, Seq: seq}}
 	}
@@ -53,7 +53,13 @@ func TestJudge(t *testing.T) {
 		{"of another log", reminded(Unproven, Reminder{Holder: foreignID, Index: 10, Known: known}), Whole},
 		{"of an abandoned history", reminded(Unproven, Reminder{Holder: id, Index: 10, Known: incarnations{3, 2, 5}}), Whole},
 		{"a copy has the seat", reminded(Unconfirmed, Reminder{Holder: laterID, Known: incarnations{1: 6}}), BehindPeer},
-		{"a copy may have resumed", reminded(Unconfirmed, Reminder{Holder: id, Stranger: laterID, Known: known}), BehindPeer},
+		{"a promise that it has kept", reminded(Unproven, Reminder{Promise: Promise{laterID, 2}}), Whole},
+		{"a copy's promise", reminded(Unproven, Reminder{Promise: Promise{laterID, 3}}), BehindPeer},
+		{"a successor's", reminded(Unconfirmed, Reminder{Promise: Promise{foreignID, 2}}), LogLost},
+		{"the same, once it is condemned", reminded(Lost, Reminder{Promise: Promise{foreignID, 2}}), Whole},
+		{"a predecessor's", reminded(Unproven, Reminder{Promise: Promise{foreignID, 1}}), Whole},
+		{"a successor's, to a log without a seat", Evidence{Log: Log{ID: id, Term: 2}, Reminder: Reminder{Promise: Promise{foreignID, 2}}}, LogLost},
+		{"a predecessor's, to one that is catching up", Evidence{Log: Log{ID: id, Term: 3}, Reminder: Reminder{Promise: Promise{foreignID, 2}}}, Whole},
 		{"a stranger has it", reminded(Unconfirmed, Reminder{Holder: foreignID, Known: incarnations{1: 6}}), Whole},
 		{"it is rejoining itself", reminded(Unproven, Reminder{Holder: laterID, Known: incarnations{1: 6}}), Whole},
 	} {

@@ -19,8 +19,7 @@ func Tag(raftID uint64) uint64 { return raftID >> TagShift << TagShift }
 
 // Evidence is what can speak against a folder. A part that is left out says nothing.
 type Evidence struct {
-	WAL   WAL
-	Homes Homes
+	WAL WAL
 	// The rest are about one replica.
 	Log       Log
 	State     State
@@ -41,6 +40,7 @@ type Log struct {
 	ID          uint64 // in Raft
 	Seq         uint64 // the count of synced changes
 	Term, Index uint64
+	LastTerm    uint64 // that of its last entry
 	// Held has the incarnations of the seats that the log gives to its own tag, and zero for the others.
 	Held [cluster.MaxSeats]uint64
 }
@@ -51,24 +51,11 @@ type Reminder struct {
 	Holder      uint64 // its Raft id
 	Term, Index uint64
 	Known       [cluster.MaxSeats]uint64 // the newest incarnations that the peer knows of
-	// Stranger is a later Raft id of the holder's log, if the peer has heard one and may have let the shard resume with it.
-	Stranger uint64
-	Move     Move
-	// Replaced is a log that the peer has let the shard resume without, beside another of the same node.
-	Replaced Tenure
+	Promise     Promise
 }
 
-// A Tenure is a log's time in a seat.
-type Tenure struct {
-	Log         uint64 // its tag
-	Incarnation uint64
-}
-
-// A Move is the latest home that a peer has saved for a log.
-type Move struct {
-	Tenure
-	To Home
-}
+// A Promise is a node's part in a resume: it has saved a new Raft id, and the resume's term.
+type Promise struct{ ID, Term uint64 }
 
 // A Verdict is what evidence shows.
 type Verdict uint8
@@ -96,11 +83,11 @@ func Judge(e Evidence) Verdict {
 	switch {
 	case w.End < w.WitnessedEnd || w.HoleEnd > w.WitnessedStart: // a hole that the witness saw released has been recovered from
 		return WALLost
-	case e.fallsShort() || e.ranFromACopy() || e.leftBehind():
+	case e.fallsShort() || e.ranFromACopy() || e.lacksPromise():
 		return BehindPeer
 	case watched && Tag(e.Log.ID) == Tag(seen.RaftID) && e.Log.Seq < seen.Seq:
 		return BehindWitness
-	case e.Recorded || seen.Standing == witness.Proven && e.Log.ID != seen.RaftID:
+	case e.Recorded || e.wasReplaced() || seen.Standing == witness.Proven && e.Log.ID != seen.RaftID:
 		return LogLost
 	case w.Forgot || w.Start > w.WitnessedStart:
 		return Forgetful
@@ -120,27 +107,29 @@ func (e *Evidence) fallsShort() bool {
 	return Tag(r.Holder) == Tag(log.ID) && (log.Index < r.Index || log.Term < r.Term)
 }
 
-// ranFromACopy reports that a restarted replica's seat has gone, or may have, to a copy of its log that the witness never saw.
+// ranFromACopy reports that a restarted replica's seat has gone to a copy of its log that the witness never saw.
 func (e *Evidence) ranFromACopy() bool {
 	log, r := &e.Log, &e.Reminder
-	isCopy := func(id uint64) bool { return e.State == Unconfirmed && id != log.ID && Tag(id) == Tag(log.ID) }
 	for seat, held := range log.Held {
 		if held != 0 && r.Known[seat] > held {
-			return isCopy(r.Holder)
+			return e.State == Unconfirmed && r.Holder != log.ID && Tag(r.Holder) == Tag(log.ID)
 		}
 	}
-	return r.Holder == log.ID && isCopy(r.Stranger)
+	return false
 }
 
-// leftBehind reports that the node has gone on from another log, or in a home that this folder never had.
-func (e *Evidence) leftBehind() bool {
-	r := &e.Reminder
-	return e.Log.isIn(r.Replaced) || r.Move.To != 0 && e.Log.isIn(r.Move.Tenure) && !slices.Contains(e.Homes, r.Move.To)
+// lacksPromise reports that a copy of this log has taken part in a later resume.
+func (e *Evidence) lacksPromise() bool {
+	p := e.Reminder.Promise
+	return Tag(p.ID) == Tag(e.Log.ID) && e.Log.Term < p.Term
 }
 
-// isIn is false once the log has had a seat again. It has then made up for what it lacked, or an operator has given that up.
-func (l *Log) isIn(t Tenure) bool {
-	return t.Log != 0 && t.Log == Tag(l.ID) && slices.Max(l.Held[:]) <= t.Incarnation
+// wasReplaced reports that another log of this node has taken part in a resume, of which this one has no entry.
+// A new log that is catching up has none either, but it has no seat, and its only term is the leader's.
+func (e *Evidence) wasReplaced() bool {
+	log, p := &e.Log, e.Reminder.Promise
+	catchingUp := slices.Max(log.Held[:]) == 0 && (log.Term == 0 || log.Term > p.Term)
+	return Tag(p.ID) != Tag(log.ID) && log.LastTerm < p.Term && !catchingUp && (e.State == Unproven || e.State == Unconfirmed)
 }
 
 // A suspect is what a verdict needs to know of one of the folder's disks.

@@ -16,6 +16,7 @@ import (
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/storage/simfs"
+	"example.com/velocity/internal/testing/must"
 )
 
 var save = flag.String("save", "", "keep the fresh folders in this archive")
@@ -83,7 +84,7 @@ func TestFreshFolders(t *testing.T) {
 	for _, pattern := range []string{
 		"map", "wal/*", "shards/control/log/*.log", "shards/?/log/*.log", "shards/?/log/*.sealed", "shards/?/log/*.segment",
 		"shards/?/views/runs/*.run", "shards/?/views/runs/*.ids", "shards/?/views/swept", "shards/?/log/owner", "shards/?/log/opening",
-		"homes", "tombstones", "tombstones.head", "shards/?/log/tombstones",
+		"tombstones", "tombstones.head", "shards/?/log/tombstones",
 	} {
 		if !hasFile(disk, "/n1/"+pattern) {
 			t.Errorf("the history leaves no %s among %v", pattern, disk.Files("/n1"))
@@ -104,9 +105,10 @@ func TestFreshFolders(t *testing.T) {
 func checkNeedsWriteAheadLogs(t *testing.T, packed []byte) {
 	disk, m := open(t, packed)
 	for _, member := range m.Nodes {
-		if err := disk.RemoveAll(folderOf(member.ID) + "/wal"); err != nil {
-			t.Fatal(err)
-		}
+		dir := folderOf(member.ID) + "/wal"
+		must.Succeed(t, disk.RemoveAll(dir))
+		must.Succeed(t, disk.MkdirAll(dir))
+		must.Get(disk.Create(dir + "/0000000000000001-0000000000000001.v2.wal")) // a log that never had a record
 	}
 	if start(t, disk, m, historyTakes).record(payment(payments)) {
 		t.Error("the last payment is known without the write-ahead logs")

@@ -86,9 +86,11 @@ func crashCopies(t *testing.T, from, until func(*machine) bool, next func(steps 
 	for steps, crashed := 0, true; crashed && !t.Failed(); steps = next(steps) {
 		t.Run(fmt.Sprint(steps), func(t *testing.T) { // which ends in an audit
 			w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, LogFile: 16 << 10, RecomputeEvery: time.Second})
-			w.traffic.sendTraffic(w.Now() + time.Second)
-			w.Run(2 * time.Second)
 			m := w.machines[0]
+			for m.status().Applied < 64 { // or it isn't worth a copy
+				w.traffic.sendTraffic(w.Now() + time.Second)
+				w.Run(2 * time.Second)
+			}
 			m.loseDisk()
 			if !w.RunUntil(func() bool { return from(m) }, recoverWithin) {
 				t.Fatal("it didn't copy")

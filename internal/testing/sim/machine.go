@@ -16,7 +16,6 @@ import (
 	"example.com/velocity/internal/platform/host/simhost"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/storage/simfs"
-	"example.com/velocity/internal/storage/trust"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/storage/witness"
 )
@@ -31,7 +30,6 @@ type machine struct {
 	w           *world
 	id          cluster.NodeID
 	disk        *simfs.FS
-	place       trust.Place
 	witness     *witness.Witness
 	clockOffset time.Duration
 	backups     []*simfs.FS
@@ -80,7 +78,7 @@ func (m *machine) start() {
 	m.watchDebts()
 	m.disk.SetCacheMisses(pick(w, 0, 0.3))
 	config := node.Config{
-		ID: m.id, Host: h, FS: m.view, Dir: dataDir, Place: m.place, Witness: m.witness, Map: w.layout, Log: m.logger(),
+		ID: m.id, Host: h, FS: m.view, Dir: dataDir, Witness: m.witness, Map: w.layout, Log: m.logger(),
 		Send:       func(to cluster.NodeID, parcel node.Parcel) { w.network.sendToPeer(m, h, to, parcel) },
 		SendPrompt: func(to cluster.NodeID, frame []byte) { w.network.sendPrompt(m, h, to, frame) },
 		LongJob:    new(atomic.Bool), Memory: cmp.Or(w.Memory, pick[int64](w, 16<<20, 1<<20)), RecomputeEvery: pick(w, 300*time.Millisecond, 3*time.Second, time.Minute), WALFile: 16 << 10,

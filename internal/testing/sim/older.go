@@ -3,7 +3,6 @@ package sim
 import (
 	"time"
 
-	"example.com/velocity/internal/storage/trust"
 	"example.com/velocity/internal/storage/witness"
 )
 
@@ -50,20 +49,17 @@ func (m *machine) rollBack() {
 	m.disk = pick(m.w, m.backups...).Clone()
 }
 
-// moveElsewhere has a node go on from a copy of its folder on another machine. The first keeps its folder and its witness.
+// moveElsewhere has a node go on from a copy of its folder on another machine, which looks just the same. The first keeps its folder and its witness.
 func (m *machine) moveElsewhere() (moveBack func()) {
 	m.kill()
 	m.w.note("n%d moves to another machine", m.id)
-	disk, place, left, owed := m.disk, m.place, m.witness, m.debts
+	disk, left, owed := m.disk, m.witness, m.debts
 	m.incurDebts()
 	m.disk, m.witness = disk.Clone(), witness.InMemory()
-	if !m.w.ClonedMachines {
-		m.place = trust.Place(m.w.rng.Uint64())
-	}
 	return func() {
 		m.kill()
 		m.w.note("n%d returns to the folder that it left behind", m.id)
-		m.disk, m.place, m.witness, m.debts = disk, place, left, owed
+		m.disk, m.witness, m.debts = disk, left, owed
 	}
 }
 

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/shardlog"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -30,7 +32,7 @@ func (m *machine) failReads(t *testing.T, suffix string, with error) (mend func(
 	}
 }
 
-// failFirstLogFile spares the active file, which is the one that a start reads.
+// failFirstLogFile takes the first that has an entry. It spares the active file, which is the one that a start reads.
 func (m *machine) failFirstLogFile(t *testing.T, with error) (mend func()) {
 	t.Helper()
 	m.kill()
@@ -38,7 +40,14 @@ func (m *machine) failFirstLogFile(t *testing.T, with error) (mend func()) {
 	must.Get(log.Roll())
 	must.Succeed(t, log.Close())
 	m.w.awaitHealth("after a restart")
-	return m.failReads(t, m.disk.Files(dataDir + "/shards/0/log")[0], with)
+	paths := m.disk.Files(dataDir + "/shards/0/log")
+	hasFirstEntry := func(path string) bool {
+		disk := m.disk.Clone()
+		log := must.Get(m.w.openLog(disk, dataDir+"/shards/0/log"))
+		must.Succeed(t, disk.FailReads(path, with))
+		return log.Scan(log.First(), log.First(), func(shardlog.Entry) error { return nil }) != nil
+	}
+	return m.failReads(t, paths[slices.IndexFunc(paths, hasFirstEntry)], with)
 }
 
 func TestUnreadableFilesAreMadeAgain(t *testing.T) {

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -133,11 +132,8 @@ func (s *stage) awaitServingOrMend(t *testing.T, machines ...*machine) {
 }
 
 func TestRuleAGrantShowsThatFoldersWereLeftBehind(t *testing.T) {
-	for _, cloned := range []bool{false, true} {
-		s := newStageOfThree(t)
-		s.ClonedMachines = cloned
-		s.mustAskAnOperator(t, s.resumeElsewhere(t, func() {}))
-	}
+	s := newStageOfThree(t)
+	s.mustAskAnOperator(t, s.resumeElsewhere(t, func() {}))
 }
 
 // The folders have no proof, so an id that they never had may as well be from before their reboot.
@@ -170,7 +166,7 @@ func TestRuleFoldersThatWereLeftBehindAreFoundOutAfterEveryMachineHasRebooted(t 
 }
 
 // The third node is cut from a copy that the resume has seated, and is then gone for good.
-func TestAnOperatorCanEndTheWaitOfAMovedFolder(t *testing.T) {
+func TestMovedFoldersResumeAcrossACutAndGoOnWithoutTheThird(t *testing.T) {
 	s := newStageOfThree(t)
 	s.network.hindered = nil
 	s.traffic.mustRecord(t, s.callers[0])
@@ -186,26 +182,17 @@ func TestAnOperatorCanEndTheWaitOfAMovedFolder(t *testing.T) {
 		m.start()
 	}
 	s.Run(3 * time.Second)
-	if waits := s.followers[1].status().WaitingFor; !strings.Contains(waits, "folder has moved") {
-		t.Errorf("the copy waits for %q", waits)
-	}
 	s.leader.kill()
-	if !s.RunUntil(s.followers[1].asksForOperator, 10*time.Second) {
-		t.Fatalf("without the third node, the copy waits for %q", s.followers[1].status().WaitingFor)
-	}
-	s.operator.accept(s.followers[0], s.followers[1])
+	s.Run(time.Second)
 	s.traffic.mustRecord(t, s.callers[0])
 	mend()
 }
 
-// Only the first service after a move needs a link to each of the others.
-func TestAFolderThatHasServedSinceItMovedRejoinsAcrossACut(t *testing.T) {
+func TestAMovedFolderRejoinsAcrossACut(t *testing.T) {
 	s := newStageOfThree(t)
 	s.network.hindered = nil
 	moved := s.followers[0]
 	moved.moveElsewhere()
-	s.awaitHealth("on the other machine")
-	s.Run(time.Second)
 	defer cutLinks(moved, "can't reach one node", true, true, s.followers[1:])()
 	cutPower(moved)()
 	s.awaitServing(t, moved)
@@ -245,11 +232,31 @@ func TestRuleAGrantShowsThatAFolderWasReplacedByAnEmptyOne(t *testing.T) {
 	s.mustAskAnOperator(t, right)
 }
 
-// The third node grants to the founder alone, and a ballot doesn't say whom it seats.
-func TestKnownBugAFolderWhoseEmptySuccessorTheThirdNodeNeverHeard(t *testing.T) {
+// The third node learns of it only from the ballot.
+func TestRuleAFolderIsFoundOutThoughTheThirdNodeNeverHeardItsEmptySuccessor(t *testing.T) {
 	s := newStageOfThree(t)
-	s.resumeWithAnEmptyFolder(t, func() { cutLinks(s.leader, "can't reach one node", true, true, s.followers[1:]) })
-	s.showsLostEvent(t, "a folder whose empty successor the third node never heard")
+	right := s.resumeWithAnEmptyFolder(t, func() { cutLinks(s.leader, "can't reach one node", true, true, s.followers[1:]) })
+	s.leader.cutPower()
+	s.mustAskAnOperator(t, right)
+}
+
+// The seat has a new holder, which can't drain. So the folder that goes back is no holder's, but still stands for the seat.
+func TestRuleAnOlderFolderIsFoundOutWhileItsSeatIsChangingHands(t *testing.T) {
+	s := newStageOfThree(t)
+	older, lost := s.followers[0], s.followers[1]
+	early := older.disk.Clone()
+	cutPower(older)()
+	s.awaitHealth("after the reboot")
+	s.storeOn(t, older, lost)
+	older.cutPower()
+	right := []*simfs.FS{older.disk.Clone(), lost.disk}
+	older.loseDisk()
+	s.Run(2 * time.Second)
+	older.cutPower()
+	older.disk = early
+	lost.loseDisk()
+	s.mustAskAnOperator(t, right)
+	s.Ruin = true // the control shard has gone on from the empty folder
 }
 
 // runOnceFromAnotherLog has the third node hear of a new log of a follower, which then stops on the folder that it had before.

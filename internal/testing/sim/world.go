@@ -45,8 +45,6 @@ type Options struct {
 	MovedFolders bool
 	// NeverCopied lets a majority of killed nodes serve without the rest.
 	NeverCopied bool
-	// ClonedMachines moves a folder as a snapshot onto a machine of the same name, so that the copy can't tell that it is one.
-	ClonedMachines bool
 	// Unreadable replaces the loss of disks with read errors that pass, on any number of nodes at once.
 	Unreadable bool
 	// Cramped gives nodes so little memory that they refuse writes, and stop applying their logs until the stream catches up.
