@@ -18,11 +18,12 @@ func Grant(m *cluster.Map, requests []cluster.ChangeRequest, now int64) *cluster
 	var ids []uint64
 	var forks []feature.Skip
 	var lostShard bool
+	var lost []cluster.Account
 	for _, p := range requests {
 		tombstones = append(tombstones, p.Tombstones...)
 		if p.Version == defs.Version && !slices.Contains(ids, p.ID) {
 			families, ids, forks = families|p.Families, append(ids, p.ID), append(forks, p.Forks...)
-			lostShard = lostShard || p.LostShard
+			lostShard, lost = lostShard || p.LostShard, withLoss(lost, accountOf(p))
 		}
 	}
 	next, _ := Erase(m, tombstones) // it fails only until the node has its own
@@ -35,5 +36,31 @@ func Grant(m *cluster.Map, requests []cluster.ChangeRequest, now int64) *cluster
 	}
 	next.Upcoming = defs.Renewed(families, ids)
 	next.Upcoming.Forks = feature.JoinForks(defs.Forks, forks)
+	for _, a := range lost {
+		next.AddLoss(a.Shard, a.AsOf, max(a.Until, now))
+	}
 	return next
+}
+
+// accountOf assumes the worst of a request that has none, if it comes from a shard that has resumed.
+func accountOf(p cluster.ChangeRequest) cluster.Account {
+	switch {
+	case p.Account != nil:
+		return *p.Account
+	case p.IsOfResume():
+		return cluster.Account{Shard: cluster.AnyShard, AsOf: cluster.Unproven}
+	}
+	return cluster.Account{}
+}
+
+// withLoss keeps one account for each shard that has lost anything.
+func withLoss(lost []cluster.Account, a cluster.Account) []cluster.Account {
+	switch i := slices.IndexFunc(lost, func(other cluster.Account) bool { return other.Shard == a.Shard }); {
+	case a.AsOf == 0:
+	case i < 0:
+		return append(lost, a)
+	default:
+		lost[i].AsOf, lost[i].Until = min(lost[i].AsOf, a.AsOf), max(lost[i].Until, a.Until)
+	}
+	return lost
 }

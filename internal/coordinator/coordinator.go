@@ -127,7 +127,7 @@ func (c *Coordinator) finish(call *Call, now time.Duration) {
 		}
 	}
 	if !call.standsIn {
-		call.flagLacking(now)
+		call.flagLacking(c.view.layout, now)
 	}
 	switch {
 	case !call.Write:

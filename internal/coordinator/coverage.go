@@ -4,7 +4,10 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/coverage"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 )
 
 // Replicas know nothing of other clusters. What this one lacks of them is in each call's map, and is flagged here.
@@ -16,10 +19,11 @@ func (c *Call) onStandby() bool { return c.Write && c.Map.Coverage.Standby != ni
 // stores reports that the call is to store its event.
 func (c *Call) stores() bool { return c.Write && c.Map.Coverage.Standby == nil }
 
-// flagLacking comes last, and flags the values whose windows may lack another cluster's events.
-func (c *Call) flagLacking(now time.Duration) {
+// flagLacking comes last, and flags the values whose windows may lack another cluster's events, or lost ones.
+// Replicas take the coordinator to know of the losses in its latest map, which may have come since the call began.
+func (c *Call) flagLacking(latest *cluster.Map, now time.Duration) {
 	t := &c.Map.Coverage
-	if t.Standby == nil && len(t.Gaps) == 0 {
+	if t.Standby == nil && len(t.Gaps) == 0 && len(latest.Losses) == 0 {
 		return
 	}
 	reason, wall := answer.Backfilling, c.AsOf+(now-c.asOfAt).Milliseconds()
@@ -27,12 +31,19 @@ func (c *Call) flagLacking(now time.Duration) {
 		reason = answer.Standby
 	}
 	for i, f := range c.Map.Features.Features {
-		until := t.HasUntil(f.WindowStart(c.AsOf))
+		v := c.Values.At(i)
+		if v.Status == "" || v.Status == answer.Unavailable {
+			continue
+		}
+		route := func() uint64 { return c.routeOf(f.Family) }
+		until := c.Map.HasUntil(f, c.AsOf, route)
+		if latest != c.Map && latest.Risks() != c.Map.Risks() {
+			until = min(until, latest.HasUntil(f, c.AsOf, route))
+		}
 		if until == coverage.Whole && !c.Unanswered() {
 			continue
 		}
-		switch v := c.Values.At(i); {
-		case v.Status == "", v.Status == answer.Unavailable:
+		switch {
 		case until == 0:
 			c.Values.Set(i, answer.Value{Status: answer.Unavailable, Reason: reason})
 		case v.Status == answer.Stale && wall-v.Age.Milliseconds() < t.LoadedAt+coverage.ClocksAgree: // its replica may lack the last restore
@@ -42,4 +53,13 @@ func (c *Call) flagLacking(now time.Duration) {
 			c.Values.Set(i, v)
 		}
 	}
+}
+
+// routeOf returns the hash that places the call's key in a family that has given it a value.
+func (c *Call) routeOf(f *feature.Family) uint64 {
+	var e event.Event
+	if e.Decode(c.Event) != nil || !f.HasKey(&e) { // an erasure has taken it, and all its events
+		return 0
+	}
+	return f.Route(&e).Hi
 }

@@ -57,14 +57,14 @@ func (s *Session) Handle(request []byte) error {
 		if f.Read(&in); in.Err() != nil {
 			break
 		}
-		if err := s.serve(l, q); err != nil {
+		if err := s.serve(l, q, head.MapVersion); err != nil {
 			return err
 		}
 	}
 	return in.Err()
 }
 
-func (s *Session) serve(l *layout, q *serve.Request) error {
+func (s *Session) serve(l *layout, q *serve.Request, mapVersion uint64) error {
 	r := l.replica(q.Shard)
 	switch {
 	case q.Shard == cluster.Control:
@@ -80,9 +80,12 @@ func (s *Session) serve(l *layout, q *serve.Request) error {
 		return err
 	}
 	s.node.traffic.note(q, homes)
-	if r == nil || !s.node.takesRequests(l.Map, q.Now) {
+	switch {
+	case r == nil || !s.node.takesRequests(l.Map, q.Now):
 		q.Decline(wire.NotServing)
-	} else {
+	case mapVersion < l.Version && l.Losses.After(mapVersion, q.Shard): // the caller wouldn't flag the values
+		q.Decline(wire.OutdatedDefinitions)
+	default:
 		r.Path().Accept(q)
 	}
 	return nil

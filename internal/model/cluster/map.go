@@ -124,6 +124,8 @@ type Map struct {
 	Removed []string `json:"removed,omitempty"`
 	// Coverage says whether the cluster is a standby, and what it lacks of other clusters' events.
 	Coverage coverage.Table `json:"coverage,omitzero"`
+	// Losses say more of the gaps that accepted risks have left there.
+	Losses Losses `json:"losses,omitempty"`
 	// Erased is where the sequence of the cluster's tombstones ends. Every shard copies them to its log.
 	Erased event.Place `json:"erased,omitzero"`
 	// Tombstones is as much of that sequence as this process has.

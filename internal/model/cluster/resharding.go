@@ -65,7 +65,7 @@ func (m *Map) EndBackfill(logFrom, now int64) {
 	if logFrom != 0 && slices.ContainsFunc(m.Shards, retires) { // the log that shows what has expired is about to go
 		defs = defs.History().WithoutEventsBefore(logFrom, now)
 	}
-	m.Upcoming = defs.Backfilled(logFrom, now)
+	m.Upcoming, m.Losses = defs.Backfilled(logFrom, now), m.Losses.regained()
 	if defs.Routing.Step == routing.Leaving {
 		m.Shards = slices.DeleteFunc(m.Shards, retires)
 	}

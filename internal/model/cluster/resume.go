@@ -43,9 +43,26 @@ type ChangeRequest struct {
 	Forks []feature.Skip
 	// LostShard says that the log has given keys to a shard that the map has forgotten, with their events.
 	LostShard bool
+	// Account is nil until version.Second, since release 0.4 can't read it.
+	Account *Account
 	// Tombstones are a batch of those that are in the log, and not in the map.
 	Tombstones event.TombstoneList
 }
+
+// RequestID returns that of a shard whose log has some definitions. risk is zero, or a Raft id, which has a node in its top 16 bits.
+func RequestID(id ShardID, logged, risk uint64) uint64 { return risk ^ logged<<16 ^ uint64(id) }
+
+// IsOfResume reports that the shard itself has gone on after an accepted risk.
+func (p *ChangeRequest) IsOfResume() bool { return p.ID>>48 != 0 }
+
+// An Account says that a shard may lack what it acknowledged between two times. They are zero if it has lost nothing.
+type Account struct {
+	Shard       ShardID
+	AsOf, Until int64
+}
+
+// A request's flags.
+const lostShardFlag, accountFlag = 1, 2
 
 // Append appends the request's encoding, which has its fields in order.
 func (p *ChangeRequest) Append(dst []byte) []byte {
@@ -53,7 +70,16 @@ func (p *ChangeRequest) Append(dst []byte) []byte {
 	for _, f := range p.Forks {
 		dst = codec.AppendUvarints(dst, uint64(f.After), uint64(f.Before), uint64(f.Fields), uint64(f.Types))
 	}
-	return append(codec.AppendBool(dst, p.LostShard), p.Tombstones...)
+	var flags byte
+	if p.LostShard {
+		flags = lostShardFlag
+	}
+	if a := p.Account; a != nil {
+		dst = codec.AppendUvarints(append(dst, flags|accountFlag), uint64(a.Shard), uint64(a.AsOf), uint64(a.Until))
+	} else {
+		dst = append(dst, flags)
+	}
+	return append(dst, p.Tombstones...)
 }
 
 // DecodeChangeRequest decodes what Append wrote.
@@ -63,7 +89,11 @@ func DecodeChangeRequest(data []byte) (ChangeRequest, error) {
 	for forks := r.Uvarint(); forks > 0 && r.Err() == nil; forks-- {
 		request.Forks = append(request.Forks, feature.Skip{After: uint32(r.Uvarint()), Before: uint32(r.Uvarint()), Fields: int(r.Byte()), Types: int(r.Byte())})
 	}
-	request.LostShard = r.Bool()
+	flags := r.Byte()
+	request.LostShard = flags&lostShardFlag != 0
+	if flags&accountFlag != 0 {
+		request.Account = &Account{ShardID(r.Uvarint()), int64(r.Uvarint()), int64(r.Uvarint())}
+	}
 	request.Tombstones = bytes.Clone(r.Rest())
 	return request, r.Err()
 }

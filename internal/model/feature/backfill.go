@@ -84,6 +84,19 @@ func (s *Set) affected(e *event.Event, horizon, mostIDMemory int64) (families ev
 	return families
 }
 
+// FilledBy returns the families for which a row has all that they need, and which may still need it at a horizon.
+// A whole event has that for any. A slim one has it only for those that the row names.
+func (s *Set) FilledBy(row *event.Row, horizon int64) (families event.FamilyMask) {
+	e := &row.Event
+	for _, f := range s.Families {
+		named := row.Families>>f.Slot&1 != 0 && s.CountedOn(f.Slot, e) != nil
+		if (named || len(e.ID()) > 0 && f.Applies(e)) && e.Time >= horizon-f.Longest-f.IDMemory {
+			families |= 1 << f.Slot
+		}
+	}
+	return families
+}
+
 // Upgradable reports whether an event that was encoded under a version would have the same fields under s.
 func (s *Set) Upgradable(version uint32) bool {
 	return s.DescendsFrom(version) && !slices.ContainsFunc(s.Additions, func(a Addition) bool {

@@ -64,7 +64,8 @@ type figureRequest struct {
 	Feature string
 	Key     []byte
 	Page    explain.Page
-	at      int64 // zero for now
+	at      int64  // zero for now
+	route   uint64 // the hash that places the key
 }
 
 // A figureReply has a report, or says why no other replica need be asked.
@@ -91,7 +92,7 @@ func (h *handler) explain(r *http.Request, view current.View) (*explain.Report, 
 	}
 	report, err := ask(ctx, request, id)
 	if err == nil {
-		report.SetStatus(view.Map, request.at != 0)
+		report.SetStatus(view.Map, request.route, request.at != 0)
 	}
 	return report, err
 }
@@ -140,10 +141,12 @@ func (h *handler) readExplainRequest(r *http.Request, view current.View) (reques
 		return request, 0, fmt.Errorf("%w: the key of %s is %s", errInvalid, f.Name, strings.Join(f.By, " and "))
 	case !f.Whole(asOf), key.respelled&f.Family.ByMask != 0 && !m.Features.ForRespelledKey(f).Whole(asOf):
 		return request, 0, fmt.Errorf("%s has no value until its history is whole", f.Name)
-	case m.Coverage.HasUntil(f.WindowStart(asOf)) <= at: // also without at, if it can vouch for nothing
-		return request, 0, fmt.Errorf("%s may lack events that another cluster had taken by then", f.Name)
 	}
-	return figureRequest{f.Name, key.Bytes(), sent.Page, at}, m.ShardOf(f.Family.Route(&key.Event)), nil
+	route := f.Family.Route(&key.Event)
+	if m.HasUntil(f, asOf, func() uint64 { return route.Hi }) <= at { // also without at, if it can vouch for nothing
+		return request, 0, fmt.Errorf("%s may lack events that another cluster had taken by then, or that an accepted risk has lost", f.Name)
+	}
+	return figureRequest{f.Name, key.Bytes(), sent.Page, at, route.Hi}, m.ShardOf(route), nil
 }
 
 // askAny posts to one of a shard's replicas after another, until one answers.

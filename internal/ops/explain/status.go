@@ -9,10 +9,10 @@ import (
 
 // SetStatus flags a report as a read would its value. Only the map knows what the whole cluster may lack.
 // A report of the past must be of a time by which the cluster has every event.
-func (r *Report) SetStatus(m *cluster.Map, past bool) {
+func (r *Report) SetStatus(m *cluster.Map, route uint64, past bool) {
 	f, asOf := m.Features.Feature(r.Feature), r.AsOf.UnixMilli()
 	v := answer.Value{Status: answer.OK}
-	if until := m.Coverage.HasUntil(f.WindowStart(asOf)); until != coverage.Whole && !past {
+	if until := m.HasUntil(f, asOf, func() uint64 { return route }); until != coverage.Whole && !past {
 		v = answer.Value{Status: answer.Stale, Reason: answer.Backfilling, Age: coverage.Age(until, asOf)}
 		if m.Coverage.Standby != nil {
 			v.Reason = answer.Standby

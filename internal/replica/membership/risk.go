@@ -39,10 +39,13 @@ func (roll rollCall) riskAccepted() bool {
 // Renewed follows a document, which after an accepted risk is always an entry.Renewal.
 func (m *Member) Renewed() { m.self.state.Risk = 0 }
 
-// Defined reports whether a data shard has definitions under which it may store and answer.
+// Defined reports whether a data shard has definitions under which it may store and answer. Its node's map must have
+// the losses that they follow, so that it can turn away callers who would not flag those.
 func (v View) Defined() bool {
 	s := &v.m.self
-	return s.Defs != nil && s.state.Risk == 0 && !s.Node.Map().Outdates(s.Defs.Version) && !v.AwaitsOtherShards()
+	m := s.Node.Map()
+	return s.Defs != nil && s.state.Risk == 0 && !m.Outdates(s.Defs.Version) && s.Defs.RenewedIn <= m.LatestFeatures().Version &&
+		!v.AwaitsOtherShards()
 }
 
 // AwaitsOtherShards reports that the control shard has resumed, and that not every shard has logged its definitions yet.

@@ -124,9 +124,10 @@ type pass struct {
 	after, through uint64
 	layout         cluster.Map
 	rowRule
-	giving     *giving // or nil
-	readFrom   int64   // the time of the oldest event that either wants
-	maxRows    int     // unless it is zero
+	giving     *giving    // or nil
+	regaining  *regaining // likewise
+	readFrom   int64      // the time of the oldest event that any of them wants
+	maxRows    int        // unless it is zero
 	maxBytes   int
 	gap        bool
 	step       int // the size of a full list
@@ -192,6 +193,12 @@ func (r *Rollout) startPass(p *replayer, end uint64) {
 			next.step /= delivery.OldCopyCost
 		}
 	}
+	if p.step == replayedStep {
+		next.regaining = r.regaining(&next.layout)
+	}
+	if next.regaining != nil {
+		next.readFrom = min(next.readFrom, next.regaining.oldest)
+	}
 	open, first, began := r.Files, !p.begun, r.Host.Now()
 	open.Jobs.Run(priority, func() error {
 		if first { // skip the entries that are too old to matter
@@ -222,7 +229,7 @@ func (p *pass) isFull(t tally) bool {
 
 // gather reads the pass's rows, and lowers through if there are too many for one.
 func (p *pass) gather(log *entry.Reader, pace func()) error {
-	if p.missed == nil && p.giving == nil {
+	if p.missed == nil && p.giving == nil && p.regaining == nil {
 		return nil
 	}
 	var parts []cluster.Part
@@ -240,6 +247,9 @@ func (p *pass) gather(log *entry.Reader, pace func()) error {
 		}
 		if p.giving != nil {
 			p.giving.add(p.rows[delivery.Backfill], index, logged, row, p.step, &offered)
+		}
+		if p.regaining != nil {
+			p.regaining.add(p.rows[delivery.Backfill], logged, row, p.step, &offered)
 		}
 		if p.missed == nil {
 			return nil

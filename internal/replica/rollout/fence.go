@@ -28,6 +28,7 @@ const (
 	replayedStep            // index, whether entries had expired
 	refillStep              // nothing
 	refilledStep            // as replayedStep
+	completeStep            // a time, as in a Completeness. Release 0.4 passes over it
 )
 
 const (
@@ -50,6 +51,7 @@ type Backfill struct {
 
 	Refill   Refill           `json:"refill,omitzero"`
 	Arrivals routing.Arrivals `json:"arrivals,omitempty"`
+	Complete Completeness     `json:"complete,omitzero"`
 }
 
 func (b *Backfill) done() bool { return b.End != 0 && b.Through >= b.End }
@@ -94,11 +96,14 @@ func (r *Rollout) ApplyBackfill(index uint64, body *codec.Reader) {
 		b.Refill.End = cmp.Or(b.Refill.End, index)
 	case refilledStep:
 		b.Refill.Through = max(b.Refill.Through, body.Uvarint())
+	case completeStep:
+		b.Complete.At = max(b.Complete.At, int64(body.Uvarint()))
 	}
 }
 
 // Tick takes this replica's next step in a change of definitions, if there is one.
 func (r *Rollout) Tick() {
+	r.markCompleteIfDue()
 	m := r.Node.Map()
 	if m.Upcoming == nil && !m.Features.Backfilling {
 		r.dateUpgrade(m)

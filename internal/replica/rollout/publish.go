@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/routing"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/replica/entry"
 )
 
@@ -36,9 +37,13 @@ func (r *Rollout) publishDefinitions(m *cluster.Map, risk uint64) {
 	own := cmp.Or(r.Defs, defs) // an empty log has lost all features alike
 	if risk != 0 || !defs.DescendsFrom(uint32(logged)) || defs.MayLackKeys(own) {
 		unproven, forks := defs.NotFilledIn(own), defs.ForksIn(own)
-		id := risk ^ logged<<16 ^ uint64(r.Shard)
-		if !slices.Contains(defs.RenewedFor, id) && (risk != 0 || unproven != 0 || len(forks) > 0) {
-			r.requestChangeIfDue(cluster.ChangeRequest{Version: defs.Version, Families: unproven, ID: id, Forks: forks, LostShard: unproven != 0 && lostShard(m, own)})
+		id, lostAfter := cluster.RequestID(r.Shard, logged, risk), r.lostAfter(m, risk != 0)
+		if !slices.Contains(defs.RenewedFor, id) && (lostAfter != 0 || unproven != 0 || len(forks) > 0) {
+			request := cluster.ChangeRequest{Version: defs.Version, Families: unproven, ID: id, Forks: forks, LostShard: unproven != 0 && lostShard(m, own)}
+			if m.Active >= version.Second {
+				request.Account = &cluster.Account{Shard: r.Shard, AsOf: lostAfter, Until: r.member.AgreedTime()}
+			}
+			r.requestChangeIfDue(request)
 			return
 		}
 		kind = entry.Renewal
@@ -53,8 +58,8 @@ func lostShard(m *cluster.Map, logged *feature.Set) bool {
 	return !m.LatestFeatures().DescendsFrom(logged.Version) && slices.ContainsFunc(logged.Routing.Reads(), missing)
 }
 
-func (r *Rollout) publish(kind byte, version uint64, document []byte) {
-	r.leader.ProposeInTurn(append(entry.Encode(kind, version), document...))
+func (r *Rollout) publish(kind byte, number uint64, document []byte) {
+	r.leader.ProposeInTurn(append(entry.Encode(kind, number), document...))
 }
 
 // requestChangeIfDue first commits an entry. A leader that has been replaced, and doesn't know it, would otherwise go by an outdated log.

@@ -40,7 +40,8 @@ type Rollout struct {
 	since   time.Duration
 	triedAt time.Duration
 
-	replayer *replayer
+	replayer    *replayer
+	markAgainAt time.Duration
 
 	checkedFor uint32 // the latest definitions for which it has proposed an empty entry, to see that it still leads
 
@@ -90,6 +91,9 @@ func (r *Rollout) ApplyDocument(kind byte, body *codec.Reader) (replaced bool) {
 	}
 	*r.document = Document{document, version}
 	r.Tombstones.Set(tombstones)
+	if r.member.State().Risk != 0 && r.Shard != cluster.Control {
+		r.backfill.Complete.LossIn = uint32(version)
+	}
 	return true
 }
 
@@ -100,7 +104,10 @@ func (r *Rollout) Adopted(former *feature.Set, index uint64) {
 	}
 	b, before := r.backfill, *r.backfill
 	// An accepted risk may have lost the entry that logged the document's fence.
-	*b = Backfill{Fence: max(b.Fence, r.Defs.Fence()), KeptFrom: b.KeptFrom, Refill: b.Refill, Arrivals: b.Arrivals}
+	*b = Backfill{Fence: max(b.Fence, r.Defs.Fence()), KeptFrom: b.KeptFrom, Refill: b.Refill, Arrivals: b.Arrivals, Complete: b.Complete}
+	if !r.Defs.DescendsFrom(b.Complete.LossIn) { // these have recorded it again
+		b.Complete.LossIn = r.Defs.Version
+	}
 	if former != nil { // not by its Retention, which a log from an earlier release may fall short of
 		b.KeptFrom = max(b.KeptFrom, r.Time-former.Reach()-entry.ExpirySlack+keptSlack)
 	}

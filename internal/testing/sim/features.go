@@ -70,6 +70,7 @@ func (op *operator) changeFeatures(until time.Duration) {
 
 // awaitRollout waits until no change of features is under way, and gives every caller the result.
 func (op *operator) awaitRollout() bool {
+	op.acceptLoss()
 	promoted := func() bool { return op.newestMap().Coverage.Standby == nil }
 	if !op.await(op.resharded) || !op.await(func() bool { return promoted() && op.resharded() }) {
 		op.broke("a change of features didn't end: %s", op.newestMap().Encode())

@@ -13,7 +13,8 @@ import (
 )
 
 // A round of risk leaves one node behind, and then loses or hides the disks that are ahead of it. An operator accepts that,
-// the cluster goes on, and the hidden disks return. Callers run throughout. Only what happened while the node was behind may be lost.
+// the cluster goes on, and the hidden disks return. Callers run throughout. Only what happened while the node was behind may be lost,
+// and no value may lack it unflagged until the operator has accepted the loss too.
 
 const (
 	roundsOfRisk   = 3
@@ -39,9 +40,9 @@ func (sab *saboteur) runRisks() {
 		}
 		away := sab.strand(behind)
 		sab.Run(longestRequest)
-		sab.ledger.forfeitFrom(firstDoomed)
+		doomed := slices.Clone(sab.ledger.groups[firstDoomed:])
 		for _, g := range sab.ledger.groups {
-			g.keepsErasure = g.erased
+			g.keepsErasure, g.closed = g.erased, true
 		}
 		stop := sab.operator.keepAccepting()
 		sab.work()
@@ -51,6 +52,11 @@ func (sab *saboteur) runRisks() {
 		sab.work()
 		sab.settle()
 		stop()
+		for _, g := range doomed {
+			g.forfeit()
+			g.uneven = true
+		}
+		sab.operator.acceptLoss()
 	}
 }
 
@@ -150,6 +156,25 @@ func (op *operator) keepAccepting() (stop func()) {
 	}
 	accept()
 	return func() { stopped = true }
+}
+
+// acceptLoss ends the flags that accepted risks have left.
+func (op *operator) acceptLoss() {
+	if !op.await(func() bool {
+		if m := op.newestMap(); len(m.Losses) == 0 || m.Coverage.GapsEnd() == 0 {
+			return true
+		}
+		op.changeMap(func(next *cluster.Map) {
+			if next.Upcoming == nil && !next.Features.Backfilling { // as the command insists
+				next.Coverage = next.Coverage.Clone()
+				next.Coverage.CloseGaps(op.Wall())
+			}
+		})
+		op.Run(500 * time.Millisecond)
+		return false
+	}) {
+		op.broke("the loss couldn't be accepted: %s", op.newestMap().Encode())
+	}
 }
 
 // settle waits until every disk has all that has happened, and closes the groups.

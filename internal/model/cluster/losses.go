@@ -1,0 +1,114 @@
+package cluster
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/velocity/internal/model/coverage"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/routing"
+)
+
+// A shard that goes on after an accepted risk leaves a coverage.Gap, as if another cluster had taken the events that it may lack.
+// So values, exports and backups show the loss as they do a forced promotion's, also in release 0.4. A Loss says more of that gap.
+
+const (
+	// Unproven is the AsOf of a loss that may have taken events of any age.
+	Unproven = 1
+	// AnyShard is the Shard of a loss that was reported without one.
+	AnyShard = Control
+)
+
+// A Loss is what an accepted risk may have taken from one shard.
+type Loss struct {
+	Shard ShardID `json:"shard"`
+	// AsOf is a time by which the shard still has all that it had acknowledged.
+	AsOf int64 `json:"as_of_ms"`
+	// Map and Definitions are the first versions that follow it.
+	Map         uint64 `json:"map"`
+	Definitions uint32 `json:"definitions"`
+	// Keys are the shard's. Others lack nothing, but in families that were Unfilled or came later: those are filled from all shards' logs.
+	Keys     routing.Spans    `json:"keys,omitempty"`
+	Unfilled event.FamilyMask `json:"unfilled,omitempty"`
+	// Regaining says that the other shards have yet to offer what their logs have of its keys.
+	Regaining bool `json:"regaining,omitempty"`
+}
+
+// Losses has each under the name of its gap.
+type Losses map[string]Loss
+
+// IsOf reports whether the loss may be a shard's.
+func (l *Loss) IsOf(id ShardID) bool { return l.Shard == id || l.Shard == AnyShard }
+
+// Keepers returns the table by which shards have all the rows of their keys. A taker does so only once its giver has stopped.
+func (m *Map) Keepers(defs *feature.Set) routing.Table {
+	switch r := &defs.Routing; {
+	case r.Step == routing.Leaving:
+		return r.Target
+	case r.Ranges != nil:
+		return r.Ranges
+	}
+	return routing.Even(m.FirstShards)
+}
+
+// AddLoss has a map that isn't shared yet say that a shard may lack what it acknowledged between two times.
+// Its Upcoming definitions must be those that grant the shard's request.
+func (m *Map) AddLoss(id ShardID, asOf, until int64) {
+	defs := m.Upcoming
+	l := Loss{Shard: id, AsOf: asOf, Map: m.Version, Definitions: defs.Version, Keys: routing.AllKeys, Regaining: len(m.Shards) > 1}
+	if id != AnyShard {
+		l.Keys = m.Keepers(defs).SpansOf(id)
+	}
+	l.Unfilled, _ = defs.Unfilled()
+	defs.Backfilling = defs.Backfilling || l.Regaining
+
+	name := fmt.Sprintf("%s/%d/%d", m.ID, defs.Version, id)
+	losses := Losses{}
+	maps.Copy(losses, m.Losses)
+	losses[name] = l
+	m.Losses, m.Coverage = losses, m.Coverage.Clone()
+	m.Coverage.Gaps = append(m.Coverage.Gaps, coverage.Gap{Cluster: name, AsOf: asOf, Until: max(until, asOf) + coverage.ClocksAgree})
+}
+
+func (ls Losses) regained() Losses {
+	next := maps.Clone(ls)
+	for name, l := range next {
+		l.Regaining = false
+		next[name] = l
+	}
+	return next
+}
+
+// After reports whether a shard has had a loss that an earlier version of the map lacks.
+func (ls Losses) After(mapVersion uint64, id ShardID) bool {
+	for _, l := range ls {
+		if l.Map > mapVersion && l.IsOf(id) {
+			return true
+		}
+	}
+	return false
+}
+
+// HasUntil is that of the map's coverage for one value, whose key has the hash that route returns.
+func (m *Map) HasUntil(f *feature.Feature, asOf int64, route func() uint64) int64 {
+	start := f.WindowStart(asOf)
+	until := m.Coverage.HasUntil(start)
+	if until == coverage.Whole {
+		return until
+	}
+	if len(m.Losses) > 0 {
+		var room [8]coverage.Gap
+		rest, hash := m.Coverage, route()
+		rest.Gaps = slices.DeleteFunc(append(room[:0], rest.Gaps...), func(g coverage.Gap) bool {
+			l, found := m.Losses[g.Cluster]
+			return found && f.Family.Since < l.Definitions && l.Unfilled>>f.Slot&1 == 0 && !l.Keys.Has(hash)
+		})
+		until = rest.HasUntil(start)
+	}
+	if until == Unproven { // no event of the window was acknowledged before this
+		return max(start-coverage.DatedAhead, Unproven)
+	}
+	return until
+}
