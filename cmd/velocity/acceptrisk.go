@@ -18,7 +18,7 @@ type acceptRiskCommand struct {
 }
 
 func (*acceptRiskCommand) Help() string {
-	return `A shard that can't prove that it holds every acknowledged event waits, and "velocity status" says for what. Bring the missing nodes back if you can. If they are gone for good, this makes the shard go on with what it has: counts may then be too low, and are no longer flagged. Shards that aren't waiting are left alone.
+	return `A shard that can't prove that it holds every acknowledged event waits, and "velocity status" says for what. Bring the missing nodes back if you can. If they are gone for good, this makes the shard go on with what it has: values that may lack events are then stale, until their windows have passed the loss, or until "velocity import --complete" or "velocity accept-loss". Shards that aren't waiting are left alone.
 
 Examples:
 

@@ -86,7 +86,8 @@ func (c *eraseCommand) erase(ctx context.Context, client *admin.Client) (*admin.
 	}
 	if c.Yes {
 		defer time.AfterFunc(erasureNoteEvery, func() {
-			fmt.Fprintln(os.Stderr, "Waiting for every shard; \"velocity status\" names any that is down. If you stop this command, run it again.")
+			fmt.Fprintln(os.Stderr, "Waiting for every shard; \"velocity status\" names any that is down. "+
+				"A standby also waits for its restore, or a minute. If you stop this command, run it again.")
 		}).Stop()
 		erasure, err := client.Erase(ctx, list.requests...)
 		return erasure, list.locate(err)
@@ -122,10 +123,10 @@ func printPreview(preview *admin.ErasePreview) {
 			loss.Field, english.Plural(int(loss.Copies), "logged event", ""), timeText(loss.Oldest), timeText(loss.Newest))
 	}
 	for _, log := range preview.KeptLogs {
-		fmt.Printf("%s would delete all of %s, a log that it keeps from before an accepted risk.\n", log.Node, log.Folder)
+		fmt.Printf("%s keeps %s, a log that it has yet to hand back. The erasure would be off its disk only after that.\n", log.Node, log.Folder)
 	}
 	for _, node := range preview.Unasked {
-		fmt.Printf("%s didn't answer. If it has a log from before an accepted risk, it would delete all of that.\n", node)
+		fmt.Printf("%s didn't answer. If it has a log from before an accepted risk, the erasure would wait for that.\n", node)
 	}
 }
 

@@ -232,8 +232,12 @@ func printRollout(r admin.Rollout) {
 	if len(stale) > 0 {
 		byTime := func(a, b admin.Uncovered) int { return a.OKAt.Compare(b.OKAt) }
 		first, last := slices.MinFunc(stale, byTime), slices.MaxFunc(stale, byTime)
-		fmt.Printf("%s may lack another cluster's events since %s. The first is stale until %s, and the last until %s.\n",
-			english.Plural(len(stale), "feature", ""), last.StaleSince.Format(time.RFC3339), first.OKAt.Format(time.RFC3339), last.OKAt.Format(time.RFC3339))
+		since := "of any age"
+		if last.StaleSince.UnixMilli() != cluster.Unproven {
+			since = "since " + last.StaleSince.Format(time.RFC3339)
+		}
+		fmt.Printf("%s may lack events %s, which another cluster took or an accepted risk lost. The first is stale until %s, and the last until %s.\n",
+			english.Plural(len(stale), "feature", ""), since, first.OKAt.Format(time.RFC3339), last.OKAt.Format(time.RFC3339))
 	}
 	printSome(lines)
 }

@@ -102,8 +102,8 @@ func printNodes(nodes []admin.NodeStatus) {
 			problems = append(problems, n.Name+": "+problem)
 		}
 		if len(n.KeptLogs) > 0 {
-			problems = append(problems, fmt.Sprintf("%s: keeps %s from before an accepted risk, perhaps the last copy of lost events. "+
-				"Delete what you no longer need.", n.Name, english.WordSeries(n.KeptLogs, "and")))
+			problems = append(problems, fmt.Sprintf("%s: keeps %s, perhaps the last copy of what an accepted risk lost. "+
+				"It hands back any events, and then deletes their log. A control log is for you to delete.", n.Name, english.WordSeries(n.KeptLogs, "and")))
 		}
 		if !n.Up {
 			rows = append(rows, []any{n.Name, n.Addr, "down", "-", "-", "-", "-", "-", "-", cmp.Or(n.Zone, "-")})

@@ -101,6 +101,7 @@ type Node struct {
 	outbox       *outbox
 	offers       offers
 	importer     importer
+	handBacks    handBacks
 	controlAgent controlAgent
 	traffic      Traffic
 	prompt       []byte // scratch
@@ -122,7 +123,7 @@ func Open(config Config) (*Node, error) {
 		return nil, err
 	}
 	n.keepMapSaved(first)
-	n.kept = &files.Kept{FS: config.FS, Dir: filepath.Join(config.Dir, shardsFolder, keptFolder), Host: config.Host, Logger: config.Log}
+	n.kept = &files.Kept{FS: config.FS, Dir: filepath.Join(config.Dir, shardsFolder, keptFolder)}
 	if err := n.kept.Load(); err != nil {
 		return nil, err
 	}
@@ -175,7 +176,7 @@ func (n *Node) tick() {
 	n.importer.pace.tick(&n.traffic, n.config.Host.Busy(), n.Map().Coverage.Standby != nil)
 	n.retireReplicas()
 	n.seekTombstones()
-	n.kept.Tick(n.Map())
+	n.handBackKeptLogs()
 	n.config.Host.After(next, n.tick)
 }
 

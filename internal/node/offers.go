@@ -56,9 +56,10 @@ type openOffer struct {
 
 // A takenOffer is how an offer ended.
 type takenOffer struct {
-	shard  cluster.ShardID
-	leader cluster.NodeID // zero if none took it
-	token  uint64
+	shard      cluster.ShardID
+	leader     cluster.NodeID // zero if none took it
+	token      uint64
+	mapVersion uint64 // the leader's
 }
 
 func (n shardHost) Offer(id cluster.ShardID, offer delivery.Offer, wanted func() bool, done func(taken bool)) {
@@ -123,13 +124,13 @@ func (n shardHost) Taken(origin cluster.NodeID, token uint64) {
 	n.outbox.send(origin, func(dst []byte) []byte { return binary.AppendUvarint(append(dst, takenItem), token) })
 }
 
-func (o *offers) taken(leader cluster.NodeID, token uint64) {
+func (o *offers) taken(leader cluster.NodeID, token, mapVersion uint64) {
 	for _, l := range o.lanes {
 		if i := slices.IndexFunc(l.open(), func(offer *openOffer) bool { return offer.Token == token }); i >= 0 {
 			done := l.offers[i].done
 			l.offers, o.leaders[l.to] = slices.Delete(l.offers, i, i+1), leader
 			o.sendDue(l)
-			done(takenOffer{l.to, leader, token})
+			done(takenOffer{l.to, leader, token, mapVersion})
 			return
 		}
 	}

@@ -98,7 +98,7 @@ func (n *Node) decodeItem(from cluster.NodeID, mapVersion uint64, kind byte, ite
 		return func() { n.receiveMessage(from, id, m) }, err
 	case takenItem:
 		token := item.Uvarint()
-		return func() { n.offers.taken(from, token) }, item.Err()
+		return func() { n.offers.taken(from, token, mapVersion) }, item.Err()
 	case mapItem:
 		m, err := cluster.DecodeMap(item.Rest())
 		return func() { n.adoptMap(m) }, err

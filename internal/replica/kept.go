@@ -1,42 +1,60 @@
 package replica
 
 import (
-	"errors"
-	"io/fs"
+	"slices"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/routing"
 	"example.com/velocity/internal/replica/files"
 )
 
-// A log from before an accepted risk may have the last copies of events, so it goes to the node's files.Kept.
+// A log is deleted only once its events are known to be on a majority. Any other that a replica gives up goes to the node's
+// files.Kept, and the node hands its events back.
 
 // diverged starts the replica afresh, because the shard has gone on from another log.
 func (l *lifecycle) diverged() {
-	l.opener.Repair.KeepLog = new(l.r.eraser.SweptFor())
+	l.opener.Repair.KeepLog = true
 	l.fail(files.LogFault, errDiverged)
 }
 
-// delete follows stop, and blocks. No leader compares the log of a replica whose seat has moved, so it is kept if it has
-// missed an accepted risk.
+// parting is how a replica stood when it stopped.
+type parting struct {
+	needless bool
+	unlogged [][]byte // rows that were only in the write-ahead log, which now lets them go
+}
+
+func (l *lifecycle) noteParting() {
+	l.parting.needless = l.isNeedless()
+	for _, w := range l.r.path.Orderer().Unsaved() {
+		l.parting.unlogged = append(l.parting.unlogged, w.Rows)
+	}
+}
+
+// delete follows stop, and blocks.
 func (l *lifecycle) delete() error {
-	if l.missedRisk() || l.opener.Repair.KeepLog != nil {
-		if err := l.opener.KeepLog(l.r.eraser.SweptFor()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := l.opener.KeepSetAside(); err != nil {
+		return err
+	}
+	if !l.parting.needless || l.opener.Repair.KeepLog {
+		if err := l.opener.KeepLog(slices.Concat(l.parting.unlogged...)); err != nil {
 			return err
 		}
 	}
 	return l.opener.Delete()
 }
 
-func (l *lifecycle) missedRisk() bool {
+// isNeedless reports that the replica has just seen others take over all its events: its seat has moved, or it has served until
+// its shard retired. No leader compares its log with theirs, so it mustn't have missed an accepted risk.
+func (l *lifecycle) isNeedless() bool {
 	r, m := l.r, l.r.config.Node.Map()
-	if r.config.Shard == cluster.Control {
-		return r.state.JSON != nil && r.state.Version < m.Resumed
+	member, own, latest := r.member.View(), r.core.Defs, m.LatestFeatures()
+	switch {
+	case r.config.Shard == cluster.Control:
+		return r.state.JSON == nil || r.state.Version >= m.Resumed
+	case own == nil || !r.core.IsRunning() || own.RenewedIn != latest.RenewedIn || !latest.DescendsFrom(own.Version):
+		return false
+	case m.Shard(r.config.Shard) != nil:
+		return member.Released()
 	}
-	if m.Shard(r.config.Shard) == nil && r.core.Defs == nil { // its log was never opened
-		return m.Risks() != cluster.Risks{} || r.config.Shard > m.LastShard
-	}
-	if m.Shard(r.config.Shard) == nil && !m.LatestFeatures().DescendsFrom(r.core.Defs.Version) { // it was forgotten, and not retired
-		return true
-	}
-	return r.core.Defs != nil && r.core.Defs.RenewedIn < m.LatestFeatures().RenewedIn
+	return own.Routing.Step == routing.Leaving && own.RenewedIn < own.Routing.Final && member.InMajority(r.core.Host.Now())
 }

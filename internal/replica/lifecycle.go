@@ -35,7 +35,8 @@ type lifecycle struct {
 	damage       damage
 	intact       intactSeats
 	listensUntil time.Duration // while Listening
-	problem      error         // why the files were last closed, until the replica runs again
+	parting      parting
+	problem      error // why the files were last closed, until the replica runs again
 }
 
 func (l *lifecycle) init(r *Replica) {
@@ -71,7 +72,7 @@ func (l *lifecycle) openIfDue() {
 	if l.r.core.Stage() != core.Closed || !l.opener.Due() || l.awaitsCluster() {
 		return
 	}
-	if repair := l.opener.Repair; repair.SetLogAside || repair.KeepLog != nil {
+	if repair := l.opener.Repair; repair.SetLogAside || repair.KeepLog {
 		l.r.path.LogLost()
 	}
 	found, m := new(loaded), l.r.config.Node.Map()
@@ -304,6 +305,7 @@ func (l *lifecycle) close() {
 
 func (l *lifecycle) stop() (closed bool) {
 	if l.r.core.Stage() != core.Stopped {
+		l.noteParting()
 		l.close()
 		l.r.core.Enter(core.Stopped)
 		l.r.member.Disk().Remove()

@@ -29,6 +29,8 @@ type Loss struct {
 	// Map and Definitions are the first versions that follow it.
 	Map         uint64 `json:"map"`
 	Definitions uint32 `json:"definitions"`
+	// Follows is the RenewedIn of the definitions before it.
+	Follows uint32 `json:"follows,omitempty"`
 	// Keys are the shard's. Others lack nothing, but in families that were Unfilled or came later: those are filled from all shards' logs.
 	Keys     routing.Spans    `json:"keys,omitempty"`
 	Unfilled event.FamilyMask `json:"unfilled,omitempty"`
@@ -61,6 +63,7 @@ func (m *Map) AddLoss(id ShardID, asOf, until int64) {
 	if id != AnyShard {
 		l.Keys = m.Keepers(defs).SpansOf(id)
 	}
+	l.Follows = m.Features.RenewedIn
 	l.Unfilled, _ = defs.Unfilled()
 	defs.Backfilling = defs.Backfilling || l.Regaining
 
@@ -111,4 +114,31 @@ func (m *Map) HasUntil(f *feature.Feature, asOf int64, route func() uint64) int6
 		return max(start-coverage.DatedAhead, Unproven)
 	}
 	return until
+}
+
+// LacksSince returns the time from which the cluster may lack events of a log that a replica has given up, or coverage.Whole.
+// logged are that log's last definitions, or nil if they aren't known.
+func (m *Map) LacksSince(id ShardID, logged *feature.Set) int64 {
+	defs, retired := m.LatestFeatures(), m.Shard(id) == nil
+	var seen uint32 // the last version whose losses the log can't make up for
+	switch {
+	case logged == nil && m.Resumed != 0, logged != nil && !defs.DescendsFrom(logged.Version): // the map may have forgotten all of it
+		return Unproven
+	case logged == nil:
+	case retired && logged.Routing.Step == routing.Leaving:
+		seen = logged.Routing.Final
+	default:
+		seen = logged.Version
+	}
+	since, unrecorded := int64(coverage.Whole), defs.RenewedIn
+	for _, l := range m.Losses {
+		unrecorded = min(unrecorded, l.Follows)
+		if l.Definitions > seen && (retired || l.IsOf(id)) {
+			since = min(since, l.AsOf)
+		}
+	}
+	if unrecorded > seen { // earlier releases recorded no losses
+		return Unproven
+	}
+	return since
 }

@@ -14,13 +14,16 @@ const (
 	skippedShards = 1024
 )
 
+// scatteredNodes keeps two resumes from one map apart. Ids are too short for the whole time, so they can still meet.
+const scatteredNodes = 4096
+
 // Resume returns the map with which a control shard goes on after an accepted risk. Maps that followed m may still be on absent
 // nodes and in clients, so it takes numbers past theirs. Its version is the time, since maps take longer than a millisecond each.
 func (m *Map) Resume(now int64) *Map {
 	next := m.Next()
 	next.Version = max(next.Version, uint64(now))
 	next.Resumed, next.Upcoming = next.Version, m.LatestFeatures().Reissued(now)
-	next.LastNode += min(skippedNodes, ^m.LastNode/2)
+	next.LastNode += min(skippedNodes+NodeID(now/feature.Second%scatteredNodes), ^m.LastNode/2)
 	next.LastShard += min(skippedShards, ^m.LastShard/2)
 	next.admitFounded() // they may have been given keys
 	return next

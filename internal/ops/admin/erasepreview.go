@@ -16,7 +16,7 @@ const erasePreviewPath = erasePath + "/preview"
 // An ErasePreview says what an erasure would take. It lists only the fields that would lose something.
 type ErasePreview struct {
 	Losses []Loss `json:"losses"`
-	// KeptLogs are from before an accepted risk. Any erasure deletes them whole.
+	// KeptLogs have yet to be handed back. An erasure is off their disks only after that.
 	KeptLogs []KeptLog `json:"kept_logs,omitempty"`
 	// Unasked names the nodes that didn't answer, and may have such logs too. It is empty unless a risk was ever accepted.
 	Unasked []string `json:"unasked,omitempty"`

@@ -28,7 +28,7 @@ type Totals struct {
 	Problem       string `json:"problem,omitempty"` // with its being a member
 	ClockSkewMS   int64  `json:"clock_skew_ms"`     // the most by which a live peer's clock differs
 
-	KeptLogs []string `json:"kept_logs,omitempty"` // folders of logs from before an accepted risk
+	KeptLogs []string `json:"kept_logs,omitempty"` // folders of logs that replicas have given up
 }
 
 // Total adds up a node's status.

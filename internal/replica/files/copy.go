@@ -13,9 +13,11 @@ import (
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/entry/columns"
 	"example.com/velocity/internal/storage/shardlog"
+	"example.com/velocity/internal/storage/tombstones"
 	"example.com/velocity/internal/storage/vfs"
 )
 
@@ -101,20 +103,32 @@ func (s *Set) LentPath(c *Copy, i int) string {
 }
 
 // Check reads a file of a copy, at some path, and returns vfs.ErrDamaged if it has a wrong checksum. It blocks.
-// The tombstones are checked when they are loaded.
 func (s *Set) Check(c *Copy, i int, path string) error {
 	files, pace := s.Scheduled(host.Stream), func() { s.Host.Pace(host.Stream) }
 	switch f, kind := c.File(i); {
 	case kind == ViewsFault:
 		return vfs.With(files, path, func(file vfs.File) error { return counters.CheckFile(file, f, pace) })
 	case c.IsTombstones(i):
-		return nil
+		file := tombstones.File{FS: files, Path: path}
+		_, err := file.Load(tombstones.Head{Filed: event.Place{Count: int(f.Size / event.TombstoneSize), Digest: f.ID}})
+		return err
 	}
 	return c.Log.Check(files, path, i, columns.New(s.Hasher), pace)
 }
 
-// install follows the removal of the views. The log comes first, so a crash leaves at worst a log that must be counted.
-func (s *Set) install(c *Copy) error {
+// install changes nothing unless the copy goes on from the log. The views go first and come last, so a crash leaves at worst
+// a log that must be counted.
+func (s *Set) install(c *Copy, m *cluster.Map) error {
+	if lastTerm, _ := s.Log.Term(s.Log.Last()); !c.Log.Extends(s.Log.Last(), lastTerm) {
+		s.Logger.Info("not using a peer's files, since other entries came while the log was being closed")
+		return nil
+	}
+	if err := s.repairFolders(Repair{DropViews: true}); err != nil {
+		return err
+	}
+	if _, err := s.label(m); err != nil {
+		return err
+	}
 	copies := make([]string, len(c.logFiles))
 	for i := range copies {
 		copies[i] = c.PathOf(i)
@@ -129,9 +143,7 @@ func (s *Set) install(c *Copy) error {
 	if err == nil {
 		err = s.installViews(c)
 	}
-	if errors.Is(err, shardlog.ErrRefused) { // entries came while the files were being closed
-		return nil
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	return s.RemoveCopy()

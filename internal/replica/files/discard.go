@@ -42,6 +42,9 @@ func isLeftover(name string) bool {
 
 // RemoveLeftovers removes the folders that the replica has given up, and reports whether that was possible. It blocks.
 func (c *Config) RemoveLeftovers() (gone bool, _ error) {
+	if err := c.KeepSetAside(); err != nil {
+		return false, err
+	}
 	if err := c.discard(SetAsideFolder); err != nil {
 		return false, err
 	}

@@ -2,6 +2,7 @@ package files
 
 import (
 	"bytes"
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -24,7 +25,8 @@ type fixture struct {
 // newFixture opens a log with so many committed entries, which take several of a replay's jobs to read.
 func newFixture(t *testing.T, entries uint64) *fixture {
 	f := &fixture{Scheduler: simhost.New(1), t: t}
-	f.opener.Config = Config{Host: f.NewHost(), FS: simfs.New(1), Dir: "replica"}
+	f.opener.Config = Config{Host: f.NewHost(), FS: simfs.New(1), Dir: "replica", Logger: slog.New(slog.DiscardHandler)}
+	f.opener.Kept = &Kept{FS: f.opener.FS, Dir: "kept"}
 	f.open()
 	for index := uint64(1); index <= entries; index++ {
 		e := shardlog.Entry{Index: index, Term: 1, Data: bytes.Repeat([]byte{byte(index)}, replayBytes/3)}

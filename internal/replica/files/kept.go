@@ -5,148 +5,133 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
+	"strconv"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/storage/vfs"
-)
-
-const (
-	// sweptForFile lies in a kept log's folder, and lists the tombstones whose identifiers it doesn't hold.
-	sweptForFile    = "swept-for"
-	reviewKeptEvery = time.Second
 )
 
 // keptName is that of the replica's folder, and a number.
 var keptName = regexp.MustCompile(`^(control|\d+)\.\d+$`)
 
-// Kept is a node's logs from before an accepted risk, which may have the last copies of events. Each stays until an operator
-// removes it, or until the cluster has a tombstone that it wasn't swept for.
+// Kept is the logs that a node's replicas have given up, and that may have the last copies of events.
 type Kept struct {
-	FS     vfs.FS
-	Dir    string
-	Host   host.Loop
-	Logger *slog.Logger
+	FS  vfs.FS
+	Dir string
 
 	changing sync.Mutex // held by the job that changes the folder
-	logs     atomic.Pointer[[]keptLog]
-
-	reviewing  bool
-	reviewedAt time.Duration
+	numbered int        // so that a name which is still in use isn't given to another log
+	paths    atomic.Pointer[[]string]
 }
 
-type keptLog struct {
-	path  string
-	swept event.Sequence
-}
-
-// OfControlShard reports that a kept log has maps and no events, so that erasures leave it alone.
-func OfControlShard(path string) bool { return strings.HasPrefix(filepath.Base(path), "control") }
-
-// clean counts the map's tombstones, from the oldest, whose identifiers the log doesn't hold.
-func (l keptLog) clean(m *cluster.Map) int {
-	if OfControlShard(l.path) {
-		return m.Tombstones.Len()
+// ShardOfKept returns whose log one of the Paths was.
+func ShardOfKept(path string) cluster.ShardID {
+	name := filepath.Base(path)
+	id, err := strconv.ParseUint(name[:len(name)-len(filepath.Ext(name))], 10, 16)
+	if err != nil {
+		return cluster.Control
 	}
-	return m.Tombstones.CountIn(l.swept, l.swept.Len())
+	return cluster.ShardID(id)
 }
 
-func (k *Kept) list() []keptLog { return *cmp.Or(k.logs.Load(), new([]keptLog)) }
+// OfControlShard reports that a kept log has maps and no events.
+func OfControlShard(path string) bool { return ShardOfKept(path) == cluster.Control }
 
 // Paths returns the logs' folders.
-func (k *Kept) Paths() (paths []string) {
-	for _, l := range k.list() {
-		paths = append(paths, l.path)
-	}
-	return paths
-}
+func (k *Kept) Paths() []string { return slices.Clone(*cmp.Or(k.paths.Load(), new([]string))) }
 
 // Clean counts the map's tombstones, from the oldest, whose identifiers are in none of the logs.
 func (k *Kept) Clean(m *cluster.Map) int {
-	clean := m.Tombstones.Len()
-	for _, l := range k.list() {
-		clean = min(clean, l.clean(m))
+	if len(slices.DeleteFunc(k.Paths(), OfControlShard)) > 0 {
+		return 0
 	}
-	return clean
+	return m.Tombstones.Len()
 }
 
-// Load finds the logs. It blocks, and must come before any replica starts.
+// Load finds the logs. It blocks, and must first come before any replica starts.
 func (k *Kept) Load() error {
+	k.changing.Lock()
+	defer k.changing.Unlock()
+	return k.load()
+}
+
+func (k *Kept) load() error {
 	names, err := k.FS.List(k.Dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	var logs []keptLog
-	known := k.list()
-	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !keptName.MatchString(name) }) {
-		l := keptLog{path: filepath.Join(k.Dir, name)}
-		if i := slices.IndexFunc(known, func(other keptLog) bool { return other.path == l.path }); i >= 0 {
-			l = known[i]
-		} else if swept, err := vfs.ReadChecked(k.FS, filepath.Join(l.path, sweptForFile)); err == nil {
-			l.swept = l.swept.With(swept)
-		} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, vfs.ErrDamaged) {
-			return err
+	var paths []string
+	for _, name := range names {
+		if keptName.MatchString(name) {
+			paths = append(paths, filepath.Join(k.Dir, name))
 		}
-		logs = append(logs, l)
 	}
-	k.logs.Store(&logs)
+	k.paths.Store(&paths)
 	return nil
 }
 
-// Tick now and then removes the logs that may hold an erased identifier, and forgets those that an operator has removed.
-func (k *Kept) Tick(m *cluster.Map) {
-	now := k.Host.Now()
-	if k.reviewing || len(k.list()) == 0 || now-k.reviewedAt < reviewKeptEvery {
-		return
-	}
-	k.reviewing, k.reviewedAt = true, now
-	k.Host.Go(host.Stream, func() {
-		if err := k.sweep(m); err != nil {
-			k.Logger.Warn("can't look after the logs that are kept from before an accepted risk", "error", err)
-		}
-		k.Host.After(0, func() { k.reviewing = false })
-	})
-}
-
-func (k *Kept) sweep(m *cluster.Map) error {
+// Remove deletes one of the logs. It blocks.
+func (k *Kept) Remove(path string) error {
 	k.changing.Lock()
 	defer k.changing.Unlock()
-	for _, l := range k.list() {
-		if l.clean(m) < m.Tombstones.Len() {
-			k.Logger.Warn("removing a log that was kept from before an accepted risk, since it may hold an erased identifier", "folder", l.path)
-			if err := cmp.Or(k.FS.RemoveAll(l.path), k.FS.SyncDir(k.Dir)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
-		}
+	if err := k.FS.RemoveAll(path); err != nil {
+		return err
 	}
-	return k.Load()
+	if err := k.FS.SyncDir(k.Dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return k.load()
 }
 
-// KeepLog moves a replica's closed log among the node's kept ones. It blocks.
-func (c *Config) KeepLog(swept event.TombstoneList) error {
-	k, from := c.Kept, c.Path(LogFolder)
+// UnloggedFile lies in a kept log's folder, and has the rows that its replica had yet to log.
+const UnloggedFile = "unlogged"
+
+// KeepLog keeps the replica's closed log, and any rows that it lacks. It blocks.
+func (c *Config) KeepLog(unlogged []byte) error {
+	if len(unlogged) > 0 {
+		if err := vfs.WriteAtomic(c.FS, filepath.Join(c.Path(LogFolder), UnloggedFile), unlogged); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return c.keep(LogFolder)
+}
+
+// keep moves one of a replica's folders, which has a closed log, among the node's kept ones. An empty one stays. It blocks.
+func (c *Config) keep(folder Folder) error {
+	k, from := c.Kept, c.Path(folder)
+	if names, err := k.FS.List(from); errors.Is(err, fs.ErrNotExist) || err == nil && len(names) == 0 {
+		return nil
+	}
 	k.changing.Lock()
 	defer k.changing.Unlock()
-	if err := cmp.Or(vfs.WriteAtomic(k.FS, filepath.Join(from, sweptForFile), swept), k.FS.MkdirAll(k.Dir), k.Load()); err != nil {
+	if err := k.FS.MkdirAll(k.Dir); err != nil {
+		return err
+	}
+	if err := k.load(); err != nil {
 		return err
 	}
 	var path string
-	for number := 1; path == "" || slices.Contains(k.Paths(), path); number++ {
-		path = filepath.Join(k.Dir, fmt.Sprintf("%s.%d", filepath.Base(c.Dir), number))
+	for path == "" || slices.Contains(k.Paths(), path) {
+		k.numbered++
+		path = filepath.Join(k.Dir, fmt.Sprintf("%s.%d", filepath.Base(c.Dir), k.numbered))
 	}
 	if err := k.FS.Rename(from, path); err != nil {
 		return err
 	}
-	k.logs.Store(new(append(slices.Clone(k.list()), keptLog{path, event.Sequence{}.With(swept)})))
-	c.Logger.Warn("keeping a log from before an accepted risk, since it may have the last copies of lost events", "folder", path)
+	k.paths.Store(new(append(k.Paths(), path)))
+	c.Logger.Info("keeping a log that was given up, since it may be the last copy", "folder", path)
 	return k.FS.SyncDir(k.Dir)
+}
+
+// KeepSetAside keeps any log with events that release 0.4 has left in the SetAsideFolder. It blocks.
+func (c *Config) KeepSetAside() error {
+	if c.Shard == cluster.Control {
+		return nil
+	}
+	return c.keep(SetAsideFolder)
 }

@@ -100,7 +100,7 @@ func (s *Set) openLog(m *cluster.Map, repair Repair) (setAside bool, _ Fault, _ 
 	if err == nil && repair.Rebase != nil {
 		err = repair.Rebase.reset(s.Log, &s.Tombstones)
 	} else if err == nil && repair.Copy != nil {
-		err = s.install(repair.Copy)
+		err = s.install(repair.Copy, m)
 	}
 	return slices.Contains(names, string(SetAsideFolder)), LogFault, err
 }

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/storage/smallfile"
 )
@@ -23,8 +23,8 @@ const (
 // A Repair is what must be done to the folders before they are opened again.
 type Repair struct {
 	DropViews, SetLogAside bool
-	// KeepLog, if set, sends the log to the node's Kept ones. It lists the tombstones that the log has been swept for.
-	KeepLog *event.TombstoneList
+	// KeepLog sends the log to the node's Kept ones, as SetLogAside does any but the control shard's.
+	KeepLog bool
 	Rebase  *Rebase
 	Copy    *Copy
 }
@@ -32,7 +32,7 @@ type Repair struct {
 // putBack takes on a repair that has failed, but for its Rebase or Copy, which a peer sends again.
 func (r *Repair) putBack(failed Repair) {
 	r.DropViews, r.SetLogAside = r.DropViews || failed.DropViews, r.SetLogAside || failed.SetLogAside
-	r.KeepLog = cmp.Or(r.KeepLog, failed.KeepLog)
+	r.KeepLog = r.KeepLog || failed.KeepLog
 }
 
 // NoteRepair has the pending repair outlast the process. The next opening waits for that.
@@ -40,7 +40,7 @@ func (o *Opener) NoteRepair() {
 	s, note := o.latest, wrongViewsNote
 	if s == nil || o.opening || !o.Repair.DropViews && !o.Repair.SetLogAside {
 		return
-	} else if o.Repair.SetLogAside && o.Repair.KeepLog == nil {
+	} else if o.Repair.SetLogAside && !o.Repair.KeepLog {
 		note = wrongLogNote
 	}
 	s.leaveNote(filepath.Join(s.Dir, note), func() bool { return o.latest != s })
@@ -82,16 +82,15 @@ func (s *Set) repairFolders(repair Repair) error {
 		return err
 	}
 	notes := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name != wrongViewsNote && name != wrongLogNote })
-	if repair == (Repair{}) && len(notes) == 0 {
+	if repair == (Repair{Copy: repair.Copy}) && len(notes) == 0 {
 		return s.FS.SyncDir(s.Dir)
 	}
+	givenUp := repair.SetLogAside || slices.Contains(notes, wrongLogNote)
 	switch err = s.discard(ViewsFolder); {
 	case err != nil || !slices.Contains(names, string(LogFolder)):
-	case repair.KeepLog != nil:
-		if err = s.FS.MkdirAll(s.Path(SetAsideFolder)); err == nil { // which says that the replica has started afresh
-			err = s.KeepLog(*repair.KeepLog)
-		}
-	case repair.SetLogAside || slices.Contains(notes, wrongLogNote):
+	case repair.KeepLog || givenUp && s.Shard != cluster.Control:
+		err = s.startAfresh()
+	case givenUp:
 		if err = s.discard(SetAsideFolder); err == nil {
 			err = s.FS.Rename(s.Path(LogFolder), s.Path(SetAsideFolder))
 		}
@@ -103,6 +102,17 @@ func (s *Set) repairFolders(repair Repair) error {
 		err = errors.Join(err, s.FS.Remove(filepath.Join(s.Dir, note)))
 	}
 	return errors.Join(err, s.FS.SyncDir(s.Dir))
+}
+
+// startAfresh keeps the log, once an empty folder says that the next one has lost data.
+func (s *Set) startAfresh() error {
+	if err := s.FS.MkdirAll(s.Path(SetAsideFolder)); err != nil {
+		return err
+	}
+	if err := s.FS.SyncDir(s.Dir); err != nil {
+		return err
+	}
+	return s.KeepLog(nil)
 }
 
 // Delete removes the files that Stop has closed. It may be repeated after a failure at any step. It blocks.

@@ -25,7 +25,7 @@ const (
 	LogFolder      Folder = "log"
 	ViewsFolder    Folder = "views"
 	CopyFolder     Folder = "copy"          // a peer's files, until they are all there
-	SetAsideFolder Folder = "log.set-aside" // a damaged log, or nothing in place of a kept one, until the replica serves again
+	SetAsideFolder Folder = "log.set-aside" // empty in place of a kept log, or the control shard's damaged one, until the replica serves again
 )
 
 // A Fault says where an error came from.

@@ -12,7 +12,8 @@ import (
 // Events are acknowledged before they are logged, so a log's last entry doesn't show up to when it is complete. A leader therefore
 // logs that now and then. If the shard has to go on from this log after an accepted risk, it dates the loss.
 
-const markCompleteEvery = 10 * time.Second
+// It does so every markEvery, and once nothing has been logged for markAfterQuiet.
+const markEvery, markAfterQuiet = 10 * time.Second, time.Second
 
 // Completeness is what a log knows of the acknowledged events that it may lack.
 type Completeness struct {
@@ -25,14 +26,14 @@ type Completeness struct {
 // markCompleteIfDue leaves an idle shard's log alone.
 func (r *Rollout) markCompleteIfDue() {
 	now, marked := r.Host.Now(), r.backfill.Complete.At
-	if now < r.markAgainAt || marked > r.Time || !r.Group.Leading() || !r.member.Defined() {
+	if now-r.markedAt < markAfterQuiet || marked > r.Time || !r.Group.Leading() || !r.member.Defined() {
 		return
 	}
 	agreed, complete := r.member.AgreedTime(), r.member.CompleteAt()
-	if agreed == 0 || complete == 0 {
+	if agreed == 0 || complete == 0 || marked != 0 && now-r.markedAt < markEvery && agreed-r.Time < markAfterQuiet.Milliseconds() {
 		return
 	}
-	r.markAgainAt = now + markCompleteEvery
+	r.markedAt = now
 	group, term := r.Group, r.Group.Term()
 	mark := r.stepEntry(completeStep, uint64(agreed-(now-complete).Milliseconds()))
 	r.Unlogged.WhenApplied(false, now+core.DrainTimeout, func() {

@@ -40,8 +40,8 @@ type Rollout struct {
 	since   time.Duration
 	triedAt time.Duration
 
-	replayer    *replayer
-	markAgainAt time.Duration
+	replayer *replayer
+	markedAt time.Duration
 
 	checkedFor uint32 // the latest definitions for which it has proposed an empty entry, to see that it still leads
 

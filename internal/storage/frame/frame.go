@@ -41,6 +41,11 @@ func FinishHeader(header []byte, size int, bodySum uint32, salt uint64) {
 
 var zeros [16 << 10]byte
 
+// Header returns what the header at the start of data says, unchecked.
+func Header(data []byte) (bodySize int, salt uint64) {
+	return int(binary.LittleEndian.Uint32(data[4:])), binary.LittleEndian.Uint64(data[8:])
+}
+
 // Body returns the body of the frame at the start of data, if an intact one with this salt is there.
 func Body(data []byte, salt uint64) (body []byte, ok bool) {
 	if len(data) < HeaderSize || binary.LittleEndian.Uint64(data[8:]) != salt {

@@ -1,9 +1,7 @@
 package growth
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,7 +11,7 @@ import (
 	"example.com/velocity/internal/testing/must"
 )
 
-func TestAnOperatorIsToldOfAKeptLogBeforeAnErasureRemovesIt(t *testing.T) {
+func TestAnErasureWaitsUntilAReturningNodeHasHandedBackItsLogs(t *testing.T) {
 	t.Parallel()
 	c, _, run := loseAChange(t)
 	returning, addr := c.Nodes[0], c.Nodes[2].Addr
@@ -21,14 +19,12 @@ func TestAnOperatorIsToldOfAKeptLogBeforeAnErasureRemovesIt(t *testing.T) {
 	expectOutput(t, preview, returning.Name+" didn't answer")
 
 	devtest.Restart(t, returning)
-	kept := filepath.Join(returning.DataDir, "shards", "kept", "0.1")
-	expectOutput(t, []string{"status", "--addr", addr}, kept)
-	expectOutput(t, preview, returning.Name+" would delete all of "+kept)
-	must.Get(os.Stat(filepath.Join(kept, "MANIFEST")))
+	kept := filepath.Join(returning.DataDir, "shards", "kept")
+	expectOutput(t, []string{"status", "--addr", addr}, filepath.Join(kept, "control"))
 
 	run("erase", "card=Y", "--yes", "--wait")
-	if _, err := os.Stat(kept); !errors.Is(err, fs.ErrNotExist) {
-		t.Errorf("after the erasure, looking for the kept log gave %v", err)
+	if logs := must.Get(os.ReadDir(kept)); len(logs) != 1 {
+		t.Errorf("after the erasure, the node keeps %v", logs)
 	}
 }
 

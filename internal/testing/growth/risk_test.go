@@ -69,7 +69,22 @@ func loseAChange(t *testing.T) (c *devcluster.Cluster, caller *client.Client, ru
 		defer cancel()
 		return behind.WaitReady(ctx)
 	})
+	devtest.Eventually(t, func() error {
+		reply, err := caller.Counts(t.Context(), client.Query{Fields: []client.Field{client.Text("card", "A")}})
+		switch f, _ := reply.Feature("card_n"); {
+		case f.Status == client.OK:
+			t.Fatalf("after the accepted risk, the count is %+v", f)
+		case f.Status != client.Stale || f.Reason != "backfilling":
+			return errors.Join(fmt.Errorf("the count is %+v", f), err)
+		}
+		return nil
+	})
 	return c, caller, run
+}
+
+func acceptLoss(t *testing.T, c *devcluster.Cluster) {
+	t.Helper()
+	succeed(t, []string{"accept-loss", "--yes", "--addr", c.Nodes[2].Addr})
 }
 
 func TestANodeThatReturnsWithAnAbandonedMapUndoesNoErasure(t *testing.T) {
@@ -78,16 +93,18 @@ func TestANodeThatReturnsWithAnAbandonedMapUndoesNoErasure(t *testing.T) {
 	run("erase", "card=Y", "--yes")
 	devtest.Restart(t, c.Nodes[0])
 	run("erase", "card=Z", "--yes", "--wait")
+	run("features", "apply", featureFile(t, "amount"))
+	acceptLoss(t, c)
 	awaitValue(t, caller, "Y", "card_n", 0)
 	awaitValue(t, caller, "Z", "card_n", 0)
-	run("features", "apply", featureFile(t, "amount"))
 	awaitValue(t, dial(t, c.Nodes[0]), "A", "card_amount", 14)
 	run("audit")
 }
 
 func TestAClientThatStaysConnectedLeavesAbandonedFeatures(t *testing.T) {
 	t.Parallel()
-	_, caller, run := loseAChange(t)
+	c, caller, run := loseAChange(t)
 	run("features", "apply", featureFile(t, "fee"))
+	acceptLoss(t, c)
 	awaitValue(t, caller, "A", "card_fee", 2)
 }

@@ -234,10 +234,10 @@ func TestACopiedRecordOfSweepsDoesNotVouchForAFormerLog(t *testing.T) {
 	m.host.Delay(host.Urgent, 0)
 	x.mustAwait("its return", m.serves)
 	x.Run(30 * time.Second)
-	if s := m.node.Replica(0).Erasures(); s.Logged != 1 || s.Swept != 0 {
+	if s := m.node.Replica(0).Erasures(); s.Logged != 1 || new(m.node.Status()).ErasuresOffDisk() != 0 {
 		t.Errorf("beside its former log, the replica has come to %+v", s)
 	}
-	must.Succeed(t, m.disk.FailReads(dataDir+"/shards/0/log.set-aside.unreadable-1", nil))
+	must.Succeed(t, m.disk.FailReads(dataDir+"/shards/kept/0.1", nil))
 	x.awaitOffDisk()
 	x.expectGone("once the folder can be listed")
 }

@@ -125,6 +125,7 @@ func TestARunningClientLeavesAbandonedDefinitions(t *testing.T) {
 	w.Run(time.Second)
 	w.operator.resumeFrom(w.machines[2], w.machines[1])
 	w.operator.rekey(3)
+	w.operator.acceptLoss()
 	w.traffic.mustRecord(t, client)
 	if !client.layout.Features.Matches(w.newestMap().Features) {
 		t.Error("the client has other features than the cluster")

@@ -197,6 +197,7 @@ func divergedWorld(t *testing.T, away fault) (w *world, bringBack func()) {
 		}
 	}
 	w.Run(3 * time.Second)
+	w.operator.acceptLoss()
 	for range 5 {
 		w.traffic.mustRecord(t, w.callers[0])
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -343,7 +344,7 @@ func TestRowsDoNotDoubleWhenKeysComeAndGo(t *testing.T) {
 }
 
 // The control shard's nodes go back to before the growth while all others are down.
-func TestAShardThatTheMapHasForgottenLeavesAGapAndKeepsItsLog(t *testing.T) {
+func TestAShardThatTheMapHasForgottenLeavesAGapAndHandsBackItsEvents(t *testing.T) {
 	t.Parallel()
 	r := &resharding{world: calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 9, Shards: 1, Reshards: true, Risks: true}), t: t, release: func() {}}
 	r.gentle, r.group = false, r.ledger.addGroup()
@@ -353,7 +354,9 @@ func TestAShardThatTheMapHasForgottenLeavesAGapAndKeepsItsLog(t *testing.T) {
 	r.operator.fixShards(2)
 	r.Run(time.Second)
 	r.finish()
-	forgotten := r.holders(1)
+	for r.newestMap().Ranges().ShardOf(r.route(0)) != 1 || r.newestMap().Ranges().ShardOf(r.route(1)) != 1 {
+		r.group.closed, r.group = true, r.ledger.addGroup()
+	}
 	r.store()
 	for _, m := range r.machines {
 		m.cutPower()
@@ -375,10 +378,9 @@ func TestAShardThatTheMapHasForgottenLeavesAGapAndKeepsItsLog(t *testing.T) {
 	if got := r.readCard(r.caller()); got.Reason != answer.Backfilling {
 		t.Errorf("the card reads %+v", got)
 	}
-	for _, m := range forgotten {
-		if kept := m.node.Status().KeptLogs; len(kept) != 1 && !slices.Contains(control, m) {
-			t.Errorf("n%d keeps %v", m.id, kept)
-		}
+	r.awaitHandBacks()
+	if card := r.hash(0, r.group.number, 0).Append(nil); !bytes.Contains(r.readLog(r.holders(0)[0].disk.Clone(), dataDir+"/shards/0/log"), card) {
+		t.Error("the first shard lacks the forgotten one's event")
 	}
 	r.saboteur.leap(2 * time.Hour)
 }

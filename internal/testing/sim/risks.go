@@ -10,6 +10,7 @@ import (
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/replica/files"
 )
 
 // A round of risk leaves one node behind, and then loses or hides the disks that are ahead of it. An operator accepts that,
@@ -35,8 +36,10 @@ func (sab *saboteur) runRisks() {
 		behind.kill()
 		sab.work()
 		sab.letLogsExpire()
-		if slices.ContainsFunc(known, func(s cluster.Shard) bool { return sab.newestMap().Shard(s.ID) == nil }) {
-			firstDoomed = 0 // a retired shard's history has reached only the disks that are ahead
+		if slices.ContainsFunc(known, func(s cluster.Shard) bool {
+			return sab.newestMap().Shard(s.ID) == nil && !slices.Contains(s.Seats, behind.id)
+		}) {
+			firstDoomed = 0 // a retired shard's history is now only on the disks that are ahead
 		}
 		away := sab.strand(behind)
 		sab.Run(longestRequest)
@@ -160,8 +163,11 @@ func (op *operator) keepAccepting() (stop func()) {
 
 // acceptLoss ends the flags that accepted risks have left.
 func (op *operator) acceptLoss() {
+	flags := func(m *machine) bool {
+		return m.up() && len(m.node.Map().Losses) > 0 && m.node.Map().Coverage.GapsEnd() != 0
+	}
 	if !op.await(func() bool {
-		if m := op.newestMap(); len(m.Losses) == 0 || m.Coverage.GapsEnd() == 0 {
+		if !slices.ContainsFunc(op.machines, flags) {
 			return true
 		}
 		op.changeMap(func(next *cluster.Map) {
@@ -177,10 +183,22 @@ func (op *operator) acceptLoss() {
 	}
 }
 
+func (m *machine) keepsEvents() bool {
+	return m.up() && len(slices.DeleteFunc(m.node.Status().KeptLogs, files.OfControlShard)) > 0
+}
+
+func (w *world) awaitHandBacks() bool {
+	ended := w.await(func() bool { return !slices.ContainsFunc(w.machines, (*machine).keepsEvents) })
+	if !ended {
+		w.broke("a kept log was never handed back")
+	}
+	return ended
+}
+
 // settle waits until every disk has all that has happened, and closes the groups.
 func (sab *saboteur) settle() bool {
 	sab.Run(longestRequest)
-	if !sab.awaitHealth("after a risk") || !sab.operator.awaitErasures() || !sab.awaitQuiet() {
+	if !sab.awaitHealth("after a risk") || !sab.awaitHandBacks() || !sab.operator.awaitErasures() || !sab.awaitQuiet() {
 		return false
 	}
 	sab.Run(time.Second)

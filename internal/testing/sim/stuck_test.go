@@ -55,6 +55,7 @@ func TestNodesCanBeRebootedInTurnBesideAVacantSeat(t *testing.T) {
 		m.start()
 	}
 	w.operator.accept(present[0])
+	w.operator.acceptLoss()
 	for _, m := range present {
 		cutPower(m)()
 		w.mustAwait("the return", m.node.Ready)

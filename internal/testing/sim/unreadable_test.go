@@ -63,7 +63,7 @@ func TestUnreadableFilesAreMadeAgain(t *testing.T) {
 
 func TestAFolderThatCannotBeListedIsMadeAgain(t *testing.T) {
 	t.Parallel()
-	for folder, aside := range map[string]string{"views": "views.unreadable-1", "log": "log.set-aside.unreadable-1"} {
+	for folder, aside := range map[string]string{"views": "0/views.unreadable-1", "log": "kept/0.1"} {
 		x := newErasure(calmWorld(t, 3, 1))
 		m := x.withHistory(t)[0]
 		must.Succeed(t, m.disk.FailReads(dataDir+"/shards/0/"+folder, syscall.EIO))
@@ -71,10 +71,10 @@ func TestAFolderThatCannotBeListedIsMadeAgain(t *testing.T) {
 		x.mustRebuildLogs(t, m)
 		x.erase()
 		x.Run(30 * time.Second)
-		if s := m.node.Replica(0).Erasures(); s.Logged != 1 || s.Swept != 0 || !m.whole() {
+		if s := m.node.Replica(0).Erasures(); s.Logged != 1 || new(m.node.Status()).ErasuresOffDisk() != 0 || !m.whole() {
 			t.Errorf("beside its former %s, the replica has come to %+v", folder, s)
 		}
-		must.Succeed(t, m.disk.FailReads(dataDir+"/shards/0/"+aside, nil))
+		must.Succeed(t, m.disk.FailReads(dataDir+"/shards/"+aside, nil))
 		x.awaitOffDisk()
 		x.expectGone("once the folder can be listed")
 	}

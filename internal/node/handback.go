@@ -1,0 +1,207 @@
+package node
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/coverage"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/node/journal"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/delivery"
+	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/replica/files"
+)
+
+// A kept log is deleted only once its events are known to be on a majority. Its node
+//
+//  1. has each shard that should have them take an empty offer. One that does is whole, but for the losses in its leader's map;
+//  2. imports what was logged since the earliest of those losses that the log has missed, if there is any;
+//  3. deletes the log, file by file as it goes, so that it needs little room for what it imports.
+//
+// It starts again after any failure, or if another risk is accepted meanwhile. Shards take erased identifiers out of an import,
+// so an erasure need only wait for this.
+
+const (
+	handBackEvery = time.Second
+	handBackRows  = 4096
+)
+
+var errStartAgain = errors.New("the cluster has changed meanwhile")
+
+// handBacks has one for each of the node's kept logs that is under way.
+type handBacks struct {
+	underWay map[string]bool
+	warnedOf map[string]string
+}
+
+func (n *Node) handBackKeptLogs() {
+	all := &n.handBacks
+	if all.underWay == nil {
+		*all = handBacks{map[string]bool{}, map[string]string{}}
+	}
+	for _, path := range n.kept.Paths() {
+		if !all.underWay[path] && !n.Map().Provisional() {
+			all.underWay[path] = true
+			(&handBack{node: n, path: path, shard: files.ShardOfKept(path)}).begin()
+		}
+	}
+}
+
+// A handBack is one try at those steps.
+type handBack struct {
+	node    *Node
+	path    string
+	shard   cluster.ShardID
+	risks   cluster.Risks
+	remains *replica.Remains
+}
+
+func (b *handBack) begin() {
+	n := b.node
+	if b.shard == cluster.Control { // its maps are for an operator
+		b.end(nil)
+		return
+	}
+	asked := b.heirs()
+	waiting, allTaken, newestMap := len(asked), true, uint64(0)
+	for _, id := range asked {
+		offer := delivery.Offer{Definitions: n.Map().Features.Version, Kind: delivery.Backfill}
+		wanted := func() bool { return !n.closed && n.Map().Features.Version == offer.Definitions }
+		n.offers.add(addressedOffer{offer, id}, wanted, func(outcome takenOffer) {
+			allTaken, newestMap = allTaken && outcome.leader != 0, max(newestMap, outcome.mapVersion)
+			switch waiting--; {
+			case waiting > 0:
+			case allTaken && newestMap <= n.Map().Version && slices.Equal(asked, b.heirs()):
+				b.open()
+			default:
+				b.end(errStartAgain)
+			}
+		})
+	}
+}
+
+// heirs returns the shards that should have the log's events.
+func (b *handBack) heirs() (ids []cluster.ShardID) {
+	m := b.node.Map()
+	for _, s := range m.Shards {
+		if s.ID == b.shard {
+			return []cluster.ShardID{s.ID}
+		}
+		ids = append(ids, s.ID)
+	}
+	return ids
+}
+
+func (b *handBack) open() {
+	n, m := b.node, b.node.Map()
+	b.risks = m.Risks()
+	if b.risks == (cluster.Risks{}) && b.shard <= m.LastShard {
+		b.goOn(0)
+		return
+	}
+	var first uint64
+	b.inJob(func() (err error) {
+		if b.remains, err = replica.OpenRemains(b.path, n.disk.For, n.config.Hasher); err != nil {
+			return err
+		}
+		if logged := b.remains.Defs; logged != nil && logged.Version > m.Features.Version || m.Upcoming != nil {
+			return errStartAgain
+		}
+		if since := m.LacksSince(b.shard, b.remains.Defs); since != coverage.Whole {
+			first = b.remains.FirstFrom(since - entry.ExpirySlack)
+		}
+		return nil
+	}, func() { b.goOn(first) })
+}
+
+// goOn follows the cluster's having all the entries before an index, or with zero all.
+func (b *handBack) goOn(from uint64) {
+	n, m := b.node, b.node.Map()
+	switch {
+	case m.Risks() != b.risks:
+		b.end(errStartAgain)
+		return
+	case from == 0:
+		b.inJob(func() error { return n.kept.Remove(b.path) }, b.removed)
+		return
+	}
+	split := newImportSplit(m, n.agreedTime(), shardHost{n}.OfferSize(), nil)
+	b.inJob(func() (err error) {
+		if err := b.remains.Remove(from); err != nil {
+			return err
+		}
+		from, err = b.remains.Read(from, handBackRows, m.Features, func(_ uint64, logged int64, row *event.Row) error {
+			return split.addLogged(row, logged)
+		})
+		n.config.Host.Pace(host.Stream)
+		return err
+	}, func() {
+		if n.journal.NearlyFull() {
+			b.end(journal.ErrNearlyFull)
+			return
+		}
+		n.importer.deliver(split, b.unlessFailed(func() { b.goOn(from) }))
+	})
+}
+
+// addLogged takes a row from a log. A slim one can only go to the families that it names.
+func (s *importSplit) addLogged(row *event.Row, logged int64) error {
+	e, defs := row.Event, s.layout.Features
+	if len(e.ID()) > 0 {
+		return s.add(e.AppendArrived(nil, entry.Arrival(&e, logged)))
+	}
+	s.parts = s.layout.SplitWrite(s.parts[:0], &e, defs.FilledBy(row, s.horizon))
+	e.Version = defs.Version
+	for _, part := range s.parts {
+		s.encoded = e.AppendSlim(s.encoded[:0], defs.Needs(part.Families))
+		s.rest.Add(part.Shard, 0, part.Families, s.encoded, s.step, 0)
+	}
+	return nil
+}
+
+func (b *handBack) inJob(work func() error, then func()) {
+	h, done := b.node.config.Host, b.unlessFailed(then)
+	h.Go(host.Stream, func() {
+		err := work()
+		h.After(0, func() { done(err) })
+	})
+}
+
+func (b *handBack) unlessFailed(then func()) func(error) {
+	return func(err error) {
+		if err != nil || b.node.closed {
+			b.end(err)
+		} else {
+			then()
+		}
+	}
+}
+
+func (b *handBack) removed() {
+	log := b.node.config.Log
+	if b.remains != nil && b.remains.Damaged > 0 {
+		log.Warn("some entries of a kept log were damaged, so their events may be lost", "folder", b.path, "entries", b.remains.Damaged)
+	}
+	log.Info("removed a kept log, whose events the cluster has", "folder", b.path)
+	b.end(nil)
+}
+
+// end lets the next try begin after a while, unless the log is gone by then. An operator may have removed it.
+func (b *handBack) end(err error) {
+	n, h, all := b.node, b.node.config.Host, &b.node.handBacks
+	if n.closed {
+		return
+	}
+	if err != nil && !errors.Is(err, errStartAgain) && all.warnedOf[b.path] != err.Error() {
+		all.warnedOf[b.path] = err.Error()
+		n.config.Log.Warn("can't hand back or remove a kept log, and will try again", "folder", b.path, "error", err)
+	}
+	h.Go(host.Stream, func() {
+		_ = n.kept.Load() // the next try meets any lasting error
+		h.After(handBackEvery, func() { delete(all.underWay, b.path) })
+	})
+}

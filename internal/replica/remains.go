@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"encoding/json"
+	"errors"
+	"path/filepath"
+
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/replica/entry/columns"
+	"example.com/velocity/internal/replica/files"
+	"example.com/velocity/internal/storage/shardlog"
+	"example.com/velocity/internal/storage/smallfile"
+	"example.com/velocity/internal/storage/vfs"
+)
+
+// Remains are what can be read of a log that a replica has given up. Their methods block.
+type Remains struct {
+	// Defs are the log's last definitions, or nil if it has lost them.
+	Defs *feature.Set
+	// Damaged counts the entries that Read has passed over.
+	Damaged int
+
+	reader   entry.Reader
+	unlogged []byte
+}
+
+// OpenRemains blocks.
+func OpenRemains(dir string, scheduled func(host.Priority) vfs.FS, hasher *event.Hasher) (*Remains, error) {
+	inBackground := func(host.Priority) vfs.FS { return scheduled(host.Stream) }
+	log, err := shardlog.OpenRemains(dir, shardlog.Options{Scheduled: inBackground, Codec: columns.New(hasher)})
+	if err != nil {
+		return nil, err
+	}
+	r := &Remains{reader: entry.Reader{Log: log, Failed: func(error) {}}}
+	if r.unlogged, err = vfs.ReadChecked(scheduled(host.Stream), filepath.Join(dir, files.UnloggedFile)); err != nil && !smallfile.Gone(err) {
+		return nil, err
+	}
+	if s, err := decodeState(log.State().Meta); err != nil || json.Unmarshal(s.JSON, &r.Defs) != nil {
+		r.Defs = nil
+	}
+	return r, nil
+}
+
+// FirstFrom returns an index before which every entry was logged before a time.
+func (r *Remains) FirstFrom(logTime int64) uint64 {
+	log := r.reader.Log
+	return r.reader.LastBefore(logTime, log.First()-1, log.Last()) + 1
+}
+
+// Read visits the rows of the sound entries from an index on, as the cluster's definitions see them, until it has had about so many.
+// It returns where to go on, or zero at the end. Entries that the replica never saw committed may have been, so it takes those too,
+// and last the rows that it never logged.
+func (r *Remains) Read(from uint64, rows int, defs *feature.Set, visit entry.DatedVisitor) (next uint64, _ error) {
+	heirs := *defs
+	if r.Defs != nil {
+		heirs.Forks = feature.JoinForks(defs.Forks, defs.ForksIn(r.Defs))
+	}
+	r.reader.SetDefinitions(&heirs)
+	for last := r.reader.Log.Last(); from <= last; from++ {
+		if rows <= 0 {
+			return from, nil
+		}
+		err := r.reader.DatedRows(from, last, func(index uint64, logged int64, row *event.Row) error {
+			if index >= from && rows <= 0 {
+				return entry.ErrEnough
+			}
+			from, rows = index+1, rows-1
+			return visit(index, logged, row)
+		})
+		if err == nil {
+			break
+		} else if errors.Is(err, entry.ErrEnough) {
+			return from, nil
+		} else if !smallfile.Gone(err) { // a read error may pass
+			return 0, err
+		}
+		r.Damaged, rows = r.Damaged+1, rows-1
+	}
+	return 0, event.EachRow(r.unlogged, func(row *event.Row) error {
+		if !heirs.Inherit(&row.Event) {
+			return nil
+		}
+		return visit(0, row.Event.Time, row)
+	})
+}
+
+// Remove deletes the files that have no entry from an index on.
+func (r *Remains) Remove(before uint64) error { return r.reader.Log.RemoveRemains(before) }
