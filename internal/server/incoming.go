@@ -94,7 +94,7 @@ func (s *server) beginSession(send func([]byte)) link.Handler { return s.node.Ne
 func (s *server) relaySession(c *connection, who security.Caller) link.Begin {
 	caller := relay.Caller{
 		MayWrite: who.Role.Includes(security.Record), MayHash: who.Role.Includes(security.Client),
-		Submit: s.pool.Load().ShareOf(who.Name).Submit, Memory: s.buffers.For(who.Name), Hurry: c.socket.Hurry,
+		Submit: s.pool.Load().ShareOf(who.Name).Submit, Memory: s.buffers.For(who.Name), Hurry: c.socket.Hurry, ClockWrong: &s.clockWrong,
 		Report: func(t wire.Totals) { s.metrics.ObserveClient(t.Calls, t.Flagged, t.Unstored, t.Rejected) },
 	}
 	return func(send func([]byte)) link.Handler { return s.desks[c.front].NewSession(caller, send) }

@@ -38,6 +38,9 @@ func (s *server) routes(others *admin.Client) *http.ServeMux {
 	mount(admin.ExplainPath, security.Read, s.buffered(s.adminAction(operations)))
 	mount(admin.TopPath, security.Read, operations)
 	mount(admin.Prefix, security.Admin, s.adminAction(operations))
+	if s.Credentials != nil {
+		mount(tokenHistoryPath, security.Admin, http.HandlerFunc(s.serveTokenHistory))
+	}
 	prover := admin.Prover{Self: s.id, Node: local, Others: others}
 	mount(transfer.Prefix, security.Admin, s.adminAction(transfer.NewHandler(s.id, local, prover, others.Call)))
 	mount(profilesPath, security.Admin, s.adminAction(http.HandlerFunc(pprof.Index)))

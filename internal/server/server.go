@@ -87,6 +87,8 @@ type server struct {
 	node      *node.Node // the loop's
 	operator  node.Operator
 	pool      atomic.Pointer[pool.Pool] // for relayed, HTTP and gRPC calls; nil until the node serves
+
+	clockWrong atomic.Bool
 }
 
 // Run serves until ctx ends, and then drains.
@@ -138,6 +140,7 @@ func (s *server) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	knowsRevocations := s.learnRevocations(ctx, first)
 	listener, err := s.listen()
 	if err != nil {
 		return err
@@ -167,6 +170,9 @@ func (s *server) run(ctx context.Context) error {
 	}
 	if err := s.openNode(first, startSender(sending, s.peers.send), halt); err != nil {
 		return err
+	}
+	if !knowsRevocations {
+		go s.learnRevocationsLater(ctx)
 	}
 	s.serve(ctx, listener)
 	if err := s.operator.Close(); err != nil {
@@ -255,12 +261,13 @@ func (s *server) serve(ctx context.Context, listener net.Listener) {
 	coordinators.Adopt(ownMap()) // one may have come just now
 	s.openDesks()
 	s.openAccounts(
-		func(caller string, _ host.Rounds) *client.Client {
-			return client.Over(coordinators.ShareOf(caller), s.metrics.ObserveReply)
+		func(caller string, front host.Rounds) *client.Client {
+			return client.Over(timelyShare{coordinators.ShareOf(caller), front, &s.clockWrong}, s.metrics.ObserveReply)
 		},
 		func() int { return len(coordinators.Map().Features.Features) })
 	others := admin.NewClient("", s.peerTLS, "")
 	others.ClusterID = func() string { return ownMap().ID }
+	defer watchClock(ctx, admin.Prover{Self: s.id, Node: shownNode{s.operator, s}, Others: others}, &s.clockWrong)()
 	s.metrics.WatchLog(s.DroppedLines)
 	s.open(listener, s.routes(others), s.routable, s.serveLink)
 	s.Log.Info("serving", "listen", listener.Addr().String(), "version", s.Version, "tls", s.Credentials != nil)

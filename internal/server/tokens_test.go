@@ -40,3 +40,21 @@ func TestARevokedTokenStaysRevokedUntilItIsRenamed(t *testing.T) {
 	expectLog(t, n, `added="[{Name:scorer Role:record}]"`)
 	scorer.expect(t, eventsPath, anEvent, http.StatusOK)
 }
+
+func TestARevokedTokenStaysRevokedOnAnEmptiedNode(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Options{TLS: true})
+	emptied, file, scorer := c.Nodes[0], c.CredentialsFile(security.TokensFile), bearer(c, 0, tokenOf(t, c, security.Record))
+	older := must.Get(os.ReadFile(file))
+	must.Succeed(t, security.WritePrivate(file, bytes.Replace(older, []byte("\nrecord "), []byte("\n# "), 1)))
+	for _, n := range c.Nodes {
+		expectLog(t, n, `revoked="[{Name:record Role:record}]"`)
+	}
+	emptied.Stop()
+	must.Succeed(t, os.RemoveAll(emptied.DataDir))
+	must.Succeed(t, security.WritePrivate(file, older))
+	devtest.Restart(t, emptied)
+	if code, _ := scorer.call(t, eventsPath, anEvent); code != http.StatusUnauthorized {
+		t.Errorf("the token got %d", code)
+	}
+}

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/coordinator/intake"
@@ -49,6 +50,8 @@ type Caller struct {
 	MayWrite, MayHash bool
 	// Submit has a call coordinated.
 	Submit func(*coordinator.Call)
+	// ClockWrong, unless nil, is set while the node knows that its own clock is.
+	ClockWrong *atomic.Bool
 	// Hurry, unless nil, follows the answer to a read, which shouldn't wait behind those to writes.
 	Hurry func()
 	// Report takes its totals.
@@ -130,6 +133,9 @@ func (d *Desk) mapMessage(m *cluster.Map) []byte {
 
 func (s *Session) begin(m *cluster.Map, c *wire.Call) error {
 	encoded, refusal := s.desk.encode(m, c)
+	if wrong := s.caller.ClockWrong; wrong != nil && wrong.Load() {
+		refusal = wire.ClockSkew
+	}
 	if refusal != wire.NotRefused {
 		s.refuse(c, refusal)
 		return nil

@@ -26,6 +26,8 @@ type Credentials struct {
 	revoked  tokenTable // those of them that are refused
 	lastRead tokenTable // perhaps of a copy in progress
 	history  history
+	recalled history // as an earlier process left it
+	writers  *writerWatch
 }
 
 type loaded struct {
@@ -41,6 +43,7 @@ func Load(dir, node string) (*Credentials, error) { return LoadWithKey(dir, node
 // LoadWithKey is Load for a node whose private key is elsewhere, unless keyFile is empty.
 func LoadWithKey(dir, node, keyFile string) (*Credentials, error) {
 	c := &Credentials{dir: dir, node: node, keyFile: cmp.Or(keyFile, filepath.Join(dir, node+KeySuffix)), history: history{}}
+	c.writers = watchWriters(dir)
 	c.tokens.Store(new(tokenTable))
 	return c, c.Reload()
 }
@@ -93,6 +96,9 @@ func verify(chain []*x509.Certificate, roots *x509.CertPool, use x509.ExtKeyUsag
 }
 
 func (c *Credentials) reloadTokens() error {
+	c.mu.Lock()
+	wasWritten := c.writers.writing()
+	c.mu.Unlock()
 	text, err := readText(filepath.Join(c.dir, TokensFile))
 	if err != nil {
 		return fmt.Errorf("reading the callers' tokens: %w", err)
@@ -104,7 +110,7 @@ func (c *Credentials) reloadTokens() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(tokens) > 0 || bytes.HasSuffix(text, []byte("\n")) {
-		c.readLocked(tokens)
+		c.readLocked(tokens, wasWritten || c.writers.writing())
 	} else if len(c.listed) > 0 {
 		return fmt.Errorf("%s is empty or cut short; to revoke every token, leave a whole line of comment in it", TokensFile)
 	}

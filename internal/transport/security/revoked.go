@@ -63,7 +63,40 @@ func (c *Credentials) Recall(text []byte) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.recalled = earlier
 	if maps.Copy(c.history, earlier); c.listed != nil {
+		c.acceptLocked(c.listed)
+	}
+	return nil
+}
+
+// Learn takes other nodes' Histories, and revokes each token that more nodes have revoked than accept. So a new or older folder
+// revives none, and one node's wrong file spreads to no node that knows better.
+func (c *Credentials) Learn(texts [][]byte) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	all := append(make([]history, len(texts)), c.recalled)
+	for i, text := range texts {
+		if err := json.Unmarshal(text, &all[i]); err != nil {
+			return fmt.Errorf("reading another node's history of tokens: %w", err)
+		}
+	}
+	votes, names := map[string]int{}, map[string][]string{}
+	for _, h := range all {
+		for key, past := range h {
+			if past.Revoked {
+				votes[key], names[key] = votes[key]+1, append(names[key], past.Names...)
+			} else {
+				votes[key]--
+			}
+		}
+	}
+	for key, lead := range votes {
+		if lead > 0 { // a name that only this node's file has still allows it again
+			c.history[key] = pastToken{slices.Compact(slices.Sorted(slices.Values(names[key]))), true}
+		}
+	}
+	if c.listed != nil {
 		c.acceptLocked(c.listed)
 	}
 	return nil
@@ -77,10 +110,11 @@ func (c *Credentials) StillRevoked() []Caller {
 }
 
 // readLocked takes one reading of the file. A copy in progress lacks its last lines, so only two readings that agree revoke a token.
-func (c *Credentials) readLocked(listed tokenTable) {
+// That isn't for good while a writer has the file open.
+func (c *Credentials) readLocked(listed tokenTable, beingWritten bool) {
 	steady := c.lastRead != nil && maps.Equal(listed, c.lastRead)
 	c.lastRead = listed
-	if steady {
+	if steady && !beingWritten {
 		c.history.revokeAllBut(listed)
 	}
 	if steady || listed.includes(c.listed) {

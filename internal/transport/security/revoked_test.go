@@ -3,13 +3,13 @@ package security
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
+	"time"
 
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -96,7 +96,10 @@ func TestACopyThatIsReadBetweenItsLinesRevokesNothing(t *testing.T) {
 	}
 }
 
-func TestKnownBugACopyThatStallsBetweenItsLinesRevokesTheRest(t *testing.T) {
+func TestACopyThatStallsBetweenItsLinesRevokesNothingForGood(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells of writers")
+	}
 	dir, n1 := issued(t)
 	path, all := filepath.Join(dir, TokensFile), n1.Callers()
 	whole := must.Get(os.ReadFile(path))
@@ -106,9 +109,33 @@ func TestKnownBugACopyThatStallsBetweenItsLinesRevokesTheRest(t *testing.T) {
 	must.Succeed(t, errors.Join(n1.Reload(), n1.Reload()))
 	must.Get(copying.Write(whole[lastLine:]))
 	must.Succeed(t, errors.Join(copying.Close(), n1.Reload(), n1.Reload()))
-	var broken error
 	if got := n1.Callers(); !slices.Equal(got, all) {
-		broken = fmt.Errorf("after an unchanged file was copied, the callers are %v", got)
+		t.Errorf("after an unchanged file was copied, the callers are %v", got)
 	}
-	knownbug.Shows(t, "a copy of the tokens that stalls between two lines revokes the rest", broken)
+}
+
+func TestANodeTakesARevocationFromMostOfThoseThatKnowTheToken(t *testing.T) {
+	dir, strict := issued(t)
+	path, lenient := filepath.Join(dir, TokensFile), strict.History()
+	older := must.Get(os.ReadFile(path))
+	must.Succeed(t, os.WriteFile(path, []byte("# none\n"), 0o600))
+	must.Succeed(t, os.Chtimes(path, time.Time{}, time.Now())) // which must not pass for a copy in progress
+	must.Succeed(t, errors.Join(strict.Reload(), strict.Reload(), os.WriteFile(path, older, 0o600)))
+	revoked, none := strict.History(), []byte("{}")
+	for name, c := range map[string]struct {
+		own     []byte
+		others  [][]byte
+		accepts bool
+	}{
+		"an emptied node":          {none, [][]byte{revoked, none}, false},
+		"an older folder":          {lenient, [][]byte{revoked, revoked}, false},
+		"beside one mistaken node": {lenient, [][]byte{revoked}, true},
+		"emptied beside one":       {none, [][]byte{revoked, lenient}, true},
+	} {
+		n := load(t, dir, "n1")
+		must.Succeed(t, errors.Join(n.Recall(c.own), n.Learn(c.others), n.Reload()))
+		if got := n.Callers(); len(got) > 0 != c.accepts {
+			t.Errorf("%s: the callers are %v", name, got)
+		}
+	}
 }

@@ -1,0 +1,75 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/coordinator/pool"
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/ops/admin"
+	"example.com/velocity/internal/ops/current"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/replica/membership"
+)
+
+// Replicas let a call be seconds behind, since it may have waited. So a node itself sees to it that it dates none by a wrong clock.
+
+// askTimeEvery is for a node whose clock no majority confirms, such as one without seats.
+const askTimeEvery = 2 * time.Second
+
+// watchClock keeps saying whether the node's clock is wrong, until ctx ends.
+func watchClock(ctx context.Context, prover admin.Prover, wrong *atomic.Bool) (wait func()) {
+	var agreed current.Clock
+	var askedAt time.Time
+	check := func() {
+		switch {
+		case prover.Node.Map().Provisional():
+		case prover.Node.AgreedTime() != 0:
+			wrong.Store(false)
+		case time.Since(askedAt) >= askTimeEvery:
+			askedAt = time.Now()
+			if clock, err := prover.Clock(ctx); err == nil {
+				agreed = clock
+				wrong.Store(isOff(agreed, time.Since(askedAt)))
+			} else if wrong.Load() {
+				wrong.Store(isOff(agreed, 0))
+			}
+		}
+	}
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for tick := time.Tick(membership.BeatEvery); ctx.Err() == nil; {
+			check()
+			select {
+			case <-ctx.Done():
+			case <-tick:
+			}
+		}
+	})
+	return watching.Wait
+}
+
+// isOff reports that this machine's clock is surely outside the tolerance, though the agreed time may have come with some delay.
+func isOff(agreed current.Clock, delay time.Duration) bool {
+	ahead := time.Duration(time.Now().UnixMilli()-agreed.Millis()) * time.Millisecond
+	return max(-ahead, ahead-delay) >= membership.ClockTolerance
+}
+
+// A timelyShare refuses HTTP and gRPC calls while the node's clock is wrong.
+type timelyShare struct {
+	pool.Share
+	front      host.Host
+	clockWrong *atomic.Bool
+}
+
+func (t timelyShare) Submit(call *coordinator.Call) {
+	if t.clockWrong.Load() {
+		call.Begin(t.front)
+		call.Refuse(answer.ClockSkew)
+		return
+	}
+	t.Share.Submit(call)
+}

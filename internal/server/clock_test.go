@@ -1,0 +1,68 @@
+package server
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/velocity/client"
+	"example.com/velocity/internal/coordinator/pool"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/ops/admin"
+	"example.com/velocity/internal/ops/current"
+	"example.com/velocity/internal/platform/host/realhost"
+	"example.com/velocity/internal/server/httpapi"
+	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/must"
+)
+
+// A doubtedNode has a clock that no majority confirms, until it is mended.
+type doubtedNode struct {
+	admin.Witness
+	m      *cluster.Map
+	mended atomic.Bool
+}
+
+func (n *doubtedNode) Map() *cluster.Map { return n.m }
+
+func (n *doubtedNode) AgreedTime() int64 {
+	if n.mended.Load() {
+		return time.Now().UnixMilli()
+	}
+	return 0
+}
+
+func TestANodeThatIsSecondsBehindStampsNoEvent(t *testing.T) {
+	t.Parallel()
+	peer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		httpapi.WriteValue(w, current.NewClock(time.Now().Add(4*time.Second).UnixMilli()))
+	}))
+	t.Cleanup(peer.Close)
+	members := []cluster.Node{{ID: 1, Name: "peer", Addr: peer.Listener.Addr().String()}}
+	n := &doubtedNode{m: must.Get(cluster.NewMap("test", "f", members, 1, 1, featurefile.Reference()))}
+	n.m.ID = "one"
+	var wrong atomic.Bool
+	t.Cleanup(watchClock(t.Context(), admin.Prover{Self: 2, Node: n, Others: admin.NewClient("", nil, "")}, &wrong))
+	await := func(want bool) {
+		devtest.Eventually(t, func() error {
+			if wrong.Load() != want {
+				return errors.New("the node misjudges its clock")
+			}
+			return nil
+		})
+	}
+	await(true)
+	c := client.Over(timelyShare{pool.New(pool.Options{}, n.m, event.NewHasher(nil)).ShareOf("scorer"), realhost.New(), &wrong}, nil)
+	defer c.Close()
+	reply, _ := c.Record(t.Context(), client.Event{ID: "a", Type: "auth", Fields: []client.Field{client.Int("card", 1)}})
+	if reply.Outcome != client.Refused || reply.Features[0].Reason != client.ClockSkew || !reply.Time.IsZero() {
+		t.Errorf("the reply is %+v", reply)
+	}
+	n.mended.Store(true)
+	await(false)
+}
