@@ -68,8 +68,8 @@ func TestSIGTERMLetsARequestInProgressFinish(t *testing.T) {
 		t.Errorf("the request got %d", status)
 	}
 	<-n.Exited()
-	if log := n.LogTail(); strings.Count(log, "\n") != 2 {
-		t.Errorf("a node's whole life should take three lines of log:\n%s", log)
+	if log := n.LogTail(); strings.Count(log, "\n") != 3 || !strings.Contains(log, "admin/init") {
+		t.Errorf("a node's whole life should take three lines of log, and one for who founded it:\n%s", log)
 	}
 }
 
