@@ -46,8 +46,17 @@ func StoredMap(files vfs.FS, dir string) (*cluster.Map, error) {
 	return cluster.DecodeMap(data)
 }
 
-// keepMapSaved follows loadMap.
-func (n *Node) keepMapSaved(stored *cluster.Map) {
+// openMap returns the map to start from. A full disk stops only a node that has yet to save its cluster's id.
+func (n *Node) openMap() (*cluster.Map, error) {
+	stored, newest, err := n.loadMap()
+	if err != nil {
+		return nil, err
+	}
+	if err = n.writeMap(newest); err == nil { // which also mends a damaged copy
+		stored = newest
+	} else if stored == nil || stored.ID != newest.ID {
+		return nil, err
+	}
 	n.maps.file = smallfile.Value[*cluster.Map]{
 		Host: n.config.Host, Logger: n.config.Log, What: "the cluster map", Write: n.writeMap, Stored: stored,
 		Saved: func() {
@@ -56,40 +65,37 @@ func (n *Node) keepMapSaved(stored *cluster.Map) {
 			}
 		},
 	}
+	n.maps.file.Set(newest)
+	return newest, nil
 }
 
-// loadMap returns the newer of the stored and the given map.
-func (n *Node) loadMap() (*cluster.Map, error) {
+// loadMap returns the stored map, if there is one, and the newer of that and the given one.
+func (n *Node) loadMap() (stored, newest *cluster.Map, err error) {
 	given := n.config.Map
 	if err := given.Active.Check(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := n.config.FS.MkdirAll(n.config.Dir); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	tombstones := n.maps.tombstones.load(&n.config)
-	switch stored, err := StoredMap(n.config.FS, n.config.Dir); {
+	switch stored, err = StoredMap(n.config.FS, n.config.Dir); {
 	case err != nil:
-		return nil, err
+		return nil, nil, err
 	case stored == nil:
 		if err := n.checkShardFolders(given); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	case stored.Cluster != given.Cluster || stored.Fingerprint != given.Fingerprint:
-		return nil, fmt.Errorf("%s belongs to another cluster, or was written under another secret", n.config.Dir)
+		return nil, nil, fmt.Errorf("%s belongs to another cluster, or was written under another secret", n.config.Dir)
 	case stored.Active.Check() != nil:
-		return nil, stored.Active.Check()
+		return nil, nil, stored.Active.Check()
 	case stored.Version >= given.Version:
-		stored = stored.CompletedFrom(tombstones)
-		if err := n.writeMap(stored); err != nil { // mends a damaged copy, but a full disk mustn't stop the start
-			n.config.Log.Warn("can't save the cluster map", "error", err)
-		}
-		return stored, nil
+		return stored, stored.CompletedFrom(tombstones), nil
 	default:
 		given = given.Inheriting(stored.CompletedFrom(tombstones))
 	}
-	given = given.CompletedFrom(tombstones)
-	return given, n.writeMap(given)
+	return stored, given.CompletedFrom(tombstones), nil
 }
 
 func (n shardHost) MapCommitted(encoded []byte, tombstones event.Sequence) {

@@ -13,6 +13,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/node/journal"
+	"example.com/velocity/internal/node/observing"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/files"
@@ -97,6 +98,8 @@ type Node struct {
 	proposing    chan struct{} // holds a value while an operator's change of the map is proposed
 	founding     founding
 	calls        calls
+	teller       *observing.Teller
+	observer     *observing.Observer
 	journal      *journal.Journal
 	outbox       *outbox
 	offers       offers
@@ -118,11 +121,10 @@ func Open(config Config) (*Node, error) {
 	n.maps.sentAt = map[cluster.NodeID]time.Duration{}
 	n.outbox = newOutbox(config.Host, n.Map, n.sendParcel)
 	n.offers, n.importer, n.controlAgent = newOffers(n), newImporter(n), controlAgent{node: n}
-	first, err := n.loadMap()
+	first, err := n.openMap()
 	if err != nil {
 		return nil, err
 	}
-	n.keepMapSaved(first)
 	n.kept = &files.Kept{FS: config.FS, Dir: filepath.Join(config.Dir, shardsFolder, keptFolder)}
 	if err := n.kept.Load(); err != nil {
 		return nil, err
@@ -132,6 +134,10 @@ func Open(config Config) (*Node, error) {
 		return nil, err
 	}
 	n.folder.NeverCopied = config.FoldersNeverCopied
+	n.teller = observing.NewTeller(config.Host, n.folder, n.tellObserver)
+	if n.observer, err = observing.OpenObserver(config.Host, config.FS, config.Dir, config.Log); err != nil {
+		return nil, err
+	}
 	hadReplicas, err := n.createReplicas(first)
 	if err != nil {
 		return nil, err
@@ -170,6 +176,8 @@ func (n *Node) tick() {
 	}
 	n.controlAgent.tick()
 	n.calls.tick()
+	n.teller.Tick(n.observers())
+	n.observer.Tick()
 	n.outbox.tick()
 	n.journal.Tick()
 	n.offers.tick()

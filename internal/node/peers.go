@@ -25,6 +25,8 @@ const (
 	answerItem                        // nothing
 	askTombstonesItem                 // a place
 	tombstonesItem                    // a cluster.Difference
+	progressItem                      // how far the sender's logs are; see observers.go
+	observedItem                      // how far the receiver's have been
 )
 
 func (n shardHost) Send(to cluster.NodeID, id cluster.ShardID, m message.Message) {
@@ -121,6 +123,8 @@ func (n *Node) decodeItem(from cluster.NodeID, mapVersion uint64, kind byte, ite
 		return func() { n.calls.receiveCall(from, mapVersion) }, nil
 	case answerItem:
 		return func() { n.calls.receiveAnswer(from) }, nil
+	case progressItem, observedItem:
+		return n.decodeReminders(kind, from, item.Rest())
 	case changeRequestItem:
 		relayed := item.Bool()
 		request, err := cluster.DecodeChangeRequest(item.Rest())

@@ -122,7 +122,7 @@ func (n *Node) createReplicas(m *cluster.Map) (hadFolder bool, _ error) {
 	}
 	var replicas []*replica.Replica
 	for id, placement := range m.AllShards() {
-		if found := slices.Contains(folders, folderOf(id)); found || slices.Contains(placement.Nodes(), n.config.ID) {
+		if found := slices.Contains(folders, folderOf(id)); found || slices.Contains(placement.Nodes(), n.config.ID) && n.maps.file.Stored.Shard(id) != nil {
 			replicas, hadFolder = append(replicas, n.newReplica(id)), hadFolder || found
 		}
 	}

@@ -58,7 +58,7 @@ func (n *Node) Status() Status {
 		s.WALError = err.Error()
 	} else if n.journal.NearlyFull() {
 		s.WALError = journal.ErrNearlyFull.Error()
-	} else if err := cmp.Or(n.maps.file.Err(), n.folder.Unsaved()); err != nil {
+	} else if err := cmp.Or(n.maps.file.Err(), n.folder.Unsaved(), n.observer.Unsaved()); err != nil {
 		s.WALError = err.Error()
 	}
 	for priority := range s.Background {

@@ -61,6 +61,8 @@ type Node interface {
 	DiskHealthy() bool
 	// KnownNew reports that the cluster is still being founded, so that a shard may start from empty disks.
 	KnownNew(cluster.ShardID) bool
+	// AwaitsObservers is that of a membership.Owner.
+	AwaitsObservers(cluster.ShardID) bool
 	// Definitions decodes a data shard's document, or returns nil if there is none yet. Jobs call it too.
 	Definitions(document []byte) (*feature.Set, error)
 	// MapCommitted passes on the newest document of the control shard, and its tombstones.
@@ -276,6 +278,8 @@ func (o memberOwner) KnownNew() bool    { return o.r.config.Node.KnownNew(o.r.co
 func (o memberOwner) BeganServing()     { o.r.lifecycle.opener.DiscardSetAside() }
 func (o memberOwner) GroupRestarted()   { o.r.path.Orderer().GroupRestarted() }
 func (o memberOwner) Diverged()         { o.r.lifecycle.diverged() }
+
+func (o memberOwner) AwaitsObservers() bool { return o.r.config.Node.AwaitsObservers(o.r.config.Shard) }
 
 func (o memberOwner) Condition() membership.Condition {
 	l := &o.r.lifecycle

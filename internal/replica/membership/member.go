@@ -27,6 +27,8 @@ type Owner interface {
 	DiskHealthy() bool
 	// KnownNew reports that the cluster is still being founded, so that a shard may start from empty disks.
 	KnownNew() bool
+	// AwaitsObservers reports that nodes outside the shard have yet to say how far they knew the disk to be.
+	AwaitsObservers() bool
 	// Condition returns what peers are told of the replica's files and memory.
 	Condition() Condition
 	// BeganServing reports that the replica has a seat, and has drained.

@@ -89,6 +89,8 @@ func (roll rollCall) obstacle() string {
 		return TooManyLost
 	case intact < roll.Seats() && intact-len(unreached) <= minority:
 		return roll.names(unreached) + " to reach all of the shard's nodes, which may know of another lost disk"
+	case intact-roll.count(func(p *peer) bool { return p.unobserved && !p.blank }) <= minority:
+		return "a node outside the shard, which may know that its disks are older copies; this wait ends by itself"
 	}
 	return ""
 }

@@ -42,6 +42,7 @@ type Disk struct {
 	confirmed              bool
 	unchecked, unwitnessed bool // as in a suspect
 	firstOpening           progress
+	reminders              []Reminder // see HeedOnceOpen
 }
 
 type progress uint8
@@ -84,7 +85,13 @@ func (d *Disk) Opened(marked bool) {
 		e = Evidence{Log: log, Witnessed: d.witnessed(), Recorded: marked || d.folder.record.names(d.shard, Tag(log.ID))}
 	}
 	d.folder.judge(e, d)
+	if d.unchecked {
+		d.folder.Heed(d.reminders)
+	}
 }
+
+// MayBeOlder reports that only another node could tell whether the disk has gone back in time.
+func (d *Disk) MayBeOlder() bool { return d.unchecked && d.State() == Unproven }
 
 // Tried says that the log has been opened, or can't be for now.
 func (d *Disk) Tried() {

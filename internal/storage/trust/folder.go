@@ -121,6 +121,28 @@ func (f *Folder) Heed(reminders []Reminder) {
 	}
 }
 
+// HeedOnceOpen is Heed for reminders that won't come again. A log that is closed heeds them when it opens.
+func (f *Folder) HeedOnceOpen(reminders []Reminder) {
+	f.Heed(reminders)
+	for _, d := range f.disks {
+		for _, r := range reminders {
+			if d.unchecked && r.Shard == d.shard && !slices.Contains(d.reminders, r) {
+				d.reminders = append(d.reminders, r)
+			}
+		}
+	}
+}
+
+// Progress returns what another node could remind this one of, for the logs that are Proven.
+func (f *Folder) Progress() (progress []Reminder) {
+	for _, d := range f.disks {
+		if log, open := d.replica.SavedLog(); open && d.State() == Proven {
+			progress = append(progress, Reminder{Shard: d.shard, Holder: log.ID, Term: log.Term, Index: log.Index, Known: log.Held})
+		}
+	}
+	return progress
+}
+
 func (f *Folder) releaseIfRead() {
 	if slices.ContainsFunc(f.disks, func(d *Disk) bool { return d.firstOpening == underWay }) {
 		return

@@ -47,11 +47,12 @@ type Log struct {
 
 // A Reminder is what a peer knows of the log that holds a seat. Neither Term nor Index ever falls, unless a disk goes back in time.
 type Reminder struct {
-	Shard       cluster.ShardID
-	Holder      uint64 // its Raft id
-	Term, Index uint64
-	Known       [cluster.MaxSeats]uint64 // the newest incarnations that the peer knows of
-	Promise     Promise
+	Shard   cluster.ShardID          `json:"shard"`
+	Holder  uint64                   `json:"holder"` // its Raft id
+	Term    uint64                   `json:"term"`
+	Index   uint64                   `json:"index"`
+	Known   [cluster.MaxSeats]uint64 `json:"known"` // the newest incarnations that the peer knows of
+	Promise Promise                  `json:"-"`
 }
 
 // A Promise is a node's part in a resume: it has saved a new Raft id, and the resume's term.

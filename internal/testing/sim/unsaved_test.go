@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/storage/simfs"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/testing/must"
@@ -104,4 +106,23 @@ func TestADoubtIsSavedOnceThereIsRoom(t *testing.T) {
 	w.awaitHealth("after the restarts")
 	w.machines[1].kill()
 	odd.readWithoutRepair()
+}
+
+func TestANodeWithAFullDiskStartsFromANewerMapAndSavesItLater(t *testing.T) {
+	w := calmWorld(t, 3, 1)
+	m, first := w.machines[0], w.layout
+	m.kill()
+	w.Run(2 * time.Second)
+	w.operator.changeMap(func(*cluster.Map) {})
+	w.Run(time.Second)
+	m.disk.SetFull(true)
+	w.layout = w.newestMap() // which a server gets from a peer
+	m.start()
+	w.layout = first
+	w.Run(time.Second)
+	m.disk.SetFull(false)
+	w.Run(time.Second)
+	if stored := must.Get(node.StoredMap(m.disk, dataDir)); !m.up() || stored.Version != w.newestMap().Version {
+		t.Errorf("it runs: %v, and has saved map %d of %d", m.up(), stored.Version, w.newestMap().Version)
+	}
 }

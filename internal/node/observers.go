@@ -1,0 +1,55 @@
+package node
+
+import (
+	"encoding/json"
+	"slices"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/storage/trust"
+)
+
+// possibleObservers are so many that two are outside any of the node's shards, if the cluster is large enough.
+func (n *Node) possibleObservers() []cluster.NodeID {
+	m := n.Map()
+	if m.Active < version.Second || !m.Founded || n.Removed() {
+		return nil
+	}
+	return following(m, n.config.ID, len(m.Shard(cluster.Control).Seats)+1)
+}
+
+func (n *Node) isOutside(id cluster.ShardID, other cluster.NodeID) bool {
+	shard := n.Map().Shard(id)
+	return shard != nil && !slices.Contains(shard.Seats, other)
+}
+
+func (n *Node) observers() []cluster.NodeID {
+	return slices.DeleteFunc(n.possibleObservers(), func(other cluster.NodeID) bool {
+		return !slices.ContainsFunc(n.replicas(), func(r *replica.Replica) bool { return n.isOutside(r.Shard(), other) })
+	})
+}
+
+func (n shardHost) AwaitsObservers(id cluster.ShardID) bool {
+	return n.teller.Awaits(slices.DeleteFunc(n.possibleObservers(), func(other cluster.NodeID) bool { return !n.isOutside(id, other) }))
+}
+
+func (n *Node) sendReminders(kind byte, to cluster.NodeID, reminders []trust.Reminder) {
+	n.outbox.send(to, func(dst []byte) []byte {
+		text, _ := json.Marshal(reminders) // numbers always encode
+		return append(append(dst, kind), text...)
+	})
+}
+
+func (n *Node) tellObserver(to cluster.NodeID, progress []trust.Reminder) {
+	n.sendReminders(progressItem, to, progress)
+}
+
+func (n *Node) decodeReminders(kind byte, from cluster.NodeID, text []byte) (take func(), _ error) {
+	var reminders []trust.Reminder
+	err := json.Unmarshal(text, &reminders)
+	if kind == observedItem {
+		return func() { n.teller.TakeAnswer(from, reminders) }, err
+	}
+	return func() { n.sendReminders(observedItem, from, n.observer.Take(n.Map(), from, reminders)) }, err
+}

@@ -1,0 +1,86 @@
+package observing
+
+import (
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/smallfile"
+	"example.com/velocity/internal/storage/trust"
+	"example.com/velocity/internal/storage/vfs"
+)
+
+const (
+	// File is the name of an Observer's in the data folder.
+	File = "observed"
+
+	saveEvery = 2 * time.Second
+)
+
+// An Observer remembers what other nodes have told of their logs.
+type Observer struct {
+	known map[cluster.NodeID][]trust.Reminder
+	file  smallfile.Value[string]
+
+	changed bool
+	savedAt time.Duration
+}
+
+// OpenObserver reads what an earlier process has saved. It blocks.
+func OpenObserver(loop host.Loop, files vfs.FS, dir string, logger *slog.Logger) (*Observer, error) {
+	o, path := &Observer{known: map[cluster.NodeID][]trust.Reminder{}}, filepath.Join(dir, File)
+	o.file = smallfile.Value[string]{
+		Host: loop, Logger: logger, What: "how far other nodes' logs are",
+		Write: func(text string) error { return smallfile.Write(files, path, []byte(text)) },
+	}
+	switch text, err := smallfile.Read(files, path); {
+	case err == nil:
+		return o, json.Unmarshal(text, &o.known)
+	case !smallfile.Gone(err):
+		return nil, fmt.Errorf("neither copy of %s can be read; if that lasts, delete both: %w", path, err)
+	}
+	return o, nil
+}
+
+// Take adds a node's progress, and returns all that is known of it. That never changes, so any thread may read it.
+func (o *Observer) Take(m *cluster.Map, from cluster.NodeID, progress []trust.Reminder) []trust.Reminder {
+	known := slices.Clone(o.known[from])
+	for _, told := range progress {
+		if i := slices.IndexFunc(known, func(r trust.Reminder) bool { return r.Shard == told.Shard }); i < 0 {
+			known = append(known, told)
+		} else if supersedes(told, known[i]) {
+			known[i] = told
+		}
+	}
+	if slices.Equal(known, o.known[from]) {
+		return known
+	}
+	maps.DeleteFunc(o.known, func(node cluster.NodeID, _ []trust.Reminder) bool { return m.Node(node) == nil })
+	known = slices.DeleteFunc(known, func(r trust.Reminder) bool { return m.Shard(r.Shard) == nil })
+	o.known[from], o.changed = known, true
+	return known
+}
+
+// supersedes lets a later incarnation have less, since it may have resumed from an older log, as an operator asked.
+func supersedes(told, known trust.Reminder) bool {
+	return trust.Tag(told.Holder) != trust.Tag(known.Holder) || slices.Max(told.Known[:]) > slices.Max(known.Known[:]) ||
+		told.Index >= known.Index && told.Term >= known.Term
+}
+
+// Tick saves what is new, if that is due.
+func (o *Observer) Tick() {
+	if now := o.file.Host.Now(); o.changed && now-o.savedAt >= saveEvery {
+		text, _ := json.Marshal(o.known) // numbers always encode
+		o.changed, o.savedAt = false, now
+		o.file.Set(string(text))
+	}
+}
+
+// Unsaved returns why the file is out of date, or nil.
+func (o *Observer) Unsaved() error { return o.file.Err() }

@@ -1,0 +1,77 @@
+// Package observing has nodes outside a shard remember how far its logs were saved.
+//
+// If most of a shard's disks go back to older copies and reboot, its own nodes may have nothing that shows it. So each node tells
+// its observers, which are the next few in the map, and a resume after a reboot waits for their word. It belongs to the loop.
+package observing
+
+import (
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/trust"
+)
+
+const (
+	tellEvery = 500 * time.Millisecond
+	// repeatEvery is for an observer that has lost its disk while nothing changed.
+	repeatEvery = time.Minute
+
+	// A node that has started waits so long for all its observers, and then for any.
+	// It doesn't wait for ever, since a shard must serve once its own nodes run.
+	waitForAll = 2 * time.Second
+	waitForAny = 30 * time.Second
+)
+
+// A Teller keeps a node's observers current, and has its folder judged by their answers.
+type Teller struct {
+	host   host.Loop
+	folder *trust.Folder
+	tell   func(to cluster.NodeID, progress []trust.Reminder)
+
+	startedAt time.Duration
+	toldAt    map[cluster.NodeID]time.Duration
+	answers   map[cluster.NodeID][]trust.Reminder
+}
+
+// NewTeller is for a node that is starting.
+func NewTeller(loop host.Loop, folder *trust.Folder, tell func(cluster.NodeID, []trust.Reminder)) *Teller {
+	return &Teller{loop, folder, tell, loop.Now(), map[cluster.NodeID]time.Duration{}, map[cluster.NodeID][]trust.Reminder{}}
+}
+
+// Tick tells the observers that are behind.
+func (t *Teller) Tick(observers []cluster.NodeID) {
+	now := t.host.Now()
+	for _, node := range observers {
+		toldAt, told := t.toldAt[node]
+		if told && now-toldAt < tellEvery {
+			continue
+		}
+		progress := t.folder.Progress()
+		answer, answered := t.answers[node]
+		behind := slices.ContainsFunc(progress, func(r trust.Reminder) bool { return !slices.Contains(answer, r) })
+		if behind || !answered || now-toldAt > repeatEvery {
+			t.toldAt[node] = now
+			t.tell(node, progress)
+		}
+	}
+}
+
+// TakeAnswer takes all that an observer knows of this node.
+func (t *Teller) TakeAnswer(from cluster.NodeID, known []trust.Reminder) {
+	t.answers[from] = known
+	t.folder.HeedOnceOpen(known)
+}
+
+// Awaits reports that the observers outside some shard may yet speak against the folder.
+func (t *Teller) Awaits(outside []cluster.NodeID) bool {
+	silent := 0
+	for _, node := range outside {
+		if _, answered := t.answers[node]; !answered {
+			silent++
+		}
+	}
+	waited := t.host.Now() - t.startedAt
+	return silent > 0 && (waited < waitForAll || silent == len(outside) && waited < waitForAny)
+}
