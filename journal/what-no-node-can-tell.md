@@ -21,7 +21,7 @@ The other designs below are not built. Only the figures marked as measured come 
 It adds nothing to a request. It changes the resume protocol, makes a shard's return depend on other shards' machines, and does nothing for three nodes.
 The resume's conditions were not open to change, so it isn't built. Without the wait it would only race the resume. With three nodes the only keepers are clients, which a resume can't wait for, or a store outside the cluster, such as the backup's.
 
-**What holds:** three nodes alone, with disks that go back by snapshot.
+**What holds:** three nodes alone, with disks that go back by snapshot. Release 0.5 built the fix, as [observers](observers.md).
 
 ## Bad RAM
 

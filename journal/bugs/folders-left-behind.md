@@ -1,5 +1,7 @@
 # Folders that were left behind passed for current
 
+Release 0.5 [replaced homes](../promises-in-a-resume.md), and closed the fifth case.
+
 **Found by** staging the limits of [the fix before](s4-seed-older-folder-noticed-for-some-shards.md). Each case takes two of three disks, and gave `ok` 0 for an acknowledged event.
 Unlike [K1](K1-older-disks-after-a-reboot.md), the third replica took part in seating the successors. **Four of five cases are fixed.**
 

@@ -7,8 +7,10 @@ import (
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/storage/owner"
 	"example.com/velocity/internal/storage/trust"
 	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -64,4 +66,17 @@ func TestAnOlderLogThatCannotBeMarkedIsClosedAndStaysOlder(t *testing.T) {
 			t.Fatalf("attempt %d gave %v, and left %d files open", attempt, err, older.open)
 		}
 	}
+}
+
+// Release 0.1 wrote no label, and a record doesn't name its cluster.
+func TestKnownBugAFormerClustersLogWithoutALabelIsReplayed(t *testing.T) {
+	n := newTestNode(t)
+	n.reboot(t).Append(0, writeOf(1, 5))
+	must.Succeed(t, errors.Join(n.disk.Remove("/wal/"+owner.File), n.disk.SyncDir("/wal")))
+	n.Map().ID = "another"
+	var wrong error
+	if n.reboot(t); len(n.unlogged(0)) > 0 {
+		wrong = errors.New("the replica has the former cluster's write")
+	}
+	knownbug.Shows(t, "a former cluster's write-ahead log without a label", wrong)
 }

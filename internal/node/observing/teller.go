@@ -21,7 +21,7 @@ const (
 	// A node that has started waits so long for all its observers, and then for any.
 	// It doesn't wait for ever, since a shard must serve once its own nodes run.
 	waitForAll = 2 * time.Second
-	waitForAny = 30 * time.Second
+	waitForAny = 15 * time.Second
 )
 
 // A Teller keeps a node's observers current, and has its folder judged by their answers.

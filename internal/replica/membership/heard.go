@@ -80,7 +80,7 @@ func (n note) encode() []byte {
 		data = codec.AppendUvarints(data, p.ID, p.Term)
 	}
 	for _, h := range n.heard {
-		data = codec.AppendUvarints(data, h.id, h.incarnation, h.saved, uint64(h.home))
+		data = codec.AppendUvarints(data, h.id, h.incarnation, h.saved, h.home)
 	}
 	return data
 }

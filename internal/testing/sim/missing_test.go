@@ -34,7 +34,8 @@ func stopWithAnEvent(t *testing.T, logged bool) *stage {
 func everyPath(disk *simfs.FS) (patterns []string) {
 	for _, path := range disk.Files(dataDir) {
 		if filepath.Ext(path) == ".wal" {
-			path = path[:strings.Index(path, "-")] + "*"
+			number, _, _ := strings.Cut(path, "-")
+			path = number + "*"
 		}
 		for ; path != dataDir; path = filepath.Dir(path) {
 			patterns = append(patterns, path)

@@ -33,7 +33,7 @@ func (s *stage) startHolders() {
 func TestRuleANodeOutsideTheShardFindsOutOlderDisks(t *testing.T) {
 	t.Parallel()
 	for _, nodes := range []int{4, 5, 9} {
-		for _, late := range []time.Duration{0, 20 * time.Second} {
+		for _, late := range []time.Duration{0, 10 * time.Second} {
 			t.Run(fmt.Sprint(nodes, late), func(t *testing.T) {
 				t.Parallel()
 				s := newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: nodes, Shards: 1})

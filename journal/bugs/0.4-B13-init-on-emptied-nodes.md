@@ -1,0 +1,17 @@
+# `init` on emptied nodes counts from zero
+
+**Found by** an earlier round's test of operators' mistakes. **Open.**
+
+**Cause.** Take two histories. In one, a cluster is emptied on purpose and made again, as for a restore. In the other, the nodes in `--peers` lose their disks while later members are down.
+Those nodes have the same flags, folders and answers in both, and the first must found a cluster.
+
+| evidence | outcome |
+| --- | --- |
+| The witness still names the former cluster | The same in both histories, and gone after a reboot. Refusing would stop every cluster from being made again |
+| The secret or the credentials | Both are kept for a restore, and are often mounted read-only |
+| The later members | They are down. Once one calls, the second cluster stops answering, as before |
+| Flag a new cluster's values for their windows | It would be right here, and an outage for every cluster that is really new |
+
+None was built. What could tell the two apart is outside the nodes, such as a record of the cluster's id that `init` is given.
+
+**Test.** `sim.KnownBugInitOnEmptiedNodesFoundsASecondCluster`.

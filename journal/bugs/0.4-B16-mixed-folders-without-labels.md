@@ -1,0 +1,16 @@
+# Parts of two folders without labels pass for one
+
+**Found by** reasoning about [an earlier fix](K12-former-write-ahead-log.md). **Open.**
+
+**Cause.** Release 0.1 wrote no labels, and its records don't name their cluster.
+
+| what is mixed in | by reading the code |
+| --- | --- |
+| another node's shard log | Its Raft id names that node, so it takes a new tag and counts as lost |
+| another node's write-ahead log, of the same cluster | Its events are the cluster's own. The disk is as good as an older one |
+| a former cluster's log of either kind | It may be counted |
+
+Nothing in a write-ahead log's bytes tells the last from the node's own. Distrusting every part without a label would count all disks as lost at an upgrade from 0.1.
+Distrusting one only beside labelled parts would miss folders that were mixed before the upgrade, and would make two damaged labels stop a shard. Neither was built.
+
+**Test.** `journal.KnownBugAFormerClustersLogWithoutALabelIsReplayed`.
