@@ -62,9 +62,13 @@ func (r *recall) lookInRAM(index *ids.Index, rows []byte) {
 // lookOnDisk blocks.
 func (r *recall) lookOnDisk(log tiers.Log) error {
 	found, err := r.tiers.Copies(log, r.older)
-	for i := range found {
+	for i := 0; i < len(found) && err == nil; i++ {
 		id := r.older[i].ID
-		found[i].EachRow(func(row *event.Row) { r.earliest[id] = min(r.earliest[id], row.Event.Time) })
+		note := func(row *event.Row) { r.earliest[id] = min(r.earliest[id], row.Event.Time) }
+		if found[i].EachRow(note); found[i].HasNames {
+			found[i], err = r.tiers.FirstLater(log, id)
+			found[i].EachRow(note)
+		}
 	}
 	return err
 }

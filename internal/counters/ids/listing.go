@@ -9,9 +9,10 @@ import (
 
 // A listing is what an id file has yet to list by name, of one id.
 type listing struct {
-	stems    map[event.Hash]stem // by key
-	names    nameSet
-	earliest uint64 // the log entry with the id's earliest copy, or zero if that is listed already
+	stems       map[event.Hash]stem // by key
+	names       nameSet
+	earliest    uint64 // the log entry with the id's earliest copy, or zero if that is listed already
+	first, last uint64 // the entries with the first and the last of these copies
 }
 
 func (x *Index) keep(id event.Hash, index uint64) {
@@ -27,8 +28,9 @@ func (h *history) list(x *Index, q *question) {
 		return
 	}
 	if h.listing == nil {
-		h.listing = &listing{stems: map[event.Hash]stem{}, names: nameSet{}}
+		h.listing = &listing{stems: map[event.Hash]stem{}, names: nameSet{}, first: q.batch.Entry()}
 	}
+	h.listing.last = q.batch.Entry()
 	e := &q.row.Event
 	if e.Time < h.earliest {
 		h.listing.earliest = q.batch.Entry()
@@ -52,6 +54,7 @@ func (x *Index) End(id event.Hash) {
 	if h.listing != nil {
 		x.keep(id, ByKey)
 		h.keepEarliest(x)
+		h.keepLater(x)
 		h.keepNamed(x)
 	}
 	*h = history{}
@@ -73,6 +76,12 @@ func (h *history) keepEarliest(x *Index) {
 		x.Keep(earliestName(h.id), Complete)
 	}
 	x.Keep(earliestName(h.id), h.listing.earliest)
+}
+
+func (h *history) keepLater(x *Index) {
+	if x.Keep(LaterName(h.id), h.listing.first); h.listing.last != h.listing.first {
+		x.Keep(LaterName(h.id), h.listing.last)
+	}
 }
 
 // keepNamed states anew the lists that have gained a copy. The others have all that the chains need of their stretches.

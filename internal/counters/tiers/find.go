@@ -180,6 +180,16 @@ func (s Set) Copies(log Log, sought []ids.Sought) ([]ids.Found, error) {
 	return found, err
 }
 
+// FirstLater finds an id's copies in the first entry under its ids.LaterName that still has any. It blocks.
+func (s Set) FirstLater(log Log, id event.Hash) (ids.Found, error) {
+	query, copies := []Query{{Key: ids.LaterName(id), Need: ids.AllCopies}}, map[event.Hash][]ids.Copy{id: nil}
+	err := s.List(query)
+	for left := query[0].Indexes; err == nil && len(left) > 0 && copies[id] == nil; left = left[1:] {
+		err = readCopies(log, left[:1], copies)
+	}
+	return ids.Found{Copies: copies[id]}, err
+}
+
 // widest stretches a need's times as far as they go without meeting another tier.
 func (s Set) widest(need ids.Need) ids.Need {
 	widest := ids.Need{First: ids.AllCopies.First, Last: ids.AllCopies.Last, Since: need.Since}
