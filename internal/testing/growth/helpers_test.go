@@ -46,8 +46,14 @@ func fail(t *testing.T, args []string, complaint string) {
 // underLoad runs steps while "velocity load" checks every answer, and wants them all right and ok, and then a clean audit.
 func underLoad(t *testing.T, c *devcluster.Cluster, steps func()) {
 	t.Helper()
+	underLoadFrom(t, devtest.Binary(t), c, steps)
+}
+
+// underLoadFrom is underLoad with the Go client of some binary.
+func underLoadFrom(t *testing.T, binary string, c *devcluster.Cluster, steps func()) {
+	t.Helper()
 	args := reach(c, "load", "--json", "--rate=200", "--scenario=hot-key=50", "--reads=0.1", "--duration=5m", "--timeout=5s")
-	load := exec.CommandContext(t.Context(), devtest.Binary(t), args...)
+	load := exec.CommandContext(t.Context(), binary, args...)
 	var output bytes.Buffer
 	load.Stdout = &output
 	progress, _ := load.StderrPipe() // fails only after Start

@@ -81,7 +81,7 @@ func Binary(tb testing.TB) string {
 // Start returns a ready cluster that is destroyed when the test ends. By default it has little memory.
 func Start(tb testing.TB, options devcluster.Options) *devcluster.Cluster {
 	tb.Helper()
-	options.Binary, options.Dir = Binary(tb), cmp.Or(options.Dir, tb.TempDir())
+	options.Binary, options.Dir = cmp.Or(options.Binary, Binary(tb)), cmp.Or(options.Dir, tb.TempDir())
 	options.Memory = cmp.Or(options.Memory, defaultMemory)
 	c, err := devcluster.New(options)
 	if err != nil {
