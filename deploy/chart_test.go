@@ -79,6 +79,7 @@ func render(t *testing.T, installed object, settings ...string) (object, error) 
 	return renderKind(t, "StatefulSet", installed, settings...)
 }
 
+// renderKind takes a kind of object, or the name of a hook.
 func renderKind(t *testing.T, kind string, installed object, settings ...string) (object, error) {
 	t.Helper()
 	helm := exec.CommandContext(t.Context(), "helm", "template", "counts", "helm/velocity", "--namespace", "fraud",
@@ -92,7 +93,7 @@ func renderKind(t *testing.T, kind string, installed object, settings ...string)
 	must.Succeed(t, err)
 	for documents := yaml.NewDecoder(bytes.NewReader(output)); ; {
 		var next object
-		if err := documents.Decode(&next); errors.Is(err, io.EOF) || next["kind"] == kind {
+		if err := documents.Decode(&next); errors.Is(err, io.EOF) || next["kind"] == kind || at(next, "metadata", "annotations", "helm.sh/hook") == kind {
 			return next, err
 		}
 	}
@@ -189,7 +190,7 @@ func TestAnUpgradeWaitsForARemovalOnlyIfItDeletesPods(t *testing.T) {
 	t.Parallel()
 	installed := mustRender(t, nil, "nodes=6")
 	for nodes, want := range map[string]bool{"nodes=3": true, "nodes=6": false, "nodes=9": false} {
-		job, _ := renderKind(t, "Job", installed, "adminTokenSecret=admin", nodes) // without one, the error is the output's end
+		job, _ := renderKind(t, "pre-upgrade", installed, "adminTokenSecret=admin", nodes) // without one, the error is the output's end
 		if (job != nil) != want {
 			t.Errorf("%s renders the Job %v", nodes, job)
 		}

@@ -216,21 +216,32 @@ func TestAReleaseGrowsAndShrinks(t *testing.T) {
 		})
 	}
 	// As helm template does, these renderings see nothing of what is installed.
-	runJob := func(nodes string) {
-		job := must.Get(renderKind(t, "Job", nil, "adminTokenSecret=admin", nodes))
+	runJob := func(hook string, wantCode int, settings ...string) {
+		job := must.Get(renderKind(t, hook, nil, settings...))
 		args := r.prepare(t, at(job, "spec", "template", "spec"), 0)[0]
 		for i, arg := range args {
 			args[i] = r.hosts[0].local.Replace(arg)
 		}
-		if result := devtest.Run(t, args...); result.Code != 0 {
+		if result := devtest.Run(t, args...); result.Code != wantCode {
 			t.Fatalf("%v: %+v", args, result)
 		}
 	}
-	runJob("nodes=6")
+	runJob("pre-upgrade", 0, "adminTokenSecret=admin", "nodes=6")
 	r.start(t, mustRender(t, nil, append(settings, "adminTokenSecret=admin", "nodes=6")...), 3, 6)
 	awaitStatus("6 of 6 up\nShards: 2 ok")
-	runJob("nodes=3")
+	runJob("pre-rollback", 1, "nodes=3") // a revision without the token stops the rollback
+	runJob("pre-rollback", 0, "adminTokenSecret=admin", "nodes=5")
+	awaitStatus("5 of 5 up\nShards: 1 ok")
+	runJob("pre-upgrade", 0, "adminTokenSecret=admin", "nodes=3")
 	awaitStatus("3 of 3 up\nShards: 1 ok")
+}
+
+func TestARollbackThatDeletesNoPodNeedsNoCluster(t *testing.T) {
+	t.Parallel()
+	const nowhere = "no..such..pod:7400" // a malformed name is never sent to a resolver
+	if result := devtest.Run(t, "node", "remove", "counts-3", "--onward", "--addr="+nowhere, "--if-resolves="+nowhere); result.Code != 0 {
+		t.Errorf("%+v", result)
+	}
 }
 
 func TestTheSentinelIsReadyOnlyWhileEveryNodeIs(t *testing.T) {

@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net"
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
@@ -40,6 +42,8 @@ type (
 	removeCommand  struct {
 		nodeFlags
 		Onward bool `help:"Also remove the nodes whose names end in a higher number, all in one change. None need be a member." env:"-"`
+		// IfResolves lets the chart's hook pass without a working cluster, if a rollback deletes no pod.
+		IfResolves string `help:"Do nothing if this address's host name doesn't exist." hidden:"" env:"-"`
 	}
 	replaceCommand struct {
 		nodeFlags
@@ -56,6 +60,13 @@ func (c *undrainCommand) Run(ctx context.Context) error {
 }
 
 func (c *removeCommand) Run(ctx context.Context) error {
+	if host, _, err := net.SplitHostPort(c.IfResolves); err == nil {
+		_, err = net.DefaultResolver.LookupHost(ctx, host)
+		if failure, ok := errors.AsType[*net.DNSError](err); ok && failure.IsNotFound {
+			fmt.Printf("There is no %s, so no node is removed.\n", host)
+			return nil
+		}
+	}
 	return c.change(ctx, admin.NodeChange{Action: admin.Remove, Name: c.Name, Onward: c.Onward})
 }
 
