@@ -28,6 +28,7 @@ type Call struct {
 	started time.Time
 	stamped bool // the event has this client's time
 	client  *Client
+	cluster backend // whose map the request was made under
 	request intake.Request
 	sent    coordinator.Call
 }
@@ -42,7 +43,7 @@ func (c *Client) StartRecord(call *Call, e *Event) error {
 	if c.closed.Load() {
 		return ErrClosed
 	}
-	if !c.cluster.MayWrite() {
+	if !c.connections().MayWrite() {
 		return ErrReadOnly
 	}
 	c.begin(call)
@@ -78,29 +79,29 @@ func (c *Client) StartCounts(call *Call, q *Query) error {
 
 // Together runs start, and sends the calls that it starts at once, in shared frames. Without it the first leaves alone,
 // and the others wait for company. They are not a transaction, and start must not wait for their replies.
-func (c *Client) Together(start func()) { c.cluster.Together(start) }
+func (c *Client) Together(start func()) { c.connections().Together(start) }
 
 // begin has the call's memory, which another core used last, fetched while the request is checked and hashed.
 func (c *Client) begin(call *Call) {
 	var lines prefetch.List
 	lines.WriteSpan(prefetch.Head(call, ownBytes+coordinator.SendingBytes))
 	lines.Issue()
-	call.client, call.started = c, time.Now()
-	call.sent.Map, call.sent.Plain = c.cluster.Map(), call.sent.Plain[:0]
+	call.client, call.cluster, call.started = c, c.connections(), time.Now()
+	call.sent.Map, call.sent.Plain = call.cluster.Map(), call.sent.Plain[:0]
 }
 
 func (c *Client) prepareEvent(call *Call, defs *feature.Set, e *Event, now int64) error {
 	call.stamped = e.Time.IsZero()
-	err := call.request.Record(defs, c.cluster.Hasher(), e, now)
-	if err == nil && !c.cluster.MayHash() {
+	err := call.request.Record(defs, call.cluster.Hasher(), e, now)
+	if err == nil && !call.cluster.MayHash() {
 		call.sent.Plain, err = call.request.AppendPlain(call.sent.Plain[:0], e.ID, e.Type, e.Fields)
 	}
 	return err
 }
 
 func (c *Client) prepareQuery(call *Call, defs *feature.Set, q *Query) error {
-	err := call.request.Read(defs, c.cluster.Hasher(), q)
-	if err == nil && !c.cluster.MayHash() {
+	err := call.request.Read(defs, call.cluster.Hasher(), q)
+	if err == nil && !call.cluster.MayHash() {
 		call.sent.Plain, err = call.request.AppendPlain(call.sent.Plain[:0], "", "", q.Fields)
 	}
 	return err
@@ -114,7 +115,7 @@ func (c *Client) submit(call *Call, write bool, timeout time.Duration) {
 	sent.Event, sent.Families, sent.Write = call.request.Encoded, call.request.Families, write
 	sent.Strict, sent.Timeout = call.Strict, timeout
 	sent.DoneChanges = [...]prefetch.Span{prefetch.Head(call, ownBytes), prefetch.Elements(call.Reply.Features)}
-	c.cluster.Submit(sent)
+	call.cluster.Submit(sent)
 }
 
 // clusterTimeout stops waiting for replicas a little early, so that the flagged reply still arrives in time.

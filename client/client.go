@@ -12,6 +12,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -47,11 +48,12 @@ type Options struct {
 
 // A Client is safe for concurrent use. A process needs only one.
 type Client struct {
-	cluster backend
-	observe Observer
-	totals  *totals
-	closed  atomic.Bool
-	dialed  Options
+	cluster   atomic.Pointer[backend]
+	replacing sync.Mutex // is held to change or close that
+	observe   Observer
+	totals    *totals
+	closed    atomic.Bool
+	dialed    Options
 }
 
 // An Observer sees each reply and how long it took, for metrics. It must not block or keep the reply.
@@ -72,24 +74,45 @@ func Dial(ctx context.Context, o Options) (*Client, error) { return DialOn(ctx, 
 
 // DialOn is how a Velocity proxy makes a Client whose connections one of its threads serves. Applications use [Dial].
 func DialOn(ctx context.Context, o Options, thread host.Rounds) (*Client, error) {
-	counted := new(totals)
+	c := &Client{observe: o.Observe, totals: new(totals), dialed: o}
+	c.replacing.Lock()
+	defer c.replacing.Unlock()
 	p, err := pool.Dial(ctx, pool.Options{
-		Addrs: o.Addrs, TLS: o.TLS, Token: o.Token, Lanes: o.Lanes, Zone: o.Zone, TakeTotals: counted.take, Thread: thread,
+		Addrs: o.Addrs, TLS: o.TLS, Token: o.Token, Lanes: o.Lanes, Zone: o.Zone, TakeTotals: c.totals.take, Thread: thread, Replace: c.replace,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("velocity: %w", err)
 	}
-	return &Client{cluster: p, observe: o.Observe, totals: counted, dialed: o}, nil
+	c.use(p)
+	return c, nil
+}
+
+func (c *Client) use(connections backend) { c.cluster.Store(&connections) }
+
+func (c *Client) connections() backend { return *c.cluster.Load() }
+
+// replace starts afresh, after the cluster went back to older folders. Requests in flight get their replies, flagged.
+func (c *Client) replace(startSuccessor func() *pool.Pool) {
+	c.replacing.Lock()
+	defer c.replacing.Unlock()
+	if !c.closed.Load() {
+		c.connections().Close()
+		c.use(startSuccessor())
+	}
 }
 
 // Over is how a Velocity node makes a Client of the connections that it already has. Applications use [Dial].
 func Over(connections backend, observe Observer) *Client {
-	return &Client{cluster: connections, observe: observe}
+	c := &Client{observe: observe}
+	c.use(connections)
+	return c
 }
 
 // Close ends the connections. Requests in flight get their replies, flagged, and later ones get [ErrClosed].
 // It must not be called from [Call.Done].
 func (c *Client) Close() {
 	c.closed.Store(true)
-	c.cluster.Close()
+	c.replacing.Lock()
+	defer c.replacing.Unlock()
+	c.connections().Close()
 }

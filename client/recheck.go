@@ -35,7 +35,7 @@ type recheck struct {
 func (r *recheck) start() {
 	r.sent = coordinator.Call{Map: r.call.sent.Map, Timeout: r.timeLeft(), Done: r.judge, Upgrade: r.prepareProbe}
 	r.prepareProbe()
-	r.client.cluster.Submit(&r.sent)
+	r.call.cluster.Submit(&r.sent)
 }
 
 func (r *recheck) timeLeft() time.Duration {
@@ -43,14 +43,14 @@ func (r *recheck) timeLeft() time.Duration {
 }
 
 func (r *recheck) prepareProbe() {
-	r.probe.Probe(r.sent.Map.Features, r.client.cluster.Hasher(), rand.IntN(probeKeys))
+	r.probe.Probe(r.sent.Map.Features, r.call.cluster.Hasher(), rand.IntN(probeKeys))
 	r.sent.Event, r.sent.Families = r.probe.Encoded, r.probe.Families
 }
 
 // judge follows the probe's answer, which may have brought a newer map.
 func (r *recheck) judge() {
 	call := r.call
-	call.sent.Map = newer(r.sent.Map, r.client.cluster.Map())
+	call.sent.Map = newer(r.sent.Map, r.call.cluster.Map())
 	if r.sent.Unanswered() {
 		r.refuse(r.sent.Values.At(r.sent.Map.Features.Features[0].Index).Reason)
 		return

@@ -36,7 +36,7 @@ func (c *Client) Top(ctx context.Context, field string, limit int) (top Top, err
 		return top, ErrClosed
 	}
 	query := url.Values{"field": {field}, "limit": {strconv.Itoa(limit)}}.Encode()
-	for _, node := range c.cluster.Map().Nodes {
+	for _, node := range c.connections().Map().Nodes {
 		top, err = c.askForTop(ctx, "http://"+node.Addr+"/v1/top?"+query)
 		if err == nil || ctx.Err() != nil || errors.As(err, new(*Error)) {
 			break

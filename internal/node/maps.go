@@ -154,8 +154,9 @@ func (n *Node) ProposeMap(m *cluster.Map) error {
 		return ErrNotHere
 	}
 	h.Go(host.Urgent, func() {
-		encoded := m.Encode()
-		h.After(0, func() { control.ProposeMap(m, encoded) })
+		stamped := m.Stamped()
+		encoded := stamped.Encode()
+		h.After(0, func() { control.ProposeMap(stamped, encoded) })
 	})
 	return nil
 }

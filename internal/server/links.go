@@ -80,7 +80,7 @@ func (s *server) admit(c *connection, h *link.Hello) (link.Welcome, error) {
 			return link.Welcome{}, err
 		}
 	}
-	welcome := link.Welcome{MayWrite: role.Includes(security.Record), MayHash: role.Includes(security.Client)}
+	welcome := link.Welcome{MayWrite: role.Includes(security.Record), MayHash: role.Includes(security.Client), Other: h.OtherMap(v.logged)}
 	if h.MapVersion < v.Version {
 		welcome.Map = v.logged
 	}

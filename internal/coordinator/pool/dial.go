@@ -26,6 +26,12 @@ func (p *Pool) dial(ctx context.Context, id cluster.NodeID, relay bool) (*link.C
 		return nil, err
 	}
 	conn, welcome := answer.Conn, answer.Welcome
+	if welcome.Other != nil && p.options.From == 0 {
+		if err := p.checkEdition(m, welcome.Other); err != nil {
+			conn.Close()
+			return nil, err
+		}
+	}
 	if m.Large() || relay {
 		conn.ExpectGaps()
 	}
@@ -54,6 +60,7 @@ func (p *Pool) greet(ctx context.Context, hello link.Hello) (link.Answer, error)
 }
 
 // watchLinks goes back to the addresses that the pool was given while those in its map mostly fail, as when all nodes have moved.
+// It also follows up any doubt about the pool's map.
 func (l *lane) watchLinks() {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
@@ -68,6 +75,9 @@ func (l *lane) watchLinks() {
 		case <-ctx.Done():
 			return
 		}
+		if l.pool.doubted.Swap(false) && l.pool.options.Replace != nil && l.pool.checkAbandoned(ctx) {
+			return
+		}
 		if pause = searchEvery; l.mostlyDown() && errors.Is(l.pool.search(ctx, addrs[turn%len(addrs)]), link.ErrRefused) {
 			pause = searchRefused
 		}
@@ -76,14 +86,27 @@ func (l *lane) watchLinks() {
 
 // search takes the map of the node at an address, if that is one of the pool's cluster.
 func (p *Pool) search(ctx context.Context, addr string) error {
+	known := p.Map()
+	welcome, err := p.introduce(ctx, addr)
+	switch {
+	case welcome == nil:
+	case welcome.Map.DescendsFrom(known.Edition()):
+		p.Adopt(welcome.Map)
+		p.reroute(welcome.Addrs)
+	default:
+		p.doubted.Store(true)
+	}
+	return err
+}
+
+// introduce returns the welcome of the node at an address, or nil unless that has a map of the pool's cluster.
+func (p *Pool) introduce(ctx context.Context, addr string) (*link.Welcome, error) {
 	welcome, err := link.Introduce(ctx, []string{addr}, p.options.TLS, link.Hello{Token: p.options.Token})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	m, known := welcome.Map, p.Map()
-	if m != nil && !m.Provisional() && m.ID == known.ID && m.Fingerprint == known.Fingerprint && m.Version >= known.Version {
-		p.Adopt(m)
-		p.reroute(welcome.Addrs)
+	if m, known := welcome.Map, p.Map(); m == nil || m.Provisional() || m.ID != known.ID || m.Fingerprint != known.Fingerprint {
+		return nil, cluster.ErrAnother
 	}
-	return nil
+	return welcome, nil
 }

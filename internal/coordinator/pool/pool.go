@@ -47,6 +47,9 @@ type Options struct {
 	// Thread, if set, reads and writes a client's links, so that a call which begins and ends there wakes no goroutine.
 	// No other pool may have it.
 	Thread host.Rounds
+	// Replace is called if the cluster has abandoned the pool's map. It must close the pool, and may then start its successor.
+	// No call that was made under the one's map may go to the other.
+	Replace func(startSuccessor func() *Pool)
 
 	// The rest are for a node's own pool.
 	From cluster.NodeID
@@ -66,6 +69,7 @@ type Pool struct {
 	hasSecret           bool
 	readOnly, untrusted atomic.Bool // by the latest welcome
 	current             atomic.Pointer[cluster.Map]
+	doubted             atomic.Bool // a node's map didn't descend from that
 	routes              routes
 	lanes               atomic.Pointer[[]*lane] // to the replicas; a client has none until it is busy
 	gates               admission.Group         // theirs

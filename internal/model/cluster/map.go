@@ -108,6 +108,8 @@ type Map struct {
 	SendingSince int64 `json:"sending_since_ms,omitempty"`
 	// Active is the cluster version whose formats nodes write.
 	Active version.Cluster `json:"active,omitempty"`
+	// Stamps are those of the latest maps up to this one, the oldest first.
+	Stamps []Edition `json:"stamps,omitempty"`
 	// unknown has the members that a later release added.
 	unknown map[string]json.RawMessage
 	// ID tells this cluster from any other of its name and secret. The control shard draws it before any other shard is founded,

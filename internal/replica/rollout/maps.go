@@ -57,5 +57,6 @@ func splitDocument(document []byte, logged event.Sequence) ([]byte, event.Sequen
 func (r *Rollout) resume(m *cluster.Map, now int64) {
 	next, logged := m.Resume(now), r.Tombstones.Sequence()
 	next.SetTombstones(logged.Union(m.Tombstones.List(0, m.Tombstones.Len()), mostRegained))
+	next = next.Stamped()
 	r.publish(entry.Renewal, next.Version, mapDocument(next, next.Encode(), logged))
 }

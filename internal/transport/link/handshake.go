@@ -63,6 +63,7 @@ type Hello struct {
 	Shards      int            `json:"shards,omitempty"`
 	MapVersion  uint64         `json:"map_version,omitempty"`
 	MapDigest   string         `json:"map_digest,omitempty"` // a peer's, to catch two maps under one version
+	MapStamp    string         `json:"map_stamp,omitempty"`  // the digest of its map's edition
 	Token       string         `json:"token,omitempty"`
 	Relay       bool           `json:"relay,omitempty"` // a caller whose calls the node coordinates
 
@@ -74,7 +75,8 @@ type Hello struct {
 // NewHello greets a node of m's cluster.
 func NewHello(m *cluster.Map, from, to cluster.NodeID) Hello {
 	return Hello{
-		From: from, To: to, Cluster: m.Cluster, Fingerprint: m.Fingerprint, ClusterID: m.ID, Shards: m.FirstShards, MapVersion: m.Version,
+		From: from, To: to, Cluster: m.Cluster, Fingerprint: m.Fingerprint, ClusterID: m.ID, Shards: m.FirstShards,
+		MapVersion: m.Version, MapStamp: m.Edition().Digest,
 	}
 }
 
@@ -113,8 +115,24 @@ type Welcome struct {
 	Addrs    map[cluster.NodeID]string `json:"addrs,omitempty"`
 	MayWrite bool                      `json:"may_write,omitempty"`
 	MayHash  bool                      `json:"may_hash,omitempty"` // the token may have the secret, and ask replicas
+	// Other is set if the node's map doesn't descend from the caller's.
+	Other *OtherMap `json:"other,omitempty"`
 	// Link is the version that both ends speak from here on. The handshake fills it in.
 	Link uint16 `json:"link,omitempty"`
+}
+
+// An OtherMap describes a node's map that is older than its caller's, or of another history.
+type OtherMap struct {
+	cluster.Edition
+	Definitions uint32 `json:"definitions"` // the latest version that it has
+}
+
+// OtherMap returns nil if m descends from the dialer's map, or the dialer has none.
+func (h *Hello) OtherMap(m *cluster.Map) *OtherMap {
+	if h.Introductory() || m.DescendsFrom(cluster.Edition{Version: h.MapVersion, Digest: h.MapStamp}) {
+		return nil
+	}
+	return &OtherMap{m.Edition(), m.LatestFeatures().Version}
 }
 
 // Sender returns the node id in a connection's first bytes, and false if they aren't a preamble.
