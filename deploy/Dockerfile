@@ -10,6 +10,8 @@ RUN deploy/build.sh "$VERSION" /out/velocity && mkdir /out/data
 
 FROM scratch
 COPY --from=build /out/velocity /velocity
+# The public certificate authorities, for S3 and Kafka.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/ca-certificates.crt
 COPY --from=build --chown=65532:65532 /out/data /var/lib/velocity
 USER 65532:65532
 ENV VELOCITY_DEFAULT_DATA_DIR=/var/lib/velocity VELOCITY_DEFAULT_LISTEN=:7400 TMPDIR=/var/lib/velocity

@@ -66,13 +66,13 @@ func (f folder) Swap(ctx context.Context, name, tag string, data []byte) (string
 		return "", err
 	}
 	defer lock.Close()
-	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+		return "", fmt.Errorf("%w, or is being written: another command holds %s", ErrChanged, lock.Name())
+	} else if err != nil {
 		return "", fmt.Errorf("locking %s: %w", lock.Name(), err)
 	}
-	if _, present, err := f.Get(ctx, name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := checkTag(ctx, f, name, tag); err != nil {
 		return "", err
-	} else if present != tag {
-		return "", ErrChanged
 	}
 	return tagOf(data), f.Put(ctx, name, data)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"strings"
 )
 
@@ -25,6 +26,17 @@ type Store interface {
 
 // ErrChanged says that someone else has written a file.
 var ErrChanged = errors.New("the file has changed")
+
+// checkTag tests the condition of a Swap.
+func checkTag(ctx context.Context, store Store, name, tag string) error {
+	_, present, err := store.Get(ctx, name)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	} else if present != tag {
+		return ErrChanged
+	}
+	return nil
+}
 
 // Open takes a folder's path, or s3://BUCKET/PREFIX.
 func Open(url string) (Store, error) {
