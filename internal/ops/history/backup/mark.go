@@ -17,7 +17,9 @@ const markName = "promotion.json"
 type markFile struct {
 	Backup string `json:"backup"` // its id, so that the file means nothing to a later backup in the same place
 	coverage.Mark
-	tag string
+	// Past is a promotion that this one was forced past, of which the file may have been the only record.
+	Past *coverage.Mark `json:"past,omitempty"`
+	tag  string
 }
 
 // readMark returns a zero Mark if no cluster has been promoted past a backup.
@@ -31,9 +33,9 @@ func readMark(ctx context.Context, store objects.Store, backupID string) (markFi
 	case json.Unmarshal(data, &stored) != nil || stored.By == "":
 		return stored, refuse("the backup's %s is cut short or altered. It says which cluster was promoted, so delete it only if you know that none was", markName)
 	case stored.Backup != backupID:
-		stored.Mark = coverage.Mark{}
+		stored = markFile{}
 	}
-	return markFile{backupID, stored.Mark, tag}, nil
+	return markFile{backupID, stored.Mark, stored.Past, tag}, nil
 }
 
 // replace returns objects.ErrChanged if another promotion has come first.
@@ -42,4 +44,14 @@ func (f markFile) replace(ctx context.Context, store objects.Store, mark coverag
 	data, _ := json.Marshal(f) // names and numbers always encode
 	_, err := store.Swap(ctx, markName, f.tag, append(data, '\n'))
 	return err
+}
+
+// latestRival returns the latest promotion of another cluster that a backup tells of, or a zero Mark.
+func (b *opened) latestRival(store objects.Store, self string) coverage.Mark {
+	if latest := b.source(store).LatestPromotion(); latest.By != self {
+		return latest
+	} else if b.mark.By == self && b.mark.Past != nil {
+		return *b.mark.Past
+	}
+	return coverage.Mark{}
 }

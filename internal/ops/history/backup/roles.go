@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"time"
 
 	"example.com/velocity/internal/control"
@@ -20,6 +21,8 @@ const (
 	finalWithin = 8 * time.Second
 	// markWithin is how long a forced promotion waits for a store that may have gone with its region.
 	markWithin = 2 * time.Second
+	// claimWithin is how long any other waits once it has begun to write. That can't be taken back, and stops the source.
+	claimWithin = 2 * time.Minute
 )
 
 // awaitMap returns a current view for which done is true.
@@ -95,8 +98,12 @@ func (p Promotion) Run(ctx context.Context) (Promoted, error) {
 	if err != nil || view.Map.Coverage.Standby == nil {
 		return Promoted{Map: view.Map}, err
 	}
-	found := p.markInTime(ctx, view)
-	if found.unclaimed != nil && !p.Force {
+	found := p.mark(ctx, view)
+	switch {
+	case p.Force:
+	case found.unsure:
+		return Promoted{}, fmt.Errorf("%w. The mark may be there all the same, and then only this cluster can claim the backup. Run this again", found.unclaimed)
+	case found.unclaimed != nil:
 		return Promoted{}, UnclaimedError{found.unclaimed}
 	}
 	report := Promoted{Changed: true, Claimed: found.unclaimed == nil, Marked: found.marked}
@@ -118,36 +125,47 @@ func (p Promotion) awaitFinal(ctx context.Context, start current.View) (current.
 
 // A marking is what came of trying to leave a mark.
 type marking struct {
-	marked    bool
+	marked    bool           // in the backup of the cluster that may still be active
+	unsure    bool           // a write may have taken effect
 	unclaimed error          // why the cluster may lack events
 	overtaken *coverage.Mark // a promotion that it hadn't heard of
 }
 
-// markInTime doesn't wait for a folder that hangs.
-func (p Promotion) markInTime(ctx context.Context, view current.View) marking {
-	limit := finalWithin
-	if p.Force {
-		limit = markWithin
-	}
+var errStoreSilent = errors.New("it didn't answer in time")
+
+// inTime doesn't wait for a folder that hangs.
+func inTime[T any](ctx context.Context, limit time.Duration, call func(context.Context) (T, error)) (none T, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	done := make(chan marking, 1)
+	var result T
+	done := make(chan error, 1)
 	go func() {
-		found := p.mark(ctx, view)
-		for errors.Is(found.unclaimed, objects.ErrChanged) && ctx.Err() == nil {
-			found = p.mark(ctx, view)
-		}
-		done <- found
+		var err error
+		result, err = call(ctx)
+		done <- err
 	}()
 	select {
-	case found := <-done:
-		return found
+	case err := <-done:
+		return result, err
 	case <-ctx.Done():
-		return marking{unclaimed: fmt.Errorf("the backup at %s didn't answer within %s", view.Map.Coverage.Standby.Backup.URL, limit)}
+		return none, errStoreSilent
 	}
 }
 
-func (p Promotion) mark(ctx context.Context, view current.View) (found marking) {
+// mark starts again whenever another promotion has written first.
+func (p Promotion) mark(ctx context.Context, view current.View) marking {
+	limit := claimWithin
+	if p.Force {
+		limit = markWithin
+	}
+	for deadline := time.Now().Add(limit); ; time.Sleep(lookEvery) {
+		if found := p.tryMark(ctx, view, limit); !errors.Is(found.unclaimed, objects.ErrChanged) || time.Now().After(deadline) {
+			return found
+		}
+	}
+}
+
+func (p Promotion) tryMark(ctx context.Context, view current.View, limit time.Duration) (found marking) {
 	m, standby := view.Map, view.Map.Coverage.Standby
 	if standby.Backup.URL == "" {
 		return marking{unclaimed: whyNotFinal(m)}
@@ -155,7 +173,7 @@ func (p Promotion) mark(ctx context.Context, view current.View) (found marking) 
 	store, err := p.Open(standby.Backup.URL)
 	var b opened
 	if err == nil {
-		b, err = openBackup(ctx, store)
+		b, err = inTime(ctx, min(limit, finalWithin), func(ctx context.Context) (opened, error) { return openBackup(ctx, store) })
 	}
 	if err == nil && b.ID != standby.Backup.ID {
 		err = errors.New("it is not the backup that this cluster knows")
@@ -170,17 +188,26 @@ func (p Promotion) mark(ctx context.Context, view current.View) (found marking) 
 	} else if differs != nil {
 		found.unclaimed = differs
 	}
-	if latest := b.source(store).LatestPromotion(); latest.By != m.ID && latest.Term > m.Coverage.Term {
+	if latest := b.latestRival(store, m.ID); latest.Term > m.Coverage.Term {
 		found.overtaken, ours.Term = &latest, latest.Term+1
 		found.unclaimed = fmt.Errorf("cluster %s has been promoted since", latest.By)
 	}
 	if found.unclaimed != nil && !p.Force {
 		return found
 	}
-	err = b.mark.replace(ctx, store, ours)
-	if found.marked = err == nil; err != nil {
+	b.mark.Past = found.overtaken
+	_, err = inTime(ctx, limit, func(ctx context.Context) (any, error) { return nil, b.mark.replace(ctx, store, ours) })
+	if err != nil && !errors.Is(err, objects.ErrChanged) {
+		stored, _ := inTime(ctx, min(limit, finalWithin), func(ctx context.Context) (markFile, error) { return readMark(ctx, store, b.ID) })
+		if stored.Mark == ours { // only the answer was lost
+			err = nil
+		}
+		found.unsure = err != nil && !errors.Is(err, fs.ErrPermission)
+	}
+	if err != nil {
 		found.unclaimed = fmt.Errorf("the backup at %s can't be marked: %w", standby.Backup.URL, err)
 	}
+	found.marked = err == nil && (found.overtaken == nil || found.overtaken.By == b.ClusterID)
 	return found
 }
 
