@@ -119,7 +119,7 @@ func (c Client) exchange(ctx context.Context, method, path string, body io.Reade
 	defer cancel(nil)
 	watchdog := time.AfterFunc(silenceLimit, func() { cancel(errSilent) })
 	defer watchdog.Stop()
-	response, err := c.call(ctx, method, path, body)
+	response, err := c.call(onSignOfLife(ctx, func() { watchdog.Reset(silenceLimit) }), method, path, body)
 	if err == nil {
 		defer response.Body.Close()
 		err = read(watchedReader{response.Body, watchdog})

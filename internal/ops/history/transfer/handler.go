@@ -103,7 +103,7 @@ func (h *handler) stream(produce producer) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		m := h.node.Map()
 		if r.Method == http.MethodPost { // the body can't be read once the reply has begun
-			body, _ := io.ReadAll(io.LimitReader(r.Body, frameHeaderSize+maxFrame)) // a cut one fails its checksum
+			body, _ := io.ReadAll(io.LimitReader(newUpload(w, r), frameHeaderSize+maxFrame)) // a cut one fails its checksum
 			r.Body = io.NopCloser(bytes.NewReader(body))
 		}
 		shard, shardErr := strconv.ParseUint(r.FormValue("shard"), 10, 16)
@@ -205,9 +205,8 @@ func (h *handler) load(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer release()
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(readLimit)) // where the transport can
 	var records []byte
-	if _, err := readFrame(r.Body, &records); err != nil {
+	if _, err := readFrame(newUpload(w, r), &records); err != nil {
 		httpapi.WriteError(w, http.StatusBadRequest, "invalid_chunk", fmt.Sprintf("a chunk is one frame of at most %d bytes: %v",
 			MaxChunk, err))
 		return
