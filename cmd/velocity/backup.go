@@ -2,10 +2,10 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -83,14 +83,17 @@ func (f *backupFlags) options(ctx context.Context, log *slog.Logger, gauge prome
 	return o, addr, err
 }
 
-// connect has a command that follows wait for a node that has yet to start.
+// connect has a command that follows outlast any outage. It ends only for what is wrong with its own settings.
 func (f *backupFlags) connect(ctx context.Context, o *backup.Options, dial func() error) (err error) {
+	if _, err := f.admin(); err != nil {
+		return err
+	}
 	_ = o.Persist(ctx, func() error { // it returns err, or nil
 		err = dial()
-		if _, unreachable := errors.AsType[*net.OpError](err); unreachable && f.Follow {
-			return err
+		if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted || !f.Follow {
+			return nil
 		}
-		return nil
+		return err
 	})
 	return err
 }
