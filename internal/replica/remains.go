@@ -72,7 +72,8 @@ func (r *Remains) Read(from uint64, rows int, defs *feature.Set, visit entry.Dat
 		})
 		if err == nil {
 			break
-		} else if errors.Is(err, entry.ErrEnough) {
+		}
+		if errors.Is(err, entry.ErrEnough) {
 			return from, nil
 		} else if !smallfile.Gone(err) { // a read error may pass
 			return 0, err
