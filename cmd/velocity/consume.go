@@ -25,7 +25,7 @@ type consumeCommand struct {
 	Topics         []string      `required:"" placeholder:"TOPIC" help:"The topics to read."`
 	Group          string        `required:"" placeholder:"NAME" help:"The consumer group. A new one starts from the oldest records."`
 	DeadLetters    string        `placeholder:"TOPIC" help:"Where bad records go. The default is GROUP.dead-letters."`
-	SkipDeleted    bool          `env:"-" help:"Go on from the oldest record if Kafka has deleted some that weren't consumed."`
+	SkipDeleted    bool          `env:"-" help:"Go on with the records that are left, if Kafka has deleted some that the group may not have consumed. Pass it once."`
 	SessionTimeout time.Duration `default:"10s" help:"How long the partitions of a killed consumer wait for another."`
 	metricsFlags
 	kafkaFlags
@@ -65,7 +65,7 @@ func (c *consumeCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	o := consume.Options{Log: log, Metrics: consume.NewMetrics(registry), Kafka: consume.Kafka{
-		Brokers: c.Brokers, Topics: c.Topics, Group: c.Group, DeadLetters: cmp.Or(c.DeadLetters, c.Group+".dead-letters"),
+		Brokers: c.Brokers, Topics: c.Topics, Group: c.Group, DeadLetters: cmp.Or(c.DeadLetters, consume.UsualDeadLetters(c.Group)),
 		SkipDeleted: c.SkipDeleted, SessionTimeout: c.SessionTimeout,
 	}}
 	if o.TLS, err = c.brokersTLS(); err != nil {
@@ -82,7 +82,7 @@ func (c *consumeCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	o.Live, o.Old = connections, importer.NewLoader(history, connections.Hasher(), view.Map)
+	o.Live, o.Old = connections, importer.NewLoader(history, connections.Hasher(), connections.Map)
 	defer o.Live.Close()
 	o.LiveFor = time.Duration(view.Map.Features.IDMemory) * time.Millisecond
 	return consume.Run(ctx, o)

@@ -8,11 +8,12 @@ package consume
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
-	"golang.org/x/sync/errgroup"
 
 	"example.com/velocity/client"
 	"example.com/velocity/internal/coordinator/pool"
@@ -47,37 +48,70 @@ type batch struct {
 	stored     chan struct{} // closed once each is acknowledged or set aside
 }
 
-// Run consumes until ctx ends, which is no error. It waits out any outage of the cluster or the brokers.
+// Run consumes until ctx ends, which is no error. It waits out any outage of the cluster or the brokers,
+// and returns any error that won't pass.
 func Run(ctx context.Context, o Options) error {
-	k, err := connect(ctx, o.Kafka, o.Log)
+	o.Live.Widen(windows)
+	for {
+		err := runAsMember(ctx, &o)
+		if ctx.Err() != nil && (errors.Is(err, context.Cause(ctx)) || errors.Is(err, ctx.Err())) {
+			return nil
+		}
+		if _, isLoss := errors.AsType[loss](err); !isLoss {
+			return err
+		} else if !o.SkipDeleted {
+			return fmt.Errorf("%w. Counts may be too low: import any missing events, "+
+				"and start once with --skip-deleted to go on with the records that are left", err)
+		}
+		o.Log.Warn("joining the group again, to skip what is deleted", "cause", err)
+		_ = pause(ctx, retryPause) // the next turn notices the end
+	}
+}
+
+// runAsMember returns the cause of its end, once it has finished the records that it has begun and left the group.
+func runAsMember(ctx context.Context, o *Options) error {
+	polling, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	k, err := connect(polling, o.Kafka, o.Log, stop)
 	if err != nil {
 		return err
 	}
 	defer k.close()
-	o.Live.Widen(windows)
-	finishing, giveUp := context.WithCancel(context.WithoutCancel(ctx))
+	working, giveUp := context.WithCancel(context.WithoutCancel(ctx))
 	defer giveUp()
-	group, working := errgroup.WithContext(finishing)
-	polling, stopPolling := context.WithCancel(working)
-	defer stopPolling()
-	defer context.AfterFunc(ctx, func() {
-		stopPolling()
-		time.AfterFunc(finishWithin, giveUp)
-	})()
+	context.AfterFunc(polling, func() { time.AfterFunc(finishWithin, giveUp) })
 
-	unstored, ordered := make(chan *batch), make(chan *batch, 2*workers)
-	group.Go(func() error { return poll(polling, k, unstored, ordered) })
-	for range workers {
-		w := &worker{Options: &o, kafka: k, client: client.Over(o.Live.NewBatcher(), nil)}
-		group.Go(func() error { return w.run(working, unstored) })
+	var tasks sync.WaitGroup
+	start := func(task func() error) {
+		tasks.Go(func() {
+			if err := task(); err != nil {
+				stop(err)
+			}
+		})
 	}
-	group.Go(func() error { return markInOrder(working, k, ordered) })
-	group.Go(func() error {
-		o.Metrics.report(polling, k, o.Log)
-		return nil
-	})
-	if err := group.Wait(); !errors.Is(err, context.Canceled) {
-		return err
+	unstored, ordered := make(chan *batch), make(chan *batch, 2*workers)
+	start(func() error { return poll(polling, k, unstored, ordered) })
+	for range workers {
+		w := &worker{Options: o, deadLetters: k.letters, client: client.Over(o.Live.NewBatcher(), nil), stop: stop}
+		start(func() error { return w.run(working, unstored) })
+	}
+	start(func() error { return markInOrder(working, k, ordered) })
+	start(func() error { return k.watchTopics(polling) })
+	start(func() error { return watchCluster(polling, o) })
+	tasks.Go(func() { o.Metrics.report(polling, k, o.Log) })
+	tasks.Wait()
+	return context.Cause(polling)
+}
+
+// watchCluster returns once the cluster turns the consumer away. To a live call, that looks like an outage.
+func watchCluster(ctx context.Context, o *Options) error {
+	for seen := int64(0); pause(ctx, watchEvery) == nil; {
+		if retries := o.Metrics.retries.Load(); retries > seen {
+			if err := o.Old.CheckAccess(ctx); err != nil {
+				return err
+			}
+			seen = retries
+		}
 	}
 	return nil
 }

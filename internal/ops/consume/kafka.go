@@ -6,7 +6,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -14,11 +16,14 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/sasl"
 )
 
 const (
 	commitEvery = time.Second
+	// findPartitionsEvery is how long a partition that was added may go unread.
+	findPartitionsEvery = 5 * time.Second
 	// askWithin bounds a question to the brokers.
 	askWithin = 10 * time.Second
 	// fetchBytes is for each broker, and before records are unpacked.
@@ -31,7 +36,7 @@ type Kafka struct {
 	Topics      []string
 	Group       string
 	DeadLetters string // the topic for bad records
-	// SkipDeleted goes on from the oldest record when Kafka has deleted some that the group hasn't consumed.
+	// SkipDeleted goes on with the records that are left, when Kafka may have deleted some that the group hasn't consumed.
 	SkipDeleted bool
 	// SessionTimeout is how long the group waits for a member that was killed.
 	SessionTimeout time.Duration
@@ -45,103 +50,165 @@ type partition struct {
 	number int32
 }
 
+func (p partition) String() string { return fmt.Sprintf("partition %d of %s", p.number, p.topic) }
+
+func partitionOf(r *kgo.Record) partition { return partition{r.Topic, r.Partition} }
+
 // A connection is one member of a consumer group.
 type connection struct {
 	Kafka
-	client *kgo.Client
-	admin  *kadm.Client
-	log    *slog.Logger
+	client  *kgo.Client
+	admin   *kadm.Client
+	letters *deadLetters
+	topics  topicIDs // as they were at the start
+	log     *slog.Logger
+	stop    context.CancelCauseFunc // ends the consumer
+	hangUp  context.CancelFunc      // fails the client's requests
+
+	wholeUntil map[partition]int64 // the holes before it are aborted transactions. Only poll uses it
 
 	mu         sync.Mutex
 	rebalances int
-	lostIn     map[partition]int // the last rebalance that took each away
+	lostIn     map[partition]int   // the last rebalance that took each away
+	next       map[partition]int64 // the offset that should be polled next
 }
 
-func connect(ctx context.Context, o Kafka, log *slog.Logger) (_ *connection, err error) {
-	k := &connection{Kafka: o, log: log, lostIn: map[partition]int{}}
-	reset := kgo.NoResetOffset()
-	if o.SkipDeleted {
-		reset = kgo.NewOffset()
-	}
-	options := []kgo.Opt{
-		kgo.SeedBrokers(o.Brokers...), kgo.ClientID("velocity"), kgo.DialTLSConfig(o.TLS),
-		kgo.ConsumeTopics(o.Topics...), kgo.ConsumeResetOffset(reset.AtStart()), kgo.FetchMaxBytes(fetchBytes),
-		kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords(), // the lag would never get past a transaction's end
-		kgo.ConsumerGroup(o.Group), kgo.SessionTimeout(o.SessionTimeout), kgo.HeartbeatInterval(commitEvery),
-		kgo.AutoCommitMarks(), kgo.AutoCommitInterval(commitEvery),
-		kgo.BlockRebalanceOnPoll(), kgo.OnPartitionsRevoked(k.handOver), kgo.OnPartitionsLost(k.forget),
-	}
+func (o *Kafka) clientOptions(more ...kgo.Opt) []kgo.Opt {
 	if o.SASL != nil {
-		options = append(options, kgo.SASL(o.SASL))
+		more = append(more, kgo.SASL(o.SASL))
 	}
-	if k.client, err = kgo.NewClient(options...); err != nil {
+	return append(more, kgo.SeedBrokers(o.Brokers...), kgo.ClientID("velocity"), kgo.DialTLSConfig(o.TLS),
+		kgo.ConsumeResetOffset(kgo.NoResetOffset().AtStart()), kgo.FetchMaxBytes(fetchBytes),
+		kgo.KeepControlRecords()) // a transaction's end has an offset too
+}
+
+// connect joins the group. It calls stop with any error that won't pass.
+func connect(ctx context.Context, o Kafka, log *slog.Logger, stop context.CancelCauseFunc) (_ *connection, err error) {
+	connected, hangUp := context.WithCancel(context.WithoutCancel(ctx))
+	k := &connection{
+		Kafka: o, log: log, stop: stop, hangUp: hangUp,
+		wholeUntil: map[partition]int64{}, lostIn: map[partition]int{}, next: map[partition]int64{},
+	}
+	k.client, err = kgo.NewClient(o.clientOptions(
+		kgo.WithContext(connected), kgo.MetadataMinAge(watchEvery/2), kgo.MetadataMaxAge(findPartitionsEvery),
+		kgo.FetchIsolationLevel(kgo.ReadCommitted()),
+		kgo.ConsumerGroup(o.Group), kgo.SessionTimeout(o.SessionTimeout), kgo.HeartbeatInterval(commitEvery),
+		kgo.AutoCommitMarks(), kgo.AutoCommitInterval(commitEvery), kgo.AutoCommitCallback(k.committed),
+		kgo.AdjustFetchOffsetsFn(k.takeOver),
+		kgo.BlockRebalanceOnPoll(), kgo.OnPartitionsRevoked(k.handOver), kgo.OnPartitionsLost(k.forget),
+	)...)
+	if err != nil {
+		hangUp()
 		return nil, err
 	}
 	k.admin = kadm.NewClient(k.client)
-	if err := k.checkTopics(ctx); err != nil {
+	if err := k.openTopics(ctx); err != nil {
 		k.close()
 		return nil, err
 	}
+	k.client.AddConsumeTopics(o.Topics...)
 	return k, nil
-}
-
-// checkTopics finds a mistake at the start, and not when the first bad record comes.
-func (k *connection) checkTopics(ctx context.Context) error {
-	if slices.Contains(k.Topics, k.DeadLetters) {
-		return fmt.Errorf("the topic %s would get its own bad records again; name another with --dead-letters", k.DeadLetters)
-	}
-	ctx, cancel := context.WithTimeout(ctx, askWithin)
-	defer cancel()
-	if err := k.client.Ping(ctx); err != nil {
-		return fmt.Errorf("no broker answered (check --brokers, --kafka-tls and --sasl): %w", err)
-	}
-	topics, err := k.admin.ListTopics(ctx, append([]string{k.DeadLetters}, k.Topics...)...)
-	if err != nil {
-		return fmt.Errorf("listing the topics, with %s for bad records: %w", k.DeadLetters, err)
-	}
-	for _, name := range k.Topics {
-		if !topics.Has(name) {
-			return fmt.Errorf("there is no topic %s", name)
-		}
-	}
-	if !topics.Has(k.DeadLetters) {
-		const usualReplicas = -1
-		if _, err := k.admin.CreateTopic(ctx, 1, usualReplicas, nil, k.DeadLetters); err != nil && !errors.Is(err, kerr.TopicAlreadyExists) {
-			return fmt.Errorf("the topic %s for bad records can't be made; make it, or name another with --dead-letters: %w", k.DeadLetters, err)
-		}
-	}
-	return nil
 }
 
 // poll waits for records. The batch may be empty.
 func (k *connection) poll(ctx context.Context) (*batch, error) {
 	fetches := k.client.PollRecords(ctx, batchRecords)
-	defer k.client.AllowRebalance()
-	for _, e := range fetches.Errors() {
-		switch {
+	k.mu.Lock()
+	b := &batch{fetches.Records(), k.rebalances, make(chan struct{})}
+	holes := k.advance(b.records)
+	k.mu.Unlock()
+	k.client.AllowRebalance()
+	if err := k.checkFetches(ctx, fetches); err != nil {
+		return nil, err
+	}
+	return b, k.checkHoles(ctx, holes)
+}
+
+// checkFetches logs the errors that pass, and returns any other.
+func (k *connection) checkFetches(ctx context.Context, fetches kgo.Fetches) error {
+	failures := fetches.Errors()
+	for _, e := range failures {
+		p := partition{e.Topic, e.Partition}
+		switch cut, wasCut := errors.AsType[*kgo.ErrDataLoss](e.Err); {
 		case ctx.Err() != nil:
+		case wasCut:
+			if err := k.skipIfAllowed(lossf("the brokers have lost the records of %s from offset %d on", p, cut.ResetTo)); err != nil {
+				return err
+			}
 		case errors.Is(e.Err, kerr.OffsetOutOfRange):
-			return nil, fmt.Errorf("partition %d of %s no longer has the group's next record, so counts may be too low. "+
-				"Import the missing events, and pass --skip-deleted to go on from the oldest record", e.Partition, e.Topic)
-		case errors.Is(e.Err, kerr.GroupAuthorizationFailed), errors.Is(e.Err, kerr.InvalidSessionTimeout):
-			return nil, fmt.Errorf("joining the group %s: %w", k.Group, e.Err)
-		default:
+			return k.outOfRange(p)
+		case passes(e.Err):
 			k.log.Warn("a fetch from Kafka failed", "topic", e.Topic, "partition", e.Partition, "error", e.Err)
+		case e.Topic == "":
+			return fmt.Errorf("joining the group %s: %w", k.Group, e.Err)
+		default:
+			return fmt.Errorf("reading the topic %s: %w", e.Topic, e.Err)
 		}
 	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return &batch{fetches.Records(), k.rebalances, make(chan struct{})}, nil
+	if len(failures) > 0 && fetches.Empty() {
+		return pause(ctx, retryPause)
+	}
+	return ctx.Err()
+}
+
+// passes reports whether a fetch's error may go away by itself. One that is neither Kafka's nor the network's is a damaged batch.
+func passes(err error) bool {
+	_, ofKafka := errors.AsType[*kerr.Error](err)
+	_, ofSession := errors.AsType[*kgo.ErrGroupSession](err)
+	_, ofNetwork := errors.AsType[net.Error](err)
+	return !isRefusal(err) && (ofKafka || ofSession || ofNetwork || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF))
+}
+
+// mendedByJoining are the errors after which a member joins its group again, though Kafka doesn't call them retriable.
+var mendedByJoining = []*kerr.Error{
+	kerr.UnknownMemberID, kerr.IllegalGeneration, kerr.RebalanceInProgress, kerr.MemberIDRequired, kerr.GroupIDNotFound,
+	kerr.FencedMemberEpoch, kerr.StaleMemberEpoch, kerr.UnknownServerError,
+}
+
+// isRefusal reports whether the brokers would answer the same until someone changes a setting.
+func isRefusal(err error) bool {
+	answer, ok := errors.AsType[*kerr.Error](err)
+	return ok && !answer.Retriable && !slices.Contains(mendedByJoining, answer)
+}
+
+// committed takes the reply to a periodic commit.
+func (k *connection) committed(_ *kgo.Client, _ *kmsg.OffsetCommitRequest, reply *kmsg.OffsetCommitResponse, err error) {
+	if err = commitError(reply, err); isRefusal(err) {
+		k.stop(fmt.Errorf("committing the offsets of the group %s: %w", k.Group, err))
+	} else if err != nil && !errors.Is(err, context.Canceled) {
+		k.log.Warn("a commit failed", "error", err)
+	}
+}
+
+// commit stores offsets at once, even if they go back.
+func (k *connection) commit(ctx context.Context, offsets map[string]map[int32]kgo.EpochOffset) (err error) {
+	k.client.CommitOffsetsSync(ctx, offsets, func(_ *kgo.Client, _ *kmsg.OffsetCommitRequest, reply *kmsg.OffsetCommitResponse, failure error) {
+		err = commitError(reply, failure)
+	})
+	return err
+}
+
+func commitError(reply *kmsg.OffsetCommitResponse, err error) error {
+	if err != nil {
+		return err
+	}
+	for _, topic := range reply.Topics {
+		for _, p := range topic.Partitions {
+			if err := kerr.ErrorForCode(p.ErrorCode); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // mark lets a batch's offsets be committed, but for those of partitions that another member may have taken further since.
 func (k *connection) mark(b *batch) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	of := func(r *kgo.Record) partition { return partition{r.Topic, r.Partition} }
 	for i, r := range b.records {
-		isLast := i+1 == len(b.records) || of(b.records[i+1]) != of(r)
-		if isLast && k.lostIn[of(r)] <= b.rebalances {
+		isLast := i+1 == len(b.records) || partitionOf(b.records[i+1]) != partitionOf(r)
+		if isLast && k.lostIn[partitionOf(r)] <= b.rebalances {
 			k.client.MarkCommitRecords(r)
 		}
 	}
@@ -186,5 +253,6 @@ func (k *connection) close() {
 	ctx, cancel := context.WithTimeout(context.Background(), askWithin)
 	defer cancel()
 	_ = k.client.LeaveGroupContext(ctx) // otherwise the session times out
+	k.hangUp()
 	k.client.Close()
 }

@@ -31,7 +31,7 @@ type counts [fates]int64
 // Metrics say how a consumer fares, to Prometheus and in its log.
 type Metrics struct {
 	records [fates]atomic.Int64
-	retries prometheus.Counter
+	retries atomic.Int64
 	lag     *prometheus.GaugeVec
 	trouble atomic.Pointer[error] // the latest since the last report
 }
@@ -40,13 +40,13 @@ type Metrics struct {
 func NewMetrics(registry prometheus.Registerer) *Metrics {
 	factory := promauto.With(registry)
 	m := &Metrics{
-		retries: factory.NewCounter(prometheus.CounterOpts{
-			Name: "velocity_consume_retries_total", Help: "Events that weren't acknowledged, and are sent again.",
-		}),
 		lag: factory.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "velocity_consume_lag_records", Help: "Records that the group has yet to commit. It is missing while Kafka doesn't say.",
 		}, []string{"topic", "partition"}),
 	}
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "velocity_consume_retries_total", Help: "Events that weren't acknowledged, and are sent again.",
+	}, func() float64 { return float64(m.retries.Load()) })
 	for fate, name := range fateNames {
 		factory.NewCounterFunc(prometheus.CounterOpts{
 			Name: "velocity_consume_records_total", Help: "Records by what became of them.", ConstLabels: prometheus.Labels{"outcome": name},

@@ -12,6 +12,7 @@ import (
 
 	"example.com/velocity/client"
 	"example.com/velocity/internal/coordinator/intake"
+	"example.com/velocity/internal/ops/history/spelling"
 	"example.com/velocity/internal/server/jsonbody"
 )
 
@@ -23,11 +24,14 @@ const (
 	callsTogether = 256
 )
 
+var errWrongUnit = errors.New("time, or else the record's timestamp, is before September 2001: a number is Unix milliseconds, not seconds")
+
 // A worker stores one batch at a time, and reuses its memory.
 type worker struct {
 	*Options
-	kafka  *connection
-	client *client.Client
+	deadLetters *deadLetters
+	client      *client.Client
+	stop        context.CancelCauseFunc // ends the consumer
 
 	decoder jsonbody.Decoder
 	items   []*item
@@ -35,7 +39,7 @@ type worker struct {
 	replied chan struct{}
 
 	counts  counts // of the batch
-	letters []*kgo.Record
+	letters []letter
 }
 
 // An item is a record whose event has yet to be stored.
@@ -61,12 +65,12 @@ func (w *worker) run(ctx context.Context, batches <-chan *batch) error {
 func (w *worker) store(ctx context.Context, records []*kgo.Record) error {
 	w.counts, w.letters = counts{}, nil
 	for pending := w.try(ctx, w.decode(records)); len(pending) > 0; pending = w.try(ctx, pending) {
-		w.Metrics.retries.Add(float64(len(pending)))
+		w.Metrics.retries.Add(int64(len(pending)))
 		if err := pause(ctx, retryPause); err != nil {
 			return err
 		}
 	}
-	if err := w.kafka.setAside(ctx, w.letters...); err != nil {
+	if err := w.deadLetters.send(ctx, w.letters); err != nil {
 		return err
 	}
 	w.Metrics.add(&w.counts)
@@ -92,7 +96,10 @@ func (w *worker) decode(records []*kgo.Record) []*item {
 		}
 		e, err := w.decoder.Event(r.Value)
 		if err == nil && e.Time.IsZero() {
-			e.Time, err = intake.FromMillis(r.Timestamp.UnixMilli())
+			e.Time, err = intake.FromMillis(millisOf(r))
+		}
+		if err == nil && e.Time.UnixMilli() < spelling.EarliestMillis {
+			err = errWrongUnit
 		}
 		if err != nil {
 			w.reject(r, err)
@@ -108,7 +115,7 @@ func (w *worker) decode(records []*kgo.Record) []*item {
 
 func (w *worker) reject(r *kgo.Record, mistake error) {
 	w.counts[setAside]++
-	w.letters = append(w.letters, w.kafka.deadLetter(r, mistake))
+	w.letters = append(w.letters, letter{r, mistake.Error()})
 }
 
 // try sends each item once, and returns those that are still to be stored.
@@ -163,10 +170,13 @@ func (w *worker) settle(it *item) (settled bool) {
 		return false
 	case isMistake:
 		w.reject(it.record, mistake)
+	case errors.Is(reply.Mistake, client.ErrReadOnly):
+		w.stop(reply.Mistake)
+		return false
 	case reply.Outcome != client.Stored:
 		w.Metrics.noteTrouble(troubleOf(reply))
 		return false
-	case slices.ContainsFunc(reply.Warnings, isLoss):
+	case slices.ContainsFunc(reply.Warnings, lacksValue):
 		w.counts[incomplete]++
 	case reply.Duplicate:
 		w.counts[duplicate]++
@@ -176,7 +186,7 @@ func (w *worker) settle(it *item) (settled bool) {
 	return true
 }
 
-func isLoss(w client.Warning) bool { return w.Uncounted == "" || w.Uncounted == intake.LacksField }
+func lacksValue(w client.Warning) bool { return w.Uncounted == "" || w.Uncounted == intake.LacksField }
 
 func troubleOf(reply *client.Reply) error {
 	for _, f := range reply.Features {

@@ -3,6 +3,8 @@ package importer
 import (
 	"cmp"
 	"context"
+	"errors"
+	"net/http"
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/coordinator/intake"
@@ -16,25 +18,42 @@ import (
 // A Loader stores events of any age as an import does, for a program that runs on while the features change.
 // It is safe for concurrent use.
 type Loader struct {
-	sender *transfer.Sender
-	hasher *event.Hasher
+	sender    *transfer.Sender
+	hasher    *event.Hasher
+	latestMap func() *cluster.Map
 }
 
-// NewLoader takes the cluster's current map. Its loads give up once no node has stored anything for the client's Patience.
-func NewLoader(client transfer.Client, hasher *event.Hasher, m *cluster.Map) *Loader {
-	return &Loader{sender: transfer.NewSender(client, m, hasher.Fingerprint(), client.Patience), hasher: hasher}
+// NewLoader takes a source of the cluster's map, since every node may be replaced between two loads.
+// Its loads give up once no node has stored anything for the client's Patience.
+func NewLoader(client transfer.Client, hasher *event.Hasher, latestMap func() *cluster.Map) *Loader {
+	return &Loader{transfer.NewSender(client, latestMap(), hasher.Fingerprint(), client.Patience), hasher, latestMap}
+}
+
+func (l *Loader) view(ctx context.Context) (current.View, error) {
+	l.sender.Follow(l.latestMap())
+	return l.sender.View(ctx)
+}
+
+// CheckAccess returns an error if the nodes turn this caller away, and none if they are only down.
+func (l *Loader) CheckAccess(ctx context.Context) error {
+	_, err := l.view(ctx)
+	if refusal, ok := errors.AsType[*transfer.Error](err); ok &&
+		(refusal.Status == http.StatusUnauthorized || refusal.Status == http.StatusForbidden || refusal.Message == cluster.ErrAnother.Error()) {
+		return err
+	}
+	return nil
 }
 
 // A Result says what became of one event. If it is zero, the event is stored.
 type Result struct {
 	Mistake    error
 	Expired    bool
-	Incomplete bool // it is stored without a field that was bad
+	Incomplete bool // it is stored without a field that was bad, or counts nowhere for lack of one
 }
 
 // Load returns once every key has the events. After an error some may have them, and it is safe to repeat.
 func (l *Loader) Load(ctx context.Context, events []*intake.Event) ([]Result, error) {
-	view, err := l.sender.View(ctx)
+	view, err := l.view(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +72,8 @@ func (l *Loader) Load(ctx context.Context, events []*intake.Event) ([]Result, er
 			results[i].Expired = true
 			gaps.AddExpired(defs, e.Type, request.Time)
 		default:
-			results[i].Incomplete = len(request.Warnings) > 0
+			nowhere, _ := request.Uncounted()
+			results[i].Incomplete = len(request.Warnings) > 0 || nowhere.Uncounted == intake.LacksField
 			if chunks[len(chunks)-1].Size() > transfer.MaxChunk/2 {
 				chunks = append(chunks, transfer.NewChunk(len(events)-i))
 			}

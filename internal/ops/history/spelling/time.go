@@ -20,7 +20,10 @@ type Times struct {
 }
 
 // Numbers outside this range, from 2001 to 2286, are in another unit than they were read in, or are dates without marks.
-const earliestNumber, latestNumber = 1e12, 1e13
+const (
+	EarliestMillis = 1e12
+	latestMillis   = 1e13
+)
 
 var (
 	// digitsToMillis says how far the decimal point moves to the right.
@@ -118,7 +121,7 @@ func (p *TimeParser) parseNumber(text, whole, fraction string) (time.Time, error
 func unixMillis(whole, fraction, unit string) (millis int64, fits bool) {
 	digits := whole + fraction + "000"
 	millis, err := strconv.ParseInt(digits[:max(0, len(whole)+digitsToMillis[unit])], 10, 64)
-	return millis, err == nil && whole[0] != '0' && earliestNumber <= millis && millis < latestNumber
+	return millis, err == nil && whole[0] != '0' && EarliestMillis <= millis && millis < latestMillis
 }
 
 func (p *TimeParser) parseText(text string) (time.Time, error) {

@@ -41,12 +41,12 @@ type target struct {
 // secret that events are hashed under. A call gives up once no node has done it, or stored any chunk, within the patience.
 func NewSender(client Client, m *cluster.Map, fingerprint string, patience time.Duration) *Sender {
 	s := &Sender{fingerprint: fingerprint, patience: patience, nodes: []*target{{client: Client{Addr: client.Addr, Call: client.Call}}}}
-	s.follow(m)
+	s.Follow(m)
 	return s
 }
 
-// follow makes the nodes after the first those of a map.
-func (s *Sender) follow(m *cluster.Map) {
+// Follow makes the nodes after the first those of a map.
+func (s *Sender) Follow(m *cluster.Map) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	nodes := []*target{s.nodes[0]}
@@ -113,7 +113,7 @@ func (s *Sender) view(ctx context.Context, purpose current.Purpose) (view curren
 		return err
 	})
 	if err == nil {
-		s.follow(view.Map)
+		s.Follow(view.Map)
 	}
 	return view, err
 }

@@ -1,0 +1,131 @@
+package consume
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+const (
+	watchEvery = 2 * time.Second
+	// A topic counts as gone after so many looks in a row, since a broker that has just started may not know it.
+	goneAfter = 3
+	// noteEvery is well within the time after which Kafka drops an offset of a topic that its group doesn't read.
+	noteEvery = 10 * time.Minute
+)
+
+// topicIDs tell a topic from a later one of the same name. Names and ids are shortened to checksums, to fit in a commit.
+type topicIDs map[uint32]uint32
+
+func nameSum(topic string) uint32 { return crc32.ChecksumIEEE([]byte(topic)) }
+
+// differs returns a loss if both know the topic, by different ids.
+func (ids topicIDs) differs(others topicIDs, topic string) error {
+	if one, other := ids[nameSum(topic)], others[nameSum(topic)]; one != other && one != 0 && other != 0 {
+		return lossf("the topic %s was deleted and made again, perhaps before the group had consumed all of it", topic)
+	}
+	return nil
+}
+
+// openTopics finds a mistake at the start, and not when the first bad record comes.
+func (k *connection) openTopics(ctx context.Context) (err error) {
+	if slices.Contains(k.Topics, k.DeadLetters) {
+		return fmt.Errorf("the topic %s would get its own bad records again; name another with --dead-letters", k.DeadLetters)
+	}
+	ctx, cancel := context.WithTimeout(ctx, askWithin)
+	defer cancel()
+	if err := k.client.Ping(ctx); err != nil {
+		return fmt.Errorf("no broker answered (check --brokers, --kafka-tls and --sasl): %w", err)
+	}
+	if k.topics, err = k.listTopics(ctx); err != nil {
+		return err
+	}
+	if k.letters, err = openDeadLetters(ctx, k); err != nil {
+		return fmt.Errorf("the topic %s can't take bad records; make or mend it, or name another with --dead-letters: %w", k.DeadLetters, err)
+	}
+	return nil
+}
+
+var errNoTopic = errors.New("there is no topic")
+
+func (k *connection) listTopics(ctx context.Context) (topicIDs, error) {
+	topics, err := k.admin.ListTopics(ctx, k.Topics...)
+	if err != nil {
+		return nil, fmt.Errorf("listing the topics: %w", err)
+	}
+	ids := topicIDs{}
+	for _, name := range k.Topics {
+		switch topic := topics[name]; {
+		case !topics.Has(name):
+			return nil, fmt.Errorf("%w %s", errNoTopic, name)
+		case isRefusal(topic.Err):
+			return nil, fmt.Errorf("the topic %s: %w", name, topic.Err)
+		case topic.ID != [16]byte{}: // brokers before 2.8 give none
+			ids[nameSum(name)] = crc32.ChecksumIEEE(topic.ID[:])
+		}
+	}
+	return ids, nil
+}
+
+// watchTopics returns once a topic is gone, or was made again. The client would wait for the former one for ever.
+func (k *connection) watchTopics(ctx context.Context) error {
+	for absences, notedAt := 0, time.Now(); pause(ctx, watchEvery) == nil; {
+		ids, err := k.listTopics(ctx)
+		if absences++; !errors.Is(err, errNoTopic) {
+			absences = 0
+		}
+		if absences == goneAfter || isRefusal(err) {
+			return err
+		}
+		for _, topic := range k.Topics {
+			if err := ids.differs(k.topics, topic); err != nil {
+				return err
+			}
+		}
+		if time.Since(notedAt) < noteEvery {
+			continue
+		}
+		if noted, err := k.notedTopics(ctx); err == nil && k.noteTopics(ctx, noted, nil) == nil {
+			notedAt = time.Now()
+		}
+	}
+	return nil
+}
+
+// Kafka deletes a topic's offsets with it, so the group would take its successor for a topic that it has yet to begin.
+// The ids of its topics are therefore noted elsewhere: as the metadata of an offset in the topic of dead letters.
+
+func (k *connection) notedTopics(ctx context.Context) (topicIDs, error) {
+	offsets, err := k.admin.FetchOffsets(ctx, k.Group)
+	if err != nil {
+		return nil, fmt.Errorf("fetching the offsets of the group %s: %w", k.Group, err)
+	}
+	var noted topicIDs
+	if note, _ := offsets.Lookup(k.DeadLetters, 0); json.Unmarshal([]byte(note.Metadata), &noted) != nil || noted == nil {
+		noted = topicIDs{}
+	}
+	return noted, nil
+}
+
+// noteTopics stores a note again, with the present ids of some topics.
+func (k *connection) noteTopics(ctx context.Context, noted topicIDs, topics []string) error {
+	for _, topic := range topics {
+		noted[nameSum(topic)] = k.topics[nameSum(topic)]
+	}
+	note, _ := json.Marshal(noted) // it holds only numbers
+	ctx = kgo.PreCommitFnContext(ctx, func(request *kmsg.OffsetCommitRequest) error {
+		request.Topics[0].Partitions[0].Metadata = new(string(note))
+		return nil
+	})
+	if err := k.commit(ctx, map[string]map[int32]kgo.EpochOffset{k.DeadLetters: {0: {Epoch: -1}}}); err != nil {
+		return fmt.Errorf("noting the topics' ids in an offset of %s, which takes the right to read it: %w", k.DeadLetters, err)
+	}
+	return nil
+}

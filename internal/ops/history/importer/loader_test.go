@@ -1,0 +1,39 @@
+package importer_test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/coordinator/intake"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/ops/history/historytest"
+	"example.com/velocity/internal/ops/history/importer"
+)
+
+func TestALoaderOutlastsAllTheNodesThatItBeganWith(t *testing.T) {
+	c := historytest.Start(t, "secret")
+	known := c.Map.Next()
+	known.Nodes = known.Nodes[:1]
+	loader := importer.NewLoader(c.Client, c.Hasher, func() *cluster.Map { return known })
+	c.Servers[0].Close()
+	known = c.Map
+	old := intake.Event{ID: "a", Type: "auth", Time: time.Now().Add(-48 * time.Hour), Fields: []intake.Field{intake.Text("card", "c")}}
+	if _, err := loader.Load(t.Context(), []*intake.Event{&old}); err != nil || len(c.Log()) != 1 {
+		t.Errorf("%d events are stored; error %v", len(c.Log()), err)
+	}
+}
+
+func TestALoaderTellsARefusalFromAnOutage(t *testing.T) {
+	c := historytest.Start(t, "secret")
+	for status, lasts := range map[int]bool{http.StatusUnauthorized: true, http.StatusForbidden: true, http.StatusServiceUnavailable: false} {
+		c.Client.Call = func(context.Context, string, string, string, io.Reader) (*http.Response, error) {
+			return &http.Response{StatusCode: status, Body: http.NoBody}, nil
+		}
+		if err := importer.NewLoader(c.Client, c.Hasher, func() *cluster.Map { return c.Map }).CheckAccess(t.Context()); (err != nil) != lasts {
+			t.Errorf("status %d: got %v", status, err)
+		}
+	}
+}
