@@ -12,6 +12,6 @@
 
 The note expires with the group's offsets. So a topic that is made again, and has lost no record, while its group is stopped for over a week, still passes for a new one. The cluster's map would close that.
 
-Our first test of compaction passed the check by: kfake moves a partition's start past a compacted head, so the test needs a surviving record before the hole.
+Our first test of compaction never reached the check of holes: kfake moves a partition's start past a compacted head, so the test needs a surviving record before the hole.
 
 All of this ran against kfake alone.

@@ -91,7 +91,7 @@ func TestEachLossStopsTheGroupUntilItIsSkippedOnce(t *testing.T) {
 	} {
 		shared.withOwnBrokers(t, name, func(r *rig) {
 			must.Succeed(r.t, r.brokers.CreateTopic(one, 1, map[string]string{"cleanup.policy": "compact,delete"}))
-			first := payment(name, name, 0) // under a key of its own
+			first := payment(name+"first", name, 0) // under a key of its own
 			first.Topic = one
 			r.produce(first)
 			r.consumeAll(one, "g")

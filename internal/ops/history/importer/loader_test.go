@@ -15,6 +15,7 @@ import (
 
 func TestALoaderOutlastsAllTheNodesThatItBeganWith(t *testing.T) {
 	c := historytest.Start(t, "secret")
+	c.Client.Patience = 5 * time.Second
 	known := c.Map.Next()
 	known.Nodes = known.Nodes[:1]
 	loader := importer.NewLoader(c.Client, c.Hasher, func() *cluster.Map { return known })
