@@ -24,6 +24,10 @@ type CoverageChange struct {
 	Positions []coverage.Position `json:"positions,omitempty"`
 	From      int64               `json:"from_ms,omitempty"` // as in coverage.Positions
 	End       *coverage.Source    `json:"end,omitempty"`
+	// Retention is that for which the Positions were reached.
+	Retention int64 `json:"retention_ms,omitempty"`
+
+	Ceiling *Ceiling `json:"ceiling,omitempty"` // comes alone
 }
 
 // ChangeCoverage returns the map that has a change, or nil if m has it already.
@@ -37,6 +41,10 @@ func ChangeCoverage(m *cluster.Map, c CoverageChange, now int64) (*cluster.Map, 
 		return nil, nil
 	case changesRole && t.Term != c.Term:
 		return nil, refuse("some cluster was promoted meanwhile; run the command again if you still mean it")
+	case c.Retention != 0 && c.Retention < m.LatestFeatures().Retention():
+		return nil, refuse("a window was lengthened while events were loaded")
+	case c.Ceiling != nil:
+		return c.Ceiling.lower(m)
 	}
 	c.changeRole(&t, m.ID, now)
 	c.restore(&t, m, now)

@@ -5,23 +5,25 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/feature"
 )
 
 // FollowFeatures returns the map in which a standby announces its source's definitions, or nil if it has them, or is no standby.
 // If it has no room for its own and the new ones together, the map only drops some, and a later call adds the rest.
-func FollowFeatures(m *cluster.Map, wanted *feature.Set) (*cluster.Map, error) {
+func FollowFeatures(m *cluster.Map, wanted *feature.Set, now int64) (*cluster.Map, error) {
 	if m.Coverage.Standby == nil || HasFeaturesOf(m, wanted) {
 		return nil, nil
 	}
-	change := evolveStandby
+	change := ChangeFeatures
 	if m.Coverage.IsBlank() {
 		change = adoptFeatures
 	}
 	next, err := change(m, wanted)
 	if step := m.LatestFeatures().StepTowards(wanted); errors.Is(err, ErrRefused) && !HasFeaturesOf(m, step) {
-		return change(m, step)
+		next, err = change(m, step)
 	}
+	RewindStandby(next, now)
 	return next, err
 }
 
@@ -43,16 +45,43 @@ func adoptFeatures(m *cluster.Map, wanted *feature.Set) (*cluster.Map, error) {
 	return next, nil
 }
 
-// evolveStandby has every backup loaded again if it declares a type that no feature names. Backups of 0.4 left such types out
-// of their features, so their events may have been passed over.
-func evolveStandby(m *cluster.Map, wanted *feature.Set) (*cluster.Map, error) {
-	next, err := ChangeFeatures(m, wanted)
-	for number, name := range wanted.Types {
+// RewindStandby has a standby load again what its upcoming definitions need and its present ones didn't.
+// It takes what ChangeFeatures returned, before that is shared.
+func RewindStandby(m *cluster.Map, now int64) {
+	if m == nil || m.Coverage.IsBlank() || m.Coverage.Standby == nil {
+		return
+	}
+	m.Coverage = m.Coverage.Clone()
+	if kept := m.Features.Retention(); m.Upcoming.Retention() > kept {
+		m.Coverage.Positions.Rewind(now - kept + feature.Hour) // its logs go on expiring until they have the change
+	}
+	for number := len(m.Features.Types); number < len(m.Upcoming.Types); number++ {
 		names := func(f *feature.Feature) bool { return f.RepliesTo(uint8(number)) || f.IsResetBy(uint8(number)) }
-		if next != nil && !slices.Contains(m.Features.Types, name) && !slices.ContainsFunc(wanted.Features, names) {
-			next.Coverage = m.Coverage.Clone()
-			next.Coverage.Positions.Rewind()
+		if !slices.ContainsFunc(m.Upcoming.Features, names) { // 0.4 passed over the events of such a type
+			m.Coverage.Positions.Rewind(now + coverage.DatedAhead)
 		}
 	}
-	return next, err
+}
+
+// A Ceiling is for one version of a standby's definitions.
+type Ceiling struct {
+	feature.Ceiling
+	Source  feature.Schema `json:"source"`
+	Version uint32         `json:"version"`
+}
+
+// Lowers reports whether some definitions have a gap above the ceiling.
+func (c *Ceiling) Lowers(defs *feature.Set) bool {
+	return !sameDefinitions(defs.History().Under(c.Ceiling, &c.Source), defs.History().Under(feature.Ceiling{}, new(feature.Schema)))
+}
+
+func (c *Ceiling) lower(m *cluster.Map) (*cluster.Map, error) {
+	if m.Upcoming != nil || m.Features.Version != c.Version || m.Coverage.Standby == nil {
+		return nil, refuse("the standby's role or features changed while its gaps were closed")
+	} else if !c.Lowers(m.Features) {
+		return nil, nil
+	}
+	next := m.Next()
+	next.Features = m.Features.History().Under(c.Ceiling, &c.Source)
+	return next, nil
 }

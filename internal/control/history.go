@@ -16,7 +16,7 @@ type Note struct {
 	feature.Gaps
 	Tombstones event.TombstoneList `json:"tombstones,omitempty"`
 	Restore    Restore             `json:"restore,omitempty"`
-	// Only limits a closing of gaps to some features, as when a standby follows its source's.
+	// Only limits a closing of gaps to some features, as when a restore of 0.4 follows its source's.
 	Only []string `json:"only,omitempty"`
 
 	// These go with Restore.
@@ -37,6 +37,9 @@ const (
 	RestoreWhole   Restore = "whole"
 )
 
+// LastRestoreName bounds a Note's Import. Releases before 0.5 made theirs otherwise, and of all 64 bits.
+const LastRestoreName = 1<<40 - 1
+
 // after returns what there is to remember of restores once the note is taken.
 func (n *Note) after(r feature.Restores) feature.Restores {
 	if n.Restore == "" {
@@ -50,6 +53,7 @@ func (n *Note) after(r feature.Restores) feature.Restores {
 	case RestoreBegun:
 		r.Restoring, r.Unproven = with(r.Restoring, n.Import), with(r.Unproven, n.Run)
 	case RestorePartial:
+		r.Restoring = slices.DeleteFunc(r.Restoring, func(name uint64) bool { return name > LastRestoreName }) // no command has those any more
 		r.Unproven = with(r.Unproven, n.Run)
 	case RestoreWhole:
 		r.Restoring = nil

@@ -76,6 +76,12 @@ func (t *Table) ReliesUntil(self string, s *Source) int64 {
 	return t.GapsEnd()
 }
 
+// LacksEventsOf reports whether another cluster's gap is open.
+func (t *Table) LacksEventsOf(cluster string) bool {
+	g := t.findGap(cluster)
+	return g != nil && g.Open()
+}
+
 // IsBlank reports that this is a standby which has yet to begin its first restore, and so has never stored an event.
 func (t *Table) IsBlank() bool { return t.Standby != nil && t.Standby.Active == "" }
 
@@ -134,7 +140,7 @@ func (t *Table) EndRestore(self string, s *Source, now int64) {
 		if theirs.Restoring {
 			theirs.Until = max(theirs.Until, s.AsOf)
 		}
-		if theirs.Cluster != self {
+		if theirs.Cluster != self && (theirs.Open() || l.Active != self) { // a loss that was accepted on a follower isn't accepted here
 			g := t.gap(theirs.Cluster)
 			g.Term, g.AsOf, g.Until = max(g.Term, theirs.Term), max(g.AsOf, theirs.AsOf), max(g.Until, theirs.Until)
 		}
@@ -174,7 +180,7 @@ type Positions struct {
 	// Life is the cluster's. They are void in any other, since an accepted risk may have lost what was loaded.
 	Life    uint64     `json:"life,string"`
 	Backups []Position `json:"backups"`
-	// From is a time before which a restore may have left out events as too old.
+	// From is a time before which the cluster may have left out events, or let them go, that it has come to need.
 	From int64 `json:"from_ms,omitempty"`
 }
 
@@ -184,6 +190,8 @@ type Position struct {
 	Through int64  `json:"through"`
 	// Partial is a digest of the cluster's feature file, if that left some of the events out. Under any other file the position is void.
 	Partial string `json:"partial,omitempty"`
+	// Rewound is what Through was before a Rewind. Of the rounds up to it, the cluster lacks only events before the Positions' From.
+	Rewound int64 `json:"rewound,omitempty"`
 }
 
 // Of returns a backup's position, or zero.
@@ -199,20 +207,35 @@ func (p *Positions) Of(backup, life uint64, features string) int64 {
 // Advance takes a position that was reached in a life.
 func (p *Positions) Advance(life uint64, to Position) {
 	if p.Life != life {
-		*p = Positions{Life: life}
+		*p = Positions{Life: life, From: p.From}
 	}
 	i := slices.IndexFunc(p.Backups, func(each Position) bool { return each.Backup == to.Backup })
 	switch {
 	case i < 0:
 		p.Backups = append(p.Backups, to)
 	case to.Through > p.Backups[i].Through || p.Backups[i].Partial != "" && to.Partial != p.Backups[i].Partial:
+		to.Rewound = p.Backups[i].Rewound
 		p.Backups[i] = to
 	}
 }
 
-// Rewind has every backup loaded again.
-func (p *Positions) Rewind() {
-	for i := range p.Backups {
-		p.Backups[i].Through = 0
+// Rewind has the events before a time loaded again from every backup.
+func (p *Positions) Rewind(before int64) {
+	p.From = max(p.From, before)
+	for i, each := range p.Backups {
+		p.Backups[i] = Position{Backup: each.Backup}
+		if each.Partial == "" {
+			p.Backups[i].Rewound = max(each.Rewound, each.Through)
+		}
 	}
+}
+
+// RewoundFrom returns a backup's Rewound, or zero.
+func (p *Positions) RewoundFrom(backup, life uint64) int64 {
+	for _, each := range p.Backups {
+		if each.Backup == backup && p.Life == life {
+			return each.Rewound
+		}
+	}
+	return 0
 }

@@ -43,31 +43,6 @@ func (h History) WithoutGapsOf(closes func(*Feature) bool, now int64) *Set {
 	return next
 }
 
-// Closed returns the ClosedTo of each feature that has had no gap since.
-func (h History) Closed() (closed Times) {
-	for _, f := range h.Features {
-		if f.WholeFrom == 0 && !f.restoring {
-			closed.Raise(f.Name, f.ClosedTo)
-		}
-	}
-	return closed
-}
-
-// MayClose names the features of a standby that wait only for gaps which its source has closed.
-// It restored none of the source's events from before a time.
-func (h History) MayClose(closed Times, restoredFrom, now int64) (names []string) {
-	for _, f := range h.Features {
-		ownLack := restoredFrom
-		if f.WholeFrom > h.declaredAt(f) { // its own log had let those events go
-			ownLack = max(ownLack, f.WholeFrom)
-		}
-		if start := f.WindowStart(now); f.WholeFrom > start && closed[f.Name] != 0 && ownLack <= max(closed[f.Name], start) {
-			names = append(names, f.Name)
-		}
-	}
-	return names
-}
-
 // readFrom returns the earliest start of a window that reads some fields of an event type, or the end of time.
 func (h History) readFrom(eventType int, fields event.FieldMask, now int64) int64 {
 	from := int64(math.MaxInt64)

@@ -59,7 +59,7 @@ type Feature struct {
 	ResetOn *Reset `json:"reset_on,omitempty"`
 	// WholeFrom is the earliest event time from which none is missing. It is zero if the feature has all of history.
 	WholeFrom int64 `json:"whole_from_ms,omitempty"`
-	// ClosedTo is what WholeFrom was when an operator last closed its gap. A standby may close its own that far.
+	// ClosedTo is what WholeFrom was when its gap was last closed. Earlier events may lack the fields that it doesn't read.
 	ClosedTo int64 `json:"closed_to_ms,omitempty"`
 	// Hidden marks a feature that is counted and never shown, such as a dropped one whose family lives on.
 	Hidden bool `json:"hidden,omitempty"`

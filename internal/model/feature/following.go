@@ -37,3 +37,57 @@ func (s *Set) StepTowards(wanted *Set) *Set {
 	step.Features = step.draft().dropAllBut(keeps)
 	return step.clone()
 }
+
+// A Ceiling is the most that a standby can lack, once it has every event that its source has.
+type Ceiling struct {
+	Gaps
+	WholeFrom Times `json:"whole_from"` // of each of the source's features, also if it is zero
+}
+
+// WholeFroms returns a Ceiling's WholeFrom, of the features that have one.
+func (h History) WholeFroms() Times {
+	times := Times{}
+	for _, f := range h.Features {
+		if !f.AwaitsBackfill() && !f.restoring {
+			times[f.Name] = f.WholeFrom
+		}
+	}
+	return times
+}
+
+// Under returns the same version of the definitions, with no gap that ends later than in a Ceiling.
+// The names that the source's Schema lacks keep theirs.
+func (h History) Under(c Ceiling, source *Schema) *Set {
+	next, additions := h.clone(), h.additionsByName()
+	before := slices.Clone(additions)
+	next.FieldsByType, next.Expired = nil, nil
+	for i, field := range h.Fields {
+		if slices.Contains(source.Fields, field) {
+			additions[i].At = min(additions[i].At, c.Fields[field.Name])
+		}
+	}
+	for i, name := range h.Types {
+		a, former := &additions[len(h.Fields)+i], before[len(h.Fields)+i].At
+		missing, expired := c.Types[name], c.Expired[name]
+		if !slices.Contains(source.Types, name) {
+			missing, expired = notYet, notYet
+		}
+		a.At = min(a.At, missing)
+		next.Expired.Raise(name, min(h.Expired[name], expired))
+		for number, field := range h.Fields { // what a wider gap covered may remain for some fields
+			own := max(h.FieldsByType[name][field.Name], former, before[number].At)
+			left := min(own, max(c.FieldsByType[name][field.Name], missing, c.Fields[field.Name]))
+			if left <= max(a.At, additions[number].At) {
+				left = min(left, h.FieldsByType[name][field.Name])
+			}
+			next.FieldsByType.Raise(name, field.Name, left)
+		}
+	}
+	next.Additions = compact(additions)
+	for _, f := range next.Features {
+		if from, known := c.WholeFrom[f.Name]; known && from < f.WholeFrom && !f.AwaitsBackfill() {
+			f.ClosedTo, f.WholeFrom = max(f.ClosedTo, f.WholeFrom), from
+		}
+	}
+	return next
+}

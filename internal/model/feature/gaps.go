@@ -80,3 +80,18 @@ func (g *Gaps) Add(more Gaps) {
 		}
 	}
 }
+
+// CutAt returns the same gaps, but that all end by some time.
+func (g *Gaps) CutAt(end int64) Gaps {
+	cut := func(times Times) (earlier Times) {
+		for name, at := range times {
+			earlier.Raise(name, min(at, end))
+		}
+		return earlier
+	}
+	earlier := Gaps{Fields: cut(g.Fields), Types: cut(g.Types), Expired: cut(g.Expired), Respelled: min(g.Respelled, end)}
+	for name, fields := range g.FieldsByType {
+		earlier.Add(Gaps{FieldsByType: TimesByType{name: cut(fields)}})
+	}
+	return earlier
+}

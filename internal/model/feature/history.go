@@ -1,6 +1,10 @@
 package feature
 
-import "slices"
+import (
+	"slices"
+
+	"example.com/velocity/internal/model/event"
+)
 
 // A History is a Set as a record of what its cluster's log lacks. It reports gaps, and returns Sets with more or fewer.
 type History struct{ *Set }
@@ -20,7 +24,12 @@ func (h History) Gaps(now int64, expired bool) (gaps Gaps) {
 		if len(h.Restoring) > 0 {
 			at = now + derivedSlack
 		} else if expired {
-			at = max(at, h.loggedFrom(uint8(a.FirstType), now))
+			at = max(at, h.loggedFrom(uint8(a.FirstType), 0, now))
+			for number, field := range h.Fields {
+				if from := h.loggedFrom(uint8(a.FirstType), 1<<number, now); from > at {
+					gaps.FieldsByType.Raise(h.Types[a.FirstType], field.Name, from)
+				}
+			}
 			gaps.Expired.Raise(h.Types[a.FirstType], now-h.Retention())
 		}
 		gaps.Types.Raise(h.Types[a.FirstType], at)
@@ -45,15 +54,35 @@ func (h History) SettledGaps(now int64) Gaps {
 	return gaps
 }
 
-// loggedFrom returns a time from which the log has every event of a type: at least what the type's features have.
-func (h History) loggedFrom(eventType uint8, now int64) int64 {
-	from := now
+// loggedFrom returns a time from which the log has every event of a type with some fields: at least what the type's features have.
+func (h History) loggedFrom(eventType uint8, fields event.FieldMask, now int64) int64 {
+	earliest := now
 	for _, f := range h.Features {
-		if f.Takes(eventType) || f.IsResetBy(eventType) {
-			from = min(from, max(f.WholeFrom, now-f.Window-f.Bucket))
+		if !f.Takes(eventType) && !f.IsResetBy(eventType) {
+			continue
 		}
+		from, reads := max(f.WholeFrom, f.ClosedTo, now-f.Window-f.Bucket), f.Needs
+		if !f.Takes(eventType) {
+			reads = f.Resets.Needs
+		}
+		if reads&fields == fields { // whoever closed its gap vouched for no more than it reads
+			from = min(from, max(f.WholeFrom, f.WindowStart(now)))
+		}
+		earliest = min(earliest, from)
 	}
-	return from
+	return earliest
+}
+
+// WithLogFrom returns the same version of the definitions, which remember that the logs may lack any event before a time.
+// That holds back no present feature: each has had its gap, if it reaches so far.
+func (h History) WithLogFrom(start, now int64) *Set {
+	lacking := h.Gaps(now, true)
+	lacking.Expired = nil // a backfill that needs it notes it
+	next := h.WithGaps(lacking.CutAt(start), now)
+	for i, f := range next.Features {
+		f.WholeFrom = h.Features[i].WholeFrom
+	}
+	return next
 }
 
 // WithGaps returns the same version of the definitions, in which no feature is Whole while its window reaches into a gap.

@@ -82,16 +82,20 @@ func TestStandbysCloseTheGapsThatTheirSourceCloses(t *testing.T) {
 	}
 }
 
-func TestAStandbyWaitsForOldEventsThatOnlyItLacks(t *testing.T) {
+func TestAStandbyLoadsTheOldEventsThatALongerWindowNeeds(t *testing.T) {
 	t.Parallel()
 	r := newRegions(t, 2)
 	r.active.record(1, 70*day) // which the source's log has yet to let go
-	r.follow()
+	if r.follow(); len(r.sites[1].Log()) != 0 {
+		t.Fatal("the event wasn't left out")
+	}
 	r.addFeature("", "window: 90d, by: card", 0)
-	r.expectWhole(true, false)
+	if r.expectWhole(true, true); len(r.sites[1].Log()) != 1 {
+		t.Errorf("the standby has %d events", len(r.sites[1].Log()))
+	}
 	r.addFeature("", "window: 100d, by: card", r.now()-95*feature.Day)
 	r.acceptLoss()
-	r.expectWhole(true, false)
+	r.expectWhole(true, true)
 }
 
 func TestADemotedClusterDoesNotTakeBackTheGapsThatItClosed(t *testing.T) {

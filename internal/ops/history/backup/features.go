@@ -71,7 +71,7 @@ func (p *pass) followFeatures(ctx context.Context) (err error) {
 
 func (p *pass) announceFeatures(ctx context.Context) error {
 	before := p.view.Map
-	if _, err := control.FollowFeatures(before, p.wanted); errors.Is(err, control.ErrRefused) {
+	if _, err := control.FollowFeatures(before, p.wanted, p.view.Clock.Millis()); errors.Is(err, control.ErrRefused) {
 		return refuse("this standby can't take its source's features: %w", err)
 	}
 	after, err := p.Cluster.FollowFeatures(ctx, before, p.wanted)

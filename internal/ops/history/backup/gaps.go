@@ -2,15 +2,20 @@ package backup
 
 import (
 	"context"
+	"slices"
 
 	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
 )
 
 // noteGaps tells the cluster what it still lacks once it has all of the backup.
 func (l *loader) noteGaps(ctx context.Context) (err error) {
 	if gaps := l.gaps(); !control.HasGaps(l.view.Map, gaps, l.view.Clock.Millis()) {
-		_, err = l.Cluster.TakeNote(ctx, control.Note{Gaps: gaps}, 0)
+		var m *cluster.Map
+		if m, err = l.Cluster.TakeNote(ctx, control.Note{Gaps: gaps}, 0); err == nil {
+			l.view.Map = m
+		}
 	}
 	return err
 }
@@ -20,8 +25,8 @@ func (l *loader) gaps() (gaps feature.Gaps) {
 	m, whole := l.view.Map, l.backup.Whole
 	follows := m.Coverage.Follows(m.ID, l.source)
 	gaps.Add(whole.Lasting)
-	gaps.Add(l.backup.lacksAfter(l.from, m.Features))
-	if l.from == 0 || !follows { // or else it is declaring those names too, and dates them itself
+	gaps.Add(l.backup.lacksAfter(max(l.from, l.rewound), m.Features))
+	if max(l.from, l.rewound) == 0 || !follows { // or else it is declaring those names too, and dates them itself
 		gaps.Add(whole.Declaring)
 	}
 	if l.leftOut {
@@ -31,59 +36,46 @@ func (l *loader) gaps() (gaps feature.Gaps) {
 	note.Gaps = l.wanted.GapsOfAll(0) // a note lists the complete types too
 	note.Add(gaps)
 	withUndeclared := note.For(m.Features, func(string) bool { return false }).Gaps
+	missesSome := l.from < max(l.backup.Missed.Round, l.backup.LetGo.Round)
 	switch hasNews := l.events > 0 || l.leftOut; {
 	case l.backup.ClusterID == m.ID:
 	case follows:
 		return gaps
-	case !m.Coverage.TakesTurnsWith(m.ID, l.source) && (hasNews || l.from == 0 || l.from < max(l.backup.Missed.Round, l.backup.LetGo.Round)):
+	case !m.Coverage.TakesTurnsWith(m.ID, l.source) && (hasNews || l.from == 0 || missesSome):
 		return withUndeclared
-	case hasNews:
-		return cutAt(withUndeclared, m.Coverage.ReliesUntil(m.ID, l.source))
+	case hasNews || missesSome && m.Coverage.LacksEventsOf(l.backup.ClusterID):
+		return withUndeclared.CutAt(m.Coverage.ReliesUntil(m.ID, l.source))
 	}
 	return feature.Gaps{}
 }
 
-// cutAt returns gaps that end by some time.
-func cutAt(gaps feature.Gaps, end int64) feature.Gaps {
-	cut := func(times feature.Times) (earlier feature.Times) {
-		for name, at := range times {
-			earlier.Raise(name, min(at, end))
-		}
-		return earlier
-	}
-	earlier := feature.Gaps{Fields: cut(gaps.Fields), Types: cut(gaps.Types), Expired: cut(gaps.Expired), Respelled: min(gaps.Respelled, end)}
-	for name, fields := range gaps.FieldsByType {
-		earlier.Add(feature.Gaps{FieldsByType: feature.TimesByType{name: cut(fields)}})
-	}
-	return earlier
-}
-
-// restoredFrom returns a time before which the pass may have left out events that the source has had, or zero.
-func (l *loader) restoredFrom() (from int64) {
-	if l.from < l.backup.LetGo.Round {
-		from = l.backup.LetGo.Latest + 1
-	}
-	for name, end := range l.backup.Missed.Types {
-		if l.from < l.backup.Missed.Round && end > l.backup.Whole.Lasting.Types[name] {
-			from = max(from, l.oldest, l.backup.Missed.Expired[name])
-		}
-	}
-	if l.leftOut {
-		from = max(from, l.oldest)
-	}
-	return from
-}
-
-// followClosing closes a standby's gaps as far as an operator has closed its source's.
-func (p *pass) followClosing(ctx context.Context) error {
-	m := p.view.Map
-	names := m.Features.History().MayClose(p.backup.Whole.Closed, m.Coverage.Positions.From, p.view.Clock.Millis())
-	if len(names) == 0 || m.Upcoming != nil || m.Features.Backfilling || !m.Coverage.TakesFeaturesOf(m.ID, p.source) || !m.Features.Matches(p.wanted) {
+// ceiling returns the most that a standby lacks once the pass has ended, or nil if the backup doesn't show that.
+// A standby declares names later than its source, and its log expires by itself, but it then loads all that the backup has for them.
+func (l *loader) ceiling() *control.Ceiling {
+	m, whole := l.view.Map, l.backup.Whole
+	if whole.WholeFrom == nil || l.backup.LetGo.Latest >= l.oldest || !m.Coverage.TakesFeaturesOf(m.ID, l.source) || !m.LatestFeatures().Matches(l.wanted) {
 		return nil
 	}
-	m, err := p.Cluster.TakeNote(ctx, control.Note{Only: names}, m.Features.Version)
-	if err == nil {
-		p.view.Map = m
+	c := &control.Ceiling{Version: m.LatestFeatures().Version, Source: l.wanted.Schema, Ceiling: feature.Ceiling{WholeFrom: whole.WholeFrom}}
+	c.Add(whole.Note.Gaps)
+	c.Add(expiredThrough(m.Features, l.oldest-1))
+	return c
+}
+
+// followGaps closes a standby's gaps as far as its source has none.
+func (l *loader) followGaps(ctx context.Context) (err error) {
+	if l.ceiling() == nil {
+		return nil
+	}
+	mayLeaveGap := func(m *cluster.Map) bool { // and no later pass would close it
+		return !l.follows && slices.ContainsFunc(m.LatestFeatures().Features, (*feature.Feature).AwaitsBackfill)
+	}
+	isReady := func(m *cluster.Map) bool { return m.Upcoming == nil && !mayLeaveGap(m) }
+	if m := l.view.Map; !isReady(m) && (mayLeaveGap(m) || l.ceiling().Lowers(m.LatestFeatures())) {
+		l.view, err = l.await(ctx, "a change of features to end", isReady)
+	}
+	if c := l.ceiling(); err == nil && c != nil && c.Lowers(l.view.Map.Features) {
+		_, err = l.change(ctx, control.CoverageChange{Ceiling: c})
 	}
 	return err
 }

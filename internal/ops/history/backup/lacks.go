@@ -14,7 +14,7 @@ type lack struct {
 func (l lack) with(round int64, gaps feature.Gaps) lack {
 	wider := lack{Round: max(l.Round, round)}
 	wider.Add(l.Gaps)
-	wider.Add(feature.Gaps{Types: gaps.Types, Expired: gaps.Expired})
+	wider.Add(feature.Gaps{Types: gaps.Types, FieldsByType: gaps.FieldsByType, Expired: gaps.Expired})
 	return wider
 }
 
@@ -25,6 +25,16 @@ func (l lack) within(log feature.Gaps) (left lack) {
 	}
 	for name, end := range l.Expired {
 		left.Expired.Raise(name, min(end, log.Expired[name]))
+	}
+	for name, fields := range log.FieldsByType {
+		for field, end := range fields {
+			left.FieldsByType.Raise(name, field, min(end, max(l.FieldsByType[name][field], l.Types[name])))
+		}
+	}
+	for name, fields := range l.FieldsByType {
+		for field, end := range fields {
+			left.FieldsByType.Raise(name, field, min(end, max(log.Types[name], log.Fields[field])))
+		}
 	}
 	if !left.Empty() {
 		left.Round = l.Round

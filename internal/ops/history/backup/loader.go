@@ -25,16 +25,17 @@ const (
 type loader struct {
 	*pass
 	// earlier is a pass that was still under way when this one began, or nil. Until it has ended, this one may only load events.
-	earlier  *outcome
-	life     uint64
-	features string             // the digest of the cluster's feature file
-	had      coverage.Positions // as the pass began
-	tag      uint64             // that stands for this backup in those
-	recorded int64              // its position there
-	from     int64              // the last round that the pass needn't load
-	lost     int64              // the last round of the cluster's own backup that it may lack, or zero
-	oldest   int64              // the time of the earliest event that can still count
-	leftOut  bool               // the source may have earlier ones, which the cluster never gets
+	earlier   *outcome
+	features  string             // the digest of the cluster's feature file
+	had       coverage.Positions // as the pass began
+	tag       uint64             // that stands for this backup in those
+	rewound   int64              // the last round of which it lacks only the events before the positions' From
+	retention int64
+	recorded  int64 // its position there
+	from      int64 // the last round that the pass needn't load
+	lost      int64 // the last round of the cluster's own backup that it may lack, or zero
+	oldest    int64 // the time of the earliest event that can still count
+	leftOut   bool  // the source may have earlier ones, which the cluster never gets
 
 	wave   []file
 	inWave int64
@@ -43,13 +44,13 @@ type loader struct {
 
 func newLoader(ctx context.Context, p *pass, earlier *outcome) (l *loader, err error) {
 	m := p.view.Map
-	l = &loader{pass: p, earlier: earlier, life: m.Life(), features: digestOf(m.Features), had: m.Coverage.Positions, tag: p.backup.tag()}
+	l = &loader{pass: p, earlier: earlier, retention: retentionOf(m), features: digestOf(m.Features), had: m.Coverage.Positions, tag: p.backup.tag()}
 	if p.backup.ClusterID == m.ID {
 		l.lost, err = p.backup.wentBackFrom(ctx, p.Cluster, m)
 		l.tag += uint64(l.lost) // positions from before the loss are void
 	}
-	l.recorded = l.had.Of(l.tag, l.life, l.features)
-	l.from, l.oldest = l.recorded, p.view.Clock.Millis()-retentionOf(m)
+	l.recorded, l.rewound = l.had.Of(l.tag, l.life, l.features), l.had.RewoundFrom(l.tag, l.life)
+	l.from, l.oldest = l.recorded, p.view.Clock.Millis()-l.retention
 	if earlier != nil {
 		l.from = earlier.pass.backup.Round
 	} else if p.reached == (progress{l.recorded, l.position(p.reached.Through), l.life}) {
@@ -58,12 +59,15 @@ func newLoader(ctx context.Context, p *pass, earlier *outcome) (l *loader, err e
 	return l, err
 }
 
-// has reports whether the cluster has the events of an origin already: it logged them first, or has restored them before.
-func (l *loader) has(o event.Origin) bool {
-	if l.lost != 0 {
+// has reports whether the cluster has the events of an origin from some time on: it logged them first, or has restored them before.
+func (l *loader) has(o event.Origin, from int64) bool {
+	switch {
+	case l.lost != 0:
 		return o.Backup == l.backup.tag() && o.Round > l.lost
+	case o.Life == l.life: // its log may have let go of some that the other cluster has kept
+		return from >= l.had.From || l.backup.ClusterID == l.view.Map.ID || l.view.Map.Coverage.Standby == nil
 	}
-	return o.Life == l.life || o.Round <= l.had.Of(o.Backup, l.life, l.features)
+	return o.Round <= l.had.Of(o.Backup, l.life, l.features)
 }
 
 func (l *loader) position(round int64) coverage.Position {
@@ -79,7 +83,7 @@ func (l *loader) positions() []coverage.Position {
 	all, theirs := []coverage.Position{l.position(l.backup.Round)}, l.source.Table.Positions
 	for _, p := range theirs.Backups {
 		if all[0].Partial == "" && p.Partial == "" && theirs.Life == l.backup.Whole.Life {
-			all = append(all, p)
+			all = append(all, coverage.Position{Backup: p.Backup, Through: p.Through})
 		}
 	}
 	return all
@@ -94,9 +98,11 @@ func (l *loader) loadEvents(ctx context.Context) error {
 
 // each visits the files under some that may have anything new, but for lists.
 func (l *loader) each(ctx context.Context, files []file, visit func(context.Context, file) error) (err error) {
-	lacks := func(o event.Origin) bool { return !l.has(o) }
 	for i := 0; i < len(files) && err == nil; i++ {
-		switch f := files[i]; {
+		f := files[i]
+		lacks := func(o event.Origin) bool { return !l.has(o, f.Earliest) }
+		switch {
+		case f.Round <= l.rewound && (f.Events == 0 || f.Earliest >= l.had.From):
 		case f.Round <= l.from || f.Events > 0 && !slices.ContainsFunc(f.Origins, lacks):
 		case f.Events > 0 && f.Latest < l.oldest:
 			l.leftOut = true
@@ -154,7 +160,7 @@ func (l *loader) advance(ctx context.Context, round int64) error {
 	if err := l.noteGaps(ctx); err != nil {
 		return err
 	}
-	_, err := l.change(ctx, control.CoverageChange{Positions: []coverage.Position{l.position(round)}, From: l.restoredFrom()})
+	_, err := l.change(ctx, control.CoverageChange{Positions: []coverage.Position{l.position(round)}, Retention: l.retention})
 	return err
 }
 

@@ -70,9 +70,10 @@ type manifest struct {
 type whole struct {
 	Note transfer.ExportNote `json:"note"`
 	// Lasting is the note's gaps without those of expiry, or of names that were still being declared.
-	Lasting   feature.Gaps   `json:"lasting_gaps"`
-	Declaring feature.Gaps   `json:"declaring_gaps,omitzero"` // those of such names too
-	Closed    feature.Times  `json:"closed_gaps,omitempty"`   // by the features' names
+	Lasting   feature.Gaps `json:"lasting_gaps"`
+	Declaring feature.Gaps `json:"declaring_gaps,omitzero"` // those of such names too
+	// WholeFrom is as in a feature.Ceiling. It is nil if the backup may lack something that the source has for the manifest's definitions.
+	WholeFrom feature.Times  `json:"whole_from,omitempty"`
 	Life      uint64         `json:"life,string"`
 	Coverage  coverage.Table `json:"coverage"`
 }

@@ -55,6 +55,7 @@ type pass struct {
 	backup opened
 	source *coverage.Source
 	view   current.View
+	life   uint64       // the cluster's, as the pass began
 	wanted *feature.Set // the source's definitions
 }
 
@@ -143,6 +144,7 @@ func (p *pass) look(ctx context.Context) (err error) {
 	if err := p.backup.Whole.Note.Fits(p.view.Map.Features); err != nil && !p.view.Map.Coverage.IsBlank() {
 		return refusalError{err}
 	}
+	p.life = p.view.Map.Life()
 	return p.readDefinitions()
 }
 
@@ -168,7 +170,7 @@ func (p *pass) markIfOwed(ctx context.Context) {
 
 // change spares the cluster one that would change nothing.
 func (p *pass) change(ctx context.Context, c control.CoverageChange) (changed bool, _ error) {
-	c.Term, c.Life = p.view.Map.Coverage.Term, p.view.Map.Life()
+	c.Term, c.Life = p.view.Map.Coverage.Term, p.life
 	if next, err := control.ChangeCoverage(p.view.Map, c, p.view.Clock.Millis()); next == nil {
 		return false, err
 	}
@@ -191,19 +193,21 @@ func (p *pass) end(ctx context.Context, l *loader) error {
 			return err
 		}
 	}
-	change := control.CoverageChange{End: p.source}
+	change := control.CoverageChange{End: p.source, Retention: l.retention}
 	if err := l.noteGaps(ctx); err != nil {
 		return err
 	}
 	if l.events > 0 || l.leftOut || l.from == 0 || p.view.Map.Coverage.Standby != nil {
 		change.Positions = l.positions()
 	}
-	change.From = l.restoredFrom()
+	if err := l.followGaps(ctx); err != nil { // before the backup can be claimed
+		return err
+	}
 	if _, err := p.change(ctx, change); err != nil {
 		return err
 	}
 	if change.Positions == nil {
 		p.reached = progress{l.recorded, l.position(p.backup.Round), l.life}
 	}
-	return p.followClosing(ctx)
+	return nil
 }

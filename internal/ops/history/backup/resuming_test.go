@@ -22,6 +22,8 @@ func TestAnInterruptedRestoreNotesTheOldEventsThatItLeftOut(t *testing.T) {
 		t.Fatal("the restore ended in one wave")
 	}
 	r.follow()
-	r.addFeature("", "window: 90d, by: card", 0)
-	r.expectWhole(true, false)
+	r.expectAfterSwitch(standby, "card_auths_30d", 3)
+	if r.addFeature("", "window: 90d, by: card", 0); r.isOK(standby, "added") {
+		t.Error("a longer window is whole without the event that was left out")
+	}
 }

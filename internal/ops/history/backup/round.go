@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -89,9 +88,9 @@ func (w *Writer) gather(ctx context.Context) (*round, error) {
 	}
 	if !r.more {
 		r.Whole, r.Missed = described, r.Missed.within(described.Note.Gaps)
-	} else if r.Whole != nil && r.Features != w.last.Features { // the names may mean other features now
+	} else if r.Whole != nil && (r.fromStart || r.Features != w.last.Features) {
 		r.Whole = new(*r.Whole)
-		r.Whole.Closed = nil
+		r.Whole.WholeFrom = nil
 	}
 	return r, errors.Join(w.copyTombstones(ctx, r, end.Map), w.copyFeatures(ctx, r.Features), r.arrange(ctx, end))
 }
@@ -128,12 +127,13 @@ func (w *Writer) look(ctx context.Context) (current.View, error) {
 func describe(start *cluster.Map, asOf int64, end current.View, expired bool) *whole {
 	latest := *start
 	latest.Features = start.LatestFeatures() // which the manifest has
-	before := latest.Features.History().Closed()
 	w := &whole{Note: transfer.NewExportNote(&latest, asOf, expired), Life: start.Life(), Coverage: start.Coverage}
 	w.Note.AddGapsOf(start, asOf, expired)
 	w.Note.AddGapsOf(end.Map, end.Clock.Millis(), expired)
-	w.Note.Tombstones, w.Closed = nil, end.Map.LatestFeatures().History().Closed()
-	maps.DeleteFunc(w.Closed, func(name string, to int64) bool { return before[name] != to }) // the round may lack the events that filled it
+	w.Note.Tombstones = nil
+	if later := end.Map.LatestFeatures(); later.Version == latest.Features.Version { // a new gap makes a new version
+		w.WholeFrom = latest.Features.History().WholeFroms()
+	}
 	w.Lasting.Types = latest.Features.GapsOfAll(0).Types
 	w.Lasting.Add(end.Map.LatestFeatures().History().SettledGaps(end.Clock.Millis()))
 	w.Declaring = end.Map.LatestFeatures().History().Gaps(end.Clock.Millis(), false)

@@ -200,12 +200,15 @@ func TestAStandbyHasTheEventsOfATypeThatNoFeatureTakes(t *testing.T) {
 
 func TestPrunedEventsAreFlaggedUntilTheyHaveBeenCopiedAgain(t *testing.T) {
 	inEachFormat(t, func(t *testing.T, rewrite func(*site)) {
-		both := definitionsOf("", authsOfAMonth, authsOfAnHour)
+		const tillsOfAnHour = "{name: tills, events: auth, by: till, window: 1h}"
+		both := definitionsOf(", till: key", authsOfAMonth, tillsOfAnHour)
 		r, source, standby := twoRegions(t, both)
 		r.send("auth", 20*day)
 		source.backUp()
-		r.apply(source, definitionsOf("", authsOfAnHour))
-		source.backUp()
+		r.apply(source, definitionsOf(", till: key", tillsOfAnHour))
+		if source.backUp(); len(source.files()) != 0 {
+			t.Fatal("the event wasn't pruned")
+		}
 		rewrite(source)
 		_, other, _ := twoRegions(t, both)
 		other.Map.ID = "other"

@@ -154,7 +154,7 @@ func (n node) ChangeMap(_ context.Context, change func(*cluster.Map) (*cluster.M
 	}
 	if next != nil && next.Upcoming != nil { // its shards take in a change at once
 		for next.Features, next.Upcoming = next.Upcoming, nil; next.Features.Backfilling; {
-			next.Features = next.Features.Backfilled(0, time.Now().UnixMilli())
+			next.Features = next.Features.Backfilled(0, time.Now().Add(n.shared.Ahead).UnixMilli())
 		}
 	}
 	n.shared.Map = cmp.Or(next, n.shared.Map)

@@ -60,7 +60,7 @@ func (h *handler) changeCoverage(ctx context.Context, w http.ResponseWriter, bod
 	}
 	h.replyWithMap(w, h.node.ChangeMap(ctx, func(m *cluster.Map) (*cluster.Map, error) {
 		if wanted != nil && m.Coverage.Standby != nil && !control.HasFeaturesOf(m, wanted) {
-			return control.FollowFeatures(m, wanted)
+			return control.FollowFeatures(m, wanted, now)
 		}
 		return control.ChangeCoverage(m, request.CoverageChange, now)
 	}))
