@@ -66,7 +66,7 @@ func (a *announcer) tell(ctx context.Context, j *job) error {
 
 // restoreNote has the gap of a restore: until now the source may have taken events, and some may be dated ahead.
 func (r *run) restoreNote(stage control.Restore, age backupAge) control.Note {
-	note := control.Note{Restore: stage, Import: r.restoreName(), Run: r.id, BackupAsOf: age.asOf, LatestRow: age.latestRow}
+	note := control.Note{Restore: stage, Import: r.name, Run: r.id, BackupAsOf: age.asOf, LatestRow: age.latestRow}
 	note.Types = r.cluster.Map.Features.GapsOfAll(r.cluster.Clock.Millis() + coverage.DatedAhead).Types
 	return note
 }

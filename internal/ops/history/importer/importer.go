@@ -114,6 +114,7 @@ type job struct {
 type run struct {
 	Options
 	id      uint64 // see runID
+	name    uint64 // see restoreName
 	cluster current.View
 	inputs  []input
 	sender  *transfer.Sender
@@ -176,6 +177,9 @@ func prepare(ctx context.Context, o Options) (*run, error) {
 		return nil, err
 	}
 	r.id = r.runID()
+	if r.name, err = r.restoreName(); err != nil {
+		return nil, err
+	}
 	return r, nil
 }
 

@@ -3,9 +3,14 @@ package importer
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
+
+	"example.com/velocity/internal/control"
 )
 
 // commandName names an import of files after everything that decides what the rows mean and where they go.
@@ -30,10 +35,27 @@ func (r *run) runID() uint64 {
 	return binary.BigEndian.Uint64(r.commandName()) | 1
 }
 
-// restoreName is what the cluster knows a restore by while it runs. All pipes share one, since nothing shows two to be the same.
-func (r *run) restoreName() uint64 {
+// namedBytes of each file's start go into a restore's name.
+const namedBytes = 64 << 10
+
+// restoreName is what the cluster knows a restore by while it runs. It is the same for any copy of the files, read in any way.
+// All pipes share one, since nothing shows two to be the same.
+func (r *run) restoreName() (uint64, error) {
 	if !allRegular(r.inputs) {
-		return 1
+		return 1, nil
 	}
-	return r.id
+	var name uint64
+	for _, in := range r.inputs {
+		file, err := os.Open(in.Path)
+		if err != nil {
+			return 0, err
+		}
+		start := sha256.New()
+		_, err = io.Copy(start, io.LimitReader(file, namedBytes))
+		if err := errors.Join(err, file.Close()); err != nil {
+			return 0, err
+		}
+		name += r.Hasher.ID(fmt.Append(start.Sum(nil), in.info.Size())).Hi // under the secret, since rows may have raw identifiers
+	}
+	return name&control.LastRestoreName | 2, nil
 }
