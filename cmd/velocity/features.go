@@ -110,6 +110,9 @@ func (c *featuresCheckCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	if err := control.CheckDefinitions(defs); err != nil {
+		return fmt.Errorf("%s: %w", c.File, err)
+	}
 	report := struct {
 		Features  int      `json:"features"`
 		Groups    int      `json:"groups"`

@@ -3,6 +3,7 @@ package control
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
@@ -25,11 +26,8 @@ func ChangeFeatures(m *cluster.Map, wanted *feature.Set) (*cluster.Map, error) {
 	if err != nil {
 		return nil, refuse("%v", err)
 	}
-	own := *evolved
-	own.Routing = routing.Routing{}
-	if encoded, _ := json.Marshal(&own); len(encoded) > maxDefinitionsBytes { // definitions always encode
-		return nil, refuse("the definitions would take %d KiB, and the limit is %d; shorten the where lists",
-			len(encoded)>>10, maxDefinitionsBytes>>10)
+	if err := CheckDefinitions(evolved); err != nil {
+		return nil, refuse("%v", err)
 	}
 	if m.LatestFeatures().Resharding() {
 		return nil, refuse("keys are moving between shards; change the features once \"velocity status\" shows that this has ended")
@@ -40,4 +38,15 @@ func ChangeFeatures(m *cluster.Map, wanted *feature.Set) (*cluster.Map, error) {
 	next := m.Next()
 	next.Upcoming = evolved
 	return next, nil
+}
+
+// CheckDefinitions returns an error if they are too large for a change of features.
+func CheckDefinitions(defs *feature.Set) error {
+	own := *defs
+	own.Routing = routing.Routing{}
+	if encoded, _ := json.Marshal(&own); len(encoded) > maxDefinitionsBytes { // definitions always encode
+		return fmt.Errorf("the definitions would take %d KiB, and the limit is %d; shorten the where lists, "+
+			"or have fewer calendar windows, which take up to 2 KiB each", len(encoded)>>10, maxDefinitionsBytes>>10)
+	}
+	return nil
 }

@@ -63,7 +63,7 @@ func (m *Map) EndBackfill(logFrom, now int64) {
 	defs := m.Features
 	retires := func(s Shard) bool { return defs.Routing.Retires(s.ID) }
 	if logFrom != 0 && slices.ContainsFunc(m.Shards, retires) { // the log that shows what has expired is about to go
-		defs = defs.History().WithoutEventsBefore(logFrom, now)
+		defs = defs.History().WithLogFrom(logFrom, now)
 	}
 	m.Upcoming, m.Losses = defs.Backfilled(logFrom, now), m.Losses.regained()
 	if defs.Routing.Step == routing.Leaving {

@@ -121,6 +121,11 @@ func (h History) ReachesInto(gaps Gaps, now int64) bool {
 	})
 }
 
+// HasLetGo reports whether events of a feature's window at an earlier time may have expired, perhaps before they reached this cluster.
+func (h History) HasLetGo(f *Feature, at int64) bool {
+	return slices.ContainsFunc(f.Events, func(name string) bool { return h.Expired[name] > max(f.WindowStart(at), 0) })
+}
+
 // WaitsLongerThan reports whether some feature becomes Whole later than in other definitions of the same version.
 func (h History) WaitsLongerThan(other *Set) bool {
 	return slices.ContainsFunc(h.Features, func(f *Feature) bool { return f.WholeFrom > other.Features[f.Index].WholeFrom })

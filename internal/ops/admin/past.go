@@ -42,6 +42,9 @@ type pastReply struct {
 
 // explainPast asks every shard, since any may be the home of the key's events.
 func (f *fanout) explainPast(ctx context.Context, request figureRequest, keysShard cluster.ShardID) (*explain.Report, error) {
+	if asked := f.m.Features.Feature(request.Feature); f.m.Features.History().HasLetGo(asked, request.at) {
+		return nil, fmt.Errorf("%w: the log no longer covers that window, since some of its events may have expired", errInvalid)
+	}
 	query := inspect.PastQuery{Feature: request.Feature, Key: request.Key, At: request.at, HomesHaveMoved: mayHaveRelogged(f.m)}
 	var shards []explain.Past
 	for _, reply := range eachShard(f, func(id cluster.ShardID) (reply pastReply) {

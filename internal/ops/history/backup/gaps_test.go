@@ -18,7 +18,7 @@ func (r *regions) wait(d time.Duration) {
 func TestAClosedGapVouchesOnlyForTheFieldsThatItsFeaturesRead(t *testing.T) {
 	t.Parallel()
 	r, source, standby := twoRegions(t, definitionsOf(", till: key", authsOfAnHour))
-	source.Expired = func() bool { return true }
+	standby.Map.Features, source.Expired = source.Map.Features, func() bool { return true }
 	source.EditMap(func(m *cluster.Map) {
 		m.Features = must.Get(m.Features.Evolve(definitionsOf(", till: key", authsOfAMonth))).Backfilled(r.now()-time.Hour.Milliseconds(), r.now())
 	})

@@ -1,0 +1,21 @@
+package admin
+
+import (
+	"testing"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/feature/featurefile"
+)
+
+func TestAPastWindowIsRefusedIfItsEventsExpiredBeforeARestore(t *testing.T) {
+	const now, expired = 20_000 * feature.Day, 19_900 * feature.Day
+	defs, gaps := featurefile.Reference(), feature.Gaps{}
+	gaps.AddExpired(defs, "auth", expired)
+	restored := fanout{m: &cluster.Map{Features: defs.History().WithGaps(gaps, now)}}
+	for at, refused := range map[int64]bool{expired: true, expired + feature.Hour: false} {
+		if _, err := restored.explainPast(t.Context(), figureRequest{Feature: "card_auths_1m", at: at}, 0); (err != nil) != refused {
+			t.Errorf("%d ms after the last expired event, got %v", at-expired, err)
+		}
+	}
+}
