@@ -130,6 +130,9 @@ func checkDeparture(before, after *cluster.Map, health Health, n *cluster.Node) 
 				n.Name, n.Zone)
 		}
 	}
+	if most := cluster.ShardsThatFit(staying(after), after.Seats(), cluster.MaxSeatsOnNode); after.FixedShards > most && n.Heir == 0 {
+		return refuse("without %s, the nodes could serve at most %d shards; lower their number with \"velocity shards\" first", n.Name, most)
+	}
 	for id, s := range after.AllShards() {
 		changingHands := s.Move != nil && health.Presence(s.Move.To) == Up && allUp(health, s.Seats)
 		if seat := slices.Index(s.Seats, n.ID); seat >= 0 && !changingHands && !after.IsFounding(id) && !canSpare(health, id, s.Seats, seat) {

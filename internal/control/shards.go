@@ -6,6 +6,7 @@ import (
 
 	"example.com/velocity/internal/control/placement"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/version"
 )
 
 // A cluster has one shard for each group of nodes that can hold one, unless an operator has fixed the number.
@@ -19,6 +20,21 @@ func FixShards(m *cluster.Map, count int) *cluster.Map {
 	next := m.Next()
 	next.FixedShards = count
 	return next
+}
+
+// seatsWhileUpgrading is lower, since the beats that release 0.4 reads grow with the square of a node's seats.
+const seatsWhileUpgrading = 64
+
+// CheckShards refuses more shards than the nodes can serve. Fewer than there are now are always allowed.
+func CheckShards(m *cluster.Map, count int) error {
+	seatsOnNode, advice := cluster.MaxSeatsOnNode, "join more first"
+	if m.Active < version.Second {
+		seatsOnNode, advice = seatsWhileUpgrading, `"velocity upgrade finish" allows more`
+	}
+	if most := cluster.ShardsThatFit(staying(m), m.Seats(), seatsOnNode); count > max(most, len(m.Shards)) {
+		return refuse("%d nodes can serve at most %d shards; %s", staying(m), most, advice)
+	}
+	return nil
 }
 
 // MostShards returns how many shards the cluster keeps. A node that is only drained is expected back.

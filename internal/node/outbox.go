@@ -14,9 +14,17 @@ const fullFrame = 64 << 10
 // An item appends one message to a frame. That happens off the loop, so what it reads must never change.
 type item func(dst []byte) []byte
 
+func (i item) appendSized(dst []byte) []byte {
+	start := len(dst)
+	dst = i(append(dst, 0, 0, 0, 0))
+	binary.LittleEndian.PutUint32(dst[start:], uint32(len(dst)-start-4))
+	return dst
+}
+
 // A Parcel is what one round of the loop has for a peer. Any thread may encode it.
 type Parcel struct {
 	mapVersion uint64
+	head       item // unless nil, it starts each frame, since any of them may be lost
 	items      []item
 }
 
@@ -24,10 +32,11 @@ type Parcel struct {
 func (p Parcel) Encode(scratch []byte, send func(frame []byte)) []byte {
 	for rest := p.items; len(rest) > 0; send(scratch) {
 		scratch = binary.AppendUvarint(scratch[:0], p.mapVersion)
-		for ; len(rest) > 0 && len(scratch) < fullFrame; rest = rest[1:] {
-			start := len(scratch)
-			scratch = rest[0](append(scratch, 0, 0, 0, 0))
-			binary.LittleEndian.PutUint32(scratch[start:], uint32(len(scratch)-start-4))
+		if p.head != nil {
+			scratch = p.head.appendSized(scratch)
+		}
+		for full := len(scratch) + fullFrame; len(rest) > 0 && len(scratch) < full; rest = rest[1:] {
+			scratch = rest[0].appendSized(scratch)
 		}
 	}
 	return scratch
@@ -37,7 +46,8 @@ func (p Parcel) Encode(scratch []byte, send func(frame []byte)) []byte {
 type outbox struct {
 	flush   host.Task
 	due     []addressed
-	patient []addressed // until the next tick
+	patient []addressed                                  // until the next tick
+	heads   map[cluster.NodeID]func(cluster.NodeID) item // of the parcels that are due
 }
 
 type addressed struct {
@@ -46,11 +56,16 @@ type addressed struct {
 }
 
 func newOutbox(loop host.Loop, layout func() *cluster.Map, send func(cluster.NodeID, Parcel)) *outbox {
-	o := new(outbox)
+	o := &outbox{heads: map[cluster.NodeID]func(cluster.NodeID) item{}}
 	o.flush = loop.NewTask(host.OnLoop, func() {
 		for _, each := range o.due {
-			send(each.to, Parcel{layout().Version, each.items})
+			parcel := Parcel{mapVersion: layout().Version, items: each.items}
+			if head := o.heads[each.to]; head != nil {
+				parcel.head = head(each.to)
+			}
+			send(each.to, parcel)
 		}
+		clear(o.heads)
 		o.due = nil
 	})
 	return o
@@ -60,6 +75,9 @@ func (o *outbox) send(to cluster.NodeID, items ...item) {
 	o.due = withItems(o.due, to, items)
 	o.flush.Wake()
 }
+
+// startWith gives this round's parcel a head, which is made once the round ends.
+func (o *outbox) startWith(to cluster.NodeID, head func(cluster.NodeID) item) { o.heads[to] = head }
 
 func (o *outbox) sendWithTick(to cluster.NodeID, items ...item) {
 	o.patient = withItems(o.patient, to, items)

@@ -35,9 +35,12 @@ func TestARoundsItemsShareFramesInOrderAndPatientOnesWaitForTheTick(t *testing.T
 	o.send(2, of("b", fullFrame))
 	o.send(2, of("c", 1))
 	scheduler.Run(time.Second)
+	o.send(2, of("d", fullFrame), of("e", 1))
+	o.startWith(2, func(cluster.NodeID) item { return of("H", fullFrame) })
+	scheduler.Run(time.Second)
 	o.tick()
 	scheduler.Run(time.Second)
-	if !slices.Equal(frames, []string{"ab", "c", "x", "p"}) {
+	if !slices.Equal(frames, []string{"ab", "c", "x", "Hd", "He", "p"}) {
 		t.Errorf("the frames were %q", frames)
 	}
 }

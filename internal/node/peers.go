@@ -2,6 +2,7 @@ package node
 
 import (
 	"encoding/binary"
+	"sync"
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
@@ -27,9 +28,18 @@ const (
 	tombstonesItem                    // a cluster.Difference
 	progressItem                      // how far the sender's logs are; see observers.go
 	observedItem                      // how far the receiver's have been
+	remindersItem                     // what all the sender's logs know of the receiver's
 )
 
+func (n *Node) remindersFor(to cluster.NodeID) item {
+	reminders := n.folder.RemindersFor(to)
+	return func(dst []byte) []byte { return membership.AppendReminders(append(dst, remindersItem), reminders) }
+}
+
 func (n shardHost) Send(to cluster.NodeID, id cluster.ShardID, m message.Message) {
+	if membership.NeedsReminders(m) {
+		n.outbox.startWith(to, n.remindersFor)
+	}
 	n.outbox.send(to, func(dst []byte) []byte { return m.Append(binary.AppendUvarint(append(dst, shardItem), uint64(id))) })
 }
 
@@ -51,7 +61,7 @@ func (n *Node) Receive(from cluster.NodeID, frame []byte) {
 		n.noteSender(from, mapVersion)
 		for _, step := range steps {
 			if step.isMap || !n.awaitsMap() {
-				step.take()
+				step.run()
 			}
 		}
 		if mapVersion >= n.Map().Version && from != n.config.ID {
@@ -73,12 +83,21 @@ func (n *Node) ReceiveMaps(frame []byte) {
 // A step is what the loop must do about an item.
 type step struct {
 	take  func()
+	heed  func() // unless nil, it takes the frame's reminders, which may have had to wait for a map in that frame
 	isMap bool
+}
+
+func (s step) run() {
+	if s.heed != nil && !s.isMap {
+		s.heed()
+	}
+	s.take()
 }
 
 func (n *Node) decodeFrame(from cluster.NodeID, frame []byte) (mapVersion uint64, steps []step) {
 	r := codec.NewReader(frame)
 	mapVersion = r.Uvarint()
+	var heed func()
 	for r.Len() > 0 {
 		item := codec.NewReader(r.Take(int(r.Uint32())))
 		kind := item.Byte()
@@ -87,7 +106,11 @@ func (n *Node) decodeFrame(from cluster.NodeID, frame []byte) (mapVersion uint64
 			n.config.Log.Warn("dropping a frame from a peer", "node", from, "error", err)
 			break
 		}
-		steps = append(steps, step{take, kind == mapItem || kind == tombstonesItem})
+		if kind == remindersItem {
+			heed = sync.OnceFunc(take)
+		} else {
+			steps = append(steps, step{take, heed, kind == mapItem || kind == tombstonesItem})
+		}
 	}
 	return mapVersion, steps
 }
@@ -98,6 +121,9 @@ func (n *Node) decodeItem(from cluster.NodeID, mapVersion uint64, kind byte, ite
 		id := cluster.ShardID(item.Uvarint())
 		m, err := replica.DecodeMessage(item.Rest())
 		return func() { n.receiveMessage(from, id, m) }, err
+	case remindersItem:
+		reminders := membership.ReadReminders(&item)
+		return func() { n.folder.Heed(reminders) }, item.Err()
 	case takenItem:
 		token := item.Uvarint()
 		return func() { n.offers.taken(from, token, mapVersion) }, item.Err()

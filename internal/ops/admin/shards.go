@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -48,7 +49,12 @@ func (h *handler) localSetShards(r *http.Request) (*cluster.Map, error) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
 	defer cancel()
-	err = h.ChangeMap(ctx, func(m *cluster.Map) (*cluster.Map, error) { return control.FixShards(m, count), nil })
+	err = h.ChangeMap(ctx, func(m *cluster.Map) (*cluster.Map, error) {
+		if err := control.CheckShards(m, count); err != nil {
+			return nil, err
+		}
+		return control.FixShards(m, count), nil
+	})
 	return h.Node.Map(), err
 }
 
@@ -64,7 +70,7 @@ type Resharding struct {
 	SecondsLeft int64  `json:"seconds_left,omitempty"` // of the first step, at its pace so far
 }
 
-// describeResharding returns nil if the cluster has the shards that its nodes can take.
+// describeResharding returns nil if the cluster has the shards that were asked for, or else those that its nodes can take.
 func describeResharding(m *cluster.Map, health control.Health, now time.Time) *Resharding {
 	defs := m.LatestFeatures()
 	if m.Features.Resharding() {
@@ -78,13 +84,16 @@ func describeResharding(m *cluster.Map, health control.Health, now time.Time) *R
 		return r
 	}
 	r := &Resharding{From: len(m.Shards), WaitingFor: control.ReshardingAwaits(m, health)}
-	r.To = min(len(m.Shards)+len(m.Founding)+len(control.NewShards(m, health)), control.MostShards(m))
+	placeable := min(len(m.Shards)+len(m.Founding)+len(control.NewShards(m, health)), control.MostShards(m))
+	r.To = cmp.Or(m.FixedShards, placeable)
 	switch {
 	case r.To == r.From:
 		return nil
 	case r.WaitingFor != "":
 	case len(m.Founding) > 0:
 		r.WaitingFor = "the new shards to start"
+	case placeable == r.From:
+		r.WaitingFor = "enough nodes that are up, and can store, to seat another shard"
 	case r.To > r.From && m.FixedShards == 0:
 		r.WaitingFor = "a pause in the joining of nodes"
 	default:

@@ -6,6 +6,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/message"
 	"example.com/velocity/internal/replica/raft"
@@ -62,6 +63,8 @@ type beat struct {
 	unobserved             bool // its disk may be an older copy, and its observers have yet to answer
 	timely                 bool // a majority agrees with its clock
 	storesNothing          bool // as in a Condition
+
+	needsReminders bool // not sent; see NeedsReminders
 }
 
 func (b *beat) flags() []*bool {
@@ -119,9 +122,7 @@ func decodeBeat(r *codec.Reader) *beat {
 	for i, flag := range b.flags() {
 		*flag = flags>>i&1 != 0
 	}
-	for left := r.Uvarint(); left > 0 && r.Err() == nil; left-- {
-		b.reminders = append(b.reminders, readReminder(r))
-	}
+	b.reminders = ReadReminders(r)
 	for left := r.Uvarint(); left > 0 && r.Err() == nil; left-- {
 		b.homes = append(b.homes, r.Uvarint())
 	}
@@ -220,14 +221,15 @@ func (b *beats) askForProofs() {
 }
 
 // send reminds a peer of all its node's logs, unless both serve. The beat that lets it count on this replica so also brings
-// whatever another shard knows against its folder.
+// whatever another shard knows against its folder. Release 0.4 looks for those in the beat itself, and later ones in its frame.
 func (b *beats) send(own beat, to *peer) {
 	own.echo, own.proven = to.stamp, to.proof
 	now := b.Host.Now()
-	if !b.peers.servesInMajority(now) || !to.serving && now-to.heardAt < aliveFor {
+	ofAll := !b.peers.servesInMajority(now) || !to.serving && now-to.heardAt < aliveFor
+	if ofAll && b.Node.Map().Active < version.Second {
 		own.reminders = b.disk.Folder().RemindersFor(to.node)
 	} else {
-		own.reminders = b.peers.remindersFor(to.node)
+		own.reminders, own.needsReminders = b.peers.remindersFor(to.node), ofAll
 	}
 	own.moves = b.savedMovesOf(to.node)
 	b.Send(to.node, &own)

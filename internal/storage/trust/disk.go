@@ -141,5 +141,8 @@ func (d *Disk) condemn() {
 // Remove takes the disk of a replica that has stopped for good out of its folder.
 func (d *Disk) Remove() {
 	d.folder.disks = slices.DeleteFunc(d.folder.disks, func(other *Disk) bool { return other == d })
+	if d.folder.byShard[d.shard] == d {
+		delete(d.folder.byShard, d.shard)
+	}
 	d.Tried()
 }

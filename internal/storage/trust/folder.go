@@ -27,6 +27,7 @@ type Folder struct {
 	logger  *slog.Logger
 	record  record
 	disks   []*Disk
+	byShard map[cluster.ShardID]*Disk
 	waiting []func() // for the logs to be read
 }
 
@@ -34,6 +35,7 @@ type Folder struct {
 func Open(loop host.Loop, files vfs.FS, dir string, w *witness.Witness, logger *slog.Logger) (*Folder, error) {
 	f := &Folder{witness: w, logger: logger, record: record{files: files, path: filepath.Join(dir, File)}}
 	f.record.saving = smallfile.Value[int]{Host: loop, Logger: logger, What: "which replicas have lost data", Write: f.record.write, OnLoop: true}
+	f.byShard = map[cluster.ShardID]*Disk{}
 	f.record.reserve()
 	return f, f.record.load()
 }
@@ -45,7 +47,7 @@ func (f *Folder) Unsaved() error { return f.record.saving.Err() }
 func (f *Folder) Add(shard cluster.ShardID, r Replica) *Disk {
 	d := &Disk{folder: f, shard: shard, replica: r, unchecked: true}
 	d.unwitnessed = d.witnessed().Standing == witness.Unknown
-	f.disks = append(f.disks, d)
+	f.disks, f.byShard[shard] = append(f.disks, d), d
 	if f.record.namesAll {
 		f.record.set(shard, anyTag)
 	}
@@ -110,11 +112,10 @@ func (f *Folder) RemindersFor(node cluster.NodeID) (reminders []Reminder) {
 // Heed judges the open logs by a peer's reminders.
 func (f *Folder) Heed(reminders []Reminder) {
 	for _, r := range reminders {
-		i := slices.IndexFunc(f.disks, func(d *Disk) bool { return d.shard == r.Shard })
-		if i < 0 {
+		d := f.byShard[r.Shard]
+		if d == nil {
 			continue
 		}
-		d := f.disks[i]
 		if log, open := d.replica.SavedLog(); open {
 			f.judge(Evidence{Log: log, State: d.State(), Reminder: r}, d)
 		}

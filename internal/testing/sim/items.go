@@ -50,8 +50,11 @@ type item struct {
 
 // splitFrame returns a frame's head, which makes a frame again with any of its items appended.
 func splitFrame(frame []byte) (head []byte, items iter.Seq[item]) {
-	const shardItem, sizeBytes = 1, 4
+	const shardItem, remindersItem, sizeBytes = 1, 13, 4
 	_, size := binary.Uvarint(frame)
+	if len(frame) > size+sizeBytes && frame[size+sizeBytes] == remindersItem {
+		size += sizeBytes + int(binary.LittleEndian.Uint32(frame[size:]))
+	}
 	return frame[:size:size], func(yield func(item) bool) {
 		for r := codec.NewReader(frame[size:]); r.Len() > 0; {
 			rest := frame[len(frame)-r.Len():]

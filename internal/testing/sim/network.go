@@ -25,6 +25,7 @@ type network struct {
 	muted    []cluster.ShardID                   // their replicas' beats are lost
 	promptAt map[[2]cluster.NodeID]time.Duration // when the latest prompt frame arrives
 	scratch  []byte
+	sent     int                     // the bytes of all parcels
 	offers   map[cluster.ShardID]int // unless nil, counts their bytes by receiver
 }
 
@@ -53,6 +54,7 @@ func (n *network) sendToPeer(from *machine, process *simhost.Host, to cluster.No
 			n.deliver(from, to, n.hinder(from, to, frame), n.delay())
 		}
 	})
+	n.sent += len(sent)
 	n.checkUnchanged(from, parcel, sent)
 }
 
