@@ -11,6 +11,9 @@ import (
 	"example.com/velocity/internal/replica/delivery"
 )
 
+// ErrStandby is the refusal of events that don't come from a backup.
+var ErrStandby = errors.New("this cluster is a standby, and takes events only from a backup; send them to the active cluster")
+
 var (
 	errNewerDefinitions = errors.New("the events were encoded under definitions that this node doesn't have yet")
 	errImportTimedOut   = errors.New("a shard didn't take its events in time")
@@ -43,7 +46,7 @@ func (n *Node) StartImport(events [][]byte, done func(error)) {
 				return
 			}
 			n.importer.deliver(split, func(err error) {
-				if err != nil && n.importer.misrouted(split.layout) {
+				if err != nil && n.importer.outdated(split.layout) {
 					n.StartImport(events, done) // what has been logged counts once
 				} else {
 					done(err)
@@ -53,11 +56,11 @@ func (n *Node) StartImport(events [][]byte, done func(error)) {
 	})
 }
 
-// misrouted reports that shards may no longer take rows that were divided under a map.
-func (im *importer) misrouted(under *cluster.Map) bool {
+// outdated reports that shards may no longer take rows that were divided under a map.
+func (im *importer) outdated(under *cluster.Map) bool {
 	m := im.node.Map()
 	retired := func(s cluster.Shard) bool { return m.Shard(s.ID) == nil }
-	return under.Features.Version < m.Features.Routing.Since || slices.ContainsFunc(under.Shards, retired)
+	return under.Features.Version < m.Features.Version || slices.ContainsFunc(under.Shards, retired)
 }
 
 // deliver sends events to their other shards only once their home shards' logs have them. Those take over if this
@@ -111,7 +114,7 @@ func (im *importer) offer(offer addressedOffer, done func(takenOffer)) {
 	im.pace.add(offer.Offer, func() {
 		began := h.Now()
 		wanted := func() bool {
-			return h.Now()-max(began, im.takenAt[offer.to]) < delivery.LongestOffer && offer.Definitions >= im.node.Map().Features.Routing.Since
+			return h.Now()-max(began, im.takenAt[offer.to]) < delivery.LongestOffer && !offer.OutdatedBy(im.node.Map().Features)
 		}
 		im.node.offers.add(offer, wanted, func(outcome takenOffer) {
 			if outcome.leader != 0 {

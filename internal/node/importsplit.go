@@ -56,6 +56,9 @@ func (s *importSplit) add(encoded []byte) error {
 	if e.Version > defs.Version {
 		return errNewerDefinitions
 	}
+	if s.layout.Coverage.Standby != nil && !e.IsRestored() {
+		return ErrStandby
+	}
 	e.Version = defs.Version
 	affected := defs.Affected(e, s.horizon)
 	s.parts = s.layout.Split(s.parts[:0], e)

@@ -135,7 +135,7 @@ func New(loop host.Loop, cfg Config) *Replica {
 	r.member = membership.New(c, &s.State, cfg.Folder, memberOwner{r})
 	member := r.member.View()
 	r.forwarder = delivery.NewForwarder(c, &s.Delivery, cfg.Node, neighbours{r})
-	r.inbox = delivery.NewInbox(c, member, r.forwarder, cfg.Node)
+	r.inbox = delivery.NewInbox(c, member, r.forwarder, cfg.Node, pathOwner{r}.Fence)
 	r.rollout = rollout.New(c, &s.Document, &s.Backfill, r.member, cfg.Node, neighbours{r})
 	r.rollout.PassRows, r.rollout.Tombstones = cfg.Sizes.PassRows, &s.Tombstones
 	r.eraser = erasure.New(c, &s.Tombstones, cfg.Hasher.Marker(), member, func() { machine{r}.adoptRules(false) })

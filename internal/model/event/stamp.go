@@ -65,6 +65,12 @@ func (e *Event) Stamp() (_ Stamp, found bool) {
 	return Stamp{}, false
 }
 
+// IsRestored reports whether the event has come from a backup.
+func (e *Event) IsRestored() bool {
+	stamp, _ := e.Stamp()
+	return stamp.Origin != Origin{}
+}
+
 // AppendArrived is AppendWhole, with a stamp of this arrival unless the event has one.
 func (e *Event) AppendArrived(dst []byte, arrived int64) []byte {
 	dst = e.AppendWhole(dst)

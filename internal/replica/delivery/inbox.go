@@ -22,6 +22,7 @@ type Inbox struct {
 	member    membership.View
 	forwarder *Forwarder
 	node      Node
+	fence     func() uint32 // the definitions of the last one in the log
 
 	list          []queuedOffer
 	backfillSince time.Duration // when the oldest Backfill came, or zero
@@ -63,8 +64,8 @@ func (t *taking) bytesAfter(applied uint64) (bytes int) {
 }
 
 // NewInbox returns an empty one.
-func NewInbox(c *core.Core, member membership.View, forwarder *Forwarder, node Node) *Inbox {
-	return &Inbox{Core: c, member: member, forwarder: forwarder, node: node}
+func NewInbox(c *core.Core, member membership.View, forwarder *Forwarder, node Node, fence func() uint32) *Inbox {
+	return &Inbox{Core: c, member: member, forwarder: forwarder, node: node, fence: fence}
 }
 
 // Receive queues an offer, or passes it on to the leader.
@@ -76,15 +77,18 @@ func (q *Inbox) Receive(from cluster.NodeID, m Offer) {
 		return
 	}
 	malformed := m.Kind > ImportHome || m.Kind == Delivery && entry.CountRows(m.Rows) == 0 // the other kinds are checked as they are packed
-	if q.member.Defined() && m.Definitions <= q.Defs.Version && !q.misrouted(m) && q.HasCounters() && !malformed {
+	if q.member.Defined() && m.Definitions <= q.Defs.Version && !q.outdated(m) && q.HasCounters() && !malformed {
 		q.queue(queuedOffer{Offer: m, arrived: q.Host.Now(), expires: q.Host.Now() + m.Kind.keptFor()})
 		q.TakeIfDue()
 	}
 }
 
-// misrouted reports an offer from before some keys had their present shards. A giver may have passed on all that it ever will,
-// so the origin must divide the rows again.
-func (q *Inbox) misrouted(m Offer) bool { return m.Definitions < q.Defs.Routing.Since }
+// outdated reports an offer whose origin must divide the rows again, under a later map. Some keys may have other shards now,
+// whose giver has passed on all that it ever will. Or the cluster may be a standby, whose fence stops new events.
+// The map stands for a fence that this leader has proposed, and has yet to apply.
+func (q *Inbox) outdated(m Offer) bool {
+	return m.Definitions < q.Defs.Routing.Since || m.Kind == ImportHome && m.Definitions < max(q.fence(), q.Node.Map().Features.Version)
+}
 
 // underWay returns the offers that are being taken in this term. An earlier term's may never be acknowledged.
 func (q *Inbox) underWay() *taking {
@@ -182,13 +186,13 @@ func (q *Inbox) knowsItsLog() bool {
 
 // propose queues the offers again if the leader, the ranges or the tombstones have changed while they were packed.
 func (q *Inbox) propose(step []queuedOffer, packer *entry.Packer) {
-	misrouted := func(m queuedOffer) bool { return q.misrouted(m.Offer) }
-	if !q.knowsItsLog() || q.Erasures != packer.Erasures || len(step) == 0 || slices.ContainsFunc(step, misrouted) {
+	outdated := func(m queuedOffer) bool { return q.outdated(m.Offer) }
+	if !q.knowsItsLog() || q.Erasures != packer.Erasures || len(step) == 0 || slices.ContainsFunc(step, outdated) {
 		for _, m := range step {
 			delete(q.taking.expires, m.ticket())
 			q.queue(m)
 		}
-		q.list = slices.DeleteFunc(q.list, misrouted)
+		q.list = slices.DeleteFunc(q.list, outdated)
 		return
 	}
 	last, ok := q.Group.Propose(packer.Entries...)

@@ -7,6 +7,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/message"
 )
@@ -61,6 +62,11 @@ type Offer struct {
 	Definitions uint32
 	Kind        OfferKind
 	Rows        []byte
+}
+
+// OutdatedBy reports that leaders refuse the offer once some definitions are in use.
+func (m Offer) OutdatedBy(defs *feature.Set) bool {
+	return m.Definitions < defs.Routing.Since || m.Kind == ImportHome && m.Definitions < defs.Version
 }
 
 // A ticket names an offer, and all its repeats.

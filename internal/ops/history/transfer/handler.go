@@ -233,7 +233,7 @@ func (h *handler) load(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	writeStream(ctx, promptWriter{w}, func(func([]byte) error) error {
 		err := h.node.Import(ctx, events)
-		if err == nil && h.refusesAsStandby(events) { // they may have come too late for the final backup
+		if err == nil && h.refusesAsStandby(events) { // a leader of 0.4 may have taken them after the final backup
 			return ErrStandby
 		}
 		return err
@@ -247,15 +247,14 @@ const busyCode = "busy"
 const StandbyCode = "standby"
 
 // ErrStandby is the refusal of events that don't come from a backup.
-var ErrStandby = errors.New("this cluster is a standby, and takes events only from a backup; send them to the active cluster")
+var ErrStandby = node.ErrStandby
 
 // refusesAsStandby takes well-formed events.
 func (h *handler) refusesAsStandby(events [][]byte) bool {
 	var e event.Event
 	return h.node.Map().Coverage.Standby != nil && slices.ContainsFunc(events, func(encoded []byte) bool {
 		_ = e.Decode(encoded)
-		stamp, _ := e.Stamp()
-		return stamp.Origin == event.Origin{}
+		return !e.IsRestored()
 	})
 }
 
