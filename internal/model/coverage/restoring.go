@@ -32,7 +32,7 @@ func (s *Source) lead() lead {
 	}
 	if m := s.Mark; m.By == s.Cluster && m.Term > l.term { // it has been promoted since the round
 		l.Standby, l.term, l.stopped = Standby{Active: m.By, AsOf: min(l.AsOf, m.At), Backup: s.Backup}, m.Term, false
-	} else if m.By != s.Cluster && s.Table.IsOvertakenBy(m) {
+	} else if s.Table.IsOvertakenBy(s.Cluster, m) {
 		l.Standby, l.term = Standby{Active: m.By, AsOf: min(l.AsOf, m.At)}, m.Term
 	}
 	return l

@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"log/slog"
 
+	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/ops/history/objects"
 )
@@ -54,4 +56,24 @@ func (b *opened) latestRival(store objects.Store, self string) coverage.Mark {
 		return *b.mark.Past
 	}
 	return coverage.Mark{}
+}
+
+// settleRoles leaves one of two active clusters. It demotes this one if the source knows of a later promotion, and marks a source that is behind.
+func (p *pass) settleRoles(ctx context.Context) error {
+	self, t := p.view.Map.ID, &p.view.Map.Coverage
+	if later := t.Overtaker(self, p.source); later != nil {
+		logYield(p.Log, *later)
+		_, err := p.change(ctx, control.CoverageChange{Yield: later})
+		return err
+	}
+	if t.OwesMarkTo(self, p.source) {
+		if err := p.backup.mark.replace(ctx, p.Store, t.Promotion(self)); err != nil {
+			p.warn(`the backup can't be told of this cluster's promotion, so run "velocity demote" on its source`, "error", err)
+		}
+	}
+	return nil
+}
+
+func logYield(log *slog.Logger, to coverage.Mark) {
+	log.Warn("another cluster has been promoted, so this one is a standby", "cluster", to.By, "term", to.Term)
 }

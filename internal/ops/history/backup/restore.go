@@ -150,22 +150,14 @@ func (p *pass) look(ctx context.Context) (err error) {
 
 // begin returns once the cluster flags what the backup shows it to lack.
 func (p *pass) begin(ctx context.Context) error {
-	p.markIfOwed(ctx)
+	if err := p.settleRoles(ctx); err != nil {
+		return err
+	}
 	changed, err := p.change(ctx, control.CoverageChange{Begin: p.source})
 	if t := &p.view.Map.Coverage; err == nil && t.Fence.Wanted && (changed || t.IsRestoring() || t.HasUntil(0) == 0) {
 		p.view, err = p.await(ctx, "the shards to flag what the cluster lacks, which follows any backfill or move of keys", isFenced)
 	}
 	return err
-}
-
-// markIfOwed makes up for a promotion that couldn't reach the backup.
-func (p *pass) markIfOwed(ctx context.Context) {
-	m := p.view.Map
-	if t := &m.Coverage; t.Standby == nil && t.PromotedPast == p.backup.ID && p.backup.mark.Term < t.Term {
-		if err := p.backup.mark.replace(ctx, p.Store, coverage.Mark{By: m.ID, Term: t.Term, At: t.PromotedAt}); err != nil {
-			p.Log.Warn(`the backup can't be told of this cluster's promotion, so run "velocity demote" on its source`, "error", err)
-		}
-	}
 }
 
 // change spares the cluster one that would change nothing.

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/ops/history/historytest"
 	"example.com/velocity/internal/ops/history/objects"
 	"example.com/velocity/internal/testing/must"
@@ -62,5 +64,63 @@ func TestAForcedPromotionThatWasKilledStillKnowsWhomItPassed(t *testing.T) {
 	forced.mark(t.Context(), must.Get(forced.Cluster.View(t.Context())))
 	if report := must.Get(forced.Run(t.Context())); report.Claimed || report.Marked || report.Map.Coverage.Term != 2 {
 		t.Errorf("got %+v in term %d", report, report.Map.Coverage.Term)
+	}
+}
+
+// switchedAndLost returns two active regions: the first was forced past the second, whose backup it never saw.
+func switchedAndLost(t *testing.T) (r *regions, first, second *site) {
+	r, first, second = demoted(t)
+	r.step("promote", func() { r.promote(second, false) })
+	r.step("record", r.record)
+	r.step("back up", func() { second.backUp() })
+	r.step("force", func() { r.promote(first, true) })
+	r.step("record", r.record)
+	r.step("back up", func() { first.backUp() })
+	return r, first, second
+}
+
+func (r *regions) expectOnlyActive(want *site) {
+	r.t.Helper()
+	for _, s := range r.sites {
+		if active := s.Map.Coverage.Standby == nil; active != (s == want) {
+			r.fail(fmt.Sprintf("that %s is active is %t", s.Map.ID, active))
+		}
+	}
+}
+
+func TestARestoreThatSeesALaterPromotionDemotesItsCluster(t *testing.T) {
+	r, first, second := switchedAndLost(t)
+	r.step("restore", func() { r.restore(second, first) })
+	r.expectOnlyActive(first)
+	r.exchange()
+	if first.Map.Coverage.HasUntil(0) != coverage.Whole {
+		r.fail("the active cluster stays flagged")
+	}
+}
+
+func TestARestoreMarksTheBackupOfAClusterThatIsBehind(t *testing.T) {
+	r, first, second := switchedAndLost(t)
+	r.step("restore", func() { r.restore(first, second) })
+	r.step("back up", func() { second.backUp() })
+	r.expectOnlyActive(first)
+}
+
+func TestOneOfTwoPromotionsInATermStands(t *testing.T) {
+	for name, tied := range map[string]bool{"the later": false, "in a tie": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRegions(t, 3)
+			r.exchange()
+			gone := func(string) (objects.Store, error) { return nil, historytest.ErrFault }
+			for _, s := range r.sites[1:] {
+				r.step("force", func() { must.Get(s.promotion(true, gone).Run(t.Context())) })
+			}
+			if r.active = r.sites[2]; tied {
+				r.active.EditMap(func(m *cluster.Map) { m.Coverage.PromotedAt = r.sites[1].Map.Coverage.PromotedAt })
+			}
+			r.exchange()
+			r.exchange()
+			r.expectOnlyActive(r.active)
+		})
 	}
 }

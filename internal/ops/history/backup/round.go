@@ -7,7 +7,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -109,8 +108,8 @@ func (w *Writer) look(ctx context.Context) (current.View, error) {
 	switch mark, err := readMark(ctx, w.Store, w.last.ID); {
 	case err != nil:
 		return view, err
-	case mark.By != m.ID && m.Coverage.IsOvertakenBy(mark.Mark):
-		w.Log.Warn("another cluster has been promoted, so this one is a standby", "cluster", mark.By, "since", time.UnixMilli(mark.At).UTC())
+	case m.Coverage.IsOvertakenBy(m.ID, mark.Mark):
+		logYield(w.Log, mark.Mark)
 		change.Yield = &mark.Mark
 	case m.Coverage.AwaitsFinalBackup(m.ID):
 		change.FinalBackup = &coverage.Place{URL: w.Store.URL(), ID: w.last.ID}
