@@ -41,6 +41,9 @@ func (s *importSplit) addAll(events [][]byte, pace func()) error {
 		if err := s.add(encoded); err != nil {
 			return err
 		}
+		if s.layout.Coverage.Standby != nil && !s.event.IsRestored() {
+			return ErrStandby
+		}
 		if i%splitStep == splitStep-1 {
 			pace()
 		}
@@ -55,9 +58,6 @@ func (s *importSplit) add(encoded []byte) error {
 	}
 	if e.Version > defs.Version {
 		return errNewerDefinitions
-	}
-	if s.layout.Coverage.Standby != nil && !e.IsRestored() {
-		return ErrStandby
 	}
 	e.Version = defs.Version
 	affected := defs.Affected(e, s.horizon)
