@@ -60,7 +60,8 @@ func (n *Node) StartImport(events [][]byte, done func(error)) {
 func (im *importer) outdated(under *cluster.Map) bool {
 	m := im.node.Map()
 	retired := func(s cluster.Shard) bool { return m.Shard(s.ID) == nil }
-	return under.Features.Version < m.Features.Version || slices.ContainsFunc(under.Shards, retired)
+	fenced := delivery.Offer{Definitions: under.Features.Version, Kind: delivery.ImportHome}.IsFencedBy(m)
+	return fenced || under.Features.Version < m.Features.Routing.Since || slices.ContainsFunc(under.Shards, retired)
 }
 
 // deliver sends events to their other shards only once their home shards' logs have them. Those take over if this
@@ -114,7 +115,8 @@ func (im *importer) offer(offer addressedOffer, done func(takenOffer)) {
 	im.pace.add(offer.Offer, func() {
 		began := h.Now()
 		wanted := func() bool {
-			return h.Now()-max(began, im.takenAt[offer.to]) < delivery.LongestOffer && !offer.OutdatedBy(im.node.Map().Features)
+			m := im.node.Map()
+			return h.Now()-max(began, im.takenAt[offer.to]) < delivery.LongestOffer && offer.Definitions >= m.Features.Routing.Since && !offer.IsFencedBy(m)
 		}
 		im.node.offers.add(offer, wanted, func(outcome takenOffer) {
 			if outcome.leader != 0 {

@@ -84,10 +84,11 @@ func (q *Inbox) Receive(from cluster.NodeID, m Offer) {
 }
 
 // outdated reports an offer whose origin must divide the rows again, under a later map. Some keys may have other shards now,
-// whose giver has passed on all that it ever will. Or the cluster may be a standby, whose fence stops new events.
-// The map stands for a fence that this leader has proposed, and has yet to apply.
+// whose giver has passed on all that it ever will. Or the cluster may be a standby, which only a map from after the fence can tell.
 func (q *Inbox) outdated(m Offer) bool {
-	return m.Definitions < q.Defs.Routing.Since || m.Kind == ImportHome && m.Definitions < max(q.fence(), q.Node.Map().Features.Version)
+	layout := q.Node.Map()
+	mayBeFenced := m.Kind == ImportHome && max(m.Definitions, layout.Features.Version) < q.fence()
+	return m.Definitions < q.Defs.Routing.Since || m.IsFencedBy(layout) || mayBeFenced
 }
 
 // underWay returns the offers that are being taken in this term. An earlier term's may never be acknowledged.

@@ -7,7 +7,6 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
-	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/message"
 )
@@ -64,9 +63,9 @@ type Offer struct {
 	Rows        []byte
 }
 
-// OutdatedBy reports that leaders refuse the offer once some definitions are in use.
-func (m Offer) OutdatedBy(defs *feature.Set) bool {
-	return m.Definitions < defs.Routing.Since || m.Kind == ImportHome && m.Definitions < defs.Version
+// IsFencedBy reports new events for a standby, from an origin that may have taken it for active.
+func (m Offer) IsFencedBy(layout *cluster.Map) bool {
+	return m.Kind == ImportHome && layout.Coverage.Standby != nil && m.Definitions < layout.Features.Version
 }
 
 // A ticket names an offer, and all its repeats.
