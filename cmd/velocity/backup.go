@@ -31,7 +31,10 @@ type backupFlags struct {
 }
 
 type (
-	backupCommand  struct{ backupFlags }
+	backupCommand struct {
+		backupFlags
+		New bool `env:"-" help:"Begin again where this cluster's backup has been deleted."`
+	}
 	restoreCommand struct{ backupFlags }
 )
 
@@ -107,6 +110,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	o.New = c.New
 	run := (*backup.Writer).CatchUp
 	if c.Follow {
 		run = (*backup.Writer).Follow

@@ -5,6 +5,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/coverage"
+	"example.com/velocity/internal/model/version"
 )
 
 // A CoverageChange is one step of a demotion, a promotion or a restore. It is safe to repeat, and may arrive at any later time.
@@ -27,7 +28,8 @@ type CoverageChange struct {
 	// Retention is that for which the Positions were reached.
 	Retention int64 `json:"retention_ms,omitempty"`
 
-	Ceiling *Ceiling `json:"ceiling,omitempty"` // comes alone
+	Ceiling *Ceiling          `json:"ceiling,omitempty"` // comes alone
+	Own     *coverage.OwnNews `json:"own,omitempty"`     // likewise
 }
 
 // ChangeCoverage returns the map that has a change, or nil if m has it already.
@@ -45,6 +47,8 @@ func ChangeCoverage(m *cluster.Map, c CoverageChange, now int64) (*cluster.Map, 
 		return nil, refuse("a window was lengthened while events were loaded")
 	case c.Ceiling != nil:
 		return c.Ceiling.lower(m)
+	case c.Own != nil:
+		return takeOwnNews(m, *c.Own), nil
 	}
 	c.changeRole(&t, m.ID, now)
 	c.restore(&t, m, now)
@@ -56,6 +60,16 @@ func ChangeCoverage(m *cluster.Map, c CoverageChange, now int64) (*cluster.Map, 
 	next.Coverage = t
 	next.Coverage.LoadedAt = loadedAt
 	return next, nil
+}
+
+func takeOwnNews(m *cluster.Map, news coverage.OwnNews) *cluster.Map {
+	t := m.Coverage.Clone()
+	if t.Own.Take(news); m.Active < version.Second || reflect.DeepEqual(t.Own, m.Coverage.Own) {
+		return nil
+	}
+	next := m.Next()
+	next.Coverage = t
+	return next
 }
 
 func (c *CoverageChange) changeRole(t *coverage.Table, self string, now int64) {

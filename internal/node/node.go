@@ -98,6 +98,7 @@ type Node struct {
 	proposing    chan struct{} // holds a value while an operator's change of the map is proposed
 	founding     founding
 	calls        calls
+	returning    returning
 	teller       *observing.Teller
 	observer     *observing.Observer
 	journal      *journal.Journal
@@ -118,6 +119,7 @@ func Open(config Config) (*Node, error) {
 	n := &Node{config: config, pacer: &raft.Pacer{Host: config.Host}, proposing: make(chan struct{}, 1)}
 	n.disk = scheduler.New(config.FS, config.Host)
 	n.calls.node = n
+	n.returning.startedAt = config.Host.Now()
 	n.maps.sentAt = map[cluster.NodeID]time.Duration{}
 	n.outbox = newOutbox(config.Host, n.Map, n.sendParcel)
 	n.offers, n.importer, n.controlAgent = newOffers(n), newImporter(n), controlAgent{node: n}

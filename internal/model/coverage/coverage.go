@@ -33,6 +33,8 @@ type Table struct {
 	Gaps    []Gap    `json:"gaps,omitempty"`    // one for each other cluster, closed ones too
 	Fence   Fence    `json:"fence,omitzero"`
 
+	Own Own `json:"own,omitzero"` // from cluster version 2 on
+
 	Positions Positions `json:"positions,omitzero"`
 	LoadedAt  int64     `json:"loaded_at_ms,omitempty"` // when a restore last added to what it has
 }
@@ -86,6 +88,7 @@ func NewStandby() Table { return Table{Standby: new(Standby)} }
 // Clone returns a copy that shares nothing.
 func (t *Table) Clone() Table {
 	c := *t
+	c.Own.Places = slices.Clone(t.Own.Places)
 	c.Gaps, c.Positions.Backups = slices.Clone(t.Gaps), slices.Clone(t.Positions.Backups)
 	if t.Standby != nil {
 		c.Standby = new(*t.Standby)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/ops/history/objects"
 	"example.com/velocity/internal/ops/history/transfer"
 )
@@ -31,6 +32,8 @@ type Options struct {
 	Log      *slog.Logger
 	// Progress is called after each step.
 	Progress func(Report)
+	// New lets a backup begin in an empty place where the cluster has had one.
+	New bool
 }
 
 // A Report says what a command has done so far.
@@ -62,7 +65,7 @@ func Open(ctx context.Context, o Options) (w *Writer, err error) {
 	err = o.Persist(ctx, func() (err error) {
 		w.last, w.tag, err = readManifest(ctx, o.Store)
 		if errors.Is(err, fs.ErrNotExist) {
-			w.last.ID, err = rand.Text(), nil
+			w.last.ID, err = rand.Text(), w.checkNew(ctx)
 		}
 		return err
 	})
@@ -137,6 +140,9 @@ func (w *Writer) step(ctx context.Context) (more bool, err error) {
 	w.Progress(w.report)
 	if w.unsure || len(w.last.Dropped) > 0 {
 		err = w.last.tidy(ctx, w.Store)
+	}
+	if err == nil {
+		err = tell(ctx, w.Cluster, r.ended, coverage.OwnNews{Wrote: &coverage.Place{URL: w.Store.URL(), ID: w.last.ID}})
 	}
 	return r.more || r.demoting, err
 }

@@ -60,7 +60,7 @@ func (s *site) record(events int, age time.Duration) {
 }
 
 func (s *site) options(c *historytest.Cluster) Options {
-	return Options{s.store, transfer.NewSender(c.Client, c.Map, c.Map.Fingerprint, time.Second), 1, slog.New(slog.DiscardHandler), func(Report) {}}
+	return Options{s.store, transfer.NewSender(c.Client, c.Map, c.Map.Fingerprint, time.Second), 1, slog.New(slog.DiscardHandler), func(Report) {}, false}
 }
 
 func (s *site) writer() *Writer { return must.Get(Open(s.t.Context(), s.options(s.Cluster))) }

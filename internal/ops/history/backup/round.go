@@ -38,6 +38,7 @@ type round struct {
 	defs   *feature.Set
 	header []byte       // of its parts
 	origin event.Origin // of the cluster's own events
+	ended  current.View // once the logs have been read
 	// demoting says that a round in the next moments will be final.
 	demoting  bool
 	fromStart bool // it reads the logs again, whatever the positions
@@ -81,6 +82,7 @@ func (w *Writer) gather(ctx context.Context) (*round, error) {
 	} else if end.Map.Risks() != r.Risks {
 		return nil, errClusterChanged
 	}
+	r.ended = end
 	described := describe(start.Map, asOf, end, r.expired)
 	if r.missed {
 		r.Missed = r.Missed.with(r.Round, described.Note.Gaps)
@@ -105,6 +107,7 @@ func (w *Writer) look(ctx context.Context) (current.View, error) {
 		return view, refuse("this is the backup of another cluster; give each cluster a place of its own")
 	}
 	var change control.CoverageChange
+	began := view.Clock.Millis()
 	switch mark, err := readMark(ctx, w.Store, w.last.ID); {
 	case err != nil:
 		return view, err
@@ -113,6 +116,8 @@ func (w *Writer) look(ctx context.Context) (current.View, error) {
 		change.Yield = &mark.Mark
 	case m.Coverage.AwaitsFinalBackup(m.ID):
 		change.FinalBackup = &coverage.Place{URL: w.Store.URL(), ID: w.last.ID}
+	case view.AwaitsLook:
+		return view, tell(ctx, w.Cluster, view, coverage.OwnNews{At: began, Unmarked: w.last.ID})
 	default:
 		return view, nil
 	}
