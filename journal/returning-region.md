@@ -1,0 +1,27 @@
+# A returning region looks for a promotion first
+
+After `promote --yes`, the old region came back and said `ok` without the new one's events until its backup ran. Only the commands read the store, and an outage of the store alone must not flag a running cluster.
+
+| option | outcome |
+| --- | --- |
+| A lease that the backup renews | Rejected. It alone covers a region that is cut off, but makes the store and the command part of every answer |
+| The control shard's new leader sets a flag in the map | Rejected. Data shards answer before it has a leader, and callers may have an earlier map |
+| Every node that starts waits for a look | Rejected. A rolling restart in an outage of the store would stop the cluster |
+| A node waits for a look, or for a peer that knows the role | Built |
+
+Only the last was built. A node keeps one bit in memory, and passes it on with its answers to members' calls. So the bit is lost just when all nodes are down together. A node without it refuses frames, and says so in its view of the cluster.
+The backup then puts the time of its look in the map, which therefore doesn't change in normal running.
+
+The look counts only in the backup that the standby follows, since a second backup elsewhere never has the mark. The standby's own backup names that one, which is also how a cluster knows that it has a standby.
+
+A waiting node is ready once it has reached a peer. Otherwise a Kubernetes Service would keep the backup from the nodes that wait for it.
+
+## Cost
+
+Such a region is unavailable after a total restart until its backup runs, or an operator says `promote --yes`. Each frame costs one more call, which reads a flag and the map. That wasn't measured.
+
+## What is left
+
+- A region that was cut off or paused, or in which one node kept running, doesn't look. The next thing to try is to drop the bit on a node that has been in no majority for some seconds.
+- A look finds nothing if the promotion couldn't mark the backup, until the new region's restore has marked it. Waiting for the old region's restore too would close that, and make it depend on both stores.
+- A cluster that never restores its standby's backup doesn't know of it.
