@@ -23,7 +23,7 @@ func FollowFeatures(m *cluster.Map, wanted *feature.Set, now int64) (*cluster.Ma
 	if step := m.LatestFeatures().StepTowards(wanted); errors.Is(err, ErrRefused) && !HasFeaturesOf(m, step) {
 		next, err = change(m, step)
 	}
-	RewindStandby(next, now)
+	Rewind(next, now)
 	return next, err
 }
 
@@ -45,10 +45,10 @@ func adoptFeatures(m *cluster.Map, wanted *feature.Set) (*cluster.Map, error) {
 	return next, nil
 }
 
-// RewindStandby has a standby load again what its upcoming definitions need and its present ones didn't.
-// It takes what ChangeFeatures returned, before that is shared.
-func RewindStandby(m *cluster.Map, now int64) {
-	if m == nil || m.Coverage.IsBlank() || m.Coverage.Standby == nil {
+// Rewind has a cluster's restores load again what its upcoming definitions need and its present ones didn't.
+// An active one does so too, since it may be a standby later. It takes what ChangeFeatures returned, before that is shared.
+func Rewind(m *cluster.Map, now int64) {
+	if m == nil || m.Coverage.IsBlank() {
 		return
 	}
 	m.Coverage = m.Coverage.Clone()

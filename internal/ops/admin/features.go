@@ -59,7 +59,7 @@ func (h *handler) localApplyFeatures(r *http.Request) (*cluster.Map, error) {
 	for {
 		err = h.ChangeMap(ctx, func(m *cluster.Map) (*cluster.Map, error) {
 			next, err := control.ChangeFeatures(m, wanted)
-			control.RewindStandby(next, time.Now().UnixMilli())
+			control.Rewind(next, time.Now().UnixMilli())
 			if losses := feature.Compare(m.LatestFeatures(), wanted).Losses(); err == nil && losses != "" && !consents(r) {
 				return nil, fmt.Errorf("%w: the file %s; if you mean that, add --yes, or ?yes=true in the admin API", control.ErrRefused, losses)
 			}

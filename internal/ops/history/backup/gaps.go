@@ -23,10 +23,10 @@ func (l *loader) noteGaps(ctx context.Context) (err error) {
 // gaps flow with the events: a cluster takes the backup's only for the times at which it relies on that backup.
 func (l *loader) gaps() (gaps feature.Gaps) {
 	m, whole := l.view.Map, l.backup.Whole
-	follows := m.Coverage.Follows(m.ID, l.source)
+	follows, restored := m.Coverage.Follows(m.ID, l.source), max(l.from, l.rewound)
 	gaps.Add(whole.Lasting)
-	gaps.Add(l.backup.lacksAfter(max(l.from, l.rewound), m.Features))
-	if max(l.from, l.rewound) == 0 || !follows { // or else it is declaring those names too, and dates them itself
+	gaps.Add(l.backup.lacksAfter(restored, m.Features))
+	if restored == 0 || !follows { // or else it is declaring those names too, and dates them itself
 		gaps.Add(whole.Declaring)
 	}
 	if l.leftOut {
@@ -36,12 +36,12 @@ func (l *loader) gaps() (gaps feature.Gaps) {
 	note.Gaps = l.wanted.GapsOfAll(0) // a note lists the complete types too
 	note.Add(gaps)
 	withUndeclared := note.For(m.Features, func(string) bool { return false }).Gaps
-	missesSome := l.from < max(l.backup.Missed.Round, l.backup.LetGo.Round)
+	missesSome := restored < max(l.backup.Missed.Round, l.backup.LetGo.Round)
 	switch hasNews := l.events > 0 || l.leftOut; {
 	case l.backup.ClusterID == m.ID:
 	case follows:
 		return gaps
-	case !m.Coverage.TakesTurnsWith(m.ID, l.source) && (hasNews || l.from == 0 || missesSome):
+	case !m.Coverage.TakesTurnsWith(m.ID, l.source) && (hasNews || restored == 0 || missesSome):
 		return withUndeclared
 	case hasNews || missesSome && m.Coverage.LacksEventsOf(l.backup.ClusterID):
 		return withUndeclared.CutAt(m.Coverage.ReliesUntil(m.ID, l.source))
@@ -53,7 +53,8 @@ func (l *loader) gaps() (gaps feature.Gaps) {
 // A standby declares names later than its source, and its log expires by itself, but it then loads all that the backup has for them.
 func (l *loader) ceiling() *control.Ceiling {
 	m, whole := l.view.Map, l.backup.Whole
-	if whole.WholeFrom == nil || l.backup.LetGo.Latest >= l.oldest || !m.Coverage.TakesFeaturesOf(m.ID, l.source) || !m.LatestFeatures().Matches(l.wanted) {
+	isComplete := whole.WholeFrom != nil && l.backup.LetGo.Latest < l.oldest && !whole.Coverage.LacksEventsOf(m.ID)
+	if !isComplete || !m.Coverage.TakesFeaturesOf(m.ID, l.source) || !m.LatestFeatures().Matches(l.wanted) {
 		return nil
 	}
 	c := &control.Ceiling{Version: m.LatestFeatures().Version, Source: l.wanted.Schema, Ceiling: feature.Ceiling{WholeFrom: whole.WholeFrom}}

@@ -63,9 +63,9 @@ func newLoader(ctx context.Context, p *pass, earlier *outcome) (l *loader, err e
 func (l *loader) has(o event.Origin, from int64) bool {
 	switch {
 	case l.lost != 0:
-		return o.Backup == l.backup.tag() && o.Round > l.lost
+		return false
 	case o.Life == l.life: // its log may have let go of some that the other cluster has kept
-		return from >= l.had.From || l.backup.ClusterID == l.view.Map.ID || l.view.Map.Coverage.Standby == nil
+		return from >= l.had.From || l.backup.ClusterID == l.view.Map.ID
 	}
 	return o.Round <= l.had.Of(o.Backup, l.life, l.features)
 }
@@ -102,6 +102,7 @@ func (l *loader) each(ctx context.Context, files []file, visit func(context.Cont
 		f := files[i]
 		lacks := func(o event.Origin) bool { return !l.has(o, f.Earliest) }
 		switch {
+		case l.lost != 0 && f.Round > l.lost && f.Level == 0:
 		case f.Round <= l.rewound && (f.Events == 0 || f.Earliest >= l.had.From):
 		case f.Round <= l.from || f.Events > 0 && !slices.ContainsFunc(f.Origins, lacks):
 		case f.Events > 0 && f.Latest < l.oldest:

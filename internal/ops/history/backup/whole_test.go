@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/event"
@@ -40,14 +41,18 @@ func twoRegions(t *testing.T, defs *feature.Set) (r *regions, source, standby *s
 }
 
 func (r *regions) apply(s *site, wanted *feature.Set) {
-	s.EditMap(func(m *cluster.Map) { m.Features = must.Get(m.Features.Evolve(wanted)) })
+	s.EditMap(func(m *cluster.Map) {
+		m.Upcoming = must.Get(m.Features.Evolve(wanted))
+		control.Rewind(m, r.now())
+		m.Features, m.Upcoming = m.Upcoming, nil
+	})
 	r.endBackfill(s)
 }
 
 func (r *regions) endBackfill(s *site) {
 	s.EditMap(func(m *cluster.Map) {
 		for m.Features.Backfilling {
-			m.Features = m.Features.Backfilled(0, r.now())
+			m.Features = m.Features.Backfilled(s.KeptFrom, r.now())
 		}
 	})
 }

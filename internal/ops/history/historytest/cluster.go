@@ -46,6 +46,8 @@ type Cluster struct {
 	Guest   event.RowFlags
 	// Expired says whether the log has let events go.
 	Expired func() bool
+	// KeptFrom is what a backfill finds, once Expire has let events go.
+	KeptFrom int64
 	// Ahead is how far the cluster's time is ahead of this machine's.
 	Ahead time.Duration
 	// Fault is called before a node stores a chunk or emits a row, and its error becomes the node's.
@@ -53,8 +55,9 @@ type Cluster struct {
 	// AllShardsAsked is called before a view that every shard has to prove, if it isn't nil.
 	AllShardsAsked func()
 
-	mu  sync.Mutex
-	log [][]byte
+	mu   sync.Mutex
+	log  [][]byte
+	gone int // entries that have expired from its start
 }
 
 // Start runs a cluster until the test ends.
@@ -98,6 +101,15 @@ func (c *Cluster) Log() [][]byte {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return slices.Clone(c.log)
+}
+
+// Expire lets the log's first events go, as far as no feature needs them.
+func (c *Cluster) Expire() {
+	now, defs := time.Now().Add(c.Ahead).UnixMilli(), c.Map.Features
+	for e := new(event.Event); len(c.log) > 0 && e.Decode(c.log[0]) == nil && e.Time < now-defs.Retention(); {
+		c.log, c.gone, c.KeptFrom = c.log[1:], c.gone+1, max(c.KeptFrom, now-defs.Reach())
+		c.Expired = func() bool { return true }
+	}
 }
 
 // Snapshot returns a function that puts the map and the log back as they are now.
@@ -154,7 +166,7 @@ func (n node) ChangeMap(_ context.Context, change func(*cluster.Map) (*cluster.M
 	}
 	if next != nil && next.Upcoming != nil { // its shards take in a change at once
 		for next.Features, next.Upcoming = next.Upcoming, nil; next.Features.Backfilling; {
-			next.Features = next.Features.Backfilled(0, time.Now().Add(n.shared.Ahead).UnixMilli())
+			next.Features = next.Features.Backfilled(n.shared.KeptFrom, time.Now().Add(n.shared.Ahead).UnixMilli())
 		}
 	}
 	n.shared.Map = cmp.Or(next, n.shared.Map)
@@ -216,8 +228,9 @@ func (n node) Buckets(_ context.Context, shard cluster.ShardID, _ int64, _ []eve
 // Tail takes each event of the whole cluster for one entry of every shard's log.
 func (n node) Tail(ctx context.Context, shard cluster.ShardID, q inspect.TailQuery, emit func([]byte) error) (end inspect.TailEnd, err error) {
 	size := 0
+	end.Through = uint64(n.shared.gone)
 	err = n.Rows(ctx, shard, func(row *event.Row) error {
-		end.More = size > q.Bytes || q.Entries != 0 && end.Through == q.After+q.Entries
+		end.More = size > q.Bytes || q.Entries != 0 && end.Through >= q.After+q.Entries
 		if end.More {
 			return nil
 		}
@@ -230,16 +243,16 @@ func (n node) Tail(ctx context.Context, shard cluster.ShardID, q inspect.TailQue
 	})
 	end.Through = max(end.Through, q.After)
 	end.Expired, _ = n.Expired(shard)
-	log := n.shared.Log()
+	log, gone := n.shared.Log(), uint64(n.shared.gone)
 	sign := func(index uint64) entry.Signature {
-		if index == 0 || index > uint64(len(log)) {
+		if index <= gone || index > gone+uint64(len(log)) {
 			return entry.Signature{}
 		}
-		return entry.Signature{From: index, Sum: xxhash.Sum64(log[index-1])}
+		return entry.Signature{From: index, Sum: xxhash.Sum64(log[index-gone-1])}
 	}
-	end.First, end.Last, end.Began, end.Ended = 1, uint64(len(log)), sign(q.After), sign(end.Through)
+	end.First, end.Last, end.Began, end.Ended = gone+1, gone+uint64(len(log)), sign(q.After), sign(end.Through)
 	if end.Expired {
-		end.First = 2
+		end.First = max(end.First, 2)
 	}
 	return end, err
 }

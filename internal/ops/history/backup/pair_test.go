@@ -1,0 +1,168 @@
+package backup
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/testing/must"
+)
+
+// A pair is two regions whose features change, whose logs expire, and whose commands are killed.
+type pair struct {
+	*regions
+	rng  *rand.Rand
+	sent []sentEvent // but for those whose loss was accepted
+}
+
+type sentEvent struct {
+	id, eventType string
+	time, ackedAt int64
+}
+
+func (p *pair) standby() *site { return p.sites[1-slices.Index(p.sites, p.active)] }
+
+func (p *pair) note(format string, args ...any) {
+	p.story = append(p.story, fmt.Sprintf(format, args...))
+}
+
+func (p *pair) anyDefinitions() *feature.Set {
+	var features []string
+	for _, i := range p.rng.Perm(4)[:1+p.rng.IntN(2)] {
+		rule := []string{"events: auth, by: card", "events: auth, by: till", "events: login, by: card", "events: [login, refund], by: till"}[i]
+		features = append(features, fmt.Sprintf("{name: f%d, %s, window: %s}", i, rule, []string{"1h", "3d", "30d"}[p.rng.IntN(3)]))
+	}
+	p.note("%s", features)
+	return definitionsOf(", till: key", features...)
+}
+
+func (p *pair) sendAny() {
+	defs := p.active.Map.Features
+	eventType, age := defs.Types[p.rng.IntN(len(defs.Types))], p.rng.Int64N(defs.Reach())*p.rng.Int64N(2)
+	id := p.send(eventType, time.Duration(age)*time.Millisecond)
+	p.sent = append(p.sent, sentEvent{id, eventType, p.now() - age - feature.Second, p.now()})
+}
+
+func (p *pair) okFeatures() (names []string) {
+	for _, f := range p.active.Map.Features.Features {
+		if p.isOK(p.active, f.Name) {
+			names = append(names, f.Name)
+		}
+	}
+	return names
+}
+
+// do takes a step, after which no cluster may vouch for an event that it lacks.
+func (p *pair) do(what string, step func()) {
+	p.step(what, step)
+	for i, s := range p.sites {
+		has := idsOf(s)
+		for _, f := range s.Map.Features.Features {
+			start := f.WindowStart(p.now())
+			for _, e := range p.sent {
+				if f.Whole(p.now()) && e.time >= start && e.ackedAt <= s.Map.Coverage.HasUntil(start) && slices.Contains(f.Events, e.eventType) && !has[e.id] {
+					p.fail(fmt.Sprintf("at %d, %s of cluster %d lacks %+v", p.now(), f.Name, i, e))
+				}
+			}
+		}
+	}
+}
+
+// doHarmlessly is do for a step that must flag nothing in the region that callers reach.
+func (p *pair) doHarmlessly(what string, step func()) {
+	before := p.okFeatures()
+	if p.do(what, step); !hasAll(p.okFeatures(), before) {
+		p.fail(fmt.Sprintf("at %d, only %s of %s are still ok", p.now(), p.okFeatures(), before))
+	}
+}
+
+func (p *pair) switchOver() {
+	from, to := p.active, p.standby()
+	p.demote(from)
+	from.backUp()
+	if settled := to.Map.Features; p.rng.IntN(2) == 0 && to.Map.Coverage.Standby.AsOf != 0 && !settled.Matches(from.Map.Features) && keepsAll(settled, from.Map.Features) {
+		p.note("while keys move")
+		to.EditMap(func(m *cluster.Map) {
+			m.Features = settled.Resharded(m.Ranges(), m.Ranges().Spread([]cluster.ShardID{0, 1}))
+		})
+		killedRestore(to, from, 12) // it waits, if it has a gap to note
+		if to.Map.Coverage.Standby.Final {
+			p.promote(to, false)
+		}
+		p.endBackfill(to)
+	}
+	p.restore(to, from)
+	if p.promote(to, false); p.active != to {
+		p.fail("the switch was refused")
+	}
+}
+
+func (p *pair) anyStep() {
+	active, standby := p.active, p.standby()
+	switch roll := p.rng.IntN(24); {
+	case roll < 5:
+		p.do("send", p.sendAny)
+	case roll < 8:
+		p.do("apply", func() { p.apply(active, p.anyDefinitions()) })
+	case roll < 11:
+		p.do("back up", func() { active.backUp() })
+	case roll < 13:
+		p.do("restore", func() { p.restore(standby, active) })
+	case roll < 15:
+		p.do("killed restore", func() { killedRestore(standby, active, 1+p.rng.IntN(6)) })
+	case roll < 17:
+		p.doHarmlessly("restore back", func() { standby.backUp(); p.restore(active, standby) })
+	case roll < 19:
+		days := []time.Duration{1, 4, 20}[p.rng.IntN(3)]
+		p.do(fmt.Sprintf("wait %d days", days), func() { p.wait(days * day); active.Expire(); standby.Expire() })
+	case roll < 20:
+		has := idsOf(active)
+		p.sent = slices.DeleteFunc(p.sent, func(e sentEvent) bool { return !has[e.id] })
+		p.do("accept loss", p.acceptLoss)
+	case roll < 21:
+		p.doHarmlessly("go back", func() {
+			goBack := active.Snapshot()
+			p.sendAny()
+			active.backUp()
+			goBack()
+			p.sendAny()
+			p.restore(active, active)
+		})
+	case roll < 23:
+		p.doHarmlessly("switch", p.switchOver)
+	case standby.Map.Coverage.Standby.AsOf != 0 && p.mayForce(standby):
+		p.do("force", func() { p.promote(standby, true); active.backUp() })
+	}
+}
+
+func TestAPairOfRegionsIsNeverWrongAndPassesOnNoNeedlessFlag(t *testing.T) {
+	seeds := []uint64{114, 173} // in which a standby's own events have expired
+	for seed := range uint64(*regionSeeds) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			p := &pair{regions: newRegions(t, 2), rng: rand.New(rand.NewPCG(seed, 0))}
+			p.wait(time.Until(time.Now().Truncate(day).Add(day + 30*time.Minute))) // so that buckets end alike in every run
+			p.active.Map.Features = p.anyDefinitions()
+			defer func() {
+				for _, s := range p.sites {
+					t.Logf("%s: %s", s.Map.ID, must.Get(json.Marshal(s.Map.Features)))
+				}
+			}()
+			for range 60 {
+				p.anyStep()
+			}
+			p.doHarmlessly("end", func() { p.exchange(); p.exchange(); p.exchange() })
+			if echoed := p.exchange(); echoed > 0 || p.active.Map.Coverage.GapsEnd() != 0 || p.standby().Map.Coverage.Standby == nil {
+				p.fail(fmt.Sprint("the regions haven't settled, and ", echoed, " events travel"))
+			}
+		})
+	}
+}
