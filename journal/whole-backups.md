@@ -49,3 +49,13 @@ A wrong step: gaps that are added up lose their zeros, and a note without a type
 | Give the cluster a new life | A second rollback to the same snapshot would get the same one. The manifest marks the rounds instead |
 
 Until its backup is restored, a cluster that went back doesn't flag the events that it lost.
+
+## The seeded test
+
+`backup.APairOfRegionsIsNeverWrongAndPassesOnNoNeedlessFlag` runs the commands' real code against nodes in memory, with changes of features, expiry, killed restores, rollbacks, moving keys, switches and forced promotions.
+On 0.4, 25 of its 26 seeds fail: 18 with a wrong value, and 7 with a needless flag. Only the shortest were traced, to backup-1 and backup-3.
+
+It then found two mistakes in the new design, on 3 seeds of 500, which all pass now.
+
+- A cluster that lengthened a window while it was active never went back for its own expired events, and took the other's word as a standby. So an active cluster rewinds too.
+- After a forced promotion, the former active cluster took the new one's word for its own last events, which had expired in the one and never reached the other. It now keeps its gaps while the other lacks its events.

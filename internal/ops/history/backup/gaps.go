@@ -68,14 +68,21 @@ func (l *loader) followGaps(ctx context.Context) (err error) {
 	if l.ceiling() == nil {
 		return nil
 	}
-	mayLeaveGap := func(m *cluster.Map) bool { // and no later pass would close it
-		return !l.follows && slices.ContainsFunc(m.LatestFeatures().Features, (*feature.Feature).AwaitsBackfill)
+	isFilled := func(m *cluster.Map) bool {
+		return m.Upcoming == nil && !slices.ContainsFunc(m.Features.Features, (*feature.Feature).AwaitsBackfill)
 	}
-	isReady := func(m *cluster.Map) bool { return m.Upcoming == nil && !mayLeaveGap(m) }
-	if m := l.view.Map; !isReady(m) && (mayLeaveGap(m) || l.ceiling().Lowers(m.LatestFeatures())) {
-		l.view, err = l.await(ctx, "a change of features to end", isReady)
+	if !l.follows && !isFilled(l.view.Map) { // the backfill may leave a gap, and no later pass may come
+		if view, err := l.await(ctx, "a backfill to end", isFilled); err == nil { // a long one must not hold back the events
+			l.view = view
+		}
 	}
-	if c := l.ceiling(); err == nil && c != nil && c.Lowers(l.view.Map.Features) {
+	if c := l.ceiling(); c != nil && l.view.Map.Upcoming != nil && c.Lowers(l.view.Map.Upcoming) {
+		l.view, err = l.await(ctx, "a change of features to end", func(m *cluster.Map) bool { return m.Upcoming == nil })
+	}
+	if err != nil {
+		return err
+	}
+	if c := l.ceiling(); c != nil && c.Lowers(l.view.Map.Features) {
 		_, err = l.change(ctx, control.CoverageChange{Ceiling: c})
 	}
 	return err

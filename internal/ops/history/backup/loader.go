@@ -81,6 +81,9 @@ func (l *loader) position(round int64) coverage.Position {
 // positions returns those of a cluster that has loaded everything. It has what the source had of other backups too.
 func (l *loader) positions() []coverage.Position {
 	all, theirs := []coverage.Position{l.position(l.backup.Round)}, l.source.Table.Positions
+	if l.had.From != 0 && l.wanted.Retention() < l.retention { // they would undo a rewind
+		return all
+	}
 	for _, p := range theirs.Backups {
 		if all[0].Partial == "" && p.Partial == "" && theirs.Life == l.backup.Whole.Life {
 			all = append(all, coverage.Position{Backup: p.Backup, Through: p.Through})

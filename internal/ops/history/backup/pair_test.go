@@ -118,8 +118,8 @@ func (p *pair) anyStep() {
 	case roll < 17:
 		p.doHarmlessly("restore back", func() { standby.backUp(); p.restore(active, standby) })
 	case roll < 19:
-		days := []time.Duration{1, 4, 20}[p.rng.IntN(3)]
-		p.do(fmt.Sprintf("wait %d days", days), func() { p.wait(days * day); active.Expire(); standby.Expire() })
+		days := []int{1, 4, 20}[p.rng.IntN(3)]
+		p.do(fmt.Sprintf("wait %d days", days), func() { p.wait(time.Duration(days) * day); active.Expire(); standby.Expire() })
 	case roll < 20:
 		has := idsOf(active)
 		p.sent = slices.DeleteFunc(p.sent, func(e sentEvent) bool { return !has[e.id] })
