@@ -24,4 +24,6 @@ No request waits for any of it. We didn't measure whether those syncs show in th
 - Copies from the last moments. Telling takes up to 0.75 s from an event, and saving 2 s more. Closing that would put an observer on the request path.
 - Events that a shard without a leader holds only in its write-ahead logs.
 
-A setting for a wait without end would close the second half of the first, for those who want it.
+A setting for a wait without end would cover observers that are down.
+
+**Planted flaws.** The observers hid two, by finding out disks that their tests needed to go unnoticed. `resume-on-notes` now also takes out the wait, and `unfilled-taker-serves` has a test whose observers have forgotten.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net/http"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -33,6 +34,9 @@ func TestARevokedTokenStaysRevokedUntilItIsRenamed(t *testing.T) {
 	expectLog(t, n, `allow them" node=n1 callers="[{Name:record Role:record}]"`)
 	n.Signal(syscall.SIGTERM)
 	<-n.Exited()
+	history := filepath.Join(n.DataDir, historyFile)
+	must.Succeed(t, os.Remove(history))
+	must.Succeed(t, os.Symlink(history, history)) // which can be replaced, but not read
 	devtest.Restart(t, n)
 	scorer.expect(t, eventsPath, anEvent, http.StatusUnauthorized)
 

@@ -8,4 +8,4 @@
 
 **Cost.** One more small file. Two lasting bad sectors need an operator to delete both copies.
 
-**Tests.** `server.ATokenStaysRevokedThoughItsHistoryCannotBeRead` and `sim.MapsThatCannotBeReadAreNotWrittenOver` failed before. On real processes all three nodes now answer 401.
+**Tests.** `server.ARevokedTokenStaysRevokedUntilItIsRenamed` now restarts with an unreadable history. That case and `sim.MapsThatCannotBeReadAreNotWrittenOver` failed before. On real processes all three nodes now answer 401.

@@ -64,3 +64,16 @@ func TestKnownBugOlderDisksAfterARebootWhoseObserversStayDown(t *testing.T) {
 	s.showsLostEvent(t, "older disks whose observers stay down")
 	s.Ruin = true // the observer may yet find them out
 }
+
+// The observers have forgotten, so the shard resumes with no accepted risk.
+func TestRuleATakerThatGoesBackUnobservedIsBackfilled(t *testing.T) {
+	r := beginResharding(t, 1, 2, false)
+	older := r.copyDisksOf(r.taker)
+	r.finish()
+	for _, m := range r.machines {
+		m.kill()
+		m.remove(t, dataDir+"/observed*")
+		m.start()
+	}
+	r.acceptLossOf(r.taker, older...)
+}

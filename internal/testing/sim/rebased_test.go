@@ -10,7 +10,7 @@ import (
 func strandRebased(t *testing.T) (s *stage, rebased, older *machine) {
 	t.Helper()
 	t.Parallel()
-	s = newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Risks: true, Features: true})
+	s = newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Risks: true, Features: true, LogFile: 1 << 20}) // too few files to copy
 	s.network.hindered, rebased, older = nil, s.followers[0], s.followers[1]
 	s.traffic.sendTraffic(s.Now() + time.Second)
 	s.Run(time.Second)
