@@ -48,6 +48,9 @@ type eraseReport struct {
 }
 
 func (c *eraseCommand) Run(ctx context.Context) (err error) {
+	if len(c.Identifiers) == 0 && c.From == "" && (c.Yes || c.EveryField) {
+		return errors.New("nothing was erased, since no identifier or file is named; to see how far earlier erasures have come, pass neither --yes nor --every-field")
+	}
 	client, err := c.admin()
 	if err != nil {
 		return err

@@ -66,6 +66,9 @@ func (f *listFlags) read(in io.Reader, defs *feature.Set, everyField bool) (list
 	return list, nil
 }
 
+// dressedAddress finds an email that was copied from a mail program or a spreadsheet, with a name, a link or others.
+var dressedAddress = regexp.MustCompile(`(?i)[;,<>]|@.*@|^'|^mailto:`)
+
 // value refuses a key that a spreadsheet may have respelled, since another would be erased in its place.
 func (f *listFlags) value(defs *feature.Set, column source.Column, padded bool, cell string) (string, error) {
 	if strings.TrimSpace(cell) == "" {
@@ -79,6 +82,9 @@ func (f *listFlags) value(defs *feature.Set, column source.Column, padded bool, 
 		Name:  field.Name, Exact: field.Type == feature.Key, AsNumber: slices.Contains(f.AsNumber, field.Name),
 	}
 	value, err := cells.Clean(cell)
+	if field.Type == feature.Email && !cells.Verbatim && dressedAddress.MatchString(strings.TrimSpace(value)) {
+		return "", fmt.Errorf("the cell has more than an address; write each by itself, or pass --as-text %s if events send it so", field.Name)
+	}
 	if err != nil || !cells.Exact {
 		return strings.TrimSpace(value), err
 	}

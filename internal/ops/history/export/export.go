@@ -92,16 +92,12 @@ func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 	distinct.earliest = o.Arrived
 	defer distinct.discard()
 	err = x.eachShard(ctx, func(ctx context.Context, shard cluster.ShardID) error {
-		err := x.fromOneReplica(ctx, shard, func(from transfer.Replica) error {
+		return x.fromOneReplica(ctx, shard, func(from transfer.Replica) error {
 			if err := o.Client.Events(ctx, from, x.selection, inTurn(x, distinct.add)); err != nil || expired {
 				return err
 			}
 			return checkNoneExpired(ctx, o.Client, from)
 		})
-		if err == nil && !x.selection.Guests && x.width == 1 { // no other shard has these copies
-			return distinct.finish()
-		}
-		return err
 	})
 	if err == nil {
 		err = distinct.finish()

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"example.com/velocity/internal/coordinator/intake"
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/current"
@@ -21,6 +22,7 @@ import (
 type rowEncoder struct {
 	clusterID string
 	defs      *feature.Set
+	retention int64
 	hasher    *event.Hasher
 	clock     current.Clock
 	source    source.Options
@@ -35,15 +37,20 @@ type rowEncoder struct {
 func newRowEncoder(r *run) *rowEncoder {
 	return &rowEncoder{
 		clusterID: r.cluster.Map.ID, defs: r.cluster.Map.Features, hasher: r.Hasher, clock: r.cluster.Clock,
-		source: r.Reading.Source, rows: newRowReader(r),
+		source: r.Reading.Source, rows: newRowReader(r), retention: retentionOf(r.cluster.Map),
 		networks: findNetworks(r.cluster.Map.Features), keepRows: r.RawRejects, earlier: r.earlier,
 	}
+}
+
+// retentionOf returns the age at which a row expires. Features that are being added need their rows already.
+func retentionOf(m *cluster.Map) int64 {
+	return max(m.Features.Retention(), m.LatestFeatures().Retention())
 }
 
 // encodeBatch returns the job's events, and notes its totals and problems.
 func (e *rowEncoder) encodeBatch(ctx context.Context, j *job, path string, rows []source.Row) (chunks []*transfer.Chunk, _ error) {
 	now := e.clock.Millis()
-	oldest := now - e.defs.Retention()
+	oldest := now - e.retention
 	table := j.batch.Table
 	e.rows.begin(j.batch)
 	j.batch = source.Batch{} // it is larger than the chunk, which may wait long

@@ -30,6 +30,7 @@ const (
 	maxWorkers    = 64
 	retryPause    = 100 * time.Millisecond
 	reportEvery   = time.Second
+	followEvery   = 10 * time.Second
 	// hopeless is how many rejected rows stop an import that has accepted none.
 	hopeless = 10_000
 )
@@ -148,6 +149,7 @@ func Run(ctx context.Context, o Options) (Report, error) {
 	workers := min(max(runtime.GOMAXPROCS(0), chunksPerNode*len(r.cluster.Map.Nodes)), maxWorkers)
 	ordered := make(chan *job, 2*workers)
 	notes := newAnnouncer(r, book)
+	go r.followNodes(ctx)
 	go r.read(ctx, book.Next, notes, workers, ordered)
 	var refusal error
 	if err = r.collect(ctx, ordered, book); err != nil {
@@ -277,11 +279,10 @@ func (r *run) readFile(first position, submit func(*job) error) error {
 }
 
 func (r *run) work(ctx context.Context, jobs <-chan *job, notes *announcer) {
-	rows := newRowEncoder(r)
 	for j := range jobs {
 		var chunks []*transfer.Chunk
 		if j.err == nil {
-			chunks, j.err = r.encode(ctx, rows, j)
+			chunks, j.err = r.encode(ctx, j)
 		}
 		if j.err = notes.announce(ctx, j); j.err == nil {
 			select {
@@ -299,14 +300,40 @@ func (r *run) work(ctx context.Context, jobs <-chan *job, notes *announcer) {
 	}
 }
 
-func (r *run) encode(ctx context.Context, encoder *rowEncoder, j *job) ([]*transfer.Chunk, error) {
+// encode goes by the cluster as it is now, since a pipe may stay open while features and nodes change.
+// The job's gaps become a note, which the cluster has before its rows count as done.
+func (r *run) encode(ctx context.Context, j *job) ([]*transfer.Chunk, error) {
+	view, err := r.sender.View(ctx)
+	if err != nil {
+		return nil, err
+	}
+	now := &run{Options: r.Options, cluster: view, inputs: r.inputs, earlier: r.earlier}
+	if err := now.Reading.resolve(view.Map.Features); err != nil {
+		return nil, err
+	}
 	in, rows := &r.inputs[j.at.File], j.batch.Rows()
 	if in.unsurveyed {
-		if err := r.checkLateAmounts(j, rows); err != nil {
+		if err := now.checkLateAmounts(j, rows); err != nil {
 			return nil, err
 		}
 	}
-	return encoder.encodeBatch(ctx, j, in.Path, rows)
+	chunks, err := newRowEncoder(now).encodeBatch(ctx, j, in.Path, rows)
+	if !control.HasGaps(view.Map, j.gaps, view.Clock.Millis()) {
+		j.notes = append(j.notes, control.Note{Gaps: j.gaps})
+	}
+	return chunks, err
+}
+
+// followNodes keeps up with the nodes while a pipe is idle.
+func (r *run) followNodes(ctx context.Context) {
+	for {
+		select {
+		case <-time.After(followEvery):
+			_, _ = r.sender.View(ctx) // the next batch meets any error that lasts
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 var errInterrupted = errors.New("the import was interrupted")

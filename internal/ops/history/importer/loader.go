@@ -58,7 +58,7 @@ func (l *Loader) Load(ctx context.Context, events []*intake.Event) ([]Result, er
 		return nil, err
 	}
 	defs, now := view.Map.Features, view.Clock.Millis()
-	oldest := now - max(defs.Retention(), view.Map.LatestFeatures().Retention())
+	oldest := now - retentionOf(view.Map)
 	results, chunks := make([]Result, len(events)), []*transfer.Chunk{transfer.NewChunk(len(events))}
 	var request intake.Request
 	var gaps feature.Gaps

@@ -3,6 +3,7 @@ package importer
 import (
 	"context"
 	"errors"
+	"net/http"
 	"slices"
 	"sync/atomic"
 
@@ -113,7 +114,9 @@ func (q *inquiry) outranked(ctx context.Context) (rows []int, _ error) {
 				positions, err = node.Outranked(ctx, from, q.logEnds[shard], question.events)
 				return err
 			})
-			if err != nil {
+			if refusal, ok := errors.AsType[*transfer.Error](err); ok && refusal.Status == http.StatusGone {
+				break // the shard has retired, and on its heirs nothing tells its copies from the import's own
+			} else if err != nil {
 				return nil, err
 			}
 			for _, position := range positions {

@@ -84,9 +84,10 @@ func isExact(defs *feature.Set, role source.Role) bool {
 // A column is a file's column, with the way to read its cells.
 type column struct {
 	source.Column
-	cells  spelling.Column
-	amount bool
-	scaled bool
+	cells    spelling.Column
+	amount   bool
+	scaled   bool
+	booleans map[string]string // by their spellings
 }
 
 func (r *Reading) column(defs *feature.Set, in source.Column, padded bool) column {
@@ -101,5 +102,31 @@ func (r *Reading) column(defs *feature.Set, in source.Column, padded bool) colum
 	if slices.Contains(r.asText, in.Role) {
 		c.cells.Verbatim, c.cells.Null = true, nil
 	}
+	if in.Role >= 0 && !c.cells.Verbatim {
+		c.booleans = booleansOf(defs, c.cells.Name)
+	}
 	return c
+}
+
+// booleansOf returns how spreadsheets, data frames and databases write true and false, if the features compare a label with those.
+// A spelling that they name too is a value of its own.
+func booleansOf(defs *feature.Set, label string) map[string]string {
+	var named []string
+	for _, f := range defs.Features {
+		for ; f != nil; f = f.Resets {
+			for _, filter := range f.Where {
+				if filter.Field == label {
+					named = append(named, filter.Values...)
+				}
+			}
+		}
+	}
+	if !slices.Contains(named, "true") && !slices.Contains(named, "false") {
+		return nil
+	}
+	booleans := map[string]string{"TRUE": "true", "True": "true", "t": "true", "FALSE": "false", "False": "false", "f": "false"}
+	for _, value := range named {
+		delete(booleans, value)
+	}
+	return booleans
 }

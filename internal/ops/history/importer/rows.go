@@ -205,6 +205,8 @@ func (c *column) value(cell string) (string, error) {
 	switch {
 	case err != nil || c.Form >= source.Number:
 		return value, err
+	case c.booleans[value] != "":
+		return c.booleans[value], nil
 	case c.amount:
 		return c.cells.Amount(value)
 	case c.cells.Exact && c.Role != source.Type:

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/history/source"
+	"example.com/velocity/internal/ops/history/transfer"
 )
 
 // A scanned time is past the first bucket of any window, and within the zone rules of calendar windows.
@@ -122,6 +124,9 @@ func (s *Scan) scanBatch(r *run, e *rowEncoder, j placedJob, take func(*Scanned)
 	e.rows.begin(j.batch)
 	for i := range rows {
 		parsed, from, err := e.rows.read(&rows[i])
+		if err == nil && from.Note != "" {
+			err = e.checkKinds(from.Note)
+		}
 		if from.Note != "" && parsed.ID == "" && parsed.Type == "" { // an export without events
 			continue
 		} else if err == nil {
@@ -130,9 +135,9 @@ func (s *Scan) scanBatch(r *run, e *rowEncoder, j placedJob, take func(*Scanned)
 		if err != nil {
 			return fmt.Errorf("%s:%d: %s", path, rows[i].Number, e.withoutValues(j.batch.Table, err))
 		}
-		if warnings := e.request.Warnings; len(warnings) > 0 && warnings[0].Uncounted == "" {
+		if lack := e.lackOf(parsed, from.Fingerprint != ""); lack != nil {
 			if j.problems == nil {
-				j.problems = []problem{e.problem(path, j.batch.Table, &rows[i], incomplete, joinWarnings(warnings))}
+				j.problems = []problem{e.problem(path, j.batch.Table, &rows[i], incomplete, lack)}
 			}
 			j.totals.Incomplete++
 		}
@@ -140,6 +145,39 @@ func (s *Scan) scanBatch(r *run, e *rowEncoder, j placedJob, take func(*Scanned)
 		if err := take(&scanned); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// checkKinds refuses an export whose note shows that a field holds something else than the features take it for.
+func (e *rowEncoder) checkKinds(text string) error {
+	var note transfer.ExportNote
+	if json.Unmarshal([]byte(text), &note) != nil {
+		return errors.New("the export's note is damaged")
+	}
+	kinds := map[string]string{}
+	for name, kind := range note.Kinds {
+		kinds[e.source.LoadedName(name)] = kind
+	}
+	for _, field := range e.defs.Fields {
+		if kind, had := kinds[field.Name]; kind != field.Kind() && (had || field.Type == feature.Network) {
+			return fmt.Errorf("the export's source had no field %s of this kind, and hashes can't be turned into it; use raw rows", field.Name)
+		}
+	}
+	return nil
+}
+
+// lackOf says what the row that was just prepared counts without, if anything.
+func (e *rowEncoder) lackOf(parsed *intake.Event, exported bool) error {
+	if warnings := e.request.Warnings; len(warnings) > 0 && warnings[0].Uncounted == "" {
+		return joinWarnings(warnings)
+	}
+	var gaps feature.Gaps
+	if exported {
+		e.networks.noteMissing(&gaps, parsed)
+	}
+	if !gaps.Empty() {
+		return errors.New("the exported row has an address without its network, which its source declared later")
 	}
 	return nil
 }

@@ -24,7 +24,7 @@ func newFeed(pipe io.Reader) *feed {
 	f := &feed{pieces: make(chan []byte, 1)}
 	lines := bufio.NewScanner(pipe)
 	lines.Buffer(make([]byte, 2*peekSize), 2*peekSize)
-	lines.Split(wholeLines)
+	lines.Split(new(lineCutter).wholeLines)
 	go func() {
 		defer close(f.pieces)
 		for lines.Scan() {
@@ -35,10 +35,19 @@ func newFeed(pipe io.Reader) *feed {
 	return f
 }
 
+// A lineCutter finds the ends of lines in text that is yet to be decoded.
+type lineCutter struct{ sawLineFeed bool }
+
 // wholeLines holds back empty lines and the start of a line, unless they are long.
-func wholeLines(data []byte, atEOF bool) (size int, piece []byte, _ error) {
+func (c *lineCutter) wholeLines(data []byte, atEOF bool) (size int, piece []byte, _ error) {
 	size = bytes.LastIndexByte(data, '\n') + 1
-	if !isText(data[:size]) {
+	if c.sawLineFeed = c.sawLineFeed || size > 0; !c.sawLineFeed {
+		size = bytes.LastIndexByte(data, '\r') + 1
+	}
+	if size < len(data) && data[size] == 0 { // the line end's other byte, in UTF-16LE
+		size++
+	}
+	if len(bytes.TrimLeft(data[:size], "\r\n\x00")) == 0 {
 		size = 0
 	}
 	if atEOF || size == 0 && len(data) >= peekSize {
@@ -105,6 +114,9 @@ func (f *feed) peekHead(in *bufio.Reader, o Options) (head []byte, err error) {
 		}
 		head, _ = in.Peek(in.Buffered())
 		lines := head[:bytes.LastIndexByte(head, '\n')+1]
+		if endsLinesInReturns(bytes.TrimSpace(head)) {
+			lines = withNewlines(head)
+		}
 		if bytes.HasPrefix(bytes.TrimSpace(lines), []byte("{")) || bytes.Count(bytes.TrimSpace(lines), []byte("\n")) > maxTitleLines ||
 			o.isHeader(findHeader(lines, o).names) {
 			return head, nil

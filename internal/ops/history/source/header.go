@@ -78,7 +78,7 @@ func checkTitles(titles []byte, l *layout, o Options) error {
 		for _, separator := range separators {
 			cells := splitNames(line, separator)
 			typed := slices.ContainsFunc(cells, o.isType)
-			shaped := len(cells) == len(l.Columns) && l.timeColumn > 0 && mayBeTime(cells[l.timeColumn])
+			shaped := len(cells) == len(l.Columns) && l.timeColumn >= 0 && mayBeTime(cells[l.timeColumn])
 			if shaped || typed && slices.ContainsFunc(cells, mayBeTime[string]) {
 				return fmt.Errorf("line %d looks like an event, but stands above the header; put a header that names id, type and time "+
 					"above it, or remove it", number)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -42,16 +43,38 @@ func ReadList(raw io.Reader, o Options) (*Table, []Row, error) {
 		line, _ := records.FieldPos(0)
 		cells[0] = strings.TrimPrefix(cells[0], byteOrderMark)
 		row := l.checkWidth(Row{Number: int64(line), Cells: cells})
+		read, rest := text[:records.InputOffset()], text[records.InputOffset():]
+		last, bare := cells[len(cells)-1], !bytes.HasSuffix(bytes.TrimRight(read, "\r\n"), []byte(`"`))
 		switch {
 		case line <= h.linesAbove+1, !slices.ContainsFunc(cells, hasText), slices.Equal(cells, h.names): // files may have been joined
 		case row.Err != nil:
 			return nil, nil, fmt.Errorf("line %d: %w", line, row.Err)
-		case len(o.knownRoles(cells)) == len(cells):
+		case !slices.ContainsFunc(cells, o.isValue):
 			return nil, nil, fmt.Errorf("line %d is another header; give each file by itself", line)
+		case bare && strings.Contains(last, "\r"):
+			return nil, nil, fmt.Errorf("line %d: the file has two kinds of line ends; save it again", line)
+		case bare && o.endsInName(last, rest):
+			return nil, nil, fmt.Errorf("line %d may end in the header of a joined file; give each file by itself, or put the cell in quotes", line)
 		default:
 			rows = append(rows, row)
 		}
 	}
+}
+
+// isValue reports whether a cell is neither empty nor a column's name.
+func (o Options) isValue(cell string) bool {
+	role, _ := o.Role(cell)
+	return role == Ignored
+}
+
+// endsInName reports whether a list's cell may have run on into the header of the text below it.
+// Many values end in "ip" by chance, so that name counts only above an address.
+func (o Options) endsInName(cell string, below []byte) bool {
+	next, _, _ := bytes.Cut(bytes.TrimSpace(below), []byte("\n"))
+	folded := fold(cell)
+	return strings.Contains(cell, byteOrderMark) || slices.ContainsFunc(o.Fields, func(name string) bool {
+		return strings.HasSuffix(folded, fold(name)) && (name != "ip" || net.ParseIP(string(bytes.TrimSpace(next))) != nil)
+	})
 }
 
 func readList(raw io.Reader, encoding string) ([]byte, error) {

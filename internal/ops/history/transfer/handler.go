@@ -141,6 +141,9 @@ func (h *handler) relay(w http.ResponseWriter, r *http.Request, to *cluster.Node
 }
 
 func (h *handler) events(r *http.Request, shard cluster.ShardID, emit func([]byte) error) error {
+	if r.FormValue("arrived") == "" { // such a command looks for the tombstones in the map
+		return errors.New("this command is from before 0.4, and its export would lack the erasures; use the nodes' release")
+	}
 	prefix, guests := []byte(r.FormValue("id_prefix")), r.FormValue("guests") == "true"
 	renewedIn, _ := strconv.ParseUint(r.FormValue("renewed_in"), 10, 32) // earlier releases send none
 	if r.FormValue("arrived") == "true" {

@@ -1,0 +1,139 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/ops/current"
+	"example.com/velocity/internal/ops/history/historytest"
+	"example.com/velocity/internal/testing/must"
+)
+
+func datedLine(id string, age time.Duration, fields string) string {
+	return fmt.Sprintf(`{"id":%q,"type":"auth","time":%d,"fields":{%s}}`+"\n", id, time.Now().Add(-age).UnixMilli(), fields)
+}
+
+func TestAnOpenPipeNotesItsGapsAndFollowsTheFeatures(t *testing.T) {
+	t.Parallel()
+	const age = 80 * 24 * time.Hour
+	p := startPipe(t, Reading{})
+	p.write(write{datedLine("expired", age, `"card":"c"`) + line("a", `"card":"c"`), 1})
+	view := must.Get(p.cluster.Client.Cluster(t.Context(), current.ToRead))
+	if view.Map.Features.History().Gaps(view.Clock.Millis(), false).Types["auth"] == 0 {
+		t.Error("the expired row has left no gap")
+	}
+	file := strings.NewReplacer("fields:\n", "fields:\n  shop: key\n", "features:\n", "features:\n  - {name: long, events: auth, by: shop, window: 90d}\n").
+		Replace(string(must.Get(os.ReadFile("../../../model/feature/featurefile/tallowmere.yaml"))))
+	p.cluster.EditMap(func(m *cluster.Map) {
+		m.Features = must.Get(m.Features.Evolve(must.Get(featurefile.Parse("test", []byte(file)))))
+	})
+	p.write(write{datedLine("old", age, `"card":"c"`) + line("b", `"shop":"s"`), 1})
+	if stored, err := p.end(); err != nil || stored != 3 {
+		t.Errorf("%d of 3 rows were stored: %v", stored, err)
+	}
+}
+
+func TestAnOpenPipeOutlastsAShard(t *testing.T) {
+	t.Parallel()
+	p := startPipe(t, Reading{Scale: map[string]int{"amount": 0}})
+	p.write(write{line("first", `"card":"c"`), 1})
+	p.cluster.EditMap(func(m *cluster.Map) { m.Shards, m.LastShard = m.Shards[:1], 1 })
+	for i := range 20 {
+		p.write(write{line(fmt.Sprint(i), fmt.Sprintf(`"card":"%d","amount":1`, i)), 1})
+	}
+	if stored, err := p.end(); err != nil || stored != 21 {
+		t.Errorf("%d of 21 rows were stored: %v", stored, err)
+	}
+}
+
+func TestPipedRowsOfOtherKindsOfTextLoadAsTheyCome(t *testing.T) {
+	t.Parallel()
+	encodeAs := func(order unicode.Endianness) func(string) string {
+		return func(text string) string {
+			return must.Get(unicode.UTF16(order, unicode.IgnoreBOM).NewEncoder().String(text))
+		}
+	}
+	for _, spell := range []func(string) string{encodeAs(unicode.LittleEndian), encodeAs(unicode.BigEndian), strings.NewReplacer("\n", "").Replace} {
+		p := startPipe(t, Reading{})
+		for rows, text := range []string{"\uFEFFid,type,time,card\r\n", "a,auth,NOW,c\r\n", "b,auth,NOW,c\r\n"} {
+			p.write(write{spell(withTimes(text)), rows})
+		}
+		if stored, err := p.end(); err != nil || stored != 2 {
+			t.Errorf("%d rows were stored: %v", stored, err)
+		}
+	}
+}
+
+func fileWith(t *testing.T, text string) []string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "rows")
+	must.Succeed(t, os.WriteFile(path, []byte(withTimes(text)), 0o600))
+	return []string{path}
+}
+
+func TestARowThatBeginsWithItsTimeIsNoTitle(t *testing.T) {
+	t.Parallel()
+	o := optionsFor(t, historytest.Start(t, "secret"))
+	o.Files, o.Reading.Source.Type = fileWith(t, "NOW,a,c\ntime,id,card\nNOW,b,c\n"), "auth"
+	if _, err := Run(t.Context(), o); !strings.Contains(fmt.Sprint(err), "above the header") {
+		t.Errorf("got %v", err)
+	}
+}
+
+// scanEvents returns the events of some rows, by a feature file.
+func scanEvents(ctx context.Context, features string, files []string, reading Reading) (events []event.Event, _ Report, _ error) {
+	s := Scan{Files: files, Reading: reading, Features: must.Get(featurefile.Parse("test", []byte(features))), Hasher: event.NewHasher([]byte("secret"))}
+	s.Takers = append(s.Takers, func(row *Scanned) error {
+		events = append(events, event.Event{})
+		return events[len(events)-1].Decode([]byte(string(row.Encoded)))
+	})
+	report, err := s.Run(ctx)
+	return events, report, err
+}
+
+func TestACellIsABooleanIfTheFeaturesTakeItsFieldForOne(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		filter, cell, want string
+		asText             []string
+	}{
+		{"true", "TRUE", "true", nil}, {"true", "False", "false", nil}, {"false", "t", "true", nil},
+		{"true", "TRUE", "TRUE", []string{"present"}}, {`true, "TRUE"`, "TRUE", "TRUE", nil}, {"m", "f", "f", nil},
+	} {
+		features := fmt.Sprintf("fields: {present: label}\nfeatures: [{name: n, events: auth, by: present, window: 1h, where: {present: [%s]}}]", c.filter)
+		events, _, err := scanEvents(t.Context(), features, fileWith(t, "id,type,time,present\na,auth,NOW,"+c.cell), Reading{AsText: c.asText})
+		if must.Succeed(t, err); string(events[0].Label(0)) != c.want {
+			t.Errorf("%+v: got %s", c, events[0].Label(0))
+		}
+	}
+}
+
+func TestAScanOfAnExportNeedsItsNetworks(t *testing.T) {
+	t.Parallel()
+	features := func(network string) string {
+		return "fields: {ip: ip, " + network + "}\nfeatures: [{name: n, events: auth, by: " + network[:3] + ", window: 1h}]"
+	}
+	const same, hash = "net: {network: ip}", `"5b1f0c9e7a3d44e2906c81af"`
+	fields := must.Get(featurefile.Parse("test", []byte(features(same)))).Fields
+	note := fmt.Sprintf(`{"as_of":1,"kinds":{"ip":%q,"net":%q}}`, fields[0].Kind(), fields[1].Kind())
+	row := `{"id":"a","type":"auth","time":1800000000000,"hashed":"9d2c41e07b65f3a8","fields":{"ip":` + hash
+	files := fileWith(t, fmt.Sprintf("%s,\"net\":%s},\"export_note\":%q}\n%[1]s}}\n", row, hash, note))
+	if _, report, err := scanEvents(t.Context(), features(same), files, Reading{}); err != nil || report.Incomplete != 1 {
+		t.Errorf("one row lacks its network, but got %+v, %v", report, err)
+	}
+	for _, other := range []string{"net: {network: ip, v4_bits: 16}", "new: {network: ip}"} {
+		if _, _, err := scanEvents(t.Context(), features(other), files, Reading{}); !strings.Contains(fmt.Sprint(err), "raw rows") {
+			t.Errorf("%s: got %v", other, err)
+		}
+	}
+}

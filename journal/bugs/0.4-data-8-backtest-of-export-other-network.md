@@ -1,0 +1,13 @@
+# A backtest of an export took one network for another
+
+**Found by** the test of Kafka, imports and exports.
+
+**How it showed.** With a /16 in the features and a /24 in the export, it wrote the /24's values, and exited 0.
+
+**Cause.** It never read the export's note.
+
+**Fix.** It is refused if the note gives a field another kind, or lacks a network. A row from before its source declared a network is `incomplete`. The note's gaps and totals are still not looked at: a backtest counts the rows that it is given.
+
+**Cost.** None.
+
+**Test.** `TestAScanOfAnExportNeedsItsNetworks`.
