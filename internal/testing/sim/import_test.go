@@ -109,6 +109,8 @@ func TestRuleAnotherHistoryAcknowledgesNoImport(t *testing.T) {
 		cutPower(m)()
 	}
 	s.operator.accept(s.followers[0])
+	s.operator.acceptLoss()
+	s.layout = s.newestMap() // callers with an earlier one are refused
 	s.moveToSpare(zombie)
 	s.awaitServing(t, s.spare)
 	s.Run(time.Second)

@@ -22,6 +22,7 @@ func strandRebased(t *testing.T) (s *stage, rebased, older *machine) {
 	s.awaitHealth("after the restarts")
 	copied := older.disk.Clone()
 	s.operator.rekey(2)
+	letCopy := s.network.hinderKind(hindrance{kind: copyingMessage}) // a copy would bring the entries too
 	rebased.loseDisk()
 	hasState := func() bool { return len(rebased.status().Holders) > 0 }
 	if !s.RunUntil(hasState, recoverWithin) {
@@ -30,6 +31,7 @@ func strandRebased(t *testing.T) (s *stage, rebased, older *machine) {
 	for _, m := range s.machines {
 		m.cutPower()
 	}
+	letCopy()
 	older.disk = copied
 	s.leader.wipe()
 	s.ledger.forfeitFrom(0)
