@@ -104,3 +104,13 @@ func TestALossOutlastsTheMapsThatRecordedIt(t *testing.T) {
 	}
 	r.group.forfeit()
 }
+
+// Its giver still has every row, so the loss flags none of the moving keys.
+func TestRuleATakerThatLosesItsDisksIsNotReadUntilItHasTheRowsAgain(t *testing.T) {
+	r := beginResharding(t, 1, 2, false)
+	r.reach(routing.Switched)
+	for wait := time.Duration(0); wait < 10*time.Second; wait += 100 * time.Millisecond {
+		r.After(wait, func() { r.traffic.read(r.caller(), r.group, [keyFields]int{}, nil) })
+	}
+	r.acceptLossOf(r.taker)
+}
