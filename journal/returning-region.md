@@ -9,7 +9,7 @@ After `promote --yes`, the old region came back and said `ok` without the new on
 | Every node that starts waits for a look | Rejected. A rolling restart in an outage of the store would stop the cluster |
 | A node waits for a look, or for a peer that knows the role | Built |
 
-Only the last was built. A node keeps one bit in memory, and passes it on with its answers to members' calls. So the bit is lost just when all nodes are down together. A node without it refuses frames, and says so in its view of the cluster.
+Only the last was built. A node keeps one bit in memory, and passes it on with its answers to members' calls. At first the bit was lost only when all nodes were down together, so one survivor vouched for a region that had served nobody. Now a node also drops it after 10 s without word of a majority. A node without it refuses frames, and says so in its view of the cluster.
 The backup then puts the time of its look in the map, which therefore doesn't change in normal running.
 
 The look counts only in the backup that the standby follows, since a second backup elsewhere never has the mark. The standby's own backup names that one, which is also how a cluster knows that it has a standby.
@@ -18,10 +18,10 @@ A waiting node is ready once it has reached a peer. Otherwise a Kubernetes Servi
 
 ## Cost
 
-Such a region is unavailable after a total restart until its backup runs, or an operator says `promote --yes`. Each frame costs one more call, which reads a flag and the map. That wasn't measured.
+Such a region is unavailable after a total restart until its backup runs, or an operator says `promote --yes`. Both need the control shard. Each frame costs one more call, which reads the map, and with a standby the clock. That wasn't measured.
 
 ## What is left
 
-- A region that was cut off or paused, or in which one node kept running, doesn't look. The next thing to try is to drop the bit on a node that has been in no majority for some seconds.
+- A region that is cut off as a whole, or keeps a majority of any shard, doesn't look. It can't tell the first from an outage of the store, so only a lease would help, as a setting.
 - A look finds nothing if the promotion couldn't mark the backup, until the new region's restore has marked it. Waiting for the old region's restore too would close that, and make it depend on both stores.
 - A cluster that never restores its standby's backup doesn't know of it.

@@ -164,6 +164,7 @@ func (a *controlAgent) receiveReport(from cluster.NodeID, report control.Report)
 }
 
 func (a *controlAgent) reportRelayed() {
+	a.node.returning.noteUp()
 	a.node.founding.control.Store(true)
 	a.answeredAt = a.node.config.Host.Now()
 }

@@ -119,7 +119,7 @@ func Open(config Config) (*Node, error) {
 	n := &Node{config: config, pacer: &raft.Pacer{Host: config.Host}, proposing: make(chan struct{}, 1)}
 	n.disk = scheduler.New(config.FS, config.Host)
 	n.calls.node = n
-	n.returning.startedAt = config.Host.Now()
+	n.returning = newReturning(n)
 	n.maps.sentAt = map[cluster.NodeID]time.Duration{}
 	n.outbox = newOutbox(config.Host, n.Map, n.sendParcel)
 	n.offers, n.importer, n.controlAgent = newOffers(n), newImporter(n), controlAgent{node: n}
@@ -178,6 +178,7 @@ func (n *Node) tick() {
 	}
 	n.controlAgent.tick()
 	n.calls.tick()
+	n.returning.tick()
 	n.teller.Tick(n.observers())
 	n.observer.Tick()
 	n.outbox.tick()

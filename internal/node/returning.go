@@ -7,29 +7,62 @@ import (
 	"example.com/velocity/internal/platform/host"
 )
 
-// A cluster that has a standby may have been replaced while all its nodes were down. So a node that starts answers no caller until
-// a backup has looked for a promotion since, or until it meets a node that knows the cluster's role. One that has kept running does.
+// A cluster that has a standby may have been replaced while it was down. So a node that starts, or has long been in no majority,
+// answers no caller until a backup has looked for a promotion since, or until it meets a node that knows the cluster's role.
 
-const awaitsLookProblem = "it answers no caller until `velocity backup` has found that the standby wasn't promoted while every node was down; " +
-	"if you know that, run `velocity promote --yes`"
+const (
+	// downAfter outlasts an election, and is less than an operator takes to give a region up.
+	downAfter = 10 * time.Second
+	// lateWordFor is how long a node that wakes may still read what its peers said before.
+	lateWordFor = time.Second
+
+	awaitsLookProblem = "it answers no caller until `velocity backup` has found that the standby wasn't promoted while the cluster was down; " +
+		"if you know that, run `velocity promote --yes`"
+)
 
 type returning struct {
-	startedAt time.Duration
+	node      *Node
+	downUntil time.Duration // when the node started, or last found that the cluster may be down
+	upAt      time.Duration // when it started, or last heard of a majority
+	deafUntil time.Duration
 	knowsRole bool
+}
+
+func newReturning(n *Node) returning {
+	now := n.config.Host.Now()
+	return returning{node: n, downUntil: now, upAt: now}
+}
+
+func (r *returning) tick() {
+	if r.checkForOutage(); r.node.agreedTime() != 0 {
+		r.noteUp()
+	}
+}
+
+// noteUp follows any sign of a majority.
+func (r *returning) noteUp() { r.upAt = r.checkForOutage() }
+
+func (r *returning) checkForOutage() (now time.Duration) {
+	if now = r.node.config.Host.Now(); now-r.upAt > downAfter {
+		if r.knowsRole {
+			r.node.config.Log.Warn("this node has heard of no majority for a while, so the cluster's standby may have been promoted")
+		}
+		r.downUntil, r.deafUntil, r.knowsRole = now, now+lateWordFor, false
+	}
+	return now
 }
 
 // AwaitsLook reports that the node must answer no caller for that reason.
 func (n *Node) AwaitsLook() bool {
-	if n.returning.knowsRole {
-		return false
-	}
-	t := &n.Map().Coverage
+	r, t := &n.returning, &n.Map().Coverage
 	if !t.MayBeReplaced() {
 		return false
 	}
-	agreed, uptime := n.agreedTime(), n.config.Host.Now()-n.returning.startedAt
-	n.returning.knowsRole = agreed != 0 && t.WasActiveAt() >= agreed-uptime.Milliseconds()
-	return !n.returning.knowsRole
+	if now := r.checkForOutage(); !r.knowsRole {
+		agreed := n.agreedTime()
+		r.knowsRole = agreed != 0 && t.WasActiveAt() >= agreed-(now-r.downUntil).Milliseconds()
+	}
+	return !r.knowsRole
 }
 
 // tellRole lets a peer know that the cluster wasn't replaced, if this node does.
@@ -39,7 +72,14 @@ func (n *Node) tellRole(to cluster.NodeID) {
 	}
 }
 
-func (r *returning) learnRole() { r.knowsRole = true }
+func (r *returning) learnRole() {
+	if r.checkForOutage() >= r.deafUntil {
+		r.knowsRole = true
+	}
+}
 
-// AwaitsLook is the node's.
-func (o Operator) AwaitsLook() bool { return host.Await(o.loop(), o.node.AwaitsLook) }
+// AwaitsLook is false while the node hears of no majority, since no look would count.
+func (o Operator) AwaitsLook() bool {
+	r := &o.node.returning
+	return host.Await(o.loop(), func() bool { return o.node.AwaitsLook() && r.upAt >= r.downUntil })
+}

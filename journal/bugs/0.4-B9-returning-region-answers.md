@@ -8,4 +8,4 @@
 
 **Cost.** That entry has it.
 
-**Tests.** `history.ARegionThatWasDownAnswersOnlyOnceItHasLookedForAPromotion` failed before. `history.KnownBugARegionThatWasPausedLooksForAPromotion` shows what is left.
+**Tests.** `history.ARegionThatWasDownAnswersOnlyOnceItHasLookedForAPromotion` failed before. `history.ARegionInWhichOneNodeKeptRunningLooksForAPromotion` fails if a node never forgets the role. `history.KnownBugARegionThatIsCutOffAsAWholeStopsAnswering` shows what is left.

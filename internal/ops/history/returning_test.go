@@ -82,18 +82,29 @@ func TestAReturningRegionWithoutItsStoreGoesOnOnlyAtAnOperatorsWord(t *testing.T
 	first.run("backup --new " + first.url)
 }
 
-func TestKnownBugARegionThatWasPausedLooksForAPromotion(t *testing.T) {
+func TestARegionInWhichOneNodeKeptRunningLooksForAPromotion(t *testing.T) {
 	first, second := quietRegions(t)
-	for _, n := range first.Nodes {
-		n.Pause()
-	}
+	first.Nodes[0].Pause()
+	first.Nodes[1].Kill()
 	second.run("promote --yes")
-	for _, n := range first.Nodes {
-		n.Resume()
-	}
+	devtest.Eventually(t, func() error {
+		if log := first.Nodes[2].LogTail(); !strings.Contains(log, "may have been promoted") {
+			return errors.New(log)
+		}
+		return nil
+	})
+	first.Nodes[0].Resume()
+	must.Succeed(t, first.Nodes[1].Start())
+	first.expectNoAnswer()
+	first.run("backup " + first.url)
+	first.await("refused stale standby")
+}
+
+func TestKnownBugARegionThatIsCutOffAsAWholeStopsAnswering(t *testing.T) {
+	first, second := quietRegions(t)
+	second.run("promote --yes")
 	var broken error
 	for try := 0; try < 50 && broken == nil; try++ {
-		devtest.Run(t, "status", "--addr", first.Nodes[0].Addr) // which waits for a majority
 		if got := first.recorder.call(first.Nodes[0].Addr, 0, true); got.Status == "ok" {
 			broken = fmt.Errorf("an event was %v", got)
 		}

@@ -11,6 +11,7 @@ import (
 	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/ops/history/historytest"
 	"example.com/velocity/internal/ops/history/objects"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -123,4 +124,13 @@ func TestOneOfTwoPromotionsInATermStands(t *testing.T) {
 			r.expectOnlyActive(r.active)
 		})
 	}
+}
+
+func TestKnownBugADemotionDoesNotWaitForKeysToMove(t *testing.T) {
+	s := newSite(t)
+	s.EditMap(func(m *cluster.Map) { m.Features = m.Features.Fencing() }) // which are Backfilling, as in a move
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	_, err := Demote(ctx, s.options(s.Cluster).Cluster, giveUp)
+	knownbug.Shows(t, "a demotion waits for a backfill or a move of keys", err)
 }
