@@ -47,7 +47,7 @@ func (s *server) mapChanged(m *cluster.Map) {
 	for i, n := range m.Nodes {
 		shown.Nodes[i].Addr, names = s.addresses.toTry(&n)[0], append(names, n.Name)
 	}
-	next := &view{&shown, digest(names, m.Shards, m.Control, m.Features), m}
+	next := &view{&shown, digest(names, m.Shards, m.Control, m.Features.AsInFirstVersion()), m}
 	s.view.Store(next)
 	if old = cmp.Or(old, next); old.ID != m.ID {
 		s.bindWitness(m)

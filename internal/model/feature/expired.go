@@ -55,3 +55,11 @@ func (h History) expiredOutside(closed *Set, now int64) (left Times) {
 	}
 	return left
 }
+
+// AsInFirstVersion returns the definitions without the members that release 0.4 drops. Peers compare a digest of that, so it must
+// encode alike in both releases.
+func (s *Set) AsInFirstVersion() *Set {
+	known := *s
+	known.Expired, known.FormerIDMemory = nil, 0
+	return &known
+}

@@ -56,6 +56,9 @@ func TestTheLastReleaseIsUpgradedOneNodeAtATimeAndCanGoBack(t *testing.T) {
 		operate(last, "2", version.First)
 		roll(t, own, c.Nodes[0])
 		operate(own, "1", version.First)
+		expired := filepath.Join(t.TempDir(), "expired.jsonl") // which leaves a note in the definitions
+		must.Succeed(t, os.WriteFile(expired, []byte(`{"id": "old", "type": "auth", "time": "2020-01-01T00:00:00Z", "fields": {"card": "c"}}`), 0o600))
+		succeed(t, reach(c, "import", expired))
 		roll(t, last, c.Nodes...)
 		operate(last, "1", version.First)
 		roll(t, own, c.Nodes...)
