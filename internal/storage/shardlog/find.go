@@ -123,10 +123,22 @@ func (l *Log) search(segment indexedSegment, keys Keys, step func() error) (all 
 		}
 		return nil
 	})
+	if errors.Is(err, vfs.ErrDamaged) && segment.suffix == "" {
+		l.damagedKeys.Store(segment.file)
+	}
 	if errors.Is(err, vfs.ErrDamaged) || errors.Is(err, fs.ErrNotExist) { // the entries can do without their index
 		return []Span{segment.Span}, nil
 	}
 	return inOrder(all), err
+}
+
+// TakeDamage returns, once, a FileError for an index of keys that Find had to do without, or else nil.
+func (l *Log) TakeDamage() error {
+	f := l.damagedKeys.Swap(nil)
+	if f == nil || !l.view.Load().lists(f) {
+		return nil
+	}
+	return FileError{vfs.Damaged(l.path(f.name()), "bad index of keys"), *f}
 }
 
 // A finding works through a span from its start.

@@ -18,8 +18,8 @@ type indexCache struct {
 
 // An indexName stands for contents that never change.
 type indexName struct {
-	number, rewritings uint64
-	offset             int64
+	file   fileID
+	offset int64
 }
 
 func (c *indexCache) get(name indexName) []mark {

@@ -58,11 +58,13 @@ func (n *Loan) Extends(last, lastTerm uint64) bool {
 func (n *Loan) Files() []vfs.Listed {
 	listed := make([]vfs.Listed, len(n.full))
 	for i := range n.full {
-		f := &n.full[i]
-		listed[i] = vfs.Listed{Name: f.name(), ID: f.salt, Size: f.size}
+		listed[i] = n.full[i].listed()
 	}
 	return listed
 }
+
+// listed is the file's id as other packages know it.
+func (f *file) listed() vfs.Listed { return vfs.Listed{Name: f.name(), ID: f.salt, Size: f.size} }
 
 // Segments returns how many of the Files there are up to the last segment. The others will soon be replaced.
 func (n *Loan) Segments() int { return n.packed }
@@ -89,7 +91,7 @@ func (r renamed) Open(string) (vfs.File, error) { return r.FS.Open(r.path) }
 
 // Lists reports whether the log still has a file of a loan.
 func (l *Log) Lists(lent vfs.Listed) bool {
-	return slices.ContainsFunc(l.view.Load().full, func(f file) bool { return f.salt == lent.ID && f.name() == lent.Name })
+	return slices.ContainsFunc(l.view.Load().full, func(f file) bool { return f.listed() == lent })
 }
 
 // FileSize is that of the Options.

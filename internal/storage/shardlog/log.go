@@ -75,6 +75,7 @@ type Log struct {
 	view    atomic.Pointer[view]
 
 	indexes, chapters indexCache
+	damagedKeys       atomic.Pointer[file] // a segment, until TakeDamage
 
 	expiring atomic.Int32 // calls of Expire whose files are off the manifest, and may still be on disk
 

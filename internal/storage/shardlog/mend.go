@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/frame"
 	"example.com/velocity/internal/storage/vfs"
 )
 
@@ -20,7 +22,10 @@ type FileError struct {
 func (d FileError) Unwrap() error { return d.error }
 
 // InSameFile compares two.
-func (d FileError) InSameFile(other FileError) bool { return d.file.name() == other.file.name() }
+func (d FileError) InSameFile(other FileError) bool { return d.file.id() == other.file.id() }
+
+// Size returns the file's, which is about the room that mending it takes.
+func (d FileError) Size() int64 { return d.file.size }
 
 // Gaps returns the entries of a damaged file that can't be read, or false if there are more than so many. It blocks.
 // There are none if the log has replaced the file since.
@@ -47,6 +52,36 @@ func (a *Archive) Gaps(d FileError, most int, pace func()) (gaps []uint64, few b
 		}
 	}
 	return gaps, len(gaps) <= most, nil
+}
+
+// Had reports that the file's checksums show the entries for its Gaps to be just those that it had. It blocks.
+// They don't if the entries have been edited, or the checksums are lost too.
+func (a *Archive) Had(d FileError, entries []Entry, pace func()) bool {
+	same := true
+	s := scanner{log: a.log, fs: a.log.options.Scheduled(host.Stream), paceBlocks: pace, visit: func(Entry) error { return errEdited }}
+	s.takeBlock = func(m mark, end uint64, data []byte) bool {
+		var encoded []byte
+		for ; len(entries) > 0 && entries[0].Index < end; entries = entries[1:] {
+			encoded = appendEntry(encoded, entries[0])
+		}
+		same = same && s.file.id() == d.file.id() && (encoded == nil || m.held(encoded, data))
+		return true
+	}
+	if len(entries) == 0 {
+		return true
+	}
+	s.next = entries[0].Index
+	return s.run(entries[len(entries)-1].Index) == nil && same
+}
+
+// held compares encoded entries with the checksum of a piece, or with that in a block's damaged data.
+func (m mark) held(encoded, data []byte) bool {
+	if m.piece {
+		return vfs.Checksum(0, compress(nil, encoded)) == m.checksum
+	}
+	r := codec.NewReader(data)
+	r.Take(frame.HeaderSize)
+	return r.Byte() == kindColumns && r.Uvarint() == m.first && r.Uint32() == vfs.Checksum(0, encoded)
 }
 
 // Mend writes a damaged file again, with some entries, in order, in the place of its Gaps. It blocks.

@@ -61,9 +61,9 @@ func TestReadRefusesWhatItCantGive(t *testing.T) {
 func TestTheIndexCacheIsBounded(t *testing.T) {
 	var c indexCache
 	for number := range uint64(5) {
-		c.put(indexName{number: number}, make([]mark, cachedMarks/2))
+		c.put(indexName{file: fileID{number: number}}, make([]mark, cachedMarks/2))
 	}
-	if len(c.marks) != 2 || c.get(indexName{number: 4}) == nil || c.get(indexName{number: 4, rewritings: 1}) != nil {
+	if len(c.marks) != 2 || c.get(indexName{file: fileID{number: 4}}) == nil || c.get(indexName{file: fileID{number: 4, revision: 1}}) != nil {
 		t.Errorf("it holds %v", c.order)
 	}
 }

@@ -149,7 +149,7 @@ func (s *scanner) scanIndex(at mark, end uint64) error {
 
 // index returns the marks that a mark locates, from a cache or in *buf. A Scan always reads them, so that it checks all that its entries depend on.
 func (s *scanner) index(at mark, cache *indexCache, buf *[]mark) (_ []mark, err error) {
-	name := indexName{s.file.number, s.file.rewritings(), at.offset}
+	name := indexName{s.file.id(), at.offset}
 	scattered := s.only != nil || s.sought != nil || s.ahead
 	if scattered {
 		if marks := cache.get(name); marks != nil {

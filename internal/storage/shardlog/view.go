@@ -58,6 +58,14 @@ const (
 	segmentSuffix = ".segment"
 )
 
+// A fileID tells a file from any that takes its place.
+type fileID struct {
+	number, salt, revision uint64
+	sealed, segment        bool
+}
+
+func (f *file) id() fileID { return fileID{f.number, f.salt, f.revision, f.sealed, f.segment} }
+
 func (f *file) name() string {
 	suffix := plainSuffix
 	if f.segment {
@@ -100,10 +108,7 @@ func (v *view) position(number uint64) int {
 }
 
 // lists reports whether a file of an earlier view is still part of the log.
-func (v *view) lists(f *file) bool {
-	listed := v.file(v.position(f.number))
-	return listed.number == f.number && listed.sealed == f.sealed && listed.revision == f.revision
-}
+func (v *view) lists(f *file) bool { return v.file(v.position(f.number)).id() == f.id() }
 
 // runsBefore counts the term runs that start before an index.
 func (v *view) runsBefore(index uint64) int {
