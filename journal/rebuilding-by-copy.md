@@ -49,10 +49,10 @@ The disk's scheduler is all that paces it, and the lender makes a megabyte of ga
 ## Mending
 
 A damaged file used to cost the whole log, and the last copy of an entry could go with it. Now the replica finds which entries it can't read, asks its peers for those, and writes that one file again.
-Copying the peer's file won't do, since replicas cut their files at different entries. An entry is taken only if its term matches, and the replica has corrected for every tombstone that it or the sender knows of ([why](bugs/review-of-sweeps-copies-and-mends.md)).
+Copying the peer's file won't do, since replicas cut their files at different entries. An entry is taken only if its term matches. [An erasure needs more care](bugs/0.4-core-6-erasure-blocks-the-mend.md).
 With over 2,048 unreadable entries, or no peer that has them, the log is copied whole as before.
 
-The replica still waits until it can be spared, and then opens its files again, since work that met the damage never ends. Doing without that where no such work exists would keep it ready.
+The replica still waits until it can be spared, and then opens its files again. [Work that met the damage goes on meanwhile](bugs/0.4-storage-2-erasure-blocks-mending.md), so doing without that is left to try.
 
 ## What is left
 

@@ -9,6 +9,7 @@ import (
 	"example.com/velocity/internal/counters/fold"
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/shardlog"
 )
 
 // ErrClosed ends the work of a store that has been closed.
@@ -23,6 +24,7 @@ type jobs struct {
 	failed  func(error)
 	running int
 	broken  bool  // one has failed
+	forGood bool  // and not for damage that the log's owner can mend
 	stalled error // of one that the runs wait for, which is any but a request's
 	closed  atomic.Bool
 	// catchesUp says that the recompute is behind.
@@ -30,6 +32,7 @@ type jobs struct {
 
 	waiting []func() // work that found the disk full
 	retryAt time.Duration
+	unread  []func() // work that met a damaged file of the log
 }
 
 // files are runs, tiers, or both.
@@ -45,6 +48,7 @@ func (j *jobs) start(p host.Priority, using runs.Set, work func() (runs.Set, err
 
 // startJob runs work with some files retained. Unless that fails or the store is closed, done then takes over those that it made.
 // Work that finds the disk full is run again by retry, and the store serves from the runs that it has meanwhile.
+// Work that meets a damaged file of the log reports that, and is run again by LogMended.
 func startJob[T files[T]](j *jobs, p host.Priority, using T, work func() (T, error), done func(made T)) {
 	j.running++
 	using.Retain()
@@ -53,8 +57,11 @@ func startJob[T files[T]](j *jobs, p host.Priority, using T, work func() (T, err
 		j.host.After(0, func() {
 			switch {
 			case errors.Is(err, syscall.ENOSPC) && !j.closed.Load():
-				putOff(j, p, using, work, done)
+				j.retryAt, j.waiting = j.host.Now()+retryAfter, append(j.waiting, putOff(j, p, using, work, done))
 			case err != nil:
+				if mendable(err) && !j.closed.Load() {
+					j.unread = append(j.unread, putOff(j, p, using, work, done))
+				}
 				if p != host.Urgent {
 					j.stalled = err
 				}
@@ -70,14 +77,28 @@ func startJob[T files[T]](j *jobs, p host.Priority, using T, work func() (T, err
 	})
 }
 
-func putOff[T files[T]](j *jobs, p host.Priority, using T, work func() (T, error), done func(made T)) {
+func mendable(err error) bool { return errors.As(err, new(shardlog.FileError)) }
+
+// putOff returns what starts a job again, or drops it if the store is closed. That must be called once.
+func putOff[T files[T]](j *jobs, p host.Priority, using T, work func() (T, error), done func(made T)) (again func()) {
 	using.Retain()
-	j.retryAt, j.waiting = j.host.Now()+retryAfter, append(j.waiting, func() {
+	return func() {
 		if !j.closed.Load() {
 			startJob(j, p, using, work, done)
 		}
 		using.Release()
-	})
+	}
+}
+
+// readAgain starts the work that waited for the log.
+func (j *jobs) readAgain() {
+	for _, again := range j.unread {
+		again()
+	}
+	j.unread = nil
+	if !j.forGood {
+		j.broken, j.stalled = false, nil
+	}
 }
 
 // retry starts the work that was put off, if that is due. A closed store's is dropped.
@@ -93,7 +114,7 @@ func (j *jobs) retry() {
 
 func (j *jobs) fail(err error) {
 	if !j.closed.Load() {
-		j.broken = true
+		j.broken, j.forGood = true, j.forGood || !mendable(err)
 		j.failed(err)
 	}
 }

@@ -19,6 +19,17 @@ func (s *Store) Retire() {
 // Retired reports that the counts are out of date.
 func (s *Store) Retired() bool { return s.retired }
 
+// Stuck reports that some work can't end for now, so that an amendment may not either.
+func (s *Store) Stuck() bool { return s.retired || s.jobs.broken }
+
+// LogMended goes on with the work that met damaged files of the log.
+func (s *Store) LogMended() {
+	if !s.retired {
+		s.jobs.readAgain()
+		s.judge.ReadAgain()
+	}
+}
+
 // retireIfStuck keeps work that will never end from filling the memory, and so from stopping the replica's log.
 func (s *Store) retireIfStuck() {
 	if s.jobs.broken && (s.NearlyFull() || s.workers.Unfinished() >= mostUnfinished/2) {

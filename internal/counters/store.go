@@ -321,6 +321,7 @@ func (s *Store) Close() {
 	s.abandonAmendment()
 	s.catalog.abandon()
 	s.jobs.retry()
+	s.jobs.readAgain()
 	s.jobs.running++
 	s.workers.Stop(s.setting, func() {
 		s.jobs.running--

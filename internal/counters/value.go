@@ -23,15 +23,10 @@ func (s *Store) LoggedValue(f *feature.Feature, of *event.Event, asOf int64, don
 	var flagged uint8
 	only, pending := newSuspects(0), s.setting.Unamended
 	only.noteKey(key, false)
-	startJob(&s.jobs, host.Stream, job.Base, func() (none fold.Files, err error) {
-		defer func() {
-			if err != nil {
-				s.Host.After(0, func() { done(nil, false, err) })
-			}
-		}()
+	read := func() (err error) {
 		var found inline.Corrected
 		if err := only.recount(&found, job, tail); err != nil {
-			return none, err
+			return err
 		}
 		var editor record.Editor
 		editor.Read(&values, found.Records[key], shape, asOf, new(record.Edit))
@@ -39,15 +34,26 @@ func (s *Store) LoggedValue(f *feature.Feature, of *event.Event, asOf int64, don
 			step := shape.Members[f.Bit].StepKey(key, reset)
 			only.members[step] = key
 			if err := only.recount(&found, job, tail); err != nil {
-				return none, err
+				return err
 			}
 			editor.ReadAfter(&values, record.Held{Record: found.Records[key]}, record.Held{Record: found.Records[step]}, shape, f.Bit, reset, new(record.Edit))
 		}
 		if pending != nil {
 			flagged, err = pending.InRuns(job.Base.Runs.NewReader(job.Rules, job.Horizon), job.Rules, f.Slot, of, asOf, found.Records[key], &values)
 		}
-		return none, err
+		return err
+	}
+	var err error // its caller is told, so the job isn't run again
+	startJob(&s.jobs, host.Stream, job.Base, func() (none fold.Files, _ error) {
+		if err = read(); err != nil {
+			s.Host.After(0, func() { done(nil, false, err) })
+		}
+		return none, nil
 	}, func(fold.Files) {
+		if err != nil {
+			s.jobs.fail(err)
+			return
+		}
 		if (values.Empty|values.Overflow|values.Unsure|flagged)>>f.Bit&1 != 0 {
 			done(nil, values.Unsure>>f.Bit&1 != 0, nil)
 			return

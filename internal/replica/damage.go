@@ -14,7 +14,7 @@ import (
 // the damage while it serves goes on until the shard can spare it. Without its views it gives no values, but still stores
 // events, and covers the values of a peer.
 //
-// A damaged file of the log is first mended with its peers' entries. The replica then only opens its files again, for the work that met the damage.
+// A damaged file of the log is first mended with its peers' entries. The work that met the damage then goes on, and the replica only opens its files again.
 //
 // A log that still opens is never given up sooner, since the rest of it may be the last copy. Replicas that are damaged in different
 // entries rebuild another between them: each passes on the lead when it comes to one that it can't read.
@@ -58,6 +58,11 @@ func (l *lifecycle) failInBackground(kind files.Fault, err error) {
 		*d = damage{err: err, kind: kind, foundAt: c.Host.Now(), applied: c.Applied}
 		c.Log.Error("a replica's "+d.what()+" is damaged, and will be rebuilt once the others can serve without it", "error", err)
 	}
+}
+
+// hindersWork reports damage that long reads would meet.
+func (l *lifecycle) hindersWork() bool {
+	return l.damage.err != nil && (l.opener.Repair.DropViews || !l.r.mender.Mended())
 }
 
 // cannotSend follows a failure to read old entries for a member.

@@ -138,7 +138,7 @@ func (l *lifecycle) opened(open *files.Set, found *loaded, kind files.Fault, err
 	r.saving.loaded(&r.state, c.Host.Now())
 	r.eraser.Opened(found.swept, found.counted.Runs)
 	r.comparer.Opened(found.notes)
-	r.mender = copying.NewMender(c, r.member.View())
+	r.mender = copying.NewMender(c, r.member.View(), r.comparer.Doubt)
 	if d := &l.damage; d.err != nil {
 		r.mender.Take(d.err)
 	}

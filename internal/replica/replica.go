@@ -223,7 +223,7 @@ func (r *Replica) storesNothing() bool { return r.config.Node.JournalRefusal(0) 
 // segmentSize gives about a thirtieth of the memory to the keys of the segment under way.
 func (r *Replica) segmentSize() int64 { return cmp.Or(r.config.Sizes.Segment, r.config.Memory()/4) }
 
-func (r *Replica) erase()         { r.eraser.Tick(r.lifecycle.damage.err != nil) }
+func (r *Replica) erase()         { r.eraser.Tick(r.lifecycle.hindersWork(), r.comparer.Suspect()) }
 func (r *Replica) expireWaiters() { r.core.Waiters.Expire(r.core.Host.Now()) }
 
 // Path returns the request path.

@@ -63,7 +63,10 @@ func (t *taskState) fetch(lookups []*ids.Lookup) {
 		defer set.Release()
 		found, err := set.Copies(t.Log, ids.SoughtBy(lookups))
 		if err != nil {
-			t.Host.After(0, func() { t.Failed(err) })
+			t.Host.After(0, func() {
+				t.unread = append(t.unread, lookups)
+				t.Failed(err)
+			})
 			return
 		}
 		t.lookups.fetched.put(fetched{lookups, found})

@@ -87,6 +87,7 @@ type Comparer struct {
 
 	digesting, auditing bool
 	suspect             bool
+	doubtedAnew         bool // since the last audit began
 	copied              bool // as in its digests, until independent ones or an audit have borne its runs out
 	auditsCopy          bool // too few of the others' are independent for that
 	rebuilding          bool // for a difference
@@ -100,6 +101,12 @@ func New(c *core.Core, member membership.View, eraser *erasure.Eraser, recompute
 
 // Suspect reports that the views may be wrong, so that the replica must answer nothing.
 func (c *Comparer) Suspect() bool { return c.suspect }
+
+// Doubt makes the views suspect until an audit passes that begins after now.
+func (c *Comparer) Doubt() {
+	c.suspect, c.doubtedAnew = true, true
+	c.Files.NoteDoubt()
+}
 
 // Opened follows an opening of the files, whose views may have been left in doubt.
 func (c *Comparer) Opened(notes files.Notes) {
@@ -267,8 +274,7 @@ func (c *Comparer) distrustViews(r *round, index uint64) {
 	})
 	if !outvoted {
 		c.Log.Error("a replica's buckets differ from another's, so it answers nothing until it has recounted its log", "position", index)
-		c.suspect = true
-		c.Files.NoteDoubt()
+		c.Doubt()
 		return
 	}
 	if c.rebuilt {
@@ -286,6 +292,7 @@ func (c *Comparer) startCheckup() (started bool) {
 		return false
 	}
 	snapshot := c.Counters.Snapshot()
+	c.doubtedAnew = false
 	open.Audits++
 	audit.Check(c.Host, snapshot, c.Time, audit.OpenBucketsToo, func(result audit.Result, err error) {
 		open.Audits--
@@ -301,9 +308,14 @@ func (c *Comparer) startCheckup() (started bool) {
 		case result.Differences > 0:
 			c.Repair(result)
 			c.suspect = false
-		default:
+		case !c.doubtedAnew:
 			c.auditing = true
-			open.EndDoubt(func() { c.auditing, c.suspect, c.copied, c.auditsCopy = false, false, false, false })
+			open.EndDoubt(func() {
+				c.auditing, c.suspect, c.copied, c.auditsCopy = false, c.doubtedAnew, false, false
+				if c.suspect {
+					open.NoteDoubt()
+				}
+			})
 		}
 	})
 	return true

@@ -38,13 +38,13 @@ func (c *Comparer) checkResidents() {
 	})
 }
 
-// Repair takes the replica out of service for the differences that an audit has found. It makes its runs again from its log,
-// unless only resident records differ, which opening its files again drops.
+// Repair takes the replica out of service for the differences that an audit has found. It makes its runs again from its log
+// once it can be spared, unless only resident records differ, which opening its files again drops.
 func (c *Comparer) Repair(found audit.Result) {
 	c.Log.Error("a replica's buckets differ from a recount", "buckets", found.Differences, "samples", found.Samples)
 	if c.rebuilding = true; found.Resident == found.Differences {
 		c.fail(files.PassingFault, errWrongResidents)
 	} else {
-		c.fail(files.ViewsFault, errWrongViews)
+		c.Files.FailNow(files.ViewsFault, errWrongViews)
 	}
 }

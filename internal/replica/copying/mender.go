@@ -13,6 +13,7 @@ import (
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/replica/membership"
 	"example.com/velocity/internal/storage/shardlog"
+	"example.com/velocity/internal/storage/space"
 	"example.com/velocity/internal/storage/vfs"
 )
 
@@ -21,6 +22,9 @@ const (
 	mostGaps = 2048
 	// nextPeerAfter is how long a peer has to answer.
 	nextPeerAfter = 500 * time.Millisecond
+	// mendAgainAfter follows an error that may pass. It is below leastPatience.
+	mendAgainAfter = 2 * time.Second
+	mostRestarts   = 3
 )
 
 // A Mender repairs a log's damaged files in place, with those of their entries that it can't read from any peer that can.
@@ -29,20 +33,32 @@ type Mender struct {
 	*core.Core
 	member membership.View
 	open   *files.Set
+	doubt  func()
 
-	queue   []shardlog.FileError // the first is under way
-	busy    bool
-	gaps    []uint64 // nil until they are known
-	fetched []shardlog.Entry
-	turn    int // of the peer that was asked last
-	askedAt time.Duration
-	movedAt time.Duration // when it last made progress
-	failed  bool
+	queue []shardlog.FileError // the first is under way
+	attempt
+	restarts int // of the first, for damage beyond its gaps
+	busy     bool
+	turn     int // of the peer that was asked last
+	askedAt  time.Duration
+	movedAt  time.Duration // when it last made progress, or waited for its own disk
+	retryAt  time.Duration
+	failed   bool
 }
 
-// NewMender returns one with nothing to mend.
-func NewMender(c *core.Core, member membership.View) *Mender {
-	return &Mender{Core: c, member: member, open: c.Files}
+// An attempt is at one file.
+type attempt struct {
+	gaps       []uint64 // nil until they are known
+	fetched    []shardlog.Entry
+	fetchedAt  time.Duration
+	tombstones int // the most that a giver knew of
+	// Once compared with the file's checksums, the fetched entries may have proved to be the same as the lost ones.
+	compared, same bool
+}
+
+// NewMender returns one with nothing to mend. doubt has the replica give no values until it has audited its counts.
+func NewMender(c *core.Core, member membership.View, doubt func()) *Mender {
+	return &Mender{Core: c, member: member, open: c.Files, doubt: doubt}
 }
 
 // Take follows a fault of the log.
@@ -65,14 +81,15 @@ func (m *Mender) Mends(awayAt time.Duration) bool {
 
 // Tick does whatever is due.
 func (m *Mender) Tick() {
+	if err := m.open.Log.TakeDamage(); err != nil {
+		m.open.FailNow(files.LogFault, err)
+	}
 	switch {
-	case m.failed || m.busy || len(m.queue) == 0:
+	case m.failed || m.busy || len(m.queue) == 0 || m.Host.Now() < m.retryAt:
 	case m.gaps == nil:
 		m.findGaps()
 	case len(m.fetched) == len(m.gaps):
-		if m.fetchedAreSafe() {
-			m.mend()
-		}
+		m.mendIfSafe()
 	case m.Host.Now()-m.askedAt > nextPeerAfter:
 		m.turn++
 		m.ask()
@@ -81,15 +98,23 @@ func (m *Mender) Tick() {
 
 func (m *Mender) pace() { m.Host.Pace(host.Stream) }
 
-// run leaves a failure to the rebuilding of the whole log.
+// run leaves only what no other try would change to the rebuilding of the whole log.
 func (m *Mender) run(work func() error, then func()) {
 	m.busy = true
 	m.open.Jobs.Run(host.Stream, work, func(err error) {
-		m.busy, m.failed = false, m.failed || err != nil
-		if err != nil {
-			m.Log.Warn("can't mend a damaged file of the log", "error", err)
-		} else if m.Files == m.open {
+		m.busy, m.movedAt = false, m.Host.Now()
+		switch damaged := errors.Is(err, vfs.ErrDamaged); {
+		case m.Files != m.open:
+		case err == nil:
 			then()
+		case damaged && m.restarts < mostRestarts:
+			m.attempt, m.restarts = attempt{}, m.restarts+1
+		case damaged || errors.Is(err, errManyGaps) || errors.Is(err, shardlog.ErrRefused):
+			m.failed = true
+			m.Log.Warn("can't mend a damaged file of the log", "error", err)
+		default:
+			m.retryAt = m.movedAt + mendAgainAfter
+			m.Log.Warn("can't mend a damaged file of the log yet", "error", err)
 		}
 	})
 }
@@ -105,7 +130,7 @@ func (m *Mender) findGaps() {
 			return errManyGaps
 		}
 		return err
-	}, func() { m.gaps, m.movedAt = gaps, m.Host.Now() })
+	}, func() { m.gaps = gaps })
 }
 
 func (m *Mender) ask() {
@@ -146,25 +171,40 @@ func (m *Mender) give(to cluster.NodeID, index uint64) {
 	})
 }
 
-// takeEntry takes none that may have lost an identifier by which this replica has yet to correct its counts.
 func (m *Mender) takeEntry(given givenEntry) {
 	term, _ := m.open.Log.Term(given.Index)
-	if m.busy || len(m.fetched) == len(m.gaps) || given.Index != m.gaps[len(m.fetched)] || given.Term != term || given.tombstones > uint64(m.Amended) {
+	if m.busy || len(m.fetched) == len(m.gaps) || given.Index != m.gaps[len(m.fetched)] || given.Term != term {
 		return
 	}
-	m.fetched, m.movedAt = append(m.fetched, given.Entry), m.Host.Now()
+	m.fetched, m.tombstones = append(m.fetched, given.Entry), max(m.tombstones, int(given.tombstones))
+	m.fetchedAt, m.movedAt = m.Host.Now(), m.Host.Now()
 	if len(m.fetched) < len(m.gaps) {
 		m.ask()
 	}
 }
 
-// fetchedAreSafe can't go by the givers' word alone, since their entries may have come from a leader that knew of more tombstones.
-// So the replica must since have been level with a majority, and have heard of none.
-func (m *Mender) fetchedAreSafe() bool {
-	if m.Shard == cluster.Control || len(m.fetched) == 0 {
-		return true
+// mendIfSafe allows for entries that have lost an identifier by which this replica has yet to correct its counts.
+func (m *Mender) mendIfSafe() {
+	d, entries, same := m.queue[0], m.fetched, false
+	switch {
+	case !m.compared:
+		m.run(func() error {
+			same = m.open.Log.Archive.Had(d, entries, m.pace)
+			return nil
+		}, func() {
+			m.compared, m.same = true, same
+			m.mendIfSafe()
+		})
+	case !m.open.Space.Fits(d.Size(), space.Floor):
+		m.movedAt = m.Host.Now()
+	case m.same || m.Shard == cluster.Control:
+		m.mend(false)
+	case max(m.tombstones, m.knownTombstones()) > m.Amended:
+		m.mend(true)
+	// The givers' entries may have come from a leader that knew of more tombstones. So the replica must since have been level with a majority.
+	case m.member.CompleteAt() >= m.fetchedAt && !m.member.LacksErasures(m.Host.Now()):
+		m.mend(false)
 	}
-	return m.member.CompleteAt() >= m.movedAt && !m.member.LacksErasures(m.Host.Now()) && m.knownTombstones() <= m.Amended
 }
 
 // knownTombstones counts those that this replica must amend its counts for, now or soon.
@@ -179,9 +219,20 @@ func (m *Mender) knownTombstones() int {
 	return known
 }
 
-func (m *Mender) mend() {
+// mend, with mayHideRows, first puts the counts in doubt, since an amendment may no longer find all that it must take out of them.
+func (m *Mender) mend(mayHideRows bool) {
+	if mayHideRows {
+		m.doubt()
+	}
 	d, entries, erasures, done := m.queue[0], slices.Clone(m.fetched), m.open.Amended.Load(), false
+	endPromise := m.open.Space.Promise(d.Size())
 	m.run(func() (err error) {
+		defer endPromise()
+		if mayHideRows {
+			if err := m.open.MarkDoubt(); err != nil {
+				return err
+			}
+		}
 		for i := 0; i < len(entries) && erasures != nil; i++ { // the peer may have yet to sweep them
 			if scrubbed := entry.Scrub(erasures, entries[i]); scrubbed != nil {
 				entries[i].Data = scrubbed
@@ -190,10 +241,16 @@ func (m *Mender) mend() {
 		done, err = m.open.Log.Archive.Mend(d, entries, m.pace)
 		return err
 	}, func() {
-		m.movedAt = m.Host.Now()
-		if done {
-			m.Log.Info("mended a damaged file of the log", "entries_from_peers", len(entries))
-			m.queue, m.gaps, m.fetched = m.queue[1:], nil, nil
+		if !done {
+			return
+		}
+		m.Log.Info("mended a damaged file of the log", "entries_from_peers", len(entries))
+		m.queue, m.attempt, m.restarts = m.queue[1:], attempt{}, 0
+		if mayHideRows {
+			m.doubt() // an audit may have begun meanwhile
+		}
+		if m.Mended() && m.HasCounters() {
+			m.Counters.LogMended()
 		}
 	})
 }

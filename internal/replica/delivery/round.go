@@ -46,10 +46,21 @@ func (f *Forwarder) startRound(first *cursor, through uint64) {
 	next.unread = c.unknownTo(next.shards, next.unread)
 	open := f.Files
 	open.Jobs.Run(host.Stream, func() error { return next.gather(&open.Reader, f.Shard) }, func(err error) {
-		if f.Files == open && f.leads(next) && err == nil {
+		if err != nil {
+			f.Host.After(readAgainAfter, next.giveUp)
+		} else if f.Files == open && f.leads(next) {
 			f.offerRound(next)
 		}
 	})
+}
+
+// readAgainAfter leaves time for a damaged log to be mended.
+const readAgainAfter = time.Second
+
+func (d *round) giveUp() {
+	for _, to := range d.shards {
+		to.busy = false
+	}
 }
 
 // gather reads the round's rows, and lowers through if there are too many for one.

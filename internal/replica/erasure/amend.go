@@ -16,6 +16,10 @@ type amender struct {
 
 func (a *amender) end() {
 	a.busy = false
+	a.giveUpTurn()
+}
+
+func (a *amender) giveUpTurn() {
 	if a.longJob != nil {
 		a.longJob.Store(false)
 		a.longJob = nil

@@ -62,9 +62,12 @@ func (r *Eraser) Opened(last Swept, found runs.Set) {
 // Closed follows the closing of the files.
 func (r *Eraser) Closed() { r.amender.end() }
 
-// Tick does whatever is due. A damaged log isn't searched.
-func (r *Eraser) Tick(logDamaged bool) {
+// Tick does whatever is due. A damaged log isn't searched. Counts that are in doubt may have what no sweep would find.
+func (r *Eraser) Tick(logDamaged, countsInDoubt bool) {
 	if r.HasCounters() {
+		if r.Counters.Stuck() {
+			r.amender.giveUpTurn()
+		}
 		r.foreseeIfDue()
 	}
 	r.followDrain()
@@ -72,7 +75,9 @@ func (r *Eraser) Tick(logDamaged bool) {
 	r.findMembersIfDue()
 	if !logDamaged && r.Defs != nil && r.Saved >= r.state.Index {
 		r.amendIfDue()
-		r.sweepIfDue()
+		if !countsInDoubt {
+			r.sweepIfDue()
+		}
 	}
 }
 

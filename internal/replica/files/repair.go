@@ -51,6 +51,11 @@ func (s *Set) NoteDoubt() {
 	s.leaveNote(filepath.Join(s.Path(ViewsFolder), doubtNote), func() bool { return s.closed })
 }
 
+// MarkDoubt is NoteDoubt for a job that can't go on without it. It blocks.
+func (s *Set) MarkDoubt() error {
+	return smallfile.Mark(s.FS, filepath.Join(s.Path(ViewsFolder), doubtNote))
+}
+
 // Notes are what is known against a replica's views.
 type Notes struct{ Doubted, Copied bool }
 

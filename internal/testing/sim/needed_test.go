@@ -110,7 +110,8 @@ func TestARecomputeEndsWithDamageThatCannotBeRepairedYet(t *testing.T) {
 	w.traffic.mustRecord(t, w.callers[0])
 	w.Run(time.Second)
 	damaged.failReads(t, ".log", syscall.EIO)
-	for range 2 { // the first meets the damage, and the second comes after it
+	w.network.hinderKind(hindrance{kind: copyingMessage}) // or the recompute would go on after a mend
+	for range 2 {                                         // the first meets the damage, and the second comes after it
 		var ended []error
 		damaged.node.Replica(0).Recompute(func(err error) { ended = append(ended, err) })
 		if w.Run(3 * time.Second); len(ended) != 1 || ended[0] == nil {
