@@ -27,7 +27,7 @@ func (l *Reader) Sign(index uint64) (signed Signature, _ error) {
 		err := l.Log.Read([]uint64{at}, func(stored shardlog.Entry) error {
 			logTime = timeOf(stored)
 			_, _ = sum.Write(binary.AppendVarint(binary.AppendUvarint(nil, stored.Term), logTime))
-			if logTime == 0 {
+			if !HasRows(stored.Data) {
 				_, _ = sum.Write(stored.Data)
 			}
 			signed = Signature{at, sum.Sum64()}
