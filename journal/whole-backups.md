@@ -58,4 +58,4 @@ On 0.4, 25 of its 26 seeds fail: 18 with a wrong value, and 7 with a needless fl
 It then found two mistakes in the new design, on 3 seeds of 500, which all pass now.
 
 - A cluster that lengthened a window while it was active never went back for its own expired events, and took the other's word as a standby. So an active cluster rewinds too.
-- After a forced promotion, the former active cluster took the new one's word for its own last events, which had expired in the one and never reached the other. It now keeps its gaps while the other lacks its events.
+- After a forced promotion, the former active cluster took the new one's word for its own last events, which had expired in the one and never reached the other. It now keeps its gaps up to the end of the other's. Keeping them all was tried first, and left a needless flag on 4 seeds of about 1,500.

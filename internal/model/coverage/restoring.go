@@ -76,10 +76,12 @@ func (t *Table) ReliesUntil(self string, s *Source) int64 {
 	return t.GapsEnd()
 }
 
-// LacksEventsOf reports whether another cluster's gap is open.
-func (t *Table) LacksEventsOf(cluster string) bool {
-	g := t.findGap(cluster)
-	return g != nil && g.Open()
+// GapEndOf returns the End of another cluster's gap, or zero unless that is open.
+func (t *Table) GapEndOf(cluster string) int64 {
+	if g := t.findGap(cluster); g != nil && g.Open() {
+		return g.End()
+	}
+	return 0
 }
 
 // IsBlank reports that this is a standby which has yet to begin its first restore, and so has never stored an event.

@@ -43,7 +43,7 @@ func (l *loader) gaps() (gaps feature.Gaps) {
 		return gaps
 	case !m.Coverage.TakesTurnsWith(m.ID, l.source) && (hasNews || restored == 0 || missesSome):
 		return withUndeclared
-	case hasNews || missesSome && m.Coverage.LacksEventsOf(l.backup.ClusterID):
+	case hasNews || missesSome && m.Coverage.GapEndOf(l.backup.ClusterID) != 0:
 		return withUndeclared.CutAt(m.Coverage.ReliesUntil(m.ID, l.source))
 	}
 	return feature.Gaps{}
@@ -53,11 +53,16 @@ func (l *loader) gaps() (gaps feature.Gaps) {
 // A standby declares names later than its source, and its log expires by itself, but it then loads all that the backup has for them.
 func (l *loader) ceiling() *control.Ceiling {
 	m, whole := l.view.Map, l.backup.Whole
-	isComplete := whole.WholeFrom != nil && l.backup.LetGo.Latest < l.oldest && !whole.Coverage.LacksEventsOf(m.ID)
+	isComplete := whole.WholeFrom != nil && l.backup.LetGo.Latest < l.oldest
 	if !isComplete || !m.Coverage.TakesFeaturesOf(m.ID, l.source) || !m.LatestFeatures().Matches(l.wanted) {
 		return nil
 	}
-	c := &control.Ceiling{Version: m.LatestFeatures().Version, Source: l.wanted.Schema, Ceiling: feature.Ceiling{WholeFrom: whole.WholeFrom}}
+	c := &control.Ceiling{Version: m.LatestFeatures().Version, Source: l.wanted.Schema, Ceiling: feature.Ceiling{WholeFrom: feature.Times{}}}
+	unsent := whole.Coverage.GapEndOf(m.ID) // the source can't vouch for this cluster's own last events
+	for name, from := range whole.WholeFrom {
+		c.WholeFrom[name] = max(from, unsent)
+	}
+	c.Add(feature.Gaps{Types: m.Features.GapsOfAll(unsent).Types})
 	c.Add(whole.Note.Gaps)
 	c.Add(expiredThrough(m.Features, l.oldest-1))
 	return c
