@@ -177,9 +177,13 @@ func (b *beats) describe() beat {
 	if seat == noSeat {
 		seat = slices.IndexFunc(b.state.Seats, handedOver)
 	}
+	saved := b.Saved
+	if b.seat != noSeat { // its word then helps to acknowledge imports
+		saved = b.InEffect()
+	}
 	return beat{
 		id: b.id, stamp: b.peers.stampOrigin + uint64(now), wall: b.Host.Wall(), term: position.Term,
-		applied: position.Applied, appliedTerm: position.AppliedTerm, saved: b.InEffect(), end: endOf(position),
+		applied: position.Applied, appliedTerm: position.AppliedTerm, saved: saved, end: endOf(position),
 		seat: uint8(max(seat, 0)), reach: b.peers.reach(now), known: b.state.Known(),
 		held: seat != noSeat && keeps(b.state.Seats[seat]), handedOver: seat != noSeat && handedOver(b.state.Seats[seat]),
 		seated: b.seat != noSeat, serving: b.serving, voter: b.isVoter(),
