@@ -26,6 +26,7 @@ A log with the promised tag and an earlier term is an older copy. One with anoth
 - We left the learner to save and beat by its timers, which take up to 350 ms. A staged handover then missed its moment. The learner now does both at once.
   The test then passed only by the luck of a tick, and failed again in CI: a beat's saved index was held back until the next tick had vouched for it.
   A replica without a seat vouches for nothing, so it now gives its true index. The leader then seats it at its next tick, as 0.4 did.
+  That showed an older fault: the leader stopped a running holder for a successor that had died 45 ms before, since only the other seats had to answer its poll. The successor now must too.
 - Comparing terms isn't enough for another tag, since failed ballots raise a folder's term without the others'. The term of its last entry is used.
 
 **A sibling.** Only a seat's holder was reminded. While a new holder drains, the former one's disk stands for the seat, and an older copy of it passed. The state now keeps `former_reached`.

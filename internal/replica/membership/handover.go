@@ -8,7 +8,7 @@ import (
 )
 
 // handOver proposes the seat entry, and reports whether it did. The seat is then out of service until it has drained.
-// So the others must have answered just now, a running holder's successor must be level, and nothing may wait for an election.
+// So the others must have answered just now, a running holder's successor must have too and be level, and nothing may wait for an election.
 func (l *seating) handOver(seat int, nextHolder *peer) bool {
 	now := l.Host.Now()
 	switch {
@@ -18,7 +18,7 @@ func (l *seating) handOver(seat int, nextHolder *peer) bool {
 	case l.peers.polledAt == 0 || now-l.peers.polledAt > aliveFor:
 		l.peers.polledAt, l.polledIndex = now, l.Applied
 		l.announce()
-	case l.peers.live(l.state.Seats[seat].Holder) && nextHolder.applied < l.polledIndex:
+	case l.peers.live(l.state.Seats[seat].Holder) && (nextHolder.applied < l.polledIndex || nextHolder.echoedAt < l.peers.polledAt):
 	case l.othersCanMark(seat, nextHolder, l.peers.polledAt):
 		l.peers.polledAt = 0
 		l.Group.Propose(entry.Encode(entry.Seat, uint64(seat), nextHolder.id, nextHolder.saved))
