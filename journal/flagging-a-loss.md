@@ -34,6 +34,9 @@ Instead, a node refuses a call to that shard whose map is older than the loss. I
 | Backfill every family anew | Not built. It flags every key, and throws away intact shards' counts of imported events whose home is lost |
 | **The other shards offer the rows that they have of the shard's keys** | Chosen. It is one more rule in a backfill's pass, and reads only what was logged since the loss |
 
+We first offered those rows as a backfill's, which are all logged. With repeated losses and reshardings, a move in `reshardrisks` 10 then didn't end in time, and the seed took 189 s.
+They now go as deliveries, of which a leader logs only those that it lacks. The seed passes in 41 s.
+
 ## Cost, and what is left
 
 - Values stay flagged after all events have come back, since nothing proves that. An operator ends it with `accept-loss`. That holds for a standby which has restored everything again, too.

@@ -249,7 +249,7 @@ func (p *pass) gather(log *entry.Reader, pace func()) error {
 			p.giving.add(p.rows[delivery.Backfill], index, logged, row, p.step, &offered)
 		}
 		if p.regaining != nil {
-			p.regaining.add(p.rows[delivery.Backfill], logged, row, p.step, &offered)
+			p.regaining.add(p.rows[delivery.Delivery], logged, row, p.step, &offered) // so that only those which are lacking are logged
 		}
 		if p.missed == nil {
 			return nil
