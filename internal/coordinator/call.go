@@ -28,6 +28,8 @@ type Call struct {
 	// Strict reads a write's values only once it is stored.
 	Strict  bool
 	Timeout time.Duration
+	// Question, if set on a write, has it end after its recall, with nothing stored.
+	Question *Question
 	// Caller tells apart those who share a coordinator. They are numbered from zero.
 	Caller int
 	// Done is called with no lock held, and must not block.
@@ -109,6 +111,9 @@ func (c *Call) Begin(h host.Host) time.Duration {
 		began: now, deadline: now + c.Timeout, asOfAt: now, pause: FirstPause,
 		position: -1, parts: c.parts, seats: c.seats[:0], marks: cmp.Or(c.Relayed, event.NewCall(h.Rand())),
 	}
+	if c.Question != nil {
+		c.recall = &recall{erasures: c.Question.Erasures, asking: true, atStake: c.Question.AtStake}
+	}
 	c.divide()
 	return now
 }
@@ -139,7 +144,9 @@ func (c *Call) divide() {
 	switch {
 	case e.Decode(c.Event) != nil:
 	case c.onStandby():
-		c.recall, split = nil, c.Map.Split(room[:0], &e)
+		if split = c.Map.Split(room[:0], &e); c.Question == nil { // a question must never turn into a write
+			c.recall = nil
+		}
 	case c.Write:
 		c.scrub(&e)
 		if split = c.Map.Split(room[:0], &e); c.recalling() {

@@ -22,6 +22,16 @@ type recall struct {
 	scrubbed      []byte // the event without the lost fields, if there are any
 }
 
+// A Question is a recall for an event that its caller stores by an import.
+type Question struct {
+	Erasures *event.Erasures
+	AtStake  event.FieldMask // not zero
+
+	Answered  bool
+	MayReplay bool // an event that only another cluster has
+	Lost      event.FieldMask
+}
+
 // beginRecalls is for calls that have yet to ask anything.
 func (t *tombstones) beginRecalls(calls []*Call) {
 	if t.index == nil {
@@ -36,6 +46,9 @@ func (t *tombstones) beginRecalls(calls []*Call) {
 
 // recallIfErased begins a recall, unless the call has had one under the same erasures. It passes over those whose events have all left the logs.
 func (c *Call) recallIfErased(erasures *event.Erasures) (begun bool) {
+	if c.Question != nil {
+		return false
+	}
 	var e event.Event
 	from, judged := c.AsOf-c.Map.Features.Retention(), c.recall != nil && c.recall.erasures == erasures
 	if judged || !c.stores() || e.Decode(c.Event) != nil {
@@ -112,7 +125,10 @@ func (c *Coordinator) endRecallIfDue(call *Call, now time.Duration) {
 	}
 	call.recall.asking = false
 	c.divideAgain(call, now)
-	if call.mayReplayLackingEvent() {
+	if q := call.Question; q != nil {
+		q.Answered, q.MayReplay, q.Lost = true, call.mayReplayLackingEvent(), call.recall.lost
+	}
+	if call.Question != nil || call.mayReplayLackingEvent() {
 		call.resolveAsFlagged(answer.Erasing)
 		c.finish(call, now)
 		return

@@ -35,6 +35,8 @@ type queue struct {
 	briskness briskness
 	turns     turns
 	roundTrip roundTrip
+
+	asked bool // some call has had a Question
 }
 
 // Submit starts a call. It may write to sockets, but never waits.
@@ -59,6 +61,7 @@ func (p *Pool) Submit(call *coordinator.Call) {
 // add reports whether the call has made a flush due, or due sooner.
 func (q *queue) add(call *coordinator.Call) (sooner bool) {
 	q.calls.Add(call)
+	q.asked = q.asked || call.Question != nil
 	if !call.Write && q.someRead == nil {
 		q.someRead = call
 	}
@@ -148,7 +151,7 @@ func (p *Pool) sendUnlocking(l *lane, now time.Duration) {
 	}
 	calls, closed := q.take(p.fullBatch()), q.closed
 	q.sending++
-	if l == nil && !closed {
+	if (l == nil || l == p.relay && p.hasQuestion(calls)) && !closed {
 		l = p.laneFor(calls, now)
 	}
 	p.schedule(l, calls[len(calls)-1], now)

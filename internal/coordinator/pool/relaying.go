@@ -46,7 +46,7 @@ func (b *briskness) fillsFrames(now time.Duration) bool {
 // laneFor chooses a client's way for some calls. The queue's lock is held.
 func (p *Pool) laneFor(calls []*coordinator.Call, now time.Duration) *lane {
 	q := &p.queue
-	if p.relay != nil {
+	if p.relay != nil && !p.hasQuestion(calls) {
 		if !p.MayHash() || slices.ContainsFunc(calls, func(c *coordinator.Call) bool { return len(c.Plain) > 0 }) {
 			return p.relay
 		}
@@ -57,6 +57,13 @@ func (p *Pool) laneFor(calls []*coordinator.Call, now time.Duration) *lane {
 		if !q.briskness.fillsFrames(now) || len(p.directLanes()) == 0 {
 			return p.relay
 		}
+	} else if p.relay != nil && len(p.directLanes()) == 0 {
+		p.openDirectLanes()
 	}
 	return q.turns.next(p.directLanes(), now, &p.gates)
+}
+
+// hasQuestion finds a call that can't be relayed, since a node would take it for a write.
+func (p *Pool) hasQuestion(calls []*coordinator.Call) bool {
+	return p.queue.asked && slices.ContainsFunc(calls, func(call *coordinator.Call) bool { return call.Question != nil })
 }

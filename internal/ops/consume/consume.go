@@ -52,6 +52,7 @@ type batch struct {
 // and returns any error that won't pass.
 func Run(ctx context.Context, o Options) error {
 	o.Live.Widen(windows)
+	o.Old.Scrub = o.scrub
 	for {
 		err := runAsMember(ctx, &o)
 		if ctx.Err() != nil && (errors.Is(err, context.Cause(ctx)) || errors.Is(err, ctx.Err())) {

@@ -173,6 +173,8 @@ func (w *worker) settle(it *item) (settled bool) {
 	case errors.Is(reply.Mistake, client.ErrReadOnly):
 		w.stop(reply.Mistake)
 		return false
+	case mayReplayLackingEvent(reply, w.Live.Map()):
+		w.reject(it.record, errMayBeErased)
 	case reply.Outcome != client.Stored:
 		w.Metrics.noteTrouble(troubleOf(reply))
 		return false

@@ -1,10 +1,11 @@
 package importer
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/coordinator/intake"
@@ -18,6 +19,10 @@ import (
 // A Loader stores events of any age as an import does, for a program that runs on while the features change.
 // It is safe for concurrent use.
 type Loader struct {
+	// Scrub, if set, may replace the encoded events, of which some are nil, before they are sent.
+	// Those for which it gives a mistake are left out.
+	Scrub func(ctx context.Context, view current.View, events [][]byte) (mistakes map[int]error, _ error)
+
 	sender    *transfer.Sender
 	hasher    *event.Hasher
 	latestMap func() *cluster.Map
@@ -26,7 +31,7 @@ type Loader struct {
 // NewLoader takes a source of the cluster's map, since every node may be replaced between two loads.
 // Its loads give up once no node has stored anything for the client's Patience.
 func NewLoader(client transfer.Client, hasher *event.Hasher, latestMap func() *cluster.Map) *Loader {
-	return &Loader{transfer.NewSender(client, latestMap(), hasher.Fingerprint(), client.Patience), hasher, latestMap}
+	return &Loader{sender: transfer.NewSender(client, latestMap(), hasher.Fingerprint(), client.Patience), hasher: hasher, latestMap: latestMap}
 }
 
 func (l *Loader) view(ctx context.Context) (current.View, error) {
@@ -44,6 +49,15 @@ func (l *Loader) CheckAccess(ctx context.Context) error {
 	return nil
 }
 
+// WithTombstones is that of a transfer.Client, on any node.
+func (l *Loader) WithTombstones(ctx context.Context, m *cluster.Map) (whole *cluster.Map, err error) {
+	err = l.sender.OnAnyNode(ctx, "the request for the erasures", func(node transfer.Client) (err error) {
+		whole, err = node.WithTombstones(ctx, m)
+		return err
+	})
+	return whole, err
+}
+
 // A Result says what became of one event. If it is zero, the event is stored.
 type Result struct {
 	Mistake    error
@@ -59,7 +73,7 @@ func (l *Loader) Load(ctx context.Context, events []*intake.Event) ([]Result, er
 	}
 	defs, now := view.Map.Features, view.Clock.Millis()
 	oldest := now - retentionOf(view.Map)
-	results, chunks := make([]Result, len(events)), []*transfer.Chunk{transfer.NewChunk(len(events))}
+	results, encoded := make([]Result, len(events)), make([][]byte, len(events))
 	var request intake.Request
 	var gaps feature.Gaps
 	for i, e := range events {
@@ -74,18 +88,35 @@ func (l *Loader) Load(ctx context.Context, events []*intake.Event) ([]Result, er
 		default:
 			nowhere, _ := request.Uncounted()
 			results[i].Incomplete = len(request.Warnings) > 0 || nowhere.Uncounted == intake.LacksField
-			if chunks[len(chunks)-1].Size() > transfer.MaxChunk/2 {
-				chunks = append(chunks, transfer.NewChunk(len(events)-i))
-			}
-			chunks[len(chunks)-1].Add(request.Encoded)
+			encoded[i] = bytes.Clone(request.Encoded)
 		}
 	}
-	for _, chunk := range chunks {
-		if chunk.Size() > 0 && err == nil {
-			err = l.sender.Import(ctx, chunk)
+	if l.Scrub != nil {
+		mistakes, err := l.Scrub(ctx, view, encoded)
+		if err != nil {
+			return nil, err
+		}
+		for i, mistake := range mistakes {
+			results[i], encoded[i] = Result{Mistake: mistake}, nil
 		}
 	}
-	return results, cmp.Or(err, l.noteExpired(ctx, gaps, view, oldest))
+	if err := l.send(ctx, encoded); err != nil {
+		return nil, err
+	}
+	return results, l.noteExpired(ctx, gaps, view, oldest)
+}
+
+func (l *Loader) send(ctx context.Context, events [][]byte) error {
+	for events = slices.DeleteFunc(events, func(e []byte) bool { return e == nil }); len(events) > 0; {
+		chunk := transfer.NewChunk(len(events))
+		for ; len(events) > 0 && chunk.Size() <= transfer.MaxChunk/2; events = events[1:] {
+			chunk.Add(events[0])
+		}
+		if err := l.sender.Import(ctx, chunk); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // noteExpired widens a gap that the cluster doesn't know to the latest end that any expired event could give it.
