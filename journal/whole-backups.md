@@ -59,3 +59,5 @@ It then found two mistakes in the new design, on 3 seeds of 500, which all pass 
 
 - A cluster that lengthened a window while it was active never went back for its own expired events, and took the other's word as a standby. So an active cluster rewinds too.
 - After a forced promotion, the former active cluster took the new one's word for its own last events, which had expired in the one and never reached the other. It now keeps its gaps up to the end of the other's. Keeping them all was tried first, and left a needless flag on 4 seeds of about 1,500.
+
+Seed 953 showed a third. An event that is copied again keeps the round of its first backup, so a cluster that had passed that round while it was pruned skipped it. The manifest now marks the rounds that read the logs again.

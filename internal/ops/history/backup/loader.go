@@ -64,6 +64,8 @@ func (l *loader) has(o event.Origin, from int64) bool {
 	switch {
 	case l.lost != 0:
 		return false
+	case from < l.had.From && l.from < l.backup.ReadAgain: // they may have been pruned when it passed their first round
+		return false
 	case o.Life == l.life: // its log may have let go of some that the other cluster has kept
 		return from >= l.had.From || l.backup.ClusterID == l.view.Map.ID
 	}

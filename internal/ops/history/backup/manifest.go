@@ -51,6 +51,8 @@ type manifest struct {
 	MapVersion uint64                              `json:"map_version,omitempty"`
 	// WentBack is the last round that they say nothing of, so that the cluster may have lost its events.
 	WentBack int64 `json:"went_back,omitempty"`
+	// ReadAgain is the last round that was part of reading the logs from their start.
+	ReadAgain int64 `json:"read_again,omitempty"`
 
 	Missed lack    `json:"missed,omitzero"` // what had left the logs before it was read
 	LetGo  pruning `json:"let_go,omitzero"` // since the logs were last read from their start

@@ -141,7 +141,7 @@ func (p *pair) anyStep() {
 }
 
 func TestAPairOfRegionsIsNeverWrongAndPassesOnNoNeedlessFlag(t *testing.T) {
-	seeds := []uint64{114, 173, 1112, 1420} // in which a standby's own events have expired, or never reached its source
+	seeds := []uint64{114, 173, 953, 1112, 1420} // in which a standby's own events have expired, or never reached its source
 	for seed := range uint64(*regionSeeds) {
 		seeds = append(seeds, seed)
 	}

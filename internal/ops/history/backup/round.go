@@ -83,6 +83,9 @@ func (w *Writer) gather(ctx context.Context) (*round, error) {
 		return nil, errClusterChanged
 	}
 	r.ended = end
+	if last := &w.last; r.fromStart || last.ReadAgain == last.Round && (last.Whole == nil || last.Whole.WholeFrom == nil) {
+		r.ReadAgain = r.Round
+	}
 	described := describe(start.Map, asOf, end, r.expired)
 	if r.missed {
 		r.Missed = r.Missed.with(r.Round, described.Note.Gaps)
