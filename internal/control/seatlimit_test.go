@@ -22,7 +22,7 @@ func TestMoreShardsThanTheNodesCanServeAreRefused(t *testing.T) {
 	for id := range cluster.NodeID(6) {
 		nodes = append(nodes, cluster.Node{ID: id + 1, Name: fmt.Sprint("n", id+1)})
 	}
-	if _, err := cluster.NewMap("c", "", nodes, 3, 513, defs); err == nil {
+	if CheckFounding(must.Get(cluster.NewMap("c", "", nodes, 3, 513, defs)), version.Second) == nil {
 		t.Error("six nodes are founded with 513 shards")
 	}
 	m := must.Get(cluster.NewMap("c", "", nodes, 3, 500, defs))
@@ -32,7 +32,7 @@ func TestMoreShardsThanTheNodesCanServeAreRefused(t *testing.T) {
 			t.Errorf("under version %d, %d shards give %v, and one more %v", active, most, fits, over)
 		}
 	}
-	for fixed, want := range map[int]error{426: nil, 427: ErrRefused} {
+	for fixed, want := range map[int]error{426: nil, 427: ErrRefused, 513: nil} {
 		if _, err := Depart(FixShards(m, fixed), allWell{}, "n1", cluster.Removing, ""); !errors.Is(err, want) {
 			t.Errorf("with %d shards, a removal gives %v", fixed, err)
 		}

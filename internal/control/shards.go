@@ -22,16 +22,35 @@ func FixShards(m *cluster.Map, count int) *cluster.Map {
 	return next
 }
 
-// seatsWhileUpgrading is lower, since the beats that release 0.4 reads grow with the square of a node's seats.
-const seatsWhileUpgrading = 64
+const (
+	// seatsOnNode is how many seats of data shards a node may have. Each beats ten times a second, and has a log of its own to sync.
+	seatsOnNode = 256
+	// seatsWhileUpgrading is lower, since the beats that release 0.4 reads grow with the square of a node's seats.
+	seatsWhileUpgrading = 64
+)
 
-// CheckShards refuses more shards than the nodes can serve. Fewer than there are now are always allowed.
+// shardsThatFit returns the most that give no node more than so many seats, if they are spread evenly.
+func shardsThatFit(m *cluster.Map, seats int) int { return staying(m) * seats / m.Seats() }
+
+// CheckShards refuses a growth to more shards than the nodes can serve.
 func CheckShards(m *cluster.Map, count int) error {
-	seatsOnNode, advice := cluster.MaxSeatsOnNode, "join more first"
-	if m.Active < version.Second {
-		seatsOnNode, advice = seatsWhileUpgrading, `"velocity upgrade finish" allows more`
+	if count <= len(m.Shards) {
+		return nil
 	}
-	if most := cluster.ShardsThatFit(staying(m), m.Seats(), seatsOnNode); count > max(most, len(m.Shards)) {
+	return checkFit(m, count, m.Active)
+}
+
+// CheckFounding does so for a new cluster of some version.
+func CheckFounding(m *cluster.Map, active version.Cluster) error {
+	return checkFit(m, len(m.Shards), active)
+}
+
+func checkFit(m *cluster.Map, count int, active version.Cluster) error {
+	most, advice := shardsThatFit(m, seatsOnNode), "ask for fewer, or add nodes"
+	if active < version.Second {
+		most, advice = shardsThatFit(m, seatsWhileUpgrading), `"velocity upgrade finish" allows more`
+	}
+	if count > most {
 		return refuse("%d nodes can serve at most %d shards; %s", staying(m), most, advice)
 	}
 	return nil

@@ -27,8 +27,8 @@ Release 0.4 can't read that item, so it waits for `upgrade finish`. The receiver
 | shrinking to one | 21.6 s |
 
 **A wrong guess** was that this would allow any number. 1,000 shards hadn't started after 55 s, and a third of the reads were flagged. That profile is flat: each shard beats, elects and syncs for itself.
-So a number that gives the nodes over 256 seats each is refused, by `shards`, `--shards`, and a drain or removal. Until the upgrade is finished, growth stops at 64. A lower number is always taken. More seats would need beats and syncs that shards share.
+So a number that gives the nodes over 256 seats each is refused, by `init` and `shards`, as is a running node's drain or removal that crosses it. Refusing it in `serve` was our first try, but an existing cluster's nodes must start with their old flags. Growing to 256 flagged none of 990 reads. Until the upgrade is finished, growth stops at 64. A lower number is always taken. More seats would need beats and syncs that shards share.
 
 **Cost.** Numbers above that limit, which were promised. The limit is on the mean, and replacing a dead node may pass it.
 
-**Tests.** `sim.NodesWithManyShardsSendLittleMoreWithoutAMajority` counts bytes. `control.MoreShardsThanTheNodesCanServeAreRefused` has the limit.
+**Tests.** `sim.NodesWithManyShardsSendLittleMoreWithoutAMajority` counts bytes: 40 shards sent 14 times as many without a majority before, and may now send 3 times. `control.MoreShardsThanTheNodesCanServeAreRefused` has the limit.

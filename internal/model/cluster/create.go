@@ -13,8 +13,6 @@ const (
 	defaultSeats = 3
 	// MaxShards is the most shards that a cluster can have, the control shard included.
 	MaxShards = 4096
-	// MaxSeatsOnNode is how many seats of data shards a node may have. Each beats ten times a second, and has a log of its own to sync.
-	MaxSeatsOnNode = 256
 	// largeCluster is the size from which the control shard has five seats.
 	largeCluster = 9
 
@@ -30,9 +28,6 @@ func NewMap(name, fingerprint string, nodes []Node, seats, shards int, defs *fea
 	seats = min(cmp.Or(seats, defaultSeats), len(nodes))
 	if seats < 1 || seats > MaxSeats || shards < 0 || shards >= MaxShards {
 		return nil, fmt.Errorf("a cluster needs 1 to %d seats and 1 to %d shards", MaxSeats, MaxShards-1)
-	}
-	if most := ShardsThatFit(len(nodes), seats, MaxSeatsOnNode); shards > most {
-		return nil, fmt.Errorf("%d nodes can serve at most %d shards; give a lower --shards, which counts only at the first start", len(nodes), most)
 	}
 	controlSeats := min(defaultSeats, len(nodes))
 	if seats == MaxSeats || len(nodes) >= largeCluster {
@@ -55,9 +50,6 @@ func NewMap(name, fingerprint string, nodes []Node, seats, shards int, defs *fea
 // ShardsFor returns the default number of shards. Each one that an event touches costs it an id check and a row, so a node has
 // one seat, and any nodes that are left over stand by.
 func ShardsFor(nodes, seats int) int { return min(max(nodes/max(seats, 1), 1), MaxShards-1) }
-
-// ShardsThatFit returns the most shards that give no node more than so many seats, if they are spread evenly.
-func ShardsThatFit(nodes, seats, seatsOnNode int) int { return nodes * seatsOnNode / seats }
 
 // adoptEarlierRelease completes a map from before release 0.4. An upgrade by itself moves no key.
 func (m *Map) adoptEarlierRelease() {

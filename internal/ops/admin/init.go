@@ -143,6 +143,9 @@ func (h *handler) init(r *http.Request) (*Init, error) {
 		}
 	}
 	spokenByAll := slices.MinFunc(starts, func(a, b *start) int { return cmp.Compare(a.Speaks, b.Speaks) }).Speaks
+	if err := control.CheckFounding(m, spokenByAll); err != nil {
+		return nil, err
+	}
 	_, silent = askAll[done](r.Context(), h.Others, m, http.MethodPost, fmt.Sprint(localInitPath, standbyQuery(asksForStandby(r)), "&active=", spokenByAll))
 	return &Init{New: true, WaitsFor: cmp.Or(silent, "every shard to start"), Lost: h.foundingIsLost(r.Context())}, nil
 }
