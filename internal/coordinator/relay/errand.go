@@ -73,7 +73,7 @@ func (r *Relay) advance(e *errand, now time.Duration) {
 	}
 	left, n := e.deadline()-now, r.choose(e.tried, now)
 	hedge, first := len(e.pending) > 0 || e.merit > 0, e.dueAt == 0
-	capped := hedge || e.refusal == wire.Overloaded
+	capped := (hedge || e.refusal == wire.Overloaded) && !e.wasTurnedAway()
 	tooLate := !first && left <= coordinator.LastRetry(e.call.Timeout)
 	switch {
 	case n != nil && !tooLate && (!capped || r.hedges.spend(now)):
@@ -91,6 +91,9 @@ func (r *Relay) advance(e *errand, now time.Duration) {
 		e.pause = min(2*e.pause, coordinator.LongestPause)
 	}
 }
+
+// wasTurnedAway reports that an event has had answers, and was refused wherever it went. Another send is then no second copy.
+func (e *errand) wasTurnedAway() bool { return e.merit > 0 && e.mayBeStored == 0 }
 
 // isStranded reports that waiting for a node to take a call would only hold up its caller.
 func (r *Relay) isStranded(e *errand, now time.Duration) bool {

@@ -137,15 +137,18 @@ func (r *Relay) arrangeNodes() {
 }
 
 // connect asks for links to the first nodes that aren't known to be down.
+// If those share a zone it adds the first of another, since a zone that is cut from the rest still keeps its links.
 func (r *Relay) connect() {
-	lacking := keptLinks
+	kept, zones := 0, map[string]bool{}
 	for _, n := range r.nodes {
-		if lacking > 0 && n.link == unwanted && r.layout.Node(n.id) != nil {
+		member := r.layout.Node(n.id)
+		if member == nil || n.link == down || kept >= keptLinks && (len(zones) > 1 || zones[member.Zone]) {
+			continue
+		}
+		kept, zones[member.Zone] = kept+1, true
+		if n.link == unwanted {
 			n.link = dialling
 			r.config.Connect(n.id)
-		}
-		if n.link != down {
-			lacking--
 		}
 	}
 }
