@@ -25,4 +25,4 @@ The first idea was to refuse every link to a node whose map is older. But a larg
 are likeliest to be behind. So such a node is used if its map is an ancestor and has the client's definitions.
 
 Stepping a running coordinator back to an older map would need care in every part that keeps something by node, shard or tombstone. The client closes its pool instead, and starts another.
-A call holds the pool whose map it was made under, so it can't cross over. A needless restart, as of a client that slept through 32 maps, costs only its calls in flight.
+A call holds the pool whose map it was made under, so it can't cross over. A needless restart, as of a client that slept through 32 maps, costs its calls in flight, and those of about a second.

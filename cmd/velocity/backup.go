@@ -13,6 +13,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"example.com/velocity/internal/coordinator/pool"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/ops/history/backup"
@@ -144,7 +145,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	}
 	restore := &backup.Restore{Options: o}
 	err = o.Persist(ctx, func() error {
-		secretHolder, err := c.dialPool(ctx, addr, 1)
+		secretHolder, err := c.dialPool(ctx, addr, pool.Options{Lanes: 1})
 		if err == nil {
 			restore.Hasher = secretHolder.Hasher()
 			secretHolder.Close()

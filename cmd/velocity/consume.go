@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl/plain"
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 
+	"example.com/velocity/internal/coordinator/pool"
 	"example.com/velocity/internal/ops/consume"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/history/importer"
@@ -78,15 +79,23 @@ func (c *consumeCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	connections, err := c.dialPool(ctx, history.Addr, 0)
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	connections, err := c.dialPool(ctx, history.Addr, pool.Options{Replace: func(func() *pool.Pool) { stop(errMapAbandoned) }})
 	if err != nil {
 		return err
 	}
 	o.Live, o.Old = connections, importer.NewLoader(history, connections.Hasher(), connections.Map)
 	defer o.Live.Close()
 	o.LiveFor = time.Duration(view.Map.Features.IDMemory) * time.Millisecond
-	return consume.Run(ctx, o)
+	if err = consume.Run(ctx, o); errors.Is(context.Cause(ctx), errMapAbandoned) {
+		return errMapAbandoned
+	}
+	return err
 }
+
+var errMapAbandoned = errors.New("the cluster no longer knows the map that this consumer has; start it again. " +
+	"If the cluster went back to older folders, first set the group's offsets back as far")
 
 func (f *kafkaFlags) brokersTLS() (*tls.Config, error) {
 	if !f.KafkaTLS && f.KafkaCA == "" && f.KafkaCert == "" {

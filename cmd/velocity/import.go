@@ -128,7 +128,7 @@ func (c *importCommand) options(ctx context.Context) (o importer.Options, clock 
 	if o.Client, view, err = c.historyClient(ctx, current.ToChange, c.Wait); err != nil {
 		return o, clock, err
 	}
-	secretHolder, err := c.dialPool(ctx, o.Client.Addr, 1)
+	secretHolder, err := c.dialPool(ctx, o.Client.Addr, pool.Options{Lanes: 1})
 	if err != nil {
 		return o, clock, err
 	}
@@ -147,12 +147,12 @@ func stateDir() string {
 }
 
 // dialPool connects to the replicas, and so obtains the hashing secret.
-func (f *clusterFlags) dialPool(ctx context.Context, addr string, lanes int) (*pool.Pool, error) {
-	config, token, err := f.credentials()
-	if err != nil {
+func (f *clusterFlags) dialPool(ctx context.Context, addr string, o pool.Options) (_ *pool.Pool, err error) {
+	o.Addrs = []string{addr}
+	if o.TLS, o.Token, err = f.credentials(); err != nil {
 		return nil, err
 	}
-	return pool.Dial(ctx, pool.Options{Addrs: []string{addr}, TLS: config, Token: token, Lanes: lanes})
+	return pool.Dial(ctx, o)
 }
 
 func (f *readingFlags) reading() (r importer.Reading, err error) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -65,4 +66,15 @@ func TestANodeThatIsSecondsBehindStampsNoEvent(t *testing.T) {
 	}
 	n.mended.Store(true)
 	await(false)
+}
+
+func TestANodeThatRefusesCallsForItsClockSaysSo(t *testing.T) {
+	n := startLoneNode(t)
+	if !n.ready() {
+		t.Fatal("it isn't ready with a right clock")
+	}
+	n.clockWrong.Store(true)
+	if status := (shownNode{n.operator, n.server}).Status(); n.ready() || n.routable() || status.Ready || !strings.Contains(status.Problem, "clock") {
+		t.Errorf("ready is %v, routable %v, and the problem %q", n.ready(), n.routable(), status.Problem)
+	}
 }

@@ -9,7 +9,7 @@ import (
 
 // ready reports that the node has caught up and serves.
 func (s *server) ready() bool {
-	ready := !s.draining.Load() && s.operator.Ready()
+	ready := s.takesCalls() && s.operator.Ready()
 	if ready {
 		s.wasReady.Store(true)
 	}
@@ -19,8 +19,10 @@ func (s *server) ready() bool {
 // routable reports that callers should be sent here. Without a majority, this node's flagged answers may be the only ones.
 // A node that has just started sees no majority either, and must not let a rolling restart go on.
 func (s *server) routable() bool {
-	return s.ready() || s.wasReady.Load() && !s.draining.Load() && s.operator.Stranded()
+	return s.ready() || s.wasReady.Load() && s.takesCalls() && s.operator.Stranded()
 }
+
+func (s *server) takesCalls() bool { return !s.draining.Load() && !s.clockWrong.Load() }
 
 func reportAlive(w http.ResponseWriter, _ *http.Request) { writeState(w, "alive") }
 

@@ -9,6 +9,9 @@ and both ends compared only those numbers.
 **Fix.** [Each logged map is stamped](../map-editions.md). A node tells a caller when its own map doesn't descend from the caller's. The caller then uses the link only if the node is merely
 behind, with the same definitions. If no control seat has its map, it ends its calls in flight, flagged, and starts afresh.
 
+**Siblings.** [Imports and restores](0.4-again-2-running-import-swaps-fields-after-a-rollback.md) had the same flaw.
+A consumer exits instead of starting afresh, since records that it has committed may have gone with the rollback (`consume.AConsumerExitsIfTheClusterGoesBackPastItsMap`).
+
 **Cost.** About 1.4 KB in the map, and an atomic load for each call. After a rollback a client is flagged for a second or two.
 A node that lacks the definitions in use takes no new link from a client until it has them.
 

@@ -51,10 +51,10 @@ func TestGapsPassFromOneClusterToTheNext(t *testing.T) {
 		if got := defs.History().Gaps(now, true); !reflect.DeepEqual(got, want) {
 			t.Errorf("version %d lacks %v, not %v", defs.Version, got, want)
 		}
-	}
-	restored := wanted.History().WithGaps(want, now)
-	if got := restored.History().Gaps(now, false); !reflect.DeepEqual(got, want) || restored.Version != 1 || !restored.Upgradable(1) {
-		t.Errorf("the restored cluster lacks %v, not %v", got, want)
+		restored := wanted.History().WithGaps(want, now)
+		if got := restored.History().Gaps(now, false); !reflect.DeepEqual(got, want) || restored.Version != 1 || !restored.Upgradable(1) {
+			t.Errorf("the restored cluster lacks %v, not %v", got, want)
+		}
 	}
 	if noted := source.History().WithGaps(feature.Gaps{Fields: feature.Times{"card": 1}}, now); noted.Upgradable(1) || !noted.Upgradable(2) {
 		t.Errorf("the note has changed which events lack the network: %+v", noted.Additions)

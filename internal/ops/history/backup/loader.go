@@ -173,7 +173,8 @@ func (l *loader) advance(ctx context.Context, round int64) error {
 func (l *loader) loadWave(ctx context.Context) error {
 	sends, ctx := errgroup.WithContext(ctx)
 	sends.SetLimit(min(chunksPerNode*len(l.view.Map.Nodes), 64))
-	chunks := chunker{send: func(c *transfer.Chunk) { sends.Go(func() error { return l.Cluster.Import(ctx, c) }) }}
+	schema := &l.view.Map.Features.Schema
+	chunks := chunker{send: func(c *transfer.Chunk) { sends.Go(func() error { return l.Cluster.Import(ctx, c, schema) }) }}
 	reads, reading := errgroup.WithContext(ctx)
 	reads.SetLimit(transfers)
 	for _, part := range l.wave {

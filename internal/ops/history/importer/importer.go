@@ -97,7 +97,8 @@ type job struct {
 
 	turn, nextTurn chan struct{} // closed once the job before has been announced, and this one
 
-	done     chan struct{} // closed once the fields below are set
+	done     chan struct{}   // closed once the fields below are set
+	schema   *feature.Schema // that its rows were encoded under
 	totals   Totals
 	problems []problem
 	gaps     feature.Gaps
@@ -293,7 +294,7 @@ func (r *run) work(ctx context.Context, jobs <-chan *job, notes *announcer) {
 		}
 		for _, chunk := range chunks {
 			if j.err == nil && !r.DryRun && chunk.Size() > 0 {
-				j.err = r.sender.Import(ctx, chunk)
+				j.err = r.sender.Import(ctx, chunk, j.schema)
 			}
 		}
 		close(j.done)
@@ -307,6 +308,7 @@ func (r *run) encode(ctx context.Context, j *job) ([]*transfer.Chunk, error) {
 	if err != nil {
 		return nil, err
 	}
+	j.schema = &view.Map.Features.Schema
 	now := &run{Options: r.Options, cluster: view, inputs: r.inputs, earlier: r.earlier}
 	if err := now.Reading.resolve(view.Map.Features); err != nil {
 		return nil, err

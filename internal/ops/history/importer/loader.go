@@ -100,19 +100,19 @@ func (l *Loader) Load(ctx context.Context, events []*intake.Event) ([]Result, er
 			results[i], encoded[i] = Result{Mistake: mistake}, nil
 		}
 	}
-	if err := l.send(ctx, encoded); err != nil {
+	if err := l.send(ctx, encoded, &defs.Schema); err != nil {
 		return nil, err
 	}
 	return results, l.noteExpired(ctx, gaps, view, oldest)
 }
 
-func (l *Loader) send(ctx context.Context, events [][]byte) error {
+func (l *Loader) send(ctx context.Context, events [][]byte, under *feature.Schema) error {
 	for events = slices.DeleteFunc(events, func(e []byte) bool { return e == nil }); len(events) > 0; {
 		chunk := transfer.NewChunk(len(events))
 		for ; len(events) > 0 && chunk.Size() <= transfer.MaxChunk/2; events = events[1:] {
 			chunk.Add(events[0])
 		}
-		if err := l.sender.Import(ctx, chunk); err != nil {
+		if err := l.sender.Import(ctx, chunk, under); err != nil {
 			return err
 		}
 	}

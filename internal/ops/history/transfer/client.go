@@ -99,7 +99,7 @@ func (c Client) Buckets(ctx context.Context, from Replica, asOf int64, of *Chunk
 // Import returns once every key has the chunk's events. After an error some may have them, and it is safe to repeat.
 func (c Client) Import(ctx context.Context, fingerprint string, chunk *Chunk) error {
 	body := bytes.NewReader(chunk.finish())
-	return c.exchange(ctx, http.MethodPost, "events?fingerprint="+fingerprint, body, func(reply io.Reader) error {
+	return c.exchange(ctx, http.MethodPost, "events?fingerprint="+fingerprint+"&names="+chunk.names, body, func(reply io.Reader) error {
 		return readStream(reply, func([]byte) error { return nil })
 	})
 }

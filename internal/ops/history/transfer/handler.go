@@ -224,6 +224,9 @@ func (h *handler) load(w http.ResponseWriter, r *http.Request) {
 		httpapi.WriteError(w, http.StatusServiceUnavailable, "catching_up", err.Error())
 		return
 	}
+	if err == nil {
+		err = checkNames(&m.Features.Schema, r.URL.Query().Get("names"))
+	}
 	if err != nil {
 		httpapi.WriteError(w, http.StatusConflict, "invalid_event", err.Error())
 		return

@@ -2,10 +2,12 @@ package transfer_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/history/historytest"
 	"example.com/velocity/internal/ops/history/transfer"
 )
@@ -36,5 +38,29 @@ func TestNodesRefuseChunksThatWouldCountWrongly(t *testing.T) {
 	}
 	if stored := len(c.Log()); stored != 0 {
 		t.Errorf("%d events were stored", stored)
+	}
+}
+
+func TestAChunkIsRefusedIfItsNumbersMeantOtherNamesToItsSender(t *testing.T) {
+	c := historytest.Start(t, "secret")
+	own, sender := c.Map.Features.Schema, transfer.NewSender(c.Client, c.Map, c.Map.Fingerprint, time.Second)
+	swapped := slices.Clone(own.Fields)
+	swapped[0], swapped[1] = swapped[1], swapped[0]
+	send := func(under feature.Schema) error {
+		chunk := transfer.NewChunk(1)
+		chunk.Add(new(event.Builder).Append(nil, c.Hasher, event.Head{ID: "a", Time: time.Now().UnixMilli(), Version: 1}))
+		return sender.Import(t.Context(), chunk, &under)
+	}
+	for name, abandoned := range map[string]feature.Schema{
+		"swapped fields": {Fields: swapped, Types: own.Types},
+		"another type":   {Fields: own.Fields, Types: []string{"refund"}},
+		"one more type":  {Fields: own.Fields, Types: append(slices.Clip(own.Types), "refund")},
+	} {
+		if err := send(abandoned); err == nil || len(c.Log()) > 0 {
+			t.Errorf("with %s, got %v, and %d events are stored", name, err, len(c.Log()))
+		}
+	}
+	if err := send(feature.Schema{Fields: own.Fields[:1], Types: own.Types[:1]}); err != nil {
+		t.Errorf("under an earlier schema, got %v", err)
 	}
 }

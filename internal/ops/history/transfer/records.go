@@ -17,11 +17,14 @@ import (
 const MaxChunk = maxFrame
 
 // A Chunk is encoded events on their way to a node: one records frame, with an event in each record.
-type Chunk struct{ frame []byte }
+type Chunk struct {
+	frame []byte
+	names string // as from namesOf, if they are known
+}
 
 // NewChunk returns an empty chunk with room for about that many events.
 func NewChunk(events int) *Chunk {
-	return &Chunk{make([]byte, frameHeaderSize, frameHeaderSize+160*events)}
+	return &Chunk{frame: make([]byte, frameHeaderSize, frameHeaderSize+160*events)}
 }
 
 // Add appends a copy of an encoded event.

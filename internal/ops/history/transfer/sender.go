@@ -12,6 +12,7 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/current"
 )
 
@@ -60,8 +61,9 @@ func (s *Sender) Follow(m *cluster.Map) {
 	s.nodes = nodes
 }
 
-// Import is Client.Import on any node.
-func (s *Sender) Import(ctx context.Context, chunk *Chunk) error {
+// Import is Client.Import on any node, of events that were encoded under a schema.
+func (s *Sender) Import(ctx context.Context, chunk *Chunk, under *feature.Schema) error {
+	chunk.names = namesOf(under)
 	return s.OnAnyNode(ctx, "the events", func(node Client) error {
 		err := node.Import(ctx, s.fingerprint, chunk)
 		if err == nil {

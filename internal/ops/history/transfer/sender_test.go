@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -23,7 +24,7 @@ func TestAChunkWaitsItsTurnForAsLongAsOthersAreStored(t *testing.T) {
 	if !s.outOfPatience(began) {
 		t.Error("it goes on though nothing has been stored")
 	}
-	must.Succeed(t, s.Import(t.Context(), NewChunk(0)))
+	must.Succeed(t, s.Import(t.Context(), NewChunk(0), new(feature.Schema)))
 	if s.outOfPatience(began) {
 		t.Error("it gives up though another chunk has just been stored")
 	}
