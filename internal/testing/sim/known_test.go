@@ -1,0 +1,177 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/testing/knownbug"
+	"example.com/velocity/internal/testing/must"
+)
+
+// The first machine returns with a disk that has the tombstones, but only events are handed back.
+func TestKnownBugAnAcceptedRiskUndoesAnErasure(t *testing.T) {
+	t.Parallel()
+	w := fork(t, 3)
+	g := w.ledger.groups[0]
+	w.machines[2].kill()
+	w.operator.mustErase(g)
+	w.operator.resumeFrom(w.machines[2], w.machines[1])
+	w.bringAllBack()
+	var wrong error
+	if erased := (event.Sequence{}).With(g.tombstones); !erased.Within(w.newestMap().Tombstones) {
+		wrong = errors.New("the tombstones are gone")
+		g.tombstones, g.keepsErasure = nil, false // so the final audit expects the cards to count again
+	}
+	knownbug.Shows(t, "an accepted risk undoes an erasure", wrong)
+}
+
+func TestKnownBugAnAcceptedRiskUndoesAChangeOfFeatures(t *testing.T) {
+	t.Parallel()
+	w := fork(t, 3)
+	w.machines[2].kill()
+	w.operator.rekey(2)
+	applied := w.newestMap().Features
+	w.operator.resumeFrom(w.machines[2], w.machines[1])
+	w.bringAllBack()
+	var wrong error
+	if !w.newestMap().Features.Matches(applied) {
+		wrong = errors.New("the former features are back")
+	}
+	knownbug.Shows(t, "an accepted risk undoes a change of features", wrong)
+}
+
+// All seats move to the last three nodes. The first then starts from an older folder, on the other side of a cut.
+func TestKnownBugAnAcceptedRiskRunsAShardTwice(t *testing.T) {
+	t.Parallel()
+	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 6, Shards: 1, Risks: true})
+	w.gentle = false
+	former, present := w.machines[:3], w.machines[3:]
+	older := former[0].disk.Clone()
+	for _, m := range former {
+		drain(m)
+		w.Run(time.Second)
+		w.awaitHealth("after a drain")
+	}
+	for _, m := range former {
+		cutLinks(m, "is cut from the present holders", true, true, present)
+		m.cutPower()
+	}
+	former[0].disk = older
+	former[0].start()
+	w.operator.accept(former[0], former[1:]...)
+	var wrong error
+	if former[0].serves() && present[0].serves() {
+		wrong = errors.New("both sides serve")
+	}
+	knownbug.Shows(t, "an accepted risk runs a shard twice", wrong)
+	for _, m := range former {
+		m.cutPower()
+		m.wipe()
+		m.debts = nil
+	}
+	clear(w.network.cut)
+}
+
+// No simulated node runs release 0.4, so the third node's log is left as that would leave it: without the resume's promises.
+func TestKnownBugAFolderLeftBehindPassesBesideTheLastRelease(t *testing.T) {
+	t.Parallel()
+	s := newStageOfThree(t)
+	right := s.resumeWithAnEmptyFolder(t, func() { cutLinks(s.leader, "can't reach one node", true, true, s.followers[1:]) })
+	log := must.Get(s.openLog(s.leader.disk, dataDir+"/shards/0/log"))
+	state := log.State()
+	note := codec.NewReader(state.Note)
+	head := codec.AppendUvarints(nil, note.Uvarint(), note.Uvarint(), 0)
+	for range 2 * note.Uvarint() {
+		note.Uvarint()
+	}
+	state.Note = slices.Concat(head, note.Rest())
+	must.Succeed(t, errors.Join(log.Append(nil, state), log.Close()))
+	s.showsLostEvent(t, "a folder that is left behind while a shard has two releases")
+	for i, m := range s.followers {
+		m.cutPower()
+		m.disk = right[i]
+	}
+	s.leader.cutPower()
+	s.leader.wipe()
+}
+
+func TestKnownBugARestartForgetsADoubtThatCouldNotBeSaved(t *testing.T) {
+	w := comparingWorld(t)
+	odd, refused := w.machines[0], "doubted"
+	odd.refuseFiles(&refused)
+	w.machines[2].kill()
+	id := odd.falsifyViews(t)
+	odd.config.LongJob.Store(true) // so that its audit waits
+	odd.awaitDifferences(t, id, 1)
+	w.Run(time.Second)
+	for _, m := range w.machines {
+		m.restartToCompareSeldom()
+	}
+	w.awaitHealth("after the restarts")
+	if w.awaitQuiet(); len(w.report.Broken) > 0 {
+		t.Fatal(w.report.Broken)
+	}
+	var wrong error
+	if must.Succeed(t, w.examiner.audit()); len(w.report.Broken) > 0 {
+		wrong, w.report.Broken = errors.New("a replica serves with counts that differ from its log"), nil
+	}
+	knownbug.Shows(t, "a doubt that was never saved", wrong)
+	odd.loseDisk()
+}
+
+func TestKnownBugAnErasedIdentifierNeedsEveryShard(t *testing.T) {
+	t.Parallel()
+	x := newErasure(calmWorld(t, 6, 2))
+	_, other, _ := x.splitByID()
+	x.erase()
+	x.awaitOffDisk()
+	x.Run(time.Minute)
+	x.killMajority(other)
+	var wrong error
+	if r := x.payOnce("new", time.Second); r.Outcome != answer.Stored {
+		wrong = fmt.Errorf("its new event was %s", r.Outcome)
+	}
+	knownbug.Shows(t, "a once-erased identifier needs shards that don't hold its keys", wrong)
+}
+
+func TestKnownBugTombstonesNeverExpire(t *testing.T) {
+	t.Parallel()
+	w := fork(t, 3)
+	w.operator.mustErase(w.ledger.groups[0])
+	w.operator.awaitErasures()
+	w.saboteur.leap(5 * 365 * 24 * time.Hour)
+	w.Run(time.Minute)
+	var wrong error
+	if left := w.newestMap().Tombstones.Len(); left > 0 {
+		wrong = fmt.Errorf("%d are left after five years", left)
+	}
+	knownbug.Shows(t, "tombstones never expire", wrong)
+}
+
+func TestKnownBugAClusterIsFoundedWithDefinitionsThatItCannotChange(t *testing.T) {
+	t.Parallel()
+	text := []byte("fields: {card: key, bin: label}\nfeatures:\n- {name: first, events: auth, by: card, window: 1d, where: {bin: &risky [0")
+	for i := range 255 {
+		text = fmt.Appendf(text, ", b%030d", i)
+	}
+	text = append(text, "]}}\n"...)
+	for i := range 60 {
+		text = fmt.Appendf(text, "- {name: f%d, events: auth, by: card, window: %dm, where: {bin: *risky}}\n", i, i+1)
+	}
+	fewer := must.Get(featurefile.Parse("test", text))
+	all := must.Get(featurefile.Parse("test", append(text, "- {name: last, events: auth, by: card, window: 1h}"...)))
+	w := newWorld(told(Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1}), all)
+	var wrong error
+	if w.await(func() bool { return w.newestMap().Founded }) {
+		_, wrong = control.ChangeFeatures(w.newestMap(), fewer)
+	}
+	knownbug.Shows(t, "a cluster is founded with definitions over the limit", wrong)
+}
