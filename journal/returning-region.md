@@ -1,4 +1,6 @@
-# A returning region looks for a promotion first
+# Having a returning region look for a promotion first
+
+**This was built (`153f0789`, `a00f8e36`) and taken out again.** [Why](#why-it-was-taken-out) says what the next design must meet.
 
 After `promote --yes`, the old region came back and said `ok` without the new one's events until its backup ran. Only the commands read the store, and an outage of the store alone must not flag a running cluster.
 
@@ -20,8 +22,27 @@ A waiting node is ready once it has reached a peer. Otherwise a Kubernetes Servi
 
 Such a region is unavailable after a total restart until its backup runs, or an operator says `promote --yes`. Both need the control shard. Each frame costs one more call, which reads the map, and with a standby the clock. That wasn't measured.
 
-## What is left
+## What it left
 
 - A region that is cut off as a whole, or keeps a majority of any shard, doesn't look. It can't tell the first from an outage of the store, so only a lease would help, as a setting.
 - A look finds nothing if the promotion couldn't mark the backup, until the new region's restore has marked it. Waiting for the old region's restore too would close that, and make it depend on both stores.
 - A cluster that never restores its standby's backup doesn't know of it.
+
+## Why it was taken out
+
+The test of the fix showed five outages on real processes, each twice or more. Two took no fault but a restart, and one had no way out but accepting a risk. That is worse than the bug, which takes a forced promotion and callers that return to the old region.
+
+| find | what happened | cause |
+| --- | --- | --- |
+| regions-1 | After a power cut with one control node still down, no shard answered. In 0.4 the whole ones do | The look and the operator's word were changes of the map |
+| regions-2 | With 0.4's `backup --follow` still running, a restart stopped the region for good | The restore armed the wait, and only a new backup could end it |
+| regions-3 | Healthy shards refused for 118 s | The backup looks only as a round begins, and its round was waiting for a lost shard |
+| regions-4 | A cluster whose standby was long retired stopped at its next restart | Nothing ever forgot the standby, and no operator could beforehand |
+| regions-5 | A minority gave no `stale` values after 10 s, and still passed `/routez` | Every frame was refused |
+
+## To try next
+
+- Flag values as `stale`, dated by when the node last knew its role, and refuse nothing. That alone ends regions-5, and makes the others no outage.
+- Give the look, and the operator's word, to any node directly, which passes it on. Then neither needs the control shard.
+- Look in a goroutine of its own.
+- Arm the wait only from the backup that can end it, and let it lapse once the standby's own backup is old.

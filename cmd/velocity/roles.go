@@ -100,8 +100,6 @@ func (c *promoteCommand) Run(ctx context.Context) error {
 
 func printPromotion(p backup.Promoted) {
 	switch {
-	case p.Resumed:
-		fmt.Println("The cluster takes events again, on your word that its standby wasn't promoted.")
 	case !p.Changed:
 		fmt.Println("The cluster takes events already.")
 	case p.Claimed:

@@ -2,6 +2,7 @@ package control
 
 import (
 	"reflect"
+	"slices"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/coverage"
@@ -28,8 +29,8 @@ type CoverageChange struct {
 	// Retention is that for which the Positions were reached.
 	Retention int64 `json:"retention_ms,omitempty"`
 
-	Ceiling *Ceiling          `json:"ceiling,omitempty"` // comes alone
-	Own     *coverage.OwnNews `json:"own,omitempty"`     // likewise
+	Ceiling *Ceiling        `json:"ceiling,omitempty"` // comes alone
+	Wrote   *coverage.Place `json:"wrote,omitempty"`   // a backup of its own; it comes alone too
 }
 
 // ChangeCoverage returns the map that has a change, or nil if m has it already.
@@ -47,8 +48,8 @@ func ChangeCoverage(m *cluster.Map, c CoverageChange, now int64) (*cluster.Map, 
 		return nil, refuse("a window was lengthened while events were loaded")
 	case c.Ceiling != nil:
 		return c.Ceiling.lower(m)
-	case c.Own != nil:
-		return takeOwnNews(m, *c.Own), nil
+	case c.Wrote != nil:
+		return noteBackup(m, *c.Wrote), nil
 	}
 	c.changeRole(&t, m.ID, now)
 	c.restore(&t, m, now)
@@ -62,13 +63,13 @@ func ChangeCoverage(m *cluster.Map, c CoverageChange, now int64) (*cluster.Map, 
 	return next, nil
 }
 
-func takeOwnNews(m *cluster.Map, news coverage.OwnNews) *cluster.Map {
-	t := m.Coverage.Clone()
-	if t.Own.Take(news); m.Active < version.Second || reflect.DeepEqual(t.Own, m.Coverage.Own) {
+func noteBackup(m *cluster.Map, place coverage.Place) *cluster.Map {
+	if m.Active < version.Second || slices.Contains(m.Coverage.Own.Places, place) {
 		return nil
 	}
 	next := m.Next()
-	next.Coverage = t
+	next.Coverage = m.Coverage.Clone()
+	next.Coverage.Own.Add(place)
 	return next
 }
 

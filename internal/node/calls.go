@@ -70,7 +70,6 @@ func following(m *cluster.Map, self cluster.NodeID, count int) []cluster.NodeID 
 // receiveCall answers only a caller whose map this node has, so that any other sends it.
 func (c *calls) receiveCall(from cluster.NodeID, mapVersion uint64) {
 	if n := c.node; mapVersion <= n.Map().Version {
-		n.tellRole(from)
 		n.outbox.send(from, func(dst []byte) []byte { return append(dst, answerItem) })
 	}
 }
@@ -101,7 +100,7 @@ func (n *Node) problem() string {
 		return "it was removed from the cluster, and can join again with an empty folder"
 	case n.hasRival(n.config.Host.Now()):
 		return "it answers nothing while a node of another cluster with this name and secret calls it a member; its log says which"
-	case !n.calls.reached && (len(n.replicas()) == 0 || len(m.Nodes) > 1 && n.AwaitsLook()):
+	case !n.calls.reached && len(n.replicas()) == 0:
 		return "it has yet to reach another member"
 	}
 	return ""

@@ -164,7 +164,6 @@ func (a *controlAgent) receiveReport(from cluster.NodeID, report control.Report)
 }
 
 func (a *controlAgent) reportRelayed() {
-	a.node.returning.noteUp()
 	a.node.founding.control.Store(true)
 	a.answeredAt = a.node.config.Host.Now()
 }

@@ -98,7 +98,6 @@ type Node struct {
 	proposing    chan struct{} // holds a value while an operator's change of the map is proposed
 	founding     founding
 	calls        calls
-	returning    returning
 	teller       *observing.Teller
 	observer     *observing.Observer
 	journal      *journal.Journal
@@ -119,7 +118,6 @@ func Open(config Config) (*Node, error) {
 	n := &Node{config: config, pacer: &raft.Pacer{Host: config.Host}, proposing: make(chan struct{}, 1)}
 	n.disk = scheduler.New(config.FS, config.Host)
 	n.calls.node = n
-	n.returning = newReturning(n)
 	n.maps.sentAt = map[cluster.NodeID]time.Duration{}
 	n.outbox = newOutbox(config.Host, n.Map, n.sendParcel)
 	n.offers, n.importer, n.controlAgent = newOffers(n), newImporter(n), controlAgent{node: n}
@@ -178,7 +176,6 @@ func (n *Node) tick() {
 	}
 	n.controlAgent.tick()
 	n.calls.tick()
-	n.returning.tick()
 	n.teller.Tick(n.observers())
 	n.observer.Tick()
 	n.outbox.tick()

@@ -29,7 +29,6 @@ const (
 	progressItem                      // how far the sender's logs are; see observers.go
 	observedItem                      // how far the receiver's have been
 	remindersItem                     // what all the sender's logs know of the receiver's
-	roleItem                          // nothing; see returning.go
 )
 
 func (n *Node) remindersFor(to cluster.NodeID) item {
@@ -148,8 +147,6 @@ func (n *Node) decodeItem(from cluster.NodeID, mapVersion uint64, kind byte, ite
 		return n.controlAgent.reportRelayed, nil
 	case callItem:
 		return func() { n.calls.receiveCall(from, mapVersion) }, nil
-	case roleItem:
-		return n.returning.learnRole, nil
 	case answerItem:
 		return func() { n.calls.receiveAnswer(from) }, nil
 	case progressItem, observedItem:

@@ -52,9 +52,6 @@ func (n *Node) Status() Status {
 	m := n.Map()
 	s := Status{ID: n.config.ID, Ready: n.Ready(), MapVersion: m.Version, MapResumed: m.Resumed, WALErasures: n.journal.Purged(m)}
 	s.Problem, s.KeptLogs, s.KeptErasures = n.problem(), n.kept.Paths(), min(n.kept.Clean(m), n.sweptByLeavers())
-	if s.Problem == "" && n.AwaitsLook() { // it is ready all the same, so that a backup can reach it
-		s.Problem = awaitsLookProblem
-	}
 	s.Removed = n.Removed()
 	s.WALBytes, s.WALBacklogBytes, s.DiskFreeBytes = n.journal.Sizes()
 	if err := n.journal.Err(); err != nil {

@@ -59,8 +59,6 @@ type Node interface {
 	delivery.Node
 	serve.Node
 	DiskHealthy() bool
-	// AwaitsLook reports that a standby may have replaced the cluster while it was down.
-	AwaitsLook() bool
 	// KnownNew reports that the cluster is still being founded, so that a shard may start from empty disks.
 	KnownNew(cluster.ShardID) bool
 	// AwaitsObservers is that of a membership.Owner.
@@ -311,8 +309,6 @@ func (o pathOwner) Refusal(definitions uint32) wire.Refusal {
 		return wire.UnknownDefinitions
 	case definitions < o.Fence() || defs.Skipped(definitions) != nil:
 		return wire.OutdatedDefinitions
-	case o.r.config.Node.AwaitsLook():
-		return wire.NotServing
 	}
 	return wire.NotRefused
 }

@@ -1,11 +1,9 @@
 # A region that came back said `ok` after its standby was promoted
 
-**Found by** reasoning in an earlier round, and shown on real processes by the test of backups. **Fixed in part.**
+**Found by** reasoning in an earlier round, and shown on real processes by the test of backups. **Open.**
 
-**Cause.** Nodes never read the store, and nothing made them wait for the command that does.
+**Cause.** Nodes never read the store, and nothing makes them wait for the command that does.
 
-**Fix.** [A returning region looks first](../returning-region.md), once the upgrade is finished.
+**Tried.** Nodes waited until a backup had looked for a promotion. That caused five outages (regions-1 to regions-5), and was taken out. [Its entry](../returning-region.md) has them, and the design to try next.
 
-**Cost.** That entry has it.
-
-**Tests.** `history.ARegionThatWasDownAnswersOnlyOnceItHasLookedForAPromotion` failed before. `history.ARegionInWhichOneNodeKeptRunningLooksForAPromotion` fails if a node never forgets the role. `history.KnownBugARegionThatIsCutOffAsAWholeStopsAnswering` shows what is left.
+**Test.** `history.KnownBugARegionThatReturnsAfterAForcedPromotionCallsNothingOK`.

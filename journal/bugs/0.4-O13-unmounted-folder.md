@@ -8,4 +8,4 @@
 
 **Cost.** A script that deletes a backup and reuses its place needs `--new`.
 
-**Tests.** `history.AReturningRegionWithoutItsStoreGoesOnOnlyAtAnOperatorsWord` failed before.
+**Tests.** `history.ABackupDoesNotBeginAgainInAPlaceThatIsNotMounted`.

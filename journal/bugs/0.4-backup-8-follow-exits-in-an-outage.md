@@ -4,7 +4,7 @@
 
 **Cause.** The first connection was tried again only after a network error, and not after a 503.
 
-**Fix.** The default is turned round: only the command's own settings end it, such as an unreadable file, an untrusted certificate or a refused token. The wrong answer is also ended by [the look for a promotion](../returning-region.md).
+**Fix.** The default is turned round: only the command's own settings end it, such as an unreadable file, an untrusted certificate or a refused token. The region [still answers](0.4-B9-returning-region-answers.md) for the moment until that backup has found the mark.
 
 **Cost.** With the address of some other server, `--follow` warns for ever instead of exiting.
 

@@ -72,8 +72,6 @@ func (n *fakeNode) AwaitMap(_ context.Context, version uint64) error {
 	return nil
 }
 
-func (n *fakeNode) AwaitsLook() bool { return false }
-
 func (n *fakeNode) AgreedTime() int64 {
 	if n.wrongClock {
 		return 0

@@ -36,7 +36,6 @@ type Witness interface {
 	ProveMap(ctx context.Context, shard cluster.ShardID) (version uint64, err error)
 	AwaitMap(ctx context.Context, version uint64) error
 	AgreedTime() int64
-	AwaitsLook() bool
 }
 
 // A Prover is a node's current.Source. It asks replicas, on this node or on others, so it needs no seat and no right clock.
@@ -66,7 +65,7 @@ func (p Prover) View(ctx context.Context, purpose current.Purpose) (current.View
 		return current.View{}, p.decline(err)
 	}
 	clock, err := p.Clock(ctx)
-	return current.View{Map: p.Node.Map(), Clock: clock, AwaitsLook: p.Node.AwaitsLook()}, err
+	return current.View{Map: p.Node.Map(), Clock: clock}, err
 }
 
 // catchUp returns once this node's map has all that a shard's majority had confirmed.

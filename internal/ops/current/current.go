@@ -39,8 +39,6 @@ type Source interface {
 type View struct {
 	Map   *cluster.Map `json:"map"`
 	Clock Clock        `json:"now_ms"`
-	// AwaitsLook says that the node answers no caller until a backup has looked for a promotion.
-	AwaitsLook bool `json:"awaits_look,omitempty"`
 }
 
 // UnmarshalJSON refuses the JSON of some other server.

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"strings"
 	"testing"
 
 	"example.com/velocity/internal/testing/devcluster/devtest"
@@ -15,7 +14,7 @@ import (
 	"example.com/velocity/internal/testing/must"
 )
 
-// quietRegions returns a cluster that knows of its standby. They have no callers, and no command runs.
+// quietRegions returns a cluster and its standby. They have no callers, and no command runs.
 func quietRegions(t *testing.T) (first, second *region) {
 	t.Parallel()
 	first, second = startRegions(t, t.TempDir())
@@ -30,86 +29,34 @@ func quietRegions(t *testing.T) (first, second *region) {
 	return first, second
 }
 
-// expectNoAnswer waits until every node says why it gives none.
-func (r *region) expectNoAnswer() {
-	r.t.Helper()
-	devtest.Eventually(r.t, func() error {
-		status := devtest.Run(r.t, "status", "--addr", r.Nodes[0].Addr).Stdout
-		if got := r.recorder.call(r.Nodes[0].Addr, 0, true); got.Status == "ok" || got.outcome == "stored" {
-			r.t.Fatalf("before any look for a promotion, an event was %v", got)
-		}
-		if strings.Count(status, "answers no caller") < len(r.Nodes) {
-			return errors.New(status)
+func TestABackupDoesNotBeginAgainInAPlaceThatIsNotMounted(t *testing.T) {
+	first, _ := quietRegions(t)
+	devtest.Eventually(t, func() error {
+		if first.run("backup " + first.url); len(must.Get(first.Admin.Map(t.Context())).Coverage.Own.Places) == 0 {
+			return errors.New("the cluster hasn't noted its backup")
 		}
 		return nil
 	})
-}
-
-func TestARegionThatWasDownAnswersOnlyOnceItHasLookedForAPromotion(t *testing.T) {
-	first, second := quietRegions(t)
-	for _, n := range first.Nodes { // these need no look
-		devtest.Restart(t, n)
-	}
-	first.await("stored ok")
-
-	devtest.Restart(t, first.Nodes...)
-	first.expectNoAnswer()
-	elsewhere := t.TempDir()
-	first.run("backup " + elsewhere)
-	first.run("backup " + elsewhere)
-	first.run("restore " + second.url)
-	first.expectNoAnswer()
-	first.run("backup " + first.url)
-	first.await("stored ok")
-
-	second.run("promote --yes")
-	second.await("stored stale backfilling")
-	devtest.Restart(t, first.Nodes...)
-	first.expectNoAnswer()
-	first.run("backup " + first.url)
-	first.await("refused stale standby")
-}
-
-func TestAReturningRegionWithoutItsStoreGoesOnOnlyAtAnOperatorsWord(t *testing.T) {
-	first, _ := quietRegions(t)
 	must.Succeed(t, os.Rename(first.url, first.url+".unmounted"))
-	devtest.Restart(t, first.Nodes...)
 	first.expectRefusal("backup "+first.url, "--new")
-	first.expectNoAnswer()
-	first.expectRefusal("promote", "--yes")
-	first.run("promote --yes")
-	first.await("stored ok")
 	first.run("backup --new " + first.url)
 }
 
-func TestARegionInWhichOneNodeKeptRunningLooksForAPromotion(t *testing.T) {
-	first, second := quietRegions(t)
-	first.Nodes[0].Pause()
-	first.Nodes[1].Kill()
-	second.run("promote --yes")
-	devtest.Eventually(t, func() error {
-		if log := first.Nodes[2].LogTail(); !strings.Contains(log, "may have been promoted") {
-			return errors.New(log)
-		}
-		return nil
-	})
-	first.Nodes[0].Resume()
-	must.Succeed(t, first.Nodes[1].Start())
-	first.expectNoAnswer()
-	first.run("backup " + first.url)
-	first.await("refused stale standby")
-}
-
-func TestKnownBugARegionThatIsCutOffAsAWholeStopsAnswering(t *testing.T) {
+func TestKnownBugARegionThatReturnsAfterAForcedPromotionCallsNothingOK(t *testing.T) {
 	first, second := quietRegions(t)
 	second.run("promote --yes")
+	second.await("stored stale backfilling")
+	devtest.Restart(t, first.Nodes...)
 	var broken error
 	for try := 0; try < 50 && broken == nil; try++ {
 		if got := first.recorder.call(first.Nodes[0].Addr, 0, true); got.Status == "ok" {
 			broken = fmt.Errorf("an event was %v", got)
 		}
+		devtest.Run(t, "status", "--addr", first.Nodes[0].Addr) // which waits for a majority
 	}
-	knownbug.Shows(t, "a region that kept running answers after a forced promotion", broken)
+	knownbug.Shows(t, "the former active region answers until its backup runs", broken)
+	first.run("backup " + first.url)
+	first.await("refused stale standby")
 }
 
 func TestFollowingOutlastsAClusterThatIsHalfBack(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/ops/history/objects"
 	"example.com/velocity/internal/ops/history/transfer"
 )
@@ -141,9 +140,7 @@ func (w *Writer) step(ctx context.Context) (more bool, err error) {
 	if w.unsure || len(w.last.Dropped) > 0 {
 		err = w.last.tidy(ctx, w.Store)
 	}
-	if err == nil {
-		err = tell(ctx, w.Cluster, r.ended, coverage.OwnNews{Wrote: &coverage.Place{URL: w.Store.URL(), ID: w.last.ID}})
-	}
+	w.notePlace(ctx, r.ended)
 	return r.more || r.demoting, err
 }
 

@@ -3,21 +3,28 @@ package backup
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/ops/current"
-	"example.com/velocity/internal/ops/history/transfer"
 )
 
-// tell gives a cluster news of its own backups, unless that would change nothing.
-func tell(ctx context.Context, c *transfer.Sender, view current.View, news coverage.OwnNews) error {
-	change := control.CoverageChange{Life: view.Map.Life(), Own: &news}
+// noteWithin is short, since a backup is most needed when the control shard has no majority.
+const noteWithin = 3 * time.Second
+
+// notePlace tells the cluster of this backup, unless it knows. If that fails, the next round tries again.
+func (w *Writer) notePlace(ctx context.Context, view current.View) {
+	change := control.CoverageChange{Life: view.Map.Life(), Wrote: &coverage.Place{URL: w.Store.URL(), ID: w.last.ID}}
 	next, err := control.ChangeCoverage(view.Map, change, view.Clock.Millis())
 	if next != nil {
-		_, err = c.ChangeCoverage(ctx, view.Map, change)
+		ctx, cancel := context.WithTimeout(ctx, noteWithin)
+		defer cancel()
+		_, err = w.Cluster.ChangeCoverage(ctx, view.Map, change)
 	}
-	return err
+	if err != nil {
+		w.Log.Warn("the cluster has yet to note where its backup is", "error", err)
+	}
 }
 
 // checkNew takes an empty place that the cluster has backed up to for one that isn't mounted. A backup begun there would hide any promotion.
@@ -31,13 +38,4 @@ func (w *Writer) checkNew(ctx context.Context) error {
 		return refusalError{err}
 	}
 	return err
-}
-
-// noteStandby tells an active cluster that the source follows it. That is no look for a promotion, since the source's backup may be old.
-func (p *pass) noteStandby(ctx context.Context) error {
-	m := p.view.Map
-	if id := m.Coverage.BackupFollowedBy(m.ID, p.source); id != "" && !p.view.AwaitsLook {
-		return tell(ctx, p.Cluster, p.view, coverage.OwnNews{At: p.view.Clock.Millis(), Followed: id})
-	}
-	return nil
 }

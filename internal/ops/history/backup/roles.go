@@ -75,8 +75,6 @@ type Promotion struct {
 // Promoted reports on a Promotion.
 type Promoted struct {
 	Changed bool `json:"changed"`
-	// Resumed says that the cluster was active, and no longer waits to hear whether it has been replaced.
-	Resumed bool `json:"resumed,omitempty"`
 	// Claimed says that the cluster was the first to claim a final backup, so that it lacks nothing.
 	Claimed bool `json:"claimed"`
 	// Marked says that the backup now tells its source to stop. If it doesn't, Unclaimed says why.
@@ -97,10 +95,8 @@ func (p Promotion) Run(ctx context.Context) (Promoted, error) {
 	if err == nil && !p.Force {
 		view, err = p.awaitFinal(ctx, view)
 	}
-	if err != nil {
-		return Promoted{}, err
-	} else if view.Map.Coverage.Standby == nil {
-		return p.resume(ctx, view)
+	if err != nil || view.Map.Coverage.Standby == nil {
+		return Promoted{Map: view.Map}, err
 	}
 	found := p.mark(ctx, view)
 	switch {
@@ -116,16 +112,6 @@ func (p Promotion) Run(ctx context.Context) (Promoted, error) {
 	}
 	report.Map, err = p.Cluster.ChangeCoverage(ctx, view.Map, control.CoverageChange{Yield: found.overtaken, Promote: true, Claimed: report.Claimed})
 	return report, err
-}
-
-// resume has an active cluster answer, if it has come back from being down and can't look for a promotion.
-func (p Promotion) resume(ctx context.Context, view current.View) (report Promoted, err error) {
-	if view.AwaitsLook && p.Force {
-		err = tell(ctx, p.Cluster, view, coverage.OwnNews{At: view.Clock.Millis(), NonePromoted: true})
-	} else if view.AwaitsLook {
-		err = errors.New(`this cluster's standby may have been promoted while it was down. Run "velocity backup" to find out, or add --yes if you know that it wasn't`)
-	}
-	return Promoted{Resumed: view.AwaitsLook, Map: view.Map}, err
 }
 
 // awaitFinal gives up at once when the standby hears that its source has been active since.

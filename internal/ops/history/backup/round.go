@@ -110,7 +110,6 @@ func (w *Writer) look(ctx context.Context) (current.View, error) {
 		return view, refuse("this is the backup of another cluster; give each cluster a place of its own")
 	}
 	var change control.CoverageChange
-	began := view.Clock.Millis()
 	switch mark, err := readMark(ctx, w.Store, w.last.ID); {
 	case err != nil:
 		return view, err
@@ -119,8 +118,6 @@ func (w *Writer) look(ctx context.Context) (current.View, error) {
 		change.Yield = &mark.Mark
 	case m.Coverage.AwaitsFinalBackup(m.ID):
 		change.FinalBackup = &coverage.Place{URL: w.Store.URL(), ID: w.last.ID}
-	case view.AwaitsLook:
-		return view, tell(ctx, w.Cluster, view, coverage.OwnNews{At: began, Unmarked: w.last.ID})
 	default:
 		return view, nil
 	}
