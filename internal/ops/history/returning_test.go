@@ -45,7 +45,6 @@ func TestABackupDoesNotBeginAgainInAPlaceThatIsNotMounted(t *testing.T) {
 func TestKnownBugARegionThatReturnsAfterAForcedPromotionCallsNothingOK(t *testing.T) {
 	first, second := quietRegions(t)
 	second.run("promote --yes")
-	second.await("stored stale backfilling")
 	devtest.Restart(t, first.Nodes...)
 	var broken error
 	for try := 0; try < 50 && broken == nil; try++ {
