@@ -101,7 +101,15 @@ func (s *standardServices) openStandard(conn *h2.Conn, path string, t *terms) er
 	go func() {
 		defer call.charged.End()
 		call.WriteHeaders(replyHeaders)
-		call.End(trailersOf(method(call)))
+		var cancel context.CancelFunc
+		call.ctx, cancel = context.WithCancel(call.Bridge.Context())
+		defer cancel()
+		defer context.AfterFunc(s.stopping, cancel)() // a watch never ends by itself
+		err := method(call)
+		if err != nil && s.stopping.Err() != nil {
+			err = errStopping
+		}
+		call.End(trailersOf(err))
 	}()
 	return nil
 }
@@ -110,6 +118,7 @@ func (s *standardServices) openStandard(conn *h2.Conn, path string, t *terms) er
 type standardCall struct {
 	terms
 	*h2.Bridge
+	ctx   context.Context
 	input []byte
 	ended bool
 }
@@ -117,6 +126,8 @@ type standardCall struct {
 func (*standardCall) SetHeader(metadata.MD) error  { return nil }
 func (*standardCall) SendHeader(metadata.MD) error { return nil }
 func (*standardCall) SetTrailer(metadata.MD)       {}
+
+func (c *standardCall) Context() context.Context { return c.ctx }
 
 func (c *standardCall) SendMsg(message any) error {
 	encoded, err := proto.Marshal(message.(proto.Message))
