@@ -165,6 +165,9 @@ func reply[T any](answer func(*http.Request) (T, error)) http.HandlerFunc {
 		case errors.As(err, new(*intake.Error)):
 			httpapi.WriteMistake(w, err)
 		case errors.Is(err, errInvalid):
+			if errors.Is(err, errWrongNode) { // so that the caller looks the name up again
+				w.Header().Set("Connection", "close")
+			}
 			httpapi.WriteError(w, http.StatusBadRequest, "invalid_request", err.Error())
 		case errors.Is(err, control.ErrRefused):
 			httpapi.WriteError(w, http.StatusConflict, "refused", err.Error())
@@ -201,9 +204,11 @@ func onReplica[T any](h *handler, act func(*http.Request, cluster.ShardID) (T, e
 	})
 }
 
+var errWrongNode = fmt.Errorf("%w", errInvalid)
+
 func (h *handler) checkAddressee(r *http.Request) error {
 	if meant := r.URL.Query().Get("node"); meant != "" && meant != strconv.Itoa(int(h.Self)) {
-		return fmt.Errorf("%w: this is node %d, not %s", errInvalid, h.Self, meant)
+		return fmt.Errorf("%w: this is node %d, not %s", errWrongNode, h.Self, meant)
 	}
 	return nil
 }
