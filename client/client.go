@@ -36,6 +36,8 @@ type Options struct {
 	Addrs []string
 	// TLS is nil for a cluster that doesn't use it.
 	TLS *tls.Config
+	// CurrentTLS may be set beside TLS. It gives the settings for each new connection, so that the certificate authority can change.
+	CurrentTLS func() *tls.Config
 	// Token is the caller's credential, for a cluster that asks for one. It is sent only over TLS.
 	Token string
 	// Zone is where this process runs, as in a node's --zone. Calls that go through one node prefer one there.
@@ -79,6 +81,7 @@ func DialOn(ctx context.Context, o Options, thread host.Rounds) (*Client, error)
 	defer c.replacing.Unlock()
 	p, err := pool.Dial(ctx, pool.Options{
 		Addrs: o.Addrs, TLS: o.TLS, Token: o.Token, Lanes: o.Lanes, Zone: o.Zone, TakeTotals: c.totals.take, Thread: thread, Replace: c.replace,
+		CurrentTLS: o.CurrentTLS,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("velocity: %w", err)

@@ -9,6 +9,8 @@ import (
 	"net/url"
 	"strconv"
 	"time"
+
+	"example.com/velocity/internal/coordinator/pool"
 )
 
 // topWithin is how long one node may take, which includes its wait for any other that is silent.
@@ -56,7 +58,8 @@ func (c *Client) askForTop(ctx context.Context, address string) (Top, error) {
 		request.URL.Scheme = "https"
 		request.Header.Set("Authorization", "Bearer "+c.dialed.Token)
 	}
-	response, err := (&http.Transport{TLSClientConfig: c.dialed.TLS, DisableKeepAlives: true}).RoundTrip(request)
+	config := pool.Options{TLS: c.dialed.TLS, CurrentTLS: c.dialed.CurrentTLS}.TLSNow()
+	response, err := (&http.Transport{TLSClientConfig: config, DisableKeepAlives: true}).RoundTrip(request)
 	if err != nil {
 		return Top{}, fmt.Errorf("velocity: %w", err)
 	}

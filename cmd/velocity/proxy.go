@@ -8,6 +8,7 @@ import (
 
 	"example.com/velocity/client"
 	"example.com/velocity/internal/server"
+	"example.com/velocity/internal/transport/security"
 )
 
 type proxyCommand struct {
@@ -46,8 +47,10 @@ func (c *proxyCommand) Run(ctx context.Context) error {
 	log, lines := c.openLog()
 	defer lines.Close()
 	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE) // a lost log ends nothing
+	cluster := client.Options{Addrs: c.Addr, TLS: config, Token: token, Zone: c.Zone}
+	cluster.CurrentTLS = security.FollowCallerTLS(c.CA, config, func(err error) { log.Warn("keeping the last certificate authority", "error", err) })
 	return server.RunProxy(ctx, server.ProxyConfig{
-		Listen: c.Listen, Cluster: client.Options{Addrs: c.Addr, TLS: config, Token: token, Zone: c.Zone},
+		Listen: c.Listen, Cluster: cluster,
 		Insecure: c.Insecure, AllowedHosts: c.AllowedHosts, Memory: int64(c.Memory), DrainDelay: c.DrainDelay,
 		Version: buildVersion(), Log: log, DroppedLines: lines.Dropped,
 	})

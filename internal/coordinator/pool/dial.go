@@ -2,6 +2,7 @@ package pool
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"time"
@@ -15,6 +16,16 @@ const (
 	searchEvery   = time.Second
 	searchRefused = 5 * time.Second
 )
+
+// TLSNow returns the settings for a new connection.
+func (o Options) TLSNow() *tls.Config {
+	if o.TLS != nil && o.CurrentTLS != nil {
+		if current := o.CurrentTLS(); current != nil { // nil would send the token in the clear
+			return current
+		}
+	}
+	return o.TLS
+}
 
 // dial connects to a node, and takes any newer map that it offers.
 func (p *Pool) dial(ctx context.Context, id cluster.NodeID, relay bool) (*link.Conn, error) {
@@ -56,7 +67,7 @@ func (p *Pool) greet(ctx context.Context, hello link.Hello) (link.Answer, error)
 	if addrs == nil {
 		return link.Answer{}, fmt.Errorf("node %d is not in the cluster", hello.To)
 	}
-	return link.DialAny(ctx, addrs, p.options.TLS, hello)
+	return link.DialAny(ctx, addrs, p.options.TLSNow(), hello)
 }
 
 // watchLinks goes back to the addresses that the pool was given while those in its map mostly fail, as when all nodes have moved.
@@ -101,7 +112,7 @@ func (p *Pool) search(ctx context.Context, addr string) error {
 
 // introduce returns the welcome of the node at an address, or nil unless that has a map of the pool's cluster.
 func (p *Pool) introduce(ctx context.Context, addr string) (*link.Welcome, error) {
-	welcome, err := link.Introduce(ctx, []string{addr}, p.options.TLS, link.Hello{Token: p.options.Token})
+	welcome, err := link.Introduce(ctx, []string{addr}, p.options.TLSNow(), link.Hello{Token: p.options.Token})
 	if err != nil {
 		return nil, err
 	}

@@ -37,8 +37,10 @@ type Options struct {
 	Addrs []string    // of any nodes; one that answers is enough, as the cluster's map names the rest
 	TLS   *tls.Config // nil for plain TCP
 	Token string
-	Lanes int    // zero for a number that suits the cores
-	Zone  string // whose nodes a relay prefers
+	// CurrentTLS may be nil. It takes the place of TLS for each new connection.
+	CurrentTLS func() *tls.Config
+	Lanes      int    // zero for a number that suits the cores
+	Zone       string // whose nodes a relay prefers
 	// TakeTotals, if set, is called about once a second, and a node is told what it returns.
 	TakeTotals func() wire.Totals
 	// Direct sends even a lone call straight to the replicas. That saves it a hop, and is off because it costs the cluster
@@ -91,12 +93,12 @@ func Dial(ctx context.Context, options Options) (*Pool, error) {
 		options.Token = ""
 	}
 	hello := link.Hello{From: options.From, Token: options.Token}
-	welcome, err := link.Introduce(ctx, options.Addrs, options.TLS, hello)
+	welcome, err := link.Introduce(ctx, options.Addrs, options.TLSNow(), hello)
 	for began := time.Now(); err == nil && welcome.Map != nil && welcome.Map.Provisional(); {
 		if time.Sleep(formingPause); ctx.Err() != nil || time.Since(began) > formingPatience {
 			return nil, errors.Join(errors.New("no node that answers has found its cluster yet"), ctx.Err())
 		}
-		welcome, err = link.Introduce(ctx, options.Addrs, options.TLS, hello)
+		welcome, err = link.Introduce(ctx, options.Addrs, options.TLSNow(), hello)
 	}
 	if err != nil {
 		return nil, err

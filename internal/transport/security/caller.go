@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"sync"
 )
 
 // CallerTLS returns settings that trust only the certificate authorities in a PEM file.
@@ -14,6 +15,21 @@ func CallerTLS(caFile string) (*tls.Config, error) {
 		return nil, err
 	}
 	return &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13}, nil
+}
+
+// FollowCallerTLS returns a function that reads the file anew each time. If that fails, it warns and gives the last settings.
+func FollowCallerTLS(caFile string, last *tls.Config, warn func(error)) func() *tls.Config {
+	var mu sync.Mutex
+	return func() *tls.Config {
+		mu.Lock()
+		defer mu.Unlock()
+		if config, err := CallerTLS(caFile); err != nil {
+			warn(err)
+		} else {
+			last = config
+		}
+		return last
+	}
 }
 
 func readAuthorities(path string) (*x509.CertPool, error) {
