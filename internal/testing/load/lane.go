@@ -55,6 +55,7 @@ type lane struct {
 	unmade     int // slots that may still be made
 	inFlight   int
 	sentInRow  int // since replies were last collected
+	skipping   bool
 	free       []*slot
 	skipped    driver.Exchange // scratch
 
@@ -108,7 +109,7 @@ func (l *lane) pace(ctx context.Context) {
 			l.idle(now, due-now)
 			continue
 		}
-		if now-due > l.config.Timeout {
+		if l.isTooLate(now - due) {
 			l.skip(due, now, errTooLate)
 		} else if s := l.take(); s != nil {
 			turn.Begin()
@@ -126,6 +127,13 @@ func (l *lane) pace(ctx context.Context) {
 	for l.inFlight > 0 {
 		l.idle(l.clock.now(), longestSleep)
 	}
+}
+
+// isTooLate has a lane that is a whole timeout behind skip half of that. If it skipped only what is overdue, it would stay
+// a timeout behind, and every answer would be late however well the cluster served.
+func (l *lane) isTooLate(behind time.Duration) bool {
+	l.skipping = behind > l.config.Timeout || l.skipping && behind > l.config.Timeout/2
+	return l.skipping
 }
 
 // idle takes replies, or else sleeps for some of the time until the next request.
