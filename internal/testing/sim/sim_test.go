@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"example.com/velocity/internal/model/version"
 )
 
 var (
@@ -63,6 +65,11 @@ func TestSeeds(t *testing.T) {
 		"demoted3": {Seats: 3, Demotions: true, Relays: true}, "demoted5": {Seats: 5, Demotions: true, Features: true, Reshards: true},
 		"outranked3": {Seats: 3, Outranked: true, Reshards: true, Features: true},
 		"cramped3":   {Seats: 3, Cramped: true}, "cramped5": {Seats: 5, Cramped: true, Moves: true, Features: true},
+		"upgrade3":       upgrading(Options{Seats: 3, Moves: true, Features: true, Relays: true}),
+		"upgradeleft":    upgrading(Options{Seats: 3, Nodes: 4, Ruin: true, MovedFolders: true}),
+		"upgradeolder":   upgrading(Options{Seats: 3, Nodes: 4, Ruin: true, OlderDisks: true}),
+		"upgraderisks":   upgrading(Options{Seats: 3, Risks: true, Features: true}),
+		"upgradereshard": upgrading(Options{Seats: 3, Reshards: true, Demotions: true}),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -91,6 +98,9 @@ func TestSeeds(t *testing.T) {
 			if count >= 20 && total.Segments == 0 {
 				t.Error("no log was packed")
 			}
+			if options.Upgrade && count >= 20 && total.Upgrades == 0 {
+				t.Error("no upgrade was finished")
+			}
 			if options.Moves && count >= 20 && total.Maps < int(count) {
 				t.Error("the map seldom changed")
 			}
@@ -98,11 +108,16 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+func upgrading(options Options) Options {
+	options.Active, options.Upgrade = version.Oldest().Cluster, true
+	return options
+}
+
 func (r *Report) add(other Report) {
 	r.OK, r.Stale, r.Flagged = r.OK+other.OK, r.Stale+other.Stale, r.Flagged+other.Flagged
 	r.Stored, r.Refused, r.Lost = r.Stored+other.Stored, r.Refused+other.Refused, r.Lost+other.Lost
 	r.Faults, r.Maps, r.Backfilling = r.Faults+other.Faults, r.Maps+other.Maps, r.Backfilling+other.Backfilling
-	r.Segments += other.Segments
+	r.Segments, r.Upgrades = r.Segments+other.Segments, r.Upgrades+other.Upgrades
 }
 
 // told has a run tell its story, if the flag asks for that.

@@ -57,6 +57,8 @@ type Options struct {
 	Relays bool
 	// Active, unless zero, is the cluster version that the run begins with, in place of the newest.
 	Active version.Cluster
+	// Upgrade raises that to the newest during the faults.
+	Upgrade bool
 	// Nodes and Shards, unless zero, fix the cluster's size.
 	Nodes, Shards int
 	// Memory and Unlogged, unless zero, fix each node's memory and its bound on unlogged rows.
@@ -78,6 +80,7 @@ type Report struct {
 	Backfilling           int // flagged values of new features
 	Maps                  int // that followed the founding, or the last accepted risk
 	Segments              int // in the logs at the end
+	Upgrades              int // that were finished
 	// Trace is a hash of every answer and its time, which is equal when a run replays.
 	Trace uint64
 }
@@ -124,9 +127,15 @@ func Run(options Options) (report Report) {
 		m := w.newestMap()
 		w.report.Maps = int(m.Version - max(m.Resumed, foundedVersion))
 		w.report.Segments = w.segments()
+		if w.upgraded() {
+			w.report.Upgrades++
+		}
 		report = w.report
 	}()
 	if w.awaitHealth("starting") {
+		if options.Upgrade {
+			w.operator.upgradeDuringFaults()
+		}
 		switch {
 		case options.Risks:
 			w.saboteur.runRisks()
