@@ -34,7 +34,7 @@ A log is read without its manifest if need be: each frame has its file's salt, a
 ## Cost, and what is left
 
 - A damaged last log is imported whole, which takes as long as any import of that size. Its files are deleted as it goes.
-- Events from five minutes before a loss are imported again, and so are those that several kept logs share. They count once, and take room.
+- Events from five minutes before a loss are offered again. Shards [log those that they can't tell they have](bugs/0.4-hand-backs-multiply-rows.md), which count once.
 - An erasure is off a node's disk only once its kept logs are gone, which needs their shards.
 - Entries with a wrong checksum are passed over, with a warning. A read error makes the node try again, for as long as it lasts.
 - Kept logs of the control shard have no events, and stay until an operator deletes them.

@@ -19,7 +19,7 @@ import (
 // A kept log is deleted only once its events are known to be on a majority. Its node
 //
 //  1. has each shard that should have them take an empty offer. One that does is whole, but for the losses in its leader's map;
-//  2. imports what was logged since the earliest of those losses that the log has missed, if there is any;
+//  2. imports what was logged since the earliest of those losses that the log has missed, as far as the shards lack it;
 //  3. deletes the log, file by file as it goes, so that it needs little room for what it imports.
 //
 // It starts again after any failure, or if another risk is accepted meanwhile. Shards take erased identifiers out of an import,
@@ -144,7 +144,7 @@ func (b *handBack) goOn(from uint64) {
 			b.end(journal.ErrNearlyFull)
 			return
 		}
-		n.importer.deliver(split, b.unlessFailed(func() { b.goOn(from) }))
+		n.importer.deliverLacking(split, b.unlessFailed(func() { b.goOn(from) }))
 	})
 }
 

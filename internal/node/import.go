@@ -78,6 +78,20 @@ func (im *importer) deliver(split *importSplit, done func(error)) {
 	})
 }
 
+// deliverLacking is for events that the shards may have already. They log only the rows that they lack.
+func (im *importer) deliverLacking(split *importSplit, done func(error)) {
+	deliveries := func(kind delivery.OfferKind) []addressedOffer {
+		offers := slices.DeleteFunc(split.offers(kind), func(o addressedOffer) bool { return len(o.Rows) == 0 })
+		for i := range offers {
+			offers[i].Kind = delivery.Delivery
+		}
+		return offers
+	}
+	im.offerAll(deliveries(delivery.ImportHome), done, func([]takenOffer) {
+		im.offerAll(deliveries(delivery.ImportRest), done, func([]takenOffer) { done(nil) })
+	})
+}
+
 // agreedTime returns the time if a majority of some shard has just confirmed this node's clock, and otherwise zero.
 func (n *Node) agreedTime() int64 {
 	for _, r := range n.replicas() {

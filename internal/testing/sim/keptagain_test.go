@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/replica/inspect"
+	"example.com/velocity/internal/testing/must"
+)
+
+// The shard has lost one of the kept log's many events, which the final check requires.
+// The logs aren't packed, since a row that has lost its call's marks is no longer the same.
+func TestAHandBackLogsOnlyWhatTheShardLacks(t *testing.T) {
+	t.Parallel()
+	w := settledWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Risks: true, LogFile: 1 << 30})
+	survivor, emptied, absent := w.machines[0], w.machines[1], w.machines[2]
+	survivor.kill()
+	w.Run(3 * time.Second)
+	w.saboteur.leap(0)
+	w.traffic.mustRecord(t, w.callers[0])
+	w.Run(time.Second)
+	absent.kill()
+	emptied.kill()
+	survivor.start()
+	w.operator.accept(survivor, emptied)
+	before := survivor.loggedRows(t)
+	absent.start()
+	w.mustAwait("the keeping of its log", func() bool { return w.RunUntil(absent.keepsEvents, time.Second) })
+	w.saboteur.settle()
+	if added := survivor.loggedRows(t) - before; added != 1 {
+		t.Errorf("%d rows were added to %d", added, before)
+	}
+}
+
+func (m *machine) loggedRows(t *testing.T) (count int) {
+	t.Helper()
+	must.Succeed(t, withView(m.node.Replica(0), func(v inspect.View) error {
+		return v.Rows(func(*event.Row) error { count++; return nil })
+	}))
+	return count
+}
