@@ -28,6 +28,9 @@ type CoverageChange struct {
 	End       *coverage.Source    `json:"end,omitempty"`
 	// Retention is that for which the Positions were reached.
 	Retention int64 `json:"retention_ms,omitempty"`
+	// Trusted says that they were reached from trusted ones. A restore of 0.4 never does.
+	Trusted     bool `json:"trusted,omitempty"`
+	RegainTrust bool `json:"regain_trust,omitempty"`
 
 	Ceiling *Ceiling        `json:"ceiling,omitempty"` // comes alone
 	Wrote   *coverage.Place `json:"wrote,omitempty"`   // a backup of its own; it comes alone too
@@ -97,7 +100,10 @@ func (c *CoverageChange) restore(t *coverage.Table, m *cluster.Map, now int64) {
 	}
 	for _, p := range c.Positions {
 		t.Positions.Advance(c.Life, p)
-		t.Positions.From = max(t.Positions.From, c.From)
+		t.Positions.From, t.Positions.Trusted = max(t.Positions.From, c.From), t.Positions.Trusted && c.Trusted
+	}
+	if c.RegainTrust {
+		t.Positions.RegainTrust(now)
 	}
 	if c.End != nil {
 		t.EndRestore(m.ID, c.End, now)

@@ -76,8 +76,8 @@ func (c *Ceiling) Lowers(defs *feature.Set) bool {
 }
 
 func (c *Ceiling) lower(m *cluster.Map) (*cluster.Map, error) {
-	if m.Upcoming != nil || m.Features.Version != c.Version || m.Coverage.Standby == nil {
-		return nil, refuse("the standby's role or features changed while its gaps were closed")
+	if m.Upcoming != nil || m.Features.Version != c.Version || m.Coverage.Standby == nil || !m.Coverage.Positions.Trusted {
+		return nil, refuse("the standby's role, features or positions changed while its gaps were closed")
 	} else if !c.Lowers(m.Features) {
 		return nil, nil
 	}

@@ -214,7 +214,7 @@ func (p plan) nextMap(h host.Host) *cluster.Map {
 	if m.Provisional() {
 		next = cmp.Or(next, m.Next())
 		next.ID, next.Active = fmt.Sprintf("%016x", h.Rand()), max(m.Active, p.active)
-		if p.standby {
+		if next.Coverage = coverage.NewActive(); p.standby {
 			next.Coverage = coverage.NewStandby()
 		}
 	}

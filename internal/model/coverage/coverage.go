@@ -82,8 +82,11 @@ type Fence struct {
 	Version uint32 `json:"version,omitempty"` // of the definitions that began it, or zero until some have
 }
 
+// NewActive returns the table of a cluster that is founded to take events.
+func NewActive() Table { return Table{Positions: Positions{Trusted: true}} }
+
 // NewStandby returns the table of a cluster that is founded as a standby.
-func NewStandby() Table { return Table{Standby: new(Standby)} }
+func NewStandby() Table { return Table{Standby: new(Standby), Positions: Positions{Trusted: true}} }
 
 // Clone returns a copy that shares nothing.
 func (t *Table) Clone() Table {

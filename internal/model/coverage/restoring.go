@@ -93,7 +93,7 @@ func (t *Table) InLife(self string, life uint64) Table {
 	if c.Positions.Life == life || len(c.Positions.Backups) == 0 {
 		return c
 	}
-	c.Positions = Positions{}
+	c.Positions = Positions{Trusted: c.Positions.Trusted}
 	if s := c.Standby; s != nil && s.Active != self {
 		c.Fence.renewIf(s.AsOf != 0)
 		s.AsOf, s.Final = 0, false
@@ -184,6 +184,8 @@ type Positions struct {
 	Backups []Position `json:"backups"`
 	// From is a time before which the cluster may have left out events, or let them go, that it has come to need.
 	From int64 `json:"from_ms,omitempty"`
+	// Trusted says that they were rewound whenever the cluster came to need more. Release 0.4 rewinds none, and its nodes drop this member.
+	Trusted bool `json:"trusted,omitempty"`
 }
 
 // A Position says that the cluster has the events of a backup's rounds up to one.
@@ -209,7 +211,7 @@ func (p *Positions) Of(backup, life uint64, features string) int64 {
 // Advance takes a position that was reached in a life.
 func (p *Positions) Advance(life uint64, to Position) {
 	if p.Life != life {
-		*p = Positions{Life: life, From: p.From}
+		p.Life, p.Backups = life, nil
 	}
 	i := slices.IndexFunc(p.Backups, func(each Position) bool { return each.Backup == to.Backup })
 	switch {
@@ -229,6 +231,14 @@ func (p *Positions) Rewind(before int64) {
 		if each.Partial == "" {
 			p.Backups[i].Rewound = max(each.Rewound, each.Through)
 		}
+	}
+}
+
+// RegainTrust has every event loaded again, unless the positions are Trusted.
+func (p *Positions) RegainTrust(now int64) {
+	if !p.Trusted {
+		p.Rewind(now + DatedAhead)
+		p.Trusted = true
 	}
 }
 

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"example.com/velocity/internal/control"
@@ -88,7 +89,22 @@ func (l *loader) followGaps(ctx context.Context) (err error) {
 		return err
 	}
 	if c := l.ceiling(); c != nil && c.Lowers(l.view.Map.Features) {
-		_, err = l.change(ctx, control.CoverageChange{Ceiling: c})
+		return l.lowerGaps(ctx, c)
+	}
+	return nil
+}
+
+var errLoadAgain = errors.New("release 0.4 may have left out events, so this standby loads the backup again before it closes a gap")
+
+// lowerGaps ends the pass instead if the standby may lack events of the rounds that it has passed.
+func (l *loader) lowerGaps(ctx context.Context, c *control.Ceiling) error {
+	if l.had.Trusted {
+		_, err := l.change(ctx, control.CoverageChange{Ceiling: c})
+		return err
+	}
+	_, err := l.change(ctx, control.CoverageChange{RegainTrust: true})
+	if err == nil && l.view.Map.Coverage.Positions.Trusted { // a node of 0.4 ignores the change, and the gaps stay
+		return errLoadAgain
 	}
 	return err
 }

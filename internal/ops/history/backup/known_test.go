@@ -2,7 +2,6 @@ package backup
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -62,27 +61,6 @@ func TestKnownBugEventsCannotMoveToAnotherSecret(t *testing.T) {
 	s.expectRestores()
 	_, err := s.restore(historytest.Start(t, "another secret"))
 	knownbug.Shows(t, "the hashing secret can't be changed", err)
-}
-
-func TestKnownBugAStandbyClosesTheGapOfAWindowThatTheLastReleaseLengthened(t *testing.T) {
-	t.Parallel()
-	both := definitionsOf("", authsOfAnHour, authsOfAMonth)
-	r, source, standby := twoRegions(t, both)
-	r.send("auth", 20*day)
-	r.apply(source, definitionsOf("", authsOfAnHour))
-	r.send("auth", 0) // which keeps their part in the backup
-	r.follow()
-	r.apply(source, both)
-	standby.EditMap(func(m *cluster.Map) { m.Features = must.Get(m.Features.Evolve(both)) }) // 0.4 rewinds no position
-	r.endBackfill(standby)
-	r.demote(source)
-	r.exchange()
-	r.promote(standby, false)
-	var broken error
-	if has := len(idsOf(standby)); r.isOK(standby, "auths") && has < 2 {
-		broken = fmt.Errorf("the longer window is ok with %d event of 2", has)
-	}
-	knownbug.Shows(t, "a standby whose window was lengthened under 0.4", broken)
 }
 
 func TestKnownBugALeftoverFieldStopsAStandbyThatTheLastReleaseSetUp(t *testing.T) {

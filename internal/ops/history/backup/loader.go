@@ -83,7 +83,7 @@ func (l *loader) position(round int64) coverage.Position {
 // positions returns those of a cluster that has loaded everything. It has what the source had of other backups too.
 func (l *loader) positions() []coverage.Position {
 	all, theirs := []coverage.Position{l.position(l.backup.Round)}, l.source.Table.Positions
-	if l.had.From != 0 && l.wanted.Retention() < l.retention { // they would undo a rewind
+	if l.had.From != 0 && l.wanted.Retention() < l.retention || l.had.Trusted && !theirs.Trusted { // they would undo a rewind
 		return all
 	}
 	for _, p := range theirs.Backups {
@@ -166,7 +166,7 @@ func (l *loader) advance(ctx context.Context, round int64) error {
 	if err := l.noteGaps(ctx); err != nil {
 		return err
 	}
-	_, err := l.change(ctx, control.CoverageChange{Positions: []coverage.Position{l.position(round)}, Retention: l.retention})
+	_, err := l.change(ctx, control.CoverageChange{Positions: []coverage.Position{l.position(round)}, Retention: l.retention, Trusted: l.had.Trusted})
 	return err
 }
 

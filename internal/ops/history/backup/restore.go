@@ -43,7 +43,9 @@ type progress struct {
 func (r *Restore) Run(ctx context.Context) (_ Report, m *cluster.Map, err error) {
 	r.command = &command{Options: r.Options}
 	err = r.persist(ctx, func() (err error) {
-		m, err = r.catchUp(ctx)
+		if m, err = r.catchUp(ctx); errors.Is(err, errLoadAgain) {
+			m, err = r.catchUp(ctx)
+		}
 		return err
 	})
 	return r.report, m, err
@@ -185,7 +187,7 @@ func (p *pass) end(ctx context.Context, l *loader) error {
 			return err
 		}
 	}
-	change := control.CoverageChange{End: p.source, Retention: l.retention}
+	change := control.CoverageChange{End: p.source, Retention: l.retention, Trusted: l.had.Trusted}
 	if err := l.noteGaps(ctx); err != nil {
 		return err
 	}

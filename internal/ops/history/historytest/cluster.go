@@ -72,7 +72,7 @@ func Start(t testing.TB, secret string) *Cluster {
 		nodes = append(nodes, cluster.Node{ID: id, Name: fmt.Sprint("n", id), Addr: server.Listener.Addr().String()})
 	}
 	c.Map = &cluster.Map{
-		ID: rand.Text(), Fingerprint: c.Hasher.Fingerprint(), Nodes: nodes, Features: featurefile.Reference(),
+		ID: rand.Text(), Fingerprint: c.Hasher.Fingerprint(), Nodes: nodes, Features: featurefile.Reference(), Coverage: coverage.NewActive(),
 		Control: cluster.Shard{Seats: []cluster.NodeID{3}},
 		Shards:  []cluster.Shard{{Seats: []cluster.NodeID{2, 3, 1}}, {ID: 1, Seats: []cluster.NodeID{1, 2, 3}}}, FirstShards: 2,
 	}

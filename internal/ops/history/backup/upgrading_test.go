@@ -1,0 +1,36 @@
+package backup
+
+import (
+	"testing"
+
+	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/coverage"
+	"example.com/velocity/internal/testing/must"
+)
+
+func TestAStandbyLoadsAWindowThatTheLastReleaseLengthenedBeforeItClosesItsGap(t *testing.T) {
+	for name, keep := range map[string]func(*site, coverage.Positions){
+		"its nodes rewind no position": func(s *site, had coverage.Positions) {
+			s.EditMap(func(m *cluster.Map) { m.Coverage.Positions = coverage.Positions{Life: had.Life, Backups: had.Backups} })
+		},
+		"its restore undoes the rewind": func(s *site, had coverage.Positions) {
+			must.Get(s.options(s.Cluster).Cluster.ChangeCoverage(s.t.Context(), s.Map, control.CoverageChange{Positions: had.Backups}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			both := definitionsOf("", authsOfAnHour, authsOfAMonth)
+			r, source, standby := twoRegions(t, both)
+			r.send("auth", 20*day)
+			r.apply(source, definitionsOf("", authsOfAnHour))
+			r.send("auth", 0) // which keeps their part in the backup
+			r.follow()
+			had := standby.Map.Coverage.Positions
+			r.apply(source, both)
+			r.apply(standby, both)
+			keep(standby, had)
+			r.expectAfterSwitch(standby, "auths", 2)
+		})
+	}
+}
