@@ -9,9 +9,12 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
@@ -135,11 +138,14 @@ func TestKnownBugAnErasedIdentifierNeedsEveryShard(t *testing.T) {
 	x.awaitOffDisk()
 	x.Run(time.Minute)
 	x.killMajority(other)
-	var wrong error
+	knownbug.Shows(t, "a once-erased identifier needs shards that don't hold its keys", x.payAnew())
+}
+
+func (x *erasure) payAnew() error {
 	if r := x.payOnce("new", time.Second); r.Outcome != answer.Stored {
-		wrong = fmt.Errorf("its new event was %s", r.Outcome)
+		return fmt.Errorf("the card's new event was %s, with %+v", r.Outcome, r.Values.At(spend))
 	}
-	knownbug.Shows(t, "a once-erased identifier needs shards that don't hold its keys", wrong)
+	return nil
 }
 
 func TestKnownBugTombstonesNeverExpire(t *testing.T) {
@@ -174,4 +180,80 @@ func TestKnownBugAClusterIsFoundedWithDefinitionsThatItCannotChange(t *testing.T
 		_, wrong = control.ChangeFeatures(w.newestMap(), fewer)
 	}
 	knownbug.Shows(t, "a cluster is founded with definitions over the limit", wrong)
+}
+
+// The maps in the older folders name no observers.
+func TestKnownBugOlderDisksFromBeforeAnUpgradeAwaitNoObserver(t *testing.T) {
+	t.Parallel()
+	s := newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: 4, Shards: 1, Active: version.First})
+	s.network.hindered = nil
+	third := s.leader.disk.Clone()
+	s.storeAndRollBack(t, func() {
+		s.operator.changeMap(func(next *cluster.Map) { next.Active = version.Second })
+		s.traffic.mustRecord(t, s.callers[0])
+		s.Run(6 * time.Second)
+		s.leader.cutPower()
+	})
+	for _, m := range s.machines {
+		m.cutPower()
+	}
+	s.leader.disk = third
+	s.After(5*time.Second, isolate(s.spare))
+	s.showsLostEvent(t, "older disks from before there were observers")
+	s.Ruin = true // the observer may yet find them out
+}
+
+func TestKnownBugALossOfUnknownAgeRefusesErasedIdentifiers(t *testing.T) {
+	t.Parallel()
+	x := newErasure(calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Risks: true, Active: version.First}))
+	x.erase()
+	x.awaitOffDisk()
+	x.Run(2 * time.Minute)
+	x.gentle = false
+	x.operator.accept(x.machines[0], x.machines[1:]...)
+	x.awaitHealth("after the resume")
+	knownbug.Shows(t, "an accepted risk has a once-erased identifier refused", x.payAnew())
+}
+
+func TestKnownBugTopMissesLiveEventsThatComeLate(t *testing.T) {
+	t.Parallel()
+	x := newErasure(calmWorld(t, 3, 1))
+	busyWith := func(delay time.Duration) error {
+		x.Run(10 * time.Second)
+		for n := range 10 {
+			x.traffic.exchange(x.cardPayment(fmt.Sprint(delay, n), x.Wall()-delay.Milliseconds()))
+		}
+		x.Run(time.Second)
+		return withView(x.machines[0].node.Replica(0), func(v inspect.View) error {
+			if len(must.Get(v.BusyKeys(t.Context(), inspect.BusyQuery{Limit: 1}))) == 0 {
+				return errors.New("no key is busy")
+			}
+			return nil
+		})
+	}
+	must.Succeed(t, busyWith(30*time.Second))
+	knownbug.Shows(t, "top takes late events for imported ones", busyWith(70*time.Second))
+}
+
+// The kept log has the tombstone, and has yet to be swept. The resumed cluster has neither that nor the card.
+func TestKnownBugAHandBackIgnoresItsOwnLogsErasures(t *testing.T) {
+	t.Parallel()
+	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Risks: true})
+	w.gentle = false
+	w.machines[2].kill()
+	w.Run(3 * time.Second)
+	x := newErasure(w)
+	x.holdSweeps(true)
+	x.erase()
+	x.Run(2 * time.Second)
+	x.expectSpends("after the erasure", 0, 63, 1)
+	x.operator.resumeFrom(x.machines[2], x.machines[1])
+	x.holdSweeps(false)
+	x.bringAllBack()
+	x.examiner.awaitHandBacks()
+	var wrong error
+	if spent := x.figures()[0]; spent.Value != 0 {
+		wrong = fmt.Errorf("the erased card has spent %+v", spent)
+	}
+	knownbug.Shows(t, "a kept log hands back what it has logged as erased", wrong)
 }
