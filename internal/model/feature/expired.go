@@ -59,6 +59,9 @@ func (h History) expiredOutside(closed *Set, now int64) (left Times) {
 // AsInFirstVersion returns the definitions without the members that release 0.4 drops. Peers compare a digest of that, so it must
 // encode alike in both releases.
 func (s *Set) AsInFirstVersion() *Set {
+	if s == nil {
+		return nil
+	}
 	known := *s
 	known.Expired, known.FormerIDMemory = nil, 0
 	return &known

@@ -58,6 +58,10 @@ func Run(ctx context.Context, o Options) error {
 		if ctx.Err() != nil && (errors.Is(err, context.Cause(ctx)) || errors.Is(err, ctx.Err())) {
 			return nil
 		}
+		if errors.Is(err, errLettersDeleted) {
+			o.Log.Warn("joining the group again, with a new topic for bad records", "cause", err)
+			continue
+		}
 		if _, isLoss := errors.AsType[loss](err); !isLoss {
 			return err
 		} else if !o.SkipDeleted {
@@ -98,6 +102,7 @@ func runAsMember(ctx context.Context, o *Options) error {
 	}
 	start(func() error { return markInOrder(working, k, ordered) })
 	start(func() error { return k.watchTopics(polling) })
+	start(func() error { return k.watchLetters(polling) })
 	start(func() error { return watchCluster(polling, o) })
 	tasks.Go(func() { o.Metrics.report(polling, k, o.Log) })
 	tasks.Wait()

@@ -156,7 +156,9 @@ func (d *deadLetters) send(ctx context.Context, letters []letter) error {
 		for form := whole; form <= onlySource && refusesForm(err); form++ { // it may only have shared a batch with a refused one
 			err = d.produce(ctx, d.record(letters[i], form))()
 		}
-		if err != nil {
+		if errors.Is(err, kerr.UnknownTopicOrPartition) || errors.Is(err, kerr.UnknownTopicID) {
+			return errLettersDeleted
+		} else if err != nil {
 			return fmt.Errorf("the topic %s didn't take a bad record: %w", d.topic, err)
 		}
 	}

@@ -44,7 +44,7 @@ func (k *connection) openTopics(ctx context.Context) (err error) {
 	if err := k.client.Ping(ctx); err != nil {
 		return fmt.Errorf("no broker answered (check --brokers, --kafka-tls and --sasl): %w", err)
 	}
-	if k.topics, err = k.listTopics(ctx); err != nil {
+	if k.topics, err = k.listTopics(ctx, k.Topics...); err != nil {
 		return err
 	}
 	if k.letters, err = openDeadLetters(ctx, k); err != nil {
@@ -55,13 +55,13 @@ func (k *connection) openTopics(ctx context.Context) (err error) {
 
 var errNoTopic = errors.New("there is no topic")
 
-func (k *connection) listTopics(ctx context.Context) (topicIDs, error) {
-	topics, err := k.admin.ListTopics(ctx, k.Topics...)
+func (k *connection) listTopics(ctx context.Context, names ...string) (topicIDs, error) {
+	topics, err := k.admin.ListTopics(ctx, names...)
 	if err != nil {
 		return nil, fmt.Errorf("listing the topics: %w", err)
 	}
 	ids := topicIDs{}
-	for _, name := range k.Topics {
+	for _, name := range names {
 		switch topic := topics[name]; {
 		case !topics.Has(name):
 			return nil, fmt.Errorf("%w %s", errNoTopic, name)
@@ -77,7 +77,7 @@ func (k *connection) listTopics(ctx context.Context) (topicIDs, error) {
 // watchTopics returns once a topic is gone, or was made again. The client would wait for the former one for ever.
 func (k *connection) watchTopics(ctx context.Context) error {
 	for absences, notedAt := 0, time.Now(); pause(ctx, watchEvery) == nil; {
-		ids, err := k.listTopics(ctx)
+		ids, err := k.listTopics(ctx, k.Topics...)
 		if absences++; !errors.Is(err, errNoTopic) {
 			absences = 0
 		}
@@ -97,6 +97,27 @@ func (k *connection) watchTopics(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+var errLettersDeleted = errors.New("the topic of dead letters was deleted")
+
+// watchLetters is watchTopics for the dead letters.
+func (k *connection) watchLetters(ctx context.Context) error {
+	var known topicIDs
+	for absences := 0; absences < goneAfter; {
+		switch ids, err := k.listTopics(ctx, k.DeadLetters); {
+		case errors.Is(err, errNoTopic):
+			absences++
+		case ids.differs(known, k.DeadLetters) != nil:
+			return errLettersDeleted
+		case err == nil:
+			known, absences = ids, 0
+		}
+		if err := pause(ctx, watchEvery); err != nil {
+			return err
+		}
+	}
+	return errLettersDeleted
 }
 
 // Kafka deletes a topic's offsets with it, so the group would take its successor for a topic that it has yet to begin.

@@ -122,6 +122,7 @@ func (h *handler) stream(produce producer) http.HandlerFunc {
 				return produce(r.WithContext(ctx), cluster.ShardID(shard), emit)
 			})
 		case r.Form.Has("relayed"):
+			w.Header().Set("Connection", "close") // so that the caller looks the name up again
 			httpapi.WriteError(w, http.StatusBadGateway, "wrong_node", "another node answers at the address of "+holder.Name)
 		default:
 			h.relay(w, r, holder)
