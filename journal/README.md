@@ -7,8 +7,19 @@ supersedes says so at its top. Figures are of the engine at the time of writing.
 
 ## Bugs
 
-[bugs/](bugs) has a file for each bug of the last round, fixed or open: who found it, its cause, the fix, its cost and its test. A `K` number is from the list of bugs that were known
-when the round began, and other names are testers' finds. The decisions behind them are [one verdict on a disk](disk-trust.md), [what no node can tell](what-no-node-can-tell.md), [keeping the planted flaws caught](planted-flaws.md), [tests that failed now and then](bugs/flaky-tests.md), [the manual against the code](the-manual-against-the-code.md) and [what the fixes cost](cost-of-the-fixes.md).
+[bugs/](bugs) has a file for each bug, fixed or open: who found it, its cause, the fix, its cost and its test.
+
+Those named `0.4-` were found in release 0.4, or in the fixes to it. A `B`, `L` or `O` number is from the lists of known bugs and leads, and other names are testers' finds.
+
+| about | decisions |
+| --- | --- |
+| disks | [promises in a resume](promises-in-a-resume.md), [observers](observers.md), [small files](small-files.md) |
+| losses | [flagging a loss](flagging-a-loss.md), [giving up a log](giving-up-a-log.md), [two maps of one version](map-editions.md) |
+| regions | [whole backups](whole-backups.md), [a returning region](returning-region.md) |
+| data | [Kafka's offsets](kafka-offsets.md), [what an erasure covers](what-an-erasure-covers.md), [what erasure and keys still lack](what-erasure-and-keys-still-lack.md) |
+
+The others are from an earlier round, where a `K` number is from the list of bugs that were known
+when it began. The decisions behind them are [one verdict on a disk](disk-trust.md), [what no node can tell](what-no-node-can-tell.md), [keeping the planted flaws caught](planted-flaws.md), [tests that failed now and then](bugs/flaky-tests.md), [the manual against the code](the-manual-against-the-code.md) and [what the fixes cost](cost-of-the-fixes.md).
 
 ## The second engine
 
