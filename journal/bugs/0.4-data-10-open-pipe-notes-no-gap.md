@@ -8,6 +8,6 @@
 
 **Fix.** A batch's gaps are sent before its rows, unless the cluster has them. They aren't widened as the consumer's are, since that would flag a later feature for longer than it must be.
 
-**Cost.** A change of the map for each batch that widens a gap. [In a sorted file that is every expired one](0.4-loading-2-expired-rows-change-the-map-per-batch.md).
+**Cost.** A change of the map for each batch that widens a gap. [Batches that wait together share one](0.4-loading-2-expired-rows-change-the-map-per-batch.md).
 
 **Test.** `TestAnOpenPipeNotesItsGapsAndFollowsTheFeatures`.

@@ -18,6 +18,7 @@ type announcer struct {
 	restores atomic.Bool // the cluster has been told so
 	suspect  suspect     // among the rows so far
 	err      error
+	gaps     gapNotes // these need no turn
 }
 
 // A backupAge is what some exported rows tell of how recent their backup is.

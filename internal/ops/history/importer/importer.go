@@ -102,6 +102,7 @@ type job struct {
 	totals   Totals
 	problems []problem
 	gaps     feature.Gaps
+	newGaps  bool           // the cluster lacked some of those
 	notes    []control.Note // of exports
 	origin   origin
 	tally    tally
@@ -285,7 +286,10 @@ func (r *run) work(ctx context.Context, jobs <-chan *job, notes *announcer) {
 		if j.err == nil {
 			chunks, j.err = r.encode(ctx, j)
 		}
-		if j.err = notes.announce(ctx, j); j.err == nil {
+		if j.err = notes.announce(ctx, j); j.err == nil && j.newGaps {
+			j.err = notes.gaps.note(ctx, r, j.gaps)
+		}
+		if j.err == nil {
 			select {
 			case <-time.After(time.Until(j.due)):
 			case <-ctx.Done():
@@ -302,7 +306,6 @@ func (r *run) work(ctx context.Context, jobs <-chan *job, notes *announcer) {
 }
 
 // encode goes by the cluster as it is now, since a pipe may stay open while features and nodes change.
-// The job's gaps become a note, which the cluster has before its rows count as done.
 func (r *run) encode(ctx context.Context, j *job) ([]*transfer.Chunk, error) {
 	view, err := r.sender.View(ctx)
 	if err != nil {
@@ -320,9 +323,7 @@ func (r *run) encode(ctx context.Context, j *job) ([]*transfer.Chunk, error) {
 		}
 	}
 	chunks, err := newRowEncoder(now).encodeBatch(ctx, j, in.Path, rows)
-	if !control.HasGaps(view.Map, j.gaps, view.Clock.Millis()) {
-		j.notes = append(j.notes, control.Note{Gaps: j.gaps})
-	}
+	j.newGaps = !control.HasGaps(view.Map, j.gaps, view.Clock.Millis())
 	return chunks, err
 }
 
