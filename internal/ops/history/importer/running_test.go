@@ -131,6 +131,9 @@ func TestAScanOfAnExportNeedsItsNetworks(t *testing.T) {
 	if _, report, err := scanEvents(t.Context(), features(same), files, Reading{}); err != nil || report.Incomplete != 1 {
 		t.Errorf("one row lacks its network, but got %+v, %v", report, err)
 	}
+	if _, _, err := scanEvents(t.Context(), features(same+", unused: {network: ip, v4_bits: 8}"), files, Reading{}); err != nil {
+		t.Errorf("with a network that no feature reads, got %v", err)
+	}
 	for _, other := range []string{"net: {network: ip, v4_bits: 16}", "new: {network: ip}"} {
 		if _, _, err := scanEvents(t.Context(), features(other), files, Reading{}); !strings.Contains(fmt.Sprint(err), "raw rows") {
 			t.Errorf("%s: got %v", other, err)

@@ -159,8 +159,9 @@ func (e *rowEncoder) checkKinds(text string) error {
 	for name, kind := range note.Kinds {
 		kinds[e.source.LoadedName(name)] = kind
 	}
-	for _, field := range e.defs.Fields {
-		if kind, had := kinds[field.Name]; kind != field.Kind() && (had || field.Type == feature.Network) {
+	read := e.defs.Needs(^event.FamilyMask(0))
+	for i, field := range e.defs.Fields {
+		if kind, had := kinds[field.Name]; read>>i&1 != 0 && kind != field.Kind() && (had || field.Type == feature.Network) {
 			return fmt.Errorf("the export's source had no field %s of this kind, and hashes can't be turned into it; use raw rows", field.Name)
 		}
 	}
