@@ -78,6 +78,28 @@ type whole struct {
 	WholeFrom feature.Times  `json:"whole_from,omitempty"`
 	Life      uint64         `json:"life,string"`
 	Coverage  coverage.Table `json:"coverage"`
+	// Closed has the features whose gaps were closed. Release 0.4 writes and reads it in the place of WholeFrom.
+	Closed feature.Times `json:"closed_gaps,omitempty"`
+}
+
+// listClosed gives each gap the earliest end, since a standby of 0.4 would take the true one to cover events that it has left out itself.
+func (w *whole) listClosed(defs *feature.Set) {
+	for name, from := range w.WholeFrom {
+		if from == 0 && defs.Feature(name).ClosedTo != 0 {
+			w.Closed.Raise(name, 1)
+		}
+	}
+}
+
+// takeClosed gives a round of 0.4 the WholeFrom of the features that it vouches for.
+func (w *whole) takeClosed() {
+	if w == nil || len(w.Closed) == 0 {
+		return
+	}
+	w.WholeFrom = feature.Times{}
+	for name := range w.Closed {
+		w.WholeFrom[name] = 0
+	}
 }
 
 // tag stands for the backup in events' origins and in clusters' positions.
@@ -132,6 +154,7 @@ func readManifest(ctx context.Context, store objects.Store) (m manifest, tag str
 	}
 	if m.Definitions == nil {
 		m.assumeLacks()
+		m.Whole.takeClosed()
 	}
 	return m, tag, nil
 }

@@ -94,7 +94,7 @@ func (w *Writer) gather(ctx context.Context) (*round, error) {
 		r.Whole, r.Missed = described, r.Missed.within(described.Note.Gaps)
 	} else if r.Whole != nil && (r.fromStart || r.Features != w.last.Features) {
 		r.Whole = new(*r.Whole)
-		r.Whole.WholeFrom = nil
+		r.Whole.WholeFrom, r.Whole.Closed = nil, nil
 	}
 	return r, errors.Join(w.copyTombstones(ctx, r, end.Map), w.copyFeatures(ctx, r.Features), r.arrange(ctx, end))
 }
@@ -137,6 +137,7 @@ func describe(start *cluster.Map, asOf int64, end current.View, expired bool) *w
 	w.Note.Tombstones = nil
 	if later := end.Map.LatestFeatures(); later.Version == latest.Features.Version { // a new gap makes a new version
 		w.WholeFrom = latest.Features.History().WholeFroms()
+		w.listClosed(latest.Features)
 	}
 	w.Lasting.Types = latest.Features.GapsOfAll(0).Types
 	w.Lasting.Add(end.Map.LatestFeatures().History().SettledGaps(end.Clock.Millis()))

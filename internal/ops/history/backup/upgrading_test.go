@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"testing"
 
 	"example.com/velocity/internal/control"
@@ -32,5 +33,31 @@ func TestAStandbyLoadsAWindowThatTheLastReleaseLengthenedBeforeItClosesItsGap(t 
 			keep(standby, had)
 			r.expectAfterSwitch(standby, "auths", 2)
 		})
+	}
+}
+
+func TestAStandbyFollowsAGapThatTheLastReleaseClosed(t *testing.T) {
+	t.Parallel()
+	r, source, standby := twoRegions(t, definitionsOf("", authsOfAMonth))
+	r.follow()
+	r.apply(source, definitionsOf(", till: key", authsOfAMonth, tillsOfAMonth))
+	r.follow()
+	for _, closed := range []bool{false, true} {
+		if closed {
+			r.acceptLoss()
+		}
+		source.backUp()
+		m, _, err := readManifest(t.Context(), source.store)
+		must.Succeed(t, err)
+		m.Whole.WholeFrom = nil
+		if listed := bytes.Contains(m.encode(), []byte(`"closed_gaps":{"tills":1}`)); listed != closed {
+			t.Errorf("that the gap is closed is %t, and that 0.4 is told so is %t", closed, listed)
+		}
+		must.Succeed(t, source.store.Put(t.Context(), manifestName, m.encode()))
+		source.rewriteAsRelease4()
+		r.restore(standby, source)
+		if whole := standby.Map.Features.Feature("tills").Whole(r.now()); whole != closed {
+			t.Errorf("that the gap is closed is %t, and that the standby's feature is whole is %t", closed, whole)
+		}
 	}
 }
