@@ -19,8 +19,9 @@ import (
 // A kept log is deleted only once its events are known to be on a majority. Its node
 //
 //  1. has each shard that should have them take an empty offer. One that does is whole, but for the losses in its leader's map;
-//  2. imports what was logged since the earliest of those losses that the log has missed, as far as the shards lack it;
-//  3. deletes the log, file by file as it goes, so that it needs little room for what it imports.
+//  2. gives the map any of the log's tombstones that it has lost;
+//  3. imports what was logged since the earliest of those losses that the log has missed, as far as the shards lack it;
+//  4. deletes the log, file by file as it goes, so that it needs little room for what it imports.
 //
 // It starts again after any failure, or if another risk is accepted meanwhile. Shards take erased identifiers out of an import,
 // so an erasure need only wait for this.
@@ -115,7 +116,14 @@ func (b *handBack) open() {
 			first = b.remains.FirstFrom(since - entry.ExpirySlack)
 		}
 		return nil
-	}, func() { b.goOn(first) })
+	}, func() {
+		if lost := b.remains.Tombstones.Without(n.Map().Tombstones); lost != nil {
+			shardHost{n}.RequestChange(cluster.ChangeRequest{Tombstones: lost})
+			b.end(errStartAgain)
+			return
+		}
+		b.goOn(first)
+	})
 }
 
 // goOn follows the cluster's having all the entries before an index, or with zero all.

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"path/filepath"
 
+	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/entry/columns"
 	"example.com/velocity/internal/replica/files"
+	"example.com/velocity/internal/replica/raft"
 	"example.com/velocity/internal/storage/shardlog"
 	"example.com/velocity/internal/storage/smallfile"
 	"example.com/velocity/internal/storage/vfs"
@@ -20,6 +22,8 @@ import (
 type Remains struct {
 	// Defs are the log's last definitions, or nil if it has lost them.
 	Defs *feature.Set
+	// Tombstones are those of the log that can still be read.
+	Tombstones event.Sequence
 	// Damaged counts the entries that Read has passed over.
 	Damaged int
 
@@ -38,10 +42,33 @@ func OpenRemains(dir string, scheduled func(host.Priority) vfs.FS, hasher *event
 	if r.unlogged, err = vfs.ReadChecked(scheduled(host.Stream), filepath.Join(dir, files.UnloggedFile)); err != nil && !smallfile.Gone(err) {
 		return nil, err
 	}
-	if s, err := decodeState(log.State().Meta); err != nil || json.Unmarshal(s.JSON, &r.Defs) != nil {
+	s, err := decodeState(log.State().Meta)
+	if err != nil || json.Unmarshal(s.JSON, &r.Defs) != nil {
 		r.Defs = nil
 	}
+	file := files.TombstonesOfLog(scheduled(host.Stream), dir)
+	if err := s.Tombstones.Load(&file); smallfile.Gone(err) {
+		s.Index = 0 // the entries may still have them
+	} else if err != nil {
+		return nil, err
+	}
+	r.Tombstones = s.Tombstones.Sequence()
+	if from := max(s.Index+1, log.First()); from <= log.Last() {
+		if err := log.Scan(from, log.Last(), r.addTombstones); err != nil && !smallfile.Gone(err) {
+			return nil, err
+		}
+	}
 	return r, nil
+}
+
+func (r *Remains) addTombstones(stored shardlog.Entry) error {
+	e, err := raft.DecodeEntry(stored)
+	if body := codec.NewReader(e.Data); err == nil && e.Change == nil && body.Byte() == entry.Tombstones {
+		body.Uvarint() // their place in the log's sequence
+		list := event.TombstoneList(body.Rest())
+		r.Tombstones = r.Tombstones.Union(list, list.Len())
+	}
+	return err
 }
 
 // FirstFrom returns an index before which every entry was logged before a time.

@@ -12,6 +12,7 @@ import (
 	"example.com/velocity/internal/replica/entry/columns"
 	"example.com/velocity/internal/storage/shardlog"
 	"example.com/velocity/internal/storage/tombstones"
+	"example.com/velocity/internal/storage/vfs"
 )
 
 const (
@@ -96,7 +97,7 @@ func (s *Set) openLog(m *cluster.Map, repair Repair) (setAside bool, _ Fault, _ 
 	s.Log, err = shardlog.Open(s.FS, s.Path(LogFolder), shardlog.Options{
 		FileSize: s.LogFile, SealAfter: sealAfter, Scheduled: s.Scheduled, Codec: columns.New(s.Hasher), Share: s.share, FreeLater: true,
 	})
-	s.Tombstones = tombstones.File{FS: s.FS, Path: filepath.Join(s.Path(LogFolder), tombstonesFile)}
+	s.Tombstones = TombstonesOfLog(s.FS, s.Path(LogFolder))
 	if err == nil && repair.Rebase != nil {
 		err = repair.Rebase.reset(s.Log, &s.Tombstones)
 	} else if err == nil && repair.Copy != nil {
@@ -163,4 +164,9 @@ func (s *Set) share(tasks int, do func(task int)) {
 			s.Host.Pace(host.Stream)
 		}
 	})
+}
+
+// TombstonesOfLog returns their file in a log's folder.
+func TombstonesOfLog(files vfs.FS, dir string) tombstones.File {
+	return tombstones.File{FS: files, Path: filepath.Join(dir, tombstonesFile)}
 }

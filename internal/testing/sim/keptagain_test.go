@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/testing/must"
@@ -39,4 +40,26 @@ func (m *machine) loggedRows(t *testing.T) (count int) {
 		return v.Rows(func(*event.Row) error { count++; return nil })
 	}))
 	return count
+}
+
+func TestAHandBackRestoresAnErasureThatOnlyItsLogHas(t *testing.T) {
+	t.Parallel()
+	for _, more := range []int{0, 3 * event.PageTombstones} { // full pages are in a file of their own
+		w := oneShard(t, 3)
+		survivor, emptied, absent := w.machines[0], w.machines[1], w.machines[2]
+		survivor.kill()
+		w.Run(3 * time.Second)
+		w.operator.mustErase(w.ledger.groups[0])
+		strangers := w.strangers(more)
+		w.operator.changeMap(func(next *cluster.Map) { next.SetTombstones(next.Tombstones.With(strangers)) })
+		w.Run(2 * time.Second)
+		erased := w.newestMap().Tombstones
+		absent.kill()
+		emptied.kill()
+		survivor.start()
+		w.operator.accept(survivor, emptied)
+		if w.saboteur.settle(); erased.Len() <= more || !erased.Within(w.newestMap().Tombstones) {
+			t.Errorf("the map has %d of %d tombstones", w.newestMap().Tombstones.Len(), erased.Len())
+		}
+	}
 }
