@@ -34,12 +34,16 @@ func (c *calls) tick() {
 	}
 	next := following(m, n.config.ID, c.reach())
 	for _, id := range next {
-		n.outbox.send(id, func(dst []byte) []byte { return append(dst, callItem) })
+		c.call(id)
 		if slices.Contains(c.called, id) && !slices.Contains(c.answered, id) {
 			n.shareMap(id)
 		}
 	}
 	c.calledAt, c.called, c.answered = now, next, nil
+}
+
+func (c *calls) call(id cluster.NodeID) {
+	c.node.outbox.send(id, func(dst []byte) []byte { return append(dst, callItem) })
 }
 
 // reach returns how many nodes to call: as many as it took last time, or twice as many if too few answered.
@@ -75,6 +79,7 @@ func (c *calls) receiveCall(from cluster.NodeID, mapVersion uint64) {
 }
 
 func (c *calls) receiveAnswer(from cluster.NodeID) {
+	c.node.noteAnsweredCall(from)
 	if c.reached = true; !slices.Contains(c.answered, from) {
 		c.answered = append(c.answered, from)
 	}

@@ -124,6 +124,7 @@ func (n *Node) adoptMap(m *cluster.Map) {
 func (n *Node) moveTo(m *cluster.Map) {
 	former := n.Map()
 	m = m.Inheriting(former)
+	n.watchForOverlookedLoss(former, m)
 	x := &n.maps.exchange
 	if m.Version > former.Version {
 		x.before = former.Erased

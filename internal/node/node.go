@@ -106,6 +106,7 @@ type Node struct {
 	importer     importer
 	handBacks    handBacks
 	controlAgent controlAgent
+	overlooked   overlookedLoss
 	traffic      Traffic
 	prompt       []byte // scratch
 	pacer        *raft.Pacer
@@ -185,6 +186,7 @@ func (n *Node) tick() {
 	n.retireReplicas()
 	n.seekTombstones()
 	n.handBackKeptLogs()
+	n.recordOverlookedLoss()
 	n.config.Host.After(next, n.tick)
 }
 

@@ -13,7 +13,7 @@ import (
 // possibleObservers are so many that two are outside any of the node's shards, if the cluster is large enough.
 func (n *Node) possibleObservers() []cluster.NodeID {
 	m := n.Map()
-	if m.Active < version.Second || !m.Founded || n.Removed() {
+	if !m.Founded || n.Removed() {
 		return nil
 	}
 	return following(m, n.config.ID, len(m.Shard(cluster.Control).Seats)+1)
@@ -41,8 +41,20 @@ func (n *Node) sendReminders(kind byte, to cluster.NodeID, reminders []trust.Rem
 	})
 }
 
+// tellObserver only calls it while nodes may run release 0.4. If the map that says so is an older copy too, that brings the newer.
 func (n *Node) tellObserver(to cluster.NodeID, progress []trust.Reminder) {
-	n.sendReminders(progressItem, to, progress)
+	if n.Map().Active >= version.Second {
+		n.sendReminders(progressItem, to, progress)
+	} else if n.teller.Awaits([]cluster.NodeID{to}) {
+		n.calls.call(to)
+	}
+}
+
+// noteAnsweredCall takes that for an observer's answer, as long as nothing is observed.
+func (n *Node) noteAnsweredCall(from cluster.NodeID) {
+	if n.Map().Active < version.Second {
+		n.teller.TakeAnswer(from, nil)
+	}
 }
 
 func (n *Node) decodeReminders(kind byte, from cluster.NodeID, text []byte) (take func(), _ error) {

@@ -66,13 +66,34 @@ func (m *Map) AddLoss(id ShardID, asOf, until int64) {
 	l.Follows = m.Features.RenewedIn
 	l.Unfilled, _ = defs.Unfilled()
 	defs.Backfilling = defs.Backfilling || l.Regaining
+	m.record(l, until)
+}
 
-	name := fmt.Sprintf("%s/%d/%d", m.ID, defs.Version, id)
+// AddOverlookedLoss is AddLoss for a request that release 0.4 has granted, which records none.
+func (m *Map) AddOverlookedLoss(until int64) {
+	m.record(Loss{Shard: AnyShard, AsOf: Unproven, Map: m.Version, Definitions: m.LatestFeatures().Version, Keys: routing.AllKeys}, until)
+}
+
+// OverlooksLossSince reports that a shard has resumed after an accepted risk since some definitions, and that no loss says so.
+func (m *Map) OverlooksLossSince(former *feature.Set) bool {
+	resumed := func(id uint64) bool {
+		return (&ChangeRequest{ID: id}).IsOfResume() && !slices.Contains(former.RenewedFor, id)
+	}
+	return slices.ContainsFunc(m.LatestFeatures().RenewedFor, resumed) && !m.Losses.Follow(former.Version)
+}
+
+// Follow reports whether any came after a version of the definitions.
+func (ls Losses) Follow(version uint32) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(ls)), func(l Loss) bool { return l.Definitions > version })
+}
+
+func (m *Map) record(l Loss, until int64) {
+	name := fmt.Sprintf("%s/%d/%d", m.ID, l.Definitions, l.Shard)
 	losses := Losses{}
 	maps.Copy(losses, m.Losses)
 	losses[name] = l
 	m.Losses, m.Coverage = losses, m.Coverage.Clone()
-	m.Coverage.Gaps = append(m.Coverage.Gaps, coverage.Gap{Cluster: name, AsOf: asOf, Until: max(until, asOf) + coverage.ClocksAgree})
+	m.Coverage.Gaps = append(m.Coverage.Gaps, coverage.Gap{Cluster: name, AsOf: l.AsOf, Until: max(until, l.AsOf) + coverage.ClocksAgree})
 }
 
 func (ls Losses) regained() Losses {
@@ -114,6 +135,17 @@ func (m *Map) HasUntil(f *feature.Feature, asOf int64, route func() uint64) int6
 		return max(start-coverage.DatedAhead, Unproven)
 	}
 	return until
+}
+
+// LatestLacking is that of the map's coverage. It counts a loss whose gap has been closed too, since a kept log may yet bring its events.
+func (m *Map) LatestLacking(by int64) int64 {
+	reopened := m.Coverage.Clone()
+	for i, g := range reopened.Gaps {
+		if l, found := m.Losses[g.Cluster]; found {
+			reopened.Gaps[i].AsOf = l.AsOf
+		}
+	}
+	return reopened.LatestLacking(by)
 }
 
 // LacksSince returns the time from which the cluster may lack events of a log that a replica has given up, or coverage.Whole.

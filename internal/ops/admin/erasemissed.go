@@ -73,7 +73,7 @@ func (e *eraser) poll(ctx context.Context, step func() (done bool)) error {
 func (e *eraser) awaitOtherClusters(ctx context.Context) (unseen int64, err error) {
 	requested, waitsFrom := e.began.UnixMilli(), e.clock.Now()
 	err = e.poll(ctx, func() bool {
-		unseen = e.m.Coverage.LatestLacking(requested)
+		unseen = e.m.LatestLacking(requested)
 		return unseen <= e.clock.Millis()
 	})
 	e.began = e.began.Add(e.clock.Now().Sub(waitsFrom)) // the next tombstones won't take that long

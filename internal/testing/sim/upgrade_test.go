@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/storage/simfs"
+)
+
+// rollBackPast stops all machines, with the shard's nodes on copies from before a change of the map. It returns their right disks.
+func (s *stage) rollBackPast(t *testing.T, change func(next *cluster.Map)) (right []*simfs.FS) {
+	t.Helper()
+	s.network.hindered = nil
+	right = s.storeAndRollBack(t, func() {
+		s.leader.cutPower()
+		s.Run(2 * time.Second)
+		s.operator.changeMap(change)
+		s.traffic.mustRecord(t, s.callers[0])
+		s.Run(5 * time.Second)
+	})
+	for _, m := range s.machines {
+		m.cutPower()
+	}
+	return right
+}
+
+func TestAnObserverFindsOutCopiesFromBeforeTheUpgradeWasFinished(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{4, 5} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			t.Parallel()
+			s := newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: nodes, Shards: 1, Active: version.First})
+			right := s.rollBackPast(t, func(next *cluster.Map) { next.Active = version.Second })
+			s.startHolders()
+			s.Run(10 * time.Second)
+			s.mustAskAnOperator(t, right)
+		})
+	}
+}
+
+func TestKnownBugOlderDisksFromBeforeAnyObserverJoined(t *testing.T) {
+	s := newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: 4, Shards: 1})
+	s.network.hindered = nil
+	drain(s.spare)
+	s.Run(2 * time.Second)
+	s.mustAwait("the drain", func() bool { return len(s.spare.node.Status().Shards) == 0 })
+	s.operator.changeMap(func(next *cluster.Map) {
+		next.Nodes = slices.DeleteFunc(next.Nodes, func(n cluster.Node) bool { return n.ID == s.spare.id })
+	})
+	s.Run(time.Second)
+	s.rollBackPast(t, func(next *cluster.Map) { next.Nodes = slices.Clone(s.layout.Nodes) })
+	s.Run(longestRequest)
+	s.startHolders()
+	s.Run(4 * time.Second)
+	s.showsLostEvent(t, "older disks from before any observer joined")
+	s.Ruin = true
+}
+
+func TestALossThatAnEarlierReleaseGrantedIsFlagged(t *testing.T) {
+	t.Parallel()
+	for risk, want := range map[uint64]answer.Status{0: answer.OK, 1 << 48: answer.Stale} {
+		w := settledWorldOf(t, Options{Seed: 1, Seats: 3, Shards: 1, Risks: true, Active: version.First})
+		w.operator.changeMap(func(next *cluster.Map) {
+			next.Upcoming = next.Features.Renewed(0, []uint64{cluster.RequestID(0, 1, risk)})
+		})
+		w.Run(3 * time.Second)
+		if v := w.spends(w.callers[0], w.ledger.groups[0])[0]; v.Status != want || len(w.newestMap().Losses) > 1 {
+			t.Errorf("a spend is %+v, with the losses %+v", v, w.newestMap().Losses)
+		}
+		w.operator.acceptLoss()
+	}
+}
