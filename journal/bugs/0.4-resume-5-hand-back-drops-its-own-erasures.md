@@ -8,4 +8,4 @@
 
 **Cost.** A second for each batch of lost tombstones.
 
-**Test.** `sim.TestAHandBackRestoresAnErasureThatOnlyItsLogHas`.
+**Tests.** `sim.TestAHandBackHeedsItsOwnLogsErasures` and `sim.TestAHandBackRestoresAnErasureThatOnlyItsLogHas`.

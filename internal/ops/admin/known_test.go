@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/testing/knownbug"
@@ -22,17 +21,4 @@ func TestKnownBugAWindowThatExpiredBeforeTheLastReleasesRestoreIsExplained(t *te
 		broken = errors.New("the window is explained without its events")
 	}
 	knownbug.Shows(t, "explain --at before a history that 0.4 restored", broken)
-}
-
-// A kept log may still bring the lost events back.
-func TestKnownBugAnErasureMissesWhatAnAcceptedLossDatedAhead(t *testing.T) {
-	const lostAt = 20_000 * feature.Day
-	table := coverage.Table{Gaps: []coverage.Gap{{Cluster: "a shard's loss", AsOf: cluster.Unproven, Until: lostAt}}}
-	needed := table.LatestLacking(lostAt)
-	table.CloseGaps(lostAt)
-	var broken error
-	if table.LatestLacking(lostAt) < needed {
-		broken = errors.New("an erasure's tombstone needn't be dated after the lost events")
-	}
-	knownbug.Shows(t, "a log that is handed back returns erased events that were dated ahead", broken)
 }

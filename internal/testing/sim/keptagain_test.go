@@ -63,3 +63,24 @@ func TestAHandBackRestoresAnErasureThatOnlyItsLogHas(t *testing.T) {
 		}
 	}
 }
+
+// The kept log has the tombstone, and has yet to be swept. The resumed cluster has neither that nor the card.
+func TestAHandBackHeedsItsOwnLogsErasures(t *testing.T) {
+	t.Parallel()
+	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Risks: true})
+	w.gentle = false
+	w.machines[2].kill()
+	w.Run(3 * time.Second)
+	x := newErasure(w)
+	x.holdSweeps(true)
+	x.erase()
+	x.Run(2 * time.Second)
+	x.expectSpends("after the erasure", 0, 63, 1)
+	x.operator.resumeFrom(x.machines[2], x.machines[1])
+	x.holdSweeps(false)
+	x.bringAllBack()
+	x.examiner.awaitHandBacks()
+	if spent := x.figures()[0]; spent.Value != 0 {
+		t.Errorf("the erased card has spent %+v", spent)
+	}
+}

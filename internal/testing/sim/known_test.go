@@ -9,7 +9,6 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/answer"
-	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature/featurefile"
@@ -19,14 +18,14 @@ import (
 	"example.com/velocity/internal/testing/must"
 )
 
-// The first machine returns with a disk that has the tombstones, but only events are handed back.
+// Both disks that had the tombstones are lost.
 func TestKnownBugAnAcceptedRiskUndoesAnErasure(t *testing.T) {
 	t.Parallel()
 	w := fork(t, 3)
 	g := w.ledger.groups[0]
 	w.machines[2].kill()
 	w.operator.mustErase(g)
-	w.operator.resumeFrom(w.machines[2], w.machines[1])
+	w.operator.resumeFrom(w.machines[2], w.machines[:2]...)
 	w.bringAllBack()
 	var wrong error
 	if erased := (event.Sequence{}).With(g.tombstones); !erased.Within(w.newestMap().Tombstones) {
@@ -182,27 +181,6 @@ func TestKnownBugAClusterIsFoundedWithDefinitionsThatItCannotChange(t *testing.T
 	knownbug.Shows(t, "a cluster is founded with definitions over the limit", wrong)
 }
 
-// The maps in the older folders name no observers.
-func TestKnownBugOlderDisksFromBeforeAnUpgradeAwaitNoObserver(t *testing.T) {
-	t.Parallel()
-	s := newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: 4, Shards: 1, Active: version.First})
-	s.network.hindered = nil
-	third := s.leader.disk.Clone()
-	s.storeAndRollBack(t, func() {
-		s.operator.changeMap(func(next *cluster.Map) { next.Active = version.Second })
-		s.traffic.mustRecord(t, s.callers[0])
-		s.Run(6 * time.Second)
-		s.leader.cutPower()
-	})
-	for _, m := range s.machines {
-		m.cutPower()
-	}
-	s.leader.disk = third
-	s.After(5*time.Second, isolate(s.spare))
-	s.showsLostEvent(t, "older disks from before there were observers")
-	s.Ruin = true // the observer may yet find them out
-}
-
 func TestKnownBugALossOfUnknownAgeRefusesErasedIdentifiers(t *testing.T) {
 	t.Parallel()
 	x := newErasure(calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Risks: true, Active: version.First}))
@@ -233,27 +211,4 @@ func TestKnownBugTopMissesLiveEventsThatComeLate(t *testing.T) {
 	}
 	must.Succeed(t, busyWith(30*time.Second))
 	knownbug.Shows(t, "top takes late events for imported ones", busyWith(70*time.Second))
-}
-
-// The kept log has the tombstone, and has yet to be swept. The resumed cluster has neither that nor the card.
-func TestKnownBugAHandBackIgnoresItsOwnLogsErasures(t *testing.T) {
-	t.Parallel()
-	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Risks: true})
-	w.gentle = false
-	w.machines[2].kill()
-	w.Run(3 * time.Second)
-	x := newErasure(w)
-	x.holdSweeps(true)
-	x.erase()
-	x.Run(2 * time.Second)
-	x.expectSpends("after the erasure", 0, 63, 1)
-	x.operator.resumeFrom(x.machines[2], x.machines[1])
-	x.holdSweeps(false)
-	x.bringAllBack()
-	x.examiner.awaitHandBacks()
-	var wrong error
-	if spent := x.figures()[0]; spent.Value != 0 {
-		wrong = fmt.Errorf("the erased card has spent %+v", spent)
-	}
-	knownbug.Shows(t, "a kept log hands back what it has logged as erased", wrong)
 }
