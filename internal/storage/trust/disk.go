@@ -42,6 +42,7 @@ type Disk struct {
 	confirmed              bool
 	unchecked, unwitnessed bool // as in a suspect
 	firstOpening           progress
+	openedAs               uint64     // the Raft id that the log had saved then
 	reminders              []Reminder // see HeedOnceOpen
 }
 
@@ -87,6 +88,18 @@ func (d *Disk) Opened(marked bool) {
 	d.folder.judge(e, d)
 	if d.unchecked {
 		d.folder.Heed(d.reminders)
+	}
+	log, _ := d.replica.SavedLog()
+	d.openedAs = log.ID
+	d.lookForSuccessor()
+}
+
+// lookForSuccessor spares a log that is new or has served, whose observer may just be out of date.
+func (d *Disk) lookForSuccessor() {
+	for _, r := range d.reminders {
+		if log, open := d.replica.SavedLog(); open && d.MayBeOlder() && Tag(log.ID) == Tag(d.openedAs) {
+			d.folder.judge(Evidence{Log: log, Observed: r}, d)
+		}
 	}
 }
 

@@ -122,7 +122,7 @@ func (f *Folder) Heed(reminders []Reminder) {
 	}
 }
 
-// HeedOnceOpen is Heed for reminders that won't come again. A log that is closed heeds them when it opens.
+// HeedOnceOpen is Heed for an observer's reminders, which won't come again. A log that is closed heeds them when it opens.
 func (f *Folder) HeedOnceOpen(reminders []Reminder) {
 	f.Heed(reminders)
 	for _, d := range f.disks {
@@ -131,6 +131,7 @@ func (f *Folder) HeedOnceOpen(reminders []Reminder) {
 				d.reminders = append(d.reminders, r)
 			}
 		}
+		d.lookForSuccessor()
 	}
 }
 

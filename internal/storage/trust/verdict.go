@@ -26,6 +26,7 @@ type Evidence struct {
 	Witnessed witness.Record // what the witness last saw of a log that was just opened
 	Recorded  bool           // an earlier verdict has condemned that log
 	Reminder  Reminder
+	Observed  Reminder // what the node last told an observer, before it started
 }
 
 // WAL is a write-ahead log that was just read, beside what the witness last saw of it.
@@ -90,6 +91,8 @@ func Judge(e Evidence) Verdict {
 		return BehindWitness
 	case e.Recorded || e.wasReplaced() || seen.Standing == witness.Proven && e.Log.ID != seen.RaftID:
 		return LogLost
+	case e.wasSucceeded():
+		return LogLost
 	case w.Forgot || w.Start > w.WitnessedStart:
 		return Forgetful
 	}
@@ -131,6 +134,13 @@ func (e *Evidence) wasReplaced() bool {
 	log, p := &e.Log, e.Reminder.Promise
 	catchingUp := slices.Max(log.Held[:]) == 0 && (log.Term == 0 || log.Term > p.Term)
 	return Tag(p.ID) != Tag(log.ID) && log.LastTerm < p.Term && !catchingUp && (e.State == Unproven || e.State == Unconfirmed)
+}
+
+// wasSucceeded reports that another log of this node has held a seat after this one, and got further.
+func (e *Evidence) wasSucceeded() bool {
+	log, o := &e.Log, &e.Observed
+	held := slices.Max(log.Held[:])
+	return Tag(o.Holder) != Tag(log.ID) && held != 0 && held < slices.Max(o.Known[:]) && log.Index < o.Index && log.LastTerm <= o.Term
 }
 
 // A suspect is what a verdict needs to know of one of the folder's disks.

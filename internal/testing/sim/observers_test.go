@@ -77,3 +77,26 @@ func TestRuleATakerThatGoesBackUnobservedIsBackfilled(t *testing.T) {
 	}
 	r.acceptLossOf(r.taker, older...)
 }
+
+func TestAnObserverFindsOutCopiesOfLogsThatWereReplacedSince(t *testing.T) {
+	s := newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: 4, Shards: 1})
+	s.network.hindered = nil
+	holders := append(slices.Clone(s.followers), s.leader)
+	for _, m := range holders {
+		m.backups = []*simfs.FS{m.disk.Clone()}
+	}
+	for _, m := range holders {
+		m.kill()
+		m.wipe()
+		s.awaitHealth("with a new disk")
+	}
+	s.storeOn(t, s.followers...)
+	s.Run(longestRequest)
+	var right []*simfs.FS
+	for _, m := range holders {
+		m.cutPower()
+		right = append(right, m.disk)
+		m.rollBack()
+	}
+	s.mustAskAnOperator(t, right)
+}
