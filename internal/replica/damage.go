@@ -81,7 +81,8 @@ func (l *lifecycle) reviewDamage() {
 	spared := member.CanBeSpared(d.foundAt, d.applied)
 	d.inTheWay = d.inTheWay && c.Group.Leading()
 	l.r.member.YieldLead(spared || d.inTheWay)
-	inVain := d.kind == files.ViewsFault && (!member.Serving() || !member.HasSoundPeer())
+	onlyViews := d.kind == files.ViewsFault || l.opener.Repair.DropViews && l.r.mender.Mended()
+	inVain := onlyViews && (!member.Serving() || !member.HasSoundPeer())
 	if !spared {
 		d.neededAt = c.Host.Now()
 	}

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -30,7 +29,7 @@ func TestKnownBugDamageThatAReplayMeetsCostsTheLog(t *testing.T) {
 	knownbug.Shows(t, "damage that a replay meets isn't mended", wrong)
 }
 
-func TestKnownBugAReplicaThatHasMendedItsLogRebuildsNoRun(t *testing.T) {
+func TestAReplicaThatHasMendedItsLogStillRebuildsItsRuns(t *testing.T) {
 	t.Parallel()
 	w := calmWorld(t, 3, 1)
 	holders := w.withOldDamage(t, 2)
@@ -49,10 +48,8 @@ func TestKnownBugAReplicaThatHasMendedItsLogRebuildsNoRun(t *testing.T) {
 		w.traffic.readAllSoon()
 		w.Run(time.Second)
 	}
-	var wrong error
 	if v := w.traffic.record(w.callers[0]).Values.At(spend); v.Status != answer.OK {
-		wrong = fmt.Errorf("a spend is %+v", v)
+		t.Errorf("a spend is %+v", v)
 	}
-	knownbug.Shows(t, "a mended replica that can't be spared keeps its damaged runs", wrong)
 	bringBack()
 }
