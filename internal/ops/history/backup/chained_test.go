@@ -1,0 +1,45 @@
+package backup
+
+import (
+	"errors"
+	"testing"
+
+	"example.com/velocity/internal/testing/knownbug"
+)
+
+// Only London's log still has Dublin's old event. Dublin loads it again after its backup has reread its log.
+func TestKnownBugAStandbyOfAStandbySkipsReloadedEvents(t *testing.T) {
+	t.Parallel()
+	r := newRegions(t, 3)
+	dublin, london, paris := r.sites[0], r.sites[1], r.sites[2]
+	pass := func(from *site, to ...*site) {
+		from.backUp()
+		for _, s := range to {
+			r.restore(s, from)
+		}
+	}
+	dublin.Map.Features = definitionsOf("", authsOfAnHour)
+	id := r.send("auth", 0)
+	r.demote(dublin)
+	pass(dublin, london, paris)
+	r.promote(london, false)
+	pass(london, dublin)
+	r.wait(5 * day)
+	dublin.Expire()
+	paris.Expire()
+	pass(dublin, paris)
+	longer := definitionsOf("", authsOfAnHour, authsOfAMonth)
+	r.apply(london, longer)
+	r.apply(dublin, longer)
+	pass(dublin, paris)
+	pass(london, dublin)
+	pass(dublin, paris)
+	if !idsOf(dublin)[id] {
+		t.Fatal("Dublin hasn't loaded the event again")
+	}
+	var broken error
+	if paris.Map.Features.Feature("auths").Whole(r.now()) && !idsOf(paris)[id] {
+		broken = errors.New("the longer window is whole in Paris, without the event")
+	}
+	knownbug.Shows(t, "a standby of a standby skips what that loads again", broken)
+}
