@@ -217,8 +217,9 @@ func TestCopiedRunsAreNoSecondOpinion(t *testing.T) {
 	}
 }
 
-func TestACopiedRecordOfSweepsDoesNotVouchForAFormerLog(t *testing.T) {
-	t.Parallel()
+// copyBesideUnlistable has a machine miss an erasure, give up some folders that it can't list, and copy a peer that has swept.
+func copyBesideUnlistable(t *testing.T, folders ...string) (*erasure, *machine) {
+	t.Helper()
 	x := newErasure(copyingWorld(t, 1, 3))
 	x.gentle = false
 	m := x.machines[0]
@@ -227,17 +228,38 @@ func TestACopiedRecordOfSweepsDoesNotVouchForAFormerLog(t *testing.T) {
 	x.mustAwait("the peers' sweeps", func() bool {
 		return x.machines[1].node.Replica(0).Erasures().Swept == 1 && x.machines[2].node.Replica(0).Erasures().Swept == 1
 	})
-	must.Succeed(t, m.disk.FailReads(dataDir+"/shards/0/log", syscall.EIO))
+	for _, folder := range folders {
+		must.Succeed(t, m.disk.FailReads(dataDir+"/shards/0/"+folder, syscall.EIO))
+	}
 	bringBack()
 	m.host.Delay(host.Urgent, 1500*time.Millisecond) // or it would follow so short a log before it asks for a copy
 	x.mustAwait("the copy", m.hasCopied)
 	m.host.Delay(host.Urgent, 0)
 	x.mustAwait("its return", m.serves)
 	x.Run(30 * time.Second)
-	if s := m.node.Replica(0).Erasures(); s.Logged != 1 || new(m.node.Status()).ErasuresOffDisk() != 0 {
-		t.Errorf("beside its former log, the replica has come to %+v", s)
+	return x, m
+}
+
+func TestACopiedRecordOfSweepsDoesNotVouchForAFormerLog(t *testing.T) {
+	t.Parallel()
+	x, m := copyBesideUnlistable(t, "log")
+	if s := m.node.Replica(0).Erasures(); s.Logged != 1 || s.Swept != 1 || new(m.node.Status()).ErasuresOffDisk() != 0 {
+		t.Errorf("the kept log alone should hold the erasure up; the replica has come to %+v", s)
 	}
 	must.Succeed(t, m.disk.FailReads(dataDir+"/shards/kept/0.1", nil))
+	x.awaitOffDisk()
+	x.expectGone("once the folder can be listed")
+}
+
+func TestACopiedRecordOfSweepsDoesNotVouchForFormerViews(t *testing.T) {
+	t.Parallel()
+	x, m := copyBesideUnlistable(t, "log", "views")
+	must.Succeed(t, m.disk.FailReads(dataDir+"/shards/kept/0.1", nil))
+	x.awaitHandBacks()
+	if s := m.node.Replica(0).Erasures(); s.Logged != 1 || s.Swept != 0 || new(m.node.Status()).ErasuresOffDisk() != 0 {
+		t.Errorf("beside its former views, the replica has come to %+v", s)
+	}
+	must.Succeed(t, m.disk.FailReads(dataDir+"/shards/0/views.unreadable-1", nil))
 	x.awaitOffDisk()
 	x.expectGone("once the folder can be listed")
 }

@@ -68,13 +68,23 @@ func TestALogThatDiffersIsHandedBack(t *testing.T) {
 
 func TestALogThatDiffersIsHandedBackThoughItsSeatHasMoved(t *testing.T) {
 	t.Parallel()
-	w := oneShard(t, 4)
-	absent, _ := w.loseOnlyCopy()
-	w.operator.changeMap(func(next *cluster.Map) { next.Node(absent.id).Leaving = cluster.Draining })
-	w.mustAwait("the move", func() bool { return !slices.Contains(w.newestMap().Shards[0].Nodes(), absent.id) })
-	w.bringAllBack()
-	if w.awaitHandBacks(); absent.node.Replica(0) != nil {
-		t.Error("the replica is still there")
+	for name, returnsFirst := range map[string]bool{"after its return": true, "in its absence": false} {
+		t.Run(name, func(t *testing.T) {
+			w := oneShard(t, 4)
+			absent, _ := w.loseOnlyCopy()
+			letHandBack := w.network.hinderKind(hindrance{kind: offerMessage, from: absent})
+			if returnsFirst {
+				w.bringAllBack()
+			}
+			w.operator.changeMap(func(next *cluster.Map) { next.Node(absent.id).Leaving = cluster.Draining })
+			w.mustAwait("the move", func() bool { return !slices.Contains(w.newestMap().Shards[0].Nodes(), absent.id) })
+			w.bringAllBack()
+			if w.Run(3 * time.Second); absent.node.Replica(0) != nil || !absent.keepsEvents() {
+				t.Errorf("want a kept log and no replica, but the node has %v", absent.disk.Files(dataDir+"/shards"))
+			}
+			letHandBack()
+			w.awaitHandBacks()
+		})
 	}
 }
 

@@ -71,7 +71,8 @@ func TestAFolderThatCannotBeListedIsMadeAgain(t *testing.T) {
 		x.mustRebuildLogs(t, m)
 		x.erase()
 		x.Run(30 * time.Second)
-		if s := m.node.Replica(0).Erasures(); s.Logged != 1 || new(m.node.Status()).ErasuresOffDisk() != 0 || !m.whole() {
+		swept := map[string]int{"views": 0, "log": 1}[folder] // a kept log is the node's, and no longer the replica's
+		if s := m.node.Replica(0).Erasures(); s.Logged != 1 || s.Swept != swept || new(m.node.Status()).ErasuresOffDisk() != 0 || !m.whole() {
 			t.Errorf("beside its former %s, the replica has come to %+v", folder, s)
 		}
 		must.Succeed(t, m.disk.FailReads(dataDir+"/shards/"+aside, nil))
