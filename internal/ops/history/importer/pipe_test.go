@@ -74,7 +74,7 @@ type pipedImport struct {
 	ended   chan error
 }
 
-func startPipe(t *testing.T, reading Reading) *pipedImport {
+func startPipe(t *testing.T, reading Reading, edits ...func(*Options)) *pipedImport {
 	t.Helper()
 	pipe, writer, err := os.Pipe()
 	must.Succeed(t, err)
@@ -82,6 +82,9 @@ func startPipe(t *testing.T, reading Reading) *pipedImport {
 	p := &pipedImport{t: t, cluster: historytest.Start(t, "secret"), writer: writer, ended: make(chan error, 1)}
 	o := optionsFor(t, p.cluster)
 	o.Files, o.Reading, o.AwaitsEnd = []string{fmt.Sprint("/dev/fd/", pipe.Fd())}, reading, func(string) { p.waits.Store(true) }
+	for _, edit := range edits {
+		edit(&o)
+	}
 	go func() {
 		_, err := Run(t.Context(), o)
 		p.ended <- err
