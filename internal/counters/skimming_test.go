@@ -73,3 +73,21 @@ func TestAReplicaSkimsOnceItHasLongFailedToGain(t *testing.T) {
 		}
 	}
 }
+
+func TestASkimHoldsRowsBackOnceTheStreamGainsNoMoreOnThem(t *testing.T) {
+	s := newStory(t)
+	s.Behind(time.Minute)
+	s.await("room for rows", s.TakesBulk)
+	taken := 0
+	for ; s.TakesBulk(); taken++ {
+		s.apply(s.frameOf([]auth{{id: taken, device: 1, time: start}}))
+		s.sync()
+		if s.Behind(0); !s.Skimming() || taken > 1000 {
+			t.Fatalf("%d rows were taken without a pause; it skims: %v", taken+1, s.Skimming())
+		}
+		steps := 0
+		s.sim.RunUntil(func() bool { steps++; return steps > 1 }, time.Second) // so that rows come during each of the stream's jobs
+	}
+	s.await("the end of skimming", func() bool { return s.TakesBulk() && !s.Skimming() })
+	s.want(s.readDevice(1), longSlot, countBit, int64(taken))
+}

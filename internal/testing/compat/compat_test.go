@@ -64,8 +64,7 @@ func TestAnUpgradeSaysWhatItDoesAndSurvivesKills(t *testing.T) {
 		t.Error("no replica said that it was counting its log")
 	}
 	c := start(t, disk, m, historyTakes+time.Second)
-	c.awaitRefill()
-	c.checkCounts("after the kills")
+	c.checkCountsThroughRefill("after the kills")
 	c.recompute()
 	c.checkAudits()
 }
@@ -134,6 +133,15 @@ func open(t *testing.T, packed []byte) (*simfs.FS, *cluster.Map) {
 	return disk, m
 }
 
+// checkCountsThroughRefill allows flags only while shards refill, and never a wrong value.
+func (c *testCluster) checkCountsThroughRefill(when string) {
+	if c.nodes[0].Map().Features.Refilling {
+		c.checkOKCounts(when+", before the refill", true)
+	}
+	c.awaitRefill()
+	c.checkCounts(when)
+}
+
 // checkArchive starts a cluster from its folders.
 func checkArchive(t *testing.T, packed []byte, keepsViews bool) {
 	disk, m := open(t, packed)
@@ -143,8 +151,10 @@ func checkArchive(t *testing.T, packed []byte, keepsViews bool) {
 			t.Errorf("shard %d didn't keep its exact runs: %+v", r.Shard(), views)
 		}
 	})
-	c.awaitRefill()
-	c.checkCounts("at the start")
+	if keepsViews && m.Features.Refilling {
+		t.Error("folders that lack no copies wait for a refill")
+	}
+	c.checkCountsThroughRefill("at the start")
 
 	for _, n := range []int{100, recomputed - 1, logged, payments} {
 		if !c.record(payment(n)) {

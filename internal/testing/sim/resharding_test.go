@@ -458,19 +458,22 @@ func TestAnArrivalOnAShardThatIsAboutToRetireIsKept(t *testing.T) {
 	before := r.stampedGuests(r.taker) // the first event may have gone unconfirmed too
 	r.strand(slices.Concat(r.holders(r.giver), r.holders(r.taker))...)
 	r.finish()
-	if r.stampedGuests(r.taker) == before {
-		t.Error("the taker lacks the giver's arrival")
+	if after := r.stampedGuests(r.taker); len(after) != len(before)+1 {
+		t.Errorf("the taker should gain one arrival; it had %v, and has %v", before, after)
 	}
 }
 
-func (r *resharding) stampedGuests(id cluster.ShardID) (rows int) {
+// stampedGuests returns their different ids and arrivals. A delivery may be repeated, but only with the same stamp.
+func (r *resharding) stampedGuests(id cluster.ShardID) map[string]bool {
+	arrivals := map[string]bool{}
 	must.Succeed(r.t, withView(r.holders(id)[0].node.Replica(id), func(v inspect.View) error {
 		return v.Rows(func(row *event.Row) error {
 			if row.Flags == 0 && row.MayLackHome(0) {
-				rows++
+				stamp, _ := row.Event.Stamp()
+				arrivals[fmt.Sprintf("%s at %d", row.Event.ID(), stamp.Arrived)] = true
 			}
 			return nil
 		})
 	}))
-	return rows
+	return arrivals
 }
