@@ -7,13 +7,25 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/velocity/client"
+	"example.com/velocity/internal/testing/devcluster"
 	"example.com/velocity/internal/testing/devcluster/devtest"
 	"example.com/velocity/internal/testing/must"
 )
 
 func TestAnErasureWaitsUntilAReturningNodeHasHandedBackItsLogs(t *testing.T) {
 	t.Parallel()
-	c, _, run := loseAChange(t)
+	c, caller, run := loseAChange(t, func(c *devcluster.Cluster) {
+		writer := dial(t, c.Nodes[0])
+		defer writer.Close()
+		for i, card := range []string{"L", "L", "Y"} {
+			e := client.Event{ID: fmt.Sprint("lost", i), Type: "auth", Fields: []client.Field{client.Text("card", card)}}
+			devtest.Eventually(t, func() error {
+				_, err := writer.Record(devtest.Context(t), e)
+				return err
+			})
+		}
+	})
 	returning, addr := c.Nodes[0], c.Nodes[2].Addr
 	preview := []string{"erase", "card=Y", "--addr", addr}
 	expectOutput(t, preview, returning.Name+" didn't answer")
@@ -23,9 +35,25 @@ func TestAnErasureWaitsUntilAReturningNodeHasHandedBackItsLogs(t *testing.T) {
 	expectOutput(t, []string{"status", "--addr", addr}, filepath.Join(kept, "control"))
 
 	run("erase", "card=Y", "--yes", "--wait")
-	if logs := must.Get(os.ReadDir(kept)); len(logs) != 1 {
+	if logs := must.Get(os.ReadDir(kept)); len(logs) != 1 || !strings.HasPrefix(logs[0].Name(), "control") {
 		t.Errorf("after the erasure, the node keeps %v", logs)
 	}
+	acceptLoss(t, c)
+	awaitValue(t, caller, "L", "card_n", 2) // only a kept log had these
+	awaitValue(t, caller, "A", "card_n", 2)
+	awaitValue(t, caller, "Y", "card_n", 0)
+}
+
+func TestAnOperatorIsToldOfAKeptLogThatHoldsUpAnErasure(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Options{Nodes: 1, Features: featureFile(t, "")})
+	n := c.Nodes[0]
+	kept := filepath.Join(n.DataDir, "shards", "kept", "99.1")
+	must.Succeed(t, os.MkdirAll(filepath.Dir(kept), 0o700))
+	must.Succeed(t, os.WriteFile(kept, nil, 0o600)) // it stays, as the node must read an unknown shard's log, and can't list a file
+	devtest.Restart(t, n)
+	expectOutput(t, reach(c, "status"), kept)
+	expectOutput(t, reach(c, "erase", "card=Y"), n.Name+" keeps "+kept)
 }
 
 func expectOutput(t *testing.T, args []string, text string) {

@@ -44,8 +44,8 @@ func awaitValue(t *testing.T, c *client.Client, card, name string, want int64) {
 }
 
 // loseAChange adds a feature while the last node is down, and resumes from that node. The first is left down, and has the change.
-// So has the client. run runs a command.
-func loseAChange(t *testing.T) (c *devcluster.Cluster, caller *client.Client, run func(args ...string)) {
+// So has the client. run runs a command. What alsoLose does is lost with the change.
+func loseAChange(t *testing.T, alsoLose ...func(*devcluster.Cluster)) (c *devcluster.Cluster, caller *client.Client, run func(args ...string)) {
 	t.Helper()
 	c = devtest.Start(t, devcluster.Options{Features: featureFile(t, ""), Shards: 2})
 	emptied, behind := c.Nodes[1], c.Nodes[2]
@@ -59,6 +59,9 @@ func loseAChange(t *testing.T) (c *devcluster.Cluster, caller *client.Client, ru
 	run("audit") // every replica has saved the events
 
 	behind.Kill()
+	for _, do := range alsoLose {
+		do(c)
+	}
 	succeed(t, reach(c, "features", "apply", featureFile(t, "amount")))
 	awaitValue(t, caller, "A", "card_amount", 14)
 	killAll(c)
