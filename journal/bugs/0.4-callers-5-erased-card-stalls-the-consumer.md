@@ -10,4 +10,4 @@
 
 **Cost.** The letter holds the erased identifier, as its source does.
 
-**Test.** `TestOnlyARefusalForALostRegionsErasedEventIsFinal` checks the rule alone. A test on real processes passed, but wasn't kept, since an erasure just after a forced promotion waits for about a minute.
+**Test.** `TestOnlyARefusalForALostRegionsErasedEventIsFinal` checks the rule, and `TestARecordThatIsRefusedForALostRegionsErasedEventBecomesADeadLetter` that a worker follows it. A test on real processes passed, but wasn't kept, since an erasure just after a forced promotion waits for about a minute.

@@ -10,4 +10,4 @@
 
 **Cost.** Those requests.
 
-**Test.** `TestAnOpenPipeNotesItsGapsAndFollowsTheFeatures`. It shows that each batch takes the current map, which has the nodes.
+**Test.** `TestAnOpenPipeOutlastsAllItsFirstNodes`, with a busy pipe and an idle one.
