@@ -71,6 +71,8 @@ type progress struct {
 	checked    *tombstones // against which it was checked before it waited for room
 	recall     *recall     // nil unless the event has an identifier that was erased before its time
 	version    uint32      // of Event's definitions
+	unstamped  bool        // Event has no stamp of its own
+	eventTime  int64
 	parts      []part
 	both       bothSides
 	unresolved int
@@ -156,6 +158,8 @@ func (c *Call) divide() {
 		split = c.Map.SplitFamilies(room[:0], &e, c.Families)
 	}
 	c.version, c.parts, c.unresolved = e.Version, c.parts[:0], len(split)
+	_, stamped := e.Stamp()
+	c.eventTime, c.unstamped = e.Time, !stamped
 	for _, p := range split {
 		c.parts = append(c.parts, part{Part: p, lacking: p.Families &^ p.Unread, stored: !c.stores()})
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -56,7 +57,11 @@ func (c *Coordinator) askPart(call *Call, p *part, now time.Duration) {
 		f.Flags &^= wire.Alone
 	}
 	call.seats = append(call.seats, seat{f, len(f.rows)})
-	f.Rows = event.AppendRow(f.Rows, flags, p.Families, call.sentEvent())
+	if kind == wire.Write && call.unstamped && c.view.layout.Active >= version.Second {
+		f.Rows = event.AppendLiveRow(f.Rows, flags, p.Families, call.sentEvent(), call.eventTime, call.AsOf)
+	} else {
+		f.Rows = event.AppendRow(f.Rows, flags, p.Families, call.sentEvent())
+	}
 	f.rows, f.waiting = append(f.rows, row{call, p, kind == wire.Score && call.stores() || call.Strict && !p.stored}), f.waiting+1
 	if p.askedAt = now; !reachable {
 		p.noteRefusal(wire.NoMajority)

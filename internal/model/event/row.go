@@ -35,8 +35,8 @@ type Row struct {
 // MayLackHome reports a whole event that perhaps no shard has as its own: it is yet to be delivered, was so on a shard
 // that has retired and stamped it, or is from before the version of the definitions that followed the last accepted risk.
 func (row *Row) MayLackHome(renewedIn uint32) bool {
-	_, stamped := row.Event.Stamp()
-	return row.Flags&Forward != 0 || row.Flags == 0 && stamped || row.Event.Version < renewedIn && len(row.Event.ID()) > 0
+	stamp, stamped := row.Event.Stamp()
+	return row.Flags&Forward != 0 || row.Flags == 0 && stamped && !stamp.Live || row.Event.Version < renewedIn && len(row.Event.ID()) > 0
 }
 
 // Includes reports whether another row is the same call's copy of the event, and asks no more of the shard than this one,
@@ -51,6 +51,14 @@ func (row *Row) Includes(other *Row) bool {
 // AppendRow appends a row that holds an encoded event.
 func AppendRow(dst []byte, flags RowFlags, families FamilyMask, encoded []byte) []byte {
 	return codec.AppendBytes(binary.AppendUvarint(append(dst, byte(flags)), uint64(families)), encoded)
+}
+
+// AppendLiveRow is AppendRow with a live stamp, for an event that has this time, and no stamp.
+func AppendLiveRow(dst []byte, flags RowFlags, families FamilyMask, encoded []byte, time, arrived int64) []byte {
+	var room [1 + binary.MaxVarintLen64]byte
+	stamp := Stamp{Arrived: arrived, Live: true}.Append(room[:0], time)
+	dst = codec.AppendUvarints(append(dst, byte(flags)), uint64(families), uint64(len(encoded)+len(stamp)))
+	return append(append(dst, encoded...), stamp...)
 }
 
 // AppendSlimRow appends a row without flags that holds some of an event's fields.

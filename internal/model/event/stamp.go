@@ -6,16 +6,18 @@ import (
 	"example.com/velocity/internal/model/codec"
 )
 
-// A whole event that is logged again, after a move or a restore, has a stamp behind its id:
+// A whole event has a stamp behind its id if a call sent it under version.Second, or if it is logged again after a move or a restore:
 //
-//	stampArrived (1) | arrival less the event's time (varint)
+//	stampLive (1) | arrival less the event's time (varint)
+//	stampArrived (1) | the same
 //	stampRestored (1) | the same | the origin's life (8), backup (8) and round (uvarint)
-const stampArrived, stampRestored = 0xa1, 0xa2
+const stampArrived, stampRestored, stampLive = 0xa1, 0xa2, 0xa3
 
-// A Stamp says when and where a copy was first logged.
+// A Stamp says when and where a copy first arrived.
 type Stamp struct {
 	Arrived int64  // Unix milliseconds
 	Origin  Origin // zero unless it was restored
+	Live    bool   // it is from the call itself, and no shard has handed the copy on. Such a stamp has no Origin
 }
 
 // An Origin is the cluster that first logged a copy, and the round of that cluster's backup in which it left.
@@ -35,20 +37,23 @@ func ReadOrigin(r *codec.Reader) Origin { return Origin{r.Uint64(), r.Uint64(), 
 
 // Append appends the stamp to an encoded event that has this time, and no stamp.
 func (s Stamp) Append(encoded []byte, time int64) []byte {
-	if s.Origin == (Origin{}) {
-		return binary.AppendVarint(append(encoded, stampArrived), s.Arrived-time)
+	switch {
+	case s.Origin != Origin{}:
+		return s.Origin.Append(binary.AppendVarint(append(encoded, stampRestored), s.Arrived-time))
+	case s.Live:
+		return binary.AppendVarint(append(encoded, stampLive), s.Arrived-time)
 	}
-	return s.Origin.Append(binary.AppendVarint(append(encoded, stampRestored), s.Arrived-time))
+	return binary.AppendVarint(append(encoded, stampArrived), s.Arrived-time)
 }
 
 func readStamp(encoded []byte, time int64) (s Stamp, wellFormed bool) {
 	r := codec.NewReader(encoded)
 	kind := r.Byte()
-	s.Arrived = time + r.Varint()
+	s.Arrived, s.Live = time+r.Varint(), kind == stampLive
 	if kind == stampRestored {
 		s.Origin = ReadOrigin(&r)
 	}
-	return s, (kind == stampArrived || kind == stampRestored) && r.Err() == nil && r.Len() == 0
+	return s, (s.Live || kind == stampArrived || kind == stampRestored) && r.Err() == nil && r.Len() == 0
 }
 
 // endsInStamp reports whether what follows an id is one.
@@ -65,17 +70,24 @@ func (e *Event) Stamp() (_ Stamp, found bool) {
 	return Stamp{}, false
 }
 
+// WithoutStamp returns the encoding up to the end of the id.
+func (e *Event) WithoutStamp() []byte { return e.raw[:skipBytes(e.raw, e.idAt)] }
+
 // IsRestored reports whether the event has come from a backup.
 func (e *Event) IsRestored() bool {
 	stamp, _ := e.Stamp()
 	return stamp.Origin != Origin{}
 }
 
-// AppendArrived is AppendWhole, with a stamp of this arrival unless the event has one.
+// AppendArrived is AppendWhole, with a stamp of this arrival unless the event has one. A live one ceases to be so.
 func (e *Event) AppendArrived(dst []byte, arrived int64) []byte {
 	dst = e.AppendWhole(dst)
-	if skipBytes(e.raw, e.idAt) < len(e.raw) {
-		return dst
+	stamp := dst[len(dst)-len(e.raw)+len(e.WithoutStamp()):]
+	if len(stamp) == 0 {
+		return Stamp{Arrived: arrived}.Append(dst, e.Time)
 	}
-	return Stamp{Arrived: arrived}.Append(dst, e.Time)
+	if stamp[0] == stampLive {
+		stamp[0] = stampArrived
+	}
+	return dst
 }

@@ -8,14 +8,14 @@ import (
 	"example.com/velocity/internal/storage/shardlog"
 )
 
-// LoggedPromptly is how soon after its own time an event must be logged to have arrived then. A live one is logged a moment after it was answered.
-const LoggedPromptly = feature.Second
+// loggedPromptly is how soon after its own time an event without a stamp must be logged to have arrived then. A live one is logged a moment after it was answered.
+const loggedPromptly = feature.Second
 
 // Arrival returns when a whole event first arrived, given the time of its entry.
 func Arrival(e *event.Event, logged int64) int64 {
 	if stamp, found := e.Stamp(); found {
 		return stamp.Arrived
-	} else if logged-e.Time > LoggedPromptly {
+	} else if logged-e.Time > loggedPromptly {
 		return logged
 	}
 	return min(e.Time, logged)

@@ -11,6 +11,9 @@ import (
 	"example.com/velocity/internal/storage/shardlog"
 )
 
+// loggedLate is how long after its arrival a live event is sought in the log. It may have waited for a leader, and a call lasts up to a minute.
+const loggedLate = 70 * feature.Second
+
 // A PastQuery asks for a key's copies as of an earlier time.
 type PastQuery struct {
 	Feature string
@@ -38,7 +41,7 @@ func (v View) Past(ctx context.Context, q PastQuery) (explain.Past, error) {
 	}
 	s := pastSearch{View: v, feature: f, key: f.Family.Key(&query), start: f.WindowStart(q.At), at: q.At, step: v.pacer(ctx)}
 	after := v.open.LastBefore(s.start-f.IDMemory-loggedEarly, 0, v.through)
-	within := shardlog.Span{From: after + 1, To: v.open.LastBefore(q.At+entry.LoggedPromptly+1, after, v.through)}
+	within := shardlog.Span{From: after + 1, To: v.open.LastBefore(q.At+loggedLate, after, v.through)}
 	if q.HomesHaveMoved || within.To == 0 { // so a restored cluster says what it leaves out
 		within.To = v.through
 	}

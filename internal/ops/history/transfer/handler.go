@@ -162,7 +162,7 @@ func (h *handler) events(r *http.Request, shard cluster.ShardID, emit func([]byt
 		if !wanted || !bytes.HasPrefix(row.Event.ID(), prefix) {
 			return nil
 		}
-		return emit(row.Event.Bytes())
+		return emit(row.Event.WithoutStamp())
 	})
 }
 

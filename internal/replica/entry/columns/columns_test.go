@@ -47,6 +47,8 @@ func anyRows(r *rand.Rand, variety int) (rows []byte) {
 		if stamp := (event.Stamp{Arrived: int64(anyNumber(r, variety))}); r.IntN(3) == 0 {
 			stamp.Origin = event.Origin{Life: anyNumber(r, variety), Backup: anyNumber(r, variety), Round: int64(anyNumber(r, variety))}
 			encoded = stamp.Append(encoded, 0)
+		} else if stamp.Live = stamp.Arrived%2 == 0; stamp.Live {
+			encoded = stamp.Append(encoded, 0)
 		}
 		rows = event.AppendRow(rows, event.RowFlags(r.IntN(4)), event.FamilyMask(anyNumber(r, variety)), encoded)
 	}
