@@ -22,3 +22,5 @@ A packed row has only the varint, before compression, and a pruned guest has not
 **What remains.** Events from before `upgrade finish`, and those that a 0.4 client or proxy coordinates, have no stamp, and keep the guess. Events with the same `as_of` have no order. A call that lasts over 3 s renews its `as_of`, and its first copy keeps the earlier one.
 
 **Tests.** `TestALiveEventArrivesWithItsCall` runs the commands. `TestALiveEventArrivesAtItsAsOfWheneverItIsLogged`, `TestALiveGuestMayLackAHomeOnlyOnceItIsHandedOn` and `TestNoCallStampsItsEventBeforeTheUpgradeIsFinished` check the rows.
+
+The longer rows failed `TestALogIsMendedWhileItIsPacked`, which requires that a read meets one of its twelve random flips. That was luck: without the stamp, it fails on three of the seeds 1 to 6. It keeps its seed and those rounds, and has four more that flip a segment's first block.

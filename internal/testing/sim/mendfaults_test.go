@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/replica/files"
+	"example.com/velocity/internal/storage/frame"
 	"example.com/velocity/internal/storage/space"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/testing/must"
@@ -143,7 +144,7 @@ func TestALogIsMendedWhileItIsPacked(t *testing.T) {
 	t.Parallel()
 	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, RecomputeEvery: 300 * time.Millisecond, LogFile: 16 << 10})
 	found := 0
-	for range 12 {
+	for round := range 16 {
 		w.traffic.sendTraffic(w.Now() + 2*time.Second)
 		w.Run(time.Second)
 		m := pick(w, w.machines...)
@@ -152,7 +153,11 @@ func TestALogIsMendedWhileItIsPacked(t *testing.T) {
 			return !slices.Contains([]string{".log", ".sealed", ".segment"}, filepath.Ext(path))
 		})
 		path := pick(w, pick(w, full[:len(full)-2]...), full[len(full)-3])
-		must.Succeed(t, m.disk.FlipByte(path, w.rng.Int64N(int64(len(readAll(m.disk, path))))))
+		at := w.rng.Int64N(int64(len(readAll(m.disk, path))))
+		if round >= 12 { // a read meets few of the random flips, and on many seeds none
+			path, at = full[round], frame.HeaderSize // an old segment's first block
+		}
+		must.Succeed(t, m.disk.FlipByte(path, at))
 		if errors.Is(m.readLog(), vfs.ErrDamaged) {
 			found++
 		}
