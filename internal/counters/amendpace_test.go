@@ -1,0 +1,96 @@
+package counters_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/testing/knownbug"
+	"example.com/velocity/internal/testing/must"
+)
+
+// On a crowdedHost, a Batch job ends later by a rest for each step at which it gives way.
+type crowdedHost struct {
+	host.Loop
+	rest   time.Duration
+	rested *time.Duration // by the job that is running, or nil
+}
+
+func (h *crowdedHost) Go(p host.Priority, f func()) {
+	h.Loop.Go(p, func() {
+		if p == host.Batch {
+			h.rested = new(time.Duration)
+		}
+		f()
+		h.rested = nil
+	})
+}
+
+func (h *crowdedHost) Pace(p host.Priority) {
+	if h.rested != nil && (p == host.Batch || p == host.Stream) {
+		*h.rested += h.rest
+	}
+}
+
+func (h *crowdedHost) After(d time.Duration, f func()) {
+	if h.rested != nil {
+		d += *h.rested
+	}
+	h.Loop.After(d, f)
+}
+
+// A crowdedStory has a steady load, each step of which brings the first device a new card.
+type crowdedStory struct {
+	*story
+	cores *crowdedHost
+	cards int
+}
+
+func newCrowdedStory(t *testing.T) *crowdedStory {
+	s := &crowdedStory{story: newStory(t, withoutOracle, func(r *replica) { r.memory = 1 << 20 })}
+	s.cutPower()
+	s.process = s.sim.NewHost()
+	s.cores = &crowdedHost{Loop: s.process}
+	must.Succeed(t, s.open(s.cores, s.disk))
+	s.loadUntil(func() bool { return s.cards == 2 })
+	s.recompute()
+	return s
+}
+
+// loadUntil reports false if it gives up.
+func (s *crowdedStory) loadUntil(done func() bool) bool {
+	const steps, devices = 100, 100
+	for step := 0; step < steps && !done(); step++ {
+		s.cards++
+		copies := make([]auth, devices)
+		for i := range copies {
+			id := s.cards*devices + i
+			copies[i] = auth{id: id, device: id, card: s.cards, time: s.now}
+		}
+		copies[0].device = 1
+		s.load(copies)
+		s.sync()
+		s.RecomputeEvery = 3 * time.Second
+		s.sim.Run(2 * time.Second)
+	}
+	return done()
+}
+
+func TestKnownBugAnAmendmentEndsUnderALoadThatLasts(t *testing.T) {
+	s := newCrowdedStory(t)
+	s.cores.rest = 2 * time.Second
+	s.erase(erasure{"card", 1, s.now})
+	s.sweep()
+	var broken error
+	if !s.loadUntil(func() bool { return !s.rebuilding }) {
+		broken = fmt.Errorf("it hadn't caught up with the stream after %d steps", s.cards)
+	}
+	knownbug.Shows(t, "an erasure's amendment chases the stream for as long as a load lasts", broken)
+
+	s.cores.rest = 0
+	if !s.sim.RunUntil(func() bool { return !s.rebuilding }, time.Hour) {
+		t.Fatal("it didn't end after the load either")
+	}
+	s.everywhere(longSlot, distinctBit, int64(s.cards-1))
+}
