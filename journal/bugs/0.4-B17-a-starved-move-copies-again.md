@@ -34,7 +34,7 @@ So the search for older copies (`tiers/find.go`) is where the time goes, as was 
 - A taker's leader remembers the backfills that it has answered, and answers their repeats again.
 
 With it, only the paused node was ever seen unready, and no second had fewer than 2,800 `ok`. But that is three runs against two, and the move seems slower.
-Of the simulator's tests we ran only five on moves and backfills, which passed. Run the rest, and time a growth on calm cores.
+Of the simulator's tests we ran only seven on moves and backfills, which passed. Run the rest, and time a growth on calm cores.
 If leaders still change, log progress more often than `recordEvery`, or sieve the offers that begin a term.
 
 **A backfill didn't show it** in one run, with 64 MiB, 12 loops and the same pause: it took 9 s, and all was `ok`. It shares the replay and the inbox, so a longer one may. The patch leaves its window as it is. We didn't try an erasure beside a fault.
