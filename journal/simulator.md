@@ -121,3 +121,13 @@ Equal time for each kind would have taken 37 core-hours. A build with a profile 
 
 That last one was `demoted3` 610036044. The only running node had been rolled back to a map from before a promotion, and the simulated operator took that for a new demotion.
 It then blamed an active cluster for storing events. It now ignores maps of earlier terms. The 200 seeds around that one pass since, but the search wasn't run again.
+
+## A search after the resume was rewritten
+
+Five new kinds begin under the earlier cluster version, and finish the upgrade among the faults. One of their variants found that [hand-backs multiplied rows](bugs/0.4-hand-backs-multiply-rows.md).
+After that fix, about 40 fresh seeds of each of 20 kinds passed, as did 30 of three trial kinds: risks with reshardings and leaps, with reshardings on six nodes, and with five seats. No run took 2 GB.
+
+Real nodes showed five wrong answers in the same hour. The seeds can't: they forfeit all that a risk may lose, leave some node of a shard that can tell an older disk, and have no node of 0.4.
+
+`TestARecomputeEndsWithDamageThatCannotBeRepairedYet` once failed through its own staging. It makes every log file unreadable, a mend repairs only those that were read, and the final audit met another.
+It now holds the mend back, so the whole log is rebuilt. Without that line it still fails in the same way.
