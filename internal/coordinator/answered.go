@@ -12,9 +12,12 @@ import (
 func (c *Call) Unanswered() bool { return c.unresolved > 0 }
 
 // ClockDisputed reports that a call has ended unanswered, since a node found its caller's clock outside the tolerance.
-func (c *Call) ClockDisputed() bool {
-	for i := 0; c.Unanswered() && i < len(c.Map.Features.Features); i++ {
-		if c.Values.At(i).Reason == answer.ClockSkew {
+func (c *Call) ClockDisputed() bool { return c.Unanswered() && c.HasReason(answer.ClockSkew) }
+
+// HasReason reports whether any of the call's values is flagged for it.
+func (c *Call) HasReason(reason answer.Reason) bool {
+	for i := range c.Map.Features.Features {
+		if c.Values.At(i).Reason == reason {
 			return true
 		}
 	}

@@ -6,10 +6,11 @@
 
 **Cause.** The manifest's `whole_from` replaced `closed_gaps`, and each release read only its own.
 
-**Fix.** A round writes `closed_gaps` too. A round of 0.4 is read as if the features that it lists there had a `whole_from` of zero, so the standby closes them by the new rule, once it has the events.
+**Fixed in part.** A round of 0.4 is read as if the features that it lists there had a `whole_from` of zero, so an upgraded standby closes them by the new rule, once it has the events.
 
-The ends that 0.4 wrote weren't put back. Its standby closes a gap of its own if the source's ended later, which gave wrong answers. Each end is now 1, so it closes only a feature in whose window it has left out nothing.
+Writing `closed_gaps` again, with each end as 1, was tried and taken out. [A standby of 0.4 then closed a real gap](0.4-standby-2-closed-gaps-unflags-a-third-region-on-0.4.md).
 
-**Cost.** Two cases keep their flag until the other region is upgraded, since nothing shows that the standby has the events: a standby of 0.4 that left out part of a window, and a backup of 0.4 that was pruned inside a retention which has grown since. Both follow from the code, and weren't run.
+**Open** (standby-3). A standby of 0.4 follows no closed gap of an upgraded source. An upgraded one follows none of a 0.4 backup that has pruned, as every aged one has. After a switch the flag stays, also once both are upgraded.
+To try: note on the standby what it lacks and why, so that the former source's backup can still close it.
 
-**Test.** `backup.AStandbyFollowsAGapThatTheLastReleaseClosed`. The find's script passes on real processes with either region upgraded.
+**Test.** `backup.AStandbyFollowsAGapThatTheLastReleaseClosed`.

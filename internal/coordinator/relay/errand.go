@@ -93,7 +93,10 @@ func (r *Relay) advance(e *errand, now time.Duration) {
 }
 
 // wasTurnedAway reports that an event has had answers, and was refused wherever it went. Another send is then no second copy.
-func (e *errand) wasTurnedAway() bool { return e.merit > 0 && e.mayBeStored == 0 }
+// One that was shed doesn't count, since offering it to every node would feed the overload.
+func (e *errand) wasTurnedAway() bool {
+	return e.merit > 0 && e.mayBeStored == 0 && !e.call.HasReason(answer.Overloaded)
+}
 
 // isStranded reports that waiting for a node to take a call would only hold up its caller.
 func (r *Relay) isStranded(e *errand, now time.Duration) bool {

@@ -10,7 +10,7 @@ import (
 )
 
 func TestABurstThatOneNodeRefusesIsStoredThroughAnother(t *testing.T) {
-	for _, reason := range []answer.Reason{answer.NoMajority, answer.Overloaded} {
+	for _, reason := range []answer.Reason{answer.NoMajority, answer.CatchingUp} {
 		r := newRig(t, 3)
 		calls := r.recordMany(200)
 		for _, send := range r.taken {
@@ -30,14 +30,28 @@ func TestABurstThatOneNodeRefusesIsStoredThroughAnother(t *testing.T) {
 func TestAnEventThatEveryNodeRefusesEndsAfterOneTryAtEach(t *testing.T) {
 	r := newRig(t, 3)
 	calls := r.recordMany(200)
-	for refused := 0; refused < len(r.taken); r.Run(time.Millisecond) {
-		for ; refused < len(r.taken); refused++ {
-			r.taken[refused].Refuse(answer.NoMajority)
-		}
-	}
+	r.refuseAll(answer.NoMajority)
 	waits := slices.ContainsFunc(calls, func(c *sentCall) bool { return !c.done || c.Outcome != answer.Refused })
 	if waits || len(r.taken) != keptLinks*len(calls) {
 		t.Errorf("%d events took %d sends; some aren't refused yet: %v", len(calls), len(r.taken), waits)
+	}
+}
+
+func TestShedEventsAreNotOfferedToEveryNode(t *testing.T) {
+	r := newRig(t, 3)
+	calls := r.recordMany(200)
+	r.refuseAll(answer.Overloaded)
+	if len(r.taken) >= 2*len(calls) {
+		t.Errorf("%d events took %d sends", len(calls), len(r.taken))
+	}
+}
+
+// refuseAll goes on until no more sends come.
+func (r *rig) refuseAll(reason answer.Reason) {
+	for refused := 0; refused < len(r.taken); r.Run(time.Millisecond) {
+		for ; refused < len(r.taken); refused++ {
+			r.taken[refused].Refuse(reason)
+		}
 	}
 }
 

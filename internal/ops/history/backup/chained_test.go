@@ -1,14 +1,9 @@
 package backup
 
-import (
-	"errors"
-	"testing"
-
-	"example.com/velocity/internal/testing/knownbug"
-)
+import "testing"
 
 // Only London's log still has Dublin's old event. Dublin loads it again after its backup has reread its log.
-func TestKnownBugAStandbyOfAStandbySkipsReloadedEvents(t *testing.T) {
+func TestAStandbyOfAStandbyClosesNoGapOverEventsThatItLacks(t *testing.T) {
 	t.Parallel()
 	r := newRegions(t, 3)
 	dublin, london, paris := r.sites[0], r.sites[1], r.sites[2]
@@ -37,9 +32,7 @@ func TestKnownBugAStandbyOfAStandbySkipsReloadedEvents(t *testing.T) {
 	if !idsOf(dublin)[id] {
 		t.Fatal("Dublin hasn't loaded the event again")
 	}
-	var broken error
 	if paris.Map.Features.Feature("auths").Whole(r.now()) && !idsOf(paris)[id] {
-		broken = errors.New("the longer window is whole in Paris, without the event")
+		t.Error("the longer window is whole in Paris, without the event")
 	}
-	knownbug.Shows(t, "a standby of a standby skips what that loads again", broken)
 }

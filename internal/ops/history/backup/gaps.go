@@ -55,7 +55,10 @@ func (l *loader) gaps() (gaps feature.Gaps) {
 func (l *loader) ceiling() *control.Ceiling {
 	m, whole := l.view.Map, l.backup.Whole
 	isComplete := whole.WholeFrom != nil && l.backup.LetGo.Latest < l.oldest
-	if !isComplete || !m.Coverage.TakesFeaturesOf(m.ID, l.source) || !m.LatestFeatures().Matches(l.wanted) {
+	// What another standby loads again keeps its first origin, and so may be skipped here.
+	theirs := &whole.Coverage
+	reloads := theirs.Standby != nil && theirs.Standby.Active != l.backup.ClusterID && theirs.Positions.From != 0
+	if !isComplete || reloads || !m.Coverage.TakesFeaturesOf(m.ID, l.source) || !m.LatestFeatures().Matches(l.wanted) {
 		return nil
 	}
 	c := &control.Ceiling{Version: m.LatestFeatures().Version, Source: l.wanted.Schema, Ceiling: feature.Ceiling{WholeFrom: feature.Times{}}}

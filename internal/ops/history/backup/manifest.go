@@ -78,17 +78,8 @@ type whole struct {
 	WholeFrom feature.Times  `json:"whole_from,omitempty"`
 	Life      uint64         `json:"life,string"`
 	Coverage  coverage.Table `json:"coverage"`
-	// Closed has the features whose gaps were closed. Release 0.4 writes and reads it in the place of WholeFrom.
+	// Closed has the features whose gaps were closed. Only release 0.4 writes it, in the place of WholeFrom.
 	Closed feature.Times `json:"closed_gaps,omitempty"`
-}
-
-// listClosed gives each gap the earliest end, since a standby of 0.4 would take the true one to cover events that it has left out itself.
-func (w *whole) listClosed(defs *feature.Set) {
-	for name, from := range w.WholeFrom {
-		if from == 0 && defs.Feature(name).ClosedTo != 0 {
-			w.Closed.Raise(name, 1)
-		}
-	}
 }
 
 // takeClosed gives a round of 0.4 the WholeFrom of the features that it vouches for.

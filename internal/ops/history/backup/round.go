@@ -137,7 +137,6 @@ func describe(start *cluster.Map, asOf int64, end current.View, expired bool) *w
 	w.Note.Tombstones = nil
 	if later := end.Map.LatestFeatures(); later.Version == latest.Features.Version { // a new gap makes a new version
 		w.WholeFrom = latest.Features.History().WholeFroms()
-		w.listClosed(latest.Features)
 	}
 	w.Lasting.Types = latest.Features.GapsOfAll(0).Types
 	w.Lasting.Add(end.Map.LatestFeatures().History().SettledGaps(end.Clock.Millis()))

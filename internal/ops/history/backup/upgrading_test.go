@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"testing"
 
 	"example.com/velocity/internal/control"
@@ -50,8 +49,11 @@ func TestAStandbyFollowsAGapThatTheLastReleaseClosed(t *testing.T) {
 		m, _, err := readManifest(t.Context(), source.store)
 		must.Succeed(t, err)
 		m.Whole.WholeFrom = nil
-		if listed := bytes.Contains(m.encode(), []byte(`"closed_gaps":{"tills":1}`)); listed != closed {
-			t.Errorf("that the gap is closed is %t, and that 0.4 is told so is %t", closed, listed)
+		if len(m.Whole.Closed) > 0 {
+			t.Error("a standby of 0.4 is told to close a gap, which may be one of its own")
+		}
+		if closed {
+			m.Whole.Closed.Raise("tills", r.now())
 		}
 		must.Succeed(t, source.store.Put(t.Context(), manifestName, m.encode()))
 		source.rewriteAsRelease4()

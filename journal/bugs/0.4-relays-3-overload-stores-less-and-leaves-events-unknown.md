@@ -1,0 +1,11 @@
+# Offering shed events to every node fed an overload
+
+**Found** by the test of [the fix for cut-off nodes](0.4-clients-1-cut-off-node-fails-bursts.md); no release had it. Of 960,000 events from 40 quiet clients, 68,000 and 139,000 were stored, against 138,000 and 189,000 with 0.4's client.
+
+**Cause.** An event that one node refused went to the others outside the allowance for hedges, also if it was shed as `overloaded`.
+
+**Fix.** Those are charged to the allowance again, as in 0.4.
+
+**Cost.** A node whose drain has run out gives that reason too, so [its refusals reach callers](0.4-relays-2-long-drain-flags-relayed-reads.md).
+
+**Test.** `relay.ShedEventsAreNotOfferedToEveryNode`.
