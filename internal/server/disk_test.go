@@ -92,7 +92,7 @@ func TestAStalledExportDoesNotKeepAReplicaClosed(t *testing.T) {
 	defer letGo()
 	go func() {
 		defer close(ended)
-		request := httptest.NewRequest(http.MethodGet, transfer.Prefix+"events?shard=0&node=1", nil)
+		request := httptest.NewRequest(http.MethodGet, transfer.Prefix+"events?shard=0&node=1&arrived=false", nil)
 		transfer.NewHandler(1, n.operator, nil, nil).ServeHTTP(receiver, request)
 	}()
 	<-stalled

@@ -6,4 +6,4 @@
 
 **To try.** Count an answer only if its frame's map is no later than the node's own, and forget such answers once version 2 is active.
 
-**Test.** None of its own. It is a form of the known issue of older disks.
+**Test.** `sim.KnownBugAnAnswerWithoutAMapStandsForAnObserver`.

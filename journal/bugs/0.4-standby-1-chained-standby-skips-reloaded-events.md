@@ -6,6 +6,6 @@
 
 **Fix.** A standby closes no gap by the backup of another standby that has ever rewound. Heeding no standby at all failed `backup.StandbysCloseTheGapsThatTheirSourceCloses`. Never skipping old events by their origin was rejected by reasoning: two standbys would pass them back and forth for ever.
 
-**Cost.** A standby that restores only such a backup follows no closed gap, so its flag can be needless. Restoring the active cluster's backup too ends that. To try: have a source's own rewind extend its manifest's `ReadAgain`.
+**Cost.** A standby that restores only such a backup follows no closed gap, so its flag can be needless. Restoring the active cluster's backup instead ends that. To try: have a source's own rewind extend its manifest's `ReadAgain`.
 
 **Test.** `backup.AStandbyOfAStandbyClosesNoGapOverEventsThatItLacks`.
