@@ -16,6 +16,7 @@ Those named `0.4-` were found in release 0.4, or in the fixes to it. A `B`, `L` 
 | disks | [promises in a resume](promises-in-a-resume.md), [observers](observers.md), [small files](small-files.md) |
 | losses | [flagging a loss](flagging-a-loss.md), [giving up a log](giving-up-a-log.md), [two maps of one version](map-editions.md) |
 | regions | [whole backups](whole-backups.md), [a returning region](returning-region.md) |
+| speed | [what the fixes cost](cost-of-the-fixes-to-0.4.md) |
 | data | [Kafka's offsets](kafka-offsets.md), [what an erasure covers](what-an-erasure-covers.md), [what erasure and keys still lack](what-erasure-and-keys-still-lack.md) |
 
 The others are from an earlier round, where a `K` number is from the list of bugs that were known
