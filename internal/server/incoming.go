@@ -2,6 +2,7 @@ package server
 
 import (
 	"io"
+	"time"
 
 	"example.com/velocity/internal/coordinator/relay"
 	"example.com/velocity/internal/model/cluster"
@@ -72,6 +73,11 @@ func (promptPeer) End() {}
 func (in incoming) serveCaller(conn *link.Conn, c *connection) error {
 	identify := func() security.Caller { return in.server.identify(c, in.hello.Token) }
 	s, guard := in.server, &roleGuard{incoming: in, identify: identify, granted: identify()}
+	if s.Credentials != nil {
+		ended := make(chan struct{})
+		defer close(ended)
+		go guard.closeOnNewRole(conn, ended)
+	}
 	thread, begin := host.Rounds(s.loop), s.beginSession
 	switch {
 	case in.hello.Relay:
@@ -126,6 +132,21 @@ type roleGuard struct {
 	// The link was last checked against these.
 	view   *view
 	tokens security.Edition
+}
+
+// idleRoleCheckEvery is how long a caller may go by the role that an unused link told it.
+const idleRoleCheckEvery = 5 * time.Second
+
+// closeOnNewRole is for a link without frames, whose welcome may be the last that its caller has had.
+func (g *roleGuard) closeOnNewRole(conn *link.Conn, ended <-chan struct{}) {
+	for tick := time.Tick(idleRoleCheckEvery); g.identify() == g.granted; {
+		select {
+		case <-tick:
+		case <-ended:
+			return
+		}
+	}
+	conn.Close()
 }
 
 func (g *roleGuard) Handle(frame []byte) error {
