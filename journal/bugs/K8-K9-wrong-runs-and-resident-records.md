@@ -12,7 +12,7 @@
 | It skipped a key that the workers wrongly took to be in no run | That is a difference |
 
 **A danger of repairing.** The log expires while a long audit reads it, and every replica would then find the same false difference, and all leave service to count their logs again.
-So a difference is an error, and no cause for repair, if the log has let go of anything that the audit's windows needed. Only the arithmetic of that guard has a test.
+So a difference is an error, and no cause for repair, if the log has let go of anything that the audit's windows needed. Only the arithmetic of that guard has a test. The log [now waits for audits](0.4-L12-expiry-during-a-replicas-own-audit.md).
 
 The resident check runs only once the digests are judged. Before that, a replica would drop right records to load them from a wrong run.
 

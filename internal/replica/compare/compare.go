@@ -293,9 +293,9 @@ func (c *Comparer) startCheckup() (started bool) {
 	}
 	snapshot := c.Counters.Snapshot()
 	c.doubtedAnew = false
-	open.Audits++
+	ended := open.Audits.Begin(c.Time)
 	audit.Check(c.Host, snapshot, c.Time, audit.OpenBucketsToo, func(result audit.Result, err error) {
-		open.Audits--
+		ended()
 		snapshot.Release()
 		if takesTurn {
 			open.LongJob.Store(false)

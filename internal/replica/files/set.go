@@ -106,8 +106,8 @@ type Set struct {
 	Tombstones tombstones.File
 	// Amended are the erasures that the runs no longer need to find in the log, or nil.
 	Amended atomic.Pointer[event.Erasures]
-	// Audits counts those that are under way, on the loop.
-	Audits int
+	// Audits are those that are under way, on the loop.
+	Audits Audits
 	// Busy, if set, reports that something besides Jobs and Runs may still use the files.
 	Busy func() bool
 

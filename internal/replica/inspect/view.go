@@ -97,13 +97,13 @@ func (in *Inspector) Audit(asOf, closeAfter int64, done func(audit.Result, error
 		return
 	}
 	first := v.open.Log.First()
-	v.open.Audits++
+	ended := v.open.Audits.Begin(asOf)
 	audit.Check(in.Host, v.snapshot, asOf, closeAfter, func(result audit.Result, err error) {
-		v.open.Audits--
+		ended()
 		switch err = in.Close(v, err); {
 		case err != nil || result.Differences == 0 || in.Files != v.open:
 		case v.open.Log.First() != first && audit.Overtaken(v.snapshot, asOf, entry.Horizon(in.Time)-in.Defs.Retention()):
-			err = errExpiredMeanwhile // and every replica would leave service for nothing
+			err = errExpiredMeanwhile // by a job that had begun before the audit
 		default:
 			in.comparer.Repair(result)
 		}

@@ -13,7 +13,7 @@ const prunedOver = 32
 
 // prune is pack for taking the guests out of old segments. A lone shard has too few. An audit needs all that were there when it began.
 func (p *Packer) prune() time.Duration {
-	if len(p.Node.Map().Shards) == 1 || p.Files.Audits > 0 {
+	if len(p.Node.Map().Shards) == 1 || len(p.Files.Audits) > 0 {
 		return longestRest
 	}
 	log, defs, horizon := p.Files.Log, p.Defs, entry.Horizon(p.Time)

@@ -73,13 +73,14 @@ func (u *Upkeep) SaveForStream() {
 	}
 }
 
-// expiry returns a job that drops what can no longer affect a figure. The control shard's state has all that its entries say.
+// expiry returns a job that drops what can no longer affect a figure or an audit. The control shard's state has all that its entries say.
 func (u *Upkeep) expiry() func() error {
 	if u.Shard == cluster.Control {
 		log, keepFrom := u.Files.Log, u.Saved-min(u.Saved, keptMaps)
 		return func() error { return log.Trim(keepFrom) }
 	}
-	log, before, keepFrom := u.Files.Log, entry.Horizon(u.Time)-u.Defs.Retention(), min(u.Counters.Recomputed()+1, u.needed())
+	before := entry.Horizon(u.Files.Audits.Earliest(u.Time)) - u.Defs.Retention()
+	log, keepFrom := u.Files.Log, min(u.Counters.Recomputed()+1, u.needed())
 	return func() error { return log.Expire(before, keepFrom) }
 }
 
