@@ -1,0 +1,46 @@
+package server
+
+import (
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/testing/must"
+)
+
+// addMembers collects the name of each JSON member that a value of a type can have, at any depth.
+func addMembers(members []string, of reflect.Type) []string {
+	switch of.Kind() {
+	case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
+		return addMembers(members, of.Elem())
+	case reflect.Struct:
+		for field := range of.Fields() {
+			tag := field.Tag.Get("json")
+			member := of.Name() + "." + field.Name + ":" + tag
+			if (field.IsExported() || field.Anonymous) && tag != "-" && !slices.Contains(members, member) {
+				members = addMembers(append(members, member), field.Type)
+			}
+		}
+	default:
+	}
+	return members
+}
+
+// A node of release 0.4 drops the nested members that it doesn't know, and refuses a peer whose digest then differs.
+func TestPeersDigestOnlyMembersThatTheLastReleaseKeeps(t *testing.T) {
+	var m cluster.Map
+	var members []string
+	for _, part := range []any{m.Shards, m.Control, m.Features} {
+		members = addMembers(members, reflect.TypeOf(part))
+	}
+	leftOut := []string{"Expired", "FormerIDMemory"} // by Set.AsInFirstVersion
+	members = slices.DeleteFunc(members, func(member string) bool {
+		return slices.ContainsFunc(leftOut, func(name string) bool { return strings.HasPrefix(member, "Set."+name+":") })
+	})
+	if known := strings.Fields(string(must.Get(os.ReadFile("testdata/digested-by-0.4.txt")))); !slices.Equal(members, known) {
+		t.Errorf("the digested members are now\n%s", strings.Join(members, "\n"))
+	}
+}
