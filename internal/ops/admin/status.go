@@ -159,7 +159,7 @@ func Summarize(m *cluster.Map, locals []LocalStatus, errs []error) *Status {
 			continue
 		}
 		s.Nodes = append(s.Nodes, NodeStatus{Node: n, Up: true, Version: locals[i].Version, Speaks: locals[i].Speaks, Totals: Total(locals[i].Status)})
-		s.Healthy = s.Healthy && locals[i].Status.WALError == ""
+		s.Healthy = s.Healthy && locals[i].Status.WALError == "" && locals[i].Status.Problem == ""
 		for _, replica := range locals[i].Status.Shards {
 			replicas[replica.Shard] = append(replicas[replica.Shard], ReplicaStatus{n.Name, n.ID, replica})
 		}
