@@ -17,6 +17,6 @@ A mismatch stops the process, since the rest of that memory is no better. The ot
 That figure is the share of `seal` and `check` in one CPU profile of `BenchmarkAnEvent/workers=1`: 0.25 s of 4.54 s. It is about 0.15 µs an event. Whole runs on those cores varied by a factor of two, so they couldn't show it.
 Longer records cost more, at one XOR for 8 bytes. The effect on a client's p99 wasn't measured.
 
-**What it misses.** Two flips in one record; the pages of records over 4 KiB; the table's slots; the id index and the filters; and a flip while a row is being counted. Memory with error correction covers them all.
+**What it misses.** Two flips in one record; the pages of records of 1 KiB or more; the table's slots; the id index and the filters; and a flip while a row is being counted. Memory with error correction covers them all.
 
 **Test.** `inline.ARecordWithAnyFlippedBitOfItsKeyOrContentIsNotUsed` failed before.
