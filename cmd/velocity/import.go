@@ -91,6 +91,9 @@ func (c *importCommand) Run(ctx context.Context) error {
 		fmt.Fprintf(os.Stderr, "Nothing loads until the pipe ends, since a later fraction may show that %s is in another unit than live events send. "+
 			"To load rows as they come, pass --scale %[1]s=0 if the unit is the same, or --scale %[1]s=2 to read 19.99 as 1999.\n", field)
 	}
+	options.AwaitsNote = func(cause error) {
+		fmt.Fprintf(os.Stderr, "Rows go on loading, but the cluster has yet to learn that some were expired: %v\n", cause)
+	}
 	report, err := importer.Run(ctx, options)
 	if err != nil && report.Rows == 0 {
 		return err

@@ -4,4 +4,4 @@
 
 **Cause and fix** are those of [the slow sorted file](0.4-loading-2-expired-rows-change-the-map-per-batch.md), with the same test.
 
-**Cost.** The batch with the expired row still waits for the control shard, and after 128 further batches so does the whole pipe: about 20 s at ten rows a second (standby-4, open). To try: let later batches be collected past it. Meanwhile each batch takes about 2 s, since it first asks that shard for the features.
+That only put the stall off, by 128 batches. [A second fix](0.4-standby-4-expired-row-still-stalls-a-pipe.md) ended it.

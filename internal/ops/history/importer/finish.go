@@ -54,7 +54,7 @@ func (r *run) noteGapsSoFar(ctx context.Context, book *ledger, told *announcer) 
 	if told.restores.Load() {
 		note = r.restoreNote(control.RestorePartial, book.age())
 	}
-	note.Add(book.Gaps)
+	note.Add(r.gapsToRepeat(ctx, book))
 	if err := r.sendNote(ctx, note, 0); err != nil {
 		return fmt.Errorf("the cluster wasn't told what the rows so far leave out, so keep all the files in the next run: %w", err)
 	}
@@ -84,7 +84,7 @@ func (r *run) finish(ctx context.Context, book *ledger) (refusal, err error) {
 	} else if lost != nil {
 		return refusal, fmt.Errorf("the shards didn't confirm that they still have the rows: %w", lost)
 	}
-	if err := r.sendNote(ctx, r.lastNote(book, lost == nil), 0); err != nil || r.DryRun || !completes {
+	if err := r.sendNote(ctx, r.lastNote(ctx, book, lost == nil), 0); err != nil || r.DryRun || !completes {
 		return refusal, err
 	}
 	view, err := r.sender.View(ctx)
@@ -109,7 +109,7 @@ func vouches(book *ledger, defs *feature.Set) bool {
 }
 
 // lastNote has the gaps of all the rows. That of a restore lasts until its end.
-func (r *run) lastNote(book *ledger, kept bool) (note control.Note) {
+func (r *run) lastNote(ctx context.Context, book *ledger, kept bool) (note control.Note) {
 	switch {
 	case !book.Origin.restores():
 	case kept && book.Tally.whole():
@@ -117,8 +117,20 @@ func (r *run) lastNote(book *ledger, kept bool) (note control.Note) {
 	default:
 		note = r.restoreNote(control.RestorePartial, book.age())
 	}
-	note.Add(book.Gaps)
+	note.Add(r.gapsToRepeat(ctx, book))
 	return note
+}
+
+// gapsToRepeat leaves out those that the cluster has had, if someone may have closed them since.
+func (r *run) gapsToRepeat(ctx context.Context, book *ledger) feature.Gaps {
+	if r.DryRun || book.Gaps.Empty() {
+		return book.Gaps
+	}
+	view, err := r.sender.View(ctx)
+	if first := r.cluster.Map; err == nil && view.Map.Features.Settled > first.Features.Settled && view.Map.Risks() == first.Risks() {
+		return book.unnoted
+	}
+	return book.Gaps
 }
 
 func (l *ledger) age() backupAge { return backupAge{l.AsOf, max(l.AsOf, l.Tally.LatestRow)} }

@@ -3,43 +3,87 @@ package importer
 import (
 	"context"
 	"sync"
+	"time"
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/feature"
 )
 
-// gapNotes tells the cluster what batches have left out. Each note changes the map, so batches that wait together share one.
+// noteWait is how long a note holds back the batches whose gaps it has.
+const noteWait = time.Second
+
+// gapNotes tells the cluster what batches have left out. That takes the control shard, which rows don't need,
+// so it goes on beside them. Each note changes the map, so the gaps that come during one share the next.
 type gapNotes struct {
-	sending sync.Mutex
-	sent    int // how many of the additions the cluster has
+	due    chan struct{} // signals that next is set
+	cutOff feature.Gaps  // of the notes that were being sent at the stop
 
-	adding sync.Mutex
-	added  int
-	gaps   feature.Gaps
+	mu   sync.Mutex
+	next *gapNote
 }
 
-// note returns once the cluster has the gaps.
-func (n *gapNotes) note(ctx context.Context, r *run, gaps feature.Gaps) error {
-	_, own := n.add(gaps)
-	n.sending.Lock()
-	defer n.sending.Unlock()
-	if n.sent >= own {
-		return nil
-	}
-	all, count := n.add(feature.Gaps{})
-	err := r.sendNote(ctx, control.Note{Gaps: all}, 0)
-	if err == nil {
-		n.sent = count
-	}
-	return err
+type gapNote struct {
+	gaps    feature.Gaps
+	awaited context.Context // ends once the cluster has the gaps, or noteWait has passed
+	taken   context.CancelFunc
 }
 
-// add returns a copy of all the gaps so far, and the number of additions that made them.
-func (n *gapNotes) add(gaps feature.Gaps) (all feature.Gaps, count int) {
-	n.adding.Lock()
-	defer n.adding.Unlock()
-	n.added++
-	n.gaps.Add(gaps)
-	all.Add(n.gaps)
-	return all, n.added
+// add returns once the cluster has the gaps, or their note is late.
+func (n *gapNotes) add(ctx context.Context, gaps feature.Gaps) {
+	n.mu.Lock()
+	if n.next == nil {
+		n.next = new(gapNote)
+		n.next.awaited, n.next.taken = context.WithTimeout(ctx, noteWait)
+		n.due <- struct{}{}
+	}
+	note := n.next
+	note.gaps.Add(gaps)
+	n.mu.Unlock()
+	<-note.awaited.Done()
+}
+
+// start sends notes until stop is called. The gaps that are left then are for the import's last note.
+func (n *gapNotes) start(ctx context.Context, r *run) (stop func() (left feature.Gaps)) {
+	n.due = make(chan struct{}, 1)
+	ctx, cancel := context.WithCancel(ctx)
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		for ctx.Err() == nil {
+			select {
+			case <-n.due:
+				n.sendNext(ctx, r)
+			case <-ctx.Done():
+			}
+		}
+	})
+	return func() feature.Gaps {
+		cancel()
+		sender.Wait()
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		if n.next != nil {
+			n.cutOff.Add(n.next.gaps)
+		}
+		return n.cutOff
+	}
+}
+
+func (n *gapNotes) sendNext(ctx context.Context, r *run) {
+	n.mu.Lock()
+	note := n.next
+	n.next = nil
+	n.mu.Unlock()
+	defer note.taken()
+	for told := false; ; told = true {
+		switch err := r.sendNote(ctx, control.Note{Gaps: note.gaps}, 0); {
+		case err == nil:
+			return
+		case ctx.Err() != nil:
+			n.cutOff.Add(note.gaps)
+			return
+		case !told && r.AwaitsNote != nil:
+			r.AwaitsNote(err)
+		}
+		time.Sleep(retryPause)
+	}
 }

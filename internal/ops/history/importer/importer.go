@@ -52,9 +52,10 @@ type Options struct {
 	StateDir   string        // the folder for checkpoints; empty for none
 	Resume     bool          // go on from the checkpoint of the same import, if there is one
 
-	Progress  func(totals Totals, share float64) // called about once a second; share is 0 if the size is unknown
-	Surveying func(path string, rows int64)      // likewise, during the survey
-	AwaitsEnd func(field string)                 // says that a pipe loads only once it has ended, since this field lacks a scale
+	Progress   func(totals Totals, share float64) // called about once a second; share is 0 if the size is unknown
+	Surveying  func(path string, rows int64)      // likewise, during the survey
+	AwaitsEnd  func(field string)                 // says that a pipe loads only once it has ended, since this field lacks a scale
+	AwaitsNote func(cause error)                  // says that the cluster has yet to take the note of a gap, while rows go on loading
 }
 
 // Totals count rows. Each is loaded, expired or rejected.
@@ -151,10 +152,13 @@ func Run(ctx context.Context, o Options) (Report, error) {
 	workers := min(max(runtime.GOMAXPROCS(0), chunksPerNode*len(r.cluster.Map.Nodes)), maxWorkers)
 	ordered := make(chan *job, 2*workers)
 	notes := newAnnouncer(r, book)
+	stopNotes := notes.gaps.start(ctx, r)
 	go r.followNodes(ctx)
 	go r.read(ctx, book.Next, notes, workers, ordered)
+	err = r.collect(ctx, ordered, book)
+	book.unnoted.Add(stopNotes())
 	var refusal error
-	if err = r.collect(ctx, ordered, book); err != nil {
+	if err != nil {
 		cancel()
 		err = errors.Join(err, r.lastWords(ctx, book, notes))
 	} else {
@@ -287,7 +291,7 @@ func (r *run) work(ctx context.Context, jobs <-chan *job, notes *announcer) {
 			chunks, j.err = r.encode(ctx, j)
 		}
 		if j.err = notes.announce(ctx, j); j.err == nil && j.newGaps {
-			j.err = notes.gaps.note(ctx, r, j.gaps)
+			notes.gaps.add(ctx, j.gaps)
 		}
 		if j.err == nil {
 			select {

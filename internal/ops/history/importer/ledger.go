@@ -39,6 +39,7 @@ type ledger struct {
 	rejects  rejectsFile
 	resumed  int64
 	examples []string
+	unnoted  feature.Gaps // those that the cluster may never have had
 }
 
 func openLedger(r *run) (*ledger, error) {
@@ -78,6 +79,7 @@ func (l *ledger) load() error {
 		return fmt.Errorf("the checkpoint can't be read, so run without --resume: %w", err)
 	}
 	l.resumed, l.saved = l.Totals.Rows, true
+	l.unnoted.Add(l.Gaps)
 	return nil
 }
 

@@ -13,8 +13,8 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
-	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/history/historytest"
 	"example.com/velocity/internal/testing/must"
 )
@@ -23,19 +23,20 @@ func datedLine(id string, age time.Duration, fields string) string {
 	return fmt.Sprintf(`{"id":%q,"type":"auth","time":%d,"fields":{%s}}`+"\n", id, time.Now().Add(-age).UnixMilli(), fields)
 }
 
+func withLongWindow() *feature.Set {
+	file := strings.NewReplacer("fields:\n", "fields:\n  shop: key\n", "features:\n", "features:\n  - {name: long, events: auth, by: shop, window: 90d}\n").
+		Replace(string(must.Get(os.ReadFile("../../../model/feature/featurefile/tallowmere.yaml"))))
+	return must.Get(featurefile.Parse("test", []byte(file)))
+}
+
 func TestAnOpenPipeNotesItsGapsAndFollowsTheFeatures(t *testing.T) {
 	t.Parallel()
 	const age = 80 * 24 * time.Hour
 	p := startPipe(t, Reading{})
 	p.write(write{datedLine("expired", age, `"card":"c"`) + line("a", `"card":"c"`), 1})
-	view := must.Get(p.cluster.Client.Cluster(t.Context(), current.ToRead))
-	if view.Map.Features.History().Gaps(view.Clock.Millis(), false).Types["auth"] == 0 {
-		t.Error("the expired row has left no gap")
-	}
-	file := strings.NewReplacer("fields:\n", "fields:\n  shop: key\n", "features:\n", "features:\n  - {name: long, events: auth, by: shop, window: 90d}\n").
-		Replace(string(must.Get(os.ReadFile("../../../model/feature/featurefile/tallowmere.yaml"))))
+	p.awaitGap(age + time.Hour)
 	p.cluster.EditMap(func(m *cluster.Map) {
-		m.Features = must.Get(m.Features.Evolve(must.Get(featurefile.Parse("test", []byte(file)))))
+		m.Features = must.Get(m.Features.Evolve(withLongWindow()))
 	})
 	p.write(write{datedLine("old", age, `"card":"c"`) + line("b", `"shop":"s"`), 1})
 	if stored, err := p.end(); err != nil || stored != 3 {
