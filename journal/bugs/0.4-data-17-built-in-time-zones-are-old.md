@@ -17,3 +17,5 @@
 **Cost.** About 400 KB in the repository, in place of Go's copy in the binary. Each release must run `zones/update.sh`. A machine's newer files count only through `ZONEINFO`.
 
 **Tests.** `feature.AChangeOfAZonesRulesChangesItsFeatures` fails if the feature file's zones are loaded as before. `zones.TheRulesAreNewerThanGos` checks the data.
+
+**A regression of this fix.** Many machines have each zone under `posix/` too, so release 0.4 took such names, and a node with one in its feature file no longer started. They now load the same rules. The name is kept, so stored features still match.

@@ -26,7 +26,7 @@ func Load(name string) (*time.Location, error) {
 	if err != nil {
 		return nil, err
 	}
-	rules, err := fs.ReadFile(files, name)
+	rules, err := fs.ReadFile(files, strings.TrimPrefix(name, "posix/")) // many machines have a copy of each zone there
 	if err != nil {
 		return nil, fmt.Errorf("unknown time zone %s", name)
 	}
