@@ -102,7 +102,6 @@ func runAsMember(ctx context.Context, o *Options) error {
 	}
 	start(func() error { return markInOrder(working, k, ordered) })
 	start(func() error { return k.watchTopics(polling) })
-	start(func() error { return k.watchLetters(polling) })
 	start(func() error { return watchCluster(polling, o) })
 	tasks.Go(func() { o.Metrics.report(polling, k, o.Log) })
 	tasks.Wait()

@@ -78,7 +78,7 @@ func TestEachLossStopsTheGroupUntilItIsSkippedOnce(t *testing.T) {
 			must.Succeed(r.t, r.kafkaClient(kgo.RecordPartitioner(kgo.ManualPartitioner())).ProduceSync(r.t.Context(), unread).FirstErr())
 			must.Succeed(r.t, r.brokers.DeleteRecords(one, 1, 1))
 			r.admin = kadm.NewClient(r.kafkaClient())
-		}, "partition 1 of", 0},
+		}, "partition 1 of " + one + " are deleted, and the group g has no offset past them. It is new or was stopped for too long, or release 0.4", 0},
 		"compaction": {func(r *rig, card string) {
 			r.produceUnderOneKey(one, card, "a", "b", "c")
 			r.produceUnderOneKey(one, "another", "d")

@@ -112,7 +112,8 @@ func (k *connection) outOfRange(p partition) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.next[p] == 0 {
-		return lossf("the first records of %s are deleted, and the group %s has no offset past them, since it is new or was stopped for too long", p, k.Group)
+		return lossf("the first records of %s are deleted, and the group %s has no offset past them. "+
+			"It is new or was stopped for too long, or release 0.4 ran it, which stored none for a quiet partition", p, k.Group)
 	}
 	return lossf("%s no longer has the group's next record", p)
 }

@@ -1,11 +1,13 @@
 package consume
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"slices"
 	"time"
 
@@ -34,6 +36,16 @@ func (ids topicIDs) differs(others topicIDs, topic string) error {
 	return nil
 }
 
+// lacks returns an error for the first of some topics that is missing.
+func (ids topicIDs) lacks(topics ...string) error {
+	for _, topic := range topics {
+		if _, exists := ids[nameSum(topic)]; !exists {
+			return fmt.Errorf("there is no topic %s", topic)
+		}
+	}
+	return nil
+}
+
 // openTopics finds a mistake at the start, and not when the first bad record comes.
 func (k *connection) openTopics(ctx context.Context) (err error) {
 	if slices.Contains(k.Topics, k.DeadLetters) {
@@ -46,6 +58,8 @@ func (k *connection) openTopics(ctx context.Context) (err error) {
 	}
 	if k.topics, err = k.listTopics(ctx, k.Topics...); err != nil {
 		return err
+	} else if err := k.topics.lacks(k.Topics...); err != nil {
+		return err
 	}
 	if k.letters, err = openDeadLetters(ctx, k); err != nil {
 		return fmt.Errorf("the topic %s can't take bad records; make or mend it, or name another with --dead-letters: %w", k.DeadLetters, err)
@@ -53,8 +67,7 @@ func (k *connection) openTopics(ctx context.Context) (err error) {
 	return nil
 }
 
-var errNoTopic = errors.New("there is no topic")
-
+// listTopics leaves out those that don't exist.
 func (k *connection) listTopics(ctx context.Context, names ...string) (topicIDs, error) {
 	topics, err := k.admin.ListTopics(ctx, names...)
 	if err != nil {
@@ -64,30 +77,46 @@ func (k *connection) listTopics(ctx context.Context, names ...string) (topicIDs,
 	for _, name := range names {
 		switch topic := topics[name]; {
 		case !topics.Has(name):
-			return nil, fmt.Errorf("%w %s", errNoTopic, name)
 		case isRefusal(topic.Err):
 			return nil, fmt.Errorf("the topic %s: %w", name, topic.Err)
-		case topic.ID != [16]byte{}: // brokers before 2.8 give none
+		case topic.ID == [16]byte{}: // brokers before 2.8 give none
+			ids[nameSum(name)] = 0
+		default:
 			ids[nameSum(name)] = crc32.ChecksumIEEE(topic.ID[:])
 		}
 	}
 	return ids, nil
 }
 
+var errLettersDeleted = errors.New("the topic of dead letters was deleted")
+
 // watchTopics returns once a topic is gone, or was made again. The client would wait for the former one for ever.
 func (k *connection) watchTopics(ctx context.Context) error {
-	for absences, notedAt := 0, time.Now(); pause(ctx, watchEvery) == nil; {
-		ids, err := k.listTopics(ctx, k.Topics...)
-		if absences++; !errors.Is(err, errNoTopic) {
-			absences = 0
-		}
-		if absences == goneAfter || isRefusal(err) {
+	names := append(slices.Clone(k.Topics), k.DeadLetters)
+	known := maps.Clone(k.topics)
+	for absences, notedAt := 0, time.Now(); ctx.Err() == nil; _ = pause(ctx, watchEvery) {
+		ids, err := k.listTopics(ctx, names...)
+		if isRefusal(err) {
 			return err
+		} else if err != nil {
+			continue
 		}
-		for _, topic := range k.Topics {
-			if err := ids.differs(k.topics, topic); err != nil {
-				return err
+		gone := ids.lacks(k.Topics...)
+		if gone == nil && ids.lacks(k.DeadLetters) != nil {
+			gone = errLettersDeleted
+		}
+		if absences++; gone == nil {
+			absences = 0
+		} else if absences == goneAfter {
+			return gone
+		}
+		for _, topic := range names {
+			if remade := ids.differs(known, topic); remade != nil && topic == k.DeadLetters {
+				return errLettersDeleted
+			} else if remade != nil {
+				return remade
 			}
+			known[nameSum(topic)] = cmp.Or(known[nameSum(topic)], ids[nameSum(topic)])
 		}
 		if time.Since(notedAt) < noteEvery {
 			continue
@@ -97,27 +126,6 @@ func (k *connection) watchTopics(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-var errLettersDeleted = errors.New("the topic of dead letters was deleted")
-
-// watchLetters is watchTopics for the dead letters.
-func (k *connection) watchLetters(ctx context.Context) error {
-	var known topicIDs
-	for absences := 0; absences < goneAfter; {
-		switch ids, err := k.listTopics(ctx, k.DeadLetters); {
-		case errors.Is(err, errNoTopic):
-			absences++
-		case ids.differs(known, k.DeadLetters) != nil:
-			return errLettersDeleted
-		case err == nil:
-			known, absences = ids, 0
-		}
-		if err := pause(ctx, watchEvery); err != nil {
-			return err
-		}
-	}
-	return errLettersDeleted
 }
 
 // Kafka deletes a topic's offsets with it, so the group would take its successor for a topic that it has yet to begin.
