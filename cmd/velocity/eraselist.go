@@ -45,7 +45,7 @@ func (f *listFlags) open(defs *feature.Set, everyField bool) (eraseList, error) 
 }
 
 func (f *listFlags) read(in io.Reader, defs *feature.Set, everyField bool) (list eraseList, _ error) {
-	table, rows, err := source.ReadList(in, source.Options{Fields: defs.FieldNames(), Encoding: f.Encoding})
+	table, rows, err := source.ReadList(in, defs, f.Encoding)
 	if err != nil {
 		return list, fmt.Errorf("%s: %w", f.From, err)
 	}

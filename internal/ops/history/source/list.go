@@ -5,22 +5,23 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
 	"example.com/velocity/internal/coordinator/intake"
+	"example.com/velocity/internal/model/feature"
 )
 
 const maxList = 64 << 20
 
 // ReadList reads a whole CSV file whose columns are fields, and whose rows aren't events. Any bad row is an error.
-func ReadList(raw io.Reader, o Options) (*Table, []Row, error) {
-	text, err := readList(raw, o.Encoding)
+func ReadList(raw io.Reader, defs *feature.Set, encoding string) (*Table, []Row, error) {
+	text, err := readList(raw, encoding)
 	if err != nil {
 		return nil, nil, err
 	}
+	o := Options{Fields: defs.FieldNames()}
 	h := findHeader(text, o)
 	above := bytes.TrimSpace(text[:h.offset])
 	if h.names == nil || len(above) > 0 && string(above) != "sep="+string(h.separator) {
@@ -33,48 +34,31 @@ func ReadList(raw io.Reader, o Options) (*Table, []Row, error) {
 	records := newRecordReader(bytes.NewReader(text), h.separator)
 	records.TrimLeadingSpace = l.Padded && h.separator != '\t'
 	var rows []Row
+	joins := joinFinder{Options: o, fields: defs.Fields}
 	for {
 		cells, err := records.Read()
 		if errors.Is(err, io.EOF) {
-			return &l.Table, rows, nil
+			return &l.Table, rows, joins.checkEnds()
 		} else if err != nil {
 			return nil, nil, err
 		}
 		line, _ := records.FieldPos(0)
 		cells[0] = strings.TrimPrefix(cells[0], byteOrderMark)
 		row := l.checkWidth(Row{Number: int64(line), Cells: cells})
-		read, rest := text[:records.InputOffset()], text[records.InputOffset():]
+		read := text[:records.InputOffset()]
 		last, bare := cells[len(cells)-1], !bytes.HasSuffix(bytes.TrimRight(read, "\r\n"), []byte(`"`))
 		switch {
 		case line <= h.linesAbove+1, !slices.ContainsFunc(cells, hasText), slices.Equal(cells, h.names): // files may have been joined
 		case row.Err != nil:
 			return nil, nil, fmt.Errorf("line %d: %w", line, row.Err)
-		case !slices.ContainsFunc(cells, o.isValue):
+		case joins.isHeader(cells):
 			return nil, nil, fmt.Errorf("line %d is another header; give each file by itself", line)
 		case bare && strings.Contains(last, "\r"):
 			return nil, nil, fmt.Errorf("line %d: the file has two kinds of line ends; save it again", line)
-		case bare && o.endsInName(last, rest):
-			return nil, nil, fmt.Errorf("line %d may end in the header of a joined file; give each file by itself, or put the cell in quotes", line)
 		default:
-			rows = append(rows, row)
+			rows, joins.ends = append(rows, row), append(joins.ends, lastCell{last, bare, line})
 		}
 	}
-}
-
-// isValue reports whether a cell is neither empty nor a column's name.
-func (o Options) isValue(cell string) bool {
-	role, _ := o.Role(cell)
-	return role == Ignored
-}
-
-// endsInName reports whether a list's cell may have run on into the header of the text below it.
-// Many values end in "ip" by chance, so that name counts only above an address.
-func (o Options) endsInName(cell string, below []byte) bool {
-	next, _, _ := bytes.Cut(bytes.TrimSpace(below), []byte("\n"))
-	folded := fold(cell)
-	return strings.Contains(cell, byteOrderMark) || slices.ContainsFunc(o.Fields, func(name string) bool {
-		return strings.HasSuffix(folded, fold(name)) && (name != "ip" || net.ParseIP(string(bytes.TrimSpace(next))) != nil)
-	})
 }
 
 func readList(raw io.Reader, encoding string) ([]byte, error) {
