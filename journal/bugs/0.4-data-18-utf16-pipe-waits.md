@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `TestPipedRowsOfOtherKindsOfTextLoadAsTheyCome`.
+
+**A second fix.** The cut still went by single bytes. In UTF-16, a letter such as 上 has a line feed's, so a line was cut short and held up the rows before it. With CR line ends, no later row loaded at all.
+The cut now goes by whole characters of the text's encoding. A first JSON line that ended in CR also waited for the second, in any encoding. Seven of the test's twelve cases waited before this.

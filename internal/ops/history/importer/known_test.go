@@ -38,12 +38,3 @@ func TestKnownBugAMessageRepeatsAnIdentifierThatStandsInTheHeader(t *testing.T) 
 	}
 	knownbug.Shows(t, "a column's name is repeated, whatever it is", broken)
 }
-
-func TestKnownBugADatedTitleIsTakenForAnEvent(t *testing.T) {
-	t.Parallel()
-	var broken error
-	if _, messages := load(t, "Report of 2027-01-09 08:00,,,\ntime,id,type,card\n"+stamp+",a,auth,c\n", Reading{}); strings.Contains(messages, "above the header") {
-		broken = errors.New(messages)
-	}
-	knownbug.Shows(t, "a padded title with a date stops an import", broken)
-}

@@ -64,13 +64,24 @@ func TestPipedRowsOfOtherKindsOfTextLoadAsTheyCome(t *testing.T) {
 			return must.Get(unicode.UTF16(order, unicode.IgnoreBOM).NewEncoder().String(text))
 		}
 	}
-	for _, spell := range []func(string) string{encodeAs(unicode.LittleEndian), encodeAs(unicode.BigEndian), strings.NewReplacer("\n", "").Replace} {
-		p := startPipe(t, Reading{})
-		for rows, text := range []string{"\uFEFFid,type,time,card\r\n", "a,auth,NOW,c\r\n", "b,auth,NOW,c\r\n"} {
-			p.write(write{spell(withTimes(text)), rows})
-		}
-		if stored, err := p.end(); err != nil || stored != 2 {
-			t.Errorf("%d rows were stored: %v", stored, err)
+	const card = "上不" // in UTF-16, these have the bytes of a line feed and a carriage return
+	for _, encode := range []func(string) string{encodeAs(unicode.LittleEndian), encodeAs(unicode.BigEndian), strings.Clone} {
+		for _, end := range []string{"\r\n", "\r"} {
+			for _, writes := range [][]write{
+				{{"\uFEFFid,type,time,card\n", 0}, {"a,auth,NOW," + card + "\nb,auth,NOW," + card, 1}, {"\n", 2}},
+				{{"\uFEFF" + line("a", `"card":"`+card+`"`), 1}, {line("b", `"card":"c"`), 2}},
+			} {
+				t.Run("", func(t *testing.T) {
+					t.Parallel()
+					p := startPipe(t, Reading{})
+					for _, w := range writes {
+						p.write(write{encode(strings.ReplaceAll(withTimes(w.text), "\n", end)), w.rows})
+					}
+					if stored, err := p.end(); err != nil || stored != 2 {
+						t.Errorf("%d rows were stored: %v", stored, err)
+					}
+				})
+			}
 		}
 	}
 }
@@ -88,6 +99,15 @@ func TestARowThatBeginsWithItsTimeIsNoTitle(t *testing.T) {
 	o.Files, o.Reading.Source.Type = fileWith(t, "NOW,a,c\ntime,id,card\nNOW,b,c\n"), "auth"
 	if _, err := Run(t.Context(), o); !strings.Contains(fmt.Sprint(err), "above the header") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAPaddedTitleMayHaveADate(t *testing.T) {
+	t.Parallel()
+	for _, title := range []string{"Report of 2027-01-09 08:00,,,", "2027-01-09 08:00,,,Page 1"} {
+		if events, messages := load(t, title+"\ntime,id,type,card\n"+stamp+",a,auth,c\n", Reading{}); len(events) != 1 || messages != "" {
+			t.Errorf("below %q, %d events were stored: %s", title, len(events), messages)
+		}
 	}
 }
 
@@ -132,8 +152,13 @@ func TestAScanOfAnExportNeedsItsNetworks(t *testing.T) {
 	if _, report, err := scanEvents(t.Context(), features(same), files, Reading{}); err != nil || report.Incomplete != 1 {
 		t.Errorf("one row lacks its network, but got %+v, %v", report, err)
 	}
-	if _, _, err := scanEvents(t.Context(), features(same+", unused: {network: ip, v4_bits: 8}"), files, Reading{}); err != nil {
-		t.Errorf("with a network that no feature reads, got %v", err)
+	if _, report, err := scanEvents(t.Context(), features(same+", unused: {network: ip, v4_bits: 8}"), files, Reading{}); err != nil || report.Incomplete != 1 {
+		t.Errorf("with a network that no feature reads, got %+v, %v", report, err)
+	}
+	var ignoring Reading
+	ignoring.Source.Ignore = []string{"net"}
+	if _, report, err := scanEvents(t.Context(), features(same), files, ignoring); err != nil || report.Incomplete != 0 {
+		t.Errorf("with the network ignored, got %+v, %v", report, err)
 	}
 	for _, other := range []string{"net: {network: ip, v4_bits: 16}", "new: {network: ip}"} {
 		if _, _, err := scanEvents(t.Context(), features(other), files, Reading{}); !strings.Contains(fmt.Sprint(err), "raw rows") {

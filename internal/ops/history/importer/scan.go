@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -105,7 +106,9 @@ func (r *run) deal(ctx context.Context, ordered chan<- *job, work chan<- placedJ
 }
 
 func (s *Scan) work(ctx context.Context, r *run, work <-chan placedJob, take func(*Scanned) error) {
-	for e := newRowEncoder(r); ; {
+	e := newRowEncoder(r)
+	e.networks = slices.DeleteFunc(e.networks, e.isUnread)
+	for {
 		select {
 		case j := <-work:
 			if j.err == nil {
@@ -159,13 +162,18 @@ func (e *rowEncoder) checkKinds(text string) error {
 	for name, kind := range note.Kinds {
 		kinds[e.source.LoadedName(name)] = kind
 	}
-	read := e.defs.Needs(^event.FamilyMask(0))
-	for i, field := range e.defs.Fields {
-		if kind, had := kinds[field.Name]; read>>i&1 != 0 && kind != field.Kind() && (had || field.Type == feature.Network) {
+	for _, field := range e.defs.Fields {
+		if kind, had := kinds[field.Name]; !e.isUnread(field) && kind != field.Kind() && (had || field.Type == feature.Network) {
 			return fmt.Errorf("the export's source had no field %s of this kind, and hashes can't be turned into it; use raw rows", field.Name)
 		}
 	}
 	return nil
+}
+
+// isUnread reports that no feature needs a field, or that the user has left it out.
+func (e *rowEncoder) isUnread(field feature.Field) bool {
+	number, _ := e.defs.FieldNumber(field.Name)
+	return !e.defs.Needs(^event.FamilyMask(0)).Has(number) || e.source.IgnoresField(field.Name)
 }
 
 // lackOf says what the row that was just prepared counts without, if anything.

@@ -11,10 +11,12 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// UTF16 is the encoding of text with a byte order mark of UTF-16, and the start of the name of either order.
+// UTF16 is the start of the name of either byte order.
 const UTF16 = "utf-16"
 
-// decode returns text as UTF-8, and the encoding that it was turned from. UTF-8 itself passes untouched, and has no name here.
+const littleEndian, bigEndian = UTF16 + "le", UTF16 + "be"
+
+// decode returns text as UTF-8, and the encoding that it was turned from. UTF-8 itself passes untouched.
 func decode(raw io.Reader, option string) (_ io.Reader, from string, _ error) {
 	var decoder transform.Transformer = transform.Nop
 	if option != "" {
@@ -23,15 +25,22 @@ func decode(raw io.Reader, option string) (_ io.Reader, from string, _ error) {
 			return nil, "", fmt.Errorf("--encoding %s: %w", option, err)
 		} else if encoding != unicode.UTF8 {
 			decoder = encoding.NewDecoder()
-			from, _ = htmlindex.Name(encoding) // it has just been found there
 		}
 	}
 	in := bufio.NewReaderSize(raw, peekSize)
-	switch mark, _ := in.Peek(len(byteOrderMark)); { // an error comes again with the next read
-	case string(mark) == byteOrderMark:
-		from = ""
-	case bytes.HasPrefix(mark, []byte("\xff\xfe")) || bytes.HasPrefix(mark, []byte("\xfe\xff")):
-		from = UTF16
+	start, _ := in.Peek(len(byteOrderMark)) // an error comes again with the next read
+	return transform.NewReader(in, unicode.BOMOverride(decoder)), encodingOf(start, option), nil
+}
+
+// encodingOf names that of a text, by its byte order mark or else by the option. UTF-8 has no name here.
+func encodingOf(start []byte, option string) (name string) {
+	switch encoding, err := htmlindex.Get(option); {
+	case bytes.HasPrefix(start, []byte("\xff\xfe")):
+		name = littleEndian
+	case bytes.HasPrefix(start, []byte("\xfe\xff")):
+		name = bigEndian
+	case err == nil && encoding != unicode.UTF8 && !bytes.HasPrefix(start, []byte(byteOrderMark)):
+		name, _ = htmlindex.Name(encoding) // it has just been found there
 	}
-	return transform.NewReader(in, unicode.BOMOverride(decoder)), from, nil
+	return name
 }

@@ -20,11 +20,11 @@ type feed struct {
 	due    time.Time // of the batch; zero if nothing has come since the last one that was cut short
 }
 
-func newFeed(pipe io.Reader) *feed {
+func newFeed(pipe io.Reader, encoding string) *feed {
 	f := &feed{pieces: make(chan []byte, 1)}
 	lines := bufio.NewScanner(pipe)
 	lines.Buffer(make([]byte, 2*peekSize), 2*peekSize)
-	lines.Split(new(lineCutter).wholeLines)
+	lines.Split((&lineCutter{encoding: encoding}).wholeLines)
 	go func() {
 		defer close(f.pieces)
 		for lines.Scan() {
@@ -36,27 +36,58 @@ func newFeed(pipe io.Reader) *feed {
 }
 
 // A lineCutter finds the ends of lines in text that is yet to be decoded.
-type lineCutter struct{ sawLineFeed bool }
+type lineCutter struct {
+	encoding    string // by the options
+	lf, cr      string // as the text has them
+	sawLineFeed bool
+}
 
 // wholeLines holds back empty lines and the start of a line, unless they are long.
 func (c *lineCutter) wholeLines(data []byte, atEOF bool) (size int, piece []byte, _ error) {
-	size = bytes.LastIndexByte(data, '\n') + 1
-	if c.sawLineFeed = c.sawLineFeed || size > 0; !c.sawLineFeed {
-		size = bytes.LastIndexByte(data, '\r') + 1
+	if atEOF && len(data) > 0 {
+		return len(data), data, nil
+	} else if c.lf == "" && len(data) < len(byteOrderMark) {
+		return 0, nil, nil
+	} else if c.lf == "" {
+		c.lf, c.cr = lineEndsIn(encodingOf(data, c.encoding))
 	}
-	if size < len(data) && data[size] == 0 { // the line end's other byte, in UTF-16LE
-		size++
+	size = afterLast(data, c.lf)
+	if c.sawLineFeed = c.sawLineFeed || size > 0; !c.sawLineFeed {
+		size = afterLast(data, c.cr)
 	}
 	if len(bytes.TrimLeft(data[:size], "\r\n\x00")) == 0 {
 		size = 0
 	}
-	if atEOF || size == 0 && len(data) >= peekSize {
-		size = len(data)
+	if size == 0 && len(data) >= peekSize {
+		size = len(data) - len(data)%len(c.lf)
 	}
 	if size == 0 {
 		return 0, nil, nil
 	}
 	return size, data[:size], nil
+}
+
+func lineEndsIn(encoding string) (lf, cr string) {
+	switch encoding {
+	case littleEndian:
+		return "\n\x00", "\r\x00"
+	case bigEndian:
+		return "\x00\n", "\x00\r"
+	}
+	return "\n", "\r"
+}
+
+// afterLast returns where the last of some character ends, or 0. Its bytes don't count if they belong to two others.
+func afterLast(data []byte, character string) int {
+	for {
+		at := bytes.LastIndex(data, []byte(character))
+		if at < 0 {
+			return 0
+		} else if at%len(character) == 0 {
+			return at + len(character)
+		}
+		data = data[:at+1]
+	}
 }
 
 func (f *feed) Read(p []byte) (int, error) {
@@ -114,7 +145,7 @@ func (f *feed) peekHead(in *bufio.Reader, o Options) (head []byte, err error) {
 		}
 		head, _ = in.Peek(in.Buffered())
 		lines := head[:bytes.LastIndexByte(head, '\n')+1]
-		if endsLinesInReturns(bytes.TrimSpace(head)) {
+		if endsLinesInReturns(bytes.TrimSpace(head)) || isJSONWithReturns(head) {
 			lines = withNewlines(head)
 		}
 		if bytes.HasPrefix(bytes.TrimSpace(lines), []byte("{")) || bytes.Count(bytes.TrimSpace(lines), []byte("\n")) > maxTitleLines ||

@@ -78,7 +78,7 @@ func checkTitles(titles []byte, l *layout, o Options) error {
 		for _, separator := range separators {
 			cells := splitNames(line, separator)
 			typed := slices.ContainsFunc(cells, o.isType)
-			shaped := len(cells) == len(l.Columns) && l.timeColumn >= 0 && mayBeTime(cells[l.timeColumn])
+			shaped := len(cells) == len(l.Columns) && l.timeColumn >= 0 && mayBeTime(cells[l.timeColumn]) && o.enoughForEvent(cells)
 			if shaped || typed && slices.ContainsFunc(cells, mayBeTime[string]) {
 				return fmt.Errorf("line %d looks like an event, but stands above the header; put a header that names id, type and time "+
 					"above it, or remove it", number)
@@ -86,6 +86,12 @@ func checkTitles(titles []byte, l *layout, o Options) error {
 		}
 	}
 	return nil
+}
+
+// enoughForEvent is false for a title that a spreadsheet has padded with empty cells.
+func (o Options) enoughForEvent(cells []string) bool {
+	needed := slices.DeleteFunc([]Role{ID, Type, Time}, func(role Role) bool { return hasFolder(o.Folders, role) })
+	return len(slices.DeleteFunc(slices.Clone(cells), func(cell string) bool { return !hasText(cell) })) >= len(needed)
 }
 
 func mayBeTime[Text string | []byte](cell Text) bool {

@@ -51,7 +51,7 @@ func (in *Input) open(o Options, how reading) (_ *File, err error) {
 	if f.inPath, err = o.allFolders(in.Path); err != nil {
 		return nil, err
 	}
-	raw, err := in.rewind(f, how)
+	raw, err := in.rewind(f, how, o.Encoding)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +67,7 @@ func (in *Input) open(o Options, how reading) (_ *File, err error) {
 }
 
 // rewind returns the input's bytes from their start, and gives f what it must close.
-func (in *Input) rewind(f *File, how reading) (io.Reader, error) {
+func (in *Input) rewind(f *File, how reading, encoding string) (io.Reader, error) {
 	switch {
 	case in.pipe != nil:
 		return in.rewindPipe(f, how)
@@ -85,7 +85,7 @@ func (in *Input) rewind(f *File, how reading) (io.Reader, error) {
 	info, err := file.Stat()
 	switch {
 	case err == nil && !info.Mode().IsRegular():
-		in.held, in.feed = file, newFeed(file)
+		in.held, in.feed = file, newFeed(file, encoding)
 		in.pipe = in.feed
 		return in.rewindPipe(f, how)
 	case err == nil && how != forGood && in.Path == Stdin:

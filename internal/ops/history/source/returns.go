@@ -14,6 +14,12 @@ func endsLinesInReturns(text []byte) bool {
 	return bytes.ContainsRune(bytes.TrimRight(first, "\r"), '\r')
 }
 
+// isJSONWithReturns also goes by a lone line, as a pipe's first may be. A line feed that follows it after all only adds an empty one.
+func isJSONWithReturns(head []byte) bool {
+	text := bytes.TrimSpace(head)
+	return bytes.HasPrefix(text, []byte("{")) && (endsLinesInReturns(text) || bytes.HasSuffix(head, []byte("\r")) && !bytes.ContainsRune(head, '\n'))
+}
+
 // returnsToNewlines reads text whose lines end in a lone carriage return, as some spreadsheets on macOS save it.
 type returnsToNewlines struct{ io.Reader }
 

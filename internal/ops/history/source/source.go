@@ -193,7 +193,7 @@ func (f *File) openDecoded(decoded io.Reader, o Options) (rowReader, error) {
 	case bytes.ContainsRune(text, 0):
 		return nil, errors.New("this has NUL bytes, so it is neither Parquet nor UTF-8 text; if it is an archive, packed Parquet, " +
 			"or packed with anything but gzip or zstd, unpack it; for UTF-16 without a byte order mark, pass --encoding utf-16le")
-	case endsLinesInReturns(text) && text[0] == '{':
+	case isJSONWithReturns(head):
 		return f.openDecoded(returnsToNewlines{in}, o)
 	case bytes.HasPrefix(text, []byte("[")):
 		return nil, errors.New("this is a JSON array; write one object on each line, as with jq -c '.[]'")
