@@ -13,13 +13,18 @@ import (
 // Once a second each member calls the next nodes in the map's order, until two answer, and sends its map to those that don't.
 // So no one failure leaves a node uncalled. That costs two links however large the cluster, and needs no control shard.
 
-const answersWanted = 2
+const (
+	answersWanted = 2
+	// calledWithin is how soon after its start a node has the map of a member that is running.
+	calledWithin = 2 * control.ReportEvery
+)
 
 type calls struct {
-	node     *Node
-	calledAt time.Duration
-	called   []cluster.NodeID // last time, in order
-	answered []cluster.NodeID // since then
+	node      *Node
+	startedAt time.Duration
+	calledAt  time.Duration
+	called    []cluster.NodeID // last time, in order
+	answered  []cluster.NodeID // since then
 	// reached says that a member has answered since the node started.
 	reached bool
 	// removedFrom is the version of this node's map when it was told that a later one lacks it.
@@ -41,6 +46,9 @@ func (c *calls) tick() {
 	}
 	c.calledAt, c.called, c.answered = now, next, nil
 }
+
+// justStarted reports that members which this node's map lacks may be running, and have yet to call.
+func (c *calls) justStarted() bool { return c.node.config.Host.Now()-c.startedAt < calledWithin }
 
 func (c *calls) call(id cluster.NodeID) {
 	c.node.outbox.send(id, func(dst []byte) []byte { return append(dst, callItem) })
@@ -78,8 +86,8 @@ func (c *calls) receiveCall(from cluster.NodeID, mapVersion uint64) {
 	}
 }
 
-func (c *calls) receiveAnswer(from cluster.NodeID) {
-	c.node.noteAnsweredCall(from)
+func (c *calls) receiveAnswer(from cluster.NodeID, mapVersion uint64) {
+	c.node.noteAnsweredCall(from, mapVersion)
 	if c.reached = true; !slices.Contains(c.answered, from) {
 		c.answered = append(c.answered, from)
 	}

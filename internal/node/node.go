@@ -135,7 +135,6 @@ func Open(config Config) (*Node, error) {
 		return nil, err
 	}
 	n.folder.NeverCopied = config.FoldersNeverCopied
-	n.teller = observing.NewTeller(config.Host, n.folder, n.tellObserver)
 	if n.observer, err = observing.OpenObserver(config.Host, config.FS, config.Dir, config.Log); err != nil {
 		return nil, err
 	}
@@ -151,6 +150,8 @@ func Open(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.calls.startedAt = config.Host.Now() // nobody was heard during the replay
+	n.teller = observing.NewTeller(config.Host, n.folder, n.tellObserver)
 	for _, r := range n.startable() {
 		r.Start()
 	}

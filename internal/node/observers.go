@@ -31,6 +31,9 @@ func (n *Node) observers() []cluster.NodeID {
 }
 
 func (n shardHost) AwaitsObservers(id cluster.ShardID) bool {
+	if n.Map().Founded && n.calls.justStarted() { // an older copy's map may be from before they joined
+		return true
+	}
 	return n.teller.Awaits(slices.DeleteFunc(n.possibleObservers(), func(other cluster.NodeID) bool { return !n.isOutside(id, other) }))
 }
 
@@ -50,9 +53,9 @@ func (n *Node) tellObserver(to cluster.NodeID, progress []trust.Reminder) {
 	}
 }
 
-// noteAnsweredCall takes that for an observer's answer, as long as nothing is observed.
-func (n *Node) noteAnsweredCall(from cluster.NodeID) {
-	if n.Map().Active < version.Second {
+// noteAnsweredCall takes that for an observer's answer, as long as nothing is observed. Under a later map, something may be.
+func (n *Node) noteAnsweredCall(from cluster.NodeID, mapVersion uint64) {
+	if m := n.Map(); m.Active < version.Second && mapVersion <= m.Version {
 		n.teller.TakeAnswer(from, nil)
 	}
 }

@@ -148,7 +148,7 @@ func (n *Node) decodeItem(from cluster.NodeID, mapVersion uint64, kind byte, ite
 	case callItem:
 		return func() { n.calls.receiveCall(from, mapVersion) }, nil
 	case answerItem:
-		return func() { n.calls.receiveAnswer(from) }, nil
+		return func() { n.calls.receiveAnswer(from, mapVersion) }, nil
 	case progressItem, observedItem:
 		return n.decodeReminders(kind, from, item.Rest())
 	case changeRequestItem:

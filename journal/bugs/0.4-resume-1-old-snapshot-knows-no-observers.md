@@ -10,8 +10,11 @@
 
 **Test.** `sim.TestAnObserverFindsOutCopiesFromBeforeTheUpgradeWasFinished`.
 
-**Open: the join.** `sim.TestKnownBugOlderDisksFromBeforeAnyObserverJoined` shows it. Neither of these was built:
+**Fix, for the join.** A member sends its map once a second to nodes that don't answer its calls, but the resume was quicker. Now every resume after a reboot waits until its nodes have run for 2 s.
+The later map then names the observer, and the usual wait begins. This replaces the 2 s for which a node waited for all its observers.
 
-- Every resume after a reboot could wait some seconds for a stranger's call. That slows every cluster of three, and helps only if the fourth node is running.
-- A node could ask an observer before it tells it anything, judge a late answer against its log as that was opened, and record a loss. That would cover observers that stay down too.
-  But values are wrong until then, and one older disk mustn't flag a shard whose other two were whole, so the verdicts would have to be counted.
+**Cost.** A cluster of three also serves up to 2 s later after a power cut.
+
+**Test.** `sim.AnObserverFindsOutCopiesFromBeforeItJoined` failed before. On real processes the shard now waits for `accept-risk`.
+
+**Left.** The node that joined must be running: `sim.KnownBugOlderDisksFromBeforeAnObserverJoinedThatIsDown`.

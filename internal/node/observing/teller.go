@@ -18,9 +18,7 @@ const (
 	// repeatEvery is for an observer that has lost its disk while nothing changed.
 	repeatEvery = time.Minute
 
-	// A node that has started waits so long for all its observers, and then for any.
-	// It doesn't wait for ever, since a shard must serve once its own nodes run.
-	waitForAll = 2 * time.Second
+	// waitForAny is how long a node that has started waits for an observer. A shard must serve once its own nodes run.
 	waitForAny = 15 * time.Second
 )
 
@@ -66,12 +64,9 @@ func (t *Teller) TakeAnswer(from cluster.NodeID, known []trust.Reminder) {
 
 // Awaits reports that the observers outside some shard may yet speak against the folder.
 func (t *Teller) Awaits(outside []cluster.NodeID) bool {
-	silent := 0
-	for _, node := range outside {
-		if _, answered := t.answers[node]; !answered {
-			silent++
-		}
+	answered := func(node cluster.NodeID) bool {
+		_, found := t.answers[node]
+		return found
 	}
-	waited := t.host.Now() - t.startedAt
-	return silent > 0 && (waited < waitForAll || silent == len(outside) && waited < waitForAny)
+	return len(outside) > 0 && !slices.ContainsFunc(outside, answered) && t.host.Now()-t.startedAt < waitForAny
 }

@@ -43,8 +43,26 @@ func TestAnObserverFindsOutCopiesFromBeforeTheUpgradeWasFinished(t *testing.T) {
 	}
 }
 
-func TestKnownBugOlderDisksFromBeforeAnyObserverJoined(t *testing.T) {
-	s := newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: 4, Shards: 1})
+// Once a second the observer sends its map to the nodes that are down, and for 200 ms it then answers their calls without it.
+func TestAnAnswerFromALaterMapIsNotAnObservers(t *testing.T) {
+	t.Parallel()
+	for late := time.Duration(0); late < time.Second; late += 100 * time.Millisecond {
+		t.Run(late.String(), func(t *testing.T) {
+			t.Parallel()
+			s := newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: 4, Shards: 1, Active: version.First})
+			right := s.rollBackPast(t, func(next *cluster.Map) { next.Active = version.Second })
+			s.spare.start()
+			s.Run(11*time.Second + late)
+			s.network.hindered = nil
+			s.startHolders()
+			s.mustAskAnOperator(t, right)
+		})
+	}
+}
+
+// rollBackPastAJoin is rollBackPast for copies whose map lacks the fourth node.
+func (s *stage) rollBackPastAJoin(t *testing.T) (right []*simfs.FS) {
+	t.Helper()
 	s.network.hindered = nil
 	drain(s.spare)
 	s.Run(2 * time.Second)
@@ -53,7 +71,28 @@ func TestKnownBugOlderDisksFromBeforeAnyObserverJoined(t *testing.T) {
 		next.Nodes = slices.DeleteFunc(next.Nodes, func(n cluster.Node) bool { return n.ID == s.spare.id })
 	})
 	s.Run(time.Second)
-	s.rollBackPast(t, func(next *cluster.Map) { next.Nodes = slices.Clone(s.layout.Nodes) })
+	return s.rollBackPast(t, func(next *cluster.Map) { next.Nodes = slices.Clone(s.layout.Nodes) })
+}
+
+func TestAnObserverFindsOutCopiesFromBeforeItJoined(t *testing.T) {
+	t.Parallel()
+	for late := time.Duration(0); late < time.Second; late += 250 * time.Millisecond {
+		t.Run(late.String(), func(t *testing.T) {
+			t.Parallel()
+			s := newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: 4, Shards: 1})
+			right := s.rollBackPastAJoin(t)
+			s.spare.start()
+			s.Run(11*time.Second + late)
+			s.network.hindered = nil
+			s.startHolders()
+			s.mustAskAnOperator(t, right)
+		})
+	}
+}
+
+func TestKnownBugOlderDisksFromBeforeAnObserverJoinedThatIsDown(t *testing.T) {
+	s := newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: 4, Shards: 1})
+	s.rollBackPastAJoin(t)
 	s.Run(longestRequest)
 	s.startHolders()
 	s.Run(4 * time.Second)
