@@ -40,8 +40,11 @@ func CheckShards(m *cluster.Map, count int) error {
 	return checkFit(m, count, m.Active)
 }
 
-// CheckFounding does so for a new cluster of some version.
+// CheckFounding does so for a new cluster of some version. It also refuses definitions that no change of features could keep.
 func CheckFounding(m *cluster.Map, active version.Cluster) error {
+	if err := CheckDefinitions(m.Features); err != nil {
+		return refuse("%v", err)
+	}
 	return checkFit(m, len(m.Shards), active)
 }
 

@@ -60,7 +60,7 @@ func Busiest(keys []BusyKey, limit int) []BusyKey {
 type tally struct {
 	defs     *feature.Set
 	field    string
-	earliest int64 // an older event is history that is being loaded
+	earliest int64 // an older event is history that is being loaded, unless it is live
 	rows     int
 	seen     map[keyOfKind]int32
 	shown    map[keyOfKind]*BusyKey // those that have been seen twice
@@ -84,8 +84,8 @@ func (v View) BusyKeys(ctx context.Context, q BusyQuery) ([]BusyKey, error) {
 			continue
 		}
 		read++
-		err := v.open.Rows(v.through-offset, v.through-offset, func(_ uint64, row *event.Row) error {
-			t.note(row)
+		err := v.open.RowsOf(v.through-offset, func(row *event.Row, live bool) error {
+			t.note(row, live)
 			return step()
 		})
 		if err != nil {
@@ -102,9 +102,9 @@ func (v View) BusyKeys(ctx context.Context, q BusyQuery) ([]BusyKey, error) {
 	return Busiest(keys, q.Limit), nil
 }
 
-func (t *tally) note(row *event.Row) {
+func (t *tally) note(row *event.Row, live bool) {
 	e := &row.Event
-	if t.rows++; e.Time < t.earliest || len(e.ID()) == 0 { // a slim row repeats a whole one
+	if t.rows++; !live && e.Time < t.earliest || len(e.ID()) == 0 { // a slim row repeats a whole one
 		return
 	}
 	kinds := make([]event.FieldMask, 0, feature.MaxFamilies)

@@ -7,13 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/model/version"
-	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
@@ -161,26 +158,6 @@ func TestKnownBugTombstonesNeverExpire(t *testing.T) {
 	knownbug.Shows(t, "tombstones never expire", wrong)
 }
 
-func TestKnownBugAClusterIsFoundedWithDefinitionsThatItCannotChange(t *testing.T) {
-	t.Parallel()
-	text := []byte("fields: {card: key, bin: label}\nfeatures:\n- {name: first, events: auth, by: card, window: 1d, where: {bin: &risky [0")
-	for i := range 255 {
-		text = fmt.Appendf(text, ", b%030d", i)
-	}
-	text = append(text, "]}}\n"...)
-	for i := range 60 {
-		text = fmt.Appendf(text, "- {name: f%d, events: auth, by: card, window: %dm, where: {bin: *risky}}\n", i, i+1)
-	}
-	fewer := must.Get(featurefile.Parse("test", text))
-	all := must.Get(featurefile.Parse("test", append(text, "- {name: last, events: auth, by: card, window: 1h}"...)))
-	w := newWorld(told(Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1}), all)
-	var wrong error
-	if w.await(func() bool { return w.newestMap().Founded }) {
-		_, wrong = control.ChangeFeatures(w.newestMap(), fewer)
-	}
-	knownbug.Shows(t, "a cluster is founded with definitions over the limit", wrong)
-}
-
 func TestKnownBugALossOfUnknownAgeRefusesErasedIdentifiers(t *testing.T) {
 	t.Parallel()
 	x := newErasure(calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Risks: true, Active: version.First}))
@@ -191,24 +168,4 @@ func TestKnownBugALossOfUnknownAgeRefusesErasedIdentifiers(t *testing.T) {
 	x.operator.accept(x.machines[0], x.machines[1:]...)
 	x.awaitHealth("after the resume")
 	knownbug.Shows(t, "an accepted risk has a once-erased identifier refused", x.payAnew())
-}
-
-func TestKnownBugTopMissesLiveEventsThatComeLate(t *testing.T) {
-	t.Parallel()
-	x := newErasure(calmWorld(t, 3, 1))
-	busyWith := func(delay time.Duration) error {
-		x.Run(10 * time.Second)
-		for n := range 10 {
-			x.traffic.exchange(x.cardPayment(fmt.Sprint(delay, n), x.Wall()-delay.Milliseconds()))
-		}
-		x.Run(time.Second)
-		return withView(x.machines[0].node.Replica(0), func(v inspect.View) error {
-			if len(must.Get(v.BusyKeys(t.Context(), inspect.BusyQuery{Limit: 1}))) == 0 {
-				return errors.New("no key is busy")
-			}
-			return nil
-		})
-	}
-	must.Succeed(t, busyWith(30*time.Second))
-	knownbug.Shows(t, "top takes late events for imported ones", busyWith(70*time.Second))
 }
