@@ -8,6 +8,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -75,8 +76,37 @@ func reportExit(ctx context.Context, n *devcluster.Node) {
 	}
 }
 
+// slowStart is how long nodes may take before the user is told what they wait for, and how often that is looked up.
+const slowStart = 5 * time.Second
+
+// reportWaits prints what keeps shards from serving, whenever that changes.
+func reportWaits(ctx context.Context, cluster *devcluster.Cluster) {
+	for last := ""; ; {
+		select {
+		case <-time.After(slowStart):
+		case <-ctx.Done():
+			return
+		}
+		status, err := cluster.Admin.Status(ctx)
+		if err != nil { // a node that has exited ends the start
+			continue
+		}
+		lines := troubledShards(status.AllShards())
+		if all := strings.Join(lines, "\n"); all != last {
+			printSome(lines)
+			last = all
+		}
+	}
+}
+
 func startAndGreet(ctx context.Context, cluster *devcluster.Cluster) error {
-	if err := cluster.Start(ctx); err != nil {
+	starting, started := context.WithCancel(ctx)
+	var reporter sync.WaitGroup
+	reporter.Go(func() { reportWaits(starting, cluster) })
+	err := cluster.Start(ctx)
+	started()
+	reporter.Wait()
+	if err != nil {
 		return err
 	}
 	m, err := cluster.Admin.Map(ctx)
