@@ -129,6 +129,7 @@ const TypeAdvice = "pass --type TYPE if all rows have the same, or --column NAME
 func (o Options) columns(names []string) ([]Column, error) {
 	var columns []Column
 	var unknown []string
+	var unknownAt []int
 	taken := map[Role]string{}
 	exported := hasRole(names, Hashed) && hasRole(names, Note)
 	for i, name := range names {
@@ -137,7 +138,7 @@ func (o Options) columns(names []string) ([]Column, error) {
 			role, known = named, true
 		}
 		if !known {
-			unknown = append(unknown, name)
+			unknown, unknownAt = append(unknown, name), append(unknownAt, i+1)
 		} else if role == Unnamed && i == 0 {
 			role = Ignored // row numbers, as data frames write them
 		}
@@ -151,6 +152,9 @@ func (o Options) columns(names []string) ([]Column, error) {
 		return nil, fmt.Errorf(`there is no column "type"; %s`, TypeAdvice)
 	} else if name != "" {
 		return nil, fmt.Errorf("there is no column %q; the header must name id, type and time, or pass --column NAME=%[1]s", name)
+	} else if slices.ContainsFunc(unknown, mayBeTime[string]) { // then the other names may be a row's identifiers
+		return nil, fmt.Errorf("the columns numbered %v aren't declared in the feature file; if the header runs on into a row, put a line end between them, "+
+			"and otherwise pass --column NAME=FIELD or --ignore NAME", unknownAt)
 	} else if len(unknown) > 0 {
 		return nil, o.undeclared("the file has the columns", unknown)
 	}
