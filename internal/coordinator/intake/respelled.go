@@ -8,6 +8,7 @@ import (
 	"unicode"
 
 	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
 
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/coverage"
@@ -15,13 +16,47 @@ import (
 	"example.com/velocity/internal/model/feature"
 )
 
-// FormerEmails returns the spellings in which the first release and the second hashed a field as an email. One that took none gives an empty one.
-func FormerEmails(f Field) []string {
-	first, second := firstReleaseEmail(f), ""
-	if first != "" && !strings.ContainsRune(first, unicode.ReplacementChar) {
-		second = foldButCherokee(f.text)
+// FormerEmails returns spellings in which the first release and the second hashed a field as an email: as it is given,
+// and as other keyboards type it. There are none if they didn't take it.
+func FormerEmails(f Field) (spellings []string) {
+	first := firstReleaseEmail(f)
+	if first == "" {
+		return nil
+	} else if strings.ContainsRune(first, unicode.ReplacementChar) {
+		return []string{first}
 	}
-	return slices.Compact([]string{first, second})
+	for _, spelling := range []string{first, norm.NFC.String(first), norm.NFD.String(first), foldButCherokee(f.text)} {
+		spellings = append(spellings, cherokeeCases(spelling)...)
+	}
+	slices.Sort(spellings)
+	return slices.Compact(spellings)
+}
+
+// mostMixtures bounds the tombstones of one spelling.
+const mostMixtures = 256
+
+// cherokeeCases returns a text with its Cherokee letters in every mixture of cases.
+// If those are too many, it returns the text as it is, and in each case throughout.
+func cherokeeCases(text string) []string {
+	capitals := strings.Map(capitalCherokee, text)
+	mixtures, small := []string{capitals}, capitals
+	for at, r := range capitals {
+		if !unicode.Is(unicode.Cherokee, r) {
+			continue
+		}
+		letter := string(unicode.ToLower(r)) // as long as the capital
+		lowered := func(text string) string { return text[:at] + letter + text[at+len(letter):] }
+		small = lowered(small)
+		for _, mixture := range mixtures {
+			if len(mixtures) <= mostMixtures {
+				mixtures = append(mixtures, lowered(mixture))
+			}
+		}
+	}
+	if len(mixtures) > mostMixtures {
+		return []string{text, capitals, small}
+	}
+	return mixtures
 }
 
 func firstReleaseEmail(f Field) string {
