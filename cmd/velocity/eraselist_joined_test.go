@@ -42,7 +42,8 @@ func TestAValueMayEndInANameByChance(t *testing.T) {
 		"features: [{name: n, events: auth, by: card, window: 1h}]")))
 	tokens := strings.Repeat("tok_1NvQx8Lk\n", 15)
 	for text, sound := range map[string]bool{
-		"card\n" + tokens + "tok_1NvQxBiN\n" + tokens:            true,
+		"card\n" + tokens + "tok_1NvQxbin\n" + tokens:            true,
+		"card\ntok_1NvQxBiN\n":                                   true,
 		"email\nann@example.net\nbob@example.com\n":              true,
 		"card\nroland\nann\n":                                    true,
 		"card\n" + tokens + "tok_1NvQx8Lkbin\n" + tokens:         false,

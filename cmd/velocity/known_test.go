@@ -9,6 +9,6 @@ import (
 )
 
 func TestKnownBugAListIsRefusedIfATokenEndsInAFieldsName(t *testing.T) {
-	_, err := new(listFlags).read(strings.NewReader("card\ntok_7cArD\n"), featurefile.Reference(), false)
+	_, err := new(listFlags).read(strings.NewReader("card\ngiftcard\n"), featurefile.Reference(), false)
 	knownbug.Shows(t, "a sound list is taken for joined ones", err)
 }

@@ -10,8 +10,8 @@
 | An erase list with a random token that ends in a field's name, as one in 30,000 does for `bin` | Any such cell was taken for [a join](0.4-data-7-erase-list-run-on-header.md) | It passes if the cell above and 20 in all are as long, and none is as short as it would be without the name |
 
 The last check also refused `ann@example.net` beside a field `net`, and `roland` beside a label `land`. Only the name of a field that a list can have counts now, and not as the end of a domain.
-We passed over heeding the name's case. It makes the refusal under three times rarer, and not at all for tokens in small letters.
+A short name in random case, such as `BiN`, passes too. That alone would make the refusal under three times rarer, and not at all for tokens in small letters.
 
-**Left.** `giftcard`, in a short list or among values of many lengths, has the very bytes of `gift` followed by another list. Either reading erases the wrong key in the other case, so the command asks for quotes.
+**Left.** `giftcard`, in a short list or among values of many lengths, has the very bytes of `gift` followed by another list. Either reading erases the wrong key in the other case, so the command asks for quotes. `velocity.KnownBugAListIsRefusedIfATokenEndsInAFieldsName` shows it.
 
 **Tests.** `importer.AScanOfAnExportNeedsItsNetworks`, `importer.APaddedTitleMayHaveADate` and `velocity.AValueMayEndInANameByChance`.

@@ -66,7 +66,8 @@ func (f *joinFinder) checkEnds() error {
 			if !cell.bare {
 				name = `"` + name // where one cell's last quote meets the next one's first
 			}
-			return strings.HasSuffix(folded, name) && mayHead(field, folded, below) && (!usual || ofLength[len(cell.text)-len(name)] > 0)
+			return strings.HasSuffix(folded, name) && !hasRandomCase(cell.text, field.Name) && mayHead(field, folded, below) &&
+				(!usual || ofLength[len(cell.text)-len(name)] > 0)
 		}
 		if cell.bare && (strings.Contains(cell.text, byteOrderMark) || f.beginsTable(above, cell.text, below)) || slices.ContainsFunc(f.fields, runsInto) {
 			return fmt.Errorf("line %d may end in the header of a joined file; give each file by itself, or put the cell in quotes", cell.line)
@@ -84,6 +85,13 @@ func (f *joinFinder) beginsTable(above, cell, below string) bool {
 	return f.isHeader(parts) || slices.ContainsFunc(f.fields, func(field feature.Field) bool {
 		return isListed(field) && strings.HasSuffix(fold(parts[0]), fold(field.Name))
 	})
+}
+
+// hasRandomCase reports whether a cell ends in a short name as no header spells it, such as BiN. A longer one may be eMail.
+func hasRandomCase(cell, name string) bool {
+	const short = 4
+	spellings := []string{name[1:], strings.ToLower(name[1:]), strings.ToUpper(name)}
+	return len(name) <= short && !slices.ContainsFunc(spellings, func(end string) bool { return strings.HasSuffix(strings.TrimSpace(cell), end) })
 }
 
 // mayHead reports whether a field's name can be a header at the end of one cell and above another, which is empty if there is none.
