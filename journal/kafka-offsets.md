@@ -10,7 +10,7 @@
 | Is a hole compaction, or an abort? | Read it again without isolation | Refusing compacted topics would stop consumers that keep ahead of the cleaner, and miss a policy that was changed back |
 | Where does a topic's id outlive the topic? | In the metadata of the group's offset in the dead letters' topic | Only in memory: a service manager's restart would hide the loss. In the cluster's map: a new route and format. As a record among the letters: their readers would see it |
 
-The note expires with the group's offsets. So a topic that is made again, and has lost no record, while its group is stopped for over a week, still passes for a new one. The cluster's map would close that.
+The note expires with the group's offsets, so we later gave [the cluster's map a copy](bugs/0.4-data-9-recreated-topic-stalls.md) after all.
 
 Our first test of compaction never reached the check of holes: kfake moves a partition's start past a compacted head, so the test needs a surviving record before the hole.
 

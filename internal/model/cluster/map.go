@@ -128,6 +128,8 @@ type Map struct {
 	Coverage coverage.Table `json:"coverage,omitzero"`
 	// Losses say more of the gaps that accepted risks have left there.
 	Losses Losses `json:"losses,omitempty"`
+	// Topics are those that Kafka's groups have consumed into the cluster.
+	Topics Topics `json:"topics,omitempty"`
 	// Erased is where the sequence of the cluster's tombstones ends. Every shard copies them to its log.
 	Erased event.Place `json:"erased,omitzero"`
 	// Tombstones is as much of that sequence as this process has.

@@ -77,7 +77,7 @@ func Run(ctx context.Context, o Options) error {
 func runAsMember(ctx context.Context, o *Options) error {
 	polling, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	k, err := connect(polling, o.Kafka, o.Log, stop)
+	k, err := connect(polling, o, stop)
 	if err != nil {
 		return err
 	}
@@ -104,6 +104,7 @@ func runAsMember(ctx context.Context, o *Options) error {
 	start(func() error { return k.watchTopics(polling) })
 	start(func() error { return watchCluster(polling, o) })
 	tasks.Go(func() { o.Metrics.report(polling, k, o.Log) })
+	tasks.Go(func() { k.copyNotes(polling, o.Old.NoteTopics) })
 	tasks.Wait()
 	return context.Cause(polling)
 }

@@ -18,6 +18,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/sasl"
+
+	"example.com/velocity/internal/model/cluster"
 )
 
 const (
@@ -65,12 +67,14 @@ type connection struct {
 	stop    context.CancelCauseFunc // ends the consumer
 	hangUp  context.CancelFunc      // fails the client's requests
 
+	latestMap  func() *cluster.Map
 	wholeUntil map[partition]int64 // the holes before it are aborted transactions. Only poll uses it
 
 	mu         sync.Mutex
 	rebalances int
 	lostIn     map[partition]int   // the last rebalance that took each away
 	next       map[partition]int64 // the offset that should be polled next
+	noted      cluster.Topics      // by this member
 }
 
 func (o *Kafka) clientOptions(more ...kgo.Opt) []kgo.Opt {
@@ -83,10 +87,10 @@ func (o *Kafka) clientOptions(more ...kgo.Opt) []kgo.Opt {
 }
 
 // connect joins the group. It calls stop with any error that won't pass.
-func connect(ctx context.Context, o Kafka, log *slog.Logger, stop context.CancelCauseFunc) (_ *connection, err error) {
+func connect(ctx context.Context, o *Options, stop context.CancelCauseFunc) (_ *connection, err error) {
 	connected, hangUp := context.WithCancel(context.WithoutCancel(ctx))
 	k := &connection{
-		Kafka: o, log: log, stop: stop, hangUp: hangUp,
+		Kafka: o.Kafka, log: o.Log, stop: stop, hangUp: hangUp, latestMap: o.Live.Map,
 		wholeUntil: map[partition]int64{}, lostIn: map[partition]int{}, next: map[partition]int64{},
 	}
 	k.client, err = kgo.NewClient(o.clientOptions(

@@ -47,7 +47,7 @@ func (k *connection) settlePositions(ctx context.Context, assigned assignment) e
 		return err
 	}
 	for _, topic := range slices.Sorted(maps.Keys(assigned)) {
-		remade := noted.differs(k.topics, topic)
+		remade := k.lastConsumed(noted, topic).differs(k.topics, topic)
 		if err := k.skipIfAllowed(remade); err != nil {
 			return err
 		}

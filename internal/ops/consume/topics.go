@@ -3,16 +3,12 @@ package consume
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"maps"
 	"slices"
 	"time"
-
-	"github.com/twmb/franz-go/pkg/kgo"
-	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
 const (
@@ -124,37 +120,6 @@ func (k *connection) watchTopics(ctx context.Context) error {
 		if noted, err := k.notedTopics(ctx); err == nil && k.noteTopics(ctx, noted, nil) == nil {
 			notedAt = time.Now()
 		}
-	}
-	return nil
-}
-
-// Kafka deletes a topic's offsets with it, so the group would take its successor for a topic that it has yet to begin.
-// The ids of its topics are therefore noted elsewhere: as the metadata of an offset in the topic of dead letters.
-
-func (k *connection) notedTopics(ctx context.Context) (topicIDs, error) {
-	offsets, err := k.admin.FetchOffsets(ctx, k.Group)
-	if err != nil {
-		return nil, fmt.Errorf("fetching the offsets of the group %s: %w", k.Group, err)
-	}
-	var noted topicIDs
-	if note, _ := offsets.Lookup(k.DeadLetters, 0); json.Unmarshal([]byte(note.Metadata), &noted) != nil || noted == nil {
-		noted = topicIDs{}
-	}
-	return noted, nil
-}
-
-// noteTopics stores a note again, with the present ids of some topics.
-func (k *connection) noteTopics(ctx context.Context, noted topicIDs, topics []string) error {
-	for _, topic := range topics {
-		noted[nameSum(topic)] = k.topics[nameSum(topic)]
-	}
-	note, _ := json.Marshal(noted) // it holds only numbers
-	ctx = kgo.PreCommitFnContext(ctx, func(request *kmsg.OffsetCommitRequest) error {
-		request.Topics[0].Partitions[0].Metadata = new(string(note))
-		return nil
-	})
-	if err := k.commit(ctx, map[string]map[int32]kgo.EpochOffset{k.DeadLetters: {0: {Epoch: -1}}}); err != nil {
-		return fmt.Errorf("noting the topics' ids in an offset of %s, which takes the right to read it: %w", k.DeadLetters, err)
 	}
 	return nil
 }

@@ -58,6 +58,12 @@ func (l *Loader) WithTombstones(ctx context.Context, m *cluster.Map) (whole *clu
 	return whole, err
 }
 
+// NoteTopics is that of a transfer.Sender.
+func (l *Loader) NoteTopics(ctx context.Context, topics cluster.Topics) error {
+	l.sender.Follow(l.latestMap())
+	return l.sender.NoteTopics(ctx, topics)
+}
+
 // A Result says what became of one event. If it is zero, the event is stored.
 type Result struct {
 	Mistake    error

@@ -84,6 +84,7 @@ func NewHandler(self cluster.NodeID, node Node, source current.Source, peers Cal
 	mux.HandleFunc("GET "+Prefix+"tombstones", h.tombstones)
 	mux.HandleFunc("POST "+Prefix+"note", h.onControlSeat(h.takeNote))
 	mux.HandleFunc("POST "+Prefix+"coverage", h.onControlSeat(h.changeCoverage))
+	mux.HandleFunc("POST "+Prefix+"topics", h.onControlSeat(h.noteTopics))
 	return mux
 }
 

@@ -1,0 +1,83 @@
+package consume
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"example.com/velocity/internal/model/cluster"
+)
+
+// copyAgainAfter follows a failure to copy a note to the cluster, as without a control majority, or on nodes of release 0.4.
+const copyAgainAfter = 10 * time.Second
+
+// Kafka deletes a topic's offsets with it, so the group would take its successor for a topic that it has yet to begin.
+// The ids of its topics are therefore noted elsewhere: as the metadata of an offset in the topic of dead letters.
+// That expires with the group, so the cluster's map has a copy.
+
+func (k *connection) notedTopics(ctx context.Context) (topicIDs, error) {
+	offsets, err := k.admin.FetchOffsets(ctx, k.Group)
+	if err != nil {
+		return nil, fmt.Errorf("fetching the offsets of the group %s: %w", k.Group, err)
+	}
+	var noted topicIDs
+	if note, _ := offsets.Lookup(k.DeadLetters, 0); json.Unmarshal([]byte(note.Metadata), &noted) != nil || noted == nil {
+		noted = topicIDs{}
+	}
+	return noted, nil
+}
+
+// noteTopics stores a note again, with the present ids of some topics.
+func (k *connection) noteTopics(ctx context.Context, noted topicIDs, topics []string) error {
+	for _, topic := range topics {
+		noted[nameSum(topic)] = k.topics[nameSum(topic)]
+	}
+	note, _ := json.Marshal(noted) // it holds only numbers
+	ctx = kgo.PreCommitFnContext(ctx, func(request *kmsg.OffsetCommitRequest) error {
+		request.Topics[0].Partitions[0].Metadata = new(string(note))
+		return nil
+	})
+	if err := k.commit(ctx, map[string]map[int32]kgo.EpochOffset{k.DeadLetters: {0: {Epoch: -1}}}); err != nil {
+		return fmt.Errorf("noting the topics' ids in an offset of %s, which takes the right to read it: %w", k.DeadLetters, err)
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, topic := range topics {
+		k.noted = k.noted.With(cluster.Topics{{Reader: k.reader(topic), ID: k.topics[nameSum(topic)]}})
+	}
+	return nil
+}
+
+// reader names the group's reading of a topic. Other brokers may have a group and a topic of the same names.
+func (o *Kafka) reader(topic string) uint32 {
+	return nameSum(fmt.Sprintln(slices.Sorted(slices.Values(o.Brokers)), o.Group, topic))
+}
+
+// lastConsumed returns the id by which the group knows a topic. Kafka's note is never the older one.
+func (k *connection) lastConsumed(noted topicIDs, topic string) topicIDs {
+	return topicIDs{nameSum(topic): cmp.Or(noted[nameSum(topic)], k.latestMap().Topics.IDFor(k.reader(topic)))}
+}
+
+// copyNotes gives the cluster the ids that this member has noted. No record waits for that.
+func (k *connection) copyNotes(ctx context.Context, send func(context.Context, cluster.Topics) error) {
+	var copied cluster.Topics
+	for pause(ctx, retryPause) == nil {
+		k.mu.Lock()
+		noted := k.noted
+		k.mu.Unlock()
+		if slices.Equal(noted, copied) {
+			continue
+		}
+		if send(ctx, noted) == nil {
+			copied = noted
+		} else {
+			_ = pause(ctx, copyAgainAfter) // the next turn notices the end
+		}
+	}
+}
