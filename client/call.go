@@ -66,9 +66,9 @@ func (c *Client) StartCounts(call *Call, q *Query) error {
 	}
 	c.begin(call)
 	switch err := c.prepareQuery(call, call.sent.Map.Features, q); {
-	case err == nil:
+	case err == nil && (call.request.Families != 0 || len(q.Fields) == 0):
 		c.submit(call, false, clusterTimeout(call.Timeout))
-	case intake.NeedsRecheck(err):
+	case err == nil, intake.NeedsRecheck(err):
 		(&recheck{client: c, call: call, query: q.Clone()}).start()
 	default:
 		c.totals.noteMistake()

@@ -22,6 +22,7 @@ const (
 
 // A recheck is of a request that is a mistake by this client's map or clock. A caller drops such a request, and the map may be old or
 // the clock wrong. So the client first reads a made-up key, which replicas answer only if both are right, and then judges again.
+// It does the same for a read that needs no shard, since later definitions may have features for its fields.
 type recheck struct {
 	client *Client
 	call   *Call
@@ -51,7 +52,7 @@ func (r *recheck) prepareProbe() {
 func (r *recheck) judge() {
 	call := r.call
 	call.sent.Map = newer(r.sent.Map, r.call.cluster.Map())
-	if r.sent.Unanswered() {
+	if r.sent.Unanswered() && !r.needsNoShard() {
 		r.refuse(r.sent.Values.At(r.sent.Map.Features.Features[0].Index).Reason)
 		return
 	}
@@ -67,6 +68,11 @@ func (r *recheck) judge() {
 	default:
 		r.refuse(answer.CatchingUp)
 	}
+}
+
+// needsNoShard reports a sound read whose features, if it has any, are all flagged for its own fields.
+func (r *recheck) needsNoShard() bool {
+	return r.query != nil && r.prepare(r.call.sent.Map.Features) == nil && r.call.request.Families == 0
 }
 
 func (r *recheck) prepare(defs *feature.Set) error {

@@ -1,0 +1,38 @@
+package client_test
+
+import (
+	"testing"
+
+	"example.com/velocity/client"
+	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/server/apitest"
+	"example.com/velocity/internal/testing/must"
+)
+
+func TestAReadWithNoFeaturesLearnsOfLaterOnes(t *testing.T) {
+	const former = "fields: {card: key, till: key}\nfeatures:\n- {name: by_card, events: auth, by: card, window: 1m}\n"
+	later := must.Get(featurefile.Parse("later", []byte(former+"- {name: by_till, events: auth, by: till, window: 1m}")))
+	replicas := &apitest.Cluster{Answer: func(call *coordinator.Call) {
+		call.Map = &cluster.Map{Version: 2, Features: later}
+		call.Done()
+	}}
+	c := replicas.Client()
+	replicas.Define(must.Get(featurefile.Parse("former", []byte(former))))
+	reply, err := c.Counts(t.Context(), client.Query{Fields: []client.Field{client.Text("till", "1")}})
+	if f, _ := reply.Feature("by_till"); err != nil || f.Status != client.OK {
+		t.Errorf("got %+v, %v", reply, err)
+	}
+}
+
+func TestAReadOfABadValueSaysSoInAnOutage(t *testing.T) {
+	replicas := &apitest.Cluster{Answer: func(call *coordinator.Call) {
+		call.Begin(stillHost{})
+		call.Refuse(client.NoMajority)
+	}}
+	reply, err := replicas.Client().Counts(t.Context(), client.Query{Fields: []client.Field{client.Text("ip", "none")}})
+	if err != nil || len(reply.Warnings) != 1 || reply.Features[0].Reason != client.InvalidField {
+		t.Errorf("got %+v, %v", reply, err)
+	}
+}
