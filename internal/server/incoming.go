@@ -69,10 +69,10 @@ func (p promptPeer) Handle(frame []byte) error {
 
 func (promptPeer) End() {}
 
-// serveCaller gives a relay's link to a front thread, and a coordinator's to the loop.
-func (in incoming) serveCaller(conn *link.Conn, c *connection) error {
+// serveCaller gives a relay's link to a front thread, and a coordinator's to the loop. The caller is as its welcome said.
+func (in incoming) serveCaller(conn *link.Conn, c *connection, caller security.Caller) error {
 	identify := func() security.Caller { return in.server.identify(c, in.hello.Token) }
-	s, guard := in.server, &roleGuard{incoming: in, identify: identify, granted: identify()}
+	s, guard := in.server, &roleGuard{incoming: in, identify: identify, granted: caller}
 	if s.Credentials != nil {
 		ended := make(chan struct{})
 		defer close(ended)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/transport/link"
@@ -14,12 +15,14 @@ import (
 func (s *server) serveLink(c *connection) {
 	var hello *link.Hello
 	var later bool
+	var caller security.Caller
 	conn, err := link.Accept(c.socket, c, c.secure, func(h *link.Hello) (link.Welcome, error) {
 		if hello, later = h, s.isLaterMember(c, h); later {
 			s.node.NoteMapVersion(h.MapVersion)
 			return link.Welcome{}, nil
 		}
-		return s.admit(c, h)
+		caller = s.identify(c, h.Token)
+		return s.admit(c, h, caller)
 	})
 	c.port.places.greeted(c)
 	if errors.Is(err, link.ErrRefused) {
@@ -36,7 +39,7 @@ func (s *server) serveLink(c *connection) {
 	case later:
 		err = in.receiveLaterMap(conn)
 	case !hello.Peer:
-		err = in.serveCaller(conn, c)
+		err = in.serveCaller(conn, c, caller)
 	case hello.Prompt:
 		err = conn.ServeOn(s.loop, func(func([]byte)) link.Handler { return promptPeer{in} })
 	default:
@@ -47,9 +50,8 @@ func (s *server) serveLink(c *connection) {
 	s.Log.Debug("an incoming link ended", "from", c.RemoteAddr().String(), "error", err)
 }
 
-func (s *server) admit(c *connection, h *link.Hello) (link.Welcome, error) {
+func (s *server) admit(c *connection, h *link.Hello, caller security.Caller) (link.Welcome, error) {
 	v := s.view.Load()
-	caller := s.identify(c, h.Token)
 	role := caller.Role
 	switch {
 	case s.Credentials != nil && !c.secure:
@@ -81,6 +83,9 @@ func (s *server) admit(c *connection, h *link.Hello) (link.Welcome, error) {
 		}
 	}
 	welcome := link.Welcome{MayWrite: role.Includes(security.Record), MayHash: role.Includes(security.Client), Other: h.OtherMap(v.logged)}
+	if !s.clockWrong.Load() {
+		welcome.Clock = time.Now().UnixMilli()
+	}
 	if h.MapVersion < v.Version {
 		welcome.Map = v.logged
 	}

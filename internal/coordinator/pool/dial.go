@@ -28,19 +28,19 @@ func (o Options) TLSNow() *tls.Config {
 }
 
 // dial connects to a node, and takes any newer map that it offers.
-func (p *Pool) dial(ctx context.Context, id cluster.NodeID, relay bool) (*link.Conn, error) {
+func (p *Pool) dial(ctx context.Context, id cluster.NodeID, relay bool) (*link.Conn, *link.Welcome, error) {
 	m := p.Map()
 	hello := link.NewHello(m, p.options.From, id)
 	hello.Token, hello.Relay = p.options.Token, relay
 	answer, err := p.greet(ctx, hello)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	conn, welcome := answer.Conn, answer.Welcome
 	if welcome.Other != nil && p.options.From == 0 {
 		if err := p.checkEdition(m, welcome.Other); err != nil {
 			conn.Close()
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	if m.Large() || relay {
@@ -50,13 +50,11 @@ func (p *Pool) dial(ctx context.Context, id cluster.NodeID, relay bool) (*link.C
 		p.Adopt(welcome.Map)
 		if !p.Map().MayBe(welcome.Map.ID) { // the pool has just learned its cluster from another node
 			conn.Close()
-			return nil, cluster.ErrAnother
+			return nil, nil, cluster.ErrAnother
 		}
 	}
-	if p.options.From == 0 {
-		p.noteRole(welcome)
-	}
-	return conn, nil
+	p.noteClock(welcome)
+	return conn, welcome, nil
 }
 
 func (p *Pool) greet(ctx context.Context, hello link.Hello) (link.Answer, error) {
@@ -71,7 +69,7 @@ func (p *Pool) greet(ctx context.Context, hello link.Hello) (link.Answer, error)
 }
 
 // watchLinks goes back to the addresses that the pool was given while those in its map mostly fail, as when all nodes have moved.
-// It also follows up any doubt about the pool's map.
+// It also follows up any doubt about the pool's map, and reads the nodes' clocks.
 func (l *lane) watchLinks() {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
@@ -89,6 +87,7 @@ func (l *lane) watchLinks() {
 		if l.pool.doubted.Swap(false) && l.pool.options.Replace != nil && l.pool.checkAbandoned(ctx) {
 			return
 		}
+		l.pool.readClockIfDue(ctx)
 		if pause = searchEvery; l.mostlyDown() && errors.Is(l.pool.search(ctx, addrs[turn%len(addrs)]), link.ErrRefused) {
 			pause = searchRefused
 		}

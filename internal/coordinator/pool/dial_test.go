@@ -19,7 +19,7 @@ func TestANodeDialsItsOwnAddressForAPeerWhateverItWasOffered(t *testing.T) {
 	}}}
 	p.current.Store(mapWith(offeredAddr))
 	p.reroute(nil)
-	_, err := p.dial(t.Context(), 2, false)
+	_, _, err := p.dial(t.Context(), 2, false)
 	if bad, ok := errors.AsType[*net.AddrError](err); !ok || bad.Addr != ownAddr {
 		t.Errorf("dialling gave %v", err)
 	}
@@ -29,7 +29,7 @@ func TestAClientTriesTheOfferedAddressAndThenTheMaps(t *testing.T) {
 	p := new(Pool)
 	p.current.Store(&cluster.Map{Nodes: []cluster.Node{{ID: 2, Addr: "mapped-without-a-port"}}})
 	p.reroute(map[cluster.NodeID]string{2: "offered-without-a-port"})
-	_, err := p.dial(t.Context(), 2, false)
+	_, _, err := p.dial(t.Context(), 2, false)
 	if _, after, _ := strings.Cut(err.Error(), "offered"); !strings.Contains(after, "mapped") {
 		t.Errorf("dialling gave %v", err)
 	}

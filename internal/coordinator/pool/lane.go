@@ -62,13 +62,14 @@ type lane struct {
 	started bool
 	links   map[cluster.NodeID]carrier // nil once closed
 	up      map[cluster.NodeID]bool    // whether each link that has been tried came up
+	roles   map[cluster.NodeID]role    // by each link's latest welcome
 	handed  []*coordinator.Call        // for a guest to start
 	queued  []carrier                  // those that have frames to flush
 }
 
 func newLane(p *Pool) *lane {
 	l := &lane{
-		pool: p, links: map[cluster.NodeID]carrier{}, up: map[cluster.NodeID]bool{},
+		pool: p, links: map[cluster.NodeID]carrier{}, up: map[cluster.NodeID]bool{}, roles: map[cluster.NodeID]role{},
 		woken: make(chan struct{}, 1), stop: make(chan struct{}),
 	}
 	l.rouse = func() {
@@ -224,7 +225,7 @@ func (l *lane) linkLocked(id cluster.NodeID) carrier {
 		return existing
 	}
 	config := link.Config{
-		Dial:         func(ctx context.Context) (*link.Conn, error) { return l.pool.dial(ctx, id, l == l.pool.relay) },
+		Dial:         func(ctx context.Context) (*link.Conn, error) { return l.dial(ctx, id) },
 		Receive:      func(frame []byte) error { return l.engine.Receive(id, frame) },
 		Changed:      func(down error) { l.linkChanged(id, down == nil) },
 		HeedRefusals: l.pool.options.From == 0,
@@ -242,10 +243,21 @@ func (l *lane) linkLocked(id cluster.NodeID) carrier {
 	return l.links[id]
 }
 
+func (l *lane) dial(ctx context.Context, id cluster.NodeID) (*link.Conn, error) {
+	conn, welcome, err := l.pool.dial(ctx, id, l == l.pool.relay)
+	if err == nil {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.roles[id] = roleIn(welcome)
+	}
+	return conn, err
+}
+
 func (l *lane) linkChanged(id cluster.NodeID, up bool) {
 	l.mu.Lock()
 	lost := l.up[id] && !up
 	l.up[id] = up
+	l.reviewRoleLocked()
 	for other, each := range l.links {
 		if lost && l == l.pool.relay && other != id { // those that were spare may be needed now
 			each.Connect()
@@ -282,6 +294,7 @@ func (l *lane) drop(id cluster.NodeID) {
 	if current {
 		delete(l.links, id)
 		delete(l.up, id)
+		l.reviewRoleLocked()
 	}
 	l.mu.Unlock()
 	if current {

@@ -69,7 +69,9 @@ type Pool struct {
 	options             Options
 	hasher              *event.Hasher
 	hasSecret           bool
-	readOnly, untrusted atomic.Bool // by the latest welcome
+	readOnly, untrusted atomic.Bool
+	reading             atomic.Pointer[clockReading]
+	clockReadAt         time.Duration // when watchLinks last asked for that
 	current             atomic.Pointer[cluster.Map]
 	doubted             atomic.Bool // a node's map didn't descend from that
 	routes              routes
@@ -107,24 +109,23 @@ func Dial(ctx context.Context, options Options) (*Pool, error) {
 	if welcome.Map == nil || welcome.Map.Features == nil || welcome.MayHash && welcome.Map.Fingerprint != hasher.Fingerprint() {
 		return nil, errors.New("the node's welcome lacks a cluster map that matches its secret")
 	}
-	p := start(options, welcome.Map, welcome.Addrs, hasher)
-	p.noteRole(welcome)
-	return p, nil
+	return start(options, welcome, hasher), nil
 }
 
 // New returns a pool for a caller that knows the cluster already, as a node does.
 // A node must pass its later maps to Adopt; any other caller's pool asks for them.
 func New(options Options, m *cluster.Map, hasher *event.Hasher) *Pool {
-	return start(options, m, nil, hasher)
+	return start(options, &link.Welcome{Map: m, MayWrite: true, MayHash: true}, hasher)
 }
 
-func start(options Options, m *cluster.Map, offered map[cluster.NodeID]string, hasher *event.Hasher) *Pool {
-	p := &Pool{options: options, hasher: hasher, hasSecret: m.Fingerprint == hasher.Fingerprint()}
-	p.current.Store(shared(m))
-	p.routes.update(p.addressMap, offered)
+func start(options Options, welcome *link.Welcome, hasher *event.Hasher) *Pool {
+	p := &Pool{options: options, hasher: hasher, hasSecret: welcome.Map.Fingerprint == hasher.Fingerprint()}
+	p.setRole(roleIn(welcome))
+	p.current.Store(shared(welcome.Map))
+	p.routes.update(p.addressMap, welcome.Addrs)
 	p.lanes.Store(new([]*lane))
 	if len(options.Fronts) == 0 {
-		p.startAsClient()
+		p.startAsClient(welcome)
 		return p
 	}
 	var lanes []*lane
@@ -139,12 +140,13 @@ func start(options Options, m *cluster.Map, offered map[cluster.NodeID]string, h
 	return p
 }
 
-func (p *Pool) startAsClient() {
+func (p *Pool) startAsClient(welcome *link.Welcome) {
 	own := p.options.Thread
 	if p.host = own; own == nil {
 		p.clock, p.timer = realhost.New(), shorttimer.New()
 		p.host = p.clock
 	}
+	p.noteClock(welcome)
 	if !p.options.Direct || !p.openDirectLanes() {
 		p.relay = newRelayLane(p)
 		p.relay.engine.(*relaying).Open()
@@ -201,18 +203,6 @@ func (p *Pool) Map() *cluster.Map { return p.current.Load() }
 
 // Hasher returns the hasher for the cluster's secret, or for a made-up one if the pool lacks that.
 func (p *Pool) Hasher() *event.Hasher { return p.hasher }
-
-// MayWrite reports whether the token's role allows recording. Nodes hang up on a caller that writes without it.
-func (p *Pool) MayWrite() bool { return !p.readOnly.Load() }
-
-// MayHash reports whether the pool has the cluster's secret, and the token's role still allows that. If not, calls need a plain form.
-func (p *Pool) MayHash() bool { return p.hasSecret && !p.untrusted.Load() }
-
-// noteRole takes what a node's welcome says of the token.
-func (p *Pool) noteRole(welcome *link.Welcome) {
-	p.readOnly.Store(!welcome.MayWrite)
-	p.untrusted.Store(!welcome.MayHash)
-}
 
 // Close ends the calls in progress and the links. It must not be called from a call's Done.
 func (p *Pool) Close() {

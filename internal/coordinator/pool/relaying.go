@@ -54,7 +54,7 @@ func (p *Pool) laneFor(calls []*coordinator.Call, now time.Duration) *lane {
 		if q.briskness.latest == now && len(p.directLanes()) == 0 {
 			p.openDirectLanes()
 		}
-		if !q.briskness.fillsFrames(now) || len(p.directLanes()) == 0 {
+		if !q.briskness.fillsFrames(now) || len(p.directLanes()) == 0 || p.isBehind(now) {
 			return p.relay
 		}
 	} else if p.relay != nil && len(p.directLanes()) == 0 {

@@ -54,10 +54,6 @@ func (p *Pool) checkAbandoned(ctx context.Context) (replaced bool) {
 		p.doubted.Store(true)
 		return false
 	}
-	go p.options.Replace(func() *Pool { // closing this pool waits for this call
-		successor := start(p.options, newest.Map, newest.Addrs, p.hasher)
-		successor.noteRole(newest)
-		return successor
-	})
+	go p.options.Replace(func() *Pool { return start(p.options, newest, p.hasher) }) // closing this pool waits for this call
 	return true
 }

@@ -115,6 +115,8 @@ type Welcome struct {
 	Addrs    map[cluster.NodeID]string `json:"addrs,omitempty"`
 	MayWrite bool                      `json:"may_write,omitempty"`
 	MayHash  bool                      `json:"may_hash,omitempty"` // the token may have the secret, and ask replicas
+	// Clock is the node's, in Unix milliseconds, unless it knows that to be wrong.
+	Clock int64 `json:"clock,omitempty"`
 	// Other is set if the node's map doesn't descend from the caller's.
 	Other *OtherMap `json:"other,omitempty"`
 	// Link is the version that both ends speak from here on. The handshake fills it in.

@@ -1,0 +1,36 @@
+package pool
+
+import (
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/platform/host/simhost"
+	"example.com/velocity/internal/transport/link"
+)
+
+func TestABusyClientRelaysWhileItsClockIsBehind(t *testing.T) {
+	scheduler := simhost.New(1)
+	own, nodes := scheduler.NewHost(), scheduler.NewHost()
+	p := &Pool{host: own, hasSecret: true, relay: new(lane)}
+	p.current.Store(new(cluster.Map))
+	p.lanes.Store(&[]*lane{{}})
+	p.noteClock(&link.Welcome{Clock: nodes.Wall()})
+	for _, behind := range []time.Duration{4 * time.Second, 900 * time.Millisecond, 1100 * time.Millisecond, -time.Second} {
+		own.SetClockOffset(-behind)
+		var last *lane
+		for range 3 {
+			scheduler.Run(time.Millisecond)
+			calls := make([]*coordinator.Call, stretch)
+			for i := range calls {
+				calls[i] = new(coordinator.Call)
+			}
+			last = p.laneFor(calls, own.Now())
+		}
+		if relays := last == p.relay; relays != (behind > time.Second) {
+			t.Errorf("%v behind, it relays: %v", behind, relays)
+		}
+		scheduler.Run(10 * time.Second)
+	}
+}
