@@ -102,9 +102,26 @@ func (f *backupFlags) connect(ctx context.Context, o *backup.Options, dial func(
 	return err
 }
 
+// watch starts before the backup connects, which takes more of the cluster.
+func (c *backupCommand) watch(ctx context.Context, log *slog.Logger) (stop func(), err error) {
+	l := backup.Lookout{Open: objects.Open, Log: log}
+	if l.Store, err = objects.Open(c.URL); err != nil {
+		return nil, err
+	}
+	if l.Cluster, err = c.unprovenSender(); err != nil {
+		return nil, err
+	}
+	return l.Watch(ctx), nil
+}
+
 func (c *backupCommand) Run(ctx context.Context) error {
 	log, queue := c.openLog()
 	defer queue.Close()
+	stopWatching, err := c.watch(ctx, log)
+	if err != nil {
+		return err
+	}
+	defer stopWatching()
 	o, _, err := c.options(ctx, log, prometheus.GaugeOpts{
 		Name: "velocity_backup_as_of_timestamp_seconds", Help: "The backup has every event that was acknowledged by then.",
 	})

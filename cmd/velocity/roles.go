@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/history/backup"
@@ -37,6 +38,8 @@ Examples:
 func (*promoteCommand) Help() string {
 	return `It leaves a mark in the source's backup, so for S3 set the usual AWS_ variables. A source whose "velocity backup" sees the mark demotes itself. Unless this cluster is the first to claim a final backup that it has restored, it needs --yes. Values whose windows reach into the gap are then stale until the source's final backup is restored, or "velocity accept-loss".
 
+On the active cluster, --yes is your word that no standby has been promoted. That ends the stale values after an outage of the whole cluster, and makes it forget a standby that you have retired.
+
 Examples:
 
 	velocity promote --addr dublin:7400
@@ -50,6 +53,12 @@ func (f *clusterFlags) sender(ctx context.Context, patience time.Duration) (_ *t
 		return nil, "", err
 	}
 	return transfer.NewSender(client, view.Map, view.Map.Fingerprint, patience), client.Addr, nil
+}
+
+// unprovenSender is sender for the calls that need no current map.
+func (f *clusterFlags) unprovenSender() (*transfer.Sender, error) {
+	client, err := f.admin()
+	return transfer.NewSender(transfer.Client{Addr: f.Addr, Call: client.Call}, new(cluster.Map), "", time.Second), err
 }
 
 func (c *demoteCommand) Run(ctx context.Context) error {
@@ -72,16 +81,38 @@ func (c *demoteCommand) Run(ctx context.Context) error {
 	})
 }
 
-func (c *promoteCommand) Run(ctx context.Context) error {
+// vouch comes before a promotion, since it needs no control shard.
+func (c *promoteCommand) vouch(ctx context.Context) (bool, error) {
+	sender, err := c.unprovenSender()
+	if err != nil || !c.Yes {
+		return false, err
+	}
+	return backup.Vouch(ctx, sender)
+}
+
+func (c *promoteCommand) promote(ctx context.Context) (backup.Promoted, error) {
 	sender, _, err := c.sender(ctx, admin.DefaultPatience)
 	if err != nil {
-		return err
+		return backup.Promoted{}, err
 	}
 	promotion := backup.Promotion{Cluster: sender, Open: objects.Open, Force: c.Yes}
 	if c.Backup != "" {
 		promotion.Open = func(string) (objects.Store, error) { return objects.Open(c.Backup) }
 	}
-	report, err := promotion.Run(ctx)
+	return promotion.Run(ctx)
+}
+
+func (c *promoteCommand) Run(ctx context.Context) error {
+	vouched, err := c.vouch(ctx)
+	if err != nil {
+		return err
+	} else if vouched {
+		fmt.Fprintln(os.Stderr, "The cluster has your word that no standby was promoted while it was down.")
+	}
+	report, err := c.promote(ctx)
+	if vouched && err != nil {
+		return fmt.Errorf("its values are no longer flagged for that, but it has yet to forget its standbys: %w", err)
+	}
 	if errors.As(err, new(backup.UnclaimedError)) && !errors.Is(err, backup.ErrOtherFeatures) {
 		return fmt.Errorf(`%w. Run "velocity demote" on the active cluster, and let its backup be restored here. If it is lost, add --yes`, err)
 	} else if err != nil {
@@ -100,6 +131,8 @@ func (c *promoteCommand) Run(ctx context.Context) error {
 
 func printPromotion(p backup.Promoted) {
 	switch {
+	case p.Forgot:
+		fmt.Println("The cluster takes events already. It has forgotten its standbys, until it restores a later backup of one.")
 	case !p.Changed:
 		fmt.Println("The cluster takes events already.")
 	case p.Claimed:

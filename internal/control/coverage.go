@@ -34,6 +34,9 @@ type CoverageChange struct {
 
 	Ceiling *Ceiling        `json:"ceiling,omitempty"` // comes alone
 	Wrote   *coverage.Place `json:"wrote,omitempty"`   // a backup of its own; it comes alone too
+	// These come alone, and say that a source follows the cluster, or that no standby does any more.
+	FollowedBy     *coverage.Source `json:"followed_by,omitempty"`
+	ForgetStandbys bool             `json:"forget_standbys,omitempty"`
 }
 
 // ChangeCoverage returns the map that has a change, or nil if m has it already.
@@ -53,6 +56,10 @@ func ChangeCoverage(m *cluster.Map, c CoverageChange, now int64) (*cluster.Map, 
 		return c.Ceiling.lower(m)
 	case c.Wrote != nil:
 		return noteBackup(m, *c.Wrote), nil
+	case c.FollowedBy != nil:
+		return noteStandby(m, c.FollowedBy, now), nil
+	case c.ForgetStandbys:
+		return ForgetStandbys(m, now+coverage.ClocksAgree), nil
 	}
 	c.changeRole(&t, m.ID, now)
 	c.restore(&t, m, now)
@@ -67,12 +74,32 @@ func ChangeCoverage(m *cluster.Map, c CoverageChange, now int64) (*cluster.Map, 
 }
 
 func noteBackup(m *cluster.Map, place coverage.Place) *cluster.Map {
-	if m.Active < version.Second || slices.Contains(m.Coverage.Own.Places, place) {
+	if slices.Contains(m.Coverage.Own.Places, place) {
+		return nil
+	}
+	return changeOwn(m, func(o *coverage.Own) { o.Add(place) })
+}
+
+func noteStandby(m *cluster.Map, s *coverage.Source, now int64) *cluster.Map {
+	f := m.Coverage.AsFollower(m.ID, s, now)
+	if f == nil {
+		return nil
+	}
+	return changeOwn(m, func(o *coverage.Own) { o.NoteFollower(*f) })
+}
+
+// ForgetStandbys returns the map without those that have said nothing since some time, or nil if there are none.
+func ForgetStandbys(m *cluster.Map, since int64) *cluster.Map {
+	return changeOwn(m, func(o *coverage.Own) { o.ForgetFollowers(since) })
+}
+
+func changeOwn(m *cluster.Map, change func(*coverage.Own)) *cluster.Map {
+	t := m.Coverage.Clone()
+	if change(&t.Own); m.Active < version.Second || reflect.DeepEqual(t.Own, m.Coverage.Own) {
 		return nil
 	}
 	next := m.Next()
-	next.Coverage = m.Coverage.Clone()
-	next.Coverage.Own.Add(place)
+	next.Coverage = t
 	return next
 }
 

@@ -76,7 +76,8 @@ type progress struct {
 	parts      []part
 	both       bothSides
 	unresolved int
-	seats      []seat // in the frames that may still answer it
+	doubt      time.Duration // for how long its replicas say that another cluster may have been active
+	seats      []seat        // in the frames that may still answer it
 	// mayBeStored counts the writes with its event that some replica may have accepted.
 	mayBeStored int
 	standsIn    bool // for a call that has ended; it has no event and takes no values

@@ -128,6 +128,7 @@ func (c *Coordinator) finish(call *Call, now time.Duration) {
 	}
 	if !call.standsIn {
 		call.flagLacking(c.view.layout, now)
+		call.flagDoubt(now)
 	}
 	switch {
 	case !call.Write:

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/velocity/internal/model/answer"
@@ -19,7 +20,7 @@ func (c *Call) onStandby() bool { return c.Write && c.Map.Coverage.Standby != ni
 // stores reports that the call is to store its event.
 func (c *Call) stores() bool { return c.Write && c.Map.Coverage.Standby == nil }
 
-// flagLacking comes last, and flags the values whose windows may lack another cluster's events, or lost ones.
+// flagLacking flags the values whose windows may lack another cluster's events, or lost ones.
 // Replicas take the coordinator to know of the losses in its latest map, which may have come since the call began.
 func (c *Call) flagLacking(latest *cluster.Map, now time.Duration) {
 	t := &c.Map.Coverage
@@ -50,6 +51,16 @@ func (c *Call) flagLacking(latest *cluster.Map, now time.Duration) {
 			c.Values.Set(i, answer.Value{Status: answer.Unavailable, Reason: v.Reason})
 		case until != coverage.Whole:
 			v.Status, v.Reason, v.Age = answer.Stale, reason, max(v.Age, coverage.Age(until, wall))
+			c.Values.Set(i, v)
+		}
+	}
+}
+
+// flagDoubt flags the values of a cluster whose standby may have been promoted while it was down.
+func (c *Call) flagDoubt(now time.Duration) {
+	for i := 0; c.doubt != 0 && i < len(c.Map.Features.Features); i++ {
+		if v := c.Values.At(i); v.Status == answer.OK || v.Status == answer.Stale {
+			v.Status, v.Reason, v.Age = answer.Stale, cmp.Or(v.Reason, answer.CatchingUp), max(v.Age, c.doubt+now-c.began)
 			c.Values.Set(i, v)
 		}
 	}

@@ -24,7 +24,8 @@ type frame struct {
 	targets  []target
 	synced   []wire.Voice
 	stored   bool
-	covered  []coveredValues   // that can't be used until a majority has synced
+	doubters int
+	covered  []coveredValues   // that can't be used until a majority has synced, or shares their doubt
 	salvaged int               // how many of those have been taken as stale ones
 	lacking  []cluster.ShardID // the shards that haven't stored some call that has left
 	failed   bool              // too few of its targets are left to answer it
@@ -41,11 +42,13 @@ type row struct {
 type target struct {
 	node           cluster.NodeID
 	declined, lost bool
+	doubts         bool // that its cluster is still the active one
 }
 
 type coveredValues struct {
 	cover  wire.Majority
 	values []byte
+	doubt  time.Duration // for how long another cluster may have been active
 }
 
 // frames are a coordinator's.
@@ -112,10 +115,25 @@ func (f *frame) confirms(cover *wire.Majority) bool {
 	return wire.HasMajority(voices)
 }
 
-func (f *frame) keep(cover *wire.Majority, values []byte) {
+// noteDoubt reports whether a node's doubt is the one that makes a majority's.
+func (f *frame) noteDoubt(node cluster.NodeID) bool {
+	t := f.target(node)
+	if t == nil || t.doubts {
+		return false
+	}
+	t.doubts, f.doubters = true, f.doubters+1
+	return f.doubters == cluster.Majority(f.seats)
+}
+
+// canUse reports whether covered values are as good as any that may follow. A lone doubter may only have been away itself.
+func (f *frame) canUse(cover *wire.Majority, doubt time.Duration) bool {
+	return (f.Kind != wire.Write || f.stored && f.confirms(cover)) && (doubt == 0 || f.doubters >= cluster.Majority(f.seats))
+}
+
+func (f *frame) keep(reply *wire.Reply) {
 	f.covered = slices.Grow(f.covered, 1)[:len(f.covered)+1]
 	last := &f.covered[len(f.covered)-1]
-	last.cover, last.values = *cover, append(last.values[:0], values...)
+	last.cover, last.values, last.doubt = reply.Cover, append(last.values[:0], reply.Values...), reply.Age
 }
 
 // leaveFrames makes whatever is on its way to a call miss it.

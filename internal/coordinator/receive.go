@@ -76,24 +76,26 @@ func (c *Coordinator) receiveReply(f *frame, from cluster.NodeID, reply *wire.Re
 			c.gate.Flow(f.route()).NoteCrowded(f.madeAt, now)
 		}
 	}
-	usable := func(cover *wire.Majority) bool { return f.Kind != wire.Write || f.stored && f.confirms(cover) }
-	exact := len(reply.Cover.Voices()) > 0 && usable(&reply.Cover)
+	if reply.Age != 0 && (len(reply.Cover.Voices()) > 0 || len(reply.Values) == 0) {
+		progressed = f.noteDoubt(from) || progressed
+	}
+	exact := len(reply.Cover.Voices()) > 0 && f.canUse(&reply.Cover, reply.Age)
 	if !progressed && !exact && len(reply.Cover.Voices()) > 0 {
-		f.keep(&reply.Cover, reply.Values)
+		f.keep(reply)
 		return nil
 	}
 	f.warm()
 	switch {
 	case exact:
-		err = f.takeValues(reply.Values, exactValues)
+		err = f.takeCovered(reply.Values, exactValues, reply.Age)
 	case len(reply.Cover.Voices()) > 0:
-		f.keep(&reply.Cover, reply.Values)
+		f.keep(reply)
 	default:
 		err = f.takeValues(reply.Values, reply.Age)
 	}
 	for i := range f.covered {
-		if kept := &f.covered[i]; err == nil && f.isLacking() && usable(&kept.cover) {
-			err, kept.values = f.takeValues(kept.values, exactValues), kept.values[:0]
+		if kept := &f.covered[i]; err == nil && f.isLacking() && f.canUse(&kept.cover, kept.doubt) {
+			err, kept.values = f.takeCovered(kept.values, exactValues, kept.doubt), kept.values[:0]
 		}
 	}
 	c.advanceRows(f, now)

@@ -18,6 +18,16 @@ const (
 	coveredValuesOnly time.Duration = 0
 )
 
+// takeCovered is takeValues for those that lack none of this cluster's events, but may lack another's.
+func (f *frame) takeCovered(values []byte, age, doubt time.Duration) error {
+	for i := 0; doubt != 0 && i < len(f.rows); i++ {
+		if r := &f.rows[i]; r.call != nil && r.part.lacking != 0 {
+			r.call.doubt = max(r.call.doubt, doubt)
+		}
+	}
+	return f.takeValues(values, age)
+}
+
 // takeValues gives the frame's calls the values that they lack. Stale ones have the age that their replica gave.
 func (f *frame) takeValues(values []byte, age time.Duration) error {
 	var figures wire.Figures
@@ -122,6 +132,7 @@ func (seen *view) salvage(call *Call, p *part, now time.Duration) {
 
 func (f *frame) takeKeptAsStale() {
 	for ; f.salvaged < len(f.covered); f.salvaged++ {
-		_ = f.takeValues(f.covered[f.salvaged].values, coveredValuesOnly) // the rest of malformed ones is as good as lost
+		kept := &f.covered[f.salvaged]
+		_ = f.takeCovered(kept.values, coveredValuesOnly, kept.doubt) // the rest of malformed ones is as good as lost
 	}
 }

@@ -51,6 +51,7 @@ func (c *calls) tick() {
 func (c *calls) justStarted() bool { return c.node.config.Host.Now()-c.startedAt < calledWithin }
 
 func (c *calls) call(id cluster.NodeID) {
+	c.node.tellUptime(id)
 	c.node.outbox.send(id, func(dst []byte) []byte { return append(dst, callItem) })
 }
 
@@ -82,6 +83,7 @@ func following(m *cluster.Map, self cluster.NodeID, count int) []cluster.NodeID 
 // receiveCall answers only a caller whose map this node has, so that any other sends it.
 func (c *calls) receiveCall(from cluster.NodeID, mapVersion uint64) {
 	if n := c.node; mapVersion <= n.Map().Version {
+		n.tellUptime(from)
 		n.outbox.send(from, func(dst []byte) []byte { return append(dst, answerItem) })
 	}
 }

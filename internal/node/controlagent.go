@@ -180,7 +180,10 @@ func (a *controlAgent) startPlanning() {
 	if a.controller == nil {
 		a.controller = control.NewController(cmp.Or(n.config.ReplaceAfter, control.DefaultReplaceAfter))
 	}
-	p := plan{a.controller, h.Now(), n.Map(), a.inbox, a.requests, n.founding.standby.Load(), version.Cluster(n.founding.active.Load())}
+	p := plan{a.controller, h.Now(), n.Map(), a.inbox, a.requests, 0, n.founding.standby.Load(), version.Cluster(n.founding.active.Load())}
+	if n.doubt() == 0 { // or else the cluster's own outage would pass for a standby's silence
+		p.silentSince = n.uptime.Until - coverage.SilentFor
+	}
 	a.planning, a.inbox, a.requests = true, nil, nil
 	h.Go(host.Stream, func() {
 		next := p.nextMap(h)
@@ -199,6 +202,8 @@ type plan struct {
 	layout     *cluster.Map
 	reports    []control.Report
 	requests   []cluster.ChangeRequest
+	// silentSince is when a standby that is to be forgotten last spoke, at the latest.
+	silentSince int64
 	// What a cluster that has no id yet is to be:
 	standby bool
 	active  version.Cluster
@@ -210,7 +215,7 @@ func (p plan) nextMap(h host.Host) *cluster.Map {
 		p.controller.Observe(p.now, report)
 	}
 	m := p.layout
-	next := cmp.Or(control.Grant(m, p.requests, h.Wall()), p.controller.Next(p.now, m))
+	next := cmp.Or(control.Grant(m, p.requests, h.Wall()), p.controller.Next(p.now, m), control.ForgetStandbys(m, p.silentSince))
 	if m.Provisional() {
 		next = cmp.Or(next, m.Next())
 		next.ID, next.Active = fmt.Sprintf("%016x", h.Rand()), max(m.Active, p.active)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/node/journal"
 	"example.com/velocity/internal/node/observing"
@@ -98,6 +99,7 @@ type Node struct {
 	proposing    chan struct{} // holds a value while an operator's change of the map is proposed
 	founding     founding
 	calls        calls
+	uptime       coverage.Uptime
 	teller       *observing.Teller
 	observer     *observing.Observer
 	journal      *journal.Journal
@@ -176,6 +178,7 @@ func (n *Node) tick() {
 	for _, r := range n.startable() {
 		next = min(next, r.Tick())
 	}
+	n.extendUptime()
 	n.controlAgent.tick()
 	n.calls.tick()
 	n.teller.Tick(n.observers())

@@ -29,6 +29,7 @@ const (
 	progressItem                      // how far the sender's logs are; see observers.go
 	observedItem                      // how far the receiver's have been
 	remindersItem                     // what all the sender's logs know of the receiver's
+	uptimeItem                        // see uptime.go
 )
 
 func (n *Node) remindersFor(to cluster.NodeID) item {
@@ -39,6 +40,7 @@ func (n *Node) remindersFor(to cluster.NodeID) item {
 func (n shardHost) Send(to cluster.NodeID, id cluster.ShardID, m message.Message) {
 	if membership.NeedsReminders(m) {
 		n.outbox.startWith(to, n.remindersFor)
+		n.tellUptime(to) // before it serves
 	}
 	n.outbox.send(to, func(dst []byte) []byte { return m.Append(binary.AppendUvarint(append(dst, shardItem), uint64(id))) })
 }
@@ -145,6 +147,8 @@ func (n *Node) decodeItem(from cluster.NodeID, mapVersion uint64, kind byte, ite
 		return func() { n.controlAgent.receiveReport(from, report) }, err
 	case relayedItem:
 		return n.controlAgent.reportRelayed, nil
+	case uptimeItem:
+		return n.decodeUptime(item.Rest())
 	case callItem:
 		return func() { n.calls.receiveCall(from, mapVersion) }, nil
 	case answerItem:

@@ -17,7 +17,7 @@ type Status struct {
 	Ready      bool                    `json:"ready"`
 	MapVersion uint64                  `json:"map_version"`
 	MapResumed uint64                  `json:"map_resumed,omitempty"`
-	Problem    string                  `json:"problem,omitempty"` // with its being a member
+	Problem    string                  `json:"problem,omitempty"` // with its being a member, or with the cluster's role
 	Removed    bool                    `json:"removed,omitempty"`
 	Shards     []replica.Status        `json:"shards"`
 	Peers      []membership.PeerStatus `json:"peers"`
@@ -51,7 +51,7 @@ type Cache struct {
 func (n *Node) Status() Status {
 	m := n.Map()
 	s := Status{ID: n.config.ID, Ready: n.Ready(), MapVersion: m.Version, MapResumed: m.Resumed, WALErasures: n.journal.Purged(m)}
-	s.Problem, s.KeptLogs, s.KeptErasures = n.problem(), n.kept.Paths(), min(n.kept.Clean(m), n.sweptByLeavers())
+	s.Problem, s.KeptLogs, s.KeptErasures = cmp.Or(n.problem(), n.doubtProblem()), n.kept.Paths(), min(n.kept.Clean(m), n.sweptByLeavers())
 	s.Removed = n.Removed()
 	s.WALBytes, s.WALBacklogBytes, s.DiskFreeBytes = n.journal.Sizes()
 	if err := n.journal.Err(); err != nil {

@@ -1,9 +1,10 @@
 # A region that came back said `ok` after its standby was promoted
 
-**Found by** reasoning in an earlier round, and shown on real processes by the test of backups. **Open.**
+**Found by** reasoning in an earlier round, and shown on real processes by the test of backups.
 
-**Cause.** Nodes never read the store, and nothing makes them wait for the command that does.
+**Cause.** Nodes never read the store, and nothing told them to distrust their role until a command had.
 
-**Tried.** Nodes waited until a backup had looked for a promotion. That caused five outages (regions-1 to regions-5), and was taken out. [Its entry](../returning-region.md) has them, and the design to try next.
+**Fix.** From `upgrade finish` on, a cluster notes the standbys whose backups it restores. After it has been down it stores events, but flags values as `stale` until a command has found no promotion, or an operator vouches for that.
+A first fix refused callers, and caused five outages. [Its entry](../returning-region.md) has both designs, the cost, and what no look can show.
 
-**Test.** `history.KnownBugARegionThatReturnsAfterAForcedPromotionCallsNothingOK`.
+**Tests.** `history.ARegionThatWasDownCallsNothingOKUntilItHasLookedForAPromotion`, `history.ALookFindsAPromotionThatLeftNoMark` and `node.AClusterInDoubtStoresEventsAndFlagsTheirValues`.

@@ -91,7 +91,7 @@ func NewStandby() Table { return Table{Standby: new(Standby), Positions: Positio
 // Clone returns a copy that shares nothing.
 func (t *Table) Clone() Table {
 	c := *t
-	c.Own.Places = slices.Clone(t.Own.Places)
+	c.Own.Places, c.Own.Followed = slices.Clone(t.Own.Places), slices.Clone(t.Own.Followed)
 	c.Gaps, c.Positions.Backups = slices.Clone(t.Gaps), slices.Clone(t.Positions.Backups)
 	if t.Standby != nil {
 		c.Standby = new(*t.Standby)

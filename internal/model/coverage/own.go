@@ -9,6 +9,10 @@ const mostPlaces = 8
 type Own struct {
 	// Places has the latest ones, so that a store that is away isn't taken for a new one.
 	Places []Place `json:"places,omitempty"`
+	// Followed has the standbys that restore them, in this cluster's term.
+	Followed []Follower `json:"followed,omitempty"`
+	// ForgotAt is a time up to which a standby's word no longer counts.
+	ForgotAt int64 `json:"forgot_at_ms,omitempty"`
 }
 
 // HasBackedUpTo reports whether a URL is among the Places.

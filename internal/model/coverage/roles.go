@@ -96,6 +96,7 @@ func (t *Table) Promote(self string, claimed bool, now int64) {
 		t.widenGap(s.Active, s.AsOf, now)
 	}
 	t.Term, t.PromotedAt, t.PromotedPast, t.Standby = t.Term+1, now, s.Backup.ID, nil
+	t.Own.Followed = nil
 }
 
 // widenGap notes that the cluster lacks another's events of this term, from one time to another.

@@ -92,7 +92,7 @@ func (h *handler) explain(r *http.Request, view current.View) (*explain.Report, 
 	}
 	report, err := ask(ctx, request, id)
 	if err == nil {
-		report.SetStatus(view.Map, request.route, request.at != 0)
+		report.SetStatus(view.Map, h.Node.Uptime(), request.route, request.at != 0)
 	}
 	return report, err
 }

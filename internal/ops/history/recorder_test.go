@@ -12,7 +12,8 @@ import (
 	"time"
 )
 
-const recordedCards = 4
+// A flood uses recordedCards. Among mostCards, each of two shards has some.
+const recordedCards, mostCards = 4, 40
 
 // A recorder sends events to any number of clusters, and holds every answer to all that any of them has acknowledged.
 type recorder struct {
@@ -21,10 +22,10 @@ type recorder struct {
 
 	mu      sync.Mutex
 	sent    int
-	mayHave [recordedCards]int         // the events that weren't refused
-	acked   [recordedCards][]time.Time // in order
-	checked map[string]int             // by status
-	oldest  time.Duration              // of the standbys' ages, since it was last taken
+	mayHave [mostCards]int         // the events that weren't refused
+	acked   [mostCards][]time.Time // in order
+	checked map[string]int         // by status
+	oldest  time.Duration          // of the standbys' ages, since it was last taken
 }
 
 // A reading is what a cluster said of the feature.

@@ -35,9 +35,14 @@ type region struct {
 // startRegions returns an active cluster, and a standby with more shards. Each follows the other, and has callers.
 func startRegions(t *testing.T, place string) (first, second *region) {
 	t.Helper()
+	return startRegionsOf(t, place, 3)
+}
+
+func startRegionsOf(t *testing.T, place string, activeNodes int) (first, second *region) {
+	t.Helper()
 	dir, r := t.TempDir(), &recorder{t: t, feature: "card_auths", checked: map[string]int{}}
 	file := writeFile(t, filepath.Join(dir, "features.yaml"), []byte(features))
-	first = &region{Cluster: devtest.Start(t, devcluster.Options{Nodes: 3, Features: file}), t: t, url: place + "/first", recorder: r}
+	first = &region{Cluster: devtest.Start(t, devcluster.Options{Nodes: activeNodes, Features: file}), t: t, url: place + "/first", recorder: r}
 	writeFile(t, filepath.Join(dir, "credentials", security.SecretFile), readFile(t, first.CredentialsFile(security.SecretFile)))
 	second = &region{Cluster: devtest.Start(t, devcluster.Options{Nodes: 3, Shards: 2, Dir: dir, Standby: true}), t: t, url: place + "/second", recorder: r}
 	first.other, second.other = second, first

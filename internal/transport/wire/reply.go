@@ -62,7 +62,8 @@ type Reply struct {
 	// Values is a sequence of Figures. Those of a key that had to wait come in a later reply.
 	Values []byte
 	// Cover has the replicas whose frames the values count. Without any the values are stale, and
-	// count every event that was acknowledged longer ago than Age.
+	// count every event that was acknowledged longer ago than Age. An Age on any other reply says that
+	// another cluster may have been active for so long.
 	Cover Majority
 	Age   time.Duration
 }

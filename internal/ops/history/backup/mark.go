@@ -71,6 +71,7 @@ func (p *pass) settleRoles(ctx context.Context) error {
 			p.warn(`the backup can't be told of this cluster's promotion, so run "velocity demote" on its source`, "error", err)
 		}
 	}
+	p.noteStandby(ctx)
 	return nil
 }
 

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/velocity/internal/control"
@@ -24,6 +25,26 @@ func (w *Writer) notePlace(ctx context.Context, view current.View) {
 	}
 	if err != nil {
 		w.Log.Warn("the cluster has yet to note where its backup is", "error", err)
+	}
+}
+
+// noteStandby tells an active cluster that the source follows it: now and then, and at once if it has been down since the last word.
+func (p *pass) noteStandby(ctx context.Context) {
+	m := p.view.Map
+	f := m.Coverage.AsFollower(m.ID, p.source, p.view.Clock.Millis())
+	if f == nil || p.source.AsOf == p.notedAsOf {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, noteWithin)
+	defer cancel()
+	if p.notedAsOf = p.source.AsOf; m.Coverage.Own.KnowsOf(*f) {
+		if _, standbys := unchecked(ctx, p.Cluster); !slices.ContainsFunc(standbys, func(s coverage.Follower) bool { return s.Cluster == f.Cluster }) {
+			return
+		}
+	}
+	if _, err := p.change(ctx, control.CoverageChange{FollowedBy: p.source}); err != nil {
+		p.notedAsOf = 0
+		p.warn("the cluster has yet to note that it has a standby", "error", err)
 	}
 }
 

@@ -30,6 +30,7 @@ type Restore struct {
 	// decoded is the source's definitions as they were last read.
 	decoded     *feature.Set
 	decodedText string
+	notedAsOf   int64 // the source's AsOf, when noteStandby last saw to it
 }
 
 // A progress is a position that holds for as long as the cluster has recorded an earlier one.

@@ -75,6 +75,8 @@ type Promotion struct {
 // Promoted reports on a Promotion.
 type Promoted struct {
 	Changed bool `json:"changed"`
+	// Forgot says that the cluster was active, and has forgotten its standbys until it restores a later backup of theirs.
+	Forgot bool `json:"forgot_standbys,omitempty"`
 	// Claimed says that the cluster was the first to claim a final backup, so that it lacks nothing.
 	Claimed bool `json:"claimed"`
 	// Marked says that the backup now tells its source to stop. If it doesn't, Unclaimed says why.
@@ -95,8 +97,10 @@ func (p Promotion) Run(ctx context.Context) (Promoted, error) {
 	if err == nil && !p.Force {
 		view, err = p.awaitFinal(ctx, view)
 	}
-	if err != nil || view.Map.Coverage.Standby == nil {
-		return Promoted{Map: view.Map}, err
+	if err != nil {
+		return Promoted{}, err
+	} else if view.Map.Coverage.Standby == nil {
+		return p.stayActive(ctx, view.Map)
 	}
 	found := p.mark(ctx, view)
 	switch {
@@ -111,6 +115,14 @@ func (p Promotion) Run(ctx context.Context) (Promoted, error) {
 		report.Unclaimed = found.unclaimed.Error()
 	}
 	report.Map, err = p.Cluster.ChangeCoverage(ctx, view.Map, control.CoverageChange{Yield: found.overtaken, Promote: true, Claimed: report.Claimed})
+	return report, err
+}
+
+// stayActive takes a forced promotion of an active cluster for the word that it has no standby to look out for.
+func (p Promotion) stayActive(ctx context.Context, m *cluster.Map) (report Promoted, err error) {
+	if report = (Promoted{Map: m, Forgot: p.Force && m.Coverage.MayBeReplaced()}); report.Forgot {
+		report.Map, err = p.Cluster.ChangeCoverage(ctx, m, control.CoverageChange{ForgetStandbys: true})
+	}
 	return report, err
 }
 

@@ -140,6 +140,13 @@ func (n node) Map() *cluster.Map {
 	return n.shared.Map
 }
 
+// Uptime is that of a cluster that has never been down, and so needs no look.
+func (n node) Uptime() coverage.Uptime {
+	return coverage.Uptime{From: 1, Until: time.Now().Add(n.shared.Ahead).UnixMilli()}
+}
+
+func (n node) NoteLook(string, int64) {}
+
 func (n node) Memory() int64 { return 1 << 30 }
 
 func (n node) View(ctx context.Context, purpose current.Purpose) (current.View, error) {

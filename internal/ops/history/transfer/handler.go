@@ -16,6 +16,7 @@ import (
 
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/ops/current"
@@ -52,6 +53,8 @@ type Node interface {
 	LogEnd(ctx context.Context, shard cluster.ShardID) (uint64, error)
 	Outranked(ctx context.Context, shard cluster.ShardID, through uint64, events []event.Event) ([]int, error)
 	ChangeMap(ctx context.Context, change func(*cluster.Map) (*cluster.Map, error)) error
+	Uptime() coverage.Uptime
+	NoteLook(backup string, at int64)
 }
 
 // A Caller makes an authenticated request to the node at addr, and returns the response whatever its status.
@@ -85,6 +88,8 @@ func NewHandler(self cluster.NodeID, node Node, source current.Source, peers Cal
 	mux.HandleFunc("POST "+Prefix+"note", h.onControlSeat(h.takeNote))
 	mux.HandleFunc("POST "+Prefix+"coverage", h.onControlSeat(h.changeCoverage))
 	mux.HandleFunc("POST "+Prefix+"topics", h.onControlSeat(h.noteTopics))
+	mux.HandleFunc("GET "+Prefix+"uptime", h.uptime)
+	mux.HandleFunc("POST "+Prefix+"look", h.noteLook)
 	return mux
 }
 

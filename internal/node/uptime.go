@@ -1,0 +1,87 @@
+package node
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/coverage"
+	"example.com/velocity/internal/platform/host"
+)
+
+// A cluster's standby may have been promoted while it was down. Until somebody has looked, it takes events but calls no value ok.
+// The look goes from node to node, and needs no control shard. See journal/returning-region.md.
+
+func (n *Node) extendUptime() {
+	if now := n.agreedTime(); now != 0 {
+		n.uptime.Join(coverage.Uptime{From: now, Until: now}, now)
+	}
+}
+
+// tellUptime sends nothing unless the cluster has a standby, which it notes only from cluster version 2.
+func (n *Node) tellUptime(to cluster.NodeID) {
+	if !n.Map().Coverage.MayBeReplaced() || n.uptime.From == 0 {
+		return
+	}
+	uptime := n.uptime
+	n.outbox.send(to, func(dst []byte) []byte {
+		text, _ := json.Marshal(uptime) // names and numbers always encode
+		return append(append(dst, uptimeItem), text...)
+	})
+}
+
+func (n *Node) decodeUptime(text []byte) (take func(), _ error) {
+	var theirs coverage.Uptime
+	err := json.Unmarshal(text, &theirs)
+	return func() { n.uptime.Join(theirs, n.config.Host.Wall()) }, err
+}
+
+// doubt returns for how long another cluster may have been active, or zero.
+func (n *Node) doubt() time.Duration {
+	if t := &n.Map().Coverage; t.MayBeReplaced() {
+		now := n.config.Host.Wall()
+		if until := n.uptime.ActiveUntil(t, now); until != coverage.Whole {
+			return coverage.Age(until, now)
+		}
+	}
+	return 0
+}
+
+func (n *Node) doubtProblem() string {
+	t := &n.Map().Coverage
+	unchecked := n.uptime.Unchecked(t)
+	if len(unchecked) == 0 {
+		return ""
+	}
+	commands := fmt.Sprintf("`velocity restore %s`", unchecked[0].URL)
+	for _, place := range t.Own.Places {
+		if place.ID == unchecked[0].Follows {
+			commands = fmt.Sprintf("`velocity backup %s` or %s", place.URL, commands)
+		}
+	}
+	return "its values are stale, since the standby may have been promoted while the cluster was down. Run " + commands +
+		" to find out, or `velocity promote --yes` if you know that it wasn't"
+}
+
+// Uptime returns the zero value unless the node has lately heard of some shard's majority.
+func (o Operator) Uptime() coverage.Uptime {
+	return host.Await(o.loop(), func() coverage.Uptime {
+		if n := o.node; n.uptime.Lasts(n.config.Host.Wall()) {
+			return n.uptime
+		}
+		return coverage.Uptime{}
+	})
+}
+
+// NoteLook is that of the cluster's Uptime, on every node that this one reaches.
+func (o Operator) NoteLook(backup string, at int64) {
+	host.Await(o.loop(), func() any {
+		n := o.node
+		n.uptime.NoteLook(backup, at)
+		for _, member := range n.Map().Nodes {
+			n.tellUptime(member.ID)
+		}
+		return nil
+	})
+}
