@@ -20,10 +20,8 @@ No request waits for any of it. We didn't measure whether those syncs show in th
 
 **Left.**
 
-- Three nodes, and observers that are all down or emptied.
+- Three nodes, and observers that are all emptied. Those that are down [speak when they return](late-observers.md).
 - Copies from the last moments. Telling takes up to 0.75 s from an event, and saving 2 s more. Closing that would put an observer on the request path.
 - Events that a shard without a leader holds only in its write-ahead logs.
-
-A setting for a wait without end would cover observers that are down.
 
 **Planted flaws.** The observers hid two, by finding out disks that their tests needed to go unnoticed. `resume-on-notes` now also takes out the wait, and `unfilled-taker-serves` has a test whose observers have forgotten.

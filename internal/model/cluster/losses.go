@@ -82,6 +82,14 @@ func (m *Map) OverlooksLossSince(former *feature.Set) bool {
 	return slices.ContainsFunc(m.LatestFeatures().RenewedFor, resumed) && !m.Losses.Follow(former.Version)
 }
 
+// MayHaveLostAll reports whether a loss says so of what a shard had acknowledged by some time.
+func (m *Map) MayHaveLostAll(id ShardID, by int64) bool {
+	return slices.ContainsFunc(m.Coverage.Gaps, func(g coverage.Gap) bool {
+		l := m.Losses[g.Cluster]
+		return l.AsOf == Unproven && l.IsOf(id) && g.Until >= by
+	})
+}
+
 // Follow reports whether any came after a version of the definitions.
 func (ls Losses) Follow(version uint32) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(ls)), func(l Loss) bool { return l.Definitions > version })

@@ -46,8 +46,11 @@ func (t *Teller) Tick(observers []cluster.NodeID) {
 		if told && now-toldAt < tellEvery {
 			continue
 		}
-		progress := t.folder.Progress()
+		var progress []trust.Reminder
 		answer, answered := t.answers[node]
+		if answered { // until then, it would replace what the observer has yet to say
+			progress = t.folder.Progress()
+		}
 		behind := slices.ContainsFunc(progress, func(r trust.Reminder) bool { return !slices.Contains(answer, r) })
 		if behind || !answered || now-toldAt > repeatEvery {
 			t.toldAt[node] = now
@@ -58,6 +61,10 @@ func (t *Teller) Tick(observers []cluster.NodeID) {
 
 // TakeAnswer takes all that an observer knows of this node.
 func (t *Teller) TakeAnswer(from cluster.NodeID, known []trust.Reminder) {
+	if _, answered := t.answers[from]; !answered {
+		t.folder.Recall(known)
+		delete(t.toldAt, from)
+	}
 	t.answers[from] = known
 	t.folder.HeedOnceOpen(known)
 }

@@ -28,7 +28,9 @@ func (m *Member) Apply(e raft.Entry) {
 	case entry.Handover:
 		s.state.applyHandover(e.Index, &body)
 	case entry.Founding:
+		ended := s.state.Seats
 		s.state.applyFounding(e.Index, e.Term, &body)
+		m.resume.tellDisk(e.Index, ended)
 		m.resume.foundingApplied(e.Index)
 	}
 }

@@ -139,7 +139,7 @@ func (f *Folder) HeedOnceOpen(reminders []Reminder) {
 func (f *Folder) Progress() (progress []Reminder) {
 	for _, d := range f.disks {
 		if log, open := d.replica.SavedLog(); open && d.State() == Proven {
-			progress = append(progress, Reminder{Shard: d.shard, Holder: log.ID, Term: log.Term, Index: log.Index, Known: log.Held})
+			progress = append(progress, Reminder{Shard: d.shard, Holder: log.ID, Term: log.Term, Index: log.Index, Known: log.Held, Applied: log.Applied})
 		}
 	}
 	return progress

@@ -94,6 +94,7 @@ func TestKnownBugOlderDisksFromBeforeAnObserverJoinedThatIsDown(t *testing.T) {
 	s := newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: 4, Shards: 1})
 	s.rollBackPastAJoin(t)
 	s.Run(longestRequest)
+	isolate(s.spare)
 	s.startHolders()
 	s.Run(4 * time.Second)
 	s.showsLostEvent(t, "older disks from before any observer joined")

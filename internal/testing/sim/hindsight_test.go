@@ -1,0 +1,101 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/storage/simfs"
+)
+
+func newStageOfFour(t *testing.T, active version.Cluster) *stage {
+	t.Helper()
+	s := newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: 4, Shards: 1, Risks: true, Active: active})
+	s.network.hindered = nil
+	return s
+}
+
+// resumeBeforeTheObserver starts the shard's nodes, and the fourth only once they serve.
+func (s *stage) resumeBeforeTheObserver() {
+	s.Run(longestRequest)
+	s.network.hindered = nil
+	s.startHolders()
+	s.mustAwait("the resume", s.leader.serves)
+	s.Run(5 * time.Second)
+	s.spare.start()
+	s.Run(5 * time.Second)
+}
+
+func TestAnObserverThatReturnsLateHasTheLossFlagged(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		active   version.Cluster
+		rollBack func(*stage, *testing.T) []*simfs.FS
+	}{
+		"plain":       {version.Second, (*stage).rollBackUnseen},
+		"past a join": {version.Second, (*stage).rollBackPastAJoin},
+		"past the upgrade": {version.First, func(s *stage, t *testing.T) []*simfs.FS {
+			return s.rollBackPast(t, func(next *cluster.Map) { next.Active = version.Second })
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStageOfFour(t, c.active)
+			c.rollBack(s, t)
+			s.resumeBeforeTheObserver()
+			s.ledger.forfeitFrom(0)
+			s.callers[0].reachOnly(s.machines...)
+			if v := s.spends(s.callers[0], s.ledger.groups[0])[0]; v.Status != answer.Stale || len(s.newestMap().Losses) != 1 {
+				t.Errorf("a spend is %+v, with the losses %+v", v, s.newestMap().Losses)
+			}
+			s.operator.acceptLoss()
+		})
+	}
+}
+
+func TestALateObserverFlagsNothingForOneOlderDisk(t *testing.T) {
+	t.Parallel()
+	s := newStageOfFour(t, version.Second)
+	s.followers[0].disk = s.rollBackUnseen(t)[0]
+	if s.resumeBeforeTheObserver(); len(s.newestMap().Losses) > 0 {
+		t.Errorf("the losses are %+v", s.newestMap().Losses)
+	}
+}
+
+func TestALateObserverDoesNotReopenAnAcceptedLoss(t *testing.T) {
+	t.Parallel()
+	s := newStageOfFour(t, version.Second)
+	s.leader.cutPower()
+	for range 50 {
+		s.traffic.mustRecord(t, s.callers[0])
+		s.Run(100 * time.Millisecond)
+	}
+	s.Run(5 * time.Second)
+	s.ledger.forfeitFrom(0)
+	s.operator.resumeFrom(s.leader, s.followers...)
+	s.operator.acceptLoss()
+	accepted := len(s.newestMap().Losses)
+	for _, m := range s.machines {
+		m.cutPower()
+	}
+	if s.resumeBeforeTheObserver(); len(s.newestMap().Losses) != accepted {
+		t.Errorf("%d losses were accepted, and now there are %+v", accepted, s.newestMap().Losses)
+	}
+}
+
+func TestARiskThatIsAcceptedWhileAResumeOnlyListensCostsNothing(t *testing.T) {
+	t.Parallel()
+	s := newStageOfFour(t, version.Second)
+	s.traffic.mustRecord(t, s.callers[0])
+	for _, m := range s.machines {
+		m.cutPower()
+	}
+	s.startHolders()
+	s.Run(time.Second)
+	defer s.operator.keepAccepting()()
+	if s.mustAwait("the resume", s.leader.serves); s.newestMap().Risks() != (cluster.Risks{}) {
+		t.Errorf("the cluster has taken a risk, with the losses %+v", s.newestMap().Losses)
+	}
+}
