@@ -14,25 +14,35 @@ const shortRound = time.Second
 
 // A pursuit is a leader's rounds.
 type pursuit struct {
-	goal    uint64 // the last entry of the present round
-	beganAt time.Duration
-	ended   bool
-	former  time.Duration // what the round before took, or zero
+	after, goal uint64 // the present round has the entries between them
+	beganAt     time.Duration
+	ended       bool
+	former      time.Duration // what the round before took, or zero
 	// level says that a round was short, or that rounds no longer get shorter. They go on until all givers are level.
 	level bool
 }
 
 // next returns the goal, given how far the rows have been taken, and how far the log is saved.
 func (p *pursuit) next(now time.Duration, taken, saved uint64) uint64 {
-	if p.goal != 0 && taken >= p.goal && !p.ended {
-		took := now - p.beganAt
-		p.level = p.level || took <= shortRound || p.former != 0 && took > p.former*3/4
-		p.former, p.ended = took, true
+	if took := now - p.beganAt; p.goal != 0 && !p.ended {
+		p.level = p.level || p.gainsLittle(took, taken)
+		if taken >= p.goal {
+			p.level, p.former, p.ended = p.level || took <= shortRound, took, true
+		}
 	}
 	if p.goal == 0 || p.ended && now-p.beganAt >= shortRound {
-		p.goal, p.beganAt, p.ended = saved, now, false
+		p.after, p.goal, p.beganAt, p.ended = p.goal, saved, now, false
 	}
 	return p.goal
+}
+
+// gainsLittle reports that, at its pace so far, the round takes nearly as long as the one before. Its beginning is too little to go by.
+func (p *pursuit) gainsLittle(took time.Duration, taken uint64) bool {
+	if p.former == 0 || took <= max(p.former/4, shortRound) {
+		return false
+	}
+	done := float64(min(taken, p.goal)-p.after+1) / float64(p.goal-p.after+1)
+	return took.Seconds() > done*p.former.Seconds()*3/4
 }
 
 func (r *Rollout) pursues() bool {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -37,6 +36,6 @@ func TestAGiverIsLevelOnceLittleIsLeftOrItCannotGain(t *testing.T) {
 	}
 }
 
-func TestKnownBugAGiverThatFallsFarBehindGoesOnForAWholeRound(t *testing.T) {
-	knownbug.Shows(t, "a giver that can't gain finishes a second round, however long", chase{6000, 1000, 1 << 20, 65 * time.Second}.run())
+func TestAGiverThatFallsFarBehindDoesNotFinishItsRound(t *testing.T) {
+	must.Succeed(t, chase{6000, 1000, 1 << 20, 65 * time.Second}.run())
 }
