@@ -44,7 +44,8 @@ type queuedOffer struct {
 type taking struct {
 	term         uint64
 	expires      map[ticket]time.Duration
-	lastDelivery uint64 // the last entry that was proposed for one
+	answered     map[ticket]time.Duration // Backfills whose repeats may still come, and until when
+	lastDelivery uint64                   // the last entry that was proposed for one
 	unapplied    []proposal
 }
 
@@ -94,13 +95,17 @@ func (q *Inbox) outdated(m Offer) bool {
 // underWay returns the offers that are being taken in this term. An earlier term's may never be acknowledged.
 func (q *Inbox) underWay() *taking {
 	if term := q.Group.Term(); q.taking.term != term || q.taking.expires == nil {
-		q.taking = taking{term: term, expires: map[ticket]time.Duration{}}
+		q.taking = taking{term: term, expires: map[ticket]time.Duration{}, answered: map[ticket]time.Duration{}}
 	}
 	return &q.taking
 }
 
 func (q *Inbox) queue(m queuedOffer) {
 	if _, isTaken := q.underWay().expires[m.ticket()]; isTaken {
+		return
+	}
+	if _, isAnswered := q.underWay().answered[m.ticket()]; isAnswered {
+		q.node.Taken(m.Origin, m.Token)
 		return
 	}
 	if i := slices.IndexFunc(q.list, func(other queuedOffer) bool { return other.ticket() == m.ticket() }); i >= 0 {
@@ -122,6 +127,7 @@ func (q *Inbox) Tick() {
 	now := q.Host.Now()
 	q.list = slices.DeleteFunc(q.list, func(m queuedOffer) bool { return m.expires < now })
 	maps.DeleteFunc(q.taking.expires, func(_ ticket, expires time.Duration) bool { return expires < now })
+	maps.DeleteFunc(q.taking.answered, func(_ ticket, until time.Duration) bool { return until < now })
 	if q.Group.Leading() {
 		q.TakeIfDue()
 		return
@@ -331,6 +337,9 @@ func (q *Inbox) acknowledge(m Offer, first, last uint64) {
 	applied := func() bool { return q.Applied >= last && q.member.ID() == id && q.Group.Term() == term }
 	taken := func() {
 		delete(q.taking.expires, m.ticket())
+		if m.Kind == Backfill && q.taking.term == term {
+			q.taking.answered[m.ticket()] = q.Host.Now() + m.Kind.keptFor()
+		}
 		q.node.Taken(m.Origin, m.Token)
 	}
 	if m.Kind != ImportHome {

@@ -42,7 +42,7 @@ type replayer struct {
 	read     uint64
 	offered  []*pass // between the two, in order
 	open     int     // their share of the window
-	widening int     // of a retiring shard's window, since its takers keep up
+	widening int     // of a giver's window, since its takers keep up
 	gap      bool
 	reading  bool
 	dueAt    time.Duration
@@ -98,11 +98,8 @@ func (r *Rollout) window() int {
 	}
 	routes := &r.Defs.Routing
 	memory, sharers := r.Counters.Memory(), routes.GiversPerTaker()
-	whole := delivery.Window(memory, sharers)
-	if routes.Retires(r.Shard) { // its rows may be old copies
-		return min(delivery.Window(memory, sharers*delivery.OldCopyCost)+r.replayer.widening, whole)
-	}
-	return whole
+	// Its rows may be old copies: most of a retiring shard's are, and so is what a former leader had under way.
+	return min(delivery.Window(memory, sharers*delivery.OldCopyCost)+r.replayer.widening, delivery.Window(memory, sharers))
 }
 
 // restAfter returns the time from the start of a pass to that of the next.

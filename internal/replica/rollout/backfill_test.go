@@ -6,7 +6,7 @@ import (
 )
 
 // A taker answers one pass after another at a fixed rate, and each answer takes a round trip more.
-func TestARetiringShardsWindowFollowsItsTaker(t *testing.T) {
+func TestAGiversWindowFollowsItsTaker(t *testing.T) {
 	const least, size, roundTrip, length = 2 << 20, 256 << 10, 200 * time.Millisecond, 20 * time.Second
 	var p replayer
 	var now, freeAt time.Duration

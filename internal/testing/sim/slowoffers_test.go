@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/replica/inspect"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -34,11 +32,9 @@ func rowsOfANewShard(t *testing.T, delay time.Duration) (rows int) {
 	return rows
 }
 
-func TestKnownBugASlowMoveLogsEachRowOnce(t *testing.T) {
+func TestASlowMoveLogsEachRowOnce(t *testing.T) {
 	t.Parallel()
-	var broken error
 	if prompt, slow := rowsOfANewShard(t, time.Millisecond), rowsOfANewShard(t, 3*time.Second); slow > prompt {
-		broken = fmt.Errorf("the taker logged %d rows, and %d with prompt offers", slow, prompt)
+		t.Errorf("the taker logged %d rows, and %d with prompt offers", slow, prompt)
 	}
-	knownbug.Shows(t, "an offer that is repeated before its answer comes is logged again", broken)
 }
