@@ -1,12 +1,10 @@
 package counters_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/platform/host"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -77,20 +75,13 @@ func (s *crowdedStory) loadUntil(done func() bool) bool {
 	return done()
 }
 
-func TestKnownBugAnAmendmentEndsUnderALoadThatLasts(t *testing.T) {
+func TestAnAmendmentEndsUnderALoadThatLasts(t *testing.T) {
 	s := newCrowdedStory(t)
 	s.cores.rest = 2 * time.Second
 	s.erase(erasure{"card", 1, s.now})
 	s.sweep()
-	var broken error
 	if !s.loadUntil(func() bool { return !s.rebuilding }) {
-		broken = fmt.Errorf("it hadn't caught up with the stream after %d steps", s.cards)
-	}
-	knownbug.Shows(t, "an erasure's amendment chases the stream for as long as a load lasts", broken)
-
-	s.cores.rest = 0
-	if !s.sim.RunUntil(func() bool { return !s.rebuilding }, time.Hour) {
-		t.Fatal("it didn't end after the load either")
+		t.Fatalf("it hadn't caught up with the stream after %d steps", s.cards)
 	}
 	s.everywhere(longSlot, distinctBit, int64(s.cards-1))
 }

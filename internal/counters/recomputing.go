@@ -77,8 +77,15 @@ func (r *recomputer) lag() time.Duration {
 }
 
 // setPace has a recompute catch up whose next job is half due, but not beside a step of the stream that is pressed.
+// An amendment that is as far behind presses too, since it ends only by outrunning the stream.
 func (r *recomputer) setPace(streamPresses bool) {
-	r.jobs.catchesUp.Store(len(r.owed) >= mostProvisional*3/2 && !streamPresses)
+	pace := host.Batch
+	if behind := len(r.owed) >= mostProvisional*3/2; behind && r.amendment != nil {
+		pace = host.Pressing
+	} else if behind && !streamPresses {
+		pace = host.Stream
+	}
+	r.jobs.keepsUpAs.Store(uint32(pace))
 }
 
 // runsForJob returns how many of some runs have a job's steps. Those that were merged while they waited have more than one.
