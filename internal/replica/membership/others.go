@@ -55,8 +55,16 @@ func (v View) CanBeSpared(since time.Duration, applied uint64) bool {
 // OthersAmendedMore reports that the others have recounted for more erasures, and can give values.
 // The order is strict, so replicas never all leave the values to each other.
 func (v View) OthersAmendedMore(now time.Duration) bool {
-	own := uint64(v.m.self.Amended)
-	return v.m.peers.othersCan(now, func(p *peer) bool { return p.recounted > own && p.serving && p.timely && !p.damaged })
+	return v.othersGiveValues(now, v.m.self.Amended+1)
+}
+
+// OthersGiveValues reports that the others can give values that are as good as this replica's.
+func (v View) OthersGiveValues(now time.Duration) bool {
+	return v.othersGiveValues(now, v.m.self.Amended)
+}
+
+func (v View) othersGiveValues(now time.Duration, amended int) bool {
+	return v.m.peers.othersCan(now, func(p *peer) bool { return p.recounted >= uint64(amended) && p.serving && p.timely && !p.damaged })
 }
 
 // HasSoundPeer reports that a live peer takes writes, and knows of no damage in its files.

@@ -50,7 +50,7 @@ func (p *Path) Accept(q *Request) {
 		return
 	}
 	voice, _ := p.speak()
-	a := p.newAnswer(q, voice)
+	a := p.newAnswer(q, voice, f != nil && f.Data == nil)
 	var refusal wire.Refusal
 	if q.Kind == wire.Write && f == nil {
 		shed := p.member.ShedByMajority(p.Shed())

@@ -13,6 +13,9 @@ import (
 // staleAfter is how long a frame waits for its cover before its values leave as they are, in case its caller's time runs out.
 const staleAfter = 3 * time.Millisecond
 
+// answeredAfter is how old a write must be, if the log has brought it first, for its values to be left to the others.
+const answeredAfter = 500 * time.Millisecond
+
 // An answer is what a replica still owes for one frame.
 type answer struct {
 	path     *Path
@@ -39,7 +42,7 @@ type answer struct {
 	cover   wire.Majority
 	covered bool
 	overdue bool // its values go as stale ones until they are covered
-	mute    bool // its values are left to the others, since a caller takes the first and these may be flagged
+	mute    bool // its values are left to the others, and aren't read
 	done    bool
 	noted   uint8
 
@@ -47,24 +50,39 @@ type answer struct {
 	awaitsLog bool          // it is among the logged ones
 }
 
-func (p *Path) newAnswer(q *Request, voice wire.Voice) *answer {
+func (p *Path) newAnswer(q *Request, voice wire.Voice, logged bool) *answer {
 	a := &answer{
 		path: p, to: q.From, id: q.ID, rows: q.Count, began: q.Now, voice: voice, complete: p.member.CompleteAt(),
-		kind: q.Kind, asOf: q.AsOf, mute: q.Kind != wire.Recall && p.member.OthersAmendedMore(q.Now),
+		kind: q.Kind, asOf: q.AsOf, mute: p.leavesValuesToOthers(q, logged),
 	}
 	a.progress = a.advance
 	a.note(timeline.Accepted, true)
 	return a
 }
 
+// leavesValuesToOthers reports values that may be flagged where the others' aren't, since a caller takes the first.
+// It also reports those that the caller has long had. Reading them would put a replica that is behind further behind.
+func (p *Path) leavesValuesToOthers(q *Request, logged bool) bool {
+	if logged && q.Wall-q.AsOf > answeredAfter.Milliseconds() {
+		return p.member.OthersGiveValues(q.Now)
+	}
+	return q.Kind != wire.Recall && p.member.OthersAmendedMore(q.Now)
+}
+
 func (a *answer) query() counters.Query {
+	if a.mute {
+		return counters.Query{Progress: a.progress}
+	}
 	return counters.Query{Reading: readingOf(a.kind), AsOf: a.asOf, Progress: a.progress}
 }
 
 func (a *answer) read() {
-	if a.readAt, a.sent = a.path.tracker.Position(), 0; a.kind == wire.Recall {
+	switch a.readAt, a.sent = a.path.tracker.Position(), 0; {
+	case a.mute:
+		a.command = inline.Skipped()
+	case a.kind == wire.Recall:
 		a.command = a.path.Counters.Recall(a.batch.Rows, a.progress)
-	} else {
+	default:
 		a.command = a.path.Counters.Read(a.batch, a.query())
 	}
 }
