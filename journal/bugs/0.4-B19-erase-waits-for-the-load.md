@@ -1,4 +1,4 @@
-# `erase --wait` lasts as long as an overload (open)
+# `erase --wait` lasted as long as an overload
 
 **Found by** [the check of 0.4](../checking-0.4.md), and again by the test of erasures.
 
@@ -11,7 +11,7 @@ So the second pass can leave more than the first: 16 MB of runs became 20 on one
 
 The sweep is slow for the same rests, but its work is fixed. It took 6 to 30 s on a node, mostly for the log.
 
-**Tried, and not kept:** [the patch](0.4-B19-erase-waits-for-the-load.patch) ends the rests once a pass has failed to halve what is left. With it the test's amendment ends.
+**Tried, and not kept:** a patch that ends the rests once a pass has failed to halve what is left. With it the test's amendment ends.
 A first form decided that only between passes. It took the 58 MB to 14, 5, 2.4, 1.1 and none, in 6 s.
 
 | build, memory | offered | `erase --wait` | the largest peak of a node |
@@ -24,19 +24,28 @@ A first form decided that only between passes. It took the 58 MB to 14, 5, 2.4, 
 
 These are single runs on a shared machine, with the erasure 8 to 24 s into the load. The first had the generator from before [its fix](0.4-field-6-overload-with-little-memory-serves-almost-nothing.md).
 
-**Why it wasn't kept.** A node whose long amendment ends under overload can stall. In the worst run it applied 22 entries in 4 s, where 275 was usual, and its heap went from 45 to 184 MiB. Its stack showed the worker loading cold keys.
-It was then unready for the remaining 36 s. A container would have been killed, which is worse than a late erasure. We caught no profile of that stall, so its cause is a guess:
+It had two faults. The first job still rested, and once took 26 s, while 45 runs piled up and the rate that was served fell by half. And a node could stall, with its heap at 184 MiB.
 
-- The amendment's runs share the filters' room with those that they replace, and a filter keeps the size that it got when it was written (`FilterRoom.wordsFor`). So after a long amendment many look-ups may read in vain.
-- `WorkerPool.Amended` also has every absent key sought in all runs.
-- Callers don't wait for the last replica to amend (`OthersAmendedMore`), so nothing slows them when it falls behind.
+## The stall
 
-**To try next.**
+We guessed that it followed the amendment, through filters that had too little room. That was wrong: the next stall came 13 s before that node's amendment ended, and another just as it began.
+In 4 s the node applied one entry, heard no peer, and grew from 214 to 280 MiB. Just before, it had sought 25,700 ids on disk, against 5,600 in its life until then.
 
-1. Take CPU and heap profiles just as a node's recompute lag falls from over 15 s. Count the vain reads before and after.
-2. Mend that, apply the patch, and time it at the peak, where a pass without rests may cost latency.
-3. The patch gives no bound either: a pass may still be slower than the stream. For one, count what is left against the replica's budget once a pass without rests fails to gain.
+Being behind made a replica do more work, in two ways:
 
-**The suspects.** Looking up erased marks (`inline/unamended.go`) can't be the cause with one tombstone. We didn't try many. Nor did we repeat the case of 200 events a second after an import, so that may have another cause.
+- The log brought it a write first, and then it came to the caller's frame, up to 5 s old. It read all those keys again, for a caller that had long had its answer. The ids had left RAM by then, so each was an old copy.
+- The last replica to amend leaves its values to the others, so callers don't wait for it. It still worked them all out, with the look-ups of erased marks that the others were rid of.
 
-**Test.** `counters.KnownBugAnAmendmentEndsUnderALoadThatLasts` charges simulated time for each rest.
+## Fix
+
+- An amendment presses once the stream is six steps ahead of the exact runs (`setPace`), whichever job it is in. Until then it gives way as before.
+- A replica reads no values that it leaves to the others. It now also leaves them those of a write that is over half a second old and that the log has brought, if a majority of its peers can give values.
+
+With both, the same scene took 22 s, no node was seen unready, and the peaks were 145 to 149 MiB. Three runs with the patch, just before, took 33 to 39 s with peaks of 172 to 280.
+
+**Cost.** A long amendment competes with requests as their equal where cores are crowded. Nothing proves that a pass outruns the stream: it does the same work for a row, and the stream is idle for most of the time.
+Holding the stream back would prove it, and would turn a slow or stuck pass into refused writes, so we didn't.
+
+**The case of 200 events a second** after an import of 300,000 rows took 6.5 s, beside six busy loops on four cores.
+
+**Tests.** `counters.AnAmendmentEndsUnderALoadThatLasts` charges simulated time for each rest. `sim.AReplicaThatIsBehindDoesNotReadWhatTheOthersHaveAnswered` counts touches, and `sim.AReplicaThatIsBehindGivesValuesWhileAPeerIsDown` is its limit.
