@@ -2,6 +2,7 @@ package control
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"example.com/velocity/internal/model/cluster"
@@ -52,6 +53,7 @@ func Rewind(m *cluster.Map, now int64) {
 		return
 	}
 	m.Coverage = m.Coverage.Clone()
+	m.Coverage.Positions.WholeFrom = nil // a name may come to mean another feature
 	if kept := m.Features.Retention(); m.Upcoming.Retention() > kept {
 		m.Coverage.Positions.Rewind(now - kept + feature.Hour) // its logs go on expiring until they have the change
 	}
@@ -70,18 +72,39 @@ type Ceiling struct {
 	Version uint32         `json:"version"`
 }
 
-// Lowers reports whether some definitions have a gap above the ceiling.
-func (c *Ceiling) Lowers(defs *feature.Set) bool {
+// Changes reports whether some of a map's definitions have a gap above the ceiling, or may get one from their backfill.
+func (c *Ceiling) Changes(m *cluster.Map, defs *feature.Set) bool {
+	return c.lowers(defs) || !maps.Equal(c.forBackfill(m, defs), m.Coverage.Positions.WholeFrom)
+}
+
+// forBackfill returns the positions' next WholeFrom.
+func (c *Ceiling) forBackfill(m *cluster.Map, defs *feature.Set) map[string]int64 {
+	times := map[string]int64{}
+	maps.Copy(times, m.Coverage.Positions.WholeFrom)
+	for _, f := range defs.Features {
+		from, known := c.WholeFrom[f.Name]
+		if earlier, noted := times[f.Name]; known && f.AwaitsBackfill() && from < m.Coverage.Positions.From && (!noted || from < earlier) {
+			times[f.Name] = from
+		}
+	}
+	return times
+}
+
+func (c *Ceiling) lowers(defs *feature.Set) bool {
 	return !sameDefinitions(defs.History().Under(c.Ceiling, &c.Source), defs.History().Under(feature.Ceiling{}, new(feature.Schema)))
 }
 
 func (c *Ceiling) lower(m *cluster.Map) (*cluster.Map, error) {
 	if m.Upcoming != nil || m.Features.Version != c.Version || m.Coverage.Standby == nil || !m.Coverage.Positions.Trusted {
 		return nil, refuse("the standby's role, features or positions changed while its gaps were closed")
-	} else if !c.Lowers(m.Features) {
+	} else if !c.Changes(m, m.Features) {
 		return nil, nil
 	}
 	next := m.Next()
 	next.Features = m.Features.History().Under(c.Ceiling, &c.Source)
+	next.Features.Settled++
+	if times := c.forBackfill(m, m.Features); len(times) > 0 {
+		next.Coverage.Positions.WholeFrom = times
+	}
 	return next, nil
 }

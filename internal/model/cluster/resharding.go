@@ -66,6 +66,14 @@ func (m *Map) EndBackfill(logFrom, now int64) {
 		defs = defs.History().WithLogFrom(logFrom, now)
 	}
 	m.Upcoming, m.Losses = defs.Backfilled(logFrom, now), m.Losses.regained()
+	if p := &m.Coverage.Positions; p.WholeFrom != nil && p.Trusted && p.Life == m.Life() {
+		for i, unexpired := range m.Features.Backfilled(0, now).Features {
+			if from, restored := p.WholeFrom[unexpired.Name]; restored {
+				m.Upcoming.Features[i].LowerGap(max(from, unexpired.WholeFrom))
+			}
+		}
+	}
+	m.Coverage.Positions.WholeFrom = nil
 	if defs.Routing.Step == routing.Leaving {
 		m.Shards = slices.DeleteFunc(m.Shards, retires)
 	}

@@ -5,6 +5,7 @@
 package coverage
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -93,6 +94,7 @@ func (t *Table) Clone() Table {
 	c := *t
 	c.Own.Places, c.Own.Followed = slices.Clone(t.Own.Places), slices.Clone(t.Own.Followed)
 	c.Gaps, c.Positions.Backups = slices.Clone(t.Gaps), slices.Clone(t.Positions.Backups)
+	c.Positions.WholeFrom = maps.Clone(t.Positions.WholeFrom)
 	if t.Standby != nil {
 		c.Standby = new(*t.Standby)
 	}

@@ -68,6 +68,12 @@ func (t *Table) TakesFeaturesOf(self string, s *Source) bool {
 	return t.Follows(self, s) && s.Cluster != self && (l.Active == s.Cluster || l.AsOf >= t.Standby.AsOf)
 }
 
+// IsBehind reports that this standby may learn something from a source: it is the active cluster, or has heard more of that one.
+func (t *Table) IsBehind(s *Source) bool {
+	l := s.lead()
+	return l.Active == s.Cluster || l.term > t.Term || l.AsOf > t.Standby.AsOf || l.Final && !t.Standby.Final
+}
+
 // ReliesUntil returns the time from which a cluster that doesn't follow a source of its line has every event without it.
 func (t *Table) ReliesUntil(self string, s *Source) int64 {
 	if s.lead().Active == self { // whatever the source has noted since, it noted as a standby
@@ -186,6 +192,8 @@ type Positions struct {
 	From int64 `json:"from_ms,omitempty"`
 	// Trusted says that they were rewound whenever the cluster came to need more. Release 0.4 rewinds none, and its nodes drop this member.
 	Trusted bool `json:"trusted,omitempty"`
+	// WholeFrom has, for features that await a backfill, a time from which restores have brought all that the log had let go.
+	WholeFrom map[string]int64 `json:"whole_from,omitempty"`
 }
 
 // A Position says that the cluster has the events of a backup's rounds up to one.
@@ -211,7 +219,7 @@ func (p *Positions) Of(backup, life uint64, features string) int64 {
 // Advance takes a position that was reached in a life.
 func (p *Positions) Advance(life uint64, to Position) {
 	if p.Life != life {
-		p.Life, p.Backups = life, nil
+		p.Life, p.Backups, p.WholeFrom = life, nil, nil
 	}
 	i := slices.IndexFunc(p.Backups, func(each Position) bool { return each.Backup == to.Backup })
 	switch {
@@ -225,7 +233,7 @@ func (p *Positions) Advance(life uint64, to Position) {
 
 // Rewind has the events before a time loaded again from every backup.
 func (p *Positions) Rewind(before int64) {
-	p.From = max(p.From, before)
+	p.From, p.WholeFrom = max(p.From, before), nil
 	for i, each := range p.Backups {
 		p.Backups[i] = Position{Backup: each.Backup}
 		if each.Partial == "" {

@@ -85,9 +85,16 @@ func (h History) Under(c Ceiling, source *Schema) *Set {
 	}
 	next.Additions = compact(additions)
 	for _, f := range next.Features {
-		if from, known := c.WholeFrom[f.Name]; known && from < f.WholeFrom && !f.AwaitsBackfill() {
-			f.ClosedTo, f.WholeFrom = max(f.ClosedTo, f.WholeFrom), from
+		if from, known := c.WholeFrom[f.Name]; known && !f.AwaitsBackfill() {
+			f.LowerGap(from)
 		}
 	}
 	return next
+}
+
+// LowerGap makes a feature that isn't shared yet whole from a time, at the latest.
+func (f *Feature) LowerGap(to int64) {
+	if to < f.WholeFrom {
+		f.ClosedTo, f.WholeFrom = max(f.ClosedTo, f.WholeFrom), to
+	}
 }

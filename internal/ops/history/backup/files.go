@@ -35,6 +35,8 @@ type span struct {
 	Latest   int64 `json:"latest_ms,omitempty"`
 	// Origins has one for each life and backup that they come from, with its latest round. A cluster that has those needn't read the events.
 	Origins []event.Origin `json:"origins,omitempty"`
+	// Regained says that some are the cluster's own, which it has restored from a backup.
+	Regained bool `json:"regained,omitempty"`
 }
 
 func (s *span) add(events, earliest, latest int64) {
@@ -58,6 +60,7 @@ func (s *span) addOrigin(o event.Origin) {
 
 func (s *span) join(other span) {
 	s.add(other.Events, other.Earliest, other.Latest)
+	s.Regained = s.Regained || other.Regained
 	for _, o := range other.Origins {
 		s.addOrigin(o)
 	}

@@ -14,7 +14,7 @@ import (
 func (l *loader) noteGaps(ctx context.Context) (err error) {
 	if gaps := l.gaps(); !control.HasGaps(l.view.Map, gaps, l.view.Clock.Millis()) {
 		var m *cluster.Map
-		if m, err = l.Cluster.TakeNote(ctx, control.Note{Gaps: gaps}, 0); err == nil {
+		if m, err = l.Cluster.NoteGaps(ctx, l.view.Map, gaps); err == nil {
 			l.view.Map = m
 		}
 	}
@@ -40,6 +40,7 @@ func (l *loader) gaps() (gaps feature.Gaps) {
 	missesSome := restored < max(l.backup.Missed.Round, l.backup.LetGo.Round)
 	switch hasNews := l.events > 0 || l.leftOut; {
 	case l.backup.ClusterID == m.ID:
+	case follows && l.events == 0 && !m.Coverage.IsBehind(l.source):
 	case follows:
 		return gaps
 	case !m.Coverage.TakesTurnsWith(m.ID, l.source) && (hasNews || restored == 0 || missesSome):
@@ -52,29 +53,26 @@ func (l *loader) gaps() (gaps feature.Gaps) {
 
 // ceiling returns the most that a standby lacks once the pass has ended, or nil if the backup doesn't show that.
 // A standby declares names later than its source, and its log expires by itself, but it then loads all that the backup has for them.
-func (l *loader) ceiling() *control.Ceiling {
+func (l *loader) ceiling(floor int64) *control.Ceiling {
 	m, whole := l.view.Map, l.backup.Whole
 	isComplete := whole.WholeFrom != nil && l.backup.LetGo.Latest < l.oldest
-	// What another standby loads again keeps its first origin, and so may be skipped here.
-	theirs := &whole.Coverage
-	reloads := theirs.Standby != nil && theirs.Standby.Active != l.backup.ClusterID && theirs.Positions.From != 0
-	if !isComplete || reloads || !m.Coverage.TakesFeaturesOf(m.ID, l.source) || !m.LatestFeatures().Matches(l.wanted) {
+	if !isComplete || !m.Coverage.TakesFeaturesOf(m.ID, l.source) || !m.LatestFeatures().Matches(l.wanted) {
 		return nil
 	}
 	c := &control.Ceiling{Version: m.LatestFeatures().Version, Source: l.wanted.Schema, Ceiling: feature.Ceiling{WholeFrom: feature.Times{}}}
-	unsent := whole.Coverage.GapEndOf(m.ID) // the source can't vouch for this cluster's own last events
+	floor = max(floor, whole.Coverage.GapEndOf(m.ID)) // the source can't vouch for this cluster's own last events
 	for name, from := range whole.WholeFrom {
-		c.WholeFrom[name] = max(from, unsent)
+		c.WholeFrom[name] = max(from, floor)
 	}
-	c.Add(feature.Gaps{Types: m.Features.GapsOfAll(unsent).Types})
+	c.Add(feature.Gaps{Types: m.Features.GapsOfAll(floor).Types})
 	c.Add(whole.Note.Gaps)
 	c.Add(expiredThrough(m.Features, l.oldest-1))
 	return c
 }
 
 // followGaps closes a standby's gaps as far as its source has none.
-func (l *loader) followGaps(ctx context.Context) (err error) {
-	if l.ceiling() == nil {
+func (l *loader) followGaps(ctx context.Context) error {
+	if l.ceiling(0) == nil {
 		return nil
 	}
 	isFilled := func(m *cluster.Map) bool {
@@ -85,29 +83,53 @@ func (l *loader) followGaps(ctx context.Context) (err error) {
 			l.view = view
 		}
 	}
-	if c := l.ceiling(); c != nil && l.view.Map.Upcoming != nil && c.Lowers(l.view.Map.Upcoming) {
-		l.view, err = l.await(ctx, "a change of features to end", func(m *cluster.Map) bool { return m.Upcoming == nil })
-	}
-	if err != nil {
+	if err := l.lowerGaps(ctx, l.reloadedUntil()); err != nil {
 		return err
 	}
-	if c := l.ceiling(); c != nil && c.Lowers(l.view.Map.Features) {
-		return l.lowerGaps(ctx, c)
+	return l.lowerGaps(ctx, 0)
+}
+
+// reloadedUntil returns a time before which the source may have restored events for a second time, or zero.
+// Those keep their first origin, so a pass may have taken them for ones that this cluster has.
+func (l *loader) reloadedUntil() int64 {
+	if theirs := l.source.Table.Positions; theirs.From > l.oldest {
+		return theirs.From
 	}
-	return nil
+	return 0
 }
 
 var errLoadAgain = errors.New("release 0.4 may have left out events, so this standby loads the backup again before it closes a gap")
 
-// lowerGaps ends the pass instead if the standby may lack events of the rounds that it has passed.
-func (l *loader) lowerGaps(ctx context.Context, c *control.Ceiling) error {
-	if l.had.Trusted {
-		_, err := l.change(ctx, control.CoverageChange{Ceiling: c})
-		return err
+// lowerGaps goes no lower than a floor. It ends the pass instead if the standby may lack events of the rounds that it has passed.
+func (l *loader) lowerGaps(ctx context.Context, floor int64) (err error) {
+	if c, m := l.ceiling(floor), l.view.Map; c != nil && m.Upcoming != nil && c.Changes(m, m.Upcoming) {
+		if l.view, err = l.await(ctx, "a change of features to end", func(m *cluster.Map) bool { return m.Upcoming == nil }); err != nil {
+			return err
+		}
 	}
-	_, err := l.change(ctx, control.CoverageChange{RegainTrust: true})
-	if err == nil && l.view.Map.Coverage.Positions.Trusted { // a node of 0.4 ignores the change, and the gaps stay
-		return errLoadAgain
+	c := l.ceiling(floor)
+	switch {
+	case c == nil || !c.Changes(l.view.Map, l.view.Map.Features):
+		return nil
+	case !l.had.Trusted:
+		if _, err = l.change(ctx, control.CoverageChange{RegainTrust: true}); err == nil && l.view.Map.Coverage.Positions.Trusted {
+			return errLoadAgain
+		}
+		return err // a node of 0.4 ignores the change, and the gaps stay
+	case floor < l.reloadedUntil():
+		if err := l.loadReloaded(ctx); err != nil {
+			return err
+		}
 	}
+	_, err = l.change(ctx, control.CoverageChange{Ceiling: c})
+	return err
+}
+
+// loadReloaded loads all that the source may have restored for a second time. Only a closing calls it, so events can't go round for ever.
+func (l *loader) loadReloaded(ctx context.Context) error {
+	again := *l
+	again.onlyRestored, again.from, again.rewound, again.had.From, again.events = true, 0, l.backup.Round, l.reloadedUntil(), 0
+	err := again.loadEvents(ctx)
+	l.report.Events += again.events
 	return err
 }

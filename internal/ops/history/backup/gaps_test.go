@@ -1,13 +1,11 @@
 package backup
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -118,16 +116,14 @@ func TestAStandbyThatIsPromotedDuringABackfillHasOnlyItsSourcesGaps(t *testing.T
 	r.follow()
 	r.apply(source, definitionsOf("", authsOfAMonth))
 	standby.KeptFrom = r.now() - time.Hour.Milliseconds()
-	standby.EditMap(func(m *cluster.Map) { m.Features = must.Get(m.Features.Evolve(source.Map.Features)) })
+	r.beginBackfill(standby, source.Map.Features)
 	r.demote(source)
 	source.backUp()
 	_, _, err := (&Restore{Options: source.options(standby.Cluster), Hasher: standby.Hasher, follows: true}).Run(t.Context())
 	must.Succeed(t, err)
 	r.promote(standby, false)
 	r.endBackfill(standby)
-	var broken error
 	if !r.isOK(standby, "auths") {
-		broken = errors.New("the longer window waits for events that the standby has")
+		t.Error("the longer window waits for events that the standby has")
 	}
-	knownbug.Shows(t, "a promotion during a backfill keeps a gap", broken)
 }

@@ -36,6 +36,8 @@ type loader struct {
 	lost      int64 // the last round of the cluster's own backup that it may lack, or zero
 	oldest    int64 // the time of the earliest event that can still count
 	leftOut   bool  // the source may have earlier ones, which the cluster never gets
+	// onlyRestored has it load the events that the source has restored, whatever the positions say.
+	onlyRestored bool
 
 	wave   []file
 	inWave int64
@@ -64,6 +66,8 @@ func (l *loader) has(o event.Origin, from int64) bool {
 	switch {
 	case l.lost != 0:
 		return false
+	case l.onlyRestored:
+		return from >= l.had.From || o.Life == l.life
 	case from < l.had.From && l.from < l.backup.ReadAgain: // they may have been pruned when it passed their first round
 		return false
 	case o.Life == l.life: // its log may have let go of some that the other cluster has kept
@@ -105,7 +109,9 @@ func (l *loader) loadEvents(ctx context.Context) error {
 func (l *loader) each(ctx context.Context, files []file, visit func(context.Context, file) error) (err error) {
 	for i := 0; i < len(files) && err == nil; i++ {
 		f := files[i]
-		lacks := func(o event.Origin) bool { return !l.has(o, f.Earliest) }
+		lacks := func(o event.Origin) bool {
+			return !l.has(o, f.Earliest) && (!l.onlyRestored || f.Regained || o.Life != l.backup.Whole.Life)
+		}
 		switch {
 		case l.lost != 0 && f.Round > l.lost && f.Level == 0:
 		case f.Round <= l.rewound && (f.Events == 0 || f.Earliest >= l.had.From):

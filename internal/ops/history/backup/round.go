@@ -199,6 +199,7 @@ func (r *round) add(ctx context.Context, to *part, e *event.Event) error {
 	stamp, _ := e.Stamp()
 	to.add(1, e.Time, e.Time)
 	to.addOrigin(cmp.Or(stamp.Origin, r.origin))
+	to.Regained = to.Regained || stamp.Origin.Life == r.origin.Life
 	if len(to.content) >= partBytes {
 		r.writePart(ctx, to)
 	}

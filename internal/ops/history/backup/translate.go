@@ -39,7 +39,7 @@ func (l *loader) translatePart(content []byte, visit func(encoded []byte)) error
 		}
 		stamp, _ := e.Stamp()
 		stamp.Origin = cmp.Or(stamp.Origin, head.Origin)
-		if t.types[e.Type] < 0 || e.Time < l.oldest || l.has(stamp.Origin, e.Time) {
+		if t.types[e.Type] < 0 || e.Time < l.oldest || l.has(stamp.Origin, e.Time) || l.onlyRestored && !e.IsRestored() {
 			continue
 		}
 		t.copyFields(&e)

@@ -41,18 +41,23 @@ func twoRegions(t *testing.T, defs *feature.Set) (r *regions, source, standby *s
 }
 
 func (r *regions) apply(s *site, wanted *feature.Set) {
+	r.beginBackfill(s, wanted)
+	r.endBackfill(s)
+}
+
+func (r *regions) beginBackfill(s *site, wanted *feature.Set) {
 	s.EditMap(func(m *cluster.Map) {
 		m.Upcoming = must.Get(m.Features.Evolve(wanted))
 		control.Rewind(m, r.now())
 		m.Features, m.Upcoming = m.Upcoming, nil
 	})
-	r.endBackfill(s)
 }
 
 func (r *regions) endBackfill(s *site) {
 	s.EditMap(func(m *cluster.Map) {
 		for m.Features.Backfilling {
-			m.Features = m.Features.Backfilled(s.KeptFrom, r.now())
+			m.EndBackfill(s.KeptFrom, r.now())
+			m.Features, m.Upcoming = m.Upcoming, nil
 		}
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/server/httpapi"
 )
@@ -56,6 +57,15 @@ func (c Client) TakeNote(ctx context.Context, note control.Note, completes uint3
 		}
 		request.Settled = view.Map.Features.Settled
 	}
+}
+
+// NoteGaps is TakeNote for gaps that were worked out from a map. It fails if any gap has been closed since.
+func (s *Sender) NoteGaps(ctx context.Context, from *cluster.Map, gaps feature.Gaps) (m *cluster.Map, err error) {
+	err = s.OnAnyNode(ctx, "the note of what the backup lacks", func(node Client) (err error) {
+		m, err = node.postNote(ctx, noteRequest{Note: control.Note{Gaps: gaps}, Settled: from.Features.Settled})
+		return err
+	})
+	return m, err
 }
 
 func (c Client) postNote(ctx context.Context, request noteRequest) (*cluster.Map, error) {
