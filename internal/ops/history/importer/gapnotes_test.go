@@ -40,10 +40,10 @@ func TestLaterRowsOfAPipeDoNotWaitForTheNoteOfAGap(t *testing.T) {
 		_, err := Run(t.Context(), o)
 		p.ended <- err
 	}()
-	p.write(write{datedLine("expired", 80*24*time.Hour, `"card":"c"`), 0})
+	p.write(write{datedLine("expired", 80*24*time.Hour), 0})
 	p.await(noting.Load)
 	p.write(write{line("a", `"card":"c"`), 1})
-	p.write(write{datedLine("expired later", 70*24*time.Hour, `"card":"c"`) + line("b", `"card":"c"`), 1})
+	p.write(write{datedLine("expired later", 70*24*time.Hour) + line("b", `"card":"c"`), 1})
 	p.await(collected.Load) // or else the batches behind it would pile up, and stop the pipe
 	close(controlReturns)
 	p.awaitGap(71 * 24 * time.Hour)
@@ -64,7 +64,7 @@ func TestAPipeDoesNotReopenAGapThatWasClosed(t *testing.T) {
 	t.Parallel()
 	const day = 24 * time.Hour
 	p := startPipe(t, Reading{})
-	p.write(write{datedLine("expired", 80*day, `"card":"c"`), 0})
+	p.write(write{datedLine("expired", 80*day), 0})
 	p.awaitGap(81 * day)
 	p.cluster.EditMap(func(m *cluster.Map) {
 		m.Features = must.Get(m.Features.Evolve(withLongWindow())).History().WithoutGaps(time.Now().UnixMilli())
@@ -72,7 +72,7 @@ func TestAPipeDoesNotReopenAGapThatWasClosed(t *testing.T) {
 		m.Features.Settled++
 	})
 	closed := p.gaps().Types["auth"]
-	p.write(write{strings.Replace(datedLine("of another type", 200*day, `"card":"c"`), `"auth"`, `"login"`, 1) + line("a", `"card":"c"`), 1})
+	p.write(write{strings.Replace(datedLine("of another type", 200*day), `"auth"`, `"login"`, 1) + line("a", `"card":"c"`), 1})
 	must.Get(p.end())
 	if gaps := p.gaps().Types; gaps["auth"] != closed || gaps["login"] == 0 {
 		t.Errorf("the gaps end at %v, but that of auth was closed at %d", gaps, closed)

@@ -19,8 +19,8 @@ import (
 	"example.com/velocity/internal/testing/must"
 )
 
-func datedLine(id string, age time.Duration, fields string) string {
-	return fmt.Sprintf(`{"id":%q,"type":"auth","time":%d,"fields":{%s}}`+"\n", id, time.Now().Add(-age).UnixMilli(), fields)
+func datedLine(id string, age time.Duration) string {
+	return fmt.Sprintf(`{"id":%q,"type":"auth","time":%d,"fields":{"card":"c"}}`+"\n", id, time.Now().Add(-age).UnixMilli())
 }
 
 func withLongWindow() *feature.Set {
@@ -33,12 +33,12 @@ func TestAnOpenPipeNotesItsGapsAndFollowsTheFeatures(t *testing.T) {
 	t.Parallel()
 	const age = 80 * 24 * time.Hour
 	p := startPipe(t, Reading{})
-	p.write(write{datedLine("expired", age, `"card":"c"`) + line("a", `"card":"c"`), 1})
+	p.write(write{datedLine("expired", age) + line("a", `"card":"c"`), 1})
 	p.awaitGap(age + time.Hour)
 	p.cluster.EditMap(func(m *cluster.Map) {
 		m.Features = must.Get(m.Features.Evolve(withLongWindow()))
 	})
-	p.write(write{datedLine("old", age, `"card":"c"`) + line("b", `"shop":"s"`), 1})
+	p.write(write{datedLine("old", age) + line("b", `"shop":"s"`), 1})
 	if stored, err := p.end(); err != nil || stored != 3 {
 		t.Errorf("%d of 3 rows were stored: %v", stored, err)
 	}

@@ -44,11 +44,12 @@ type lineCutter struct {
 
 // wholeLines holds back empty lines and the start of a line, unless they are long.
 func (c *lineCutter) wholeLines(data []byte, atEOF bool) (size int, piece []byte, _ error) {
-	if atEOF && len(data) > 0 {
+	switch {
+	case atEOF && len(data) > 0:
 		return len(data), data, nil
-	} else if c.lf == "" && len(data) < len(byteOrderMark) {
+	case c.lf == "" && len(data) < len(byteOrderMark):
 		return 0, nil, nil
-	} else if c.lf == "" {
+	case c.lf == "":
 		c.lf, c.cr = lineEndsIn(encodingOf(data, c.encoding))
 	}
 	size = afterLast(data, c.lf)

@@ -148,14 +148,15 @@ func (o Options) columns(names []string) ([]Column, error) {
 		taken[role] = name
 		columns = append(columns, Column{Name: name, Role: role})
 	}
-	if name := o.missing(slices.Collect(maps.Keys(taken))); name == "type" {
+	switch name := o.missing(slices.Collect(maps.Keys(taken))); {
+	case name == "type":
 		return nil, fmt.Errorf(`there is no column "type"; %s`, TypeAdvice)
-	} else if name != "" {
+	case name != "":
 		return nil, fmt.Errorf("there is no column %q; the header must name id, type and time, or pass --column NAME=%[1]s", name)
-	} else if slices.ContainsFunc(unknown, mayBeTime[string]) { // then the other names may be a row's identifiers
+	case slices.ContainsFunc(unknown, mayBeTime[string]): // then the other names may be a row's identifiers
 		return nil, fmt.Errorf("the columns numbered %v aren't declared in the feature file; if the header runs on into a row, put a line end between them, "+
 			"and otherwise pass --column NAME=FIELD or --ignore NAME", unknownAt)
-	} else if len(unknown) > 0 {
+	case len(unknown) > 0:
 		return nil, o.undeclared("the file has the columns", unknown)
 	}
 	return columns, nil
