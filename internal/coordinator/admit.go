@@ -14,10 +14,7 @@ type flow = admission.Flow[*Call]
 type gateOwner struct{ *Coordinator }
 
 func (c gateOwner) AppendFlows(flows []*flow, call *Call) []*flow {
-	for i := range call.parts {
-		flows = append(flows, c.flowOf(call, &call.parts[i]))
-	}
-	return flows
+	return call.AppendFlows(flows, c.gate)
 }
 
 func (c gateOwner) Start(call *Call, now time.Duration) {
@@ -43,8 +40,10 @@ func shardsPerNode(m *cluster.Map) (seats int) {
 	return seats / max(len(m.Nodes), 1)
 }
 
-func (c *Coordinator) flowOf(call *Call, p *part) *flow {
-	return c.gate.Flow(admission.Route{Caller: call.Caller, Shard: p.Shard, Writes: call.Write})
+func (c *Coordinator) flowOf(call *Call, p *part) *flow { return c.gate.Flow(call.flowRoute(p)) }
+
+func (c *Call) flowRoute(p *part) admission.Route {
+	return admission.Route{Caller: c.Caller, Shard: p.Shard, Writes: c.Write}
 }
 
 // InFlight returns how many of a caller's started calls wait for a shard.

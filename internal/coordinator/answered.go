@@ -3,6 +3,7 @@ package coordinator
 import (
 	"time"
 
+	"example.com/velocity/internal/coordinator/admission"
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/event"
 )
@@ -16,12 +17,7 @@ func (c *Call) ClockDisputed() bool { return c.Unanswered() && c.HasReason(answe
 
 // HasReason reports whether any of the call's values is flagged for it.
 func (c *Call) HasReason(reason answer.Reason) bool {
-	for i := range c.Map.Features.Features {
-		if c.Values.At(i).Reason == reason {
-			return true
-		}
-	}
-	return false
+	return c.Values.HasReason(len(c.Map.Features.Features), reason)
 }
 
 // resolveAsFlagged makes every value unavailable for good, so that no shard is asked or blamed.
@@ -43,6 +39,14 @@ func (c *Call) Began() time.Duration { return c.began }
 
 // Deadline returns when the call must end, by the same clock.
 func (c *Call) Deadline() time.Duration { return c.deadline }
+
+// AppendFlows appends a gate's flows for the call's shards.
+func (c *Call) AppendFlows(flows []*admission.Flow[*Call], gate *admission.Gate[*Call]) []*admission.Flow[*Call] {
+	for i := range c.parts {
+		flows = append(flows, gate.Flow(c.flowRoute(&c.parts[i])))
+	}
+	return flows
+}
 
 // NoteAnswered says that every shard's majority has answered.
 func (c *Call) NoteAnswered() { c.unresolved = 0 }

@@ -5,6 +5,7 @@ import (
 	"time"
 	"unsafe"
 
+	"example.com/velocity/internal/coordinator/admission"
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
@@ -38,6 +39,8 @@ type Call struct {
 	DoneChanges [2]prefetch.Span
 	// Upgrade, if set, must make Event and Families fit Map, which has later definitions now. It is called with the lock held.
 	Upgrade func()
+	// Places are what a call holds in its caller's windows while it is relayed.
+	Places []admission.Place[*Call]
 
 	Outcome   answer.Outcome
 	Duplicate bool

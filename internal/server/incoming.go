@@ -109,10 +109,21 @@ func (s *server) beginSessionOfLastRelease(send func([]byte)) link.Handler {
 func (s *server) relaySession(c *connection, who security.Caller) link.Begin {
 	caller := relay.Caller{
 		MayWrite: who.Role.Includes(security.Record), MayHash: who.Role.Includes(security.Client),
-		Submit: s.pool.Load().ShareOf(who.Name).Submit, Memory: s.buffers.For(who.Name), Hurry: c.socket.Hurry, ClockWrong: &s.clockWrong,
+		Submit: s.pool.Load().ShareOf(who.Name).Submit, Memory: s.buffers.For(who.Name), Hurry: c.socket.Hurry, Refusal: s.refusalOfRelays,
 		Report: func(t wire.Totals) { s.metrics.ObserveClient(t.Calls, t.Flagged, t.Unstored, t.Rejected) },
 	}
 	return func(send func([]byte)) link.Handler { return s.desks[c.front].NewSession(caller, send) }
+}
+
+// refusalOfRelays sends calls elsewhere well before a stopping node closes its coordinators, which would flag them.
+func (s *server) refusalOfRelays() wire.Refusal {
+	switch {
+	case s.clockWrong.Load():
+		return wire.ClockSkew
+	case s.stopping.Err() != nil:
+		return wire.NotServing
+	}
+	return wire.NotRefused
 }
 
 // openDesks gives each front thread a desk for relayed calls.

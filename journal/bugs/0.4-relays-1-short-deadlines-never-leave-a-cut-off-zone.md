@@ -1,7 +1,21 @@
-# Quiet clients with short deadlines never leave a cut-off zone
+# Quiet clients with short deadlines never left a cut-off zone
 
-**Found** by the test of this round's fixes to relays. **Open.** With nine nodes and the clients' own zone cut from the others, none of 4,455 calls with a deadline of 50 ms succeeded. With 1 s all events were stored, but only 45 of 910 reads in bursts were answered. On 0.4 every call fails.
+**Found** by the test of this round's fixes to relays. With nine nodes and the clients' own zone cut from the others, none of 4,455 calls with a deadline of 50 ms succeeded. With 1 s all events were stored, but only 45 of 910 reads in bursts were answered. On 0.4 every call fails.
 
-**Cause**, by reading. The link to another zone is last in `choose`, so it takes three hedges to reach. The first two use up the allowance, and without a whole answer no node is ever avoided.
+**Cause.** A relay avoided a node only once another had answered the same call in full. The link to another zone was three hedges away, and the first two used up the allowance.
+On a crowded machine there is no time for even one. And avoidance ran out every 2 s, so real calls paid to find out again.
 
-**To try.** Have `choose` prefer a zone that the call hasn't tried.
+**Fix.**
+
+- A node whose last answer was flagged comes after the others, whether or not they have done better. It still comes before one that has gone silent, or an outage of one shard would send calls to a paused node.
+- It gets its calls back only by answering in full. For that it is sent a spare copy of a call, at most ten times a second, so no caller waits for the result.
+- A hedge prefers a zone that the call hasn't tried.
+- A flagged call goes to a node that has been answering in full, whatever the allowance. Once all flag, that ends.
+
+Answers that come in time to say `overloaded` count for none of this, [since that fed an overload](0.4-relays-3-overload-stores-less-and-leaves-events-unknown.md).
+
+**Weighed, and not built.** A cut-off node could refuse relayed calls at once. But it can't tell that from being the last one running, when its stale values are wanted.
+
+**Cost.** While one shard of several is down, calls wander over a client's three or four links, and so may leave its zone. Hedges cross zones.
+
+**Test.** `relay.BurstsOfReadsLeaveACutOffZoneAndReturn`. All 1,940 reads failed before in each of its four cases.

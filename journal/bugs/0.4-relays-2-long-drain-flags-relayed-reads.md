@@ -1,7 +1,11 @@
-# A stop that outlasts its drain flags relayed calls
+# A stop that outlasted its drain flagged relayed calls
 
-**Found** by the test of this round's fixes to relays; 0.4 has it too. **Open.** While a stopping node served a slow export, 106 of 7,900 reads from quiet Go clients were `overloaded`, with two healthy nodes linked. Events can be refused likewise.
+**Found** by the test of this round's fixes to relays; 0.4 has it too. While a stopping node served a slow export, 106 of 7,900 reads from quiet Go clients were `overloaded`, with two healthy nodes linked.
 
-**Cause**, by reading. After 5 s the node closes its coordinators, but keeps relays' links for another second, and flags each call at once.
+**Cause.** After 5 s the node closed its coordinators, but kept relays' links for another second, and shed each call. A relay offers few shed calls to other nodes.
 
-**To try.** Have the desk refuse with `NotServing` once the node drains, or close those links first.
+**Fix.** From the end of `--drain-delay` the node turns relayed calls away unbegun, which every release's relay answers by trying another node. Closing the links instead would leave the calls in flight `unknown`.
+
+**Cost.** If all nodes stop at once, relayed calls fail a second or so sooner.
+
+**Tests.** `server.ANodeWhoseDrainRunsOutFlagsNoRelayedCall` failed before. `relay.ABurstThatANodeTurnsAwayIsAnsweredByAnother` holds the caller's side.

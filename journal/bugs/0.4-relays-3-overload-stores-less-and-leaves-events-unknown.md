@@ -6,6 +6,6 @@
 
 **Fix.** Those are charged to the allowance again, as in 0.4.
 
-**Cost.** A node whose drain has run out gives that reason too, so [its refusals reach callers](0.4-relays-2-long-drain-flags-relayed-reads.md).
+**Cost.** A node whose drain had run out gave that reason too, [which needed a fix of its own](0.4-relays-2-long-drain-flags-relayed-reads.md).
 
-**Test.** `relay.ShedEventsAreNotOfferedToEveryNode`.
+**Test.** `relay.ShedEventsAreNotOfferedToEveryNode` requires just as many further sends as the allowance has.

@@ -17,7 +17,8 @@ const (
 // A Flow is the calls of one route: a window of them in flight, and those that it holds back.
 type Flow[C any] struct {
 	window
-	gate *Gate[C]
+	gate   *Gate[C]
+	places places
 	// Calls with time to spare have a line of their own, which is no sign of overload, until they are in a Hurry.
 	hurried, patient line[C]
 	patientWentLast  bool

@@ -13,31 +13,31 @@ import (
 	"example.com/velocity/internal/platform/host"
 )
 
-// relaying is a Relay as a lane's engine. All its calls are one flow, since the node's coordinator tells the shards apart.
-// That keeps a flood from waiting in the node's sockets, where no call can be refused.
+// relaying is a Relay as a lane's engine. Its gate keeps a flood from waiting in the node's sockets, where no call can be refused.
 type relaying struct {
 	*relay.Relay
 	host      host.Host
 	holdsBack atomic.Bool
 
-	mu       sync.Mutex
-	gate     *admission.Gate[*coordinator.Call]
-	verdicts verdicts
-	finished int64 // the calls that have left the flow
+	mu sync.Mutex
+	verdicts
 }
 
 // verdicts gather what a gate decides, for when its lock is released.
 type verdicts struct {
-	flow             *admission.Flow[*coordinator.Call]
+	gate             *admission.Gate[*coordinator.Call]
 	started, refused []*coordinator.Call
 }
 
-func (v *verdicts) AppendFlows(flows []*admission.Flow[*coordinator.Call], _ *coordinator.Call) []*admission.Flow[*coordinator.Call] {
-	return append(flows, v.flow)
+func (v *verdicts) AppendFlows(flows []*admission.Flow[*coordinator.Call], call *coordinator.Call) []*admission.Flow[*coordinator.Call] {
+	return call.AppendFlows(flows, v.gate)
 }
 
 func (v *verdicts) Start(call *coordinator.Call, now time.Duration) {
-	v.flow.Enter(now)
+	var room [8]*admission.Flow[*coordinator.Call]
+	for _, flow := range v.AppendFlows(room[:0], call) {
+		call.Places = append(call.Places, flow.Take(now))
+	}
 	v.started = append(v.started, call)
 }
 
@@ -46,7 +46,8 @@ func (v *verdicts) Refuse(call *coordinator.Call, _ time.Duration) {
 }
 
 func newRelayLane(p *Pool) *lane {
-	l, r := newLane(p), &relaying{host: p.host}
+	l := newLane(p)
+	var r *relaying
 	ring := func() { r.Ring() }
 	var setAlarm func(at time.Duration)
 	if own := p.options.Thread; own == nil {
@@ -55,13 +56,38 @@ func newRelayLane(p *Pool) *lane {
 		setAlarm = (&threadAlarm{thread: own, ring: ring, timerAt: relay.Never}).set
 		l.runOn(own)
 	}
-	r.Relay = relay.New(relay.Config{
+	r = newRelaying(relay.Config{
 		Host: p.host, Map: p.Map(), Zone: p.options.Zone, Send: l.send, MapChanged: p.Adopt,
 		Connect: func(id cluster.NodeID) { l.connect(id) }, SetAlarm: setAlarm,
 	})
-	r.gate = admission.New[*coordinator.Call](&r.verdicts, p.host, func() { r.admit(r.gate.Tick) }, nil)
-	r.verdicts.flow, l.engine = r.gate.Flow(admission.Route{}), r
+	l.engine = r
 	return l
+}
+
+func newRelaying(config relay.Config) *relaying {
+	r := &relaying{host: config.Host}
+	config.Ended = r.leaveFlows
+	r.Relay, r.gate = relay.New(config), admission.New[*coordinator.Call](&r.verdicts, r.host, func() { r.admit(r.gate.Tick) }, nil)
+	return r
+}
+
+func (r *relaying) SetMap(m *cluster.Map) {
+	// All shards' calls go through one node, and so divide a window. A hot shard still needs a fair part of it.
+	const mostSharing = 16
+	r.mu.Lock()
+	r.gate.SetShardsPerNode(min(len(m.Shards), mostSharing))
+	r.mu.Unlock()
+	r.Relay.SetMap(m)
+}
+
+func (r *relaying) leaveFlows(call *coordinator.Call) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, place := range call.Places {
+		place.Leave(!call.Unanswered())
+	}
+	clear(call.Places)
+	call.Places = call.Places[:0]
 }
 
 func (r *relaying) Start(calls ...*coordinator.Call) {
@@ -92,9 +118,6 @@ func (r *relaying) admit(do func(now time.Duration)) {
 	var room [16]*coordinator.Call
 	v, now := &r.verdicts, r.host.Now()
 	r.mu.Lock()
-	for ended := r.Finished(); r.finished < ended; r.finished++ {
-		v.flow.Leave()
-	}
 	do(now)
 	r.holdsBack.Store(r.gate.HoldsBack())
 	started, refused := append(room[:0], v.started...), v.refused

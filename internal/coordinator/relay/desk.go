@@ -1,8 +1,8 @@
 package relay
 
 import (
+	"cmp"
 	"sync"
-	"sync/atomic"
 
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/coordinator/intake"
@@ -50,8 +50,8 @@ type Caller struct {
 	MayWrite, MayHash bool
 	// Submit has a call coordinated.
 	Submit func(*coordinator.Call)
-	// ClockWrong, unless nil, is set while the node knows that its own clock is.
-	ClockWrong *atomic.Bool
+	// Refusal, unless nil, says whether the node turns every call away for now, and why.
+	Refusal func() wire.Refusal
 	// Hurry, unless nil, follows the answer to a read, which shouldn't wait behind those to writes.
 	Hurry func()
 	// Report takes its totals.
@@ -133,8 +133,8 @@ func (d *Desk) mapMessage(m *cluster.Map) []byte {
 
 func (s *Session) begin(m *cluster.Map, c *wire.Call) error {
 	encoded, refusal := s.desk.encode(m, c)
-	if wrong := s.caller.ClockWrong; wrong != nil && wrong.Load() {
-		refusal = wire.ClockSkew
+	if s.caller.Refusal != nil {
+		refusal = cmp.Or(s.caller.Refusal(), refusal)
 	}
 	if refusal != wire.NotRefused {
 		s.refuse(c, refusal)

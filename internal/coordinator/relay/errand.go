@@ -73,7 +73,7 @@ func (r *Relay) advance(e *errand, now time.Duration) {
 	}
 	left, n := e.deadline()-now, r.choose(e.tried, now)
 	hedge, first := len(e.pending) > 0 || e.merit > 0, e.dueAt == 0
-	capped := (hedge || e.refusal == wire.Overloaded) && !e.wasTurnedAway()
+	capped := (hedge || e.refusal == wire.Overloaded) && !e.wasTurnedAway(n)
 	tooLate := !first && left <= coordinator.LastRetry(e.call.Timeout)
 	switch {
 	case n != nil && !tooLate && (!capped || r.hedges.spend(now)):
@@ -92,10 +92,12 @@ func (r *Relay) advance(e *errand, now time.Duration) {
 	}
 }
 
-// wasTurnedAway reports that an event has had answers, and was refused wherever it went. Another send is then no second copy.
+// wasTurnedAway reports that a call has had flagged answers, and that a send to the next node is worth it whatever the allowance:
+// the event was refused wherever it went, or that node has been doing better.
 // One that was shed doesn't count, since offering it to every node would feed the overload.
-func (e *errand) wasTurnedAway() bool {
-	return e.merit > 0 && e.mayBeStored == 0 && !e.call.HasReason(answer.Overloaded)
+func (e *errand) wasTurnedAway(next *node) bool {
+	mayDoBetter := len(e.pending) == 0 && next != nil && !next.flagging
+	return e.merit > 0 && (e.mayBeStored == 0 || mayDoBetter) && !e.call.HasReason(answer.Overloaded)
 }
 
 // isStranded reports that waiting for a node to take a call would only hold up its caller.
@@ -146,11 +148,16 @@ func (r *Relay) takeAnswer(n *node, a *wire.Answer, values *codec.Reader, now ti
 		e.warm()
 	}
 	usable := e != nil && a.Refusal == wire.NotRefused && open.definitions == e.call.Map.Features.Version
+	features := 0
 	if usable {
-		r.values.Read(values, len(e.call.Map.Features.Features))
+		features = len(e.call.Map.Features.Features)
+		r.values.Read(values, features)
 	}
 	if values.Err() != nil {
 		return
+	}
+	if a.Refusal == wire.NotRefused {
+		n.flagging = !a.Whole && !r.values.HasReason(features, answer.Overloaded)
 	}
 	s := n.settle(open)
 	r.judgeNode(n, &s, a, now)

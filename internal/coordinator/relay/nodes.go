@@ -28,13 +28,15 @@ const (
 // A node is the relay's side of one link.
 type node struct {
 	id   cluster.NodeID
+	zone string
 	link linkState
 
 	sends []send // numbered from first, and unanswered from head on
 	first uint64
 	head  int
 
-	missed       int // unanswered sends whose calls have ended without them
+	missed       int  // unanswered sends whose calls have ended without them
+	flagging     bool // its last answer was flagged, and not for overload
 	heardAt      time.Duration
 	avoidedUntil time.Duration
 	avoidance    time.Duration
@@ -90,21 +92,31 @@ func (n *node) avoid(away, now time.Duration) {
 
 // penalty orders the nodes that a call could go to. It is zero for one that has been prompt.
 func (n *node) penalty(now time.Duration) time.Duration {
+	penalty := max(n.avoidedUntil-now, 0)
 	if n.missed > 0 {
-		return mostAvoidance + now - n.heardAt
+		penalty = mostAvoidance + now - n.heardAt
 	}
-	return max(n.avoidedUntil-now, 0)
+	if n.flagging {
+		return max(penalty, flaggingPenalty)
+	}
+	return penalty
 }
 
-// choose returns the best of the linked nodes that are yet to be tried, or nil.
+// choose returns the best of the linked nodes that are yet to be tried, or nil. Among equals, that is one of a new zone.
 func (r *Relay) choose(tried []*node, now time.Duration) (best *node) {
+	least := Never
 	for _, n := range r.nodes {
-		switch {
-		case n.link != up || slices.Contains(tried, n):
-		case n.penalty(now) == 0:
+		if n.link != up || slices.Contains(tried, n) {
+			continue
+		}
+		penalty := n.penalty(now)
+		if slices.ContainsFunc(tried, func(other *node) bool { return other.zone == n.zone }) {
+			penalty++
+		}
+		if penalty == 0 {
 			return n
-		case best == nil || n.penalty(now) < best.penalty(now):
-			best = n
+		} else if penalty < least {
+			best, least = n, penalty
 		}
 	}
 	return best
@@ -126,6 +138,7 @@ func (r *Relay) arrangeNodes() {
 	var nodes []*node
 	for _, n := range preferred(r.layout.Nodes, r.config.Zone, r.seed) {
 		nodes = append(nodes, cmp.Or(r.node(n.ID), &node{id: n.ID}))
+		nodes[len(nodes)-1].zone = n.Zone
 	}
 	for _, n := range r.nodes { // one that has left may still answer what it was sent
 		if n.link == up && !slices.Contains(nodes, n) {

@@ -8,7 +8,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/coordinator"
@@ -22,7 +21,7 @@ import (
 // Never is the time of an alarm that isn't set.
 const Never = time.Duration(math.MaxInt64)
 
-// Config says what a Relay runs on. Its functions but MapChanged are called with the relay's lock held, and must not block.
+// Config says what a Relay runs on. Its functions but MapChanged and Ended are called with the relay's lock held, and must not block.
 type Config struct {
 	Host host.Host
 	Map  *cluster.Map
@@ -34,12 +33,13 @@ type Config struct {
 	// SetAlarm asks for a call of Ring at a time, in place of any that it asked for before.
 	SetAlarm   func(at time.Duration)
 	MapChanged func(*cluster.Map)
+	// Ended, unless nil, is called just before each call's Done.
+	Ended func(*coordinator.Call)
 }
 
 // A Relay is safe for concurrent use.
 type Relay struct {
 	config Config
-	ended  atomic.Int64
 
 	mu       sync.Mutex
 	closed   bool
@@ -51,6 +51,7 @@ type Relay struct {
 	alarmAt  time.Duration
 	tail     tail
 	hedges   allowance
+	trialAt  time.Duration
 	// strandedSince is zero unless calls have found no node to take them ever since.
 	strandedSince time.Duration
 	hasSent       bool // since the last AskForMap
@@ -83,7 +84,9 @@ func (r *Relay) unlock() {
 	for e != nil {
 		call, next := e.call, e.next
 		e.recycle()
-		r.ended.Add(1)
+		if r.config.Ended != nil {
+			r.config.Ended(call)
+		}
 		call.Done()
 		e = next
 	}
@@ -103,12 +106,10 @@ func (r *Relay) Start(calls ...*coordinator.Call) {
 			r.finish(e, now)
 		} else {
 			r.advance(e, now)
+			r.sendTrials(e, now)
 		}
 	}
 }
-
-// Finished counts the started calls that have ended.
-func (r *Relay) Finished() int64 { return r.ended.Load() }
 
 // Receive takes a node's message, and has finished with it on return. After an error the link must be closed.
 func (r *Relay) Receive(from cluster.NodeID, message []byte) error {

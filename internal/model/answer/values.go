@@ -59,3 +59,13 @@ func (v *Values) All() []Value {
 	}
 	return all
 }
+
+// HasReason reports whether any of so many features is flagged for it.
+func (v *Values) HasReason(features int, reason Reason) bool {
+	for i := range features {
+		if v.At(i).Reason == reason {
+			return true
+		}
+	}
+	return false
+}

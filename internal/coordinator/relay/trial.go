@@ -1,0 +1,28 @@
+package relay
+
+import (
+	"slices"
+	"time"
+)
+
+// A node that is cut off from its peers keeps its links, and may flag a call only when it is too late to try another.
+// So calls leave a node at its first flagged answer, and return once it has answered a spare copy of one in full.
+
+const (
+	trialEvery = 100 * time.Millisecond
+	// flaggingPenalty puts such a node behind any that is only slow, and ahead of one that has gone silent.
+	flaggingPenalty = mostAvoidance + aliveFor
+)
+
+// sendTrials copies a call that has just gone to a sound node to those whose last answers were flagged.
+func (r *Relay) sendTrials(e *errand, now time.Duration) {
+	if now < r.trialAt || len(e.pending) != 1 || e.pending[0].node.flagging {
+		return
+	}
+	r.trialAt = now + trialEvery
+	for _, n := range r.nodes {
+		if n.link == up && n.flagging && n.head == len(n.sends) && !slices.Contains(e.tried, n) {
+			r.send(e, n, false, now)
+		}
+	}
+}
