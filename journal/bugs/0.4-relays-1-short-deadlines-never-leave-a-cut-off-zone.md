@@ -14,8 +14,10 @@ On a crowded machine there is no time for even one. And avoidance ran out every 
 
 Answers that come in time to say `overloaded` count for none of this, [since that fed an overload](0.4-relays-3-overload-stores-less-and-leaves-events-unknown.md).
 
+**What failed.** At first a node was only marked as flagging or not. One timeout beyond the zone then made all equal, and calls went back to the cut-off zone: one kind of client still lost 337 of 1,440. Now the node with the fewest flagged answers in a row comes first.
+
 **Weighed, and not built.** A cut-off node could refuse relayed calls at once. But it can't tell that from being the last one running, when its stale values are wanted.
 
 **Cost.** While one shard of several is down, calls wander over a client's three or four links, and so may leave its zone. Hedges cross zones.
 
-**Test.** `relay.BurstsOfReadsLeaveACutOffZoneAndReturn`. All 1,940 reads failed before in each of its four cases.
+**Test.** `relay.BurstsOfReadsLeaveACutOffZoneAndReturn`. All 1,940 reads failed before in each of its four cases. `relay.OneFlaggedBurstBeyondACutOffZoneSendsNoCallsBack` failed with the first try.

@@ -12,9 +12,9 @@ import (
 // A zonedRig has its caller and three of four nodes in one zone. While that is cut off, they flag each call after holding it.
 type zonedRig struct {
 	*rig
-	cut  bool
-	hold time.Duration
-	seen int
+	cut, allFlag bool
+	hold         time.Duration
+	seen         int
 }
 
 const beyond cluster.NodeID = 1
@@ -42,7 +42,7 @@ func (r *zonedRig) readBurst(size int, timeout, answerIn time.Duration) (failed 
 	}
 	for range 100 {
 		for r.Run(time.Millisecond); r.seen < len(r.taken); r.seen++ {
-			if send := r.taken[r.seen]; r.cut && send.node != beyond {
+			if send := r.taken[r.seen]; r.allFlag || r.cut && send.node != beyond {
 				r.After(min(r.hold, send.Timeout), func() { send.Refuse(answer.NoMajority) })
 			} else {
 				r.After(answerIn, send.succeed)
@@ -89,5 +89,18 @@ func TestABurstThatANodeTurnsAwayIsAnsweredByAnother(t *testing.T) {
 	r.sessions[stopping].caller.Refusal = func() wire.Refusal { return wire.NotServing }
 	if failed := r.readBurst(200, time.Second, 0); failed > 0 || r.taken[0].node == stopping {
 		t.Errorf("%d reads failed, and n%d took the first", failed, r.taken[0].node)
+	}
+}
+
+func TestOneFlaggedBurstBeyondACutOffZoneSendsNoCallsBack(t *testing.T) {
+	r := newZonedRig(t)
+	burst := func() int { return r.readBurst(20, 50*time.Millisecond, 30*time.Millisecond) }
+	for i := range 120 {
+		r.cut, r.hold, r.allFlag = i >= 100, time.Second, i == 119
+		burst()
+	}
+	r.allFlag = false
+	if failed := burst() + burst(); failed > 0 {
+		t.Errorf("%d reads failed afterwards", failed)
 	}
 }

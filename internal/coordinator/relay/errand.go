@@ -96,7 +96,7 @@ func (r *Relay) advance(e *errand, now time.Duration) {
 // the event was refused wherever it went, or that node has been doing better.
 // One that was shed doesn't count, since offering it to every node would feed the overload.
 func (e *errand) wasTurnedAway(next *node) bool {
-	mayDoBetter := len(e.pending) == 0 && next != nil && !next.flagging
+	mayDoBetter := len(e.pending) == 0 && next != nil && next.flagged == 0
 	return e.merit > 0 && (e.mayBeStored == 0 || mayDoBetter) && !e.call.HasReason(answer.Overloaded)
 }
 
@@ -156,8 +156,12 @@ func (r *Relay) takeAnswer(n *node, a *wire.Answer, values *codec.Reader, now ti
 	if values.Err() != nil {
 		return
 	}
-	if a.Refusal == wire.NotRefused {
-		n.flagging = !a.Whole && !r.values.HasReason(features, answer.Overloaded)
+	switch {
+	case a.Refusal != wire.NotRefused:
+	case a.Whole || r.values.HasReason(features, answer.Overloaded):
+		n.flagged = 0
+	default:
+		n.flagged++
 	}
 	s := n.settle(open)
 	r.judgeNode(n, &s, a, now)

@@ -35,8 +35,8 @@ type node struct {
 	first uint64
 	head  int
 
-	missed       int  // unanswered sends whose calls have ended without them
-	flagging     bool // its last answer was flagged, and not for overload
+	missed       int // unanswered sends whose calls have ended without them
+	flagged      int // answers in a row, and not for overload
 	heardAt      time.Duration
 	avoidedUntil time.Duration
 	avoidance    time.Duration
@@ -96,8 +96,8 @@ func (n *node) penalty(now time.Duration) time.Duration {
 	if n.missed > 0 {
 		penalty = mostAvoidance + now - n.heardAt
 	}
-	if n.flagging {
-		return max(penalty, flaggingPenalty)
+	if n.flagged > 0 { // if all flag, the calls go to the one that has done so least
+		return max(penalty, flaggingPenalty+time.Duration(n.flagged))
 	}
 	return penalty
 }

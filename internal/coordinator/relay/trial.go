@@ -16,12 +16,12 @@ const (
 
 // sendTrials copies a call that has just gone to a sound node to those whose last answers were flagged.
 func (r *Relay) sendTrials(e *errand, now time.Duration) {
-	if now < r.trialAt || len(e.pending) != 1 || e.pending[0].node.flagging {
+	if now < r.trialAt || len(e.pending) != 1 || e.pending[0].node.flagged > 0 {
 		return
 	}
 	r.trialAt = now + trialEvery
 	for _, n := range r.nodes {
-		if n.link == up && n.flagging && n.head == len(n.sends) && !slices.Contains(e.tried, n) {
+		if n.link == up && n.flagged > 0 && n.head == len(n.sends) && !slices.Contains(e.tried, n) {
 			r.send(e, n, false, now)
 		}
 	}
