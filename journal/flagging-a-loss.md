@@ -40,6 +40,6 @@ They now go as deliveries, of which a leader logs only those that it lacks. The 
 ## Cost, and what is left
 
 - Values stay flagged after all events have come back, since nothing proves that. An operator ends it with `accept-loss`. That holds for a standby which has restored everything again, too.
-- Until `upgrade finish`, a shard's request can't say which shard it is or since when, so every key is flagged, at the greatest age.
+- If the shard's leader or the control shard's runs 0.4, nothing says which shard it is or since when, so every key is flagged, at the greatest age.
 - Two sides that can't reach each other can still both serve. What the hidden side takes after the loss was recorded isn't flagged once the gap has passed or been closed. It comes back when its logs are [handed back](giving-up-a-log.md).
-- A new event of an erased identifier is refused while it may replay a lost one, as after a forced promotion. Before `upgrade finish` a loss has no age, so that is every erased identifier. Taking the event could undo the erasure.
+- A new event of an erased identifier is refused while it may replay a lost one, as after a forced promotion. If a loss has no age, that is every erased identifier. Taking the event could undo the erasure.

@@ -23,7 +23,7 @@ func Grant(m *cluster.Map, requests []cluster.ChangeRequest, now int64) *cluster
 		tombstones = append(tombstones, p.Tombstones...)
 		if p.Version == defs.Version && !slices.Contains(ids, p.ID) {
 			families, ids, forks = families|p.Families, append(ids, p.ID), append(forks, p.Forks...)
-			lostShard, lost = lostShard || p.LostShard, withLoss(lost, accountOf(p))
+			lostShard, lost = lostShard || p.LostShard, withLoss(lost, p.AccountAmong(requests))
 		}
 	}
 	next, _ := Erase(m, tombstones) // it fails only until the node has its own
@@ -37,20 +37,9 @@ func Grant(m *cluster.Map, requests []cluster.ChangeRequest, now int64) *cluster
 	next.Upcoming = defs.Renewed(families, ids)
 	next.Upcoming.Forks = feature.JoinForks(defs.Forks, forks)
 	for _, a := range lost {
-		next.AddLoss(a.Shard, a.AsOf, max(a.Until, now))
+		next.AddLoss(a.Shard, a.AsOf, max(a.Until, now), ids...)
 	}
 	return next
-}
-
-// accountOf assumes the worst of a request that has none, if it comes from a shard that has resumed.
-func accountOf(p cluster.ChangeRequest) cluster.Account {
-	switch {
-	case p.Account != nil:
-		return *p.Account
-	case p.IsOfResume():
-		return cluster.Account{Shard: cluster.AnyShard, AsOf: cluster.Unproven}
-	}
-	return cluster.Account{}
 }
 
 // withLoss keeps one account for each shard that has lost anything.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"time"
@@ -52,8 +53,12 @@ func (n *Node) openMap() (*cluster.Map, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = n.writeMap(newest); err == nil { // which also mends a damaged copy
-		stored = newest
+	kept := newest
+	if n.watchForOverlookedLoss(cmp.Or(stored, newest), newest); n.overlooked.after != 0 {
+		kept = stored
+	}
+	if err = n.writeMap(kept); err == nil { // which also mends a damaged copy
+		stored = kept
 	} else if stored == nil || stored.ID != newest.ID {
 		return nil, err
 	}
@@ -65,7 +70,7 @@ func (n *Node) openMap() (*cluster.Map, error) {
 			}
 		},
 	}
-	n.maps.file.Set(newest)
+	n.saveMap(newest)
 	return newest, nil
 }
 
@@ -133,7 +138,7 @@ func (n *Node) moveTo(m *cluster.Map) {
 		x.gathering, x.askedAt = cluster.Gathering{}, 0
 	}
 	n.arrange(m)
-	n.maps.file.Set(m)
+	n.saveMap(m)
 	if changed := n.config.MapChanged; changed != nil {
 		n.config.Host.Go(host.Urgent, func() { changed(m) })
 	}

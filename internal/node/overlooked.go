@@ -22,12 +22,20 @@ func (n *Node) watchForOverlookedLoss(former, m *cluster.Map) {
 func (n *Node) recordOverlookedLoss() {
 	switch l, m, now := &n.overlooked, n.Map(), n.config.Host.Now(); {
 	case l.after == 0:
-	case m.Losses.Follow(l.after) || n.Replica(cluster.Control) == nil:
+	case m.Losses.CoverAllAfter(l.after) || n.Replica(cluster.Control) == nil:
 		*l = overlookedLoss{}
+		n.saveMap(m)
 	case now-l.proposedAt >= planEvery && n.agreedTime() != 0:
 		l.proposedAt = now
 		next := m.Next()
 		next.AddOverlookedLoss(n.agreedTime())
 		_ = n.ProposeMap(next) // it is repeated
+	}
+}
+
+// saveMap leaves the map from before an overlooked loss on disk, so that a restart finds that again.
+func (n *Node) saveMap(m *cluster.Map) {
+	if n.overlooked.after == 0 {
+		n.maps.file.Set(m)
 	}
 }

@@ -29,6 +29,8 @@ type Loss struct {
 	// Map and Definitions are the first versions that follow it.
 	Map         uint64 `json:"map"`
 	Definitions uint32 `json:"definitions"`
+	// Granted names the requests that were granted with it.
+	Granted []uint64 `json:"granted,omitempty"`
 	// Follows is the RenewedIn of the definitions before it.
 	Follows uint32 `json:"follows,omitempty"`
 	// Keys are the shard's. Others lack nothing, but in families that were Unfilled or came later: those are filled from all shards' logs.
@@ -57,13 +59,13 @@ func (m *Map) Keepers(defs *feature.Set) routing.Table {
 
 // AddLoss has a map that isn't shared yet say that a shard may lack what it acknowledged between two times.
 // Its Upcoming definitions must be those that grant the shard's request.
-func (m *Map) AddLoss(id ShardID, asOf, until int64) {
+func (m *Map) AddLoss(id ShardID, asOf, until int64, granted ...uint64) {
 	defs := m.Upcoming
 	l := Loss{Shard: id, AsOf: asOf, Map: m.Version, Definitions: defs.Version, Keys: routing.AllKeys, Regaining: len(m.Shards) > 1}
 	if id != AnyShard {
 		l.Keys = m.Keepers(defs).SpansOf(id)
 	}
-	l.Follows = m.Features.RenewedIn
+	l.Granted, l.Follows = granted, m.Features.RenewedIn
 	l.Unfilled, _ = defs.Unfilled()
 	defs.Backfilling = defs.Backfilling || l.Regaining
 	m.record(l, until)
@@ -76,10 +78,12 @@ func (m *Map) AddOverlookedLoss(until int64) {
 
 // OverlooksLossSince reports that a shard has resumed after an accepted risk since some definitions, and that no loss says so.
 func (m *Map) OverlooksLossSince(former *feature.Set) bool {
-	resumed := func(id uint64) bool {
-		return (&ChangeRequest{ID: id}).IsOfResume() && !slices.Contains(former.RenewedFor, id)
+	accounted := former.RenewedFor
+	for _, l := range m.Losses {
+		accounted = slices.Concat(accounted, l.Granted)
 	}
-	return slices.ContainsFunc(m.LatestFeatures().RenewedFor, resumed) && !m.Losses.Follow(former.Version)
+	overlooked := func(id uint64) bool { return (&ChangeRequest{ID: id}).IsOfResume() && !slices.Contains(accounted, id) }
+	return slices.ContainsFunc(m.LatestFeatures().RenewedFor, overlooked) && !m.Losses.CoverAllAfter(former.Version)
 }
 
 // MayHaveLostAll reports whether a loss says so of what a shard had acknowledged by some time.
@@ -90,9 +94,9 @@ func (m *Map) MayHaveLostAll(id ShardID, by int64) bool {
 	})
 }
 
-// Follow reports whether any came after a version of the definitions.
-func (ls Losses) Follow(version uint32) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(ls)), func(l Loss) bool { return l.Definitions > version })
+// CoverAllAfter reports whether one of AnyShard came after a version of the definitions.
+func (ls Losses) CoverAllAfter(version uint32) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(ls)), func(l Loss) bool { return l.Shard == AnyShard && l.Definitions > version })
 }
 
 func (m *Map) record(l Loss, until int64) {

@@ -8,7 +8,6 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/routing"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/replica/entry"
 )
 
@@ -40,9 +39,7 @@ func (r *Rollout) publishDefinitions(m *cluster.Map, risk uint64) {
 		id, lostAfter := cluster.RequestID(r.Shard, logged, risk), r.lostAfter(m, risk != 0)
 		if !slices.Contains(defs.RenewedFor, id) && (lostAfter != 0 || unproven != 0 || len(forks) > 0) {
 			request := cluster.ChangeRequest{Version: defs.Version, Families: unproven, ID: id, Forks: forks, LostShard: unproven != 0 && lostShard(m, own)}
-			if m.Active >= version.Second {
-				request.Account = &cluster.Account{Shard: r.Shard, AsOf: lostAfter, Until: r.member.AgreedTime()}
-			}
+			request.Account = &cluster.Account{Shard: r.Shard, AsOf: lostAfter, Until: r.member.AgreedTime()}
 			r.requestChangeIfDue(request)
 			return
 		}

@@ -10,7 +10,6 @@ import (
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
@@ -160,11 +159,17 @@ func TestKnownBugTombstonesNeverExpire(t *testing.T) {
 
 func TestKnownBugALossOfUnknownAgeRefusesErasedIdentifiers(t *testing.T) {
 	t.Parallel()
-	x := newErasure(calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Risks: true, Active: version.First}))
+	x := newErasure(calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Risks: true}))
 	x.erase()
 	x.awaitOffDisk()
 	x.Run(2 * time.Minute)
 	x.gentle = false
+	x.machines[0].kill()
+	x.machines[0].remove(t, dataDir+"/shards/0")
+	for _, m := range x.machines[1:] {
+		m.kill()
+	}
+	x.machines[0].start()
 	x.operator.accept(x.machines[0], x.machines[1:]...)
 	x.awaitHealth("after the resume")
 	knownbug.Shows(t, "an accepted risk has a once-erased identifier refused", x.payAnew())

@@ -37,7 +37,7 @@ func TestValuesAreStaleAfterAnAcceptedRiskUntilTheirWindowsHavePassed(t *testing
 			}
 		}
 		for _, v := range w.spends(w.callers[0], lost[0]) {
-			if v.Status != answer.Stale || active == version.Second && v.Age > w.Now()-kept {
+			if v.Status != answer.Stale || v.Age > w.Now()-kept {
 				t.Errorf("at cluster version %d, a spend is %+v", active, v)
 			}
 		}

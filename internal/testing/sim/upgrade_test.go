@@ -10,6 +10,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/storage/simfs"
+	"example.com/velocity/internal/testing/must"
 )
 
 // rollBackPast stops all machines, with the shard's nodes on copies from before a change of the map. It returns their right disks.
@@ -114,4 +115,46 @@ func TestALossThatAnEarlierReleaseGrantedIsFlagged(t *testing.T) {
 		}
 		w.operator.acceptLoss()
 	}
+}
+
+func TestALossBeforeTheUpgradeEndsLetsEarlierErasedIdentifiersBeUsed(t *testing.T) {
+	t.Parallel()
+	x := newErasure(calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Risks: true, Active: version.First}))
+	x.erase()
+	x.awaitOffDisk()
+	x.Run(2 * time.Minute)
+	x.gentle = false
+	x.operator.accept(x.machines[0], x.machines[1:]...)
+	x.awaitHealth("after the resume")
+	must.Succeed(t, x.payAnew())
+}
+
+func TestALossThatAnEarlierReleaseGrantedOutlastsRestarts(t *testing.T) {
+	t.Parallel()
+	w := settledWorldOf(t, Options{Seed: 1, Seats: 3, Shards: 1, Risks: true, Active: version.First})
+	w.operator.changeMap(func(next *cluster.Map) {
+		next.Upcoming = next.Features.Renewed(0, []uint64{cluster.RequestID(0, 1, 1<<48)})
+	})
+	leader, cutOff := w.machines[w.machines[0].node.Replica(cluster.Control).Leader()-1], map[*machine]bool{}
+	w.mustAwait("the grant", func() bool {
+		for _, m := range w.machines {
+			if !cutOff[m] && m.node.Map().Upcoming != nil {
+				cutOff[m] = true
+				w.network.hinderKind(hindrance{from: m, kind: raftMessage})
+			}
+		}
+		return len(cutOff) == len(w.machines)
+	})
+	if w.Run(time.Second); len(w.newestMap().Losses) > 0 {
+		t.Fatal("the loss is recorded already")
+	}
+	for _, m := range w.machines {
+		m.kill()
+	}
+	leader.wipe() // it has logged a loss, as one of release 0.4 would not have
+	w.network.hindered = nil
+	if w.bringAllBack(); len(w.newestMap().Losses) != 1 {
+		t.Errorf("the losses are %+v", w.newestMap().Losses)
+	}
+	w.operator.acceptLoss()
 }
