@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"time"
+
+	"example.com/velocity/internal/ops/admin"
 )
 
 type initCommand struct {
@@ -30,7 +32,7 @@ func (c *initCommand) Run(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	var said string
-	report, err := client.Init(ctx, c.Standby, func(forWhat string) error {
+	report, err := client.Init(ctx, admin.InitOptions{Standby: c.Standby}, func(forWhat string) error {
 		if forWhat != said {
 			said = forWhat
 			fmt.Fprintf(os.Stderr, "Waiting for %s.\n", forWhat)

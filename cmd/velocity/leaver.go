@@ -20,6 +20,8 @@ type nodeReport struct {
 	Seats   int               `json:"seats"`
 	// Needed says that it holds nothing, but that a shard may yet wait for it after a reboot.
 	Needed bool `json:"needed,omitempty"`
+	// KeepFolder says that it has left, and may have the only copy of events that an accepted risk lost.
+	KeepFolder bool `json:"keep_folder,omitempty"`
 }
 
 func (r nodeReport) emptied() bool { return !r.Member || r.Leaving == cluster.Draining && r.Seats == 0 }
@@ -30,6 +32,9 @@ func (r nodeReport) String() string {
 	switch seats := english.Plural(r.Seats, "seat", ""); {
 	case r.Needed:
 		return r.Name + " has handed over its seats, but is needed until their shards have saved that."
+	case r.KeepFolder:
+		return r.Name + " is no longer a member. Stop its process, but keep its data folder: " +
+			"it may have the only copy of events that an accepted risk lost. The runbook \"When a shard waits\" says how to load them."
 	case !r.Member:
 		return r.Name + " is no longer a member. Stop its process, and delete its data folder."
 	case r.underWay():
@@ -71,7 +76,7 @@ func (l leaver) report(m *cluster.Map) (nodeReport, error) {
 	var instead string
 	switch {
 	case n == nil && l.Departure() == cluster.Removing:
-		return nodeReport{Name: l.Name}, nil
+		return nodeReport{Name: l.Name, KeepFolder: m.HasOpenLoss()}, nil
 	case n == nil:
 		instead = "is no longer a member"
 	case n.Leaving != l.Departure():

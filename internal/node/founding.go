@@ -53,6 +53,9 @@ func (o Operator) HasBelonged() (bool, error) {
 	return hasBelonged(o.node.config.FS, o.node.config.Dir)
 }
 
+// JustStarted reports that members of the node's cluster may be running, and have yet to call it.
+func (o Operator) JustStarted() bool { return o.node.calls.justStarted() }
+
 // NoteMapVersion says that another node of the cluster has this version, so that this one founds nothing on an older map.
 func (n *Node) NoteMapVersion(version uint64) {
 	newest := &n.founding.newestMap

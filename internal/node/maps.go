@@ -84,6 +84,7 @@ func (n *Node) loadMap() (stored, newest *cluster.Map, err error) {
 		return nil, nil, err
 	}
 	tombstones := n.maps.tombstones.load(&n.config)
+	n.maps.exchange.known = tombstones
 	switch stored, err = StoredMap(n.config.FS, n.config.Dir); {
 	case err != nil:
 		return nil, nil, err

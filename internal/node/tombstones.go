@@ -19,7 +19,7 @@ const (
 // savedTombstones are the map's on disk. One job at a time uses them.
 type savedTombstones struct {
 	file  tombstones.File
-	place event.Place // that of the head
+	saved event.Sequence
 }
 
 // load returns none if they can't be read, since the control shard and every peer have them too.
@@ -34,12 +34,13 @@ func (s *savedTombstones) load(config *Config) event.Sequence {
 	if err != nil {
 		config.Log.Warn("fetching the tombstones again", "error", err)
 	}
-	s.place = loaded.Place()
+	s.saved = loaded
 	return loaded
 }
 
+// save keeps those that an accepted risk has taken from the map, until that has them again.
 func (s *savedTombstones) save(config *Config, m *cluster.Map) error {
-	if !m.HasTombstones() || m.Erased == s.place {
+	if !m.HasTombstones() || m.Erased == s.saved.Place() || m.Resumed != 0 && !s.saved.Within(m.Tombstones) {
 		return nil
 	}
 	if err := s.file.Save(m.Tombstones); err != nil {
@@ -49,7 +50,7 @@ func (s *savedTombstones) save(config *Config, m *cluster.Map) error {
 	if err := vfs.WriteAtomic(config.FS, filepath.Join(config.Dir, tombstonesHeadFile), head); err != nil {
 		return err
 	}
-	s.place = m.Erased
+	s.saved = m.Tombstones
 	return nil
 }
 
@@ -59,6 +60,8 @@ type tombstoneExchange struct {
 	askedAt   time.Duration
 	// before is where the tombstones ended in the node's previous map. Most peers that lack the present one are there.
 	before event.Place
+	// known are the map's, or else earlier ones of which an accepted risk has lost some.
+	known event.Sequence
 }
 
 // askForTombstones asks a peer, if the map lacks any and no answer is expected.
@@ -76,6 +79,17 @@ func (n *Node) askForTombstones(peer cluster.NodeID) {
 func (n *Node) seekTombstones() {
 	if m := n.Map(); !m.HasTombstones() {
 		n.askForTombstones(m.Nodes[n.config.Host.Rand()%uint64(len(m.Nodes))].ID)
+	}
+}
+
+// offerLostTombstones is for a node that was down during an accepted risk, and has no shard's log that would bring them back.
+func (n *Node) offerLostTombstones() {
+	switch x, m := &n.maps.exchange, n.Map(); {
+	case !m.HasTombstones():
+	case m.Resumed == 0 || x.known.Within(m.Tombstones):
+		x.known = m.Tombstones
+	default:
+		shardHost{n}.RequestChange(cluster.ChangeRequest{Tombstones: x.known.Without(m.Tombstones)})
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/control"
@@ -64,6 +66,9 @@ func (s *server) askToJoin(ctx context.Context, addr string) (*cluster.Map, erro
 	}
 	joined, err := s.sendJoin(ctx, addr, listed != nil)
 	if err != nil && listed != nil && !errors.Is(err, control.ErrRefused) {
+		if s.wasRemovedSince(ctx, listed) {
+			return nil, err
+		}
 		return listed, nil // a member that lost its folder may be needed for a control majority
 	} else if err != nil {
 		return nil, err
@@ -73,6 +78,21 @@ func (s *server) askToJoin(ctx context.Context, addr string) (*cluster.Map, erro
 		return nil, fmt.Errorf("%s: %w", addr, errNotInMap)
 	}
 	return m, err
+}
+
+// wasRemovedSince asks every --join address, since the member that gave a map may be cut off.
+func (s *server) wasRemovedSince(ctx context.Context, listed *cluster.Map) bool {
+	var asking sync.WaitGroup
+	var removed atomic.Bool
+	for _, addr := range s.Join {
+		asking.Go(func() {
+			if m, err := s.introduce(ctx, []string{addr}); err == nil && m.Follows(listed) && m.Node(listed.NodeNamed(s.Name).ID) == nil {
+				removed.Store(true)
+			}
+		})
+	}
+	asking.Wait()
+	return removed.Load()
 }
 
 func (s *server) sendJoin(ctx context.Context, addr string, isListed bool) (*cluster.Map, error) {

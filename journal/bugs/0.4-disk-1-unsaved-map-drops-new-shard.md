@@ -8,4 +8,5 @@
 
 **Cost.** A growth waits for its nodes to save the map.
 
-**Test.** `sim.AShardThatWasAddedWhileNoMapCouldBeSavedOutlastsARestart` failed before. On real processes every count is now right.
+**Test.** `sim.AShardThatWasAddedWhileNoMapCouldBeSavedOutlastsARestart` failed before. The growth now outlasts the fault, so the first script never reaches its restart.
+We staged it anew on real processes: saves fail on two nodes or on three, and either the fault ends or all are killed during it. In all four runs the growth then ended, and every count was right after a restart.

@@ -86,6 +86,11 @@ func (m *Map) OverlooksLossSince(former *feature.Set) bool {
 	return slices.ContainsFunc(m.LatestFeatures().RenewedFor, overlooked) && !m.Losses.CoverAllAfter(former.Version)
 }
 
+// HasOpenLoss reports whether any has a gap that no operator has closed.
+func (m *Map) HasOpenLoss() bool {
+	return slices.ContainsFunc(m.Coverage.Gaps, func(g coverage.Gap) bool { return g.Open() && m.Losses[g.Cluster].AsOf != 0 })
+}
+
 // MayHaveLostAll reports whether a loss says so of what a shard had acknowledged by some time.
 func (m *Map) MayHaveLostAll(id ShardID, by int64) bool {
 	return slices.ContainsFunc(m.Coverage.Gaps, func(g coverage.Gap) bool {

@@ -23,7 +23,8 @@ const (
 	localInitPath = localPrefix + "init"
 	initEvery     = 100 * time.Millisecond
 	// lostFor is how long a founding must have seemed lost. Replicas judge by each other's last beats, which may be a second old.
-	lostFor = 3 * time.Second
+	lostFor  = 3 * time.Second
+	noOthers = "no_others"
 )
 
 var errBeingFounded = errors.New(`the cluster is still being founded; "velocity status" says what its shards wait for`)
@@ -35,6 +36,8 @@ var errFoundingLost = errors.New("most of a shard's disks were lost during the f
 type Founder interface {
 	// HasBelonged reports whether the node knows of its cluster, or its folder has anything of one.
 	HasBelonged() (bool, error)
+	// JustStarted reports that members of its cluster may be running, and have yet to call it.
+	JustStarted() bool
 	// MapDigest is equal on nodes that were given the same settings for a new cluster.
 	MapDigest() string
 	// FoundAs comes before AllowFounding.
@@ -53,12 +56,23 @@ type Init struct {
 	Lost bool `json:"lost,omitempty"`
 }
 
+// InitOptions say what is to be founded.
+type InitOptions struct {
+	Standby bool
+	// NoOthers says that the caller has made all the cluster's nodes, so that they needn't wait for another's call.
+	NoOthers bool
+}
+
 // Init founds a cluster once all its nodes run, unless it is founded already. It returns when the client's node is ready to
 // take requests. Until then it keeps calling waiting, whose error ends it.
-func (c *Client) Init(ctx context.Context, standby bool, waiting func(forWhat string) error) (*Init, error) {
+func (c *Client) Init(ctx context.Context, options InitOptions, waiting func(forWhat string) error) (*Init, error) {
+	path := initPath + standbyQuery(options.Standby)
+	if options.NoOthers {
+		path += "&" + noOthers
+	}
 	var last Init
 	for hopefulAt := time.Now(); ; {
-		step, err := fetch[Init](ctx, c, http.MethodPost, initPath+standbyQuery(standby))
+		step, err := fetch[Init](ctx, c, http.MethodPost, path)
 		failed, _ := errors.AsType[*net.OpError](err)
 		switch {
 		case ctx.Err() != nil:
@@ -96,13 +110,15 @@ type start struct {
 	MapDigest   string `json:"map_digest"`
 	HasBelonged bool   `json:"has_belonged"`
 	// Speaks is its newest cluster version. A node of release 0.4 leaves it out.
-	Speaks version.Cluster `json:"speaks"`
+	Speaks      version.Cluster `json:"speaks"`
+	JustStarted bool            `json:"just_started"`
 }
 
 func (h *handler) describeStart(*http.Request) (start, error) {
 	m := h.Node.Map()
 	belonged, err := h.Node.HasBelonged()
-	return start{cmp.Or(m.Node(h.Self), &cluster.Node{}).Name, m.Cluster, m.Fingerprint, h.Node.MapDigest(), belonged, version.Newest().Cluster}, err
+	name := cmp.Or(m.Node(h.Self), &cluster.Node{}).Name
+	return start{name, m.Cluster, m.Fingerprint, h.Node.MapDigest(), belonged, version.Newest().Cluster, h.Node.JustStarted()}, err
 }
 
 func (h *handler) allowFounding(r *http.Request) (done, error) {
@@ -145,6 +161,9 @@ func (h *handler) init(r *http.Request) (*Init, error) {
 	spokenByAll := slices.MinFunc(starts, func(a, b *start) int { return cmp.Compare(a.Speaks, b.Speaks) }).Speaks
 	if err := control.CheckFounding(m, spokenByAll); err != nil {
 		return nil, err
+	}
+	if !r.URL.Query().Has(noOthers) && slices.ContainsFunc(starts, func(s *start) bool { return s.JustStarted }) {
+		return &Init{WaitsFor: "a moment, in case a running cluster has these nodes as members"}, nil
 	}
 	_, silent = askAll[done](r.Context(), h.Others, m, http.MethodPost, fmt.Sprint(localInitPath, standbyQuery(asksForStandby(r)), "&active=", spokenByAll))
 	return &Init{New: true, WaitsFor: cmp.Or(silent, "every shard to start"), Lost: h.foundingIsLost(r.Context())}, nil

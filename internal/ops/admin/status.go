@@ -45,6 +45,8 @@ type NodeStatus struct {
 	Totals
 
 	Speaks version.Cluster `json:"speaks,omitempty"` // its newest cluster version
+
+	mapVersion uint64
 }
 
 // A ShardState says how well a shard is served.
@@ -159,6 +161,7 @@ func Summarize(m *cluster.Map, locals []LocalStatus, errs []error) *Status {
 			continue
 		}
 		s.Nodes = append(s.Nodes, NodeStatus{Node: n, Up: true, Version: locals[i].Version, Speaks: locals[i].Speaks, Totals: Total(locals[i].Status)})
+		s.Nodes[i].mapVersion = locals[i].Status.MapVersion
 		s.Healthy = s.Healthy && locals[i].Status.WALError == "" && locals[i].Status.Problem == ""
 		for _, replica := range locals[i].Status.Shards {
 			replicas[replica.Shard] = append(replicas[replica.Shard], ReplicaStatus{n.Name, n.ID, replica})

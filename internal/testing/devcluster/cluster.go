@@ -107,7 +107,8 @@ func (c *Cluster) FoundIfNew(ctx context.Context) error {
 	if _, err := os.Stat(mark); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if _, err := c.Admin.Init(ctx, c.options.Standby, func(string) error { return checkRunning(c.Nodes) }); err != nil {
+	options := admin.InitOptions{Standby: c.options.Standby, NoOthers: true}
+	if _, err := c.Admin.Init(ctx, options, func(string) error { return checkRunning(c.Nodes) }); err != nil {
 		return err
 	}
 	return errors.Join(os.Remove(mark), vfs.OS.SyncDir(c.Dir))

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/testing/devcluster"
 	"example.com/velocity/internal/testing/devcluster/devtest"
 	"example.com/velocity/internal/testing/must"
@@ -147,7 +148,7 @@ func TestInitEndsThoughDisksAreLostMeanwhile(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
 			defer cancel()
 			lost := false
-			_, err := c.Admin.Init(ctx, false, func(forWhat string) error {
+			_, err := c.Admin.Init(ctx, admin.InitOptions{NoOthers: true}, func(forWhat string) error {
 				if !lost && forWhat == "every shard to start" {
 					lost = true
 					time.Sleep(after)

@@ -6,6 +6,7 @@ import (
 
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/storage/simfs"
 )
@@ -97,5 +98,31 @@ func TestARiskThatIsAcceptedWhileAResumeOnlyListensCostsNothing(t *testing.T) {
 	defer s.operator.keepAccepting()()
 	if s.mustAwait("the resume", s.leader.serves); s.newestMap().Risks() != (cluster.Risks{}) {
 		t.Errorf("the cluster has taken a risk, with the losses %+v", s.newestMap().Losses)
+	}
+}
+
+func TestANodeWithoutSeatsBringsBackAnErasureThatAnAcceptedRiskLost(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []bool{false, true} {
+		w := oneShard(t, 4)
+		seatless, g := w.machines[3], w.ledger.groups[0]
+		drain(seatless)
+		w.Run(2 * time.Second)
+		w.mustAwait("the drain", func() bool { return len(seatless.node.Status().Shards) == 0 })
+		w.machines[2].kill()
+		w.operator.mustErase(g)
+		w.operator.resumeFrom(w.machines[2], w.machines[:2]...)
+		if restarts { // once it has saved the later map, while no control majority can take its tombstones
+			w.machines[0].kill()
+			w.machines[1].kill()
+			seatless.start()
+			w.Run(5 * time.Second)
+			seatless.cutPower()
+		}
+		w.bringAllBack()
+		if w.Run(3 * time.Second); !(event.Sequence{}).With(g.tombstones).Within(w.newestMap().Tombstones) {
+			t.Errorf("with restarts %t, the tombstones are gone", restarts)
+		}
+		w.operator.awaitErasures()
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/testing/knownbug"
 )
 
@@ -32,4 +34,22 @@ func TestKnownBugInitOnEmptiedNodesFoundsASecondCluster(t *testing.T) {
 		wrong = errors.New("a second cluster serves")
 	}
 	knownbug.Shows(t, "init on emptied nodes", wrong)
+}
+
+// The two that are emptied might have ended the founding, and taken events, without the third's knowing.
+func TestKnownBugAFoundingThatLosesTwoDisksNeverEnds(t *testing.T) {
+	w := newWorld(told(Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1}), features(feature.Hour, feature.DefaultIDMemory))
+	last := w.machines[2].node
+	w.mustAwait("the cluster's id", func() bool { return !last.Map().Provisional() })
+	for _, m := range w.machines[:2] {
+		m.cutPower()
+		m.wipe()
+		m.start()
+		m.node.AllowFounding()
+	}
+	var wrong error
+	if w.Run(time.Minute); !last.Map().Founded {
+		wrong = errors.New("the control shard waits for " + last.Replica(cluster.Control).Status().WaitingFor)
+	}
+	knownbug.Shows(t, "init never ends if two folders are emptied meanwhile", wrong)
 }

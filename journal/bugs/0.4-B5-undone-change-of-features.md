@@ -1,0 +1,12 @@
+# `accept-risk all` undid a change that an intact shard had
+
+**Found by** the list of known bugs, and shown on six real nodes. The control shard's survivor had missed a new field, and the other shard's nodes were still down. Once they were back, the field was unknown.
+
+**Cause.** The control shard goes on from the latest map among running nodes, and the result outranks all others.
+
+**Fix.** `all` leaves out the control shard until a majority of every shard runs, and has no later map than a control seat. The cluster couldn't answer before that anyway. Naming `control` still goes on at once.
+[The options, and what is left](../what-an-accepted-risk-undoes.md).
+
+**Cost.** An operator may have to repeat the command.
+
+**Test.** `growth.AcceptingAllRisksKeepsAChangeThatAnAbsentShardHas` failed before.

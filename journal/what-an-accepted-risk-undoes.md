@@ -1,0 +1,27 @@
+# What an accepted risk can still undo
+
+**Problem.** Lost events are [flagged](flagging-a-loss.md), but `accept-risk` could also undo an erasure or a change of features, and run a shard twice. For each, we asked who could still know better.
+
+| who knows | an erasure | a change of features | seats that have moved |
+| --- | --- | --- | --- |
+| a node that runs, and can be reached | its map is used | the same | the same |
+| the same, but the resuming nodes have just started | [now waited for](bugs/0.4-accept-risk-cut-the-wait-for-observers.md) | the same | the same |
+| a shard that is down | it gives the tombstones back | [now waited for](bugs/0.4-B5-undone-change-of-features.md) | the same, if the older map has that shard |
+| one node that is down | [it now gives them back](bugs/0.4-B5-undone-erasure.md) | undone | not learned |
+| nobody who is ever heard | undone | undone | the shard runs twice |
+
+**The last row has no fix.** Take two histories with the same present disks. In one, nothing changed after those disks' last entry, and the absent nodes have burned. In the other, the absent nodes erased a card,
+changed a feature or moved the shard, and are out of reach. The present nodes see the same in both, and in the first they must serve, since that is what the command is for.
+
+The hidden side can't stop either. It has a majority of every seat that it knows, and sees only that three former members are silent. A lease from all members would stop a cluster whenever one node dies.
+A lease from most nodes would help only if `accept-risk` needed most nodes too, and both sides count by different maps. Only an arbiter outside the cluster could tell.
+
+## A change of features that returns later
+
+| option | outcome |
+| --- | --- |
+| Have the control shard itself wait for every shard | Not built. Erasing and changes of nodes would then have no way on while one shard's machines are gone |
+| **Have the command wait, unless `control` is named** | Chosen |
+| Take up the lost definitions when they return | Not built. Field numbers may have been given out again by then, and events that were stored meanwhile lack the new fields. It could work if nothing has changed since, and is the thing left to try |
+
+Until the file is applied again, requests that name the lost fields are refused.
