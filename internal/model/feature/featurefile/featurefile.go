@@ -58,6 +58,9 @@ func parse(data []byte) (*feature.Set, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := asWritten(data).check(root); err != nil {
+		return nil, err
+	}
 	top, err := readMapping(root, "the file", "fields", "features", "id_memory")
 	if err != nil {
 		return nil, err
