@@ -60,7 +60,8 @@ func (s settingsFile) checkNames(app *kong.Application) error {
 func (s settingsFile) has(name string) bool {
 	node, listed := s[name]
 	value := unaliased(&node)
-	return listed && (value.ShortTag() != "!!null" || name == "null" && value.Value != "")
+	isEmpty := value.Kind == yaml.ScalarNode && value.Value == "" && value.Style&yaml.TaggedStyle == 0
+	return listed && !isEmpty && (value.ShortTag() != "!!null" || name == "null")
 }
 
 // valueOf returns a flag's value as it would be written on the command line, or the values of a flag that would be repeated.

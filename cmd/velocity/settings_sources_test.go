@@ -60,6 +60,14 @@ func TestWhatYAMLDoesNotReadAsTextIsRefused(t *testing.T) {
 	}
 }
 
+func TestAnEmptySettingIsUnset(t *testing.T) {
+	t.Setenv("VELOCITY_DEFAULT_DATA_DIR", "/data")
+	c, err := parseServe(t, "name: n1\ndata-dir: \"\"\ntls-dir: ''\ninsecure: ''\n")
+	if err != nil || c.DataDir != "/data" || c.TLSDir != "" {
+		t.Errorf("got %+v, %v", c, err)
+	}
+}
+
 func TestAnEmptyVariableIsUnset(t *testing.T) {
 	for _, name := range []string{"FEATURES", "TLS_DIR", "INSECURE", "CLUSTER", "NAME"} {
 		t.Setenv("VELOCITY_"+name, "")
