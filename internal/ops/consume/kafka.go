@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -172,7 +173,14 @@ var mendedByJoining = []*kerr.Error{
 // isRefusal reports whether the brokers would answer the same until someone changes a setting.
 func isRefusal(err error) bool {
 	answer, ok := errors.AsType[*kerr.Error](err)
-	return ok && !answer.Retriable && !slices.Contains(mendedByJoining, answer)
+	return ok && !answer.Retriable && !slices.Contains(mendedByJoining, answer) || refusesCertificate(err)
+}
+
+// refusesCertificate reports whether either side has refused the other's. Go tells a broker's alerts apart only by their text.
+func refusesCertificate(err error) bool {
+	_, byConsumer := errors.AsType[*tls.CertificateVerificationError](err)
+	alert, ok := errors.AsType[*net.OpError](err)
+	return byConsumer || ok && alert.Op == "remote error" && strings.Contains(alert.Err.Error(), "certificate")
 }
 
 // committed takes the reply to a periodic commit.

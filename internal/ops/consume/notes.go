@@ -33,8 +33,12 @@ func (k *connection) notedTopics(ctx context.Context) (topicIDs, error) {
 	return noted, nil
 }
 
-// noteTopics stores a note again, with the present ids of some topics.
+// noteTopics stores a note again, with the present ids of some topics. It fills in the others too,
+// since a member that noted those in the same moment would otherwise have them dropped.
 func (k *connection) noteTopics(ctx context.Context, noted topicIDs, topics []string) error {
+	for _, topic := range k.Topics {
+		noted[nameSum(topic)] = cmp.Or(k.lastConsumed(noted, topic)[nameSum(topic)], k.topics[nameSum(topic)])
+	}
 	for _, topic := range topics {
 		noted[nameSum(topic)] = k.topics[nameSum(topic)]
 	}
@@ -52,6 +56,16 @@ func (k *connection) noteTopics(ctx context.Context, noted topicIDs, topics []st
 		k.noted = k.noted.With(cluster.Topics{{Reader: k.reader(topic), ID: k.topics[nameSum(topic)]}})
 	}
 	return nil
+}
+
+// renewNote stores the note again if that is due, or if another member has put a former id back in it. It reports whether it did.
+func (k *connection) renewNote(ctx context.Context, due bool) bool {
+	k.mu.Lock()
+	own := slices.DeleteFunc(slices.Clone(k.Topics), func(topic string) bool { return k.noted.IDFor(k.reader(topic)) == 0 })
+	k.mu.Unlock()
+	noted, err := k.notedTopics(ctx)
+	undone := slices.ContainsFunc(own, func(topic string) bool { return noted[nameSum(topic)] != k.topics[nameSum(topic)] })
+	return err == nil && (due || undone) && k.noteTopics(ctx, noted, own) == nil
 }
 
 // reader names the group's reading of a topic. Other brokers may have a group and a topic of the same names.

@@ -114,10 +114,7 @@ func (k *connection) watchTopics(ctx context.Context) error {
 			}
 			known[nameSum(topic)] = cmp.Or(known[nameSum(topic)], ids[nameSum(topic)])
 		}
-		if time.Since(notedAt) < noteEvery {
-			continue
-		}
-		if noted, err := k.notedTopics(ctx); err == nil && k.noteTopics(ctx, noted, nil) == nil {
+		if k.renewNote(ctx, time.Since(notedAt) >= noteEvery) {
 			notedAt = time.Now()
 		}
 	}
