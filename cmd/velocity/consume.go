@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -19,6 +18,7 @@ import (
 	"example.com/velocity/internal/ops/consume"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/history/importer"
+	"example.com/velocity/internal/transport/security"
 )
 
 type consumeCommand struct {
@@ -103,17 +103,14 @@ func (f *kafkaFlags) brokersTLS() (*tls.Config, error) {
 	}
 	config := new(tls.Config)
 	if f.KafkaCA != "" {
-		text, err := os.ReadFile(f.KafkaCA)
+		roots, err := security.ReadAuthorities(f.KafkaCA)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("--kafka-ca: %w", err)
 		}
-		config.RootCAs = x509.NewCertPool()
-		if !config.RootCAs.AppendCertsFromPEM(text) {
-			return nil, fmt.Errorf("--kafka-ca: %s has no certificate in PEM", f.KafkaCA)
-		}
+		config.RootCAs = roots
 	}
 	if f.KafkaCert != "" {
-		certificate, err := tls.LoadX509KeyPair(f.KafkaCert, f.KafkaKey)
+		certificate, err := security.ReadPair(f.KafkaCert, f.KafkaKey)
 		if err != nil {
 			return nil, fmt.Errorf("--kafka-cert and --kafka-key: %w", err)
 		}

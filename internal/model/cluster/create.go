@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	defaultSeats = 3
+	// DefaultSeats is how many a shard has, if there are as many nodes.
+	DefaultSeats = 3
 	// MaxShards is the most shards that a cluster can have, the control shard included.
 	MaxShards = 4096
 	// largeCluster is the size from which the control shard has five seats.
@@ -25,11 +26,11 @@ const (
 // NewMap lays out a new cluster. Every node computes the same map from the same settings.
 // Zero seats or shards select the defaults.
 func NewMap(name, fingerprint string, nodes []Node, seats, shards int, defs *feature.Set) (*Map, error) {
-	seats = min(cmp.Or(seats, defaultSeats), len(nodes))
+	seats = min(cmp.Or(seats, DefaultSeats), len(nodes))
 	if seats < 1 || seats > MaxSeats || shards < 0 || shards >= MaxShards {
 		return nil, fmt.Errorf("a cluster needs 1 to %d seats and 1 to %d shards", MaxSeats, MaxShards-1)
 	}
-	controlSeats := min(defaultSeats, len(nodes))
+	controlSeats := min(DefaultSeats, len(nodes))
 	if seats == MaxSeats || len(nodes) >= largeCluster {
 		controlSeats = MaxSeats
 	}

@@ -11,6 +11,11 @@ import (
 	"os"
 	"slices"
 	"strconv"
+
+	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/version"
 )
 
 const (
@@ -46,17 +51,30 @@ func loadLayout(path string, o Options) (l layout, isNew bool, err error) {
 	if err == nil {
 		err = json.Unmarshal(text, &l)
 	}
-	switch {
+	switch seats := cmp.Or(l.Seats, cluster.DefaultSeats); {
 	case err != nil:
 		err = fmt.Errorf("reading %s: %w", path, err)
 	case l.Version != layoutVersion || len(l.Ports) == 0:
 		err = fmt.Errorf("%s isn't a layout of version %d", path, layoutVersion)
 	case o.Nodes != 0 && o.Nodes != len(l.Ports):
 		err = fmt.Errorf("this folder holds a cluster of %d nodes; for %d, use another folder", len(l.Ports), o.Nodes)
-	case o.Seats != 0 && o.Seats != l.Seats, o.Shards != 0 && o.Shards != l.Shards:
+	case o.Seats != 0 && o.Seats != seats, o.Shards != 0 && o.Shards != cmp.Or(l.Shards, cluster.ShardsFor(len(l.Ports), seats)):
 		err = errors.New("this folder's cluster was made with other seats or shards; leave them out, or use another folder")
 	}
 	return l, false, err
+}
+
+// checkFounding returns what the nodes would refuse, so that a folder doesn't remember it.
+func (l *layout) checkFounding(defs *feature.Set) error {
+	nodes := make([]cluster.Node, len(l.Ports))
+	for i := range nodes {
+		nodes[i].ID = cluster.NodeID(i + 1)
+	}
+	m, err := cluster.NewMap("", "", nodes, l.Seats, l.Shards, defs)
+	if err != nil {
+		return err
+	}
+	return control.CheckFounding(m, version.Newest().Cluster)
 }
 
 // choosePorts gives the first node the port asked for. The others keep theirs if they can, or take the next free ones.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/ops/admin"
@@ -40,13 +41,20 @@ func (c *Cluster) prepare(o Options) error {
 	if len(o.CPUs) != 0 && len(o.CPUs) != len(l.Ports) {
 		return fmt.Errorf("%d nodes need as many sets of CPUs, not %d", len(l.Ports), len(o.CPUs))
 	}
+	features, defs, err := readFeatures(o.Features)
+	if err == nil && isNew {
+		err = l.checkFounding(defs)
+	}
+	if err != nil {
+		return err
+	}
 	if err := c.addNodes(len(l.Ports), isNew); err != nil {
 		return err
 	}
 	if err := l.choosePorts(o.Port); err != nil {
 		return err
 	}
-	if err := c.keepFeatures(o.Features, isNew); err != nil {
+	if err := c.keepFeatures(o.Features, features, isNew); err != nil {
 		return err
 	}
 	c.options, c.layout = o, l
@@ -108,20 +116,22 @@ func (c *Cluster) dropRemoved() {
 	}
 }
 
+func readFeatures(path string) (text []byte, defs *feature.Set, err error) {
+	if path == "" {
+		return nil, featurefile.Reference(), nil
+	}
+	if text, err = os.ReadFile(path); err == nil {
+		defs, err = featurefile.Parse(path, text)
+	}
+	return text, defs, err
+}
+
 // keepFeatures copies a new cluster's feature file into its folder, so that later edits change no node's arguments.
-func (c *Cluster) keepFeatures(source string, isNew bool) error {
+func (c *Cluster) keepFeatures(source string, text []byte, isNew bool) error {
 	kept := filepath.Join(c.Dir, featuresFile)
 	if source == "" {
 		return nil
-	}
-	text, err := os.ReadFile(source)
-	if err != nil {
-		return err
-	}
-	if _, err := featurefile.Parse(source, text); err != nil {
-		return err
-	}
-	if isNew {
+	} else if isNew {
 		return security.WritePrivate(kept, text)
 	}
 	if old, _ := os.ReadFile(kept); !bytes.Equal(old, text) {

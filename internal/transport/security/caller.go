@@ -10,7 +10,7 @@ import (
 
 // CallerTLS returns settings that trust only the certificate authorities in a PEM file.
 func CallerTLS(caFile string) (*tls.Config, error) {
-	roots, err := readAuthorities(caFile)
+	roots, err := ReadAuthorities(caFile)
 	if err != nil {
 		return nil, err
 	}
@@ -32,7 +32,8 @@ func FollowCallerTLS(caFile string, last *tls.Config, warn func(error)) func() *
 	}
 }
 
-func readAuthorities(path string) (*x509.CertPool, error) {
+// ReadAuthorities reads a PEM file of them.
+func ReadAuthorities(path string) (*x509.CertPool, error) {
 	text, err := readText(path)
 	if err != nil {
 		return nil, fmt.Errorf("reading the certificate authority: %w", err)

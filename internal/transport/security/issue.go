@@ -1,6 +1,7 @@
 package security
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -60,7 +61,7 @@ func Issue(dir string, order Order) error {
 
 // formerHosts returns the names in a node's present certificate, by which callers may be reaching it.
 func formerHosts(dir, name string) []string {
-	text, _ := os.ReadFile(filepath.Join(dir, name+CertSuffix)) // a certificate that is missing or spoiled has none
+	text, _ := readText(filepath.Join(dir, name+CertSuffix)) // a certificate that is missing or spoiled has none
 	block, _ := pem.Decode(text)
 	if block == nil {
 		return nil
@@ -88,11 +89,21 @@ func ensureAuthority(dir string) (tls.Certificate, error) {
 }
 
 func loadPair(dir, name, keyFile string) (tls.Certificate, error) {
-	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, name+CertSuffix), keyFile)
+	pair, err := ReadPair(filepath.Join(dir, name+CertSuffix), keyFile)
 	if err != nil {
 		return pair, fmt.Errorf("loading the certificate and key of %s: %w", name, err)
 	}
 	return pair, nil
+}
+
+// ReadPair is tls.LoadX509KeyPair for files that may have byte order marks.
+func ReadPair(certFile, keyFile string) (tls.Certificate, error) {
+	certificate, certErr := readText(certFile)
+	key, keyErr := readText(keyFile)
+	if err := cmp.Or(certErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificate, key)
 }
 
 func template(name string, lifetime time.Duration) *x509.Certificate {

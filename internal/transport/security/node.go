@@ -55,7 +55,7 @@ func (c *Credentials) Reload() error { return errors.Join(c.reloadCertificate(),
 
 func (c *Credentials) reloadCertificate() (err error) {
 	var l loaded
-	if l.roots, err = readAuthorities(filepath.Join(c.dir, AuthorityFile)); err != nil {
+	if l.roots, err = ReadAuthorities(filepath.Join(c.dir, AuthorityFile)); err != nil {
 		return err
 	}
 	if l.certificate, err = loadPair(c.dir, c.node, c.keyFile); err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -46,8 +47,19 @@ type folder struct {
 
 func newRowReader(r *run) *rowReader {
 	rows := &rowReader{defs: r.cluster.Map.Features, reading: &r.Reading, times: spelling.TimeParser{Times: r.Reading.Times}}
-	rows.json.ParseTime, rows.flat.Options = rows.times.Parse, r.Reading.Source
+	rows.json.ParseTime, rows.flat.Options = rows.parseJSONTime, r.Reading.Source
 	return rows
+}
+
+// parseJSONTime also takes a number with an exponent, as a live call does. In CSV, that is one which a spreadsheet has rounded.
+func (r *rowReader) parseJSONTime(text string) (time.Time, error) {
+	at, err := r.times.Parse(text)
+	if err == nil {
+		return at, nil
+	} else if whole, isNumber := intake.ParseWhole(text); isNumber {
+		return r.times.Parse(strconv.FormatInt(whole, 10))
+	}
+	return at, err
 }
 
 // begin prepares for the rows of a batch.

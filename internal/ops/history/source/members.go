@@ -39,7 +39,11 @@ func (f *Flattener) Body(line []byte) ([]byte, error) {
 	err := f.eachMember(line, func(path []byte, value jsontext.Value) {
 		top, _, _ := bytes.Cut(path, []byte("."))
 		plain = plain && slices.Contains(bodyKeys, string(top))
-		if role, known := f.role(path); known {
+		role, known := f.role(path)
+		if string(path) == ArrivedName && f.Options.Name(role) == ArrivedName && isExported(line) { // whose field of that name is in the group
+			role = Arrived
+		}
+		if known {
 			f.put(role, value)
 		} else if value.Kind() != 'n' && string(path) != "features" && len(unknown) < 10 {
 			unknown = append(unknown, string(path))
@@ -55,6 +59,10 @@ func (f *Flattener) Body(line []byte) ([]byte, error) {
 		return f.body, f.Options.undeclared("the line has the members", unknown)
 	}
 	return f.body, nil
+}
+
+func isExported(line []byte) bool {
+	return bytes.Contains(line, []byte(`"fields":`)) && bytes.Contains(line, []byte(`"hashed":`))
 }
 
 func (f *Flattener) role(path []byte) (Role, bool) {

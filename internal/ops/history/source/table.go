@@ -136,6 +136,8 @@ func (o Options) columns(names []string) ([]Column, error) {
 		role, known := o.Role(name)
 		if named := namedRoles[fold(name)]; exported && (named == Hashed || named == Note) { // an option can only mean a field of that name
 			role, known = named, true
+		} else if name == ArrivedName && o.Name(role) == name && slices.Contains(names, "fields."+name) {
+			role = Arrived
 		}
 		if !known {
 			unknown, unknownAt = append(unknown, name), append(unknownAt, i+1)

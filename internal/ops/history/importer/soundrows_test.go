@@ -1,0 +1,21 @@
+package importer
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+	"time"
+)
+
+func TestOnlyAJSONTimeMayHaveAnExponent(t *testing.T) {
+	t.Parallel()
+	const body = `{"id":"a","type":"auth","time":%v,"fields":{"card":"c"}}`
+	millis := time.Now().UnixMilli()
+	want, _ := load(t, fmt.Sprintf(body, millis), Reading{})
+	if got, messages := load(t, fmt.Sprintf(body, float64(millis)), Reading{}); len(got) != 1 || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v, not %v: %s", got, want, messages)
+	}
+	if _, messages := load(t, fmt.Sprintf("id,type,time,card\na,auth,%.5E,c\n", float64(millis-1e8)), Reading{}); messages == "" {
+		t.Error("a time that a spreadsheet has rounded was loaded")
+	}
+}
