@@ -67,7 +67,7 @@ func (c *demoteCommand) Run(ctx context.Context) error {
 		return err
 	}
 	changed, err := backup.Demote(ctx, sender, func() {
-		fmt.Fprintln(os.Stderr, "Waiting for a backfill or a move of keys to end. The cluster takes events until then.")
+		fmt.Fprintln(os.Stderr, "Waiting for a change of features or shards. The cluster takes events until then.")
 	})
 	if err != nil {
 		return fmt.Errorf("%w\nIf the cluster has heard of the demotion, it ends that by itself. Run this again to wait for it", err)

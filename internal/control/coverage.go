@@ -137,18 +137,25 @@ func (c *CoverageChange) restore(t *coverage.Table, m *cluster.Map, now int64) {
 	}
 }
 
+// CanFence reports that a fence needn't wait for a backfill or a move of keys to end.
+func CanFence(m *cluster.Map) bool {
+	return m.Upcoming == nil && (!m.Features.Backfilling || m.Active >= version.Second)
+}
+
 // advanceFence returns the map that begins or ends the fence that the coverage wants, or nil.
-func advanceFence(m *cluster.Map) *cluster.Map {
-	fence, defs := m.Coverage.Fence, m.LatestFeatures()
-	if !fence.Wanted || defs.Backfilling || fence.Version == 0 && m.Upcoming != nil {
-		return nil
-	}
-	next := m.Next()
-	if fence.Version == 0 {
-		next.Upcoming = defs.Fencing()
-		next.Coverage.Fence.Version = next.Upcoming.Version
-	} else {
+// One in the middle of a backfill is ended by the rollout instead, once the shards have drained.
+func advanceFence(m *cluster.Map) (next *cluster.Map) {
+	switch fence, defs := m.Coverage.Fence, m.LatestFeatures(); {
+	case !fence.Wanted:
+	case fence.Version != 0 && !defs.Backfilling:
+		next = m.Next()
 		next.Coverage.Fence = coverage.Fence{}
+	case fence.Version != defs.Version && CanFence(m):
+		next = m.Next()
+		if next.Upcoming = defs.Fencing(); defs.Backfilling {
+			next.Upcoming = defs.Resumed()
+		}
+		next.Coverage.Fence.Version = next.Upcoming.Version
 	}
 	return next
 }

@@ -34,13 +34,7 @@ func (s *Set) Backfilled(logFrom, now int64) *Set {
 		next.Fenced = s.Version
 	}
 	next.draft().noteExpiry(logFrom)
-	for i := range next.Additions {
-		if a := &next.Additions[i]; a.At == notYet && a.Derives {
-			a.At = now + derivedSlack
-		} else if a.At == notYet {
-			a.At = now
-		}
-	}
+	next.draft().dateAdditions(now)
 	for _, f := range next.everyFeature() {
 		if f.AwaitsBackfill() {
 			f.WholeFrom = max(logFrom, next.History().declaredAt(f))
@@ -48,6 +42,30 @@ func (s *Set) Backfilled(logFrom, now int64) *Set {
 	}
 	next.Backfilling, next.Progress = next.draft().endRegrouping(now) || next.Resharding(), 0
 	return next.clone()
+}
+
+func (d draft) dateAdditions(now int64) {
+	for i := range d.Additions {
+		if a := &d.Additions[i]; a.At == notYet && a.Derives {
+			a.At = now + derivedSlack
+		} else if a.At == notYet {
+			a.At = now
+		}
+	}
+}
+
+// Resumed is Fencing in the middle of a backfill, which loses no progress.
+func (s *Set) Resumed() *Set {
+	next := s.Fencing()
+	next.Resumes = s.Version
+	return next
+}
+
+// Drained returns the same version, once no event under an earlier one can be stored. All from then on have the new names.
+func (s *Set) Drained(now int64) *Set {
+	next := s.clone()
+	next.draft().dateAdditions(now)
+	return next
 }
 
 // WithProgress returns s with another Progress. The two share all else.

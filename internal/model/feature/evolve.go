@@ -57,7 +57,7 @@ func (s *Set) clone() *Set {
 
 func (s *Set) successor() *Set {
 	next := s.clone()
-	next.Version, next.RenewedFor = s.Version+1, nil
+	next.Version, next.RenewedFor, next.Resumes = s.Version+1, nil, 0
 	return next
 }
 

@@ -35,6 +35,8 @@ type Set struct {
 	// and to replay their logs for new families.
 	Backfilling bool  `json:"backfilling,omitempty"`
 	Progress    uint8 `json:"progress,omitempty"` // percent of that; it changes within a version
+	// Resumes is the version before, if this one goes on with its backfill, and only adds a fence.
+	Resumes uint32 `json:"resumes,omitempty"`
 
 	// Respelled is the time before which events may have the first release's spellings of emails and networks, or zero.
 	Respelled int64 `json:"respelled_ms"`

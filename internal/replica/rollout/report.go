@@ -5,6 +5,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/membership"
 	"example.com/velocity/internal/replica/message"
@@ -30,7 +31,7 @@ const (
 // A Report goes from a shard's leader to the control shard.
 type Report struct {
 	shard, version uint64
-	percent        uint64 // of the backfill; 100 only once its end is logged
+	percent        uint64 // of the backfill; above 0 only once it has drained, and 100 only once its end is logged
 	wholeFrom      uint64 // the event time from which the replayed log lacked nothing
 	refilled       bool   // it says only that its refill has ended
 	relayed        bool
@@ -61,6 +62,8 @@ func (r *Rollout) reportRollout(m *cluster.Map) {
 	report := Report{shard: uint64(r.Shard), version: uint64(r.Defs.Version), percent: min(r.backfillPercent(), 99)}
 	if b.done() && r.mayEndStep() {
 		report.percent = 100
+	} else if b.End != 0 && r.Defs.Resumes != 0 {
+		report.percent = max(report.percent, 1)
 	}
 	if b.Gap {
 		report.wholeFrom = uint64(max(b.KeptFrom, 0))
@@ -118,9 +121,11 @@ func (r *Rollout) advanceRollout(m *cluster.Map) {
 		return
 	case m.Upcoming != nil:
 		next.Features, next.Upcoming = m.Upcoming, nil
-		if m.Upcoming.Routing.Began != m.Features.Routing.Began {
+		if m.Upcoming.Routing.Began != m.Features.Routing.Began || m.Upcoming.Resumes != 0 && m.Upcoming.Resharding() {
 			next.SendingSince = r.Host.Wall()
 		}
+	case percent > 0 && agreed != 0 && m.Features.Resumes != 0 && m.Coverage.Fence.Version == m.Features.Version:
+		next.Features, next.Coverage.Fence = m.Features.Drained(agreed+membership.ClockTolerance.Milliseconds()), coverage.Fence{}
 	case percent == 100 && agreed != 0:
 		next.EndBackfill(int64(wholeFrom), agreed+membership.ClockTolerance.Milliseconds())
 	case min(percent, 99) > m.Features.Progress && now-r.proposedAt >= progressEvery:

@@ -111,5 +111,8 @@ func (r *Rollout) Adopted(former *feature.Set, index uint64) {
 	if former != nil { // not by its Retention, which a log from an earlier release may fall short of
 		b.KeptFrom = max(b.KeptFrom, r.Time-former.Reach()-entry.ExpirySlack+keptSlack)
 	}
+	if former != nil && r.Defs.Resumes == former.Version {
+		b.Through, b.Gap = before.Through, before.Gap
+	}
 	r.followRouting(former, &before, index)
 }

@@ -37,15 +37,13 @@ func awaitMap(ctx context.Context, c *transfer.Sender, done func(*cluster.Map) b
 
 func isFenced(m *cluster.Map) bool { return !m.Coverage.Fence.Wanted }
 
-// Demote makes a cluster a standby, and returns once no event can still be stored. If that must wait for a backfill, it calls waiting first.
+// Demote makes a cluster a standby, and returns once no event can still be stored. If that must wait for another change, it calls waiting first.
 func Demote(ctx context.Context, c *transfer.Sender, waiting func()) (changed bool, _ error) {
 	view, err := c.View(ctx)
 	if err != nil {
 		return false, err
 	}
-	ready := func(m *cluster.Map) bool {
-		return m.Coverage.Standby != nil || m.Upcoming == nil && !m.Features.Backfilling
-	}
+	ready := func(m *cluster.Map) bool { return m.Coverage.Standby != nil || control.CanFence(m) }
 	if !ready(view.Map) { // it would refuse events for all that time
 		waiting()
 		view, err = awaitMap(ctx, c, ready)

@@ -9,9 +9,9 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/coverage"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/ops/history/historytest"
 	"example.com/velocity/internal/ops/history/objects"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -126,11 +126,11 @@ func TestOneOfTwoPromotionsInATermStands(t *testing.T) {
 	}
 }
 
-func TestKnownBugADemotionDoesNotWaitForKeysToMove(t *testing.T) {
+func TestADemotionDoesNotWaitForKeysToMove(t *testing.T) {
 	s := newSite(t)
-	s.EditMap(func(m *cluster.Map) { m.Features = m.Features.Fencing() }) // which are Backfilling, as in a move
+	s.EditMap(func(m *cluster.Map) { m.Active, m.Features = version.Second, m.Features.Fencing() }) // which are Backfilling, as in a move
 	ctx, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
 	_, err := Demote(ctx, s.options(s.Cluster).Cluster, giveUp)
-	knownbug.Shows(t, "a demotion waits for a backfill or a move of keys", err)
+	must.Succeed(t, err)
 }

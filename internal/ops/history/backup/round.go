@@ -156,7 +156,7 @@ func (w *Writer) newRound(m *cluster.Map, now int64) *round {
 	}
 	r.origin = event.Origin{Life: m.Life(), Backup: r.tag(), Round: r.Round}
 	t := &m.Coverage
-	r.demoting = t.AwaitsFinalBackup(m.ID) || t.Standby != nil && t.Fence.Wanted && (t.Fence.Version != 0 || !r.defs.Backfilling)
+	r.demoting = t.AwaitsFinalBackup(m.ID) || t.Standby != nil && t.Fence.Wanted && (t.Fence.Version != 0 || !r.defs.Backfilling || control.CanFence(m))
 	r.Positions, r.Added, r.Dropped = map[cluster.ShardID]uint64{}, nil, nil
 	r.Parts, r.Tombstones = slices.Clip(r.Parts), slices.Clip(r.Tombstones)
 	head, _ := json.Marshal(partHead{r.defs.Schema, r.origin}) // names and numbers always encode
