@@ -27,4 +27,4 @@ The span was first half open, and so missed the search's own tombstones, which a
 
 **Cost.** With a replica down, or one of release 0.4, an erasure stores two sets of tombstones and takes at least 3 s longer. A second set is now always followed by a look at the nodes.
 
-**What stays.** An erasure on a standby can't tell when its source has learned of it, and until then the source takes an undated replay for new. The bound for a silent replica rests on the tolerance for clocks.
+**What stays.** A source that doesn't restore its standby's backup takes an undated replay for new after an erasure there. The bound for a silent replica rests on the tolerance for clocks.

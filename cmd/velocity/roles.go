@@ -140,6 +140,9 @@ func printPromotion(p backup.Promoted) {
 	default:
 		fmt.Printf("The cluster takes events. The promotion was forced, since %s.\n", p.Unclaimed)
 	}
+	if p.Unerased != "" {
+		fmt.Printf("It lacks the backup's last erasures until \"velocity restore\" has run: %s.\n", p.Unerased)
+	}
 	if p.Changed && !p.Marked {
 		fmt.Println(`No backup was marked. If the source returns, run "velocity demote" on it before callers reach it.`)
 	}

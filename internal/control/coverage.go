@@ -26,6 +26,8 @@ type CoverageChange struct {
 	Positions []coverage.Position `json:"positions,omitempty"`
 	From      int64               `json:"from_ms,omitempty"` // as in coverage.Positions
 	End       *coverage.Source    `json:"end,omitempty"`
+	// HasErased goes with End, and counts this cluster's tombstones that the source has restored.
+	HasErased *int `json:"has_erased,omitempty"`
 	// Retention is that for which the Positions were reached.
 	Retention int64 `json:"retention_ms,omitempty"`
 	// Trusted says that they were reached from trusted ones. A restore of 0.4 never does.
@@ -134,6 +136,9 @@ func (c *CoverageChange) restore(t *coverage.Table, m *cluster.Map, now int64) {
 	}
 	if c.End != nil {
 		t.EndRestore(m.ID, c.End, now)
+		if c.HasErased != nil && t.Standby != nil && t.Standby.Active == c.End.Cluster {
+			t.Standby.ActiveHasErased = c.HasErased
+		}
 	}
 }
 

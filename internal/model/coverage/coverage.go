@@ -50,6 +50,8 @@ type Standby struct {
 	Backup Place `json:"backup,omitzero"`
 	// Final says that the active cluster has been demoted, and that this one has all its events.
 	Final bool `json:"final,omitempty"`
+	// ActiveHasErased counts this cluster's tombstones that the active one has restored. It is nil unless that restores them.
+	ActiveHasErased *int `json:"active_has_erased,omitempty"`
 	// Features is a digest of the source's feature file, which only commands of 0.4 set and read.
 	Features string `json:"features,omitempty"`
 }

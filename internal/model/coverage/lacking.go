@@ -14,3 +14,13 @@ func (t *Table) LatestLacking(by int64) (latest int64) {
 	}
 	return latest
 }
+
+// PassesOnErasures reports that this is a standby, and that a cluster which takes events restores its tombstones.
+func (t *Table) PassesOnErasures() bool {
+	return t.Standby != nil && !t.Standby.Final && t.Standby.ActiveHasErased != nil
+}
+
+// OwesErasure reports that such a cluster has yet to show that it has so many.
+func (t *Table) OwesErasure(number int) bool {
+	return t.PassesOnErasures() && *t.Standby.ActiveHasErased < number
+}

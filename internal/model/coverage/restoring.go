@@ -204,6 +204,8 @@ type Position struct {
 	Partial string `json:"partial,omitempty"`
 	// Rewound is what Through was before a Rewind. Of the rounds up to it, the cluster lacks only events before the Positions' From.
 	Rewound int64 `json:"rewound,omitempty"`
+	// Erased counts the backup's tombstones as of Through, from cluster version 2 on.
+	Erased *int `json:"erased,omitempty"`
 }
 
 // Of returns a backup's position, or zero.
@@ -250,12 +252,12 @@ func (p *Positions) RegainTrust(now int64) {
 	}
 }
 
-// RewoundFrom returns a backup's Rewound, or zero.
-func (p *Positions) RewoundFrom(backup, life uint64) int64 {
+// Find returns all of a backup's Position, or a zero one.
+func (p *Positions) Find(backup, life uint64) Position {
 	for _, each := range p.Backups {
 		if each.Backup == backup && p.Life == life {
-			return each.Rewound
+			return each
 		}
 	}
-	return 0
+	return Position{}
 }

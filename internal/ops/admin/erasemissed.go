@@ -17,7 +17,8 @@ const (
 	// strayAhead is how long after a tombstone has come into effect a replay that a silent replica has taken can be dated.
 	strayAhead = membership.StoresAloneFor + membership.ClockTolerance + wire.MaxAhead
 	// drainWithin is how long replicas are waited for, before they are taken for silent.
-	drainWithin = time.Second
+	drainWithin   = time.Second
+	travelsWithin = time.Minute
 )
 
 // coverMissed follows the first tombstones.
@@ -26,8 +27,11 @@ func (e *eraser) coverMissed(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for first := true; ; first = false {
+	for first, follows := true, unseen <= e.stored.At.UnixMilli(); ; first = false {
 		inEffectBy, drained, err := e.awaitEffect(ctx)
+		if err == nil && follows && e.m.Coverage.PassesOnErasures() {
+			inEffectBy, follows, err = e.awaitActiveCluster(ctx)
+		}
 		if err != nil {
 			return err
 		}
@@ -78,6 +82,25 @@ func (e *eraser) awaitOtherClusters(ctx context.Context) (unseen int64, err erro
 	})
 	e.began = e.began.Add(e.clock.Now().Sub(waitsFrom)) // the next tombstones won't take that long
 	return unseen, err
+}
+
+// awaitActiveCluster waits until that has a standby's tombstones too, and the standby has the replays that it took until then.
+// It returns when they were in effect in both, or gives up after a minute, as when a backup or a restore doesn't run.
+func (e *eraser) awaitActiveCluster(ctx context.Context) (inEffectBy time.Time, arrived bool, err error) {
+	giveUpAt := e.clock.Now().Add(travelsWithin)
+	err = e.poll(ctx, func() bool {
+		if inEffectBy.IsZero() && !e.m.Coverage.OwesErasure(e.stored.Number) {
+			inEffectBy = e.clock.Now()
+		}
+		arrived = !inEffectBy.IsZero() && e.m.LatestLacking(inEffectBy.Add(strayAhead).UnixMilli()) <= e.stored.At.UnixMilli()
+		return arrived || e.clock.Now().After(giveUpAt)
+	})
+	if err == nil && !arrived {
+		e.Log.Warn("the active cluster has yet to restore an erasure, and takes replays for new events until it has", "number", e.stored.Number)
+		e.began = e.clock.Now() // the next tombstones won't take that long
+		return e.began, false, nil
+	}
+	return inEffectBy, arrived, err
 }
 
 // awaitEffect waits until the tombstones are in effect. drained says that no replica still holds a write from before them.

@@ -98,7 +98,7 @@ func (f file) read(ctx context.Context, store objects.Store) ([]byte, error) {
 	data, _, err := store.Get(ctx, f.Name)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return nil, refuse("the backup lacks %s", f.Name)
+		return nil, refusalError{missingError{f}}
 	case err != nil:
 		return nil, err
 	case hashOf(data) != f.SHA256:
@@ -210,3 +210,7 @@ func (m *manifest) tidy(ctx context.Context, store objects.Store) error {
 	}
 	return err
 }
+
+type missingError struct{ file }
+
+func (e missingError) Error() string { return "the backup lacks " + e.Name }

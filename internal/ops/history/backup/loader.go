@@ -51,7 +51,7 @@ func newLoader(ctx context.Context, p *pass, earlier *outcome) (l *loader, err e
 		l.lost, err = p.backup.wentBackFrom(ctx, p.Cluster, m)
 		l.tag += uint64(l.lost) // positions from before the loss are void
 	}
-	l.recorded, l.rewound = l.had.Of(l.tag, l.life, l.features), l.had.RewoundFrom(l.tag, l.life)
+	l.recorded, l.rewound = l.had.Of(l.tag, l.life, l.features), l.had.Find(l.tag, l.life).Rewound
 	l.from, l.oldest = l.recorded, p.view.Clock.Millis()-l.retention
 	if earlier != nil {
 		l.from = earlier.pass.backup.Round
@@ -87,6 +87,7 @@ func (l *loader) position(round int64) coverage.Position {
 // positions returns those of a cluster that has loaded everything. It has what the source had of other backups too.
 func (l *loader) positions() []coverage.Position {
 	all, theirs := []coverage.Position{l.position(l.backup.Round)}, l.source.Table.Positions
+	all[0].Erased = l.erased()
 	if l.had.From != 0 && l.wanted.Retention() < l.retention || l.had.Trusted && !theirs.Trusted { // they would undo a rewind
 		return all
 	}
@@ -139,14 +140,6 @@ func (l *loader) read(ctx context.Context, f file) (content []byte, err error) {
 		return err
 	})
 	return content, err
-}
-
-func (l *loader) erase(ctx context.Context, f file) error {
-	tombstones, err := l.read(ctx, f)
-	if err == nil {
-		_, err = l.Cluster.TakeNote(ctx, control.Note{Tombstones: tombstones}, 0)
-	}
-	return err
 }
 
 func (l *loader) addToWave(ctx context.Context, part file) error {

@@ -293,6 +293,7 @@ func TestAStandbyStaysAsOldAsItWasUntilADamagedPartIsBack(t *testing.T) {
 	r.step("back up", func() { first.backUp() })
 	added := slices.DeleteFunc(first.files(), func(path string) bool { return slices.Contains(before, path) })[0]
 	must.Succeed(t, os.Rename(added, added+".away"))
+	r.wait(time.Hour) // so that it can't be on its way to a replica
 	r.step("restore", func() {
 		if _, err := (&Restore{Options: first.options(second.Cluster), Hasher: second.Hasher}).Follow(t.Context()); !strings.Contains(fmt.Sprint(err), "lacks") {
 			t.Errorf("got %v", err)

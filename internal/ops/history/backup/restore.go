@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"reflect"
 	"time"
 
 	"example.com/velocity/internal/control"
@@ -14,6 +15,9 @@ import (
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/current"
 )
+
+// replicatedWithin is how long a following restore waits for a new file, since a bucket's replica gets them in any order.
+const replicatedWithin = feature.Hour
 
 // A Restore loads a backup into a cluster, which keeps how far that has come.
 type Restore struct {
@@ -104,8 +108,12 @@ func (p *pass) finish(ctx context.Context, l *loader) error {
 		return err
 	}
 	p.report.Events += l.events
-	if errors.As(loadErr, new(refusalError)) && p.wasPruned(ctx) {
+	refusal, refused := errors.AsType[refusalError](loadErr)
+	if refused && p.wasPruned(ctx) {
 		return errors.New("the backup let old files go while it was read")
+	}
+	if missing, is := errors.AsType[missingError](refusal.error); is && p.follows && p.view.Clock.Millis()-missing.Round < replicatedWithin {
+		return missing
 	} else if loadErr != nil {
 		return loadErr
 	}
@@ -188,11 +196,12 @@ func (p *pass) end(ctx context.Context, l *loader) error {
 			return err
 		}
 	}
-	change := control.CoverageChange{End: p.source, Retention: l.retention, Trusted: l.had.Trusted}
+	change := control.CoverageChange{End: p.source, HasErased: p.erasedBySource(), Retention: l.retention, Trusted: l.had.Trusted}
 	if err := l.noteGaps(ctx); err != nil {
 		return err
 	}
-	if l.events > 0 || l.leftOut || l.from == 0 || p.view.Map.Coverage.Standby != nil {
+	erasedMore := !reflect.DeepEqual(l.erased(), l.had.Find(l.tag, l.life).Erased)
+	if l.events > 0 || erasedMore || l.leftOut || l.from == 0 || p.view.Map.Coverage.Standby != nil {
 		change.Positions = l.positions()
 	}
 	if err := l.followGaps(ctx); err != nil { // before the backup can be claimed

@@ -80,6 +80,8 @@ type Promoted struct {
 	// Marked says that the backup now tells its source to stop. If it doesn't, Unclaimed says why.
 	Marked    bool   `json:"marked"`
 	Unclaimed string `json:"unclaimed,omitempty"`
+	// Unerased says why the cluster may lack erasures of a backup that could be opened.
+	Unerased string `json:"unerased,omitempty"`
 
 	Map *cluster.Map `json:"-"`
 }
@@ -112,6 +114,9 @@ func (p Promotion) Run(ctx context.Context) (Promoted, error) {
 	if found.unclaimed != nil {
 		report.Unclaimed = found.unclaimed.Error()
 	}
+	if found.unerased != nil {
+		report.Unerased = found.unerased.Error()
+	}
 	report.Map, err = p.Cluster.ChangeCoverage(ctx, view.Map, control.CoverageChange{Yield: found.overtaken, Promote: true, Claimed: report.Claimed})
 	return report, err
 }
@@ -138,6 +143,7 @@ type marking struct {
 	marked    bool           // in the backup of the cluster that may still be active
 	unsure    bool           // a write may have taken effect
 	unclaimed error          // why the cluster may lack events
+	unerased  error          // why it may lack erasures that the backup has
 	overtaken *coverage.Mark // a promotion that it hadn't heard of
 }
 
@@ -216,6 +222,9 @@ func (p Promotion) tryMark(ctx context.Context, view current.View, limit time.Du
 	}
 	if err != nil {
 		found.unclaimed = fmt.Errorf("the backup at %s can't be marked: %w", standby.Backup.URL, err)
+	}
+	if p.Force && b.ClusterID != m.ID {
+		found.unerased = p.takeErasures(ctx, view, store, b)
 	}
 	found.marked = err == nil && (found.overtaken == nil || found.overtaken.By == b.ClusterID)
 	return found

@@ -1,0 +1,34 @@
+package backup
+
+import (
+	"testing"
+
+	"example.com/velocity/internal/model/version"
+)
+
+func TestAForcedPromotionTakesTheBackupsLastErasures(t *testing.T) {
+	t.Parallel()
+	r, source, standby := twoRegions(t, definitionsOf("", authsOfAMonth))
+	r.send("auth", 0)
+	r.follow()
+	r.eraseCard(source)
+	source.backUp()
+	if r.promote(standby, true); standby.Map.Erased.Count != 1 {
+		t.Error("the active cluster has the event, and not the tombstone")
+	}
+}
+
+func TestAStandbyLearnsWhenItsSourceHasItsErasures(t *testing.T) {
+	t.Parallel()
+	r, source, standby := twoRegions(t, definitionsOf("", authsOfAMonth))
+	source.Map.Active, standby.Map.Active = version.Second, version.Second
+	for range 3 {
+		r.exchange()
+	}
+	r.eraseCard(standby)
+	for _, awaited := range []bool{true, false} {
+		if r.exchange(); standby.Map.Coverage.OwesErasure(1) != awaited {
+			t.Errorf("that the source has yet to show the erasure is %t", !awaited)
+		}
+	}
+}
