@@ -10,7 +10,6 @@
 
 Writing `closed_gaps` again, with each end as 1, was tried and taken out. [A standby of 0.4 then closed a real gap](0.4-standby-2-closed-gaps-unflags-a-third-region-on-0.4.md).
 
-**Open** (standby-3). A standby of 0.4 follows no closed gap of an upgraded source. An upgraded one follows none of a 0.4 backup that has pruned, as every aged one has. After a switch the flag stays, also once both are upgraded.
-To try: note on the standby what it lacks and why, so that the former source's backup can still close it.
+**[Open](0.4-standby-3-mixed-pair-keeps-a-longer-windows-gap.md).** A standby of 0.4 follows no closed gap of an upgraded source. An upgraded one follows none of a 0.4 backup that has pruned, as every aged one has. After a switch the flag stays, also once both are upgraded.
 
 **Test.** `backup.AStandbyFollowsAGapThatTheLastReleaseClosed`.

@@ -7,6 +7,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/history/historytest"
 	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
@@ -72,4 +73,35 @@ func TestKnownBugALeftoverFieldStopsAStandbyThatTheLastReleaseSetUp(t *testing.T
 	source.backUp()
 	_, err := source.restore(standby.Cluster)
 	knownbug.Shows(t, "a standby that 0.4 set up keeps its first fields", err)
+}
+
+func TestKnownBugAGapThatAMixedPairKeptThroughASwitchClosesOnceBothAreUpgraded(t *testing.T) {
+	t.Parallel()
+	r, source, standby := twoRegions(t, definitionsOf("", authsOfAnHour))
+	r.send("auth", 0)
+	r.follow()
+	r.wait(5 * day)
+	source.Expire()
+	standby.Expire()
+	r.follow()
+	r.apply(source, definitionsOf("", authsOfAnHour, authsOfAMonth))
+	r.acceptLoss()
+	r.demote(source)
+	source.backUp()
+	m, _, err := readManifest(t.Context(), source.store)
+	m.Whole.WholeFrom, m.Whole.Closed = nil, feature.Times{"auths": r.now()}
+	m.Pruned, m.PrunedTo = true, r.now()-2*feature.Day // 0.4 never reads its logs again
+	must.Succeed(t, errors.Join(err, source.store.Put(t.Context(), manifestName, m.encode())))
+	source.rewriteAsRelease4()
+	r.restore(standby, source)
+	if r.promote(standby, false); r.active != standby {
+		t.Fatal("the switch was refused")
+	}
+	r.exchange()
+	r.exchange()
+	var broken error
+	if !r.isOK(standby, "auths") {
+		broken = errors.New("the active cluster has the gap that its source had closed")
+	}
+	knownbug.Shows(t, "only a standby follows a closed gap", broken)
 }
