@@ -11,6 +11,11 @@
 | a former cluster's log of either kind | It may be counted |
 
 Nothing in a write-ahead log's bytes tells the last from the node's own. Distrusting every part without a label would count all disks as lost at an upgrade from 0.1.
-Distrusting one only beside labelled parts would miss folders that were mixed before the upgrade, and would make two damaged labels stop a shard. Neither was built.
+Distrusting one only beside labelled parts would miss folders that were mixed before the upgrade, and would make two damaged labels stop a shard.
+
+**Tried.** We refused a folder that has files and no label, unless the cluster is from 0.1. That catches the former cluster's log. But `sim.NoMissingFileGivesALowValue` then failed: two whole disks that had lost only
+a label left the shard waiting for `accept-risk`. An archived folder of the first formats no longer opened either. That is worse than a fault which takes copying files by hand, so it was dropped.
+
+For folders that 0.1 wrote, no fix exists, since the bytes are the same either way. For later ones, what is left to try is the cluster's id in each file's header, which changes both logs' formats.
 
 **Test.** `journal.KnownBugAFormerClustersLogWithoutALabelIsReplayed`.
