@@ -10,6 +10,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/storage/simfs"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -129,9 +130,9 @@ func TestALossBeforeTheUpgradeEndsLetsEarlierErasedIdentifiersBeUsed(t *testing.
 	must.Succeed(t, x.payAnew())
 }
 
-func TestALossThatAnEarlierReleaseGrantedOutlastsRestarts(t *testing.T) {
-	t.Parallel()
-	w := settledWorldOf(t, Options{Seed: 1, Seats: 3, Shards: 1, Risks: true, Active: version.First})
+// grantAsTheLastRelease gives every node a map that lets a shard resume without a loss, and holds back any later one.
+func (w *world) grantAsTheLastRelease(t *testing.T) (leader *machine) {
+	t.Helper()
 	w.operator.changeMap(func(next *cluster.Map) {
 		next.Upcoming = next.Features.Renewed(0, []uint64{cluster.RequestID(0, 1, 1<<48)})
 	})
@@ -148,6 +149,27 @@ func TestALossThatAnEarlierReleaseGrantedOutlastsRestarts(t *testing.T) {
 	if w.Run(time.Second); len(w.newestMap().Losses) > 0 {
 		t.Fatal("the loss is recorded already")
 	}
+	return leader
+}
+
+func TestKnownBugALossThatAnEarlierReleaseGrantedIsOKUntilItIsRecorded(t *testing.T) {
+	t.Parallel()
+	w := settledWorldOf(t, Options{Seed: 1, Seats: 3, Shards: 1, Risks: true, Active: version.First})
+	w.grantAsTheLastRelease(t)
+	var wrong error
+	if v := w.spends(w.callers[0], w.ledger.groups[0])[0]; v.Status == answer.OK {
+		wrong = fmt.Errorf("a spend is %+v", v)
+	}
+	knownbug.Shows(t, "a loss that release 0.4 granted, before a control seat has recorded it", wrong)
+	w.network.hindered = nil
+	w.bringAllBack()
+	w.operator.acceptLoss()
+}
+
+func TestALossThatAnEarlierReleaseGrantedOutlastsRestarts(t *testing.T) {
+	t.Parallel()
+	w := settledWorldOf(t, Options{Seed: 1, Seats: 3, Shards: 1, Risks: true, Active: version.First})
+	leader := w.grantAsTheLastRelease(t)
 	for _, m := range w.machines {
 		m.kill()
 	}
