@@ -11,6 +11,8 @@ import (
 const (
 	// leastWaiting is room for a few frames whose keys are all cold.
 	leastWaiting = 2 << 20
+	// A request isn't put behind rows that take longestWait, unless they are under fewRows bytes.
+	longestWait, fewRows = 500 * time.Millisecond, 64 << 10
 	// pressedFor outlasts the ups and downs of the stream's lag under a load that it can't keep up with.
 	pressedFor = 10 * time.Second
 )
@@ -33,6 +35,11 @@ type gauge struct {
 func (g *gauge) workersBehind(parts int64) bool {
 	waiting := parts * (g.workers.Waiting() + g.judge.Waiting())
 	return parts*int64(g.workers.Unfinished()) > mostUnfinished || waiting > leastWaiting && waiting > g.memory()/4
+}
+
+// workersLate reports that a request would wait too long for the workers, however little memory their rows take.
+func (g *gauge) workersLate() bool {
+	return g.workers.Unpassed() >= fewRows && g.workers.TimeToPass() > longestWait
 }
 
 // backlog returns the memory that only the stream's steps can free: its rows, their ids' histories, and the records

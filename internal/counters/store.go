@@ -229,7 +229,7 @@ func (s *Store) Durable(index uint64, logTime int64) {
 func (s *Store) Horizon() int64 { return s.setting.Horizon }
 
 // Busy reports that the workers are too far behind to take more requests.
-func (s *Store) Busy() bool { return !s.retired && s.gauge.workersBehind(1) }
+func (s *Store) Busy() bool { return !s.retired && (s.gauge.workersBehind(1) || s.gauge.workersLate()) }
 
 // Fill returns the share of the replica's budget that live writes find taken.
 func (s *Store) Fill() float64 { return s.gauge.fill() }

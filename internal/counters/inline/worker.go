@@ -2,6 +2,7 @@ package inline
 
 import (
 	"sync/atomic"
+	"time"
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
@@ -11,6 +12,9 @@ import (
 // bytesPerTurn of rows take about 100 µs, after which the thread's other tasks get their turn. Not so on the loop:
 // it would take in more requests meanwhile, and in long rounds always more than were counted.
 const bytesPerTurn = 16 << 10
+
+// longestTurn ends one on the loop too, or the node's peers would take it for silent.
+const longestTurn = 50 * time.Millisecond
 
 // A share is one of some equal parts of the keys.
 type share struct{ number, of int }
@@ -33,6 +37,7 @@ type worker struct {
 	queues   queues
 	router   router
 	pipeline pipeline
+	speed    speedometer
 
 	last       *Command
 	stopped    bool
@@ -42,7 +47,7 @@ type worker struct {
 	shared struct{ keys, bytes, hits, loads, reads, evictions atomic.Int64 }
 	_      [prefetch.LineSize]byte
 	// The loop reads these for each frame, so they are written only when they change.
-	pressure struct{ waiting, excess atomic.Int64 }
+	pressure struct{ waiting, excess, speed atomic.Int64 }
 	_        [prefetch.LineSize]byte
 }
 
@@ -65,14 +70,15 @@ func (w *worker) adopt(s *Setting) {
 }
 
 func (w *worker) work() {
+	turn, began := 0, w.host.Now()
 	if !w.stopped {
 		w.queues.goOn()
 	}
-	for turn := 0; ; {
+	for {
 		cmd := w.last.next.Load()
 		if cmd == nil || cmd.held.Load() || cmd.reset != nil && !w.readyFor(cmd.reset) {
 			break
-		} else if turn >= bytesPerTurn && !w.host.WorkersOnLoop() {
+		} else if turn > 0 && w.hasHadTurn(turn, began) {
 			w.task.Wake()
 			break
 		}
@@ -88,7 +94,17 @@ func (w *worker) work() {
 	if w.sweeper.evictExcess() || len(w.queues.paused) > 0 {
 		w.task.Wake()
 	}
+	if speed := w.speed.note(turn, w.host.Now()-began); speed != 0 {
+		w.pressure.speed.Store(speed)
+	}
 	w.report()
+}
+
+func (w *worker) hasHadTurn(bytes int, began time.Duration) bool {
+	if w.host.WorkersOnLoop() {
+		return w.host.Now()-began >= longestTurn
+	}
+	return bytes >= bytesPerTurn
 }
 
 func (w *worker) carryOut(cmd *Command) {

@@ -7,6 +7,7 @@ package inline
 
 import (
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"example.com/velocity/internal/counters/ids"
@@ -92,6 +93,7 @@ type WorkerPool struct {
 
 	oldest, newest *Command // the last that has been passed, and the last issued
 	unfinished     int      // the bytes of the rows whose commands aren't complete
+	unpassed       int      // and of those that aren't passed
 	sections       slab.Of[[]byte]
 	values         slab.Of[byte]
 }
@@ -133,7 +135,7 @@ func (c *WorkerPool) append(cmd *Command) {
 	cmd.number, cmd.sections = c.newest.number+1, c.sections.Make(len(c.workers))
 	cmd.workersLeft.Store(int32(len(c.workers)))
 	c.newest.next.Store(cmd)
-	c.newest, c.unfinished = cmd, c.unfinished+len(cmd.Rows)
+	c.newest, c.unfinished, c.unpassed = cmd, c.unfinished+len(cmd.Rows), c.unpassed+len(cmd.Rows)
 }
 
 // Wake has the workers look again at the touches that wait for verdicts or corrections.
@@ -153,6 +155,19 @@ func (c *WorkerPool) Expire(horizon int64) {
 
 // Unfinished returns the bytes of the rows whose commands aren't complete.
 func (c *WorkerPool) Unfinished() int { return c.unfinished }
+
+// Unpassed returns the bytes of the rows whose commands aren't passed.
+func (c *WorkerPool) Unpassed() int { return c.unpassed }
+
+// TimeToPass returns how long those will take, at the slowest worker's latest speed.
+func (c *WorkerPool) TimeToPass() (takes time.Duration) {
+	for _, w := range c.workers {
+		if speed := w.pressure.speed.Load(); speed != 0 {
+			takes = max(takes, time.Duration(c.unpassed)*time.Second/time.Duration(speed))
+		}
+	}
+	return takes
+}
 
 // Waiting returns about the memory of the touches that wait in their keys' queues.
 func (c *WorkerPool) Waiting() (bytes int64) {
@@ -197,7 +212,7 @@ func (c *WorkerPool) Loads() (loads, reads, evictions int64) {
 func (c *WorkerPool) takeResults() {
 	for cmd := c.oldest.next.Load(); cmd != nil && cmd.workersLeft.Load() == 0; cmd = cmd.next.Load() {
 		c.oldest.next.Store(nil) // or whoever keeps a command would keep all the later ones
-		c.oldest = cmd
+		c.oldest, c.unpassed = cmd, c.unpassed-len(cmd.Rows)
 		cmd.Values, cmd.passed = c.join(cmd.Values, cmd.sections), true
 		cmd.sections = nil
 		c.taken.Store(cmd.number)
