@@ -110,8 +110,5 @@ func (h *handler) localErase(r *http.Request) (*cluster.Map, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
-	defer cancel()
-	err = h.ChangeMap(ctx, func(m *cluster.Map) (*cluster.Map, error) { return control.Erase(m, added) })
-	return h.Node.Map(), err
+	return h.commit(r.Context(), func(m *cluster.Map) (*cluster.Map, error) { return control.Erase(m, added) })
 }

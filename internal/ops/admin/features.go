@@ -54,10 +54,8 @@ func (h *handler) localApplyFeatures(r *http.Request) (*cluster.Map, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
-	defer cancel()
-	for {
-		err = h.ChangeMap(ctx, func(m *cluster.Map) (*cluster.Map, error) {
+	for until := time.Now().Add(commitTimeout); ; {
+		changed, err := h.commit(r.Context(), func(m *cluster.Map) (*cluster.Map, error) {
 			next, err := control.ChangeFeatures(m, wanted)
 			control.Rewind(next, time.Now().UnixMilli())
 			if losses := feature.Compare(m.LatestFeatures(), wanted).Losses(); err == nil && losses != "" && !consents(r) {
@@ -65,8 +63,8 @@ func (h *handler) localApplyFeatures(r *http.Request) (*cluster.Map, error) {
 			}
 			return next, err
 		})
-		if !errors.Is(err, control.ErrRollingOut) || ctx.Err() != nil {
-			return h.Node.Map(), err
+		if !errors.Is(err, control.ErrRollingOut) || time.Now().After(until) {
+			return changed, err
 		}
 		time.Sleep(commitTimeout / 30) // that stage is short in a healthy cluster
 	}

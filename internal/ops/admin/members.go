@@ -21,8 +21,6 @@ const (
 	nodesPath      = Prefix + "nodes/"
 	localNodesPath = localPrefix + "nodes/"
 
-	// commitTimeout is how long one control seat tries to commit a change.
-	commitTimeout = 3 * time.Second
 	maxPlaceBytes = 255 // of an address or a zone
 )
 
@@ -102,7 +100,7 @@ func (h *handler) askControlSeats(ctx context.Context, path string, body []byte)
 	seats := m.Control.Nodes()
 	own := max(slices.Index(seats, h.Self), 0) // first, as it isn't silent
 	for _, id := range slices.Concat(seats[own:], seats[:own]) {
-		attempt, cancel := context.WithTimeout(ctx, statusTimeout+2*commitTimeout)
+		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
 		err = h.Others.exchange(attempt, m.Node(id).Addr, http.MethodPost, path, body, changed)
 		cancel()
 		if err == nil || errors.Is(err, control.ErrRefused) {
@@ -130,10 +128,7 @@ func (h *handler) localChangeNode(r *http.Request) (*cluster.Map, error) {
 			return control.Depart(m, health, c.Name, departures[c.Action], c.With)
 		}
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
-	defer cancel()
-	err = h.ChangeMap(ctx, edit)
-	return h.Node.Map(), err
+	return h.commit(r.Context(), edit)
 }
 
 // Presence implements control.Health.

@@ -47,15 +47,12 @@ func (h *handler) localSetShards(r *http.Request) (*cluster.Map, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
-	defer cancel()
-	err = h.ChangeMap(ctx, func(m *cluster.Map) (*cluster.Map, error) {
+	return h.commit(r.Context(), func(m *cluster.Map) (*cluster.Map, error) {
 		if err := control.CheckShards(m, count); err != nil {
 			return nil, err
 		}
 		return control.FixShards(m, count), nil
 	})
-	return h.Node.Map(), err
 }
 
 // Resharding says how far a change of the number of shards has come.

@@ -28,8 +28,5 @@ func (h *handler) localFinishUpgrade(r *http.Request) (*cluster.Map, error) {
 	for _, n := range h.status(r.Context()).Nodes {
 		speaks[n.ID] = n.Speaks
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
-	defer cancel()
-	err := h.ChangeMap(ctx, func(m *cluster.Map) (*cluster.Map, error) { return control.FinishUpgrade(m, speaks) })
-	return h.Node.Map(), err
+	return h.commit(r.Context(), func(m *cluster.Map) (*cluster.Map, error) { return control.FinishUpgrade(m, speaks) })
 }
