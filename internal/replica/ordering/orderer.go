@@ -126,6 +126,13 @@ func (o *Orderer) Oldest() (arrived time.Duration, exists bool) {
 	return o.queue.writes[0].Arrived, true
 }
 
+// Late reports that the oldest write has waited longer than a shard that keeps up takes to log one.
+func (o *Orderer) Late() bool {
+	const commitWithin = 200 * time.Millisecond
+	arrived, exists := o.Oldest()
+	return exists && o.Host.Now()-arrived > delivery.ConfirmationWait(o.Node.Map())+o.gatherFor()+commitWithin
+}
+
 // Newest returns when the latest write arrived, logged or not.
 func (o *Orderer) Newest() time.Duration { return o.queue.newest }
 

@@ -84,6 +84,7 @@ type Path struct {
 	patrol      func()
 	vouching    vouching
 	crowding    crowding
+	strain      strain
 	shares      shares
 	lastApplied uint64
 	replayFrom  uint64
@@ -108,6 +109,7 @@ func (p *Path) Orderer() *ordering.Orderer { return p.orderer }
 func (p *Path) Tick() {
 	p.orderer.Tick()
 	p.crowding.tick(p.fill())
+	p.reviewStrain()
 	p.reviewShares()
 	p.slabs.tick(p.Host.Now())
 	p.vouch()

@@ -45,7 +45,7 @@ func (p *Path) reviewShares() {
 // Shed returns the replica's own membership.Condition.Shed.
 func (p *Path) Shed() uint8 {
 	room := 1 - float64(p.crowding)
-	if room == 1 && p.fill() < warnFrom {
+	if room == 1 && p.fill() < warnFrom && !p.strain.warns {
 		return 0
 	}
 	return max(uint8(math.MaxUint8*(1-room*room)), 1)
