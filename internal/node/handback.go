@@ -72,7 +72,7 @@ func (b *handBack) begin() {
 	for _, id := range asked {
 		offer := delivery.Offer{Definitions: n.Map().Features.Version, Kind: delivery.Backfill}
 		wanted := func() bool { return !n.closed && n.Map().Features.Version == offer.Definitions }
-		n.offers.add(addressedOffer{offer, id}, wanted, func(outcome takenOffer) {
+		n.offers.add(addressedOffer{Offer: offer, to: id}, wanted, func(outcome takenOffer) {
 			allTaken, newestMap = allTaken && outcome.leader != 0, max(newestMap, outcome.mapVersion)
 			switch waiting--; {
 			case waiting > 0:

@@ -69,6 +69,13 @@ func (im *importer) outdated(under *cluster.Map) bool {
 func (im *importer) deliver(split *importSplit, done func(error)) {
 	n, rest := im.node, split.offers(delivery.ImportRest)
 	im.offerAll(split.offers(delivery.ImportHome), done, func(homes []takenOffer) {
+		first := n.config.Host.Now()
+		for _, home := range homes {
+			first = min(first, home.at)
+		}
+		for i := range rest {
+			rest[i].overtakenAt = first + delivery.DirectFor*3/4
+		}
 		im.offerAll(rest, done, func([]takenOffer) {
 			for _, home := range homes {
 				shardHost{n}.Send(home.leader, home.shard, delivery.Delivered{Origin: n.config.ID, Token: home.token})
@@ -128,6 +135,9 @@ func (im *importer) offer(offer addressedOffer, done func(takenOffer)) {
 	h := im.node.config.Host
 	im.pace.add(offer.Offer, func() {
 		began := h.Now()
+		if offer.overtakenAt != 0 && began > offer.overtakenAt && len(offer.Rows) > 0 {
+			offer.Kind = delivery.Delivery // so that only the rows which are lacking are logged
+		}
 		wanted := func() bool {
 			m := im.node.Map()
 			return h.Now()-max(began, im.takenAt[offer.to]) < delivery.LongestOffer && offer.Definitions >= m.Features.Routing.Since && !offer.IsFencedBy(m)

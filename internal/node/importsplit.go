@@ -86,7 +86,7 @@ func (s *importSplit) offers(kind delivery.OfferKind) (offers []addressedOffer) 
 		}
 		for _, rows := range lists {
 			offer := delivery.Offer{Definitions: s.layout.Features.Version, Kind: kind, Rows: rows}
-			offers = append(offers, addressedOffer{offer, id})
+			offers = append(offers, addressedOffer{Offer: offer, to: id})
 		}
 	}
 	return offers

@@ -28,6 +28,8 @@ func newOffers(n *Node) offers {
 type addressedOffer struct {
 	delivery.Offer
 	to cluster.ShardID
+	// overtakenAt, unless it is zero, is when the home shards may begin to deliver the same rows.
+	overtakenAt time.Duration
 }
 
 // A lane has the offers of one kind for one shard, oldest first.
@@ -60,11 +62,12 @@ type takenOffer struct {
 	leader     cluster.NodeID // zero if none took it
 	token      uint64
 	mapVersion uint64 // the leader's
+	at         time.Duration
 }
 
 func (n shardHost) Offer(id cluster.ShardID, offer delivery.Offer, wanted func() bool, done func(taken bool)) {
 	send := func() {
-		n.offers.add(addressedOffer{offer, id}, wanted, func(outcome takenOffer) { done(outcome.leader != 0) })
+		n.offers.add(addressedOffer{Offer: offer, to: id}, wanted, func(outcome takenOffer) { done(outcome.leader != 0) })
 	}
 	if offer.Kind == delivery.Backfill && !n.Map().Features.Resharding() { // a move's giver and taker rest by themselves
 		n.importer.pace.add(offer, send)
@@ -130,7 +133,7 @@ func (o *offers) taken(leader cluster.NodeID, token, mapVersion uint64) {
 			done := l.offers[i].done
 			l.offers, o.leaders[l.to] = slices.Delete(l.offers, i, i+1), leader
 			o.sendDue(l)
-			done(takenOffer{l.to, leader, token, mapVersion})
+			done(takenOffer{l.to, leader, token, mapVersion, o.node.config.Host.Now()})
 			return
 		}
 	}

@@ -11,6 +11,9 @@ import (
 // The node that takes an import has every event at hand, so it offers the other shards their rows itself, once the home
 // shard's log has the whole event. The Forwarder steps in only if that node doesn't report back, or the leader changes.
 
+// DirectFor is how long that node has.
+const DirectFor = repeatImportAfter
+
 // A directDelivery is a leader's note of entries whose Forward rows their origin delivers.
 type directDelivery struct {
 	Delivered
@@ -37,7 +40,7 @@ func (f *Forwarder) NoteDelivered(m Delivered) {
 func (f *Forwarder) expectDirect(m Offer, first, last uint64) *directDelivery {
 	e := &directDelivery{
 		Delivered: Delivered{m.Origin, m.Token}, term: f.Group.Term(), first: first, last: last,
-		expires: f.Host.Now() + repeatImportAfter,
+		expires: f.Host.Now() + DirectFor,
 	}
 	f.progress.direct = append(f.progress.direct, e)
 	return e
