@@ -1,11 +1,9 @@
 package server
 
 import (
-	"context"
 	"net/http"
 
 	"example.com/velocity/internal/platform/quota"
-	"example.com/velocity/internal/server/account"
 	"example.com/velocity/internal/server/httpapi"
 	"example.com/velocity/internal/transport/security"
 )
@@ -18,17 +16,13 @@ func newBuffers(memory int64, hasTokens bool) *quota.Quota {
 // buffered has a large request wait, unread, until its caller has memory for it.
 func (e *entrance) buffered(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		payer := e.accountOf(r)
-		if need, share := httpapi.MemoryFor(payer, r), payer.Memory; need > 0 {
-			ctx, cancel := context.WithTimeout(r.Context(), account.ReadTimeout/2)
-			defer cancel()
-			if !share.Await(ctx, need) {
-				e.refuseAsBusy(w, r, httpapi.ErrNoMemory)
-				return
-			}
-			defer share.Return(need)
+		paid, held := httpapi.AwaitMemory(e.accountOf(r), r)
+		if paid == nil {
+			e.refuseAsBusy(w, r, httpapi.ErrNoMemory)
+			return
 		}
-		next.ServeHTTP(w, r)
+		defer held.End()
+		next.ServeHTTP(w, paid)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
+	"time"
 
 	"example.com/velocity/api"
 	"example.com/velocity/client"
@@ -61,6 +62,9 @@ func (h Handler) post(w http.ResponseWriter, r *http.Request, route route) {
 		body, status := appendMistake(nil, err)
 		writeJSON(w, status, append(body, '\n'))
 		return
+	}
+	if waited, did := r.Context().Value(waitedKey{}).(time.Duration); did {
+		parameters.timeout = timeLeft(parameters.timeout, waited)
 	}
 	x, answered := newExchange(), make(chan struct{})
 	paid := r.ContentLength < 0 || r.ContentLength > maxPlainBody

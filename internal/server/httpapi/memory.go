@@ -1,9 +1,11 @@
 package httpapi
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"time"
 
@@ -19,9 +21,53 @@ const freeBytes = 64 << 10
 // ErrNoMemory is why a request is refused whose caller has no memory for it.
 var ErrNoMemory = errors.New("this caller's requests in progress take all the memory that it may have; try again")
 
-// MemoryFor returns what to charge for a request before it is read. That is zero if it will be refused unread, or if its
+type waitedKey struct{}
+
+// AwaitMemory has a large request wait, unread, until its caller has memory for it. It returns the request to serve, or nil if
+// none came in time. The wait counts against the request's timeout, but for a batch that states none.
+func AwaitMemory(a *account.Account, r *http.Request) (_ *http.Request, held account.Hold) {
+	r = withKnownLength(r)
+	need := memoryFor(a, r)
+	if need == 0 {
+		return r, held
+	}
+	p, _ := parseParameters(r.URL.RawQuery) // the handler reports a mistake
+	began, patience, timed := time.Now(), account.ReadTimeout/2, p.timeout != 0 || isSingle(r)
+	if timed {
+		patience = min(patience, patienceWithin(p.timeout))
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), patience)
+	defer cancel()
+	await := func(share quota.Share, amount int64) bool {
+		return isSingle(r) && share.Take(amount) || share.Await(ctx, amount) // one event needn't queue behind batches
+	}
+	switch {
+	case !held.Take(a.Memory, need, await):
+		return nil, held
+	case timed:
+		r = r.WithContext(context.WithValue(r.Context(), waitedKey{}, time.Since(began)))
+	}
+	return r, held
+}
+
+func isSingle(r *http.Request) bool { return r.URL.Path == EventsPath || r.URL.Path == CountsPath }
+
+// withKnownLength reads the start of a chunked event or read, which is nearly always all of it.
+func withKnownLength(r *http.Request) *http.Request {
+	if r.ContentLength >= 0 || !isSingle(r) {
+		return r
+	}
+	known, ahead := *r, bufio.NewReaderSize(r.Body, maxPlainBody)
+	if start, err := ahead.Peek(maxPlainBody); errors.Is(err, io.EOF) { // the handler meets any other error again
+		known.ContentLength = int64(len(start))
+	}
+	known.Body = io.NopCloser(ahead)
+	return &known
+}
+
+// memoryFor returns what to charge for a request before it is read. That is zero if it will be refused unread, or if its
 // body is small. Such a batch is charged once its events have been counted.
-func MemoryFor(a *account.Account, r *http.Request) int64 {
+func memoryFor(a *account.Account, r *http.Request) int64 {
 	const leastEvent = 32
 	route, size := routeOf(r.URL.Path), r.ContentLength
 	switch {
@@ -42,15 +88,26 @@ func (x *exchange) charge(events int) (ok bool) {
 	return need <= freeBytes || x.held.Take(x.account.Memory, need, quota.Share.Take)
 }
 
-// awaitMemory follows a charge that failed. It leaves the batch half of its timeout, or a second if that is less, and returns what is left.
+// timeLeft returns what a wait leaves of a request's timeout, which is zero if it states none.
+func timeLeft(timeout, waited time.Duration) time.Duration {
+	return max(min(cmp.Or(timeout, client.DefaultTimeout), client.MaxTimeout)-waited, 1)
+}
+
+// patienceWithin leaves a request half of its timeout, or a second if that is less.
+func patienceWithin(timeout time.Duration) time.Duration {
+	whole := timeLeft(timeout, 0)
+	return whole - min(whole/2, admission.Hurry)
+}
+
+// awaitMemory follows a charge that failed.
 func (x *exchange) awaitMemory(events int, timeout time.Duration) (left time.Duration) {
-	began, timeout := time.Now(), min(cmp.Or(timeout, client.DefaultTimeout), client.MaxTimeout)
-	ctx, cancel := context.WithTimeout(context.Background(), timeout-min(timeout/2, admission.Hurry))
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(context.Background(), patienceWithin(timeout))
 	defer cancel()
 	await := func(share quota.Share, amount int64) bool { return share.Await(ctx, amount) }
 	granted := x.held.Take(x.account.Memory, x.account.BytesFor(events), await)
 	if !granted {
 		x.mistake = ErrNoMemory
 	}
-	return max(timeout-time.Since(began), 1)
+	return timeLeft(timeout, time.Since(began))
 }

@@ -22,7 +22,7 @@ var specialHeaders = []string{"Transfer-Encoding", "Trailer", "Expect", "Origin"
 
 // isPlain judges a request that net/http has read, and so guesses at the next on its connection.
 func isPlain(r *http.Request) bool {
-	return r.Proto == "HTTP/1.1" && !r.Close && r.ContentLength > 0 && r.ContentLength <= maxPlainBody &&
+	return r.Proto == "HTTP/1.1" && !r.Close && r.TransferEncoding == nil && r.ContentLength > 0 && r.ContentLength <= maxPlainBody &&
 		!slices.ContainsFunc(specialHeaders, func(name string) bool { return r.Header[name] != nil })
 }
 
