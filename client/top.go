@@ -1,20 +1,27 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
 	"example.com/velocity/internal/coordinator/pool"
+	"example.com/velocity/internal/model/cluster"
 )
 
-// topWithin is how long one node may take, which includes its wait for any other that is silent.
-const topWithin = 10 * time.Second
+const (
+	// topWithin is how long one node may take, which includes its wait for any other that is silent.
+	topWithin = 10 * time.Second
+	// greetNextAfter is how long a node gets to show that it is running, before the next is tried beside it.
+	greetNextAfter = 100 * time.Millisecond
+)
 
 // Top is the cluster's busiest keys.
 type Top struct {
@@ -38,21 +45,53 @@ func (c *Client) Top(ctx context.Context, field string, limit int) (top Top, err
 		return top, ErrClosed
 	}
 	query := url.Values{"field": {field}, "limit": {strconv.Itoa(limit)}}.Encode()
-	for _, node := range c.connections().Map().Nodes {
-		top, err = c.askForTop(ctx, "http://"+node.Addr+"/v1/top?"+query)
+	for nodes := slices.Clone(c.connections().Map().Nodes); len(nodes) > 0; {
+		i, failure := c.firstRunning(ctx, nodes)
+		if failure != nil {
+			return top, cmp.Or(err, failure)
+		}
+		top, err = c.askForTop(ctx, nodes[i].Addr, query)
 		if err == nil || ctx.Err() != nil || errors.As(err, new(*Error)) {
 			break
 		}
+		nodes = slices.Delete(nodes, i, i+1)
 	}
 	return top, err
 }
 
-func (c *Client) askForTop(ctx context.Context, address string) (Top, error) {
+// firstRunning returns the index of a node that answers. Asking several for the keys themselves would have each sample every shard.
+func (c *Client) firstRunning(ctx context.Context, nodes []cluster.Node) (index int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, topWithin)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	running, failures := make(chan int, len(nodes)), make(chan error, len(nodes))
+	greet := func(i int) {
+		response, err := c.get(ctx, nodes[i].Addr, "/healthz")
+		if err != nil {
+			failures <- err
+			return
+		}
+		defer response.Body.Close()
+		running <- i
+	}
+	for started, failed := 0, 0; failed < len(nodes); started++ {
+		if started < len(nodes) {
+			go greet(started)
+		}
+		select {
+		case index = <-running:
+			return index, nil
+		case err = <-failures:
+			failed++
+		case <-time.After(greetNextAfter):
+		}
+	}
+	return 0, err
+}
+
+func (c *Client) get(ctx context.Context, addr, path string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+addr+path, nil)
 	if err != nil {
-		return Top{}, err
+		return nil, err
 	}
 	if c.dialed.TLS != nil {
 		request.URL.Scheme = "https"
@@ -61,7 +100,17 @@ func (c *Client) askForTop(ctx context.Context, address string) (Top, error) {
 	config := pool.Options{TLS: c.dialed.TLS, CurrentTLS: c.dialed.CurrentTLS}.TLSNow()
 	response, err := (&http.Transport{TLSClientConfig: config, DisableKeepAlives: true}).RoundTrip(request)
 	if err != nil {
-		return Top{}, fmt.Errorf("velocity: %w", err)
+		return nil, fmt.Errorf("velocity: %w", err)
+	}
+	return response, nil
+}
+
+func (c *Client) askForTop(ctx context.Context, addr, query string) (Top, error) {
+	ctx, cancel := context.WithTimeout(ctx, topWithin)
+	defer cancel()
+	response, err := c.get(ctx, addr, "/v1/top?"+query)
+	if err != nil {
+		return Top{}, err
 	}
 	defer response.Body.Close()
 	var reply struct {
@@ -73,7 +122,7 @@ func (c *Client) askForTop(ctx context.Context, address string) (Top, error) {
 	case response.StatusCode == http.StatusBadRequest && reply.Error != nil:
 		return Top{}, reply.Error
 	case response.StatusCode != http.StatusOK:
-		return Top{}, fmt.Errorf("velocity: %s answered %s", request.Host, response.Status)
+		return Top{}, fmt.Errorf("velocity: %s answered %s", addr, response.Status)
 	}
 	return reply.Top, err
 }
