@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/velocity/internal/server/h2"
 	"example.com/velocity/internal/transport/link"
 	"example.com/velocity/internal/transport/security"
 )
@@ -94,7 +95,7 @@ func (p *port) route(c *connection) {
 		c.settle()
 		p.serve.link(c)
 	case !p.admit(c):
-		_, _ = io.WriteString(c, "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\n\r\n"+errTooManyConnections.Error()+"\n")
+		refuseConnection(c, protocol == http2Preface)
 	case protocol != http2Preface:
 		p.http.give(c)
 		return
@@ -104,6 +105,16 @@ func (p *port) route(c *connection) {
 		}
 	}
 	_ = c.Close()
+}
+
+// refuseConnection says why, unless the caller has gone.
+func refuseConnection(c *connection, multiplexed bool) {
+	why := errTooManyConnections.Error()
+	if !multiplexed {
+		_, _ = io.WriteString(c, "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\n\r\n"+why+"\n")
+		return
+	}
+	_, _ = c.Write(h2.TurnAway(why))
 }
 
 // admit finds a place for an HTTP or gRPC connection.

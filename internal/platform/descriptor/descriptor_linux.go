@@ -40,3 +40,9 @@ func (fd Socket) Acknowledged(within time.Duration) bool {
 	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
 	return err == nil && (info.Unacked == 0 && info.Probes == 0 || time.Duration(info.Last_ack_recv)*time.Millisecond < within)
 }
+
+// Delivered reports that the kernel holds nothing that the other machine has yet to acknowledge.
+func (fd Socket) Delivered() bool {
+	held, err := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
+	return err != nil || held == 0
+}

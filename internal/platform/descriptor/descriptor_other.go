@@ -29,3 +29,6 @@ func (Socket) AvoidPacing() {}
 
 // Acknowledged is always false, since only Linux says.
 func (Socket) Acknowledged(time.Duration) bool { return false }
+
+// Delivered is always true, since only Linux says.
+func (Socket) Delivered() bool { return true }

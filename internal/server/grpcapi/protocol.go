@@ -5,6 +5,7 @@ import (
 	"compress/gzip"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -114,6 +115,9 @@ func trailersOf(err error) []h2.Field {
 	s := status.Convert(err).Proto()
 	fields := []h2.Field{
 		{Name: "grpc-status", Value: strconv.Itoa(int(s.GetCode()))}, {Name: "grpc-message", Value: percentEncode(s.GetMessage())},
+	}
+	if errors.Is(err, errUnknownCodec) {
+		fields = append(fields, h2.Field{Name: "grpc-accept-encoding", Value: "gzip"})
 	}
 	if len(s.GetDetails()) == 0 {
 		return fields

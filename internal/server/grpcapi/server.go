@@ -45,9 +45,10 @@ type Server struct{ *standardServices }
 // New returns a server whose health service follows ready.
 func New(ready func() bool) *Server { return &Server{startStandardServices(ready)} }
 
-// IsCall reports whether a request is one of gRPC.
+// IsCall reports whether a request is one of gRPC, which gRPC-Web is not.
 func IsCall(head *h2.Head) bool {
-	return head.Method == http.MethodPost && strings.HasPrefix(head.Get("content-type"), "application/grpc")
+	rest, found := strings.CutPrefix(head.Get("content-type"), "application/grpc")
+	return head.Method == http.MethodPost && found && (rest == "" || rest[0] == '+' || rest[0] == ';')
 }
 
 // Open accepts a call, or refuses it.

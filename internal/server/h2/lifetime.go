@@ -1,6 +1,7 @@
 package h2
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"time"
@@ -120,6 +121,14 @@ func (c *Conn) sayGoodbye(code http2.ErrCode) {
 	}
 }
 
+// TurnAway returns all that a server says on a connection that it won't serve.
+func TurnAway(why string) []byte {
+	var frames bytes.Buffer
+	framer := http2.NewFramer(&frames, nil)
+	_ = errors.Join(framer.WriteSettings(), framer.WriteGoAway(0, http2.ErrCodeRefusedStream, []byte(why))) // a buffer takes all
+	return frames.Bytes()
+}
+
 func (c *Conn) check() {
 	if c.phase == ended {
 		return
@@ -152,7 +161,7 @@ func (c *Conn) checkPhase(now time.Duration) {
 		c.usedAt, c.wasUsed = now, false
 	}
 	switch late := now-c.enteredAt >= grace; {
-	case c.phase == left && late:
+	case c.phase == left && late && (c.wire.Delivered() || now-c.enteredAt > silenceLimit):
 		c.wire.Fail(errStaying)
 	case c.phase == warned && late:
 		c.enter(leaving)

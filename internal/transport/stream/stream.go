@@ -157,6 +157,9 @@ func (s *Stream) Acknowledged(within time.Duration) bool {
 	return !s.ended && s.socket.fd.Acknowledged(within)
 }
 
+// Delivered reports that all that was written has reached the other machine.
+func (s *Stream) Delivered() bool { return !s.ended && s.Unsent() == 0 && s.socket.fd.Delivered() }
+
 // Pause holds back Receive. It costs nothing unless more arrives before Resume.
 func (s *Stream) Pause() { s.paused = true }
 
