@@ -12,7 +12,6 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,12 +49,11 @@ type Options struct {
 
 // A Client is safe for concurrent use. A process needs only one.
 type Client struct {
-	cluster   atomic.Pointer[backend]
-	replacing sync.Mutex // is held to change or close that
-	observe   Observer
-	totals    *totals
-	closed    atomic.Bool
-	dialed    Options
+	connections func() backend // the latest
+	observe     Observer
+	totals      *totals
+	closed      atomic.Bool
+	dialed      Options
 }
 
 // An Observer sees each reply and how long it took, for metrics. It must not block or keep the reply.
@@ -72,42 +70,32 @@ type backend interface {
 }
 
 // Dial connects to a cluster. The context bounds only the wait for the first node.
-func Dial(ctx context.Context, o Options) (*Client, error) { return DialOn(ctx, o, nil) }
-
-// DialOn is how a Velocity proxy makes a Client whose connections one of its threads serves. Applications use [Dial].
-func DialOn(ctx context.Context, o Options, thread host.Rounds) (*Client, error) {
-	c := &Client{observe: o.Observe, totals: new(totals), dialed: o}
-	c.replacing.Lock()
-	defer c.replacing.Unlock()
-	p, err := pool.Dial(ctx, pool.Options{
-		Addrs: o.Addrs, TLS: o.TLS, Token: o.Token, Lanes: o.Lanes, Zone: o.Zone, TakeTotals: c.totals.take, Thread: thread, Replace: c.replace,
-		CurrentTLS: o.CurrentTLS,
-	})
-	if err != nil {
-		return nil, fmt.Errorf("velocity: %w", err)
-	}
-	c.use(p)
-	return c, nil
+func Dial(ctx context.Context, o Options) (*Client, error) {
+	c, _, err := DialOn(ctx, o, nil)
+	return c, err
 }
 
-func (c *Client) use(connections backend) { c.cluster.Store(&connections) }
-
-func (c *Client) connections() backend { return *c.cluster.Load() }
-
-// replace starts afresh, after the cluster went back to older folders. Requests in flight get their replies, flagged.
-func (c *Client) replace(startSuccessor func() *pool.Pool) {
-	c.replacing.Lock()
-	defer c.replacing.Unlock()
-	if !c.closed.Load() {
-		c.connections().Close()
-		c.use(startSuccessor())
+// DialOn is how a Velocity proxy makes a Client whose connections one of its threads serves. Applications use [Dial].
+// giveUp is like [Client.Close], but later requests get flagged replies.
+func DialOn(ctx context.Context, o Options, thread host.Rounds) (_ *Client, giveUp func(), _ error) {
+	reported := new(totals)
+	p, err := pool.Dial(ctx, pool.Options{
+		Addrs: o.Addrs, TLS: o.TLS, CurrentTLS: o.CurrentTLS, Token: o.Token, Lanes: o.Lanes, Zone: o.Zone, TakeTotals: reported.take, Thread: thread,
+	})
+	if err != nil {
+		return nil, nil, fmt.Errorf("velocity: %w", err)
 	}
+	c := Over(p, o.Observe)
+	c.totals, c.dialed = reported, o
+	return c, p.Close, nil
 }
 
 // Over is how a Velocity node makes a Client of the connections that it already has. Applications use [Dial].
 func Over(connections backend, observe Observer) *Client {
-	c := &Client{observe: observe}
-	c.use(connections)
+	c := &Client{observe: observe, connections: func() backend { return connections }}
+	if p, isPool := connections.(*pool.Pool); isPool {
+		c.connections = func() backend { return p.Current() }
+	}
 	return c
 }
 
@@ -115,7 +103,5 @@ func Over(connections backend, observe Observer) *Client {
 // It must not be called from [Call.Done].
 func (c *Client) Close() {
 	c.closed.Store(true)
-	c.replacing.Lock()
-	defer c.replacing.Unlock()
 	c.connections().Close()
 }

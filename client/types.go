@@ -92,6 +92,8 @@ const (
 	Standby      = answer.Standby      // the cluster takes no events, and follows another's backup
 	InvalidField = answer.InvalidField // a field that the feature needs had a bad value
 	MissingField = intake.MissingField // a query named the feature without giving its whole key
+
+	Unauthenticated = answer.Unauthenticated // the nodes no longer accept this client's token
 )
 
 // A Feature is one figure in a reply. Check Status before using Value.

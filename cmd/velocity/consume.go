@@ -81,7 +81,7 @@ func (c *consumeCommand) Run(ctx context.Context) (err error) {
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	connections, err := c.dialPool(ctx, history.Addr, pool.Options{Replace: func(func() *pool.Pool) { stop(errMapAbandoned) }})
+	connections, err := c.dialPool(ctx, history.Addr, pool.Options{Abandoned: func() { stop(errMapAbandoned) }})
 	if err != nil {
 		return err
 	}

@@ -55,18 +55,19 @@ func RunProxy(ctx context.Context, config ProxyConfig) (err error) {
 		e.metrics.ObserveReply(reply, took)
 	}
 	clients := map[host.Rounds]*client.Client{}
+	var giveUps []func()
 	closeClients := func() {
-		for _, c := range clients {
-			c.Close()
+		for _, giveUp := range giveUps {
+			giveUp()
 		}
 	}
 	defer closeClients()
 	for _, front := range e.fronts.All() {
-		c := e.awaitCluster(ctx, config.Cluster, front)
+		c, giveUp := e.awaitCluster(ctx, config.Cluster, front)
 		if c == nil {
 			return nil
 		}
-		clients[front] = c
+		clients[front], giveUps = c, append(giveUps, giveUp)
 	}
 	listener, err := listen(addr)
 	if err != nil {
@@ -88,16 +89,16 @@ func RunProxy(ctx context.Context, config ProxyConfig) (err error) {
 }
 
 // awaitCluster returns nil if ctx ends first.
-func (e *entrance) awaitCluster(ctx context.Context, options client.Options, front host.Rounds) *client.Client {
+func (e *entrance) awaitCluster(ctx context.Context, options client.Options, front host.Rounds) (_ *client.Client, giveUp func()) {
 	for {
-		calls, err := client.DialOn(ctx, options, front)
+		calls, giveUp, err := client.DialOn(ctx, options, front)
 		if err == nil {
-			return calls
+			return calls, giveUp
 		}
 		e.quiet.warn("waiting for the cluster", "error", err)
 		select {
 		case <-ctx.Done():
-			return nil
+			return nil, nil
 		case <-time.After(redialEvery):
 		}
 	}

@@ -2,7 +2,9 @@ package server
 
 import (
 	"bufio"
+	"io"
 	"net"
+	"net/http"
 	"strings"
 	"syscall"
 	"testing"
@@ -11,6 +13,7 @@ import (
 	"example.com/velocity/client"
 	"example.com/velocity/internal/testing/devcluster"
 	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -36,4 +39,37 @@ func TestANodeWhoseDrainRunsOutFlagsNoRelayedCall(t *testing.T) {
 			t.Fatal("the node shed a call, which a client offers to no other")
 		}
 	}
+}
+
+func TestAProxyWhoseDrainRunsOutFlagsALateRequest(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Options{Nodes: 1, TLS: true})
+	proxy := devtest.StartProxy(t, c, "record")
+	late, replies := beginUpload(t, proxy.Addr)
+	must.Succeed(t, proxy.Process.Signal(syscall.SIGTERM))
+	time.Sleep(drainTimeout + lastCall/3)
+	_, _ = io.WriteString(late, anEvent) // on a slow host the proxy may be gone, or still store it
+	if reply, _ := io.ReadAll(replies); len(reply) > 0 && !strings.Contains(string(reply), `"outcome"`) {
+		t.Errorf("got %s", reply)
+	}
+}
+
+// HTTP/1.1 can't warn an idle connection, so a request may be on its way when that closes.
+func TestKnownBugAStopDropsARequestThatMeetsItsClose(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Options{Nodes: 1})
+	conn := connect(t, c.Nodes[0].Addr, posting(eventsPath, "", anEvent))
+	replies := bufio.NewReader(conn)
+	readReply := func() error {
+		reply, err := http.ReadResponse(replies, nil)
+		if err != nil {
+			return err
+		}
+		return reply.Body.Close()
+	}
+	must.Succeed(t, readReply())
+	c.Nodes[0].Signal(syscall.SIGTERM)
+	_, _ = replies.Peek(1) // stands for a request that the network delays until the close
+	_, _ = io.WriteString(conn, posting(eventsPath, "", anEvent))
+	knownbug.Shows(t, "a request that meets a stop's close gets no reply", readReply())
 }

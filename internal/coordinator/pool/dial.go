@@ -84,7 +84,7 @@ func (l *lane) watchLinks() {
 		case <-ctx.Done():
 			return
 		}
-		if l.pool.doubted.Swap(false) && l.pool.options.Replace != nil && l.pool.checkAbandoned(ctx) {
+		if l.pool.doubted.Swap(false) && l.pool.checkAbandoned(ctx) {
 			return
 		}
 		l.pool.readClockIfDue(ctx)

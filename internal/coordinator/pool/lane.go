@@ -227,7 +227,7 @@ func (l *lane) linkLocked(id cluster.NodeID) carrier {
 	config := link.Config{
 		Dial:         func(ctx context.Context) (*link.Conn, error) { return l.dial(ctx, id) },
 		Receive:      func(frame []byte) error { return l.engine.Receive(id, frame) },
-		Changed:      func(down error) { l.linkChanged(id, down == nil) },
+		Changed:      func(down error) { l.linkChanged(id, down) },
 		HeedRefusals: l.pool.options.From == 0,
 	}
 	if l == l.pool.relay {
@@ -253,8 +253,12 @@ func (l *lane) dial(ctx context.Context, id cluster.NodeID) (*link.Conn, error) 
 	return conn, err
 }
 
-func (l *lane) linkChanged(id cluster.NodeID, up bool) {
+func (l *lane) linkChanged(id cluster.NodeID, down error) {
+	up := down == nil
 	l.mu.Lock()
+	if !up {
+		l.roles[id] = role{unauthenticated: refusesToken(down)}
+	}
 	lost := l.up[id] && !up
 	l.up[id] = up
 	l.reviewRoleLocked()
@@ -294,6 +298,7 @@ func (l *lane) drop(id cluster.NodeID) {
 	if current {
 		delete(l.links, id)
 		delete(l.up, id)
+		delete(l.roles, id)
 		l.reviewRoleLocked()
 	}
 	l.mu.Unlock()

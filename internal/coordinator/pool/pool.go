@@ -49,9 +49,8 @@ type Options struct {
 	// Thread, if set, reads and writes a client's links, so that a call which begins and ends there wakes no goroutine.
 	// No other pool may have it.
 	Thread host.Rounds
-	// Replace is called if the cluster has abandoned the pool's map. It must close the pool, and may then start its successor.
-	// No call that was made under the one's map may go to the other.
-	Replace func(startSuccessor func() *Pool)
+	// Abandoned, if set, is called if the cluster abandons the pool's map. Otherwise the pool starts a successor: see Current.
+	Abandoned func()
 
 	// The rest are for a node's own pool.
 	From cluster.NodeID
@@ -83,6 +82,8 @@ type Pool struct {
 	queue               queue
 	host                host.Host
 	closing             sync.Once
+	succession          *succession
+	unauthenticated     atomic.Bool // no link is up, and a node has refused the token
 
 	naming  sync.Mutex
 	callers []string // who have shares
@@ -109,17 +110,18 @@ func Dial(ctx context.Context, options Options) (*Pool, error) {
 	if welcome.Map == nil || welcome.Map.Features == nil || welcome.MayHash && welcome.Map.Fingerprint != hasher.Fingerprint() {
 		return nil, errors.New("the node's welcome lacks a cluster map that matches its secret")
 	}
-	return start(options, welcome, hasher), nil
+	return new(succession).start(options, welcome, hasher), nil
 }
 
 // New returns a pool for a caller that knows the cluster already, as a node does.
 // A node must pass its later maps to Adopt; any other caller's pool asks for them.
 func New(options Options, m *cluster.Map, hasher *event.Hasher) *Pool {
-	return start(options, &link.Welcome{Map: m, MayWrite: true, MayHash: true}, hasher)
+	return new(succession).start(options, &link.Welcome{Map: m, MayWrite: true, MayHash: true}, hasher)
 }
 
-func start(options Options, welcome *link.Welcome, hasher *event.Hasher) *Pool {
-	p := &Pool{options: options, hasher: hasher, hasSecret: welcome.Map.Fingerprint == hasher.Fingerprint()}
+func (s *succession) start(options Options, welcome *link.Welcome, hasher *event.Hasher) *Pool {
+	p := &Pool{succession: s, options: options, hasher: hasher, hasSecret: welcome.Map.Fingerprint == hasher.Fingerprint()}
+	defer s.current.Store(p)
 	p.setRole(roleIn(welcome))
 	p.current.Store(shared(welcome.Map))
 	p.routes.update(p.addressMap, welcome.Addrs)
@@ -204,8 +206,15 @@ func (p *Pool) Map() *cluster.Map { return p.current.Load() }
 // Hasher returns the hasher for the cluster's secret, or for a made-up one if the pool lacks that.
 func (p *Pool) Hasher() *event.Hasher { return p.hasher }
 
-// Close ends the calls in progress and the links. It must not be called from a call's Done.
+// Close ends the calls in progress and the links, also of any successor. Later calls are refused. It must not be called from a call's Done.
 func (p *Pool) Close() {
+	p.succession.mu.Lock()
+	defer p.succession.mu.Unlock()
+	p.succession.closed = true
+	p.Current().closeOwn()
+}
+
+func (p *Pool) closeOwn() {
 	p.closing.Do(func() {
 		p.closeQueue()
 		for _, l := range p.allLanes() {

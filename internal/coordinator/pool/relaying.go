@@ -47,7 +47,7 @@ func (b *briskness) fillsFrames(now time.Duration) bool {
 func (p *Pool) laneFor(calls []*coordinator.Call, now time.Duration) *lane {
 	q := &p.queue
 	if p.relay != nil && !p.hasQuestion(calls) {
-		if !p.MayHash() || slices.ContainsFunc(calls, func(c *coordinator.Call) bool { return len(c.Plain) > 0 }) {
+		if !p.MayHash() || p.unauthenticated.Load() || slices.ContainsFunc(calls, func(c *coordinator.Call) bool { return len(c.Plain) > 0 }) {
 			return p.relay
 		}
 		q.briskness.note(len(calls), now)

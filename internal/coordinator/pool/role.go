@@ -1,11 +1,24 @@
 package pool
 
-import "example.com/velocity/internal/transport/link"
+import (
+	"errors"
+	"strings"
+
+	"example.com/velocity/internal/transport/link"
+	"example.com/velocity/internal/transport/security"
+)
 
 // A role is what a node lets the pool's token do. Nodes differ while a change of tokens reaches them one by one.
-type role struct{ mayWrite, mayHash bool }
+type role struct{ mayWrite, mayHash, unauthenticated bool }
 
-func roleIn(welcome *link.Welcome) role { return role{welcome.MayWrite, welcome.MayHash} }
+func roleIn(welcome *link.Welcome) role {
+	return role{mayWrite: welcome.MayWrite, mayHash: welcome.MayHash}
+}
+
+// refusesToken goes by a refusal's text, which is all that a node sends.
+func refusesToken(err error) bool {
+	return errors.Is(err, link.ErrRefused) && strings.Contains(err.Error(), security.ErrUnauthenticated.Error())
+}
 
 // MayWrite reports whether any linked node lets the token record. The others turn its events away.
 func (p *Pool) MayWrite() bool { return !p.readOnly.Load() }
@@ -20,13 +33,16 @@ func (p *Pool) setRole(r role) {
 
 // reviewRoleLocked goes by the links of a client's first lane that are up. Without any, the role stays.
 func (l *lane) reviewRoleLocked() {
-	combined, linked := role{mayHash: true}, false
+	if l.pool.options.From != 0 || l != l.pool.firstLane() {
+		return
+	}
+	all, linked := role{mayHash: true}, false
 	for id, r := range l.roles {
-		if l.up[id] {
-			combined, linked = role{combined.mayWrite || r.mayWrite, combined.mayHash && r.mayHash}, true
+		if all.unauthenticated = all.unauthenticated || r.unauthenticated; l.up[id] {
+			all.mayWrite, all.mayHash, linked = all.mayWrite || r.mayWrite, all.mayHash && r.mayHash, true
 		}
 	}
-	if linked && l.pool.options.From == 0 && l == l.pool.firstLane() {
-		l.pool.setRole(combined)
+	if l.pool.unauthenticated.Store(all.unauthenticated && !linked); linked {
+		l.pool.setRole(all)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/transport/link"
@@ -54,6 +56,31 @@ func (p *Pool) checkAbandoned(ctx context.Context) (replaced bool) {
 		p.doubted.Store(true)
 		return false
 	}
-	go p.options.Replace(func() *Pool { return start(p.options, newest, p.hasher) }) // closing this pool waits for this call
+	go p.replace(newest) // closing this pool waits for this call
 	return true
+}
+
+// A succession is a pool and those that have replaced it.
+type succession struct {
+	current atomic.Pointer[Pool]
+	mu      sync.Mutex // is held to replace or close that
+	closed  bool
+}
+
+// Current returns the pool, or its latest successor. A call must go to the pool whose map it was made under.
+func (p *Pool) Current() *Pool { return p.succession.current.Load() }
+
+// replace ends the calls in flight, flagged, and starts afresh.
+func (p *Pool) replace(welcome *link.Welcome) {
+	if p.options.Abandoned != nil {
+		p.options.Abandoned()
+		return
+	}
+	s := p.succession
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.closed {
+		p.closeOwn()
+		s.start(p.options, welcome, p.hasher)
+	}
 }

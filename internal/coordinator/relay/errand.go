@@ -164,6 +164,7 @@ func (r *Relay) takeAnswer(n *node, a *wire.Answer, values *codec.Reader, now ti
 		n.flagged++
 	}
 	s := n.settle(open)
+	a.Refusal = a.Refusal.After(now - s.at)
 	r.judgeNode(n, &s, a, now)
 	if e == nil {
 		return
@@ -288,7 +289,11 @@ func (r *Relay) salvage(e *errand, now time.Duration) {
 		if e.refusal == wire.NotRefused && len(e.pending) == 0 {
 			e.refusal = wire.NoMajority
 		}
-		call.FlagAll(e.refusal.Reason(), now-min(cmp.Or(r.strandedSince, now), call.Began()))
+		reason := e.refusal.Reason()
+		if r.config.Unauthenticated != nil && r.config.Unauthenticated() {
+			reason = answer.Unauthenticated
+		}
+		call.FlagAll(reason, now-min(cmp.Or(r.strandedSince, now), call.Began()))
 		return
 	}
 	for i := range call.Map.Features.Features {

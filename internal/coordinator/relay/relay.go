@@ -33,6 +33,8 @@ type Config struct {
 	// SetAlarm asks for a call of Ring at a time, in place of any that it asked for before.
 	SetAlarm   func(at time.Duration)
 	MapChanged func(*cluster.Map)
+	// Unauthenticated, unless nil, reports that the links are down because nodes refuse the token.
+	Unauthenticated func() bool
 	// Ended, unless nil, is called just before each call's Done.
 	Ended func(*coordinator.Call)
 }

@@ -40,6 +40,8 @@ const (
 	Overflow     Reason = "overflow"      // the sum doesn't fit in 64 bits
 	Standby      Reason = "standby"       // the cluster takes no events, and follows another's backup
 	InvalidField Reason = "invalid_field" // a field that the feature needs had a bad value
+
+	Unauthenticated Reason = "unauthenticated" // the nodes refuse the token of a client or proxy
 )
 
 // A Value is one feature's figure.

@@ -49,6 +49,15 @@ func (r Refusal) Reason() answer.Reason {
 	}
 }
 
+// After returns what a refusal means if it came so long after the caller read its clock. A node that has fallen seconds behind
+// with its requests takes them for those of a slow clock.
+func (r Refusal) After(delay time.Duration) Refusal {
+	if r == ClockSkew && delay > MaxBehind-MaxAhead {
+		return NotServing
+	}
+	return r
+}
+
 // A Reply is some of what a replica has to say of a frame. More may follow.
 type Reply struct {
 	Number uint64 // of the frame's id
