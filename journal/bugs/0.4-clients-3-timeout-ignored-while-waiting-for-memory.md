@@ -10,3 +10,4 @@ A large batch that states a timeout is held to it too. One that states none stil
 **Cost.** A large request with a short timeout gets a 503 where it got a late answer.
 
 **Test.** `httpapi.AnEventWaitsForMemoryOnlyWithinItsTimeout`, on a simulated clock.
+In the find's script the slowest of 122 replies now takes 31 ms.

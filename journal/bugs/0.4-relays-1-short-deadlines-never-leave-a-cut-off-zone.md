@@ -21,3 +21,4 @@ Answers that come in time to say `overloaded` count for none of this, [since tha
 **Cost.** While one shard of several is down, calls wander over a client's three or four links, and so may leave its zone. Hedges cross zones.
 
 **Test.** `relay.BurstsOfReadsLeaveACutOffZoneAndReturn`. All 1,940 reads failed before in each of its four cases. `relay.OneFlaggedBurstBeyondACutOffZoneSendsNoCallsBack` failed with the first try.
+In the find's script no call fails now.

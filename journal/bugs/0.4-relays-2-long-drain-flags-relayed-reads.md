@@ -9,3 +9,4 @@
 **Cost.** If all nodes stop at once, relayed calls fail a second or so sooner.
 
 **Tests.** `server.ANodeWhoseDrainRunsOutFlagsNoRelayedCall` failed before. `relay.ABurstThatANodeTurnsAwayIsAnsweredByAnother` holds the caller's side.
+In the find's script none of 7,900 reads is flagged now.

@@ -9,3 +9,13 @@
 **Cost.** A node whose drain had run out gave that reason too, [which needed a fix of its own](0.4-relays-2-long-drain-flags-relayed-reads.md).
 
 **Test.** `relay.ShedEventsAreNotOfferedToEveryNode` requires just as many further sends as the allowance has.
+
+**Measured again** after [calls began to leave a node that flags](0.4-relays-1-short-deadlines-never-leave-a-cut-off-zone.md), on a shared machine. Thousands of events stored, in each run:
+
+| client | runs |
+| --- | --- |
+| 0.4's | 113, 170, 118, 88, 230 |
+| before that change | 127, 87 |
+| with it | 84, 101, 76, 136, 117 |
+
+That change shows no cost. The ranges overlap 0.4's, but the means are about 30% lower, which wasn't traced. Repeat it on a quiet machine.

@@ -29,8 +29,9 @@ func TestAPoolWithAMapThatItsClusterLacksReplacesItself(t *testing.T) {
 	options := pool.Options{Addrs: devtest.Start(t, devcluster.Options{Nodes: 1}).Addrs(), Direct: true}
 	first := must.Get(pool.Dial(devtest.Context(t), options))
 	first.Close()
-	m := first.Map()
-	caller := client.Over(pool.New(options, changed(m, m.Version+100, m.Nodes...), first.Hasher()), nil)
+	abandoned := changed(first.Map(), first.Map().Version+100, first.Map().Nodes...)
+	abandoned.Features.Version++
+	caller := client.Over(pool.New(options, abandoned, first.Hasher()), nil)
 	defer caller.Close()
 	expectReason(t, caller, "")
 }
