@@ -1,4 +1,4 @@
-# The control shard confirms no change on a full machine (open)
+# The control shard confirmed no change on a slow disk
 
 **Found by** the whole test suite. [The first entry](control-shard-slow-to-confirm.md) says how it showed.
 
@@ -13,10 +13,24 @@
 
 All succeeded. We didn't fill the disk's queue, which the failures had. This build also has [the fix for many shards](0.4-shards-3-many-shards-never-recover.md), and we didn't run 0.4 beside it.
 
-**To try next.**
+**Slow syncs did.** We built with the `slowdisk` tag and several delays, and slowed all of three idle nodes with three shards. These are two such commands, in seconds.
 
-- Repeat that with slow syncs. `ChangeMap` in `internal/node/current.go` waits for a commit, and then for one or two proofs, each of which waits for a majority to save. An attempt has 3 s, and the next starts from nothing.
-  So syncs of a few hundred milliseconds may fail every attempt though each round advances. If so, let an attempt go on while the next node is asked. The simulator's `Delay(host.Urgent, ...)` can stage it.
-- Log the control shard's terms. On starved cores [other shards went through up to 14 in 40 s](0.4-B17-a-starved-move-copies-again.md).
+| each sync takes | before | with no limit on an attempt | with the fix |
+| --- | --- | --- | --- |
+| 100 ms | 1.1, 0.9 | | |
+| 250 ms | 1.6, 2.3 | | |
+| 450 ms | 4.9, 2.8, and an erasure failed | 3.7, 3.1 | 3.0, failed |
+| 700 ms | 7.4, 4.5, and an erasure failed | 5.7, 5.9 | 4.8, 5.6 |
+| 900 ms | | | 7.4, failed |
+| 1.2 s | both failed | 9.7, never committed | |
 
-**Test.** None, since nothing shows it yet.
+**Cause.** A change is eight syncs in a row: two to commit it, and six to prove the map current. One seat had 3 s for all that, and the next began the proof again.
+We guessed that the controller's own maps kept winning their versions. They didn't: each change committed two syncs after it was proposed.
+
+**Fix.** The 3 s are there to pass over a seat that is cut off. One that has seen its change committed isn't, so it finishes its proof, within the 8 s that its caller waited already.
+Attempts that overlap would do more, but one that lingers could propose a change again after the operator had undone it.
+
+**What is left.** A write of half a second counts as a hung disk, and such a replica stands in no election. So where all disks are that slow, a change may not commit at all, and the command says so.
+We take that for the two failures with the fix, and didn't trace them.
+
+**Tests.** `admin.ASeatThatHasCommittedAChangeFinishesItsProof`, and `admin.ASeatThatCannotCommitSoonLetsTheNextTry` for what must stay. `admin.KnownBugAChangeIsConfirmedThoughSyncsTakeOverASecond` shows the limit.

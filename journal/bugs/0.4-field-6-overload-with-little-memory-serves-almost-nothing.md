@@ -31,3 +31,5 @@ Under this load a node is now and then unready for some seconds, while the other
 We didn't run 0.3, so we don't know why its one run passed. The other reported collapses under `velocity load` should be checked for `late` first.
 
 **Test.** `load.ALaneThatCantKeepUpStillShowsWhatIsServed`. Before the fix, 2,629 of its 3,869 instant answers were late.
+
+**Later,** once [a replica that is behind did no needless work](0.4-B19-erase-waits-for-the-load.md#the-stall), the script's rate went from 44,465 to 27,034, with 305 writes `unknown`. That is over half. Its peak of 149 MiB [still fails](0.4-B31-memory-past-the-bound.md).

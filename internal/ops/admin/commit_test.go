@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/testing/knownbug"
 )
 
 // A slowSeat takes some time to commit a change, and more to prove it.
@@ -60,5 +61,12 @@ func TestASeatThatCannotCommitSoonLetsTheNextTry(t *testing.T) {
 		if err := (&slowSeat{commits: time.Hour}).freeShards(t); err == nil || time.Since(began) != commitTimeout {
 			t.Errorf("got %v after %v", err, time.Since(began))
 		}
+	})
+}
+
+func TestKnownBugAChangeIsConfirmedThoughSyncsTakeOverASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sync = 1200 * time.Millisecond
+		knownbug.Shows(t, "a seat has too little time for eight such syncs", (&slowSeat{commits: 2 * sync, proves: 6 * sync}).freeShards(t))
 	})
 }

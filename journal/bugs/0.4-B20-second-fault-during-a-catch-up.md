@@ -1,0 +1,12 @@
+# A second fault during a catch-up has writes refused (open)
+
+**Found by** [the measurements of a returning node](../returning.md#left).
+
+**How it shows.** Three nodes (`--cores 2 --memory 512MiB`) and `velocity load --rate 30000` share four cores. Kill one for 20 s. A second after it starts again, pause another for 7 s.
+In our run 52,760 writes were refused and 1,483 `unknown`, all as `overloaded`. The worst second had 9,419 `ok`, and all were before the pause ended. So it doesn't feed itself.
+
+**Cause.** The returning replica skims, and is needed at once. It first folds the rows in its RAM, while every request waits. Then its keys are cold, and it still has the log to catch up on.
+
+**Not fixed.** It could store and list frames without counting them, and leave the values to its peer. But a held write is counted at once everywhere else, and the end of a skim rests on that. It needs a design of its own, which we didn't attempt.
+
+**Test.** `counters.KnownBugAReplicaThatIsNeededWhileItSkimsAnswersAtOnce` shows the first wait.
