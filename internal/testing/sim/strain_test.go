@@ -20,11 +20,12 @@ func outcomesOfSlowCalls(t *testing.T, starved, logIsLate bool) map[answer.Outco
 	outcomes := map[answer.Outcome]int{}
 	for n := range rounds * callsInRound {
 		for _, m := range w.machines {
-			if !starved {
+			switch {
+			case !starved:
 				m.host.Delay(host.Urgent, round)
-			} else if n%callsInRound == 0 || n == rounds*callsInRound-1 {
+			case n%callsInRound == 0 || n == rounds*callsInRound-1:
 				m.host.Resume()
-			} else {
+			default:
 				m.host.Pause()
 			}
 		}
