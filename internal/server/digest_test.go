@@ -36,7 +36,10 @@ func TestPeersDigestOnlyMembersThatTheLastReleaseKeeps(t *testing.T) {
 	for _, part := range []any{m.Shards, m.Control, m.Features} {
 		members = addMembers(members, reflect.TypeOf(part))
 	}
-	leftOut := []string{"Expired", "FormerIDMemory"} // by Set.AsInFirstVersion
+	leftOut := []string{
+		"Expired", "FormerIDMemory", // by Set.AsInFirstVersion
+		"Resumes", // until version.Second
+	}
 	members = slices.DeleteFunc(members, func(member string) bool {
 		return slices.ContainsFunc(leftOut, func(name string) bool { return strings.HasPrefix(member, "Set."+name+":") })
 	})
