@@ -91,9 +91,10 @@ func (p Prover) Clock(ctx context.Context) (clock current.Clock, err error) {
 	if clock, err = promptly(p.ownClock); err == nil {
 		return clock, nil
 	}
-	for _, shard := range []cluster.ShardID{0, cluster.Control} {
+	m := p.Node.Map()
+	for _, shard := range []cluster.ShardID{m.Shards[0].ID, cluster.Control} {
 		attempt, cancel := context.WithTimeout(ctx, proofPatience/2)
-		clock, err = firstAnswer(attempt, p.Node.Map(), shard, func(ctx context.Context, n *cluster.Node) (current.Clock, error) {
+		clock, err = firstAnswer(attempt, m, shard, func(ctx context.Context, n *cluster.Node) (current.Clock, error) {
 			return promptly(func() (clock current.Clock, err error) {
 				err = p.Others.decode(ctx, n.Addr, http.MethodGet, localClockPath, &clock)
 				return clock, err
