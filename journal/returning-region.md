@@ -46,7 +46,7 @@ The test of the fix showed five outages on real processes, each twice or more. T
 
 Nothing is refused, and no step needs more than one shard's majority.
 
-**Nodes share an interval, not a bit.** An uptime runs from the first to the last time at which any shard had a majority. Two that are within 10 s of each other join, and otherwise the later stands. A look is a time too, and counts if it isn't before the interval's start.
+**Nodes share an interval, not a bit.** An uptime runs from the first to the last time at which any shard served in a majority. Agreeing on the time [was not enough](bugs/0.4-return-1-waiting-majority-counts-as-up.md). Two that are within 10 s of each other join, and otherwise the later stands. A look is a time too, and counts if it isn't before the interval's start.
 So late messages and paused nodes need no timers, where the bit needed a second of deafness. The command never reads its own clock: it hands back the end of the uptime that it was given before it read the store.
 A node sends its uptime with the beats that a returning replica needs before it serves, with members' calls, and to all members after a look.
 

@@ -3,18 +3,22 @@ package node
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/replica"
 )
 
 // A cluster's standby may have been promoted while it was down. Until somebody has looked, it takes events but calls no value ok.
 // The look goes from node to node, and needs no control shard. See journal/returning-region.md.
 
+// extendUptime goes by the shards that answer callers. Nodes agree on the time long before, as while they wait for a missing one.
 func (n *Node) extendUptime() {
-	if now := n.agreedTime(); now != 0 {
+	answers := func(r *replica.Replica) bool { return r.Shard() != cluster.Control && r.ServesInMajority() }
+	if now := n.agreedTime(); now != 0 && slices.ContainsFunc(n.replicas(), answers) {
 		n.uptime.Join(coverage.Uptime{From: now, Until: now}, now)
 	}
 }

@@ -100,6 +100,12 @@ func (r *Replica) Ready() bool {
 		r.config.Node.Map().IsFounding(r.config.Shard)
 }
 
+// ServesInMajority reports that the shard can give exact values, with this replica among those that do.
+func (r *Replica) ServesInMajority() bool {
+	member := r.member.View()
+	return member.Serving() && member.InMajority(r.core.Host.Now())
+}
+
 // OthersTakeWrites reports that the shard stores writes without this replica.
 func (r *Replica) OthersTakeWrites() bool { return r.member.View().OthersTakeWrites() }
 

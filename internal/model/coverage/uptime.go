@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// DownAfter is how long a cluster must have had no majority of any shard to count as down.
+// DownAfter is how long a cluster must have had no shard that answers to count as down.
 // It outlasts an election, and is less than an operator takes to give a region up.
 const DownAfter = int64(10 * time.Second / time.Millisecond)
 

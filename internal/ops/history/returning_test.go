@@ -103,7 +103,25 @@ func TestALookFindsAPromotionThatLeftNoMark(t *testing.T) {
 	second.run("promote --yes --backup " + t.TempDir())
 	second.run("backup " + second.url)
 	devtest.Restart(t, first.Nodes...)
+	first.expectDoubt(first.Nodes...)
+	if got := velocity(t, first.Nodes[0], "export", "buckets"); !strings.Contains(got.Stderr, "may lack") {
+		t.Errorf("the export says only %s", got.Stderr)
+	}
 	first.run("backup " + first.url)
+	if must.Get(first.Admin.Current(t.Context())).Map.Coverage.Standby == nil {
+		t.Error("the region is still active")
+	}
+}
+
+func TestALookDoesNotCountWhileTheRegionWaitsForItsLastNode(t *testing.T) {
+	first, second := quietRegions(t, 3)
+	first.bringBack(cluster.Shard{Seats: []cluster.NodeID{1, 2}})
+	devtest.Run(t, "backup", first.url, "--wait", "1s", "--addr", first.Nodes[0].Addr) // which looks until it gives up
+	if got := first.recorder.call(first.Nodes[0].Addr, 0, true); got.outcome == "stored" {
+		t.Fatal("two nodes serve")
+	}
+	second.run("promote --yes")
+	must.Succeed(t, first.Nodes[2].Start())
 	first.expectDoubt(first.Nodes...)
 }
 

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/ops/history/objects"
@@ -18,17 +19,19 @@ import (
 const watchEvery = 500 * time.Millisecond
 
 // A Lookout tells a cluster that has been down when its backup shows that no standby was promoted meanwhile.
-// It works beside a Writer, which needs every shard, and which demotes the cluster if one was.
+// It works beside a Writer, which needs every shard. If one was, it demotes the cluster.
 type Lookout struct {
 	Store   objects.Store
 	Cluster *transfer.Sender
 	// Open reaches a standby's own backup.
 	Open func(url string) (objects.Store, error)
 	Log  *slog.Logger
+
+	found coverage.Mark // which a later reading may miss
 }
 
 // Watch looks again and again. The function that it returns ends that, after a last look unless ctx has ended.
-func (l Lookout) Watch(ctx context.Context) (stop func()) {
+func (l *Lookout) Watch(ctx context.Context) (stop func()) {
 	c := &command{Options: Options{Log: l.Log}}
 	look := func(ctx context.Context) {
 		if err := l.look(ctx); err != nil && ctx.Err() == nil {
@@ -50,39 +53,53 @@ func (l Lookout) Watch(ctx context.Context) (stop func()) {
 	}
 }
 
-func (l Lookout) look(ctx context.Context) error {
+func (l *Lookout) look(ctx context.Context) error {
 	uptime, standbys := unchecked(ctx, l.Cluster)
-	if len(standbys) == 0 {
+	m := uptime.Map
+	if len(standbys) == 0 || m.Coverage.Standby != nil { // callers may have yet to hear of its demotion
 		return nil
+	} else if m.Coverage.IsOvertakenBy(m.ID, l.found) {
+		return l.yield(ctx, m, l.found)
 	}
 	own, err := readSource(ctx, l.Store, finalWithin)
 	if err != nil {
 		return fmt.Errorf("the backup can't be read: %w", err)
 	}
 	standbys = slices.DeleteFunc(standbys, func(f coverage.Follower) bool { return f.Follows != own.Backup.ID })
-	m := uptime.Map
 	switch {
 	case len(standbys) == 0:
 		return errors.New(`it follows another backup; see "velocity status"`)
 	case m.Coverage.IsOvertakenBy(m.ID, own.Mark):
-		return fmt.Errorf("cluster %s was", own.Mark.By)
+		return l.yield(ctx, m, own.Mark)
 	}
 	for _, f := range standbys {
-		if l.tellsOfPromotion(ctx, f.URL, m) {
-			return fmt.Errorf(`the backup at %s says that it was; run "velocity restore" of that`, f.URL)
+		if mark := l.unmarkedPromotion(ctx, f.URL, m); mark != nil {
+			return l.yield(ctx, m, *mark)
 		}
 	}
 	return l.Cluster.NoteLook(ctx, uptime, own.Backup.ID)
 }
 
-// tellsOfPromotion finds one that couldn't leave its mark. A standby's store that is away says nothing, since its region may be too.
-func (l Lookout) tellsOfPromotion(ctx context.Context, url string, m *cluster.Map) bool {
+func (l *Lookout) yield(ctx context.Context, m *cluster.Map, to coverage.Mark) error {
+	l.found = to
+	if _, err := l.Cluster.ChangeCoverage(ctx, m, control.CoverageChange{Yield: &to}); err != nil {
+		return fmt.Errorf("cluster %s was, and this one has yet to be demoted: %w", to.By, err)
+	}
+	logYield(l.Log, to)
+	return nil
+}
+
+// unmarkedPromotion returns nil unless a standby's backup tells of one. A store that is away says nothing, since its region may be too.
+func (l *Lookout) unmarkedPromotion(ctx context.Context, url string, m *cluster.Map) *coverage.Mark {
 	store, err := l.Open(url)
 	if err != nil {
-		return false
+		return nil
 	}
 	theirs, err := readSource(ctx, store, markWithin)
-	return err == nil && m.Coverage.Overtaker(m.ID, theirs) != nil
+	if err != nil {
+		return nil
+	}
+	return m.Coverage.Overtaker(m.ID, theirs)
 }
 
 func readSource(ctx context.Context, store objects.Store, limit time.Duration) (*coverage.Source, error) {

@@ -203,8 +203,9 @@ func start(ctx context.Context, o Options) (*exporter, error) {
 		return nil, err
 	}
 	summary := Summary{AsOf: view.Clock.Now().Truncate(time.Millisecond)}
+	replaced := mayBeReplaced(ctx, o, view.Map)
 	for _, f := range view.Map.Features.Features {
-		if asOf := summary.AsOf.UnixMilli(); !f.Whole(asOf) || view.Map.Coverage.HasUntil(f.WindowStart(asOf)) != coverage.Whole {
+		if asOf := summary.AsOf.UnixMilli(); replaced || !f.Whole(asOf) || view.Map.Coverage.HasUntil(f.WindowStart(asOf)) != coverage.Whole {
 			summary.Partial = append(summary.Partial, f.Name)
 		}
 	}
@@ -218,6 +219,15 @@ func start(ctx context.Context, o Options) (*exporter, error) {
 		x.width = len(view.Map.Nodes)
 	}
 	return x, nil
+}
+
+// mayBeReplaced reports that a standby may have been promoted while the cluster was down.
+func mayBeReplaced(ctx context.Context, o Options, m *cluster.Map) bool {
+	if !m.Coverage.MayBeReplaced() {
+		return false
+	}
+	uptime, err := transfer.NewSender(o.Client, m, m.Fingerprint, o.Patience).Uptime(ctx)
+	return err != nil || len(uptime.Unchecked(&m.Coverage)) > 0
 }
 
 // A finalError is one that asking another replica can't mend.
