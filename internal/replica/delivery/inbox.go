@@ -242,6 +242,13 @@ func (q *Inbox) mayTake(m queuedOffer, taken int) bool {
 	return (ahead < ImportStep || ahead < q.idleUnapplied() && q.Counters.Idle()) && !q.member.PeerShortOfMemory()
 }
 
+// holdsUpRestore reports that a standby's restore has waited long enough. Nothing paces a Backfill there, so it would keep the log full.
+func (q *Inbox) holdsUpRestore() bool {
+	now := q.Host.Now()
+	return q.Node.Map().Coverage.Standby != nil &&
+		slices.ContainsFunc(q.list, func(m queuedOffer) bool { return m.Kind > Backfill && now-m.arrived >= core.TickEvery })
+}
+
 // idleUnapplied returns the replica's share of mostIdleUnapplied.
 func (q *Inbox) idleUnapplied() int {
 	return max(mostIdleUnapplied/SeatsOfANode(q.Node.Map()), ImportStep)
@@ -282,6 +289,7 @@ func (q *Inbox) nextOffers() (step []queuedOffer) {
 	}
 	size := 0
 	var waits [ImportHome + 1]bool // the rest of a kind wait behind its first
+	waits[Backfill] = q.holdsUpRestore()
 	q.list = slices.DeleteFunc(q.list, func(m queuedOffer) bool {
 		if size >= ImportStep || waits[m.Kind] || !q.mayTake(m, size) {
 			waits[m.Kind] = true

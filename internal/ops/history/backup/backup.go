@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"time"
@@ -115,7 +116,7 @@ func repeat(ctx context.Context, every time.Duration, step func() error) error {
 
 // step does one round, and reports whether another should follow at once.
 func (w *Writer) step(ctx context.Context) (more bool, err error) {
-	if w.unsure {
+	if w.unsure || w.isGone(ctx) {
 		if err := w.reload(ctx); err != nil {
 			return false, err
 		}
@@ -144,13 +145,27 @@ func (w *Writer) step(ctx context.Context) (more bool, err error) {
 	return r.more || r.demoting, err
 }
 
+// isGone keeps a round from writing under an empty mount point.
+func (w *Writer) isGone(ctx context.Context) bool {
+	_, _, err := w.Store.Get(ctx, manifestName)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// unlessFollowing makes an error a refusal, unless the command waits through any outage.
+func (w *Writer) unlessFollowing(err error) error {
+	if w.Patience != 0 {
+		return refusalError{err}
+	}
+	return err
+}
+
 func (w *Writer) reload(ctx context.Context) error {
 	stored, tag, err := readManifest(ctx, w.Store)
 	switch missing := errors.Is(err, fs.ErrNotExist); {
 	case missing && w.tag == "":
 		return nil
 	case missing:
-		return refuse("the backup's %s has been deleted", manifestName)
+		return w.unlessFollowing(fmt.Errorf("the backup's %s has been deleted, or its folder isn't mounted", manifestName))
 	case err != nil:
 		return err
 	case tag != w.tag && stored.Writer != w.id:

@@ -54,9 +54,5 @@ func (w *Writer) checkNew(ctx context.Context) error {
 	if err != nil || w.New || !view.Map.Coverage.Own.HasBackedUpTo(w.Store.URL()) {
 		return err
 	}
-	err = fmt.Errorf("this cluster has backed up to %s, and there is no backup there now. Mount it, or pass --new if it is gone", w.Store.URL())
-	if w.Patience != 0 {
-		return refusalError{err}
-	}
-	return err
+	return w.unlessFollowing(fmt.Errorf("this cluster has backed up to %s, and there is no backup there now. Mount it, or pass --new if it is gone", w.Store.URL()))
 }

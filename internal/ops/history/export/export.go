@@ -226,7 +226,7 @@ func mayBeReplaced(ctx context.Context, o Options, m *cluster.Map) bool {
 	if !m.Coverage.MayBeReplaced() {
 		return false
 	}
-	uptime, err := transfer.NewSender(o.Client, m, m.Fingerprint, o.Patience).Uptime(ctx)
+	uptime, err := transfer.NewSender(o.Client, m, m.Fingerprint, time.Second).Uptime(ctx)
 	return err != nil || len(uptime.Unchecked(&m.Coverage)) > 0
 }
 

@@ -7,11 +7,14 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"time"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/server/httpapi"
 )
+
+const askAnotherAfter = 500 * time.Millisecond
 
 // An Uptime is one node's, with its map. Unlike a view, it takes only a majority of any one shard.
 type Uptime struct {
@@ -27,7 +30,31 @@ type look struct {
 }
 
 // Uptime returns that of any node which knows the cluster to be up. The Sender uses its map's nodes from then on.
-func (s *Sender) Uptime(ctx context.Context) (u Uptime, err error) {
+// Values may be flagged meanwhile, so it doesn't wait for a silent node before it asks another.
+func (s *Sender) Uptime(ctx context.Context) (Uptime, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		Uptime
+		err error
+	}
+	for first := make(chan answer, 1); ; {
+		go func() {
+			u, err := s.askUptime(ctx)
+			select {
+			case first <- answer{u, err}:
+			default:
+			}
+		}()
+		select {
+		case a := <-first:
+			return a.Uptime, a.err
+		case <-time.After(askAnotherAfter):
+		}
+	}
+}
+
+func (s *Sender) askUptime(ctx context.Context) (u Uptime, err error) {
 	err = s.OnAnyNode(ctx, "the request for the cluster's uptime", func(node Client) error {
 		u = Uptime{}
 		err := node.exchange(ctx, http.MethodGet, "uptime", nil, func(reply io.Reader) error { return json.NewDecoder(reply).Decode(&u) })
