@@ -13,4 +13,4 @@
 **Test.** `velocity.CheckRefusesDefinitionsThatAreTooLargeToApply` failed before the fix.
 
 **At founding.** A cluster could still be founded with such a file, and then refused every change that kept it so large. `velocity init` now applies the limit. A founded cluster isn't asked again, so one that 0.4 founded starts as before.
-`control.AClusterIsNotFoundedWithDefinitionsThatItCouldNotChange` failed before that. It replaces a test in the simulator, which founds clusters without `init`'s checks.
+`admin.AClusterIsNotFoundedWithDefinitionsThatItCouldNotChange` failed before that. It replaces a test in the simulator, which founds clusters without `init`'s checks.
