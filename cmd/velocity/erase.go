@@ -90,7 +90,7 @@ func (c *eraseCommand) erase(ctx context.Context, client *admin.Client) (*admin.
 	if c.Yes {
 		defer time.AfterFunc(erasureNoteEvery, func() {
 			fmt.Fprintln(os.Stderr, "Waiting for every shard; \"velocity status\" names any that is down. "+
-				"A standby also waits for both regions' restores, or a minute. If you stop this command, run it again.")
+				"On a standby, or just after a forced promotion or an accepted risk, this can take a minute. If you stop this command, run it again.")
 		}).Stop()
 		erasure, err := client.Erase(ctx, list.requests...)
 		return erasure, list.locate(err)
