@@ -2,9 +2,7 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"net"
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
@@ -43,7 +41,7 @@ type (
 		nodeFlags
 		Onward bool `help:"Also remove the nodes whose names end in a higher number, all in one change. None need be a member." env:"-"`
 		// IfResolves lets the chart's hook pass without a working cluster, if a rollback deletes no pod.
-		IfResolves string `help:"Do nothing if this address's host name doesn't exist." hidden:"" env:"-"`
+		IfResolves string `help:"The node's address. Succeed without a cluster if neither its host name nor a later node's exists." hidden:"" env:"-"`
 	}
 	replaceCommand struct {
 		nodeFlags
@@ -60,12 +58,9 @@ func (c *undrainCommand) Run(ctx context.Context) error {
 }
 
 func (c *removeCommand) Run(ctx context.Context) error {
-	if host, _, err := net.SplitHostPort(c.IfResolves); err == nil {
-		_, err = net.DefaultResolver.LookupHost(ctx, host)
-		if failure, ok := errors.AsType[*net.DNSError](err); ok && failure.IsNotFound {
-			fmt.Printf("There is no %s, so no node is removed.\n", host)
-			return nil
-		}
+	if c.IfResolves != "" && !c.rollbackDeletesNodes(ctx, mayResolve) {
+		fmt.Printf("Found no node from %s onward, so none is removed.\n", c.Name)
+		return nil
 	}
 	return c.change(ctx, admin.NodeChange{Action: admin.Remove, Name: c.Name, Onward: c.Onward})
 }

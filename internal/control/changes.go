@@ -69,7 +69,7 @@ func Depart(m *cluster.Map, health Health, name string, how cluster.Departure, h
 		return nil, nil
 	}
 	if how != cluster.Staying {
-		if err := checkDeparture(m, next, health, n); err != nil {
+		if err := checkDeparture(m, next, health, n, []string{name}); err != nil {
 			return nil, err
 		}
 	}
@@ -78,9 +78,9 @@ func Depart(m *cluster.Map, health Health, name string, how cluster.Departure, h
 
 // Onward returns the members whose names differ from a name only by ending in a number that is no lower.
 func Onward(m *cluster.Map, name string) (names []string) {
-	stem, least := splitNumber(name)
+	stem, least := SplitNumber(name)
 	for _, n := range m.Nodes {
-		otherStem, number := splitNumber(n.Name)
+		otherStem, number := SplitNumber(n.Name)
 		if otherStem == stem && number >= least {
 			names = append(names, n.Name)
 		}
@@ -88,8 +88,8 @@ func Onward(m *cluster.Map, name string) (names []string) {
 	return names
 }
 
-// splitNumber returns -1 for a name that doesn't end in a number.
-func splitNumber(name string) (stem string, number int) {
+// SplitNumber returns -1 for a name that doesn't end in a number.
+func SplitNumber(name string) (stem string, number int) {
 	stem = strings.TrimRight(name, "0123456789")
 	number, err := strconv.Atoi(name[len(stem):])
 	if err != nil {
@@ -100,7 +100,7 @@ func splitNumber(name string) (stem string, number int) {
 
 // RemoveOnward removes those members in one map, so that their keys move only once. It returns nil if m says so already.
 func RemoveOnward(m *cluster.Map, health Health, name string) (*cluster.Map, error) {
-	if _, number := splitNumber(name); number < 0 {
+	if _, number := SplitNumber(name); number < 0 {
 		return nil, refuse("the name %q doesn't end in a number", name)
 	}
 	next, leavers := m.Next(), Onward(m, name)
@@ -111,14 +111,15 @@ func RemoveOnward(m *cluster.Map, health Health, name string) (*cluster.Map, err
 		return nil, nil
 	}
 	for _, leaver := range leavers {
-		if err := checkDeparture(m, next, health, next.NodeNamed(leaver)); err != nil {
+		if err := checkDeparture(m, next, health, next.NodeNamed(leaver), leavers); err != nil {
 			return nil, err
 		}
 	}
 	return next, nil
 }
 
-func checkDeparture(before, after *cluster.Map, health Health, n *cluster.Node) error {
+// checkDeparture is for one of some nodes that leave together. A shard must be able to spare at least one of them, which then goes first.
+func checkDeparture(before, after *cluster.Map, health Health, n *cluster.Node, leavers []string) error {
 	nodesBefore, _ := candidates(before, health)
 	nodesAfter, _ := candidates(after, health)
 	for _, seats := range []int{after.Seats(), len(after.Control.Seats)} {
@@ -136,7 +137,10 @@ func checkDeparture(before, after *cluster.Map, health Health, n *cluster.Node) 
 	}
 	for id, s := range after.AllShards() {
 		changingHands := s.Move != nil && health.Presence(s.Move.To) == Up && allUp(health, s.Seats)
-		if seat := slices.Index(s.Seats, n.ID); seat >= 0 && !changingHands && !after.IsFounding(id) && !canSpare(health, id, s.Seats, seat) {
+		canGo := func(node cluster.NodeID) bool {
+			return slices.Contains(leavers, after.Node(node).Name) && canSpare(health, id, s.Seats, slices.Index(s.Seats, node))
+		}
+		if slices.Contains(s.Seats, n.ID) && !changingHands && !after.IsFounding(id) && !slices.ContainsFunc(s.Seats, canGo) {
 			return refuse("without %s, a shard would have no serving majority; \"velocity status\" shows which", n.Name)
 		}
 	}

@@ -9,6 +9,6 @@ It therefore looks up the name of the first pod past its own number, and passes 
 
 Reading the StatefulSet's size instead would need a service account and a client for Kubernetes.
 
-**Left.** Revisions that earlier charts stored have no hook. A pod that is pending has no name. None of this has run under Kubernetes.
+**Left.** Revisions that earlier charts stored have no hook. A pod that is pending has no name, which [was fixed later](0.4-tools-3-rollback-hook-passes-if-one-pod-is-pending.md). None of this has run under Kubernetes.
 
 **Tests.** The test of growing and shrinking in `deploy/run_test.go` runs both hooks on real nodes, and `deploy.ARollbackThatDeletesNoPodNeedsNoCluster`.
