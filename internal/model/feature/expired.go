@@ -22,6 +22,19 @@ func (h History) hidesUntil(f *Feature) (until int64) {
 	return until
 }
 
+// ExpiredBefore returns a time before which copies that a feature reads may have expired, in a retired shard or before they reached
+// this cluster. Earlier releases noted only the gap that this leaves.
+func (h History) ExpiredBefore(f *Feature) (before int64) {
+	start := int64(notYet) // of the history, which may have been kept for shorter windows than these
+	for number, a := range h.additionsByName()[len(h.Fields):] {
+		start = min(start, a.At)
+		if f.Takes(uint8(number)) || f.IsResetBy(uint8(number)) {
+			before = max(before, cmp.Or(h.Expired[h.Types[number]], a.At-h.IDMemory))
+		}
+	}
+	return max(before, start-h.LongestIDMemory())
+}
+
 // noteLongerIDMemory follows a change of the features.
 func (d draft) noteLongerIDMemory(former *Set) {
 	if memory := former.LongestIDMemory(); d.LongestIDMemory() > memory {

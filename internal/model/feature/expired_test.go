@@ -33,3 +33,13 @@ func TestALongerFeatureWaitsUntilNoExpiredCopyCanHideOneInItsWindow(t *testing.T
 		}
 	}
 }
+
+func TestAnExportTellsOfWhatExpiredBeforeAWindowWasLengthened(t *testing.T) {
+	const hour = "name: hour, events: [auth], by: [card], window: 1h"
+	old, wanted := file(t, fields, hour), file(t, fields, hour, "name: longer, events: [auth], by: [card], window: 20h") // one id memory
+	source := evolve(t, old, wanted).Backfilled(now-old.Reach(), now)
+	restored := wanted.History().WithGaps(source.History().Gaps(now, true), now)
+	if got := restored.History().ExpiredBefore(restored.Feature("hour")); got != now-old.Retention() {
+		t.Errorf("it claims the last %d hours", (now-got)/feature.Hour)
+	}
+}

@@ -77,7 +77,7 @@ func (h History) loggedFrom(eventType uint8, fields event.FieldMask, now int64) 
 // That holds back no present feature: each has had its gap, if it reaches so far.
 func (h History) WithLogFrom(start, now int64) *Set {
 	lacking := h.Gaps(now, true)
-	lacking.Expired = nil // a backfill that needs it notes it
+	lacking.Expired = h.GapsOfAll(min(start, now-h.Reach()) - h.LongestIDMemory()).Types
 	next := h.WithGaps(lacking.CutAt(start), now)
 	for i, f := range next.Features {
 		f.WholeFrom = h.Features[i].WholeFrom
@@ -119,11 +119,6 @@ func (h History) ReachesInto(gaps Gaps, now int64) bool {
 	return slices.ContainsFunc(only.Features, func(f *Feature) bool {
 		return !f.AwaitsBackfill() && only.History().declaredAt(f) > f.WindowStart(now)
 	})
-}
-
-// HasLetGo reports whether events of a feature's window at an earlier time may have expired, perhaps before they reached this cluster.
-func (h History) HasLetGo(f *Feature, at int64) bool {
-	return slices.ContainsFunc(f.Events, func(name string) bool { return h.Expired[name] > max(f.WindowStart(at), 0) })
 }
 
 // WaitsLongerThan reports whether some feature becomes Whole later than in other definitions of the same version.

@@ -64,7 +64,8 @@ type figureRequest struct {
 	Feature string
 	Key     []byte
 	Page    explain.Page
-	at      int64  // zero for now
+	at      int64 // zero for now
+	now     int64
 	route   uint64 // the hash that places the key
 }
 
@@ -146,7 +147,7 @@ func (h *handler) readExplainRequest(r *http.Request, view current.View) (reques
 	if m.HasUntil(f, asOf, func() uint64 { return route.Hi }) <= at { // also without at, if it can vouch for nothing
 		return request, 0, fmt.Errorf("%s may lack events that another cluster had taken by then, or that an accepted risk has lost", f.Name)
 	}
-	return figureRequest{f.Name, key.Bytes(), sent.Page, at, route.Hi}, m.ShardOf(route), nil
+	return figureRequest{f.Name, key.Bytes(), sent.Page, at, now, route.Hi}, m.ShardOf(route), nil
 }
 
 // askAny posts to one of a shard's replicas after another, until one answers.

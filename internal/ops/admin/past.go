@@ -42,11 +42,13 @@ type pastReply struct {
 
 // explainPast asks every shard, since any may be the home of the key's events.
 func (f *fanout) explainPast(ctx context.Context, request figureRequest, keysShard cluster.ShardID) (*explain.Report, error) {
-	if asked := f.m.Features.Feature(request.Feature); f.m.Features.History().HasLetGo(asked, request.at) {
+	asked := f.m.Features.Feature(request.Feature)
+	keptFrom := f.m.Features.History().ExpiredBefore(asked)
+	if keptFrom > max(asked.WindowStart(request.at), 0) {
 		return nil, fmt.Errorf("%w: the log no longer covers that window, since some of its events may have expired", errInvalid)
 	}
 	query := inspect.PastQuery{Feature: request.Feature, Key: request.Key, At: request.at, HomesHaveMoved: mayHaveRelogged(f.m)}
-	var shards []explain.Past
+	shards := []explain.Past{{KeptFrom: keptFrom}} // for the logs that came before these
 	for _, reply := range eachShard(f, func(id cluster.ShardID) (reply pastReply) {
 		_, reply.err = f.askAny(ctx, id, localPastPath, query, &reply)
 		return reply
@@ -58,7 +60,7 @@ func (f *fanout) explainPast(ctx context.Context, request figureRequest, keysSha
 		}
 		shards = append(shards, reply.Past)
 	}
-	report, err := explain.At(f.m.Features.Feature(request.Feature), request.at, shards, request.Page)
+	report, err := explain.At(asked, request.at, request.now, shards, request.Page)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalid, err)
 	}

@@ -19,3 +19,16 @@ func TestAPastWindowIsRefusedIfItsEventsExpiredBeforeARestore(t *testing.T) {
 		}
 	}
 }
+
+func TestAPastWindowIsRefusedIfItsEventsExpiredBeforeTheLastReleasesRestore(t *testing.T) {
+	const now, expired = 20_000 * feature.Day, 19_900 * feature.Day
+	defs, gaps := featurefile.Reference(), feature.Gaps{}
+	gaps.AddExpired(defs, "auth", expired)
+	gaps.Expired = nil // which 0.4 didn't note
+	restored := fanout{m: &cluster.Map{Features: defs.History().WithGaps(gaps, now)}}
+	for at, refused := range map[int64]bool{expired: true, expired + feature.Hour: false} {
+		if _, err := restored.explainPast(t.Context(), figureRequest{Feature: "card_auths_1m", at: at, now: now}, 0); (err != nil) != refused {
+			t.Errorf("%d ms after the last expired event, got %v", at-expired, err)
+		}
+	}
+}

@@ -13,15 +13,22 @@ type Past struct {
 	Copies  []Copy       // that had arrived by then
 	Later   []event.Hash // the ids of those in the window that were logged afterwards, as far as they were sought
 	Expired bool         // the log has let some of the window go
+	// KeptFrom is a time before which it may have let copies go, or zero.
+	KeptFrom int64
 }
 
-// At recounts a figure as of an earlier time, from what every shard tells. It fails if their logs don't cover its window.
-func At(f *feature.Feature, at int64, shards []Past, page Page) (*Report, error) {
+// At recounts a figure as of an earlier time, from what every shard tells. It fails if their logs don't cover its window,
+// or the id memory before one of its events.
+func At(f *feature.Feature, at, now int64, shards []Past, page Page) (*Report, error) {
 	var copies []Copy
+	var certainFrom int64
 	later := map[event.Hash]bool{}
 	for _, past := range shards {
 		if past.Expired {
 			return nil, fmt.Errorf("the log no longer covers that window, which starts at %s", moment(f.WindowStart(at)).Format(time.RFC3339))
+		}
+		if past.KeptFrom != 0 { // the logs keep all that a present value depends on
+			certainFrom = max(certainFrom, min(past.KeptFrom+f.IDMemory, now-f.Window-f.Bucket))
 		}
 		copies = append(copies, past.Copies...)
 		for _, id := range past.Later {
@@ -31,7 +38,18 @@ func At(f *feature.Feature, at int64, shards []Past, page Page) (*Report, error)
 	for _, c := range copies {
 		delete(later, c.ID)
 	}
-	report := (&Figure{Feature: f, AsOf: at}).Explain(copies, page)
+	figure := Figure{Feature: f, AsOf: at}
+	if certainFrom > f.WindowStart(at) && figure.restsOnEventBefore(certainFrom, copies) {
+		return nil, fmt.Errorf("the log no longer covers that window's id memory: the key's events before %s may be replays of some that have expired",
+			moment(certainFrom).Format(time.RFC3339))
+	}
+	report := figure.Explain(copies, page)
 	report.Value, report.Matches, report.LoggedLater = report.Recounted, true, len(later)
 	return report, nil
+}
+
+// restsOnEventBefore reports whether an event that the figure counts, or its reset, is dated before a time.
+func (g *Figure) restsOnEventBefore(end int64, copies []Copy) bool {
+	events, reset := g.unclearedEvents(copies)
+	return len(events) > 0 && events[len(events)-1].Time < end || reset != nil && reset.Time < end
 }

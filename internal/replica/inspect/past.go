@@ -44,13 +44,16 @@ func (v View) Past(ctx context.Context, q PastQuery) (explain.Past, error) {
 	within := shardlog.Span{From: after + 1, To: v.open.LastBefore(q.At+loggedLate, after, v.through)}
 	if q.HomesHaveMoved || within.To == 0 { // so a restored cluster says what it leaves out
 		within.To = v.through
+	} else if next := v.open.TimeAt(min(within.To+1, v.through), v.through); next != 0 { // the shard may have been down until then
+		within.To = v.open.LastBefore(next+loggedLate, within.To, v.through)
 	}
 	if err := v.rowsOfKey(ctx, &query, f.Family.ByMask, within, s.visit); err != nil {
 		return explain.Past{}, err
 	}
 	if first := v.open.Log.First(); first > 1 {
 		since := v.open.TimeAt(first, v.through)
-		s.Past.Expired = since == 0 || since > s.start-loggedEarly
+		s.KeptFrom = since + loggedEarly
+		s.Past.Expired = since == 0 || s.KeptFrom > s.start
 	}
 	return s.Past, nil
 }

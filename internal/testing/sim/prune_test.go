@@ -120,6 +120,22 @@ func (g *guestHouse) rowsBefore(time int64) (homes, guests int) {
 	return homes, guests
 }
 
+func (g *guestHouse) cardsSpendNow() inspect.PastQuery {
+	key := g.payment(0).Append(nil, g.hasher, event.Head{Version: 1})
+	return inspect.PastQuery{Feature: g.layout.Features.Features[spend].Name, Key: key, At: g.Wall()}
+}
+
+func (g *guestHouse) explainAt(query inspect.PastQuery) (*explain.Report, error) {
+	shards := make([]explain.Past, len(g.layout.Shards))
+	for i, s := range g.layout.Shards {
+		g.inspect(g.machines[0].node.Replica(s.ID), func(v inspect.View) (err error) {
+			shards[i], err = v.Past(context.Background(), query)
+			return err
+		})
+	}
+	return explain.At(g.layout.Features.Feature(query.Feature), query.At, g.Wall(), shards, explain.Page{Limit: 1})
+}
+
 func TestAGuestGoesOnlyOnceItCanHideNoCopy(t *testing.T) {
 	t.Parallel()
 
@@ -193,16 +209,7 @@ func TestAnEarlierValueIsExplainedWithoutItsGuestsUntilItsHomesExpire(t *testing
 		}
 		g.pay(fmt.Sprint(n), 1, 0)
 	}
-	explained := func() (*explain.Report, error) {
-		shards := make([]explain.Past, len(g.layout.Shards))
-		for i, s := range g.layout.Shards {
-			g.inspect(g.machines[0].node.Replica(s.ID), func(v inspect.View) (err error) {
-				shards[i], err = v.Past(context.Background(), query)
-				return err
-			})
-		}
-		return explain.At(f, query.At, shards, explain.Page{Limit: 1})
-	}
+	explained := func() (*explain.Report, error) { return g.explainAt(query) }
 	g.pass(time.Hour)
 	g.pass(3 * 24 * time.Hour)
 	if _, guests := g.rowsBefore(query.At); guests > 0 || *must.Get(explained()).Value != 40 {
@@ -242,5 +249,58 @@ func TestPruningChangesNoFigure(t *testing.T) {
 				t.Errorf("%d homes and %d guests are left", homes, guests)
 			}
 		})
+	}
+}
+
+func TestAnEarlierValueIsRefusedOnlyIfOneOfItsEventsMayBeAReplayOfAnExpiredOne(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	g := newGuestHouse(t, 1)
+	sendAll := func() {
+		for n := range payments {
+			g.pay(fmt.Sprint(n), 1, 0)
+		}
+	}
+	sendAll()
+	g.pass(day)
+	g.pass(6 * day)
+	sendAll()
+	g.pass(7 * day)
+	replayed := g.cardsSpendNow()
+	g.card = g.hash("another card")
+	g.pay("its only payment", 5, 0)
+	recent := g.cardsSpendNow()
+	g.Run(time.Second)
+	g.pass(day)
+	if got := *must.Get(g.explainAt(replayed)).Value; got != 0 {
+		t.Errorf("with the first copies in the log, the replays add %d", got)
+	}
+	g.pass(9 * day)
+	if report, err := g.explainAt(replayed); err == nil {
+		t.Errorf("without the first copies, the replays add %d", *report.Value)
+	}
+	if got := *must.Get(g.explainAt(recent)).Value; got != 5 {
+		t.Errorf("a card without early events has %d", got)
+	}
+}
+
+func TestAnEarlierValueHasAnEventThatWasLoggedOnlyAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	g := newGuestHouse(t, 1)
+	g.pay("first", 1, 0)
+	g.Run(time.Second)
+	g.traffic.exchange(g.payment(5), event.Head{ID: "last", Time: g.Wall()})
+	query := g.cardsSpendNow()
+	for _, m := range g.machines {
+		m.kill()
+	}
+	g.Run(2 * time.Minute)
+	for _, m := range g.machines {
+		m.start()
+	}
+	g.awaitHealth("after the outage")
+	g.Run(time.Second)
+	if got := *must.Get(g.explainAt(query)).Value; got != 6 {
+		t.Errorf("6 was served, and %d is explained", got)
 	}
 }
