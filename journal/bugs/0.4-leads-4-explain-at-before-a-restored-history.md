@@ -6,7 +6,7 @@
 
 **Cause.** A window counted as expired only if the cluster's own log had dropped entries, and a restored log begins at 1.
 
-**Fix.** A restore notes before when events have expired, as an import does, and `explain --at` refuses a window that starts earlier. A cluster that 0.4 restored has no such note.
+**Fix.** A restore notes before when events have expired, as an import does, and `explain --at` refuses a window that starts earlier. A cluster that 0.4 restored has no such note, and [goes by its gap](0.4-tools-1-retired-shard-takes-its-expiry-along.md).
 
 **Cost.** The note is for every key, so it also refuses some that lost nothing. Refusing at any gap was tried first. That would refuse nearly every earlier time after `import --complete`, which moves a gap only to the window's start.
 
