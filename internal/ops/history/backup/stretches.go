@@ -53,6 +53,9 @@ func (w *Writer) copyLog(ctx context.Context, r *round, shard cluster.ShardID, q
 	r.filling.Lock()
 	defer r.filling.Unlock()
 	r.Positions[shard], r.more = ends[last].Through, r.more || ends[last].More
+	if signed := w.last.Signatures[shard].From; signed != 0 && signed < ends[0].First {
+		r.missed = true // nothing shows that the entries which have expired were those that it had read
+	}
 	r.Signatures[shard] = ends[last].Ended
 	for i, end := range ends[:last+1] {
 		r.missed = r.missed || end.First > startOf(i)+1
