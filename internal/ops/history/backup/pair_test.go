@@ -3,6 +3,7 @@ package backup
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -18,11 +19,27 @@ type pair struct {
 	*regions
 	rng  *rand.Rand
 	sent []sentEvent // but for those whose loss was accepted
+
+	fields   string   // that every feature file declares
+	features []string // that every one has
+	rolls    []int    // the only ones that anyWiderStep makes
 }
 
 type sentEvent struct {
 	id, eventType string
 	time, ackedAt int64
+}
+
+func newPair(t *testing.T, random rand.Source) *pair {
+	p := &pair{regions: newRegions(t, 2), rng: rand.New(random), fields: ", till: key"}
+	p.wait(time.Until(time.Now().Truncate(day).Add(day + 30*time.Minute))) // so that buckets end alike in every run
+	p.active.Map.Features = p.anyDefinitions()
+	t.Cleanup(func() {
+		for _, s := range p.sites {
+			t.Logf("%s: %.4000s", s.Map.ID, must.Get(json.Marshal(s.Map.Features)))
+		}
+	})
+	return p
 }
 
 func (p *pair) standby() *site { return p.sites[1-slices.Index(p.sites, p.active)] }
@@ -38,7 +55,7 @@ func (p *pair) anyDefinitions() *feature.Set {
 		features = append(features, fmt.Sprintf("{name: f%d, %s, window: %s}", i, rule, []string{"1h", "3d", "30d"}[p.rng.IntN(3)]))
 	}
 	p.note("%s", features)
-	return definitionsOf(", till: key", features...)
+	return definitionsOf(p.fields, append(features, p.features...)...)
 }
 
 func (p *pair) sendAny() {
@@ -81,6 +98,14 @@ func (p *pair) doHarmlessly(what string, step func()) {
 	}
 }
 
+func windowsOf(s *site) map[string]int64 {
+	windows := map[string]int64{}
+	for _, f := range s.Map.Features.Features {
+		windows[f.Name] = f.Window
+	}
+	return windows
+}
+
 func (p *pair) switchOver() {
 	from, to := p.active, p.standby()
 	p.demote(from)
@@ -100,11 +125,24 @@ func (p *pair) switchOver() {
 	if p.promote(to, false); p.active != to {
 		p.fail("the switch was refused")
 	}
+	if !maps.Equal(windowsOf(to), windowsOf(from)) {
+		p.fail("the switch changed the features")
+	}
 }
 
-func (p *pair) anyStep() {
+func (p *pair) acceptAndForgetLoss() {
+	has := idsOf(p.active)
+	p.sent = slices.DeleteFunc(p.sent, func(e sentEvent) bool { return !has[e.id] })
+	p.acceptLoss()
+}
+
+const pairRolls = 24
+
+func (p *pair) anyStep() { p.stepFor(p.rng.IntN(pairRolls)) }
+
+func (p *pair) stepFor(roll int) {
 	active, standby := p.active, p.standby()
-	switch roll := p.rng.IntN(24); {
+	switch {
 	case roll < 5:
 		p.do("send", p.sendAny)
 	case roll < 8:
@@ -121,9 +159,7 @@ func (p *pair) anyStep() {
 		days := []int{1, 4, 20}[p.rng.IntN(3)]
 		p.do(fmt.Sprintf("wait %d days", days), func() { p.wait(time.Duration(days) * day); active.Expire(); standby.Expire() })
 	case roll < 20:
-		has := idsOf(active)
-		p.sent = slices.DeleteFunc(p.sent, func(e sentEvent) bool { return !has[e.id] })
-		p.do("accept loss", p.acceptLoss)
+		p.do("accept loss", p.acceptAndForgetLoss)
 	case roll < 21:
 		p.doHarmlessly("go back", func() {
 			goBack := active.Snapshot()
@@ -140,29 +176,31 @@ func (p *pair) anyStep() {
 	}
 }
 
+// settle requires that a few exchanges leave one region active, with no gap.
+func (p *pair) settle() {
+	p.doHarmlessly("end", func() { p.exchange(); p.exchange(); p.exchange() })
+	if p.standby().Map.Coverage.Standby == nil {
+		p.fail("both regions are active")
+	}
+	if echoed := p.exchange(); echoed > 0 || p.active.Map.Coverage.GapsEnd() != 0 {
+		p.fail(fmt.Sprint("the regions haven't settled, and ", echoed, " events travel"))
+	}
+}
+
 func TestAPairOfRegionsIsNeverWrongAndPassesOnNoNeedlessFlag(t *testing.T) {
 	seeds := []uint64{114, 173, 953, 1112, 1420} // in which a standby's own events have expired, or never reached its source
+	seeds = append(seeds, 3199)                  // in which the entry that would show a rollback expires
 	for seed := range uint64(*regionSeeds) {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			p := &pair{regions: newRegions(t, 2), rng: rand.New(rand.NewPCG(seed, 0))}
-			p.wait(time.Until(time.Now().Truncate(day).Add(day + 30*time.Minute))) // so that buckets end alike in every run
-			p.active.Map.Features = p.anyDefinitions()
-			defer func() {
-				for _, s := range p.sites {
-					t.Logf("%s: %s", s.Map.ID, must.Get(json.Marshal(s.Map.Features)))
-				}
-			}()
+			p := newPair(t, rand.NewPCG(seed, 0))
 			for range 60 {
 				p.anyStep()
 			}
-			p.doHarmlessly("end", func() { p.exchange(); p.exchange(); p.exchange() })
-			if echoed := p.exchange(); echoed > 0 || p.active.Map.Coverage.GapsEnd() != 0 || p.standby().Map.Coverage.Standby == nil {
-				p.fail(fmt.Sprint("the regions haven't settled, and ", echoed, " events travel"))
-			}
+			p.settle()
 		})
 	}
 }
