@@ -15,6 +15,9 @@ type knownCopy struct {
 	earliest, latest   int64 // its time, which is uncertain if the reply with its stamp was lost
 	amount             int64
 	member             string
+	losses             losses
+	loss               loss // the first of those that takes it off this counter, if erased
+	erased             bool
 }
 
 // A counter holds the copies that one feature would count on one key, by event id.
@@ -45,8 +48,11 @@ func (l ledger) add(set *rules.Set, e *record.Event, c knownCopy) {
 
 func (c knownCopy) on(f *rules.Feature, e *record.Event) knownCopy {
 	c.amount, c.member = f.Amount(e.Fields), e.Fields[f.Distinct]
+	c.loss, c.erased = c.losses.on(f)
 	return c
 }
+
+func (c knownCopy) mayBeGone(at time.Duration) bool { return c.erased && c.loss.from <= at }
 
 // bounds returns the least and the greatest value that op may be given for f, if it must count what was
 // acknowledged before cutoff.
@@ -69,10 +75,11 @@ func (l ledger) bounds(f *rules.Feature, op *record.Op, cutoff time.Duration) (l
 	}
 	if scored { // it counts once, whatever its time and outcome
 		visible, _ = inWindow(visible[:0], copiesByID[op.ID], cutoff, op.End, math.MinInt64)
-		if !op.MayCount() { // so the ledger lacks it
+		erased := slices.ContainsFunc(copiesByID[op.ID], func(c knownCopy) bool { return c.mayBeGone(op.End) })
+		if !op.MayCount() || erased { // so the ledger may lack it
 			visible = append(visible, knownCopy{}.on(f, &op.Event))
 		}
-		t.add(visible, true)
+		t.add(visible, !erased || !t.distinct) // an erased member counts nowhere
 	}
 	return t.bounds()
 }
@@ -82,12 +89,12 @@ func (l ledger) bounds(f *rules.Feature, op *record.Op, cutoff time.Duration) (l
 func inWindow(dst, copies []knownCopy, cutoff, replied time.Duration, windowStart int64) (_ []knownCopy, certain bool) {
 	acknowledged, allInside, countsBy := false, true, int64(math.MaxInt64)
 	for _, c := range copies {
-		if c.acknowledged < cutoff {
+		if c.acknowledged < cutoff && !c.mayBeGone(replied) {
 			acknowledged, countsBy = true, min(countsBy, c.latest)
 		}
 	}
 	for _, c := range copies {
-		if c.sent > replied || c.earliest > countsBy {
+		if c.sent > replied || c.earliest > countsBy || c.erased && c.loss.by < cutoff {
 			continue
 		}
 		allInside = allInside && c.earliest >= windowStart

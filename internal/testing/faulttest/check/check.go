@@ -63,6 +63,8 @@ type evidence struct {
 	rules  *rules.Set
 	writes map[string][]*record.Op // by event id
 	rows   []loggedRow
+
+	erasures map[fieldValue]*record.Fault
 }
 
 func gather(rec *record.Record) (*evidence, error) {
@@ -70,7 +72,7 @@ func gather(rec *record.Record) (*evidence, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the record's features: %w", err)
 	}
-	e := &evidence{Record: rec, rules: set, writes: map[string][]*record.Op{}}
+	e := &evidence{Record: rec, rules: set, writes: map[string][]*record.Op{}, erasures: erasuresOf(rec)}
 	for _, op := range rec.Ops {
 		if op.IsWrite() {
 			e.writes[op.ID] = append(e.writes[op.ID], op)

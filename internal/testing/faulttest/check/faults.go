@@ -38,7 +38,8 @@ func (e *evidence) during(op *record.Op) string {
 func healthyCallersSucceed(e *evidence, r *Result) {
 	for _, op := range e.Ops {
 		if !e.excused(op) {
-			r.require(op.Trouble() == "", func() string { return fmt.Sprintf("%v, %s: %s", op, e.during(op), op.Trouble()) })
+			trouble := op.TroubleBeyond(func(feature string, v record.Value) bool { return e.changeExplains(op, feature, v) })
+			r.require(trouble == "", func() string { return fmt.Sprintf("%v, %s: %s", op, e.during(op), trouble) })
 		}
 	}
 }

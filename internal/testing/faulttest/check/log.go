@@ -33,7 +33,7 @@ func (e *evidence) learnHashes() dictionary {
 		for field, value := range writes[0].Fields {
 			differs := func(op *record.Op) bool { return op.Fields[field] != value }
 			plain, hashed := fieldValue{field, value}, fieldValue{field, row.Fields[field]}
-			if e.rules.IsIdentifier(field) && d.hashOf[plain] == "" && !d.taken[hashed] && !slices.ContainsFunc(writes, differs) {
+			if e.rules.IsIdentifier(field) && hashed.value != "" && d.hashOf[plain] == "" && !d.taken[hashed] && !slices.ContainsFunc(writes, differs) {
 				d.hashOf[plain], d.taken[hashed] = hashed.value, true
 			}
 		}
@@ -68,8 +68,12 @@ func (e *evidence) matchRows() []loggedRow {
 }
 
 func (e *evidence) couldBeSource(d dictionary, op *record.Op, row *record.Event) bool {
+	losses := e.lossesOf(op)
 	for field := range e.rules.Fields {
 		sent, logged := op.Fields[field], row.Fields[field]
+		if loss, erased := losses[field]; erased && (logged == "" || loss.by != record.Never) {
+			sent = ""
+		}
 		if identifier := e.rules.IsIdentifier(field); identifier && !d.fits(field, sent, logged) || !identifier && sent != logged {
 			return false
 		}
@@ -131,7 +135,10 @@ func eventsAreWhole(e *evidence, r *Result) {
 			c.acknowledged = record.Never // the hashes don't tell which of these copies it is
 		}
 		for _, op := range row.sources {
-			logged.add(e.rules, &op.Event, c)
+			kept := op.Event
+			kept.Fields = maps.Clone(op.Fields)
+			maps.DeleteFunc(kept.Fields, func(field, _ string) bool { return row.Fields[field] == "" })
+			logged.add(e.rules, &kept, c)
 		}
 	}
 	earlier := func(op *record.Op) bool { return op.Start < e.Final.ReadsFrom }

@@ -21,7 +21,7 @@ func (e *evidence) sentLedger() ledger {
 		if !op.MayCount() {
 			continue
 		}
-		c := knownCopy{sent: op.Start, acknowledged: record.Never, earliest: timeOf(op), latest: timeOf(op)}
+		c := knownCopy{sent: op.Start, acknowledged: record.Never, earliest: timeOf(op), latest: timeOf(op), losses: e.lossesOf(op)}
 		if op.Outcome == record.Stored {
 			c.acknowledged = op.End
 		}
@@ -63,7 +63,7 @@ func staleValues(e *evidence, r *Result) { e.checkValues(r, e.sentLedger(), e.Op
 
 func replyShapes(e *evidence, r *Result) {
 	for _, op := range e.Ops {
-		if op.Error == "" {
+		if op.Error == "" && op.Way != record.Import {
 			flaw := e.replyFlaw(op)
 			r.require(flaw == "", func() string { return fmt.Sprintf("%v: %s", op, flaw) })
 		}
@@ -82,7 +82,7 @@ func (e *evidence) replyFlaw(op *record.Op) string {
 	for _, f := range e.rules.Features {
 		v, present := op.Features[f.Name]
 		switch expected := belongsInReply(f, op); {
-		case expected && !present:
+		case expected && !present && !e.wasDropped(op, f.Name):
 			return f.Name + " is missing"
 		case present && !expected:
 			return f.Name + " doesn't apply"
@@ -128,7 +128,7 @@ func wellFormed(v record.Value) bool {
 // had been acknowledged.
 func duplicateFlags(e *evidence, r *Result) {
 	for _, op := range e.Ops {
-		if !op.IsWrite() || op.Trouble() != "" {
+		if !op.IsWrite() || op.Trouble() != "" || op.Way == record.Import {
 			continue
 		}
 		alone, known := true, false
@@ -148,6 +148,7 @@ func (e *evidence) shareCounter(a, b *record.Op) bool {
 	return slices.ContainsFunc(e.rules.Features, func(f *rules.Feature) bool {
 		keyA, _ := f.Key(a.Fields)
 		keyB, _ := f.Key(b.Fields)
-		return keyA == keyB && f.Counts(a.Type, a.Fields) && f.Counts(b.Type, b.Fields)
+		_, erased := e.lossesOf(b).on(f)
+		return keyA == keyB && !erased && !e.wasDropped(a, f.Name) && f.Counts(a.Type, a.Fields) && f.Counts(b.Type, b.Fields)
 	})
 }

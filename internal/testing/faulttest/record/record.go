@@ -58,6 +58,7 @@ const (
 	Proxied = "proxy"  // it runs in `velocity proxy`, which is called over HTTP
 	HTTP    = "http"
 	GRPC    = "grpc"
+	Import  = "import" // a row of `velocity import`, which gets no values
 )
 
 // The outcomes of a write. It has none when the reply was lost, which promises as little as Unknown.
@@ -113,13 +114,16 @@ func (o *Op) IsWrite() bool { return o.ID != "" }
 func (o *Op) MayCount() bool { return o.IsWrite() && o.Outcome != Refused && o.Outcome != NotSent }
 
 // Trouble says how the op fell short of being stored, if a write, and ok throughout. It is empty if it didn't.
-func (o *Op) Trouble() string {
+func (o *Op) Trouble() string { return o.TroubleBeyond(func(string, Value) bool { return false }) }
+
+// TroubleBeyond is Trouble without the flags that are expected.
+func (o *Op) TroubleBeyond(expected func(feature string, v Value) bool) string {
 	if o.Error != "" {
 		return o.Error
 	}
 	flagged := ""
 	for name, v := range o.Features {
-		if v.Status != OK {
+		if v.Status != OK && !expected(name, v) {
 			flagged = max(flagged, fmt.Sprintf("%s %s (%s)", name, v.Status, v.Reason))
 		}
 	}
@@ -137,7 +141,7 @@ func (o *Op) String() string {
 	return fmt.Sprintf("%s via %s at %.3f-%.3fs", what, strings.TrimSpace(o.Caller+" "+o.Way), o.Start.Seconds(), o.End.Seconds())
 }
 
-// A Fault is a period in which some nodes weren't healthy.
+// A Fault is a period in which some nodes weren't healthy, or an operator changed the cluster.
 type Fault struct {
 	Kind  string        `json:"kind"`
 	Nodes []string      `json:"nodes"`
@@ -149,6 +153,12 @@ type Fault struct {
 	Stranded bool `json:"stranded,omitempty"`
 	// Behind says that Nodes had missed acknowledged events and, for the whole period, couldn't fetch them.
 	Behind bool `json:"behind,omitempty"`
+	// Dropped names features that an operator dropped and added again. They are whole by the period's end.
+	Dropped []string `json:"dropped,omitempty"`
+	// Erased has the identifiers, by field, that an operator erased. No other period erases them.
+	Erased map[string]string `json:"erased,omitempty"`
+	// Correcting says that counts may have been waiting for their correction after an erasure.
+	Correcting bool `json:"correcting,omitempty"`
 }
 
 // A Wait is something that the cluster had to achieve by itself, such as getting ready after a restart.
