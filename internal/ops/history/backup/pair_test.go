@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/testing/must"
@@ -55,7 +56,12 @@ func (p *pair) anyDefinitions() *feature.Set {
 		features = append(features, fmt.Sprintf("{name: f%d, %s, window: %s}", i, rule, []string{"1h", "3d", "30d"}[p.rng.IntN(3)]))
 	}
 	p.note("%s", features)
-	return definitionsOf(p.fields, append(features, p.features...)...)
+	defs := definitionsOf(p.fields, append(features, p.features...)...)
+	if _, refusal := control.ChangeFeatures(p.active.Map, defs); refusal != nil && p.features != nil {
+		p.note("without the filters, as the change is too large")
+		p.features, defs = nil, definitionsOf(p.fields, features...)
+	}
+	return defs
 }
 
 func (p *pair) sendAny() {

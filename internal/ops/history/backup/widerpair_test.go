@@ -7,10 +7,9 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/model/feature/featurefile"
-	"example.com/velocity/internal/testing/must"
 )
 
-// growFile adds a field to all later feature files, and for a label few or many features that filter it by a short or a long list.
+// growFile adds a field to all later feature files. The first label comes with few or many filters by a short or a long list.
 func (p *pair) growFile() {
 	field := []string{"shop", "bin", "merchant", "country"}[p.rng.IntN(4)]
 	kind := []string{"key", "integer", "label"}[p.rng.IntN(3)]
@@ -21,12 +20,12 @@ func (p *pair) growFile() {
 	if p.note("%s: %s", field, kind); kind != "label" || p.features != nil {
 		return
 	}
-	values := make([]string, []int{2, 256}[p.rng.IntN(2)])
+	values := make([]string, []int{2, 100}[p.rng.IntN(2)])
 	for i := range values {
-		values[i] = fmt.Sprint(10_000_000 + i)
+		values[i] = fmt.Sprintf("v%0270d", i)
 	}
 	list := "&list [" + strings.Join(values, ",") + "]"
-	for i := range []int{2, 100}[p.rng.IntN(2)] {
+	for i := range []int{2, 10}[p.rng.IntN(2)] {
 		p.features = append(p.features, fmt.Sprintf("{name: g%d, events: auth, by: card, window: %dm, where: {%s: %s}}", i, i+1, field, list))
 		list = "*list"
 	}
@@ -35,8 +34,9 @@ func (p *pair) growFile() {
 
 // foundStandby gives a standby that has yet to restore anything its source's present feature file.
 func (p *pair) foundStandby() {
-	if standby := p.standby(); standby.Map.Version == 0 && p.features == nil {
-		standby.Map.Features = must.Get(featurefile.Parse("test", []byte(p.active.Map.Features.File())))
+	defs, tooLong := featurefile.Parse("test", []byte(p.active.Map.Features.File()))
+	if standby := p.standby(); standby.Map.Version == 0 && tooLong == nil {
+		standby.Map.Features = defs
 	}
 }
 

@@ -41,7 +41,8 @@ func TestPowerCutsAndOperatorsChangesKeepEveryPromise(t *testing.T) {
 			o.Traffic = faulttest.Traffic{Seed: *seed, Rate: 200, Features: rules.Default}
 			o.Binary, o.Dir, o.Seats, o.Hold, o.Progress = program, t.TempDir(), 3, 400*time.Millisecond, t.Output()
 			if *keep != "" {
-				o.Dir = must.Get(os.MkdirTemp(*keep, filepath.Base(t.Name())))
+				o.Dir = filepath.Join(*keep, filepath.Base(t.Name()))
+				must.Succeed(t, os.Mkdir(o.Dir, 0o700))
 			}
 			rec, err := faulttest.Run(t.Context(), o)
 			if rec == nil {
