@@ -19,6 +19,16 @@ var ErrRollingOut = errors.New("the shards are still taking in an earlier change
 // ChangeFeatures returns the map that announces wanted's fields and features. It returns nil if m has or announces them already.
 // A backfill that is under way starts again, for the features that remain.
 func ChangeFeatures(m *cluster.Map, wanted *feature.Set) (*cluster.Map, error) {
+	return changeFeaturesWithin(m, wanted, maxDefinitionsBytes)
+}
+
+// takeFeatures is ChangeFeatures for a standby, which makes in one step what its source may have made in several.
+// So it needs room for all its old features, the new ones, and an understudy of each.
+func takeFeatures(m *cluster.Map, wanted *feature.Set) (*cluster.Map, error) {
+	return changeFeaturesWithin(m, wanted, 3*maxDefinitionsBytes)
+}
+
+func changeFeaturesWithin(m *cluster.Map, wanted *feature.Set, maxBytes int) (*cluster.Map, error) {
 	if m.LatestFeatures().Matches(wanted) {
 		return nil, nil
 	}
@@ -26,7 +36,7 @@ func ChangeFeatures(m *cluster.Map, wanted *feature.Set) (*cluster.Map, error) {
 	if err != nil {
 		return nil, refuse("%v", err)
 	}
-	if err := CheckDefinitions(evolved); err != nil {
+	if err := checkSize(evolved, maxBytes); err != nil {
 		return nil, refuse("%v", err)
 	}
 	if m.LatestFeatures().Resharding() {
@@ -41,12 +51,14 @@ func ChangeFeatures(m *cluster.Map, wanted *feature.Set) (*cluster.Map, error) {
 }
 
 // CheckDefinitions returns an error if they are too large for a change of features.
-func CheckDefinitions(defs *feature.Set) error {
+func CheckDefinitions(defs *feature.Set) error { return checkSize(defs, maxDefinitionsBytes) }
+
+func checkSize(defs *feature.Set, maxBytes int) error {
 	own := *defs
 	own.Routing = routing.Routing{}
-	if encoded, _ := json.Marshal(&own); len(encoded) > maxDefinitionsBytes { // definitions always encode
+	if encoded, _ := json.Marshal(&own); len(encoded) > maxBytes { // definitions always encode
 		return fmt.Errorf("the definitions would take %d KiB, and the limit is %d; shorten the where lists, "+
-			"or have fewer calendar windows, which take up to 2 KiB each", len(encoded)>>10, maxDefinitionsBytes>>10)
+			"or have fewer calendar windows, which take up to 2 KiB each", len(encoded)>>10, maxBytes>>10)
 	}
 	return nil
 }

@@ -16,7 +16,7 @@ func FollowFeatures(m *cluster.Map, wanted *feature.Set, now int64) (*cluster.Ma
 	if m.Coverage.Standby == nil || HasFeaturesOf(m, wanted) {
 		return nil, nil
 	}
-	change := ChangeFeatures
+	change := takeFeatures
 	if m.Coverage.IsBlank() {
 		change = adoptFeatures
 	}

@@ -20,16 +20,9 @@ func (p *pair) growFile() {
 	if p.note("%s: %s", field, kind); kind != "label" || p.features != nil {
 		return
 	}
-	values := make([]string, []int{2, 100}[p.rng.IntN(2)])
-	for i := range values {
-		values[i] = fmt.Sprintf("v%0270d", i)
-	}
-	list := "&list [" + strings.Join(values, ",") + "]"
-	for i := range []int{2, 10}[p.rng.IntN(2)] {
-		p.features = append(p.features, fmt.Sprintf("{name: g%d, events: auth, by: card, window: %dm, where: {%s: %s}}", i, i+1, field, list))
-		list = "*list"
-	}
-	p.note("%d filters of %d values", len(p.features), len(values))
+	values := []int{2, 100}[p.rng.IntN(2)]
+	p.features = filtersBy(field, []int{2, 10}[p.rng.IntN(2)], values)
+	p.note("%d filters of %d values", len(p.features), values)
 }
 
 // foundStandby gives a standby that has yet to restore anything its source's present feature file.
