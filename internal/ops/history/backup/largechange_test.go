@@ -26,7 +26,7 @@ func filtersBy(label string, features, values int) (all []string) {
 func TestAStandbyTakesInOneStepAChangeForWhichItsSourceNeededTwo(t *testing.T) {
 	t.Parallel()
 	const label = ", bin: label"
-	large := filtersBy("bin", 10, 100)
+	large := filtersBy("bin", 5, 200)
 	r, source, standby := twoRegions(t, definitionsOf(label, large...))
 	r.send("auth", 0)
 	r.follow()

@@ -21,9 +21,10 @@ type pair struct {
 	rng  *rand.Rand
 	sent []sentEvent // but for those whose loss was accepted
 
-	fields   string   // that every feature file declares
-	features []string // that every one has
-	rolls    []int    // the only ones that anyWiderStep makes
+	fields   string       // that every feature file declares
+	features []string     // that every one has
+	accepted *feature.Set // the last one that wasn't refused
+	rolls    []int        // the only ones that anyWiderStep makes
 }
 
 type sentEvent struct {
@@ -58,9 +59,10 @@ func (p *pair) anyDefinitions() *feature.Set {
 	p.note("%s", features)
 	defs := definitionsOf(p.fields, append(features, p.features...)...)
 	if _, refusal := control.ChangeFeatures(p.active.Map, defs); refusal != nil && p.features != nil {
-		p.note("without the filters, as the change is too large")
-		p.features, defs = nil, definitionsOf(p.fields, features...)
+		p.note("refused as too large")
+		return p.accepted
 	}
+	p.accepted = defs
 	return defs
 }
 

@@ -24,6 +24,7 @@ func init() {
 		kind{"erase", (*Schedule).erase},
 		kind{"import", (*Schedule).importNew},
 		kind{"replace", (*Schedule).replace},
+		kind{"retire-first", (*Schedule).retireFirst},
 		kind{"accept-risk", (*Schedule).acceptRisk},
 	)
 }
@@ -122,8 +123,8 @@ func (s *Schedule) erase(ctx context.Context) error {
 	return inOrder(s.serving(s.callersExcept(nil)), s.erase)(ctx)
 }
 
-// load imports events, and repeats the command until it succeeds.
-func (s *Schedule) load(ctx context.Context, events []record.Event, flags ...string) error {
+// load imports events, and repeats the command until it has loaded all.
+func (s *Schedule) load(ctx context.Context, events []record.Event) error {
 	var rows bytes.Buffer
 	for _, e := range events {
 		_ = json.NewEncoder(&rows).Encode(e) // strings and numbers always encode
@@ -132,7 +133,14 @@ func (s *Schedule) load(ctx context.Context, events []record.Event, flags ...str
 	if err := os.WriteFile(file, rows.Bytes(), 0o600); err != nil {
 		return err
 	}
-	return s.operate(append([]string{"import", file, "--rejects", s.file("rejected.csv")}, flags...)...)(ctx)
+	s.say("importing %d events", len(events))
+	return s.Recorder.Await(ctx, "an import", func(ctx context.Context) error {
+		_, err := s.Target.Command(ctx, s.Cluster.Nodes()[0], "import", file, "--rejects", s.file("rejected.csv"))
+		if err != nil && strings.Contains(err.Error(), fmt.Sprintf("Loaded %d of %[1]d rows", len(events))) {
+			return nil // it also exits 1 to tell of a copy that another outranks
+		}
+		return err
+	})
 }
 
 // acknowledged returns the events that have been stored so far, each with its time.
@@ -168,21 +176,44 @@ func (s *Schedule) importNew(ctx context.Context) error {
 	}))(ctx)
 }
 
-// replace gives a node's seats to the one that has the fewest. It then joins as a new node.
+// replace gives a node's seats to the one that has the fewest.
 func (s *Schedule) replace(ctx context.Context) error {
 	nodes, seats := s.Cluster.Nodes(), slices.Concat(s.shards...)
 	heir := slices.MaxFunc(nodes, func(a, b string) int { return len(without(seats, []string{a})) - len(without(seats, []string{b})) })
 	old := shuffled(s.random, without(nodes[1:], []string{heir}))[:1] // commands go to the first
-	replace := func(ctx context.Context) error {
-		return s.Recorder.Await(ctx, "the replacement of "+old[0], func(ctx context.Context) error {
-			_, err := s.Target.Command(ctx, nodes[0], "node", "replace", old[0], heir)
+	return s.takeOut(ctx, old, inOrder(), "replace", old[0], heir)
+}
+
+// retireFirst removes a node of shard 0 from a cluster whose shards follow its nodes. Nodes must then join and restart without that shard.
+func (s *Schedule) retireFirst(ctx context.Context) error {
+	nodes := s.Cluster.Nodes()
+	old := without(s.shards[0], nodes[:1])[:1]
+	fixCount := func(ctx context.Context) error {
+		status, err := s.Target.Status(ctx, nodes[0])
+		if err != nil || status.Shards[0].ID == 0 {
+			return errors.Join(err, errors.New("shard 0 hasn't retired"))
+		}
+		return s.operate("shards", strconv.Itoa(len(status.Shards)-1))(ctx)
+	}
+	if err := s.takeOut(ctx, old, fixCount, "remove", old[0]); err != nil {
+		return err
+	}
+	return s.powerAll(nodes)(ctx)
+}
+
+// takeOut runs `velocity node` under faults until a node is gone, and then has it join as a new one.
+func (s *Schedule) takeOut(ctx context.Context, old []string, whileOut step, args ...string) error {
+	nodes := s.Cluster.Nodes()
+	change := func(ctx context.Context) error {
+		return s.Recorder.Await(ctx, old[0]+" to leave", func(ctx context.Context) error {
+			_, err := s.Target.Command(ctx, nodes[0], append([]string{"node"}, args...)...)
 			if err != nil && strings.Contains(err.Error(), "has no node") {
 				return nil // an earlier try was only cut short
 			}
 			return err
 		})
 	}
-	return s.fault(ctx, old, s.underFaults(replace, old...),
+	return s.fault(ctx, old, s.underFaults(change, old...), whileOut,
 		s.crash(old), each(old, s.emptyFolder), s.endure(old), each(old, s.Cluster.Enroll), s.start(old), s.placed, s.ready(nodes))
 }
 
@@ -201,8 +232,8 @@ func (s *Schedule) acceptRisk(ctx context.Context) error {
 			return nil
 		})
 	}
-	bringBack := func(ctx context.Context) error { return s.load(ctx, s.acknowledged(), "--complete") }
+	bringBack := func(ctx context.Context) error { return s.load(ctx, s.acknowledged()) }
 	return s.fault(ctx, behind, s.cutPower(behind), s.serving(s.callersExcept(behind)), s.endure(behind), s.outage(
 		s.crash(lost), each(lost, s.emptyFolder), each(seats, s.Cluster.Start), accept, s.hold, s.endure(nil),
-		bringBack, s.serving(s.callersExcept(nil))))
+		bringBack, s.operate("accept-loss", "--yes"), s.serving(s.callersExcept(nil))))
 }

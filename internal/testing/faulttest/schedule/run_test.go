@@ -33,6 +33,7 @@ func TestPowerCutsAndOperatorsChangesKeepEveryPromise(t *testing.T) {
 	for name, o := range map[string]faulttest.Options{
 		"one shard":  {Nodes: 3, Shards: 1, Faults: []string{"power", "power-all", "power-and-disk", "features", "erase", "shards"}},
 		"two shards": {Nodes: 4, Shards: 2, Faults: []string{"power-all", "features", "erase", "import", "replace"}},
+		"six nodes":  {Nodes: 6, Faults: []string{"retire-first"}},
 		// An import goes by times alone, so the one after an accepted risk could bring back an erased identifier.
 		"lost disks": {Nodes: 4, Shards: 2, Faults: []string{"power-and-disk", "accept-risk", "shards"}},
 	} {
