@@ -31,7 +31,7 @@ Three mistakes in the test itself:
 
 - Letting every reply count its own copy loosened the check of sums. The checker's own tests caught that.
 - A feature that is being dropped can be `catching_up` for a moment, and not only `backfilling`.
-- `import --complete` closes no gap if the file has a copy that another outranks, as a true history can. That failed one run in eight.
+- `import --complete` closes no gap if the file has a copy that another outranks, as a true history can. That failed one run of nine.
 
 ## What it catches
 

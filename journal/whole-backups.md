@@ -53,7 +53,7 @@ Until its backup is restored, a cluster that went back doesn't flag the events t
 ## The seeded test
 
 `backup.APairOfRegionsIsNeverWrongAndPassesOnNoNeedlessFlag` runs the commands' real code against nodes in memory, with changes of features, expiry, killed restores, rollbacks, moving keys, switches and forced promotions.
-On 0.4, 25 of its 26 seeds fail: 18 with a wrong value, and 7 with a needless flag. Only the shortest were traced, to backup-1 and backup-3.
+On 0.4, 25 of its first 26 seeds failed: 18 with a wrong value, and 7 with a needless flag. With a wider mix, [they find six of the bugs](seeded-regions.md).
 
 It then found two mistakes in the new design, on 3 seeds of 500, which all pass now.
 
