@@ -67,18 +67,23 @@ func TestAnAuditOfASampleComparesTheValuesOfSoManyKeys(t *testing.T) {
 
 	expectOutput(t, c, "recompute", 0)
 	odd := c.Nodes[2]
-	odd.Kill()
-	turnAuthsIntoLogins(t, odd)
-	must.Succeed(t, odd.Start())
-	devtest.Eventually(t, func() error { return c.Admin.Ready(devtest.Context(t), odd.Addr) })
+	for changed := false; !changed; {
+		odd.Kill()
+		changed = turnAuthsIntoLogins(t, odd)
+		must.Succeed(t, odd.Start())
+		devtest.Eventually(t, func() error { return c.Admin.Ready(devtest.Context(t), odd.Addr) })
+	}
 	expectOutput(t, c, "audit --sample 3", 1, "Shard 0 on n3: ", "found differences")
 }
 
-// turnAuthsIntoLogins changes a stopped node's log, and not its views.
-func turnAuthsIntoLogins(t *testing.T, n *devcluster.Node) {
+// turnAuthsIntoLogins changes a stopped node's log, and not its views. It can't if the last entry isn't known to be committed.
+func turnAuthsIntoLogins(t *testing.T, n *devcluster.Node) (changed bool) {
 	t.Helper()
 	log := must.Get(shardlog.Open(vfs.OS, filepath.Join(n.DataDir, "shards", "0", "log"), shardlog.Options{}))
 	defer log.Close()
+	if log.State().Commit < log.Last() {
+		return false
+	}
 	rewriting := &shardlog.Rewriting{Before: must.Get(log.Roll()), Edit: func(e shardlog.Entry) []byte {
 		data := bytes.Clone(e.Data)
 		_, _ = entry.EachFrame(data, func(f *entry.Frame) error { // an entry without rows stays as it is
@@ -92,4 +97,5 @@ func turnAuthsIntoLogins(t *testing.T, n *devcluster.Node) {
 	for done := false; !done; {
 		done = must.Get(log.Archive.Rewrite(rewriting, func() {}))
 	}
+	return true
 }
