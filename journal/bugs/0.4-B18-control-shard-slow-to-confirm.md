@@ -34,3 +34,7 @@ Attempts that overlap would do more, but one that lingers could propose a change
 We take that for the two failures with the fix, and didn't trace them.
 
 **Tests.** `admin.ASeatThatHasCommittedAChangeFinishesItsProof`, and `admin.ASeatThatCannotCommitSoonLetsTheNextTry` for what must stay. `admin.KnownBugAChangeIsConfirmedThoughSyncsTakeOverASecond` shows the limit.
+
+**An erasure** on such disks, with the fix, took 15 s at 450 ms and 8.9 s at 700. In four other runs it hadn't returned after 50 or 100 s. The one whose log we read had stored its tombstone, so we guess that a shard had no leader.
+
+**The whole suite,** as plain `go test ./...` on four cores, then had no late confirmation. One test spun for ever on a log whose last entry wasn't committed, and is mended.

@@ -9,3 +9,6 @@
 **Fix.** On a standby, a leader takes no such rows while a restore's have waited a tick. In one run of the find the age then stayed under 3 s, and the switch took 3 s. The cost is that a move or a backfill gets little done while a restore catches up.
 
 **Test.** `sim.AStandbysRestoreDoesNotWaitForAllOfABackfill` failed before.
+
+**Later: imports on an active cluster.** One of 50 rows had taken 25 to 30 s beside a shrink, for the same cause. Backfills and imports now take turns at a leader, so neither starves the other.
+`sim.AnImportGetsItsTurnAmongBackfillsThatTakeAllTheRoom` shows it. We didn't time that import again on real processes.

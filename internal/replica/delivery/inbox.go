@@ -28,6 +28,7 @@ type Inbox struct {
 	backfillSince time.Duration // when the oldest Backfill came, or zero
 	restsUntil    time.Duration // it takes no Backfill before
 	packing       bool
+	importsTurn   bool // a Backfill has been taken since any import was
 	keysBehind    bool // the offers wait for the keys' queues
 	taking        taking
 
@@ -289,13 +290,15 @@ func (q *Inbox) nextOffers() (step []queuedOffer) {
 	}
 	size := 0
 	var waits [ImportHome + 1]bool // the rest of a kind wait behind its first
-	waits[Backfill] = q.holdsUpRestore()
+	// Backfills go first, and would otherwise keep all the room for as long as they last.
+	waits[Backfill] = q.importsTurn && q.list[len(q.list)-1].Kind >= ImportRest || q.holdsUpRestore()
 	q.list = slices.DeleteFunc(q.list, func(m queuedOffer) bool {
 		if size >= ImportStep || waits[m.Kind] || !q.mayTake(m, size) {
 			waits[m.Kind] = true
 			return false
 		}
 		step, size = append(step, m), size+len(m.Rows)
+		q.importsTurn = m.Kind == Backfill || m.Kind == Delivery && q.importsTurn
 		q.restAfter(m.Offer)
 		return true
 	})
