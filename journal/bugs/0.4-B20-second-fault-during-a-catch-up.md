@@ -4,6 +4,7 @@
 
 **How it shows.** Three nodes (`--cores 2 --memory 512MiB`) and `velocity load --rate 30000` share four cores. Kill one for 20 s. A second after it starts again, pause another for 7 s.
 In our run 52,760 writes were refused and 1,483 `unknown`, all as `overloaded`. The worst second had 9,419 `ok`, and all were before the pause ended. So it doesn't feed itself.
+Before [a replica that is behind was spared needless work](0.4-B19-erase-waits-for-the-load.md#the-stall), and the other changes for overload, one run had 157,684 refused.
 
 **Cause.** The returning replica skims, and is needed at once. It first folds the rows in its RAM, while every request waits. Then its keys are cold, and it still has the log to catch up on.
 
