@@ -14,3 +14,6 @@ We worked through these, and built none:
 | Take rows for the cluster's own if it has them all | This is left to try. It needs a look-up of whole copies on their shards, before the first row is stored. Today's asks only about amounts, and a pipe would have to wait for its end |
 
 **Test.** `importer.AWholeOwnExportClosesTheGapOfItsPart` is expected to fail.
+
+A later reading of the look-up left it unbuilt. `inspect.Outranked` could lend its probes of ids and times, but an exported row may be too old for any counter, so only a scan of the logs would find it.
+It would also let part of another cluster's backup pass unflagged wherever both had taken those events, and that trades a needless flag for a wrong `ok`.

@@ -20,3 +20,9 @@ That also refuses times that the log may in fact cover, between a longest window
 A history that was kept for shorter windows with the same id memory had a note that was too early, so the start of the history bounds it as well.
 
 `admin.APastWindowIsRefusedIfItsEventsExpiredBeforeTheLastReleasesRestore` was the expected failure, and `feature.AnExportTellsOfWhatExpiredBeforeAWindowWasLengthened` has the second case.
+
+## The lead of idle logs that didn't expire
+
+The scripts leap five times by 20 hours, three seconds apart, and then wait for a retention of 25 hours to pass. In 4 runs of 80 nothing had expired 12 s later. In 202 runs of a build that printed why, something always had.
+The three that we looked at had two to four files, though a file closes after an hour. So the log's time had missed some leaps, and a file is dated by the first agreed time after it.
+We take this for an effect of the leaps, each of which follows an event before that is logged, but didn't prove it. It only keeps events longer, and nothing was changed.
