@@ -42,6 +42,6 @@ Three mistakes in the test itself:
 | before [the fix for a retired shard 0](bugs/0.4-tools-4-nodes-panic-once-shard-0-retires.md) | a node dies |
 | `vfs.Publish` without its sync | Not caught, in one run with one shard. Why wasn't traced |
 
-It has found no bug in today's code. Its clusters run side by side in about 90 s on four cores.
+It has found no bug in today's code. Its clusters run side by side in about two minutes on four cores, and in up to 3.5 beside other tests there.
 
 Wrong clocks, full disks, rules other than counts, sums and distinct counts, and exports under load are still left to the simulator and to other tests.
