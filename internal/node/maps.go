@@ -89,6 +89,7 @@ func (n *Node) loadMap() (stored, newest *cluster.Map, err error) {
 	case err != nil:
 		return nil, nil, err
 	case stored == nil:
+		n.maps.tombstones.saved, n.maps.exchange.known = event.Sequence{}, event.Sequence{} // they may be another cluster's
 		if err := n.checkShardFolders(given); err != nil {
 			return nil, nil, err
 		}
@@ -152,6 +153,15 @@ func (n *Node) shareMap(to cluster.NodeID) {
 		n.outbox.send(to, func(dst []byte) []byte { return append(append(dst, mapItem), m.Encode()...) })
 		n.sendTombstones(to, n.maps.exchange.before)
 	}
+}
+
+// NoteOtherMap says that a member has another map of the same version. A later one lets the two hear each other.
+func (n *Node) NoteOtherMap(version uint64) {
+	n.config.Host.After(0, func() {
+		if m := n.Map(); m.Version == version && !n.closed {
+			_ = n.ProposeMap(m.Next()) // the member calls again, and calls the control seats too
+		}
+	})
 }
 
 // ProposeMap tries once to make m the next map. It takes effect only if no other map of its version did first.

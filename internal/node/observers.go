@@ -69,14 +69,17 @@ func (n *Node) decodeReminders(kind byte, from cluster.NodeID, text []byte) (tak
 	return func() { n.sendReminders(observedItem, from, n.observer.Take(n.Map(), from, reminders)) }, err
 }
 
-// reportShortResume has the map record a loss that an observer has found out too late. The control shard has no events to lose.
+// reportShortResume has the shard's log record a loss that an observer has found out too late. If the shard has left the node, the map does.
 func (n *Node) reportShortResume(r trust.Resume) (recorded bool) {
 	m := n.Map()
-	if r.Shard == cluster.Control || m.MayHaveLostAll(r.Shard, r.At) {
-		n.config.Log.Warn("an observer has shown that the shard resumed from older copies of its disks", "shard", r.Shard)
-		return true
+	if here := n.Replica(r.Shard); here != nil {
+		recorded = m.Active >= version.Second && here.LogShortfall(r)
+	} else if recorded = r.Shard == cluster.Control || m.MayHaveLostAll(r.Shard, r.At); !recorded {
+		account := &cluster.Account{Shard: cluster.AnyShard, AsOf: cluster.Unproven, Until: r.At}
+		shardHost{n}.RequestChange(cluster.ChangeRequest{Version: m.LatestFeatures().Version, ID: cluster.RequestID(r.Shard, 0, r.ID), Account: account})
 	}
-	account := &cluster.Account{Shard: r.Shard, AsOf: cluster.Unproven, Until: r.At}
-	shardHost{n}.RequestChange(cluster.ChangeRequest{Version: m.LatestFeatures().Version, ID: cluster.RequestID(r.Shard, 0, r.ID), Account: account})
-	return false
+	if recorded {
+		n.config.Log.Warn("an observer has shown that the shard resumed from older copies of its disks", "shard", r.Shard)
+	}
+	return recorded
 }

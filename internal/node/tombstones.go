@@ -38,9 +38,9 @@ func (s *savedTombstones) load(config *Config) event.Sequence {
 	return loaded
 }
 
-// save keeps those that an accepted risk has taken from the map, until that has them again.
+// save keeps those that lost or older disks have taken from the map, until that has them again.
 func (s *savedTombstones) save(config *Config, m *cluster.Map) error {
-	if !m.HasTombstones() || m.Erased == s.saved.Place() || m.Resumed != 0 && !s.saved.Within(m.Tombstones) {
+	if !m.HasTombstones() || m.Erased == s.saved.Place() || !s.saved.Within(m.Tombstones) {
 		return nil
 	}
 	if err := s.file.Save(m.Tombstones); err != nil {
@@ -60,7 +60,7 @@ type tombstoneExchange struct {
 	askedAt   time.Duration
 	// before is where the tombstones ended in the node's previous map. Most peers that lack the present one are there.
 	before event.Place
-	// known are the map's, or else earlier ones of which an accepted risk has lost some.
+	// known are the map's, or else earlier ones of which the control shard has lost some.
 	known event.Sequence
 }
 
@@ -82,11 +82,11 @@ func (n *Node) seekTombstones() {
 	}
 }
 
-// offerLostTombstones is for a node that was down during an accepted risk, and has no shard's log that would bring them back.
+// offerLostTombstones is for a node that was down when the control shard lost them, and has no shard's log that would bring them back.
 func (n *Node) offerLostTombstones() {
 	switch x, m := &n.maps.exchange, n.Map(); {
 	case !m.HasTombstones():
-	case m.Resumed == 0 || x.known.Within(m.Tombstones):
+	case x.known.Within(m.Tombstones):
 		x.known = m.Tombstones
 	default:
 		shardHost{n}.RequestChange(cluster.ChangeRequest{Tombstones: x.known.Without(m.Tombstones)})

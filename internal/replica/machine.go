@@ -127,7 +127,7 @@ func (r machine) applyToState(kind byte, e raft.Entry) {
 
 func (r machine) changeState(kind byte, e raft.Entry, body *codec.Reader) error {
 	switch {
-	case e.Change != nil, kind == entry.Seat, kind == entry.Marker, kind == entry.Handover, kind == entry.Founding:
+	case e.Change != nil, kind == entry.Seat, kind == entry.Marker, kind == entry.Handover, kind == entry.Founding, kind == entry.Shortfall:
 		r.member.Apply(e)
 	case kind == entry.Document, kind == entry.Renewal:
 		if r.rollout.ApplyDocument(kind, body) {

@@ -234,6 +234,9 @@ func (r *Replica) Inspector() *inspect.Inspector { return r.inspector }
 // It must be called on each of them.
 func (r *Replica) AcceptRisk() error { return r.member.AcceptRisk() }
 
+// LogShortfall tries once to have the log say that a resume has lost entries, and reports whether it does.
+func (r *Replica) LogShortfall(resume trust.Resume) bool { return r.member.LogShortfall(resume) }
+
 // ProposeMap tries once to replace the control shard's map by one that has this JSON.
 func (r *Replica) ProposeMap(m *cluster.Map, encoded []byte) {
 	if r.core.IsRunning() {
@@ -278,6 +281,8 @@ func (o memberOwner) KnownNew() bool    { return o.r.config.Node.KnownNew(o.r.co
 func (o memberOwner) BeganServing()     { o.r.lifecycle.opener.DiscardSetAside() }
 func (o memberOwner) GroupRestarted()   { o.r.path.Orderer().GroupRestarted() }
 func (o memberOwner) Diverged()         { o.r.lifecycle.diverged() }
+
+func (o memberOwner) DocumentVersion() uint64 { return o.r.state.Version }
 
 func (o memberOwner) AwaitsObservers() bool { return o.r.config.Node.AwaitsObservers(o.r.config.Shard) }
 

@@ -23,6 +23,7 @@ const (
 	Renewal                    // like a Document, and made in the knowledge of an accepted risk
 	Frames                     // the leader's time, or zero; then frames
 	Lap                        // like a Comparison, or zero for no digest
+	Shortfall                  // the index of a founding entry that lacks earlier ones, a Raft id from it, and the version of the document then
 )
 
 // NoIndex is past every entry.

@@ -11,7 +11,7 @@ import (
 	"example.com/velocity/internal/storage/trust"
 )
 
-// Apply applies an entry that changes the members, or is of the kind entry.Seat, Marker, Handover or Founding.
+// Apply applies an entry that changes the members, or is of the kind entry.Seat, Marker, Handover, Shortfall or Founding.
 func (m *Member) Apply(e raft.Entry) {
 	s, body := &m.self, codec.NewReader(e.Data)
 	if e.Change != nil {
@@ -27,6 +27,8 @@ func (m *Member) Apply(e raft.Entry) {
 		s.state.applyMarker(e.Index, &body)
 	case entry.Handover:
 		s.state.applyHandover(e.Index, &body)
+	case entry.Shortfall:
+		s.state.applyShortfall(e.Index, &body)
 	case entry.Founding:
 		ended := s.state.Seats
 		s.state.applyFounding(e.Index, e.Term, &body)

@@ -91,5 +91,5 @@ func (r *resume) tellDisk(index uint64, ended []Seat) {
 		return
 	}
 	oldest := slices.MinFunc(ended, func(a, b Seat) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
-	r.disk.Resumed(trust.Resume{Shard: r.Shard, Index: index, ID: r.id, At: r.Host.Wall(), Oldest: oldest.Incarnation})
+	r.disk.Resumed(trust.Resume{Shard: r.Shard, Index: index, ID: r.id, At: r.Host.Wall(), Oldest: oldest.Incarnation, Document: r.owner.DocumentVersion()})
 }

@@ -7,7 +7,7 @@
 //	role.go, raftid.go      this replica's seat and Raft id
 //	disk.go                 what its files show of its own disk and its peers', with heard.go and promises.go
 //	seating.go, markers.go  replacing a replica, with handover.go
-//	resume.go, rollcall.go  restarting a shard that lost its majority, with risk.go and diverged.go
+//	resume.go, rollcall.go  restarting a shard that lost its majority, with risk.go, shortfall.go and diverged.go
 //	state.go, apply.go      what the log says about the seats
 //
 // All of it runs on the loop.
@@ -29,6 +29,8 @@ type Owner interface {
 	KnownNew() bool
 	// AwaitsObservers reports that nodes outside the shard have yet to say how far they knew the disk to be.
 	AwaitsObservers() bool
+	// DocumentVersion is that of the definitions, or of the map, in the log.
+	DocumentVersion() uint64
 	// Condition returns what peers are told of the replica's files and memory.
 	Condition() Condition
 	// BeganServing reports that the replica has a seat, and has drained.

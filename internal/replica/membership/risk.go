@@ -37,7 +37,7 @@ func (roll rollCall) riskAccepted() bool {
 }
 
 // Renewed follows a document, which after an accepted risk is always an entry.Renewal.
-func (m *Member) Renewed() { m.self.state.Risk = 0 }
+func (m *Member) Renewed() { m.self.state.Risk, m.self.state.Shortfall.Open = 0, false }
 
 // Defined reports whether a data shard has definitions under which it may store and answer. Its node's map must have
 // the losses that they follow, so that it can turn away callers who would not flag those.

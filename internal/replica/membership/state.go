@@ -14,7 +14,8 @@ type State struct {
 	Incarnations uint64 `json:"incarnations"` // the newest of any seat
 	MapVersion   uint64 `json:"map_version"`  // a leader with an older map leaves the seats alone
 	// Risk names an accepted risk that no entry.Renewal has followed, or is zero.
-	Risk uint64 `json:"risk,omitempty"`
+	Risk      uint64    `json:"risk,omitempty"`
+	Shortfall Shortfall `json:"shortfall,omitzero"`
 }
 
 // A Seat passes from one replica to the next in four steps: learner, holder, drained, voter.

@@ -51,7 +51,7 @@ func (r *Rollout) lostAfter(m *cluster.Map, resumed bool) int64 {
 		return cluster.Unproven
 	case !resumed:
 		return 0
-	case r.Defs == nil:
+	case r.Defs == nil, r.member.State().Shortfall.Open:
 		return cluster.Unproven
 	}
 	keepers := m.Keepers(defs)

@@ -55,8 +55,21 @@ func splitDocument(document []byte, logged event.Sequence) ([]byte, event.Sequen
 
 // resume makes the control shard go on after an accepted risk, with every tombstone that its log or the node's map has.
 func (r *Rollout) resume(m *cluster.Map, now int64) {
-	next, logged := m.Resume(now), r.Tombstones.Sequence()
+	next, logged := r.resumesFrom(m).Resume(now), r.Tombstones.Sequence()
 	next.SetTombstones(logged.Union(m.Tombstones.List(0, m.Tombstones.Len()), mostRegained))
 	next = next.Stamped()
 	r.publish(entry.Renewal, next.Version, mapDocument(next, next.Encode(), logged))
+}
+
+// resumesFrom returns the node's map, unless that is of a lost history and the log has confirmed other changes since.
+func (r *Rollout) resumesFrom(m *cluster.Map) *cluster.Map {
+	if !r.member.State().WentOnShort(r.document.Version) {
+		return m
+	}
+	logged, err := cluster.DecodeMap(r.document.JSON)
+	if err != nil || m.DescendsFrom(logged.Edition()) {
+		return m
+	}
+	logged.Version, logged.Active = m.Version, max(logged.Active, m.Active) // nodes have acted on both
+	return logged
 }

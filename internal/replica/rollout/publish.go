@@ -40,6 +40,9 @@ func (r *Rollout) publishDefinitions(m *cluster.Map, risk uint64) {
 		if !slices.Contains(defs.RenewedFor, id) && (lostAfter != 0 || unproven != 0 || len(forks) > 0) {
 			request := cluster.ChangeRequest{Version: defs.Version, Families: unproven, ID: id, Forks: forks, LostShard: unproven != 0 && lostShard(m, own)}
 			request.Account = &cluster.Account{Shard: r.Shard, AsOf: lostAfter, Until: r.member.AgreedTime()}
+			if r.member.State().WentOnShort(logged) { // its keys may have moved since, and other shards' families been filled from its log
+				request.Account.Shard = cluster.AnyShard
+			}
 			r.requestChangeIfDue(request)
 			return
 		}

@@ -44,7 +44,6 @@ type Disk struct {
 	firstOpening           progress
 	openedAs               uint64     // the Raft id that the log had saved then
 	reminders              []Reminder // see HeedOnceOpen
-	hindsight              hindsight
 }
 
 type progress uint8

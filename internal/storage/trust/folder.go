@@ -23,12 +23,13 @@ type Folder struct {
 	// journal/restarted-majority.md has the reasons.
 	NeverCopied bool
 
-	witness *witness.Witness
-	logger  *slog.Logger
-	record  record
-	disks   []*Disk
-	byShard map[cluster.ShardID]*Disk
-	waiting []func() // for the logs to be read
+	witness   *witness.Witness
+	logger    *slog.Logger
+	record    record
+	hindsight hindsight
+	disks     []*Disk
+	byShard   map[cluster.ShardID]*Disk
+	waiting   []func() // for the logs to be read
 }
 
 // Open reads a folder's record. It blocks.
@@ -37,6 +38,9 @@ func Open(loop host.Loop, files vfs.FS, dir string, w *witness.Witness, logger *
 	f.record.saving = smallfile.Value[int]{Host: loop, Logger: logger, What: "which replicas have lost data", Write: f.record.write, OnLoop: true}
 	f.byShard = map[cluster.ShardID]*Disk{}
 	f.record.reserve()
+	if err := f.hindsight.open(loop, files, filepath.Join(dir, resumesFile), logger); err != nil {
+		return nil, err
+	}
 	return f, f.record.load()
 }
 
@@ -139,7 +143,9 @@ func (f *Folder) HeedOnceOpen(reminders []Reminder) {
 func (f *Folder) Progress() (progress []Reminder) {
 	for _, d := range f.disks {
 		if log, open := d.replica.SavedLog(); open && d.State() == Proven {
-			progress = append(progress, Reminder{Shard: d.shard, Holder: log.ID, Term: log.Term, Index: log.Index, Known: log.Held, Applied: log.Applied})
+			progress = append(progress, Reminder{
+				Shard: d.shard, Holder: log.ID, Term: log.Term, Index: log.Index, Known: log.Held, Applied: log.Applied, Since: f.hindsight.since,
+			})
 		}
 	}
 	return progress

@@ -55,7 +55,9 @@ type Reminder struct {
 	Index   uint64                   `json:"index"`
 	Known   [cluster.MaxSeats]uint64 `json:"known"` // the newest incarnations that the peer knows of
 	Promise Promise                  `json:"-"`
-	Applied uint64                   `json:"applied"` // only observers are told it
+	// Only observers are told the rest. Since is when the node had last started, or taken part in a resume.
+	Applied uint64 `json:"applied"`
+	Since   int64  `json:"since_ms"`
 }
 
 // A Promise is a node's part in a resume: it has saved a new Raft id, and the resume's term.
