@@ -158,3 +158,24 @@ func TestErasuresOfBothHistoriesOutlastALateObserversReturn(t *testing.T) {
 		})
 	}
 }
+
+func TestANewerDiskThatTurnsUpAfterALateLossTakesItsSeats(t *testing.T) {
+	t.Parallel()
+	w := withASeatlessObserver(t)
+	var newer *simfs.FS
+	w.resumeUnobserved(w.machines[:3], func() {
+		for _, m := range slices.Repeat(w.machines[:3], 2) { // elections take terms
+			m.kill()
+			w.Run(3 * time.Second)
+			w.startAndAwait(w.machines)
+			w.operator.changeMap(func(*cluster.Map) {})
+		}
+		newer = w.machines[0].disk.Clone()
+	})
+	w.machines[3].start()
+	w.Run(10 * time.Second)
+	w.machines[0].cutPower()
+	w.machines[0].disk, w.machines[0].debts = newer, nil
+	w.startAndAwait(w.machines)
+	w.operator.acceptLoss()
+}
