@@ -23,7 +23,6 @@ Without that condition, `sim.ALateObserverDoesNotReopenAnAcceptedLoss` fails.
 **Left.**
 
 - Values are `ok` until the observer returns. Before that, the shard's nodes have the same bytes and messages as after a power cut, when they must serve. No fix exists for that time.
-- The finding is in RAM. If the processes that resumed have all stopped by then, nobody makes it. Saving it needs a way to date an observer's word, such as a process id in each report.
-- Lost changes of the map are only logged.
+- At first the finding was in RAM, and lost changes of the map were only logged. It is now [a risk in the shard's log](short-resumes.md).
 
 **Tests.** `sim.AnObserverThatReturnsLateHasTheLossFlagged` reads `ok` 0 without the report. `sim.ALateObserverFlagsNothingForOneOlderDisk` guards the other side.
