@@ -11,4 +11,18 @@ Several fixes add to each call: a stamp of its arrival, a look at the node's clo
 
 Every answer was `ok` and right. The medians of the p99 and the CPU are 7% and 5% higher, and both lie inside 0.4's own range. So a cost of that size can't be ruled out or shown.
 
-**Not measured:** aged state, other ways in, each fix by itself, and the observers' small writes, which need more than three nodes.
+## Later fixes, young and aged
+
+More came after that: a returning region's doubt in each reply, a look at the client's clock at each flush, and the workers' measure of their own speed.
+`edd8ea7c` and `09ee5ebe` ran in turn as above, each run followed by `go+aged` on a fresh copy of a cluster that the same build had aged. Nine of the twelve runs were starved, and all six of the fixes'.
+
+| | p99 in ms | cores that the host withheld | a node's CPU for an event, with its debts (`paid`), in µs |
+| --- | --- | --- | --- |
+| 0.4, young | 1.34, 1.74, 3.89* | 0.01, 0.03, 1.13 | 15.7, 16.7, 17.1 |
+| with the fixes | 2.90\*, 2.51\*, 7.23\* | 0.27, 0.28, 2.56 | 17.1, 17.1, 17.1 |
+| 0.4, aged | 3.94\*, 5.60\*, 1.94 | 0.33, 1.17, 0.03 | 22.7, 22.1, 20.0 |
+| with the fixes | 3.89\*, 3.63\*, 18.43\* | 0.38, 0.49, 1.78 | 23.1, 21.3, 22.3 |
+
+Every answer was `ok` and right. The p99 follows the withheld cores, so it shows nothing about the fixes. The medians of the CPU are 2% and 1% higher.
+
+**Not measured:** relayed calls, which take one more lock, other ways in, each fix by itself, and the observers' small writes, which need more than three nodes.
