@@ -13,6 +13,7 @@ import (
 type costlyHost struct {
 	host.Loop
 	cost, spent, longestTurn time.Duration
+	rested                   time.Duration
 	working                  bool
 }
 
@@ -22,7 +23,7 @@ func (h *costlyHost) Now() time.Duration {
 	if h.working {
 		h.spent += h.cost
 	}
-	return h.Loop.Now() + h.spent
+	return h.Loop.Now() + h.spent + h.rested
 }
 
 func (h *costlyHost) NewTask(thread int, run func()) host.Task {
@@ -36,6 +37,11 @@ func (h *costlyHost) NewTask(thread int, run func()) host.Task {
 
 // admitAtOnce offers many frames in one round, after a few that came singly. It returns how many the store takes before it is busy.
 func admitAtOnce(t *testing.T, cost time.Duration, offered int) (admitted int, _ *costlyHost) {
+	return admitAfterRests(t, cost, cost, [5]time.Duration{}, offered)
+}
+
+// admitAfterRests lets the workers rest after each of the single frames, which have a cost of their own.
+func admitAfterRests(t *testing.T, singleCost, cost time.Duration, rests [5]time.Duration, offered int) (admitted int, _ *costlyHost) {
 	s := newStory(t, withoutOracle)
 	s.cutPower()
 	s.process = s.sim.NewHost()
@@ -50,11 +56,13 @@ func admitAtOnce(t *testing.T, cost time.Duration, offered int) (admitted int, _
 		}
 		return s.count(s.frameOf(copies), inline.ScoredValues, s.now)
 	}
-	h.cost = cost
+	h.cost = singleCost
 	var last *reply
-	for range 5 {
+	for _, rest := range rests {
 		last = s.answer(count())
+		h.rested += rest
 	}
+	h.cost, h.rested = cost, h.rested+h.spent // the clock goes on from here
 	for h.spent = 0; admitted < offered && !s.Busy(); admitted++ {
 		last = count()
 	}
@@ -75,5 +83,17 @@ func TestCostlyRowsAreAdmittedByTheirTime(t *testing.T) {
 	}
 	if h.longestTurn > 150*time.Millisecond {
 		t.Errorf("the loop did nothing else for %v", h.longestTurn)
+	}
+}
+
+func TestABurstOnRestedWorkersIsNotJudgedByEarlierCostlyRows(t *testing.T) {
+	const offered, short = 300, 8 * time.Millisecond
+	for name, rests := range map[string][5]time.Duration{
+		"after the last": {4: time.Second},
+		"between them":   {short, short, short, short, 0},
+	} {
+		if admitted, _ := admitAfterRests(t, 3*time.Millisecond, time.Microsecond, rests, offered); admitted < offered {
+			t.Errorf("with rest %s, it took only %d of %d cheap frames", name, admitted, offered)
+		}
 	}
 }

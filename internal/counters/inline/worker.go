@@ -1,6 +1,7 @@
 package inline
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -44,7 +45,7 @@ type worker struct {
 	resetParts int // of the table, that the next command's reset has been through
 
 	_      [prefetch.LineSize]byte
-	shared struct{ keys, bytes, hits, loads, reads, evictions atomic.Int64 }
+	shared struct{ keys, bytes, hits, loads, reads, evictions, speedLapses atomic.Int64 }
 	_      [prefetch.LineSize]byte
 	// The loop reads these for each frame, so they are written only when they change.
 	pressure struct{ waiting, excess, speed atomic.Int64 }
@@ -71,6 +72,7 @@ func (w *worker) adopt(s *Setting) {
 
 func (w *worker) work() {
 	turn, began := 0, w.host.Now()
+	w.endRest(began)
 	if !w.stopped {
 		w.queues.goOn()
 	}
@@ -94,10 +96,29 @@ func (w *worker) work() {
 	if w.sweeper.evictExcess() || len(w.queues.paused) > 0 {
 		w.task.Wake()
 	}
-	if speed := w.speed.note(turn, w.host.Now()-began); speed != 0 {
+	w.measure(turn, began)
+	w.report()
+}
+
+// endRest goes by when the next command was issued, since the wait for a core or for verdicts is no rest.
+func (w *worker) endRest(now time.Duration) {
+	if cmd := w.last.next.Load(); cmd != nil {
+		now = cmd.issuedAt
+	}
+	if w.speed.resume(now) && w.pressure.speed.Load() != 0 {
+		w.pressure.speed.Store(0)
+	}
+	w.shared.speedLapses.Store(math.MaxInt64)
+}
+
+func (w *worker) measure(bytes int, began time.Duration) {
+	now := w.host.Now()
+	if speed := w.speed.note(bytes, now-began); speed != 0 {
 		w.pressure.speed.Store(speed)
 	}
-	w.report()
+	if w.last.next.Load() == nil && len(w.queues.paused) == 0 {
+		w.shared.speedLapses.Store(int64(w.speed.rest(now)))
+	}
 }
 
 func (w *worker) hasHadTurn(bytes int, began time.Duration) bool {

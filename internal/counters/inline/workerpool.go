@@ -68,6 +68,7 @@ type Command struct {
 
 	routing
 	number      uint64
+	issuedAt    time.Duration
 	each        func(*worker) // in place of rows
 	reset       *Reset        // which each finishes
 	next        atomic.Pointer[Command]
@@ -86,6 +87,7 @@ func (c *Command) Complete() bool { return c.passed && c.queued.Load() == 0 }
 
 // A WorkerPool is a replica's workers, as the loop sees them. Only the loop may call it, but for Release and Wake.
 type WorkerPool struct {
+	host     host.Loop
 	workers  []*worker
 	collect  host.Task
 	stopping atomic.Bool
@@ -100,7 +102,7 @@ type WorkerPool struct {
 
 // NewWorkerPool starts the workers. Every key is absent. failed is called on the loop if a record can't be read from the runs.
 func NewWorkerPool(h host.Loop, first *Setting, failed func(error)) *WorkerPool {
-	c := &WorkerPool{oldest: new(Command)}
+	c := &WorkerPool{host: h, oldest: new(Command)}
 	c.newest, c.collect = c.oldest, h.NewTask(host.OnLoop, c.takeResults)
 	for number := range h.Workers() {
 		w := &worker{share: share{number, h.Workers()}, host: h, last: c.oldest, done: c.collect, stopping: &c.stopping}
@@ -133,6 +135,7 @@ func (c *WorkerPool) Release(commands []*Command) {
 
 func (c *WorkerPool) append(cmd *Command) {
 	cmd.number, cmd.sections = c.newest.number+1, c.sections.Make(len(c.workers))
+	cmd.issuedAt = c.host.Now()
 	cmd.workersLeft.Store(int32(len(c.workers)))
 	c.newest.next.Store(cmd)
 	c.newest, c.unfinished, c.unpassed = cmd, c.unfinished+len(cmd.Rows), c.unpassed+len(cmd.Rows)
@@ -159,9 +162,12 @@ func (c *WorkerPool) Unfinished() int { return c.unfinished }
 // Unpassed returns the bytes of the rows whose commands aren't passed.
 func (c *WorkerPool) Unpassed() int { return c.unpassed }
 
-// TimeToPass returns how long those will take, at the slowest worker's latest speed.
+// TimeToPass returns how long those will take, at the slowest worker's latest speed. One that has rested since has none.
 func (c *WorkerPool) TimeToPass() (takes time.Duration) {
 	for _, w := range c.workers {
+		if first := c.oldest.next.Load(); first == nil || int64(first.issuedAt) > w.shared.speedLapses.Load() {
+			continue
+		}
 		if speed := w.pressure.speed.Load(); speed != 0 {
 			takes = max(takes, time.Duration(c.unpassed)*time.Second/time.Duration(speed))
 		}
