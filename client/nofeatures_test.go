@@ -15,7 +15,9 @@ func TestAReadWithNoFeaturesLearnsOfLaterOnes(t *testing.T) {
 	const former = "fields: {card: key, till: key}\nfeatures:\n- {name: by_card, events: auth, by: card, window: 1m}\n"
 	later := must.Get(featurefile.Parse("later", []byte(former+"- {name: by_till, events: auth, by: till, window: 1m}")))
 	replicas := &apitest.Cluster{Answer: func(call *coordinator.Call) {
-		call.Map = &cluster.Map{Version: 2, Features: later}
+		if call.Families != 0 { // or it reaches no replica
+			call.Map = &cluster.Map{Version: 2, Features: later}
+		}
 		call.Done()
 	}}
 	c := replicas.Client()

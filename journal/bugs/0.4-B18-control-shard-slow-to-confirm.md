@@ -38,3 +38,5 @@ We take that for the two failures with the fix, and didn't trace them.
 **An erasure** on such disks, with the fix, took 15 s at 450 ms and 8.9 s at 700. In four other runs it hadn't returned after 50 or 100 s. The one whose log we read had stored its tombstone, so we guess that a shard had no leader.
 
 **The whole suite,** as plain `go test ./...` on four cores, then had no late confirmation. One test spun for ever on a log whose last entry wasn't committed, and is mended.
+
+On 32 cores that other tests were using too, with a load average of 400, it had failed 15 tests when we stopped it. At least two were late confirmations, and those others that we read were timeouts, or replicas that had dropped out. So CI still runs four packages at a time.

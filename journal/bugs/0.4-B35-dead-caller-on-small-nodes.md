@@ -1,6 +1,6 @@
-# A dead caller doesn't get others' writes refused
+# A dead caller may get others' writes refused
 
-**Listed** after [an earlier fix](K70-dead-caller-held-the-log.md), when nodes of 1 MiB refused 9 and 31 writes beside a dead caller, and none beside a live one. **Not a bug of its own.**
+**Listed** after [an earlier fix](K70-dead-caller-held-the-log.md), when nodes of 1 MiB refused 9 and 31 writes beside a dead caller, and none beside a live one. **Neither shown nor ruled out.**
 
 The scene of `sim.ADeadCallersEventHoldsUpNoOtherWrites` was run at more loads, on three shards, with one seed. Writes that weren't stored:
 
@@ -16,4 +16,4 @@ The scene of `sim.ADeadCallersEventHoldsUpNoOtherWrites` was run at more loads, 
 | 2 MiB, 16,000 | 8 | 2,307 |
 | in all | 6,543 | 6,480 |
 
-Such nodes shed writes from about 6,000 a second, and the death makes no difference overall. They shed more than they did at that fix, when 10,000 a second passed. That wasn't traced.
+Such nodes shed writes from about 6,000 a second, and the rows swing too much to show a few dozen more. They shed more than they did at that fix, when 10,000 a second passed. That wasn't traced.
