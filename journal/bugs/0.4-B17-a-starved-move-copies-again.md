@@ -1,4 +1,4 @@
-# On starved cores, one short fault kept a resharding unwell
+# On starved cores, one short fault kept a resharding unwell (partly open)
 
 **Found by** [the check of 0.4](../checking-0.4.md), and seen again by two later tests. [The first entry](unknown-writes-during-a-growth.md) didn't know the move's share.
 
@@ -33,9 +33,11 @@ So the search for older copies (`tiers/find.go`) is where the time goes, as was 
 - Every giver starts with the narrow window of a retiring shard, which widens only while passes are taken promptly. So a new leader has little to offer again.
 - A taker's leader remembers the backfills that it has answered, and answers their repeats again.
 
-Later runs had 18 loops too. Without the fix, 6,592 and 29,953 writes weren't stored, and the move took 32 and 73 s. With it all were stored, and the move took 35 s.
+Later runs had 18 loops too. Without the fix, 6,592 and 29,953 writes weren't stored, and the move took 32 and 73 s. In one with it all were stored, and the move took 35 s.
+So with 18 loops, four runs without the fix left 4,005 to 52,869 writes unstored. Two of the four with it still left about 2,000, and two left none.
 
-**Not done.** Logging progress more often, or sieving the offers that begin a term, would spare the little that is still offered twice. A sieve looks each id up, which is much of an old copy's cost.
+**What is left.** We didn't trace those 2,000, nor try an erasure beside a fault. First see whether leaders still change after the pause.
+Logging progress more often, or sieving the offers that begin a term, would spare the little that is still offered twice. A sieve looks each id up, which is much of an old copy's cost.
 
 **A backfill didn't show it** in one run, with 64 MiB, 12 loops and the same pause: it took 9 s, and all was `ok`. Its window is unchanged, since its node paces its offers. Its repeats are now recognised too.
 

@@ -1,4 +1,4 @@
-# With many shards on starved cores, overload ended in serving nothing
+# With many shards on starved cores, overload ended in serving nothing (partly open)
 
 **Found by** runs [on 18 machines](../scaling.md#gathering-calls), and here while we traced [an import's stall](0.4-B21-a-slow-import-logged-rows-twice.md).
 
@@ -25,6 +25,7 @@ The second row would also narrow a light caller's window on any crowded machine,
 **Cost.** On such cores, some calls that would have been answered late are refused.
 
 **With one shard** and no busy loops, 150,000 a second for 48 s left no write `unknown`, and all was `ok` 1.1 s later. The rate fell from 90,000 to about 45,000 as the memory filled, and stayed there.
-We couldn't repeat the run on 18 machines, and didn't try overload through HTTP/1.1.
+
+**What is left.** That halving. We couldn't repeat the run on 18 machines, so its fall to a third stays a known issue. We didn't try overload through HTTP/1.1.
 
 **Test.** `sim.CallersHoldWritesBackOnceStarvedLoopsLeaveTheLogBehind`.
