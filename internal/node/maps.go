@@ -89,8 +89,11 @@ func (n *Node) loadMap() (stored, newest *cluster.Map, err error) {
 	case err != nil:
 		return nil, nil, err
 	case stored == nil:
-		n.maps.tombstones.saved, n.maps.exchange.known = event.Sequence{}, event.Sequence{} // they may be another cluster's
 		if err := n.checkShardFolders(given); err != nil {
+			return nil, nil, err
+		}
+		n.maps.exchange.known = event.Sequence{}
+		if err := n.maps.tombstones.forget(&n.config); err != nil {
 			return nil, nil, err
 		}
 	case stored.Cluster != given.Cluster || stored.Fingerprint != given.Fingerprint:

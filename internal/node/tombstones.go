@@ -38,6 +38,12 @@ func (s *savedTombstones) load(config *Config) event.Sequence {
 	return loaded
 }
 
+// forget is for a folder without a map, whose tombstones may be another cluster's.
+func (s *savedTombstones) forget(config *Config) error {
+	s.saved = event.Sequence{}
+	return config.FS.RemoveAll(filepath.Join(config.Dir, tombstonesHeadFile))
+}
+
 // save keeps those that lost or older disks have taken from the map, until that has them again.
 func (s *savedTombstones) save(config *Config, m *cluster.Map) error {
 	if !m.HasTombstones() || m.Erased == s.saved.Place() || !s.saved.Within(m.Tombstones) {

@@ -1,10 +1,12 @@
-# A newer disk wedged the control shard
+# A newer disk wedges the control shard (open)
 
 **Found by** the test of observers. A node returned on its right disk after a resume from snapshots, and never got its control seat back.
 
 **Cause.** Both histories used the same terms, which are all that tells logs apart. The leader took itself to be behind the joiner, and waited.
 
-**Fix.** Every resume's term rises to the time. It counts seconds, so that a clock which is wrong after a power cut can't take it past a later accepted risk's milliseconds.
-After an accepted risk it counts milliseconds too. Terms take about four more bytes. A clock that is behind the lost history's last resume gives no such protection.
+**Tried, and undone.** Every resume's term rose to the time. That ended this bug, but then [older copies outranked intact replicas](0.4-short-1-old-copies-outrank-the-intact-replicas.md), whose events were lost.
+A term may pass another history's only if the loss is on record, since kept logs are handed back only then.
 
-**Test.** `sim.ANewerDiskThatTurnsUpAfterALateLossTakesItsSeats` fails without it.
+**Left to try.** Raise the term when the shortfall is logged, and not at the resume.
+
+**Test.** `sim.KnownBugANewerDiskThatTurnsUpAfterALateLossGetsNoSeat`.

@@ -29,8 +29,6 @@ const (
 	// riskJump takes terms and incarnations past any that the absent replicas are likely to know. They also rise to the time,
 	// in milliseconds, and so pass those of an earlier resume that was lost in turn.
 	riskJump = 1000
-	// firstMillisecondTerm is in 2004 as milliseconds, and past any clock as seconds.
-	firstMillisecondTerm = 1 << 40
 	// A founding entry's first field is the jump, then a bit for each seat whose disk was lost, then for each that has drained.
 	lostShift    = 32
 	jumpMask     = 1<<lostShift - 1
@@ -139,19 +137,8 @@ func newBallot(roll rollCall, holders []cluster.NodeID, risk bool, wall int64) *
 	own.waitFor = slices.Clone(own.asked)
 	if risk {
 		own.term = max(own.term+riskJump, uint64(max(wall, 0)))
-	} else if len(roll.state.Seats) > 0 {
-		own.term = datedTerm(own.term, uint64(max(wall, 0)))
 	}
 	return own
-}
-
-// datedTerm rises to the time, since the disks may be older copies, and only terms tell the lost history from this one.
-// It counts seconds until a risk has been accepted, so that one's term passes it even if this clock is ahead.
-func datedTerm(term, wall uint64) uint64 {
-	if term < firstMillisecondTerm {
-		wall /= 1000
-	}
-	return max(term, wall)
 }
 
 func (r *resume) sendBallot() {

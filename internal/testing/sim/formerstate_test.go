@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/testing/knownbug"
+	"example.com/velocity/internal/testing/must"
+)
+
+func TestOlderCopiesOfFormerSeatsDontOutrankThePresentOnes(t *testing.T) {
+	t.Parallel()
+	w := oneShard(t, 6)
+	former, present := w.machines[:3], w.machines[3:]
+	moveOff := func(machines []*machine) (undo []func()) {
+		for _, m := range machines {
+			undo = append(undo, drain(m))
+			w.Run(2 * time.Second)
+		}
+		w.mustAwait("the drains", func() bool {
+			return !slices.ContainsFunc(machines, func(m *machine) bool { return len(m.node.Status().Shards) > 0 })
+		})
+		return undo
+	}
+	undrains := moveOff(present)
+	w.resumeUnobserved(former, func() {
+		for _, undrain := range undrains {
+			undrain()
+			w.Run(2 * time.Second)
+		}
+		moveOff(former)
+	})
+	for _, m := range present {
+		m.start()
+	}
+	if w.RunUntil(func() bool {
+		return slices.ContainsFunc(present, func(m *machine) bool { return m.up() && len(m.node.Status().KeptLogs) > 0 })
+	}, 20*time.Second) {
+		t.Fatal("a present seat has given up its log")
+	}
+	var waits error
+	if !present[0].node.Ready() {
+		waits = errors.New("the present seats don't serve")
+	}
+	knownbug.Shows(t, "older copies of former seats keep the present ones from resuming", waits)
+	for _, m := range former {
+		m.cutPower()
+	}
+	w.startAndAwait(present)
+	w.saboteur.loseDisks(former...)
+}
+
+func TestAFolderWithoutAMapForgetsItsTombstones(t *testing.T) {
+	t.Parallel()
+	other := oneShard(t, 3)
+	other.operator.mustErase(other.ledger.groups[0])
+	other.operator.awaitErasures()
+	const head = dataDir + "/tombstones.head"
+	left := must.Get(vfs.ReadChecked(other.machines[0].disk, head))
+
+	w := oneShard(t, 3)
+	m := w.machines[0]
+	m.kill()
+	must.Succeed(t, m.disk.RemoveAll(dataDir))
+	must.Succeed(t, m.disk.MkdirAll(dataDir))
+	must.Succeed(t, vfs.WriteAtomic(m.disk, head, left))
+	m.debts = nil
+	w.startAndAwait(w.machines[:1])
+	m.kill()
+	w.startAndAwait(w.machines[:1])
+	if count := w.newestMap().Erased.Count; count != 0 {
+		t.Fatalf("the cluster has %d tombstones of another", count)
+	}
+}
