@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"testing"
 
 	"example.com/velocity/client"
@@ -8,12 +9,14 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/server/apitest"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
+const tillUnused = "fields: {card: key, till: key}\nfeatures:\n- {name: by_card, events: auth, by: card, window: 1m}\n"
+
 func TestAReadWithNoFeaturesLearnsOfLaterOnes(t *testing.T) {
-	const former = "fields: {card: key, till: key}\nfeatures:\n- {name: by_card, events: auth, by: card, window: 1m}\n"
-	later := must.Get(featurefile.Parse("later", []byte(former+"- {name: by_till, events: auth, by: till, window: 1m}")))
+	later := must.Get(featurefile.Parse("later", []byte(tillUnused+"- {name: by_till, events: auth, by: till, window: 1m}")))
 	replicas := &apitest.Cluster{Answer: func(call *coordinator.Call) {
 		if call.Families != 0 { // or it reaches no replica
 			call.Map = &cluster.Map{Version: 2, Features: later}
@@ -21,11 +24,25 @@ func TestAReadWithNoFeaturesLearnsOfLaterOnes(t *testing.T) {
 		call.Done()
 	}}
 	c := replicas.Client()
-	replicas.Define(must.Get(featurefile.Parse("former", []byte(former))))
+	replicas.Define(must.Get(featurefile.Parse("former", []byte(tillUnused))))
 	reply, err := c.Counts(t.Context(), client.Query{Fields: []client.Field{client.Text("till", "1")}})
 	if f, _ := reply.Feature("by_till"); err != nil || f.Status != client.OK {
 		t.Errorf("got %+v, %v", reply, err)
 	}
+}
+
+func TestKnownBugAReadWithNoFeaturesPassesInAnOutage(t *testing.T) {
+	replicas := &apitest.Cluster{Answer: func(call *coordinator.Call) {
+		call.Begin(stillHost{})
+		call.Refuse(client.NoMajority)
+	}}
+	c := replicas.Client()
+	replicas.Define(must.Get(featurefile.Parse("former", []byte(tillUnused))))
+	var passes error
+	if reply, err := c.Counts(t.Context(), client.Query{Fields: []client.Field{client.Text("till", "1")}}); err == nil && len(reply.Warnings) == 0 {
+		passes = errors.New("the reply has no error and no warning")
+	}
+	knownbug.Shows(t, "a read under definitions that may be old returns no feature", passes)
 }
 
 func TestAReadOfABadValueSaysSoInAnOutage(t *testing.T) {
