@@ -160,6 +160,7 @@ func (w *Writer) unlessFollowing(err error) error {
 }
 
 func (w *Writer) reload(ctx context.Context) error {
+	w.wrote = "" // it may have gone under an empty mount point
 	stored, tag, err := readManifest(ctx, w.Store)
 	switch missing := errors.Is(err, fs.ErrNotExist); {
 	case missing && w.tag == "":

@@ -10,26 +10,31 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"example.com/velocity/internal/storage/vfs"
 )
 
-type folder string
+type folder struct {
+	root string
+	// written has the names that were put since the last Swap.
+	written sync.Map
+}
 
 func openFolder(path string) (Store, error) {
 	absolute, err := filepath.Abs(path)
-	return folder(absolute), err
+	return &folder{root: absolute}, err
 }
 
-func (f folder) URL() string { return string(f) }
+func (f *folder) URL() string { return f.root }
 
-func (f folder) path(name string) string { return filepath.Join(string(f), filepath.Clean("/"+name)) }
+func (f *folder) path(name string) string { return filepath.Join(f.root, filepath.Clean("/"+name)) }
 
 func tagOf(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
 
-func (f folder) Get(_ context.Context, name string) ([]byte, string, error) {
+func (f *folder) Get(_ context.Context, name string) ([]byte, string, error) {
 	data, err := os.ReadFile(f.path(name))
 	if err != nil {
 		return nil, "", err
@@ -37,8 +42,16 @@ func (f folder) Get(_ context.Context, name string) ([]byte, string, error) {
 	return data, tagOf(data), nil
 }
 
-// Put leaves a file whose name starts with this one's if it is killed.
-func (f folder) Put(_ context.Context, name string, data []byte) error {
+func (f *folder) Put(_ context.Context, name string, data []byte) error {
+	err := f.write(name, data)
+	if err == nil {
+		f.written.Store(name, nil)
+	}
+	return err
+}
+
+// write leaves a file whose name starts with this one's if it is killed.
+func (f *folder) write(name string, data []byte) error {
 	dir, base := filepath.Dir(f.path(name)), path.Base(name)
 	if err := vfs.OS.MkdirAll(dir); err != nil {
 		return err
@@ -57,8 +70,9 @@ func (f folder) Put(_ context.Context, name string, data []byte) error {
 	return vfs.OS.SyncDir(dir)
 }
 
-func (f folder) Swap(ctx context.Context, name, tag string, data []byte) (string, error) {
-	if err := vfs.OS.MkdirAll(string(f)); err != nil {
+func (f *folder) Swap(ctx context.Context, name, tag string, data []byte) (string, error) {
+	defer f.written.Clear()
+	if err := vfs.OS.MkdirAll(f.root); err != nil {
 		return "", err
 	}
 	lock, err := os.OpenFile(f.path(name+".lock"), os.O_CREATE|os.O_RDWR, 0o600)
@@ -73,11 +87,23 @@ func (f folder) Swap(ctx context.Context, name, tag string, data []byte) (string
 	}
 	if err := checkTag(ctx, f, name, tag); err != nil {
 		return "", err
+	} else if err := f.checkWritten(); err != nil {
+		return "", err
 	}
-	return tagOf(data), f.Put(ctx, name, data)
+	return tagOf(data), f.write(name, data)
 }
 
-func (f folder) List(_ context.Context, prefix string) (names []string, _ error) {
+// checkWritten fails if a file went under the mount point while the mount was away.
+func (f *folder) checkWritten() error {
+	for name := range f.written.Range {
+		if _, err := os.Stat(f.path(name.(string))); err != nil {
+			return fmt.Errorf("a file that was just written can't be found, as when its folder wasn't mounted: %w", err)
+		}
+	}
+	return nil
+}
+
+func (f *folder) List(_ context.Context, prefix string) (names []string, _ error) {
 	dir, start := path.Split(prefix)
 	entries, err := os.ReadDir(f.path(dir))
 	for _, e := range entries {
@@ -88,7 +114,8 @@ func (f folder) List(_ context.Context, prefix string) (names []string, _ error)
 	return names, unlessMissing(err)
 }
 
-func (f folder) Delete(_ context.Context, name string) error {
+func (f *folder) Delete(_ context.Context, name string) error {
+	f.written.Delete(name)
 	return unlessMissing(os.Remove(f.path(name)))
 }
 

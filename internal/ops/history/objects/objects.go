@@ -17,6 +17,7 @@ type Store interface {
 	Get(ctx context.Context, name string) (data []byte, tag string, err error)
 	Put(ctx context.Context, name string, data []byte) error
 	// Swap is Put for a file that still has a tag, or is missing if that is empty. Otherwise it returns ErrChanged.
+	// It also fails if a file that was put since the last Swap has vanished.
 	Swap(ctx context.Context, name, tag string, data []byte) (newTag string, err error)
 	// List returns the names that start with a prefix, and have no slash after it.
 	List(ctx context.Context, prefix string) ([]string, error)
