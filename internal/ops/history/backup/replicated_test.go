@@ -34,3 +34,16 @@ func TestAFollowingRestoreWaitsForAFileThatItsManifestHasOvertaken(t *testing.T)
 		t.Errorf("the restore ended with %v", err)
 	}
 }
+
+func TestAFollowingRestoreWaitsForErasuresThatTheirManifestHasOvertaken(t *testing.T) {
+	r, source, standby := following(t)
+	r.eraseCard(source)
+	source.backUp()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	o := source.options(standby.Cluster)
+	o.Store, o.Patience, o.Progress = &laggingReplica{Store: source.store}, 0, func(Report) { stop() }
+	if _, err := (&Restore{Options: o, Hasher: standby.Hasher}).Follow(ctx); err != nil || standby.Map.Erased.Count != 1 {
+		t.Errorf("the restore ended with %v and %d tombstones", err, standby.Map.Erased.Count)
+	}
+}

@@ -98,7 +98,7 @@ func (p *pass) prepare(ctx context.Context, earlier *outcome) (*loader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return l, l.each(ctx, l.backup.Tombstones, l.erase)
+	return l, p.unlessLate(l.each(ctx, l.backup.Tombstones, l.erase))
 }
 
 // finish loads the events, and tells the cluster that it has them.
@@ -108,14 +108,10 @@ func (p *pass) finish(ctx context.Context, l *loader) error {
 		return err
 	}
 	p.report.Events += l.events
-	refusal, refused := errors.AsType[refusalError](loadErr)
-	if refused && p.wasPruned(ctx) {
+	if errors.As(loadErr, new(refusalError)) && p.wasPruned(ctx) {
 		return errors.New("the backup let old files go while it was read")
-	}
-	if missing, is := errors.AsType[missingError](refusal.error); is && p.follows && p.view.Clock.Millis()-missing.Round < replicatedWithin {
-		return missing
 	} else if loadErr != nil {
-		return loadErr
+		return p.unlessLate(loadErr)
 	}
 	if err := p.end(ctx, l); err != nil {
 		return err
@@ -123,6 +119,15 @@ func (p *pass) finish(ctx context.Context, l *loader) error {
 	p.report.AsOf = time.UnixMilli(p.source.AsOf).UTC()
 	p.Progress(p.report)
 	return nil
+}
+
+// unlessLate returns an error as it is, but no refusal for a file that a following restore waits for.
+func (p *pass) unlessLate(err error) error {
+	refusal, _ := errors.AsType[refusalError](err)
+	if missing, is := errors.AsType[missingError](refusal.error); is && p.follows && p.view.Clock.Millis()-missing.Round < replicatedWithin {
+		return missing
+	}
+	return err
 }
 
 // notYet is a refusal, unless the restore follows.
