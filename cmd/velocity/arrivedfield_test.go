@@ -21,6 +21,6 @@ func TestAnExportsArrivalsAreNotTakenForAFieldOfThatName(t *testing.T) {
 	sendEvent(t, c, "without", "auth", time.Now(), `"card": "c"`)
 	for _, name := range []string{"events.jsonl", "events.parquet"} {
 		expectOutput(t, c, "export events --arrived -o "+filepath.Join(dir, name), 0)
-		expectOutput(t, c, "import --complete "+filepath.Join(dir, name), 0)
+		expectOutput(t, c, "import --complete --rejects "+filepath.Join(dir, "rejected.csv")+" "+filepath.Join(dir, name), 0)
 	}
 }

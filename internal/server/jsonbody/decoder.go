@@ -24,7 +24,7 @@ var (
 // Its errors are *intake.Error, and never repeat a field's value.
 type Decoder struct {
 	// ParseTime, if set, reads the text or number of a time in place of the usual rules.
-	ParseTime func(text string) (time.Time, error)
+	ParseTime func(text string, quoted bool) (time.Time, error)
 
 	cursor
 
@@ -160,13 +160,13 @@ func (d *Decoder) time() (time.Time, error) {
 	if err != nil || text == "null" {
 		return time.Time{}, err
 	}
-	parse := intake.ParseMillis
-	if text[0] == '"' {
+	parse, quoted := intake.ParseMillis, text[0] == '"'
+	if quoted {
 		text, _ = unquote(text) // with escapes left in, it is no time
 		parse = intake.ParseTime
 	}
 	if d.ParseTime != nil {
-		parse = d.ParseTime
+		return d.ParseTime(text, quoted)
 	}
 	return parse(text)
 }

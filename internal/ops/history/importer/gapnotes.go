@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -16,7 +17,8 @@ const noteWait = time.Second
 // so it goes on beside them. Each note changes the map, so the gaps that come during one share the next.
 type gapNotes struct {
 	due    chan struct{} // signals that next is set
-	cutOff feature.Gaps  // of the notes that were being sent at the stop
+	wait   time.Duration
+	cutOff feature.Gaps // of the notes that were being sent at the stop
 
 	mu   sync.Mutex
 	next *gapNote
@@ -33,7 +35,7 @@ func (n *gapNotes) add(ctx context.Context, gaps feature.Gaps) {
 	n.mu.Lock()
 	if n.next == nil {
 		n.next = new(gapNote)
-		n.next.awaited, n.next.taken = context.WithTimeout(ctx, noteWait)
+		n.next.awaited, n.next.taken = context.WithTimeout(ctx, n.wait)
 		n.due <- struct{}{}
 	}
 	note := n.next
@@ -44,7 +46,7 @@ func (n *gapNotes) add(ctx context.Context, gaps feature.Gaps) {
 
 // start sends notes until stop is called. The gaps that are left then are for the import's last note.
 func (n *gapNotes) start(ctx context.Context, r *run) (stop func() (left feature.Gaps)) {
-	n.due = make(chan struct{}, 1)
+	n.due, n.wait = make(chan struct{}, 1), cmp.Or(r.noteWait, noteWait)
 	ctx, cancel := context.WithCancel(ctx)
 	var sender sync.WaitGroup
 	sender.Go(func() {

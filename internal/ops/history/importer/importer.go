@@ -56,6 +56,8 @@ type Options struct {
 	Surveying  func(path string, rows int64)      // likewise, during the survey
 	AwaitsEnd  func(field string)                 // says that a pipe loads only once it has ended, since this field lacks a scale
 	AwaitsNote func(cause error)                  // says that the cluster has yet to take the note of a gap, while rows go on loading
+
+	noteWait time.Duration // zero for the usual one
 }
 
 // Totals count rows. Each is loaded, expired or rejected.

@@ -20,7 +20,7 @@ func TestKnownBugSomeMistakenFilesLoadWithoutAWord(t *testing.T) {
 	}
 	for bug, content := range map[string]string{
 		"a joined part has no header, and another order": first + second + "d2,007\n",
-		"only a later part has a title, which runs on":   first + "Report for March\nid,type,time,card,device" + second + "007,d2\n",
+		"a title runs on from the last cell":             first + "Report for March\nid,type,time,card,device" + second + "007,d2\n",
 		"a key has lost its leading zeros":               first + second + "7,d2\n",
 	} {
 		var broken error

@@ -51,11 +51,11 @@ func newRowReader(r *run) *rowReader {
 	return rows
 }
 
-// parseJSONTime also takes a number with an exponent, as a live call does. In CSV, that is one which a spreadsheet has rounded.
-func (r *rowReader) parseJSONTime(text string) (time.Time, error) {
+// parseJSONTime also takes a number with an exponent, as a live call does. In a string or in CSV, that is one which a spreadsheet has rounded.
+func (r *rowReader) parseJSONTime(text string, quoted bool) (time.Time, error) {
 	at, err := r.times.Parse(text)
-	if err == nil {
-		return at, nil
+	if err == nil || quoted {
+		return at, err
 	} else if whole, isNumber := intake.ParseWhole(text); isNumber {
 		return r.times.Parse(strconv.FormatInt(whole, 10))
 	}

@@ -3,9 +3,12 @@ package importer
 import (
 	"context"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,6 +19,7 @@ import (
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/ops/history/historytest"
+	"example.com/velocity/internal/ops/history/transfer"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -32,9 +36,24 @@ func withLongWindow() *feature.Set {
 func TestAnOpenPipeNotesItsGapsAndFollowsTheFeatures(t *testing.T) {
 	t.Parallel()
 	const age = 80 * 24 * time.Hour
-	p := startPipe(t, Reading{})
+	var started atomic.Pointer[pipedImport]
+	p := startPipe(t, Reading{}, func(o *Options) {
+		call := o.Client.Call
+		o.noteWait = time.Hour // so that a slow machine doesn't pass for a control shard that is down
+		o.Client.Call = func(ctx context.Context, addr, method, path string, body io.Reader) (*http.Response, error) {
+			if strings.HasPrefix(path, transfer.Prefix+"events") {
+				if p := started.Swap(nil); p != nil && p.gaps().Types["auth"] == 0 {
+					t.Error("a row was sent before the gap of the expired one")
+				}
+			}
+			return call(ctx, addr, method, path, body)
+		}
+	})
+	started.Store(p)
 	p.write(write{datedLine("expired", age) + line("a", `"card":"c"`), 1})
-	p.awaitGap(age + time.Hour)
+	if started.Load() != nil {
+		t.Fatal("the row was stored unseen")
+	}
 	p.cluster.EditMap(func(m *cluster.Map) {
 		m.Features = must.Get(m.Features.Evolve(withLongWindow()))
 	})

@@ -234,7 +234,7 @@ func (s *surveyor) surveyBatch(j *job) error {
 // surveyAmounts also names a field that the rows have, and whose unit only the whole input can show.
 func (r *run) surveyAmounts(j *job, rows []source.Row) (unscaled string, _ error) {
 	reader := newRowReader(r)
-	reader.json.ParseTime = func(string) (time.Time, error) { return time.Time{}, nil }
+	reader.json.ParseTime = func(string, bool) (time.Time, error) { return time.Time{}, nil }
 	reader.begin(j.batch)
 	for i := range rows {
 		if err := r.surveyRow(reader, &rows[i]); err != nil {

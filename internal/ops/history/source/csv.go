@@ -27,7 +27,6 @@ type csvReader struct {
 	layout  *layout
 	failure error  // of a header that ended the last batch
 	header  int64  // the line of the last
-	title   string // the first word above the first header
 	line    []byte // the first of the last record
 
 	recordLines int // read by records
@@ -66,7 +65,6 @@ func openCSV(in *bufio.Reader, head []byte, feed *feed, o Options) (rowReader, e
 	if _, err := in.Discard(h.offset + h.size); err != nil {
 		return nil, err
 	}
-	r.title = string(firstWord.Find(head[:h.offset]))
 	r.otherLines++
 	r.header = int64(r.otherLines)
 	return r, nil

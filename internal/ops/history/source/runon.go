@@ -3,26 +3,15 @@ package source
 import (
 	"bytes"
 	"errors"
-	"regexp"
 	"strings"
 )
 
 var errRunsOn = errors.New("the last cell may end in the header of a joined file with another separator; " +
 	"import the files apart, or put the cell in quotes")
 
-var errRunsIntoTitle = errors.New("the last cell may end in the title of a joined file; import the files apart, or put the cell in quotes")
-
-var firstWord = regexp.MustCompile(`\pL{2,}`)
-
-// checkLastCell rejects the row just read if its last cell, which has no quotes, may go on with a title like the file's first,
-// or with a header that has another separator.
+// checkLastCell rejects the row just read if its last cell, which has no quotes, may go on with a header that has another separator.
 // Such a row has the right number of cells, so only the names or the line below can show it.
 func (r *csvReader) checkLastCell(cell string) error {
-	if r.title != "" && strings.Contains(cell, r.title) {
-		if below := r.lineBelow(); firstWord.Match(below) && !r.layout.mayBeginRow(below) && !r.isTitle(below) {
-			return errRunsIntoTitle
-		}
-	}
 	for _, separator := range separators {
 		if strings.IndexByte(cell, byte(separator)) < 0 {
 			continue
@@ -35,10 +24,6 @@ func (r *csvReader) checkLastCell(cell string) error {
 		}
 	}
 	return nil
-}
-
-func (r *csvReader) isTitle(line []byte) bool {
-	return string(firstWord.Find(line)) == r.title && !r.options.isHeader(splitNames(line, r.records.Comma))
 }
 
 // lineBelow returns the next line that isn't empty. It doesn't wait for that of a pipe.
