@@ -14,6 +14,7 @@ func TestALabelThatIsASlipNeedsQuotes(t *testing.T) {
 		"[GB,\u00a0FR]": "invisible", "[GB\u200b]": "invisible", "[“GB”, “FR”]": "straight", "[‘GB’]": "straight",
 		"!= GB": "for a tag", "! GB": "for a tag", "! [GB]": "for a tag", "!in [GB]": "for a tag", "[é, ! GB]": "for a tag", "! {not: GB}": "for a tag",
 		"\n    - GB\n     - FR": "same indent", "\n      -GB\n      -FR": "same indent", ">\n      GB\n": "line end",
+		"|-\n      GB\n      FR": "line end", "\n      – GB\n      – FR": "same indent", "!!not GB": "for a tag", "&a ! GB": "for a tag", "&a GB": "",
 		"[\"!GB\", !!str 05, a ! b, shop - other, in\n      store] # ! GB": "", ">-\n      GB\n": "",
 		`[true, "True", 'GB, FR', "“GB”", in store, Côte d’Ivoire, NO, 05]`: "",
 	} {

@@ -12,6 +12,14 @@ import (
 // yamlLineEnd is what the parser counts lines by.
 var yamlLineEnd = regexp.MustCompile(`\r\n|[\r\n\x{85}\x{2028}\x{2029}]`)
 
+// listDash is what is left of a list's dashes in a joined value. A word processor makes all of them longer.
+var listDash = regexp.MustCompile(` -|^[–—].* [–—]`)
+
+var (
+	yamlTag        = regexp.MustCompile(`^!!(str|int|float|bool|null|seq|map|binary|timestamp|merge|set|omap|pairs)$`)
+	tagAfterAnchor = regexp.MustCompile(`^&\S+\s+!`)
+)
+
 // A writtenFile shows what YAML has dropped from the text, where that changes a filter's meaning.
 type writtenFile struct {
 	text  string
@@ -31,9 +39,9 @@ func (w writtenFile) check(node *yaml.Node) error {
 	switch {
 	case w.hasOwnTag(node):
 		return mistake(node, "YAML takes a word that begins with ! for a tag, and leaves it out. Write {not: [a, b]}, or put the value in quotes")
-	case node.Style == 0 && strings.Contains(node.Value, " -") && !strings.Contains(w.text, node.Value):
-		return mistake(node, "YAML joins these lines into the one value %q. A list's dashes need the same indent, and a space after each", node.Value)
-	case node.Style&(yaml.LiteralStyle|yaml.FoldedStyle) != 0 && strings.HasSuffix(node.Value, "\n"):
+	case node.Style == 0 && listDash.MatchString(node.Value) && !strings.Contains(w.text, node.Value):
+		return mistake(node, "YAML joins these lines into the one value %q. A list needs plain dashes with the same indent, and a space after each", node.Value)
+	case node.Style&(yaml.LiteralStyle|yaml.FoldedStyle) != 0 && strings.Contains(node.Value, "\n"):
 		return mistake(node, "after | or >, YAML keeps the line end in %q. Write the value without that, or in quotes", node.Value)
 	}
 	for _, inner := range node.Content {
@@ -47,7 +55,11 @@ func (w writtenFile) check(node *yaml.Node) error {
 // hasOwnTag is false for YAML's own, such as !!str. The parser doesn't keep a lone !.
 func (w writtenFile) hasOwnTag(node *yaml.Node) bool {
 	if node.Style&yaml.TaggedStyle != 0 {
-		return !strings.HasPrefix(node.Tag, "!!")
+		return !yamlTag.MatchString(node.Tag)
 	}
-	return node.Line <= len(w.lines) && node.Column <= len(w.lines[node.Line-1]) && w.lines[node.Line-1][node.Column-1] == '!'
+	if node.Line > len(w.lines) || node.Column > len(w.lines[node.Line-1]) {
+		return false
+	}
+	rest := w.lines[node.Line-1][node.Column-1:]
+	return rest[0] == '!' || node.Anchor != "" && tagAfterAnchor.MatchString(string(rest))
 }
