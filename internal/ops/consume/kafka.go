@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"net"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -68,6 +67,8 @@ type connection struct {
 	stop    context.CancelCauseFunc // ends the consumer
 	hangUp  context.CancelFunc      // fails the client's requests
 
+	certificates *certificateWatch
+
 	latestMap  func() *cluster.Map
 	wholeUntil map[partition]int64 // the holes before it are aborted transactions. Only poll uses it
 
@@ -76,13 +77,14 @@ type connection struct {
 	lostIn     map[partition]int   // the last rebalance that took each away
 	next       map[partition]int64 // the offset that should be polled next
 	noted      cluster.Topics      // by this member
+	noteRoom   int                 // how many ids the brokers take in a note
 }
 
-func (o *Kafka) clientOptions(more ...kgo.Opt) []kgo.Opt {
-	if o.SASL != nil {
-		more = append(more, kgo.SASL(o.SASL))
+func (k *connection) clientOptions(more ...kgo.Opt) []kgo.Opt {
+	if k.SASL != nil {
+		more = append(more, kgo.SASL(k.SASL))
 	}
-	return append(more, kgo.SeedBrokers(o.Brokers...), kgo.ClientID("velocity"), kgo.DialTLSConfig(o.TLS),
+	return append(more, kgo.SeedBrokers(k.Brokers...), kgo.ClientID("velocity"), kgo.DialTLSConfig(k.TLS), kgo.WithHooks(k.certificates),
 		kgo.ConsumeResetOffset(kgo.NoResetOffset().AtStart()), kgo.FetchMaxBytes(fetchBytes),
 		kgo.KeepControlRecords()) // a transaction's end has an offset too
 }
@@ -91,10 +93,11 @@ func (o *Kafka) clientOptions(more ...kgo.Opt) []kgo.Opt {
 func connect(ctx context.Context, o *Options, stop context.CancelCauseFunc) (_ *connection, err error) {
 	connected, hangUp := context.WithCancel(context.WithoutCancel(ctx))
 	k := &connection{
-		Kafka: o.Kafka, log: o.Log, stop: stop, hangUp: hangUp, latestMap: o.Live.Map,
-		wholeUntil: map[partition]int64{}, lostIn: map[partition]int{}, next: map[partition]int64{},
+		Kafka: o.Kafka, log: o.Log, stop: stop, hangUp: hangUp, latestMap: o.Live.Map, noteRoom: usualNoteRoom,
+		certificates: &certificateWatch{seeds: len(o.Brokers), distrusted: map[int32]bool{}},
+		wholeUntil:   map[partition]int64{}, lostIn: map[partition]int{}, next: map[partition]int64{},
 	}
-	k.client, err = kgo.NewClient(o.clientOptions(
+	k.client, err = kgo.NewClient(k.clientOptions(
 		kgo.WithContext(connected), kgo.MetadataMinAge(watchEvery/2), kgo.MetadataMaxAge(findPartitionsEvery),
 		kgo.FetchIsolationLevel(kgo.ReadCommitted()),
 		kgo.ConsumerGroup(o.Group), kgo.SessionTimeout(o.SessionTimeout), kgo.HeartbeatInterval(commitEvery),
@@ -111,6 +114,7 @@ func connect(ctx context.Context, o *Options, stop context.CancelCauseFunc) (_ *
 		k.close()
 		return nil, err
 	}
+	k.certificates.start(stop)
 	k.client.AddConsumeTopics(o.Topics...)
 	return k, nil
 }
@@ -174,13 +178,6 @@ var mendedByJoining = []*kerr.Error{
 func isRefusal(err error) bool {
 	answer, ok := errors.AsType[*kerr.Error](err)
 	return ok && !answer.Retriable && !slices.Contains(mendedByJoining, answer) || refusesCertificate(err)
-}
-
-// refusesCertificate reports whether either side has refused the other's. Go tells a broker's alerts apart only by their text.
-func refusesCertificate(err error) bool {
-	_, byConsumer := errors.AsType[*tls.CertificateVerificationError](err)
-	alert, ok := errors.AsType[*net.OpError](err)
-	return byConsumer || ok && alert.Op == "remote error" && strings.Contains(alert.Err.Error(), "certificate")
 }
 
 // committed takes the reply to a periodic commit.

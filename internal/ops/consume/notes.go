@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -16,6 +19,9 @@ import (
 
 // copyAgainAfter follows a failure to copy a note to the cluster, as without a control majority, or on nodes of release 0.4.
 const copyAgainAfter = 10 * time.Second
+
+// usualNoteRoom is how many ids always fit in 4,096 bytes, the default of the brokers' offset.metadata.max.bytes.
+const usualNoteRoom = 170
 
 // Kafka deletes a topic's offsets with it, so the group would take its successor for a topic that it has yet to begin.
 // The ids of its topics are therefore noted elsewhere: as the metadata of an offset in the topic of dead letters.
@@ -42,12 +48,7 @@ func (k *connection) noteTopics(ctx context.Context, noted topicIDs, topics []st
 	for _, topic := range topics {
 		noted[nameSum(topic)] = k.topics[nameSum(topic)]
 	}
-	note, _ := json.Marshal(noted) // it holds only numbers
-	ctx = kgo.PreCommitFnContext(ctx, func(request *kmsg.OffsetCommitRequest) error {
-		request.Topics[0].Partitions[0].Metadata = new(string(note))
-		return nil
-	})
-	if err := k.commit(ctx, map[string]map[int32]kgo.EpochOffset{k.DeadLetters: {0: {Epoch: -1}}}); err != nil {
+	if err := k.storeNote(ctx, noted); err != nil {
 		return fmt.Errorf("noting the topics' ids in an offset of %s, which takes the right to read it: %w", k.DeadLetters, err)
 	}
 	k.mu.Lock()
@@ -58,13 +59,49 @@ func (k *connection) noteTopics(ctx context.Context, noted topicIDs, topics []st
 	return nil
 }
 
+// storeNote commits as many ids as the brokers take. The others are left to the cluster's copy.
+func (k *connection) storeNote(ctx context.Context, noted topicIDs) error {
+	for {
+		k.mu.Lock()
+		room := k.noteRoom
+		k.mu.Unlock()
+		note, _ := json.Marshal(noted.atMost(room, k.topics)) // it holds only numbers
+		withNote := kgo.PreCommitFnContext(ctx, func(request *kmsg.OffsetCommitRequest) error {
+			request.Topics[0].Partitions[0].Metadata = new(string(note))
+			return nil
+		})
+		err := k.commit(withNote, map[string]map[int32]kgo.EpochOffset{k.DeadLetters: {0: {Epoch: -1}}})
+		if room == 0 || !errors.Is(err, kerr.OffsetMetadataTooLarge) {
+			return err
+		}
+		k.mu.Lock()
+		k.noteRoom = room / 2
+		k.mu.Unlock()
+	}
+}
+
+// atMost returns so many of the ids, first those of the topics that are being read. Members that read the same choose the same.
+func (ids topicIDs) atMost(room int, read topicIDs) topicIDs {
+	kept := topicIDs{}
+	for _, sum := range append(slices.Sorted(maps.Keys(read)), slices.Sorted(maps.Keys(ids))...) {
+		if len(kept) < room {
+			kept[sum] = ids[sum]
+		}
+	}
+	return kept
+}
+
 // renewNote stores the note again if that is due, or if another member has put a former id back in it. It reports whether it did.
 func (k *connection) renewNote(ctx context.Context, due bool) bool {
 	k.mu.Lock()
 	own := slices.DeleteFunc(slices.Clone(k.Topics), func(topic string) bool { return k.noted.IDFor(k.reader(topic)) == 0 })
+	room := k.noteRoom
 	k.mu.Unlock()
 	noted, err := k.notedTopics(ctx)
-	undone := slices.ContainsFunc(own, func(topic string) bool { return noted[nameSum(topic)] != k.topics[nameSum(topic)] })
+	undone := slices.ContainsFunc(own, func(topic string) bool {
+		id, has := noted[nameSum(topic)]
+		return id != k.topics[nameSum(topic)] && (has || len(noted) < room)
+	})
 	return err == nil && (due || undone) && k.noteTopics(ctx, noted, own) == nil
 }
 
