@@ -13,7 +13,7 @@ Three things differ, because the cluster has run on since.
 
 - Keys may have moved, and families been filled from the short log. So the loss is of every key if the definitions have changed.
 - The observer's map may have a higher version, and lack changes that were confirmed since. The control shard then goes on from its own log, with both sets of tombstones.
-- Terms can't jump in hindsight, so [every resume's does](bugs/0.4-observe-5-newer-disk-wedges-the-control-shard.md).
+- Terms don't jump in hindsight. Having every resume's jump [was tried, and lost events](bugs/0.4-observe-5-newer-disk-wedges-the-control-shard.md).
 
 **Dating an observer's word.** A process id in each report can't say which of two processes came first, once a disk has gone back to before one of them. So a report has the time of its node's last start or resume, which never falls in one folder.
 A word from before a saved resume may judge it. The process that resumed needs no clock for that.
