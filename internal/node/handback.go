@@ -20,7 +20,7 @@ import (
 //
 //  1. has each shard that should have them take an empty offer. One that does is whole, but for the losses in its leader's map;
 //  2. gives the map any of the log's tombstones that it has lost;
-//  3. imports what was logged since the earliest of those losses that the log has missed, as far as the shards lack it;
+//  3. imports what was logged since the earliest of those losses that the log has missed, or else all of a log that has diverged, as far as the shards lack it;
 //  4. deletes the log, file by file as it goes, so that it needs little room for what it imports.
 //
 // It starts again after any failure, or if another risk is accepted meanwhile. Shards take erased identifiers out of an import,
@@ -59,6 +59,8 @@ type handBack struct {
 	shard   cluster.ShardID
 	risks   cluster.Risks
 	remains *replica.Remains
+	// diverged shows a loss by itself, as after a resume from older copies.
+	diverged bool
 }
 
 func (b *handBack) begin() {
@@ -77,7 +79,7 @@ func (b *handBack) begin() {
 			switch waiting--; {
 			case waiting > 0:
 			case allTaken && newestMap <= n.Map().Version && slices.Equal(asked, b.heirs()):
-				b.open()
+				b.inJob(b.readNote, b.open)
 			default:
 				b.end(errStartAgain)
 			}
@@ -97,10 +99,15 @@ func (b *handBack) heirs() (ids []cluster.ShardID) {
 	return ids
 }
 
+func (b *handBack) readNote() (err error) {
+	b.diverged, err = b.node.kept.HasDiverged(b.path)
+	return err
+}
+
 func (b *handBack) open() {
 	n, m := b.node, b.node.Map()
 	b.risks = m.Risks()
-	if b.risks == (cluster.Risks{}) && b.shard <= m.LastShard {
+	if b.risks == (cluster.Risks{}) && b.shard <= m.LastShard && !b.diverged {
 		b.goOn(0)
 		return
 	}
@@ -114,6 +121,8 @@ func (b *handBack) open() {
 		}
 		if since := m.LacksSince(b.shard, b.remains.Defs); since != coverage.Whole {
 			first = b.remains.FirstFrom(since - entry.ExpirySlack)
+		} else if b.diverged {
+			first = b.remains.FirstFrom(cluster.Unproven)
 		}
 		return nil
 	}, func() {

@@ -75,6 +75,15 @@ func (k *Kept) load() error {
 	return nil
 }
 
+// HasDiverged reports whether one of the logs has entries that its shard went on without. It blocks.
+func (k *Kept) HasDiverged(path string) (bool, error) {
+	names, err := k.FS.List(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return slices.Contains(names, divergedNote), err
+}
+
 // Remove deletes one of the logs. It blocks.
 func (k *Kept) Remove(path string) error {
 	k.changing.Lock()

@@ -18,6 +18,7 @@ const (
 	wrongLogNote   = "log.wrong"   // likewise
 	doubtNote      = "doubted"     // among the views, until they pass an audit
 	copiedNote     = "copied"      // among the views, while nothing but a peer vouches for them
+	divergedNote   = "diverged"    // in a kept log that has entries which its shard went on without
 )
 
 // A Repair is what must be done to the folders before they are opened again.
@@ -94,7 +95,7 @@ func (s *Set) repairFolders(repair Repair) error {
 	switch err = s.discard(ViewsFolder); {
 	case err != nil || !slices.Contains(names, string(LogFolder)):
 	case repair.KeepLog || givenUp && s.Shard != cluster.Control:
-		err = s.startAfresh()
+		err = s.startAfresh(repair.KeepLog)
 	case givenUp:
 		if err = s.discard(SetAsideFolder); err == nil {
 			err = s.FS.Rename(s.Path(LogFolder), s.Path(SetAsideFolder))
@@ -110,12 +111,17 @@ func (s *Set) repairFolders(repair Repair) error {
 }
 
 // startAfresh keeps the log, once an empty folder says that the next one has lost data.
-func (s *Set) startAfresh() error {
+func (s *Set) startAfresh(diverged bool) error {
 	if err := s.FS.MkdirAll(s.Path(SetAsideFolder)); err != nil {
 		return err
 	}
 	if err := s.FS.SyncDir(s.Dir); err != nil {
 		return err
+	}
+	if diverged {
+		if err := smallfile.Mark(s.FS, filepath.Join(s.Path(LogFolder), divergedNote)); err != nil {
+			return err
+		}
 	}
 	return s.KeepLog(nil)
 }

@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/storage/simfs"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
@@ -73,5 +76,33 @@ func TestAFolderWithoutAMapForgetsItsTombstones(t *testing.T) {
 	w.startAndAwait(w.machines[:1])
 	if count := w.newestMap().Erased.Count; count != 0 {
 		t.Fatalf("the cluster has %d tombstones of another", count)
+	}
+}
+
+func TestANewerDiskHandsItsEventsBackThoughNoLossIsOnRecord(t *testing.T) {
+	t.Parallel()
+	w := oneShard(t, 3)
+	var newer *simfs.FS
+	var wanted []answer.Value
+	allSpends := func() (all []answer.Value) {
+		for _, g := range w.ledger.groups {
+			all = append(all, w.spends(w.callers[0], g)...)
+		}
+		slices.SortFunc(all, func(a, b answer.Value) int { return cmp.Compare(a.Value, b.Value) })
+		return all
+	}
+	w.resumeUnobserved(w.machines, func() {
+		w.Run(5 * time.Second)
+		newer, wanted = w.machines[0].disk.Clone(), allSpends()
+	})
+	if slices.Equal(allSpends(), wanted) {
+		t.Fatal("the older copies lack nothing")
+	}
+	w.machines[0].cutPower()
+	w.machines[0].disk, w.machines[0].debts = newer, nil
+	w.startAndAwait(w.machines)
+	w.Run(15 * time.Second)
+	if got := allSpends(); !slices.Equal(got, wanted) {
+		t.Errorf("got %v, want %v", got, wanted)
 	}
 }
