@@ -256,12 +256,8 @@ func (l *lane) dial(ctx context.Context, id cluster.NodeID) (*link.Conn, error) 
 func (l *lane) linkChanged(id cluster.NodeID, down error) {
 	up := down == nil
 	l.mu.Lock()
-	if !up {
-		l.roles[id] = role{unauthenticated: refusesToken(down)}
-	}
 	lost := l.up[id] && !up
-	l.up[id] = up
-	l.reviewRoleLocked()
+	l.noteLinkLocked(id, down)
 	for other, each := range l.links {
 		if lost && l == l.pool.relay && other != id { // those that were spare may be needed now
 			each.Connect()

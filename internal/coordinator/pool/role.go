@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/transport/link"
 	"example.com/velocity/internal/transport/security"
 )
@@ -29,6 +30,14 @@ func (p *Pool) MayHash() bool { return p.hasSecret && !p.untrusted.Load() }
 func (p *Pool) setRole(r role) {
 	p.readOnly.Store(!r.mayWrite)
 	p.untrusted.Store(!r.mayHash)
+}
+
+// noteLinkLocked leaves the rest of the link's role alone, since a failure may be heard of after the next dial's welcome.
+func (l *lane) noteLinkLocked(id cluster.NodeID, down error) {
+	r := l.roles[id]
+	r.unauthenticated = refusesToken(down)
+	l.roles[id], l.up[id] = r, down == nil
+	l.reviewRoleLocked()
 }
 
 // reviewRoleLocked goes by the links of a client's first lane that are up. Without any, the role stays.
