@@ -1,9 +1,12 @@
 package backup
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/testing/must"
 )
 
 func TestAForcedPromotionTakesTheBackupsLastErasures(t *testing.T) {
@@ -30,5 +33,24 @@ func TestAStandbyLearnsWhenItsSourceHasItsErasures(t *testing.T) {
 		if r.exchange(); standby.Map.Coverage.OwesErasure(1) != awaited {
 			t.Errorf("that the source has yet to show the erasure is %t", !awaited)
 		}
+	}
+}
+
+func TestAPlannedPromotionTakesTheBackupsLastErasures(t *testing.T) {
+	t.Parallel()
+	r, source, standby := twoRegions(t, definitionsOf("", authsOfAMonth))
+	r.send("auth", 0)
+	r.demote(source)
+	r.follow()
+	r.eraseCard(source)
+	source.backUp()
+	files := filepath.Join(source.dir, "files")
+	must.Succeed(t, os.Rename(files, files+".away"))
+	if r.promote(standby, false); r.active == standby {
+		t.Fatal("the standby was promoted without the tombstone")
+	}
+	must.Succeed(t, os.Rename(files+".away", files))
+	if r.promote(standby, false); r.active != standby || standby.Map.Erased.Count != 1 {
+		t.Error("the standby isn't active with the tombstone")
 	}
 }

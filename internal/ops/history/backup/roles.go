@@ -208,6 +208,11 @@ func (p Promotion) tryMark(ctx context.Context, view current.View, limit time.Du
 		found.overtaken, ours.Term = &latest, latest.Term+1
 		found.unclaimed = fmt.Errorf("cluster %s has been promoted since", latest.By)
 	}
+	if found.unclaimed == nil && !p.Force && b.ClusterID != m.ID { // before the mark, which can't be taken back
+		if err := p.takeErasures(ctx, view, store, b); err != nil {
+			found.unclaimed = fmt.Errorf("this standby has yet to restore the backup's last erasures: %w", err)
+		}
+	}
 	if found.unclaimed != nil && !p.Force {
 		return found
 	}
