@@ -65,7 +65,7 @@ var spoken = []Formats{
 
 		ShardLog: 4,
 
-		LastEntry: 13,
+		LastEntry: 14,
 
 		ShardState: 6,
 		LostRecord: 1,
