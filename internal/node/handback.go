@@ -31,7 +31,10 @@ const (
 	handBackRows  = 4096
 )
 
-var errStartAgain = errors.New("the cluster has changed meanwhile")
+var (
+	errStartAgain = errors.New("the cluster has changed meanwhile")
+	errOtherNames = errors.New("it has lost events, but under other fields or event types than the cluster's; move it away to give them up")
+)
 
 // handBacks has one for each of the node's kept logs that is under way.
 type handBacks struct {
@@ -122,6 +125,9 @@ func (b *handBack) open() {
 		if since := m.LacksSince(b.shard, b.remains.Defs); since != coverage.Whole {
 			first = b.remains.FirstFrom(since - entry.ExpirySlack)
 		} else if b.diverged {
+			if logged := b.remains.Defs; logged == nil || !m.Features.Extends(&logged.Schema) {
+				return errOtherNames
+			}
 			first = b.remains.FirstFrom(cluster.Unproven)
 		}
 		return nil

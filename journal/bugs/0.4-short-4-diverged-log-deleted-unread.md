@@ -9,6 +9,6 @@
 **Fix.** A log that has diverged from its shard's shows a loss by itself. It gets a note as it is kept, and is handed back whole if the map names no loss for it.
 
 **Cost.** That reads all of the log. Values aren't flagged meanwhile, as they weren't before the disk returned.
-If the log has later definitions than the map, it stays until the map has caught up, and `erase --wait` waits for it.
+If features changed after the snapshots, [the log may have to stay](0.4-last-4-diverged-log-stays.md).
 
 **Test.** `sim.ANewerDiskHandsItsEventsBackThoughNoLossIsOnRecord` failed before.

@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/storage/simfs"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/testing/knownbug"
@@ -105,4 +108,34 @@ func TestANewerDiskHandsItsEventsBackThoughNoLossIsOnRecord(t *testing.T) {
 	if got := allSpends(); !slices.Equal(got, wanted) {
 		t.Errorf("got %v, want %v", got, wanted)
 	}
+}
+
+func TestADivergedLogWithOtherFieldsIsKeptUnread(t *testing.T) {
+	t.Parallel()
+	w := oneShard(t, 3)
+	m, base := w.machines[0], w.newestMap().Features
+	declare := func(name string) {
+		wanted := w.operator.edited(func(*feature.Feature) {})
+		wanted.Fields = append(slices.Clip(base.Fields), feature.Field{Name: name, Type: feature.Key})
+		w.operator.roll(wanted)
+	}
+	var newer *simfs.FS
+	w.resumeUnobserved(w.machines, func() {
+		declare("lost")
+		w.Run(5 * time.Second)
+		newer = m.disk.Clone()
+	})
+	declare("later")
+	for range 5 { // so that the newer disk's map is behind
+		w.operator.changeMap(func(*cluster.Map) {})
+		w.Run(time.Second)
+	}
+	m.cutPower()
+	m.disk, m.debts = newer, nil
+	m.start()
+	w.Run(20 * time.Second)
+	if kept := slices.DeleteFunc(m.node.Status().KeptLogs, files.OfControlShard); len(kept) != 1 {
+		t.Errorf("the kept logs are %v", kept)
+	}
+	w.saboteur.loseDisks(m)
 }
