@@ -1,4 +1,4 @@
-# Lines that YAML joins made a filter that matches nothing (partly open)
+# Lines that YAML joins made a filter that matches nothing
 
 **Found by** the test of files and Kafka.
 
@@ -6,8 +6,9 @@
 
 **Cause.** We looked only for plain dashes, a last line end and a single leading `!`.
 
-**Fix.** Long dashes, inner line ends, unknown `!!` tags and a tag after an anchor are refused.
+**Fix.** A value without quotes must stand on one line. Unknown `!!` tags and a tag after an anchor are refused too.
+We first added patterns for more kinds of dashes, to spare a label such as `in store` that is wrapped over two lines. But a list that lacks a comma looks just like that, so the one rule replaced them.
 
-**Left.** A list that lacks a comma or its dashes looks like the label `in store` wrapped over two lines. Requiring quotes there would end the bug, but refuse sound files.
+**Cost.** A wrapped label needs quotes. `[GB FR]` on one line is still the label `GB FR`, as `[in store]` is one.
 
-**Tests.** `featurefile.ALabelThatIsASlipNeedsQuotes` and `featurefile.KnownBugAListThatLacksACommaOrDashPassesForOneLabel`.
+**Test.** `featurefile.ALabelThatIsASlipNeedsQuotes`.

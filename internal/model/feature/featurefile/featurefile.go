@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v3"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"example.com/velocity/internal/model/feature"
 )
@@ -54,11 +56,15 @@ func Parse(name string, data []byte) (*feature.Set, error) {
 func ParseWritten(text string) (*feature.Set, error) { return parse([]byte(text)) }
 
 func parse(data []byte) (*feature.Set, error) {
-	root, err := decode(data)
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
 	if err != nil {
 		return nil, err
 	}
-	if err := asWritten(data).check(root); err != nil {
+	root, err := decode(text)
+	if err != nil {
+		return nil, err
+	}
+	if err := linesOf(string(text)).check(root); err != nil {
 		return nil, err
 	}
 	top, err := readMapping(root, "the file", "fields", "features", "id_memory")
