@@ -28,6 +28,8 @@ type CoverageChange struct {
 	End       *coverage.Source    `json:"end,omitempty"`
 	// HasErased goes with End, and counts this cluster's tombstones that the source has restored.
 	HasErased *int `json:"has_erased,omitempty"`
+	// Topics go with End too, and are the source's.
+	Topics cluster.Topics `json:"topics,omitempty"`
 	// Retention is that for which the Positions were reached.
 	Retention int64 `json:"retention_ms,omitempty"`
 	// Trusted says that they were reached from trusted ones. A restore of 0.4 never does.
@@ -65,14 +67,25 @@ func ChangeCoverage(m *cluster.Map, c CoverageChange, now int64) (*cluster.Map, 
 	}
 	c.changeRole(&t, m.ID, now)
 	c.restore(&t, m, now)
-	loadedAt := t.LoadedAt
-	if t.LoadedAt = m.Coverage.LoadedAt; reflect.DeepEqual(t, m.Coverage) {
+	loadedAt, topics := t.LoadedAt, c.topicsAfter(m)
+	if t.LoadedAt = m.Coverage.LoadedAt; reflect.DeepEqual(t, m.Coverage) && slices.Equal(topics, m.Topics) {
 		return nil, nil
 	}
 	next := m.Next()
-	next.Coverage = t
+	next.Coverage, next.Topics = t, topics
 	next.Coverage.LoadedAt = loadedAt
 	return next, nil
+}
+
+// topicsAfter prefers the ids of the cluster that took events last.
+func (c *CoverageChange) topicsAfter(m *cluster.Map) cluster.Topics {
+	switch {
+	case c.End == nil || slices.Equal(c.Topics, m.Topics):
+		return m.Topics
+	case m.Coverage.TakesFeaturesOf(m.ID, c.End):
+		return m.Topics.With(c.Topics)
+	}
+	return m.Topics.With(c.Topics.Beyond(m.Topics))
 }
 
 func noteBackup(m *cluster.Map, place coverage.Place) *cluster.Map {

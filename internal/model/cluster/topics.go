@@ -2,8 +2,8 @@ package cluster
 
 import "slices"
 
-// mostTopics keeps the map small.
-const mostTopics = 256
+// mostTopics bounds the map, in which each takes about 40 bytes.
+const mostTopics = 4096
 
 // A Topic tells the Kafka topic that a group has read from a later one of the same name. Both members are checksums.
 type Topic struct {
@@ -22,6 +22,14 @@ func (ts Topics) IDFor(reader uint32) uint32 {
 		}
 	}
 	return 0
+}
+
+// Full reports that some ids may have been dropped for others.
+func (ts Topics) Full() bool { return len(ts) == mostTopics }
+
+// Beyond returns those whose readers have no id in others.
+func (ts Topics) Beyond(others Topics) Topics {
+	return slices.DeleteFunc(slices.Clone(ts), func(t Topic) bool { return others.IDFor(t.Reader) != 0 })
 }
 
 // With returns a copy that has some more, in the place of their readers' former ones, or else of the oldest if it is full.

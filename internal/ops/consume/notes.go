@@ -115,6 +115,14 @@ func (k *connection) lastConsumed(noted topicIDs, topic string) topicIDs {
 	return topicIDs{nameSum(topic): cmp.Or(noted[nameSum(topic)], k.latestMap().Topics.IDFor(k.reader(topic)))}
 }
 
+// checkRoomForID returns a loss if a topic may only seem new to the group, since the cluster has dropped its former id.
+func (k *connection) checkRoomForID(noted topicIDs, topic string) error {
+	if sum, all := nameSum(topic), k.latestMap().Topics; all.Full() && k.topics[sum] != 0 && k.lastConsumed(noted, topic)[sum] == 0 {
+		return lossf("the topic %s is new to the group, or was deleted and made again: the cluster keeps only the latest %d topics' ids", topic, len(all))
+	}
+	return nil
+}
+
 // copyNotes gives the cluster the ids that this member has noted. No record waits for that.
 func (k *connection) copyNotes(ctx context.Context, send func(context.Context, cluster.Topics) error) {
 	var copied cluster.Topics

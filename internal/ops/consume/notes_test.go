@@ -62,10 +62,6 @@ func TestAMemberAlsoNotesTheTopicsOfOthers(t *testing.T) {
 func TestARemadeTopicIsNoticedAfterTheDeadLettersWereDeleted(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
-	c := r.start(topic, "g")
-	r.await("the copy of the note", func() bool { return must.Get(r.Admin.Map(t.Context())).Topics != nil })
-	r.stop(c)
-	r.remake(topic)
-	must.Succeed(t, r.brokers.DeleteTopic("g.dead-letters"))
+	r.consumeAndRebuild()
 	r.awaitFailure(r.start(topic, "g"), "deleted and made again")
 }

@@ -1,6 +1,7 @@
 package consume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,7 +49,7 @@ func (k *connection) settlePositions(ctx context.Context, assigned assignment) e
 	}
 	for _, topic := range slices.Sorted(maps.Keys(assigned)) {
 		remade := k.lastConsumed(noted, topic).differs(k.topics, topic)
-		if err := k.skipIfAllowed(remade); err != nil {
+		if err := k.skipIfAllowed(cmp.Or(remade, k.checkRoomForID(noted, topic))); err != nil {
 			return err
 		}
 		if err := k.settleTopic(ctx, topic, assigned[topic], remade != nil); err != nil {

@@ -78,6 +78,7 @@ type whole struct {
 	WholeFrom feature.Times  `json:"whole_from,omitempty"`
 	Life      uint64         `json:"life,string"`
 	Coverage  coverage.Table `json:"coverage"`
+	Topics    cluster.Topics `json:"topics,omitempty"`
 	// Closed has the features whose gaps were closed. Only release 0.4 writes it, in the place of WholeFrom.
 	Closed feature.Times `json:"closed_gaps,omitempty"`
 }

@@ -202,6 +202,7 @@ func (p *pass) end(ctx context.Context, l *loader) error {
 		}
 	}
 	change := control.CoverageChange{End: p.source, HasErased: p.erasedBySource(), Retention: l.retention, Trusted: l.had.Trusted}
+	change.Topics = p.backup.Whole.Topics
 	if err := l.noteGaps(ctx); err != nil {
 		return err
 	}
