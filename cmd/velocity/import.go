@@ -48,6 +48,7 @@ type readingFlags struct {
 	Null             []string          `group:"Reading" sep:"none" placeholder:"TEXT" help:"A cell that means no value, such as NULL."`
 	Trim             bool              `group:"Reading" help:"Drop spaces around cells."`
 	AsNumber         []string          `group:"Reading" placeholder:"NAME" help:"Columns of ids, keys or labels in which 43.00 is 43."`
+	AsBoolean        []string          `group:"Reading" placeholder:"NAME" help:"Columns of labels in which TRUE, True and t are true, and likewise for false."`
 	AsText           []string          `group:"Reading" placeholder:"NAME" help:"Columns in which cells such as NA, 1.0 or ' a' are real values."`
 	OneHeader        bool              `group:"Reading" help:"Vouch that no rejected CSV row is the header of a joined file, so that the rows below it load." env:"-"`
 	Verbatim         bool              `group:"Reading" help:"Take such cells as real values in every column, but for those of --null."`
@@ -161,7 +162,7 @@ func (f *clusterFlags) dialPool(ctx context.Context, addr string, o pool.Options
 func (f *readingFlags) reading() (r importer.Reading, err error) {
 	r.Source = source.Options{Rename: f.Column, Ignore: f.Ignore, Encoding: f.Encoding, Type: f.Type, Backslashes: f.BackslashEscapes}
 	r.Cells = spelling.Cells{Null: f.Null, Trim: f.Trim, Thousands: f.Thousands, Verbatim: f.Verbatim}
-	r.Scale, r.AsNumber, r.AsText, r.OneHeader = f.Scale, f.AsNumber, f.AsText, f.OneHeader
+	r.Scale, r.AsNumber, r.AsBoolean, r.AsText, r.OneHeader = f.Scale, f.AsNumber, f.AsBoolean, f.AsText, f.OneHeader
 	r.Times = spelling.Times{DateOrder: f.DateOrder, Unit: f.TimeUnit}
 	if f.Timezone != "" {
 		if r.Times.Zone, err = zones.Load(f.Timezone); err != nil {

@@ -1,4 +1,4 @@
-# A CSV's `TRUE` misses a filter that is added later (open)
+# A CSV's `TRUE` missed a filter that was added later
 
 **Found by** the test of files and settings as people type them.
 
@@ -6,12 +6,14 @@
 
 **Cause.** [The first fix](0.4-callers-3-booleans-in-csv.md) goes by the filters at the time of the import. Without one, nothing says that the label is a boolean.
 
-**Why it stays.** The same file is sound where callers send the string `TRUE` or `True`.
+**Fix.** Such a row is rejected, as one with `NULL` or `43.00` is, until `--as-boolean` or `--as-text` says what live events send. A filter on the label still settles it.
 
 | option | why not |
 | --- | --- |
-| Always read those as booleans | Those callers' counts would be wrong instead |
+| Always read those as booleans | The counts of callers that send the string `TRUE` would be wrong instead |
 | Have a filter on `true` match each spelling | It changes stored features' values, and doesn't help `by` or `distinct` |
-| Refuse such cells, as `NULL` is | It refuses files that load rightly today, and needs a new option to say that they are booleans. This is what is left to try |
+| Let `t` and `f` pass, since `f` may be a sex | They are what PostgreSQL writes |
 
-**Test.** `importer.KnownBugABooleanThatNoFilterNamesKeepsItsSpelling`.
+**Cost.** A file in which these are labels of their own now needs `--as-text`, in a backtest too.
+
+**Test.** `importer.ABooleanThatNoFilterNamesNeedsAnOption`.

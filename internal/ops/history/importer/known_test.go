@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/testing/knownbug"
-	"example.com/velocity/internal/testing/must"
 )
 
 func TestKnownBugSomeMistakenFilesLoadWithoutAWord(t *testing.T) {
@@ -38,14 +37,4 @@ func TestKnownBugAMessageRepeatsAnIdentifierThatStandsInTheHeader(t *testing.T) 
 		broken = errors.New(messages)
 	}
 	knownbug.Shows(t, "a column's name is repeated, whatever it is", broken)
-}
-
-func TestKnownBugABooleanThatNoFilterNamesKeepsItsSpelling(t *testing.T) {
-	t.Parallel()
-	const features = "fields: {declined: label}\nfeatures: [{name: n, events: auth, by: declined, window: 1h}]"
-	events, _, err := scanEvents(t.Context(), features, fileWith(t, "id,type,time,declined\na,auth,NOW,TRUE"), Reading{})
-	if must.Succeed(t, err); string(events[0].Label(0)) != "true" {
-		err = errors.New("it is another label than JSON's true")
-	}
-	knownbug.Shows(t, "a spreadsheet's TRUE is stored as it is written", err)
 }

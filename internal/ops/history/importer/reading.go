@@ -21,9 +21,10 @@ type Reading struct {
 	Scale     map[string]int // how far to the right the point of a column's amounts moves
 	AsNumber  []string       // columns of ids, keys or labels that are numbers
 	AsText    []string       // columns whose cells are real values, whatever they look like
+	AsBoolean []string       // columns of labels in which TRUE is true
 	OneHeader bool           // no rejected row of a CSV file is a header
 
-	asText []source.Role
+	asText, asBoolean []source.Role
 }
 
 // resolve looks up the columns that the options name.
@@ -52,6 +53,9 @@ func (r *Reading) resolve(defs *feature.Set) (err error) {
 		r.Source.Scale[role] = places
 	}
 	if r.Source.AsNumber, err = r.exactRoles(defs, "--as-number", r.AsNumber); err != nil {
+		return err
+	}
+	if r.asBoolean, err = r.exactRoles(defs, "--as-boolean", r.AsBoolean); err != nil {
 		return err
 	}
 	r.asText, err = r.exactRoles(defs, "--as-text", r.AsText)
@@ -87,7 +91,7 @@ type column struct {
 	cells    spelling.Column
 	amount   bool
 	scaled   bool
-	booleans map[string]string // by their spellings
+	booleans booleans
 }
 
 func (r *Reading) column(defs *feature.Set, in source.Column, padded bool) column {
@@ -102,31 +106,10 @@ func (r *Reading) column(defs *feature.Set, in source.Column, padded bool) colum
 	if slices.Contains(r.asText, in.Role) {
 		c.cells.Verbatim, c.cells.Null = true, nil
 	}
-	if in.Role >= 0 && !c.cells.Verbatim {
+	if slices.Contains(r.asBoolean, in.Role) {
+		c.booleans = booleans{spellings: booleanSpellings}
+	} else if in.Role >= 0 && defs.Fields[in.Role].Type == feature.Label && !c.cells.Verbatim {
 		c.booleans = booleansOf(defs, c.cells.Name)
 	}
 	return c
-}
-
-// booleansOf returns how spreadsheets, data frames and databases write true and false, if the features compare a label with those.
-// A spelling that they name too is a value of its own.
-func booleansOf(defs *feature.Set, label string) map[string]string {
-	var named []string
-	for _, f := range defs.Features {
-		for ; f != nil; f = f.Resets {
-			for _, filter := range f.Where {
-				if filter.Field == label {
-					named = append(named, filter.Values...)
-				}
-			}
-		}
-	}
-	if !slices.Contains(named, "true") && !slices.Contains(named, "false") {
-		return nil
-	}
-	booleans := map[string]string{"TRUE": "true", "True": "true", "t": "true", "FALSE": "false", "False": "false", "f": "false"}
-	for _, value := range named {
-		delete(booleans, value)
-	}
-	return booleans
 }

@@ -138,6 +138,7 @@ func (r *rowReader) decodeJSON(line []byte) error {
 
 func (r *rowReader) readJSON(line []byte) error {
 	err := r.decodeJSON(line)
+	r.readQuotedBooleans()
 	if r.from.Fingerprint != "" && r.encoding != "" && !strings.HasPrefix(r.encoding, source.UTF16) {
 		return errRecodedExport
 	} else if err == nil && len(r.reading.Scale) > 0 {
@@ -217,8 +218,8 @@ func (c *column) value(cell string) (string, error) {
 	switch {
 	case err != nil || c.Form >= source.Number:
 		return value, err
-	case c.booleans[value] != "":
-		return c.booleans[value], nil
+	case c.booleans.spellings[value] != "":
+		return c.booleans.read(value, c.cells.Name)
 	case c.amount:
 		return c.cells.Amount(value)
 	case c.cells.Exact && c.Role != source.Type:

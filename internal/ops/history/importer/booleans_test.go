@@ -1,0 +1,33 @@
+package importer
+
+import (
+	"strings"
+	"testing"
+
+	"example.com/velocity/internal/testing/must"
+)
+
+func TestABooleanThatNoFilterNamesNeedsAnOption(t *testing.T) {
+	t.Parallel()
+	const features = "fields: {declined: label}\nfeatures: [{name: n, events: auth, by: declined, window: 1h}]"
+	file, declined := fileWith(t, "id,type,time,declined\na,auth,NOW,TRUE\nb,auth,NOW,f\nc,auth,NOW,true"), []string{"declined"}
+	if _, _, err := scanEvents(t.Context(), features, file, Reading{}); err == nil || !strings.Contains(err.Error(), "--as-boolean declined") {
+		t.Errorf("without one, got %v", err)
+	}
+	for want, reading := range map[string]Reading{"true false true": {AsBoolean: declined}, "TRUE f true": {AsText: declined}} {
+		events, _, err := scanEvents(t.Context(), features, file, reading)
+		must.Succeed(t, err)
+		var labels []string
+		for _, e := range events {
+			labels = append(labels, string(e.Label(0)))
+		}
+		if strings.Join(labels, " ") != want {
+			t.Errorf("got %v, want %s", labels, want)
+		}
+	}
+	lines := fileWith(t, `{"id":"a","type":"auth","time":"NOW","fields":{"declined":"TRUE"}}`)
+	events, _, err := scanEvents(t.Context(), features, lines, Reading{AsBoolean: declined})
+	if must.Succeed(t, err); string(events[0].Label(0)) != "true" {
+		t.Errorf("a JSON line gave %s", events[0].Label(0))
+	}
+}
