@@ -75,6 +75,7 @@ func (d draft) declare(wanted *Set) error {
 	for _, name := range wanted.Types {
 		if !slices.Contains(d.Types, name) {
 			d.Types = append(d.Types, name)
+			d.Expired.Raise(name, noneExpired)
 		}
 	}
 	if len(d.Fields) > event.MaxFields || len(d.Types) > MaxTypes {

@@ -6,6 +6,9 @@ import "cmp"
 // So a feature is whole only once its window starts its own id memory after the last such copy. The features that let a copy
 // expire always are, but one with a longer id memory has to wait.
 
+// noneExpired in Expired says that a type's gap is only the time before it was declared.
+const noneExpired = 1
+
 // AddExpired widens the gaps by an event that is left out, because it is too old for some definitions.
 func (g *Gaps) AddExpired(defs *Set, eventType string, time int64) {
 	g.Expired.Raise(eventType, time+1)
@@ -33,6 +36,18 @@ func (h History) ExpiredBefore(f *Feature) (before int64) {
 		}
 	}
 	return max(before, start-h.LongestIDMemory())
+}
+
+// expiredWith returns Expired for a type whose gap ends at some time, once it has more gaps. Only the later can say that none has.
+func (h History) expiredWith(more Gaps, eventType string, end int64) int64 {
+	switch own, other := h.Expired[eventType], more.Expired[eventType]; {
+	case max(own, other) != noneExpired || more.Types[eventType] == end:
+		return max(own, other)
+	case more.Types[eventType] > end:
+		return other
+	default:
+		return own
+	}
 }
 
 // noteLongerIDMemory follows a change of the features.

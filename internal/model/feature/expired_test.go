@@ -43,3 +43,31 @@ func TestAnExportTellsOfWhatExpiredBeforeAWindowWasLengthened(t *testing.T) {
 		t.Errorf("it claims the last %d hours", (now-got)/feature.Hour)
 	}
 }
+
+func TestNothingOfANewEventTypeHasExpired(t *testing.T) {
+	const month = "name: month, events: [auth], by: [card], window: 30d"
+	wanted := file(t, fields, month, "name: week, events: [refund], by: [card], window: 7d")
+	declared := evolve(t, file(t, fields, month), wanted).Backfilled(0, now)
+	for how, defs := range map[string]*feature.Set{"declared": declared, "restored": wanted.History().WithGaps(declared.History().SettledGaps(now), now)} {
+		if got := defs.History().ExpiredBefore(defs.Feature("week")); got > now-100*feature.Day {
+			t.Errorf("once it is %s, copies seem to have expired until %d hours ago", how, (now-got)/feature.Hour)
+		}
+	}
+	undated := feature.Gaps{Types: feature.Times{"refund": now + 100*feature.Day}} // as release 0.4 notes an expiry
+	if defs := declared.History().WithGaps(undated, now); defs.History().ExpiredBefore(defs.Feature("week")) < now {
+		t.Error("a later gap passes for the declaration")
+	}
+}
+
+func TestARetiredLogTellsOfWhatExpiredBeforeAWindowWasLengthened(t *testing.T) {
+	const hour = "name: hour, events: [auth], by: [card], window: 1h"
+	old, wanted := file(t, fields, hour), file(t, fields, hour, "name: longer, events: [auth], by: [card], window: 20h") // one id memory
+	lengthened := evolve(t, old, wanted).Backfilled(now-old.Reach(), now)
+	if got := lengthened.History().WithLogFrom(now-old.Reach(), now).Expired["auth"]; got != now-old.Retention() {
+		t.Errorf("it claims the last %d hours", (now-got)/feature.Hour)
+	}
+	closed := lengthened.History().WithoutGaps(now).History().WithLogFrom(now-old.Reach(), now)
+	if !closed.History().WithGaps(feature.Gaps{}, now).Feature("longer").Whole(now) {
+		t.Error("a closed gap opens again")
+	}
+}

@@ -77,8 +77,12 @@ func (h History) loggedFrom(eventType uint8, fields event.FieldMask, now int64) 
 // That holds back no present feature: each has had its gap, if it reaches so far.
 func (h History) WithLogFrom(start, now int64) *Set {
 	lacking := h.Gaps(now, true)
-	lacking.Expired = h.GapsOfAll(min(start, now-h.Reach()) - h.LongestIDMemory()).Types
-	next := h.WithGaps(lacking.CutAt(start), now)
+	lacking = lacking.CutAt(start)
+	lacking.Expired = nil
+	for name, from := range lacking.Types {
+		lacking.Expired.Raise(name, from-h.LongestIDMemory())
+	}
+	next := h.WithGaps(lacking, now)
 	for i, f := range next.Features {
 		f.WholeFrom = h.Features[i].WholeFrom
 	}
@@ -89,16 +93,18 @@ func (h History) WithLogFrom(start, now int64) *Set {
 // That includes the features that are added later.
 func (h History) WithGaps(gaps Gaps, now int64) *Set {
 	next, additions := h.clone(), h.additionsByName()
+	next.Expired = nil
 	for i := range additions {
 		if a := &additions[i]; i < len(h.Fields) {
 			a.At = max(a.At, gaps.Fields[h.Fields[i].Name])
 		} else {
-			a.At = max(a.At, gaps.Types[h.Types[a.FirstType]])
+			name := h.Types[a.FirstType]
+			next.Expired.Raise(name, h.expiredWith(gaps, name, a.At))
+			a.At = max(a.At, gaps.Types[name])
 		}
 	}
 	next.Additions, next.Respelled = compact(additions), max(h.Respelled, gaps.Respelled)
 	for _, name := range h.Types {
-		next.Expired.Raise(name, gaps.Expired[name])
 		for _, field := range h.Fields {
 			next.FieldsByType.Raise(name, field.Name, gaps.FieldsByType[name][field.Name])
 		}
