@@ -114,7 +114,11 @@ func (c *eraseCommand) list(ctx context.Context, client *admin.Client) (eraseLis
 	if err != nil {
 		return eraseList{}, err
 	}
-	return c.open(m.Features, c.EveryField)
+	list, err := c.open(m.Features, c.EveryField)
+	if err != nil {
+		return list, err
+	}
+	return list, checkJoins(ctx, client, list.joins)
 }
 
 func printPreview(preview *admin.ErasePreview) {

@@ -30,6 +30,7 @@ type listFlags struct {
 type eraseList struct {
 	requests []admin.EraseRequest
 	lines    []int64
+	joins    []possibleJoin
 }
 
 func (f *listFlags) open(defs *feature.Set, everyField bool) (eraseList, error) {
@@ -45,11 +46,11 @@ func (f *listFlags) open(defs *feature.Set, everyField bool) (eraseList, error) 
 }
 
 func (f *listFlags) read(in io.Reader, defs *feature.Set, everyField bool) (list eraseList, _ error) {
-	table, rows, err := source.ReadList(in, defs, f.Encoding)
+	table, err := source.ReadList(in, defs, f.Encoding)
 	if err != nil {
 		return list, fmt.Errorf("%s: %w", f.From, err)
 	}
-	for _, row := range rows {
+	for _, row := range table.Rows {
 		for i, column := range table.Columns {
 			value, err := f.value(defs, column, table.Padded, row.Cells[i])
 			if err != nil {
@@ -62,6 +63,8 @@ func (f *listFlags) read(in io.Reader, defs *feature.Set, everyField bool) (list
 	}
 	if len(list.requests) == 0 {
 		return list, fmt.Errorf("%s has no identifier", f.From)
+	} else if list.joins, err = possibleJoins(defs, table, everyField); err != nil {
+		return list, fmt.Errorf("%s: %w", f.From, err)
 	}
 	return list, nil
 }

@@ -12,6 +12,6 @@
 The last check also refused `ann@example.net` beside a field `net`, and `roland` beside a label `land`. Only the name of a field that a list can have counts now, and not as the end of a domain.
 A short name in random case, such as `BiN`, passes too. That alone would make the refusal under three times rarer, and not at all for tokens in small letters.
 
-**Left.** `giftcard`, in a short list or among values of many lengths, has the very bytes of `gift` followed by another list. Either reading erases the wrong key in the other case, so the command asks for quotes. `velocity.KnownBugAListIsRefusedIfATokenEndsInAFieldsName` shows it.
+`giftcard` was still refused in a short list. [A look-up in the cluster](0.4-files-4-joined-erase-lists-still-pass.md) has since replaced these guesses.
 
 **Tests.** `importer.AScanOfAnExportNeedsItsNetworks`, `importer.APaddedTitleMayHaveADate` and `velocity.AValueMayEndInANameByChance`.

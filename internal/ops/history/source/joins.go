@@ -2,15 +2,20 @@ package source
 
 import (
 	"fmt"
-	"net"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"example.com/velocity/internal/model/feature"
 )
 
-// usualLength is how many cells of one length show that it is that of a kind of token.
-const usualLength = 20
+// A Join is another reading of a row whose last cell ends in a field's name: that a file without a last line end has run on into a header.
+type Join struct {
+	Row   int    // in its List
+	Stem  string // the cell without the name
+	Field feature.Field
+}
 
 // A joinFinder looks for the headers of other lists in one. Below those, cells would be taken for another field's.
 type joinFinder struct {
@@ -22,7 +27,7 @@ type joinFinder struct {
 type lastCell struct {
 	text string
 	bare bool // it has no quotes
-	line int
+	line int64
 }
 
 // isHeader reports whether a row has the name of an identifier, or nothing but names.
@@ -43,14 +48,13 @@ func isListed(field feature.Field) bool {
 	return field.Type == feature.Key || field.Type == feature.Email || field.Type == feature.IP
 }
 
-// checkEnds refuses a cell that may have run on into a header, as the last of a file without a last line end does.
-//
-// Of many random tokens, some end in a name by chance. Those are as long as the others, which a token with a name added isn't.
-func (f *joinFinder) checkEnds() error {
-	ofLength := map[int]int{}
-	for _, cell := range f.ends {
-		ofLength[len(cell.text)]++
-	}
+// JoinError is for a line that may end in a header.
+func JoinError(line int64) error {
+	return fmt.Errorf("line %d may end in the header of a joined file; give each file by itself, or put the cell in quotes", line)
+}
+
+// joins returns an error instead if a cell has more signs of one than a name at its end.
+func (f *joinFinder) joins() (joins []Join, _ error) {
 	for i, cell := range f.ends {
 		var above, below string
 		if i > 0 {
@@ -59,21 +63,23 @@ func (f *joinFinder) checkEnds() error {
 		if i+1 < len(f.ends) {
 			below = f.ends[i+1].text
 		}
-		usual := len(above) == len(cell.text) && ofLength[len(cell.text)] >= usualLength
-		folded := fold(cell.text)
-		runsInto := func(field feature.Field) bool {
-			name := fold(field.Name)
-			if !cell.bare {
-				name = `"` + name // where one cell's last quote meets the next one's first
-			}
-			return strings.HasSuffix(folded, name) && !hasRandomCase(cell.text, field.Name) && mayHead(field, folded, below) &&
-				(!usual || ofLength[len(cell.text)-len(name)] > 0)
+		if cell.bare && (strings.Contains(cell.text, byteOrderMark) || f.beginsTable(above, cell.text, below)) {
+			return nil, JoinError(cell.line)
 		}
-		if cell.bare && (strings.Contains(cell.text, byteOrderMark) || f.beginsTable(above, cell.text, below)) || slices.ContainsFunc(f.fields, runsInto) {
-			return fmt.Errorf("line %d may end in the header of a joined file; give each file by itself, or put the cell in quotes", cell.line)
+		folded := fold(cell.text)
+		for _, field := range f.fields {
+			switch name := fold(field.Name); {
+			case !isListed(field) || !strings.HasSuffix(folded, name):
+			case strings.HasSuffix(folded, `"`+name): // where one cell's last quote meets the next one's first
+				return nil, JoinError(cell.line)
+			case strings.Contains(folded, "@") && strings.HasSuffix(folded, "."+name): // as in example.net
+			case cell.bare:
+				text := []rune(strings.TrimRightFunc(cell.text, unicode.IsSpace))
+				joins = append(joins, Join{i, string(text[:len(text)-utf8.RuneCountInString(name)]), field})
+			}
 		}
 	}
-	return nil
+	return joins, nil
 }
 
 // beginsTable reports whether a cell may hold a header with another separator. A key such as email|5f7c is none.
@@ -85,24 +91,6 @@ func (f *joinFinder) beginsTable(above, cell, below string) bool {
 	return f.isHeader(parts) || slices.ContainsFunc(f.fields, func(field feature.Field) bool {
 		return isListed(field) && strings.HasSuffix(fold(parts[0]), fold(field.Name))
 	})
-}
-
-// hasRandomCase reports whether a cell ends in a short name as no header spells it, such as BiN. A longer one may be eMail.
-func hasRandomCase(cell, name string) bool {
-	const short = 4
-	spellings := []string{name[1:], strings.ToLower(name[1:]), strings.ToUpper(name)}
-	return len(name) <= short && !slices.ContainsFunc(spellings, func(end string) bool { return strings.HasSuffix(strings.TrimSpace(cell), end) })
-}
-
-// mayHead reports whether a field's name can be a header at the end of one cell and above another, which is empty if there is none.
-func mayHead(field feature.Field, cell, below string) bool {
-	switch {
-	case strings.Contains(cell, "@") && strings.HasSuffix(cell, "."+fold(field.Name)): // as in example.net
-		return false
-	case field.Type == feature.IP:
-		return slices.ContainsFunc(partsOf(below), func(part string) bool { return net.ParseIP(strings.TrimSpace(part)) != nil })
-	}
-	return isListed(field)
 }
 
 func partsOf(cell string) []string {

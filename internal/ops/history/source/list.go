@@ -15,32 +15,40 @@ import (
 
 const maxList = 64 << 20
 
-// ReadList reads a whole CSV file whose columns are fields, and whose rows aren't events. Any bad row is an error.
-func ReadList(raw io.Reader, defs *feature.Set, encoding string) (*Table, []Row, error) {
+// A List is a CSV file whose columns are fields, and whose rows aren't events.
+type List struct {
+	Table
+	Rows  []Row
+	Joins []Join
+}
+
+// ReadList reads a whole one. Any bad row is an error.
+func ReadList(raw io.Reader, defs *feature.Set, encoding string) (*List, error) {
 	text, err := readList(raw, encoding)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	o := Options{Fields: defs.FieldNames()}
 	h := findHeader(text, o)
 	above := bytes.TrimSpace(text[:h.offset])
 	if h.names == nil || len(above) > 0 && string(above) != "sep="+string(h.separator) {
-		return nil, nil, fmt.Errorf("the first line must name the columns, from the fields %s", strings.Join(o.Fields, ", "))
+		return nil, fmt.Errorf("the first line must name the columns, from the fields %s", strings.Join(o.Fields, ", "))
 	}
 	l, err := o.listLayout(h)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	records := newRecordReader(bytes.NewReader(text), h.separator)
 	records.TrimLeadingSpace = l.Padded && h.separator != '\t'
 	var rows []Row
-	joins := joinFinder{Options: o, fields: defs.Fields}
+	finder := joinFinder{Options: o, fields: defs.Fields}
 	for {
 		cells, err := records.Read()
 		if errors.Is(err, io.EOF) {
-			return &l.Table, rows, joins.checkEnds()
+			joins, err := finder.joins()
+			return &List{l.Table, rows, joins}, err
 		} else if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		line, _ := records.FieldPos(0)
 		cells[0] = strings.TrimPrefix(cells[0], byteOrderMark)
@@ -50,13 +58,13 @@ func ReadList(raw io.Reader, defs *feature.Set, encoding string) (*Table, []Row,
 		switch {
 		case line <= h.linesAbove+1, !slices.ContainsFunc(cells, hasText), slices.Equal(cells, h.names): // files may have been joined
 		case row.Err != nil:
-			return nil, nil, fmt.Errorf("line %d: %w", line, row.Err)
-		case joins.isHeader(cells):
-			return nil, nil, fmt.Errorf("line %d is another header; give each file by itself", line)
+			return nil, fmt.Errorf("line %d: %w", line, row.Err)
+		case finder.isHeader(cells):
+			return nil, fmt.Errorf("line %d is another header; give each file by itself", line)
 		case bare && strings.Contains(last, "\r"):
-			return nil, nil, fmt.Errorf("line %d: the file has two kinds of line ends; save it again", line)
+			return nil, fmt.Errorf("line %d: the file has two kinds of line ends; save it again", line)
 		default:
-			rows, joins.ends = append(rows, row), append(joins.ends, lastCell{last, bare, line})
+			rows, finder.ends = append(rows, row), append(finder.ends, lastCell{last, bare, row.Number})
 		}
 	}
 }
