@@ -52,7 +52,14 @@ func (fs *fileSystem) Remove(path string) error {
 
 // once does something as one step.
 func (fs *fileSystem) once(do func() error) error {
-	return fs.inSteps(1, 1, func(int64) (int64, error) { return 1, do() })
+	t := &task{steps: 1, light: true}
+	t.advance = func(int64) bool {
+		t.err = do()
+		fs.totals.Steps.Add(1)
+		return true
+	}
+	fs.scheduler.start(fs.priority, t)
+	return t.wait()
 }
 
 // inSteps has do work through a size. Each call gets a limit, which is all that is left or whole units, and says how much it did.
@@ -66,6 +73,7 @@ func (fs *fileSystem) start(size, unit int64, do func(limit int64) (int64, error
 		return nil
 	}
 	t := &task{steps: max(1, (size+unit/2)/unit)}
+	t.light = t.steps == 1 && fs.priority == host.Urgent
 	t.advance = func(stride int64) bool {
 		limit := stride * unit
 		if size < limit+unit/2 { // a scrap isn't worth a step of its own

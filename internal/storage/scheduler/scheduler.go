@@ -4,6 +4,8 @@
 // One rule sets the pace: work goes faster than it has lately been asked for, and the more so the more seldom it ran out.
 // So a steady flow is spread over most of the time, and a backlog keeps speeding up until it is gone.
 // While no request writes, nothing waits.
+//
+// Taking turns multiplies a sync's time by the number of logs. So once that is long, syncs and the logs' small writes go side by side.
 package scheduler
 
 import (
@@ -21,6 +23,8 @@ const (
 	idleAfter = 100 * time.Millisecond
 	// idleStride reaches the disk's full speed, and holds up the first request for about a millisecond.
 	idleStride = 16
+	// The disk counts as slow for slowFor after a step, or a log's wait for its turn, has taken slowStep.
+	slowStep, slowFor = 50 * time.Millisecond, 2 * time.Second
 )
 
 // A Scheduler is safe for concurrent use. A node has one.
@@ -29,6 +33,7 @@ type Scheduler struct {
 	sleeper   host.Sleeper // nil under the simulator, where nothing may wait
 	views     [host.Batch + 1]fileSystem
 	busyUntil atomic.Int64
+	slowUntil atomic.Int64
 
 	mu      sync.Mutex
 	queue   queue
@@ -44,8 +49,11 @@ type task struct {
 	steps int64
 	// advance does up to stride steps' worth in one operation.
 	advance func(stride int64) (finished bool)
-	done    chan struct{} // nil if it never had to queue
-	err     error
+	// light says that it is one operation, which moves too few bytes to fill a disk's queue.
+	light    bool
+	queuedAt time.Duration
+	done     chan struct{} // nil if it never had to queue
+	err      error
 }
 
 // wait returns once a task, which may be nil, is finished.
@@ -83,18 +91,37 @@ func (s *Scheduler) NoteRequestWrite() { s.busyUntil.Store(int64(s.host.Now() + 
 
 func (s *Scheduler) idle() bool { return s.host.Now() >= time.Duration(s.busyUntil.Load()) }
 
+func (s *Scheduler) noteDelay(since time.Duration) {
+	if now := s.host.Now(); now-since >= slowStep {
+		s.slowUntil.Store(int64(now + slowFor))
+	}
+}
+
+func (s *Scheduler) needsNoTurn(t *task) bool {
+	return t.light && s.host.Now() < time.Duration(s.slowUntil.Load())
+}
+
+func (s *Scheduler) advance(t *task, stride int64) (finished bool) {
+	began := s.host.Now()
+	finished = t.advance(stride)
+	if s.noteDelay(began); finished && t.done != nil {
+		close(t.done)
+	}
+	return finished
+}
+
 // start does a task at once if nothing has to wait, and otherwise queues it.
 func (s *Scheduler) start(p host.Priority, t *task) {
-	for s.sleeper == nil || s.idle() {
+	for s.sleeper == nil || s.idle() || s.needsNoTurn(t) {
 		if p != host.Urgent {
 			s.host.Pace(p)
 		}
-		if t.advance(idleStride) {
+		if s.advance(t, idleStride) {
 			return
 		}
 		t.steps -= idleStride
 	}
-	t.done = make(chan struct{})
+	t.done, t.queuedAt = make(chan struct{}), s.host.Now()
 	s.mu.Lock()
 	s.queue.add(p, t, s.host.Now())
 	if !s.serving {
@@ -117,13 +144,22 @@ func (s *Scheduler) serve() {
 			s.mu.Lock()
 			continue
 		}
-		finished := next.task.advance(next.stride)
+		finished := s.take(next)
 		timeline.NoteSpan(timeline.DiskStep, uint64(next.lane), s.host.Now()-start, int(next.stride))
-		if finished {
-			close(next.task.done)
-		}
 		s.mu.Lock()
 		s.queue.taken(next, finished, start, s.host.Now())
 	}
 	s.serving = false
+}
+
+// take carries out a turn, and reports whether its task needs no other.
+func (s *Scheduler) take(next turn) (finished bool) {
+	if next.lane == express {
+		s.noteDelay(next.task.queuedAt)
+	}
+	if s.needsNoTurn(next.task) {
+		s.host.Go(host.Urgent, func() { s.advance(next.task, 1) })
+		return true
+	}
+	return s.advance(next.task, next.stride)
 }
