@@ -2,11 +2,14 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"time"
 
+	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/replica/inspect"
+	"example.com/velocity/internal/storage/shardlog"
 	"example.com/velocity/internal/storage/vfs"
 )
 
@@ -16,10 +19,15 @@ import (
 //
 // A damaged file of the log is first mended with its peers' entries. The work that met the damage then goes on, and the replica only opens its files again.
 //
+// A replay that meets such a file waits for that too, and then begins again.
+//
 // A log that still opens is never given up sooner, since the rest of it may be the last copy. Replicas that are damaged in different
 // entries rebuild another between them: each passes on the lead when it comes to one that it can't read.
 
-// damage is what a serving replica has found, and has yet to repair.
+// aloneAfter is longer than a peer that is itself mending stays silent.
+const aloneAfter = 3 * time.Second
+
+// damage is what a replica has found, and has yet to repair.
 type damage struct {
 	err      error // nil if there is none
 	kind     files.Fault
@@ -27,6 +35,7 @@ type damage struct {
 	applied  uint64        // when it was found
 	neededAt time.Duration // when it last couldn't be spared
 	inTheWay bool          // it leads, and a member needs what it can't read
+	inReplay bool          // the replay of this opening has met it
 }
 
 func (d *damage) what() string {
@@ -42,7 +51,9 @@ func (l *lifecycle) failInBackground(kind files.Fault, err error) {
 		kind = files.LogFault
 	}
 	c, d := &l.r.core, &l.damage
-	if kind == files.PassingFault || !errors.Is(err, vfs.ErrDamaged) || !c.IsRunning() || kind == files.ViewsFault && !l.r.member.View().Serving() {
+	inReplay := c.Stage() == core.Replaying && kind == files.LogFault && errors.As(err, new(shardlog.FileError))
+	canWait := inReplay || c.IsRunning() && (kind == files.LogFault || kind == files.ViewsFault && l.r.member.View().Serving())
+	if !canWait || !errors.Is(err, vfs.ErrDamaged) {
 		l.fail(kind, err)
 		return
 	}
@@ -57,6 +68,20 @@ func (l *lifecycle) failInBackground(kind files.Fault, err error) {
 	if d.err == nil || kind == files.LogFault && d.kind != kind {
 		*d = damage{err: err, kind: kind, foundAt: c.Host.Now(), applied: c.Applied}
 		c.Log.Error("a replica's "+d.what()+" is damaged, and will be rebuilt once the others can serve without it", "error", err)
+	}
+	d.inReplay = inReplay
+}
+
+// mendForReplay gives the log up only if peers are there and can't help. While none is, the shard couldn't go on anyway.
+func (l *lifecycle) mendForReplay() {
+	c, d, now := &l.r.core, &l.damage, l.r.core.Host.Now()
+	if seats := c.Placement().Seats; len(seats) > 1 && slices.Contains(seats, c.Self) && now-l.heardAt > aloneAfter {
+		d.neededAt = now
+	}
+	if l.r.mender.Mends(d.neededAt) {
+		l.r.mender.Tick()
+	} else {
+		l.repairDamage()
 	}
 }
 
@@ -74,6 +99,9 @@ func (l *lifecycle) cannotSend(err error) {
 // reviewDamage starts the repair once that costs no answer. That of the views also starts once waiting no longer saves any.
 func (l *lifecycle) reviewDamage() {
 	c, d := &l.r.core, &l.damage
+	if d.inReplay && c.Stage() == core.Replaying {
+		l.mendForReplay()
+	}
 	if d.err == nil || !c.IsRunning() {
 		return
 	}
@@ -121,6 +149,7 @@ func (l *lifecycle) repairDamage() {
 
 // reviewClosing forgets the damage that a repair which is planned anyway will mend. That of the views always is.
 func (l *lifecycle) reviewClosing() {
+	l.damage.inReplay = false
 	if l.damage.kind == files.ViewsFault || l.opener.Repair.SetLogAside {
 		l.damage = damage{}
 	}

@@ -34,6 +34,7 @@ type lifecycle struct {
 	replayed     func()        // waits for the stream to take what that has applied
 	damage       damage
 	intact       intactSeats
+	heardAt      time.Duration // the last message from a peer while the replica didn't run
 	listensUntil time.Duration // while Listening
 	parting      parting
 	problem      error // why the files were last closed, until the replica runs again
@@ -186,7 +187,7 @@ func (l *lifecycle) startReplay(group *raft.Group) {
 	from := max(min(countFrom, r.saving.needs()), c.Files.Log.First())
 	l.replay = c.Files.Replay(from, c.Saved, func(e raft.Entry) bool { return machine{r}.replay(e, e.Index >= countFrom) }, func(err error) {
 		if err != nil {
-			l.fail(files.LogFault, err)
+			l.failInBackground(files.LogFault, err)
 			return
 		}
 		l.replayed = func() { l.joinOnceJudged(group) }

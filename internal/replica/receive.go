@@ -56,7 +56,11 @@ func DecodeMessage(data []byte) (message.Message, error) {
 func (r *Replica) Receive(from cluster.NodeID, m message.Message) {
 	c := &r.core
 	if !c.IsRunning() {
+		r.lifecycle.heardAt = c.Host.Now()
 		r.lifecycle.intact.hear(c, from, m)
+		if m, copies := m.(copying.Message); copies && c.IsOpen() {
+			r.mender.Receive(from, m)
+		}
 		return
 	}
 	r.member.Heard(from)

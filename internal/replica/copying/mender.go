@@ -199,7 +199,7 @@ func (m *Mender) mendIfSafe() {
 		m.movedAt = m.Host.Now()
 	case m.same || m.Shard == cluster.Control:
 		m.mend(false)
-	case max(m.tombstones, m.knownTombstones()) > m.Amended:
+	case max(m.tombstones, m.knownTombstones()) > m.Amended, !m.IsRunning(): // in a replay it can't learn of all tombstones
 		m.mend(true)
 	// The givers' entries may have come from a leader that knew of more tombstones. So the replica must since have been level with a majority.
 	case m.member.CompleteAt() >= m.fetchedAt && !m.member.LacksErasures(m.Host.Now()):

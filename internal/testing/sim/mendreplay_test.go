@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/testing/must"
+)
+
+// recountDamagedLog restarts a node without its views.
+func (m *machine) recountDamagedLog(t *testing.T) {
+	t.Helper()
+	m.damageLog(t)
+	m.kill()
+	must.Succeed(t, m.disk.RemoveAll(dataDir+"/shards/0/views"))
+	m.start()
+}
+
+func TestDamageThatAReplayMeetsIsMendedFromTheOnlyPeer(t *testing.T) {
+	t.Parallel()
+	for _, peerIsLate := range []bool{false, true} {
+		w, _ := packedWorld(t)
+		m, peer := w.machines[0], w.machines[1]
+		w.gentle = false
+		bringBack := kill(w.machines[2])
+		if w.Run(3 * time.Second); peerIsLate {
+			peer.kill()
+		}
+		m.recountDamagedLog(t)
+		if peerIsLate {
+			w.Run(time.Minute)
+			peer.start()
+		}
+		if w.Run(10 * time.Second); !m.foundDamage || len(m.disk.Files(dataDir+"/shards/kept")) > 0 {
+			t.Errorf("the peer is late: %v; the log was given up, or no damage was met", peerIsLate)
+		}
+		if !peerIsLate {
+			w.traffic.mustRecord(t, w.callers[0])
+		}
+		bringBack()
+		w.awaitHealth("after the mend")
+		must.Succeed(t, m.readLog())
+	}
+}
+
+func TestAReplayDoesNotWaitForPeersThatCannotMendItsLog(t *testing.T) {
+	t.Parallel()
+	w, _ := packedWorld(t)
+	m := w.machines[0]
+	w.gentle = false
+	mend := w.network.hinderKind(hindrance{to: m, kind: copyingMessage})
+	m.recountDamagedLog(t)
+	w.mustAwait("giving up the log", func() bool { return len(m.disk.Files(dataDir+"/shards/kept")) > 0 })
+	mend()
+}
