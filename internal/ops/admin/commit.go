@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"net/http"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
@@ -10,8 +11,8 @@ import (
 const (
 	// commitTimeout is how long one control seat tries to commit a change, before the next is asked.
 	commitTimeout = 3 * time.Second
-	// attemptTimeout is how long it has in all.
-	attemptTimeout = statusTimeout + 2*commitTimeout
+	// attemptTimeout is how long it has in all. After probeAfter, it must keep showing that it is alive.
+	attemptTimeout, probeAfter = 30 * time.Second, 2 * commitTimeout
 )
 
 // commit is one control seat's attempt at a change. Once it has seen that committed, it goes on to prove it:
@@ -19,15 +20,35 @@ const (
 func (h *handler) commit(ctx context.Context, change func(*cluster.Map) (*cluster.Map, error)) (*cluster.Map, error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	giveUp, proposed := time.AfterFunc(commitTimeout, cancel), false
+	giveUp := time.AfterFunc(commitTimeout, cancel)
 	defer giveUp.Stop()
 	err := h.ChangeMap(ctx, func(m *cluster.Map) (*cluster.Map, error) {
 		next, err := change(m)
-		if proposed && next == nil {
+		if next == nil {
 			giveUp.Stop()
 		}
-		proposed = next != nil
 		return next, err
 	})
 	return h.Node.Map(), err
+}
+
+// askSeat waits for a seat whose disks are slow, but not for one that is silent.
+func (h *handler) askSeat(ctx context.Context, seat *cluster.Node, path string, body []byte, changed *cluster.Map) error {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for wait := probeAfter; ; wait = statusTimeout {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(wait):
+			}
+			_, errs := AskAll[LocalStatus](ctx, h.Others, &cluster.Map{Nodes: []cluster.Node{*seat}}, 0, localStatusPath, nil)
+			if errs[0] != nil {
+				return
+			}
+		}
+	}()
+	return h.Others.exchange(ctx, seat.Addr, http.MethodPost, path, body, changed)
 }

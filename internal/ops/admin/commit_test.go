@@ -2,14 +2,15 @@ package admin
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/testing/knownbug"
 )
 
 // A slowSeat takes some time to commit a change, and more to prove it.
@@ -64,9 +65,37 @@ func TestASeatThatCannotCommitSoonLetsTheNextTry(t *testing.T) {
 	})
 }
 
-func TestKnownBugAChangeIsConfirmedThoughSyncsTakeOverASecond(t *testing.T) {
+func TestAChangeIsConfirmedThoughSyncsTakeOverASecond(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const sync = 1200 * time.Millisecond
-		knownbug.Shows(t, "a seat has too little time for eight such syncs", (&slowSeat{commits: 2 * sync, proves: 6 * sync}).freeShards(t))
+		if err := (&slowSeat{commits: 2 * sync, proves: 6 * sync}).freeShards(t); err != nil {
+			t.Error(err)
+		}
 	})
+}
+
+// answersAfter is a node that takes some time for each method.
+type answersAfter map[string]time.Duration
+
+func (a answersAfter) RoundTrip(r *http.Request) (*http.Response, error) {
+	select {
+	case <-r.Context().Done():
+		return nil, r.Context().Err()
+	case <-time.After(a[r.Method]):
+		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("{}"))}, nil
+	}
+}
+
+func TestASlowSeatIsWaitedForAndASilentOneIsNot(t *testing.T) {
+	const change = 15 * time.Second
+	for status, want := range map[time.Duration]time.Duration{0: change, time.Hour: 8 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			seat := answersAfter{http.MethodPost: change, http.MethodGet: status}
+			h, began := &handler{Config: Config{Others: &Client{scheme: "http", http: &http.Client{Transport: seat}}}}, time.Now()
+			err := h.askSeat(t.Context(), &cluster.Node{ID: 1, Addr: "127.0.0.1:1"}, localShardsPath, nil, new(cluster.Map))
+			if took := time.Since(began); took != want || (err == nil) != (status == 0) {
+				t.Errorf("where a status takes %v, got %v after %v", status, err, took)
+			}
+		})
+	}
 }

@@ -100,9 +100,7 @@ func (h *handler) askControlSeats(ctx context.Context, path string, body []byte)
 	seats := m.Control.Nodes()
 	own := max(slices.Index(seats, h.Self), 0) // first, as it isn't silent
 	for _, id := range slices.Concat(seats[own:], seats[:own]) {
-		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
-		err = h.Others.exchange(attempt, m.Node(id).Addr, http.MethodPost, path, body, changed)
-		cancel()
+		err = h.askSeat(ctx, m.Node(id), path, body, changed)
 		if err == nil || errors.Is(err, control.ErrRefused) {
 			break
 		}
