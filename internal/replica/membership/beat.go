@@ -63,6 +63,8 @@ type beat struct {
 	unobserved             bool // its disk may be an older copy, and its observers have yet to answer
 	timely                 bool // a majority agrees with its clock
 	storesNothing          bool // as in a Condition
+	slowDisk               bool // a write of its log has lately taken long
+	heedsFrames            bool // it takes reminders from the start of a frame, as release 0.4 doesn't
 
 	needsReminders bool // not sent; see NeedsReminders
 }
@@ -71,6 +73,7 @@ func (b *beat) flags() []*bool {
 	return []*bool{
 		&b.held, &b.seated, &b.serving, &b.voter, &b.leading, &b.follows, &b.led, &b.blank, &b.damaged, &b.releases, &b.prompt,
 		&b.shortOfMemory, &b.asksForReplica, &b.handedOver, &b.accepted, &b.unconfirmed, &b.timely, &b.storesNothing, &b.unobserved,
+		&b.slowDisk, &b.heedsFrames,
 	}
 }
 
@@ -192,7 +195,7 @@ func (b *beats) describe() beat {
 		blank: position.Term == 0 || condition.LogSetAside || b.disk.State() == trust.Lost, damaged: condition.LogSetAside || condition.LogDamaged,
 		shortOfMemory: condition.ShortOfMemory, shed: condition.Shed, accepted: b.acceptedWith != nil, unconfirmed: b.unconfirmed(),
 		timely: b.elections.clock.trusted(now, b.Host.Wall()), storesNothing: condition.StoresNothing,
-		unobserved: b.disk.MayBeOlder() && b.owner.AwaitsObservers(),
+		unobserved: b.disk.MayBeOlder() && b.owner.AwaitsObservers(), slowDisk: b.elections.diskIsSlow(), heedsFrames: true,
 		mapVersion: b.Node.Map().Version, tombstones: uint64(b.Node.Map().Erased.Count), recounted: uint64(b.Amended),
 	}
 }
@@ -224,13 +227,18 @@ func (b *beats) askForProofs() {
 	}
 }
 
+// mayRunLastRelease doesn't go by an old beat, since the peer may have gone back to release 0.4.
+func (b *beats) mayRunLastRelease(p *peer, now time.Duration) bool {
+	return b.Node.Map().Active < version.Second && (!p.heedsFrames || now-p.heardAt > forgetAfter)
+}
+
 // send reminds a peer of all its node's logs, unless both serve. The beat that lets it count on this replica so also brings
 // whatever another shard knows against its folder. Release 0.4 looks for those in the beat itself, and later ones in its frame.
 func (b *beats) send(own beat, to *peer) {
 	own.echo, own.proven = to.stamp, to.proof
 	now := b.Host.Now()
 	ofAll := !b.peers.servesInMajority(now) || !to.serving && now-to.heardAt < aliveFor
-	if ofAll && b.Node.Map().Active < version.Second {
+	if ofAll && b.mayRunLastRelease(to, now) {
 		own.reminders = b.disk.Folder().RemindersFor(to.node)
 	} else {
 		own.reminders, own.needsReminders = b.peers.remindersFor(to.node), ofAll

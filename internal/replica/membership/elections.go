@@ -18,6 +18,8 @@ const (
 	outreachFor = 200 * time.Millisecond
 	// slowWrite is how long a write may take before the disk counts as hung.
 	slowWrite = 500 * time.Millisecond
+	// An election takes about writesInElection in a row. A shard allows for those that take up to longestWrite.
+	writesInElection, longestWrite = 3, 2 * time.Second
 
 	campaignPause = 150 * time.Millisecond
 	maxBackoff    = 4
@@ -34,6 +36,7 @@ type elections struct {
 
 	ledAt    time.Duration // when a working leader was last seen
 	nextAt   time.Duration // no campaign before this
+	termAt   time.Duration // when the term began
 	failures int
 
 	leader uint64
@@ -44,7 +47,19 @@ type elections struct {
 	yieldUntil time.Duration // this leader is passing the lead on
 }
 
-func (e *elections) healthy() bool { return e.Group.WriteAge() < slowWrite && e.owner.DiskHealthy() }
+func (e *elections) healthy() bool {
+	return e.Group.WriteAge() < slowWrite+e.allowance() && e.owner.DiskHealthy()
+}
+
+func (e *elections) diskIsSlow() bool { return e.Group.SlowestWrite() >= slowWrite/2 }
+
+// allowance returns the extra time that writes and elections get while every majority has a slow disk. No other leader would do better.
+func (e *elections) allowance() time.Duration {
+	if !e.diskIsSlow() || e.peers.othersCan(e.Host.Now(), func(p *peer) bool { return p.voter && !p.slowDisk }) {
+		return 0
+	}
+	return writesInElection * min(e.Group.SlowestWrite(), longestWrite)
+}
 
 func (e *elections) led(now time.Duration) bool {
 	return e.ledAt != 0 && now-e.ledAt < leaderTimeout
@@ -86,8 +101,10 @@ func (e *elections) noteLeader(p *peer) {
 
 func (e *elections) checkLeader() {
 	now := e.Host.Now()
-	if isNewTerm := e.backlog.note(e.Unlogged, e.Group.Term(), now); isNewTerm && e.backlog.hesitation() > 0 {
-		e.nextAt = 0
+	if isNewTerm := e.backlog.note(e.Unlogged, e.Group.Term(), now); isNewTerm {
+		if e.termAt = now; e.backlog.hesitation() > 0 {
+			e.nextAt = 0
+		}
 	}
 	if leader := e.Group.Leader(); leader != e.leader {
 		e.leader, e.since, e.matchedAt = leader, now, now
@@ -145,7 +162,9 @@ func (e *elections) wantsElection(now time.Duration) bool {
 		return false
 	}
 	_, waiting := e.Unlogged.Oldest()
-	if e.leader == 0 {
+	if e.leader == 0 && now-e.termAt < e.allowance() {
+		return false // votes may be on their way to the disks
+	} else if e.leader == 0 {
 		return !e.led(now) || e.failures > 0 || waiting && now-e.ledAt > busySilence+core.TickEvery
 	}
 	p := e.peers.get(core.NodeOf(e.leader))
@@ -160,7 +179,7 @@ func (e *elections) wantsElection(now time.Duration) bool {
 	case !waiting:
 		return false
 	}
-	stuck := now-e.backlog.movedAt > stuckAfter && followedFor > stuckAfter && e.Applied >= p.applied
+	stuck := min(now-e.backlog.movedAt, followedFor) > stuckAfter+e.allowance() && e.Applied >= p.applied
 	return stuck || now-p.heardAt > busySilence
 }
 

@@ -13,6 +13,9 @@ import (
 // lazyEvery is how often entries that can wait are written. Each sync disturbs those that requests wait for.
 const lazyEvery = 100 * time.Millisecond
 
+// slowestFor is how long a slow write is remembered.
+const slowestFor = 10 * time.Second
+
 // A writer gathers what must reach the disk while the previous write is under way.
 type writer struct {
 	entries   []shardlog.Entry
@@ -24,6 +27,8 @@ type writer struct {
 	startedAt   time.Duration
 	timerSet    bool
 	savedCommit uint64
+
+	slowest, slowestAt time.Duration
 }
 
 // queueWrite takes a MsgStorageAppend. A new commit index alone isn't worth a sync: it is saved with the next write.
@@ -82,6 +87,20 @@ func (g *Group) WriteAge() time.Duration {
 	return g.Host.Now() - g.writer.startedAt
 }
 
+// SlowestWrite returns about the longest that a write has taken, of those that have ended lately.
+func (g *Group) SlowestWrite() time.Duration {
+	if g.Host.Now()-g.writer.slowestAt > slowestFor {
+		return 0
+	}
+	return g.writer.slowest
+}
+
+func (w *writer) noteEnd(now time.Duration) {
+	if took := now - w.startedAt; took >= w.slowest || now-w.slowestAt > slowestFor/2 {
+		w.slowest, w.slowestAt = took, now
+	}
+}
+
 func (g *Group) startWriter() {
 	w := &g.writer
 	if w.running || g.stopped || !w.dirty && len(w.entries) == 0 {
@@ -127,6 +146,7 @@ func (g *Group) write() {
 				g.fail(err)
 			} else if !g.stopped {
 				w.savedCommit = state.Commit
+				w.noteEnd(g.Host.Now())
 				g.Machine.Saved(state)
 			}
 			g.endWrite(node, responses)
