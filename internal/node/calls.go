@@ -84,12 +84,11 @@ func following(m *cluster.Map, self cluster.NodeID, count int) []cluster.NodeID 
 func (c *calls) receiveCall(from cluster.NodeID, mapVersion uint64) {
 	if n := c.node; mapVersion <= n.Map().Version {
 		n.tellUptime(from)
-		n.outbox.send(from, func(dst []byte) []byte { return append(dst, answerItem) })
+		n.answerCall(from)
 	}
 }
 
-func (c *calls) receiveAnswer(from cluster.NodeID, mapVersion uint64) {
-	c.node.noteAnsweredCall(from, mapVersion)
+func (c *calls) receiveAnswer(from cluster.NodeID) {
 	if c.reached = true; !slices.Contains(c.answered, from) {
 		c.answered = append(c.answered, from)
 	}

@@ -53,6 +53,7 @@ func (a *controlAgent) tick() {
 	if now-a.plannedAt >= planEvery+time.Duration(len(m.Nodes))*planEveryPerNode {
 		a.plannedAt = now
 		a.startPlanning()
+		n.endDispute()
 		n.offerLostTombstones()
 		n.folder.ReportShortResumes(n.reportShortResume)
 	}

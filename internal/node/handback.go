@@ -20,7 +20,7 @@ import (
 //
 //  1. has each shard that should have them take an empty offer. One that does is whole, but for the losses in its leader's map;
 //  2. gives the map any of the log's tombstones that it has lost;
-//  3. imports what was logged since the earliest of those losses that the log has missed, or else all of a log that has diverged, as far as the shards lack it;
+//  3. imports what was logged since the earliest of those losses that the log has missed, or all if it has diverged, as far as the shards lack it;
 //  4. deletes the log, file by file as it goes, so that it needs little room for what it imports.
 //
 // It starts again after any failure, or if another risk is accepted meanwhile. Shards take erased identifiers out of an import,
@@ -31,10 +31,7 @@ const (
 	handBackRows  = 4096
 )
 
-var (
-	errStartAgain = errors.New("the cluster has changed meanwhile")
-	errOtherNames = errors.New("it has lost events, but under other fields or event types than the cluster's; move it away to give them up")
-)
+var errStartAgain = errors.New("the cluster has changed meanwhile")
 
 // handBacks has one for each of the node's kept logs that is under way.
 type handBacks struct {
@@ -62,7 +59,7 @@ type handBack struct {
 	shard   cluster.ShardID
 	risks   cluster.Risks
 	remains *replica.Remains
-	// diverged shows a loss by itself, as after a resume from older copies.
+	// diverged says that no loss in the map dates the log's, as after a resume from older copies.
 	diverged bool
 }
 
@@ -119,16 +116,15 @@ func (b *handBack) open() {
 		if b.remains, err = replica.OpenRemains(b.path, n.disk.For, n.config.Hasher); err != nil {
 			return err
 		}
-		if logged := b.remains.Defs; logged != nil && logged.Version > m.Features.Version || m.Upcoming != nil {
+		if m.Upcoming != nil {
 			return errStartAgain
 		}
-		if since := m.LacksSince(b.shard, b.remains.Defs); since != coverage.Whole {
+		since := m.LacksSince(b.shard, b.remains.Defs)
+		if b.remains.Diverged = b.diverged; b.diverged {
+			since = cluster.Unproven
+		}
+		if since != coverage.Whole {
 			first = b.remains.FirstFrom(since - entry.ExpirySlack)
-		} else if b.diverged {
-			if logged := b.remains.Defs; logged == nil || !m.Features.Extends(&logged.Schema) {
-				return errOtherNames
-			}
-			first = b.remains.FirstFrom(cluster.Unproven)
 		}
 		return nil
 	}, func() {

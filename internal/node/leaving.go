@@ -27,6 +27,7 @@ func (n *Node) retireReplicas() {
 // retire stops and deletes a replica that the layout no longer has.
 func (n *Node) retire(r *replica.Replica) {
 	n.leaving = append(n.leaving, r)
+	r.Depart()
 	n.remove(r)
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
@@ -24,6 +25,7 @@ type maps struct {
 	file   smallfile.Value[*cluster.Map]
 	// settling is the first map with the cluster's id, from when the folder is checked against it.
 	settling *cluster.Map
+	disputed atomic.Uint64 // see NoteOtherMap
 
 	tombstones savedTombstones
 	exchange   tombstoneExchange
@@ -158,13 +160,18 @@ func (n *Node) shareMap(to cluster.NodeID) {
 	}
 }
 
-// NoteOtherMap says that a member has another map of the same version. A later one lets the two hear each other.
+// NoteOtherMap says that a member has another map of the same version. A control seat then proposes a later one, once it serves.
 func (n *Node) NoteOtherMap(version uint64) {
-	n.config.Host.After(0, func() {
-		if m := n.Map(); m.Version == version && !n.closed {
-			_ = n.ProposeMap(m.Next()) // the member calls again, and calls the control seats too
-		}
-	})
+	if version == n.Map().Version {
+		n.maps.disputed.Store(version)
+	}
+}
+
+// endDispute goes on from the log's map, since the node's may be the lost one.
+func (n *Node) endDispute() {
+	if control := n.Replica(cluster.Control); control != nil && n.maps.disputed.Load() == n.Map().Version {
+		control.RepeatMap(n.Map().Version)
+	}
 }
 
 // ProposeMap tries once to make m the next map. It takes effect only if no other map of its version did first.

@@ -26,7 +26,7 @@ func (n *Node) isOutside(id cluster.ShardID, other cluster.NodeID) bool {
 
 func (n *Node) observers() []cluster.NodeID {
 	return slices.DeleteFunc(n.possibleObservers(), func(other cluster.NodeID) bool {
-		return !slices.ContainsFunc(n.replicas(), func(r *replica.Replica) bool { return n.isOutside(r.Shard(), other) })
+		return !n.folder.HasDeparted() && !slices.ContainsFunc(n.replicas(), func(r *replica.Replica) bool { return n.isOutside(r.Shard(), other) })
 	})
 }
 
@@ -37,49 +37,69 @@ func (n shardHost) AwaitsObservers(id cluster.ShardID) bool {
 	return n.teller.Awaits(slices.DeleteFunc(n.possibleObservers(), func(other cluster.NodeID) bool { return !n.isOutside(id, other) }))
 }
 
-func (n *Node) sendReminders(kind byte, to cluster.NodeID, reminders []trust.Reminder) {
+func (n *Node) sendWords(kind byte, to cluster.NodeID, words []trust.Word) {
 	n.outbox.send(to, func(dst []byte) []byte {
-		text, _ := json.Marshal(reminders) // numbers always encode
-		return append(append(dst, kind), text...)
+		if dst = append(dst, kind); len(words) == 0 {
+			return dst
+		}
+		text, _ := json.Marshal(words) // numbers always encode
+		return append(dst, text...)
 	})
 }
 
-// tellObserver only calls it while nodes may run release 0.4. If the map that says so is an older copy too, that brings the newer.
-func (n *Node) tellObserver(to cluster.NodeID, progress []trust.Reminder) {
+// While nodes may run release 0.4, an observer is only called, and its answer to that ends in its words. It has any only if the map
+// that says so is an older copy too.
+
+func (n *Node) tellObserver(to cluster.NodeID, progress []trust.Word) {
 	if n.Map().Active >= version.Second {
-		n.sendReminders(progressItem, to, progress)
-	} else if n.teller.Awaits([]cluster.NodeID{to}) {
+		n.sendWords(progressItem, to, progress)
+	} else if !n.teller.Answered(to) {
 		n.calls.call(to)
 	}
 }
 
-// noteAnsweredCall takes that for an observer's answer, as long as nothing is observed. Under a later map, something may be.
-func (n *Node) noteAnsweredCall(from cluster.NodeID, mapVersion uint64) {
-	if m := n.Map(); m.Active < version.Second && mapVersion <= m.Version {
-		n.teller.TakeAnswer(from, nil)
+func (n *Node) answerCall(from cluster.NodeID) {
+	var words []trust.Word
+	if m := n.Map(); m.Active < version.Second {
+		words = n.observer.Take(m, from, nil)
 	}
+	n.sendWords(answerItem, from, words)
 }
 
-func (n *Node) decodeReminders(kind byte, from cluster.NodeID, text []byte) (take func(), _ error) {
-	var reminders []trust.Reminder
-	err := json.Unmarshal(text, &reminders)
-	if kind == observedItem {
-		return func() { n.teller.TakeAnswer(from, reminders) }, err
+func (n *Node) decodeWords(kind byte, from cluster.NodeID, mapVersion uint64, text []byte) (take func(), err error) {
+	var words []trust.Word
+	if len(text) > 0 {
+		err = json.Unmarshal(text, &words)
 	}
-	return func() { n.sendReminders(observedItem, from, n.observer.Take(n.Map(), from, reminders)) }, err
+	return func() {
+		switch m := n.Map(); kind {
+		case progressItem:
+			n.sendWords(observedItem, from, n.observer.Take(m, from, words))
+		case observedItem:
+			n.teller.TakeAnswer(from, words)
+		case answerItem:
+			if m.Active < version.Second && mapVersion <= m.Version { // under a later map, it may have left its words out
+				n.teller.TakeAnswer(from, words)
+			}
+			n.calls.receiveAnswer(from)
+		}
+	}, err
 }
 
-// reportShortResume has the shard's log record a loss that an observer has found out too late. If the shard has left the node, the map does.
-func (n *Node) reportShortResume(r trust.Resume) (recorded bool) {
-	m := n.Map()
-	if here := n.Replica(r.Shard); here != nil {
-		recorded = m.Active >= version.Second && here.LogShortfall(r)
-	} else if recorded = r.Shard == cluster.Control || m.MayHaveLostAll(r.Shard, r.At); !recorded {
-		account := &cluster.Account{Shard: cluster.AnyShard, AsOf: cluster.Unproven, Until: r.At}
-		shardHost{n}.RequestChange(cluster.ChangeRequest{Version: m.LatestFeatures().Version, ID: cluster.RequestID(r.Shard, 0, r.ID), Account: account})
+// reportShortResume has the shard's log record the loss. If that has left the node, or may be read by release 0.4, the map does.
+func (n *Node) reportShortResume(id cluster.ShardID, r trust.Resume) (recorded bool) {
+	m, here, request := n.Map(), n.Replica(id), cluster.RequestID(id, 0, r.ID)
+	switch {
+	case id != cluster.Control && m.Losses.Answer(request, uint32(r.Document)):
+		return true
+	case here != nil && !slices.Contains(m.Shard(id).Nodes(), n.config.ID): // the shard's own nodes may have all the entries
+	case here != nil && m.Active >= version.Second:
+		here.LogShortfall(r)
+	case id == cluster.Control:
+		return true
+	default:
+		account := &cluster.Account{Shard: cluster.AnyShard, AsOf: cluster.Unproven}
+		shardHost{n}.RequestChange(cluster.ChangeRequest{Version: m.LatestFeatures().Version, ID: request, Account: account})
 	}
-	if recorded {
-		n.config.Log.Warn("an observer has shown that the shard resumed from older copies of its disks", "shard", r.Shard)
-	}
-	return recorded
+	return false
 }

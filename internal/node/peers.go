@@ -23,7 +23,7 @@ const (
 	relayedItem                       // nothing; a report was passed on
 	changeRequestItem                 // whether it was passed on, and a shard's request to the control shard's leader
 	callItem                          // nothing; see calls.go
-	answerItem                        // nothing
+	answerItem                        // nothing, or as an observedItem
 	askTombstonesItem                 // a place
 	tombstonesItem                    // a cluster.Difference
 	progressItem                      // how far the sender's logs are; see observers.go
@@ -151,10 +151,8 @@ func (n *Node) decodeItem(from cluster.NodeID, mapVersion uint64, kind byte, ite
 		return n.decodeUptime(item.Rest())
 	case callItem:
 		return func() { n.calls.receiveCall(from, mapVersion) }, nil
-	case answerItem:
-		return func() { n.calls.receiveAnswer(from, mapVersion) }, nil
-	case progressItem, observedItem:
-		return n.decodeReminders(kind, from, item.Rest())
+	case answerItem, progressItem, observedItem:
+		return n.decodeWords(kind, from, mapVersion, item.Rest())
 	case changeRequestItem:
 		relayed := item.Bool()
 		request, err := cluster.DecodeChangeRequest(item.Rest())

@@ -12,9 +12,16 @@ import (
 // files.Kept, and the node hands its events back.
 
 // diverged starts the replica afresh, because the shard has gone on from another log.
-func (l *lifecycle) diverged() {
-	l.opener.Repair.KeepLog = true
+func (l *lifecycle) diverged(waived bool) {
+	l.opener.Repair.KeepLog, l.opener.Repair.Diverged = true, !waived
 	l.fail(files.LogFault, errDiverged)
+}
+
+// Depart comes before the Stop of a replica that is to be deleted.
+func (r *Replica) Depart() {
+	if repair := &r.lifecycle.opener.Repair; r.member.Depart() {
+		repair.KeepLog, repair.Diverged = true, true
+	}
 }
 
 // parting is how a replica stood when it stopped.
@@ -36,7 +43,7 @@ func (l *lifecycle) delete() error {
 		return err
 	}
 	if !l.parting.needless || l.opener.Repair.KeepLog {
-		if err := l.opener.KeepLog(slices.Concat(l.parting.unlogged...)); err != nil {
+		if err := l.opener.KeepLog(slices.Concat(l.parting.unlogged...), l.opener.Repair.Diverged); err != nil {
 			return err
 		}
 	}

@@ -24,7 +24,7 @@ type machine struct{ *Replica }
 func (r machine) Apply(e raft.Entry) bool {
 	c := &r.core
 	if borrowed := r.state.Borrowed; e.Index <= borrowed.Index && e.Term > borrowed.Term {
-		r.lifecycle.diverged()
+		r.lifecycle.diverged(false)
 		return false
 	}
 	if !r.path.CanApply(e) {

@@ -26,6 +26,8 @@ type Remains struct {
 	Tombstones event.Sequence
 	// Damaged counts the entries that Read has passed over.
 	Damaged int
+	// Diverged says that the cluster may have given the versions of Defs to other definitions.
+	Diverged bool
 
 	reader   entry.Reader
 	unlogged []byte
@@ -81,11 +83,10 @@ func (r *Remains) FirstFrom(logTime int64) uint64 {
 // It returns where to go on, or zero at the end. Entries that the replica never saw committed may have been, so it takes those too,
 // and last the rows that it never logged.
 func (r *Remains) Read(from uint64, rows int, defs *feature.Set, visit entry.DatedVisitor) (next uint64, _ error) {
-	heirs := *defs
-	if r.Defs != nil {
-		heirs.Forks = feature.JoinForks(defs.Forks, defs.ForksIn(r.Defs))
+	if logged := r.Defs; logged != nil && (r.Diverged || !defs.DescendsFrom(logged.Version)) {
+		defs, visit = logged, r.translating(defs, visit)
 	}
-	r.reader.SetDefinitions(&heirs)
+	r.reader.SetDefinitions(defs)
 	for last := r.reader.Log.Last(); from <= last; from++ {
 		if rows <= 0 {
 			return from, nil
@@ -108,11 +109,22 @@ func (r *Remains) Read(from uint64, rows int, defs *feature.Set, visit entry.Dat
 		r.Damaged, rows = r.Damaged+1, rows-1
 	}
 	return 0, event.EachRow(r.unlogged, func(row *event.Row) error {
-		if !heirs.Inherit(&row.Event) {
+		if !defs.Inherit(&row.Event) {
 			return nil
 		}
 		return visit(0, row.Event.Time, row)
 	})
+}
+
+func (r *Remains) translating(defs *feature.Set, visit entry.DatedVisitor) entry.DatedVisitor {
+	translation := defs.TranslationFrom(r.Defs)
+	return func(index uint64, logged int64, stored *event.Row) error {
+		row := *stored
+		if shared := !r.Diverged && defs.DescendsFrom(row.Event.Version); !shared && !translation.Apply(&row) {
+			return nil
+		}
+		return visit(index, logged, &row)
+	}
 }
 
 // Remove deletes the files that have no entry from an index on.

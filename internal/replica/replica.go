@@ -234,13 +234,24 @@ func (r *Replica) Inspector() *inspect.Inspector { return r.inspector }
 // It must be called on each of them.
 func (r *Replica) AcceptRisk() error { return r.member.AcceptRisk() }
 
-// LogShortfall tries once to have the log say that a resume has lost entries, and reports whether it does.
-func (r *Replica) LogShortfall(resume trust.Resume) bool { return r.member.LogShortfall(resume) }
+// LogShortfall tries once to have the log say that a resume has lost entries.
+func (r *Replica) LogShortfall(resume trust.Resume) { r.member.LogShortfall(resume) }
 
 // ProposeMap tries once to replace the control shard's map by one that has this JSON.
 func (r *Replica) ProposeMap(m *cluster.Map, encoded []byte) {
 	if r.core.IsRunning() {
 		r.core.Propose(r.rollout.MapEntry(m, encoded))
+	}
+}
+
+// RepeatMap tries once to have the control shard's map of some version followed by one that is the same.
+func (r *Replica) RepeatMap(version uint64) {
+	if !r.member.View().Serving() || r.state.Version != version {
+		return
+	}
+	if logged, err := cluster.DecodeMap(r.state.JSON); err == nil {
+		next := logged.Next().Stamped()
+		r.ProposeMap(next, next.Encode())
 	}
 }
 
@@ -276,11 +287,11 @@ func (r *Replica) Recompute(done func(error)) {
 // memberOwner is the replica as its membership sees it.
 type memberOwner struct{ r *Replica }
 
-func (o memberOwner) DiskHealthy() bool { return o.r.config.Node.DiskHealthy() }
-func (o memberOwner) KnownNew() bool    { return o.r.config.Node.KnownNew(o.r.config.Shard) }
-func (o memberOwner) BeganServing()     { o.r.lifecycle.opener.DiscardSetAside() }
-func (o memberOwner) GroupRestarted()   { o.r.path.Orderer().GroupRestarted() }
-func (o memberOwner) Diverged()         { o.r.lifecycle.diverged() }
+func (o memberOwner) DiskHealthy() bool    { return o.r.config.Node.DiskHealthy() }
+func (o memberOwner) KnownNew() bool       { return o.r.config.Node.KnownNew(o.r.config.Shard) }
+func (o memberOwner) BeganServing()        { o.r.lifecycle.opener.DiscardSetAside() }
+func (o memberOwner) GroupRestarted()      { o.r.path.Orderer().GroupRestarted() }
+func (o memberOwner) Diverged(waived bool) { o.r.lifecycle.diverged(waived) }
 
 func (o memberOwner) DocumentVersion() uint64 { return o.r.state.Version }
 

@@ -43,9 +43,11 @@ func decodeState(encoded []byte) (state, error) {
 	if len(encoded) == 0 {
 		return s, nil
 	}
+	s.ResumesFrom = entry.NoIndex // release 0.4 lists none, and drops the list
 	if err := json.Unmarshal(encoded, &s); err != nil || len(s.Seats) > cluster.MaxSeats {
 		return s, fmt.Errorf("%w: the shard's state doesn't decode", vfs.ErrDamaged)
 	}
+	s.ResumesFrom = min(s.ResumesFrom, s.Index)
 	if s.Format > stateFormat {
 		return s, fmt.Errorf("the shard's state has format %d, and this version reads up to %d", s.Format, stateFormat)
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 const storedState = `{"format":3,"index":9,"seats":[{"holder":7,"voter":7,"incarnation":4,"drained_at":3}],"incarnations":4,` +
-	`"map_version":2,"document":{"version":1},"document_version":1,"delivery":{"owed":9,"through":5,"lagging":[{"shard":1,"through":2}]},` +
+	`"map_version":2,"resumes_from":0,"document":{"version":1},"document_version":1,"delivery":{"owed":9,"through":5,"lagging":[{"shard":1,"through":2}]},` +
 	`"backfill":{"fence":1,"end":8},"tombstones":{"list":"AQID","index":6}}`
 
 func TestThePartsKeepTheStoredStateAsItWas(t *testing.T) {
@@ -27,4 +27,10 @@ func FuzzState(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAStateWithoutAListOfResumesSaysNothingOfEarlierOnes(t *testing.T) {
+	if s, err := decodeState([]byte(`{"format":6,"index":9}`)); err != nil || s.ResumesFrom != 9 {
+		t.Errorf("it lists them from %d, %v", s.ResumesFrom, err)
+	}
 }

@@ -127,6 +127,11 @@ func (v *view) memberFor(h *link.Hello) *cluster.Node {
 	return nil
 }
 
+// isDisputedBy reports that a member has another map of this version. Release 0.4 sends no stamp.
+func (v *view) isDisputedBy(h *link.Hello) bool {
+	return v.Founded && h.ClusterID == v.ID && h.MapVersion == v.Version && h.MapStamp != "" && (h.MapDigest != v.digest || h.MapStamp != v.Edition().Digest)
+}
+
 func (s *server) admitPeer(c *connection, h *link.Hello, v *view) error {
 	switch peer := v.memberFor(h); {
 	case peer == nil && v.Founded && h.ClusterID == v.ID && h.MapVersion < v.Version:
@@ -135,11 +140,11 @@ func (s *server) admitPeer(c *connection, h *link.Hello, v *view) error {
 		return fmt.Errorf("%q is not node %d in the map of %s", h.Name, h.From, s.Name)
 	case s.Credentials != nil && c.nodeName != peer.Name:
 		return fmt.Errorf("only the certificate of %s can act as that node", peer.Name)
-	case h.MapVersion != v.Version || h.MapDigest == v.digest:
-	case v.Founded && h.ClusterID == v.ID && h.MapStamp != "": // release 0.4 sends no stamp
-		s.node.NoteOtherMap(v.Version)
-		return fmt.Errorf("%s and %s have different maps of one version, since disks have gone back to older copies; the next map ends that", peer.Name, s.Name)
-	default:
+	case v.isDisputedBy(h):
+		if s.node.NoteOtherMap(v.Version); h.MapDigest != v.digest { // with other erasures, say, they can still work together
+			return fmt.Errorf("%s and %s have different maps of one version, since disks have gone back to older copies; the next map ends that", peer.Name, s.Name)
+		}
+	case h.MapVersion == v.Version && h.MapDigest != v.digest:
 		return fmt.Errorf("%s and %s were first started with different --peers, --features, --seats or --shards", peer.Name, s.Name)
 	}
 	return nil

@@ -12,6 +12,9 @@ import (
 // mostStamps is how far back a map can show what it descends from.
 const mostStamps = 32
 
+// forgotten stands for the digests before those.
+const forgotten = "forgotten"
+
 // An Edition names one map, which its version alone doesn't.
 type Edition struct {
 	Version uint64 `json:"version"`
@@ -35,6 +38,12 @@ func (m *Map) DescendsFrom(e Edition) bool {
 	return e.Version <= m.Version && m.editionAt(e.Version) == e
 }
 
+// Lacks reports that the map is known not to have come from an earlier edition.
+func (m *Map) Lacks(e Edition) bool {
+	own := m.editionAt(e.Version)
+	return own != e && own.Digest != forgotten
+}
+
 func (m *Map) editionAt(version uint64) Edition {
 	e := Edition{Version: version}
 	for _, stamp := range m.Stamps {
@@ -43,7 +52,7 @@ func (m *Map) editionAt(version uint64) Edition {
 		}
 	}
 	if e.Digest == "" && len(m.Stamps) == mostStamps {
-		e.Digest = "forgotten"
+		e.Digest = forgotten
 	}
 	return e
 }

@@ -91,12 +91,14 @@ func (m *Map) HasOpenLoss() bool {
 	return slices.ContainsFunc(m.Coverage.Gaps, func(g coverage.Gap) bool { return g.Open() && m.Losses[g.Cluster].AsOf != 0 })
 }
 
-// MayHaveLostAll reports whether a loss says so of what a shard had acknowledged by some time.
-func (m *Map) MayHaveLostAll(id ShardID, by int64) bool {
-	return slices.ContainsFunc(m.Coverage.Gaps, func(g coverage.Gap) bool {
-		l := m.Losses[g.Cluster]
-		return l.AsOf == Unproven && l.IsOf(id) && g.Until >= by
-	})
+// Answer reports whether a loss was recorded for a request that followed some definitions. An overlooked one names no request.
+func (ls Losses) Answer(request uint64, after uint32) bool {
+	for _, l := range ls {
+		if slices.Contains(l.Granted, request) || l.Granted == nil && l.Definitions > after {
+			return true
+		}
+	}
+	return false
 }
 
 // CoverAllAfter reports whether one of AnyShard came after a version of the definitions.

@@ -52,7 +52,13 @@ func (b *Builder) Append(dst []byte, hasher *Hasher, head Head) []byte {
 	start := len(dst)
 	dst = append(dst, make([]byte, prefixSize)...)
 	dst = binary.AppendUvarint(dst, uint64(head.Version))
-	dst = appendHead(dst, head.Time, head.Type, b.identifiers, b.integers, b.labels)
+	dst = codec.AppendBytes(b.appendContent(dst, head.Time, head.Type), head.ID)
+	hasher.ID(dst[len(dst)-len(head.ID):]).Append(dst[:start])
+	return dst
+}
+
+func (b *Builder) appendContent(dst []byte, time int64, eventType uint8) []byte {
+	dst = appendHead(dst, time, eventType, b.identifiers, b.integers, b.labels)
 	for m := b.identifiers; m != 0; m &= m - 1 {
 		dst = b.hashes[m.first()].Append(dst)
 	}
@@ -62,7 +68,5 @@ func (b *Builder) Append(dst []byte, hasher *Hasher, head Head) []byte {
 	for m := b.labels; m != 0; m &= m - 1 {
 		dst = codec.AppendBytes(dst, b.texts[m.first()])
 	}
-	dst = codec.AppendBytes(dst, head.ID)
-	hasher.ID(dst[len(dst)-len(head.ID):]).Append(dst[:start])
 	return dst
 }

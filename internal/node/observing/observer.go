@@ -25,7 +25,7 @@ const (
 
 // An Observer remembers what other nodes have told of their logs.
 type Observer struct {
-	known map[cluster.NodeID][]trust.Reminder
+	known map[cluster.NodeID][]trust.Word
 	file  smallfile.Value[string]
 
 	changed bool
@@ -34,7 +34,7 @@ type Observer struct {
 
 // OpenObserver reads what an earlier process has saved. It blocks.
 func OpenObserver(loop host.Loop, files vfs.FS, dir string, logger *slog.Logger) (*Observer, error) {
-	o, path := &Observer{known: map[cluster.NodeID][]trust.Reminder{}}, filepath.Join(dir, File)
+	o, path := &Observer{known: map[cluster.NodeID][]trust.Word{}}, filepath.Join(dir, File)
 	o.file = smallfile.Value[string]{
 		Host: loop, Logger: logger, What: "how far other nodes' logs are",
 		Write: func(text string) error { return smallfile.Write(files, path, []byte(text)) },
@@ -49,26 +49,26 @@ func OpenObserver(loop host.Loop, files vfs.FS, dir string, logger *slog.Logger)
 }
 
 // Take adds a node's progress, and returns all that is known of it. That never changes, so any thread may read it.
-func (o *Observer) Take(m *cluster.Map, from cluster.NodeID, progress []trust.Reminder) []trust.Reminder {
+func (o *Observer) Take(m *cluster.Map, from cluster.NodeID, progress []trust.Word) []trust.Word {
 	known := slices.Clone(o.known[from])
 	for _, told := range progress {
-		if i := slices.IndexFunc(known, func(r trust.Reminder) bool { return r.Shard == told.Shard }); i < 0 {
+		if i := slices.IndexFunc(known, func(r trust.Word) bool { return r.Shard == told.Shard }); i < 0 {
 			known = append(known, told)
 		} else if supersedes(told, known[i]) {
 			known[i] = told
 		}
 	}
-	if slices.Equal(known, o.known[from]) {
+	if slices.EqualFunc(known, o.known[from], trust.Word.Equal) {
 		return known
 	}
-	maps.DeleteFunc(o.known, func(node cluster.NodeID, _ []trust.Reminder) bool { return m.Node(node) == nil })
-	known = slices.DeleteFunc(known, func(r trust.Reminder) bool { return m.Shard(r.Shard) == nil })
+	maps.DeleteFunc(o.known, func(node cluster.NodeID, _ []trust.Word) bool { return m.Node(node) == nil })
+	known = slices.DeleteFunc(known, func(r trust.Word) bool { return m.Shard(r.Shard) == nil })
 	o.known[from], o.changed = known, true
 	return known
 }
 
 // supersedes lets a later incarnation have less, since it may have resumed from an older log, as an operator asked.
-func supersedes(told, known trust.Reminder) bool {
+func supersedes(told, known trust.Word) bool {
 	return trust.Tag(told.Holder) != trust.Tag(known.Holder) || slices.Max(told.Known[:]) > slices.Max(known.Known[:]) ||
 		told.Index >= known.Index && told.Term >= known.Term
 }

@@ -26,16 +26,16 @@ const (
 type Teller struct {
 	host   host.Loop
 	folder *trust.Folder
-	tell   func(to cluster.NodeID, progress []trust.Reminder)
+	tell   func(to cluster.NodeID, progress []trust.Word)
 
 	startedAt time.Duration
 	toldAt    map[cluster.NodeID]time.Duration
-	answers   map[cluster.NodeID][]trust.Reminder
+	answers   map[cluster.NodeID][]trust.Word
 }
 
 // NewTeller is for a node that is starting.
-func NewTeller(loop host.Loop, folder *trust.Folder, tell func(cluster.NodeID, []trust.Reminder)) *Teller {
-	return &Teller{loop, folder, tell, loop.Now(), map[cluster.NodeID]time.Duration{}, map[cluster.NodeID][]trust.Reminder{}}
+func NewTeller(loop host.Loop, folder *trust.Folder, tell func(cluster.NodeID, []trust.Word)) *Teller {
+	return &Teller{loop, folder, tell, loop.Now(), map[cluster.NodeID]time.Duration{}, map[cluster.NodeID][]trust.Word{}}
 }
 
 // Tick tells the observers that are behind.
@@ -46,12 +46,12 @@ func (t *Teller) Tick(observers []cluster.NodeID) {
 		if told && now-toldAt < tellEvery {
 			continue
 		}
-		var progress []trust.Reminder
+		var progress []trust.Word
 		answer, answered := t.answers[node]
 		if answered { // until then, it would replace what the observer has yet to say
 			progress = t.folder.Progress()
 		}
-		behind := slices.ContainsFunc(progress, func(r trust.Reminder) bool { return !slices.Contains(answer, r) })
+		behind := slices.ContainsFunc(progress, func(r trust.Word) bool { return !slices.ContainsFunc(answer, r.Equal) })
 		if behind || !answered || now-toldAt > repeatEvery {
 			t.toldAt[node] = now
 			t.tell(node, progress)
@@ -60,7 +60,7 @@ func (t *Teller) Tick(observers []cluster.NodeID) {
 }
 
 // TakeAnswer takes all that an observer knows of this node.
-func (t *Teller) TakeAnswer(from cluster.NodeID, known []trust.Reminder) {
+func (t *Teller) TakeAnswer(from cluster.NodeID, known []trust.Word) {
 	if _, answered := t.answers[from]; !answered {
 		t.folder.Recall(known)
 		delete(t.toldAt, from)
@@ -69,11 +69,13 @@ func (t *Teller) TakeAnswer(from cluster.NodeID, known []trust.Reminder) {
 	t.folder.HeedOnceOpen(known)
 }
 
+// Answered reports whether an observer has, since the node started.
+func (t *Teller) Answered(node cluster.NodeID) bool {
+	_, found := t.answers[node]
+	return found
+}
+
 // Awaits reports that the observers outside some shard may yet speak against the folder.
 func (t *Teller) Awaits(outside []cluster.NodeID) bool {
-	answered := func(node cluster.NodeID) bool {
-		_, found := t.answers[node]
-		return found
-	}
-	return len(outside) > 0 && !slices.ContainsFunc(outside, answered) && t.host.Now()-t.startedAt < waitForAny
+	return len(outside) > 0 && !slices.ContainsFunc(outside, t.Answered) && t.host.Now()-t.startedAt < waitForAny
 }

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/storage/smallfile"
 	"example.com/velocity/internal/storage/vfs"
 )
 
@@ -75,7 +76,7 @@ func (k *Kept) load() error {
 	return nil
 }
 
-// HasDiverged reports whether one of the logs has entries that its shard went on without. It blocks.
+// HasDiverged reports whether one of the logs has entries that its shard went on without, and that no accepted risk dates. It blocks.
 func (k *Kept) HasDiverged(path string) (bool, error) {
 	names, err := k.FS.List(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -101,7 +102,12 @@ func (k *Kept) Remove(path string) error {
 const UnloggedFile = "unlogged"
 
 // KeepLog keeps the replica's closed log, and any rows that it lacks. It blocks.
-func (c *Config) KeepLog(unlogged []byte) error {
+func (c *Config) KeepLog(unlogged []byte, diverged bool) error {
+	if diverged {
+		if err := smallfile.Mark(c.FS, filepath.Join(c.Path(LogFolder), divergedNote)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
 	if len(unlogged) > 0 {
 		if err := vfs.WriteAtomic(c.FS, filepath.Join(c.Path(LogFolder), UnloggedFile), unlogged); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

@@ -18,7 +18,7 @@ const (
 	wrongLogNote   = "log.wrong"   // likewise
 	doubtNote      = "doubted"     // among the views, until they pass an audit
 	copiedNote     = "copied"      // among the views, while nothing but a peer vouches for them
-	divergedNote   = "diverged"    // in a kept log that has entries which its shard went on without
+	divergedNote   = "diverged"    // in a kept log that has entries which its shard went on without, unless an operator accepted that
 )
 
 // A Repair is what must be done to the folders before they are opened again.
@@ -26,14 +26,16 @@ type Repair struct {
 	DropViews, SetLogAside bool
 	// KeepLog sends the log to the node's Kept ones, as SetLogAside does any but the control shard's.
 	KeepLog bool
-	Rebase  *Rebase
-	Copy    *Copy
+	// Diverged gives it the note of that name.
+	Diverged bool
+	Rebase   *Rebase
+	Copy     *Copy
 }
 
 // putBack takes on a repair that has failed, but for its Rebase or Copy, which a peer sends again.
 func (r *Repair) putBack(failed Repair) {
 	r.DropViews, r.SetLogAside = r.DropViews || failed.DropViews, r.SetLogAside || failed.SetLogAside
-	r.KeepLog = r.KeepLog || failed.KeepLog
+	r.KeepLog, r.Diverged = r.KeepLog || failed.KeepLog, r.Diverged || failed.Diverged
 }
 
 // NoteRepair has the pending repair outlast the process. The next opening waits for that.
@@ -95,7 +97,7 @@ func (s *Set) repairFolders(repair Repair) error {
 	switch err = s.discard(ViewsFolder); {
 	case err != nil || !slices.Contains(names, string(LogFolder)):
 	case repair.KeepLog || givenUp && s.Shard != cluster.Control:
-		err = s.startAfresh(repair.KeepLog)
+		err = s.startAfresh(repair.Diverged)
 	case givenUp:
 		if err = s.discard(SetAsideFolder); err == nil {
 			err = s.FS.Rename(s.Path(LogFolder), s.Path(SetAsideFolder))
@@ -118,12 +120,7 @@ func (s *Set) startAfresh(diverged bool) error {
 	if err := s.FS.SyncDir(s.Dir); err != nil {
 		return err
 	}
-	if diverged {
-		if err := smallfile.Mark(s.FS, filepath.Join(s.Path(LogFolder), divergedNote)); err != nil {
-			return err
-		}
-	}
-	return s.KeepLog(nil)
+	return s.KeepLog(nil, diverged)
 }
 
 // Delete removes the files that Stop has closed. It may be repeated after a failure at any step. It blocks.

@@ -28,11 +28,15 @@ func (m *Member) Apply(e raft.Entry) {
 	case entry.Handover:
 		s.state.applyHandover(e.Index, &body)
 	case entry.Shortfall:
-		s.state.applyShortfall(e.Index, &body)
+		if s.state.applyShortfall(e.Index, &body) && s.serving {
+			s.Log.Warn("a node that has returned shows that the shard resumed from older copies of its disks")
+		}
 	case entry.Founding:
-		ended := s.state.Seats
+		isFirst, head := len(s.state.Seats) == 0, body
 		s.state.applyFounding(e.Index, e.Term, &body)
-		m.resume.tellDisk(e.Index, ended)
+		if accepted := head.Uvarint()&jumpMask != 0; accepted || !isFirst {
+			s.state.noteResume(trust.Resume{Index: e.Index, Document: s.owner.DocumentVersion(), Accepted: accepted})
+		}
 		m.resume.foundingApplied(e.Index)
 	}
 }

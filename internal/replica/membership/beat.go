@@ -45,6 +45,8 @@ type beat struct {
 	moves                  []move   // only sent
 	mapVersion, tombstones uint64   // of its node's map
 	recounted              uint64   // as in a Core
+	latestResume           uint64   // see history.go
+	history                trust.History
 
 	held                   bool // by its log, its disk is that of the seat's keeper, perhaps under an id that it has given up
 	handedOver             bool // its disk is that of the keeper before, which still votes for the seat
@@ -95,7 +97,7 @@ func (b *beat) Append(dst []byte) []byte {
 	for _, m := range b.moves {
 		dst = appendReminder(dst, trust.Reminder{Shard: m.shard}, m)
 	}
-	return append(dst, 0) // no homes
+	return b.appendHistory(append(dst, 0)) // no homes
 }
 
 // unused fills a field that only release 0.4 reads.
@@ -129,6 +131,7 @@ func decodeBeat(r *codec.Reader) *beat {
 	for left := r.Uvarint(); left > 0 && r.Err() == nil; left-- {
 		b.homes = append(b.homes, r.Uvarint())
 	}
+	b.readHistory(r)
 	if b.seat >= cluster.MaxSeats {
 		r.Fail()
 	}
@@ -244,5 +247,8 @@ func (b *beats) send(own beat, to *peer) {
 		own.reminders, own.needsReminders = b.peers.remindersFor(to.node), ofAll
 	}
 	own.moves = b.savedMovesOf(to.node)
+	if own.latestResume = b.History().Latest(); own.latestResume != to.latestResume {
+		own.history = b.History()
+	}
 	b.Send(to.node, &own)
 }

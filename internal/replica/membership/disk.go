@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"cmp"
 	"slices"
 
 	"example.com/velocity/internal/model/cluster"
@@ -23,7 +22,7 @@ func (u diskUser) SavedLog() (log trust.Log, open bool) {
 	if !u.IsOpen() {
 		return log, false
 	}
-	log = trust.Log{ID: u.SavedID, Seq: u.Files.Log.Seq(), Term: u.Files.Log.State().Term, Index: u.Saved, Applied: u.Applied}
+	log = trust.Log{ID: u.SavedID, Seq: u.Files.Log.Seq(), Term: u.Files.Log.State().Term, Index: u.Saved}
 	log.LastTerm, _ = u.Files.Log.Term(u.Files.Log.Last())
 	for i, seat := range u.state.Seats {
 		if sameDisk(seat.Holder, u.SavedID) {
@@ -82,14 +81,4 @@ func (ps *peers) reachedBy(i int) Progress {
 		reached.Index = max(reached.Index, h.saved)
 	}
 	return reached
-}
-
-// tellDisk follows a founding entry, which has ended some seats' incarnations.
-func (r *resume) tellDisk(index uint64, ended []Seat) {
-	tookPart := r.state.votes(r.id) && (index == r.foundingAt || r.id == r.ballots.granted.id)
-	if !tookPart || r.state.Risk != 0 || len(ended) == 0 {
-		return
-	}
-	oldest := slices.MinFunc(ended, func(a, b Seat) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
-	r.disk.Resumed(trust.Resume{Shard: r.Shard, Index: index, ID: r.id, At: r.Host.Wall(), Oldest: oldest.Incarnation, Document: r.owner.DocumentVersion()})
 }

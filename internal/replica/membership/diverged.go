@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/message"
 )
@@ -10,35 +12,54 @@ type diverged struct {
 	id uint64
 	// founding says that the sender is about to resume the shard. No entry can then tell a holder that it has lost its seat.
 	founding bool
+	// waived says that an operator has accepted the loss of the entries that differ. Release 0.4 neither sends nor reads it.
+	waived bool
 }
 
 func (m diverged) Append(dst []byte) []byte {
-	return message.Append(dst, message.DivergedKind, m.id, entry.Flag(m.founding))
+	if dst = message.Append(dst, message.DivergedKind, m.id, entry.Flag(m.founding)); m.waived {
+		return codec.AppendBool(dst, true)
+	}
+	return dst
 }
 
-// sharesHistory checks that what a joiner has applied is a prefix of this log. It isn't after an operator resumed the
-// shard without it, and then the joiner must start afresh.
+func (m diverged) receive(to *Member, from cluster.NodeID) bool {
+	s, sender := &to.self, to.peers.find(from)
+	if m.id == s.id && sender != nil && sender.id != 0 && (s.seat == noSeat || m.founding && !to.elections.led(s.Host.Now())) {
+		s.owner.Diverged(m.waived)
+	}
+	return false
+}
+
+// sharesHistory checks that what a joiner has applied is a prefix of this log. It isn't after the shard has resumed
+// without some of it, and then the joiner must start afresh.
 func (l *seating) sharesHistory(p *peer) bool {
 	term, known := l.Group.TermOf(p.applied)
-	if p.applied > l.Applied {
+	switch {
+	case differ(l.History(), p.history):
+		// The joiner's map may say that the shard is elsewhere. Its log is the evidence of a loss, until that is recorded.
+		if p.mapVersion > l.Node.Map().Version || l.serving && l.disk.IsShort() {
+			return false
+		}
+	case p.applied > l.Applied:
 		if p.appliedTerm >= l.Group.Term() {
 			return false // this leader has yet to apply as far
 		}
-	} else if !known || term == p.appliedTerm {
+	case !known || term == p.appliedTerm:
 		return true
 	}
-	l.Send(p.node, diverged{id: p.id})
+	l.Send(p.node, diverged{id: p.id, waived: waives(l.History(), p.history)})
 	return false
 }
 
 // turnAwayDiverged makes replicas start afresh if they have applied entries that aren't in this, the most complete, log.
-// It reports whether there were any. They were absent when an operator resumed the shard.
+// It reports whether there were any.
 func (roll rollCall) turnAwayDiverged() (found bool) {
 	own := roll.present[0]
 	for _, p := range roll.present[1:] {
 		term, known := roll.Group.TermOf(p.applied)
-		if p.end.before(own.end) && (known && term != p.appliedTerm || p.applied > own.end.index) {
-			roll.Send(p.node, diverged{id: p.id, founding: true})
+		if differ(roll.History(), p.history) || p.end.before(own.end) && (known && term != p.appliedTerm || p.applied > own.end.index) {
+			roll.Send(p.node, diverged{id: p.id, founding: true, waived: waives(roll.History(), p.history)})
 			found = true
 		}
 	}

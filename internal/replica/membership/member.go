@@ -7,7 +7,8 @@
 //	role.go, raftid.go      this replica's seat and Raft id
 //	disk.go                 what its files show of its own disk and its peers', with heard.go and promises.go
 //	seating.go, markers.go  replacing a replica, with handover.go
-//	resume.go, rollcall.go  restarting a shard that lost its majority, with risk.go, shortfall.go and diverged.go
+//	resume.go, rollcall.go  restarting a shard that lost its majority, with risk.go and shortfall.go
+//	history.go, diverged.go telling two histories of a shard apart
 //	state.go, apply.go      what the log says about the seats
 //
 // All of it runs on the loop.
@@ -37,8 +38,8 @@ type Owner interface {
 	BeganServing()
 	// GroupRestarted reports that Raft has forgotten whatever was proposed and isn't in the log.
 	GroupRestarted()
-	// Diverged reports that the log isn't the shard's, and must be set aside.
-	Diverged()
+	// Diverged reports that the log isn't the shard's, and must be set aside. With waived, an accepted risk is known to cover that.
+	Diverged(waived bool)
 }
 
 // A Condition is how a replica's files and memory are.

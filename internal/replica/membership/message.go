@@ -20,7 +20,7 @@ func Decode(kind byte, r *codec.Reader) Message {
 	case message.BeatKind:
 		return decodeBeat(r)
 	case message.DivergedKind:
-		return diverged{r.Uvarint(), r.Bool()}
+		return diverged{r.Uvarint(), r.Bool(), r.Len() > 0 && r.Bool()}
 	case message.BallotKind:
 		return decodeBallot(r)
 	case message.GrantKind:
@@ -60,6 +60,11 @@ func (b *beat) receive(m *Member, from cluster.NodeID) (changed bool) {
 		}
 		return false
 	}
+	if m.peers.isStray(p, b) {
+		b = b.asStray()
+	} else if b.mapVersion <= m.self.Node.Map().Version { // or else this replica may be the stray
+		m.self.disk.Compare(b.history)
+	}
 	changed = p.id != b.id || p.serving != b.serving || m.peers.awaitsAnswer(p, now)
 	p.beat, p.heardAt, p.echoedAt = *b, now, m.peers.sentAt(b.echo)
 	m.peers.hear(p, b)
@@ -88,12 +93,5 @@ func (b ballot) receive(m *Member, from cluster.NodeID) bool {
 
 func (g grant) receive(m *Member, from cluster.NodeID) bool {
 	m.resume.countGrant(g, from)
-	return false
-}
-
-func (d diverged) receive(m *Member, _ cluster.NodeID) bool {
-	if s := &m.self; d.id == s.id && (s.seat == noSeat || d.founding && !m.elections.led(s.Host.Now())) {
-		s.owner.Diverged()
-	}
 	return false
 }

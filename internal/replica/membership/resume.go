@@ -99,7 +99,7 @@ func (r *resume) resumeIfStuck() {
 	case risk && !roll.riskAccepted():
 	case risk && roll.count(func(p *peer) bool { return p.unobserved }) > 0: // there may be no risk, or a later map to go on from
 	case r.Group.Position().Last < r.StateIndex: // the entries that led to its state are lost, so none could follow them
-		r.owner.Diverged()
+		r.owner.Diverged(false)
 	case r.Group.WriteAge() != 0 || roll.turnAwayDiverged():
 	default:
 		b.own, b.at = newBallot(roll, holders, risk, r.Host.Wall()), now

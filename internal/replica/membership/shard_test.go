@@ -197,7 +197,7 @@ func (n *testNode) KnownNew() bool       { return !n.shard.founded }
 func (n *testNode) Condition() Condition { return Condition{} }
 func (n *testNode) BeganServing()        {}
 func (n *testNode) GroupRestarted()      {}
-func (n *testNode) Diverged()            { n.shard.t.Errorf("n%d diverged", n.id) }
+func (n *testNode) Diverged(bool)        { n.shard.t.Errorf("n%d diverged", n.id) }
 
 func (n *testNode) Oldest() (time.Duration, bool) { return n.unloggedSince, n.unloggedSince != 0 }
 func (n *testNode) LastApplied() uint64           { return 0 }

@@ -19,28 +19,24 @@ type Shortfall struct {
 	Document uint64 `json:"document"`
 }
 
-// LogShortfall tries once to have the log say that a resume has lost entries, and reports whether it does. It may be called at any time.
-func (m *Member) LogShortfall(r trust.Resume) (logged bool) {
-	s := &m.self
-	if !s.serving {
-		return false
-	}
-	if logged = r.Index <= s.state.Shortfall.Through; !logged {
+// LogShortfall tries once to have the log say that a resume has lost entries. It may be called at any time.
+func (m *Member) LogShortfall(r trust.Resume) {
+	if s := &m.self; s.serving {
 		s.Propose(entry.Encode(entry.Shortfall, r.Index, r.ID, r.Document))
 	}
-	return logged
 }
 
-func (s *State) applyShortfall(index uint64, body *codec.Reader) {
+func (s *State) applyShortfall(index uint64, body *codec.Reader) (isNew bool) {
 	founding, id, document := body.Uvarint(), body.Uvarint(), body.Uvarint()
 	if founding <= s.Shortfall.Through {
-		return
+		return false
 	}
 	if s.WentOnShort(document) {
 		document = s.Shortfall.Document
 	}
 	s.Risk = cmp.Or(s.Risk, id)
 	s.Shortfall = Shortfall{max(index, founding), true, document}
+	return true
 }
 
 // WentOnShort reports that the Risk was taken before the log came to a version of its document, and found out only afterwards.

@@ -6,6 +6,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/raft"
+	"example.com/velocity/internal/storage/trust"
 )
 
 // State is membership's part of what the log says besides events. It is a function of the applied entries.
@@ -16,6 +17,9 @@ type State struct {
 	// Risk names an accepted risk that no entry.Renewal has followed, or is zero.
 	Risk      uint64    `json:"risk,omitempty"`
 	Shortfall Shortfall `json:"shortfall,omitzero"`
+	// Resumes are all those after the entry ResumesFrom.
+	Resumes     []trust.Resume `json:"resumes,omitempty"`
+	ResumesFrom uint64         `json:"resumes_from"`
 }
 
 // A Seat passes from one replica to the next in four steps: learner, holder, drained, voter.

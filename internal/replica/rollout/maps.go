@@ -1,6 +1,8 @@
 package rollout
 
 import (
+	"slices"
+
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
@@ -53,7 +55,7 @@ func splitDocument(document []byte, logged event.Sequence) ([]byte, event.Sequen
 	return in.Rest(), next
 }
 
-// resume makes the control shard go on after an accepted risk, with every tombstone that its log or the node's map has.
+// resume makes the control shard go on after it has lost maps, with every tombstone that its log or the node's map has.
 func (r *Rollout) resume(m *cluster.Map, now int64) {
 	next, logged := r.resumesFrom(m).Resume(now), r.Tombstones.Sequence()
 	next.SetTombstones(logged.Union(m.Tombstones.List(0, m.Tombstones.Len()), mostRegained))
@@ -61,9 +63,19 @@ func (r *Rollout) resume(m *cluster.Map, now int64) {
 	r.publish(entry.Renewal, next.Version, mapDocument(next, next.Encode(), logged))
 }
 
+// isOfAnotherHistory reports that the node's map has a later version than the log's, and lacks its changes. It came with a node that
+// had missed a resume from older copies. It stands if an operator has chosen it, or if it has the control shard elsewhere.
+func (r *Rollout) isOfAnotherHistory(m *cluster.Map) bool {
+	if m.Version <= r.document.Version || !slices.Contains(m.Control.Seats, r.Self) {
+		return false
+	}
+	logged, err := cluster.DecodeMap(r.document.JSON)
+	return err == nil && m.Resumed <= logged.Resumed && m.Lacks(logged.Edition())
+}
+
 // resumesFrom returns the node's map, unless that is of a lost history and the log has confirmed other changes since.
 func (r *Rollout) resumesFrom(m *cluster.Map) *cluster.Map {
-	if !r.member.State().WentOnShort(r.document.Version) {
+	if state := r.member.State(); state.Risk != 0 && !state.WentOnShort(r.document.Version) {
 		return m
 	}
 	logged, err := cluster.DecodeMap(r.document.JSON)

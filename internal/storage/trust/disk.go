@@ -27,6 +27,8 @@ const (
 type Replica interface {
 	// SavedLog describes the replica's log, if that is open.
 	SavedLog() (_ Log, open bool)
+	// History returns that of the log, or an empty one if that is closed.
+	History() History
 	// RemindersFor returns what the open log knows of a node's logs.
 	RemindersFor(cluster.NodeID) []Reminder
 	// Distrusted has the replica go on as a stranger.

@@ -126,8 +126,12 @@ func (f *Folder) Heed(reminders []Reminder) {
 	}
 }
 
-// HeedOnceOpen is Heed for an observer's reminders, which won't come again. A log that is closed heeds them when it opens.
-func (f *Folder) HeedOnceOpen(reminders []Reminder) {
+// HeedOnceOpen is Heed for an observer's words, which won't come again. A log that is closed heeds them when it opens.
+func (f *Folder) HeedOnceOpen(words []Word) {
+	var reminders []Reminder
+	for _, w := range words {
+		reminders = append(reminders, w.Reminder)
+	}
 	f.Heed(reminders)
 	for _, d := range f.disks {
 		for _, r := range reminders {
@@ -137,18 +141,6 @@ func (f *Folder) HeedOnceOpen(reminders []Reminder) {
 		}
 		d.lookForSuccessor()
 	}
-}
-
-// Progress returns what another node could remind this one of, for the logs that are Proven.
-func (f *Folder) Progress() (progress []Reminder) {
-	for _, d := range f.disks {
-		if log, open := d.replica.SavedLog(); open && d.State() == Proven {
-			progress = append(progress, Reminder{
-				Shard: d.shard, Holder: log.ID, Term: log.Term, Index: log.Index, Known: log.Held, Applied: log.Applied, Since: f.hindsight.since,
-			})
-		}
-	}
-	return progress
 }
 
 func (f *Folder) releaseIfRead() {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"reflect"
 	"slices"
 
 	"example.com/velocity/internal/model/cluster"
@@ -12,104 +13,100 @@ import (
 	"example.com/velocity/internal/storage/vfs"
 )
 
-// An observer may answer only after the shard has resumed. It is then too late to judge disks, but the resume can be judged:
-// its founding entry must follow every entry that was applied before it.
+// An observer or a newer disk may turn up only after the shard has resumed. It is then too late to judge disks, but the resume
+// can be judged: it is short if it stands in the place of an entry that was applied.
 
-const (
-	resumesFile = "resumes"
-	// mostResumes are kept of one shard.
-	mostResumes = 8
-)
+const resumesFile = "resumes"
 
-// A Resume is one that this node took part in, and for which no risk was accepted.
-type Resume struct {
-	Shard cluster.ShardID `json:"shard"`
-	Index uint64          `json:"index"` // of its founding entry
-	ID    uint64          `json:"id"`    // the Raft id that it gave this replica
-	At    int64           `json:"at_ms"`
-	// Oldest is the lowest incarnation that it ended. Earlier ones may be of a history that an operator has given up.
-	Oldest uint64 `json:"oldest"`
-	// Document is the version of the definitions, or of the map, that the log had then.
-	Document uint64 `json:"document"`
-	// Short says that it is known to have lost entries.
-	Short bool `json:"short,omitempty"`
-
-	ofThisProcess bool
+// A Word is what a node tells its observers of one log.
+type Word struct {
+	Reminder
+	History History `json:"history"`
 }
 
+// Equal reports whether two words say the same.
+func (w Word) Equal(other Word) bool { return reflect.DeepEqual(w, other) }
+
 type hindsight struct {
-	resumes []Resume
-	file    smallfile.Value[string]
-	earlier []Reminder // what earlier processes told their observers
-	// since is when the process started or last took part in a resume. No resume has a later time, even if the clock has gone back.
-	since int64
+	// departed has the last histories of replicas that have left the node. A retired shard has no other.
+	departed map[cluster.ShardID]History
+	file     smallfile.Value[string]
+	// evidence has histories that shards are known to have had.
+	evidence []Word
 }
 
 // open takes a damaged file for an empty one, since the shard's other nodes have theirs.
 func (h *hindsight) open(loop host.Loop, files vfs.FS, path string, logger *slog.Logger) error {
+	h.departed = map[cluster.ShardID]History{}
 	h.file = smallfile.Value[string]{
 		Host: loop, Logger: logger, What: "the list of resumes",
 		Write: func(text string) error { return smallfile.Write(files, path, []byte(text)) },
 	}
-	h.since = loop.Wall()
 	text, err := smallfile.Read(files, path)
 	if smallfile.Gone(err) {
 		return nil
 	} else if err != nil {
 		return fmt.Errorf("neither copy of %s can be read; if that lasts, delete both: %w", path, err)
 	}
-	err = json.Unmarshal(text, &h.resumes)
-	for _, r := range h.resumes {
-		h.since = max(h.since, r.At)
-	}
-	return err
+	return json.Unmarshal(text, &h.departed)
 }
 
-// keep judges a list of resumes, and saves it if it is new.
-func (h *hindsight) keep(resumes []Resume) {
-	for i, r := range resumes {
-		resumes[i].Short = r.Short || slices.ContainsFunc(h.earlier, r.lacks)
-	}
-	if !slices.Equal(resumes, h.resumes) {
-		text, _ := json.Marshal(resumes) // numbers always encode
-		h.resumes = resumes
+// Depart keeps the history of a replica that leaves the node, so that a late observer can still judge it.
+func (d *Disk) Depart(last History) {
+	if h := &d.folder.hindsight; len(last.Resumes) > 0 {
+		h.departed[d.shard] = last
+		text, _ := json.Marshal(h.departed) // numbers always encode
 		h.file.Set(string(text))
 	}
 }
 
-// Resumed follows the founding entry.
-func (d *Disk) Resumed(r Resume) {
-	h := &d.folder.hindsight
-	h.since = max(h.since+1, r.At)
-	r.At, r.ofThisProcess = h.since, true
-	kept, ofShard := []Resume{r}, 1
-	for _, other := range slices.Backward(h.resumes) {
-		if other.Shard == r.Shard {
-			ofShard++
-		}
-		if other.Shard != r.Shard || ofShard <= mostResumes || other.Short {
-			kept = append(kept, other)
-		}
-	}
-	slices.Reverse(kept)
-	h.keep(kept)
-}
+// HasDeparted reports whether any such history is kept.
+func (f *Folder) HasDeparted() bool { return len(f.hindsight.departed) > 0 }
 
 // Recall takes what an observer knew before this process told it anything.
-func (f *Folder) Recall(reminders []Reminder) {
-	h := &f.hindsight
-	h.earlier = append(h.earlier, reminders...)
-	h.keep(slices.Clone(h.resumes))
-}
+func (f *Folder) Recall(words []Word) { f.hindsight.evidence = append(f.hindsight.evidence, words...) }
 
-// ReportShortResumes calls report for each resume that is known to have lost entries, until that has returned true.
-func (f *Folder) ReportShortResumes(report func(Resume) (recorded bool)) {
-	if h := &f.hindsight; slices.ContainsFunc(h.resumes, func(r Resume) bool { return r.Short }) {
-		h.keep(slices.DeleteFunc(slices.Clone(h.resumes), func(r Resume) bool { return r.Short && report(r) }))
+// Compare takes a peer's history.
+func (d *Disk) Compare(theirs History) {
+	w := Word{Reminder{Shard: d.shard}, theirs}
+	if _, short := d.folder.shortOf(w); short && !d.IsShort() {
+		d.folder.Recall([]Word{w})
 	}
 }
 
-func (r *Resume) lacks(told Reminder) bool {
-	before := r.ofThisProcess || told.Since < r.At
-	return told.Shard == r.Shard && before && told.Applied >= r.Index && slices.Max(told.Known[:]) >= r.Oldest
+// IsShort reports that one of the log's resumes is known to have lost entries, and that this has yet to be recorded.
+func (d *Disk) IsShort() bool {
+	return slices.ContainsFunc(d.folder.hindsight.evidence, func(w Word) (short bool) {
+		if w.Shard == d.shard {
+			_, short = d.folder.shortOf(w)
+		}
+		return short
+	})
+}
+
+// shortOf returns the resume that a word shows to be short, unless the log says so.
+func (f *Folder) shortOf(w Word) (_ Resume, found bool) {
+	if d := f.byShard[w.Shard]; d != nil {
+		return d.replica.History().shortOf(w.History)
+	}
+	return f.hindsight.departed[w.Shard].shortOf(w.History)
+}
+
+// ReportShortResumes calls report for each such resume, until the log says so or that has returned true.
+func (f *Folder) ReportShortResumes(report func(cluster.ShardID, Resume) (recorded bool)) {
+	f.hindsight.evidence = slices.DeleteFunc(f.hindsight.evidence, func(w Word) bool {
+		r, short := f.shortOf(w)
+		return short && report(w.Shard, r)
+	})
+}
+
+// Progress returns what observers should know of the logs that are Proven. It leaves them any word that has yet to be recorded.
+func (f *Folder) Progress() (progress []Word) {
+	for _, d := range f.disks {
+		if log, open := d.replica.SavedLog(); open && d.State() == Proven && !d.IsShort() {
+			own := d.replica.History()
+			progress = append(progress, Word{Reminder{Shard: d.shard, Holder: log.ID, Term: log.Term, Index: log.Index, Known: log.Held}, own})
+		}
+	}
+	return progress
 }

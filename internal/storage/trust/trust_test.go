@@ -77,6 +77,7 @@ type testReplica struct {
 
 func (r *testReplica) SavedLog() (Log, bool)                { return r.log, r.open }
 func (*testReplica) RemindersFor(cluster.NodeID) []Reminder { return nil }
+func (*testReplica) History() History                       { return History{} }
 func (*testReplica) Distrusted(Verdict)                     {}
 
 func (r *testReplica) openLog(id uint64) {

@@ -42,7 +42,6 @@ type Log struct {
 	Seq         uint64 // the count of synced changes
 	Term, Index uint64
 	LastTerm    uint64 // that of its last entry
-	Applied     uint64
 	// Held has the incarnations of the seats that the log gives to its own tag, and zero for the others.
 	Held [cluster.MaxSeats]uint64
 }
@@ -55,9 +54,6 @@ type Reminder struct {
 	Index   uint64                   `json:"index"`
 	Known   [cluster.MaxSeats]uint64 `json:"known"` // the newest incarnations that the peer knows of
 	Promise Promise                  `json:"-"`
-	// Only observers are told the rest. Since is when the node had last started, or taken part in a resume.
-	Applied uint64 `json:"applied"`
-	Since   int64  `json:"since_ms"`
 }
 
 // A Promise is a node's part in a resume: it has saved a new Raft id, and the resume's term.

@@ -2,18 +2,13 @@ package sim
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/model/answer"
-	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/storage/simfs"
 	"example.com/velocity/internal/storage/vfs"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -39,6 +34,9 @@ func TestOlderCopiesOfFormerSeatsDontOutrankThePresentOnes(t *testing.T) {
 		}
 		moveOff(former)
 	})
+	h := twoHistories{world: w, t: t, first: w.newestMap().Features}
+	h.storeUnder(former[0].node.Map(), "meanwhile")
+	w.Run(time.Second)
 	for _, m := range present {
 		m.start()
 	}
@@ -47,16 +45,18 @@ func TestOlderCopiesOfFormerSeatsDontOutrankThePresentOnes(t *testing.T) {
 	}, 20*time.Second) {
 		t.Fatal("a present seat has given up its log")
 	}
-	var waits error
 	if !present[0].node.Ready() {
-		waits = errors.New("the present seats don't serve")
+		t.Fatal("the present seats don't serve")
 	}
-	knownbug.Shows(t, "older copies of former seats keep the present ones from resuming", waits)
-	for _, m := range former {
-		m.cutPower()
+	w.mustAwait("the end of the former seats", func() bool {
+		return !slices.ContainsFunc(former, func(m *machine) bool { return len(m.node.Status().Shards) > 0 || m.keepsEvents() })
+	})
+	if losses := w.newestMap().Losses; len(losses) > 0 {
+		t.Errorf("the losses are %+v", losses)
 	}
-	w.startAndAwait(present)
-	w.saboteur.loseDisks(former...)
+	if _, found := h.labelsOn(present[0])["meanwhile"]; !found {
+		t.Error("the event that the former seats took is lost")
+	}
 }
 
 func TestAFolderWithoutAMapForgetsItsTombstones(t *testing.T) {
@@ -104,38 +104,12 @@ func TestANewerDiskHandsItsEventsBackThoughNoLossIsOnRecord(t *testing.T) {
 	w.machines[0].cutPower()
 	w.machines[0].disk, w.machines[0].debts = newer, nil
 	w.startAndAwait(w.machines)
-	w.Run(15 * time.Second)
+	if w.Run(15 * time.Second); !w.newestMap().HasOpenLoss() {
+		t.Error("nothing is flagged, though the other disks may have had more")
+	}
+	w.operator.acceptLoss()
+	w.Run(2 * time.Second)
 	if got := allSpends(); !slices.Equal(got, wanted) {
 		t.Errorf("got %v, want %v", got, wanted)
 	}
-}
-
-func TestADivergedLogWithOtherFieldsIsKeptUnread(t *testing.T) {
-	t.Parallel()
-	w := oneShard(t, 3)
-	m, base := w.machines[0], w.newestMap().Features
-	declare := func(name string) {
-		wanted := w.operator.edited(func(*feature.Feature) {})
-		wanted.Fields = append(slices.Clip(base.Fields), feature.Field{Name: name, Type: feature.Key})
-		w.operator.roll(wanted)
-	}
-	var newer *simfs.FS
-	w.resumeUnobserved(w.machines, func() {
-		declare("lost")
-		w.Run(5 * time.Second)
-		newer = m.disk.Clone()
-	})
-	declare("later")
-	for range 5 { // so that the newer disk's map is behind
-		w.operator.changeMap(func(*cluster.Map) {})
-		w.Run(time.Second)
-	}
-	m.cutPower()
-	m.disk, m.debts = newer, nil
-	m.start()
-	w.Run(20 * time.Second)
-	if kept := slices.DeleteFunc(m.node.Status().KeptLogs, files.OfControlShard); len(kept) != 1 {
-		t.Errorf("the kept logs are %v", kept)
-	}
-	w.saboteur.loseDisks(m)
 }

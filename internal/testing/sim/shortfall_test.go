@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/storage/simfs"
-	"example.com/velocity/internal/testing/knownbug"
 )
 
 // resumeUnobserved cuts all power, and has some machines resume alone, from copies that lack what happened between.
@@ -161,7 +159,7 @@ func TestErasuresOfBothHistoriesOutlastALateObserversReturn(t *testing.T) {
 	}
 }
 
-func TestKnownBugANewerDiskThatTurnsUpAfterALateLossGetsNoSeat(t *testing.T) {
+func TestANewerDiskThatTurnsUpAfterALateLossGetsItsSeat(t *testing.T) {
 	t.Parallel()
 	w := withASeatlessObserver(t)
 	var newer *simfs.FS
@@ -179,12 +177,8 @@ func TestKnownBugANewerDiskThatTurnsUpAfterALateLossGetsNoSeat(t *testing.T) {
 	w.machines[0].cutPower()
 	w.machines[0].disk, w.machines[0].debts = newer, nil
 	w.machines[0].start()
-	var waits error
 	if !w.await(func() bool { return w.machines[0].up() && w.machines[0].node.Ready() }) {
-		waits = errors.New("its node never gets ready")
+		t.Fatal("its node never gets ready")
 	}
-	knownbug.Shows(t, "a newer disk gets no seat after a resume from older copies", waits)
-	w.saboteur.loseDisks(w.machines[0])
-	w.startAndAwait(w.machines)
 	w.operator.acceptLoss()
 }

@@ -10,12 +10,6 @@ import (
 	"example.com/velocity/internal/model/feature"
 )
 
-// A translator gives a backup's events the numbers that another cluster has for their types and fields.
-type translator struct {
-	types, fields []int // by the backup's numbers; -1 for one that the cluster lacks, or has as another kind
-	builder       event.Builder
-}
-
 // A partHead is a part's first record.
 type partHead struct {
 	feature.Schema
@@ -30,46 +24,28 @@ func (l *loader) translatePart(content []byte, visit func(encoded []byte)) error
 	if err := json.Unmarshal(in.Bytes(), &head); err != nil {
 		return err
 	}
-	t := translator{types: placesIn(defs.Types, head.Types), fields: placesIn(defs.Fields, head.Fields)}
+	numbers := defs.RenumberingFrom(&head.Schema)
+	var builder event.Builder
 	var e event.Event
 	var encoded []byte
 	for in.Len() > 0 {
-		if err := e.Decode(in.Bytes()); err != nil || int(e.Type) >= len(t.types) {
+		if err := e.Decode(in.Bytes()); err != nil || int(e.Type) >= len(numbers.Types) {
 			return codec.ErrMalformed
 		}
 		stamp, _ := e.Stamp()
 		stamp.Origin = cmp.Or(stamp.Origin, head.Origin)
-		if t.types[e.Type] < 0 || e.Time < l.oldest || l.has(stamp.Origin, e.Time) || l.onlyRestored && !e.IsRestored() {
+		eventType, declared := numbers.Type(&e)
+		if !declared || e.Time < l.oldest || l.has(stamp.Origin, e.Time) || l.onlyRestored && !e.IsRestored() {
 			continue
 		}
-		t.copyFields(&e)
-		encoded = t.builder.Append(encoded[:0], l.Hasher, event.Head{ID: string(e.ID()), Type: uint8(t.types[e.Type]), Time: e.Time, Version: defs.Version})
+		numbers.Fill(&builder, &e)
+		encoded = builder.Append(encoded[:0], l.Hasher, event.Head{ID: string(e.ID()), Type: eventType, Time: e.Time, Version: defs.Version})
 		encoded = stamp.Append(encoded, e.Time)
 		visit(encoded)
 	}
 	return nil
 }
 
-func hasAll[T comparable](list, items []T) bool { return !slices.Contains(placesIn(list, items), -1) }
-
-func placesIn[T comparable](list, items []T) (places []int) {
-	for _, item := range items {
-		places = append(places, slices.Index(list, item))
-	}
-	return places
-}
-
-func (t *translator) copyFields(e *event.Event) {
-	t.builder.Reset()
-	for i, to := range t.fields {
-		switch from := uint8(i); {
-		case to < 0:
-		case e.Identifiers.Has(from):
-			t.builder.SetIdentifier(uint8(to), e.Identifier(from))
-		case e.Integers.Has(from):
-			t.builder.SetInteger(uint8(to), e.Integer(from))
-		case e.Labels.Has(from):
-			t.builder.SetLabel(uint8(to), string(e.Label(from)))
-		}
-	}
+func hasAll[T comparable](list, items []T) bool {
+	return !slices.ContainsFunc(items, func(item T) bool { return !slices.Contains(list, item) })
 }

@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/testing/knownbug"
+)
+
+func (w *world) drainAll(machines []*machine) (undo []func()) {
+	for _, m := range machines {
+		undo = append(undo, drain(m))
+		w.Run(2 * time.Second)
+		w.mustAwait("the drain", func() bool { return len(m.node.Status().Shards) == 0 })
+	}
+	return undo
+}
+
+func (w *world) emptyInTurn(machines []*machine) {
+	for _, m := range machines {
+		m.cutPower()
+		m.wipe()
+		m.debts = nil
+		w.startAndAwait(machines)
+	}
+}
+
+// lossesOnceTheObserverReturns has three of seven nodes resume from older copies. Of the others, only the fourth remembers them.
+func lossesOnceTheObserverReturns(t *testing.T, meanwhile func(w *world, moveSeats func())) int {
+	t.Helper()
+	w := oneShard(t, 7)
+	resumed, observer, spares := w.machines[:3], w.machines[3], w.machines[4:]
+	undrains := w.drainAll(w.machines[3:])[1:]
+	w.resumeUnobserved(resumed, func() {})
+	meanwhile(w, func() {
+		for _, m := range spares {
+			m.remove(t, dataDir+"/observed*")
+		}
+		w.startAndAwait(spares)
+		for _, undrain := range undrains {
+			undrain()
+			w.Run(2 * time.Second)
+		}
+		w.drainAll(resumed)
+	})
+	if len(w.newestMap().Losses) > 0 {
+		t.Fatal("the loss was found without the observer")
+	}
+	observer.start()
+	w.Run(10 * time.Second)
+	w.operator.acceptLoss()
+	return len(w.newestMap().Losses)
+}
+
+func TestALateObserverIsHeardWhateverBecameOfTheResumedNodes(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*world, func()){
+		"emptied": func(w *world, _ func()) { w.emptyInTurn(w.machines[:3]) },
+		"drained": func(w *world, moveSeats func()) {
+			moveSeats()
+			w.Run(time.Second)
+			w.reboot(w.machines[:3])
+		},
+		"resumed often": func(w *world, _ func()) {
+			w.traffic.sendTraffic(w.Now() + 5*time.Second)
+			w.Run(5*time.Second + longestRequest)
+			for range 9 {
+				w.reboot(w.machines[:3])
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if losses := lossesOnceTheObserverReturns(t, meanwhile); losses != 1 {
+				t.Errorf("%d losses are on record", losses)
+			}
+		})
+	}
+}
+
+func TestKnownBugALateObserverIsNotHeardByNodesThatWereDrainedAndEmptied(t *testing.T) {
+	t.Parallel()
+	var wrong error
+	if lossesOnceTheObserverReturns(t, func(w *world, moveSeats func()) {
+		moveSeats()
+		w.emptyInTurn(w.machines[:3])
+	}) == 0 {
+		wrong = errors.New("no loss is on record")
+	}
+	knownbug.Shows(t, "nobody asks for an observer's word on nodes that have left", wrong)
+}
+
+func TestALateObserverIsHeardByCopiesFromBeforeTheUpgradeWhoseMapIsLater(t *testing.T) {
+	t.Parallel()
+	w := settledWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 4, Shards: 1, Risks: true, Active: version.First})
+	w.drainAll(w.machines[3:])
+	w.resumeUnobserved(w.machines[:3], func() {
+		w.operator.changeMap(func(next *cluster.Map) { next.Active = version.Second })
+	})
+	w.makeMaps(3)
+	for range 2 { // the observer keeps its word, which mustn't count twice
+		w.machines[3].start()
+		if w.Run(10 * time.Second); len(w.newestMap().Losses) != 1 {
+			t.Fatalf("the losses are %+v", w.newestMap().Losses)
+		}
+		w.operator.acceptLoss()
+		w.reboot(w.machines)
+	}
+}
