@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -11,8 +12,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/ops/history/backup"
+	"example.com/velocity/internal/ops/history/objects"
+	"example.com/velocity/internal/ops/history/transfer"
 	"example.com/velocity/internal/testing/devcluster"
 	"example.com/velocity/internal/testing/devcluster/devtest"
 	"example.com/velocity/internal/testing/knownbug"
@@ -152,6 +157,24 @@ func (r *region) bringBack(shard cluster.Shard) (nodes []*devcluster.Node) {
 		must.Succeed(r.t, r.Nodes[id-1].Start())
 	}
 	return nodes
+}
+
+func TestAPromotionThatOneCommandHasSeenStopsTheNextFromVouching(t *testing.T) {
+	first, second := quietRegions(t, 6)
+	m := must.Get(first.Admin.Map(t.Context()))
+	second.run("promote --yes --backup " + t.TempDir())
+	second.run("backup " + second.url)
+	nodes := first.bringBack(m.Shards[1]) // without the control shard, so it can't be demoted
+	first.expectDoubt(nodes...)
+	look := func() {
+		lookout := backup.Lookout{Store: must.Get(objects.Open(first.url)), Open: objects.Open, Log: slog.New(slog.DiscardHandler)}
+		lookout.Cluster = transfer.NewSender(transfer.Client{Addr: nodes[0].Addr, Call: first.Admin.Call}, new(cluster.Map), "", time.Second)
+		lookout.Watch(t.Context())()
+	}
+	look()
+	must.Succeed(t, os.Rename(second.url, second.url+".unmounted"))
+	look()
+	first.expectDoubt(nodes...)
 }
 
 func TestNeitherALookNorAnOperatorsWordNeedsTheControlShard(t *testing.T) {

@@ -82,11 +82,21 @@ func (l *Lookout) look(ctx context.Context) error {
 
 func (l *Lookout) yield(ctx context.Context, m *cluster.Map, to coverage.Mark) error {
 	l.found = to
+	_, unmarked := inTime(ctx, markWithin, func(ctx context.Context) (any, error) { return nil, l.leaveMark(ctx, m, to) })
 	if _, err := l.Cluster.ChangeCoverage(ctx, m, control.CoverageChange{Yield: &to}); err != nil {
-		return fmt.Errorf("cluster %s was, and this one has yet to be demoted: %w", to.By, err)
+		return fmt.Errorf("cluster %s was, and this one has yet to be demoted: %w", to.By, errors.Join(err, unmarked))
 	}
 	logYield(l.Log, to)
 	return nil
+}
+
+// leaveMark tells later commands of a promotion, since the cluster may be unable to store that.
+func (l *Lookout) leaveMark(ctx context.Context, m *cluster.Map, mark coverage.Mark) error {
+	own, err := openBackup(ctx, l.Store)
+	if err != nil || m.Coverage.IsOvertakenBy(m.ID, own.mark.Mark) {
+		return err
+	}
+	return own.mark.replace(ctx, l.Store, mark)
 }
 
 // unmarkedPromotion returns nil unless a standby's backup tells of one. A store that is away says nothing, since its region may be too.
