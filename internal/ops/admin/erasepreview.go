@@ -31,7 +31,7 @@ type KeptLog struct {
 // A Loss sums up the stored events that would lose one field.
 type Loss struct {
 	Field  string    `json:"field"`
-	Copies int64     `json:"copies"` // an event that was logged twice counts twice
+	Copies int64     `json:"copies"` // an event that was sent twice may count twice
 	Oldest time.Time `json:"oldest"`
 	Newest time.Time `json:"newest"`
 }

@@ -76,10 +76,13 @@ func (q *Query) erasures(marker event.Marker) *event.Erasures {
 	return event.NewErasures(marker, list, q.Fields)
 }
 
+// mostCounted bounds the calls that a search remembers, so as to count once any that was logged again soon afterwards.
+const mostCounted = 1 << 16
+
 // Search returns a function that adds a row to what is found.
 func (q *Query) Search(marker event.Marker) (*Found, func(*event.Row)) {
 	found, wanted := &Found{Sightings: Sightings{}, Guests: map[uint64]Guest{}, Homes: map[uint64][]Guest{}}, q.erasures(marker)
-	calls := slices.Sorted(slices.Values(q.Calls))
+	calls, counted := slices.Sorted(slices.Values(q.Calls)), map[uint64]event.FieldMask{}
 	return found, func(row *event.Row) {
 		e := &row.Event
 		if e.Time < q.Since {
@@ -89,6 +92,10 @@ func (q *Query) Search(marker event.Marker) (*Found, func(*event.Row)) {
 		switch {
 		case erased == 0:
 		case row.Flags&event.Home != 0:
+			if len(counted) == mostCounted {
+				clear(counted)
+			}
+			erased, counted[call] = erased&^counted[call], erased|counted[call]
 			if q.ListsHomes {
 				found.Homes[call&^senderBits] = append(found.Homes[call&^senderBits], Guest{erased, e.Time})
 			} else {

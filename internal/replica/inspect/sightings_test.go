@@ -9,6 +9,23 @@ import (
 	"example.com/velocity/internal/testing/must"
 )
 
+func TestACallThatWasDeliveredToItsOwnHomeIsSightedOnce(t *testing.T) {
+	hasher := event.NewHasher(nil)
+	card := hasher.Identifier([]byte("c"))
+	q := Query{Marks: []event.Hash{hasher.Marker().Mark(card)}, Fields: []string{"card"}}
+	found, note := q.Search(hasher.Marker())
+	for _, id := range []string{"first", "second", "first"} {
+		var b event.Builder
+		b.SetIdentifier(0, card)
+		row := event.Row{Flags: event.Home}
+		must.Succeed(t, row.Event.Decode(b.Append(nil, hasher, event.Head{ID: id, Time: 1})))
+		note(&row)
+	}
+	if found.Sightings[0].Copies != 2 {
+		t.Errorf("got %v", found.Sightings)
+	}
+}
+
 func TestAGuestIsMatchedWithItsHomeThoughEitherHasLostItsMarks(t *testing.T) {
 	hasher := event.NewHasher(nil)
 	card := hasher.Identifier([]byte("c"))
