@@ -119,19 +119,17 @@ func (w *Writer) step(ctx context.Context) (more bool, err error) {
 	if w.unsure || w.isGone(ctx) {
 		if err := w.reload(ctx); err != nil {
 			return false, err
+		} else if err := w.dropUnfinished(ctx); err != nil {
+			return false, err
 		}
 	}
 	r, err := w.gather(ctx)
 	if err != nil {
 		return false, err
 	}
-	tag, err := w.Store.Swap(ctx, manifestName, w.tag, r.encode())
-	if errors.Is(err, objects.ErrChanged) { // perhaps by an attempt of its own, whose answer was lost
-		return false, cmp.Or(w.reload(ctx), err)
-	} else if err != nil {
+	if err := w.replace(ctx, r.manifest); err != nil {
 		return false, err
 	}
-	w.last, w.tag = r.manifest, tag
 	w.report.Events += r.events
 	if whole := w.last.Whole; whole != nil {
 		w.report.AsOf, w.report.Final = time.UnixMilli(whole.Note.AsOf).UTC(), whole.Coverage.Stopped()
@@ -143,6 +141,38 @@ func (w *Writer) step(ctx context.Context) (more bool, err error) {
 	}
 	w.notePlace(ctx, r.ended)
 	return r.more || r.demoting, err
+}
+
+func (w *Writer) replace(ctx context.Context, next manifest) error {
+	tag, err := w.Store.Swap(ctx, manifestName, w.tag, next.encode())
+	if errors.Is(err, objects.ErrChanged) { // perhaps by an attempt of its own, whose answer was lost
+		return cmp.Or(w.reload(ctx), err)
+	} else if err == nil {
+		w.last, w.tag = next, tag
+	}
+	return err
+}
+
+// dropUnfinished deletes the files of failed attempts at the next round, which may take the room that it needs.
+// Their manifest may still be on its way, so it first uses up their serial.
+func (w *Writer) dropUnfinished(ctx context.Context) error {
+	if found, err := w.Store.List(ctx, prefixOf(w.last.Serial+1)); err != nil || len(found) == 0 {
+		return err
+	}
+	view, err := w.look(ctx)
+	if err != nil {
+		return err
+	}
+	next := w.last
+	next.Serial, next.Writer, next.Added, next.Dropped = next.Serial+1, w.id, nil, nil
+	if w.tag == "" {
+		next = w.newRound(view.Map, view.Clock.Millis()).manifest
+		next.ReadAgain = next.Round
+	}
+	if err := w.replace(ctx, next); err != nil {
+		return err
+	}
+	return next.tidy(ctx, w.Store)
 }
 
 // isGone keeps a round from writing under an empty mount point.

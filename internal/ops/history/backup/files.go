@@ -214,3 +214,12 @@ func (m *manifest) tidy(ctx context.Context, store objects.Store) error {
 type missingError struct{ file }
 
 func (e missingError) Error() string { return "the backup lacks " + e.Name }
+
+// isLost reports that the file is still missing once the manifest has been found, so that no mount was only away.
+func (e missingError) isLost(ctx context.Context, store objects.Store) bool {
+	if _, _, err := store.Get(ctx, manifestName); err != nil {
+		return false
+	}
+	_, _, err := store.Get(ctx, e.Name)
+	return errors.Is(err, fs.ErrNotExist)
+}

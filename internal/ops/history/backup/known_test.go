@@ -7,7 +7,6 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/history/historytest"
 	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
@@ -77,23 +76,7 @@ func TestKnownBugALeftoverFieldStopsAStandbyThatTheLastReleaseSetUp(t *testing.T
 
 func TestKnownBugAGapThatAMixedPairKeptThroughASwitchClosesOnceBothAreUpgraded(t *testing.T) {
 	t.Parallel()
-	r, source, standby := twoRegions(t, definitionsOf("", authsOfAnHour))
-	r.send("auth", 0)
-	r.follow()
-	r.wait(5 * day)
-	source.Expire()
-	standby.Expire()
-	r.follow()
-	r.apply(source, definitionsOf("", authsOfAnHour, authsOfAMonth))
-	r.acceptLoss()
-	r.demote(source)
-	source.backUp()
-	m, _, err := readManifest(t.Context(), source.store)
-	m.Whole.WholeFrom, m.Whole.Closed = nil, feature.Times{"auths": r.now()}
-	m.Pruned, m.PrunedTo = true, r.now()-2*feature.Day // 0.4 never reads its logs again
-	must.Succeed(t, errors.Join(err, source.store.Put(t.Context(), manifestName, m.encode())))
-	source.rewriteAsRelease4()
-	r.restore(standby, source)
+	r, standby := agedPairThatCloses(t, func(*regions, int64) int64 { return 0 }) // a standby of 0.4 hears of no closing
 	if r.promote(standby, false); r.active != standby {
 		t.Fatal("the switch was refused")
 	}

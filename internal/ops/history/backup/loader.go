@@ -49,6 +49,9 @@ func newLoader(ctx context.Context, p *pass, earlier *outcome) (l *loader, err e
 	l = &loader{pass: p, earlier: earlier, retention: retentionOf(m), features: digestOf(m.Features), had: m.Coverage.Positions, tag: p.backup.tag()}
 	if p.backup.ClusterID == m.ID {
 		l.lost, err = p.backup.wentBackFrom(ctx, p.Cluster, m)
+		if !p.backup.isSigned() && p.report.AsOf.IsZero() { // only once, or a following restore would load its own work for ever
+			l.lost = p.backup.Round
+		}
 		l.tag += uint64(l.lost) // positions from before the loss are void
 	}
 	l.recorded, l.rewound = l.had.Of(l.tag, l.life, l.features), l.had.Find(l.tag, l.life).Rewound

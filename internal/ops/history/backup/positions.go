@@ -24,6 +24,16 @@ func (m *manifest) isContinuedBy(shard cluster.ShardID, read inspect.TailEnd) bo
 	}
 }
 
+// isSigned is false if release 0.4 wrote the round or served a log, so that a longer log may be another.
+func (m *manifest) isSigned() bool {
+	for shard, position := range m.Positions {
+		if position != 0 && m.Signatures[shard].From == 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // wentBackFrom returns the last round whose events the backup's own cluster may have lost, or zero.
 func (m *manifest) wentBackFrom(ctx context.Context, c *transfer.Sender, now *cluster.Map) (int64, error) {
 	if now.Risks() != m.Risks || now.Version < m.MapVersion {

@@ -98,7 +98,7 @@ func (p *pass) prepare(ctx context.Context, earlier *outcome) (*loader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return l, p.unlessLate(l.each(ctx, l.backup.Tombstones, l.erase))
+	return l, p.unlessLate(ctx, l.each(ctx, l.backup.Tombstones, l.erase))
 }
 
 // finish loads the events, and tells the cluster that it has them.
@@ -111,7 +111,7 @@ func (p *pass) finish(ctx context.Context, l *loader) error {
 	if errors.As(loadErr, new(refusalError)) && p.wasPruned(ctx) {
 		return errors.New("the backup let old files go while it was read")
 	} else if loadErr != nil {
-		return p.unlessLate(loadErr)
+		return p.unlessLate(ctx, loadErr)
 	}
 	if err := p.end(ctx, l); err != nil {
 		return err
@@ -122,9 +122,10 @@ func (p *pass) finish(ctx context.Context, l *loader) error {
 }
 
 // unlessLate returns an error as it is, but no refusal for a file that a following restore waits for.
-func (p *pass) unlessLate(err error) error {
+func (p *pass) unlessLate(ctx context.Context, err error) error {
 	refusal, _ := errors.AsType[refusalError](err)
-	if missing, is := errors.AsType[missingError](refusal.error); is && p.follows && p.view.Clock.Millis()-missing.Round < replicatedWithin {
+	missing, is := errors.AsType[missingError](refusal.error)
+	if is && p.follows && (p.view.Clock.Millis()-missing.Round < replicatedWithin || !missing.isLost(ctx, p.Store)) {
 		return missing
 	}
 	return err
