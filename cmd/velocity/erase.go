@@ -71,9 +71,10 @@ func (c *eraseCommand) Run(ctx context.Context) (err error) {
 }
 
 // warnOfLackingEvents is for the replays that a cluster can't know for old, since only another has their first copies.
+// A standby takes no events.
 func warnOfLackingEvents(ctx context.Context, client *admin.Client) {
 	m, err := client.Map(ctx)
-	if err == nil && m.Coverage.HasUntil(time.Now().UnixMilli()-m.Features.IDMemory) != coverage.Whole {
+	if err == nil && m.Coverage.Standby == nil && m.Coverage.HasUntil(time.Now().UnixMilli()-m.Features.IDMemory) != coverage.Whole {
 		fmt.Fprintln(os.Stderr, "This cluster lacks some of another's latest events. It can't tell a replay of one from a new event, "+
 			"so it refuses events with these identifiers until it has restored the rest, or you run \"velocity accept-loss\".")
 	}

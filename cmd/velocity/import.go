@@ -106,6 +106,9 @@ func (c *importCommand) Run(ctx context.Context) error {
 		if c.Complete {
 			err = fmt.Errorf("%w, so the history isn't marked complete", err)
 		}
+		if c.Complete && problems == report.Outranked && !c.DryRun {
+			err = fmt.Errorf("%w. If the earlier copies may stand, run this again", err)
+		}
 	}
 	if report.Noted != nil {
 		time.Sleep(mapSpreads)
