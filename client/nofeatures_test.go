@@ -1,7 +1,7 @@
 package client_test
 
 import (
-	"errors"
+	"strings"
 	"testing"
 
 	"example.com/velocity/client"
@@ -9,7 +9,6 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/server/apitest"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -31,18 +30,17 @@ func TestAReadWithNoFeaturesLearnsOfLaterOnes(t *testing.T) {
 	}
 }
 
-func TestKnownBugAReadWithNoFeaturesPassesInAnOutage(t *testing.T) {
+func TestAnEmptyReadThatNobodyConfirmsSaysSo(t *testing.T) {
 	replicas := &apitest.Cluster{Answer: func(call *coordinator.Call) {
 		call.Begin(stillHost{})
 		call.Refuse(client.NoMajority)
 	}}
 	c := replicas.Client()
 	replicas.Define(must.Get(featurefile.Parse("former", []byte(tillUnused))))
-	var passes error
-	if reply, err := c.Counts(t.Context(), client.Query{Fields: []client.Field{client.Text("till", "1")}}); err == nil && len(reply.Warnings) == 0 {
-		passes = errors.New("the reply has no error and no warning")
+	reply, err := c.Counts(t.Context(), client.Query{Fields: []client.Field{client.Text("till", "1")}})
+	if err != nil || len(reply.Warnings) != 1 || reply.Warnings[0].Field != "features" || !strings.Contains(reply.Warnings[0].Message, "no_majority") {
+		t.Errorf("got %+v, %v", reply, err)
 	}
-	knownbug.Shows(t, "a read under definitions that may be old returns no feature", passes)
 }
 
 func TestAReadOfABadValueSaysSoInAnOutage(t *testing.T) {

@@ -53,11 +53,14 @@ func (r *recheck) judge() {
 	call := r.call
 	call.sent.Map = newer(r.sent.Map, r.call.cluster.Map())
 	if r.sent.Unanswered() && !r.needsNoShard() {
-		r.refuse(r.sent.Values.At(r.sent.Map.Features.Features[0].Index).Reason)
+		r.refuse(r.whyUnanswered())
 		return
 	}
 	switch err, upcoming := r.prepare(call.sent.Map.Features), call.sent.Map.Upcoming; {
 	case err == nil:
+		if r.sent.Unanswered() && call.request.AnswerCount() == 0 {
+			call.request.Warnings = append(call.request.Warnings, intake.MayLackFeatures(r.whyUnanswered()))
+		}
 		r.client.submit(call, r.event != nil, r.timeLeft())
 	case upcoming == nil || r.prepare(upcoming) != nil:
 		call.Reply = Reply{Features: call.Reply.Features[:0], Mistake: err}
@@ -68,6 +71,10 @@ func (r *recheck) judge() {
 	default:
 		r.refuse(answer.CatchingUp)
 	}
+}
+
+func (r *recheck) whyUnanswered() answer.Reason {
+	return r.sent.Values.At(r.sent.Map.Features.Features[0].Index).Reason
 }
 
 // needsNoShard reports a sound read whose features, if it has any, are all flagged for its own fields.

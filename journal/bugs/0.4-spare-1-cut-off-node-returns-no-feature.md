@@ -1,4 +1,4 @@
-# A cut-off node answers a read with no feature (open)
+# A cut-off node answered a read with no feature, and no flag
 
 **Found by** the test of [the fix for reads under earlier definitions](0.4-B49-read-without-features.md), of which it is the rest.
 
@@ -6,6 +6,11 @@
 
 **Cause.** Nobody answers its question for later definitions, and it has no name to flag.
 
-**Left to try.** A warning in the reply. An error would also fail every such read that is rightly empty.
+**Fix.** The right answer can't be had there, so the reply is flagged as a whole. It has a warning for `features`, with the reason, in HTTP, gRPC and Go alike.
 
-**Test.** `client.KnownBugAReadWithNoFeaturesPassesInAnOutage`.
+**Weighed, and not built.** A 503 would break the promise that a read gets 200. The question also goes to a random shard, so one shard's outage would fail reads that are rightly empty.
+Flagging all known features would name some that don't apply, and still not the missing one.
+
+**Cost.** In an outage, a read that is rightly empty gets the warning too.
+
+**Test.** `client.AnEmptyReadThatNobodyConfirmsSaysSo` was the expected failure. The find's script asks only whether `features` is empty, which it still is. Its replies have the warning.

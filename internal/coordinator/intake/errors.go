@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+
+	"example.com/velocity/internal/model/answer"
 )
 
 // A Code says what kind of mistake a caller made.
@@ -61,5 +63,17 @@ func Mention(text string) string {
 type Warning struct {
 	Field     string
 	Message   string
-	Uncounted Cause // empty for a bad value
+	Uncounted Cause // empty unless it is the latter
+}
+
+const mayLackFeatures = "the cluster may have features for these fields, and couldn't be asked: "
+
+// MayLackFeatures flags a read that has no features by definitions which may be out of date.
+func MayLackFeatures(why answer.Reason) Warning {
+	return Warning{Field: "features", Message: mayLackFeatures + string(why)}
+}
+
+// IsBadValue reports that the warning's field was left out.
+func (w Warning) IsBadValue() bool {
+	return w.Uncounted == "" && !strings.HasPrefix(w.Message, mayLackFeatures)
 }
