@@ -7,7 +7,7 @@
 **Cause.** A busy client coordinates its own calls, and so stamped them by its own clock. Replicas allow 5 s, since they can't tell a slow clock from a call that has waited.
 
 **Fix.** A node's welcome has its clock. The client carries that forward by its monotonic clock, so it sees a step of its own at once. While it is over a second behind, it relays its calls, which a node dates.
-It reads a node's clock again each minute, or every 5 s while it is behind.
+It reads a node's clock again each minute, or every 5 s while it is behind. It now [goes by three nodes](0.4-one-fast-clock-made-clients-relay.md).
 
 **Weighed, and not built.**
 

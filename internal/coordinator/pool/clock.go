@@ -3,8 +3,10 @@ package pool
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/transport/link"
 )
 
@@ -13,31 +15,57 @@ import (
 
 const (
 	mostBehind = time.Second
-	// How often a client reads a node's clock, in case its own drifts, or the last node's was wrong.
+	// keptReadings, of different nodes, let two outvote one whose clock is wrong.
+	keptReadings = 3
+	// How often a client reads a node's clock, in case its own drifts, and while it is behind any.
 	readClockEvery, readClockWhileBehind = time.Minute, 5 * time.Second
 )
 
 // A clockReading is a node's time, and when it came by the pool's monotonic clock.
 type clockReading struct {
-	nodes int64
-	at    time.Duration
+	of   cluster.NodeID // zero for the node that introduced the cluster
+	wall int64
+	at   time.Duration
 }
 
-func (p *Pool) noteClock(welcome *link.Welcome) {
+// noteClock replaces a node's earlier reading, and the first one, which may be that node's too.
+func (p *Pool) noteClock(of cluster.NodeID, welcome *link.Welcome) {
+	p.noting.Lock()
+	defer p.noting.Unlock()
+	kept := slices.DeleteFunc(slices.Clone(p.clockReadings()), func(r clockReading) bool { return r.of == of || r.of == 0 })
 	if welcome.Clock != 0 {
-		p.reading.Store(&clockReading{welcome.Clock, p.host.Now()})
+		kept = append(kept, clockReading{of, welcome.Clock, p.host.Now()})
 	}
+	p.readings.Store(new(kept[max(len(kept)-keptReadings, 0):]))
 }
 
-// isBehind reports that the pool's clock is surely behind the node's that it read last.
+func (p *Pool) clockReadings() []clockReading {
+	if readings := p.readings.Load(); readings != nil {
+		return *readings
+	}
+	return nil
+}
+
+// clocksAhead counts the readings that are surely ahead of the pool's clock, and all.
+func (p *Pool) clocksAhead(now time.Duration) (ahead, of int) {
+	readings, own := p.clockReadings(), p.host.Wall()
+	for _, r := range readings {
+		if r.wall+(now-r.at-mostBehind).Milliseconds() > own {
+			ahead++
+		}
+	}
+	return ahead, len(readings)
+}
+
+// isBehind goes by the nodes that the pool read last. It takes a tie for yes, since relaying is right whichever clock is wrong.
 func (p *Pool) isBehind(now time.Duration) bool {
-	r := p.reading.Load()
-	return r != nil && r.nodes+(now-r.at-mostBehind).Milliseconds() > p.host.Wall()
+	ahead, of := p.clocksAhead(now)
+	return ahead > 0 && 2*ahead >= of
 }
 
 func (p *Pool) readClockIfDue(ctx context.Context) {
 	now, every, nodes := p.host.Now(), readClockEvery, p.Map().Nodes
-	if p.isBehind(now) {
+	if ahead, _ := p.clocksAhead(now); ahead > 0 {
 		every = readClockWhileBehind
 	}
 	if now-p.clockReadAt < every || !p.MayHash() {

@@ -16,7 +16,7 @@ func TestABusyClientRelaysWhileItsClockIsBehind(t *testing.T) {
 	p := &Pool{host: own, hasSecret: true, relay: new(lane)}
 	p.current.Store(new(cluster.Map))
 	p.lanes.Store(&[]*lane{{}})
-	p.noteClock(&link.Welcome{Clock: nodes.Wall()})
+	p.noteClock(1, &link.Welcome{Clock: nodes.Wall()})
 	for _, behind := range []time.Duration{4 * time.Second, 900 * time.Millisecond, 1100 * time.Millisecond, -time.Second} {
 		own.SetClockOffset(-behind)
 		var last *lane
@@ -32,5 +32,23 @@ func TestABusyClientRelaysWhileItsClockIsBehind(t *testing.T) {
 			t.Errorf("%v behind, it relays: %v", behind, relays)
 		}
 		scheduler.Run(10 * time.Second)
+	}
+}
+
+func TestOneNodesClockDoesNotDecideWhetherAClientIsBehind(t *testing.T) {
+	for _, majorityAhead := range []int64{0, 4000} {
+		for odd := range cluster.NodeID(3) {
+			p := &Pool{host: simhost.New(1).NewHost()}
+			for _, id := range []cluster.NodeID{0, 1, 2, odd, odd} {
+				ahead := majorityAhead
+				if id == odd {
+					ahead = 4000 - majorityAhead
+				}
+				p.noteClock(id+1, &link.Welcome{Clock: p.host.Wall() + ahead})
+			}
+			if behind := p.isBehind(p.host.Now()); behind != (majorityAhead > 0) {
+				t.Errorf("with most nodes %d ms ahead, it is behind: %v", majorityAhead, behind)
+			}
+		}
 	}
 }

@@ -53,7 +53,7 @@ func (p *Pool) dial(ctx context.Context, id cluster.NodeID, relay bool) (*link.C
 			return nil, nil, cluster.ErrAnother
 		}
 	}
-	p.noteClock(welcome)
+	p.noteClock(id, welcome)
 	return conn, welcome, nil
 }
 

@@ -69,8 +69,9 @@ type Pool struct {
 	hasher              *event.Hasher
 	hasSecret           bool
 	readOnly, untrusted atomic.Bool
-	reading             atomic.Pointer[clockReading]
-	clockReadAt         time.Duration // when watchLinks last asked for that
+	readings            atomic.Pointer[[]clockReading]
+	noting              sync.Mutex    // is held to replace those
+	clockReadAt         time.Duration // when watchLinks last asked for one
 	current             atomic.Pointer[cluster.Map]
 	doubted             atomic.Bool // a node's map didn't descend from that
 	routes              routes
@@ -148,7 +149,7 @@ func (p *Pool) startAsClient(welcome *link.Welcome) {
 		p.clock, p.timer = realhost.New(), shorttimer.New()
 		p.host = p.clock
 	}
-	p.noteClock(welcome)
+	p.noteClock(0, welcome)
 	if !p.options.Direct || !p.openDirectLanes() {
 		p.relay = newRelayLane(p)
 		p.relay.engine.(*relaying).Open()
