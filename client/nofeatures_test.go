@@ -37,9 +37,11 @@ func TestAnEmptyReadThatNobodyConfirmsSaysSo(t *testing.T) {
 	}}
 	c := replicas.Client()
 	replicas.Define(must.Get(featurefile.Parse("former", []byte(tillUnused))))
-	reply, err := c.Counts(t.Context(), client.Query{Fields: []client.Field{client.Text("till", "1")}})
-	if err != nil || len(reply.Warnings) != 1 || reply.Warnings[0].Field != "features" || !strings.Contains(reply.Warnings[0].Message, "no_majority") {
-		t.Errorf("got %+v, %v", reply, err)
+	for _, field := range []string{"till", "undeclared"} {
+		reply, err := c.Counts(t.Context(), client.Query{Fields: []client.Field{client.Text(field, "1")}})
+		if err != nil || len(reply.Warnings) != 1 || reply.Warnings[0].Field != "features" || !strings.Contains(reply.Warnings[0].Message, "no_majority") {
+			t.Errorf("%s got %+v, %v", field, reply, err)
+		}
 	}
 }
 

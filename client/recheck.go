@@ -107,6 +107,9 @@ func (r *recheck) refuse(reason answer.Reason) {
 	for _, name := range r.features(call.sent.Map.Features) {
 		reply.Features = append(reply.Features, Feature{Name: name, Status: answer.Unavailable, Reason: reason})
 	}
+	if r.query != nil && len(reply.Features) == 0 {
+		reply.Warnings = []Warning{intake.MayLackFeatures(reason)}
+	}
 	call.end()
 }
 

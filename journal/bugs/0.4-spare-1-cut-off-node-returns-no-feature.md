@@ -6,7 +6,7 @@
 
 **Cause.** Nobody answers its question for later definitions, and it has no name to flag.
 
-**Fix.** The right answer can't be had there, so the reply is flagged as a whole. It has a warning for `features`, with the reason, in HTTP, gRPC and Go alike.
+**Fix.** The right answer can't be had there, so the reply is flagged as a whole. It has a warning for `features`, with the reason, in HTTP, gRPC and Go alike. The first try missed a read of a field that the node has never heard of, which the script showed.
 
 **Weighed, and not built.** A 503 would break the promise that a read gets 200. The question also goes to a random shard, so one shard's outage would fail reads that are rightly empty.
 Flagging all known features would name some that don't apply, and still not the missing one.
