@@ -45,20 +45,20 @@ func (o Operator) readFigure(ctx context.Context, id cluster.ShardID, name strin
 }
 
 func (o Operator) recount(ctx context.Context, id cluster.ShardID, figure *inspect.Figure, page explain.Page) (report *explain.Report, err error) {
-	err = o.read(ctx, id, false, func(v inspect.View) error {
+	err = o.read(ctx, id, false, o.node.explaining.Within(ctx, func(v inspect.View) error {
 		report, err = v.Explain(ctx, figure, page)
 		return err
-	})
+	}))
 	return report, err
 }
 
 // Past searches the local replica's log for a key's events as of an earlier time.
 func (o Operator) Past(ctx context.Context, id cluster.ShardID, q inspect.PastQuery) (past explain.Past, err error) {
-	err = o.readLog(ctx, id, func(v inspect.View) error {
+	err = o.readLog(ctx, id, o.node.explaining.Within(ctx, func(v inspect.View) error {
 		v.ReleaseRuns()
 		past, err = v.Past(ctx, q)
 		return err
-	})
+	}))
 	return past, err
 }
 

@@ -18,6 +18,7 @@ import (
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/files"
+	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/replica/raft"
 	"example.com/velocity/internal/storage/scheduler"
 	"example.com/velocity/internal/storage/space"
@@ -97,6 +98,7 @@ type Node struct {
 	definitions  atomic.Pointer[definitions]
 	maps         maps
 	proposing    chan struct{} // holds a value while an operator's change of the map is proposed
+	explaining   *inspect.Room
 	founding     founding
 	calls        calls
 	uptime       coverage.Uptime
@@ -118,7 +120,7 @@ type Node struct {
 // It is the one call that blocks the loop, which serves nothing yet.
 func Open(config Config) (*Node, error) {
 	config.fillDefaults()
-	n := &Node{config: config, pacer: &raft.Pacer{Host: config.Host}, proposing: make(chan struct{}, 1)}
+	n := &Node{config: config, pacer: &raft.Pacer{Host: config.Host}, proposing: make(chan struct{}, 1), explaining: inspect.NewRoom(config.Memory)}
 	n.disk = scheduler.New(config.FS, config.Host)
 	n.calls.node = n
 	n.maps.sentAt = map[cluster.NodeID]time.Duration{}

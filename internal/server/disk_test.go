@@ -33,12 +33,14 @@ type loneNode struct {
 	hasher *event.Hasher
 }
 
-func startLoneNode(t *testing.T) loneNode {
+func startLoneNode(t *testing.T) loneNode { return startLoneNodeWith(t, 0) }
+
+func startLoneNodeWith(t *testing.T, memory int64) loneNode {
 	t.Helper()
 	n := loneNode{&server{loop: must.Get(realhost.NewLoop()), entrance: &entrance{metrics: metrics.New("test")}}, simfs.New(1), event.NewHasher(nil)}
 	layout := must.Get(cluster.NewMap("test", n.hasher.Fingerprint(), []cluster.Node{{ID: 1}}, 1, 1, featurefile.Reference()))
 	n.operator = host.Await(n.loop, func() *node.Node {
-		return must.Get(node.Open(node.Config{ID: 1, Hasher: event.NewHasher(nil), Host: n.loop, FS: n.disk, Dir: "/data", Witness: witness.InMemory(), Map: layout}))
+		return must.Get(node.Open(node.Config{ID: 1, Hasher: event.NewHasher(nil), Host: n.loop, FS: n.disk, Dir: "/data", Witness: witness.InMemory(), Map: layout, Memory: memory}))
 	}).Operator()
 	n.operator.AllowFounding()
 	t.Cleanup(func() {

@@ -9,12 +9,26 @@
 | plain overload | 512 | | 428 |
 | plain overload | 128 | 149 | 149 |
 | 3,500 or more connections that each send 60 KB at once | 512 | 605 | 543 |
-| simultaneous explanations of a key with 450,000 events | 512 | 572 | not measured, and unchanged |
+| simultaneous explanations of a key with 290,000 events | 512 | 571 | 461 to 479 |
+| then of one with 450,000, which is now refused | 512 | 667 | 463 to 479 |
+| then with `--at`, which now answers 147,000 and refuses 290,000 | 512 | 907 | 466 |
 
-The first two fed themselves, and are fixed. What is left is bounded, but not by `--memory`:
+The first two fed themselves, and are fixed.
 
-- A busy process takes about 128 MiB whatever its bound, which is why the manual asks for 512.
+## Explanations
+
+**Cause.** The limit of 500,000 copies ignored `--memory`. "Two at a time" held for the node that was asked, and all nodes ask the same replica first. With `--at` the limit was for each shard, and their copies were held as whole JSON texts at both ends.
+
+**Fix.** A node has room for half as much as its counters take, and explanations of over 20,000 copies have that in turn. One that waits 10 s goes to another replica. With `--at` the copies are written and read one at a time, in the same JSON, and all shards' count together.
+The search for earlier copies no longer keeps an empty copy for each id.
+
+**A wrong guess.** We expected the turns to settle `--at` too. It still reached 887 MiB, which is how we found the texts.
+
+**Cost.** A small node refuses keys that it used to explain by passing its bound. Keeping only the page that is asked for wouldn't avoid that, since any id or distinct member may come again.
+
+**Tests.** `server.AnExplanationKeepsToItsNodesMemory` replaces the expected failure, which only read the limit. `inspect.LargeExplanationsTakeTurnsAndSmallOnesDoNotWait`, `admin.AllShardsPastsTogetherKeepToTheRoom` and `admin.AStreamedPastIsWhatTheLastReleaseWritesAndReads` hold the parts.
+
+## What is left
+
+- A busy process takes about 128 MiB whatever its bound, which is why the manual asks for 512. `server.KnownBugASmallNodeHasRoomForItsTables` shows that a smaller one plans to pass its bound. Refusing to start would stop nodes that run today.
 - Each connection has buffers of its own. We didn't profile that.
-- An explanation may list 500,000 copies, and a node runs two. A limit by memory would refuse keys that small nodes explain today. Keeping only the page that is asked for would end it, and we didn't attempt that.
-
-**Test.** `sim.KnownBugAnExplanationKeepsToItsNodesMemory` shows the last.

@@ -121,6 +121,9 @@ func (c *Client) exchange(ctx context.Context, addr, method, path string, body [
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusOK {
+		if past, streamed := reply.(*pastReply); streamed {
+			return past.readJSON(response.Body)
+		}
 		return json.NewDecoder(response.Body).Decode(reply)
 	}
 	text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBody))

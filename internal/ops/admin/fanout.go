@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/replica/inspect"
 )
 
 const (
@@ -30,15 +31,16 @@ type Failure struct {
 
 // A fanout carries one action to replicas. It doesn't ask a node again once that has gone silent.
 type fanout struct {
-	client *Client
-	m      *cluster.Map
+	client    *Client
+	m         *cluster.Map
+	gathering *inspect.Room
 
 	mu     sync.Mutex
 	silent map[cluster.NodeID]error
 }
 
 func (h *handler) newFanout(m *cluster.Map) *fanout {
-	return &fanout{client: h.Others, m: m, silent: map[cluster.NodeID]error{}}
+	return &fanout{client: h.Others, m: m, gathering: h.gathering, silent: map[cluster.NodeID]error{}}
 }
 
 // eachShard returns what work gives for each of the map's shards, in their order, doing a few at a time.
@@ -119,7 +121,7 @@ func (f *fanout) waitForSilence(ctx context.Context, of *cluster.Node) error {
 		case <-time.After(pulseEvery):
 		}
 		pulse, cancel := context.WithTimeout(ctx, silenceLimit)
-		err := f.client.decode(pulse, of.Addr, http.MethodGet, "/healthz", &done{})
+		err := f.client.decode(pulse, of.Addr, http.MethodGet, localStatusPath, &done{}) // /healthz passes though the loop has stalled
 		cancel()
 		if err != nil && ctx.Err() == nil {
 			f.mu.Lock()

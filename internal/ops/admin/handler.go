@@ -81,6 +81,7 @@ type Config struct {
 	Others    *Client
 	Hasher    *event.Hasher
 	Log       *slog.Logger
+	Memory    int64 // that of the node's counters
 	// ChangeMap is node.Operator's.
 	ChangeMap func(context.Context, func(*cluster.Map) (*cluster.Map, error)) error
 	// Audited is told how many buckets differed, after each audit of one of this node's replicas.
@@ -91,7 +92,8 @@ type handler struct {
 	Config
 	prover     Prover
 	explaining chan struct{}
-	sampling   sync.Mutex // held while the cluster is asked for its busiest keys
+	gathering  *inspect.Room // for the copies that shards send
+	sampling   sync.Mutex    // held while the cluster is asked for its busiest keys
 }
 
 // A Handler also finds the busiest keys for callers that don't use HTTP.
@@ -103,6 +105,7 @@ type Handler interface {
 // NewHandler serves the paths under Prefix, ExplainPath and TopPath. Authentication is the server's job.
 func NewHandler(config Config) Handler {
 	h := &handler{Config: config, prover: Prover{config.Self, config.Node, config.Others}, explaining: make(chan struct{}, explainsAtOnce)}
+	h.gathering = inspect.NewRoom(config.Memory)
 	mux := http.NewServeMux()
 	mux.Handle("GET "+mapPath, reply(func(*http.Request) (*cluster.Map, error) { return h.Node.Map(), nil }))
 	mux.Handle("GET "+statusPath, reply(func(r *http.Request) (*Status, error) { return h.status(r.Context()), nil }))
@@ -176,9 +179,18 @@ func reply[T any](answer func(*http.Request) (T, error)) http.HandlerFunc {
 		case err != nil:
 			current.WriteUnavailable(w, err)
 		default:
-			httpapi.WriteValue(w, result)
+			writeResult(w, result)
 		}
 	}
+}
+
+func writeResult(w http.ResponseWriter, result any) {
+	if past, streamed := result.(pastReply); streamed {
+		w.Header().Set("Content-Type", "application/json")
+		_ = past.writeJSON(w) // the reader finds it cut short
+		return
+	}
+	httpapi.WriteValue(w, result)
 }
 
 // withView serves an action that needs a current map or the cluster's time. Without them, the node declines.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/cluster"
@@ -33,11 +34,19 @@ func parseEarlier(text string, now int64) (int64, error) {
 	return at.UnixMilli(), nil
 }
 
-// A pastReply may say why no other replica need be asked.
-type pastReply struct {
-	explain.Past
-	Refusal string
-	err     error
+// admitWithin counts the copies that all shards send against one claim.
+func admitWithin(claim *inspect.Claim) func() error {
+	var mu sync.Mutex
+	var copies int
+	var refusal error
+	return func() error {
+		mu.Lock()
+		defer mu.Unlock()
+		if copies++; refusal == nil {
+			refusal = claim.Grow(inspect.PastWeight * copies)
+		}
+		return refusal
+	}
 }
 
 // explainPast asks every shard, since any may be the home of the key's events.
@@ -49,13 +58,22 @@ func (f *fanout) explainPast(ctx context.Context, request figureRequest, keysSha
 	}
 	query := inspect.PastQuery{Feature: request.Feature, Key: request.Key, At: request.at, HomesHaveMoved: mayHaveRelogged(f.m)}
 	shards := []explain.Past{{KeptFrom: keptFrom}} // for the logs that came before these
-	for _, reply := range eachShard(f, func(id cluster.ShardID) (reply pastReply) {
-		_, reply.err = f.askAny(ctx, id, localPastPath, query, &reply)
+	claim := f.gathering.Claim(ctx)
+	defer claim.End()
+	admit := admitWithin(claim)
+	for _, reply := range eachShard(f, func(id cluster.ShardID) pastReply {
+		reply := pastReply{admit: admit}
+		if _, err := f.askAny(ctx, id, localPastPath, query, &reply); err != nil {
+			reply.err = err
+		}
 		return reply
 	}) {
-		if reply.err != nil {
+		switch {
+		case errors.Is(reply.err, inspect.ErrTooManyEvents):
+			return nil, fmt.Errorf("%w: %w", errInvalid, reply.err)
+		case reply.err != nil:
 			return nil, reply.err
-		} else if reply.Refusal != "" {
+		case reply.Refusal != "":
 			return nil, fmt.Errorf("%w: %s", errInvalid, reply.Refusal)
 		}
 		shards = append(shards, reply.Past)

@@ -21,14 +21,16 @@ type search struct {
 	*Figure
 	start int64 // of the window
 	step  func() error
+	held  int // copies that the explanation has already
 
 	copies  []explain.Copy
-	before  map[event.Hash]explain.Copy // has every id of the copies
-	entries []uint64                    // may have copies from before the window
+	before  map[event.Hash]*explain.Copy // has every id of the copies
+	entries []uint64                     // may have copies from before the window
 }
 
-func (v View) copiesOf(ctx context.Context, figure *Figure) ([]explain.Copy, error) {
-	s := search{View: v, Figure: figure, start: figure.Feature.WindowStart(figure.AsOf), step: v.pacer(ctx), before: map[event.Hash]explain.Copy{}}
+func (v View) copiesOf(ctx context.Context, figure *Figure, held int) ([]explain.Copy, error) {
+	s := search{View: v, Figure: figure, start: figure.Feature.WindowStart(figure.AsOf), step: v.pacer(ctx), held: held}
+	s.before = map[event.Hash]*explain.Copy{}
 	after := min(s.loggedBefore(s.start), v.snapshot.Runs.Through())
 	if err := s.scan(ctx, after, figure.Positions.Applied); err != nil {
 		return nil, err
@@ -43,8 +45,8 @@ func (v View) copiesOf(ctx context.Context, figure *Figure) ([]explain.Copy, err
 		}
 	}
 	for _, c := range s.before {
-		if c.Index != 0 {
-			s.copies = append(s.copies, c)
+		if c != nil {
+			s.copies = append(s.copies, *c)
 		}
 	}
 	return s.copies, nil
@@ -70,16 +72,16 @@ func (s *search) copiesAmong(visit func(explain.Copy)) entry.DatedVisitor {
 			}
 		}
 		if len(s.copies) > s.MostCopies {
-			return ErrTooManyEvents
+			return tooManyEvents(s.MostCopies)
 		}
-		return s.step()
+		return cmp.Or(s.claim.Grow(s.held+len(s.copies)), s.step())
 	}
 }
 
 func (s *search) scan(ctx context.Context, after, through uint64) error {
 	return s.eachCopy(ctx, after, through, func(c explain.Copy) {
 		if c.Time >= s.start {
-			s.copies, s.before[c.ID] = append(s.copies, c), explain.Copy{}
+			s.copies, s.before[c.ID] = append(s.copies, c), nil
 		} else if len(s.entries) == 0 || s.entries[len(s.entries)-1] != c.Index {
 			s.entries = append(s.entries, c.Index)
 		}
@@ -106,7 +108,7 @@ func (s *search) findOlder(ctx context.Context, through uint64) error {
 }
 
 func (s *search) noteBefore(c explain.Copy) {
-	if last, wanted := s.before[c.ID]; wanted && c.Time < s.start && c.Time > last.Time {
-		s.before[c.ID] = c
+	if last, wanted := s.before[c.ID]; wanted && c.Time < s.start && (last == nil || c.Time > last.Time) {
+		s.before[c.ID] = &c
 	}
 }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxExplained bounds the memory of an explanation, at about 350 bytes a copy.
+	// maxExplained bounds the work of an explanation.
 	maxExplained = 500_000
 	// maxSearchedRows bounds the work of one search for ids.
 	maxSearchedRows = 4 << 20
@@ -21,12 +21,15 @@ const (
 
 var (
 	// ErrTooManyEvents refuses to explain a very busy key.
-	ErrTooManyEvents = fmt.Errorf("the key has over %d events to explain; ask about a shorter window, or export the events",
-		maxExplained)
+	ErrTooManyEvents = errors.New("ask about a shorter window, or export the events")
 
 	errNotCounted = errors.New("this replica doesn't count that feature at the moment")
 	errWrongClock = errors.New("no majority agrees with this replica's clock")
 )
+
+func tooManyEvents(most int) error {
+	return fmt.Errorf("the key has over %d events to explain; %w", most, ErrTooManyEvents)
+}
 
 // A Figure is one feature of one key, as the views gave it.
 type Figure struct {
@@ -79,13 +82,13 @@ func (in *Inspector) ReadFigure(name string, query event.Event, patience time.Du
 
 // Explain finds a figure's events in the log.
 func (v View) Explain(ctx context.Context, figure *Figure, page explain.Page) (*explain.Report, error) {
-	copies, err := v.copiesOf(ctx, figure)
+	copies, err := v.copiesOf(ctx, figure, 0)
 	if err != nil {
 		return nil, err
 	}
 	if ofResets := *figure; figure.Feature.Resets != nil {
 		ofResets.Feature = figure.Feature.Resets
-		resets, err := v.copiesOf(ctx, &ofResets)
+		resets, err := v.copiesOf(ctx, &ofResets, len(copies))
 		if err != nil {
 			return nil, err
 		}

@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -73,8 +74,9 @@ func (s *pastSearch) visit(_ uint64, logged int64, row *event.Row) error {
 	} else if s.start <= e.Time && e.Time <= s.at {
 		s.Later = append(s.Later, fact.ID)
 	}
-	if len(s.Copies)+len(s.Later) > maxExplained {
-		return ErrTooManyEvents
+	found := len(s.Copies) + len(s.Later)
+	if found > maxExplained {
+		return tooManyEvents(maxExplained)
 	}
-	return s.step()
+	return cmp.Or(s.claim.Grow(PastWeight*found), s.step())
 }

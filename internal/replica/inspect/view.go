@@ -54,6 +54,7 @@ type View struct {
 	swept    bool // its reader expects the views to match the log
 	shard    routing.ShardID
 	ranges   routing.Table
+	claim    *Claim
 }
 
 // Open returns a view, which must be passed to Close. With swept, it is for a reader that expects the views to match the log.
@@ -64,7 +65,7 @@ func (in *Inspector) Open(swept bool) (View, error) {
 	case swept && !in.eraser.Finished():
 		return View{}, ErrErasing
 	}
-	return View{in.Counters.Snapshot(), in.Files, in.Files.Jobs.Hold(), in.Saved, in.Erasures, swept, in.Shard, in.ranges()}, nil
+	return View{in.Counters.Snapshot(), in.Files, in.Files.Jobs.Hold(), in.Saved, in.Erasures, swept, in.Shard, in.ranges(), nil}, nil
 }
 
 // ranges returns nil if no key has ever moved.

@@ -1,0 +1,61 @@
+package admin
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/ops/explain"
+	"example.com/velocity/internal/replica/inspect"
+	"example.com/velocity/internal/testing/must"
+)
+
+// wholePastReply is as release 0.4 encodes and decodes it.
+type wholePastReply struct {
+	Copies  []explain.Copy
+	Later   []event.Hash
+	Expired bool
+	Refusal string
+}
+
+func TestAStreamedPastIsWhatTheLastReleaseWritesAndReads(t *testing.T) {
+	for _, copies := range [][]explain.Copy{nil, {{Text: `a"]`}}, slices.Repeat([]explain.Copy{{Text: "b", Index: 7}}, 1000)} {
+		want := pastReply{Past: explain.Past{Copies: copies, Later: []event.Hash{{Hi: 1}}, Expired: true}, Refusal: "no"}
+		var streamed bytes.Buffer
+		var whole wholePastReply
+		must.Succeed(t, want.writeJSON(&streamed))
+		must.Succeed(t, json.Unmarshal(streamed.Bytes(), &whole))
+		if copies == nil {
+			whole.Copies = nil
+		}
+		for _, text := range []string{streamed.String(), string(must.Get(json.Marshal(whole)))} {
+			got := pastReply{admit: func() error { return nil }}
+			if got.readJSON(strings.NewReader(text[:len(text)/2])) == nil || got.readJSON(strings.NewReader(text[:len(text)-1])) == nil {
+				t.Error("a reply that was cut short passed")
+			}
+			must.Succeed(t, got.readJSON(strings.NewReader(text)))
+			if got.admit = nil; !reflect.DeepEqual(got, want) {
+				t.Errorf("%.200s gave %d copies", text, len(got.Copies))
+			}
+		}
+	}
+}
+
+func TestAllShardsPastsTogetherKeepToTheRoom(t *testing.T) {
+	var text bytes.Buffer
+	must.Succeed(t, pastReply{Past: explain.Past{Copies: make([]explain.Copy, 15_000)}}.writeJSON(&text))
+	claim := inspect.NewRoom(32 << 20).Claim(t.Context())
+	defer claim.End()
+	admit := admitWithin(claim)
+	for _, want := range []error{nil, inspect.ErrTooManyEvents} {
+		reply := pastReply{admit: admit}
+		if must.Succeed(t, reply.readJSON(bytes.NewReader(text.Bytes()))); !errors.Is(reply.err, want) {
+			t.Errorf("got %v, want %v", reply.err, want)
+		}
+	}
+}
