@@ -67,6 +67,9 @@ type Resharding struct {
 	SecondsLeft int64  `json:"seconds_left,omitempty"` // of the first step, at its pace so far
 }
 
+// estimateAfter keeps the seconds in which a step gets going from passing for its pace.
+const estimateAfter = 10 * time.Second
+
 // describeResharding returns nil if the cluster has the shards that were asked for, or else those that its nodes can take.
 func describeResharding(m *cluster.Map, health control.Health, now time.Time) *Resharding {
 	defs := m.LatestFeatures()
@@ -75,8 +78,9 @@ func describeResharding(m *cluster.Map, health control.Health, now time.Time) *R
 	}
 	if routes := &defs.Routing; defs.Resharding() {
 		r := &Resharding{From: len(routes.Ranges.Shares()), To: len(routes.Target.Shares()), Step: routes.Step.String(), Percent: defs.Progress}
-		if done := int64(defs.Progress); done > 0 && routes.Step == routes.HistoryStep() {
-			r.SecondsLeft = max(now.UnixMilli()-m.SendingSince, 0)*(100-done)/done/1000 + 1
+		done, spent := int64(defs.Progress), now.UnixMilli()-m.SendingSince
+		if done > 0 && spent >= estimateAfter.Milliseconds() && routes.Step == routes.HistoryStep() {
+			r.SecondsLeft = spent*(100-done)/done/1000 + 1
 		}
 		return r
 	}

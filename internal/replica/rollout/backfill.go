@@ -324,5 +324,5 @@ func (r *Rollout) backfillPercent() uint64 {
 	if p == nil || p.version != r.Defs.Version || end <= p.from {
 		return 0
 	}
-	return 100 * (min(p.through, end) - min(p.from, p.through)) / (end - p.from)
+	return r.Files.Log.Percent(p.from, p.through, end)
 }

@@ -63,7 +63,13 @@ type Config struct {
 
 // ServeOverview describes the cluster to the page's script.
 func (p *Page) ServeOverview(w http.ResponseWriter, r *http.Request) {
-	writeJSON(w, p.overview(r.Context()))
+	o := p.overview(r.Context())
+	if o.removed {
+		w.Header().Set("Cache-Control", "no-store") // its address may become a member's again
+		httpapi.WriteError(w, http.StatusGone, "removed", "this node was removed from the cluster")
+		return
+	}
+	writeJSON(w, o)
 }
 
 // ServeSample describes this node to another.

@@ -26,6 +26,8 @@ type overview struct {
 	Control admin.ShardState `json:"control"`
 	Top     *admin.Top       `json:"top"`
 	Keys    [][]string       `json:"keys"` // the sets of fields that can be looked up
+
+	removed bool // the node is no longer a member, so the map that all this goes by is out of date
 }
 
 type nodeRow struct {

@@ -83,5 +83,7 @@ func (p *Page) overview(ctx context.Context) *overview {
 	if self := m.Node(p.config.Self); self != nil {
 		p.latest.ServedBy = self.Name
 	}
+	own := p.samples[p.config.Self]
+	p.latest.removed = own == nil || own.Status.Removed
 	return p.latest
 }

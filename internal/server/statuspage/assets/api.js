@@ -50,6 +50,8 @@ const patienceMillis = 5000;
 /** The node wants a token, or a different one. */
 export class Unauthenticated extends Error {}
 
+export class Removed extends Error {}
+
 export const hasToken = () => sessionStorage.getItem(tokenKey) !== null;
 
 /** @param {string} token */
@@ -73,6 +75,7 @@ async function call(path, request) {
   const headers = hasToken() ? { Authorization: `Bearer ${sessionStorage.getItem(tokenKey)}` } : {};
   const response = await fetch(path, { ...request, headers, signal: AbortSignal.timeout(patienceMillis) });
   const body = JSON.parse(await response.text(), keepAllDigits);
+  if (response.status === 410) throw new Removed(body.error.message);
   if (!response.ok) {
     throw response.status === 401 ? new Unauthenticated(body.error.message) : new Error(body.error.message);
   }

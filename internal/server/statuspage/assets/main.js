@@ -1,6 +1,6 @@
 // Polls the node while the tab is visible, and handles signing in and losing the node.
 
-import { fetchOverview, hasToken, setToken, Unauthenticated } from "./api.js";
+import { fetchOverview, hasToken, Removed, setToken, Unauthenticated } from "./api.js";
 import { showCluster, showVerdict } from "./cluster.js";
 import { byId, html, show } from "./dom.js";
 import { offerKeys } from "./lookup.js";
@@ -60,9 +60,11 @@ function askForToken(refusal) {
 function showLost(error) {
   const name = latest?.served_by ?? "this node";
   const others = (latest?.nodes ?? []).filter((n) => n.up && n.name !== name).slice(0, othersOffered);
-  showVerdict("bad", `No answer from ${name}`);
+  const removed = error instanceof Removed;
+  if (removed) byId("cluster").hidden = true;
+  showVerdict("bad", removed ? "No longer a member" : `No answer from ${name}`);
   show(byId("lost"), [
-    `This page can't reach ${name} (${error.message}), and keeps trying.`,
+    removed ? "This node was removed from the cluster." : `This page can't reach ${name} (${error.message}), and keeps trying.`,
     ...(others.length > 0 ? [" The cluster may be fine. Every node serves the same page:"] : []),
     ...others.map((n) => html("a", { href: `${location.protocol}//${n.addr}/` }, n.name)),
   ]);
