@@ -82,7 +82,14 @@ func render(t *testing.T, installed object, settings ...string) (object, error) 
 // renderKind takes a kind of object, or the name of a hook.
 func renderKind(t *testing.T, kind string, installed object, settings ...string) (object, error) {
 	t.Helper()
-	helm := exec.CommandContext(t.Context(), "helm", "template", "counts", "helm/velocity", "--namespace", "fraud",
+	return renderChart(t, ownChart, kind, installed, settings...)
+}
+
+const ownChart = "helm/velocity"
+
+func renderChart(t *testing.T, chart, kind string, installed object, settings ...string) (object, error) {
+	t.Helper()
+	helm := exec.CommandContext(t.Context(), "helm", "template", "counts", chart, "--namespace", "fraud",
 		"--dry-run=server", "--is-upgrade", "--disable-openapi-validation", "--kubeconfig", serveAPI(t, installed),
 		"--set", strings.Join(append(settings, "image.repository=velocity", "zoneSpread=false"), ","))
 	helm.Env = []string{"HOME=" + t.TempDir()}
