@@ -19,8 +19,10 @@ import (
 const (
 	// topWithin is how long one node may take, which includes its wait for any other that is silent.
 	topWithin = 10 * time.Second
-	// greetNextAfter is how long a node gets to show that it is running, before the next is tried beside it.
+	// greetNextAfter is how long a node gets to show that it is ready, before the next is tried beside it.
 	greetNextAfter = 100 * time.Millisecond
+	// settleAfter is how long the last ones get, before a node that isn't ready will do.
+	settleAfter = 2 * time.Second
 )
 
 // Top is the cluster's busiest keys.
@@ -46,7 +48,7 @@ func (c *Client) Top(ctx context.Context, field string, limit int) (top Top, err
 	}
 	query := url.Values{"field": {field}, "limit": {strconv.Itoa(limit)}}.Encode()
 	for nodes := slices.Clone(c.connections().Map().Nodes); len(nodes) > 0; {
-		i, failure := c.firstRunning(ctx, nodes)
+		i, failure := c.chooseNode(ctx, nodes)
 		if failure != nil {
 			return top, cmp.Or(err, failure)
 		}
@@ -59,33 +61,48 @@ func (c *Client) Top(ctx context.Context, field string, limit int) (top Top, err
 	return top, err
 }
 
-// firstRunning returns the index of a node that answers. Asking several for the keys themselves would have each sample every shard.
-func (c *Client) firstRunning(ctx context.Context, nodes []cluster.Node) (index int, err error) {
+// chooseNode returns the index of a node that is ready, or else of one that answers.
+// Asking several for the keys themselves would have each sample every shard.
+func (c *Client) chooseNode(ctx context.Context, nodes []cluster.Node) (int, error) {
 	ctx, cancel := context.WithTimeout(ctx, topWithin)
 	defer cancel()
-	running, failures := make(chan int, len(nodes)), make(chan error, len(nodes))
-	greet := func(i int) {
-		response, err := c.get(ctx, nodes[i].Addr, "/healthz")
-		if err != nil {
-			failures <- err
-			return
-		}
-		defer response.Body.Close()
-		running <- i
-	}
-	for started, failed := 0, 0; failed < len(nodes); started++ {
+	greetings, best := make(chan greeting, len(nodes)), greeting{err: context.DeadlineExceeded}
+	for started, ended := 0, 0; ended < len(nodes); started++ {
+		patience := settleAfter
 		if started < len(nodes) {
-			go greet(started)
+			patience = greetNextAfter
+			go func() { greetings <- c.greet(ctx, nodes, started) }()
 		}
 		select {
-		case index = <-running:
-			return index, nil
-		case err = <-failures:
-			failed++
-		case <-time.After(greetNextAfter):
+		case g := <-greetings:
+			if g.ready {
+				return g.index, nil
+			}
+			if ended++; best.err != nil {
+				best = g
+			}
+		case <-time.After(patience):
+			if patience == settleAfter && best.err == nil {
+				return best.index, nil
+			}
 		}
 	}
-	return 0, err
+	return best.index, best.err
+}
+
+type greeting struct {
+	index int
+	ready bool
+	err   error
+}
+
+func (c *Client) greet(ctx context.Context, nodes []cluster.Node, index int) greeting {
+	response, err := c.get(ctx, nodes[index].Addr, "/readyz")
+	if err != nil {
+		return greeting{err: err}
+	}
+	defer response.Body.Close()
+	return greeting{index: index, ready: response.StatusCode == http.StatusOK}
 }
 
 func (c *Client) get(ctx context.Context, addr, path string) (*http.Response, error) {

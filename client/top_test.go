@@ -34,3 +34,22 @@ func TestTopWaitsForNoSilentNode(t *testing.T) {
 		t.Errorf("got %+v, %v", top, err)
 	}
 }
+
+func TestTopAsksAnUnreadyNodeOnlyIfNoneIsReady(t *testing.T) {
+	node := func(readiness int, top string) cluster.Node {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/readyz" {
+				w.WriteHeader(readiness)
+			}
+			_, _ = io.WriteString(w, top)
+		}))
+		t.Cleanup(server.Close)
+		return cluster.Node{Addr: server.Listener.Addr().String()}
+	}
+	cutOff, ready := node(http.StatusServiceUnavailable, `{"over_ms": 1}`), node(http.StatusOK, `{"over_ms": 2}`)
+	for want, nodes := range map[int64][]cluster.Node{1: {cutOff, cutOff}, 2: {cutOff, cutOff, ready}} {
+		if top, err := client.Over(clusterWithNodes{nodes: nodes}, nil).Top(t.Context(), "", 0); err != nil || top.OverMS != want {
+			t.Errorf("of %d nodes, got %+v, %v", len(nodes), top, err)
+		}
+	}
+}

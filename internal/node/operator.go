@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
@@ -27,19 +26,24 @@ func (o Operator) Memory() int64 { return o.node.config.Memory }
 // readyPatience is as long as the other nodes rely on one that is silent, and less than a probe's usual timeout.
 const readyPatience = 750 * time.Millisecond
 
-var errNotReady = errors.New("not ready")
-
 // Ready is the Node's, and false while the loop is held up, as it is by a frozen file system.
-func (o Operator) Ready() bool {
-	ctx, cancel := context.WithTimeout(context.Background(), readyPatience)
-	defer cancel()
-	return o.await(ctx, func(done func(error)) {
-		if o.node.Ready() {
-			done(nil)
-		} else {
-			done(errNotReady)
-		}
-	}) == nil
+func (o Operator) Ready() bool { return o.holds(readyPatience, o.node.Ready) }
+
+// Responds reports whether the loop runs within some time.
+func (o Operator) Responds(patience time.Duration) bool {
+	return o.holds(patience, func() bool { return true })
+}
+
+// holds asks the loop whether something is so, and reports false if that doesn't answer in time.
+func (o Operator) holds(patience time.Duration, condition func() bool) bool {
+	answer := make(chan bool, 1)
+	o.loop().After(0, func() { answer <- condition() })
+	select {
+	case holds := <-answer:
+		return holds
+	case <-time.After(patience):
+		return false
+	}
 }
 
 // Status is the Node's.

@@ -1,28 +1,29 @@
 package node
 
 import (
-	"context"
+	"slices"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/replica"
 )
 
 // Stranded reports that the node is a member whose loop runs, and that it sees no serving majority of one of its shards.
 func (o Operator) Stranded() bool {
-	ctx, cancel := context.WithTimeout(context.Background(), readyPatience)
-	defer cancel()
-	var stranded bool
-	err := o.await(ctx, func(done func(error)) {
-		stranded = o.node.stranded()
-		done(nil)
+	n := o.node
+	return o.holds(readyPatience, func() bool {
+		return slices.ContainsFunc(n.replicas(), func(r *replica.Replica) bool { return n.lacksMajority(r.Status()) }) && n.problem() == ""
 	})
-	return err == nil && stranded
 }
 
-func (n *Node) stranded() bool {
-	for _, r := range n.replicas() {
-		if placed := n.Map().Shard(r.Shard()); placed != nil && r.Status().LiveSeats < cluster.Majority(len(placed.Seats)) {
-			return n.problem() == ""
-		}
-	}
-	return false
+// CutOff reports that the node has replicas, and sees no serving majority of any of their shards.
+func (o Operator) CutOff() bool {
+	n := o.node
+	return o.holds(readyPatience, func() bool {
+		return len(n.replicas()) > 0 && !slices.ContainsFunc(n.replicas(), func(r *replica.Replica) bool { return r.Ready() || !n.lacksMajority(r.Status()) })
+	})
+}
+
+func (n *Node) lacksMajority(s replica.Status) bool {
+	placed := n.Map().Shard(s.Shard)
+	return placed != nil && s.LiveSeats < cluster.Majority(len(placed.Seats))
 }

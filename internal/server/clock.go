@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,17 +40,7 @@ func watchClock(ctx context.Context, prover admin.Prover, wrong *atomic.Bool) (w
 			}
 		}
 	}
-	var watching sync.WaitGroup
-	watching.Go(func() {
-		for tick := time.Tick(membership.BeatEvery); ctx.Err() == nil; {
-			check()
-			select {
-			case <-ctx.Done():
-			case <-tick:
-			}
-		}
-	})
-	return watching.Wait
+	return repeat(ctx, membership.BeatEvery, check)
 }
 
 // isOff reports that this machine's clock is surely outside the tolerance, though the agreed time may have come with some delay.

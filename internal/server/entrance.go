@@ -44,6 +44,7 @@ type entrance struct {
 	fronts       *realhost.Fronts
 	accounts     *accounts
 	draining     atomic.Bool
+	cutOff       atomic.Bool     // never in a proxy
 	top          grpcapi.TopFunc // nil in a proxy
 
 	// These are set by open.

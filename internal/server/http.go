@@ -22,7 +22,7 @@ const (
 func (e *entrance) startWeb(routes *http.ServeMux) {
 	e.express = httpapi.NewExpress(httpapi.ExpressOptions{
 		Caller: func(c net.Conn) httpapi.Caller { return &visitor{entrance: e, conn: c.(*connection)} },
-		Age:    account.ConnectionAge, ReadTimeout: account.ReadTimeout, IdleTimeout: idleTimeout,
+		Age:    account.ConnectionAge, SendsAway: e.sendsAway, ReadTimeout: account.ReadTimeout, IdleTimeout: idleTimeout,
 	})
 	e.addCallersRoutes(routes, httpapi.New(e.accountOf, e.express))
 	handler, log := e.limited(routes), e.quiet.log
@@ -59,10 +59,10 @@ func (e *entrance) mounter(routes *http.ServeMux) func(pattern string, role secu
 	}
 }
 
-// limited holds requests to maxHeaderBytes, which net/http lets them pass by some KiB, and ends connections while the node drains.
+// limited holds requests to maxHeaderBytes, which net/http lets them pass by some KiB, and ends connections while the node drains or is cut off.
 func (e *entrance) limited(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if e.draining.Load() {
+		if e.draining.Load() || e.cutOff.Load() && e.sendsAway(time.Since(connectionOf(r).since)) {
 			w.Header().Set("Connection", "close")
 		}
 		size := len(r.RequestURI) + len(r.Host)

@@ -31,7 +31,7 @@ func (e *entrance) serveHTTP2(c *connection) error {
 	m, thread := multiplexer{&visitor{entrance: e, conn: c}, quota.New(1, false).For("")}, e.frontOf(c)
 	return m.Socket().Serve(thread, c, nil, func(wire *stream.Stream) stream.Handler {
 		wire.Footprints.Reading.Add(c, m.visitor)
-		return h2.NewConn(thread, wire, h2.Options{Open: m.open, Stopping: e.stopping, Ended: func() { _ = c.Close() }})
+		return h2.NewConn(thread, wire, h2.Options{Open: m.open, Stopping: e.stopping, SendsAway: e.sendsAway, Ended: func() { _ = c.Close() }})
 	})
 }
 

@@ -21,28 +21,31 @@ func (s *server) routes(others *admin.Client) *http.ServeMux {
 	local := shownNode{s.operator, s}
 	mux := http.NewServeMux()
 	mount := s.mounter(mux)
+	prover := admin.Prover{Self: s.id, Node: local, Others: others}
+	mountOnLoop := func(pattern string, role security.Role, handler http.Handler) {
+		mount(pattern, role, s.unlessHeldUp(prover, handler))
+	}
 	mount("/readyz", security.Nobody, s.probe("ready", s.ready))
 	mount("/routez", security.Nobody, s.probe("routable", s.routable))
 
 	page := statuspage.New(statuspage.Config{Self: s.id, Version: s.Version, Node: local, Others: others})
 	mount(statuspage.IndexPattern, security.Nobody, statuspage.Files())
 	mount(statuspage.AssetPattern, security.Nobody, statuspage.Files())
-	mount(statuspage.OverviewPath, security.Read, http.HandlerFunc(page.ServeOverview))
+	mountOnLoop(statuspage.OverviewPath, security.Read, http.HandlerFunc(page.ServeOverview))
 	mount(statuspage.SamplePath, security.Admin, http.HandlerFunc(page.ServeSample))
 
 	operations := admin.NewHandler(admin.Config{
 		Self: s.id, Version: s.Version, Node: local, Others: others, ChangeMap: local.ChangeMap, Audited: s.metrics.ObserveAudit,
-		Explainer: s.operator, Hasher: event.NewHasher(s.Secret), Log: s.Log,
+		Explainer: s.operator, Memory: s.operator.Memory(), Hasher: event.NewHasher(s.Secret), Log: s.Log,
 	})
 	s.top = topOverGRPC(operations)
-	mount(admin.ExplainPath, security.Read, s.buffered(s.adminAction(operations)))
-	mount(admin.TopPath, security.Read, operations)
-	mount(admin.Prefix, security.Admin, s.adminAction(operations))
+	mountOnLoop(admin.ExplainPath, security.Read, s.buffered(s.adminAction(operations)))
+	mountOnLoop(admin.TopPath, security.Read, operations)
+	mountOnLoop(admin.Prefix, security.Admin, s.adminAction(operations))
 	if s.Credentials != nil {
 		mount(tokenHistoryPath, security.Admin, http.HandlerFunc(s.serveTokenHistory))
 	}
-	prover := admin.Prover{Self: s.id, Node: local, Others: others}
-	mount(transfer.Prefix, security.Admin, s.adminAction(transfer.NewHandler(s.id, local, prover, others.Call)))
+	mountOnLoop(transfer.Prefix, security.Admin, s.adminAction(transfer.NewHandler(s.id, local, prover, others.Call)))
 	mount(profilesPath, security.Admin, s.adminAction(http.HandlerFunc(pprof.Index)))
 	mount(profilesPath+"profile", security.Admin, s.adminAction(http.HandlerFunc(pprof.Profile)))
 	mount(profilesPath+"trace", security.Admin, s.adminAction(http.HandlerFunc(pprof.Trace)))

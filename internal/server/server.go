@@ -268,6 +268,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) {
 	others := admin.NewClient("", s.peerTLS, "")
 	others.ClusterID = func() string { return ownMap().ID }
 	defer watchClock(ctx, admin.Prover{Self: s.id, Node: shownNode{s.operator, s}, Others: others}, &s.clockWrong)()
+	defer s.watchPeers(ctx)()
 	s.metrics.WatchLog(s.DroppedLines)
 	s.open(listener, s.routes(others), s.routable, s.serveLink)
 	s.Log.Info("serving", "listen", listener.Addr().String(), "version", s.Version, "tls", s.Credentials != nil)

@@ -11,3 +11,6 @@
 **Cost.** None: comparing a pointer takes the place of reading the clock.
 
 **Test.** `server.AnOpenLinkLosesItsTokenAsSoonAsTheNodeDoes` failed before.
+
+**The script's crash.** On a starved machine it once ended with "Remote end closed connection without response". It gives up if nothing is stored within a second or two, and then kills the proxies under its own senders.
+Pausing the nodes for that second gives the same last line, so this is the likely cause, though that run's log is gone. Run again, it passed all 16 revocations.

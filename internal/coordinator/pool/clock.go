@@ -48,7 +48,11 @@ func (p *Pool) clockReadings() []clockReading {
 
 // clocksAhead counts the readings that are surely ahead of the pool's clock, and all.
 func (p *Pool) clocksAhead(now time.Duration) (ahead, of int) {
-	readings, own := p.clockReadings(), p.host.Wall()
+	readings := p.clockReadings()
+	if len(readings) == 0 {
+		return 0, 0
+	}
+	own := p.host.Wall()
 	for _, r := range readings {
 		if r.wall+(now-r.at-mostBehind).Milliseconds() > own {
 			ahead++

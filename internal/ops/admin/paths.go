@@ -3,6 +3,7 @@ package admin
 import (
 	"path"
 	"slices"
+	"strings"
 )
 
 // OnlyLooks reports whether a route only tells how the cluster is.
@@ -15,6 +16,11 @@ func IsStep(route string) bool {
 	return slices.Contains([]string{
 		localHurryPath, localRecomputePath, localAuditPath, localExplainPath, localIDsPath, localPastPath, localSightPath, localTopPath, localInitPath,
 	}, route)
+}
+
+// IsBetweenNodes reports whether a route is one that nodes call, which limit their own waits.
+func IsBetweenNodes(route string) bool {
+	return route == mapPath || strings.HasPrefix(route, localPrefix)
 }
 
 // IsPolled reports whether a command repeats an action until it is done.

@@ -62,7 +62,7 @@ func (p Prover) View(ctx context.Context, purpose current.Purpose) (current.View
 		err = proofs.Wait()
 	}
 	if err != nil {
-		return current.View{}, p.decline(err)
+		return current.View{}, p.Decline(err)
 	}
 	clock, err := p.Clock(ctx)
 	return current.View{Map: p.Node.Map(), Clock: clock}, err
@@ -104,7 +104,7 @@ func (p Prover) Clock(ctx context.Context) (clock current.Clock, err error) {
 			return clock, nil
 		}
 	}
-	return clock, p.decline(fmt.Errorf("no node has a time that a majority agrees with: %w", err))
+	return clock, p.Decline(fmt.Errorf("no node has a time that a majority agrees with: %w", err))
 }
 
 func (p Prover) ownClock() (current.Clock, error) {
@@ -125,8 +125,8 @@ func promptly(read func() (current.Clock, error)) (current.Clock, error) {
 	return clock, err
 }
 
-// decline names the control seats and the first shard's, which are few, and are likely to reach a majority.
-func (p Prover) decline(cause error) error {
+// Decline says that the node has done nothing. It names the control seats and the first shard's, which are few, and are likely to reach a majority.
+func (p Prover) Decline(cause error) error {
 	m := p.Node.Map()
 	d := &current.DeclinedError{Cause: cause, ClusterID: m.ID}
 	for _, id := range slices.Concat(m.Control.Nodes(), m.Shards[0].Nodes()) {

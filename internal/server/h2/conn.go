@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"time"
 
 	"golang.org/x/net/http2"
 
@@ -53,6 +54,8 @@ type Options struct {
 	Open func(*Conn, *Head)
 	// Stopping ends when callers should go elsewhere. The connection then closes after its last request.
 	Stopping context.Context
+	// SendsAway, unless nil, says whether a connection that has a MaxAge ends sooner.
+	SendsAway func(age time.Duration) bool
 	// Ended is called once it has closed.
 	Ended func()
 }

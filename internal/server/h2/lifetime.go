@@ -165,7 +165,11 @@ func (c *Conn) checkPhase(now time.Duration) {
 		c.wire.Fail(errStaying)
 	case c.phase == warned && late:
 		c.enter(leaving)
-	case c.phase == hushed && late, now-c.usedAt >= c.IdleTimeout, c.MaxAge != 0 && now-c.bornAt >= c.MaxAge:
+	case c.phase == hushed && late, now-c.usedAt >= c.IdleTimeout, c.isTooOld(now - c.bornAt):
 		c.warn()
 	}
+}
+
+func (c *Conn) isTooOld(age time.Duration) bool {
+	return c.MaxAge != 0 && (age >= c.MaxAge || c.options.SendsAway != nil && c.options.SendsAway(age))
 }

@@ -32,7 +32,9 @@ type Caller interface {
 type ExpressOptions struct {
 	Caller func(net.Conn) Caller
 	// Age returns how long a new connection may last.
-	Age                      func() time.Duration
+	Age func() time.Duration
+	// SendsAway, unless nil, says whether one of some age ends sooner.
+	SendsAway                func(age time.Duration) bool
 	ReadTimeout, IdleTimeout time.Duration
 }
 

@@ -25,10 +25,10 @@ type session struct {
 
 	onAnswer, onSent func()
 
-	state             sessionState
-	deadline, lastsTo time.Duration // on the thread's clock
-	exchange          *exchange
-	held              account.Hold // for a reply that has yet to leave
+	state                     sessionState
+	deadline, bornAt, lastsTo time.Duration // on the thread's clock
+	exchange                  *exchange
+	held                      account.Hold // for a reply that has yet to leave
 
 	// A caller nearly always repeats these.
 	query, host, authorization string
@@ -45,7 +45,8 @@ const (
 )
 
 func (s *session) begin(wire *stream.Stream) stream.Handler {
-	s.wire, s.lastsTo = wire, s.thread.Now()+s.express.Age()
+	s.wire, s.bornAt = wire, s.thread.Now()
+	s.lastsTo = s.bornAt + s.express.Age()
 	reply := s.reply
 	task := s.thread.NewTask(host.OnLoop, reply)
 	s.onAnswer, s.onSent = task.Wake, s.sent
@@ -130,7 +131,7 @@ func (s *session) reply() {
 		return
 	}
 	now := s.thread.Now()
-	last := s.express.draining.Load() || now >= s.lastsTo
+	last := s.express.draining.Load() || now >= s.lastsTo || s.express.SendsAway != nil && s.express.SendsAway(now-s.bornAt)
 	scratch.response = appendResponse(scratch.response[:0], status, last, scratch.body)
 	s.wire.Write(scratch.response)
 	s.deadline = now + s.express.ReadTimeout
