@@ -15,6 +15,7 @@ import (
 	"example.com/velocity/internal/replica/erasure"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/replica/raft"
+	"example.com/velocity/internal/storage/owner"
 	"example.com/velocity/internal/storage/vfs"
 )
 
@@ -101,6 +102,9 @@ func (l *lifecycle) load(open *files.Set, found *loaded) (_ files.Fault, err err
 	cfg, saved := &l.r.config, open.Log.State()
 	if found.state, err = decodeState(saved.Meta); err != nil {
 		return files.LogFault, err
+	}
+	if id := found.state.Cluster; !cfg.Node.Map().MayBe(id) {
+		return files.PassingFault, fmt.Errorf("%s %w: it is of the cluster %q", open.Path(files.LogFolder), owner.ErrForeign, id)
 	}
 	if err := found.state.Tombstones.Load(&open.Tombstones); err != nil {
 		return files.LogFault, err

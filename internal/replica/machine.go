@@ -200,6 +200,7 @@ func (r machine) Checkpoint(s *shardlog.State) (first func() error) {
 	c := &r.core
 	s.Time, s.Note = c.Time, r.member.Note()
 	if r.saving.changed {
+		r.state.Cluster = c.Node.Map().ID
 		s.Meta = r.state.encode(c.StateIndex)
 		r.saving.writing(&r.state, c.Host.Now())
 		file, tombstones := &c.Files.Tombstones, r.state.Tombstones.Sequence()

@@ -24,6 +24,8 @@ type state struct {
 	Index  uint64 `json:"index"` // the core's StateIndex, as of encoding
 	// Borrowed is the index of a state that came from a leader, and that leader's term. No entry up to there has a later one.
 	Borrowed membership.Progress `json:"borrowed,omitzero"`
+	// Cluster is the id of the one that saved it. That finds out another's log, also without its label.
+	Cluster string `json:"cluster,omitempty"`
 
 	membership.State
 	rollout.Document

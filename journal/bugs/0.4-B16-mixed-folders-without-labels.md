@@ -1,6 +1,6 @@
 # Parts of two folders without labels pass for one
 
-**Found by** reasoning about [an earlier fix](K12-former-write-ahead-log.md). **Open.**
+**Found by** reasoning about [an earlier fix](K12-former-write-ahead-log.md). **Fixed for what 0.5 writes.**
 
 **Cause.** Release 0.1 wrote no labels, and its records don't name their cluster.
 
@@ -16,6 +16,12 @@ Distrusting one only beside labelled parts would miss folders that were mixed be
 **Tried.** We refused a folder that has files and no label, unless the cluster is from 0.1. That catches the former cluster's log. But `sim.NoMissingFileGivesALowValue` then failed: two whole disks that had lost only
 a label left the shard waiting for `accept-risk`. An archived folder of the first formats no longer opened either. That is worse than a fault which takes copying files by hand, so it was dropped.
 
-For folders that 0.1 wrote, no fix exists, since the bytes are the same either way. For later ones, what is left to try is the cluster's id in each file's header, which changes both logs' formats.
+**Fix.** Each record of the write-ahead log ends in four bytes made of the cluster's id, and a shard's state has that id. Release 0.4 passes over both, so it works at once.
 
-**Test.** `journal.KnownBugAFormerClustersLogWithoutALabelIsReplayed`.
+Our first plan was the id in each file's header, or in its salt. But a node makes its first files before it knows the id, and a quiet one stays in them for days.
+
+**Cost.** Four bytes a frame, on the request path. We didn't measure that.
+
+**Left.** What earlier releases wrote has the same bytes either way, so no fix exists for it.
+
+**Tests.** `journal.AFormerClustersLogIsRefusedWithoutItsLabel` and `sim.AFormerClustersShardLogStaysClosedWithoutItsLabel` failed before. `journal.KnownBugAFormerClustersLogWithoutALabelIsReplayed` has the rest.

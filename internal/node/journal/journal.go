@@ -3,8 +3,10 @@
 package journal
 
 import (
+	"encoding/binary"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
@@ -54,6 +56,9 @@ type Journal struct {
 	log    *wal.Log
 	synced uint64
 	head   []byte // scratch
+	// mark ends each new record, and foundMark ended those that were read.
+	mark      []byte
+	foundMark atomic.Uint32
 
 	restored  bool
 	checking  bool
@@ -88,7 +93,10 @@ func (j *Journal) noteFailure(err error) {
 // Append adds a write, and returns the position that the log must be synced to.
 func (j *Journal) Append(shard cluster.ShardID, w *ordering.Write) (end uint64) {
 	j.head = appendHead(j.head[:0], shard, w)
-	return j.log.Append(j.head, w.Rows)
+	if j.mark == nil && !j.Map().Provisional() {
+		j.mark = binary.LittleEndian.AppendUint32(nil, markOf(j.Map()))
+	}
+	return j.log.Append(j.head, w.Rows, j.mark)
 }
 
 // Refusal says why a write of some size can't be appended now, if it can't.

@@ -52,6 +52,9 @@ func Open(config Config) (*Journal, error) {
 
 // LabelFolder checks that the folder is this node's. Open does that too, but perhaps before the cluster's id is known. It blocks.
 func (j *Journal) LabelFolder(m *cluster.Map) error {
+	if err := j.checkMark(m); err != nil {
+		return err
+	}
 	return owner.NewLabel(m, j.Self, "the write-ahead log").Apply(j.FS, j.Dir)
 }
 

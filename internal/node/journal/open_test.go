@@ -68,15 +68,39 @@ func TestAnOlderLogThatCannotBeMarkedIsClosedAndStaysOlder(t *testing.T) {
 	}
 }
 
-// Release 0.1 wrote no label, and a record doesn't name its cluster.
-func TestKnownBugAFormerClustersLogWithoutALabelIsReplayed(t *testing.T) {
-	n := newTestNode(t)
-	n.reboot(t).Append(0, writeOf(1, 5))
+// A node that starts from its settings learns its cluster's id only after it has read the log.
+func TestAFormerClustersLogIsRefusedWithoutItsLabel(t *testing.T) {
+	for _, idAtStart := range []string{"another", ""} {
+		n := newTestNode(t)
+		n.reboot(t).Append(0, writeOf(1, 5))
+		j, err := n.openUnlabelledAs(t, idAtStart)
+		if n.Map().ID = "another"; idAtStart == "" && err == nil {
+			err = j.LabelFolder(n.Map())
+		}
+		if !errors.Is(err, owner.ErrForeign) {
+			t.Errorf("as %q, it opened with %v", idAtStart, err)
+		}
+	}
+}
+
+func (n *testNode) openUnlabelledAs(t *testing.T, id string) (*Journal, error) {
+	t.Helper()
+	n.Run(time.Second)
+	n.host.Kill()
 	must.Succeed(t, errors.Join(n.disk.Remove("/wal/"+owner.File), n.disk.SyncDir("/wal")))
-	n.Map().ID = "another"
+	n.disk.Crash()
+	n.boot()
+	n.Map().ID = id
+	return Open(n.Config)
+}
+
+// Release 0.1 wrote no label, and no release before 0.5 a mark.
+func TestKnownBugAFormerClustersLogWithoutALabelIsReplayed(t *testing.T) {
+	n, w := newTestNode(t), writeOf(1, 5)
+	n.reboot(t).log.Append(appendHead(nil, 0, w), w.Rows)
 	var wrong error
-	if n.reboot(t); len(n.unlogged(0)) > 0 {
+	if _, err := n.openUnlabelledAs(t, "another"); err == nil && len(n.unlogged(0)) > 0 {
 		wrong = errors.New("the replica has the former cluster's write")
 	}
-	knownbug.Shows(t, "a former cluster's write-ahead log without a label", wrong)
+	knownbug.Shows(t, "a former cluster's write-ahead log without a label or marks", wrong)
 }

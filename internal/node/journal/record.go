@@ -1,6 +1,8 @@
 package journal
 
 import (
+	"fmt"
+	"hash/crc32"
 	"maps"
 	"slices"
 
@@ -9,10 +11,12 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/ordering"
+	"example.com/velocity/internal/storage/owner"
 	"example.com/velocity/internal/transport/wire"
 )
 
-// A record is one write: its shard, an index that the shard had applied when it came, and the frame.
+// A record is one write: its shard, an index that the shard had applied when it came, the frame, and its cluster's mark.
+// Release 0.4 writes no mark, and passes over one.
 const (
 	recordVersion = 2
 	// mostHead is enough for all of a record but its rows.
@@ -21,6 +25,16 @@ const (
 
 func appendHead(dst []byte, shard cluster.ShardID, w *ordering.Write) []byte {
 	return w.AppendHead(codec.AppendUvarints(dst, uint64(shard), w.After))
+}
+
+func markOf(m *cluster.Map) uint32 { return crc32.ChecksumIEEE([]byte(m.ID)) | 1 }
+
+// checkMark finds out another cluster's records, also in a folder that has lost its label.
+func (j *Journal) checkMark(m *cluster.Map) error {
+	if found := j.foundMark.Load(); found != 0 && !m.Provisional() && found != markOf(m) {
+		return fmt.Errorf("%s %w: its records are another cluster's", j.Dir, owner.ErrForeign)
+	}
+	return nil
 }
 
 // A restored is a write that was read back.
@@ -35,6 +49,12 @@ func (j *Journal) restore(version int, record []byte) error {
 	if version == recordVersion {
 		shard, after := cluster.ShardID(in.Uvarint()), in.Uvarint()
 		writes[shard] = &restored{entry.ReadFrame(&in), after}
+		if in.Len() > 0 {
+			j.foundMark.Store(in.Uint32())
+		}
+		if err := j.checkMark(j.Map()); err != nil {
+			return err
+		}
 	} else {
 		j.readVersion1(&in, writes)
 	}
