@@ -13,7 +13,7 @@ func TestOneShardsLossDoesNotStandForAnothersThatWasOverlooked(t *testing.T) {
 	m := must.Get(cluster.NewMap("test", "f", nodes, 3, 2, featurefile.Reference()))
 	grant := func(m *cluster.Map) *cluster.Map {
 		request := cluster.ChangeRequest{Version: m.LatestFeatures().Version, ID: cluster.RequestID(1, 1, 2<<48), Account: &cluster.Account{Shard: 1, AsOf: 500}}
-		return Grant(m, request.AsInFirstVersion(), 1000)
+		return Grant(m, []cluster.ChangeRequest{{Version: request.Version, ID: request.ID}, request}, 1000)
 	}
 	if next := grant(m); next.OverlooksLossSince(m.Features) || next.LacksSince(1, m.Features) != 500 || next.Losses.After(0, 0) {
 		t.Errorf("one request left the losses %+v", next.Losses)

@@ -22,7 +22,7 @@ const (
 	reportItem                        // a node's report to the control shard's leader
 	relayedItem                       // nothing; a report was passed on
 	changeRequestItem                 // whether it was passed on, and a shard's request to the control shard's leader
-	callItem                          // nothing; see calls.go
+	callItem                          // nothing, or as a changeRequestItem; see calls.go
 	answerItem                        // nothing, or as an observedItem
 	askTombstonesItem                 // a place
 	tombstonesItem                    // a cluster.Difference
@@ -150,13 +150,14 @@ func (n *Node) decodeItem(from cluster.NodeID, mapVersion uint64, kind byte, ite
 	case uptimeItem:
 		return n.decodeUptime(item.Rest())
 	case callItem:
+		if item.Len() > 0 {
+			return n.controlAgent.decodeChangeRequest(item)
+		}
 		return func() { n.calls.receiveCall(from, mapVersion) }, nil
 	case answerItem, progressItem, observedItem:
 		return n.decodeWords(kind, from, mapVersion, item.Rest())
 	case changeRequestItem:
-		relayed := item.Bool()
-		request, err := cluster.DecodeChangeRequest(item.Rest())
-		return func() { n.controlAgent.receiveChangeRequest(relayed, request) }, err
+		return n.controlAgent.decodeChangeRequest(item)
 	}
 	item.Fail()
 	return nil, item.Err()

@@ -46,7 +46,7 @@ type ChangeRequest struct {
 	Forks []feature.Skip
 	// LostShard says that the log has given keys to a shard that the map has forgotten, with their events.
 	LostShard bool
-	// Account is nil in a request of release 0.4, which can't read one either: see AsInFirstVersion.
+	// Account is nil in a request of release 0.4, which can't read one either.
 	Account *Account
 	// Tombstones are a batch of those that are in the log, and not in the map.
 	Tombstones event.TombstoneList
@@ -64,24 +64,11 @@ type Account struct {
 	AsOf, Until int64
 }
 
-// AsInFirstVersion moves the account into a note, which must go first. That is a request without a Version,
-// which release 0.4 passes on and never grants. Its Families are the AsOf, and its one fork is After the shard.
-func (p *ChangeRequest) AsInFirstVersion() []ChangeRequest {
-	plain, a := *p, p.Account
-	if plain.Account = nil; a == nil || a.AsOf == 0 {
-		return []ChangeRequest{plain}
-	}
-	return []ChangeRequest{{ID: p.ID, Families: event.FamilyMask(a.AsOf), Forks: []feature.Skip{{After: uint32(a.Shard)}}}, plain}
-}
-
-// AccountAmong returns the request's own account, or its note's. Without either, it assumes the worst of a shard that has resumed.
+// AccountAmong returns the account that any copy of the request has. Without one, it assumes the worst of a shard that has resumed.
 func (p *ChangeRequest) AccountAmong(requests []ChangeRequest) Account {
-	if p.Account != nil {
-		return *p.Account
-	}
-	for _, note := range requests {
-		if note.Version == 0 && note.ID == p.ID && len(note.Forks) == 1 {
-			return Account{Shard: ShardID(note.Forks[0].After), AsOf: int64(note.Families)}
+	for _, same := range requests {
+		if same.ID == p.ID && same.Version == p.Version && same.Account != nil {
+			return *same.Account
 		}
 	}
 	if p.IsOfResume() {
