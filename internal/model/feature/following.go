@@ -27,6 +27,18 @@ func (s *Set) Adopt(wanted *Set) (*Set, error) {
 	return next.clone(), nil
 }
 
+// WithCalendarsOf returns s, but with other's rules for the zones of the features that differ in nothing else.
+func (s *Set) WithCalendarsOf(other *Set) *Set {
+	for i, f := range s.Features {
+		if theirs := other.Feature(f.Name); theirs != nil && f.Calendar != nil && f.countingRule() == theirs.countingRule() && !f.same(theirs) {
+			s = s.clone()
+			s.Features[i].Calendar, s.Features[i].Window, s.Features[i].Bucket = theirs.Calendar, theirs.Window, theirs.Bucket
+			s = s.clone()
+		}
+	}
+	return s
+}
+
 // StepTowards returns wanted with only the features that s has too, or else with its first. Going there frees room for the rest.
 func (s *Set) StepTowards(wanted *Set) *Set {
 	step := wanted.clone()

@@ -32,6 +32,14 @@ func (m *manifest) definitions() (*feature.Set, error) {
 	return defs, nil
 }
 
+// withZoneRules takes those that a feature file leaves open from a standby, which got them from its source's release.
+func (m *manifest) withZoneRules(defs *feature.Set, standby *cluster.Map) *feature.Set {
+	if m.Definitions != nil {
+		return defs
+	}
+	return defs.WithCalendarsOf(standby.LatestFeatures())
+}
+
 // readDefinitions decodes the source's only if they have changed.
 func (p *pass) readDefinitions() error {
 	if text := p.backup.Features + string(p.backup.Definitions); text != p.decodedText {
@@ -41,7 +49,7 @@ func (p *pass) readDefinitions() error {
 		}
 		p.decoded, p.decodedText = defs, text
 	}
-	p.wanted = p.decoded
+	p.wanted = p.backup.withZoneRules(p.decoded, p.view.Map)
 	return nil
 }
 
@@ -89,7 +97,7 @@ var ErrOtherFeatures = errors.New(`this standby's features are not those of its 
 
 func (m *manifest) checkFeatures(standby *cluster.Map) error {
 	wanted, err := m.definitions()
-	if err == nil && m.ClusterID != standby.ID && !standby.Features.Matches(wanted) {
+	if err == nil && m.ClusterID != standby.ID && !standby.Features.Matches(m.withZoneRules(wanted, standby)) {
 		err = ErrOtherFeatures
 	}
 	return err

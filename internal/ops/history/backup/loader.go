@@ -34,6 +34,7 @@ type loader struct {
 	recorded  int64 // its position there
 	from      int64 // the last round that the pass needn't load
 	lost      int64 // the last round of the cluster's own backup that it may lack, or zero
+	sureUntil int64 // as in a coverage.Own
 	oldest    int64 // the time of the earliest event that can still count
 	leftOut   bool  // the source may have earlier ones, which the cluster never gets
 	// onlyRestored has it load the events that the source has restored, whatever the positions say.
@@ -55,10 +56,10 @@ func newLoader(ctx context.Context, p *pass, earlier *outcome) (l *loader, err e
 		l.tag += uint64(l.lost) // positions from before the loss are void
 	}
 	l.recorded, l.rewound = l.had.Of(l.tag, l.life, l.features), l.had.Find(l.tag, l.life).Rewound
-	l.from, l.oldest = l.recorded, p.view.Clock.Millis()-l.retention
+	l.from, l.oldest, l.sureUntil = l.recorded, p.view.Clock.Millis()-l.retention, m.Coverage.Own.SureUntil
 	if earlier != nil {
 		l.from = earlier.pass.backup.Round
-	} else if p.reached == (progress{l.recorded, l.position(p.reached.Through), l.life}) {
+	} else if p.reached == (progress{l.recorded, l.position(p.reached.Through), l.life, l.sureUntil}) {
 		l.from = p.reached.Through
 	}
 	return l, err
@@ -74,7 +75,7 @@ func (l *loader) has(o event.Origin, from int64) bool {
 	case from < l.had.From && l.from < l.backup.ReadAgain: // they may have been pruned when it passed their first round
 		return false
 	case o.Life == l.life: // its log may have let go of some that the other cluster has kept
-		return from >= l.had.From || l.backup.ClusterID == l.view.Map.ID
+		return from >= l.had.From && !l.mayHaveLost(o.Round) || l.backup.ClusterID == l.view.Map.ID
 	}
 	return o.Round <= l.had.Of(o.Backup, l.life, l.features)
 }

@@ -51,6 +51,9 @@ type manifest struct {
 	MapVersion uint64                              `json:"map_version,omitempty"`
 	// WentBack is the last round that they say nothing of, so that the cluster may have lost its events.
 	WentBack int64 `json:"went_back,omitempty"`
+	// FormerRetention is that of the definitions then, if it was longer.
+	FormerRetention int64    `json:"former_retention_ms,omitempty"`
+	Rollback        rollback `json:"rollback,omitzero"`
 	// ReadAgain is the last round that was part of reading the logs from their start.
 	ReadAgain int64 `json:"read_again,omitempty"`
 

@@ -56,8 +56,9 @@ func (m *manifest) wentBackFrom(ctx context.Context, c *transfer.Sender, now *cl
 
 // startOver has a round read every log from its start, which makes up for the pruned parts as far as the logs can.
 // Nothing shows any more that the cluster has the events of the rounds up to the last.
-func (r *round) startOver(last int64) {
-	r.fromStart, r.WentBack, r.PrunedTo = true, last, 0
+func (r *round) startOver(last *manifest) {
+	r.keepFormerRetention(last)
+	r.fromStart, r.WentBack, r.PrunedTo = true, last.Round, 0
 	if r.LetGo.Round != 0 {
 		r.Missed, r.LetGo = r.Missed.with(r.LetGo.Round, expiredThrough(r.defs, r.LetGo.Latest)), pruning{}
 	}

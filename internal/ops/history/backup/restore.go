@@ -41,7 +41,8 @@ type Restore struct {
 type progress struct {
 	recorded int64
 	coverage.Position
-	life uint64
+	life      uint64
+	sureUntil int64
 }
 
 // Run loads what the cluster lacks. It returns the cluster's map, which says what it still does.
@@ -202,7 +203,7 @@ func (p *pass) end(ctx context.Context, l *loader) error {
 			return err
 		}
 	}
-	change := control.CoverageChange{End: p.source, HasErased: p.erasedBySource(), Retention: l.retention, Trusted: l.had.Trusted}
+	change := control.CoverageChange{End: p.backup.Rollback.addGap(p.source, &p.view.Map.Coverage), HasErased: p.erasedBySource(), Retention: l.retention, Trusted: l.had.Trusted}
 	change.Topics = p.backup.Whole.Topics
 	if err := l.noteGaps(ctx); err != nil {
 		return err
@@ -218,7 +219,7 @@ func (p *pass) end(ctx context.Context, l *loader) error {
 		return err
 	}
 	if change.Positions == nil {
-		p.reached = progress{l.recorded, l.position(p.backup.Round), l.life}
+		p.reached = progress{l.recorded, l.position(p.backup.Round), l.life, l.sureUntil}
 	}
 	return nil
 }

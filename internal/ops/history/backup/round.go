@@ -70,7 +70,8 @@ func (w *Writer) gather(ctx context.Context) (*round, error) {
 	if errors.Is(err, errWentBack) {
 		w.Log.Warn(`the cluster has gone back to an earlier state, so its logs are read again. "velocity restore" of this backup brings back what it lost`)
 		w.unsure, r = true, w.newRound(start.Map, asOf)
-		r.startOver(w.last.Round)
+		r.startOver(&w.last)
+		r.noteRollback(start.Map)
 		err = w.copyLogs(ctx, r, start.Map)
 	}
 	if err != nil {
@@ -152,7 +153,7 @@ func (w *Writer) newRound(m *cluster.Map, now int64) *round {
 	r.MapVersion, r.Signatures = m.Version, map[cluster.ShardID]entry.Signature{}
 	mayHaveSkipped, wantsPruned := w.last.Definitions == nil, r.LetGo.Latest >= now-retentionOf(m)
 	if r.Risks != w.last.Risks || mayHaveSkipped || wantsPruned {
-		r.startOver(w.last.Round)
+		r.startOver(&w.last)
 	}
 	r.origin = event.Origin{Life: m.Life(), Backup: r.tag(), Round: r.Round}
 	t := &m.Coverage
@@ -269,7 +270,8 @@ func (w *Writer) copyFeatures(ctx context.Context, text string) error {
 
 // arrange drops the parts that the log would, and folds the rest into lists.
 func (r *round) arrange(ctx context.Context, view current.View) (err error) {
-	if horizon := view.Clock.Millis() - retentionOf(view.Map) - pruneEvery; horizon >= r.PrunedTo+pruneEvery {
+	now := view.Clock.Millis()
+	if horizon := now - max(retentionOf(view.Map), r.formerRetentionAt(now)) - pruneEvery; horizon >= r.PrunedTo+pruneEvery {
 		r.PrunedTo = horizon
 		if r.Parts, err = r.prune(ctx, r.Parts); err != nil {
 			return err

@@ -1,0 +1,23 @@
+# A lost region that returns on snapshots
+
+All its nodes agree, so it can't tell that it went back. It then [lacked its own events](bugs/0.4-vault-6-region-back-on-snapshots-never-regains-its-events.md), and [vouched for its last ones](bugs/0.4-vault-7-region-back-on-snapshots-closes-a-real-gap.md).
+Only the chosen options were built.
+
+| to get its events back | outcome |
+| --- | --- |
+| Have the backup that sees the rollback begin a new life, as an accepted risk does | It would load all history again, and needs a backup that may have gone with the region |
+| Load all own events after every forced promotion | It doubles the log of a region that lost nothing |
+| Load those since the map's last word of the standby | Chosen. The map takes that once a minute, so it dates a snapshot without anyone noticing the rollback |
+
+| to keep the gap | outcome |
+| --- | --- |
+| Have the backup give its cluster a gap at every rollback | One false alarm, which now costs a copy, would flag a healthy cluster for a month |
+| Leave the promoted cluster's gap open | A cluster takes no gap under its own name, so the switch back would have been `ok` |
+| Add a gap under another name, as that one closes | Chosen. Standbys inherit it, and nodes of 0.4 store it |
+
+The first rule took any rollback since the open gap began. The seeded pair of regions then showed needless flags after planned switches. Now it must be of that gap's term, and found after the promotion.
+
+## What it leaves
+
+- A region whose snapshots know of no standby, as before `upgrade finish`, has no such date. Restoring its own backup brings the events back.
+- If its backup was lost or went back with it, nothing sees the rollback, and the gap closes. The promoted cluster could keep the signatures of the last round that it restored, for the other to check. That is left to try.
