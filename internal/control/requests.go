@@ -27,7 +27,9 @@ func Grant(m *cluster.Map, requests []cluster.ChangeRequest, now int64) *cluster
 		}
 	}
 	next, _ := Erase(m, tombstones) // it fails only until the node has its own
-	if ids == nil || defs.AheadOfClock(now) {
+	if next == nil && ids == nil && !defs.AheadOfClock(now) {
+		return declareNames(m, requests, now)
+	} else if ids == nil || defs.AheadOfClock(now) {
 		return next
 	}
 	next = cmp.Or(next, m.Next())
@@ -39,6 +41,22 @@ func Grant(m *cluster.Map, requests []cluster.ChangeRequest, now int64) *cluster
 	for _, a := range lost {
 		next.AddLoss(a.Shard, a.AsOf, max(a.Until, now), ids...)
 	}
+	return next
+}
+
+// declareNames returns the map that announces the names which a request asks for, or nil.
+func declareNames(m *cluster.Map, requests []cluster.ChangeRequest, now int64) *cluster.Map {
+	i := slices.IndexFunc(requests, func(p cluster.ChangeRequest) bool { return p.Names != nil && m.Features.Lacking(p.Names) != nil })
+	if i < 0 || m.Upcoming != nil || m.Features.Backfilling {
+		return nil
+	}
+	declared, err := m.Features.Declaring(m.Features.Lacking(requests[i].Names))
+	if err != nil {
+		return nil
+	}
+	next := m.Next()
+	next.Upcoming = declared
+	Rewind(next, now)
 	return next
 }
 

@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/node/journal"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
@@ -19,7 +20,7 @@ import (
 // A kept log is deleted only once its events are known to be on a majority. Its node
 //
 //  1. has each shard that should have them take an empty offer. One that does is whole, but for the losses in its leader's map;
-//  2. gives the map any of the log's tombstones that it has lost;
+//  2. gives the map any of the log's tombstones, fields and event types that it has lost;
 //  3. imports what was logged since the earliest of those losses that the log has missed, or all if it has diverged, as far as the shards lack it;
 //  4. deletes the log, file by file as it goes, so that it needs little room for what it imports.
 //
@@ -128,8 +129,13 @@ func (b *handBack) open() {
 		}
 		return nil
 	}, func() {
-		if lost := b.remains.Tombstones.Without(n.Map().Tombstones); lost != nil {
-			shardHost{n}.RequestChange(cluster.ChangeRequest{Tombstones: lost})
+		lost := cluster.ChangeRequest{Tombstones: b.remains.Tombstones.Without(n.Map().Tombstones)}
+		mayDeclare := m.Active >= version.Second && m.Coverage.Standby == nil // a standby has its source's names
+		if logged := b.remains.Defs; first != 0 && mayDeclare && logged != nil && m.Features.Lacking(&logged.Schema) != nil {
+			lost.Names = &logged.Schema
+		}
+		if lost.Tombstones != nil || lost.Names != nil {
+			shardHost{n}.RequestChange(lost)
 			b.end(errStartAgain)
 			return
 		}

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"encoding/json"
 
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
@@ -48,6 +49,8 @@ type ChangeRequest struct {
 	LostShard bool
 	// Account is nil in a request of release 0.4, which can't read one either.
 	Account *Account
+	// Names are the fields and event types of a kept log, some of which the map has lost. Release 0.4 can't read them either.
+	Names *feature.Schema
 	// Tombstones are a batch of those that are in the log, and not in the map.
 	Tombstones event.TombstoneList
 }
@@ -78,7 +81,7 @@ func (p *ChangeRequest) AccountAmong(requests []ChangeRequest) Account {
 }
 
 // A request's flags.
-const lostShardFlag, accountFlag = 1, 2
+const lostShardFlag, accountFlag, namesFlag = 1, 2, 4
 
 // Append appends the request's encoding, which has its fields in order.
 func (p *ChangeRequest) Append(dst []byte) []byte {
@@ -86,14 +89,18 @@ func (p *ChangeRequest) Append(dst []byte) []byte {
 	for _, f := range p.Forks {
 		dst = codec.AppendUvarints(dst, uint64(f.After), uint64(f.Before), uint64(f.Fields), uint64(f.Types))
 	}
-	var flags byte
-	if p.LostShard {
-		flags = lostShardFlag
+	flagsAt := len(dst)
+	if dst = append(dst, 0); p.LostShard {
+		dst[flagsAt] |= lostShardFlag
 	}
 	if a := p.Account; a != nil {
-		dst = codec.AppendUvarints(append(dst, flags|accountFlag), uint64(a.Shard), uint64(a.AsOf), uint64(a.Until))
-	} else {
-		dst = append(dst, flags)
+		dst[flagsAt] |= accountFlag
+		dst = codec.AppendUvarints(dst, uint64(a.Shard), uint64(a.AsOf), uint64(a.Until))
+	}
+	if p.Names != nil {
+		dst[flagsAt] |= namesFlag
+		text, _ := json.Marshal(p.Names) // strings and numbers always encode
+		dst = codec.AppendBytes(dst, text)
 	}
 	return append(dst, p.Tombstones...)
 }
@@ -109,6 +116,9 @@ func DecodeChangeRequest(data []byte) (ChangeRequest, error) {
 	request.LostShard = flags&lostShardFlag != 0
 	if flags&accountFlag != 0 {
 		request.Account = &Account{ShardID(r.Uvarint()), int64(r.Uvarint()), int64(r.Uvarint())}
+	}
+	if flags&namesFlag != 0 && json.Unmarshal(r.Bytes(), &request.Names) != nil {
+		r.Fail()
 	}
 	request.Tombstones = bytes.Clone(r.Rest())
 	return request, r.Err()

@@ -11,6 +11,43 @@ func (s *Schema) RenumberingFrom(other *Schema) event.Renumbering {
 	return event.Renumbering{Types: placesIn(s.Types, other.Types), Fields: placesIn(s.Fields, other.Fields)}
 }
 
+// Lacking returns the fields and event types of another schema that this one could still declare, or nil if there are none.
+func (s *Schema) Lacking(other *Schema) *Schema {
+	var more Schema
+	for _, field := range other.Fields {
+		if _, known := s.FieldNumber(field.Name); !known && len(s.Fields)+len(more.Fields) < event.MaxFields && s.agreesOn(field.From, other) {
+			more.Fields = append(more.Fields, field)
+		}
+	}
+	for _, name := range other.Types {
+		if !slices.Contains(s.Types, name) && len(s.Types)+len(more.Types) < MaxTypes {
+			more.Types = append(more.Types, name)
+		}
+	}
+	if len(s.Fields)+len(more.Fields) == event.MaxFields { // a network's address may not have fitted
+		more.Fields = slices.DeleteFunc(more.Fields, func(f Field) bool { return f.Type == Network })
+	}
+	if len(more.Fields)+len(more.Types) == 0 {
+		return nil
+	}
+	return &more
+}
+
+// agreesOn reports that no field of some name is of another kind in s.
+func (s *Schema) agreesOn(name string, other *Schema) bool {
+	number, known := s.FieldNumber(name)
+	return !known || slices.Contains(other.Fields, s.Fields[number])
+}
+
+// Declaring returns the definitions that follow s, with the same features and some more names.
+func (s *Set) Declaring(more *Schema) (*Set, error) {
+	next := s.Fencing()
+	if err := next.draft().declare(&Set{Schema: *more}); err != nil {
+		return nil, err
+	}
+	return next.clone(), nil
+}
+
 func placesIn[T comparable](list, items []T) (places []int) {
 	for _, item := range items {
 		places = append(places, slices.Index(list, item))

@@ -149,6 +149,9 @@ func TestANewerDiskBringsBackItsEventsAndErasuresUnderTheirNames(t *testing.T) {
 				h.meet()
 				h.mustEndFlagged()
 				want := map[string]string{"early": "both=both ", "late": "both=both later=later "}
+				if active >= version.Second {
+					want["early"] += "lost=lost "
+				}
 				if got := h.labels(); !maps.Equal(got, want) {
 					t.Errorf("got %q, want %q", got, want)
 				}
@@ -168,8 +171,23 @@ func TestANewerDiskWithLaterDefinitionsHandsItsEventsBack(t *testing.T) {
 	h.makeMaps(10)
 	h.meet()
 	h.mustEndFlagged()
-	if _, found := h.labels()["early"]; !found {
-		t.Error("the event is lost")
+	if got := h.labels(); got["early"] != "lost=lost " {
+		t.Errorf("the events are %q", got)
+	}
+}
+
+func TestAKeptLogsEventsKeepTheFieldsThatAnAcceptedRiskUndid(t *testing.T) {
+	t.Parallel()
+	h := newTwoHistories(t, version.Second)
+	h.machines[2].kill()
+	h.declareLabels("lost")
+	h.store("early", "lost")
+	h.Run(5 * time.Second)
+	h.operator.resumeFrom(h.machines[2], h.machines[1])
+	h.declareLabels("later")
+	h.mustEndFlagged()
+	if got := h.labels(); got["early"] != "lost=lost " {
+		t.Errorf("the events are %q", got)
 	}
 }
 
@@ -249,7 +267,7 @@ func TestKnownBugANewerDisksLastWritesKeepTheirFieldNumbers(t *testing.T) {
 	h.meet()
 	h.mustEndFlagged()
 	var wrong error
-	if got := h.labels()["early"]; got != "" {
+	if got := h.labels()["early"]; got != "lost=lost " {
 		wrong = fmt.Errorf("the event has %s", got)
 	}
 	knownbug.Shows(t, "a newer disk's unlogged writes aren't translated", wrong)

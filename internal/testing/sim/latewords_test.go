@@ -7,6 +7,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/storage/simfs"
 	"example.com/velocity/internal/testing/knownbug"
 )
 
@@ -109,4 +110,48 @@ func TestALateObserverIsHeardByCopiesFromBeforeTheUpgradeWhoseMapIsLater(t *test
 		w.operator.acceptLoss()
 		w.reboot(w.machines)
 	}
+}
+
+// Neither side's map names a node of the other.
+func TestKnownBugRemovedNodesOnOlderCopiesRunBesideTheirCluster(t *testing.T) {
+	t.Parallel()
+	w := oneShard(t, 6)
+	former, present := w.machines[:3], w.machines[3:]
+	joiners := w.newestMap().Nodes[3:]
+	keepOnly := func(first, end int) {
+		w.Run(5 * time.Second)
+		w.operator.changeMap(func(next *cluster.Map) { next.Nodes = next.Nodes[first:end] })
+		w.Run(2 * time.Second)
+	}
+	w.drainAll(present)
+	keepOnly(0, 3)
+	var older []*simfs.FS
+	for _, m := range former {
+		older = append(older, m.disk.Clone())
+	}
+	w.operator.changeMap(func(next *cluster.Map) { next.Nodes = append(next.Nodes, joiners...) })
+	w.Run(2 * time.Second)
+	w.drainAll(former)
+	members := w.newestMap().Nodes
+	keepOnly(3, 6)
+	for i, m := range former {
+		m.cutPower()
+		m.disk, m.debts = older[i], nil
+	}
+	w.Run(10 * time.Second)
+	for _, m := range former {
+		m.start()
+	}
+	var wrong error
+	if w.Run(20 * time.Second); former[0].serves() && present[0].serves() {
+		wrong = errors.New("both sides serve")
+	}
+	knownbug.Shows(t, "removed nodes on older copies run as a second cluster", wrong)
+	for _, m := range former {
+		m.cutPower()
+		m.wipe()
+		m.debts = nil
+	}
+	w.operator.changeMap(func(next *cluster.Map) { next.Nodes = members })
+	w.Run(2 * time.Second)
 }
