@@ -16,13 +16,8 @@ Three things differ, because the cluster has run on since.
 - Terms don't jump in hindsight. Having every resume's jump [was tried, and lost events](bugs/0.4-observe-5-newer-disk-wedges-the-control-shard.md).
 
 **Dating an observer's word.** A process id in each report can't say which of two processes came first, once a disk has gone back to before one of them. So a report has the time of its node's last start or resume, which never falls in one folder.
-A word from before a saved resume may judge it. The process that resumed needs no clock for that.
+A word from before a saved resume may judge it. The process that resumed needs no clock for that. [Named resumes](two-histories.md) have since replaced this.
 
 **Cost.** A shard that is found short takes no events while the control shard is down. If the control shard is found short, every shard waits until all have logged that.
-Each resume writes two small files. We didn't measure those with many shards.
 
-**Left.** These are from reading, and have no test.
-
-- A node that has been emptied has no list, and one without replicas asks no observer.
-- Nodes use the observer's map for the moment before the control shard goes on. If both histories gave one version to different features, events of that moment can be misread. Their values are flagged.
-- If a clock goes back past the earlier start, and all the resumed nodes restart, the word passes for later.
+**Left,** from reading. Nodes use the observer's map for the moment before the control shard goes on. If both histories gave one version to different features, events of that moment can be misread. Their values are flagged.

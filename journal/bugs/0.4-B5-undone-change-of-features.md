@@ -10,3 +10,9 @@
 **Cost.** An operator may have to repeat the command.
 
 **Test.** `growth.AcceptingAllRisksKeepsAChangeThatAnAbsentShardHas` failed before.
+
+**Fields of events that come back.** A kept log's events lost the fields of an undone change, and those of its new types were dropped, though a disk had them.
+Its node now has those names declared again, and the rows are translated. `sim.AKeptLogsEventsKeepTheFieldsThatAnAcceptedRiskUndid` failed before.
+
+**Left.** The features stay undone, and a shard that kept its log still hides those fields. Showing them again would change what rows mean after some replicas have counted them,
+so it takes a recount of the shard. `sim.KnownBugAnAcceptedRiskUndoesAChangeOfFeatures` shows the first.

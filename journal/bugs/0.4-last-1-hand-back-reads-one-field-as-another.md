@@ -6,6 +6,8 @@
 
 **Cause.** A plain resume skips no version of the definitions, so both histories gave the same numbers to different names.
 
-**Fix.** Such a log is read only if its fields and types have the same numbers in the map. Otherwise it stays, and the node warns.
+**Fix.** At first such a log stayed unread, which [held up erasures](0.4-last-4-diverged-log-stays.md). Its fields and types are now [matched by name](../two-histories.md).
 
-**Test.** `sim.ADivergedLogWithOtherFieldsIsKeptUnread` failed before.
+**Left.** The same can happen to writes that the newer disk had yet to log, which are those of its last moment. Their values are flagged.
+
+**Tests.** `sim.ANewerDiskBringsBackItsEventsAndErasuresUnderTheirNames` failed before. `sim.KnownBugANewerDisksLastWritesKeepTheirFieldNumbers` has the rest.

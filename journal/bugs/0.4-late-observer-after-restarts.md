@@ -4,6 +4,6 @@
 
 **Cause.** Only the process that resumed knew of the resume.
 
-**Fix.** Nodes save their resumes, and date what they tell observers. [The decision](../short-resumes.md) has the cost.
+**Fix.** At first, nodes saved their resumes and [dated what they told observers](../short-resumes.md). Resumes are now [in the shard's state](../two-histories.md).
 
 **Test.** `sim.ALateObserverIsHeardAfterRestarts` fails without it. It also checks that one older disk, or a word from after the resume, flags nothing.

@@ -1,4 +1,4 @@
-# A newer disk wedges the control shard (open)
+# A newer disk wedges the control shard
 
 **Found by** the test of observers. A node returned on its right disk after a resume from snapshots, and never got its control seat back.
 
@@ -7,6 +7,6 @@
 **Tried, and undone.** Every resume's term rose to the time. That ended this bug, but then [older copies outranked intact replicas](0.4-short-1-old-copies-outrank-the-intact-replicas.md), whose events were lost.
 A term may pass another history's only if the loss is on record, since kept logs are handed back only then.
 
-**Left to try.** Raise the term when the shortfall is logged, and not at the resume.
+**Fix.** [Resumes have names](../two-histories.md), and terms stay as they were.
 
-**Test.** `sim.KnownBugANewerDiskThatTurnsUpAfterALateLossGetsNoSeat`.
+**Tests.** `sim.ANewerDiskThatTurnsUpAfterALateLossGetsItsSeat` and `sim.TwoHistoriesThatMeetInAResumeKeepAllTheirEvents` failed before.

@@ -9,6 +9,8 @@ Those then gave up their logs and deleted them unread. A count was `ok` 2 for 10
 
 **Fix.** It is undone.
 
-**What is left.** The intact replicas keep their logs, but don't resume while the copies run, and values are `unavailable`. Stopping those nodes ends that. Release 0.4 resumes, so this is a regression too. We haven't traced it.
+**A second form.** The intact replicas then kept their logs, but didn't resume while the copies ran. They took the copies' leader for their own shard's. Release 0.4 presumably resumes before it hears of that one, since it waits for no observer.
 
-**Test.** `sim.OlderCopiesOfFormerSeatsDontOutrankThePresentOnes` failed before, and has the wait as an expected failure.
+**Its fix.** A replica [ignores such a peer](../two-histories.md). The copies are released, keep their logs, and hand back what they took meanwhile.
+
+**Test.** `sim.OlderCopiesOfFormerSeatsDontOutrankThePresentOnes` failed before each.

@@ -1,4 +1,4 @@
-# Copies from before `upgrade finish` never ask a late observer (open)
+# Copies from before `upgrade finish` never ask a late observer
 
 **Found by** the test of [the fixes for late observers](../short-resumes.md), on real processes, in two runs of two. Release 0.4 has no observers at all.
 
@@ -6,4 +6,10 @@
 
 **Cause,** by reading. A node asks observers only once its own map has cluster version 2, and the fourth's map wasn't later, so nobody took it.
 
-**Left to try.** An observer that holds any word knows that version 2 was active, and can say so. There is no test yet.
+**Fix.** An observer adds its words to its answer to a call, where release 0.4 passes over them. Nodes call it until it has answered, and have the map record the loss.
+
+We also weighed having the observer raise the cluster version. But snapshots may have brought release 0.4 back too.
+
+**Cost.** Every key is flagged, and the upgrade has to be finished again.
+
+**Test.** `sim.ALateObserverIsHeardByCopiesFromBeforeTheUpgradeWhoseMapIsLater` failed before.

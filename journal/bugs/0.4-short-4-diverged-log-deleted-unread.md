@@ -6,9 +6,8 @@
 
 **Cause.** A kept log was read only for the losses in the map, and nothing had recorded this one.
 
-**Fix.** A log that has diverged from its shard's shows a loss by itself. It gets a note as it is kept, and is handed back whole if the map names no loss for it.
+**Fix.** A log that has diverged from its shard's shows a loss by itself. It gets a note as it is kept, and is handed back whole.
 
-**Cost.** That reads all of the log. Values aren't flagged meanwhile, as they weren't before the disk returned.
-If features changed after the snapshots, [the log may have to stay](0.4-last-4-diverged-log-stays.md).
+**Cost.** That reads all of the log. The loss is [recorded](../two-histories.md) first, so values are flagged.
 
 **Test.** `sim.ANewerDiskHandsItsEventsBackThoughNoLossIsOnRecord` failed before.
