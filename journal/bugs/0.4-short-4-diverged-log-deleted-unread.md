@@ -11,3 +11,5 @@
 **Cost.** That reads all of the log. The loss is [recorded](../two-histories.md) first, so values are flagged.
 
 **Test.** `sim.ANewerDiskHandsItsEventsBackThoughNoLossIsOnRecord` failed before.
+
+**Going back.** A real node of 0.4 started with that note in a kept log and in its live one, and counted rightly. It deleted the kept log at the next erasure, as it does any.
