@@ -1,8 +1,10 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
@@ -19,15 +21,37 @@ var (
 	errImportTimedOut   = errors.New("a shard didn't take its events in time")
 )
 
+// stuckImportAfter is for a node that is stuck. A shard that takes nothing ends an import sooner, and waiting for its turn never does.
+const stuckImportAfter = 10 * time.Minute
+
 // An importer hands imported events to their shards.
 type importer struct {
 	node    *Node
 	pace    importPace
 	takenAt map[cluster.ShardID]time.Duration // when each last took any
+	taken   atomic.Uint64                     // offers, by all of them
 }
 
 func newImporter(n *Node) importer {
 	return importer{node: n, pace: importPace{loop: n.config.Host}, takenAt: map[cluster.ShardID]time.Duration{}}
+}
+
+// whileRising returns a context that ends once a count has stood still for a whole span.
+func whileRising(ctx context.Context, count *atomic.Uint64, span time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for ctx.Err() == nil {
+			before := count.Load()
+			select {
+			case <-ctx.Done():
+			case <-time.After(span):
+			}
+			if count.Load() == before {
+				cancel(errImportTimedOut)
+			}
+		}
+	}()
+	return ctx, func() { cancel(nil) }
 }
 
 // StartImport logs encoded events of any age, and calls done once every one of their keys has them.
@@ -145,6 +169,7 @@ func (im *importer) offer(offer addressedOffer, done func(takenOffer)) {
 		im.node.offers.add(offer, wanted, func(outcome takenOffer) {
 			if outcome.leader != 0 {
 				im.takenAt[offer.to] = h.Now()
+				im.taken.Add(1)
 			}
 			done(outcome)
 		})

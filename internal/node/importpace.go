@@ -23,6 +23,9 @@ const (
 	mostLater, fewLate, creepUp = 1.1, 100, 1.02
 	// Only overload, or a p99 of harmfulTail and of mostSlowed times the usual, holds an import below its gentle rate, so that it ends beside steady traffic.
 	harmfulTail, mostSlowed = 25 * time.Millisecond, 2
+	// The cores are starved while the node's ticks are usually lateTick late. Even the least rate can then take all that requests leave,
+	// and for long after it was sent. So an import begins at starvedImportRate, and only creeps up. A resharding keeps its own pace.
+	lateTick, starvedImportRate = 5 * time.Millisecond, leastImportRate / 4
 )
 
 // An importPace queues offers.
@@ -31,6 +34,7 @@ type importPace struct {
 	rest, home []pacedOffer // what has been begun goes first
 	running    bool
 	giverRests bool // a resharding has been held back since the last review
+	tickDueAt  time.Duration
 	rate       importRate
 }
 
@@ -45,6 +49,7 @@ type importRate struct {
 	reviewedAt     time.Duration
 	totals         Traffic       // the node's, at that time
 	usualTail      time.Duration // the p99 at up to the gentle rate
+	tickDelay      time.Duration // the mean of the last several seconds
 	importing      bool          // an offer has gone out since
 }
 
@@ -53,22 +58,27 @@ func (r *importRate) review(t *Traffic, busy, holdingBack bool) {
 	recent := t.Latencies.since(&r.totals.Latencies)
 	calls, tail, late, importing := recent.Calls(), recent.Quantile(0.99), r.countLate(recent), r.importing
 	declined, overloaded := t.declined > r.totals.declined, t.overloaded > r.totals.overloaded
+	strained := t.strained > r.totals.strained
 	r.followTail(tail)
 	r.totals, r.importing = *t, false
-	if calls == 0 && !declined {
+	if calls == 0 && !declined && !strained {
 		r.bytesPerSecond = 0
 		return
 	}
-	least, few := cmp.Or(r.bytesPerSecond*speedUp, leastImportRate), min(fewLate, calls/4)
+	lowest, quickest := float64(leastImportRate), speedUp
+	if strained || r.tickDelay > lateTick {
+		lowest, quickest = starvedImportRate, creepUp
+	}
+	least, few := cmp.Or(r.bytesPerSecond*quickest, lowest), min(fewLate, calls/4)
 	switch {
-	case !importing && !holdingBack, overloaded, tail > max(harmfulTail, mostSlowed*r.usualTail):
-		r.bytesPerSecond, least = r.bytesPerSecond*slowDown, leastImportRate
+	case !importing && !holdingBack, overloaded, strained, tail > max(harmfulTail, mostSlowed*r.usualTail):
+		r.bytesPerSecond, least = r.bytesPerSecond*slowDown, lowest
 	case calls == 0, !importing, busy, late > few+calls/100: // without calls it is catching up, and can't tell how the others fare
 		r.bytesPerSecond *= slowDown
 	case holdingBack && late > few:
 		r.bytesPerSecond *= creepUp
 	case holdingBack:
-		r.bytesPerSecond *= speedUp
+		r.bytesPerSecond *= quickest
 	}
 	r.bytesPerSecond = max(r.bytesPerSecond, min(least, gentleImportRate))
 }
@@ -93,6 +103,11 @@ func (r *importRate) followTail(tail time.Duration) {
 	}
 }
 
+// noteTick lets one stall count for little.
+func (r *importRate) noteTick(delay time.Duration) {
+	r.tickDelay += (min(delay, 6*lateTick) - r.tickDelay) / 64
+}
+
 // spend returns how long to wait after an offer.
 func (r *importRate) spend(bytes int) time.Duration {
 	r.importing = true
@@ -100,6 +115,12 @@ func (r *importRate) spend(bytes int) time.Duration {
 		return 0
 	}
 	return time.Duration(float64(bytes) / r.bytesPerSecond * float64(time.Second))
+}
+
+func (p *importPace) beginTick() {
+	if p.tickDueAt != 0 {
+		p.rate.noteTick(p.loop.Now() - p.tickDueAt)
+	}
 }
 
 // tick sets no limit on a standby, whose restore must keep up with another cluster's peak.

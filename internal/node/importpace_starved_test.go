@@ -1,32 +1,78 @@
 package node
 
 import (
-	"fmt"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"example.com/velocity/internal/testing/knownbug"
+	"example.com/velocity/internal/replica"
 )
 
-// Callers that hold their calls back refuse them themselves, so the node sees only that its answers are slow.
-func TestKnownBugAnImportSpeedsUpBesideRequestsThatItSlows(t *testing.T) {
-	const calls, alone, beside = 1000, 80 * time.Millisecond, 600 * time.Millisecond
+// A starvedNode has late ticks, and slow answers.
+type starvedNode struct {
+	importRate
+	traffic Traffic
+}
+
+func (n *starvedNode) run(span time.Duration, importing, strained bool) {
+	for range span / reviewEvery {
+		for range reviewEvery / replica.TickEvery {
+			n.noteTick(10 * time.Millisecond)
+		}
+		if importing {
+			n.spend(1)
+		}
+		if strained {
+			n.traffic.strained++
+		}
+		n.traffic.noteAnswered(1000, 100*time.Millisecond)
+		n.review(&n.traffic, false, importing)
+	}
+}
+
+// Callers that hold their calls back refuse them themselves, so the node declines nothing.
+func TestOnStarvedCoresAnImportCreepsUpUntilCallersAreHeldBack(t *testing.T) {
+	var n starvedNode
+	n.run(10*time.Second, false, false)
+	if n.run(30*time.Second, true, false); n.bytesPerSecond > leastImportRate {
+		t.Errorf("before its first rows were recomputed, the rate was %.0f", n.bytesPerSecond)
+	}
+	if n.run(time.Minute, true, false); n.bytesPerSecond < gentleImportRate {
+		t.Errorf("though it does no harm, the rate is only %.0f", n.bytesPerSecond)
+	}
+	for _, span := range []time.Duration{6 * time.Second, time.Hour} {
+		if n.run(span, true, true); n.bytesPerSecond != starvedImportRate {
+			t.Errorf("once callers have been held back for %v, the rate is %.0f", span, n.bytesPerSecond)
+		}
+	}
+	n.traffic.strained++
+	if n.review(&n.traffic, false, true); n.bytesPerSecond == 0 {
+		t.Error("a node that is too strained to answer any call counts as idle")
+	}
+}
+
+func TestOneStallIsNoStarvation(t *testing.T) {
 	var r importRate
-	var traffic Traffic
-	traffic.noteAnswered(calls, alone)
-	r.review(&traffic, false, false)
-	first := r.bytesPerSecond
-	if first == 0 {
-		t.Fatal("an import beside requests begins with no limit")
+	if r.noteTick(time.Minute); r.tickDelay > lateTick {
+		t.Errorf("ticks count as %v late", r.tickDelay)
 	}
-	for range 30 * time.Second / reviewEvery {
-		r.spend(1)
-		traffic.noteAnswered(calls, beside)
-		r.review(&traffic, true, true)
-	}
-	var broken error
-	if r.bytesPerSecond > first {
-		broken = fmt.Errorf("it took their p99 from %v to %v, yet its rate rose from %.0f to %.0f", alone, beside, first, r.bytesPerSecond)
-	}
-	knownbug.Shows(t, "on full cores an import gets requests refused", broken)
+}
+
+func TestAChunkWaitsForAsLongAsThoseAheadOfItAreTaken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var taken atomic.Uint64
+		ctx, cancel := whileRising(t.Context(), &taken, time.Minute)
+		defer cancel()
+		for range 100 {
+			time.Sleep(50 * time.Second)
+			taken.Add(1)
+		}
+		if ctx.Err() != nil {
+			t.Fatal("it gave up")
+		}
+		if time.Sleep(2*time.Minute + 1); ctx.Err() == nil {
+			t.Error("it waits though nothing is taken")
+		}
+	})
 }

@@ -176,9 +176,13 @@ func (n *Node) tick() {
 	if n.closed {
 		return
 	}
+	n.importer.pace.beginTick()
 	next := replica.RestingTickEvery
 	for _, r := range n.startable() {
 		next = min(next, r.Tick())
+		if r.Path().Strained() {
+			n.traffic.strained++
+		}
 	}
 	n.extendUptime()
 	n.controlAgent.tick()
@@ -193,6 +197,7 @@ func (n *Node) tick() {
 	n.seekTombstones()
 	n.handBackKeptLogs()
 	n.recordOverlookedLoss()
+	n.importer.pace.tickDueAt = n.config.Host.Now() + next
 	n.config.Host.After(next, n.tick)
 }
 

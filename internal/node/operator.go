@@ -71,6 +71,8 @@ func (o Operator) HurryErasures(id cluster.ShardID) error {
 
 // Import logs encoded events of any age, and returns once every one of their keys has them.
 func (o Operator) Import(ctx context.Context, events [][]byte) error {
+	ctx, cancel := whileRising(ctx, &o.node.importer.taken, stuckImportAfter)
+	defer cancel()
 	return o.await(ctx, func(done func(error)) { o.node.StartImport(events, done) })
 }
 

@@ -69,6 +69,7 @@ type Traffic struct {
 	LateCalls uint64 `json:"late_calls"`
 
 	declined, overloaded uint64 // frames, and those of them that there was no room for
+	strained             uint64 // ticks of replicas that had callers hold their writes back, for lack of cores
 }
 
 const lateAfter = 500 * time.Millisecond

@@ -30,13 +30,35 @@ We guessed that the controller's own maps kept winning their versions. They didn
 **Fix.** The 3 s are there to pass over a seat that is cut off. One that has seen its change committed isn't, so it finishes its proof, within the 8 s that its caller waited already.
 Attempts that overlap would do more, but one that lingers could propose a change again after the operator had undone it.
 
-**What is left.** A write of half a second counts as a hung disk, and such a replica stands in no election. So where all disks are that slow, a change may not commit at all, and the command says so.
+**What that left.** A write of half a second counts as a hung disk, and such a replica stands in no election. So where all disks are that slow, a change may not commit at all, and the command says so.
 We take that for the two failures with the fix, and didn't trace them.
 
-**Tests.** `admin.ASeatThatHasCommittedAChangeFinishesItsProof`, and `admin.ASeatThatCannotCommitSoonLetsTheNextTry` for what must stay. `admin.KnownBugAChangeIsConfirmedThoughSyncsTakeOverASecond` shows the limit.
+**Tests.** `admin.ASeatThatHasCommittedAChangeFinishesItsProof`, and `admin.ASeatThatCannotCommitSoonLetsTheNextTry` for what must stay.
 
 **An erasure** on such disks, with the fix, took 15 s at 450 ms and 8.9 s at 700. In four other runs it hadn't returned after 50 or 100 s. The one whose log we read had stored its tombstone, so we guess that a shard had no leader.
 
 **The whole suite,** as plain `go test ./...` on four cores, then had no late confirmation. One test spun for ever on a log whose last entry wasn't committed, and is mended.
 
 On 32 cores that other tests were using too, with a load average of 400, it had failed 15 tests when we stopped it. At least two were late confirmations, and those others that we read were timeouts, or replicas that had dropped out. So CI still runs four packages at a time.
+
+## The rest
+
+There were three more causes.
+
+1. [A node's syncs took turns](0.4-slow-syncs-took-turns.md) while requests wrote. The runs above missed that, since their nodes were idle or their disks quick.
+2. Where all disks were slow, each leader gave way to one that was no better, and each election was cut short by the next. A beat now says that its log is slow. While no majority of the others is quick, a write and an election get three of the replica's slowest recent writes more, up to 6 s.
+   Going by its own writes alone would let the only slow disk keep the lead. A peer of 0.4 counts as quick, so such shards are as before.
+3. A seat had 8 s. It now has 30 once it has nothing to propose, for as long as it answers a request for its status every 2 s. So a silent seat still costs 8 s.
+
+These are seconds, for an erasure, two changes of the shard count and another erasure. An append is a write-out and a sync, each delayed by half of the mean.
+
+| an append takes | before | after |
+| --- | --- | --- |
+| 450 ms | 7.7, 1.7, 2.5, 5.9 | 2.6, 1.2, 2.7, 3.7 |
+| 700 ms | over 70, 1.6, 2.1, over 70 | 4.2, 3.2, 2.8, 5.5 |
+| 1.2 s | over 70, and three failures | 7.9, 4.4, 6.4, 10.6 |
+
+**Cost.** If a leader's disk hangs within 10 s of slow writes on it and on a peer, it is replaced up to 6 s later. A command that changes nothing can take 10 s for each seat to fail, where the seats answer but can't prove the map.
+A write-ahead log that is a second behind still counts as hung.
+
+**Tests.** `sim.AShardWhoseDisksAreAllSlowElectsALeaderAndKeepsIt` and `admin.AChangeIsConfirmedThoughSyncsTakeOverASecond`. `sim.TheOnlySlowDiskOfAShardLosesTheLead` and `admin.ASlowSeatIsWaitedForAndASilentOneIsNot` hold what must stay.

@@ -1,4 +1,4 @@
-# On full cores, an import stalled and took the requests with it (partly open)
+# On full cores, an import stalled and took the requests with it
 
 **Found by** [the measurements of imports](../bulk-speed.md).
 
@@ -21,7 +21,7 @@ A message that prolongs the leaders' wait would also spare their deliveries. It 
 
 **Cost.** A late offer's ids are looked up by its leader. A chunk may still wait 20 minutes at a node that is stuck.
 
-**What is left.** We called it fixed after that one run, which was too soon. The test of the fixes for overload ran the scene for 45 s, and 77% of the answers were `ok`. Nearly all the rest were refused, and all nodes ended unready.
+**That wasn't all.** We called it fixed after that one run, which was too soon. The test of the fixes for overload ran the scene for 45 s, and 77% of the answers were `ok`. Nearly all the rest were refused, and all nodes ended unready.
 With a node killed at 12 s and started 5 s later, 77% and 73% were `ok`, against 69% on 0.4, and all without the import. No answer was wrong.
 
 We then logged the import's rate (`internal/node/importpace.go`), with no restart. It doesn't give way, for three reasons:
@@ -38,6 +38,6 @@ We then logged the import's rate (`internal/node/importpace.go`), with no restar
 | both | 67% |
 
 The machine was badly crowded, and in the last two runs answers were late before the pace held any offer back. So these settle nothing, and we kept neither change.
-Next, have the pace take a replica's warning for overload, with a lower least rate, and compare on a quiet machine. Bulk work must still end beside slowness that it doesn't cause.
+[The second fix](0.4-press-2-import-still-fails-requests.md) followed.
 
-**Tests.** `sim.ASlowImportLogsEachRowOnce` logged 714 rows for 550. `node.KnownBugAnImportSpeedsUpBesideRequestsThatItSlows` shows the first reason.
+**Tests.** `sim.ASlowImportLogsEachRowOnce` logged 714 rows for 550.

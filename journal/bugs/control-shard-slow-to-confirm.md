@@ -1,4 +1,4 @@
-# The control shard was slow to confirm a change (open)
+# The control shard was slow to confirm a change
 
 **Seen** three times in a row in `growth.AnOperatorBringsManyShardsDownToOne`, during the whole test suite. `velocity shards auto` asked each of three nodes for 3 s, and none confirmed the change.
 The first and third time, the host withheld half of the CPU. The second time that wasn't measured. The independent check's erasures of 100,000 cards failed with a like message on the starved host.
@@ -24,4 +24,4 @@ We took it out, and the test then passed in 64 s beside the rest of its package.
 
 With three such nodes on one core beside four busy loops, the command took 3.1 and 5.1 s. A change is three rounds in turn: the commit, a proof that the replica is complete, and word that a majority has saved the newest map.
 This change makes the control shard start a resharding at once, so the proof ends on a later map. The node then proved it all again, and each attempt of 3 s starts from nothing.
-It now only checks that the proven map still has the change. We didn't time that by itself, and never saw the full 9 s again, so this stays open.
+It now only checks that the proven map still has the change. We didn't time that by itself, and never saw the full 9 s again, so it stayed open until [slow syncs were tried](0.4-B18-control-shard-slow-to-confirm.md).

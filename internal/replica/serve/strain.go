@@ -26,6 +26,9 @@ func (s *strain) tick(now time.Duration, logIsLate bool) {
 	s.tickedAt, s.warns = now, logIsLate && s.delay > lateLoop
 }
 
+// Strained reports that the replica warns its callers for that.
+func (p *Path) Strained() bool { return p.strain.warns && p.IsRunning() }
+
 func (p *Path) reviewStrain() {
 	if p.orderer.Rows() == 0 { // its ticks may be rarer
 		p.strain = strain{}

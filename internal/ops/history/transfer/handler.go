@@ -33,9 +33,7 @@ const (
 	concurrentImports, memoryPerChunkByte = 16, 16
 	// concurrentQuestions bounds the memory for the comparisons with earlier copies.
 	concurrentQuestions = 2
-	// importLimit is for a node that is stuck. At the slowest pace a chunk may wait for half of it, and a shard that takes nothing ends it sooner.
-	importLimit = 20 * time.Minute
-	readLimit   = time.Minute
+	readLimit           = time.Minute
 	// futureLimit is twice the limit for events, which leaves room for the difference between nodes' clocks.
 	futureLimit = 2 * time.Minute
 )
@@ -242,10 +240,8 @@ func (h *handler) load(w http.ResponseWriter, r *http.Request) {
 		httpapi.WriteError(w, http.StatusConflict, StandbyCode, ErrStandby.Error())
 		return
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), importLimit)
-	defer cancel()
-	writeStream(ctx, promptWriter{w}, func(func([]byte) error) error {
-		err := h.node.Import(ctx, events)
+	writeStream(r.Context(), promptWriter{w}, func(func([]byte) error) error {
+		err := h.node.Import(r.Context(), events)
 		if err == nil && h.refusesAsStandby(events) { // a leader of 0.4 may have taken them after the final backup
 			return ErrStandby
 		}
