@@ -7,6 +7,7 @@ import (
 
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/ops/history/source"
 )
 
 // booleanSpellings are how spreadsheets, data frames and databases write the labels true and false.
@@ -46,6 +47,34 @@ func (b booleans) read(cell, label string) (string, error) {
 		return "", fmt.Errorf("the value may be a boolean; pass --as-boolean %s if live events send true and false, or --as-text %[1]s if they send this text", label)
 	}
 	return b.spellings[cell], nil
+}
+
+// settleBooleans follows begin. An export has labels as they were sent, and t and f are letters in a folder's name or beside other values.
+func (r *rowReader) settleBooleans(batch source.Batch, rows []source.Row) {
+	for i := range r.folders {
+		r.folders[i].booleans.allowLetters()
+	}
+	for i := range r.columns {
+		c := &r.columns[i]
+		isOther := func(row source.Row) bool {
+			if row.Err != nil {
+				return false
+			}
+			value, _ := c.cells.Clean(row.Cells[i]) // a doubtful one is empty
+			return value != "" && booleanSpellings[value] == ""
+		}
+		switch {
+		case !c.booleans.unsure:
+		case hasHashed(batch.Table.Columns):
+			c.booleans = booleans{}
+		case slices.ContainsFunc(rows, isOther) || batch.FirstRows != nil && slices.ContainsFunc(batch.FirstRows(), isOther):
+			c.booleans.allowLetters()
+		}
+	}
+}
+
+func (b booleans) allowLetters() {
+	maps.DeleteFunc(b.spellings, func(cell, _ string) bool { return b.unsure && len(cell) == 1 })
 }
 
 // readQuotedBooleans applies --as-boolean to the strings of a JSON line.

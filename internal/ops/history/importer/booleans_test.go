@@ -31,3 +31,14 @@ func TestABooleanThatNoFilterNamesNeedsAnOption(t *testing.T) {
 		t.Errorf("a JSON line gave %s", events[0].Label(0))
 	}
 }
+
+func TestALetterIsDoubtedOnlyInAColumnWithNoOtherValue(t *testing.T) {
+	t.Parallel()
+	const features = "fields: {code: label}\nfeatures: [{name: n, events: auth, by: code, window: 1h}]"
+	for first, sound := range map[string]bool{"m": true, "t": false, "": false} {
+		file := fileWith(t, "id,type,time,code\na,auth,NOW,"+first+strings.Repeat("\nb,auth,NOW,f", 20_000)) // several batches
+		if _, _, err := scanEvents(t.Context(), features, file, Reading{}); (err == nil) != sound {
+			t.Errorf("below %q, got %v", first, err)
+		}
+	}
+}

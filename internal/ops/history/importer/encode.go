@@ -53,6 +53,7 @@ func (e *rowEncoder) encodeBatch(ctx context.Context, j *job, path string, rows 
 	oldest := now - e.retention
 	table := j.batch.Table
 	e.rows.begin(j.batch)
+	e.rows.settleBooleans(j.batch, rows)
 	j.batch = source.Batch{} // it is larger than the chunk, which may wait long
 	chunk, ours := transfer.NewChunk(len(rows)), e.hasher.Fingerprint()
 	inquiry := e.earlier.newInquiry()

@@ -125,6 +125,7 @@ func (s *Scan) work(ctx context.Context, r *run, work <-chan placedJob, take fun
 func (s *Scan) scanBatch(r *run, e *rowEncoder, j placedJob, take func(*Scanned) error) error {
 	path, rows, scanned := r.inputs[j.at.File].Path, j.batch.Rows(), Scanned{Request: &e.request}
 	e.rows.begin(j.batch)
+	e.rows.settleBooleans(j.batch, rows)
 	for i := range rows {
 		parsed, from, err := e.rows.read(&rows[i])
 		if err == nil && from.Note != "" {

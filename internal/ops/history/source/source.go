@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/klauspost/compress/gzip"
@@ -72,6 +73,8 @@ type Batch struct {
 	Encoding string
 	// Rows returns the rows that aren't empty. It does the part of reading that batches can do side by side. Call it once.
 	Rows func() []Row
+	// FirstRows returns those of the first batch under the same header, to be read only. It is nil but in CSV.
+	FirstRows func() []Row
 }
 
 // A rowReader returns the next batch, or io.EOF.
@@ -88,12 +91,17 @@ type File struct {
 	feed     *feed // nil unless the file IsLive
 	read     atomic.Int64
 	closers  []io.Closer
+	first    Batch // under the last CSV header
 }
 
 // Next returns the next batch, which the caller owns, or io.EOF. After any other error the rest can't be trusted.
 func (f *File) Next() (Batch, error) {
 	batch, err := f.rows.next()
-	batch.Folders, batch.Encoding = f.folders, f.encoding
+	if _, isCSV := f.rows.(*csvReader); isCSV && err == nil && batch.Table != f.first.Table {
+		batch.Rows = sync.OnceValue(batch.Rows)
+		f.first = batch
+	}
+	batch.Folders, batch.Encoding, batch.FirstRows = f.folders, f.encoding, f.first.Rows
 	return batch, err
 }
 
