@@ -76,7 +76,7 @@ func (r *Relay) advance(e *errand, now time.Duration) {
 	capped := (hedge || e.refusal == wire.Overloaded) && !e.wasTurnedAway(n)
 	tooLate := !first && left <= coordinator.LastRetry(e.call.Timeout)
 	switch {
-	case n != nil && !tooLate && (!capped || r.hedges.spend(now)):
+	case n != nil && !tooLate && (!capped || r.hedges.spend(len(e.tried), now)):
 		r.send(e, n, capped, now)
 	case left <= 0, len(e.pending) == 0 && (hedge || r.isStranded(e, now)):
 		r.finish(e, now)
@@ -180,8 +180,11 @@ func (r *Relay) takeAnswer(n *node, a *wire.Answer, values *codec.Reader, now ti
 		}
 		e.avoidOutdone(n, now)
 		for _, p := range e.pending {
-			if p.node.find(p.number).at < s.at {
+			if outrun := p.node.find(p.number); outrun.at < s.at {
 				r.losePatience(p.node)
+				if outrun.hedge && p.node.heardAt <= outrun.at {
+					r.hedges.refund()
+				}
 			}
 		}
 		e.call.NoteAnswered()

@@ -91,15 +91,16 @@ func (a *allowance) earn(calls int, now time.Duration) {
 	a.calls += calls
 }
 
-// spend reports whether a hedge may be sent.
-func (a *allowance) spend(now time.Duration) bool {
+// spend reports whether a call that has tried so many nodes may be hedged.
+// The last hedge is kept for a third node, or a burst could spend them all on a second that is silent too.
+func (a *allowance) spend(tried int, now time.Duration) bool {
 	a.earn(0, now)
-	if a.hedges >= freeHedges+a.calls/callsPerHedge {
+	if left := freeHedges + a.calls/callsPerHedge - a.hedges; left <= 0 || left == 1 && tried < 2 {
 		return false
 	}
 	a.hedges++
 	return true
 }
 
-// refund follows a hedge that has won.
+// refund follows a hedge that has won, or that added no load since its node was silent.
 func (a *allowance) refund() { a.hedges = max(a.hedges-1, 0) }
