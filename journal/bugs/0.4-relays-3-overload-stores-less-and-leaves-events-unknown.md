@@ -18,4 +18,18 @@
 | before that change | 127, 87 |
 | with it | 84, 101, 76, 136, 117 |
 
-That change shows no cost. The ranges overlap 0.4's, but the means are about 30% lower, which wasn't traced. Repeat it on a quiet machine.
+That change shows no cost. The ranges overlap 0.4's, but the means are about 30% lower.
+
+**That gap didn't repeat.** We ran the clients in turn, on four cores of their own in a busy machine:
+
+| client | runs | mean |
+| --- | --- | --- |
+| 0.4's | 126, 130, 146, 130, 109 | 128 |
+| this one | 106, 165, 71, 54, 145 | 108 |
+| 0.4's, later | 125, 183, 121, 203, 220, 148, 213 | 174 |
+| this one | 95, 285, 176, 268, 227, 170, 144 | 195 |
+| never leaving a node that flags | 251, 145, 143, 204, 222, 130, 257 | 194 |
+| not counting late `overloaded` answers as flags | 200, 221, 137, 258, 184, 125, 271 | 200 |
+
+Over all twelve pairs that is 155 against 159, and single runs differ fivefold. Counting work says the same: both clients made 1.11 sends for each call, and under 200 of a million were outside the allowance.
+We had suspected the last two rows' rules. Neither made a difference, so nothing was changed.
