@@ -47,8 +47,8 @@ func (n *Node) sendWords(kind byte, to cluster.NodeID, words []trust.Word) {
 	})
 }
 
-// While nodes may run release 0.4, an observer is only called, and its answer to that ends in its words. It has any only if the map
-// that says so is an older copy too.
+// While nodes may run release 0.4, an observer is only called. The caller's map may be an older copy too, so every answer ends in
+// the observer's words.
 
 func (n *Node) tellObserver(to cluster.NodeID, progress []trust.Word) {
 	if n.Map().Active >= version.Second {
@@ -59,11 +59,7 @@ func (n *Node) tellObserver(to cluster.NodeID, progress []trust.Word) {
 }
 
 func (n *Node) answerCall(from cluster.NodeID) {
-	var words []trust.Word
-	if m := n.Map(); m.Active < version.Second {
-		words = n.observer.Take(m, from, nil)
-	}
-	n.sendWords(answerItem, from, words)
+	n.sendWords(answerItem, from, n.observer.Take(n.Map(), from, nil))
 }
 
 func (n *Node) decodeWords(kind byte, from cluster.NodeID, mapVersion uint64, text []byte) (take func(), err error) {
@@ -78,7 +74,7 @@ func (n *Node) decodeWords(kind byte, from cluster.NodeID, mapVersion uint64, te
 		case observedItem:
 			n.teller.TakeAnswer(from, words)
 		case answerItem:
-			if m.Active < version.Second && mapVersion <= m.Version { // under a later map, it may have left its words out
+			if m.Active < version.Second && mapVersion <= m.Version { // a later map may have other observers
 				n.teller.TakeAnswer(from, words)
 			}
 			n.calls.receiveAnswer(from)

@@ -8,8 +8,10 @@
 
 **Fix.** An observer adds its words to its answer to a call, where release 0.4 passes over them. Nodes call it until it has answered, and have the map record the loss.
 
+At first it did so only under cluster version 1. Two real runs of six then stayed `ok`: the observer had answered under its own map, and its silence passed for having no words.
+
 We also weighed having the observer raise the cluster version. But snapshots may have brought release 0.4 back too.
 
 **Cost.** Every key is flagged, and the upgrade has to be finished again.
 
-**Test.** `sim.ALateObserverIsHeardByCopiesFromBeforeTheUpgradeWhoseMapIsLater` failed before.
+**Test.** `sim.ALateObserverIsHeardByCopiesFromBeforeTheUpgradeWhoseMapHasChanged` failed before.

@@ -94,21 +94,24 @@ func TestKnownBugALateObserverIsNotHeardByNodesThatWereDrainedAndEmptied(t *test
 	knownbug.Shows(t, "nobody asks for an observer's word on nodes that have left", wrong)
 }
 
-func TestALateObserverIsHeardByCopiesFromBeforeTheUpgradeWhoseMapIsLater(t *testing.T) {
+// With a map of the same version, the observer keeps its own.
+func TestALateObserverIsHeardByCopiesFromBeforeTheUpgradeWhoseMapHasChanged(t *testing.T) {
 	t.Parallel()
-	w := settledWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 4, Shards: 1, Risks: true, Active: version.First})
-	w.drainAll(w.machines[3:])
-	w.resumeUnobserved(w.machines[:3], func() {
-		w.operator.changeMap(func(next *cluster.Map) { next.Active = version.Second })
-	})
-	w.makeMaps(3)
-	for range 2 { // the observer keeps its word, which mustn't count twice
-		w.machines[3].start()
-		if w.Run(10 * time.Second); len(w.newestMap().Losses) != 1 {
-			t.Fatalf("the losses are %+v", w.newestMap().Losses)
+	for _, changes := range []int{1, 3} {
+		w := settledWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 4, Shards: 1, Risks: true, Active: version.First})
+		w.drainAll(w.machines[3:])
+		w.resumeUnobserved(w.machines[:3], func() {
+			w.operator.changeMap(func(next *cluster.Map) { next.Active = version.Second })
+		})
+		w.makeMaps(changes)
+		for range 2 { // the observer keeps its word, which mustn't count twice
+			w.machines[3].start()
+			if w.Run(10 * time.Second); len(w.newestMap().Losses) != 1 {
+				t.Fatalf("the losses are %+v", w.newestMap().Losses)
+			}
+			w.operator.acceptLoss()
+			w.reboot(w.machines)
 		}
-		w.operator.acceptLoss()
-		w.reboot(w.machines)
 	}
 }
 
