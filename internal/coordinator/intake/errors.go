@@ -64,16 +64,11 @@ type Warning struct {
 	Field     string
 	Message   string
 	Uncounted Cause // empty unless it is the latter
+	// Unconfirmed says that it is neither, but from MayLackFeatures.
+	Unconfirmed bool
 }
-
-const mayLackFeatures = "the cluster may have features for these fields, and couldn't be asked: "
 
 // MayLackFeatures flags a read that has no features by definitions which may be out of date.
 func MayLackFeatures(why answer.Reason) Warning {
-	return Warning{Field: "features", Message: mayLackFeatures + string(why)}
-}
-
-// IsBadValue reports that the warning's field was left out.
-func (w Warning) IsBadValue() bool {
-	return w.Uncounted == "" && !strings.HasPrefix(w.Message, mayLackFeatures)
+	return Warning{Field: "features", Message: "the cluster may have features for these fields, and couldn't be asked: " + string(why), Unconfirmed: true}
 }

@@ -46,12 +46,12 @@ func (r *Request) Uncounted() (_ Warning, found bool) {
 	if lacking == 0 && stopped == nil {
 		lacking = lackingKeys
 	}
-	warning := Warning{"type", uncounted + "none lists its type in events", TypeUnlisted}
+	warning := Warning{Field: "type", Message: uncounted + "none lists its type in events", Uncounted: TypeUnlisted}
 	if lacking != 0 {
 		name := r.defs.Fields[bits.TrailingZeros64(uint64(lacking))].Name
-		warning = Warning{name, uncounted + "it lacks " + name + "; an outcome needs its event's fields too", LacksField}
+		warning = Warning{Field: name, Message: uncounted + "it lacks " + name + "; an outcome needs its event's fields too", Uncounted: LacksField}
 	} else if stopped != nil {
-		warning = Warning{stopped.Field, uncounted + "it passes no feature's where", Filtered}
+		warning = Warning{Field: stopped.Field, Message: uncounted + "it passes no feature's where", Uncounted: Filtered}
 	}
 	return warning, true
 }

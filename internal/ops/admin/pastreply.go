@@ -2,10 +2,10 @@ package admin
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
-	"errors"
+	"fmt"
 	"io"
-	"strings"
 
 	"example.com/velocity/internal/ops/explain"
 )
@@ -20,55 +20,70 @@ type pastReply struct {
 	err   error
 }
 
-func (p pastReply) writeJSON(w io.Writer) error {
-	copies := p.Copies
-	p.Copies = nil
-	rest, err := json.Marshal(p)
-	if err != nil {
-		return err
-	}
+const copiesMember = "Copies"
+
+// otherMembers returns where the rest of its JSON belongs.
+func (p *pastReply) otherMembers() map[string]any {
+	return map[string]any{"Later": &p.Later, "Expired": &p.Expired, "KeptFrom": &p.KeptFrom, "Refusal": &p.Refusal}
+}
+
+func (p *pastReply) writeJSON(w io.Writer) error {
 	out := bufio.NewWriter(w) // which keeps its first error
-	encoder := json.NewEncoder(out)
-	_, _ = out.WriteString(`{"Copies":[`)
-	for i := range copies {
-		if i > 0 {
-			_ = out.WriteByte(',')
+	values := json.NewEncoder(out)
+	fmt.Fprint(out, "{")
+	for name, value := range p.otherMembers() {
+		fmt.Fprintf(out, "%q:", name)
+		if err := values.Encode(value); err != nil {
+			return err
 		}
-		if err := encoder.Encode(&copies[i]); err != nil {
+		fmt.Fprint(out, ",")
+	}
+	fmt.Fprintf(out, "%q:[", copiesMember)
+	for i := range p.Copies {
+		if i > 0 {
+			fmt.Fprint(out, ",")
+		}
+		if err := values.Encode(&p.Copies[i]); err != nil {
 			return err
 		}
 	}
-	_, _ = out.WriteString("]," + string(rest[1:]))
+	fmt.Fprint(out, "]}")
 	return out.Flush()
 }
 
-// readJSON stops at a copy that isn't admitted, and keeps that error in the reply. Every release writes the copies first.
+// readJSON stops at a copy that isn't admitted, and keeps that error in the reply.
 func (p *pastReply) readJSON(r io.Reader) error {
-	in := json.NewDecoder(r)
 	p.Past = explain.Past{}
-	var opening [3]json.Token
-	for i := range opening {
-		var err error
-		if opening[i], err = in.Token(); err != nil {
+	in, members := json.NewDecoder(r), p.otherMembers()
+	for {
+		token, err := in.Token()
+		switch name, isName := token.(string); {
+		case token == json.Delim('}'):
+			return nil
+		case name == copiesMember:
+			err = p.readCopies(in)
+		case isName:
+			err = in.Decode(cmp.Or[any](members[name], new(json.RawMessage)))
+		}
+		if err != nil || p.err != nil {
 			return err
 		}
 	}
-	if opening[1] != "Copies" {
-		return errors.New("the reply lacks its copies")
+}
+
+func (p *pastReply) readCopies(in *json.Decoder) error {
+	if opening, err := in.Token(); opening == nil { // or there are none
+		return err
 	}
-	if opening[2] != nil {
-		for in.More() {
-			if p.err = p.admit(); p.err != nil {
-				return nil
-			}
-			p.Copies = append(p.Copies, explain.Copy{})
-			if err := in.Decode(&p.Copies[len(p.Copies)-1]); err != nil {
-				return err
-			}
+	for in.More() {
+		if p.err = p.admit(); p.err != nil {
+			return nil
 		}
-		if _, err := in.Token(); err != nil {
+		p.Copies = append(p.Copies, explain.Copy{})
+		if err := in.Decode(&p.Copies[len(p.Copies)-1]); err != nil {
 			return err
 		}
 	}
-	return json.NewDecoder(io.MultiReader(strings.NewReader(`{"":0`), in.Buffered(), r)).Decode(p) // the other members, as an object
+	_, err := in.Token()
+	return err
 }

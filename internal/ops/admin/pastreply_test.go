@@ -17,15 +17,13 @@ import (
 
 // wholePastReply is as release 0.4 encodes and decodes it.
 type wholePastReply struct {
-	Copies  []explain.Copy
-	Later   []event.Hash
-	Expired bool
+	explain.Past
 	Refusal string
 }
 
 func TestAStreamedPastIsWhatTheLastReleaseWritesAndReads(t *testing.T) {
 	for _, copies := range [][]explain.Copy{nil, {{Text: `a"]`}}, slices.Repeat([]explain.Copy{{Text: "b", Index: 7}}, 1000)} {
-		want := pastReply{Past: explain.Past{Copies: copies, Later: []event.Hash{{Hi: 1}}, Expired: true}, Refusal: "no"}
+		want := pastReply{Past: explain.Past{Copies: copies, Later: []event.Hash{{Hi: 1}}, Expired: true, KeptFrom: 5}, Refusal: "no"}
 		var streamed bytes.Buffer
 		var whole wholePastReply
 		must.Succeed(t, want.writeJSON(&streamed))
@@ -46,9 +44,17 @@ func TestAStreamedPastIsWhatTheLastReleaseWritesAndReads(t *testing.T) {
 	}
 }
 
+func TestAStreamedPastHasEveryMember(t *testing.T) {
+	for field := range reflect.TypeFor[explain.Past]().Fields() {
+		if field.Name != copiesMember && new(pastReply).otherMembers()[field.Name] == nil {
+			t.Errorf("it lacks %s", field.Name)
+		}
+	}
+}
+
 func TestAllShardsPastsTogetherKeepToTheRoom(t *testing.T) {
 	var text bytes.Buffer
-	must.Succeed(t, pastReply{Past: explain.Past{Copies: make([]explain.Copy, 15_000)}}.writeJSON(&text))
+	must.Succeed(t, (&pastReply{Past: explain.Past{Copies: make([]explain.Copy, 15_000)}}).writeJSON(&text))
 	claim := inspect.NewRoom(32 << 20).Claim(t.Context())
 	defer claim.End()
 	admit := admitWithin(claim)

@@ -10,7 +10,7 @@ import (
 
 // A Past is what one shard's log tells of a key's window at an earlier time.
 type Past struct {
-	Copies  []Copy       `json:",omitempty"` // that had arrived by then
+	Copies  []Copy       // that had arrived by then
 	Later   []event.Hash // the ids of those in the window that were logged afterwards, as far as they were sought
 	Expired bool         // the log has let some of the window go
 	// KeptFrom is a time before which it may have let copies go, or zero.
