@@ -267,7 +267,7 @@ components:
             unknown: in the end it counts on all its keys or on none; send it again with the same id.
             refused: this request stored nothing anywhere.
         duplicate: { type: boolean, description: Some key had the id already. }
-        time: { type: string, format: date-time, description: "As it was sent or stamped. Left out if the event had none, and wasn't stored because of clock_skew." }
+        time: { type: string, format: date-time, description: "As it was sent or stamped. Left out if the event had none, wasn't stored, and was stamped by a clock that may be wrong." }
         as_of: { type: string, format: date-time }
         features: { $ref: "#/components/schemas/Features" }
         warnings: { $ref: "#/components/schemas/Warnings" }

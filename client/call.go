@@ -145,10 +145,27 @@ func (call *Call) finish() {
 }
 
 // withholdWrongTime keeps a caller from sending the event again with the stamp of a clock that may be wrong.
+// A call may fail for another reason before any node says so. It therefore goes by earlier calls, and by the nodes' clocks, too.
 func (call *Call) withholdWrongTime(sent *coordinator.Call) {
-	if call.Reply.Outcome != Stored && call.stamped && sent.ClockDisputed() {
+	disputed := &call.client.clockDisputed
+	if call.Reply.Outcome == Stored {
+		if disputed.Load() {
+			disputed.Store(false)
+		}
+		return
+	}
+	if sent.ClockDisputed() {
+		disputed.Store(true)
+	}
+	clocks, hasRead := call.cluster.(clockReader)
+	if call.stamped && (disputed.Load() || hasRead && clocks.ClockWasOff(call.started.UnixMilli(), time.Since(call.started))) {
 		call.Reply.Time = time.Time{}
 	}
+}
+
+// A clockReader is a backend that reads the nodes' clocks, as a pool does.
+type clockReader interface {
+	ClockWasOff(showed int64, ago time.Duration) bool
 }
 
 func (call *Call) end() {

@@ -54,6 +54,8 @@ type Client struct {
 	totals      *totals
 	closed      atomic.Bool
 	dialed      Options
+	// clockDisputed says that a node has found this machine's clock wrong, and that no event has been stored since.
+	clockDisputed atomic.Bool
 }
 
 // An Observer sees each reply and how long it took, for metrics. It must not block or keep the reply.

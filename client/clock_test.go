@@ -30,6 +30,37 @@ func TestARefusalHandsOutNoStampOfAWrongClock(t *testing.T) {
 	}
 }
 
+type clusterWithClocks struct {
+	*apitest.Cluster
+	off bool
+}
+
+func (c *clusterWithClocks) ClockWasOff(int64, time.Duration) bool { return c.off }
+
+func TestNoFailureHandsOutAStampWhileTheClockIsInDoubt(t *testing.T) {
+	var reason client.Reason
+	cluster := &clusterWithClocks{Cluster: &apitest.Cluster{Answer: func(call *coordinator.Call) {
+		if call.Begin(stillHost{}); reason != "" {
+			call.Refuse(reason)
+			return
+		}
+		call.Outcome = client.Stored
+		call.Done()
+	}}}
+	cluster.Client() // which gives it a map and a secret
+	c := client.Over(cluster, nil)
+	for i, step := range []struct {
+		reason          client.Reason
+		off, hasNoStamp bool
+	}{{client.Timeout, true, true}, {client.Timeout, false, false}, {client.ClockSkew, false, true}, {client.Timeout, false, true}, {}, {client.Timeout, false, false}} {
+		reason, cluster.off = step.reason, step.off
+		reply, _ := c.Record(t.Context(), client.Event{ID: "a", Type: "auth", Fields: []client.Field{client.Int("card", 1)}})
+		if reply.Time.IsZero() != step.hasNoStamp {
+			t.Errorf("reply %d has the time %v", i, reply.Time)
+		}
+	}
+}
+
 // A stillHost has what a call needs to begin.
 type stillHost struct{ host.Host }
 

@@ -40,7 +40,7 @@ type Error = intake.Error
 
 // A Warning has the Field whose value was bad and was left out, and a Message.
 // An event that no feature counts gets one too, whose Uncounted is "missing_field", "filtered" or "type".
-// So does a read that finds no feature while the cluster can't confirm that. Its Field is "features".
+// So does a read that finds no feature while the cluster can't confirm that. That one is Unconfirmed, and its Field is "features".
 type Warning = intake.Warning
 
 // ErrReadOnly is returned for an event when the client's token may only read.
@@ -114,7 +114,7 @@ type Feature struct {
 type Reply struct {
 	Outcome   Outcome
 	Duplicate bool      // some key had the id already
-	Time      time.Time // the event's time, as it was sent or stamped; zero if the stamp met with ClockSkew
+	Time      time.Time // the event's time, as it was sent or stamped; zero if it failed, and the stamp may be wrong
 	AsOf      time.Time // the moment from which windows were measured
 	Features  []Feature // in the order of the feature file
 	Warnings  []Warning

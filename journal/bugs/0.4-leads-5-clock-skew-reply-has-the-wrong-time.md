@@ -14,7 +14,7 @@ A replica that merely doesn't serve no longer hides another's `clock_skew` by an
 | Give the replicas' time instead | A change of the links, and the caller can't tell which side is wrong |
 | Give no stamp with any refusal | After a long outage, all retries would count in the minute of their return |
 
-**What stays.** `as_of` is still that clock's, since it says what was asked. A wrong clock that reaches no replica is found wrong by nobody.
+**What stays.** `as_of` is still that clock's, since it says what was asked. A wrong clock that reaches no replica is found wrong by nobody, which [was narrowed later](0.4-promises-2-wrong-clocks-stamp-still-handed-back.md).
 
 **Cost.** `time` is no longer required in the reply. A stored event's path has two more tests of a flag.
 

@@ -8,6 +8,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/transport/link"
+	"example.com/velocity/internal/transport/wire"
 )
 
 // A coordinator's clock dates the arrival of its events, and replicas can't tell a slow clock from a call that has waited.
@@ -65,6 +66,17 @@ func (p *Pool) clocksAhead(now time.Duration) (ahead, of int) {
 func (p *Pool) isBehind(now time.Duration) bool {
 	ahead, of := p.clocksAhead(now)
 	return ahead > 0 && 2*ahead >= of
+}
+
+// ClockWasOff reports that half of the nodes which the pool read last would have refused the time that its clock showed some time ago.
+func (p *Pool) ClockWasOff(showed int64, ago time.Duration) bool {
+	readings, then, against := p.clockReadings(), p.host.Now()-ago, 0
+	for _, r := range readings {
+		if !wire.InTime(showed, r.wall+(then-r.at).Milliseconds()) {
+			against++
+		}
+	}
+	return against > 0 && 2*against >= len(readings)
 }
 
 func (p *Pool) readClockIfDue(ctx context.Context) {

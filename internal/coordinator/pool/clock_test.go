@@ -52,3 +52,17 @@ func TestOneNodesClockDoesNotDecideWhetherAClientIsBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestAStampIsJudgedByTheNodesClocksOfItsTime(t *testing.T) {
+	scheduler := simhost.New(1)
+	p := &Pool{host: scheduler.NewHost()}
+	p.noteClock(1, &link.Welcome{Clock: p.host.Wall()})
+	scheduler.Run(time.Hour)
+	right := p.host.Wall()
+	scheduler.Run(time.Minute)
+	for ahead, want := range map[int64]bool{0: false, -4000: false, -600_000: true, 2000: true} {
+		if off := p.ClockWasOff(right+ahead, time.Minute); off != want {
+			t.Errorf("%d ms ahead, it was off: %v", ahead, off)
+		}
+	}
+}
