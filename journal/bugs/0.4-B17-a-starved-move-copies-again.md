@@ -36,9 +36,19 @@ So the search for older copies (`tiers/find.go`) is where the time goes, as was 
 Later runs had 18 loops too. Without the fix, 6,592 and 29,953 writes weren't stored, and the move took 32 and 73 s. In one with it all were stored, and the move took 35 s.
 So with 18 loops, four runs without the fix left 4,005 to 52,869 writes unstored. Two of the four with it still left about 2,000, and two left none.
 
-**What is left.** We didn't trace those 2,000, nor try an erasure beside a fault. First see whether leaders still change after the pause.
+**What is left no longer needs the pause.** These later runs had 18 loops, and about 240,000 writes each.
+
+| scene | refused | `unknown` |
+| --- | --- | --- |
+| the move and the pause | 970; 117; 925 | 0; 0; 0 |
+| the move alone | 15,372; 2,716; 0 | 35; 52; 0 |
+| neither, with four shards from the start | 0; 439 | 0; 0 |
+
+So that load is all that these cores carry with four shards, and a move adds to it. Most refusals came in its second half, which has the double writes. We didn't tell their cost from the copying's.
+Unlike [an import](0.4-press-2-import-still-fails-requests.md), a move doesn't slow down when callers are held back, since that would prolong the double writes. We didn't try an erasure beside a fault.
+
 Logging progress more often, or sieving the offers that begin a term, would spare the little that is still offered twice. A sieve looks each id up, which is much of an old copy's cost.
 
 **A backfill didn't show it** in one run, with 64 MiB, 12 loops and the same pause: it took 9 s, and all was `ok`. Its window is unchanged, since its node paces its offers. Its repeats are now recognised too.
 
-**Test.** `sim.ASlowMoveLogsEachRowOnce` shows step 3, and `rollout.AGiversWindowFollowsItsTaker` the window. The simulator charges no time for CPU, so it can't show the whole loop.
+**Test.** `sim.ASlowMoveLogsEachRowOnce` shows step 3, and `rollout.AGiversWindowFollowsItsTaker` the window. The simulator charges no time for CPU, so it can't show the whole loop. `node.KnownBugAMoveKeepsItsPaceWhileCallersAreHeldBack` shows that pace.
