@@ -33,7 +33,7 @@ func (s *Set) Backfilled(logFrom, now int64) *Set {
 	if next.draft().dropFamilies((*Family).isReplaced) {
 		next.Fenced = s.Version
 	}
-	next.draft().noteExpiry(logFrom)
+	next.draft().noteExpiry(logFrom, now)
 	next.draft().dateAdditions(now)
 	for _, f := range next.everyFeature() {
 		if f.AwaitsBackfill() {

@@ -58,11 +58,20 @@ func (d draft) noteLongerIDMemory(former *Set) {
 }
 
 // noteExpiry follows a backfill from logs that were whole for the former features from logFrom on. Zero is for all of history.
-func (d draft) noteExpiry(logFrom int64) {
+func (d draft) noteExpiry(logFrom, now int64) {
 	if d.FormerIDMemory == 0 {
 		return
 	}
+	formerStart := now
+	for _, f := range d.everyFeature() {
+		if !f.AwaitsBackfill() {
+			formerStart = min(formerStart, now-f.Window-f.Bucket)
+		}
+	}
 	for number, a := range d.History().additionsByName()[len(d.Fields):] {
+		if name := d.Types[number]; d.Expired[name] == 0 && a.At <= formerStart { // release 0.4 keeps only the gap of an expiry
+			d.Expired.Raise(name, min(a.At-d.IDMemory, formerStart-d.FormerIDMemory))
+		}
 		if a.At != notYet { // or the type is new, and none of its events was ever logged
 			d.Expired.Raise(d.Types[number], logFrom-d.FormerIDMemory)
 		}

@@ -1,23 +1,19 @@
 package feature_test
 
 import (
-	"errors"
 	"testing"
 
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/testing/knownbug"
 )
 
 // A payment of 15 days ago was left out as expired, so its replay of 9 days ago counts in the longer window.
-func TestKnownBugALongerFeatureCountsTheReplayOfWhatTheLastReleaseLetExpire(t *testing.T) {
+func TestALongerFeatureCountsNoReplayOfWhatTheLastReleaseLetExpire(t *testing.T) {
 	const week, longer = "name: week, events: [auth], by: [card], window: 7d", "name: longer, events: [auth], by: [card], window: 10d"
 	old := file(t, fields, week)
 	var leftOut feature.Gaps
 	leftOut.AddExpired(old, "auth", now-old.Retention()-1)
 	leftOut.Expired = nil // which 0.4 didn't note
-	var broken error
 	if evolve(t, old.History().WithGaps(leftOut, now), file(t, fields, week, longer)).Backfilled(0, now).Feature("longer").Whole(now) {
-		broken = errors.New("the longer window is whole at once")
+		t.Error("the longer window is whole at once")
 	}
-	knownbug.Shows(t, "a replay of an event that expired under 0.4", broken)
 }
