@@ -27,7 +27,7 @@ func (m *manifest) isContinuedBy(shard cluster.ShardID, read inspect.TailEnd) bo
 // isSigned is false if release 0.4 wrote the round or served a log, so that a longer log may be another.
 func (m *manifest) isSigned() bool {
 	for shard, position := range m.Positions {
-		if position != 0 && m.Signatures[shard].From == 0 {
+		if _, signed := m.Signatures[shard]; position != 0 && !signed {
 			return false
 		}
 	}

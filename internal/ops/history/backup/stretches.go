@@ -56,7 +56,9 @@ func (w *Writer) copyLog(ctx context.Context, r *round, shard cluster.ShardID, q
 	if signed := w.last.Signatures[shard].From; signed != 0 && signed < ends[0].First {
 		r.missed = true // nothing shows that the entries which have expired were those that it had read
 	}
-	r.Signatures[shard] = ends[last].Ended
+	if ends[last].First != 0 { // a node of 0.4 signs nothing
+		r.Signatures[shard] = ends[last].Ended
+	}
 	for i, end := range ends[:last+1] {
 		r.missed = r.missed || end.First > startOf(i)+1
 	}
