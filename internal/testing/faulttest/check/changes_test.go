@@ -13,6 +13,7 @@ func newStoryWithChanges() *story {
 	s := newStory()
 	s.Faults = append(s.Faults,
 		&record.Fault{Start: at(15), End: at(17), Dropped: []string{"spend"}},
+		&record.Fault{Start: at(15), End: at(17), Added: []string{"spend"}},
 		&record.Fault{Start: at(50), End: at(51), Erased: map[string]string{"card": "a"}},
 		&record.Fault{Start: at(50), End: at(55), Correcting: true})
 	s.read("during", "n1", 50.2, "a", values(record.OK, 2, 95, 3))
@@ -36,6 +37,25 @@ func (s *story) replayRefund() {
 	op.Time, op.Duplicate = s.op["refund"].Time, true
 }
 
+func (s *story) backfill() *record.Fault {
+	return s.Faults[slices.IndexFunc(s.Faults, func(f *record.Fault) bool { return f.Added != nil })]
+}
+
+// race sends an event with the erased card during the erasure, and sets what that card reads just afterwards.
+func (s *story) race(keeps bool, auths int64) {
+	op := s.write("race", "n1", 50.2, "a", "0", record.Stored, values(record.OK, 1, 0, 0))
+	delete(op.Fields, "device")
+	delete(op.Features, "cards")
+	row := record.Event{ID: op.ID, Type: op.Type, Time: op.Time, Fields: map[string]string{"amount": "0"}}
+	if keeps {
+		row.Fields["card"] = "#a"
+		s.set("final", "auths", 1)
+		s.Final.Buckets = append(s.Final.Buckets, record.Bucket{Feature: "auths", Key: "#a", Start: unix(50), Value: 1})
+	}
+	s.Final.Events = append(s.Final.Events, row)
+	s.set("after", "auths", auths)
+}
+
 var twistsOfChanges = []twist{
 	{"nothing goes wrong", "", func(*story) {}},
 	{"an erasure takes effect before it returns", "", func(s *story) { s.set("during", "auths", 0) }},
@@ -52,11 +72,34 @@ var twistsOfChanges = []twist{
 	{"members wait for their correction", "", func(s *story) { s.flag("after", "cards", "erasing") }},
 	{"members are never corrected", "available", func(s *story) { s.flag("final", "cards", "erasing") }},
 	{"an erasure excuses another reason", "available", func(s *story) { s.flag("after", "cards", "timeout") }},
+	{"a write is flagged before the erasure", "available", func(s *story) { s.flag("refund", "auths", "erasing") }},
+	{"a retry isn't known before the erasure", "duplicate", func(s *story) { s.op["first again"].Duplicate = false }},
+	{"a key that never had the member is flagged", "available", func(s *story) {
+		s.op["after"].Fields["device"] = "other"
+		s.flag("after", "cards", "erasing")
+	}},
+	{"an erased key is flagged, though it hasn't been used since", "available", func(s *story) { s.flag("after", "auths", "erasing") }},
+	{"so is a dated replay", "available", func(s *story) { s.replayRefund(); s.flag("refund again", "auths", "erasing") }},
+	{"a key that has been used since is flagged", "", func(s *story) { s.race(true, 1); s.flag("after", "auths", "erasing") }},
+	{"an event during the erasure keeps the identifier", "", func(s *story) { s.race(true, 1) }},
+	{"it loses it", "", func(s *story) { s.race(false, 0) }},
+	{"it keeps it, but doesn't count for a while", "ok", func(s *story) { s.race(true, 0) }},
+	{"it loses it, but counts for a while", "ok", func(s *story) { s.race(false, 1) }},
 	{"a dropped feature is missing", "", func(s *story) { delete(s.op["read"].Features, "spend") }},
 	{"another feature is missing", "flagged", func(s *story) { delete(s.op["read"].Features, "auths") }},
 	{"a feature is flagged during its backfill", "", func(s *story) { s.flag("read", "spend", "backfilling") }},
 	{"another feature is flagged", "available", func(s *story) { s.flag("read", "auths", "backfilling") }},
 	{"a feature is flagged after its backfill", "available", func(s *story) { s.flag("after", "spend", "backfilling") }},
+	{"a caller still asks for a dropped feature", "", func(s *story) { s.flag("read", "spend", "catching_up") }},
+	{"a dropped feature excuses another reason", "available", func(s *story) { s.flag("read", "spend", "timeout") }},
+	{"a backfill gives a stale value", "available", func(s *story) {
+		s.op["read"].Features["spend"] = record.Value{Status: record.Stale, Value: new(int64(95)), AgeMS: new(int64), Reason: "backfilling"}
+	}},
+	{"a backfill begins before its feature is added", "available", func(s *story) {
+		s.backfill().Start = at(16.8)
+		s.flag("read", "spend", "backfilling")
+	}},
+	{"a feature is missing after its backfill", "flagged", func(s *story) { s.backfill().End = at(15.5); delete(s.op["read"].Features, "spend") }},
 	{"a feature is ok before its backfill has ended", "ok", func(s *story) { s.set("read", "spend", 0) }},
 }
 

@@ -61,7 +61,8 @@ var promises = []promise{
 type evidence struct {
 	*record.Record
 	rules  *rules.Set
-	writes map[string][]*record.Op // by event id
+	writes map[string][]*record.Op   // by event id
+	logged map[string][]record.Event // likewise
 	rows   []loggedRow
 
 	erasures map[fieldValue]*record.Fault
@@ -79,6 +80,10 @@ func gather(rec *record.Record) (*evidence, error) {
 		}
 	}
 	if rec.Final != nil {
+		e.logged = map[string][]record.Event{}
+		for _, row := range rec.Final.Events {
+			e.logged[row.ID] = append(e.logged[row.ID], row)
+		}
 		e.rows = e.matchRows()
 	}
 	return e, nil

@@ -148,7 +148,7 @@ func (e *evidence) shareCounter(a, b *record.Op) bool {
 	return slices.ContainsFunc(e.rules.Features, func(f *rules.Feature) bool {
 		keyA, _ := f.Key(a.Fields)
 		keyB, _ := f.Key(b.Fields)
-		_, erased := e.lossesOf(b).on(f)
-		return keyA == keyB && !erased && !e.wasDropped(a, f.Name) && f.Counts(a.Type, a.Fields) && f.Counts(b.Type, b.Fields)
+		lost, _ := e.lossesOf(b).on(f)
+		return keyA == keyB && lost.from > a.End && !e.wasDropped(a, f.Name) && f.Counts(a.Type, a.Fields) && f.Counts(b.Type, b.Fields)
 	})
 }

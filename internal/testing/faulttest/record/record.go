@@ -153,8 +153,10 @@ type Fault struct {
 	Stranded bool `json:"stranded,omitempty"`
 	// Behind says that Nodes had missed acknowledged events and, for the whole period, couldn't fetch them.
 	Behind bool `json:"behind,omitempty"`
-	// Dropped names features that an operator dropped and added again. They are whole by the period's end.
+	// Dropped names features that an operator dropped. A period within this one adds them again.
 	Dropped []string `json:"dropped,omitempty"`
+	// Added names features that an operator added. They are whole by the period's end.
+	Added []string `json:"added,omitempty"`
 	// Erased has the identifiers, by field, that an operator erased. No other period erases them.
 	Erased map[string]string `json:"erased,omitempty"`
 	// Correcting says that counts may have been waiting for their correction after an erasure.

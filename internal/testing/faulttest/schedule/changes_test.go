@@ -92,7 +92,8 @@ func (s *Schedule) changeFeatures(ctx context.Context) error {
 		return err
 	}
 	return s.period(record.Fault{Kind: s.kind, Dropped: dropped},
-		s.underFaults(s.operate("features", "apply", fewer, "--yes")), s.underFaults(s.operate("features", "apply", all)))(ctx)
+		s.underFaults(s.operate("features", "apply", fewer, "--yes")),
+		s.underFaults(s.period(record.Fault{Kind: "backfill", Added: dropped}, s.operate("features", "apply", all))))(ctx)
 }
 
 // changeShards adds a shard, and retires one.
