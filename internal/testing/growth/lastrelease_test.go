@@ -13,27 +13,9 @@ import (
 	"example.com/velocity/internal/testing/must"
 )
 
-// lastRelease is the commit of release 0.4.
-const lastRelease = "edd8ea7c"
-
-func buildLastRelease(t *testing.T) string {
-	dir := t.TempDir()
-	if output, err := exec.Command("git", "-C", "../../..", "archive", "-o", filepath.Join(dir, "source.tar"), lastRelease).CombinedOutput(); err != nil {
-		t.Skipf("this test needs a checkout whose history has the last release: %v\n%s", err, output)
-	}
-	for _, args := range [][]string{{"tar", "xf", "source.tar"}, {"go", "build", "-trimpath", "-buildvcs=false", "-ldflags=-w", "./cmd/velocity"}} {
-		step := exec.Command(args[0], args[1:]...)
-		step.Dir = dir
-		if output, err := step.CombinedOutput(); err != nil {
-			t.Fatalf("%v\n%s", err, output)
-		}
-	}
-	return filepath.Join(dir, "velocity")
-}
-
 func TestTheLastReleaseIsUpgradedOneNodeAtATimeAndCanGoBack(t *testing.T) {
 	t.Parallel()
-	last, own := buildLastRelease(t), devtest.Binary(t)
+	last, own := devtest.LastRelease.Binary(t), devtest.Binary(t)
 	c := devtest.Start(t, devcluster.Options{Binary: last})
 	const events = 7
 	ownClient := dial(t, c.Nodes[0])

@@ -14,6 +14,7 @@ import (
 
 	"example.com/velocity/internal/testing/devcluster"
 	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -50,54 +51,98 @@ func okValues(url, body string) (map[string]int64, error) {
 	return values, err
 }
 
+// A rollback is a cluster whose folders have been copied, and which has since gained the feature min. A proxy has seen all that.
+type rollback struct {
+	t     *testing.T
+	c     *devcluster.Cluster
+	proxy devtest.Proxy
+}
+
+const rolledBackCard = `{"fields": {"card": "a"}}`
+
+func prepareRollback(t *testing.T, proxyBinary string) rollback {
+	c := devtest.Start(t, devcluster.Options{Features: amountFeatures(t, "sum")})
+	r := rollback{t, c, devtest.StartProxyOf(t, proxyBinary, c, "")}
+	const event = `{"id": "%d", "type": "auth", "fields": {"card": "a", "amount": %[1]d}}`
+	r.awaitValues("/v1/events", fmt.Sprintf(event, 3), map[string]int64{"sum": 3})
+	r.awaitValues("/v1/events", fmt.Sprintf(event, 500), map[string]int64{"sum": 503})
+	r.whileStopped(func(n *devcluster.Node) { replaceFolder(t, n.DataDir+".copy", n.DataDir) })
+	r.add("min")
+	r.awaitValues("/v1/counts", rolledBackCard, map[string]int64{"sum": 503, "min": 3})
+	return r
+}
+
+func (r rollback) add(kind string) {
+	succeed(r.t, reach(r.c, "features", "apply", amountFeatures(r.t, "sum", kind)))
+}
+
+func (r rollback) awaitValues(path, body string, want map[string]int64) {
+	r.t.Helper()
+	devtest.Eventually(r.t, func() error {
+		got, err := okValues("http://"+r.proxy.Addr+path, body)
+		for name, value := range got {
+			if value != want[name] {
+				r.t.Fatalf("the proxy calls %v ok, and %v is right", got, want)
+			}
+		}
+		if !maps.Equal(got, want) {
+			return errors.Join(fmt.Errorf("only %v is ok", got), err)
+		}
+		return nil
+	})
+}
+
+func (r rollback) whileStopped(do func(*devcluster.Node)) {
+	killAll(r.c)
+	for _, n := range r.c.Nodes {
+		do(n)
+	}
+	devtest.Restart(r.t, r.c.Nodes...)
+}
+
+func (r rollback) goBack() {
+	r.whileStopped(func(n *devcluster.Node) {
+		replaceFolder(r.t, n.DataDir, n.DataDir+".copy")
+		must.Succeed(r.t, n.ForgetWitness())
+	})
+}
+
+// goBackUnseen also adds max, while the proxy is paused.
+func (r rollback) goBackUnseen() {
+	must.Succeed(r.t, r.proxy.Process.Signal(syscall.SIGSTOP))
+	r.goBack()
+	r.add("max")
+	must.Succeed(r.t, r.proxy.Process.Signal(syscall.SIGCONT))
+}
+
 func TestAProxyFollowsAClusterThatGoesBackAndIssuesItsVersionsAgain(t *testing.T) {
 	t.Parallel()
-	for name, paused := range map[string]bool{"while it runs": false, "while it is paused": true} {
-		t.Run(name, func(t *testing.T) {
-			c := devtest.Start(t, devcluster.Options{Features: amountFeatures(t, "sum")})
-			proxy := devtest.StartProxy(t, c, "")
-			awaitValues := func(path, body string, want map[string]int64) {
-				t.Helper()
-				devtest.Eventually(t, func() error {
-					got, err := okValues("http://"+proxy.Addr+path, body)
-					for name, value := range got {
-						if value != want[name] {
-							t.Fatalf("the proxy calls %v ok, and %v is right", got, want)
-						}
-					}
-					if !maps.Equal(got, want) {
-						return errors.Join(fmt.Errorf("only %v is ok", got), err)
-					}
-					return nil
-				})
-			}
-			whileStopped := func(do func(*devcluster.Node)) {
-				killAll(c)
-				for _, n := range c.Nodes {
-					do(n)
-				}
-				devtest.Restart(t, c.Nodes...)
-			}
-			const card, event = `{"fields": {"card": "a"}}`, `{"id": "%d", "type": "auth", "fields": {"card": "a", "amount": %[1]d}}`
-			awaitValues("/v1/events", fmt.Sprintf(event, 3), map[string]int64{"sum": 3})
-			awaitValues("/v1/events", fmt.Sprintf(event, 500), map[string]int64{"sum": 503})
-			whileStopped(func(n *devcluster.Node) { replaceFolder(t, n.DataDir+".copy", n.DataDir) })
-			succeed(t, reach(c, "features", "apply", amountFeatures(t, "sum", "min")))
-			awaitValues("/v1/counts", card, map[string]int64{"sum": 503, "min": 3})
+	t.Run("while it runs", func(t *testing.T) {
+		r := prepareRollback(t, devtest.Binary(t))
+		r.goBack()
+		r.awaitValues("/v1/counts", rolledBackCard, map[string]int64{"sum": 503})
+		r.add("max")
+		r.awaitValues("/v1/counts", rolledBackCard, map[string]int64{"sum": 503, "max": 500})
+	})
+	t.Run("while it is paused", func(t *testing.T) {
+		r := prepareRollback(t, devtest.Binary(t))
+		r.goBackUnseen()
+		r.awaitValues("/v1/counts", rolledBackCard, map[string]int64{"sum": 503, "max": 500})
+	})
+}
 
-			if paused {
-				must.Succeed(t, proxy.Process.Signal(syscall.SIGSTOP))
-			}
-			whileStopped(func(n *devcluster.Node) {
-				replaceFolder(t, n.DataDir, n.DataDir+".copy")
-				must.Succeed(t, n.ForgetWitness())
-			})
-			if !paused {
-				awaitValues("/v1/counts", card, map[string]int64{"sum": 503})
-			}
-			succeed(t, reach(c, "features", "apply", amountFeatures(t, "sum", "max")))
-			must.Succeed(t, proxy.Process.Signal(syscall.SIGCONT))
-			awaitValues("/v1/counts", card, map[string]int64{"sum": 503, "max": 500})
-		})
+func TestKnownBugAProxyOfTheLastReleaseSwapsValuesAfterARollback(t *testing.T) {
+	t.Parallel()
+	r := prepareRollback(t, devtest.LastRelease.Binary(t))
+	r.goBackUnseen()
+	var got map[string]int64
+	awaitThat(t, "the proxy answers", func() bool {
+		got, _ = okValues("http://"+r.proxy.Addr+"/v1/counts", rolledBackCard) // a failure gives no value
+		return len(got) == 2
+	})
+	var broken error
+	if !maps.Equal(got, map[string]int64{"sum": 503, "max": 500}) {
+		broken = fmt.Errorf("amounts of 3 and 500 give %v", got)
 	}
+	knownbug.Shows(t, "a proxy of 0.4 keeps its features after the cluster has gone back", broken)
 }

@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -30,7 +29,10 @@ const (
 	program       = "example.com/velocity/cmd/velocity"
 )
 
-var binaryDir string
+var (
+	binaryDir string
+	errNoMain = errors.New("the package's TestMain must call devtest.Main")
+)
 
 // Main runs a package's tests, and then removes the binary that they shared.
 func Main(m *testing.M) {
@@ -44,15 +46,14 @@ func Main(m *testing.M) {
 
 var build = sync.OnceValues(func() (string, error) {
 	if binaryDir == "" {
-		return "", errors.New("the package's TestMain must call devtest.Main")
+		return "", errNoMain
 	}
 	if given := os.Getenv("VELOCITY_TEST_BINARY"); given != "" {
 		return given, nil
 	}
 	path := filepath.Join(binaryDir, "velocity")
-	command := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-o", path, program)
-	if output, err := command.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("building velocity: %w\n%s", err, output)
+	if err := Build("", path); err != nil {
+		return "", err
 	}
 	return path, listSources()
 })

@@ -23,11 +23,17 @@ var proxyListens = regexp.MustCompile(`msg=serving listen=(\S+)`)
 // StartProxy returns a proxy that serves until the test ends. Under TLS it has the token of a role.
 func StartProxy(tb testing.TB, c *devcluster.Cluster, role string) Proxy {
 	tb.Helper()
+	return StartProxyOf(tb, Binary(tb), c, role)
+}
+
+// StartProxyOf is StartProxy with some binary.
+func StartProxyOf(tb testing.TB, binary string, c *devcluster.Cluster, role string) Proxy {
+	tb.Helper()
 	args := []string{"proxy", "--listen", "127.0.0.1:0", "--addr", strings.Join(c.Addrs(), ",")}
 	if c.TLS != nil {
 		args = append(args, "--ca", c.CredentialsFile(security.AuthorityFile), "--token-file", c.CredentialsFile(role+security.TokenSuffix))
 	}
-	command := exec.CommandContext(Context(tb), Binary(tb), args...)
+	command := exec.CommandContext(Context(tb), binary, args...)
 	log, err := command.StderrPipe()
 	if err == nil {
 		err = command.Start()
