@@ -33,6 +33,7 @@ func ignore(*coordinator.Call) {}
 
 // The loads are ones that the stream has room for, unless a quarter of a second of them reaches it at once.
 func TestADeadCallersEventHoldsUpNoOtherWrites(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ shards, memoryMiB, eachMillisecond int }{{1, 1, 15}, {3, 1, 5}, {3, 16, 15}, {3, 16, 120}} {
 		w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: c.shards, Memory: int64(c.memoryMiB) << 20})
 		for n := range 8 { // some have keys on two shards, and are never confirmed
@@ -55,6 +56,7 @@ func TestADeadCallersEventHoldsUpNoOtherWrites(t *testing.T) {
 
 // No peer lists that caller's frames, so none is ever covered.
 func TestACallerThatReachesOneReplicaCrowdsOutNobody(t *testing.T) {
+	t.Parallel()
 	s, a, b, _ := newCoverStage(t)
 	s.network.hindered = nil
 	defer kill(b)()
@@ -77,6 +79,7 @@ func TestACallerThatReachesOneReplicaCrowdsOutNobody(t *testing.T) {
 
 // These frames are far too few to reach the bound on their number.
 func TestUncoveredAnswersAreGivenUpOnceTheyTakeTooMuchMemory(t *testing.T) {
+	t.Parallel()
 	const callers, each, bytesOfEach = 100, 2000, 80 // as many as a window lets through
 	s, a, b, _ := newCoverStage(t)
 	s.network.hindered = nil

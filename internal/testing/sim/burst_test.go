@@ -42,6 +42,7 @@ func TestABurstIsAnsweredThoughANodeFailsInTheMiddle(t *testing.T) {
 
 // What one replica took alone would reach the others by the log, and keep them full for as long as it was quicker than they.
 func TestNoReplicaTakesWritesWhileTheOthersStreamsAreTooFarBehind(t *testing.T) {
+	t.Parallel()
 	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Memory: 2 << 20})
 	w.gentle = false
 	slow := w.machines[1:]
@@ -77,6 +78,7 @@ func TestNoReplicaTakesWritesWhileTheOthersStreamsAreTooFarBehind(t *testing.T) 
 
 // The log makes room on each replica at another moment. If each gave it to the next write, none would have a majority.
 func TestMostOfWhatAnOverloadedLogTakesIsAcknowledged(t *testing.T) {
+	t.Parallel()
 	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Memory: 64 << 20, Unlogged: 8 << 10})
 	w.gentle = false
 	for i, m := range w.machines {

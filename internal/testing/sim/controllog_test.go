@@ -23,6 +23,7 @@ func (w *world) mustChangeMap(m *machine, edit func(*cluster.Map)) {
 }
 
 func TestErasuresDoNotPileUpInTheControlLog(t *testing.T) {
+	t.Parallel()
 	const erasures, each = 60, 100
 	w := calmWorld(t, 3, 1)
 	w.gentle = false
@@ -63,6 +64,7 @@ func TestErasuresDoNotPileUpInTheControlLog(t *testing.T) {
 }
 
 func TestTheControlShardOutlastsTheLargestMap(t *testing.T) {
+	t.Parallel()
 	w := calmWorld(t, 3, 1)
 	m := w.machines[0]
 	w.mustChangeMap(m, func(next *cluster.Map) { next.Nodes[0].Addr = strings.Repeat("a", 2*cluster.MaxBytes) })

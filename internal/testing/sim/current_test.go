@@ -30,6 +30,7 @@ func TestAReplicaWithAWrongClockExplainsNothing(t *testing.T) {
 
 // Any control replica that proves a version must give at least those that any other has proven before it was asked.
 func TestAProvenMapIsNeverOlderThanAnEarlierOne(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 5, usualFeatures, func(w *world) {
 		first, proven := w.newestMap().Version, uint64(0)
 		prove := func() {

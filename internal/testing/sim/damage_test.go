@@ -95,6 +95,7 @@ func (w *world) mustRebuildLogs(t *testing.T, machines ...*machine) {
 }
 
 func TestOldDamageFoundWhileAnotherNodeIsDownFlagsNothing(t *testing.T) {
+	t.Parallel()
 	eachCalmSeed(t, func(t *testing.T, w *world) {
 		holders := w.withHistory(t)
 		first := w.rng.IntN(3)
@@ -148,6 +149,7 @@ func TestRetriesThatMeetOldDamageWhileAnotherNodeIsDownFlagNothing(t *testing.T)
 }
 
 func TestASeatIsRebuiltThoughTheLeaderCantReadItsLog(t *testing.T) {
+	t.Parallel()
 	eachCalmSeed(t, func(t *testing.T, w *world) {
 		holders := w.withHistory(t)
 		holders[0].damageLog(t)
@@ -159,6 +161,7 @@ func TestASeatIsRebuiltThoughTheLeaderCantReadItsLog(t *testing.T) {
 }
 
 func TestTwoDamagedLogsAreRebuiltInTurn(t *testing.T) {
+	t.Parallel()
 	eachCalmSeed(t, func(t *testing.T, w *world) {
 		holders := w.withHistory(t)
 		w.traffic.sendTraffic(w.Now() + 4*time.Second)
@@ -172,6 +175,7 @@ func TestTwoDamagedLogsAreRebuiltInTurn(t *testing.T) {
 
 // A node is unready from finding damage until it has rebuilt the log, so whoever heeds that never makes a second fault.
 func TestANodeThatRebuildsALogIsReadyOnlyOnceAnotherMayFail(t *testing.T) {
+	t.Parallel()
 	eachCalmSeed(t, func(t *testing.T, w *world) {
 		holders := w.withHistory(t)
 		first := w.rng.IntN(3)
@@ -193,6 +197,7 @@ func TestANodeThatRebuildsALogIsReadyOnlyOnceAnotherMayFail(t *testing.T) {
 }
 
 func TestNoSecondFaultIsCalledTheOnlyOneWhileALogIsRebuilt(t *testing.T) {
+	t.Parallel()
 	eachCalmSeed(t, func(t *testing.T, w *world) {
 		damaged := pick(w, w.withHistory(t)...)
 		damaged.damageLog(t)
@@ -208,6 +213,7 @@ func TestNoSecondFaultIsCalledTheOnlyOneWhileALogIsRebuilt(t *testing.T) {
 
 // A replica whose disk hangs goes on serving, so that alone does not show that the damaged one can be spared.
 func TestOldDamageFoundWhileAnotherDiskStoresNothingFlagsNothing(t *testing.T) {
+	t.Parallel()
 	eachCalmSeed(t, func(t *testing.T, w *world) {
 		holders := w.withHistory(t)
 		first := w.rng.IntN(3)
@@ -225,6 +231,7 @@ func TestOldDamageFoundWhileAnotherDiskStoresNothingFlagsNothing(t *testing.T) {
 }
 
 func TestADamagedLogIsRebuiltThoughNothingMoreIsWritten(t *testing.T) {
+	t.Parallel()
 	eachCalmSeed(t, func(t *testing.T, w *world) {
 		damaged := pick(w, w.withHistory(t)...)
 		damaged.damageLog(t)
@@ -280,6 +287,7 @@ func TestTwoDamagedLogsServeForAsLongAsTheThirdNodeIsDown(t *testing.T) {
 }
 
 func TestLogsThatAreAllDamagedInDifferentEntriesAreRebuiltFromEachOther(t *testing.T) {
+	t.Parallel()
 	eachCalmSeed(t, func(t *testing.T, w *world) {
 		holders := w.withOldDamage(t, 3)
 		w.network.hinderKind(hindrance{kind: copyingMessage}) // as if they had too much damage to mend
@@ -291,6 +299,7 @@ func TestLogsThatAreAllDamagedInDifferentEntriesAreRebuiltFromEachOther(t *testi
 }
 
 func TestLogsThatAreAllDamagedInDifferentEntriesAreMendedFromEachOther(t *testing.T) {
+	t.Parallel()
 	eachCalmSeed(t, func(t *testing.T, w *world) {
 		holders := w.withOldDamage(t, 3)
 		for _, m := range holders {
@@ -301,6 +310,7 @@ func TestLogsThatAreAllDamagedInDifferentEntriesAreMendedFromEachOther(t *testin
 }
 
 func TestAPassingFaultDoesNotCostADamagedLogThatCannotBeSpared(t *testing.T) {
+	t.Parallel()
 	eachCalmSeed(t, func(t *testing.T, w *world) {
 		holders := w.withOldDamage(t, 1)
 		w.gentle = false

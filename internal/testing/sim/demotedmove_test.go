@@ -10,6 +10,7 @@ import (
 )
 
 func TestADemotionEndsInAnyStepOfAMoveOfKeys(t *testing.T) {
+	t.Parallel()
 	for _, shards := range [][2]int{{1, 2}, {2, 1}} {
 		for step := routing.Sending; step <= routing.Leaving; step++ {
 			t.Run(fmt.Sprint(shards, step), func(t *testing.T) {

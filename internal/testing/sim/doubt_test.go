@@ -15,6 +15,7 @@ func (m *machine) restartToCompareSeldom() {
 }
 
 func TestADoubtOutlastsARestart(t *testing.T) {
+	t.Parallel()
 	w := comparingWorld(t)
 	odd, sound := w.machines[0], w.machines[1]
 	w.machines[2].kill()
@@ -32,6 +33,7 @@ func TestADoubtOutlastsARestart(t *testing.T) {
 }
 
 func TestAPendingRepairOutlastsARestart(t *testing.T) {
+	t.Parallel()
 	w := comparingWorld(t)
 	odd := w.machines[0]
 	id := odd.falsifyViews(t)

@@ -197,6 +197,7 @@ func newErasure(w *world) *erasure {
 }
 
 func TestAnErasureOutlastsFaultsAndReplays(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 3, usualFeatures, func(w *world) {
 		x := newErasure(w)
 		w.After(w.upTo(faultsFor), x.erase)
@@ -269,6 +270,7 @@ func (x *erasure) eraseWithoutSweeping() {
 }
 
 func TestAnErasureFromOneFieldLeavesTheOthers(t *testing.T) {
+	t.Parallel()
 	for _, events := range []int64{0, 40} { // a small device, and a large one
 		eachSeed(t, 10, usualFeatures, func(w *world) {
 			x := newErasure(w)
@@ -296,6 +298,7 @@ func (w *world) recomputeAll() {
 }
 
 func TestEveryOKValueIsRightThroughoutASweep(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 2, usualFeatures, func(w *world) {
 		x := newErasure(w)
 		early, head := x.payment(x.card, 64)
@@ -323,6 +326,7 @@ func TestEveryOKValueIsRightThroughoutASweep(t *testing.T) {
 
 // Only the log brings these copies, so no read examines the key before a recompute has joined its two hashes.
 func TestEventsThatAreImportedAgainDuringASweepCountOnce(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 1, usualFeatures, func(w *world) {
 		x := newErasure(w)
 		const events = 100 // a busy key, whose copies the stream resolves without waiting for a read
@@ -361,6 +365,7 @@ func (x *erasure) inEffect() bool {
 }
 
 func TestASweepFlagsOnlyTheKeysThatHaveTheErasedMember(t *testing.T) {
+	t.Parallel()
 	for _, events := range []int64{2, 40} {
 		eachSeed(t, 10, usualFeatures, func(w *world) {
 			x := newErasure(w)
@@ -393,6 +398,7 @@ func (x *erasure) sendAgain(amount int64) []answer.Value {
 }
 
 func TestAnErasedEventThatIsSentAgainWithoutItsTimeStaysErased(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 3, usualFeatures, func(w *world) {
 		x := newErasure(w)
 		x.eraseWithoutSweeping()

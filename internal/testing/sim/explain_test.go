@@ -144,6 +144,7 @@ func combine(kind feature.Kind, parts []int64) (sum int64) {
 }
 
 func TestExplanationsAddUpForEveryKind(t *testing.T) {
+	t.Parallel()
 	var paths sync.Map
 	t.Cleanup(func() {
 		for _, path := range []explain.Path{explain.Batch, explain.Stream, explain.Inline} {
@@ -171,6 +172,7 @@ func TestExplanationsAddUpForEveryKind(t *testing.T) {
 
 // The resend changes no value, since its member is in the window anyway.
 func TestAnExplanationLeavesOutAResendOfAnEventFromBeforeTheWindow(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		copies int64
 		dated  time.Duration // so long before it is logged

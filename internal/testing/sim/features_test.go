@@ -121,6 +121,7 @@ func (h *history) spendEveryThreeHours(amounts ...int64) {
 }
 
 func TestABackfillTakesWhatItsWindowNeedsAndLateImportsFollow(t *testing.T) {
+	t.Parallel()
 	h := newHistory(t, feature.Day)
 	h.spendEveryThreeHours(1, 2, 4, 8)
 	h.sumOver(4 * feature.Hour)
@@ -132,6 +133,7 @@ func TestABackfillTakesWhatItsWindowNeedsAndLateImportsFollow(t *testing.T) {
 }
 
 func TestAWindowThatTheLogHasLostIsNotOKUntilItIsCovered(t *testing.T) {
+	t.Parallel()
 	h := newHistory(t, feature.Hour)
 	h.expectExpired(false)
 	h.spendEveryThreeHours(1, 2, 4, 8)
@@ -206,6 +208,7 @@ func TestNewFeaturesAreUsedOnlyOnceEveryMajorityHasThem(t *testing.T) {
 
 // A pass takes a few beats to be confirmed, so one after another would manage about 10,000 events a second.
 func TestABackfillOfOneShardDoesNotWaitForEachPass(t *testing.T) {
+	t.Parallel()
 	const events, perImport, leastPerSecond = 1 << 17, 1 << 12, 20_000
 	w := newWorld(told(Options{Seed: 1, Seats: 3, Shards: 1, Memory: 1 << 30}), features(feature.Hour, feature.Minute))
 	h := &history{world: w, t: t}
@@ -235,6 +238,7 @@ func TestABackfillOfOneShardDoesNotWaitForEachPass(t *testing.T) {
 
 // The backfill is several times what the streams may lag by, and its passes reach a leader together.
 func TestABackfillLeavesRoomForLiveWrites(t *testing.T) {
+	t.Parallel()
 	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 3, Memory: 1 << 20})
 	for range 4000 {
 		w.traffic.mustRecord(t, w.callers[0])
@@ -253,6 +257,7 @@ func TestABackfillLeavesRoomForLiveWrites(t *testing.T) {
 
 // A pass is far more offers than a slow leader takes before they time out.
 func TestABackfillEndsWithLittleMemoryOnStarvedCores(t *testing.T) {
+	t.Parallel()
 	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 3, Memory: 32 << 10})
 	for range 300 {
 		w.traffic.record(w.callers[0])

@@ -211,6 +211,7 @@ func TestAShardThatReturnsWithAnAbandonedErasureKeepsItAndTakesTheNext(t *testin
 
 // Each resume starts from the same log, and the node of the first returns after the second.
 func TestTwoResumesFromOneLogShareNoTerm(t *testing.T) {
+	t.Parallel()
 	w := fork(t, 3)
 	first, second, spare := w.machines[0], w.machines[1], w.machines[2]
 	w.operator.resumeFrom(first, spare)

@@ -33,6 +33,7 @@ func (w *world) awaitUnsettled(id cluster.NodeID) {
 }
 
 func TestAHandoverOutlastsTheLossOfAnyOneNode(t *testing.T) {
+	t.Parallel()
 	eachCalmSeed(t, func(t *testing.T, w *world) {
 		involved := w.operator.moveFirstSeat()
 		w.traffic.sendTraffic(w.Now() + 8*time.Second)
@@ -46,6 +47,7 @@ func TestAHandoverOutlastsTheLossOfAnyOneNode(t *testing.T) {
 }
 
 func TestAShardResumesAfterTwoRebootsDuringAHandover(t *testing.T) {
+	t.Parallel()
 	eachCalmSeed(t, func(_ *testing.T, w *world) {
 		w.gentle = false
 		involved := w.operator.moveFirstSeat()
@@ -58,6 +60,7 @@ func TestAShardResumesAfterTwoRebootsDuringAHandover(t *testing.T) {
 }
 
 func TestARebootDuringAMoveFlagsNothing(t *testing.T) {
+	t.Parallel()
 	eachCalmSeed(t, func(t *testing.T, w *world) {
 		rebooted := w.machines[w.layout.Shards[0].Seats[2]-1]
 		w.traffic.sendTraffic(w.Now() + 6*time.Second)
@@ -104,6 +107,7 @@ func TestAFounderThatRebootsGetsItsSeatBackThoughTheSeatIsToMove(t *testing.T) {
 }
 
 func TestAShardRecoversFromTwoRebootsJustBeforeAHandover(t *testing.T) {
+	t.Parallel()
 	startMove := func(t *testing.T) *stage {
 		s := newStage(t, 3)
 		s.network.hindered = nil

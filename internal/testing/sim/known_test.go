@@ -102,6 +102,7 @@ func TestKnownBugAFolderLeftBehindPassesBesideTheLastRelease(t *testing.T) {
 }
 
 func TestKnownBugARestartForgetsADoubtThatCouldNotBeSaved(t *testing.T) {
+	t.Parallel()
 	w := comparingWorld(t)
 	odd, refused := w.machines[0], "doubted"
 	odd.refuseFiles(&refused)

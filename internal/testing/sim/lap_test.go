@@ -26,6 +26,7 @@ func (m *machine) makeEmptyRun(id cluster.ShardID) {
 }
 
 func TestALapFindsTheOddOneOutWithoutAScan(t *testing.T) {
+	t.Parallel()
 	w := comparingWorld(t)
 	odd := w.machines[0]
 	id := odd.falsifyViews(t)

@@ -125,6 +125,7 @@ func TestAnOlderDiskLeavesNoSeatVacantAfterAnAcceptance(t *testing.T) {
 
 // Disks are lost, the risk is accepted, and two more faults strike during the resume.
 func TestAnOperatorCanEndAnyOutage(t *testing.T) {
+	t.Parallel()
 	for seed := *first; seed < *first+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

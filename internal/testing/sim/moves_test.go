@@ -94,6 +94,7 @@ func TestADeadNodeIsReplacedAfterTheDelay(t *testing.T) {
 
 // A shard can't spare a second node between the old holder's stop and the new one's start, so that must be a matter of round trips.
 func TestABystanderMayDieDuringAMove(t *testing.T) {
+	t.Parallel()
 	for seat := range 3 {
 		for delay := time.Duration(0); delay < 1500*time.Millisecond; delay += 140 * time.Millisecond {
 			t.Run(fmt.Sprint("seat", seat, "after", delay), func(t *testing.T) {

@@ -29,6 +29,7 @@ func eachRefusal(t *testing.T, test func(*testing.T, func(*machine) (mend func()
 }
 
 func TestADamagedReplicaStaysBesideAPeerThatTakesNoWrites(t *testing.T) {
+	t.Parallel()
 	eachRefusal(t, func(t *testing.T, fault func(*machine) func()) {
 		w := calmWorld(t, 3, 1)
 		holders := w.withHistory(t)

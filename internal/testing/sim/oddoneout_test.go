@@ -79,6 +79,7 @@ func (m *machine) readWithoutRepair() {
 }
 
 func TestAnOutvotedReplicaGivesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
 	w := comparingWorld(t)
 	for away := 1; away <= 2; away++ {
 		odd := w.machines[0]
@@ -123,6 +124,7 @@ func (m *machine) falsifyResidents(t *testing.T) {
 }
 
 func TestAComparisonHasWrongResidentRecordsLoadedAgain(t *testing.T) {
+	t.Parallel()
 	w := comparingWorld(t)
 	odd := w.machines[0]
 	odd.falsifyResidents(t)
@@ -167,6 +169,7 @@ func TestAnAuditHasWrongResidentRecordsLoadedAgain(t *testing.T) {
 }
 
 func TestAReplicaWhoseLogIsTheOddOneOutCopiesTheOthers(t *testing.T) {
+	t.Parallel()
 	w := comparingWorld(t)
 	odd := w.machines[0]
 	w.Run(time.Second) // for the whole log to be committed

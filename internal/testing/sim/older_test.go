@@ -291,6 +291,7 @@ func TestAReturningNodeDoesNotCondemnDisksWhoseRiskWasAccepted(t *testing.T) {
 
 // It learns of the resume from one of them, and hears no beat from the other.
 func TestAReturningNodeDoesNotCondemnSuchADiskAcrossACut(t *testing.T) {
+	t.Parallel()
 	s := newStageOfThree(t)
 	s.network.hindered = nil
 	older, emptied := s.followers[0], s.followers[1]

@@ -13,6 +13,7 @@ import (
 )
 
 func TestOneFaultyNodeCausesNoPause(t *testing.T) {
+	t.Parallel()
 	w := calmWorld(t, 3, 2)
 	for _, strike := range []fault{kill, pause, isolate, isolateOneWay, hangDisk, fillDisk, failSyncs, skewClock, lagWorkers, slowDisk} {
 		for _, m := range w.machines {
@@ -205,6 +206,7 @@ func divergedWorld(t *testing.T, away fault) (w *world, bringBack func()) {
 }
 
 func TestADivergedReplicaStartsAfreshWhenItReturns(t *testing.T) {
+	t.Parallel()
 	for _, away := range []fault{kill, cutPower, isolate, pause} {
 		_, bringBack := divergedWorld(t, away)
 		bringBack()
@@ -233,6 +235,7 @@ func TestALeaderThatCantReachAFollowerGivesWay(t *testing.T) {
 }
 
 func TestNodesCanBeRebootedInTurnAsSoonAsEachIsReady(t *testing.T) {
+	t.Parallel()
 	w := calmWorld(t, 3, 2)
 	w.traffic.sendTraffic(w.Now() + 6*time.Second)
 	for _, m := range slices.Repeat(w.machines, 3) {

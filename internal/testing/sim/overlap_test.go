@@ -27,6 +27,7 @@ func (x *erasure) awaitSwept(erasures int) {
 
 // A sweep finds the keys to correct by the identifier in the log, so an earlier sweep must leave it there.
 func TestAnErasureDuringAnotherOnesSweepCorrectsItsKeys(t *testing.T) {
+	t.Parallel()
 	for jobsBefore := range 5 {
 		eachSeed(t, 15, usualFeatures, func(w *world) {
 			x := newErasure(w)
@@ -52,6 +53,7 @@ func TestAnErasureDuringAnotherOnesSweepCorrectsItsKeys(t *testing.T) {
 
 // The replica counts its own copy of the write, and then gets the entry from a log that has been swept.
 func TestAWriteThatWasHeldThroughASweepLosesItsErasedMember(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 10, usualFeatures, func(w *world) {
 		x := newErasure(w)
 		late := w.hash("late card")

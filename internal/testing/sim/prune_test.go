@@ -223,6 +223,7 @@ func TestAnEarlierValueIsExplainedWithoutItsGuestsUntilItsHomesExpire(t *testing
 
 // One node is away with writes that its peers have pruned by its return. The audits compare runs from before a pruning with logs from after.
 func TestPruningChangesNoFigure(t *testing.T) {
+	t.Parallel()
 	for seed := *first; seed < *first+max(*seeds/10, 1); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -135,6 +135,7 @@ func (r *resharding) readCard(c *caller) answer.Value {
 }
 
 func TestCallersOfEveryStepGetRightAnswersInEveryLaterOne(t *testing.T) {
+	t.Parallel()
 	for name, counts := range map[string][2]int{"growing": {1, 2}, "shrinking": {2, 1}} {
 		t.Run(name, func(t *testing.T) {
 			r := beginResharding(t, counts[0], counts[1], false)

@@ -15,6 +15,7 @@ import (
 
 // A giver keeps what it gave away until that expires. So a key that comes back meets its former rows, ids and resident record.
 func TestAKeyThatComesBackHasAllThatHappenedMeanwhile(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		meanwhile func(*resharding)
 		want      int64

@@ -72,6 +72,7 @@ func (op *operator) mustAskAgain(t *testing.T, present ...*machine) {
 
 // Each emptied replica's log is longer than the others' beats say, as it draws level. Ballots from both would void each other.
 func TestOneAcceptanceOfRiskIsEnoughHoweverSlowTheCopy(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		w := calmWorldOf(t, Options{Seed: seed, Seats: 3, Nodes: 3, Shards: 1})
 		w.traffic.mustRecord(t, w.callers[0])
@@ -115,6 +116,7 @@ func TestAShardThatIsBeingCopiedAsksForNoOperator(t *testing.T) {
 
 // A replica that starts again from where the log now begins takes a new Raft id, so the shard is founded twice.
 func TestOneAcceptanceOfRiskIsEnoughForALogThatHasExpired(t *testing.T) {
+	t.Parallel()
 	w := busyWorld(t, 3, 1)
 	w.age(t)
 	w.age(t)
@@ -125,6 +127,7 @@ func TestOneAcceptanceOfRiskIsEnoughForALogThatHasExpired(t *testing.T) {
 }
 
 func TestRuleAnAcceptanceOfRiskEndsWhenTheShardServes(t *testing.T) {
+	t.Parallel()
 	for survivor := range 2 {
 		w := busyWorld(t, 3, 1)
 		w.traffic.lengthenLog()
@@ -137,6 +140,7 @@ func TestRuleAnAcceptanceOfRiskEndsWhenTheShardServes(t *testing.T) {
 }
 
 func TestRuleAnAcceptanceOfRiskCoversNoDiskThatIsLostAfterIt(t *testing.T) {
+	t.Parallel()
 	for _, held := range []byte{ballotMessage, grantMessage, pushMessage} { // the last lets the founding entry commit
 		s := newStage(t, 3)
 		lost, later := s.followers[0], s.followers[1]
@@ -162,6 +166,7 @@ func TestRuleAnAcceptanceOfRiskCoversNoDiskThatIsLostAfterIt(t *testing.T) {
 }
 
 func TestAShardThatNeedsASecondAcceptanceSaysSo(t *testing.T) {
+	t.Parallel()
 	w := busyWorld(t, 3, 1)
 	w.traffic.lengthenLog()
 	replaced, away := w.machines[1], w.machines[2]

@@ -118,6 +118,7 @@ func TestRuleASeatThatHasNotDrainedResumesOnItsFormerHolder(t *testing.T) {
 }
 
 func TestRuleAShardThatLostEveryDiskIsNotTakenForNew(t *testing.T) {
+	t.Parallel()
 	for id := range cluster.ShardID(2) { // the first has the control shard's nodes
 		loseEveryDisk(t, id, func(*machine) {})
 		loseEveryDisk(t, id, (*machine).cutPower)
@@ -266,6 +267,7 @@ func (s *stage) deliverAndLoseTheLeadersDisk() {
 
 // The most complete log is on a hung disk, so the resume waits for it. An operator can stop that node, and go on without it.
 func TestAResumeThatAHungDiskHoldsUpEndsWithoutItsNode(t *testing.T) {
+	t.Parallel()
 	s := handOverWithoutAVote(t)
 	old, holders := s.followers[0], []*machine{s.leader, s.spare, s.followers[1]}
 	hangDisk(old)

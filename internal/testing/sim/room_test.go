@@ -19,6 +19,7 @@ func (w *world) leaveFree(bytes int64, machines ...*machine) {
 }
 
 func TestANearlyFullNodeGivesUpTheLeadAndIsNotReady(t *testing.T) {
+	t.Parallel()
 	w := calmWorld(t, 3, 1)
 	defer w.leaveFree(simfs.Plenty, w.machines...)
 	for range 3 {
@@ -71,6 +72,7 @@ func TestANodeWhoseWriteAheadLogHangsIsNotReady(t *testing.T) {
 }
 
 func TestANodeThatWakesIsReadyOnlyOnceItHasCaughtUp(t *testing.T) {
+	t.Parallel()
 	for name, away := range map[string]fault{"paused": pause, "cut off": isolate} {
 		w := busyWorld(t, 3, 1)
 		leader := w.someReplica(0).Leader()

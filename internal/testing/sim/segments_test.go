@@ -44,6 +44,7 @@ func packedWorld(t *testing.T) (w *world, payment func(n int) (*event.Builder, e
 }
 
 func TestPackedLogsKnowTheirIDsAndRebuildAnEmptiedNode(t *testing.T) {
+	t.Parallel()
 	w, payment := packedWorld(t)
 	w.gentle = false
 	for _, m := range w.machines { // in the end, every log has come from segments
@@ -61,6 +62,7 @@ func TestPackedLogsKnowTheirIDsAndRebuildAnEmptiedNode(t *testing.T) {
 }
 
 func TestTheIndexLeadsToEveryEventOfAKey(t *testing.T) {
+	t.Parallel()
 	w, payment := packedWorld(t)
 	fields := w.layout.Features.FieldNames()
 	for n := range 100 {

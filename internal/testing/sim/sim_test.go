@@ -20,10 +20,11 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	// A run keeps little and allocates much, so collect seldom and sample nothing. The ballast is never touched.
-	debug.SetGCPercent(400)
+	// Most runs keep little and allocate much, so collect seldom and sample nothing. A ballast that is never touched gives each core
+	// room for that. A high percentage would multiply the large runs too.
+	debug.SetGCPercent(50)
 	runtime.MemProfileRate = 0 // -memprofilerate turns it on again
-	ballast := make([]byte, runtime.GOMAXPROCS(0)*(16<<20))
+	ballast := make([]byte, runtime.GOMAXPROCS(0)*(128<<20))
 	defer runtime.KeepAlive(ballast)
 	m.Run()
 }

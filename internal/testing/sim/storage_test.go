@@ -77,6 +77,7 @@ func (w *world) age(t *testing.T) {
 }
 
 func TestANodeThatWasAwayPastExpiryCatchesUp(t *testing.T) {
+	t.Parallel()
 	for _, away := range []fault{kill, cutPower, isolate} {
 		w := busyWorld(t, 3, 1)
 		w.Run(time.Second)
@@ -98,6 +99,7 @@ func TestANodeThatWasAwayPastExpiryCatchesUp(t *testing.T) {
 }
 
 func TestAClockAYearAheadDeletesNothing(t *testing.T) {
+	t.Parallel()
 	w := calmWorld(t, 3, 1)
 	w.traffic.sendTraffic(w.Now() + 2*time.Second)
 	w.Run(3 * time.Second)
@@ -136,6 +138,7 @@ func TestFullDisksRefuseImportsAndSayWhy(t *testing.T) {
 }
 
 func TestAStuckShardDoesNotPinTheWriteAheadLog(t *testing.T) {
+	t.Parallel()
 	w := busyWorld(t, 5, 2)
 	stuck, working := w.layout.Shards[0].Seats, w.layout.Shards[1].Seats
 	survivor := w.machines[stuck[slices.IndexFunc(stuck, func(id cluster.NodeID) bool { return slices.Contains(working, id) })]-1]
@@ -165,6 +168,7 @@ func TestAStuckShardDoesNotPinTheWriteAheadLog(t *testing.T) {
 }
 
 func TestDamageThatAReadFindsTakesOutOnlyItsReplica(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		w := calmWorldOf(t, Options{Seed: seed, Seats: 3, Nodes: 3, Shards: 1})
 		m := w.machines[0]
@@ -189,6 +193,7 @@ func TestDamageThatAReadFindsTakesOutOnlyItsReplica(t *testing.T) {
 }
 
 func TestAnImportIsCountedByEveryMajorityOnceItEnds(t *testing.T) {
+	t.Parallel()
 	w := busyWorld(t, 3, 2)
 	undo := w.network.hinderKind(hindrance{kind: raftMessage, delay: 50 * time.Millisecond})
 	for range 50 {

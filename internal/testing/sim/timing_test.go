@@ -11,6 +11,7 @@ import (
 // These judge simulated time, in which work takes none. So they hold the timers and the rounds of messages.
 
 func TestAReplyComesByItsTimeoutWhateverTheNodesDo(t *testing.T) {
+	t.Parallel()
 	for _, strike := range []fault{kill, pause, isolate, hangDisk} {
 		w := busyWorld(t, 3, 2)
 		w.awaitQuiet()
@@ -34,6 +35,7 @@ func TestAReplyComesByItsTimeoutWhateverTheNodesDo(t *testing.T) {
 }
 
 func TestAShardResumesWithinSecondsOfItsNodesReturn(t *testing.T) {
+	t.Parallel()
 	for name, strike := range map[string]func(*world){
 		"a power cut": func(w *world) {
 			for _, m := range w.machines {
@@ -64,6 +66,7 @@ func TestAShardResumesWithinSecondsOfItsNodesReturn(t *testing.T) {
 
 // The replica has stepped aside, and takes a moment to notice that it is needed. A busy caller must outwait that.
 func TestAStopBesideAReplicaThatIsBehindFailsNoCall(t *testing.T) {
+	t.Parallel()
 	for phase := time.Duration(0); phase < 100*time.Millisecond; phase += 10 * time.Millisecond { // against the beats
 		s := newStage(t, 3)
 		behind, outcomes, sent := s.followers[0], map[answer.Outcome]int{}, 0

@@ -42,6 +42,7 @@ func (x *erasure) awaitEverywhere(all event.Sequence) {
 }
 
 func TestManyTombstonesReachNodesAndCallersThatLackThem(t *testing.T) {
+	t.Parallel()
 	for name, lack := range map[string]func(*machine){
 		"away":    func(*machine) {},
 		"emptied": (*machine).wipe,

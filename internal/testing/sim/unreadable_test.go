@@ -51,6 +51,7 @@ func (m *machine) failFirstLogFile(t *testing.T, with error) (mend func()) {
 }
 
 func TestUnreadableFilesAreMadeAgain(t *testing.T) {
+	t.Parallel()
 	for _, suffix := range []string{".run", "manifest", ".log", "MANIFEST", "opening", "owner"} {
 		w := calmWorld(t, 3, 1)
 		m := w.withHistory(t)[0]
@@ -82,6 +83,7 @@ func TestAFolderThatCannotBeListedIsMadeAgain(t *testing.T) {
 }
 
 func TestAnUnreadableOldLogFileFlagsNothingWhileAnotherNodeIsDown(t *testing.T) {
+	t.Parallel()
 	eachCalmSeed(t, func(t *testing.T, w *world) {
 		holders := w.withHistory(t)
 		first := w.rng.IntN(3)
@@ -117,6 +119,7 @@ func TestAPassingReadErrorCostsAReplicaNeitherItsProofNorItsLog(t *testing.T) {
 }
 
 func TestReadErrorsOnAllDisksAtOnceLoseNoLog(t *testing.T) {
+	t.Parallel()
 	eachCalmSeed(t, func(t *testing.T, w *world) {
 		holders := w.withHistory(t)
 		w.gentle = false
@@ -147,6 +150,7 @@ func TestAnUnreadableLogDoesNotHoldUpAResume(t *testing.T) {
 
 // The replica gives no values from then on. Its notices and syncs still let the other one answer.
 func TestAnUnreadableRunFlagsNothingWhileAnotherNodeIsDown(t *testing.T) {
+	t.Parallel()
 	eachCalmSeed(t, func(t *testing.T, w *world) {
 		holders := w.withHistory(t)
 		first := w.rng.IntN(3)
@@ -176,6 +180,7 @@ func TestAnUnreadableRunFlagsNothingWhileAnotherNodeIsDown(t *testing.T) {
 
 // What waits for the entry fills the counters' memory, and a returning peer needs this replica to apply its log further.
 func TestARetryThatMeetsOldDamageDoesNotStopTheLog(t *testing.T) {
+	t.Parallel()
 	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Memory: 256 << 10})
 	holders := w.withHistory(t)
 	damaged, away := holders[1], holders[2]
@@ -191,6 +196,7 @@ func TestARetryThatMeetsOldDamageDoesNotStopTheLog(t *testing.T) {
 }
 
 func TestANodeWithAnUnreadableWriteAheadLogRebuildsFromTheOthers(t *testing.T) {
+	t.Parallel()
 	eachCalmSeed(t, func(t *testing.T, w *world) {
 		m := w.withHistory(t)[0]
 		w.traffic.sendTraffic(w.Now() + 3*time.Second)

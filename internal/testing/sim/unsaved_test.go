@@ -32,6 +32,7 @@ func (m *machine) refuseFiles(prefix *string) {
 }
 
 func TestAShardThatWasAddedWhileNoMapCouldBeSavedOutlastsARestart(t *testing.T) {
+	t.Parallel()
 	for _, mendedFor := range []time.Duration{0, 5 * time.Second} {
 		w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Reshards: true})
 		w.gentle = false
@@ -90,6 +91,7 @@ func TestMapsThatCannotBeReadAreNotWrittenOver(t *testing.T) {
 }
 
 func TestADoubtIsSavedOnceThereIsRoom(t *testing.T) {
+	t.Parallel()
 	w := comparingWorld(t)
 	odd, refused := w.machines[0], "doubted"
 	odd.refuseFiles(&refused)

@@ -121,6 +121,7 @@ func TestOldErasuresFlagNothingWhileAReplicaIsRebuilt(t *testing.T) {
 }
 
 func TestALongListNeverFlagsAnotherKey(t *testing.T) {
+	t.Parallel()
 	for name, followersTake := range map[string]time.Duration{"alike": searchStep, "slow followers": 15 * searchStep} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -11,6 +11,7 @@ import (
 )
 
 func TestTheSoundOneOfTwoReplicasThatDifferGoesOnAnswering(t *testing.T) {
+	t.Parallel()
 	w := comparingWorld(t)
 	odd, sound := w.machines[0], w.machines[1]
 	w.machines[2].kill()
@@ -37,6 +38,7 @@ func TestTheSoundOneOfTwoReplicasThatDifferGoesOnAnswering(t *testing.T) {
 }
 
 func TestAResumeAfterAnAcceptedRiskTakesNoLongerForALongerLog(t *testing.T) {
+	t.Parallel()
 	outage := func(lengthenings int) time.Duration {
 		w := busyWorld(t, 3, 1)
 		for range lengthenings {
