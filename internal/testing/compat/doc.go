@@ -5,7 +5,9 @@
 // The one in testdata/imported has another history. testdata/binary has what only a real process writes: a backup, exports,
 // a witness and an identity.
 //
-// Never replace the files of a release. After a change of format, add others:
+// Other tests build each of devtest.Releases, upgrade a real cluster of it under load, and run the examples of its manual.
 //
-//	go test ./internal/testing/compat -run Fresh -save testdata/formats-8.tar.gz -keep testdata/binary/0.5
+// Never replace the files of a release. Add the next one's once its formats are final, and then its commit to devtest.Releases:
+//
+//	go test ./internal/testing/compat -run Fresh -save testdata/formats-8-released.tar.gz -keep testdata/binary/0.5
 package compat

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/testing/share"
 )
 
 var (
@@ -20,6 +21,10 @@ var (
 )
 
 func TestMain(m *testing.M) {
+	if flag.Parse(); !searching() {
+		share.LimitTests()
+		runtime.GOMAXPROCS(share.Cores())
+	}
 	// Most runs keep little and allocate much, so collect seldom and sample nothing. A ballast that is never touched gives each core
 	// room for that. A high percentage would multiply the large runs too.
 	debug.SetGCPercent(50)
@@ -30,14 +35,17 @@ func TestMain(m *testing.M) {
 }
 
 // seedsOfAKind is few unless -seeds is given, since 30 take two cores longer than the ten minutes that go test allows a package.
-func seedsOfAKind() (count uint64) {
-	count = 2
-	flag.Visit(func(given *flag.Flag) {
-		if given.Name == "seeds" {
-			count = *seeds
-		}
-	})
-	return count
+func seedsOfAKind() uint64 {
+	if searching() {
+		return *seeds
+	}
+	return 2
+}
+
+// searching reports whether -seeds is given. A search has the whole machine.
+func searching() (given bool) {
+	flag.Visit(func(f *flag.Flag) { given = given || f.Name == "seeds" })
+	return given
 }
 
 func TestSeeds(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/testing/devcluster"
+	"example.com/velocity/internal/testing/share"
 )
 
 const (
@@ -41,6 +42,7 @@ func Main(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(binaryDir)
+	share.LimitTests()
 	m.Run()
 }
 
