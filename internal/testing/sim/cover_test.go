@@ -189,7 +189,7 @@ func (s *stage) storeByTheLog(t *testing.T, follower *machine) {
 	applied := func() uint64 { return follower.node.Replica(0).Status().Applied }
 	before, write := applied(), s.attempt(now(s.leader), late(follower, logged))
 	s.RunUntil(func() bool { return applied() > before }, logged)
-	t.Cleanup(hangDisk(follower))
+	atEnd(t, hangDisk(follower))
 	s.mustBeOK(t, write, logged)
 }
 

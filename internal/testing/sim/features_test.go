@@ -28,7 +28,7 @@ func newHistory(t *testing.T, window int64) *history {
 func newHistoryOf(t *testing.T, defs *feature.Set) *history {
 	h := &history{world: newWorld(told(Options{Seed: 1, Seats: 3, Shards: 3}), defs), t: t}
 	h.awaitHealth("starting")
-	t.Cleanup(func() {
+	atEnd(t, func() {
 		if len(h.report.Broken) > 0 {
 			t.Error(h.report.Broken)
 		}

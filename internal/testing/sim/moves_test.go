@@ -24,7 +24,7 @@ func calmWorldOf(t *testing.T, options Options) *world {
 		w.callers[i] = newCaller(w)
 	}
 	w.awaitHealth("starting")
-	t.Cleanup(func() {
+	atEnd(t, func() {
 		w.examiner.heal()
 		if len(w.report.Broken) > 0 {
 			t.Error(w.report.Broken)

@@ -29,7 +29,7 @@ func comparingWorld(t *testing.T) *world {
 		m.restartToCompareOften()
 	}
 	w.awaitHealth("after a restart")
-	t.Cleanup(func() { // the final audit allows no difference in the life of a process
+	atEnd(t, func() { // the final audit allows no difference in the life of a process
 		for _, m := range w.machines {
 			kill(m)()
 		}

@@ -36,7 +36,7 @@ type guestHouse struct {
 func newGuestHouse(t *testing.T, seed uint64) *guestHouse {
 	w := newWorld(told(Options{Seed: seed, Seats: 3, Nodes: 3, Shards: 2, RecomputeEvery: 300 * time.Millisecond, LogFile: 16 << 10}), longCards())
 	w.awaitHealth("starting")
-	t.Cleanup(func() {
+	atEnd(t, func() {
 		if len(w.report.Broken) > 0 {
 			t.Error(w.report.Broken)
 		}

@@ -35,7 +35,7 @@ func beginResharding(t *testing.T, from, to int, apart bool) *resharding {
 	t.Parallel()
 	r := &resharding{world: calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3*max(from, to) + 1, Shards: from, Reshards: true, Risks: true}), t: t}
 	r.gentle, r.release = false, func() {}
-	t.Cleanup(func() { r.network.hindered = nil })
+	atEnd(t, func() { r.network.hindered = nil })
 	r.operator.fixShards(to)
 	r.reach(routing.Sending)
 	routes := r.newestMap().Features.Routing

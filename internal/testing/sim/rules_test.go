@@ -44,7 +44,7 @@ func newStageOf(t *testing.T, options Options) *stage {
 			s.followers = append(s.followers, m)
 		}
 	}
-	t.Cleanup(func() {
+	atEnd(t, func() {
 		s.network.hindered, s.callers[0].avoids, s.reader.avoids = nil, 0, 0
 		clear(s.network.cut)
 	})

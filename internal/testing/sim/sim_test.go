@@ -34,6 +34,14 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+// atEnd is t.Cleanup for a function that holds a world. The testing package keeps a parallel test's cleanups until the process ends.
+func atEnd(t *testing.T, do func()) {
+	t.Cleanup(func() {
+		do()
+		do = nil
+	})
+}
+
 // seedsOfAKind is few unless -seeds is given, since 30 take two cores longer than the ten minutes that go test allows a package.
 func seedsOfAKind() uint64 {
 	if searching() {
