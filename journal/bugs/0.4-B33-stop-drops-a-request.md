@@ -6,3 +6,5 @@
 
 **Java 17.0.15** [fails its HTTP/2 requests in flight at any `GOAWAY`](../http-and-grpc.md). That wasn't staged again, and has no test.
 Left to try: for Java's user agent, hold the `GOAWAY` back until no stream is open. That could narrow the race to HTTP/1.1's, and not end it.
+
+**Weighed later, and not built.** A reply that is sent unasked before the close would tell that request that nothing was stored. It would still fail. A 408 also reads as the caller's own mistake, which callers drop, and clients that now retry a closed connection might stop doing so.

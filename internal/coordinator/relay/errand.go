@@ -273,6 +273,7 @@ func (r *Relay) finish(e *errand, now time.Duration) {
 	}
 	if call.Unanswered() {
 		r.salvage(e, now)
+		r.doubtSilentZones(e)
 	}
 	for _, p := range e.pending {
 		p.node.find(p.number).errand = nil

@@ -26,3 +26,19 @@ func (r *Relay) sendTrials(e *errand, now time.Duration) {
 		}
 	}
 }
+
+// doubtSilentZones follows a failed call. If a node said nothing meanwhile, those of its zone that didn't either must pass a trial too.
+// Otherwise a caller with no time to hedge would lose a call to each.
+func (r *Relay) doubtSilentZones(e *errand) {
+	for _, p := range e.pending {
+		sentAt := p.node.find(p.number).at
+		if p.node.zone == "" || p.node.heardAt > sentAt {
+			continue
+		}
+		for _, n := range r.nodes {
+			if n != p.node && n.link == up && n.zone == p.node.zone && n.heardAt <= sentAt {
+				n.flagged = max(n.flagged, 1)
+			}
+		}
+	}
+}

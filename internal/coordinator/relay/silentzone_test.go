@@ -1,0 +1,29 @@
+package relay
+
+import (
+	"testing"
+	"time"
+)
+
+func TestACallerWithNoTimeToHedgeLosesOneCallToASilentZone(t *testing.T) {
+	r := newZonedRig(t)
+	failures := func(silent bool) (failed int) {
+		for range 10 {
+			c := r.record()
+			for range 140 {
+				for r.Run(10 * time.Millisecond); r.seen < len(r.taken); r.seen++ {
+					if send := r.taken[r.seen]; !silent || send.node == beyond {
+						r.After(c.Timeout*6/10, send.succeed)
+					}
+				}
+			}
+			if c.Unanswered() {
+				failed++
+			}
+		}
+		return failed
+	}
+	if before, after := failures(false), failures(true); before > 0 || after > 1 {
+		t.Errorf("%d calls failed before the zone fell silent, and %d after", before, after)
+	}
+}
