@@ -77,7 +77,7 @@ func (p *pastReply) readCopies(in *json.Decoder) error {
 	}
 	for in.More() {
 		if p.err = p.admit(); p.err != nil {
-			return nil
+			return nil //nolint:nilerr // no other replica need be asked
 		}
 		p.Copies = append(p.Copies, explain.Copy{})
 		if err := in.Decode(&p.Copies[len(p.Copies)-1]); err != nil {
