@@ -17,7 +17,9 @@ Only the chosen options were built.
 
 The first rule took any rollback since the open gap began. The seeded pair of regions then showed needless flags after planned switches. Now it must be of that gap's term, and found after the promotion.
 
+A backup that goes back with its region sees nothing, and on real processes the gap closed at 21 for 26. So the manifest notes its last pause. A cluster that has restored a round from within that knows of the rollback. `backup.ARegionWhoseBackupWentBackWithItClosesNoGap` tests it.
+
 ## What it leaves
 
 - A region whose snapshots know of no standby, as before `upgrade finish`, has no such date. Restoring its own backup brings the events back.
-- If its backup was lost or went back with it, nothing sees the rollback, and the gap closes. The promoted cluster could keep the signatures of the last round that it restored, for the other to check. That is left to try.
+- If its backup was lost and begins anew, nothing sees the rollback, and the gap closes. So it does if the backup went back too, and is restarted twice before the other region reads it.

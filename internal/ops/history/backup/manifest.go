@@ -54,6 +54,7 @@ type manifest struct {
 	// FormerRetention is that of the definitions then, if it was longer.
 	FormerRetention int64    `json:"former_retention_ms,omitempty"`
 	Rollback        rollback `json:"rollback,omitzero"`
+	Pause           pause    `json:"pause,omitzero"`
 	// ReadAgain is the last round that was part of reading the logs from their start.
 	ReadAgain int64 `json:"read_again,omitempty"`
 

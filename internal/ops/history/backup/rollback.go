@@ -31,6 +31,28 @@ func (r *round) noteRollback(m *cluster.Map) {
 	}
 }
 
+// A pause is the last interruption of an active cluster's backup, which has no rounds between these two.
+type pause struct {
+	Term  uint64 `json:"term"`
+	After int64  `json:"after"`
+	Until int64  `json:"until"`
+}
+
+func (r *round) notePause(last *manifest) {
+	if last.Whole != nil && last.Whole.Coverage.Standby == nil && (r.Writer != last.Writer || r.Round > last.Round+coverage.DownAfter) {
+		r.Pause = pause{last.Whole.Coverage.Term, last.Round, r.Round}
+	}
+}
+
+// sourcesRollback also finds one that took the backup along: that has lost a round which this cluster has restored.
+func (l *loader) sourcesRollback() rollback {
+	position := l.had.Find(l.tag, l.life)
+	if p, restored := l.backup.Pause, max(position.Through, position.Rewound); p.After < restored && restored < p.Until-1 { // halfway through a round, a position is just before it
+		return rollback{p.Term, restored, p.Until}
+	}
+	return l.backup.Rollback
+}
+
 // addGap returns a source that passes its loss on, if a cluster has been waiting for those events since before it was found.
 // The gap's name is no cluster's, so only an operator closes it.
 func (b rollback) addGap(s *coverage.Source, t *coverage.Table) *coverage.Source {

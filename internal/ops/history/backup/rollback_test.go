@@ -9,6 +9,7 @@ import (
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/testing/knownbug"
+	"example.com/velocity/internal/testing/must"
 )
 
 func TestABackupKeepsWhatASnapshotsFeaturesWouldLetGo(t *testing.T) {
@@ -72,6 +73,25 @@ func TestARegionThatReturnsOnSnapshotsClosesNoGap(t *testing.T) {
 	r, lost, promoted := returnOnSnapshots(t, 1, version.Second)
 	if r.isOK(promoted, "auths") || lost.Map.Coverage.GapsEnd() == 0 {
 		t.Error("a region doesn't know that it lacks the last event")
+	}
+}
+
+func TestARegionWhoseBackupWentBackWithItClosesNoGap(t *testing.T) {
+	t.Parallel()
+	r, lost, promoted := twoRegions(t, definitionsOf("", authsOfAMonth))
+	r.follow()
+	goBack := lost.Snapshot()
+	former, _, err := lost.store.Get(t.Context(), manifestName)
+	r.wait(time.Hour)
+	r.follow()
+	r.send("auth", 0)
+	r.promote(promoted, true)
+	r.wait(time.Minute)
+	goBack()
+	must.Succeed(t, errors.Join(err, lost.store.Put(t.Context(), manifestName, former)))
+	lost.backUp()
+	if r.restore(promoted, lost); r.isOK(promoted, "auths") {
+		t.Error("the feature is ok without the last event")
 	}
 }
 

@@ -149,6 +149,7 @@ func (w *Writer) newRound(m *cluster.Map, now int64) *round {
 	r := &round{edit: edit{manifest: w.last, store: w.Store}, defs: m.LatestFeatures()}
 	r.ClusterID, r.Fingerprint, r.Writer, r.Risks, r.Features = m.ID, m.Fingerprint, w.id, m.Risks(), r.defs.File()
 	r.Round, r.Serial = max(r.Round+1, now), r.Serial+1
+	r.notePause(&w.last)
 	r.Definitions, _ = json.Marshal(r.defs.Rules()) // definitions always encode
 	r.MapVersion, r.Signatures = m.Version, map[cluster.ShardID]entry.Signature{}
 	mayHaveSkipped, wantsPruned := w.last.Definitions == nil, r.LetGo.Latest >= now-retentionOf(m)
