@@ -9,7 +9,8 @@
 | none | 0 | | 13 s | |
 | none | 16 | 17 s | 21 s | |
 | 25 ms | 0 | in its first step after 100 s | the same | 19 s |
-| 60 ms | 0 | | | 59 s |
+| 25 ms | 16 | | | 19 s |
+| 60 ms | 0 | | | 59 s; 51 s |
 | 150 ms | 0 | | the command wasn't confirmed | still copying after 100 s |
 
 At 25 ms, the `audit` that followed took 23 s on both earlier builds, and 2.3 s with the fix. That may be the slow audit that a test saw just after a shrink. On quick disks it took 0.2 s, or 1.4 s beside the loops.
@@ -31,5 +32,6 @@ It is very likely also why [the control shard was late](control-shard-slow-to-co
 **Cost.** For 2 s after such a stall, a request's sync can meet one small operation of each log and job. We didn't measure that at the peak.
 
 **What is left.** At 150 ms the taker falls behind, and a quarter to a half of the answers weren't `ok`. A node's 20 streams share two threads, which wait for each sync, and were 40 s behind. The taker has a twentieth of the memory meanwhile.
+Publishing each manifest on a goroutine of its own gained nothing at 60 ms, with 50 s, so we didn't keep it. Next, let a job lend its thread's place while it waits for a sync.
 
-**Tests.** `scheduler.ManyLogsDontWaitForEachOthersSyncs`, in which an append took 4.2 s, and `scheduler.LogsTakeTurnsAgainOnceTheDiskIsQuick`.
+**Tests.** `scheduler.ManyLogsDontWaitForEachOthersSyncs`, in which an append took 4.2 s, and `scheduler.LogsTakeTurnsAgainOnceTheDiskIsQuick`. `realhost.KnownBugStreamsThatWaitForSyncsHoldUpOtherShardsJobs` shows what is left.
