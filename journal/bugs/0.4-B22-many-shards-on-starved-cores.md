@@ -26,6 +26,6 @@ The second row would also narrow a light caller's window on any crowded machine,
 
 **With one shard** and no busy loops, 150,000 a second for 48 s left no write `unknown`, and all was `ok` 1.1 s later. The rate fell from 90,000 to about 45,000 as the memory filled, and stayed there.
 
-**What is left.** That halving, which we take for [the sag of cold keys](0.4-field-6-overload-with-little-memory-serves-almost-nothing.md), and list with it. We couldn't repeat the run on 18 machines, so its fall to a third stays a known issue. We didn't try overload through HTTP/1.1.
+**What is left.** That halving, which we take for [the sag of cold keys](0.4-field-6-overload-with-little-memory-serves-almost-nothing.md). We couldn't repeat the run on 18 machines, so its fall to a third stays a known issue. We didn't try overload through HTTP/1.1.
 
 **Test.** `sim.CallersHoldWritesBackOnceStarvedLoopsLeaveTheLogBehind`.
