@@ -22,21 +22,21 @@ import (
 const askTimeEvery = 2 * time.Second
 
 // watchClock keeps saying whether the node's clock is wrong, until ctx ends.
-func watchClock(ctx context.Context, prover admin.Prover, wrong *atomic.Bool) (wait func()) {
-	var agreed current.Clock
+func watchClock(ctx context.Context, prover admin.Prover, wall func() int64, askEvery time.Duration, wrong *atomic.Bool) (wait func()) {
+	var agreed, own current.Clock // the second is this machine's when it last asked, so that a step shows
 	var askedAt time.Time
 	check := func() {
 		switch {
 		case prover.Node.Map().Provisional():
 		case prover.Node.AgreedTime() != 0:
 			wrong.Store(false)
-		case time.Since(askedAt) >= askTimeEvery:
-			askedAt = time.Now()
+		case time.Since(askedAt) >= askEvery || isOff(wall(), own, 0):
+			askedAt, own = time.Now(), current.NewClock(wall())
 			if clock, err := prover.Clock(ctx); err == nil {
 				agreed = clock
-				wrong.Store(isOff(agreed, time.Since(askedAt)))
+				wrong.Store(isOff(wall(), agreed, time.Since(askedAt)))
 			} else if wrong.Load() {
-				wrong.Store(isOff(agreed, 0))
+				wrong.Store(isOff(wall(), agreed, 0))
 			}
 		}
 	}
@@ -44,8 +44,8 @@ func watchClock(ctx context.Context, prover admin.Prover, wrong *atomic.Bool) (w
 }
 
 // isOff reports that this machine's clock is surely outside the tolerance, though the agreed time may have come with some delay.
-func isOff(agreed current.Clock, delay time.Duration) bool {
-	ahead := time.Duration(time.Now().UnixMilli()-agreed.Millis()) * time.Millisecond
+func isOff(wall int64, agreed current.Clock, delay time.Duration) bool {
+	ahead := time.Duration(wall-agreed.Millis()) * time.Millisecond
 	return max(-ahead, ahead-delay) >= membership.ClockTolerance
 }
 

@@ -19,6 +19,7 @@ import (
 	"example.com/velocity/internal/platform/host/realhost"
 	"example.com/velocity/internal/server/httpapi"
 	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -44,11 +45,9 @@ func TestANodeThatIsSecondsBehindStampsNoEvent(t *testing.T) {
 		httpapi.WriteValue(w, current.NewClock(time.Now().Add(4*time.Second).UnixMilli()))
 	}))
 	t.Cleanup(peer.Close)
-	members := []cluster.Node{{ID: 1, Name: "peer", Addr: peer.Listener.Addr().String()}}
-	n := &doubtedNode{m: must.Get(cluster.NewMap("test", "f", members, 1, 1, featurefile.Reference()))}
-	n.m.ID = "one"
+	prover, n := proverBeside(peer)
 	var wrong atomic.Bool
-	t.Cleanup(watchClock(t.Context(), admin.Prover{Self: 2, Node: n, Others: admin.NewClient("", nil, "")}, &wrong))
+	t.Cleanup(watchClock(t.Context(), prover, realhost.New().Wall, askTimeEvery, &wrong))
 	await := func(want bool) {
 		devtest.Eventually(t, func() error {
 			if wrong.Load() != want {
@@ -66,6 +65,58 @@ func TestANodeThatIsSecondsBehindStampsNoEvent(t *testing.T) {
 	}
 	n.mended.Store(true)
 	await(false)
+}
+
+func TestANodeWithoutSeatsAsksTheTimeAsSoonAsItsClockSteps(t *testing.T) {
+	t.Parallel()
+	var asked atomic.Int64
+	peer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		asked.Add(1)
+		httpapi.WriteValue(w, current.NewClock(time.Now().UnixMilli()))
+	}))
+	t.Cleanup(peer.Close)
+	stepsAfterEachQuestion := func() int64 { return time.Now().UnixMilli() - 4000*asked.Load() }
+	prover, _ := proverBeside(peer)
+	t.Cleanup(watchClock(t.Context(), prover, stepsAfterEachQuestion, time.Hour, new(atomic.Bool)))
+	devtest.Eventually(t, func() error {
+		if asked.Load() < 3 {
+			return errors.New("it waits for its next turn to ask")
+		}
+		return nil
+	})
+}
+
+func TestKnownBugANodeTakesCallsJustAfterItsClockSteps(t *testing.T) {
+	t.Parallel()
+	var asked atomic.Int64
+	var wrong atomic.Bool
+	refuses := make(chan bool, 1)
+	peer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if asked.Add(1) == 1 {
+			refuses <- wrong.Load()
+		}
+		httpapi.WriteValue(w, current.NewClock(time.Now().UnixMilli()))
+	}))
+	t.Cleanup(peer.Close)
+	prover, n := proverBeside(peer)
+	n.mended.Store(true)
+	var back atomic.Int64
+	t.Cleanup(watchClock(t.Context(), prover, func() int64 { return time.Now().UnixMilli() - back.Load() }, time.Hour, &wrong))
+	back.Store(4000)
+	n.mended.Store(false)
+	var broken error
+	if !<-refuses {
+		broken = errors.New("it still takes calls while it asks the time")
+	}
+	knownbug.Shows(t, "a node dates events by a clock that has just stepped back", broken)
+}
+
+// proverBeside returns that of a node without seats, whose peer has them all.
+func proverBeside(peer *httptest.Server) (admin.Prover, *doubtedNode) {
+	members := []cluster.Node{{ID: 1, Name: "peer", Addr: peer.Listener.Addr().String()}}
+	n := &doubtedNode{m: must.Get(cluster.NewMap("test", "f", members, 1, 1, featurefile.Reference()))}
+	n.m.ID = "one"
+	return admin.Prover{Self: 2, Node: n, Others: admin.NewClient("", nil, "")}, n
 }
 
 func TestANodeThatRefusesCallsForItsClockSaysSo(t *testing.T) {

@@ -267,7 +267,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) {
 		func() int { return len(coordinators.Map().Features.Features) })
 	others := admin.NewClient("", s.peerTLS, "")
 	others.ClusterID = func() string { return ownMap().ID }
-	defer watchClock(ctx, admin.Prover{Self: s.id, Node: shownNode{s.operator, s}, Others: others}, &s.clockWrong)()
+	defer watchClock(ctx, admin.Prover{Self: s.id, Node: shownNode{s.operator, s}, Others: others}, s.loop.Wall, askTimeEvery, &s.clockWrong)()
 	defer s.watchPeers(ctx)()
 	s.metrics.WatchLog(s.DroppedLines)
 	s.open(listener, s.routes(others), s.routable, s.serveLink)

@@ -13,7 +13,7 @@
 | Have replicas allow nodes only 1 s | A call that has waited looks the same |
 | Go by the node's own replicas alone | A node without seats has none. And one that is merely cut off would give no more `stale` values |
 
-**What stays.** A step of the clock is noticed within about half a second, or 2 s without seats. Calls meanwhile have the client's allowance.
+**What stays.** A step of the clock is noticed within about half a second, [now also without seats](0.4-promises-4-seatless-node-stamps-for-2s-after-a-clock-step.md). Calls meanwhile have the client's allowance.
 
 **Cost.** One atomic load for each call. A node without seats asks the first shard's nodes every 2 s.
 
