@@ -144,11 +144,13 @@ func (t *Table) EndRestore(self string, s *Source, now int64) {
 			g.Until, g.Restoring = max(g.Until, now), false
 		}
 	}
+	reliesOnSource := t.GapEndOf(s.Cluster) != 0
 	for _, theirs := range s.Table.Gaps {
 		if theirs.Restoring {
 			theirs.Until = max(theirs.Until, s.AsOf)
 		}
-		if theirs.Cluster != self && (theirs.Open() || l.Active != self) { // a loss that was accepted on a follower isn't accepted here
+		// A follower's own loss is none of this cluster's, and nor is one accepted here that was accepted there.
+		if theirs.Cluster != self && (l.Active != self || theirs.Open() && (reliesOnSource || theirs.Until <= t.PromotedAt)) {
 			g := t.gap(theirs.Cluster)
 			g.Term, g.AsOf, g.Until = max(g.Term, theirs.Term), max(g.AsOf, theirs.AsOf), max(g.Until, theirs.Until)
 		}
@@ -166,6 +168,16 @@ func (t *Table) EndRestore(self string, s *Source, now int64) {
 		t.follow(l)
 	}
 	t.LoadedAt = now
+}
+
+// CloseOwnLoss follows EndRestore. A standby lacks nothing by a loss of its own, once it has restored an active cluster that doesn't.
+func (t *Table) CloseOwnLoss(self, loss string, s *Source) {
+	if !t.Follows(self, s) || s.lead().Active != s.Cluster || s.Table.GapEndOf(self) != 0 || s.Table.GapEndOf(loss) != 0 {
+		return
+	}
+	if g := t.findGap(loss); g != nil && g.Until > s.Table.PromotedAt {
+		g.close()
+	}
 }
 
 // advance leaves a gap open, since its cluster may have gone on.
