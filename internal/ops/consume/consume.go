@@ -62,6 +62,10 @@ func Run(ctx context.Context, o Options) error {
 			o.Log.Warn("joining the group again, with a new topic for bad records", "cause", err)
 			continue
 		}
+		if errors.Is(err, errNoLeader) {
+			o.Log.Warn("joining the group again, to go on with the other partitions", "cause", err)
+			continue
+		}
 		if _, isLoss := errors.AsType[loss](err); !isLoss {
 			return err
 		} else if !o.SkipDeleted {

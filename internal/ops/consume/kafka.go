@@ -68,6 +68,7 @@ type connection struct {
 	hangUp  context.CancelFunc      // fails the client's requests
 
 	certificates *certificateWatch
+	reached      reachedBrokers
 
 	latestMap  func() *cluster.Map
 	wholeUntil map[partition]int64 // the holes before it are aborted transactions. Only poll uses it
@@ -84,7 +85,7 @@ func (k *connection) clientOptions(more ...kgo.Opt) []kgo.Opt {
 	if k.SASL != nil {
 		more = append(more, kgo.SASL(k.SASL))
 	}
-	return append(more, kgo.SeedBrokers(k.Brokers...), kgo.ClientID("velocity"), kgo.DialTLSConfig(k.TLS), kgo.WithHooks(k.certificates),
+	return append(more, kgo.ClientID("velocity"), kgo.DialTLSConfig(k.TLS), kgo.WithHooks(k.certificates),
 		kgo.ConsumeResetOffset(kgo.NoResetOffset().AtStart()), kgo.FetchMaxBytes(fetchBytes),
 		kgo.KeepControlRecords()) // a transaction's end has an offset too
 }
@@ -98,6 +99,7 @@ func connect(ctx context.Context, o *Options, stop context.CancelCauseFunc) (_ *
 		wholeUntil:   map[partition]int64{}, lostIn: map[partition]int{}, next: map[partition]int64{},
 	}
 	k.client, err = kgo.NewClient(k.clientOptions(
+		kgo.SeedBrokers(o.Brokers...), kgo.WithHooks(&k.reached),
 		kgo.WithContext(connected), kgo.MetadataMinAge(watchEvery/2), kgo.MetadataMaxAge(findPartitionsEvery),
 		kgo.FetchIsolationLevel(kgo.ReadCommitted()),
 		kgo.ConsumerGroup(o.Group), kgo.SessionTimeout(o.SessionTimeout), kgo.HeartbeatInterval(commitEvery),
