@@ -64,6 +64,9 @@ func (c *backtestCommand) Run(ctx context.Context) (err error) {
 	took := time.Since(began)
 	fmt.Fprintf(os.Stderr, "Wrote %s (%s, %.0f rows/s).\n",
 		english.Plural(int(report.Rows), "row", ""), took.Round(time.Millisecond), float64(report.Rows)/took.Seconds())
+	if report.DroppedType > 0 {
+		fmt.Fprintf(os.Stderr, "%d got no values, as no feature names their event type.\n", report.DroppedType)
+	}
 	if report.Incomplete > 0 {
 		fmt.Fprintf(os.Stderr, "%d had a bad value, so the features that need it are null there. The first is %s\n", report.Incomplete, report.Examples[0])
 	}

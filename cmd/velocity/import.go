@@ -208,6 +208,7 @@ func (c *importCommand) printReport(r importer.Report, rejects string, took time
 		fmt.Printf("%s %d of %d rows (%s, %d rows/s).\n", verb, r.Loaded, r.Rows, took.Round(time.Millisecond), rate)
 		printCount(r.Resumed, "done before the interruption")
 		printCount(r.Expired, "left out, as too old to affect any window")
+		printCount(r.DroppedType, "left out, as no feature here names their event type")
 		printCount(r.Incomplete, "loaded without a field that was bad")
 		printCount(r.Uncounted, "loaded, but counted by no feature, as they lack a key or another field that it needs")
 		printCount(r.Outranked, "corrections without effect, as an earlier copy has a lesser amount or member")

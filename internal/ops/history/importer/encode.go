@@ -82,6 +82,8 @@ func (e *rowEncoder) encodeBatch(ctx context.Context, j *job, path string, rows 
 		}
 		j.totals.Rows++
 		switch {
+		case fingerprint != "" && isOfDroppedType(parsed, err):
+			j.totals.DroppedType++
 		case err != nil:
 			j.totals.Rejected++
 			j.problems = append(j.problems, e.problem(path, table, row, rejected, err))
@@ -137,20 +139,18 @@ func (j *job) noteIfUncounted(r *intake.Request) {
 // countExported takes a row of an export. One that is rejected hasn't come, unless no feature misses it since its type was dropped.
 func (j *job) countExported(e *intake.Event, sums transfer.Checksums, rejection error) {
 	j.origin = max(j.origin, unnamedExport)
-	if rejection == nil || isUnknownType(rejection) {
+	if rejection == nil || isOfDroppedType(e, rejection) {
 		j.tally.Read.Add(sums)
 	}
 	if rejection == nil {
 		j.tally.LatestRow = max(j.tally.LatestRow, e.Time.UnixMilli())
 	}
-	if isUnknownType(rejection) {
-		j.droppedTypes++
-	}
 }
 
-func isUnknownType(err error) bool {
+// isOfDroppedType takes an exported row and its rejection. A cluster keeps a type whose last feature is dropped, but its feature file doesn't.
+func isOfDroppedType(e *intake.Event, err error) bool {
 	mistake, ok := errors.AsType[*intake.Error](err)
-	return ok && mistake.Code == intake.UnknownType
+	return ok && mistake.Code == intake.UnknownType && e.Type != ""
 }
 
 // takeNote takes an export's note, even from a row that is rejected.

@@ -60,7 +60,7 @@ type Options struct {
 	noteWait time.Duration // zero for the usual one
 }
 
-// Totals count rows. Each is loaded, expired or rejected.
+// Totals count rows. Each is loaded, expired, of a dropped type, or rejected.
 type Totals struct {
 	Rows       int64 `json:"rows"`
 	Loaded     int64 `json:"loaded"`
@@ -68,6 +68,8 @@ type Totals struct {
 	Outranked  int64 `json:"outranked"`  // loaded, but a copy that the cluster had before keeps its amount or member
 	Expired    int64 `json:"expired"`    // too old to affect any window
 	Rejected   int64 `json:"rejected"`
+	// DroppedType counts exported rows that are left out, since no feature names their event type.
+	DroppedType int64 `json:"dropped_type,omitempty"`
 }
 
 // Problems counts what the rejects file lists.
@@ -111,10 +113,9 @@ type job struct {
 	tally    tally
 	err      error
 
-	firstEvent   section // of the first row that is surely no header
-	suspect      suspect
-	uncounted    int64
-	droppedTypes int64 // rejected rows of an export whose event type this cluster doesn't have
+	firstEvent section // of the first row that is surely no header
+	suspect    suspect
+	uncounted  int64
 }
 
 type run struct {
@@ -349,7 +350,7 @@ var errInterrupted = errors.New("the import was interrupted")
 
 // collect enters each job's result in the ledger, in order.
 func (r *run) collect(ctx context.Context, ordered <-chan *job, book *ledger) error {
-	reported, droppedTypes := time.Now(), int64(0)
+	reported := time.Now()
 	for {
 		j, err := nextFinished(ctx, ordered)
 		if j == nil {
@@ -358,9 +359,8 @@ func (r *run) collect(ctx context.Context, ordered <-chan *job, book *ledger) er
 		if err := book.enter(j); err != nil {
 			return err
 		}
-		droppedTypes += j.droppedTypes
-		if book.Totals.Rejected-droppedTypes >= hopeless && book.Totals.Rejected == book.Totals.Rows {
-			return fmt.Errorf("the first %d rows were all rejected", book.Totals.Rows)
+		if book.Totals.Rejected >= hopeless && book.Totals.Rejected == book.Totals.Rows-book.Totals.DroppedType {
+			return fmt.Errorf("the first %d rows were all rejected", book.Totals.Rejected)
 		}
 		if time.Since(reported) >= reportEvery {
 			reported = time.Now()

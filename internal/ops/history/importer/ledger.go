@@ -101,6 +101,7 @@ func (l *ledger) enter(j *job) error {
 	l.Totals.Incomplete += j.totals.Incomplete
 	l.Totals.Outranked += j.totals.Outranked
 	l.Totals.Expired += j.totals.Expired
+	l.Totals.DroppedType += j.totals.DroppedType
 	l.Totals.Rejected += j.totals.Rejected
 	return nil
 }

@@ -67,6 +67,7 @@ func (s *Scan) Run(ctx context.Context) (report Report, _ error) {
 			return report, err
 		}
 		report.Rows, report.Incomplete = report.Rows+j.totals.Rows, report.Incomplete+j.totals.Incomplete
+		report.DroppedType += j.totals.DroppedType
 		if report.Examples == nil && j.problems != nil {
 			p := j.problems[0]
 			report.Examples = []string{fmt.Sprintf("%s:%d: %s", p.path, p.line, p.reason)}
@@ -134,6 +135,11 @@ func (s *Scan) scanBatch(r *run, e *rowEncoder, j placedJob, take func(*Scanned)
 		if from.Note != "" && parsed.ID == "" && parsed.Type == "" { // an export without events
 			continue
 		} else if err == nil {
+			scanned.Arrived, err = s.prepare(r, e, parsed, from.Fingerprint)
+		}
+		if from.Fingerprint != "" && isOfDroppedType(parsed, err) {
+			j.totals.DroppedType++
+			parsed.Type, parsed.Fields = e.defs.Types[0], parsed.Fields[:0] // it keeps its row, and without a key no feature applies
 			scanned.Arrived, err = s.prepare(r, e, parsed, from.Fingerprint)
 		}
 		if err != nil {
