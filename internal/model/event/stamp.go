@@ -6,16 +6,20 @@ import (
 	"example.com/velocity/internal/model/codec"
 )
 
-// A whole event has a stamp behind its id if a call sent it under version.Second, or if it is logged again after a move or a restore:
+// A whole event has a stamp behind its id if it is logged again after a move or a restore. Under version.Second,
+// so has one that a call sent, or that was imported while it was fresh:
 //
 //	stampLive (1) | arrival less the event's time (varint)
 //	stampArrived (1) | the same
 //	stampRestored (1) | the same | the origin's life (8), backup (8) and round (uvarint)
 const stampArrived, stampRestored, stampLive = 0xa1, 0xa2, 0xa3
 
+// WhenLogged is the arrival in an imported copy's stamp. It stands for the time of the copy's log entry.
+const WhenLogged = 0
+
 // A Stamp says when and where a copy first arrived.
 type Stamp struct {
-	Arrived int64  // Unix milliseconds
+	Arrived int64  // Unix milliseconds, or WhenLogged
 	Origin  Origin // zero unless it was restored
 	Live    bool   // it is from the call itself, and no shard has handed the copy on. Such a stamp has no Origin
 }
@@ -79,12 +83,12 @@ func (e *Event) IsRestored() bool {
 	return stamp.Origin != Origin{}
 }
 
-// AppendArrived is AppendWhole, with a stamp of this arrival unless the event has one. A live one ceases to be so.
+// AppendArrived is AppendWhole, with a stamp of this arrival unless the event has one with a time. A live one ceases to be so.
 func (e *Event) AppendArrived(dst []byte, arrived int64) []byte {
 	dst = e.AppendWhole(dst)
 	stamp := dst[len(dst)-len(e.raw)+len(e.WithoutStamp()):]
-	if len(stamp) == 0 {
-		return Stamp{Arrived: arrived}.Append(dst, e.Time)
+	if had, found := e.Stamp(); !found || had.Arrived == WhenLogged {
+		return Stamp{Arrived: arrived, Origin: had.Origin}.Append(dst[:len(dst)-len(stamp)], e.Time)
 	}
 	if stamp[0] == stampLive {
 		stamp[0] = stampArrived

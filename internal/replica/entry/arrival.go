@@ -13,9 +13,9 @@ const loggedPromptly = feature.Second
 
 // Arrival returns when a whole event first arrived, given the time of its entry.
 func Arrival(e *event.Event, logged int64) int64 {
-	if stamp, found := e.Stamp(); found {
+	if stamp, found := e.Stamp(); found && stamp.Arrived != event.WhenLogged {
 		return stamp.Arrived
-	} else if logged-e.Time > loggedPromptly {
+	} else if found || logged-e.Time > loggedPromptly {
 		return logged
 	}
 	return min(e.Time, logged)
