@@ -356,6 +356,13 @@ components:
                 description: What the events of each of batch, stream and inline come to.
                 additionalProperties: { type: [integer, "null"], format: int64 }
         total_events: { type: integer }
+        reply:
+          type: object
+          description: With `at`, if just one event arrived in that millisecond, the value for its reply. `value` beside it is a read's.
+          required: [id, value]
+          properties:
+            id: { type: string }
+            value: { type: [integer, "null"], format: int64 }
         logged_later: { type: integer, description: "With `at`, the events that are left out, though a restore or a retired shard may have brought them." }
         events:
           type: array

@@ -87,6 +87,9 @@ func printExplanation(r *explain.Report) {
 	if r.Reset != nil {
 		fmt.Printf("That is without the events up to %s, when it was reset by the id %s.\n", timeText(r.Reset.Time), idText(r.Reset))
 	}
+	if r.Node == "" {
+		printServedReply(r)
+	}
 	if len(r.Events) == 0 {
 		return
 	}
@@ -105,6 +108,18 @@ func printExplanation(r *explain.Report) {
 	printTable(events)
 	if r.Next != "" {
 		fmt.Printf("\nFor older events, add --cursor %s\n", r.Next)
+	}
+}
+
+func printServedReply(r *explain.Report) {
+	const rule = "a reply leaves out its own event with exclude_current, and otherwise counts it even from before the window"
+	switch {
+	case r.Reply == nil:
+		fmt.Printf("That is a read's value, and no single event is known to have arrived just then. Unlike a read, %s.\n", rule)
+	case figureText(r.Reply.Value) == figureText(r.Value):
+		fmt.Printf("The reply to %q, which arrived just then, comes to the same.\n", r.Reply.ID)
+	default:
+		fmt.Printf("That is a read's value. The reply to %q, which arrived just then, comes to %s: %s.\n", r.Reply.ID, figureText(r.Reply.Value), rule)
 	}
 }
 

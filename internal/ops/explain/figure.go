@@ -16,6 +16,8 @@ type Figure struct {
 	AsOf      int64
 	Value     *int64
 	Positions Positions
+
+	current *Copy // that the figure is the reply to, or nil for a read
 }
 
 // A Copy is a logged copy that the feature counts on the key, or that resets it.
@@ -68,7 +70,7 @@ func (g *Figure) unclearedEvents(copies []Copy) (events []counted, reset *counte
 	}
 	eventsOf := func(part *feature.Feature) []counted {
 		own := slices.DeleteFunc(slices.Clone(copies), func(c Copy) bool { return c.Counts>>part.Bit&1 == 0 })
-		return (&Figure{Feature: part, AsOf: g.AsOf}).events(own)
+		return (&Figure{Feature: part, AsOf: g.AsOf, current: g.current}).events(own)
 	}
 	events, resets := eventsOf(f), eventsOf(f.Resets)
 	if len(resets) == 0 {
@@ -83,9 +85,7 @@ func (g *Figure) events(copies []Copy) (events []counted) {
 	slices.SortStableFunc(copies, func(a, b Copy) int { return a.ID.Compare(b.ID) })
 	for same := range runs(copies, func(a, b *Copy) bool { return a.ID == b.ID }) {
 		for _, c := range g.winners(same) {
-			if c.Time >= f.WindowStart(g.AsOf) {
-				events = append(events, counted{c, totalOf(f, &c.Fact)})
-			}
+			events = append(events, counted{c, totalOf(f, &c.Fact)})
 		}
 	}
 	slices.SortFunc(events, func(a, b counted) int { return newestFirst(a.place(), b.place()) })
@@ -100,7 +100,7 @@ func (g *Figure) events(copies []Copy) (events []counted) {
 	return events
 }
 
-// winners returns the copy that stands for each event of one id, which is the earliest.
+// winners returns the copy that stands for each of the figure's events with one id, which is the earliest.
 func (g *Figure) winners(copies []Copy) (winners []*Copy) {
 	byTime := make([]*Copy, len(copies))
 	var text string
@@ -109,9 +109,21 @@ func (g *Figure) winners(copies []Copy) (winners []*Copy) {
 	}
 	slices.SortStableFunc(byTime, g.earliestFirst)
 	for chain := range runs(byTime, func(a, b **Copy) bool { return max((*a).Time-(*b).Time, (*b).Time-(*a).Time) <= g.Feature.IDMemory }) {
-		chain[0].Text, winners = text, append(winners, chain[0])
+		if g.has(chain[0], chain[len(chain)-1]) {
+			chain[0].Text, winners = text, append(winners, chain[0])
+		}
 	}
 	return winners
+}
+
+// has takes an event's earliest and latest copies. A reply's own event needn't be in the window.
+func (g *Figure) has(first, last *Copy) bool {
+	f, own := g.Feature, g.current
+	inWindow := first.Time >= f.WindowStart(g.AsOf)
+	if own == nil || own.ID != first.ID || own.Time < first.Time-f.IDMemory || own.Time > last.Time+f.IDMemory {
+		return inWindow
+	}
+	return !f.ExcludeCurrent && (inWindow || own.Counts>>f.Bit&1 != 0)
 }
 
 func (g *Figure) earliestFirst(a, b *Copy) int {

@@ -2,6 +2,7 @@ package explain
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/velocity/internal/model/event"
@@ -15,12 +16,14 @@ type Past struct {
 	Expired bool         // the log has let some of the window go
 	// KeptFrom is a time before which it may have let copies go, or zero.
 	KeptFrom int64
+	// Current has up to two different copies on the key that arrived in that very millisecond, whether or not the feature counts them.
+	Current []Copy `json:",omitempty"`
 }
 
 // At recounts a figure as of an earlier time, from what every shard tells. It fails if their logs don't cover its window,
 // or the id memory before one of its events.
 func At(f *feature.Feature, at, now int64, shards []Past, page Page) (*Report, error) {
-	var copies []Copy
+	var copies, current []Copy
 	var certainFrom int64
 	later := map[event.Hash]bool{}
 	for _, past := range shards {
@@ -30,7 +33,7 @@ func At(f *feature.Feature, at, now int64, shards []Past, page Page) (*Report, e
 		if past.KeptFrom != 0 { // the logs keep all that a present value depends on
 			certainFrom = max(certainFrom, min(past.KeptFrom+f.IDMemory, now-f.Window-f.Bucket))
 		}
-		copies = append(copies, past.Copies...)
+		copies, current = append(copies, past.Copies...), append(current, past.Current...)
 		for _, id := range past.Later {
 			later[id] = true
 		}
@@ -45,7 +48,27 @@ func At(f *feature.Feature, at, now int64, shards []Past, page Page) (*Report, e
 	}
 	report := figure.Explain(copies, page)
 	report.Value, report.Matches, report.LoggedLater = report.Recounted, true, len(later)
+	report.Reply = figure.replyTo(current, copies)
 	return report, nil
+}
+
+// Repeats reports whether another copy has the same id and time, and counts in the same features.
+func (c *Copy) Repeats(other *feature.Fact) bool {
+	return c.ID == other.ID && c.Time == other.Time && c.Counts == other.Counts
+}
+
+// replyTo returns nil unless the current copies are of one event. Those of one millisecond have no order.
+func (g *Figure) replyTo(current, copies []Copy) *Reply {
+	if len(current) == 0 || slices.ContainsFunc(current, func(c Copy) bool { return !c.Repeats(&current[0].Fact) }) {
+		return nil
+	}
+	own := current[0]
+	if resets := g.Feature.Resets; resets != nil { // the event clears itself whichever of its copies is a reset
+		own.Counts |= 1 << resets.Bit
+	}
+	reply := Figure{Feature: g.Feature, AsOf: g.AsOf, current: &own}
+	events, _ := reply.unclearedEvents(copies)
+	return &Reply{ID: own.Text, Value: reply.valueOf(events)}
 }
 
 // restsOnEventBefore reports whether an event that the figure counts, or its reset, is dated before a time.

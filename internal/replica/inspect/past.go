@@ -65,11 +65,14 @@ func (s *pastSearch) visit(_ uint64, logged int64, row *event.Row) error {
 	if !whole || e.Time < s.start-s.feature.IDMemory || e.Time > s.at+loggedEarly || !family.HasKey(e) || family.Key(e) != s.key {
 		return s.step()
 	}
-	fact := family.Fact(e)
+	fact, arrived := family.Fact(e), entry.Arrival(e, logged)
+	if arrived == s.at && (len(s.Current) == 0 || len(s.Current) == 1 && !s.Current[0].Repeats(&fact)) {
+		s.Current = append(s.Current, explain.Copy{Fact: fact, Text: string(e.ID())})
+	}
 	if fact.Counts&s.feature.Bits() == 0 {
 		return s.step()
 	}
-	if entry.Arrival(e, logged) <= s.at {
+	if arrived <= s.at {
 		s.Copies = append(s.Copies, explain.Copy{Fact: fact, Text: string(e.ID()), LoggedAt: time.UnixMilli(logged).UTC()})
 	} else if s.start <= e.Time && e.Time <= s.at {
 		s.Later = append(s.Later, fact.ID)
