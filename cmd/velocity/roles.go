@@ -113,10 +113,8 @@ func (c *promoteCommand) Run(ctx context.Context) error {
 	if vouched && err != nil {
 		return fmt.Errorf("its values are no longer flagged for that, but it has yet to forget its standbys: %w", err)
 	}
-	if errors.As(err, new(backup.UnclaimedError)) && !errors.Is(err, backup.ErrOtherFeatures) {
-		return fmt.Errorf(`%w. Run "velocity demote" on the active cluster, and let its backup be restored here. If it is lost, add --yes`, err)
-	} else if err != nil {
-		return err
+	if err != nil {
+		return withPromotionAdvice(err)
 	}
 	time.Sleep(mapSpreads)
 	uncovered := admin.FindUncovered(report.Map, time.Now())
@@ -127,6 +125,16 @@ func (c *promoteCommand) Run(ctx context.Context) error {
 		printPromotion(report)
 		printUncovered(uncovered)
 	})
+}
+
+func withPromotionAdvice(err error) error {
+	switch {
+	case errors.Is(err, backup.ErrUnerased):
+		return fmt.Errorf(`%w. Let "velocity restore" load them here, and run this again. If the backup is lost, add --yes`, err)
+	case errors.As(err, new(backup.UnclaimedError)) && !errors.Is(err, backup.ErrOtherFeatures):
+		return fmt.Errorf(`%w. Run "velocity demote" on the active cluster, and let its backup be restored here. If it is lost, add --yes`, err)
+	}
+	return err
 }
 
 func printPromotion(p backup.Promoted) {

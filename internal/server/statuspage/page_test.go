@@ -75,7 +75,7 @@ func TestAnAttackShowsAndKillingANodeChangesNoAnswer(t *testing.T) {
 	page.expect("#latency", `s p99 .*s median`)
 
 	c.Nodes[2].Kill()
-	page.expect("#verdict", "n3 down.*answers stay exact")
+	page.expect("#verdict", "n3 down.*answers are unaffected")
 	page.expect("#nodes", `^n3 \S+ down .* n1 \S+ up 1 of 1`)
 	page.expect("#shards .degraded", "^0$")
 	page.expect("#rate-plot", "n3 down")

@@ -91,6 +91,9 @@ type UnclaimedError struct{ error }
 
 func (e UnclaimedError) Unwrap() error { return e.error }
 
+// ErrUnerased is the cause of an UnclaimedError if the source is demoted, and the standby lacks nothing else.
+var ErrUnerased = errors.New("this standby has yet to restore the backup's last erasures")
+
 // Run leaves its mark before it changes the cluster. If it is killed between the two, it can be run again.
 func (p Promotion) Run(ctx context.Context) (Promoted, error) {
 	view, err := p.Cluster.View(ctx)
@@ -210,7 +213,7 @@ func (p Promotion) tryMark(ctx context.Context, view current.View, limit time.Du
 	}
 	if found.unclaimed == nil && !p.Force && b.ClusterID != m.ID { // before the mark, which can't be taken back
 		if err := p.takeErasures(ctx, view, store, b); err != nil {
-			found.unclaimed = fmt.Errorf("this standby has yet to restore the backup's last erasures: %w", err)
+			found.unclaimed = fmt.Errorf("%w: %w", ErrUnerased, err)
 		}
 	}
 	if found.unclaimed != nil && !p.Force {

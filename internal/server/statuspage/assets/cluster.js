@@ -37,8 +37,8 @@ function verdict(o) {
   if (unavailable > 0) return ["bad", `${cause}No majority in ${plural(unavailable, "shard")}: answers there are flagged`];
   if (o.nodes.some((n) => n.disk_error)) return ["bad", `${cause}A disk is failing`];
   if (behind.length > 0) return ["bad", `${cause}Calls reach ${nameOrCount(behind)} late: overload, or a caller's slow clock`];
-  if (o.control === "unavailable") return ["warn", `${cause}Answers stay exact, but the cluster map can't change`];
-  if (cause || countShards(o, "degraded") > 0) return ["warn", `${cause}Every shard has a majority, so answers stay exact`];
+  if (o.control === "unavailable") return ["warn", `${cause}Answers are unaffected, but the cluster map can't change`];
+  if (cause || countShards(o, "degraded") > 0) return ["warn", `${cause}Every shard has a majority, so answers are unaffected`];
   return ["good", "All nodes and replicas serve"];
 }
 
