@@ -8,7 +8,7 @@
 | [a replica that falls behind under overload](0.4-B19-erase-waits-for-the-load.md#the-stall) | 128 | 280 | 149 |
 | plain overload | 512 | | 428 |
 | plain overload | 128 | 149 | 149 |
-| 3,500 or more connections that each send 60 KB at once | 512 | 605 | 543 |
+| 3,500 or more connections that each send 60 KB at once | 512 | 543 to 605 | 413 and 425 |
 | simultaneous explanations of a key with 290,000 events | 512 | 571 | 461 to 479 |
 | then of one with 450,000, which is now refused | 512 | 667 | 463 to 479 |
 | then with `--at`, which now answers 147,000 and refuses 290,000 | 512 | 907 | 466 |
@@ -28,7 +28,14 @@ The search for earlier copies no longer keeps an empty copy for each id.
 
 **Tests.** `server.AnExplanationKeepsToItsNodesMemory` replaces the expected failure, which only read the limit. `inspect.LargeExplanationsTakeTurnsAndSmallOnesDoNotWait`, `admin.AllShardsPastsTogetherKeepToTheRoom` and `admin.AStreamedPastIsWhatTheLastReleaseWritesAndReads` hold the parts.
 
+## Large requests
+
+**Cause.** A large request waits unread for memory. But on a kept-alive connection a front thread had already read 64 KiB of it, before handing it on. A heap profile showed that as the largest part.
+
+**Fix.** For HTTP/1.1 that thread reads at most the 20 KiB of a request that it serves itself.
+
+**Test.** `httpapi.MostOfALargeRequestStaysUnreadUntilItCanBeCharged` fails without the fix.
+
 ## What is left
 
-- A busy process takes about 128 MiB whatever its bound, which is why the manual asks for 512. `server.KnownBugASmallNodeHasRoomForItsTables` shows that a smaller one plans to pass its bound. Refusing to start would stop nodes that run today.
-- Each connection has buffers of its own. We didn't profile that.
+A busy process takes about 128 MiB whatever its bound, which is why the manual asks for 512. `server.KnownBugASmallNodeHasRoomForItsTables` shows that a smaller one plans to pass its bound. Refusing to start would stop nodes that run today.

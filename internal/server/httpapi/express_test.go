@@ -33,6 +33,7 @@ type rig struct {
 	fronts   *realhost.Fronts
 	accepted chan net.Conn
 	slowly   atomic.Int32 // requests that net/http served
+	returned atomic.Int64 // bytes that Express read and gave back
 }
 
 type rigConn struct {
@@ -53,6 +54,7 @@ func (c *rigConn) Admit(_, authorization string, write bool) *account.Account {
 }
 
 func (c *rigConn) Return(unread []byte, _ time.Time) {
+	c.rig.returned.Add(int64(len(unread)))
 	c.unread = append(unread, c.unread...)
 	c.rig.accepted <- c
 }

@@ -47,6 +47,7 @@ const (
 func (s *session) begin(wire *stream.Stream) stream.Handler {
 	s.wire, s.bornAt = wire, s.thread.Now()
 	s.lastsTo = s.bornAt + s.express.Age()
+	wire.MostRead = maxPlainHead + maxPlainBody // the rest of a larger request waits in the kernel until it has memory
 	reply := s.reply
 	task := s.thread.NewTask(host.OnLoop, reply)
 	s.onAnswer, s.onSent = task.Wake, s.sent

@@ -50,6 +50,8 @@ type Handler interface {
 type Stream struct {
 	// Footprints are fetched when something arrives, and just before output leaves. The handler adds its own objects.
 	Footprints Footprints
+	// MostRead is the size of one read. The handler may lower it.
+	MostRead int
 
 	thread  host.Rounds
 	watcher host.Watcher
@@ -102,7 +104,7 @@ func (s *Socket) Serve(thread host.Rounds, text io.ReadWriter, unread []byte, be
 		text, unread = wrapper.Unwrap()
 		input = append(input, unread...)
 	}
-	stream := &Stream{thread: thread, watcher: watcher, socket: s, text: text, line: s.line, input: input}
+	stream := &Stream{MostRead: ReadStep, thread: thread, watcher: watcher, socket: s, text: text, line: s.line, input: input}
 	endRound := stream.endRound
 	stream.flush = thread.NewLastTask(endRound)
 	return s.attach(stream, func() {
@@ -236,7 +238,7 @@ func (s *Stream) read() {
 			s.input = slices.Grow(s.input, min(len(s.input)+leastRead, ReadStep)) // only by what has arrived
 			input = s.input
 		}
-		n, err := s.text.Read(input[len(input):cap(input)])
+		n, err := s.text.Read(input[len(input):min(cap(input), len(input)+s.MostRead)])
 		if n > 0 {
 			s.progress.Heard++
 			s.deliver(input[:len(input)+n])
