@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -34,24 +33,6 @@ type importer struct {
 
 func newImporter(n *Node) importer {
 	return importer{node: n, pace: importPace{loop: n.config.Host}, takenAt: map[cluster.ShardID]time.Duration{}}
-}
-
-// whileRising returns a context that ends once a count has stood still for a whole span.
-func whileRising(ctx context.Context, count *atomic.Uint64, span time.Duration) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	go func() {
-		for ctx.Err() == nil {
-			before := count.Load()
-			select {
-			case <-ctx.Done():
-			case <-time.After(span):
-			}
-			if count.Load() == before {
-				cancel(errImportTimedOut)
-			}
-		}
-	}()
-	return ctx, func() { cancel(nil) }
 }
 
 // StartImport logs encoded events of any age, and calls done once every one of their keys has them.

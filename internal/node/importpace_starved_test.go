@@ -62,17 +62,17 @@ func TestOneStallIsNoStarvation(t *testing.T) {
 func TestAChunkWaitsForAsLongAsThoseAheadOfItAreTaken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var taken atomic.Uint64
-		ctx, cancel := whileRising(t.Context(), &taken, time.Minute)
-		defer cancel()
-		for range 100 {
-			time.Sleep(50 * time.Second)
-			taken.Add(1)
-		}
-		if ctx.Err() != nil {
-			t.Fatal("it gave up")
-		}
-		if time.Sleep(2*time.Minute + 1); ctx.Err() == nil {
-			t.Error("it waits though nothing is taken")
+		const offers, every = 100, 50 * time.Second
+		go func() {
+			for range offers {
+				time.Sleep(every)
+				taken.Add(1)
+			}
+		}()
+		lastTaken := time.Now().Add(offers * every)
+		err := awaitWhileRising(t.Context(), nil, &taken, time.Minute)
+		if idle := time.Since(lastTaken); err == nil || idle < time.Minute || idle > 2*time.Minute {
+			t.Errorf("%v after the last offer was taken, it ended with %v", idle, err)
 		}
 	})
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
@@ -71,9 +72,26 @@ func (o Operator) HurryErasures(id cluster.ShardID) error {
 
 // Import logs encoded events of any age, and returns once every one of their keys has them.
 func (o Operator) Import(ctx context.Context, events [][]byte) error {
-	ctx, cancel := whileRising(ctx, &o.node.importer.taken, stuckImportAfter)
-	defer cancel()
-	return o.await(ctx, func(done func(error)) { o.node.StartImport(events, done) })
+	done := make(chan error, 1)
+	o.loop().After(0, func() { o.node.StartImport(events, func(err error) { done <- err }) })
+	return awaitWhileRising(ctx, done, &o.node.importer.taken, stuckImportAfter)
+}
+
+// awaitWhileRising gives up on an import once a count has stood still for a whole span.
+func awaitWhileRising(ctx context.Context, done <-chan error, count *atomic.Uint64, span time.Duration) error {
+	for {
+		before := count.Load()
+		select {
+		case err := <-done:
+			return err
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(span):
+		}
+		if count.Load() == before {
+			return errImportTimedOut
+		}
+	}
 }
 
 // Close stops the node, and waits for its files to close. Everything that was acknowledged is on disk already.
