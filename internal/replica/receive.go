@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
@@ -56,7 +57,9 @@ func DecodeMessage(data []byte) (message.Message, error) {
 func (r *Replica) Receive(from cluster.NodeID, m message.Message) {
 	c := &r.core
 	if !c.IsRunning() {
-		r.lifecycle.heardAt = c.Host.Now()
+		if from != c.Self && slices.Contains(c.Placement().Nodes(), from) {
+			r.lifecycle.heardAt = c.Host.Now()
+		}
 		r.lifecycle.intact.hear(c, from, m)
 		if m, copies := m.(copying.Message); copies && c.IsOpen() {
 			r.mender.Receive(from, m)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/replica/delivery"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -52,4 +53,22 @@ func TestAReplayDoesNotWaitForPeersThatCannotMendItsLog(t *testing.T) {
 	m.recountDamagedLog(t)
 	w.mustAwait("giving up the log", func() bool { return len(m.disk.Files(dataDir+"/shards/kept")) > 0 })
 	mend()
+}
+
+func TestAReplayKeepsItsLogWhileOnlyOtherShardsNodesAreUp(t *testing.T) {
+	t.Parallel()
+	w, _ := packedWorld(t)
+	m := w.machines[0]
+	w.gentle = false
+	defer kill(w.machines[1])()
+	defer kill(w.machines[2])()
+	m.recountDamagedLog(t)
+	const stranger = 9
+	for range 20 {
+		w.Run(time.Second)
+		m.node.Replica(0).Receive(stranger, delivery.Offer{Origin: stranger})
+	}
+	if !m.foundDamage || len(m.disk.Files(dataDir+"/shards/kept")) > 0 {
+		t.Error("the log was given up, or no damage was met")
+	}
 }
