@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 
 	"example.com/velocity/internal/coordinator/intake"
@@ -14,7 +15,11 @@ import (
 	"example.com/velocity/internal/replica/inspect"
 )
 
-const localPastPath = localPrefix + "past"
+const (
+	localPastPath = localPrefix + "past"
+	// mostListedIDs fit into maxLocalBody.
+	mostListedIDs = 750_000
+)
 
 // parseEarlier reads the time that an explanation is for, or returns zero for none. It allows for a clock that is a little fast.
 func parseEarlier(text string, now int64) (int64, error) {
@@ -56,13 +61,41 @@ func (f *fanout) explainPast(ctx context.Context, request figureRequest, keysSha
 	if keptFrom > max(asked.WindowStart(request.at), 0) {
 		return nil, fmt.Errorf("%w: the log no longer covers that window, since some of its events may have expired", errInvalid)
 	}
-	query := inspect.PastQuery{Feature: request.Feature, Key: request.Key, At: request.at, HomesHaveMoved: mayHaveRelogged(f.m)}
-	shards := []explain.Past{{KeptFrom: keptFrom}} // for the logs that came before these
+	query := inspect.PastQuery{Feature: request.Feature, Key: request.Key, At: request.at, HomesHaveMoved: mayHaveRelogged(f.m), WindowOnly: true}
 	claim := f.gathering.Claim(ctx)
 	defer claim.End()
-	admit := admitWithin(claim)
+	start, admit := asked.WindowStart(request.at), admitWithin(claim)
+	shards, err := f.gatherPast(ctx, query, start, admit)
+	if err != nil {
+		return nil, err
+	}
+	// Earlier copies matter only for those ids, and may have other homes.
+	if query.WindowOnly, query.EarlierOf = false, idsOf(shards); len(query.EarlierOf) > 0 {
+		if len(query.EarlierOf) > mostListedIDs {
+			return nil, fmt.Errorf("%w: the key has over %d events; %w", errInvalid, mostListedIDs, inspect.ErrTooManyEvents)
+		}
+		earlier, err := f.gatherPast(ctx, query, start, admit)
+		if err != nil {
+			return nil, err
+		}
+		for _, past := range earlier {
+			past.Later, past.Current = nil, nil
+			shards = append(shards, past)
+		}
+	}
+	shards = append(shards, explain.Past{KeptFrom: keptFrom}) // for the logs that came before these
+	report, err := explain.At(asked, request.at, request.now, shards, request.Page)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errInvalid, err)
+	}
+	report.Shard = uint16(keysShard)
+	return report, nil
+}
+
+// gatherPast picks out the copies that it has asked for, since release 0.4 sends all.
+func (f *fanout) gatherPast(ctx context.Context, query inspect.PastQuery, windowStart int64, admit func() error) (shards []explain.Past, _ error) {
 	for _, reply := range eachShard(f, func(id cluster.ShardID) pastReply {
-		reply := pastReply{admit: admit}
+		reply := pastReply{admit: admit, skips: func(c *explain.Copy) bool { return !query.Wants(&c.Fact, windowStart) }}
 		if _, err := f.askAny(ctx, id, localPastPath, query, &reply); err != nil {
 			reply.err = err
 		}
@@ -78,12 +111,23 @@ func (f *fanout) explainPast(ctx context.Context, request figureRequest, keysSha
 		}
 		shards = append(shards, reply.Past)
 	}
-	report, err := explain.At(asked, request.at, request.now, shards, request.Page)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errInvalid, err)
+	return shards, nil
+}
+
+// idsOf returns all that the shards have named, as a PastQuery lists them.
+func idsOf(shards []explain.Past) (ids []uint64) {
+	for _, past := range shards {
+		for _, copies := range [][]explain.Copy{past.Copies, past.Current} {
+			for i := range copies {
+				ids = append(ids, copies[i].ID.Hi)
+			}
+		}
+		for _, id := range past.Later {
+			ids = append(ids, id.Hi)
+		}
 	}
-	report.Shard = uint16(keysShard)
-	return report, nil
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
 // mayHaveRelogged reports that a shard has retired, or that a backup or an export may have been loaded.

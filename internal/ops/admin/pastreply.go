@@ -16,8 +16,10 @@ type pastReply struct {
 	explain.Past
 	Refusal string
 
-	admit func() error // is called before each copy is read
-	err   error
+	skips    func(*explain.Copy) bool // may be nil
+	admit    func() error             // is called for each further copy that is kept
+	admitted int                      // also from a reply that broke off
+	err      error
 }
 
 const copiesMember = "Copies"
@@ -76,12 +78,17 @@ func (p *pastReply) readCopies(in *json.Decoder) error {
 		return err
 	}
 	for in.More() {
-		if p.err = p.admit(); p.err != nil {
-			return nil //nolint:nilerr // no other replica need be asked
-		}
-		p.Copies = append(p.Copies, explain.Copy{})
-		if err := in.Decode(&p.Copies[len(p.Copies)-1]); err != nil {
+		var c explain.Copy
+		if err := in.Decode(&c); err != nil {
 			return err
+		}
+		if p.skips != nil && p.skips(&c) {
+			continue
+		}
+		if p.Copies = append(p.Copies, c); len(p.Copies) > p.admitted {
+			if p.admitted, p.err = len(p.Copies), p.admit(); p.err != nil {
+				return nil //nolint:nilerr // no other replica need be asked
+			}
 		}
 	}
 	_, err := in.Token()

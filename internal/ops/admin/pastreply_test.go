@@ -37,7 +37,7 @@ func TestAStreamedPastIsWhatTheLastReleaseWritesAndReads(t *testing.T) {
 				t.Error("a reply that was cut short passed")
 			}
 			must.Succeed(t, got.readJSON(strings.NewReader(text)))
-			if got.admit = nil; !reflect.DeepEqual(got, want) {
+			if got.admit, got.admitted = nil, 0; !reflect.DeepEqual(got, want) {
 				t.Errorf("%.200s gave %d copies", text, len(got.Copies))
 			}
 		}

@@ -3,6 +3,7 @@ package inspect
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"example.com/velocity/internal/model/event"
@@ -22,12 +23,25 @@ type PastQuery struct {
 	At      int64
 	// HomesHaveMoved says that a retired shard has handed its events on, or that some were restored, so they may be anywhere later in the log.
 	HomesHaveMoved bool
+	// WindowOnly leaves out the copies from before the window. EarlierOf, unless it is empty, asks for just those, of some ids.
+	WindowOnly bool
+	EarlierOf  []uint64 // the sorted upper parts of their hashes
+}
+
+// Wants reports whether the query asks for a copy, given the start of its window.
+func (q *PastQuery) Wants(fact *feature.Fact, start int64) bool {
+	if len(q.EarlierOf) == 0 {
+		return fact.Time >= start || !q.WindowOnly
+	}
+	_, listed := slices.BinarySearch(q.EarlierOf, fact.ID.Hi)
+	return fact.Time < start && listed
 }
 
 // A pastSearch goes by whole events, whatever they count on. A key's own rows may have been pruned, or logged by a later backfill or move.
 type pastSearch struct {
 	View
 	explain.Past
+	asked     *PastQuery
 	feature   *feature.Feature
 	key       event.Hash
 	start, at int64 // of the window
@@ -40,8 +54,12 @@ func (v View) Past(ctx context.Context, q PastQuery) (explain.Past, error) {
 	if query.Decode(q.Key) != nil || f == nil || !f.Family.HasKey(&query) {
 		return explain.Past{}, errNotCounted
 	}
-	s := pastSearch{View: v, feature: f, key: f.Family.Key(&query), start: f.WindowStart(q.At), at: q.At, step: v.pacer(ctx)}
-	after := v.open.LastBefore(s.start-f.IDMemory-loggedEarly, 0, v.through)
+	s := pastSearch{View: v, asked: &q, feature: f, key: f.Family.Key(&query), start: f.WindowStart(q.At), at: q.At, step: v.pacer(ctx)}
+	from := s.start
+	if !q.WindowOnly {
+		from -= f.IDMemory
+	}
+	after := v.open.LastBefore(from-loggedEarly, 0, v.through)
 	within := shardlog.Span{From: after + 1, To: v.open.LastBefore(q.At+loggedLate, after, v.through)}
 	if q.HomesHaveMoved || within.To == 0 { // so a restored cluster says what it leaves out
 		within.To = v.through
@@ -69,7 +87,7 @@ func (s *pastSearch) visit(_ uint64, logged int64, row *event.Row) error {
 	if arrived == s.at && (len(s.Current) == 0 || len(s.Current) == 1 && !s.Current[0].Repeats(&fact)) {
 		s.Current = append(s.Current, explain.Copy{Fact: fact, Text: string(e.ID())})
 	}
-	if fact.Counts&s.feature.Bits() == 0 {
+	if fact.Counts&s.feature.Bits() == 0 || !s.asked.Wants(&fact, s.start) {
 		return s.step()
 	}
 	if arrived <= s.at {
@@ -77,9 +95,8 @@ func (s *pastSearch) visit(_ uint64, logged int64, row *event.Row) error {
 	} else if s.start <= e.Time && e.Time <= s.at {
 		s.Later = append(s.Later, fact.ID)
 	}
-	found := len(s.Copies) + len(s.Later)
-	if found > maxExplained {
+	if len(s.Copies)+len(s.Later) > maxExplained {
 		return tooManyEvents(maxExplained)
 	}
-	return cmp.Or(s.claim.Grow(PastWeight*found), s.step())
+	return cmp.Or(s.claim.Grow(PastWeight*len(s.Copies)), s.step())
 }
