@@ -35,6 +35,8 @@ type CoverageChange struct {
 	// Trusted says that they were reached from trusted ones. A restore of 0.4 never does.
 	Trusted     bool `json:"trusted,omitempty"`
 	RegainTrust bool `json:"regain_trust,omitempty"`
+	// Rewind says that the cluster may have lost any event before a time.
+	Rewind int64 `json:"rewind_ms,omitempty"`
 
 	Ceiling *Ceiling        `json:"ceiling,omitempty"` // comes alone
 	Wrote   *coverage.Place `json:"wrote,omitempty"`   // a backup of its own; it comes alone too
@@ -56,6 +58,8 @@ func ChangeCoverage(m *cluster.Map, c CoverageChange, now int64) (*cluster.Map, 
 		return nil, refuse("some cluster was promoted meanwhile; run the command again if you still mean it")
 	case c.Retention != 0 && c.Retention < m.LatestFeatures().Retention():
 		return nil, refuse("a window was lengthened while events were loaded")
+	case c.Retention != 0 && c.From < t.Positions.From:
+		return nil, refuse("the cluster came to need earlier events while these were loaded")
 	case c.Ceiling != nil:
 		return c.Ceiling.lower(m)
 	case c.Wrote != nil:
@@ -143,6 +147,9 @@ func (c *CoverageChange) restore(t *coverage.Table, m *cluster.Map, now int64) {
 	for _, p := range c.Positions {
 		t.Positions.Advance(c.Life, p)
 		t.Positions.From, t.Positions.Trusted = max(t.Positions.From, c.From), t.Positions.Trusted && c.Trusted
+	}
+	if c.Rewind > t.Positions.From {
+		t.GoBack(m.ID, c.Rewind)
 	}
 	if c.RegainTrust {
 		t.Positions.RegainTrust(now)

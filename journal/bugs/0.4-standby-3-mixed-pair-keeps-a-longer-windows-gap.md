@@ -1,6 +1,6 @@
 # A pair on two releases keeps a closed gap through a switch
 
-**Found by** the test of this round's fixes to backups, on real processes. **Open if the active region is upgraded first.** No value is wrong.
+**Found by** the test of this round's fixes to backups, on real processes. **Open.** No value is wrong.
 
 **How it shows.** One region runs 0.4. A window is lengthened, its gap is closed on the active cluster, and the regions switch. The feature is then `unavailable`, also once both are upgraded, until its history is completed again.
 If both are upgraded before the switch, the standby closes the gap within seconds. That was run once in each direction.
@@ -13,10 +13,8 @@ If both are upgraded before the switch, the standby closes the gap within second
 | Let the former source keep its own gaps, and switch back | The maps show that it takes the gap from its successor's lasting ones. That looks just like the gap of an import after the promotion |
 | Let the active cluster lower its gaps to its standby's | It would take an `accept-loss` on the standby for its own, [a bug that was fixed](0.4-pairs-4-standbys-accept-loss-unflags-the-active.md). It would also load the whole backup again under live traffic, since 0.4's positions aren't trusted |
 
-**Fixed for a standby that is upgraded first.** We built the first option after all, more narrowly. The closed gap must end after the pruned events, and after every loss that the standby knows of.
-After `import --complete` it then has them all. After `accept-loss` it may count fewer than its source from within the accepted gap, as a standby of 0.4 does.
-A bound by the standby's own `whole_from` was of no use, since this release puts that an id memory later. The other options were judged by reading.
+We built the first option, for gaps that end after the pruned events and after every known loss. It passed the script, but [gave a wrong answer](0.4-snap-4-standby-vouches-for-what-0.4-pruned.md), and was taken out. The others were judged by reading.
 
 **Left to try.** The last option, limited to the gaps that a cluster had when it was promoted. The upgraded side would have to record those, at its demotion or at its promotion.
 
-**Tests.** `backup.AStandbyFollowsALongerWindowThatTheLastReleaseCompleted`, `backup.ALaterLossThatTheLastReleaseAcceptedDoesNotCoverPrunedEvents` and `backup.KnownBugAGapThatAMixedPairKeptThroughASwitchClosesOnceBothAreUpgraded`.
+**Test.** `backup.KnownBugAGapThatAMixedPairKeptThroughASwitchClosesOnceBothAreUpgraded`.

@@ -100,11 +100,22 @@ func (t *Table) InLife(self string, life uint64) Table {
 		return c
 	}
 	c.Positions = Positions{Trusted: c.Positions.Trusted}
-	if s := c.Standby; s != nil && s.Active != self {
-		c.Fence.renewIf(s.AsOf != 0)
+	c.disclaim(self)
+	return c
+}
+
+// GoBack has every event before a time loaded again, the cluster's own too.
+func (t *Table) GoBack(self string, before int64) {
+	t.Positions.Rewind(before)
+	t.disclaim(self)
+}
+
+// disclaim leaves a standby without any of the active cluster's events, until its next restore ends.
+func (t *Table) disclaim(self string) {
+	if s := t.Standby; s != nil && s.Active != self {
+		t.Fence.renewIf(s.AsOf != 0)
 		s.AsOf, s.Final = 0, false
 	}
-	return c
 }
 
 // BeginRestore notes what a backup shows to be lacking, before any of its events is loaded.

@@ -10,7 +10,9 @@ import (
 	"log/slog"
 	"time"
 
+	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/ops/history/objects"
 	"example.com/velocity/internal/ops/history/transfer"
 )
@@ -139,7 +141,10 @@ func (w *Writer) step(ctx context.Context) (more bool, err error) {
 	if w.unsure || len(w.last.Dropped) > 0 {
 		err = w.last.tidy(ctx, w.Store)
 	}
-	w.notePlace(ctx, r.ended)
+	w.tell(ctx, r.ended, "where its backup is", control.CoverageChange{Wrote: &coverage.Place{URL: w.Store.URL(), ID: w.last.ID}})
+	if w.last.Rewinds != 0 {
+		w.tell(ctx, r.ended, "that it has gone back", control.CoverageChange{Rewind: w.last.Rewinds})
+	}
 	return r.more || r.demoting, err
 }
 

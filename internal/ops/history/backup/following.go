@@ -117,7 +117,8 @@ func (p *pass) onlyAddsEventsTo(earlier *pass) bool {
 func (p *pass) setting() []any {
 	m, b := p.view.Map, &p.backup
 	return []any{
-		m.Life(), m.Coverage.Line, m.Coverage.Term, m.Coverage.Standby == nil, m.Coverage.Positions.Trusted, m.Features.Version, m.LatestFeatures().Version,
+		m.Life(), m.Coverage.Line, m.Coverage.Term, m.Coverage.Standby == nil, m.Coverage.Positions.Trusted, m.Coverage.Positions.From,
+		m.Features.Version, m.LatestFeatures().Version,
 		b.ID, b.Features, b.Definitions, b.mark.Mark, b.Whole.Life, b.Whole.Coverage, b.Whole.Lasting, b.Whole.WholeFrom,
 	}
 }

@@ -39,6 +39,12 @@ func (l *loader) gaps() (gaps feature.Gaps) {
 	withUndeclared := note.For(m.Features, func(string) bool { return false }).Gaps
 	missesSome := restored < max(l.backup.Missed.Round, l.backup.LetGo.Round)
 	switch hasNews := l.events > 0 || l.leftOut; {
+	case restored < l.lost && l.backup.Definitions == nil && l.wanted.Retention() >= l.retention: // its lacks are only assumed
+		if gaps = (feature.Gaps{}); l.leftOut || l.backup.Pruned {
+			gaps = expiredThrough(m.Features, l.oldest-1)
+		}
+		gaps.Add(whole.Lasting)
+		return gaps
 	case restored < l.lost:
 		return gaps
 	case l.backup.ClusterID == m.ID:
@@ -57,7 +63,7 @@ func (l *loader) gaps() (gaps feature.Gaps) {
 // A standby declares names later than its source, and its log expires by itself, but it then loads all that the backup has for them.
 func (l *loader) ceiling(floor int64) *control.Ceiling {
 	m, whole := l.view.Map, l.backup.Whole
-	isComplete := whole.WholeFrom != nil && (l.backup.LetGo.Latest < l.oldest || l.sourceClosedWhatWasPruned())
+	isComplete := whole.WholeFrom != nil && l.backup.LetGo.Latest < l.oldest
 	if !isComplete || !m.Coverage.TakesFeaturesOf(m.ID, l.source) || !m.LatestFeatures().Matches(l.wanted) {
 		return nil
 	}
@@ -70,16 +76,6 @@ func (l *loader) ceiling(floor int64) *control.Ceiling {
 	c.Add(whole.Note.Gaps)
 	c.Add(expiredThrough(m.Features, l.oldest-1))
 	return c
-}
-
-// sourceClosedWhatWasPruned is for a backup of 0.4, which doesn't read its logs again for a longer window. It reports that the pruned
-// events matter only within gaps that the source has closed. One of a later loss doesn't count, since the source may still have them.
-func (l *loader) sourceClosedWhatWasPruned() bool {
-	closed, now, pruned := l.backup.Whole.Closed, l.view.Clock.Millis(), l.backup.LetGo.Latest
-	losses := l.view.Map.Features.History().SettledGaps(now)
-	return closed != nil && !slices.ContainsFunc(l.wanted.Features, func(f *feature.Feature) bool {
-		return f.WindowStart(now)-f.IDMemory <= pruned && closed[f.Name] <= max(pruned, losses.End())
-	})
 }
 
 // followGaps closes a standby's gaps as far as its source has none.

@@ -76,7 +76,7 @@ func TestKnownBugALeftoverFieldStopsAStandbyThatTheLastReleaseSetUp(t *testing.T
 
 func TestKnownBugAGapThatAMixedPairKeptThroughASwitchClosesOnceBothAreUpgraded(t *testing.T) {
 	t.Parallel()
-	r, standby := agedPairThatCloses(t, func(*regions, int64) int64 { return 0 }) // a standby of 0.4 hears of no closing
+	r, standby := agedPairThatCloses(t)
 	if r.promote(standby, false); r.active != standby {
 		t.Fatal("the switch was refused")
 	}

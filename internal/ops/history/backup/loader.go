@@ -95,6 +95,11 @@ func (l *loader) positions() []coverage.Position {
 	if l.had.From != 0 && l.wanted.Retention() < l.retention || l.had.Trusted && !theirs.Trusted { // they would undo a rewind
 		return all
 	}
+	for _, o := range spanOf(l.backup.Parts).Origins { // nothing else undoes the rewind of the source's former backups
+		if former := l.had.Find(o.Backup, l.life); all[0].Partial == "" && o.Life == l.backup.Whole.Life && o.Backup != l.backup.tag() && former.Rewound != 0 {
+			all = append(all, coverage.Position{Backup: o.Backup, Through: former.Rewound})
+		}
+	}
 	for _, p := range theirs.Backups {
 		if all[0].Partial == "" && p.Partial == "" && theirs.Life == l.backup.Whole.Life {
 			all = append(all, coverage.Position{Backup: p.Backup, Through: p.Through})
@@ -169,7 +174,7 @@ func (l *loader) advance(ctx context.Context, round int64) error {
 	if err := l.noteGaps(ctx); err != nil {
 		return err
 	}
-	_, err := l.change(ctx, control.CoverageChange{Positions: []coverage.Position{l.position(round)}, Retention: l.retention, Trusted: l.had.Trusted})
+	_, err := l.change(ctx, control.CoverageChange{Positions: []coverage.Position{l.position(round)}, From: l.had.From, Retention: l.retention, Trusted: l.had.Trusted})
 	return err
 }
 

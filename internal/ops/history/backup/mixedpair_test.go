@@ -5,12 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/testing/must"
 )
 
-// agedPairThatCloses lengthens a window, closes its gap, and restores a final backup of 0.4. That names the end which closedTo returns.
-func agedPairThatCloses(t *testing.T, closedTo func(r *regions, gapEnd int64) int64) (*regions, *site) {
+// agedPairThatCloses lengthens a window, closes its gap, and restores a final backup of 0.4.
+func agedPairThatCloses(t *testing.T) (*regions, *site) {
 	r, source, standby := twoRegions(t, definitionsOf("", authsOfAnHour))
 	r.send("auth", 0)
 	r.follow()
@@ -21,7 +20,6 @@ func agedPairThatCloses(t *testing.T, closedTo func(r *regions, gapEnd int64) in
 	r.wait(time.Minute)
 	prunedTo, gapEnd := r.now()-source.Map.Features.Retention()-pruneEvery, r.now()-source.Map.Features.Reach()
 	r.apply(source, definitionsOf("", authsOfAnHour, authsOfAMonth))
-	gapEnd = closedTo(r, gapEnd)
 	r.acceptLoss()
 	r.demote(source)
 	source.backUp()
@@ -34,23 +32,9 @@ func agedPairThatCloses(t *testing.T, closedTo func(r *regions, gapEnd int64) in
 	return r, standby
 }
 
-func TestAStandbyFollowsALongerWindowThatTheLastReleaseCompleted(t *testing.T) {
+func TestAGapThatTheLastReleaseClosedDoesNotCoverPrunedEvents(t *testing.T) {
 	t.Parallel()
-	r, standby := agedPairThatCloses(t, func(_ *regions, gapEnd int64) int64 { return gapEnd })
-	r.promote(standby, false)
-	if r.exchange(); !r.isOK(standby, "auths") {
-		t.Error("the active cluster has the gap that its source had closed")
-	}
-}
-
-func TestALaterLossThatTheLastReleaseAcceptedDoesNotCoverPrunedEvents(t *testing.T) {
-	t.Parallel()
-	r, standby := agedPairThatCloses(t, func(r *regions, _ int64) int64 {
-		lost := r.now()
-		r.active.EditMap(func(m *cluster.Map) { m.Features = m.Features.History().WithoutEventsBefore(lost, lost) })
-		r.follow()
-		return lost
-	})
+	r, standby := agedPairThatCloses(t)
 	if r.promote(standby, false); r.active != standby || r.isOK(standby, "auths") {
 		t.Error("the switch was refused, or the feature is ok without events that its source may count")
 	}

@@ -14,9 +14,9 @@ import (
 // noteWithin is short, since a backup is most needed when the control shard has no majority.
 const noteWithin = 3 * time.Second
 
-// notePlace tells the cluster of this backup, unless it knows. If that fails, the next round tries again.
-func (w *Writer) notePlace(ctx context.Context, view current.View) {
-	change := control.CoverageChange{Life: view.Map.Life(), Wrote: &coverage.Place{URL: w.Store.URL(), ID: w.last.ID}}
+// tell makes a change, unless the cluster has it. If that fails, the next round tries again.
+func (w *Writer) tell(ctx context.Context, view current.View, what string, change control.CoverageChange) {
+	change.Life = view.Map.Life()
 	next, err := control.ChangeCoverage(view.Map, change, view.Clock.Millis())
 	if next != nil {
 		ctx, cancel := context.WithTimeout(ctx, noteWithin)
@@ -24,7 +24,7 @@ func (w *Writer) notePlace(ctx context.Context, view current.View) {
 		_, err = w.Cluster.ChangeCoverage(ctx, view.Map, change)
 	}
 	if err != nil {
-		w.Log.Warn("the cluster has yet to note where its backup is", "error", err)
+		w.Log.Warn("the cluster has yet to note "+what, "error", err)
 	}
 }
 

@@ -58,6 +58,9 @@ func (m *manifest) wentBackFrom(ctx context.Context, c *transfer.Sender, now *cl
 // Nothing shows any more that the cluster has the events of the rounds up to the last.
 func (r *round) startOver(last *manifest) {
 	r.keepFormerRetention(last)
+	if r.Risks != last.Risks { // which voids the positions anyway
+		r.Rewinds = 0
+	}
 	r.fromStart, r.WentBack, r.PrunedTo = true, last.Round, 0
 	if r.LetGo.Round != 0 {
 		r.Missed, r.LetGo = r.Missed.with(r.LetGo.Round, expiredThrough(r.defs, r.LetGo.Latest)), pruning{}

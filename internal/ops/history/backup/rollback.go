@@ -20,14 +20,14 @@ type rollback struct {
 	FoundAt int64  `json:"found_at_ms"`
 }
 
-// noteRollback passes over that of a cluster which took no events.
+// noteRollback has the cluster load everything again, unless a restore of this backup has found the rollback first.
 func (r *round) noteRollback(m *cluster.Map) {
-	if r.Whole == nil || r.Whole.Coverage.Stopped() {
-		return
+	foundAt := m.Coverage.LoadedAt
+	if m.Coverage.Positions.Find(r.tag()+uint64(r.WentBack), m.Life()).Backup == 0 {
+		foundAt, r.Rewinds = r.Round, r.Round+coverage.DatedAhead
 	}
-	r.Rollback = rollback{r.Whole.Coverage.Term, r.Whole.Note.AsOf, r.Round}
-	if t := &m.Coverage; t.Positions.Find(r.tag()+uint64(r.WentBack), m.Life()).Backup != 0 { // a restore found it first
-		r.Rollback.FoundAt = t.LoadedAt
+	if r.Whole != nil && !r.Whole.Coverage.Stopped() {
+		r.Rollback = rollback{r.Whole.Coverage.Term, r.Whole.Note.AsOf, foundAt}
 	}
 }
 
@@ -56,10 +56,11 @@ func (l *loader) sourcesRollback() rollback {
 // addGap returns a source that passes its loss on, if a cluster has been waiting for those events since before it was found.
 // The gap's name is no cluster's, so only an operator closes it.
 func (b rollback) addGap(s *coverage.Source, t *coverage.Table) *coverage.Source {
+	promoted := t.Standby == nil && t.PromotedAt < b.FoundAt
 	for _, g := range t.Gaps {
-		if g.Cluster == s.Cluster && g.Open() && g.Term == b.Term && g.Until < b.FoundAt {
+		if g.Cluster == s.Cluster && g.Open() && g.Term == b.Term && (g.Until < b.FoundAt || promoted && g.AsOf < b.FoundAt) {
 			s = new(*s)
-			lost := coverage.Gap{Cluster: fmt.Sprint(s.Cluster, "@", b.FoundAt), Term: g.Term, AsOf: b.AsOf, Until: max(g.Until, b.AsOf+1)}
+			lost := coverage.Gap{Cluster: fmt.Sprint(s.Cluster, "@", b.FoundAt), Term: g.Term, AsOf: b.AsOf, Until: max(min(g.Until, b.FoundAt), b.AsOf+1)}
 			s.Table.Gaps = append(slices.Clip(s.Table.Gaps), lost)
 		}
 	}

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"errors"
+	"os"
 	"testing"
 	"time"
 
@@ -49,6 +50,10 @@ func returnOnSnapshots(t *testing.T, last int, active version.Cluster) (r *regio
 	r.wait(time.Minute)
 	r.promote(promoted, true)
 	goBack()
+	if last == 0 { // its backup has gone too, so nothing sees the rollback
+		must.Succeed(t, os.RemoveAll(lost.dir))
+		lost.EditMap(func(m *cluster.Map) { m.Coverage.Own.Places = nil })
+	}
 	for range 3 { // it never restores its own backup
 		lost.backUp()
 		promoted.backUp()
