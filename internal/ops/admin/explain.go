@@ -155,7 +155,7 @@ func (f *fanout) askAny(ctx context.Context, id cluster.ShardID, path string, re
 	for _, each := range f.m.Shard(id).Nodes() {
 		node = f.m.Node(each)
 		err = f.unlessSilent(ctx, node, func(ctx context.Context) error {
-			return f.client.post(ctx, node.Addr, fmt.Sprintf("%s?node=%d&shard=%d", path, each, id), request, reply)
+			return f.client.post(ctx, node.Addr, fmt.Sprintf("%s?node=%d&shard=%d&map=%d", path, each, id, f.m.Version), request, reply)
 		})
 		if err == nil {
 			return node, nil

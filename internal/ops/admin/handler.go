@@ -214,8 +214,19 @@ func onReplica[T any](h *handler, act func(*http.Request, cluster.ShardID) (T, e
 		if err != nil {
 			return result, err
 		}
-		return act(r, shard)
+		if result, err = act(r, shard); err != nil {
+			return result, err
+		}
+		return result, checkKnowsLosses(r, h.Node.Map(), shard)
 	})
+}
+
+// checkKnowsLosses refuses an asker that would flag the answer by its ?map=V, which lacks one of the shard's.
+func checkKnowsLosses(r *http.Request, m *cluster.Map, shard cluster.ShardID) error {
+	if known, err := strconv.ParseUint(r.URL.Query().Get("map"), 10, 64); err == nil && m.Losses.After(known, shard) {
+		return errors.New("a risk was accepted meanwhile; try again")
+	}
+	return nil
 }
 
 var errWrongNode = fmt.Errorf("%w", errInvalid)

@@ -48,7 +48,7 @@ type Figure struct {
 // ReadFigure reads a feature's value over the applied log, and calls done once the log on disk reaches that far.
 // query has the fields of the key. It gives up silently after patience, or if the replica's files are closed.
 func (in *Inspector) ReadFigure(name string, query event.Event, patience time.Duration, done func(*Figure, error)) {
-	if !in.member.Serving() || in.Defs == nil || in.Counters.Retired() {
+	if !in.serves() || in.Defs == nil || in.Counters.Retired() {
 		done(nil, ErrNotServing)
 		return
 	}

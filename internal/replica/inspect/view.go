@@ -60,13 +60,16 @@ type View struct {
 // Open returns a view, which must be passed to Close. With swept, it is for a reader that expects the views to match the log.
 func (in *Inspector) Open(swept bool) (View, error) {
 	switch {
-	case !in.member.Serving() || in.Counters == nil || in.Counters.Retired() || in.comparer.Suspect():
+	case !in.serves() || in.Counters == nil || in.Counters.Retired() || in.comparer.Suspect():
 		return View{}, ErrNotServing
 	case swept && !in.eraser.Finished():
 		return View{}, ErrErasing
 	}
 	return View{in.Counters.Snapshot(), in.Files, in.Files.Jobs.Hold(), in.Saved, in.Erasures, swept, in.Shard, in.ranges(), nil}, nil
 }
+
+// serves is false until the node's map has any loss of the shard, since nothing would flag what is read before.
+func (in *Inspector) serves() bool { return in.member.Serving() && in.member.LossesRecorded() }
 
 // ranges returns nil if no key has ever moved.
 func (in *Inspector) ranges() routing.Table {

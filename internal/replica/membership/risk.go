@@ -43,9 +43,14 @@ func (m *Member) Renewed() { m.self.state.Risk, m.self.state.Shortfall.Open = 0,
 // the losses that they follow, so that it can turn away callers who would not flag those.
 func (v View) Defined() bool {
 	s := &v.m.self
-	m := s.Node.Map()
-	return s.Defs != nil && s.state.Risk == 0 && !m.Outdates(s.Defs.Version) && s.Defs.RenewedIn <= m.LatestFeatures().Version &&
+	return s.Defs != nil && !s.Node.Map().Outdates(s.Defs.Version) && v.LossesRecorded() &&
 		!v.AwaitsOtherShards()
+}
+
+// LossesRecorded reports that the node's map has every loss that the shard has gone on after.
+func (v View) LossesRecorded() bool {
+	s := &v.m.self
+	return s.state.Risk == 0 && (s.Defs == nil || s.Defs.RenewedIn <= s.Node.Map().LatestFeatures().Version)
 }
 
 // AwaitsOtherShards reports that the control shard has resumed, and that not every shard has logged its definitions yet.
