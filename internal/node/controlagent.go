@@ -34,6 +34,8 @@ type controlAgent struct {
 
 	relay      int // how many relays the node has given up on
 	answeredAt time.Duration
+	// confirmed is the version of the map that a relay had at its last answer.
+	confirmed  uint64
 	inbox      []control.Report
 	requests   []cluster.ChangeRequest
 	controller *control.Controller // nil unless this node leads; a planning job has it to itself
@@ -98,7 +100,7 @@ func (a *controlAgent) report(m *cluster.Map, now time.Duration) {
 	}
 	a.answeredAt = cmp.Or(a.answeredAt, now)
 	if now-a.answeredAt > relayPatience {
-		a.relay, a.answeredAt = a.relay+1, now
+		a.relay, a.answeredAt, a.confirmed = a.relay+1, now, 0
 	}
 	relay := m.Control.Seats[(int(n.config.ID)+a.relay)%len(m.Control.Seats)]
 	a.sendReport(relay, &report)
@@ -166,9 +168,14 @@ func (a *controlAgent) receiveReport(from cluster.NodeID, report control.Report)
 	}
 }
 
-func (a *controlAgent) reportRelayed() {
+func (a *controlAgent) reportRelayed(mapVersion uint64) {
 	a.node.founding.control.Store(true)
-	a.answeredAt = a.node.config.Host.Now()
+	a.answeredAt, a.confirmed = a.node.config.Host.Now(), mapVersion
+}
+
+// confirmsMap reports that the control shard has lately had a leader, and no later map than the node's.
+func (a *controlAgent) confirmsMap() bool {
+	return a.confirmed != 0 && a.confirmed <= a.node.Map().Version && a.node.config.Host.Now()-a.answeredAt < relayPatience
 }
 
 func (a *controlAgent) startPlanning() {

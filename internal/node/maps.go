@@ -121,6 +121,19 @@ func (n shardHost) MapCommitted(encoded []byte, tombstones event.Sequence) {
 	})
 }
 
+// receiveMap passes over a lost map while the control shard stands by the node's own. Its leader then makes a later one than both.
+func (n *Node) receiveMap(m *cluster.Map) {
+	a := &n.controlAgent
+	switch leader := a.controlLeader(); {
+	case !m.IsLostTo(n.Map()) || !a.confirmsMap():
+		n.adoptMap(m)
+	case leader == n.config.ID:
+		n.Replica(cluster.Control).Outbid(m.Version)
+	case leader != 0:
+		n.sendMap(leader, m)
+	}
+}
+
 func (n *Node) adoptMap(m *cluster.Map) {
 	switch own := n.Map(); {
 	case n.closed:
@@ -155,9 +168,13 @@ func (n *Node) moveTo(m *cluster.Map) {
 func (n *Node) shareMap(to cluster.NodeID) {
 	if now, m := n.config.Host.Now(), n.Map(); now-n.maps.sentAt[to] > sendMapEvery {
 		n.maps.sentAt[to] = now
-		n.outbox.send(to, func(dst []byte) []byte { return append(append(dst, mapItem), m.Encode()...) })
+		n.sendMap(to, m)
 		n.sendTombstones(to, n.maps.exchange.before)
 	}
+}
+
+func (n *Node) sendMap(to cluster.NodeID, m *cluster.Map) {
+	n.outbox.send(to, func(dst []byte) []byte { return append(append(dst, mapItem), m.Encode()...) })
 }
 
 // NoteOtherMap says that a member has another map of the same version. A control seat then proposes a later one, once it serves.

@@ -131,7 +131,7 @@ func (n *Node) decodeItem(from cluster.NodeID, mapVersion uint64, kind byte, ite
 		return func() { n.offers.taken(from, token, mapVersion) }, item.Err()
 	case mapItem:
 		m, err := cluster.DecodeMap(item.Rest())
-		return func() { n.adoptMap(m) }, err
+		return func() { n.receiveMap(m) }, err
 	case askTombstonesItem:
 		after := event.ReadPlace(&item)
 		return func() {
@@ -146,7 +146,7 @@ func (n *Node) decodeItem(from cluster.NodeID, mapVersion uint64, kind byte, ite
 		report, err := control.DecodeReport(item.Rest())
 		return func() { n.controlAgent.receiveReport(from, report) }, err
 	case relayedItem:
-		return n.controlAgent.reportRelayed, nil
+		return func() { n.controlAgent.reportRelayed(mapVersion) }, nil
 	case uptimeItem:
 		return n.decodeUptime(item.Rest())
 	case callItem:

@@ -19,9 +19,15 @@ func (l *lifecycle) diverged(waived bool) {
 
 // Depart comes before the Stop of a replica that is to be deleted.
 func (r *Replica) Depart() {
-	if repair := &r.lifecycle.opener.Repair; r.member.Depart() {
+	if repair := &r.lifecycle.opener.Repair; r.member.Depart() || r.isDroppedInService() {
 		repair.KeepLog, repair.Diverged = true, true
 	}
+}
+
+// isDroppedInService reports that the map lacks a shard that serves, and has passed nothing on. That map is of another history.
+func (r *Replica) isDroppedInService() bool {
+	c := &r.core
+	return c.IsRunning() && c.Node.Map().Shard(c.Shard) == nil && c.Defs != nil && !c.Defs.Routing.Retires(c.Shard) && r.member.View().InMajority(c.Host.Now())
 }
 
 // parting is how a replica stood when it stopped.

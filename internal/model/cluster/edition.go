@@ -38,10 +38,12 @@ func (m *Map) DescendsFrom(e Edition) bool {
 	return e.Version <= m.Version && m.editionAt(e.Version) == e
 }
 
-// Lacks reports that the map is known not to have come from an earlier edition.
-func (m *Map) Lacks(e Edition) bool {
-	own := m.editionAt(e.Version)
-	return own != e && own.Digest != forgotten
+// IsLostTo reports that the map has a later version than the control shard's, and lacks its changes. It came with a node that had
+// missed a resume from older copies. It stands all the same if an operator has chosen it, or if it has the control shard elsewhere.
+func (m *Map) IsLostTo(current *Map) bool {
+	then := m.editionAt(current.Version)
+	return m.Version > current.Version && m.ID == current.ID && then != current.Edition() && then.Digest != forgotten && m.Resumed <= current.Resumed &&
+		slices.ContainsFunc(m.Control.Seats, func(id NodeID) bool { return slices.Contains(current.Control.Seats, id) })
 }
 
 func (m *Map) editionAt(version uint64) Edition {

@@ -32,11 +32,8 @@ func (m *Member) Apply(e raft.Entry) {
 			s.Log.Warn("a node that has returned shows that the shard resumed from older copies of its disks")
 		}
 	case entry.Founding:
-		isFirst, head := len(s.state.Seats) == 0, body
 		s.state.applyFounding(e.Index, e.Term, &body)
-		if accepted := head.Uvarint()&jumpMask != 0; accepted || !isFirst {
-			s.state.noteResume(trust.Resume{Index: e.Index, Document: s.owner.DocumentVersion(), Accepted: accepted})
-		}
+		s.noteResume(e)
 		m.resume.foundingApplied(e.Index)
 	}
 }

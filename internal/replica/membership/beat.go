@@ -216,7 +216,9 @@ func (b *beats) announce(findUnplaced func(now time.Duration) []cluster.NodeID, 
 	for _, p := range b.peers.list {
 		own.prompt = b.peers.awaitsAnswer(p, now)
 		own.asksForReplica = slices.Contains(unplaced, p.node)
-		own.releases = !slices.Contains(involved, p.node) && canRelease(p.node)
+		if own.releases = !slices.Contains(involved, p.node) && canRelease(p.node); own.releases && p.mapVersion <= own.mapVersion {
+			b.disk.Compare(p.history)
+		}
 		b.send(own, p)
 	}
 }

@@ -37,9 +37,11 @@ func (l *seating) sharesHistory(p *peer) bool {
 	term, known := l.Group.TermOf(p.applied)
 	switch {
 	case differ(l.History(), p.history):
-		// The joiner's map may say that the shard is elsewhere. Its log is the evidence of a loss, until that is recorded.
-		if p.mapVersion > l.Node.Map().Version || l.serving && l.disk.IsShort() {
-			return false
+		if p.mapVersion > l.Node.Map().Version {
+			return false // it may say that the shard is elsewhere
+		}
+		if l.disk.Compare(p.history); l.serving && l.disk.IsShort() {
+			return false // the log is the evidence of that loss, until it is recorded
 		}
 	case p.applied > l.Applied:
 		if p.appliedTerm >= l.Group.Term() {
@@ -59,6 +61,7 @@ func (roll rollCall) turnAwayDiverged() (found bool) {
 	for _, p := range roll.present[1:] {
 		term, known := roll.Group.TermOf(p.applied)
 		if differ(roll.History(), p.history) || p.end.before(own.end) && (known && term != p.appliedTerm || p.applied > own.end.index) {
+			roll.disk.Compare(p.history)
 			roll.Send(p.node, diverged{id: p.id, founding: true, waived: waives(roll.History(), p.history)})
 			found = true
 		}

@@ -1,8 +1,6 @@
 package rollout
 
 import (
-	"slices"
-
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
@@ -63,14 +61,16 @@ func (r *Rollout) resume(m *cluster.Map, now int64) {
 	r.publish(entry.Renewal, next.Version, mapDocument(next, next.Encode(), logged))
 }
 
-// isOfAnotherHistory reports that the node's map has a later version than the log's, and lacks its changes. It came with a node that
-// had missed a resume from older copies. It stands if an operator has chosen it, or if it has the control shard elsewhere.
-func (r *Rollout) isOfAnotherHistory(m *cluster.Map) bool {
-	if m.Version <= r.document.Version || !slices.Contains(m.Control.Seats, r.Self) {
-		return false
+// Outbid has the control shard's leader go on from a later version than a lost map's.
+func (r *Rollout) Outbid(version uint64) { r.lostMap = version }
+
+// mustOutbid is also true if the node has taken a lost map, as it does while the control shard has no leader.
+func (r *Rollout) mustOutbid(m *cluster.Map) bool {
+	if m.Version <= r.document.Version {
+		return r.lostMap > r.document.Version
 	}
 	logged, err := cluster.DecodeMap(r.document.JSON)
-	return err == nil && m.Resumed <= logged.Resumed && m.Lacks(logged.Edition())
+	return err == nil && m.IsLostTo(logged)
 }
 
 // resumesFrom returns the node's map, unless that is of a lost history and the log has confirmed other changes since.

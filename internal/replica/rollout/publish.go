@@ -21,7 +21,7 @@ func (r *Rollout) Publish() {
 	switch m, risk := r.Node.Map(), r.member.State().Risk; {
 	case r.Shard != cluster.Control:
 		r.publishDefinitions(m, risk)
-	case !r.leader.Changing() && !m.Provisional() && m.Version >= r.document.Version && (risk != 0 || r.isOfAnotherHistory(m)):
+	case !r.leader.Changing() && !m.Provisional() && m.Version >= r.document.Version && (risk != 0 || r.mustOutbid(m)):
 		if now := r.member.AgreedTime(); now != 0 {
 			r.resume(m, now)
 		}

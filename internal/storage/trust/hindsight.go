@@ -33,6 +33,8 @@ type hindsight struct {
 	file     smallfile.Value[string]
 	// evidence has histories that shards are known to have had.
 	evidence []Word
+	// recorded has the ids of short resumes that need no more reports, though their logs say nothing.
+	recorded []uint64
 }
 
 // open takes a damaged file for an empty one, since the shard's other nodes have theirs.
@@ -53,7 +55,7 @@ func (h *hindsight) open(loop host.Loop, files vfs.FS, path string, logger *slog
 
 // Depart keeps the history of a replica that leaves the node, so that a late observer can still judge it.
 func (d *Disk) Depart(last History) {
-	if h := &d.folder.hindsight; len(last.Resumes) > 0 {
+	if h := &d.folder.hindsight; slices.ContainsFunc(last.Resumes, last.mayBeShort) {
 		h.departed[d.shard] = last
 		text, _ := json.Marshal(h.departed) // numbers always encode
 		h.file.Set(string(text))
@@ -84,20 +86,23 @@ func (d *Disk) IsShort() bool {
 	})
 }
 
-// shortOf returns the resume that a word shows to be short, unless the log says so.
+// shortOf returns the resume that a word shows to be short, unless that is recorded.
 func (f *Folder) shortOf(w Word) (_ Resume, found bool) {
+	own := f.hindsight.departed[w.Shard]
 	if d := f.byShard[w.Shard]; d != nil {
-		return d.replica.History().shortOf(w.History)
+		own = d.replica.History()
 	}
-	return f.hindsight.departed[w.Shard].shortOf(w.History)
+	r, found := own.shortOf(w.History)
+	return r, found && !slices.Contains(f.hindsight.recorded, r.ID)
 }
 
 // ReportShortResumes calls report for each such resume, until the log says so or that has returned true.
 func (f *Folder) ReportShortResumes(report func(cluster.ShardID, Resume) (recorded bool)) {
-	f.hindsight.evidence = slices.DeleteFunc(f.hindsight.evidence, func(w Word) bool {
-		r, short := f.shortOf(w)
-		return short && report(w.Shard, r)
-	})
+	for _, w := range f.hindsight.evidence {
+		if r, short := f.shortOf(w); short && report(w.Shard, r) {
+			f.hindsight.recorded = append(f.hindsight.recorded, r.ID)
+		}
+	}
 }
 
 // Progress returns what observers should know of the logs that are Proven. It leaves them any word that has yet to be recorded.

@@ -21,9 +21,11 @@ import (
 // twoHistories is a cluster of three that goes back to older copies, and whose first node then returns on its newer disk.
 type twoHistories struct {
 	*world
-	t     *testing.T
-	first *feature.Set
-	newer *simfs.FS
+	t      *testing.T
+	first  *feature.Set
+	newer  *simfs.FS
+	card   string
+	stored []string
 }
 
 func newTwoHistories(t *testing.T, active version.Cluster) *twoHistories {
@@ -77,9 +79,12 @@ func (h *twoHistories) store(id string, labels ...string) {
 
 func (h *twoHistories) storeUnder(m *cluster.Map, id string, labels ...string) {
 	h.t.Helper()
-	c, r, done, b := newCaller(h.world), new(request), false, new(event.Builder)
+	c, r, done, b := placeCaller(h.world), new(request), false, new(event.Builder)
+	c.layout = m
+	c.coordinate()
 	r.Map, r.Write, r.Timeout, r.Done = m, true, time.Second, func() { done = true }
-	b.SetIdentifier(0, h.hash("another card"))
+	b.SetIdentifier(0, h.hash("another card", h.card))
+	h.stored = append(h.stored, id)
 	for _, name := range labels {
 		number, _ := r.Map.Features.FieldNumber(name)
 		b.SetLabel(number, name)
@@ -96,23 +101,24 @@ func (h *twoHistories) labels() map[string]string { return h.labelsOn(h.machines
 
 func (h *twoHistories) labelsOn(m *machine) map[string]string {
 	found, fields := map[string]string{}, h.newestMap().Features.Fields
-	must.Succeed(h.t, withView(m.node.Replica(0), func(v inspect.View) error {
-		return v.Rows(func(row *event.Row) error {
-			if e := &row.Event; e.Identifiers.Has(0) && e.Identifier(0) == h.hash("another card") && len(e.ID()) > 0 {
-				text := ""
-				for i := len(h.first.Fields); i < len(fields); i++ {
-					if e.Labels.Has(uint8(i)) {
-						text += fmt.Sprintf("%s=%s ", fields[i].Name, e.Label(uint8(i)))
-					}
+	add := func(row *event.Row) error {
+		if e := &row.Event; slices.Contains(h.stored, string(e.ID())) {
+			text := ""
+			for i := len(h.first.Fields); i < len(fields); i++ {
+				if e.Labels.Has(uint8(i)) {
+					text += fmt.Sprintf("%s=%s ", fields[i].Name, e.Label(uint8(i)))
 				}
-				if earlier, again := found[string(e.ID())]; again && earlier != text {
-					text = earlier + "or " + text
-				}
-				found[string(e.ID())] = text
 			}
-			return nil
-		})
-	}))
+			if earlier, again := found[string(e.ID())]; again && earlier != text {
+				text = earlier + "or " + text
+			}
+			found[string(e.ID())] = text
+		}
+		return nil
+	}
+	for _, shard := range h.newestMap().Shards {
+		must.Succeed(h.t, withView(m.node.Replica(shard.ID), func(v inspect.View) error { return v.Rows(add) }))
+	}
 	return found
 }
 

@@ -1,12 +1,8 @@
 package sim
 
 import (
-	"encoding/json"
-	"errors"
 	"testing"
 	"time"
-
-	"example.com/velocity/internal/testing/must"
 )
 
 // strandRebased stops all nodes once an emptied one has its leader's state, and none of the entries that led to it.
@@ -60,14 +56,6 @@ func TestAStateFromAnAbandonedHistoryIsGivenUpBesideTheLastRelease(t *testing.T)
 	s, _, older := strandRebased(t)
 	older.start()
 	s.operator.accept(older, s.leader)
-	for _, m := range []*machine{older, s.leader} {
-		m.kill()
-		log := must.Get(s.openLog(m.disk, dataDir+"/shards/0/log"))
-		state, members := log.State(), map[string]json.RawMessage{}
-		must.Succeed(t, json.Unmarshal(state.Meta, &members))
-		delete(members, "resumes")
-		delete(members, "resumes_from")
-		state.Meta = must.Get(json.Marshal(members))
-		must.Succeed(t, errors.Join(log.Append(nil, state), log.Close()))
-	}
+	older.dropResumes(t)
+	s.leader.dropResumes(t)
 }

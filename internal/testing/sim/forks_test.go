@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/replica/inspect"
+	"example.com/velocity/internal/testing/must"
+)
+
+// dropResumes kills a node, and leaves the first shard's state as release 0.4 would.
+func (m *machine) dropResumes(t *testing.T) {
+	t.Helper()
+	m.kill()
+	log := must.Get(m.w.openLog(m.disk, dataDir+"/shards/0/log"))
+	state, members := log.State(), map[string]json.RawMessage{}
+	must.Succeed(t, json.Unmarshal(state.Meta, &members))
+	delete(members, "resumes")
+	delete(members, "resumes_from")
+	state.Meta = must.Get(json.Marshal(members))
+	must.Succeed(t, errors.Join(log.Append(nil, state), log.Close()))
+}
+
+// upgradeStates first changes them, so that the lists begin later than any copy of a disk ends.
+func (w *world) upgradeStates(t *testing.T, machines []*machine) {
+	t.Helper()
+	w.operator.mustErase(w.ledger.groups[0])
+	for _, m := range machines {
+		m.dropResumes(t)
+		w.startAndAwait(machines)
+	}
+}
+
+func TestANewerDiskIsToldFromCopiesThatListedNoResumes(t *testing.T) {
+	t.Parallel()
+	h := newTwoHistories(t, version.Second)
+	h.lose(func() {
+		h.upgradeStates(t, h.machines)
+		h.store("early")
+		h.Run(5 * time.Second)
+	})
+	h.meet()
+	if h.mustEndFlagged(); len(h.labels()) != 1 {
+		t.Error("the event is lost")
+	}
+}
+
+func TestALateObserverIsHeardThoughItsWordListsNoResumesThatFarBack(t *testing.T) {
+	t.Parallel()
+	w := withASeatlessObserver(t)
+	w.resumeUnobserved(w.machines[:3], func() {
+		w.saboteur.age(t)
+		w.saboteur.age(t)
+		w.upgradeStates(t, w.machines[:3])
+	})
+	w.reboot(w.machines[:3])
+	w.machines[3].start()
+	if w.Run(10 * time.Second); len(w.newestMap().Losses) == 0 {
+		t.Error("no loss is on record")
+	}
+	w.operator.acceptLoss()
+}
+
+func TestANodeThatDroppedItsListOfResumesShowsNoLoss(t *testing.T) {
+	t.Parallel()
+	w := withASeatlessObserver(t)
+	w.reboot(w.machines)
+	w.upgradeStates(t, w.machines[:1])
+	w.saboteur.age(t)
+	w.saboteur.age(t)
+	w.machines[1].dropResumes(t)
+	w.startAndAwait(w.machines)
+	w.Run(5 * time.Second)
+	w.emptyInTurn(w.machines[1:2])
+	w.reboot(w.machines)
+	if w.Run(5 * time.Second); len(w.newestMap().Losses) > 0 {
+		t.Errorf("the losses are %+v", w.newestMap().Losses)
+	}
+}
+
+func (w *world) reshardTo(count int) {
+	w.operator.fixShards(count)
+	w.mustAwait("the resharding", func() bool { return len(w.newestMap().Shards) == count && w.resharded() })
+}
+
+// storeMany reaches every shard with some id.
+func (h *twoHistories) storeMany(prefix string, count int) {
+	for i := range count {
+		h.card = fmt.Sprint(prefix, i)
+		h.store(h.card)
+		h.Run(200 * time.Millisecond)
+	}
+	h.Run(2 * time.Second)
+}
+
+func (h *twoHistories) mustHave(count int) {
+	h.t.Helper()
+	for _, m := range h.machines {
+		if got := len(h.labelsOn(m)); got != count {
+			h.t.Errorf("node %d has %d of %d events", m.id, got, count)
+		}
+	}
+}
+
+func TestAShardThatBothHistoriesAddedIsNotSpliced(t *testing.T) {
+	t.Parallel()
+	h := newTwoHistories(t, version.Second)
+	h.lose(func() {
+		h.reshardTo(2)
+		h.storeMany("early", 10)
+	})
+	h.reshardTo(2)
+	h.storeMany("late", 60)
+	h.meet()
+	h.mustEndFlagged()
+	h.mustHave(70)
+}
+
+// If the cluster has made no change since, it takes the lost map, and so retires the shard.
+func TestALostMapThatRetiredALiveShardCostsNoEvents(t *testing.T) {
+	t.Parallel()
+	for changes := range 2 {
+		t.Run(fmt.Sprint(changes), func(t *testing.T) {
+			t.Parallel()
+			h := newTwoHistories(t, version.Second)
+			h.reshardTo(2)
+			h.Run(2 * time.Second)
+			h.lose(func() {
+				h.reshardTo(1)
+				h.storeMany("early", 10)
+			})
+			h.makeMaps(changes)
+			h.storeMany("late", 10)
+			h.meet()
+			h.mustEndFlagged()
+			h.mustHave(20)
+		})
+	}
+}
+
+func TestOperatorsReadNoShardWhoseLossIsUnrecorded(t *testing.T) {
+	t.Parallel()
+	w := fork(t, 6)
+	w.resumeUnobserved(w.apart(), func() {})
+	for _, m := range w.controlSeats()[:2] {
+		m.start()
+	}
+	w.Run(5 * time.Second)
+	if err := withView(w.apart()[0].node.Replica(1), func(inspect.View) error { return nil }); !errors.Is(err, inspect.ErrNotServing) {
+		t.Errorf("the read ended with %v", err)
+	}
+	w.bringAllBack()
+	w.operator.acceptLoss()
+}
