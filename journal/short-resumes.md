@@ -20,4 +20,4 @@ A word from before a saved resume may judge it. The process that resumed needs n
 
 **Cost.** A shard that is found short takes no events while the control shard is down. If the control shard is found short, every shard waits until all have logged that.
 
-**Left,** from reading. Nodes use the observer's map for the moment before the control shard goes on. If both histories gave one version to different features, events of that moment can be misread. Their values are flagged.
+**Left,** from reading. Nodes [may use](bugs/0.4-fork-3-lost-map-retires-a-live-shard.md) the observer's map for the moment before the control shard goes on. If both histories gave one version to different features, events of that moment can be misread. Their values are flagged.

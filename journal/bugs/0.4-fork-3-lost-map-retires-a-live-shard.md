@@ -1,0 +1,13 @@
+# A lost map retired a live shard
+
+**Found by** the test of [named resumes](../two-histories.md). The whole cluster waited for `accept-risk`.
+
+**Cause.** Nodes took a returning node's map for its higher version, and gave up a shard that it lacked. The control shard then went on from its own map, which had that shard.
+
+**Fix.** A node passes over a map that lacks its own one's changes, and the control leader makes a later one. The returning node would say the same of the cluster's map, so a node does it only while a control seat confirms its version.
+
+If the cluster has changed nothing since, it still takes the lost map. The logs of a shard that is dropped in service are then handed back whole.
+
+**Left,** from reading. A lost map is still taken while the control shard has no leader, or if it is over 32 changes ahead. No event is lost by that.
+
+**Test.** `sim.ALostMapThatRetiredALiveShardCostsNoEvents` failed before, in its case with a change.
