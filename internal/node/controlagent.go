@@ -56,6 +56,7 @@ func (a *controlAgent) tick() {
 		a.plannedAt = now
 		a.startPlanning()
 		n.endDispute()
+		n.reportLostMembers()
 		n.offerLostTombstones()
 		n.folder.ReportShortResumes(n.reportShortResume)
 	}
@@ -102,8 +103,11 @@ func (a *controlAgent) report(m *cluster.Map, now time.Duration) {
 	if now-a.answeredAt > relayPatience {
 		a.relay, a.answeredAt, a.confirmed = a.relay+1, now, 0
 	}
-	relay := m.Control.Seats[(int(n.config.ID)+a.relay)%len(m.Control.Seats)]
-	a.sendReport(relay, &report)
+	a.sendReport(a.relayIn(m), &report)
+}
+
+func (a *controlAgent) relayIn(m *cluster.Map) cluster.NodeID {
+	return m.Control.Seats[(int(a.node.config.ID)+a.relay)%len(m.Control.Seats)]
 }
 
 // reliesOn reports whether a resume of a shard that the map puts here may wait for another node.

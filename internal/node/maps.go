@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -131,6 +132,8 @@ func (n *Node) receiveMap(m *cluster.Map) {
 		n.Replica(cluster.Control).Outbid(m.Version)
 	case leader != 0:
 		n.sendMap(leader, m)
+	case !slices.Contains(n.Map().Control.Seats, n.config.ID):
+		n.sendMap(a.relayIn(n.Map()), m)
 	}
 }
 

@@ -110,6 +110,7 @@ type Node struct {
 	importer     importer
 	handBacks    handBacks
 	controlAgent controlAgent
+	lostMembers  []lostMember
 	overlooked   overlookedLoss
 	traffic      Traffic
 	prompt       []byte // scratch

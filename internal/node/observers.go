@@ -94,8 +94,7 @@ func (n *Node) reportShortResume(id cluster.ShardID, r trust.Resume) (recorded b
 	case id == cluster.Control:
 		return true
 	default:
-		account := &cluster.Account{Shard: cluster.AnyShard, AsOf: cluster.Unproven}
-		shardHost{n}.RequestChange(cluster.ChangeRequest{Version: m.LatestFeatures().Version, ID: request, Account: account})
+		n.requestLossOfAll(request)
 	}
 	return false
 }

@@ -132,7 +132,15 @@ func (v *view) isDisputedBy(h *link.Hello) bool {
 	return v.Founded && h.ClusterID == v.ID && h.MapVersion == v.Version && h.MapStamp != "" && (h.MapDigest != v.digest || h.MapStamp != v.Edition().Digest)
 }
 
+// hasLost reports that the dialer's map is no later than this one, and yet gave it an id that this one has yet to give.
+func (v *view) hasLost(h *link.Hello) bool {
+	return v.Founded && h.ClusterID == v.ID && h.MapVersion <= v.Version && h.From > v.LastNode
+}
+
 func (s *server) admitPeer(c *connection, h *link.Hello, v *view) error {
+	if s.isFromNode(c, h, v) && v.hasLost(h) {
+		s.node.NoteLostMember(h.From, h.MapVersion)
+	}
 	switch peer := v.memberFor(h); {
 	case peer == nil && v.Founded && h.ClusterID == v.ID && h.MapVersion < v.Version:
 		return fmt.Errorf("node %d, %q, was %w", h.From, h.Name, link.ErrRemoved)

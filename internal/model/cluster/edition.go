@@ -39,11 +39,15 @@ func (m *Map) DescendsFrom(e Edition) bool {
 }
 
 // IsLostTo reports that the map has a later version than the control shard's, and lacks its changes. It came with a node that had
-// missed a resume from older copies. It stands all the same if an operator has chosen it, or if it has the control shard elsewhere.
+// missed a resume from older copies. It stands all the same if an operator has chosen it, or if it has moved all
+// the control seats off nodes that it knows.
 func (m *Map) IsLostTo(current *Map) bool {
 	then := m.editionAt(current.Version)
 	return m.Version > current.Version && m.ID == current.ID && then != current.Edition() && then.Digest != forgotten && m.Resumed <= current.Resumed &&
-		slices.ContainsFunc(m.Control.Seats, func(id NodeID) bool { return slices.Contains(current.Control.Seats, id) })
+		slices.ContainsFunc(current.Control.Seats, func(id NodeID) bool {
+			own := current.Node(id)
+			return slices.Contains(m.Control.Seats, id) || own != nil && m.NodeNamed(own.Name) == nil && !slices.Contains(m.Removed, own.Name)
+		})
 }
 
 func (m *Map) editionAt(version uint64) Edition {

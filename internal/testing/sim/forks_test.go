@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/testing/must"
@@ -155,4 +156,47 @@ func TestOperatorsReadNoShardWhoseLossIsUnrecorded(t *testing.T) {
 	}
 	w.bringAllBack()
 	w.operator.acceptLoss()
+}
+
+func TestALostMapDoesNotSplitOffTheNodesThatJoinedSince(t *testing.T) {
+	t.Parallel()
+	w := oneShard(t, 6)
+	h, former := &twoHistories{world: w, t: t, first: w.newestMap().Features}, w.machines[:3]
+	joiners := w.newestMap().Nodes[3:]
+	w.drainAll(w.machines[3:])
+	w.Run(5 * time.Second)
+	w.operator.changeMap(func(next *cluster.Map) { next.Nodes = next.Nodes[:3] })
+	w.Run(2 * time.Second)
+	for _, m := range w.machines[3:] {
+		m.cutPower()
+	}
+	w.resumeUnobserved(former, func() {
+		w.makeMaps(30)
+		h.newer = former[0].disk.Clone()
+	})
+	w.operator.changeMap(func(next *cluster.Map) { next.Nodes = append(next.Nodes, joiners...) })
+	w.Run(time.Second)
+	w.startAndAwait(w.machines)
+	w.drainAll(former)
+	former[0].cutPower()
+	former[0].disk, former[0].debts = h.newer, nil
+	former[0].start()
+	if w.RunUntil(func() bool { return len(former[1].node.Map().Nodes) != 6 }, 10*time.Second) {
+		t.Fatal("the lost map has been taken")
+	}
+	h.mustEndFlagged()
+}
+
+// The simulator has no handshake, so the test stands in for it.
+func TestALostMembersCallsHaveOneLossRecorded(t *testing.T) {
+	t.Parallel()
+	w := oneShard(t, 3)
+	for range 2 {
+		w.machines[0].node.NoteLostMember(4, 2)
+		if w.Run(5 * time.Second); len(w.newestMap().Losses) != 1 {
+			t.Fatalf("the losses are %+v", w.newestMap().Losses)
+		}
+		w.operator.acceptLoss()
+		w.reboot(w.machines)
+	}
 }
