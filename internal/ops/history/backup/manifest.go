@@ -61,6 +61,7 @@ type manifest struct {
 	ReadAgain int64 `json:"read_again,omitempty"`
 
 	Missed lack    `json:"missed,omitzero"` // what had left the logs before it was read
+	Lost   lack    `json:"lost,omitzero"`   // what it lacked when the cluster went back, whose log may then hide a hole
 	LetGo  pruning `json:"let_go,omitzero"` // since the logs were last read from their start
 
 	Parts        []file `json:"parts"`

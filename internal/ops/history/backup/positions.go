@@ -54,6 +54,23 @@ func (m *manifest) wentBackFrom(ctx context.Context, c *transfer.Sender, now *cl
 	return m.WentBack, nil
 }
 
+// checkHistory returns errWentBack where reading the logs wouldn't, as in a round that reads them again for a longer window.
+func (w *Writer) checkHistory(ctx context.Context, r *round, m *cluster.Map) error {
+	switch {
+	case w.last.Definitions == nil || r.Risks != w.last.Risks:
+		return nil
+	case m.Version < w.last.MapVersion:
+		return errWentBack
+	case !r.fromStart:
+		return nil
+	}
+	lost, err := w.last.wentBackFrom(ctx, w.Cluster, m)
+	if err == nil && lost == w.last.Round {
+		return errWentBack
+	}
+	return err
+}
+
 // startOver has a round read every log from its start, which makes up for the pruned parts as far as the logs can.
 // Nothing shows any more that the cluster has the events of the rounds up to the last.
 func (r *round) startOver(last *manifest) {

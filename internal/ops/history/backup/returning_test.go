@@ -1,11 +1,14 @@
 package backup
 
 import (
+	"errors"
 	"os"
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -74,4 +77,36 @@ func TestAnOwnBackupOfTheLastReleaseReopensNoGap(t *testing.T) {
 	if r.restore(source, source); !r.isOK(source, "auths") {
 		t.Error("the feature is flagged")
 	}
+}
+
+func TestABackupAfterARollbackRemembersWhatItPruned(t *testing.T) {
+	t.Parallel()
+	r, source, _ := twoRegions(t, definitionsOf("", authsOfAnHour, authsOfAMonth))
+	goBack := source.Snapshot()
+	source.EditMap(func(m *cluster.Map) { m.Features = must.Get(m.Features.Adopt(definitionsOf("", authsOfAnHour))) })
+	r.send("auth", 0)
+	source.backUp()
+	r.wait(3 * day)
+	source.backUp()
+	goBack()
+	source.backUp()
+	if r.restore(source, source); r.isOK(source, "auths") {
+		t.Errorf("the feature is ok with %d events", len(idsOf(source)))
+	}
+}
+
+func TestKnownBugASnapshotFromAfterTheLastRoundClosesAGap(t *testing.T) {
+	t.Parallel()
+	r, lost, promoted := twoRegions(t, definitionsOf("", authsOfAMonth))
+	r.follow()
+	goBack := lost.Snapshot()
+	r.send("auth", 0)
+	r.promote(promoted, true)
+	goBack()
+	lost.backUp()
+	var broken error
+	if r.restore(promoted, lost); r.isOK(promoted, "auths") {
+		broken = errors.New("the feature is ok without the last event")
+	}
+	knownbug.Shows(t, "no backup shows that a region went back", broken)
 }

@@ -25,6 +25,7 @@ func (r *round) noteRollback(m *cluster.Map) {
 	foundAt := m.Coverage.LoadedAt
 	if m.Coverage.Positions.Find(r.tag()+uint64(r.WentBack), m.Life()).Backup == 0 {
 		foundAt, r.Rewinds = r.Round, r.Round+coverage.DatedAhead
+		r.Lost = r.Lost.with(r.Missed.Round, r.Missed.Gaps)
 	}
 	if r.Whole != nil && !r.Whole.Coverage.Stopped() {
 		r.Rollback = rollback{r.Whole.Coverage.Term, r.Whole.Note.AsOf, foundAt}

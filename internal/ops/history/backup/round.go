@@ -66,7 +66,9 @@ func (w *Writer) gather(ctx context.Context) (*round, error) {
 	}
 	asOf := start.Clock.Millis()
 	r := w.newRound(start.Map, asOf)
-	err = w.copyLogs(ctx, r, start.Map)
+	if err = w.checkHistory(ctx, r, start.Map); err == nil {
+		err = w.copyLogs(ctx, r, start.Map)
+	}
 	if errors.Is(err, errWentBack) {
 		w.Log.Warn(`the cluster has gone back to an earlier state, so its logs are read again. "velocity restore" of this backup brings back what it lost`)
 		w.unsure, r = true, w.newRound(start.Map, asOf)
@@ -168,9 +170,6 @@ func (w *Writer) newRound(m *cluster.Map, now int64) *round {
 }
 
 func (w *Writer) copyLogs(ctx context.Context, r *round, m *cluster.Map) error {
-	if !r.fromStart && m.Version < w.last.MapVersion {
-		return errWentBack
-	}
 	var readers errgroup.Group
 	readers.SetLimit(max(len(m.Nodes), 4*transfers))
 	for _, shard := range m.Shards {
