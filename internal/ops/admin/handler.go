@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/coordinator/intake"
@@ -92,6 +93,7 @@ type handler struct {
 	Config
 	prover     Prover
 	explaining chan struct{}
+	standIn    atomic.Pointer[standIn]
 	gathering  *inspect.Room // for the copies that shards send
 	sampling   sync.Mutex    // held while the cluster is asked for its busiest keys
 }

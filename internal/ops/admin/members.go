@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -92,20 +91,6 @@ func (h *handler) changeNode(r *http.Request) (*cluster.Map, error) {
 		return nil, err
 	}
 	return h.askControlSeats(r.Context(), change.path(localNodesPath), nil)
-}
-
-// askControlSeats posts a change to the control seats in turn, since only they can propose a map.
-func (h *handler) askControlSeats(ctx context.Context, path string, body []byte) (_ *cluster.Map, err error) {
-	m, changed := h.Node.Map(), new(cluster.Map)
-	seats := m.Control.Nodes()
-	own := max(slices.Index(seats, h.Self), 0) // first, as it isn't silent
-	for _, id := range slices.Concat(seats[own:], seats[:own]) {
-		err = h.askSeat(ctx, m.Node(id), path, body, changed)
-		if err == nil || errors.Is(err, control.ErrRefused) {
-			break
-		}
-	}
-	return changed, err
 }
 
 func (h *handler) localChangeNode(r *http.Request) (*cluster.Map, error) {

@@ -1,0 +1,68 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/model/cluster"
+)
+
+// askNextAfter is when a seat that couldn't commit has said so.
+const askNextAfter = commitTimeout + time.Second/2
+
+// askControlSeats posts a change to the control seats in turn, since only they can propose a map.
+// One that is still at work after askNextAfter may be slow or hung, so the next is asked beside it.
+// A refusal waits for those at work, since their change may be its cause.
+func (h *handler) askControlSeats(ctx context.Context, path string, body []byte) (_ *cluster.Map, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type attempt struct {
+		seat    cluster.NodeID
+		changed *cluster.Map
+		err     error
+	}
+	m := h.Node.Map()
+	seats := m.Control.Nodes()
+	first := max(slices.Index(seats, h.firstSeat()), 0)
+	unasked, ended := slices.Concat(seats[first:], seats[:first]), make(chan attempt, len(seats))
+	for atWork := 0; atWork > 0 || len(unasked) > 0; {
+		if len(unasked) > 0 {
+			seat, changed := m.Node(unasked[0]), new(cluster.Map)
+			unasked, atWork = unasked[1:], atWork+1
+			go func() { ended <- attempt{seat.ID, changed, h.askSeat(ctx, seat, path, body, changed)} }()
+		}
+		select {
+		case <-time.After(askNextAfter):
+		case a := <-ended:
+			switch atWork--; {
+			case a.err == nil:
+				if a.seat != seats[first] {
+					h.standIn.Store(&standIn{a.seat, time.Now()})
+				}
+				return a.changed, nil
+			case errors.Is(a.err, control.ErrRefused):
+				unasked, err = nil, a.err
+			case !errors.Is(err, control.ErrRefused):
+				err = a.err
+			}
+		}
+	}
+	return new(cluster.Map), err
+}
+
+// A standIn is a seat that has confirmed a change in place of the first that was asked.
+type standIn struct {
+	seat  cluster.NodeID
+	since time.Time
+}
+
+// firstSeat is this node, which isn't silent, unless another has stood in lately. A long list of erasures is many changes.
+func (h *handler) firstSeat() cluster.NodeID {
+	if s := h.standIn.Load(); s != nil && time.Since(s.since) < time.Minute {
+		return s.seat
+	}
+	return h.Self
+}
