@@ -25,4 +25,19 @@ More came after that: a returning region's doubt in each reply, a look at the cl
 
 Every answer was `ok` and right. The p99 follows the withheld cores, so it shows nothing about the fixes. The medians of the CPU are 2% and 1% higher.
 
+## The cluster's mark, and syncs side by side
+
+Each write-ahead record then gained four bytes, each stored event a look at whether its client's clock is disputed, and each step of the disk's scheduler a look at the time.
+`edd8ea7c` and `7bb42322` ran in turn as at first, six times each.
+
+| | p99 in ms | a node's CPU for an event (`paid`), in µs |
+| --- | --- | --- |
+| 0.4 | 3.04\*, 1.50, 1.72, 1.70, 1.45, 1.78 | 18.7, 15.2, 16.3, 16.0, 14.1, 15.3 |
+| with the fixes | 1.61, 2.53\*, 3.06\*, 11.39\*, 1.38, 1.40 | 15.4, 16.4, 16.9, 16.3, 14.4, 14.8 |
+
+Every answer was `ok` and right. The calm runs show no cost, and the median of the CPU is 1% higher.
+
+Three earlier pairs, with `9b749f5f`, met a host that withheld 2.6 to 8.5 cores. In one, with 7.6 withheld, only 91% of the fixes' answers were `ok`, and calls timed out.
+0.4 kept 99.9% or more with 7.5 and 8.5 withheld. That run's caller was itself up to nine times as late as in those, so the stall may have been the host's alone.
+
 **Not measured:** relayed calls, which take one more lock, other ways in, each fix by itself, and the observers' small writes, which need more than three nodes.
