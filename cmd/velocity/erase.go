@@ -115,11 +115,7 @@ func (c *eraseCommand) list(ctx context.Context, client *admin.Client) (eraseLis
 	if err != nil {
 		return eraseList{}, err
 	}
-	list, err := c.open(m.Features, c.EveryField)
-	if err != nil {
-		return list, err
-	}
-	return list, checkJoins(ctx, client, list.joins)
+	return c.open(m.Features, c.EveryField)
 }
 
 func printPreview(preview *admin.ErasePreview) {

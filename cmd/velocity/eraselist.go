@@ -18,19 +18,19 @@ import (
 
 // listFlags name a file of identifiers. They mean what they do to an import.
 type listFlags struct {
-	From     string   `group:"List" placeholder:"FILE" env:"-" help:"Erase each cell of a CSV file whose columns are fields. - is standard input."`
-	Encoding string   `group:"List" placeholder:"NAME" env:"-" help:"The encoding of text that isn't UTF-8, such as windows-1252."`
-	Null     []string `group:"List" placeholder:"TEXT" env:"-" sep:"none" help:"A cell that means no value, such as NULL."`
-	Trim     bool     `group:"List" env:"-" help:"Drop spaces around cells."`
-	AsNumber []string `group:"List" placeholder:"NAME" env:"-" help:"Fields in which 43.00 is 43."`
-	AsText   []string `group:"List" placeholder:"NAME" env:"-" help:"Fields whose cells are taken as they are."`
+	From      string   `group:"List" placeholder:"FILE" env:"-" help:"Erase each cell of a CSV file whose columns are fields. - is standard input."`
+	Encoding  string   `group:"List" placeholder:"NAME" env:"-" help:"The encoding of text that isn't UTF-8, such as windows-1252."`
+	Null      []string `group:"List" placeholder:"TEXT" env:"-" sep:"none" help:"A cell that means no value, such as NULL."`
+	Trim      bool     `group:"List" env:"-" help:"Drop spaces around cells."`
+	AsNumber  []string `group:"List" placeholder:"NAME" env:"-" help:"Fields in which 43.00 is 43."`
+	AsText    []string `group:"List" placeholder:"NAME" env:"-" help:"Fields whose cells are taken as they are."`
+	OneHeader bool     `group:"List" env:"-" help:"Vouch that no files were joined, so that a cell such as giftcard is a value."`
 }
 
 // An eraseList has a request for each cell.
 type eraseList struct {
 	requests []admin.EraseRequest
 	lines    []int64
-	joins    []possibleJoin
 }
 
 func (f *listFlags) open(defs *feature.Set, everyField bool) (eraseList, error) {
@@ -46,7 +46,7 @@ func (f *listFlags) open(defs *feature.Set, everyField bool) (eraseList, error) 
 }
 
 func (f *listFlags) read(in io.Reader, defs *feature.Set, everyField bool) (list eraseList, _ error) {
-	table, err := source.ReadList(in, defs, f.Encoding)
+	table, err := source.ReadList(in, defs, f.Encoding, f.OneHeader)
 	if err != nil {
 		return list, fmt.Errorf("%s: %w", f.From, err)
 	}
@@ -63,8 +63,6 @@ func (f *listFlags) read(in io.Reader, defs *feature.Set, everyField bool) (list
 	}
 	if len(list.requests) == 0 {
 		return list, fmt.Errorf("%s has no identifier", f.From)
-	} else if list.joins, err = possibleJoins(defs, table, everyField); err != nil {
-		return list, fmt.Errorf("%s: %w", f.From, err)
 	}
 	return list, nil
 }

@@ -18,6 +18,10 @@ func TestAListThatWouldEraseOtherIdentifiersIsRefused(t *testing.T) {
 	for text, want := range map[string]string{
 		"card\na\nbEmail\nc@d.e\n":               "may end in the header",
 		"card\na\nb\uFEFFip\n192.0.2.1\n":        "may end in the header",
+		"card\na\nbcard\nc\n":                    "may end in the header",
+		"fields.card\nbfields.card\nc\n":         "may end in the header",
+		"email\na@x.comfields.email\nb@x.com\n":  "may end in the header",
+		"card\nbip\ncard\nc\n":                   "may end in the header",
 		"card\na\nbip\n192.0.2.1\n":              "may end in the header",
 		"card\na\nbip\n\"192.0.2.1\"\n":          "may end in the header",
 		"card\na\nbcard;notes\nc;x\n":            "may end in the header",
@@ -45,8 +49,8 @@ func TestAValueMayEndInANameByChance(t *testing.T) {
 		"features: [{name: n, events: auth, by: card, window: 1h}]")))
 	tokens := strings.Repeat("tok_1NvQx8Lk\n", 15)
 	for text, sound := range map[string]bool{
-		"card\n" + tokens + "tok_1NvQxbin\n" + tokens:    true,
-		"card\ntok_1NvQxBiN\n":                           true,
+		"card\n" + tokens + "tok_1NvQxbin\n" + tokens:    false,
+		"card\ntok_1NvQxBiN\n":                           false,
 		"email\nann@example.net\nbob@example.com\n":      true,
 		"card\nroland\nann\n":                            true,
 		"card\n" + tokens + "tok_1NvQx8Lkbin\n" + tokens: false,
@@ -55,10 +59,13 @@ func TestAValueMayEndInANameByChance(t *testing.T) {
 		if _, err := new(listFlags).read(strings.NewReader(text), defs, false); (err == nil) != sound {
 			t.Errorf("%q: got %v", text, err)
 		}
+		if list, err := (&listFlags{OneHeader: true}).read(strings.NewReader(text), defs, false); err != nil || len(list.requests) != strings.Count(text, "\n")-1 {
+			t.Errorf("%q with --one-header: got %d requests, %v", text, len(list.requests), err)
+		}
 	}
 }
 
-func TestACellThatEndsInANameIsRefusedIfAJoinWouldEraseMore(t *testing.T) {
+func TestACellThatEndsInANameNeedsOneHeader(t *testing.T) {
 	t.Parallel()
 	c := devtest.Start(t, devcluster.Options{Nodes: 1})
 	for i, card := range []string{"378282246310005", "t2", "giftcard"} {
@@ -76,7 +83,7 @@ func TestACellThatEndsInANameIsRefusedIfAJoinWouldEraseMore(t *testing.T) {
 		expectOutput(t, c, "erase --yes --from "+path, 1, fmt.Sprintf("line %d may end in the header", line))
 	}
 	must.Succeed(t, os.WriteFile(path, []byte("card\ngiftcard\nphilip\nwildcard\n"), 0o600))
-	expectOutput(t, c, "erase --yes --from "+path, 0, "3 stored")
+	expectOutput(t, c, "erase --yes --one-header --from "+path, 0, "3 stored")
 }
 
 func TestAConfirmedErasureOfNothingFails(t *testing.T) {

@@ -19,3 +19,5 @@ So a cell that names another field, above possible values of that, must also be 
 **Cost.** A list with such a cell takes a preview longer. If the cluster has `gift`, then `giftcard` needs quotes.
 
 **Test.** `velocity.ACellThatEndsInANameIsRefusedIfAJoinWouldEraseMore` replaces two expected failures. It also has the joins with a list of the same field, which the text alone no longer settles.
+
+This too let some through, and [a plainer rule](0.4-rows-2-joined-erase-list-leaves-no-tombstone.md) replaced it.

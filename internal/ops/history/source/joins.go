@@ -2,20 +2,12 @@ package source
 
 import (
 	"fmt"
+	"net"
 	"slices"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 
 	"example.com/velocity/internal/model/feature"
 )
-
-// A Join is another reading of a row whose last cell ends in a field's name: that a file without a last line end has run on into a header.
-type Join struct {
-	Row   int    // in its List
-	Stem  string // the cell without the name
-	Field feature.Field
-}
 
 // A joinFinder looks for the headers of other lists in one. Below those, cells would be taken for another field's.
 type joinFinder struct {
@@ -25,9 +17,10 @@ type joinFinder struct {
 }
 
 type lastCell struct {
-	text string
-	bare bool // it has no quotes
-	line int64
+	text        string
+	bare        bool // it has no quotes
+	belowHeader bool
+	line        int64
 }
 
 // isHeader reports whether a row has the name of an identifier, or nothing but names.
@@ -48,38 +41,41 @@ func isListed(field feature.Field) bool {
 	return field.Type == feature.Key || field.Type == feature.Email || field.Type == feature.IP
 }
 
-// JoinError is for a line that may end in a header.
-func JoinError(line int64) error {
-	return fmt.Errorf("line %d may end in the header of a joined file; give each file by itself, or put the cell in quotes", line)
+// check refuses a list in which a file without a last line end may have run on into a header.
+// Nothing in the bytes tells the cell giftcard from gift and the header card.
+func (f *joinFinder) check() error {
+	var first, count int64
+	below := map[feature.FieldType]bool{} // the types of which a later cell could be a value
+	for i, cell := range slices.Backward(f.ends) {
+		endsFile := i == len(f.ends)-1 || f.ends[i+1].belowHeader // so the joined list may be empty
+		endsInHeader := slices.ContainsFunc(f.fields, func(field feature.Field) bool {
+			return isListed(field) && (below[field.Type] || endsFile) && cell.endsIn(field.Name)
+		})
+		if endsInHeader || cell.bare && (strings.Contains(cell.text, byteOrderMark) || f.beginsTable(f.textAt(i-1), cell.text, f.textAt(i+1))) {
+			first, count = cell.line, count+1
+		}
+		below[feature.Key] = true
+		below[feature.Email] = below[feature.Email] || strings.Contains(cell.text, "@")
+		below[feature.IP] = below[feature.IP] || net.ParseIP(strings.TrimSpace(cell.text)) != nil
+	}
+	if count == 0 {
+		return nil
+	}
+	return fmt.Errorf("line %d may end in the header of a joined file (such lines: %d); give each file by itself, or pass --one-header if it is one list", first, count)
 }
 
-// joins returns an error instead if a cell has more signs of one than a name at its end.
-func (f *joinFinder) joins() (joins []Join, _ error) {
-	for i, cell := range f.ends {
-		var above, below string
-		if i > 0 {
-			above = f.ends[i-1].text
-		}
-		if i+1 < len(f.ends) {
-			below = f.ends[i+1].text
-		}
-		if cell.bare && (strings.Contains(cell.text, byteOrderMark) || f.beginsTable(above, cell.text, below)) {
-			return nil, JoinError(cell.line)
-		}
-		folded := fold(cell.text)
-		for _, field := range f.fields {
-			switch name := fold(field.Name); {
-			case !isListed(field) || !strings.HasSuffix(folded, name):
-			case strings.HasSuffix(folded, `"`+name): // where one cell's last quote meets the next one's first
-				return nil, JoinError(cell.line)
-			case strings.Contains(folded, "@") && strings.HasSuffix(folded, "."+name): // as in example.net
-			case cell.bare:
-				text := []rune(strings.TrimRightFunc(cell.text, unicode.IsSpace))
-				joins = append(joins, Join{i, string(text[:len(text)-utf8.RuneCountInString(name)]), field})
-			}
-		}
+func (f *joinFinder) textAt(row int) string {
+	if row < 0 || row >= len(f.ends) {
+		return ""
 	}
-	return joins, nil
+	return f.ends[row].text
+}
+
+func (c lastCell) endsIn(name string) bool {
+	stem, found := strings.CutSuffix(fold(c.text), fold(name))
+	stem = strings.TrimSuffix(stem, "fields.")
+	isDomain := strings.Contains(stem, "@") && strings.HasSuffix(stem, ".") // as in example.net
+	return found && !isDomain && (c.bare || strings.HasSuffix(stem, `"`))   // where one cell's last quote meets the next one's first
 }
 
 // beginsTable reports whether a cell may hold a header with another separator. A key such as email|5f7c is none.

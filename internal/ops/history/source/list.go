@@ -18,12 +18,11 @@ const maxList = 64 << 20
 // A List is a CSV file whose columns are fields, and whose rows aren't events.
 type List struct {
 	Table
-	Rows  []Row
-	Joins []Join
+	Rows []Row
 }
 
-// ReadList reads a whole one. Any bad row is an error.
-func ReadList(raw io.Reader, defs *feature.Set, encoding string) (*List, error) {
+// ReadList reads a whole one. Any bad row is an error, and so is one that may end in a header, unless the user vouches for oneHeader.
+func ReadList(raw io.Reader, defs *feature.Set, encoding string, oneHeader bool) (*List, error) {
 	text, err := readList(raw, encoding)
 	if err != nil {
 		return nil, err
@@ -42,11 +41,13 @@ func ReadList(raw io.Reader, defs *feature.Set, encoding string) (*List, error) 
 	records.TrimLeadingSpace = l.Padded && h.separator != '\t'
 	var rows []Row
 	finder := joinFinder{Options: o, fields: defs.Fields}
-	for {
+	for belowHeader := false; ; {
 		cells, err := records.Read()
 		if errors.Is(err, io.EOF) {
-			joins, err := finder.joins()
-			return &List{l.Table, rows, joins}, err
+			if oneHeader {
+				return &List{l.Table, rows}, nil
+			}
+			return &List{l.Table, rows}, finder.check()
 		} else if err != nil {
 			return nil, err
 		}
@@ -56,7 +57,9 @@ func ReadList(raw io.Reader, defs *feature.Set, encoding string) (*List, error) 
 		read := text[:records.InputOffset()]
 		last, bare := cells[len(cells)-1], !bytes.HasSuffix(bytes.TrimRight(read, "\r\n"), []byte(`"`))
 		switch {
-		case line <= h.linesAbove+1, !slices.ContainsFunc(cells, hasText), slices.Equal(cells, h.names): // files may have been joined
+		case line <= h.linesAbove+1, !slices.ContainsFunc(cells, hasText):
+		case slices.Equal(cells, h.names): // files may have been joined
+			belowHeader = true
 		case row.Err != nil:
 			return nil, fmt.Errorf("line %d: %w", line, row.Err)
 		case finder.isHeader(cells):
@@ -64,7 +67,8 @@ func ReadList(raw io.Reader, defs *feature.Set, encoding string) (*List, error) 
 		case bare && strings.Contains(last, "\r"):
 			return nil, fmt.Errorf("line %d: the file has two kinds of line ends; save it again", line)
 		default:
-			rows, finder.ends = append(rows, row), append(finder.ends, lastCell{last, bare, row.Number})
+			rows, finder.ends = append(rows, row), append(finder.ends, lastCell{last, bare, belowHeader, row.Number})
+			belowHeader = false
 		}
 	}
 }
