@@ -26,6 +26,7 @@ type importCommand struct {
 	RawRejects bool          `help:"Put the rows themselves in that file too, raw identifiers included."`
 	Complete   bool          `help:"Vouch that the files have all the history that the cluster lacks, so that features which wait for it become ok. It takes no pipe." env:"-"`
 	Empty      string        `enum:",backup,skip" default:"" placeholder:"backup|skip" help:"Whether an empty file is the backup of a cluster without events, or nothing to load."`
+	IgnoreType []string      `placeholder:"NAME" help:"Leave out an export's events of types that this cluster lacks." env:"-"`
 	Rate       uint          `placeholder:"N" help:"Load at most this many rows a second, to leave room for live traffic."`
 	Wait       time.Duration `default:"2m" help:"How long to keep trying when no node stores the events."`
 	readingFlags
@@ -130,6 +131,7 @@ func (c *importCommand) options(ctx context.Context) (o importer.Options, clock 
 	if o.Reading, err = c.reading(); err != nil {
 		return o, clock, err
 	}
+	o.Reading.IgnoreTypes = c.IgnoreType
 	// Asked first, so that a token of too low a role is told to be an admin's, and not the Go client's.
 	var view current.View
 	if o.Client, view, err = c.historyClient(ctx, current.ToChange, c.Wait); err != nil {
@@ -208,7 +210,7 @@ func (c *importCommand) printReport(r importer.Report, rejects string, took time
 		fmt.Printf("%s %d of %d rows (%s, %d rows/s).\n", verb, r.Loaded, r.Rows, took.Round(time.Millisecond), rate)
 		printCount(r.Resumed, "done before the interruption")
 		printCount(r.Expired, "left out, as too old to affect any window")
-		printCount(r.DroppedType, "left out, as no feature here names their event type")
+		printCount(r.DroppedType, "left out by --ignore-type")
 		printCount(r.Incomplete, "loaded without a field that was bad")
 		printCount(r.Uncounted, "loaded, but counted by no feature, as they lack a key or another field that it needs")
 		printCount(r.Outranked, "corrections without effect, as an earlier copy has a lesser amount or member")

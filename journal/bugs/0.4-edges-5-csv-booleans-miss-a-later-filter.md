@@ -13,7 +13,7 @@
 | Always read those as booleans | The counts of callers that send the string `TRUE` would be wrong instead |
 | Have a filter on `true` match each spelling | It changes stored features' values, and doesn't help `by` or `distinct` |
 | Let `t` and `f` pass, since `f` may be a sex | They are what PostgreSQL writes |
-| Always reject them, as we first did | Now they pass if their batch or the file's first has another value in that column |
+| Always reject them, as we first did | Now they pass [beside other letters](0.4-rows-3-t-and-f-beside-true-load-as-letters.md) |
 
 **Cost.** A file in which these are labels of their own now needs `--as-text`, in a backtest too.
 

@@ -18,3 +18,5 @@ A backtest gives it a row without values, and says how many there were. Raw rows
 **Cost.** A cluster that is restored from an export lacks those events.
 
 **Tests.** `importer.AnExportWithADroppedTypeCompletesARestore` and `velocity.ABacktestHasNoValuesForAnExportsDroppedType` failed before the fix.
+
+Leaving rows out unasked [was wrong](0.4-rows-1-left-out-type-is-forgotten.md), so an import now needs `--ignore-type`.

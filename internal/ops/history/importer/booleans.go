@@ -1,9 +1,11 @@
 package importer
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/feature"
@@ -15,8 +17,9 @@ var booleanSpellings = map[string]string{"TRUE": "true", "True": "true", "t": "t
 
 // booleans are the cells of a column that stand for true and false.
 type booleans struct {
-	spellings map[string]string
-	unsure    bool // they may also be labels of their own
+	spellings  map[string]string
+	unsure     bool        // they may also be labels of their own
+	hasLetters func() bool // shows t and f to be that
 }
 
 // booleansOf goes by the values that filters compare a label with. A spelling that they name is a value of its own.
@@ -43,38 +46,32 @@ func booleansOf(defs *feature.Set, label string) booleans {
 
 // read takes one of the spellings.
 func (b booleans) read(cell, label string) (string, error) {
-	if b.unsure {
+	if len(cell) == 1 && b.hasLetters != nil && b.hasLetters() {
+		return cell, nil
+	} else if b.unsure {
 		return "", fmt.Errorf("the value may be a boolean; pass --as-boolean %s if live events send true and false, or --as-text %[1]s if they send this text", label)
 	}
 	return b.spellings[cell], nil
 }
 
-// settleBooleans follows begin. An export has labels as they were sent, and t and f are letters in a folder's name or beside other values.
-func (r *rowReader) settleBooleans(batch source.Batch, rows []source.Row) {
-	for i := range r.folders {
-		r.folders[i].booleans.allowLetters()
-	}
-	for i := range r.columns {
-		c := &r.columns[i]
-		isOther := func(row source.Row) bool {
-			if row.Err != nil {
-				return false
-			}
-			value, _ := c.cells.Clean(row.Cells[i]) // a doubtful one is empty
-			return value != "" && booleanSpellings[value] == ""
-		}
-		switch {
-		case !c.booleans.unsure:
-		case hasHashed(batch.Table.Columns):
+// settleBooleans follows begin. An export has labels as they were sent.
+func (r *rowReader) settleBooleans(ctx context.Context, batch source.Batch, rows []source.Row) {
+	for _, c := range r.unsureColumns() {
+		c.booleans.hasLetters = sync.OnceValue(func() bool { return r.run.hasLetters(ctx, c.cells.Name, batch, rows) })
+		if batch.Table != nil && hasHashed(batch.Table.Columns) {
 			c.booleans = booleans{}
-		case slices.ContainsFunc(rows, isOther) || batch.FirstRows != nil && slices.ContainsFunc(batch.FirstRows(), isOther):
-			c.booleans.allowLetters()
 		}
 	}
 }
 
-func (b booleans) allowLetters() {
-	maps.DeleteFunc(b.spellings, func(cell, _ string) bool { return b.unsure && len(cell) == 1 })
+func (r *rowReader) unsureColumns() (all []*column) {
+	for i := range r.columns {
+		all = append(all, &r.columns[i])
+	}
+	for i := range r.folders {
+		all = append(all, &r.folders[i].column)
+	}
+	return slices.DeleteFunc(all, func(c *column) bool { return !c.booleans.unsure })
 }
 
 // readQuotedBooleans applies --as-boolean to the strings of a JSON line.

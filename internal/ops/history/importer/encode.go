@@ -53,7 +53,7 @@ func (e *rowEncoder) encodeBatch(ctx context.Context, j *job, path string, rows 
 	oldest := now - e.retention
 	table := j.batch.Table
 	e.rows.begin(j.batch)
-	e.rows.settleBooleans(j.batch, rows)
+	e.rows.settleBooleans(ctx, j.batch, rows)
 	j.batch = source.Batch{} // it is larger than the chunk, which may wait long
 	chunk, ours := transfer.NewChunk(len(rows)), e.hasher.Fingerprint()
 	inquiry := e.earlier.newInquiry()
@@ -78,11 +78,12 @@ func (e *rowEncoder) encodeBatch(ctx context.Context, j *job, path string, rows 
 			return nil, err
 		}
 		if fingerprint == ours {
+			err = e.checkType(j, parsed, err)
 			j.countExported(parsed, checksumsOf(e.defs, parsed, e.request.Warnings), err)
 		}
 		j.totals.Rows++
 		switch {
-		case fingerprint != "" && isOfDroppedType(parsed, err):
+		case errors.Is(err, errIgnoredType):
 			j.totals.DroppedType++
 		case err != nil:
 			j.totals.Rejected++
@@ -136,10 +137,10 @@ func (j *job) noteIfUncounted(r *intake.Request) {
 	}
 }
 
-// countExported takes a row of an export. One that is rejected hasn't come, unless no feature misses it since its type was dropped.
+// countExported takes a row of an export. One that is rejected hasn't come, unless the user does without its type.
 func (j *job) countExported(e *intake.Event, sums transfer.Checksums, rejection error) {
 	j.origin = max(j.origin, unnamedExport)
-	if rejection == nil || isOfDroppedType(e, rejection) {
+	if rejection == nil || errors.Is(rejection, errIgnoredType) {
 		j.tally.Read.Add(sums)
 	}
 	if rejection == nil {
@@ -151,6 +152,20 @@ func (j *job) countExported(e *intake.Event, sums transfer.Checksums, rejection 
 func isOfDroppedType(e *intake.Event, err error) bool {
 	mistake, ok := errors.AsType[*intake.Error](err)
 	return ok && mistake.Code == intake.UnknownType && e.Type != ""
+}
+
+var errIgnoredType = errors.New("--ignore-type leaves the row out")
+
+// checkType takes an exported row and its rejection, if any.
+// It leaves it to the user to tell a type that the source has dropped from one that this cluster has yet to be given.
+func (e *rowEncoder) checkType(j *job, parsed *intake.Event, rejection error) error {
+	if !isOfDroppedType(parsed, rejection) {
+		return rejection
+	} else if slices.Contains(e.rows.reading.IgnoreTypes, parsed.Type) {
+		return errIgnoredType
+	}
+	j.lackedType++
+	return fmt.Errorf("no feature here names the event type %s; apply the source's feature file, or pass --ignore-type %[1]s to do without such events", intake.Mention(parsed.Type))
 }
 
 // takeNote takes an export's note, even from a row that is rejected.

@@ -68,7 +68,7 @@ type Totals struct {
 	Outranked  int64 `json:"outranked"`  // loaded, but a copy that the cluster had before keeps its amount or member
 	Expired    int64 `json:"expired"`    // too old to affect any window
 	Rejected   int64 `json:"rejected"`
-	// DroppedType counts exported rows that are left out, since no feature names their event type.
+	// DroppedType counts exported rows of a type that no feature names, which --ignore-type or a backtest leaves out.
 	DroppedType int64 `json:"dropped_type,omitempty"`
 }
 
@@ -116,6 +116,7 @@ type job struct {
 	firstEvent section // of the first row that is surely no header
 	suspect    suspect
 	uncounted  int64
+	lackedType int64 // rejected rows of an export whose event type this cluster doesn't have
 }
 
 type run struct {
@@ -350,7 +351,7 @@ var errInterrupted = errors.New("the import was interrupted")
 
 // collect enters each job's result in the ledger, in order.
 func (r *run) collect(ctx context.Context, ordered <-chan *job, book *ledger) error {
-	reported := time.Now()
+	reported, lackedType := time.Now(), int64(0)
 	for {
 		j, err := nextFinished(ctx, ordered)
 		if j == nil {
@@ -359,7 +360,8 @@ func (r *run) collect(ctx context.Context, ordered <-chan *job, book *ledger) er
 		if err := book.enter(j); err != nil {
 			return err
 		}
-		if book.Totals.Rejected >= hopeless && book.Totals.Rejected == book.Totals.Rows-book.Totals.DroppedType {
+		lackedType += j.lackedType
+		if book.Totals.Rejected-lackedType >= hopeless && book.Totals.Rejected == book.Totals.Rows-book.Totals.DroppedType {
 			return fmt.Errorf("the first %d rows were all rejected", book.Totals.Rejected)
 		}
 		if time.Since(reported) >= reportEvery {

@@ -14,8 +14,9 @@ import (
 // An input is one of the files to import.
 type input struct {
 	*source.Input
-	info        fs.FileInfo // nil for a pipe, which can be read only once
-	unsurveyed  bool        // the survey didn't wait for its end, so each batch's amounts are checked before it loads
+	info        fs.FileInfo     // nil for a pipe, which can be read only once
+	unsurveyed  bool            // the survey didn't wait for its end, so each batch's amounts are checked before it loads
+	letters     *letterSearches // nil for a pipe
 	empty       bool
 	emptyExport bool // in Parquet, which shows by its columns even without a note
 }
@@ -40,7 +41,7 @@ func (r *run) inspect(path string) (input, error) {
 		return input{}, err
 	}
 	defer file.Close()
-	found := input{Input: in, info: info}
+	found := input{Input: in, info: info, letters: &letterSearches{found: map[string]bool{}}}
 	for batch := (source.Batch{}); err == nil && (batch.Size == 0 || len(batch.Rows()) == 0); {
 		batch, err = file.Next()
 	}

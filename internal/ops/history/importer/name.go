@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"example.com/velocity/internal/control"
 )
@@ -20,8 +21,8 @@ func (r *run) commandName() []byte {
 	fmt.Fprintln(name, checkpointVersion, m.Cluster, m.ID, m.Fingerprint, m.Risks(), r.Rejects, r.RawRejects)
 	fmt.Fprintln(name, r.Reading.Source, r.Reading.Cells, times.Zone, times.DateOrder, times.Unit)
 	fmt.Fprintln(name, r.Reading.AsText, r.Reading.AsNumber)
-	for _, column := range r.Reading.AsBoolean {
-		fmt.Fprintln(name, column)
+	for _, named := range slices.Concat(r.Reading.AsBoolean, r.Reading.IgnoreTypes) {
+		fmt.Fprintln(name, named)
 	}
 	for _, in := range r.inputs {
 		path, _ := filepath.Abs(in.Path) // without it, the size and time still tell files apart

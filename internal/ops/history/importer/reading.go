@@ -15,14 +15,15 @@ const maxScale = 18
 
 // A Reading says how to understand the files. A column goes by its own name or by its field's.
 type Reading struct {
-	Source    source.Options // all but its Rename, Ignore, Encoding, Type and Backslashes is filled in
-	Times     spelling.Times
-	Cells     spelling.Cells
-	Scale     map[string]int // how far to the right the point of a column's amounts moves
-	AsNumber  []string       // columns of ids, keys or labels that are numbers
-	AsText    []string       // columns whose cells are real values, whatever they look like
-	AsBoolean []string       // columns of labels in which TRUE is true
-	OneHeader bool           // no rejected row of a CSV file is a header
+	Source      source.Options // all but its Rename, Ignore, Encoding, Type and Backslashes is filled in
+	Times       spelling.Times
+	Cells       spelling.Cells
+	Scale       map[string]int // how far to the right the point of a column's amounts moves
+	AsNumber    []string       // columns of ids, keys or labels that are numbers
+	AsText      []string       // columns whose cells are real values, whatever they look like
+	AsBoolean   []string       // columns of labels in which TRUE is true
+	IgnoreTypes []string       // event types that the cluster lacks, whose exported rows are left out
+	OneHeader   bool           // no rejected row of a CSV file is a header
 
 	asText, asBoolean []source.Role
 }
@@ -36,6 +37,11 @@ func (r *Reading) resolve(defs *feature.Set) (err error) {
 	r.Source.Cells, r.Source.HasZone = r.Cells, r.Times.Zone != nil
 	if name := r.Source.Type; name != "" && !slices.Contains(defs.Types, name) {
 		return fmt.Errorf("--type %s: the cluster's event types are %s", name, strings.Join(defs.Types, ", "))
+	}
+	for _, name := range r.IgnoreTypes {
+		if slices.Contains(defs.Types, name) {
+			return fmt.Errorf("--ignore-type %s: the cluster has that event type, so import the files without the option", name)
+		}
 	}
 	if err := r.Source.CheckRenames(); err != nil {
 		return err

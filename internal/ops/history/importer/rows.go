@@ -24,6 +24,7 @@ var errRecodedExport = errors.New("--encoding doesn't apply to an export, which 
 
 // A rowReader turns rows into the events that a live caller would have sent. Each worker has one.
 type rowReader struct {
+	run     *run
 	defs    *feature.Set
 	reading *Reading
 	times   spelling.TimeParser
@@ -46,7 +47,7 @@ type folder struct {
 }
 
 func newRowReader(r *run) *rowReader {
-	rows := &rowReader{defs: r.cluster.Map.Features, reading: &r.Reading, times: spelling.TimeParser{Times: r.Reading.Times}}
+	rows := &rowReader{run: r, defs: r.cluster.Map.Features, reading: &r.Reading, times: spelling.TimeParser{Times: r.Reading.Times}}
 	rows.json.ParseTime, rows.flat.Options = rows.parseJSONTime, r.Reading.Source
 	return rows
 }

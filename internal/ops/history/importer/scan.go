@@ -113,7 +113,7 @@ func (s *Scan) work(ctx context.Context, r *run, work <-chan placedJob, take fun
 		select {
 		case j := <-work:
 			if j.err == nil {
-				j.err = s.scanBatch(r, e, j, take)
+				j.err = s.scanBatch(ctx, r, e, j, take)
 			}
 			j.batch = source.Batch{}
 			close(j.done)
@@ -123,10 +123,10 @@ func (s *Scan) work(ctx context.Context, r *run, work <-chan placedJob, take fun
 	}
 }
 
-func (s *Scan) scanBatch(r *run, e *rowEncoder, j placedJob, take func(*Scanned) error) error {
+func (s *Scan) scanBatch(ctx context.Context, r *run, e *rowEncoder, j placedJob, take func(*Scanned) error) error {
 	path, rows, scanned := r.inputs[j.at.File].Path, j.batch.Rows(), Scanned{Request: &e.request}
 	e.rows.begin(j.batch)
-	e.rows.settleBooleans(j.batch, rows)
+	e.rows.settleBooleans(ctx, j.batch, rows)
 	for i := range rows {
 		parsed, from, err := e.rows.read(&rows[i])
 		if err == nil && from.Note != "" {
