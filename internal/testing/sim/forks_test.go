@@ -16,11 +16,16 @@ import (
 // dropResumes kills a node, and leaves the first shard's state as release 0.4 would.
 func (m *machine) dropResumes(t *testing.T) {
 	t.Helper()
+	m.replaceResumes(t, "null")
+}
+
+func (m *machine) replaceResumes(t *testing.T, list string) {
+	t.Helper()
 	m.kill()
 	log := must.Get(m.w.openLog(m.disk, dataDir+"/shards/0/log"))
 	state, members := log.State(), map[string]json.RawMessage{}
 	must.Succeed(t, json.Unmarshal(state.Meta, &members))
-	delete(members, "resumes")
+	members["resumes"] = json.RawMessage(list)
 	delete(members, "resumes_from")
 	state.Meta = must.Get(json.Marshal(members))
 	must.Succeed(t, errors.Join(log.Append(nil, state), log.Close()))

@@ -56,6 +56,6 @@ func TestAStateFromAnAbandonedHistoryIsGivenUpBesideTheLastRelease(t *testing.T)
 	s, _, older := strandRebased(t)
 	older.start()
 	s.operator.accept(older, s.leader)
-	older.dropResumes(t)
-	s.leader.dropResumes(t)
+	older.replaceResumes(t, "[{}]") // an empty list would be filled from the log
+	s.leader.replaceResumes(t, "[{}]")
 }
