@@ -61,14 +61,30 @@ func echo(frame []byte, send func([]byte)) error {
 	return nil
 }
 
+// giveHeadStart waits for some sends that nobody reads yet, but not so long that a starved link would count as stalled.
+func giveHeadStart(t *testing.T, send func()) {
+	sent := make(chan struct{})
+	go func() {
+		defer close(sent)
+		send()
+	}()
+	t.Cleanup(func() { <-sent })
+	select {
+	case <-sent:
+	case <-time.After(stalledChecks / 5 * checkEvery):
+	}
+}
+
 func TestALoopEchoesFramesOfEverySizeInOrder(t *testing.T) {
 	frame := func(i int) string { return fmt.Sprint(i) + strings.Repeat("x", i*i*i%100_000) }
 	bareAndSecure(t, func(t *testing.T, dialled, accepted *Conn) {
 		const count = 300
 		serve(t, accepted, echo)
-		for i := range count {
-			dialled.Send([]byte(frame(i)))
-		}
+		giveHeadStart(t, func() {
+			for i := range count {
+				dialled.Send([]byte(frame(i)))
+			}
+		})
 		frames, _ := collect(dialled) // only now, so that the loop has had to wait for room
 		for i := range count {
 			if got := receive(t, frames); got != frame(i) {
@@ -162,9 +178,12 @@ func TestALoopReadsNoFasterThanItsRepliesLeave(t *testing.T) {
 	request, reply := make([]byte, stream.ReadStep), make([]byte, 1<<20)
 	bareAndSecure(t, func(t *testing.T, dialled, accepted *Conn) {
 		count := 4 * MaxBacklog / len(reply)
-		for range count {
-			dialled.Send(request)
-		}
+		requests := count
+		giveHeadStart(t, func() {
+			for range requests {
+				dialled.Send(request)
+			}
+		})
 		ended := serve(t, accepted, func(_ []byte, send func([]byte)) error {
 			send(reply)
 			return nil
