@@ -101,7 +101,7 @@ func (h *twoHistories) labels() map[string]string { return h.labelsOn(h.machines
 
 func (h *twoHistories) labelsOn(m *machine) map[string]string {
 	found, fields := map[string]string{}, h.newestMap().Features.Fields
-	add := func(row *event.Row) error {
+	add := func(row *event.Row) {
 		if e := &row.Event; slices.Contains(h.stored, string(e.ID())) {
 			text := ""
 			for i := len(h.first.Fields); i < len(fields); i++ {
@@ -114,10 +114,11 @@ func (h *twoHistories) labelsOn(m *machine) map[string]string {
 			}
 			found[string(e.ID())] = text
 		}
-		return nil
 	}
 	for _, shard := range h.newestMap().Shards {
-		must.Succeed(h.t, withView(m.node.Replica(shard.ID), func(v inspect.View) error { return v.Rows(add) }))
+		must.Succeed(h.t, withView(m.node.Replica(shard.ID), func(v inspect.View) error {
+			return v.Rows(func(row *event.Row) error { add(row); return nil })
+		}))
 	}
 	return found
 }
