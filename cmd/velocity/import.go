@@ -49,7 +49,7 @@ type readingFlags struct {
 	Null             []string          `group:"Reading" sep:"none" placeholder:"TEXT" help:"A cell that means no value, such as NULL."`
 	Trim             bool              `group:"Reading" help:"Drop spaces around cells."`
 	AsNumber         []string          `group:"Reading" placeholder:"NAME" help:"Columns of ids, keys or labels in which 43.00 is 43."`
-	AsBoolean        []string          `group:"Reading" placeholder:"NAME" help:"Columns of labels in which TRUE, True and t are true, and likewise for false."`
+	AsBoolean        []string          `group:"Reading" placeholder:"NAME" help:"Columns of labels in which TRUE, t, yes, Y and 1 are true, and likewise for false."`
 	AsText           []string          `group:"Reading" placeholder:"NAME" help:"Columns in which cells such as NA, 1.0 or ' a' are real values."`
 	OneHeader        bool              `group:"Reading" help:"Vouch that no rejected CSV row is the header of a joined file, so that the rows below it load." env:"-"`
 	Verbatim         bool              `group:"Reading" help:"Take such cells as real values in every column, but for those of --null."`

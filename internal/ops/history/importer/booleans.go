@@ -13,7 +13,13 @@ import (
 )
 
 // booleanSpellings are how spreadsheets, data frames and databases write the labels true and false.
-var booleanSpellings = map[string]string{"TRUE": "true", "True": "true", "t": "true", "FALSE": "false", "False": "false", "f": "false"}
+var booleanSpellings = map[string]string{
+	"TRUE": "true", "True": "true", "T": "true", "t": "true", "YES": "true", "Yes": "true", "yes": "true", "Y": "true", "y": "true", "1": "true",
+	"FALSE": "false", "False": "false", "F": "false", "f": "false", "NO": "false", "No": "false", "no": "false", "N": "false", "n": "false", "0": "false",
+}
+
+// doubtedSpellings are those that need an option in a label of which nothing is known. Live events often send the others.
+var doubtedSpellings = []string{"TRUE", "True", "t", "FALSE", "False", "f"}
 
 // booleans are the cells of a column that stand for true and false.
 type booleans struct {
@@ -46,7 +52,7 @@ func booleansOf(defs *feature.Set, label string) booleans {
 
 // read takes one of the spellings.
 func (b booleans) read(cell, label string) (string, error) {
-	if len(cell) == 1 && b.hasLetters != nil && b.hasLetters() {
+	if b.unsure && !slices.Contains(doubtedSpellings, cell) || len(cell) == 1 && b.hasLetters != nil && b.hasLetters() {
 		return cell, nil
 	} else if b.unsure {
 		return "", fmt.Errorf("the value may be a boolean; pass --as-boolean %s if live events send true and false, or --as-text %[1]s if they send this text", label)

@@ -42,3 +42,23 @@ func TestALetterIsDoubtedOnlyInAColumnWithNoOtherValue(t *testing.T) {
 		}
 	}
 }
+
+func TestAKnownBooleanIsReadInEveryCommonSpelling(t *testing.T) {
+	t.Parallel()
+	const features = "fields: {declined: label}\nfeatures:\n- name: n\n  events: auth\n  by: declined\n  window: 1h\n"
+	expect := func(want, features, text string, reading Reading) {
+		events, _, err := scanEvents(t.Context(), features, fileWith(t, text), reading)
+		if must.Succeed(t, err); string(events[0].Label(0)) != want {
+			t.Errorf("%q gave %s", text, events[0].Label(0))
+		}
+	}
+	const row = "id,type,time,declined\na,auth,NOW,"
+	declined := []string{"declined"}
+	for cell, want := range map[string]string{"1": "true", "0": "false", "T": "true", "N": "false", "Yes": "true"} {
+		expect(want, features, row+cell, Reading{AsBoolean: declined})
+		expect(want, features+"  where: {declined: true}", row+cell, Reading{})
+		expect(cell, features, row+cell, Reading{})
+	}
+	expect("true", features, row+"1.0", Reading{AsBoolean: declined, AsNumber: declined})
+	expect("true", features, `{"id":"a","type":"auth","time":"NOW","fields":{"declined":1}}`, Reading{AsBoolean: declined})
+}

@@ -215,12 +215,18 @@ func (r *rowReader) readCell(c *column, cell string) error {
 
 // value undoes a table's way of writing a cell.
 func (c *column) value(cell string) (string, error) {
+	value, err := c.plain(cell)
+	if err == nil && c.booleans.spellings[value] != "" {
+		return c.booleans.read(value, c.cells.Name)
+	}
+	return value, err
+}
+
+func (c *column) plain(cell string) (string, error) {
 	value, err := c.cells.Clean(cell)
 	switch {
 	case err != nil || c.Form >= source.Number:
 		return value, err
-	case c.booleans.spellings[value] != "":
-		return c.booleans.read(value, c.cells.Name)
 	case c.amount:
 		return c.cells.Amount(value)
 	case c.cells.Exact && c.Role != source.Type:
