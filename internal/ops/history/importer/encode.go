@@ -165,7 +165,7 @@ func (e *rowEncoder) checkType(j *job, parsed *intake.Event, rejection error) er
 		return errIgnoredType
 	}
 	j.lackedType++
-	return fmt.Errorf("no feature here names the event type %s; apply the source's feature file, or pass --ignore-type %[1]s to do without such events", intake.Mention(parsed.Type))
+	return fmt.Errorf("no feature here names the event type %s; apply the source's feature file, or pass --ignore-type %[1]s to do without such events", intake.Clip(parsed.Type))
 }
 
 // takeNote takes an export's note, even from a row that is rejected.
