@@ -36,6 +36,8 @@ type damage struct {
 	neededAt time.Duration // when it last couldn't be spared
 	inTheWay bool          // it leads, and a member needs what it can't read
 	inReplay bool          // the replay of this opening has met it
+	// riskAccepted says that an operator has since given up waiting for the absent peers.
+	riskAccepted bool
 }
 
 func (d *damage) what() string {
@@ -72,10 +74,16 @@ func (l *lifecycle) failInBackground(kind files.Fault, err error) {
 	d.inReplay = inReplay
 }
 
-// mendForReplay gives the log up only if peers are there and can't help. While none is, the shard couldn't go on anyway.
+// mendForReplay gives the log up only if a majority is there and can't help. Until then, the shard couldn't go on anyway.
 func (l *lifecycle) mendForReplay() {
 	c, d, now := &l.r.core, &l.damage, l.r.core.Host.Now()
-	if seats := c.Placement().Seats; len(seats) > 1 && slices.Contains(seats, c.Self) && now-l.heardAt > aloneAfter {
+	present := 0
+	for _, node := range c.Placement().Nodes() {
+		if at := l.heardAt[node]; node != c.Self && at != 0 && now-at < aloneAfter {
+			present++
+		}
+	}
+	if seats := c.Placement().Seats; len(seats) > 1 && slices.Contains(seats, c.Self) && present < c.Majority() && !d.riskAccepted {
 		d.neededAt = now
 	}
 	if l.r.mender.Mends(d.neededAt) {
@@ -149,7 +157,7 @@ func (l *lifecycle) repairDamage() {
 
 // reviewClosing forgets the damage that a repair which is planned anyway will mend. That of the views always is.
 func (l *lifecycle) reviewClosing() {
-	l.damage.inReplay = false
+	l.damage.inReplay, l.damage.riskAccepted = false, false
 	if l.damage.kind == files.ViewsFault || l.opener.Repair.SetLogAside {
 		l.damage = damage{}
 	}

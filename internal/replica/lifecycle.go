@@ -35,14 +35,15 @@ type lifecycle struct {
 	replayed     func()        // waits for the stream to take what that has applied
 	damage       damage
 	intact       intactSeats
-	heardAt      time.Duration // the last message from a peer while the replica didn't run
-	listensUntil time.Duration // while Listening
+	heardAt      map[cluster.NodeID]time.Duration // each node's last message while the replica didn't run
+	listensUntil time.Duration                    // while Listening
 	parting      parting
 	problem      error // why the files were last closed, until the replica runs again
 }
 
 func (l *lifecycle) init(r *Replica) {
 	cfg := &r.config
+	l.heardAt = map[cluster.NodeID]time.Duration{}
 	l.r, l.opener.Config = r, files.Config{
 		Shard: cfg.Shard, Self: cfg.Self, Host: r.core.Host, FS: cfg.FS, Scheduled: cfg.Scheduled, Dir: cfg.Dir, LogFile: cfg.Sizes.LogFile,
 		Hasher: cfg.Hasher, Space: cfg.Space, LongJob: cfg.LongJob, Logger: r.core.Log, Failed: l.failInBackground,

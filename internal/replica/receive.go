@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"fmt"
-	"slices"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
@@ -57,9 +56,7 @@ func DecodeMessage(data []byte) (message.Message, error) {
 func (r *Replica) Receive(from cluster.NodeID, m message.Message) {
 	c := &r.core
 	if !c.IsRunning() {
-		if from != c.Self && slices.Contains(c.Placement().Nodes(), from) {
-			r.lifecycle.heardAt = c.Host.Now()
-		}
+		r.lifecycle.heardAt[from] = c.Host.Now()
 		r.lifecycle.intact.hear(c, from, m)
 		if m, copies := m.(copying.Message); copies && c.IsOpen() {
 			r.mender.Receive(from, m)

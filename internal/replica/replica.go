@@ -232,7 +232,10 @@ func (r *Replica) Inspector() *inspect.Inspector { return r.inspector }
 
 // AcceptRisk lets this replica resume the shard from the replicas that are present, which may lack acknowledged events.
 // It must be called on each of them.
-func (r *Replica) AcceptRisk() error { return r.member.AcceptRisk() }
+func (r *Replica) AcceptRisk() error {
+	r.lifecycle.damage.riskAccepted = r.lifecycle.damage.inReplay
+	return r.member.AcceptRisk()
+}
 
 // LogShortfall tries once to have the log say that a resume has lost entries.
 func (r *Replica) LogShortfall(resume trust.Resume) { r.member.LogShortfall(resume) }

@@ -4,7 +4,7 @@
 
 **Cause.** The replay's error goes to `lifecycle.fail`, and never to the mender, which works only in a running replica.
 
-**Fix.** The mender also works, and gives entries, during a replay. Once the file is mended, the replica opens again. It gives the log up only if it has heard a peer for 3 s and got nothing, or if it has no seat or no peers.
+**Fix.** The mender also works, and gives entries, during a replay. Once the file is mended, the replica opens again. It gives the log up only if it has heard [a majority](0.4-slow-3-an-emptied-peer-makes-a-replay-give-up-its-log.md) for 3 s and got nothing, or if it has no seat or no peers.
 If the fetched entries differ from the lost ones, it audits its counts, since it can't yet learn of every tombstone.
 
 Serving without views meanwhile would store events sooner. But the replay also finds the writes that are logged, and the deliveries that are owed, so it would have to guess at those of the damaged entry.

@@ -35,3 +35,6 @@ It is very likely also why [the control shard was late](control-shard-slow-to-co
 Publishing each manifest on a goroutine of its own gained nothing at 60 ms, with 50 s, so we didn't keep it. Next, let a job lend its thread's place while it waits for a sync.
 
 **Tests.** `scheduler.ManyLogsDontWaitForEachOthersSyncs`, in which an append took 4.2 s, and `scheduler.LogsTakeTurnsAgainOnceTheDiskIsQuick`. `realhost.KnownBugStreamsThatWaitForSyncsHoldUpOtherShardsJobs` shows what is left.
+
+**A lead that it stalls requests** came from one run of the benchmark on a starved host, with 91% `ok`. We stopped the nodes and the caller for 30 to 300 ms about every second, together and apart, at 25,000 events a second.
+In six pairs of runs, 0.4 had 75 to 98% `ok`, and this release 72 to 96%. The means were 86.0 and 86.7%. All twelve had that run's p99 of 1,003.5 ms, though nearly all their failures were refusals for overload.

@@ -72,3 +72,23 @@ func TestAReplayKeepsItsLogWhileOnlyOtherShardsNodesAreUp(t *testing.T) {
 		t.Error("the log was given up, or no damage was met")
 	}
 }
+
+func TestAReplayWaitsForTheLastPeerUntilAnOperatorGivesThatUp(t *testing.T) {
+	t.Parallel()
+	for _, accepts := range []bool{false, true} {
+		w, _ := packedWorld(t)
+		m := w.machines[0]
+		w.gentle = false
+		bringBack, mend := kill(w.machines[2]), w.network.hinderKind(hindrance{to: m, kind: copyingMessage})
+		m.recountDamagedLog(t)
+		if w.Run(10 * time.Second); accepts {
+			_ = m.node.Replica(0).AcceptRisk() // which a replica that doesn't run can't grant yet
+		}
+		w.Run(10 * time.Second)
+		if gaveUp := len(m.disk.Files(dataDir+"/shards/kept")) > 0; gaveUp != accepts {
+			t.Errorf("the risk was accepted: %v; the log was given up: %v", accepts, gaveUp)
+		}
+		mend()
+		bringBack()
+	}
+}
