@@ -62,3 +62,6 @@ These are seconds, for an erasure, two changes of the shard count and another er
 A write-ahead log that is a second behind still counts as hung.
 
 **Tests.** `sim.AShardWhoseDisksAreAllSlowElectsALeaderAndKeepsIt` and `admin.AChangeIsConfirmedThoughSyncsTakeOverASecond`. `sim.TheOnlySlowDiskOfAShardLosesTheLead` and `admin.ASlowSeatIsWaitedForAndASilentOneIsNot` hold what must stay.
+
+**A regression.** Starved nodes' writes look slow too, so their elections waited as well. In `sim.StarvedReplicasLetALeaderCatchUp`, a write's mean wait over 48 seeds rose from 2.60 to 3.09 s, where 0.4 has 2.70. The test failed, and was widened from 8 seeds to 16, which hid that.
+Without the elections' extra time it is 2.58 s, but an erasure on slow disks then took up to 38 s. So they get it only while no write waits. The test has its 8 seeds again.

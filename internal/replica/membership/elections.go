@@ -162,8 +162,8 @@ func (e *elections) wantsElection(now time.Duration) bool {
 		return false
 	}
 	_, waiting := e.Unlogged.Oldest()
-	if e.leader == 0 && now-e.termAt < e.allowance() {
-		return false // votes may be on their way to the disks
+	if e.leader == 0 && !waiting && now-e.termAt < e.allowance() {
+		return false // votes may be on their way to the disks. While writes wait, the backlog sets that time
 	} else if e.leader == 0 {
 		return !e.led(now) || e.failures > 0 || waiting && now-e.ledAt > busySilence+core.TickEvery
 	}

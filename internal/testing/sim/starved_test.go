@@ -42,7 +42,7 @@ func starvedWait(t *testing.T, seed uint64, longestPause time.Duration) (wait ti
 
 func TestStarvedReplicasLetALeaderCatchUp(t *testing.T) {
 	t.Parallel()
-	const seeds, longestPause = 16, 450 * time.Millisecond
+	const seeds, longestPause = 8, 450 * time.Millisecond
 	var wait time.Duration
 	for seed := range uint64(seeds) {
 		wait += starvedWait(t, seed+1, longestPause) / seeds
