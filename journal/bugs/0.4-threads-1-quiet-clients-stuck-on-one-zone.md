@@ -23,3 +23,4 @@ So it was the script's one process of 400 clients that starved. It got 0.18 of a
 **One real flaw** came from reading that choice. A client whose answers take over half its timeout can't hedge, and lost one call to each of its three links to a silent zone.
 Now a call that fails by a node's silence makes the other nodes of its zone pass a trial first, unless they have been heard since. Always hedging by half the timeout would instead double quiet callers' load on a slow cluster.
 The cost is a call or two across zones after such a failure. `relay.ACallerWithNoTimeToHedgeLosesOneCallToASilentZone` lost three before.
+With only one zone that first put the sound nodes behind the silent one, so it needs a link beyond: `relay.WithOneZoneAFailedCallPutsOnlyItsOwnNodeLast`.

@@ -73,7 +73,7 @@ func (r *Relay) advance(e *errand, now time.Duration) {
 	}
 	left, n := e.deadline()-now, r.choose(e.tried, now)
 	hedge, first := len(e.pending) > 0 || e.merit > 0, e.dueAt == 0
-	capped := (hedge || e.refusal == wire.Overloaded) && !e.wasTurnedAway(n)
+	capped := (hedge || e.refusal == wire.Overloaded) && !e.wasTurnedAway(n) && !r.waitsInVain(e, n, now)
 	tooLate := !first && left <= coordinator.LastRetry(e.call.Timeout)
 	switch {
 	case n != nil && !tooLate && (!capped || r.hedges.spend(len(e.tried), now)):
@@ -98,6 +98,14 @@ func (r *Relay) advance(e *errand, now time.Duration) {
 func (e *errand) wasTurnedAway(next *node) bool {
 	mayDoBetter := len(e.pending) == 0 && next != nil && next.flagged == 0
 	return e.merit > 0 && (e.mayBeStored == 0 || mayDoBetter) && !e.call.HasReason(answer.Overloaded)
+}
+
+// waitsInVain reports that half of a call's time has gone without a word from its nodes, while the next has answered others in full.
+// The allowance would let a burst follow only in rounds, for which slow answers leave no time.
+func (r *Relay) waitsInVain(e *errand, next *node, now time.Duration) bool {
+	spoke := func(p pending) bool { return p.node.heardAt > p.node.find(p.number).at }
+	return now >= r.overloadedUntil && e.merit == 0 && len(e.pending) > 0 && now-e.call.Began() >= e.call.Timeout/2 &&
+		next != nil && next.wholeAt > e.call.Began() && !slices.ContainsFunc(e.pending, spoke)
 }
 
 // isStranded reports that waiting for a node to take a call would only hold up its caller.
@@ -156,9 +164,13 @@ func (r *Relay) takeAnswer(n *node, a *wire.Answer, values *codec.Reader, now ti
 	if values.Err() != nil {
 		return
 	}
+	shed := a.Refusal == wire.Overloaded || !a.Whole && r.values.HasReason(features, answer.Overloaded)
+	if shed {
+		r.overloadedUntil = now + mostAvoidance
+	}
 	switch {
 	case a.Refusal != wire.NotRefused:
-	case a.Whole || r.values.HasReason(features, answer.Overloaded):
+	case a.Whole || shed:
 		n.flagged = 0
 	default:
 		n.flagged++
@@ -204,6 +216,7 @@ func (r *Relay) judgeNode(n *node, s *send, a *wire.Answer, now time.Duration) {
 		r.strandedSince = 0
 	}
 	if a.Whole {
+		n.wholeAt = now
 		r.tail.note(now-s.at, s.patience>>s.doublings, now)
 	}
 	switch {

@@ -38,6 +38,7 @@ type node struct {
 	missed       int // unanswered sends whose calls have ended without them
 	flagged      int // answers in a row, and not for overload
 	heardAt      time.Duration
+	wholeAt      time.Duration // when it last answered in full
 	avoidedUntil time.Duration
 	avoidance    time.Duration
 }

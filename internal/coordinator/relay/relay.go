@@ -54,6 +54,8 @@ type Relay struct {
 	tail     tail
 	hedges   allowance
 	trialAt  time.Duration
+	// overloadedUntil is a while after any node last shed a call.
+	overloadedUntil time.Duration
 	// strandedSince is zero unless calls have found no node to take them ever since.
 	strandedSince time.Duration
 	hasSent       bool // since the last AskForMap

@@ -27,3 +27,20 @@ func TestACallerWithNoTimeToHedgeLosesOneCallToASilentZone(t *testing.T) {
 		t.Errorf("%d calls failed before the zone fell silent, and %d after", before, after)
 	}
 }
+
+func TestWithOneZoneAFailedCallPutsOnlyItsOwnNodeLast(t *testing.T) {
+	r := newRig(t, 3)
+	for _, n := range r.nodes {
+		n.zone = "only"
+	}
+	r.record()
+	r.taken[0].succeed()
+	r.Run(time.Millisecond)
+	c := r.prepare(true)
+	c.Timeout = leastPatience / 2
+	r.start(c)
+	r.Run(firstPatience)
+	if next := r.choose(nil, r.host.Now()).id; !c.done || next == r.taken[0].node {
+		t.Errorf("the next call goes to n%d", next)
+	}
+}

@@ -32,7 +32,8 @@ func (r *Relay) sendTrials(e *errand, now time.Duration) {
 func (r *Relay) doubtSilentZones(e *errand) {
 	for _, p := range e.pending {
 		sentAt := p.node.find(p.number).at
-		if p.node.zone == "" || p.node.heardAt > sentAt {
+		isBeyond := func(n *node) bool { return n.link == up && n.zone != p.node.zone }
+		if p.node.heardAt > sentAt || !slices.ContainsFunc(r.nodes, isBeyond) {
 			continue
 		}
 		for _, n := range r.nodes {

@@ -24,3 +24,20 @@ func TestABurstGetsPastTwoSilentNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestABurstGetsPastSilentNodesThoughAnswersAreSlow(t *testing.T) {
+	for silent := 1; silent <= 2; silent++ {
+		r := newRig(t, 5)
+		calls, seen := r.recordMany(1000), 0
+		for range 1000 {
+			for r.Run(time.Millisecond); seen < len(r.taken); seen++ {
+				if send := r.taken[seen]; !slices.Contains(r.nodes[:silent], r.node(send.node)) {
+					r.After(150*time.Millisecond, send.succeed)
+				}
+			}
+		}
+		if failed := slices.DeleteFunc(calls, func(c *sentCall) bool { return c.Outcome == answer.Stored }); len(failed) > 0 {
+			t.Errorf("with %d silent, %d events weren't stored", silent, len(failed))
+		}
+	}
+}
