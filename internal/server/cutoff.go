@@ -8,6 +8,7 @@ import (
 
 // A node that is cut off can't tell that from being the last one running, so it passes /routez. But it keeps no connection for long,
 // and so its callers' balancer gives them a better node if there is one.
+// It does so only while a balancer probes it, since other callers might be sent to dead nodes.
 
 // briefStay is how long it keeps one, and how long it first waits for its peers.
 const briefStay = 2 * time.Second
@@ -19,7 +20,8 @@ func (s *server) watchPeers(ctx context.Context) (wait func()) {
 		if !s.operator.CutOff() {
 			joinedAt = time.Now()
 		}
-		s.cutOff.Store(time.Since(joinedAt) >= briefStay)
+		probedAt := s.routeProbedAt.Load()
+		s.cutOff.Store(time.Since(joinedAt) >= briefStay && probedAt != nil && time.Since(*probedAt) < time.Minute)
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
@@ -55,12 +56,20 @@ func TestACutOffNodeSendsItsCallersBackToTheirBalancer(t *testing.T) {
 	defer cut.kept.CloseIdleConnections()
 	conn := must.Get(grpc.NewClient("passthrough:"+cut.addr, grpc.WithContextDialer(dial), grpc.WithTransportCredentials(insecure.NewCredentials())))
 	defer conn.Close()
+	for end := time.Now().Add(3 * briefStay); time.Now().Before(end); {
+		cut.expect(t, "/v1/counts?timeout_ms=20", aQuery, http.StatusOK)
+	}
+	if dials.Load() > 1 {
+		t.Error("it sent a caller away though no balancer probes it")
+	}
+	balancer := web{addr: cut.addr}
 	for protocol, call := range map[string]func(){
 		"HTTP": func() { cut.expect(t, "/v1/counts?timeout_ms=20", aQuery, http.StatusOK) },
 		"gRPC": func() { must.Get(pb.NewVelocityServiceClient(conn).Counts(devtest.Context(t), &pb.CountsRequest{})) },
 	} {
 		dials.Store(0)
 		devtest.Eventually(t, func() error {
+			balancer.call(t, "/routez", "")
 			if call(); dials.Load() < 2 {
 				return fmt.Errorf("the caller of %s keeps its connection", protocol)
 			}

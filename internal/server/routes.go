@@ -26,7 +26,10 @@ func (s *server) routes(others *admin.Client) *http.ServeMux {
 		mount(pattern, role, s.unlessHeldUp(prover, handler))
 	}
 	mount("/readyz", security.Nobody, s.probe("ready", s.ready))
-	mount("/routez", security.Nobody, s.probe("routable", s.routable))
+	mount("/routez", security.Nobody, s.probe("routable", func() bool {
+		s.routeProbedAt.Store(new(time.Now()))
+		return s.routable()
+	}))
 
 	page := statuspage.New(statuspage.Config{Self: s.id, Version: s.Version, Node: local, Others: others})
 	mount(statuspage.IndexPattern, security.Nobody, statuspage.Files())

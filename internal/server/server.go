@@ -89,6 +89,8 @@ type server struct {
 	pool      atomic.Pointer[pool.Pool] // for relayed, HTTP and gRPC calls; nil until the node serves
 
 	clockWrong atomic.Bool
+
+	routeProbedAt atomic.Pointer[time.Time]
 }
 
 // Run serves until ctx ends, and then drains.

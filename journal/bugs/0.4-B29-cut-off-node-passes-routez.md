@@ -11,6 +11,8 @@
 **Fixed for balancers of connections.** The node needn't know which it is, if it acts in a way that suits both. Once it has seen no majority of any of its shards for 2 s, it ends each HTTP/1.1 and gRPC connection at an age of 2 s, as it otherwise does after five minutes.
 A caller that lands on a sound node stays there, so of three nodes about two thirds should leave in each round. We had no real balancer to measure that.
 
+At first it always did so. Callers that deal out their own connections then tried the dead nodes: 340 calls got no answer, against 38. So it now does only within a minute of a probe of `/routez`.
+
 **Cost.** The last node running takes a new connection from each caller every 2 s, with its TLS handshake. Each HTTP/1.1 reply reads one more flag.
 
 **Left.** It still gets its share of new connections, and of a balancer that deals out single requests. Plain HTTP/2 connections and open gRPC streams stay, since some clients fail requests at a `GOAWAY`.

@@ -19,7 +19,7 @@ The first two fed themselves, and are fixed.
 
 **Cause.** The limit of 500,000 copies ignored `--memory`. "Two at a time" held for the node that was asked, and all nodes ask the same replica first. With `--at` the limit was for each shard, and their copies were held as whole JSON texts at both ends.
 
-**Fix.** A node has room for half as much as its counters take, and explanations of over 20,000 copies have that in turn. One that waits 10 s goes to another replica. With `--at` the copies are written and read one at a time, in the same JSON, and all shards' count together.
+**Fix.** A node has room for half as much as its counters take, and explanations of over 20,000 copies have that in turn. A limit of 10 s on that wait was dropped, since one explanation's own shards wait for each other. With `--at` the copies are written and read one at a time, in the same JSON, and all shards' count together.
 The search for earlier copies no longer keeps an empty copy for each id.
 
 **A wrong guess.** We expected the turns to settle `--at` too. It still reached 887 MiB, which is how we found the texts.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 )
 
 const (
@@ -14,8 +13,6 @@ const (
 	PastWeight = 2
 	// Any node has room for many explanations of fewCopies at once.
 	fewCopies = 20_000
-	// turnPatience is how long a larger one waits for another to end, before a different replica is asked.
-	turnPatience = 10 * time.Second
 )
 
 var errNoTurn = errors.New("this node is busy with another large explanation; try again")
@@ -35,6 +32,9 @@ func NewRoom(memory int64) *Room {
 func (r *Room) Within(ctx context.Context, read func(View) error) func(View) error {
 	return func(v View) error {
 		v.claim = r.Claim(ctx)
+		if v.open != nil {
+			v.claim.viewEnded = v.Ended()
+		}
 		defer v.claim.End()
 		return read(v)
 	}
@@ -45,9 +45,10 @@ func (r *Room) Claim(ctx context.Context) *Claim { return &Claim{room: r, unwant
 
 // A Claim is one explanation's use of a Room.
 type Claim struct {
-	room     *Room
-	unwanted <-chan struct{}
-	hasTurn  bool
+	room      *Room
+	unwanted  <-chan struct{}
+	viewEnded <-chan struct{} // may be nil
+	hasTurn   bool
 }
 
 // Grow may wait until there is room for so many copies. A nil claim always has it.
@@ -62,7 +63,7 @@ func (c *Claim) Grow(copies int) error {
 			c.hasTurn = true
 		case <-c.unwanted:
 			return errNoTurn
-		case <-time.After(turnPatience):
+		case <-c.viewEnded:
 			return errNoTurn
 		}
 	}
