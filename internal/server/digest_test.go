@@ -37,7 +37,7 @@ func TestPeersDigestOnlyMembersThatTheLastReleaseKeeps(t *testing.T) {
 		members = addMembers(members, reflect.TypeOf(part))
 	}
 	leftOut := []string{
-		"Expired", "FormerIDMemory", // by Set.AsInFirstVersion
+		"Expired", "FormerIDMemory", "LogFrom", // by Set.AsInFirstVersion
 		"Resumes", // until version.Second
 	}
 	members = slices.DeleteFunc(members, func(member string) bool {

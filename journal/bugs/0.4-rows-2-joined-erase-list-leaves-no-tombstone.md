@@ -12,3 +12,4 @@
 A token that ends in `ip` needs it only above an address or at a list's end. So a joined list of `ip` or `email` that has cells, but no valid one, still goes unnoticed.
 
 **Test.** `velocity.AListThatWouldEraseOtherIdentifiersIsRefused`. `AValueMayEndInANameByChance` and `ACellThatEndsInANameNeedsOneHeader` now expect the option for lists that passed by a guess.
+`velocity.KnownBugAJoinedListWithoutAValidCellHidesTheLastCard` shows what is still open.

@@ -26,6 +26,7 @@ type Addition struct {
 // Backfilled returns the definitions that follow s once every shard has replayed its log, which was whole from logFrom on.
 func (s *Set) Backfilled(logFrom, now int64) *Set {
 	next := s.successor()
+	next.LogFrom = max(s.LogFrom, logFrom)
 	if s.Resharding() {
 		next.Routing.Advance(next.Version)
 		next.Fenced = s.Version
@@ -127,7 +128,11 @@ func (f *Feature) AwaitsBackfill() bool { return f.WholeFrom == notYet }
 
 // Whole reports whether the feature has every event of its window at asOf.
 func (f *Feature) Whole(asOf int64) bool {
-	return !f.restoring && !f.AwaitsRefill(asOf) && (f.WholeFrom == 0 || f.WindowStart(asOf) >= f.WholeFrom)
+	return !f.restoring && !f.AwaitsRefill(asOf) && f.covers(asOf)
+}
+
+func (f *Feature) covers(asOf int64) bool {
+	return f.WholeFrom == 0 || f.WindowStart(asOf) >= f.WholeFrom
 }
 
 // WholeAt returns the first as_of at which a feature that no longer awaits its backfill is Whole.

@@ -97,8 +97,13 @@ func longestWindow(features []*Feature) (longest int64) {
 // Caveats names the new features whose windows the log can't or may not cover, and says if the log will keep less or more.
 // The later definitions must be Evolve's.
 func (c Comparison) Caveats(now int64) (caveats []string) {
-	for _, f := range c.to.Features {
-		switch kept := c.from.Reach(); {
+	logFrom := max(now-c.from.Reach(), c.from.LogFrom) // the latest that the backfill can find
+	filled := c.to
+	for filled.Backfilling {
+		filled = filled.Backfilled(logFrom, now)
+	}
+	for i, f := range c.to.Features {
+		switch {
 		case !f.AwaitsBackfill():
 		case c.to.History().declaredAt(f) == notYet && f.Calendar != nil:
 			caveats = append(caveats, fmt.Sprintf("%s needs a field or event type that logged events lack, so it will be unavailable until the next %s.",
@@ -109,12 +114,12 @@ func (c Comparison) Caveats(now int64) (caveats []string) {
 		case c.to.History().declaredAt(f) > f.WindowStart(now):
 			caveats = append(caveats, fmt.Sprintf("The log has all that %s needs only from %s on, so it will be "+
 				"unavailable until its window starts there.", f.Name, time.UnixMilli(c.to.History().declaredAt(f)).UTC().Format(time.RFC3339)))
-		case f.Window+f.Bucket > kept:
-			caveats = append(caveats, fmt.Sprintf("%s looks back further than the %s for which the log is sure to be whole. If events have expired, it will be "+
-				"unavailable until the log covers its window and its id memory.", f.Name, FormatDuration(kept)))
+		case !filled.Features[i].covers(now):
+			caveats = append(caveats, fmt.Sprintf("%s needs more of the log than is sure to be there. If events have expired, it will be unavailable "+
+				"until the log covers its window and its id memory, at about %s.", f.Name, time.UnixMilli(filled.Features[i].WholeAt()).UTC().Format(time.RFC3339)))
 		}
 	}
-	if before, after := c.from.Retention(), c.to.Retention(); after != before {
+	if before, after := c.from.Retention(), filled.Retention(); after != before {
 		effect := "Older ones expire for good."
 		if after > before {
 			effect = "Check that the disks have room."

@@ -78,7 +78,8 @@ func TestUnchangedFeaturesKeepTheirStorage(t *testing.T) {
 
 func TestANameUsedAgainCarriesNothingOver(t *testing.T) {
 	first := file(t, fields, count, spend, byIP)
-	dropped := evolve(t, first, file(t, "card: key", count)).Backfilled(0, now)
+	left := file(t, "card: key", count)
+	dropped := settled(t, left, evolve(t, first, left), 0)
 	if len(dropped.Families) != 1 || len(dropped.Fields) != len(first.Fields) {
 		t.Errorf("want one family and all fields, got %d and %v", len(dropped.Families), dropped.Fields)
 	}

@@ -50,6 +50,16 @@ func (h History) expiredWith(more Gaps, eventType string, end int64) int64 {
 	}
 }
 
+// otherExpiries returns the Expired of some gaps, without the times that only repeat this history's own.
+func (h History) otherExpiries(gaps Gaps) (others Times) {
+	for name, before := range gaps.Expired {
+		if before != h.Expired[name] {
+			others.Raise(name, before)
+		}
+	}
+	return others
+}
+
 // noteLongerIDMemory follows a change of the features.
 func (d draft) noteLongerIDMemory(former *Set) {
 	if memory := former.LongestIDMemory(); d.LongestIDMemory() > memory {
@@ -100,6 +110,6 @@ func (s *Set) AsInFirstVersion() *Set {
 		return nil
 	}
 	known := *s
-	known.Expired, known.FormerIDMemory = nil, 0
+	known.Expired, known.FormerIDMemory, known.LogFrom = nil, 0, 0
 	return &known
 }

@@ -109,8 +109,14 @@ func (h History) WithGaps(gaps Gaps, now int64) *Set {
 			next.FieldsByType.Raise(name, field.Name, gaps.FieldsByType[name][field.Name])
 		}
 	}
+	sinceClosed := *next
+	sinceClosed.Expired = h.otherExpiries(gaps)
 	for _, f := range next.Features {
-		if from := next.History().declaredAt(f); from > f.WindowStart(now) {
+		lacks := next
+		if f.ClosedTo != 0 { // a longer feature's backfill may have noted again the expiry that was closed for this one
+			lacks = &sinceClosed
+		}
+		if from := lacks.History().declaredAt(f); from > f.WindowStart(now) {
 			f.WholeFrom = max(f.WholeFrom, from)
 		}
 	}

@@ -61,7 +61,7 @@ func TestAnUpgradedClusterStillTakesAFileThatSays24h(t *testing.T) {
 
 func TestTheLogIsKeptForAHiddenFeatureAndForOneThatIsAdded(t *testing.T) {
 	both, hourly := file(t, fields, count, monthly), file(t, fields, count)
-	if hidden := evolve(t, both, hourly); len(hidden.Dropped) != 1 || hidden.Retention() != both.Retention() {
+	if hidden := evolve(t, both, hourly); len(hidden.Dropped) != 2 || hidden.Retention() != both.Retention() { // one is an understudy
 		t.Errorf("with %d hidden features, the retention is %d", len(hidden.Dropped), hidden.Retention())
 	}
 	added := evolve(t, hourly, both)

@@ -30,6 +30,7 @@ func (f *Family) shown() []*Feature {
 }
 
 // regroup fills the families of this version with understudies for older ones on their keys, smallest first.
+// It also replaces those that keep the log long for a dropped feature.
 func (d draft) regroup() {
 	// An accepted risk may have lost the home of an event that a family from before it still counts.
 	older := slices.DeleteFunc(slices.Clone(d.Families), func(f *Family) bool {
@@ -45,6 +46,20 @@ func (d draft) regroup() {
 			return mayJoin(family, other.shown(), reach) && d.takeIn(family, other.shown())
 		})
 	}
+	for _, family := range older {
+		if d.prolongsLog(family) && slices.Contains(d.bySlot[:], nil) {
+			d.takeIn(d.addFamily(), family.shown())
+		}
+	}
+}
+
+// prolongsLog reports whether a family's hidden features need more of the log than all that are shown, in any family.
+func (d draft) prolongsLog(family *Family) bool {
+	var reach, idMemory int64
+	for _, f := range d.Features {
+		reach, idMemory = max(reach, f.Window+f.Bucket), max(idMemory, f.IDMemory)
+	}
+	return family.Longest > reach || family.IDMemory > idMemory
 }
 
 func mayJoin(family *Family, features []*Feature, reach int64) bool {

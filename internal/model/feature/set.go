@@ -30,6 +30,8 @@ type Set struct {
 	Expired Times `json:"expired,omitempty"`
 	// FormerIDMemory is the longest for which the logs were kept, while a longer one is being backfilled.
 	FormerIDMemory int64 `json:"former_id_memory_ms,omitempty"`
+	// LogFrom is the latest time from which a backfill has found the logs whole. Closing a gap leaves it, for later features.
+	LogFrom int64 `json:"log_from_ms,omitempty"`
 	Restores
 	// Backfilling says that shards have yet to stop taking events under earlier versions,
 	// and to replay their logs for new families.

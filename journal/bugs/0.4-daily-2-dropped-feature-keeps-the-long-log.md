@@ -1,0 +1,18 @@
+# Dropping the longest feature didn't shorten the log
+
+**Found by** the test of daily operations on an aged cluster.
+
+**How it showed.** With only a window of an hour left, the log still kept events for 62 days, although the operator had confirmed their expiry.
+
+**Cause.** A family never changes, so a dropped feature is counted, hidden, while any other in its family is shown. The retention includes it.
+
+**Fix.** If a family's hidden features need more of the log than every shown one, the change [regroups](../regrouping.md) its other features into a new family. They stay `ok`, and the log shortens only once the old family has gone. `diff` gives the retention that follows.
+
+Leaving hidden features out of the retention would be less code. But their counts would outlive the events that they are recomputed from, and nodes of 0.4 would work out another retention from the same definitions.
+
+**Cost.** Such a drop now takes a backfill, as far back as the features that move need.
+
+**Still open.** No family is regrouped that dates from before an accepted risk, or whose features have more than the log is known to have, as just after `--complete`. Nor is one while all 64 slots are taken. Any later change tries again, but for the first case, which lasts until the family's other features are changed.
+
+**Tests.** `feature.DroppingTheLongestFeatureOfAFamilyShortensTheLog` failed before the fix. `ADropMovesNoFeatureNeedlesslyOrAtACost` has the limits, and `KnownBugADroppedFeatureKeepsTheLogLongAfterAnAcceptedRisk` the open case.
+`ANameUsedAgainCarriesNothingOver` now waits for the regrouping, and `TheLogIsKeptForAHiddenFeatureAndForOneThatIsAdded` counts the understudy.
