@@ -22,6 +22,15 @@ func (n *Node) NoteLostMember(id cluster.NodeID, mapVersion uint64) {
 	})
 }
 
+// noteLostMembersOf also finds one whose id has been given again, which its calls don't show.
+func (n *Node) noteLostMembersOf(lost *cluster.Map) {
+	for _, theirs := range lost.Nodes {
+		if own := n.Map().Node(theirs.ID); n.Map().NeverGave(theirs.ID) || own != nil && own.Name != theirs.Name {
+			n.NoteLostMember(theirs.ID, lost.Version)
+		}
+	}
+}
+
 func (n *Node) reportLostMembers() {
 	for _, l := range n.lostMembers {
 		if !n.Map().Losses.Answer(l.request, l.after) {

@@ -125,9 +125,12 @@ func (n shardHost) MapCommitted(encoded []byte, tombstones event.Sequence) {
 // receiveMap passes over a lost map while the control shard stands by the node's own. Its leader then makes a later one than both.
 func (n *Node) receiveMap(m *cluster.Map) {
 	a := &n.controlAgent
-	switch leader := a.controlLeader(); {
-	case !m.IsLostTo(n.Map()) || !a.confirmsMap():
+	if !m.IsLostTo(n.Map()) || !a.confirmsMap() {
 		n.adoptMap(m)
+		return
+	}
+	n.noteLostMembersOf(m)
+	switch leader := a.controlLeader(); {
 	case leader == n.config.ID:
 		n.Replica(cluster.Control).Outbid(m.Version)
 	case leader != 0:

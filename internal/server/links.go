@@ -132,9 +132,9 @@ func (v *view) isDisputedBy(h *link.Hello) bool {
 	return v.Founded && h.ClusterID == v.ID && h.MapVersion == v.Version && h.MapStamp != "" && (h.MapDigest != v.digest || h.MapStamp != v.Edition().Digest)
 }
 
-// hasLost reports that the dialer's map is no later than this one, and yet gave it an id that this one has yet to give.
+// hasLost reports that the dialer's map is no later than this one, and yet gave it an id that this one never gave.
 func (v *view) hasLost(h *link.Hello) bool {
-	return v.Founded && h.ClusterID == v.ID && h.MapVersion <= v.Version && h.From > v.LastNode
+	return v.Founded && h.ClusterID == v.ID && h.MapVersion <= v.Version && v.NeverGave(h.From)
 }
 
 func (s *server) admitPeer(c *connection, h *link.Hello, v *view) error {

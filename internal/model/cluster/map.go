@@ -124,6 +124,8 @@ type Map struct {
 	Upcoming *feature.Set `json:"upcoming,omitempty"`
 	// Removed names the nodes that were removed last, so that repeating a removal can be told from a mistyped name.
 	Removed []string `json:"removed,omitempty"`
+	// SkippedNodes are ranges of ids, each as its first and last, that the control shard passed over on finding that it had lost maps.
+	SkippedNodes [][2]NodeID `json:"skipped_nodes,omitempty"`
 	// Coverage says whether the cluster is a standby, and what it lacks of other clusters' events.
 	Coverage coverage.Table `json:"coverage,omitzero"`
 	// Losses say more of the gaps that accepted risks have left there.

@@ -3,6 +3,7 @@ package cluster
 import (
 	"bytes"
 	"encoding/json"
+	"slices"
 
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
@@ -28,6 +29,20 @@ func (m *Map) Resume(now int64) *Map {
 	next.LastShard += min(skippedShards, ^m.LastShard/2)
 	next.admitFounded() // they may have been given keys
 	return next
+}
+
+// ResumeUnasked is Resume after a loss that no operator has accepted. A node that joined under the lost maps is then news.
+func (m *Map) ResumeUnasked(now int64) *Map {
+	next := m.Resume(now)
+	if next.LastNode > m.LastNode {
+		next.SkippedNodes = append(slices.Clip(m.SkippedNodes), [2]NodeID{m.LastNode + 1, next.LastNode})
+	}
+	return next
+}
+
+// NeverGave reports that no map which led to this one had a node with the id. So that node wasn't removed.
+func (m *Map) NeverGave(id NodeID) bool {
+	return id > m.LastNode || slices.ContainsFunc(m.SkippedNodes, func(ids [2]NodeID) bool { return ids[0] <= id && id <= ids[1] })
 }
 
 // Outdates reports that a replica with this version of the definitions mustn't answer: it may have features that events no longer

@@ -55,7 +55,7 @@ func splitDocument(document []byte, logged event.Sequence) ([]byte, event.Sequen
 
 // resume makes the control shard go on after it has lost maps, with every tombstone that its log or the node's map has.
 func (r *Rollout) resume(m *cluster.Map, now int64) {
-	next, logged := r.resumesFrom(m).Resume(now), r.Tombstones.Sequence()
+	next, logged := r.resumed(m, now), r.Tombstones.Sequence()
 	next.SetTombstones(logged.Union(m.Tombstones.List(0, m.Tombstones.Len()), mostRegained))
 	next = next.Stamped()
 	r.publish(entry.Renewal, next.Version, mapDocument(next, next.Encode(), logged))
@@ -73,15 +73,17 @@ func (r *Rollout) mustOutbid(m *cluster.Map) bool {
 	return err == nil && m.IsLostTo(logged)
 }
 
-// resumesFrom returns the node's map, unless that is of a lost history and the log has confirmed other changes since.
-func (r *Rollout) resumesFrom(m *cluster.Map) *cluster.Map {
-	if state := r.member.State(); state.Risk != 0 && !state.WentOnShort(r.document.Version) {
-		return m
+// resumed goes on from the node's map, unless that is of a lost history and the log has confirmed other changes since.
+func (r *Rollout) resumed(m *cluster.Map, now int64) *cluster.Map {
+	if state := r.member.State(); state.Risk != 0 && !state.Shortfall.Open {
+		return m.Resume(now)
+	} else if state.Risk != 0 && !state.WentOnShort(r.document.Version) {
+		return m.ResumeUnasked(now)
 	}
 	logged, err := cluster.DecodeMap(r.document.JSON)
 	if err != nil || m.DescendsFrom(logged.Edition()) {
-		return m
+		return m.ResumeUnasked(now)
 	}
 	logged.Version, logged.Active = m.Version, max(logged.Active, m.Active) // nodes have acted on both
-	return logged
+	return logged.ResumeUnasked(now)
 }
