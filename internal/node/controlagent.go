@@ -58,6 +58,7 @@ func (a *controlAgent) tick() {
 		n.endDispute()
 		n.reportLostMembers()
 		n.offerLostTombstones()
+		n.passWordsOn()
 		n.folder.ReportShortResumes(n.reportShortResume)
 	}
 }

@@ -73,6 +73,10 @@ func (n *Node) decodeWords(kind byte, from cluster.NodeID, mapVersion uint64, te
 			n.sendWords(observedItem, from, n.observer.Take(m, from, words))
 		case observedItem:
 			n.teller.TakeAnswer(from, words)
+		case passedOnItem:
+			n.judgePassedOn(from, words)
+		case judgedItem:
+			n.observer.NoteJudged(words)
 		case answerItem:
 			if m.Active < version.Second && mapVersion <= m.Version { // a later map may have other observers
 				n.teller.TakeAnswer(from, words)
@@ -80,6 +84,32 @@ func (n *Node) decodeWords(kind byte, from cluster.NodeID, mapVersion uint64, te
 			n.calls.receiveAnswer(from)
 		}
 	}, err
+}
+
+func (n *Node) passWordsOn() {
+	m := n.Map()
+	if m.Active < version.Second || !m.Founded || n.Removed() {
+		return
+	}
+	for _, w := range n.observer.ToPassOn(m) {
+		for _, seat := range m.Shard(w.Shard).Seats {
+			n.sendWords(passedOnItem, seat, []trust.Word{w})
+		}
+	}
+}
+
+func (n *Node) judgePassedOn(observer cluster.NodeID, words []trust.Word) {
+	for _, w := range words {
+		if here := n.Replica(w.Shard); here == nil || !here.ServesInMajority() {
+			continue
+		}
+		r, short := n.folder.ShownShortBy(w)
+		if request := cluster.RequestID(w.Shard, 0, r.ID); short && !n.Map().Losses.Answer(request, uint32(r.Document)) {
+			n.requestLossOfAll(request) // as the former node would, so that both make one record
+		} else {
+			n.sendWords(judgedItem, observer, []trust.Word{w})
+		}
+	}
 }
 
 // reportShortResume has the shard's log record the loss. If that has left the node, or may be read by release 0.4, the map does.

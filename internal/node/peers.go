@@ -30,6 +30,8 @@ const (
 	observedItem                      // how far the receiver's have been
 	remindersItem                     // what all the sender's logs know of the receiver's
 	uptimeItem                        // see uptime.go
+	passedOnItem                      // how far the logs of a shard's former nodes have been
+	judgedItem                        // those words again, if they need no more heed
 )
 
 func (n *Node) remindersFor(to cluster.NodeID) item {
@@ -154,7 +156,7 @@ func (n *Node) decodeItem(from cluster.NodeID, mapVersion uint64, kind byte, ite
 			return n.controlAgent.decodeChangeRequest(item)
 		}
 		return func() { n.calls.receiveCall(from, mapVersion) }, nil
-	case answerItem, progressItem, observedItem:
+	case answerItem, progressItem, observedItem, passedOnItem, judgedItem:
 		return n.decodeWords(kind, from, mapVersion, item.Rest())
 	case changeRequestItem:
 		return n.controlAgent.decodeChangeRequest(item)

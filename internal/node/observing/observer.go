@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
-	"maps"
 	"path/filepath"
 	"slices"
 	"time"
@@ -28,13 +27,14 @@ type Observer struct {
 	known map[cluster.NodeID][]trust.Word
 	file  smallfile.Value[string]
 
+	judged  map[logOf]trust.Word // see passing.go
 	changed bool
 	savedAt time.Duration
 }
 
 // OpenObserver reads what an earlier process has saved. It blocks.
 func OpenObserver(loop host.Loop, files vfs.FS, dir string, logger *slog.Logger) (*Observer, error) {
-	o, path := &Observer{known: map[cluster.NodeID][]trust.Word{}}, filepath.Join(dir, File)
+	o, path := &Observer{known: map[cluster.NodeID][]trust.Word{}, judged: map[logOf]trust.Word{}}, filepath.Join(dir, File)
 	o.file = smallfile.Value[string]{
 		Host: loop, Logger: logger, What: "how far other nodes' logs are",
 		Write: func(text string) error { return smallfile.Write(files, path, []byte(text)) },
@@ -61,7 +61,6 @@ func (o *Observer) Take(m *cluster.Map, from cluster.NodeID, progress []trust.Wo
 	if slices.EqualFunc(known, o.known[from], trust.Word.Equal) {
 		return known
 	}
-	maps.DeleteFunc(o.known, func(node cluster.NodeID, _ []trust.Word) bool { return m.Node(node) == nil })
 	known = slices.DeleteFunc(known, func(r trust.Word) bool { return m.Shard(r.Shard) == nil })
 	o.known[from], o.changed = known, true
 	return known

@@ -76,6 +76,18 @@ func (d *Disk) Compare(theirs History) {
 	}
 }
 
+// ShownShortBy returns the resume that a word of a shard's former node shows to be short, unless the log says so.
+// It shows none if that node's own resume was the first to part from the other history.
+func (f *Folder) ShownShortBy(w Word) (_ Resume, found bool) {
+	d := f.byShard[w.Shard]
+	ours, short := f.shortOf(w)
+	if d == nil || !short {
+		return Resume{}, false
+	}
+	theirs, left := w.History.Leaves(d.replica.History())
+	return ours, !left || ours.Index <= theirs.Index
+}
+
 // IsShort reports that one of the log's resumes is known to have lost entries, and that this has yet to be recorded.
 func (d *Disk) IsShort() bool {
 	return slices.ContainsFunc(d.folder.hindsight.evidence, func(w Word) (short bool) {

@@ -65,6 +65,10 @@ func TestALateObserverIsHeardWhateverBecameOfTheResumedNodes(t *testing.T) {
 			w.Run(time.Second)
 			w.reboot(w.machines[:3])
 		},
+		"drained and emptied": func(w *world, moveSeats func()) {
+			moveSeats()
+			w.emptyInTurn(w.machines[:3])
+		},
 		"resumed often": func(w *world, _ func()) {
 			w.traffic.sendTraffic(w.Now() + 5*time.Second)
 			w.Run(5*time.Second + longestRequest)
@@ -80,18 +84,6 @@ func TestALateObserverIsHeardWhateverBecameOfTheResumedNodes(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestKnownBugALateObserverIsNotHeardByNodesThatWereDrainedAndEmptied(t *testing.T) {
-	t.Parallel()
-	var wrong error
-	if lossesOnceTheObserverReturns(t, func(w *world, moveSeats func()) {
-		moveSeats()
-		w.emptyInTurn(w.machines[:3])
-	}) == 0 {
-		wrong = errors.New("no loss is on record")
-	}
-	knownbug.Shows(t, "nobody asks for an observer's word on nodes that have left", wrong)
 }
 
 // With a map of the same version, the observer keeps its own.
