@@ -132,7 +132,7 @@ func (n *Node) receiveMap(m *cluster.Map) {
 	n.noteLostMembersOf(m)
 	switch leader := a.controlLeader(); {
 	case leader == n.config.ID:
-		n.Replica(cluster.Control).Outbid(m.Version)
+		n.Replica(cluster.Control).Outbid(m)
 	case leader != 0:
 		n.sendMap(leader, m)
 	case !slices.Contains(n.Map().Control.Seats, n.config.ID):

@@ -248,7 +248,7 @@ func (r *Replica) ProposeMap(m *cluster.Map, encoded []byte) {
 }
 
 // Outbid has the control shard's leader go on from a later version than a lost map's.
-func (r *Replica) Outbid(version uint64) { r.rollout.Outbid(version) }
+func (r *Replica) Outbid(lost *cluster.Map) { r.rollout.Outbid(lost) }
 
 // RepeatMap tries once to have the control shard's map of some version followed by one that is the same.
 func (r *Replica) RepeatMap(version uint64) {

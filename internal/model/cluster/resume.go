@@ -40,6 +40,19 @@ func (m *Map) ResumeUnasked(now int64) *Map {
 	return next
 }
 
+// WithJoinersOf returns a copy that also has a lost map's later nodes, but for any whose name or address is in use.
+func (m *Map) WithJoinersOf(lost *Map) *Map {
+	with := *m
+	for _, joiner := range lost.Nodes {
+		clashes := func(n Node) bool { return n.Name == joiner.Name || n.Addr != "" && n.Addr == joiner.Addr }
+		if joiner.ID > m.LastNode && !slices.ContainsFunc(m.Nodes, clashes) {
+			joiner.Heir = 0
+			with.Nodes, with.LastNode = append(slices.Clip(with.Nodes), joiner), max(with.LastNode, joiner.ID)
+		}
+	}
+	return &with
+}
+
 // NeverGave reports that no map which led to this one had a node with the id. So that node wasn't removed.
 func (m *Map) NeverGave(id NodeID) bool {
 	return id > m.LastNode || slices.ContainsFunc(m.SkippedNodes, func(ids [2]NodeID) bool { return ids[0] <= id && id <= ids[1] })

@@ -62,28 +62,38 @@ func (r *Rollout) resume(m *cluster.Map, now int64) {
 }
 
 // Outbid has the control shard's leader go on from a later version than a lost map's.
-func (r *Rollout) Outbid(version uint64) { r.lostMap = version }
+func (r *Rollout) Outbid(lost *cluster.Map) { r.lostMap = lost }
 
 // mustOutbid is also true if the node has taken a lost map, as it does while the control shard has no leader.
 func (r *Rollout) mustOutbid(m *cluster.Map) bool {
 	if m.Version <= r.document.Version {
-		return r.lostMap > r.document.Version
+		return r.lostMap != nil && r.lostMap.Version > r.document.Version
 	}
 	logged, err := cluster.DecodeMap(r.document.JSON)
 	return err == nil && m.IsLostTo(logged)
 }
 
-// resumed goes on from the node's map, unless that is of a lost history and the log has confirmed other changes since.
+// resumed keeps the nodes that joined under a lost map, so that they can hand their events back.
 func (r *Rollout) resumed(m *cluster.Map, now int64) *cluster.Map {
 	if state := r.member.State(); state.Risk != 0 && !state.Shortfall.Open {
 		return m.Resume(now)
-	} else if state.Risk != 0 && !state.WentOnShort(r.document.Version) {
-		return m.ResumeUnasked(now)
+	}
+	from := r.resumesFrom(m).WithJoinersOf(m)
+	if r.lostMap != nil {
+		from = from.WithJoinersOf(r.lostMap)
+	}
+	return from.ResumeUnasked(now)
+}
+
+// resumesFrom returns the node's map, unless that is of a lost history and the log has confirmed other changes since.
+func (r *Rollout) resumesFrom(m *cluster.Map) *cluster.Map {
+	if state := r.member.State(); state.Risk != 0 && !state.WentOnShort(r.document.Version) {
+		return m
 	}
 	logged, err := cluster.DecodeMap(r.document.JSON)
 	if err != nil || m.DescendsFrom(logged.Edition()) {
-		return m.ResumeUnasked(now)
+		return m
 	}
 	logged.Version, logged.Active = m.Version, max(logged.Active, m.Active) // nodes have acted on both
-	return logged.ResumeUnasked(now)
+	return logged
 }

@@ -48,3 +48,33 @@ func TestALostMapShowsAJoinWhoseIDHasBeenGivenAgain(t *testing.T) {
 	}
 	w.operator.acceptLoss()
 }
+
+// Two of them have had most of each shard's seats, and so have the only copies of its events.
+func TestNodesThatJoinedUnderALostMapHandTheirEventsBack(t *testing.T) {
+	t.Parallel()
+	w := oneShard(t, 5)
+	h := &twoHistories{world: w, t: t, first: w.newestMap().Features}
+	joiners := w.newestMap().Nodes[3:]
+	w.drainAll(w.machines[3:])
+	w.Run(5 * time.Second)
+	w.operator.changeMap(func(next *cluster.Map) { next.Nodes, next.LastNode = next.Nodes[:3], 3 })
+	w.Run(2 * time.Second)
+	w.resumeUnobserved(w.machines[:3], func() {
+		w.operator.changeMap(func(next *cluster.Map) { next.Nodes, next.LastNode = append(next.Nodes, joiners...), 5 })
+		w.Run(2 * time.Second)
+		w.drainAll(w.machines[:2])
+		h.store("early")
+	})
+	w.makeMaps(1)
+	for _, m := range w.machines[3:] {
+		m.debts = nil
+		m.start()
+	}
+	if w.Run(10 * time.Second); len(w.newestMap().Nodes) != 5 {
+		t.Fatalf("the nodes are %+v", w.newestMap().Nodes)
+	}
+	h.mustEndFlagged()
+	if seat := w.newestMap().Shards[0].Seats[0]; len(h.labelsOn(w.machines[seat-1])) != 1 {
+		t.Error("the event is lost")
+	}
+}
