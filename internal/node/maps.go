@@ -17,6 +17,10 @@ import (
 
 const sendMapEvery = 200 * time.Millisecond
 
+// controlResumesWithin is how long after its start a node puts off a map that would cut it off from its control shard.
+// The wait must end, since the node's own map may be the lost one.
+const controlResumesWithin = 30 * time.Second
+
 // mapFile is kept twice, so that damage can't make a folder forget whose cluster it is of.
 const mapFile = "map"
 
@@ -125,7 +129,8 @@ func (n shardHost) MapCommitted(encoded []byte, tombstones event.Sequence) {
 // receiveMap passes over a lost map while the control shard stands by the node's own. Its leader then makes a later one than both.
 func (n *Node) receiveMap(m *cluster.Map) {
 	a := &n.controlAgent
-	if !m.IsLostTo(n.Map()) || !a.confirmsMap() {
+	awaitsSeats := n.config.Host.Now()-n.calls.startedAt < controlResumesWithin && m.NeverKnewSeatsOf(n.Map())
+	if !m.IsLostTo(n.Map()) || !a.confirmsMap() && !awaitsSeats {
 		n.adoptMap(m)
 		return
 	}

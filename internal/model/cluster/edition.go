@@ -43,11 +43,18 @@ func (m *Map) DescendsFrom(e Edition) bool {
 // the control seats off nodes that it knows.
 func (m *Map) IsLostTo(current *Map) bool {
 	then := m.editionAt(current.Version)
-	return m.Version > current.Version && m.ID == current.ID && then != current.Edition() && then.Digest != forgotten && m.Resumed <= current.Resumed &&
+	lacksChanges := then != current.Edition() && then.Digest != forgotten || m.NeverKnewSeatsOf(current)
+	return m.Version > current.Version && m.ID == current.ID && lacksChanges && m.Resumed <= current.Resumed &&
 		slices.ContainsFunc(current.Control.Seats, func(id NodeID) bool {
 			own := current.Node(id)
 			return slices.Contains(m.Control.Seats, id) || own != nil && m.NodeNamed(own.Name) == nil && !slices.Contains(m.Removed, own.Name)
 		})
+}
+
+// NeverKnewSeatsOf reports that most of another map's control seats are on nodes that this one has never had.
+func (m *Map) NeverKnewSeatsOf(other *Map) bool {
+	known := slices.DeleteFunc(slices.Clone(other.Control.Seats), m.NeverGave)
+	return 2*len(known) < len(other.Control.Seats)
 }
 
 func (m *Map) editionAt(version uint64) Edition {

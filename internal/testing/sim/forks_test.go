@@ -165,27 +165,42 @@ func TestOperatorsReadNoShardWhoseLossIsUnrecorded(t *testing.T) {
 
 func TestALostMapDoesNotSplitOffTheNodesThatJoinedSince(t *testing.T) {
 	t.Parallel()
+	t.Run("plain", func(t *testing.T) { meetALostMapWithNewNodes(t, 30, false) })
+	t.Run("far ahead", func(t *testing.T) { meetALostMapWithNewNodes(t, 70, false) })
+	t.Run("after a power cut", func(t *testing.T) { meetALostMapWithNewNodes(t, 30, true) })
+}
+
+func meetALostMapWithNewNodes(t *testing.T, changes int, powerCut bool) {
+	t.Parallel()
 	w := oneShard(t, 6)
 	h, former := &twoHistories{world: w, t: t, first: w.newestMap().Features}, w.machines[:3]
 	joiners := w.newestMap().Nodes[3:]
 	w.drainAll(w.machines[3:])
 	w.Run(5 * time.Second)
-	w.operator.changeMap(func(next *cluster.Map) { next.Nodes = next.Nodes[:3] })
+	w.operator.changeMap(func(next *cluster.Map) { next.Nodes, next.LastNode = next.Nodes[:3], 3 })
 	w.Run(2 * time.Second)
 	for _, m := range w.machines[3:] {
 		m.cutPower()
 	}
 	w.resumeUnobserved(former, func() {
-		w.makeMaps(30)
+		w.makeMaps(changes)
 		h.newer = former[0].disk.Clone()
 	})
-	w.operator.changeMap(func(next *cluster.Map) { next.Nodes = append(next.Nodes, joiners...) })
+	w.operator.changeMap(func(next *cluster.Map) { next.Nodes, next.LastNode = append(next.Nodes, joiners...), 6 })
 	w.Run(time.Second)
 	w.startAndAwait(w.machines)
 	w.drainAll(former)
-	former[0].cutPower()
+	stopped := former[:1]
+	if w.Run(2 * time.Second); powerCut {
+		stopped = w.machines
+	}
+	for _, m := range stopped {
+		m.cutPower()
+	}
 	former[0].disk, former[0].debts = h.newer, nil
-	former[0].start()
+	for _, m := range stopped {
+		m.start()
+	}
 	if w.RunUntil(func() bool { return len(former[1].node.Map().Nodes) != 6 }, 10*time.Second) {
 		t.Fatal("the lost map has been taken")
 	}
