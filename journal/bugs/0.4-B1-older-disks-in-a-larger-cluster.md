@@ -12,4 +12,9 @@
 The list is now [in the shard's state](../two-histories.md), and a node whose replicas have left still asks its observers. No clock dates a word any more, and none is replaced before its loss is recorded.
 All three cases of `sim.ALateObserverIsHeardWhateverBecameOfTheResumedNodes` failed before.
 
-Nobody asks if they were all removed, or both drained and emptied: `sim.KnownBugALateObserverIsNotHeardByNodesThatWereDrainedAndEmptied`. Left to try is that an observer sends such words to the shard's present seats.
+Nobody asked if they were all removed, or both drained and emptied. An observer now sends a former node's word to the shard's present seats until one has judged it, and only then forgets a removed node.
+On seven real nodes, with all three removed, `ok` 2 for 10 became `stale`. Without the snapshots nothing was flagged. That test's fourth case was an expected failure before.
+
+At first the seat logged a shortfall, and a drained node's own report then made a second loss. Both now send the same request.
+
+**Left,** from reading. Words of the control shard, or of one that has retired, aren't passed on.

@@ -8,6 +8,9 @@
 
 **Fix.** At first such a log stayed unread, which [held up erasures](0.4-last-4-diverged-log-stays.md). Its fields and types are now [matched by name](../two-histories.md).
 
-**Left.** The same can happen to writes that the newer disk had yet to log, which are those of its last moment. Their values are flagged.
+**Writes that the disk had yet to log** were misread in the same way. If the map numbers the log's fields otherwise, they now go with the log, and the write-ahead log is purged.
+A mere release wouldn't do, since an idle node never saves one. Where the numbers agree they stay held, so ordinary resumes are as before.
 
-**Tests.** `sim.ANewerDiskBringsBackItsEventsAndErasuresUnderTheirNames` failed before. `sim.KnownBugANewerDisksLastWritesKeepTheirFieldNumbers` has the rest.
+**Left.** A restart before that purge has ended restores them. Their values are flagged. Left to try is to purge before the log moves, which must then not wait for a write-ahead log that has failed.
+
+**Tests.** `sim.ANewerDiskBringsBackItsEventsAndErasuresUnderTheirNames` and `sim.ANewerDisksLastWritesComeBackUnderTheirNames` failed before. `sim.KnownBugANewerDisksLastWritesKeepTheirFieldNumbersOverARestart` has the rest.
