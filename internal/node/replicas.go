@@ -178,6 +178,7 @@ func (n *Node) AcceptRisk(id cluster.ShardID) error {
 type shardHost struct{ *Node }
 
 func (n shardHost) DiskHealthy() bool                    { return n.journal.Healthy() }
+func (n shardHost) PurgeJournal()                        { n.journal.Purge() }
 func (n shardHost) JournalRefusal(size int) wire.Refusal { return n.journal.Refusal(size) }
 
 func (n shardHost) Journal(id cluster.ShardID, w *ordering.Write) uint64 {

@@ -14,7 +14,26 @@ import (
 // diverged starts the replica afresh, because the shard has gone on from another log.
 func (l *lifecycle) diverged(waived bool) {
 	l.opener.Repair.KeepLog, l.opener.Repair.Diverged = true, !waived
+	if own := l.r.core.Defs; !waived && own != nil && !l.r.config.Node.Map().LatestFeatures().KeepsNumbersOf(own) {
+		l.keepsWrites = true
+	}
 	l.fail(files.LogFault, errDiverged)
+}
+
+// forgetKeptWrites follows an opening, which may have moved them out with the log.
+func (l *lifecycle) forgetKeptWrites() {
+	if l.keepsWrites && !l.opener.Repair.KeepLog {
+		l.keepsWrites = false
+		l.r.path.ForgetWrites()
+		l.r.config.Node.PurgeJournal()
+	}
+}
+
+func (l *lifecycle) unsavedRows() (rows [][]byte) {
+	for _, w := range l.r.path.Orderer().Unsaved() {
+		rows = append(rows, w.Rows)
+	}
+	return rows
 }
 
 // Depart comes before the Stop of a replica that is to be deleted.
@@ -37,10 +56,7 @@ type parting struct {
 }
 
 func (l *lifecycle) noteParting() {
-	l.parting.needless = l.isNeedless()
-	for _, w := range l.r.path.Orderer().Unsaved() {
-		l.parting.unlogged = append(l.parting.unlogged, w.Rows)
-	}
+	l.parting = parting{l.isNeedless(), l.unsavedRows()}
 }
 
 // delete follows stop, and blocks.

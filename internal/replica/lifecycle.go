@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -38,6 +39,7 @@ type lifecycle struct {
 	heardAt      map[cluster.NodeID]time.Duration // each node's last message while the replica didn't run
 	listensUntil time.Duration                    // while Listening
 	parting      parting
+	keepsWrites  bool  // the unlogged ones go with the log, since the shard would misread their fields
 	problem      error // why the files were last closed, until the replica runs again
 }
 
@@ -75,6 +77,9 @@ func (l *lifecycle) openIfDue() {
 	if l.r.core.Stage() != core.Closed || !l.opener.Due() || l.awaitsCluster() {
 		return
 	}
+	if l.keepsWrites && l.opener.Repair.Unlogged == nil {
+		l.opener.Repair.Unlogged = new(slices.Concat(l.unsavedRows()...))
+	}
 	if repair := l.opener.Repair; repair.SetLogAside || repair.KeepLog {
 		l.r.path.LogLost()
 	}
@@ -86,6 +91,7 @@ func (l *lifecycle) openIfDue() {
 	l.opener.Open(m,
 		func(open *files.Set) (files.Fault, error) { return l.load(open, found) },
 		func(open *files.Set, kind files.Fault, err error) {
+			l.forgetKeptWrites()
 			l.opened(open, found, kind, err)
 			disk.Opened(found.lost)
 			if !keepsViews || !l.opener.Repair.DropViews { // or else the log is about to open without them

@@ -59,6 +59,8 @@ type Node interface {
 	delivery.Node
 	serve.Node
 	DiskHealthy() bool
+	// PurgeJournal soon takes the writes that no replica holds out of the write-ahead log's files.
+	PurgeJournal()
 	// KnownNew reports that the cluster is still being founded, so that a shard may start from empty disks.
 	KnownNew(cluster.ShardID) bool
 	// AwaitsObservers is that of a membership.Owner.

@@ -11,7 +11,11 @@ type purge struct {
 	done   *cluster.Map // whose tombstones are covered
 	log    *wal.Log     // nil unless a purge is under way
 	target *cluster.Map
+	asked  bool // by a replica, whatever the tombstones
 }
+
+// Purge starts one for writes that a restart mustn't restore.
+func (j *Journal) Purge() { j.purge.asked, j.purge.log = true, nil }
 
 // Purged returns how many of a map's tombstones have identifiers that are in none of the log's files.
 func (j *Journal) Purged(m *cluster.Map) int {
@@ -25,7 +29,7 @@ func (j *Journal) Purged(m *cluster.Map) int {
 func (j *Journal) purgeIfDue() {
 	p, m := &j.purge, j.Map()
 	switch wanted := m.Tombstones.Len(); {
-	case j.Purged(m) >= wanted:
+	case j.Purged(m) >= wanted && !p.asked:
 	case p.log != j.log:
 		for _, r := range j.Replicas() {
 			if r.Shard() != cluster.Control && r.Erasures().Logged < wanted {
@@ -35,6 +39,6 @@ func (j *Journal) purgeIfDue() {
 		p.log, p.target = j.log, m
 		j.log.Purge()
 	case j.log.Purged():
-		p.log, p.done = nil, p.target
+		p.log, p.done, p.asked = nil, p.target, false
 	}
 }

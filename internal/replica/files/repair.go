@@ -28,6 +28,8 @@ type Repair struct {
 	KeepLog bool
 	// Diverged gives it the note of that name.
 	Diverged bool
+	// Unlogged are rows to keep with it.
+	Unlogged *[]byte
 	Rebase   *Rebase
 	Copy     *Copy
 }
@@ -36,6 +38,7 @@ type Repair struct {
 func (r *Repair) putBack(failed Repair) {
 	r.DropViews, r.SetLogAside = r.DropViews || failed.DropViews, r.SetLogAside || failed.SetLogAside
 	r.KeepLog, r.Diverged = r.KeepLog || failed.KeepLog, r.Diverged || failed.Diverged
+	r.Unlogged = failed.Unlogged
 }
 
 // NoteRepair has the pending repair outlast the process. The next opening waits for that.
@@ -97,7 +100,7 @@ func (s *Set) repairFolders(repair Repair) error {
 	switch err = s.discard(ViewsFolder); {
 	case err != nil || !slices.Contains(names, string(LogFolder)):
 	case repair.KeepLog || givenUp && s.Shard != cluster.Control:
-		err = s.startAfresh(repair.Diverged)
+		err = s.startAfresh(repair)
 	case givenUp:
 		if err = s.discard(SetAsideFolder); err == nil {
 			err = s.FS.Rename(s.Path(LogFolder), s.Path(SetAsideFolder))
@@ -113,14 +116,14 @@ func (s *Set) repairFolders(repair Repair) error {
 }
 
 // startAfresh keeps the log, once an empty folder says that the next one has lost data.
-func (s *Set) startAfresh(diverged bool) error {
+func (s *Set) startAfresh(repair Repair) error {
 	if err := s.FS.MkdirAll(s.Path(SetAsideFolder)); err != nil {
 		return err
 	}
 	if err := s.FS.SyncDir(s.Dir); err != nil {
 		return err
 	}
-	return s.KeepLog(nil, diverged)
+	return s.KeepLog(*cmp.Or(repair.Unlogged, new([]byte)), repair.Diverged)
 }
 
 // Delete removes the files that Stop has closed. It may be repeated after a failure at any step. It blocks.

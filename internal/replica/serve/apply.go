@@ -151,3 +151,9 @@ func (p *Path) LogLost() {
 	p.lastApplied = 0
 	p.orderer.LogLost()
 }
+
+// ForgetWrites drops the unlogged ones too. The files must be closed.
+func (p *Path) ForgetWrites() {
+	p.orderer.Clear()
+	p.tracker.Reset()
+}

@@ -260,9 +260,9 @@ func (w *world) reboot(machines []*machine) {
 	w.startAndAwait(machines)
 }
 
-// The event is only in the write-ahead log.
-func TestKnownBugANewerDisksLastWritesKeepTheirFieldNumbers(t *testing.T) {
-	t.Parallel()
+// labelsOfALastWrite returns those of an event that is only in the newer disk's write-ahead log.
+func labelsOfALastWrite(t *testing.T, onceTheLogIsKept func(*twoHistories)) string {
+	t.Helper()
 	h := newTwoHistories(t, version.Second)
 	h.lose(func() {
 		h.declareLabels("lost")
@@ -271,13 +271,42 @@ func TestKnownBugANewerDisksLastWritesKeepTheirFieldNumbers(t *testing.T) {
 	})
 	h.declareLabels("later")
 	h.makeMaps(5)
-	h.meet()
+	m := h.machines[0]
+	m.cutPower()
+	m.disk, m.debts = h.newer, nil
+	m.start()
+	h.mustAwait("the log's end", func() bool {
+		names, _ := m.disk.Clone().List(dataDir + "/shards/kept")
+		return slices.ContainsFunc(names, func(name string) bool { return name[0] == '0' })
+	})
+	onceTheLogIsKept(h)
+	h.Run(10 * time.Second)
 	h.mustEndFlagged()
+	return h.labels()["early"]
+}
+
+func TestANewerDisksLastWritesComeBackUnderTheirNames(t *testing.T) {
+	t.Parallel()
+	for reboots := range 2 {
+		if got := labelsOfALastWrite(t, func(h *twoHistories) {
+			h.Run(5 * time.Second)
+			h.reboot(h.machines[:reboots])
+		}); got != "lost=lost " {
+			t.Errorf("after %d reboots, the event has %s", reboots, got)
+		}
+	}
+}
+
+func TestKnownBugANewerDisksLastWritesKeepTheirFieldNumbersOverARestart(t *testing.T) {
+	t.Parallel()
 	var wrong error
-	if got := h.labels()["early"]; got != "lost=lost " {
+	if got := labelsOfALastWrite(t, func(h *twoHistories) {
+		h.Run(50 * time.Millisecond)
+		h.reboot(h.machines[:1])
+	}); got != "lost=lost " {
 		wrong = fmt.Errorf("the event has %s", got)
 	}
-	knownbug.Shows(t, "a newer disk's unlogged writes aren't translated", wrong)
+	knownbug.Shows(t, "a restart restores the writes that have just gone with a diverged log", wrong)
 }
 
 // A member whose link is admitted calls only once.
