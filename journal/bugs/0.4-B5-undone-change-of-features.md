@@ -16,3 +16,6 @@ Its node now has those names declared again, and the rows are translated. `sim.A
 
 **Left.** The features stay undone, and a shard that kept its log still hides those fields. Showing them again would change what rows mean after some replicas have counted them,
 so it takes a recount of the shard. `sim.KnownBugAnAcceptedRiskUndoesAChangeOfFeatures` shows the first.
+
+**Taking the features up again** was weighed, and not built. An operator who has seen the former features return may want them, and then has nothing to change.
+So "nothing has changed since" can't tell that from neglect, and a disk that returned weeks later would drop features that callers use. Left to try is to record every `features apply`, even one without a change, and to take up only added features.

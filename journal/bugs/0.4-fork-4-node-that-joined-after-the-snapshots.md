@@ -6,6 +6,6 @@
 
 **Fix.** Its id is one that the map has yet to give, which no removed node's is. It now starts and calls, and a member that hears it has a loss of every key recorded.
 
-**Left.** It is still no member, so it hands nothing back. From reading, it isn't noticed if another node has been given its id since. Left to try is to have it join again under its old id.
+**Left,** unless [its map is still ahead](0.4-branch-2-old-copies-outbid-the-intact-majority.md). It is no member, so it hands nothing back. From reading, it isn't noticed if another node has been given its id since, or the control shard has been through `accept-risk`. Left to try is to have it join again under its old id.
 
 **Tests.** `server.ACallerWithAnIDThatWasNeverGivenShowsALostJoin` has the rule, `sim.ALostMembersCallsHaveOneLossRecorded` the record, and `server.KnownBugANodeWhoseJoinWasLostCannotHandItsEventsBack` the rest. Only real processes showed the bug itself, since the simulator has no handshake.

@@ -8,6 +8,10 @@
 
 **Why the three can't tell.** Their disks and messages are those of a cluster of three after a power cut, which must serve. [Named resumes](../two-histories.md) don't help until the two sides talk.
 
-**Left to try.** Only the live cluster could tell, by calling the addresses of removed nodes for ever. Those may belong to anyone by then, and the copies may start at others. We didn't build it.
+**Left to try.** Only the live cluster could tell, by calling the addresses of removed nodes for ever. We traced that through the code, and didn't build it:
+
+- The map keeps only the last removed nodes' names, and links are made only to members. It would need their addresses, and a link of its own.
+- Those addresses may belong to anyone by then. A cluster that was restored there has the same name and secret, and stops answering when such a stranger calls it a member.
+- It would still miss copies that start elsewhere, or behind a cut.
 
 **Test.** `sim.KnownBugRemovedNodesOnOlderCopiesRunBesideTheirCluster`.

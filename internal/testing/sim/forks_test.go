@@ -10,6 +10,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/replica/inspect"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -163,15 +164,9 @@ func TestOperatorsReadNoShardWhoseLossIsUnrecorded(t *testing.T) {
 	w.operator.acceptLoss()
 }
 
-func TestALostMapDoesNotSplitOffTheNodesThatJoinedSince(t *testing.T) {
-	t.Parallel()
-	t.Run("plain", func(t *testing.T) { meetALostMapWithNewNodes(t, 30, false) })
-	t.Run("far ahead", func(t *testing.T) { meetALostMapWithNewNodes(t, 70, false) })
-	t.Run("after a power cut", func(t *testing.T) { meetALostMapWithNewNodes(t, 30, true) })
-}
-
-func meetALostMapWithNewNodes(t *testing.T, changes int, powerCut bool) {
-	t.Parallel()
+// withSeatsOnNewNodes has three nodes lose some maps, and then give all seats to three that join. The first has a newer disk.
+func withSeatsOnNewNodes(t *testing.T, changes int) *twoHistories {
+	t.Helper()
 	w := oneShard(t, 6)
 	h, former := &twoHistories{world: w, t: t, first: w.newestMap().Features}, w.machines[:3]
 	joiners := w.newestMap().Nodes[3:]
@@ -190,21 +185,53 @@ func meetALostMapWithNewNodes(t *testing.T, changes int, powerCut bool) {
 	w.Run(time.Second)
 	w.startAndAwait(w.machines)
 	w.drainAll(former)
-	stopped := former[:1]
-	if w.Run(2 * time.Second); powerCut {
-		stopped = w.machines
-	}
-	for _, m := range stopped {
+	w.Run(2 * time.Second)
+	return h
+}
+
+// takesTheLostMap stops so many of the first machines, and starts some of those again.
+func (h *twoHistories) takesTheLostMap(stopped, started int, within time.Duration) bool {
+	for _, m := range h.machines[:stopped] {
 		m.cutPower()
 	}
-	former[0].disk, former[0].debts = h.newer, nil
-	for _, m := range stopped {
+	h.machines[0].disk, h.machines[0].debts = h.newer, nil
+	for _, m := range h.machines[:started] {
 		m.start()
 	}
-	if w.RunUntil(func() bool { return len(former[1].node.Map().Nodes) != 6 }, 10*time.Second) {
-		t.Fatal("the lost map has been taken")
+	second := h.machines[1]
+	return h.RunUntil(func() bool { return second.up() && len(second.node.Map().Nodes) != 6 }, within)
+}
+
+func TestALostMapDoesNotSplitOffTheNodesThatJoinedSince(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ changes, rebooted int }{{30, 1}, {70, 1}, {30, 6}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			h := withSeatsOnNewNodes(t, c.changes)
+			if h.takesTheLostMap(c.rebooted, c.rebooted, 10*time.Second) {
+				t.Fatal("the lost map has been taken")
+			}
+			h.mustEndFlagged()
+		})
 	}
-	h.mustEndFlagged()
+}
+
+func TestKnownBugALostMapIsTakenWhileTheControlShardStaysDown(t *testing.T) {
+	t.Parallel()
+	h := withSeatsOnNewNodes(t, 30)
+	var wrong error
+	if h.takesTheLostMap(6, 3, time.Minute) {
+		wrong = errors.New("the lost map has been taken")
+	}
+	knownbug.Shows(t, "a lost map splits off seats that stay down", wrong)
+	for _, m := range h.machines[:3] {
+		m.cutPower()
+		m.wipe()
+		m.debts = nil
+	}
+	h.bringAllBack()
+	h.Run(5 * time.Second)
+	h.operator.acceptLoss()
 }
 
 // The simulator has no handshake, so the test stands in for it.
