@@ -35,11 +35,12 @@ type controlAgent struct {
 	relay      int // how many relays the node has given up on
 	answeredAt time.Duration
 	// confirmed is the version of the map that a relay had at its last answer.
-	confirmed  uint64
-	inbox      []control.Report
-	requests   []cluster.ChangeRequest
-	controller *control.Controller // nil unless this node leads; a planning job has it to itself
-	planning   bool
+	confirmed   uint64
+	confirmedAt time.Duration
+	inbox       []control.Report
+	requests    []cluster.ChangeRequest
+	controller  *control.Controller // nil unless this node leads; a planning job has it to itself
+	planning    bool
 }
 
 func (a *controlAgent) tick() {
@@ -176,6 +177,7 @@ func (a *controlAgent) receiveReport(from cluster.NodeID, report control.Report)
 func (a *controlAgent) reportRelayed(mapVersion uint64) {
 	a.node.founding.control.Store(true)
 	a.answeredAt, a.confirmed = a.node.config.Host.Now(), mapVersion
+	a.confirmedAt = a.answeredAt
 }
 
 // confirmsMap reports that the control shard has lately had a leader, and no later map than the node's.

@@ -17,9 +17,9 @@ import (
 
 const sendMapEvery = 200 * time.Millisecond
 
-// controlResumesWithin is how long after its start a node puts off a map that would cut it off from its control shard.
+// controlReturnsWithin is how long a node puts off a lost map without the control shard's word.
 // The wait must end, since the node's own map may be the lost one.
-const controlResumesWithin = 30 * time.Second
+const controlReturnsWithin = 30 * time.Second
 
 // mapFile is kept twice, so that damage can't make a folder forget whose cluster it is of.
 const mapFile = "map"
@@ -129,12 +129,13 @@ func (n shardHost) MapCommitted(encoded []byte, tombstones event.Sequence) {
 // receiveMap passes over a lost map while the control shard stands by the node's own. Its leader then makes a later one than both.
 func (n *Node) receiveMap(m *cluster.Map) {
 	a := &n.controlAgent
-	awaitsSeats := n.config.Host.Now()-n.calls.startedAt < controlResumesWithin && m.NeverKnewSeatsOf(n.Map())
-	if !m.IsLostTo(n.Map()) || !a.confirmsMap() && !awaitsSeats {
+	if !m.IsLostTo(n.Map()) || !a.confirmsMap() && !n.awaitsControlOver(m) {
 		n.adoptMap(m)
 		return
 	}
-	n.noteLostMembersOf(m)
+	if a.confirmsMap() {
+		n.noteLostMembersOf(m)
+	}
 	switch leader := a.controlLeader(); {
 	case leader == n.config.ID:
 		n.Replica(cluster.Control).Outbid(m)
@@ -143,6 +144,15 @@ func (n *Node) receiveMap(m *cluster.Map) {
 	case !slices.Contains(n.Map().Control.Seats, n.config.ID):
 		n.sendMap(a.relayIn(n.Map()), m)
 	}
+}
+
+// awaitsControlOver is true during an election, and after a start if the lost map would cut the node off from the control seats.
+func (n *Node) awaitsControlOver(lost *cluster.Map) bool {
+	now, a := n.config.Host.Now(), &n.controlAgent
+	if a.confirmedAt != 0 {
+		return a.confirmed <= n.Map().Version && now-a.confirmedAt < controlReturnsWithin
+	}
+	return now-n.calls.startedAt < controlReturnsWithin && lost.NeverKnewSeatsOf(n.Map())
 }
 
 func (n *Node) adoptMap(m *cluster.Map) {

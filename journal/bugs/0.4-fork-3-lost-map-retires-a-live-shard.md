@@ -8,6 +8,6 @@
 
 If the cluster has changed nothing since, it still takes the lost map. The logs of a shard that is dropped in service are then handed back whole.
 
-**Left,** from reading. A lost map is still taken while the control shard has no leader, or if it is over 32 changes ahead. We thought that this lost no event, [wrongly](0.4-branch-3-lost-map-still-splits-off-the-new-nodes.md).
+**Left,** from reading. A lost map is still taken if the control shard [has long had no leader](0.4-branch-4-lost-map-still-retires-a-live-shard.md), or if it is over 32 changes ahead. We thought that this lost no event, [wrongly](0.4-branch-3-lost-map-still-splits-off-the-new-nodes.md).
 
 **Test.** `sim.ALostMapThatRetiredALiveShardCostsNoEvents` failed before, in its case with a change.

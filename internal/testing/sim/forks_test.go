@@ -247,3 +247,20 @@ func TestALostMembersCallsHaveOneLossRecorded(t *testing.T) {
 		w.reboot(w.machines)
 	}
 }
+
+func TestALostMapIsPassedOverWhileTheControlShardBrieflyHasNoLeader(t *testing.T) {
+	t.Parallel()
+	h := newTwoHistories(t, version.Second)
+	h.reshardTo(2)
+	h.Run(2 * time.Second)
+	h.lose(func() { h.reshardTo(1) })
+	h.makeMaps(1)
+	h.machines[0].cutPower()
+	wake := pause(h.machines[2])
+	h.Run(3 * time.Second)
+	h.meet()
+	if wake(); len(h.machines[1].node.Map().Shards) != 2 {
+		t.Fatal("the lost map has been taken")
+	}
+	h.mustEndFlagged()
+}
