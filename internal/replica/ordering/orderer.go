@@ -77,7 +77,9 @@ func (o *Orderer) Logged(w *Write, index uint64) {
 func (o *Orderer) LogLost() { o.queue.forget(entry.NoIndex) }
 
 // Clear drops all writes. The waits for them end at the next Advance.
-func (o *Orderer) Clear() { o.queue = queue{first: o.queue.end(), newest: o.queue.newest, barriers: o.queue.barriers} }
+func (o *Orderer) Clear() {
+	o.queue = queue{first: o.queue.end(), newest: o.queue.newest, barriers: o.queue.barriers}
+}
 
 // Unsaved returns the writes that a restart might not find in the log: the unlogged ones, and those that were applied just now.
 func (o *Orderer) Unsaved() []*Write {
