@@ -22,4 +22,6 @@ A chunk used to fail after 20 minutes, which it can now spend waiting for its tu
 
 **Cost.** On such cores, imports and backfills may go at a quarter of their former least rate. The 300,000 rows hadn't ended after those 100 s. Moves and a standby's restore don't use this rate.
 
-**Tests.** `node.OnStarvedCoresAnImportCreepsUpUntilCallersAreHeldBack` replaces the expected failure, whose node had neither signal. Also `node.AChunkWaitsForAsLongAsThoseAheadOfItAreTaken`.
+**Tests.** `node.OnStarvedCoresAnImportCreepsUpUntilCallersAreHeldBack` and `node.AChunkWaitsForAsLongAsThoseAheadOfItAreTaken`.
+
+**Left.** We first deleted `node.KnownBugAnImportSpeedsUpBesideRequestsThatItSlows`, whose node has neither signal. The check of replaced tests found that it still shows its bug, so it is back. The pace takes a lasting delay for the usual one, so that an import ends beside slow traffic. No run on real processes has shown that form.

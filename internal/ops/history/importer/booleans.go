@@ -28,7 +28,7 @@ type booleans struct {
 	hasLetters func() bool // shows t and f to be that
 }
 
-// booleansOf goes by the values that filters compare a label with. A spelling that they name is a value of its own.
+// booleansOf goes by the values that filters compare a label with. A spelling that they name is a value of its own, and so may the others be.
 func booleansOf(defs *feature.Set, label string) booleans {
 	var named []string
 	for _, f := range defs.Features {
@@ -45,6 +45,7 @@ func booleansOf(defs *feature.Set, label string) booleans {
 	}
 	b := booleans{spellings: maps.Clone(booleanSpellings), unsure: named == nil}
 	for _, value := range named {
+		b.unsure = b.unsure || booleanSpellings[value] != ""
 		delete(b.spellings, value)
 	}
 	return b

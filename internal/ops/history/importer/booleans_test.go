@@ -62,3 +62,15 @@ func TestAKnownBooleanIsReadInEveryCommonSpelling(t *testing.T) {
 	expect("true", features, row+"1.0", Reading{AsBoolean: declined, AsNumber: declined})
 	expect("true", features, `{"id":"a","type":"auth","time":"NOW","fields":{"declined":1}}`, Reading{AsBoolean: declined})
 }
+
+func TestAFilterWithAnotherSpellingShowsThatLiveEventsSendThose(t *testing.T) {
+	t.Parallel()
+	const features = "fields: {avs: label}\nfeatures: [{name: n, events: auth, by: avs, window: 1h, where: {avs: ['Y', true]}}]"
+	events, _, err := scanEvents(t.Context(), features, fileWith(t, "id,type,time,avs\na,auth,NOW,N"), Reading{})
+	if must.Succeed(t, err); string(events[0].Label(0)) != "N" {
+		t.Errorf("N gave %s", events[0].Label(0))
+	}
+	if _, _, err := scanEvents(t.Context(), features, fileWith(t, "id,type,time,avs\na,auth,NOW,TRUE"), Reading{}); err == nil {
+		t.Error("TRUE passed, though it may mean either")
+	}
+}
