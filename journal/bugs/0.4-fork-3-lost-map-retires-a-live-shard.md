@@ -11,3 +11,6 @@ If the cluster has changed nothing since, it still takes the lost map. The logs 
 **Left,** from reading. A lost map is still taken if the control shard [has long had no leader](0.4-branch-4-lost-map-still-retires-a-live-shard.md), or if it is over 32 changes ahead. We thought that this lost no event, [wrongly](0.4-branch-3-lost-map-still-splits-off-the-new-nodes.md).
 
 **Test.** `sim.ALostMapThatRetiredALiveShardCostsNoEvents` failed before, in its case with a change.
+
+**A lost `upgrade finish` stays lost** when its map is passed over. In the simulator the returning node went back to cluster version 1, its event came back, and the loss was recorded.
+We kept that, since the nodes on older copies may run release 0.4, which a raised version would halt. The operator repeats the command.
