@@ -17,8 +17,9 @@ const (
 
 // commit is one control seat's attempt at a change. Once it has seen that committed, it goes on to prove it:
 // the proof takes three times as many syncs, and another seat could only begin it again.
-func (h *handler) commit(ctx context.Context, change func(*cluster.Map) (*cluster.Map, error)) (*cluster.Map, error) {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+func (h *handler) commit(r *http.Request, change func(*cluster.Map) (*cluster.Map, error)) (*cluster.Map, error) {
+	ticket := ticketOf(r)
+	ctx, cancel := context.WithTimeout(r.Context(), attemptTimeout)
 	defer cancel()
 	giveUp := time.AfterFunc(commitTimeout, cancel)
 	defer giveUp.Stop()
@@ -26,6 +27,8 @@ func (h *handler) commit(ctx context.Context, change func(*cluster.Map) (*cluste
 		next, err := change(m)
 		if next == nil {
 			giveUp.Stop()
+		} else if err := h.extendTicket(ctx, &ticket, m); err != nil {
+			return nil, err
 		}
 		return next, err
 	})

@@ -94,6 +94,7 @@ type handler struct {
 	prover     Prover
 	explaining chan struct{}
 	standIn    atomic.Pointer[standIn]
+	tickets    sync.Map      // has the ids of those that hold
 	gathering  *inspect.Room // for the copies that shards send
 	sampling   sync.Mutex    // held while the cluster is asked for its busiest keys
 }
@@ -132,6 +133,7 @@ func NewHandler(config Config) Handler {
 	mux.Handle("GET "+localInitPath, reply(h.describeStart))
 	mux.Handle("POST "+localInitPath, reply(h.allowFounding))
 	mux.Handle("GET "+localClockPath, reply(func(*http.Request) (current.Clock, error) { return h.prover.ownClock() }))
+	mux.Handle("GET "+localTicketPath, reply(func(r *http.Request) (done, error) { return done{}, h.checkTicket(ticketOf(r).id) }))
 	mux.Handle("POST "+localProofPath, onReplica(h, func(r *http.Request, shard cluster.ShardID) (uint64, error) {
 		return h.Node.ProveMap(r.Context(), shard)
 	}))

@@ -111,7 +111,7 @@ func (h *handler) localChangeNode(r *http.Request) (*cluster.Map, error) {
 			return control.Depart(m, health, c.Name, departures[c.Action], c.With)
 		}
 	}
-	return h.commit(r.Context(), edit)
+	return h.commit(r, edit)
 }
 
 // Presence implements control.Health.

@@ -8,7 +8,7 @@ import (
 
 // OnlyLooks reports whether a route only tells how the cluster is.
 func OnlyLooks(route string) bool {
-	return slices.Contains([]string{mapPath, statusPath, erasuresPath, currentPath, localStatusPath, localProofPath, localClockPath}, route)
+	return slices.Contains([]string{mapPath, statusPath, erasuresPath, currentPath, localStatusPath, localProofPath, localClockPath, localTicketPath}, route)
 }
 
 // IsStep reports whether nodes call a route for an action that one of them was asked for.

@@ -25,6 +25,8 @@ func (h *handler) askControlSeats(ctx context.Context, path string, body []byte)
 		err     error
 	}
 	m := h.Node.Map()
+	path, revoke := h.issueTicket(path, m)
+	defer revoke()
 	seats := m.Control.Nodes()
 	first := max(slices.Index(seats, h.firstSeat()), 0)
 	unasked, ended := slices.Concat(seats[first:], seats[:first]), make(chan attempt, len(seats))
