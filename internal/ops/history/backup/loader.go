@@ -95,11 +95,6 @@ func (l *loader) positions() []coverage.Position {
 	if l.had.From != 0 && l.wanted.Retention() < l.retention || l.had.Trusted && !theirs.Trusted { // they would undo a rewind
 		return all
 	}
-	for _, o := range spanOf(l.backup.Parts).Origins { // nothing else undoes the rewind of the source's former backups
-		if former := l.had.Find(o.Backup, l.life); all[0].Partial == "" && o.Life == l.backup.Whole.Life && o.Backup != l.backup.tag() && former.Rewound != 0 {
-			all = append(all, coverage.Position{Backup: o.Backup, Through: former.Rewound})
-		}
-	}
 	for _, p := range theirs.Backups {
 		if all[0].Partial == "" && p.Partial == "" && theirs.Life == l.backup.Whole.Life {
 			all = append(all, coverage.Position{Backup: p.Backup, Through: p.Through})
@@ -133,10 +128,7 @@ func (l *loader) each(ctx context.Context, files []file, visit func(context.Cont
 			err = visit(ctx, f)
 		default:
 			var listed []file
-			err = l.persist(ctx, func() (err error) {
-				listed, err = f.readList(ctx, l.Store)
-				return err
-			})
+			listed, err = l.readList(ctx, f)
 			err = cmp.Or(err, l.each(ctx, listed, visit))
 		}
 	}
@@ -149,6 +141,14 @@ func (l *loader) read(ctx context.Context, f file) (content []byte, err error) {
 		return err
 	})
 	return content, err
+}
+
+func (l *loader) readList(ctx context.Context, f file) (listed []file, err error) {
+	err = l.persist(ctx, func() (err error) {
+		listed, err = f.readList(ctx, l.Store)
+		return err
+	})
+	return listed, err
 }
 
 func (l *loader) addToWave(ctx context.Context, part file) error {
@@ -183,6 +183,7 @@ func (l *loader) loadWave(ctx context.Context) error {
 	sends.SetLimit(min(chunksPerNode*len(l.view.Map.Nodes), 64))
 	schema := &l.view.Map.Features.Schema
 	chunks := chunker{send: func(c *transfer.Chunk) { sends.Go(func() error { return l.Cluster.Import(ctx, c, schema) }) }}
+	repeats := sieve{loader: l, keep: chunks.add}
 	reads, reading := errgroup.WithContext(ctx)
 	reads.SetLimit(transfers)
 	for _, part := range l.wave {
@@ -190,14 +191,13 @@ func (l *loader) loadWave(ctx context.Context) error {
 			if reading.Err() != nil {
 				return reading.Err()
 			}
-			content, err := l.read(reading, part)
-			if err != nil {
-				return err
-			}
-			return l.translatePart(content, chunks.add)
+			return l.translatePart(reading, part, func(e translated) error { return repeats.add(reading, e) })
 		})
 	}
 	err := reads.Wait()
+	if err == nil {
+		err = repeats.flush(ctx)
+	}
 	chunks.flush()
 	if err := cmp.Or(sends.Wait(), err); err != nil {
 		return err

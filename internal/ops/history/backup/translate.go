@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"slices"
 
@@ -16,9 +17,21 @@ type partHead struct {
 	Origin event.Origin `json:"origin"` // of the events whose stamps have none
 }
 
+// A translated event is ready for the cluster.
+type translated struct {
+	encoded  []byte
+	time     int64
+	origin   event.Origin
+	restored bool // the source had it from a backup
+}
+
 // translatePart visits those of a part's events that the cluster lacks and can still count, as an import would have encoded them,
 // and with a stamp of their origin. Each is valid only during visit.
-func (l *loader) translatePart(content []byte, visit func(encoded []byte)) error {
+func (l *loader) translatePart(ctx context.Context, part file, visit func(translated) error) error {
+	content, err := l.read(ctx, part)
+	if err != nil {
+		return err
+	}
 	in, defs := codec.NewReader(content), l.view.Map.Features
 	var head partHead
 	if err := json.Unmarshal(in.Bytes(), &head); err != nil {
@@ -33,15 +46,18 @@ func (l *loader) translatePart(content []byte, visit func(encoded []byte)) error
 			return codec.ErrMalformed
 		}
 		stamp, _ := e.Stamp()
+		restored := stamp.Origin != event.Origin{}
 		stamp.Origin = cmp.Or(stamp.Origin, head.Origin)
 		eventType, declared := numbers.Type(&e)
-		if !declared || e.Time < l.oldest || l.has(stamp.Origin, e.Time) || l.onlyRestored && !e.IsRestored() {
+		if !declared || e.Time < l.oldest || l.has(stamp.Origin, e.Time) || l.onlyRestored && !restored {
 			continue
 		}
 		numbers.Fill(&builder, &e)
 		encoded = builder.Append(encoded[:0], l.Hasher, event.Head{ID: string(e.ID()), Type: eventType, Time: e.Time, Version: defs.Version})
 		encoded = stamp.Append(encoded, e.Time)
-		visit(encoded)
+		if err := visit(translated{encoded, e.Time, stamp.Origin, restored}); err != nil {
+			return err
+		}
 	}
 	return nil
 }
