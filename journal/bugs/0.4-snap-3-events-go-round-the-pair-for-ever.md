@@ -6,6 +6,6 @@
 
 **Cause.** A cluster loads its own old events on every arrival, so the other must end their trip by its position. The longer window rewound that of the former backup, which nothing could raise again.
 
-**Fix.** A whole pass also undoes the rewind of its source's former backups. That costs nothing.
+**Fix.** At first a whole pass also undid the rewind of its source's former backups. That left other forms, so [one rule for all](../circling-events.md) has replaced it.
 
 **Test.** `backup.TheEventsOfAFormerBackupStopTravelling`.
