@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -10,6 +11,7 @@ import (
 
 	"example.com/velocity/internal/ops/history/objects"
 	"example.com/velocity/internal/ops/history/transfer"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -124,4 +126,26 @@ func TestAPairOfRegionsComesToRestWhicheverBackupsItHasUsed(t *testing.T) {
 			p.do("end", p.expectRest)
 		})
 	}
+}
+
+func TestKnownBugASecondRollbackReopensAClosedGap(t *testing.T) {
+	t.Parallel()
+	r, source, _ := twoRegions(t, definitionsOf("", authsOfAnHour))
+	r.send("auth", 0)
+	r.wait(4 * day)
+	source.Expire()
+	r.regainLocally(func() { r.send("auth", 0) })
+	r.apply(source, definitionsOf("", authsOfAMonth))
+	r.acceptLoss()
+	goBack := source.Snapshot()
+	r.send("auth", 0)
+	source.backUp()
+	if goBack(); !r.isOK(source, "auths") {
+		t.Fatal("the gap wasn't closed")
+	}
+	var broken error
+	if r.restore(source, source); !r.isOK(source, "auths") {
+		broken = errors.New("the feature is flagged")
+	}
+	knownbug.Shows(t, "a second rollback reopens a closed gap", broken)
 }
