@@ -8,4 +8,4 @@
 
 **Fix and cost.** [A backup brings a restored event once](../circling-events.md).
 
-**Test.** `backup.TheEventsOfAReplacedRegionStopTravelling`, with two regions and with three.
+**Test.** `backup.ALostRegionsEventsStopTravellingAmongTheOthers`, with two regions and with three.

@@ -48,7 +48,7 @@ func TestEventsFromALocalBackupStopTravelling(t *testing.T) {
 	r.expectRest()
 }
 
-func TestTheEventsOfAReplacedRegionStopTravelling(t *testing.T) {
+func TestALostRegionsEventsStopTravellingAmongTheOthers(t *testing.T) {
 	for _, left := range []int{2, 3} {
 		t.Run(fmt.Sprint(left, " regions"), func(t *testing.T) {
 			t.Parallel()
