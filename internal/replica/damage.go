@@ -74,6 +74,9 @@ func (l *lifecycle) failInBackground(kind files.Fault, err error) {
 	d.inReplay = inReplay
 }
 
+// awaitsMend reports that damage has stopped the replay.
+func (l *lifecycle) awaitsMend() bool { return l.damage.inReplay && l.r.core.Stage() == core.Replaying }
+
 // mendForReplay gives the log up only if a majority is there and can't help. Until then, the shard couldn't go on anyway.
 func (l *lifecycle) mendForReplay() {
 	c, d, now := &l.r.core, &l.damage, l.r.core.Host.Now()
@@ -107,7 +110,7 @@ func (l *lifecycle) cannotSend(err error) {
 // reviewDamage starts the repair once that costs no answer. That of the views also starts once waiting no longer saves any.
 func (l *lifecycle) reviewDamage() {
 	c, d := &l.r.core, &l.damage
-	if d.inReplay && c.Stage() == core.Replaying {
+	if l.awaitsMend() {
 		l.mendForReplay()
 	}
 	if d.err == nil || !c.IsRunning() {

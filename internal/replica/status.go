@@ -33,6 +33,8 @@ type Status struct {
 	Erasures    erasure.Status          `json:"erasures"`
 	Comparisons compare.Comparisons     `json:"comparisons"`
 	Peers       []membership.PeerStatus `json:"-"`
+	// AwaitsMend says that it can't count its log, and so doesn't run, until a peer sends the entries that are damaged.
+	AwaitsMend bool `json:"awaits_mend,omitempty"`
 }
 
 // Status describes the replica.
@@ -42,6 +44,7 @@ func (r *Replica) Status() Status {
 	s.Phase, s.WaitingFor = r.phase()
 	s.Erasures, s.Comparisons = r.Erasures(), r.comparer.Comparisons
 	if !c.IsRunning() {
+		s.AwaitsMend = r.lifecycle.awaitsMend()
 		return s
 	}
 	s.Leader, s.LogBytes, s.Forwarding = core.NodeOf(c.Group.Leader()), c.Files.Log.Size(), !r.state.Delivery.Done()
@@ -57,6 +60,8 @@ func (r *Replica) phase() (phase membership.Phase, waitingFor string) {
 	switch l := &r.lifecycle; {
 	case l.awaitsCluster():
 		return membership.Opening, "its node to find its cluster"
+	case l.awaitsMend():
+		return membership.Opening, "another replica to send the entries that are damaged in its own log: start the absent nodes, or run `velocity accept-risk`"
 	case r.Failed():
 		return membership.Opening, "its files to open after an error: " + l.problem.Error()
 	case r.core.Stage() == core.Replaying:

@@ -6,6 +6,6 @@
 
 **Fix.** The replica waits until it hears a majority without itself, since the shard can't go on sooner anyway. The finder's script then mends the log, and serves.
 
-**Cost.** If the last node never returns, the log is given up only once that node is started empty, or `accept-risk` reaches the replica. That command must then be repeated.
+**Cost.** If the last node never returns, the log is given up only once that node is started empty, or `accept-risk` [reaches the replica](0.4-rest-2-accept-risk-never-reaches-two-damaged-replays.md).
 
 **Test.** `sim.AReplayWaitsForTheLastPeerUntilAnOperatorGivesThatUp`.

@@ -51,6 +51,10 @@ type fakeNode struct {
 	rowsAfterLag map[cluster.ShardID][]byte
 	asOf         int64
 	reported     int64
+	// A replica that awaits a mend takes an acceptance only as leave to give up its log. It then opens for so many reports.
+	awaitsMend bool
+	opensFor   int
+	alone      bool // once open, it refuses one acceptance, since it has yet to hear its peers
 }
 
 func (n *fakeNode) Map() *cluster.Map {
@@ -94,7 +98,11 @@ func (n *fakeNode) Status() node.Status {
 			n.rows = n.rowsAfterLag
 		}
 	}
-	return node.Status{Shards: []replica.Status{{Phase: n.phase, Erasures: logged}, {Shard: cluster.Control, Phase: membership.Serving}}}
+	own := replica.Status{Phase: n.phase, Erasures: logged, AwaitsMend: n.awaitsMend}
+	if n.awaitsMend || n.opensFor > 0 {
+		own.Phase, n.opensFor = membership.Opening, n.opensFor-1
+	}
+	return node.Status{Shards: []replica.Status{own, {Shard: cluster.Control, Phase: membership.Serving}}}
 }
 
 func (n *fakeNode) did(action string) error {
@@ -108,7 +116,18 @@ func (n *fakeNode) Recompute(context.Context, cluster.ShardID) error { return n.
 
 func (n *fakeNode) HurryErasures(id cluster.ShardID) error { return n.did("hurry " + ShardName(id)) }
 
-func (n *fakeNode) AcceptRisk(id cluster.ShardID) error { return n.did("accept " + ShardName(id)) }
+func (n *fakeNode) AcceptRisk(id cluster.ShardID) error {
+	n.mu.Lock()
+	if n.awaitsMend {
+		n.awaitsMend, n.opensFor, n.alone = false, 2, true
+	}
+	refuses := n.alone
+	n.alone = n.opensFor > 0
+	if n.mu.Unlock(); refuses {
+		return membership.ErrNotStuck
+	}
+	return n.did("accept " + ShardName(id))
+}
 
 func (n *fakeNode) Audit(_ context.Context, _ cluster.ShardID, asOf int64) (audit.Result, error) {
 	n.asOf = asOf

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"time"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/replica/membership"
@@ -30,29 +31,87 @@ func (h *handler) acceptRisk(r *http.Request) (*AcceptRisk, error) {
 	if err != nil {
 		return nil, err
 	}
-	report := &AcceptRisk{Shards: []cluster.ShardID{}}
-	status := h.status(r.Context())
-	unheard := unheardShard(f.m, status.Nodes)
+	a := acceptance{
+		fanout: f, report: AcceptRisk{Shards: []cluster.ShardID{}}, beganWith: map[cluster.ShardID][]cluster.NodeID{},
+		namesControl: slices.Contains(names, ShardName(cluster.Control)), until: time.Now().Add(reopenWithin),
+	}
+	for due := a.round(r.Context(), h.status(r.Context()), isNamed); len(due) > 0 && r.Context().Err() == nil; {
+		time.Sleep(askAgainAfter)
+		due = a.round(r.Context(), h.status(r.Context()), func(id cluster.ShardID) bool { return slices.Contains(due, id) })
+	}
+	return &a.report, nil
+}
+
+// reopenWithin is how long replicas have to set damaged logs aside, and to run again.
+const reopenWithin = 15 * time.Second
+
+// An acceptance is one run of the command. Only a running replica can accept a risk, so one that awaits a mend is
+// first told to give that up, and its shard is taken up again in later rounds.
+type acceptance struct {
+	fanout       *fanout
+	report       AcceptRisk
+	namesControl bool
+	beganWith    map[cluster.ShardID][]cluster.NodeID // the replicas that were present, of each shard that needs more rounds
+	until        time.Time
+}
+
+// round returns the shards that need another.
+func (a *acceptance) round(ctx context.Context, status *Status, isDue func(cluster.ShardID) bool) (again []cluster.ShardID) {
+	unheard, patient := unheardShard(a.fanout.m, status.Nodes), time.Now().Before(a.until)
 	for _, s := range status.AllShards() {
-		if !isNamed(s.ID) || !s.WaitsForProof() {
+		beganWith, reopening := a.beganWith[s.ID]
+		damaged := s.nodesWhere(func(r ReplicaStatus) bool { return r.AwaitsMend })
+		if !isDue(s.ID) || s.State != Unavailable || !s.WaitsForProof() && len(damaged) == 0 && !reopening {
 			continue
 		}
-		if s.ID == cluster.Control && unheard != nil && !slices.Contains(names, ShardName(s.ID)) {
-			report.Failures = append(report.Failures, Failure{s.ID, "its nodes", fmt.Sprintf("most of shard %d's nodes are down or starting, "+
-				`and this would undo any later change that they know of: start them, or name "control" to go on without them`, unheard.ID)})
-			continue
-		}
-		var present []cluster.NodeID
-		for _, replica := range s.Replicas {
-			present = append(present, replica.NodeID)
-		}
-		accepted, failures := askReplicas[done](r.Context(), f, s.ID, present, localAcceptRiskPath, "")
-		report.Failures = append(report.Failures, failures...)
-		if len(accepted) > 0 {
-			report.Shards = append(report.Shards, s.ID)
+		present := s.nodesWhere(func(ReplicaStatus) bool { return true })
+		started := s.nodesWhere(func(r ReplicaStatus) bool { return r.AwaitsMend || r.Phase != membership.Opening })
+		waiting := s.nodesWhere(func(r ReplicaStatus) bool { return r.Phase == membership.Waiting })
+		switch {
+		case s.ID == cluster.Control && unheard != nil && !a.namesControl:
+			a.refuse(s.ID, fmt.Sprintf("most of shard %d's nodes are down or starting, "+
+				`and this would undo any later change that they know of: start them, or name "control" to go on without them`, unheard.ID))
+		case slices.ContainsFunc(beganWith, func(id cluster.NodeID) bool { return !slices.Contains(present, id) }):
+			a.refuse(s.ID, "one more has gone down meanwhile: start it, and repeat this command")
+		case len(damaged) > 0 && len(started) < cluster.Majority(len(s.Seats)):
+			a.refuse(s.ID, "most of them are down or starting: start a majority, with empty data folders if need be")
+		case len(damaged) > 0 && patient:
+			askReplicas[done](ctx, a.fanout, s.ID, damaged, localAcceptRiskPath, "") // the next status shows what came of it
+			a.beganWith[s.ID], again = present, append(again, s.ID)
+		case reopening && len(waiting) < len(s.Replicas) && patient:
+			again = append(again, s.ID)
+		case reopening && len(waiting) < cluster.Majority(len(s.Seats)):
+			a.refuse(s.ID, "a damaged log is still being set aside: repeat this command")
+		default:
+			if failures := a.accept(ctx, s.ID, present); len(failures) > 0 && reopening && patient {
+				again = append(again, s.ID) // a replica that has just opened has yet to hear its peers
+			} else {
+				a.report.Failures = append(a.report.Failures, failures...)
+			}
 		}
 	}
-	return report, nil
+	return again
+}
+
+func (a *acceptance) accept(ctx context.Context, shard cluster.ShardID, present []cluster.NodeID) []Failure {
+	accepted, failures := askReplicas[done](ctx, a.fanout, shard, present, localAcceptRiskPath, "")
+	if len(accepted) > 0 && !slices.Contains(a.report.Shards, shard) {
+		a.report.Shards = append(a.report.Shards, shard)
+	}
+	return failures
+}
+
+func (a *acceptance) refuse(shard cluster.ShardID, why string) {
+	a.report.Failures = append(a.report.Failures, Failure{shard, "its nodes", why})
+}
+
+func (s *ShardStatus) nodesWhere(holds func(ReplicaStatus) bool) (nodes []cluster.NodeID) {
+	for _, r := range s.Replicas {
+		if holds(r) {
+			nodes = append(nodes, r.NodeID)
+		}
+	}
+	return nodes
 }
 
 // unheardShard returns one whose majority may have logged definitions that no running control seat has, or nil.
