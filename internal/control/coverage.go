@@ -37,6 +37,8 @@ type CoverageChange struct {
 	RegainTrust bool `json:"regain_trust,omitempty"`
 	// Rewind says that the cluster may have lost any event before a time.
 	Rewind int64 `json:"rewind_ms,omitempty"`
+	// Rollbacks has those that its own backup has found.
+	Rollbacks coverage.Rollbacks `json:"rollbacks,omitempty"`
 
 	Ceiling *Ceiling        `json:"ceiling,omitempty"` // comes alone
 	Wrote   *coverage.Place `json:"wrote,omitempty"`   // a backup of its own; it comes alone too
@@ -150,6 +152,9 @@ func (c *CoverageChange) restore(t *coverage.Table, m *cluster.Map, now int64) {
 	}
 	if c.Rewind > t.Positions.From {
 		t.GoBack(m.ID, c.Rewind)
+	}
+	if m.Active >= version.Second {
+		t.NoteRollbacks(m.ID, c.Rollbacks)
 	}
 	if c.RegainTrust {
 		t.Positions.RegainTrust(now)

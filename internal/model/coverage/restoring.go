@@ -156,7 +156,7 @@ func (t *Table) EndRestore(self string, s *Source, now int64) {
 		}
 	}
 	reliesOnSource := t.GapEndOf(s.Cluster) != 0
-	for _, theirs := range s.Table.Gaps {
+	for _, theirs := range t.gapsOf(self, s) {
 		if theirs.Restoring {
 			theirs.Until = max(theirs.Until, s.AsOf)
 		}

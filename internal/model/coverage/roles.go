@@ -74,10 +74,8 @@ func (t *Table) Yield(self string, m Mark, now int64) {
 	if t.Standby == nil && m.Term > t.Term+1 { // the term between may have begun at any time
 		m.At = min(m.At, t.PromotedAt)
 	}
-	for _, f := range t.Own.Followed {
-		if t.Standby == nil {
-			t.Own.SureUntil = max(t.Own.SureUntil, f.AsOf-ClocksAgree)
-		}
+	if t.Standby == nil {
+		m.At = t.doubtDisks(m.At)
 	}
 	t.Demote(self, now)
 	if m.At < t.Standby.AsOf {
@@ -101,7 +99,9 @@ func (t *Table) Promote(self string, claimed bool, now int64) {
 		t.widenGap(s.Active, s.AsOf, now)
 	}
 	t.Term, t.PromotedAt, t.PromotedPast, t.Standby = t.Term+1, now, s.Backup.ID, nil
-	t.Own.Followed, t.Own.SureUntil = nil, 0
+	if t.Own.Followed = nil; claimed && s.Active != self {
+		t.Own.SureUntil = 0
+	}
 }
 
 // widenGap notes that the cluster lacks another's events of this term, from one time to another.

@@ -145,7 +145,10 @@ func (w *Writer) step(ctx context.Context) (more bool, err error) {
 	if w.last.Rewinds != 0 {
 		w.tell(ctx, r.ended, "that it has gone back", control.CoverageChange{Rewind: w.last.Rewinds})
 	}
-	return r.more || r.demoting, err
+	if w.last.Rollbacks != nil {
+		w.tell(ctx, r.ended, "what it may have lost", control.CoverageChange{Rollbacks: w.last.Rollbacks})
+	}
+	return r.more || r.demoting || r.foundRollback, err
 }
 
 func (w *Writer) replace(ctx context.Context, next manifest) error {

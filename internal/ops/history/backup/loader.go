@@ -37,6 +37,8 @@ type loader struct {
 	sureUntil int64 // as in a coverage.Own
 	oldest    int64 // the time of the earliest event that can still count
 	leftOut   bool  // the source may have earlier ones, which the cluster never gets
+	// activeSince is when the cluster was promoted, or zero on a standby.
+	activeSince int64
 	// onlyRestored has it load the events that the source has restored, whatever the positions say.
 	onlyRestored bool
 
@@ -57,6 +59,9 @@ func newLoader(ctx context.Context, p *pass, earlier *outcome) (l *loader, err e
 	}
 	l.recorded, l.rewound = l.had.Of(l.tag, l.life, l.features), l.had.Find(l.tag, l.life).Rewound
 	l.from, l.oldest, l.sureUntil = l.recorded, p.view.Clock.Millis()-l.retention, m.Coverage.Own.SureUntil
+	if m.Coverage.Standby == nil {
+		l.activeSince = m.Coverage.PromotedAt
+	}
 	if earlier != nil {
 		l.from = earlier.pass.backup.Round
 	} else if p.reached == (progress{l.recorded, l.position(p.reached.Through), l.life, l.sureUntil}) {
@@ -67,15 +72,15 @@ func newLoader(ctx context.Context, p *pass, earlier *outcome) (l *loader, err e
 
 // has reports whether the cluster has the events of an origin from some time on: it logged them first, or has restored them before.
 func (l *loader) has(o event.Origin, from int64) bool {
-	switch {
+	switch ownBackup := l.backup.ClusterID == l.view.Map.ID; {
 	case l.lost != 0:
 		return false
 	case l.onlyRestored:
 		return from >= l.had.From || o.Life == l.life
-	case from < l.had.From && l.from < l.backup.ReadAgain: // they may have been pruned when it passed their first round
+	case from < l.had.From && l.from < l.backup.ReadAgain && !ownBackup: // they may have been pruned when it passed their first round
 		return false
 	case o.Life == l.life: // its log may have let go of some that the other cluster has kept
-		return from >= l.had.From && !l.mayHaveLost(o.Round) || l.backup.ClusterID == l.view.Map.ID
+		return from >= l.had.From && !l.mayHaveLost(o.Round) || ownBackup
 	}
 	return o.Round <= l.had.Of(o.Backup, l.life, l.features)
 }

@@ -52,9 +52,9 @@ type manifest struct {
 	// WentBack is the last round that they say nothing of, so that the cluster may have lost its events.
 	WentBack int64 `json:"went_back,omitempty"`
 	// FormerRetention is that of the definitions then, if it was longer.
-	FormerRetention int64    `json:"former_retention_ms,omitempty"`
-	Rollback        rollback `json:"rollback,omitzero"`
-	Pause           pause    `json:"pause,omitzero"`
+	FormerRetention int64              `json:"former_retention_ms,omitempty"`
+	Rollbacks       coverage.Rollbacks `json:"rollbacks,omitempty"`
+	Pause           pause              `json:"pause,omitzero"`
 	// Rewinds is a time before which the cluster must load the events of other backups again, since it may have lost its own.
 	Rewinds int64 `json:"rewinds_ms,omitempty"`
 	// ReadAgain is the last round that was part of reading the logs from their start.

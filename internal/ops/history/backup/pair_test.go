@@ -25,6 +25,8 @@ type pair struct {
 	features []string     // that every one has
 	accepted *feature.Set // the last one that wasn't refused
 	rolls    []int        // the only ones that anyWiderStep makes
+
+	hiddenLoss bool // a region has gone back, and the active one may have yet to learn what that lost
 }
 
 type sentEvent struct {
@@ -101,7 +103,7 @@ func (p *pair) do(what string, step func()) {
 // doHarmlessly is do for a step that must flag nothing in the region that callers reach.
 func (p *pair) doHarmlessly(what string, step func()) {
 	before := p.okFeatures()
-	if p.do(what, step); !hasAll(p.okFeatures(), before) {
+	if p.do(what, step); !p.hiddenLoss && !hasAll(p.okFeatures(), before) {
 		p.fail(fmt.Sprintf("at %d, only %s of %s are still ok", p.now(), p.okFeatures(), before))
 	}
 }
@@ -198,6 +200,7 @@ func (p *pair) settle() {
 func TestAPairOfRegionsIsNeverWrongAndPassesOnNoNeedlessFlag(t *testing.T) {
 	seeds := []uint64{114, 173, 953, 1112, 1420} // in which a standby's own events have expired, or never reached its source
 	seeds = append(seeds, 3199)                  // in which the entry that would show a rollback expires
+	seeds = append(seeds, 92, 195)               // in which a backup reads the logs again for a longer window
 	for seed := range uint64(*regionSeeds) {
 		seeds = append(seeds, seed)
 	}

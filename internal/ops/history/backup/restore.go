@@ -203,7 +203,7 @@ func (p *pass) end(ctx context.Context, l *loader) error {
 			return err
 		}
 	}
-	change := control.CoverageChange{End: l.sourcesRollback().addGap(p.source, &p.view.Map.Coverage), HasErased: p.erasedBySource(), From: l.had.From, Retention: l.retention, Trusted: l.had.Trusted}
+	change := control.CoverageChange{End: p.source.After(l.sourcesRollbacks(), &p.view.Map.Coverage), HasErased: p.erasedBySource(), From: l.had.From, Retention: l.retention, Trusted: l.had.Trusted}
 	change.Topics = p.backup.Whole.Topics
 	if err := l.noteGaps(ctx); err != nil {
 		return err

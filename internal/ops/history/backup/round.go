@@ -39,6 +39,8 @@ type round struct {
 	header []byte       // of its parts
 	origin event.Origin // of the cluster's own events
 	ended  current.View // once the logs have been read
+	// foundRollback says that the table which it copies vouches for too much, so another round must follow.
+	foundRollback bool
 	// demoting says that a round in the next moments will be final.
 	demoting  bool
 	fromStart bool // it reads the logs again, whatever the positions
@@ -155,8 +157,10 @@ func (w *Writer) newRound(m *cluster.Map, now int64) *round {
 	r.Definitions, _ = json.Marshal(r.defs.Rules()) // definitions always encode
 	r.MapVersion, r.Signatures = m.Version, map[cluster.ShardID]entry.Signature{}
 	mayHaveSkipped, wantsPruned := w.last.Definitions == nil, r.LetGo.Latest >= now-retentionOf(m)
-	if r.Risks != w.last.Risks || mayHaveSkipped || wantsPruned {
+	if r.Risks != w.last.Risks || mayHaveSkipped {
 		r.startOver(&w.last)
+	} else if wantsPruned {
+		r.readAgain()
 	}
 	r.origin = event.Origin{Life: m.Life(), Backup: r.tag(), Round: r.Round}
 	t := &m.Coverage

@@ -1,0 +1,96 @@
+package coverage
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// mostRollbacks bounds those that are remembered.
+const mostRollbacks = 8
+
+// A Rollback is a time that a backup found its cluster to have gone back. What that acknowledged in between may be nowhere.
+type Rollback struct {
+	// Term and AsOf are those of the last whole round before.
+	Term    uint64 `json:"term"`
+	AsOf    int64  `json:"as_of_ms"`
+	FoundAt int64  `json:"found_at_ms"`
+}
+
+// Rollbacks has a cluster's latest ones, oldest first. Another may come before any other cluster has heard of the last.
+type Rollbacks []Rollback
+
+// With returns a copy that has a later one too.
+func (all Rollbacks) With(b Rollback) Rollbacks {
+	return append(slices.Clip(all[max(len(all)+1-mostRollbacks, 0):]), b)
+}
+
+// loss returns the gap of a cluster's rollback. It is open if a table has been waiting for those events since before that was found.
+// Its name is no cluster's, so no final backup closes it.
+func (b Rollback) loss(cluster string, t *Table) Gap {
+	lost := Gap{Cluster: fmt.Sprint(cluster, "@", b.FoundAt), Term: b.Term}
+	promoted := t.Standby == nil && t.PromotedAt < b.FoundAt
+	if g := t.findGap(cluster); g != nil && g.Open() && g.Term == b.Term && (g.Until < b.FoundAt || promoted && g.AsOf < b.FoundAt) {
+		lost.AsOf, lost.Until = b.AsOf, max(min(g.Until, b.FoundAt), b.AsOf+1)
+	}
+	return lost
+}
+
+// After returns a source that passes on what it lost in some rollbacks, if a table has been waiting for that.
+func (s *Source) After(all Rollbacks, t *Table) *Source {
+	for _, b := range all {
+		if lost := b.loss(s.Cluster, t); lost.Open() {
+			s = new(*s)
+			s.Table.Gaps = append(slices.Clip(s.Table.Gaps), lost)
+		}
+	}
+	return s
+}
+
+// NoteRollbacks takes the word of the cluster's own backup. One that has been replaced no longer vouches for its own last events.
+func (t *Table) NoteRollbacks(self string, all Rollbacks) {
+	for _, b := range all {
+		if known := t.Own.Rollbacks; len(known) > 0 && b.FoundAt <= known[len(known)-1].FoundAt {
+			continue
+		}
+		t.Own.Rollbacks = t.Own.Rollbacks.With(b)
+		if s := t.Standby; s != nil && s.Active != self && s.AsOf > b.AsOf {
+			s.AsOf, s.Final, t.Fence = b.AsOf, false, Fence{Wanted: true}
+		}
+	}
+}
+
+// doubtDisks is for an active cluster that was replaced at some time. It returns one by which it surely has its own events.
+func (t *Table) doubtDisks(replacedAt int64) int64 {
+	until, heard := replacedAt, int64(0)
+	for _, f := range t.Own.Followed {
+		heard = max(heard, f.AsOf-ClocksAgree)
+	}
+	if heard != 0 {
+		until, t.Own.SureUntil = min(until, heard), cmp.Or(t.Own.SureUntil, heard)
+	}
+	for _, b := range t.Own.Rollbacks {
+		if b.Term == t.Term && replacedAt < b.FoundAt {
+			until = min(until, b.AsOf)
+		}
+	}
+	return until
+}
+
+// gapsOf returns a source's gaps. If that waits for events which this cluster has lost, both lack them until it stops waiting.
+func (t *Table) gapsOf(self string, s *Source) []Gap {
+	gaps, awaited := slices.Clip(s.Table.Gaps), s.Table.findGap(self)
+	for _, b := range t.Own.Rollbacks {
+		lost := b.loss(self, &s.Table)
+		switch ours := t.findGap(lost.Cluster); {
+		case awaited == nil || s.Table.findGap(lost.Cluster) != nil:
+		case lost.Open():
+			lost.AsOf = min(lost.AsOf, awaited.AsOf)
+			gaps = append(gaps, lost)
+		case ours != nil && awaited.Term == lost.Term && !awaited.Open():
+			lost.AsOf, lost.Until = ours.Until, ours.Until
+			gaps = append(gaps, lost)
+		}
+	}
+	return gaps
+}
