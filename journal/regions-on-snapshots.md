@@ -23,4 +23,4 @@ A backup that goes back with its region sees nothing, and on real processes the 
 
 - That date [missed three cases](bugs/0.4-snap-1-demoted-region-never-regains-its-events.md), so a backup that sees the rollback now has everything loaded again after all. The date is all that a region has whose backup was lost or went back too.
 - If its backup was lost and begins anew, nothing sees the rollback, and the gap closes. So it does if the backup went back too, and is restarted twice before the other region reads it.
-- By reading, a region that relies on the date forgets it if it is promoted by force before its restore has ended. And no round sees a rollback from a manifest of 0.4.
+- [No program can see](bugs/0.4-snap-6-snapshot-after-the-last-round-closes-a-real-gap.md) snapshots from after the last round, and [a manifest of 0.4](bugs/0.4-pair-manifest-of-0.4-hides-a-rollback.md) doesn't show every rollback.

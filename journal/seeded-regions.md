@@ -47,3 +47,7 @@ The patch changes only tests and their nodes in memory. A seed doesn't fix every
 
 Seeds 2,000 to 3,999 of the first mix found [a hidden rollback](bugs/0.4-seeds-1-expiry-hides-a-rollback.md), and 120 of the wider [a standby that stops](bugs/0.4-seeds-2-large-change-stops-the-standby.md).
 The wider mix first blamed the standby for changes that a source would have refused too. Its source now keeps to that limit.
+
+A third mix, in `snapshotpair_test.go`, returns a region on snapshots after a forced promotion, and runs its commands in any order. It found [a region that vouched for what it had lost](bugs/0.4-pair-region-on-snapshots-drops-the-gap.md).
+It checks every step for wrong values. It allows new flags between a rollback and the last acceptance of the loss, since the regions are still learning of it.
+After the fixes, 400 of its seeds pass, and 300 of each other mix.

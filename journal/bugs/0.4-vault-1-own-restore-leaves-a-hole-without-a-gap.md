@@ -9,6 +9,4 @@
 **Fix.** It takes the gaps until it has restored the rounds that the cluster may have lost. The manual now says to apply the features first, which gives 31.
 
 **Cost.** If the snapshot has a longer window than the backup kept, that feature is flagged until its gap is closed, though the snapshot may have those events. Nothing dates a snapshot.
-With 200 seeds of each test of a pair, two now need a fourth exchange before no event travels: 195, and 114 of the wider one. Neither has a wrong value or a needless flag.
-
-**Test.** `backup.AnOwnBackupLeavesAGapForWhatASnapshotsFeaturesDoNotKeep`.
+It also exposed [a needless reload](0.4-pair-longer-window-passed-for-a-rollback.md).

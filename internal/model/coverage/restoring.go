@@ -3,6 +3,7 @@ package coverage
 import (
 	"cmp"
 	"slices"
+	"strings"
 )
 
 // A Source is the cluster that a backup is of, as of the backup's last whole round.
@@ -160,7 +161,10 @@ func (t *Table) EndRestore(self string, s *Source, now int64) {
 		if theirs.Restoring {
 			theirs.Until = max(theirs.Until, s.AsOf)
 		}
-		// A follower's own loss is none of this cluster's, and nor is one accepted here that was accepted there.
+		if t.isSparedBy(self, s, theirs) {
+			continue
+		}
+		// A follower's later gap is none of this cluster's, and nor is a loss accepted here that was accepted there.
 		if theirs.Cluster != self && (l.Active != self || theirs.Open() && (reliesOnSource || theirs.Until <= t.PromotedAt)) {
 			g := t.gap(theirs.Cluster)
 			g.Term, g.AsOf, g.Until = max(g.Term, theirs.Term), max(g.AsOf, theirs.AsOf), max(g.Until, theirs.Until)
@@ -181,12 +185,19 @@ func (t *Table) EndRestore(self string, s *Source, now int64) {
 	t.LoadedAt = now
 }
 
+// isSparedBy reports that a gap is a follower's own loss, and that this cluster needs none of its events from that follower.
+func (t *Table) isSparedBy(self string, s *Source, g Gap) bool {
+	active := s.lead().Active
+	relies := active == s.Cluster || t.GapEndOf(s.Cluster) != 0 || t.GapEndOf(active) != 0 || t.Standby != nil && t.IsBehind(s)
+	return g.Open() && strings.HasPrefix(g.Cluster, s.Cluster+"/") && t.TakesTurnsWith(self, s) && !relies
+}
+
 // CloseOwnLoss follows EndRestore. A standby lacks nothing by a loss of its own, once it has restored an active cluster that doesn't.
 func (t *Table) CloseOwnLoss(self, loss string, s *Source) {
 	if !t.Follows(self, s) || s.lead().Active != s.Cluster || s.Table.GapEndOf(self) != 0 || s.Table.GapEndOf(loss) != 0 {
 		return
 	}
-	if g := t.findGap(loss); g != nil && g.Until > s.Table.PromotedAt {
+	if g := t.findGap(loss); g != nil {
 		g.close()
 	}
 }

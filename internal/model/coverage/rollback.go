@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 )
 
 // mostRollbacks bounds those that are remembered.
@@ -34,6 +36,28 @@ func (b Rollback) loss(cluster string, t *Table) Gap {
 		lost.AsOf, lost.Until = b.AsOf, max(min(g.Until, b.FoundAt), b.AsOf+1)
 	}
 	return lost
+}
+
+// RollbackOf returns another cluster's, from the term whose events this one waits for.
+func (t *Table) RollbackOf(cluster string, asOf, foundAt int64) Rollback {
+	b := Rollback{AsOf: asOf, FoundAt: foundAt}
+	if g := t.findGap(cluster); g != nil {
+		b.Term = g.Term
+	}
+	return b
+}
+
+// LostBefore returns a time before which this cluster may have lost events, if a source is the first to tell of its rollback, or zero.
+func (t *Table) LostBefore(self string, s *Source) (before int64) {
+	for _, g := range s.Table.Gaps {
+		cluster, text, _ := strings.Cut(g.Cluster, "@")
+		foundAt, err := strconv.ParseInt(text, 10, 64)
+		known := t.findGap(g.Cluster) != nil || slices.ContainsFunc(t.Own.Rollbacks, func(b Rollback) bool { return b.FoundAt == foundAt })
+		if cluster == self && err == nil && !known {
+			before = max(before, foundAt+DatedAhead)
+		}
+	}
+	return before
 }
 
 // After returns a source that passes on what it lost in some rollbacks, if a table has been waiting for that.

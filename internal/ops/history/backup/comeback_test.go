@@ -1,12 +1,14 @@
 package backup
 
 import (
+	"errors"
 	"os"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -112,4 +114,58 @@ func TestALongerWindowIsNotTakenForARollback(t *testing.T) {
 	if events := r.restore(source, source); events > 0 {
 		t.Errorf("%d events were loaded again", events)
 	}
+}
+
+func TestSnapshotsFromBeforeAnAcceptedRiskCloseNoGap(t *testing.T) {
+	t.Parallel()
+	r, lost, promoted := twoRegions(t, definitionsOf("", authsOfAMonth))
+	goBack := lost.Snapshot()
+	lost.EditMap(func(m *cluster.Map) { m.Resumed++ })
+	r.follow()
+	r.send("auth", 0)
+	r.promote(promoted, true)
+	r.wait(time.Minute)
+	goBack()
+	lost.backUp()
+	if r.restore(promoted, lost); r.isOK(promoted, "auths") {
+		t.Error("the feature is ok without the last event")
+	}
+}
+
+func TestARegionAndItsBackupMayGoBackPastASwitch(t *testing.T) {
+	t.Parallel()
+	r, promoted, lost := twoRegions(t, definitionsOf("", authsOfAMonth))
+	r.exchange()
+	r.exchange()
+	goBack := lost.Snapshot()
+	former, _, err := lost.store.Get(t.Context(), manifestName)
+	must.Succeed(t, err)
+	r.expectAfterSwitch(lost, "auths", 0)
+	r.send("auth", 0)
+	r.exchange()
+	r.send("auth", 0)
+	r.promote(promoted, true)
+	r.wait(time.Minute)
+	goBack()
+	must.Succeed(t, lost.store.Put(t.Context(), manifestName, former))
+	for range 3 {
+		r.exchange()
+	}
+	if r.isOK(promoted, "auths") {
+		t.Error("the feature is ok without the last event")
+	}
+	r.acceptLoss()
+	r.expectAfterSwitch(lost, "auths", 1)
+}
+
+func TestKnownBugOldEventsHideARollbackFromABackupOfTheLastRelease(t *testing.T) {
+	r, lost, promoted := lostAfterASnapshot(t)
+	lost.rewriteAsRelease4()
+	lost.record(3, day)
+	lost.backUp()
+	var broken error
+	if r.restore(promoted, lost); r.isOK(promoted, "auths") {
+		broken = errors.New("the feature is ok without the last event")
+	}
+	knownbug.Shows(t, "a backup of 0.4 has no signature of the log", broken)
 }

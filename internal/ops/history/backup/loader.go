@@ -72,15 +72,15 @@ func newLoader(ctx context.Context, p *pass, earlier *outcome) (l *loader, err e
 
 // has reports whether the cluster has the events of an origin from some time on: it logged them first, or has restored them before.
 func (l *loader) has(o event.Origin, from int64) bool {
-	switch ownBackup := l.backup.ClusterID == l.view.Map.ID; {
-	case l.lost != 0:
-		return false
+	switch {
+	case l.backup.ClusterID == l.view.Map.ID:
+		return l.lost == 0
 	case l.onlyRestored:
 		return from >= l.had.From || o.Life == l.life
-	case from < l.had.From && l.from < l.backup.ReadAgain && !ownBackup: // they may have been pruned when it passed their first round
+	case from < l.had.From && l.from < l.backup.ReadAgain: // they may have been pruned when it passed their first round
 		return false
 	case o.Life == l.life: // its log may have let go of some that the other cluster has kept
-		return from >= l.had.From && !l.mayHaveLost(o.Round) || ownBackup
+		return from >= l.had.From && !l.mayHaveLost(o.Round)
 	}
 	return o.Round <= l.had.Of(o.Backup, l.life, l.features)
 }
@@ -97,7 +97,13 @@ func (l *loader) position(round int64) coverage.Position {
 func (l *loader) positions() []coverage.Position {
 	all, theirs := []coverage.Position{l.position(l.backup.Round)}, l.source.Table.Positions
 	all[0].Erased = l.erased()
+	if l.lost != 0 && all[0].Partial == "" { // other clusters go by the events' origin
+		all = append(all, coverage.Position{Backup: l.backup.tag(), Through: l.backup.Round})
+	}
 	if l.had.From != 0 && l.wanted.Retention() < l.retention || l.had.Trusted && !theirs.Trusted { // they would undo a rewind
+		return all
+	}
+	if l.backup.ClusterID == l.view.Map.ID && theirs.From < l.had.From { // its own from before one would too
 		return all
 	}
 	for _, p := range theirs.Backups {

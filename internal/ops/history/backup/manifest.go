@@ -55,6 +55,7 @@ type manifest struct {
 	FormerRetention int64              `json:"former_retention_ms,omitempty"`
 	Rollbacks       coverage.Rollbacks `json:"rollbacks,omitempty"`
 	Pause           pause              `json:"pause,omitzero"`
+	StandbyPause    pause              `json:"standby_pause,omitzero"`
 	// Rewinds is a time before which the cluster must load the events of other backups again, since it may have lost its own.
 	Rewinds int64 `json:"rewinds_ms,omitempty"`
 	// ReadAgain is the last round that was part of reading the logs from their start.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -80,6 +81,8 @@ func (m *manifest) hasReadLog(ctx context.Context, c *transfer.Sender, shard clu
 // checkHistory returns errWentBack where reading the logs wouldn't, as in a round that reads them again for a longer window.
 func (w *Writer) checkHistory(ctx context.Context, r *round, m *cluster.Map) error {
 	switch {
+	case cmp.Or(cmp.Compare(r.Risks.Control, w.last.Risks.Control), cmp.Compare(r.Risks.Shards, w.last.Risks.Shards)) < 0:
+		return errWentBack
 	case w.last.ClusterID == "" || r.Risks != w.last.Risks:
 		return nil
 	case m.Version < w.last.MapVersion:

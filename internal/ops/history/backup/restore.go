@@ -171,7 +171,7 @@ func (p *pass) begin(ctx context.Context) error {
 	if err := p.settleRoles(ctx); err != nil {
 		return err
 	}
-	changed, err := p.change(ctx, control.CoverageChange{Begin: p.source})
+	changed, err := p.change(ctx, control.CoverageChange{Begin: p.source, Rewind: p.view.Map.Coverage.LostBefore(p.view.Map.ID, p.source)})
 	if t := &p.view.Map.Coverage; err == nil && t.Fence.Wanted && (changed || t.IsRestoring() || t.HasUntil(0) == 0) {
 		p.view, err = p.await(ctx, "the shards to flag what the cluster lacks, which follows any backfill or move of keys", isFenced)
 	}

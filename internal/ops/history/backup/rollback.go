@@ -22,24 +22,31 @@ func (r *round) noteRollback(m *cluster.Map) {
 	}
 }
 
-// A pause is the last interruption of an active cluster's backup, which has no rounds between these two.
+// A pause is the last interruption of a backup, which has no rounds between these two.
 type pause struct {
-	Term  uint64 `json:"term"`
-	After int64  `json:"after"`
-	Until int64  `json:"until"`
+	After int64 `json:"after"`
+	Until int64 `json:"until"`
 }
 
+// notePause keeps an active cluster's last one through those of the standby that it becomes.
 func (r *round) notePause(last *manifest) {
-	if last.Whole != nil && last.Whole.Coverage.Standby == nil && (r.Writer != last.Writer || r.Round > last.Round+coverage.DownAfter) {
-		r.Pause = pause{last.Whole.Coverage.Term, last.Round, r.Round}
+	switch {
+	case last.Whole == nil || r.Writer == last.Writer && r.Round <= last.Round+coverage.DownAfter:
+	case last.Whole.Coverage.Standby == nil:
+		r.Pause = pause{last.Round, r.Round}
+	default:
+		r.StandbyPause = pause{last.Round, r.Round}
 	}
 }
 
 // sourcesRollbacks also finds one that took the backup along: that has lost a round which this cluster has restored.
 func (l *loader) sourcesRollbacks() coverage.Rollbacks {
 	position := l.had.Find(l.tag, l.life)
-	if p, restored := l.backup.Pause, max(position.Through, position.Rewound); p.After < restored && restored < p.Until-1 { // halfway through a round, a position is just before it
-		return l.backup.Rollbacks.With(coverage.Rollback{Term: p.Term, AsOf: restored, FoundAt: p.Until})
+	restored := max(position.Through, position.Rewound)
+	for _, p := range []pause{l.backup.Pause, l.backup.StandbyPause} {
+		if p.After < restored && restored < p.Until-1 { // halfway through a round, a position is just before it
+			return l.backup.Rollbacks.With(l.view.Map.Coverage.RollbackOf(l.backup.ClusterID, restored, p.Until))
+		}
 	}
 	return l.backup.Rollbacks
 }
