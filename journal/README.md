@@ -15,7 +15,7 @@ Those named `0.4-` were found in release 0.4, or in the fixes to it. A `B`, `L` 
 | --- | --- |
 | disks | [promises in a resume](promises-in-a-resume.md), [observers](observers.md), [late observers](late-observers.md), [short resumes](short-resumes.md), [small files](small-files.md) |
 | losses | [flagging a loss](flagging-a-loss.md), [giving up a log](giving-up-a-log.md), [two maps of one version](map-editions.md), [what an accepted risk undoes](what-an-accepted-risk-undoes.md), [two histories of a shard](two-histories.md) |
-| regions | [whole backups](whole-backups.md), [a returning region](returning-region.md), [regions on snapshots](regions-on-snapshots.md) |
+| regions | [whole backups](whole-backups.md), [a returning region](returning-region.md), [regions on snapshots](regions-on-snapshots.md), [circling events](circling-events.md) |
 | tests and promises | [power cuts and operators' changes](power-cuts-and-changes.md), [seeded regions](seeded-regions.md), [testing real releases](testing-real-releases.md), [where the documents disagreed](where-the-documents-disagreed.md) |
 | speed | [what the fixes cost](cost-of-the-fixes-to-0.4.md) |
 | data | [Kafka's offsets](kafka-offsets.md), [what an erasure covers](what-an-erasure-covers.md), [what erasure and keys still lack](what-erasure-and-keys-still-lack.md) |

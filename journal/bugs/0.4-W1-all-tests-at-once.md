@@ -29,3 +29,5 @@ These are the whole package with `GOMAXPROCS=32`, on four cores that the first t
 | also cleanups that let go, and eight tests at a time | 4.0 GB | 236 s, with 808 s of CPU |
 
 We didn't measure the last two changes apart. The tests that don't run in parallel had 267 s of the CPU, and now have 26.
+
+**The trial failed.** Beside other work, at a load average of 60 on a host that withheld about a third of its cores, the plain command raised that to 390, and had reported only one package when we ended it after nine minutes. So CI keeps `-p 4`. It has yet to be tried on an idle machine.
