@@ -40,4 +40,9 @@ Every answer was `ok` and right. The calm runs show no cost, and the median of t
 Three earlier pairs, with `9b749f5f`, met a host that withheld 2.6 to 8.5 cores. In one, with 7.6 withheld, only 91% of the fixes' answers were `ok`, and calls timed out.
 0.4 kept 99.9% or more with 7.5 and 8.5 withheld. That run's caller was itself up to nine times as late as in those, so the stall may have been the host's alone.
 
+## Smaller reads of HTTP/1.1
+
+`http+1000` ran in turn on `edd8ea7c` and `ee725098`, and both collapsed on a starved host. 0.4 had 0%, 68% and 84% `ok`, with 7.6, 4.5 and 2.1 cores withheld. The fixes had 32%, 37% and 39%, with 4.6, 5.3 and 4.2.
+The medians of `paid` were 28.8 and 29.4 µs. A cost isn't ruled out, so this needs a calm host.
+
 **Not measured:** relayed calls, which take one more lock, other ways in, each fix by itself, and the observers' small writes, which need more than three nodes.
