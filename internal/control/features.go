@@ -10,8 +10,12 @@ import (
 	"example.com/velocity/internal/model/routing"
 )
 
-// maxDefinitionsBytes keeps a map small, even while it holds two versions.
-const maxDefinitionsBytes = 384 << 10
+const (
+	// maxDefinitionsBytes keeps a map small, even while it holds two versions.
+	maxDefinitionsBytes = 384 << 10
+	// maxChangingBytes has room for the old features, the new ones, and an understudy of each.
+	maxChangingBytes = 3 * maxDefinitionsBytes
+)
 
 // ErrRollingOut says that a change of features must wait until the shards have taken in the one before.
 var ErrRollingOut = errors.New("the shards are still taking in an earlier change of features, which needs a majority of each")
@@ -19,24 +23,33 @@ var ErrRollingOut = errors.New("the shards are still taking in an earlier change
 // ChangeFeatures returns the map that announces wanted's fields and features. It returns nil if m has or announces them already.
 // A backfill that is under way starts again, for the features that remain.
 func ChangeFeatures(m *cluster.Map, wanted *feature.Set) (*cluster.Map, error) {
-	return changeFeaturesWithin(m, wanted, maxDefinitionsBytes)
-}
-
-// takeFeatures is ChangeFeatures for a standby, which makes in one step what its source may have made in several.
-// So it needs room for all its old features, the new ones, and an understudy of each.
-func takeFeatures(m *cluster.Map, wanted *feature.Set) (*cluster.Map, error) {
-	return changeFeaturesWithin(m, wanted, 3*maxDefinitionsBytes)
-}
-
-func changeFeaturesWithin(m *cluster.Map, wanted *feature.Set, maxBytes int) (*cluster.Map, error) {
 	if m.LatestFeatures().Matches(wanted) {
 		return nil, nil
 	}
 	evolved, err := m.LatestFeatures().Evolve(wanted)
-	if err != nil {
-		return nil, refuse("%v", err)
+	if err == nil {
+		err = CheckDefinitions(evolved)
 	}
-	if err := checkSize(evolved, maxBytes); err != nil {
+	return announce(m, evolved, err)
+}
+
+// takeFeatures is ChangeFeatures for a standby, which makes in one step what its source may have made in several.
+func takeFeatures(m *cluster.Map, wanted *feature.Set) (*cluster.Map, error) {
+	evolved, err := m.LatestFeatures().Evolve(wanted)
+	return announce(m, evolved, err)
+}
+
+func makeRoom(m *cluster.Map, step *feature.Set) (*cluster.Map, error) {
+	evolved, err := m.LatestFeatures().MakeRoom(step)
+	return announce(m, evolved, err)
+}
+
+// announce returns the map with some upcoming definitions, unless making them has failed.
+func announce(m *cluster.Map, evolved *feature.Set, err error) (*cluster.Map, error) {
+	if err == nil {
+		err = checkSize(evolved, maxChangingBytes)
+	}
+	if err != nil {
 		return nil, refuse("%v", err)
 	}
 	if m.LatestFeatures().Resharding() {
@@ -51,7 +64,9 @@ func changeFeaturesWithin(m *cluster.Map, wanted *feature.Set, maxBytes int) (*c
 }
 
 // CheckDefinitions returns an error if they are too large for a change of features.
-func CheckDefinitions(defs *feature.Set) error { return checkSize(defs, maxDefinitionsBytes) }
+func CheckDefinitions(defs *feature.Set) error {
+	return checkSize(defs.WithoutSpareFamilies(), maxDefinitionsBytes)
+}
 
 func checkSize(defs *feature.Set, maxBytes int) error {
 	own := *defs

@@ -16,13 +16,13 @@ func FollowFeatures(m *cluster.Map, wanted *feature.Set, now int64) (*cluster.Ma
 	if m.Coverage.Standby == nil || HasFeaturesOf(m, wanted) {
 		return nil, nil
 	}
-	change := takeFeatures
+	change, takeStep := takeFeatures, makeRoom
 	if m.Coverage.IsBlank() {
-		change = adoptFeatures
+		change, takeStep = adoptFeatures, adoptFeatures
 	}
 	next, err := change(m, wanted)
-	if step := m.LatestFeatures().StepTowards(wanted); errors.Is(err, ErrRefused) && !HasFeaturesOf(m, step) {
-		next, err = change(m, step)
+	if step := m.LatestFeatures().StepTowards(wanted); errors.Is(err, ErrRefused) && (!HasFeaturesOf(m, step) || m.LatestFeatures().CanMakeRoom()) {
+		next, err = takeStep(m, step)
 	}
 	Rewind(next, now)
 	return next, err

@@ -6,6 +6,8 @@
 
 **Cause.** The drop's regrouping takes the freed slots, and the restore takes the refusal for final.
 
-**Open.** No fix has been tried. Next, have it wait for that regrouping. We kept the fix, since the bug that it ends takes only plain use.
+**Fix.** The step with which a standby makes room regroups nothing, and gives up a regrouping that is under way. The addition that follows regroups with the slots that are left. If replaced families still hold the slots, the restore waits for them to go.
 
-**Test.** `feature.KnownBugDroppingTheLongestFeatureTakesMoreRoom` shows only the cause.
+**Cost.** It loads nothing during that wait, which lasts until the standby's present backfill ends.
+
+**Test.** `backup.AStandbyTakesAnAdditionThatFollowsADropInManyGroups` failed before the fix.

@@ -6,6 +6,8 @@
 
 **Cause.** The size counts the understudies of the features that stay.
 
-**Open.** No fix has been tried. Next, regroup only as many families at a time as fit.
+**Fix.** The limit leaves out families that show no feature, since each either takes another's place or goes. So that this holds, features move to such a family only if their former one can go.
 
-**Test.** `feature.KnownBugDroppingTheLongestFeatureTakesMoreRoom` shows only the cause.
+**Cost.** During a change, definitions may take three times the limit, as a standby's already could.
+
+**Tests.** `backup.ADropIsNotRefusedAsTooLarge` and `feature.ADropDoesNotSplitAFamilyThatOnlySomeFeaturesCanLeave` failed before the fix.

@@ -6,6 +6,8 @@
 
 **Cause.** The new family shows no feature yet, so the drop passes over it. The short feature then moves into it, beside the hidden one.
 
-**Open.** No fix has been tried. Next, give up a family that has only understudies left.
+**Fix.** A change gives up the understudies in every family that prolongs the log, so nothing moves into one.
 
-**Test.** `feature.KnownBugAnAdditionThatIsUndoneKeepsTheLogLong`.
+**Cost.** None.
+
+**Test.** `feature.AnAdditionThatIsUndoneLeavesTheLogShort` failed before the fix, also when only part of the addition was undone.

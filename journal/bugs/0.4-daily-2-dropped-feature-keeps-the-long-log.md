@@ -10,9 +10,9 @@
 
 Leaving hidden features out of the retention would be less code. But their counts would outlive the events that they are recomputed from, and nodes of 0.4 would work out another retention from the same definitions.
 
-**Cost.** Such a drop now takes a backfill, as far back as the features that move need.
+**Cost.** Such a drop now takes a backfill, as far back as the features that move need. If there are more such families than free slots, it takes several, one after another.
 
-**Still open.** No family is regrouped that dates from before an accepted risk, or whose features have more than the log is known to have, as just after `--complete`. Nor is one while all 64 slots are taken. Any later change tries again, but for the first case, which lasts until the family's other features are changed.
+**Still open.** No family is regrouped that dates from before an accepted risk, or whose features have more than the log is known to have, as just after `--complete`. With 63 slots taken only one is, and with 64 none. Any later change tries again, but for the first case, which lasts until the family's other features are changed.
 
-**Tests.** `feature.DroppingTheLongestFeatureOfAFamilyShortensTheLog` failed before the fix. `ADropMovesNoFeatureNeedlesslyOrAtACost` has the limits, and `KnownBugADroppedFeatureKeepsTheLogLongAfterAnAcceptedRisk` the open case.
+**Tests.** `feature.DroppingTheLongestFeatureOfAFamilyShortensTheLog` and `ADropShortensTheLogInRoundsIfFewSlotsAreFree` failed before the fix. `ADropMovesNoFeatureNeedlesslyOrAtACost` has the limits, and `KnownBugADroppedFeatureKeepsTheLogLongAfterAnAcceptedRisk` the open case.
 `ANameUsedAgainCarriesNothingOver` now waits for the regrouping, and `TheLogIsKeptForAHiddenFeatureAndForOneThatIsAdded` counts the understudy.

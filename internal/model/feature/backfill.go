@@ -31,6 +31,7 @@ func (s *Set) Backfilled(logFrom, now int64) *Set {
 		next.Routing.Advance(next.Version)
 		next.Fenced = s.Version
 	}
+	shortened := next.draft().endsShortening()
 	if next.draft().dropFamilies((*Family).isReplaced) {
 		next.Fenced = s.Version
 	}
@@ -42,6 +43,9 @@ func (s *Set) Backfilled(logFrom, now int64) *Set {
 		}
 	}
 	next.Backfilling, next.Progress = next.draft().endRegrouping(now) || next.Resharding(), 0
+	if shortened && !next.Backfilling {
+		next.Backfilling = next.draft().shortenLog(next.draft().replaceable())
+	}
 	return next.clone()
 }
 

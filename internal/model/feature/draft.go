@@ -27,7 +27,7 @@ func (d draft) add(f *Feature) error {
 		return family.Since == d.Version && slices.Equal(family.Features[0].By, f.By) && d.hasRoom(family, f)
 	})
 	if home < 0 {
-		if !slices.Contains(d.bySlot[:], nil) {
+		if d.freeSlots() == 0 {
 			return fmt.Errorf("feature %s: the features need more than %d groups of keys", f.Name, MaxFamilies)
 		}
 		home = len(d.Families)
@@ -36,6 +36,15 @@ func (d draft) add(f *Feature) error {
 	f.Slot, f.Index = d.Families[home].Slot, len(d.Features)
 	d.Features = append(d.Features, f)
 	return d.link(f)
+}
+
+func (d draft) freeSlots() (free int) {
+	for _, family := range d.bySlot {
+		if family == nil {
+			free++
+		}
+	}
+	return free
 }
 
 // addFamily needs a free slot.

@@ -5,24 +5,53 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/testing/knownbug"
 )
 
-func TestKnownBugAnAdditionThatIsUndoneKeepsTheLogLong(t *testing.T) {
-	wanted := file(t, fields, count)
-	undone := evolve(t, evolve(t, wanted, file(t, fields, count, card30d)), wanted)
-	var broken error
-	if got := settled(t, wanted, undone, 0).Retention(); got != wanted.Retention() {
-		broken = fmt.Errorf("the log is kept for %s", feature.FormatEachUnit(got))
+func TestAnAdditionThatIsUndoneLeavesTheLogShort(t *testing.T) {
+	first := file(t, fields, count)
+	for _, kept := range [][]string{{count}, {count, spend}} {
+		wanted := file(t, fields, kept...)
+		undone := evolve(t, evolve(t, first, file(t, fields, append(kept, card30d)...)), wanted)
+		if got := settled(t, first, undone, 0); got.Retention() != wanted.Retention() || len(got.Families) > len(kept) {
+			t.Errorf("with %d features, the log is kept for %s, and there are %d families", len(kept), feature.FormatEachUnit(got.Retention()), len(got.Families))
+		}
 	}
-	knownbug.Shows(t, "a feature that is dropped during its backfill keeps the log long", broken)
 }
 
-func TestKnownBugDroppingTheLongestFeatureTakesMoreRoom(t *testing.T) {
-	before := file(t, fields, count, card30d)
-	var broken error
-	if dropping := evolve(t, before, file(t, fields, count)); len(dropping.Families) > len(before.Families) {
-		broken = fmt.Errorf("it takes %d groups in place of %d", len(dropping.Families), len(before.Families))
+// onKeys returns a feature for each of some windows, on each of some keys.
+func onKeys(t *testing.T, keys int, windows ...string) *feature.Set {
+	declared, features := "card: key", []string{}
+	for key := range keys {
+		declared += fmt.Sprintf(", k%d: key", key)
+		for _, window := range windows {
+			features = append(features, fmt.Sprintf("name: k%d_%s, events: [auth], by: [k%[1]d], window: %[2]s", key, window))
+		}
 	}
-	knownbug.Shows(t, "a drop counts against the limits on definitions", broken)
+	return file(t, declared, features...)
+}
+
+func TestADropShortensTheLogInRoundsIfFewSlotsAreFree(t *testing.T) {
+	for _, keys := range []int{32, 33, 40, 61, 62} {
+		wanted := onKeys(t, keys, "1h")
+		defs := evolve(t, onKeys(t, keys, "1h", "30d"), wanted)
+		if got := settled(t, wanted, defs, 0); got.Retention() != wanted.Retention() || len(got.Families) != keys {
+			t.Errorf("%d keys have %d families, and a log of %s", keys, len(got.Families), feature.FormatEachUnit(got.Retention()))
+		}
+		for defs.Backfilling {
+			next := defs.Backfilled(0, now)
+			for _, family := range next.Families {
+				if former := defs.Family(family.Slot); former != nil && former.Since != family.Since {
+					t.Fatalf("version %d uses slot %d again at once", next.Version, family.Slot)
+				}
+			}
+			defs = next
+		}
+	}
+}
+
+func TestADropDoesNotSplitAFamilyThatOnlySomeFeaturesCanLeave(t *testing.T) {
+	wanted := onKeys(t, 1, "1h", "7d")
+	if got := settled(t, wanted, evolve(t, onKeys(t, 1, "1h", "7d", "30d"), wanted), keptFrom); len(got.Families) != 1 {
+		t.Errorf("there are %d families", len(got.Families))
+	}
 }

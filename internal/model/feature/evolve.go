@@ -14,7 +14,9 @@ import (
 //
 // Whatever is stored keeps its meaning: fields and event types keep their numbers and are never removed, features that count
 // as before keep their counts, and the others get new families.
-func (s *Set) Evolve(wanted *Set) (*Set, error) {
+func (s *Set) Evolve(wanted *Set) (*Set, error) { return s.evolve(wanted, draft.regroup) }
+
+func (s *Set) evolve(wanted *Set, regroup func(draft)) (*Set, error) {
 	if err := s.keepsIDMemory(&wanted.IDRule); err != nil {
 		return nil, err
 	}
@@ -35,7 +37,7 @@ func (s *Set) Evolve(wanted *Set) (*Set, error) {
 			return nil, fmt.Errorf("%w, counting those that this change frees: drop features first, and add the new ones afterwards", err)
 		}
 	}
-	next.draft().regroup()
+	regroup(next.draft())
 	// This comes last, so that a slot never means two families in versions that are in use together.
 	next.draft().dropFamilies(func(f *Family) bool { return !f.Replaced && !next.draft().needs(f) })
 	next.draft().noteLongerIDMemory(s)

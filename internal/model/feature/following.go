@@ -50,6 +50,16 @@ func (s *Set) StepTowards(wanted *Set) *Set {
 	return step.clone()
 }
 
+// MakeRoom is Evolve for such a step. It regroups nothing, and gives up the families that have only understudies.
+func (s *Set) MakeRoom(step *Set) (*Set, error) {
+	return s.evolve(step, func(d draft) { d.giveUpUnderstudies(d.isSpare) })
+}
+
+// CanMakeRoom reports that MakeRoom would free a slot even if it dropped no feature.
+func (s *Set) CanMakeRoom() bool {
+	return slices.ContainsFunc(s.Families, func(f *Family) bool { return !f.Replaced && s.isSpare(f) })
+}
+
 // A Ceiling is the most that a standby can lack, once it has every event that its source has.
 type Ceiling struct {
 	Gaps

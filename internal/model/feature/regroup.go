@@ -32,10 +32,8 @@ func (f *Family) shown() []*Feature {
 // regroup fills the families of this version with understudies for older ones on their keys, smallest first.
 // It also replaces those that keep the log long for a dropped feature.
 func (d draft) regroup() {
-	// An accepted risk may have lost the home of an event that a family from before it still counts.
-	older := slices.DeleteFunc(slices.Clone(d.Families), func(f *Family) bool {
-		return f.Since == d.Version || f.Since < d.RenewedIn || len(f.shown()) == 0
-	})
+	d.giveUpUnderstudies(d.prolongsLog)
+	older := d.replaceable()
 	slices.SortStableFunc(older, func(a, b *Family) int { return cmp.Compare(placesOf(a.shown()), placesOf(b.shown())) })
 	for _, family := range d.Families { // without those that it adds
 		if family.Since != d.Version {
@@ -46,9 +44,40 @@ func (d draft) regroup() {
 			return mayJoin(family, other.shown(), reach) && d.takeIn(family, other.shown())
 		})
 	}
-	for _, family := range older {
-		if d.prolongsLog(family) && slices.Contains(d.bySlot[:], nil) {
-			d.takeIn(d.addFamily(), family.shown())
+	d.shortenLog(older)
+}
+
+// replaceable returns the older families whose features may move. An accepted risk may have lost the home of an event that
+// a family from before it still counts.
+func (d draft) replaceable() []*Family {
+	return slices.DeleteFunc(slices.Clone(d.Families), func(f *Family) bool {
+		return f.Since == d.Version || f.Since < d.RenewedIn || len(f.shown()) == 0
+	})
+}
+
+// shortenLog begins to replace those of some families that prolong the log, and reports whether it has begun any.
+// If they outnumber the free slots, it leaves half of those for the next round, which can't use the slots that this one frees.
+func (d draft) shortenLog(families []*Family) bool {
+	families = slices.DeleteFunc(families, func(f *Family) bool { return !d.prolongsLog(f) })
+	if free := d.freeSlots(); len(families) > free {
+		families = families[:(free+1)/2]
+	}
+	for _, family := range families {
+		d.takeIn(d.addFamily(), family.shown())
+	}
+	return len(families) > 0
+}
+
+// endsShortening reports that all that the backfill does is to let a family go that prolonged the log.
+func (d draft) endsShortening() bool {
+	unfilled, _ := d.Unfilled()
+	return unfilled == 0 && slices.ContainsFunc(d.Families, func(f *Family) bool { return f.Replaced && d.prolongsLog(f) })
+}
+
+func (d draft) giveUpUnderstudies(in func(*Family) bool) {
+	for _, f := range d.Dropped {
+		if f.Understudy && in(f.Family) {
+			f.standDown()
 		}
 	}
 }
@@ -71,7 +100,7 @@ func mayJoin(family *Family, features []*Feature, reach int64) bool {
 func (d draft) takeIn(family *Family, features []*Feature) bool {
 	var overflow *Family
 	if !d.hasRoom(family, features...) {
-		if !slices.ContainsFunc(features, func(f *Feature) bool { return d.hasRoom(family, f) }) || !slices.Contains(d.bySlot[:], nil) {
+		if !slices.ContainsFunc(features, func(f *Feature) bool { return d.hasRoom(family, f) }) || d.freeSlots() == 0 {
 			return false
 		}
 		overflow = d.addFamily()
@@ -123,16 +152,23 @@ func (f *Family) Backfills(e *event.Event) bool {
 }
 
 // endRegrouping follows a backfill, and reports whether it has replaced any family. An understudy that lacks more of its
-// window than its feature does stays hidden for good.
+// window than its feature does stays hidden for good. The older family then stays too, so none of its features moves to a spare one.
 func (d draft) endRegrouping(now int64) (replaced bool) {
+	stays := map[*Family]bool{}
 	for _, understudy := range d.Dropped {
-		if f := d.standsBehind(understudy); f != nil && d.hasAllOf(understudy, f, now) {
+		if f := d.standsBehind(understudy); f != nil && !d.hasAllOf(understudy, f, now) {
+			stays[f.Family] = true
+			understudy.standDown()
+		}
+	}
+	for _, understudy := range d.Dropped {
+		if f := d.standsBehind(understudy); f != nil && (!stays[f.Family] || !d.isSpare(understudy.Family)) {
 			f.changePlaces(understudy)
 		}
 		understudy.standDown()
 	}
 	for _, family := range d.Families {
-		family.Replaced = !d.shows(family)
+		family.Replaced = d.isSpare(family)
 		replaced = replaced || family.Replaced
 	}
 	return replaced
@@ -147,14 +183,25 @@ func (s *Set) hasAllOf(understudy, f *Feature, now int64) bool {
 
 // abandonRegrouping follows an accepted risk, after which neither an understudy nor a replaced family can be trusted.
 func (d draft) abandonRegrouping() {
-	d.dropFamilies(func(f *Family) bool { return !d.shows(f) })
+	d.dropFamilies(d.isSpare)
 	for _, f := range d.Dropped {
 		f.standDown()
 	}
 }
 
-func (d draft) shows(family *Family) bool {
-	return slices.ContainsFunc(d.Features, func(f *Feature) bool { return f.Family == family })
+// isSpare reports that a family shows no feature. It is to replace another, or has been replaced.
+func (s *Set) isSpare(family *Family) bool {
+	return !slices.ContainsFunc(s.Features, func(f *Feature) bool { return f.Family == family })
+}
+
+// HasSpareFamilies reports that a regrouping holds slots which its end will free.
+func (s *Set) HasSpareFamilies() bool { return slices.ContainsFunc(s.Families, s.isSpare) }
+
+// WithoutSpareFamilies returns the definitions without what they hold only during a regrouping.
+func (s *Set) WithoutSpareFamilies() *Set {
+	lasting := s.clone()
+	lasting.draft().dropFamilies(lasting.isSpare)
+	return lasting.clone()
 }
 
 // shownOrToBe returns the features that are shown, and the understudies.
@@ -164,7 +211,7 @@ func (s *Set) shownOrToBe() []*Feature {
 
 // needs reports whether a family has a feature that is shown, or an understudy for one.
 func (d draft) needs(family *Family) bool {
-	return d.shows(family) || slices.ContainsFunc(family.Features, func(f *Feature) bool { return d.standsBehind(f) != nil })
+	return !d.isSpare(family) || slices.ContainsFunc(family.Features, func(f *Feature) bool { return d.standsBehind(f) != nil })
 }
 
 // standsBehind returns the feature whose place another is to take, or nil.

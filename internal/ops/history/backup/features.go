@@ -80,6 +80,12 @@ func (p *pass) followFeatures(ctx context.Context) (err error) {
 func (p *pass) announceFeatures(ctx context.Context) error {
 	before := p.view.Map
 	if _, err := control.FollowFeatures(before, p.wanted, p.view.Clock.Millis()); errors.Is(err, control.ErrRefused) {
+		if before.Features.HasSpareFamilies() {
+			p.view, err = p.await(ctx, "a backfill to end, which frees room for the source's features", func(m *cluster.Map) bool {
+				return m.Features.Version != before.Features.Version
+			})
+			return err
+		}
 		return refuse("this standby can't take its source's features: %w", err)
 	}
 	after, err := p.Cluster.FollowFeatures(ctx, before, p.wanted)
