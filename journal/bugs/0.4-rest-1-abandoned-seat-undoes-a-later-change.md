@@ -16,7 +16,7 @@
 
 **Cost.** One more call between nodes for each later map. If the seat can't reach the asker then, it fails and the next is asked. A seat of 0.4 ignores the ticket, so nothing waits for `upgrade finish`.
 
-**What stays.** If a second command succeeds while the first still waits, the next seat makes the first change again, as in 0.4. Ending that takes the ids of recent changes in the map.
+**What stays.** A command that still waited could make its change twice, which [has its own fix](0.4-tickets-1-waiting-change-is-made-twice.md).
 By the code, an attempt without a ticket, or on a seat of 0.4, can still land late if it never saw its change in force. We didn't stage that.
 
 **Tests.** `admin.AnAbandonedSeatDoesNotUndoALaterChange` failed before. `node.AChangeThatWasMadeIsNotProposedAgain` holds the second rule. The real scene failed 3 times of 4 before, and 0 of 4 after.

@@ -132,6 +132,8 @@ type Map struct {
 	Losses Losses `json:"losses,omitempty"`
 	// Topics are those that Kafka's groups have consumed into the cluster.
 	Topics Topics `json:"topics,omitempty"`
+	// Tickets are those of the latest changes that another can undo.
+	Tickets UsedTickets `json:"tickets,omitempty"`
 	// Erased is where the sequence of the cluster's tombstones ends. Every shard copies them to its log.
 	Erased event.Place `json:"erased,omitzero"`
 	// Tombstones is as much of that sequence as this process has.

@@ -3,14 +3,20 @@ package admin
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"reflect"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
@@ -19,14 +25,18 @@ import (
 type lateNetwork struct {
 	nodes map[string]Handler
 	held  chan *http.Request
+	reset chan struct{} // is closed to break its connection
 }
 
 func (n lateNetwork) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.Method == http.MethodPost {
 		select {
 		case n.held <- r:
-			<-r.Context().Done()
-			return nil, r.Context().Err()
+			select {
+			case <-r.Context().Done():
+			case <-n.reset:
+			}
+			return nil, io.ErrUnexpectedEOF
 		default:
 		}
 	}
@@ -39,11 +49,15 @@ func (n lateNetwork) deliver(r *http.Request) *httptest.ResponseRecorder {
 	return w
 }
 
+func (*slowSeat) Status() node.Status { return node.Status{} }
+
+func (*slowSeat) Uptime() coverage.Uptime { return coverage.Uptime{} }
+
 func newLateNetwork() (lateNetwork, *slowSeat) {
 	nodes := []cluster.Node{{ID: 1, Name: "a", Addr: "a"}, {ID: 2, Name: "b", Addr: "b"}, {ID: 3, Name: "c", Addr: "c"}}
 	shared := &slowSeat{m: must.Get(cluster.NewMap("c", "", nodes, 3, 1, featurefile.Reference()))}
 	shared.m.Nodes = append(shared.m.Nodes, cluster.Node{ID: 4, Name: "d", Addr: "d"})
-	network := lateNetwork{map[string]Handler{}, make(chan *http.Request, 1)}
+	network := lateNetwork{map[string]Handler{}, make(chan *http.Request, 1), make(chan struct{})}
 	overtaken := func(ctx context.Context, change func(*cluster.Map) (*cluster.Map, error)) error {
 		shared.m = shared.m.Next() // by the controller, which must stop no change that is waited for
 		return shared.changeMap(ctx, change)
@@ -55,10 +69,17 @@ func newLateNetwork() (lateNetwork, *slowSeat) {
 	return network, shared
 }
 
-// setShards goes through the node that has no control seat.
-func (n lateNetwork) setShards(t *testing.T, count string) {
-	r := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "http://d"+shardsPath+"?count="+count, nil)
-	if w := n.deliver(r); w.Code != http.StatusOK {
+type command struct{ path, body string }
+
+func askShards(count string) command { return command{path: shardsPath + "?count=" + count} }
+
+// post goes through the node that has no control seat.
+func (n lateNetwork) post(t *testing.T, c command) *httptest.ResponseRecorder {
+	return n.deliver(httptest.NewRequestWithContext(t.Context(), http.MethodPost, "http://d"+c.path, strings.NewReader(c.body)))
+}
+
+func (n lateNetwork) succeed(t *testing.T, c command) {
+	if w := n.post(t, c); w.Code != http.StatusOK {
 		t.Error(w.Body)
 	}
 }
@@ -66,8 +87,8 @@ func (n lateNetwork) setShards(t *testing.T, count string) {
 func TestAnAbandonedSeatDoesNotUndoALaterChange(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, shared := newLateNetwork()
-		network.setShards(t, "5")
-		network.setShards(t, AutoShards)
+		network.succeed(t, askShards("5"))
+		network.succeed(t, askShards(AutoShards))
 		w := network.deliver((<-network.held).WithContext(t.Context()))
 		if w.Code != http.StatusServiceUnavailable || shared.m.FixedShards != 0 {
 			t.Errorf("the late attempt got status %d, and left the count fixed at %d", w.Code, shared.m.FixedShards)
@@ -75,19 +96,65 @@ func TestAnAbandonedSeatDoesNotUndoALaterChange(t *testing.T) {
 	})
 }
 
-func TestKnownBugAChangeThatStillWaitsIsMadeAgainAfterAnother(t *testing.T) {
+// loseAnswer has the first seat make a change, whose answer is then lost, and returns what its command is told in the end.
+func (n lateNetwork) loseAnswer(t *testing.T, change command, onItsWay func(*http.Request), meanwhile func()) (w *httptest.ResponseRecorder) {
+	var first sync.WaitGroup
+	first.Go(func() { w = n.post(t, change) })
+	held := <-n.held
+	n.held <- held
+	held = held.Clone(held.Context())
+	if onItsWay(held); n.deliver(held).Code != http.StatusOK {
+		t.Error("the first seat made no change")
+	}
+	meanwhile()
+	close(n.reset)
+	first.Wait()
+	return w
+}
+
+func TestAChangeThatStillWaitsIsNotMadeAgainAfterAnother(t *testing.T) {
+	apply := func(name string) command {
+		return command{featuresPath + "?yes=true", "fields: {card: key}\nfeatures: [{name: " + name + ", events: auth, by: card, window: 1h}]"}
+	}
+	undrain := command{path: NodeChange{Action: Undrain, Name: "d"}.path(nodesPath)}
+	for name, c := range map[string]struct {
+		first  command
+		others []command
+		want   string
+	}{
+		"shards":           {askShards("5"), []command{askShards(AutoShards)}, errReplaced.Error()},
+		"features":         {apply("one"), []command{apply("two")}, errReplaced.Error()},
+		"nodes":            {undrain, []command{{path: NodeChange{Action: Remove, Name: "d"}.path(nodesPath)}}, errReplaced.Error()},
+		"many others":      {askShards("5"), slices.Repeat([]command{askShards("4"), askShards(AutoShards)}, 50), errForgotten.Error()},
+		"an unrelated one": {askShards("5"), []command{undrain}, `"fixed_shards":5`},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			network, shared := newLateNetwork()
+			shared.m.NodeNamed("d").Leaving = cluster.Draining
+			var left cluster.Map
+			w := network.loseAnswer(t, c.first, func(*http.Request) {}, func() {
+				for _, other := range c.others {
+					shared.m.Features, shared.m.Upcoming = shared.m.LatestFeatures(), nil
+					network.succeed(t, other)
+				}
+				shared.m.Features, shared.m.Upcoming = shared.m.LatestFeatures(), nil
+				left = *shared.m
+			})
+			if left.Version = shared.m.Version; !reflect.DeepEqual(&left, shared.m) {
+				t.Errorf("%s: the change was made again", name)
+			} else if !strings.Contains(w.Body.String(), c.want) {
+				t.Errorf("%s: got %s", name, w.Body)
+			}
+		})
+	}
+}
+
+func TestKnownBugAChangeThatASeatOfTheLastReleaseMadeIsMadeAgain(t *testing.T) {
 	var broken error
 	synctest.Test(t, func(t *testing.T) {
 		network, shared := newLateNetwork()
-		var first sync.WaitGroup
-		first.Go(func() { network.setShards(t, "5") })
-		held := <-network.held
-		network.held <- held
-		if network.deliver(held); shared.m.FixedShards != 5 { // its answer is lost
-			t.Error("the first seat made no change")
-		}
-		network.setShards(t, AutoShards)
-		first.Wait()
+		ignoreTicket := func(r *http.Request) { r.URL.RawQuery = "count=5" }
+		network.loseAnswer(t, askShards("5"), ignoreTicket, func() { network.succeed(t, askShards(AutoShards)) })
 		if shared.m.FixedShards != 0 {
 			broken = errors.New("the second change was undone")
 		}

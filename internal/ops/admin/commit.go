@@ -15,9 +15,14 @@ const (
 	attemptTimeout, probeAfter = 30 * time.Second, 2 * commitTimeout
 )
 
+// A repetition says whether a command's change may be made again once another has replaced it.
+type repetition bool
+
+const repeatable, onlyOnce repetition = true, false
+
 // commit is one control seat's attempt at a change. Once it has seen that committed, it goes on to prove it:
 // the proof takes three times as many syncs, and another seat could only begin it again.
-func (h *handler) commit(r *http.Request, change func(*cluster.Map) (*cluster.Map, error)) (*cluster.Map, error) {
+func (h *handler) commit(r *http.Request, how repetition, change func(*cluster.Map) (*cluster.Map, error)) (*cluster.Map, error) {
 	ticket := ticketOf(r)
 	ctx, cancel := context.WithTimeout(r.Context(), attemptTimeout)
 	defer cancel()
@@ -29,6 +34,8 @@ func (h *handler) commit(r *http.Request, change func(*cluster.Map) (*cluster.Ma
 			giveUp.Stop()
 		} else if err := h.extendTicket(ctx, &ticket, m); err != nil {
 			return nil, err
+		} else if how == onlyOnce {
+			return ticket.use(next)
 		}
 		return next, err
 	})

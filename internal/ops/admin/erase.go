@@ -110,5 +110,5 @@ func (h *handler) localErase(r *http.Request) (*cluster.Map, error) {
 	if err != nil {
 		return nil, err
 	}
-	return h.commit(r, func(m *cluster.Map) (*cluster.Map, error) { return control.Erase(m, added) })
+	return h.commit(r, repeatable, func(m *cluster.Map) (*cluster.Map, error) { return control.Erase(m, added) })
 }

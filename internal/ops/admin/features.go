@@ -55,7 +55,7 @@ func (h *handler) localApplyFeatures(r *http.Request) (*cluster.Map, error) {
 		return nil, err
 	}
 	for until := time.Now().Add(commitTimeout); ; {
-		changed, err := h.commit(r, func(m *cluster.Map) (*cluster.Map, error) {
+		changed, err := h.commit(r, onlyOnce, func(m *cluster.Map) (*cluster.Map, error) {
 			next, err := control.ChangeFeatures(m, wanted)
 			control.Rewind(next, time.Now().UnixMilli())
 			if losses := feature.Compare(m.LatestFeatures(), wanted).Losses(); err == nil && losses != "" && !consents(r) {

@@ -98,20 +98,19 @@ func (h *handler) localChangeNode(r *http.Request) (*cluster.Map, error) {
 	if err != nil {
 		return nil, err
 	}
-	edit := func(m *cluster.Map) (*cluster.Map, error) { return control.Join(m, c.Name, c.Addr, c.Zone) }
-	if c.Action != Join {
-		wasMember, health := h.Node.Map().NodeNamed(c.Name) != nil, h.status(r.Context())
-		edit = func(m *cluster.Map) (*cluster.Map, error) {
-			if c.Onward {
-				return control.RemoveOnward(m, health, c.Name)
-			}
-			if wasMember && m.NodeNamed(c.Name) == nil && departures[c.Action] == cluster.Removing {
-				return nil, nil // it held nothing, and is gone already
-			}
-			return control.Depart(m, health, c.Name, departures[c.Action], c.With)
-		}
+	if c.Action == Join { // a node asks until it is a member, and hundreds may ask at once
+		return h.commit(r, repeatable, func(m *cluster.Map) (*cluster.Map, error) { return control.Join(m, c.Name, c.Addr, c.Zone) })
 	}
-	return h.commit(r, edit)
+	wasMember, health := h.Node.Map().NodeNamed(c.Name) != nil, h.status(r.Context())
+	return h.commit(r, onlyOnce, func(m *cluster.Map) (*cluster.Map, error) {
+		if c.Onward {
+			return control.RemoveOnward(m, health, c.Name)
+		}
+		if wasMember && m.NodeNamed(c.Name) == nil && departures[c.Action] == cluster.Removing {
+			return nil, nil // it held nothing, and is gone already
+		}
+		return control.Depart(m, health, c.Name, departures[c.Action], c.With)
+	})
 }
 
 // Presence implements control.Health.

@@ -47,7 +47,7 @@ func (h *handler) localSetShards(r *http.Request) (*cluster.Map, error) {
 	if err != nil {
 		return nil, err
 	}
-	return h.commit(r, func(m *cluster.Map) (*cluster.Map, error) {
+	return h.commit(r, onlyOnce, func(m *cluster.Map) (*cluster.Map, error) {
 		if err := control.CheckShards(m, count); err != nil {
 			return nil, err
 		}

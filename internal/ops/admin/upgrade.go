@@ -28,5 +28,5 @@ func (h *handler) localFinishUpgrade(r *http.Request) (*cluster.Map, error) {
 	for _, n := range h.status(r.Context()).Nodes {
 		speaks[n.ID] = n.Speaks
 	}
-	return h.commit(r, func(m *cluster.Map) (*cluster.Map, error) { return control.FinishUpgrade(m, speaks) })
+	return h.commit(r, repeatable, func(m *cluster.Map) (*cluster.Map, error) { return control.FinishUpgrade(m, speaks) })
 }

@@ -20,6 +20,8 @@ type coverageRequest struct {
 	control.CoverageChange
 	Definitions *feature.Set `json:"definitions,omitempty"`
 	FeatureFile string       `json:"feature_file,omitempty"`
+	// Replaces is the version of the definitions that the sender went by, so that a late request undoes no later one.
+	Replaces *uint32 `json:"replaces,omitempty"`
 }
 
 // ChangeCoverage has the cluster make a change that was worked out from a map, and returns a map that has it.
@@ -28,8 +30,9 @@ func (s *Sender) ChangeCoverage(ctx context.Context, from *cluster.Map, change c
 }
 
 // FollowFeatures has a standby take its source's definitions, as control.FollowFeatures says, and returns its map.
+// It changes nothing if the standby no longer has those of from.
 func (s *Sender) FollowFeatures(ctx context.Context, from *cluster.Map, wanted *feature.Set) (*cluster.Map, error) {
-	request := coverageRequest{Definitions: wanted}
+	request := coverageRequest{Definitions: wanted, Replaces: new(from.LatestFeatures().Version)}
 	if from.Active < version.Second && !from.Coverage.IsBlank() { // a node of 0.4 would leave a blank standby with gaps
 		request.FeatureFile = wanted.File()
 	}
@@ -59,7 +62,9 @@ func (h *handler) changeCoverage(ctx context.Context, w http.ResponseWriter, bod
 		return
 	}
 	h.replyWithMap(w, h.node.ChangeMap(ctx, func(m *cluster.Map) (*cluster.Map, error) {
-		if wanted != nil && m.Coverage.Standby != nil && !control.HasFeaturesOf(m, wanted) {
+		if request.Replaces != nil && *request.Replaces != m.LatestFeatures().Version {
+			return nil, nil
+		} else if wanted != nil && m.Coverage.Standby != nil && !control.HasFeaturesOf(m, wanted) {
 			return control.FollowFeatures(m, wanted, now)
 		}
 		return control.ChangeCoverage(m, request.CoverageChange, now)
