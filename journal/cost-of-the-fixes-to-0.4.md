@@ -43,6 +43,15 @@ Three earlier pairs, with `9b749f5f`, met a host that withheld 2.6 to 8.5 cores.
 ## Smaller reads of HTTP/1.1
 
 `http+1000` ran in turn on `edd8ea7c` and `ee725098`, and both collapsed on a starved host. 0.4 had 0%, 68% and 84% `ok`, with 7.6, 4.5 and 2.1 cores withheld. The fixes had 32%, 37% and 39%, with 4.6, 5.3 and 4.2.
-The medians of `paid` were 28.8 and 29.4 µs. A cost isn't ruled out, so this needs a calm host.
+The medians of `paid` were 28.8 and 29.4 µs.
 
-**Not measured:** relayed calls, which take one more lock, other ways in, each fix by itself, and the observers' small writes, which need more than three nodes.
+Three more pairs, with `4c06f682`, met a host that grew calmer. Each was followed by `http+proxy+100@40000`, in which every answer was `ok`.
+
+| | `ok` | p99 in ms | cores withheld | `paid` | through the proxy: p99, and `paid` |
+| --- | --- | --- | --- | --- | --- |
+| 0.4 | 0%, 49%, 100% | 3,424, 1,540, 39.7 | 8.1, 4.6, 0.7 | 44.9, 28.5, 26.4 | 125, 537, 23; 21.0, 20.0, 19.2 |
+| with the fixes | 3%, 100%, 100% | 2,146, 287, 2.7 | 6.1, 2.9, 0.2 | 37.2, 26.2, 26.8 | 148, 175, 289; 21.4, 20.0, 18.8 |
+
+Both builds' collapses follow the withheld cores, and the CPU shows no cost. Behind one proxy, that rate queues in both, so its p99 says little.
+
+**Not measured:** gRPC, calls that one node relays to another, each fix by itself, and the observers' small writes, which need more than three nodes.

@@ -25,7 +25,7 @@ type cursor struct {
 	body  string // the same, which decoded strings are slices of
 	at    int
 
-	library jsontext.Decoder
+	decoder jsontext.Decoder
 	rest    bytes.Buffer // what that reads
 }
 
@@ -98,8 +98,8 @@ func naturalSize(text string) (size int) {
 
 func (c *cursor) anyValue() (string, error) {
 	c.rest = *bytes.NewBuffer(c.bytes[c.at:])
-	c.library.Reset(&c.rest, syntax, names)
-	raw, err := c.library.ReadValue()
+	c.decoder.Reset(&c.rest, syntax, names)
+	raw, err := c.decoder.ReadValue()
 	if err == nil {
 		c.at += len(raw)
 		return c.body[c.at-len(raw) : c.at], nil
