@@ -107,10 +107,15 @@ func (n *Node) Signal(signal os.Signal) {
 	}
 }
 
-// Pause freezes the node, and waits for that: on a busy machine, its threads can go on answering after the signal.
+// Pause freezes the node.
 func (n *Node) Pause() {
 	n.Signal(syscall.SIGSTOP)
-	for deadline := time.Now().Add(stopTimeout); stopping(n.PID()) && time.Now().Before(deadline); {
+	AwaitPause(n.PID())
+}
+
+// AwaitPause waits for a child that was sent SIGSTOP: on a busy machine, its threads can go on answering after the signal.
+func AwaitPause(pid int) {
+	for deadline := time.Now().Add(stopTimeout); stopping(pid) && time.Now().Before(deadline); {
 		time.Sleep(time.Millisecond)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/testing/devcluster"
 	"example.com/velocity/internal/testing/devcluster/devtest"
 	"example.com/velocity/internal/testing/knownbug"
@@ -56,24 +57,60 @@ type rollback struct {
 	t     *testing.T
 	c     *devcluster.Cluster
 	proxy devtest.Proxy
+	seen  uint64 // the version of a map that the proxy has
 }
 
-const rolledBackCard = `{"fields": {"card": "a"}}`
+const (
+	rolledBackCard = `{"fields": {"card": "a"}}`
+	// spareMaps keeps the second history from passing the first: on a slow disk, a backfill issues further maps to tell of its progress.
+	spareMaps = 8
+)
 
 func prepareRollback(t *testing.T, proxyBinary string) rollback {
 	c := devtest.Start(t, devcluster.Options{Features: amountFeatures(t, "sum")})
-	r := rollback{t, c, devtest.StartProxyOf(t, proxyBinary, c, "")}
+	r := rollback{t: t, c: c, proxy: devtest.StartProxyOf(t, proxyBinary, c, "")}
 	const event = `{"id": "%d", "type": "auth", "fields": {"card": "a", "amount": %[1]d}}`
 	r.awaitValues("/v1/events", fmt.Sprintf(event, 3), map[string]int64{"sum": 3})
 	r.awaitValues("/v1/events", fmt.Sprintf(event, 500), map[string]int64{"sum": 503})
 	r.whileStopped(func(n *devcluster.Node) { replaceFolder(t, n.DataDir+".copy", n.DataDir) })
-	r.add("min")
-	r.awaitValues("/v1/counts", rolledBackCard, map[string]int64{"sum": 503, "min": 3})
+	copied := must.Get(c.Admin.Map(t.Context())).Version
+	r.issueMaps(copied, copied+spareMaps)
+	r.seen = r.add("min")
+	r.awaitValues("/v1/counts", rolledBackCard, map[string]int64{"sum": 503, "min": 3}) // a node sends its map before its answer
 	return r
 }
 
-func (r rollback) add(kind string) {
+// add returns once every node has the map that ends the change.
+func (r rollback) add(kind string) (mapVersion uint64) {
 	succeed(r.t, reach(r.c, "features", "apply", amountFeatures(r.t, "sum", kind)))
+	for _, n := range r.c.Nodes {
+		operator := admin.NewClient(n.Addr, nil, "")
+		awaitThat(r.t, n.Name+" has the map", func() bool {
+			m, err := operator.Map(r.t.Context())
+			if err != nil || m.Version < mapVersion || m.Upcoming != nil || m.Features.Backfilling {
+				return false
+			}
+			mapVersion = m.Version
+			return true
+		})
+		operator.Close()
+	}
+	return mapVersion
+}
+
+// issueMaps takes the map from one version to another, by changes that move nothing.
+func (r rollback) issueMaps(from, to uint64) {
+	if from > to {
+		r.t.Fatalf("map %d is past %d already", from, to)
+	}
+	awaitThat(r.t, "the maps are issued", func() bool {
+		m, err := r.c.Admin.Map(r.t.Context())
+		if err != nil || m.Version >= to {
+			return err == nil
+		}
+		_, _ = r.c.Admin.SetShards(r.t.Context(), []string{"1", admin.AutoShards}[m.FixedShards]) // the next map shows whether it was made
+		return false
+	})
 }
 
 func (r rollback) awaitValues(path, body string, want map[string]int64) {
@@ -107,11 +144,12 @@ func (r rollback) goBack() {
 	})
 }
 
-// goBackUnseen also adds max, while the proxy is paused.
+// goBackUnseen also adds max, while the proxy is paused, and ends with a map of the same version as the proxy's.
 func (r rollback) goBackUnseen() {
 	must.Succeed(r.t, r.proxy.Process.Signal(syscall.SIGSTOP))
+	devcluster.AwaitPause(r.proxy.Process.Pid)
 	r.goBack()
-	r.add("max")
+	r.issueMaps(r.add("max"), r.seen)
 	must.Succeed(r.t, r.proxy.Process.Signal(syscall.SIGCONT))
 }
 

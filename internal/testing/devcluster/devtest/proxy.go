@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/velocity/internal/testing/devcluster"
 	"example.com/velocity/internal/transport/security"
@@ -33,7 +34,7 @@ func StartProxyOf(tb testing.TB, binary string, c *devcluster.Cluster, role stri
 	if c.TLS != nil {
 		args = append(args, "--ca", c.CredentialsFile(security.AuthorityFile), "--token-file", c.CredentialsFile(role+security.TokenSuffix))
 	}
-	command := exec.CommandContext(Context(tb), binary, args...)
+	command := exec.CommandContext(tb.Context(), binary, args...)
 	log, err := command.StderrPipe()
 	if err == nil {
 		err = command.Start()
@@ -42,6 +43,7 @@ func StartProxyOf(tb testing.TB, binary string, c *devcluster.Cluster, role stri
 		tb.Fatal(err)
 	}
 	tb.Cleanup(func() { _ = command.Wait() }) // it was killed
+	defer time.AfterFunc(Patience, func() { _ = command.Process.Kill() }).Stop()
 	for lines := bufio.NewScanner(log); lines.Scan(); tb.Log(lines.Text()) {
 		if found := proxyListens.FindStringSubmatch(lines.Text()); found != nil {
 			return Proxy{found[1], command.Process}
