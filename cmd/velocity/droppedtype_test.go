@@ -22,7 +22,12 @@ func TestABacktestHasNoValuesForAnExportsDroppedType(t *testing.T) {
 	}
 	events, out := filepath.Join(t.TempDir(), "events.jsonl"), filepath.Join(t.TempDir(), "out.csv")
 	expectOutput(t, c, "export events --arrived -o "+events, 0)
-	if result := devtest.Run(t, "backtest", "--features", featureFile(t, kept), "-o", out, events); result.Code != 0 ||
+	misspelt := featureFile(t, kept+"  - {name: logins, events: logn, by: card, window: 1h}")
+	if result := devtest.Run(t, "backtest", "--features", misspelt, "-o", out, events); result.Code != 1 ||
+		!strings.Contains(result.Stderr, "--ignore-type login") {
+		t.Errorf("with a misspelt type, got %+v", result)
+	}
+	if result := devtest.Run(t, "backtest", "--features", featureFile(t, kept), "--ignore-type", "login", "-o", out, events); result.Code != 0 ||
 		!strings.Contains(result.Stderr, "names their event type") {
 		t.Fatalf("got %+v", result)
 	}

@@ -26,7 +26,6 @@ type importCommand struct {
 	RawRejects bool          `help:"Put the rows themselves in that file too, raw identifiers included."`
 	Complete   bool          `help:"Vouch that the files have all the history that the cluster lacks, so that features which wait for it become ok. It takes no pipe." env:"-"`
 	Empty      string        `enum:",backup,skip" default:"" placeholder:"backup|skip" help:"Whether an empty file is the backup of a cluster without events, or nothing to load."`
-	IgnoreType []string      `placeholder:"NAME" help:"Leave out an export's events of types that this cluster lacks." env:"-"`
 	Rate       uint          `placeholder:"N" help:"Load at most this many rows a second, to leave room for live traffic."`
 	Wait       time.Duration `default:"2m" help:"How long to keep trying when no node stores the events."`
 	readingFlags
@@ -38,6 +37,7 @@ type importCommand struct {
 type readingFlags struct {
 	Column           map[string]string `group:"Reading" mapsep:"," placeholder:"NAME=FIELD" help:"Read a column, or a member such as payment.card, as id, type, time or a field."`
 	Ignore           []string          `group:"Reading" placeholder:"NAME" help:"Leave out columns, or members and what is inside them."`
+	IgnoreType       []string          `group:"Reading" placeholder:"NAME" help:"Do without an export's events of types that no feature names." env:"-"`
 	Type             string            `group:"Reading" placeholder:"NAME" help:"The event type of rows that have none."`
 	BackslashEscapes bool              `group:"Reading" help:"In quoted CSV cells, a backslash escapes a quote or a backslash."`
 	Encoding         string            `group:"Reading" placeholder:"NAME" help:"The encoding of text that isn't UTF-8, such as windows-1252."`
@@ -131,7 +131,6 @@ func (c *importCommand) options(ctx context.Context) (o importer.Options, clock 
 	if o.Reading, err = c.reading(); err != nil {
 		return o, clock, err
 	}
-	o.Reading.IgnoreTypes = c.IgnoreType
 	// Asked first, so that a token of too low a role is told to be an admin's, and not the Go client's.
 	var view current.View
 	if o.Client, view, err = c.historyClient(ctx, current.ToChange, c.Wait); err != nil {
@@ -168,7 +167,7 @@ func (f *readingFlags) reading() (r importer.Reading, err error) {
 	r.Source = source.Options{Rename: f.Column, Ignore: f.Ignore, Encoding: f.Encoding, Type: f.Type, Backslashes: f.BackslashEscapes}
 	r.Cells = spelling.Cells{Null: f.Null, Trim: f.Trim, Thousands: f.Thousands, Verbatim: f.Verbatim}
 	r.Scale, r.AsNumber, r.AsBoolean, r.AsText, r.OneHeader = f.Scale, f.AsNumber, f.AsBoolean, f.AsText, f.OneHeader
-	r.Times = spelling.Times{DateOrder: f.DateOrder, Unit: f.TimeUnit}
+	r.Times, r.IgnoreTypes = spelling.Times{DateOrder: f.DateOrder, Unit: f.TimeUnit}, f.IgnoreType
 	if f.Timezone != "" {
 		if r.Times.Zone, err = zones.Load(f.Timezone); err != nil {
 			return r, fmt.Errorf("--timezone: %w", err)

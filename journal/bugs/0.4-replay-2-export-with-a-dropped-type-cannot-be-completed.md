@@ -19,4 +19,4 @@ A backtest gives it a row without values, and says how many there were. Raw rows
 
 **Tests.** `importer.AnExportWithADroppedTypeCompletesARestore` and `velocity.ABacktestHasNoValuesForAnExportsDroppedType` failed before the fix.
 
-Leaving rows out unasked [was wrong](0.4-rows-1-left-out-type-is-forgotten.md), so an import now needs `--ignore-type`.
+Leaving rows out unasked [was wrong](0.4-rows-1-left-out-type-is-forgotten.md), so an import now needs `--ignore-type`. So does [a backtest](0.4-tickets-2-backtest-passes-a-misspelt-type.md).

@@ -156,7 +156,7 @@ func isOfDroppedType(e *intake.Event, err error) bool {
 
 var errIgnoredType = errors.New("--ignore-type leaves the row out")
 
-// checkType takes an exported row and its rejection, if any.
+// checkType takes an exported row and its rejection, if any, in an import or a scan.
 // It leaves it to the user to tell a type that the source has dropped from one that this cluster has yet to be given.
 func (e *rowEncoder) checkType(j *job, parsed *intake.Event, rejection error) error {
 	if !isOfDroppedType(parsed, rejection) {
@@ -165,7 +165,7 @@ func (e *rowEncoder) checkType(j *job, parsed *intake.Event, rejection error) er
 		return errIgnoredType
 	}
 	j.lackedType++
-	return fmt.Errorf("no feature here names the event type %s; apply the source's feature file, or pass --ignore-type %[1]s to do without such events", intake.Clip(parsed.Type))
+	return fmt.Errorf("no feature here names the event type %s; use a feature file that does, such as the source's, or pass --ignore-type %[1]s to do without such events", intake.Clip(parsed.Type))
 }
 
 // takeNote takes an export's note, even from a row that is rejected.

@@ -68,7 +68,7 @@ type Totals struct {
 	Outranked  int64 `json:"outranked"`  // loaded, but a copy that the cluster had before keeps its amount or member
 	Expired    int64 `json:"expired"`    // too old to affect any window
 	Rejected   int64 `json:"rejected"`
-	// DroppedType counts exported rows of a type that no feature names, which --ignore-type or a backtest leaves out.
+	// DroppedType counts exported rows of a type that no feature names, which --ignore-type leaves out.
 	DroppedType int64 `json:"dropped_type,omitempty"`
 }
 

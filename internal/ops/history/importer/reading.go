@@ -40,7 +40,7 @@ func (r *Reading) resolve(defs *feature.Set) (err error) {
 	}
 	for _, name := range r.IgnoreTypes {
 		if slices.Contains(defs.Types, name) {
-			return fmt.Errorf("--ignore-type %s: the cluster has that event type, so import the files without the option", name)
+			return fmt.Errorf("--ignore-type %s: that event type is declared here, so give the files without the option", name)
 		}
 	}
 	if err := r.Source.CheckRenames(); err != nil {

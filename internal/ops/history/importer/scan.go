@@ -137,7 +137,10 @@ func (s *Scan) scanBatch(ctx context.Context, r *run, e *rowEncoder, j placedJob
 		} else if err == nil {
 			scanned.Arrived, err = s.prepare(r, e, parsed, from.Fingerprint)
 		}
-		if from.Fingerprint != "" && isOfDroppedType(parsed, err) {
+		if from.Fingerprint != "" {
+			err = e.checkType(j.job, parsed, err)
+		}
+		if errors.Is(err, errIgnoredType) {
 			j.totals.DroppedType++
 			parsed.Type, parsed.Fields = e.defs.Types[0], parsed.Fields[:0] // it keeps its row, and without a key no feature applies
 			scanned.Arrived, err = s.prepare(r, e, parsed, from.Fingerprint)
