@@ -26,7 +26,9 @@ const copiesMember = "Copies"
 
 // otherMembers returns where the rest of its JSON belongs.
 func (p *pastReply) otherMembers() map[string]any {
-	return map[string]any{"Later": &p.Later, "Expired": &p.Expired, "KeptFrom": &p.KeptFrom, "Current": &p.Current, "Refusal": &p.Refusal}
+	return map[string]any{
+		"Later": &p.Later, "Unsought": &p.Unsought, "Expired": &p.Expired, "KeptFrom": &p.KeptFrom, "Current": &p.Current, "Refusal": &p.Refusal,
+	}
 }
 
 func (p *pastReply) writeJSON(w io.Writer) error {

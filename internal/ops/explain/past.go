@@ -14,6 +14,8 @@ type Past struct {
 	Copies  []Copy       // that had arrived by then
 	Later   []event.Hash // the ids of those in the window that were logged afterwards, as far as they were sought
 	Expired bool         // the log has let some of the window go
+	// Unsought says that the search ended before the log does, so that Later may lack some.
+	Unsought bool
 	// KeptFrom is a time before which it may have let copies go, or zero.
 	KeptFrom int64
 	// Current has up to two different copies on the key that arrived in that very millisecond, whether or not the feature counts them.
@@ -40,6 +42,9 @@ func At(f *feature.Feature, at, now int64, shards []Past, page Page) (*Report, e
 	}
 	for _, c := range copies {
 		delete(later, c.ID)
+	}
+	if slices.ContainsFunc(shards, func(past Past) bool { return past.Unsought }) { // then no event has moved, and a part would mislead
+		clear(later)
 	}
 	figure := Figure{Feature: f, AsOf: at}
 	if certainFrom > f.WindowStart(at) && figure.restsOnEventBefore(certainFrom, copies) {

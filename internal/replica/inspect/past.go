@@ -66,6 +66,7 @@ func (v View) Past(ctx context.Context, q PastQuery) (explain.Past, error) {
 	} else if next := v.open.TimeAt(min(within.To+1, v.through), v.through); next != 0 { // the shard may have been down until then
 		within.To = v.open.LastBefore(next+loggedLate, within.To, v.through)
 	}
+	s.Unsought = within.To < v.through
 	if err := v.rowsOfKey(ctx, &query, f.Family.ByMask, within, s.visit); err != nil {
 		return explain.Past{}, err
 	}
