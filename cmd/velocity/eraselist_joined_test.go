@@ -16,6 +16,7 @@ import (
 func TestAListThatWouldEraseOtherIdentifiersIsRefused(t *testing.T) {
 	t.Parallel()
 	for text, want := range map[string]string{
+		"card\na\nbemail\nunknown\n":             "may end in the header",
 		"card\na\nbEmail\nc@d.e\n":               "may end in the header",
 		"card\na\nb\uFEFFip\n192.0.2.1\n":        "may end in the header",
 		"card\na\nbcard\nc\n":                    "may end in the header",
@@ -49,12 +50,13 @@ func TestAValueMayEndInANameByChance(t *testing.T) {
 		"features: [{name: n, events: auth, by: card, window: 1h}]")))
 	tokens := strings.Repeat("tok_1NvQx8Lk\n", 15)
 	for text, sound := range map[string]bool{
-		"card\n" + tokens + "tok_1NvQxbin\n" + tokens:    false,
-		"card\ntok_1NvQxBiN\n":                           false,
-		"email\nann@example.net\nbob@example.com\n":      true,
-		"card\nroland\nann\n":                            true,
-		"card\n" + tokens + "tok_1NvQx8Lkbin\n" + tokens: false,
-		"card\ntok_1NvQxbin\n" + tokens + tokens:         false,
+		"card\n" + tokens + "tok_1NvQxbin\n" + tokens:            false,
+		"card\ntok_1NvQxBiN\n":                                   false,
+		"email\nann@example.net\nbob@example.com\n":              true,
+		"card\nroland\nann\n":                                    true,
+		"card\n" + tokens + "tok_1NvQx8Lkbin\n" + tokens:         false,
+		"card\ntok_1NvQy\n" + tokens + "tok_1NvQxbin\n" + tokens: false,
+		"card\ntok_1NvQxbin\n" + tokens + tokens:                 false,
 	} {
 		if _, err := new(listFlags).read(strings.NewReader(text), defs, false); (err == nil) != sound {
 			t.Errorf("%q: got %v", text, err)

@@ -43,20 +43,19 @@ func isListed(field feature.Field) bool {
 
 // check refuses a list in which a file without a last line end may have run on into a header.
 // Nothing in the bytes tells the cell giftcard from gift and the header card.
+// One random token in a thousand ends in ip, so the name of such a field also takes an address below it.
 func (f *joinFinder) check() error {
 	var first, count int64
-	below := map[feature.FieldType]bool{} // the types of which a later cell could be a value
+	var aboveAnIP bool
 	for i, cell := range slices.Backward(f.ends) {
 		endsFile := i == len(f.ends)-1 || f.ends[i+1].belowHeader // so the joined list may be empty
 		endsInHeader := slices.ContainsFunc(f.fields, func(field feature.Field) bool {
-			return isListed(field) && (below[field.Type] || endsFile) && cell.endsIn(field.Name)
+			return isListed(field) && (field.Type != feature.IP || aboveAnIP || endsFile) && cell.endsIn(field.Name)
 		})
 		if endsInHeader || cell.bare && (strings.Contains(cell.text, byteOrderMark) || f.beginsTable(f.textAt(i-1), cell.text, f.textAt(i+1))) {
 			first, count = cell.line, count+1
 		}
-		below[feature.Key] = true
-		below[feature.Email] = below[feature.Email] || strings.Contains(cell.text, "@")
-		below[feature.IP] = below[feature.IP] || net.ParseIP(strings.TrimSpace(cell.text)) != nil
+		aboveAnIP = aboveAnIP || net.ParseIP(strings.TrimSpace(cell.text)) != nil
 	}
 	if count == 0 {
 		return nil
