@@ -11,6 +11,8 @@
 A list that grows with every run had been rejected, because each look-up read all of it. Ordinary look-ups don't seek this one.
 
 **What stays.** A run's copies between those two aren't listed, which matters only while the log's start lies inside that run, and the erasure too. Files that 0.4 wrote lack the name.
+`counters.KnownBugARecallMissesACopyFromTheMiddleOfARun` shows it. We tried listing every entry under that name, which passes that test. It fails `ids.AnIDFileNamesOnlyTheCopiesThatKeepAChainWhole`:
+one id's list grows without bound, and a recall reads all of it. Any sample leaves such a hole.
 
 **Cost.** Up to two entries in each run, for an id with more than four differing copies. A reader needn't know the name, so 0.4 reads these files.
 

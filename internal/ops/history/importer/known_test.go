@@ -6,28 +6,45 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
+
 	"example.com/velocity/internal/testing/knownbug"
+	"example.com/velocity/internal/testing/must"
 )
 
 func TestKnownBugSomeMistakenFilesLoadWithoutAWord(t *testing.T) {
 	t.Parallel()
 	first := "id,type,time,card,device\na,auth," + stamp + ",c1,d1"
 	second := "\nb,auth," + stamp + ","
-	meant, messages := load(t, first+second+"007,d2\n", Reading{})
-	if messages != "" {
-		t.Fatal(messages)
-	}
-	for bug, content := range map[string]string{
-		"a joined part has no header, and another order": first + second + "d2,007\n",
-		"a title runs on from the last cell":             first + "Report for March\nid,type,time,card,device" + second + "007,d2\n",
-		"a key has lost its leading zeros":               first + second + "7,d2\n",
+	sound, paid := first+second+"007,d2\n", "id,type,time,card,amount\na,auth,"+stamp+",c1,"
+	for bug, file := range map[string]struct{ meant, mistaken string }{
+		"a joined part has no header, and another order": {sound, first + second + "d2,007\n"},
+		"a title runs on from the last cell":             {sound, first + "Report for March\nid,type,time,card,device" + second + "007,d2\n"},
+		"a key has lost its leading zeros":               {sound, first + second + "7,d2\n"},
+		"all amounts are whole dollars":                  {paid + "1200\n", paid + "12\n"},
+		"a flipped bit changes a footer's scale":         {parquetWithScale(t, 0), parquetWithScale(t, 1)},
 	} {
+		meant, messages := load(t, file.meant, Reading{})
+		if messages != "" {
+			t.Fatal(messages)
+		}
 		var broken error
-		if events, messages := load(t, content, Reading{}); messages == "" && !reflect.DeepEqual(events, meant) {
+		if events, messages := load(t, file.mistaken, Reading{}); messages == "" && !reflect.DeepEqual(events, meant) {
 			broken = errors.New("other events were stored")
 		}
 		knownbug.Shows(t, bug, broken)
 	}
+}
+
+// parquetWithScale states its amounts' scale only once, as older writers do.
+func parquetWithScale(t *testing.T, scale int32) string {
+	var out strings.Builder
+	must.Succeed(t, parquet.Write(&out, []frameRow{{ID: "a", Type: "auth", Time: anHourAgo, Email: "a@x.org", Amount: 1200}}))
+	return withMetaData(t, out.String(), func(f *format.FileMetaData) {
+		amount := &f.Schema[len(f.Schema)-1]
+		amount.Scale.V, amount.LogicalType.Value = scale, nil
+	})
 }
 
 func TestKnownBugAMessageRepeatsAnIdentifierThatStandsInTheHeader(t *testing.T) {

@@ -23,6 +23,15 @@ func withFooter(file string, change func(footer []byte) []byte) string {
 	return file[:start] + string(binary.LittleEndian.AppendUint32(footer, uint32(len(footer)))) + file[end+4:]
 }
 
+func withMetaData(t *testing.T, file string, change func(*format.FileMetaData)) string {
+	return withFooter(file, func(footer []byte) []byte {
+		var f format.FileMetaData
+		must.Succeed(t, thrift.Unmarshal(new(thrift.CompactProtocol), footer, &f))
+		change(&f)
+		return must.Get(thrift.Marshal(new(thrift.CompactProtocol), &f))
+	})
+}
+
 // sparing stores nothing for a page without values.
 type sparing struct{ compress.Codec }
 
@@ -72,14 +81,7 @@ func TestAFooterThatContradictsItselfLoadsNothing(t *testing.T) {
 			amount.Scale.V, amount.LogicalType.Value = 1<<30, &format.DecimalType{Scale: 1 << 30, Precision: 18}
 		},
 	} {
-		content := withFooter(sampleParquet(t, 41), func(footer []byte) []byte {
-			var f format.FileMetaData
-			if err := thrift.Unmarshal(new(thrift.CompactProtocol), footer, &f); err != nil {
-				t.Fatal(err)
-			}
-			change(&f)
-			return must.Get(thrift.Marshal(new(thrift.CompactProtocol), &f))
-		})
+		content := withMetaData(t, sampleParquet(t, 41), change)
 		if stored, messages := (valueCase{content: content}).run(t); len(stored) > 0 || !strings.Contains(messages, "damaged") {
 			t.Errorf("%s: %d events were stored: %s", name, len(stored), messages)
 		}
