@@ -6,7 +6,7 @@
 
 **Cause.** It never read the export's note.
 
-**Fix.** It is refused if the note gives a field another kind, or lacks a network. A row from before its source declared a network is `incomplete`. The note's gaps and totals are still not looked at: a backtest counts the rows that it is given.
+**Fix.** It is refused if the note gives a field another kind, or lacks a network. A row from before its source declared a network is `incomplete`. The note's [totals are checked too](0.4-tickets-4-backtest-of-a-part-of-an-export.md). Its gaps aren't: a backtest counts the rows that its source had, as the manual says.
 
 **Cost.** None.
 

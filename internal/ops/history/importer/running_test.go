@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -182,6 +183,26 @@ func TestAScanOfAnExportNeedsItsNetworks(t *testing.T) {
 	for _, other := range []string{"net: {network: ip, v4_bits: 16}", "new: {network: ip}"} {
 		if _, _, err := scanEvents(t.Context(), features(other), files, Reading{}); !strings.Contains(fmt.Sprint(err), "raw rows") {
 			t.Errorf("%s: got %v", other, err)
+		}
+	}
+}
+
+func TestAScanOfAnExportNeedsAllItsRows(t *testing.T) {
+	t.Parallel()
+	const features = "fields: {card: key}\nfeatures: [{name: n, events: auth, by: card, window: 1h}]"
+	const row = `{"id":"a","type":"auth","time":1800000000000,"hashed":"9d2c41e07b65f3a8"`
+	noted := func(note string) string { return fmt.Sprintf("%s,\"export_note\":%q}\n", row, note) }
+	first, middle, last := noted(`{"counted":true}`), row+"}\n", noted(`{"counted":true,"total":{"rows":3}}`)
+	var ignoring Reading
+	ignoring.Source.Ignore = []string{"export_note"}
+	for text, want := range map[string]error{
+		first + middle + last: nil, first + middle: errPartOfAnExport, first + last: errPartOfAnExport, middle + last: errPartOfAnExport,
+	} {
+		if _, _, err := scanEvents(t.Context(), features, fileWith(t, text), Reading{}); !errors.Is(err, want) {
+			t.Errorf("%s: got %v", text, err)
+		}
+		if _, _, err := scanEvents(t.Context(), features, fileWith(t, text), ignoring); err != nil {
+			t.Errorf("%s: without its notes, got %v", text, err)
 		}
 	}
 }

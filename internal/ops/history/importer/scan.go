@@ -43,6 +43,8 @@ type Scanned struct {
 	Arrived int64  // the event's time, unless the row says otherwise
 }
 
+var errPartOfAnExport = errors.New("the export lacks some of its rows, as when a copy is cut short; give all of it, or pass --ignore export_note to count only these")
+
 // Run reports the rows, and has an example if some are incomplete.
 func (s *Scan) Run(ctx context.Context) (report Report, _ error) {
 	r := &run{Options: Options{Files: s.Files, Reading: s.Reading, Hasher: s.Hasher, Progress: s.Progress}}
@@ -61,11 +63,15 @@ func (s *Scan) Run(ctx context.Context) (report Report, _ error) {
 		workers.Go(func() { s.work(ctx, r, work, take) })
 	}
 	go r.deal(ctx, ordered, work) // not waited for, since a pipe may hold it up
+	var noted tally
 	for {
 		j, err := nextFinished(ctx, ordered)
-		if j == nil {
+		if j == nil && err == nil && (noted.Starts > noted.Ends || report.Rows < noted.Written.Rows) {
+			return report, errPartOfAnExport
+		} else if j == nil {
 			return report, err
 		}
+		noted.add(j.tally)
 		report.Rows, report.Incomplete = report.Rows+j.totals.Rows, report.Incomplete+j.totals.Incomplete
 		report.DroppedType += j.totals.DroppedType
 		if report.Examples == nil && j.problems != nil {
@@ -130,7 +136,7 @@ func (s *Scan) scanBatch(ctx context.Context, r *run, e *rowEncoder, j placedJob
 	for i := range rows {
 		parsed, from, err := e.rows.read(&rows[i])
 		if err == nil && from.Note != "" {
-			err = e.checkKinds(from.Note)
+			err = e.scanNote(j.job, from.Note)
 		}
 		if from.Note != "" && parsed.ID == "" && parsed.Type == "" { // an export without events
 			continue
@@ -162,11 +168,14 @@ func (s *Scan) scanBatch(ctx context.Context, r *run, e *rowEncoder, j placedJob
 	return nil
 }
 
-// checkKinds refuses an export whose note shows that a field holds something else than the features take it for.
-func (e *rowEncoder) checkKinds(text string) error {
+// scanNote tallies an export's note. It refuses one that shows that a field holds something else than the features take it for.
+func (e *rowEncoder) scanNote(j *job, text string) error {
 	var note transfer.ExportNote
 	if json.Unmarshal([]byte(text), &note) != nil {
 		return errors.New("the export's note is damaged")
+	}
+	if !slices.Contains(e.source.Ignore, "export_note") { // a request body is read whole all the same
+		j.tally.add(tallyOf(note, e.source))
 	}
 	kinds := map[string]string{}
 	for name, kind := range note.Kinds {
