@@ -70,7 +70,7 @@ func CheckDefinitions(defs *feature.Set) error {
 
 func checkSize(defs *feature.Set, maxBytes int) error {
 	own := *defs
-	own.Routing = routing.Routing{}
+	own.Routing, own.Waived = routing.Routing{}, nil
 	if encoded, _ := json.Marshal(&own); len(encoded) > maxBytes { // definitions always encode
 		return fmt.Errorf("the definitions would take %d KiB, and the limit is %d; shorten the where lists, "+
 			"or have fewer calendar windows, which take up to 2 KiB each", len(encoded)>>10, maxBytes>>10)

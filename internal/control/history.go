@@ -18,6 +18,8 @@ type Note struct {
 	Restore    Restore             `json:"restore,omitempty"`
 	// Only limits a closing of gaps to some features, as when a restore of 0.4 follows its source's.
 	Only []string `json:"only,omitempty"`
+	// Imported goes with a closing of all gaps, and says that their events were loaded. Otherwise they are taken for lost.
+	Imported bool `json:"imported,omitempty"`
 
 	// These go with Restore.
 	Import     uint64 `json:"import,omitempty"`       // names the command
@@ -98,7 +100,11 @@ func TakeNote(m *cluster.Map, note Note, completes uint32, now int64) (*cluster.
 		if len(defs.Restoring) > 0 {
 			end = max(end, now)
 		}
-		defs = defs.History().WithoutEventsBefore(end, now).History().WithoutGaps(now)
+		if lacking := defs.History().WithoutEventsBefore(end, now).History(); note.Imported {
+			defs = lacking.WithHistoryImported(now)
+		} else {
+			defs = lacking.WithLossAccepted(now)
+		}
 	default:
 		defs = defs.History().WithoutGapsOf(func(f *feature.Feature) bool { return slices.Contains(note.Only, f.Name) }, now)
 	}

@@ -11,13 +11,21 @@ import (
 	"example.com/velocity/internal/testing/must"
 )
 
-// addMembers collects the name of each JSON member that a value of a type can have, at any depth.
+var leftOutOfDigest = []string{
+	"Set.Expired", "Set.FormerIDMemory", "Set.LogFrom", "Set.Completed", "Set.Waived", // by Set.AsInFirstVersion
+	"Set.Resumes", // until version.Second
+}
+
+// addMembers collects the name of each digested JSON member that a value of a type can have, at any depth.
 func addMembers(members []string, of reflect.Type) []string {
 	switch of.Kind() {
 	case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
 		return addMembers(members, of.Elem())
 	case reflect.Struct:
 		for field := range of.Fields() {
+			if slices.Contains(leftOutOfDigest, of.Name()+"."+field.Name) {
+				continue
+			}
 			tag := field.Tag.Get("json")
 			member := of.Name() + "." + field.Name + ":" + tag
 			if (field.IsExported() || field.Anonymous) && tag != "-" && !slices.Contains(members, member) {
@@ -36,13 +44,6 @@ func TestPeersDigestOnlyMembersThatTheLastReleaseKeeps(t *testing.T) {
 	for _, part := range []any{m.Shards, m.Control, m.Features} {
 		members = addMembers(members, reflect.TypeOf(part))
 	}
-	leftOut := []string{
-		"Expired", "FormerIDMemory", "LogFrom", // by Set.AsInFirstVersion
-		"Resumes", // until version.Second
-	}
-	members = slices.DeleteFunc(members, func(member string) bool {
-		return slices.ContainsFunc(leftOut, func(name string) bool { return strings.HasPrefix(member, "Set."+name+":") })
-	})
 	if known := strings.Fields(string(must.Get(os.ReadFile("testdata/digested-by-0.4.txt")))); !slices.Equal(members, known) {
 		t.Errorf("the digested members are now\n%s", strings.Join(members, "\n"))
 	}

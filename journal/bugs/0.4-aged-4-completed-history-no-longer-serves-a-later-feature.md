@@ -6,6 +6,10 @@
 
 **Cause.** `LogFrom` outlasts a closed gap. The manual says that closing one helps no later feature.
 
-**Open.** No fix has been tried. It needs `--complete` told from `accept-loss`.
+**Fix.** The definitions note whether `--complete` was the last to close gaps. If so, a backfill goes by the gaps that the retirement left, and not by `LogFrom`. We kept `LogFrom` for other closings, since a loss that 0.4 accepted has no waiver.
 
-**Test.** None, since this is the documented rule.
+A shard that has stayed still reports its own expiry, so the manual's rule stands.
+
+**Cost.** A member in the definitions, `completed`.
+
+**Test.** `cluster.OnlyACompletedHistoryServesALaterFeatureOnceItsShardHasRetired` fails without the fix.

@@ -10,8 +10,8 @@
 
 We first meant to raise `Expired` no further than the present features vouch for. But `accept-loss` and `--complete` leave the same definitions, and an export's note has only `Expired` to hold the longer feature back. A restored cluster would have called it `ok` weeks early.
 
-**Still open.** That note reopens the gap in another cluster that imports it. Closing it there ends the flag. A fix needs notes that carry each feature's own gap, as a standby's ceiling does. The same would help with [an accepted loss](0.4-daily-4-retirement-extends-an-accepted-loss.md).
+That note still reopened the gap in a cluster that imported it. So the backfill now puts such an expiry in [a waiver](0.4-daily-4-retirement-extends-an-accepted-loss.md) for the closed features, which holds back only the others.
 
 **Cost.** None.
 
-**Tests.** `feature.ALongerFeatureReopensNoOthersGap` failed before the fix. `feature.KnownBugALongerFeatureReopensAClosedGapInARestoredCluster` shows the rest.
+**Tests.** `feature.ALongerFeatureReopensNoOthersGap` and `feature.ALongerFeatureReopensNoClosedGapInARestoredCluster` each failed before its fix.

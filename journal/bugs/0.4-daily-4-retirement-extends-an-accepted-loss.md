@@ -10,7 +10,15 @@
 
 **Cost.** A member in the definitions, `log_from_ms`. It is left out of the peers' digest, and is lost if a node of 0.4 writes the map.
 
-**Still open.** Closing lowers the gaps that imports and restores left, so a later feature within the closed window is `ok` at once. So is one in a cluster that was restored since. In the cluster itself a later feature waits for its window, but not for its id memory, so it can count the replay of an expired event.
-Within the window that is right after `--complete`, and wrong after `accept-loss`, but both make the same call. Next to try: have an accepted loss close only the features' own gaps, and have notes carry those.
+**What that left.** Closing lowered the gaps of imports and restores, so a later feature within the closed window was `ok` at once, with 3 events of 10. So was one in a cluster that was restored since. And none waited for its id memory.
 
-**Tests.** `cluster.AnAcceptedLossHelpsNoLaterFeatureOnceItsShardHasRetired` failed in both orders before the fix. `feature.KnownBugAnAcceptedLossCanExtendToLaterFeatures` shows the rest.
+**Second fix.** `--complete` now says that it loaded the events, and any other closing is taken for a loss. That keeps the gaps in a `Waiver`, with the names and rules of the features that may lack them. Every other feature waits as if nothing had been closed. Exports and backups carry the waiver, and `--complete` ends it as far as features then read.
+
+We considered leaving the gaps open and marking the features. But a node of 0.4 would drop the marks, and the next note would reopen every closed gap.
+
+**Its cost.** A feature that is added or edited after `accept-loss` is `unavailable` until it has passed the gap, or the loss is accepted again. The definitions and notes gain `waived`.
+`history.TheGapSinceABackupEnds` expected such a feature to be `ok`, against the manual. It now expects the wait.
+
+**Can't be fixed.** Release 0.4 leaves the same definitions after both commands, and drops a waiver if it writes the map.
+
+**Tests.** `cluster.AnAcceptedLossHelpsNoLaterFeatureOnceItsShardHasRetired` failed in both orders before the first fix. `feature.AnAcceptedLossHelpsNoLaterFeature` and `backup.AnAcceptedLossHelpsNoLaterFeatureInAnyRegion` fail without the second. `feature.KnownBugALossThatTheLastReleaseAcceptedExtendsToLaterFeatures` shows the rest.

@@ -9,7 +9,8 @@ import (
 	"example.com/velocity/internal/testing/must"
 )
 
-func TestAnAcceptedLossHelpsNoLaterFeatureOnceItsShardHasRetired(t *testing.T) {
+// wholeAfterRetiring closes a longer feature's gap before or after a shard retires, and then adds another feature.
+func wholeAfterRetiring(closeGaps func(feature.History, int64) *feature.Set, closesFirst bool) (closed, added bool) {
 	const (
 		now, logFrom = 20_000 * feature.Day, 19_999 * feature.Day
 
@@ -27,18 +28,34 @@ func TestAnAcceptedLossHelpsNoLaterFeatureOnceItsShardHasRetired(t *testing.T) {
 		m.Upcoming = must.Get(m.Features.Evolve(must.Get(featurefile.Parse("test", []byte(file)))))
 		finish(logFrom)
 	}
+	m = &cluster.Map{Features: must.Get(featurefile.Parse("test", []byte(day))), FirstShards: 2, Shards: []cluster.Shard{{}, {ID: 1}}}
+	if apply(day+month, logFrom); closesFirst {
+		m.Features = closeGaps(m.Features.History(), now)
+	}
+	m.BeginResharding([]cluster.ShardID{0})
+	if finish(logFrom); !closesFirst {
+		m.Features = closeGaps(m.Features.History(), now)
+	}
+	apply(day+month+later, 0) // the taker's own log has let nothing go
+	return m.Features.Feature("month").Whole(now), m.Features.Feature("later").Whole(now)
+}
+
+func TestAnAcceptedLossHelpsNoLaterFeatureOnceItsShardHasRetired(t *testing.T) {
 	for _, acceptsFirst := range []bool{true, false} {
-		m = &cluster.Map{Features: must.Get(featurefile.Parse("test", []byte(day))), FirstShards: 2, Shards: []cluster.Shard{{}, {ID: 1}}}
-		if apply(day+month, logFrom); acceptsFirst {
-			m.Features = m.Features.History().WithoutGaps(now)
-		}
-		m.BeginResharding([]cluster.ShardID{0})
-		if finish(logFrom); !acceptsFirst {
-			m.Features = m.Features.History().WithoutGaps(now)
-		}
-		apply(day+month+later, 0) // the taker's own log has let nothing go
-		if accepted, added := m.Features.Feature("month").Whole(now), m.Features.Feature("later").Whole(now); !accepted || added {
+		if accepted, added := wholeAfterRetiring(feature.History.WithoutGaps, acceptsFirst); !accepted || added {
 			t.Errorf("accepting first: %v. The accepted feature is whole: %v, and the later one: %v", acceptsFirst, accepted, added)
+		}
+	}
+}
+
+func TestOnlyACompletedHistoryServesALaterFeatureOnceItsShardHasRetired(t *testing.T) {
+	for imported, closeGaps := range map[bool]func(feature.History, int64) *feature.Set{
+		true: feature.History.WithHistoryImported, false: feature.History.WithLossAccepted,
+	} {
+		for _, closesFirst := range []bool{true, false} {
+			if closed, added := wholeAfterRetiring(closeGaps, closesFirst); !closed || added != imported {
+				t.Errorf("imported: %v, and first: %v. The closed feature is whole: %v, and the later one: %v", imported, closesFirst, closed, added)
+			}
 		}
 	}
 }

@@ -65,7 +65,9 @@ func (m *Map) EndBackfill(logFrom, now int64) {
 	if logFrom != 0 && slices.ContainsFunc(m.Shards, retires) { // the log that shows what has expired is about to go
 		defs = defs.History().WithLogFrom(logFrom, now)
 	}
-	logFrom = max(logFrom, defs.LogFrom) // which may be that of a retired shard
+	if !defs.Completed {
+		logFrom = max(logFrom, defs.LogFrom) // which may be that of a retired shard
+	}
 	m.Upcoming, m.Losses = defs.Backfilled(logFrom, now), m.Losses.regained()
 	if p := &m.Coverage.Positions; p.WholeFrom != nil && p.Trusted && p.Life == m.Life() {
 		for i, unexpired := range m.Features.Backfilled(0, now).Features {

@@ -107,39 +107,6 @@ func TestADropMovesNoFeatureNeedlesslyOrAtACost(t *testing.T) {
 	}
 }
 
-func TestKnownBugALongerFeatureReopensAClosedGapInARestoredCluster(t *testing.T) {
-	restoredIsWhole := func(source *feature.Set) bool {
-		return source.Rules().History().WithGaps(source.History().Gaps(now, true), now).Feature("card_30d").Whole(now)
-	}
-	if !restoredIsWhole(completed(t)) {
-		t.Fatal("the gap opens without a longer feature")
-	}
-	var broken error
-	if !restoredIsWhole(change(t, completed(t), card24h, card30d, ipMonth)) {
-		broken = errors.New("the completed feature waits again")
-	}
-	knownbug.Shows(t, "a longer feature reopens a closed gap in a restored cluster", broken)
-}
-
-func TestKnownBugAnAcceptedLossCanExtendToLaterFeatures(t *testing.T) {
-	accepted := completed(t) // both commands leave the same definitions
-	for how, defs := range map[string]*feature.Set{
-		"an import left the gap": file(t, fields, card24h, card30d).History().WithoutEventsBefore(keptFrom, now).History().WithoutGaps(now),
-		"it was restored since":  accepted.Rules().History().WithGaps(accepted.History().Gaps(now, true), now),
-	} {
-		var broken error
-		if evolve(t, defs, file(t, fields, card24h, card30d, card7d)).Backfilled(0, now).Feature("card_7d").Whole(now) {
-			broken = errors.New("the later feature is whole at once")
-		}
-		knownbug.Shows(t, "an accepted loss extends to a later feature if "+how, broken)
-	}
-	var broken error
-	if later := change(t, accepted, card24h, card30d, card7d).Feature("card_7d"); later.Whole(now + 8*feature.Day) {
-		broken = errors.New("the later feature is whole before the log covers its id memory")
-	}
-	knownbug.Shows(t, "an accepted loss extends to a later feature's id memory", broken)
-}
-
 func TestKnownBugADroppedFeatureKeepsTheLogLongAfterAnAcceptedRisk(t *testing.T) {
 	wanted := file(t, fields, count)
 	var broken error

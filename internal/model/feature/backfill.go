@@ -37,9 +37,10 @@ func (s *Set) Backfilled(logFrom, now int64) *Set {
 	}
 	next.draft().noteExpiry(logFrom, now)
 	next.draft().dateAdditions(now)
+	gapsEnd := next.History().gapsEnd(now)
 	for _, f := range next.everyFeature() {
 		if f.AwaitsBackfill() {
-			f.WholeFrom = max(logFrom, next.History().declaredAt(f))
+			f.WholeFrom = max(logFrom, gapsEnd(f))
 		}
 	}
 	next.Backfilling, next.Progress = next.draft().endRegrouping(now) || next.Resharding(), 0

@@ -7,6 +7,34 @@ import (
 	"example.com/velocity/internal/model/event"
 )
 
+// WithLossAccepted is WithoutGaps for events that are gone. A feature that is added later waits as if no gap had been closed.
+func (h History) WithLossAccepted(now int64) *Set {
+	logFrom := h.LogFrom
+	for _, f := range h.Features {
+		if f.WholeFrom > h.declaredAt(f) && h.LogFrom == 0 { // release 0.4 noted it only here
+			logFrom = max(logFrom, f.WholeFrom)
+		}
+	}
+	lost := h.WithRestores(Restores{}).History().WithLogFrom(logFrom, now).History().Gaps(now, false)
+	lost.Respelled, lost.Waived = 0, nil
+	if h.Waived != nil {
+		lost.Add(h.Waived.Gaps)
+	}
+	next := h.WithoutGaps(now)
+	next.Waived = h.waive(lost, h.Features, now)
+	return next
+}
+
+// WithHistoryImported is WithoutGaps for events that have been loaded. Those include the ones whose loss was accepted.
+func (h History) WithHistoryImported(now int64) *Set {
+	if h.Waived != nil {
+		h = h.WithGaps(h.Waived.Gaps, now).History()
+	}
+	next := h.WithoutGaps(now)
+	next.Waived, next.Completed = nil, true
+	return next
+}
+
 // WithoutGaps returns the same version of definitions that aren't Backfilling, in which every feature is Whole.
 // A gap moves back only as far as some feature now reads its event type, or its field on an event type.
 // The rest remains, for features that are added later.
@@ -36,7 +64,7 @@ func (h History) WithoutGapsOf(closes func(*Feature) bool, now int64) *Set {
 			}
 		}
 	}
-	next.Additions = compact(additions)
+	next.Additions, next.Completed = compact(additions), false
 	for _, f := range closed.Features {
 		f.ClosedTo, f.WholeFrom = max(f.ClosedTo, f.WholeFrom), 0
 	}

@@ -102,18 +102,19 @@ func (c Comparison) Caveats(now int64) (caveats []string) {
 	for filled.Backfilling {
 		filled = filled.Backfilled(logFrom, now)
 	}
+	gapsEnd := c.to.History().gapsEnd(now)
 	for i, f := range c.to.Features {
 		switch {
 		case !f.AwaitsBackfill():
-		case c.to.History().declaredAt(f) == notYet && f.Calendar != nil:
+		case gapsEnd(f) == notYet && f.Calendar != nil:
 			caveats = append(caveats, fmt.Sprintf("%s needs a field or event type that logged events lack, so it will be unavailable until the next %s.",
 				f.Name, f.Calendar.Period))
-		case c.to.History().declaredAt(f) == notYet:
+		case gapsEnd(f) == notYet:
 			caveats = append(caveats, fmt.Sprintf("%s needs a field or event type that logged events lack, so it will be unavailable for its first %s.",
 				f.Name, FormatDuration(f.Window)))
-		case c.to.History().declaredAt(f) > f.WindowStart(now):
+		case gapsEnd(f) > f.WindowStart(now):
 			caveats = append(caveats, fmt.Sprintf("The log has all that %s needs only from %s on, so it will be "+
-				"unavailable until its window starts there.", f.Name, time.UnixMilli(c.to.History().declaredAt(f)).UTC().Format(time.RFC3339)))
+				"unavailable until its window starts there.", f.Name, time.UnixMilli(gapsEnd(f)).UTC().Format(time.RFC3339)))
 		case !filled.Features[i].covers(now):
 			caveats = append(caveats, fmt.Sprintf("%s needs more of the log than is sure to be there. If events have expired, it will be unavailable "+
 				"until the log covers its window and its id memory, at about %s.", f.Name, time.UnixMilli(filled.Features[i].WholeAt()).UTC().Format(time.RFC3339)))

@@ -1,6 +1,9 @@
 package feature
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // A copy that has expired may have been the first of an event whose later copies remain, and those would pass for a new event.
 // So a feature is whole only once its window starts its own id memory after the last such copy. The features that let a copy
@@ -32,7 +35,7 @@ func (h History) ExpiredBefore(f *Feature) (before int64) {
 	for number, a := range h.additionsByName()[len(h.Fields):] {
 		start = min(start, a.At)
 		if f.Takes(uint8(number)) || f.IsResetBy(uint8(number)) {
-			before = max(before, cmp.Or(h.Expired[h.Types[number]], a.At-h.IDMemory))
+			before = max(before, cmp.Or(h.Expired[h.Types[number]], a.At-h.IDMemory), h.Waived.expiredFor(f, h.Types[number]))
 		}
 	}
 	return max(before, start-h.LongestIDMemory())
@@ -87,6 +90,18 @@ func (d draft) noteExpiry(logFrom, now int64) {
 		}
 	}
 	d.FormerIDMemory = 0
+	d.waiveExpiryForClosed(now)
+}
+
+// waiveExpiryForClosed spares the features whose gaps were closed an expiry that a later backfill has found again.
+func (d draft) waiveExpiryForClosed(now int64) {
+	closed := slices.DeleteFunc(slices.Clone(d.Features), func(f *Feature) bool {
+		return f.ClosedTo == 0 || !f.covers(now) || d.History().declaredAt(f) <= f.WindowStart(now)
+	})
+	if len(closed) > 0 {
+		d.Waived = d.Waived.with(d.History().waive(Gaps{Expired: d.Expired}, closed, now))
+		d.Expired = d.History().expiredOutside(&Set{Features: closed}, now)
+	}
 }
 
 // expiredOutside returns what remains of Expired once some features are taken for whole.
@@ -110,6 +125,6 @@ func (s *Set) AsInFirstVersion() *Set {
 		return nil
 	}
 	known := *s
-	known.Expired, known.FormerIDMemory, known.LogFrom = nil, 0, 0
+	known.Expired, known.FormerIDMemory, known.LogFrom, known.Completed, known.Waived = nil, 0, 0, false, nil
 	return &known
 }

@@ -82,7 +82,10 @@ func (h History) WholeFroms() Times {
 func (h History) Under(c Ceiling, source *Schema) *Set {
 	next, additions := h.clone(), h.additionsByName()
 	before := slices.Clone(additions)
-	next.FieldsByType, next.Expired = nil, nil
+	next.FieldsByType, next.Expired, next.Completed = nil, nil, false
+	if len(source.Types) > 0 && h.Waived.includes(c.Waived) {
+		next.Waived = c.Waived
+	}
 	for i, field := range h.Fields {
 		if slices.Contains(source.Fields, field) {
 			additions[i].At = min(additions[i].At, c.Fields[field.Name])

@@ -16,6 +16,8 @@ type Gaps struct {
 	Expired Times `json:"expired,omitempty"`
 	// Respelled is as in a Set. It is a gap only for some keys.
 	Respelled int64 `json:"respelled,omitempty"`
+	// Waived has more gaps, which were closed for only some features.
+	Waived *Waiver `json:"waived,omitempty"`
 }
 
 // Times has a time for each of some names.
@@ -49,7 +51,7 @@ func (t *TimesByType) Raise(eventType, field string, at int64) {
 
 // Empty reports whether nothing is lacking.
 func (g *Gaps) Empty() bool {
-	return len(g.Fields)+len(g.Types)+len(g.FieldsByType)+len(g.Expired) == 0 && g.Respelled == 0
+	return len(g.Fields)+len(g.Types)+len(g.FieldsByType)+len(g.Expired) == 0 && g.Respelled == 0 && g.Waived == nil
 }
 
 // End returns the time from which nothing is lacking.
@@ -59,12 +61,15 @@ func (g *Gaps) End() (end int64) {
 			end = max(end, at)
 		}
 	}
+	if g.Waived != nil {
+		end = max(end, g.Waived.Gaps.End())
+	}
 	return max(end, g.Respelled)
 }
 
 // Add widens the gaps by some more.
 func (g *Gaps) Add(more Gaps) {
-	g.Respelled = max(g.Respelled, more.Respelled)
+	g.Respelled, g.Waived = max(g.Respelled, more.Respelled), g.Waived.with(more.Waived)
 	for name, at := range more.Fields {
 		g.Fields.Raise(name, at)
 	}
@@ -92,6 +97,9 @@ func (g *Gaps) CutAt(end int64) Gaps {
 	earlier := Gaps{Fields: cut(g.Fields), Types: cut(g.Types), Expired: cut(g.Expired), Respelled: min(g.Respelled, end)}
 	for name, fields := range g.FieldsByType {
 		earlier.Add(Gaps{FieldsByType: TimesByType{name: cut(fields)}})
+	}
+	if g.Waived != nil && end > 0 {
+		earlier.Waived = &Waiver{g.Waived.Gaps.CutAt(end), g.Waived.For}
 	}
 	return earlier
 }

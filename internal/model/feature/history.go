@@ -14,7 +14,7 @@ func (s *Set) History() History { return History{s} }
 
 // Gaps returns what a log under these definitions lacks now. expired says that it has let some events go.
 func (h History) Gaps(now int64, expired bool) (gaps Gaps) {
-	gaps.Add(Gaps{FieldsByType: h.FieldsByType, Expired: h.Expired, Respelled: h.EndRespelling(now).Respelled})
+	gaps.Add(Gaps{FieldsByType: h.FieldsByType, Expired: h.Expired, Respelled: h.EndRespelling(now).Respelled, Waived: h.Waived})
 	for i, a := range h.additionsByName() {
 		at := min(a.At, now+derivedSlack)
 		if i < len(h.Fields) {
@@ -109,6 +109,15 @@ func (h History) WithGaps(gaps Gaps, now int64) *Set {
 			next.FieldsByType.Raise(name, field.Name, gaps.FieldsByType[name][field.Name])
 		}
 	}
+	next.Waived = h.Waived.with(gaps.Waived)
+	if !h.Waived.includes(gaps.Waived) {
+		before, after := h.unwaived(h.Waived, now), h.unwaived(next.Waived, now)
+		for _, f := range next.Features {
+			if from := after(f); from > max(before(f), f.WindowStart(now)) {
+				f.WholeFrom = max(f.WholeFrom, from)
+			}
+		}
+	}
 	sinceClosed := *next
 	sinceClosed.Expired = h.otherExpiries(gaps)
 	for _, f := range next.Features {
@@ -125,12 +134,21 @@ func (h History) WithGaps(gaps Gaps, now int64) *Set {
 
 // ReachesInto reports whether the window of some feature that has been backfilled reaches into one of the gaps.
 func (h History) ReachesInto(gaps Gaps, now int64) bool {
+	gapsEnd := h.withOnly(gaps, now).gapsEnd(now)
+	return slices.ContainsFunc(h.Features, func(f *Feature) bool { return !f.AwaitsBackfill() && gapsEnd(f) > f.WindowStart(now) })
+}
+
+// withOnly returns the history as it would be with no other gaps.
+func (h History) withOnly(gaps Gaps, now int64) History {
 	bare := *h.Set
-	bare.Additions, bare.FieldsByType, bare.Expired = nil, nil, nil
-	only := bare.History().WithGaps(gaps, now)
-	return slices.ContainsFunc(only.Features, func(f *Feature) bool {
-		return !f.AwaitsBackfill() && only.History().declaredAt(f) > f.WindowStart(now)
-	})
+	bare.Additions, bare.FieldsByType, bare.Expired, bare.Waived = nil, nil, nil, nil
+	return bare.History().WithGaps(gaps, now).History()
+}
+
+// gapsEnd returns a function that gives the end of the gaps that hold back a feature, waived ones included.
+func (h History) gapsEnd(now int64) func(*Feature) int64 {
+	unwaived := h.unwaived(h.Waived, now)
+	return func(f *Feature) int64 { return max(h.declaredAt(f), unwaived(f)) }
 }
 
 // WaitsLongerThan reports whether some feature becomes Whole later than in other definitions of the same version.

@@ -32,6 +32,10 @@ type Set struct {
 	FormerIDMemory int64 `json:"former_id_memory_ms,omitempty"`
 	// LogFrom is the latest time from which a backfill has found the logs whole. Closing a gap leaves it, for later features.
 	LogFrom int64 `json:"log_from_ms,omitempty"`
+	// Completed says that an import was the last to close gaps. Those that remain then say all that retired logs lacked.
+	Completed bool `json:"completed,omitempty"`
+	// Waived is as in Gaps.
+	Waived *Waiver `json:"waived,omitempty"`
 	Restores
 	// Backfilling says that shards have yet to stop taking events under earlier versions,
 	// and to replay their logs for new families.

@@ -133,8 +133,13 @@ func TestTheGapSinceABackupEnds(t *testing.T) {
 
 		velocity(t, node, "features", "apply", writeFile(t, filepath.Join(t.TempDir(), "more.yaml"), []byte(lostFeatures+
 			"  - {name: alike, events: [auth], by: [card], window: 1h}\n  - {name: week, events: [auth], by: [card], window: 7d}\n")))
-		if alike, week := read(t, node, "alike", "card", "c"), read(t, node, "week", "card", "c"); alike != "1" || week != "backfilling" {
+		if alike, week := read(t, node, "alike", "card", "c"), read(t, node, "week", "card", "c"); alike != "backfilling" || week != "backfilling" {
 			t.Errorf("a new feature reads %s, and one that reaches further back than was accepted %s", alike, week)
+		}
+		expectHour(t, "beside new features", node, "1")
+		velocity(t, node, "accept-loss", "--yes")
+		if alike := read(t, node, "alike", "card", "c"); alike != "1" {
+			t.Errorf("once its own loss is accepted, a new feature reads %s", alike)
 		}
 	})
 }

@@ -99,7 +99,7 @@ func (r *run) finish(ctx context.Context, book *ledger) (refusal, err error) {
 	case defs.History().LacksBackupRows(view.Clock.Millis()) && !vouches(book, defs), lacksBackup(view):
 		return errPartialRestore, nil
 	default:
-		return refusal, r.sendNote(ctx, control.Note{Gaps: book.Gaps}, defs.Version)
+		return refusal, r.sendNote(ctx, control.Note{Gaps: book.Gaps, Imported: true}, defs.Version)
 	}
 }
 

@@ -1,0 +1,88 @@
+package feature_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/testing/knownbug"
+)
+
+func restoredFrom(source *feature.Set) *feature.Set {
+	return source.Rules().History().WithGaps(source.History().Gaps(now, true), now)
+}
+
+func TestAnAcceptedLossHelpsNoLaterFeature(t *testing.T) {
+	lengthened := change(t, file(t, fields, card24h), card24h, card30d)
+	for how, lacking := range map[string]*feature.Set{
+		"an import left the gap": file(t, fields, card24h, card30d).History().WithoutEventsBefore(keptFrom, now),
+		"the log had expired":    lengthened,
+	} {
+		accepted := lacking.History().WithLossAccepted(now).History().WithLossAccepted(now)
+		for name, wanted := range map[string]*feature.Set{
+			"card_7d":  file(t, fields, card24h, card30d, card7d),
+			"card_30d": file(t, fields, card24h, card30d+", exclude_current: true"),
+		} {
+			okAt := evolve(t, lacking, wanted).Backfilled(lacking.LogFrom, now).Feature(name).WholeAt()
+			added := evolve(t, accepted, wanted).Backfilled(0, now)
+			for where, defs := range map[string]*feature.Set{
+				"added":                  added,
+				"added after a restore":  evolve(t, restoredFrom(accepted), wanted).Backfilled(0, now),
+				"added before a restore": restoredFrom(restoredFrom(added)),
+				"in a new cluster":       wanted.History().WithGaps(accepted.History().Gaps(now, true), now),
+			} {
+				if got := defs.Feature(name).WholeAt(); got != okAt {
+					t.Errorf("%s, and %s is %s. It is whole %d hours early", how, name, where, (okAt-got)/feature.Hour)
+				}
+				if !defs.Feature("card_24h").Whole(now) || name == "card_7d" && !defs.Feature("card_30d").Whole(now) {
+					t.Errorf("%s, and %s is %s. An accepted feature waits again", how, name, where)
+				}
+				for _, closed := range []*feature.Set{defs.History().WithLossAccepted(now), defs.History().WithHistoryImported(now)} {
+					if !restoredFrom(closed).Feature(name).Whole(now) {
+						t.Errorf("%s, and %s is %s. Its gap can't be closed", how, name, where)
+					}
+				}
+			}
+			if caveats := fmt.Sprint(feature.Compare(accepted, evolve(t, accepted, wanted)).Caveats(now)); !strings.Contains(caveats, "unavailable") {
+				t.Errorf("%s, and the caveats for %s are %s", how, name, caveats)
+			}
+			if !wanted.History().ReachesInto(accepted.History().Gaps(now, false), now) {
+				t.Errorf("%s, and a note that holds back %s would need no fence", how, name)
+			}
+		}
+	}
+}
+
+func TestAnImportMakesUpForAnAcceptedLossOnlyAsFarAsFeaturesRead(t *testing.T) {
+	accepted := file(t, fields, card7d, card30d).History().WithoutEventsBefore(keptFrom, now).History().WithLossAccepted(now)
+	week := file(t, fields, card7d)
+	imported := settled(t, week, evolve(t, accepted, week), 0).History().WithHistoryImported(now)
+	for window, want := range map[string]bool{"6d": true, "14d": false} {
+		wanted := file(t, fields, card7d, "name: later, events: [auth], by: [card], window: "+window)
+		if got := evolve(t, imported, wanted).Backfilled(0, now).Feature("later").Whole(now); got != want {
+			t.Errorf("a window of %s is whole: %v", window, got)
+		}
+	}
+}
+
+func TestALongerFeatureReopensNoClosedGapInARestoredCluster(t *testing.T) {
+	source := change(t, completed(t), card24h, card30d, ipMonth)
+	restored := restoredFrom(source)
+	if !restored.Feature("card_30d").Whole(now) {
+		t.Error("the completed feature waits again")
+	}
+	if early := source.Feature("ip_month").WholeFrom - restored.Feature("ip_month").WholeFrom; early != 0 {
+		t.Errorf("the longer one's gap ends %d hours early", early/feature.Hour)
+	}
+}
+
+func TestKnownBugALossThatTheLastReleaseAcceptedExtendsToLaterFeatures(t *testing.T) {
+	accepted := file(t, fields, card30d).History().WithoutEventsBefore(keptFrom, now).History().WithLossAccepted(now).AsInFirstVersion()
+	var broken error
+	if evolve(t, accepted, file(t, fields, card30d, card7d)).Backfilled(0, now).Feature("card_7d").Whole(now) {
+		broken = errors.New("the later feature is whole at once")
+	}
+	knownbug.Shows(t, "a loss that 0.4 accepted extends to a later feature", broken)
+}

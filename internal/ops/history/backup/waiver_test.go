@@ -1,0 +1,40 @@
+package backup
+
+import (
+	"testing"
+
+	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/testing/must"
+)
+
+func TestAnAcceptedLossHelpsNoLaterFeatureInAnyRegion(t *testing.T) {
+	t.Parallel()
+	r := newRegions(t, 3)
+	expectLaterWhole := func(want bool) {
+		t.Helper()
+		for i, s := range r.sites {
+			if got := must.Get(s.Map.Features.Evolve(definitionsOf("", authsOfAnHour))).Backfilled(0, r.now()); got.Features[0].Whole(r.now()) != want {
+				t.Errorf("if region %d were to add a feature, that it is whole would be %t", i, !want)
+			}
+		}
+		settled := r.sites[2].Map.Features
+		if r.follow(); r.sites[2].Map.Features != settled {
+			t.Error("another pass has changed the definitions again")
+		}
+	}
+	r.addFeature("", "window: 7d, by: card", 0)
+	r.follow()
+	must.Get(r.active.Client.TakeNote(t.Context(), control.Note{Gaps: r.active.Map.Features.GapsOfAll(r.now())}, 0))
+	r.acceptLoss()
+	r.expectWhole(true, true, true)
+	expectLaterWhole(false)
+	r.addFeature("", "window: 8d, by: card", 0)
+	r.expectWhole(false, false, false)
+	r.acceptLoss()
+	r.expectWhole(true, true, true)
+	r.addFeature("", "window: 9d, by: card", 0)
+	r.expectWhole(false, false, false)
+	must.Get(r.active.Client.TakeNote(t.Context(), control.Note{Imported: true}, r.active.Map.Features.Version))
+	r.expectWhole(true, true, true)
+	expectLaterWhole(true)
+}
