@@ -14,6 +14,10 @@ func restoredFrom(source *feature.Set) *feature.Set {
 	return source.Rules().History().WithGaps(source.History().Gaps(now, true), now)
 }
 
+func closesEitherWay(h feature.History, name string) bool {
+	return restoredFrom(h.WithLossAccepted(now)).Feature(name).Whole(now) && restoredFrom(h.WithHistoryImported(now)).Feature(name).Whole(now)
+}
+
 func TestAnAcceptedLossHelpsNoLaterFeature(t *testing.T) {
 	lengthened := change(t, file(t, fields, card24h), card24h, card30d)
 	for how, lacking := range map[string]*feature.Set{
@@ -39,10 +43,8 @@ func TestAnAcceptedLossHelpsNoLaterFeature(t *testing.T) {
 				if !defs.Feature("card_24h").Whole(now) || name == "card_7d" && !defs.Feature("card_30d").Whole(now) {
 					t.Errorf("%s, and %s is %s. An accepted feature waits again", how, name, where)
 				}
-				for _, closed := range []*feature.Set{defs.History().WithLossAccepted(now), defs.History().WithHistoryImported(now)} {
-					if !restoredFrom(closed).Feature(name).Whole(now) {
-						t.Errorf("%s, and %s is %s. Its gap can't be closed", how, name, where)
-					}
+				if !closesEitherWay(defs.History(), name) {
+					t.Errorf("%s, and %s is %s. Its gap can't be closed", how, name, where)
 				}
 			}
 			if caveats := fmt.Sprint(feature.Compare(accepted, evolve(t, accepted, wanted)).Caveats(now)); !strings.Contains(caveats, "unavailable") {
