@@ -32,11 +32,13 @@ type columnReader struct {
 	index    int
 	render   renderer
 	optional int // how many parts of its path may be null
-	values   interface {
-		parquet.ValueReader
-		io.Closer
-	}
-	buffer []parquet.Value
+	values   chunkReader
+	buffer   []parquet.Value
+}
+
+type chunkReader interface {
+	parquet.ValueReader
+	io.Closer
 }
 
 var errParquetPipe = errors.New("a Parquet file can't be read from a pipe; pass its path")
@@ -156,10 +158,11 @@ func (r *parquetReader) begin(group parquet.RowGroup, layout *format.RowGroup) {
 		if column.values != nil {
 			_ = column.values.Close() // it only gives buffers back
 		}
-		if plain := openPlainInt96(r.file, &layout.Columns[column.index].MetaData, column.optional); plain != nil {
+		chunk := &layout.Columns[column.index].MetaData
+		if plain := openPlainInt96(r.file, chunk, column.optional); plain != nil {
 			column.values = plain
 		} else {
-			column.values = parquet.NewColumnChunkValueReader(group.ColumnChunks()[column.index])
+			column.values = withWideDeltas(parquet.NewColumnChunkValueReader(group.ColumnChunks()[column.index]), r.file, chunk, column.optional)
 		}
 	}
 }

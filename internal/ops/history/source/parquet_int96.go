@@ -1,16 +1,11 @@
 package source
 
 import (
-	"encoding/binary"
 	"encoding/json"
-	"errors"
 	"io"
-	"math/bits"
 	"slices"
 
 	"github.com/parquet-go/parquet-go"
-	"github.com/parquet-go/parquet-go/compress"
-	"github.com/parquet-go/parquet-go/encoding/rle"
 	"github.com/parquet-go/parquet-go/format"
 )
 
@@ -45,37 +40,20 @@ const int96Size = 12
 
 // plainInt96 reads a chunk of old timestamps in the simplest kind of page. fastparquet pads those, which the library takes for damage.
 type plainInt96 struct {
-	codec    compress.Codec
-	optional int // the definition level of a value
-	pages    []plainPage
-	values   []parquet.Value
+	pages  []dataPage
+	values []parquet.Value
 }
-
-type plainPage struct {
-	data *io.SectionReader
-	rows int
-}
-
-var errOtherPage = errors.New("a page is of another kind")
 
 // openPlainInt96 returns nil for any other chunk.
 func openPlainInt96(file io.ReaderAt, chunk *format.ColumnMetaData, optional int) *plainInt96 {
-	r := &plainInt96{codec: emptyAllowed{parquet.LookupCompressionCodec(chunk.Codec)}, optional: optional}
 	if chunk.Type != format.Int96 {
 		return nil
 	}
-	err := eachPage(file, chunk, func(page *format.PageHeader, at int64) error {
-		header := &page.DataPageHeader.V
-		if page.Type != format.DataPage || page.CRC != 0 || header.Encoding != format.Plain || optional > 0 && header.DefinitionLevelEncoding != format.RLE {
-			return errOtherPage
-		}
-		r.pages = append(r.pages, plainPage{io.NewSectionReader(file, at, int64(page.CompressedPageSize)), int(header.NumValues)})
-		return nil
-	})
-	if err != nil {
+	pages := pagesOf(file, chunk, optional)
+	if slices.ContainsFunc(pages, func(p dataPage) bool { return p.Type != format.DataPage || p.encoding() != format.Plain }) {
 		return nil
 	}
-	return r
+	return &plainInt96{pages: pages}
 }
 
 func (r *plainInt96) ReadValues(values []parquet.Value) (int, error) {
@@ -92,21 +70,11 @@ func (r *plainInt96) ReadValues(values []parquet.Value) (int, error) {
 }
 
 // decode panics if the page is too short, as the library does.
-func (r *plainInt96) decode(page plainPage) error {
-	data, err := io.ReadAll(page.data)
-	if err == nil {
-		data, err = r.codec.Decode(nil, data)
-	}
-	data = slices.Clip(data)
-	levels := make([]byte, page.rows)
-	if err == nil && r.optional > 0 {
-		end := 4 + int(binary.LittleEndian.Uint32(data))
-		levels, err = (&rle.Encoding{BitWidth: bits.Len(uint(r.optional))}).DecodeLevels(nil, data[4:end])
-		data = data[end:]
-	}
-	for row := 0; err == nil && row < page.rows; row++ {
+func (r *plainInt96) decode(page dataPage) error {
+	present, data, err := page.read()
+	for row := range present {
 		var value parquet.Value
-		if int(levels[row]) == r.optional {
+		if present[row] {
 			value, data = parquet.Int96.Value(data[:int96Size]), data[int96Size:]
 		}
 		r.values = append(r.values, value)
