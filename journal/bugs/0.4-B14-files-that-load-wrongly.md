@@ -13,6 +13,7 @@ We looked for the first word of the title there, but that [rejected sound rows](
 | A part without a header has two keys' columns swapped | Card `d2` was used on device `007`. A swap with the time, the type, an address or a number is reported, as a bad row or value |
 | `007` was saved as `7` | The card is `7` |
 | All amounts are whole dollars | They are cents |
+| A file is cut in its last cell, after `12` of `1200` | The amount is 12, and the last line end is left out, as CSV allows |
 | A bit flips in a Parquet footer that states a thing [only once](operator-13-parquet-footer.md), such as a scale | The amounts have that scale. A footer has no checksum |
 
 We considered comparing a file with what the cluster holds, such as the size of amounts, or whether a key is known with more zeros. History is mostly imported into an empty cluster, and on any other that would be a guess.

@@ -23,6 +23,7 @@ func TestKnownBugSomeMistakenFilesLoadWithoutAWord(t *testing.T) {
 		"a title runs on from the last cell":             {sound, first + "Report for March\nid,type,time,card,device" + second + "007,d2\n"},
 		"a key has lost its leading zeros":               {sound, first + second + "7,d2\n"},
 		"all amounts are whole dollars":                  {paid + "1200\n", paid + "12\n"},
+		"a file is cut in its last cell":                 {paid + "1200\n", paid + "12"},
 		"a flipped bit changes a footer's scale":         {parquetWithScale(t, 0), parquetWithScale(t, 1)},
 	} {
 		meant, messages := load(t, file.meant, Reading{})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -85,11 +86,19 @@ func readList(raw io.Reader, encoding string) ([]byte, error) {
 		return nil, fmt.Errorf("it is longer than %d MiB; split it", maxList>>20)
 	case !utf8.Valid(text) || bytes.ContainsRune(text, 0):
 		return nil, errors.New("this is not CSV in UTF-8; if it is in another encoding, pass that, as in --encoding windows-1252")
+	case isPipe(raw) && endsInMidLine(text):
+		return nil, errCutPipe
 	case endsLinesInReturns(bytes.TrimSpace(text)):
 		return withNewlines(text), nil
 	default:
 		return text, nil
 	}
+}
+
+func isPipe(in io.Reader) bool {
+	file, _ := in.(*os.File)
+	info, err := file.Stat() // which fails for nil
+	return err == nil && !info.Mode().IsRegular()
 }
 
 // listLayout lets several columns hold one field.
