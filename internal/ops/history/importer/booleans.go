@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 
 	"example.com/velocity/internal/coordinator/intake"
@@ -24,6 +26,7 @@ var doubtedSpellings = []string{"TRUE", "True", "t", "FALSE", "False", "f"}
 // booleans are the cells of a column that stand for true and false.
 type booleans struct {
 	spellings  map[string]string
+	vouched    bool        // by --as-boolean, so that any other cell is a mistake
 	unsure     bool        // they may also be labels of their own
 	hasLetters func() bool // shows t and f to be that
 }
@@ -51,14 +54,27 @@ func booleansOf(defs *feature.Set, label string) booleans {
 	return b
 }
 
-// read takes one of the spellings.
 func (b booleans) read(cell, label string) (string, error) {
-	if b.unsure && !slices.Contains(doubtedSpellings, cell) || len(cell) == 1 && b.hasLetters != nil && b.hasLetters() {
+	if b.vouched {
+		return vouchedBoolean(cell, label)
+	} else if b.spellings[cell] == "" || b.unsure && !slices.Contains(doubtedSpellings, cell) || len(cell) == 1 && b.hasLetters != nil && b.hasLetters() {
 		return cell, nil
 	} else if b.unsure {
 		return "", fmt.Errorf("the value may be a boolean; pass --as-boolean %s if live events send true and false, or --as-text %[1]s if they send this text", label)
 	}
 	return b.spellings[cell], nil
+}
+
+func vouchedBoolean(value, label string) (string, error) {
+	if whole, isNumber := intake.ParseWhole(value); isNumber {
+		value = strconv.FormatInt(whole, 10)
+	}
+	if value = strings.ToLower(value); value == "" || value == "true" || value == "false" {
+		return value, nil
+	} else if known := booleanSpellings[value]; known != "" {
+		return known, nil
+	}
+	return "", fmt.Errorf("--as-boolean %s doesn't know this value; write true or false", label)
 }
 
 // settleBooleans follows begin. An export has labels as they were sent.
@@ -81,13 +97,18 @@ func (r *rowReader) unsureColumns() (all []*column) {
 	return slices.DeleteFunc(all, func(c *column) bool { return !c.booleans.unsure })
 }
 
-// readQuotedBooleans applies --as-boolean to the strings of a JSON line.
-func (r *rowReader) readQuotedBooleans() {
+// readQuotedBooleans applies --as-boolean to the strings and numbers of a JSON line.
+func (r *rowReader) readQuotedBooleans() error {
 	for _, role := range r.reading.asBoolean {
 		for i, f := range r.event.Fields {
-			if label := booleanSpellings[f.Written()]; label != "" && f.Name() == r.reading.Source.Name(role) {
+			if f.Written() != "" && f.Name() == r.reading.Source.Name(role) {
+				label, err := vouchedBoolean(strings.TrimSpace(f.Written()), f.Name())
+				if err != nil {
+					return err
+				}
 				r.event.Fields[i] = intake.Text(f.Name(), label)
 			}
 		}
 	}
+	return nil
 }

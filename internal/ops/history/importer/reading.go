@@ -113,9 +113,11 @@ func (r *Reading) column(defs *feature.Set, in source.Column, padded bool) colum
 		c.cells.Verbatim, c.cells.Null = true, nil
 	}
 	if slices.Contains(r.asBoolean, in.Role) {
-		c.booleans = booleans{spellings: booleanSpellings}
-	} else if in.Role >= 0 && defs.Fields[in.Role].Type == feature.Label && !c.cells.Verbatim {
-		c.booleans = booleansOf(defs, c.cells.Name)
+		c.booleans = booleans{vouched: true}
+	} else if in.Role >= 0 && defs.Fields[in.Role].Type == feature.Label && !r.Cells.Verbatim && !slices.Contains(r.asText, in.Role) {
+		if known := booleansOf(defs, c.cells.Name); in.Form == source.Untyped || !known.unsure {
+			c.booleans = known
+		}
 	}
 	return c
 }

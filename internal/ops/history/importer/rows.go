@@ -68,7 +68,11 @@ func (r *rowReader) begin(batch source.Batch) {
 	r.columns, r.folders, r.encoding = nil, nil, batch.Encoding
 	if batch.Table != nil {
 		for _, c := range batch.Table.Columns {
-			r.columns = append(r.columns, r.reading.column(r.defs, c, batch.Table.Padded))
+			read := r.reading.column(r.defs, c, batch.Table.Padded)
+			if c.Form != source.Untyped && !read.booleans.vouched && hasHashed(batch.Table.Columns) { // an export has labels as they were sent
+				read.booleans = booleans{}
+			}
+			r.columns = append(r.columns, read)
 		}
 	}
 	for _, f := range batch.Folders {
@@ -138,8 +142,7 @@ func (r *rowReader) decodeJSON(line []byte) error {
 }
 
 func (r *rowReader) readJSON(line []byte) error {
-	err := r.decodeJSON(line)
-	r.readQuotedBooleans()
+	err := cmp.Or(r.decodeJSON(line), r.readQuotedBooleans())
 	if r.from.Fingerprint != "" && r.encoding != "" && !strings.HasPrefix(r.encoding, source.UTF16) {
 		return errRecodedExport
 	} else if err == nil && len(r.reading.Scale) > 0 {
@@ -216,10 +219,10 @@ func (r *rowReader) readCell(c *column, cell string) error {
 // value undoes a table's way of writing a cell.
 func (c *column) value(cell string) (string, error) {
 	value, err := c.plain(cell)
-	if err == nil && c.booleans.spellings[value] != "" {
-		return c.booleans.read(value, c.cells.Name)
+	if err != nil {
+		return value, err
 	}
-	return value, err
+	return c.booleans.read(value, c.cells.Name)
 }
 
 func (c *column) plain(cell string) (string, error) {
