@@ -57,7 +57,8 @@ func booleansOf(defs *feature.Set, label string) booleans {
 func (b booleans) read(cell, label string) (string, error) {
 	if b.vouched {
 		return vouchedBoolean(cell, label)
-	} else if b.spellings[cell] == "" || b.unsure && !slices.Contains(doubtedSpellings, cell) || len(cell) == 1 && b.hasLetters != nil && b.hasLetters() {
+	}
+	if b.spellings[cell] == "" || b.unsure && !slices.Contains(doubtedSpellings, cell) || len(cell) == 1 && b.hasLetters != nil && b.hasLetters() {
 		return cell, nil
 	} else if b.unsure {
 		return "", fmt.Errorf("the value may be a boolean; pass --as-boolean %s if live events send true and false, or --as-text %[1]s if they send this text", label)
