@@ -8,7 +8,6 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/version"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -158,14 +157,36 @@ func TestARegionAndItsBackupMayGoBackPastASwitch(t *testing.T) {
 	r.expectAfterSwitch(lost, "auths", 1)
 }
 
-func TestKnownBugOldEventsHideARollbackFromABackupOfTheLastRelease(t *testing.T) {
-	r, lost, promoted := lostAfterASnapshot(t)
-	lost.rewriteAsRelease4()
-	lost.record(3, day)
-	lost.backUp()
-	var broken error
-	if r.restore(promoted, lost); r.isOK(promoted, "auths") {
-		broken = errors.New("the feature is ok without the last event")
+func TestOldEventsHideNoRollbackFromABackupWithoutSignatures(t *testing.T) {
+	for name, regrow := range map[string]func(*regions, *site){
+		"imported": func(_ *regions, s *site) { s.rewriteAsRelease4(); s.record(3, day) },
+		"restored": func(r *regions, s *site) { s.rewriteAsRelease4(); r.restore(s, s) },
+		"where only the nodes were of 0.4": func(_ *regions, s *site) {
+			m, _, err := readManifest(s.t.Context(), s.store)
+			m.Signatures, m.MapVersion = nil, 0
+			must.Succeed(s.t, errors.Join(err, s.store.Put(s.t.Context(), manifestName, m.encode())))
+			s.record(3, day)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, lost, promoted := lostAfterASnapshot(t)
+			regrow(r, lost)
+			lost.backUp()
+			if r.restore(promoted, lost); r.isOK(promoted, "auths") {
+				t.Error("the feature is ok without the last event")
+			}
+		})
 	}
-	knownbug.Shows(t, "a backup of 0.4 has no signature of the log", broken)
+}
+
+func TestABackupOfTheLastReleaseFindsItsLastEventFarBackInALog(t *testing.T) {
+	s := newSite(t)
+	s.record(1, 0)
+	s.record(5*unsignedEntries, day)
+	s.backUp()
+	s.rewriteAsRelease4()
+	s.backUp()
+	if m, _, err := readManifest(t.Context(), s.store); err != nil || m.Rewinds != 0 {
+		t.Errorf("got %+v, %v", m.Rollbacks, err)
+	}
 }

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/history/transfer"
 	"example.com/velocity/internal/replica/inspect"
 )
@@ -53,33 +55,56 @@ func (m *manifest) wentBackFrom(ctx context.Context, c *transfer.Sender, now *cl
 
 // hasReadLog reports whether a shard's log is the one that the backup has read.
 // Without a signature, it is another if the last entries that were read have an event later than any that the backup has had.
-func (m *manifest) hasReadLog(ctx context.Context, c *transfer.Sender, shard cluster.ShardID) (same bool, err error) {
+func (m *manifest) hasReadLog(ctx context.Context, c *transfer.Sender, shard cluster.ShardID) (bool, error) {
 	position := m.Positions[shard]
-	from, q := transfer.AnyReplica{Shard: shard}, inspect.TailQuery{After: position, Entries: 1}
+	q := inspect.TailQuery{After: position, Entries: 1}
 	if _, signed := m.Signatures[shard]; !signed && position > 0 {
 		entries := min(position, unsignedEntries)
 		q = inspect.TailQuery{After: position - entries, Entries: entries, Bytes: usualStretchBytes}
 	}
-	had := max(spanOf(m.Parts).Latest, m.PrunedTo, m.LetGo.Latest)
-	err = c.OnAnyNode(ctx, "the request for a shard's log", func(node transfer.Client) error {
-		var latest int64
-		read, err := node.Tail(ctx, from, q, func(e *event.Event) error {
-			latest = max(latest, e.Time)
+	var latest int64
+	read, err := readLog(ctx, c, shard, q, func(e *event.Event) { latest = max(latest, e.Time) })
+	if q.After == position {
+		return m.isContinuedBy(shard, read), err
+	}
+	return read.First == 0 || read.Last >= position && latest <= max(spanOf(m.Parts).Latest, m.PrunedTo, m.LetGo.Latest), err
+}
+
+// checkLastEvent returns errWentBack if the logs have lost the last event that the backup has read.
+func (w *Writer) checkLastEvent(ctx context.Context, view current.View) error {
+	parts := w.last.Parts
+	for shard := range w.last.Positions {
+		if view.Map.Shard(shard) == nil { // it has retired, and its events are further on in other logs
 			return nil
-		})
-		from.Turn++
-		if q.After == position {
-			same = m.isContinuedBy(shard, read)
-		} else {
-			same = read.First == 0 || read.Last >= position && latest <= had
 		}
-		return err
+	}
+	s := search{cluster: w.Cluster, view: view}
+	isLast := func(f file) bool { return f.Round == parts[len(parts)-1].Round && f.Round > w.last.WentBack }
+	err := eachEvent(ctx, w.Store, parts, isLast, func(e *event.Event) {
+		if mark := landmarkOf(e); mark.Arrived >= s.mark.Arrived {
+			s.mark, s.original = mark, !e.IsRestored()
+		}
 	})
-	return same, err
+	if err != nil || s.mark.Arrived == 0 {
+		return unlessDamaged(err)
+	}
+	err = s.readBack(ctx, w.last.Positions)
+	if len(parts) > 1 && isLast(parts[len(parts)-2]) || parts[len(parts)-1].Level > 0 { // a large round may read past its positions
+		for shard, position := range w.last.Positions {
+			if err == nil {
+				err = s.read(ctx, shard, position, math.MaxInt64)
+			}
+		}
+	}
+	if err == nil && s.showsLoss() {
+		return errWentBack
+	}
+	return err
 }
 
 // checkHistory returns errWentBack where reading the logs wouldn't, as in a round that reads them again for a longer window.
-func (w *Writer) checkHistory(ctx context.Context, r *round, m *cluster.Map) error {
+func (w *Writer) checkHistory(ctx context.Context, r *round, view current.View) error {
+	m := view.Map
 	switch {
 	case cmp.Or(cmp.Compare(r.Risks.Control, w.last.Risks.Control), cmp.Compare(r.Risks.Shards, w.last.Risks.Shards)) < 0:
 		return errWentBack
@@ -87,7 +112,12 @@ func (w *Writer) checkHistory(ctx context.Context, r *round, m *cluster.Map) err
 		return nil
 	case m.Version < w.last.MapVersion:
 		return errWentBack
-	case !r.fromStart:
+	case w.unsure && !w.last.isSigned(): // no cluster goes back between two rounds without failing one
+		if err := w.checkLastEvent(ctx, view); err != nil {
+			return err
+		}
+	}
+	if !r.fromStart {
 		return nil
 	}
 	lost, err := w.last.wentBackFrom(ctx, w.Cluster, m)

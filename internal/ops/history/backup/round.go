@@ -68,7 +68,7 @@ func (w *Writer) gather(ctx context.Context) (*round, error) {
 	}
 	asOf := start.Clock.Millis()
 	r := w.newRound(start.Map, asOf)
-	if err = w.checkHistory(ctx, r, start.Map); err == nil {
+	if err = w.checkHistory(ctx, r, start); err == nil {
 		err = w.copyLogs(ctx, r, start.Map)
 	}
 	if errors.Is(err, errWentBack) {

@@ -3,7 +3,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 
@@ -94,7 +93,7 @@ func (s *sieve) dropRepeats(ctx context.Context, files []file) error {
 				return nil
 			})
 		}
-		if err != nil && !errors.As(err, new(refusalError)) {
+		if unlessDamaged(err) != nil {
 			return err
 		}
 	}

@@ -32,34 +32,46 @@ func (l *loader) translatePart(ctx context.Context, part file, visit func(transl
 	if err != nil {
 		return err
 	}
-	in, defs := codec.NewReader(content), l.view.Map.Features
+	text, records := cutHead(content)
 	var head partHead
-	if err := json.Unmarshal(in.Bytes(), &head); err != nil {
+	if err := json.Unmarshal(text, &head); err != nil {
 		return err
 	}
+	defs := l.view.Map.Features
 	numbers := defs.RenumberingFrom(&head.Schema)
 	var builder event.Builder
-	var e event.Event
 	var encoded []byte
-	for in.Len() > 0 {
-		if err := e.Decode(in.Bytes()); err != nil || int(e.Type) >= len(numbers.Types) {
+	return decodeEvents(records, func(e *event.Event) error {
+		if int(e.Type) >= len(numbers.Types) {
 			return codec.ErrMalformed
 		}
 		stamp, _ := e.Stamp()
 		restored := stamp.Origin != event.Origin{}
 		stamp.Origin = cmp.Or(stamp.Origin, head.Origin)
-		eventType, declared := numbers.Type(&e)
+		eventType, declared := numbers.Type(e)
 		if !declared || e.Time < l.oldest || l.has(stamp.Origin, e.Time) || l.onlyRestored && !restored {
-			continue
+			return nil
 		}
-		numbers.Fill(&builder, &e)
+		numbers.Fill(&builder, e)
 		encoded = builder.Append(encoded[:0], l.Hasher, event.Head{ID: string(e.ID()), Type: eventType, Time: e.Time, Version: defs.Version})
 		encoded = stamp.Append(encoded, e.Time)
-		if err := visit(translated{encoded, e.Time, stamp.Origin, restored}); err != nil {
-			return err
+		return visit(translated{encoded, e.Time, stamp.Origin, restored})
+	})
+}
+
+// cutHead returns a part's first record, and the others.
+func cutHead(content []byte) (head []byte, records *codec.Reader) {
+	in := codec.NewReader(content)
+	return in.Bytes(), &in
+}
+
+func decodeEvents(records *codec.Reader, visit func(*event.Event) error) (err error) {
+	for e := new(event.Event); records.Len() > 0 && err == nil; err = visit(e) {
+		if e.Decode(records.Bytes()) != nil {
+			return codec.ErrMalformed
 		}
 	}
-	return nil
+	return err
 }
 
 func hasAll[T comparable](list, items []T) bool {
