@@ -50,6 +50,8 @@ type Standby struct {
 	Backup Place `json:"backup,omitzero"`
 	// Final says that the active cluster has been demoted, and that this one has all its events.
 	Final bool `json:"final,omitempty"`
+	// Last is of the active cluster's own events.
+	Last Landmark `json:"last,omitzero"`
 	// ActiveHasErased counts this cluster's tombstones that the active one has restored. It is nil unless that restores them.
 	ActiveHasErased *int `json:"active_has_erased,omitempty"`
 	// Features is a digest of the source's feature file, which only commands of 0.4 set and read.
@@ -70,6 +72,8 @@ type Gap struct {
 	Until   int64  `json:"until_ms"`
 	// Restoring says that Until will be the end of a restore which is under way, or was killed.
 	Restoring bool `json:"restoring,omitempty"`
+	// Last is of the other cluster's own events.
+	Last Landmark `json:"last,omitzero"`
 }
 
 // Open reports whether any events may be lacking.

@@ -14,3 +14,16 @@ func (m Landmark) OrLater(other Landmark) Landmark {
 	}
 	return m
 }
+
+// GapOf returns another cluster's gap, or an empty one.
+func (t *Table) GapOf(cluster string) Gap {
+	if g := t.findGap(cluster); g != nil {
+		return *g
+	}
+	return Gap{}
+}
+
+// Rollback returns that of the gap's cluster, which has just been found to lack the Last event.
+func (g Gap) Rollback(now int64) Rollback {
+	return Rollback{Term: g.Term, AsOf: min(g.AsOf, g.Last.Arrived), FoundAt: max(now, g.Until+1)}
+}

@@ -13,6 +13,8 @@ type Source struct {
 	AsOf    int64  `json:"as_of_ms"` // the backup has all that the cluster had by then
 	Table   Table  `json:"table"`    // the cluster's own, at that time
 	Mark    Mark   `json:"mark"`     // as it was found after the backup was read
+	// Last is of the cluster's own events that a restore has just loaded.
+	Last Landmark `json:"last,omitzero"`
 }
 
 // A lead is what a source tells of the term that it knows of.
@@ -30,6 +32,9 @@ func (s *Source) lead() lead {
 	}
 	if l.Active == s.Cluster && (!l.Final || l.Backup.ID == s.Backup.ID) {
 		l.Backup = s.Backup // this is how the reader finds it
+	}
+	if l.Active == s.Cluster {
+		l.Last = s.Last
 	}
 	if m := s.Mark; m.By == s.Cluster && m.Term > l.term { // it has been promoted since the round
 		l.Standby, l.term, l.stopped = Standby{Active: m.By, AsOf: min(l.AsOf, m.At), Backup: s.Backup}, m.Term, false
@@ -168,16 +173,19 @@ func (t *Table) EndRestore(self string, s *Source, now int64) {
 		if theirs.Cluster != self && (l.Active != self || theirs.Open() && (reliesOnSource || theirs.Until <= t.PromotedAt)) {
 			g := t.gap(theirs.Cluster)
 			g.Term, g.AsOf, g.Until = max(g.Term, theirs.Term), max(g.AsOf, theirs.AsOf), max(g.Until, theirs.Until)
+			g.Last = g.Last.OrLater(theirs.Last)
 		}
 	}
 	theirs := s.Table.findGap(l.Active) // if that is open, the source lacks events of an earlier term of the same cluster
 	if g := t.findGap(l.Active); g != nil && l.Active != s.Cluster && (theirs == nil || !theirs.Open()) {
 		g.advance(l.AsOf)
 	}
-	if g := t.findGap(s.Cluster); g != nil && l.stopped && s.Table.Term >= g.Term {
-		g.close()
-	} else if g != nil && s.Table.Term >= g.Term {
-		g.advance(s.AsOf)
+	if g := t.findGap(s.Cluster); g != nil && s.Table.Term >= g.Term {
+		if g.Last = g.Last.OrLater(s.Last); l.stopped {
+			g.close()
+		} else {
+			g.advance(s.AsOf)
+		}
 	}
 	if t.follows(self, l) {
 		t.follow(l)
@@ -211,8 +219,11 @@ func (g *Gap) advance(asOf int64) {
 
 func (t *Table) follow(l lead) {
 	s := t.Standby
+	if l.Active == s.Active {
+		l.Last = l.Last.OrLater(s.Last)
+	}
 	if l.term > t.Term || !s.Final { // or else the source may only be slow to hear of the demotion
-		s.Active, s.Backup, s.Final = l.Active, l.Backup, l.Final
+		s.Active, s.Backup, s.Final, s.Last = l.Active, l.Backup, l.Final, l.Last
 	}
 	t.Term, s.AsOf = l.term, max(s.AsOf, l.AsOf)
 }

@@ -81,7 +81,7 @@ func (t *Table) Yield(self string, m Mark, now int64) {
 	if m.At < t.Standby.AsOf {
 		t.Standby.AsOf, t.Fence = m.At, Fence{Wanted: true}
 	}
-	t.Term, t.Standby.Active, t.Standby.Backup, t.Standby.Final = m.Term, m.By, Place{}, false
+	t.Term, t.Standby.Active, t.Standby.Backup, t.Standby.Final, t.Standby.Last = m.Term, m.By, Place{}, false, Landmark{}
 }
 
 // Promote makes a standby active. Unless it has claimed a final backup, it lacks what the active cluster took since AsOf.
@@ -110,6 +110,6 @@ func (t *Table) widenGap(cluster string, asOf, until int64) *Gap {
 	if !g.Open() {
 		g.AsOf = asOf
 	}
-	g.Term, g.Until = t.Term, max(g.Until, until, g.AsOf+1)
+	g.Term, g.Until, g.Last = t.Term, max(g.Until, until, g.AsOf+1), g.Last.OrLater(t.Standby.Last)
 	return g
 }

@@ -106,12 +106,13 @@ func (t *Table) gapsOf(self string, s *Source) []Gap {
 	gaps, awaited := slices.Clip(s.Table.Gaps), s.Table.findGap(self)
 	for _, b := range t.Own.Rollbacks {
 		lost := b.loss(self, &s.Table)
-		switch ours := t.findGap(lost.Cluster); {
-		case awaited == nil || s.Table.findGap(lost.Cluster) != nil:
-		case lost.Open():
+		ours, theirs := t.findGap(lost.Cluster), s.Table.findGap(lost.Cluster)
+		switch {
+		case awaited == nil || theirs != nil && theirs.Open():
+		case theirs == nil && lost.Open():
 			lost.AsOf = min(lost.AsOf, awaited.AsOf)
 			gaps = append(gaps, lost)
-		case ours != nil && awaited.Term == lost.Term && !awaited.Open():
+		case ours != nil && (theirs != nil || awaited.Term == lost.Term && !awaited.Open()):
 			lost.AsOf, lost.Until = ours.Until, ours.Until
 			gaps = append(gaps, lost)
 		}

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"errors"
-	"os"
 	"testing"
 	"time"
 
@@ -51,8 +50,7 @@ func TestARegionOnSnapshotsKeepsTheGapThroughASwitchBack(t *testing.T) {
 
 func TestARegionOnSnapshotsThatIsForcedBackRegainsItsOwnEvents(t *testing.T) {
 	r, lost, promoted := lostAfterASnapshot(t)
-	must.Succeed(t, os.RemoveAll(lost.dir))
-	lost.EditMap(func(m *cluster.Map) { m.Coverage.Own.Places = nil })
+	lost.loseBackup()
 	promoted.backUp()
 	for requests := 1; lost.Map.Coverage.Standby == nil; requests++ {
 		killedRestore(lost, promoted, requests)

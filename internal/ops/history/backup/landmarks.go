@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -19,6 +20,18 @@ import (
 func landmarkOf(e *event.Event) coverage.Landmark {
 	stamp, _ := e.Stamp()
 	return coverage.Landmark{Arrived: stamp.Arrived, Time: e.Time, ID: xxhash.Sum64(e.ID())}
+}
+
+// A lastEvent keeps the latest of some landmarks.
+type lastEvent struct {
+	mu   sync.Mutex
+	mark coverage.Landmark
+}
+
+func (l *lastEvent) add(mark coverage.Landmark) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.mark = l.mark.OrLater(mark)
 }
 
 // isAt leaves out the arrival, since two readings of a log may date an entry differently.
@@ -40,9 +53,9 @@ func mayHaveExpired(mark coverage.Landmark, gaps feature.Gaps) bool {
 	return inAllTypes
 }
 
-// eachEvent visits the events of the parts that are wanted, in lists that are.
+// eachEvent visits the events of the parts that are wanted, in lists that are. It takes the newest part first.
 func eachEvent(ctx context.Context, store objects.Store, files []file, wanted func(file) bool, visit func(*event.Event)) (err error) {
-	for i := 0; i < len(files) && err == nil; i++ {
+	for i := len(files) - 1; i >= 0 && err == nil; i-- {
 		switch f := files[i]; {
 		case !wanted(f):
 		case f.Level > 0:
@@ -67,6 +80,14 @@ func unlessDamaged(err error) error {
 		return nil
 	}
 	return err
+}
+
+// neverRead reports that an event was no longer in the logs when the backup read them, but for a restored copy, and hadn't expired.
+func (p *pass) neverRead(ctx context.Context, mark coverage.Landmark) (bool, error) {
+	missing := !mayHaveExpired(mark, p.backup.lacksAfter(0, p.wanted))
+	mayHave := func(f file) bool { return missing && f.Earliest <= mark.Time && mark.Time <= f.Latest }
+	err := eachEvent(ctx, p.Store, p.backup.Parts, mayHave, func(e *event.Event) { missing = missing && (!isAt(mark, e) || e.IsRestored()) })
+	return missing && err == nil, unlessDamaged(err)
 }
 
 // A search looks through a cluster's logs for a landmark.

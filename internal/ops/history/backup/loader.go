@@ -45,11 +45,12 @@ type loader struct {
 	wave   []file
 	inWave int64
 	events int64
+	last   *lastEvent // of the source's own
 }
 
 func newLoader(ctx context.Context, p *pass, earlier *outcome) (l *loader, err error) {
 	m := p.view.Map
-	l = &loader{pass: p, earlier: earlier, retention: retentionOf(m), features: digestOf(m.Features), had: m.Coverage.Positions, tag: p.backup.tag()}
+	l = &loader{pass: p, earlier: earlier, retention: retentionOf(m), features: digestOf(m.Features), had: m.Coverage.Positions, tag: p.backup.tag(), last: new(lastEvent)}
 	if p.backup.ClusterID == m.ID {
 		l.lost, err = p.backup.wentBackFrom(ctx, p.Cluster, m)
 		if !p.backup.isSigned() && p.report.AsOf.IsZero() { // only once, or a following restore would load its own work for ever

@@ -171,7 +171,13 @@ func (p *pass) begin(ctx context.Context) error {
 	if err := p.settleRoles(ctx); err != nil {
 		return err
 	}
-	changed, err := p.change(ctx, control.CoverageChange{Begin: p.source, Rewind: p.view.Map.Coverage.LostBefore(p.view.Map.ID, p.source)})
+	change := control.CoverageChange{Begin: p.source, Rewind: p.view.Map.Coverage.LostBefore(p.view.Map.ID, p.source)}
+	if found, err := p.ownRollback(ctx); err != nil {
+		return err
+	} else if found != nil {
+		change.Rewind, change.Rollbacks = max(change.Rewind, found.FoundAt+coverage.DatedAhead), coverage.Rollbacks{*found}
+	}
+	changed, err := p.change(ctx, change)
 	if t := &p.view.Map.Coverage; err == nil && t.Fence.Wanted && (changed || t.IsRestoring() || t.HasUntil(0) == 0) {
 		p.view, err = p.await(ctx, "the shards to flag what the cluster lacks, which follows any backfill or move of keys", isFenced)
 	}
@@ -203,7 +209,11 @@ func (p *pass) end(ctx context.Context, l *loader) error {
 			return err
 		}
 	}
-	change := control.CoverageChange{End: p.source.After(l.sourcesRollbacks(), &p.view.Map.Coverage), HasErased: p.erasedBySource(), From: l.had.From, Retention: l.retention, Trusted: l.had.Trusted}
+	source, err := l.checkedSource(ctx)
+	if err != nil {
+		return err
+	}
+	change := control.CoverageChange{End: source, HasErased: p.erasedBySource(), From: l.had.From, Retention: l.retention, Trusted: l.had.Trusted}
 	change.Topics = p.backup.Whole.Topics
 	if err := l.noteGaps(ctx); err != nil {
 		return err

@@ -1,9 +1,14 @@
 package backup
 
 import (
+	"context"
+	"math"
+
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/coverage"
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/replica/inspect"
 )
 
 // longestRound is how long after its start a round may still take in new events.
@@ -37,6 +42,47 @@ func (r *round) notePause(last *manifest) {
 	default:
 		r.StandbyPause = pause{last.Round, r.Round}
 	}
+}
+
+// ownRollback returns nil unless the logs have lost the last of the cluster's own events that the source has. It looks once a term.
+func (p *pass) ownRollback(ctx context.Context) (*coverage.Rollback, error) {
+	m := p.view.Map
+	t, g := &m.Coverage, p.source.Table.GapOf(m.ID)
+	hasLooked := t.Standby != nil && t.Term > g.Term && t.Standby.Backup.ID != ""
+	if g.Last.Arrived == 0 || !t.Follows(m.ID, p.source) || hasLooked || t.Positions.From > g.Until+coverage.DatedAhead {
+		return nil, nil
+	}
+	ends := map[cluster.ShardID]uint64{}
+	for _, shard := range m.Shards {
+		read, err := readLog(ctx, p.Cluster, shard.ID, inspect.TailQuery{After: math.MaxInt64}, func(*event.Event) {})
+		if err != nil || read.First == 0 { // a node of 0.4 doesn't say where a log ends
+			return nil, err
+		}
+		ends[shard.ID] = read.Last
+	}
+	s := search{cluster: p.Cluster, view: p.view, mark: g.Last}
+	if err := s.readBack(ctx, ends); err != nil || !s.showsLoss() {
+		return nil, err
+	}
+	p.Log.Warn("this cluster has gone back to an earlier state, so it loads all events again")
+	return new(g.Rollback(p.view.Clock.Millis())), nil
+}
+
+// checkedSource returns the source with what it has lost. A backup that began after a rollback has seen none, but lacks events that this cluster has.
+func (l *loader) checkedSource(ctx context.Context) (*coverage.Source, error) {
+	s, t, rollbacks := *l.source, &l.view.Map.Coverage, l.sourcesRollbacks()
+	s.Last = l.last.mark
+	if g, final := t.GapOf(s.Cluster), s.Table.Stopped(); g.Open() && g.Last.Arrived != 0 && s.Table.Term >= g.Term && (final || s.Last.Arrived != 0) {
+		switch missing, err := l.neverRead(ctx, g.Last); {
+		case err != nil:
+			return nil, err
+		case missing && final:
+			rollbacks = rollbacks.With(g.Rollback(l.backup.Round))
+		case missing: // the backup may only be behind, so the gap keeps its landmark
+			s.Last = coverage.Landmark{}
+		}
+	}
+	return s.After(rollbacks, t), nil
 }
 
 // sourcesRollbacks also finds one that took the backup along: that has lost a round which this cluster has restored.

@@ -2,14 +2,12 @@ package backup
 
 import (
 	"errors"
-	"os"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/version"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -50,9 +48,8 @@ func returnOnSnapshots(t *testing.T, last int, active version.Cluster) (r *regio
 	r.wait(time.Minute)
 	r.promote(promoted, true)
 	goBack()
-	if last == 0 { // its backup has gone too, so nothing sees the rollback
-		must.Succeed(t, os.RemoveAll(lost.dir))
-		lost.EditMap(func(m *cluster.Map) { m.Coverage.Own.Places = nil })
+	if last == 0 { // its backup has gone too
+		lost.loseBackup()
 	}
 	for range 3 { // it never restores its own backup
 		lost.backUp()
@@ -100,13 +97,11 @@ func TestARegionWhoseBackupWentBackWithItClosesNoGap(t *testing.T) {
 	}
 }
 
-func TestKnownBugARegionThatKnewOfNoStandbyDoesNotRegainItsOwnEvents(t *testing.T) {
+func TestARegionThatKnewOfNoStandbyRegainsItsOwnEvents(t *testing.T) {
 	t.Parallel()
-	var broken error
 	if _, lost, _ := returnOnSnapshots(t, 0, version.First); len(idsOf(lost)) != 1 {
-		broken = errors.New("the standby lacks its own event")
+		t.Error("the standby lacks its own event")
 	}
-	knownbug.Shows(t, "only a standby's word dates a region's disks", broken)
 }
 
 func TestAStandbyKeepsItsZoneRulesWhileItFollowsTheLastRelease(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 )
@@ -41,6 +42,8 @@ func (l *loader) translatePart(ctx context.Context, part file, visit func(transl
 	numbers := defs.RenumberingFrom(&head.Schema)
 	var builder event.Builder
 	var encoded []byte
+	var last coverage.Landmark
+	defer func() { l.last.add(last) }()
 	return decodeEvents(records, func(e *event.Event) error {
 		if int(e.Type) >= len(numbers.Types) {
 			return codec.ErrMalformed
@@ -51,6 +54,9 @@ func (l *loader) translatePart(ctx context.Context, part file, visit func(transl
 		eventType, declared := numbers.Type(e)
 		if !declared || e.Time < l.oldest || l.has(stamp.Origin, e.Time) || l.onlyRestored && !restored {
 			return nil
+		}
+		if !restored && stamp.Arrived > last.Arrived {
+			last = landmarkOf(e)
 		}
 		numbers.Fill(&builder, e)
 		encoded = builder.Append(encoded[:0], l.Hasher, event.Head{ID: string(e.ID()), Type: eventType, Time: e.Time, Version: defs.Version})
