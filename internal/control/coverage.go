@@ -161,9 +161,7 @@ func (c *CoverageChange) restore(t *coverage.Table, m *cluster.Map, now int64) {
 	}
 	if c.End != nil {
 		t.EndRestore(m.ID, c.End, now)
-		for name := range m.Losses {
-			t.CloseOwnLoss(m.ID, name, c.End)
-		}
+		t.CloseOwnLosses(m.ID, c.End)
 		if c.HasErased != nil && t.Standby != nil && t.Standby.Active == c.End.Cluster {
 			t.Standby.ActiveHasErased = c.HasErased
 		}

@@ -17,13 +17,14 @@ func Grant(m *cluster.Map, requests []cluster.ChangeRequest, now int64) *cluster
 	var families event.FamilyMask
 	var ids []uint64
 	var forks []feature.Skip
-	var lostShard bool
+	var lostShard, foundLate bool
 	var lost []cluster.Account
 	for _, p := range requests {
 		tombstones = append(tombstones, p.Tombstones...)
 		if p.Version == defs.Version && !slices.Contains(ids, p.ID) {
 			families, ids, forks = families|p.Families, append(ids, p.ID), append(forks, p.Forks...)
 			lostShard, lost = lostShard || p.LostShard, withLoss(lost, p.AccountAmong(requests))
+			foundLate = foundLate || p.IsOfEarlierLoss()
 		}
 	}
 	next, _ := Erase(m, tombstones) // it fails only until the node has its own
@@ -40,6 +41,9 @@ func Grant(m *cluster.Map, requests []cluster.ChangeRequest, now int64) *cluster
 	next.Upcoming.Forks = feature.JoinForks(defs.Forks, forks)
 	for _, a := range lost {
 		next.AddLoss(a.Shard, a.AsOf, max(a.Until, now), ids...)
+		if foundLate && a.Shard == cluster.AnyShard {
+			next.NoteFoundLate()
+		}
 	}
 	return next
 }

@@ -71,6 +71,12 @@ func (m *Map) AddLoss(id ShardID, asOf, until int64, granted ...uint64) {
 	m.record(l, until)
 }
 
+// NoteFoundLate follows AddLoss, and says that the loss may be from a time when the cluster was active.
+func (m *Map) NoteFoundLate() {
+	t := &m.Coverage
+	t.Gaps[len(t.Gaps)-1].Late = t.Standby != nil && t.HasBeenActive()
+}
+
 // AddOverlookedLoss is AddLoss for a request that release 0.4 has granted, which records none.
 func (m *Map) AddOverlookedLoss(until int64) {
 	m.record(Loss{Shard: AnyShard, AsOf: Unproven, Map: m.Version, Definitions: m.LatestFeatures().Version, Keys: routing.AllKeys}, until)

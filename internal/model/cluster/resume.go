@@ -89,6 +89,11 @@ func RequestID(id ShardID, logged, risk uint64) uint64 { return risk ^ logged<<1
 // IsOfResume reports that the shard itself has gone on after an accepted risk.
 func (p *ChangeRequest) IsOfResume() bool { return p.ID>>48 != 0 }
 
+// IsOfEarlierLoss reports one that has come to light only now. Nothing says any more whose keys that took.
+func (p *ChangeRequest) IsOfEarlierLoss() bool {
+	return p.Account != nil && p.Account.Shard == AnyShard
+}
+
 // An Account says that a shard may lack what it acknowledged between two times. They are zero if it has lost nothing.
 type Account struct {
 	Shard       ShardID

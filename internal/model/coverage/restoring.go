@@ -3,7 +3,6 @@ package coverage
 import (
 	"cmp"
 	"slices"
-	"strings"
 )
 
 // A Source is the cluster that a backup is of, as of the backup's last whole round.
@@ -161,6 +160,9 @@ func (t *Table) EndRestore(self string, s *Source, now int64) {
 			g.Until, g.Restoring = max(g.Until, now), false
 		}
 	}
+	if l.stopped && l.Active != s.Cluster && s.Cluster != self && t.TakesTurnsWith(self, s) && t.missedTermOf(s.Cluster, &s.Table) {
+		t.gap(s.Cluster).Until = s.Table.PromotedAt // which this backup closes
+	}
 	reliesOnSource := t.GapEndOf(s.Cluster) != 0
 	for _, theirs := range t.gapsOf(self, s) {
 		if theirs.Restoring {
@@ -170,10 +172,10 @@ func (t *Table) EndRestore(self string, s *Source, now int64) {
 			continue
 		}
 		// A follower's later gap is none of this cluster's, and nor is a loss accepted here that was accepted there.
-		if theirs.Cluster != self && (l.Active != self || theirs.Open() && (reliesOnSource || theirs.Until <= t.PromotedAt)) {
+		if theirs.Cluster != self && (l.Active != self || theirs.Open() && (reliesOnSource || theirs.Late || theirs.Until <= t.PromotedAt)) {
 			g := t.gap(theirs.Cluster)
 			g.Term, g.AsOf, g.Until = max(g.Term, theirs.Term), max(g.AsOf, theirs.AsOf), max(g.Until, theirs.Until)
-			g.Last = g.Last.OrLater(theirs.Last)
+			g.Last, g.Late = g.Last.OrLater(theirs.Last), g.Late || theirs.Late
 		}
 	}
 	theirs := s.Table.findGap(l.Active) // if that is open, the source lacks events of an earlier term of the same cluster
@@ -191,23 +193,6 @@ func (t *Table) EndRestore(self string, s *Source, now int64) {
 		t.follow(l)
 	}
 	t.LoadedAt = now
-}
-
-// isSparedBy reports that a gap is a follower's own loss, and that this cluster needs none of its events from that follower.
-func (t *Table) isSparedBy(self string, s *Source, g Gap) bool {
-	active := s.lead().Active
-	relies := active == s.Cluster || t.GapEndOf(s.Cluster) != 0 || t.GapEndOf(active) != 0 || t.Standby != nil && t.IsBehind(s)
-	return g.Open() && strings.HasPrefix(g.Cluster, s.Cluster+"/") && t.TakesTurnsWith(self, s) && !relies
-}
-
-// CloseOwnLoss follows EndRestore. A standby lacks nothing by a loss of its own, once it has restored an active cluster that doesn't.
-func (t *Table) CloseOwnLoss(self, loss string, s *Source) {
-	if !t.Follows(self, s) || s.lead().Active != s.Cluster || s.Table.GapEndOf(self) != 0 || s.Table.GapEndOf(loss) != 0 {
-		return
-	}
-	if g := t.findGap(loss); g != nil {
-		g.close()
-	}
 }
 
 // advance leaves a gap open, since its cluster may have gone on.

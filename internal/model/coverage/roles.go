@@ -96,6 +96,7 @@ func (t *Table) Promote(self string, claimed bool, now int64) {
 	case claimed:
 		t.widenGap(s.Active, s.AsOf, now).close()
 	default:
+		t.foldLosses(self)
 		t.widenGap(s.Active, s.AsOf, now)
 	}
 	t.Term, t.PromotedAt, t.PromotedPast, t.Standby = t.Term+1, now, s.Backup.ID, nil

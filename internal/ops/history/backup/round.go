@@ -136,7 +136,8 @@ func (w *Writer) look(ctx context.Context) (current.View, error) {
 func describe(start *cluster.Map, asOf int64, end current.View, expired bool) *whole {
 	latest := *start
 	latest.Features = start.LatestFeatures() // which the manifest has
-	w := &whole{Note: transfer.NewExportNote(&latest, asOf, expired), Life: start.Life(), Coverage: start.Coverage, Topics: start.Topics}
+	w := &whole{Note: transfer.NewExportNote(&latest, asOf, expired), Life: start.Life(), Topics: start.Topics}
+	w.Coverage = start.Coverage.InLife(start.ID, w.Life)
 	w.Note.AddGapsOf(start, asOf, expired)
 	w.Note.AddGapsOf(end.Map, end.Clock.Millis(), expired)
 	w.Note.Tombstones = nil

@@ -1,12 +1,16 @@
 package backup
 
 import (
-	"errors"
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/testing/knownbug"
+	"example.com/velocity/internal/ops/history/historytest"
+	"example.com/velocity/internal/ops/history/objects"
+	"example.com/velocity/internal/testing/must"
 )
 
 func (r *regions) acceptRisk(s *site) {
@@ -16,6 +20,15 @@ func (r *regions) acceptRisk(s *site) {
 		m.AddLoss(0, cluster.Unproven, r.now())
 		m.Features, m.Upcoming = m.Upcoming, nil
 	})
+}
+
+// loseLog has a cluster accept a risk that takes its log back to a snapshot.
+func (r *regions) loseLog(s *site, goBack func()) {
+	kept := s.Map
+	goBack()
+	s.Map = kept
+	r.acceptRisk(s)
+	r.endBackfill(s)
 }
 
 func TestARiskThatAStandbyAcceptsFlagsNeitherRegion(t *testing.T) {
@@ -81,10 +94,92 @@ func TestAStandbysRiskDoesNotFlagTheStandbyThatItFollows(t *testing.T) {
 	}
 }
 
-func TestKnownBugAChainedStandbyKeepsTheGapOfItsRisk(t *testing.T) {
-	var broken error
+func TestAChainedStandbyClosesTheGapOfItsRisk(t *testing.T) {
 	if _, _, third := chainWithARisk(t); third.Map.HasOpenLoss() {
-		broken = errors.New("the gap is open, though it has every event again")
+		t.Error("the gap is open, though it has every event again")
 	}
-	knownbug.Shows(t, "only the active cluster's backup closes a standby's loss", broken)
+}
+
+func TestALossFromATermThatTheActiveRegionMissedFlagsBoth(t *testing.T) {
+	r, first, second := following(t)
+	gone := func(string) (objects.Store, error) { return nil, historytest.ErrFault }
+	r.step("force", func() { must.Get(Promotion{second.options(second.Cluster).Cluster, gone, true}.Run(t.Context())) })
+	r.acceptRisk(second)
+	r.step("demote", func() { r.demote(first); first.backUp() })
+	r.step("promote", func() { r.promote(first, false); first.backUp() })
+	r.restore(second, first)
+	if r.expectRest(); first.Map.Coverage.GapsEnd() == 0 || !second.Map.HasOpenLoss() {
+		r.fail("a region vouches for what the second took")
+	}
+	r.acceptLoss()
+	r.exchange()
+	r.acceptRisk(second)
+	if r.expectRest(); first.Map.Coverage.GapsEnd() != 0 || second.Map.HasOpenLoss() {
+		r.fail("a later risk flags a region")
+	}
+}
+
+func TestAStandbyKeepsALossOfEventsThatTheActiveRegionLacks(t *testing.T) {
+	t.Parallel()
+	r := newRegions(t, 3)
+	lost, promoted, standby := r.sites[0], r.sites[1], r.sites[2]
+	r.exchange()
+	loseDisks := standby.Snapshot()
+	r.step("record", r.record)
+	r.step("force", func() { r.promote(promoted, true); promoted.backUp(); lost.backUp() })
+	r.step("restore both", func() { r.restore(standby, promoted); r.restore(standby, lost) })
+	r.loseLog(standby, loseDisks)
+	r.step("restore", func() { promoted.backUp(); r.restore(standby, promoted) })
+	if r.expectRest(); standby.Map.HasOpenLoss() {
+		r.fail("the gap outlasts its cause")
+	}
+}
+
+func TestAPromotedStandbysLossEndsWithItsSourcesFinalBackup(t *testing.T) {
+	r, _, second := following(t)
+	r.acceptRisk(second)
+	r.step("force", func() { r.promote(second, true) })
+	if second.Map.Coverage.HasUntil(0) > cluster.Unproven {
+		r.fail("it vouches for what it may have lost")
+	}
+	if r.expectRest(); second.Map.Coverage.GapsEnd() != 0 {
+		r.fail("the gap outlasts its cause")
+	}
+}
+
+func TestALossThatTheFormerRegionLearnsOfLateFlagsBoth(t *testing.T) {
+	t.Parallel()
+	r, former, active := twoRegions(t, definitionsOf("", authsOfAMonth))
+	learnLate := func(s *site) {
+		r.wait(time.Minute)
+		request := cluster.ChangeRequest{Version: s.Map.Features.Version, Account: &cluster.Account{Shard: cluster.AnyShard, AsOf: cluster.Unproven}}
+		s.Map = control.Grant(s.Map, []cluster.ChangeRequest{request}, r.now())
+		s.EditMap(func(m *cluster.Map) { m.Features, m.Upcoming = m.Upcoming, nil })
+		r.endBackfill(s)
+	}
+	r.exchange()
+	learnLate(active) // which has never taken events
+	r.expectAfterSwitch(active, "auths", 0)
+	learnLate(former)
+	if r.expectRest(); r.isOK(active, "auths") || !former.Map.HasOpenLoss() {
+		r.fail("a region vouches for events that may have reached no backup")
+	}
+	r.acceptLoss()
+	r.expectAfterSwitch(former, "auths", 0)
+}
+
+func TestRegionsThatAcceptRisksNeverVouchForAnEventThatTheyLack(t *testing.T) {
+	for seed := range uint64(*regionSeeds / 2) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r, rng := newRegions(t, 3), rand.New(rand.NewPCG(seed, 1))
+			empty := []func(){r.sites[0].Snapshot(), r.sites[1].Snapshot(), r.sites[2].Snapshot()}
+			for range 150 {
+				if i := rng.IntN(25); i < len(empty) && r.sites[i] != r.active {
+					r.step(fmt.Sprint("risk ", i), func() { r.loseLog(r.sites[i], empty[i]) })
+				}
+				r.anyStep(rng)
+			}
+		})
+	}
 }
