@@ -123,7 +123,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	}
 	defer stopWatching()
 	o, _, err := c.options(ctx, log, prometheus.GaugeOpts{
-		Name: "velocity_backup_as_of_timestamp_seconds", Help: "The backup has every event that was acknowledged by then.",
+		Name: "velocity_backup_as_of_timestamp_seconds", Help: "The backup has every event that the cluster had by then.",
 	})
 	if err != nil {
 		return err
@@ -141,14 +141,21 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.print(report, func() {
-		fmt.Printf("Added %s.\n", english.Plural(int(report.Events), "event", ""))
-		if report.Final {
-			fmt.Println("The backup is final: the cluster is a standby, and the backup has all that it took.")
-		} else if !report.AsOf.IsZero() {
-			fmt.Printf("The backup has all that were acknowledged by %s.\n", report.AsOf.Format(export.TimeLayout))
-		}
-	})
+	return c.print(report, func() { fmt.Print(describeBackup(report)) })
+}
+
+func describeBackup(r backup.Report) string {
+	text := fmt.Sprintf("Added %s.\n", english.Plural(int(r.Events), "event", ""))
+	switch {
+	case r.Final:
+		text += "The backup is final: the cluster is a standby, and the backup has all that it has.\n"
+	case !r.AsOf.IsZero():
+		text += fmt.Sprintf("The backup has all that the cluster had by %s.\n", r.AsOf.Format(export.TimeLayout))
+	}
+	if r.HasGap {
+		text += "The cluster may lack acknowledged events, so the backup may too; see \"velocity status\".\n"
+	}
+	return text
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {

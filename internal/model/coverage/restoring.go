@@ -130,6 +130,9 @@ func (t *Table) BeginRestore(self string, s *Source, now int64) {
 		if !t.TakesTurnsWith(self, s) { // it has nothing of that history
 			t.Fence.renewIf(t.Standby.AsOf != 0)
 			t.Line, t.Term, t.Standby = s.line(), l.term, &Standby{Active: l.Active, Backup: l.Backup}
+		} else if later := s.LatestPromotion(); t.Standby.Final && t.IsOvertakenBy(self, later) { // its backup may lack the mark
+			t.Yield(self, later, now)
+			t.Standby.Backup = l.Backup
 		}
 		return
 	}

@@ -41,10 +41,12 @@ type Options struct {
 // A Report says what a command has done so far.
 type Report struct {
 	Events int64 `json:"events"` // that it has copied
-	// AsOf is a time by which the backup has every acknowledged event. It is zero until the first backup has ended.
+	// AsOf is a time by which the backup has every event that its cluster had. It is zero until the first backup has ended.
 	AsOf time.Time `json:"as_of,omitzero"`
-	// Final says that the backup is of a standby, and has every event that it ever took.
+	// Final says that the backup is of a standby, and has every event that it took and still has.
 	Final bool `json:"final,omitempty"`
+	// HasGap says that the cluster may lack acknowledged events, as after an accepted risk or a forced promotion.
+	HasGap bool `json:"has_gap,omitempty"`
 }
 
 // A Writer adds to one backup.
@@ -135,6 +137,7 @@ func (w *Writer) step(ctx context.Context) (more bool, err error) {
 	w.report.Events += r.events
 	if whole := w.last.Whole; whole != nil {
 		w.report.AsOf, w.report.Final = time.UnixMilli(whole.Note.AsOf).UTC(), whole.Coverage.Stopped()
+		w.report.HasGap = whole.Coverage.GapsEnd() != 0
 	}
 	w.noteProgress()
 	w.Progress(w.report)

@@ -216,11 +216,9 @@ func TestEachWindowIsStaleUntilItHasPassedTheGapOfAPromotion(t *testing.T) {
 
 func TestAPromotionThatCouldNotReachTheBackupMarksItLater(t *testing.T) {
 	r, first, second := following(t)
-	gone := func(string) (objects.Store, error) { return nil, historytest.ErrFault }
-	if report := must.Get(Promotion{second.options(second.Cluster).Cluster, gone, true}.Run(t.Context())); report.Marked || report.Claimed {
+	if report := r.forceUnmarked(second); report.Marked || report.Claimed {
 		t.Errorf("got %+v", report)
 	}
-	r.active = second
 	r.step("record", r.record)
 	r.step("restore", func() { r.restore(second, first) })
 	r.step("back up", func() { first.backUp() })
@@ -321,4 +319,24 @@ func TestAStandbyTakesItsSourcesFeaturesWithoutAGap(t *testing.T) {
 	if f := defs.Feature("card_auths_30d"); f == nil || !f.Whole(r.now()) || defs.Feature("tills") != nil || first.Map.Features.Version != 1 {
 		t.Errorf("the standby has %+v, of\n%s", f, defs.File())
 	}
+}
+
+func TestAStandbyThatHasBegunToRestoreALaterTermClaimsNoEarlierOne(t *testing.T) {
+	r, first, second := following(t)
+	r.step("demote", func() { r.demote(first); first.backUp() })
+	r.step("force", func() { r.forceUnmarked(second) })
+	r.step("record", func() { r.record(); second.backUp() })
+	for requests := 1; len(idsOf(first)) < 2; requests++ {
+		killedRestore(first, second, requests)
+	}
+	if first.Map.Coverage.Standby.Final {
+		t.Error("it may claim its own final backup")
+	}
+}
+
+// forceUnmarked promotes a standby that can't reach its source's backup.
+func (r *regions) forceUnmarked(s *site) Promoted {
+	gone := func(string) (objects.Store, error) { return nil, historytest.ErrFault }
+	r.active = s
+	return must.Get(Promotion{s.options(s.Cluster).Cluster, gone, true}.Run(r.t.Context()))
 }

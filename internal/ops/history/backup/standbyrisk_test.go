@@ -8,9 +8,6 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/ops/history/historytest"
-	"example.com/velocity/internal/ops/history/objects"
-	"example.com/velocity/internal/testing/must"
 )
 
 func (r *regions) acceptRisk(s *site) {
@@ -29,6 +26,15 @@ func (r *regions) loseLog(s *site, goBack func()) {
 	s.Map = kept
 	r.acceptRisk(s)
 	r.endBackfill(s)
+}
+
+func TestABackupReportsTheGapOfAnAcceptedRisk(t *testing.T) {
+	r, first, _ := following(t)
+	before := first.backUp()
+	r.acceptRisk(first)
+	if after := first.backUp(); before.HasGap || !after.HasGap {
+		t.Errorf("got %+v, and then %+v", before, after)
+	}
 }
 
 func TestARiskThatAStandbyAcceptsFlagsNeitherRegion(t *testing.T) {
@@ -102,8 +108,8 @@ func TestAChainedStandbyClosesTheGapOfItsRisk(t *testing.T) {
 
 func TestALossFromATermThatTheActiveRegionMissedFlagsBoth(t *testing.T) {
 	r, first, second := following(t)
-	gone := func(string) (objects.Store, error) { return nil, historytest.ErrFault }
-	r.step("force", func() { must.Get(Promotion{second.options(second.Cluster).Cluster, gone, true}.Run(t.Context())) })
+	r.step("force", func() { r.forceUnmarked(second) })
+	r.active = first
 	r.acceptRisk(second)
 	r.step("demote", func() { r.demote(first); first.backUp() })
 	r.step("promote", func() { r.promote(first, false); first.backUp() })
