@@ -153,7 +153,7 @@ func (c *CoverageChange) restore(t *coverage.Table, m *cluster.Map, now int64) {
 	if c.Rewind > t.Positions.From {
 		t.GoBack(m.ID, c.Rewind)
 	}
-	if m.Active >= version.Second {
+	if m.Active >= version.Second || c.Begin != nil { // a backup would tell them again whenever a node of 0.4 had dropped them
 		t.NoteRollbacks(m.ID, c.Rollbacks)
 	}
 	if c.RegainTrust {

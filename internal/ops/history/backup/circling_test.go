@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -11,7 +10,6 @@ import (
 
 	"example.com/velocity/internal/ops/history/objects"
 	"example.com/velocity/internal/ops/history/transfer"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -109,7 +107,11 @@ func TestAPartThatIsLostAfterItWasLoadedStopsNoRestore(t *testing.T) {
 }
 
 func TestAPairOfRegionsComesToRestWhicheverBackupsItHasUsed(t *testing.T) {
+	seeds := []uint64{57, 108, 275} // in which a gap is closed between two rollbacks
 	for seed := range uint64(*regionSeeds) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			p := newPair(t, rand.NewPCG(seed, 2))
@@ -128,7 +130,7 @@ func TestAPairOfRegionsComesToRestWhicheverBackupsItHasUsed(t *testing.T) {
 	}
 }
 
-func TestKnownBugASecondRollbackReopensAClosedGap(t *testing.T) {
+func TestASecondRollbackReopensNoClosedGap(t *testing.T) {
 	t.Parallel()
 	r, source, _ := twoRegions(t, definitionsOf("", authsOfAnHour))
 	r.send("auth", 0)
@@ -143,9 +145,7 @@ func TestKnownBugASecondRollbackReopensAClosedGap(t *testing.T) {
 	if goBack(); !r.isOK(source, "auths") {
 		t.Fatal("the gap wasn't closed")
 	}
-	var broken error
 	if r.restore(source, source); !r.isOK(source, "auths") {
-		broken = errors.New("the feature is flagged")
+		t.Error("the feature is flagged")
 	}
-	knownbug.Shows(t, "a second rollback reopens a closed gap", broken)
 }

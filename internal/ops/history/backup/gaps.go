@@ -46,7 +46,9 @@ func (l *loader) gaps() (gaps feature.Gaps) {
 		gaps.Add(whole.Lasting)
 		return gaps
 	case restored < l.lost:
-		gaps.Add(l.backup.Lost.Gaps)
+		if !l.backup.Lost.isClosedIn(m.Features, l.view.Clock.Millis()) {
+			gaps.Add(l.backup.Lost.Gaps)
+		}
 		return gaps
 	case l.backup.ClusterID == m.ID:
 	case follows && l.events == 0 && !m.Coverage.IsBehind(l.source):

@@ -42,6 +42,18 @@ func (l lack) within(log feature.Gaps) (left lack) {
 	return left
 }
 
+// isClosedIn reports that a lack would hold back some features, but none for longer than a gap that an operator has closed.
+func (l lack) isClosedIn(defs *feature.Set, now int64) (closed bool) {
+	for i, f := range defs.History().WithGaps(l.Gaps, now).Features {
+		had := defs.Features[i]
+		if f.WholeFrom > max(had.WholeFrom, had.ClosedTo) {
+			return false
+		}
+		closed = closed || f.WholeFrom > had.WholeFrom
+	}
+	return closed
+}
+
 // expiredThrough returns the gaps of a history without its events up to a time.
 func expiredThrough(defs *feature.Set, latest int64) (gaps feature.Gaps) {
 	for _, name := range defs.Types {

@@ -1,10 +1,14 @@
 package backup
 
 import (
+	"errors"
 	"os"
 	"testing"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/coverage"
+	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -42,12 +46,26 @@ func TestANewBackupOfARegionOnSnapshotsClosesNoGap(t *testing.T) {
 func TestARegionOnSnapshotsKeepsTheGapWithoutAnyBackupOfItsOwn(t *testing.T) {
 	r, lost, promoted := lostAfterASnapshot(t)
 	lost.loseBackup()
+	lost.EditMap(func(m *cluster.Map) { m.Active, m.Coverage.Own = version.First, coverage.Own{} })
 	r.demote(promoted)
 	promoted.backUp()
 	r.restore(lost, promoted)
 	if r.promote(lost, false); r.active != lost || r.isOK(lost, "auths") || len(idsOf(lost)) != 1 {
 		t.Errorf("got %v and %+v", idsOf(lost), lost.Map.Coverage)
 	}
+}
+
+func TestKnownBugARegionThatTheLastReleasePromotedTrustsANewBackup(t *testing.T) {
+	r, lost, promoted := lostAfterASnapshot(t)
+	promoted.Map.Coverage.Gaps[0].Last = coverage.Landmark{}
+	lost.loseBackup()
+	r.demote(lost)
+	lost.backUp()
+	var broken error
+	if r.restore(promoted, lost); r.isOK(promoted, "auths") {
+		broken = errors.New("the feature is ok without the last event")
+	}
+	knownbug.Shows(t, "release 0.4 keeps no landmark", broken)
 }
 
 func TestAStandbyOnSnapshotsRegainsItsLastTermWithoutItsBackup(t *testing.T) {
