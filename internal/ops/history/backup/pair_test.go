@@ -6,11 +6,13 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/testing/must"
 )
@@ -102,8 +104,17 @@ func (p *pair) do(what string, step func()) {
 
 // doHarmlessly is do for a step that must flag nothing in the region that callers reach.
 func (p *pair) doHarmlessly(what string, step func()) {
-	before := p.okFeatures()
-	if p.do(what, step); !p.hiddenLoss && !hasAll(p.okFeatures(), before) {
+	before, known := p.okFeatures(), p.active.Map.Coverage
+	p.do(what, step)
+	if s, m := p.active, p.active.Map; p.hiddenLoss { // only the gap of a rollback that is news may flag anything
+		s.EditMap(func(m *cluster.Map) {
+			m.Coverage.Gaps = slices.DeleteFunc(slices.Clone(m.Coverage.Gaps), func(g coverage.Gap) bool {
+				return strings.Contains(g.Cluster, "@") && known.GapOf(g.Cluster).Until == 0
+			})
+		})
+		defer func() { s.Map = m }()
+	}
+	if !hasAll(p.okFeatures(), before) {
 		p.fail(fmt.Sprintf("at %d, only %s of %s are still ok", p.now(), p.okFeatures(), before))
 	}
 }
