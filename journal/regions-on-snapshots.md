@@ -21,6 +21,6 @@ A backup that goes back with its region sees nothing, and on real processes the 
 
 ## What it leaves
 
-- That date [missed three cases](bugs/0.4-snap-1-demoted-region-never-regains-its-events.md), so a backup that sees the rollback now has everything loaded again after all. The date is all that a region has whose backup was lost or went back too.
-- If its backup was lost and begins anew, nothing sees the rollback, and the gap closes. So it does if the backup went back too, and is restarted twice before the other region reads it.
-- [No program can see](bugs/0.4-snap-6-snapshot-after-the-last-round-closes-a-real-gap.md) snapshots from after the last round, and [a manifest of 0.4](bugs/0.4-pair-manifest-of-0.4-hides-a-rollback.md) doesn't show every rollback.
+- That date [missed three cases](bugs/0.4-snap-1-demoted-region-never-regains-its-events.md), so a backup that sees the rollback now has everything loaded again after all.
+- If its backup was lost and begins anew, that sees no rollback. So both regions [look for the last event](bugs/0.4-pair-new-backup-hides-a-rollback.md) that the promoted one had restored. Release 0.4 doesn't note that event.
+- [No program can see](bugs/0.4-snap-6-snapshot-after-the-last-round-closes-a-real-gap.md) snapshots from after the last round.

@@ -8,6 +8,6 @@
 
 **Fix.** A cluster takes a follower's own loss only while it needs events from that follower.
 
-**Cost.** None. Two forms remain. An active cluster on 0.4 still takes the gap. And a standby that restores only another standby keeps its own, since that one may not know all that the active cluster lacks: `backup.KnownBugAChainedStandbyKeepsTheGapOfItsRisk`.
+**Cost.** None. An active cluster on 0.4 still takes the gap. A chained standby [has been mended since](0.4-pair-standby-keeps-a-needless-loss.md).
 
 **Test.** `backup.AStandbysRiskDoesNotFlagASourceThatIsPromotedAgain` and `backup.AStandbysRiskDoesNotFlagTheStandbyThatItFollows`.

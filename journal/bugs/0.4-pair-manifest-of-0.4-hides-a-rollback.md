@@ -8,6 +8,9 @@
 
 **Fix.** A log is another if it is shorter than the position, or if the 1,024 entries before that have an event later than any in the backup. Comparing with the round's time would have blamed slow rounds.
 
-**Cost.** One short read. A log that has grown past the position with no such event still passes: `backup.KnownBugOldEventsHideARollbackFromABackupOfTheLastRelease`. Left to try: look for each id of the last part in the log.
+That missed a log which had grown past the position with old events: `ok` 21 for 26 on real processes. So the last event of the last round must also be in the logs, and not as a restored copy. That holds too for a round that nodes of 0.4 served.
 
-**Test.** `backup.ABackupOfTheLastReleaseShowsARollback` and `backup.ABackupOfTheLastReleaseShowsNoRollbackOfASoundCluster`.
+**Cost.** A backup that starts from such a manifest reads its last round, and the logs back to that event. After a rollback it reads them whole.
+It can't tell if a shard has retired since, if the event may have expired, or if that was sent again with the same id and time.
+
+**Test.** `backup.ABackupOfTheLastReleaseShowsARollback`, `backup.OldEventsHideNoRollbackFromABackupWithoutSignatures` and `backup.ABackupOfTheLastReleaseShowsNoRollbackOfASoundCluster`.

@@ -1,4 +1,4 @@
-# A second rollback reopens a closed gap (open)
+# A second rollback reopened a closed gap
 
 **Found by** seeds 57 and 108 of `backup.APairOfRegionsComesToRestWhicheverBackupsItHasUsed`, of 200. They fail alike without [the change](../circling-events.md) that brought that test. It wasn't tried on real processes.
 
@@ -6,6 +6,6 @@
 
 **Cause,** by reading and by the manifest. Its `lost` keeps what the backup lacked at the first rollback, and every later one takes all of that.
 
-**Left to try.** Nothing was tried. Give a cluster only the part of `lost` that was noted after its snapshot.
+**Fix.** A restore leaves `lost` out if it would only reopen gaps that were closed at least as far. We didn't drop it once the log shows the same gap, since a log that keeps older events can hide the hole from a later backfill.
 
-**Test.** `backup.KnownBugASecondRollbackReopensAClosedGap`.
+**Test.** `backup.ASecondRollbackReopensNoClosedGap`, and those seeds with 275.

@@ -34,7 +34,7 @@ type Table struct {
 	Gaps    []Gap    `json:"gaps,omitempty"`    // one for each other cluster, closed ones too
 	Fence   Fence    `json:"fence,omitzero"`
 
-	Own Own `json:"own,omitzero"` // from cluster version 2 on
+	Own Own `json:"own,omitzero"` // from cluster version 2 on, but for a rollback that a restore finds
 
 	Positions Positions `json:"positions,omitzero"`
 	LoadedAt  int64     `json:"loaded_at_ms,omitempty"` // when a restore last added to what it has

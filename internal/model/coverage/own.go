@@ -16,7 +16,7 @@ type Own struct {
 	// SureUntil is the last time at which a cluster that was replaced is known to have run on its present disks, or zero.
 	// It may have returned on snapshots, so it restores its own later events too, until it has claimed a final backup.
 	SureUntil int64 `json:"sure_until_ms,omitempty"`
-	// Rollbacks has those that its backups have found.
+	// Rollbacks has those that its backups and restores have found.
 	Rollbacks Rollbacks `json:"rollbacks,omitempty"`
 }
 

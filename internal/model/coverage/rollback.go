@@ -71,7 +71,7 @@ func (s *Source) After(all Rollbacks, t *Table) *Source {
 	return s
 }
 
-// NoteRollbacks takes the word of the cluster's own backup. One that has been replaced no longer vouches for its own last events.
+// NoteRollbacks takes the word of the cluster's own backup or restore. One that has been replaced no longer vouches for its own last events.
 func (t *Table) NoteRollbacks(self string, all Rollbacks) {
 	for _, b := range all {
 		if known := t.Own.Rollbacks; len(known) > 0 && b.FoundAt <= known[len(known)-1].FoundAt {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/testing/knownbug"
 )
 
 func (r *regions) acceptRisk(s *site) {
@@ -151,6 +153,20 @@ func TestAPromotedStandbysLossEndsWithItsSourcesFinalBackup(t *testing.T) {
 	if r.expectRest(); second.Map.Coverage.GapsEnd() != 0 {
 		r.fail("the gap outlasts its cause")
 	}
+}
+
+func TestKnownBugAFormerSourceThatIsForcedBackKeepsTheGapOfItsRisk(t *testing.T) {
+	t.Parallel()
+	r, first, second := twoRegions(t, definitionsOf("", authsOfAMonth))
+	r.expectAfterSwitch(second, "auths", 0)
+	r.exchange()
+	r.acceptRisk(first)
+	r.promote(first, true)
+	var broken error
+	if r.expectRest(); first.Map.HasOpenLoss() {
+		broken = errors.New("the gap is open, though it has every event again")
+	}
+	knownbug.Shows(t, "only a standby closes its own loss", broken)
 }
 
 func TestALossThatTheFormerRegionLearnsOfLateFlagsBoth(t *testing.T) {
