@@ -24,9 +24,13 @@ type List struct {
 
 // ReadList reads a whole one. Any bad row is an error, and so is one that may end in a header, unless the user vouches for oneHeader.
 func ReadList(raw io.Reader, defs *feature.Set, encoding string, oneHeader bool) (*List, error) {
-	text, err := readList(raw, encoding)
+	written, err := readList(raw, encoding)
 	if err != nil {
 		return nil, err
+	}
+	text, ends := written, lineEnd
+	if endsLinesInReturns(bytes.TrimSpace(text)) {
+		text, ends = withNewlines(text), loneLineEnd
 	}
 	o := Options{Fields: defs.FieldNames()}
 	h := findHeader(text, o)
@@ -43,6 +47,7 @@ func ReadList(raw io.Reader, defs *feature.Set, encoding string, oneHeader bool)
 	var rows []Row
 	finder := joinFinder{Options: o, fields: defs.Fields}
 	for belowHeader := false; ; {
+		start := records.InputOffset()
 		cells, err := records.Read()
 		if errors.Is(err, io.EOF) {
 			if oneHeader {
@@ -53,17 +58,23 @@ func ReadList(raw io.Reader, defs *feature.Set, encoding string, oneHeader bool)
 			return nil, err
 		}
 		line, _ := records.FieldPos(0)
+		record := written[start:records.InputOffset()]
+		quoted := bytes.ContainsRune(record, '"')
+		if quoted {
+			restoreLineEnds(cells, record, ends)
+		}
 		cells[0] = strings.TrimPrefix(cells[0], byteOrderMark)
 		row := l.checkWidth(Row{Number: int64(line), Cells: cells})
-		read := text[:records.InputOffset()]
-		last, bare := cells[len(cells)-1], !bytes.HasSuffix(bytes.TrimRight(read, "\r\n"), []byte(`"`))
-		switch {
+		last, bare := cells[len(cells)-1], !bytes.HasSuffix(bytes.TrimRight(record, "\r\n"), []byte(`"`))
+		switch repeatsHeader := slices.Equal(cells, h.names); {
 		case line <= h.linesAbove+1, !slices.ContainsFunc(cells, hasText):
-		case slices.Equal(cells, h.names): // files may have been joined
+		case repeatsHeader && !oneHeader && quoted && !bytes.ContainsRune(text[h.offset:][:h.size], '"'):
+			return nil, fmt.Errorf("line %d may be a value, or the header of a joined file; give each file by itself, or pass --one-header if it is one list", line)
+		case repeatsHeader && !oneHeader: // files may have been joined
 			belowHeader = true
 		case row.Err != nil:
 			return nil, fmt.Errorf("line %d: %w", line, row.Err)
-		case finder.isHeader(cells):
+		case !repeatsHeader && finder.isHeader(cells):
 			return nil, fmt.Errorf("line %d is another header; give each file by itself", line)
 		case bare && strings.Contains(last, "\r"):
 			return nil, fmt.Errorf("line %d: the file has two kinds of line ends; save it again", line)
@@ -88,8 +99,6 @@ func readList(raw io.Reader, encoding string) ([]byte, error) {
 		return nil, errors.New("this is not CSV in UTF-8; if it is in another encoding, pass that, as in --encoding windows-1252")
 	case isPipe(raw) && endsInMidLine(text):
 		return nil, errCutPipe
-	case endsLinesInReturns(bytes.TrimSpace(text)):
-		return withNewlines(text), nil
 	default:
 		return text, nil
 	}
