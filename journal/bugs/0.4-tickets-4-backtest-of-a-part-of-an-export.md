@@ -1,6 +1,6 @@
 # A backtest of half an export exited 0
 
-**Found** while checking what [an earlier fix](0.4-data-8-backtest-of-export-other-network.md) had left.
+**Found** while checking what [an earlier fix](0.4-data-8-backtest-of-export-other-network.md) had left, and by the test of clients and connectors (pipes-7).
 
 **How it showed.** A real cluster's export was cut after 20 of its 41 lines. `backtest` counted those, and said nothing. An export's rows are in no order of time, so any value can be low.
 

@@ -24,7 +24,7 @@ const pipeSurvey = 500 * time.Millisecond
 // coresPerFile are kept busy by the one goroutine that reads it.
 const coresPerFile = 3
 
-// survey reads the input before anything is loaded, for two things.
+// survey reads the input before anything is loaded, for the checksums of packed files and for two more things.
 //
 // One is all amounts that have no scale. One 19.99 shows that its column's 500 is no number of cents either, and a stored amount
 // can't be taken back. Likewise, it shows that --thousands is wrong about 250.000.
@@ -169,9 +169,10 @@ func (s *surveyor) surveyFile(number int, start func(*job) error) error {
 		exported = hasHashed(columns)
 	}
 	mayLoadEarly, until := lonePipe && file.IsLive(), time.Now().Add(pipeSurvey)
-	for begun := false; !in.unsurveyed && (amounts || exported && !s.foundBackup.Load()); {
+	whole := amounts || file.IsPacked()
+	for begun := false; !in.unsurveyed && (whole || exported && !s.foundBackup.Load()); {
 		batch, err := file.Next()
-		if errors.Is(err, io.EOF) || err != nil && !amounts && !mayNotRepeat(err) { // damage then stops the import in its turn
+		if errors.Is(err, io.EOF) || err != nil && !whole && !mayNotRepeat(err) { // damage then stops the import in its turn
 			break
 		} else if err != nil {
 			return fmt.Errorf("%s: %w", in.Path, err)

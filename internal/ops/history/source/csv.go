@@ -247,7 +247,9 @@ func (r *csvReader) readRecord() (Row, error) {
 	}
 	if err == nil && r.recordLines+r.otherLines > line {
 		end := len(r.read) - r.in.Buffered()
-		restoreLineEnds(record, r.read[end-int(r.records.InputOffset()-start):end], r.lineEnd)
+		text := r.read[end-int(r.records.InputOffset()-start) : end]
+		restoreLineEnds(record, text, r.lineEnd)
+		err = r.checkQuotedLines(text)
 	}
 	return Row{Number: int64(line), Cells: record, Err: err, Header: r.header}, nil
 }

@@ -3,6 +3,7 @@ package source
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"strings"
 )
 
@@ -22,6 +23,18 @@ func (r *csvReader) checkLastCell(cell string) error {
 		if below := r.lineBelow(); bytes.ContainsRune(below, separator) && !r.layout.mayBeginRow(below) {
 			return errRunsOn
 		}
+	}
+	return nil
+}
+
+var errQuotedRows = errors.New("a quoted cell runs over lines that look like rows of their own, and none of them is loaded; " +
+	`if the quote is part of a value, put that cell in quotes and write the inner one as ""`)
+
+// checkQuotedLines takes the text of a record over several lines. A dump that quotes nothing may have two quotes by chance.
+func (r *csvReader) checkQuotedLines(text []byte) error {
+	lines := bytes.FieldsFunc(bytes.ReplaceAll(text, []byte(`"`), nil), func(c rune) bool { return c == '\r' || c == '\n' })
+	if len(lines) > 1 && r.layout.mayBeginRow(lines[0]) && slices.ContainsFunc(lines[1:], r.layout.mayBeginRow) {
+		return errQuotedRows
 	}
 	return nil
 }

@@ -89,6 +89,7 @@ type File struct {
 	inPath   []Folder // also those that give no value
 	encoding string
 	feed     *feed // nil unless the file IsLive
+	packed   bool
 	read     atomic.Int64
 	closers  []io.Closer
 	first    Batch // under the last CSV header
@@ -138,6 +139,9 @@ func (f *File) Blank() bool {
 // IsLive reports whether this is a pipe whose rows are passed on as they come. Packed text and exports fill their batches.
 func (f *File) IsLive() bool { return f.feed != nil }
 
+// IsPacked reports whether this is gzip or zstd, whose rows may be garbled until its end shows otherwise.
+func (f *File) IsPacked() bool { return f.packed }
+
 // BytesRead says roughly how far into the file reading has got.
 func (f *File) BytesRead() int64 { return f.read.Load() }
 
@@ -157,14 +161,14 @@ func (f *File) detect(raw io.Reader, o Options) (rowReader, error) {
 	case string(magic) == "PK\x03\x04":
 		return nil, errors.New("this is a zip archive or a spreadsheet's own format; unpack it, or save it as CSV")
 	case bytes.HasPrefix(magic, []byte("\x1f\x8b")):
-		f.feed = nil
+		f.feed, f.packed = nil, true
 		unpacked, err := gzip.NewReader(in)
 		if err != nil {
 			return nil, err
 		}
 		return f.openText(unpacked, o)
 	case startsZstd(magic):
-		f.feed = nil
+		f.feed, f.packed = nil, true
 		unpacked, err := zstd.NewReader(in)
 		if err != nil {
 			return nil, err
