@@ -32,3 +32,12 @@ func TestKnownBugAListIsRefusedIfATokenEndsInAFieldsName(t *testing.T) {
 		knownbug.Shows(t, "a sound list is taken for joined ones", err)
 	}
 }
+
+func TestKnownBugAKeyThatIsWrittenLikeItsHeaderIsNotErased(t *testing.T) {
+	t.Parallel()
+	var broken error
+	if list, err := new(listFlags).read(strings.NewReader("account\nann\naccount\n"), featurefile.Reference(), false); err == nil && len(list.requests) < 2 {
+		broken = errors.New("only ann is erased")
+	}
+	knownbug.Shows(t, "a key passes for a joined list's header", broken)
+}
