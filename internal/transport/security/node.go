@@ -27,7 +27,9 @@ type Credentials struct {
 	lastRead tokenTable // perhaps of a copy in progress
 	history  history
 	recalled history // as an earlier process left it
-	writers  *writerWatch
+	// heardNames are those that any node has accepted each token under.
+	heardNames map[string][]string
+	writers    *writerWatch
 }
 
 type loaded struct {

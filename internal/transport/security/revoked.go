@@ -18,7 +18,8 @@ type pastToken struct {
 }
 
 // follow notes the tokens that a file lists, and parts them. A name that a revoked token has never had is a deliberate edit, and ends that.
-func (h history) follow(listed tokenTable) (accepted, revoked tokenTable) {
+// An accepted token also gets the names that other nodes have known it by.
+func (h history) follow(listed tokenTable, heardNames map[string][]string) (accepted, revoked tokenTable) {
 	accepted, revoked = tokenTable{}, tokenTable{}
 	for digest, caller := range listed {
 		key := hex.EncodeToString(digest[:])
@@ -28,7 +29,7 @@ func (h history) follow(listed tokenTable) (accepted, revoked tokenTable) {
 		if h[key].Revoked {
 			revoked[digest] = caller
 		} else {
-			accepted[digest] = caller
+			accepted[digest], h[key] = caller, pastToken{Names: union(h[key].Names, heardNames[key])}
 		}
 	}
 	return accepted, revoked
@@ -82,10 +83,12 @@ func (c *Credentials) Learn(texts [][]byte) error {
 		}
 	}
 	votes, names := map[string]int{}, map[string][]string{}
+	c.heardNames = map[string][]string{}
 	for _, h := range all {
 		for key, past := range h {
+			c.heardNames[key] = union(c.heardNames[key], past.Names)
 			if past.Revoked {
-				votes[key], names[key] = votes[key]+1, append(names[key], past.Names...)
+				votes[key], names[key] = votes[key]+1, union(names[key], past.Names)
 			} else {
 				votes[key]--
 			}
@@ -93,13 +96,17 @@ func (c *Credentials) Learn(texts [][]byte) error {
 	}
 	for key, lead := range votes {
 		if lead > 0 { // a name that only this node's file has still allows it again
-			c.history[key] = pastToken{slices.Compact(slices.Sorted(slices.Values(names[key]))), true}
+			c.history[key] = pastToken{names[key], true}
 		}
 	}
 	if c.listed != nil {
 		c.acceptLocked(c.listed)
 	}
 	return nil
+}
+
+func union(a, b []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }
 
 // StillRevoked lists the callers whose tokens are refused, though the file has them again.
@@ -123,7 +130,7 @@ func (c *Credentials) readLocked(listed tokenTable, beingWritten bool) {
 }
 
 func (c *Credentials) acceptLocked(listed tokenTable) {
-	accepted, revoked := c.history.follow(listed)
+	accepted, revoked := c.history.follow(listed, c.heardNames)
 	c.listed, c.revoked = listed, revoked
 	c.tokens.Store(&accepted)
 }

@@ -139,3 +139,21 @@ func TestANodeTakesARevocationFromMostOfThoseThatKnowTheToken(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptiedNodeLearnsTheFormerNamesOfATokenThatIsRevokedLater(t *testing.T) {
+	dir, peer := issued(t)
+	first, none := must.Get(os.ReadFile(filepath.Join(dir, TokensFile))), []byte("# none\n")
+	renamed := bytes.Replace(first, []byte("\nadmin "), []byte("\nops "), 1)
+	settle(t, peer, renamed)
+	for _, atStart := range [][]byte{renamed, none} {
+		must.Succeed(t, WritePrivate(filepath.Join(dir, TokensFile), atStart))
+		emptied := load(t, dir, "n1")
+		must.Succeed(t, emptied.Learn([][]byte{peer.History()}))
+		for i, text := range [][]byte{atStart, renamed, none, first} {
+			settle(t, emptied, text)
+			if got := emptied.Caller(token(t, dir, "admin")).Role; got == Admin != bytes.Equal(text, renamed) {
+				t.Errorf("step %d: the token has the role %v", i, got)
+			}
+		}
+	}
+}
