@@ -2,7 +2,9 @@ package feature
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -152,7 +154,20 @@ func (s *Set) File() string {
 	for _, f := range s.Features {
 		fmt.Fprintf(&text, "  - {name: %q, %s}\n", f.Name, f.Rule())
 	}
-	return text.String()
+	return QuoteNames(text.String())
+}
+
+// writtenWord matches a string in quotes, or a word and the character that ends it.
+var writtenWord = regexp.MustCompile(`"(\\.|[^"\\])*"|[^\s"\[\]{},]+[ ,\]}]`)
+
+// QuoteNames puts quotes around those names in spelled rules that YAML would take for no value.
+func QuoteNames(text string) string {
+	return writtenWord.ReplaceAllStringFunc(text, func(word string) string {
+		if name := strings.TrimRight(strings.TrimSuffix(word, ": "), ",]}"); strings.EqualFold(name, "null") {
+			return strconv.Quote(name) + word[len(name):]
+		}
+		return word
+	})
 }
 
 // Rule spells all but the feature's name as a feature file does.

@@ -53,7 +53,8 @@ func Parse(name string, data []byte) (*feature.Set, error) {
 }
 
 // ParseWritten reads what Set.File wrote. That spells out shared lists, so it may be larger than any file that Parse takes.
-func ParseWritten(text string) (*feature.Set, error) { return parse([]byte(text)) }
+// Release 0.4 put no quotes around the names in a rule.
+func ParseWritten(text string) (*feature.Set, error) { return parse([]byte(feature.QuoteNames(text))) }
 
 func parse(data []byte) (*feature.Set, error) {
 	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
