@@ -26,6 +26,7 @@ type Loader struct {
 	sender    *transfer.Sender
 	hasher    *event.Hasher
 	latestMap func() *cluster.Map
+	margins   margins
 }
 
 // NewLoader takes a source of the cluster's map, since every node may be replaced between two loads.
@@ -125,14 +126,13 @@ func (l *Loader) send(ctx context.Context, events [][]byte, under *feature.Schem
 	return nil
 }
 
-// noteExpired widens a gap that the cluster doesn't know to the latest end that any expired event could give it.
-// Otherwise each further load of a long history would change the map.
+// noteExpired gives the cluster the gaps that it doesn't know, each with its margin.
 func (l *Loader) noteExpired(ctx context.Context, gaps feature.Gaps, view current.View, oldest int64) error {
 	var note control.Note
 	for eventType, end := range gaps.Expired {
 		known := view.Map.Features.History().Gaps(view.Clock.Millis(), false)
 		if end > known.Expired[eventType] || gaps.Types[eventType] > known.Types[eventType] {
-			note.AddExpired(view.Map.Features, eventType, oldest-1)
+			note.AddExpired(view.Map.Features, eventType, min(l.margins.widen(eventType, end), oldest)-1)
 		}
 	}
 	if note.Empty() {

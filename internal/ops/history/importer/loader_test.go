@@ -11,6 +11,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/ops/history/historytest"
 	"example.com/velocity/internal/ops/history/importer"
+	"example.com/velocity/internal/testing/must"
 )
 
 func TestALoaderOutlastsAllTheNodesThatItBeganWith(t *testing.T) {
@@ -36,5 +37,21 @@ func TestALoaderTellsARefusalFromAnOutage(t *testing.T) {
 		if err := importer.NewLoader(c.Client, c.Hasher, func() *cluster.Map { return c.Map }).CheckAccess(t.Context()); (err != nil) != lasts {
 			t.Errorf("status %d: got %v", status, err)
 		}
+	}
+}
+
+func TestALoaderWidensAGapOnlyAsExpiredEventsKeepComing(t *testing.T) {
+	c := historytest.Start(t, "secret")
+	first := c.Map
+	loader := importer.NewLoader(c.Client, c.Hasher, func() *cluster.Map { return first })
+	for days := 1500; days >= 500; days -= 10 {
+		old := intake.Event{ID: "a", Type: "auth", Time: time.Now().AddDate(0, 0, -days), Fields: []intake.Field{intake.Text("card", "c")}}
+		must.Get(loader.Load(t.Context(), []*intake.Event{&old}))
+		if beyond := c.Map.Features.Expired["auth"] - old.Time.UnixMilli(); beyond < 1 || days == 1500 && beyond > 1 {
+			t.Fatalf("the gap ends %d ms after an event that is %d days old", beyond, days)
+		}
+	}
+	if changes := c.Map.Version - first.Version; changes > 20 {
+		t.Errorf("the map changed %d times", changes)
 	}
 }
