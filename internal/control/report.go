@@ -17,6 +17,7 @@ type Report struct {
 	HasAddrs bool
 	Moved    []Address
 	// ReliesOn are the nodes that are being removed, and that a resume of its shards may still wait for.
+	// It names itself while it has events to hand back.
 	ReliesOn []cluster.NodeID
 	Shards   []Holding // those that it serves
 }

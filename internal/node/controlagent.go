@@ -12,6 +12,7 @@ import (
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/replica/membership"
 )
 
@@ -113,8 +114,13 @@ func (a *controlAgent) relayIn(m *cluster.Map) cluster.NodeID {
 }
 
 // reliesOn reports whether a resume of a shard that the map puts here may wait for another node.
+// The node relies on itself while it has a log that it may yet hand back.
 func (a *controlAgent) reliesOn(m *cluster.Map, other cluster.NodeID) bool {
 	n := a.node
+	if other == n.config.ID {
+		kept := slices.DeleteFunc(n.kept.Paths(), files.OfControlShard)
+		return len(n.replicas())+len(n.leaving)+len(kept) > 0 && !n.journal.NearlyFull()
+	}
 	return slices.ContainsFunc(n.replicas(), func(r *replica.Replica) bool {
 		return slices.Contains(m.Shard(r.Shard()).Seats, n.config.ID) && slices.Contains(n.reliesOn(r), other)
 	})

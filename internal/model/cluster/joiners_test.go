@@ -1,27 +1,31 @@
 package cluster
 
 import (
-	"errors"
+	"slices"
 	"testing"
 
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/testing/knownbug"
 )
 
-func TestKnownBugANodeThatALostMapRemovedPassesForALostOne(t *testing.T) {
+func TestANodeThatALostMapRemovedPassesForNoLostOne(t *testing.T) {
 	current, lost := &Map{Version: 1, LastNode: 3, Features: &feature.Set{Version: 1}}, &Map{LastNode: 4, Removed: []string{"n4"}}
-	var broken error
 	if current.WithJoinersOf(lost).ResumeUnasked(1000 * feature.Day).NeverGave(4) {
-		broken = errors.New("its next call would have every value flagged")
+		t.Error("its next call would have every value flagged")
 	}
-	knownbug.Shows(t, "a removed node flags a mended cluster", broken)
 }
 
-func TestKnownBugALostMapBringsBackARemovedName(t *testing.T) {
-	current, lost := &Map{LastNode: 4, Removed: []string{"n4"}}, &Map{LastNode: 5, Nodes: []Node{{ID: 5, Name: "n4"}}}
-	var broken error
-	if current.WithJoinersOf(lost).NodeNamed("n4") != nil {
-		broken = errors.New("n4 is a member again")
+func TestOnlyIDsThatNeitherMapAccountsForStaySkipped(t *testing.T) {
+	current := &Map{LastNode: 9, Nodes: []Node{{ID: 9, Name: "taken"}}, SkippedNodes: [][2]NodeID{{4, 8}}}
+	lost := &Map{LastNode: 12, Nodes: []Node{{ID: 4, Name: "taken"}, {ID: 6, Name: "free"}}, SkippedNodes: [][2]NodeID{{7, 11}}}
+	with := current.WithJoinersOf(lost)
+	if !slices.Equal(with.SkippedNodes, [][2]NodeID{{4, 4}, {7, 8}, {10, 11}}) || len(with.Nodes) != 2 || with.Node(6) == nil {
+		t.Errorf("it has %v, and skips %v", with.Nodes, with.SkippedNodes)
 	}
-	knownbug.Shows(t, "a lost map undoes a removal", broken)
+}
+
+func TestALostMapBringsBackARemovedNameOnlyToLeave(t *testing.T) {
+	current, lost := &Map{LastNode: 4, Removed: []string{"n4"}}, &Map{LastNode: 5, Nodes: []Node{{ID: 5, Name: "n4"}}}
+	if current.WithJoinersOf(lost).NodeNamed("n4").Leaving != Removing {
+		t.Error("n4 is a member again")
+	}
 }

@@ -40,17 +40,43 @@ func (m *Map) ResumeUnasked(now int64) *Map {
 	return next
 }
 
-// WithJoinersOf returns a copy that also has a lost map's later nodes, but for any whose name or address is in use.
+// WithJoinersOf returns a copy that has also given a lost map's ids, and has their nodes. One whose name or address is in use stays out.
+// One whose name has been removed comes only to hand its events back.
 func (m *Map) WithJoinersOf(lost *Map) *Map {
-	with := *m
+	with, leftOut := *m, map[NodeID]bool{}
 	for _, joiner := range lost.Nodes {
+		if joiner.Heir = 0; slices.Contains(m.Removed, joiner.Name) {
+			joiner.Leaving = Removing
+		}
 		clashes := func(n Node) bool { return n.Name == joiner.Name || n.Addr != "" && n.Addr == joiner.Addr }
-		if joiner.ID > m.LastNode && !slices.ContainsFunc(m.Nodes, clashes) {
-			joiner.Heir = 0
-			with.Nodes, with.LastNode = append(slices.Clip(with.Nodes), joiner), max(with.LastNode, joiner.ID)
+		if m.NeverGave(joiner.ID) && !slices.ContainsFunc(m.Nodes, clashes) {
+			with.Nodes = append(slices.Clip(with.Nodes), joiner)
+		} else {
+			leftOut[joiner.ID] = true
 		}
 	}
+	with.LastNode = max(m.LastNode, lost.LastNode)
+	with.SkippedNodes = rangesOf(with.LastNode, func(id NodeID) bool { return m.NeverGave(id) && (lost.NeverGave(id) || leftOut[id]) })
 	return &with
+}
+
+// rangesOf returns the ids up to the last that match.
+func rangesOf(last NodeID, matches func(NodeID) bool) (ranges [][2]NodeID) {
+	for before := range last {
+		switch id, end := before+1, len(ranges)-1; {
+		case !matches(id):
+		case end >= 0 && ranges[end][1] == before:
+			ranges[end][1] = id
+		default:
+			ranges = append(ranges, [2]NodeID{id, id})
+		}
+	}
+	return ranges
+}
+
+// OnlyHandsBack reports that a member may be one that WithJoinersOf took for that.
+func (m *Map) OnlyHandsBack(n Node) bool {
+	return n.Leaving == Removing && m.Resumed != 0 && slices.Contains(m.Removed, n.Name)
 }
 
 // NeverGave reports that no map which led to this one had a node with the id. So that node wasn't removed.

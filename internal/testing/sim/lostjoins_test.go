@@ -49,9 +49,9 @@ func TestALostMapShowsAJoinWhoseIDHasBeenGivenAgain(t *testing.T) {
 	w.operator.acceptLoss()
 }
 
-// Two of them have had most of each shard's seats, and so have the only copies of its events.
-func TestNodesThatJoinedUnderALostMapHandTheirEventsBack(t *testing.T) {
-	t.Parallel()
+// withTwoLostJoins leaves two nodes down that have had most of each shard's seats, and so have the only copies of an event.
+func withTwoLostJoins(t *testing.T) *twoHistories {
+	t.Helper()
 	w := oneShard(t, 5)
 	h := &twoHistories{world: w, t: t, first: w.newestMap().Features}
 	joiners := w.newestMap().Nodes[3:]
@@ -65,16 +65,45 @@ func TestNodesThatJoinedUnderALostMapHandTheirEventsBack(t *testing.T) {
 		w.drainAll(w.machines[:2])
 		h.store("early")
 	})
-	w.makeMaps(1)
-	for _, m := range w.machines[3:] {
+	return h
+}
+
+func (h *twoHistories) startLostJoiners() {
+	for _, m := range h.machines[3:] {
 		m.debts = nil
 		m.start()
 	}
-	if w.Run(10 * time.Second); len(w.newestMap().Nodes) != 5 {
-		t.Fatalf("the nodes are %+v", w.newestMap().Nodes)
+	h.mustAwait("their return", func() bool { return len(h.machines[0].node.Map().Nodes) == 5 })
+}
+
+func (h *twoHistories) mustHaveTheEvent() {
+	h.t.Helper()
+	if seat := h.newestMap().Shards[0].Seats[0]; len(h.labelsOn(h.machines[seat-1])) != 1 {
+		h.t.Error("the event is lost")
+	}
+}
+
+func TestNodesThatJoinedUnderALostMapHandTheirEventsBack(t *testing.T) {
+	t.Parallel()
+	h := withTwoLostJoins(t)
+	h.makeMaps(1)
+	h.startLostJoiners()
+	if h.Run(10 * time.Second); len(h.newestMap().Nodes) != 5 {
+		t.Fatalf("the nodes are %+v", h.newestMap().Nodes)
 	}
 	h.mustEndFlagged()
-	if seat := w.newestMap().Shards[0].Seats[0]; len(h.labelsOn(w.machines[seat-1])) != 1 {
-		t.Error("the event is lost")
-	}
+	h.mustHaveTheEvent()
+}
+
+func TestLostJoinersWhoseNamesWereRemovedHandBackAndLeave(t *testing.T) {
+	t.Parallel()
+	h := withTwoLostJoins(t)
+	h.operator.changeMap(func(next *cluster.Map) { next.Removed = []string{h.layout.Nodes[3].Name, h.layout.Nodes[4].Name} })
+	h.Run(time.Second)
+	h.startLostJoiners()
+	h.mustAwait("their removal", func() bool { return len(h.newestMap().Nodes) == 3 })
+	h.mustHaveTheEvent()
+	h.operator.changeMap(func(next *cluster.Map) { next.Nodes = h.layout.Nodes }) // the last checks want every machine
+	h.Run(5 * time.Second)
+	h.mustEndFlagged()
 }
