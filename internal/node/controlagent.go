@@ -58,7 +58,7 @@ func (a *controlAgent) tick() {
 		a.plannedAt = now
 		a.startPlanning()
 		n.endDispute()
-		n.reportLostMembers()
+		n.lostMaps.reportMembers()
 		n.offerLostTombstones()
 		n.passWordsOn()
 		n.folder.ReportShortResumes(n.reportShortResume)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,10 +15,6 @@ import (
 )
 
 const sendMapEvery = 200 * time.Millisecond
-
-// controlReturnsWithin is how long a node puts off a lost map without the control shard's word.
-// The wait must end, since the node's own map may be the lost one.
-const controlReturnsWithin = 30 * time.Second
 
 // mapFile is kept twice, so that damage can't make a folder forget whose cluster it is of.
 const mapFile = "map"
@@ -124,35 +119,6 @@ func (n shardHost) MapCommitted(encoded []byte, tombstones event.Sequence) {
 			h.After(0, func() { n.adoptMap(m.CompletedFrom(tombstones)) })
 		}
 	})
-}
-
-// receiveMap passes over a lost map while the control shard stands by the node's own. Its leader then makes a later one than both.
-func (n *Node) receiveMap(m *cluster.Map) {
-	a := &n.controlAgent
-	if !m.IsLostTo(n.Map()) || !a.confirmsMap() && !n.awaitsControlOver(m) {
-		n.adoptMap(m)
-		return
-	}
-	if a.confirmsMap() {
-		n.noteLostMembersOf(m)
-	}
-	switch leader := a.controlLeader(); {
-	case leader == n.config.ID:
-		n.Replica(cluster.Control).Outbid(m)
-	case leader != 0:
-		n.sendMap(leader, m)
-	case !slices.Contains(n.Map().Control.Seats, n.config.ID):
-		n.sendMap(a.relayIn(n.Map()), m)
-	}
-}
-
-// awaitsControlOver is true during an election, and after a start if the lost map would cut the node off from the control seats.
-func (n *Node) awaitsControlOver(lost *cluster.Map) bool {
-	now, a := n.config.Host.Now(), &n.controlAgent
-	if a.confirmedAt != 0 {
-		return a.confirmed <= n.Map().Version && now-a.confirmedAt < controlReturnsWithin
-	}
-	return now-n.calls.startedAt < controlReturnsWithin && lost.NeverKnewSeatsOf(n.Map())
 }
 
 func (n *Node) adoptMap(m *cluster.Map) {

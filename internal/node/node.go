@@ -110,7 +110,7 @@ type Node struct {
 	importer     importer
 	handBacks    handBacks
 	controlAgent controlAgent
-	lostMembers  []lostMember
+	lostMaps     lostMaps
 	overlooked   overlookedLoss
 	traffic      Traffic
 	prompt       []byte // scratch
@@ -123,7 +123,7 @@ func Open(config Config) (*Node, error) {
 	config.fillDefaults()
 	n := &Node{config: config, pacer: &raft.Pacer{Host: config.Host}, proposing: make(chan struct{}, 1), explaining: inspect.NewRoom(config.Memory)}
 	n.disk = scheduler.New(config.FS, config.Host)
-	n.calls.node = n
+	n.calls.node, n.lostMaps.node = n, n
 	n.maps.sentAt = map[cluster.NodeID]time.Duration{}
 	n.outbox = newOutbox(config.Host, n.Map, n.sendParcel)
 	n.offers, n.importer, n.controlAgent = newOffers(n), newImporter(n), controlAgent{node: n}

@@ -74,14 +74,16 @@ func (n *Node) Receive(from cluster.NodeID, frame []byte) {
 	})
 }
 
-// ReceiveMaps is Receive for a member with a later map, which this node can't place until it has that.
-func (n *Node) ReceiveMaps(frame []byte) {
+// ReceiveMaps is Receive for a peer that this node can't place until it has its map. It reports whether the frame had any.
+func (n *Node) ReceiveMaps(frame []byte) (found bool) {
 	_, steps := n.decodeFrame(0, frame)
 	for _, step := range steps {
 		if step.isMap {
+			found = true
 			n.config.Host.After(0, step.take)
 		}
 	}
+	return found
 }
 
 // A step is what the loop must do about an item.
@@ -133,7 +135,7 @@ func (n *Node) decodeItem(from cluster.NodeID, mapVersion uint64, kind byte, ite
 		return func() { n.offers.taken(from, token, mapVersion) }, item.Err()
 	case mapItem:
 		m, err := cluster.DecodeMap(item.Rest())
-		return func() { n.receiveMap(m) }, err
+		return func() { n.lostMaps.receive(from, m) }, err
 	case askTombstonesItem:
 		after := event.ReadPlace(&item)
 		return func() {

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/transport/link"
 )
 
@@ -31,8 +30,12 @@ func TestACallerWithAnIDThatWasNeverGivenShowsALostJoin(t *testing.T) {
 	}
 }
 
-func TestKnownBugANodeWhoseJoinWasLostCannotHandItsEventsBack(t *testing.T) {
-	m := &cluster.Map{ID: "1", Founded: true, Version: 4, LastNode: 3}
-	refusal := new(server).admitPeer(new(connection), &link.Hello{ClusterID: m.ID, From: 4, Name: "n4", MapVersion: 3}, &view{Map: m, logged: m})
-	knownbug.Shows(t, "a node whose join was lost gets no link", refusal)
+func TestANodeWhoseJoinWasLostIsTakenBackUnlessItsNameIsInUse(t *testing.T) {
+	m := &cluster.Map{ID: "1", Founded: true, Version: 4, LastNode: 3, Nodes: []cluster.Node{{ID: 3, Name: "n3"}}}
+	for name, want := range map[string]bool{"n4": true, "n3": false} {
+		hello := &link.Hello{Peer: true, ClusterID: m.ID, From: 4, Name: name, MapVersion: 3}
+		if got := new(server).mayTakeBack(new(connection), hello, &view{Map: m, logged: m}); got != want {
+			t.Errorf("%s gave %v", name, got)
+		}
+	}
 }

@@ -57,6 +57,16 @@ func (in incoming) receiveLaterMap(conn *link.Conn) error {
 	})
 }
 
+// receiveLostMap ends the link after one map, so that the next welcome shows the dialer this node's again.
+func (in incoming) receiveLostMap(conn *link.Conn) error {
+	return conn.Receive(func(frame []byte) error {
+		if !in.server.view.Load().hasLost(in.hello) || in.server.node.ReceiveMaps(frame) {
+			return io.EOF
+		}
+		return nil
+	})
+}
+
 // A promptPeer passes a peer's small frames to the node.
 type promptPeer struct{ incoming }
 

@@ -14,12 +14,17 @@ import (
 // serveLink runs an incoming link, from another node or from a coordinator, until it ends.
 func (s *server) serveLink(c *connection) {
 	var hello *link.Hello
-	var later bool
+	var later, lost bool
 	var caller security.Caller
 	conn, err := link.Accept(c.socket, c, c.secure, func(h *link.Hello) (link.Welcome, error) {
 		if hello, later = h, s.isLaterMember(c, h); later {
 			s.node.NoteMapVersion(h.MapVersion)
 			return link.Welcome{}, nil
+		}
+		if v := s.view.Load(); s.mayTakeBack(c, h, v) && !h.Prompt {
+			lost = true
+			s.node.NoteLostMember(h.From, h.MapVersion)
+			return link.Welcome{Map: v.logged}, nil
 		}
 		caller = s.identify(c, h.Token)
 		return s.admit(c, h, caller)
@@ -38,6 +43,8 @@ func (s *server) serveLink(c *connection) {
 	switch {
 	case later:
 		err = in.receiveLaterMap(conn)
+	case lost:
+		err = in.receiveLostMap(conn)
 	case !hello.Peer:
 		err = in.serveCaller(conn, c, caller)
 	case hello.Prompt:
@@ -137,12 +144,17 @@ func (v *view) hasLost(h *link.Hello) bool {
 	return v.Founded && h.ClusterID == v.ID && h.MapVersion <= v.Version && v.NeverGave(h.From)
 }
 
+// mayTakeBack reports that the dialer's join was lost, and that it can be a member again once this node has its map.
+func (s *server) mayTakeBack(c *connection, h *link.Hello, v *view) bool {
+	return s.isFromNode(c, h, v) && v.hasLost(h) && v.NodeNamed(h.Name) == nil && h.Check(v.Map, s.id) == nil
+}
+
 func (s *server) admitPeer(c *connection, h *link.Hello, v *view) error {
 	if s.isFromNode(c, h, v) && v.hasLost(h) {
 		s.node.NoteLostMember(h.From, h.MapVersion)
 	}
 	switch peer := v.memberFor(h); {
-	case peer == nil && v.Founded && h.ClusterID == v.ID && h.MapVersion < v.Version:
+	case peer == nil && v.Founded && h.ClusterID == v.ID && h.MapVersion < v.Version && !s.mayTakeBack(c, h, v):
 		return fmt.Errorf("node %d, %q, was %w", h.From, h.Name, link.ErrRemoved)
 	case peer == nil:
 		return fmt.Errorf("%q is not node %d in the map of %s", h.Name, h.From, s.Name)

@@ -198,6 +198,10 @@ func (s *server) dialPeer(ctx context.Context, id cluster.NodeID, prompt bool) (
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", peer.Name, err)
 	}
+	if theirs := answer.Welcome.Map; theirs != nil && s.node.Operator().Outbids(theirs) { // it mustn't get this node's, and outbid too
+		answer.Conn.Close()
+		return nil, fmt.Errorf("%s has resumed from older copies that never knew this node; the next map ends that", peer.Name)
+	}
 	if v.Large() {
 		answer.Conn.ExpectGaps()
 	}

@@ -74,6 +74,11 @@ func rangesOf(last NodeID, matches func(NodeID) bool) (ranges [][2]NodeID) {
 	return ranges
 }
 
+// HasLostJoinsOf reports that a map of the same cluster is no later than this one, and yet has a node whose id this one never gave.
+func (m *Map) HasLostJoinsOf(other *Map) bool {
+	return m.Founded && other.ID == m.ID && other.Version <= m.Version && slices.ContainsFunc(other.Nodes, func(n Node) bool { return m.NeverGave(n.ID) })
+}
+
 // OnlyHandsBack reports that a member may be one that WithJoinersOf took for that.
 func (m *Map) OnlyHandsBack(n Node) bool {
 	return n.Leaving == Removing && m.Resumed != 0 && slices.Contains(m.Removed, n.Name)

@@ -66,21 +66,35 @@ func (r *Rollout) Outbid(lost *cluster.Map) { r.lostMap = lost }
 
 // mustOutbid is also true if the node has taken a lost map, as it does while the control shard has no leader.
 func (r *Rollout) mustOutbid(m *cluster.Map) bool {
-	if m.Version <= r.document.Version {
-		return r.lostMap != nil && r.lostMap.Version > r.document.Version
+	if m.Version <= r.document.Version && r.lostMap == nil {
+		return false
 	}
 	logged, err := cluster.DecodeMap(r.document.JSON)
-	return err == nil && m.IsLostTo(logged)
+	if err != nil || m.Version > logged.Version {
+		return err == nil && m.IsLostTo(logged)
+	}
+	if hasOutbid(logged, r.lostMap) {
+		r.lostMap = nil
+	}
+	return r.lostMap != nil
+}
+
+// hasOutbid reports that a lost map's nodes will take the logged one, which has all of them that it can have.
+func hasOutbid(logged, lost *cluster.Map) bool {
+	if !logged.HasLostJoinsOf(lost) {
+		return logged.Version >= lost.Version
+	}
+	return logged.Resumed > lost.Resumed && len(logged.WithJoinersOf(lost).Nodes) == len(logged.Nodes)
 }
 
 // resumed keeps the nodes that joined under a lost map, so that they can hand their events back.
 func (r *Rollout) resumed(m *cluster.Map, now int64) *cluster.Map {
-	if state := r.member.State(); state.Risk != 0 && !state.Shortfall.Open {
-		return m.Resume(now)
-	}
 	from := r.resumesFrom(m).WithJoinersOf(m)
 	if r.lostMap != nil {
 		from = from.WithJoinersOf(r.lostMap)
+	}
+	if state := r.member.State(); state.Risk != 0 && !state.Shortfall.Open {
+		return from.Resume(now)
 	}
 	return from.ResumeUnasked(now)
 }

@@ -10,7 +10,6 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/replica/inspect"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -179,7 +178,7 @@ func withSeatsOnNewNodes(t *testing.T, changes int) *twoHistories {
 	}
 	w.resumeUnobserved(former, func() {
 		w.makeMaps(changes)
-		h.newer = former[0].disk.Clone()
+		h.newer, h.thirdNewer = former[0].disk.Clone(), former[2].disk.Clone()
 	})
 	w.operator.changeMap(func(next *cluster.Map) { next.Nodes, next.LastNode = append(next.Nodes, joiners...), 6 })
 	w.Run(time.Second)
@@ -216,22 +215,67 @@ func TestALostMapDoesNotSplitOffTheNodesThatJoinedSince(t *testing.T) {
 	}
 }
 
-func TestKnownBugALostMapIsTakenWhileTheControlShardStaysDown(t *testing.T) {
+// The newer disk's node asks for accept-risk meanwhile.
+func TestALostMapIsPassedOverWhileTheSeatsThatItNeverKnewStayDown(t *testing.T) {
 	t.Parallel()
 	h := withSeatsOnNewNodes(t, 30)
-	var wrong error
+	h.store("late")
 	if h.takesTheLostMap(6, 3, time.Minute) {
-		wrong = errors.New("the lost map has been taken")
+		t.Fatal("the lost map has been taken")
 	}
-	knownbug.Shows(t, "a lost map splits off seats that stay down", wrong)
-	for _, m := range h.machines[:3] {
-		m.cutPower()
-		m.wipe()
-		m.debts = nil
-	}
+	stop := h.operator.keepAccepting()
+	h.Run(10 * time.Second)
+	stop()
+	h.mustEndFlagged()
+	h.mustHaveTheEvent()
+}
+
+// The second node's map has all the seats on nodes that stay down, and the other two need it for their resume.
+func TestANodeWhoseControlSeatsAreGoneJoinsTheHistoryThatRuns(t *testing.T) {
+	t.Parallel()
+	h := withSeatsOnNewNodes(t, 30)
+	h.store("late")
+	third := h.machines[2]
+	third.cutPower()
+	third.disk, third.debts = h.thirdNewer, nil
+	h.takesTheLostMap(6, 3, time.Minute)
+	h.mustAwait("the resume", third.serves)
 	h.bringAllBack()
-	h.Run(5 * time.Second)
-	h.operator.acceptLoss()
+	h.Run(10 * time.Second)
+	h.mustEndFlagged()
+	h.mustHaveTheEvent()
+}
+
+func TestALostMapThatComesAfterAPowerCutCostsNoEvents(t *testing.T) {
+	t.Parallel()
+	for _, away := range []time.Duration{0, time.Minute} {
+		t.Run(fmt.Sprint(away), func(t *testing.T) {
+			t.Parallel()
+			h := newTwoHistories(t, version.Second)
+			h.reshardTo(2)
+			h.Run(2 * time.Second)
+			h.lose(func() {
+				h.reshardTo(1)
+				h.storeMany("early", 10)
+			})
+			h.makeMaps(1)
+			h.storeMany("late", 10)
+			for _, m := range h.machines {
+				m.cutPower()
+			}
+			h.machines[1].start()
+			if away == 0 {
+				h.machines[2].start()
+			}
+			h.meet()
+			h.Run(away)
+			h.machines[2].start()
+			h.Run(10*time.Second)
+			defer h.operator.keepAccepting()()
+			h.mustEndFlagged()
+			h.mustHave(20)
+		})
+	}
 }
 
 // The simulator has no handshake, so the test stands in for it.

@@ -26,6 +26,8 @@ type twoHistories struct {
 	newer  *simfs.FS
 	card   string
 	stored []string
+
+	thirdNewer *simfs.FS // only withSeatsOnNewNodes
 }
 
 func newTwoHistories(t *testing.T, active version.Cluster) *twoHistories {

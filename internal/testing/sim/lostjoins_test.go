@@ -7,6 +7,8 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/node"
+	"example.com/velocity/internal/testing/must"
 )
 
 func TestOutbiddingALostMapKeepsItsNodesApartFromRemovedOnes(t *testing.T) {
@@ -19,6 +21,14 @@ func TestOutbiddingALostMapKeepsItsNodesApartFromRemovedOnes(t *testing.T) {
 	if m := h.newestMap(); m.Resumed == 0 || !m.NeverGave(4) || m.NeverGave(3) {
 		t.Errorf("the map is %s", m.Encode())
 	}
+}
+
+// receiveFromStranger stands in for the link of a node that the machine's map lacks.
+func (m *machine) receiveFromStranger(theirs *cluster.Map) {
+	const mapItem = 3
+	item := append([]byte{mapItem}, theirs.Encode()...)
+	frame := binary.LittleEndian.AppendUint32(binary.AppendUvarint(nil, theirs.Version), uint32(len(item)))
+	m.node.ReceiveMaps(append(frame, item...))
 }
 
 func TestALostMapShowsAJoinWhoseIDHasBeenGivenAgain(t *testing.T) {
@@ -37,11 +47,8 @@ func TestALostMapShowsAJoinWhoseIDHasBeenGivenAgain(t *testing.T) {
 		lost = w.newestMap()
 	})
 	nameFourth("later")
-	const mapItem = 3
-	item := append([]byte{mapItem}, lost.Encode()...)
-	frame := binary.LittleEndian.AppendUint32(binary.AppendUvarint(nil, lost.Version), uint32(len(item)))
 	for _, m := range w.machines[:3] {
-		m.node.ReceiveMaps(append(frame, item...))
+		m.receiveFromStranger(lost)
 	}
 	if w.Run(10 * time.Second); len(w.newestMap().Losses) != 1 {
 		t.Errorf("the losses are %+v", w.newestMap().Losses)
@@ -106,4 +113,19 @@ func TestLostJoinersWhoseNamesWereRemovedHandBackAndLeave(t *testing.T) {
 	h.operator.changeMap(func(next *cluster.Map) { next.Nodes = h.layout.Nodes }) // the last checks want every machine
 	h.Run(5 * time.Second)
 	h.mustEndFlagged()
+}
+
+func TestLostJoinersHandTheirEventsBackThoughTheirMapIsBehind(t *testing.T) {
+	t.Parallel()
+	h := withTwoLostJoins(t)
+	lost := must.Get(node.StoredMap(h.machines[3].disk, dataDir))
+	h.makeMaps(int(lost.Version-h.newestMap().Version) + 1)
+	for range 2 {
+		h.machines[0].receiveFromStranger(lost)
+		h.Run(3 * time.Second)
+	}
+	h.startLostJoiners()
+	h.Run(10 * time.Second)
+	h.mustEndFlagged()
+	h.mustHaveTheEvent()
 }
