@@ -33,7 +33,7 @@ func (l *lostMaps) receive(from cluster.NodeID, m *cluster.Map) {
 		}
 		l.passOn(m)
 		l.showOwnMapTo(m.Control.Seats)
-	case a.confirmedAt != 0 && l.expectsControl():
+	case l.heardControl():
 		l.passOn(m)
 	default:
 		n.adoptMap(m)
@@ -43,6 +43,9 @@ func (l *lostMaps) receive(from cluster.NodeID, m *cluster.Map) {
 func (l *lostMaps) canOutbid(m *cluster.Map) bool {
 	return m.IsLostTo(l.node.Map()) && l.node.controlAgent.confirmsMap()
 }
+
+// heardControl outlasts an election.
+func (l *lostMaps) heardControl() bool { return l.node.controlAgent.confirmedAt != 0 && l.expectsControl() }
 
 func (l *lostMaps) expectsControl() bool {
 	n := l.node
@@ -79,15 +82,14 @@ func (l *lostMaps) showOwnMapTo(seats []cluster.NodeID) {
 	}
 }
 
-// Outbids takes the map of a peer that never knew this node. It reports whether this node's control shard will make a later one.
+// Outbids takes the map of a peer that never knew this node. It reports whether this node's control shard is likely to make a later one.
 func (o Operator) Outbids(theirs *cluster.Map) bool {
 	return o.holds(readyPatience, func() bool {
 		l := &o.node.lostMaps
-		if !l.canOutbid(theirs) {
-			return false
+		if l.canOutbid(theirs) {
+			l.receive(0, theirs)
 		}
-		l.receive(0, theirs)
-		return true
+		return theirs.IsLostTo(o.Map()) && l.heardControl()
 	})
 }
 
