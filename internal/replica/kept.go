@@ -1,11 +1,10 @@
 package replica
 
 import (
-	"slices"
-
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/routing"
 	"example.com/velocity/internal/replica/files"
+	"example.com/velocity/internal/transport/wire"
 )
 
 // A log is deleted only once its events are known to be on a majority. Any other that a replica gives up goes to the node's
@@ -20,20 +19,25 @@ func (l *lifecycle) diverged(waived bool) {
 	l.fail(files.LogFault, errDiverged)
 }
 
-// forgetKeptWrites follows an opening, which may have moved them out with the log.
-func (l *lifecycle) forgetKeptWrites() {
-	if l.keepsWrites && !l.opener.Repair.KeepLog {
-		l.keepsWrites = false
-		l.r.path.ForgetWrites()
+// forgetKeptWrites follows an opening, which may have moved them out with the log, or found the ids of some that an earlier one had.
+func (l *lifecycle) forgetKeptWrites(ids []wire.FrameID) {
+	moved := l.keepsWrites && !l.opener.Repair.KeepLog
+	if moved {
+		l.keepsWrites, ids = false, l.unsavedWrites().IDs // it has taken no others while its files were closed
+	}
+	if l.r.path.ForgetWrites(ids) || moved {
 		l.r.config.Node.PurgeJournal()
 	}
 }
 
-func (l *lifecycle) unsavedRows() (rows [][]byte) {
+func (l *lifecycle) unsavedWrites() (writes files.KeptWrites) {
 	for _, w := range l.r.path.Orderer().Unsaved() {
-		rows = append(rows, w.Rows)
+		writes.Rows, writes.IDs = append(writes.Rows, w.Rows...), append(writes.IDs, w.ID)
 	}
-	return rows
+	if newest := l.r.path.Orderer().NewestID(); newest != (wire.FrameID{}) {
+		writes.IDs = append(writes.IDs, newest)
+	}
+	return writes
 }
 
 // Depart comes before the Stop of a replica that is to be deleted.
@@ -52,11 +56,11 @@ func (r *Replica) isDroppedInService() bool {
 // parting is how a replica stood when it stopped.
 type parting struct {
 	needless bool
-	unlogged [][]byte // rows that were only in the write-ahead log, which now lets them go
+	unlogged []byte // rows that were only in the write-ahead log, which now lets them go
 }
 
 func (l *lifecycle) noteParting() {
-	l.parting = parting{l.isNeedless(), l.unsavedRows()}
+	l.parting = parting{l.isNeedless(), l.unsavedWrites().Rows}
 }
 
 // delete follows stop, and blocks.
@@ -65,7 +69,7 @@ func (l *lifecycle) delete() error {
 		return err
 	}
 	if !l.parting.needless || l.opener.Repair.KeepLog {
-		if err := l.opener.KeepLog(slices.Concat(l.parting.unlogged...), l.opener.Repair.Diverged); err != nil {
+		if err := l.opener.KeepLog(files.KeptWrites{Rows: l.parting.unlogged}, l.opener.Repair.Diverged); err != nil {
 			return err
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"syscall"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 	"example.com/velocity/internal/replica/raft"
 	"example.com/velocity/internal/storage/owner"
 	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/transport/wire"
 )
 
 const defaultLogTail = 1 << 20
@@ -59,6 +59,7 @@ type loaded struct {
 	swept   erasure.Swept
 	counted fold.Files
 	notes   files.Notes
+	kept    []wire.FrameID // of writes that went with an earlier log
 	// An earlier opening may have gathered some of a peer's files.
 	lender   cluster.NodeID
 	gathered bool
@@ -78,7 +79,7 @@ func (l *lifecycle) openIfDue() {
 		return
 	}
 	if l.keepsWrites && l.opener.Repair.Unlogged == nil {
-		l.opener.Repair.Unlogged = new(slices.Concat(l.unsavedRows()...))
+		l.opener.Repair.Unlogged = new(l.unsavedWrites())
 	}
 	if repair := l.opener.Repair; repair.SetLogAside || repair.KeepLog {
 		l.r.path.LogLost()
@@ -91,7 +92,7 @@ func (l *lifecycle) openIfDue() {
 	l.opener.Open(m,
 		func(open *files.Set) (files.Fault, error) { return l.load(open, found) },
 		func(open *files.Set, kind files.Fault, err error) {
-			l.forgetKeptWrites()
+			l.forgetKeptWrites(found.kept)
 			l.opened(open, found, kind, err)
 			disk.Opened(found.lost)
 			if !keepsViews || !l.opener.Repair.DropViews { // or else the log is about to open without them
@@ -106,6 +107,7 @@ func (l *lifecycle) load(open *files.Set, found *loaded) (_ files.Fault, err err
 	if found.lost, err = open.TakeLostMark(); err != nil {
 		return files.LogFault, err
 	}
+	found.kept = open.KeptWriteIDs()
 	cfg, saved := &l.r.config, open.Log.State()
 	if found.state, err = decodeState(saved.Meta); err != nil {
 		return files.LogFault, err

@@ -13,8 +13,10 @@ import (
 	"sync/atomic"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/storage/smallfile"
 	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/transport/wire"
 )
 
 // keptName is that of the replica's folder, and a number.
@@ -101,17 +103,56 @@ func (k *Kept) Remove(path string) error {
 // UnloggedFile lies in a kept log's folder, and has the rows that its replica had yet to log.
 const UnloggedFile = "unlogged"
 
+// keptWritesFile stays in the replica's folder, and has the IDs of KeptWrites.
+const keptWritesFile = "kept-writes"
+
+// KeptWrites go with a log that lacks them.
+type KeptWrites struct {
+	Rows []byte
+	// IDs name those, and the replica's latest. The next log must get none up to these, though a restart may restore them.
+	IDs []wire.FrameID
+}
+
+// KeptWriteIDs returns those of the last log that was kept with any. It blocks. A failure gives none, since their shard is flagged anyway.
+func (c *Config) KeptWriteIDs() (ids []wire.FrameID) {
+	data, err := vfs.ReadChecked(c.FS, filepath.Join(c.Dir, keptWritesFile))
+	if err != nil {
+		return nil
+	}
+	if names, err := c.FS.List(c.Path(LogFolder)); err != nil || slices.Contains(names, divergedNote) { // it has yet to move
+		return nil
+	}
+	for in := codec.NewReader(data); in.Len() > 0 && in.Err() == nil; {
+		ids = append(ids, wire.ReadFrameID(&in))
+	}
+	return ids
+}
+
+func (c *Config) saveKeptWrites(writes KeptWrites) error {
+	if len(writes.Rows) > 0 {
+		if err := vfs.WriteAtomic(c.FS, filepath.Join(c.Path(LogFolder), UnloggedFile), writes.Rows); err != nil {
+			return err
+		}
+	}
+	if writes.IDs == nil {
+		return nil
+	}
+	var ids []byte
+	for _, id := range writes.IDs {
+		ids = id.Append(ids)
+	}
+	return vfs.WriteAtomic(c.FS, filepath.Join(c.Dir, keptWritesFile), ids)
+}
+
 // KeepLog keeps the replica's closed log, and any rows that it lacks. It blocks.
-func (c *Config) KeepLog(unlogged []byte, diverged bool) error {
+func (c *Config) KeepLog(unlogged KeptWrites, diverged bool) error {
 	if diverged {
 		if err := smallfile.Mark(c.FS, filepath.Join(c.Path(LogFolder), divergedNote)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	if len(unlogged) > 0 {
-		if err := vfs.WriteAtomic(c.FS, filepath.Join(c.Path(LogFolder), UnloggedFile), unlogged); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+	if err := c.saveKeptWrites(unlogged); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	return c.keep(LogFolder)
 }

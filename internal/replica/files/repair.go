@@ -28,8 +28,8 @@ type Repair struct {
 	KeepLog bool
 	// Diverged gives it the note of that name.
 	Diverged bool
-	// Unlogged are rows to keep with it.
-	Unlogged *[]byte
+	// Unlogged are writes to keep with it.
+	Unlogged *KeptWrites
 	Rebase   *Rebase
 	Copy     *Copy
 }
@@ -123,7 +123,7 @@ func (s *Set) startAfresh(repair Repair) error {
 	if err := s.FS.SyncDir(s.Dir); err != nil {
 		return err
 	}
-	return s.KeepLog(*cmp.Or(repair.Unlogged, new([]byte)), repair.Diverged)
+	return s.KeepLog(*cmp.Or(repair.Unlogged, new(KeptWrites)), repair.Diverged)
 }
 
 // Delete removes the files that Stop has closed. It may be repeated after a failure at any step. It blocks.

@@ -10,6 +10,7 @@ import (
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/delivery"
 	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/transport/wire"
 )
 
 const (
@@ -76,10 +77,22 @@ func (o *Orderer) Logged(w *Write, index uint64) {
 // LogLost says that the entries which were applied are gone.
 func (o *Orderer) LogLost() { o.queue.forget(entry.NoIndex) }
 
-// Clear drops all writes. The waits for them end at the next Advance.
-func (o *Orderer) Clear() {
-	o.queue = queue{first: o.queue.end(), newest: o.queue.newest, barriers: o.queue.barriers}
+// DropThrough drops the writes up to the last that has one of the ids, if any has. The waits for them end at the next Advance.
+func (o *Orderer) DropThrough(ids []wire.FrameID) (found bool) {
+	named := map[wire.FrameID]bool{}
+	for _, id := range ids {
+		named[id] = true
+	}
+	for _, w := range slices.Backward(slices.Collect(o.Writes())) {
+		if found = found || named[w.ID]; found {
+			o.Logged(w, 0)
+		}
+	}
+	return found
 }
+
+// NewestID returns that of the latest write, logged or not.
+func (o *Orderer) NewestID() wire.FrameID { return o.queue.newestID }
 
 // Unsaved returns the writes that a restart might not find in the log: the unlogged ones, and those that were applied just now.
 func (o *Orderer) Unsaved() []*Write {

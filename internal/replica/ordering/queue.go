@@ -10,6 +10,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/transport/wire"
 )
 
 // A Write is a frame that the replica holds, and that the log has yet to bring. It loses its rows once the saved log has them.
@@ -32,6 +33,7 @@ type queue struct {
 	first       uint64 // the place of writes[0]
 	rows, bytes int    // of the writes that aren't logged
 	newest      time.Duration
+	newestID    wire.FrameID
 	barriers    []barrier
 	unsaved     []*Write // logged, in entries that a restart might not find applied
 }
@@ -64,6 +66,7 @@ func (q *queue) forgetProposals() {
 
 func (q *queue) add(w *Write) {
 	q.writes, q.bytes, q.rows, q.newest = append(q.writes, w), q.bytes+len(w.Rows), q.rows+w.Count, w.Arrived
+	q.newestID = w.ID
 }
 
 func (q *queue) markLogged(w *Write, index uint64) {

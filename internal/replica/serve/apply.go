@@ -152,8 +152,10 @@ func (p *Path) LogLost() {
 	p.orderer.LogLost()
 }
 
-// ForgetWrites drops the unlogged ones too. The files must be closed.
-func (p *Path) ForgetWrites() {
-	p.orderer.Clear()
-	p.tracker.Reset()
+// ForgetWrites drops the unlogged ones too, up to the last that has one of the ids. It reports whether any had. The files must be closed.
+func (p *Path) ForgetWrites(ids []wire.FrameID) (found bool) {
+	if found = p.orderer.DropThrough(ids); found {
+		p.tracker.Reset()
+	}
+	return found
 }

@@ -14,7 +14,6 @@ import (
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/storage/simfs"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -262,14 +261,14 @@ func (w *world) reboot(machines []*machine) {
 	w.startAndAwait(machines)
 }
 
-// labelsOfALastWrite returns those of an event that is only in the newer disk's write-ahead log.
-func labelsOfALastWrite(t *testing.T, onceTheLogIsKept func(*twoHistories)) string {
+// labelsOfALastWrite returns those of an event that is still in the newer disk's write-ahead log. A young one is only there.
+func labelsOfALastWrite(t *testing.T, age time.Duration, onceTheLogIsKept func(*twoHistories)) string {
 	t.Helper()
 	h := newTwoHistories(t, version.Second)
 	h.lose(func() {
 		h.declareLabels("lost")
 		h.store("early", "lost")
-		h.Run(5 * time.Millisecond)
+		h.Run(age)
 	})
 	h.declareLabels("later")
 	h.makeMaps(5)
@@ -290,7 +289,7 @@ func labelsOfALastWrite(t *testing.T, onceTheLogIsKept func(*twoHistories)) stri
 func TestANewerDisksLastWritesComeBackUnderTheirNames(t *testing.T) {
 	t.Parallel()
 	for reboots := range 2 {
-		if got := labelsOfALastWrite(t, func(h *twoHistories) {
+		if got := labelsOfALastWrite(t, 5*time.Millisecond, func(h *twoHistories) {
 			h.Run(5 * time.Second)
 			h.reboot(h.machines[:reboots])
 		}); got != "lost=lost " {
@@ -299,16 +298,18 @@ func TestANewerDisksLastWritesComeBackUnderTheirNames(t *testing.T) {
 	}
 }
 
-func TestKnownBugANewerDisksLastWritesKeepTheirFieldNumbersOverARestart(t *testing.T) {
+func TestANewerDisksLastWritesKeepTheirNamesOverARestart(t *testing.T) {
 	t.Parallel()
-	var wrong error
-	if got := labelsOfALastWrite(t, func(h *twoHistories) {
-		h.Run(50 * time.Millisecond)
-		h.reboot(h.machines[:1])
-	}); got != "lost=lost " {
-		wrong = fmt.Errorf("the event has %s", got)
+	for _, age := range []time.Duration{5 * time.Millisecond, 2 * time.Second} {
+		for _, after := range []time.Duration{0, 50 * time.Millisecond, 500 * time.Millisecond} {
+			if got := labelsOfALastWrite(t, age, func(h *twoHistories) {
+				h.Run(after)
+				h.reboot(h.machines[:1])
+			}); got != "lost=lost " {
+				t.Errorf("with a restart after %v, the event of age %v has %s", after, age, got)
+			}
+		}
 	}
-	knownbug.Shows(t, "a restart restores the writes that have just gone with a diverged log", wrong)
 }
 
 // A member whose link is admitted calls only once.
