@@ -16,6 +16,7 @@ type lostMaps struct {
 	node    *Node
 	members []lostMember
 	senders []cluster.NodeID // of the maps that it has passed over for want of its control seats
+	metAt   time.Duration    // when it first met a peer that never knew it, since the control shard's last word
 }
 
 // receive adopts a peer's map, unless it is lost.
@@ -33,7 +34,7 @@ func (l *lostMaps) receive(from cluster.NodeID, m *cluster.Map) {
 		}
 		l.passOn(m)
 		l.showOwnMapTo(m.Control.Seats)
-	case l.heardControl():
+	case a.confirmedAt != 0 && l.expectsControl(): // an election
 		l.passOn(m)
 	default:
 		n.adoptMap(m)
@@ -43,9 +44,6 @@ func (l *lostMaps) receive(from cluster.NodeID, m *cluster.Map) {
 func (l *lostMaps) canOutbid(m *cluster.Map) bool {
 	return m.IsLostTo(l.node.Map()) && l.node.controlAgent.confirmsMap()
 }
-
-// heardControl outlasts an election.
-func (l *lostMaps) heardControl() bool { return l.node.controlAgent.confirmedAt != 0 && l.expectsControl() }
 
 func (l *lostMaps) expectsControl() bool {
 	n := l.node
@@ -82,15 +80,23 @@ func (l *lostMaps) showOwnMapTo(seats []cluster.NodeID) {
 	}
 }
 
-// Outbids takes the map of a peer that never knew this node. It reports whether this node's control shard is likely to make a later one.
+// Outbids takes the map of a peer that never knew this node. It reports whether this side is to make the next one.
 func (o Operator) Outbids(theirs *cluster.Map) bool {
-	return o.holds(readyPatience, func() bool {
-		l := &o.node.lostMaps
-		if l.canOutbid(theirs) {
-			l.receive(0, theirs)
-		}
-		return theirs.IsLostTo(o.Map()) && l.heardControl()
-	})
+	return o.holds(readyPatience, func() bool { return o.node.lostMaps.outbids(theirs) })
+}
+
+// outbids gives a control shard that has been running a moment to be heard, as after a pause.
+func (l *lostMaps) outbids(theirs *cluster.Map) bool {
+	const heardWithin = 5 * time.Second
+	if l.canOutbid(theirs) {
+		l.receive(0, theirs)
+		return true
+	}
+	now, confirmedAt := l.node.config.Host.Now(), l.node.controlAgent.confirmedAt
+	if l.metAt < confirmedAt {
+		l.metAt = now
+	}
+	return confirmedAt != 0 && now-l.metAt < heardWithin && theirs.IsLostTo(l.node.Map())
 }
 
 // A lostMember joined in a history that a resume from older copies has lost. It can't be asked what else was lost, so all is flagged.

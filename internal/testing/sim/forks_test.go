@@ -270,7 +270,7 @@ func TestALostMapThatComesAfterAPowerCutCostsNoEvents(t *testing.T) {
 			h.meet()
 			h.Run(away)
 			h.machines[2].start()
-			h.Run(10*time.Second)
+			h.Run(10 * time.Second)
 			defer h.operator.keepAccepting()()
 			h.mustEndFlagged()
 			h.mustHave(20)
