@@ -6,6 +6,9 @@
 
 **Fix.** Its id is one that the map has yet to give, which no removed node's is. It now starts and calls, and a member that hears it has a loss of every key recorded.
 
-**Left,** unless [its map is still ahead](0.4-branch-2-old-copies-outbid-the-intact-majority.md). It is no member, so it hands nothing back. From reading, it isn't noticed if another node has been given its id since, or the control shard has been through `accept-risk`. Left to try is to have it join again under its old id.
+It is then [taken back](0.4-twig-3-old-copies-still-cast-out-the-intact-majority.md), and hands back its events.
 
-**Tests.** `server.ACallerWithAnIDThatWasNeverGivenShowsALostJoin` has the rule, `sim.ALostMembersCallsHaveOneLossRecorded` the record, and `server.KnownBugANodeWhoseJoinWasLostCannotHandItsEventsBack` the rest. Only real processes showed the bug itself, since the simulator has no handshake.
+**Left,** from reading. It stays out if its name or address is in use. It isn't even noticed if another node has been given its id since, or the control shard went through `accept-risk` before it called.
+Its id is in its folders' labels and its Raft ids, so it can't simply take another. We didn't try that.
+
+**Tests.** `server.ACallerWithAnIDThatWasNeverGivenShowsALostJoin` has the rule, `sim.ALostMembersCallsHaveOneLossRecorded` the record, and `cluster.KnownBugALostJoinerWhoseIDWasGivenAgainStaysOut` the rest. Only real processes showed the bug itself, since the simulator has no handshake.

@@ -11,6 +11,7 @@
 **Writes that the disk had yet to log** were misread in the same way. If the map numbers the log's fields otherwise, they now go with the log, and the write-ahead log is purged.
 A mere release wouldn't do, since an idle node never saves one. Where the numbers agree they stay held, so ordinary resumes are as before.
 
-**Left.** A restart before that purge has ended restores them. Their values are flagged. Left to try is to purge before the log moves, which must then not wait for a write-ahead log that has failed.
+**A restart before that purge had ended** restored them, and also writes that the kept log already had. So the replica now saves their ids before the log moves, and drops all up to those when it opens.
+Purging first would have to wait for a write-ahead log that has failed. No write can come in between, since a replica takes none while its files are closed.
 
-**Tests.** `sim.ANewerDiskBringsBackItsEventsAndErasuresUnderTheirNames` and `sim.ANewerDisksLastWritesComeBackUnderTheirNames` failed before. `sim.KnownBugANewerDisksLastWritesKeepTheirFieldNumbersOverARestart` has the rest.
+**Tests.** `sim.ANewerDiskBringsBackItsEventsAndErasuresUnderTheirNames` and `sim.ANewerDisksLastWritesComeBackUnderTheirNames` failed before. So did `sim.ANewerDisksLastWritesKeepTheirNamesOverARestart`.

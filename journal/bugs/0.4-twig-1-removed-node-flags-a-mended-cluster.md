@@ -4,8 +4,9 @@
 
 **How it showed.** A node joined and was removed in a lost history. It restarted after the cluster had been mended, and all values went from `ok` to `stale`.
 
-**Cause.** `WithJoinersOf` ignores the lost map's `LastNode`, so that id counts as never given.
+**Cause.** `WithJoinersOf` ignored the lost map's `LastNode`, so that id counted as never given.
 
-**Open.** No fix has been tried. Next, take that as given, but for the joiners that were left out.
+**Fix.** An id stays skipped only if neither map gave it, or its node had to be left out.
+If no map that knows of the removal was ever outbid, the node's call still flags the values. It may be the only sign of the loss.
 
-**Test.** `cluster.KnownBugANodeThatALostMapRemovedPassesForALostOne`.
+**Tests.** `cluster.ANodeThatALostMapRemovedPassesForNoLostOne` failed before. `cluster.OnlyIDsThatNeitherMapAccountsForStaySkipped` has the rule.

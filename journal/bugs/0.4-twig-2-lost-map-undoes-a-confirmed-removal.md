@@ -4,8 +4,9 @@
 
 **How it showed.** A node that was removed after a resume was a member again, since the lost history had replaced it under the same name.
 
-**Cause.** `WithJoinersOf` doesn't look at `Removed`.
+**Cause.** `WithJoinersOf` didn't look at `Removed`.
 
-**Open.** No fix has been tried. Next, leave such a joiner out. Its events then need another way back.
+**Fix.** Such a node comes back as one that is being removed, and is dropped once it has handed its logs back. One that is down is dropped after 15 s.
+Leaving it out would lose its events. The maps look the same if the name was removed before the snapshots, so that node leaves too.
 
-**Test.** `cluster.KnownBugALostMapBringsBackARemovedName`.
+**Tests.** `cluster.ALostMapBringsBackARemovedNameOnlyToLeave` has the rule. `sim.LostJoinersWhoseNamesWereRemovedHandBackAndLeave` fails without the wait.

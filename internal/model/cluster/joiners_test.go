@@ -1,10 +1,12 @@
 package cluster
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/testing/knownbug"
 )
 
 func TestANodeThatALostMapRemovedPassesForNoLostOne(t *testing.T) {
@@ -28,4 +30,13 @@ func TestALostMapBringsBackARemovedNameOnlyToLeave(t *testing.T) {
 	if current.WithJoinersOf(lost).NodeNamed("n4").Leaving != Removing {
 		t.Error("n4 is a member again")
 	}
+}
+
+func TestKnownBugALostJoinerWhoseIDWasGivenAgainStaysOut(t *testing.T) {
+	current, lost := &Map{LastNode: 4, Nodes: []Node{{ID: 4, Name: "later"}}}, &Map{LastNode: 4, Nodes: []Node{{ID: 4, Name: "lost"}}}
+	var broken error
+	if current.WithJoinersOf(lost).NodeNamed("lost") == nil {
+		broken = errors.New("it can't hand its events back")
+	}
+	knownbug.Shows(t, "a node whose id was given again stays out", broken)
 }

@@ -136,6 +136,7 @@ func (m *Member) Tick() {
 	m.proofs.update()
 	m.lag.update()
 	m.role.reviewRetirement()
+	m.role.yieldToOtherHistory()
 	m.elections.checkLeader()
 }
 

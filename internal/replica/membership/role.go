@@ -160,6 +160,17 @@ func (r *role) noteSuccessor(b *beat, now time.Duration) {
 	}
 }
 
+// yieldToOtherHistory stops a holder that has resumed from an older copy, while a majority went on serving.
+// Its incarnation may be as high as any that they know.
+func (r *role) yieldToOtherHistory() {
+	servesAnother := func(p *peer) bool {
+		return p.serving && differ(r.History(), p.history) && p.mapVersion == r.Node.Map().Version && slices.Contains(r.Placement().Seats, p.node)
+	}
+	if r.seat != noSeat && r.peers.othersCan(r.Host.Now(), servesAnother) {
+		r.abandon("a majority serves another history")
+	}
+}
+
 // abandon gives up the seat and the Raft id. The replica goes on as a joiner, with its log and its unlogged writes.
 func (r *role) abandon(why string) {
 	r.Log.Debug("giving up the seat", "why", why)

@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/node"
+	"example.com/velocity/internal/storage/simfs"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -56,8 +57,8 @@ func TestALostMapShowsAJoinWhoseIDHasBeenGivenAgain(t *testing.T) {
 	w.operator.acceptLoss()
 }
 
-// withTwoLostJoins leaves two nodes down that have had most of each shard's seats, and so have the only copies of an event.
-func withTwoLostJoins(t *testing.T) *twoHistories {
+// withTwoLostJoins has three nodes resume without two that have had most of each shard's seats, and so have the only copies of an event.
+func withTwoLostJoins(t *testing.T, resume func(w *world, older []*machine, between func())) *twoHistories {
 	t.Helper()
 	w := oneShard(t, 5)
 	h := &twoHistories{world: w, t: t, first: w.newestMap().Features}
@@ -66,7 +67,7 @@ func withTwoLostJoins(t *testing.T) *twoHistories {
 	w.Run(5 * time.Second)
 	w.operator.changeMap(func(next *cluster.Map) { next.Nodes, next.LastNode = next.Nodes[:3], 3 })
 	w.Run(2 * time.Second)
-	w.resumeUnobserved(w.machines[:3], func() {
+	resume(w, w.machines[:3], func() {
 		w.operator.changeMap(func(next *cluster.Map) { next.Nodes, next.LastNode = append(next.Nodes, joiners...), 5 })
 		w.Run(2 * time.Second)
 		w.drainAll(w.machines[:2])
@@ -92,7 +93,7 @@ func (h *twoHistories) mustHaveTheEvent() {
 
 func TestNodesThatJoinedUnderALostMapHandTheirEventsBack(t *testing.T) {
 	t.Parallel()
-	h := withTwoLostJoins(t)
+	h := withTwoLostJoins(t, (*world).resumeUnobserved)
 	h.makeMaps(1)
 	h.startLostJoiners()
 	if h.Run(10 * time.Second); len(h.newestMap().Nodes) != 5 {
@@ -104,7 +105,7 @@ func TestNodesThatJoinedUnderALostMapHandTheirEventsBack(t *testing.T) {
 
 func TestLostJoinersWhoseNamesWereRemovedHandBackAndLeave(t *testing.T) {
 	t.Parallel()
-	h := withTwoLostJoins(t)
+	h := withTwoLostJoins(t, (*world).resumeUnobserved)
 	h.operator.changeMap(func(next *cluster.Map) { next.Removed = []string{h.layout.Nodes[3].Name, h.layout.Nodes[4].Name} })
 	h.Run(time.Second)
 	h.startLostJoiners()
@@ -117,7 +118,7 @@ func TestLostJoinersWhoseNamesWereRemovedHandBackAndLeave(t *testing.T) {
 
 func TestLostJoinersHandTheirEventsBackThoughTheirMapIsBehind(t *testing.T) {
 	t.Parallel()
-	h := withTwoLostJoins(t)
+	h := withTwoLostJoins(t, (*world).resumeUnobserved)
 	lost := must.Get(node.StoredMap(h.machines[3].disk, dataDir))
 	h.makeMaps(int(lost.Version-h.newestMap().Version) + 1)
 	for range 2 {
@@ -128,4 +129,31 @@ func TestLostJoinersHandTheirEventsBackThoughTheirMapIsBehind(t *testing.T) {
 	h.Run(10 * time.Second)
 	h.mustEndFlagged()
 	h.mustHaveTheEvent()
+}
+
+// The third node has a seat in both histories, and the running one knows of no later holder.
+func TestASeatThatResumedWithoutItsRunningMajorityJoinsIt(t *testing.T) {
+	t.Parallel()
+	h := withTwoLostJoins(t, func(w *world, older []*machine, between func()) {
+		for _, m := range older {
+			m.backups = []*simfs.FS{m.disk.Clone()}
+		}
+		between()
+		w.Run(5 * time.Second)
+		w.ledger.forfeitFrom(0)
+		for _, m := range older {
+			m.cutPower()
+			m.rollBack()
+			m.debts = nil
+			for _, intact := range w.machines[3:] {
+				w.network.cut[[2]cluster.NodeID{m.id, intact.id}], w.network.cut[[2]cluster.NodeID{intact.id, m.id}] = true, true
+			}
+		}
+		w.startAndAwait(older)
+	})
+	clear(h.network.cut)
+	h.Run(20 * time.Second)
+	if h.awaitHandBacks(); len(h.labelsOn(h.machines[2])) != 1 {
+		t.Error("it lacks the event")
+	}
 }
