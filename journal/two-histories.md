@@ -32,9 +32,8 @@ Values stay `stale` although the events are back. The other two disks may have h
 
 **Cost.** A beat grows by up to ten bytes, and has the list only while two replicas' latest resumes differ. Every word to an observer has it. We measured neither.
 
-**Left.** The first has a test, and the others are from reading.
+**Left,** from reading.
 
-- Writes that were only in the newer disk's write-ahead log are [translated too](bugs/0.4-last-1-hand-back-reads-one-field-as-another.md), unless its node restarts just as it gives them up.
 - The state lists 64 resumes. An older short one is found only if the other history got as far as a listed one.
 - A newer disk that has been through more changes of seats has the others count as older copies. The shard then asks for `accept-risk`, after which both histories' events count.
 - If the shard has retired since its short resume, nothing is left to compare a newer disk with.
