@@ -64,6 +64,7 @@ func (r *regions) endBackfill(s *site) {
 
 // send has the active cluster take one event, and returns its id.
 func (r *regions) send(eventType string, age time.Duration) string {
+	r.wait(time.Millisecond) // so that it follows the last round, however fast the machine
 	s, chunk := r.active, transfer.NewChunk(1)
 	s.ids++
 	head := event.Head{ID: fmt.Sprint(s.ids), Time: r.now() - age.Milliseconds(), Version: s.Map.Features.Version}

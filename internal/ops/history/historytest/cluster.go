@@ -116,6 +116,7 @@ func (c *Cluster) Expire() {
 func (c *Cluster) Snapshot() (goBack func()) {
 	m, log := c.Map, c.Log()
 	return func() {
+		time.Sleep(time.Millisecond) // no cluster returns at the time at which it stopped
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.Map, c.log = m, slices.Clone(log)
