@@ -12,6 +12,8 @@ type Source struct {
 	AsOf    int64  `json:"as_of_ms"` // the backup has all that the cluster had by then
 	Table   Table  `json:"table"`    // the cluster's own, at that time
 	Mark    Mark   `json:"mark"`     // as it was found after the backup was read
+	// Reclaimed is the last term that the cluster itself began by a mark there, which another may have replaced since.
+	Reclaimed uint64 `json:"reclaimed,omitempty"`
 	// Last is of the cluster's own events that a restore has just loaded.
 	Last Landmark `json:"last,omitzero"`
 }
@@ -25,7 +27,7 @@ type lead struct {
 }
 
 func (s *Source) lead() lead {
-	l := lead{Standby{Active: s.Cluster, AsOf: s.AsOf}, s.Table.Term, s.Table.Stopped()}
+	l := lead{Standby{Active: s.Cluster, AsOf: s.AsOf}, s.Table.Term, s.Table.Stopped() && s.Reclaimed <= s.Table.Term}
 	if s.Table.Standby != nil {
 		l.Standby = *s.Table.Standby
 	}
@@ -186,7 +188,7 @@ func (t *Table) EndRestore(self string, s *Source, now int64) {
 		g.advance(l.AsOf)
 	}
 	if g := t.findGap(s.Cluster); g != nil && s.Table.Term >= g.Term {
-		if g.Last = g.Last.OrLater(s.Last); l.stopped {
+		if g.Last = g.Last.OrLater(s.Last); l.stopped && !t.mayHaveGoneOn(s, g) {
 			g.close()
 		} else {
 			g.advance(s.AsOf)
@@ -196,6 +198,16 @@ func (t *Table) EndRestore(self string, s *Source, now int64) {
 		t.follow(l)
 	}
 	t.LoadedAt = now
+}
+
+// mayHaveGoneOn reports that a demoted source's backup is from before its gap, and not the one that it would have marked to go on.
+func (t *Table) mayHaveGoneOn(s *Source, g *Gap) bool {
+	replacedAt := g.Until
+	if t.Standby == nil { // a restore may have moved that
+		replacedAt = min(replacedAt, t.PromotedAt)
+	}
+	theirs := s.Table.Standby
+	return theirs.Active == s.Cluster && theirs.Backup.ID != s.Backup.ID && s.AsOf <= replacedAt
 }
 
 // advance leaves a gap open, since its cluster may have gone on.

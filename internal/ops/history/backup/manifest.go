@@ -115,11 +115,14 @@ func openBackup(ctx context.Context, store objects.Store) (b opened, err error) 
 	if b.manifest, _, err = readManifest(ctx, store); err == nil {
 		b.mark, err = readMark(ctx, store, b.ID)
 	}
+	if b.mark.By == b.ClusterID {
+		b.mark.Reclaimed = b.mark.Term
+	}
 	return b, err
 }
 
 func (b *opened) source(store objects.Store) *coverage.Source {
-	s := &coverage.Source{Cluster: b.ClusterID, Backup: coverage.Place{URL: store.URL(), ID: b.ID}, Mark: b.mark.Mark}
+	s := &coverage.Source{Cluster: b.ClusterID, Backup: coverage.Place{URL: store.URL(), ID: b.ID}, Mark: b.mark.Mark, Reclaimed: b.mark.Reclaimed}
 	if b.Whole != nil {
 		s.AsOf, s.Table = b.Whole.Note.AsOf, b.Whole.Coverage
 	}

@@ -21,7 +21,9 @@ type markFile struct {
 	coverage.Mark
 	// Past is a promotion that this one was forced past, of which the file may have been the only record.
 	Past *coverage.Mark `json:"past,omitempty"`
-	tag  string
+	// Reclaimed is as in a coverage.Source.
+	Reclaimed uint64 `json:"reclaimed,omitempty"`
+	tag       string
 }
 
 // readMark returns a zero Mark if no cluster has been promoted past a backup.
@@ -37,7 +39,7 @@ func readMark(ctx context.Context, store objects.Store, backupID string) (markFi
 	case stored.Backup != backupID:
 		stored = markFile{}
 	}
-	return markFile{backupID, stored.Mark, stored.Past, tag}, nil
+	return markFile{backupID, stored.Mark, stored.Past, stored.Reclaimed, tag}, nil
 }
 
 // replace returns objects.ErrChanged if another promotion has come first.

@@ -340,3 +340,27 @@ func (r *regions) forceUnmarked(s *site) Promoted {
 	r.active = s
 	return must.Get(Promotion{s.options(s.Cluster).Cluster, gone, true}.Run(r.t.Context()))
 }
+
+func TestTheFinalBackupOfASwitchThatWasCalledOffClosesNoGap(t *testing.T) {
+	for name, elsewhere := range map[string]bool{"once its mark is replaced": false, "in a second place": true} {
+		t.Run(name, func(t *testing.T) {
+			r, first, second := following(t)
+			r.step("demote", func() { r.demote(first) })
+			r.follow()
+			place := first
+			if elsewhere {
+				place = first.elsewhere()
+				place.backUp()
+			}
+			r.step("call it off", func() { r.promote(first, false) })
+			r.step("record", r.record)
+			r.step("force", func() { r.forceUnmarked(second) })
+			for range 3 {
+				r.step("restore", func() { r.restore(second, place) })
+			}
+			if r.expectRest(); second.Map.Coverage.HasUntil(0) != coverage.Whole {
+				r.fail("the gap outlasts the region's return")
+			}
+		})
+	}
+}
