@@ -15,6 +15,6 @@ That needs only the position of the backup that is being read, which every pass 
 | Look for the copy in the rounds that are loaded | Chosen, and the only one built. No format changes, and it works at once |
 
 **Cost.** An event may still make one needless trip. A restore that gets restored events which no position covers, as along a chain of standbys, also reads the earlier parts whose origins and times may match, once for each 64 MiB of them. That wasn't measured. A healthy pair has no such events.
-An earlier part that is lost or damaged is passed over. A pass over logs that were read again drops nothing, since it is meant to bring what an earlier one skipped.
+An earlier part that is lost or damaged is passed over. A pass over logs that were read again drops only its own repeats, since it is meant to bring what an earlier one skipped.
 
 **Why the seeded tests missed it.** They did require that nothing travels in the end, but no cluster ever used a second backup. `backup.APairOfRegionsComesToRestWhicheverBackupsItHasUsed` adds that. Before the fix 16 of its 24 seeds failed, one with 6 million events under way.

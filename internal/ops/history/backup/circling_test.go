@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/history/objects"
 	"example.com/velocity/internal/ops/history/transfer"
 	"example.com/velocity/internal/testing/must"
@@ -147,5 +148,22 @@ func TestASecondRollbackReopensNoClosedGap(t *testing.T) {
 	}
 	if r.restore(source, source); !r.isOK(source, "auths") {
 		t.Error("the feature is flagged")
+	}
+}
+
+func TestLongerWindowsDoNotMultiplyAPairsEvents(t *testing.T) {
+	t.Parallel()
+	ofHours := func(hours int) *feature.Set {
+		return definitionsOf("", fmt.Sprintf("{name: auths, events: auth, by: card, window: %dh, bucket: 1h}", hours))
+	}
+	r, first, second := twoRegions(t, ofHours(24))
+	r.send("auth", time.Duration(first.Map.Features.Retention())*time.Millisecond-30*time.Minute)
+	r.expectRest()
+	for changes := 1; changes <= 5; changes++ {
+		r.apply(first, ofHours(24+changes))
+		r.expectRest()
+		if copies := max(len(first.Log()), len(second.Log())); copies > 1+changes {
+			t.Fatalf("a log has %d copies after %d changes", copies, changes)
+		}
 	}
 }

@@ -126,13 +126,10 @@ func (l *loader) loadEvents(ctx context.Context) error {
 func (l *loader) each(ctx context.Context, files []file, visit func(context.Context, file) error) (err error) {
 	for i := 0; i < len(files) && err == nil; i++ {
 		f := files[i]
-		lacks := func(o event.Origin) bool {
-			return !l.has(o, f.Earliest) && (!l.onlyRestored || f.Regained || o.Life != l.backup.Whole.Life)
-		}
 		switch {
 		case l.lost != 0 && f.Round > l.lost && f.Level == 0:
 		case f.Round <= l.rewound && (f.Events == 0 || f.Earliest >= l.had.From):
-		case f.Round <= l.from || f.Events > 0 && !slices.ContainsFunc(f.Origins, lacks):
+		case f.Round <= l.from || f.Events > 0 && !l.lacksAnOriginOf(f):
 		case f.Events > 0 && f.Latest < l.oldest:
 			l.leftOut = true
 		case f.Level == 0:
@@ -145,6 +142,12 @@ func (l *loader) each(ctx context.Context, files []file, visit func(context.Cont
 		}
 	}
 	return err
+}
+
+func (l *loader) lacksAnOriginOf(f file) bool {
+	return slices.ContainsFunc(f.Origins, func(o event.Origin) bool {
+		return !l.has(o, f.Earliest) && (!l.onlyRestored || f.Regained || o.Life != l.backup.Whole.Life)
+	})
 }
 
 func (l *loader) read(ctx context.Context, f file) (content []byte, err error) {
@@ -203,7 +206,7 @@ func (l *loader) loadWave(ctx context.Context) error {
 			if reading.Err() != nil {
 				return reading.Err()
 			}
-			return l.translatePart(reading, part, func(e translated) error { return repeats.add(reading, e) })
+			return l.translatePart(reading, part, func(e translated) error { return repeats.add(reading, e, &part) })
 		})
 	}
 	err := reads.Wait()
