@@ -77,6 +77,9 @@ func (l *loader) ceiling(floor int64) *control.Ceiling {
 	}
 	c.Add(feature.Gaps{Types: m.Features.GapsOfAll(floor).Types})
 	c.Add(whole.Note.Gaps)
+	if whole.Coverage.GapsEnd() != 0 { // which may be the loss that was accepted here
+		c.Add(feature.Gaps{Waived: m.Features.Waived})
+	}
 	c.Add(expiredThrough(m.Features, l.oldest-1))
 	return c
 }

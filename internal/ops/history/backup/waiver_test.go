@@ -13,7 +13,7 @@ func TestAnAcceptedLossHelpsNoLaterFeatureInAnyRegion(t *testing.T) {
 	expectLaterWhole := func(want bool) {
 		t.Helper()
 		for i, s := range r.sites {
-			if got := must.Get(s.Map.Features.Evolve(definitionsOf("", authsOfAnHour))).Backfilled(0, r.now()); got.Features[0].Whole(r.now()) != want {
+			if r.isLaterFeatureWhole(s) != want {
 				t.Errorf("if region %d were to add a feature, that it is whole would be %t", i, !want)
 			}
 		}
@@ -37,4 +37,25 @@ func TestAnAcceptedLossHelpsNoLaterFeatureInAnyRegion(t *testing.T) {
 	must.Get(r.active.Client.TakeNote(t.Context(), control.Note{Imported: true}, r.active.Map.Features.Version))
 	r.expectWhole(true, true, true)
 	expectLaterWhole(true)
+}
+
+func TestALossThatAStandbyAcceptsHelpsNoLaterFeature(t *testing.T) {
+	t.Parallel()
+	r, source, standby := twoRegions(t, definitionsOf("", authsOfAMonth))
+	r.acceptRisk(source)
+	r.endBackfill(source)
+	r.follow()
+	must.Get(standby.Client.TakeNote(t.Context(), control.Note{}, standby.Map.Features.Version))
+	if r.follow(); r.isLaterFeatureWhole(standby) {
+		t.Error("a later feature would be whole without the lost events")
+	}
+	must.Get(source.Client.TakeNote(t.Context(), control.Note{Imported: true}, source.Map.Features.Version))
+	if r.follow(); !r.isLaterFeatureWhole(standby) {
+		t.Error("a later feature would wait, though the source has imported the events")
+	}
+}
+
+func (r *regions) isLaterFeatureWhole(s *site) bool {
+	later := must.Get(s.Map.Features.Evolve(definitionsOf("", authsOfAnHour))).Backfilled(0, r.now())
+	return later.Features[0].Whole(r.now())
 }
