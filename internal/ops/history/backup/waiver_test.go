@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"errors"
 	"testing"
 
 	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -53,6 +55,26 @@ func TestALossThatAStandbyAcceptsHelpsNoLaterFeature(t *testing.T) {
 	if r.follow(); !r.isLaterFeatureWhole(standby) {
 		t.Error("a later feature would wait, though the source has imported the events")
 	}
+}
+
+func TestKnownBugAWaiverOutlastsTheReturnOfItsEvents(t *testing.T) {
+	t.Parallel()
+	r, _, promoted := twoRegions(t, definitionsOf("", authsOfAMonth))
+	r.exchange()
+	r.send("auth", 0)
+	r.promote(promoted, true)
+	r.acceptLoss()
+	for range 3 {
+		r.exchange()
+	}
+	if got := len(promoted.Distinct()); got != 1 {
+		t.Fatalf("the promoted region has %d events", got)
+	}
+	var waits error
+	if !r.isLaterFeatureWhole(promoted) {
+		waits = errors.New("a later feature would wait")
+	}
+	knownbug.Shows(t, "an accepted loss holds back later features though its events have returned", waits)
 }
 
 func (r *regions) isLaterFeatureWhole(s *site) bool {
