@@ -24,7 +24,9 @@ func FollowFeatures(m *cluster.Map, wanted *feature.Set, now int64) (*cluster.Ma
 	if step := m.LatestFeatures().StepTowards(wanted); errors.Is(err, ErrRefused) && (!HasFeaturesOf(m, step) || m.LatestFeatures().CanMakeRoom()) {
 		next, err = takeStep(m, step)
 	}
-	Rewind(next, now)
+	if Rewind(next, now); next != nil {
+		next.NoteApplied(now)
+	}
 	return next, err
 }
 
