@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/testing/knownbug"
 )
 
 func TestAnAdditionThatIsUndoneLeavesTheLogShort(t *testing.T) {
@@ -60,7 +61,7 @@ func TestKnownBugAnAdditionEndsTheRoundsOfADrop(t *testing.T) {
 	replacing := evolve(t, onKeys(t, 40, "1h", "30d"), onKeys(t, 40, "1h")).Backfilled(0, now)
 	wanted := onKeys(t, 52, "1h")
 	var tooLong error
-	if got := settled(t, wanted, evolve(t, replacing, wanted), 0); got.Retention() != wanted.Retention() {
+	if got := settled(t, replacing, evolve(t, replacing, wanted), 0); got.Retention() != wanted.Retention() {
 		tooLong = fmt.Errorf("the log keeps %s", feature.FormatEachUnit(got.Retention()))
 	}
 	knownbug.Shows(t, "an addition that takes all free slots ends the shortening of the log", tooLong)
