@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -175,12 +176,14 @@ func (s *server) info(ctx context.Context, field string) string {
 	return value
 }
 
+// freePort keeps below the kernel's range for outgoing connections, any of which could take the port before its server does.
 func freePort() (string, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return "", err
+	for port := 5000 + rand.IntN(1000); port < 7000; port++ {
+		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
+			return strconv.Itoa(port), listener.Close()
+		}
 	}
-	return strconv.Itoa(listener.Addr().(*net.TCPAddr).Port), listener.Close()
+	return "", errors.New("no port is free")
 }
 
 func until(ctx context.Context, what string, done func() bool) error {

@@ -177,7 +177,7 @@ func (c *Cluster) Stop() {
 	}
 	stopping.Wait()
 	c.Admin.Close()
-	c.layout.releasePorts()
+	c.layout.reserved.Release()
 	_ = c.lock.Close() // the file holds nothing
 }
 

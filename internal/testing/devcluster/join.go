@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"example.com/velocity/internal/testing/ports"
 	"example.com/velocity/internal/transport/security"
 )
 
@@ -13,12 +14,12 @@ const joinAddrs = 3
 // AddNode prepares a node that joins the running cluster when it is started. The folder doesn't remember it.
 // It must not be called while anything else uses Nodes.
 func (c *Cluster) AddNode(zone string) (*Node, error) {
-	port, err := c.layout.freePort(slices.Max(c.layout.Ports))
+	port, err := c.layout.reserved.Take(slices.Max(c.layout.Ports) + 1)
 	if err != nil {
 		return nil, err
 	}
 	n := c.newNode(len(c.layout.Ports))
-	n.Addr, c.layout.Ports, c.Nodes = loopback(port), append(c.layout.Ports, port), append(c.Nodes, n)
+	n.Addr, c.layout.Ports, c.Nodes = ports.Addr(port), append(c.layout.Ports, port), append(c.Nodes, n)
 	c.JoinAtStart(len(c.Nodes)-1, zone)
 	return n, cmp.Or(n.ForgetWitness(), c.issueCertificates(n))
 }

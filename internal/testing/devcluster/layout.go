@@ -6,27 +6,19 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
-	"net"
 	"os"
-	"slices"
-	"strconv"
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/testing/ports"
 )
 
 const (
 	layoutFile    = "layout.json"
 	layoutVersion = 1
 	defaultNodes  = 3
-	maxPort       = 65535
-	// Free ports are sought below the kernel's range for outgoing connections, which could take a dead node's port.
-	// On some machines that starts at 16384.
-	firstFreePort = 8000
-	freePorts     = 8000
 )
 
 // A layout is what a folder remembers of its cluster.
@@ -36,7 +28,7 @@ type layout struct {
 	Seats   int   `json:"seats,omitempty"`
 	Shards  int   `json:"shards,omitempty"`
 
-	reserved []net.PacketConn
+	reserved ports.Reservation
 }
 
 // loadLayout returns the remembered layout, or a new one whose ports are zero.
@@ -84,54 +76,19 @@ func (l *layout) choosePorts(first int) (err error) {
 		l.Ports[0] = first
 	}
 	if first != 0 {
-		if err := probe(first); err != nil {
+		if err := ports.Probe(first); err != nil {
 			return fmt.Errorf("port %d can't be used, so choose another with --port: %w", first, err)
 		}
 	}
-	next := cmp.Or(l.Ports[0], firstFreePort+rand.IntN(freePorts))
+	next := l.Ports[0]
 	for i, port := range l.Ports {
-		if port != 0 && probe(port) == nil {
+		if port != 0 && ports.Probe(port) == nil {
 			continue
 		}
-		if next, err = l.freePort(next); err != nil {
+		if next, err = l.reserved.Take(next, l.Ports...); err != nil {
 			return err
 		}
 		l.Ports[i] = next
 	}
 	return nil
 }
-
-func (l *layout) freePort(from int) (int, error) {
-	for port := from; port <= maxPort; port++ {
-		if !slices.Contains(l.Ports, port) && l.reserve(port) && probe(port) == nil {
-			return port, nil
-		}
-	}
-	return 0, errors.New("too few free ports follow the first")
-}
-
-// reserve holds the UDP port of the same number, so that no other cluster chooses a port whose node hasn't started yet, or is down.
-func (l *layout) reserve(port int) bool {
-	conn, err := net.ListenPacket("udp", loopback(port))
-	if err == nil {
-		l.reserved = append(l.reserved, conn)
-	}
-	return err == nil
-}
-
-func (l *layout) releasePorts() {
-	for _, conn := range l.reserved {
-		_ = conn.Close() // nothing was sent
-	}
-	l.reserved = nil
-}
-
-func probe(port int) error {
-	listener, err := net.Listen("tcp", loopback(port))
-	if err != nil {
-		return err
-	}
-	return listener.Close()
-}
-
-func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }

@@ -22,6 +22,7 @@ import (
 	"example.com/velocity/internal/platform/dirlock"
 	"example.com/velocity/internal/platform/machine"
 	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/testing/ports"
 	"example.com/velocity/internal/transport/security"
 )
 
@@ -176,7 +177,7 @@ func (c *Cluster) assignArguments() (err error) {
 	}
 	peers := make([]string, len(c.Nodes))
 	for i, n := range c.Nodes {
-		n.Addr = loopback(c.layout.Ports[i])
+		n.Addr = ports.Addr(c.layout.Ports[i])
 		peers[i] = n.Name + "=" + c.advertise(n, i)
 		if o.Zones > 0 {
 			peers[i] += "@z" + strconv.Itoa(i%o.Zones+1)

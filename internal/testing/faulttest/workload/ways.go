@@ -3,7 +3,6 @@ package workload
 import (
 	"context"
 	"fmt"
-	"net"
 	"net/http"
 	"runtime"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"example.com/velocity/internal/coordinator/pool"
 	"example.com/velocity/internal/platform/machine"
 	"example.com/velocity/internal/testing/faulttest/record"
+	"example.com/velocity/internal/testing/ports"
 )
 
 // A route is one way of one caller. Each caller takes its ways in turn, and all are held to the same promises.
@@ -61,14 +61,13 @@ func (w *Workload) connect(ctx context.Context) error {
 
 // startProxy runs `velocity proxy`, and waits until it has reached the cluster.
 func (w *Workload) startProxy(ctx context.Context, addrs []string) error {
-	free, err := net.Listen("tcp", "127.0.0.1:0")
+	var reserved ports.Reservation
+	defer reserved.Release()
+	port, err := reserved.Take(0)
 	if err != nil {
 		return err
 	}
-	listen := free.Addr().String()
-	if err := free.Close(); err != nil {
-		return err
-	}
+	listen := ports.Addr(port)
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	command := w.target.command(running, addrs, "proxy", "--listen", listen)
 	command.SysProcAttr = machine.ChildAttributes()
