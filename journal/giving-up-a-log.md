@@ -31,6 +31,22 @@ A log is read without its manifest if need be: each frame has its file's salt, a
 
 **A wrong guess.** We took the log for all that a replica holds. The test of a forgotten shard failed, since its one event was only in the write-ahead log. Those rows now go into the kept folder too.
 
+## Write-ahead records
+
+A write is acknowledged before its shard's log has it, so the same rule holds for these. They are let go of in these places.
+
+| place | rule |
+| --- | --- |
+| a release or a purge | waits until each replica has logged them, or [has been deleted](bugs/0.4-ledger-2-returning-node-drops-its-write-ahead-log.md) |
+| a start | passes over only those of a shard that has neither a seat nor a folder here |
+| a replica's deletion | they go with its kept log |
+| a log that differs | [they go with it](bugs/0.4-ledger-3-last-events-lose-an-undone-type-or-field.md) |
+| a damaged log, a rebase or a peer's copy | they stay held, and are logged |
+| a write-ahead log that can't be read | deleted only beside intact majorities, and while no loss is open |
+| a removed node's folder | [the runbook copies them](bugs/0.4-ledger-1-runbook-copy-drops-the-last-events.md) |
+
+From reading, a deleted replica that has no log folder at all still drops its writes.
+
 ## Cost, and what is left
 
 - A damaged last log is imported whole, which takes as long as any import of that size. Its files are deleted as it goes.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -113,8 +114,8 @@ func (b *handBack) open() {
 		return
 	}
 	var first uint64
-	b.inJob(func() (err error) {
-		if b.remains, err = replica.OpenRemains(b.path, n.disk.For, n.config.Hasher); err != nil {
+	b.inJob(func() error {
+		if err := b.openRemains(); err != nil {
 			return err
 		}
 		if m.Upcoming != nil {
@@ -126,6 +127,8 @@ func (b *handBack) open() {
 		}
 		if since != coverage.Whole {
 			first = b.remains.FirstFrom(since - entry.ExpirySlack)
+		} else {
+			first = b.remains.UnloggedIfAtRisk(m.Features)
 		}
 		return nil
 	}, func() {
@@ -141,6 +144,22 @@ func (b *handBack) open() {
 		}
 		b.goOn(first)
 	})
+}
+
+// openRemains also reads any write-ahead log that an operator has copied with the log. It blocks.
+func (b *handBack) openRemains() error {
+	n := b.node
+	rows, damaged, err := n.journal.ReadCopy(filepath.Join(b.path, walFolder), b.shard)
+	if err != nil {
+		return err
+	}
+	if b.remains, err = replica.OpenRemains(b.path, n.disk.For, n.config.Hasher); err != nil {
+		return err
+	}
+	if b.remains.AddUnlogged(rows); damaged {
+		b.remains.Damaged++
+	}
+	return nil
 }
 
 // goOn follows the cluster's having all the entries before an index, or with zero all.

@@ -26,14 +26,24 @@ func (n *Node) retireReplicas() {
 
 // retire stops and deletes a replica that the layout no longer has.
 func (n *Node) retire(r *replica.Replica) {
-	n.leaving = append(n.leaving, r)
-	r.Depart()
+	n.addLeaver(r)
 	n.remove(r)
 }
 
+func (n *Node) addLeaver(r *replica.Replica) {
+	n.leaving = append(n.leaving, r)
+	r.Depart()
+}
+
+func (n *Node) leavers() []*replica.Replica { return slices.Concat(n.leaving, n.undeleted) }
+
+// remove waits until the replica has its writes from the write-ahead log, since they go with a kept log.
 func (n *Node) remove(r *replica.Replica) {
-	h := n.config.Host
-	if !r.Stop() {
+	h, restored := n.config.Host, n.journal.Restored()
+	if n.closed && !restored {
+		return
+	}
+	if !restored || !r.Stop() {
 		h.After(replica.TickEvery, func() { n.remove(r) })
 		return
 	}
@@ -64,7 +74,7 @@ func (n *Node) removeLater(r *replica.Replica) {
 // sweptByLeavers counts the tombstones, from the oldest, whose identifiers are in no replica that has yet to be deleted.
 func (n *Node) sweptByLeavers() int {
 	swept := math.MaxInt
-	for _, r := range slices.Concat(n.leaving, n.undeleted) {
+	for _, r := range n.leavers() {
 		if r.Shard() != cluster.Control {
 			swept = min(swept, r.Erasures().Swept)
 		}

@@ -150,7 +150,8 @@ func Open(config Config) (*Node, error) {
 	n.journal, err = journal.Open(journal.Config{
 		Self: config.ID, Host: config.Host, FS: config.FS, Background: n.disk.For(host.Stream),
 		Dir: filepath.Join(config.Dir, walFolder), Existed: hadReplicas, FileSize: config.WALFile, Space: &n.space,
-		Witness: config.Witness, Folder: n.folder, Logger: config.Log, Map: n.Map, Replicas: n.replicas, Synced: n.disk.NoteRequestWrite,
+		Witness: config.Witness, Folder: n.folder, Logger: config.Log, Map: n.Map, Replicas: n.replicas, Leavers: n.leavers,
+		Synced: n.disk.NoteRequestWrite,
 	})
 	if err != nil {
 		return nil, err
@@ -159,6 +160,9 @@ func Open(config Config) (*Node, error) {
 	n.teller = observing.NewTeller(config.Host, n.folder, n.tellObserver)
 	for _, r := range n.startable() {
 		r.Start()
+	}
+	for _, r := range n.leaving {
+		n.remove(r)
 	}
 	config.Host.After(replica.TickEvery, n.tick)
 	config.Host.After(replica.TickEvery, n.controlAgent.reportOnTheSecond)

@@ -66,15 +66,23 @@ func folderOf(id cluster.ShardID) string {
 	return strconv.Itoa(int(id))
 }
 
-// newReplica takes over whatever the shard's folder holds, as after a restart.
+// newReplica takes over whatever the node holds of the shard, as after a restart.
 func (n *Node) newReplica(id cluster.ShardID) *replica.Replica {
-	n.undeleted = slices.DeleteFunc(n.undeleted, func(r *replica.Replica) bool { return r.Shard() == id })
 	c := &n.config
-	return replica.New(c.Host, replica.Config{
+	r := replica.New(c.Host, replica.Config{
 		Shard: id, Self: c.ID, Node: shardHost{n}, FS: c.FS, Dir: filepath.Join(c.Dir, shardsFolder, folderOf(id)),
 		Witness: c.Witness, Folder: n.folder, Memory: n.memoryShare, RecomputeEvery: c.RecomputeEvery, Sizes: c.Sizes, Log: c.Log,
 		Kept: n.kept, LongJob: c.LongJob, Pacer: n.pacer, Hasher: c.Hasher, Scheduled: n.disk.For, Space: &n.space,
 	})
+	for _, former := range n.undeleted {
+		if former.Shard() == id {
+			n.undeleted = without(n.undeleted, former)
+			for _, w := range former.Path().Orderer().Unsaved() {
+				r.Path().Restore(w.Frame, w.After)
+			}
+		}
+	}
+	return r
 }
 
 // memoryShare returns what each replica's counters may use.
@@ -128,7 +136,7 @@ func (n *Node) createReplicas(m *cluster.Map) (hadFolder bool, _ error) {
 	}
 	n.layout.Store(newLayout(m, replicas))
 	for _, id := range unknownShards(m, folders) {
-		n.retire(n.newReplica(id))
+		n.addLeaver(n.newReplica(id))
 	}
 	return hadFolder, nil
 }

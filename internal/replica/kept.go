@@ -1,9 +1,15 @@
 package replica
 
 import (
+	"slices"
+
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/routing"
+	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/files"
+	"example.com/velocity/internal/replica/ordering"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -13,10 +19,20 @@ import (
 // diverged starts the replica afresh, because the shard has gone on from another log.
 func (l *lifecycle) diverged(waived bool) {
 	l.opener.Repair.KeepLog, l.opener.Repair.Diverged = true, !waived
-	if own := l.r.core.Defs; !waived && own != nil && !l.r.config.Node.Map().LatestFeatures().KeepsNumbersOf(own) {
-		l.keepsWrites = true
-	}
+	l.keepsWrites = l.keepsWrites || l.r.core.Defs != nil
 	l.fail(files.LogFault, errDiverged)
+}
+
+// planKeptWrites comes before an opening. They go with a damaged log too, if the map has abandoned their definitions.
+func (l *lifecycle) planKeptWrites() {
+	repair, latest := &l.opener.Repair, l.r.config.Node.Map().LatestFeatures()
+	abandoned := func(w *ordering.Write) bool { return latest.Skipped(w.Definitions) != nil }
+	if repair.SetLogAside && slices.ContainsFunc(l.r.path.Orderer().Unsaved(), abandoned) {
+		repair.KeepLog, l.keepsWrites = true, true
+	}
+	if l.keepsWrites && repair.Unlogged == nil {
+		repair.Unlogged = new(l.unsavedWrites())
+	}
 }
 
 // forgetKeptWrites follows an opening, which may have moved them out with the log, or found the ids of some that an earlier one had.
@@ -56,11 +72,34 @@ func (r *Replica) isDroppedInService() bool {
 // parting is how a replica stood when it stopped.
 type parting struct {
 	needless bool
-	unlogged []byte // rows that were only in the write-ahead log, which now lets them go
+	unlogged []entry.Frame // those that were only in the write-ahead log, which now lets them go
 }
 
 func (l *lifecycle) noteParting() {
-	l.parting = parting{l.isNeedless(), l.unsavedWrites().Rows}
+	p, latest := parting{needless: l.isNeedless()}, l.r.config.Node.Map().LatestFeatures()
+	for _, w := range l.r.path.Orderer().Unsaved() {
+		p.needless, p.unlogged = p.needless && !predateRisk(w.Rows, latest), append(p.unlogged, w.Frame)
+	}
+	l.parting = p
+}
+
+// rowsAfter leaves out the writes that went with an earlier log. A replica that never opened its files still has those.
+func (p parting) rowsAfter(kept []wire.FrameID) (rows []byte) {
+	for _, f := range p.unlogged {
+		if rows = append(rows, f.Rows...); slices.Contains(kept, f.ID) {
+			rows = nil
+		}
+	}
+	return rows
+}
+
+// predateRisk reports that some unlogged rows are from before an accepted risk. They may be the last copies, though their log has caught up.
+func predateRisk(rows []byte, defs *feature.Set) (found bool) {
+	err := event.EachRow(rows, func(row *event.Row) error {
+		found = found || row.Event.Version < defs.RenewedIn
+		return nil
+	})
+	return found || err != nil
 }
 
 // delete follows stop, and blocks.
@@ -69,7 +108,7 @@ func (l *lifecycle) delete() error {
 		return err
 	}
 	if !l.parting.needless || l.opener.Repair.KeepLog {
-		if err := l.opener.KeepLog(files.KeptWrites{Rows: l.parting.unlogged}, l.opener.Repair.Diverged); err != nil {
+		if err := l.opener.KeepLog(files.KeptWrites{Rows: l.parting.rowsAfter(l.opener.KeptWriteIDs())}, l.opener.Repair.Diverged); err != nil {
 			return err
 		}
 	}

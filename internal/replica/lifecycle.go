@@ -39,7 +39,7 @@ type lifecycle struct {
 	heardAt      map[cluster.NodeID]time.Duration // each node's last message while the replica didn't run
 	listensUntil time.Duration                    // while Listening
 	parting      parting
-	keepsWrites  bool  // the unlogged ones go with the log, since the shard would misread their fields
+	keepsWrites  bool  // the unlogged ones go with the log, since the shard may have other fields, features and keys
 	problem      error // why the files were last closed, until the replica runs again
 }
 
@@ -78,9 +78,7 @@ func (l *lifecycle) openIfDue() {
 	if l.r.core.Stage() != core.Closed || !l.opener.Due() || l.awaitsCluster() {
 		return
 	}
-	if l.keepsWrites && l.opener.Repair.Unlogged == nil {
-		l.opener.Repair.Unlogged = new(l.unsavedWrites())
-	}
+	l.planKeptWrites()
 	if repair := l.opener.Repair; repair.SetLogAside || repair.KeepLog {
 		l.r.path.LogLost()
 	}

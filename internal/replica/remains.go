@@ -79,6 +79,17 @@ func (r *Remains) FirstFrom(logTime int64) uint64 {
 	return r.reader.LastBefore(logTime, log.First()-1, log.Last()) + 1
 }
 
+// AddUnlogged adds rows that the log may lack.
+func (r *Remains) AddUnlogged(rows []byte) { r.unlogged = append(r.unlogged, rows...) }
+
+// UnloggedIfAtRisk returns the index from which Read visits only the unlogged rows, or zero if no risk can have lost any.
+func (r *Remains) UnloggedIfAtRisk(defs *feature.Set) uint64 {
+	if !predateRisk(r.unlogged, defs) {
+		return 0
+	}
+	return r.reader.Log.Last() + 1
+}
+
 // Read visits the rows of the sound entries from an index on, as the cluster's definitions see them, until it has had about so many.
 // It returns where to go on, or zero at the end. Entries that the replica never saw committed may have been, so it takes those too,
 // and last the rows that it never logged.

@@ -8,8 +8,8 @@
 
 **Fix.** At first such a log stayed unread, which [held up erasures](0.4-last-4-diverged-log-stays.md). Its fields and types are now [matched by name](../two-histories.md).
 
-**Writes that the disk had yet to log** were misread in the same way. If the map numbers the log's fields otherwise, they now go with the log, and the write-ahead log is purged.
-A mere release wouldn't do, since an idle node never saves one. Where the numbers agree they stay held, so ordinary resumes are as before.
+**Writes that the disk had yet to log** were misread in the same way. They now go with the log, and the write-ahead log is purged.
+A mere release wouldn't do, since an idle node never saves one.
 
 **A restart before that purge had ended** restored them, and also writes that the kept log already had. So the replica now saves their ids before the log moves, and drops all up to those when it opens.
 Purging first would have to wait for a write-ahead log that has failed. No write can come in between, since a replica takes none while its files are closed.

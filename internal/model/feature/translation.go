@@ -79,8 +79,3 @@ func (t *Translation) Apply(row *event.Row) bool {
 	row.Families, row.Event.Version = row.Families&t.shared, min(row.Event.Version, t.version)
 	return t.numbers.Apply(&row.Event)
 }
-
-// KeepsNumbersOf reports that the set has all of another's fields and event types, under the same numbers.
-func (s *Set) KeepsNumbersOf(other *Set) bool {
-	return sharedStart(s.Fields, other.Fields) == len(other.Fields) && sharedStart(s.Types, other.Types) == len(other.Types)
-}

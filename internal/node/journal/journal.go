@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -46,6 +47,8 @@ type Config struct {
 	Logger     *slog.Logger
 	Map        func() *cluster.Map
 	Replicas   func() []*replica.Replica
+	// Leavers are the replicas that have yet to be deleted. Their writes stay until then, since they may go with a kept log.
+	Leavers func() []*replica.Replica
 	// Synced is told of each write that has reached the disk.
 	Synced func()
 }
@@ -71,6 +74,17 @@ type Journal struct {
 	// holeIsMarked says that the log has a hole which the folder's record knows of. It is released at once, or it would count
 	// against the replicas again after a reboot.
 	holeIsMarked bool
+}
+
+// holders returns the replicas that may have writes in the log.
+func (j *Journal) holders() []*replica.Replica {
+	all := slices.Clone(j.Replicas())
+	for _, r := range j.Leavers() {
+		if !j.restored || len(r.Path().Orderer().Unsaved()) > 0 {
+			all = append(all, r)
+		}
+	}
+	return all
 }
 
 func (j *Journal) noteSynced(end uint64) {

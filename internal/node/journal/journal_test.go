@@ -50,6 +50,7 @@ func newTestNode(t testing.TB) *testNode {
 	n.Config = Config{
 		Self: 1, FS: n.disk, Background: n.disk, Dir: "/wal", FileSize: fileSize, Logger: slog.New(slog.DiscardHandler),
 		Map: func() *cluster.Map { return layout }, Replicas: func() []*replica.Replica { return n.replicas }, Synced: func() {}, Space: new(space.Gauge),
+		Leavers: func() []*replica.Replica { return nil },
 	}
 	n.boot()
 	return n

@@ -31,7 +31,7 @@ func (j *Journal) purgeIfDue() {
 	switch wanted := m.Tombstones.Len(); {
 	case j.Purged(m) >= wanted && !p.asked:
 	case p.log != j.log:
-		for _, r := range j.Replicas() {
+		for _, r := range j.holders() {
 			if r.Shard() != cluster.Control && r.Erasures().Logged < wanted {
 				return
 			}

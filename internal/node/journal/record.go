@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"cmp"
 	"fmt"
 	"hash/crc32"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/ordering"
 	"example.com/velocity/internal/storage/owner"
+	"example.com/velocity/internal/storage/wal"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -44,6 +46,30 @@ type restored struct {
 }
 
 func (j *Journal) restore(version int, record []byte) error {
+	return j.eachWrite(version, record, func(shard cluster.ShardID, w *restored) {
+		for _, r := range j.holders() {
+			if r.Shard() == shard {
+				r.Path().Restore(w.Frame, w.after)
+			}
+		}
+	})
+}
+
+// ReadCopy returns a shard's rows from a copy of any node's log, if the folder exists, and whether damage hides some. It blocks.
+func (j *Journal) ReadCopy(dir string, shard cluster.ShardID) (rows []byte, damaged bool, err error) {
+	copied := &Journal{Config: Config{Host: j.Host, Dir: dir, Map: j.Map}}
+	found, err := wal.Read(j.Background, dir, recordVersion, func(version int, record []byte) {
+		err := copied.eachWrite(version, record, func(of cluster.ShardID, w *restored) {
+			if of == shard {
+				rows = append(rows, w.Rows...)
+			}
+		})
+		damaged = damaged || err != nil
+	})
+	return rows, damaged || found.Damaged(), cmp.Or(err, copied.checkMark(j.Map()))
+}
+
+func (j *Journal) eachWrite(version int, record []byte, visit func(cluster.ShardID, *restored)) error {
 	in := codec.NewReader(record)
 	writes := map[cluster.ShardID]*restored{}
 	if version == recordVersion {
@@ -63,11 +89,7 @@ func (j *Journal) restore(version int, record []byte) error {
 		if in.Err() != nil || entry.CountRows(w.Rows) == 0 {
 			return codec.ErrMalformed
 		}
-		for _, r := range j.Replicas() {
-			if r.Shard() == shard {
-				r.Path().Restore(w.Frame, w.after)
-			}
-		}
+		visit(shard, w)
 	}
 	return in.Err()
 }

@@ -57,12 +57,12 @@ func (j *Journal) releaseIfDue() {
 	if len(overdue) == 0 && (j.release.holdsBack(now) || j.log.End() == j.released) || j.log.Err() != nil {
 		return
 	}
-	next := &release{position: j.log.End(), startedAt: now, waiting: slices.Clone(j.Replicas())}
+	next := &release{position: j.log.End(), startedAt: now, waiting: j.holders()}
 	if j.release != nil {
 		next.rewritten = j.release.rewritten
 	}
 	j.release = next
-	for _, r := range j.Replicas() {
+	for _, r := range j.holders() {
 		logged := func() {
 			next.waiting = slices.DeleteFunc(next.waiting, func(other *replica.Replica) bool { return other == r })
 			j.releaseIfDone()

@@ -119,7 +119,7 @@ func (c *Config) KeptWriteIDs() (ids []wire.FrameID) {
 	if err != nil {
 		return nil
 	}
-	if names, err := c.FS.List(c.Path(LogFolder)); err != nil || slices.Contains(names, divergedNote) { // it has yet to move
+	if names, err := c.FS.List(c.Path(LogFolder)); err != nil || slices.Contains(names, divergedNote) || slices.Contains(names, UnloggedFile) { // it has yet to move
 		return nil
 	}
 	for in := codec.NewReader(data); in.Len() > 0 && in.Err() == nil; {

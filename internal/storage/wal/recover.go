@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"io/fs"
 	"slices"
 
 	"example.com/velocity/internal/storage/frame"
@@ -50,19 +51,32 @@ func (l *Log) recover(replay func(int, []byte)) (Recovery, error) {
 	}
 	found := s.judge(files)
 	found.Forgot = l.cfg.Witness.Forgot()
-	for _, f := range files {
-		if f.end <= found.Start {
-			continue
-		}
-		if err := l.folder.replay(f, found.Start, replay); err != nil {
-			return Recovery{}, err
-		}
+	if err := l.folder.replayAll(files, found.Start, replay); err != nil {
+		return Recovery{}, err
 	}
 	l.end, l.released, l.holeEnd = found.End, found.Start, found.HoleEnd
 	if err := l.resume(files, s); err != nil {
 		return Recovery{}, errors.Join(err, closeAll(l.files.takeHandles()))
 	}
 	return found, nil
+}
+
+// Read replays a log as Open does, but writes no record. A missing folder has none.
+func Read(disk vfs.FS, dir string, version int, replay func(version int, record []byte)) (Recovery, error) {
+	if _, err := disk.List(dir); errors.Is(err, fs.ErrNotExist) {
+		return Recovery{}, nil
+	}
+	d := newFolder(Config{FS: disk, Dir: dir, Version: version})
+	files, err := d.list()
+	if err != nil {
+		return Recovery{}, err
+	}
+	var s survey
+	if err := s.add(d, files, 0); err != nil {
+		return Recovery{}, err
+	}
+	found := s.judge(files)
+	return found, d.replayAll(files, found.Start, replay)
 }
 
 // startAfterLoss makes a file whose number shows, to this and any later Open, that earlier ones are missing.
@@ -147,6 +161,18 @@ func (s *survey) lostNewerFile(files []*file) bool {
 	}
 	rest := files[s.active:]
 	return len(s.spans) == 0 && files[0].number != 1 || rest[len(rest)-1].number-rest[0].number >= uint64(len(rest))
+}
+
+func (d *folder) replayAll(files []*file, start uint64, replay func(int, []byte)) error {
+	for _, f := range files {
+		if f.end <= start {
+			continue
+		}
+		if err := d.replay(f, start, replay); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (d *folder) replay(f *file, start uint64, replay func(int, []byte)) error {

@@ -1,0 +1,199 @@
+package sim
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/replica/inspect"
+	"example.com/velocity/internal/storage/smallfile"
+	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/testing/must"
+)
+
+// lastWrites is a cluster that has accepted a risk without its third node, whose write-ahead log has the only copies of some events.
+type lastWrites struct {
+	*twoHistories
+	absent *machine
+}
+
+func loseLastWrites(t *testing.T, nodes, shards int, lostChanges ...func(lastWrites)) lastWrites {
+	t.Helper()
+	w := settledWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: nodes, Shards: shards, Reshards: shards > 1, Risks: true})
+	h, seats := &twoHistories{world: w, t: t, first: w.newestMap().Features}, w.newestMap().Shards[0].Seats
+	survivor, emptied, absent := w.machines[seats[0]-1], w.machines[seats[1]-1], w.machines[seats[2]-1]
+	survivor.kill()
+	l := lastWrites{h, absent}
+	for _, change := range lostChanges {
+		w.Run(3 * time.Second)
+		change(l)
+		w.Run(3 * time.Second)
+	}
+	var labels []string
+	for _, field := range w.newestMap().Features.Fields[len(h.first.Fields):] {
+		labels = append(labels, field.Name)
+	}
+	undo := w.network.hinderKind(hindrance{kind: raftMessage})
+	for i := range 4 {
+		h.card = fmt.Sprint(i)
+		h.store(h.card, labels...)
+	}
+	absent.kill()
+	emptied.kill()
+	undo()
+	survivor.start()
+	w.operator.accept(survivor, emptied)
+	w.mustAwait("the backfill", w.resharded)
+	return l
+}
+
+func (l lastWrites) shrink() {
+	l.operator.fixShards(1)
+	l.mustAwait("the shrink", func() bool { return len(l.newestMap().Shards) == 1 && l.resharded() })
+}
+
+// saveNewestMap stands for the map that a server fetches before it opens its node.
+func (l lastWrites) saveNewestMap() {
+	must.Succeed(l.t, smallfile.Write(l.absent.disk, dataDir+"/map", l.newestMap().Encode()))
+}
+
+func (l lastWrites) failReads(with error) {
+	for _, path := range l.absent.disk.Files(dataDir + "/wal") {
+		if !strings.HasSuffix(path, "owner") {
+			must.Succeed(l.t, l.absent.disk.FailReads(path, with))
+		}
+	}
+}
+
+func (l lastWrites) drainAbsent() {
+	l.operator.changeMap(func(next *cluster.Map) { next.Node(l.absent.id).Leaving = cluster.Draining })
+	l.mustAwait("the move", func() bool { return !slices.Contains(l.newestMap().Shards[0].Nodes(), l.absent.id) })
+}
+
+func (l lastWrites) mustBeBack() {
+	l.t.Helper()
+	l.Run(10 * time.Second)
+	l.awaitHandBacks()
+	l.Run(3 * time.Second)
+	if got := l.labelsOn(l.machines[l.newestMap().Shards[0].Seats[0]-1]); len(got) != len(l.stored) {
+		l.t.Errorf("of the events %q, the cluster has %q", l.stored, got)
+	}
+	l.bringAllBack()
+}
+
+func TestTheLastWritesOfARetiredShardAreHandedBack(t *testing.T) {
+	t.Parallel()
+	l := loseLastWrites(t, 3, 2)
+	l.shrink()
+	l.saveNewestMap()
+	l.absent.start()
+	l.mustBeBack()
+}
+
+func TestLastWritesOutlastAReadError(t *testing.T) {
+	t.Parallel()
+	for _, shards := range []int{1, 2} {
+		l := loseLastWrites(t, 3, shards)
+		if shards > 1 {
+			l.shrink()
+		}
+		l.saveNewestMap()
+		l.failReads(syscall.EIO)
+		l.absent.start()
+		l.Run(15 * time.Second)
+		l.failReads(nil)
+		l.mustBeBack()
+	}
+}
+
+func TestLastWritesStayUntilTheirLogIsKept(t *testing.T) {
+	t.Parallel()
+	l := loseLastWrites(t, 3, 2)
+	l.shrink()
+	m := l.absent
+	m.start()
+	m.host.Delay(host.Stream, time.Minute)
+	l.Run(8 * time.Second)
+	l.traffic.sendTraffic(l.Now() + 2*time.Second)
+	l.Run(longestRequest + 2*time.Second)
+	m.cutPower()
+	m.start()
+	l.mustBeBack()
+}
+
+func TestLastWritesAreHandedBackThoughTheirLogCaughtUpBeforeItsSeatMoved(t *testing.T) {
+	t.Parallel()
+	l := loseLastWrites(t, 4, 1)
+	undo := l.network.keepUnlogged()
+	l.absent.start()
+	l.Run(3 * time.Second)
+	l.drainAbsent()
+	l.Run(3 * time.Second)
+	undo()
+	l.mustBeBack()
+}
+
+func TestLastWritesAreLoadedAsTheRunbookSays(t *testing.T) {
+	t.Parallel()
+	l := loseLastWrites(t, 4, 1)
+	l.drainAbsent()
+	member := l.machines[l.newestMap().Shards[0].Seats[2]-1]
+	member.kill()
+	for _, folders := range [][2]string{{"/shards/0/log", "/shards/kept/0.1"}, {"/wal", "/shards/kept/0.1/wal"}} {
+		must.Succeed(t, member.disk.MkdirAll(dataDir+folders[1]))
+		for _, path := range l.absent.disk.Files(dataDir + folders[0]) {
+			var data []byte
+			must.Succeed(t, vfs.With(l.absent.disk, path, func(f vfs.File) (err error) {
+				data, err = vfs.ReadAll(f)
+				return err
+			}))
+			must.Succeed(t, vfs.Publish(member.disk, filepath.Join(dataDir, folders[1], filepath.Base(path)), func(f vfs.File) error {
+				_, err := f.WriteAt(data, 0)
+				return err
+			}))
+		}
+	}
+	member.start()
+	l.mustBeBack()
+}
+
+func TestLastWritesKeepAFieldThatTheRiskUndid(t *testing.T) {
+	t.Parallel()
+	for _, damaged := range []bool{false, true} {
+		l := loseLastWrites(t, 3, 1, func(l lastWrites) { l.declareLabels("lost") })
+		if l.saveNewestMap(); damaged {
+			must.Succeed(t, l.absent.disk.FlipByte(dataDir+"/shards/0/log/MANIFEST", 20))
+		}
+		l.absent.start()
+		l.mustBeBack()
+		for id, got := range l.labels() {
+			if got != "lost=lost " {
+				t.Errorf("event %s has %q; its log was damaged: %v", id, got, damaged)
+			}
+		}
+	}
+}
+
+func TestLastWritesReachTheirShardsThoughTheRiskUndidAShrink(t *testing.T) {
+	t.Parallel()
+	l := loseLastWrites(t, 3, 2, lastWrites.shrink)
+	l.absent.start()
+	l.mustBeBack()
+	reached := false
+	must.Succeed(t, withView(l.absent.node.Replica(1), func(v inspect.View) error {
+		return v.Rows(func(row *event.Row) error {
+			reached = reached || slices.Contains(l.stored, string(row.Event.ID()))
+			return nil
+		})
+	}))
+	if !reached {
+		t.Error("the second shard has none of them")
+	}
+}

@@ -1,0 +1,14 @@
+# A returning disk's last events lost the type or field that a risk had undone
+
+**Found by** the check of clients' records.
+
+**How it showed.** `accept-risk` undid a new event type. The absent node handed its log back, and the count was `ok` at 695 of 730. A new field's sum was low too.
+
+**Cause.** After an accepted risk, a log that differed was kept without its unlogged writes. Those were logged in the new history under their abandoned definitions, which nothing translates.
+
+**Fix.** They always go with such a log, and are imported with it. Each divergence now costs a purge of the write-ahead log.
+They go with a damaged log too, if the map has abandoned their definitions.
+
+**Left,** from reading. Such writes are still logged as they are if a power cut took all that differs from their log, or if it is set aside as damaged before the node has the newer map.
+
+**Test.** `sim.LastWritesKeepAFieldThatTheRiskUndid` failed before.
