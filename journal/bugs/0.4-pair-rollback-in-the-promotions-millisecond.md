@@ -2,10 +2,10 @@
 
 **Found by** the search for flaky tests.
 
-**How it showed.** The test below failed 4 times of 200 on a fast disk.
+**How it showed.** `backup.ARegionThatReturnsOnSnapshotsClosesNoGap` failed 4 times of 200 on a fast disk.
 
-**Cause.** A tie counted as a rollback from before the promotion.
+**Cause.** Two regions' clocks were compared exactly, so a tie or a slower clock made it a rollback from before the promotion.
 
-**Fix.** It counts as one from after.
+**Fix.** One that is dated up to a second before counts as one from after, unless a later round has been restored.
 
-**Test.** `backup.ARegionThatReturnsOnSnapshotsClosesNoGap`.
+**Test.** `coverage.ARollbackJustAfterAPromotionLeavesAGapWhateverTheClocksSay`.

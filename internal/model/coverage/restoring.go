@@ -207,7 +207,7 @@ func (t *Table) mayHaveGoneOn(s *Source, g *Gap) bool {
 		replacedAt = min(replacedAt, t.PromotedAt)
 	}
 	theirs := s.Table.Standby
-	return theirs.Active == s.Cluster && theirs.Backup.ID != s.Backup.ID && s.AsOf <= replacedAt
+	return theirs.Active == s.Cluster && theirs.Backup.ID != s.Backup.ID && s.AsOf <= replacedAt+ClocksAgree
 }
 
 // advance leaves a gap open, since its cluster may have gone on.

@@ -19,6 +19,9 @@ type Rollback struct {
 	FoundAt int64  `json:"found_at_ms"`
 }
 
+// mayFollow reports that it may have been found after a time by another region's clock.
+func (b Rollback) mayFollow(at int64) bool { return at <= b.FoundAt+ClocksAgree }
+
 // Rollbacks has a cluster's latest ones, oldest first. Another may come before any other cluster has heard of the last.
 type Rollbacks []Rollback
 
@@ -31,8 +34,8 @@ func (all Rollbacks) With(b Rollback) Rollbacks {
 // Its name is no cluster's, so no final backup closes it.
 func (b Rollback) loss(cluster string, t *Table) Gap {
 	lost := Gap{Cluster: fmt.Sprint(cluster, "@", b.FoundAt), Term: b.Term}
-	promoted := t.Standby == nil && t.PromotedAt <= b.FoundAt
-	if g := t.findGap(cluster); g != nil && g.Open() && g.Term == b.Term && (g.Until <= b.FoundAt || promoted && g.AsOf < b.FoundAt) {
+	promoted := t.Standby == nil && b.mayFollow(t.PromotedAt)
+	if g := t.findGap(cluster); g != nil && g.Open() && g.Term == b.Term && g.AsOf < b.FoundAt && (promoted || b.mayFollow(g.Until)) {
 		lost.AsOf, lost.Until = b.AsOf, max(min(g.Until, b.FoundAt), b.AsOf+1)
 	}
 	return lost
@@ -94,7 +97,7 @@ func (t *Table) doubtDisks(replacedAt int64) int64 {
 		until, t.Own.SureUntil = min(until, heard), cmp.Or(t.Own.SureUntil, heard)
 	}
 	for _, b := range t.Own.Rollbacks {
-		if b.Term == t.Term && replacedAt <= b.FoundAt {
+		if b.Term == t.Term && b.mayFollow(replacedAt) {
 			until = min(until, b.AsOf)
 		}
 	}
