@@ -38,6 +38,27 @@ func (w *Waiver) with(other *Waiver) *Waiver {
 	return both
 }
 
+// Within returns a waiver of which no gap ends later than the same one among some others.
+func (w *Waiver) Within(others Gaps) *Waiver {
+	if w == nil {
+		return nil
+	}
+	within := func(own, other Times) (both Times) {
+		for name, end := range own {
+			both.Raise(name, min(end, other[name]))
+		}
+		return both
+	}
+	left := Gaps{Fields: within(w.Gaps.Fields, others.Fields), Types: within(w.Gaps.Types, others.Types), Expired: within(w.Gaps.Expired, others.Expired)}
+	for name, fields := range w.Gaps.FieldsByType {
+		left.Add(Gaps{FieldsByType: TimesByType{name: within(fields, others.FieldsByType[name])}})
+	}
+	if left.Empty() {
+		return nil
+	}
+	return &Waiver{left, w.For}
+}
+
 func (w *Waiver) includes(other *Waiver) bool { return reflect.DeepEqual(w.with(other), w.with(nil)) }
 
 // waive returns a waiver of some gaps for some features.

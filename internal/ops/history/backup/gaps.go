@@ -77,10 +77,10 @@ func (l *loader) ceiling(floor int64) *control.Ceiling {
 	}
 	c.Add(feature.Gaps{Types: m.Features.GapsOfAll(floor).Types})
 	c.Add(whole.Note.Gaps)
-	if whole.Coverage.GapsEnd() != 0 { // which may be the loss that was accepted here
-		c.Add(feature.Gaps{Waived: m.Features.Waived})
-	}
 	c.Add(expiredThrough(m.Features, l.oldest-1))
+	lacked := feature.Gaps{Types: m.Features.GapsOfAll(whole.Coverage.GapsEnd()).Types}
+	lacked.Add(whole.Note.Gaps)
+	c.Add(feature.Gaps{Waived: m.Features.Waived.Within(lacked)}) // the source's loss may have been accepted only here
 	return c
 }
 

@@ -15,7 +15,7 @@ func TestAnAcceptedLossHelpsNoLaterFeatureInAnyRegion(t *testing.T) {
 	expectLaterWhole := func(want bool) {
 		t.Helper()
 		for i, s := range r.sites {
-			if r.isLaterFeatureWhole(s) != want {
+			if r.isLaterFeatureWhole(s, authsOfAnHour) != want {
 				t.Errorf("if region %d were to add a feature, that it is whole would be %t", i, !want)
 			}
 		}
@@ -43,17 +43,25 @@ func TestAnAcceptedLossHelpsNoLaterFeatureInAnyRegion(t *testing.T) {
 
 func TestALossThatAStandbyAcceptsHelpsNoLaterFeature(t *testing.T) {
 	t.Parallel()
-	r, source, standby := twoRegions(t, definitionsOf("", authsOfAMonth))
-	r.acceptRisk(source)
-	r.endBackfill(source)
-	r.follow()
-	must.Get(standby.Client.TakeNote(t.Context(), control.Note{}, standby.Map.Features.Version))
-	if r.follow(); r.isLaterFeatureWhole(standby) {
-		t.Error("a later feature would be whole without the lost events")
-	}
-	must.Get(source.Client.TakeNote(t.Context(), control.Note{Imported: true}, source.Map.Features.Version))
-	if r.follow(); !r.isLaterFeatureWhole(standby) {
-		t.Error("a later feature would wait, though the source has imported the events")
+	for cause, later := range map[string]string{"risk": authsOfAnHour, "expiry": "{name: long, events: auth, by: card, window: 80d}"} {
+		r, source, standby := twoRegions(t, definitionsOf("", authsOfAMonth))
+		if cause == "risk" {
+			r.acceptRisk(source)
+			r.endBackfill(source)
+		} else {
+			source.record(1, 70*day)
+			source.Expire()
+			r.addFeature("", "window: 100d, by: card", source.KeptFrom)
+		}
+		r.follow()
+		must.Get(standby.Client.TakeNote(t.Context(), control.Note{}, standby.Map.Features.Version))
+		if r.follow(); r.isLaterFeatureWhole(standby, later) {
+			t.Errorf("after the source's %s, a later feature would be whole without the lost events", cause)
+		}
+		must.Get(source.Client.TakeNote(t.Context(), control.Note{Imported: true}, source.Map.Features.Version))
+		if r.follow(); !r.isLaterFeatureWhole(standby, later) {
+			t.Errorf("a later feature would wait, though the source has imported the events of its %s", cause)
+		}
 	}
 }
 
@@ -71,13 +79,13 @@ func TestKnownBugAWaiverOutlastsTheReturnOfItsEvents(t *testing.T) {
 		t.Fatalf("the promoted region has %d events", got)
 	}
 	var waits error
-	if !r.isLaterFeatureWhole(promoted) {
+	if !r.isLaterFeatureWhole(promoted, authsOfAnHour) {
 		waits = errors.New("a later feature would wait")
 	}
 	knownbug.Shows(t, "an accepted loss holds back later features though its events have returned", waits)
 }
 
-func (r *regions) isLaterFeatureWhole(s *site) bool {
-	later := must.Get(s.Map.Features.Evolve(definitionsOf("", authsOfAnHour))).Backfilled(0, r.now())
+func (r *regions) isLaterFeatureWhole(s *site, definition string) bool {
+	later := must.Get(s.Map.Features.Evolve(definitionsOf("", definition))).Backfilled(0, r.now())
 	return later.Features[0].Whole(r.now())
 }
