@@ -7,7 +7,7 @@
 | a node that runs, and can be reached | its map is used | the same | the same |
 | the same, but the resuming nodes have just started | [now waited for](bugs/0.4-accept-risk-cut-the-wait-for-observers.md) | the same | the same |
 | a shard that is down | it gives the tombstones back | [now waited for](bugs/0.4-B5-undone-change-of-features.md) | the same, if the older map has that shard |
-| one node that is down | [it now gives them back](bugs/0.4-B5-undone-erasure.md) | [it now offers it again](bugs/0.4-B5-undone-change-of-features.md) | not learned |
+| one node that is down | [it now gives them back](bugs/0.4-B5-undone-erasure.md) | undone | not learned |
 | nobody who is ever heard | undone | undone | the shard runs twice |
 
 **The last row has no fix.** Take two histories with the same present disks. In one, nothing changed after those disks' last entry, and the absent nodes have burned. In the other, the absent nodes erased a card,
@@ -23,6 +23,6 @@ A lease from most nodes would help only if `accept-risk` needed most nodes too, 
 | Have the control shard itself wait for every shard | Not built. Erasing and changes of nodes would then have no way on while one shard's machines are gone |
 | **Have the command wait, unless `control` is named** | Chosen |
 | Take up the lost definitions when they return | Not built. Field numbers may have been given out again by then, and events that were stored meanwhile lack the new fields |
-| **Apply them again as a new change, unless a file was applied since** | Chosen too |
+| Apply them again as a new change, unless a file was applied since | Built, and [undone](bugs/0.4-redo-1-redone-change-overrules-a-rollback.md). No disk can tell that its file was the last |
 
-Until then, requests that name the lost fields are refused.
+Until the file is applied again, requests that name the lost fields are refused.

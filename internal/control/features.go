@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -32,36 +31,6 @@ func ChangeFeatures(m *cluster.Map, wanted *feature.Set) (*cluster.Map, error) {
 		err = CheckDefinitions(evolved)
 	}
 	return announce(m, evolved, err)
-}
-
-// ApplyFeatures is ChangeFeatures for a request that came at some time. It notes even one that changes nothing, since that too
-// overrules an undone change.
-func ApplyFeatures(m *cluster.Map, wanted *feature.Set, asked, now int64) (*cluster.Map, error) {
-	next, err := ChangeFeatures(m, wanted)
-	if noted := m.Applied.At >= asked && m.Applied.Version >= m.LatestFeatures().LastReissue(); err != nil || next == nil && noted {
-		return nil, err
-	}
-	Rewind(next, now)
-	next = cmp.Or(next, m.Next())
-	next.NoteApplied(max(asked, now))
-	return next, nil
-}
-
-// CanRedo reports that nothing holds up an undone change.
-func CanRedo(m *cluster.Map) bool {
-	return m.Upcoming == nil && !m.Features.Backfilling && !m.Features.Resharding()
-}
-
-// redo returns the map that has dealt with an undone change. That makes it again unless it has losses, for which consent may be
-// weeks old, or the cluster is a standby, which has its source's features.
-func redo(m *cluster.Map, change *cluster.UndoneChange, now int64) (next *cluster.Map) {
-	if wanted := change.Features.WithoutGaps(); feature.Compare(m.Features, wanted).Losses() == "" && m.Coverage.Standby == nil {
-		next, _ = ChangeFeatures(m, wanted) // a refusal would last, and the node that asked warns of it
-		Rewind(next, now)
-	}
-	next = cmp.Or(next, m.Next())
-	next.Applied = change.Applied
-	return next
 }
 
 // takeFeatures is ChangeFeatures for a standby, which makes in one step what its source may have made in several.

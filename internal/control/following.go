@@ -24,9 +24,7 @@ func FollowFeatures(m *cluster.Map, wanted *feature.Set, now int64) (*cluster.Ma
 	if step := m.LatestFeatures().StepTowards(wanted); errors.Is(err, ErrRefused) && (!HasFeaturesOf(m, step) || m.LatestFeatures().CanMakeRoom()) {
 		next, err = takeStep(m, step)
 	}
-	if Rewind(next, now); next != nil {
-		next.NoteApplied(now)
-	}
+	Rewind(next, now)
 	return next, err
 }
 

@@ -29,7 +29,7 @@ func Grant(m *cluster.Map, requests []cluster.ChangeRequest, now int64) *cluster
 	}
 	next, _ := Erase(m, tombstones) // it fails only until the node has its own
 	if next == nil && ids == nil && !defs.AheadOfClock(now) {
-		return cmp.Or(redoLatest(m, requests, now), declareNames(m, requests, now))
+		return declareNames(m, requests, now)
 	} else if ids == nil || defs.AheadOfClock(now) {
 		return next
 	}
@@ -46,20 +46,6 @@ func Grant(m *cluster.Map, requests []cluster.ChangeRequest, now int64) *cluster
 		}
 	}
 	return next
-}
-
-// redoLatest returns the map that has dealt with the requests' undone changes, or nil.
-func redoLatest(m *cluster.Map, requests []cluster.ChangeRequest, now int64) *cluster.Map {
-	var latest *cluster.UndoneChange
-	for _, p := range requests {
-		if m.Lacks(p.Undone) && (latest == nil || p.Undone.Applied.After(latest.Applied)) {
-			latest = p.Undone
-		}
-	}
-	if latest == nil || !CanRedo(m) {
-		return nil
-	}
-	return redo(m, latest, now)
 }
 
 // declareNames returns the map that announces the names which a request asks for, or nil.

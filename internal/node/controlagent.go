@@ -60,7 +60,6 @@ func (a *controlAgent) tick() {
 		n.endDispute()
 		n.lostMaps.reportMembers()
 		n.offerLostTombstones()
-		n.maps.undone.offer(n)
 		n.passWordsOn()
 		n.folder.ReportShortResumes(n.reportShortResume)
 	}

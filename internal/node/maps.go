@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"sync/atomic"
@@ -30,11 +29,10 @@ type maps struct {
 
 	tombstones savedTombstones
 	exchange   tombstoneExchange
-	undone     undoneChange
 }
 
 func (n *Node) writeMap(m *cluster.Map) error {
-	if err := errors.Join(n.maps.tombstones.save(&n.config, m), n.maps.undone.save(&n.config)); err != nil {
+	if err := n.maps.tombstones.save(&n.config, m); err != nil {
 		return err
 	}
 	return smallfile.Write(n.config.FS, filepath.Join(n.config.Dir, mapFile), m.Encode())
@@ -57,8 +55,6 @@ func (n *Node) openMap() (*cluster.Map, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.maps.undone.load(&n.config)
-	n.maps.undone.follow(&n.config, cmp.Or(stored, newest), newest)
 	kept := newest
 	if n.watchForOverlookedLoss(cmp.Or(stored, newest), newest); n.overlooked.after != 0 {
 		kept = stored
@@ -141,7 +137,6 @@ func (n *Node) moveTo(m *cluster.Map) {
 	former := n.Map()
 	m = m.Inheriting(former)
 	n.watchForOverlookedLoss(former, m)
-	n.maps.undone.follow(&n.config, former, m)
 	x := &n.maps.exchange
 	if m.Version > former.Version {
 		x.before = former.Erased

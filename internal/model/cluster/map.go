@@ -122,8 +122,6 @@ type Map struct {
 	Resumed uint64 `json:"resumed,omitempty"`
 	// Upcoming is the definitions that shards are logging, and that become Features once all have. It is usually nil.
 	Upcoming *feature.Set `json:"upcoming,omitempty"`
-	// Applied dates the last time that the cluster was told which features to have, even if it had them.
-	Applied Applied `json:"applied,omitzero"`
 	// Removed names the nodes that were removed last, so that repeating a removal can be told from a mistyped name.
 	Removed []string `json:"removed,omitempty"`
 	// SkippedNodes are ranges of ids, each as its first and last, that the control shard passed over on finding that it had lost maps.

@@ -110,8 +110,6 @@ type ChangeRequest struct {
 	Account *Account
 	// Names are the fields and event types of a kept log, some of which the map has lost. Release 0.4 can't read them either.
 	Names *feature.Schema
-	// Undone is all that its request has. It waits for the cluster version that can read it.
-	Undone *UndoneChange
 	// Tombstones are a batch of those that are in the log, and not in the map.
 	Tombstones event.TombstoneList
 }
@@ -147,7 +145,7 @@ func (p *ChangeRequest) AccountAmong(requests []ChangeRequest) Account {
 }
 
 // A request's flags.
-const lostShardFlag, accountFlag, namesFlag, undoneFlag = 1, 2, 4, 8
+const lostShardFlag, accountFlag, namesFlag = 1, 2, 4
 
 // Append appends the request's encoding, which has its fields in order.
 func (p *ChangeRequest) Append(dst []byte) []byte {
@@ -165,18 +163,10 @@ func (p *ChangeRequest) Append(dst []byte) []byte {
 	}
 	if p.Names != nil {
 		dst[flagsAt] |= namesFlag
-		dst = appendJSON(dst, p.Names)
-	}
-	if p.Undone != nil {
-		dst[flagsAt] |= undoneFlag
-		dst = appendJSON(dst, p.Undone)
+		text, _ := json.Marshal(p.Names) // strings and numbers always encode
+		dst = codec.AppendBytes(dst, text)
 	}
 	return append(dst, p.Tombstones...)
-}
-
-func appendJSON(dst []byte, value any) []byte {
-	text, _ := json.Marshal(value) // strings and numbers always encode
-	return codec.AppendBytes(dst, text)
 }
 
 // DecodeChangeRequest decodes what Append wrote.
@@ -192,9 +182,6 @@ func DecodeChangeRequest(data []byte) (ChangeRequest, error) {
 		request.Account = &Account{ShardID(r.Uvarint()), int64(r.Uvarint()), int64(r.Uvarint())}
 	}
 	if flags&namesFlag != 0 && json.Unmarshal(r.Bytes(), &request.Names) != nil {
-		r.Fail()
-	}
-	if flags&undoneFlag != 0 && json.Unmarshal(r.Bytes(), &request.Undone) != nil {
 		r.Fail()
 	}
 	request.Tombstones = bytes.Clone(r.Rest())

@@ -49,15 +49,6 @@ func (s *Set) Matches(wanted *Set) bool {
 	return s.keepsIDMemory(&wanted.IDRule) == nil && len(Compare(s, wanted).Diff()) == 0
 }
 
-// WithoutGaps returns a copy whose features say nothing of their history, like those of a file.
-func (s *Set) WithoutGaps() *Set {
-	bare := s.clone()
-	for _, f := range bare.Features {
-		f.WholeFrom, f.ClosedTo = 0, 0
-	}
-	return bare
-}
-
 // clone returns a deep copy, linked afresh.
 func (s *Set) clone() *Set {
 	copied := new(Set)

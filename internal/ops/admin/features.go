@@ -54,13 +54,10 @@ func (h *handler) localApplyFeatures(r *http.Request) (*cluster.Map, error) {
 	if err != nil {
 		return nil, err
 	}
-	asked := time.Now()
-	for until := asked.Add(commitTimeout); ; {
+	for until := time.Now().Add(commitTimeout); ; {
 		changed, err := h.commit(r, onlyOnce, func(m *cluster.Map) (*cluster.Map, error) {
-			if m.Tickets.Has(ticketOf(r).id) && m.LatestFeatures().Matches(wanted) { // as through another seat
-				return nil, nil
-			}
-			next, err := control.ApplyFeatures(m, wanted, asked.UnixMilli(), time.Now().UnixMilli())
+			next, err := control.ChangeFeatures(m, wanted)
+			control.Rewind(next, time.Now().UnixMilli())
 			if losses := feature.Compare(m.LatestFeatures(), wanted).Losses(); err == nil && losses != "" && !consents(r) {
 				return nil, fmt.Errorf("%w: the file %s; if you mean that, add --yes, or ?yes=true in the admin API", control.ErrRefused, losses)
 			}

@@ -54,7 +54,6 @@ func (op *operator) applyFeatures(wanted *feature.Set) {
 	op.changeMap(func(next *cluster.Map) {
 		if changed, _ := control.ChangeFeatures(next, wanted); changed != nil { // it is refused while another is announced
 			next.Upcoming = changed.Upcoming
-			next.NoteApplied(op.Wall())
 		}
 	})
 }
@@ -73,10 +72,7 @@ func (op *operator) changeFeatures(until time.Duration) {
 func (op *operator) awaitRollout() bool {
 	op.acceptLoss()
 	promoted := func() bool { return op.newestMap().Coverage.Standby == nil }
-	ended := func() bool {
-		return promoted() && op.resharded() && !slices.ContainsFunc(op.machines, keepsUndoneChange)
-	}
-	if !op.await(op.resharded) || !op.await(ended) {
+	if !op.await(op.resharded) || !op.await(func() bool { return promoted() && op.resharded() }) {
 		op.broke("a change of features didn't end: %s", op.newestMap().Encode())
 		op.noteStatus()
 		return false
@@ -89,10 +85,6 @@ func (op *operator) awaitRollout() bool {
 		op.reader.coordinator.SetMap(op.newestMap()) // it ignores maps, so its last reads would never be upgraded
 	}
 	return !op.Reshards || op.awaitHealth("after the resharding")
-}
-
-func keepsUndoneChange(m *machine) bool {
-	return m.up() && slices.Contains(m.disk.Files(dataDir), dataDir+"/undone-features")
 }
 
 func (c *caller) mapChanged(m *cluster.Map) {

@@ -107,7 +107,6 @@ func TestAnAbandonedMapDoesNotReturn(t *testing.T) {
 	w.machines[2].kill()
 	w.operator.rekey(2)
 	w.operator.resumeFrom(w.machines[2], w.machines[1])
-	w.operator.keepFeatures()
 	w.operator.mustErase(w.ledger.groups[0])
 	w.bringAllBack()
 	if len(w.newestMap().Features.Features[0].By) != 1 {

@@ -31,14 +31,13 @@ func TestKnownBugAnAcceptedRiskUndoesAnErasure(t *testing.T) {
 	knownbug.Shows(t, "an accepted risk undoes an erasure", wrong)
 }
 
-// Both disks that had the change are lost.
 func TestKnownBugAnAcceptedRiskUndoesAChangeOfFeatures(t *testing.T) {
 	t.Parallel()
 	w := fork(t, 3)
 	w.machines[2].kill()
 	w.operator.rekey(2)
 	applied := w.newestMap().Features
-	w.operator.resumeFrom(w.machines[2], w.machines[:2]...)
+	w.operator.resumeFrom(w.machines[2], w.machines[1])
 	w.bringAllBack()
 	var wrong error
 	if !w.newestMap().Features.Matches(applied) {
