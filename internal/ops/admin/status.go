@@ -182,8 +182,10 @@ func describeShard(m *cluster.Map, id cluster.ShardID, replicas []ReplicaStatus)
 	for _, seat := range m.Shard(id).Seats {
 		s.Seats = append(s.Seats, m.Node(seat).Name)
 	}
+	isPlaced := func(r ReplicaStatus) bool { return slices.Contains(m.Shard(id).Nodes(), r.NodeID) }
+	waits := slices.ContainsFunc(replicas, func(r ReplicaStatus) bool { return isPlaced(r) && r.Phase == membership.Waiting })
 	for _, replica := range replicas {
-		if replica.Phase != membership.Serving {
+		if replica.Phase != membership.Serving || waits && !isPlaced(replica) { // that one serves another history
 			continue
 		}
 		s.Serving++
