@@ -86,11 +86,11 @@ func (g *batching) sift(then func()) {
 		then()
 		return
 	}
-	rules, pace := g.c.setting.Rules, g.c.jobs.pace(host.Pressing)
+	rules, pace := g.c.setting.Rules, host.InSteps(g.c.jobs.pace(host.Pressing))
 	g.c.jobs.start(host.Pressing, nil, func() (_ runs.Set, err error) {
 		for i := 0; i < len(pieces) && err == nil; i++ {
 			g.deal(rules, pieces[i])
-			err = pace()
+			err = pace(pieces[i].Rows)
 		}
 		return nil, err
 	}, func(runs.Set) {

@@ -34,7 +34,7 @@ func (c *corrector) SetRules(rules *record.Rules, unamended *event.Erasures, new
 func (c *corrector) correctTail(from int) {
 	tail, erased, added := append(c.tail(), c.unscrubbed...), newSuspects(c.budget().erased), c.tailErasures.From(from)
 	erased.tailThrough = added.Through()
-	notice, pace := erased.noteErased(c.setting.Rules, added, c.setting.Horizon), c.jobs.pace(host.Pressing)
+	notice, pace := erased.noteErased(c.setting.Rules, added, c.setting.Horizon), host.InSteps(c.jobs.pace(host.Pressing))
 	ended := func() {
 		if c.tailErasures.Through() > added.Through() {
 			c.correctTail(added.Through())
@@ -45,7 +45,7 @@ func (c *corrector) correctTail(from int) {
 	c.jobs.start(host.Pressing, nil, func() (_ runs.Set, err error) {
 		for i := 0; i < len(tail) && err == nil; i++ {
 			notice(tail[i].Rows)
-			err = pace()
+			err = pace(tail[i].Rows)
 		}
 		return nil, err
 	}, func(runs.Set) {

@@ -1,6 +1,7 @@
 package counters_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -89,5 +90,42 @@ func TestARecomputeThatIsBehindTakesNoRests(t *testing.T) {
 	s.recompute()
 	if steps[host.Batch] == 0 {
 		t.Errorf("with one job left, its steps by priority were %v", steps)
+	}
+}
+
+// On crowded cores each step costs milliseconds, and the stream waits for an erasure's.
+func TestJobsTakeNoStepForEachSmallWrite(t *testing.T) {
+	const writes = 1000
+	erase := func(s *story) {
+		s.erase(erasure{"card", 1, s.now})
+		s.sync()
+		s.sweep()
+		s.await("the sweep", func() bool { return !s.rebuilding })
+	}
+	for name, job := range map[string]func(*story){
+		"an erasure of rows that no run has": erase,
+		"an erasure in the exact runs":       func(s *story) { s.recompute(); erase(s) },
+		"the recount of an extreme":          func(s *story) { s.recompute(); s.lower(writes, writes-1, writes-2); s.recompute() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			stepsWith := func(inFrame int) int {
+				s, steps := newPacedStory(t, 1<<20)
+				var copies []auth
+				for id := 1; id <= writes; id++ {
+					one := auth{id: id, device: 1, card: 1, time: start, amount: int64(id)}
+					copies = append(copies, one, one)
+				}
+				var frames []*frame
+				for some := range slices.Chunk(copies, inFrame) {
+					frames = append(frames, s.frameOf(some))
+				}
+				s.apply(frames...)
+				job(s)
+				return steps[host.Pressing] + steps[host.Stream] + steps[host.Batch]
+			}
+			if small, large := stepsWith(1), stepsWith(250); small > 2*large {
+				t.Errorf("it took %d steps for writes of one event, and %d for the same events in large writes", small, large)
+			}
+		})
 	}
 }

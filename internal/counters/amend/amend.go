@@ -18,6 +18,7 @@ import (
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
 )
 
 // A Search visits a range of the log, or at least those of its entries that have an identifier with one of some marks.
@@ -46,9 +47,6 @@ type Job struct {
 // These are about what a row that has been found takes, with its copies and changes, and what a record to void does.
 const bytesPerRow, bytesPerVoid = 2 << 10, 256
 
-// bytesPerStep of rows take about 100 µs to search.
-const bytesPerStep = 16 << 10
-
 // Run returns, retained once, the runs that must follow Base's, and the tiers that take the place of Base's.
 // Those runs cover no entry, so they can be published only once they are merged with one that does.
 func (j *Job) Run() (fold.Files, error) {
@@ -69,7 +67,7 @@ func (j *Job) concerns(e *event.Event) bool { return j.Added.TimesIn(e, e.Identi
 
 // voidAll returns the entries that it has found, in batches whose rows fit in memory.
 func (j *Job) voidAll() (batches [][]uint64, _ error) {
-	v, rows, unpaced := newVoids(), int64(0), 0
+	v, rows, pace := newVoids(), int64(0), host.InSteps(j.Pace)
 	var last uint64
 	err := j.Search(j.Added.MarksIn(j.Rules.Defs.Identifiers()), j.Log.First(), j.Through, func(index uint64, some []byte) error {
 		err := event.EachRow(some, func(row *event.Row) error {
@@ -90,9 +88,8 @@ func (j *Job) voidAll() (batches [][]uint64, _ error) {
 			err = j.add(j.writeVoids(v))
 			v = newVoids()
 		}
-		unpaced += len(some)
-		if err == nil && unpaced >= bytesPerStep {
-			unpaced, err = 0, j.Pace()
+		if err == nil {
+			err = pace(some)
 		}
 		return err
 	})

@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/tiers"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
 )
 
 // A hit is a row with an identifier that has been erased anew.
@@ -56,7 +57,11 @@ func (j *Job) hitsIn(entries []uint64) (hits []hit, _ error) {
 		first = len(hits)
 		clear(copies)
 	}
+	pace := host.InSteps(j.Pace)
 	err := j.Log.Read(entries, func(index uint64, rows []byte) error {
+		if err := pace(rows); err != nil {
+			return err
+		}
 		if index != entry {
 			endEntry()
 		}
@@ -73,7 +78,7 @@ func (j *Job) hitsIn(entries []uint64) (hits []hit, _ error) {
 			}
 			rows = rows[size:]
 		}
-		return j.Pace()
+		return nil
 	})
 	endEntry()
 	return hits, err

@@ -9,6 +9,7 @@ import (
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/tiers"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
 )
 
 // idsTogether are looked up between two paces.
@@ -41,7 +42,8 @@ func Copies(job fold.Job, some []event.Hash) ([]ids.Found, error) {
 	entries = slices.DeleteFunc(slices.Compact(entries), func(index uint64) bool {
 		return index == ids.ByKey || slices.ContainsFunc(ranges, func(r logRange) bool { return r.after < index && index <= r.through })
 	})
-	take := func(index uint64, rows []byte) error { return cmp.Or(takeCopies(byID, index, rows), job.Pace()) }
+	pace := host.InSteps(job.Pace)
+	take := func(index uint64, rows []byte) error { return cmp.Or(takeCopies(byID, index, rows), pace(rows)) }
 	err = job.Log.Read(entries, take)
 	for i := 0; i < len(ranges) && err == nil; i++ {
 		err = job.Log.Scan(ranges[i].after+1, ranges[i].through, take)

@@ -8,15 +8,15 @@ import (
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/offheap"
 )
 
 const (
 	// copiesTogether bounds the histories and the older copies that are in memory at once, but for those of one id.
 	copiesTogether = 1 << 11
-	// Resolving idsPerStep takes about 100 µs, and so does searching bytesPerStep of the log for their copies.
-	idsPerStep   = 32
-	bytesPerStep = 16 << 10
+	// Resolving idsPerStep takes about 100 µs.
+	idsPerStep = 32
 )
 
 // copies are the rows whose ids have other copies. Sorting the ids finds them, and only they go through an id index.
@@ -140,12 +140,11 @@ type pacedLog struct {
 }
 
 func (l pacedLog) Read(indexes []uint64, visit func(index uint64, rows []byte) error) error {
-	unpaced := 0
+	pace := host.InSteps(l.pace)
 	return l.Log.Read(indexes, func(index uint64, rows []byte) error {
-		err := visit(index, rows)
-		if unpaced += len(rows); err == nil && unpaced >= bytesPerStep {
-			unpaced, err = 0, l.pace()
+		if err := visit(index, rows); err != nil {
+			return err
 		}
-		return err
+		return pace(rows)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
 )
 
 const (
@@ -54,6 +55,7 @@ func (f *Fold) recountUnsure(through uint64) error {
 	if len(r.contests) == 0 {
 		return nil
 	}
+	pace := host.InSteps(f.Pace)
 	err := f.Log.Scan(after+1, through, func(_ uint64, rows []byte) error {
 		if err := event.EachRow(rows, r.enter); err != nil {
 			return err
@@ -61,7 +63,7 @@ func (f *Fold) recountUnsure(through uint64) error {
 		if r.waiting >= mostEntrants {
 			return r.judgeAll()
 		}
-		return f.Pace()
+		return pace(rows)
 	})
 	if err != nil {
 		return err

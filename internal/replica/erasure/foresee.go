@@ -144,10 +144,9 @@ func (r *Eraser) foresee(ofMap event.Sequence) {
 		f.watch = inline.ErasedMembers{}.Search(rules, unamended.From(earlier.Through), memory)
 		tail, second := r.Counters.Watch(f.watch), r.searchOfLog(unamended.From(earlier.Through), read, r.Saved)
 		r.stepOf(f, func() error {
-			err := second(f.search)
+			note, err := pacedNote(r.Host, f.search), second(f.search)
 			for i := 0; i < len(tail) && err == nil; i++ {
-				r.Host.Pace(host.Batch)
-				err = f.search.Note(tail[i])
+				err = note(tail[i])
 			}
 			f.found = f.search.Found()
 			return err

@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"cmp"
 	"errors"
 
 	"example.com/velocity/internal/counters/inline"
@@ -15,7 +16,6 @@ const (
 	mostUnsearched = 16
 	// The keys that have an erased member may take this share of the memory.
 	memoryPerMemberByte = 32
-	paceBytes           = 16 << 10
 )
 
 // A finder searches the log for the keys that have erased members, so that only those are flagged until the counters are amended.
@@ -61,16 +61,20 @@ func (r *Eraser) searchOfLog(sought *event.Erasures, after, through uint64) func
 	fields, retention := r.Defs.ErasableMembers()
 	open, since := r.Files, entry.Horizon(r.Time)-retention-entry.ExpirySlack
 	return func(search *inline.MemberSearch) error {
-		unpaced := 0
+		note := pacedNote(open.Host, search)
 		return open.Search(sought.MarksIn(fields), max(open.LastBefore(since, 0, through), after)+1, through, func(_ uint64, rows []byte) error {
-			unpaced += len(rows)
-			if unpaced >= paceBytes {
-				unpaced = 0
-				open.Host.Pace(host.Batch)
-			}
-			return search.Note(rows)
+			return note(rows)
 		})
 	}
+}
+
+// pacedNote is a search's Note for a Batch job.
+func pacedNote(h host.Host, search *inline.MemberSearch) func(rows []byte) error {
+	pace := host.InSteps(func() error {
+		h.Pace(host.Batch)
+		return nil
+	})
+	return func(rows []byte) error { return cmp.Or(pace(rows), search.Note(rows)) }
 }
 
 func (r *Eraser) warnOfSearch(err error) {
