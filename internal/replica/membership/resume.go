@@ -47,6 +47,8 @@ type resume struct {
 	role      *role
 	beats     *beats
 	ballots   ballots
+
+	tooFewAt time.Duration // when it last saw too few voters for an election
 }
 
 type ballots struct {
@@ -89,7 +91,7 @@ func (r *resume) resumeIfStuck() {
 		return
 	}
 	b.own = nil
-	if b.recent(now) || !r.stuck(now) {
+	if b.recent(now) || !r.stuck(now) || r.votersJustReturned(now) {
 		return
 	}
 	roll := r.callRoll()
@@ -106,6 +108,15 @@ func (r *resume) resumeIfStuck() {
 		b.own.lost = roll.lostSeats()
 		r.sendBallot()
 	}
+}
+
+// votersJustReturned reports that an election has had no time yet. A ballot that lost the race with one would still unseat those who granted it.
+func (r *resume) votersJustReturned(now time.Duration) bool {
+	if r.elections.liveVoters(now) < r.Majority() {
+		r.tooFewAt = now
+		return false
+	}
+	return r.tooFewAt != 0 && now-r.tooFewAt < ballotPause
 }
 
 // awaitsSilentFounder reports that this founder can drain only by the marker of a node that has stopped answering.
