@@ -39,3 +39,13 @@ func TestANodeWhoseJoinWasLostIsTakenBackUnlessItsNameIsInUse(t *testing.T) {
 		}
 	}
 }
+
+func TestACallerWhoseIDIsAnothersShowsALostJoin(t *testing.T) {
+	v := &view{Map: &cluster.Map{ID: "1", Founded: true, Version: 4, LastNode: 4, Nodes: []cluster.Node{{ID: 4, Name: "later"}}}}
+	for name, want := range map[string]bool{"lost": true, "later": false} {
+		hello := &link.Hello{ClusterID: v.ID, From: 4, Name: name, MapVersion: 3}
+		if got := v.neverHad(hello); got != want || v.hasLost(hello) {
+			t.Errorf("%s gave %v", name, got)
+		}
+	}
+}

@@ -139,10 +139,13 @@ func (v *view) isDisputedBy(h *link.Hello) bool {
 	return v.Founded && h.ClusterID == v.ID && h.MapVersion == v.Version && h.MapStamp != "" && (h.MapDigest != v.digest || h.MapStamp != v.Edition().Digest)
 }
 
-// hasLost reports that the dialer's map is no later than this one, and yet gave it an id that this one never gave.
-func (v *view) hasLost(h *link.Hello) bool {
-	return v.Founded && h.ClusterID == v.ID && h.MapVersion <= v.Version && v.NeverGave(h.From)
+// neverHad reports that the dialer's map is no later than this one, and yet made it a member, which this one never did.
+func (v *view) neverHad(h *link.Hello) bool {
+	return v.Founded && h.ClusterID == v.ID && h.MapVersion <= v.Version && v.NeverHad(h.From, h.Name)
 }
+
+// hasLost reports that such a dialer's id is still free.
+func (v *view) hasLost(h *link.Hello) bool { return v.neverHad(h) && v.NeverGave(h.From) }
 
 // mayTakeBack reports that the dialer's join was lost, and that it can be a member again once this node has its map.
 func (s *server) mayTakeBack(c *connection, h *link.Hello, v *view) bool {
@@ -150,7 +153,7 @@ func (s *server) mayTakeBack(c *connection, h *link.Hello, v *view) bool {
 }
 
 func (s *server) admitPeer(c *connection, h *link.Hello, v *view) error {
-	if s.isFromNode(c, h, v) && v.hasLost(h) {
+	if s.isFromNode(c, h, v) && v.neverHad(h) {
 		s.node.NoteLostMember(h.From, h.MapVersion)
 	}
 	switch peer := v.memberFor(h); {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/testing/knownbug"
 )
 
@@ -39,4 +40,22 @@ func TestKnownBugALostJoinerWhoseIDWasGivenAgainStaysOut(t *testing.T) {
 		broken = errors.New("it can't hand its events back")
 	}
 	knownbug.Shows(t, "a node whose id was given again stays out", broken)
+}
+
+func seatedOnJoiners() *Map {
+	return &Map{LastNode: 5, Active: version.First, Nodes: []Node{{ID: 1, Name: "n1"}}, Control: Shard{Seats: []NodeID{3, 4, 5}}}
+}
+
+func TestJoinersThatOutbidKeepAFinishedUpgrade(t *testing.T) {
+	if seatedOnJoiners().WithJoinersOf(&Map{LastNode: 3, Active: version.Second}).Active != version.Second {
+		t.Error("the cluster version went back")
+	}
+}
+
+func TestKnownBugJoinersThatOutbidUndoARemoval(t *testing.T) {
+	var broken error
+	if n := seatedOnJoiners().WithJoinersOf(&Map{LastNode: 3, Removed: []string{"n1"}}).Node(1); n != nil && n.Leaving != Removing {
+		broken = errors.New("n1 is a member again")
+	}
+	knownbug.Shows(t, "a removal in the other history is undone", broken)
 }

@@ -55,6 +55,9 @@ func (m *Map) WithJoinersOf(lost *Map) *Map {
 			leftOut[joiner.ID] = true
 		}
 	}
+	if lost.NeverKnewSeatsOf(m) { // its nodes may be running, and have acted on theirs
+		with.Active = max(m.Active, lost.Active)
+	}
 	with.LastNode = max(m.LastNode, lost.LastNode)
 	with.SkippedNodes = rangesOf(with.LastNode, func(id NodeID) bool { return m.NeverGave(id) && (lost.NeverGave(id) || leftOut[id]) })
 	return &with
@@ -87,6 +90,12 @@ func (m *Map) OnlyHandsBack(n Node) bool {
 // NeverGave reports that no map which led to this one had a node with the id. So that node wasn't removed.
 func (m *Map) NeverGave(id NodeID) bool {
 	return id > m.LastNode || slices.ContainsFunc(m.SkippedNodes, func(ids [2]NodeID) bool { return ids[0] <= id && id <= ids[1] })
+}
+
+// NeverHad is NeverGave, and is also true if the id is another node's.
+func (m *Map) NeverHad(id NodeID, name string) bool {
+	n := m.Node(id)
+	return m.NeverGave(id) || n != nil && n.Name != name
 }
 
 // Outdates reports that a replica with this version of the definitions mustn't answer: it may have features that events no longer
