@@ -6,8 +6,8 @@
 
 **Cause.** The joiners outbid from their own map, and took only nodes and erasures from the other.
 
-**Fix.** They take its cluster version too. Nodes offer an undone change of features again, unless it needs `--yes` or is from before `upgrade finish`.
+**Fix.** They take its cluster version too.
 
-**Left.** Removals are still undone. We didn't try to carry them over: the history that goes on may need the node, and its replacement may be left out. Without the take-back, the joiners' events were lost, which is worse.
+**Left.** Changes of features are still undone: [making them again failed](0.4-redo-1-redone-change-overrules-a-rollback.md). So are removals, which we didn't try to carry over: the history that goes on may need the node, and its replacement may be left out. Without the take-back, the joiners' events were lost, which is worse.
 
 **Tests.** `cluster.JoinersThatOutbidKeepAFinishedUpgrade` failed before. `cluster.KnownBugJoinersThatOutbidUndoARemoval` shows the rest.
