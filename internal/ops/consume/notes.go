@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -27,16 +28,17 @@ const usualNoteRoom = 170
 // The ids of its topics are therefore noted elsewhere: as the metadata of an offset in the topic of dead letters.
 // That expires with the group, so the cluster's map has a copy.
 
-func (k *connection) notedTopics(ctx context.Context) (topicIDs, error) {
+// notedTopics also returns the group's offsets, as they were with that note.
+func (k *connection) notedTopics(ctx context.Context) (topicIDs, kadm.OffsetResponses, error) {
 	offsets, err := k.admin.FetchOffsets(ctx, k.Group)
 	if err != nil {
-		return nil, fmt.Errorf("fetching the offsets of the group %s: %w", k.Group, err)
+		return nil, nil, fmt.Errorf("fetching the offsets of the group %s: %w", k.Group, err)
 	}
 	var noted topicIDs
 	if note, _ := offsets.Lookup(k.DeadLetters, 0); json.Unmarshal([]byte(note.Metadata), &noted) != nil || noted == nil {
 		noted = topicIDs{}
 	}
-	return noted, nil
+	return noted, offsets, nil
 }
 
 // noteTopics stores a note again, with the present ids of some topics. It fills in the others too,
@@ -97,7 +99,7 @@ func (k *connection) renewNote(ctx context.Context, due bool) bool {
 	own := slices.DeleteFunc(slices.Clone(k.Topics), func(topic string) bool { return k.noted.IDFor(k.reader(topic)) == 0 })
 	room := k.noteRoom
 	k.mu.Unlock()
-	noted, err := k.notedTopics(ctx)
+	noted, _, err := k.notedTopics(ctx)
 	undone := slices.ContainsFunc(own, func(topic string) bool {
 		id, has := noted[nameSum(topic)]
 		return id != k.topics[nameSum(topic)] && (has || len(noted) < room)

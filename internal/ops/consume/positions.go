@@ -43,7 +43,7 @@ func (k *connection) takeOver(ctx context.Context, assigned assignment) (assignm
 
 // settlePositions commits those that the group lacks or that move, so that a skip is needed only once.
 func (k *connection) settlePositions(ctx context.Context, assigned assignment) error {
-	noted, err := k.notedTopics(ctx)
+	noted, offsets, err := k.notedTopics(ctx)
 	if err != nil {
 		return err
 	}
@@ -52,7 +52,7 @@ func (k *connection) settlePositions(ctx context.Context, assigned assignment) e
 		if err := k.skipIfAllowed(cmp.Or(remade, k.checkRoomForID(noted, topic))); err != nil {
 			return err
 		}
-		if err := k.settleTopic(ctx, topic, assigned[topic], remade != nil); err != nil {
+		if err := k.settleTopic(ctx, topic, assigned[topic], offsets, remade != nil); err != nil {
 			return err
 		}
 	}
@@ -60,7 +60,8 @@ func (k *connection) settlePositions(ctx context.Context, assigned assignment) e
 }
 
 // settleTopic heeds no commit if the topic was remade, since some brokers keep those of the former one.
-func (k *connection) settleTopic(ctx context.Context, topic string, positions map[int32]kgo.Offset, remade bool) error {
+// It then resets the other members' partitions too, as the note will no longer tell them.
+func (k *connection) settleTopic(ctx context.Context, topic string, positions map[int32]kgo.Offset, latest kadm.OffsetResponses, remade bool) error {
 	var bounds bounds
 	if k.SkipDeleted { // otherwise the first fetch checks the position, and needs no other partition to have a leader
 		var err error
@@ -69,11 +70,18 @@ func (k *connection) settleTopic(ctx context.Context, topic string, positions ma
 		}
 	}
 	moved := map[int32]kgo.EpochOffset{}
+	for number, has := range bounds {
+		if _, own := positions[number]; remade && !own {
+			moved[number] = kgo.EpochOffset{Epoch: -1, Offset: has.from}
+		}
+	}
 	for number, committed := range positions {
 		p, was := partition{topic, number}, committed.EpochOffset().Offset
 		next := max(was, 0)
 		if remade {
 			next = 0
+		} else if commit, found := latest.Lookup(topic, number); found && commit.Err == nil && commit.At >= 0 {
+			next = min(next, commit.At) // another member may just have reset it
 		}
 		if has, known := bounds[number]; known && (next < has.from || next > has.to) {
 			_ = k.skipIfAllowed(lossf("%s has the offsets from %d to %d, and the group's next was %d", p, has.from, has.to, next))
