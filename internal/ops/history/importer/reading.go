@@ -34,7 +34,7 @@ func (r *Reading) resolve(defs *feature.Set) (err error) {
 	for _, field := range defs.Fields {
 		r.Source.Fields = append(r.Source.Fields, field.Name)
 	}
-	r.Source.Cells, r.Source.HasZone = r.Cells, r.Times.Zone != nil
+	r.Source.Cells = r.Cells
 	if name := r.Source.Type; name != "" && !slices.Contains(defs.Types, name) {
 		return fmt.Errorf("--type %s: the cluster's event types are %s", name, strings.Join(defs.Types, ", "))
 	}

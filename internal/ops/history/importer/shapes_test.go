@@ -41,6 +41,8 @@ func TestFilesOfOtherShapesGiveTheSameEvents(t *testing.T) {
 	typed, escaped := Reading{Source: source.Options{Type: "auth"}}, Reading{Source: source.Options{Backslashes: true}}
 	token, nested := renaming("card.token", "card"), renaming("card.token", "card", "meta.at", "time")
 	token.Source.Ignore, nested.Source.Ignore = []string{"card"}, []string{"card", "meta"}
+	var zoned Reading
+	zoned.Times.Zone = time.FixedZone("", 3600)
 	card, quoted := line("a", `"card":"c"`), line("a", `"merchant":"5\" \\ \"x\",\n\\","card":"a\\\\b"`)
 	for name, test := range map[string]valueCase{
 		"flat JSON":           {content: `{"id":7,"type":"auth","time":"NOW","Card":"c","amount":5,"ip":null}`, want: line("7", `"card":"c","amount":5`)},
@@ -55,6 +57,7 @@ func TestFilesOfOtherShapesGiveTheSameEvents(t *testing.T) {
 			content: "id,type,time,merchant,card\n" + strings.Repeat(`a,auth,NOW,"5\" \\ \"x\",`+"\n"+`\\",a\\b`+"\n", 500), reading: escaped, want: quoted,
 		},
 		"INT96 from Spark":  {content: int96Row(t, "org.apache.spark.sql.parquet.row.metadata", "{}"), want: line("a", "")},
+		"INT96 and a zone":  {content: int96Row(t, "org.apache.spark.sql.parquet.row.metadata", "{}"), reading: zoned, want: line("a", "")},
 		"INT96 from pandas": {content: int96Row(t, "pandas", `{"columns":[{"name":"time","pandas_type":"datetimetz"}]}`), want: line("a", "")},
 	} {
 		want, _ := load(t, test.want, Reading{})

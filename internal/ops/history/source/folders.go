@@ -55,7 +55,7 @@ func (o Options) allFolders(path string) (found []Folder, err error) {
 	} else if path, err = filepath.Abs(path); err != nil {
 		return nil, err
 	}
-	for _, folder := range slices.Backward(strings.Split(filepath.Dir(path), string(filepath.Separator))) {
+	for _, folder := range slices.Backward(folderNames(path)) {
 		name, value, isColumn := strings.Cut(folder, "=")
 		name, value = unescape(name), unescape(value)
 		role, known := o.Role(name)
@@ -68,6 +68,17 @@ func (o Options) allFolders(path string) (found []Folder, err error) {
 		}
 	}
 	return found, nil
+}
+
+// folderNames lists a path's folders from the outer to the inner, after any others that its links lead through.
+func folderNames(path string) []string {
+	split := func(path string) []string { return strings.Split(filepath.Dir(path), string(filepath.Separator)) }
+	written := split(path)
+	target, err := filepath.EvalSymlinks(path)
+	if err != nil { // it is a pipe, or opening it fails too
+		return written
+	}
+	return append(slices.DeleteFunc(split(target), func(name string) bool { return slices.Contains(written, name) }), written...)
 }
 
 // unescape undoes the %2F with which writers keep a value inside one folder's name. A lone % stands for itself.

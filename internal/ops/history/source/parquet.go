@@ -89,7 +89,7 @@ func openParquet(in io.Reader, read *atomic.Int64, o Options) (_ rowReader, err 
 		}
 		column.Form = formOf(leaf.Node.Type())
 		render := rendererFor(leaf.Node.Type(), o.Scale[column.Role])
-		if leaf.Node.Type().Kind() == parquet.Int96 && !o.HasZone && int96IsUTC(file, column.Name) {
+		if leaf.Node.Type().Kind() == parquet.Int96 && int96IsUTC(file, column.Name) {
 			render = renderUTCInt96
 		}
 		r.table.Columns = append(r.table.Columns, column)

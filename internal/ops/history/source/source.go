@@ -43,7 +43,6 @@ type Options struct {
 	Encoding    string            // of text without a byte order mark; empty means UTF-8
 	Type        string            // of rows that have none
 	Backslashes bool              // they escape quotes in CSV
-	HasZone     bool              // the user has named that of times without an offset
 
 	// The importer applies these. They are here to be refused for a file that doesn't take them.
 	Cells    spelling.Cells
