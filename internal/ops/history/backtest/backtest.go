@@ -129,6 +129,9 @@ func (b *Backtest) read(ctx context.Context, hasher *event.Hasher, copies *sorte
 				b.firstArrivals[worker] = row.Arrived
 			}
 			body = append(row.AppendServed(body[:0]), row.Encoded...)
+			if row.Imported {
+				clear(body[:servedSize(b.Features)])
+			}
 			return in.add(recent.scatter(order{event.ReadHash(row.Encoded), row.Arrived, row.Place}), body)
 		})
 	}

@@ -64,6 +64,9 @@ func (e *rowEncoder) encodeBatch(ctx context.Context, j *job, path string, rows 
 		if err == nil && fingerprint != "" && fingerprint != e.hasher.Fingerprint() {
 			return nil, fmt.Errorf("%s:%d: this export comes from a cluster with another secret (this cluster's is %s), "+
 				"so its keys would match nothing here", path, row.Number, e.hasher.Fingerprint())
+		} else if err == nil && fingerprint == "" && e.rows.arrived != "" {
+			return nil, fmt.Errorf("%s:%d: only an export's rows keep their arrival, and others arrive when they are imported; "+
+				"pass --ignore %s, and give a backtest this file itself", path, row.Number, source.ArrivedName)
 		} else if err == nil {
 			err = e.prepare(parsed, fingerprint, now)
 		}

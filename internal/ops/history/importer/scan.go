@@ -41,6 +41,8 @@ type Scanned struct {
 	*intake.Request
 	Place   uint64 // rises along the input
 	Arrived int64  // the event's time, unless the row says otherwise
+	// Imported says that an export's row arrived too late for a live event. It had no reply, and one as of its import would see the future.
+	Imported bool
 }
 
 var errPartOfAnExport = errors.New("the export lacks some of its rows, as when a copy is cut short; give all of it, or pass --ignore export_note to count only these")
@@ -161,6 +163,7 @@ func (s *Scan) scanBatch(ctx context.Context, r *run, e *rowEncoder, j placedJob
 			j.totals.Incomplete++
 		}
 		j.totals.Rows, scanned.Place = j.totals.Rows+1, j.place+uint64(i)
+		scanned.Imported = from.Fingerprint != "" && scanned.Arrived-scanned.Time > e.defs.IDMemory+intake.MaxFuture.Milliseconds()
 		if err := take(&scanned); err != nil {
 			return err
 		}
