@@ -8,6 +8,6 @@
 
 **Fix.** A record is rejected if its first line and another would each be a row without their quotes, with all the columns and a time.
 
-**Cost.** So is a sound row that quotes whole rows of its own file.
+**Cost.** So is a sound row that quotes whole rows of its own file, without `--verbatim`.
 
 **Test.** `importer.TwoBareQuotesSwallowNoRows` fails without the fix.

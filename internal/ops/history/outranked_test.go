@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"example.com/velocity/internal/testing/devcluster"
 	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/knownbug"
 )
 
 func TestAnImportCountsItsCorrectionsWithoutEffect(t *testing.T) {
@@ -80,4 +82,10 @@ features:
 
 	nodes[1].Kill()
 	expect(2, "a0,NOW,c,,2000, b0,NOW,d,,6,")
+
+	var unreported error
+	if load("b0,LATER,d,,-6,") == 0 {
+		unreported = errors.New("the import exited with 0")
+	}
+	knownbug.Shows(t, "a correction with a later time goes unreported", unreported)
 }

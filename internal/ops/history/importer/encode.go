@@ -61,13 +61,15 @@ func (e *rowEncoder) encodeBatch(ctx context.Context, j *job, path string, rows 
 		row := &rows[i]
 		parsed, from, err := e.rows.read(row)
 		fingerprint := from.Fingerprint
-		if err == nil && fingerprint != "" && fingerprint != e.hasher.Fingerprint() {
+		switch {
+		case err != nil:
+		case fingerprint != "" && fingerprint != ours:
 			return nil, fmt.Errorf("%s:%d: this export comes from a cluster with another secret (this cluster's is %s), "+
 				"so its keys would match nothing here", path, row.Number, e.hasher.Fingerprint())
-		} else if err == nil && fingerprint == "" && e.rows.arrived != "" {
+		case fingerprint == "" && e.rows.arrived != "":
 			return nil, fmt.Errorf("%s:%d: only an export's rows keep their arrival, and others arrive when they are imported; "+
 				"pass --ignore %s, and give a backtest this file itself", path, row.Number, source.ArrivedName)
-		} else if err == nil {
+		default:
 			err = e.prepare(parsed, fingerprint, now)
 		}
 		if from.Note != "" {

@@ -142,7 +142,7 @@ func (r *csvReader) next() (Batch, error) {
 		if r.takeHeader(row) {
 			continue
 		}
-		if r.feed != nil && r.in.Buffered() == 0 && endsInMidLine(r.read) {
+		if r.options.piped && r.in.Buffered() == 0 && endsInMidLine(r.read) {
 			row.Err = errCutPipe
 		} else if row.Err == nil && len(row.Cells) == len(l.Columns) && !r.endedInQuote() {
 			row.Err = r.checkLastCell(row.Cells[len(row.Cells)-1])

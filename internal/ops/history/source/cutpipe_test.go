@@ -1,6 +1,8 @@
 package source
 
 import (
+	"bytes"
+	"compress/gzip"
 	"errors"
 	"fmt"
 	"io"
@@ -36,6 +38,20 @@ func TestAPipesLastRowNeedsItsLineEnd(t *testing.T) {
 			if _, err := ReadList(pipeWith(t, "card"+end+last), featurefile.Reference(), "", false); !errors.Is(err, want) {
 				t.Errorf("a list that ends in %q: got %v", last, err)
 			}
+		}
+	}
+}
+
+func TestAPackedPipesLastRowNeedsItsLineEnd(t *testing.T) {
+	for last, want := range map[string]error{"c12": errCutPipe, "c123\n": nil} {
+		var packed bytes.Buffer
+		packer := gzip.NewWriter(&packed)
+		must.Get(io.WriteString(packer, "id,type,time,card\na,auth,1800000000000,"+last))
+		must.Succeed(t, packer.Close())
+		file := must.Get((&Input{Path: fmt.Sprint("/dev/fd/", pipeWith(t, packed.String()).Fd())}).Open(Options{Fields: []string{"card"}}))
+		rows := must.Get(file.Next()).Rows()
+		if file.Close(); len(rows) != 1 || !errors.Is(rows[0].Err, want) {
+			t.Errorf("%q: got %v", last, rows)
 		}
 	}
 }

@@ -59,7 +59,7 @@ func (in *Input) open(o Options, how reading) (_ *File, err error) {
 	if o.Type != "" && !hasFolder(f.folders, Type) {
 		f.folders = append(f.folders, Folder{Column{"type", Type, String}, o.Type})
 	}
-	o.Folders = f.folders
+	o.Folders, o.piped = f.folders, in.pipe != nil
 	if f.rows, err = f.detect(raw, o); err != nil {
 		return nil, err
 	}

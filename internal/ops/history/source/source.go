@@ -51,6 +51,7 @@ type Options struct {
 	Folders []Folder // of the file being read; Open sets them
 
 	partitions []Folder // of all the command's files
+	piped      bool     // Open sets it
 }
 
 // A Row is a JSON line or a row of a table.
