@@ -177,7 +177,7 @@ func TestOneFractionRefusesItsWholeColumn(t *testing.T) {
 			c, content := historytest.Start(t, "secret"), text.String()+"last,auth,"+stamp+","+last
 			o := optionsFor(t, c, content)
 			if piped {
-				o.Files[0] = pipeOf(t, gzipped(content))
+				o.Files[0] = pipeOf(t, gzipped(content+"\n"))
 			}
 			if _, err := Run(t.Context(), o); len(c.Distinct()) != want || (err != nil) != (want == 0) {
 				t.Errorf("ending in %s, piped %v: %d stored, %v", last, piped, len(c.Distinct()), err)
