@@ -72,6 +72,8 @@ type Gap struct {
 	Until   int64  `json:"until_ms"`
 	// Restoring says that Until will be the end of a restore which is under way, or was killed.
 	Restoring bool `json:"restoring,omitempty"`
+	// Regained is the Until that it had when that cluster's final backup closed it, here or elsewhere.
+	Regained int64 `json:"regained_ms,omitempty"`
 	// Late says that this is a loss which was found some time after it happened, so a final backup since then may lack its events.
 	Late bool `json:"late,omitempty"`
 	// Last is of the other cluster's own events.

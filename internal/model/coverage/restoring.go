@@ -177,10 +177,11 @@ func (t *Table) EndRestore(self string, s *Source, now int64) {
 			continue
 		}
 		// A follower's later gap is none of this cluster's, and nor is a loss accepted here that was accepted there.
-		if theirs.Cluster != self && (l.Active != self || theirs.Open() && (reliesOnSource || theirs.Late || theirs.Until <= t.PromotedAt)) {
+		regained := theirs.Regained != 0 && theirs.Regained == theirs.Until && t.GapEndOf(theirs.Cluster) != 0 && s.Table.GapsEnd() == 0
+		if theirs.Cluster != self && (l.Active != self || regained || theirs.Open() && (reliesOnSource || theirs.Late || theirs.Until <= t.PromotedAt)) {
 			g := t.gap(theirs.Cluster)
 			g.Term, g.AsOf, g.Until = max(g.Term, theirs.Term), max(g.AsOf, theirs.AsOf), max(g.Until, theirs.Until)
-			g.Last, g.Late = g.Last.OrLater(theirs.Last), g.Late || theirs.Late
+			g.Last, g.Late, g.Regained = g.Last.OrLater(theirs.Last), g.Late || theirs.Late, max(g.Regained, theirs.Regained)
 		}
 	}
 	theirs := s.Table.findGap(l.Active) // if that is open, the source lacks events of an earlier term of the same cluster
@@ -189,7 +190,7 @@ func (t *Table) EndRestore(self string, s *Source, now int64) {
 	}
 	if g := t.findGap(s.Cluster); g != nil && s.Table.Term >= g.Term {
 		if g.Last = g.Last.OrLater(s.Last); l.stopped && !t.mayHaveGoneOn(s, g) {
-			g.close()
+			g.regain()
 		} else {
 			g.advance(s.AsOf)
 		}
@@ -208,6 +209,14 @@ func (t *Table) mayHaveGoneOn(s *Source, g *Gap) bool {
 	}
 	theirs := s.Table.Standby
 	return theirs.Active == s.Cluster && theirs.Backup.ID != s.Backup.ID && s.AsOf <= replacedAt+ClocksAgree
+}
+
+// regain proves nothing of a gap that was closed already, since a restore then looks for no rollback.
+func (g *Gap) regain() {
+	if g.Open() {
+		g.Regained = g.Until
+	}
+	g.close()
 }
 
 // advance leaves a gap open, since its cluster may have gone on.
