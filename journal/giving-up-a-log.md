@@ -45,7 +45,7 @@ A write is acknowledged before its shard's log has it, so the same rule holds fo
 | a write-ahead log that can't be read | deleted only beside intact majorities, and while no loss is open |
 | a removed node's folder | [the runbook copies them](bugs/0.4-ledger-1-runbook-copy-drops-the-last-events.md) |
 
-From reading, a deleted replica that has no log folder at all still drops its writes.
+A deleted replica that has no log folder at all [still drops its writes](bugs/0.4-ledger-2-returning-node-drops-its-write-ahead-log.md).
 
 ## Cost, and what is left
 

@@ -9,6 +9,9 @@
 **Fix.** They always go with such a log, and are imported with it. Each divergence now costs a purge of the write-ahead log.
 They go with a damaged log too, if the map has abandoned their definitions.
 
-**Left,** from reading. Such writes are still logged as they are if a power cut took all that differs from their log, or if it is set aside as damaged before the node has the newer map.
+**Left.** Such writes are still logged as they are if their log is set aside as damaged before the node has the newer map.
+`sim.KnownBugLastWritesLoseAnUndoneFieldIfTheDamageIsFoundFirst` cuts the node off for its first three seconds. Without that cut the fields came back. It wasn't run on real nodes, and no fix was tried.
+
+From reading, the same follows if a power cut took all that differs from their log.
 
 **Test.** `sim.LastWritesKeepAFieldThatTheRiskUndid` failed before.

@@ -9,5 +9,7 @@
 **Fix.** While one of the map's seats waits, status counts no replica that the map has no place for.
 
 **Left.** The meeting can still stop a serving cluster until `accept-risk`, as it did in three of six runs. Every event came back in all six.
+`sim.KnownBugLostJoinersStopAServingCluster` shows it. It takes a resume in the lost history too, as after snapshots of stopped machines: a replica asked for `accept-risk` in 74 of 96 simulated meetings with one, and in none of 96 without.
+From reading, the joiners then know incarnations as high as the running ones, so `fallsShort` takes their word against those disks.
 
 **Test.** `admin.AShardWhoseSeatsWaitIsUnavailableThoughFormerOnesServe` failed before.

@@ -15,6 +15,7 @@ import (
 	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/storage/smallfile"
 	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -79,13 +80,18 @@ func (l lastWrites) drainAbsent() {
 
 func (l lastWrites) mustBeBack() {
 	l.t.Helper()
+	must.Succeed(l.t, l.awaitReturn())
+}
+
+func (l lastWrites) awaitReturn() (missing error) {
 	l.Run(10 * time.Second)
 	l.awaitHandBacks()
 	l.Run(3 * time.Second)
 	if got := l.labelsOn(l.machines[l.newestMap().Shards[0].Seats[0]-1]); len(got) != len(l.stored) {
-		l.t.Errorf("of the events %q, the cluster has %q", l.stored, got)
+		missing = fmt.Errorf("of the events %q, the cluster has %q", l.stored, got)
 	}
 	l.bringAllBack()
+	return missing
 }
 
 func TestTheLastWritesOfARetiredShardAreHandedBack(t *testing.T) {
@@ -196,4 +202,30 @@ func TestLastWritesReachTheirShardsThoughTheRiskUndidAShrink(t *testing.T) {
 	if !reached {
 		t.Error("the second shard has none of them")
 	}
+}
+
+func TestKnownBugLastWritesLoseAnUndoneFieldIfTheDamageIsFoundFirst(t *testing.T) {
+	t.Parallel()
+	l := loseLastWrites(t, 3, 1, func(l lastWrites) { l.declareLabels("lost") })
+	must.Succeed(t, l.absent.disk.FlipByte(dataDir+"/shards/0/log/MANIFEST", 20))
+	reconnect := isolate(l.absent)
+	l.absent.start()
+	l.Run(3 * time.Second)
+	reconnect()
+	l.mustBeBack()
+	var wrong error
+	if got := l.labels()["0"]; got != "lost=lost " {
+		wrong = fmt.Errorf("the event has the labels %q", got)
+	}
+	knownbug.Shows(t, "a log is set aside before its node has the newer map", wrong)
+}
+
+func TestKnownBugARetiredReplicaWithoutALogFolderDropsItsLastWrites(t *testing.T) {
+	t.Parallel()
+	l := loseLastWrites(t, 3, 2)
+	l.shrink()
+	l.saveNewestMap()
+	l.absent.remove(t, dataDir+"/shards/1/log")
+	l.absent.start()
+	knownbug.Shows(t, "a deleted replica without a log folder drops its writes", l.awaitReturn())
 }

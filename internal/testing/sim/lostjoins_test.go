@@ -2,6 +2,9 @@ package sim
 
 import (
 	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +12,7 @@ import (
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/storage/simfs"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -156,4 +160,34 @@ func TestASeatThatResumedWithoutItsRunningMajorityJoinsIt(t *testing.T) {
 	if h.awaitHandBacks(); len(h.labelsOn(h.machines[2])) != 1 {
 		t.Error("it lacks the event")
 	}
+}
+
+// The lost history has been through as many resumes as the running one, so the joiners' word against its disks counts.
+func TestKnownBugLostJoinersStopAServingCluster(t *testing.T) {
+	t.Parallel()
+	h := withTwoLostJoins(t, func(w *world, older []*machine, between func()) {
+		w.resumeUnobserved(older, func() {
+			w.reboot(older)
+			between()
+		})
+	})
+	lost := must.Get(node.StoredMap(h.machines[3].disk, dataDir))
+	h.makeMaps(int(lost.Version-h.newestMap().Version) + 1)
+	for range 2 {
+		h.machines[0].receiveFromStranger(lost)
+		h.Run(3 * time.Second)
+	}
+	h.mustAwait("service", func() bool { return h.machines[0].node.Ready() })
+	h.startLostJoiners()
+	h.Run(time.Minute)
+	var stopped error
+	for _, s := range h.machines[0].node.Status().Shards {
+		if strings.Contains(s.WaitingFor, "accept-risk") {
+			stopped = errors.Join(stopped, fmt.Errorf("shard %v waits for %s", s.Shard, s.WaitingFor))
+		}
+	}
+	defer h.operator.keepAccepting()()
+	h.mustEndFlagged()
+	h.mustHaveTheEvent()
+	knownbug.Shows(t, "lost joiners stop a serving cluster", stopped)
 }
