@@ -13,5 +13,7 @@ They go with a damaged log too, if the map has abandoned their definitions.
 `sim.KnownBugLastWritesLoseAnUndoneFieldIfTheDamageIsFoundFirst` cuts the node off for its first three seconds. Without that cut the fields came back. It wasn't run on real nodes, and no fix was tried.
 
 From reading, the same follows if a power cut took all that differs from their log.
+It didn't show in the simulator. We cut the power straight after such a write, with three seats and with five, and the field came back each time.
+With five we also kept the change out of one replica's log, by losing its Raft messages or stalling a sync. That replica then took no such write. It refuses definitions that it hasn't applied, and Raft applies only saved entries.
 
 **Test.** `sim.LastWritesKeepAFieldThatTheRiskUndid` failed before.
