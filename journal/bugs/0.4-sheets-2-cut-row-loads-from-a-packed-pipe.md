@@ -9,3 +9,5 @@
 **Fix.** It applies to every pipe.
 
 **Test.** `source.APackedPipesLastRowNeedsItsLineEnd`.
+
+**What the fix broke.** The survey of amounts passed over the rejected row. If that had the only fraction, the others loaded in the wrong unit. It is surveyed again, and `importer.OneFractionRefusesItsWholeColumn` fails otherwise.

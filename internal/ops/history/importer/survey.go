@@ -282,8 +282,8 @@ func (r *run) checkLateAmounts(j *job, rows []source.Row) error {
 
 // surveyRow looks at the amounts alone, so that another problem of the row doesn't hide them.
 func (r *run) surveyRow(reader *rowReader, row *source.Row) (err error) {
-	if row.Err != nil {
-		return nil //nolint:nilerr // the row will be rejected, and its cells may have shifted
+	if inPlace := errors.Is(row.Err, source.ErrCutPipe) && len(row.Cells) == len(reader.columns); row.Err != nil && !inPlace {
+		return nil // the row will be rejected, and its cells may have shifted
 	} else if row.JSON != nil {
 		_ = reader.readJSON(row.JSON) // the fields up to a mistake still tell
 		err = r.checkAmounts(reader.event.Fields)

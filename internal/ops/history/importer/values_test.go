@@ -176,8 +176,11 @@ func TestOneFractionRefusesItsWholeColumn(t *testing.T) {
 		for _, piped := range []bool{false, true} {
 			c, content := historytest.Start(t, "secret"), text.String()+"last,auth,"+stamp+","+last
 			o := optionsFor(t, c, content)
+			if piped && want > 0 {
+				content += "\n" // without which a pipe's last row isn't loaded
+			}
 			if piped {
-				o.Files[0] = pipeOf(t, gzipped(content+"\n"))
+				o.Files[0] = pipeOf(t, gzipped(content))
 			}
 			if _, err := Run(t.Context(), o); len(c.Distinct()) != want || (err != nil) != (want == 0) {
 				t.Errorf("ending in %s, piped %v: %d stored, %v", last, piped, len(c.Distinct()), err)

@@ -143,7 +143,7 @@ func (r *csvReader) next() (Batch, error) {
 			continue
 		}
 		if r.options.piped && r.in.Buffered() == 0 && endsInMidLine(r.read) {
-			row.Err = errCutPipe
+			row.Err = ErrCutPipe
 		} else if row.Err == nil && len(row.Cells) == len(l.Columns) && !r.endedInQuote() {
 			row.Err = r.checkLastCell(row.Cells[len(row.Cells)-1])
 		}

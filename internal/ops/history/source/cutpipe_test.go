@@ -24,7 +24,7 @@ func pipeWith(t *testing.T, text string) *os.File {
 
 func TestAPipesLastRowNeedsItsLineEnd(t *testing.T) {
 	for _, end := range []string{"\n", "\r\n", "\r"} {
-		for last, want := range map[string]error{"c12": errCutPipe, "c123" + end: nil, "c123" + end + " ": nil} {
+		for last, want := range map[string]error{"c12": ErrCutPipe, "c123" + end: nil, "c123" + end + " ": nil} {
 			text := "id,type,time,card" + end + "a,auth,1800000000000,c1" + end + "b,auth,1800000000000," + last
 			file := must.Get((&Input{Path: fmt.Sprint("/dev/fd/", pipeWith(t, text).Fd())}).Open(Options{Fields: []string{"card"}}))
 			var rows []Row
@@ -43,7 +43,7 @@ func TestAPipesLastRowNeedsItsLineEnd(t *testing.T) {
 }
 
 func TestAPackedPipesLastRowNeedsItsLineEnd(t *testing.T) {
-	for last, want := range map[string]error{"c12": errCutPipe, "c123\n": nil} {
+	for last, want := range map[string]error{"c12": ErrCutPipe, "c123\n": nil} {
 		var packed bytes.Buffer
 		packer := gzip.NewWriter(&packed)
 		must.Get(io.WriteString(packer, "id,type,time,card\na,auth,1800000000000,"+last))

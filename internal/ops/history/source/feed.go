@@ -13,8 +13,8 @@ import (
 // batchWait is how long a pipe's rows wait for others to fill their batch.
 const batchWait = 100 * time.Millisecond
 
-// errCutPipe is for CSV, in which a part of a row can pass for a whole one.
-var errCutPipe = errors.New("the pipe's last line has no line end, so its writer may have stopped halfway; end the line, or give a file")
+// ErrCutPipe is for CSV, in which a part of a row can pass for a whole one.
+var ErrCutPipe = errors.New("the pipe's last line has no line end, so its writer may have stopped halfway; end the line, or give a file")
 
 func endsInMidLine(text []byte) bool {
 	return len(bytes.TrimSpace(text[bytes.LastIndexAny(text, "\r\n")+1:])) > 0

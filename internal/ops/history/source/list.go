@@ -98,7 +98,7 @@ func readList(raw io.Reader, encoding string) ([]byte, error) {
 	case !utf8.Valid(text) || bytes.ContainsRune(text, 0):
 		return nil, errors.New("this is not CSV in UTF-8; if it is in another encoding, pass that, as in --encoding windows-1252")
 	case isPipe(raw) && endsInMidLine(text):
-		return nil, errCutPipe
+		return nil, ErrCutPipe
 	default:
 		return text, nil
 	}
