@@ -24,6 +24,15 @@ func (t *Table) isSparedBy(self string, s *Source, g Gap) bool {
 	return g.Open() && g.isLossOf(s.Cluster) && !g.Late && t.TakesTurnsWith(self, s) && !relies
 }
 
+// regainsBy reports that a source has had all the events of a gap that is open here, with no loss that only it has accepted.
+func (t *Table) regainsBy(self string, s *Source, g Gap) bool {
+	doubts := func(theirs Gap) bool {
+		isLoss := theirs.isLossOf(g.Cluster) || strings.HasPrefix(theirs.Cluster, g.Cluster+"@")
+		return theirs.Open() && theirs.Cluster != self || isLoss && t.findGap(theirs.Cluster) == nil
+	}
+	return g.Regained != 0 && g.Regained == g.Until && t.GapEndOf(g.Cluster) != 0 && !slices.ContainsFunc(s.Table.Gaps, doubts)
+}
+
 // CloseOwnLosses follows EndRestore. A standby lacks nothing by them, once it has restored a source that has all that it had.
 func (t *Table) CloseOwnLosses(self string, s *Source) {
 	l := s.lead()

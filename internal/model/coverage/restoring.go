@@ -177,8 +177,7 @@ func (t *Table) EndRestore(self string, s *Source, now int64) {
 			continue
 		}
 		// A follower's later gap is none of this cluster's, and nor is a loss accepted here that was accepted there.
-		regained := theirs.Regained != 0 && theirs.Regained == theirs.Until && t.GapEndOf(theirs.Cluster) != 0 && s.Table.GapsEnd() == 0
-		if theirs.Cluster != self && (l.Active != self || regained || theirs.Open() && (reliesOnSource || theirs.Late || theirs.Until <= t.PromotedAt)) {
+		if theirs.Cluster != self && (l.Active != self || t.regainsBy(self, s, theirs) || theirs.Open() && (reliesOnSource || theirs.Late || theirs.Until <= t.PromotedAt)) {
 			g := t.gap(theirs.Cluster)
 			g.Term, g.AsOf, g.Until = max(g.Term, theirs.Term), max(g.AsOf, theirs.AsOf), max(g.Until, theirs.Until)
 			g.Last, g.Late, g.Regained = g.Last.OrLater(theirs.Last), g.Late || theirs.Late, max(g.Regained, theirs.Regained)

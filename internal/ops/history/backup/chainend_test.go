@@ -10,7 +10,7 @@ import (
 
 func TestTheEndOfAChainClosesItsGapOnlyIfTheMiddleHasRegainedAll(t *testing.T) {
 	t.Parallel()
-	for _, outcome := range []string{"returns whole", "accepts a risk", "returns on snapshots", "is given up in the middle"} {
+	for _, outcome := range []string{"returns whole", "accepts a risk", "returns on snapshots", "is given up in the middle", "has its risk accepted there"} {
 		r := newRegions(t, 3)
 		lost, middle, promoted := r.sites[0], r.sites[1], r.sites[2]
 		r.follow()
@@ -33,6 +33,10 @@ func TestTheEndOfAChainClosesItsGapOnlyIfTheMiddleHasRegainedAll(t *testing.T) {
 			r.endBackfill(lost)
 		case "returns on snapshots":
 			goBack()
+		case "has its risk accepted there":
+			r.loseLog(lost, goBack)
+			passOn(middle, lost, middle, lost, middle)
+			fallthrough
 		case "is given up in the middle":
 			must.Get(middle.Client.TakeNote(t.Context(), control.Note{}, middle.Map.Features.Version))
 		}
