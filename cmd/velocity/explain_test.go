@@ -76,6 +76,17 @@ func TestAnAuditOfASampleComparesTheValuesOfSoManyKeys(t *testing.T) {
 	expectOutput(t, c, "audit --sample 3", 1, "Shard 0 on n3: ", "found differences")
 }
 
+func TestAnAuditOfASampleFindsTheOneKeyOfAQuietShard(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Options{Nodes: 3, Shards: 1})
+	call(t, c, c.Nodes[0], http.MethodPost, "/v1/events?timeout_ms=20000", `{"id":"1","type":"auth","fields":{"card":"1"}}`)
+	for range 6 { // each adds entries without rows
+		if report := must.Get(c.Admin.AuditSample(devtest.Context(t), 3)); report.Compared["card_auths_30d"] != 3 {
+			t.Fatalf("%+v", report)
+		}
+	}
+}
+
 // turnAuthsIntoLogins changes a stopped node's log, and not its views. It can't if the last entry isn't known to be committed.
 func turnAuthsIntoLogins(t *testing.T, n *devcluster.Node) (changed bool) {
 	t.Helper()

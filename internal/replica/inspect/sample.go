@@ -18,8 +18,8 @@ type Sample struct {
 	Features []string
 }
 
-// drawsPerKey bounds the reads for a sample, on a log with few keys.
-const drawsPerKey = 8
+// These bound the reads for a sample, on a log with few keys.
+const drawsPerKey, entriesPerDraw = 8, 32
 
 // Sample draws up to so many keys that the log's index can find. Each is from an event in the window of some feature,
 // so that short windows are seldom empty.
@@ -35,7 +35,7 @@ func (v View) Sample(ctx context.Context, count int, asOf int64) (samples []Samp
 		if windows[i] >= v.through {
 			continue
 		}
-		found, err := v.keysIn(windows[i]+1+random.Uint64N(v.through-windows[i]), features[i].Family, drawn)
+		found, err := v.keysNear(windows[i], random.Uint64N(v.through-windows[i]), features[i].Family, drawn)
 		if err = cmp.Or(err, v.pace(ctx)); err != nil {
 			return nil, err
 		}
@@ -53,15 +53,20 @@ func (v View) Sample(ctx context.Context, count int, asOf int64) (samples []Samp
 	return samples, nil
 }
 
-// keysIn returns a family's keys in one entry, but for those that have been drawn.
-func (v View) keysIn(index uint64, family *feature.Family, drawn map[event.Hash]bool) (found []Sample, err error) {
-	err = v.open.Rows(index, index, func(_ uint64, row *event.Row) error {
-		e := &row.Event
-		if !countsOn(row, family) || e.Identifiers&family.ByMask == 0 || drawn[family.Key(e)] {
-			return nil
-		}
-		found = append(found, Sample{Key: family.Key(e)})
-		return found[len(found)-1].Query.Decode(bytes.Clone(e.Bytes()))
-	})
+// keysNear returns a family's keys in one of the entries after an index, but for those that have been drawn.
+// It starts so many further on, and passes over entries without rows, which are most on a quiet shard.
+func (v View) keysNear(after, start uint64, family *feature.Family, drawn map[event.Hash]bool) (found []Sample, err error) {
+	entries, hasRows := v.through-after, false
+	for step := uint64(0); step < min(entries, entriesPerDraw) && !hasRows && err == nil; step++ {
+		index := after + 1 + (start+step)%entries
+		err = v.open.Rows(index, index, func(_ uint64, row *event.Row) error {
+			e := &row.Event
+			if hasRows = true; !countsOn(row, family) || e.Identifiers&family.ByMask == 0 || drawn[family.Key(e)] {
+				return nil
+			}
+			found = append(found, Sample{Key: family.Key(e)})
+			return found[len(found)-1].Query.Decode(bytes.Clone(e.Bytes()))
+		})
+	}
 	return found, err
 }
