@@ -12,8 +12,6 @@
 
 - A replica that had caught up was deleted with its unlogged writes when its seat moved. Those from before a risk are now kept and handed back.
 - A write-ahead log that couldn't be read was deleted once the other replicas served, also after an accepted risk. It now stays while a loss is open, and its node is out of service meanwhile.
-
-**Left.** A deleted replica without a log folder drops its writes, since `KeepLog` saves them in that folder and passes over its absence.
-`sim.KnownBugARetiredReplicaWithoutALogFolderDropsItsLastWrites` deletes the folder, and one of four events stays lost. All came back if the node started on its older map. It wasn't run on real nodes, and no fix was tried. Try making the folder.
+- A deleted replica without a log folder dropped its writes, since `KeepLog` saves them there. It now makes the folder. `sim.ARetiredReplicaWithoutALogFolderKeepsItsLastWrites` failed before.
 
 **Tests.** `sim.TheLastWritesOfARetiredShardAreHandedBack`, `sim.LastWritesStayUntilTheirLogIsKept`, `sim.LastWritesAreHandedBackThoughTheirLogCaughtUpBeforeItsSeatMoved` and `sim.LastWritesOutlastAReadError` failed before.

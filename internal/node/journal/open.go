@@ -136,9 +136,11 @@ func (j *Journal) reopened(opened opening, err error) {
 }
 
 // dispensable reports that each of the node's shards has all that it acknowledged on other nodes. A read error may pass, and
-// may come to all nodes at once, so nothing less is a reason to give the log up. After a loss they may lack what it holds.
+// may come to all nodes at once, so nothing less is a reason to give the log up. While windows reach into a loss, they may lack what it holds.
 func (j *Journal) dispensable() bool {
-	return !j.Map().HasOpenLoss() && !slices.ContainsFunc(j.Replicas(), func(r *replica.Replica) bool {
+	m := j.Map()
+	lacking := m.HasOpenLoss() && m.Coverage.GapsEnd() > j.Host.Wall()-m.Features.Reach()
+	return !lacking && !slices.ContainsFunc(j.Replicas(), func(r *replica.Replica) bool {
 		return slices.Contains(j.Map().Shard(r.Shard()).Nodes(), j.Self) && !r.OthersAreIntact()
 	})
 }

@@ -104,3 +104,17 @@ func TestKnownBugAFormerClustersLogWithoutALabelIsReplayed(t *testing.T) {
 	}
 	knownbug.Shows(t, "a former cluster's write-ahead log without a label or marks", wrong)
 }
+
+func TestACopyWithAnotherClustersLabelIsRefusedThoughItHasNoMarks(t *testing.T) {
+	n, w := newTestNode(t), writeOf(1, 5)
+	j := n.reboot(t)
+	j.log.Append(appendHead(nil, 0, w), w.Rows)
+	n.Run(time.Second)
+	if rows, _, err := j.ReadCopy("/wal", 0); err != nil || len(rows) == 0 {
+		t.Fatalf("its own cluster read %d bytes, %v", len(rows), err)
+	}
+	n.Map().ID = "another"
+	if _, _, err := j.ReadCopy("/wal", 0); !errors.Is(err, owner.ErrForeign) {
+		t.Errorf("another cluster got %v", err)
+	}
+}

@@ -57,6 +57,9 @@ func (j *Journal) restore(version int, record []byte) error {
 
 // ReadCopy returns a shard's rows from a copy of any node's log, if the folder exists, and whether damage hides some. It blocks.
 func (j *Journal) ReadCopy(dir string, shard cluster.ShardID) (rows []byte, damaged bool, err error) {
+	if err := owner.CheckCluster(j.Background, dir, j.Map()); err != nil {
+		return nil, false, err
+	}
 	copied := &Journal{Config: Config{Host: j.Host, Dir: dir, Map: j.Map}}
 	found, err := wal.Read(j.Background, dir, recordVersion, func(version int, record []byte) {
 		err := copied.eachWrite(version, record, func(of cluster.ShardID, w *restored) {

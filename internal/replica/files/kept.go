@@ -146,6 +146,11 @@ func (c *Config) saveKeptWrites(writes KeptWrites) error {
 
 // KeepLog keeps the replica's closed log, and any rows that it lacks. It blocks.
 func (c *Config) KeepLog(unlogged KeptWrites, diverged bool) error {
+	if len(unlogged.Rows) > 0 {
+		if err := c.FS.MkdirAll(c.Path(LogFolder)); err != nil {
+			return err
+		}
+	}
 	if diverged {
 		if err := smallfile.Mark(c.FS, filepath.Join(c.Path(LogFolder), divergedNote)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

@@ -60,6 +60,15 @@ func (l Label) Apply(files vfs.FS, dir string) error {
 	return nil
 }
 
+// CheckCluster refuses a folder with another cluster's label, whichever node it is of.
+func CheckCluster(files vfs.FS, dir string, m *cluster.Map) error {
+	found, err := Read(files, dir)
+	if found != nil && !NewLabel(m, found.Node, found.Content).fits(*found) {
+		return fmt.Errorf("%s %w: it holds %v", dir, ErrForeign, found)
+	}
+	return err
+}
+
 // Read returns a folder's label, or nil if it has no readable one.
 func Read(files vfs.FS, dir string) (*Label, error) {
 	path := filepath.Join(dir, File)

@@ -119,6 +119,16 @@ func TestLastWritesOutlastAReadError(t *testing.T) {
 	}
 }
 
+func TestAnUnreadableWriteAheadLogIsGivenUpOnceNoWindowHasTheLoss(t *testing.T) {
+	t.Parallel()
+	l := loseLastWrites(t, 3, 1)
+	l.saveNewestMap()
+	l.saboteur.leap(3 * 26 * time.Hour)
+	l.failReads(syscall.EIO)
+	l.absent.start()
+	l.awaitHealth("with an unreadable write-ahead log")
+}
+
 func TestLastWritesStayUntilTheirLogIsKept(t *testing.T) {
 	t.Parallel()
 	l := loseLastWrites(t, 3, 2)
@@ -220,12 +230,12 @@ func TestKnownBugLastWritesLoseAnUndoneFieldIfTheDamageIsFoundFirst(t *testing.T
 	knownbug.Shows(t, "a log is set aside before its node has the newer map", wrong)
 }
 
-func TestKnownBugARetiredReplicaWithoutALogFolderDropsItsLastWrites(t *testing.T) {
+func TestARetiredReplicaWithoutALogFolderKeepsItsLastWrites(t *testing.T) {
 	t.Parallel()
 	l := loseLastWrites(t, 3, 2)
 	l.shrink()
 	l.saveNewestMap()
 	l.absent.remove(t, dataDir+"/shards/1/log")
 	l.absent.start()
-	knownbug.Shows(t, "a deleted replica without a log folder drops its writes", l.awaitReturn())
+	l.mustBeBack()
 }
