@@ -54,4 +54,23 @@ Three more pairs, with `4c06f682`, met a host that grew calmer. Each was followe
 
 Both builds' collapses follow the withheld cores, and the CPU shows no cost. Behind one proxy, that rate queues in both, so its p99 says little.
 
+## Young and aged again
+
+`edd8ea7c` and `a051f1a4` ran in turn, three times each, as in "Later fixes, young and aged". Eight of the twelve runs were starved, among them all three of the fixes' aged ones.
+
+| | p99 in ms | cores withheld | a node's CPU for an event during the run, in µs | `paid` | loads for 100 events |
+| --- | --- | --- | --- | --- | --- |
+| 0.4, young | 1.38, 5.92\*, 2.59\* | 0.01, 0.89, 0.35 | 15.4, 17.7, 16.3 | 15.1, 19.3, 16.7 | 0, 0, 0 |
+| with the fixes | 1.77, 6.43\*, 1.81 | 0.04, 1.32, 0.03 | 17.6, 16.0, 16.3 | 17.7, 17.4, 15.8 | 0, 0, 0 |
+| 0.4, aged | 1.97, 10.11\*, 3.28\* | 0.03, 0.17, 0.29 | 25.4, 26.7, 26.2 | 20.9, 21.3, 21.1 | 8.9, 8.9, 8.9 |
+| with the fixes | 1,003.52\*, 4.93\*, 3.98\* | 6.12, 1.12, 0.44 | 25.6, 27.7, 28.1 | 27.2, 22.3, 21.5 | 12.4, 12.3, 12.3 |
+
+No answer was wrong. In the run with 6.12 cores withheld, 93.2% were `ok`, and in the others all were. 0.4 met no such host.
+
+Young, the median of `paid` is 4% higher, inside 0.4's range. The fixes' two calm runs have a p99 about 0.4 ms above 0.4's only calm one, though 0.4's calm runs in the sections above reach 1.78.
+The reads' p99 was 0.72, 3.66\* and 1.25\* in 0.4, and 1.00, 4.64\* and 1.10 with the fixes. So few calm runs neither show a cost nor rule one out.
+
+Aged, **the fixes sought 38% more records on disk**, whatever the host withheld. Each build aged one cluster, so these runs don't tell whether the code or that cluster's state is the cause.
+The median of `paid` is 6% higher, and all three lie above 0.4's range. But each met a more starved host than any of 0.4's aged runs, so neither that nor the p99 can be put down to the fixes.
+
 **Not measured:** gRPC, calls that one node relays to another, each fix by itself, and the observers' small writes, which need more than three nodes.
