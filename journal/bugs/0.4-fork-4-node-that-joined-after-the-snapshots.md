@@ -8,7 +8,7 @@
 
 It is then [taken back](0.4-twig-3-old-copies-still-cast-out-the-intact-majority.md), and hands back its events.
 
-**Left,** from reading. It stays out if its name or address is in use. It isn't even noticed if another node has been given its id and removed since, or the control shard went through `accept-risk` before it called.
+**Left,** from reading. It stays out if its name or address is in use. It isn't even noticed if another node has been given its id [before it starts](0.4-joiner-1-lost-joiners-run-as-a-second-cluster.md), or the control shard went through `accept-risk` before it called.
 Its id is in its folders' labels and its Raft ids, so it can't simply take another. We didn't try that.
 
 **Tests.** `server.ACallerWithAnIDThatWasNeverGivenShowsALostJoin` and `server.ACallerWhoseIDIsAnothersShowsALostJoin` have the rule, `sim.ALostMembersCallsHaveOneLossRecorded` the record, and `cluster.KnownBugALostJoinerWhoseIDWasGivenAgainStaysOut` the rest. Only real processes showed the bug itself, since the simulator has no handshake.
