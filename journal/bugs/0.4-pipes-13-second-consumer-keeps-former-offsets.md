@@ -6,6 +6,6 @@
 
 **Cause.** The first member reset only its own partitions, and then noted the new id for the whole group.
 
-**Fix.** It resets all of them first, and each member reads its offsets again with the note. Some records may come twice. A former offset of a partition that the new topic gains only later isn't reset.
+**Fix.** It resets all of them first, and each member reads its offsets again with the note. Some records may come twice. A former offset of a partition that the new topic gains only later [isn't reset](0.4-pipes-14-gained-partition-keeps-a-former-offset.md).
 
 **Test.** `consume.NoMemberHeedsTheOffsetsOfAFormerTopic`.

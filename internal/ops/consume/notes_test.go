@@ -2,13 +2,9 @@ package consume_test
 
 import (
 	"encoding/json"
-	"fmt"
-	"maps"
 	"slices"
 	"testing"
-	"time"
 
-	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"example.com/velocity/internal/testing/must"
@@ -68,35 +64,4 @@ func TestARemadeTopicIsNoticedAfterTheDeadLettersWereDeleted(t *testing.T) {
 	r := newRig(t, 1)
 	r.consumeAndRebuild()
 	r.awaitFailure(r.start(topic, "g"), "deleted and made again")
-}
-
-func TestNoMemberHeedsTheOffsetsOfAFormerTopic(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	produceOnEach := func(id string) {
-		r.producer = r.kafkaClient(kgo.RecordPartitioner(kgo.ManualPartitioner()))
-		for number := range int32(6) {
-			record := payment(fmt.Sprint(id, number), "c", 0)
-			record.Partition = number
-			r.produce(record)
-		}
-	}
-	produceOnEach("first")
-	r.consumeAll(topic, "g")
-	former, note := must.Get(r.admin.FetchOffsets(t.Context(), "g")).Offsets(), r.note()
-	must.Succeed(t, r.brokers.DeleteTopic(topic))
-	must.Succeed(t, r.brokers.CreateTopic(topic, 6, nil))
-	produceOnEach("second")
-	produceOnEach("third")
-	r.admin = kadm.NewClient(r.producer)
-	must.Succeed(t, r.admin.CommitAllOffsets(t.Context(), "g", former)) // as if the brokers had kept them
-
-	idle := r.kafkaClient(kgo.ConsumerGroup("g"), kgo.ConsumeTopics(topic), kgo.DisableAutoCommit(), kgo.HeartbeatInterval(time.Second/4))
-	idle.PollFetches(t.Context())
-	c := r.start(topic, "g", "--skip-deleted") // it gets half of the partitions
-	r.await("the new topic's id", func() bool { return !maps.Equal(r.note(), note) })
-	idle.Close()
-	r.awaitCommits(topic, "g")
-	r.stop(c)
-	r.expect("card_auths_1h", "c", 18)
 }

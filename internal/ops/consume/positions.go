@@ -43,6 +43,16 @@ func (k *connection) takeOver(ctx context.Context, assigned assignment) (assignm
 
 // settlePositions commits those that the group lacks or that move, so that a skip is needed only once.
 func (k *connection) settlePositions(ctx context.Context, assigned assignment) error {
+	listed := map[string]bounds{}
+	if k.SkipDeleted { // otherwise the first fetch checks the position, and needs no other partition to have a leader
+		for topic := range assigned {
+			var err error
+			if listed[topic], err = k.listBounds(ctx, topic); err != nil {
+				return fmt.Errorf("listing the offsets of %s: %w", topic, err)
+			}
+		}
+	}
+	// The note is read last, since another member may have gone ahead meanwhile.
 	noted, offsets, err := k.notedTopics(ctx)
 	if err != nil {
 		return err
@@ -52,7 +62,7 @@ func (k *connection) settlePositions(ctx context.Context, assigned assignment) e
 		if err := k.skipIfAllowed(cmp.Or(remade, k.checkRoomForID(noted, topic))); err != nil {
 			return err
 		}
-		if err := k.settleTopic(ctx, topic, assigned[topic], offsets, remade != nil); err != nil {
+		if err := k.settleTopic(ctx, topic, assigned[topic], listed[topic], offsets, remade != nil); err != nil {
 			return err
 		}
 	}
@@ -61,17 +71,11 @@ func (k *connection) settlePositions(ctx context.Context, assigned assignment) e
 
 // settleTopic heeds no commit if the topic was remade, since some brokers keep those of the former one.
 // It then resets the other members' partitions too, as the note will no longer tell them.
-func (k *connection) settleTopic(ctx context.Context, topic string, positions map[int32]kgo.Offset, latest kadm.OffsetResponses, remade bool) error {
-	var bounds bounds
-	if k.SkipDeleted { // otherwise the first fetch checks the position, and needs no other partition to have a leader
-		var err error
-		if bounds, err = k.listBounds(ctx, topic); err != nil {
-			return fmt.Errorf("listing the offsets of %s: %w", topic, err)
-		}
-	}
+func (k *connection) settleTopic(ctx context.Context, topic string, positions map[int32]kgo.Offset, bounds bounds, latest kadm.OffsetResponses, remade bool) error {
 	moved := map[int32]kgo.EpochOffset{}
 	for number, has := range bounds {
-		if _, own := positions[number]; remade && !own {
+		_, own := positions[number]
+		if former, kept := latest.Lookup(topic, number); remade && !own && kept && former.At != has.from {
 			moved[number] = kgo.EpochOffset{Epoch: -1, Offset: has.from}
 		}
 	}

@@ -143,12 +143,17 @@ func (r *rig) consumeAll(from, group string, more ...string) {
 // expect waits for an exact value, but not for the right one.
 func (r *rig) expect(name, card string, want int64) {
 	r.t.Helper()
+	if got := r.okValue(name, card); got != want {
+		r.t.Errorf("%s of %s is %d, not %d", name, card, got, want)
+	}
+}
+
+func (r *rig) okValue(name, card string) int64 {
+	r.t.Helper()
 	var got client.Feature
 	r.await("an ok value", func() bool {
 		got, _ = must.Get(r.velocity.Counts(r.t.Context(), client.Query{Fields: []client.Field{client.Text("card", card)}})).Feature(name)
 		return got.Status == client.OK
 	})
-	if got.Value != want {
-		r.t.Errorf("%s of %s is %d, not %d", name, card, got.Value, want)
-	}
+	return got.Value
 }
