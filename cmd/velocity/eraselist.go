@@ -24,7 +24,7 @@ type listFlags struct {
 	Trim      bool     `group:"List" env:"-" help:"Drop spaces around cells."`
 	AsNumber  []string `group:"List" placeholder:"NAME" env:"-" help:"Fields in which 43.00 is 43."`
 	AsText    []string `group:"List" placeholder:"NAME" env:"-" help:"Fields whose cells are taken as they are."`
-	OneHeader bool     `group:"List" env:"-" help:"Vouch that no files were joined, so that a cell such as giftcard is a value."`
+	OneHeader bool     `group:"List" env:"-" help:"Vouch that no files were joined and no quote is stray, so that a cell such as giftcard, or one of several lines, is a value."`
 }
 
 // An eraseList has a request for each cell.

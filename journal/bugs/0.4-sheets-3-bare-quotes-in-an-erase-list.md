@@ -6,6 +6,6 @@
 
 **Cause.** That is valid CSV, with one long cell.
 
-**Open.** No fix was tried. Refusing a cell over several lines should do.
+**Fix.** A list with a cell of several lines is refused, unless `--one-header` vouches for it.
 
-**Test.** `source.KnownBugTwoBareQuotesSwallowAListsIdentifiers`.
+**Test.** `source.TwoBareQuotesSwallowNoIdentifiers`. `AListKeepsUnusualKeys` now expects the option for such keys.

@@ -78,12 +78,17 @@ func ReadList(raw io.Reader, defs *feature.Set, encoding string, oneHeader bool)
 			return nil, fmt.Errorf("line %d is another header; give each file by itself", line)
 		case bare && strings.Contains(last, "\r"):
 			return nil, fmt.Errorf("line %d: the file has two kinds of line ends; save it again", line)
+		case quoted && !oneHeader && slices.ContainsFunc(cells, hasSeveralLines):
+			return nil, fmt.Errorf("line %d has a cell of several lines, which may be identifiers between two stray quotes; "+
+				"mend the quotes, or pass --one-header if it is one value", line)
 		default:
 			rows, finder.ends = append(rows, row), append(finder.ends, lastCell{last, bare, belowHeader, row.Number})
 			belowHeader = false
 		}
 	}
 }
+
+func hasSeveralLines(cell string) bool { return strings.ContainsAny(strings.TrimSpace(cell), "\r\n") }
 
 func readList(raw io.Reader, encoding string) ([]byte, error) {
 	decoded, _, err := decode(raw, encoding)

@@ -16,7 +16,7 @@ func TestAListKeepsUnusualKeys(t *testing.T) {
 				t.Errorf("%q: got %v, %v", text, list, err)
 			}
 			_, err := ReadList(strings.NewReader(text), featurefile.Reference(), "", false)
-			if strings.Contains(fmt.Sprint(err), "--one-header") != (key == "account") {
+			if strings.Contains(fmt.Sprint(err), "--one-header") != (key == "account" || hasSeveralLines(key)) {
 				t.Errorf("%q without the option: got %v", text, err)
 			}
 		}

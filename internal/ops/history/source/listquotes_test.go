@@ -1,18 +1,23 @@
 package source
 
 import (
-	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
 	"example.com/velocity/internal/model/feature/featurefile"
-	"example.com/velocity/internal/testing/knownbug"
 )
 
-func TestKnownBugTwoBareQuotesSwallowAListsIdentifiers(t *testing.T) {
-	var broken error
-	if _, err := ReadList(strings.NewReader("card\n\"c1\nc2\nc3\"\n"), featurefile.Reference(), "", false); err == nil {
-		broken = errors.New("three lines pass for one identifier")
+func TestTwoBareQuotesSwallowNoIdentifiers(t *testing.T) {
+	for _, end := range []string{"\n", "\r\n", "\r"} {
+		for _, text := range []string{`card|"c1|c2|c3"|`, `card,device|"c1,d1|c2",d2|`} {
+			text = strings.ReplaceAll(text, "|", end)
+			if _, err := ReadList(strings.NewReader(text), featurefile.Reference(), "", false); !strings.Contains(fmt.Sprint(err), "line 2 has a cell of several lines") {
+				t.Errorf("%q: got %v", text, err)
+			}
+			if list, err := ReadList(strings.NewReader(text), featurefile.Reference(), "", true); err != nil || len(list.Rows) != 1 {
+				t.Errorf("%q with --one-header: got %v, %v", text, list, err)
+			}
+		}
 	}
-	knownbug.Shows(t, "two bare quotes swallow a list's identifiers", broken)
 }
