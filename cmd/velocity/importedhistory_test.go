@@ -52,6 +52,30 @@ func TestImportedHistoryCountsInABacktestButGetsNoValues(t *testing.T) {
 	}
 }
 
+func TestABacktestTellsLateEventsByTheIDMemoryOfTheirSource(t *testing.T) {
+	t.Parallel()
+	const features = "fields: {card: key}\nfeatures: [{name: auths, events: auth, by: card, window: 30d}]"
+	c := devtest.Start(t, devcluster.Options{Nodes: 1, Features: featureFile(t, "id_memory: 5d\n"+features)})
+	in, out := filepath.Join(t.TempDir(), "in.csv"), filepath.Join(t.TempDir(), "out.jsonl")
+	must.Succeed(t, os.WriteFile(in, fmt.Appendf(nil, "id,type,time,card\nold,auth,%d,c\n", time.Now().AddDate(0, 0, -9).UnixMilli()), 0o600))
+	expectOutput(t, c, "import "+in, 0)
+	for _, id := range []string{"a", "b"} {
+		sendEvent(t, c, id, "auth", time.Now().AddDate(0, 0, -3), `"card": "c"`)
+	}
+	expectOutput(t, c, "export events --arrived -o "+out, 0)
+	var parts []string // each is a batch
+	for line := range strings.Lines(string(must.Get(os.ReadFile(out)))) {
+		parts = append(parts, fmt.Sprint(out, len(parts)))
+		must.Succeed(t, os.WriteFile(parts[len(parts)-1], []byte(line), 0o600))
+	}
+	for _, memory := range []string{"", "id_memory: 30d\n"} {
+		got := devtest.Run(t, append([]string{"backtest", "--features", featureFile(t, memory+features), "-o", "-"}, parts...)...)
+		if strings.Count(got.Stdout, "null") != 1 || !strings.Contains(got.Stderr, "\n1 got no values") {
+			t.Errorf("with %q: got %s%s", memory, got.Stdout, got.Stderr)
+		}
+	}
+}
+
 func TestKnownBugARecentImportedRowSeesTheFutureInABacktest(t *testing.T) {
 	t.Parallel()
 	var broken error

@@ -10,6 +10,6 @@
 
 **Passed over.** Keeping that arrival. Live events from before the import would then see rows that their replies didn't, and `explain --at` searches only the log near its time.
 
-**Still open.** An export doesn't tell a younger imported row from a late live one. That would take a mark in stamps and exports. Values are also withheld from a late live event if the backtest's `id_memory` would have refused it.
+**Still open.** An export doesn't tell a younger imported row from a late live one. That would take a mark in stamps and exports.
 
 **Test.** `velocity.ImportedHistoryCountsInABacktestButGetsNoValues`, and `velocity.KnownBugARecentImportedRowSeesTheFutureInABacktest`.

@@ -42,7 +42,11 @@ type Backtest struct {
 	step     atomic.Pointer[step]
 
 	firstArrivals []int64 // of the rows that each worker has read
+	imported      atomic.Int64
 }
+
+// Imported returns how many rows got no values, as they arrived too late for live events.
+func (b *Backtest) Imported() int64 { return b.imported.Load() }
 
 // A step is a part of the work, and how far that has come.
 type step struct {
@@ -130,6 +134,7 @@ func (b *Backtest) read(ctx context.Context, hasher *event.Hasher, copies *sorte
 			}
 			body = append(row.AppendServed(body[:0]), row.Encoded...)
 			if row.Imported {
+				b.imported.Add(1)
 				clear(body[:servedSize(b.Features)])
 			}
 			return in.add(recent.scatter(order{event.ReadHash(row.Encoded), row.Arrived, row.Place}), body)

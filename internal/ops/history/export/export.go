@@ -78,6 +78,9 @@ func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 	rows.note = transfer.NewExportNote(x.layout, x.summary.AsOf.UnixMilli(), expired)
 	rows.note.AddLackOfOthers(x.layout)
 	rows.note.Selection = o.IDPrefix != ""
+	if o.Arrived && !rows.note.DefaultIDMemory {
+		rows.note.IDMemory = x.layout.Features.IDMemory
+	}
 	if o.Format == Parquet {
 		rows.rows = newEventParquet(out, x.layout, o.Arrived)
 	}

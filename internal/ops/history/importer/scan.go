@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -87,13 +88,27 @@ func (s *Scan) Run(ctx context.Context) (report Report, _ error) {
 type placedJob struct {
 	*job
 	place uint64 // of its first row
+	// Each batch hands the next the greatest age of a live event, as the note on an export's first row has it.
+	ageAbove <-chan int64
+	ageBelow chan<- int64
+}
+
+// liveAge is called once, with the note of the batch's first row. It returns 0 if no note has said.
+func (j placedJob) liveAge(note transfer.ExportNote) int64 {
+	age := cmp.Or(note.LiveAge(), <-j.ageAbove)
+	j.ageBelow <- age
+	return age
 }
 
 func (r *run) deal(ctx context.Context, ordered chan<- *job, work chan<- placedJob) {
 	defer close(ordered)
 	var place uint64
+	above := make(chan int64)
+	close(above)
 	submit := func(j *job) error {
-		next := placedJob{j, place}
+		below := make(chan int64, 1)
+		next := placedJob{j, place, above, below}
+		above = below
 		j.done, place = make(chan struct{}), place+uint64(j.batch.Size)
 		select {
 		case work <- next:
@@ -124,6 +139,7 @@ func (s *Scan) work(ctx context.Context, r *run, work <-chan placedJob, take fun
 				j.err = s.scanBatch(ctx, r, e, j, take)
 			}
 			j.batch = source.Batch{}
+			close(j.ageBelow)
 			close(j.done)
 		case <-ctx.Done():
 			return
@@ -135,10 +151,18 @@ func (s *Scan) scanBatch(ctx context.Context, r *run, e *rowEncoder, j placedJob
 	path, rows, scanned := r.inputs[j.at.File].Path, j.batch.Rows(), Scanned{Request: &e.request}
 	e.rows.begin(j.batch)
 	e.rows.settleBooleans(ctx, j.batch, rows)
+	var liveAge int64
+	var note transfer.ExportNote
+	if len(rows) == 0 {
+		j.liveAge(note)
+	}
 	for i := range rows {
 		parsed, from, err := e.rows.read(&rows[i])
 		if err == nil && from.Note != "" {
-			err = e.scanNote(j.job, from.Note)
+			note, err = e.scanNote(j.job, from.Note)
+		}
+		if i == 0 {
+			liveAge = cmp.Or(j.liveAge(note), e.defs.IDMemory)
 		}
 		if from.Note != "" && parsed.ID == "" && parsed.Type == "" { // an export without events
 			continue
@@ -163,7 +187,7 @@ func (s *Scan) scanBatch(ctx context.Context, r *run, e *rowEncoder, j placedJob
 			j.totals.Incomplete++
 		}
 		j.totals.Rows, scanned.Place = j.totals.Rows+1, j.place+uint64(i)
-		scanned.Imported = from.Fingerprint != "" && scanned.Arrived-scanned.Time > e.defs.IDMemory+intake.MaxFuture.Milliseconds()
+		scanned.Imported = from.Fingerprint != "" && scanned.Arrived-scanned.Time > liveAge+intake.MaxFuture.Milliseconds()
 		if err := take(&scanned); err != nil {
 			return err
 		}
@@ -172,10 +196,9 @@ func (s *Scan) scanBatch(ctx context.Context, r *run, e *rowEncoder, j placedJob
 }
 
 // scanNote tallies an export's note. It refuses one that shows that a field holds something else than the features take it for.
-func (e *rowEncoder) scanNote(j *job, text string) error {
-	var note transfer.ExportNote
+func (e *rowEncoder) scanNote(j *job, text string) (note transfer.ExportNote, _ error) {
 	if json.Unmarshal([]byte(text), &note) != nil {
-		return errors.New("the export's note is damaged")
+		return note, errors.New("the export's note is damaged")
 	}
 	if !slices.Contains(e.source.Ignore, "export_note") { // a request body is read whole all the same
 		j.tally.add(tallyOf(note, e.source))
@@ -186,10 +209,10 @@ func (e *rowEncoder) scanNote(j *job, text string) error {
 	}
 	for _, field := range e.defs.Fields {
 		if kind, had := kinds[field.Name]; !e.isUnread(field) && kind != field.Kind() && (had || field.Type == feature.Network) {
-			return fmt.Errorf("the export's source had no field %s of this kind, and hashes can't be turned into it; use raw rows", field.Name)
+			return note, fmt.Errorf("the export's source had no field %s of this kind, and hashes can't be turned into it; use raw rows", field.Name)
 		}
 	}
-	return nil
+	return note, nil
 }
 
 // isUnread reports that no feature needs a field, or that the user has left it out.

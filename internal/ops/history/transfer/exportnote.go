@@ -24,6 +24,8 @@ type ExportNote struct {
 	control.Note
 	// DefaultIDMemory says that each of the source's features had its own id memory, whatever its feature file said.
 	DefaultIDMemory bool `json:"default_id_memory,omitempty"`
+	// IDMemory is the source's, if that isn't the default. Only exports with arrivals have it, and none from before 0.5.
+	IDMemory int64 `json:"id_memory_ms,omitempty"`
 
 	// Counted promises a Total on the last row. Older exports have neither.
 	Counted   bool   `json:"counted,omitempty"`
@@ -58,6 +60,14 @@ func (n *ExportNote) AddLackOfOthers(m *cluster.Map) {
 		end = n.AsOf + coverage.DatedAhead
 	}
 	n.Add(feature.Gaps{Types: m.Features.GapsOfAll(end).Types})
+}
+
+// LiveAge returns the greatest age of the source's live events, or 0 if the note doesn't say.
+func (n *ExportNote) LiveAge() int64 {
+	if n.DefaultIDMemory {
+		return feature.Day
+	}
+	return n.IDMemory
 }
 
 // Alone reports that the note's row has no event, as the export had none.
