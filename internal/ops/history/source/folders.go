@@ -55,12 +55,14 @@ func (o Options) allFolders(path string) (found []Folder, err error) {
 	} else if path, err = filepath.Abs(path); err != nil {
 		return nil, err
 	}
-	for _, folder := range slices.Backward(folderNames(path)) {
+	linked, written := folderNames(path)
+	for i, folder := range slices.Backward(slices.Concat(linked, written)) {
 		name, value, isColumn := strings.Cut(folder, "=")
 		name, value = unescape(name), unescape(value)
 		role, known := o.Role(name)
 		switch {
 		case !isColumn || !known && slices.Contains(calendar, fold(name)):
+		case i < len(linked) && (!known || role == Type && o.Type != "" && !slices.Contains(o.Types, value)): // the user never wrote it
 		case !known:
 			return nil, o.undeclared("a folder of the path stands for the column", []string{name})
 		case role != Ignored && role != Unnamed:
@@ -70,15 +72,15 @@ func (o Options) allFolders(path string) (found []Folder, err error) {
 	return found, nil
 }
 
-// folderNames lists a path's folders from the outer to the inner, after any others that its links lead through.
-func folderNames(path string) []string {
+// folderNames lists a path's folders, and any others that its links lead through, from the outer to the inner.
+func folderNames(path string) (linked, written []string) {
 	split := func(path string) []string { return strings.Split(filepath.Dir(path), string(filepath.Separator)) }
-	written := split(path)
+	written = split(path)
 	target, err := filepath.EvalSymlinks(path)
 	if err != nil { // it is a pipe, or opening it fails too
-		return written
+		return nil, written
 	}
-	return append(slices.DeleteFunc(split(target), func(name string) bool { return slices.Contains(written, name) }), written...)
+	return slices.DeleteFunc(split(target), func(name string) bool { return slices.Contains(written, name) }), written
 }
 
 // unescape undoes the %2F with which writers keep a value inside one folder's name. A lone % stands for itself.

@@ -22,3 +22,19 @@ func TestALinkKeepsThePartitionOfItsTarget(t *testing.T) {
 		file.Close()
 	}
 }
+
+func TestALinkMayLeadThroughFoldersThatAreNoPartitions(t *testing.T) {
+	for _, target := range []string{"run_id=7", "type=full"} {
+		dir := t.TempDir() + "/"
+		must.Succeed(t, os.Mkdir(dir+target, 0o700))
+		must.Succeed(t, os.WriteFile(dir+target+"/a.csv", []byte("id,time\na,1\n"), 0o600))
+		must.Succeed(t, os.Symlink(target, dir+"latest"))
+		file := must.Get((&Input{Path: dir + "latest/a.csv"}).Open(Options{Types: []string{"auth"}, Type: "auth"}))
+		for _, folder := range must.Get(file.Next()).Folders {
+			if folder.Value != "auth" {
+				t.Errorf("%s gives the folder %v", target, folder)
+			}
+		}
+		file.Close()
+	}
+}
