@@ -40,6 +40,7 @@ type readingFlags struct {
 	IgnoreType       []string          `group:"Reading" placeholder:"NAME" help:"Do without an export's events of types that no feature names." env:"-"`
 	Type             string            `group:"Reading" placeholder:"NAME" help:"The event type of rows that have none."`
 	BackslashEscapes bool              `group:"Reading" help:"In quoted CSV cells, a backslash escapes a quote or a backslash."`
+	Multiline        bool              `group:"Reading" help:"Vouch that no quote is stray, so that a CSV cell may have lines that look like rows." env:"-"`
 	Encoding         string            `group:"Reading" placeholder:"NAME" help:"The encoding of text that isn't UTF-8, such as windows-1252."`
 	Timezone         string            `group:"Reading" placeholder:"ZONE" help:"The zone of times without an offset, such as UTC or Europe/London."`
 	DateOrder        string            `group:"Reading" enum:",dmy,mdy" default:"" placeholder:"dmy|mdy" help:"How to read dates such as 01/02/2027."`
@@ -164,7 +165,7 @@ func (f *clusterFlags) dialPool(ctx context.Context, addr string, o pool.Options
 }
 
 func (f *readingFlags) reading() (r importer.Reading, err error) {
-	r.Source = source.Options{Rename: f.Column, Ignore: f.Ignore, Encoding: f.Encoding, Type: f.Type, Backslashes: f.BackslashEscapes}
+	r.Source = source.Options{Rename: f.Column, Ignore: f.Ignore, Encoding: f.Encoding, Type: f.Type, Backslashes: f.BackslashEscapes, Multiline: f.Multiline}
 	r.Cells = spelling.Cells{Null: f.Null, Trim: f.Trim, Thousands: f.Thousands, Verbatim: f.Verbatim}
 	r.Scale, r.AsNumber, r.AsBoolean, r.AsText, r.OneHeader = f.Scale, f.AsNumber, f.AsBoolean, f.AsText, f.OneHeader
 	r.Times, r.IgnoreTypes = spelling.Times{DateOrder: f.DateOrder, Unit: f.TimeUnit}, f.IgnoreType

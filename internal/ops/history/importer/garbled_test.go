@@ -56,18 +56,19 @@ func TestACellOfSeveralLinesLoads(t *testing.T) {
 	t.Parallel()
 	typed, untyped := "id,type,time,notes\na,auth,"+stamp, "id,time,notes\na,"+stamp
 	for _, test := range []struct {
-		start, line     string
-		verbatim, loads bool
+		start, line      string
+		multiline, loads bool
 	}{
 		{typed, "12 MG Road, Indiranagar, Bengaluru 560038, India", false, true},
 		{typed, `{""code"":51,""msg"":""no"",""ref"":8812345,""v"":2}`, false, true},
 		{untyped, "12 MG Road,560038,India", false, true},
 		{untyped, "b," + stamp + ",27", false, false},
+		{typed, "b,undeclared," + stamp + ",27", false, false},
 		{typed, "b,auth," + stamp + ",27", false, false},
 		{typed, "b,auth," + stamp + ",27", true, true},
 	} {
 		reading := Reading{Source: source.Options{Ignore: []string{"notes"}, Type: "auth"}}
-		reading.Cells.Verbatim = test.verbatim
+		reading.Cells.Verbatim, reading.Source.Multiline = true, test.multiline
 		if _, messages := load(t, test.start+",\"Priya\n"+test.line+"\"\n", reading); (messages == "") != test.loads {
 			t.Errorf("%+v: got %q", test, messages)
 		}

@@ -28,12 +28,12 @@ func (r *csvReader) checkLastCell(cell string) error {
 }
 
 var errQuotedRows = errors.New("a quoted cell runs over lines that look like rows of their own, and none of them is loaded; " +
-	`if the quote is part of a value, put that cell in quotes and write the inner one as ""; if it is one cell, pass --verbatim`)
+	`if the quote is part of a value, put that cell in quotes and write the inner one as ""; if it is one cell, pass --multiline`)
 
 // checkQuotedLines takes the text of a record over several lines. A dump that quotes nothing may have two quotes by chance.
 func (r *csvReader) checkQuotedLines(text []byte) error {
 	lines := bytes.FieldsFunc(bytes.ReplaceAll(text, []byte(`"`), nil), func(c rune) bool { return c == '\r' || c == '\n' })
-	if r.options.Cells.Verbatim || len(lines) < 2 || !r.layout.mayBeginRow(lines[0]) {
+	if r.options.Multiline || len(lines) < 2 || !r.layout.mayBeginRow(lines[0]) {
 		return nil
 	}
 	for _, line := range lines[1:] {
@@ -46,18 +46,25 @@ func (r *csvReader) checkQuotedLines(text []byte) error {
 
 // isEventLike takes lines with all the columns. It goes by a declared type, or else by a time that is written like the first line's.
 func (r *csvReader) isEventLike(line, first []byte) bool {
-	const shortestDate = len("20270105")
 	l := r.layout
 	cell := func(line []byte, at int) string {
 		return strings.TrimSpace(strings.Split(string(line), l.separator)[at])
 	}
-	if at := slices.IndexFunc(l.Columns, func(c Column) bool { return c.Role == Type }); at >= 0 && cell(line, at) != "" {
-		return slices.Contains(r.options.Types, cell(line, at))
-	} else if l.timeColumn < 0 {
-		return true
+	var eventType string
+	if at := slices.IndexFunc(l.Columns, func(c Column) bool { return c.Role == Type }); at >= 0 {
+		eventType = cell(line, at)
 	}
-	time := cell(line, l.timeColumn)
-	return len(time) >= shortestDate && firstMark(time) == firstMark(cell(first, l.timeColumn))
+	if slices.Contains(r.options.Types, eventType) {
+		return true
+	} else if l.timeColumn < 0 {
+		return eventType == ""
+	}
+	return isWrittenLike(cell(line, l.timeColumn), cell(first, l.timeColumn))
+}
+
+func isWrittenLike(text, time string) bool {
+	const shortestDate = len("20270105")
+	return len(text) >= shortestDate && firstMark(text) == firstMark(time)
 }
 
 // firstMark returns a time's first character that is no part of a number, if it has one.

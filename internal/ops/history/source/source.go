@@ -43,6 +43,7 @@ type Options struct {
 	Encoding    string            // of text without a byte order mark; empty means UTF-8
 	Type        string            // of rows that have none
 	Backslashes bool              // they escape quotes in CSV
+	Multiline   bool              // a quoted CSV cell may have lines that look like rows
 
 	// The importer applies these. They are here to be refused for a file that doesn't take them.
 	Cells    spelling.Cells
