@@ -1,10 +1,12 @@
 package backup
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -20,13 +22,7 @@ func TestTheEndOfAChainClosesItsGapOnlyIfTheMiddleHasRegainedAll(t *testing.T) {
 		r.send("auth", 0)
 		r.promote(promoted, true)
 		r.wait(time.Minute)
-		passOn := func(path ...*site) {
-			for i, from := range path[:len(path)-1] {
-				from.backUp()
-				r.restore(path[i+1], from)
-			}
-		}
-		passOn(promoted, middle)
+		r.passOn(promoted, middle)
 		switch outcome {
 		case "accepts a risk":
 			r.acceptRisk(lost)
@@ -35,16 +31,43 @@ func TestTheEndOfAChainClosesItsGapOnlyIfTheMiddleHasRegainedAll(t *testing.T) {
 			goBack()
 		case "has its risk accepted there":
 			r.loseLog(lost, goBack)
-			passOn(middle, lost, middle, lost, middle)
+			r.passOn(middle, lost, middle, lost, middle)
 			fallthrough
 		case "is given up in the middle":
 			must.Get(middle.Client.TakeNote(t.Context(), control.Note{}, middle.Map.Features.Version))
 		}
 		for range 3 {
-			passOn(promoted, middle, lost, middle, promoted)
+			r.passOn(promoted, middle, lost, middle, promoted)
 		}
 		if closed := promoted.Map.Coverage.GapsEnd() == 0; closed != (outcome == "returns whole") || closed && len(promoted.Distinct()) != 2 {
 			t.Errorf("if the lost region %s, the promoted one has %d events and the gaps %+v", outcome, len(promoted.Distinct()), promoted.Map.Coverage.Gaps)
 		}
 	}
+}
+
+// passOn has each region restore the one before it.
+func (r *regions) passOn(path ...*site) {
+	for i, from := range path[:len(path)-1] {
+		from.backUp()
+		r.restore(path[i+1], from)
+	}
+}
+
+func TestKnownBugALossThatAStandbyAcceptsReachesTheActiveCluster(t *testing.T) {
+	t.Parallel()
+	r := newRegions(t, 3)
+	lost, standby, promoted := r.sites[0], r.sites[1], r.sites[2]
+	r.exchange()
+	goBack := lost.Snapshot()
+	r.send("auth", 0)
+	r.promote(promoted, true)
+	r.loseLog(lost, goBack)
+	r.passOn(promoted, standby, lost, standby, lost, standby)
+	must.Get(standby.Client.TakeNote(t.Context(), control.Note{}, standby.Map.Features.Version))
+	r.passOn(standby, lost, promoted)
+	var broken error
+	if promoted.Map.Coverage.GapsEnd() == 0 && len(promoted.Distinct()) == 0 {
+		broken = errors.New("its gap has closed without the event")
+	}
+	knownbug.Shows(t, "a loss that only a standby has accepted is accepted on the active cluster too", broken)
 }

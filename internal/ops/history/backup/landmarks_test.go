@@ -68,6 +68,19 @@ func TestKnownBugARegionThatTheLastReleasePromotedTrustsANewBackup(t *testing.T)
 	knownbug.Shows(t, "release 0.4 keeps no landmark", broken)
 }
 
+func TestKnownBugABackupOfTheLastReleaseTellsOfNoRollback(t *testing.T) {
+	r, lost, promoted := lostAfterASnapshot(t)
+	r.demote(lost)
+	lost.backUp()
+	lost.rewriteAsRelease4()
+	lost.dropFromManifest("rollbacks", "lost")
+	var broken error
+	if r.restore(promoted, lost); promoted.Map.Coverage.GapsEnd() == 0 && len(promoted.Distinct()) < 2 {
+		broken = errors.New("the gap has closed without the last event")
+	}
+	knownbug.Shows(t, "release 0.4 notes no rollback in its backup", broken)
+}
+
 func TestAStandbyOnSnapshotsRegainsItsLastTermWithoutItsBackup(t *testing.T) {
 	t.Parallel()
 	r, first, second := twoRegions(t, definitionsOf("", authsOfAMonth))

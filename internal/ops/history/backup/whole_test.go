@@ -94,12 +94,16 @@ func (r *regions) expectAfterSwitch(to *site, name string, events int) {
 
 // rewriteAsRelease4 takes the members out of a manifest that 0.4 didn't write.
 func (s *site) rewriteAsRelease4() {
+	s.dropFromManifest("definitions", "signatures", "map_version", "went_back", "missed", "let_go")
+}
+
+func (s *site) dropFromManifest(names ...string) {
 	data, _, err := s.store.Get(s.t.Context(), manifestName)
 	var stored envelope
 	var members map[string]json.RawMessage
 	must.Succeed(s.t, errors.Join(err, json.Unmarshal(data, &stored)))
 	must.Succeed(s.t, json.Unmarshal(stored.Backup, &members))
-	for _, name := range []string{"definitions", "signatures", "map_version", "went_back", "missed", "let_go"} {
+	for _, name := range names {
 		delete(members, name)
 	}
 	stored.Backup = must.Get(json.Marshal(members))
