@@ -30,4 +30,6 @@ These are the whole package with `GOMAXPROCS=32`, on four cores that the first t
 
 We didn't measure the last two changes apart. The tests that don't run in parallel had 267 s of the CPU, and now have 26.
 
-**The trial failed.** Beside other work, at a load average of 60 on a host that withheld about a third of its cores, the plain command raised that to 390, and had reported only one package when we ended it after nine minutes. So CI keeps `-p 4`. It has yet to be tried on an idle machine.
+**The trial failed.** Beside other work, at a load average of 60 on a host that withheld about a third of its cores, the plain command raised that to 390, and had reported only one package when we ended it after nine minutes.
+
+On an idle machine it then passed, in one trial of 220 s. CI keeps `-p 4`, since its host may be shared.

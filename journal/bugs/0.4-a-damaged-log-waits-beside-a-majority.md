@@ -4,7 +4,7 @@
 
 **How it shows.** Two seconds after a shard's resume, one node loses power and has a byte of its log flipped. The other two serve, but a minute later it still waits for them to send the damaged entries. No answer is wrong.
 
-**Cause.** Not traced. At the end it no longer asks whether the others are intact, so it never gives its log up.
+**Cause.** Not traced. The damage has stopped its replay, and `mendForReplay` neither gets the entries nor gives the log up.
 
 **Open.** No fix was tried, and it wasn't staged on real nodes.
 
