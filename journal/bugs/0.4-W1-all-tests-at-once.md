@@ -32,4 +32,4 @@ We didn't measure the last two changes apart. The tests that don't run in parall
 
 **The trial failed.** Beside other work, at a load average of 60 on a host that withheld about a third of its cores, the plain command raised that to 390, and had reported only one package when we ended it after nine minutes.
 
-On an idle machine it then passed, in one trial of 220 s. CI keeps `-p 4`, since its host may be shared.
+On an idle machine it then passed, in one trial of 220 s, in which 49 packages came from the test cache. CI keeps `-p 4`, since its host may be shared.
