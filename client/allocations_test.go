@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"example.com/velocity/client"
-	"example.com/velocity/internal/server/apitest"
+	"example.com/velocity/internal/testing/apitest"
 )
 
 func TestAReusedCallDoesNotAllocate(t *testing.T) {

@@ -66,7 +66,7 @@ func (c *Client) StartCounts(call *Call, q *Query) error {
 	}
 	c.begin(call)
 	switch err := c.prepareQuery(call, call.sent.Map.Features, q); {
-	case err == nil && (call.request.Families != 0 || len(q.Fields) == 0):
+	case err == nil && (call.request.Groups != 0 || len(q.Fields) == 0):
 		c.submit(call, false, clusterTimeout(call.Timeout))
 	case err == nil, intake.NeedsRecheck(err):
 		(&recheck{client: c, call: call, query: q.Clone()}).start()
@@ -112,7 +112,7 @@ func (c *Client) submit(call *Call, write bool, timeout time.Duration) {
 	if sent.Done == nil {
 		sent.Done, sent.Upgrade = call.finish, call.upgrade
 	}
-	sent.Event, sent.Families, sent.Write = call.request.Encoded, call.request.Families, write
+	sent.Event, sent.Groups, sent.Write = call.request.Encoded, call.request.Groups, write
 	sent.Strict, sent.Timeout = call.Strict, timeout
 	sent.DoneChanges = [...]prefetch.Span{prefetch.Head(call, ownBytes), prefetch.Elements(call.Reply.Features)}
 	call.cluster.Submit(sent)
@@ -125,7 +125,7 @@ func clusterTimeout(timeout time.Duration) time.Duration {
 
 func (call *Call) upgrade() {
 	call.request.Upgrade(call.sent.Map.Features)
-	call.sent.Event, call.sent.Families = call.request.Encoded, call.request.Families
+	call.sent.Event, call.sent.Groups = call.request.Encoded, call.request.Groups
 }
 
 func (call *Call) finish() {

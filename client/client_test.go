@@ -12,7 +12,7 @@ import (
 	"example.com/velocity/client"
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/model/feature/featurefile"
-	"example.com/velocity/internal/server/apitest"
+	"example.com/velocity/internal/testing/apitest"
 )
 
 var auth = client.Event{ID: "a", Type: "auth", Fields: []client.Field{

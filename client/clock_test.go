@@ -7,7 +7,7 @@ import (
 	"example.com/velocity/client"
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/platform/host"
-	"example.com/velocity/internal/server/apitest"
+	"example.com/velocity/internal/testing/apitest"
 )
 
 func TestARefusalHandsOutNoStampOfAWrongClock(t *testing.T) {

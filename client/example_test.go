@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.com/velocity/client"
-	"example.com/velocity/internal/server/apitest"
+	"example.com/velocity/internal/testing/apitest"
 )
 
 // This example runs against `velocity dev`.

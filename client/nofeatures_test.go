@@ -8,7 +8,7 @@ import (
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature/featurefile"
-	"example.com/velocity/internal/server/apitest"
+	"example.com/velocity/internal/testing/apitest"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -17,7 +17,7 @@ const tillUnused = "fields: {card: key, till: key}\nfeatures:\n- {name: by_card,
 func TestAReadWithNoFeaturesLearnsOfLaterOnes(t *testing.T) {
 	later := must.Get(featurefile.Parse("later", []byte(tillUnused+"- {name: by_till, events: auth, by: till, window: 1m}")))
 	replicas := &apitest.Cluster{Answer: func(call *coordinator.Call) {
-		if call.Families != 0 { // or it reaches no replica
+		if call.Groups != 0 { // or it reaches no replica
 			call.Map = &cluster.Map{Version: 2, Features: later}
 		}
 		call.Done()

@@ -45,7 +45,7 @@ func (r *recheck) timeLeft() time.Duration {
 
 func (r *recheck) prepareProbe() {
 	r.probe.Probe(r.sent.Map.Features, r.call.cluster.Hasher(), rand.IntN(probeKeys))
-	r.sent.Event, r.sent.Families = r.probe.Encoded, r.probe.Families
+	r.sent.Event, r.sent.Groups = r.probe.Encoded, r.probe.Groups
 }
 
 // judge follows the probe's answer, which may have brought a newer map.
@@ -79,7 +79,7 @@ func (r *recheck) whyUnanswered() answer.Reason {
 
 // needsNoShard reports a sound read whose features, if it has any, are all flagged for its own fields.
 func (r *recheck) needsNoShard() bool {
-	return r.query != nil && r.prepare(r.call.sent.Map.Features) == nil && r.call.request.Families == 0
+	return r.query != nil && r.prepare(r.call.sent.Map.Features) == nil && r.call.request.Groups == 0
 }
 
 func (r *recheck) prepare(defs *feature.Set) error {

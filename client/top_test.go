@@ -8,7 +8,7 @@ import (
 
 	"example.com/velocity/client"
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/server/apitest"
+	"example.com/velocity/internal/testing/apitest"
 )
 
 type clusterWithNodes struct {

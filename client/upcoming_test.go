@@ -8,7 +8,7 @@ import (
 	"example.com/velocity/client"
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/model/feature/featurefile"
-	"example.com/velocity/internal/server/apitest"
+	"example.com/velocity/internal/testing/apitest"
 	"example.com/velocity/internal/testing/must"
 )
 

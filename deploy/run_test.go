@@ -16,9 +16,9 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 // These tests run the packages' command lines as plain processes. Only their paths and addresses are changed.

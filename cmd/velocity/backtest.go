@@ -12,8 +12,8 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"example.com/velocity/internal/ops/history/backtest"
-	"example.com/velocity/internal/ops/history/importer"
+	"example.com/velocity/internal/ops/backtest"
+	"example.com/velocity/internal/ops/importer"
 )
 
 type backtestCommand struct {

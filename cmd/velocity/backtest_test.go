@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 type servedReply struct {
@@ -57,7 +57,7 @@ func serveOneByOne(t *testing.T, node *devcluster.Node, count int) (lines []byte
 
 func TestABacktestEqualsWhatWasServed(t *testing.T) {
 	t.Parallel()
-	features, input := must.Get(filepath.Abs("../../internal/ops/history/backtest/testdata/features.yaml")), filepath.Join(t.TempDir(), "sent.jsonl")
+	features, input := must.Get(filepath.Abs("../../internal/ops/backtest/testdata/features.yaml")), filepath.Join(t.TempDir(), "sent.jsonl")
 	c := devtest.Start(t, devcluster.Options{Nodes: 3, Shards: 3, Features: features})
 	lines, replies := serveOneByOne(t, c.Nodes[0], 300)
 	must.Succeed(t, os.WriteFile(input, lines, 0o600))

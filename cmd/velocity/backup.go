@@ -16,9 +16,9 @@ import (
 	"example.com/velocity/internal/coordinator/pool"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/ops/admin"
-	"example.com/velocity/internal/ops/history/backup"
-	"example.com/velocity/internal/ops/history/export"
-	"example.com/velocity/internal/ops/history/objects"
+	"example.com/velocity/internal/ops/backup"
+	"example.com/velocity/internal/ops/export"
+	"example.com/velocity/internal/ops/objects"
 )
 
 type backupFlags struct {

@@ -10,8 +10,8 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/ops/current"
-	"example.com/velocity/internal/ops/history/transfer"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/ops/transfer"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
 )
 

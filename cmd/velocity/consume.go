@@ -15,9 +15,9 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 
 	"example.com/velocity/internal/coordinator/pool"
-	"example.com/velocity/internal/ops/consume"
 	"example.com/velocity/internal/ops/current"
-	"example.com/velocity/internal/ops/history/importer"
+	"example.com/velocity/internal/ops/importer"
+	"example.com/velocity/internal/ops/kafka"
 	"example.com/velocity/internal/transport/security"
 )
 
@@ -65,8 +65,8 @@ func (c *consumeCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	o := consume.Options{Log: log, Metrics: consume.NewMetrics(registry), Kafka: consume.Kafka{
-		Brokers: c.Brokers, Topics: c.Topics, Group: c.Group, DeadLetters: cmp.Or(c.DeadLetters, consume.UsualDeadLetters(c.Group)),
+	o := kafka.Options{Log: log, Metrics: kafka.NewMetrics(registry), Kafka: kafka.Kafka{
+		Brokers: c.Brokers, Topics: c.Topics, Group: c.Group, DeadLetters: cmp.Or(c.DeadLetters, kafka.UsualDeadLetters(c.Group)),
 		SkipDeleted: c.SkipDeleted, SessionTimeout: c.SessionTimeout,
 	}}
 	if o.TLS, err = c.brokersTLS(); err != nil {
@@ -88,7 +88,7 @@ func (c *consumeCommand) Run(ctx context.Context) (err error) {
 	o.Live, o.Old = connections, importer.NewLoader(history, connections.Hasher(), connections.Map)
 	defer o.Live.Close()
 	o.LiveFor = time.Duration(view.Map.Features.IDMemory) * time.Millisecond
-	if err = consume.Run(ctx, o); errors.Is(context.Cause(ctx), errMapAbandoned) {
+	if err = kafka.Run(ctx, o); errors.Is(context.Cause(ctx), errMapAbandoned) {
 		return errMapAbandoned
 	}
 	return err

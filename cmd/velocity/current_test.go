@@ -9,10 +9,10 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/ops/current"
-	"example.com/velocity/internal/ops/history/transfer"
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/ops/transfer"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 func TestANodeThatHasMissedChangesVouchesForNothing(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
 )
 

@@ -15,7 +15,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/testing/devcluster"
+	"example.com/velocity/internal/tools/devcluster"
 	"example.com/velocity/internal/transport/security"
 )
 

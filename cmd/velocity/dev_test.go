@@ -14,7 +14,7 @@ import (
 
 	"example.com/velocity/internal/platform/dirlock"
 	"example.com/velocity/internal/storage/witness"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/testing/needs"
 )

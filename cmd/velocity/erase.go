@@ -11,7 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"example.com/velocity/internal/model/coverage"
+	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/ops/admin"
 )
 
@@ -74,7 +74,7 @@ func (c *eraseCommand) Run(ctx context.Context) (err error) {
 // A standby takes no events.
 func warnOfLackingEvents(ctx context.Context, client *admin.Client) {
 	m, err := client.Map(ctx)
-	if err == nil && m.Coverage.Standby == nil && m.Coverage.HasUntil(time.Now().UnixMilli()-m.Features.IDMemory) != coverage.Whole {
+	if err == nil && m.Coverage.Standby == nil && m.Coverage.HasUntil(time.Now().UnixMilli()-m.Features.IDMemory) != region.Whole {
 		fmt.Fprintln(os.Stderr, "This cluster lacks some of another's latest events. It can't tell a replay of one from a new event, "+
 			"so it refuses events with these identifiers until it has restored the rest, or you run \"velocity accept-loss\".")
 	}

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"example.com/velocity/internal/ops/admin"
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 // sendEvent stores an event, given the members of its fields.

@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/ops/admin"
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 func TestErasuresAtOnceDoNotEachProposeForEveryMap(t *testing.T) {

@@ -13,10 +13,10 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/velocity/internal/ops/explain"
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/replica/explain"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 // pay sends an auth from one device.

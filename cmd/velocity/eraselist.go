@@ -12,8 +12,8 @@ import (
 
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/admin"
-	"example.com/velocity/internal/ops/history/source"
-	"example.com/velocity/internal/ops/history/spelling"
+	"example.com/velocity/internal/ops/formats/source"
+	"example.com/velocity/internal/ops/formats/spelling"
 )
 
 // listFlags name a file of identifiers. They mean what they do to an import.

@@ -12,9 +12,9 @@ import (
 
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/ops/admin"
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 func TestAListToEraseIsReadAsPeopleSaveIt(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/ops/admin"
-	"example.com/velocity/internal/ops/explain"
+	"example.com/velocity/internal/replica/explain"
 )
 
 type explainCommand struct {

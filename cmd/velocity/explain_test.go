@@ -14,9 +14,9 @@ import (
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/storage/shardlog"
 	"example.com/velocity/internal/storage/vfs"
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 func TestAnEarlierValueIsExplainedFromWhatHadArrivedByThen(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"example.com/velocity/internal/ops/current"
-	"example.com/velocity/internal/ops/history/export"
-	"example.com/velocity/internal/ops/history/transfer"
+	"example.com/velocity/internal/ops/export"
+	"example.com/velocity/internal/ops/transfer"
 	"example.com/velocity/internal/storage/vfs"
 )
 

@@ -12,12 +12,12 @@ import (
 	"strings"
 	"time"
 
-	"example.com/velocity/internal/testing/faulttest"
-	"example.com/velocity/internal/testing/faulttest/check"
-	"example.com/velocity/internal/testing/faulttest/record"
-	"example.com/velocity/internal/testing/faulttest/rules"
-	"example.com/velocity/internal/testing/faulttest/schedule"
-	"example.com/velocity/internal/testing/faulttest/workload"
+	"example.com/velocity/internal/tools/faulttest"
+	"example.com/velocity/internal/tools/faulttest/check"
+	"example.com/velocity/internal/tools/faulttest/record"
+	"example.com/velocity/internal/tools/faulttest/rules"
+	"example.com/velocity/internal/tools/faulttest/schedule"
+	"example.com/velocity/internal/tools/faulttest/workload"
 )
 
 type faultTestCommand struct {

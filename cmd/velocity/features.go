@@ -118,7 +118,7 @@ func (c *featuresCheckCommand) Run() error {
 		Groups    int      `json:"groups"`
 		Types     []string `json:"types"`
 		Retention int64    `json:"retention_ms"`
-	}{len(defs.Features), len(defs.Families), defs.Types, defs.Retention()}
+	}{len(defs.Features), len(defs.Groups), defs.Types, defs.Retention()}
 	return c.print(report, func() {
 		fmt.Printf("%s is valid: %s in %s.\n", c.File, english.Plural(report.Features, "feature", ""), english.Plural(report.Groups, "group", ""))
 		fmt.Printf("Event types: %s. The log would keep events for %s.\n", strings.Join(report.Types, ", "), feature.FormatEachUnit(report.Retention))

@@ -13,9 +13,9 @@ import (
 	"example.com/velocity/internal/model/zones"
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/ops/current"
-	"example.com/velocity/internal/ops/history/importer"
-	"example.com/velocity/internal/ops/history/source"
-	"example.com/velocity/internal/ops/history/spelling"
+	"example.com/velocity/internal/ops/formats/source"
+	"example.com/velocity/internal/ops/formats/spelling"
+	"example.com/velocity/internal/ops/importer"
 )
 
 type importCommand struct {

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/storage/vfs"
-	"example.com/velocity/internal/testing/faulttest/powercut"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/faulttest/powercut"
 )
 
 // A test can cut the power of this build's nodes.

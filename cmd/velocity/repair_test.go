@@ -16,9 +16,9 @@ import (
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/host/realhost"
 	"example.com/velocity/internal/storage/vfs"
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 // doubleRecords adds each record of a stopped node's exact runs to itself. Every checksum stays valid.

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"example.com/velocity/internal/ops/admin"
-	"example.com/velocity/internal/ops/explain"
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/replica/explain"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 func TestAFreshRowArrivesWithItsImport(t *testing.T) {

@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 const decomposedEmail, composedEmail = "jose\u0301@example.com", "jos\u00e9@example.com"

@@ -9,10 +9,10 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/ops/admin"
+	"example.com/velocity/internal/ops/backup"
 	"example.com/velocity/internal/ops/current"
-	"example.com/velocity/internal/ops/history/backup"
-	"example.com/velocity/internal/ops/history/objects"
-	"example.com/velocity/internal/ops/history/transfer"
+	"example.com/velocity/internal/ops/objects"
+	"example.com/velocity/internal/ops/transfer"
 )
 
 type demoteCommand struct {

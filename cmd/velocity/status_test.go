@@ -8,8 +8,8 @@ import (
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/membership"
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 func TestStatusSaysWhatAServingReplicaOfAWholeShardWaitsFor(t *testing.T) {

@@ -21,9 +21,9 @@ import (
 	pb "example.com/velocity/api/velocity/v1"
 	"example.com/velocity/client"
 	"example.com/velocity/internal/ops/admin"
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 func TestTopShowsEveryKindOfKeyWithItsExportedHashAndIDs(t *testing.T) {

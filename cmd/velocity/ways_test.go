@@ -16,8 +16,8 @@ import (
 
 	pb "example.com/velocity/api/velocity/v1"
 	"example.com/velocity/client"
-	"example.com/velocity/internal/testing/devcluster"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 type sentEvent struct {

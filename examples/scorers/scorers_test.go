@@ -11,10 +11,10 @@ import (
 	"sync"
 	"testing"
 
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/testing/needs"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 func TestMain(m *testing.M) { devtest.Main(m) }

@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"strings"
 
-	"example.com/velocity/internal/control/placement"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/placement"
 )
 
 const (

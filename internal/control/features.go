@@ -65,7 +65,7 @@ func announce(m *cluster.Map, evolved *feature.Set, err error) (*cluster.Map, er
 
 // CheckDefinitions returns an error if they are too large for a change of features.
 func CheckDefinitions(defs *feature.Set) error {
-	return checkSize(defs.WithoutSpareFamilies(), maxDefinitionsBytes)
+	return checkSize(defs.WithoutSpareGroups(), maxDefinitionsBytes)
 }
 
 func checkSize(defs *feature.Set, maxBytes int) error {

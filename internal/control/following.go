@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/region"
 )
 
 // FollowFeatures returns the map in which a standby announces its source's definitions, or nil if it has them, or is no standby.
@@ -60,7 +60,7 @@ func Rewind(m *cluster.Map, now int64) {
 	for number := len(m.Features.Types); number < len(m.Upcoming.Types); number++ {
 		names := func(f *feature.Feature) bool { return f.RepliesTo(uint8(number)) || f.IsResetBy(uint8(number)) }
 		if !slices.ContainsFunc(m.Upcoming.Features, names) { // 0.4 passed over the events of such a type
-			m.Coverage.Positions.Rewind(now + coverage.DatedAhead)
+			m.Coverage.Positions.Rewind(now + region.DatedAhead)
 		}
 	}
 }

@@ -3,8 +3,8 @@ package control
 import (
 	"slices"
 
-	"example.com/velocity/internal/control/placement"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/placement"
 )
 
 // A node copies at most maxIncoming shards at once, and at most maxOutgoing of its own are being copied.

@@ -9,12 +9,12 @@ import (
 	"example.com/velocity/internal/model/feature"
 )
 
-// Grant returns the map that has the requests' tombstones, and announces that their families are backfilled again. It returns nil if
+// Grant returns the map that has the requests' tombstones, and announces that their groups are backfilled again. It returns nil if
 // there is nothing to do yet. Shards repeat their requests.
 func Grant(m *cluster.Map, requests []cluster.ChangeRequest, now int64) *cluster.Map {
 	defs := m.LatestFeatures()
 	var tombstones event.TombstoneList
-	var families event.FamilyMask
+	var groups event.GroupMask
 	var ids []uint64
 	var forks []feature.Skip
 	var lostShard, foundLate bool
@@ -22,7 +22,7 @@ func Grant(m *cluster.Map, requests []cluster.ChangeRequest, now int64) *cluster
 	for _, p := range requests {
 		tombstones = append(tombstones, p.Tombstones...)
 		if p.Version == defs.Version && !slices.Contains(ids, p.ID) {
-			families, ids, forks = families|p.Families, append(ids, p.ID), append(forks, p.Forks...)
+			groups, ids, forks = groups|p.Groups, append(ids, p.ID), append(forks, p.Forks...)
 			lostShard, lost = lostShard || p.LostShard, withLoss(lost, p.AccountAmong(requests))
 			foundLate = foundLate || p.IsOfEarlierLoss()
 		}
@@ -37,7 +37,7 @@ func Grant(m *cluster.Map, requests []cluster.ChangeRequest, now int64) *cluster
 	if lostShard {
 		defs = defs.History().WithoutEventsBefore(now, now)
 	}
-	next.Upcoming = defs.Renewed(families, ids)
+	next.Upcoming = defs.Renewed(groups, ids)
 	next.Upcoming.Forks = feature.JoinForks(defs.Forks, forks)
 	for _, a := range lost {
 		next.AddLoss(a.Shard, a.AsOf, max(a.Until, now), ids...)

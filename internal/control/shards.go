@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"example.com/velocity/internal/control/placement"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/placement"
 	"example.com/velocity/internal/model/version"
 )
 

@@ -4,14 +4,14 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/coverage"
+	"example.com/velocity/internal/model/region"
 )
 
 func TestOnlyAStandbyGivesUpItsOwnTopicIDsForThoseOfABackup(t *testing.T) {
-	source := &coverage.Source{Cluster: "other", AsOf: 1000}
+	source := &region.Source{Cluster: "other", AsOf: 1000}
 	restored := CoverageChange{End: source, Topics: cluster.Topics{{Reader: 1, ID: 20}, {Reader: 2, ID: 30}}}
-	for standby, want := range map[*coverage.Standby]uint32{nil: 10, {}: 20} {
-		m := &cluster.Map{ID: "own", Coverage: coverage.Table{Standby: standby}, Topics: cluster.Topics{{Reader: 1, ID: 10}}}
+	for standby, want := range map[*region.Standby]uint32{nil: 10, {}: 20} {
+		m := &cluster.Map{ID: "own", Coverage: region.Table{Standby: standby}, Topics: cluster.Topics{{Reader: 1, ID: 10}}}
 		m.Coverage.BeginRestore(m.ID, source, 2000)
 		if got := restored.topicsAfter(m); got.IDFor(1) != want || got.IDFor(2) != 30 {
 			t.Errorf("with the role %v, got %v", standby, got)

@@ -108,7 +108,7 @@ func TestWritesThatAShardCannotStoreDoNotPileUpThoughItAnswersReads(t *testing.T
 		open++
 		s.coordinator.Submit(write)
 		s.Run(time.Millisecond)
-		s.coordinator.Submit(&coordinator.Call{Map: s.call.Map, Event: s.call.Event, Families: 1, Timeout: time.Second, Done: func() {}})
+		s.coordinator.Submit(&coordinator.Call{Map: s.call.Map, Event: s.call.Event, Groups: 1, Timeout: time.Second, Done: func() {}})
 		s.declines = [4]wire.Refusal{}
 		s.coordinator.Flush()
 		s.covered(1, 2, 7)

@@ -54,6 +54,6 @@ func (c *Call) NoteAnswered() { c.unresolved = 0 }
 // FlagAll makes every value unavailable.
 func (c *Call) FlagAll(reason answer.Reason, age time.Duration) {
 	for i := range c.parts {
-		c.flag(c.parts[i].Families, answer.Value{Status: answer.Unavailable, Reason: reason, Age: age})
+		c.flag(c.parts[i].Groups, answer.Value{Status: answer.Unavailable, Reason: reason, Age: age})
 	}
 }

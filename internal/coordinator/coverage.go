@@ -6,13 +6,13 @@ import (
 
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/region"
 )
 
 // Replicas know nothing of other clusters. What this one lacks of them is in each call's map, and is flagged here.
-// An earlier map only makes values seem older, but for the changes that a coverage.Fence follows.
+// An earlier map only makes values seem older, but for the changes that a region.Fence follows.
 
 // onStandby reports that the call is a write which must only be scored.
 func (c *Call) onStandby() bool { return c.Write && c.Map.Coverage.Standby != nil }
@@ -36,21 +36,21 @@ func (c *Call) flagLacking(latest *cluster.Map, now time.Duration) {
 		if v.Status == "" || v.Status == answer.Unavailable {
 			continue
 		}
-		route := func() uint64 { return c.routeOf(f.Family) }
+		route := func() uint64 { return c.routeOf(f.Group) }
 		until := c.Map.HasUntil(f, c.AsOf, route)
 		if latest != c.Map && latest.Risks() != c.Map.Risks() {
 			until = min(until, latest.HasUntil(f, c.AsOf, route))
 		}
-		if until == coverage.Whole && !c.Unanswered() {
+		if until == region.Whole && !c.Unanswered() {
 			continue
 		}
 		switch {
 		case until == 0:
 			c.Values.Set(i, answer.Value{Status: answer.Unavailable, Reason: reason})
-		case v.Status == answer.Stale && wall-v.Age.Milliseconds() < t.LoadedAt+coverage.ClocksAgree: // its replica may lack the last restore
+		case v.Status == answer.Stale && wall-v.Age.Milliseconds() < t.LoadedAt+region.ClocksAgree: // its replica may lack the last restore
 			c.Values.Set(i, answer.Value{Status: answer.Unavailable, Reason: v.Reason})
-		case until != coverage.Whole:
-			v.Status, v.Reason, v.Age = answer.Stale, reason, max(v.Age, coverage.Age(until, wall))
+		case until != region.Whole:
+			v.Status, v.Reason, v.Age = answer.Stale, reason, max(v.Age, region.Age(until, wall))
 			c.Values.Set(i, v)
 		}
 	}
@@ -66,8 +66,8 @@ func (c *Call) flagDoubt(now time.Duration) {
 	}
 }
 
-// routeOf returns the hash that places the call's key in a family that has given it a value.
-func (c *Call) routeOf(f *feature.Family) uint64 {
+// routeOf returns the hash that places the call's key in a group that has given it a value.
+func (c *Call) routeOf(f *feature.Group) uint64 {
 	var e event.Event
 	if e.Decode(c.Event) != nil || !f.HasKey(&e) { // an erasure has taken it, and all its events
 		return 0

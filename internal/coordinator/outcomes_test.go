@@ -47,7 +47,7 @@ func newShard(t *testing.T) *shard {
 	var b event.Builder
 	b.SetIdentifier(0, hasher.Identifier([]byte("card")))
 	s.call.Event = b.Append(nil, hasher, event.Head{ID: "id", Time: h.Wall(), Version: layout.Features.Version})
-	s.call.Map, s.call.Write, s.call.Families, s.call.Timeout, s.call.Done = layout, true, 1, timeout, func() { s.done = true }
+	s.call.Map, s.call.Write, s.call.Groups, s.call.Timeout, s.call.Done = layout, true, 1, timeout, func() { s.done = true }
 	return s
 }
 
@@ -252,7 +252,7 @@ func TestClosingLeavesASentWriteUnknown(t *testing.T) {
 	s.expect(answer.Unknown, unavailable(answer.Timeout))
 }
 
-func TestValuesOfNoRowOrFamilyAreAnError(t *testing.T) {
+func TestValuesOfNoRowOrGroupAreAnError(t *testing.T) {
 	for _, figures := range []wire.Figures{{Row: 1}, {Slot: 1}} {
 		s := newShard(t).submit()
 		reply := wire.Reply{Number: s.frames[1][0].ID.Number, Age: 1, Values: figures.Append(nil, []int64{7})}

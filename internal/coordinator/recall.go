@@ -88,9 +88,9 @@ func (c *Call) scrub(e *event.Event) {
 	if c.recall == nil || c.recall.lost == 0 {
 		return
 	}
-	for _, family := range c.Map.Features.Families {
-		if family.ByMask&c.recall.lost != 0 {
-			c.flag(1<<family.Slot, answer.Value{Status: answer.Unavailable, Reason: answer.Erasing})
+	for _, group := range c.Map.Features.Groups {
+		if group.ByMask&c.recall.lost != 0 {
+			c.flag(1<<group.Slot, answer.Value{Status: answer.Unavailable, Reason: answer.Erasing})
 		}
 	}
 	e.Drop(c.recall.lost)

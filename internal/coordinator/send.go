@@ -58,9 +58,9 @@ func (c *Coordinator) askPart(call *Call, p *part, now time.Duration) {
 	}
 	call.seats = append(call.seats, seat{f, len(f.rows)})
 	if kind == wire.Write && call.unstamped && c.view.layout.Active >= version.Second {
-		f.Rows = event.AppendLiveRow(f.Rows, flags, p.Families, call.sentEvent(), call.eventTime, call.AsOf)
+		f.Rows = event.AppendLiveRow(f.Rows, flags, p.Groups, call.sentEvent(), call.eventTime, call.AsOf)
 	} else {
-		f.Rows = event.AppendRow(f.Rows, flags, p.Families, call.sentEvent())
+		f.Rows = event.AppendRow(f.Rows, flags, p.Groups, call.sentEvent())
 	}
 	f.rows, f.waiting = append(f.rows, row{call, p, kind == wire.Score && call.stores() || call.Strict && !p.stored}), f.waiting+1
 	if p.askedAt = now; !reachable {

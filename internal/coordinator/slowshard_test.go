@@ -45,7 +45,7 @@ func TestTimeoutsHoldACallerBackFromTheirShardAndFromNoOther(t *testing.T) {
 			var e event.Event
 			must.Succeed(t, e.Decode(encoded))
 			shard := layout.Split(nil, &e)[0].Shard
-			call := &coordinator.Call{Map: layout, Event: encoded, Families: 1, Timeout: 30 * time.Millisecond}
+			call := &coordinator.Call{Map: layout, Event: encoded, Groups: 1, Timeout: 30 * time.Millisecond}
 			call.Done = func() {
 				if v := call.Values.At(0); v.Status == answer.OK {
 					ok[shard]++

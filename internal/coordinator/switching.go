@@ -13,39 +13,39 @@ import (
 // An attempt that reads a key from its giver could miss one that reads it from its taker, and be missed by it. More would then
 // pass a limit than is promised. So between those steps comes routing.Ready, whose writes read both, and keep the greater counts.
 
-// bothSides are the families that a write reads from two shards.
+// bothSides are the groups that a write reads from two shards.
 type bothSides struct {
-	families event.FamilyMask
-	halfRead event.FamilyMask // one has given its exact values, which are as good as stale ones until the other has
+	groups   event.GroupMask
+	halfRead event.GroupMask // one has given its exact values, which are as good as stale ones until the other has
 }
 
 func bothSidesOf(parts []part) (both bothSides) {
-	var read event.FamilyMask
+	var read event.GroupMask
 	for i := range parts {
-		both.families, read = both.families|read&parts[i].lacking, read|parts[i].lacking
+		both.groups, read = both.groups|read&parts[i].lacking, read|parts[i].lacking
 	}
 	return both
 }
 
-// recordSide takes one shard's exact values of such a family.
-func (c *Call) recordSide(family *feature.Family, figures *wire.Figures, numbers *[feature.FamilySize]int64) {
-	if slot := event.FamilyMask(1) << family.Slot; c.both.halfRead&slot == 0 || c.standsIn {
+// recordSide takes one shard's exact values of such a group.
+func (c *Call) recordSide(group *feature.Group, figures *wire.Figures, numbers *[feature.GroupSize]int64) {
+	if slot := event.GroupMask(1) << group.Slot; c.both.halfRead&slot == 0 || c.standsIn {
 		c.both.halfRead |= slot
 		for i := range c.parts {
 			c.parts[i].stale |= slot
 		}
-		c.record(family, figures, numbers, answer.Value{Status: answer.Stale, Age: coveredValuesOnly})
+		c.record(group, figures, numbers, answer.Value{Status: answer.Stale, Age: coveredValuesOnly})
 		return
 	}
-	first := c.valuesOf(family)
-	c.record(family, figures, numbers, answer.Value{Status: answer.OK})
-	second, firstHasMore := c.valuesOf(family), false
-	for i, f := range slices.Backward(family.Features) { // so that an average goes with the first sum that differs
+	first := c.valuesOf(group)
+	c.record(group, figures, numbers, answer.Value{Status: answer.OK})
+	second, firstHasMore := c.valuesOf(group), false
+	for i, f := range slices.Backward(group.Features) { // so that an average goes with the first sum that differs
 		if f.Kind == feature.Sum && first[i].Value != second[i].Value {
 			firstHasMore = first[i].Value > second[i].Value
 		}
 	}
-	for i, f := range family.Features {
+	for i, f := range group.Features {
 		keepsFirst := firstHasMore
 		if f.Kind == feature.Count || f.Kind == feature.Sum || f.Kind == feature.Distinct {
 			keepsFirst = first[i].Value > second[i].Value
@@ -74,8 +74,8 @@ func (c *Call) flagIfOnlyOnTakers(giver *part, reason answer.Reason, now time.Du
 }
 
 // valuesOf leaves those of hidden features without a Status.
-func (c *Call) valuesOf(family *feature.Family) (values [feature.FamilySize]answer.Value) {
-	for i, f := range family.Features {
+func (c *Call) valuesOf(group *feature.Group) (values [feature.GroupSize]answer.Value) {
+	for i, f := range group.Features {
 		if !f.Hidden {
 			values[i] = c.Values.At(f.Index)
 		}

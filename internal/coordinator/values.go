@@ -31,45 +31,45 @@ func (f *frame) takeCovered(values []byte, age, doubt time.Duration) error {
 // takeValues gives the frame's calls the values that they lack. Stale ones have the age that their replica gave.
 func (f *frame) takeValues(values []byte, age time.Duration) error {
 	var figures wire.Figures
-	var numbers [feature.FamilySize]int64
+	var numbers [feature.GroupSize]int64
 	in := codec.NewReader(values)
 	for in.Len() > 0 {
 		figures.Read(&in)
-		family := f.defs.Family(figures.Slot)
-		if family == nil || figures.Row >= len(f.rows) {
+		group := f.defs.Group(figures.Slot)
+		if group == nil || figures.Row >= len(f.rows) {
 			return codec.ErrMalformed
 		}
-		for i := 0; i < len(family.Features) && !figures.Gone; i++ {
+		for i := 0; i < len(group.Features) && !figures.Gone; i++ {
 			numbers[i] = in.Varint()
 		}
-		r, slot := &f.rows[figures.Row], event.FamilyMask(1)<<figures.Slot
+		r, slot := &f.rows[figures.Row], event.GroupMask(1)<<figures.Slot
 		if in.Err() != nil || r.call == nil || r.part.lacking&slot == 0 {
 			continue
 		}
 		switch r.call.Duplicate = r.call.Duplicate || figures.Duplicate; {
-		case age == exactValues && !r.early && r.call.both.families&slot != 0:
+		case age == exactValues && !r.early && r.call.both.groups&slot != 0:
 			r.part.lacking &^= slot
-			r.call.recordSide(family, &figures, &numbers)
+			r.call.recordSide(group, &figures, &numbers)
 		case age == exactValues && !r.early:
 			r.part.lacking &^= slot
-			r.call.record(family, &figures, &numbers, answer.Value{Status: answer.OK})
+			r.call.record(group, &figures, &numbers, answer.Value{Status: answer.OK})
 		case r.call.both.halfRead&slot != 0:
 		case r.part.stale&slot == 0 || age <= 0:
 			r.part.stale |= slot
-			r.call.record(family, &figures, &numbers, answer.Value{Status: answer.Stale, Age: max(age, coveredValuesOnly)})
+			r.call.record(group, &figures, &numbers, answer.Value{Status: answer.Stale, Age: max(age, coveredValuesOnly)})
 		}
 	}
 	return in.Err()
 }
 
-// record writes a family's values, each a copy of like with its figure.
-func (c *Call) record(family *feature.Family, figures *wire.Figures, numbers *[feature.FamilySize]int64, like answer.Value) {
+// record writes a group's values, each a copy of like with its figure.
+func (c *Call) record(group *feature.Group, figures *wire.Figures, numbers *[feature.GroupSize]int64, like answer.Value) {
 	if c.standsIn {
 		return
 	}
 	usual := like.Status == answer.OK && figures.Empty|figures.Erasing|figures.Unsure|figures.Overflow == 0 && !figures.Gone
-	for bit, f := range family.Features {
-		number := numbers[bit%feature.FamilySize]
+	for bit, f := range group.Features {
+		number := numbers[bit%feature.GroupSize]
 		if figures.Empty>>bit&1 == 0 {
 			number = f.Kind.Served(number, c.AsOf)
 		}
@@ -94,9 +94,9 @@ func (c *Call) record(family *feature.Family, figures *wire.Figures, numbers *[f
 	}
 }
 
-func (c *Call) eachFeature(families event.FamilyMask, visit func(index int)) {
-	for m := families; m != 0; m &= m - 1 {
-		for _, f := range c.Map.Features.Family(m.First()).Features {
+func (c *Call) eachFeature(groups event.GroupMask, visit func(index int)) {
+	for m := groups; m != 0; m &= m - 1 {
+		for _, f := range c.Map.Features.Group(m.First()).Features {
 			if !f.Hidden {
 				visit(f.Index)
 			}
@@ -104,8 +104,8 @@ func (c *Call) eachFeature(families event.FamilyMask, visit func(index int)) {
 	}
 }
 
-func (c *Call) flag(families event.FamilyMask, value answer.Value) {
-	c.eachFeature(families, func(index int) { c.Values.Set(index, value) })
+func (c *Call) flag(groups event.GroupMask, value answer.Value) {
+	c.eachFeature(groups, func(index int) { c.Values.Set(index, value) })
 }
 
 // salvage gives an unresolved part the best values that its replies allow.

@@ -109,7 +109,7 @@ func (g *batching) deal(rules *record.Rules, piece *stream.Piece) {
 	for rows := piece.Rows; len(rows) > 0; {
 		size, _ := row.Decode(rows) // they have been counted
 		var dealt *stream.Piece
-		for m := row.Families; m != 0; m &= m - 1 {
+		for m := row.Groups; m != 0; m &= m - 1 {
 			_, key := rules.Key(m.First(), &row.Event)
 			i, listed := g.batchOf[key]
 			if !listed {

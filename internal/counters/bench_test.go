@@ -24,8 +24,8 @@ import (
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/offheap"
 	"example.com/velocity/internal/storage/vfs"
-	"example.com/velocity/internal/testing/load/traffic"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/load/traffic"
 )
 
 // The benchmarks take one part at a time, on one thread, through a log of several stretches. Run them with -benchtime 1x.
@@ -64,13 +64,13 @@ var referenceFrames = sync.OnceValue(func() (frames [][]byte) {
 		event.Call{Sender: event.Sender(n), Variant: 1}.Mark(encoded)
 		var e event.Event
 		_ = e.Decode(encoded) // it was just encoded
-		var families event.FamilyMask
-		for _, family := range defs.Families {
-			if family.Applies(&e) {
-				families |= 1 << family.Slot
+		var groups event.GroupMask
+		for _, group := range defs.Groups {
+			if group.Applies(&e) {
+				groups |= 1 << group.Slot
 			}
 		}
-		if rows = event.AppendRow(rows, event.Home, families, encoded); (n+1)%eventsPerFrame == 0 {
+		if rows = event.AppendRow(rows, event.Home, groups, encoded); (n+1)%eventsPerFrame == 0 {
 			frames, rows = append(frames, slices.Clone(rows)), rows[:0]
 		}
 	}

@@ -10,14 +10,14 @@ import (
 	"example.com/velocity/internal/testing/must"
 )
 
-// inBucketsOf gives the long family a week's window.
+// inBucketsOf gives the long group a week's window.
 func inBucketsOf(bucket int64) func(*replica) {
 	return func(r *replica) {
 		var features []*feature.Feature
 		for _, f := range r.defs().Features {
 			anew := &feature.Feature{Name: f.Name, Kind: f.Kind, Of: f.Of, Events: f.Events, By: f.By, Where: f.Where, Window: f.Window, Bucket: f.Bucket}
 			anew.ExcludeCurrent = f.ExcludeCurrent
-			if features = append(features, anew); len(features) > feature.FamilySize && len(features) <= 2*feature.FamilySize {
+			if features = append(features, anew); len(features) > feature.GroupSize && len(features) <= 2*feature.GroupSize {
 				anew.Window, anew.Bucket = 7*feature.Day, bucket
 			}
 		}

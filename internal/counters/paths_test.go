@@ -314,7 +314,7 @@ func TestAValueThatIsSoughtInADamagedRunEndsWithTheError(t *testing.T) {
 	var row event.Row
 	must.Get(row.Decode(s.frameOf([]auth{{device: 1}}).Rows))
 	var failure error
-	s.LoggedValue(s.defs().Family(longSlot).Features[countBit], &row.Event, s.now, func(_ *int64, _ bool, err error) { failure = err })
+	s.LoggedValue(s.defs().Group(longSlot).Features[countBit], &row.Event, s.now, func(_ *int64, _ bool, err error) { failure = err })
 	if s.sim.Run(time.Second); !errors.Is(failure, vfs.ErrDamaged) {
 		t.Errorf("it ended with the error %v", failure)
 	}

@@ -8,7 +8,7 @@ import (
 	"example.com/velocity/internal/testing/must"
 )
 
-// resetByDeclines leaves one family, by device.
+// resetByDeclines leaves one group, by device.
 func resetByDeclines(r *replica) {
 	reset := &feature.Reset{Events: []string{"auth"}, Where: []feature.Filter{{Field: "outcome", Values: []string{"declined"}}}}
 	features := []*feature.Feature{{Name: "count"}, {Name: "sum", Kind: feature.Sum, Of: "amount"}, {Name: "before", ExcludeCurrent: true}}

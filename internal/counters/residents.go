@@ -22,7 +22,7 @@ func (v *Snapshot) Residents(t runs.Table, keys []event.Hash, done func(Resident
 		then := s.setting
 		s.workers.Inspect(then, t, keys, v.streamed, func(found []inline.Sighting) {
 			for i := 0; i < len(found) && then.Rules != v.Rules; i++ {
-				found[i].Unknown = false // its family may be gone
+				found[i].Unknown = false // its group may be gone
 			}
 			done(Residents{Found: found, Horizon: then.Horizon}, nil)
 		})

@@ -173,7 +173,7 @@ func TestAnErasureHidesOnlyTheLoggedValuesThatItMayHaveChanged(t *testing.T) {
 		must.Get(row.Decode(s.frameOf([]auth{c.key}).Rows))
 		row.Event.Erasures = s.erased
 		got, done := int64(hidden), false
-		s.LoggedValue(s.defs().Family(c.slot).Features[c.bit], &row.Event, s.now, func(value *int64, _ bool, _ error) {
+		s.LoggedValue(s.defs().Group(c.slot).Features[c.bit], &row.Event, s.now, func(value *int64, _ bool, _ error) {
 			if done = true; value != nil {
 				got = *value
 			}

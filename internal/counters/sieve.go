@@ -92,7 +92,7 @@ func (v *Sieve) Lacking() [][]byte {
 				v.drop(i, row)
 				continue
 			}
-			taken[call{e.Copy, e.Sender}], lacking[i] = row, event.AppendRow(lacking[i], row.Flags, row.Families, e.Bytes())
+			taken[call{e.Copy, e.Sender}], lacking[i] = row, event.AppendRow(lacking[i], row.Flags, row.Groups, e.Bytes())
 		}
 		lacking[i] = append(lacking[i], v.stamps[i]...)
 	}

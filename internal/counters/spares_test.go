@@ -67,7 +67,7 @@ func TestNoSpareOutlastsAQuietSpellOrTheStore(t *testing.T) {
 func (s *story) filesWithCard() []string {
 	var row event.Row
 	must.Get(row.Decode(auth{card: 1, version: 1}.appendRow(nil, s.defs())))
-	low := binary.LittleEndian.AppendUint32(nil, s.defs().Family(cardSlot).Key(&row.Event).Lo)
+	low := binary.LittleEndian.AppendUint32(nil, s.defs().Group(cardSlot).Key(&row.Event).Lo)
 	return slices.DeleteFunc(s.disk.Files(runsDir), func(path string) bool {
 		file := must.Get(s.disk.Open(path))
 		defer file.Close()

@@ -90,11 +90,11 @@ func (x *suspects) noteErased(rules *record.Rules, unamended *event.Erasures, ho
 				lost = 0
 			}
 			for _, c := range rules.AppendChanges(nil, row) {
-				returned := unamended.TimesIn(e, c.Shape.Family.ByMask) != nil
+				returned := unamended.TimesIn(e, c.Shape.Group.ByMask) != nil
 				if returned {
 					x.returned[c.Key] = true
 				}
-				if returned || lost&c.Shape.Family.Needs != 0 {
+				if returned || lost&c.Shape.Group.Needs != 0 {
 					x.noteKey(c.Key, true)
 					x.name(e.Copy.ID(), ids.NamesNear(e, &c))
 					x.noteMembers(rules, c, e)
@@ -131,7 +131,7 @@ func (x *suspects) noteFound(rules *record.Rules, found []ids.Found) {
 
 // noteMembers notes those that an event has on the key of a change, erased or not.
 func (x *suspects) noteMembers(rules *record.Rules, c record.Change, e *event.Event) {
-	whole := c.Shape.Family.Fact(e)
+	whole := c.Shape.Group.Fact(e)
 	c.Operands = whole.Operands
 	for m := c.Shape.Leads(whole.Counts); m != 0; m &= m - 1 {
 		x.members[rules.Member(&c, uint8(bits.TrailingZeros8(m)))] = c.Key
@@ -190,7 +190,7 @@ func (x *suspects) settle() {
 }
 
 func (x *suspects) touchedBy(rules *record.Rules, row *event.Row) bool {
-	for m := row.Families; m != 0; m &= m - 1 {
+	for m := row.Groups; m != 0; m &= m - 1 {
 		_, key := rules.Key(m.First(), &row.Event)
 		if _, listed := x.keys[key]; listed {
 			return true

@@ -116,8 +116,8 @@ func TestOldFiltersComeBackWhileOldEventsAreImported(t *testing.T) {
 	}
 }
 
-func (s *story) olderFamilies() (old event.FamilyMask) {
-	for _, f := range s.defs().Families {
+func (s *story) olderGroups() (old event.GroupMask) {
+	for _, f := range s.defs().Groups {
 		if f.Since < s.defs().Version {
 			old |= 1 << f.Slot
 		}
@@ -139,7 +139,7 @@ func TestTheRowsJustBeforeAChangeOfFeaturesAreBackfilledWithoutLookUps(t *testin
 	s.restart()
 	s.await("the filters", func() bool { return !s.Warming() })
 	for n := range sources {
-		sources[n].without = s.olderFamilies()
+		sources[n].without = s.olderGroups()
 	}
 	s.score(sources...)
 	if lookups := s.Stats().IDLookups; lookups > rows/50 {
@@ -152,7 +152,7 @@ func TestABackfilledRowIsNotTakenForACopyOfItsSource(t *testing.T) {
 	s := newStory(t, withoutOracle)
 	s.play(days, daily)
 	s.redefine(20 * feature.Day)
-	old, before := s.olderFamilies(), s.Stats()
+	old, before := s.olderGroups(), s.Stats()
 	for day := range days {
 		s.lookupsFor(daily, func(n int) auth {
 			return auth{id: 1 + day*daily + n, device: 1 + n%7, card: 1 + n%11, time: start + int64(day)*feature.Day - int64(n), without: old}

@@ -8,7 +8,7 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/coverage"
+	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
@@ -85,10 +85,10 @@ func (a *controlAgent) hasMove() bool {
 // report says nothing while the disk fails or hangs, so that such a node gets no seats and in time loses its own.
 func (a *controlAgent) report(m *cluster.Map, now time.Duration) {
 	n := a.node
-	if !n.journal.Healthy() || n.awaitsMap() {
+	if !n.wal.Healthy() || n.awaitsMap() {
 		return
 	}
-	report := control.Report{Node: n.config.ID, MapVersion: m.Version, NearlyFull: n.journal.NearlyFull(), HasAddrs: n.config.AddrOf != nil}
+	report := control.Report{Node: n.config.ID, MapVersion: m.Version, NearlyFull: n.wal.NearlyFull(), HasAddrs: n.config.AddrOf != nil}
 	for _, member := range m.Nodes {
 		if report.HasAddrs && n.config.AddrOf(&member) != member.Addr {
 			report.Moved = append(report.Moved, control.Address{Node: member.ID, Addr: n.config.AddrOf(&member)})
@@ -119,7 +119,7 @@ func (a *controlAgent) reliesOn(m *cluster.Map, other cluster.NodeID) bool {
 	n := a.node
 	if other == n.config.ID {
 		kept := slices.DeleteFunc(n.kept.Paths(), files.OfControlShard)
-		return len(n.replicas())+len(n.leaving)+len(kept) > 0 && !n.journal.NearlyFull()
+		return len(n.replicas())+len(n.leaving)+len(kept) > 0 && !n.wal.NearlyFull()
 	}
 	return slices.ContainsFunc(n.replicas(), func(r *replica.Replica) bool {
 		return slices.Contains(m.Shard(r.Shard()).Seats, n.config.ID) && slices.Contains(n.reliesOn(r), other)
@@ -205,7 +205,7 @@ func (a *controlAgent) startPlanning() {
 	}
 	p := plan{a.controller, h.Now(), n.Map(), a.inbox, a.requests, 0, n.founding.standby.Load(), version.Cluster(n.founding.active.Load())}
 	if n.doubt() == 0 { // or else the cluster's own outage would pass for a standby's silence
-		p.silentSince = n.uptime.Until - coverage.SilentFor
+		p.silentSince = n.uptime.Until - region.SilentFor
 	}
 	a.planning, a.inbox, a.requests = true, nil, nil
 	h.Go(host.Stream, func() {
@@ -242,8 +242,8 @@ func (p plan) nextMap(h host.Host) *cluster.Map {
 	if m.Provisional() {
 		next = cmp.Or(next, m.Next())
 		next.ID, next.Active = fmt.Sprintf("%016x", h.Rand()), max(m.Active, p.active)
-		if next.Coverage = coverage.NewActive(); p.standby {
-			next.Coverage = coverage.NewStandby()
+		if next.Coverage = region.NewActive(); p.standby {
+			next.Coverage = region.NewStandby()
 		}
 	}
 	return next

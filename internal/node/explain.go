@@ -5,8 +5,8 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/ops/explain"
 	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/explain"
 	"example.com/velocity/internal/replica/inspect"
 )
 

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/model/version"
-	"example.com/velocity/internal/node/journal"
+	"example.com/velocity/internal/node/writelog"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/delivery"
@@ -125,7 +125,7 @@ func (b *handBack) open() {
 		if b.remains.Diverged = b.diverged; b.diverged {
 			since = cluster.Unproven
 		}
-		if since != coverage.Whole {
+		if since != region.Whole {
 			first = b.remains.FirstFrom(since - entry.ExpirySlack)
 		} else {
 			first = b.remains.UnloggedIfAtRisk(m.Features)
@@ -149,7 +149,7 @@ func (b *handBack) open() {
 // openRemains also reads any write-ahead log that an operator has copied with the log. It blocks.
 func (b *handBack) openRemains() error {
 	n := b.node
-	rows, damaged, err := n.journal.ReadCopy(filepath.Join(b.path, walFolder), b.shard)
+	rows, damaged, err := n.wal.ReadCopy(filepath.Join(b.path, walFolder), b.shard)
 	if err != nil {
 		return err
 	}
@@ -184,15 +184,15 @@ func (b *handBack) goOn(from uint64) {
 		n.config.Host.Pace(host.Stream)
 		return err
 	}, func() {
-		if n.journal.NearlyFull() {
-			b.end(journal.ErrNearlyFull)
+		if n.wal.NearlyFull() {
+			b.end(writelog.ErrNearlyFull)
 			return
 		}
 		n.importer.deliverLacking(split, b.unlessFailed(func() { b.goOn(from) }))
 	})
 }
 
-// addLogged takes a row from a log. A slim one can only go to the families that it names.
+// addLogged takes a row from a log. A slim one can only go to the groups that it names.
 func (s *importSplit) addLogged(row *event.Row, logged int64) error {
 	e, defs := row.Event, s.layout.Features
 	if len(e.ID()) > 0 {
@@ -201,8 +201,8 @@ func (s *importSplit) addLogged(row *event.Row, logged int64) error {
 	s.parts = s.layout.SplitWrite(s.parts[:0], &e, defs.FilledBy(row, s.horizon))
 	e.Version = defs.Version
 	for _, part := range s.parts {
-		s.encoded = e.AppendSlim(s.encoded[:0], defs.Needs(part.Families))
-		s.rest.Add(part.Shard, 0, part.Families, s.encoded, s.step, 0)
+		s.encoded = e.AppendSlim(s.encoded[:0], defs.Needs(part.Groups))
+		s.rest.Add(part.Shard, 0, part.Groups, s.encoded, s.step, 0)
 	}
 	return nil
 }

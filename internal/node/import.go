@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/node/journal"
+	"example.com/velocity/internal/node/writelog"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/delivery"
 )
@@ -37,8 +37,8 @@ func newImporter(n *Node) importer {
 
 // StartImport logs encoded events of any age, and calls done once every one of their keys has them.
 func (n *Node) StartImport(events [][]byte, done func(error)) {
-	if n.journal.NearlyFull() {
-		done(journal.ErrNearlyFull)
+	if n.wal.NearlyFull() {
+		done(writelog.ErrNearlyFull)
 		return
 	}
 	h, agreed, step := n.config.Host, n.agreedTime(), shardHost{n}.OfferSize()

@@ -63,13 +63,13 @@ func (s *importSplit) add(encoded []byte) error {
 	affected := defs.Affected(e, s.horizon)
 	s.parts = s.layout.Split(s.parts[:0], e)
 	for _, part := range s.parts {
-		families := part.Families & affected
+		groups := part.Groups & affected
 		if part.Home {
 			s.encoded = e.AppendWhole(s.encoded[:0])
-			s.home.Add(part.Shard, event.Home|event.Forward, families, s.encoded, s.step, s.listBytes)
-		} else if families != 0 {
-			s.encoded = e.AppendSlim(s.encoded[:0], defs.Needs(families))
-			s.rest.Add(part.Shard, 0, families, s.encoded, s.step, s.listBytes/4)
+			s.home.Add(part.Shard, event.Home|event.Forward, groups, s.encoded, s.step, s.listBytes)
+		} else if groups != 0 {
+			s.encoded = e.AppendSlim(s.encoded[:0], defs.Needs(groups))
+			s.rest.Add(part.Shard, 0, groups, s.encoded, s.step, s.listBytes/4)
 		}
 	}
 	return nil

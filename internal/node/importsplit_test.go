@@ -47,7 +47,7 @@ func TestAnImportedEventGoesOnlyToTheKeysThatItCanStillAffect(t *testing.T) {
 		keys, whole := 0, 0
 		for _, offer := range slices.Concat(split.offers(delivery.ImportHome), split.offers(delivery.ImportRest)) {
 			_ = event.EachRow(offer.Rows, func(row *event.Row) error {
-				keys, whole = keys+bits.OnesCount64(uint64(row.Families)), whole+len(row.Event.ID())
+				keys, whole = keys+bits.OnesCount64(uint64(row.Groups)), whole+len(row.Event.ID())
 				return nil
 			})
 		}

@@ -135,9 +135,9 @@ func (o Operator) keysOf(events []event.Event) map[event.Hash]bool {
 	erasures := m.Tombstones.Erasures(o.node.config.Hasher.Marker(), 0, m.Features.FieldNames())
 	for _, e := range events {
 		e.Erasures = erasures
-		for _, family := range m.Features.Families {
-			if family.HasKey(&e) {
-				keys[family.Key(&e)] = true
+		for _, group := range m.Features.Groups {
+			if group.HasKey(&e) {
+				keys[group.Key(&e)] = true
 			}
 		}
 	}

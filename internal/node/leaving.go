@@ -39,7 +39,7 @@ func (n *Node) leavers() []*replica.Replica { return slices.Concat(n.leaving, n.
 
 // remove waits until the replica has its writes from the write-ahead log, since they go with a kept log.
 func (n *Node) remove(r *replica.Replica) {
-	h, restored := n.config.Host, n.journal.Restored()
+	h, restored := n.config.Host, n.wal.Restored()
 	if n.closed && !restored {
 		return
 	}

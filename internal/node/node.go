@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/node/journal"
+	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/node/observing"
+	"example.com/velocity/internal/node/writelog"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/files"
@@ -101,10 +101,10 @@ type Node struct {
 	explaining   *inspect.Room
 	founding     founding
 	calls        calls
-	uptime       coverage.Uptime
+	uptime       region.Uptime
 	teller       *observing.Teller
 	observer     *observing.Observer
-	journal      *journal.Journal
+	wal          *writelog.Log
 	outbox       *outbox
 	offers       offers
 	importer     importer
@@ -147,7 +147,7 @@ func Open(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.journal, err = journal.Open(journal.Config{
+	n.wal, err = writelog.Open(writelog.Config{
 		Self: config.ID, Host: config.Host, FS: config.FS, Background: n.disk.For(host.Stream),
 		Dir: filepath.Join(config.Dir, walFolder), Existed: hadReplicas, FileSize: config.WALFile, Space: &n.space,
 		Witness: config.Witness, Folder: n.folder, Logger: config.Log, Map: n.Map, Replicas: n.replicas, Leavers: n.leavers,
@@ -171,7 +171,7 @@ func Open(config Config) (*Node, error) {
 
 // startable returns the replicas, once they have their writes from the write-ahead log. Until then they only listen.
 func (n *Node) startable() []*replica.Replica {
-	if !n.journal.Restored() {
+	if !n.wal.Restored() {
 		return nil
 	}
 	return n.replicas()
@@ -195,7 +195,7 @@ func (n *Node) tick() {
 	n.teller.Tick(n.observers())
 	n.observer.Tick()
 	n.outbox.tick()
-	n.journal.Tick()
+	n.wal.Tick()
 	n.offers.tick()
 	n.importer.pace.tick(&n.traffic, n.config.Host.Busy(), n.Map().Coverage.Standby != nil)
 	n.retireReplicas()
@@ -212,14 +212,14 @@ func (n *Node) Map() *cluster.Map { return n.layout.Load().Map }
 // Ready reports whether every replica that should serve here does. A node that stores nothing is ready only if one of its shards
 // has no majority that does, so that reads go on when all disks are nearly full.
 func (n *Node) Ready() bool {
-	useful := n.journal.Refusal(0) != wire.DiskFailure
+	useful := n.wal.Refusal(0) != wire.DiskFailure
 	for _, r := range n.replicas() {
 		if !r.Ready() {
 			return false
 		}
 		useful = useful || !r.OthersTakeWrites()
 	}
-	return useful && n.problem() == "" && n.journal.Err() == nil
+	return useful && n.problem() == "" && n.wal.Err() == nil
 }
 
 // stop is called until it reports that the replicas' files are closed.

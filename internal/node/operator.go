@@ -100,7 +100,7 @@ func (o Operator) Close() error {
 	for waited := time.Duration(0); waited < patience && !host.Await(o.loop(), o.node.stop); waited += poll {
 		time.Sleep(poll)
 	}
-	return o.await(context.Background(), func(done func(error)) { o.node.journal.Close(done) })
+	return o.await(context.Background(), func(done func(error)) { o.node.wal.Close(done) })
 }
 
 // await starts something on the loop that reports its end, and blocks until then or until ctx ends.

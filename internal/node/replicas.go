@@ -185,10 +185,10 @@ func (n *Node) AcceptRisk(id cluster.ShardID) error {
 // shardHost is the node as its replicas see it.
 type shardHost struct{ *Node }
 
-func (n shardHost) DiskHealthy() bool                    { return n.journal.Healthy() }
-func (n shardHost) PurgeJournal()                        { n.journal.Purge() }
-func (n shardHost) JournalRefusal(size int) wire.Refusal { return n.journal.Refusal(size) }
+func (n shardHost) DiskHealthy() bool                { return n.wal.Healthy() }
+func (n shardHost) PurgeWAL()                        { n.wal.Purge() }
+func (n shardHost) WALRefusal(size int) wire.Refusal { return n.wal.Refusal(size) }
 
-func (n shardHost) Journal(id cluster.ShardID, w *ordering.Write) uint64 {
-	return n.journal.Append(id, w)
+func (n shardHost) AppendWAL(id cluster.ShardID, w *ordering.Write) uint64 {
+	return n.wal.Append(id, w)
 }

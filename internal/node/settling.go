@@ -42,7 +42,7 @@ func (n *Node) settle(m *cluster.Map) {
 	}
 	n.maps.settling = m
 	h.Go(host.Urgent, func() {
-		err := n.journal.LabelFolder(m)
+		err := n.wal.LabelFolder(m)
 		h.After(0, func() {
 			if err != nil {
 				n.config.Halt(err)

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/node/journal"
+	"example.com/velocity/internal/node/writelog"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/membership"
@@ -50,14 +50,14 @@ type Cache struct {
 // Status describes the node and its replicas, the control shard's among them.
 func (n *Node) Status() Status {
 	m := n.Map()
-	s := Status{ID: n.config.ID, Ready: n.Ready(), MapVersion: m.Version, MapResumed: m.Resumed, WALErasures: n.journal.Purged(m)}
+	s := Status{ID: n.config.ID, Ready: n.Ready(), MapVersion: m.Version, MapResumed: m.Resumed, WALErasures: n.wal.Purged(m)}
 	s.Problem, s.KeptLogs, s.KeptErasures = cmp.Or(n.problem(), n.doubtProblem()), n.kept.Paths(), min(n.kept.Clean(m), n.sweptByLeavers())
 	s.Removed = n.Removed()
-	s.WALBytes, s.WALBacklogBytes, s.DiskFreeBytes = n.journal.Sizes()
-	if err := n.journal.Err(); err != nil {
+	s.WALBytes, s.WALBacklogBytes, s.DiskFreeBytes = n.wal.Sizes()
+	if err := n.wal.Err(); err != nil {
 		s.WALError = err.Error()
-	} else if n.journal.NearlyFull() {
-		s.WALError = journal.ErrNearlyFull.Error()
+	} else if n.wal.NearlyFull() {
+		s.WALError = writelog.ErrNearlyFull.Error()
 	} else if err := cmp.Or(n.maps.file.Err(), n.folder.Unsaved(), n.observer.Unsaved()); err != nil {
 		s.WALError = err.Error()
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/coverage"
+	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
 )
@@ -19,7 +19,7 @@ import (
 func (n *Node) extendUptime() {
 	answers := func(r *replica.Replica) bool { return r.Shard() != cluster.Control && r.ServesInMajority() }
 	if now := n.agreedTime(); now != 0 && slices.ContainsFunc(n.replicas(), answers) {
-		n.uptime.Join(coverage.Uptime{From: now, Until: now}, now)
+		n.uptime.Join(region.Uptime{From: now, Until: now}, now)
 	}
 }
 
@@ -36,7 +36,7 @@ func (n *Node) tellUptime(to cluster.NodeID) {
 }
 
 func (n *Node) decodeUptime(text []byte) (take func(), _ error) {
-	var theirs coverage.Uptime
+	var theirs region.Uptime
 	err := json.Unmarshal(text, &theirs)
 	return func() { n.uptime.Join(theirs, n.config.Host.Wall()) }, err
 }
@@ -45,8 +45,8 @@ func (n *Node) decodeUptime(text []byte) (take func(), _ error) {
 func (n *Node) doubt() time.Duration {
 	if t := &n.Map().Coverage; t.MayBeReplaced() {
 		now := n.config.Host.Wall()
-		if until := n.uptime.ActiveUntil(t, now); until != coverage.Whole {
-			return coverage.Age(until, now)
+		if until := n.uptime.ActiveUntil(t, now); until != region.Whole {
+			return region.Age(until, now)
 		}
 	}
 	return 0
@@ -69,12 +69,12 @@ func (n *Node) doubtProblem() string {
 }
 
 // Uptime returns the zero value unless the node has lately heard of some shard's majority.
-func (o Operator) Uptime() coverage.Uptime {
-	return host.Await(o.loop(), func() coverage.Uptime {
+func (o Operator) Uptime() region.Uptime {
+	return host.Await(o.loop(), func() region.Uptime {
 		if n := o.node; n.uptime.Lasts(n.config.Host.Wall()) {
 			return n.uptime
 		}
-		return coverage.Uptime{}
+		return region.Uptime{}
 	})
 }
 

@@ -6,8 +6,8 @@ import (
 
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/model/answer"
-	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/model/version"
 )
 
@@ -17,7 +17,7 @@ func followedCluster(t *testing.T, silence int64) *garbledCluster {
 	c.Run(3 * time.Second)
 	next := c.nodes[0].Map().Next()
 	next.Active = version.Second
-	next.Coverage.Own.NoteFollower(coverage.Follower{Cluster: "standby", Follows: "backup", AsOf: c.Wall() - silence, Since: c.Wall()})
+	next.Coverage.Own.NoteFollower(region.Follower{Cluster: "standby", Follows: "backup", AsOf: c.Wall() - silence, Since: c.Wall()})
 	if err := c.nodes[0].ProposeMap(next); err != nil {
 		t.Fatal(err)
 	}
@@ -46,7 +46,7 @@ func (c *garbledCluster) expect(t *testing.T, strict bool, outcome answer.Outcom
 
 func forgetUptime(nodes ...*Node) {
 	for _, n := range nodes {
-		n.uptime = coverage.Uptime{}
+		n.uptime = region.Uptime{}
 	}
 }
 
@@ -92,7 +92,7 @@ func TestAMinorityWithAStandbyGoesOnGivingStaleValues(t *testing.T) {
 }
 
 func TestASilentStandbyIsForgottenOnlyByAClusterThatKnowsItsRole(t *testing.T) {
-	c := followedCluster(t, coverage.SilentFor-5000)
+	c := followedCluster(t, region.SilentFor-5000)
 	forgetUptime(c.nodes...)
 	c.Run(10 * time.Second)
 	c.expect(t, false, answer.Stored, answer.Stale)

@@ -118,7 +118,7 @@ func (l *lifecycle) reviewDamage() {
 	}
 	member := l.r.member.View()
 	spared := member.CanBeSpared(d.foundAt, d.applied)
-	d.inTheWay = d.inTheWay && c.Group.Leading()
+	d.inTheWay = d.inTheWay && c.Raft.Leading()
 	l.r.member.YieldLead(spared || d.inTheWay)
 	onlyViews := d.kind == files.ViewsFault || l.opener.Repair.DropViews && l.r.mender.Mended()
 	inVain := onlyViews && (!member.Serving() || !member.HasSoundPeer())
@@ -126,7 +126,7 @@ func (l *lifecycle) reviewDamage() {
 		d.neededAt = c.Host.Now()
 	}
 	mends := d.kind == files.LogFault && l.r.mender.Mends(d.neededAt)
-	if inVain || spared && !mends && !c.Group.Leading() {
+	if inVain || spared && !mends && !c.Raft.Leading() {
 		l.repairDamage()
 	}
 }

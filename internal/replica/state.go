@@ -99,6 +99,6 @@ func (r *Replica) ReliesOn() []cluster.NodeID {
 func (r *Replica) refreshState() {
 	if c, v := &r.core, &r.saving; c.Applied >= v.written && c.Host.Now()-v.writtenAt > refreshEvery {
 		c.StateIndex, v.changed = max(c.StateIndex, c.Applied), true
-		c.Group.Save()
+		c.Raft.Save()
 	}
 }

@@ -47,7 +47,7 @@ func (r *Replica) Status() Status {
 		s.AwaitsMend = r.lifecycle.awaitsMend()
 		return s
 	}
-	s.Leader, s.LogBytes, s.Forwarding = core.NodeOf(c.Group.Leader()), c.Files.Log.Size(), !r.state.Delivery.Done()
+	s.Leader, s.LogBytes, s.Forwarding = core.NodeOf(c.Raft.Leader()), c.Files.Log.Size(), !r.state.Delivery.Done()
 	s.Holders, s.Settled = r.state.Holders()
 	s.Peers, s.LiveSeats = r.member.View().Peers()
 	if c.HasCounters() {
@@ -120,7 +120,7 @@ func (r *Replica) Released() bool { return r.member.View().Released() }
 // Leader returns the node that leads the shard, or zero if this replica has seen none working lately.
 func (r *Replica) Leader() cluster.NodeID {
 	if c := &r.core; c.IsRunning() && r.member.View().Led(c.Host.Now()) {
-		return core.NodeOf(c.Group.Leader())
+		return core.NodeOf(c.Raft.Leader())
 	}
 	return 0
 }

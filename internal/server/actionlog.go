@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"example.com/velocity/internal/ops/admin"
-	"example.com/velocity/internal/ops/history/transfer"
+	"example.com/velocity/internal/ops/transfer"
 )
 
 // A caller can put an identifier anywhere in a request by mistake. So the log gets only what a route is known to take.

@@ -20,9 +20,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "example.com/velocity/api/velocity/v1"
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 	"example.com/velocity/internal/transport/security"
 )
 

@@ -18,7 +18,7 @@ import (
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/platform/host/realhost"
 	"example.com/velocity/internal/server/httpapi"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )

@@ -15,11 +15,11 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	pb "example.com/velocity/api/velocity/v1"
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
-	"example.com/velocity/internal/testing/faulttest/proxy"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
+	"example.com/velocity/internal/tools/faulttest/proxy"
 )
 
 // startWithThirdCutOff returns that node's caller.

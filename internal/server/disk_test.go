@@ -14,7 +14,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/node"
-	"example.com/velocity/internal/ops/history/transfer"
+	"example.com/velocity/internal/ops/transfer"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/host/realhost"
 	"example.com/velocity/internal/replica"
@@ -22,7 +22,7 @@ import (
 	"example.com/velocity/internal/server/metrics"
 	"example.com/velocity/internal/storage/simfs"
 	"example.com/velocity/internal/storage/witness"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
 )
 

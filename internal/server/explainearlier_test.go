@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/ops/explain"
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/replica/explain"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 func TestAKeysEventsBeforeTheWindowTakeNoRoomUnlessItsIDsRepeatThem(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/ops/explain"
+	"example.com/velocity/internal/replica/explain"
 	"example.com/velocity/internal/replica/inspect"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
 )
 

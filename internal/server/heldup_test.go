@@ -8,7 +8,7 @@ import (
 
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/server/statuspage"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 )
 
 func TestANodeWhoseLoopIsHeldUpDeclinesOperatorsCalls(t *testing.T) {

@@ -13,9 +13,9 @@ import (
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/host/realhost"
-	"example.com/velocity/internal/server/apitest"
 	"example.com/velocity/internal/server/httpapi"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/apitest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
 )
 

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 // checkMetric returns an error unless the series that start with prefix add up to a value that is wanted.

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 func TestTheLastNodeKeepsItsCallersButOneThatHasJustStartedGetsNone(t *testing.T) {

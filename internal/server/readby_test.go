@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
 )
 

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"example.com/velocity/client"
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 // beginUpload returns once a request is waiting for its body, which is anEvent.

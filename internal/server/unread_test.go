@@ -18,9 +18,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/velocity/api/velocity/v1"
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 // nodeWithLongReplies returns the address of a small node whose reply to an event is about 40 kB.

@@ -186,9 +186,9 @@ func TestFeaturesOfAnEvent(t *testing.T) {
 func TestFeaturesOfARead(t *testing.T) {
 	ip := []intake.Field{text("ip", "192.0.2.1")}
 	for _, c := range []struct {
-		query    intake.Query
-		want     map[string]answer.Reason
-		families event.FamilyMask
+		query  intake.Query
+		want   map[string]answer.Reason
+		groups event.GroupMask
 	}{
 		{intake.Query{Fields: ip}, map[string]answer.Reason{"net_cards": "", "logins": ""}, 0b1010},
 		{
@@ -201,8 +201,8 @@ func TestFeaturesOfARead(t *testing.T) {
 		},
 	} {
 		var r intake.Request
-		if err := r.Read(defs, hasher, &c.query); err != nil || !maps.Equal(reasons(&r), c.want) || r.Families != c.families {
-			t.Errorf("%v: got %v from families %b, error %v", c.query, reasons(&r), r.Families, err)
+		if err := r.Read(defs, hasher, &c.query); err != nil || !maps.Equal(reasons(&r), c.want) || r.Groups != c.groups {
+			t.Errorf("%v: got %v from groups %b, error %v", c.query, reasons(&r), r.Groups, err)
 		}
 	}
 }

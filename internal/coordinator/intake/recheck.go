@@ -22,14 +22,14 @@ func (r *Request) Probe(defs *feature.Set, hasher *event.Hasher, number int) {
 	r.reset(defs, hasher)
 	defer r.dropDraft()
 	f, value := defs.Features[0], "probe "+strconv.Itoa(number)
-	for _, field := range f.Family.By {
+	for _, field := range f.Group.By {
 		if defs.Fields[field].Type == feature.Label {
 			r.builder.SetLabel(field, value)
 		} else {
 			r.setIdentifier(field, append(r.canonical[:0], value...))
 		}
 	}
-	r.plan(f, f.Family.ByMask)
+	r.plan(f, f.Group.ByMask)
 	r.Encoded = r.builder.Append(r.Encoded, hasher, event.Head{Version: defs.Version})
 }
 

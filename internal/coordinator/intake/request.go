@@ -19,9 +19,9 @@ const MissingField answer.Reason = "missing_field"
 // A Request is one checked event or read. The zero value is ready, and a reused one doesn't allocate.
 // Record, Import and Read each overwrite all of it. It must not be copied.
 type Request struct {
-	Encoded  []byte           // as package event lays it out
-	Time     int64            // an event's, in Unix milliseconds
-	Families event.FamilyMask // the families that a read must ask
+	Encoded  []byte          // as package event lays it out
+	Time     int64           // an event's, in Unix milliseconds
+	Groups   event.GroupMask // the groups that a read must ask
 	Warnings []Warning
 
 	defs      *feature.Set
@@ -120,7 +120,7 @@ func (r *Request) planEvent(eventType uint8, names []string) {
 		if !f.RepliesTo(eventType) || !r.keyWasSent(f) {
 			continue
 		}
-		needs := f.Family.ByMask
+		needs := f.Group.ByMask
 		if f.Takes(eventType) {
 			needs = f.Needs
 			plainlyCounted = plainlyCounted || needs&absent == 0 && len(f.Where) == 0
@@ -174,7 +174,7 @@ func (r *Request) planRead(names []string) {
 	for _, f := range r.defs.Features {
 		switch named := slices.Contains(names, f.Name); {
 		case r.keyWasSent(f) && (named || !r.named):
-			r.plan(f, f.Family.ByMask)
+			r.plan(f, f.Group.ByMask)
 		case named:
 			r.answers = append(r.answers, planned{uint16(f.Index), missingField})
 		}
@@ -210,7 +210,7 @@ func (r *Request) reset(defs *feature.Set, hasher *event.Hasher) {
 	}
 	r.defs, r.hasher, r.named = defs, hasher, false
 	r.Encoded, r.Warnings, r.answers = r.Encoded[:0], r.Warnings[:0], r.answers[:0]
-	r.Time, r.Families, r.invalid, r.respelled = 0, 0, 0, 0
+	r.Time, r.Groups, r.invalid, r.respelled = 0, 0, 0, 0
 	r.addresses = r.addresses[:0]
 	r.takeDraft()
 }
@@ -236,7 +236,7 @@ func (r *Request) encodeEvent(e *Event, now int64, hashed bool) (eventType uint8
 
 // keyWasSent reports whether every field of the feature's key had a value, sound or not.
 func (r *Request) keyWasSent(f *feature.Feature) bool {
-	return f.Family.ByMask&^(r.builder.Present()|r.invalid) == 0
+	return f.Group.ByMask&^(r.builder.Present()|r.invalid) == 0
 }
 
 func (r *Request) plan(f *feature.Feature, needs event.FieldMask) {
@@ -249,5 +249,5 @@ func (r *Request) plan(f *feature.Feature, needs event.FieldMask) {
 		p.lack = respelledField
 	}
 	r.answers = append(r.answers, p)
-	r.Families |= 1 << f.Slot
+	r.Groups |= 1 << f.Slot
 }

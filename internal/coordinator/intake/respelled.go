@@ -11,9 +11,9 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"example.com/velocity/internal/model/answer"
-	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/region"
 )
 
 // FormerEmails returns spellings in which the first release and the second hashed a field as an email: as it is given,
@@ -127,7 +127,7 @@ func (r *Request) respelledValue(f *feature.Feature, value answer.Value, asOf in
 // NetworkValue makes a value stale if it may lack hosts behind a translator. Any event of the window may be one, so the age spans it.
 func NetworkValue(defs *feature.Set, f *feature.Feature, value answer.Value, asOf int64) answer.Value {
 	if (value.Status == answer.OK || value.Status == answer.Stale) && defs.MayLackTranslatedHosts(f, asOf) {
-		window := time.Duration(asOf-f.WindowStart(asOf)+coverage.DatedAhead) * time.Millisecond
+		window := time.Duration(asOf-f.WindowStart(asOf)+region.DatedAhead) * time.Millisecond
 		value.Status, value.Reason, value.Age = answer.Stale, answer.Backfilling, max(value.Age, window)
 	}
 	return value

@@ -37,10 +37,10 @@ func (r *Request) Uncounted() (_ Warning, found bool) {
 			return Warning{}, false
 		case filter == nil:
 			lacking |= absent
-		case f.Family.HasKey(&e):
+		case f.Group.HasKey(&e):
 			stopped = filter
 		default:
-			lackingKeys |= absent & f.Family.ByMask
+			lackingKeys |= absent & f.Group.ByMask
 		}
 	}
 	if lacking == 0 && stopped == nil {

@@ -24,7 +24,7 @@ func (r *Request) Upgrade(defs *feature.Set) {
 			asked = append(asked, r.defs.Features[p.index].Name)
 		}
 	}
-	r.defs, r.answers, r.Families = defs, r.answers[:0], 0
+	r.defs, r.answers, r.Groups = defs, r.answers[:0], 0
 	r.takeDraft()
 	defer r.dropDraft()
 	for number := range uint8(len(defs.Fields)) {

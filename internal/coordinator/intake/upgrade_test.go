@@ -63,7 +63,7 @@ func TestAnUpgradedRequestIsWhatTheNewDefinitionsWouldMake(t *testing.T) {
 				t.Fatalf("the %s with ip %q was refused", name, ip)
 			}
 			got.Upgrade(after)
-			if !bytes.Equal(got.Encoded, want.Encoded) || got.Families != want.Families ||
+			if !bytes.Equal(got.Encoded, want.Encoded) || got.Groups != want.Groups ||
 				!slices.Equal(plannedAnswers(&got), plannedAnswers(&want)) {
 				t.Errorf("the %s with ip %q became %x %q, want %x %q",
 					name, ip, got.Encoded, plannedAnswers(&got), want.Encoded, plannedAnswers(&want))

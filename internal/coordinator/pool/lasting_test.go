@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"example.com/velocity/client"
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 	"example.com/velocity/internal/transport/security"
 )
 

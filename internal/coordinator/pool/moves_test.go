@@ -9,9 +9,9 @@ import (
 
 	"example.com/velocity/internal/coordinator/pool"
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 const nowhere = "without-a-port" // so it is never connected to

@@ -10,9 +10,9 @@ import (
 	"example.com/velocity/client"
 	"example.com/velocity/internal/coordinator/pool"
 	"example.com/velocity/internal/platform/host/realhost"
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 func TestMain(m *testing.M) { devtest.Main(m) }

@@ -35,7 +35,7 @@ func (r *zonedRig) readBurst(size int, timeout, answerIn time.Duration) (failed 
 	var calls []*sentCall
 	for range size {
 		c := r.prepare(true)
-		c.Write, c.Families, c.Timeout = false, 1<<r.layout.Features.Feature("card_auths_1m").Slot, timeout
+		c.Write, c.Groups, c.Timeout = false, 1<<r.layout.Features.Feature("card_auths_1m").Slot, timeout
 		c.Begin(r.host)
 		r.Start(&c.Call)
 		calls = append(calls, c)

@@ -140,7 +140,7 @@ func (s *Session) begin(m *cluster.Map, c *wire.Call) error {
 		s.refuse(c, refusal)
 		return nil
 	}
-	if !isWellFormed(m.Features, encoded, c.Families) {
+	if !isWellFormed(m.Features, encoded, c.Groups) {
 		return codec.ErrMalformed
 	}
 	const jobBytes, featureBytes = 1 << 10, 80
@@ -152,7 +152,7 @@ func (s *Session) begin(m *cluster.Map, c *wire.Call) error {
 	j := jobs.Get().(*job)
 	j.session, j.number, j.bytes = s, c.Number, size
 	call := &j.call
-	call.Map, call.Event, call.Families, call.Relayed = m, append(call.Event[:0], encoded...), c.Families, c.Marks
+	call.Map, call.Event, call.Groups, call.Relayed = m, append(call.Event[:0], encoded...), c.Groups, c.Marks
 	call.Write, call.Strict, call.Timeout = c.Flags&wire.Records != 0, c.Flags&wire.Strict != 0, c.Timeout
 	s.caller.Submit(call)
 	return nil
@@ -178,13 +178,13 @@ func (d *Desk) encode(m *cluster.Map, c *wire.Call) ([]byte, wire.Refusal) {
 }
 
 // isWellFormed keeps one caller from spoiling a frame that others share.
-func isWellFormed(defs *feature.Set, encoded []byte, families event.FamilyMask) bool {
+func isWellFormed(defs *feature.Set, encoded []byte, groups event.GroupMask) bool {
 	var e event.Event
 	if len(encoded) > MaxRequest || e.Decode(encoded) != nil || e.Version != defs.Version {
 		return false
 	}
-	for ; families != 0; families &= families - 1 {
-		if family := defs.Family(families.First()); family == nil || !family.HasKey(&e) {
+	for ; groups != 0; groups &= groups - 1 {
+		if group := defs.Group(groups.First()); group == nil || !group.HasKey(&e) {
 			return false
 		}
 	}

@@ -352,7 +352,7 @@ func FuzzSession(f *testing.F) {
 	r := newRig(f, 3)
 	c := r.prepare(false)
 	for flags, body := range map[wire.CallFlags][]byte{0: c.Event, wire.Records: c.Event, wire.Plain: c.Plain, wire.Records | wire.Plain: c.Plain} {
-		call := wire.Call{Flags: flags, Definitions: r.layout.Features.Version, Clock: r.host.Wall(), Families: 1 << 40, Body: body}
+		call := wire.Call{Flags: flags, Definitions: r.layout.Features.Version, Clock: r.host.Wall(), Groups: 1 << 40, Body: body}
 		f.Add(call.Append(wire.BeginRequest(nil, r.layout.Version)))
 	}
 	f.Fuzz(func(t *testing.T, request []byte) {

@@ -123,7 +123,7 @@ func (r *retrial) noteKeys(row *event.Row, named bool, gone, fresh map[event.Has
 		r.span.First, r.span.Last, r.span.Version = min(r.span.First, e.Time), max(r.span.Last, e.Time), max(r.span.Version, e.Version)
 	}
 	for _, c := range r.formerRules.AppendChanges(nil, row) {
-		_, next := r.Rules.Key(c.Shape.Family.Slot, e)
+		_, next := r.Rules.Key(c.Shape.Group.Slot, e)
 		if next == c.Key {
 			continue
 		}
@@ -158,7 +158,7 @@ func eachFeature(c record.Change, visit func(c record.Change, bit uint8)) {
 	for m := c.Features; m != 0; m &= m - 1 {
 		bit := uint8(bits.TrailingZeros8(m))
 		one := record.Change{Shape: c.Shape, Key: c.Key, Time: c.Time, Features: 1 << bit, Undo: c.Undo, Trace: c.Trace}
-		if f := c.Shape.Family.Features[bit]; f.Of != "" {
+		if f := c.Shape.Group.Features[bit]; f.Of != "" {
 			one.Operands[f.Operand] = c.Operands[f.Operand]
 		}
 		visit(one, bit)

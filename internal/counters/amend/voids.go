@@ -26,17 +26,17 @@ func newVoids() voids { return voids{map[event.Hash]bool{}, map[event.Hash]membe
 
 func (v voids) count() int { return len(v.keys) + len(v.members) }
 
-// keyGoes reports that an event's key in the family of a change has another hash from now on.
+// keyGoes reports that an event's key in the group of a change has another hash from now on.
 func (j *Job) keyGoes(c *record.Change, e *event.Event) bool {
-	_, next := j.Rules.Key(c.Shape.Family.Slot, e)
+	_, next := j.Rules.Key(c.Shape.Group.Slot, e)
 	return next != c.Key
 }
 
 // hasErasedMember reports that a change's member in one feature is an identifier that has been erased anew.
 func (j *Job) hasErasedMember(c *record.Change, bit uint8) bool {
-	family := c.Shape.Family
-	operand := family.Features[bit].Operand
-	return c.Shape.Distinct>>bit&1 != 0 && j.Added.Times(family.Operands[operand].Field, c.Operands[operand]) != nil
+	group := c.Shape.Group
+	operand := group.Features[bit].Operand
+	return c.Shape.Distinct>>bit&1 != 0 && j.Added.Times(group.Operands[operand].Field, c.Operands[operand]) != nil
 }
 
 func (j *Job) noteVoids(v voids, row *event.Row) {
@@ -113,7 +113,7 @@ func (w *voidWriter) leave(m membership, member []byte) {
 	shape := w.Rules.ShapeOf(member)
 	for bit, bucket := range shape.LastBuckets(member, w.Horizon) {
 		if bucket != 0 {
-			e := record.Edit{Time: int64(bucket) * shape.Family.Features[bit].Bucket}
+			e := record.Edit{Time: int64(bucket) * shape.Group.Features[bit].Bucket}
 			e.Move(uint8(bit), record.Move{From: bucket})
 			w.leavers[m.key] = w.editor.Apply(nil, w.leavers[m.key], shape.Key(), &e, w.Horizon)
 		}

@@ -89,7 +89,7 @@ func (x *export) gather(key event.Hash, shape *record.Shape, stored []byte) {
 	hasBuckets := len(x.reader.covered(x.scope, stored, shape)) > 0
 	if hasBuckets {
 		x.unvisited++
-	} else if x.sums.families[shape.Family.Slot].features == 0 {
+	} else if x.sums.groups[shape.Group.Slot].features == 0 {
 		return
 	}
 	g, _ := x.gathered.take(partOf(key), key)
@@ -113,7 +113,7 @@ func (x *export) flush() error {
 		var lines prefetch.List
 		touches = touches[:0]
 		for i := range rows {
-			for m := rows[i].Families & x.slots; m != 0; m &= m - 1 {
+			for m := rows[i].Groups & x.slots; m != 0; m &= m - 1 {
 				if shape, key := x.Rules.Key(m.First(), &rows[i].Event); shape != nil && x.keys.has(key) {
 					x.gathered.prefetch(&lines, partOf(key), key)
 					touches = append(touches, touch{record.Change{Shape: shape, Key: key}, &rows[i].Event})
@@ -145,10 +145,10 @@ func (x *export) meet(c *record.Change, e *event.Event) error {
 	if g == nil || !x.Rules.Describe(c, e) {
 		return nil
 	}
-	family, stored := c.Shape.Family, c.Shape.Exact(x.records[g.start:])
-	wanted := x.wanted(family.Route(e))
+	group, stored := c.Shape.Group, c.Shape.Exact(x.records[g.start:])
+	wanted := x.wanted(group.Route(e))
 	if wanted && x.lacksSum(stored, c) {
-		x.unclear[c.Key] = family.KeyText(e)
+		x.unclear[c.Key] = group.KeyText(e)
 	}
 	if !g.unvisited {
 		return nil
@@ -157,7 +157,7 @@ func (x *export) meet(c *record.Change, e *event.Event) error {
 	if !wanted {
 		return nil
 	}
-	text := family.KeyText(e)
+	text := group.KeyText(e)
 	for _, b := range x.reader.covered(x.scope, stored, c.Shape) {
 		if b.Feature.ResetOn != nil || b.Feature.Clears != nil {
 			continue
@@ -170,8 +170,8 @@ func (x *export) meet(c *record.Change, e *event.Event) error {
 
 // lacksSum reports whether a copy may be in a bucket that adds up to zero. Each of those has an amount that isn't positive.
 func (x *export) lacksSum(stored []byte, c *record.Change) bool {
-	for m := c.Features & x.sums.families[c.Shape.Family.Slot].features; m != 0; m &= m - 1 {
-		f := c.Shape.Family.Features[bits.TrailingZeros8(m)]
+	for m := c.Features & x.sums.groups[c.Shape.Group.Slot].features; m != 0; m &= m - 1 {
+		f := c.Shape.Group.Features[bits.TrailingZeros8(m)]
 		if int64(c.Operands[f.Operand].Hi) > 0 || !x.covers(f, c.Time) {
 			continue
 		}

@@ -78,7 +78,7 @@ type check struct {
 	members   memberSums // as recounted
 	stored    storedSums
 	closedBy  int64
-	compared  [feature.MaxFamilies][feature.FamilySize]int64
+	compared  [feature.MaxGroups][feature.GroupSize]int64
 	result    Result
 }
 

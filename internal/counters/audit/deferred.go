@@ -40,12 +40,12 @@ func (l *leaders) takeDeferred() (err error) {
 
 func (l *leaders) addEncoded(part int, encoded []byte) error {
 	for r := codec.NewReader(encoded); r.Len() > 0; {
-		family, bit, hashes := l.scope.Rules.Defs.Family(r.Byte()), int(r.Byte()), r.Take(2*event.HashSize)
+		group, bit, hashes := l.scope.Rules.Defs.Group(r.Byte()), int(r.Byte()), r.Take(2*event.HashSize)
 		start, value := int64(r.Uvarint()), int64(r.Uvarint())
-		if r.Err() != nil || family == nil || bit >= len(family.Features) {
+		if r.Err() != nil || group == nil || bit >= len(group.Features) {
 			return ErrScratch
 		}
-		f := family.Features[bit]
+		f := group.Features[bit]
 		l.add(challenger{f, placeOf(event.ReadHash(hashes), f, start), event.ReadHash(hashes[event.HashSize:]), value, part})
 	}
 	return nil

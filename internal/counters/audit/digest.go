@@ -20,7 +20,7 @@ func Digest(snapshot *counters.Snapshot, asOf int64) (uint64, error) {
 }
 
 // memberSums has a checksum of each distinct feature's members, by slot and bit. Their records don't name their keys.
-type memberSums [feature.MaxFamilies][feature.FamilySize]figure
+type memberSums [feature.MaxGroups][feature.GroupSize]figure
 
 func (m *memberSums) add(at place, events figure) {
 	m[at.slot][at.bit] = m[at.slot][at.bit].plus(events.times(at.weight()))

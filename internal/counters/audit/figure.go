@@ -76,11 +76,11 @@ func (p place) hash() event.Hash {
 
 // weight is an odd hash that costs much less.
 func (p place) weight() uint64 {
-	high, low := bits.Mul64(p.key.Hi+(uint64(p.start)*feature.FamilySize+uint64(p.bit))*spread, spread^uint64(p.key.Lo))
+	high, low := bits.Mul64(p.key.Hi+(uint64(p.start)*feature.GroupSize+uint64(p.bit))*spread, spread^uint64(p.key.Lo))
 	high, low = bits.Mul64(high^low, spread)
 	return high ^ low | 1
 }
 
 func (p place) feature(defs *feature.Set) *feature.Feature {
-	return defs.Family(p.slot).Features[p.bit]
+	return defs.Group(p.slot).Features[p.bit]
 }

@@ -76,13 +76,13 @@ func appendRow(dst []byte, defs *feature.Set, b *event.Builder, head event.Head)
 	if err := e.Decode(encoded); err != nil {
 		panic(err)
 	}
-	var families event.FamilyMask
-	for _, f := range defs.Families {
+	var groups event.GroupMask
+	for _, f := range defs.Groups {
 		if f.Applies(&e) {
-			families |= 1 << f.Slot
+			groups |= 1 << f.Slot
 		}
 	}
-	return event.AppendRow(dst, event.Home, families, encoded)
+	return event.AppendRow(dst, event.Home, groups, encoded)
 }
 
 func field(defs *feature.Set, name string) uint8 {

@@ -33,15 +33,15 @@ const (
 // A scope is the buckets of a snapshot that a job covers: those that are closed and still in their window.
 type scope struct {
 	*counters.Snapshot
-	asOf     int64
-	families [feature.MaxFamilies]familyScope // by slot
-	slots    event.FamilyMask                 // those with any feature that is covered
+	asOf   int64
+	groups [feature.MaxGroups]groupScope // by slot
+	slots  event.GroupMask               // those with any feature that is covered
 }
 
-type familyScope struct {
+type groupScope struct {
 	features uint8 // those that are covered
 	// A feature's covered buckets have the times from first, and before end.
-	first, end [feature.FamilySize]int64
+	first, end [feature.GroupSize]int64
 	earliest   int64 // no older copy has any effect on them
 }
 
@@ -53,12 +53,12 @@ func shown(f *feature.Feature) bool {
 
 func newScope(snapshot *counters.Snapshot, asOf, closeAfter int64, wanted func(*feature.Feature) bool) *scope {
 	s := &scope{Snapshot: snapshot, asOf: asOf}
-	for _, family := range s.Rules.Defs.Families {
-		fs := &s.families[family.Slot]
+	for _, group := range s.Rules.Defs.Groups {
+		fs := &s.groups[group.Slot]
 		fs.earliest = math.MaxInt64
-		for _, f := range family.Features {
+		for _, f := range group.Features {
 			if wanted(f) {
-				s.slots, fs.features = s.slots|1<<family.Slot, fs.features|1<<f.Bit
+				s.slots, fs.features = s.slots|1<<group.Slot, fs.features|1<<f.Bit
 				fs.first[f.Bit], fs.end[f.Bit] = f.WindowStart(asOf), f.BucketStart(asOf-closeAfter)
 				fs.earliest = min(fs.earliest, fs.first[f.Bit]-f.IDMemory)
 			}
@@ -70,12 +70,12 @@ func newScope(snapshot *counters.Snapshot, asOf, closeAfter int64, wanted func(*
 // Overtaken reports whether a log that has let the events before some time go may lack one that an audit as of a moment needs.
 func Overtaken(snapshot *counters.Snapshot, asOf, expiredBefore int64) bool {
 	s := newScope(snapshot, asOf, OpenBucketsToo, shown)
-	return slices.ContainsFunc(s.families[:], func(fs familyScope) bool { return fs.features != 0 && fs.earliest < expiredBefore })
+	return slices.ContainsFunc(s.groups[:], func(fs groupScope) bool { return fs.features != 0 && fs.earliest < expiredBefore })
 }
 
 // covers reports whether a time is in one of a feature's covered buckets.
 func (s *scope) covers(f *feature.Feature, time int64) bool {
-	fs := &s.families[f.Slot]
+	fs := &s.groups[f.Slot]
 	return fs.first[f.Bit] <= time && time < fs.end[f.Bit]
 }
 

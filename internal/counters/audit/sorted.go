@@ -157,7 +157,7 @@ func (r *recount) sortedPass() error {
 			inEntry = spots[from:to]
 		}
 		_, repeated := slices.BinarySearch(inEntry, at)
-		if slots := row.Families & r.slots; !repeated {
+		if slots := row.Groups & r.slots; !repeated {
 			r.countSole(row)
 		} else if keeps && slots != 0 {
 			slim = event.AppendSlimRow(slim[:0], slots, &row.Event, r.Rules.Defs.Needs(slots))

@@ -10,7 +10,7 @@ import (
 
 // visitUncleared visits the buckets of a key's resettable features, with what their last resets have left, unless that is zero.
 func (x *export) visitUncleared(c *record.Change, stored []byte, text []string) error {
-	for _, f := range c.Shape.Family.Features {
+	for _, f := range c.Shape.Group.Features {
 		if f.ResetOn == nil || !shown(f) {
 			continue
 		}

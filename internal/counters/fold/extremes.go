@@ -23,7 +23,7 @@ type extreme struct {
 }
 
 func extremeOf(shape *record.Shape, bit uint8, time int64, amounts [feature.MaxOperands]int64) extreme {
-	if f := shape.Family.Features[bit]; f.Kind.Input() == feature.OfAmounts {
+	if f := shape.Group.Features[bit]; f.Kind.Input() == feature.OfAmounts {
 		return extreme{bit, time, amounts[f.Operand]}
 	}
 	return extreme{bit, time, time}
@@ -148,7 +148,7 @@ func (l *lane) restate() error {
 		var b *bucket
 		paged := l.editor.Page(earlier, places[0].shape, 0)
 		for _, at := range places {
-			if of := at.shape.Family.Features[at.bit]; at.time < of.WindowStart(l.Horizon) {
+			if of := at.shape.Group.Features[at.bit]; at.time < of.WindowStart(l.Horizon) {
 				continue
 			} else if b == nil || !b.holds(at.extreme) {
 				b = &bucket{shape: at.shape, of: of, start: of.BucketStart(at.time), Ranking: l.editor.Ranking(paged, at.bit, at.time)}

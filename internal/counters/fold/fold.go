@@ -186,7 +186,7 @@ func (f *Fold) deal() error {
 	if err := f.findCopies(); err != nil {
 		return err
 	}
-	f.startSorters(f.count, f.count*int64(len(f.Rules.Defs.Families)))
+	f.startSorters(f.count, f.count*int64(len(f.Rules.Defs.Groups)))
 	if err := f.divide(len(f.pieces), func(number, from, to int) error { return f.lanes[number].dealNew(from, to) }); err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ func (s *sieve) next(earlier *runs.Reader) (maybe bool) {
 	if len(s.sifted) == 0 {
 		count := 0
 		for ; count < len(s.room) && len(s.unsifted) > 0; count++ {
-			s.room[count].Key, s.unsifted = s.unsifted[0].key(), s.unsifted[groupSize(s.unsifted):]
+			s.room[count].Key, s.unsifted = s.unsifted[0].key(), s.unsifted[sameKeyCount(s.unsifted):]
 		}
 		s.sifted = s.room[:count]
 		earlier.Sift(s.sifted)

@@ -128,15 +128,15 @@ func (t *table) free() {
 }
 
 // eachIn visits the items of each key in a part, in the order of the keys, and those of one key in the order in which they were collected.
-func (s *sorter) eachIn(part int, on *table, pace func() error, visit func(group []item) error) error {
-	return eachGroup(s.sort(on, s.parts[part]), pace, visit)
+func (s *sorter) eachIn(part int, on *table, pace func() error, visit func(sameKey []item) error) error {
+	return eachKey(s.sort(on, s.parts[part]), pace, visit)
 }
 
-// eachGroup visits the items of each key among some that are sorted.
-func eachGroup(sorted []item, pace func() error, visit func(group []item) error) error {
+// eachKey visits the items of each key among some that are sorted.
+func eachKey(sorted []item, pace func() error, visit func(sameKey []item) error) error {
 	unpaced := itemsPerStep
 	for rest := sorted; len(rest) > 0; {
-		n := groupSize(rest)
+		n := sameKeyCount(rest)
 		err := visit(rest[:n])
 		rest, unpaced = rest[n:], unpaced+n
 		if err == nil && unpaced >= itemsPerStep {
@@ -149,8 +149,8 @@ func eachGroup(sorted []item, pace func() error, visit func(group []item) error)
 	return nil
 }
 
-// groupSize counts the first items, as far as they have one key.
-func groupSize(items []item) int {
+// sameKeyCount counts the first items, as far as they have one key.
+func sameKeyCount(items []item) int {
 	n := 1
 	for n < len(items) && items[n].hi == items[0].hi && items[n].lo == items[0].lo {
 		n++

@@ -53,13 +53,13 @@ func TestTheSorterGroupsAsAStableSortDoes(t *testing.T) {
 				}
 				s.collect(&d)
 				slices.SortStableFunc(want, func(a, b item) int { return a.key().Compare(b.key()) })
-				must.Succeed(t, s.each(func() error { return nil }, func(group []item) error {
+				must.Succeed(t, s.each(func() error { return nil }, func(sameKey []item) error {
 					size := slices.IndexFunc(want, func(it item) bool { return it.key() != want[0].key() })
 					if size < 0 {
 						size = len(want)
 					}
-					if !slices.Equal(group, want[:size]) {
-						t.Fatalf("%s, %d items in %d parts: the group of %v is wrong", name, count, len(s.parts), group[0].key())
+					if !slices.Equal(sameKey, want[:size]) {
+						t.Fatalf("%s, %d items in %d parts: the items of %v is wrong", name, count, len(s.parts), sameKey[0].key())
 					}
 					want = want[size:]
 					return nil

@@ -114,49 +114,49 @@ func (l *lane) sumMembers(part int, visit visitor) error {
 	var whole []byte
 	sorted := l.byMember.sort(&l.table, l.byMember.parts[part])
 	l.sieve.start(sorted)
-	return eachGroup(sorted, l.Pace, func(group []item) (err error) {
-		s.hash, s.key = group[0].key(), group[0].membersKey()
+	return eachKey(sorted, l.Pace, func(sameKey []item) (err error) {
+		s.hash, s.key = sameKey[0].key(), sameKey[0].membersKey()
 		mayBeKnown := l.sieve.next(l.earlier)
-		if s.shape, s.record, err = l.sum(group, &e, nil); err != nil {
+		if s.shape, s.record, err = l.sum(sameKey, &e, nil); err != nil {
 			return err
 		} else if s.shape.IsStep() { // it has no moves
 			return visit(&s)
 		}
 		var earlier []byte
 		if mayBeKnown {
-			earlier, err = l.memberBefore(group)
+			earlier, err = l.memberBefore(sameKey)
 		}
 		if err != nil {
 			return err
 		}
-		if earlier != nil || len(group) > 1 || e.Undo {
+		if earlier != nil || len(sameKey) > 1 || e.Undo {
 			whole = l.editor.Merge(whole[:0], earlier, s.record, s.shape, l.Horizon)
-			l.addMoves(group, s.shape, s.shape.LastBuckets(earlier, l.Horizon), s.shape.LastBuckets(whole, l.Horizon))
+			l.addMoves(sameKey, s.shape, s.shape.LastBuckets(earlier, l.Horizon), s.shape.LastBuckets(whole, l.Horizon))
 		}
 		return visit(&s)
 	})
 }
 
 // memberBefore returns as much of a member's record in Base as tells how some of its items move it.
-func (l *lane) memberBefore(group []item) ([]byte, error) {
-	for i := range group {
-		if group[i].head&undoes != 0 {
-			return l.earlier.Record(runs.Members, group[0].key())
+func (l *lane) memberBefore(sameKey []item) ([]byte, error) {
+	for i := range sameKey {
+		if sameKey[i].head&undoes != 0 {
+			return l.earlier.Record(runs.Members, sameKey[0].key())
 		}
 	}
-	return l.earlier.Latest(group[0].key())
+	return l.earlier.Latest(sameKey[0].key())
 }
 
 func (l *lane) sumKeys(part int, visit visitor) error {
 	var e record.Edit
 	var s summed
-	return l.byKey.eachIn(part, &l.table, l.Pace, func(group []item) (err error) {
-		s.hash, s.key = group[0].key(), group[0].key()
+	return l.byKey.eachIn(part, &l.table, l.Pace, func(sameKey []item) (err error) {
+		s.hash, s.key = sameKey[0].key(), sameKey[0].key()
 		var undone map[extreme]int
 		if len(l.undone) > 0 {
 			undone = l.undone[s.key]
 		}
-		if s.shape, s.record, err = l.sum(group, &e, undone); err != nil {
+		if s.shape, s.record, err = l.sum(sameKey, &e, undone); err != nil {
 			return err
 		}
 		if undone != nil {
@@ -167,16 +167,16 @@ func (l *lane) sumKeys(part int, visit visitor) error {
 }
 
 // sum returns the record of one key's items, which is valid until the next call.
-func (l *lane) sum(group []item, e *record.Edit, undone map[extreme]int) (shape *record.Shape, sum []byte, err error) {
-	shape = l.Rules.Numbered(uint64(group[0].head))
-	if len(group) == 1 && undone == nil {
-		group[0].read(e)
+func (l *lane) sum(sameKey []item, e *record.Edit, undone map[extreme]int) (shape *record.Shape, sum []byte, err error) {
+	shape = l.Rules.Numbered(uint64(sameKey[0].head))
+	if len(sameKey) == 1 && undone == nil {
+		sameKey[0].read(e)
 		l.room = l.editor.Apply(l.room[:0], nil, shape, e, l.Horizon)
 		return shape, l.room, nil
 	}
 	l.edits.Begin(shape, l.Horizon)
-	for i := 0; i < len(group) && err == nil; i++ {
-		if group[i].read(e); undone != nil {
+	for i := 0; i < len(sameKey) && err == nil; i++ {
+		if sameKey[i].read(e); undone != nil {
 			leaveOutUndone(e, shape, undone)
 		}
 		l.edits.Add(e)

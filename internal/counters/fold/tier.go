@@ -51,21 +51,21 @@ func (f *Fold) eachEntry(visit func(tiers.Entry)) (err error) {
 	var on table
 	defer on.free()
 	for part := 0; part < len(f.byListing.parts) && err == nil; part++ {
-		err = f.byListing.eachIn(part, &on, f.Pace, func(group []item) error {
-			eachEntryOf(group, visit)
+		err = f.byListing.eachIn(part, &on, f.Pace, func(sameKey []item) error {
+			eachEntryOf(sameKey, visit)
 			return nil
 		})
 	}
 	return err
 }
 
-func eachEntryOf(group []item, visit func(tiers.Entry)) {
-	if len(group) > 1 {
-		slices.SortFunc(group, func(a, b item) int { return cmp.Or(cmp.Compare(a.wide, b.wide), cmp.Compare(a.narrow, b.narrow)) })
+func eachEntryOf(sameKey []item, visit func(tiers.Entry)) {
+	if len(sameKey) > 1 {
+		slices.SortFunc(sameKey, func(a, b item) int { return cmp.Or(cmp.Compare(a.wide, b.wide), cmp.Compare(a.narrow, b.narrow)) })
 	}
-	for i := range group {
-		if i == 0 || group[i].wide != group[i-1].wide {
-			visit(tiers.Entry{Key: group[i].key(), Index: group[i].wide, Stay: tiers.Stay(group[i].narrow)})
+	for i := range sameKey {
+		if i == 0 || sameKey[i].wide != sameKey[i-1].wide {
+			visit(tiers.Entry{Key: sameKey[i].key(), Index: sameKey[i].wide, Stay: tiers.Stay(sameKey[i].narrow)})
 		}
 	}
 }

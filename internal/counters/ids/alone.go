@@ -11,9 +11,9 @@ type Copies struct{ list chains }
 // Add takes in one more, and overwrites v with its verdict.
 func (c *Copies) Add(v *Verdict, change *record.Change, asOf int64) {
 	if v.Unseen == nil {
-		v.Unseen = new([feature.MaxFamilies]uint8)
+		v.Unseen = new([feature.MaxGroups]uint8)
 	}
-	v.Changes, v.Counted, v.Unseen[change.Shape.Family.Slot] = v.Changes[:0], v.Counted[:0], 0
+	v.Changes, v.Counted, v.Unseen[change.Shape.Group.Slot] = v.Changes[:0], v.Counted[:0], 0
 	a := arrival{Change: change, changes: &v.Changes}
 	c.list = c.list.add(&a)
 	v.describe(c.list, &a, asOf)

@@ -29,7 +29,7 @@ func (h *history) needOf(x *Index, q *question) Need {
 	}
 	for _, c := range x.changesOf(q.rules, &q.row.Row) {
 		first, last := h.keys[c.Key].extent(&c)
-		need = need.With(Need{first - c.Shape.Family.IDMemory, last + c.Shape.Family.IDMemory, need.Since})
+		need = need.With(Need{first - c.Shape.Group.IDMemory, last + c.Shape.Group.IDMemory, need.Since})
 	}
 	return need
 }

@@ -34,18 +34,18 @@ func LaterName(id event.Hash) event.Hash { return asName(id.Combine(earliestName
 
 // A stem gives the names of an id's copies on one key. Each is for a stretch: a numbered time as long as the key's id memory.
 type stem struct {
-	hash   event.Hash
-	family *feature.Family
+	hash  event.Hash
+	group *feature.Group
 }
 
 // stemOf returns that of an event on the key of one of its changes. An erasure doesn't alter it.
 func stemOf(e *event.Event, c *record.Change) stem {
-	f := c.Shape.Family
+	f := c.Shape.Group
 	return stem{e.Copy.ID().Combine(f.KeyAfter(e, 0)), f}
 }
 
 // stretchAt counts all time before 1970 as part of the first stretch, since no event is so old.
-func (s stem) stretchAt(time int64) int64 { return max(time, 0) / s.family.IDMemory }
+func (s stem) stretchAt(time int64) int64 { return max(time, 0) / s.group.IDMemory }
 
 func (s stem) name(stretch int64) event.Hash {
 	return asName(s.hash.Plus(event.Hash{Hi: uint64(stretch)}).Combine(event.Hash{}))
@@ -70,12 +70,12 @@ func NamesNear(e *event.Event, c *record.Change) Names {
 
 // near returns the names within the id memory of some times.
 func (s stem) near(first, last int64) Names {
-	return Names{s, s.stretchAt(first - s.family.IDMemory), s.stretchAt(last + s.family.IDMemory)}
+	return Names{s, s.stretchAt(first - s.group.IDMemory), s.stretchAt(last + s.group.IDMemory)}
 }
 
 // need returns the copies that they may list.
 func (n Names) need() Need {
-	return Need{n.first * n.family.IDMemory, (n.last+1)*n.family.IDMemory - 1, n.family.Since}
+	return Need{n.first * n.group.IDMemory, (n.last+1)*n.group.IDMemory - 1, n.group.Since}
 }
 
 // Sought is an id whose older copies are needed: those under its Key, and if it has names, those under some.

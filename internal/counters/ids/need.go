@@ -26,11 +26,11 @@ func NeedOf(rules *record.Rules, row *event.Row) Need {
 	return Need{row.Event.Time - memory, row.Event.Time + memory, since}
 }
 
-// reachOf returns the longest id memory of a row's families, and the version that made the oldest of them.
+// reachOf returns the longest id memory of a row's groups, and the version that made the oldest of them.
 func reachOf(rules *record.Rules, row *event.Row) (memory int64, since uint32) {
 	since = row.Event.Version
-	for m := row.Families; m != 0; m &= m - 1 {
-		if f := rules.Defs.Family(m.First()); f != nil {
+	for m := row.Groups; m != 0; m &= m - 1 {
+		if f := rules.Defs.Group(m.First()); f != nil {
 			memory, since = max(memory, f.IDMemory), min(since, f.Since)
 		}
 	}

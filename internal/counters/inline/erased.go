@@ -98,19 +98,19 @@ func (s *MemberSearch) Note(rows []byte) error {
 
 func (s *MemberSearch) noteRow(row *event.Row) {
 	e := &row.Event
-	for slots := row.Families; slots != 0; slots &= slots - 1 {
+	for slots := row.Groups; slots != 0; slots &= slots - 1 {
 		shape, _ := s.rules.Key(slots.First(), e)
 		if shape == nil {
 			continue
 		}
 		for m := shape.Distinct; m != 0; m &= m - 1 {
 			bit := bits.TrailingZeros8(m)
-			field := memberField(shape.Family, bit)
+			field := memberField(shape.Group, bit)
 			if s.sought.TimesIn(e, 1<<field) == nil {
 				continue
 			}
-			for _, at := range append(s.rules.Erasures.TimesIn(e, shape.Family.ByMask), 0) { // the key's own erasures may have yet to come
-				s.list = append(s.list, erasedMember{shape.Family.KeyAfter(e, at), s.rules.Marker.Mark(e.Identifier(field)), uint8(bit), field})
+			for _, at := range append(s.rules.Erasures.TimesIn(e, shape.Group.ByMask), 0) { // the key's own erasures may have yet to come
+				s.list = append(s.list, erasedMember{shape.Group.KeyAfter(e, at), s.rules.Marker.Mark(e.Identifier(field)), uint8(bit), field})
 			}
 		}
 	}

@@ -54,7 +54,7 @@ func (rs *residents) possibleResets(t *touch, verdict *ids.Verdict, key record.H
 // clear takes what the key's resets have cleared out of the values.
 func (rs *residents) clear(values *record.Values, t *touch, verdict *ids.Verdict) {
 	for m := t.Shape.Resettable; m != 0; m &= m - 1 {
-		f := t.Shape.Family.Features[bits.TrailingZeros8(m)]
+		f := t.Shape.Group.Features[bits.TrailingZeros8(m)]
 		reset, found := values.LastReset(f, t.command.AsOf)
 		if !found {
 			continue

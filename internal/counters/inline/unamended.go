@@ -60,13 +60,13 @@ func firstMarks(erasures *event.Erasures, field uint8) (marks []event.Hash) {
 	return marks
 }
 
-func memberField(family *feature.Family, bit int) uint8 {
-	return family.Operands[family.Features[bit].Operand].Field
+func memberField(group *feature.Group, bit int) uint8 {
+	return group.Operands[group.Features[bit].Operand].Field
 }
 
 // marksOf returns the members to look for in one of the key's features, or reports that there are too many.
 func (r reading) marksOf(bit int) (marks []event.Hash, tooMany bool) {
-	field, found := memberField(r.shape.Family, bit), r.found.of(r.key)
+	field, found := memberField(r.shape.Group, bit), r.found.of(r.key)
 	marks = slices.Clip(r.marks[field])
 	if len(marks) > mostMarks || len(found) > mostMarks {
 		return nil, true
@@ -85,15 +85,15 @@ type erasedKey struct {
 	former []event.Hash
 }
 
-func (d *Unamended) erasedKey(rules *record.Rules, family *feature.Family, e *event.Event) *erasedKey {
-	if d.Erasures.TimesIn(e, family.ByMask) == nil {
+func (d *Unamended) erasedKey(rules *record.Rules, group *feature.Group, e *event.Event) *erasedKey {
+	if d.Erasures.TimesIn(e, group.ByMask) == nil {
 		return nil
 	}
-	times := append(rules.Erasures.TimesIn(e, family.ByMask), 0)
+	times := append(rules.Erasures.TimesIn(e, group.ByMask), 0)
 	erased := &erasedKey{at: slices.Max(times)}
 	for _, at := range times {
 		if at != erased.at {
-			erased.former = append(erased.former, family.KeyAfter(e, at))
+			erased.former = append(erased.former, group.KeyAfter(e, at))
 		}
 	}
 	return erased
@@ -172,7 +172,7 @@ func (rs *residents) flagged(t *touch, own []byte, values *record.Values) uint8 
 // InRuns returns the flagged features among the values of an event's key, if only the runs were counted before the erasures. It blocks.
 func (d *Unamended) InRuns(from *runs.Reader, rules *record.Rules, slot uint8, e *event.Event, asOf int64, own []byte, values *record.Values) (flagged uint8, err error) {
 	shape, key := rules.Key(slot, e)
-	r := reading{d, shape, key, d.erasedKey(rules, shape.Family, e), asOf}
+	r := reading{d, shape, key, d.erasedKey(rules, shape.Group, e), asOf}
 	r.eachSuspect(func(shape *record.Shape, key event.Hash, features uint8) {
 		found, readErr := from.Record(tableOf(shape), key)
 		if err = errors.Join(err, readErr); r.confirms(shape, found, features) {

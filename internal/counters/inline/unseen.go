@@ -17,7 +17,7 @@ func (t *touch) unseenIn(verdict *ids.Verdict) uint8 {
 	case !t.stored:
 		return features
 	case verdict != nil && verdict.Unseen != nil:
-		return features & verdict.Unseen[t.Shape.Family.Slot]
+		return features & verdict.Unseen[t.Shape.Group.Slot]
 	}
 	return features & t.Shape.Before(t.Time, t.command.AsOf)
 }

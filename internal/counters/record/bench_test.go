@@ -16,11 +16,11 @@ var histories = []struct {
 }{{"fresh", 0, 0}, {"second", 1, 5 * feature.Hour}, {"regular", 40, 17 * feature.Hour}, {"hot", 3000, 1000}}
 
 func benchmarkShapes(b *testing.B, run func(b *testing.B, shape *Shape, record []byte, e *Edit)) {
-	shapes := map[string]*Shape{"card": newShape(featurefile.Reference().Families[0])}
+	shapes := map[string]*Shape{"card": newShape(featurefile.Reference().Groups[0])}
 	names := []string{"card"}
 	for _, kind := range []string{"sum: n", "max: n", "last_seen: true", "avg: n", "stddev: n"} {
 		file := "fields: {k: key, n: integer}\nfeatures: [{name: f, events: e, by: k, window: 30d, " + kind + "}]"
-		names, shapes[kind] = append(names, kind), newShape(must.Get(featurefile.Parse("test", []byte(file))).Families[0])
+		names, shapes[kind] = append(names, kind), newShape(must.Get(featurefile.Parse("test", []byte(file))).Groups[0])
 	}
 	for _, name := range names {
 		for _, h := range histories {
@@ -84,7 +84,7 @@ func BenchmarkChanges(b *testing.B) {
 			built.SetIdentifier(uint8(number), hasher.Identifier([]byte(field.Name)))
 		}
 	}
-	row := event.Row{Families: 0b111101}
+	row := event.Row{Groups: 0b111101}
 	must.Succeed(b, row.Event.Decode(built.Append(nil, hasher, event.Head{ID: "a", Time: now, Version: 1})))
 	var changes []Change
 	for b.Loop() {

@@ -32,7 +32,7 @@ func (x *Editor) appendBuckets(dst []Bucket, record []byte, shape *Shape, asOf i
 		body, rest = nextSeries(rest)
 		if !s.additive() {
 			x.rankings = s.appendRankings(x.rankings[:0], body, s.bucketOf(seconds(newest)), s.first(seconds(asOf)))
-			dst = s.appendBest(dst, shape.Family.Features[s.bit], x.rankings)
+			dst = s.appendBest(dst, shape.Group.Features[s.bit], x.rankings)
 			continue
 		}
 		if s.limb == 0 {
@@ -42,9 +42,9 @@ func (x *Editor) appendBuckets(dst []Bucket, record []byte, shape *Shape, asOf i
 		x.earlier = appendCells(x.earlier, body, s.bucketOf(shape.tick(newest)), s.first(seconds(asOf)))
 		limbs[s.limb] = x.earlier[start:]
 		if all := limbsOf(s.kind); all == 1 {
-			dst = s.appendPlain(dst, shape.Family.Features[s.bit], x.earlier)
+			dst = s.appendPlain(dst, shape.Group.Features[s.bit], x.earlier)
 		} else if s.limb == all-1 {
-			dst = s.appendSums(dst, shape.Family.Features[s.bit], limbs[:all])
+			dst = s.appendSums(dst, shape.Group.Features[s.bit], limbs[:all])
 		}
 	}
 	return dst

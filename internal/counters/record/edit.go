@@ -15,7 +15,7 @@ type Edit struct {
 	Amounts  [feature.MaxOperands]int64
 	// Moved has a bit for each other distinct feature in which the event changes a member's newest bucket.
 	Moved uint8
-	Moves [feature.FamilySize]Move
+	Moves [feature.GroupSize]Move
 }
 
 // A Move is a member's newest bucket before and after an event. Zero is none.

@@ -13,7 +13,7 @@ import (
 func TestAnEditInPlaceGivesWhatAnyOtherWould(t *testing.T) {
 	defs := must.Get(featurefile.Parse("", []byte(`{fields: {k: key, n: integer}, features: [{name: a, events: e, by: k, window: 1m},
 		{name: b, events: e, by: k, window: 10m, sum: n}, {name: c, events: e, by: k, window: 1h, stddev: n}]}`)))
-	d, shape := dice{rand.New(rand.NewPCG(1, 1))}, newShape(defs.Families[0])
+	d, shape := dice{rand.New(rand.NewPCG(1, 1))}, newShape(defs.Groups[0])
 	var x Editor
 	const edits = 100_000
 	record, horizon, inPlace := x.Merge(nil, nil, nil, shape, now), int64(now), 0

@@ -13,7 +13,7 @@ import (
 func TestTheUsualEditGivesWhatAnyOtherWould(t *testing.T) {
 	defs := must.Get(featurefile.Parse("", []byte(`{fields: {k: key, n: integer}, features: [{name: a, events: e, by: k, window: 1m},
 		{name: b, events: e, by: k, window: 1h, bucket: 1s, sum: n}, {name: c, events: e, by: k, window: 1h, stddev: n}]}`)))
-	d, plain := dice{rand.New(rand.NewPCG(1, 1))}, newShape(defs.Families[0])
+	d, plain := dice{rand.New(rand.NewPCG(1, 1))}, newShape(defs.Groups[0])
 	general := *plain
 	general.plain = false
 	var x Editor

@@ -7,19 +7,19 @@ import (
 	"example.com/velocity/internal/model/feature"
 )
 
-// A family's distinct features that differ only in their windows share each member's record, which has a series for each of them.
+// A group's distinct features that differ only in their windows share each member's record, which has a series for each of them.
 // The first of them leads: its bit names the record's shape, and is in its key.
 
 // addMembers returns the shape that a feature's members or steps have, without a series for it yet.
 func (s *Shape) addMembers(f *feature.Feature) *Shape {
 	lead := f.Bit
-	for _, other := range s.Family.Features[:f.Bit] {
+	for _, other := range s.Group.Features[:f.Bit] {
 		if f.Kind == feature.Distinct && f.DiffersOnlyInWindow(other) {
 			lead = min(lead, other.Bit)
 		}
 	}
 	if lead == f.Bit {
-		s.Members[lead] = &Shape{Family: s.Family, tag: s.tag | uint64(lead+1), key: s, lead: lead}
+		s.Members[lead] = &Shape{Group: s.Group, tag: s.tag | uint64(lead+1), key: s, lead: lead}
 	}
 	members := s.Members[lead]
 	s.Members[f.Bit], members.longest = members, max(members.longest, f.Window+f.Bucket)
@@ -39,7 +39,7 @@ func (s *Shape) MemberKey(key, mark event.Hash) event.Hash {
 }
 
 // LastBuckets are, by feature, the newest bucket in which a member has an event. Zero is none.
-type LastBuckets [feature.FamilySize]uint32
+type LastBuckets [feature.GroupSize]uint32
 
 // LastBuckets returns those that a read as of some time counts.
 func (s *Shape) LastBuckets(member []byte, asOf int64) (last LastBuckets) {
@@ -61,7 +61,7 @@ func (s *Shape) LastBuckets(member []byte, asOf int64) (last LastBuckets) {
 			back, _ = uvarint(body, 0)
 		}
 		if bucket := each.bucketOf(seconds(newest)) - uint32(back); features>>each.bit&1 != 0 && bucket >= each.first(seconds(asOf)) {
-			last[each.bit%feature.FamilySize] = bucket
+			last[each.bit%feature.GroupSize] = bucket
 		}
 	}
 	return last
@@ -92,7 +92,7 @@ func (s *Shape) Supersedes(part []byte, earlierUntil int64) bool {
 // MoveAll is Move for some features of one member.
 func (e *Edit) MoveAll(features uint8, from, to *LastBuckets) {
 	for m := features; m != 0; m &= m - 1 {
-		bit := uint8(bits.TrailingZeros8(m)) % feature.FamilySize
+		bit := uint8(bits.TrailingZeros8(m)) % feature.GroupSize
 		e.Move(bit, Move{from[bit], to[bit]})
 	}
 }

@@ -211,7 +211,7 @@ func (r *Ranking) Clear() { *r = Ranking{bucket: r.bucket, flip: r.flip} }
 // Replacement appends a record that, merged as the later one, sets an extreme's bucket whatever it was.
 func (x *Editor) Replacement(dst []byte, shape *Shape, bit uint8, r Ranking) []byte {
 	r.replaces = true
-	dst = appendHead(dst, shape, int64(r.bucket)*shape.Family.Features[bit].Bucket)
+	dst = appendHead(dst, shape, int64(r.bucket)*shape.Group.Features[bit].Bucket)
 	for i := range shape.series {
 		s, start := &shape.series[i], len(dst)
 		if dst = append(dst, 0); s.bit == bit {

@@ -9,7 +9,7 @@ import (
 
 // Values are a key's figures, by feature bit. A first_seen or last_seen is an event time.
 type Values struct {
-	Numbers [feature.FamilySize]int64
+	Numbers [feature.GroupSize]int64
 	// Those numbers are zero. An extreme is Unsure if it may be in a Ranking that is.
 	Empty, Overflow, Unsure uint8
 }
@@ -63,7 +63,7 @@ func (x *Editor) setTotals(v *Values, shape *Shape) {
 			v.setSum(s.bit, (*[sumLimbs]int64)(x.totals[i:]))
 			i += sumLimbs - 1
 		case shape.counts>>s.bit&1 != 0:
-			v.Numbers[s.bit%feature.FamilySize] = x.totals[i]
+			v.Numbers[s.bit%feature.GroupSize] = x.totals[i]
 		case s.additive():
 			v.setStatistic(s, x.totals[i:])
 			i += int(limbsOf(s.kind)) - 1
@@ -74,7 +74,7 @@ func (x *Editor) setTotals(v *Values, shape *Shape) {
 func (v *Values) setSum(bit uint8, limbs *[sumLimbs]int64) {
 	var overflows bool
 	v.Overflow &^= 1 << bit
-	if v.Numbers[bit%feature.FamilySize], overflows = joinLimbs(limbs); overflows {
+	if v.Numbers[bit%feature.GroupSize], overflows = joinLimbs(limbs); overflows {
 		v.Overflow |= 1 << bit
 	}
 }
@@ -83,10 +83,10 @@ func (v *Values) setSum(bit uint8, limbs *[sumLimbs]int64) {
 func (v *Values) setSingle(shape *Shape, e *Edit, features uint8) {
 	*v = Values{Empty: shape.nullable &^ features}
 	for m := features & shape.counts; m != 0; m &= m - 1 {
-		v.Numbers[bits.TrailingZeros8(m)%feature.FamilySize] = 1
+		v.Numbers[bits.TrailingZeros8(m)%feature.GroupSize] = 1
 	}
 	for m := features & (shape.amounts | shape.times); m != 0; m &= m - 1 {
-		switch bit := bits.TrailingZeros8(m) % feature.FamilySize; {
+		switch bit := bits.TrailingZeros8(m) % feature.GroupSize; {
 		case shape.times>>bit&1 != 0:
 			v.Numbers[bit] = e.Time
 		default:

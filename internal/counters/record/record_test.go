@@ -21,7 +21,7 @@ func testShape() *Shape {
 		features = append(features, &f)
 	}
 	fields := []feature.Field{{Name: "k", Type: feature.Key}, {Name: "n", Type: feature.Integer}}
-	return newShape(must.Get(feature.New(fields, features, feature.Day)).Families[0])
+	return newShape(must.Get(feature.New(fields, features, feature.Day)).Groups[0])
 }
 
 func applyAll(shape *Shape, edits []Edit) (record []byte) {

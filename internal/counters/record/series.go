@@ -11,7 +11,7 @@ const (
 	sumLimbs = 3
 	limbBits = 22
 
-	mostSeries = feature.FamilySize * momentLimbs
+	mostSeries = feature.GroupSize * momentLimbs
 )
 
 // A content is what a series holds of each event.

@@ -1,6 +1,6 @@
 // Package record is the bytes that a key's buckets are kept in, in RAM and in runs alike, and the arithmetic on them.
 //
-// A key has one record for each family. Each member of a distinct count has a record of its own, which counts its
+// A key has one record for each group. Each member of a distinct count has a record of its own, which counts its
 // events by bucket, and the key's record counts the members by their newest bucket. Records add up: that of a whole log
 // is the Merge of those of its parts. docs/formats/runs.md has the layout.
 package record
@@ -9,9 +9,9 @@ import "example.com/velocity/internal/model/feature"
 
 // A Shape says which series a record has.
 type Shape struct {
-	Family *feature.Family
+	Group *feature.Group
 	// Members has, by bit, the shape of each distinct feature's members, and of each resettable one's steps.
-	Members [feature.FamilySize]*Shape
+	Members [feature.GroupSize]*Shape
 	// These have a bit for each feature of that sort. An extreme is a max, min, first_seen or last_seen.
 	Distinct, Extremes, Resettable uint8
 	// Excluding has the features that leave an event out of its own reply.
@@ -33,18 +33,18 @@ type Shape struct {
 	lead uint8
 	step int64 // its length, or zero for a member
 
-	leads [1 << feature.FamilySize]uint8
+	leads [1 << feature.GroupSize]uint8
 }
 
-// A tag names a shape for good: its family's version and slot, and one more than the feature's bit for a member.
+// A tag names a shape for good: its group's version and slot, and one more than the feature's bit for a member.
 const (
 	memberBits = 4
 	slotBits   = 6
 )
 
-func newShape(family *feature.Family) *Shape {
-	s := &Shape{Family: family, tag: (uint64(family.Since)<<slotBits | uint64(family.Slot)) << memberBits, longest: family.Longest, shortest: family.Longest}
-	for _, f := range family.Features {
+func newShape(group *feature.Group) *Shape {
+	s := &Shape{Group: group, tag: (uint64(group.Since)<<slotBits | uint64(group.Slot)) << memberBits, longest: group.Longest, shortest: group.Longest}
+	for _, f := range group.Features {
 		s.features |= 1 << f.Bit
 		s.noteReading(f)
 		for limb := range limbsOf(f.Kind) {

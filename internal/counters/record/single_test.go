@@ -11,7 +11,7 @@ import (
 	"example.com/velocity/internal/testing/must"
 )
 
-// secondBit is the first feature that reads the family's second operand.
+// secondBit is the first feature that reads the group's second operand.
 const secondBit = 4
 
 // shapeWith has windows of a minute and of an hour. Its first operand is an amount.
@@ -25,7 +25,7 @@ func shapeWith(second, again feature.Feature) *Shape {
 		features = append(features, &f)
 	}
 	fields := []feature.Field{{Name: "k", Type: feature.Key}, {Name: "k2", Type: feature.Key}, {Name: "n", Type: feature.Integer}, {Name: "m", Type: feature.Integer}}
-	return newShape(must.Get(feature.New(fields, features, feature.Day)).Families[0])
+	return newShape(must.Get(feature.New(fields, features, feature.Day)).Groups[0])
 }
 
 var (

@@ -43,7 +43,7 @@ func (s *Shape) tick(time int64) uint32 {
 // appendMilliseconds is AppendBuckets for a step, which leaves its window as a whole.
 func (x *Editor) appendMilliseconds(dst []Bucket, record []byte, shape *Shape, asOf int64) []Bucket {
 	start, from := Newest(record)/shape.step*shape.step, len(dst)
-	if start < shape.Family.Features[shape.series[0].bit].WindowStart(asOf) {
+	if start < shape.Group.Features[shape.series[0].bit].WindowStart(asOf) {
 		return dst
 	}
 	dst = x.appendBuckets(dst, record, shape, asOf)

@@ -11,7 +11,7 @@ import (
 // Tables and sorters go by a key's first bits.
 func TestAKeysStepsAreSpreadLikeOtherKeys(t *testing.T) {
 	defs := must.Get(featurefile.Parse("", []byte("{fields: {k: key}, features: [{name: f, events: e, by: k, window: 1h, reset_on: {events: r}}]}")))
-	steps, firstBits := newShape(defs.Families[0]).Members[0], map[uint64]bool{}
+	steps, firstBits := newShape(defs.Groups[0]).Members[0], map[uint64]bool{}
 	for n := range int64(256) {
 		firstBits[steps.StepKey(event.Hash{Hi: 1}, now+n*steps.step).Hi>>56] = true
 	}

@@ -34,7 +34,7 @@ type Policy struct {
 
 	idMemory   int64
 	keysInFile int64
-	// unfilled are the versions whose families are being backfilled. Those rows ask no tier from before, as long as none is merged with them.
+	// unfilled are the versions whose groups are being backfilled. Those rows ask no tier from before, as long as none is merged with them.
 	unfilled []uint32
 }
 
@@ -43,7 +43,7 @@ func NewPolicy(defs *feature.Set, room int64) Policy {
 	p := Policy{Room: room, idMemory: defs.LongestIDMemory(), keysInFile: min(room/32+1, mostKeysInFile)}
 	p.Period = max(p.idMemory, defs.Retention()/2)/periodsPerMemory + 1
 	for m, _ := defs.Unfilled(); m != 0; m &= m - 1 {
-		p.unfilled = append(p.unfilled, defs.Family(m.First()).Since)
+		p.unfilled = append(p.unfilled, defs.Group(m.First()).Since)
 	}
 	return p
 }

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"fmt"
 
-	"example.com/velocity/internal/control/placement"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/placement"
 	"example.com/velocity/internal/model/version"
 )
 

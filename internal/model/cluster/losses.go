@@ -5,13 +5,13 @@ import (
 	"maps"
 	"slices"
 
-	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/model/routing"
 )
 
-// A shard that goes on after an accepted risk leaves a coverage.Gap, as if another cluster had taken the events that it may lack.
+// A shard that goes on after an accepted risk leaves a region.Gap, as if another cluster had taken the events that it may lack.
 // So values, exports and backups show the loss as they do a forced promotion's, also in release 0.4. A Loss says more of that gap.
 
 const (
@@ -33,9 +33,9 @@ type Loss struct {
 	Granted []uint64 `json:"granted,omitempty"`
 	// Follows is the RenewedIn of the definitions before it.
 	Follows uint32 `json:"follows,omitempty"`
-	// Keys are the shard's. Others lack nothing, but in families that were Unfilled or came later: those are filled from all shards' logs.
-	Keys     routing.Spans    `json:"keys,omitempty"`
-	Unfilled event.FamilyMask `json:"unfilled,omitempty"`
+	// Keys are the shard's. Others lack nothing, but in groups that were Unfilled or came later: those are filled from all shards' logs.
+	Keys     routing.Spans   `json:"keys,omitempty"`
+	Unfilled event.GroupMask `json:"unfilled,omitempty"`
 	// Regaining says that the other shards have yet to offer what their logs have of its keys.
 	Regaining bool `json:"regaining,omitempty"`
 }
@@ -94,7 +94,7 @@ func (m *Map) OverlooksLossSince(former *feature.Set) bool {
 
 // HasOpenLoss reports whether any has a gap that no operator has closed.
 func (m *Map) HasOpenLoss() bool {
-	return slices.ContainsFunc(m.Coverage.Gaps, func(g coverage.Gap) bool { return g.Open() && m.Losses[g.Cluster].AsOf != 0 })
+	return slices.ContainsFunc(m.Coverage.Gaps, func(g region.Gap) bool { return g.Open() && m.Losses[g.Cluster].AsOf != 0 })
 }
 
 // Answer reports whether a loss was recorded for a request that followed some definitions. An overlooked one names no request.
@@ -118,7 +118,7 @@ func (m *Map) record(l Loss, until int64) {
 	maps.Copy(losses, m.Losses)
 	losses[name] = l
 	m.Losses, m.Coverage = losses, m.Coverage.Clone()
-	m.Coverage.Gaps = append(m.Coverage.Gaps, coverage.Gap{Cluster: name, AsOf: l.AsOf, Until: max(until, l.AsOf) + coverage.ClocksAgree})
+	m.Coverage.Gaps = append(m.Coverage.Gaps, region.Gap{Cluster: name, AsOf: l.AsOf, Until: max(until, l.AsOf) + region.ClocksAgree})
 }
 
 func (ls Losses) regained() Losses {
@@ -144,20 +144,20 @@ func (ls Losses) After(mapVersion uint64, id ShardID) bool {
 func (m *Map) HasUntil(f *feature.Feature, asOf int64, route func() uint64) int64 {
 	start := f.WindowStart(asOf)
 	until := m.Coverage.HasUntil(start)
-	if until == coverage.Whole {
+	if until == region.Whole {
 		return until
 	}
 	if len(m.Losses) > 0 {
-		var room [8]coverage.Gap
+		var room [8]region.Gap
 		rest, hash := m.Coverage, route()
-		rest.Gaps = slices.DeleteFunc(append(room[:0], rest.Gaps...), func(g coverage.Gap) bool {
+		rest.Gaps = slices.DeleteFunc(append(room[:0], rest.Gaps...), func(g region.Gap) bool {
 			l, found := m.Losses[g.Cluster]
-			return found && f.Family.Since < l.Definitions && l.Unfilled>>f.Slot&1 == 0 && !l.Keys.Has(hash)
+			return found && f.Group.Since < l.Definitions && l.Unfilled>>f.Slot&1 == 0 && !l.Keys.Has(hash)
 		})
 		until = rest.HasUntil(start)
 	}
 	if until == Unproven { // no event of the window was acknowledged before this
-		return max(start-coverage.DatedAhead, Unproven)
+		return max(start-region.DatedAhead, Unproven)
 	}
 	return until
 }
@@ -173,7 +173,7 @@ func (m *Map) LatestLacking(by int64) int64 {
 	return reopened.LatestLacking(by)
 }
 
-// LacksSince returns the time from which the cluster may lack events of a log that a replica has given up, or coverage.Whole.
+// LacksSince returns the time from which the cluster may lack events of a log that a replica has given up, or region.Whole.
 // logged are that log's last definitions, or nil if they aren't known.
 func (m *Map) LacksSince(id ShardID, logged *feature.Set) int64 {
 	defs, retired := m.LatestFeatures(), m.Shard(id) == nil
@@ -187,7 +187,7 @@ func (m *Map) LacksSince(id ShardID, logged *feature.Set) int64 {
 	default:
 		seen = logged.Version
 	}
-	since, unrecorded := int64(coverage.Whole), defs.RenewedIn
+	since, unrecorded := int64(region.Whole), defs.RenewedIn
 	for _, l := range m.Losses {
 		unrecorded = min(unrecorded, l.Follows)
 		if l.Definitions > seen && (retired || l.IsOf(id)) {

@@ -69,7 +69,7 @@ func (m *Map) EndBackfill(logFrom, now int64) {
 		logFrom = max(logFrom, defs.LogFrom) // which may be that of a retired shard
 	}
 	m.Upcoming, m.Losses = defs.Backfilled(logFrom, now), m.Losses.regained()
-	if p := &m.Coverage.Positions; p.WholeFrom != nil && p.Trusted && p.Life == m.Life() {
+	if p := &m.Coverage.Positions; p.WholeFrom != nil && p.Trusted && p.Incarnation == m.Incarnation() {
 		for i, unexpired := range m.Features.Backfilled(0, now).Features {
 			if from, restored := p.WholeFrom[unexpired.Name]; restored {
 				m.Upcoming.Features[i].LowerGap(max(from, unexpired.WholeFrom))

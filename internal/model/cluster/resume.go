@@ -106,9 +106,9 @@ func (m *Map) Outdates(version uint32) bool {
 
 // A ChangeRequest tells the control shard that a shard has resumed, or where its log and the map disagree. Both take an accepted risk.
 type ChangeRequest struct {
-	// Families are those of a version of the definitions for which the log doesn't prove a backfill.
-	Version  uint32
-	Families event.FamilyMask
+	// Groups are those of a version of the definitions for which the log doesn't prove a backfill.
+	Version uint32
+	Groups  event.GroupMask `json:"Families"`
 	// ID is what the definitions that grant the request must name.
 	ID uint64
 	// Forks are abandoned versions whose events are in the log, and share fewer numbers with those definitions than they say.
@@ -158,7 +158,7 @@ const lostShardFlag, accountFlag, namesFlag = 1, 2, 4
 
 // Append appends the request's encoding, which has its fields in order.
 func (p *ChangeRequest) Append(dst []byte) []byte {
-	dst = codec.AppendUvarints(dst, uint64(p.Version), uint64(p.Families), p.ID, uint64(len(p.Forks)))
+	dst = codec.AppendUvarints(dst, uint64(p.Version), uint64(p.Groups), p.ID, uint64(len(p.Forks)))
 	for _, f := range p.Forks {
 		dst = codec.AppendUvarints(dst, uint64(f.After), uint64(f.Before), uint64(f.Fields), uint64(f.Types))
 	}
@@ -181,7 +181,7 @@ func (p *ChangeRequest) Append(dst []byte) []byte {
 // DecodeChangeRequest decodes what Append wrote.
 func DecodeChangeRequest(data []byte) (ChangeRequest, error) {
 	r := codec.NewReader(data)
-	request := ChangeRequest{Version: uint32(r.Uvarint()), Families: event.FamilyMask(r.Uvarint()), ID: r.Uvarint()}
+	request := ChangeRequest{Version: uint32(r.Uvarint()), Groups: event.GroupMask(r.Uvarint()), ID: r.Uvarint()}
 	for forks := r.Uvarint(); forks > 0 && r.Err() == nil; forks-- {
 		request.Forks = append(request.Forks, feature.Skip{After: uint32(r.Uvarint()), Before: uint32(r.Uvarint()), Fields: int(r.Byte()), Types: int(r.Byte())})
 	}

@@ -15,8 +15,8 @@ type Risks struct {
 // Risks returns a value that is equal in two maps only if no shard has gone on between them.
 func (m *Map) Risks() Risks { return Risks{m.Resumed, m.LatestFeatures().RenewedIn} }
 
-// Life names the cluster between two accepted risks. Within one life it keeps all that it has logged.
-func (m *Map) Life() uint64 {
+// Incarnation names the cluster between two accepted risks. Within one life it keeps all that it has logged.
+func (m *Map) Incarnation() uint64 {
 	sum := sha256.Sum256(fmt.Append(nil, m.ID, " ", m.Risks()))
 	return binary.LittleEndian.Uint64(sum[:])
 }

@@ -26,14 +26,14 @@ type Stamp struct {
 
 // An Origin is the cluster that first logged a copy, and the round of that cluster's backup in which it left.
 type Origin struct {
-	Life   uint64 `json:"life,string"`   // as by cluster.Map.Life
-	Backup uint64 `json:"backup,string"` // a hash of its id
-	Round  int64  `json:"round"`
+	Incarnation uint64 `json:"life,string"`   // as by cluster.Map.Incarnation
+	Backup      uint64 `json:"backup,string"` // a hash of its id
+	Round       int64  `json:"round"`
 }
 
 // Append appends the origin's encoding.
 func (o Origin) Append(dst []byte) []byte {
-	return binary.AppendUvarint(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, o.Life), o.Backup), uint64(o.Round))
+	return binary.AppendUvarint(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, o.Incarnation), o.Backup), uint64(o.Round))
 }
 
 // ReadOrigin is the inverse of Append.

@@ -56,11 +56,11 @@ func TestARowIncludesOnlyItsOwnCallsCopyWhetherScrubbedOrNot(t *testing.T) {
 }
 
 func TestAnImportedRowIncludesOnlyAnEqualOne(t *testing.T) {
-	rowOf := func(card string, families FamilyMask) *Row {
-		return &Row{Families: families, Event: *decode(t, withCard(NewHasher(nil), card))}
+	rowOf := func(card string, groups GroupMask) *Row {
+		return &Row{Groups: groups, Event: *decode(t, withCard(NewHasher(nil), card))}
 	}
 	row := rowOf("4242", 1)
 	if !row.Includes(rowOf("4242", 1)) || row.Includes(rowOf("4243", 1)) || row.Includes(rowOf("4242", 3)) {
-		t.Error("an imported row should include its equal, and none with another value or more families")
+		t.Error("an imported row should include its equal, and none with another value or more groups")
 	}
 }

@@ -80,7 +80,7 @@ func TestDiffWarnsOfTheFeaturesThatAnAgedLogCannotCover(t *testing.T) {
 	}
 }
 
-func TestDroppingTheLongestFeatureOfAFamilyShortensTheLog(t *testing.T) {
+func TestDroppingTheLongestFeatureOfAGroupShortensTheLog(t *testing.T) {
 	const since = "name: since, events: [auth], by: [card], window: 1h, reset_on: {events: [login]}"
 	before, wanted := file(t, fields, count, since, card30d), file(t, fields, count, since)
 	dropping := evolve(t, before, wanted)
@@ -101,8 +101,8 @@ func TestADropMovesNoFeatureNeedlesslyOrAtACost(t *testing.T) {
 		"the log lacks part of its window": settled(t, short, evolve(t, before, short), now-feature.Minute),
 		"a risk was accepted meanwhile":    settled(t, short, evolve(t, before, short).Renewed(0, nil), 0),
 	} {
-		if f := defs.Features[0]; f.Slot != 0 || len(defs.Families) != 1 {
-			t.Errorf("%s, but there are %d families, and the feature is %+v", name, len(defs.Families), f)
+		if f := defs.Features[0]; f.Slot != 0 || len(defs.Groups) != 1 {
+			t.Errorf("%s, but there are %d groups, and the feature is %+v", name, len(defs.Groups), f)
 		}
 	}
 }

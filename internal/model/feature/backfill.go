@@ -32,7 +32,7 @@ func (s *Set) Backfilled(logFrom, now int64) *Set {
 		next.Fenced = s.Version
 	}
 	shortened := next.draft().endsShortening()
-	if next.draft().dropFamilies((*Family).isReplaced) {
+	if next.draft().dropGroups((*Group).isReplaced) {
 		next.Fenced = s.Version
 	}
 	next.draft().noteExpiry(logFrom, now)
@@ -81,44 +81,44 @@ func (s *Set) WithProgress(percent uint8) *Set {
 	return &updated
 }
 
-// Unfilled returns the families that the backfill must fill, and how long after its time an event can matter to them.
-func (s *Set) Unfilled() (families event.FamilyMask, retention int64) {
+// Unfilled returns the groups that the backfill must fill, and how long after its time an event can matter to them.
+func (s *Set) Unfilled() (groups event.GroupMask, retention int64) {
 	for _, f := range s.shownOrToBe() {
 		if f.AwaitsBackfill() {
-			families, retention = families|1<<f.Slot, max(retention, f.Family.retention())
+			groups, retention = groups|1<<f.Slot, max(retention, f.Group.retention())
 		}
 	}
-	return families, retention
+	return groups, retention
 }
 
-// Affected returns the families in which an event, or another copy that it hides, may count in a read as of horizon or later.
-func (s *Set) Affected(e *event.Event, horizon int64) event.FamilyMask {
+// Affected returns the groups in which an event, or another copy that it hides, may count in a read as of horizon or later.
+func (s *Set) Affected(e *event.Event, horizon int64) event.GroupMask {
 	return s.affected(e, horizon, math.MaxInt64)
 }
 
-func (s *Set) affected(e *event.Event, horizon, mostIDMemory int64) (families event.FamilyMask) {
-	for _, family := range s.Families {
-		for _, f := range family.Features {
+func (s *Set) affected(e *event.Event, horizon, mostIDMemory int64) (groups event.GroupMask) {
+	for _, group := range s.Groups {
+		for _, f := range group.Features {
 			if f.Takes(e.Type) && e.Time >= horizon-f.Window-f.Bucket-min(f.IDMemory, mostIDMemory) {
-				families |= 1 << family.Slot
+				groups |= 1 << group.Slot
 				break
 			}
 		}
 	}
-	return families
+	return groups
 }
 
-// FilledBy returns the families for which a row has all that they need, and which may still need it at a horizon.
+// FilledBy returns the groups for which a row has all that they need, and which may still need it at a horizon.
 // A whole event has that for any. A slim one has it only for those that the row names.
-func (s *Set) FilledBy(row *event.Row, horizon int64) (families event.FamilyMask) {
+func (s *Set) FilledBy(row *event.Row, horizon int64) (groups event.GroupMask) {
 	e := &row.Event
-	for _, f := range s.Families {
-		named := row.Families>>f.Slot&1 != 0 && s.CountedOn(f.Slot, e) != nil
+	for _, f := range s.Groups {
+		named := row.Groups>>f.Slot&1 != 0 && s.CountedOn(f.Slot, e) != nil
 		if (named || len(e.ID()) > 0 && f.Applies(e)) && e.Time >= horizon-f.Longest-f.IDMemory {
-			families |= 1 << f.Slot
+			groups |= 1 << f.Slot
 		}
 	}
-	return families
+	return groups
 }
 
 // Upgradable reports whether an event that was encoded under a version would have the same fields under s.

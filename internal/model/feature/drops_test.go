@@ -13,8 +13,8 @@ func TestAnAdditionThatIsUndoneLeavesTheLogShort(t *testing.T) {
 	for _, kept := range [][]string{{count}, {count, spend}} {
 		wanted := file(t, fields, kept...)
 		undone := evolve(t, evolve(t, first, file(t, fields, append(kept, card30d)...)), wanted)
-		if got := settled(t, first, undone, 0); got.Retention() != wanted.Retention() || len(got.Families) > len(kept) {
-			t.Errorf("with %d features, the log is kept for %s, and there are %d families", len(kept), feature.FormatEachUnit(got.Retention()), len(got.Families))
+		if got := settled(t, first, undone, 0); got.Retention() != wanted.Retention() || len(got.Groups) > len(kept) {
+			t.Errorf("with %d features, the log is kept for %s, and there are %d groups", len(kept), feature.FormatEachUnit(got.Retention()), len(got.Groups))
 		}
 	}
 }
@@ -35,14 +35,14 @@ func TestADropShortensTheLogInRoundsIfFewSlotsAreFree(t *testing.T) {
 	for _, keys := range []int{32, 33, 40, 61, 62} {
 		wanted := onKeys(t, keys, "1h")
 		defs := evolve(t, onKeys(t, keys, "1h", "30d"), wanted)
-		if got := settled(t, wanted, defs, 0); got.Retention() != wanted.Retention() || len(got.Families) != keys {
-			t.Errorf("%d keys have %d families, and a log of %s", keys, len(got.Families), feature.FormatEachUnit(got.Retention()))
+		if got := settled(t, wanted, defs, 0); got.Retention() != wanted.Retention() || len(got.Groups) != keys {
+			t.Errorf("%d keys have %d groups, and a log of %s", keys, len(got.Groups), feature.FormatEachUnit(got.Retention()))
 		}
 		for defs.Backfilling {
 			next := defs.Backfilled(0, now)
-			for _, family := range next.Families {
-				if former := defs.Family(family.Slot); former != nil && former.Since != family.Since {
-					t.Fatalf("version %d uses slot %d again at once", next.Version, family.Slot)
+			for _, group := range next.Groups {
+				if former := defs.Group(group.Slot); former != nil && former.Since != group.Since {
+					t.Fatalf("version %d uses slot %d again at once", next.Version, group.Slot)
 				}
 			}
 			defs = next
@@ -50,10 +50,10 @@ func TestADropShortensTheLogInRoundsIfFewSlotsAreFree(t *testing.T) {
 	}
 }
 
-func TestADropDoesNotSplitAFamilyThatOnlySomeFeaturesCanLeave(t *testing.T) {
+func TestADropDoesNotSplitAGroupThatOnlySomeFeaturesCanLeave(t *testing.T) {
 	wanted := onKeys(t, 1, "1h", "7d")
-	if got := settled(t, wanted, evolve(t, onKeys(t, 1, "1h", "7d", "30d"), wanted), keptFrom); len(got.Families) != 1 {
-		t.Errorf("there are %d families", len(got.Families))
+	if got := settled(t, wanted, evolve(t, onKeys(t, 1, "1h", "7d", "30d"), wanted), keptFrom); len(got.Groups) != 1 {
+		t.Errorf("there are %d groups", len(got.Groups))
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 // Evolve returns the definitions that follow s and have the fields and features of wanted. They are Backfilling.
 //
 // Whatever is stored keeps its meaning: fields and event types keep their numbers and are never removed, features that count
-// as before keep their counts, and the others get new families.
+// as before keep their counts, and the others get new groups.
 func (s *Set) Evolve(wanted *Set) (*Set, error) { return s.evolve(wanted, draft.regroup) }
 
 func (s *Set) evolve(wanted *Set, regroup func(draft)) (*Set, error) {
@@ -38,8 +38,8 @@ func (s *Set) evolve(wanted *Set, regroup func(draft)) (*Set, error) {
 		}
 	}
 	regroup(next.draft())
-	// This comes last, so that a slot never means two families in versions that are in use together.
-	next.draft().dropFamilies(func(f *Family) bool { return !f.Replaced && !next.draft().needs(f) })
+	// This comes last, so that a slot never means two groups in versions that are in use together.
+	next.draft().dropGroups(func(f *Group) bool { return !f.Replaced && !next.draft().needs(f) })
 	next.draft().noteLongerIDMemory(s)
 	return next.clone(), nil
 }
@@ -113,7 +113,7 @@ func (f *Feature) same(other *Feature) bool {
 	return f.countingRule() == other.countingRule() && !otherOffsets
 }
 
-// everyFeature returns the features, hidden ones too, in the order in which they joined their families.
+// everyFeature returns the features, hidden ones too, in the order in which they joined their groups.
 func (s *Set) everyFeature() []*Feature {
 	return slices.SortedStableFunc(slices.Values(slices.Concat(s.Features, s.Dropped)), func(a, b *Feature) int {
 		return cmp.Compare(a.Bit, b.Bit)

@@ -52,7 +52,7 @@ func evolve(t *testing.T, old, wanted *feature.Set) *feature.Set {
 
 // storage is all that decides how a feature's stored data is read.
 func storage(f *feature.Feature) string {
-	return fmt.Sprint(f.Slot, f.Family.Since, f.Bit, f.Operand, f.Family.ByMask, f.Family.Operands, len(f.Family.Features), f.Needs)
+	return fmt.Sprint(f.Slot, f.Group.Since, f.Bit, f.Operand, f.Group.ByMask, f.Group.Operands, len(f.Group.Features), f.Needs)
 }
 
 func TestUnchangedFeaturesKeepTheirStorage(t *testing.T) {
@@ -65,14 +65,14 @@ func TestUnchangedFeaturesKeepTheirStorage(t *testing.T) {
 			t.Errorf("%s went from %s to %s: %+v", name, storage(old.Feature(name)), storage(f), f)
 		}
 	}
-	if added := next.Feature("new"); added.Family.Since != 2 || added.Whole(now) || added.Index != 1 {
+	if added := next.Feature("new"); added.Group.Since != 2 || added.Whole(now) || added.Index != 1 {
 		t.Errorf("the new feature is %+v", added)
 	}
 	if !slices.Equal(next.Fields[:4], old.Fields) || !slices.Equal(next.Types, []string{"auth", "login", "refund"}) {
 		t.Errorf("numbers have moved: %v, %v", next.Fields, next.Types)
 	}
-	if next.Feature("spend") != nil || !next.Feature("count").Family.Features[0].Hidden {
-		t.Error("the dropped feature should be hidden in its family")
+	if next.Feature("spend") != nil || !next.Feature("count").Group.Features[0].Hidden {
+		t.Error("the dropped feature should be hidden in its group")
 	}
 }
 
@@ -80,8 +80,8 @@ func TestANameUsedAgainCarriesNothingOver(t *testing.T) {
 	first := file(t, fields, count, spend, byIP)
 	left := file(t, "card: key", count)
 	dropped := settled(t, left, evolve(t, first, left), 0)
-	if len(dropped.Families) != 1 || len(dropped.Fields) != len(first.Fields) {
-		t.Errorf("want one family and all fields, got %d and %v", len(dropped.Families), dropped.Fields)
+	if len(dropped.Groups) != 1 || len(dropped.Fields) != len(first.Fields) {
+		t.Errorf("want one group and all fields, got %d and %v", len(dropped.Groups), dropped.Fields)
 	}
 	caveats := feature.Compare(first, evolve(t, first, file(t, fields, byIP))).Caveats(now)
 	if len(caveats) != 1 || !strings.Contains(caveats[0], "for 1d1h6m instead of 2d2h5m. Older") {
@@ -93,8 +93,8 @@ func TestANameUsedAgainCarriesNothingOver(t *testing.T) {
 		t.Errorf("a longer window gave the caveats %q", caveats)
 	}
 	for _, name := range []string{"spend", "by_ip"} {
-		if f := again.Feature(name); f.Family.Since != again.Version || !f.AwaitsBackfill() {
-			t.Errorf("%s is %+v in %+v", name, f, f.Family)
+		if f := again.Feature(name); f.Group.Since != again.Version || !f.AwaitsBackfill() {
+			t.Errorf("%s is %+v in %+v", name, f, f.Group)
 		}
 	}
 }
@@ -103,11 +103,11 @@ func TestASlotIsReusedOnlyByALaterChange(t *testing.T) {
 	first := file(t, fields, count)
 	second := evolve(t, first, file(t, fields, spend))
 	third := evolve(t, second, first)
-	if second.Feature("spend").Slot != 1 || second.Family(0) != nil || third.Feature("count").Slot != 0 || len(third.Dropped) != 0 {
+	if second.Feature("spend").Slot != 1 || second.Group(0) != nil || third.Feature("count").Slot != 0 || len(third.Dropped) != 0 {
 		t.Errorf("got %+v, and then %+v", second.Features[0], third.Features[0])
 	}
-	if families, retention := third.Unfilled(); families != 1 || retention != feature.Hour+feature.Minute+feature.Day+slack {
-		t.Errorf("unfilled: %b, for %d ms", families, retention)
+	if groups, retention := third.Unfilled(); groups != 1 || retention != feature.Hour+feature.Minute+feature.Day+slack {
+		t.Errorf("unfilled: %b, for %d ms", groups, retention)
 	}
 }
 

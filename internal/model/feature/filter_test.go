@@ -29,7 +29,7 @@ func TestFilters(t *testing.T) {
 			}
 			var e event.Event
 			must.Succeed(t, e.Decode(b.Append(nil, event.NewHasher([]byte("test")), event.Head{ID: "e"})))
-			got.WriteByte(".x"[defs.Feature("count").Family.Fact(&e).Counts])
+			got.WriteByte(".x"[defs.Feature("count").Group.Fact(&e).Counts])
 		}
 		if rule := defs.Feature("count").Rule(); got.String() != want || !written.Matches(file(t, fields, "name: count, "+rule)) {
 			t.Errorf("%s passes %s, not %s, and is spelled %s", where, &got, want, rule)

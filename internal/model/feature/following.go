@@ -5,7 +5,7 @@ import "slices"
 // Rules returns what another cluster needs in order to count as this one does: every name that was ever declared,
 // the id memory, and the features with their calendars. It says nothing of this cluster's history.
 func (s *Set) Rules() *Set {
-	rules := (&Set{IDRule: s.IDRule, Schema: s.Schema, Features: s.Features, Families: s.Families, Dropped: s.Dropped}).clone()
+	rules := (&Set{IDRule: s.IDRule, Schema: s.Schema, Features: s.Features, Groups: s.Groups, Dropped: s.Dropped}).clone()
 	for _, f := range rules.everyFeature() {
 		f.WholeFrom, f.ClosedTo = 0, 0
 	}
@@ -17,7 +17,7 @@ func (s *Set) Adopt(wanted *Set) (*Set, error) {
 	wanted = wanted.Rules()
 	next := s.successor()
 	next.IDRule, next.Schema = wanted.IDRule, wanted.Schema
-	next.Features, next.Families, next.Dropped, next.Additions = nil, nil, nil, nil // the slots stay taken for this version
+	next.Features, next.Groups, next.Dropped, next.Additions = nil, nil, nil, nil // the slots stay taken for this version
 	next.Fenced = next.Version
 	for _, f := range wanted.Features {
 		if err := next.draft().add(f); err != nil {
@@ -50,14 +50,14 @@ func (s *Set) StepTowards(wanted *Set) *Set {
 	return step.clone()
 }
 
-// MakeRoom is Evolve for such a step. It regroups nothing, and gives up the families that have only understudies.
+// MakeRoom is Evolve for such a step. It regroups nothing, and gives up the groups that have only understudies.
 func (s *Set) MakeRoom(step *Set) (*Set, error) {
 	return s.evolve(step, func(d draft) { d.giveUpUnderstudies(d.isSpare) })
 }
 
 // CanMakeRoom reports that MakeRoom would free a slot even if it dropped no feature.
 func (s *Set) CanMakeRoom() bool {
-	return slices.ContainsFunc(s.Families, func(f *Family) bool { return !f.Replaced && s.isSpare(f) })
+	return slices.ContainsFunc(s.Groups, func(f *Group) bool { return !f.Replaced && s.isSpare(f) })
 }
 
 // A Ceiling is the most that a standby can lack, once it has every event that its source has.

@@ -117,34 +117,34 @@ func sharedStart[T comparable](a, b []T) (length int) {
 	return length
 }
 
-// NotFilledIn returns the families that other lacks, has yet to backfill, or has for other keys.
-func (s *Set) NotFilledIn(other *Set) (families event.FamilyMask) {
-	families, _ = other.Unfilled()
-	var own event.FamilyMask
-	for _, f := range s.Families {
+// NotFilledIn returns the groups that other lacks, has yet to backfill, or has for other keys.
+func (s *Set) NotFilledIn(other *Set) (groups event.GroupMask) {
+	groups, _ = other.Unfilled()
+	var own event.GroupMask
+	for _, f := range s.Groups {
 		own |= 1 << f.Slot
-		if theirs := other.Family(f.Slot); theirs == nil || theirs.Since != f.Since || s.MayLackKeys(other) {
-			families |= 1 << f.Slot
+		if theirs := other.Group(f.Slot); theirs == nil || theirs.Since != f.Since || s.MayLackKeys(other) {
+			groups |= 1 << f.Slot
 		}
 	}
-	return families & own
+	return groups & own
 }
 
-// Fence returns the first version whose events reach every family that may be read. A shard must refuse earlier ones.
+// Fence returns the first version whose events reach every group that may be read. A shard must refuse earlier ones.
 func (s *Set) Fence() uint32 {
 	fence := s.Fenced
 	for _, f := range s.Features {
-		if f.Family.Since > 1 && !f.AwaitsBackfill() {
-			fence = max(fence, f.Family.Since)
+		if f.Group.Since > 1 && !f.AwaitsBackfill() {
+			fence = max(fence, f.Group.Since)
 		}
 	}
 	return fence
 }
 
-// Renewed returns the definitions that follow s, in which some families start empty and are backfilled, as shards have requested.
-func (s *Set) Renewed(families event.FamilyMask, requests []uint64) *Set {
+// Renewed returns the definitions that follow s, in which some groups start empty and are backfilled, as shards have requested.
+func (s *Set) Renewed(groups event.GroupMask, requests []uint64) *Set {
 	next := s.successor()
-	next.Backfilling, next.Progress, next.RenewedFor = s.Backfilling || families != 0, 0, slices.Concat(s.RenewedFor, requests)
+	next.Backfilling, next.Progress, next.RenewedFor = s.Backfilling || groups != 0, 0, slices.Concat(s.RenewedFor, requests)
 	next.Fenced, next.RenewedIn = s.Fence(), next.Version
 	restarted := next.Routing.Restart(next.Version) // a taker may have lost rows
 	if restarted {
@@ -152,8 +152,8 @@ func (s *Set) Renewed(families event.FamilyMask, requests []uint64) *Set {
 	}
 	next.draft().abandonRegrouping()
 	for _, f := range next.Features {
-		if families>>f.Slot&1 != 0 {
-			f.Family.Since, f.WholeFrom = next.Version, notYet
+		if groups>>f.Slot&1 != 0 {
+			f.Group.Since, f.WholeFrom = next.Version, notYet
 		}
 	}
 	return next.clone()

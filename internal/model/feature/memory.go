@@ -58,7 +58,7 @@ func (r *IDRule) spellIDMemory() string {
 
 // LongestIDMemory returns how far apart two copies may be and still be one event to some feature, hidden or not.
 func (s *Set) LongestIDMemory() (longest int64) {
-	for _, f := range s.Families {
+	for _, f := range s.Groups {
 		longest = max(longest, f.IDMemory)
 	}
 	return longest
@@ -66,7 +66,7 @@ func (s *Set) LongestIDMemory() (longest int64) {
 
 // Reach returns the greatest window plus bucket of any feature, hidden or not. The log is whole for at least that long.
 func (s *Set) Reach() (longest int64) {
-	for _, f := range s.Families {
+	for _, f := range s.Groups {
 		longest = max(longest, f.Longest)
 	}
 	return longest

@@ -6,7 +6,7 @@ import "example.com/velocity/internal/model/event"
 // Shards refill those after the upgrade. No shard can tell whether another has one for it, so values wait until all have ended.
 
 // FormerlyAffected is Affected as those releases had it.
-func (s *Set) FormerlyAffected(e *event.Event, horizon int64) event.FamilyMask {
+func (s *Set) FormerlyAffected(e *event.Event, horizon int64) event.GroupMask {
 	return s.affected(e, horizon, s.IDMemory)
 }
 

@@ -36,13 +36,13 @@ func TestFeaturesThatAreAddedOneAtATimeEndUpGroupedAsIfTogether(t *testing.T) {
 			s = next
 		}
 		s = settled(t, s, s, 0)
-		if together := file(t, fields, lines...); len(s.Families) != len(together.Families) || len(s.Dropped) > 0 {
-			t.Errorf("%d families and %d hidden features, where %d and none would do", len(s.Families), len(s.Dropped), len(together.Families))
+		if together := file(t, fields, lines...); len(s.Groups) != len(together.Groups) || len(s.Dropped) > 0 {
+			t.Errorf("%d groups and %d hidden features, where %d and none would do", len(s.Groups), len(s.Dropped), len(together.Groups))
 		}
 	}
 }
 
-func TestChangesThatOvertakeEachOtherLeaveNoFamilyBehind(t *testing.T) {
+func TestChangesThatOvertakeEachOtherLeaveNoGroupBehind(t *testing.T) {
 	var lines []string
 	add := func() *feature.Set {
 		lines = append(lines, fmt.Sprintf("name: f%d, events: [auth], by: [card], window: 1h", len(lines)))
@@ -56,16 +56,16 @@ func TestChangesThatOvertakeEachOtherLeaveNoFamilyBehind(t *testing.T) {
 	for range 20 {
 		add()
 		s = evolve(t, s, add())
-		if unfilled, _ := s.Unfilled(); bits.OnesCount64(uint64(unfilled)) != len(s.Families)-1 || len(s.Families) > len(lines)/feature.FamilySize+3 {
-			t.Fatalf("%d features have %d families, of which %b are to be filled", len(lines), len(s.Families), unfilled)
+		if unfilled, _ := s.Unfilled(); bits.OnesCount64(uint64(unfilled)) != len(s.Groups)-1 || len(s.Groups) > len(lines)/feature.GroupSize+3 {
+			t.Fatalf("%d features have %d groups, of which %b are to be filled", len(lines), len(s.Groups), unfilled)
 		}
 	}
-	if s = settled(t, first, s, 0); len(s.Families) > len(lines)/feature.FamilySize+2 {
-		t.Errorf("%d features end up in %d families", len(lines), len(s.Families))
+	if s = settled(t, first, s, 0); len(s.Groups) > len(lines)/feature.GroupSize+2 {
+		t.Errorf("%d features end up in %d groups", len(lines), len(s.Groups))
 	}
 }
 
-func TestAReplacedFamilyIsCountedUntilItsReadersAreFencedOff(t *testing.T) {
+func TestAReplacedGroupIsCountedUntilItsReadersAreFencedOff(t *testing.T) {
 	const since = "name: since, events: [auth], by: [card], window: 1h, reset_on: {events: [auth], where: {outcome: ok}}, reply_to: [quote]"
 	first := file(t, fields, count, since)
 	filling := evolve(t, first, file(t, fields, count, since, largest))
@@ -75,13 +75,13 @@ func TestAReplacedFamilyIsCountedUntilItsReadersAreFencedOff(t *testing.T) {
 		t.Errorf("the features went from %+v to %+v", filling.Features[0], both.Features[1])
 	}
 	for _, s := range []*feature.Set{both, changedAgain} {
-		if last := s.Backfilled(0, now); s.Family(0) == nil || last.Family(0) != nil || last.Fence() != s.Version || last.Backfilling {
+		if last := s.Backfilled(0, now); s.Group(0) == nil || last.Group(0) != nil || last.Fence() != s.Version || last.Backfilling {
 			t.Errorf("%+v was followed by %+v", s, last)
 		}
 	}
 }
 
-func TestAFamilyStaysAsItIsWhereABackfillCouldCostItsFeatures(t *testing.T) {
+func TestAGroupStaysAsItIsWhereABackfillCouldCostItsFeatures(t *testing.T) {
 	const month = "name: month, events: [auth], by: [card], window: 30d"
 	first, long := file(t, fields, count), file(t, fields, month)
 	filling := evolve(t, first, file(t, fields, count, spend))
@@ -98,15 +98,15 @@ func TestAFamilyStaysAsItIsWhereABackfillCouldCostItsFeatures(t *testing.T) {
 	}
 }
 
-// Releases before 0.3 kept no record of an accepted risk, so their families may count events that no backfill can find.
-func TestAFeatureKeepsItsFamilyWhileItMayCountEventsOfAnEarlyRelease(t *testing.T) {
+// Releases before 0.3 kept no record of an accepted risk, so their groups may count events that no backfill can find.
+func TestAFeatureKeepsItsGroupWhileItMayCountEventsOfAnEarlyRelease(t *testing.T) {
 	const old, added = "name: old, events: [auth], by: [card], window: 24h", "name: added, events: [auth], by: [card], window: 24h"
 	for ago, wantKept := range map[int64]bool{feature.Hour: true, 3 * feature.Day: false} {
 		before := file(t, fields, old)
 		before.Respelled = now - ago
 		after := settled(t, before, evolve(t, before, file(t, fields, old, added)), 0)
-		if kept := after.Feature("old").Family.Since == before.Version; kept != wantKept {
-			t.Errorf("%d ms after the upgrade, the feature has the family %+v", ago, after.Feature("old").Family.Since)
+		if kept := after.Feature("old").Group.Since == before.Version; kept != wantKept {
+			t.Errorf("%d ms after the upgrade, the feature has the group %+v", ago, after.Feature("old").Group.Since)
 		}
 	}
 }

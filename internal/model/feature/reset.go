@@ -34,7 +34,7 @@ func (f *Feature) IsResetBy(eventType uint8) bool {
 // Bits has those of the feature and of its Resets.
 func (f *Feature) Bits() uint8 { return (1<<f.places() - 1) << f.Bit }
 
-// places is how many of its family's the feature takes.
+// places is how many of its group's the feature takes.
 func (f *Feature) places() int {
 	if f.ResetOn == nil {
 		return 1

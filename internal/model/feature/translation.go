@@ -58,7 +58,7 @@ func placesIn[T comparable](list, items []T) (places []int) {
 // A Translation makes rows of another history fit a set. The two may have given the same versions and numbers to different things.
 type Translation struct {
 	numbers event.Renumbering
-	shared  event.FamilyMask
+	shared  event.GroupMask
 	version uint32
 }
 
@@ -66,16 +66,16 @@ type Translation struct {
 func (s *Set) TranslationFrom(other *Set) *Translation {
 	t := &Translation{numbers: s.RenumberingFrom(&other.Schema), version: s.Version}
 	sharedFields := sharedStart(s.Fields, other.Fields)
-	for _, f := range s.Families {
-		if theirs := other.Family(f.Slot); theirs != nil && theirs.Since == f.Since && theirs.Needs == f.Needs && f.Needs>>sharedFields == 0 {
+	for _, f := range s.Groups {
+		if theirs := other.Group(f.Slot); theirs != nil && theirs.Since == f.Since && theirs.Needs == f.Needs && f.Needs>>sharedFields == 0 {
 			t.shared |= 1 << f.Slot
 		}
 	}
 	return t
 }
 
-// Apply drops the fields and families that the set lacks. It reports false if that lacks the event's type.
+// Apply drops the fields and groups that the set lacks. It reports false if that lacks the event's type.
 func (t *Translation) Apply(row *event.Row) bool {
-	row.Families, row.Event.Version = row.Families&t.shared, min(row.Event.Version, t.version)
+	row.Groups, row.Event.Version = row.Groups&t.shared, min(row.Event.Version, t.version)
 	return t.numbers.Apply(&row.Event)
 }

@@ -14,8 +14,8 @@ import (
 	"testing/synctest"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
@@ -51,7 +51,7 @@ func (n lateNetwork) deliver(r *http.Request) *httptest.ResponseRecorder {
 
 func (*slowSeat) Status() node.Status { return node.Status{} }
 
-func (*slowSeat) Uptime() coverage.Uptime { return coverage.Uptime{} }
+func (*slowSeat) Uptime() region.Uptime { return region.Uptime{} }
 
 func newLateNetwork() (lateNetwork, *slowSeat) {
 	nodes := []cluster.Node{{ID: 1, Name: "a", Addr: "a"}, {ID: 2, Name: "b", Addr: "b"}, {ID: 3, Name: "c", Addr: "c"}}

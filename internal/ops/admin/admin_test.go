@@ -15,8 +15,8 @@ import (
 
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/erasure"
@@ -77,7 +77,7 @@ func (n *fakeNode) AwaitMap(_ context.Context, version uint64) error {
 	return nil
 }
 
-func (n *fakeNode) Uptime() coverage.Uptime { return coverage.Uptime{} }
+func (n *fakeNode) Uptime() region.Uptime { return region.Uptime{} }
 
 func (n *fakeNode) AgreedTime() int64 {
 	if n.wrongClock {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/coverage"
+	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/model/routing"
 	"example.com/velocity/internal/testing/must"
 )
@@ -37,13 +37,13 @@ func TestAnErasureOnAStandbyCoversWhatItHadYetToRestore(t *testing.T) {
 	t.Parallel()
 	client, fakes := startFakes(t)
 	n, datedAt := fakes[0], time.Now().Add(3*time.Second).UnixMilli()
-	n.m.Coverage.Standby = &coverage.Standby{AsOf: time.Now().Add(-time.Minute).UnixMilli()}
+	n.m.Coverage.Standby = &region.Standby{AsOf: time.Now().Add(-time.Minute).UnixMilli()}
 	restore := func() {
 		for _, each := range fakes {
 			each.rows = rowsOfCardAt(datedAt)
 		}
 		next := n.Map().Next()
-		next.Coverage.Standby = &coverage.Standby{AsOf: datedAt, Final: true}
+		next.Coverage.Standby = &region.Standby{AsOf: datedAt, Final: true}
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		n.changed = next
@@ -62,8 +62,8 @@ func TestAnErasureOnAStandbyCoversWhatItHadYetToRestore(t *testing.T) {
 func TestAnErasureCoversWhatALostRegionMayHaveDatedAhead(t *testing.T) {
 	t.Parallel()
 	client, fakes := startFakes(t)
-	gap := coverage.Gap{Cluster: "lost", Until: time.Now().Add(-58 * time.Second).UnixMilli()}
-	fakes[0].m.Coverage.Gaps = []coverage.Gap{gap}
+	gap := region.Gap{Cluster: "lost", Until: time.Now().Add(-58 * time.Second).UnixMilli()}
+	fakes[0].m.Coverage.Gaps = []region.Gap{gap}
 	if erasure := must.Get(client.Erase(t.Context(), cardOf(fakes[0]))); erasure.At.UnixMilli() < gap.End() {
 		t.Errorf("the erasure ends %d ms before the gap", gap.End()-erasure.At.UnixMilli())
 	}

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/model/coverage"
+	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -13,10 +13,10 @@ func TestAnErasureOnAStandbyCoversTheReplaysThatItsSourceTookMeanwhile(t *testin
 	client, fakes := startFakes(t)
 	const travels = 4 * time.Second
 	n, replayedAt := fakes[0], time.Now().Add(travels).UnixMilli()
-	n.m.Coverage.Standby = &coverage.Standby{AsOf: replayedAt - 1, ActiveHasErased: new(0)}
+	n.m.Coverage.Standby = &region.Standby{AsOf: replayedAt - 1, ActiveHasErased: new(0)}
 	defer time.AfterFunc(travels, func() {
 		next := n.Map().Next()
-		next.Coverage.Standby = &coverage.Standby{AsOf: replayedAt + coverage.DatedAhead, ActiveHasErased: new(10)}
+		next.Coverage.Standby = &region.Standby{AsOf: replayedAt + region.DatedAhead, ActiveHasErased: new(10)}
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		for _, each := range fakes {

@@ -12,13 +12,13 @@ import (
 	"time"
 
 	"example.com/velocity/internal/coordinator/intake"
+	"example.com/velocity/internal/coordinator/jsonbody"
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/ops/current"
-	"example.com/velocity/internal/ops/explain"
+	"example.com/velocity/internal/replica/explain"
 	"example.com/velocity/internal/replica/inspect"
-	"example.com/velocity/internal/server/jsonbody"
 )
 
 // ExplainPath is served by the handler too, but needs only the role that reads.
@@ -138,12 +138,12 @@ func (h *handler) readExplainRequest(r *http.Request, view current.View) (reques
 	switch {
 	case err != nil:
 		return request, 0, err
-	case !f.Family.HasKey(&key.Event):
+	case !f.Group.HasKey(&key.Event):
 		return request, 0, fmt.Errorf("%w: the key of %s is %s", errInvalid, f.Name, strings.Join(f.By, " and "))
-	case !f.Whole(asOf), key.respelled&f.Family.ByMask != 0 && !m.Features.ForRespelledKey(f).Whole(asOf):
+	case !f.Whole(asOf), key.respelled&f.Group.ByMask != 0 && !m.Features.ForRespelledKey(f).Whole(asOf):
 		return request, 0, fmt.Errorf("%s has no value until its history is whole", f.Name)
 	}
-	route := f.Family.Route(&key.Event)
+	route := f.Group.Route(&key.Event)
 	if m.HasUntil(f, asOf, func() uint64 { return route.Hi }) <= at { // also without at, if it can vouch for nothing
 		return request, 0, fmt.Errorf("%s may lack events that another cluster had taken by then, or that an accepted risk has lost", f.Name)
 	}

@@ -10,9 +10,9 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/model/region"
 )
 
 const (
@@ -119,10 +119,10 @@ func DescribeRollout(m *cluster.Map, now time.Time) Rollout {
 // FindUncovered lists the backfilled features that still lack part of their window.
 func FindUncovered(m *cluster.Map, now time.Time) []Uncovered {
 	uncovered, defs, asOf := []Uncovered{}, m.LatestFeatures(), now.UnixMilli()
-	gaps := coverage.Table{Gaps: m.Coverage.Gaps} // a standby's lag doesn't pass with time
+	gaps := region.Table{Gaps: m.Coverage.Gaps} // a standby's lag doesn't pass with time
 	for _, f := range defs.Features {
 		until, whole := gaps.HasUntil(f.WindowStart(asOf)), f.Whole(asOf)
-		if f.AwaitsBackfill() || f.AwaitsRefill(asOf) || whole && until == coverage.Whole {
+		if f.AwaitsBackfill() || f.AwaitsRefill(asOf) || whole && until == region.Whole {
 			continue
 		}
 		waiting := *f

@@ -16,8 +16,8 @@ import (
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/replica/inspect"
@@ -66,7 +66,7 @@ type Node interface {
 	Witness
 	Founder
 	Status() node.Status
-	Uptime() coverage.Uptime
+	Uptime() region.Uptime
 	Recompute(ctx context.Context, shard cluster.ShardID) error
 	Audit(ctx context.Context, shard cluster.ShardID, asOf int64) (audit.Result, error)
 	AcceptRisk(shard cluster.ShardID) error

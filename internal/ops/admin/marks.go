@@ -10,10 +10,10 @@ import (
 	"strings"
 
 	"example.com/velocity/internal/coordinator/intake"
+	"example.com/velocity/internal/coordinator/jsonbody"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/server/httpapi"
-	"example.com/velocity/internal/server/jsonbody"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/ops/explain"
+	"example.com/velocity/internal/replica/explain"
 	"example.com/velocity/internal/replica/inspect"
 )
 

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"io"
 
-	"example.com/velocity/internal/ops/explain"
+	"example.com/velocity/internal/replica/explain"
 )
 
 // A pastReply may say why no other replica need be asked.

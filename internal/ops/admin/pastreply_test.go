@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/ops/explain"
+	"example.com/velocity/internal/replica/explain"
 	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/testing/must"
 )

@@ -18,10 +18,10 @@ const (
 	Covered
 	Answered
 
-	JournalWrite // Size is in bytes
-	DiskStep     // Subject is its lane, and Size its stride
-	Yield        // a tied goroutine was long in getting its turn back
-	Collection   // of garbage; it has just ended
+	WALWrite   // Size is in bytes
+	DiskStep   // Subject is its lane, and Size its stride
+	Yield      // a tied goroutine was long in getting its turn back
+	Collection // of garbage; it has just ended
 
 	// Long turns have their thread's CPU time as their Subject, and its page faults as their Size.
 	LoopTurn

@@ -104,7 +104,7 @@ func (b *Borrower) Tick() {
 
 // chooseLender prefers the leader, since that need not serve. It waits for one to be known, which has then checked this replica's history.
 func (b *Borrower) chooseLender(now time.Duration) {
-	leader := core.NodeOf(b.Group.Leader())
+	leader := core.NodeOf(b.Raft.Leader())
 	if now < b.restsTo || leader == 0 || leader == b.Self || !b.AllLogged() && now-b.ledSince < followsFor {
 		return
 	}
@@ -132,7 +132,7 @@ func (b *Borrower) ask() {
 		b.loans++
 		b.asked.number = b.loans
 	}
-	position := b.Group.Position()
+	position := b.Raft.Position()
 	b.askedAt = b.Host.Now()
 	b.Send(b.from, ask{b.asked, position.Last, position.LastTerm})
 }
@@ -225,7 +225,7 @@ func (b *Borrower) refused(why reason) {
 // completed follows a round that has every file. Copying gains on the log faster than following it does,
 // so a long round is followed by another, while those get shorter.
 func (b *Borrower) completed(r *round) {
-	position, state := b.Group.Position(), r.files.Log.State()
+	position, state := b.Raft.Position(), r.files.Log.State()
 	lastTerm, _ := r.files.Log.Term(state.Commit)
 	// The leader's log has every entry of its term, and all before.
 	isLeaders := lastTerm == position.Term || state.Term == position.Term && b.from == core.NodeOf(position.Leader)

@@ -126,7 +126,7 @@ func (l *Lender) consider(from cluster.NodeID, m ask) {
 	switch lacking := log.SizeAfter(m.last); {
 	case m.last >= l.Saved || lacking < max(leastFiles*log.FileSize(), log.Size()/worthShare):
 		l.Send(from, refusal{m.head, needless})
-	case known && term != m.lastTerm, !l.HasCounters() || !l.owner.Sound() || !l.member.Serving() && !l.Group.Leading():
+	case known && term != m.lastTerm, !l.HasCounters() || !l.owner.Sound() || !l.member.Serving() && !l.Raft.Leading():
 		l.Send(from, refusal{m.head, unable})
 	default:
 		l.lend(from, m.head)

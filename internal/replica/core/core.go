@@ -65,7 +65,7 @@ type Core struct {
 	stage    Stage // says which of the next three exist
 	Files    *files.Set
 	Counters *counters.Store
-	Group    *raft.Group
+	Raft     *raft.Group
 
 	Applied uint64
 	Saved   uint64 // the applied index that a restart would return to
@@ -118,9 +118,9 @@ func (c *Core) Send(to cluster.NodeID, m message.Message) { c.Node.Send(to, c.Sh
 
 // Propose tries once to get an entry into the log, through whoever leads.
 func (c *Core) Propose(data []byte) {
-	if c.Group.Leading() {
-		c.Group.Propose(data)
-	} else if leader := c.Group.Leader(); leader != 0 {
+	if c.Raft.Leading() {
+		c.Raft.Propose(data)
+	} else if leader := c.Raft.Leader(); leader != 0 {
 		c.Send(NodeOf(leader), message.Proposal(data))
 	}
 }
@@ -148,7 +148,7 @@ func (c *Core) WhenDrained(urgent bool, expires time.Duration, then func()) {
 	c.Unlogged.WhenApplied(urgent, expires, func() {
 		index := max(c.Applied, c.Unlogged.LastApplied())
 		if urgent && c.Saved < index {
-			c.Group.Save()
+			c.Raft.Save()
 		}
 		c.Waiters.Add(func() bool { return c.Saved >= index }, expires, then)
 	})

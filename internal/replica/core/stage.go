@@ -20,7 +20,7 @@ const (
 	Opening
 	// Replaying says that the saved log is applied again. From here on there are Files, and in a data shard Counters.
 	Replaying
-	// Running says that the replica takes part in its Group. Membership decides whether it also serves.
+	// Running says that the replica takes part in its Raft group. Membership decides whether it also serves.
 	Running
 	// Stopped is the last.
 	Stopped
@@ -52,14 +52,14 @@ func (c *Core) Enter(next Stage) {
 
 // CheckParts checks that the replica has the parts of its stage, and no others.
 func (c *Core) CheckParts() {
-	invariant.Check(c.IsOpen() == (c.Files != nil) && c.IsRunning() == (c.Group != nil) &&
+	invariant.Check(c.IsOpen() == (c.Files != nil) && c.IsRunning() == (c.Raft != nil) &&
 		c.HasCounters() == (c.IsOpen() && c.Shard != cluster.Control), "shard %d is %v, and has another stage's parts", c.Shard, c.stage)
 }
 
 // IsOpen reports that the replica has Files.
 func (c *Core) IsOpen() bool { return c.stage == Replaying || c.stage == Running }
 
-// IsRunning reports that it has a Group too.
+// IsRunning reports that it has a Raft group too.
 func (c *Core) IsRunning() bool { return c.stage == Running }
 
 // HasCounters reports that it is open, and of a data shard.

@@ -48,14 +48,14 @@ type RowLists [][]byte
 type RowsByShard map[cluster.ShardID]RowLists
 
 // Add appends a row. Once the shard's last list has step bytes, it starts another, with the given capacity.
-func (r RowsByShard) Add(to cluster.ShardID, flags event.RowFlags, families event.FamilyMask, encoded []byte, step, capacity int) {
+func (r RowsByShard) Add(to cluster.ShardID, flags event.RowFlags, groups event.GroupMask, encoded []byte, step, capacity int) {
 	lists := r[to]
 	if len(lists) == 0 || len(lists[len(lists)-1]) >= step {
 		lists = append(lists, make([]byte, 0, capacity))
 		r[to] = lists
 	}
 	last := &lists[len(lists)-1]
-	*last = event.AppendRow(*last, flags, families, encoded)
+	*last = event.AppendRow(*last, flags, groups, encoded)
 }
 
 // Bytes returns the size of all the rows.

@@ -39,7 +39,7 @@ func (f *Forwarder) NoteDelivered(m Delivered) {
 
 func (f *Forwarder) expectDirect(m Offer, first, last uint64) *directDelivery {
 	e := &directDelivery{
-		Delivered: Delivered{m.Origin, m.Token}, term: f.Group.Term(), first: first, last: last,
+		Delivered: Delivered{m.Origin, m.Token}, term: f.Raft.Term(), first: first, last: last,
 		expires: f.Host.Now() + DirectFor,
 	}
 	f.progress.direct = append(f.progress.direct, e)

@@ -72,8 +72,8 @@ func NewInbox(c *core.Core, member membership.View, forwarder *Forwarder, node N
 
 // Receive queues an offer, or passes it on to the leader.
 func (q *Inbox) Receive(from cluster.NodeID, m Offer) {
-	if !q.Group.Leading() {
-		if leader := q.Group.Leader(); leader != 0 && from == m.Origin {
+	if !q.Raft.Leading() {
+		if leader := q.Raft.Leader(); leader != 0 && from == m.Origin {
 			q.Send(core.NodeOf(leader), m)
 		}
 		return
@@ -95,7 +95,7 @@ func (q *Inbox) outdated(m Offer) bool {
 
 // underWay returns the offers that are being taken in this term. An earlier term's may never be acknowledged.
 func (q *Inbox) underWay() *taking {
-	if term := q.Group.Term(); q.taking.term != term || q.taking.expires == nil {
+	if term := q.Raft.Term(); q.taking.term != term || q.taking.expires == nil {
 		q.taking = taking{term: term, expires: map[ticket]time.Duration{}, answered: map[ticket]time.Duration{}}
 	}
 	return &q.taking
@@ -129,7 +129,7 @@ func (q *Inbox) Tick() {
 	q.list = slices.DeleteFunc(q.list, func(m queuedOffer) bool { return m.expires < now })
 	maps.DeleteFunc(q.taking.expires, func(_ ticket, expires time.Duration) bool { return expires < now })
 	maps.DeleteFunc(q.taking.answered, func(_ ticket, until time.Duration) bool { return until < now })
-	if q.Group.Leading() {
+	if q.Raft.Leading() {
 		q.TakeIfDue()
 		return
 	}
@@ -188,8 +188,8 @@ func deliveredRows(step []queuedOffer) (lists [][]byte) {
 
 // knowsItsLog reports that the replica leads, and has applied what earlier leaders proposed.
 func (q *Inbox) knowsItsLog() bool {
-	at := q.Group.Position()
-	return q.Group.Leading() && at.AppliedTerm == at.Term
+	at := q.Raft.Position()
+	return q.Raft.Leading() && at.AppliedTerm == at.Term
 }
 
 // propose queues the offers again if the leader, the ranges or the tombstones have changed while they were packed.
@@ -203,7 +203,7 @@ func (q *Inbox) propose(step []queuedOffer, packer *entry.Packer) {
 		q.list = slices.DeleteFunc(q.list, outdated)
 		return
 	}
-	last, ok := q.Group.Propose(packer.Entries...)
+	last, ok := q.Raft.Propose(packer.Entries...)
 	if !ok { // their origins repeat them
 		for _, m := range step {
 			delete(q.taking.expires, m.ticket())
@@ -231,15 +231,15 @@ func (q *Inbox) mayTake(m queuedOffer, taken int) bool {
 	switch {
 	case !q.member.Led(q.Host.Now()): // a leader that is cut off would log every repeat of an offer
 		return false
-	case q.Group.Congested() || !q.roomForBulk(taken):
+	case q.Raft.Congested() || !q.roomForBulk(taken):
 		return false
 	case m.Kind == Delivery: // one slow peer mustn't keep events from their keys
 		return q.logShowsWhatIsHeld(m.arrived) && !q.member.MajorityShortOfMemory()
 	case m.Kind == Backfill:
 		ripe := taken > 0 || q.Host.Now()-q.backfillSince >= backfillPatience || q.backfillsFillAnOffer()
-		return ripe && q.Group.Unapplied() < q.idleUnapplied() && q.Host.Now() >= q.restsUntil && !q.member.PeerShortOfMemory()
+		return ripe && q.Raft.Unapplied() < q.idleUnapplied() && q.Host.Now() >= q.restsUntil && !q.member.PeerShortOfMemory()
 	}
-	ahead := q.Group.Unapplied()
+	ahead := q.Raft.Unapplied()
 	return (ahead < ImportStep || ahead < q.idleUnapplied() && q.Counters.Idle()) && !q.member.PeerShortOfMemory()
 }
 
@@ -276,7 +276,7 @@ func (q *Inbox) logShowsWhatIsHeld(since time.Duration) bool {
 // The counters have yet to see the rows that have been taken for this step, and those that wait to be applied.
 func (q *Inbox) roomForBulk(taken int) bool {
 	growth := growthOf(taken + q.underWay().bytesAfter(q.Applied))
-	return int64(taken+q.Group.Unapplied()+growth) <= max(q.Counters.RoomForBulk(), 0) && !q.ShortOfMemory()
+	return int64(taken+q.Raft.Unapplied()+growth) <= max(q.Counters.RoomForBulk(), 0) && !q.ShortOfMemory()
 }
 
 func (q *Inbox) nextOffers() (step []queuedOffer) {
@@ -285,7 +285,7 @@ func (q *Inbox) nextOffers() (step []queuedOffer) {
 	}
 	// Rows that wait for the disk have been applied, but a request on their key is still behind them.
 	queued := q.Counters.QueuedBulk()
-	if q.keysBehind = queued > 0 && queued+q.Group.Unapplied() >= ImportStep; q.keysBehind {
+	if q.keysBehind = queued > 0 && queued+q.Raft.Unapplied() >= ImportStep; q.keysBehind {
 		return nil
 	}
 	size := 0
@@ -343,9 +343,9 @@ func packOffers(p *entry.Packer, step []queuedOffer, lacking [][]byte) (packed [
 
 // acknowledge tells an offer's origin once the entries that were just proposed for it have had their effect.
 func (q *Inbox) acknowledge(m Offer, first, last uint64) {
-	term, id, expires := q.Group.Term(), q.member.ID(), q.Host.Now()+LongestOffer
+	term, id, expires := q.Raft.Term(), q.member.ID(), q.Host.Now()+LongestOffer
 	// An entry applied while its proposer still leads the same term is the one that was proposed.
-	applied := func() bool { return q.Applied >= last && q.member.ID() == id && q.Group.Term() == term }
+	applied := func() bool { return q.Applied >= last && q.member.ID() == id && q.Raft.Term() == term }
 	taken := func() {
 		delete(q.taking.expires, m.ticket())
 		if m.Kind == Backfill && q.taking.term == term {
@@ -366,7 +366,7 @@ func (q *Inbox) acknowledge(m Offer, first, last uint64) {
 			taken()
 			return
 		}
-		// The origin knows nothing of the newer families, and their backfill may have ended before these entries.
+		// The origin knows nothing of the newer groups, and their backfill may have ended before these entries.
 		e.abandon()
 		q.Waiters.Add(func() bool { return q.forwarder.DeliveredThrough(last) }, expires, taken)
 	})

@@ -17,7 +17,7 @@ type shortfall struct {
 
 // NoteLacking says that only some shards may lack the rows of an entry, before the state owes it.
 func (f *Forwarder) NoteLacking(index uint64, lacking []cluster.ShardID) {
-	if !f.IsRunning() || !f.Group.Leading() {
+	if !f.IsRunning() || !f.Raft.Leading() {
 		return
 	}
 	c := &f.progress

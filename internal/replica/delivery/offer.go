@@ -32,7 +32,7 @@ type OfferKind uint8
 // The kinds.
 const (
 	Delivery   OfferKind = iota // another shard's Forward rows
-	Backfill                    // rows for new families
+	Backfill                    // rows for new groups
 	ImportRest                  // the other rows of events whose ImportHome is in the log; there may be none
 	ImportHome                  // whole events, marked Forward, which the origin delivers to their other shards
 )

@@ -65,9 +65,9 @@ func (d *round) giveUp() {
 
 // gather reads the round's rows, and lowers through if there are too many for one.
 func (d *round) gather(log *entry.Reader, self cluster.ShardID) error {
-	newest := d.layout.Features.Routing.Since // the version that last gave keys a shard, or made a family
-	for _, family := range d.layout.Features.Families {
-		newest = max(newest, family.Since)
+	newest := d.layout.Features.Routing.Since // the version that last gave keys a shard, or made a group
+	for _, group := range d.layout.Features.Groups {
+		newest = max(newest, group.Since)
 	}
 	var parts []cluster.Part
 	var encoded []byte
@@ -78,28 +78,28 @@ func (d *round) gather(log *entry.Reader, self cluster.ShardID) error {
 			return entry.ErrEnough
 		}
 		current = index
-		if mayLackFamilies := row.Flags&event.Home != 0 && row.Event.Version < newest; row.Flags&event.Forward == 0 && !mayLackFamilies {
+		if mayLackGroups := row.Flags&event.Home != 0 && row.Event.Version < newest; row.Flags&event.Forward == 0 && !mayLackGroups {
 			return nil
 		}
 		size += len(row.Event.Bytes())
-		// An event under earlier definitions goes to the new families too, which may be on this very shard.
+		// An event under earlier definitions goes to the new groups too, which may be on this very shard.
 		e, outdated := row.Event, row.Event.Version < d.layout.Features.Version
 		e.Version = max(e.Version, d.layout.Features.Version)
 		parts = d.layout.Split(parts[:0], &e)
 		for _, part := range parts {
 			if e.Sender == 0 && !part.Home { // the same row as the import made, which a sieve can tell
-				part.Families &= d.layout.Features.Affected(&e, d.horizon)
+				part.Groups &= d.layout.Features.Affected(&e, d.horizon)
 			}
 			_, wanted := d.rows[part.Shard]
 			switch {
-			case !wanted || part.Shard == self && !outdated || part.Families == 0 && !part.Home:
+			case !wanted || part.Shard == self && !outdated || part.Groups == 0 && !part.Home:
 				continue
 			case part.Home:
 				encoded = e.AppendArrived(encoded[:0], entry.Arrival(&e, logged))
-				d.rows.Add(part.Shard, event.Home, part.Families, encoded, d.step, 0)
+				d.rows.Add(part.Shard, event.Home, part.Groups, encoded, d.step, 0)
 			default:
-				encoded = e.AppendSlim(encoded[:0], d.layout.Features.Needs(part.Families))
-				d.rows.Add(part.Shard, 0, part.Families, encoded, d.step, 0)
+				encoded = e.AppendSlim(encoded[:0], d.layout.Features.Needs(part.Groups))
+				d.rows.Add(part.Shard, 0, part.Groups, encoded, d.step, 0)
 			}
 		}
 		return nil

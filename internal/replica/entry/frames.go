@@ -86,7 +86,7 @@ func edited(rows []byte, edit func(*event.Event) []byte) (scrubbed []byte) {
 			if scrubbed == nil {
 				scrubbed = append(make([]byte, 0, len(rows)), rows[:at]...)
 			}
-			scrubbed = event.AppendRow(scrubbed, row.Flags, row.Families, without)
+			scrubbed = event.AppendRow(scrubbed, row.Flags, row.Groups, without)
 		} else if scrubbed != nil {
 			scrubbed = append(scrubbed, rows[at:at+size]...)
 		}

@@ -40,9 +40,9 @@ func Prune(defs *feature.Set, horizon int64, stored shardlog.Entry) []byte {
 		err := event.EachRow(f.Rows, func(row *event.Row) error {
 			switch {
 			case row.Flags != 0 || row.MayLackHome(defs.RenewedIn):
-				kept = event.AppendRow(kept, row.Flags, row.Families, row.Event.Bytes())
+				kept = event.AppendRow(kept, row.Flags, row.Groups, row.Event.Bytes())
 			case row.Event.Time+defs.NeededFor(row) >= horizon:
-				kept = event.AppendSlimRow(kept, row.Families, &row.Event, defs.Needs(row.Families))
+				kept = event.AppendSlimRow(kept, row.Groups, &row.Event, defs.Needs(row.Groups))
 			}
 			return nil
 		})

@@ -124,6 +124,6 @@ func (p *Packer) Add(row *event.Row) error {
 	if len(*last) > room/16 {
 		*last = slices.Grow(*last, max(room-len(*last), 0))
 	}
-	*last = event.AppendRow(*last, row.Flags, row.Families, row.Event.Bytes())
+	*last = event.AppendRow(*last, row.Flags, row.Groups, row.Event.Bytes())
 	return nil
 }

@@ -14,7 +14,7 @@ func rowsOf(entries ...[]byte) (rows []byte, _ error) {
 	for _, data := range entries {
 		_, err := EachFrame(data, func(f *Frame) error {
 			return f.eachRow(func(row *event.Row) error {
-				rows = event.AppendRow(rows, row.Flags, row.Families, row.Event.Bytes())
+				rows = event.AppendRow(rows, row.Flags, row.Groups, row.Event.Bytes())
 				return nil
 			})
 		})

@@ -84,13 +84,13 @@ func (r *Eraser) Tick(logDamaged, countsInDoubt bool) {
 // publishTombstones makes a leader bring the log up to the map's tombstones, and give back any that the map has lost.
 func (r *Eraser) publishTombstones() {
 	now := r.Host.Now()
-	if r.Shard == cluster.Control || !r.Group.Leading() || now-r.publishedAt < core.ProposeAgainAfter {
+	if r.Shard == cluster.Control || !r.Raft.Leading() || now-r.publishedAt < core.ProposeAgainAfter {
 		return
 	}
 	m, logged := r.Node.Map(), r.state.sequence
 	if missing := r.loggable(m.Tombstones).Without(logged); missing != nil {
 		r.publishedAt = now
-		r.Group.Propose(append(entry.Encode(entry.Tombstones, uint64(logged.Len())), missing...))
+		r.Raft.Propose(append(entry.Encode(entry.Tombstones, uint64(logged.Len())), missing...))
 	}
 	if m.Resumed != 0 && m.HasTombstones() && !logged.Within(m.Tombstones) {
 		r.publishedAt = now
@@ -160,7 +160,7 @@ type Status struct {
 
 // Status says how far the tombstones have come. It may be called while the files are closed.
 func (r *Eraser) Status() Status {
-	if r.Group != nil && r.InEffect() >= r.state.Index {
+	if r.Raft != nil && r.InEffect() >= r.state.Index {
 		r.logged = r.state.sequence.Len()
 	}
 	s := Status{Logged: min(r.logged, r.state.sequence.Len())}

@@ -113,9 +113,9 @@ func (r *Eraser) foreseeIfDue() {
 		}
 	case !r.foresees(f) || !ofMap.Reaches(f.sequence.Place()):
 		r.endForesight()
-	case f.endedAt != 0 && now-f.toldAt >= core.ProposeAgainAfter && r.Group.Leader() != 0 && !r.Group.Leading():
+	case f.endedAt != 0 && now-f.toldAt >= core.ProposeAgainAfter && r.Raft.Leader() != 0 && !r.Raft.Leading():
 		f.toldAt = now
-		r.Send(core.NodeOf(r.Group.Leader()), Searched{uint64(f.sequence.Len())})
+		r.Send(core.NodeOf(r.Raft.Leader()), Searched{uint64(f.sequence.Len())})
 	}
 }
 

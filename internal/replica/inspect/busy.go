@@ -107,22 +107,22 @@ func (t *tally) note(row *event.Row, live bool) {
 	if t.rows++; !live && e.Time < t.earliest || len(e.ID()) == 0 { // a slim row repeats a whole one
 		return
 	}
-	kinds := make([]event.FieldMask, 0, feature.MaxFamilies)
-	for m := row.Families; m != 0; m &= m - 1 {
-		family := t.defs.CountedOn(m.First(), e)
-		if family != nil && !slices.Contains(kinds, family.ByMask) && (t.field == "" || slices.Contains(family.Features[0].By, t.field)) {
-			kinds = append(kinds, family.ByMask)
-			t.noteKey(family, e)
+	kinds := make([]event.FieldMask, 0, feature.MaxGroups)
+	for m := row.Groups; m != 0; m &= m - 1 {
+		group := t.defs.CountedOn(m.First(), e)
+		if group != nil && !slices.Contains(kinds, group.ByMask) && (t.field == "" || slices.Contains(group.Features[0].By, t.field)) {
+			kinds = append(kinds, group.ByMask)
+			t.noteKey(group, e)
 		}
 	}
 }
 
-func (t *tally) noteKey(family *feature.Family, e *event.Event) {
-	key := keyOfKind{family.ByMask, family.Route(e)}
+func (t *tally) noteKey(group *feature.Group, e *event.Event) {
+	key := keyOfKind{group.ByMask, group.Route(e)}
 	t.seen[key]++
 	switch seen := t.seen[key]; {
 	case seen == 2:
-		t.shown[key] = &BusyKey{By: family.Features[0].By, Key: family.KeyText(e), IDs: []string{string(e.ID())}}
+		t.shown[key] = &BusyKey{By: group.Features[0].By, Key: group.KeyText(e), IDs: []string{string(e.ID())}}
 	case seen > 2 && seen <= 1+shownIDs && !slices.Contains(t.shown[key].IDs, string(e.ID())):
 		t.shown[key].IDs = append(t.shown[key].IDs, string(e.ID()))
 	}

@@ -10,8 +10,8 @@ import (
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/tiers"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/ops/explain"
 	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/replica/explain"
 	"example.com/velocity/internal/storage/shardlog"
 )
 
@@ -59,15 +59,15 @@ func (s *search) loggedBefore(at int64) uint64 {
 
 // eachCopy visits what the feature counts on the key, in the entries after one and up to another.
 func (s *search) eachCopy(ctx context.Context, after, through uint64, visit func(explain.Copy)) error {
-	return s.rowsOfKey(ctx, &s.query, s.Feature.Family.ByMask, shardlog.Span{From: after + 1, To: through}, s.copiesAmong(visit))
+	return s.rowsOfKey(ctx, &s.query, s.Feature.Group.ByMask, shardlog.Span{From: after + 1, To: through}, s.copiesAmong(visit))
 }
 
 // copiesAmong returns a visitor of rows that passes those on.
 func (s *search) copiesAmong(visit func(explain.Copy)) entry.DatedVisitor {
 	f := s.Feature
 	return func(index uint64, logged int64, row *event.Row) error {
-		if e := &row.Event; countsOn(row, f.Family) && f.Family.Key(e) == s.key && e.Time >= s.start-f.IDMemory {
-			if fact := f.Family.Fact(e); fact.Counts>>f.Bit&1 != 0 {
+		if e := &row.Event; countsOn(row, f.Group) && f.Group.Key(e) == s.key && e.Time >= s.start-f.IDMemory {
+			if fact := f.Group.Fact(e); fact.Counts>>f.Bit&1 != 0 {
 				visit(explain.Copy{Fact: fact, Index: index, Text: string(e.ID()), LoggedAt: time.UnixMilli(logged).UTC()})
 			}
 		}
@@ -91,7 +91,7 @@ func (s *search) scan(ctx context.Context, after, through uint64) error {
 // findOlder asks the tiers which entries up to an index have the copies' ids. It reads the log for one that they don't list in full.
 func (s *search) findOlder(ctx context.Context, through uint64) error {
 	const together = 64
-	need := ids.Need{First: s.start - s.Feature.IDMemory, Last: s.start, Since: s.Feature.Family.Since}
+	need := ids.Need{First: s.start - s.Feature.IDMemory, Last: s.start, Since: s.Feature.Group.Since}
 	for some := range slices.Chunk(slices.SortedFunc(maps.Keys(s.before), event.Hash.Compare), together) {
 		queries := tiers.QueriesFor(some, need)
 		if err := cmp.Or(s.snapshot.IDs.Covering(through).List(queries), ctx.Err(), s.snapshot.Pace()); err != nil {

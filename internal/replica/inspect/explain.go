@@ -8,8 +8,8 @@ import (
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/ops/explain"
 	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/replica/explain"
 )
 
 const (
@@ -63,7 +63,7 @@ func (in *Inspector) ReadFigure(name string, query event.Event, patience time.Du
 	}
 	query.Erasures = in.Erasures
 	stats, erasing := in.Counters.Stats(), !in.eraser.Finished()
-	figure := &Figure{MostCopies: maxExplained, key: f.Family.Key(&query), query: query, Figure: explain.Figure{
+	figure := &Figure{MostCopies: maxExplained, key: f.Group.Key(&query), query: query, Figure: explain.Figure{
 		Feature: f, AsOf: asOf,
 		Positions: explain.Positions{Batch: stats.Batch, Stream: stats.Stream, Applied: stats.Applied},
 	}}
@@ -74,7 +74,7 @@ func (in *Inspector) ReadFigure(name string, query event.Event, patience time.Du
 		}
 		figure.Value, figure.Unsure, figure.Erasing = value, unsure, erasing && value == nil
 		if in.Saved < stats.Applied && in.IsRunning() {
-			in.Group.Save()
+			in.Raft.Save()
 		}
 		in.Waiters.Add(func() bool { return in.Saved >= stats.Applied }, expires, func() { done(figure, nil) })
 	})
@@ -98,8 +98,8 @@ func (v View) Explain(ctx context.Context, figure *Figure, page explain.Page) (*
 	return figure.Explain(copies, page), nil
 }
 
-func countsOn(row *event.Row, family *feature.Family) bool {
-	return row.Families>>family.Slot&1 != 0 && row.Event.Version >= family.Since && family.HasKey(&row.Event)
+func countsOn(row *event.Row, group *feature.Group) bool {
+	return row.Groups>>group.Slot&1 != 0 && row.Event.Version >= group.Since && group.HasKey(&row.Event)
 }
 
 // FindIDs returns the texts of those ids that the shard keeps whole in some stretches of its log, by their hashes.

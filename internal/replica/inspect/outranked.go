@@ -134,7 +134,7 @@ type contest struct {
 func newContest(rules *record.Rules, horizon int64, events []event.Event) *contest {
 	c := &contest{rules: rules, names: map[event.Hash][]ids.Names{}, least: map[tie]event.Hash{}, met: map[bid]bool{}}
 	for _, e := range events {
-		row, id := event.Row{Families: rules.Defs.Affected(&e, horizon), Event: e}, e.Copy.ID()
+		row, id := event.Row{Groups: rules.Defs.Affected(&e, horizon), Event: e}, e.Copy.ID()
 		row.Event.Version = rules.Defs.Version
 		c.bids = append(c.bids, c.bidsOf(&row))
 		for i := range c.changes {
@@ -156,7 +156,7 @@ func (c *contest) bidsOf(row *event.Row) (bids []bid) {
 	c.changes = c.rules.AppendChanges(c.changes[:0], row)
 	for _, change := range c.changes {
 		for m := change.Features; m != 0; m &= m - 1 {
-			f := change.Shape.Family.Features[bits.TrailingZeros8(m)]
+			f := change.Shape.Group.Features[bits.TrailingZeros8(m)]
 			if f.Of == "" || f.Hidden {
 				continue
 			}

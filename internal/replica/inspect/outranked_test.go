@@ -24,7 +24,7 @@ features: [{name: spend, events: [auth], by: [device], window: 24h, sum: amount}
 	}
 	for age, want := range map[int64]int{40 * feature.Hour: 1, 51 * feature.Hour: 0} {
 		c := newContest(record.NewRules(defs, nil, event.Marker{}), at+age, []event.Event{of(200)})
-		if c.meet(&event.Row{Families: 1, Event: of(100)}); len(c.losers()) != want {
+		if c.meet(&event.Row{Groups: 1, Event: of(100)}); len(c.losers()) != want {
 			t.Errorf("after %d hours, the losers are %v", age/feature.Hour, c.losers())
 		}
 	}

@@ -8,8 +8,8 @@ import (
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/ops/explain"
 	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/replica/explain"
 	"example.com/velocity/internal/storage/shardlog"
 )
 
@@ -51,10 +51,10 @@ type pastSearch struct {
 // Past answers a query from the events whose home the shard is, and those that may lack one.
 func (v View) Past(ctx context.Context, q PastQuery) (explain.Past, error) {
 	f, query := v.snapshot.Rules.Defs.Feature(q.Feature), event.Event{Erasures: v.erasures}
-	if query.Decode(q.Key) != nil || f == nil || !f.Family.HasKey(&query) {
+	if query.Decode(q.Key) != nil || f == nil || !f.Group.HasKey(&query) {
 		return explain.Past{}, errNotCounted
 	}
-	s := pastSearch{View: v, asked: &q, feature: f, key: f.Family.Key(&query), start: f.WindowStart(q.At), at: q.At, step: v.pacer(ctx)}
+	s := pastSearch{View: v, asked: &q, feature: f, key: f.Group.Key(&query), start: f.WindowStart(q.At), at: q.At, step: v.pacer(ctx)}
 	from := s.start
 	if !q.WindowOnly {
 		from -= f.IDMemory
@@ -67,7 +67,7 @@ func (v View) Past(ctx context.Context, q PastQuery) (explain.Past, error) {
 		within.To = v.open.LastBefore(next+loggedLate, within.To, v.through)
 	}
 	s.Unsought = within.To < v.through
-	if err := v.rowsOfKey(ctx, &query, f.Family.ByMask, within, s.visit); err != nil {
+	if err := v.rowsOfKey(ctx, &query, f.Group.ByMask, within, s.visit); err != nil {
 		return explain.Past{}, err
 	}
 	if first := v.open.Log.First(); first > 1 {
@@ -79,12 +79,12 @@ func (v View) Past(ctx context.Context, q PastQuery) (explain.Past, error) {
 }
 
 func (s *pastSearch) visit(_ uint64, logged int64, row *event.Row) error {
-	e, family := &row.Event, s.feature.Family
+	e, group := &row.Event, s.feature.Group
 	whole := row.Flags&event.Home != 0 || row.MayLackHome(s.snapshot.Rules.Defs.RenewedIn)
-	if !whole || e.Time < s.start-s.feature.IDMemory || e.Time > s.at+loggedEarly || !family.HasKey(e) || family.Key(e) != s.key {
+	if !whole || e.Time < s.start-s.feature.IDMemory || e.Time > s.at+loggedEarly || !group.HasKey(e) || group.Key(e) != s.key {
 		return s.step()
 	}
-	fact, arrived := family.Fact(e), entry.Arrival(e, logged)
+	fact, arrived := group.Fact(e), entry.Arrival(e, logged)
 	if arrived == s.at && (len(s.Current) == 0 || len(s.Current) == 1 && !s.Current[0].Repeats(&fact)) {
 		s.Current = append(s.Current, explain.Copy{Fact: fact, Text: string(e.ID())})
 	}

@@ -35,7 +35,7 @@ func (v View) Sample(ctx context.Context, count int, asOf int64) (samples []Samp
 		if windows[i] >= v.through {
 			continue
 		}
-		found, err := v.keysNear(windows[i], random.Uint64N(v.through-windows[i]), features[i].Family, drawn)
+		found, err := v.keysNear(windows[i], random.Uint64N(v.through-windows[i]), features[i].Group, drawn)
 		if err = cmp.Or(err, v.pace(ctx)); err != nil {
 			return nil, err
 		}
@@ -44,7 +44,7 @@ func (v View) Sample(ctx context.Context, count int, asOf int64) (samples []Samp
 		}
 		sample := found[random.IntN(len(found))]
 		for _, f := range features {
-			if f.Family == features[i].Family {
+			if f.Group == features[i].Group {
 				sample.Features = append(sample.Features, f.Name)
 			}
 		}
@@ -53,18 +53,18 @@ func (v View) Sample(ctx context.Context, count int, asOf int64) (samples []Samp
 	return samples, nil
 }
 
-// keysNear returns a family's keys in one of the entries after an index, but for those that have been drawn.
+// keysNear returns a group's keys in one of the entries after an index, but for those that have been drawn.
 // It starts so many further on, and passes over entries without rows, which are most on a quiet shard.
-func (v View) keysNear(after, start uint64, family *feature.Family, drawn map[event.Hash]bool) (found []Sample, err error) {
+func (v View) keysNear(after, start uint64, group *feature.Group, drawn map[event.Hash]bool) (found []Sample, err error) {
 	entries, hasRows := v.through-after, false
 	for step := uint64(0); step < min(entries, entriesPerDraw) && !hasRows && err == nil; step++ {
 		index := after + 1 + (start+step)%entries
 		err = v.open.Rows(index, index, func(_ uint64, row *event.Row) error {
 			e := &row.Event
-			if hasRows = true; !countsOn(row, family) || e.Identifiers&family.ByMask == 0 || drawn[family.Key(e)] {
+			if hasRows = true; !countsOn(row, group) || e.Identifiers&group.ByMask == 0 || drawn[group.Key(e)] {
 				return nil
 			}
-			found = append(found, Sample{Key: family.Key(e)})
+			found = append(found, Sample{Key: group.Key(e)})
 			return found[len(found)-1].Query.Decode(bytes.Clone(e.Bytes()))
 		})
 	}

@@ -16,7 +16,7 @@ func (m *Member) Apply(e raft.Entry) {
 	s, body := &m.self, codec.NewReader(e.Data)
 	if e.Change != nil {
 		if s.state.applyChange(*e.Change, &body) && e.Index > s.foundingAt {
-			s.Group.ApplyChange(*e.Change)
+			s.Raft.ApplyChange(*e.Change)
 		}
 		return
 	}

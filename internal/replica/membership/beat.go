@@ -173,7 +173,7 @@ func (b *beats) due() bool {
 
 // describe returns this replica's beat, but for what differs between receivers.
 func (b *beats) describe() beat {
-	now, position, condition := b.Host.Now(), b.Group.Position(), b.owner.Condition()
+	now, position, condition := b.Host.Now(), b.Raft.Position(), b.owner.Condition()
 	keeps := func(s Seat) bool { return sameDisk(s.keeper(), b.id) }
 	handedOver := func(s Seat) bool { return sameDisk(s.Former, b.id) && sameDisk(s.Voter, b.id) }
 	seat := b.seat

@@ -34,7 +34,7 @@ func (m diverged) receive(to *Member, from cluster.NodeID) bool {
 // sharesHistory checks that what a joiner has applied is a prefix of this log. It isn't after the shard has resumed
 // without some of it, and then the joiner must start afresh.
 func (l *seating) sharesHistory(p *peer) bool {
-	term, known := l.Group.TermOf(p.applied)
+	term, known := l.Raft.TermOf(p.applied)
 	switch {
 	case differ(l.History(), p.history):
 		if p.mapVersion > l.Node.Map().Version {
@@ -44,7 +44,7 @@ func (l *seating) sharesHistory(p *peer) bool {
 			return false // the log is the evidence of that loss, until it is recorded
 		}
 	case p.applied > l.Applied:
-		if p.appliedTerm >= l.Group.Term() {
+		if p.appliedTerm >= l.Raft.Term() {
 			return false // this leader has yet to apply as far
 		}
 	case !known || term == p.appliedTerm:
@@ -59,7 +59,7 @@ func (l *seating) sharesHistory(p *peer) bool {
 func (roll rollCall) turnAwayDiverged() (found bool) {
 	own := roll.present[0]
 	for _, p := range roll.present[1:] {
-		term, known := roll.Group.TermOf(p.applied)
+		term, known := roll.Raft.TermOf(p.applied)
 		if differ(roll.History(), p.history) || p.end.before(own.end) && (known && term != p.appliedTerm || p.applied > own.end.index) {
 			roll.disk.Compare(p.history)
 			roll.Send(p.node, diverged{id: p.id, founding: true, waived: waives(roll.History(), p.history)})

@@ -48,17 +48,17 @@ type elections struct {
 }
 
 func (e *elections) healthy() bool {
-	return e.Group.WriteAge() < slowWrite+e.allowance() && e.owner.DiskHealthy()
+	return e.Raft.WriteAge() < slowWrite+e.allowance() && e.owner.DiskHealthy()
 }
 
-func (e *elections) diskIsSlow() bool { return e.Group.SlowestWrite() >= slowWrite/2 }
+func (e *elections) diskIsSlow() bool { return e.Raft.SlowestWrite() >= slowWrite/2 }
 
 // allowance returns the extra time that writes and elections get while every majority has a slow disk. No other leader would do better.
 func (e *elections) allowance() time.Duration {
 	if !e.diskIsSlow() || e.peers.othersCan(e.Host.Now(), func(p *peer) bool { return p.voter && !p.slowDisk }) {
 		return 0
 	}
-	return writesInElection * min(e.Group.SlowestWrite(), longestWrite)
+	return writesInElection * min(e.Raft.SlowestWrite(), longestWrite)
 }
 
 func (e *elections) led(now time.Duration) bool {
@@ -94,19 +94,19 @@ func (e *elections) canCommit() bool {
 }
 
 func (e *elections) noteLeader(p *peer) {
-	if now := e.Host.Now(); p.leading && p.led && p.alive(now) && p.term >= e.Group.Term() {
+	if now := e.Host.Now(); p.leading && p.led && p.alive(now) && p.term >= e.Raft.Term() {
 		e.ledAt = now
 	}
 }
 
 func (e *elections) checkLeader() {
 	now := e.Host.Now()
-	if isNewTerm := e.backlog.note(e.Unlogged, e.Group.Term(), now); isNewTerm {
+	if isNewTerm := e.backlog.note(e.Unlogged, e.Raft.Term(), now); isNewTerm {
 		if e.termAt = now; e.backlog.hesitation() > 0 {
 			e.nextAt = 0
 		}
 	}
-	if leader := e.Group.Leader(); leader != e.leader {
+	if leader := e.Raft.Leader(); leader != e.leader {
 		e.leader, e.since, e.matchedAt = leader, now, now
 	}
 	if p := e.peers.find(core.NodeOf(e.leader)); p == nil || p.reach >= e.peers.reach(now) {
@@ -122,7 +122,7 @@ func (e *elections) checkLeader() {
 			e.yieldLeadTo(func(p *peer) bool { return p.timely && !p.damaged && !p.storesNothing })
 		}
 		if e.followerLags(now) || now < e.yieldUntil {
-			e.Group.Heartbeat()
+			e.Raft.Heartbeat()
 		}
 		return
 	}
@@ -140,7 +140,7 @@ func (e *elections) checkLeader() {
 	case now < e.nextAt:
 	case now-e.matchedAt > outreachFor:
 		e.pauseCampaigns()
-		e.Group.TakeOver()
+		e.Raft.TakeOver()
 	default:
 		e.campaign()
 	}
@@ -148,7 +148,7 @@ func (e *elections) checkLeader() {
 
 func (e *elections) campaign() {
 	e.pauseCampaigns()
-	e.Group.Campaign()
+	e.Raft.Campaign()
 }
 
 func (e *elections) pauseCampaigns() {
@@ -185,12 +185,12 @@ func (e *elections) wantsElection(now time.Duration) bool {
 
 // followerLags reports whether a heartbeat could tell a live member something new.
 func (e *elections) followerLags(now time.Duration) bool {
-	position := e.Group.Position()
+	position := e.Raft.Position()
 	for _, p := range e.peers.list {
 		if !p.alive(now) {
 			continue
 		}
-		if min(p.applied, e.Group.Matched(p.id)) < position.Last || p.term != position.Term || !p.follows {
+		if min(p.applied, e.Raft.Matched(p.id)) < position.Last || p.term != position.Term || !p.follows {
 			return true
 		}
 	}
@@ -205,13 +205,13 @@ func (e *elections) yieldLeadTo(fit func(*peer) bool) {
 	now, heir := e.Host.Now(), cmp.Or(e.mostAdvanced(stores), e.mostAdvanced(fit))
 	if heir != 0 && now >= e.yieldUntil {
 		e.yieldUntil = now + leaderTimeout
-		e.Group.TransferLead(heir)
+		e.Raft.TransferLead(heir)
 	}
 }
 
 func (e *elections) mostAdvanced(fit func(*peer) bool) (voter uint64) {
 	for _, s := range e.state.Seats {
-		if p := e.peers.livePeer(s.Voter); p != nil && p.serving && fit(p) && e.Group.Matched(s.Voter) > e.Group.Matched(voter) {
+		if p := e.peers.livePeer(s.Voter); p != nil && p.serving && fit(p) && e.Raft.Matched(s.Voter) > e.Raft.Matched(voter) {
 			voter = s.Voter
 		}
 	}

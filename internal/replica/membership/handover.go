@@ -21,7 +21,7 @@ func (l *seating) handOver(seat int, nextHolder *peer) bool {
 	case l.peers.live(l.state.Seats[seat].Holder) && (nextHolder.applied < l.polledIndex || nextHolder.echoedAt < l.peers.polledAt):
 	case l.othersCanMark(seat, nextHolder, l.peers.polledAt):
 		l.peers.polledAt = 0
-		l.Group.Propose(entry.Encode(entry.Seat, uint64(seat), nextHolder.id, nextHolder.saved))
+		l.Raft.Propose(entry.Encode(entry.Seat, uint64(seat), nextHolder.id, nextHolder.saved))
 		return true
 	}
 	return false

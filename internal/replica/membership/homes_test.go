@@ -19,7 +19,7 @@ func TestTheHomeOfAnEarlierReleasesNodeIsSentBackOnceItIsSaved(t *testing.T) {
 		return slices.ContainsFunc(own.self.savedMovesOf(moved.self.Self), func(m move) bool { return m.home == 9 })
 	}
 	before := sent()
-	own.self.Group.Save()
+	own.self.Raft.Save()
 	if s.Run(time.Second); before || !sent() {
 		t.Errorf("it was sent before the write: %v, and after it: %v", before, sent())
 	}

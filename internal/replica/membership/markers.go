@@ -31,7 +31,7 @@ func (m *markers) write() {
 	if markers == nil {
 		return
 	}
-	current, now := marking{m.state.Known(), m.serving, m.Group.Leader()}, m.Host.Now()
+	current, now := marking{m.state.Known(), m.serving, m.Raft.Leader()}, m.Host.Now()
 	if m.written == current && now-m.writtenAt < core.ProposeAgainAfter {
 		return
 	}

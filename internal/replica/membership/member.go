@@ -142,7 +142,7 @@ func (m *Member) Tick() {
 
 // Act takes the next step toward a full set of serving replicas.
 func (m *Member) Act() {
-	if m.self.Group.Leading() {
+	if m.self.Raft.Leading() {
 		m.seating.manageSeats()
 	}
 	m.markers.write()
@@ -173,7 +173,7 @@ func (m *Member) ForgetAcceptedRisk() { m.self.acceptedWith = nil }
 
 // YieldLead has a leader pass the lead to a peer that knows of no damage. Failing that it picks any at random, if told to.
 func (m *Member) YieldLead(toAny bool) {
-	if !m.self.Group.Leading() || !m.elections.canCommit() {
+	if !m.self.Raft.Leading() || !m.elections.canCommit() {
 		return
 	}
 	m.elections.yieldLeadTo(func(p *peer) bool { return !p.damaged })
@@ -185,7 +185,7 @@ func (m *Member) YieldLead(toAny bool) {
 
 // ProposeInTurn has a leader propose a change of the state. Changing reports true until that is applied.
 func (m *Member) ProposeInTurn(data []byte) (proposed bool) {
-	_, proposed = m.self.Group.Propose(data)
+	_, proposed = m.self.Raft.Propose(data)
 	m.seating.proposed()
 	return proposed
 }

@@ -49,8 +49,8 @@ func TestTheOthersElectALeaderAndTheOneCutOffStops(t *testing.T) {
 	leader, a, b := s.byRole()
 	leader.cutOff = true
 	s.Run(5 * time.Second)
-	if !a.core.Group.Leading() && !b.core.Group.Leading() || a.phase() != Serving || b.phase() != Serving {
-		t.Errorf("the majority follows %x, and is %s and %s", a.core.Group.Leader(), a.phase(), b.phase())
+	if !a.core.Raft.Leading() && !b.core.Raft.Leading() || a.phase() != Serving || b.phase() != Serving {
+		t.Errorf("the majority follows %x, and is %s and %s", a.core.Raft.Leader(), a.phase(), b.phase())
 	}
 	if v := leader.View(); v.InMajority(s.Now()) || v.Led(s.Now()) || v.AgreedTime() != 0 {
 		t.Errorf("the former leader is %s", leader.phase())

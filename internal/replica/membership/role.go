@@ -69,7 +69,7 @@ func (r *role) confirm() {
 }
 
 func (r *role) restartGroup(members raft.Members) {
-	r.Group.Restart(r.id, members)
+	r.Raft.Restart(r.id, members)
 	r.elections.failures, r.elections.nextAt = 0, 0
 	r.owner.GroupRestarted()
 }
@@ -87,8 +87,8 @@ func (r *role) update() {
 	if !r.serving && drained && !r.unconfirmed() && r.Applied >= max(r.StateIndex, r.Unlogged.LastApplied()) {
 		// The replica must come back from a restart knowing that it has drained.
 		r.serving = r.Saved >= r.state.Seats[seat].DrainedAt && r.SavedID == r.id
-		if !r.serving && r.Group.WriteAge() == 0 {
-			r.Group.Save()
+		if !r.serving && r.Raft.WriteAge() == 0 {
+			r.Raft.Save()
 		}
 	}
 	r.disk.Note(r.SavedID, r.Files.Log.Seq(), r.serving)
@@ -107,8 +107,8 @@ func (r *role) reportAdmission() {
 	case r.Saved >= r.StateIndex:
 		r.admittedAs = r.id
 		r.announce()
-	case r.Saved < r.Applied && r.Group.WriteAge() == 0:
-		r.Group.Save()
+	case r.Saved < r.Applied && r.Raft.WriteAge() == 0:
+		r.Raft.Save()
 	}
 }
 

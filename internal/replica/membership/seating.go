@@ -38,12 +38,12 @@ type seating struct {
 
 // awaiting reports that the state may yet change by something that this leader proposed.
 func (l *seating) awaiting() bool {
-	position := l.Group.Position()
+	position := l.Raft.Position()
 	return position.AppliedTerm != position.Term || l.term == position.Term && l.index > position.Applied
 }
 
 func (l *seating) proposed() {
-	position := l.Group.Position()
+	position := l.Raft.Position()
 	l.term, l.index = position.Term, position.Last
 }
 
@@ -76,7 +76,7 @@ func (l *seating) removeRetiring(seat int) bool {
 
 func (l *seating) proposeChange(kind raft.ChangeKind, id uint64, seat int) {
 	note := codec.AppendUvarints(nil, uint64(seat), l.Node.Map().Version)
-	l.Group.ProposeChange(raft.Change{Kind: kind, ID: id}, note)
+	l.Raft.ProposeChange(raft.Change{Kind: kind, ID: id}, note)
 }
 
 // makeLearner proposes the next step toward id being a seat's learner, and reports whether it had to.
@@ -139,7 +139,7 @@ func (l *seating) admitNextHolder(seat int) bool {
 	case l.makeLearner(nextHolder.id, seat):
 	case s.Learner != nextHolder.id && s.Voter != nextHolder.id: // it has yet to leave another seat
 		return false
-	case !l.savedAdmission(seat, nextHolder) || l.Group.Matched(nextHolder.id) == 0 || nextHolder.applied+nearlyCaughtUp < l.Applied:
+	case !l.savedAdmission(seat, nextHolder) || l.Raft.Matched(nextHolder.id) == 0 || nextHolder.applied+nearlyCaughtUp < l.Applied:
 		return false
 	default:
 		return l.handOver(seat, nextHolder)
@@ -169,6 +169,6 @@ func (l *seating) awaitedInOwnSeat(node cluster.NodeID) bool {
 
 // canRelease reports that the log gives a node no part in the shard. Only a leader can know that no entry is about to.
 func (l *seating) canRelease(node cluster.NodeID) bool {
-	return l.serving && l.Group.Leading() && !l.awaiting() && l.state.allDrained() &&
+	return l.serving && l.Raft.Leading() && !l.awaiting() && l.state.allDrained() &&
 		!slices.ContainsFunc(l.state.Seats, func(s Seat) bool { return s.involves(node) })
 }

@@ -82,7 +82,7 @@ func (s *testShard) awaitServing(nodes ...*testNode) {
 
 // byRole returns the leader, and then the others.
 func (s *testShard) byRole() (leader, first, second *testNode) {
-	i := slices.IndexFunc(s.nodes, func(n *testNode) bool { return n.core.Group.Leading() })
+	i := slices.IndexFunc(s.nodes, func(n *testNode) bool { return n.core.Raft.Leading() })
 	return s.nodes[i], s.nodes[(i+1)%3], s.nodes[(i+2)%3]
 }
 
@@ -111,7 +111,7 @@ func (n *testNode) start() {
 	n.core.Files = new(files.Set)
 	n.core.Files.Log = log
 	n.core.Enter(core.Replaying)
-	n.core.Group, err = raft.Open(raft.Config{Host: n.host, Log: log, Machine: testMachine{n}, Pacer: &raft.Pacer{Host: n.host}})
+	n.core.Raft, err = raft.Open(raft.Config{Host: n.host, Log: log, Machine: testMachine{n}, Pacer: &raft.Pacer{Host: n.host}})
 	s.must(err)
 	n.core.Enter(core.Running)
 	folder, err := trust.Open(n.core.Host, n.disk, "", n.witness, n.core.Log)
@@ -128,7 +128,7 @@ func (n *testNode) tick() {
 	n.Act()
 	n.core.Waiters.Expire(n.host.Now())
 	if n.core.Saved < n.core.Applied {
-		n.core.Group.Save()
+		n.core.Raft.Save()
 	}
 	n.host.After(core.TickEvery, n.tick)
 }
@@ -181,10 +181,10 @@ func (n *testNode) receive(from cluster.NodeID, r codec.Reader) {
 		m, err := raft.Decode(r.Rest())
 		n.shard.must(err)
 		if !n.View().Unconfirmed() {
-			n.core.Group.Step(m)
+			n.core.Raft.Step(m)
 		}
 	case message.ProposalKind:
-		n.core.Group.Propose(r.Rest())
+		n.core.Raft.Propose(r.Rest())
 	default:
 		if n.Receive(from, Decode(kind, &r)) {
 			n.Act()

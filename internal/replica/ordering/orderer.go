@@ -194,7 +194,7 @@ func (o *Orderer) wakeBy(at time.Duration) {
 }
 
 func (o *Orderer) hand() {
-	if term, leader := o.Group.Term(), o.Group.Leader(); term != o.term || leader != o.leader {
+	if term, leader := o.Raft.Term(), o.Raft.Leader(); term != o.term || leader != o.leader {
 		o.term, o.leader, o.handed, o.gathered, o.pushing = term, leader, 0, o.queue.bytes, pushing{since: o.Host.Now()}
 		o.queue.forgetProposals()
 	}
@@ -213,8 +213,8 @@ func (o *Orderer) hand() {
 // mayPropose has a new leader first apply what earlier ones proposed. Until then it can't tell which writes its log has,
 // and each election would add the whole backlog again.
 func (o *Orderer) mayPropose() bool {
-	at := o.Group.Position()
-	return at.AppliedTerm == at.Term && !o.Group.Congested()
+	at := o.Raft.Position()
+	return at.AppliedTerm == at.Term && !o.Raft.Congested()
 }
 
 // readyAt returns when a write may be logged. One that other shards may lack first waits for word that they have it.
@@ -258,7 +258,7 @@ func (o *Orderer) propose() (more bool) {
 	for _, w := range writes {
 		o.entry = w.Append(o.entry)
 	}
-	_, proposed := o.Group.Propose(o.entry)
+	_, proposed := o.Raft.Propose(o.entry)
 	clear(o.entry) // its rows may be erased later
 	if !proposed {
 		return false

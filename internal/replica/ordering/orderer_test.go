@@ -58,19 +58,19 @@ func newPairOn(t *testing.T, loop func(*simhost.Host) host.Loop) (leader, follow
 		r.Enter(core.Opening)
 		r.Files = new(files.Set)
 		r.Enter(core.Replaying)
-		r.Group = must.Get(raft.Open(raft.Config{Host: h, Log: log, Machine: r, Pacer: &raft.Pacer{Host: h}}))
+		r.Raft = must.Get(raft.Open(raft.Config{Host: h, Log: log, Machine: r, Pacer: &raft.Pacer{Host: h}}))
 		r.Enter(core.Running)
-		r.Group.Restart(r.ID(), raft.Members{Voters: []uint64{1 << core.NodeShift, 2 << core.NodeShift}})
+		r.Raft.Restart(r.ID(), raft.Members{Voters: []uint64{1 << core.NodeShift, 2 << core.NodeShift}})
 		h.After(core.TickEvery, r.tick)
 	}
-	leader.Group.Campaign()
+	leader.Raft.Campaign()
 	scheduler.Run(time.Second)
 	return leader, follower
 }
 
 func (r *replica) tick() {
 	r.Tick()
-	r.Group.Heartbeat()
+	r.Raft.Heartbeat()
 	r.Host.After(core.TickEvery, r.tick)
 }
 
@@ -84,7 +84,7 @@ func (r *replica) Stalled() bool                           { return false }
 
 func (r *replica) SendRaft(_ uint64, m raft.Message) {
 	if !r.peer.deaf {
-		r.Host.After(time.Millisecond, func() { r.peer.Group.Step(m) })
+		r.Host.After(time.Millisecond, func() { r.peer.Raft.Step(m) })
 	}
 }
 
@@ -201,7 +201,7 @@ func TestAWriteThatCameAfterItsEntryIsLoggedAgain(t *testing.T) {
 func TestANewLeaderProposesWhatItHolds(t *testing.T) {
 	_, follower := newPair(t)
 	follower.hold(1)
-	follower.Group.TakeOver()
+	follower.Raft.TakeOver()
 	follower.expectLog(t, commitWithin, []uint64{1})
 }
 
@@ -230,8 +230,8 @@ func TestANewLeaderDoesNotProposeWhatItsLogHas(t *testing.T) {
 	leader.deaf = true // so the entry reaches the follower, and isn't committed
 	follower.expectLog(t, commitWithin)
 	leader.deaf = false
-	follower.Group.TakeOver()
-	follower.RunUntil(follower.Group.Leading, commitWithin)
+	follower.Raft.TakeOver()
+	follower.RunUntil(follower.Raft.Leading, commitWithin)
 	follower.Tick()
 	follower.expectLog(t, commitWithin, []uint64{1})
 }

@@ -85,7 +85,7 @@ func (o *Orderer) push() {
 // held says whether this replica holds a frame, and if it has applied it, in which entry.
 // It has forgotten those of the entries up to some index, so a follower that lacks any of these must apply them first.
 func (o *Orderer) Receive(m Push, forgotten uint64, held func(wire.FrameID) (index uint64, isHeld bool)) {
-	if !o.Group.Leading() || !o.mayPropose() || m.applied < forgotten {
+	if !o.Raft.Leading() || !o.mayPropose() || m.applied < forgotten {
 		return
 	}
 	var entries [][]byte
@@ -106,7 +106,7 @@ func (o *Orderer) Receive(m Push, forgotten uint64, held func(wire.FrameID) (ind
 		entries[len(entries)-1] = f.Append(entries[len(entries)-1])
 	}
 	if entries != nil {
-		o.Group.Propose(entries...)
+		o.Raft.Propose(entries...)
 	}
 	if m.urgent {
 		o.hurry()

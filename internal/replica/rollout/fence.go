@@ -18,7 +18,7 @@ import (
 //  1. Once coordinators use them, the leader logs a fence. A replica that has applied it refuses calls under earlier versions.
 //  2. Each serving replica applies and saves all that it has unlogged, and then writes a marker. With markers from a majority,
 //     the log holds every event that was or will be acknowledged under an earlier version.
-//  3. The leader replays the log up to there for the new families (backfill.go), and logs how far it has come.
+//  3. The leader replays the log up to there for the new groups (backfill.go), and logs how far it has come.
 //
 // An earlier version's row can still reach the log after that, but only one marked Forward, which delivery upgrades.
 
@@ -128,9 +128,9 @@ func (r *Rollout) Tick() {
 	case now-r.triedAt < core.ProposeAgainAfter:
 	case b.Fence == r.Defs.Version:
 		r.markDrained(now)
-	case r.Group.Leading() && now-r.since >= fenceAfter:
+	case r.Raft.Leading() && now-r.since >= fenceAfter:
 		r.triedAt = now
-		r.Group.Propose(r.stepEntry(fenceStep))
+		r.Raft.Propose(r.stepEntry(fenceStep))
 	}
 	r.reportRollout(m)
 }

@@ -26,7 +26,7 @@ type Completeness struct {
 // markCompleteIfDue leaves an idle shard's log alone.
 func (r *Rollout) markCompleteIfDue() {
 	now, marked := r.Host.Now(), r.backfill.Complete.At
-	if now-r.markedAt < markAfterQuiet || marked > r.Time || !r.Group.Leading() || !r.member.Defined() {
+	if now-r.markedAt < markAfterQuiet || marked > r.Time || !r.Raft.Leading() || !r.member.Defined() {
 		return
 	}
 	agreed, complete := r.member.AgreedTime(), r.member.CompleteAt()
@@ -34,10 +34,10 @@ func (r *Rollout) markCompleteIfDue() {
 		return
 	}
 	r.markedAt = now
-	group, term := r.Group, r.Group.Term()
+	group, term := r.Raft, r.Raft.Term()
 	mark := r.stepEntry(completeStep, uint64(agreed-(now-complete).Milliseconds()))
 	r.Unlogged.WhenApplied(false, now+core.DrainTimeout, func() {
-		if r.Group == group && group.Term() == term {
+		if r.Raft == group && group.Term() == term {
 			group.Propose(mark)
 		}
 	})

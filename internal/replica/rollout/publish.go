@@ -13,7 +13,7 @@ import (
 
 // A leader copies the map's definitions to its log. They follow each other in steps that every shard has confirmed (report.go),
 // but an accepted risk can lose such a step from the shard's log, or from the control shard's. The leader then takes only the
-// families that its own log shows to be filled. For any others it asks the control shard, which has them backfilled again.
+// groups that its own log shows to be filled. For any others it asks the control shard, which has them backfilled again.
 // A shard that has resumed always asks, and serves only once that is granted, since the map on its own nodes may be old too.
 
 // Publish makes a leader bring the log up to the map's definitions, or on the control shard go on after it has lost maps.
@@ -38,9 +38,9 @@ func (r *Rollout) publishDefinitions(m *cluster.Map, risk uint64) {
 		unproven, forks := defs.NotFilledIn(own), defs.ForksIn(own)
 		id, lostAfter := cluster.RequestID(r.Shard, logged, risk), r.lostAfter(m, risk != 0)
 		if !slices.Contains(defs.RenewedFor, id) && (lostAfter != 0 || unproven != 0 || len(forks) > 0) {
-			request := cluster.ChangeRequest{Version: defs.Version, Families: unproven, ID: id, Forks: forks, LostShard: unproven != 0 && lostShard(m, own)}
+			request := cluster.ChangeRequest{Version: defs.Version, Groups: unproven, ID: id, Forks: forks, LostShard: unproven != 0 && lostShard(m, own)}
 			request.Account = &cluster.Account{Shard: r.Shard, AsOf: lostAfter, Until: r.member.AgreedTime()}
-			if r.member.State().WentOnShort(logged) { // its keys may have moved since, and other shards' families been filled from its log
+			if r.member.State().WentOnShort(logged) { // its keys may have moved since, and other shards' groups been filled from its log
 				request.Account.Shard = cluster.AnyShard
 			}
 			r.requestChangeIfDue(request)

@@ -52,7 +52,7 @@ func (r *Rollout) pursues() bool {
 
 func (r *Rollout) pursue() {
 	b := r.backfill
-	if r.Group.Leading() && r.Saved >= b.End {
+	if r.Raft.Leading() && r.Saved >= b.End {
 		p := r.replayerOf(replayedStep)
 		r.replay(replayedStep, b.Through, p.pursuit.next(r.Host.Now(), max(p.through, b.Through), r.Saved))
 	}

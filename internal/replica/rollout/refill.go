@@ -10,9 +10,9 @@ import (
 	"example.com/velocity/internal/replica/entry"
 )
 
-// Imports and backfills give an event rows only in the families that it can affect. Earlier releases judged that by an id memory
+// Imports and backfills give an event rows only in the groups that it can affect. Earlier releases judged that by an id memory
 // of a day, so their logs lack old copies that now hide later ones. Once in a shard's life, its leader therefore replays the log
-// as for a backfill, and offers those rows to the families in use. A row that one has already counts once.
+// as for a backfill, and offers those rows to the groups in use. A row that one has already counts once.
 // It then reports to the control shard, since values are flagged until every shard has.
 
 // A Refill is the logged progress of that.
@@ -25,7 +25,7 @@ type Refill struct {
 func (r *Rollout) refill(m *cluster.Map) {
 	logged := r.backfill.Refill
 	switch now := r.Host.Now(); {
-	case !m.Features.Refilling || !r.Group.Leading():
+	case !m.Features.Refilling || !r.Raft.Leading():
 	case r.Shard == cluster.Control:
 		r.endRefill(m, now)
 	case logged.End != 0 && logged.Through >= logged.End:
@@ -36,7 +36,7 @@ func (r *Rollout) refill(m *cluster.Map) {
 		r.replay(refilledStep, logged.Through, logged.End)
 	case now-r.triedAt >= core.ProposeAgainAfter:
 		r.triedAt = now
-		r.Group.Propose(r.stepEntry(refillStep))
+		r.Raft.Propose(r.stepEntry(refillStep))
 	}
 }
 
@@ -55,10 +55,10 @@ func (r *Rollout) endRefill(m *cluster.Map, now time.Duration) {
 // refillRule asks for the rows that an earlier release may have left out, and that still matter.
 func refillRule(defs *feature.Set, now int64) rowRule {
 	horizon := entry.Horizon(now)
-	return rowRule{oldest: horizon - defs.Retention(), missed: func(row *event.Row) (missed event.FamilyMask) {
+	return rowRule{oldest: horizon - defs.Retention(), missed: func(row *event.Row) (missed event.GroupMask) {
 		e, mayBeImported := &row.Event, row.Flags&event.Forward != 0
 		for m := defs.Affected(e, horizon) &^ defs.FormerlyAffected(e, now); m != 0; m &= m - 1 {
-			if f := defs.Family(m.First()); mayBeImported || e.Version < f.Since {
+			if f := defs.Group(m.First()); mayBeImported || e.Version < f.Since {
 				missed |= 1 << f.Slot
 			}
 		}

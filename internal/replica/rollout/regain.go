@@ -46,8 +46,8 @@ func (g *regaining) add(to delivery.RowsByShard, logged int64, row *event.Row, s
 	e.Version = defs.Version
 	for _, part := range g.parts {
 		if from, lost := g.from[part.Shard]; lost && logged >= from {
-			g.encoded = e.AppendSlim(g.encoded[:0], defs.Needs(part.Families))
-			to.Add(part.Shard, 0, part.Families, g.encoded, step, 0)
+			g.encoded = e.AppendSlim(g.encoded[:0], defs.Needs(part.Groups))
+			to.Add(part.Shard, 0, part.Groups, g.encoded, step, 0)
 			offered.add(g.encoded)
 		}
 	}

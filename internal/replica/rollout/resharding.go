@@ -49,14 +49,14 @@ func (g *giving) oldest() int64 {
 func (g *giving) add(to delivery.RowsByShard, index uint64, logged int64, row *event.Row, step int, offered *tally) {
 	e, routes := &row.Event, &g.defs.Routing
 	g.parts = g.parts[:0]
-	for m := row.Families; m != 0; m &= m - 1 {
+	for m := row.Groups; m != 0; m &= m - 1 {
 		f := g.defs.CountedOn(m.First(), e)
 		if f == nil || e.Time < g.horizon-f.Longest-f.IDMemory {
 			continue
 		}
 		hash := f.Route(e).Hi
 		if taker := routes.Target.ShardOf(hash); taker != g.shard && routes.Ranges.ShardOf(hash) == g.shard && !g.arrivals.Outdate(hash, index) {
-			g.parts = cluster.AddToPart(g.parts, cluster.Part{Shard: taker, Families: 1 << f.Slot})
+			g.parts = cluster.AddToPart(g.parts, cluster.Part{Shard: taker, Groups: 1 << f.Slot})
 		}
 	}
 	kept := event.Row{Flags: row.Flags & event.Home, Event: *e} // delivery sees to a row that is only Forward
@@ -72,9 +72,9 @@ func (g *giving) add(to delivery.RowsByShard, index uint64, logged int64, row *e
 		if whole && i == 0 {
 			flags, g.encoded = kept.Flags, kept.Event.AppendArrived(g.encoded[:0], entry.Arrival(e, logged))
 		} else {
-			g.encoded = e.AppendSlim(g.encoded[:0], g.defs.Needs(part.Families))
+			g.encoded = e.AppendSlim(g.encoded[:0], g.defs.Needs(part.Groups))
 		}
-		to.Add(part.Shard, flags, part.Families, g.encoded, step, min(offered.bytes, step+step/16)) // a long pass fills its lists
+		to.Add(part.Shard, flags, part.Groups, g.encoded, step, min(offered.bytes, step+step/16)) // a long pass fills its lists
 		offered.add(g.encoded)
 	}
 }
@@ -120,7 +120,7 @@ func (r *Rollout) Behind() time.Duration {
 	switch {
 	case !r.isNew() || r.node.BulkPriority() != host.Pressing || r.Node.Map().Features.Progress >= skimToPercent:
 		return 0
-	case int64(r.Group.Unapplied()) < min(r.Counters.Memory()/256, skimFromBytes):
+	case int64(r.Raft.Unapplied()) < min(r.Counters.Memory()/256, skimFromBytes):
 		return time.Nanosecond
 	}
 	return 24 * time.Hour

@@ -7,7 +7,7 @@ import (
 
 // dateUpgrade makes the control shard's leader note in the map that earlier releases have stopped taking events.
 func (r *Rollout) dateUpgrade(m *cluster.Map) {
-	if r.Shard != cluster.Control || !m.Features.Respelling() || !r.Group.Leading() {
+	if r.Shard != cluster.Control || !m.Features.Respelling() || !r.Raft.Leading() {
 		return
 	}
 	if now, agreed := r.Host.Now(), r.member.AgreedTime(); agreed != 0 && now-r.proposedAt >= reportEvery {
@@ -18,5 +18,5 @@ func (r *Rollout) dateUpgrade(m *cluster.Map) {
 func (r *Rollout) proposeFeatures(m *cluster.Map, defs *feature.Set) {
 	next := m.Next()
 	next.Features, r.proposedAt = defs, r.Host.Now()
-	r.Group.Propose(r.MapEntry(next, next.Encode()))
+	r.Raft.Propose(r.MapEntry(next, next.Encode()))
 }

@@ -47,15 +47,15 @@ func (u *Upkeep) Tick() {
 	now := u.Host.Now()
 	streamWaits := u.Counters != nil && u.Counters.NearlyFull() // and no rows in bulk come until it has made room
 	unsaved := u.Saved < u.Applied || u.member.HeardMore() && !u.Files.Space.NearlyFull()
-	if unsaved && (now-u.SavedAt > saveIdleAfter || streamWaits || u.Saved < u.awaited && now-u.SavedAt >= core.TickEvery/2) && u.Group.WriteAge() == 0 {
-		u.Group.Save()
+	if unsaved && (now-u.SavedAt > saveIdleAfter || streamWaits || u.Saved < u.awaited && now-u.SavedAt >= core.TickEvery/2) && u.Raft.WriteAge() == 0 {
+		u.Raft.Save()
 	}
 	if u.trimming || now-u.trimmedAt < trimEvery {
 		return
 	}
 	u.trimmedAt = now
-	if agreed := u.member.AgreedTime(); u.Group.Leading() && u.Time != 0 && agreed-u.Time > stampEvery {
-		u.Group.Propose(entry.BeginRows(agreed))
+	if agreed := u.member.AgreedTime(); u.Raft.Leading() && u.Time != 0 && agreed-u.Time > stampEvery {
+		u.Raft.Propose(entry.BeginRows(agreed))
 	}
 	if u.Defs != nil || u.Shard == cluster.Control {
 		u.trimLog()
@@ -69,7 +69,7 @@ func (u *Upkeep) SaveSoon() { u.awaited = u.Applied }
 func (u *Upkeep) SaveForStream() {
 	if u.Saved < u.Applied && u.stalledAt != u.Applied {
 		u.stalledAt = u.Applied
-		u.Group.Save()
+		u.Raft.Save()
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.com/velocity/client"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 )
 
 const laterFeatures = `

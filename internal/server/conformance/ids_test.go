@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/velocity/client"
-	"example.com/velocity/internal/testing/devcluster"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 func (s *session) sendAgain(r request, features want) {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/velocity/client"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 )
 
 // An outage follows one interface's card while nodes fail and return.

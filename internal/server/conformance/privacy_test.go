@@ -14,7 +14,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 )
 
 // cardNumber is a test number that card networks publish.

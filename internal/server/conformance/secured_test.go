@@ -12,8 +12,8 @@ import (
 
 	pb "example.com/velocity/api/velocity/v1"
 	"example.com/velocity/client"
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
+	"example.com/velocity/internal/tools/devcluster"
 	"example.com/velocity/internal/transport/security"
 )
 

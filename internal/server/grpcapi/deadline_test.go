@@ -6,7 +6,7 @@ import (
 
 	pb "example.com/velocity/api/velocity/v1"
 	"example.com/velocity/internal/coordinator"
-	"example.com/velocity/internal/server/apitest"
+	"example.com/velocity/internal/testing/apitest"
 )
 
 func TestAShortDeadlineLeavesTimeForTheReply(t *testing.T) {

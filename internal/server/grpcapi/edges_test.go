@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	pb "example.com/velocity/api/velocity/v1"
-	"example.com/velocity/internal/server/apitest"
 	"example.com/velocity/internal/server/grpcapi"
 	"example.com/velocity/internal/server/h2"
+	"example.com/velocity/internal/testing/apitest"
 	"example.com/velocity/internal/testing/must"
 )
 

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/stats"
 
 	pb "example.com/velocity/api/velocity/v1"
-	"example.com/velocity/internal/server/apitest"
+	"example.com/velocity/internal/testing/apitest"
 	"example.com/velocity/internal/testing/must"
 )
 

@@ -15,7 +15,7 @@ import (
 	pb "example.com/velocity/api/velocity/v1"
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/platform/quota"
-	"example.com/velocity/internal/server/apitest"
+	"example.com/velocity/internal/testing/apitest"
 )
 
 func TestALargeMessageCountsAgainstItsCallersMemory(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/velocity/api/velocity/v1"
-	"example.com/velocity/internal/server/apitest"
 	"example.com/velocity/internal/server/grpcapi"
+	"example.com/velocity/internal/testing/apitest"
 	"example.com/velocity/internal/testing/must"
 )
 

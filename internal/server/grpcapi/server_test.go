@@ -23,9 +23,9 @@ import (
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/platform/quota"
 	"example.com/velocity/internal/server/account"
-	"example.com/velocity/internal/server/apitest"
 	"example.com/velocity/internal/server/grpcapi"
 	"example.com/velocity/internal/server/h2"
+	"example.com/velocity/internal/testing/apitest"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/transport/security"
 )

@@ -11,9 +11,9 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
-	"example.com/velocity/internal/server/apitest"
 	"example.com/velocity/internal/server/grpcapi"
 	"example.com/velocity/internal/server/h2"
+	"example.com/velocity/internal/testing/apitest"
 	"example.com/velocity/internal/testing/must"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	pb "example.com/velocity/api/velocity/v1"
 	"example.com/velocity/internal/coordinator"
-	"example.com/velocity/internal/server/apitest"
+	"example.com/velocity/internal/testing/apitest"
 	"example.com/velocity/internal/testing/must"
 )
 

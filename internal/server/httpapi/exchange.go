@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 
 	"example.com/velocity/client"
+	"example.com/velocity/internal/coordinator/jsonbody"
 	"example.com/velocity/internal/server/account"
-	"example.com/velocity/internal/server/jsonbody"
 )
 
 const (

@@ -19,8 +19,8 @@ import (
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/host/realhost"
 	"example.com/velocity/internal/server/account"
-	"example.com/velocity/internal/server/apitest"
 	"example.com/velocity/internal/server/httpapi"
+	"example.com/velocity/internal/testing/apitest"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/transport/stream"
 )

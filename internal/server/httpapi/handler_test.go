@@ -15,8 +15,8 @@ import (
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/server/account"
-	"example.com/velocity/internal/server/apitest"
 	"example.com/velocity/internal/server/httpapi"
+	"example.com/velocity/internal/testing/apitest"
 )
 
 const auth = `{"id": "a", "type": "auth", "fields": {"card": "c"}}`

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/server/apitest"
+	"example.com/velocity/internal/testing/apitest"
 )
 
 func TestMostOfALargeRequestStaysUnreadUntilItCanBeCharged(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/platform/quota"
 	"example.com/velocity/internal/server/account"
-	"example.com/velocity/internal/server/apitest"
 	"example.com/velocity/internal/server/httpapi"
+	"example.com/velocity/internal/testing/apitest"
 )
 
 func TestAnEventWaitsForMemoryOnlyWithinItsTimeout(t *testing.T) {

@@ -78,7 +78,7 @@ func describeCluster(m *cluster.Map, samples []sample, errs []error, measured in
 func lookupKeys(defs *feature.Set) (keys [][]string) {
 	for _, f := range defs.Features {
 		var key []string
-		for _, number := range f.Family.By {
+		for _, number := range f.Group.By {
 			field := defs.Fields[number]
 			if field.Type == feature.Network {
 				field.Name = field.From

@@ -7,9 +7,9 @@ import (
 
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/feature/featurefile"
-	"example.com/velocity/internal/testing/load/check"
-	"example.com/velocity/internal/testing/load/traffic"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/load/check"
+	"example.com/velocity/internal/tools/load/traffic"
 )
 
 // cardHistory records one auth on a tracked card at each age, and reads the record back.

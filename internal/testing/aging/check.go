@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/answer"
-	"example.com/velocity/internal/testing/load/check"
-	"example.com/velocity/internal/testing/load/traffic"
+	"example.com/velocity/internal/tools/load/check"
+	"example.com/velocity/internal/tools/load/traffic"
 )
 
 const (

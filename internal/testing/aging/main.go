@@ -11,8 +11,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"example.com/velocity/internal/testing/load/driver"
-	"example.com/velocity/internal/testing/load/traffic"
+	"example.com/velocity/internal/tools/load/driver"
+	"example.com/velocity/internal/tools/load/traffic"
 	"example.com/velocity/internal/transport/security"
 )
 

@@ -13,10 +13,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/velocity/internal/testing/load"
-	"example.com/velocity/internal/testing/load/check"
-	"example.com/velocity/internal/testing/load/driver"
-	"example.com/velocity/internal/testing/load/traffic"
+	"example.com/velocity/internal/tools/load"
+	"example.com/velocity/internal/tools/load/check"
+	"example.com/velocity/internal/tools/load/driver"
+	"example.com/velocity/internal/tools/load/traffic"
 )
 
 const (

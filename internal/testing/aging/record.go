@@ -8,7 +8,7 @@ import (
 	"io"
 	"os"
 
-	"example.com/velocity/internal/testing/load/traffic"
+	"example.com/velocity/internal/tools/load/traffic"
 )
 
 // A record is a file of batches of requests: every copy of an event that was stored on a tracked key, in order.

@@ -19,15 +19,15 @@ import (
 
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/ops/history/backup"
-	"example.com/velocity/internal/ops/history/historytest"
-	"example.com/velocity/internal/ops/history/importer"
-	"example.com/velocity/internal/ops/history/objects"
-	"example.com/velocity/internal/ops/history/transfer"
+	"example.com/velocity/internal/ops/backup"
+	"example.com/velocity/internal/ops/importer"
+	"example.com/velocity/internal/ops/objects"
+	"example.com/velocity/internal/ops/transfer"
 	"example.com/velocity/internal/storage/witness"
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
+	"example.com/velocity/internal/testing/historytest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 	"example.com/velocity/internal/transport/security"
 )
 

@@ -163,7 +163,7 @@ func (c *testCluster) read(key ...intake.Field) map[string]int64 {
 	defs := c.nodes[0].Map().Features
 	c.must(request.Read(defs, hasher, &intake.Query{Fields: key}))
 	values := map[string]int64{}
-	for i, v := range c.call(&coordinator.Call{Event: request.Encoded, Families: request.Families}).Values.All() {
+	for i, v := range c.call(&coordinator.Call{Event: request.Encoded, Groups: request.Groups}).Values.All() {
 		if v.Status == answer.OK {
 			values[defs.Features[i].Name] = v.Value
 		}

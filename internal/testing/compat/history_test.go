@@ -115,7 +115,7 @@ func (c *testCluster) retireAShard() {
 
 func (c *testCluster) writeBases() {
 	c.eachReplica(func(r *replica.Replica) {
-		if group := r.Inspector().Group; group.Leading() {
+		if group := r.Inspector().Raft; group.Leading() {
 			group.Propose(entry.Encode(entry.Lap, 0))
 		}
 	})

@@ -15,7 +15,7 @@ import (
 func (c *testCluster) answerFor(key intake.Field) (only answer.Value) {
 	var request intake.Request
 	c.must(request.Read(c.nodes[0].Map().Features, hasher, &intake.Query{Fields: []intake.Field{key}}))
-	call := c.call(&coordinator.Call{Event: request.Encoded, Families: request.Families})
+	call := c.call(&coordinator.Call{Event: request.Encoded, Groups: request.Groups})
 	for _, value := range request.Answers(&call.Values, call.AsOf) {
 		only = value
 	}

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 // Each test here starts a node whose folder or settings no longer lead to its cluster.

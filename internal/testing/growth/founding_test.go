@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"example.com/velocity/internal/ops/admin"
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 // emptiedFirstNodes starts a cluster's first nodes on empty folders, while those that have its data are down.

@@ -12,9 +12,9 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
-	"example.com/velocity/internal/testing/load/report"
+	"example.com/velocity/internal/testing/devtest"
+	"example.com/velocity/internal/tools/devcluster"
+	"example.com/velocity/internal/tools/load/report"
 	"example.com/velocity/internal/transport/security"
 )
 

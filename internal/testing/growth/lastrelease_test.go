@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/model/version"
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 func TestTheLastReleaseIsUpgradedOneNodeAtATimeAndCanGoBack(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/storage/smallfile"
 	"example.com/velocity/internal/storage/vfs"
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 func TestANodeWithAnotherMapOfTheSameVersionGetsTheClusters(t *testing.T) {

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"example.com/velocity/client"
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 const oldEvents = 600

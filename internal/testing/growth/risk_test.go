@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"example.com/velocity/client"
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 // featureFile writes one that counts a card's events, and sums a field unless that is empty.

@@ -13,10 +13,10 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/ops/admin"
-	"example.com/velocity/internal/testing/devcluster"
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 // amountFeatures returns a file with a feature of each kind, which is named after it.

@@ -9,10 +9,10 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/testing/needs"
-	"example.com/velocity/internal/testing/ports"
+	"example.com/velocity/internal/tools/ports"
 )
 
 // Start runs MinIO with the bucket "backups" until the test ends, and points the AWS variables at it.

@@ -23,7 +23,7 @@ func (tr *traffic) plainCallWithin(timeout time.Duration, c *caller, n int, writ
 		b.SetIdentifier(field, tr.hash("plain", field, n))
 	}
 	b.SetInteger(amountField, 1)
-	call := &coordinator.Call{Map: c.layout, Write: write, Families: 1, Timeout: timeout}
+	call := &coordinator.Call{Map: c.layout, Write: write, Groups: 1, Timeout: timeout}
 	call.Event = b.Append(nil, tr.hasher, event.Head{ID: fmt.Sprint("plain", n), Time: tr.Wall(), Version: c.layout.Features.Version})
 	call.Done = func() { done(call) }
 	c.coordinator.Submit(call)

@@ -16,7 +16,7 @@ func TestAReplicaWithAWrongClockExplainsNothing(t *testing.T) {
 		w.traffic.sendClashingCopies(&b)
 		_ = key.Decode(b.Append(nil, w.hasher, event.Head{Version: 1}))
 		f := w.layout.Features.Features[1]
-		shard := w.layout.ShardOf(f.Family.Route(&key))
+		shard := w.layout.ShardOf(f.Group.Route(&key))
 		m := w.machines[w.newestMap().Shards[shard].Seats[0]-1]
 		m.host.SetClockOffset(15 * time.Minute)
 		w.Run(w.upTo(5 * time.Second))

@@ -36,7 +36,7 @@ func TestARestartForgetsNoEntryThatBroughtAnIdentifierBackAfterItsSweep(t *testi
 	b, head := x.payment(x.card, 64)
 	late := entry.Frame{Delivered: true, Definitions: 1, Rows: event.AppendRow(nil, event.Home, 1, b.Append(nil, x.hasher, head))}
 	leader := x.machines[x.machines[0].node.Replica(0).Leader()-1]
-	leader.host.After(0, func() { leader.node.Replica(0).Path().Group.Propose(late.Append(entry.BeginFrames(0, 0))) })
+	leader.host.After(0, func() { leader.node.Replica(0).Path().Raft.Propose(late.Append(entry.BeginFrames(0, 0))) })
 	x.Run(time.Minute) // the runs pass it
 	if x.holders(x.card) == nil {
 		t.Fatal("the entry hasn't brought the hash back")

@@ -12,8 +12,8 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/ops/explain"
 	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/explain"
 	"example.com/velocity/internal/replica/inspect"
 )
 
@@ -45,7 +45,7 @@ func (w *world) someReplica(id cluster.ShardID) *replica.Replica {
 
 // explainAll takes the steps of a node's Explain, which blocks.
 func (op *operator) explainAll(f *feature.Feature, key event.Event) *explain.Report {
-	replica := op.someReplica(op.layout.ShardOf(f.Family.Route(&key)))
+	replica := op.someReplica(op.layout.ShardOf(f.Group.Route(&key)))
 	figure, report := op.explainOn(replica, f, key)
 	if figure.Unsure {
 		recomputed := false

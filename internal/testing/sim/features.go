@@ -93,12 +93,12 @@ func (c *caller) mapChanged(m *cluster.Map) {
 	}
 }
 
-// encode makes a request's event, and its families if it is a read, under its map's definitions.
+// encode makes a request's event, and its groups if it is a read, under its map's definitions.
 func (tr *traffic) encode(r *request, b *event.Builder, head event.Head) {
-	head.Version, r.Families = r.Map.Features.Version, 0
+	head.Version, r.Groups = r.Map.Features.Version, 0
 	r.Event = b.Append(nil, tr.hasher, head)
-	for _, family := range r.Map.Features.Families {
-		r.Families |= 1 << family.Slot
+	for _, group := range r.Map.Features.Groups {
+		r.Groups |= 1 << group.Slot
 	}
 }
 
@@ -111,5 +111,5 @@ func (l *ledger) flaggedByChange(r *request, index int, v answer.Value) bool {
 	}
 	latest := l.newestMap().LatestFeatures().Features[index]
 	onlyMoved := !l.Features && latest.Rule() == f.Rule() // with several changes it may have been changed and changed back
-	return v.Reason == answer.CatchingUp && v.Age == 0 && latest.Family.Since != f.Family.Since && !onlyMoved
+	return v.Reason == answer.CatchingUp && v.Age == 0 && latest.Group.Since != f.Group.Since && !onlyMoved
 }

@@ -6,9 +6,9 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/answer"
-	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/region"
 )
 
 func (h *history) noteGap() { h.noteGapUntil(h.callers[0].host.Wall()) }
@@ -46,7 +46,7 @@ func TestACoordinatorThatHasNotHeardOfAGapGivesNoValue(t *testing.T) {
 
 func TestTheGapOfARestoreEndsOnceTheWindowHasPassedIt(t *testing.T) {
 	h := newHistory(t, feature.Hour)
-	h.noteGapUntil(h.callers[0].host.Wall() + coverage.DatedAhead)
+	h.noteGapUntil(h.callers[0].host.Wall() + region.DatedAhead)
 	h.skip(time.Hour)
 	h.spend(2)
 	if got := h.sum(); got.Status != answer.Unavailable || got.Reason != answer.Backfilling {

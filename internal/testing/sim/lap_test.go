@@ -15,8 +15,8 @@ func (m *machine) makeEmptyRun(id cluster.ShardID) {
 	if !replica.IsRunning() {
 		return
 	}
-	if replica.Group.Leading() {
-		replica.Group.Propose(entry.Encode(entry.Rows, 0))
+	if replica.Raft.Leading() {
+		replica.Raft.Propose(entry.Encode(entry.Rows, 0))
 	}
 	replica.Counters.Recompute(func(snapshot *counters.Snapshot, err error) {
 		if err == nil {

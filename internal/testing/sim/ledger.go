@@ -55,7 +55,7 @@ type attempt struct {
 	// The requests that may have stored a copy, and a declined copy: all but the refused.
 	copies, declinedCopies int
 	requests               int
-	// When a request, as opposed to an import, first stored it in the latest family that any did.
+	// When a request, as opposed to an import, first stored it in the latest group that any did.
 	recordedAt    time.Duration
 	recordedUnder uint32
 }
@@ -251,7 +251,7 @@ func (l *ledger) checkValue(r *request, field, kind int, v answer.Value) {
 
 // checkDuplicate holds the flag to the two clear cases.
 func (l *ledger) checkDuplicate(r *request) {
-	a, version := r.attempt, r.Map.Features.Features[spend].Family.Since
+	a, version := r.attempt, r.Map.Features.Features[spend].Group.Since
 	if a.recordedUnder < version {
 		a.recordedAt, a.recordedUnder = l.Now(), version
 	}

@@ -117,7 +117,7 @@ func (m *machine) falsifyResidents(t *testing.T) {
 	must.Succeed(t, inspector.Close(view, view.Rows(func(row *event.Row) error {
 		encoded := bytes.Clone(row.Event.Bytes())
 		encoded[0]++ // another id
-		invented = event.AppendRow(invented, row.Flags, row.Families, encoded)
+		invented = event.AppendRow(invented, row.Flags, row.Groups, encoded)
 		return nil
 	})))
 	inspector.Counters.CountBulk(inspector.Applied, invented, true) // the recompute takes them out of the runs, and only those

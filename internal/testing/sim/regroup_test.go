@@ -8,7 +8,7 @@ import (
 )
 
 // The world is gentle, so no value of a feature that was there before may be flagged, also for callers that never hear of maps.
-func TestFeaturesKeepTheirAnswersWhileTheyMoveToANewFamily(t *testing.T) {
+func TestFeaturesKeepTheirAnswersWhileTheyMoveToANewGroup(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(6) {
 		w := calmWorldOf(t, Options{Seed: seed, Seats: 3, Shards: 3})
@@ -21,7 +21,7 @@ func TestFeaturesKeepTheirAnswersWhileTheyMoveToANewFamily(t *testing.T) {
 		}))
 		w.Run(6 * time.Second)
 		defs := w.newestMap().Features
-		if len(defs.Families) != keyFields || len(defs.Dropped) > 0 || defs.Features[spend].Family.Since == 1 {
+		if len(defs.Groups) != keyFields || len(defs.Dropped) > 0 || defs.Features[spend].Group.Since == 1 {
 			t.Errorf("with seed %d, the features are %s", seed, w.newestMap().Encode())
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"example.com/velocity/internal/testing/must"
 )
 
-// The new feature's family takes in an older one, whose rows the backfill then logs again. So does a delivery that was waiting.
+// The new feature's group takes in an older one, whose rows the backfill then logs again. So does a delivery that was waiting.
 func TestARegroupingHasWaitingDeliveriesLoggedOnceMoreHoweverLongTheyWait(t *testing.T) {
 	t.Parallel()
 	loggedRows := func(late time.Duration) int64 {

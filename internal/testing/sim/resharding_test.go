@@ -55,7 +55,7 @@ func (r *resharding) route(field int) uint64 {
 	r.traffic.setKeys(&request{group: r.group}, b)
 	var e event.Event
 	must.Succeed(r.t, e.Decode(b.Append(nil, r.hasher, event.Head{})))
-	return r.layout.Features.Features[field*featuresPerKey].Family.Route(&e).Hi
+	return r.layout.Features.Features[field*featuresPerKey].Group.Route(&e).Hi
 }
 
 // reach goes on to the start of a step, which then doesn't end.

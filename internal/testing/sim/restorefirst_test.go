@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/delivery"
 )
@@ -17,14 +17,14 @@ func TestAStandbysRestoreDoesNotWaitForAllOfABackfill(t *testing.T) {
 	w := calmWorldOf(t, Options{Seed: 1, Seats: 1, Nodes: 1, Shards: 1, Memory: 1 << 30})
 	w.gentle = false
 	m, rows := w.machines[0], delivery.RowsByShard{}
-	w.mustChangeMap(m, func(next *cluster.Map) { next.Coverage.Standby = &coverage.Standby{Active: "other"} })
+	w.mustChangeMap(m, func(next *cluster.Map) { next.Coverage.Standby = &region.Standby{Active: "other"} })
 	defer w.mustChangeMap(m, func(next *cluster.Map) { next.Coverage.Standby = nil })
 	events, _ := w.plainEvents(1)
 	for len(rows[0]) < 2 {
 		rows.Add(0, 0, 1, events[0], delivery.ImportStep, 0)
 	}
 	head := event.Head{ID: "restored", Time: w.Wall(), Version: 1}
-	restored := event.Stamp{Arrived: head.Time, Origin: event.Origin{Life: 1, Backup: 1, Round: 1}}.Append(new(event.Builder).Append(nil, w.traffic.hasher, head), head.Time)
+	restored := event.Stamp{Arrived: head.Time, Origin: event.Origin{Incarnation: 1, Backup: 1, Round: 1}}.Append(new(event.Builder).Append(nil, w.traffic.hasher, head), head.Time)
 
 	m.host.Delay(host.Urgent, 50*time.Millisecond)
 	defer m.host.Delay(host.Urgent, 0)

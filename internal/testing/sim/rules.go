@@ -43,7 +43,7 @@ func withRules(usual *feature.Set) *feature.Set {
 	} {
 		f.Events, f.By, f.Of, f.Window, f.Bucket = []string{"auth"}, []string{"device"}, "amount", feature.Hour, feature.Minute
 		if f.ExcludeCurrent {
-			f.By = []string{"device", "device"} // so that they start in one family
+			f.By = []string{"device", "device"} // so that they start in one group
 			_ = f.UseCalendar("day", ruleZone)  // its offset is whole quarters
 		}
 		all = append(all, &f)

@@ -54,5 +54,5 @@ func (tr *traffic) mustRecord(t *testing.T, c *caller) {
 func (w *world) shardOf(r *request, field int) cluster.ShardID {
 	var e event.Event
 	_ = e.Decode(r.Event) // the coordinator has decoded it
-	return w.layout.ShardOf(w.layout.Features.Features[field*featuresPerKey].Family.Route(&e))
+	return w.layout.ShardOf(w.layout.Features.Features[field*featuresPerKey].Group.Route(&e))
 }

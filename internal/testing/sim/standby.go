@@ -16,7 +16,7 @@ type stop struct{ from, to time.Duration }
 func (op *operator) takeTurns(end time.Duration) {
 	change := func(c control.CoverageChange) {
 		op.changeMap(func(next *cluster.Map) {
-			c.Life = next.Life()
+			c.Incarnation = next.Incarnation()
 			if changed, _ := control.ChangeCoverage(next, c, op.Wall()); changed != nil { // one that comes too late is refused
 				next.Coverage = changed.Coverage
 			}

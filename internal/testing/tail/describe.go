@@ -11,7 +11,7 @@ import (
 )
 
 var kindNames = []string{
-	timeline.JournalWrite: "journal", timeline.DiskStep: "step", timeline.Yield: "yield", timeline.Collection: "gc",
+	timeline.WALWrite: "journal", timeline.DiskStep: "step", timeline.Yield: "yield", timeline.Collection: "gc",
 	timeline.LoopTurn: "loop", timeline.WorkerTurn: "worker", timeline.JudgeTurn: "judge",
 	timeline.SenderTurn: "sender", timeline.CallerTurn: "caller",
 }
@@ -50,7 +50,7 @@ func (r *run) describe(stalls int) string {
 		fmt.Fprintf(&text, " %s %v", name, s)
 	}
 	fmt.Fprintf(&text, "\nslow rows:%s\n", r.blame(r.trips, usual))
-	for kind := timeline.JournalWrite; kind <= timeline.CallerTurn; kind++ {
+	for kind := timeline.WALWrite; kind <= timeline.CallerTurn; kind++ {
 		text.WriteString(r.describeKind(kind))
 	}
 	text.WriteString("cores:" + r.busiest() + "\np99s:")
@@ -180,7 +180,7 @@ func cause(m timeline.Mark) string {
 func (r *run) beside(t trip) (text string) {
 	began := t.sent - t.stages[queueing]
 	for number, p := range r.processes() {
-		for kind := timeline.JournalWrite; kind <= timeline.CallerTurn; kind++ {
+		for kind := timeline.WALWrite; kind <= timeline.CallerTurn; kind++ {
 			marks := p.during(kind, began, began+t.took)
 			if kind == timeline.Collection {
 				marks = p.during(kind, began, began+t.took+time.Second/20)

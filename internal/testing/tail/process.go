@@ -56,7 +56,7 @@ func readFolder(folder string) (nodes, callers []*process, _ error) {
 		if err != nil {
 			return nil, nil, err
 		}
-		if slices.ContainsFunc(p.others, func(m timeline.Mark) bool { return m.Kind == timeline.JournalWrite }) {
+		if slices.ContainsFunc(p.others, func(m timeline.Mark) bool { return m.Kind == timeline.WALWrite }) {
 			nodes = append(nodes, p)
 		}
 		if len(p.sent) > 0 {

@@ -25,7 +25,7 @@ type nameWatch struct {
 	lookUp func(ctx context.Context, network, host string) ([]netip.Addr, error)
 
 	mu      sync.Mutex
-	conns   map[string][]watched // by family and name, as in "ip4 n1.example"
+	conns   map[string][]watched // by group and name, as in "ip4 n1.example"
 	running bool
 }
 
@@ -47,13 +47,13 @@ func (c watched) leaveUnlessAt(addrs []netip.Addr) {
 
 // add watches a connection that was dialled by name, until ctx ends.
 func (w *nameWatch) add(ctx context.Context, conn *Conn, dial func(context.Context) (*Conn, error)) {
-	host, family := conn.socket.dialled, "ip6" // a look-up for both would hide a failure of the connection's own
+	host, group := conn.socket.dialled, "ip6" // a look-up for both would hide a failure of the connection's own
 	if _, err := netip.ParseAddr(host); err == nil || host == "" {
 		return
 	} else if conn.socket.remoteIP().To4() != nil {
-		family = "ip4"
+		group = "ip4"
 	}
-	name := family + " " + host
+	name := group + " " + host
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !w.running {
@@ -80,8 +80,8 @@ func (w *nameWatch) run() {
 			return
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
-		family, host, _ := strings.Cut(name, " ")
-		addrs, err := w.lookUp(ctx, family, host)
+		group, host, _ := strings.Cut(name, " ")
+		addrs, err := w.lookUp(ctx, group, host)
 		if cancel(); err != nil { // a resolver that fails says nothing of the node
 			continue
 		}

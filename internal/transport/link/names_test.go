@@ -29,7 +29,7 @@ func TestALinkLeavesAMachineThatItsNameNoLongerLeadsTo(t *testing.T) {
 	})
 	defer l.Close()
 	l.names = &nameWatch{pause: time.Millisecond, lookUp: func(_ context.Context, network, host string) ([]netip.Addr, error) {
-		if network != "ip4" || host != "localhost" { // for both families, an answer for either hides a failure of the other
+		if network != "ip4" || host != "localhost" { // for both groups, an answer for either hides a failure of the other
 			t.Errorf("it looks up %s for %s", host, network)
 		}
 		if addrs := <-answers; addrs != nil {

@@ -16,12 +16,12 @@ type Figures struct {
 	Duplicate bool
 	// These have a bit for each feature whose number means nothing. Erasing is by an erasure, and Unsure by displaced copies.
 	Empty, Overflow, Erasing, Unsure uint8
-	// Gone says that the replica no longer has the family. No numbers follow.
+	// Gone says that the replica no longer has the group. No numbers follow.
 	Gone bool
 }
 
 const (
-	duplicateFlag = feature.MaxFamilies << iota
+	duplicateFlag = feature.MaxGroups << iota
 	unusualFlag
 )
 
@@ -46,7 +46,7 @@ func (f *Figures) Append(dst []byte, numbers []int64) []byte {
 // Read reads all but the numbers.
 func (f *Figures) Read(in *codec.Reader) {
 	row, head := in.Uvarint(), in.Byte()
-	*f = Figures{Row: int(min(row, 1<<30)), Slot: head % feature.MaxFamilies, Duplicate: head&duplicateFlag != 0}
+	*f = Figures{Row: int(min(row, 1<<30)), Slot: head % feature.MaxGroups, Duplicate: head&duplicateFlag != 0}
 	if head&unusualFlag != 0 {
 		f.Empty, f.Overflow, f.Erasing, f.Unsure, f.Gone = in.Byte(), in.Byte(), in.Byte(), in.Byte(), in.Bool()
 	}

@@ -42,7 +42,7 @@ type Call struct {
 	Marks       event.Call // which are the same in every send of the call
 	Clock       int64      // the caller's, which may have stamped the event
 	Timeout     time.Duration
-	Families    event.FamilyMask
+	Groups      event.GroupMask
 	Body        []byte
 }
 
@@ -50,7 +50,7 @@ type Call struct {
 func (c *Call) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(append(binary.AppendUvarint(dst, c.Number), byte(c.Flags)), uint64(c.Definitions))
 	dst = binary.AppendVarint(binary.LittleEndian.AppendUint64(dst, uint64(c.Marks.Sender)<<33|uint64(c.Marks.Variant)), c.Clock)
-	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(c.Timeout.Microseconds())), uint64(c.Families))
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(c.Timeout.Microseconds())), uint64(c.Groups))
 	return codec.AppendBytes(dst, c.Body)
 }
 
@@ -58,8 +58,8 @@ func (c *Call) Append(dst []byte) []byte {
 func (c *Call) Read(in *codec.Reader) {
 	*c = Call{
 		Number: in.Uvarint(), Flags: CallFlags(in.Byte()), Definitions: uint32(in.Uvarint()), Marks: event.NewCall(in.Uint64()), Clock: in.Varint(),
-		Timeout:  time.Duration(min(in.Uvarint(), uint64(LongestTimeout.Microseconds()))) * time.Microsecond,
-		Families: event.FamilyMask(in.Uvarint()), Body: in.Bytes(),
+		Timeout: time.Duration(min(in.Uvarint(), uint64(LongestTimeout.Microseconds()))) * time.Microsecond,
+		Groups:  event.GroupMask(in.Uvarint()), Body: in.Bytes(),
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 	"example.com/velocity/internal/model/zones"
 )
 
-const maxFeatures = feature.MaxFamilies * feature.FamilySize
+const maxFeatures = feature.MaxGroups * feature.GroupSize
 
 var featureKeys = append([]string{"name", "events", "by", "window", "bucket", "timezone", "where", "reply_to", "exclude_current", "reset_on"}, kindKeys()[feature.Count+1:]...)
 

@@ -13,8 +13,8 @@ import (
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/storage/shardlog"
 	"example.com/velocity/internal/storage/vfs"
-	"example.com/velocity/internal/testing/load/traffic"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/load/traffic"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -66,7 +66,7 @@ func (s *sender) appendRow(rows []byte) []byte {
 	if s.share != nil {
 		return s.share(rows, encoded)
 	}
-	return event.AppendRow(rows, event.Home, 0x3d+event.FamilyMask(r.Type), encoded)
+	return event.AppendRow(rows, event.Home, 0x3d+event.GroupMask(r.Type), encoded)
 }
 
 func (s *sender) entry() []byte {

@@ -45,12 +45,12 @@ func anyRows(r *rand.Rand, variety int) (rows []byte) {
 			event.NewCall(r.Uint64()).Mark(encoded)
 		}
 		if stamp := (event.Stamp{Arrived: int64(anyNumber(r, variety))}); r.IntN(3) == 0 {
-			stamp.Origin = event.Origin{Life: anyNumber(r, variety), Backup: anyNumber(r, variety), Round: int64(anyNumber(r, variety))}
+			stamp.Origin = event.Origin{Incarnation: anyNumber(r, variety), Backup: anyNumber(r, variety), Round: int64(anyNumber(r, variety))}
 			encoded = stamp.Append(encoded, 0)
 		} else if stamp.Live = stamp.Arrived%2 == 0; stamp.Live {
 			encoded = stamp.Append(encoded, 0)
 		}
-		rows = event.AppendRow(rows, event.RowFlags(r.IntN(4)), event.FamilyMask(anyNumber(r, variety)), encoded)
+		rows = event.AppendRow(rows, event.RowFlags(r.IntN(4)), event.GroupMask(anyNumber(r, variety)), encoded)
 	}
 	return rows
 }

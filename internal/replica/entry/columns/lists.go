@@ -10,11 +10,11 @@ import (
 
 // A shape is the parts of a row that take few values.
 type shape struct {
-	form     event.Form
-	families event.FamilyMask
-	flags    event.RowFlags
-	idForm   idForm
-	hasCall  bool
+	form    event.Form
+	groups  event.GroupMask
+	flags   event.RowFlags
+	idForm  idForm
+	hasCall bool
 }
 
 // What a stored shape's rows may have.
@@ -22,14 +22,14 @@ const withCall, withStamp, withOrigin, withLiveStamp = 1, 2, 4, 8
 
 func (s *shape) hash() uint64 {
 	f := &s.form
-	return uint64(f.Identifiers^f.Integers^f.Labels)<<20 ^ uint64(s.families)<<8 ^ uint64(f.Type)<<4 ^ uint64(s.flags)<<2 ^ uint64(s.idForm) ^ uint64(f.Version)<<40 ^
+	return uint64(f.Identifiers^f.Integers^f.Labels)<<20 ^ uint64(s.groups)<<8 ^ uint64(f.Type)<<4 ^ uint64(s.flags)<<2 ^ uint64(s.idForm) ^ uint64(f.Version)<<40 ^
 		uint64(f.Origin.Round)<<28
 }
 
 func (s *shape) append(dst []byte) []byte {
 	f := &s.form
 	dst = codec.AppendUvarints(dst, uint64(f.Identifiers), uint64(f.Integers), uint64(f.Labels), uint64(f.Version))
-	dst = binary.AppendUvarint(append(dst, f.Type), uint64(s.families))
+	dst = binary.AppendUvarint(append(dst, f.Type), uint64(s.groups))
 	restored := f.Origin != event.Origin{}
 	with := entry.Flag(s.hasCall)*withCall | entry.Flag(f.Stamped)*withStamp | entry.Flag(restored)*withOrigin | entry.Flag(f.Live)*withLiveStamp
 	dst = append(dst, byte(s.flags), byte(s.idForm), byte(with))
@@ -44,7 +44,7 @@ func readShape(r *codec.Reader) shape {
 		Identifiers: event.FieldMask(r.Uvarint()), Integers: event.FieldMask(r.Uvarint()), Labels: event.FieldMask(r.Uvarint()),
 		Version: uint32(r.Uvarint()), Type: r.Byte(),
 	}
-	s, with := shape{form: form, families: event.FamilyMask(r.Uvarint()), flags: event.RowFlags(r.Byte()), idForm: idForm(r.Byte())}, r.Byte()
+	s, with := shape{form: form, groups: event.GroupMask(r.Uvarint()), flags: event.RowFlags(r.Byte()), idForm: idForm(r.Byte())}, r.Byte()
 	s.hasCall, s.form.Stamped, s.form.Live = with&withCall != 0, with&withStamp != 0, with&withLiveStamp != 0
 	if with&withOrigin != 0 {
 		s.form.Origin = event.ReadOrigin(r)

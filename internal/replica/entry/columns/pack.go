@@ -102,7 +102,7 @@ func (p *packer) addRow(row *event.Row) {
 	var parts event.Parts
 	row.Event.Split(&parts)
 	p.hasChecksum = p.hasChecksum || row.Event.HasChecksum()
-	s := shape{parts.Form, row.Families, row.Flags, p.addID(&parts), parts.Call != 0}
+	s := shape{parts.Form, row.Groups, row.Flags, p.addID(&parts), parts.Call != 0}
 	number := p.shapes.number(s, s.hash(), func(listed *shape) bool { return *listed == s })
 	p.putUvarint(shapeColumn, number)
 	if number == 0 {

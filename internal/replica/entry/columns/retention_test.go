@@ -26,12 +26,12 @@ func firstShard(shards int, rowsByDays map[int64]float64) func(rows, encoded []b
 			if part.Shard != 0 {
 				continue
 			}
-			row.Families = part.Families
+			row.Groups = part.Groups
 			if part.Home {
 				row.Flags = event.Home
 			}
 			rowsByDays[reference.NeededFor(&row)/feature.Day]++
-			rows = event.AppendRow(rows, row.Flags, row.Families, encoded)
+			rows = event.AppendRow(rows, row.Flags, row.Groups, encoded)
 		}
 		return rows
 	}

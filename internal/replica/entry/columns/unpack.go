@@ -116,7 +116,7 @@ func (u *unpacker) appendRows(dst []byte) []byte {
 		u.readID(s.idForm)
 		u.readValues()
 		u.event = p.Join(u.event[:0])
-		dst = event.AppendRow(dst, s.flags, s.families, u.event)
+		dst = event.AppendRow(dst, s.flags, s.groups, u.event)
 	}
 	return dst
 }

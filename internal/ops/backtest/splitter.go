@@ -1,0 +1,93 @@
+package backtest
+
+import (
+	"cmp"
+	"encoding/binary"
+
+	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/model/event"
+)
+
+// A splitter takes the copies of one id after another, and splits each into its row's head and a touch for each key.
+// Those of a first copy go straight to their keys, and the others to a judge.
+type splitter struct {
+	rules                   *record.Rules
+	places                  spread
+	repeats, touches, heads *inlet
+
+	id    event.Hash
+	first []record.Change // of the id's first copy, until a second comes
+
+	row     event.Row
+	changes []record.Change
+	body    []byte
+}
+
+func (s *splitter) take(o order, body []byte) error {
+	served, e := body[:servedSize(s.rules.Defs)], &s.row.Event
+	if err := e.Decode(body[len(served):]); err != nil {
+		return err
+	}
+	s.body = append(append(binary.AppendVarint(binary.AppendVarint(s.body[:0], e.Time), o.arrived-e.Time), served...), e.ID()...)
+	if err := s.heads.add(s.places.head(o.place), s.body); err != nil {
+		return err
+	}
+	s.row.Groups = 0
+	for _, group := range s.rules.Defs.Groups {
+		if group.Applies(e) {
+			s.row.Groups |= 1 << group.Slot
+		}
+	}
+	if id := event.ReadHash(body[len(served):]); id != o.group { // it was scattered
+		s.changes = s.rules.AppendChanges(s.changes[:0], &s.row)
+		return s.toJudge(id, s.changes, o)
+	}
+	if o.group != s.id {
+		s.id, s.first = o.group, s.rules.AppendChanges(s.first[:0], &s.row)
+		return s.toKeys(s.first, o)
+	}
+	err := s.toJudge(s.id, s.first, order{})
+	s.first, s.changes = s.first[:0], s.rules.AppendChanges(s.changes[:0], &s.row)
+	return cmp.Or(err, s.toJudge(s.id, s.changes, o))
+}
+
+func (s *splitter) toKeys(changes []record.Change, o order) (err error) {
+	for i := 0; i < len(changes) && err == nil; i++ {
+		o.group, s.body = changes[i].Key, appendTouch(s.body[:0], &changes[i])
+		err = s.touches.add(o, s.body)
+	}
+	return err
+}
+
+func (s *splitter) toJudge(id event.Hash, changes []record.Change, o order) (err error) {
+	for i := 0; i < len(changes) && err == nil; i++ {
+		key := changes[i].Key
+		o.group, s.body = id.Combine(key), appendTouch(key.Append(s.body[:0]), &changes[i])
+		err = s.repeats.add(o, s.body)
+	}
+	return err
+}
+
+func (s *splitter) finish() error {
+	return cmp.Or(s.repeats.flush(), s.touches.flush(), s.heads.flush())
+}
+
+// recentIDs are those that one reader has seen last.
+type recentIDs [parts]struct {
+	order
+	repeated bool
+}
+
+// scatter gives a copy a group of its own if an earlier one is known, and a second one has kept the id's.
+// So an id that is on very many rows is split by all workers.
+func (r *recentIDs) scatter(o order) order {
+	switch seen := &r[o.part()]; {
+	case seen.group != o.group:
+		seen.order, seen.repeated = o, false
+	case seen.repeated && seen.before(&o):
+		o.group = event.Hash{Hi: o.place}.Combine(o.group)
+	default:
+		seen.repeated = true
+	}
+	return o
+}

@@ -1,0 +1,47 @@
+package backup
+
+import (
+	"context"
+	"log/slog"
+
+	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/ops/current"
+	"example.com/velocity/internal/ops/objects"
+)
+
+func (l *loader) erase(ctx context.Context, f file) error {
+	tombstones, err := l.read(ctx, f)
+	if err == nil {
+		_, err = l.Cluster.TakeNote(ctx, control.Note{Tombstones: tombstones}, 0)
+	}
+	return err
+}
+
+// erased returns the Erased of the pass's position.
+func (l *loader) erased() *int {
+	if l.view.Map.Active < version.Second {
+		return nil
+	}
+	return new(l.backup.Erased)
+}
+
+// erasedBySource counts this cluster's tombstones that the source has restored. It returns nil if that restores none of its backups.
+func (p *pass) erasedBySource() (most *int) {
+	for _, place := range p.view.Map.Coverage.Own.Places {
+		own := manifest{ID: place.ID}
+		if count := p.source.Table.Positions.Find(own.tag(), p.backup.Whole.Incarnation).Erased; most == nil || count != nil && *count > *most {
+			most = count
+		}
+	}
+	return most
+}
+
+// takeErasures does the first part of a restore. A forced promotion flags the events that it lacks, but nothing flags an erased identifier.
+func (p Promotion) takeErasures(ctx context.Context, view current.View, store objects.Store, b opened) error {
+	o := Options{Store: store, Cluster: p.Cluster, Patience: markWithin, Log: slog.New(slog.DiscardHandler)}
+	had := view.Map.Coverage.Positions.Find(b.tag(), view.Map.Incarnation())
+	l := &loader{pass: &pass{Restore: &Restore{Options: o, command: &command{Options: o}}}, from: had.Through, rewound: had.Rewound}
+	_, err := inTime(ctx, finalWithin, func(ctx context.Context) (any, error) { return nil, l.each(ctx, b.Tombstones, l.erase) })
+	return err
+}

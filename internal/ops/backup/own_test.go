@@ -1,0 +1,36 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/ops/transfer"
+	"example.com/velocity/internal/testing/must"
+)
+
+func TestABackupNeedsNoChangeOfTheMap(t *testing.T) {
+	s := newSite(t)
+	s.EditMap(func(m *cluster.Map) { m.Active = version.Second })
+	s.record(3, 0)
+	var asked atomic.Bool
+	o, client := s.options(s.Cluster), s.Client
+	client.Call = func(ctx context.Context, addr, method, path string, body io.Reader) (*http.Response, error) {
+		if strings.HasPrefix(path, transfer.Prefix+"coverage") {
+			asked.Store(true)
+			return nil, errors.New("the control shard has no majority")
+		}
+		return s.Client.Call(ctx, addr, method, path, body)
+	}
+	o.Cluster = transfer.NewSender(client, s.Map, s.Map.Fingerprint, time.Second)
+	if report, err := must.Get(Open(t.Context(), o)).CatchUp(t.Context()); err != nil || report.Events != 3 || !asked.Load() {
+		t.Errorf("got %+v, %v; a change was asked for: %v", report, err, asked.Load())
+	}
+}

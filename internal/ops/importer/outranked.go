@@ -1,0 +1,129 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/ops/transfer"
+)
+
+var errOutranked = errors.New("the cluster has this id and time with a lesser amount or member, which goes on counting in its place")
+
+// earlierCopies stands for what the cluster held before the import, so that the import's own rows don't outrank each other.
+type earlierCopies struct {
+	layout  *cluster.Map
+	sender  *transfer.Sender
+	valued  []*feature.Feature                 // those that take an amount or a member from a copy
+	logEnds []uint64                           // by shard id
+	turns   map[cluster.ShardID]*atomic.Uint32 // they move on from a replica that fails
+}
+
+// findEarlierCopies asks where the logs end, unless an interrupted run has.
+func findEarlierCopies(ctx context.Context, r *run, logEnds []uint64) (*earlierCopies, error) {
+	m := r.cluster.Map
+	c := &earlierCopies{layout: m, sender: r.sender, logEnds: logEnds, turns: map[cluster.ShardID]*atomic.Uint32{}}
+	for _, s := range m.Shards {
+		c.turns[s.ID] = new(atomic.Uint32)
+	}
+	ids := int(m.Shards[len(m.Shards)-1].ID) + 1
+	c.valued = slices.DeleteFunc(slices.Clone(m.Features.Features), func(f *feature.Feature) bool { return f.Of == "" })
+	if len(c.valued) == 0 || len(logEnds) == ids {
+		return c, nil
+	}
+	c.logEnds = make([]uint64, ids)
+	group, ctx := errgroup.WithContext(ctx)
+	for _, s := range m.Shards {
+		group.Go(func() error {
+			return c.ask(ctx, s.ID, func(node transfer.Client, from transfer.AnyReplica) (err error) {
+				c.logEnds[s.ID], err = node.LogEnd(ctx, from)
+				return err
+			})
+		})
+	}
+	return c, group.Wait()
+}
+
+func (c *earlierCopies) ask(ctx context.Context, shard cluster.ShardID, ask func(transfer.Client, transfer.AnyReplica) error) error {
+	return c.sender.OnAnyNode(ctx, "the question about earlier copies", func(node transfer.Client) error {
+		turn := c.turns[shard].Load()
+		err := ask(node, transfer.AnyReplica{Shard: shard, Turn: turn})
+		if err != nil {
+			c.turns[shard].CompareAndSwap(turn, turn+1)
+		}
+		return err
+	})
+}
+
+// An inquiry gathers the rows of a batch that an earlier copy could outrank, for the shards of those counters.
+type inquiry struct {
+	*earlierCopies
+	questions map[cluster.ShardID][]question
+
+	event event.Event
+	parts []cluster.Part
+	slim  []byte
+}
+
+// A question is events for one shard, and the batch's rows that they came from.
+type question struct {
+	events *transfer.Chunk
+	rows   []int
+}
+
+func (c *earlierCopies) newInquiry() *inquiry {
+	return &inquiry{earlierCopies: c, questions: map[cluster.ShardID][]question{}}
+}
+
+func (q *inquiry) add(row int, encoded []byte) {
+	e := &q.event
+	_ = e.Decode(encoded) // it has just been encoded
+	var groups event.GroupMask
+	for _, f := range q.valued {
+		if f.Takes(e.Type) && e.Present()&f.Needs == f.Needs {
+			groups |= 1 << f.Slot
+		}
+	}
+	q.parts = q.layout.SplitGroups(q.parts[:0], e, groups)
+	for _, part := range q.parts {
+		list := q.questions[part.Shard]
+		if len(list) == 0 || list[len(list)-1].events.Size() > transfer.MaxChunk/2 {
+			list = append(list, question{events: transfer.NewChunk(0)})
+			q.questions[part.Shard] = list
+		}
+		last := &list[len(list)-1]
+		q.slim = e.AppendSlim(q.slim[:0], q.layout.Features.Needs(part.Groups))
+		last.events.Add(q.slim)
+		last.rows = append(last.rows, row)
+	}
+}
+
+// outranked returns the rows that lose on some counter, in order.
+func (q *inquiry) outranked(ctx context.Context) (rows []int, _ error) {
+	for shard, list := range q.questions {
+		for _, question := range list {
+			var positions []uint64
+			err := q.ask(ctx, shard, func(node transfer.Client, from transfer.AnyReplica) (err error) {
+				positions, err = node.Outranked(ctx, from, q.logEnds[shard], question.events)
+				return err
+			})
+			if refusal, ok := errors.AsType[*transfer.Error](err); ok && refusal.Status == http.StatusGone {
+				break // the shard has retired, and on its heirs nothing tells its copies from the import's own
+			} else if err != nil {
+				return nil, err
+			}
+			for _, position := range positions {
+				rows = append(rows, question.rows[position])
+			}
+		}
+	}
+	slices.Sort(rows)
+	return slices.Compact(rows), nil
+}

@@ -1,0 +1,157 @@
+package kafka
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+// Kafka's clients step over records that are gone. So the consumer accounts for every offset of a partition itself, from 0 on.
+
+// A loss says that Kafka lacks records which the group may not have consumed.
+type loss string
+
+func (l loss) Error() string { return string(l) }
+
+func lossf(format string, args ...any) error { return loss(fmt.Sprintf(format, args...)) }
+
+// skipIfAllowed takes a loss or nil, and returns it unless the operator has accepted losses.
+func (k *connection) skipIfAllowed(lost error) error {
+	if lost == nil || !k.SkipDeleted {
+		return lost
+	}
+	k.log.Warn("skipping what is deleted", "cause", lost)
+	return nil
+}
+
+type assignment = map[string]map[int32]kgo.Offset
+
+// takeOver settles where newly assigned partitions go on. After an error that may pass, the client joins the group again.
+func (k *connection) takeOver(ctx context.Context, assigned assignment) (assignment, error) {
+	err := k.settlePositions(ctx, assigned)
+	if _, isLoss := errors.AsType[loss](err); isLoss || isRefusal(err) {
+		k.stop(err)
+	}
+	return assigned, err
+}
+
+// settlePositions commits those that the group lacks or that move, so that a skip is needed only once.
+func (k *connection) settlePositions(ctx context.Context, assigned assignment) error {
+	listed := map[string]bounds{}
+	if k.SkipDeleted { // otherwise the first fetch checks the position, and needs no other partition to have a leader
+		for topic := range assigned {
+			var err error
+			if listed[topic], err = k.listBounds(ctx, topic); err != nil {
+				return fmt.Errorf("listing the offsets of %s: %w", topic, err)
+			}
+		}
+	}
+	// The note is read last, since another member may have gone ahead meanwhile.
+	noted, offsets, err := k.notedTopics(ctx)
+	if err != nil {
+		return err
+	}
+	for _, topic := range slices.Sorted(maps.Keys(assigned)) {
+		remade := k.lastConsumed(noted, topic).differs(k.topics, topic)
+		if err := k.skipIfAllowed(cmp.Or(remade, k.checkRoomForID(noted, topic))); err != nil {
+			return err
+		}
+		if err := k.settleTopic(ctx, topic, assigned[topic], listed[topic], offsets, remade != nil); err != nil {
+			return err
+		}
+	}
+	return k.noteTopics(ctx, noted, slices.Collect(maps.Keys(assigned)))
+}
+
+// settleTopic heeds no commit if the topic was remade, since some brokers keep those of the former one.
+// It then resets the other members' partitions too, as the note will no longer tell them.
+func (k *connection) settleTopic(ctx context.Context, topic string, positions map[int32]kgo.Offset, bounds bounds, latest kadm.OffsetResponses, remade bool) error {
+	moved := map[int32]kgo.EpochOffset{}
+	for number, has := range bounds {
+		_, own := positions[number]
+		if former, kept := latest.Lookup(topic, number); remade && !own && kept && former.At != has.from {
+			moved[number] = kgo.EpochOffset{Epoch: -1, Offset: has.from}
+		}
+	}
+	for number, committed := range positions {
+		p, was := partition{topic, number}, committed.EpochOffset().Offset
+		next := max(was, 0)
+		if remade {
+			next = 0
+		} else if commit, found := latest.Lookup(topic, number); found && commit.Err == nil && commit.At >= 0 {
+			next = min(next, commit.At) // another member may just have reset it
+		}
+		if has, known := bounds[number]; known && (next < has.from || next > has.to) {
+			_ = k.skipIfAllowed(lossf("%s has the offsets from %d to %d, and the group's next was %d", p, has.from, has.to, next))
+			next = has.from
+		}
+		if next != was {
+			positions[number], moved[number] = kgo.NoResetOffset().At(next).WithEpoch(-1), kgo.EpochOffset{Epoch: -1, Offset: next}
+		}
+		k.mu.Lock()
+		k.next[p] = next
+		k.mu.Unlock()
+	}
+	if len(moved) == 0 {
+		return nil
+	}
+	return k.commit(ctx, map[string]map[int32]kgo.EpochOffset{topic: moved})
+}
+
+// A span is the offsets from one up to another, which it doesn't include.
+type span struct{ from, to int64 }
+
+// bounds are what each partition of a topic has.
+type bounds map[int32]span
+
+func (k *connection) listBounds(ctx context.Context, topic string) (bounds, error) {
+	starts, startErr := k.admin.ListStartOffsets(ctx, topic)
+	ends, endErr := k.admin.ListEndOffsets(ctx, topic)
+	all := bounds{}
+	starts.Each(func(start kadm.ListedOffset) {
+		all[start.Partition] = span{start.Offset, ends[topic][start.Partition].Offset}
+	})
+	return all, errors.Join(startErr, endErr, starts.Error(), ends.Error())
+}
+
+// outOfRange explains why a partition lacks the offset that was fetched.
+func (k *connection) outOfRange(p partition) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.next[p] == 0 {
+		return lossf("the first records of %s are deleted, and the group %s has no offset past them. "+
+			"It is new or was stopped for too long, or release 0.4 ran it, which stored none for a quiet partition", p, k.Group)
+	}
+	return lossf("%s no longer has the group's next record", p)
+}
+
+// A hole is offsets that a poll stepped over.
+type hole struct {
+	partition
+	span
+}
+
+// advance needs the lock.
+func (k *connection) advance(records []*kgo.Record) (holes []hole) {
+	var next int64
+	for i, r := range records {
+		p := partitionOf(r)
+		if i == 0 || partitionOf(records[i-1]) != p {
+			next = k.next[p]
+		}
+		if r.Offset > next {
+			holes = append(holes, hole{p, span{next, r.Offset}})
+		}
+		next = r.Offset + 1
+		if i+1 == len(records) || partitionOf(records[i+1]) != p {
+			k.next[p] = next
+		}
+	}
+	return holes
+}

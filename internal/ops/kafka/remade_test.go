@@ -1,0 +1,158 @@
+package kafka_test
+
+import (
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"example.com/velocity/internal/testing/knownbug"
+	"example.com/velocity/internal/testing/must"
+)
+
+func (r *rig) produceOnEach(id string) {
+	r.producer = r.kafkaClient(kgo.RecordPartitioner(kgo.ManualPartitioner()))
+	r.admin = kadm.NewClient(r.producer)
+	for number := range int32(len(r.brokers.PartitionInfos(topic))) {
+		record := payment(fmt.Sprint(id, number), "c", 0)
+		record.Partition = number
+		r.produce(record)
+	}
+}
+
+// consumeAndRemake consumes one record of each partition, and makes the topic again. It returns the former offsets.
+func (r *rig) consumeAndRemake(partitions int32) kadm.Offsets {
+	r.produceOnEach("first")
+	r.consumeAll(topic, "g")
+	former := must.Get(r.admin.FetchOffsets(r.t.Context(), "g")).Offsets()
+	must.Succeed(r.t, r.brokers.DeleteTopic(topic))
+	must.Succeed(r.t, r.brokers.CreateTopic(topic, partitions, nil))
+	r.produceOnEach("second")
+	r.produceOnEach("third")
+	return kadm.Offsets{topic: former[topic]}
+}
+
+// keep plays brokers that keep a deleted topic's offsets.
+func (r *rig) keep(former kadm.Offsets) {
+	must.Succeed(r.t, r.admin.CommitAllOffsets(r.t.Context(), "g", former))
+}
+
+// idleMember reads the remade topic, and commits nothing. A consumer then gets only half of the partitions.
+func (r *rig) idleMember() *kgo.Client {
+	idle := r.kafkaClient(kgo.ConsumerGroup("g"), kgo.ConsumeTopics(topic), kgo.DisableAutoCommit(), kgo.HeartbeatInterval(time.Second/4))
+	for atEnd := 0; atEnd < 6; {
+		idle.PollFetches(r.t.Context()).EachRecord(func(record *kgo.Record) {
+			if record.Offset == 1 {
+				atEnd++
+			}
+		})
+	}
+	return idle
+}
+
+// holdNext makes the next request of a kind wait until it is released.
+func (r *rig) holdNext(kind kmsg.Key) (held func() bool, release func()) {
+	var taken atomic.Bool
+	released := make(chan struct{})
+	r.brokers.ControlKey(kind.Int16(), func(kmsg.Request) (kmsg.Response, error, bool) {
+		if taken.CompareAndSwap(false, true) {
+			r.brokers.SleepControl(func() { <-released })
+		}
+		return nil, nil, false
+	})
+	release = sync.OnceFunc(func() { close(released) })
+	r.t.Cleanup(release)
+	return taken.Load, release
+}
+
+func TestNoMemberHeedsTheOffsetsOfAFormerTopic(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.keep(r.consumeAndRemake(6))
+	note, idle := r.note(), r.idleMember()
+	c := r.start(topic, "g", "--skip-deleted")
+	r.await("the new topic's id", func() bool { return !maps.Equal(r.note(), note) })
+	idle.Close()
+	r.awaitCommits(topic, "g")
+	r.stop(c)
+	r.expect("card_auths_1h", "c", 18)
+}
+
+// overtake has another member note the remade topic and commit its own partitions, while a request of the consumer waits.
+// It returns an error if those offsets then go back.
+func (r *rig) overtake(slow kmsg.Key) error {
+	ctx, faster := r.t.Context(), r.idleMember()
+	held, release := r.holdNext(slow)
+	c := r.start(topic, "g", "--skip-deleted", "--session-timeout", "1m")
+	r.await("the slow request", held)
+
+	id := must.Get(r.admin.ListTopics(ctx, topic))[topic].ID
+	withNote := kgo.PreCommitFnContext(ctx, func(request *kmsg.OffsetCommitRequest) error {
+		request.Topics[0].Partitions[0].Metadata = new(fmt.Sprintf(`{"%d":%d}`, crc32.ChecksumIEEE([]byte(topic)), crc32.ChecksumIEEE(id[:])))
+		return nil
+	})
+	must.Succeed(r.t, faster.CommitRecords(withNote, &kgo.Record{Topic: "g.dead-letters", Offset: -1, LeaderEpoch: -1}))
+	theirs := faster.UncommittedOffsets()[topic]
+	must.Succeed(r.t, faster.CommitUncommittedOffsets(ctx))
+	release()
+
+	r.await("the consumer's own commits", func() bool {
+		offsets := must.Get(r.admin.FetchOffsets(ctx, "g"))[topic]
+		for number := range int32(6) {
+			if _, other := theirs[number]; !other && offsets[number].At != 2 {
+				return false
+			}
+		}
+		return true
+	})
+	r.stop(c)
+	if lag := r.uncommitted(topic, "g"); lag != 0 {
+		return fmt.Errorf("the offsets went back by %d records", lag)
+	}
+	return nil
+}
+
+func TestASlowerMemberLeavesTheOthersOffsets(t *testing.T) {
+	t.Parallel()
+	for _, slow := range []kmsg.Key{kmsg.ListOffsets, kmsg.OffsetCommit} {
+		t.Run(slow.Name(), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 1)
+			if former := r.consumeAndRemake(6); slow == kmsg.ListOffsets {
+				r.keep(former)
+			}
+			must.Succeed(t, r.overtake(slow))
+		})
+	}
+}
+
+func TestKnownBugASlowResetOfKeptOffsetsRewindsAnotherMembers(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.keep(r.consumeAndRemake(6))
+	knownbug.Shows(t, "a slow reset of kept offsets rewinds another member's", r.overtake(kmsg.OffsetCommit))
+}
+
+func TestKnownBugAPartitionThatARemadeTopicGainsHeedsItsFormerOffset(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	former := r.consumeAndRemake(5)
+	r.consumeAll(topic, "g", "--skip-deleted")
+	must.Succeed(t, must.Get(r.admin.UpdatePartitions(t.Context(), 6, topic)).Error())
+	r.produceOnEach("fourth")
+	r.produceOnEach("fifth")
+	r.keep(kadm.Offsets{topic: {5: former[topic][5]}})
+	r.consumeAll(topic, "g")
+	var broken error
+	if got := r.okValue("card_auths_1h", "c"); got != 28 {
+		broken = fmt.Errorf("%d of 28 events count", got)
+	}
+	knownbug.Shows(t, "a partition that a remade topic gains heeds its former offset", broken)
+}

@@ -1,0 +1,35 @@
+package kafka_test
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+
+	"example.com/velocity/internal/testing/devtest"
+	"example.com/velocity/internal/testing/must"
+)
+
+func TestAConsumerExitsIfTheClusterGoesBackPastItsMap(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	n := r.Nodes[0]
+	n.Stop()
+	must.Succeed(t, os.CopyFS(n.DataDir+".copy", os.DirFS(n.DataDir)))
+	devtest.Restart(t, n)
+	if result := devtest.Run(t, "erase", "card=other", "--yes", "--addr", n.Addr); result.Code != 0 { // which takes a new map
+		t.Fatalf("%+v", result)
+	}
+	c := r.start(topic, "g")
+	r.produce(payment("a", "card", 0))
+	r.awaitCommits(topic, "g")
+
+	n.Stop()
+	must.Succeed(t, os.RemoveAll(n.DataDir))
+	must.Succeed(t, errors.Join(os.Rename(n.DataDir+".copy", n.DataDir), n.ForgetWitness()))
+	devtest.Restart(t, n)
+	r.await("the consumer's last words", func() bool { return strings.Contains(c.log(), "went back to older folders") })
+	if c.Wait() == nil {
+		t.Error("it exited 0")
+	}
+}

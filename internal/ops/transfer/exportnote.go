@@ -1,0 +1,106 @@
+package transfer
+
+import (
+	"errors"
+	"maps"
+
+	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/region"
+)
+
+// NoteVersion is that of the notes that exports write. Earlier ones name none: version 1 is Counted, with a Total of
+// only ids and times, and version 0 has no Total.
+const NoteVersion = 2
+
+// An ExportNote is what a cluster that is restored from an export must know besides its events.
+// Its gaps list every event type that the source had declared, with 0 for a complete one.
+type ExportNote struct {
+	Version   int               `json:"version,omitempty"`
+	ClusterID string            `json:"cluster_id,omitempty"` // of the source; older exports lack it
+	AsOf      int64             `json:"as_of"`
+	Kinds     map[string]string `json:"kinds"` // of the fields
+	control.Note
+	// DefaultIDMemory says that each of the source's features had its own id memory, whatever its feature file said.
+	DefaultIDMemory bool `json:"default_id_memory,omitempty"`
+	// IDMemory is the source's, if that isn't the default. Only exports with arrivals have it, and none from before 0.5.
+	IDMemory int64 `json:"id_memory_ms,omitempty"`
+
+	// Counted promises a Total on the last row. Older exports have neither.
+	Counted   bool   `json:"counted,omitempty"`
+	Total     *Total `json:"total,omitempty"`
+	Selection bool   `json:"selection,omitempty"` // of ids, so it is no backup
+}
+
+// NewExportNote describes a log at some time, by a map that HasTombstones. expired says that it has let some events go.
+func NewExportNote(m *cluster.Map, asOf int64, expired bool) ExportNote {
+	defs := m.Features
+	gaps := feature.Gaps{Types: defs.GapsOfAll(0).Types}
+	kinds := map[string]string{}
+	for _, field := range defs.Fields {
+		kinds[field.Name] = field.Kind()
+	}
+	note := ExportNote{ClusterID: m.ID, AsOf: asOf, Kinds: kinds, Note: control.Note{Gaps: gaps, Tombstones: m.Tombstones.List(0, m.Erased.Count)}, Counted: true}
+	note.Version, note.DefaultIDMemory = NoteVersion, defs.HasDefaultIDMemory()
+	note.AddGapsOf(m, asOf, expired)
+	return note
+}
+
+// AddGapsOf widens the gaps by what a cluster's log lacks at some time.
+func (n *ExportNote) AddGapsOf(m *cluster.Map, now int64, expired bool) {
+	n.Add(m.Features.History().Gaps(now, expired))
+	n.Add(m.LatestFeatures().History().Gaps(now, expired)) // shards may let events go by these already
+}
+
+// AddLackOfOthers widens the gaps by what a cluster lacks of other clusters' events, since an export doesn't carry its coverage.
+func (n *ExportNote) AddLackOfOthers(m *cluster.Map) {
+	end := m.Coverage.GapsEnd()
+	if m.Coverage.Standby != nil {
+		end = n.AsOf + region.DatedAhead
+	}
+	n.Add(feature.Gaps{Types: m.Features.GapsOfAll(end).Types})
+}
+
+// LiveAge returns the greatest age of the source's live events, or 0 if the note doesn't say.
+func (n *ExportNote) LiveAge() int64 {
+	if n.DefaultIDMemory {
+		return feature.Day
+	}
+	return n.IDMemory
+}
+
+// Alone reports that the note's row has no event, as the export had none.
+func (n *ExportNote) Alone() bool { return n.Total != nil && n.Total.Rows == 0 }
+
+// CoversContent reports whether the export's totals show any change of its rows.
+func (n *ExportNote) CoversContent() bool { return n.Counted && n.Version >= 2 || n.Alone() }
+
+// Fits refuses definitions that may be from the source's own feature file, and yet would count replays that it didn't.
+func (n *ExportNote) Fits(defs *feature.Set) error {
+	if n.DefaultIDMemory && defs.SetsIgnorableIDMemory() {
+		return errors.New("this cluster has id_memory: 24h, but the export's source had the default, which ignores that line, " +
+			"so replays that counted once there would count twice here. " +
+			"Take id_memory out of the feature file, start a new cluster with it in empty folders, and import there")
+	}
+	return nil
+}
+
+// For returns the note for a cluster with these definitions. A name is lacking until the export if the source hadn't
+// declared it, or as another kind, or if the import ignores it.
+func (n *ExportNote) For(defs *feature.Set, ignores func(field string) bool) control.Note {
+	gaps := defs.GapsOfAll(n.AsOf + region.DatedAhead)
+	for _, field := range defs.Fields {
+		if n.Kinds[field.Name] == field.Kind() && !ignores(field.Name) {
+			gaps.Fields[field.Name] = n.Fields[field.Name]
+		}
+	}
+	maps.Copy(gaps.Types, n.Types)
+	gaps.FieldsByType, gaps.Expired, gaps.Respelled, gaps.Waived = n.FieldsByType, n.Expired, n.Respelled, n.Waived
+	if !n.Counted { // an earlier release wrote the note, and didn't say
+		gaps.Respelled = n.AsOf + region.DatedAhead
+	}
+	note := control.Note{Tombstones: n.Tombstones}
+	note.Add(gaps) // without the complete names
+	return note
+}

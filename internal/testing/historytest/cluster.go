@@ -1,0 +1,266 @@
+// Package historytest serves the real transfer handlers over nodes that keep one shared log in memory.
+package historytest
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"example.com/velocity/internal/counters/audit"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/model/region"
+	"example.com/velocity/internal/ops/current"
+	"example.com/velocity/internal/ops/transfer"
+	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/replica/inspect"
+)
+
+// ErrFault is an error for a Cluster's Fault to return.
+var ErrFault = errors.New("injected fault")
+
+// A Cluster is three nodes with the reference features. Set its fields only while no request runs.
+type Cluster struct {
+	Map     *cluster.Map
+	Hasher  *event.Hasher
+	Client  transfer.Client // reaches the first node
+	Servers []*httptest.Server
+	Buckets []audit.Bucket // what shard 0 exports
+	// ManyHomes makes every shard the home of every event.
+	ManyHomes bool
+	// NoHomes leaves every event on every shard only as a row with the flags of a Guest.
+	NoHomes bool
+	Guest   event.RowFlags
+	// Expired says whether the log has let events go.
+	Expired func() bool
+	// KeptFrom is what a backfill finds, once Expire has let events go.
+	KeptFrom int64
+	// Ahead is how far the cluster's time is ahead of this machine's.
+	Ahead time.Duration
+	// Fault is called before a node stores a chunk or emits a row, and its error becomes the node's.
+	Fault func(node cluster.NodeID) error
+	// AllShardsAsked is called before a view that every shard has to prove, if it isn't nil.
+	AllShardsAsked func()
+
+	mu   sync.Mutex
+	log  [][]byte
+	gone int // entries that have expired from its start
+}
+
+// Start runs a cluster until the test ends.
+func Start(t testing.TB, secret string) *Cluster {
+	c := &Cluster{Hasher: event.NewHasher([]byte(secret)), Fault: func(cluster.NodeID) error { return nil }}
+	c.Expired = func() bool { return false }
+	var nodes []cluster.Node
+	for id := cluster.NodeID(1); id <= 3; id++ {
+		server := httptest.NewServer(transfer.NewHandler(id, node{c, id}, node{c, id}, call))
+		t.Cleanup(server.Close)
+		c.Servers = append(c.Servers, server)
+		nodes = append(nodes, cluster.Node{ID: id, Name: fmt.Sprint("n", id), Addr: server.Listener.Addr().String()})
+	}
+	c.Map = &cluster.Map{
+		ID: rand.Text(), Fingerprint: c.Hasher.Fingerprint(), Nodes: nodes, Features: featurefile.Reference(), Coverage: region.NewActive(),
+		Control: cluster.Shard{Seats: []cluster.NodeID{3}},
+		Shards:  []cluster.Shard{{Seats: []cluster.NodeID{2, 3, 1}}, {ID: 1, Seats: []cluster.NodeID{1, 2, 3}}}, FirstShards: 2,
+	}
+	c.Client = transfer.Client{Addr: nodes[0].Addr, Call: call}
+	return c
+}
+
+func call(ctx context.Context, addr, method, path string, body io.Reader) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+addr+path, body)
+	if err != nil {
+		return nil, err
+	}
+	return http.DefaultClient.Do(request)
+}
+
+// EditMap moves to the next map, also while requests run.
+func (c *Cluster) EditMap(edit func(*cluster.Map)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.Map = c.Map.Next()
+	edit(c.Map)
+}
+
+// Log returns every event that was stored, repeats included.
+func (c *Cluster) Log() [][]byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.log)
+}
+
+// Expire lets the log's first events go, as far as no feature needs them.
+func (c *Cluster) Expire() {
+	now, defs := time.Now().Add(c.Ahead).UnixMilli(), c.Map.Features
+	for e := new(event.Event); len(c.log) > 0 && e.Decode(c.log[0]) == nil && e.Time < now-defs.Retention(); {
+		c.log, c.gone, c.KeptFrom = c.log[1:], c.gone+1, max(c.KeptFrom, now-defs.Reach())
+		c.Expired = func() bool { return true }
+	}
+}
+
+// Snapshot returns a function that puts the map and the log back as they are now.
+func (c *Cluster) Snapshot() (goBack func()) {
+	m, log := c.Map, c.Log()
+	return func() {
+		time.Sleep(time.Millisecond) // no cluster returns at the time at which it stopped
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.Map, c.log = m, slices.Clone(log)
+	}
+}
+
+// Distinct returns the stored events, sorted and without repeats.
+func (c *Cluster) Distinct() [][]byte {
+	events := c.Log()
+	slices.SortFunc(events, bytes.Compare)
+	return slices.CompactFunc(events, bytes.Equal)
+}
+
+type node struct {
+	shared *Cluster
+	id     cluster.NodeID
+}
+
+func (n node) Map() *cluster.Map {
+	n.shared.mu.Lock()
+	defer n.shared.mu.Unlock()
+	return n.shared.Map
+}
+
+// Uptime is that of a cluster that has never been down, and so needs no look.
+func (n node) Uptime() region.Uptime {
+	return region.Uptime{From: 1, Until: time.Now().Add(n.shared.Ahead).UnixMilli()}
+}
+
+func (n node) NoteLook(string, int64) {}
+
+func (n node) Memory() int64 { return 1 << 30 }
+
+func (n node) View(ctx context.Context, purpose current.Purpose) (current.View, error) {
+	if purpose == current.ToConfirm && n.shared.AllShardsAsked != nil {
+		n.shared.AllShardsAsked()
+	}
+	clock, err := n.Clock(ctx)
+	return current.View{Map: n.Map(), Clock: clock}, err
+}
+
+func (n node) Clock(context.Context) (current.Clock, error) {
+	return current.NewClock(time.Now().Add(n.shared.Ahead).UnixMilli()), nil
+}
+
+func (n node) ChangeMap(_ context.Context, change func(*cluster.Map) (*cluster.Map, error)) error {
+	n.shared.mu.Lock()
+	defer n.shared.mu.Unlock()
+	if !slices.Contains(n.shared.Map.Control.Seats, n.id) {
+		return errors.New("this node has no control seat")
+	}
+	next, err := change(n.shared.Map)
+	if next != nil {
+		next.Coverage.Fence = region.Fence{}
+	}
+	if next != nil && next.Upcoming != nil { // its shards take in a change at once
+		for next.Features, next.Upcoming = next.Upcoming, nil; next.Features.Backfilling; {
+			next.Features = next.Features.Backfilled(n.shared.KeptFrom, time.Now().Add(n.shared.Ahead).UnixMilli())
+		}
+	}
+	n.shared.Map = cmp.Or(next, n.shared.Map)
+	return err
+}
+
+func (n node) Expired(cluster.ShardID) (bool, error) { return n.shared.Expired(), nil }
+
+func (n node) Recompute(context.Context, cluster.ShardID) error { return n.shared.Fault(n.id) }
+
+func (n node) Import(_ context.Context, events [][]byte) error {
+	if err := n.shared.Fault(n.id); err != nil {
+		return err
+	}
+	n.shared.mu.Lock()
+	defer n.shared.mu.Unlock()
+	n.shared.log = append(n.shared.log, events...)
+	return nil
+}
+
+func (n node) LogEnd(context.Context, cluster.ShardID) (uint64, error) { return 0, nil }
+
+// Outranked finds none, as these nodes keep no counters.
+func (n node) Outranked(context.Context, cluster.ShardID, uint64, []event.Event) ([]int, error) {
+	return nil, nil
+}
+
+func (n node) Rows(_ context.Context, shard cluster.ShardID, visit func(*event.Row) error) error {
+	for _, encoded := range n.shared.Log() {
+		var row event.Row
+		if err := errors.Join(row.Event.Decode(encoded), n.shared.Fault(n.id)); err != nil {
+			return err
+		}
+		if n.shared.ManyHomes || n.Map().Split(nil, &row.Event)[0].Shard == shard {
+			row.Flags = event.Home
+		}
+		if n.shared.NoHomes {
+			row.Flags = n.shared.Guest
+		}
+		if err := visit(&row); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n node) Buckets(_ context.Context, shard cluster.ShardID, _ int64, _ []event.Event, visit func(audit.Bucket) error) error {
+	if shard != 0 {
+		return nil
+	}
+	for _, bucket := range n.shared.Buckets {
+		if err := errors.Join(n.shared.Fault(n.id), visit(bucket)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Tail takes each event of the whole cluster for one entry of every shard's log.
+func (n node) Tail(ctx context.Context, shard cluster.ShardID, q inspect.TailQuery, emit func([]byte) error) (end inspect.TailEnd, err error) {
+	size := 0
+	end.Through = uint64(n.shared.gone)
+	err = n.Rows(ctx, shard, func(row *event.Row) error {
+		end.More = size > q.Bytes || q.Entries != 0 && end.Through >= q.After+q.Entries
+		if end.More {
+			return nil
+		}
+		end.Through++
+		if end.Through <= q.After || row.Flags&event.Home == 0 {
+			return nil
+		}
+		size += len(row.Event.Bytes())
+		return emit(row.Event.AppendArrived(nil, row.Event.Time))
+	})
+	end.Through = max(end.Through, q.After)
+	end.Expired, _ = n.Expired(shard)
+	log, gone := n.shared.Log(), uint64(n.shared.gone)
+	sign := func(index uint64) entry.Signature {
+		if index <= gone || index > gone+uint64(len(log)) {
+			return entry.Signature{}
+		}
+		return entry.Signature{From: index, Sum: xxhash.Sum64(log[index-gone-1])}
+	}
+	end.First, end.Last, end.Began, end.Ended = gone+1, gone+uint64(len(log)), sign(q.After), sign(end.Through)
+	if end.Expired {
+		end.First = max(end.First, 2)
+	}
+	return end, err
+}

@@ -1,0 +1,45 @@
+package roundtrip
+
+import (
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/testing/devtest"
+	"example.com/velocity/internal/tools/devcluster"
+)
+
+// This follows "Outcomes that come late" in docs/counting.md, with the example's features.
+func TestALateOutcomeDoesNotCountItsAttemptAgain(t *testing.T) {
+	t.Parallel()
+	node := devtest.Start(t, devcluster.Options{Nodes: 1, Features: "../../../examples/features/outcomes.yaml"}).Nodes[0]
+	expect := func(when, want string) {
+		t.Helper()
+		velocity(t, node, "recompute")
+		got := ""
+		for _, name := range []string{"attempts_30d", "declines_30d", "chargebacks_90d"} {
+			got += read(t, node, "card_"+name, "card", "tok_1")
+		}
+		if got != want {
+			t.Errorf("%s, the attempts, declines and chargebacks are %s, not %s", when, got, want)
+		}
+	}
+	auth := body{"auth-1", "auth", time.Now().Add(-20 * 24 * time.Hour).UnixMilli(), map[string]any{"card": "tok_1", "amount": 500}}
+	velocity(t, node, "import", writeLines(t, []body{auth}))
+
+	chargeback := []body{{"chargeback-1", "chargeback", time.Now().UnixMilli(), auth.Fields}}
+	record(t, node, chargeback)
+	record(t, node, chargeback)
+	velocity(t, node, "import", writeLines(t, chargeback))
+	expect("after a chargeback and its repeats", "101")
+
+	auth.Fields = map[string]any{"card": "tok_1", "amount": 500, "outcome": "declined"}
+	if err := post(node, "/v1/events", auth, new(any)); err == nil {
+		t.Error("a live copy from over a day ago was stored")
+	}
+	velocity(t, node, "import", writeLines(t, []body{auth}))
+	expect("after a copy with the attempt's time", "111")
+
+	auth.Time = time.Now().UnixMilli()
+	record(t, node, []body{auth})
+	expect("after a copy with a new time", "111")
+}

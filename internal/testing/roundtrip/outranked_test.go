@@ -1,0 +1,91 @@
+package roundtrip
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/testing/devtest"
+	"example.com/velocity/internal/testing/knownbug"
+	"example.com/velocity/internal/tools/devcluster"
+)
+
+func TestAnImportCountsItsCorrectionsWithoutEffect(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	featureFile := writeFile(t, filepath.Join(dir, "features.yaml"), []byte(`
+fields: {card: key, device: key, amount: integer, outcome: label}
+features:
+  - {name: spend, events: [auth], by: [card], window: 30d, sum: amount}
+  - {name: declined, events: [auth], by: [card], window: 30d, sum: amount, where: {outcome: [declined]}}
+  - {name: cards, events: [auth], by: [device], window: 30d, distinct: card}
+`))
+	nodes := devtest.Start(t, devcluster.Options{Nodes: 4, Shards: 4, Features: featureFile}).Nodes
+	at := time.Now().Add(-time.Hour).UTC()
+	times := strings.NewReplacer("NOW", at.Format(time.RFC3339), "LATER", at.Add(time.Minute).Format(time.RFC3339))
+	// load takes rows of id, time, card, device, amount and outcome.
+	load := func(rows string, options ...string) int64 {
+		t.Helper()
+		text := "type,id,time,card,device,amount,outcome\nauth," + strings.Join(strings.Fields(times.Replace(rows)), "\nauth,")
+		result := devtest.Run(t, append([]string{"import", "--json", "--addr", nodes[0].Addr, "--rejects", filepath.Join(dir, "rejects.csv"),
+			writeFile(t, filepath.Join(dir, "rows.csv"), []byte(text))}, options...)...)
+		var report struct{ Outranked int64 }
+		if err := json.Unmarshal([]byte(result.Stdout), &report); err != nil || int64(result.Code) != min(report.Outranked, 1) {
+			t.Fatalf("%.60s exited with %d: %s%s", rows, result.Code, result.Stdout, result.Stderr)
+		}
+		return report.Outranked
+	}
+	expect := func(want int64, rows string, options ...string) {
+		t.Helper()
+		if got := load(rows, options...); got != want {
+			t.Errorf("%.60s has %d rows outranked, not %d", rows, got, want)
+		}
+	}
+	for round, settle := range []func(){func() {}, func() { velocity(t, nodes[0], "recompute") }} { // copies in the log alone, and in runs
+		row := func(rows string) string { return strings.ReplaceAll(rows, "#", fmt.Sprint(round)) }
+		first := row("a#,NOW,c,,19, b#,NOW,d,,-5, twice#,NOW,c,,1, twice#,NOW,c,,2, bare#,NOW,c,,, m#,NOW,c,x,, n#,NOW,d,x,,")
+		expect(0, first)
+		settle()
+		expect(0, first)
+		expect(0, row("a#,NOW,c,,19,declined twice#,NOW,c,,2,declined bare#,NOW,c,,7, a#,NOW,e,,20, a#,LATER,c,,20,"))
+		settle()
+		expect(1, row("m#,NOW,d,x,, n#,NOW,c,x,,")) // whichever card has the greater hash
+		corrected := row("a#,NOW,c,,1999, new#,NOW,c,,3, b#,NOW,d,,5, bare#,NOW,c,,6,")
+		expect(2, corrected, "--dry-run")
+		expect(2, corrected)
+		if listed := string(readFile(t, filepath.Join(dir, "rejects.csv"))); !strings.Contains(listed, ",2,outranked,") || !strings.Contains(listed, ",4,outranked,") {
+			t.Errorf("the rejects file has %s", listed)
+		}
+		settle()
+		expect(0, corrected)
+	}
+	for amount := range int64(8) { // from the fifth on, the runs list only the copy that counts
+		expect(min(amount, 1), fmt.Sprintf("many,NOW,c,,%d,", amount))
+		velocity(t, nodes[0], "recompute")
+	}
+	expect(0, "many,NOW,c,,6,")
+
+	var batches strings.Builder // the last row loses to the first, which has been stored by then
+	for i := range 17_000 {
+		fmt.Fprintf(&batches, "p%d,NOW,c%[1]d,,1, ", i)
+	}
+	expect(0, batches.String()+"p0,NOW,c0,,2,", "--rate", "20000")
+
+	backup := filepath.Join(dir, "backup.jsonl")
+	velocity(t, nodes[0], "export", "events", "--id-prefix", "many", "-o", backup)
+	raised := strings.ReplaceAll(string(readFile(t, backup)), `"amount":7`, `"amount":70`)
+	velocity(t, nodes[0], "import", writeFile(t, backup, []byte(raised)))
+
+	nodes[1].Kill()
+	expect(2, "a0,NOW,c,,2000, b0,NOW,d,,6,")
+
+	var unreported error
+	if load("b0,LATER,d,,-6,") == 0 {
+		unreported = errors.New("the import exited with 0")
+	}
+	knownbug.Shows(t, "a correction with a later time goes unreported", unreported)
+}

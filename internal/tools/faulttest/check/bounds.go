@@ -1,0 +1,149 @@
+package check
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/tools/faulttest/record"
+	"example.com/velocity/internal/tools/faulttest/rules"
+)
+
+// A knownCopy is what is known of one copy of an event.
+type knownCopy struct {
+	sent, acknowledged time.Duration
+	earliest, latest   int64 // its time, which is uncertain if the reply with its stamp was lost
+	amount             int64
+	member             string
+	losses             losses
+	loss               loss // the first of those that takes it off this counter, if erased
+	erased             bool
+}
+
+// A counter holds the copies that one feature would count on one key, by event id.
+type counter map[string][]knownCopy
+
+type counterName struct {
+	feature *rules.Feature
+	key     string
+}
+
+// A ledger holds every counter.
+type ledger map[counterName]counter
+
+// add enters a copy on each counter that would count it.
+func (l ledger) add(set *rules.Set, e *record.Event, c knownCopy) {
+	for _, f := range set.Features {
+		if !f.Counts(e.Type, e.Fields) {
+			continue
+		}
+		key, _ := f.Key(e.Fields)
+		name := counterName{f, key}
+		if l[name] == nil {
+			l[name] = counter{}
+		}
+		l[name][e.ID] = append(l[name][e.ID], c.on(f, e))
+	}
+}
+
+func (c knownCopy) on(f *rules.Feature, e *record.Event) knownCopy {
+	c.amount, c.member = f.Amount(e.Fields), e.Fields[f.Distinct]
+	c.loss, c.erased = c.losses.on(f)
+	return c
+}
+
+func (c knownCopy) mayBeGone(at time.Duration) bool { return c.erased && c.loss.from <= at }
+
+// bounds returns the least and the greatest value that op may be given for f, if it must count what was
+// acknowledged before cutoff.
+func (l ledger) bounds(f *rules.Feature, op *record.Op, cutoff time.Duration) (least, most int64) {
+	key, _ := f.Key(op.Fields)
+	copiesByID := l[counterName{f, key}]
+	scored := op.IsWrite() && f.Counts(op.Type, op.Fields)
+	windowStart := f.WindowStart(op.AsOf)
+	t := tally{distinct: f.Distinct != ""}
+	var visible []knownCopy
+	for id, copies := range copiesByID {
+		if scored && id == op.ID {
+			continue
+		}
+		var certain bool
+		visible, certain = inWindow(visible[:0], copies, cutoff, op.End, windowStart)
+		if len(visible) > 0 {
+			t.add(visible, certain)
+		}
+	}
+	if scored { // it counts once, whatever its time and outcome
+		visible, _ = inWindow(visible[:0], copiesByID[op.ID], cutoff, op.End, math.MinInt64)
+		erased := slices.ContainsFunc(copiesByID[op.ID], func(c knownCopy) bool { return c.mayBeGone(op.End) })
+		if !op.MayCount() || erased { // so the ledger may lack it
+			visible = append(visible, knownCopy{}.on(f, &op.Event))
+		}
+		t.add(visible, !erased || !t.distinct) // an erased member counts nowhere
+	}
+	return t.bounds()
+}
+
+// inWindow appends the copies of one id that a reply may have counted. The reply may go by any copy that had been sent,
+// unless an earlier one was acknowledged. So the id is certain to count only if none of those can lie before the window.
+func inWindow(dst, copies []knownCopy, cutoff, replied time.Duration, windowStart int64) (_ []knownCopy, certain bool) {
+	acknowledged, allInside, countsBy := false, true, int64(math.MaxInt64)
+	for _, c := range copies {
+		if c.acknowledged < cutoff && !c.mayBeGone(replied) {
+			acknowledged, countsBy = true, min(countsBy, c.latest)
+		}
+	}
+	for _, c := range copies {
+		if c.sent > replied || c.earliest > countsBy || c.erased && c.loss.by < cutoff {
+			continue
+		}
+		allInside = allInside && c.earliest >= windowStart
+		if c.latest >= windowStart {
+			dst = append(dst, c)
+		}
+	}
+	return dst, acknowledged && allInside
+}
+
+// A tally adds up what each id can contribute to a value.
+type tally struct {
+	distinct    bool
+	least, most int64    // for distinct, least counts the ids that are certain and most those that are possible
+	certain     []string // members
+	possible    []string
+}
+
+// add counts one id, which contributes as one of its copies or, unless certain, as none.
+func (t *tally) add(copies []knownCopy, certain bool) {
+	least, most := copies[0].amount, copies[0].amount
+	for _, c := range copies[1:] {
+		least, most = min(least, c.amount), max(most, c.amount)
+	}
+	if !certain {
+		least, most = min(least, 0), max(most, 0)
+	}
+	t.least += least
+	t.most += most
+	if !t.distinct {
+		return
+	}
+	for _, c := range copies {
+		certain = certain && c.member == copies[0].member
+		t.possible = append(t.possible, c.member)
+	}
+	if certain {
+		t.certain = append(t.certain, copies[0].member)
+	}
+}
+
+func (t *tally) bounds() (least, most int64) {
+	if !t.distinct {
+		return t.least, t.most
+	}
+	return max(countDistinct(t.certain), min(t.least, 1)), min(countDistinct(t.possible), t.most)
+}
+
+func countDistinct(members []string) int64 {
+	slices.Sort(members)
+	return int64(len(slices.Compact(members)))
+}

@@ -1,0 +1,104 @@
+package check
+
+import (
+	"slices"
+
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/tools/load/traffic"
+)
+
+// preloadLife is how long a window must be to be sure of holding a preloaded event, in milliseconds.
+const preloadLife = 7 * feature.Day
+
+// A rule is the checker's own reading of one feature. It takes only the definition's plain data from the product.
+type rule struct {
+	name           string
+	index          int // in a reply's values
+	window, bucket int64
+	kind           feature.Kind
+	types          [traffic.TypeCount]bool
+	by, needs      traffic.FieldSet
+	of             traffic.Field
+	countries      uint64 // a bit for each country that passes the filter
+	holdsPreload   bool   // the feature counts a preloaded card's event
+}
+
+// newRule reads a definition, and reports whether the checker can work out its values.
+func newRule(index int, f *feature.Feature, sent traffic.FieldSet) (rule, bool) {
+	r := rule{name: f.Name, index: index, window: f.Window, bucket: f.Bucket, kind: f.Kind, countries: ^uint64(0)}
+	known := len(f.ReplyTo) == 0 && !f.ExcludeCurrent && f.Calendar == nil && f.ResetOn == nil &&
+		(f.Kind == feature.Count || f.Kind == feature.Sum || f.Kind == feature.Distinct)
+	need := func(name string) traffic.Field {
+		field, generated := traffic.FieldNamed(name)
+		known = known && generated && sent.Has(field)
+		r.needs |= 1 << field
+		return field
+	}
+	for _, name := range f.By {
+		r.by |= 1 << need(name)
+	}
+	if f.Of != "" {
+		r.of = need(f.Of)
+	}
+	for _, filter := range f.Where {
+		known = need(filter.Field) == traffic.Country && known
+		for i, country := range traffic.Countries {
+			if slices.Contains(filter.Values, country) == filter.Not {
+				r.countries &^= 1 << i
+			}
+		}
+	}
+	for t := range traffic.TypeCount {
+		r.types[t] = slices.Contains(f.Events, t.String())
+	}
+	r.holdsPreload = r.kind == feature.Count && r.needs == 1<<traffic.Card && r.types[traffic.Auth] && r.window >= preloadLife
+	return r, known
+}
+
+// applies reports whether the reply to a request must hold the feature.
+func (r *rule) applies(q *traffic.Request) bool {
+	return q.Present&r.by == r.by && (q.Class == traffic.Read || r.types[q.Type])
+}
+
+// weight returns what the request adds to the feature: 0 if it isn't counted.
+func (r *rule) weight(q *traffic.Request) int64 {
+	switch {
+	case q.Class == traffic.Read, q.Present&r.needs != r.needs, r.countries>>q.Values[traffic.Country]&1 == 0:
+		return 0
+	case r.kind == feature.Sum:
+		return int64(q.Values[r.of])
+	}
+	return 1
+}
+
+// sharesMember reports whether the request adds a distinct member that other events may add too.
+// A member that no other event has is simply counted.
+func (r *rule) sharesMember(q *traffic.Request) bool {
+	return r.kind == feature.Distinct && !q.Unique.Has(r.of) && r.weight(q) != 0
+}
+
+// bucketOf numbers the bucket of a time.
+func (r *rule) bucketOf(time int64) int64 { return time / r.bucket }
+
+// firstBucket numbers the oldest bucket that a read at asOf counts.
+func (r *rule) firstBucket(asOf int64) int64 { return r.bucketOf(max(asOf-r.window, 0)) }
+
+// A group is the rules that share a key, whose counters lie side by side.
+type group struct {
+	by    traffic.FieldSet
+	rules []rule
+}
+
+// tracks reports whether the request has the group's key, and every event on that is on record.
+func (g *group) tracks(q *traffic.Request) bool { return q.Tracked&g.by != 0 && q.Present&g.by == g.by }
+
+// key names the group and the request's key for it.
+func (g *group) key(q *traffic.Request) uint64 {
+	name := uint64(g.by)
+	for f := range traffic.FieldCount {
+		if g.by.Has(f) {
+			name = traffic.Scramble(name) + q.Values[f]
+		}
+	}
+	return traffic.Scramble(name)
+}
