@@ -15,12 +15,11 @@ const controlReturnsWithin = 30 * time.Second
 type lostMaps struct {
 	node    *Node
 	members []lostMember
-	senders []cluster.NodeID // of the maps that it has passed over for want of its control seats
-	metAt   time.Duration    // when it first met a peer that never knew it, since the control shard's last word
+	metAt   time.Duration // when it first met a peer that never knew it, since the control shard's last word
 }
 
 // receive adopts a peer's map, unless it is lost.
-func (l *lostMaps) receive(from cluster.NodeID, m *cluster.Map) {
+func (l *lostMaps) receive(m *cluster.Map) {
 	n, a := l.node, &l.node.controlAgent
 	switch own := n.Map(); {
 	case own.HasLostJoinsOf(m) || l.canOutbid(m):
@@ -28,10 +27,7 @@ func (l *lostMaps) receive(from cluster.NodeID, m *cluster.Map) {
 		l.passOn(m)
 	case !m.IsLostTo(own) || a.confirmed > own.Version:
 		n.adoptMap(m)
-	case m.NeverKnewSeatsOf(own) && (l.expectsControl() || !l.hasMajority(m)):
-		if !slices.Contains(l.senders, from) {
-			l.senders = append(l.senders, from)
-		}
+	case m.NeverKnewSeatsOf(own): // its nodes would resume without the events that those seats have
 		l.passOn(m)
 		l.showOwnMapTo(m.Control.Seats)
 	case a.confirmedAt != 0 && l.expectsControl(): // an election
@@ -48,14 +44,6 @@ func (l *lostMaps) canOutbid(m *cluster.Map) bool {
 func (l *lostMaps) expectsControl() bool {
 	n := l.node
 	return n.config.Host.Now()-max(n.controlAgent.confirmedAt, n.calls.startedAt) < controlReturnsWithin
-}
-
-// hasMajority reports that most of a lost map's control seats may go by it. They may then need this node for their resume.
-func (l *lostMaps) hasMajority(lost *cluster.Map) bool {
-	seats := slices.DeleteFunc(slices.Clone(lost.Control.Seats), func(id cluster.NodeID) bool {
-		return l.node.Map().Node(id) != nil && !slices.Contains(l.senders, id)
-	})
-	return len(seats) >= cluster.Majority(len(lost.Control.Seats))
 }
 
 // passOn sends a lost map towards the control shard's leader. A seat that sees none keeps it for its resume.
@@ -89,7 +77,7 @@ func (o Operator) Outbids(theirs *cluster.Map) bool {
 func (l *lostMaps) outbids(theirs *cluster.Map) bool {
 	const heardWithin = 5 * time.Second
 	if l.canOutbid(theirs) {
-		l.receive(0, theirs)
+		l.receive(theirs)
 		return true
 	}
 	now, confirmedAt := l.node.config.Host.Now(), l.node.controlAgent.confirmedAt

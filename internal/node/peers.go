@@ -135,7 +135,7 @@ func (n *Node) decodeItem(from cluster.NodeID, mapVersion uint64, kind byte, ite
 		return func() { n.offers.taken(from, token, mapVersion) }, item.Err()
 	case mapItem:
 		m, err := cluster.DecodeMap(item.Rest())
-		return func() { n.lostMaps.receive(from, m) }, err
+		return func() { n.lostMaps.receive(m) }, err
 	case askTombstonesItem:
 		after := event.ReadPlace(&item)
 		return func() {

@@ -14,4 +14,4 @@ The seats that it has left [are taken back](0.4-twig-3-old-copies-still-cast-out
 
 **Left.** The lost map is still taken if its history [gave the same ids](0.4-fork-4-node-that-joined-after-the-snapshots.md).
 
-**Tests.** `sim.ALostMapIsPassedOverWhileTheSeatsThatItNeverKnewStayDown`, two cases of `sim.ALostMapDoesNotSplitOffTheNodesThatJoinedSince` and `server.ANodeDoesNotStartFromAPeersMapThatNeverKnewItsControlSeats` failed before. `sim.ANodeWhoseControlSeatsAreGoneJoinsTheHistoryThatRuns` has the wait's end.
+**Tests.** `sim.ALostMapIsPassedOverWhileTheSeatsThatItNeverKnewStayDown`, two cases of `sim.ALostMapDoesNotSplitOffTheNodesThatJoinedSince` and `server.ANodeDoesNotStartFromAPeersMapThatNeverKnewItsControlSeats` failed before. The wait's end [gave wrong answers](0.5-histories-a-node-joined-a-resume-that-it-knew-to-be-short.md), and is gone.

@@ -230,20 +230,34 @@ func TestALostMapIsPassedOverWhileTheSeatsThatItNeverKnewStayDown(t *testing.T) 
 	h.mustHaveTheEvent()
 }
 
-// The second node's map has all the seats on nodes that stay down, and the other two need it for their resume.
-func TestANodeWhoseControlSeatsAreGoneJoinsTheHistoryThatRuns(t *testing.T) {
+// The first and third nodes go back to a lost history. The second knows that the seats have moved to nodes that stay down.
+// If it took part in a resume, the shard would answer without their events.
+func TestANodeThatKnowsOfLaterSeatsTakesNoPartInAResumeWithoutThem(t *testing.T) {
 	t.Parallel()
-	h := withSeatsOnNewNodes(t, 30)
-	h.store("late")
-	third := h.machines[2]
-	third.cutPower()
-	third.disk, third.debts = h.thirdNewer, nil
-	h.takesTheLostMap(6, 3, time.Minute)
-	h.mustAwait("the resume", third.serves)
-	h.bringAllBack()
-	h.Run(10 * time.Second)
-	h.mustEndFlagged()
-	h.mustHaveTheEvent()
+	for _, accepted := range []bool{false, true} {
+		t.Run(fmt.Sprint(accepted), func(t *testing.T) {
+			t.Parallel()
+			h := withSeatsOnNewNodes(t, 30)
+			h.store("late")
+			third := h.machines[2]
+			third.cutPower()
+			third.disk = h.thirdNewer
+			if h.takesTheLostMap(6, 3, time.Minute) || h.RunUntil(third.serves, time.Minute) {
+				t.Fatal("the lost history goes on")
+			}
+			if accepted {
+				third.debts, h.machines[1].debts = nil, nil
+				stop := h.operator.keepAccepting()
+				h.mustAwait("the resume", third.serves)
+				stop()
+				h.mustCallNothingOK(t)
+			}
+			h.bringAllBack()
+			h.Run(10 * time.Second)
+			h.mustEndFlagged()
+			h.mustHaveTheEvent()
+		})
+	}
 }
 
 func TestALostMapThatComesAfterAPowerCutCostsNoEvents(t *testing.T) {
