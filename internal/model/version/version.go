@@ -3,6 +3,9 @@
 // A cluster version names one set of formats. A build speaks its own and the one before, and the cluster map has the active one.
 // A node reads every format that it speaks, and writes only the active ones. So until "velocity upgrade finish" raises the active
 // version, nodes of two releases work together, and any of them can go back. docs/formats/README.md says how to change a format.
+//
+// There are two floors. A node talks only to releases that speak Oldest or later, but it opens the folders of every release.
+// A cluster whose map is older than Oldest is upgraded by stopping all its nodes, and its control leader then raises the map.
 package version
 
 import "fmt"
@@ -11,10 +14,12 @@ import "fmt"
 type Cluster uint16
 
 const (
-	// First is the version of release 0.4, which the clusters of earlier releases take too.
+	// First is the version of release 0.4, which the clusters of earlier releases take too. This build only opens their folders.
 	First Cluster = 1
 	// Second is the version of release 0.5.
 	Second Cluster = 2
+	// Third is the version of release 0.6.
+	Third Cluster = 3
 )
 
 // Formats are what a node writes while a cluster version is active.
@@ -36,16 +41,16 @@ type Formats struct {
 // spoken has the one or two cluster versions that this build speaks, the older first.
 var spoken = []Formats{
 	{
-		Cluster: First,
-		Release: "0.4",
+		Cluster: Second,
+		Release: "0.5",
 
-		Link: 8,
+		Link: 9,
 
 		WAL: 2,
 
 		ShardLog: 4,
 
-		LastEntry: 13,
+		LastEntry: 14,
 
 		ShardState: 6,
 		LostRecord: 1,
@@ -56,10 +61,10 @@ var spoken = []Formats{
 		IDFile: 1,
 	},
 	{
-		Cluster: Second,
-		Release: "0.5",
+		Cluster: Third,
+		Release: "0.6",
 
-		Link: 9,
+		Link: 10,
 
 		WAL: 2,
 
@@ -83,7 +88,7 @@ func Oldest() Formats { return spoken[0] }
 // Newest returns this build's own formats.
 func Newest() Formats { return spoken[len(spoken)-1] }
 
-// Formats returns what to write while v is active.
+// Formats returns what to write while v is active. A version that this build only opens gets the oldest formats that it speaks.
 func (v Cluster) Formats() Formats {
 	if v >= Newest().Cluster {
 		return Newest()
@@ -91,15 +96,14 @@ func (v Cluster) Formats() Formats {
 	return Oldest()
 }
 
-// Check returns an error unless this build can be a node of a cluster in which v is active.
+// Retired reports that this build no longer speaks v, and only opens its folders.
+func (v Cluster) Retired() bool { return v < Oldest().Cluster }
+
+// Check returns an error if v is from a later release, whose formats this build can't read.
 func (v Cluster) Check() error {
-	switch {
-	case v > Newest().Cluster:
+	if v > Newest().Cluster {
 		return fmt.Errorf("the cluster has been upgraded to cluster version %d, and release %s speaks up to %d: run a later release",
 			v, Newest().Release, Newest().Cluster)
-	case v < Oldest().Cluster:
-		return fmt.Errorf(`the cluster is at cluster version %d, which release %s no longer speaks: `+
-			`upgrade to %s first, and run "velocity upgrade finish"`, v, Newest().Release, Oldest().Release)
 	}
 	return nil
 }

@@ -19,9 +19,13 @@ func TestOnlyTheActiveFormatsAreWritten(t *testing.T) {
 			t.Errorf("under version %d, got %+v, %v", active, active.Formats(), err)
 		}
 	}
-	for active, advice := range map[Cluster]string{0: "upgrade to 0.5 first", 1: "upgrade to 0.5 first", 4: "run a later release"} {
-		if err := active.Check(); err == nil || !strings.Contains(err.Error(), advice) {
-			t.Errorf("under version %d, got %v, want %q", active, err, advice)
-		}
+	if err := Cluster(4).Check(); err == nil || !strings.Contains(err.Error(), "run a later release") {
+		t.Errorf("a later version gives %v", err)
+	}
+}
+
+func TestTheFirstVersionIsOpenedButNotSpoken(t *testing.T) {
+	if err := First.Check(); err != nil || !First.Retired() || First.Formats() != Oldest() || Oldest().Cluster.Retired() {
+		t.Errorf("it has the formats %+v, and gives %v", First.Formats(), err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 // A Release is an earlier one, which comes from the checkout's history.
@@ -21,13 +22,17 @@ type Release struct {
 
 // Releases lists them, oldest first.
 var Releases = []*Release{
-	{Name: "0.1", commit: "b4ade624ffc9"}, {Name: "0.2", commit: "fcd9a36d9c40"}, {Name: "0.3", commit: "16eb646b5582"}, {Name: "0.4", commit: "edd8ea7c2e06"},
+	{Name: "0.1", commit: "b4ade624ffc9"},
+	{Name: "0.2", commit: "fcd9a36d9c40"},
+	{Name: "0.3", commit: "16eb646b5582"},
+	{Name: "0.4", commit: "edd8ea7c2e06"},
+	{Name: "0.5", commit: "8fb9d9d5211e"},
 }
 
 // LastRelease is the one that can run beside this code.
 var LastRelease = Releases[len(Releases)-1]
 
-// Source returns a folder with the release's files, which a package's tests share. It skips the test if the history lacks them.
+// Source returns a folder with the release's files, which a package's tests share. They need the checkout's history.
 func (r *Release) Source(tb testing.TB) string {
 	tb.Helper()
 	if binaryDir == "" {
@@ -39,7 +44,7 @@ func (r *Release) Source(tb testing.TB) string {
 		r.missing = runIn("", "sh", "-c", `git -C "$(git rev-parse --show-toplevel)" archive -o "$1.tar" "$0" && tar xf "$1.tar" -C "$1"`, r.commit, dir)
 	})
 	if r.missing != nil {
-		tb.Skipf("this test needs a checkout whose history has release %s: %v", r.Name, r.missing)
+		needs.Missing(tb, fmt.Errorf("this test needs a checkout whose history has release %s: %w", r.Name, r.missing))
 	}
 	return dir
 }

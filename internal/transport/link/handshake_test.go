@@ -38,7 +38,7 @@ func TestANodeTurnsAwayThoseWhoMeantAnother(t *testing.T) {
 func TestTheEndsAgreeOnTheHighestVersionThatBothSpeak(t *testing.T) {
 	addr := listen(t, false, admitAll).Addr().String()
 	for dialer, want := range map[versionRange]string{
-		{8, 8}: `"link":8`, {8, 9}: `"link":9`, {9, 10}: `"link":9`, {0, 7}: "speaks versions 8 to 9", {10, 11}: "speaks versions 8 to 9",
+		{8, 9}: `"link":9`, {9, 10}: `"link":10`, {10, 11}: `"link":10`, {8, 8}: "speaks versions 9 to 10", {11, 12}: "speaks versions 9 to 10",
 	} {
 		tcp := must.Get(net.Dial("tcp", addr))
 		must.Get(tcp.Write(appendFrame(append([]byte(Magic), byte(dialer.newest), 0, 0, 0), fmt.Appendf(nil, `{"oldest_link":%d}`, dialer.oldest))))
@@ -77,7 +77,7 @@ func TestThePreambleNamesTheSender(t *testing.T) {
 	preamble := make([]byte, PreambleSize)
 	_, err = io.ReadFull(tcp, preamble)
 	must.Succeed(t, err)
-	if from, ok := Sender(preamble); string(preamble) != "\xa7VLK\x09\x00\x02\x01" || from != 0x0102 || !ok {
+	if from, ok := Sender(preamble); string(preamble) != "\xa7VLK\x0a\x00\x02\x01" || from != 0x0102 || !ok {
 		t.Errorf("the preamble %q gave sender %d, %v", preamble, from, ok)
 	}
 }
