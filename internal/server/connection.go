@@ -17,7 +17,8 @@ type connection struct {
 	socket   *link.Socket
 	port     *port
 	secure   bool
-	nodeName string      // in the dialer's certificate, if it has one
+	nodeName string      // in the dialer's certificate, if it is a node's
+	notANode error       // why a certificate that the dialer showed gives it no name
 	front    host.Rounds // nil until frontOf
 	place
 	unsettled atomic.Bool

@@ -155,7 +155,8 @@ func (p *port) secure(c *connection) error {
 		}
 		return err
 	}
-	c.replay, c.secure, c.nodeName = &replay{Conn: secured}, true, security.NodeName(secured.ConnectionState())
+	c.replay, c.secure = &replay{Conn: secured}, true
+	c.nodeName, c.notANode = p.credentials.NodeName(secured.ConnectionState())
 	return c.sniff()
 }
 

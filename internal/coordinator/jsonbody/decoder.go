@@ -94,11 +94,14 @@ func (d *Decoder) reset() {
 	d.provenance = Provenance{}
 }
 
+const byteOrderMark = "\uFEFF"
+
 // decode calls member to read the value of each key of the object that is the whole body.
 func (d *Decoder) decode(body []byte, keys []string, member func(key string) error) error {
 	d.start(body)
+	d.at = len(body) - len(strings.TrimPrefix(d.body, byteOrderMark))
 	if d.peek() != '{' {
-		return intake.Errorf(intake.InvalidJSON, "", "the body must be a JSON object")
+		return intake.Errorf(intake.InvalidJSON, "", "the body must be a JSON object, in UTF-8")
 	}
 	var seen uint
 	err := d.each('{', "", func() error {

@@ -45,7 +45,7 @@ func (c slowCaller) call(id uint32, method, timeout string) {
 	var headers bytes.Buffer
 	encoder := hpack.NewEncoder(&headers)
 	for _, field := range [][2]string{
-		{":method", "POST"}, {":authority", "localhost"}, {":path", method}, {"content-type", "application/grpc"}, {"grpc-timeout", timeout},
+		{":method", "POST"}, {":scheme", "http"}, {":authority", "localhost"}, {":path", method}, {"content-type", "application/grpc"}, {"grpc-timeout", timeout},
 	} {
 		must.Succeed(c.t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1], Sensitive: true}))
 	}

@@ -187,3 +187,12 @@ func TestBadUTF8SpoilsOnlyItsField(t *testing.T) {
 		t.Errorf("got %v, %v", reply, err)
 	}
 }
+
+func TestACallMayNameAnyAuthority(t *testing.T) {
+	for _, authority := range []string{"outbound|7400||counts.fraud.svc.cluster.local", "fraud/counts"} {
+		conn := connect(t, new(apitest.Cluster), node{}, grpc.WithAuthority(authority))
+		if _, err := healthpb.NewHealthClient(conn).Check(t.Context(), new(healthpb.HealthCheckRequest)); err != nil {
+			t.Errorf("%s: %v", authority, err)
+		}
+	}
+}

@@ -78,7 +78,7 @@ func connect(t *testing.T, addr string) caller {
 
 func head(more ...string) []byte {
 	var block bytes.Buffer
-	encoder, fields := hpack.NewEncoder(&block), append([]string{":method", "POST", ":path", "/"}, more...)
+	encoder, fields := hpack.NewEncoder(&block), append([]string{":method", "POST", ":scheme", "http", ":path", "/"}, more...)
 	for i := 0; i < len(fields); i += 2 {
 		_ = encoder.WriteField(h2.Field{Name: fields[i], Value: fields[i+1], Sensitive: true})
 	}
@@ -164,6 +164,22 @@ func TestABadRequestEndsOnlyItsOwnStream(t *testing.T) {
 			must.Succeed(t, c.open(3, "echo", "1"))
 			c.expectEcho(3)
 		})
+	}
+}
+
+func TestACallThatIsCancelledBeforeItIsSentLeavesTheConnectionServing(t *testing.T) {
+	c := connect(t, serve(t.Context(), t, time.Minute, echo))
+	must.Succeed(t, errors.Join(c.open(1), c.WriteRSTStream(3, http2.ErrCodeCancel), c.open(5)))
+	c.expectEcho(1)
+	c.expectEcho(5)
+}
+
+func TestOnlyGRPCMayNameAnAuthorityThatIsNoHost(t *testing.T) {
+	c := connect(t, serve(t.Context(), t, time.Minute, echo))
+	must.Succeed(t, c.open(1, ":authority", "fraud/counts"))
+	fields := must.Get(hpack.NewDecoder(0, nil).DecodeFull(await[*http2.HeadersFrame](c).HeaderBlockFragment()))
+	if fields[0].Value != "400" {
+		t.Errorf("an HTTP request got %v", fields)
 	}
 }
 

@@ -83,6 +83,10 @@ func (r *headReader) set(f Field) (ok bool) {
 		return r.setPseudo(&r.scheme, f.Value)
 	case "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade":
 		return false
+	case "te":
+		if !strings.EqualFold(f.Value, "trailers") {
+			return false
+		}
 	case "host":
 		if h.Authority == "" {
 			h.Authority = f.Value
@@ -98,8 +102,9 @@ func (r *headReader) set(f Field) (ok bool) {
 	return httpguts.ValidHeaderFieldName(f.Name) && strings.ToLower(f.Name) == f.Name
 }
 
+// valid doesn't judge the authority. gRPC callers may put any name there, as Envoy does with its own for the cluster.
 func (r *headReader) valid() bool {
-	return !r.malformed && r.head.Method != "" && r.head.Path != "" && httpguts.ValidHostHeader(r.head.Authority)
+	return !r.malformed && r.head.Method != "" && r.scheme != "" && r.head.Path != ""
 }
 
 // setPseudo takes one of the fields that come once, before all others.

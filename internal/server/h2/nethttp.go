@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"golang.org/x/net/http/httpguts"
 )
 
 // NetHTTP serves requests with a handler of net/http, each on a goroutine of its own.
@@ -51,7 +53,7 @@ func (n *NetHTTP) serve(w *response, r *http.Request) {
 	}()
 	var err error
 	r.URL, err = url.ParseRequestURI(r.RequestURI)
-	if err == nil {
+	if err == nil && httpguts.ValidHostHeader(r.Host) {
 		n.Handler.ServeHTTP(w, r)
 	} else {
 		w.WriteHeader(http.StatusBadRequest)

@@ -2,7 +2,6 @@
 package httpapi
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -67,7 +66,8 @@ func (h Handler) post(w http.ResponseWriter, r *http.Request, route route) {
 		parameters.timeout = timeLeft(parameters.timeout, waited)
 	}
 	x, answered := newExchange(), make(chan struct{})
-	paid := r.ContentLength < 0 || r.ContentLength > maxPlainBody
+	size := sizeOf(r)
+	paid := size < 0 || size > maxPlainBody
 	payer.Client.Together(func() { x.start(payer, route, parameters, scratch.request.Bytes(), paid, func() { close(answered) }) })
 	<-answered
 	body, status, held := x.finish(scratch.body[:0])
@@ -77,24 +77,6 @@ func (h Handler) post(w http.ResponseWriter, r *http.Request, route route) {
 	if h.express != nil && isPlain(r) {
 		h.express.takeOver(w)
 	}
-}
-
-func readBody(body *bytes.Buffer, w http.ResponseWriter, r *http.Request, limit int64) error {
-	if r.ContentLength > limit {
-		return tooLarge(limit)
-	}
-	body.Reset()
-	if _, err := body.ReadFrom(http.MaxBytesReader(w, r.Body, limit)); err != nil {
-		if over, ok := errors.AsType[*http.MaxBytesError](err); ok {
-			return tooLarge(over.Limit)
-		}
-		return intake.Errorf(intake.InvalidJSON, "", "the body was cut short, or came too slowly")
-	}
-	return nil
-}
-
-func tooLarge(limit int64) error {
-	return intake.Errorf(intake.TooLarge, "", "the body is over %d KiB", limit>>10)
 }
 
 // WriteError answers in the form of every other error.
@@ -117,9 +99,13 @@ func appendMistake(dst []byte, err error) (body []byte, status int) {
 	if !ok {
 		return appendError(dst, "internal", "", err.Error()), http.StatusInternalServerError
 	}
-	status = http.StatusBadRequest
-	if mistake.Code == intake.TooLarge {
+	switch mistake.Code {
+	case intake.TooLarge:
 		status = http.StatusRequestEntityTooLarge
+	case unsupportedEncoding:
+		status = http.StatusUnsupportedMediaType
+	default:
+		status = http.StatusBadRequest
 	}
 	return appendError(dst, string(mistake.Code), mistake.Field, mistake.Message), status
 }

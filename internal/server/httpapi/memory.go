@@ -69,7 +69,7 @@ func withKnownLength(r *http.Request) *http.Request {
 // body is small. Such a batch is charged once its events have been counted.
 func memoryFor(a *account.Account, r *http.Request) int64 {
 	const leastEvent = 32
-	route, size := routeOf(r.URL.Path), r.ContentLength
+	route, size := routeOf(r.URL.Path), sizeOf(r)
 	switch {
 	case size < 0:
 		size = route.maxBody()

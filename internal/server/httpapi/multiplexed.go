@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/net/http/httpguts"
+
 	"example.com/velocity/internal/server/account"
 	"example.com/velocity/internal/server/h2"
 )
@@ -28,7 +30,7 @@ func OpenPlain(conn *h2.Conn, head *h2.Head, caller Caller, place account.Hold) 
 	path, query, _ := strings.Cut(head.Path, "?")
 	route := routeOf(path)
 	if head.Method != http.MethodPost || route == noRoute || head.ContentLength > maxPlainBody || head.ContentLength < 0 && route == batchRoute ||
-		slices.ContainsFunc(head.Fields, func(f h2.Field) bool { return isSpecial(f.Name) }) {
+		slices.ContainsFunc(head.Fields, func(f h2.Field) bool { return isSpecial(f.Name, f.Value) }) || !httpguts.ValidHostHeader(head.Authority) {
 		return false
 	}
 	parameters, err := parseParameters(query)

@@ -23,7 +23,7 @@ var specialHeaders = []string{"Transfer-Encoding", "Trailer", "Expect", "Origin"
 // isPlain judges a request that net/http has read, and so guesses at the next on its connection.
 func isPlain(r *http.Request) bool {
 	return r.Proto == "HTTP/1.1" && !r.Close && r.TransferEncoding == nil && r.ContentLength > 0 && r.ContentLength <= maxPlainBody &&
-		!slices.ContainsFunc(specialHeaders, func(name string) bool { return r.Header[name] != nil })
+		!isCompressed(r) && !slices.ContainsFunc(specialHeaders, func(name string) bool { return r.Header[name] != nil })
 }
 
 // A head is what matters of a plain request before its body. Its text is part of the input.
@@ -89,11 +89,15 @@ func (h *head) parseHeader(line []byte) (ok bool) {
 		ok, h.bodySize = h.bodySize == 0 && err == nil && size > 0 && size <= maxPlainBody, int(size)
 		return ok
 	}
-	return !isSpecial(name)
+	return !isSpecial(name, value)
 }
 
-func isSpecial[T string | []byte](name T) bool {
-	return slices.ContainsFunc(specialHeaders, func(special string) bool { return is(name, special) })
+func isSpecial[T string | []byte](name, value T) bool {
+	return isOneOf(name, specialHeaders) || is(name, contentEncoding) && isOneOf(value, compressions)
+}
+
+func isOneOf[T string | []byte](text T, words []string) bool {
+	return slices.ContainsFunc(words, func(word string) bool { return is(text, word) })
 }
 
 func setOnce(field *[]byte, value []byte) (ok bool) {

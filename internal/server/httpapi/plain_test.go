@@ -22,6 +22,7 @@ var notPlain = [][2]string{
 	{"Traceparent", " Traceparent"}, {"Traceparent", "Content-Length "}, {"Traceparent: 00-4b", "Content-Length: 2"},
 	{"00-4b\r\n", "00-4b\n"}, {"00-4b", "00\r4b"}, {"00-4b", strings.Repeat("x", maxPlainHead)},
 	{"Length: 2", "Length: +2"}, {"Length: 2", "Length: 0"}, {"Length: 2", "Length: 16385"}, {"Content-Length: 2\r\n", ""},
+	{"Traceparent: 00-4b", "content-encoding: gzip"},
 }
 
 func TestOnlyAWholeAndUsualHeadIsPlain(t *testing.T) {

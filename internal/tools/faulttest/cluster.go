@@ -98,7 +98,8 @@ func proxyTLS(dev *devcluster.Cluster) (*proxy.TLS, error) {
 	return &proxy.TLS{
 		Accept: func(node int) *tls.Config { return byName[dev.Nodes[node-1].Name].ServerTLS() },
 		Dial: func(dialer tls.ConnectionState) *tls.Config {
-			if credentials := byName[security.NodeName(dialer)]; credentials != nil {
+			name, _ := byName[dev.Nodes[0].Name].NodeName(dialer) // without one, the dialer is a caller
+			if credentials := byName[name]; credentials != nil {
 				return credentials.PeerTLS()
 			}
 			return dev.TLS

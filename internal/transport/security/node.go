@@ -139,14 +139,15 @@ func (c *Credentials) Edition() Edition {
 // Expiry returns when the node's certificate ends, or an authority that it needs.
 func (c *Credentials) Expiry() time.Time { return c.current.Load().expiry }
 
-// ServerTLS returns the settings that incoming connections share. A certificate is optional, and only nodes have one.
+// ServerTLS returns the settings that incoming connections share. They ask for a certificate and take any, since a caller
+// may have one of its own for other services. Only NodeName gives a certificate a meaning.
 func (c *Credentials) ServerTLS() *tls.Config { return c.current.Load().server }
 
 func (l *loaded) serverTLS() *tls.Config {
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS12,
 		Certificates: []tls.Certificate{l.certificate},
-		ClientAuth:   tls.VerifyClientCertIfGiven,
+		ClientAuth:   tls.RequestClientCert,
 		ClientCAs:    l.roots,
 		// Only HTTP/2 carries both APIs.
 		NextProtos:                  []string{"h2", "http/1.1"},
@@ -155,12 +156,16 @@ func (l *loaded) serverTLS() *tls.Config {
 	}
 }
 
-// NodeName returns the name of the node that dialled, or "" if a caller did.
-func NodeName(state tls.ConnectionState) string {
-	if len(state.VerifiedChains) == 0 {
-		return ""
+// NodeName returns the name of the node that dialled, or "" if a caller did. If the dialer showed a certificate that
+// isn't a node's, the error says why. The handshake has proved that the dialer has the certificate's key.
+func (c *Credentials) NodeName(state tls.ConnectionState) (string, error) {
+	if len(state.PeerCertificates) == 0 {
+		return "", nil
 	}
-	return state.VerifiedChains[0][0].Subject.CommonName
+	if _, err := verify(state.PeerCertificates, c.current.Load().roots, x509.ExtKeyUsageClientAuth); err != nil {
+		return "", fmt.Errorf("the dialer's certificate isn't a node's: %w", err)
+	}
+	return state.PeerCertificates[0].Subject.CommonName, nil
 }
 
 // Covers reports whether callers accept the node's certificate for a host.

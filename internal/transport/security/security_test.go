@@ -40,9 +40,9 @@ func token(t *testing.T, dir, name string) string {
 }
 
 // handshake returns the node name that the server saw.
-func handshake(t *testing.T, client, server *tls.Config) (string, error) {
+func handshake(t *testing.T, client *tls.Config, server *Credentials) (string, error) {
 	t.Helper()
-	listener, err := tls.Listen("tcp", "127.0.0.1:0", server)
+	listener, err := tls.Listen("tcp", "127.0.0.1:0", server.ServerTLS())
 	must.Succeed(t, err)
 	defer listener.Close()
 	tcp, err := net.Dial("tcp", listener.Addr().String())
@@ -55,7 +55,8 @@ func handshake(t *testing.T, client, server *tls.Config) (string, error) {
 	defer conn.Close()
 	accepted := conn.(*tls.Conn)
 	err = errors.Join(accepted.Handshake(), <-dialled)
-	return NodeName(accepted.ConnectionState()), err
+	name, _ := server.NodeName(accepted.ConnectionState()) // without one, the dialer is a caller
+	return name, err
 }
 
 func TestWhoCanShakeHandsWithANode(t *testing.T) {
@@ -78,9 +79,9 @@ func TestWhoCanShakeHandsWithANode(t *testing.T) {
 		"a caller":                         {caller("n1.example"), "", true},
 		"a caller who wanted another host": {caller("n2.example"), "", false},
 		"a node of another cluster":        {stranger.PeerTLS(), "", false},
-		"another cluster's certificate":    {impostor, "", false},
+		"another cluster's certificate":    {impostor, "", true},
 	} {
-		if node, err := handshake(t, c.config, n1.ServerTLS()); node != c.node || (err == nil) != c.ok {
+		if node, err := handshake(t, c.config, n1); node != c.node || (err == nil) != c.ok {
 			t.Errorf("%s: seen as %q, error %v", name, node, err)
 		}
 	}
@@ -114,7 +115,7 @@ func TestIssuingAgainRenewsCertificatesAndKeepsTheRest(t *testing.T) {
 	must.Succeed(t, Issue(dir, renewal))
 	must.Succeed(t, n1.Reload())
 
-	_, err = handshake(t, notRenewed.PeerTLS(), n1.ServerTLS())
+	_, err = handshake(t, notRenewed.PeerTLS(), n1)
 	must.Succeed(t, err)
 	if again, _ := ReadSecret(filepath.Join(dir, SecretFile)); !bytes.Equal(again, secret) {
 		t.Error("the hashing secret changed")
@@ -173,7 +174,7 @@ func TestACertificateThatNobodyWouldAcceptIsNotLoadedAndHoldsUpNoRevocation(t *t
 		must.Succeed(t, errors.Join(spoil(dir), WritePrivate(filepath.Join(dir, TokensFile), []byte("# nobody\n"))))
 		_ = n1.Reload() // a revocation takes two
 		reported := n1.Reload()
-		if _, err := handshake(t, n2.PeerTLS(), n1.ServerTLS()); err != nil || reported == nil {
+		if _, err := handshake(t, n2.PeerTLS(), n1); err != nil || reported == nil {
 			t.Errorf("%s: Reload gave %v, and a handshake %v", name, reported, err)
 		}
 		if n1.Caller(token(t, dir, "admin")).Role != Nobody {
