@@ -40,8 +40,8 @@ A write is acknowledged before its shard's log has it, so the same rule holds fo
 | a release or a purge | waits until each replica has logged them, or [has been deleted](bugs/0.4-ledger-2-returning-node-drops-its-write-ahead-log.md) |
 | a start | passes over only those of a shard that has neither a seat nor a folder here |
 | a replica's deletion | they go with its kept log |
-| a log that differs | [they go with it](bugs/0.4-ledger-3-last-events-lose-an-undone-type-or-field.md) |
-| a damaged log, a rebase or a peer's copy | they stay held, and are logged |
+| a log that differs or is damaged | [they go with it](bugs/0.4-ledger-3-last-events-lose-an-undone-type-or-field.md) |
+| a rebase or a peer's copy | they stay held, and are logged |
 | a write-ahead log that can't be read | deleted only beside intact majorities, and while no window reaches into an open loss |
 | a removed node's folder | [the runbook copies them](bugs/0.4-ledger-1-runbook-copy-drops-the-last-events.md) |
 

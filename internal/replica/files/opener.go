@@ -62,6 +62,10 @@ func (o *Opener) Open(m *cluster.Map, load func(*Set) (Fault, error), done func(
 	var repaired, setAside bool
 	s.Jobs.Run(host.Urgent, func() (err error) {
 		previous.closeLog()
+		if !repair.SetLogAside && s.hasWrongLog() {
+			kind = LogFault
+			return errNotedWrong
+		}
 		if err := cmp.Or(s.FS.MkdirAll(s.Dir), s.repairFolders(repair)); err != nil {
 			return err
 		}

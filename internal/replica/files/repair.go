@@ -3,6 +3,7 @@ package files
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/storage/smallfile"
+	"example.com/velocity/internal/storage/vfs"
 )
 
 // A restart mustn't trust what the process before it had found wrong. So each finding leaves a note, which is an empty file.
@@ -84,6 +86,15 @@ func (s *Set) leaveNote(path string, tooLate func() bool) {
 		Write: func(bool) error { return smallfile.Mark(s.FS, path) },
 	}
 	note.Set(true)
+}
+
+var errNotedWrong = fmt.Errorf("%w: an earlier process found that of the log, and stopped before it had set it aside", vfs.ErrDamaged)
+
+// hasWrongLog reports that a note speaks against a log of events. The replica must then plan the repair itself, since its
+// unlogged writes go with that log. It blocks.
+func (s *Set) hasWrongLog() bool {
+	names, _ := s.FS.List(s.Dir) // the repair meets any lasting error
+	return s.Shard != cluster.Control && slices.Contains(names, wrongLogNote) && slices.Contains(names, string(LogFolder))
 }
 
 // repairFolders carries out a repair, and any that has been noted. It may be repeated after a failure at any step. It blocks.

@@ -15,7 +15,6 @@ import (
 	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/storage/smallfile"
 	"example.com/velocity/internal/storage/vfs"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -214,7 +213,7 @@ func TestLastWritesReachTheirShardsThoughTheRiskUndidAShrink(t *testing.T) {
 	}
 }
 
-func TestKnownBugLastWritesLoseAnUndoneFieldIfTheDamageIsFoundFirst(t *testing.T) {
+func TestLastWritesKeepAnUndoneFieldIfTheDamageIsFoundFirst(t *testing.T) {
 	t.Parallel()
 	l := loseLastWrites(t, 3, 1, func(l lastWrites) { l.declareLabels("lost") })
 	must.Succeed(t, l.absent.disk.FlipByte(dataDir+"/shards/0/log/MANIFEST", 20))
@@ -223,11 +222,20 @@ func TestKnownBugLastWritesLoseAnUndoneFieldIfTheDamageIsFoundFirst(t *testing.T
 	l.Run(3 * time.Second)
 	reconnect()
 	l.mustBeBack()
-	var wrong error
 	if got := l.labels()["0"]; got != "lost=lost " {
-		wrong = fmt.Errorf("the event has the labels %q", got)
+		t.Errorf("the event has the labels %q", got)
 	}
-	knownbug.Shows(t, "a log is set aside before its node has the newer map", wrong)
+}
+
+func TestLastWritesKeepAnUndoneFieldIfTheirNodeStopsBeforeItSetsTheLogAside(t *testing.T) {
+	t.Parallel()
+	l := loseLastWrites(t, 3, 1, func(l lastWrites) { l.declareLabels("lost") })
+	must.Succeed(t, smallfile.Mark(l.absent.disk, dataDir+"/shards/0/log.wrong"))
+	l.absent.start()
+	l.mustBeBack()
+	if got := l.labels()["0"]; got != "lost=lost " {
+		t.Errorf("the event has the labels %q", got)
+	}
 }
 
 func TestARetiredReplicaWithoutALogFolderKeepsItsLastWrites(t *testing.T) {
