@@ -66,6 +66,9 @@ func (d Decimal) IsWhole() bool {
 	return true
 }
 
+// omitsDigits reports whether the exponent stands in for the last digits of a whole number, as in 4.0001e+15.
+func (d Decimal) omitsDigits() bool { return d.exponent > len(d.fraction) }
+
 // Int64 returns the number, if it is whole and fits.
 func (d Decimal) Int64() (_ int64, ok bool) {
 	var size uint64

@@ -22,6 +22,7 @@ const (
 	notUTF8    flaw = "is not valid UTF-8"
 	notInteger flaw = "must be a whole number that fits in 64 bits"
 	notIP      flaw = "is not an IPv4 or IPv6 address"
+	rounded    flaw = "is a floating-point number that may have been rounded (send all its digits, as a string)"
 )
 
 // From exactFloats on, a sender that held a key as a floating-point number may have rounded it to another.
@@ -102,16 +103,18 @@ func ParseWhole(text string) (_ int64, ok bool) {
 }
 
 func (r *Request) setLabel(number uint8, f *Field) flaw {
-	text, ok := f.text, f.form != unusableForm
+	text, problem := f.text, sound
 	switch f.form {
+	case unusableForm:
+		problem = notLabel
 	case integerForm:
 		text = strconv.FormatInt(f.integer, 10)
 	case numberForm:
-		text, ok = digitsOf(f.text)
+		text, problem = digitsOf(f.text, notLabel)
 	}
 	switch {
-	case !ok:
-		return notLabel
+	case problem != sound:
+		return problem
 	case len(text) > MaxValue:
 		return tooLong
 	case !utf8.ValidString(text):
@@ -121,13 +124,21 @@ func (r *Request) setLabel(number uint8, f *Field) flaw {
 	return sound
 }
 
-// digitsOf returns the key or label that a JSON number stands for, if it is whole and can't have been rounded.
-func digitsOf(number string) (_ string, ok bool) {
+// digitsOf returns the key or label that a JSON number stands for. A number with a fraction has the flaw notWhole.
+// One that may have been rounded stands for none, since different keys would share its counters.
+func digitsOf(number string, notWhole flaw) (string, flaw) {
 	if !strings.ContainsAny(number, ".eE") && number != "-0" {
-		return number, true
+		return number, sound
 	}
-	whole, ok := ParseWhole(number)
-	return strconv.FormatInt(whole, 10), ok && -exactFloats < whole && whole < exactFloats
+	d, ok := ParseDecimal(number)
+	if !ok || !d.IsWhole() {
+		return "", notWhole
+	}
+	whole, fits := d.Int64()
+	if !fits || whole <= -exactFloats || whole >= exactFloats || d.omitsDigits() {
+		return "", rounded
+	}
+	return strconv.FormatInt(whole, 10), sound
 }
 
 func (r *Request) setHashed(number uint8, f *Field) error {
@@ -140,15 +151,17 @@ func (r *Request) setHashed(number uint8, f *Field) error {
 }
 
 func (r *Request) setKey(number uint8, f *Field) flaw {
-	text, ok := f.text, f.form == textForm
+	text, problem := f.text, sound
 	if f.form == numberForm {
-		text, ok = digitsOf(f.text)
+		text, problem = digitsOf(f.text, notKey)
+	} else if f.form != textForm {
+		problem = notKey
 	}
 	switch {
 	case f.form == integerForm:
 		r.setIdentifier(number, strconv.AppendInt(r.canonical[:0], f.integer, 10))
-	case !ok:
-		return notKey
+	case problem != sound:
+		return problem
 	case len(text) > MaxValue:
 		return tooLong
 	default:

@@ -125,6 +125,7 @@ func TestBadValuesAreLeftOutAndNotRepeated(t *testing.T) {
 		"card": {
 			text("card", long), number("card", long), number("card", "4111.5"), intake.Unusable("card"),
 			number("card", "4.111111111111111E17"), number("card", "-9007199254740992.0"),
+			number("card", "4.1111234567891e+15"), number("card", "-4.11112E6"), number("card", "4111e1"),
 		},
 		"email": {text("email", long), number("email", "4111"), integer("email", 4111), text("email", "4111@x\xff")},
 		"ip": {
@@ -136,7 +137,10 @@ func TestBadValuesAreLeftOutAndNotRepeated(t *testing.T) {
 			number("amount", "1e99999"), text("amount", "1e"), text("amount", "."), text("amount", "-9223372036854775809"),
 			text("amount", "9223372036854775808"), text("amount", "x"), intake.Unusable("amount"),
 		},
-		"country": {text("country", long), text("country", "\xff"), number("country", "4111.5"), intake.Unusable("country")},
+		"country": {
+			text("country", long), text("country", "\xff"), number("country", "4111.5"), intake.Unusable("country"),
+			number("country", "4.111e+06"),
+		},
 	} {
 		for _, sent := range values {
 			r, e := record(t, sent)
