@@ -6,6 +6,6 @@
 
 **Cause.** Only partitions that exist are reset. The note then has the new id, so the sixth's offset passes for the new topic's.
 
-**Open.** No fix was tried. Each commit could carry its topic's id as metadata, and an offset with another id be ignored. That changes every commit, and must allow for offsets that 0.4, an operator or a mirror stored.
+**Fix.** [Each offset carries its topic's id](../kafka-offsets.md#an-id-in-each-offset).
 
-**Test.** `consume.KnownBugAPartitionThatARemadeTopicGainsHeedsItsFormerOffset`.
+**Test.** `kafka.APartitionThatARemadeTopicGainsIgnoresItsFormerOffset`.

@@ -8,6 +8,6 @@
 
 **Fix.** A member lists the partitions' bounds before it reads the note, and resets another's partition only if the brokers kept an offset for it.
 
-**Open.** With brokers that keep a deleted topic's offsets, a member that stalls between reading the note and its commit still rewinds them, since Kafka has no conditional commit. No record is skipped. [An id in each offset](0.4-pipes-14-gained-partition-keeps-a-former-offset.md) would make the reset needless.
+**That left a race.** With brokers that keep a deleted topic's offsets, a member that stalls between reading the note and its commit still rewound them, since Kafka has no conditional commit. No record is skipped. [An id in each offset](../kafka-offsets.md#an-id-in-each-offset) has made the reset needless.
 
-**Tests.** `consume.ASlowerMemberLeavesTheOthersOffsets`, and `consume.KnownBugASlowResetOfKeptOffsetsRewindsAnotherMembers`.
+**Tests.** `kafka.ASlowerMemberLeavesTheOthersOffsets`, and `kafka.KeptOffsetsNeedNoResetThatCouldRewindAnotherMembers`.

@@ -100,7 +100,7 @@ func connect(ctx context.Context, o *Options, stop context.CancelCauseFunc) (_ *
 	}
 	k.client, err = kgo.NewClient(k.clientOptions(
 		kgo.SeedBrokers(o.Brokers...), kgo.WithHooks(&k.reached),
-		kgo.WithContext(connected), kgo.MetadataMinAge(watchEvery/2), kgo.MetadataMaxAge(findPartitionsEvery),
+		kgo.WithContext(k.withTags(connected)), kgo.MetadataMinAge(watchEvery/2), kgo.MetadataMaxAge(findPartitionsEvery),
 		kgo.FetchIsolationLevel(kgo.ReadCommitted()),
 		kgo.ConsumerGroup(o.Group), kgo.SessionTimeout(o.SessionTimeout), kgo.HeartbeatInterval(commitEvery),
 		kgo.AutoCommitMarks(), kgo.AutoCommitInterval(commitEvery), kgo.AutoCommitCallback(k.committed),
@@ -229,7 +229,7 @@ func (k *connection) handOver(ctx context.Context, client *kgo.Client, partition
 	k.forget(ctx, client, partitions)
 	ctx, cancel := context.WithTimeout(ctx, askWithin)
 	defer cancel()
-	if err := client.CommitMarkedOffsets(ctx); err != nil {
+	if err := client.CommitMarkedOffsets(k.withTags(ctx)); err != nil {
 		k.log.Warn("the latest offsets weren't committed, so their records will come again", "error", err)
 	}
 }

@@ -69,30 +69,34 @@ func (k *connection) settlePositions(ctx context.Context, assigned assignment) e
 	return k.noteTopics(ctx, noted, slices.Collect(maps.Keys(assigned)))
 }
 
-// settleTopic heeds no commit if the topic was remade, since some brokers keep those of the former one.
-// It then resets the other members' partitions too, as the note will no longer tell them.
+// settleTopic heeds no offset of a former topic, and tags those that it heeds.
+// If the topic was remade, it also resets the other members' untagged offsets, since the note will no longer show them to be former.
 func (k *connection) settleTopic(ctx context.Context, topic string, positions map[int32]kgo.Offset, bounds bounds, latest kadm.OffsetResponses, remade bool) error {
 	moved := map[int32]kgo.EpochOffset{}
 	for number, has := range bounds {
 		_, own := positions[number]
-		if former, kept := latest.Lookup(topic, number); remade && !own && kept && former.At != has.from {
+		if commit, kept := latest.Lookup(topic, number); remade && !own && kept && !isTagged(commit) && commit.At != has.from {
 			moved[number] = kgo.EpochOffset{Epoch: -1, Offset: has.from}
 		}
 	}
 	for number, committed := range positions {
 		p, was := partition{topic, number}, committed.EpochOffset().Offset
 		next := max(was, 0)
-		if remade {
+		commit, found := latest.Lookup(topic, number)
+		former := k.isOfFormerTopic(commit, remade)
+		if former {
 			next = 0
-		} else if commit, found := latest.Lookup(topic, number); found && commit.Err == nil && commit.At >= 0 {
+		} else if found && commit.Err == nil && commit.At >= 0 {
 			next = min(next, commit.At) // another member may just have reset it
 		}
 		if has, known := bounds[number]; known && (next < has.from || next > has.to) {
 			_ = k.skipIfAllowed(lossf("%s has the offsets from %d to %d, and the group's next was %d", p, has.from, has.to, next))
 			next = has.from
 		}
-		if next != was {
+		if next != was || former {
 			positions[number], moved[number] = kgo.NoResetOffset().At(next).WithEpoch(-1), kgo.EpochOffset{Epoch: -1, Offset: next}
+		} else if !isTagged(commit) && k.tagOf(topic) != "" {
+			moved[number] = committed.EpochOffset()
 		}
 		k.mu.Lock()
 		k.next[p] = next
@@ -101,7 +105,7 @@ func (k *connection) settleTopic(ctx context.Context, topic string, positions ma
 	if len(moved) == 0 {
 		return nil
 	}
-	return k.commit(ctx, map[string]map[int32]kgo.EpochOffset{topic: moved})
+	return k.commit(k.withTags(ctx), map[string]map[int32]kgo.EpochOffset{topic: moved})
 }
 
 // A span is the offsets from one up to another, which it doesn't include.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"maps"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,7 +14,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -74,15 +74,24 @@ func (r *rig) holdNext(kind kmsg.Key) (held func() bool, release func()) {
 
 func TestNoMemberHeedsTheOffsetsOfAFormerTopic(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1)
-	r.keep(r.consumeAndRemake(6))
-	note, idle := r.note(), r.idleMember()
-	c := r.start(topic, "g", "--skip-deleted")
-	r.await("the new topic's id", func() bool { return !maps.Equal(r.note(), note) })
-	idle.Close()
-	r.awaitCommits(topic, "g")
-	r.stop(c)
-	r.expect("card_auths_1h", "c", 18)
+	for _, tags := range []bool{true, false} {
+		t.Run(fmt.Sprint("tags=", tags), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 1)
+			former := r.consumeAndRemake(6)
+			if !tags {
+				former = untagged(former)
+			}
+			r.keep(former)
+			note, idle := r.note(), r.idleMember()
+			c := r.start(topic, "g", "--skip-deleted")
+			r.await("the new topic's id", func() bool { return !maps.Equal(r.note(), note) })
+			idle.Close()
+			r.awaitCommits(topic, "g")
+			r.stop(c)
+			r.expect("card_auths_1h", "c", 18)
+		})
+	}
 }
 
 // overtake has another member note the remade topic and commit its own partitions, while a request of the consumer waits.
@@ -133,14 +142,14 @@ func TestASlowerMemberLeavesTheOthersOffsets(t *testing.T) {
 	}
 }
 
-func TestKnownBugASlowResetOfKeptOffsetsRewindsAnotherMembers(t *testing.T) {
+func TestKeptOffsetsNeedNoResetThatCouldRewindAnotherMembers(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
 	r.keep(r.consumeAndRemake(6))
-	knownbug.Shows(t, "a slow reset of kept offsets rewinds another member's", r.overtake(kmsg.OffsetCommit))
+	must.Succeed(t, r.overtake(kmsg.OffsetCommit))
 }
 
-func TestKnownBugAPartitionThatARemadeTopicGainsHeedsItsFormerOffset(t *testing.T) {
+func TestAPartitionThatARemadeTopicGainsIgnoresItsFormerOffset(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
 	former := r.consumeAndRemake(5)
@@ -150,9 +159,35 @@ func TestKnownBugAPartitionThatARemadeTopicGainsHeedsItsFormerOffset(t *testing.
 	r.produceOnEach("fifth")
 	r.keep(kadm.Offsets{topic: {5: former[topic][5]}})
 	r.consumeAll(topic, "g")
-	var broken error
-	if got := r.okValue("card_auths_1h", "c"); got != 28 {
-		broken = fmt.Errorf("%d of 28 events count", got)
-	}
-	knownbug.Shows(t, "a partition that a remade topic gains heeds its former offset", broken)
+	r.expect("card_auths_1h", "c", 28)
+}
+
+// untagged returns offsets as release 0.5 commits them, with its member's id.
+func untagged(offsets kadm.Offsets) (plain kadm.Offsets) {
+	offsets.Each(func(o kadm.Offset) {
+		o.Metadata = "velocity-5f7c"
+		plain.Add(o)
+	})
+	return plain
+}
+
+func TestAnOffsetWithoutATagIsHeededAndTagged(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.produceOnEach("first")
+	r.keep(untagged(must.Get(r.admin.ListEndOffsets(t.Context(), topic)).Offsets()))
+	c := r.start(topic, "g")
+	r.await("a tag on each idle partition", func() bool {
+		tagged := 0
+		must.Get(r.admin.FetchOffsets(t.Context(), "g")).Each(func(o kadm.OffsetResponse) {
+			if strings.HasPrefix(o.Metadata, "velocity-topic=") {
+				tagged++
+			}
+		})
+		return tagged == 6
+	})
+	r.produceOnEach("second")
+	r.awaitCommits(topic, "g")
+	r.stop(c)
+	r.expect("card_auths_1h", "c", 6)
 }
