@@ -1,56 +1,238 @@
 # The design journal
 
-Each entry records one decision: the problem, the options, what failed, and why the choice was made. [The manual](../docs/architecture.md) describes today's product.
+Each entry records one decision: the problem, the options with their numbers, what failed, and why the choice was made.
+Figures are of the code at the time of writing, and an entry that a later one supersedes says so at its top.
+[The manual](../docs/architecture.md) describes today's product. [The index of bugs](bugs/README.md) lists a note for each bug, fixed or open.
 
-The first engine (`b4ade62`) merged two replicas' lists of events for each key. The second answers from one replica's covered values. An entry that it
-supersedes says so at its top. Figures are of the engine at the time of writing.
+Older entries use older names. A "family" is now a group, and a cluster's "life" is its incarnation.
 
-## Bugs
+## Read these ten first
 
-[bugs/](bugs) has a file for each bug, fixed or open: who found it, its cause, the fix, its cost and its test.
+1. [The job and the number](job-and-target.md) says what the product is for.
+2. [Cover](cover.md) is why any two replicas can answer, with no leader.
+3. [One id index](id-index.md) is how a retry counts once.
+4. [Records](records.md) are how a key is counted and read in one touch.
+5. [Runs](runs.md) are the handoff between the request path, the stream and the recompute.
+6. [Recovery](recovery.md) is how a replica with an old or empty disk comes back.
+7. [The loop](loop.md) is how a node uses its cores.
+8. [HTTP and gRPC on the front threads](http-and-grpc.md) shows a decision well: options, figures and wrong guesses.
+9. [Where the tail is](tail.md) shows how to find a stall.
+10. [The simulator](simulator.md) is how all of that is tested.
 
-Those named `0.4-` were found in release 0.4, or in the fixes to it. A `B`, `L` or `O` number is from the lists of known bugs and leads, and other names are testers' finds.
+## The request path
 
-| about | decisions |
+| entry | what it decided or found |
 | --- | --- |
-| disks | [promises in a resume](promises-in-a-resume.md), [observers](observers.md), [late observers](late-observers.md), [short resumes](short-resumes.md), [small files](small-files.md) |
-| losses | [flagging a loss](flagging-a-loss.md), [giving up a log](giving-up-a-log.md), [two maps of one version](map-editions.md), [what an accepted risk undoes](what-an-accepted-risk-undoes.md), [two histories of a shard](two-histories.md) |
-| regions | [whole backups](whole-backups.md), [a returning region](returning-region.md), [regions on snapshots](regions-on-snapshots.md), [circling events](circling-events.md) |
-| tests and promises | [power cuts and operators' changes](power-cuts-and-changes.md), [seeded regions](seeded-regions.md), [testing real releases](testing-real-releases.md), [where the documents disagreed](where-the-documents-disagreed.md) |
-| speed | [what the fixes cost](cost-of-the-fixes-to-0.4.md) |
-| data | [Kafka's offsets](kafka-offsets.md), [what an erasure covers](what-an-erasure-covers.md), [what erasure and keys still lack](what-erasure-and-keys-still-lack.md) |
+| [cover](cover.md) | A replica answers alone once a peer has listed what it held before, so nothing is merged |
+| [uncovered-frames](uncovered-frames.md) | Why a frame that no peer lists keeps its answer open, and what went wrong there |
+| [quiet-callers](quiet-callers.md) | A client that sends one event at a time relays it through one node |
+| [hedging](hedging.md) | A late or flagged call goes to a second node too |
+| [front-threads](front-threads.md) | One thread for every three cores reads and answers callers, in rounds |
+| [cold-connections](cold-connections.md) | A connection lists its objects, so that they can be prefetched together |
+| [shared-writes](shared-writes.md) | Threads that would only poll encrypt and write replies |
+| [reads-among-writes](reads-among-writes.md) | A read's reply skips the line of writes' replies |
+| [one-window](one-window.md) | One admission rule: a window for each token, shard and kind of call |
+| [one-budget](one-budget.md) | One bound on a replica's memory, with a warning to callers before it is reached |
 
-The others are from an earlier round, where a `K` number is from the list of bugs that were known
-when it began. The decisions behind them are [one verdict on a disk](disk-trust.md), [what no node can tell](what-no-node-can-tell.md), [keeping the planted flaws caught](planted-flaws.md), [tests that failed now and then](bugs/flaky-tests.md), [the manual against the code](the-manual-against-the-code.md) and [what the fixes cost](cost-of-the-fixes.md).
+## Ways in
 
-## The second engine
-
-| about | entries |
+| entry | what it decided or found |
 | --- | --- |
-| the request path | [cover](cover.md), [quiet callers](quiet-callers.md), [hedging](hedging.md), [front threads](front-threads.md), [cold connections](cold-connections.md), [idle threads write the replies](shared-writes.md), [trading cores in a collection](trading-cores.md), [reads among writes](reads-among-writes.md), [a thousand clients' process](callers-process.md), [frames that are never covered](uncovered-frames.md) |
-| counting | [the id index](id-index.md), [tiers of ids](id-tiers.md), [records](records.md), [cheaper records](record-speed.md), [runs](runs.md), [the base](base-and-laps.md), [full memory](cold-loads.md), [an aged node's CPU](aged-cpu.md) and [tail](aged-tail.md), [its steady state](aged-steady-state.md), [keeping up](keeping-up.md), [skimming](skimming.md), [the audit](audit-speed.md) |
-| speed | [the second engine's speed](second-engine-speed.md), [the loop](loop.md), [ids off the loop, and folds on several threads](more-threads.md), [timing 0.4](timing-0.4.md), [the figures of 0.3](figures-of-0.3.md), [the burst](burst.md), [a burst that lasts a minute](long-burst.md), [where the tail is](tail.md), [cores of their own](own-cores.md), [one admission rule](one-window.md), [one budget](one-budget.md), [faults at the peak](faults-at-the-peak.md), [a node that returns](returning.md), [staying behind](staying-behind.md), [the disk scheduler](disk-scheduler.md) |
-| the code | [taking the replica apart](splitting-the-replica.md) |
+| [interfaces](interfaces.md) | HTTP, gRPC, the Go client and import share one intake, so they agree on every key |
+| [http-in-rounds](http-in-rounds.md) | Why net/http costs so much for a small request, and the fast path beside it |
+| [http-and-grpc](http-and-grpc.md) | HTTP/1.1, HTTP/2 and gRPC run on the front threads, in servers of our own |
+| [ways-in-that-real-callers-use](ways-in-that-real-callers-use.md) | Early cancellations, odd authorities, callers' own certificates and gzip are served |
+| [one-port-and-credentials](one-port-and-credentials.md) | A node has one port, and tells the protocols apart by their first bytes |
+| [links](links.md) | Who writes to a link, and when a link is given up |
+| [probes](probes.md) | `/routez` is for balancers, and `/readyz` for restarts |
+| [caller-cpu](caller-cpu.md) | What an event costs the Go client and the generator |
+| [version-range](version-range.md) | A build speaks two cluster versions, and an operator raises the active one |
 
-## Both engines
+## Threads and the tail
 
-| about | entries |
+| entry | what it decided or found |
 | --- | --- |
-| the aim | [the job and the number](job-and-target.md) |
-| ways in | [HTTP, gRPC and the Go client](interfaces.md), [HTTP in rounds](http-in-rounds.md), [HTTP and gRPC on the front threads](http-and-grpc.md), [a probe for routing](probes.md), [a range of versions](version-range.md), [the caller's CPU](caller-cpu.md), [links](links.md), [one port and credentials](one-port-and-credentials.md) |
-| storage | [the write-ahead log](write-ahead-log.md), [the shard log](shard-log.md), [segments](segments.md), [pruning](pruning.md), [tombstones](tombstones.md), [rebuilding by copy](rebuilding-by-copy.md), [the memory limit](memory-limit.md) |
-| faults | [recovery](recovery.md), [founding](founding.md), [lost disks](lost-disks.md), [two killed nodes of three](restarted-majority.md), [bad RAM](bad-ram.md), [accepted risks](accepted-risks.md), [a node's death](node-death.md), [what belongs](what-belongs.md), [comparing replicas](comparing-replicas.md) |
-| growth | [placement](placement.md), [handing over a seat](handover.md), [resharding](resharding.md), [scaling on separate machines](scaling.md), [a replica's stages](replica-stages.md) |
-| history | [import and export](import-export.md), [import speed](import-speed.md), [imports and backfills again](bulk-speed.md), [reading values](reading-values.md), [gaps](gaps.md), [backups](backups.md), [the standby](standby.md), [Kafka](kafka.md), [the cost of each kind](kinds-speed.md), [backtests](backtest.md), [filters and replies](filters-and-replies.md), [resets](resets.md) |
-| operators | [changing features](changing-features.md), [regrouping](regrouping.md), [erasure](erasure.md), [erasing by key](erasing-by-key.md), [explaining](explaining.md), [the status page](status-page.md), [the busiest keys](busiest-keys.md) |
-| checks | [the simulator](simulator.md), [the fault test](fault-test.md), [the load checker](load-checker.md), [many callers](many-callers-load.md), [an aged cluster](aged-state.md), [checking 0.4](checking-0.4.md), [the independent check](independent-check.md), [separate machines](separate-machines.md), [tidying safely](upkeep.md) |
+| [loop](loop.md) | One thread owns a node's protocol state, and what each of its tricks gains |
+| [more-threads](more-threads.md) | Ids are checked off the loop, and a fold runs on several threads |
+| [own-cores](own-cores.md) | The busiest threads get cores of their own |
+| [trading-cores](trading-cores.md) | After a collection, tied threads trade cores instead of moving |
+| [memory-limit](memory-limit.md) | How `--memory` sets the collector's limit |
+| [disk-scheduler](disk-scheduler.md) | Background work reaches the disk in small, paced steps |
+| [tail](tail.md) | A timeline of each frame's stages found the stalls that guessing hadn't |
+| [aged-tail](aged-tail.md) | The tail of an aged node was the collector's |
+| [burst](burst.md) | What 500,000 events a second took, change by change |
+| [long-burst](long-burst.md) | Why a minute of that was worse than twelve seconds |
 
-## The first engine
+## Counting
 
-| about | entries |
+| entry | what it decided or found |
 | --- | --- |
-| the request path | [any two of three](request-path.md), [hot keys](hot-keys.md), [strict](strict.md), [corrections](corrections.md), [ordering and applying](applying.md) |
-| frames | [their size](frame-size.md), [pacing](pacing.md), [overload](overload.md) |
-| the views | [the handoff](handoff.md), [how they stored a key](view-storage.md), [large keys](large-keys.md), [the cold store](cold-store.md), [cold look-ups](cold-look-ups.md), [the memory bound](sizing.md) |
-| speed | [chasing the number](speed.md), [latency](latency.md), [sustaining the peak](sustaining-the-peak.md), [counting](counting-speed.md), [the recompute](recompute-speed.md), [background jobs](background-jobs.md) |
-| its figures | [performance](first-engine-performance.md), [sizing](first-engine-sizing.md), [scaling](first-engine-scaling.md) |
+| [id-index](id-index.md) | A shard checks each id once, and then counts blindly |
+| [id-tiers](id-tiers.md) | Older ids lie in tiers of their own, apart from the runs |
+| [records](records.md) | A key has one record for each group, in the same bytes in RAM and on disk |
+| [record-speed](record-speed.md) | Cheaper edits, reads and merges of records |
+| [runs](runs.md) | The stream and the recompute are one fold, which writes immutable runs |
+| [base-and-laps](base-and-laps.md) | Old runs go into a base that is cut by key |
+| [cold-loads](cold-loads.md) | What a load from the disk costs, and how that fell |
+| [aged-cpu](aged-cpu.md) | Where an aged node's CPU goes |
+| [aged-steady-state](aged-steady-state.md) | What happens after the first minute at the peak |
+| [keeping-up](keeping-up.md) | Why nodes with full memory fell behind |
+| [skimming](skimming.md) | A replica that is far behind catches up by the stream alone |
+| [audit-speed](audit-speed.md) | An audit takes a few passes over the log, in bounded memory |
+| [bad-ram](bad-ram.md) | Resident records have a parity bit, and a mismatch stops the node |
+
+## Rules
+
+| entry | what it decided or found |
+| --- | --- |
+| [filters-and-replies](filters-and-replies.md) | Ranges, statistics, `exclude_current` and `reply_to` |
+| [resets](resets.md) | How a reset stays exact when it comes late |
+| [kinds-speed](kinds-speed.md) | What each kind of feature costs on a cluster |
+| [changing-features](changing-features.md) | When a new counter is whole, and why old writers are refused |
+| [regrouping](regrouping.md) | Features that are added one at a time come to share a record |
+
+## Storage
+
+| entry | what it decided or found |
+| --- | --- |
+| [write-ahead-log](write-ahead-log.md) | How the one sync that every answer waits for is kept short |
+| [shard-log](shard-log.md) | The layout of a shard's log |
+| [segments](segments.md) | The log is packed into columns, in blocks of 64 KiB |
+| [pruning](pruning.md) | A shard keeps a row only while one of its features needs it |
+| [small-files](small-files.md) | Three rules for small files on a bad disk |
+| [rebuilding-by-copy](rebuilding-by-copy.md) | An emptied replica copies a peer's files instead of counting again |
+
+## Faults
+
+| entry | what it decided or found |
+| --- | --- |
+| [recovery](recovery.md) | A replica that can't prove its disk takes its seat as a stranger |
+| [disk-trust](disk-trust.md) | The witness holds the one verdict on a disk |
+| [lost-disks](lost-disks.md) | Which disks a resume may trust |
+| [promises-in-a-resume](promises-in-a-resume.md) | Each resume leaves evidence on the other disks before anything is served |
+| [restarted-majority](restarted-majority.md) | Why two killed nodes of three don't resume by themselves |
+| [observers](observers.md) | Nodes outside a shard remember how far its logs went |
+| [late-observers](late-observers.md) | What an observer that answers after the resume can still prove |
+| [short-resumes](short-resumes.md) | A resume from older copies is handled as an accepted risk |
+| [two-histories](two-histories.md) | A shard lists its resumes by random names, so two histories can be told apart |
+| [map-editions](map-editions.md) | How a client tells apart two maps of one version |
+| [founding](founding.md) | Only `velocity init` says that a cluster is new |
+| [what-belongs](what-belongs.md) | Whole and valid files in the wrong place are refused |
+| [what-no-node-can-tell](what-no-node-can-tell.md) | An attempt to break three arguments that a fault can't be noticed |
+| [accepted-risks](accepted-risks.md) | What an accepted risk does to version numbers and finished work |
+| [flagging-a-loss](flagging-a-loss.md) | Values that may lack lost events are flagged |
+| [what-an-accepted-risk-undoes](what-an-accepted-risk-undoes.md) | Who can still know of an erasure or a change that was lost |
+| [giving-up-a-log](giving-up-a-log.md) | A log is deleted only once its events are known to be on a majority |
+| [comparing-replicas](comparing-replicas.md) | Replicas compare digests, to find a wrong figure without an audit |
+| [node-death](node-death.md) | What a node's death and return cost the other two |
+| [faults-at-the-peak](faults-at-the-peak.md) | Each fault, timed at 165,000 events a second |
+| [returning](returning.md) | Why a returning node slowed the healthy ones |
+| [staying-behind](staying-behind.md) | Why a starved replica never caught up |
+
+## Growth
+
+| entry | what it decided or found |
+| --- | --- |
+| [placement](placement.md) | How seats are spread over nodes and zones |
+| [handover](handover.md) | A seat moves without a moment in which one failure stops the shard |
+| [resharding](resharding.md) | A range of keys moves as a backfill |
+| [scaling](scaling.md) | What 3 to 300 separate machines served |
+
+## Imports, backups and regions
+
+| entry | what it decided or found |
+| --- | --- |
+| [import-export](import-export.md) | The command parses and hashes, so nodes get only binary rows |
+| [import-speed](import-speed.md) | How imported rows reach their shards |
+| [bulk-speed](bulk-speed.md) | Imports and backfills, beside requests |
+| [reading-values](reading-values.md) | A file's values are read by their types, and what could mean two things is refused |
+| [gaps](gaps.md) | A cluster knows what history it lacks, and flags those windows |
+| [backups](backups.md) | A backup adds each shard's new rows, as they are encoded |
+| [whole-backups](whole-backups.md) | A backup has the exact definitions, and says what it lacks |
+| [standby](standby.md) | A standby is only a restore, and regions never talk |
+| [returning-region](returning-region.md) | A region that was wholly down looks for a promotion before it says `ok` |
+| [regions-on-snapshots](regions-on-snapshots.md) | What a lost region that returns on snapshots can regain |
+| [circling-events](circling-events.md) | A backup brings a restored event only once |
+| [kafka](kafka.md) | When the consumer commits its offsets |
+| [kafka-offsets](kafka-offsets.md) | A group accounts for every offset from 0 on |
+| [backtest](backtest.md) | How past replies are worked out without a cluster |
+
+## Operators and erasure
+
+| entry | what it decided or found |
+| --- | --- |
+| [explaining](explaining.md) | `explain` recounts from the log |
+| [status-page](status-page.md) | What the status page measures, and what it may claim |
+| [busiest-keys](busiest-keys.md) | How `top` finds keys without taxing every event |
+| [erasure](erasure.md) | What an erasure removes, and what other keys keep |
+| [erasing-by-key](erasing-by-key.md) | An erasure corrects the keys that it changes, and counts no log again |
+| [tombstones](tombstones.md) | Tombstones are a sequence of their own, outside the map |
+| [what-an-erasure-covers](what-an-erasure-covers.md) | One rule for which copies of an event an erasure covers |
+| [what-erasure-and-keys-still-lack](what-erasure-and-keys-still-lack.md) | Five open cases, and why each stayed |
+
+## Checks
+
+| entry | what it decided or found |
+| --- | --- |
+| [simulator](simulator.md) | Whole nodes run under a seeded clock, network and disk |
+| [planted-flaws](planted-flaws.md) | CI plants flaws, to show that the scenarios still catch them |
+| [seeded-regions](seeded-regions.md) | A random test of two regions, and how its failures are cut down |
+| [fault-test](fault-test.md) | A record of real requests is checked against bounds |
+| [power-cuts-and-changes](power-cuts-and-changes.md) | How real processes lose their unsynced writes in a test |
+| [separate-machines](separate-machines.md) | Faults on machines whose power can be cut |
+| [testing-real-releases](testing-real-releases.md) | Tests build each release from the history |
+| [load-checker](load-checker.md) | How the generator judges a million answers a second |
+| [many-callers-load](many-callers-load.md) | One schedule drives a thousand callers |
+| [callers-process](callers-process.md) | A thousand Go clients run in child processes |
+| [aged-state](aged-state.md) | How a cluster that is 70 days old is made in minutes |
+| [independent-check](independent-check.md) | Five checks by a model that wrote none of the code |
+| [checking-0.4](checking-0.4.md) | The records and seeds that checked 0.4 |
+| [the-manual-against-the-code](the-manual-against-the-code.md) | Where the manual of 0.2 promised less than the brief |
+| [where-the-documents-disagreed](where-the-documents-disagreed.md) | The same for 0.4, and the rule that a promise stands whole |
+
+## The code
+
+| entry | what it decided or found |
+| --- | --- |
+| [splitting-the-replica](splitting-the-replica.md) | One package for each of a replica's jobs |
+| [replica-stages](replica-stages.md) | A replica has six named stages |
+| [upkeep](upkeep.md) | Equal traces of the simulator show that tidying changed nothing |
+
+## Figures of each release
+
+| entry | what it decided or found |
+| --- | --- |
+| [job-and-target](job-and-target.md) | The job, the customer and the number |
+| [second-engine-speed](second-engine-speed.md) | The first runs of today's engine |
+| [figures-of-0.3](figures-of-0.3.md) | The figures of 0.2 and 0.3 |
+| [timing-0.4](timing-0.4.md) | Every run behind the figures of 0.4 |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes to 0.2 cost |
+| [cost-of-the-fixes-to-0.4](cost-of-the-fixes-to-0.4.md) | What the fixes to 0.4 cost |
+
+## The first engine, which is gone
+
+| entry | what it decided or found |
+| --- | --- |
+| [request-path](request-path.md) | Any two of three replicas answer, by merging their lists of events |
+| [hot-keys](hot-keys.md) | A hot key under that merge |
+| [strict](strict.md) | `strict` takes two rounds, and doesn't wait for Raft |
+| [corrections](corrections.md) | A hot key across recomputes |
+| [applying](applying.md) | What ordering and applying cost |
+| [frame-size](frame-size.md) | How many calls share a frame |
+| [pacing](pacing.md) | Why more nodes served no more |
+| [overload](overload.md) | Callers' windows add up |
+| [handoff](handoff.md) | The three paths divide the log by position |
+| [view-storage](view-storage.md) | How its views stored a key |
+| [large-keys](large-keys.md) | Keeping a large key's ids out of RAM |
+| [cold-store](cold-store.md) | Hashed segments instead of Pebble |
+| [cold-look-ups](cold-look-ups.md) | Making a cold look-up cheap |
+| [sizing](sizing.md) | Keeping to the memory bound |
+| [speed](speed.md) | Chasing the number |
+| [latency](latency.md) | Where the milliseconds went |
+| [sustaining-the-peak](sustaining-the-peak.md) | Why a minute was worse than twelve seconds |
+| [counting-speed](counting-speed.md) | Making a key cheaper |
+| [recompute-speed](recompute-speed.md) | Making the recompute cheaper |
+| [background-jobs](background-jobs.md) | Go has no priorities, so how jobs gave way |
+| [first-engine-performance](first-engine-performance.md) | Its page on performance |
+| [first-engine-sizing](first-engine-sizing.md) | Its page on sizing |
+| [first-engine-scaling](first-engine-scaling.md) | Its page on scaling |
