@@ -5,6 +5,7 @@ import (
 
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/counters/tiers"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
@@ -12,12 +13,16 @@ import (
 
 // Recall finds when each row's id was first seen: the earliest time of the row and of the id's copies, whatever
 // their keys. Those times are the command's values, as signed varints. progress is called when they have come.
+//
+// The id files list only some of an id's many copies. Once a listed one has left the log, the earliest that remains may be unlisted.
+// The id is then known to be older than the log, so the answer is the log's start.
 func (s *Store) Recall(rows []byte, progress func()) *inline.Command {
 	if s.retired {
 		return inline.Skipped()
 	}
 	s.level()
-	r, cmd := &recall{earliest: map[event.Hash]int64{}}, new(inline.Command)
+	r := &recall{earliest: map[event.Hash]int64{}, logStart: s.Horizon() - s.setting.Rules.Defs.Retention()}
+	cmd := new(inline.Command)
 	finish := func(tiers.Set) {
 		cmd.Finish(r.values())
 		progress()
@@ -43,6 +48,7 @@ type recall struct {
 	earliest map[event.Hash]int64
 	older    []ids.Sought // those that the tiers may have
 	tiers    tiers.Set
+	logStart int64 // an event time
 }
 
 func (r *recall) lookInRAM(index *ids.Index, rows []byte) {
@@ -60,17 +66,33 @@ func (r *recall) lookInRAM(index *ids.Index, rows []byte) {
 }
 
 // lookOnDisk blocks.
-func (r *recall) lookOnDisk(log tiers.Log) error {
+func (r *recall) lookOnDisk(log runs.Log) error {
 	found, err := r.tiers.Copies(log, r.older)
 	for i := 0; i < len(found) && err == nil; i++ {
-		id := r.older[i].ID
-		note := func(row *event.Row) { r.earliest[id] = min(r.earliest[id], row.Event.Time) }
-		if found[i].EachRow(note); found[i].HasNames {
-			found[i], err = r.tiers.FirstLater(log, id)
-			found[i].EachRow(note)
+		r.note(r.older[i].ID, found[i])
+		if found[i].HasNames {
+			err = r.lookAmongMany(log, r.older[i].ID)
 		}
 	}
 	return err
+}
+
+// lookAmongMany is for an id that has more copies than the id files list.
+func (r *recall) lookAmongMany(log runs.Log, id event.Hash) error {
+	later, err := r.tiers.FirstLater(log, id)
+	if err != nil {
+		return err
+	}
+	r.note(id, later)
+	expired, err := r.tiers.ListsExpired(id, log.First())
+	if expired {
+		r.earliest[id] = min(r.earliest[id], r.logStart)
+	}
+	return err
+}
+
+func (r *recall) note(id event.Hash, found ids.Found) {
+	found.EachRow(func(row *event.Row) { r.earliest[id] = min(r.earliest[id], row.Event.Time) })
 }
 
 func (r *recall) values() (values []byte) {

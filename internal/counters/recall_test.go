@@ -2,14 +2,12 @@ package counters_test
 
 import (
 	"encoding/binary"
-	"fmt"
 	"testing"
 
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/testing/knownbug"
 )
 
-func TestARecallFindsALaterCopyOnceTheFirstFewHaveExpired(t *testing.T) {
+func TestARecallIsNoLaterThanTheFifthCopyOnceTheFirstFewHaveExpired(t *testing.T) {
 	s := newStory(t, withoutOracle)
 	for n := range int64(4) {
 		s.record(auth{id: -1, device: 1, time: start - n})
@@ -18,12 +16,12 @@ func TestARecallFindsALaterCopyOnceTheFirstFewHaveExpired(t *testing.T) {
 	fifth := s.now
 	s.record(auth{id: -1, device: 1, time: fifth})
 	s.play(int(s.defs().Retention()/feature.Day)-5, 1)
-	if err := s.recallsFirstAt(fifth); err != nil {
-		t.Error(err)
+	if first := s.recall(); first > fifth {
+		t.Errorf("the id was first seen %d ms after a copy that the log has", first-fifth)
 	}
 }
 
-func TestKnownBugARecallMissesACopyFromTheMiddleOfARun(t *testing.T) {
+func TestARecallIsNoLaterThanACopyFromTheMiddleOfARun(t *testing.T) {
 	s := newStory(t, withoutOracle)
 	for n := range int64(5) {
 		s.record(auth{id: -1, device: 1, time: start + n})
@@ -33,15 +31,29 @@ func TestKnownBugARecallMissesACopyFromTheMiddleOfARun(t *testing.T) {
 		s.record(auth{id: -1, device: 1, time: s.now})
 	}
 	s.play(int(s.defs().Retention()/feature.Day)-15, 1)
-	knownbug.Shows(t, "a recall misses a copy that the log has", s.recallsFirstAt(start+10*feature.Day))
+	if first, middle := s.recall(), start+10*feature.Day; first > middle {
+		t.Errorf("the id was first seen %d ms after a copy that the log has", first-middle)
+	}
 }
 
-func (s *story) recallsFirstAt(want int64) error {
+func TestARecallOfManyCopiesIsExactWhileNoneHasExpired(t *testing.T) {
+	s := newStory(t, withoutOracle)
+	s.play(int(s.defs().Retention()/feature.Day)+5, 1)
+	want := s.now
+	for n := range int64(7) {
+		s.record(auth{id: -1, device: 1, time: want + n})
+	}
+	s.play(10, 1)
+	if first := s.recall(); first != want {
+		t.Errorf("the id was first seen at %d, not %d", first, want)
+	}
+}
+
+// recall returns when the id -1 was first seen.
+func (s *story) recall() int64 {
 	s.expireLog()
 	cmd := s.Recall(s.frameOf([]auth{{id: -1, device: 1, time: s.now}}).Rows, func() {})
 	s.await("the recall", cmd.Complete)
-	if first, _ := binary.Varint(cmd.Values); first != want {
-		return fmt.Errorf("the id was first seen on day %d, not %d", (first-start)/feature.Day, (want-start)/feature.Day)
-	}
-	return nil
+	first, _ := binary.Varint(cmd.Values)
+	return first
 }

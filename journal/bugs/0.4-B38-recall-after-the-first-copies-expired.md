@@ -10,10 +10,23 @@
 
 A list that grows with every run had been rejected, because each look-up read all of it. Ordinary look-ups don't seek this one.
 
-**What stays.** A run's copies between those two aren't listed, which matters only while the log's start lies inside that run, and the erasure too. Files that 0.4 wrote lack the name.
-`counters.KnownBugARecallMissesACopyFromTheMiddleOfARun` shows it. We tried listing every entry under that name, which passes that test. It fails `ids.AnIDFileNamesOnlyTheCopiesThatKeepAChainWhole`:
+**What that left.** A run's copies between those two aren't listed, which mattered while the log's start lay inside that run, and the erasure too. Files that 0.4 wrote lack the name.
+We tried listing every entry under that name. It fails `ids.AnIDFileNamesOnlyTheCopiesThatKeepAChainWhole`:
 one id's list grows without bound, and a recall reads all of it. Any sample leaves such a hole.
+
+**Second fix.** A recall needs no copy, but only a time by which the id had been seen. If the id has names, and a listed copy has expired or none of its first few is listed any more, the id is older than the log.
+The recall then answers with the log's start, which is before every erasure at stake.
+
+| option | outcome |
+| --- | --- |
+| Judge by the tiers that the look-up had already asked | Failed the property test within 10 seeds. A look-up skips tiers that are dated after its row, so the first few seemed to be gone |
+| Take fewer than four listed copies for a sign of expiry | Not built. A guest's first copy is pruned after a day, and a sound retry would then lose its identifier |
+| Answer with time zero | Not built. That would also apply erasures from before the expired copy |
+| **Ask all tiers for the id's two lists** | Chosen |
+
+By reasoning, one case remains. The first few copies lie in two tiers, of which the older has been deleted; all that are still listed are dated after the erasure; and an unlisted one that was logged later is dated before it.
+That copy is itself stored without the identifier. An undated replay would keep it, as it does once every old copy has expired.
 
 **Cost.** Up to two entries in each run, for an id with more than four differing copies. A reader needn't know the name, so 0.4 reads these files.
 
-**Test.** `counters.ARecallFindsALaterCopyOnceTheFirstFewHaveExpired` failed before.
+**Test.** `counters.ARecallIsNoLaterThanTheFifthCopyOnceTheFirstFewHaveExpired` failed before the first fix, and `counters.ARecallIsNoLaterThanACopyFromTheMiddleOfARun` before the second.
