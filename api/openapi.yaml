@@ -356,9 +356,17 @@ components:
                 description: What the events of each of batch, stream and inline come to.
                 additionalProperties: { type: [integer, "null"], format: int64 }
         total_events: { type: integer }
+        scored:
+          type: object
+          description: With `at`, the event that arrived in that millisecond, if just one did.
+          required: [id, recounted]
+          properties:
+            id: { type: string }
+            recounted: { type: [integer, "null"], format: int64, description: "Its reply by today's rule, had each event been counted as it arrived." }
+            doubt: { type: string, enum: [overlap, redefined, erased, unrecorded], description: Why the reply may have had another value. }
         reply:
           type: object
-          description: With `at`, if just one event arrived in that millisecond, the value for its reply. `value` beside it is a read's.
+          description: If `scored` has no doubt, the value that was served for that event. `value` beside it is a read's.
           required: [id, value]
           properties:
             id: { type: string }

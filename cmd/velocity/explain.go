@@ -88,7 +88,7 @@ func printExplanation(r *explain.Report) {
 		fmt.Printf("That is without the events up to %s, when it was reset by the id %s.\n", timeText(r.Reset.Time), idText(r.Reset))
 	}
 	if r.Node == "" {
-		printServedReply(r)
+		printScored(r)
 	}
 	if len(r.Events) == 0 {
 		return
@@ -111,15 +111,26 @@ func printExplanation(r *explain.Report) {
 	}
 }
 
-func printServedReply(r *explain.Report) {
-	const rule = "a reply leaves out its own event with exclude_current, and otherwise counts it even from before the window"
-	switch {
-	case r.Reply == nil:
-		fmt.Printf("That is a read's value, and no single event is known to have arrived just then. Unlike a read, %s.\n", rule)
-	case figureText(r.Reply.Value) == figureText(r.Value):
-		fmt.Printf("The reply to %q, which arrived just then, comes to the same.\n", r.Reply.ID)
+// doubtTexts complete the sentence "The log doesn't show what its reply had, because".
+var doubtTexts = map[explain.Doubt]string{
+	explain.Overlap:    "other events of this key may have been on their way just then",
+	explain.Redefined:  "the feature has been added, changed or regrouped since",
+	explain.Erased:     "an erasure may since have taken some of its members",
+	explain.Unrecorded: "it lacks a record of that call, or may lack other events",
+}
+
+func printScored(r *explain.Report) {
+	switch s := r.Scored; {
+	case s == nil:
+		fmt.Println("No single event is known to have arrived just then.")
+	case s.Doubt == "":
+		fmt.Printf("The reply to %q, which arrived just then, can have had no other value than %s.\n", s.ID, figureText(s.Recounted))
 	default:
-		fmt.Printf("That is a read's value. The reply to %q, which arrived just then, comes to %s: %s.\n", r.Reply.ID, figureText(r.Reply.Value), rule)
+		fmt.Printf("%q arrived just then. The log doesn't show what its reply had, because %s.\n", s.ID, doubtTexts[s.Doubt])
+		fmt.Printf("By today's rule and in order of arrival, that reply comes to %s.\n", figureText(s.Recounted))
+	}
+	if r.Scored == nil || figureText(r.Scored.Recounted) != figureText(r.Value) {
+		fmt.Println("Unlike the value above, a reply leaves out its own event with exclude_current, and otherwise counts it even from before the window.")
 	}
 }
 

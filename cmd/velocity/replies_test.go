@@ -72,12 +72,56 @@ features:
 			r := must.Get(c.Admin.Explain(t.Context(), admin.ExplainRequest{
 				Feature: name, Fields: admin.Fields{"card": card}, At: fmt.Sprint(reply.AsOf.UnixMilli()), Page: explain.Page{Limit: 1},
 			}))
-			if r.Reply == nil {
-				t.Fatalf("%s has no reply to %s", name, body)
-			} else if r.Reply.ID != id || figureText(r.Reply.Value) != figureText(served.Value) {
-				t.Errorf("%s was %s for %s, and is explained as %s for %s", name, figureText(served.Value), body, figureText(r.Reply.Value), r.Reply.ID)
+			if r.Scored == nil {
+				t.Fatalf("%s has no scored event for %s", name, body)
+			} else if r.Scored.ID != id || figureText(r.Scored.Recounted) != figureText(served.Value) {
+				t.Errorf("%s was %s for %s, and is explained as %s for %s", name, figureText(served.Value), body, figureText(r.Scored.Recounted), r.Scored.ID)
+			}
+			if isFirst := i%6 == 0; isFirst && (r.Reply == nil || figureText(r.Reply.Value) != figureText(served.Value)) {
+				t.Errorf("%s was %s for a card's only event, and is explained as %+v", name, figureText(served.Value), r.Reply)
 			}
 		}
 		time.Sleep(2 * time.Millisecond) // so that no two share an as_of
 	}
+}
+
+func TestAReplyIsStatedOnlyIfTheLogShowsIt(t *testing.T) {
+	t.Parallel()
+	const features = `
+fields: {card: key, device: key, amount: integer}
+features:
+  - {name: tries, events: auth, by: card, window: 1h%s}
+  - {name: devices, events: auth, by: card, window: 1h, distinct: device}`
+	c := devtest.Start(t, devcluster.Options{Nodes: 1, Shards: 2, Features: featureFile(t, fmt.Sprintf(features, ""))})
+	send := func(id, card string) (asOf int64) {
+		time.Sleep(2 * time.Millisecond) // so that no two share an as_of
+		var reply struct {
+			AsOf time.Time `json:"as_of"`
+		}
+		body := fmt.Sprintf(`{"id":%q,"type":"auth","fields":{"card":%q,"device":"d1","amount":1}}`, id, card)
+		must.Succeed(t, json.Unmarshal([]byte(call(t, c, c.Nodes[0], http.MethodPost, "/v1/events?timeout_ms=20000", body)), &reply))
+		return reply.AsOf.UnixMilli()
+	}
+	expect := func(figure string, at int64, doubt explain.Doubt, text string) {
+		t.Helper()
+		arguments := fmt.Sprint(figure, " --at ", at)
+		r := explanation(t, c, arguments)
+		if r.Scored == nil || r.Scored.Doubt != doubt || (r.Reply == nil) == (doubt == "") {
+			t.Errorf("%s has %+v and %+v, want the doubt %q", figure, r.Scored, r.Reply, doubt)
+		}
+		expectOutput(t, c, "explain "+arguments, 0, text)
+	}
+
+	alone, first, second := send("a", "quiet"), send("b", "busy"), send("c", "busy")
+	expect("tries card=quiet", alone, "", "no other value than 1")
+	expect("devices card=quiet", alone, "", "no other value than 1")
+	expect("tries card=busy", first, explain.Overlap, "on their way")
+	expect("tries card=busy", second, explain.Overlap, "comes to 2")
+
+	expectOutput(t, c, "features apply "+featureFile(t, fmt.Sprintf(features, ", where: {amount: {ge: 500}}")), 0)
+	expect("tries card=quiet", alone, explain.Redefined, "changed")
+
+	again := send("d", "another")
+	expectOutput(t, c, "erase device=d1 --yes", 0)
+	expect("devices card=another", again, explain.Erased, "erasure")
 }

@@ -103,6 +103,14 @@ func (s Sequence) Erasures(marker Marker, from int, fields []string) *Erasures {
 	return x
 }
 
+// Newest returns the latest time of any of them, or zero.
+func (x *Erasures) Newest() int64 {
+	if x == nil {
+		return 0
+	}
+	return x.newest
+}
+
 // Through returns how many of the sequence's tombstones there are up to the last of these.
 func (x *Erasures) Through() int { return x.sequence.Len() }
 

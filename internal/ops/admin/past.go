@@ -83,7 +83,7 @@ func (f *fanout) explainPast(ctx context.Context, request figureRequest, keysSha
 			shards = append(shards, past)
 		}
 	}
-	shards = append(shards, explain.Past{KeptFrom: keptFrom}) // for the logs that came before these
+	shards = append(shards, explain.Past{KeptFrom: keptFrom, Evidence: new(explain.Evidence)}) // for the logs that came before these
 	report, err := explain.At(asked, request.at, request.now, shards, request.Page)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalid, err)

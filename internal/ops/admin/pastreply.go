@@ -27,7 +27,8 @@ const copiesMember = "Copies"
 // otherMembers returns where the rest of its JSON belongs.
 func (p *pastReply) otherMembers() map[string]any {
 	return map[string]any{
-		"Later": &p.Later, "Unsought": &p.Unsought, "Expired": &p.Expired, "KeptFrom": &p.KeptFrom, "Current": &p.Current, "Refusal": &p.Refusal,
+		"Later": &p.Later, "Unsought": &p.Unsought, "Expired": &p.Expired, "KeptFrom": &p.KeptFrom,
+		"Current": &p.Current, "Evidence": &p.Evidence, "Refusal": &p.Refusal,
 	}
 }
 

@@ -20,6 +20,8 @@ type Past struct {
 	KeptFrom int64
 	// Current has up to two different copies on the key that arrived in that very millisecond, whether or not the feature counts them.
 	Current []Copy `json:",omitempty"`
+	// Evidence is nil from a node of release 0.5.
+	Evidence *Evidence
 }
 
 // At recounts a figure as of an earlier time, from what every shard tells. It fails if their logs don't cover its window,
@@ -53,27 +55,9 @@ func At(f *feature.Feature, at, now int64, shards []Past, page Page) (*Report, e
 	}
 	report := figure.Explain(copies, page)
 	report.Value, report.Matches, report.LoggedLater = report.Recounted, true, len(later)
-	report.Reply = figure.replyTo(current, copies)
+	report.Scored = figure.scored(current, copies, shards)
+	report.Reply = report.Scored.reply()
 	return report, nil
-}
-
-// Repeats reports whether another copy has the same id and time, and counts in the same features.
-func (c *Copy) Repeats(other *feature.Fact) bool {
-	return c.ID == other.ID && c.Time == other.Time && c.Counts == other.Counts
-}
-
-// replyTo returns nil unless the current copies are of one event. Those of one millisecond have no order.
-func (g *Figure) replyTo(current, copies []Copy) *Reply {
-	if len(current) == 0 || slices.ContainsFunc(current, func(c Copy) bool { return !c.Repeats(&current[0].Fact) }) {
-		return nil
-	}
-	own := current[0]
-	if resets := g.Feature.Resets; resets != nil { // the event clears itself whichever of its copies is a reset
-		own.Counts |= 1 << resets.Bit
-	}
-	reply := Figure{Feature: g.Feature, AsOf: g.AsOf, current: &own}
-	events, _ := reply.unclearedEvents(copies)
-	return &Reply{ID: own.Text, Value: reply.valueOf(events)}
 }
 
 // restsOnEventBefore reports whether an event that the figure counts, or its reset, is dated before a time.

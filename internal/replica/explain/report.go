@@ -50,20 +50,15 @@ type Report struct {
 	Shard     uint16    `json:"shard"`
 	Positions Positions `json:"positions"`
 
-	Reply *Reply `json:"reply,omitempty"` // if just one event arrived at the earlier time that was asked for
-	Reset *Event `json:"reset,omitempty"` // the last in the window, which has cleared the events up to its time
+	Scored *Scored `json:"scored,omitempty"` // if just one event arrived at the earlier time that was asked for
+	Reply  *Reply  `json:"reply,omitempty"`  // if the log also shows what was served for that event
+	Reset  *Event  `json:"reset,omitempty"`  // the last in the window, which has cleared the events up to its time
 
 	Buckets     []Bucket `json:"buckets"` // newest first, like Events; empty ones are left out
 	TotalEvents int      `json:"total_events"`
 	LoggedLater int      `json:"logged_later,omitempty"` // events that an earlier time leaves out, and may have had
 	Events      []Event  `json:"events"`
 	Next        string   `json:"next,omitempty"` // the cursor of the next page
-}
-
-// A Reply is the value for one event. It differs from a read's with exclude_current, or if the event is dated before the window.
-type Reply struct {
-	ID    string `json:"id"`
-	Value *int64 `json:"value"`
 }
 
 // A Bucket is one step of the window.

@@ -25,4 +25,7 @@ func (r *Report) SetStatus(m *cluster.Map, uptime region.Uptime, route uint64, p
 	}
 	v = intake.NetworkValue(m.Features, f, v, asOf)
 	r.Status, r.Reason, r.AgeMS = v.Status, v.Reason, v.Age.Milliseconds()
+	if r.Reply != nil && v.Status != answer.OK {
+		r.Scored.Doubt, r.Reply = Unrecorded, nil
+	}
 }

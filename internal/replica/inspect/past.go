@@ -55,6 +55,7 @@ func (v View) Past(ctx context.Context, q PastQuery) (explain.Past, error) {
 		return explain.Past{}, errNotCounted
 	}
 	s := pastSearch{View: v, asked: &q, feature: f, key: f.Group.Key(&query), start: f.WindowStart(q.At), at: q.At, step: v.pacer(ctx)}
+	s.Evidence = new(explain.Evidence)
 	from := s.start
 	if !q.WindowOnly {
 		from -= f.IDMemory
@@ -85,6 +86,7 @@ func (s *pastSearch) visit(_ uint64, logged int64, row *event.Row) error {
 		return s.step()
 	}
 	fact, arrived := group.Fact(e), entry.Arrival(e, logged)
+	s.weigh(row, fact, arrived, logged)
 	if arrived == s.at && (len(s.Current) == 0 || len(s.Current) == 1 && !s.Current[0].Repeats(&fact)) {
 		s.Current = append(s.Current, explain.Copy{Fact: fact, Text: string(e.ID())})
 	}

@@ -1,0 +1,98 @@
+package explain
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/velocity/internal/model/feature"
+)
+
+// The log keeps events, and not the values that were served. It shows what a reply had only if that can't have depended on timing,
+// and nothing that the reply rested on has changed since.
+
+// A Doubt is a reason why a reply may have had another value than the log now gives.
+type Doubt string
+
+// The doubts.
+const (
+	// Overlap says that another copy on the key may have been on its way while the reply was made.
+	Overlap Doubt = "overlap"
+	// Redefined says that the feature was added, changed or regrouped after the event.
+	Redefined Doubt = "redefined"
+	// Erased says that an erasure may since have taken a member from a distinct count.
+	Erased Doubt = "erased"
+	// Unrecorded says that the log doesn't show the event's own call. It was imported, restored or moved, or is from before release 0.5.
+	// A node of 0.5 can't tell, and neither can a cluster that may lack events.
+	Unrecorded Doubt = "unrecorded"
+)
+
+// Scored is the one event that arrived at the time that was asked for.
+type Scored struct {
+	ID string `json:"id"`
+	// Recounted is its reply by today's rule, had each event been counted at the moment of its arrival.
+	Recounted *int64 `json:"recounted"`
+	Doubt     Doubt  `json:"doubt,omitempty"`
+}
+
+// A Reply is the value that was served for one event. It differs from a read's with exclude_current, or if the event is dated before the window.
+type Reply struct {
+	ID    string `json:"id"`
+	Value *int64 `json:"value"`
+}
+
+// Evidence is what one shard's log has against stating a reply.
+type Evidence struct {
+	Doubt Doubt `json:",omitempty"`
+	// InFlight has up to two different copies that may have been on their way then. The scored event may be one of them.
+	InFlight []feature.Fact `json:",omitempty"`
+}
+
+// NoteInFlight adds a copy to InFlight, unless that has enough.
+func (e *Evidence) NoteInFlight(fact feature.Fact) {
+	if len(e.InFlight) < 2 && !slices.Contains(e.InFlight, fact) {
+		e.InFlight = append(e.InFlight, fact)
+	}
+}
+
+// Repeats reports whether another copy has the same id and time, and counts in the same features.
+func (c *Copy) Repeats(other *feature.Fact) bool {
+	return c.ID == other.ID && c.Time == other.Time && c.Counts == other.Counts
+}
+
+// scored returns nil unless the current copies are of one event. Those of one millisecond have no order.
+func (g *Figure) scored(current, copies []Copy, shards []Past) *Scored {
+	if len(current) == 0 || slices.ContainsFunc(current, func(c Copy) bool { return !c.Repeats(&current[0].Fact) }) {
+		return nil
+	}
+	own := current[0]
+	doubt := doubtOf(own.Fact, shards)
+	if resets := g.Feature.Resets; resets != nil { // the event clears itself whichever of its copies is a reset
+		own.Counts |= 1 << resets.Bit
+	}
+	reply := Figure{Feature: g.Feature, AsOf: g.AsOf, current: &own}
+	events, _ := reply.unclearedEvents(copies)
+	return &Scored{ID: own.Text, Recounted: reply.valueOf(events), Doubt: doubt}
+}
+
+// doubtOf names an overlap only if there is no other doubt, since those say more about the recounted value.
+func doubtOf(own feature.Fact, shards []Past) Doubt {
+	var stated, overlap Doubt
+	for _, past := range shards {
+		if past.Evidence == nil {
+			return Unrecorded
+		}
+		stated = cmp.Or(stated, past.Evidence.Doubt)
+		if slices.ContainsFunc(past.Evidence.InFlight, func(other feature.Fact) bool { return other != own }) {
+			overlap = Overlap
+		}
+	}
+	return cmp.Or(stated, overlap)
+}
+
+// reply returns nil unless there is a scored event without a doubt.
+func (s *Scored) reply() *Reply {
+	if s == nil || s.Doubt != "" {
+		return nil
+	}
+	return &Reply{ID: s.ID, Value: s.Recounted}
+}
