@@ -15,7 +15,8 @@ func TestARemovedNodesFolderIsToBeKeptWhileALossIsOpen(t *testing.T) {
 	advice := func() string {
 		return must.Get(newLeaver(admin.NodeChange{Action: admin.Replace, Name: "n1", With: "n4"}, m).report(m)).String()
 	}
-	if m.AddOverlookedLoss(1000); strings.Contains(advice(), "delete") {
+	m.Upcoming = m.Features.Renewed(0, nil)
+	if m.AddLoss(cluster.AnyShard, cluster.Unproven, 1000); strings.Contains(advice(), "delete") {
 		t.Errorf("after a loss: %s", advice())
 	}
 	if m.Coverage.CloseGaps(2000); !strings.Contains(advice(), "delete") {

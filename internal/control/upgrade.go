@@ -7,6 +7,17 @@ import (
 	"example.com/velocity/internal/model/version"
 )
 
+// LeaveRetiredVersion returns the map in which the oldest version that this build speaks is active, or nil if m has that or a later one.
+// It needs no operator, since nodes of this build write those formats from their start, and link to no earlier release until then.
+func LeaveRetiredVersion(m *cluster.Map) *cluster.Map {
+	if !m.Active.Retired() {
+		return nil
+	}
+	next := m.Next()
+	next.Active = version.Oldest().Cluster
+	return next
+}
+
 // FinishUpgrade returns the map in which the nodes' newest cluster version is active, or nil if it is in m.
 // A node that didn't answer speaks none. It may come back with either release, so it must first return or be removed.
 func FinishUpgrade(m *cluster.Map, speaks map[cluster.NodeID]version.Cluster) (*cluster.Map, error) {

@@ -84,7 +84,7 @@ func following(m *cluster.Map, self cluster.NodeID, count int) []cluster.NodeID 
 func (c *calls) receiveCall(from cluster.NodeID, mapVersion uint64) {
 	if n := c.node; mapVersion <= n.Map().Version {
 		n.tellUptime(from)
-		n.answerCall(from)
+		n.outbox.send(from, func(dst []byte) []byte { return append(dst, answerItem) })
 	}
 }
 

@@ -238,6 +238,9 @@ func (p plan) nextMap(h host.Host) *cluster.Map {
 		p.controller.Observe(p.now, report)
 	}
 	m := p.layout
+	if next := control.LeaveRetiredVersion(m); next != nil && !m.Provisional() {
+		return next
+	}
 	next := cmp.Or(control.Grant(m, p.requests, h.Wall()), p.controller.Next(p.now, m), control.ForgetStandbys(m, p.silentSince))
 	if m.Provisional() {
 		next = cmp.Or(next, m.Next())

@@ -9,7 +9,6 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/region"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/node/writelog"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
@@ -133,7 +132,7 @@ func (b *handBack) open() {
 		return nil
 	}, func() {
 		lost := cluster.ChangeRequest{Tombstones: b.remains.Tombstones.Without(n.Map().Tombstones)}
-		mayDeclare := m.Active >= version.Second && m.Coverage.Standby == nil // a standby has its source's names
+		mayDeclare := m.Coverage.Standby == nil // a standby has its source's names
 		if logged := b.remains.Defs; first != 0 && mayDeclare && logged != nil && m.Features.Lacking(&logged.Schema) != nil {
 			lost.Names = &logged.Schema
 		}

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"fmt"
 	"path/filepath"
 	"sync/atomic"
@@ -55,12 +54,8 @@ func (n *Node) openMap() (*cluster.Map, error) {
 	if err != nil {
 		return nil, err
 	}
-	kept := newest
-	if n.watchForOverlookedLoss(cmp.Or(stored, newest), newest); n.overlooked.after != 0 {
-		kept = stored
-	}
-	if err = n.writeMap(kept); err == nil { // which also mends a damaged copy
-		stored = kept
+	if err = n.writeMap(newest); err == nil { // which also mends a damaged copy
+		stored = newest
 	} else if stored == nil || stored.ID != newest.ID {
 		return nil, err
 	}
@@ -72,7 +67,7 @@ func (n *Node) openMap() (*cluster.Map, error) {
 			}
 		},
 	}
-	n.saveMap(newest)
+	n.maps.file.Set(newest)
 	return newest, nil
 }
 
@@ -136,7 +131,6 @@ func (n *Node) adoptMap(m *cluster.Map) {
 func (n *Node) moveTo(m *cluster.Map) {
 	former := n.Map()
 	m = m.Inheriting(former)
-	n.watchForOverlookedLoss(former, m)
 	x := &n.maps.exchange
 	if m.Version > former.Version {
 		x.before = former.Erased
@@ -145,7 +139,7 @@ func (n *Node) moveTo(m *cluster.Map) {
 		x.gathering, x.askedAt = cluster.Gathering{}, 0
 	}
 	n.arrange(m)
-	n.saveMap(m)
+	n.maps.file.Set(m)
 	if changed := n.config.MapChanged; changed != nil {
 		n.config.Host.Go(host.Urgent, func() { changed(m) })
 	}

@@ -111,7 +111,6 @@ type Node struct {
 	handBacks    handBacks
 	controlAgent controlAgent
 	lostMaps     lostMaps
-	overlooked   overlookedLoss
 	traffic      Traffic
 	prompt       []byte // scratch
 	pacer        *raft.Pacer
@@ -201,7 +200,6 @@ func (n *Node) tick() {
 	n.retireReplicas()
 	n.seekTombstones()
 	n.handBackKeptLogs()
-	n.recordOverlookedLoss()
 	n.importer.pace.tickDueAt = n.config.Host.Now() + next
 	n.config.Host.After(next, n.tick)
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/storage/trust"
 )
@@ -47,48 +46,32 @@ func (n *Node) sendWords(kind byte, to cluster.NodeID, words []trust.Word) {
 	})
 }
 
-// While nodes may run release 0.4, an observer is only called. The caller's map may be an older copy too, so every answer ends in
-// the observer's words.
-
 func (n *Node) tellObserver(to cluster.NodeID, progress []trust.Word) {
-	if n.Map().Active >= version.Second {
-		n.sendWords(progressItem, to, progress)
-	} else if !n.teller.Answered(to) {
-		n.calls.call(to)
-	}
+	n.sendWords(progressItem, to, progress)
 }
 
-func (n *Node) answerCall(from cluster.NodeID) {
-	n.sendWords(answerItem, from, n.observer.Take(n.Map(), from, nil))
-}
-
-func (n *Node) decodeWords(kind byte, from cluster.NodeID, mapVersion uint64, text []byte) (take func(), err error) {
+func (n *Node) decodeWords(kind byte, from cluster.NodeID, text []byte) (take func(), err error) {
 	var words []trust.Word
 	if len(text) > 0 {
 		err = json.Unmarshal(text, &words)
 	}
 	return func() {
-		switch m := n.Map(); kind {
+		switch kind {
 		case progressItem:
-			n.sendWords(observedItem, from, n.observer.Take(m, from, words))
+			n.sendWords(observedItem, from, n.observer.Take(n.Map(), from, words))
 		case observedItem:
 			n.teller.TakeAnswer(from, words)
 		case passedOnItem:
 			n.judgePassedOn(from, words)
 		case judgedItem:
 			n.observer.NoteJudged(words)
-		case answerItem:
-			if m.Active < version.Second && mapVersion <= m.Version { // a later map may have other observers
-				n.teller.TakeAnswer(from, words)
-			}
-			n.calls.receiveAnswer(from)
 		}
 	}, err
 }
 
 func (n *Node) passWordsOn() {
 	m := n.Map()
-	if m.Active < version.Second || !m.Founded || n.Removed() {
+	if !m.Founded || n.Removed() {
 		return
 	}
 	for _, w := range n.observer.ToPassOn(m) {
@@ -112,14 +95,14 @@ func (n *Node) judgePassedOn(observer cluster.NodeID, words []trust.Word) {
 	}
 }
 
-// reportShortResume has the shard's log record the loss. If that has left the node, or may be read by release 0.4, the map does.
+// reportShortResume has the shard's log record the loss. If that has left the node, the map does.
 func (n *Node) reportShortResume(id cluster.ShardID, r trust.Resume) (recorded bool) {
 	m, here, request := n.Map(), n.Replica(id), cluster.RequestID(id, 0, r.ID)
 	switch {
 	case id != cluster.Control && m.Losses.Answer(request, uint32(r.Document)):
 		return true
 	case here != nil && !slices.Contains(m.Shard(id).Nodes(), n.config.ID): // the shard's own nodes may have all the entries
-	case here != nil && m.Active >= version.Second:
+	case here != nil:
 		here.LogShortfall(r)
 	case id == cluster.Control:
 		return true

@@ -154,12 +154,11 @@ func (n *Node) decodeItem(from cluster.NodeID, mapVersion uint64, kind byte, ite
 	case uptimeItem:
 		return n.decodeUptime(item.Rest())
 	case callItem:
-		if item.Len() > 0 {
-			return n.controlAgent.decodeChangeRequest(item)
-		}
 		return func() { n.calls.receiveCall(from, mapVersion) }, nil
-	case answerItem, progressItem, observedItem, passedOnItem, judgedItem:
-		return n.decodeWords(kind, from, mapVersion, item.Rest())
+	case answerItem:
+		return func() { n.calls.receiveAnswer(from) }, nil
+	case progressItem, observedItem, passedOnItem, judgedItem:
+		return n.decodeWords(kind, from, item.Rest())
 	case changeRequestItem:
 		return n.controlAgent.decodeChangeRequest(item)
 	}

@@ -8,7 +8,6 @@ import (
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/region"
-	"example.com/velocity/internal/model/version"
 )
 
 // followedCluster returns a running cluster whose standby last spoke some milliseconds ago.
@@ -16,7 +15,6 @@ func followedCluster(t *testing.T, silence int64) *garbledCluster {
 	c := newGarbledCluster(t, 1)
 	c.Run(3 * time.Second)
 	next := c.nodes[0].Map().Next()
-	next.Active = version.Second
 	next.Coverage.Own.NoteFollower(region.Follower{Cluster: "standby", Follows: "backup", AsOf: c.Wall() - silence, Since: c.Wall()})
 	if err := c.nodes[0].ProposeMap(next); err != nil {
 		t.Fatal(err)
@@ -71,10 +69,6 @@ func TestAClusterInDoubtStoresEventsAndFlagsTheirValues(t *testing.T) {
 	c.nodes[0].uptime.NoteLook("another", c.Wall())
 	c.Run(2 * time.Second)
 	c.expect(t, false, answer.Stored, answer.Stale)
-	for _, s := range c.sessions {
-		s.OfLastRelease = true
-	}
-	c.expect(t, false, answer.Unknown, answer.Stale)
 	c.nodes[0].uptime.NoteLook("backup", c.Wall())
 	c.Run(2 * time.Second)
 	forgetUptime(c.nodes[0])

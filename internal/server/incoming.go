@@ -6,7 +6,6 @@ import (
 
 	"example.com/velocity/internal/coordinator/relay"
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/transport/link"
 	"example.com/velocity/internal/transport/security"
@@ -97,8 +96,6 @@ func (in incoming) serveCaller(conn *link.Conn, c *connection, caller security.C
 	case !guard.granted.Role.Includes(security.Client): // it came only for the map
 		conn.Close()
 		return nil
-	case in.hello.Speaks < version.Second:
-		begin = s.beginSessionOfLastRelease
 	}
 	return conn.ServeOn(thread, func(send func([]byte)) link.Handler {
 		guard.Handler = begin(send)
@@ -109,12 +106,6 @@ func (in incoming) serveCaller(conn *link.Conn, c *connection, caller security.C
 
 // beginSession passes a coordinator's frames to the node.
 func (s *server) beginSession(send func([]byte)) link.Handler { return s.node.NewSession(send) }
-
-func (s *server) beginSessionOfLastRelease(send func([]byte)) link.Handler {
-	session := s.node.NewSession(send)
-	session.OfLastRelease = true
-	return session
-}
 
 func (s *server) relaySession(c *connection, who security.Caller) link.Begin {
 	caller := relay.Caller{

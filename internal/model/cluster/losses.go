@@ -12,7 +12,7 @@ import (
 )
 
 // A shard that goes on after an accepted risk leaves a region.Gap, as if another cluster had taken the events that it may lack.
-// So values, exports and backups show the loss as they do a forced promotion's, also in release 0.4. A Loss says more of that gap.
+// So values, exports and backups show the loss as they do a forced promotion's. A Loss says more of that gap.
 
 const (
 	// Unproven is the AsOf of a loss that may have taken events of any age.
@@ -77,27 +77,13 @@ func (m *Map) NoteFoundLate() {
 	t.Gaps[len(t.Gaps)-1].Late = t.Standby != nil && t.HasBeenActive()
 }
 
-// AddOverlookedLoss is AddLoss for a request that release 0.4 has granted, which records none.
-func (m *Map) AddOverlookedLoss(until int64) {
-	m.record(Loss{Shard: AnyShard, AsOf: Unproven, Map: m.Version, Definitions: m.LatestFeatures().Version, Keys: routing.AllKeys}, until)
-}
-
-// OverlooksLossSince reports that a shard has resumed after an accepted risk since some definitions, and that no loss says so.
-func (m *Map) OverlooksLossSince(former *feature.Set) bool {
-	accounted := former.RenewedFor
-	for _, l := range m.Losses {
-		accounted = slices.Concat(accounted, l.Granted)
-	}
-	overlooked := func(id uint64) bool { return (&ChangeRequest{ID: id}).IsOfResume() && !slices.Contains(accounted, id) }
-	return slices.ContainsFunc(m.LatestFeatures().RenewedFor, overlooked) && !m.Losses.CoverAllAfter(former.Version)
-}
-
 // HasOpenLoss reports whether any has a gap that no operator has closed.
 func (m *Map) HasOpenLoss() bool {
 	return slices.ContainsFunc(m.Coverage.Gaps, func(g region.Gap) bool { return g.Open() && m.Losses[g.Cluster].AsOf != 0 })
 }
 
-// Answer reports whether a loss was recorded for a request that followed some definitions. An overlooked one names no request.
+// Answer reports whether a loss was recorded for a request that followed some definitions. One that release 0.5 recorded
+// on behalf of a leader of 0.4 names no request.
 func (ls Losses) Answer(request uint64, after uint32) bool {
 	for _, l := range ls {
 		if slices.Contains(l.Granted, request) || l.Granted == nil && l.Definitions > after {
@@ -105,11 +91,6 @@ func (ls Losses) Answer(request uint64, after uint32) bool {
 		}
 	}
 	return false
-}
-
-// CoverAllAfter reports whether one of AnyShard came after a version of the definitions.
-func (ls Losses) CoverAllAfter(version uint32) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(ls)), func(l Loss) bool { return l.Shard == AnyShard && l.Definitions > version })
 }
 
 func (m *Map) record(l Loss, until int64) {

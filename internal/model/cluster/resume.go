@@ -115,9 +115,9 @@ type ChangeRequest struct {
 	Forks []feature.Skip
 	// LostShard says that the log has given keys to a shard that the map has forgotten, with their events.
 	LostShard bool
-	// Account is nil in a request of release 0.4, which can't read one either.
+	// Account says what the shard may have lost. A request that only brings tombstones or names has none.
 	Account *Account
-	// Names are the fields and event types of a kept log, some of which the map has lost. Release 0.4 can't read them either.
+	// Names are the fields and event types of a kept log, some of which the map has lost.
 	Names *feature.Schema
 	// Tombstones are a batch of those that are in the log, and not in the map.
 	Tombstones event.TombstoneList

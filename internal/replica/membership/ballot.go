@@ -6,8 +6,6 @@ import (
 	"example.com/velocity/internal/replica/message"
 )
 
-// Release 0.4 has one round. It neither reads nor sends the last field of these messages, so its grant answers both rounds.
-
 type ballot struct {
 	term uint64
 	end  logEnd

@@ -6,7 +6,6 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/message"
 	"example.com/velocity/internal/replica/raft"
@@ -41,11 +40,9 @@ type beat struct {
 	known                  [cluster.MaxSeats]uint64
 	proven                 proof
 	reminders              []trust.Reminder
-	homes                  []uint64 // only received; see homes.go
-	moves                  []move   // only sent
-	mapVersion, tombstones uint64   // of its node's map
-	recounted              uint64   // as in a Core
-	latestResume           uint64   // see history.go
+	mapVersion, tombstones uint64 // of its node's map
+	recounted              uint64 // as in a Core
+	latestResume           uint64 // see history.go
 	history                trust.History
 
 	held                   bool // by its log, its disk is that of the seat's keeper, perhaps under an id that it has given up
@@ -66,7 +63,7 @@ type beat struct {
 	timely                 bool // a majority agrees with its clock
 	storesNothing          bool // as in a Condition
 	slowDisk               bool // a write of its log has lately taken long
-	heedsFrames            bool // it takes reminders from the start of a frame, as release 0.4 doesn't
+	retiredFlag            bool // ignored. Release 0.5 always sets it, so its bit can't be used again
 
 	needsReminders bool // not sent; see NeedsReminders
 }
@@ -75,7 +72,7 @@ func (b *beat) flags() []*bool {
 	return []*bool{
 		&b.held, &b.seated, &b.serving, &b.voter, &b.leading, &b.follows, &b.led, &b.blank, &b.damaged, &b.releases, &b.prompt,
 		&b.shortOfMemory, &b.asksForReplica, &b.handedOver, &b.accepted, &b.unconfirmed, &b.timely, &b.storesNothing, &b.unobserved,
-		&b.slowDisk, &b.heedsFrames,
+		&b.slowDisk, &b.retiredFlag,
 	}
 }
 
@@ -90,23 +87,17 @@ func (b *beat) Append(dst []byte) []byte {
 		b.saved, b.end.term, b.end.index, uint64(b.seat), uint64(b.reach), uint64(b.shed), b.proven.stamp, b.proven.index,
 		b.mapVersion, b.tombstones, b.recounted)
 	dst = codec.AppendUvarints(dst, b.known[:]...)
-	dst = codec.AppendUvarints(dst, uint64(len(b.reminders)+len(b.moves)))
-	for _, r := range b.reminders {
-		dst = appendReminder(dst, r, move{})
-	}
-	for _, m := range b.moves {
-		dst = appendReminder(dst, trust.Reminder{Shard: m.shard}, m)
-	}
-	return b.appendHistory(append(dst, 0)) // no homes
+	dst = AppendReminders(dst, b.reminders)
+	return b.appendHistory(append(dst, unused))
 }
 
-// unused fills a field that only release 0.4 reads.
+// unused fills a field that has lost its meaning. The fields are positional, so release 0.5 still expects it.
 const unused = 0
 
-func appendReminder(dst []byte, r trust.Reminder, m move) []byte {
+func appendReminder(dst []byte, r trust.Reminder) []byte {
 	dst = codec.AppendUvarints(dst, uint64(r.Shard), r.Holder, unused, r.Term, r.Index)
 	dst = codec.AppendUvarints(dst, r.Known[:]...)
-	return codec.AppendUvarints(dst, m.tag, m.incarnation, m.home, r.Promise.ID, r.Promise.Term)
+	return codec.AppendUvarints(dst, unused, unused, unused, r.Promise.ID, r.Promise.Term)
 }
 
 func readReminder(in *codec.Reader) (r trust.Reminder) {
@@ -128,9 +119,7 @@ func decodeBeat(r *codec.Reader) *beat {
 		*flag = flags>>i&1 != 0
 	}
 	b.reminders = ReadReminders(r)
-	for left := r.Uvarint(); left > 0 && r.Err() == nil; left-- {
-		b.homes = append(b.homes, r.Uvarint())
-	}
+	r.Uvarint() // unused
 	b.readHistory(r)
 	if b.seat >= cluster.MaxSeats {
 		r.Fail()
@@ -138,7 +127,7 @@ func decodeBeat(r *codec.Reader) *beat {
 	return b
 }
 
-// readPromise passes over the bare tag that release 0.4 has in this place, as that release passes over a whole id.
+// readPromise passes over the bare tag that a note of release 0.4 has in this place.
 func readPromise(r *codec.Reader) trust.Promise {
 	if p := (trust.Promise{ID: r.Uvarint(), Term: r.Uvarint()}); p.ID != trust.Tag(p.ID) {
 		return p
@@ -198,7 +187,7 @@ func (b *beats) describe() beat {
 		blank: position.Term == 0 || condition.LogSetAside || b.disk.State() == trust.Lost, damaged: condition.LogSetAside || condition.LogDamaged,
 		shortOfMemory: condition.ShortOfMemory, shed: condition.Shed, accepted: b.acceptedWith != nil, unconfirmed: b.unconfirmed(),
 		timely: b.elections.clock.trusted(now, b.Host.Wall()), storesNothing: condition.StoresNothing,
-		unobserved: b.disk.MayBeOlder() && b.owner.AwaitsObservers(), slowDisk: b.elections.diskIsSlow(), heedsFrames: true,
+		unobserved: b.disk.MayBeOlder() && b.owner.AwaitsObservers(), slowDisk: b.elections.diskIsSlow(),
 		mapVersion: b.Node.Map().Version, tombstones: uint64(b.Node.Map().Erased.Count), recounted: uint64(b.Amended),
 	}
 }
@@ -232,23 +221,13 @@ func (b *beats) askForProofs() {
 	}
 }
 
-// mayRunLastRelease doesn't go by an old beat, since the peer may have gone back to release 0.4.
-func (b *beats) mayRunLastRelease(p *peer, now time.Duration) bool {
-	return b.Node.Map().Active < version.Second && (!p.heedsFrames || now-p.heardAt > forgetAfter)
-}
-
 // send reminds a peer of all its node's logs, unless both serve. The beat that lets it count on this replica so also brings
-// whatever another shard knows against its folder. Release 0.4 looks for those in the beat itself, and later ones in its frame.
+// whatever another shard knows against its folder. Those reminders go once at the start of the frame.
 func (b *beats) send(own beat, to *peer) {
 	own.echo, own.proven = to.stamp, to.proof
 	now := b.Host.Now()
-	ofAll := !b.peers.servesInMajority(now) || !to.serving && now-to.heardAt < aliveFor
-	if ofAll && b.mayRunLastRelease(to, now) {
-		own.reminders = b.disk.Folder().RemindersFor(to.node)
-	} else {
-		own.reminders, own.needsReminders = b.peers.remindersFor(to.node), ofAll
-	}
-	own.moves = b.savedMovesOf(to.node)
+	own.reminders = b.peers.remindersFor(to.node)
+	own.needsReminders = !b.peers.servesInMajority(now) || !to.serving && now-to.heardAt < aliveFor
 	if own.latestResume = b.History().Latest(); own.latestResume != to.latestResume {
 		own.history = b.History()
 	}

@@ -12,7 +12,7 @@ type diverged struct {
 	id uint64
 	// founding says that the sender is about to resume the shard. No entry can then tell a holder that it has lost its seat.
 	founding bool
-	// waived says that an operator has accepted the loss of the entries that differ. Release 0.4 neither sends nor reads it.
+	// waived says that an operator has accepted the loss of the entries that differ.
 	waived bool
 }
 

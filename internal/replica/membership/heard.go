@@ -12,22 +12,15 @@ import (
 // a disk that has gone back in time is found out even after every machine has rebooted.
 type heard struct {
 	id, incarnation, saved uint64
-	home                   uint64 // see homes.go
 }
 
 // with returns what is known after another beat.
 func (h heard) with(b *beat) heard {
 	latest := heard{id: b.id, incarnation: b.known[b.seat], saved: b.saved}
-	if len(b.homes) > 0 {
-		latest.home = b.homes[len(b.homes)-1]
-	}
 	if !sameDisk(h.id, b.id) || latest.incarnation > h.incarnation { // it may have resumed from an older log, as an operator asked
 		return latest
 	}
 	h.saved = max(h.saved, b.saved)
-	if h.home == 0 || slices.Contains(b.homes, h.home) { // or else the beat is from a folder that was left behind
-		h.home = latest.home
-	}
 	return h
 }
 
@@ -56,7 +49,7 @@ func (ps *peers) heardOf(id uint64) heard {
 	return heard{}
 }
 
-func (h heard) isEvidence() bool { return h.saved != 0 || h.home != 0 }
+func (h heard) isEvidence() bool { return h.saved != 0 }
 
 // logShowsMoreThan reports that the node has drained in a later incarnation than it was heard in.
 func (ps *peers) logShowsMoreThan(h heard) bool {
@@ -71,23 +64,23 @@ type note struct {
 	heard    []heard
 }
 
-// withHomes starts a note. Those of release 0.3 have no homes, and start with a Raft id.
-const withHomes = 0
+// notePrefix starts a note. Those of release 0.3 start with a Raft id, and have neither promises nor unused fields.
+const notePrefix = 0
 
 func (n note) encode() []byte {
-	data := codec.AppendUvarints(nil, withHomes, unused, uint64(len(n.promises)))
+	data := codec.AppendUvarints(nil, notePrefix, unused, uint64(len(n.promises)))
 	for _, p := range n.promises {
 		data = codec.AppendUvarints(data, p.ID, p.Term)
 	}
 	for _, h := range n.heard {
-		data = codec.AppendUvarints(data, h.id, h.incarnation, h.saved, h.home)
+		data = codec.AppendUvarints(data, h.id, h.incarnation, h.saved, unused)
 	}
 	return data
 }
 
 func decodeNote(data []byte) (n note) {
-	in, hasHomes := codec.NewReader(data), len(data) > 0 && data[0] == withHomes
-	if hasHomes {
+	in, prefixed := codec.NewReader(data), len(data) > 0 && data[0] == notePrefix
+	if prefixed {
 		in.Byte()
 		in.Uvarint() // unused
 		for left := in.Uvarint(); left > 0 && in.Err() == nil; left-- {
@@ -98,8 +91,8 @@ func decodeNote(data []byte) (n note) {
 	}
 	for in.Len() > 0 && in.Err() == nil {
 		h := heard{id: in.Uvarint(), incarnation: in.Uvarint(), saved: in.Uvarint()}
-		if hasHomes {
-			h.home = in.Uvarint()
+		if prefixed {
+			in.Uvarint() // unused
 		}
 		n.heard = append(n.heard, h)
 	}

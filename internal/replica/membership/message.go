@@ -24,7 +24,7 @@ func Decode(kind byte, r *codec.Reader) Message {
 	case message.BallotKind:
 		return decodeBallot(r)
 	case message.GrantKind:
-		return grant{r.Uvarint(), r.Uvarint(), r.Bool(), r.Len() > 0 && r.Bool()}
+		return grant{r.Uvarint(), r.Uvarint(), r.Bool(), r.Bool()}
 	}
 	return nil
 }

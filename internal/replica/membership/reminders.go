@@ -16,7 +16,7 @@ func NeedsReminders(m message.Message) bool {
 func AppendReminders(dst []byte, reminders []trust.Reminder) []byte {
 	dst = codec.AppendUvarints(dst, uint64(len(reminders)))
 	for _, r := range reminders {
-		dst = appendReminder(dst, r, move{})
+		dst = appendReminder(dst, r)
 	}
 	return dst
 }

@@ -37,8 +37,8 @@ func TestAnObserverThatReturnsLateHasTheLossFlagged(t *testing.T) {
 	}{
 		"plain":       {version.Second, (*stage).rollBackUnseen},
 		"past a join": {version.Second, (*stage).rollBackPastAJoin},
-		"past the upgrade": {version.First, func(s *stage, t *testing.T) []*simfs.FS {
-			return s.rollBackPast(t, func(next *cluster.Map) { next.Active = version.Second })
+		"past the upgrade": {version.Second, func(s *stage, t *testing.T) []*simfs.FS {
+			return s.rollBackPast(t, func(next *cluster.Map) { next.Active = version.Third })
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -134,7 +134,7 @@ func (w *world) makeMaps(count int) {
 // Either map may have the higher version, or both the same.
 func TestANewerDiskBringsBackItsEventsAndErasuresUnderTheirNames(t *testing.T) {
 	t.Parallel()
-	for _, active := range []version.Cluster{version.First, version.Second} {
+	for _, active := range []version.Cluster{version.Second, version.Third} {
 		for _, lead := range []int{-5, 0, 5} {
 			t.Run(fmt.Sprint(active, lead), func(t *testing.T) {
 				t.Parallel()
@@ -156,10 +156,7 @@ func TestANewerDiskBringsBackItsEventsAndErasuresUnderTheirNames(t *testing.T) {
 				h.makeMaps(-lead)
 				h.meet()
 				h.mustEndFlagged()
-				want := map[string]string{"early": "both=both ", "late": "both=both later=later "}
-				if active >= version.Second {
-					want["early"] += "lost=lost "
-				}
+				want := map[string]string{"early": "both=both lost=lost ", "late": "both=both later=later "}
 				if got := h.labels(); !maps.Equal(got, want) {
 					t.Errorf("got %q, want %q", got, want)
 				}

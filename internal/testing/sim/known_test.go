@@ -3,13 +3,11 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/model/answer"
-	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
@@ -77,29 +75,6 @@ func TestKnownBugAnAcceptedRiskRunsAShardTwice(t *testing.T) {
 		m.debts = nil
 	}
 	clear(w.network.cut)
-}
-
-// No simulated node runs release 0.4, so the third node's log is left as that would leave it: without the resume's promises.
-func TestKnownBugAFolderLeftBehindPassesBesideTheLastRelease(t *testing.T) {
-	t.Parallel()
-	s := newStageOfThree(t)
-	right := s.resumeWithAnEmptyFolder(t, func() { cutLinks(s.leader, "can't reach one node", true, true, s.followers[1:]) })
-	log := must.Get(s.openLog(s.leader.disk, dataDir+"/shards/0/log"))
-	state := log.State()
-	note := codec.NewReader(state.Note)
-	head := codec.AppendUvarints(nil, note.Uvarint(), note.Uvarint(), 0)
-	for range 2 * note.Uvarint() {
-		note.Uvarint()
-	}
-	state.Note = slices.Concat(head, note.Rest())
-	must.Succeed(t, errors.Join(log.Append(nil, state), log.Close()))
-	s.showsLostEvent(t, "a folder that is left behind while a shard has two releases")
-	for i, m := range s.followers {
-		m.cutPower()
-		m.disk = right[i]
-	}
-	s.leader.cutPower()
-	s.leader.wipe()
 }
 
 func TestKnownBugARestartForgetsADoubtThatCouldNotBeSaved(t *testing.T) {

@@ -90,10 +90,10 @@ func TestALateObserverIsHeardWhateverBecameOfTheResumedNodes(t *testing.T) {
 func TestALateObserverIsHeardByCopiesFromBeforeTheUpgradeWhoseMapHasChanged(t *testing.T) {
 	t.Parallel()
 	for _, changes := range []int{1, 3} {
-		w := settledWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 4, Shards: 1, Risks: true, Active: version.First})
+		w := settledWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 4, Shards: 1, Risks: true, Active: version.Second})
 		w.drainAll(w.machines[3:])
 		w.resumeUnobserved(w.machines[:3], func() {
-			w.operator.changeMap(func(next *cluster.Map) { next.Active = version.Second })
+			w.operator.changeMap(func(next *cluster.Map) { next.Active = version.Third })
 		})
 		w.makeMaps(changes)
 		for range 2 { // the observer keeps its word, which mustn't count twice

@@ -23,7 +23,7 @@ func (w *world) spends(c *caller, g *group) (values []answer.Value) {
 
 func TestValuesAreStaleAfterAnAcceptedRiskUntilTheirWindowsHavePassed(t *testing.T) {
 	t.Parallel()
-	for _, active := range []version.Cluster{version.First, version.Second} {
+	for _, active := range []version.Cluster{version.Second, version.Third} {
 		w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Shards: 1, Risks: true, Active: active})
 		w.gentle = false
 		w.traffic.sendTraffic(w.Now() + 25*time.Second)

@@ -3,8 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"example.com/velocity/internal/model/version"
 )
 
 // Work that grows with the trouble would keep a cluster in it.
@@ -27,26 +25,4 @@ func TestNodesWithManyShardsSendLittleMoreWithoutAMajority(t *testing.T) {
 		each()
 	}
 	w.awaitHealth("after the cut")
-}
-
-func TestManyShardsStartWithFewBytesBeforeTheUpgradeIsFinished(t *testing.T) {
-	t.Parallel()
-	sentWhileWaiting := func(active version.Cluster) int {
-		w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 40, Memory: 16 << 20, Active: active})
-		w.gentle = false
-		defer w.network.hinderKind(hindrance{kind: raftMessage})()
-		for _, m := range w.machines {
-			m.cutPower()
-		}
-		for _, m := range w.machines {
-			m.start()
-		}
-		w.Run(time.Second)
-		before := w.network.sent
-		w.Run(time.Second)
-		return w.network.sent - before
-	}
-	if before, after := sentWhileWaiting(version.First), sentWhileWaiting(version.Second); before > 2*after {
-		t.Errorf("the nodes send %d bytes a second, and %d once the upgrade is finished", before, after)
-	}
 }

@@ -51,8 +51,8 @@ func TestAStateFromAnAbandonedHistoryIsGivenUp(t *testing.T) {
 	s.operator.accept(older, s.leader)
 }
 
-// No list of resumes shows it, as none would under a leader of release 0.4.
-func TestAStateFromAnAbandonedHistoryIsGivenUpBesideTheLastRelease(t *testing.T) {
+// No list of resumes shows it, as none would in a state from release 0.4.
+func TestAStateFromAnAbandonedHistoryIsGivenUpWithoutAListOfResumes(t *testing.T) {
 	s, _, older := strandRebased(t)
 	older.start()
 	s.operator.accept(older, s.leader)

@@ -6,11 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/storage/simfs"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -36,8 +34,8 @@ func TestAnObserverFindsOutCopiesFromBeforeTheUpgradeWasFinished(t *testing.T) {
 	for _, nodes := range []int{4, 5} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			t.Parallel()
-			s := newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: nodes, Shards: 1, Active: version.First})
-			right := s.rollBackPast(t, func(next *cluster.Map) { next.Active = version.Second })
+			s := newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: nodes, Shards: 1, Active: version.Second})
+			right := s.rollBackPast(t, func(next *cluster.Map) { next.Active = version.Third })
 			s.startHolders()
 			s.Run(10 * time.Second)
 			s.mustAskAnOperator(t, right)
@@ -51,8 +49,8 @@ func TestAnAnswerFromALaterMapIsNotAnObservers(t *testing.T) {
 	for late := time.Duration(0); late < time.Second; late += 100 * time.Millisecond {
 		t.Run(late.String(), func(t *testing.T) {
 			t.Parallel()
-			s := newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: 4, Shards: 1, Active: version.First})
-			right := s.rollBackPast(t, func(next *cluster.Map) { next.Active = version.Second })
+			s := newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: 4, Shards: 1, Active: version.Second})
+			right := s.rollBackPast(t, func(next *cluster.Map) { next.Active = version.Third })
 			s.spare.start()
 			s.Run(11*time.Second + late)
 			s.network.hindered = nil
@@ -103,24 +101,9 @@ func TestKnownBugOlderDisksFromBeforeAnObserverJoinedThatIsDown(t *testing.T) {
 	s.Ruin = true
 }
 
-func TestALossThatAnEarlierReleaseGrantedIsFlagged(t *testing.T) {
-	t.Parallel()
-	for risk, want := range map[uint64]answer.Status{0: answer.OK, 1 << 48: answer.Stale} {
-		w := settledWorldOf(t, Options{Seed: 1, Seats: 3, Shards: 1, Risks: true, Active: version.First})
-		w.operator.changeMap(func(next *cluster.Map) {
-			next.Upcoming = next.Features.Renewed(0, []uint64{cluster.RequestID(0, 1, risk)})
-		})
-		w.Run(3 * time.Second)
-		if v := w.spends(w.callers[0], w.ledger.groups[0])[0]; v.Status != want || len(w.newestMap().Losses) > 1 {
-			t.Errorf("a spend is %+v, with the losses %+v", v, w.newestMap().Losses)
-		}
-		w.operator.acceptLoss()
-	}
-}
-
 func TestALossBeforeTheUpgradeEndsLetsEarlierErasedIdentifiersBeUsed(t *testing.T) {
 	t.Parallel()
-	x := newErasure(calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Risks: true, Active: version.First}))
+	x := newErasure(calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Risks: true, Active: version.Second}))
 	x.erase()
 	x.awaitOffDisk()
 	x.Run(2 * time.Minute)
@@ -128,55 +111,4 @@ func TestALossBeforeTheUpgradeEndsLetsEarlierErasedIdentifiersBeUsed(t *testing.
 	x.operator.accept(x.machines[0], x.machines[1:]...)
 	x.awaitHealth("after the resume")
 	must.Succeed(t, x.payAnew())
-}
-
-// grantAsTheLastRelease gives every node a map that lets a shard resume without a loss, and holds back any later one.
-func (w *world) grantAsTheLastRelease(t *testing.T) (leader *machine) {
-	t.Helper()
-	w.operator.changeMap(func(next *cluster.Map) {
-		next.Upcoming = next.Features.Renewed(0, []uint64{cluster.RequestID(0, 1, 1<<48)})
-	})
-	leader, cutOff := w.machines[w.machines[0].node.Replica(cluster.Control).Leader()-1], map[*machine]bool{}
-	w.mustAwait("the grant", func() bool {
-		for _, m := range w.machines {
-			if !cutOff[m] && m.node.Map().Upcoming != nil {
-				cutOff[m] = true
-				w.network.hinderKind(hindrance{from: m, kind: raftMessage})
-			}
-		}
-		return len(cutOff) == len(w.machines)
-	})
-	if w.Run(time.Second); len(w.newestMap().Losses) > 0 {
-		t.Fatal("the loss is recorded already")
-	}
-	return leader
-}
-
-func TestKnownBugALossThatAnEarlierReleaseGrantedIsOKUntilItIsRecorded(t *testing.T) {
-	t.Parallel()
-	w := settledWorldOf(t, Options{Seed: 1, Seats: 3, Shards: 1, Risks: true, Active: version.First})
-	w.grantAsTheLastRelease(t)
-	var wrong error
-	if v := w.spends(w.callers[0], w.ledger.groups[0])[0]; v.Status == answer.OK {
-		wrong = fmt.Errorf("a spend is %+v", v)
-	}
-	knownbug.Shows(t, "a loss that release 0.4 granted, before a control seat has recorded it", wrong)
-	w.network.hindered = nil
-	w.bringAllBack()
-	w.operator.acceptLoss()
-}
-
-func TestALossThatAnEarlierReleaseGrantedOutlastsRestarts(t *testing.T) {
-	t.Parallel()
-	w := settledWorldOf(t, Options{Seed: 1, Seats: 3, Shards: 1, Risks: true, Active: version.First})
-	leader := w.grantAsTheLastRelease(t)
-	for _, m := range w.machines {
-		m.kill()
-	}
-	leader.wipe() // it has logged a loss, as one of release 0.4 would not have
-	w.network.hindered = nil
-	if w.bringAllBack(); len(w.newestMap().Losses) != 1 {
-		t.Errorf("the losses are %+v", w.newestMap().Losses)
-	}
-	w.operator.acceptLoss()
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -63,6 +64,19 @@ func TestAnUpgradedClusterTakesEarlierCallersButNoEarlierNode(t *testing.T) {
 		if err := hello.Check(m, 2); (err != nil) != peer {
 			t.Errorf("with peer %v, got %v", peer, err)
 		}
+	}
+}
+
+func TestOnlyNodesOfThisReleaseTakeUpAClusterAtARetiredVersion(t *testing.T) {
+	for active, refused := range map[version.Cluster]bool{version.First: true, version.Oldest().Cluster: false} {
+		m := &cluster.Map{Cluster: "blue", Fingerprint: "f1", Active: active}
+		last, own := NewHello(m, 1, 2), NewHello(m, 1, 2)
+		last.Peer, last.Speaks = true, version.Oldest().Cluster
+		own.Peer, own.Speaks = true, version.Newest().Cluster
+		if err := last.Check(m, 2); (err != nil) != refused {
+			t.Errorf("under version %d, a node of the last release gets %v", active, err)
+		}
+		must.Succeed(t, own.Check(m, 2))
 	}
 }
 
