@@ -8,17 +8,20 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/platform/host/simhost"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/storage/simfs"
 	"example.com/velocity/internal/storage/witness"
+	"example.com/velocity/internal/testing/must"
 )
 
 const (
@@ -175,9 +178,27 @@ func (c *testCluster) read(key ...intake.Field) map[string]int64 {
 func (c *testCluster) eachReplica(visit func(*replica.Replica)) {
 	for _, n := range c.nodes {
 		for _, shard := range n.Map().Shards {
-			visit(n.Replica(shard.ID))
+			if r := n.Replica(shard.ID); r != nil {
+				visit(r)
+			}
 		}
 	}
+}
+
+// finishUpgrade does what the command does, and waits until every node has the new map.
+func (c *testCluster) finishUpgrade() {
+	c.t.Helper()
+	speaks := map[cluster.NodeID]version.Cluster{}
+	for _, member := range c.nodes[0].Map().Nodes {
+		speaks[member.ID] = version.Newest().Cluster
+	}
+	if next := must.Get(control.FinishUpgrade(c.nodes[0].Map(), speaks)); next != nil {
+		c.must(c.nodes[0].ProposeMap(next))
+	}
+	for _, n := range c.nodes {
+		c.await("the end of the upgrade", func() bool { return n.Map().Active == version.Newest().Cluster })
+	}
+	c.coordinator.SetMap(c.nodes[0].Map())
 }
 
 func (c *testCluster) recompute() {

@@ -13,6 +13,7 @@ import (
 
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/storage/simfs"
@@ -173,6 +174,16 @@ func checkArchive(t *testing.T, packed []byte, keepsViews bool) {
 		t.Error("a packed payment isn't recognised")
 	}
 	c.checkCounts("with segments")
+	c.checkAudits()
+
+	if want := max(m.Active, version.Oldest().Cluster); c.nodes[0].Map().Active != want {
+		t.Errorf("cluster version %d is active, not %d", c.nodes[0].Map().Active, want)
+	}
+	c.finishUpgrade()
+	c.Run(time.Minute)
+	c.checkCounts("once the upgrade is finished")
+	c = start(t, disk.Clone(), m, c.Now())
+	c.checkCounts("after a restart under the newest version")
 	c.checkAudits()
 }
 

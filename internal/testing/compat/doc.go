@@ -1,13 +1,15 @@
 // Package compat tests that this version reads what earlier ones stored.
 //
-// Each archive in testdata holds the folders of three nodes that recorded one fixed history, and were then killed. They run on
-// simulated time, so the events never expire. Releases 0.1 to 0.4 wrote formats-4-released, -5-released, -6 and -7-released.
-// The one in testdata/imported has another history. testdata/binary has what only a real process writes: a backup, exports,
-// a witness and an identity.
+// Each archive in testdata holds the folders of nodes that recorded one fixed history, and were then killed. They run on
+// simulated time, so the events never expire. Releases 0.1 to 0.5 wrote formats-4-released, -5-released, -6, -7-released and
+// -8-released, all at cluster version 1. Release 0.5 also wrote formats-8-upgraded, with four nodes that finished the upgrade to
+// version 2 halfway through the history. Those have observers' files, stamped events, and a shortfall whose loss was accepted.
+// The archives in testdata/imported and testdata/flagged have other histories. testdata/binary has what only a real process
+// writes: a backup, exports, a witness and an identity.
 //
 // Other tests build each of devtest.Releases, upgrade a real cluster of it under load, and run the examples of its manual.
 //
 // Never replace the files of a release. Add the next one's once its formats are final, and then its commit to devtest.Releases:
 //
-//	go test ./internal/testing/compat -run Fresh -save testdata/formats-8-released.tar.gz -keep testdata/binary/0.5
+//	go test ./internal/testing/compat -run Fresh -save testdata/formats-9-released.tar.gz -keep testdata/binary/0.6
 package compat

@@ -10,6 +10,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/platform/host/simhost"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/entry"
@@ -85,6 +86,7 @@ func writeHistory(t *testing.T) *simfs.FS {
 	if err != nil {
 		t.Fatal(err)
 	}
+	m.Active = version.Newest().Cluster
 	disk := simfs.New(1)
 	c := start(t, disk, m, 70*time.Second)
 	c.recordPayments(0, recomputed)
