@@ -187,6 +187,7 @@ func (m *Mender) takeEntry(given givenEntry) {
 func (m *Mender) mendIfSafe() {
 	d, entries, same := m.queue[0], m.fetched, false
 	switch {
+	case !m.IsRunning() && m.open.Log.Archive.AwaitsCommit(d): // a replay learns of no commits, so this is no progress
 	case !m.compared:
 		m.run(func() error {
 			same = m.open.Log.Archive.Had(d, entries, m.pace)

@@ -84,6 +84,13 @@ func (m mark) held(encoded, data []byte) bool {
 	return r.Byte() == kindColumns && r.Uvarint() == m.first && r.Uint32() == vfs.Checksum(0, encoded)
 }
 
+// AwaitsCommit reports that a damaged file has uncommitted entries. Those may yet be replaced, so Mend leaves it alone.
+func (a *Archive) AwaitsCommit(d FileError) bool { return a.log.view.Load().endsUncommitted(&d.file) }
+
+func (v *view) endsUncommitted(f *file) bool {
+	return v.lists(f) && v.end(v.position(f.number)) > v.state.Commit+1
+}
+
 // Mend writes a damaged file again, with some entries, in order, in the place of its Gaps. It blocks.
 // It reports false if it must be called again, as while another file is being replaced.
 func (a *Archive) Mend(d FileError, entries []Entry, pace func()) (done bool, _ error) {
@@ -98,15 +105,14 @@ func (a *Archive) Mend(d FileError, entries []Entry, pace func()) (done bool, _ 
 				return fmt.Errorf("%w: entry %d is of term %d, not %d", ErrRefused, e.Index, term, e.Term)
 			}
 		}
-		i := v.position(d.file.number)
-		if v.end(i) > v.state.Commit+1 {
+		if v.endsUncommitted(&d.file) {
 			return nil
 		}
 		a.patch.Store(&entries)
 		defer a.patch.Store(nil)
 		err := a.dropPruned(nil, pace) // it may have the name that the new file needs
 		if err == nil {
-			done, err = a.writeAgain(v, i, unedited, pace)
+			done, err = a.writeAgain(v, v.position(d.file.number), unedited, pace)
 		}
 		return err
 	})

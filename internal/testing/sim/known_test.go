@@ -3,7 +3,6 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -150,16 +149,4 @@ func TestKnownBugALossOfUnknownAgeRefusesErasedIdentifiers(t *testing.T) {
 	x.operator.accept(x.machines[0], x.machines[1:]...)
 	x.awaitHealth("after the resume")
 	knownbug.Shows(t, "an accepted risk has a once-erased identifier refused", x.payAnew())
-}
-
-// The cause isn't known, so this replays the seed that showed it. If a change shifts that run, search for another.
-func TestKnownBugADamagedLogCanWaitBesideAServingMajority(t *testing.T) {
-	t.Parallel()
-	var broken error
-	if report := Run(told(Options{Seats: 3, Seed: 102002980})); len(report.Broken) > 0 {
-		if broken = errors.New(report.Broken[0]); len(report.Broken) > 1 || !strings.HasSuffix(report.Broken[0], "didn't recover after the faults") {
-			t.Fatal(report.Broken)
-		}
-	}
-	knownbug.Shows(t, "a replica with a damaged log is neither mended nor rebuilt", broken)
 }

@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"bytes"
+	"errors"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/replica/delivery"
+	"example.com/velocity/internal/storage/shardlog"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -90,5 +93,35 @@ func TestAReplayWaitsForTheLastPeerUntilAnOperatorGivesThatUp(t *testing.T) {
 		}
 		mend()
 		bringBack()
+	}
+}
+
+// A file is mended only once all its entries are committed, and a replica that is still replaying learns of no commits.
+func TestAReplayGivesUpADamagedFileThatEndsInAnUncommittedEntry(t *testing.T) {
+	t.Parallel()
+	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, LogFile: 1 << 20})
+	w.gentle = false
+	m := w.machines[0]
+	m.kill()
+	w.traffic.sendTraffic(w.Now() + time.Second)
+	w.Run(5 * time.Second)
+
+	const dir = dataDir + "/shards/0/log"
+	log, peers := must.Get(w.openLog(m.disk, dir)), must.Get(w.openLog(w.machines[1].disk.Clone(), dir))
+	var entries []shardlog.Entry
+	must.Succeed(t, peers.Scan(log.Last()+1, peers.Last(), func(e shardlog.Entry) error {
+		e.Data = bytes.Clone(e.Data)
+		entries = append(entries, e)
+		return nil
+	}))
+	state := log.State()
+	state.Term, state.Commit = peers.State().Term, peers.Last()-1
+	must.Succeed(t, log.Append(entries, state))
+	must.Get(log.Roll())
+	must.Succeed(t, errors.Join(log.Close(), peers.Close()))
+
+	m.recountDamagedLog(t)
+	if w.awaitHealth("after the damage"); !m.foundDamage {
+		t.Error("no damage was met")
 	}
 }
