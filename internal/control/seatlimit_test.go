@@ -7,7 +7,6 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature/featurefile"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -22,15 +21,12 @@ func TestMoreShardsThanTheNodesCanServeAreRefused(t *testing.T) {
 	for id := range cluster.NodeID(6) {
 		nodes = append(nodes, cluster.Node{ID: id + 1, Name: fmt.Sprint("n", id+1)})
 	}
-	if CheckFounding(must.Get(cluster.NewMap("c", "", nodes, 3, 513, defs)), version.Second) == nil {
+	if CheckFounding(must.Get(cluster.NewMap("c", "", nodes, 3, 513, defs))) == nil {
 		t.Error("six nodes are founded with 513 shards")
 	}
 	m := must.Get(cluster.NewMap("c", "", nodes, 3, 500, defs))
-	for active, most := range map[version.Cluster]int{version.First: 500, version.Second: 512} {
-		m.Active = active
-		if fits, over := CheckShards(m, most), CheckShards(m, most+1); fits != nil || !errors.Is(over, ErrRefused) {
-			t.Errorf("under version %d, %d shards give %v, and one more %v", active, most, fits, over)
-		}
+	if fits, over := CheckShards(m, 512), CheckShards(m, 513); fits != nil || !errors.Is(over, ErrRefused) {
+		t.Errorf("512 shards give %v, and one more %v", fits, over)
 	}
 	for fixed, want := range map[int]error{426: nil, 427: ErrRefused, 513: nil} {
 		if _, err := Depart(FixShards(m, fixed), allWell{}, "n1", cluster.Removing, ""); !errors.Is(err, want) {

@@ -6,7 +6,6 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/placement"
-	"example.com/velocity/internal/model/version"
 )
 
 // A cluster has one shard for each group of nodes that can hold one, unless an operator has fixed the number.
@@ -22,39 +21,31 @@ func FixShards(m *cluster.Map, count int) *cluster.Map {
 	return next
 }
 
-const (
-	// seatsOnNode is how many seats of data shards a node may have. Each beats ten times a second, and has a log of its own to sync.
-	seatsOnNode = 256
-	// seatsWhileUpgrading is lower, since the beats that release 0.4 reads grow with the square of a node's seats.
-	seatsWhileUpgrading = 64
-)
+// seatsOnNode is how many seats of data shards a node may have. Each beats ten times a second, and has a log of its own to sync.
+const seatsOnNode = 256
 
-// shardsThatFit returns the most that give no node more than so many seats, if they are spread evenly.
-func shardsThatFit(m *cluster.Map, seats int) int { return staying(m) * seats / m.Seats() }
+// shardsThatFit returns the most that give no node more than seatsOnNode, if they are spread evenly.
+func shardsThatFit(m *cluster.Map) int { return staying(m) * seatsOnNode / m.Seats() }
 
 // CheckShards refuses a growth to more shards than the nodes can serve.
 func CheckShards(m *cluster.Map, count int) error {
 	if count <= len(m.Shards) {
 		return nil
 	}
-	return checkFit(m, count, m.Active)
+	return checkFit(m, count)
 }
 
-// CheckFounding does so for a new cluster of some version. It also refuses definitions that no change of features could keep.
-func CheckFounding(m *cluster.Map, active version.Cluster) error {
+// CheckFounding does so for a new cluster. It also refuses definitions that no change of features could keep.
+func CheckFounding(m *cluster.Map) error {
 	if err := CheckDefinitions(m.Features); err != nil {
 		return refuse("%v", err)
 	}
-	return checkFit(m, len(m.Shards), active)
+	return checkFit(m, len(m.Shards))
 }
 
-func checkFit(m *cluster.Map, count int, active version.Cluster) error {
-	most, advice := shardsThatFit(m, seatsOnNode), "ask for fewer, or add nodes"
-	if active < version.Second {
-		most, advice = shardsThatFit(m, seatsWhileUpgrading), `"velocity upgrade finish" allows more`
-	}
-	if count > most {
-		return refuse("%d nodes can serve at most %d shards; %s", staying(m), most, advice)
+func checkFit(m *cluster.Map, count int) error {
+	if most := shardsThatFit(m); count > most {
+		return refuse("%d nodes can serve at most %d shards; ask for fewer, or add nodes", staying(m), most)
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -57,7 +56,7 @@ func (c *Coordinator) askPart(call *Call, p *part, now time.Duration) {
 		f.Flags &^= wire.Alone
 	}
 	call.seats = append(call.seats, seat{f, len(f.rows)})
-	if kind == wire.Write && call.unstamped && c.view.layout.Active >= version.Second {
+	if kind == wire.Write && call.unstamped {
 		f.Rows = event.AppendLiveRow(f.Rows, flags, p.Groups, call.sentEvent(), call.eventTime, call.AsOf)
 	} else {
 		f.Rows = event.AppendRow(f.Rows, flags, p.Groups, call.sentEvent())

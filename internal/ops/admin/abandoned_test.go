@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -17,7 +16,6 @@ import (
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/node"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -147,17 +145,4 @@ func TestAChangeThatStillWaitsIsNotMadeAgainAfterAnother(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestKnownBugAChangeThatASeatOfTheLastReleaseMadeIsMadeAgain(t *testing.T) {
-	var broken error
-	synctest.Test(t, func(t *testing.T) {
-		network, shared := newLateNetwork()
-		ignoreTicket := func(r *http.Request) { r.URL.RawQuery = "count=5" }
-		network.loseAnswer(t, askShards("5"), ignoreTicket, func() { network.succeed(t, askShards(AutoShards)) })
-		if shared.m.FixedShards != 0 {
-			broken = errors.New("the second change was undone")
-		}
-	})
-	knownbug.Shows(t, "a change that still waits is made twice", broken)
 }

@@ -109,7 +109,7 @@ type start struct {
 	Fingerprint string `json:"fingerprint"`
 	MapDigest   string `json:"map_digest"`
 	HasBelonged bool   `json:"has_belonged"`
-	// Speaks is its newest cluster version. A node of release 0.4 leaves it out.
+	// Speaks is its newest cluster version.
 	Speaks      version.Cluster `json:"speaks"`
 	JustStarted bool            `json:"just_started"`
 }
@@ -158,13 +158,13 @@ func (h *handler) init(r *http.Request) (*Init, error) {
 				control.ErrRefused, m.Nodes[0].Name, n.Name)
 		}
 	}
-	spokenByAll := slices.MinFunc(starts, func(a, b *start) int { return cmp.Compare(a.Speaks, b.Speaks) }).Speaks
-	if err := control.CheckFounding(m, spokenByAll); err != nil {
+	if err := control.CheckFounding(m); err != nil {
 		return nil, err
 	}
 	if !r.URL.Query().Has(noOthers) && slices.ContainsFunc(starts, func(s *start) bool { return s.JustStarted }) {
 		return &Init{WaitsFor: "a moment, in case a running cluster has these nodes as members"}, nil
 	}
+	spokenByAll := slices.MinFunc(starts, func(a, b *start) int { return cmp.Compare(a.Speaks, b.Speaks) }).Speaks
 	_, silent = askAll[done](r.Context(), h.Others, m, http.MethodPost, fmt.Sprint(localInitPath, standbyQuery(asksForStandby(r)), "&active=", spokenByAll))
 	return &Init{New: true, WaitsFor: cmp.Or(silent, "every shard to start"), Lost: h.foundingIsLost(r.Context())}, nil
 }

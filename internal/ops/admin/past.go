@@ -64,8 +64,8 @@ func (f *fanout) explainPast(ctx context.Context, request figureRequest, keysSha
 	query := inspect.PastQuery{Feature: request.Feature, Key: request.Key, At: request.at, HomesHaveMoved: mayHaveRelogged(f.m), WindowOnly: true}
 	claim := f.gathering.Claim(ctx)
 	defer claim.End()
-	start, admit := asked.WindowStart(request.at), admitWithin(claim)
-	shards, err := f.gatherPast(ctx, query, start, admit)
+	admit := admitWithin(claim)
+	shards, err := f.gatherPast(ctx, query, admit)
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +74,7 @@ func (f *fanout) explainPast(ctx context.Context, request figureRequest, keysSha
 		if len(query.EarlierOf) > mostListedIDs {
 			return nil, fmt.Errorf("%w: the key has over %d events; %w", errInvalid, mostListedIDs, inspect.ErrTooManyEvents)
 		}
-		earlier, err := f.gatherPast(ctx, query, start, admit)
+		earlier, err := f.gatherPast(ctx, query, admit)
 		if err != nil {
 			return nil, err
 		}
@@ -92,10 +92,10 @@ func (f *fanout) explainPast(ctx context.Context, request figureRequest, keysSha
 	return report, nil
 }
 
-// gatherPast picks out the copies that it has asked for, since release 0.4 sends all.
-func (f *fanout) gatherPast(ctx context.Context, query inspect.PastQuery, windowStart int64, admit func() error) (shards []explain.Past, _ error) {
+// gatherPast asks one replica of each shard.
+func (f *fanout) gatherPast(ctx context.Context, query inspect.PastQuery, admit func() error) (shards []explain.Past, _ error) {
 	for _, reply := range eachShard(f, func(id cluster.ShardID) pastReply {
-		reply := pastReply{admit: admit, skips: func(c *explain.Copy) bool { return !query.Wants(&c.Fact, windowStart) }}
+		reply := pastReply{admit: admit}
 		if _, err := f.askAny(ctx, id, localPastPath, query, &reply); err != nil {
 			reply.err = err
 		}

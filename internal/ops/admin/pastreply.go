@@ -16,9 +16,8 @@ type pastReply struct {
 	explain.Past
 	Refusal string
 
-	skips    func(*explain.Copy) bool // may be nil
-	admit    func() error             // is called for each further copy that is kept
-	admitted int                      // also from a reply that broke off
+	admit    func() error // is called for each further copy that is kept
+	admitted int          // also from a reply that broke off
 	err      error
 }
 
@@ -84,9 +83,6 @@ func (p *pastReply) readCopies(in *json.Decoder) error {
 		var c explain.Copy
 		if err := in.Decode(&c); err != nil {
 			return err
-		}
-		if p.skips != nil && p.skips(&c) {
-			continue
 		}
 		if p.Copies = append(p.Copies, c); len(p.Copies) > p.admitted {
 			if p.admitted, p.err = len(p.Copies), p.admit(); p.err != nil {

@@ -15,13 +15,13 @@ import (
 	"example.com/velocity/internal/testing/must"
 )
 
-// wholePastReply is as release 0.4 encodes and decodes it.
+// wholePastReply is encoded and decoded in one piece, by the library.
 type wholePastReply struct {
 	explain.Past
 	Refusal string
 }
 
-func TestAStreamedPastIsWhatTheLastReleaseWritesAndReads(t *testing.T) {
+func TestAStreamedPastIsWhatTheLibraryWritesAndReads(t *testing.T) {
 	for _, copies := range [][]explain.Copy{nil, {{Text: `a"]`}}, slices.Repeat([]explain.Copy{{Text: "b", Index: 7}}, 1000)} {
 		want := pastReply{Past: explain.Past{Copies: copies, Later: []event.Hash{{Hi: 1}}, Expired: true, KeptFrom: 5}, Refusal: "no"}
 		var streamed bytes.Buffer

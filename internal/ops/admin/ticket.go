@@ -25,7 +25,7 @@ var (
 // A ticket lets a control seat find out whether the node that asked for a change still waits for it.
 // A seat builds only on maps that existed during that wait, so it can't undo a change that was asked for afterwards.
 type ticket struct {
-	id      string // empty from release 0.4
+	id      string
 	asker   cluster.NodeID
 	base    uint64 // the version of the asker's map as the wait began
 	version uint64 // of the latest map that is known to have existed during the wait
@@ -51,8 +51,6 @@ func ticketOf(r *http.Request) ticket {
 // use notes the ticket in the next map, so that no seat makes the change again if the first one's answer is lost.
 func (t *ticket) use(next *cluster.Map) (*cluster.Map, error) {
 	switch {
-	case t.id == "":
-		return next, nil
 	case next.Tickets.Has(t.id):
 		return nil, errReplaced
 	case !next.Tickets.ReachBackTo(t.base):
@@ -67,7 +65,7 @@ func (h *handler) extendTicket(ctx context.Context, t *ticket, m *cluster.Map) (
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	switch asker := m.Node(t.asker); {
-	case t.id == "" || m.Version <= t.version:
+	case m.Version <= t.version:
 		return nil
 	case t.asker == h.Self:
 		err = h.checkTicket(t.id)

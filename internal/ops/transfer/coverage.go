@@ -10,16 +10,13 @@ import (
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/model/feature/featurefile"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/server/httpapi"
 )
 
-// A coverageRequest may instead have definitions for a standby to take. Release 0.4 sends and reads them only as a feature file.
+// A coverageRequest may instead have definitions for a standby to take.
 type coverageRequest struct {
 	control.CoverageChange
 	Definitions *feature.Set `json:"definitions,omitempty"`
-	FeatureFile string       `json:"feature_file,omitempty"`
 	// Replaces is the version of the definitions that the sender went by, so that a late request undoes no later one.
 	Replaces *uint32 `json:"replaces,omitempty"`
 }
@@ -33,9 +30,6 @@ func (s *Sender) ChangeCoverage(ctx context.Context, from *cluster.Map, change c
 // It changes nothing if the standby no longer has those of from.
 func (s *Sender) FollowFeatures(ctx context.Context, from *cluster.Map, wanted *feature.Set) (*cluster.Map, error) {
 	request := coverageRequest{Definitions: wanted, Replaces: new(from.LatestFeatures().Version)}
-	if from.Active < version.Second && !from.Coverage.IsBlank() { // a node of 0.4 would leave a blank standby with gaps
-		request.FeatureFile = wanted.File()
-	}
 	return s.postCoverage(ctx, from, request)
 }
 
@@ -52,15 +46,11 @@ func (s *Sender) postCoverage(ctx context.Context, from *cluster.Map, request co
 
 func (h *handler) changeCoverage(ctx context.Context, w http.ResponseWriter, body io.Reader, now int64) {
 	var request coverageRequest
-	err := json.NewDecoder(body).Decode(&request)
-	wanted := request.Definitions
-	if err == nil && wanted == nil && request.FeatureFile != "" {
-		wanted, err = featurefile.ParseWritten(request.FeatureFile)
-	}
-	if err != nil {
+	if err := json.NewDecoder(body).Decode(&request); err != nil {
 		httpapi.WriteError(w, http.StatusBadRequest, "invalid_request", err.Error())
 		return
 	}
+	wanted := request.Definitions
 	h.replyWithMap(w, h.node.ChangeMap(ctx, func(m *cluster.Map) (*cluster.Map, error) {
 		if request.Replaces != nil && *request.Replaces != m.LatestFeatures().Version {
 			return nil, nil

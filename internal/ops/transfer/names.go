@@ -23,7 +23,7 @@ func namesOf(s *feature.Schema) string {
 	return fmt.Sprintf("%d-%d-%.8x", len(s.Fields), len(s.Types), sha256.Sum256(text))
 }
 
-// checkNames passes a chunk without any, as commands of release 0.4 send.
+// checkNames returns an error unless the cluster still has the names that a chunk was encoded under. A chunk may give none.
 func checkNames(own *feature.Schema, names string) error {
 	if names == "" {
 		return nil

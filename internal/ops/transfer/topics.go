@@ -12,7 +12,7 @@ import (
 	"example.com/velocity/internal/server/httpapi"
 )
 
-// NoteTopics adds some to the cluster's map. A node of release 0.4 refuses that.
+// NoteTopics adds some to the cluster's map.
 func (s *Sender) NoteTopics(ctx context.Context, topics cluster.Topics) error {
 	body, _ := json.Marshal(topics) // it holds only numbers
 	return s.OnAnyNode(ctx, "the topics' ids", func(node Client) error {

@@ -35,17 +35,17 @@ func TestTheLastReleaseIsUpgradedOneNodeAtATimeAndCanGoBack(t *testing.T) {
 	underLoadFrom(t, last, c, func() {
 		roll(t, own, c.Nodes[1:]...)
 		fail(t, reach(c, "upgrade", "finish"), "n1 runs an earlier one")
-		operate(last, "2", version.First)
+		operate(last, "2", version.Oldest().Cluster)
 		roll(t, own, c.Nodes[0])
-		operate(own, "1", version.First)
+		operate(own, "1", version.Oldest().Cluster)
 		expired := filepath.Join(t.TempDir(), "expired.jsonl") // which leaves a note in the definitions
 		must.Succeed(t, os.WriteFile(expired, []byte(`{"id": "old", "type": "auth", "time": "2020-01-01T00:00:00Z", "fields": {"card": "c"}}`), 0o600))
 		succeed(t, reach(c, "import", expired))
 		roll(t, last, c.Nodes...)
-		operate(last, "1", version.First)
+		operate(last, "1", version.Oldest().Cluster)
 		roll(t, own, c.Nodes...)
 		succeed(t, reach(c, "upgrade", "finish"))
-		operate(own, "1", version.Second)
+		operate(own, "1", version.Newest().Cluster)
 
 		first := c.Nodes[0]
 		first.Stop()

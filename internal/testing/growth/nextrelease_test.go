@@ -46,7 +46,7 @@ var nextRelease = []struct{ file, pattern, replacement string }{
 	// Leaders log a new kind of entry.
 	{"replica/replica.go", `r.member.Tick,`, `$0 func() {
 		active := r.core.Node.Map().Active.Formats()
-		if active.Release == "next" && r.core.Group.Leading() && r.core.Host.Rand()%16 == 0 { r.core.Group.Propose([]byte{active.LastEntry}) }
+		if active.Release == "next" && r.core.Raft.Leading() && r.core.Host.Rand()%16 == 0 { r.core.Raft.Propose([]byte{active.LastEntry}) }
 	},`},
 	{"replica/machine.go", `import \(`, `$0 next_ "example.com/velocity/internal/model/version"`},
 	{"replica/machine.go", `case kind == entry.Backfill:`, `case kind == next_.Newest().LastEntry: next_.Used("entry"); $0`},

@@ -14,7 +14,6 @@ import (
 
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/testing/devtest"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/tools/devcluster"
 )
@@ -169,18 +168,9 @@ func TestAProxyFollowsAClusterThatGoesBackAndIssuesItsVersionsAgain(t *testing.T
 	})
 }
 
-func TestKnownBugAProxyOfTheLastReleaseSwapsValuesAfterARollback(t *testing.T) {
+func TestAProxyOfTheLastReleaseFollowsAClusterThatGoesBack(t *testing.T) {
 	t.Parallel()
 	r := prepareRollback(t, devtest.LastRelease.Binary(t))
 	r.goBackUnseen()
-	var got map[string]int64
-	awaitThat(t, "the proxy answers", func() bool {
-		got, _ = okValues("http://"+r.proxy.Addr+"/v1/counts", rolledBackCard) // a failure gives no value
-		return len(got) == 2
-	})
-	var broken error
-	if !maps.Equal(got, map[string]int64{"sum": 503, "max": 500}) {
-		broken = fmt.Errorf("amounts of 3 and 500 give %v", got)
-	}
-	knownbug.Shows(t, "a proxy of 0.4 keeps its features after the cluster has gone back", broken)
+	r.awaitValues("/v1/counts", rolledBackCard, map[string]int64{"sum": 503, "max": 500})
 }

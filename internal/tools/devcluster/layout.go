@@ -11,7 +11,6 @@ import (
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/tools/ports"
 )
 
@@ -66,7 +65,7 @@ func (l *layout) checkFounding(defs *feature.Set) error {
 	if err != nil {
 		return err
 	}
-	return control.CheckFounding(m, version.Newest().Cluster)
+	return control.CheckFounding(m)
 }
 
 // choosePorts gives the first node the port asked for. The others keep theirs if they can, or take the next free ones.
