@@ -64,6 +64,7 @@ func (c *backtestCommand) Run(ctx context.Context) (err error) {
 	took := time.Since(began)
 	fmt.Fprintf(os.Stderr, "Wrote %s (%s, %.0f rows/s).\n",
 		english.Plural(int(report.Rows), "row", ""), took.Round(time.Millisecond), float64(report.Rows)/took.Seconds())
+	warnOfMissingLineEnd(report.NoLastLineEnd...)
 	if report.DroppedType > 0 {
 		fmt.Fprintf(os.Stderr, "%d got no values, as no feature names their event type.\n", report.DroppedType)
 	}

@@ -24,7 +24,8 @@ type listFlags struct {
 	Trim      bool     `group:"List" env:"-" help:"Drop spaces around cells."`
 	AsNumber  []string `group:"List" placeholder:"NAME" env:"-" help:"Fields in which 43.00 is 43."`
 	AsText    []string `group:"List" placeholder:"NAME" env:"-" help:"Fields whose cells are taken as they are."`
-	OneHeader bool     `group:"List" env:"-" help:"Vouch that no files were joined and no quote is stray, so that a cell such as giftcard, or one of several lines, is a value."`
+	OneHeader bool     `group:"List" env:"-" xor:"headers" help:"Vouch that no lists were joined and no quote is stray, so that a field's name, or a cell of several lines, is a value."`
+	Joined    bool     `group:"List" env:"-" xor:"headers" help:"Skip lines that repeat the header, since lists were joined there."`
 }
 
 // An eraseList has a request for each cell.
@@ -46,9 +47,12 @@ func (f *listFlags) open(defs *feature.Set, everyField bool) (eraseList, error) 
 }
 
 func (f *listFlags) read(in io.Reader, defs *feature.Set, everyField bool) (list eraseList, _ error) {
-	table, err := source.ReadList(in, defs, f.Encoding, f.OneHeader)
+	table, err := source.ReadList(in, defs, source.ListOptions{Encoding: f.Encoding, OneHeader: f.OneHeader, Joined: f.Joined})
 	if err != nil {
 		return list, fmt.Errorf("%s: %w", f.From, err)
+	}
+	if table.NoLastLineEnd {
+		warnOfMissingLineEnd(f.From)
 	}
 	for _, row := range table.Rows {
 		for i, column := range table.Columns {

@@ -21,12 +21,12 @@ func TestAListToEraseIsReadAsPeopleSaveIt(t *testing.T) {
 	want := []admin.EraseRequest{{Fields: admin.Fields{"card": "c1"}}, {Fields: admin.Fields{"email": "a@b.c"}}}
 	for text, problem := range map[string]string{
 		"card,email\nc1,a@b.c":                                                "",
-		"\xef\xbb\xbfCard;E-mail\r\nc1;a@b.c":                                 `"E-mail" is none of the fields`,
+		"\xef\xbb\xbfCard;E-mail\r\nc1;a@b.c":                                 "column 2 is none of the fields",
 		"\xef\xbb\xbfsep=;\r\nCard;Email;\r\n\"c1\";;\r\n;;\r\n; a@b.c ;\r\n": "",
 		"card, email\rc1, a@b.c\r":                                            "",
-		"card,email\nc1,\ncard,email\n,a@b.c\n":                               "",
+		"card,email\nc1,\ncard,email\n,a@b.c\n":                               "--joined",
 		must.Get(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("card\temail\r\nc1\ta@b.c")): "",
-		"card,email\nc1,\nemail,card\na@b.c,\n": "line 3 is another header",
+		"card,email\nc1,\nemail,card\na@b.c,\n": "line 3 has a field's name",
 		"card,email\nc1":                        "line 2: the row has 1 cells",
 		"card\nc1\n\nc2 ":                       `line 4, column "card": the value has spaces`,
 		"card\nNULL":                            "--null",

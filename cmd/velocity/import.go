@@ -24,7 +24,8 @@ type importCommand struct {
 	Resume     bool          `help:"Go on where the same import was interrupted."`
 	Rejects    string        `placeholder:"FILE" help:"Where problems are listed. The default is NAME.rejected.csv in this folder, and none in a dry run."`
 	RawRejects bool          `help:"Put the rows themselves in that file too, raw identifiers included."`
-	Complete   bool          `help:"Vouch that the files have all the history that the cluster lacks, so that features which wait for it become ok. It takes no pipe." env:"-"`
+	Complete   bool          `help:"Vouch that the files have all the history that the cluster lacks, so that features which wait for it become ok. It takes no pipe, and no CSV file without its last line end." env:"-"`
+	Stream     bool          `help:"Load a packed pipe as it comes, without room in the temporary folder. If it is damaged, garbled rows may load before its checksum fails." env:"-"`
 	Empty      string        `enum:",backup,skip" default:"" placeholder:"backup|skip" help:"Whether an empty file is the backup of a cluster without events, or nothing to load."`
 	Rate       uint          `placeholder:"N" help:"Load at most this many rows a second, to leave room for live traffic."`
 	Wait       time.Duration `default:"2m" help:"How long to keep trying when no node stores the events."`
@@ -121,7 +122,7 @@ func (c *importCommand) Run(ctx context.Context) error {
 func (c *importCommand) options(ctx context.Context) (o importer.Options, clock current.Clock, err error) {
 	o = importer.Options{
 		Files: c.Files, DryRun: c.DryRun, Resume: c.Resume, Rate: int(c.Rate), Patience: c.Wait, Rejects: c.Rejects,
-		RawRejects: c.RawRejects, Complete: c.Complete, Empty: importer.EmptyFile(c.Empty), StateDir: stateDir(),
+		RawRejects: c.RawRejects, Complete: c.Complete, Stream: c.Stream, Empty: importer.EmptyFile(c.Empty), StateDir: stateDir(),
 	}
 	if o.Rejects == "" && !c.DryRun {
 		o.Rejects = filepath.Base(c.Files[0]) + ".rejected.csv"
@@ -189,6 +190,8 @@ func (c *importCommand) printReport(r importer.Report, rejects string, took time
 	for _, example := range r.Examples {
 		fmt.Fprintln(os.Stderr, example)
 	}
+	showUndeclared(r.Undeclared)
+	warnOfMissingLineEnd(r.NoLastLineEnd...)
 	if r.PartialBackup != "" {
 		fmt.Fprintf(os.Stderr, "This is not a whole backup, so it can't close a gap: %s. "+
 			"If it was split, name all its parts in one command.\n", r.PartialBackup)

@@ -34,6 +34,7 @@ func run(args []string) int {
 	}
 	if err := command.Run(); err != nil {
 		fmt.Fprintln(os.Stderr, "velocity:", err)
+		showUndeclared(err)
 		return exitFailed
 	}
 	return 0

@@ -28,7 +28,8 @@ func TestARoundedNumberIsNoKeyOnAnyWayIn(t *testing.T) {
 		node + "/v1/events": event, node + "/v1/counts": "{" + fields + "}", node + "/v1/admin/erase": "{" + fields + "}",
 		proxy + "/v1/events": event, proxy + "/v1/counts": "{" + fields + "}",
 	} {
-		response := must.Get(http.Post("http://"+url, "", strings.NewReader(body)))
+		response, err := http.Post("http://"+url, "", strings.NewReader(body))
+		must.Succeed(t, err)
 		reply := string(must.Get(io.ReadAll(response.Body)))
 		must.Succeed(t, response.Body.Close())
 		if !strings.Contains(reply, cause) {

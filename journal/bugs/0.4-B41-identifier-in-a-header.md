@@ -9,4 +9,4 @@
 **Cost.** A real header with such a name gets numbers too.
 
 **Left.** An identifier that looks like a word, and is used as a column's or a JSON member's name, is repeated. Nothing tells `tok_visa` there from a mistyped field, which the message has to name, as the reply to a live event does.
-`importer.KnownBugAMessageRepeatsAnIdentifierThatStandsInTheHeader` shows it.
+Messages now [give the column's number](../joined-files.md#names-in-messages). `importer.AnUndeclaredNameReachesNoMessageOrFile` tests that.

@@ -10,7 +10,7 @@
 
 **Cost.** A packed file that is cut short loads nothing. A packed backup is read once more.
 
-**What stays.** A lone pipe whose amounts need no survey loads as it comes. We tried having a packed one wait in `$TMPDIR`, which ends that. But it fails `importer.ALonePipeWithARenamedColumnNeedsNoTemporaryFile`: a pipe is how input that fits on no local disk is loaded.
-`importer.KnownBugAPackedPipeLoadsBeforeItsChecksumIsSeen` shows it.
+**Pipes.** A lone pipe whose amounts needed no survey still loaded as it came. We tried having a packed one wait in `$TMPDIR`, which ends that. But it failed `importer.ALonePipeWithARenamedColumnNeedsNoTemporaryFile`: a pipe is how input that fits on no local disk is loaded.
+[It now waits after all](../joined-files.md#packed-pipes), and `--stream` is for such input.
 
 **Test.** `importer.NoRowOfAFileLoadsBeforeItsChecksumIsSeen` fails without the fix.

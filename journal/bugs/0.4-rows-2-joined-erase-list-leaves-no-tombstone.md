@@ -24,4 +24,4 @@ Every such job would pass `--one-header`, and lose the check for ordinary joins 
 
 **Test.** `velocity.AListThatWouldEraseOtherIdentifiersIsRefused`. `AValueMayEndInANameByChance` and `ACellThatEndsInANameNeedsOneHeader` now expect the option for lists that passed by a guess.
 A separate check found both as strict on joined lists, but for one case, which is back. On sound lists they ask less, and that bug's expected failure had been dropped.
-`velocity.KnownBugAListIsRefusedIfATokenEndsInAFieldsName` and `KnownBugAJoinedListWithoutAValidCellHidesTheLastCard` show what is open.
+We later [deleted this guess](../joined-files.md), since it refused sound lists.

@@ -66,7 +66,7 @@ func TestALonePipeWithARenamedColumnNeedsNoTemporaryFile(t *testing.T) {
 	pipes := []string{pipeOf(t, table), pipeOf(t, gzipped(table)), pipeOf(t, zstdOf(table))}
 	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "absent"))
 	for _, pipe := range pipes {
-		o.Files, o.Reading = []string{pipe}, renaming("pan", "card").scaled(0)
+		o.Files, o.Reading, o.Stream = []string{pipe}, renaming("pan", "card").scaled(0), pipe != pipes[0]
 		if report, err := Run(t.Context(), o); err != nil || report.Loaded != 20_000 || len(c.Distinct()) != 20_000 {
 			t.Errorf("got %+v, %v", report, err)
 		}

@@ -15,6 +15,7 @@ import (
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/formats/source"
+	"example.com/velocity/internal/ops/formats/spelling"
 	"example.com/velocity/internal/ops/transfer"
 )
 
@@ -62,6 +63,8 @@ func (e *rowEncoder) encodeBatch(ctx context.Context, j *job, path string, rows 
 		parsed, from, err := e.rows.read(row)
 		fingerprint := from.Fingerprint
 		switch {
+		case errors.Is(err, spelling.ErrMarks): // in a pipe, which the survey hasn't read
+			return nil, fmt.Errorf("%s:%d: %w", path, row.Number, err)
 		case err != nil:
 		case fingerprint != "" && fingerprint != ours:
 			return nil, fmt.Errorf("%s:%d: this export comes from a cluster with another secret (this cluster's is %s), "+

@@ -7,7 +7,6 @@ import (
 
 	"example.com/velocity/internal/ops/formats/source"
 	"example.com/velocity/internal/testing/historytest"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -33,9 +32,9 @@ func TestNoRowOfAFileLoadsBeforeItsChecksumIsSeen(t *testing.T) {
 	must.Succeed(t, loadsNothingGarbled(t, false))
 }
 
-func TestKnownBugAPackedPipeLoadsBeforeItsChecksumIsSeen(t *testing.T) {
+func TestNoRowOfAPipeLoadsBeforeItsChecksumIsSeen(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, "a packed pipe's rows may be garbled", loadsNothingGarbled(t, true))
+	must.Succeed(t, loadsNothingGarbled(t, true))
 }
 
 func TestTwoBareQuotesSwallowNoRows(t *testing.T) {

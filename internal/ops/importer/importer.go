@@ -48,6 +48,7 @@ type Options struct {
 	Rejects    string        // the file for rows with problems; empty for none
 	RawRejects bool          // it also gets the rows themselves
 	Complete   bool          // the files have all of history that the cluster lacks
+	Stream     bool          // a packed pipe that is the only input doesn't wait for its checksum
 	Empty      EmptyFile     // what a blank file stands for
 	StateDir   string        // the folder for checkpoints; empty for none
 	Resume     bool          // go on from the checkpoint of the same import, if there is one
@@ -82,6 +83,10 @@ type Report struct {
 	Resumed   int64    `json:"resumed"`            // rows that earlier runs had dealt with
 	Examples  []string `json:"examples,omitempty"` // the first problems
 	Resumable bool     `json:"-"`                  // it stopped early and left a checkpoint
+	// NoLastLineEnd lists the CSV files that may have been cut in their last cell.
+	NoLastLineEnd []string `json:"no_last_line_end,omitempty"`
+	// Undeclared is the first source.UndeclaredError among the rows.
+	Undeclared error `json:"-"`
 	// PartialBackup says why the exported rows aren't all those of their backup.
 	PartialBackup string `json:"partial_backup,omitempty"`
 	// UncheckedBackup says that some export has no totals of its rows' content, so it closes no gap.
@@ -115,6 +120,7 @@ type job struct {
 
 	firstEvent section // of the first row that is surely no header
 	suspect    suspect
+	unended    []string // the file's path, if the batch has NoLastLineEnd
 	uncounted  int64
 	lackedType int64 // rejected rows of an export whose event type this cluster doesn't have
 }
@@ -144,7 +150,7 @@ func Run(ctx context.Context, o Options) (Report, error) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if book.resumed == 0 { // or else the same files have passed it
+	if book.resumed == 0 || r.Complete { // or else the same files have passed it, and only Complete makes it stricter
 		if err := r.survey(ctx, &book.provenance); err != nil {
 			return Report{}, fmt.Errorf("%w\nNothing was loaded", err)
 		}
@@ -282,7 +288,11 @@ func (r *run) readFile(first position, submit func(*job) error) error {
 		if at.Batch < first.Batch {
 			continue
 		}
-		if err := submit(&job{at: at, batch: batch, bytesRead: before + file.BytesRead()}); err != nil {
+		j := &job{at: at, batch: batch, bytesRead: before + file.BytesRead()}
+		if batch.NoLastLineEnd {
+			j.unended = []string{in.Path}
+		}
+		if err := submit(j); err != nil {
 			return err
 		}
 	}

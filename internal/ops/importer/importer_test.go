@@ -78,7 +78,7 @@ b,CARD,NOW,,,
 c,auth,CARD,,,
 d,auth,"x""CARD",,,
 e,auth,NOW,CARD,CARD,
-f,auth,NOW,,,"4,242,424"
+f,auth,NOW,,,4.2424E+15
 g,auth,NOW,CARD
 i,tok_visa,NOW,,,
 j,auth,tok_visa,,,
@@ -95,14 +95,14 @@ j,auth,tok_visa,,,
 	text := fmt.Sprint(records, report.Examples)
 	for _, content := range []string{
 		"id,type,time,CARD\n", "id,type,time,hashed\na,auth,NOW,CARD\n", "id,type,time,amount\na,auth,NOW,CARD.5\n",
-		"a,auth,NOW,CARD\nid,type,time,card\n", "CARD,auth,NOW\n",
+		"a,auth,NOW,CARD\nid,type,time,card\n", "CARD,auth,NOW\n", "id,type,time,amount\nf,auth,NOW,\"4,242,424\"\n",
 	} {
 		_, messages := load(t, fill(content), Reading{})
 		if text += messages; messages == "" {
 			t.Errorf("%q was loaded", content)
 		}
 	}
-	if len(records) != 12 || strings.Contains(text, card[:12]) || strings.Contains(text, "4,242") || strings.Contains(text, "tok_") ||
+	if len(records) != 12 || strings.Contains(text, card[:12]) || strings.Contains(text, "4,242") || strings.Contains(text, "4.242") || strings.Contains(text, "tok_") ||
 		!strings.Contains(text, `column "amount"`) {
 		t.Errorf("the messages are %s", text)
 	}

@@ -23,7 +23,7 @@ func TestKnownBugSomeMistakenFilesLoadWithoutAWord(t *testing.T) {
 		"a title runs on from the last cell":             {sound, first + "Report for March\nid,type,time,card,device" + second + "007,d2\n"},
 		"a key has lost its leading zeros":               {sound, first + second + "7,d2\n"},
 		"all amounts are whole dollars":                  {paid + "1200\n", paid + "12\n"},
-		"a file is cut in its last cell":                 {paid + "1200\n", paid + "12"},
+		"a header with semicolons runs on from a cell":   {sound, first + "id;type;time" + second + "007,d2\n"},
 		"a flipped bit changes a footer's scale":         {parquetWithScale(t, 0), parquetWithScale(t, 1)},
 	} {
 		meant, messages := load(t, file.meant, Reading{})
@@ -46,13 +46,4 @@ func parquetWithScale(t *testing.T, scale int32) string {
 		amount := &f.Schema[len(f.Schema)-1]
 		amount.Scale.V, amount.LogicalType.Value = scale, nil
 	})
-}
-
-func TestKnownBugAMessageRepeatsAnIdentifierThatStandsInTheHeader(t *testing.T) {
-	t.Parallel()
-	var broken error
-	if _, messages := load(t, "id,type,time,tok_visa\na,auth,"+stamp+",x\n", Reading{}); strings.Contains(messages, "tok_visa") {
-		broken = errors.New(messages)
-	}
-	knownbug.Shows(t, "a column's name is repeated, whatever it is", broken)
 }

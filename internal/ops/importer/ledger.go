@@ -9,12 +9,13 @@ import (
 	"path/filepath"
 
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/ops/formats/source"
 	"example.com/velocity/internal/storage/vfs"
 )
 
 const (
 	// checkpointVersion is part of a checkpoint's name. It must change whenever files are cut into batches or tallied differently.
-	checkpointVersion = 9
+	checkpointVersion = 10
 	maxExamples       = 5
 )
 
@@ -28,18 +29,20 @@ type checkpoint struct {
 	provenance               // of all the input, as far as it is known
 	Tally       tally
 	Suspect     suspect
+	Unended     []string // the files without a last line end
 	LogEnds     []uint64 // by shard, before the first row was sent
 }
 
 // A ledger keeps the account of an import.
 type ledger struct {
 	checkpoint
-	path     string // of the checkpoint's file; empty if the import can't be resumed
-	saved    bool
-	rejects  rejectsFile
-	resumed  int64
-	examples []string
-	unnoted  feature.Gaps // those that the cluster may never have had
+	path       string // of the checkpoint's file; empty if the import can't be resumed
+	saved      bool
+	rejects    rejectsFile
+	resumed    int64
+	examples   []string
+	undeclared error        // the first
+	unnoted    feature.Gaps // those that the cluster may never have had
 }
 
 func openLedger(r *run) (*ledger, error) {
@@ -90,6 +93,12 @@ func (l *ledger) enter(j *job) error {
 	for _, p := range j.problems[:min(len(j.problems), maxExamples)] {
 		l.note(fmt.Sprintf("%s:%d: %s", p.path, p.line, p.reason))
 	}
+	for _, p := range j.problems {
+		if l.undeclared == nil && errors.As(p.reason, new(source.UndeclaredError)) {
+			l.undeclared = p.reason
+		}
+	}
+	l.Unended = append(l.Unended, j.unended...)
 	l.Next, l.RejectsSize = position{j.at.File, j.at.Batch + 1}, l.rejects.size
 	l.Gaps.Add(j.gaps)
 	l.Suspect = l.Suspect.or(j.suspect)
@@ -132,6 +141,7 @@ func (l *ledger) close(stopped error) (Report, error) {
 		_ = os.Remove(l.path) // there may be none
 	}
 	report := Report{Totals: l.Totals, Uncounted: l.Uncounted, Resumed: l.resumed, Examples: l.examples, Resumable: stopped != nil && l.saved}
+	report.NoLastLineEnd, report.Undeclared = l.Unended, l.undeclared
 	if stopped == nil {
 		report.PartialBackup, report.UncheckedBackup = l.Tally.flaw(), l.Tally.Unchecked
 	}

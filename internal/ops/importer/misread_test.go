@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -68,6 +69,26 @@ func TestAnAmountThatCouldMeanTwoThingsIsRefusedWithAnyScale(t *testing.T) {
 	})
 }
 
+func TestOneAmountWithUnclearMarksStopsAScaledImport(t *testing.T) {
+	t.Parallel()
+	const late = "id,type,time,amount\nz,auth,NOW,2.550\n"
+	tests := map[string]string{
+		"CSV": "id,type,time,amount\na,auth,NOW,0.850\nb,auth,NOW,2.550\n", "a later batch": manyRows(20_000) + late,
+		"JSON": line("a", `"amount":"0.850"`) + line("b", `"amount":"2.550"`),
+	}
+	for name, content := range tests {
+		storeNothing(t, map[string]valueCase{name: {content: content, reading: Reading{}.scaled(3), want: "marks in the number are unclear"}})
+	}
+	c := historytest.Start(t, "secret")
+	o := optionsFor(t, c, line("a", ""), parquetRow(t, "amount", parquet.String(), "2.550"))
+	o.Reading = Reading{}.scaled(3)
+	for _, o.Files = range [][]string{o.Files, {pipeOf(t, withTimes(tests["CSV"]))}, {pipeOf(t, gzipped(withTimes(tests["a later batch"])))}} {
+		if _, err := Run(t.Context(), o); !errors.Is(err, spelling.ErrMarks) || len(c.Log()) > 0 {
+			t.Errorf("of %s, %d rows were stored: %v", o.Files, len(c.Log()), err)
+		}
+	}
+}
+
 func TestARowOfAnotherWidthIsRejected(t *testing.T) {
 	storeNothing(t, map[string]valueCase{
 		"a comma in a name":          {content: "id,type,time,merchant,card,country\na,auth,NOW,Acme,Inc,c,\n", want: "has 7 cells"},
@@ -102,32 +123,15 @@ func TestNothingIsStoredBelowARejectedRowThatMayBeAHeader(t *testing.T) {
 	for _, row := range []string{
 		"txn,kind,at,12,pan", "txn,kind,,store,pan", "txn,kind,NA,store,pan", "txn,auth,at,store,pan", "txn,kind,2027-01-05,store,pan",
 		"txn,kind,at_20270105,store,pan", "0,1,2,3,4", "kind,at,store,pan", "x,auth,NOW,c,m0,1,2,3,4", `txn,kind,at,5" store,pan`,
-		"x,auth,NOW,cid;type;time;merchant;card", "x,auth,NOW,c,m,0;1;2", `x,auth,NOW,c,m"id";"type";"time"`, "x,refund,NOW,c,mtxn;kind;at",
 	} {
 		tests[row] = valueCase{content: "id,type,time,card,merchant\na,auth,NOW,c,m\n" + row + "\nb,auth,NOW,m,c\n", want: "--one-header"}
 	}
 	storeNothing(t, tests)
 }
 
-func TestARowThatRunsOnIntoAHeaderWithAnotherSeparatorIsRejected(t *testing.T) {
-	tests := map[string]valueCase{}
-	for _, first := range []string{
-		"id,type,time,card\na,auth,NOW,c", "id,type,time,card\n\"a\",auth,NOW,c", "card,type,time,id\r\nc,auth,NOW,a",
-	} {
-		for _, joined := range []string{
-			"id;type;time;card\nb;auth;NOW;c\n", "id;type;time;card\n", "\uFEFFID\tType\tTime", "card|id|type|time\nid,type,time,card\n",
-			"txn;kind;at;total\r\nb;auth;NOW;19,99\r\n",
-			"id;type;time;card\nb,auth,NOW,m\n", "id;type;time;card\nb;auth;NOW;w,x,y,z\n", "txn;kind;at;note\nb;auth;NOW;w,x,y,z\n",
-		} {
-			tests[first+joined] = valueCase{content: first + joined, want: "another separator"}
-		}
-	}
-	storeNothing(t, tests)
-}
-
 func TestOtherSeparatorsInALastCellAreText(t *testing.T) {
 	const rows = "id,type,time,merchant,card\na,auth,NOW,m,x;y;z\nb,auth,NOW,\"m;\nn\",x|y|z\nc,auth,NOW,m,a (b; c; d)\nd,auth,NOW,m,"
-	for _, last := range []string{"x;y;z", `"id;type;time"`} {
+	for _, last := range []string{"x;y;z", `"id;type;time"`, "id;type;time"} {
 		if stored, messages := (valueCase{content: rows + last + "\r\n"}).run(t); len(stored) != 4 || messages != "" {
 			t.Errorf("with %s, %d events were stored: %s", last, len(stored), messages)
 		}
@@ -160,7 +164,7 @@ func TestRowsThatAreNoHeaderAreOnlyRejected(t *testing.T) {
 			t.Errorf("with %q, %d events were stored: %s", rest, len(stored), messages)
 		}
 	}
-	for _, row := range []string{"x,auth,NOW,c,Acme,Inc", `x,auth,NOW,5" tall,m`, "x,refund,NOW,c,m", "x,auth,NOW,NA,m", "x,auth,2027-01-05 10:00,c,m"} {
+	for _, row := range []string{"x,auth,NOW,c,Acme,Inc", `x,auth,NOW,5" tall,m`, "x,refund,NOW,c,m", "x,auth,NOW,NA,m", "x,auth,2027-01-05 10:00,c,m", "x,refund,NOW,c,r1;r2;r3"} {
 		check(row+below, Reading{}, 2)
 	}
 	for _, row := range []string{

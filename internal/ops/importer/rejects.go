@@ -24,10 +24,11 @@ const (
 
 // A problem is a row of the rejects file.
 type problem struct {
-	path            string
-	line            int64
-	outcome, reason string
-	details         []string // for the file: the reason, and the row if that is asked for
+	path    string
+	line    int64
+	outcome string
+	reason  error
+	details []string // for the file: the reason, and the row if that is asked for
 }
 
 // problem repeats nothing of the row's content, since any cell of a bad row may be an identifier. Only the file can be asked to.
@@ -35,7 +36,7 @@ func (e *rowEncoder) problem(path string, table *source.Table, row *source.Row, 
 	p := problem{path: path, line: row.Number, outcome: outcome, reason: e.withoutValues(table, cause)}
 	switch {
 	case !e.keepRows:
-		p.details = []string{p.reason}
+		p.details = []string{p.reason.Error()}
 	case row.JSON != nil:
 		p.details = []string{cause.Error(), string(row.JSON)}
 	default:
@@ -46,21 +47,22 @@ func (e *rowEncoder) problem(path string, table *source.Table, row *source.Row, 
 
 var quoted = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
 
-// withoutValues leaves out of a message all that it quotes, but for the names of fields, columns and JSON keys.
-func (e *rowEncoder) withoutValues(table *source.Table, cause error) string {
-	key := ""
-	if mistake, ok := errors.AsType[*intake.Error](cause); ok {
-		key = intake.Mention(mistake.Field)
+// withoutValues leaves out of the last row's error all that it quotes, but for the names that the features or the options know.
+func (e *rowEncoder) withoutValues(table *source.Table, cause error) error {
+	if mistake, ok := errors.AsType[*intake.Error](cause); ok && mistake.Code == intake.UnknownField {
+		at := slices.IndexFunc(e.rows.event.Fields, func(f intake.Field) bool { return intake.Clip(f.Name()) == mistake.Field })
+		return e.source.UndeclaredField(mistake.Field, at+1)
+	} else if errors.As(cause, new(source.UndeclaredError)) {
+		return cause
 	}
-	undeclared, _ := errors.AsType[source.UndeclaredError](cause)
-	return quoted.ReplaceAllStringFunc(cause.Error(), func(text string) string {
+	return errors.New(quoted.ReplaceAllStringFunc(cause.Error(), func(text string) string {
 		name, _ := strconv.Unquote(text)
 		isColumn := table != nil && slices.ContainsFunc(table.Columns, func(c source.Column) bool { return c.Name == name })
-		if name == "" || name == key || isColumn || slices.Contains(undeclared.Names, name) || slices.Contains(e.source.Fields, name) {
+		if _, known := e.source.Role(name); known || isColumn || name == "fields" || name == "features" {
 			return text
 		}
 		return `"..."`
-	})
+	}))
 }
 
 func encodeCSV(records [][]string) []byte {

@@ -1,8 +1,18 @@
 package importer
 
 import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
 	"strings"
 	"testing"
+
+	"example.com/velocity/internal/ops/formats/source"
+	"example.com/velocity/internal/testing/historytest"
+	"example.com/velocity/internal/testing/must"
 )
 
 func TestNoMessageRepeatsARowThatItsHeaderRunsInto(t *testing.T) {
@@ -10,5 +20,24 @@ func TestNoMessageRepeatsARowThatItsHeaderRunsInto(t *testing.T) {
 	_, messages := load(t, "id,type,time,card"+"a,auth,"+stamp+",tok_visa\n", Reading{})
 	if strings.Contains(messages, "tok_visa") || !strings.Contains(messages, "[4 5 6 7]") {
 		t.Error(messages)
+	}
+}
+
+func TestAnUndeclaredNameReachesNoMessageOrFile(t *testing.T) {
+	t.Parallel()
+	for content, number := range map[string]string{
+		"id,type,time,tok_visa\na,auth,NOW,x\n":              "columns numbered [4]",
+		`{"id":"a","type":"auth","time":"NOW","tok_visa":1}`: "values numbered [4]",
+		line("a", `"card":"c","tok_visa":1`):                 "fields numbered [2]",
+	} {
+		o := optionsFor(t, historytest.Start(t, "secret"), withTimes(content))
+		report, err := Run(t.Context(), o)
+		rejects, _ := os.ReadFile(o.Rejects) // a bad header leaves none
+		if said := fmt.Sprint(err, string(must.Get(json.Marshal(report))), string(rejects)); strings.Contains(said, "tok_visa") || !strings.Contains(said, number) {
+			t.Errorf("%s gave %s", content, said)
+		}
+		if undeclared, _ := errors.AsType[source.UndeclaredError](cmp.Or(err, report.Undeclared)); !slices.Equal(undeclared.Names, []string{"tok_visa"}) {
+			t.Errorf("%s left the names %q for a terminal", content, undeclared.Names)
+		}
 	}
 }

@@ -77,6 +77,7 @@ func (s *Scan) Run(ctx context.Context) (report Report, _ error) {
 		noted.add(j.tally)
 		report.Rows, report.Incomplete = report.Rows+j.totals.Rows, report.Incomplete+j.totals.Incomplete
 		report.DroppedType += j.totals.DroppedType
+		report.NoLastLineEnd = append(report.NoLastLineEnd, j.unended...)
 		if report.Examples == nil && j.problems != nil {
 			p := j.problems[0]
 			report.Examples = []string{fmt.Sprintf("%s:%d: %s", p.path, p.line, p.reason)}
@@ -178,7 +179,7 @@ func (s *Scan) scanBatch(ctx context.Context, r *run, e *rowEncoder, j placedJob
 			scanned.Arrived, err = s.prepare(r, e, parsed, from.Fingerprint)
 		}
 		if err != nil {
-			return fmt.Errorf("%s:%d: %s", path, rows[i].Number, e.withoutValues(j.batch.Table, err))
+			return fmt.Errorf("%s:%d: %w", path, rows[i].Number, e.withoutValues(j.batch.Table, err))
 		}
 		if lack := e.lackOf(parsed, from.Fingerprint != ""); lack != nil {
 			if j.problems == nil {

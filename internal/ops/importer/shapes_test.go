@@ -71,8 +71,8 @@ func TestFilesOfOtherShapesNameTheOptionThatTheyNeed(t *testing.T) {
 	t.Parallel()
 	const header = "id,type,time,merchant\na,auth,NOW,"
 	storeNothing(t, map[string]valueCase{
-		"an unknown member":   {content: `{"id":"a","type":"auth","time":"NOW","crad":"c"}`, want: `members ["crad"]`},
-		"nested JSON":         {content: nestedLine, want: `"card.token" "card.bin"], which the feature file doesn't declare`},
+		"an unknown member":   {content: `{"id":"a","type":"auth","time":"NOW","crad":"c"}`, want: "values numbered [4]"},
+		"nested JSON":         {content: nestedLine, want: "values numbered [3 4 5 6] aren't declared"},
 		"nested Parquet":      {content: nestedRow(t), want: "--column NAME=FIELD"},
 		"a member twice":      {content: `{"id":"a","type":"auth","time":"NOW","card":"c","fields":{"card":"d"}}`, want: "given twice"},
 		"two flat objects":    {content: strings.Repeat(`{"id":"a","type":"auth","time":"NOW","card":"c"}`, 2), want: "not one valid JSON object"},

@@ -1,10 +1,15 @@
 package importer
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
+
+	"example.com/velocity/internal/ops/formats/source"
+	"example.com/velocity/internal/testing/historytest"
 )
 
 func TestOnlyAJSONTimeMayHaveAnExponent(t *testing.T) {
@@ -30,6 +35,34 @@ func TestALastCellMayHoldAWordOfTheTitle(t *testing.T) {
 		joined := title + "\n" + header + "a,auth," + stamp + "," + device + "\n" + header + "b,auth," + stamp + ",d\n"
 		if events, messages := load(t, joined, Reading{}); len(events) != 2 || messages != "" {
 			t.Errorf("below %q, %d events were stored: %s", title, len(events), messages)
+		}
+	}
+}
+
+func TestAPipeLosesNoRowWithSeparatorsInItsCells(t *testing.T) {
+	t.Parallel()
+	const rows = 30_000
+	o := optionsFor(t, historytest.Start(t, "secret"))
+	o.Files = []string{pipeOf(t, "id,type,time,device,card\n"+strings.Repeat("a,auth,"+stamp+",Mozilla/5.0 (X11; Linux),r1;r7\n", rows))}
+	o.Reading = Reading{}.scaled(0)
+	if report, err := Run(t.Context(), o); err != nil || report.Loaded != rows {
+		t.Errorf("got %+v, %v", report, err)
+	}
+}
+
+func TestAMissingLastLineEndIsReportedAndRefusedWithComplete(t *testing.T) {
+	t.Parallel()
+	cut := "id,type,time,card,amount\na,auth," + stamp + ",c,12"
+	for content, reported := range map[string]int{cut: 1, gzipped(cut): 1, cut + "00\n": 0, strings.TrimSpace(line("a", `"card":"c"`)): 0} {
+		c := historytest.Start(t, "secret")
+		o := optionsFor(t, c, content)
+		o.Complete = true
+		if _, err := Run(t.Context(), o); reported == 0 && err != nil || reported == 1 && (!errors.Is(err, source.ErrNoLastLineEnd) || len(c.Log()) > 0) {
+			t.Errorf("%q with --complete: %d rows were stored: %v", content, len(c.Log()), err)
+		}
+		o.Complete = false
+		if report, err := Run(t.Context(), o); err != nil || report.Loaded != 1 || len(report.NoLastLineEnd) != reported {
+			t.Errorf("%q: got %+v, %v", content, report, err)
 		}
 	}
 }

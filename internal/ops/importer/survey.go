@@ -26,8 +26,8 @@ const coresPerFile = 3
 
 // survey reads the input before anything is loaded, for the checksums of packed files and for two more things.
 //
-// One is all amounts that have no scale. One 19.99 shows that its column's 500 is no number of cents either, and a stored amount
-// can't be taken back. Likewise, it shows that --thousands is wrong about 250.000.
+// One is the amounts, since a stored one can't be taken back. Without a scale, one 19.99 shows that its column's 500 is no number
+// of cents either. With or without, one 2.550 leaves open what the marks of the whole column mean.
 // The other is a backup, which makes the whole command a restore. This cluster's own exports are none if their ids and times add up.
 func (r *run) survey(ctx context.Context, found *provenance) error {
 	if err := r.checkRenames(ctx); err != nil {
@@ -35,7 +35,8 @@ func (r *run) survey(ctx context.Context, found *provenance) error {
 	}
 	all := &findings{reported: time.Now()}
 	for field := range r.cluster.Map.Features.Fields {
-		all.amounts = all.amounts || r.needsSurvey(source.Role(field))
+		all.amounts = all.amounts || isAmount(r.cluster.Map.Features, source.Role(field))
+		all.lacksScales = all.lacksScales || r.lacksScale(source.Role(field))
 	}
 	together := 1 // pipes may be written one after another
 	if allRegular(r.inputs) {
@@ -65,8 +66,9 @@ func (r *run) survey(ctx context.Context, found *provenance) error {
 	return nil
 }
 
-func (r *run) needsSurvey(role source.Role) bool {
-	return r.lacksScale(role) || r.Reading.Cells.Thousands != "" && isAmount(r.cluster.Map.Features, role)
+// needsSurvey reports whether a Parquet column can hold a fraction that has no scale, or an amount with marks.
+func (r *run) needsSurvey(c source.Column) bool {
+	return r.lacksScale(c.Role) && c.Form != source.Whole || isAmount(r.cluster.Map.Features, c.Role) && c.Form < source.Number
 }
 
 func (r *run) lacksScale(role source.Role) bool {
@@ -76,7 +78,8 @@ func (r *run) lacksScale(role source.Role) bool {
 
 // findings are shared by all surveyors.
 type findings struct {
-	amounts     bool // some need a look
+	amounts     bool // some field holds them
+	lacksScales bool // and one has no scale
 	foundBackup atomic.Bool
 
 	mu       sync.Mutex
@@ -150,8 +153,8 @@ func (s *surveyor) start(ctx context.Context, ordered chan<- *job) {
 func (s *surveyor) surveyFile(number int, start func(*job) error) error {
 	in := &s.inputs[number]
 	lonePipe := len(s.inputs) == 1 && !allRegular(s.inputs)
-	if !s.amounts && lonePipe { // it loads as it comes, unless it has totals to check
-		if own, err := s.beginsWithOwnExport(in); err != nil || !own {
+	if !s.lacksScales && lonePipe {
+		if waits, err := s.pipeMustWait(in); err != nil || !waits {
 			return err
 		}
 	}
@@ -165,17 +168,19 @@ func (s *surveyor) surveyFile(number int, start func(*job) error) error {
 	}
 	amounts, exported := s.amounts, true
 	if columns := file.FixedColumns(); columns != nil {
-		amounts = slices.ContainsFunc(columns, func(c source.Column) bool { return c.Form != source.Whole && s.needsSurvey(c.Role) })
+		amounts = slices.ContainsFunc(columns, s.needsSurvey)
 		exported = hasHashed(columns)
 	}
 	mayLoadEarly, until := lonePipe && file.IsLive(), time.Now().Add(pipeSurvey)
-	whole := amounts || file.IsPacked()
+	whole := amounts || file.IsPacked() || s.Complete && file.FixedColumns() == nil
 	for begun := false; !in.unsurveyed && (whole || exported && !s.foundBackup.Load()); {
 		batch, err := file.Next()
 		if errors.Is(err, io.EOF) || err != nil && !whole && !mayNotRepeat(err) { // damage then stops the import in its turn
 			break
 		} else if err != nil {
 			return fmt.Errorf("%s: %w", in.Path, err)
+		} else if batch.NoLastLineEnd && s.Complete {
+			return fmt.Errorf("%s: %w. If it is whole, add the line end, since --complete vouches for it", in.Path, source.ErrNoLastLineEnd)
 		} else if err := start(&job{at: position{File: number}, batch: batch}); err != nil {
 			return err
 		}
@@ -197,12 +202,16 @@ func (s *surveyor) needsPipesEnd() bool {
 	return field != nil
 }
 
-func (s *surveyor) beginsWithOwnExport(in *input) (bool, error) {
+// pipeMustWait reports whether a pipe has a checksum, or the totals of this cluster's export. Any other loads as it comes.
+func (s *surveyor) pipeMustWait(in *input) (bool, error) {
 	file, err := in.Glance(s.Reading.Source)
 	if err != nil {
 		return false, err
 	}
 	defer file.Close()
+	if file.IsPacked() && !s.Stream {
+		return true, nil
+	}
 	batch, err := file.Next()
 	if mayNotRepeat(err) {
 		return false, fmt.Errorf("%s: %w", in.Path, err)
@@ -285,8 +294,9 @@ func (r *run) surveyRow(reader *rowReader, row *source.Row) (err error) {
 	if inPlace := errors.Is(row.Err, source.ErrCutPipe) && len(row.Cells) == len(reader.columns); row.Err != nil && !inPlace {
 		return nil // the row will be rejected, and its cells may have shifted
 	} else if row.JSON != nil {
-		_ = reader.readJSON(row.JSON) // the fields up to a mistake still tell
-		err = r.checkAmounts(reader.event.Fields)
+		if err = reader.readJSON(row.JSON); !errors.Is(err, spelling.ErrMarks) {
+			err = r.checkAmounts(reader.event.Fields) // the fields up to a mistake still tell
+		}
 	}
 	for i := 0; i < len(row.Cells) && err == nil; i++ {
 		err = surveyCell(&reader.columns[i], row.Cells[i])
@@ -307,7 +317,7 @@ func (r *run) checkAmounts(fields []intake.Field) (err error) {
 }
 
 func surveyCell(c *column, cell string) error {
-	if !c.amount || c.scaled && c.cells.Thousands == "" {
+	if !c.amount {
 		return nil
 	}
 	value, err := c.value(cell)

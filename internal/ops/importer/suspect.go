@@ -53,7 +53,7 @@ func (e *rowEncoder) watchForHeaders(j *job, path string, table *source.Table, r
 	return j.suspect.allows(in)
 }
 
-// mayHoldHeader is true unless the row has a time in its place, and too few separators of any kind to go on with a header,
+// mayHoldHeader is true unless the row has a time in its place, and too few cells to go on with a header,
 // as the last row of a file without a last line end does.
 func (r *rowReader) mayHoldHeader(row *source.Row) bool {
 	at := slices.IndexFunc(r.columns, func(c column) bool { return c.Role == source.Time })
@@ -66,6 +66,5 @@ func (r *rowReader) mayHoldHeader(row *source.Row) bool {
 			fewestNames++
 		}
 	}
-	return len(row.Cells) >= len(r.columns)+fewestNames-1 || // the first name is part of the last cell
-		source.MayHoldNames(row.Cells[len(row.Cells)-1], max(fewestNames, 2))
+	return len(row.Cells) >= len(r.columns)+fewestNames-1 // the first name is part of the last cell
 }

@@ -132,7 +132,7 @@ func TestDoubtfulValuesStoreNothing(t *testing.T) {
 		{content: parquetRow(t, "amount", decimal(3), int64(250_125)), reading: germanPoints, want: "--scale amount=N"},
 		{content: parquetRow(t, "amount", parquet.Leaf(parquet.FloatType), float32(200_000.01)), reading: inCents, want: "hold exactly"},
 		{content: amounts, reading: Reading{Scale: map[string]int{"card": 2}}, want: "type integer"},
-		{content: amounts, folder: "nation=GB", want: `a folder of the path stands for the column ["nation"]`},
+		{content: amounts, folder: "nation=GB", want: `a folder of the path stands for the column "nation"`},
 		{content: amounts, folder: "card=NULL", want: "--null 'NULL'"},
 		{content: "a,auth,NOW\n" + amounts, want: "line 1 looks like an event"},
 		{content: "key,type,time,amount\nb,auth,NOW,1\n" + amounts, want: "line 2 looks like an event"},

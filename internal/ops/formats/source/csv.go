@@ -108,11 +108,7 @@ func (r *csvReader) next() (Batch, error) {
 	rows, l := make([]csvRow, 0, batchRows), r.layout
 	var text strings.Builder
 	var split []Row
-	addSplit := func(row Row) {
-		split = append(split, row)
-		rows = append(rows, csvRow{split: int32(len(split))})
-	}
-	early := false
+	var early, unended bool
 	r.feed.beginBatch()
 	for end := r.offset() + batchBytes; len(rows) < batchRows && r.offset() < end && r.layout == l && r.failure == nil; {
 		early = r.feed.cuts(len(rows), r.in, r.outer)
@@ -125,12 +121,7 @@ func (r *csvReader) next() (Batch, error) {
 			}
 			row := csvRow{number: int64(r.recordLines + r.otherLines), header: r.header, start: int32(text.Len()), end: int32(text.Len() + len(line))}
 			text.Write(line)
-			kept := text.String()[row.start:]
-			if err := r.checkLastCell(kept[strings.LastIndexByte(kept, l.separator[0])+1:]); err != nil {
-				addSplit(Row{Number: row.number, Header: row.header, Cells: strings.Split(kept, l.separator), Err: err})
-			} else {
-				rows = append(rows, row)
-			}
+			rows = append(rows, row)
 			continue
 		}
 		row, err := r.readRecord()
@@ -142,14 +133,16 @@ func (r *csvReader) next() (Batch, error) {
 		if r.takeHeader(row) {
 			continue
 		}
-		if r.options.piped && r.in.Buffered() == 0 && endsInMidLine(r.read) {
-			row.Err = ErrCutPipe
-		} else if row.Err == nil && len(row.Cells) == len(l.Columns) && !r.endedInQuote() {
-			row.Err = r.checkLastCell(row.Cells[len(row.Cells)-1])
+		unended = r.in.Buffered() == 0 && endsInMidLine(r.read)
+		if unended && r.options.plainPipe {
+			row.Err, unended = ErrCutPipe, false
 		}
-		addSplit(row)
+		split = append(split, row)
+		rows = append(rows, csvRow{split: int32(len(split))})
 	}
-	return Batch{Table: &l.Table, Size: len(rows), Early: early, Rows: func() []Row { return l.split(rows, split, text.String()) }}, nil
+	batch := Batch{Table: &l.Table, Size: len(rows), Early: early, NoLastLineEnd: unended}
+	batch.Rows = func() []Row { return l.split(rows, split, text.String()) }
+	return batch, nil
 }
 
 // takeHeader reports whether a row names id, type and time, and if it is another header than the last, follows it.
@@ -221,7 +214,7 @@ func appendCells(cells []string, line string, separator byte) []string {
 
 func (r *csvReader) readRecord() (Row, error) {
 	r.skipToRecord()
-	r.line = append(r.line[:0], r.peekLine(true)...) // a record with a stray quote comes back without its cells
+	r.line = append(r.line[:0], r.peekLine()...) // a record with a stray quote comes back without its cells
 	start := r.records.InputOffset()
 	record, err := r.records.Read()
 	var line int
@@ -280,12 +273,12 @@ func (r *csvReader) skipToRecord() {
 	}
 }
 
-// peekLine returns the next line, or without wait as much of it as has come. It is valid until the next read.
-func (r *csvReader) peekLine(wait bool) []byte {
+// peekLine returns the next line. It is valid until the next read.
+func (r *csvReader) peekLine() []byte {
 	for size := 0; ; size = r.in.Buffered() + 1 {
 		_, err := r.in.Peek(size) // any other error than a full buffer comes again with the next read
 		ahead, _ := r.in.Peek(r.in.Buffered())
-		if line, _, whole := bytes.Cut(ahead, []byte("\n")); whole || err != nil || !wait {
+		if line, _, whole := bytes.Cut(ahead, []byte("\n")); whole || err != nil {
 			return line
 		}
 	}

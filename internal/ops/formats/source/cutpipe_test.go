@@ -35,22 +35,23 @@ func TestAPipesLastRowNeedsItsLineEnd(t *testing.T) {
 			if file.Close(); len(rows) != 2 || rows[0].Err != nil || !errors.Is(rows[1].Err, want) {
 				t.Errorf("%q: got %v", text, rows)
 			}
-			if _, err := ReadList(pipeWith(t, "card"+end+last), featurefile.Reference(), "", false); !errors.Is(err, want) {
+			if _, err := ReadList(pipeWith(t, "card"+end+last), featurefile.Reference(), ListOptions{}); !errors.Is(err, want) {
 				t.Errorf("a list that ends in %q: got %v", last, err)
 			}
 		}
 	}
 }
 
-func TestAPackedPipesLastRowNeedsItsLineEnd(t *testing.T) {
-	for last, want := range map[string]error{"c12": ErrCutPipe, "c123\n": nil} {
+func TestAPackedPipeIsWholeWithoutItsLastLineEnd(t *testing.T) {
+	for last, noted := range map[string]bool{"c12": true, "c123\n": false} {
 		var packed bytes.Buffer
 		packer := gzip.NewWriter(&packed)
 		must.Get(io.WriteString(packer, "id,type,time,card\na,auth,1800000000000,"+last))
 		must.Succeed(t, packer.Close())
 		file := must.Get((&Input{Path: fmt.Sprint("/dev/fd/", pipeWith(t, packed.String()).Fd())}).Open(Options{Fields: []string{"card"}}))
-		rows := must.Get(file.Next()).Rows()
-		if file.Close(); len(rows) != 1 || !errors.Is(rows[0].Err, want) {
+		batch := must.Get(file.Next())
+		rows := batch.Rows()
+		if file.Close(); len(rows) != 1 || rows[0].Err != nil || batch.NoLastLineEnd != noted {
 			t.Errorf("%q: got %v", last, rows)
 		}
 	}

@@ -13,8 +13,13 @@ import (
 // batchWait is how long a pipe's rows wait for others to fill their batch.
 const batchWait = 100 * time.Millisecond
 
-// ErrCutPipe is for CSV, in which a part of a row can pass for a whole one.
-var ErrCutPipe = errors.New("the pipe's last line has no line end, so its writer may have stopped halfway; end the line, or give a file")
+// In CSV, a part of a row can pass for a whole one, and only a line end shows the difference. Many tools save a file without the last.
+var (
+	// ErrCutPipe is for a pipe that isn't packed, since it also ends when its writer fails.
+	ErrCutPipe = errors.New("the pipe's last line has no line end, so its writer may have stopped halfway; end the line, or give a file")
+	// ErrNoLastLineEnd is for a file or a packed pipe, which is read all the same.
+	ErrNoLastLineEnd = errors.New("the last line has no line end, so the file may have been cut in its last cell")
+)
 
 func endsInMidLine(text []byte) bool {
 	return len(bytes.TrimSpace(text[bytes.LastIndexAny(text, "\r\n")+1:])) > 0

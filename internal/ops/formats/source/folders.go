@@ -1,6 +1,7 @@
 package source
 
 import (
+	"fmt"
 	"net/url"
 	"path/filepath"
 	"slices"
@@ -64,7 +65,7 @@ func (o Options) allFolders(path string) (found []Folder, err error) {
 		case !isColumn || !known && slices.Contains(calendar, fold(name)):
 		case i < len(linked) && (!known || role == Type && o.Type != "" && !slices.Contains(o.Types, value)): // the user never wrote it
 		case !known:
-			return nil, o.undeclared("a folder of the path stands for the column", []string{name})
+			return nil, fmt.Errorf("a folder of the path stands for the column %q, which the feature file doesn't declare; %s", name, undeclaredAdvice)
 		case role != Ignored && role != Unnamed:
 			found = append(found, Folder{Column{Name: name, Role: role}, value})
 		}

@@ -59,7 +59,7 @@ func (in *Input) open(o Options, how reading) (_ *File, err error) {
 	if o.Type != "" && !hasFolder(f.folders, Type) {
 		f.folders = append(f.folders, Folder{Column{"type", Type, String}, o.Type})
 	}
-	o.Folders, o.piped = f.folders, in.pipe != nil
+	o.Folders = f.folders
 	if f.rows, err = f.detect(raw, o); err != nil {
 		return nil, err
 	}
@@ -146,7 +146,7 @@ func newSpool() (*spool, error) {
 }
 
 func spoolError(err error) error {
-	return fmt.Errorf("a pipe waits in $TMPDIR while it is checked for amounts and backups: %w", err)
+	return fmt.Errorf("a pipe waits in $TMPDIR while its amounts, totals or checksum are checked: %w", err)
 }
 
 func (s *spool) stream() cipher.Stream { return cipher.NewCTR(s.key, make([]byte, aes.BlockSize)) }

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
-	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/feature"
 )
 
@@ -19,12 +19,20 @@ const maxList = 64 << 20
 // A List is a CSV file whose columns are fields, and whose rows aren't events.
 type List struct {
 	Table
-	Rows []Row
+	Rows          []Row
+	NoLastLineEnd bool
 }
 
-// ReadList reads a whole one. Any bad row is an error, and so is one that may end in a header, unless the user vouches for oneHeader.
-func ReadList(raw io.Reader, defs *feature.Set, encoding string, oneHeader bool) (*List, error) {
-	written, err := readList(raw, encoding)
+// ListOptions say how to read a list. Without OneHeader or Joined, a line that may be a header or a value is refused.
+type ListOptions struct {
+	Encoding  string
+	OneHeader bool // every line below the first is values, and no quote is stray
+	Joined    bool // a line that repeats the header begins another list
+}
+
+// ReadList reads a whole one. Any bad row is an error.
+func ReadList(raw io.Reader, defs *feature.Set, o ListOptions) (*List, error) {
+	written, err := readList(raw, o.Encoding)
 	if err != nil {
 		return nil, err
 	}
@@ -32,28 +40,19 @@ func ReadList(raw io.Reader, defs *feature.Set, encoding string, oneHeader bool)
 	if endsLinesInReturns(bytes.TrimSpace(text)) {
 		text, ends = withNewlines(text), loneLineEnd
 	}
-	o := Options{Fields: defs.FieldNames()}
-	h := findHeader(text, o)
-	above := bytes.TrimSpace(text[:h.offset])
-	if h.names == nil || len(above) > 0 && string(above) != "sep="+string(h.separator) {
-		return nil, fmt.Errorf("the first line must name the columns, from the fields %s", strings.Join(o.Fields, ", "))
-	}
-	l, err := o.listLayout(h)
+	h, l, err := listHeader(text, Options{Fields: defs.FieldNames()})
 	if err != nil {
 		return nil, err
 	}
 	records := newRecordReader(bytes.NewReader(text), h.separator)
 	records.TrimLeadingSpace = l.Padded && h.separator != '\t'
-	var rows []Row
-	finder := joinFinder{Options: o, fields: defs.Fields}
-	for belowHeader := false; ; {
+	list := &List{Table: l.Table, NoLastLineEnd: endsInMidLine(text)}
+	namesIdentifier := identifierNames(defs)
+	for {
 		start := records.InputOffset()
 		cells, err := records.Read()
 		if errors.Is(err, io.EOF) {
-			if oneHeader {
-				return &List{l.Table, rows}, nil
-			}
-			return &List{l.Table, rows}, finder.check()
+			return list, nil
 		} else if err != nil {
 			return nil, err
 		}
@@ -67,25 +66,34 @@ func ReadList(raw io.Reader, defs *feature.Set, encoding string, oneHeader bool)
 		row := l.checkWidth(Row{Number: int64(line), Cells: cells})
 		last, bare := cells[len(cells)-1], !bytes.HasSuffix(bytes.TrimRight(record, "\r\n"), []byte(`"`))
 		switch repeatsHeader := slices.Equal(cells, h.names); {
-		case line <= h.linesAbove+1, !slices.ContainsFunc(cells, hasText):
-		case repeatsHeader && !oneHeader && quoted && !bytes.ContainsRune(text[h.offset:][:h.size], '"'):
-			return nil, fmt.Errorf("line %d may be a value, or the header of a joined file; give each file by itself, or pass --one-header if it is one list", line)
-		case repeatsHeader && !oneHeader: // files may have been joined
-			belowHeader = true
+		case line <= h.linesAbove+1, !slices.ContainsFunc(cells, hasText), repeatsHeader && o.Joined:
 		case row.Err != nil:
 			return nil, fmt.Errorf("line %d: %w", line, row.Err)
-		case !repeatsHeader && finder.isHeader(cells):
-			return nil, fmt.Errorf("line %d is another header; give each file by itself", line)
 		case bare && strings.Contains(last, "\r"):
 			return nil, fmt.Errorf("line %d: the file has two kinds of line ends; save it again", line)
-		case quoted && !oneHeader && slices.ContainsFunc(cells, hasSeveralLines):
+		case o.OneHeader:
+			list.Rows = append(list.Rows, row)
+		case repeatsHeader:
+			return nil, fmt.Errorf("line %d repeats the header; pass --joined if lists were joined there, or --one-header if it is a value", line)
+		case slices.ContainsFunc(cells, namesIdentifier) || strings.Contains(last, byteOrderMark):
+			return nil, fmt.Errorf("line %d has a field's name or a byte order mark, so another list may begin there; "+
+				"give each list by itself, or pass --one-header if it is a value", line)
+		case quoted && slices.ContainsFunc(cells, hasSeveralLines):
 			return nil, fmt.Errorf("line %d has a cell of several lines, which may be identifiers between two stray quotes; "+
 				"mend the quotes, or pass --one-header if it is one value", line)
 		default:
-			rows, finder.ends = append(rows, row), append(finder.ends, lastCell{last, bare, belowHeader, row.Number})
-			belowHeader = false
+			list.Rows = append(list.Rows, row)
 		}
 	}
+}
+
+// identifierNames returns a test for the names that a list's header can have.
+func identifierNames(defs *feature.Set) func(cell string) bool {
+	names := map[string]bool{}
+	for _, field := range defs.Fields {
+		names[fold(field.Name)] = field.Type == feature.Key || field.Type == feature.Email || field.Type == feature.IP
+	}
+	return func(cell string) bool { return names[fieldName(cell)] }
 }
 
 func hasSeveralLines(cell string) bool { return strings.ContainsAny(strings.TrimSpace(cell), "\r\n") }
@@ -115,15 +123,22 @@ func isPipe(in io.Reader) bool {
 	return err == nil && !info.Mode().IsRegular()
 }
 
-// listLayout lets several columns hold one field.
-func (o Options) listLayout(h header) (*layout, error) {
+// listTop is the text down to a list's header: any empty lines, a spreadsheet's sep= line, and one more.
+var listTop = regexp.MustCompile(`^\s*(?:sep=.\s*)?.*`)
+
+// listHeader lets several columns hold one field.
+func listHeader(text []byte, o Options) (header, *layout, error) {
+	h := findHeader(listTop.Find(text), o)
+	if h.names == nil {
+		return h, nil, fmt.Errorf("the first line must name the columns, from the fields %s", strings.Join(o.Fields, ", "))
+	}
 	l := new(layout)
 	for i, name := range h.names {
 		role, _ := o.Role(name)
 		if role < 0 && role != Unnamed {
-			return nil, fmt.Errorf("the column %q is none of the fields %s", intake.Mention(name), strings.Join(o.Fields, ", "))
+			return h, nil, UndeclaredError{[]string{name}, fmt.Errorf("column %d is none of the fields %s", i+1, strings.Join(o.Fields, ", "))}
 		}
 		l.Columns, l.Padded = append(l.Columns, Column{Name: name, Role: role}), l.Padded || i > 0 && strings.HasPrefix(name, " ")
 	}
-	return l, nil
+	return h, l, nil
 }

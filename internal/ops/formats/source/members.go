@@ -33,10 +33,12 @@ var bodyKeys = []string{"id", "type", "time", "fields", "features", "hashed", "e
 // Body returns a request's body with a line's values as they were written. It is valid until the next call.
 // With most errors, it still has the members that were understood.
 func (f *Flattener) Body(line []byte) ([]byte, error) {
-	var unknown []string
+	var unknown strangers
+	number := 0
 	plain := len(f.Options.Rename) == 0
 	f.body, f.fields, f.Arrived = append(f.body[:0], '{'), f.fields[:0], f.Arrived[:0]
 	err := f.eachMember(line, func(path []byte, value jsontext.Value) {
+		number++
 		top, _, _ := bytes.Cut(path, []byte("."))
 		plain = plain && slices.Contains(bodyKeys, string(top))
 		role, known := f.role(path)
@@ -45,8 +47,8 @@ func (f *Flattener) Body(line []byte) ([]byte, error) {
 		}
 		if known {
 			f.put(role, value)
-		} else if value.Kind() != 'n' && string(path) != "features" && len(unknown) < 10 {
-			unknown = append(unknown, string(path))
+		} else if value.Kind() != 'n' && string(path) != "features" && len(unknown.names) < 10 {
+			unknown.add(string(path), number)
 		}
 	})
 	f.body = append(append(append(f.body, `"fields":{`...), bytes.TrimSuffix(f.fields, []byte(","))...), "}}"...)
@@ -55,8 +57,8 @@ func (f *Flattener) Body(line []byte) ([]byte, error) {
 		return nil, ErrPlainBody
 	case err != nil:
 		return f.body, errNoObject // the parser's message quotes it
-	case len(unknown) > 0:
-		return f.body, f.Options.undeclared("the line has the members", unknown)
+	case len(unknown.names) > 0:
+		return f.body, f.Options.undeclared("the line's values", unknown)
 	}
 	return f.body, nil
 }

@@ -52,7 +52,7 @@ type Options struct {
 	Folders []Folder // of the file being read; Open sets them
 
 	partitions []Folder // of all the command's files
-	piped      bool     // Open sets it
+	plainPipe  bool     // no checksum shows that the text has come whole
 }
 
 // A Row is a JSON line or a row of a table.
@@ -70,6 +70,8 @@ type Batch struct {
 	Folders []Folder // the file's; a row's own column or key comes first
 	Early   bool     // it ended because a pipe's next row was slow to come
 	Size    int      // at least the number of rows
+	// NoLastLineEnd says that the batch ends a CSV file whose last line has no line end.
+	NoLastLineEnd bool
 	// Encoding is what the text was decoded from, unless that is UTF-8. The decoder has put U+FFFD for whatever it couldn't read.
 	Encoding string
 	// Rows returns the rows that aren't empty. It does the part of reading that batches can do side by side. Call it once.
@@ -216,6 +218,7 @@ func (f *File) openDecoded(decoded io.Reader, o Options) (rowReader, error) {
 		}
 		return &lineReader{in: in, options: o, last: bytes.Clone(head), feed: f.feed, blank: len(text) == 0 && len(head) < peekSize}, nil
 	}
+	o.plainPipe = f.IsLive()
 	return openCSV(in, head, f.feed, o)
 }
 

@@ -5,8 +5,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-
-	"example.com/velocity/internal/coordinator/intake"
 )
 
 // A Role says what a column holds: a field's number, or one of the constants.
@@ -128,8 +126,7 @@ const TypeAdvice = "pass --type TYPE if all rows have the same, or --column NAME
 // columns gives each name its role. An unknown one is an error, so that a typo can't turn into a low count.
 func (o Options) columns(names []string) ([]Column, error) {
 	var columns []Column
-	var unknown []string
-	var unknownAt []int
+	var unknown strangers
 	taken := map[Role]string{}
 	exported := hasRole(names, Hashed) && hasRole(names, Note)
 	for i, name := range names {
@@ -140,7 +137,7 @@ func (o Options) columns(names []string) ([]Column, error) {
 			role = Arrived
 		}
 		if !known {
-			unknown, unknownAt = append(unknown, name), append(unknownAt, i+1)
+			unknown.add(name, i+1)
 		} else if role == Unnamed && i == 0 {
 			role = Ignored // row numbers, as data frames write them
 		}
@@ -155,11 +152,8 @@ func (o Options) columns(names []string) ([]Column, error) {
 		return nil, fmt.Errorf(`there is no column "type"; %s`, TypeAdvice)
 	case name != "":
 		return nil, fmt.Errorf("there is no column %q; the header must name id, type and time, or pass --column NAME=%[1]s", name)
-	case slices.ContainsFunc(unknown, mayBeTime[string]): // then the other names may be a row's identifiers
-		return nil, fmt.Errorf("the columns numbered %v aren't declared in the feature file; if the header runs on into a row, put a line end between them, "+
-			"and otherwise pass --column NAME=FIELD or --ignore NAME", unknownAt)
-	case len(unknown) > 0:
-		return nil, o.undeclared("the file has the columns", unknown)
+	case len(unknown.names) > 0:
+		return nil, o.undeclared("the file's columns", unknown)
 	}
 	return columns, nil
 }
@@ -177,18 +171,4 @@ func (o Options) missing(roles []Role) string {
 		}
 	}
 	return ""
-}
-
-// An UndeclaredError quotes Names, none of which looks like an identifier.
-type UndeclaredError struct {
-	Names []string
-	error
-}
-
-func (o Options) undeclared(what string, names []string) error {
-	for i := range names {
-		names[i] = intake.Mention(names[i])
-	}
-	return UndeclaredError{names, fmt.Errorf("%s %q, which the feature file doesn't declare (it has %s); "+
-		"pass --column NAME=FIELD if that is a field under another name, or else --ignore NAME", what, names, strings.Join(o.Fields, ", "))}
 }

@@ -1,0 +1,42 @@
+# Joined and cut files
+
+**Problem.** `cat a.csv b.csv` runs the first file's last cell on into the second's header, if the first lacks its last line end. We had answered each such find with another guess at what that cell looks like. The guesses then hurt sound input:
+
+| input | what happened |
+| --- | --- |
+| 30,000 piped rows with a user agent, and `r1;r7` in the last cell | About 460 were rejected. The look at the next line saw only the part that had come, and took it for a short row |
+| An erase list that ends in `philip` or has `giftcard` | Refused, as `phil` and the header `ip` |
+| An account named `merchant`, with `--one-header` | Refused, with no way past |
+
+Meanwhile an account that was named like its own header was skipped without a word.
+
+**Decision.** A valid cell is a value, and nothing looks inside it for a header. The product refuses only where a whole line can be read in two ways, and then names the option that settles it.
+
+| option | outcome |
+| --- | --- |
+| Wait for a pipe's next line | Not built: `tail -F` would hold back its last row, and the other refusals stay |
+| Load nothing if any row is rejected | Not built. In a trial on 216 joins with the guesses off, it left 21 wrong without a word, where the guesses left 15. It needs a full check of every row before the load, and changes the default for every file with one bad row |
+| **Delete the guesses inside cells** | Chosen. `source/joins.go` and half of `source/runon.go` are gone |
+
+**Cost.** A last cell that runs on into a header with another separator now loads as one wrong value. The rows below it are rejected for their width, so the import exits 1, unless that header has no rows. In an erase list, `tok_2` and the header `device` become `tok_2device`, and the next list's cells are taken for cards. Both cells are valid values. `importer.KnownBugSomeMistakenFilesLoadWithoutAWord` and `velocity.KnownBugAListThatRunsOnIntoAnotherHidesItsLastCard` show them.
+
+**What we kept.** A rejected row without a time still [stops the import](bugs/s4-bulk2-header-taken-for-a-bad-row.md) until `--one-header`. That never touches a sound file, and without it all the rows below an unknown header would be stored in the wrong fields, for good.
+In an erase list, a line that repeats the header needs `--joined` or `--one-header`, and one that names another identifier field needs the latter.
+
+## The last line end
+
+A file that is cut in its last cell is valid CSV. Refusing every file without a last line end would refuse sound ones, since the format allows that. So it gets a warning, and only `--complete` refuses it, since that turns flagged values into `ok` ones.
+
+## Packed pipes
+
+Damaged gzip yields garbled rows before its checksum fails. We had [turned down waiting](bugs/0.4-pipes-4-garbled-rows-load-before-the-checksum.md), since a pipe is how input that fits on no disk is loaded. But a stored row can't be taken back, so waiting is now the default, and `--stream` serves that case.
+The packed bytes wait in the spool that other pipes already used, which is encrypted and has no name. A checksum that holds also shows that the pipe wasn't cut, so its last row needs no line end.
+
+## Unclear marks under a scale
+
+With `--scale amount=3`, `0.850` loaded while `2.550` was rejected, row by row: 114,790 of 541,909 rows of one file. The survey had skipped amounts that have a scale. It now reads all amounts that are text.
+A pipe that loads as it comes stops at the first such amount. That check is in the encoder, which has parsed the cell anyway, so `--thousands` no longer needs a second reading of a pipe's rows.
+
+## Names in messages
+
+A file without a header has identifiers where names should be. We had hidden names by their shape, which let `tok_visa` through. Now messages give an undeclared column's number, and the name goes only to a terminal.
