@@ -113,7 +113,7 @@ func (c *Client) submit(call *Call, write bool, timeout time.Duration) {
 		sent.Done, sent.Upgrade = call.finish, call.upgrade
 	}
 	sent.Event, sent.Groups, sent.Write = call.request.Encoded, call.request.Groups, write
-	sent.Strict, sent.Timeout = call.Strict, timeout
+	sent.Strict, sent.Undated, sent.Timeout = call.Strict, write && call.stamped, timeout
 	sent.DoneChanges = [...]prefetch.Span{prefetch.Head(call, ownBytes), prefetch.Elements(call.Reply.Features)}
 	call.cluster.Submit(sent)
 }

@@ -21,22 +21,36 @@ import (
 // askTimeEvery is for a node whose clock no majority confirms, such as one without seats.
 const askTimeEvery = 2 * time.Second
 
-// watchClock keeps saying whether the node's clock is wrong, until ctx ends.
-func watchClock(ctx context.Context, prover admin.Prover, wall func() int64, askEvery time.Duration, wrong *atomic.Bool) (wait func()) {
+// A clockWatch compares the node's clock with the cluster's.
+type clockWatch struct {
+	prover   admin.Prover
+	wall     func() int64
+	askEvery time.Duration
+	// wrong is its verdict. A step of the clock gets there only at the next check, so each call is compared with the time that agreed is told.
+	wrong  *atomic.Bool
+	agreed func(unixMillis int64)
+}
+
+// run keeps checking until ctx ends.
+func (w clockWatch) run(ctx context.Context) (wait func()) {
 	var agreed, own current.Clock // the second is this machine's when it last asked, so that a step shows
 	var askedAt time.Time
 	check := func() {
-		switch {
-		case prover.Node.Map().Provisional():
-		case prover.Node.AgreedTime() != 0:
-			wrong.Store(false)
-		case time.Since(askedAt) >= askEvery || isOff(wall(), own, 0):
-			askedAt, own = time.Now(), current.NewClock(wall())
-			if clock, err := prover.Clock(ctx); err == nil {
+		if w.prover.Node.Map().Provisional() {
+			return
+		}
+		switch confirmed := w.prover.Node.AgreedTime(); {
+		case confirmed != 0:
+			w.agreed(confirmed)
+			w.wrong.Store(false)
+		case time.Since(askedAt) >= w.askEvery || isOff(w.wall(), own, 0):
+			askedAt, own = time.Now(), current.NewClock(w.wall())
+			if clock, err := w.prover.Clock(ctx); err == nil {
 				agreed = clock
-				wrong.Store(isOff(wall(), agreed, time.Since(askedAt)))
-			} else if wrong.Load() {
-				wrong.Store(isOff(wall(), agreed, 0))
+				w.agreed(agreed.Millis())
+				w.wrong.Store(isOff(w.wall(), agreed, time.Since(askedAt)))
+			} else if w.wrong.Load() {
+				w.wrong.Store(isOff(w.wall(), agreed, 0))
 			}
 		}
 	}

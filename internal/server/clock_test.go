@@ -19,7 +19,6 @@ import (
 	"example.com/velocity/internal/platform/host/realhost"
 	"example.com/velocity/internal/server/httpapi"
 	"example.com/velocity/internal/testing/devtest"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -47,7 +46,7 @@ func TestANodeThatIsSecondsBehindStampsNoEvent(t *testing.T) {
 	t.Cleanup(peer.Close)
 	prover, n := proverBeside(peer)
 	var wrong atomic.Bool
-	t.Cleanup(watchClock(t.Context(), prover, realhost.New().Wall, askTimeEvery, &wrong))
+	t.Cleanup(clockWatch{prover, realhost.New().Wall, askTimeEvery, &wrong, func(int64) {}}.run(t.Context()))
 	await := func(want bool) {
 		devtest.Eventually(t, func() error {
 			if wrong.Load() != want {
@@ -77,7 +76,7 @@ func TestANodeWithoutSeatsAsksTheTimeAsSoonAsItsClockSteps(t *testing.T) {
 	t.Cleanup(peer.Close)
 	stepsAfterEachQuestion := func() int64 { return time.Now().UnixMilli() - 4000*asked.Load() }
 	prover, _ := proverBeside(peer)
-	t.Cleanup(watchClock(t.Context(), prover, stepsAfterEachQuestion, time.Hour, new(atomic.Bool)))
+	t.Cleanup(clockWatch{prover, stepsAfterEachQuestion, time.Hour, new(atomic.Bool), func(int64) {}}.run(t.Context()))
 	devtest.Eventually(t, func() error {
 		if asked.Load() < 3 {
 			return errors.New("it waits for its next turn to ask")
@@ -86,29 +85,28 @@ func TestANodeWithoutSeatsAsksTheTimeAsSoonAsItsClockSteps(t *testing.T) {
 	})
 }
 
-func TestKnownBugANodeTakesCallsJustAfterItsClockSteps(t *testing.T) {
+// Its coordinators compare each call with that time: see pool.TestANodeRefusesTheFirstCallAfterItsClockStepsBack.
+func TestANodePassesOnTheAgreedTimeWithOrWithoutSeats(t *testing.T) {
 	t.Parallel()
-	var asked atomic.Int64
-	var wrong atomic.Bool
-	refuses := make(chan bool, 1)
+	peersTime := time.Now().Add(-time.Hour).UnixMilli()
 	peer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		if asked.Add(1) == 1 {
-			refuses <- wrong.Load()
-		}
-		httpapi.WriteValue(w, current.NewClock(time.Now().UnixMilli()))
+		httpapi.WriteValue(w, current.NewClock(peersTime))
 	}))
 	t.Cleanup(peer.Close)
 	prover, n := proverBeside(peer)
-	n.mended.Store(true)
-	var back atomic.Int64
-	t.Cleanup(watchClock(t.Context(), prover, func() int64 { return time.Now().UnixMilli() - back.Load() }, time.Hour, &wrong))
-	back.Store(4000)
-	n.mended.Store(false)
-	var broken error
-	if !<-refuses {
-		broken = errors.New("it still takes calls while it asks the time")
+	var agreed atomic.Int64
+	t.Cleanup(clockWatch{prover, realhost.New().Wall, time.Hour, new(atomic.Bool), agreed.Store}.run(t.Context()))
+	await := func(least int64) {
+		devtest.Eventually(t, func() error {
+			if agreed.Load() < least {
+				return errors.New("the coordinators lack the agreed time")
+			}
+			return nil
+		})
 	}
-	knownbug.Shows(t, "a node dates events by a clock that has just stepped back", broken)
+	await(peersTime)
+	n.mended.Store(true)
+	await(time.Now().UnixMilli())
 }
 
 // proverBeside returns that of a node without seats, whose peer has them all.

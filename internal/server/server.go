@@ -269,7 +269,10 @@ func (s *server) serve(ctx context.Context, listener net.Listener) {
 		func() int { return len(coordinators.Map().Features.Features) })
 	others := admin.NewClient("", s.peerTLS, "")
 	others.ClusterID = func() string { return ownMap().ID }
-	defer watchClock(ctx, admin.Prover{Self: s.id, Node: shownNode{s.operator, s}, Others: others}, s.loop.Wall, askTimeEvery, &s.clockWrong)()
+	defer clockWatch{
+		prover: admin.Prover{Self: s.id, Node: shownNode{s.operator, s}, Others: others},
+		wall:   s.loop.Wall, askEvery: askTimeEvery, wrong: &s.clockWrong, agreed: coordinators.NoteAgreedTime,
+	}.run(ctx)()
 	defer s.watchPeers(ctx)()
 	s.metrics.WatchLog(s.DroppedLines)
 	s.open(listener, s.routes(others), s.routable, s.serveLink)

@@ -8,7 +8,7 @@
 
 **Fix.** Ten times a second it compares its clock with its monotonic one, and asks the time at once if they have parted by a second. It doesn't refuse on the step alone, since all clocks may have stepped.
 
-**What stays.** Calls in the tenth of a second before it looks, and until the answer, still pass. Ending that would take a comparison in every call: `server.KnownBugANodeTakesCallsJustAfterItsClockSteps`.
+**What stays.** Calls in the tenth of a second before it looks, and until the answer, still pass. Release 0.6 ends that with [a comparison in every call](../clock-steps.md).
 The find's script now stores one or two events after each step, the last 0.05 s after it.
 
 **Cost.** One question for each step. **Test.** `server.ANodeWithoutSeatsAsksTheTimeAsSoonAsItsClockSteps` fails without the fix.

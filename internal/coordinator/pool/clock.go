@@ -6,13 +6,15 @@ import (
 	"slices"
 	"time"
 
+	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/transport/link"
 	"example.com/velocity/internal/transport/wire"
 )
 
 // A coordinator's clock dates the arrival of its events, and replicas can't tell a slow clock from a call that has waited.
-// So a client that is behind the nodes relays its calls, which a node then dates.
+// So a client that is behind the nodes relays its calls, which a node then dates. It refuses events without a time,
+// which its clock would put before others that they followed.
 
 const (
 	mostBehind = time.Second
@@ -29,6 +31,9 @@ type clockReading struct {
 	at   time.Duration
 }
 
+// offset is how far the node's clock is ahead of the pool's monotonic one, at least, in milliseconds.
+func (r clockReading) offset() int64 { return r.wall - r.at.Milliseconds() }
+
 // noteClock replaces a node's earlier reading, and the first one, which may be that node's too.
 func (p *Pool) noteClock(of cluster.NodeID, welcome *link.Welcome) {
 	p.noting.Lock()
@@ -37,8 +42,37 @@ func (p *Pool) noteClock(of cluster.NodeID, welcome *link.Welcome) {
 	if welcome.Clock != 0 {
 		kept = append(kept, clockReading{of, welcome.Clock, p.host.Now()})
 	}
-	p.readings.Store(new(kept[max(len(kept)-keptReadings, 0):]))
+	kept = kept[max(len(kept)-keptReadings, 0):]
+	p.readings.Store(&kept)
+	if !p.inNode() && len(kept) > 0 {
+		p.leastOffset.Store(agreedOffset(kept) - mostBehind.Milliseconds())
+	}
 }
+
+// agreedOffset is one that half of the readings reach, and the latest too. So one reading is enough after all clocks have stepped back.
+func agreedOffset(readings []clockReading) int64 {
+	var offsets []int64
+	for _, r := range readings {
+		offsets = append(offsets, r.offset())
+	}
+	latest := offsets[len(offsets)-1]
+	slices.Sort(offsets)
+	return min(offsets[len(offsets)/2], latest)
+}
+
+// NoteAgreedTime gives a node's own pool a time that a majority has just agreed with, in Unix milliseconds.
+func (p *Pool) NoteAgreedTime(agreed int64) {
+	p.leastOffset.Store(clockReading{wall: agreed, at: p.host.Now()}.offset() - mostBehind.Milliseconds())
+}
+
+// datesTooEarly reports that a call which has just begun would be dated by a clock that is behind the cluster's.
+// The monotonic clock carries the cluster's time on, so the first call after a step of the wall clock shows that.
+// A node dates the arrival of all its calls. Replicas refuse a clock that is ahead.
+func (p *Pool) datesTooEarly(call *coordinator.Call, now time.Duration) bool {
+	return call.AsOf-now.Milliseconds() < p.leastOffset.Load() && (call.Undated || p.inNode())
+}
+
+func (p *Pool) inNode() bool { return len(p.options.Fronts) > 0 }
 
 func (p *Pool) clockReadings() []clockReading {
 	if readings := p.readings.Load(); readings != nil {
@@ -84,7 +118,7 @@ func (p *Pool) readClockIfDue(ctx context.Context) {
 	if ahead, _ := p.clocksAhead(now); ahead > 0 {
 		every = readClockWhileBehind
 	}
-	if now-p.clockReadAt < every || !p.MayHash() {
+	if now-p.clockReadAt < every {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, searchEvery)

@@ -6,6 +6,7 @@ import (
 
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/platform/host/realhost"
 	"example.com/velocity/internal/platform/host/simhost"
 	"example.com/velocity/internal/transport/link"
 )
@@ -64,5 +65,32 @@ func TestAStampIsJudgedByTheNodesClocksOfItsTime(t *testing.T) {
 		if off := p.ClockWasOff(right+ahead, time.Minute); off != want {
 			t.Errorf("%d ms ahead, it was off: %v", ahead, off)
 		}
+	}
+}
+
+func TestOneReadingThatAgreesEndsAClientsRefusals(t *testing.T) {
+	own := simhost.New(1).NewHost()
+	p := &Pool{host: own}
+	refuses := func() bool { return p.datesTooEarly(&coordinator.Call{Undated: true, AsOf: own.Wall()}, own.Now()) }
+	read := func(id cluster.NodeID, ahead int64) { p.noteClock(id, &link.Welcome{Clock: own.Wall() + ahead}) }
+	read(1, 0)
+	read(2, 900)
+	if read(3, 4000); refuses() {
+		t.Error("one node's clock has it refuse")
+	}
+	if own.SetClockOffset(-4 * time.Second); !refuses() {
+		t.Error("it misses its own step")
+	}
+	if read(1, 0); refuses() {
+		t.Error("it refuses after all clocks have stepped")
+	}
+}
+
+func BenchmarkDatesTooEarly(b *testing.B) {
+	p := &Pool{host: realhost.New()}
+	p.NoteAgreedTime(p.host.Wall())
+	call, now := &coordinator.Call{Undated: true, AsOf: p.host.Wall()}, p.host.Now()
+	for b.Loop() {
+		p.datesTooEarly(call, now)
 	}
 }

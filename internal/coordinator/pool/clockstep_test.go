@@ -1,0 +1,68 @@
+package pool_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/velocity/client"
+	"example.com/velocity/internal/coordinator/pool"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/host/realhost"
+	"example.com/velocity/internal/testing/devtest"
+	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
+)
+
+// A steppingThread has a wall clock that a test sets back.
+type steppingThread struct {
+	*realhost.Thread
+	backMillis atomic.Int64
+}
+
+func (s *steppingThread) Wall() int64 { return s.Thread.Wall() - s.backMillis.Load() }
+
+func startSteppingThread(t *testing.T) *steppingThread {
+	fronts := must.Get(realhost.StartFronts())
+	t.Cleanup(fronts.Close)
+	return &steppingThread{Thread: fronts.Next().(*realhost.Thread)}
+}
+
+// mustRecordAs sends an event with this time, or none. A refusal must be for the clock, and hand out no stamp of it.
+func mustRecordAs(t *testing.T, want client.Outcome, caller *client.Client, id string, at time.Time) {
+	t.Helper()
+	reply, err := caller.Record(devtest.Context(t), client.Event{ID: id, Type: "auth", Time: at, Fields: []client.Field{client.Text("card", id)}})
+	count, _ := reply.Feature("card_auths_1h")
+	if reply.Outcome != want || want == client.Refused && (count.Reason != client.ClockSkew || reply.Time.IsZero() != at.IsZero()) {
+		t.Errorf("the event %q is %s at %v, with %+v: %v", id, reply.Outcome, reply.Time, count, err)
+	}
+}
+
+// The proxy is such a client.
+func TestAClientDatesNoEventAfterItsClockStepsBack(t *testing.T) {
+	c, thread := devtest.Start(t, devcluster.Options{}), startSteppingThread(t)
+	caller := client.Over(must.Get(pool.Dial(devtest.Context(t), pool.Options{Addrs: c.Addrs(), Thread: thread})), nil)
+	t.Cleanup(caller.Close)
+	mustRecordAs(t, client.Stored, caller, "before", time.Time{})
+	thread.backMillis.Store(3000)
+	mustRecordAs(t, client.Refused, caller, "undated", time.Time{})
+	mustRecordAs(t, client.Stored, caller, "dated", time.Now())
+	thread.backMillis.Store(0)
+	mustRecordAs(t, client.Stored, caller, "after", time.Time{})
+}
+
+func TestANodeRefusesTheFirstCallAfterItsClockStepsBack(t *testing.T) {
+	c, thread := devtest.Start(t, devcluster.Options{}), startSteppingThread(t)
+	introduced := must.Get(pool.Dial(devtest.Context(t), pool.Options{Addrs: c.Addrs()}))
+	introduced.Close()
+	coordinators := pool.New(pool.Options{Fronts: []host.Rounds{thread}}, introduced.Map(), introduced.Hasher())
+	caller := client.Over(coordinators, nil)
+	t.Cleanup(caller.Close)
+	coordinators.NoteAgreedTime(thread.Wall())
+	mustRecordAs(t, client.Stored, caller, "before", time.Time{})
+	thread.backMillis.Store(3000)
+	mustRecordAs(t, client.Refused, caller, "undated", time.Time{})
+	mustRecordAs(t, client.Refused, caller, "dated", time.Now())
+	coordinators.NoteAgreedTime(thread.Wall()) // as if all clocks had stepped
+	mustRecordAs(t, client.Stored, caller, "agreed", time.Time{})
+}
