@@ -32,6 +32,7 @@ type root struct {
 	Audit      auditCommand      `cmd:"" help:"Recount the buckets from the log on every replica, and compare."`
 	AcceptRisk acceptRiskCommand `cmd:"" help:"Resume shards that can't prove that they lost nothing."`
 	AcceptLoss acceptLossCommand `cmd:"" help:"Serve features whose windows lack history, as after a restore."`
+	Salvage    salvageCommand    `cmd:"" help:"Have a stopped node start like an emptied one, and hand its events back."`
 	Load       loadCommand       `cmd:"" help:"Send made-up traffic, time it and check the answers."`
 	FaultTest  faultTestCommand  `cmd:"" help:"Inject faults under load, and check every promise."`
 	Backup     backupCommand     `cmd:"" help:"Add what is new to a backup in a folder or S3."`

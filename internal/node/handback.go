@@ -15,12 +15,13 @@ import (
 	"example.com/velocity/internal/replica/delivery"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/files"
+	"example.com/velocity/internal/storage/owner"
 )
 
 // A kept log is deleted only once its events are known to be on a majority. Its node
 //
 //  1. has each shard that should have them take an empty offer. One that does is whole, but for the losses in its leader's map;
-//  2. gives the map any of the log's tombstones, fields and event types that it has lost;
+//  2. gives the map any of the log's tombstones, fields and event types that it has lost, and a loss for events that no gap flags;
 //  3. imports what was logged since the earliest of those losses that the log has missed, or all if it has diverged, as far as the shards lack it;
 //  4. deletes the log, file by file as it goes, so that it needs little room for what it imports.
 //
@@ -100,7 +101,11 @@ func (b *handBack) heirs() (ids []cluster.ShardID) {
 	return ids
 }
 
+// readNote first checks whose log it is, since a salvaged folder can be started in any cluster.
 func (b *handBack) readNote() (err error) {
+	if err := owner.CheckCluster(b.node.config.FS, b.path, b.node.Map()); err != nil {
+		return err
+	}
 	b.diverged, err = b.node.kept.HasDiverged(b.path)
 	return err
 }
@@ -113,7 +118,8 @@ func (b *handBack) open() {
 		return
 	}
 	var first uint64
-	b.inJob(func() error {
+	var unflagged *cluster.Account
+	b.inJob(func() (err error) {
 		if err := b.openRemains(); err != nil {
 			return err
 		}
@@ -124,19 +130,26 @@ func (b *handBack) open() {
 		if b.remains.Diverged = b.diverged; b.diverged {
 			since = cluster.Unproven
 		}
-		if since != region.Whole {
-			first = b.remains.FirstFrom(since - entry.ExpirySlack)
-		} else {
+		if since == region.Whole {
 			first = b.remains.UnloggedIfAtRisk(m.Features)
+			return nil
 		}
-		return nil
+		first = b.remains.FirstFrom(since - entry.ExpirySlack)
+		if b.diverged || b.remains.Defs != nil { // or else it may be a log of the present history, which is only damaged
+			unflagged, err = lossBeyondGaps(m, b.shard, b.remains)
+		}
+		return err
 	}, func() {
 		lost := cluster.ChangeRequest{Tombstones: b.remains.Tombstones.Without(n.Map().Tombstones)}
 		mayDeclare := m.Coverage.Standby == nil // a standby has its source's names
 		if logged := b.remains.Defs; first != 0 && mayDeclare && logged != nil && m.Features.Lacking(&logged.Schema) != nil {
 			lost.Names = &logged.Schema
 		}
-		if lost.Tombstones != nil || lost.Names != nil {
+		if unflagged != nil {
+			lost.Account, lost.Version = unflagged, m.Features.Version
+			lost.ID = cluster.RequestID(b.shard, uint64(lost.Version), uint64(n.config.ID)<<48)
+		}
+		if lost.Tombstones != nil || lost.Names != nil || lost.Account != nil {
 			shardHost{n}.RequestChange(lost)
 			b.end(errStartAgain)
 			return
@@ -145,17 +158,17 @@ func (b *handBack) open() {
 	})
 }
 
-// openRemains also reads any write-ahead log that an operator has copied with the log. It blocks.
+// openRemains also reads any write-ahead log that an operator has copied with the log, as release 0.5's runbook said. It blocks.
 func (b *handBack) openRemains() error {
 	n := b.node
-	rows, damaged, err := n.wal.ReadCopy(filepath.Join(b.path, walFolder), b.shard)
+	writes, damaged, err := writelog.Read(n.disk.For(host.Stream), filepath.Join(b.path, walFolder), n.Map())
 	if err != nil {
 		return err
 	}
 	if b.remains, err = replica.OpenRemains(b.path, n.disk.For, n.config.Hasher); err != nil {
 		return err
 	}
-	if b.remains.AddUnlogged(rows); damaged {
+	if b.remains.AddUnlogged(files.RowsAfter(writes[b.shard], nil)); damaged {
 		b.remains.Damaged++
 	}
 	return nil

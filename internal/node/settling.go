@@ -9,8 +9,6 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/storage/owner"
-	"example.com/velocity/internal/storage/smallfile"
-	"example.com/velocity/internal/storage/trust"
 	"example.com/velocity/internal/storage/vfs"
 )
 
@@ -53,8 +51,16 @@ func (n *Node) settle(m *cluster.Map) {
 	})
 }
 
-// hasBelonged reports whether a folder was ever used under more than a provisional map.
+// hasBelonged reports whether a folder has anything of a cluster.
 func hasBelonged(files vfs.FS, dir string) (bool, error) {
+	if _, err := files.List(filepath.Join(dir, shardsFolder, keptFolder)); !errors.Is(err, fs.ErrNotExist) {
+		return true, err
+	}
+	return isMembers(files, dir)
+}
+
+// isMembers reports whether a folder has been used under more than a provisional map, since it was emptied or salvaged.
+func isMembers(files vfs.FS, dir string) (bool, error) {
 	stored, err := StoredMap(files, dir)
 	if err != nil {
 		return false, err
@@ -63,22 +69,21 @@ func hasBelonged(files vfs.FS, dir string) (bool, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
-	if stored != nil && !stored.Provisional() || slices.ContainsFunc(folders, func(name string) bool { return name != controlFolder }) {
+	isOfEvents := func(name string) bool { return name != controlFolder && name != keptFolder }
+	if stored != nil && !stored.Provisional() || slices.ContainsFunc(folders, isOfEvents) {
 		return true, nil
 	}
 	label, err := owner.Read(files, filepath.Join(dir, walFolder))
 	return label != nil && label.ClusterID != "", err
 }
 
-// ForgetGuess empties a folder that was only ever used under a provisional map, and reports whether it was such a one.
+// ForgetGuess removes what a provisional map has left in a folder, and reports false instead if that is a member's. Kept logs stay.
 func ForgetGuess(files vfs.FS, dir string) (forgotten bool, _ error) {
-	if belonged, err := hasBelonged(files, dir); err != nil || belonged {
+	if member, err := isMembers(files, dir); err != nil || member {
 		return false, err
 	}
-	for _, name := range append([]string{shardsFolder, walFolder, trust.File, tombstonesHeadFile, tombstonesFile}, smallfile.Copies(mapFile)...) {
-		if err := files.RemoveAll(filepath.Join(dir, name)); err != nil {
-			return false, err
-		}
+	if err := removeAll(files, filepath.Join(dir, shardsFolder), controlFolder); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
 	}
-	return true, files.SyncDir(dir)
+	return true, removeAll(files, dir, nodeFiles()...)
 }

@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
+	"math"
 	"path/filepath"
 
 	"example.com/velocity/internal/model/codec"
@@ -44,9 +46,13 @@ func OpenRemains(dir string, scheduled func(host.Priority) vfs.FS, hasher *event
 	if r.unlogged, err = vfs.ReadChecked(scheduled(host.Stream), filepath.Join(dir, files.UnloggedFile)); err != nil && !smallfile.Gone(err) {
 		return nil, err
 	}
+	note, err := files.ReadMapNote(scheduled(host.Stream), dir)
+	if err != nil {
+		return nil, err
+	}
 	s, err := decodeState(log.State().Meta)
 	if err != nil || json.Unmarshal(s.JSON, &r.Defs) != nil {
-		r.Defs = nil
+		r.Defs = note.Defs
 	}
 	file := files.TombstonesOfLog(scheduled(host.Stream), dir)
 	if err := s.Tombstones.Load(&file); smallfile.Gone(err) {
@@ -54,7 +60,7 @@ func OpenRemains(dir string, scheduled func(host.Priority) vfs.FS, hasher *event
 	} else if err != nil {
 		return nil, err
 	}
-	r.Tombstones = s.Tombstones.Sequence()
+	r.Tombstones = s.Tombstones.Sequence().Union(note.Tombstones, note.Tombstones.Len())
 	if from := max(s.Index+1, log.First()); from <= log.Last() {
 		if err := log.Scan(from, log.Last(), r.addTombstones); err != nil && !smallfile.Gone(err) {
 			return nil, err
@@ -77,6 +83,23 @@ func (r *Remains) addTombstones(stored shardlog.Entry) error {
 func (r *Remains) FirstFrom(logTime int64) uint64 {
 	log := r.reader.Log
 	return r.reader.LastBefore(logTime, log.First()-1, log.Last()) + 1
+}
+
+// RunsPast returns the time of the log's end if it has rows that were logged after some time, or else zero.
+func (r *Remains) RunsPast(logTime int64, defs *feature.Set) (end int64, _ error) {
+	damaged := r.Damaged
+	defer func() { r.Damaged = damaged }() // the import meets them again
+	_, err := r.Read(r.FirstFrom(logTime), math.MaxInt, cmp.Or(r.Defs, defs), func(_ uint64, logged int64, _ *event.Row) error {
+		if logged <= logTime {
+			return nil
+		}
+		end = max(logged, r.reader.Log.State().Time)
+		return entry.ErrEnough
+	})
+	if end != 0 {
+		return end, nil
+	}
+	return 0, err
 }
 
 // AddUnlogged adds rows that the log may lack.

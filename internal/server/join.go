@@ -19,7 +19,6 @@ import (
 )
 
 const (
-	identityFile = "identity"
 	// A starting node asks up to askedPeers for the cluster's map, and waits askTimeout for one that hangs.
 	askedPeers = 5
 	askTimeout = 300 * time.Millisecond
@@ -28,6 +27,9 @@ const (
 // join finds the map to start from, and this node in it. A running peer's map is better than the one made from
 // this node's settings, which may have been edited since the cluster began.
 func (s *server) join(ctx context.Context) (*cluster.Map, error) {
+	if err := node.CheckNotSalvaging(vfs.OS, s.DataDir); err != nil {
+		return nil, err
+	}
 	first := s.Map
 	stored, err := node.StoredMap(vfs.OS, s.DataDir)
 	switch {
@@ -122,13 +124,13 @@ func (i identity) String() string {
 
 func (i identity) write(dir string) error {
 	text, _ := json.Marshal(i) // strings and a number always encode
-	return vfs.WriteAtomic(vfs.OS, filepath.Join(dir, identityFile), text)
+	return vfs.WriteAtomic(vfs.OS, filepath.Join(dir, node.IdentityFile), text)
 }
 
 // checkIdentity keeps a node from starting on another's data, or under a secret that would make every key read zero.
 // It returns the id that the folder was first used with, which an edited list of peers must not change.
 func checkIdentity(dir string, self identity) (cluster.NodeID, error) {
-	path := filepath.Join(dir, identityFile)
+	path := filepath.Join(dir, node.IdentityFile)
 	text, err := vfs.ReadChecked(vfs.OS, path)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, vfs.ErrDamaged) {
 		return self.ID, self.write(dir)

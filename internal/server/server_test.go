@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/tools/devcluster"
@@ -79,7 +80,7 @@ func TestAnEmptiedNodeWaitsForItsPort(t *testing.T) {
 	dying := must.Get(net.Listen("tcp", n.Addr))
 	must.Succeed(t, errors.Join(os.RemoveAll(n.DataDir), n.ForgetWitness(), n.Start()))
 	devtest.Eventually(t, func() error { // which is written just before the node listens
-		_, err := os.Stat(filepath.Join(n.DataDir, identityFile))
+		_, err := os.Stat(filepath.Join(n.DataDir, node.IdentityFile))
 		return err
 	})
 	time.Sleep(100 * time.Millisecond)

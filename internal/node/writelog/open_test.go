@@ -110,11 +110,11 @@ func TestACopyWithAnotherClustersLabelIsRefusedThoughItHasNoMarks(t *testing.T) 
 	j := n.reboot(t)
 	j.log.Append(appendHead(nil, 0, w), w.Rows)
 	n.Run(time.Second)
-	if rows, _, err := j.ReadCopy("/wal", 0); err != nil || len(rows) == 0 {
-		t.Fatalf("its own cluster read %d bytes, %v", len(rows), err)
+	if writes, _, err := Read(n.disk, "/wal", n.Map()); err != nil || len(writes[0]) == 0 {
+		t.Fatalf("its own cluster read %d writes, %v", len(writes[0]), err)
 	}
 	n.Map().ID = "another"
-	if _, _, err := j.ReadCopy("/wal", 0); !errors.Is(err, owner.ErrForeign) {
+	if _, _, err := Read(n.disk, "/wal", n.Map()); !errors.Is(err, owner.ErrForeign) {
 		t.Errorf("another cluster got %v", err)
 	}
 }

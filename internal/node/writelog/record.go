@@ -1,7 +1,6 @@
 package writelog
 
 import (
-	"cmp"
 	"fmt"
 	"hash/crc32"
 	"maps"
@@ -13,7 +12,6 @@ import (
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/ordering"
 	"example.com/velocity/internal/storage/owner"
-	"example.com/velocity/internal/storage/wal"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -47,29 +45,15 @@ type restored struct {
 
 func (j *Log) restore(version int, record []byte) error {
 	return j.eachWrite(version, record, func(shard cluster.ShardID, w *restored) {
+		if version != recordVersion { // those had no frames, and so no ids
+			w.ID = wire.FrameID{Coordinator: j.Host.Rand() | 1}
+		}
 		for _, r := range j.holders() {
 			if r.Shard() == shard {
 				r.Path().Restore(w.Frame, w.after)
 			}
 		}
 	})
-}
-
-// ReadCopy returns a shard's rows from a copy of any node's log, if the folder exists, and whether damage hides some. It blocks.
-func (j *Log) ReadCopy(dir string, shard cluster.ShardID) (rows []byte, damaged bool, err error) {
-	if err := owner.CheckCluster(j.Background, dir, j.Map()); err != nil {
-		return nil, false, err
-	}
-	copied := &Log{Config: Config{Host: j.Host, Dir: dir, Map: j.Map}}
-	found, err := wal.Read(j.Background, dir, recordVersion, func(version int, record []byte) {
-		err := copied.eachWrite(version, record, func(of cluster.ShardID, w *restored) {
-			if of == shard {
-				rows = append(rows, w.Rows...)
-			}
-		})
-		damaged = damaged || err != nil
-	})
-	return rows, damaged || found.Damaged(), cmp.Or(err, copied.checkMark(j.Map()))
 }
 
 func (j *Log) eachWrite(version int, record []byte, visit func(cluster.ShardID, *restored)) error {
@@ -121,7 +105,7 @@ func (j *Log) readVersion1(in *codec.Reader, writes map[cluster.ShardID]*restore
 		for _, s := range shares {
 			w := writes[s.shard]
 			if w == nil {
-				w = &restored{entry.Frame{ID: wire.FrameID{Coordinator: j.Host.Rand() | 1}}, s.applied}
+				w = &restored{after: s.applied}
 				writes[s.shard] = w
 			}
 			w.Definitions, w.Rows = max(w.Definitions, e.Version), event.AppendRow(w.Rows, s.flags, s.groups, e.Bytes())

@@ -14,6 +14,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/storage/smallfile"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/transport/wire"
@@ -128,35 +129,49 @@ func (c *Config) KeptWriteIDs() (ids []wire.FrameID) {
 	return ids
 }
 
-func (c *Config) saveKeptWrites(writes KeptWrites) error {
-	if len(writes.Rows) > 0 {
-		if err := vfs.WriteAtomic(c.FS, filepath.Join(c.Path(LogFolder), UnloggedFile), writes.Rows); err != nil {
-			return err
+// RowsAfter returns the rows of some writes, less those up to the KeptWriteIDs, which went with an earlier log.
+func RowsAfter(writes []entry.Frame, kept []wire.FrameID) (rows []byte) {
+	for _, f := range writes {
+		if rows = append(rows, f.Rows...); slices.Contains(kept, f.ID) {
+			rows = nil
 		}
 	}
-	if writes.IDs == nil {
+	return rows
+}
+
+// SaveUnlogged puts rows, if there are any, beside the closed log that lacks them. It blocks.
+func (c *Config) SaveUnlogged(rows []byte) error {
+	if len(rows) == 0 {
 		return nil
 	}
-	var ids []byte
-	for _, id := range writes.IDs {
-		ids = id.Append(ids)
+	if err := c.FS.MkdirAll(c.Path(LogFolder)); err != nil {
+		return err
 	}
-	return vfs.WriteAtomic(c.FS, filepath.Join(c.Dir, keptWritesFile), ids)
+	return vfs.WriteAtomic(c.FS, filepath.Join(c.Path(LogFolder), UnloggedFile), rows)
+}
+
+func (c *Config) saveKeptWriteIDs(ids []wire.FrameID) error {
+	if ids == nil {
+		return nil
+	}
+	var encoded []byte
+	for _, id := range ids {
+		encoded = id.Append(encoded)
+	}
+	return vfs.WriteAtomic(c.FS, filepath.Join(c.Dir, keptWritesFile), encoded)
 }
 
 // KeepLog keeps the replica's closed log, and any rows that it lacks. It blocks.
 func (c *Config) KeepLog(unlogged KeptWrites, diverged bool) error {
-	if len(unlogged.Rows) > 0 {
-		if err := c.FS.MkdirAll(c.Path(LogFolder)); err != nil {
-			return err
-		}
+	if err := c.SaveUnlogged(unlogged.Rows); err != nil {
+		return err
 	}
 	if diverged {
 		if err := smallfile.Mark(c.FS, filepath.Join(c.Path(LogFolder), divergedNote)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	if err := c.saveKeptWrites(unlogged); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := c.saveKeptWriteIDs(unlogged.IDs); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return c.keep(LogFolder)

@@ -51,8 +51,8 @@ func TestOlderCopiesOfFormerSeatsDontOutrankThePresentOnes(t *testing.T) {
 	w.mustAwait("the end of the former seats", func() bool {
 		return !slices.ContainsFunc(former, func(m *machine) bool { return len(m.node.Status().Shards) > 0 || m.keepsEvents() })
 	})
-	if losses := w.newestMap().Losses; len(losses) > 0 {
-		t.Errorf("the losses are %+v", losses)
+	if m := w.newestMap(); len(m.Losses) != 1 || m.Resumed != 0 { // only the hand-back's
+		t.Errorf("the losses are %+v, and the control shard resumed at %d", m.Losses, m.Resumed)
 	}
 	if _, found := h.labelsOn(present[0])["meanwhile"]; !found {
 		t.Error("the event that the former seats took is lost")

@@ -155,7 +155,7 @@ func TestLastWritesAreHandedBackThoughTheirLogCaughtUpBeforeItsSeatMoved(t *test
 	l.mustBeBack()
 }
 
-func TestLastWritesAreLoadedAsTheRunbookSays(t *testing.T) {
+func TestLastWritesThatWereCopiedByHandAreLoaded(t *testing.T) {
 	t.Parallel()
 	l := loseLastWrites(t, 4, 1)
 	l.drainAbsent()
