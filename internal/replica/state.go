@@ -25,7 +25,10 @@ type state struct {
 	// Borrowed is the index of a state that came from a leader, and that leader's term. No entry up to there has a later one.
 	Borrowed membership.Progress `json:"borrowed,omitzero"`
 	// Cluster is the id of the one that saved it. That finds out another's log, also without its label.
-	Cluster string `json:"cluster,omitempty"`
+	// It is empty until the cluster has one.
+	Cluster string `json:"cluster"`
+	// unmarked says that the stored state lacks that member, as one from before release 0.5 does.
+	unmarked bool
 
 	membership.State
 	rollout.Document
@@ -45,9 +48,13 @@ func decodeState(encoded []byte) (state, error) {
 	if len(encoded) == 0 {
 		return s, nil
 	}
-	s.ResumesFrom = entry.NoIndex // release 0.4 lists none, and drops the list
+	const absent = "?"
+	s.Cluster, s.ResumesFrom = absent, entry.NoIndex // releases before 0.5 wrote neither
 	if err := json.Unmarshal(encoded, &s); err != nil || len(s.Seats) > cluster.MaxSeats {
 		return s, fmt.Errorf("%w: the shard's state doesn't decode", vfs.ErrDamaged)
+	}
+	if s.Cluster == absent {
+		s.Cluster, s.unmarked = "", true
 	}
 	s.ResumesFrom = min(s.ResumesFrom, s.Index)
 	if s.Format > stateFormat {
@@ -95,10 +102,11 @@ func (r *Replica) ReliesOn() []cluster.NodeID {
 	return slices.Concat(r.state.Nodes(), r.saving.writtenNodes, r.saving.durableNodes)
 }
 
-// refreshState saves the state again if a replay of deliveries would otherwise grow long.
+// refreshState saves the state again if a replay of deliveries would otherwise grow long, or to put the cluster's id in it.
 func (r *Replica) refreshState() {
-	if c, v := &r.core, &r.saving; c.Applied >= v.written && c.Host.Now()-v.writtenAt > refreshEvery {
+	if c, v := &r.core, &r.saving; r.state.unmarked || c.Applied >= v.written && c.Host.Now()-v.writtenAt > refreshEvery {
 		c.StateIndex, v.changed = max(c.StateIndex, c.Applied), true
+		r.state.unmarked = false
 		c.Raft.Save()
 	}
 }

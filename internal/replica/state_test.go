@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-const storedState = `{"format":3,"index":9,"seats":[{"holder":7,"voter":7,"incarnation":4,"drained_at":3}],"incarnations":4,` +
+const storedState = `{"format":3,"index":9,"cluster":"c","seats":[{"holder":7,"voter":7,"incarnation":4,"drained_at":3}],"incarnations":4,` +
 	`"map_version":2,"resumes_from":0,"document":{"version":1},"document_version":1,"delivery":{"owed":9,"through":5,"lagging":[{"shard":1,"through":2}]},` +
 	`"backfill":{"fence":1,"end":8},"tombstones":{"list":"AQID","index":6}}`
 

@@ -73,6 +73,9 @@ func (o *Opener) Open(m *cluster.Map, load func(*Set) (Fault, error), done func(
 		if setAside, kind, err = s.openLog(m, repair); err == nil {
 			kind, err = load(s)
 		}
+		if err == nil {
+			kind, err = PassingFault, s.labelLog(m)
+		}
 		return err
 	}, func(err error) {
 		if o.opening, s.opened = false, true; err == nil {
@@ -91,8 +94,11 @@ func (s *Set) closeLog() {
 }
 
 func (s *Set) openLog(m *cluster.Map, repair Repair) (setAside bool, _ Fault, _ error) {
-	if kind, err := s.label(m); err != nil {
-		return false, kind, err
+	if err := s.checkLogLabel(m); err != nil {
+		return false, PassingFault, err
+	}
+	if err := s.labelViews(m); err != nil {
+		return false, ViewsFault, err
 	}
 	names, err := s.FS.List(s.Dir)
 	if err != nil {

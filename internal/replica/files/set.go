@@ -110,6 +110,8 @@ type Set struct {
 	Audits Audits
 	// Busy, if set, reports that something besides Jobs and Runs may still use the files.
 	Busy func() bool
+	// WasLabelled says that the log's folder named its cluster before this opening.
+	WasLabelled bool
 
 	opened, closed bool
 	labelledFor    string // the cluster id that the folders were last checked against

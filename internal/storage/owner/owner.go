@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/storage/vfs"
 )
 
@@ -44,20 +45,38 @@ func (l Label) fits(other Label) bool {
 	return l == other
 }
 
+// Check refuses a folder that has another's label. It reports whether the folder has a label that names its cluster.
+func (l Label) Check(files vfs.FS, dir string) (labelled bool, _ error) {
+	found, err := l.readFitting(files, dir)
+	return found != nil && found.ClusterID != "", err
+}
+
 // Apply makes a folder if need be, and labels it, unless it has another's label. Call it again once the cluster's id is known.
-// A folder without a readable label is taken as it is.
+// A folder without a readable label is taken as it is, so a log is labelled only after its contents have been checked.
 func (l Label) Apply(files vfs.FS, dir string) error {
-	switch found, err := Read(files, dir); {
-	case err != nil:
-		return err
-	case found == nil:
-		return l.write(files, dir)
-	case !l.fits(*found):
-		return fmt.Errorf("%s %w: it holds %v, and not %v", dir, ErrForeign, found, l)
-	case found.ClusterID == "" && l.ClusterID != "":
+	found, err := l.readFitting(files, dir)
+	if err == nil && (found == nil || found.ClusterID == "" && l.ClusterID != "") {
 		return l.write(files, dir)
 	}
-	return nil
+	return err
+}
+
+func (l Label) readFitting(files vfs.FS, dir string) (*Label, error) {
+	found, err := Read(files, dir)
+	if found != nil && !l.fits(*found) {
+		return nil, fmt.Errorf("%s %w: it holds %v, and not %v", dir, ErrForeign, found, l)
+	}
+	return found, err
+}
+
+// CheckUnmarked judges a log whose contents don't name their cluster, as no release before 0.5 made them do.
+// A node marks its own logs as soon as it starts, which is before cluster version 3 can be active. From then on,
+// such a log is taken only if its label vouches for it.
+func CheckUnmarked(m *cluster.Map, dir string, labelled bool) error {
+	if labelled || m.Active < version.Third {
+		return nil
+	}
+	return fmt.Errorf("%s %w: it has no label, and a release before 0.5 wrote it", dir, ErrForeign)
 }
 
 // CheckCluster refuses a folder with another cluster's label, whichever node it is of.
