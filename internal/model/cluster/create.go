@@ -52,14 +52,6 @@ func NewMap(name, fingerprint string, nodes []Node, seats, shards int, defs *fea
 // one seat, and any nodes that are left over stand by.
 func ShardsFor(nodes, seats int) int { return min(max(nodes/max(seats, 1), 1), MaxShards-1) }
 
-// adoptEarlierRelease completes a map from before release 0.4. An upgrade by itself moves no key.
-func (m *Map) adoptEarlierRelease() {
-	m.NumberShards()
-	if len(m.Shards) > 0 && len(m.Shards) != ShardsFor(len(m.Nodes), m.Seats()) {
-		m.FixedShards = len(m.Shards)
-	}
-}
-
 // NumberShards makes the map's shards those that its cluster was made with, and gives them their ids.
 func (m *Map) NumberShards() {
 	m.FirstShards, m.LastShard, m.Control.ID = len(m.Shards), ShardID(len(m.Shards)-1), Control

@@ -4,15 +4,10 @@ import (
 	"encoding/json"
 	"reflect"
 	"strings"
-
-	"example.com/velocity/internal/model/event"
 )
 
 // During an upgrade, a node of the earlier release may save the map, send it on, or make the next one from it. It keeps the members
 // that it doesn't know. That covers the map's own members: those of a node, a shard or the definitions wait for Map.Active.
-
-// listedTombstones is the member in which maps up to 0.3 had the tombstones themselves.
-const listedTombstones = "tombstones"
 
 // knownMembers is a Map without its JSON methods.
 type knownMembers Map
@@ -29,13 +24,8 @@ func (m *Map) UnmarshalJSON(data []byte) error {
 	if err := json.Unmarshal(data, &members); err != nil {
 		return err
 	}
-	if listed := members[listedTombstones]; listed != nil {
-		var list event.TombstoneList
-		if err := json.Unmarshal(listed, &list); err != nil {
-			return err
-		}
-		m.SetTombstones(event.Sequence{}.With(list))
-		delete(members, listedTombstones)
+	if err := m.adoptListedTombstones(members); err != nil {
+		return err
 	}
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[Map]()) {
 		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")

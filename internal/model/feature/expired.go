@@ -118,8 +118,8 @@ func (h History) expiredOutside(closed *Set, now int64) (left Times) {
 	return left
 }
 
-// AsInFirstVersion returns the definitions without the members that release 0.4 drops. Peers compare a digest of that, so it must
-// encode alike in both releases.
+// AsInFirstVersion returns the definitions without the members that release 0.5 added. Peers compare a digest of that, so it must
+// stay as release 0.5 computes it.
 func (s *Set) AsInFirstVersion() *Set {
 	if s == nil {
 		return nil

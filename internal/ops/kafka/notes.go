@@ -18,7 +18,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 )
 
-// copyAgainAfter follows a failure to copy a note to the cluster, as without a control majority, or on nodes of release 0.4.
+// copyAgainAfter follows a failure to copy a note to the cluster, as without a control majority.
 const copyAgainAfter = 10 * time.Second
 
 // usualNoteRoom is how many ids always fit in 4,096 bytes, the default of the brokers' offset.metadata.max.bytes.

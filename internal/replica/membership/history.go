@@ -2,20 +2,15 @@ package membership
 
 import (
 	"slices"
-	"sort"
 
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/raft"
-	"example.com/velocity/internal/storage/shardlog"
 	"example.com/velocity/internal/storage/trust"
 )
 
 // mostResumes are listed in the state.
 const mostResumes = 64
-
-// mostTermsSearched bounds the time that ListResumes adds to a start.
-const mostTermsSearched = 1024
 
 func resumeIn(founding raft.Entry) trust.Resume {
 	body := codec.NewReader(founding.Data[1:])
@@ -37,34 +32,6 @@ func (s *self) noteResume(founding raft.Entry) {
 	}
 }
 
-// ListResumes gives a state from release 0.4 those that its log still has, as far as that can be read. Each begins a term. It blocks.
-func (s *State) ListResumes(log *shardlog.Log) {
-	first := log.First()
-	if len(s.Resumes) > 0 || s.ResumesFrom > log.State().Commit { // a borrowed state may be of other entries
-		return
-	}
-	for range mostTermsSearched {
-		if s.ResumesFrom < first || len(s.Resumes) == mostResumes {
-			return
-		}
-		term, _ := log.Term(s.ResumesFrom)
-		start := first + uint64(sort.Search(int(s.ResumesFrom-first), func(i int) bool {
-			earlier, _ := log.Term(first + uint64(i))
-			return earlier >= term
-		}))
-		if log.Scan(start, start, func(stored shardlog.Entry) error {
-			e, err := raft.DecodeEntry(stored)
-			if err == nil && entry.KindOf(e) == entry.Founding {
-				s.Resumes = slices.Insert(s.Resumes, 0, resumeIn(e))
-			}
-			return err
-		}) != nil {
-			return
-		}
-		s.ResumesFrom = start - 1
-	}
-}
-
 // History is empty while the files are closed.
 func (s *self) History() trust.History {
 	if !s.IsOpen() {
@@ -73,7 +40,7 @@ func (s *self) History() trust.History {
 	return trust.History{From: s.state.ResumesFrom, Resumes: s.state.Resumes, Applied: s.Applied, Of: s.Self, Recorded: s.state.Shortfall.Through}
 }
 
-// A beat ends in the id of its sender's latest resume. The history follows only if the receiver's is another. Release 0.4 passes over both.
+// A beat ends in the id of its sender's latest resume. The history follows only if the receiver's is another.
 
 func (b *beat) appendHistory(dst []byte) []byte {
 	if b.latestResume == 0 && b.history.Applied == 0 {
