@@ -56,7 +56,8 @@ func (c *Coordinator) askPart(call *Call, p *part, now time.Duration) {
 		f.Flags &^= wire.Alone
 	}
 	call.seats = append(call.seats, seat{f, len(f.rows)})
-	if kind == wire.Write && call.unstamped {
+	// A cluster at a retired version may still have nodes of 0.4, which can't read a stamp.
+	if kind == wire.Write && call.unstamped && !c.view.layout.Active.Retired() {
 		f.Rows = event.AppendLiveRow(f.Rows, flags, p.Groups, call.sentEvent(), call.eventTime, call.AsOf)
 	} else {
 		f.Rows = event.AppendRow(f.Rows, flags, p.Groups, call.sentEvent())
