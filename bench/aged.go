@@ -18,6 +18,8 @@ const (
 	agedFor = 70 * day
 	// agedTombstones are those of some years of requests to be forgotten.
 	agedTombstones = 40_000
+	// lastErasedCard is one that no load draws.
+	lastErasedCard = 1 << 30
 	agingPackage   = "./internal/testing/aging"
 	// agingRecomputeEvery makes a run of every few hours of the history, so that merges have hundreds to work on.
 	agingRecomputeEvery = "--recompute-every=1s"
@@ -50,7 +52,7 @@ func (s ager) provideAged(ctx context.Context, wanted setup) error {
 		events /= 10
 	}
 	history := []string{"--month-events", strconv.Itoa(events), "--cards", strconv.Itoa(s.AgedCards)}
-	recipe := fmt.Sprintln(history, agedTombstones, s.Features, s.DevArg)
+	recipe := fmt.Sprintln(history, agedTombstones, s.AgedLap, s.Features, s.DevArg)
 	if made, _ := os.ReadFile(folder.recipe()); string(made) == recipe { // without the file, it is made anew
 		return nil
 	}
@@ -93,7 +95,22 @@ func (s ager) playHistory(ctx context.Context, wanted setup, history []string) (
 	if err := play.Run(); err != nil {
 		return errors.Join(err, context.Cause(ctx))
 	}
+	if s.AgedLap {
+		if err := endWithLap(ctx, cluster); err != nil {
+			return err
+		}
+	}
 	return cluster.Settle(ctx)
+}
+
+// endWithLap has every run go into the base, without what has expired. Otherwise that would depend on when the last lap fell.
+// No command asks for a lap, but an erasure that is waited for needs one.
+func endWithLap(ctx context.Context, cluster *velocity.Cluster) error {
+	if _, err := cluster.Report(ctx, "recompute"); err != nil {
+		return err
+	}
+	_, err := cluster.Report(ctx, "erase", "card=card-"+strconv.Itoa(lastErasedCard), "--yes", "--wait")
+	return err
 }
 
 // eraseLongAgo leaves tombstones, in which every later event's identifiers are sought.
@@ -114,11 +131,12 @@ func (s ager) whileCheckingHistory(ctx context.Context, work func() error) error
 	if !s.setup.state.isAged() {
 		return work()
 	}
-	if err := s.compile(ctx, s.scratch, agingPackage); err != nil {
+	aging, err := s.tool(ctx, agingPackage)
+	if err != nil {
 		return err
 	}
 	// If it were killed, the record would lack the events that it had stored.
-	check := s.cluster.Caller(context.WithoutCancel(ctx), filepath.Join(s.scratch, "aging"), "check", "--record", s.agedFolder(s.setup).record())
+	check := s.cluster.Caller(context.WithoutCancel(ctx), aging, "check", "--record", s.agedFolder(s.setup).record())
 	check.Stderr = os.Stderr
 	input, inputErr := check.StdinPipe()
 	pipe, outputErr := check.StdoutPipe()
@@ -129,7 +147,7 @@ func (s ager) whileCheckingHistory(ctx context.Context, work func() error) error
 		return err
 	}
 	output := bufio.NewReader(pipe)
-	_, err := output.ReadString('\n') // it has read the record
+	_, err = output.ReadString('\n') // it has read the record
 	if err == nil {
 		err = work()
 	}

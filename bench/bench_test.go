@@ -63,11 +63,11 @@ func TestAShortBenchmarkRecordsDrawsAndCleansUp(t *testing.T) {
 }
 
 func TestCasesRunOnTheirSetUpsAndAreSummedUpLast(t *testing.T) {
-	cases := []string{"go+reads", "http+tls+kill", "http+tls+proxy", "grpc-stream+tls+pause", "aged", "aged+tls"}
+	cases := []string{"go+reads", "http+tls+kill", "http+tls+proxy", "grpc-stream+tls+pause", "aged", "aged+tls", "deep+outcomes", "deep+outcomes-same-id+ordinary"}
 	out := t.TempDir()
 	bench := exec.CommandContext(t.Context(), "go", "run", ".", "cases", "--cases", strings.Join(cases, ","), "--dir", t.TempDir(), "--out", out,
 		"--port=0", "--keep-free-gb=0", "--cards=2000", "--dev-arg=--memory=256MiB",
-		"--aged-dir", t.TempDir(), "--aged-events=20000", "--aged-cards=2000",
+		"--aged-dir", t.TempDir(), "--aged-events=20000", "--aged-cards=2000", "--deep-cards=2000",
 		"--peak=500", "--duration=3s", "--warmup=0s", "--load-arg=--timeout=20s")
 	text, err := bench.CombinedOutput()
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"example.com/velocity/bench/internal/floor"
 	"example.com/velocity/bench/internal/results"
+	"example.com/velocity/bench/internal/velocity"
 )
 
 const floorTime = 2 * time.Second
@@ -24,10 +26,11 @@ type benchCase struct {
 	schedule                  func(seconds int) []spell // nil without faults
 }
 
-// loadWords are the words of a case that are just a flag of velocity load.
+// loadWords are the words of a case that are just flags of velocity load.
 var loadWords = map[string]string{
 	"go": "--via=go", "http": "--via=http", "grpc": "--via=grpc", "grpc-stream": "--via=grpc-stream",
 	"batch": "--batch=100", "strict": "--strict",
+	"ordinary": "--ordinary --blocking --lanes=2", "4-threads": "--ordinary --lanes=4", "7-threads": "--ordinary --lanes=7",
 }
 
 // scenarioWords add a scenario at this rate.
@@ -49,13 +52,17 @@ func (s caseRunner) parseCase(name string) (c benchCase, err error) {
 	for word := range strings.SplitSeq(words, "+") {
 		switch {
 		case loadWords[word] != "":
-			c.args = append(c.args, loadWords[word])
+			c.args = append(c.args, strings.Fields(loadWords[word])...)
 		case scenarioWords[word] != 0:
 			c.args = append(c.args, fmt.Sprintf("--scenario=%s=%d", word, s.machine.Scale(scenarioWords[word])[0]))
 		case word == "reads":
 			c.rate, c.args = c.rate*5/4, append(c.args, "--reads=0.2")
 		case word == "tls":
 			c.setup.tls = true
+		case outcomeWords[word] != "":
+			c.setup.outcomes, c.args = true, append(c.args, "--outcomes="+outcomeWords[word])
+		case word == "quota":
+			c.setup.quota = true
 		case word == "proxy":
 			c.proxied = true
 		case word == "at-peak":
@@ -75,7 +82,7 @@ func (s caseRunner) parseCase(name string) (c benchCase, err error) {
 			c.setup.alone = true
 		case schedules[word] != nil:
 			c.schedule = schedules[word]
-		case state(word) == full, state(word).isAged():
+		case state(word) == full, state(word) == deep, state(word).isAged():
 			c.setup.state = state(word)
 		default:
 			return c, fmt.Errorf("the case %q has the unknown word %q; README.md lists them", name, word)
@@ -83,6 +90,9 @@ func (s caseRunner) parseCase(name string) (c benchCase, err error) {
 	}
 	if c.schedule != nil && (c.setup.alone || c.thenPeak) {
 		return c, fmt.Errorf("the case %q can't have faults with alone or then-peak", name)
+	}
+	if c.setup.outcomes && c.setup.state.isAged() {
+		return c, fmt.Errorf("the case %q can't have outcomes on aged state", name)
 	}
 	return c, nil
 }
@@ -137,6 +147,9 @@ func (s caseRunner) measureCase(ctx context.Context, c benchCase) error {
 	if c.atPeak && c.rate < s.peak {
 		others.Go(func() error { return s.loadRestOfPeak(ctx, c.trial) })
 	}
+	if s.Profile && c.schedule == nil {
+		others.Go(func() error { return s.profile(ctx, c.trial) })
+	}
 	runs, err := s.loadCase(ctx, c)
 	err = errors.Join(err, others.Wait())
 	if err != nil {
@@ -148,6 +161,15 @@ func (s caseRunner) measureCase(ctx context.Context, c benchCase) error {
 		err = errors.Join(err, s.record(run))
 	}
 	return err
+}
+
+// profile saves a CPU profile that ends shortly before a trial which is about to start.
+func (s caseRunner) profile(ctx context.Context, t trial) error {
+	select {
+	case <-time.After(t.warmup + t.duration - velocity.ProfileTime - time.Second):
+	case <-ctx.Done():
+	}
+	return s.cluster.Profile(ctx, filepath.Join(s.Out, t.name+".pprof"))
 }
 
 // loadRestOfPeak has one Go client send what a trial lacks of the peak, for a little longer. It is checked, and not timed.

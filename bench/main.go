@@ -32,6 +32,8 @@ type settings struct {
 	Verbose        bool          `short:"v" help:"Show the generator's progress."`
 
 	Velocity   string        `group:"Velocity" type:"existingfile" placeholder:"FILE" help:"The binary. By default this repository's is built."`
+	Generator  string        `group:"Velocity" type:"existingfile" placeholder:"FILE" help:"The binary that sends the load. By default it is the same."`
+	Tools      string        `group:"Velocity" type:"existingdir" placeholder:"DIR" help:"A folder with the programs deep and aging of internal/testing. By default they are built."`
 	Label      string        `group:"Velocity" default:"velocity" help:"Its name in the results."`
 	Port       int           `group:"Velocity" default:"7500" help:"The first node's port."`
 	DevArg     []string      `group:"Velocity" sep:"none" placeholder:"FLAG" help:"Pass a flag to velocity dev, as in --dev-arg=--memory=2GiB."`
@@ -41,15 +43,18 @@ type settings struct {
 	Saturation int           `group:"Velocity" placeholder:"N" help:"The rate that overload doubles. The default is the highest that a ladder in the results reached."`
 	Duration   time.Duration `group:"Velocity" default:"30s" help:"Measured length of a run. Tail takes ten times as long."`
 	Warmup     time.Duration `group:"Velocity" default:"3s" help:"Unmeasured start of a run."`
-	Cases      []string      `group:"Velocity" default:"go,go+reads,go+1000,http+1000,grpc+1000,grpc-stream+1000,go+1000+kill,go+1000+pause,go+1000+tls,http+1000+tls,burst+then-peak,burst+kill,full,aged,burst+aged" placeholder:"CASE" help:"The cases to run, each as words joined by + and an optional @RATE. README.md lists the words. The default is ${default}."`
+	Cases      []string      `group:"Velocity" default:"deep,deep+reads,deep+ordinary,deep+4-threads,deep+burst+then-peak,deep+1000+tls,deep+http+1000+tls,deep+grpc+1000+tls,deep+1000+tls+kill,deep+1000+tls+pause,deep+outcomes,deep+outcomes-same-id,go,full,aged" placeholder:"CASE" help:"The cases to run, each as words joined by + and an optional @RATE. README.md lists the words. The default is ${default}."`
 	Features   string        `group:"Velocity" type:"existingfile" placeholder:"FILE" help:"A feature file to use in place of the reference features."`
 	FullMemory string        `group:"Velocity" default:"5GiB" help:"Each node's memory bound in the full state."`
 	Paid       bool          `group:"Velocity" default:"true" negatable:"" help:"After a case, wait for the work that it has left, and measure that too."`
+	Profile    bool          `group:"Velocity" help:"Save a CPU profile of the first node near the end of each case, as CASE.pprof beside the results."`
+	DeepCards  int           `group:"Velocity" placeholder:"N" help:"Cards in the deep state, beside the same share of the other keys (default 60000000)."`
 	Audit      bool          `group:"Velocity" default:"true" negatable:"" help:"Audit each cluster before it is removed."`
 
 	AgedDir    string `group:"Aged" default:"aged" type:"path" help:"Where aged clusters are made, and kept for later runs. It must be on the disk to be measured."`
 	AgedEvents int    `group:"Aged" default:"20000000" help:"Events in each 30 days of the history."`
 	AgedCards  int    `group:"Aged" default:"10000000" help:"Cards to preload besides."`
+	AgedLap    bool   `group:"Aged" default:"true" negatable:"" help:"End the history with a lap."`
 	AgedMemory string `group:"Aged" default:"2GiB" help:"Each node's memory bound while it is measured."`
 
 	Imports      []string `group:"Import" enum:"import-jsonl,import-csv,import-alone,import-parquet,import-last-day,import-live" placeholder:"NAME" help:"Run only these of the imports: ${enum}."`

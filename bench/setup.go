@@ -16,12 +16,15 @@ import (
 // diskPerEvent is a generous guess at the space that an event takes on all three nodes.
 const diskPerEvent = 1000
 
+const quotaCores = 4
+
 // A state is what a cluster has been through before it is measured. README.md describes each.
 type state string
 
 const (
 	young     state = ""
 	full      state = "full"
+	deep      state = "deep"
 	aged      state = "aged"
 	agedTenth state = "aged-tenth"
 )
@@ -30,9 +33,11 @@ func (s state) isAged() bool { return s == aged || s == agedTenth }
 
 // A setup is a kind of cluster.
 type setup struct {
-	state state
-	tls   bool
-	alone bool // one node has all the servers' cores
+	state    state
+	tls      bool
+	alone    bool // one node has all the servers' cores
+	outcomes bool // some features count them
+	quota    bool // each node may use only quotaCores' worth of its cores
 }
 
 // prepare provides a cluster of that kind, with room for that many more events.
@@ -50,18 +55,24 @@ func (s *subject) prepare(ctx context.Context, wanted setup, events float64) err
 }
 
 func (s *subject) replaceCluster(ctx context.Context, wanted setup) (err error) {
-	if err := errors.Join(s.audit(ctx), s.removeCluster(), s.build(ctx)); err != nil {
+	if err := errors.Join(s.audit(ctx), s.removeCluster(), s.build(ctx), s.writeOutcomeFeatures()); err != nil {
 		return err
 	}
-	s.setup, s.stored = wanted, float64(s.cards)
+	s.setup, s.stored, s.reports = wanted, float64(s.cards), nil
 	if wanted.state.isAged() {
 		err = ager{s}.provideAged(ctx, wanted)
 	}
 	if err == nil {
 		s.cluster, err = velocity.Start(ctx, s.clusterOptions(wanted))
 	}
-	if err == nil && s.cards > 0 && !wanted.state.isAged() {
+	if err == nil && s.cards > 0 && (wanted.state == young || wanted.state == full) {
 		err = s.preload(ctx)
+	}
+	if err == nil && wanted.state == deep {
+		err = deepener{s}.deepen(ctx)
+	}
+	if err == nil && wanted.quota {
+		err = s.cluster.LimitCPU(ctx, quotaCores)
 	}
 	if err == nil && wanted.state == full {
 		err = s.fillMemory(ctx)
@@ -71,7 +82,7 @@ func (s *subject) replaceCluster(ctx context.Context, wanted setup) (err error) 
 
 func (s *subject) clusterOptions(wanted setup) velocity.Options {
 	var args []string
-	options := velocity.Options{Machine: s.machine, Program: s.program, Dir: s.scratch, Port: s.Port, Nodes: results.Nodes}
+	options := velocity.Options{Machine: s.machine, Program: s.program, Generator: s.Generator, Dir: s.scratch, Port: s.Port, Nodes: results.Nodes}
 	if wanted.alone {
 		options.Nodes, args = 1, append(args, "--seats=1")
 	}
@@ -81,11 +92,14 @@ func (s *subject) clusterOptions(wanted setup) velocity.Options {
 	if wanted.state == full {
 		args = append(args, "--memory="+s.FullMemory)
 	}
+	if wanted.state == deep {
+		args = append(args, deepener{s}.memoryFlag())
+	}
 	if wanted.tls {
 		args = append(args, "--tls")
 	}
-	if s.Features != "" {
-		args = append(args, "--features="+s.Features)
+	if features := s.featuresOf(wanted); features != "" {
+		args = append(args, "--features="+features)
 	}
 	options.DevArgs = slices.Concat(args, s.DevArg)
 	return options

@@ -29,16 +29,18 @@ const (
 // A subject is the Velocity under test. Its runs share a preloaded cluster for as long as the disk has room.
 type subject struct {
 	*bench
-	program, version string
-	cards, peak      int
-	cluster          *velocity.Cluster
-	setup            setup   // of the cluster
-	stored           float64 // about how many events the cluster holds
+	program, version       string
+	cards, deepCards, peak int
+	cluster                *velocity.Cluster
+	setup                  setup             // of the cluster
+	stored                 float64           // about how many events the cluster holds
+	reports                []json.RawMessage // of its runs
 }
 
 func (b *bench) measureVelocity(ctx context.Context) (err error) {
 	s := &subject{bench: b, program: b.Velocity, peak: cmp.Or(b.Peak, b.machine.Scale(peakRate)[0])}
 	s.cards = *cmp.Or(b.Cards, &b.machine.Scale(30_000_000)[0])
+	s.deepCards = cmp.Or(b.DeepCards, b.machine.Scale(60_000_000)[0])
 	defer func() { err = errors.Join(err, s.removeCluster()) }()
 	for _, name := range b.Pieces {
 		if piece := s.pieces()[name]; piece != nil {
@@ -78,6 +80,9 @@ func (s *subject) compile(ctx context.Context, folder string, flagsAndPackages .
 func (s *subject) audit(ctx context.Context) error {
 	if s.cluster == nil || !s.Audit {
 		return nil
+	}
+	if s.setup.state == deep {
+		return deepener{s}.audit(ctx, s.reports)
 	}
 	return s.report(ctx, "audit", "audit")
 }
@@ -123,6 +128,9 @@ func (s *subject) load(ctx context.Context, t trial) (*results.Run, error) {
 	if s.setup.state.isAged() {
 		args, cards = append(args, "--aged"), s.AgedCards
 	}
+	if s.setup.state == deep {
+		args, cards = append(args, "--deep"), s.deepCards
+	}
 	args = append(args, "--preloaded-cards", strconv.Itoa(cards))
 	if t.rate > idleRate {
 		args = append(args, "--scenario", "attacks")
@@ -142,7 +150,7 @@ func (s *subject) load(ctx context.Context, t trial) (*results.Run, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.stored += t.events()
+	s.stored, s.reports = s.stored+t.events(), append(s.reports, run.Report)
 	run.System, run.Version, run.Case = s.Label, s.version, t.name
 	return run, nil
 }

@@ -63,6 +63,7 @@ type Cost struct {
 	CPUPerEvent     float64 `json:"cpu_us_per_event"`
 	WrittenPerEvent float64 `json:"bytes_written_per_event"`
 	Memory          int64   `json:"resident_bytes"`
+	Work            float64 `json:"work_us_per_event,omitempty"`        // CPU but for polling, for each event that was stored
 	SettledCPU      float64 `json:"settled_cpu_us_per_event,omitempty"` // from idle before the run to idle after it
 	KeyLoads        float64 `json:"key_loads_per_event,omitempty"`      // on each node
 	Runs            float64 `json:"runs,omitempty"`                     // the most on any node, at the end
@@ -120,17 +121,18 @@ type Run struct {
 	Machine    *machine.Machine `json:"machine"`
 	MergedFrom string           `json:"merged_from,omitempty"`
 	Figures
-	Nodes   int             `json:"nodes,omitempty"`
-	Threads Threads         `json:"threads,omitempty"`
-	Floor   float64         `json:"floor_p99_ms,omitempty"` // just before the run
-	Steal   float64         `json:"stolen_cores,omitempty"`
-	Cost    Cost            `json:"cost,omitzero"`
-	State   *State          `json:"state,omitempty"`
-	Marks   []Mark          `json:"marks,omitempty"`
-	Lags    []Lag           `json:"lags,omitempty"`
-	Minutes []Minute        `json:"minutes,omitempty"`
-	Command []string        `json:"command,omitempty"`
-	Report  json.RawMessage `json:"report,omitempty"` // all that the command printed
+	Nodes     int             `json:"nodes,omitempty"`
+	Threads   Threads         `json:"threads,omitempty"`
+	Floor     float64         `json:"floor_p99_ms,omitempty"` // just before the run
+	Steal     float64         `json:"stolen_cores,omitempty"`
+	Throttled int64           `json:"throttled_periods,omitempty"` // under a CPU quota, on all nodes together
+	Cost      Cost            `json:"cost,omitzero"`
+	State     *State          `json:"state,omitempty"`
+	Marks     []Mark          `json:"marks,omitempty"`
+	Lags      []Lag           `json:"lags,omitempty"`
+	Minutes   []Minute        `json:"minutes,omitempty"`
+	Command   []string        `json:"command,omitempty"`
+	Report    json.RawMessage `json:"report,omitempty"` // all that the command printed
 }
 
 // A Second is one entry of the series in a run's Report.

@@ -29,7 +29,7 @@ var summaryColumns = []struct {
 	{"late", 2, func(r *Run) float64 { return r.Lateness.P99 }},
 	{"ok%", 4, func(r *Run) float64 { return 100 * r.OKShare }},
 	{"wrong", 0, func(r *Run) float64 { return float64(r.Wrong) }},
-	{"node", 1, func(r *Run) float64 { return r.Cost.CPUPerEvent / float64(r.Nodes) }},
+	{"work", 1, func(r *Run) float64 { return r.Cost.Work / float64(r.Nodes) }},
 	{"paid", 1, func(r *Run) float64 { return r.Cost.SettledCPU / float64(r.Nodes) }},
 	{"caller", 1, func(r *Run) float64 { return r.CallerCPU }},
 	{"loads%", 1, func(r *Run) float64 { return 100 * r.Cost.KeyLoads }},
@@ -54,6 +54,9 @@ func Summary(runs []*Run) string {
 		}
 		for _, c := range summaryColumns {
 			text = fmt.Appendf(text, "\t%.*f", c.decimals, c.of(r))
+		}
+		if r.Throttled > 0 {
+			text = fmt.Appendf(text, " throttled %d times", r.Throttled)
 		}
 	}
 	var aligned strings.Builder

@@ -2,6 +2,7 @@
 package velocity
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -29,12 +30,14 @@ const (
 type Options struct {
 	Machine *machine.Machine
 	Program string
-	Dir     string   // in which the cluster makes a folder
-	Kept    string   // unless empty, a folder to use in its place, which may have a cluster already, and is not removed
-	Env     []string // further variables for the nodes and their callers
-	Port    int
-	Nodes   int
-	DevArgs []string // further flags for `velocity dev`
+	// Generator, unless empty, is the binary that runs `velocity load` in place of Program.
+	Generator string
+	Dir       string   // in which the cluster makes a folder
+	Kept      string   // unless empty, a folder to use in its place, which may have a cluster already, and is not removed
+	Env       []string // further variables for the nodes and their callers
+	Port      int
+	Nodes     int
+	DevArgs   []string // further flags for `velocity dev`
 }
 
 // A Node is an entry of cluster.json.
@@ -52,7 +55,8 @@ type Cluster struct {
 
 	options   Options
 	dir       string
-	proxy     string     // its address, once there is one
+	proxy     string // its address, once there is one
+	quotas    []machine.Quota
 	processes []*process // `velocity dev`, the proxy, and the nodes that were brought back
 }
 
@@ -145,21 +149,38 @@ func poll(ctx context.Context, p *process, arrived func() bool) error {
 }
 
 // Stop ends the cluster and removes its files, unless they are kept.
-func (c *Cluster) Stop() error {
-	for _, p := range c.processes {
-		p.interrupt()
-	}
-	for _, p := range c.processes {
-		<-p.ended
+func (c *Cluster) Stop() (err error) {
+	c.endProcesses()
+	for _, quota := range c.quotas {
+		err = errors.Join(err, quota.Remove())
 	}
 	for _, n := range c.Nodes {
 		sum := sha256.Sum256([]byte(n.DataDir))
 		_ = os.Remove(fmt.Sprintf(witnessPath, sum[:16])) // it is tiny, and may be elsewhere
 	}
 	if c.options.Kept != "" {
-		return nil
+		return err
 	}
-	return machine.Remove(c.dir)
+	return errors.Join(err, machine.Remove(c.dir))
+}
+
+func (c *Cluster) endProcesses() {
+	for _, p := range c.processes {
+		p.interrupt()
+	}
+	for _, p := range c.processes {
+		<-p.ended
+	}
+	c.processes, c.proxy = nil, ""
+}
+
+// WhileStopped ends the cluster's processes, has its folder changed, and waits until it is ready again.
+func (c *Cluster) WhileStopped(ctx context.Context, change func(dir string) error) error {
+	c.endProcesses()
+	if err := errors.Join(os.RemoveAll(c.manifest()), change(c.dir)); err != nil {
+		return err
+	}
+	return c.start(ctx)
 }
 
 // Signal sends a signal to a node.
@@ -223,7 +244,11 @@ func (c *Cluster) pids() (pids []int) {
 
 // command prepares a command that reports on the cluster.
 func (c *Cluster) command(ctx context.Context, args ...string) *exec.Cmd {
-	return c.Caller(ctx, c.options.Program, append(args, "--json")...)
+	program := c.options.Program
+	if args[0] == "load" {
+		program = cmp.Or(c.options.Generator, program)
+	}
+	return c.Caller(ctx, program, append(args, "--json")...)
 }
 
 // Caller prepares a program on the generator's cores, with the flags that say how to reach the cluster.

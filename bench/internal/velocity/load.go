@@ -43,6 +43,10 @@ func (c *Cluster) Load(ctx context.Context, l Load) (*results.Run, error) {
 	if err != nil {
 		return nil, err
 	}
+	throttled, err := c.throttled()
+	if err != nil {
+		return nil, err
+	}
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}
@@ -69,7 +73,9 @@ func (c *Cluster) Load(ctx context.Context, l Load) (*results.Run, error) {
 	if json.Unmarshal(run.Report, &run.Figures) != nil {
 		return nil, errors.Join(context.Cause(ctx), fmt.Errorf("velocity load: %w: %s", exit, lastLine))
 	}
-	return run, w.finish(ctx)
+	run.Throttled, err = c.throttled()
+	run.Throttled -= throttled
+	return run, errors.Join(err, w.finish(ctx))
 }
 
 // A watcher acts on the generator's progress, which has a line at the end of each measured second.
@@ -164,6 +170,7 @@ func (w *watcher) finish(ctx context.Context) error {
 	const loads, collections = "velocity_cache_misses_total", "go_gc_duration_seconds_count"
 	events := max(w.run.EventsPerSecond*(w.run.Seconds-1), 1)
 	w.run.Cost.KeyLoads, w.run.Cost.Runs = (last.sum(loads)-w.first.sum(loads))/float64(w.run.Nodes)/events, last.most("velocity_runs")
+	w.run.Cost.Work = 1e6 * (last.work() - w.first.work()) / events
 	w.run.Cost.Collections = (last.sum(collections) - w.first.sum(collections)) / float64(w.run.Nodes)
 	return nil
 }

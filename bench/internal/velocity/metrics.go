@@ -41,7 +41,7 @@ func (c *Cluster) get(ctx context.Context, n *Node, path string) (*http.Response
 		transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(authority)
 		request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(string(token)))
 	}
-	response, err := (&http.Client{Transport: transport, Timeout: 10 * time.Second}).Do(request)
+	response, err := (&http.Client{Transport: transport, Timeout: ProfileTime + 10*time.Second}).Do(request)
 	if err == nil && response.StatusCode != http.StatusOK {
 		return nil, errors.Join(fmt.Errorf("%s of %s: %s", path, n.Name, response.Status), response.Body.Close())
 	}
@@ -108,11 +108,21 @@ func (c *Cluster) AllEvict(ctx context.Context) (bool, error) {
 	return len(evictions) == len(c.Nodes) && slices.Min(evictions) > 0, err
 }
 
-// Work returns the CPU that the nodes have used, less what they report as spent on polling.
+// LiveKeys returns the most keys that any node has in RAM.
+func (c *Cluster) LiveKeys(ctx context.Context) (float64, error) {
+	m, err := c.metrics(ctx)
+	return m.most("velocity_live_keys"), err
+}
+
+// work returns the seconds of CPU that the nodes have used, less what they report as spent on polling.
+func (m metrics) work() float64 {
+	return m.sum("process_cpu_seconds_total") - m.sum("velocity_polling_seconds_total")
+}
+
+// Work returns the CPU that the nodes have used, but for polling.
 func (c *Cluster) Work(ctx context.Context) (time.Duration, error) {
-	m, metricsErr := c.metrics(ctx)
-	usage, usageErr := c.Usage()
-	return usage.CPU - time.Duration(m.sum("velocity_polling_seconds_total")*float64(time.Second)), errors.Join(metricsErr, usageErr)
+	m, err := c.metrics(ctx)
+	return time.Duration(m.work() * float64(time.Second)), err
 }
 
 // Settle has the cluster recompute, and waits for its merges and any other background work to end.

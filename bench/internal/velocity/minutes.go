@@ -23,6 +23,7 @@ func minuteOf(samples []metrics) (m results.Minute) {
 	rise := func(name string) float64 { return later[len(later)-1].sum(name) - first.sum(name) }
 	events := max(rise("velocity_replica_home_events_total"), 1)
 	m.Loads, m.Evictions = rise("velocity_cache_misses_total")/events, rise("velocity_cache_evictions_total")/events
+	m.Work = 1e6 * (later[len(later)-1].work() - first.work()) / events
 	for _, sample := range later {
 		m.Runs, m.Lag = max(m.Runs, sample.most("velocity_runs")), max(m.Lag, sample.most("velocity_recompute_lag_seconds"))
 		byNode := sample["velocity_lap_slices_left"]

@@ -60,8 +60,9 @@ func (s Set) WriteSlice(scan Scan, see Visitor) (*Run, error) {
 	taken, number := s.Covering(b.lap.through), uint64(len(b.lap.slices))
 	last := taken[len(taken)-1]
 	scan.Horizon, scan.From = last.Horizon, event.Hash{Hi: b.lap.startOf(number)}
-	w := last.folder.NewWriter(scan.Priority, Info{Through: last.Through, Exact: true, Made: last.Made, Horizon: last.Horizon}, s.SliceSize())
-	w.Pace, w.grain, w.run.stretch = scan.Pace, max(scan.Grain, 1), b.lap.count
+	info := Info{Through: last.Through, Exact: true, Made: last.Made, Horizon: last.Horizon}
+	w := last.folder.NewSliceWriter(scan.Priority, info, s.SliceSize(), b.lap.count)
+	w.Pace, w.grain = scan.Pace, max(scan.Grain, 1)
 	var err error
 	for t := Table(0); t < tableCount && err == nil; t++ {
 		w.Begin(t, s.likelyKeys(t, scan.Horizon))

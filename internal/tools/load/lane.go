@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"errors"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -51,8 +52,10 @@ type lane struct {
 	polled     atomic.Int64 // nanoseconds in which it found nothing to do
 	generator  *traffic.Generator
 	recorder   *report.Recorder
-	candidates [retryCandidates]*slot
-	unmade     int // slots that may still be made
+	candidates [retryCandidates]*origin
+	outcomes   outcomeQueues
+	unused     *origin // a list
+	unmade     int     // slots that may still be made
 	inFlight   int
 	sentInRow  int // since replies were last collected
 	skipping   bool
@@ -65,16 +68,23 @@ type lane struct {
 	_        cpu.CacheLinePad
 }
 
-// A slot carries one request. It is used again once that is done and no retry needs its event.
+// An origin is an event that has been sent. It is used again once its copies are done, and no retry or outcome is to come.
+type origin struct {
+	request    traffic.Request
+	event      check.Event
+	users      int
+	outcomeDue time.Duration
+	next       *origin // in an outcomeQueue, or among the unused
+}
+
+// A slot carries one request. It is used again once that is done.
 type slot struct {
 	driver.Exchange
 	lane    *lane
 	send    func()
 	sample  report.Sample
 	attempt check.Attempt
-	event   check.Event
-	first   *slot // the slot of the event's first copy, which may be this one
-	users   int
+	origin  *origin
 	next    *slot // in lane.answered
 }
 
@@ -84,14 +94,22 @@ func newLane(r *run, index int) *lane {
 		index:     index,
 		generator: traffic.NewGenerator(&r.mix, index),
 		recorder:  r.collector.NewRecorder(),
-		unmade:    max(r.config.MaxInFlight/r.mix.Lanes, 1) + retryCandidates,
+		unmade:    max(r.config.MaxInFlight/r.mix.Lanes, 1),
+		outcomes:  newOutcomeQueues(),
 	}
 	if fleet, is := r.driver.(*driver.Fleet); is {
 		l.poll, l.sleepless, l.cores = fleet.Poll(index), fleet.Polls, fleet.Cores(index)
 	}
-	stalled := int(r.config.Plan.Rate()*readyFor.Seconds()) / r.mix.Lanes
+	stalled := int(r.config.Rate()*readyFor.Seconds()) / r.mix.Lanes
 	for range min(readySlots+stalled, l.unmade) {
 		l.free = append(l.free, l.newSlot())
+	}
+	origins := len(l.free) + retryCandidates
+	if r.config.Outcomes.Follows() {
+		origins += awaitedOutcomes(r.config.Plan.Rate()) / r.mix.Lanes
+	}
+	for range origins {
+		l.unused = &origin{next: l.unused}
 	}
 	return l
 }
@@ -101,24 +119,28 @@ func (l *lane) pace(ctx context.Context) {
 	tie := thread.Tie{Name: "lane"}
 	tie.Own(l.cores)
 	defer tie.Loosen()
-	var turn timeline.Turn
-	for due := l.generator.Gap() - l.config.Warmup; due < l.config.Duration && ctx.Err() == nil; {
+	if l.config.Ordinary {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+	}
+	for eventDue := l.generator.Gap() - l.config.Warmup; eventDue < l.config.Duration && ctx.Err() == nil; {
 		now := l.clock.now()
-		tie.Renew(now + l.config.Warmup)
+		if !l.config.Ordinary {
+			tie.Renew(now + l.config.Warmup)
+		}
+		outcomes, due := l.outcomes.earliest(eventDue)
 		if due > now {
 			l.idle(now, due-now)
 			continue
 		}
-		if l.isTooLate(now - due) {
-			l.skip(due, now, errTooLate)
-		} else if s := l.take(); s != nil {
-			turn.Begin()
-			l.start(s, due, now)
-			turn.End(timeline.SenderTurn)
+		if outcomes != nil {
+			scored := outcomes.take()
+			l.send(scored, due, now)
+			l.release(scored)
 		} else {
-			l.skip(due, now, errTooMany)
+			l.send(nil, due, now)
+			eventDue += l.generator.Gap()
 		}
-		due += l.generator.Gap()
 		l.sentInRow++
 		if l.poll != nil && l.sentInRow >= mostInRow {
 			l.collect()
@@ -127,6 +149,33 @@ func (l *lane) pace(ctx context.Context) {
 	for l.inFlight > 0 {
 		l.idle(l.clock.now(), longestSleep)
 	}
+}
+
+// send starts the outcome of an event that was scored earlier, or with nil the next request of the plan.
+func (l *lane) send(scored *origin, due, now time.Duration) {
+	if l.isTooLate(now - due) {
+		l.skip(due, now, errTooLate)
+		return
+	}
+	s := l.take()
+	if s == nil {
+		l.skip(due, now, errTooMany)
+		return
+	}
+	var turn timeline.Turn
+	turn.Begin()
+	s.sample = report.Sample{Due: due, Sent: now}
+	if scored != nil {
+		l.fillOutcome(s, scored)
+	} else {
+		l.fillPlanned(s)
+	}
+	s.origin.users++
+	s.sample.Class = s.Request.Class
+	l.checker.Begin(&s.attempt, &s.Request, &s.origin.event, l.clock.unixMilli(now))
+	l.inFlight++
+	s.send()
+	turn.End(timeline.SenderTurn)
 }
 
 // isTooLate has a lane that is a whole timeout behind skip half of that. If it skipped only what is overdue, it would stay
@@ -159,10 +208,8 @@ func (l *lane) collect() bool {
 	first := l.answered.Swap(nil)
 	for s := first; s != nil; s = s.next {
 		l.recorder.Record(&s.sample)
-		if s.first != s {
-			l.release(s.first)
-		}
-		l.release(s)
+		l.release(s.origin)
+		l.free = append(l.free, s)
 		l.inFlight--
 	}
 	return first != nil
@@ -178,49 +225,71 @@ func (l *lane) skip(due, now time.Duration, why error) {
 	l.recorder.Record(&sample)
 }
 
-func (l *lane) start(s *slot, due, now time.Duration) {
-	stamp := l.clock.unixMilli(due)
-	s.users = 1
-	s.first = l.pickRetry(stamp)
-	if s.first != nil {
-		s.first.users++
-		s.Request = s.first.Request
-		if l.generator.Random().Float64() < restampedShare {
+// fillPlanned gives a slot a retry, or a new event or read.
+func (l *lane) fillPlanned(s *slot) {
+	stamp, random := l.clock.unixMilli(s.sample.Due), l.generator.Random()
+	if s.origin = l.pickRetry(stamp); s.origin != nil {
+		s.Request, s.sample.Retry = s.origin.request, true
+		if random.Float64() < restampedShare {
 			s.Request.Time = stamp
 		}
-	} else {
-		s.first, s.event = s, check.Event{}
-		l.generator.Next(&s.Request, stamp)
-		l.offerForRetry(s)
+		return
 	}
-	s.sample = report.Sample{Due: due, Sent: now, Class: s.Request.Class, Retry: s.first != s}
-	l.checker.Begin(&s.attempt, &s.Request, &s.first.event, l.clock.unixMilli(now))
-	l.inFlight++
-	s.send()
+	s.origin = l.newOrigin()
+	l.generator.Next(&s.Request, stamp)
+	if s.origin.request = s.Request; s.Request.Class == traffic.Read {
+		return
+	}
+	l.offerForRetry(s.origin)
+	if l.config.Outcomes.Follows() {
+		s.origin.users++
+		l.outcomes.add(s.origin, s.sample.Due, random.Float64())
+	}
+}
+
+// fillOutcome gives a slot an event's outcome. Under the same id, the event's retries have the outcome from then on.
+func (l *lane) fillOutcome(s *slot, scored *origin) {
+	s.origin = scored
+	if l.config.Outcomes == traffic.OwnEvent {
+		s.origin = l.newOrigin()
+		s.origin.request = scored.request
+	}
+	s.origin.request.BecomeOutcome(l.config.Outcomes)
+	s.Request = s.origin.request
+	l.offerForRetry(s.origin)
 }
 
 // pickRetry returns the event to send again, or nil for a new one.
-func (l *lane) pickRetry(stamp int64) *slot {
+func (l *lane) pickRetry(stamp int64) *origin {
 	if l.generator.Random().Float64() >= l.config.Retries {
 		return nil
 	}
-	if s := l.candidates[l.generator.Random().IntN(retryCandidates)]; s != nil && l.mix.Schema.MayRetry(s.Request.Time, stamp) {
-		return s
+	if o := l.candidates[l.generator.Random().IntN(retryCandidates)]; o != nil && l.mix.Schema.MayRetry(o.request.Time, stamp) {
+		return o
 	}
 	return nil
 }
 
 // offerForRetry makes candidates about as often as they are picked, so that few events are retried many times.
-func (l *lane) offerForRetry(s *slot) {
+func (l *lane) offerForRetry(o *origin) {
 	place := &l.candidates[l.generator.Random().IntN(retryCandidates)]
-	if s.Request.Class == traffic.Read || *place != nil && l.generator.Random().Float64() >= 2*l.config.Retries {
+	if *place != nil && l.generator.Random().Float64() >= 2*l.config.Retries {
 		return
 	}
+	o.users++
 	if *place != nil {
 		l.release(*place)
 	}
-	s.users++
-	*place = s
+	*place = o
+}
+
+func (l *lane) newOrigin() *origin {
+	o := l.unused
+	if o == nil {
+		return new(origin)
+	}
+	l.unused, o.event = o.next, check.Event{}
+	return o
 }
 
 func (l *lane) take() *slot {
@@ -268,9 +337,9 @@ func (s *slot) done() {
 	}
 }
 
-func (l *lane) release(s *slot) {
-	s.users--
-	if s.users == 0 {
-		l.free = append(l.free, s)
+func (l *lane) release(o *origin) {
+	o.users--
+	if o.users == 0 {
+		o.next, l.unused = l.unused, o
 	}
 }

@@ -137,7 +137,7 @@ func instantLane(t testing.TB, events float64) func() {
 	r := newRun(forgetful(schema.Definitions.Features), schema, config)
 	r.clock = clock{time.Now()}
 	l := newLane(r, 0)
-	return func() { l.start(l.take(), r.clock.now(), r.clock.now()) }
+	return func() { l.send(nil, r.clock.now(), r.clock.now()) }
 }
 
 func TestAnEventAllocatesNothing(t *testing.T) {

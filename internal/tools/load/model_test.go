@@ -21,6 +21,9 @@ const (
 	repeatsMembers  flaw = "counts a member twice"
 	ignoresWindows  flaw = "keeps old events in the window"
 	omitsLateEvents flaw = "leaves a late event out of its own reply"
+
+	ignoresOutcomes  flaw = "counts no outcome"
+	recountsOutcomes flaw = "counts an outcome twice"
 )
 
 // model is a naive cluster, which recounts the events on a key for every answer. It answers late and out of order,
@@ -31,6 +34,7 @@ type model struct {
 	slots       chan struct{} // if set, a sender waits while so many are unanswered
 
 	mu       sync.Mutex
+	ids      map[string]bool
 	counters map[string]map[string]modelEvent // by feature and key, then by id
 }
 
@@ -40,7 +44,7 @@ type modelEvent struct {
 }
 
 func newModel(definitions *feature.Set) *model {
-	return &model{definitions: definitions, counters: map[string]map[string]modelEvent{}}
+	return &model{definitions: definitions, ids: map[string]bool{}, counters: map[string]map[string]modelEvent{}}
 }
 
 func (m *model) Close() {}
@@ -68,7 +72,8 @@ func (m *model) answer(q *traffic.Request) traffic.Reply {
 	defer m.mu.Unlock()
 	reply := traffic.Reply{AsOf: time.Now().UnixMilli(), Values: make([]answer.Value, len(m.definitions.Features))}
 	if q.Class != traffic.Read {
-		reply.Outcome = answer.Stored
+		id := string(q.AppendID(nil))
+		reply.Outcome, reply.Duplicate, m.ids[id] = answer.Stored, m.ids[id], true
 		if rand.N(50) == 0 {
 			reply.Outcome = answer.Unknown
 		}
@@ -79,12 +84,12 @@ func (m *model) answer(q *traffic.Request) traffic.Reply {
 			key += "/" + text(q, name)
 		}
 		if slices.ContainsFunc(f.By, func(name string) bool { return text(q, name) == "" }) ||
-			q.Class != traffic.Read && !slices.Contains(f.Events, q.Type.String()) {
+			q.Class != traffic.Read && !slices.Contains(slices.Concat(f.Events, f.ReplyTo), q.Type.String()) {
 			continue
 		}
 		id := ""
-		if q.Class != traffic.Read {
-			id = m.store(key, f, q, &reply)
+		if m.counts(f, q) {
+			id = m.store(key, f, q)
 		}
 		reply.Values[i] = answer.Value{Status: answer.OK, Value: m.count(key, f, id, reply.AsOf)}
 		if m.flaw == losesEvents && rand.N(10) == 0 {
@@ -94,13 +99,24 @@ func (m *model) answer(q *traffic.Request) traffic.Reply {
 	return reply
 }
 
-func (m *model) store(key string, f *feature.Feature, q *traffic.Request, reply *traffic.Reply) (id string) {
+func (m *model) counts(f *feature.Feature, q *traffic.Request) bool {
+	for _, filter := range f.Where {
+		if !slices.Contains(filter.Values, text(q, filter.Field)) || m.flaw == ignoresOutcomes {
+			return false
+		}
+	}
+	return q.Class != traffic.Read && slices.Contains(f.Events, q.Type.String())
+}
+
+func (m *model) store(key string, f *feature.Feature, q *traffic.Request) (id string) {
 	if m.counters[key] == nil {
 		m.counters[key] = map[string]modelEvent{}
 	}
 	id = string(q.AppendID(nil))
 	_, known := m.counters[key][id]
-	reply.Duplicate = reply.Duplicate || known
+	if m.flaw == recountsOutcomes && len(f.Where) > 0 {
+		m.counters[key][id+" twice"] = modelEvent{time: q.Time}
+	}
 	if known && m.flaw == recountsRetries {
 		id += " again"
 	}

@@ -39,12 +39,23 @@ type Config struct {
 	Warmup, Duration, Timeout time.Duration
 	Retries, Backdated, Reads float64
 	HotField                  traffic.Field
-	Lanes                     int // senders, as many as a Fleet has; zero for a number that suits the rate
-	MaxInFlight               int
-	CheckEvents               int    // a longer run is checked on a sample of keys that has about this many events
-	PreloadedCards            uint64 // the cards that Preload has given a history
-	Populations               []traffic.Population
-	Progress                  io.Writer
+	Outcomes                  traffic.OutcomeForm
+	// Ordinary has the generator run as any program does: with Go's default collector, and lanes that are only locked to their threads.
+	Ordinary       bool
+	Lanes          int // senders, as many as a Fleet has; zero for a number that suits the rate
+	MaxInFlight    int
+	CheckEvents    int    // a longer run is checked on a sample of keys that has about this many events
+	PreloadedCards uint64 // the cards that Preload has given a history
+	Populations    []traffic.Population
+	Progress       io.Writer
+}
+
+// Rate returns the requests a second, with the outcomes that follow the plan's events.
+func (c *Config) Rate() float64 {
+	if c.Outcomes.Follows() {
+		return c.Plan.Rate() * (1 + (1-c.Retries)*(1-c.Reads))
+	}
+	return c.Plan.Rate()
 }
 
 // preloadedTrackedShare caps the sample on a preloaded cluster, where most requests must reach keys with a history.
@@ -78,10 +89,12 @@ func Run(ctx context.Context, d driver.Driver, schema *traffic.Schema, config Co
 	for i := range lanes {
 		lanes[i] = newLane(r, i)
 	}
-	thread.Reserve(len(lanes)) // a lane never gives up its slot in Go's scheduler
-	defer thread.Reserve(-len(lanes))
-	// A collection takes a quarter of the cores for tens of milliseconds, which would pass for the cluster's latency.
-	defer debug.SetGCPercent(debug.SetGCPercent(garbagePercent))
+	if !config.Ordinary {
+		thread.Reserve(len(lanes)) // a lane never gives up its slot in Go's scheduler
+		defer thread.Reserve(-len(lanes))
+		// A collection takes a quarter of the cores for tens of milliseconds, which would pass for the cluster's latency.
+		defer debug.SetGCPercent(debug.SetGCPercent(garbagePercent))
+	}
 	runtime.GC()
 	r.clock = clock{time.Now().Add(config.Warmup)}
 	var pacers sync.WaitGroup
@@ -94,7 +107,7 @@ func Run(ctx context.Context, d driver.Driver, schema *traffic.Schema, config Co
 	own, children := r.worked(lanes)
 	pacers.Wait()
 	return r.collector.Finish(report.Run{
-		Seed: config.Seed, Offered: config.Plan.Rate(), Started: r.clock.zero,
+		Seed: config.Seed, Namespace: r.mix.Namespace, Offered: config.Rate(), Started: r.clock.zero,
 		TrackedShare: r.mix.Tracked, SkippedFeatures: r.checker.Skipped,
 	}, sending, own-ownBefore, children-childrenBefore)
 }
@@ -112,7 +125,7 @@ func (r *run) worked(lanes []*lane) (own, children time.Duration) {
 }
 
 func newRun(d driver.Driver, schema *traffic.Schema, config Config) *run {
-	rate := config.Plan.Rate()
+	rate := config.Rate()
 	events := rate * (config.Warmup + config.Duration).Seconds()
 	tracked := min(1, float64(config.CheckEvents)/events, trackedRate/rate)
 	if config.PreloadedCards > 0 {
@@ -124,7 +137,7 @@ func newRun(d driver.Driver, schema *traffic.Schema, config Config) *run {
 			Schema: schema, Plan: config.Plan, Seed: config.Seed,
 			Namespace: 1 + rand.Uint64N(1<<traffic.NamespaceBits-1), // not from the seed: a seed can be run twice
 			Lanes:     cmp.Or(config.Lanes, SuitableLanes(rate, 0, "")),
-			HotField:  config.HotField, Tracked: tracked, Reads: config.Reads, Backdated: config.Backdated,
+			HotField:  config.HotField, Outcomes: config.Outcomes, Tracked: tracked, Reads: config.Reads, Backdated: config.Backdated,
 			PreloadedCards: config.PreloadedCards, Populations: config.Populations,
 		},
 		driver:    d,

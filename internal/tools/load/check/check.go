@@ -6,6 +6,7 @@
 package check
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -65,9 +66,27 @@ func (c *Checker) addRule(r rule) {
 
 // An Event is what the copies of one event share. Its first copy must be its earliest. The zero value is a new event.
 type Event struct {
-	mu               spin.Mutex
-	earliest, latest int64 // the times of the copies sent; 0 before the first
+	mu  spin.Mutex
+	all copies
+	// withOutcome are those that a feature sees if it needs the outcome, which the first ones may lack.
+	withOutcome copies
+}
+
+// copies is what is known of some of an event's copies.
+type copies struct {
+	earliest, latest int64 // the times of those sent; 0 before the first
 	acked            bool
+}
+
+func (c *copies) noteSent(time int64) {
+	c.earliest, c.latest = min(cmp.Or(c.earliest, time), time), max(c.latest, time)
+}
+
+func (e *Event) seenBy(r *rule) *copies {
+	if r.needs.Has(traffic.Outcome) {
+		return &e.withOutcome
+	}
+	return &e.all
 }
 
 // An Attempt is one request from Begin to End. It can then be used again.
@@ -100,16 +119,16 @@ func (c *Checker) Begin(a *Attempt, q *traffic.Request, e *Event, now int64) {
 	c.Prepare(a)
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	a.request, a.event, a.began, a.repeat = q, e, now, e.acked
+	a.request, a.event, a.began, a.repeat = q, e, now, e.all.acked
 	for i := range c.groups {
 		if g := &c.groups[i]; g.tracks(q) {
 			a.places[i] = c.beginTracked(a, g)
 		}
 	}
-	if e.earliest == 0 {
-		e.earliest = q.Time
+	e.all.noteSent(q.Time)
+	if q.Present.Has(traffic.Outcome) {
+		e.withOutcome.noteSent(q.Time)
 	}
-	e.latest = max(e.latest, q.Time)
 }
 
 func (c *Checker) beginTracked(a *Attempt, g *group) place {
@@ -135,7 +154,7 @@ func (c *Checker) End(a *Attempt, reply *traffic.Reply, now int64) Verdict {
 	a.event.mu.Lock()
 	defer a.event.mu.Unlock()
 	stored := reply.Outcome == answer.Stored
-	j := judgement{Attempt: a, reply: reply, now: now, firstAck: stored && !a.event.acked}
+	j := judgement{Attempt: a, reply: reply, now: now, stored: stored}
 	if a.repeat && stored && !reply.Duplicate {
 		j.fail("a copy of an acknowledged event isn't marked as a duplicate")
 	}
@@ -146,7 +165,10 @@ func (c *Checker) End(a *Attempt, reply *traffic.Reply, now int64) Verdict {
 			c.endUntracked(&j, g)
 		}
 	}
-	a.event.acked = a.event.acked || stored
+	if stored {
+		a.event.all.acked = true
+		a.event.withOutcome.acked = a.event.withOutcome.acked || a.request.Present.Has(traffic.Outcome)
+	}
 	return j.Verdict
 }
 
@@ -162,7 +184,7 @@ func (c *Checker) endTracked(j *judgement, g *group, at place) {
 		if j.hasValue(t.rule) {
 			j.boundTracked(&t)
 		}
-		if j.firstAck {
+		if j.stored && !t.event.acked {
 			t.recordAcked()
 		}
 	}

@@ -12,9 +12,9 @@ import (
 type judgement struct {
 	*Attempt
 	Verdict
-	reply    *traffic.Reply
-	now      int64
-	firstAck bool // the reply is the event's first acknowledgement
+	reply  *traffic.Reply
+	now    int64
+	stored bool // the reply acknowledges the event
 }
 
 // hasValue reports whether the reply has a figure to judge for a feature that applies.

@@ -16,17 +16,19 @@ type rule struct {
 	index          int // in a reply's values
 	window, bucket int64
 	kind           feature.Kind
-	types          [traffic.TypeCount]bool
+	counts         [traffic.TypeCount]bool
+	replies        [traffic.TypeCount]bool // the types whose replies have it
 	by, needs      traffic.FieldSet
 	of             traffic.Field
 	countries      uint64 // a bit for each country that passes the filter
+	outcomes       uint64 // and for each outcome
 	holdsPreload   bool   // the feature counts a preloaded card's event
 }
 
 // newRule reads a definition, and reports whether the checker can work out its values.
 func newRule(index int, f *feature.Feature, sent traffic.FieldSet) (rule, bool) {
-	r := rule{name: f.Name, index: index, window: f.Window, bucket: f.Bucket, kind: f.Kind, countries: ^uint64(0)}
-	known := len(f.ReplyTo) == 0 && !f.ExcludeCurrent && f.Calendar == nil && f.ResetOn == nil &&
+	r := rule{name: f.Name, index: index, window: f.Window, bucket: f.Bucket, kind: f.Kind, countries: ^uint64(0), outcomes: ^uint64(0)}
+	known := !f.ExcludeCurrent && f.Calendar == nil && f.ResetOn == nil &&
 		(f.Kind == feature.Count || f.Kind == feature.Sum || f.Kind == feature.Distinct)
 	need := func(name string) traffic.Field {
 		field, generated := traffic.FieldNamed(name)
@@ -41,29 +43,44 @@ func newRule(index int, f *feature.Feature, sent traffic.FieldSet) (rule, bool) 
 		r.of = need(f.Of)
 	}
 	for _, filter := range f.Where {
-		known = need(filter.Field) == traffic.Country && known
-		for i, country := range traffic.Countries {
-			if slices.Contains(filter.Values, country) == filter.Not {
-				r.countries &^= 1 << i
-			}
+		switch need(filter.Field) {
+		case traffic.Country:
+			r.countries &= passing(filter, traffic.Countries)
+		case traffic.Outcome:
+			r.outcomes &= passing(filter, traffic.Outcomes)
+		default:
+			known = false
 		}
 	}
 	for t := range traffic.TypeCount {
-		r.types[t] = slices.Contains(f.Events, t.String())
+		r.counts[t] = slices.Contains(f.Events, t.String())
+		r.replies[t] = r.counts[t] || slices.Contains(f.ReplyTo, t.String())
 	}
-	r.holdsPreload = r.kind == feature.Count && r.needs == 1<<traffic.Card && r.types[traffic.Auth] && r.window >= preloadLife
+	r.holdsPreload = r.kind == feature.Count && r.needs == 1<<traffic.Card && r.counts[traffic.Auth] && r.window >= preloadLife
 	return r, known
+}
+
+// passing has a bit for each of a label's values that passes a filter.
+func passing(filter feature.Filter, values []string) (set uint64) {
+	for i, value := range values {
+		if slices.Contains(filter.Values, value) != filter.Not {
+			set |= 1 << i
+		}
+	}
+	return set
 }
 
 // applies reports whether the reply to a request must hold the feature.
 func (r *rule) applies(q *traffic.Request) bool {
-	return q.Present&r.by == r.by && (q.Class == traffic.Read || r.types[q.Type])
+	return q.Present&r.by == r.by && (q.Class == traffic.Read || r.replies[q.Type])
 }
 
 // weight returns what the request adds to the feature: 0 if it isn't counted.
 func (r *rule) weight(q *traffic.Request) int64 {
 	switch {
-	case q.Class == traffic.Read, q.Present&r.needs != r.needs, r.countries>>q.Values[traffic.Country]&1 == 0:
+	case q.Class == traffic.Read, !r.counts[q.Type], q.Present&r.needs != r.needs:
+		return 0
+	case r.countries>>q.Values[traffic.Country]&1 == 0, r.outcomes>>q.Values[traffic.Outcome]&1 == 0:
 		return 0
 	case r.kind == feature.Sum:
 		return int64(q.Values[r.of])

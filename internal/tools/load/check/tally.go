@@ -23,12 +23,12 @@ type tally struct {
 	key     uint64
 	counter *counter
 	request *traffic.Request
-	event   *Event
+	event   *copies
 }
 
 // tally returns the view of a group's i-th counter.
 func (c *Checker) tally(a *Attempt, l *ledger, at place, g *group, i int) tally {
-	return tally{&g.rules[i], l, &c.members, a.began, at.key, &l.counters[int(at.first)+i], a.request, a.event}
+	return tally{&g.rules[i], l, &c.members, a.began, at.key, &l.counters[int(at.first)+i], a.request, a.event.seenBy(&g.rules[i])}
 }
 
 func (t *tally) memberName() uint64 {

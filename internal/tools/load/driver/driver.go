@@ -35,6 +35,7 @@ type Options struct {
 	Batch       int     // the most events in one HTTP request, or in flight on one gRPC stream; 0 or 1 sends them singly
 	Rate        float64 // about how many requests a second will come
 	Strict      bool
+	Blocking    bool // each of the Go client's requests is a goroutine that waits for its reply
 	Timeout     time.Duration
 	// Child, if set, prepares a process that calls RunChild with these options and so many Callers. The Go clients then run there.
 	Child func(callers int) *exec.Cmd

@@ -3,6 +3,7 @@ package driver
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -66,6 +67,9 @@ var (
 
 func (d *goDriver) Bind(x *Exchange) func() {
 	c := &goCall{goDriver: d, exchange: x}
+	if d.options.Blocking {
+		return func() { go c.await(&x.Request) }
+	}
 	c.call.Timeout, c.call.Strict, c.call.Done = d.options.Timeout, d.options.Strict, c.done
 	c.call.Reply.Features = make([]client.Feature, 0, len(d.features))
 	return func() { c.send(&x.Request) }
@@ -103,6 +107,36 @@ func (c *goCall) send(q *traffic.Request) {
 	}
 }
 
+// await makes a request as an ordinary program does: with new strings, a context and the blocking form of the client.
+func (c *goCall) await(q *traffic.Request) {
+	ctx, cancel := context.WithTimeout(context.Background(), c.options.Timeout)
+	defer cancel()
+	fields := make([]client.Field, 0, traffic.FieldCount)
+	var text [64]byte
+	for f, name := range q.Fields() {
+		fields = append(fields, client.Text(name, string(q.AppendValue(text[:0], f))))
+	}
+	var options []client.Option
+	if c.options.Strict {
+		options = append(options, client.Strict())
+	}
+	var reply client.Reply
+	var err error
+	if caller := c.clients[rand.IntN(len(c.clients))]; q.Class == traffic.Read {
+		reply, err = caller.Counts(ctx, client.Query{Fields: fields}, options...)
+	} else {
+		e := client.Event{ID: string(q.AppendID(text[:0])), Type: q.Type.String(), Time: time.UnixMilli(q.Time), Fields: fields}
+		reply, err = caller.Record(ctx, e, options...)
+	}
+	if mistake, is := errors.AsType[*client.Error](err); is {
+		c.exchange.fail(RejectedError{mistake.Error()})
+	} else if errors.Is(err, context.DeadlineExceeded) { // before it was sent
+		c.exchange.fail(err)
+	} else {
+		c.deliver(&reply)
+	}
+}
+
 // keep takes text with something appended, and returns that as a string without copying it.
 func (s *spelling) keep(text []byte) string {
 	added := text[len(s.text):]
@@ -115,10 +149,14 @@ func (c *goCall) done(call *client.Call) {
 		c.exchange.fail(RejectedError{mistake.Error()})
 		return
 	}
+	c.deliver(&call.Reply)
+}
+
+func (c *goCall) deliver(from *client.Reply) {
 	var lines prefetch.List
 	lines.WriteSpan(prefetch.Value(c.exchange))
 	lines.Issue()
-	from, room := &call.Reply, values.Get().(*[]answer.Value)
+	room := values.Get().(*[]answer.Value)
 	*room = append((*room)[:0], make([]answer.Value, len(c.features))...)
 	c.fill(*room, from.Features)
 	c.exchange.Reply = traffic.Reply{Outcome: from.Outcome, Duplicate: from.Duplicate, AsOf: from.AsOf.UnixMilli(), Values: *room}

@@ -32,6 +32,7 @@ type Second struct {
 // Run says what was asked for.
 type Run struct {
 	Seed            uint64    `json:"seed"`
+	Namespace       uint64    `json:"namespace"` // which is in its ids and its tracked keys
 	Via             string    `json:"via"`
 	Callers         int       `json:"callers,omitempty"`
 	Strict          bool      `json:"strict"`

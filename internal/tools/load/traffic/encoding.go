@@ -14,7 +14,7 @@ func (r *Request) Append(dst []byte) []byte {
 	for _, value := range r.Values {
 		dst = binary.LittleEndian.AppendUint64(dst, value)
 	}
-	return append(dst, byte(r.Type), byte(r.Class), byte(r.Present), byte(r.Tracked), byte(r.Unique))
+	return codec.AppendUvarints(append(dst, byte(r.Type), byte(r.Class)), uint64(r.Present), uint64(r.Tracked), uint64(r.Unique))
 }
 
 // ReadRequest is the inverse of Append, for a request that a Generator made.
@@ -24,6 +24,6 @@ func (s *Schema) ReadRequest(r *Request, in *codec.Reader) {
 		r.Values[f] = in.Uint64()
 	}
 	r.Type, r.Class = Type(in.Byte())%TypeCount, Class(in.Byte())
-	r.Present, r.Tracked, r.Unique = FieldSet(in.Byte()), FieldSet(in.Byte()), FieldSet(in.Byte())
-	r.extras = &s.extras[r.Type]
+	r.Present, r.Tracked, r.Unique = FieldSet(in.Uvarint()), FieldSet(in.Uvarint()), FieldSet(in.Uvarint())
+	r.extras = &s.extras[r.Type%firstTypes]
 }

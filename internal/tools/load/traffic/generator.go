@@ -8,10 +8,10 @@ import (
 	"example.com/velocity/internal/model/feature"
 )
 
-const (
-	authShare = 0.27
-	maxAmount = 50_000
-)
+const authShare = 0.27
+
+// MaxAmount is the greatest amount of an auth.
+const MaxAmount = 50_000
 
 const (
 	// NamespaceBits is the size of a run's namespace.
@@ -34,6 +34,7 @@ type Mix struct {
 	Populations    []Population // each has an equal share of the events; none means all of Tallowmere's keys
 
 	HotField  Field
+	Outcomes  OutcomeForm
 	Tracked   float64 // the share of keys that are tracked, besides the hottest and the attackers'
 	Reads     float64 // the share of the everyday mix that only reads
 	Backdated float64 // the share of events with a time in the past
@@ -82,6 +83,9 @@ func (g *Generator) Next(r *Request, now int64) {
 	*r = Request{Namespace: g.mix.Namespace, ID: g.lastID, Time: now}
 	g.source().fill(g, r)
 	r.deriveEmail()
+	if !g.mix.Outcomes.Follows() {
+		r.setOutcome()
+	}
 	r.Present &= g.mix.Schema.Fields
 	r.extras = &g.mix.Schema.extras[r.Type]
 	if g.random.Float64() < g.mix.Backdated {
@@ -129,7 +133,7 @@ func (g *Generator) customer(r *Request, t Type) {
 	r.Type = t
 	if t == Auth {
 		g.setKey(r, Card, keys.card.draw(g.random))
-		r.set(Amount, 1+g.random.Uint64N(maxAmount))
+		r.set(Amount, 1+g.random.Uint64N(MaxAmount))
 	} else {
 		g.setKey(r, Account, keys.account.draw(g.random))
 	}
@@ -169,8 +173,8 @@ func (r *Request) set(f Field, number uint64) {
 
 // deriveEmail gives each card and each account an email address of its own.
 func (r *Request) deriveEmail() {
-	owner := [TypeCount]Field{Auth: Card, Login: Account}[r.Type]
-	r.set(Email, r.Values[owner]*uint64(TypeCount)+uint64(r.Type))
+	owner := [...]Field{Auth: Card, Login: Account}[r.Type]
+	r.set(Email, r.Values[owner]*uint64(firstTypes)+uint64(r.Type))
 	r.Tracked |= r.Tracked >> owner & 1 << Email
 	r.Unique |= r.Unique >> owner & 1 << Email
 }
@@ -182,7 +186,7 @@ func (s *Schema) Preload(r *Request, i, deviceCount uint64, now int64) {
 	*r = Request{ID: i, Type: Auth, Time: now - oldest + int64(Scramble(i)%uint64(oldest*5/6+1))}
 	r.set(Card, 1+i)
 	r.set(Device, 1+i%deviceCount)
-	r.set(Amount, 1+i%maxAmount)
+	r.set(Amount, 1+i%MaxAmount)
 	r.Present &= s.Fields
 }
 
@@ -200,6 +204,9 @@ func (z zipf) draw(random *rand.Rand) uint64 {
 	root := 1 + random.Float64()*z.span
 	return z.offset + uint64(root*root*root*root*root)
 }
+
+// density returns the share of the draws that a rank gets.
+func (z zipf) density(rank float64) float64 { return 0.2 * math.Pow(rank, -0.8) / z.span }
 
 // Scramble is a bijection on 64 bits that makes consecutive numbers look random.
 func Scramble(x uint64) uint64 {

@@ -7,8 +7,9 @@ const (
 	devices   = 60e6
 	addresses = 50e6
 	merchants = 100e3
-	// monthlyEvents are those of 30 days, at 55,000 a second.
-	monthlyEvents = 55e3 * 30 * 24 * 3600
+
+	averageRate   = 55e3 // events a second
+	monthlyEvents = averageRate * 30 * 24 * 3600
 )
 
 // A Population is a share of Tallowmere's keys of each kind. They are numbered from after Offset, the most frequent first.

@@ -36,26 +36,26 @@ func TestTwoPopulationsShareTheEventsEqually(t *testing.T) {
 
 func TestUnknownFieldsGoWithTheEventsWhoseFeaturesUseThem(t *testing.T) {
 	definitions := must.Get(featurefile.Parse("wide.yaml", []byte(`
-fields: {card: key, billing: key, outcome: label, asn: label, unused: key}
+fields: {card: key, billing: key, verdict: label, asn: label, unused: key}
 features:
-  - {name: declines, events: [auth], by: [billing], window: 1h, where: {outcome: [declined]}}
-  - {name: approvals, events: [auth], by: [card], window: 1h, where: {outcome: [approved]}}
+  - {name: declines, events: [auth], by: [billing], window: 1h, where: {verdict: [declined]}}
+  - {name: approvals, events: [auth], by: [card], window: 1h, where: {verdict: [approved]}}
   - {name: logins, events: [login], by: [asn], window: 1h}
 `)))
-	outcomes := map[string]bool{}
+	verdicts := map[string]bool{}
 	for _, r := range sample(definitions) {
 		var names []string
 		for f, name := range r.Fields() {
 			names = append(names, name)
-			if name == "outcome" {
-				outcomes[string(r.AppendValue(nil, f))] = true
+			if name == "verdict" {
+				verdicts[string(r.AppendValue(nil, f))] = true
 			}
 		}
-		if want := [TypeCount][]string{Auth: {"card", "billing", "outcome"}, Login: {"asn"}}[r.Type]; !slices.Equal(names, want) {
+		if want := [TypeCount][]string{Auth: {"card", "billing", "verdict"}, Login: {"asn"}}[r.Type]; !slices.Equal(names, want) {
 			t.Fatalf("a %s has %v, want %v", r.Type, names, want)
 		}
 	}
-	if got := slices.Sorted(maps.Keys(outcomes)); !slices.Equal(got, []string{"approved", "declined"}) {
-		t.Errorf("the outcomes are %v", got)
+	if got := slices.Sorted(maps.Keys(verdicts)); !slices.Equal(got, []string{"approved", "declined"}) {
+		t.Errorf("the verdicts are %v", got)
 	}
 }

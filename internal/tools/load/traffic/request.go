@@ -24,15 +24,16 @@ const (
 	Merchant
 	Amount
 	Country
+	Outcome
 	FieldCount
 )
 
-var fieldNames = [FieldCount]string{"card", "account", "device", "ip", "email", "merchant", "amount", "country"}
+var fieldNames = [FieldCount]string{"card", "account", "device", "ip", "email", "merchant", "amount", "country", "outcome"}
 
 func (f Field) String() string { return fieldNames[f] }
 
 // A FieldSet has one bit for each Field.
-type FieldSet uint8
+type FieldSet uint16
 
 // Has reports whether the set holds f.
 func (s FieldSet) Has(f Field) bool { return s>>f&1 != 0 }
@@ -44,10 +45,17 @@ type Type uint8
 const (
 	Auth Type = iota
 	Login
+	AuthOutcome
+	LoginOutcome
 	TypeCount
+
+	// firstTypes are those that aren't the outcome of another.
+	firstTypes = AuthOutcome
 )
 
-func (t Type) String() string { return [TypeCount]string{"auth", "login"}[t] }
+var typeNames = [TypeCount]string{"auth", "login", "auth_outcome", "login_outcome"}
+
+func (t Type) String() string { return typeNames[t] }
 
 // A Class groups requests whose latency is reported together.
 type Class uint8
@@ -93,7 +101,11 @@ type Reply struct {
 // AppendID appends the event id.
 func (r *Request) AppendID(dst []byte) []byte {
 	dst = strconv.AppendUint(append(dst, "load-"...), r.Namespace, 16)
-	return strconv.AppendUint(append(dst, '-'), r.ID, 16)
+	dst = strconv.AppendUint(append(dst, '-'), r.ID, 16)
+	if r.Type >= firstTypes {
+		dst = append(dst, ":outcome"...)
+	}
+	return dst
 }
 
 // Fields yields the fields to send, with their names.
@@ -125,6 +137,8 @@ func (r *Request) AppendValue(dst []byte, f Field) []byte {
 		return strconv.AppendUint(dst, number, 10)
 	case f == Country:
 		return append(dst, Countries[number]...)
+	case f == Outcome:
+		return append(dst, Outcomes[number]...)
 	case f == IP && own:
 		return appendIPv6(dst, r.Namespace, number)
 	case f == IP:

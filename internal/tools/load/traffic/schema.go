@@ -11,7 +11,7 @@ import (
 type Schema struct {
 	Definitions *feature.Set
 	Fields      FieldSet // those that the cluster declares; no other is sent
-	extras      [TypeCount][]extra
+	extras      [firstTypes][]extra
 }
 
 // FieldNamed finds one of the generator's fields.
@@ -23,14 +23,14 @@ func FieldNamed(name string) (Field, bool) {
 // NewSchema fits the generator to a cluster's definitions, or says why they can't take its events.
 func NewSchema(definitions *feature.Set) (*Schema, error) {
 	const advice = "the generator sends auth and login events with the fields card, account, device, ip, email, " +
-		"merchant, amount and country, and leaves out those that the cluster doesn't declare"
-	for t := range TypeCount {
+		"merchant, amount, country and outcome, and leaves out those that the cluster doesn't declare"
+	for t := range firstTypes {
 		if !slices.Contains(definitions.Types, t.String()) {
 			return nil, fmt.Errorf("no feature of the cluster counts %s events: %s", t, advice)
 		}
 	}
 	schema := &Schema{Definitions: definitions}
-	for t := range TypeCount {
+	for t := range firstTypes {
 		schema.extras[t] = extrasOf(definitions, t)
 	}
 	for _, declared := range definitions.Fields {
@@ -44,7 +44,7 @@ func NewSchema(definitions *feature.Set) (*Schema, error) {
 		}
 		schema.Fields |= 1 << f
 	}
-	if schema.Fields&^(1<<Amount|1<<Country) == 0 {
+	if schema.Fields&^(1<<Amount|1<<Country|1<<Outcome) == 0 {
 		return nil, fmt.Errorf("the cluster declares none of the generator's keys: %s", advice)
 	}
 	return schema, nil
