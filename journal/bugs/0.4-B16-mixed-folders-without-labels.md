@@ -1,6 +1,6 @@
 # Parts of two folders without labels pass for one
 
-**Found by** reasoning about [an earlier fix](K12-former-write-ahead-log.md). **Fixed for what 0.5 writes.**
+**Found by** reasoning about [an earlier fix](K12-former-write-ahead-log.md). **Fixed.**
 
 **Cause.** Release 0.1 wrote no labels, and its records don't name their cluster.
 
@@ -22,6 +22,12 @@ Our first plan was the id in each file's header, or in its salt. But a node make
 
 **Cost.** Four bytes a frame, on the request path. We didn't measure that.
 
-**Left.** What earlier releases wrote has the same bytes either way, so no fix exists for it.
+**The rest, in 0.6.** What earlier releases wrote has the same bytes either way, so we first thought that no fix existed. But a node can rid its own folder of such bytes.
+It purges a write-ahead log in which it finds a record without a mark, and saves again a state without the id. That happens at its first start with 0.6, so before `upgrade finish`.
+From cluster version 3 on, a log that has neither a label nor a mark is then refused.
 
-**Tests.** `journal.AFormerClustersLogIsRefusedWithoutItsLabel` and `sim.AFormerClustersShardLogStaysClosedWithoutItsLabel` failed before. `journal.KnownBugAFormerClustersLogWithoutALabelIsReplayed` has the rest.
+We had planned to purge at version 3 and refuse afterwards, which needs a durable note that the purge has ended. The label serves for that: a node that is killed during its purge still has one.
+The label had to move, though. It was written before the log was read, so a refused log would have passed at the next start.
+
+**Tests.** `writelog.AFormerClustersLogIsRefusedWithoutItsLabel`, `writelog.AFormerClustersLogIsRefusedWithoutALabelOrMarks` and `sim.AFormerClustersShardLogStaysClosedWithoutItsLabel` failed before. In the last, the former cluster's counts were served as `ok`.
+`writelog.ANodesOwnUnmarkedLogOpensAndIsPurged` and `sim.AnUnmarkedStateIsMarkedAndThenNeedsNoLabel` check that a node's own logs still open.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
@@ -59,9 +58,8 @@ type Log struct {
 	log    *wal.Log
 	synced uint64
 	head   []byte // scratch
-	// mark ends each new record, and foundMark ended those that were read.
-	mark      []byte
-	foundMark atomic.Uint32
+	mark   []byte // ends each new record
+	origin origin // of the records that were read
 
 	restored  bool
 	checking  bool

@@ -31,9 +31,14 @@ type storedRecord struct {
 // If the disk can't read the log, Restored reports false until it can, or until the log has been given up.
 func Open(config Config) (*Log, error) {
 	j := &Log{Config: config}
-	if err := j.LabelFolder(config.Map()); err != nil {
+	labelled, err := j.label(j.Map()).Check(j.FS, j.Dir)
+	if err == nil {
+		err = j.FS.MkdirAll(j.Dir)
+	}
+	if err != nil {
 		return nil, err
 	}
+	j.origin.dir, j.origin.labelled = j.Dir, labelled
 	j.Space.Measured(space.Reserve) // until the disk says
 	j.noteFree(j.FS.Free(j.Dir))
 	opened, err := j.read(true)
@@ -43,19 +48,27 @@ func Open(config Config) (*Log, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if err := j.adopt(opened); err != nil {
+	if err = j.adopt(opened); err == nil {
+		err = j.LabelFolder(j.Map())
+	}
+	if err != nil {
 		opened.log.Close(func(error) {})
 		return nil, err
 	}
 	return j, nil
 }
 
-// LabelFolder checks that the folder is this node's. Open does that too, but perhaps before the cluster's id is known. It blocks.
+func (j *Log) label(m *cluster.Map) owner.Label {
+	return owner.NewLabel(m, j.Self, "the write-ahead log")
+}
+
+// LabelFolder checks that the folder and its records are this node's, and only then labels it.
+// Open does that too, but perhaps before the cluster's id is known. It blocks.
 func (j *Log) LabelFolder(m *cluster.Map) error {
-	if err := j.checkMark(m); err != nil {
+	if err := j.origin.check(m); err != nil {
 		return err
 	}
-	return owner.NewLabel(m, j.Self, "the write-ahead log").Apply(j.FS, j.Dir)
+	return j.label(m).Apply(j.FS, j.Dir)
 }
 
 // Restored reports that the replicas have the writes that the log held at the start. They mustn't open their files before.
@@ -89,6 +102,9 @@ func (j *Log) adopt(o opening) error {
 		if err := j.restore(record.version, record.data); err != nil {
 			return err
 		}
+	}
+	if len(o.records) > 0 && j.origin.unmarked.Load() { // once those are gone, the log no longer depends on its label
+		j.Purge()
 	}
 	j.Witness.SetWALStart(max(o.found.Start, o.found.HoleEnd))
 	j.Witness.SetWALEnd(o.found.End)

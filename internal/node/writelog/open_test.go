@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/storage/owner"
 	"example.com/velocity/internal/storage/trust"
 	"example.com/velocity/internal/storage/vfs"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -73,7 +73,8 @@ func TestAFormerClustersLogIsRefusedWithoutItsLabel(t *testing.T) {
 	for _, idAtStart := range []string{"another", ""} {
 		n := newTestNode(t)
 		n.reboot(t).Append(0, writeOf(1, 5))
-		j, err := n.openUnlabelledAs(t, idAtStart)
+		n.removeLabel(t)
+		j, err := n.openAs(idAtStart)
 		if n.Map().ID = "another"; idAtStart == "" && err == nil {
 			err = j.LabelFolder(n.Map())
 		}
@@ -83,26 +84,65 @@ func TestAFormerClustersLogIsRefusedWithoutItsLabel(t *testing.T) {
 	}
 }
 
-func (n *testNode) openUnlabelledAs(t *testing.T, id string) (*Log, error) {
+func (n *testNode) removeLabel(t *testing.T) {
 	t.Helper()
 	n.Run(time.Second)
 	n.host.Kill()
 	must.Succeed(t, errors.Join(n.disk.Remove("/wal/"+owner.File), n.disk.SyncDir("/wal")))
+}
+
+func (n *testNode) openAs(clusterID string) (*Log, error) {
+	n.host.Kill()
 	n.disk.Crash()
 	n.boot()
-	n.Map().ID = id
+	n.Map().ID = clusterID
 	return Open(n.Config)
 }
 
 // Release 0.1 wrote no label, and no release before 0.5 a mark.
-func TestKnownBugAFormerClustersLogWithoutALabelIsReplayed(t *testing.T) {
+func TestAFormerClustersLogIsRefusedWithoutALabelOrMarks(t *testing.T) {
+	for _, idAtStart := range []string{"another", ""} {
+		n, w := newTestNode(t), writeOf(1, 5)
+		n.reboot(t).log.Append(appendHead(nil, 0, w), w.Rows)
+		n.removeLabel(t)
+		for attempt := range 2 { // the first mustn't leave a label that vouches for the log
+			n.Map().Active = version.Oldest().Cluster
+			if idAtStart != "" {
+				n.Map().Active = version.Third
+			}
+			j, err := n.openAs(idAtStart)
+			if n.Map().ID, n.Map().Active = "another", version.Third; idAtStart == "" && err == nil {
+				err = j.LabelFolder(n.Map())
+			}
+			if !errors.Is(err, owner.ErrForeign) {
+				t.Errorf("as %q, attempt %d opened it with %v", idAtStart, attempt, err)
+			}
+		}
+		if _, _, err := Read(n.disk, "/wal", n.Map()); !errors.Is(err, owner.ErrForeign) {
+			t.Errorf("reading it as a copy gave %v", err)
+		}
+	}
+}
+
+func TestANodesOwnUnmarkedLogOpensAndIsPurged(t *testing.T) {
 	n, w := newTestNode(t), writeOf(1, 5)
 	n.reboot(t).log.Append(appendHead(nil, 0, w), w.Rows)
-	var wrong error
-	if _, err := n.openUnlabelledAs(t, "another"); err == nil && len(n.unlogged(0)) > 0 {
-		wrong = errors.New("the replica has the former cluster's write")
+	n.removeLabel(t)
+	for _, active := range []version.Cluster{version.First, version.Third} { // by the second time it has a label
+		n.Map().Active = active
+		if n.reboot(t); len(n.unlogged(0)) != 1 {
+			t.Fatalf("under version %d, the replica has %d writes", active, len(n.unlogged(0)))
+		}
 	}
-	knownbug.Shows(t, "a former cluster's write-ahead log without a label or marks", wrong)
+
+	n = newTestNode(t)
+	n.reboot(t).log.Append(appendHead(nil, 0, w), w.Rows)
+	j := n.reboot(t)
+	n.replicas = nil // so that none holds the record back
+	n.tickFor(j, 10*time.Second)
+	n.removeLabel(t)
+	n.Map().Active = version.Third
+	n.reboot(t)
 }
 
 func TestACopyWithAnotherClustersLabelIsRefusedThoughItHasNoMarks(t *testing.T) {

@@ -13,14 +13,15 @@ import (
 // Read returns each shard's writes from a log that isn't open, and whether damage hides some. The log may be of any node in a map's
 // cluster, and a missing one has none. It blocks.
 func Read(disk vfs.FS, dir string, m *cluster.Map) (writes map[cluster.ShardID][]entry.Frame, damaged bool, err error) {
-	if err := owner.CheckCluster(disk, dir, m); err != nil {
+	label, err := owner.Read(disk, dir)
+	if err = cmp.Or(err, owner.CheckCluster(disk, dir, m)); err != nil {
 		return nil, false, err
 	}
 	writes = map[cluster.ShardID][]entry.Frame{}
-	closed := &Log{Config: Config{Dir: dir, Map: func() *cluster.Map { return m }}}
+	from := &origin{dir: dir, labelled: label.NamesCluster()}
 	found, err := wal.Read(disk, dir, recordVersion, func(version int, record []byte) {
-		err := closed.eachWrite(version, record, func(shard cluster.ShardID, w *restored) { writes[shard] = append(writes[shard], w.Frame) })
+		err := from.eachWrite(m, version, record, func(shard cluster.ShardID, w *restored) { writes[shard] = append(writes[shard], w.Frame) })
 		damaged = damaged || err != nil
 	})
-	return writes, damaged || found.Damaged(), cmp.Or(err, closed.checkMark(m))
+	return writes, damaged || found.Damaged(), cmp.Or(err, from.check(m))
 }

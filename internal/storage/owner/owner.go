@@ -39,6 +39,9 @@ func (l Label) String() string {
 	return fmt.Sprintf("%s on node %d of cluster %q with hashing secret %s", l.Content, l.Node, l.ClusterID, l.Fingerprint)
 }
 
+// NamesCluster reports whether there is a label, and it has a cluster's id.
+func (l *Label) NamesCluster() bool { return l != nil && l.ClusterID != "" }
+
 // fits lets a cluster id that isn't known yet stand for any.
 func (l Label) fits(other Label) bool {
 	l.ClusterID, other.ClusterID = cmp.Or(l.ClusterID, other.ClusterID), cmp.Or(other.ClusterID, l.ClusterID)
@@ -48,7 +51,7 @@ func (l Label) fits(other Label) bool {
 // Check refuses a folder that has another's label. It reports whether the folder has a label that names its cluster.
 func (l Label) Check(files vfs.FS, dir string) (labelled bool, _ error) {
 	found, err := l.readFitting(files, dir)
-	return found != nil && found.ClusterID != "", err
+	return found.NamesCluster(), err
 }
 
 // Apply makes a folder if need be, and labels it, unless it has another's label. Call it again once the cluster's id is known.
