@@ -36,7 +36,7 @@ To repeat this:
 
 ```sh
 mkdir ../old && git archive edd8ea7c | tar -x -C ../old
-patch -p1 -d ../old < internal/ops/history/backup/testdata/pairs-on-0.4.patch
+git show 8fb9d9d5:internal/ops/history/backup/testdata/pairs-on-0.4.patch | patch -p1 -d ../old
 go test -C ../old ./internal/ops/history/backup -run TestAPairOf
 go test -C ../old ./internal/ops/history/backup -run 'TestShrink/^1-13$' | grep SHRUNK   # 0- for the first mix
 ```

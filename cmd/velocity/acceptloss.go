@@ -20,7 +20,7 @@ type acceptLossCommand struct {
 }
 
 func (*acceptLossCommand) Help() string {
-	return `A feature whose window reaches into a gap in its history, such as the time between a backup and its restore, is flagged until the window has passed the gap. If you have the missing events, load them with "velocity import --complete". If they are gone for good, this serves those features with what the cluster has: counts may then be too low, and are no longer flagged. Without --yes it only lists them.
+	return `A feature whose window reaches into a gap in its history, such as the time between a backup and its restore, is flagged until the window has passed the gap. If you have the missing events, load them with "velocity import --complete". If they are gone for good, this serves those features with what the cluster has: counts may then be too low, and are no longer flagged. Without --yes it only lists them. A standby refuses it, and follows the active cluster.
 
 Examples:
 
@@ -40,6 +40,8 @@ func (c *acceptLossCommand) Run(ctx context.Context) error {
 	switch {
 	case len(report.Uncovered) == 0:
 		return c.print(report, func() { fmt.Println("No feature waits for a gap to pass.") })
+	case view.Map.Coverage.Standby != nil && c.Yes:
+		return control.ErrStandbysGaps
 	case !c.Yes:
 		return errors.Join(c.print(report, func() { printRollout(admin.Rollout{Uncovered: report.Uncovered}) }),
 			errors.New("these features would read ok and may be too low; add --yes if you accept that"))

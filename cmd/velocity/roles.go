@@ -36,7 +36,7 @@ Examples:
 }
 
 func (*promoteCommand) Help() string {
-	return `It leaves a mark in the source's backup, so for S3 set the usual AWS_ variables. A source whose "velocity backup" sees the mark demotes itself. Unless this cluster is the first to claim a final backup that it has restored, it needs --yes. Values whose windows reach into the gap are then stale until the source's final backup is restored, or "velocity accept-loss".
+	return `It leaves a mark in the source's backup, so for S3 set the usual AWS_ variables. A source whose "velocity backup" sees the mark demotes itself. Unless this cluster is the first to claim a final backup that it has restored, it needs --yes. Values whose windows reach into the gap are then stale until the source's final backup is restored. If the source has rebooted or accepted a risk meanwhile, they stay stale until "velocity accept-loss".
 
 On the active cluster, --yes is your word that no standby has been promoted. That ends the stale values after an outage of the whole cluster, and makes it forget a standby that you have retired.
 
@@ -147,6 +147,8 @@ func printPromotion(p backup.Promoted) {
 		fmt.Println("The cluster takes events. It has claimed the final backup, so none was lost.")
 	default:
 		fmt.Printf("The cluster takes events. The promotion was forced, since %s.\n", p.Unclaimed)
+		fmt.Println(`If the source returns after a reboot, it can't prove that its disks have its last events. ` +
+			`Restore its final backup then, and run "velocity accept-loss" here.`)
 	}
 	if p.Unerased != "" {
 		fmt.Printf("It lacks the backup's last erasures until \"velocity restore\" has run: %s.\n", p.Unerased)

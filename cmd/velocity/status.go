@@ -53,6 +53,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		fmt.Print(notice)
 		printSummary(status)
 		printStandby(status.Standby)
+		printGaps(status.Gaps)
 		printNodes(status.Nodes)
 		printPlacement(status.Placement)
 		printRollout(status.Rollout)
@@ -90,6 +91,27 @@ func printStandby(s *admin.Standby) {
 		fmt.Printf("Standby: it has all of the final backup at %s\n", s.Backup)
 	default:
 		fmt.Printf("Standby: it has the events up to %s, %s ago\n", s.AsOf.Format(time.RFC3339), time.Since(s.AsOf).Round(100*time.Millisecond))
+	}
+}
+
+const closeGapsAdvice = `import them with --complete, or run "velocity accept-loss", on the active cluster`
+
+var gapAdvice = map[admin.GapCause]string{
+	admin.Restored:        "Its final backup brings them",
+	admin.Promoted:        "Its final backup brings them, unless it reboots or accepts a risk first",
+	admin.PromotedAndDown: "It may have returned on older disks, so its final backup proves nothing. Once that is restored, " + closeGapsAdvice,
+	admin.WentBack:        "It has gone back to older disks. Restore its backup, and then " + closeGapsAdvice,
+	admin.RiskAccepted:    "A shard went on without their disks. Bring those back, or " + closeGapsAdvice,
+}
+
+func printGaps(gaps []admin.Gap) {
+	for _, g := range gaps {
+		from := ""
+		if !g.From.IsZero() {
+			from = " from " + g.From.Format(time.RFC3339)
+		}
+		fmt.Printf("Gap:    events that cluster %s took%s until %s may be missing. %s.\n",
+			cmp.Or(g.Cluster, "(unknown)"), from, g.Until.Format(time.RFC3339), gapAdvice[g.Cause])
 	}
 }
 

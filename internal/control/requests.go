@@ -7,11 +7,15 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/region"
 )
 
 // Grant returns the map that has the requests' tombstones, and announces that their groups are backfilled again. It returns nil if
 // there is nothing to do yet. Shards repeat their requests.
 func Grant(m *cluster.Map, requests []cluster.ChangeRequest, now int64) *cluster.Map {
+	if next := noteBreaks(m, requests); next != nil {
+		return next
+	}
 	defs := m.LatestFeatures()
 	var tombstones event.TombstoneList
 	var groups event.GroupMask
@@ -45,6 +49,21 @@ func Grant(m *cluster.Map, requests []cluster.ChangeRequest, now int64) *cluster
 			next.NoteFoundLate()
 		}
 	}
+	return next
+}
+
+// noteBreaks returns the map that has the requests' breaks, or nil if m has them or lists none.
+func noteBreaks(m *cluster.Map, requests []cluster.ChangeRequest) *cluster.Map {
+	var breaks region.Breaks
+	for _, p := range requests {
+		breaks = breaks.With(p.Breaks.Beyond(m.Coverage.Breaks)...)
+	}
+	if breaks == nil || !m.Coverage.ListsBreaks {
+		return nil
+	}
+	next := m.Next()
+	next.Coverage = m.Coverage.Clone()
+	next.Coverage.NoteBreaks(breaks)
 	return next
 }
 

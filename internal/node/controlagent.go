@@ -248,6 +248,7 @@ func (p plan) nextMap(h host.Host) *cluster.Map {
 		if next.Coverage = region.NewActive(); p.standby {
 			next.Coverage = region.NewStandby()
 		}
+		next.Coverage.ListsBreaks = next.Active >= version.Third
 	}
 	return next
 }

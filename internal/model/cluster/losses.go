@@ -16,7 +16,7 @@ import (
 
 const (
 	// Unproven is the AsOf of a loss that may have taken events of any age.
-	Unproven = 1
+	Unproven = region.Unproven
 	// AnyShard is the Shard of a loss that was reported without one.
 	AnyShard = Control
 )

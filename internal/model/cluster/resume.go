@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/region"
 )
 
 // These are more than are likely to have been added under maps that were lost.
@@ -119,6 +120,8 @@ type ChangeRequest struct {
 	Account *Account
 	// Names are the fields and event types of a kept log, some of which the map has lost.
 	Names *feature.Schema
+	// Breaks are those of the shard that the map lacks. They come alone, from cluster version 3 on.
+	Breaks region.Breaks
 	// Tombstones are a batch of those that are in the log, and not in the map.
 	Tombstones event.TombstoneList
 }
@@ -154,7 +157,7 @@ func (p *ChangeRequest) AccountAmong(requests []ChangeRequest) Account {
 }
 
 // A request's flags.
-const lostShardFlag, accountFlag, namesFlag = 1, 2, 4
+const lostShardFlag, accountFlag, namesFlag, breaksFlag = 1, 2, 4, 16
 
 // Append appends the request's encoding, which has its fields in order.
 func (p *ChangeRequest) Append(dst []byte) []byte {
@@ -175,6 +178,13 @@ func (p *ChangeRequest) Append(dst []byte) []byte {
 		text, _ := json.Marshal(p.Names) // strings and numbers always encode
 		dst = codec.AppendBytes(dst, text)
 	}
+	if p.Breaks != nil {
+		dst[flagsAt] |= breaksFlag
+		dst = codec.AppendUvarints(dst, uint64(len(p.Breaks)))
+		for _, b := range p.Breaks {
+			dst = codec.AppendUvarints(dst, uint64(b.From), uint64(b.Until))
+		}
+	}
 	return append(dst, p.Tombstones...)
 }
 
@@ -192,6 +202,11 @@ func DecodeChangeRequest(data []byte) (ChangeRequest, error) {
 	}
 	if flags&namesFlag != 0 && json.Unmarshal(r.Bytes(), &request.Names) != nil {
 		r.Fail()
+	}
+	if flags&breaksFlag != 0 {
+		for breaks := r.Uvarint(); breaks > 0 && r.Err() == nil; breaks-- {
+			request.Breaks = append(request.Breaks, region.Break{From: int64(r.Uvarint()), Until: int64(r.Uvarint())})
+		}
 	}
 	request.Tombstones = bytes.Clone(r.Rest())
 	return request, r.Err()

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -34,7 +35,10 @@ type Table struct {
 	Gaps    []Gap    `json:"gaps,omitempty"`    // one for each other cluster, closed ones too
 	Fence   Fence    `json:"fence,omitzero"`
 
-	Own Own `json:"own,omitzero"` // from cluster version 2 on, but for a rollback that a restore finds
+	Own Own `json:"own,omitzero"`
+	// ListsBreaks is true from cluster version 3 on. Breaks then has those of all the cluster's shards.
+	ListsBreaks bool   `json:"lists_breaks,omitempty"`
+	Breaks      Breaks `json:"breaks,omitempty"`
 
 	Positions Positions `json:"positions,omitzero"`
 	LoadedAt  int64     `json:"loaded_at_ms,omitempty"` // when a restore last added to what it has
@@ -50,12 +54,8 @@ type Standby struct {
 	Backup Place `json:"backup,omitzero"`
 	// Final says that the active cluster has been demoted, and that this one has all its events.
 	Final bool `json:"final,omitempty"`
-	// Last is of the active cluster's own events.
-	Last Landmark `json:"last,omitzero"`
 	// ActiveHasErased counts this cluster's tombstones that the active one has restored. It is nil unless that restores them.
 	ActiveHasErased *int `json:"active_has_erased,omitempty"`
-	// Features is a digest of the source's feature file, which only commands of 0.4 set and read.
-	Features string `json:"features,omitempty"`
 }
 
 // A Place says where a backup is.
@@ -70,18 +70,28 @@ type Gap struct {
 	Term    uint64 `json:"term,omitempty"`
 	AsOf    int64  `json:"as_of_ms"` // zero if it may lack any
 	Until   int64  `json:"until_ms"`
+	// Replaced says that a promotion left it, so that AsOf stays until it closes. Broken says that the replaced cluster has had
+	// a break since then, so that its final backup can't close it. Only a table that lists breaks has these two.
+	Replaced bool `json:"replaced,omitempty"`
+	Broken   bool `json:"broken,omitempty"`
 	// Restoring says that Until will be the end of a restore which is under way, or was killed.
 	Restoring bool `json:"restoring,omitempty"`
 	// Regained is the Until that it had when that cluster's final backup closed it, here or elsewhere.
 	Regained int64 `json:"regained_ms,omitempty"`
 	// Late says that this is a loss which was found some time after it happened, so a final backup since then may lack its events.
 	Late bool `json:"late,omitempty"`
-	// Last is of the other cluster's own events.
-	Last Landmark `json:"last,omitzero"`
 }
 
 // Open reports whether any events may be lacking.
 func (g Gap) Open() bool { return g.AsOf < g.Until }
+
+// Source returns the cluster that took the events. The name of a loss or a lost round only starts with that.
+func (g Gap) Source() string {
+	if i := strings.IndexAny(g.Cluster, "/@"); i >= 0 {
+		return g.Cluster[:i]
+	}
+	return g.Cluster
+}
 
 // End returns the time from which no event that is lacking can be dated.
 func (g Gap) End() int64 { return g.Until + DatedAhead }
@@ -94,10 +104,12 @@ type Fence struct {
 }
 
 // NewActive returns the table of a cluster that is founded to take events.
-func NewActive() Table { return Table{Positions: Positions{Trusted: true}} }
+func NewActive() Table { return Table{ListsBreaks: true, Positions: Positions{Trusted: true}} }
 
 // NewStandby returns the table of a cluster that is founded as a standby.
-func NewStandby() Table { return Table{Standby: new(Standby), Positions: Positions{Trusted: true}} }
+func NewStandby() Table {
+	return Table{Standby: new(Standby), ListsBreaks: true, Positions: Positions{Trusted: true}}
+}
 
 // Clone returns a copy that shares nothing.
 func (t *Table) Clone() Table {
@@ -165,7 +177,20 @@ func (t *Table) CloseGaps(now int64) {
 	}
 }
 
-func (g *Gap) close() { g.AsOf, g.Restoring = max(g.AsOf, g.Until), false }
+func (g *Gap) close() { g.AsOf, g.Restoring, g.Broken = max(g.AsOf, g.Until), false, false }
+
+// IsOfPromotion reports whether a promotion left one of the table's gaps. One that lists no breaks can't tell those from a restore's.
+func (t *Table) IsOfPromotion(g Gap) bool {
+	return g.Replaced || !t.ListsBreaks && t.Term > 0 && g.Cluster == g.Source()
+}
+
+// GapOf returns another cluster's gap, or an empty one.
+func (t *Table) GapOf(cluster string) Gap {
+	if g := t.findGap(cluster); g != nil {
+		return *g
+	}
+	return Gap{}
+}
 
 func (t *Table) findGap(cluster string) *Gap {
 	if i := slices.IndexFunc(t.Gaps, func(g Gap) bool { return g.Cluster == cluster }); i >= 0 {

@@ -27,7 +27,7 @@ func (t *Table) isSparedBy(self string, s *Source, g Gap) bool {
 // regainsBy reports that a source has had all the events of a gap that is open here, with no loss that only it has accepted.
 func (t *Table) regainsBy(self string, s *Source, g Gap) bool {
 	doubts := func(theirs Gap) bool {
-		isLoss := theirs.isLossOf(g.Cluster) || strings.HasPrefix(theirs.Cluster, g.Cluster+"@")
+		isLoss := theirs.isLossOf(g.Cluster) || theirs.IsLostRoundOf(g.Cluster)
 		return theirs.Open() && theirs.Cluster != self || isLoss && t.findGap(theirs.Cluster) == nil
 	}
 	return g.Regained != 0 && g.Regained == g.Until && t.GapEndOf(g.Cluster) != 0 && !slices.ContainsFunc(s.Table.Gaps, doubts)
@@ -39,7 +39,7 @@ func (t *Table) CloseOwnLosses(self string, s *Source) {
 	knowsTerm := l.Active == s.Cluster || l.term == s.Table.Term && l.Backup.ID != "" && l.AsOf != 0
 	hadMore := func(theirs Gap) bool {
 		ours := t.GapOf(theirs.Cluster)
-		return theirs.Open() && (!ours.Open() || ours.AsOf > theirs.AsOf)
+		return theirs.Open() && (theirs.Cluster == self || !ours.Open() || ours.AsOf > theirs.AsOf)
 	}
 	if !t.Follows(self, s) || s.Cluster == self || !knowsTerm || s.Table.missedTermOf(self, t) || slices.ContainsFunc(s.Table.Gaps, hadMore) {
 		return

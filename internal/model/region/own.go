@@ -13,11 +13,6 @@ type Own struct {
 	Followed []Follower `json:"followed,omitempty"`
 	// ForgotAt is a time up to which a standby's word no longer counts.
 	ForgotAt int64 `json:"forgot_at_ms,omitempty"`
-	// SureUntil is the last time at which a cluster that was replaced is known to have run on its present disks, or zero.
-	// It may have returned on snapshots, so it restores its own later events too, until it has claimed a final backup.
-	SureUntil int64 `json:"sure_until_ms,omitempty"`
-	// Rollbacks has those that its backups and restores have found.
-	Rollbacks Rollbacks `json:"rollbacks,omitempty"`
 }
 
 // HasBackedUpTo reports whether a URL is among the Places.

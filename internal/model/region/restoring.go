@@ -14,8 +14,6 @@ type Source struct {
 	Mark    Mark   `json:"mark"`     // as it was found after the backup was read
 	// Reclaimed is the last term that the cluster itself began by a mark there, which another may have replaced since.
 	Reclaimed uint64 `json:"reclaimed,omitempty"`
-	// Last is of the cluster's own events that a restore has just loaded.
-	Last Landmark `json:"last,omitzero"`
 }
 
 // A lead is what a source tells of the term that it knows of.
@@ -33,9 +31,6 @@ func (s *Source) lead() lead {
 	}
 	if l.Active == s.Cluster && (!l.Final || l.Backup.ID == s.Backup.ID) {
 		l.Backup = s.Backup // this is how the reader finds it
-	}
-	if l.Active == s.Cluster {
-		l.Last = s.Last
 	}
 	if m := s.Mark; m.By == s.Cluster && m.Term > l.term { // it has been promoted since the round
 		l.Standby, l.term, l.stopped = Standby{Active: m.By, AsOf: min(l.AsOf, m.At), Backup: s.Backup}, m.Term, false
@@ -129,6 +124,9 @@ func (t *Table) disclaim(self string) {
 func (t *Table) BeginRestore(self string, s *Source, now int64) {
 	l := s.lead()
 	if t.Standby != nil {
+		if known := t.Standby.Backup.ID; t.Standby.Active == s.Cluster && known != "" && known != l.Backup.ID {
+			t.noteNewBackup(s)
+		}
 		if !t.TakesTurnsWith(self, s) { // it has nothing of that history
 			t.Fence.renewIf(t.Standby.AsOf != 0)
 			t.Line, t.Term, t.Standby = s.line(), l.term, &Standby{Active: l.Active, Backup: l.Backup}
@@ -166,38 +164,48 @@ func (t *Table) EndRestore(self string, s *Source, now int64) {
 		}
 	}
 	if l.stopped && l.Active != s.Cluster && s.Cluster != self && t.TakesTurnsWith(self, s) && t.missedTermOf(s.Cluster, &s.Table) {
-		t.gap(s.Cluster).Until = s.Table.PromotedAt // which this backup closes
+		g := t.gap(s.Cluster)
+		g.Until, g.Replaced = s.Table.PromotedAt, t.ListsBreaks // which this backup may close
 	}
-	reliesOnSource := t.GapEndOf(s.Cluster) != 0
-	for _, theirs := range t.gapsOf(self, s) {
-		if theirs.Restoring {
-			theirs.Until = max(theirs.Until, s.AsOf)
-		}
-		if t.isSparedBy(self, s, theirs) {
-			continue
-		}
-		// A follower's later gap is none of this cluster's, and nor is a loss accepted here that was accepted there.
-		if theirs.Cluster != self && (l.Active != self || t.regainsBy(self, s, theirs) || theirs.Open() && (reliesOnSource || theirs.Late || theirs.Until <= t.PromotedAt)) {
-			g := t.gap(theirs.Cluster)
-			g.Term, g.AsOf, g.Until = max(g.Term, theirs.Term), max(g.AsOf, theirs.AsOf), max(g.Until, theirs.Until)
-			g.Last, g.Late, g.Regained = g.Last.OrLater(theirs.Last), g.Late || theirs.Late, max(g.Regained, theirs.Regained)
-		}
-	}
+	t.takeGapsOf(self, s)
 	theirs := s.Table.findGap(l.Active) // if that is open, the source lacks events of an earlier term of the same cluster
-	if g := t.findGap(l.Active); g != nil && l.Active != s.Cluster && (theirs == nil || !theirs.Open()) {
-		g.advance(l.AsOf)
+	if g := t.findGap(l.Active); g != nil && l.Active != s.Cluster && l.Active != self && (theirs == nil || !theirs.Open()) {
+		t.advance(g, l.AsOf)
 	}
-	if g := t.findGap(s.Cluster); g != nil && s.Table.Term >= g.Term {
-		if g.Last = g.Last.OrLater(s.Last); l.stopped && !t.mayHaveGoneOn(s, g) {
+	if g := t.findGap(s.Cluster); g != nil && s.Cluster != self && s.Table.Term >= g.Term {
+		broken := g.Open() && t.IsOfPromotion(*g) && s.Table.HasBrokenSince(g.AsOf)
+		if g.Broken = broken && t.ListsBreaks; l.stopped && !broken && !t.mayHaveGoneOn(s, g) {
 			g.regain()
 		} else {
-			g.advance(s.AsOf)
+			t.advance(g, s.AsOf)
 		}
 	}
 	if t.follows(self, l) {
 		t.follow(l)
 	}
 	t.LoadedAt = now
+}
+
+// takeGapsOf joins a source's gaps with the table's.
+func (t *Table) takeGapsOf(self string, s *Source) {
+	isFollowed, reliesOnSource := s.lead().Active == self, t.GapEndOf(s.Cluster) != 0
+	for _, theirs := range s.Table.Gaps {
+		if theirs.Restoring {
+			theirs.Until = max(theirs.Until, s.AsOf)
+		}
+		// A cluster has the events that another lacks of it, unless it has had a break since.
+		hasOwn := theirs.Cluster == self && t.findGap(self) == nil && (!theirs.Open() || !t.HasBrokenSince(theirs.AsOf))
+		// A follower's later gap is none of this cluster's, and nor is a loss accepted here that was accepted there.
+		concerns := !isFollowed || t.regainsBy(self, s, theirs) || theirs.Open() && (reliesOnSource || theirs.Late || theirs.Until <= t.PromotedAt)
+		if hasOwn || !concerns || t.isSparedBy(self, s, theirs) {
+			continue
+		}
+		g := t.gap(theirs.Cluster)
+		g.Term, g.AsOf, g.Until = max(g.Term, theirs.Term), max(g.AsOf, theirs.AsOf), max(g.Until, theirs.Until)
+		g.Late, g.Regained = g.Late || theirs.Late, max(g.Regained, theirs.Regained)
+		g.Replaced = t.ListsBreaks && (g.Replaced || s.Table.IsOfPromotion(theirs))
+		g.Broken = t.ListsBreaks && g.Open() && (g.Broken || theirs.Broken || g.Cluster == self)
+	}
 }
 
 // mayHaveGoneOn reports that a demoted source's backup is from before its gap, and not the one that it would have marked to go on.
@@ -210,7 +218,7 @@ func (t *Table) mayHaveGoneOn(s *Source, g *Gap) bool {
 	return theirs.Active == s.Cluster && theirs.Backup.ID != s.Backup.ID && s.AsOf <= replacedAt+ClocksAgree
 }
 
-// regain proves nothing of a gap that was closed already, since a restore then looks for no rollback.
+// regain proves nothing of a gap that was closed already, whose start is no longer known.
 func (g *Gap) regain() {
 	if g.Open() {
 		g.Regained = g.Until
@@ -218,20 +226,21 @@ func (g *Gap) regain() {
 	g.close()
 }
 
-// advance leaves a gap open, since its cluster may have gone on.
-func (g *Gap) advance(asOf int64) {
-	if g.Open() {
-		g.AsOf, g.Until = max(g.AsOf, asOf), max(g.Until, asOf+1)
+// advance leaves a gap open, since its cluster may have gone on. A promotion's gap keeps its start:
+// a cluster that has gone back to before its own term would otherwise move that past the events which it has forgotten.
+func (t *Table) advance(g *Gap, asOf int64) {
+	if !g.Open() {
+		return
+	}
+	if g.Until = max(g.Until, asOf+1); !t.IsOfPromotion(*g) {
+		g.AsOf = max(g.AsOf, asOf)
 	}
 }
 
 func (t *Table) follow(l lead) {
 	s := t.Standby
-	if l.Active == s.Active {
-		l.Last = l.Last.OrLater(s.Last)
-	}
 	if l.term > t.Term || !s.Final { // or else the source may only be slow to hear of the demotion
-		s.Active, s.Backup, s.Final, s.Last = l.Active, l.Backup, l.Final, l.Last
+		s.Active, s.Backup, s.Final = l.Active, l.Backup, l.Final
 	}
 	t.Term, s.AsOf = l.term, max(s.AsOf, l.AsOf)
 }
@@ -243,7 +252,7 @@ type Positions struct {
 	Backups     []Position `json:"backups"`
 	// From is a time before which the cluster may have left out events, or let them go, that it has come to need.
 	From int64 `json:"from_ms,omitempty"`
-	// Trusted says that they were rewound whenever the cluster came to need more. Release 0.4 rewinds none, and its nodes drop this member.
+	// Trusted says that they were rewound whenever the cluster came to need more. Those that release 0.4 stored weren't.
 	Trusted bool `json:"trusted,omitempty"`
 	// WholeFrom has, for features that await a backfill, a time from which restores have brought all that the log had let go.
 	WholeFrom map[string]int64 `json:"whole_from,omitempty"`
@@ -257,7 +266,7 @@ type Position struct {
 	Partial string `json:"partial,omitempty"`
 	// Rewound is what Through was before a Rewind. Of the rounds up to it, the cluster lacks only events before the Positions' From.
 	Rewound int64 `json:"rewound,omitempty"`
-	// Erased counts the backup's tombstones as of Through, from cluster version 2 on.
+	// Erased counts the backup's tombstones as of Through.
 	Erased *int `json:"erased,omitempty"`
 }
 

@@ -75,13 +75,13 @@ func (t *Table) Yield(self string, m Mark, now int64) {
 		m.At = min(m.At, t.PromotedAt)
 	}
 	if t.Standby == nil {
-		m.At = t.doubtDisks(m.At)
+		m.At = min(m.At, t.unbrokenUntil())
 	}
 	t.Demote(self, now)
 	if m.At < t.Standby.AsOf {
 		t.Standby.AsOf, t.Fence = m.At, Fence{Wanted: true}
 	}
-	t.Term, t.Standby.Active, t.Standby.Backup, t.Standby.Final, t.Standby.Last = m.Term, m.By, Place{}, false, Landmark{}
+	t.Term, t.Standby.Active, t.Standby.Backup, t.Standby.Final = m.Term, m.By, Place{}, false
 }
 
 // Promote makes a standby active. Unless it has claimed a final backup, it lacks what the active cluster took since AsOf.
@@ -100,9 +100,7 @@ func (t *Table) Promote(self string, claimed bool, now int64) {
 		t.widenGap(s.Active, s.AsOf, now)
 	}
 	t.Term, t.PromotedAt, t.PromotedPast, t.Standby = t.Term+1, now, s.Backup.ID, nil
-	if t.Own.Followed = nil; claimed && s.Active != self {
-		t.Own.SureUntil = 0
-	}
+	t.Own.Followed = nil
 }
 
 // widenGap notes that the cluster lacks another's events of this term, from one time to another.
@@ -111,6 +109,6 @@ func (t *Table) widenGap(cluster string, asOf, until int64) *Gap {
 	if !g.Open() {
 		g.AsOf = asOf
 	}
-	g.Term, g.Until, g.Last = t.Term, max(g.Until, until, g.AsOf+1), g.Last.OrLater(t.Standby.Last)
+	g.Term, g.Until, g.Replaced = t.Term, max(g.Until, until, g.AsOf+1), t.ListsBreaks
 	return g
 }

@@ -31,6 +31,7 @@ type Status struct {
 	Control    ShardStatus   `json:"control"` // holds the cluster map, and is never on the request path
 	Rollout    Rollout       `json:"rollout"`
 	Standby    *Standby      `json:"standby,omitempty"`
+	Gaps       []Gap         `json:"gaps,omitempty"`
 	Placement
 
 	ClusterVersion version.Cluster `json:"cluster_version"` // the active one
@@ -172,7 +173,7 @@ func Summarize(m *cluster.Map, locals []LocalStatus, errs []error) *Status {
 	}
 	s.Control = describeShard(m, cluster.Control, replicas[cluster.Control])
 	s.Placement, s.Rollout = describePlacement(m, s), DescribeRollout(m, time.Now())
-	s.Standby = describeStandby(m)
+	s.Standby, s.Gaps = describeStandby(m), describeGaps(m, time.Now())
 	s.Healthy = s.Healthy && !slices.ContainsFunc(s.AllShards(), func(each ShardStatus) bool { return each.State != Whole })
 	return s
 }

@@ -148,8 +148,8 @@ func (w *Writer) step(ctx context.Context) (more bool, err error) {
 	if w.last.Rewinds != 0 {
 		w.tell(ctx, r.ended, "that it has gone back", control.CoverageChange{Rewind: w.last.Rewinds})
 	}
-	if w.last.Rollbacks != nil {
-		w.tell(ctx, r.ended, "what it may have lost", control.CoverageChange{Rollbacks: w.last.Rollbacks})
+	if gaps := w.last.lostRounds(); len(gaps) > 0 {
+		w.tell(ctx, r.ended, "what it may have lost", control.CoverageChange{LostRounds: gaps})
 	}
 	return r.more || r.demoting || r.foundRollback, err
 }

@@ -1,13 +1,12 @@
 package backup
 
 import (
-	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/control"
-	"example.com/velocity/internal/testing/knownbug"
-	"example.com/velocity/internal/testing/must"
 )
 
 func TestTheEndOfAChainClosesItsGapOnlyIfTheMiddleHasRegainedAll(t *testing.T) {
@@ -34,12 +33,12 @@ func TestTheEndOfAChainClosesItsGapOnlyIfTheMiddleHasRegainedAll(t *testing.T) {
 			r.passOn(middle, lost, middle, lost, middle)
 			fallthrough
 		case "is given up in the middle":
-			must.Get(middle.Client.TakeNote(t.Context(), control.Note{}, middle.Map.Features.Version))
+			middle.expectRefusalToCloseGaps()
 		}
 		for range 3 {
 			r.passOn(promoted, middle, lost, middle, promoted)
 		}
-		if closed := promoted.Map.Coverage.GapsEnd() == 0; closed != (outcome == "returns whole") || closed && len(promoted.Distinct()) != 2 {
+		if closed := promoted.Map.Coverage.GapsEnd() == 0; closed != (outcome == "returns whole" || outcome == "is given up in the middle") || closed && len(promoted.Distinct()) != 2 {
 			t.Errorf("if the lost region %s, the promoted one has %d events and the gaps %+v", outcome, len(promoted.Distinct()), promoted.Map.Coverage.Gaps)
 		}
 	}
@@ -53,7 +52,7 @@ func (r *regions) passOn(path ...*site) {
 	}
 }
 
-func TestKnownBugALossThatAStandbyAcceptsReachesTheActiveCluster(t *testing.T) {
+func TestAStandbyAcceptsNoLossForTheActiveCluster(t *testing.T) {
 	t.Parallel()
 	r := newRegions(t, 3)
 	lost, standby, promoted := r.sites[0], r.sites[1], r.sites[2]
@@ -63,11 +62,18 @@ func TestKnownBugALossThatAStandbyAcceptsReachesTheActiveCluster(t *testing.T) {
 	r.promote(promoted, true)
 	r.loseLog(lost, goBack)
 	r.passOn(promoted, standby, lost, standby, lost, standby)
-	must.Get(standby.Client.TakeNote(t.Context(), control.Note{}, standby.Map.Features.Version))
+	standby.expectRefusalToCloseGaps()
 	r.passOn(standby, lost, promoted)
-	var broken error
 	if promoted.Map.Coverage.GapsEnd() == 0 && len(promoted.Distinct()) == 0 {
-		broken = errors.New("its gap has closed without the event")
+		t.Error("its gap has closed without the event")
 	}
-	knownbug.Shows(t, "a loss that only a standby has accepted is accepted on the active cluster too", broken)
+}
+
+func (s *site) expectRefusalToCloseGaps() {
+	s.t.Helper()
+	for _, note := range []control.Note{{}, {Imported: true}} {
+		if _, err := s.Client.TakeNote(s.t.Context(), note, s.Map.Features.Version); !strings.Contains(fmt.Sprint(err), "this is a standby") {
+			s.t.Errorf("a standby that is told to close its gaps says %v", err)
+		}
+	}
 }

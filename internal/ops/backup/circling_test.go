@@ -121,7 +121,7 @@ func TestAPairOfRegionsComesToRestWhicheverBackupsItHasUsed(t *testing.T) {
 				case 0:
 					p.do("regain locally", func() { p.regainLocally(p.sendAny) })
 				case 1:
-					p.do("new backup", func() { p.exchange(); must.Succeed(t, os.RemoveAll(p.standby().dir)); p.exchange() })
+					p.do("new backup", func() { p.exchange(); p.standby().loseBackup(); p.exchange() })
 				default:
 					p.anyStep()
 				}
@@ -146,8 +146,8 @@ func TestASecondRollbackReopensNoClosedGap(t *testing.T) {
 	if goBack(); !r.isOK(source, "auths") {
 		t.Fatal("the gap wasn't closed")
 	}
-	if r.restore(source, source); !r.isOK(source, "auths") {
-		t.Error("the feature is flagged")
+	if r.restore(source, source); !source.Map.Features.Feature("auths").Whole(r.now()) {
+		t.Error("the gap in the feature's history is open again")
 	}
 }
 

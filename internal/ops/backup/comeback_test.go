@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -14,7 +13,6 @@ import (
 func lostAfterASnapshot(t *testing.T) (r *regions, lost, promoted *site) {
 	t.Parallel()
 	r, lost, promoted = twoRegions(t, definitionsOf("", authsOfAMonth))
-	lost.EditMap(func(m *cluster.Map) { m.Active = version.Second })
 	r.exchange()
 	r.exchange()
 	goBack := lost.Snapshot()
@@ -93,7 +91,7 @@ func TestABackupOfTheLastReleaseShowsNoRollbackOfASoundCluster(t *testing.T) {
 		source.rewriteAsRelease4()
 		source.backUp()
 		if m, _, err := readManifest(t.Context(), source.store); err != nil || m.Rewinds != 0 {
-			t.Fatalf("got %+v, %v", m.Rollbacks, err)
+			t.Fatalf("got %+v, %v", m.Rewinds, err)
 		}
 	}
 }
@@ -185,6 +183,6 @@ func TestABackupOfTheLastReleaseFindsItsLastEventFarBackInALog(t *testing.T) {
 	s.rewriteAsRelease4()
 	s.backUp()
 	if m, _, err := readManifest(t.Context(), s.store); err != nil || m.Rewinds != 0 {
-		t.Errorf("got %+v, %v", m.Rollbacks, err)
+		t.Errorf("got %+v, %v", m.Rewinds, err)
 	}
 }

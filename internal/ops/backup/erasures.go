@@ -5,7 +5,6 @@ import (
 	"log/slog"
 
 	"example.com/velocity/internal/control"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/objects"
 )
@@ -16,14 +15,6 @@ func (l *loader) erase(ctx context.Context, f file) error {
 		_, err = l.Cluster.TakeNote(ctx, control.Note{Tombstones: tombstones}, 0)
 	}
 	return err
-}
-
-// erased returns the Erased of the pass's position.
-func (l *loader) erased() *int {
-	if l.view.Map.Active < version.Second {
-		return nil
-	}
-	return new(l.backup.Erased)
 }
 
 // erasedBySource counts this cluster's tombstones that the source has restored. It returns nil if that restores none of its backups.

@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -23,8 +22,7 @@ func TestAForcedPromotionTakesTheBackupsLastErasures(t *testing.T) {
 
 func TestAStandbyLearnsWhenItsSourceHasItsErasures(t *testing.T) {
 	t.Parallel()
-	r, source, standby := twoRegions(t, definitionsOf("", authsOfAMonth))
-	source.Map.Active, standby.Map.Active = version.Second, version.Second
+	r, _, standby := twoRegions(t, definitionsOf("", authsOfAMonth))
 	for range 3 {
 		r.exchange()
 	}

@@ -5,39 +5,19 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/model/feature/featurefile"
 )
 
-// definitions returns the source's. A backup of 0.4 has only a feature file, which lacks the types that no feature takes.
+// definitions returns the source's.
 func (m *manifest) definitions() (*feature.Set, error) {
-	if m.Definitions != nil {
-		defs := new(feature.Set)
-		return defs, json.Unmarshal(m.Definitions, defs)
+	if m.Definitions == nil {
+		return m.definitionsOfFile()
 	}
-	defs, err := featurefile.ParseWritten(m.Features)
-	if err != nil || m.Whole == nil {
-		return defs, err
-	}
-	for _, name := range slices.Sorted(maps.Keys(m.Whole.Note.Types)) {
-		if !slices.Contains(defs.Types, name) {
-			defs.Types = append(defs.Types, name)
-		}
-	}
-	return defs, nil
-}
-
-// withZoneRules takes those that a feature file leaves open from a standby, which got them from its source's release.
-func (m *manifest) withZoneRules(defs *feature.Set, standby *cluster.Map) *feature.Set {
-	if m.Definitions != nil {
-		return defs
-	}
-	return defs.WithCalendarsOf(standby.LatestFeatures())
+	defs := new(feature.Set)
+	return defs, json.Unmarshal(m.Definitions, defs)
 }
 
 // readDefinitions decodes the source's only if they have changed.
@@ -92,7 +72,7 @@ func (p *pass) announceFeatures(ctx context.Context) error {
 	if err != nil {
 		return err
 	} else if after.LatestFeatures().Version == before.LatestFeatures().Version {
-		return errors.New("this standby hasn't taken its source's features, which may need all its nodes to run this release")
+		return errors.New("this standby hasn't taken its source's features")
 	}
 	p.view.Map = after
 	return nil

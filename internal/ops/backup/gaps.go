@@ -126,10 +126,10 @@ func (l *loader) lowerGaps(ctx context.Context, floor int64) (err error) {
 	case c == nil || !c.Changes(l.view.Map, l.view.Map.Features):
 		return nil
 	case !l.had.Trusted:
-		if _, err = l.change(ctx, control.CoverageChange{RegainTrust: true}); err == nil && l.view.Map.Coverage.Positions.Trusted {
-			return errLoadAgain
+		if _, err = l.change(ctx, control.CoverageChange{RegainTrust: true}); err != nil {
+			return err
 		}
-		return err // a node of 0.4 ignores the change, and the gaps stay
+		return errLoadAgain
 	case floor < l.reloadedUntil():
 		if err := l.loadReloaded(ctx); err != nil {
 			return err

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/testing/must"
 )
@@ -74,7 +73,7 @@ func TestALossThatIsAcceptedOnAStandbyStaysFlaggedOnItsSource(t *testing.T) {
 	r.promote(active, true)
 	active.backUp()
 	r.restore(standby, active)
-	must.Get(standby.Client.TakeNote(t.Context(), control.Note{}, standby.Map.Features.Version))
+	standby.expectRefusalToCloseGaps()
 	standby.backUp()
 	if r.restore(active, standby); r.isOK(active, "card_auths_30d") {
 		t.Error("the active cluster took its standby's word")

@@ -73,18 +73,3 @@ func TestKnownBugALeftoverFieldStopsAStandbyThatTheLastReleaseSetUp(t *testing.T
 	_, err := source.restore(standby.Cluster)
 	knownbug.Shows(t, "a standby that 0.4 set up keeps its first fields", err)
 }
-
-func TestKnownBugAGapThatAMixedPairKeptThroughASwitchClosesOnceBothAreUpgraded(t *testing.T) {
-	t.Parallel()
-	r, standby := agedPairThatCloses(t)
-	if r.promote(standby, false); r.active != standby {
-		t.Fatal("the switch was refused")
-	}
-	r.exchange()
-	r.exchange()
-	var broken error
-	if !r.isOK(standby, "auths") {
-		broken = errors.New("the active cluster has the gap that its source had closed")
-	}
-	knownbug.Shows(t, "only a standby follows a closed gap", broken)
-}

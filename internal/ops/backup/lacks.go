@@ -78,14 +78,3 @@ func (m *manifest) lacksAfter(round int64, defs *feature.Set) (gaps feature.Gaps
 	}
 	return gaps
 }
-
-// assumeLacks gives a manifest of 0.4, which recorded none, the most that it may lack.
-func (m *manifest) assumeLacks() {
-	if m.Pruned {
-		m.LetGo = pruning{Round: m.PrunedTo + 1, Latest: m.PrunedTo}
-	}
-	if m.Whole != nil {
-		m.Missed = lack{}.with(m.Whole.Note.End()+1, m.Whole.Note.Gaps)
-		m.Whole.Declaring = m.Whole.Note.Gaps
-	}
-}

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"reflect"
 	"slices"
 	"sync"
 
@@ -31,26 +32,23 @@ type loader struct {
 	tag       uint64           // that stands for this backup in those
 	rewound   int64            // the last round of which it lacks only the events before the positions' From
 	retention int64
-	recorded  int64 // its position there
-	from      int64 // the last round that the pass needn't load
-	lost      int64 // the last round of the cluster's own backup that it may lack, or zero
-	sureUntil int64 // as in a region.Own
-	oldest    int64 // the time of the earliest event that can still count
-	leftOut   bool  // the source may have earlier ones, which the cluster never gets
-	// activeSince is when the cluster was promoted, or zero on a standby.
-	activeSince int64
+	recorded  int64         // its position there
+	from      int64         // the last round that the pass needn't load
+	lost      int64         // the last round of the cluster's own backup that it may lack, or zero
+	breaks    region.Breaks // from within which it loads its own events
+	oldest    int64         // the time of the earliest event that can still count
+	leftOut   bool          // the source may have earlier ones, which the cluster never gets
 	// onlyRestored has it load the events that the source has restored, whatever the positions say.
 	onlyRestored bool
 
 	wave   []file
 	inWave int64
 	events int64
-	last   *lastEvent // of the source's own
 }
 
 func newLoader(ctx context.Context, p *pass, earlier *outcome) (l *loader, err error) {
 	m := p.view.Map
-	l = &loader{pass: p, earlier: earlier, retention: retentionOf(m), features: digestOf(m.Features), had: m.Coverage.Positions, tag: p.backup.tag(), last: new(lastEvent)}
+	l = &loader{pass: p, earlier: earlier, retention: retentionOf(m), features: digestOf(m.Features), had: m.Coverage.Positions, tag: p.backup.tag()}
 	if p.backup.ClusterID == m.ID {
 		l.lost, err = p.backup.wentBackFrom(ctx, p.Cluster, m)
 		if !p.backup.isSigned() && p.report.AsOf.IsZero() { // only once, or a following restore would load its own work for ever
@@ -59,20 +57,22 @@ func newLoader(ctx context.Context, p *pass, earlier *outcome) (l *loader, err e
 		l.tag += uint64(l.lost) // positions from before the loss are void
 	}
 	l.recorded, l.rewound = l.had.Of(l.tag, l.life, l.features), l.had.Find(l.tag, l.life).Rewound
-	l.from, l.oldest, l.sureUntil = l.recorded, p.view.Clock.Millis()-l.retention, m.Coverage.Own.SureUntil
-	if m.Coverage.Standby == nil {
-		l.activeSince = m.Coverage.PromotedAt
-	}
+	l.from, l.oldest, l.breaks = l.recorded, p.view.Clock.Millis()-l.retention, m.Coverage.OwnEventsInDoubt()
 	if earlier != nil {
 		l.from = earlier.pass.backup.Round
-	} else if p.reached == (progress{l.recorded, l.position(p.reached.Through), l.life, l.sureUntil}) {
+	} else if reflect.DeepEqual(p.reached, l.progress(p.reached.Through)) {
 		l.from = p.reached.Through
 	}
 	return l, err
 }
 
-// has reports whether the cluster has the events of an origin from some time on: it logged them first, or has restored them before.
-func (l *loader) has(o event.Origin, from int64) bool {
+func (l *loader) progress(round int64) progress {
+	return progress{l.recorded, l.position(round), l.life, l.breaks}
+}
+
+// has reports whether the cluster has an origin's events from some time on: it logged them first, or has restored them before.
+// They are of the rounds from firstRound up to the origin's.
+func (l *loader) has(o event.Origin, firstRound, from int64) bool {
 	switch {
 	case l.backup.ClusterID == l.view.Map.ID:
 		return l.lost == 0
@@ -81,7 +81,7 @@ func (l *loader) has(o event.Origin, from int64) bool {
 	case from < l.had.From && l.from < l.backup.ReadAgain: // they may have been pruned when it passed their first round
 		return false
 	case o.Incarnation == l.life: // its log may have let go of some that the other cluster has kept
-		return from >= l.had.From && !l.mayHaveLost(o.Round)
+		return from >= l.had.From && !l.mayHaveLost(firstRound, o.Round, from)
 	}
 	return o.Round <= l.had.Of(o.Backup, l.life, l.features)
 }
@@ -97,7 +97,7 @@ func (l *loader) position(round int64) region.Position {
 // positions returns those of a cluster that has loaded everything. It has what the source had of other backups too.
 func (l *loader) positions() []region.Position {
 	all, theirs := []region.Position{l.position(l.backup.Round)}, l.source.Table.Positions
-	all[0].Erased = l.erased()
+	all[0].Erased = new(l.backup.Erased)
 	if l.lost != 0 && all[0].Partial == "" { // other clusters go by the events' origin
 		all = append(all, region.Position{Backup: l.backup.tag(), Through: l.backup.Round})
 	}
@@ -146,7 +146,7 @@ func (l *loader) each(ctx context.Context, files []file, visit func(context.Cont
 
 func (l *loader) lacksAnOriginOf(f file) bool {
 	return slices.ContainsFunc(f.Origins, func(o event.Origin) bool {
-		return !l.has(o, f.Earliest) && (!l.onlyRestored || f.Regained || o.Incarnation != l.backup.Whole.Incarnation)
+		return !l.has(o, 0, f.Earliest) && (!l.onlyRestored || f.Regained || o.Incarnation != l.backup.Whole.Incarnation)
 	})
 }
 
@@ -184,6 +184,9 @@ func (l *loader) addToWave(ctx context.Context, part file) error {
 // advance notes the gaps before the position, since a pass that goes on from there no longer sees them.
 func (l *loader) advance(ctx context.Context, round int64) error {
 	if err := l.earlier.await(); err != nil {
+		return err
+	}
+	if err := l.checkBreaks(ctx); err != nil {
 		return err
 	}
 	if err := l.noteGaps(ctx); err != nil {

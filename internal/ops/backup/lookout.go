@@ -117,7 +117,7 @@ func readSource(ctx context.Context, store objects.Store, limit time.Duration) (
 	return b.source(store), err
 }
 
-// unchecked returns the standbys for whose sake a cluster flags its values. One that is down, or runs release 0.4, has none.
+// unchecked returns the standbys for whose sake a cluster flags its values. One that is down has none.
 func unchecked(ctx context.Context, c *transfer.Sender) (transfer.Uptime, []region.Follower) {
 	uptime, err := c.Uptime(ctx)
 	if err != nil {

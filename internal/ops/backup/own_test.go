@@ -10,15 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/ops/transfer"
 	"example.com/velocity/internal/testing/must"
 )
 
 func TestABackupNeedsNoChangeOfTheMap(t *testing.T) {
 	s := newSite(t)
-	s.EditMap(func(m *cluster.Map) { m.Active = version.Second })
 	s.record(3, 0)
 	var asked atomic.Bool
 	o, client := s.options(s.Cluster), s.Client

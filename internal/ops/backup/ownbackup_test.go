@@ -11,11 +11,11 @@ func TestAnOwnBackupLeavesAGapForWhatASnapshotsFeaturesDoNotKeep(t *testing.T) {
 	r.wait(3 * day)
 	source.backUp()
 	goBack()
-	if r.restore(source, source); !r.isOK(source, "recent") {
-		t.Error("the snapshot's own feature is flagged")
+	if r.restore(source, source); !source.Map.Features.Feature("recent").Whole(r.now()) {
+		t.Error("the snapshot's own feature has a gap in its history")
 	}
-	if r.apply(source, longer); r.isOK(source, "auths") && !idsOf(source)[old] {
-		t.Error("the longer feature is ok without an event that the restore left out")
+	if r.apply(source, longer); source.Map.Features.Feature("auths").Whole(r.now()) && !idsOf(source)[old] {
+		t.Error("the longer feature is whole without an event that the restore left out")
 	}
 }
 
@@ -28,7 +28,7 @@ func TestAnOwnBackupOfTheLastReleaseBringsBackWhatARollbackLost(t *testing.T) {
 	source.rewriteAsRelease4()
 	goBack()
 	source.record(9, 0)
-	if r.restore(source, source); len(idsOf(source)) != 14 || !r.isOK(source, "auths") {
-		t.Errorf("the cluster has %d events of 14, or is flagged", len(idsOf(source)))
+	if r.restore(source, source); len(idsOf(source)) != 14 || !source.Map.Features.Feature("auths").Whole(r.now()) || r.isOK(source, "auths") {
+		t.Errorf("the cluster has %d events of 14, or its only gap isn't that of the lost round", len(idsOf(source)))
 	}
 }

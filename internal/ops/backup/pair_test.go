@@ -182,13 +182,14 @@ func (p *pair) stepFor(roll int) {
 	case roll < 20:
 		p.do("accept loss", p.acceptAndForgetLoss)
 	case roll < 21:
-		p.doHarmlessly("go back", func() {
+		p.do("go back", func() {
 			goBack := active.Snapshot()
 			p.sendAny()
 			active.backUp()
 			goBack()
 			p.sendAny()
 			p.restore(active, active)
+			p.acceptAndForgetLoss()
 		})
 	case roll < 23:
 		p.doHarmlessly("switch", p.switchOver)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
@@ -20,24 +19,14 @@ var errWentBack = errors.New("the cluster's log no longer has an entry that the 
 
 // isContinuedBy reports whether a log that was read from the backup's position is the one that it had read up to there.
 func (m *manifest) isContinuedBy(shard cluster.ShardID, read inspect.TailEnd) bool {
-	switch signed := m.Signatures[shard]; {
-	case read.First == 0: // a node of 0.4 can't tell
-		return true
-	case read.Last < m.Positions[shard]:
-		return false
-	default:
-		return signed.From < read.First || signed == read.Began
-	}
+	signed := m.Signatures[shard]
+	return read.Last >= m.Positions[shard] && (signed.From < read.First || signed == read.Began)
 }
 
-// isSigned is false if release 0.4 wrote the round or served a log, so that a longer log may be another.
-func (m *manifest) isSigned() bool {
-	for shard, position := range m.Positions {
-		if _, signed := m.Signatures[shard]; position != 0 && !signed {
-			return false
-		}
-	}
-	return true
+// isAheadOf reports that the backup has seen a later map than its cluster has now.
+func (m *manifest) isAheadOf(now *cluster.Map) bool {
+	risks := now.Risks()
+	return cmp.Or(cmp.Compare(risks.Control, m.Risks.Control), cmp.Compare(risks.Shards, m.Risks.Shards), cmp.Compare(now.Version, m.MapVersion)) < 0
 }
 
 // wentBackFrom returns the last round whose events the backup's own cluster may have lost, or zero.
@@ -46,7 +35,7 @@ func (m *manifest) wentBackFrom(ctx context.Context, c *transfer.Sender, now *cl
 		return m.Round, nil
 	}
 	for _, shard := range now.Shards {
-		if same, err := m.hasReadLog(ctx, c, shard.ID); err != nil || !same {
+		if same, _, err := m.hasReadLog(ctx, c, shard.ID); err != nil || !same {
 			return m.Round, err
 		}
 	}
@@ -55,7 +44,7 @@ func (m *manifest) wentBackFrom(ctx context.Context, c *transfer.Sender, now *cl
 
 // hasReadLog reports whether a shard's log is the one that the backup has read.
 // Without a signature, it is another if the last entries that were read have an event later than any that the backup has had.
-func (m *manifest) hasReadLog(ctx context.Context, c *transfer.Sender, shard cluster.ShardID) (bool, error) {
+func (m *manifest) hasReadLog(ctx context.Context, c *transfer.Sender, shard cluster.ShardID) (bool, inspect.TailEnd, error) {
 	position := m.Positions[shard]
 	q := inspect.TailQuery{After: position, Entries: 1}
 	if _, signed := m.Signatures[shard]; !signed && position > 0 {
@@ -65,60 +54,21 @@ func (m *manifest) hasReadLog(ctx context.Context, c *transfer.Sender, shard clu
 	var latest int64
 	read, err := readLog(ctx, c, shard, q, func(e *event.Event) { latest = max(latest, e.Time) })
 	if q.After == position {
-		return m.isContinuedBy(shard, read), err
+		return m.isContinuedBy(shard, read), read, err
 	}
-	return read.First == 0 || read.Last >= position && latest <= max(spanOf(m.Parts).Latest, m.PrunedTo, m.LetGo.Latest), err
-}
-
-// checkLastEvent returns errWentBack if the logs have lost the last event that the backup has read.
-func (w *Writer) checkLastEvent(ctx context.Context, view current.View) error {
-	parts := w.last.Parts
-	for shard := range w.last.Positions {
-		if view.Map.Shard(shard) == nil { // it has retired, and its events are further on in other logs
-			return nil
-		}
-	}
-	s := search{cluster: w.Cluster, view: view}
-	isLast := func(f file) bool { return f.Round == parts[len(parts)-1].Round && f.Round > w.last.WentBack }
-	err := eachEvent(ctx, w.Store, parts, isLast, func(e *event.Event) {
-		if mark := landmarkOf(e); mark.Arrived >= s.mark.Arrived {
-			s.mark, s.original = mark, !e.IsRestored()
-		}
-	})
-	if err != nil || s.mark.Arrived == 0 {
-		return unlessDamaged(err)
-	}
-	err = s.readBack(ctx, w.last.Positions)
-	if len(parts) > 1 && isLast(parts[len(parts)-2]) || parts[len(parts)-1].Level > 0 { // a large round may read past its positions
-		for shard, position := range w.last.Positions {
-			if err == nil {
-				err = s.read(ctx, shard, position, math.MaxInt64)
-			}
-		}
-	}
-	if err == nil && s.showsLoss() {
-		return errWentBack
-	}
-	return err
+	return read.Last >= position && latest <= max(spanOf(m.Parts).Latest, m.PrunedTo, m.LetGo.Latest), read, err
 }
 
 // checkHistory returns errWentBack where reading the logs wouldn't, as in a round that reads them again for a longer window.
 func (w *Writer) checkHistory(ctx context.Context, r *round, view current.View) error {
 	m := view.Map
 	switch {
-	case cmp.Or(cmp.Compare(r.Risks.Control, w.last.Risks.Control), cmp.Compare(r.Risks.Shards, w.last.Risks.Shards)) < 0:
+	case w.last.isAheadOf(m):
 		return errWentBack
-	case w.last.ClusterID == "" || r.Risks != w.last.Risks:
+	case w.last.ClusterID == "" || !r.fromStart:
 		return nil
-	case m.Version < w.last.MapVersion:
-		return errWentBack
-	case w.unsure && !w.last.isSigned(): // no cluster goes back between two rounds without failing one
-		if err := w.checkLastEvent(ctx, view); err != nil {
-			return err
-		}
-	}
-	if !r.fromStart {
-		return nil
+	case r.Risks != w.last.Risks: // the round starts over anyway, and another shard may have gone back unasked
+		return w.flagLostRound(ctx, r, view)
 	}
 	lost, err := w.last.wentBackFrom(ctx, w.Cluster, m)
 	if err == nil && lost == w.last.Round {
@@ -144,4 +94,15 @@ func (r *round) readAgain() {
 	if r.LetGo.Round != 0 {
 		r.Missed, r.LetGo = r.Missed.with(r.LetGo.Round, expiredThrough(r.defs, r.LetGo.Latest)), pruning{}
 	}
+}
+
+// readLog may visit some events twice, if a replica fails halfway.
+func readLog(ctx context.Context, c *transfer.Sender, shard cluster.ShardID, q inspect.TailQuery, visit func(*event.Event)) (end inspect.TailEnd, err error) {
+	from := transfer.AnyReplica{Shard: shard}
+	err = c.OnAnyNode(ctx, "the request for a shard's log", func(node transfer.Client) (err error) {
+		end, err = node.Tail(ctx, from, q, func(e *event.Event) error { visit(e); return nil })
+		from.Turn++
+		return err
+	})
+	return end, err
 }

@@ -41,15 +41,15 @@ type Restore struct {
 type progress struct {
 	recorded int64
 	region.Position
-	life      uint64
-	sureUntil int64
+	life   uint64
+	breaks region.Breaks
 }
 
 // Run loads what the cluster lacks. It returns the cluster's map, which says what it still does.
 func (r *Restore) Run(ctx context.Context) (_ Report, m *cluster.Map, err error) {
 	r.command = &command{Options: r.Options}
 	err = r.persist(ctx, func() (err error) {
-		if m, err = r.catchUp(ctx); errors.Is(err, errLoadAgain) {
+		if m, err = r.catchUp(ctx); errors.Is(err, errLoadAgain) || errors.Is(err, errNewBreak) {
 			m, err = r.catchUp(ctx)
 		}
 		return err
@@ -171,13 +171,11 @@ func (p *pass) begin(ctx context.Context) error {
 	if err := p.settleRoles(ctx); err != nil {
 		return err
 	}
-	change := control.CoverageChange{Begin: p.source, Rewind: p.view.Map.Coverage.LostBefore(p.view.Map.ID, p.source)}
-	if found, err := p.ownRollback(ctx); err != nil {
+	lost, err := p.ownLostRounds(ctx)
+	if err != nil {
 		return err
-	} else if found != nil {
-		change.Rewind, change.Rollbacks = max(change.Rewind, found.FoundAt+region.DatedAhead), region.Rollbacks{*found}
 	}
-	changed, err := p.change(ctx, change)
+	changed, err := p.change(ctx, control.CoverageChange{Begin: p.source, LostRounds: lost})
 	if t := &p.view.Map.Coverage; err == nil && t.Fence.Wanted && (changed || t.IsRestoring() || t.HasUntil(0) == 0) {
 		p.view, err = p.await(ctx, "the shards to flag what the cluster lacks, which follows any backfill or move of keys", isFenced)
 	}
@@ -209,17 +207,16 @@ func (p *pass) end(ctx context.Context, l *loader) error {
 			return err
 		}
 	}
-	source, err := l.checkedSource(ctx)
-	if err != nil {
-		return err
-	}
-	change := control.CoverageChange{End: source, HasErased: p.erasedBySource(), From: l.had.From, Retention: l.retention, Trusted: l.had.Trusted}
+	change := control.CoverageChange{End: p.source, HasErased: p.erasedBySource(), From: l.had.From, Retention: l.retention, Trusted: l.had.Trusted}
 	change.Topics = p.backup.Whole.Topics
 	if err := l.noteGaps(ctx); err != nil {
 		return err
 	}
-	erasedMore := !reflect.DeepEqual(l.erased(), l.had.Find(l.tag, l.life).Erased)
+	erasedMore := !reflect.DeepEqual(new(l.backup.Erased), l.had.Find(l.tag, l.life).Erased)
 	if l.events > 0 || erasedMore || l.leftOut || l.from == 0 || p.view.Map.Coverage.Standby != nil {
+		if err := l.checkBreaks(ctx); err != nil {
+			return err
+		}
 		change.Positions = l.positions()
 	}
 	if err := l.followGaps(ctx); err != nil { // before the backup can be claimed
@@ -229,7 +226,7 @@ func (p *pass) end(ctx context.Context, l *loader) error {
 		return err
 	}
 	if change.Positions == nil {
-		p.reached = progress{l.recorded, l.position(p.backup.Round), l.life, l.sureUntil}
+		p.reached = l.progress(p.backup.Round)
 	}
 	return nil
 }

@@ -1,14 +1,11 @@
 package backup
 
 import (
-	"errors"
-	"os"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -53,7 +50,7 @@ func TestTheEventsOfAFormerBackupStopTravelling(t *testing.T) {
 	r, first, second := twoRegions(t, definitionsOf("", authsOfAnHour))
 	r.send("auth", 24*time.Hour)
 	r.expectAfterSwitch(second, "recent", 1)
-	must.Succeed(t, os.RemoveAll(first.dir))
+	first.loseBackup()
 	r.wait(90 * time.Minute)
 	r.exchange()
 	r.apply(second, definitionsOf("", authsOfAnHour, authsOfAMonth))
@@ -95,7 +92,7 @@ func TestABackupAfterARollbackRemembersWhatItPruned(t *testing.T) {
 	}
 }
 
-func TestKnownBugASnapshotFromAfterTheLastRoundClosesAGap(t *testing.T) {
+func TestASnapshotFromAfterTheLastRoundClosesNoGap(t *testing.T) {
 	t.Parallel()
 	r, lost, promoted := twoRegions(t, definitionsOf("", authsOfAMonth))
 	r.follow()
@@ -104,9 +101,7 @@ func TestKnownBugASnapshotFromAfterTheLastRoundClosesAGap(t *testing.T) {
 	r.promote(promoted, true)
 	goBack()
 	lost.backUp()
-	var broken error
 	if r.restore(promoted, lost); r.isOK(promoted, "auths") {
-		broken = errors.New("the feature is ok without the last event")
+		t.Error("the feature is ok without the last event")
 	}
-	knownbug.Shows(t, "no backup shows that a region went back", broken)
 }

@@ -9,7 +9,6 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/region"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/ops/objects"
 	"example.com/velocity/internal/testing/historytest"
 	"example.com/velocity/internal/testing/must"
@@ -128,7 +127,7 @@ func TestOneOfTwoPromotionsInATermStands(t *testing.T) {
 
 func TestADemotionDoesNotWaitForKeysToMove(t *testing.T) {
 	s := newSite(t)
-	s.EditMap(func(m *cluster.Map) { m.Active, m.Features = version.Second, m.Features.Fencing() }) // which are Backfilling, as in a move
+	s.EditMap(func(m *cluster.Map) { m.Features = m.Features.Fencing() }) // which are Backfilling, as in a move
 	ctx, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
 	_, err := Demote(ctx, s.options(s.Cluster).Cluster, giveUp)

@@ -5,9 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -33,9 +31,11 @@ func TestABackupKeepsWhatASnapshotsFeaturesWouldLetGo(t *testing.T) {
 }
 
 // returnOnSnapshots loses a region, whose disks come back without one event that was backed up, and without some that weren't.
-func returnOnSnapshots(t *testing.T, last int, active version.Cluster) (r *regions, lost, promoted *site) {
+func returnOnSnapshots(t *testing.T, last int, prepare ...func(*site)) (r *regions, lost, promoted *site) {
 	r, lost, promoted = twoRegions(t, definitionsOf("", authsOfAMonth))
-	lost.EditMap(func(m *cluster.Map) { m.Active = active })
+	for _, each := range prepare {
+		each(lost)
+	}
 	r.exchange()
 	r.exchange()
 	goBack := lost.Snapshot()
@@ -62,7 +62,7 @@ func returnOnSnapshots(t *testing.T, last int, active version.Cluster) (r *regio
 
 func TestARegionThatReturnsOnSnapshotsRegainsItsOwnEvents(t *testing.T) {
 	t.Parallel()
-	r, lost, _ := returnOnSnapshots(t, 0, version.Second)
+	r, lost, _ := returnOnSnapshots(t, 0)
 	if len(idsOf(lost)) != 1 {
 		t.Error("the standby lacks its own event")
 	}
@@ -72,7 +72,7 @@ func TestARegionThatReturnsOnSnapshotsRegainsItsOwnEvents(t *testing.T) {
 
 func TestARegionThatReturnsOnSnapshotsClosesNoGap(t *testing.T) {
 	t.Parallel()
-	r, lost, promoted := returnOnSnapshots(t, 1, version.Second)
+	r, lost, promoted := returnOnSnapshots(t, 1)
 	if r.isOK(promoted, "auths") || lost.Map.Coverage.GapsEnd() == 0 {
 		t.Error("a region doesn't know that it lacks the last event")
 	}
@@ -97,9 +97,9 @@ func TestARegionWhoseBackupWentBackWithItClosesNoGap(t *testing.T) {
 	}
 }
 
-func TestARegionThatKnewOfNoStandbyRegainsItsOwnEvents(t *testing.T) {
+func TestARegionThatListsNoBreaksRegainsItsOwnEvents(t *testing.T) {
 	t.Parallel()
-	if _, lost, _ := returnOnSnapshots(t, 0, version.First); len(idsOf(lost)) != 1 {
+	if _, lost, _ := returnOnSnapshots(t, 0, (*site).listNoBreaks); len(idsOf(lost)) != 1 {
 		t.Error("the standby lacks its own event")
 	}
 }

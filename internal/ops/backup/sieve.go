@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -118,4 +119,12 @@ func (s *sieve) dropRepeats(ctx context.Context, files []file) error {
 		}
 	}
 	return nil
+}
+
+// unlessDamaged passes over a file that is lost or damaged.
+func unlessDamaged(err error) error {
+	if errors.As(err, new(refusalError)) {
+		return nil
+	}
+	return err
 }

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
-
-	"example.com/velocity/internal/model/version"
 )
 
 // loseRegionToSnapshots forces a promotion, and brings the old region back on disks from before its last backup round.
@@ -52,9 +50,6 @@ func TestAPairOfRegionsOutlastsSnapshotsAroundForcedPromotions(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			p := newPair(t, rand.NewPCG(seed, 2))
-			for _, s := range p.sites {
-				s.Map.Active = version.Second
-			}
 			p.exchange()
 			for range 2 + seed%16 {
 				if p.rng.IntN(4) == 0 && p.mayForce(p.standby()) {

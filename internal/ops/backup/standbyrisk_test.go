@@ -9,6 +9,7 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/testing/knownbug"
 )
 
@@ -17,6 +18,7 @@ func (r *regions) acceptRisk(s *site) {
 	s.EditMap(func(m *cluster.Map) {
 		m.Upcoming = m.Features.Renewed(0, nil)
 		m.AddLoss(0, cluster.Unproven, r.now())
+		m.Coverage.NoteBreaks(region.Breaks{{From: region.Unproven, Until: r.now()}})
 		m.Features, m.Upcoming = m.Upcoming, nil
 	})
 }

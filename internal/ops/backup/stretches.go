@@ -56,14 +56,9 @@ func (w *Writer) copyLog(ctx context.Context, r *round, shard cluster.ShardID, q
 	if signed := w.last.Signatures[shard].From; signed != 0 && signed < ends[0].First {
 		r.missed = true // nothing shows that the entries which have expired were those that it had read
 	}
-	if ends[last].First != 0 { // a node of 0.4 signs nothing
-		r.Signatures[shard] = ends[last].Ended
-	}
+	r.Signatures[shard] = ends[last].Ended
 	for i, end := range ends[:last+1] {
 		r.missed = r.missed || end.First > startOf(i)+1
-	}
-	if ends[0].First == 0 && ends[0].Expired { // a node of 0.4 doesn't say which entries
-		r.missed = r.missed || q.After == 0 || r.Round-w.last.Round > r.defs.Reach()
 	}
 	return err
 }
@@ -80,7 +75,7 @@ func (w *Writer) copyStretch(ctx context.Context, r *round, shard cluster.ShardI
 		}
 		r.filling.Lock()
 		defer r.filling.Unlock()
-		r.expired = r.expired || end.Expired
+		r.expired, r.breaks = r.expired || end.Expired, r.breaks.With(end.Breaks...)
 		r.addRest(ctx, &filling)
 		return nil
 	})

@@ -9,7 +9,6 @@ import (
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/model/region"
 )
 
 // A partHead is a part's first record.
@@ -42,8 +41,6 @@ func (l *loader) translatePart(ctx context.Context, part file, visit func(transl
 	numbers := defs.RenumberingFrom(&head.Schema)
 	var builder event.Builder
 	var encoded []byte
-	var last region.Landmark
-	defer func() { l.last.add(last) }()
 	return decodeEvents(records, func(e *event.Event) error {
 		if int(e.Type) >= len(numbers.Types) {
 			return codec.ErrMalformed
@@ -52,11 +49,8 @@ func (l *loader) translatePart(ctx context.Context, part file, visit func(transl
 		restored := stamp.Origin != event.Origin{}
 		stamp.Origin = cmp.Or(stamp.Origin, head.Origin)
 		eventType, declared := numbers.Type(e)
-		if !declared || e.Time < l.oldest || l.has(stamp.Origin, e.Time) || l.onlyRestored && !restored {
+		if !declared || e.Time < l.oldest || l.has(stamp.Origin, stamp.Origin.Round, e.Time) || l.onlyRestored && !restored {
 			return nil
-		}
-		if !restored && stamp.Arrived > last.Arrived {
-			last = landmarkOf(e)
 		}
 		numbers.Fill(&builder, e)
 		encoded = builder.Append(encoded[:0], l.Hasher, event.Head{ID: string(e.ID()), Type: eventType, Time: e.Time, Version: defs.Version})

@@ -41,7 +41,7 @@ func TestAnAcceptedLossHelpsNoLaterFeatureInAnyRegion(t *testing.T) {
 	expectLaterWhole(true)
 }
 
-func TestALossThatAStandbyAcceptsHelpsNoLaterFeature(t *testing.T) {
+func TestALossThatItsSourceAcceptsHelpsNoLaterFeatureOfAStandby(t *testing.T) {
 	t.Parallel()
 	for cause, later := range map[string]string{"risk": authsOfAnHour, "expiry": "{name: long, events: auth, by: card, window: 80d}"} {
 		r, source, standby := twoRegions(t, definitionsOf("", authsOfAMonth))
@@ -54,7 +54,8 @@ func TestALossThatAStandbyAcceptsHelpsNoLaterFeature(t *testing.T) {
 			r.addFeature("", "window: 100d, by: card", source.KeptFrom)
 		}
 		r.follow()
-		must.Get(standby.Client.TakeNote(t.Context(), control.Note{}, standby.Map.Features.Version))
+		standby.expectRefusalToCloseGaps()
+		r.acceptLoss()
 		if r.follow(); r.isLaterFeatureWhole(standby, later) {
 			t.Errorf("after the source's %s, a later feature would be whole without the lost events", cause)
 		}

@@ -253,6 +253,10 @@ func TestABackupGoesOnWholeAfterItsClusterWentBackToASnapshot(t *testing.T) {
 			if r.restore(source, source); len(idsOf(source)) != 5+later {
 				t.Errorf("its own backup left the cluster with %d events of %d", len(idsOf(source)), 5+later)
 			}
+			if r.isOK(source, "card_auths_30d") {
+				t.Error("the cluster vouches for what it took after the last round")
+			}
+			r.acceptLoss()
 			r.expectAfterSwitch(standby, "card_auths_30d", 5+later)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/replica/entry"
 )
 
@@ -22,11 +23,12 @@ type TailEnd struct {
 	More    bool   `json:"more"`    // the log goes on
 	Expired bool   `json:"expired"` // it has let some entries go
 
-	// A node of 0.4 gives none of these.
 	First uint64          `json:"first"` // of the entries that the log had throughout
 	Last  uint64          `json:"last"`
 	Began entry.Signature `json:"began"` // of the query's After
 	Ended entry.Signature `json:"ended"` // of Through
+
+	Breaks region.Breaks `json:"breaks,omitempty"` // the shard's, which the map may not have yet
 }
 
 // Tail emits the events whose home the shard is, and those that may lack one. Each has a stamp.
@@ -60,5 +62,6 @@ func (v View) Tail(ctx context.Context, q TailQuery, emit func(encoded []byte) e
 		end.Ended, err = v.open.Sign(end.Through)
 	}
 	end.First, end.Last, end.Expired = v.open.Log.First(), v.through, v.Expired()
+	end.Breaks = v.breaks
 	return end, err
 }

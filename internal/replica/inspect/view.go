@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/model/routing"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/compare"
@@ -36,11 +37,12 @@ type Inspector struct {
 	member   membership.View
 	eraser   *erasure.Eraser
 	comparer *compare.Comparer
+	breaks   *region.Breaks // in the replica's state
 }
 
 // New returns an Inspector.
-func New(c *core.Core, member membership.View, eraser *erasure.Eraser, comparer *compare.Comparer) *Inspector {
-	return &Inspector{c, member, eraser, comparer}
+func New(c *core.Core, member membership.View, eraser *erasure.Eraser, comparer *compare.Comparer, breaks *region.Breaks) *Inspector {
+	return &Inspector{c, member, eraser, comparer, breaks}
 }
 
 // A View gives blocking access to a serving replica's files, off the loop, and keeps them open until it is closed.
@@ -54,6 +56,7 @@ type View struct {
 	swept    bool // its reader expects the views to match the log
 	shard    routing.ShardID
 	ranges   routing.Table
+	breaks   region.Breaks
 	claim    *Claim
 }
 
@@ -65,7 +68,7 @@ func (in *Inspector) Open(swept bool) (View, error) {
 	case swept && !in.eraser.Finished():
 		return View{}, ErrErasing
 	}
-	return View{in.Counters.Snapshot(), in.Files, in.Files.Jobs.Hold(), in.Saved, in.Erasures, swept, in.Shard, in.ranges(), nil}, nil
+	return View{in.Counters.Snapshot(), in.Files, in.Files.Jobs.Hold(), in.Saved, in.Erasures, swept, in.Shard, in.ranges(), *in.breaks, nil}, nil
 }
 
 // serves is false until the node's map has any loss of the shard, since nothing would flag what is read before.

@@ -59,6 +59,7 @@ type beat struct {
 	asksForReplica         bool // the shard can't resume until the receiver has a replica that answers
 	accepted               bool // it has an operator's acceptance of risk
 	unconfirmed            bool // it has restarted, and neither votes nor serves until its peers have answered
+	unwitnessed            bool // its disk may be an older copy, as after a reboot
 	unobserved             bool // its disk may be an older copy, and its observers have yet to answer
 	timely                 bool // a majority agrees with its clock
 	storesNothing          bool // as in a Condition
@@ -72,7 +73,7 @@ func (b *beat) flags() []*bool {
 	return []*bool{
 		&b.held, &b.seated, &b.serving, &b.voter, &b.leading, &b.follows, &b.led, &b.blank, &b.damaged, &b.releases, &b.prompt,
 		&b.shortOfMemory, &b.asksForReplica, &b.handedOver, &b.accepted, &b.unconfirmed, &b.timely, &b.storesNothing, &b.unobserved,
-		&b.slowDisk, &b.retiredFlag,
+		&b.slowDisk, &b.retiredFlag, &b.unwitnessed,
 	}
 }
 
@@ -187,7 +188,7 @@ func (b *beats) describe() beat {
 		blank: position.Term == 0 || condition.LogSetAside || b.disk.State() == trust.Lost, damaged: condition.LogSetAside || condition.LogDamaged,
 		shortOfMemory: condition.ShortOfMemory, shed: condition.Shed, accepted: b.acceptedWith != nil, unconfirmed: b.unconfirmed(),
 		timely: b.elections.clock.trusted(now, b.Host.Wall()), storesNothing: condition.StoresNothing,
-		unobserved: b.disk.MayBeOlder() && b.owner.AwaitsObservers(), slowDisk: b.elections.diskIsSlow(),
+		unwitnessed: b.disk.MayBeOlder(), unobserved: b.disk.MayBeOlder() && b.owner.AwaitsObservers(), slowDisk: b.elections.diskIsSlow(),
 		mapVersion: b.Node.Map().Version, tombstones: uint64(b.Node.Map().Erased.Count), recounted: uint64(b.Amended),
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/model/routing"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/entry"
@@ -28,7 +29,8 @@ const (
 	replayedStep            // index, whether entries had expired
 	refillStep              // nothing
 	refilledStep            // as replayedStep
-	completeStep            // a time, as in a Completeness. Release 0.4 passes over it
+	completeStep            // a time, as in a Completeness
+	breakEndStep            // a time after the latest resume; see breaks.go
 )
 
 const (
@@ -52,6 +54,7 @@ type Backfill struct {
 	Refill   Refill           `json:"refill,omitzero"`
 	Arrivals routing.Arrivals `json:"arrivals,omitempty"`
 	Complete Completeness     `json:"complete,omitzero"`
+	Breaks   region.Breaks    `json:"breaks,omitempty"`
 }
 
 func (b *Backfill) done() bool { return b.End != 0 && b.Through >= b.End }
@@ -98,6 +101,8 @@ func (r *Rollout) ApplyBackfill(index uint64, body *codec.Reader) {
 		b.Refill.Through = max(b.Refill.Through, body.Uvarint())
 	case completeStep:
 		b.Complete.At = max(b.Complete.At, int64(body.Uvarint()))
+	case breakEndStep:
+		b.Breaks = b.Breaks.Dated(int64(body.Uvarint()))
 	}
 }
 
@@ -105,6 +110,8 @@ func (r *Rollout) ApplyBackfill(index uint64, body *codec.Reader) {
 func (r *Rollout) Tick() {
 	r.markCompleteIfDue()
 	m := r.Node.Map()
+	r.beginListingBreaks(m)
+	r.reportBreaks(m)
 	if m.Upcoming == nil && !m.Features.Backfilling {
 		r.dateUpgrade(m)
 		r.refill(m)

@@ -40,8 +40,9 @@ type Rollout struct {
 	since   time.Duration
 	triedAt time.Duration
 
-	replayer *replayer
-	markedAt time.Duration
+	replayer         *replayer
+	markedAt         time.Duration
+	breaksReportedAt time.Duration
 
 	checkedFor uint32 // the latest definitions for which it has proposed an empty entry, to see that it still leads
 
@@ -105,7 +106,7 @@ func (r *Rollout) Adopted(former *feature.Set, index uint64) {
 	}
 	b, before := r.backfill, *r.backfill
 	// An accepted risk may have lost the entry that logged the document's fence.
-	*b = Backfill{Fence: max(b.Fence, r.Defs.Fence()), KeptFrom: b.KeptFrom, Refill: b.Refill, Arrivals: b.Arrivals, Complete: b.Complete}
+	*b = Backfill{Fence: max(b.Fence, r.Defs.Fence()), KeptFrom: b.KeptFrom, Refill: b.Refill, Arrivals: b.Arrivals, Complete: b.Complete, Breaks: b.Breaks}
 	if !r.Defs.DescendsFrom(b.Complete.LossIn) { // these have recorded it again
 		b.Complete.LossIn = r.Defs.Version
 	}

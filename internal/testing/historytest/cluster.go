@@ -23,6 +23,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/model/region"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/transfer"
 	"example.com/velocity/internal/replica/entry"
@@ -50,6 +51,11 @@ type Cluster struct {
 	KeptFrom int64
 	// Ahead is how far the cluster's time is ahead of this machine's.
 	Ahead time.Duration
+	// Breaks are those that its shards have logged. With KeepsBreaks, the map gets a snapshot's only by ReportBreaks.
+	Breaks      region.Breaks
+	KeepsBreaks bool
+	// BreaksRead is called after a tail has carried the Breaks, if it isn't nil.
+	BreaksRead func()
 	// Fault is called before a node stores a chunk or emits a row, and its error becomes the node's.
 	Fault func(node cluster.NodeID) error
 	// AllShardsAsked is called before a view that every shard has to prove, if it isn't nil.
@@ -73,6 +79,7 @@ func Start(t testing.TB, secret string) *Cluster {
 	}
 	c.Map = &cluster.Map{
 		ID: rand.Text(), Fingerprint: c.Hasher.Fingerprint(), Nodes: nodes, Features: featurefile.Reference(), Coverage: region.NewActive(),
+		Active:  version.Third,
 		Control: cluster.Shard{Seats: []cluster.NodeID{3}},
 		Shards:  []cluster.Shard{{Seats: []cluster.NodeID{2, 3, 1}}, {ID: 1, Seats: []cluster.NodeID{1, 2, 3}}}, FirstShards: 2,
 	}
@@ -105,23 +112,42 @@ func (c *Cluster) Log() [][]byte {
 
 // Expire lets the log's first events go, as far as no feature needs them.
 func (c *Cluster) Expire() {
-	now, defs := time.Now().Add(c.Ahead).UnixMilli(), c.Map.Features
+	now, defs := c.Now(), c.Map.Features
 	for e := new(event.Event); len(c.log) > 0 && e.Decode(c.log[0]) == nil && e.Time < now-defs.Retention(); {
 		c.log, c.gone, c.KeptFrom = c.log[1:], c.gone+1, max(c.KeptFrom, now-defs.Reach())
 		c.Expired = func() bool { return true }
 	}
 }
 
-// Snapshot returns a function that puts the map and the log back as they are now.
+// Snapshot returns a function that puts the map and the log back as they are now. The cluster then has a break.
 func (c *Cluster) Snapshot() (goBack func()) {
-	m, log := c.Map, c.Log()
+	m, log, from := c.Map, c.Log(), c.Now()
 	return func() {
 		time.Sleep(time.Millisecond) // no cluster returns at the time at which it stopped
 		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.Map, c.log = m, slices.Clone(log)
+		c.Map, c.log, c.Breaks = m, slices.Clone(log), nil
+		if m.Coverage.ListsBreaks {
+			c.Breaks = region.Breaks{{From: from, Until: c.Now()}}
+		}
+		c.mu.Unlock()
+		if !c.KeepsBreaks {
+			c.ReportBreaks()
+		}
 	}
 }
+
+// ReportBreaks gives the map the shards' breaks.
+func (c *Cluster) ReportBreaks() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	next := *c.Map
+	next.Coverage = next.Coverage.Clone()
+	next.Coverage.NoteBreaks(c.Breaks)
+	c.Map = &next
+}
+
+// Now returns the cluster's time.
+func (c *Cluster) Now() int64 { return time.Now().Add(c.Ahead).UnixMilli() }
 
 // Distinct returns the stored events, sorted and without repeats.
 func (c *Cluster) Distinct() [][]byte {
@@ -143,7 +169,7 @@ func (n node) Map() *cluster.Map {
 
 // Uptime is that of a cluster that has never been down, and so needs no look.
 func (n node) Uptime() region.Uptime {
-	return region.Uptime{From: 1, Until: time.Now().Add(n.shared.Ahead).UnixMilli()}
+	return region.Uptime{From: 1, Until: n.shared.Now()}
 }
 
 func (n node) NoteLook(string, int64) {}
@@ -159,7 +185,7 @@ func (n node) View(ctx context.Context, purpose current.Purpose) (current.View, 
 }
 
 func (n node) Clock(context.Context) (current.Clock, error) {
-	return current.NewClock(time.Now().Add(n.shared.Ahead).UnixMilli()), nil
+	return current.NewClock(n.shared.Now()), nil
 }
 
 func (n node) ChangeMap(_ context.Context, change func(*cluster.Map) (*cluster.Map, error)) error {
@@ -174,7 +200,7 @@ func (n node) ChangeMap(_ context.Context, change func(*cluster.Map) (*cluster.M
 	}
 	if next != nil && next.Upcoming != nil { // its shards take in a change at once
 		for next.Features, next.Upcoming = next.Upcoming, nil; next.Features.Backfilling; {
-			next.Features = next.Features.Backfilled(n.shared.KeptFrom, time.Now().Add(n.shared.Ahead).UnixMilli())
+			next.Features = next.Features.Backfilled(n.shared.KeptFrom, n.shared.Now())
 		}
 	}
 	n.shared.Map = cmp.Or(next, n.shared.Map)
@@ -259,6 +285,9 @@ func (n node) Tail(ctx context.Context, shard cluster.ShardID, q inspect.TailQue
 		return entry.Signature{From: index, Sum: xxhash.Sum64(log[index-gone-1])}
 	}
 	end.First, end.Last, end.Began, end.Ended = gone+1, gone+uint64(len(log)), sign(q.After), sign(end.Through)
+	if end.Breaks = n.shared.Breaks; n.shared.BreaksRead != nil {
+		n.shared.BreaksRead()
+	}
 	if end.Expired {
 		end.First = max(end.First, 2)
 	}

@@ -48,9 +48,12 @@ type item struct {
 	body    []byte
 }
 
+// changeRequestMessage stands for a shard's request to the control shard, which is for no replica.
+const changeRequestMessage = 255
+
 // splitFrame returns a frame's head, which makes a frame again with any of its items appended.
 func splitFrame(frame []byte) (head []byte, items iter.Seq[item]) {
-	const shardItem, remindersItem, sizeBytes = 1, 13, 4
+	const shardItem, changeRequestItem, remindersItem, sizeBytes = 1, 6, 13, 4
 	_, size := binary.Uvarint(frame)
 	if len(frame) > size+sizeBytes && frame[size+sizeBytes] == remindersItem {
 		size += sizeBytes + int(binary.LittleEndian.Uint32(frame[size:]))
@@ -60,7 +63,10 @@ func splitFrame(frame []byte) (head []byte, items iter.Seq[item]) {
 			rest := frame[len(frame)-r.Len():]
 			fields := codec.NewReader(r.Take(int(r.Uint32())))
 			next := item{encoded: rest[:sizeBytes+fields.Len()]}
-			if fields.Byte() == shardItem {
+			switch fields.Byte() {
+			case changeRequestItem:
+				next.kind = changeRequestMessage
+			case shardItem:
 				next.shard, next.kind, next.body = cluster.ShardID(fields.Uvarint()), fields.Byte(), fields.Rest()
 			}
 			if !yield(next) {

@@ -1,0 +1,126 @@
+package region
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// Unproven is the start of a break or a gap that may have taken events of any age.
+	Unproven = 1
+	// mostBreaks bounds a list. Past that, its oldest two become one.
+	mostBreaks = 32
+)
+
+// A Break is a time after which a shard resumed from disks that nothing vouched for: most of them had been through a reboot,
+// or an operator accepted the risk. After a power cut the shard has lost nothing. After a return on snapshots it has lost
+// what it acknowledged in that time, and no node can tell the two apart. So a break flags nothing by itself.
+type Break struct {
+	From  int64 `json:"from_ms"`  // the disks had every event that was acknowledged by then
+	Until int64 `json:"until_ms"` // a time after the resume, or Whole until the shard has agreed on one
+}
+
+// Breaks are in order, and don't overlap. A list is never changed in place.
+type Breaks []Break
+
+// With returns a list that covers some more breaks too.
+func (all Breaks) With(more ...Break) (joined Breaks) {
+	byStart := func(a, b Break) int { return cmp.Compare(a.From, b.From) }
+	for _, b := range slices.SortedFunc(slices.Values(slices.Concat(all, more)), byStart) {
+		if last := len(joined) - 1; last >= 0 && b.From <= joined[last].Until {
+			joined[last].Until = max(joined[last].Until, b.Until)
+		} else {
+			joined = append(joined, b)
+		}
+	}
+	for len(joined) > mostBreaks {
+		joined[1].From, joined = joined[0].From, joined[1:]
+	}
+	return joined
+}
+
+// Beyond returns the breaks that another list doesn't cover.
+func (all Breaks) Beyond(other Breaks) (lacking Breaks) {
+	for _, b := range all {
+		if !slices.ContainsFunc(other, func(o Break) bool { return o.From <= b.From && b.Until <= o.Until }) {
+			lacking = append(lacking, b)
+		}
+	}
+	return lacking
+}
+
+// Undated reports that the last break has no end yet.
+func (all Breaks) Undated() bool { return len(all) > 0 && all[len(all)-1].Until == Whole }
+
+// Dated returns a list whose last break ends at some time, unless it has an end.
+func (all Breaks) Dated(until int64) Breaks {
+	if !all.Undated() {
+		return all
+	}
+	last := len(all) - 1
+	return all[:last].With(Break{all[last].From, max(all[last].From, until)})
+}
+
+// endedAfter returns the span of the breaks that may have ended after some time.
+func (all Breaks) endedAfter(at int64) (span Break, found bool) {
+	i := slices.IndexFunc(all, func(b Break) bool { return b.Until >= at-ClocksAgree })
+	if i < 0 {
+		return span, false
+	}
+	return Break{all[i].From, all[len(all)-1].Until}, true
+}
+
+// brokeAfter returns the span in which the cluster may have lost events that it acknowledged after some time.
+// A table that lists no breaks may have had one at any time.
+func (t *Table) brokeAfter(at int64) (span Break, found bool) {
+	if !t.ListsBreaks {
+		return Break{Unproven, Whole}, true
+	}
+	return t.Breaks.endedAfter(at)
+}
+
+// HasBrokenSince reports whether the cluster may have lost events that it acknowledged after some time.
+func (t *Table) HasBrokenSince(at int64) bool {
+	_, broke := t.brokeAfter(at)
+	return broke
+}
+
+// unbrokenUntil returns a time by which an active cluster surely has the events of its own term.
+func (t *Table) unbrokenUntil() int64 {
+	if span, broke := t.brokeAfter(t.PromotedAt); broke {
+		return max(span.From, t.PromotedAt)
+	}
+	return Whole
+}
+
+// OwnEventsInDoubt returns the times from which the cluster restores its own events, if another has them.
+// A table that lists no breaks does so from when it stopped vouching for all events, until it was promoted.
+func (t *Table) OwnEventsInDoubt() Breaks {
+	doubted := Break{t.HasUntil(0), t.PromotedAt}
+	if t.Standby != nil {
+		doubted.Until = Whole
+	}
+	if t.ListsBreaks || doubted.From >= doubted.Until {
+		return t.Breaks
+	}
+	return Breaks{doubted}
+}
+
+// BeginListingBreaks is for a cluster that has come to cluster version 3. A break of no length stands for all earlier ones.
+func (t *Table) BeginListingBreaks(now int64) {
+	for i, g := range t.Gaps {
+		t.Gaps[i].Replaced = g.Open() && t.IsOfPromotion(g)
+	}
+	t.Breaks, t.ListsBreaks = t.OwnEventsInDoubt().Dated(now).With(Break{now, now}), true
+}
+
+// NoteBreaks adds shards' breaks to a table that lists them.
+func (t *Table) NoteBreaks(breaks Breaks) {
+	if !t.ListsBreaks || len(breaks) == 0 {
+		return
+	}
+	if s := t.Standby; s != nil && t.Fence.Wanted { // it may have yielded to a promotion before it heard of them
+		s.AsOf = min(s.AsOf, breaks[0].From)
+	}
+	t.Breaks = t.Breaks.With(breaks...)
+}

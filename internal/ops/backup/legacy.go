@@ -1,0 +1,66 @@
+package backup
+
+import (
+	"maps"
+	"slices"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/feature/featurefile"
+)
+
+// A manifest without Definitions is of release 0.4. It says less of its backup, so its reader assumes the rest.
+
+// definitionsOfFile adds the types that no feature takes, which a feature file lacks.
+func (m *manifest) definitionsOfFile() (*feature.Set, error) {
+	defs, err := featurefile.ParseWritten(m.Features)
+	if err != nil || m.Whole == nil {
+		return defs, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(m.Whole.Note.Types)) {
+		if !slices.Contains(defs.Types, name) {
+			defs.Types = append(defs.Types, name)
+		}
+	}
+	return defs, nil
+}
+
+// assumeLacks gives a manifest of 0.4, which recorded none, the most that it may lack.
+func (m *manifest) assumeLacks() {
+	if m.Pruned {
+		m.LetGo = pruning{Round: m.PrunedTo + 1, Latest: m.PrunedTo}
+	}
+	if m.Whole != nil {
+		m.Missed = lack{}.with(m.Whole.Note.End()+1, m.Whole.Note.Gaps)
+		m.Whole.Declaring = m.Whole.Note.Gaps
+	}
+}
+
+// takeClosed gives a round of 0.4 the WholeFrom of the features that it vouches for.
+func (w *whole) takeClosed() {
+	if w == nil || len(w.Closed) == 0 {
+		return
+	}
+	w.WholeFrom = feature.Times{}
+	for name := range w.Closed {
+		w.WholeFrom[name] = 0
+	}
+}
+
+// withZoneRules takes those that a feature file leaves open from a standby, which got them from its source's release.
+func (m *manifest) withZoneRules(defs *feature.Set, standby *cluster.Map) *feature.Set {
+	if m.Definitions != nil {
+		return defs
+	}
+	return defs.WithCalendarsOf(standby.LatestFeatures())
+}
+
+// isSigned is false if release 0.4 wrote the round or served a log, so that a longer log may be another.
+func (m *manifest) isSigned() bool {
+	for shard, position := range m.Positions {
+		if _, signed := m.Signatures[shard]; position != 0 && !signed {
+			return false
+		}
+	}
+	return true
+}
