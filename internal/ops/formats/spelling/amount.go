@@ -48,6 +48,9 @@ func (c *Column) Amount(value string) (string, error) {
 // mayBeRounded reports whether a number stops short of its units, in the style of a program that rounds. A spreadsheet, which writes E,
 // keeps as many digits as fit its column. printf keeps six. A bare 1e+06 is how statistics tools write a round number.
 func mayBeRounded(number string) bool {
+	if !strings.Contains(number, "+") { // the usual case, and quicker
+		return false
+	}
 	match := abridged.FindStringSubmatch(number)
 	if match == nil {
 		return false
@@ -77,7 +80,7 @@ func (c *Column) checkUngrouped(value string) error {
 
 // ungroup takes the mark out of 1,234 or -12,345,678.90. Any other value it returns as it is.
 func ungroup(value, mark string) (_ string, grouped bool) {
-	if mark == "" || !strings.Contains(value, mark) {
+	if _, after, _ := strings.Cut(value, mark); mark == "" || len(after) < 3 {
 		return value, false
 	}
 	whole := value

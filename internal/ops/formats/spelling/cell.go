@@ -3,6 +3,7 @@ package spelling
 import (
 	"errors"
 	"fmt"
+	"net"
 	"regexp"
 	"slices"
 	"strings"
@@ -69,7 +70,7 @@ func (c *Column) Key(value string) (string, error) {
 		return "", fmt.Errorf("the value has spaces around it; pass --trim, or --as-text %s if live events send them too", c.Name)
 	case strings.HasPrefix(value, `="`) || value[0] == '\'':
 		return "", errors.New("the value is written as a spreadsheet's formula or quoted text; export it plainly")
-	case value[0] > '9' || isDigits(value) || strings.Trim(value, "0123456789.,eE+-"+c.Thousands) != "":
+	case value[0] > '9' || isDigits(value) || strings.Trim(value, "0123456789.,eE+-\u00a0\u202f"+c.Thousands) != "":
 		return value, nil
 	}
 	return c.numericKey(value)
@@ -80,12 +81,10 @@ func (c *Column) numericKey(value string) (string, error) {
 	if whole := zeroFraction.FindStringSubmatch(plain); whole != nil {
 		plain = whole[1]
 	}
-	_, commas := ungroup(value, ",")
-	_, points := ungroup(value, ".") // 1.234 alone is no sign of a number: versions and addresses look like it
 	switch {
 	case scientific.MatchString(value):
 		return "", errors.New("the value was turned into a floating-point number and may have lost digits; export it as text")
-	case c.Thousands == "" && (commas || points && plain != value):
+	case c.Thousands == "" && isGroupedKey(value, plain != value):
 		return "", fmt.Errorf("the value may be a number with marks; pass --as-number %s and the file's --thousands mark, "+
 			"or --as-text %[1]s if live events send the marks too", c.Name)
 	case plain != value && !c.AsNumber:
@@ -93,6 +92,19 @@ func (c *Column) numericKey(value string) (string, error) {
 			"or --as-text %[1]s if live events send the marks too", c.Name)
 	}
 	return plain, nil
+}
+
+// isGroupedKey reports whether a key has the marks with which spreadsheets group a number's digits.
+// Plain spaces are no sign of that, since phone numbers have them. Nor are points in what may be a version, such as 1.234, or an address.
+func isGroupedKey(value string, hasZeroFraction bool) bool {
+	groupedBy := func(mark string) bool {
+		_, grouped := ungroup(value, mark)
+		return grouped
+	}
+	if groupedBy(".") {
+		return hasZeroFraction || strings.Count(value, ".") > 1 && net.ParseIP(value) == nil
+	}
+	return groupedBy(",") || groupedBy("\u00a0") || groupedBy("\u202f")
 }
 
 // AsText keeps a spreadsheet from running a cell as a formula.

@@ -118,3 +118,23 @@ func TestKeysThatAreNumbers(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyWithGroupedDigitsNeedsItsMarkNamed(t *testing.T) {
+	for _, mark := range []string{",", ".", "\u00a0", "\u202f"} {
+		for _, digits := range []string{"4_000_123", "4_000_123_456", "4_000_123_456_789_011"} {
+			key := strings.ReplaceAll(digits, "_", mark)
+			if _, err := new(Column).Key(key); err == nil {
+				t.Errorf("%q passed", key)
+			}
+			named := Column{Cells: Cells{Thousands: mark}, AsNumber: true}
+			if got, err := named.Key(key); err != nil || got != strings.ReplaceAll(digits, "_", "") {
+				t.Errorf("%q with its mark: got %q, %v", key, got, err)
+			}
+		}
+	}
+	for _, key := range []string{"1.234", "192.168.100.200", "612 345 678", "10.2.300"} {
+		if got, err := new(Column).Key(key); err != nil || got != key {
+			t.Errorf("%q: got %q, %v", key, got, err)
+		}
+	}
+}
