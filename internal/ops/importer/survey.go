@@ -36,7 +36,6 @@ func (r *run) survey(ctx context.Context, found *provenance) error {
 	all := &findings{reported: time.Now()}
 	for field := range r.cluster.Map.Features.Fields {
 		all.amounts = all.amounts || isAmount(r.cluster.Map.Features, source.Role(field))
-		all.lacksScales = all.lacksScales || r.lacksScale(source.Role(field))
 	}
 	together := 1 // pipes may be written one after another
 	if allRegular(r.inputs) {
@@ -76,10 +75,18 @@ func (r *run) lacksScale(role source.Role) bool {
 	return !scaled && isAmount(r.cluster.Map.Features, role)
 }
 
+func (r *run) lacksAnyScale() bool {
+	for field := range r.cluster.Map.Features.Fields {
+		if r.lacksScale(source.Role(field)) {
+			return true
+		}
+	}
+	return false
+}
+
 // findings are shared by all surveyors.
 type findings struct {
 	amounts     bool // some field holds them
-	lacksScales bool // and one has no scale
 	foundBackup atomic.Bool
 
 	mu       sync.Mutex
@@ -153,7 +160,7 @@ func (s *surveyor) start(ctx context.Context, ordered chan<- *job) {
 func (s *surveyor) surveyFile(number int, start func(*job) error) error {
 	in := &s.inputs[number]
 	lonePipe := len(s.inputs) == 1 && !allRegular(s.inputs)
-	if !s.lacksScales && lonePipe {
+	if !s.lacksAnyScale() && lonePipe {
 		if waits, err := s.pipeMustWait(in); err != nil || !waits {
 			return err
 		}
@@ -246,11 +253,12 @@ func (r *run) surveyAmounts(j *job, rows []source.Row) (unscaled string, _ error
 	reader := newRowReader(r)
 	reader.json.ParseTime = func(string, bool) (time.Time, error) { return time.Time{}, nil }
 	reader.begin(j.batch)
+	mayLackScale := r.lacksAnyScale()
 	for i := range rows {
 		if err := r.surveyRow(reader, &rows[i]); err != nil {
 			return "", fmt.Errorf("%s:%d: %w", r.inputs[j.at.File].Path, rows[i].Number, err)
 		}
-		if unscaled == "" {
+		if unscaled == "" && mayLackScale {
 			unscaled = r.unscaledField(reader)
 		}
 	}
