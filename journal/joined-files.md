@@ -40,3 +40,24 @@ A pipe that loads as it comes stops at the first such amount. That check is in t
 ## Names in messages
 
 A file without a header has identifiers where names should be. We had hidden names by their shape, which let `tok_visa` through. Now messages give an undeclared column's number, and the name goes only to a terminal.
+
+## Keys with grouped digits
+
+Saving sample files in other ways showed that the account `4.000.123.456.789.011` loaded as another key without a word, as did one grouped with no-break spaces. Only commas had been refused. Both now need `--thousands` or `--as-text`.
+A single point, an IPv4 address and plain spaces still pass, since versions, addresses and phone numbers look like that.
+
+## What it costs
+
+Two million rows into one fresh node, which shared four cores with the command, on a busy machine. The releases took turns. Each cell has three runs, in seconds.
+
+| input | 0.5 | now |
+| --- | --- | --- |
+| CSV | 4.6, 4.7, 4.3 | 3.5, 4.3, 4.4 |
+| CSV with `--scale amount=0` | 4.0, 4.3, 3.2 | 3.7, 4.2, 3.6 |
+| CSV with decimals and `--scale amount=2` | 4.8, 5.0, 4.0 | 4.5, 4.4, 4.1 |
+| JSON Lines with `--scale` | 3.8, 4.0, 4.2 | 4.2, 4.3, 3.9 |
+| a gzip pipe with `--scale` | 4.0, 4.2, 3.2 | 6.1, 4.9, 4.2 |
+| the same with `--stream` | 3.3, 2.7, 3.5 | 3.2, 3.2, 3.6 |
+
+A packed pipe is unpacked twice, which is the price of its checksum. JSON with `--scale` is parsed twice, which takes the command about a fifth more CPU.
+Our first version made scaled CSV 18% slower. The survey asked of every row whether a field lacked a scale, even when none could.

@@ -14,7 +14,9 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 func (r *rig) produceOnEach(id string) {
@@ -190,4 +192,20 @@ func TestAnOffsetWithoutATagIsHeededAndTagged(t *testing.T) {
 	r.awaitCommits(topic, "g")
 	r.stop(c)
 	r.expect("card_auths_1h", "c", 6)
+}
+
+// Each turn deletes what was consumed, so a consumer that didn't heed the other's offsets would exit.
+func TestConsumersOfTheLastReleaseAndThisGoOnFromEachOthersOffsets(t *testing.T) {
+	t.Parallel()
+	last, this := devtest.LastRelease.Binary(t), devtest.Binary(t)
+	r := newRigOf(t, devcluster.Options{Nodes: 1, Binary: last})
+	for turn, binary := range []string{last, this, last, this} {
+		r.produceOnEach(fmt.Sprint("turn", turn, "-"))
+		c := r.startBinary(binary, topic, "g")
+		r.awaitCommits(topic, "g")
+		r.stop(c)
+		ends := must.Get(r.admin.ListEndOffsets(t.Context(), topic)).Offsets()
+		must.Succeed(t, must.Get(r.admin.DeleteRecords(t.Context(), ends)).Error())
+	}
+	r.expect("card_auths_1h", "c", 24)
 }

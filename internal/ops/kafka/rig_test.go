@@ -86,7 +86,12 @@ type consumer struct {
 
 func (r *rig) start(from, group string, more ...string) consumer {
 	r.t.Helper()
-	c := consumer{exec.CommandContext(r.t.Context(), devtest.Binary(r.t), r.command(from, group, more...)...), filepath.Join(r.t.TempDir(), "log")}
+	return r.startBinary(devtest.Binary(r.t), from, group, more...)
+}
+
+func (r *rig) startBinary(binary, from, group string, more ...string) consumer {
+	r.t.Helper()
+	c := consumer{exec.CommandContext(r.t.Context(), binary, r.command(from, group, more...)...), filepath.Join(r.t.TempDir(), "log")}
 	log := must.Get(os.Create(c.logPath))
 	defer log.Close()
 	c.Stderr = log
