@@ -86,14 +86,14 @@ func (h host) start(t *testing.T, env, args []string) {
 	})
 }
 
-// found runs "velocity init" beside the credentials' folder, with the admin's token as its input.
+// found runs "velocity init" beside the credentials' folder.
 func (h host) found(t *testing.T, credentials string, flags []string) {
 	t.Helper()
 	command := exec.CommandContext(devtest.Context(t), devtest.Binary(t), slices.Concat([]string{"init"}, flags, []string{"--addr", h.addr})...)
 	for i, arg := range command.Args {
 		command.Args[i] = h.local.Replace(arg)
 	}
-	command.Dir, command.Stdin = filepath.Dir(credentials), strings.NewReader(read(filepath.Join(credentials, "admin.token")))
+	command.Dir = filepath.Dir(credentials)
 	if output, err := command.CombinedOutput(); err != nil || !strings.Contains(string(output), "Founded a new cluster") {
 		t.Fatalf("%v ended with %v:\n%s", command.Args, err, output)
 	}
@@ -189,7 +189,7 @@ func (r release) start(t *testing.T, set object, from, to int) {
 		await(h, "livenessProbe")
 	}
 	if from == 0 {
-		r.hosts[0].found(t, r.credentials, setting("helm/velocity/templates/NOTES.txt", `    --addr .*:7400 `)[:4])
+		r.hosts[0].found(t, r.credentials, setting("helm/velocity/templates/NOTES.txt", `  velocity init `))
 	}
 	for _, h := range r.hosts[from:to] {
 		await(h, "readinessProbe")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"example.com/velocity/internal/ops/admin"
@@ -13,11 +14,13 @@ type initCommand struct {
 	clusterFlags
 	reportFlags
 	Standby bool          `help:"Found it as a standby, which takes no events, and waits for velocity restore." env:"-"`
+	Again   bool          `help:"Found it though init has founded a cluster of this name before. Its counts start from zero." env:"-"`
+	NoteDir string        `help:"Where init notes the clusters that it has founded (default: the folder of --ca)." type:"existingdir" placeholder:"DIR"`
 	Timeout time.Duration `help:"How long to wait for the nodes." default:"5m" env:"-"`
 }
 
 func (*initCommand) Help() string {
-	return `Nodes with empty folders can't tell a new cluster from one that has lost its disks, so they store and answer nothing until this has run. Run it once, when you set a cluster up. Keep it out of start-up scripts: after the loss of every disk, it would start the counts again from zero. On a cluster that is founded already, it changes nothing.
+	return `Nodes with empty folders can't tell a new cluster from one that has lost its disks, so they store and answer nothing until this has run. Run it once, when you set a cluster up. After the loss of every disk, it would start the counts again from zero. So it leaves a note beside its credentials, and founds no second cluster of that name without --again or --standby. Without TLS, it keeps a note only in --note-dir. On a cluster that is founded already, it changes nothing.
 
 Examples:
 
@@ -31,8 +34,12 @@ func (c *initCommand) Run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
+	options, notes := admin.InitOptions{Standby: c.Standby}, c.notes()
+	if notes != "" && !c.Again && !c.Standby { // a standby says nothing is ok until it has restored a backup
+		options.MayFound = notes.checkFirst
+	}
 	var said string
-	report, err := client.Init(ctx, admin.InitOptions{Standby: c.Standby}, func(forWhat string) error {
+	report, err := client.Init(ctx, options, func(forWhat string) error {
 		if forWhat != said {
 			said = forWhat
 			fmt.Fprintf(os.Stderr, "Waiting for %s.\n", forWhat)
@@ -41,6 +48,11 @@ func (c *initCommand) Run(ctx context.Context) error {
 	})
 	if err != nil {
 		return err
+	}
+	if notes != "" {
+		if err := notes.add(ctx, client); err != nil && report.New {
+			fmt.Fprintf(os.Stderr, "Warning: there is no note of this cluster, so nothing stops a later init on emptied nodes: %v\n", err)
+		}
 	}
 	return c.print(report, func() {
 		switch {
@@ -52,4 +64,11 @@ func (c *initCommand) Run(ctx context.Context) error {
 			fmt.Println("The cluster is founded already. Nothing was changed.")
 		}
 	})
+}
+
+func (c *initCommand) notes() foundingNotes {
+	if c.NoteDir == "" && c.CA != "" {
+		return foundingNotes(filepath.Dir(c.CA))
+	}
+	return foundingNotes(c.NoteDir)
 }

@@ -118,6 +118,7 @@ func NewHandler(config Config) Handler {
 	mux.Handle("GET "+currentPath, withView(h, current.ToChange, func(_ *http.Request, v current.View) (current.View, error) { return v, nil }))
 	mux.Handle("POST "+recomputePath, withView(h, current.ToRead, h.recompute))
 	mux.Handle("POST "+auditPath, withView(h, current.ToRead, h.audit))
+	mux.Handle("GET "+initPath, reply(h.init))
 	mux.Handle("POST "+initPath, reply(h.init))
 	mux.Handle("POST "+acceptRiskPath, reply(h.acceptRisk))
 	mux.Handle("POST "+nodesPath+"{action}", reply(h.changeNode))

@@ -61,18 +61,17 @@ type InitOptions struct {
 	Standby bool
 	// NoOthers says that the caller has made all the cluster's nodes, so that they needn't wait for another's call.
 	NoOthers bool
+	// MayFound, if set, is asked with the cluster's name while its nodes are empty. After an error Init founds nothing: it waits
+	// as usual for the nodes to find their cluster, and returns that error at the point where it would have founded one.
+	MayFound func(name string) error
 }
 
 // Init founds a cluster once all its nodes run, unless it is founded already. It returns when the client's node is ready to
 // take requests. Until then it keeps calling waiting, whose error ends it.
 func (c *Client) Init(ctx context.Context, options InitOptions, waiting func(forWhat string) error) (*Init, error) {
-	path := initPath + standbyQuery(options.Standby)
-	if options.NoOthers {
-		path += "&" + noOthers
-	}
 	var last Init
 	for hopefulAt := time.Now(); ; {
-		step, err := fetch[Init](ctx, c, http.MethodPost, path)
+		step, err := c.initStep(ctx, options)
 		failed, _ := errors.AsType[*net.OpError](err)
 		switch {
 		case ctx.Err() != nil:
@@ -96,6 +95,33 @@ func (c *Client) Init(ctx context.Context, options InitOptions, waiting func(for
 		}
 		time.Sleep(initEvery)
 	}
+}
+
+func (c *Client) initStep(ctx context.Context, options InitOptions) (*Init, error) {
+	path := initPath + standbyQuery(options.Standby)
+	if options.NoOthers {
+		path += "&" + noOthers
+	}
+	var refusal error
+	if options.MayFound != nil {
+		m, err := c.Map(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if m.Provisional() {
+			refusal = options.MayFound(m.Cluster)
+		}
+	}
+	if refusal == nil {
+		return fetch[Init](ctx, c, http.MethodPost, path)
+	}
+	step, err := fetch[Init](ctx, c, http.MethodGet, path)
+	if err == nil && step.New {
+		return nil, refusal
+	} else if err != nil && ctx.Err() == nil {
+		return nil, errors.Join(refusal, err)
+	}
+	return step, err
 }
 
 func standbyQuery(standby bool) string { return fmt.Sprint("?standby=", standby) }
@@ -129,6 +155,7 @@ func (h *handler) allowFounding(r *http.Request) (done, error) {
 }
 
 // init allows the founding only if every node answers, none has belonged to a cluster, and all have the same settings.
+// A GET only says whether it would.
 func (h *handler) init(r *http.Request) (*Init, error) {
 	m := h.Node.Map()
 	if m.Founded {
@@ -165,6 +192,9 @@ func (h *handler) init(r *http.Request) (*Init, error) {
 		return &Init{WaitsFor: "a moment, in case a running cluster has these nodes as members"}, nil
 	}
 	spokenByAll := slices.MinFunc(starts, func(a, b *start) int { return cmp.Compare(a.Speaks, b.Speaks) }).Speaks
+	if r.Method != http.MethodPost {
+		return &Init{New: true}, nil
+	}
 	_, silent = askAll[done](r.Context(), h.Others, m, http.MethodPost, fmt.Sprint(localInitPath, standbyQuery(asksForStandby(r)), "&active=", spokenByAll))
 	return &Init{New: true, WaitsFor: cmp.Or(silent, "every shard to start"), Lost: h.foundingIsLost(r.Context())}, nil
 }

@@ -167,3 +167,35 @@ func TestInitEndsThoughDisksAreLostMeanwhile(t *testing.T) {
 		})
 	}
 }
+
+func TestASecondInitWithTheSameCredentialsNeedsAgain(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Options{TLS: true})
+	emptyAll := func() {
+		killAll(c)
+		empty(t, c.Nodes...)
+		start(t, c.Nodes...)
+	}
+	emptyAll()
+	expectOutput(t, reach(c, "init"), "Founded a new cluster")
+	empty(t, c.Nodes[0])
+	start(t, c.Nodes[0])
+	expectOutput(t, reach(c, "init"), "founded already")
+
+	emptyAll()
+	fail(t, reach(c, "init"), "add --again")
+	expectNotReady(t, c.Nodes[0])
+	expectOutput(t, reach(c, "init", "--again"), "Founded a new cluster")
+	emptyAll()
+	expectOutput(t, reach(c, "init", "--standby"), "Founded a standby")
+}
+
+func TestInitNotesAClusterThatWasFoundedWithoutANote(t *testing.T) {
+	t.Parallel()
+	c, notes := devtest.Start(t, devcluster.Options{}), "--note-dir="+t.TempDir()
+	expectOutput(t, reach(c, "init", notes), "founded already")
+	killAll(c)
+	empty(t, c.Nodes...)
+	start(t, c.Nodes...)
+	fail(t, reach(c, "init", notes), "add --again")
+}
