@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
@@ -19,9 +20,10 @@ type AcceptRisk struct {
 }
 
 // AcceptRisk has those of the named shards that wait for proof resume without it. The name "all" stands for every shard,
-// but for the control shard only once a majority of every other is running.
-func (c *Client) AcceptRisk(ctx context.Context, shards []string) (*AcceptRisk, error) {
-	return fetch[AcceptRisk](ctx, c, http.MethodPost, acceptRiskPath+"?"+url.Values{"shard": shards}.Encode())
+// but for the control shard only once a majority of every other is running. stopped names nodes that don't answer, and that the
+// operator knows not to be running.
+func (c *Client) AcceptRisk(ctx context.Context, shards []string, stopped ...string) (*AcceptRisk, error) {
+	return fetch[AcceptRisk](ctx, c, http.MethodPost, acceptRiskPath+"?"+url.Values{"shard": shards, "stopped": stopped}.Encode())
 }
 
 func (h *handler) acceptRisk(r *http.Request) (*AcceptRisk, error) {
@@ -31,9 +33,13 @@ func (h *handler) acceptRisk(r *http.Request) (*AcceptRisk, error) {
 	if err != nil {
 		return nil, err
 	}
+	stopped := r.URL.Query()["stopped"]
+	if i := slices.IndexFunc(stopped, func(name string) bool { return f.m.NodeNamed(name) == nil }); i >= 0 {
+		return nil, fmt.Errorf("%w: --stopped names %q, which is no node of this cluster", errInvalid, stopped[i])
+	}
 	a := acceptance{
 		fanout: f, report: AcceptRisk{Shards: []cluster.ShardID{}}, beganWith: map[cluster.ShardID][]cluster.NodeID{},
-		namesControl: slices.Contains(names, ShardName(cluster.Control)), until: time.Now().Add(reopenWithin),
+		namesControl: slices.Contains(names, ShardName(cluster.Control)), stopped: stopped, until: time.Now().Add(reopenWithin),
 	}
 	for due := a.round(r.Context(), h.status(r.Context()), isNamed); len(due) > 0 && r.Context().Err() == nil; {
 		time.Sleep(askAgainAfter)
@@ -51,6 +57,7 @@ type acceptance struct {
 	fanout       *fanout
 	report       AcceptRisk
 	namesControl bool
+	stopped      []string
 	beganWith    map[cluster.ShardID][]cluster.NodeID // the replicas that were present, of each shard that needs more rounds
 	until        time.Time
 }
@@ -58,6 +65,7 @@ type acceptance struct {
 // round returns the shards that need another.
 func (a *acceptance) round(ctx context.Context, status *Status, isDue func(cluster.ShardID) bool) (again []cluster.ShardID) {
 	unheard, patient := unheardShard(a.fanout.m, status.Nodes), time.Now().Before(a.until)
+	mayRun := a.mayBeRunning(status.Nodes)
 	for _, s := range status.AllShards() {
 		beganWith, reopening := a.beganWith[s.ID]
 		damaged := s.nodesWhere(func(r ReplicaStatus) bool { return r.AwaitsMend })
@@ -67,14 +75,18 @@ func (a *acceptance) round(ctx context.Context, status *Status, isDue func(clust
 		present := s.nodesWhere(func(ReplicaStatus) bool { return true })
 		started := s.nodesWhere(func(r ReplicaStatus) bool { return r.AwaitsMend || r.Phase != membership.Opening })
 		waiting := s.nodesWhere(func(r ReplicaStatus) bool { return r.Phase == membership.Waiting })
+		mayRunTwice := len(mayRun) >= cluster.Majority(len(s.Seats))
 		switch {
 		case s.ID == cluster.Control && unheard != nil && !a.namesControl:
 			a.refuse(s.ID, fmt.Sprintf("most of shard %d's nodes are down or starting, "+
 				`and this would undo any later change that they know of: start them, or name "control" to go on without them`, unheard.ID))
 		case slices.ContainsFunc(beganWith, func(id cluster.NodeID) bool { return !slices.Contains(present, id) }):
 			a.refuse(s.ID, "one more has gone down meanwhile: start it, and repeat this command")
-		case len(damaged) > 0 && len(started) < cluster.Majority(len(s.Seats)):
+		case (len(damaged) > 0 || mayRunTwice) && len(started) < cluster.Majority(len(s.Seats)):
 			a.refuse(s.ID, "most of them are down or starting: start a majority, with empty data folders if need be")
+		case mayRunTwice:
+			a.refuse(s.ID, "enough nodes don't answer to be running it out of reach, and it would then run twice: "+
+				"start them, or make sure that they are stopped and add --stopped "+strings.Join(mayRun, ","))
 		case len(damaged) > 0 && patient:
 			askReplicas[done](ctx, a.fanout, s.ID, damaged, localAcceptRiskPath, "") // the next status shows what came of it
 			a.beganWith[s.ID], again = present, append(again, s.ID)
@@ -91,6 +103,17 @@ func (a *acceptance) round(ctx context.Context, status *Status, isDue func(clust
 		}
 	}
 	return again
+}
+
+// mayBeRunning returns the members that don't answer, and that the operator hasn't said to be stopped. Any of them may hold seats
+// under a later map than this one.
+func (a *acceptance) mayBeRunning(nodes []NodeStatus) (names []string) {
+	for _, n := range nodes {
+		if !n.Up && !slices.Contains(a.stopped, n.Name) {
+			names = append(names, n.Name)
+		}
+	}
+	return names
 }
 
 func (a *acceptance) accept(ctx context.Context, shard cluster.ShardID, present []cluster.NodeID) []Failure {
