@@ -26,3 +26,31 @@ A lease from most nodes would help only if `accept-risk` needed most nodes too, 
 | Apply them again as a new change, unless a file was applied since | Built, and [undone](bugs/0.4-redo-1-redone-change-overrules-a-rollback.md). No disk can tell that its file was the last |
 
 Until the file is applied again, requests that name the lost fields are refused.
+
+## Refusing where the command would guess
+
+The last row stays without a fix, but the command can tell when it is in that row. A shard can run elsewhere only if a majority's worth of members are silent.
+
+| option | outcome |
+| --- | --- |
+| Count only the shard's own silent seats | Not built. The seats may have moved, and the present map is the one that doesn't know |
+| One flag, such as `--force` | Not built. It asks the operator to check nothing, and ends up in scripts |
+| **Count all silent members, and ask for their names in `--stopped`** | Chosen. The refusal lists them. A cluster of three never needs it, since two must be running anyway |
+
+On six real nodes whose three present seats were paused, the command used to resume the shard beside them. It now refuses (`growth.ARiskIsNotAcceptedWhileSilentNodesMayBeRunningTheShard`).
+A false word still runs the shard twice, and so can members that joined after the present map.
+
+## Flagging an undone change of features
+
+If the control shard went on without a shard that was only down, the former features came back, and every value was `ok`.
+
+| option | outcome |
+| --- | --- |
+| Flag after every risk on the control shard | Not built. With all shards heard nothing is undone, and each such outage would end in `accept-loss` |
+| Flag if the command found a shard silent | Not built. The acceptance would have to carry that into the resume, and a resume from older copies has no command |
+| **A shard whose log has abandoned features asks for a loss of all keys** | Chosen |
+
+That misses nothing. A change is confirmed only once every shard has logged it, and after the resume nothing answers until every shard has logged the new definitions.
+So either some shard still has the change and reports it first, or every shard has lost it, and each has flagged its own keys.
+
+The loss has no age, since stored events hide the undone fields back to the change. `accept-loss` prints the features in force, and says to repeat erasures, because it is the last step before values are `ok` again.

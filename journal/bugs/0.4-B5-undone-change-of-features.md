@@ -15,7 +15,7 @@
 Its node now has those names declared again, and the rows are translated. `sim.AKeptLogsEventsKeepTheFieldsThatAnAcceptedRiskUndid` failed before.
 
 **Left.** The features stay undone, and a shard that kept its log still hides those fields. Showing them again would change what rows mean after some replicas have counted them,
-so it takes a recount of the shard. `sim.KnownBugAnAcceptedRiskUndoesAChangeOfFeatures` shows the first.
+so it takes a recount of the shard. All values are [flagged](../what-an-accepted-risk-undoes.md#flagging-an-undone-change-of-features) then.
 
 **Taking the features up again** was built, and undone. The map dated every `features apply`, even one without a change. A node that returned with a later one had it applied again, unless that needed `--yes`.
 It passed 238 fresh seeds and four scenes on real nodes. But it [changed features against the operator's wish](0.4-redo-1-redone-change-overrules-a-rollback.md), which is worse than the bug: `features diff` shows an undone change, and applying the file mends it.

@@ -37,10 +37,15 @@ func (r *Rollout) publishDefinitions(m *cluster.Map, risk uint64) {
 	if risk != 0 || !defs.DescendsFrom(uint32(logged)) || defs.MayLackKeys(own) {
 		unproven, forks := defs.NotFilledIn(own), defs.ForksIn(own)
 		id, lostAfter := cluster.RequestID(r.Shard, logged, risk), r.lostAfter(m, risk != 0)
+		undone := undoesFeatures(defs, own)
+		if undone {
+			lostAfter = cluster.Unproven
+		}
 		if !slices.Contains(defs.RenewedFor, id) && (lostAfter != 0 || unproven != 0 || len(forks) > 0) {
 			request := cluster.ChangeRequest{Version: defs.Version, Groups: unproven, ID: id, Forks: forks, LostShard: unproven != 0 && lostShard(m, own)}
 			request.Account = &cluster.Account{Shard: r.Shard, AsOf: lostAfter, Until: r.member.AgreedTime()}
-			if r.member.State().WentOnShort(logged) { // its keys may have moved since, and other shards' groups been filled from its log
+			// After a shortfall its keys may have moved, and other shards' groups been filled from its log.
+			if undone || r.member.State().WentOnShort(logged) {
 				request.Account.Shard = cluster.AnyShard
 			}
 			r.requestChangeIfDue(request)
@@ -50,6 +55,12 @@ func (r *Rollout) publishDefinitions(m *cluster.Map, risk uint64) {
 	}
 	document, _ := json.Marshal(defs) // they were decoded from JSON, or built of the same types
 	r.publish(kind, uint64(defs.Version), document)
+}
+
+// undoesFeatures reports that the map has lost a change of features that a log has. Every key's values are then by rules that the
+// operator has replaced, and stored events hide the fields that the change declared.
+func undoesFeatures(defs, logged *feature.Set) bool {
+	return !defs.DescendsFrom(logged.Version) && !defs.Matches(logged)
 }
 
 // lostShard reports that abandoned definitions gave keys to a shard that the map lacks.

@@ -7,74 +7,9 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/answer"
-	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
-
-// Both disks that had the tombstones are lost.
-func TestKnownBugAnAcceptedRiskUndoesAnErasure(t *testing.T) {
-	t.Parallel()
-	w := fork(t, 3)
-	g := w.ledger.groups[0]
-	w.machines[2].kill()
-	w.operator.mustErase(g)
-	w.operator.resumeFrom(w.machines[2], w.machines[:2]...)
-	w.bringAllBack()
-	var wrong error
-	if erased := (event.Sequence{}).With(g.tombstones); !erased.Within(w.newestMap().Tombstones) {
-		wrong = errors.New("the tombstones are gone")
-		g.tombstones, g.keepsErasure = nil, false // so the final audit expects the cards to count again
-	}
-	knownbug.Shows(t, "an accepted risk undoes an erasure", wrong)
-}
-
-func TestKnownBugAnAcceptedRiskUndoesAChangeOfFeatures(t *testing.T) {
-	t.Parallel()
-	w := fork(t, 3)
-	w.machines[2].kill()
-	w.operator.rekey(2)
-	applied := w.newestMap().Features
-	w.operator.resumeFrom(w.machines[2], w.machines[1])
-	w.bringAllBack()
-	var wrong error
-	if !w.newestMap().Features.Matches(applied) {
-		wrong = errors.New("the former features are back")
-	}
-	knownbug.Shows(t, "an accepted risk undoes a change of features", wrong)
-}
-
-// All seats move to the last three nodes. The first then starts from an older folder, on the other side of a cut.
-func TestKnownBugAnAcceptedRiskRunsAShardTwice(t *testing.T) {
-	t.Parallel()
-	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 6, Shards: 1, Risks: true})
-	w.gentle = false
-	former, present := w.machines[:3], w.machines[3:]
-	older := former[0].disk.Clone()
-	for _, m := range former {
-		drain(m)
-		w.Run(time.Second)
-		w.awaitHealth("after a drain")
-	}
-	for _, m := range former {
-		cutLinks(m, "is cut from the present holders", true, true, present)
-		m.cutPower()
-	}
-	former[0].disk = older
-	former[0].start()
-	w.operator.accept(former[0], former[1:]...)
-	var wrong error
-	if former[0].serves() && present[0].serves() {
-		wrong = errors.New("both sides serve")
-	}
-	knownbug.Shows(t, "an accepted risk runs a shard twice", wrong)
-	for _, m := range former {
-		m.cutPower()
-		m.wipe()
-		m.debts = nil
-	}
-	clear(w.network.cut)
-}
 
 func TestKnownBugARestartForgetsADoubtThatCouldNotBeSaved(t *testing.T) {
 	t.Parallel()
