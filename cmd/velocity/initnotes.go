@@ -39,15 +39,15 @@ func (n foundingNotes) checkFirst(cluster string) error {
 
 // add notes a founded cluster, unless its name has a note already.
 func (n foundingNotes) add(ctx context.Context, client *admin.Client) error {
-	m, err := client.Map(ctx)
+	status, err := client.Status(ctx)
 	if err != nil {
 		return err
 	}
-	if _, err := os.Stat(n.path(m.Cluster)); err == nil {
+	if _, err := os.Stat(n.path(status.Cluster)); err == nil {
 		return nil
 	}
-	return vfs.Publish(vfs.OS, n.path(m.Cluster), func(f vfs.File) error {
-		_, err := f.WriteAt(fmt.Appendf(nil, "The cluster %s has been founded. While this file exists, \"velocity init\" needs --again to found another.\n", m.Cluster), 0)
+	return vfs.Publish(vfs.OS, n.path(status.Cluster), func(f vfs.File) error {
+		_, err := f.WriteAt(fmt.Appendf(nil, "The cluster %s has been founded. While this file exists, \"velocity init\" needs --again to found another.\n", status.Cluster), 0)
 		return err
 	})
 }

@@ -61,7 +61,7 @@ type InitOptions struct {
 	Standby bool
 	// NoOthers says that the caller has made all the cluster's nodes, so that they needn't wait for another's call.
 	NoOthers bool
-	// MayFound, if set, is asked with the cluster's name while its nodes are empty. After an error Init founds nothing: it waits
+	// MayFound, if set, is asked with the cluster's name if the node is empty. After an error Init founds nothing: it waits
 	// as usual for the nodes to find their cluster, and returns that error at the point where it would have founded one.
 	MayFound func(name string) error
 }
@@ -69,9 +69,10 @@ type InitOptions struct {
 // Init founds a cluster once all its nodes run, unless it is founded already. It returns when the client's node is ready to
 // take requests. Until then it keeps calling waiting, whose error ends it.
 func (c *Client) Init(ctx context.Context, options InitOptions, waiting func(forWhat string) error) (*Init, error) {
+	run := initRun{client: c, options: options}
 	var last Init
 	for hopefulAt := time.Now(); ; {
-		step, err := c.initStep(ctx, options)
+		step, err := run.step(ctx)
 		failed, _ := errors.AsType[*net.OpError](err)
 		switch {
 		case ctx.Err() != nil:
@@ -97,31 +98,37 @@ func (c *Client) Init(ctx context.Context, options InitOptions, waiting func(for
 	}
 }
 
-func (c *Client) initStep(ctx context.Context, options InitOptions) (*Init, error) {
-	path := initPath + standbyQuery(options.Standby)
-	if options.NoOthers {
-		path += "&" + noOthers
-	}
-	var refusal error
-	if options.MayFound != nil {
-		m, err := c.Map(ctx)
+// An initRun is one call of Init.
+type initRun struct {
+	client  *Client
+	options InitOptions
+	asked   bool  // MayFound has been, or needn't be
+	refusal error // what it said
+}
+
+func (r *initRun) step(ctx context.Context) (*Init, error) {
+	if r.options.MayFound != nil && !r.asked {
+		status, err := r.client.Status(ctx) // an empty node may answer nothing else
 		if err != nil {
 			return nil, err
 		}
-		if m.Provisional() {
-			refusal = options.MayFound(m.Cluster)
+		const firstMap = 1 // which a node makes from its settings
+		if r.asked = true; status.MapVersion == firstMap {
+			r.refusal = r.options.MayFound(status.Cluster)
 		}
 	}
-	if refusal == nil {
-		return fetch[Init](ctx, c, http.MethodPost, path)
+	path := initPath + standbyQuery(r.options.Standby)
+	if r.options.NoOthers {
+		path += "&" + noOthers
 	}
-	step, err := fetch[Init](ctx, c, http.MethodGet, path)
-	if err == nil && step.New {
-		return nil, refusal
-	} else if err != nil && ctx.Err() == nil {
-		return nil, errors.Join(refusal, err)
+	if r.refusal == nil {
+		return fetch[Init](ctx, r.client, http.MethodPost, path)
 	}
-	return step, err
+	step, err := fetch[Init](ctx, r.client, http.MethodGet, path)
+	if err != nil || step.New {
+		return nil, errors.Join(r.refusal, err)
+	}
+	return step, nil
 }
 
 func standbyQuery(standby bool) string { return fmt.Sprint("?standby=", standby) }
