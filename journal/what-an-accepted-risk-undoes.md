@@ -54,3 +54,5 @@ That misses nothing. A change is confirmed only once every shard has logged it, 
 So either some shard still has the change and reports it first, or every shard has lost it, and each has flagged its own keys.
 
 The loss has no age, since stored events hide the undone fields back to the change. `accept-loss` prints the features in force, and says to repeat erasures, because it is the last step before values are `ok` again.
+
+**Cost.** Like any loss of all keys, it has the shards offer each other their logs' rows, though none was lost here. `accept-loss` waits for that pass.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -110,4 +111,18 @@ func TestAClientThatStaysConnectedLeavesAbandonedFeatures(t *testing.T) {
 	run("features", "apply", featureFile(t, "fee"))
 	acceptLoss(t, c)
 	awaitValue(t, caller, "A", "card_fee", 2)
+}
+
+func TestAcceptLossPrintsTheFeaturesInForceAndSaysToRepeatErasures(t *testing.T) {
+	t.Parallel()
+	c, _, _ := loseAChange(t)
+	for _, args := range [][]string{{"accept-loss"}, {"accept-loss", "--yes"}} {
+		devtest.Eventually(t, func() error { // --yes is refused while the shards give each other their events
+			result := devtest.Run(t, append(args, "--addr", c.Nodes[2].Addr)...)
+			if out := result.Stdout; !strings.Contains(out, "  card_n: ") || strings.Contains(out, "card_amount") || !strings.Contains(out, "Repeat every erasure") {
+				return fmt.Errorf("%v gave %+v", args, result)
+			}
+			return nil
+		})
+	}
 }
