@@ -38,7 +38,7 @@ func TestAnObserverThatReturnsLateHasTheLossFlagged(t *testing.T) {
 		"plain":       {version.Second, (*stage).rollBackUnseen},
 		"past a join": {version.Second, (*stage).rollBackPastAJoin},
 		"past the upgrade": {version.Second, func(s *stage, t *testing.T) []*simfs.FS {
-			return s.rollBackPast(t, func(next *cluster.Map) { next.Active = version.Third })
+			return s.rollBackPast(t, finishUpgrade)
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/version"
 )
@@ -24,9 +25,21 @@ func (op *operator) upgradeDuringFaults() {
 func (op *operator) keepUpgraded() {
 	if !op.upgraded() {
 		op.note("the upgrade is to be finished")
-		op.changeMap(func(next *cluster.Map) { next.Active = version.Newest().Cluster })
+		op.changeMap(finishUpgrade)
 	}
 	op.After(op.upTo(2*time.Second), op.keepUpgraded)
+}
+
+// finishUpgrade turns a copy of a map, with the next version, into what the command would make of that map.
+func finishUpgrade(next *cluster.Map) {
+	former, speaks := *next, map[cluster.NodeID]version.Cluster{}
+	former.Version--
+	for _, n := range former.Nodes {
+		speaks[n.ID] = version.Newest().Cluster
+	}
+	if finished, _ := control.FinishUpgrade(&former, speaks); finished != nil { // it refuses only for what nodes speak
+		*next = *finished
+	}
 }
 
 func (w *world) upgraded() bool { return w.newestMap().Active > w.layout.Active }

@@ -35,7 +35,7 @@ func TestAnObserverFindsOutCopiesFromBeforeTheUpgradeWasFinished(t *testing.T) {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			t.Parallel()
 			s := newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: nodes, Shards: 1, Active: version.Second})
-			right := s.rollBackPast(t, func(next *cluster.Map) { next.Active = version.Third })
+			right := s.rollBackPast(t, finishUpgrade)
 			s.startHolders()
 			s.Run(10 * time.Second)
 			s.mustAskAnOperator(t, right)
@@ -50,7 +50,7 @@ func TestAnAnswerFromALaterMapIsNotAnObservers(t *testing.T) {
 		t.Run(late.String(), func(t *testing.T) {
 			t.Parallel()
 			s := newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: 4, Shards: 1, Active: version.Second})
-			right := s.rollBackPast(t, func(next *cluster.Map) { next.Active = version.Third })
+			right := s.rollBackPast(t, finishUpgrade)
 			s.spare.start()
 			s.Run(11*time.Second + late)
 			s.network.hindered = nil
