@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"example.com/velocity/internal/testing/devtest"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/tools/devcluster"
 )
@@ -96,12 +95,11 @@ func TestAKeyThatEarlierReleasesHashedOtherwiseCanBeErased(t *testing.T) {
 }
 
 // No request in one spelling tells which others the first release has seen.
-func TestAnASCIIEmailFindsItsOtherSpellingsFromTheFirstRelease(t *testing.T) {
+func TestAnASCIIEmailIsStaleWhileItMayLackOtherSpellingsFromTheFirstRelease(t *testing.T) {
 	t.Parallel()
 	c, _ := restoreFirstRelease(t, "\uff41nn@example.com")
-	var broken error
-	if reply := readEmail(t, c, "ann@example.com"); strings.Contains(reply, `"status":"ok","value":0`) {
-		broken = fmt.Errorf("an email with one login reads %s", reply)
+	if reply := readEmail(t, c, "ann@example.com"); !strings.Contains(reply, `"status":"stale","value":0`) {
+		t.Errorf("an email with one login reads %s", reply)
 	}
-	knownbug.Shows(t, "other spellings from the first release", broken)
+	expectOutput(t, c, "explain logins email=ann@example.com", 0, "stale (backfilling)")
 }

@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/routing"
+	"example.com/velocity/internal/model/version"
 )
 
 const (
@@ -26,7 +27,11 @@ func ChangeFeatures(m *cluster.Map, wanted *feature.Set) (*cluster.Map, error) {
 	if m.LatestFeatures().Matches(wanted) {
 		return nil, nil
 	}
-	evolved, err := m.LatestFeatures().Evolve(wanted)
+	present := m.LatestFeatures()
+	if m.Active < version.Third { // FinishUpgrade does this for good
+		present = present.History().WithUnknownClosingsAsLosses()
+	}
+	evolved, err := present.Evolve(wanted)
 	if err == nil {
 		err = CheckDefinitions(evolved)
 	}

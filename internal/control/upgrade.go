@@ -41,5 +41,11 @@ func FinishUpgrade(m *cluster.Map, speaks map[cluster.NodeID]version.Cluster) (*
 	}
 	next := m.Next()
 	next.Active = newest
+	if m.Active < version.Third {
+		next.Features = m.Features.History().WithUnknownClosingsAsLosses()
+		if m.Upcoming != nil {
+			next.Upcoming = m.Upcoming.History().WithUnknownClosingsAsLosses()
+		}
+	}
 	return next, nil
 }

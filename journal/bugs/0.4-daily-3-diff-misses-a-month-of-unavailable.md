@@ -8,6 +8,6 @@
 
 **Fix.** `diff` runs the backfill's own arithmetic, for the least that the log can have. It takes that from the present windows, and from [`LogFrom`](0.4-daily-4-retirement-extends-an-accepted-loss.md). The warning now gives the time.
 
-**Cost.** It can't tell whether any event has expired yet, so it also warns on a young cluster, and says "if". A lengthening whose backfill 0.4 ended left no `LogFrom`, so the first change after the upgrade can still miss the first two forms.
+**Cost.** It can't tell whether any event has expired yet, so it also warns on a young cluster, and says "if". A lengthening whose backfill 0.4 ended left no `LogFrom`, but the lengthened feature's own gap shows the same time, and `diff` goes by that. We had meant to warn whenever the expiry is unknown, which would have warned every young cluster at each change.
 
-**Tests.** `feature.DiffWarnsOfTheFeaturesThatAnAgedLogCannotCover` failed in all three forms before the fix. `feature.KnownBugDiffMissesWhatExpiredBeforeTheLastReleaseLengthenedAWindow` shows the rest.
+**Tests.** `feature.DiffWarnsOfTheFeaturesThatAnAgedLogCannotCover` failed in all three forms before the fix. `feature.DiffWarnsOfWhatExpiredBeforeTheFourthReleaseLengthenedAWindow` is for 0.4's.

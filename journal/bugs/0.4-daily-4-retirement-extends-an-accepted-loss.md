@@ -19,6 +19,10 @@ We considered leaving the gaps open and marking the features. But a node of 0.4 
 **Its cost.** A feature that is added or edited after `accept-loss` is `unavailable` until it has passed the gap, or the loss is accepted again. The definitions and notes gain `waived`.
 `history.TheGapSinceABackupEnds` expected such a feature to be `ok`, against the manual. It now expects the wait.
 
-**Can't be fixed.** Release 0.4 leaves the same definitions after both commands, and drops a waiver if it writes the map.
+**Third fix.** Release 0.4 leaves the same definitions after both commands, and we had thought that nothing could be done. But each closed feature keeps `ClosedTo`, which is where its gap ended.
+A closing that neither `Completed` nor a waiver accounts for is now taken for a loss, and becomes a waiver: at `upgrade finish`, and at any change of features before that.
 
-**Tests.** `cluster.AnAcceptedLossHelpsNoLaterFeatureOnceItsShardHasRetired` failed in both orders before the first fix. `feature.AnAcceptedLossHelpsNoLaterFeature` and `backup.AnAcceptedLossHelpsNoLaterFeatureInAnyRegion` fail without the second. `feature.KnownBugALossThatTheLastReleaseAcceptedExtendsToLaterFeatures` shows the rest.
+We first meant to do that at every backfill. But a standby's gaps, and those that are closed for some features only, look the same, so a later feature would wait needlessly on every former standby for good. Doing it once limits that to closings from before 0.6.
+The gap is put on the feature's event types, though it may have been of one field. An export of 0.4 has no `ClosedTo`, so its reader can't know.
+
+**Tests.** `cluster.AnAcceptedLossHelpsNoLaterFeatureOnceItsShardHasRetired` failed in both orders before the first fix. `feature.AnAcceptedLossHelpsNoLaterFeature` and `backup.AnAcceptedLossHelpsNoLaterFeatureInAnyRegion` fail without the second. `feature.AClosingOfUnknownKindHelpsNoLaterFeature` and `control.AGapThatAnEarlierReleaseClosedHoldsBackALaterFeatureBeforeAndAfterTheUpgradeIsFinished` are for the third.

@@ -195,7 +195,7 @@ func (r *Request) Answers(values *answer.Values, asOf int64) iter.Seq2[*feature.
 			case p.lack != noLack:
 				value = answer.Value{Status: answer.Unavailable, Reason: lackReasons[p.lack]}
 			case r.defs.Respelled != 0:
-				value = NetworkValue(r.defs, r.defs.Features[p.index], value, asOf)
+				value = FlagOtherSpellings(r.defs, r.defs.Features[p.index], value, asOf)
 			}
 			if !yield(r.defs.Features[p.index], value) {
 				return

@@ -124,9 +124,10 @@ func (r *Request) respelledValue(f *feature.Feature, value answer.Value, asOf in
 	return answer.Value{Status: answer.Unavailable, Reason: answer.Backfilling, Progress: r.defs.Percent(f, asOf)}
 }
 
-// NetworkValue makes a value stale if it may lack hosts behind a translator. Any event of the window may be one, so the age spans it.
-func NetworkValue(defs *feature.Set, f *feature.Feature, value answer.Value, asOf int64) answer.Value {
-	if (value.Status == answer.OK || value.Status == answer.Stale) && defs.MayLackTranslatedHosts(f, asOf) {
+// FlagOtherSpellings makes a value stale if it may lack events that the first release hashed otherwise.
+// Any event of the window may be one, so the age spans it.
+func FlagOtherSpellings(defs *feature.Set, f *feature.Feature, value answer.Value, asOf int64) answer.Value {
+	if (value.Status == answer.OK || value.Status == answer.Stale) && defs.MayLackOtherSpellings(f, asOf) {
 		window := time.Duration(asOf-f.WindowStart(asOf)+region.DatedAhead) * time.Millisecond
 		value.Status, value.Reason, value.Age = answer.Stale, answer.Backfilling, max(value.Age, window)
 	}

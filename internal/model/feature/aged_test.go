@@ -1,7 +1,6 @@
 package feature_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -116,15 +115,14 @@ func TestKnownBugADroppedFeatureKeepsTheLogLongAfterAnAcceptedRisk(t *testing.T)
 	knownbug.Shows(t, "a dropped feature keeps the log long after an accepted risk", broken)
 }
 
-func TestKnownBugDiffMissesWhatExpiredBeforeTheLastReleaseLengthenedAWindow(t *testing.T) {
-	from := change(t, file(t, fields, card24h), card24h, card30d).AsInFirstVersion()
+func TestDiffWarnsOfWhatExpiredBeforeTheFourthReleaseLengthenedAWindow(t *testing.T) {
+	from := change(t, file(t, fields, card24h), card24h, card30d)
+	from.Expired, from.LogFrom = nil, 0 // which 0.4 didn't note
 	next := evolve(t, from, file(t, fields, card24h, card30d, card7d))
 	if next.Backfilled(keptFrom, now).Feature("card_7d").Whole(now) {
 		t.Fatal("the new feature doesn't wait")
 	}
-	var broken error
-	if len(feature.Compare(from, next).Caveats(now)) == 0 {
-		broken = errors.New("there is no caveat")
+	if caveats := fmt.Sprint(feature.Compare(from, next).Caveats(now)); !strings.Contains(caveats, "card_7d needs more of the log") {
+		t.Errorf("the caveats are %s", caveats)
 	}
-	knownbug.Shows(t, "diff doesn't know what had expired when 0.4 lengthened a window", broken)
 }

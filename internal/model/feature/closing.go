@@ -9,19 +9,50 @@ import (
 
 // WithLossAccepted is WithoutGaps for events that are gone. A feature that is added later waits as if no gap had been closed.
 func (h History) WithLossAccepted(now int64) *Set {
-	logFrom := h.LogFrom
-	for _, f := range h.Features {
-		if f.WholeFrom > h.declaredAt(f) && h.LogFrom == 0 { // release 0.4 noted it only here
-			logFrom = max(logFrom, f.WholeFrom)
-		}
-	}
-	lost := h.WithRestores(Restores{}).History().WithLogFrom(logFrom, now).History().Gaps(now, false)
+	lost := h.WithRestores(Restores{}).History().WithLogFrom(h.knownLogFrom(), now).History().Gaps(now, false)
 	lost.Respelled, lost.Waived = 0, nil
 	if h.Waived != nil {
 		lost.Add(h.Waived.Gaps)
 	}
 	next := h.WithoutGaps(now)
 	next.Waived = h.waive(lost, h.Features, now)
+	return next
+}
+
+// knownLogFrom is LogFrom, also if release 0.4 ran the backfill. That noted it only in the features that had to wait.
+func (h History) knownLogFrom() (logFrom int64) {
+	if h.LogFrom != 0 {
+		return h.LogFrom
+	}
+	for _, f := range h.Features {
+		if !f.AwaitsBackfill() && f.WholeFrom > h.declaredAt(f) {
+			logFrom = max(logFrom, f.WholeFrom)
+		}
+	}
+	return logFrom
+}
+
+// WithUnknownClosingsAsLosses returns the same version of the definitions, in which later features wait for each closed gap that
+// neither an import nor a waiver accounts for. Release 0.4 didn't note whether a gap's events had been loaded, or given up.
+// It returns the Set itself if there is no such gap.
+func (h History) WithUnknownClosingsAsLosses() *Set {
+	var lost Gaps
+	for _, f := range h.Features {
+		if h.Completed || h.Waived != nil && h.Waived.For[f.waiverName()] != 0 {
+			continue
+		}
+		for number, name := range h.Types {
+			if f.Takes(uint8(number)) || f.IsResetBy(uint8(number)) {
+				lost.Types.Raise(name, f.ClosedTo)
+			}
+		}
+	}
+	if lost.Empty() {
+		return h.Set
+	}
+	next := h.clone()
+	present := slices.DeleteFunc(slices.Clone(h.Features), (*Feature).AwaitsBackfill)
+	next.Waived = h.Waived.with(h.waive(lost, present, lost.End()))
 	return next
 }
 

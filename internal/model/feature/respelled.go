@@ -21,14 +21,15 @@ func (s *Set) ForRespelledKey(f *Feature) *Feature {
 	return &shorter
 }
 
-// MayLackTranslatedHosts reports that a feature reads a network, and that its window may have events of the first release.
-// That put an IPv4 host behind a translator into the translator's network, and no request shows which networks had such hosts.
-func (s *Set) MayLackTranslatedHosts(f *Feature, asOf int64) bool {
+// MayLackOtherSpellings reports that a feature reads an email or a network, and that its window may have events of the first release.
+// That kept an email's unusual spellings apart, and put an IPv4 host behind a translator into the translator's network.
+// No request shows which keys had such events.
+func (s *Set) MayLackOtherSpellings(f *Feature, asOf int64) bool {
 	if f.WindowStart(asOf) >= s.Respelled {
 		return false
 	}
 	for number := range uint8(len(s.Fields)) {
-		if f.Needs.Has(number) && s.Fields[number].Type == Network {
+		if kind := s.Fields[number].Type; f.Needs.Has(number) && (kind == Email || kind == Network) {
 			return true
 		}
 	}

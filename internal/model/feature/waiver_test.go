@@ -1,13 +1,11 @@
 package feature_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/testing/knownbug"
 )
 
 func restoredFrom(source *feature.Set) *feature.Set {
@@ -80,11 +78,37 @@ func TestALongerFeatureReopensNoClosedGapInARestoredCluster(t *testing.T) {
 	}
 }
 
-func TestKnownBugALossThatTheLastReleaseAcceptedExtendsToLaterFeatures(t *testing.T) {
-	accepted := file(t, fields, card30d).History().WithoutEventsBefore(keptFrom, now).History().WithLossAccepted(now).AsInFirstVersion()
-	var broken error
-	if evolve(t, accepted, file(t, fields, card30d, card7d)).Backfilled(0, now).Feature("card_7d").Whole(now) {
-		broken = errors.New("the later feature is whole at once")
+// closedByTheFourthRelease returns definitions as 0.4 left them after accept-loss, and after import --complete too.
+func closedByTheFourthRelease(t *testing.T) *feature.Set {
+	t.Helper()
+	closed := file(t, fields, card30d).History().WithoutEventsBefore(keptFrom, now).History().WithLossAccepted(now)
+	closed.Expired, closed.LogFrom, closed.Waived = nil, 0, nil
+	return closed
+}
+
+func TestAClosingOfUnknownKindHelpsNoLaterFeature(t *testing.T) {
+	waived := closedByTheFourthRelease(t).History().WithUnknownClosingsAsLosses()
+	added := evolve(t, waived, file(t, fields, card30d, card7d)).Backfilled(0, now)
+	for where, defs := range map[string]*feature.Set{"added": added, "restored": restoredFrom(added)} {
+		if later := defs.Feature("card_7d"); later.WholeFrom != keptFrom {
+			t.Errorf("once it is %s, the later feature is whole from %d, not %d", where, later.WholeFrom, keptFrom)
+		}
+		if !defs.Feature("card_30d").Whole(now) || !closesEitherWay(defs.History(), "card_7d") {
+			t.Errorf("once it is %s, the closed feature waits again, or the later one's gap can't be closed", where)
+		}
 	}
-	knownbug.Shows(t, "a loss that 0.4 accepted extends to a later feature", broken)
+}
+
+func TestAClosingOfAKnownKindStaysAsItIs(t *testing.T) {
+	lacking := file(t, fields, card30d).History().WithoutEventsBefore(keptFrom, now).History()
+	for kind, defs := range map[string]*feature.Set{
+		"none":      lacking.Set,
+		"an import": lacking.WithHistoryImported(now),
+		"a loss":    lacking.WithLossAccepted(now),
+		"converted": closedByTheFourthRelease(t).History().WithUnknownClosingsAsLosses(),
+	} {
+		if defs.History().WithUnknownClosingsAsLosses() != defs {
+			t.Errorf("%s: the definitions changed", kind)
+		}
+	}
 }

@@ -23,7 +23,7 @@ func (r *Report) SetStatus(m *cluster.Map, uptime region.Uptime, route uint64, p
 	if until := uptime.ActiveUntil(&m.Coverage, uptime.Until); until != region.Whole && (!past || until < asOf) {
 		v = answer.Value{Status: answer.Stale, Reason: cmp.Or(v.Reason, answer.CatchingUp), Age: max(v.Age, region.Age(until, asOf))}
 	}
-	v = intake.NetworkValue(m.Features, f, v, asOf)
+	v = intake.FlagOtherSpellings(m.Features, f, v, asOf)
 	r.Status, r.Reason, r.AgeMS = v.Status, v.Reason, v.Age.Milliseconds()
 	if r.Reply != nil && v.Status != answer.OK {
 		r.Scored.Doubt, r.Reply = Unrecorded, nil

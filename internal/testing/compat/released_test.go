@@ -21,6 +21,9 @@ func TestEachReleaseThatIsKilledUnderLoadUpgradesAndItsBackupsRestore(t *testing
 		t.Run(release.Name, func(t *testing.T) {
 			old, own, dir := release.Binary(t), devtest.Binary(t), t.TempDir()
 			s := openShop(t, devcluster.Options{Binary: old, Shards: 3}, release.Name < firstWithInit)
+			if release.Name <= "0.2" {
+				s.emailStatus = "stale"
+			}
 			s.payAndErase(old)
 			for _, name := range []string{"events.jsonl", "events.parquet"} {
 				s.command(old, "export", "events", "-o", filepath.Join(dir, name))

@@ -31,7 +31,7 @@ func TestAnUpgradeFlagsTheKeysThatTheFirstReleaseHashedOtherwise(t *testing.T) {
 		t.Errorf("the upgrade is dated %d ms from now", after)
 	}
 	for key, want := range map[intake.Field]answer.Status{
-		intake.Text("email", "ada@example.com"):       answer.OK,
+		intake.Text("email", "ada@example.com"):       answer.Stale,
 		intake.Text("email", "ada\u200b@example.com"): answer.Unavailable,
 		intake.Text("ip", "192.0.2.7"):                answer.Stale,
 		intake.Text("ip", "64:ff9b::c000:207"):        answer.Unavailable,

@@ -45,6 +45,8 @@ type shop struct {
 	paid *[cards + 1]atomic.Int64
 	// entrances are the nodes and any proxies, of which a payer uses each in turn.
 	entrances []*devcluster.Node
+	// emailStatus is that of its features by email, which are stale for a window after the first two releases.
+	emailStatus string
 }
 
 func openShop(t *testing.T, options devcluster.Options, foundsItself bool) shop {
@@ -56,7 +58,7 @@ func openShop(t *testing.T, options devcluster.Options, foundsItself bool) shop 
 		must.Succeed(t, os.Remove(filepath.Join(options.Dir, "unfounded")))
 	}
 	c := devtest.Start(t, options)
-	return shop{c, t, new([cards + 1]atomic.Int64), slices.Clone(c.Nodes)}
+	return shop{c, t, new([cards + 1]atomic.Int64), slices.Clone(c.Nodes), "ok"}
 }
 
 // addProxy must come before the load. A proxy is a Go client of its release.
@@ -89,7 +91,8 @@ func (s shop) command(binary string, args ...string) {
 	}
 }
 
-// ask fails the test on a wrong ok value. It reports whether the request succeeded, with every value ok.
+// ask fails the test on a wrong ok value. It reports whether the request succeeded, with every value ok,
+// or with the status that is due for an email.
 func (s shop) ask(n *devcluster.Node, path, body string, want map[string]int64) bool {
 	response, err := (&http.Client{Timeout: devtest.Patience}).Post("http://"+n.Addr+path, "application/json", strings.NewReader(body))
 	if err != nil {
@@ -105,11 +108,16 @@ func (s shop) ask(n *devcluster.Node, path, body string, want map[string]int64) 
 	_ = json.NewDecoder(response.Body).Decode(&reply) // one that is cut short has no values
 	got := map[string]int64{}
 	for name, f := range reply.Features {
-		if _, judged := want[name]; !judged || f.Status != "ok" {
-			continue
+		value, judged := want[name]
+		if judged && f.Status == "ok" && f.Value != value {
+			s.t.Errorf("%s answers %s with %s = %d, want %d", n.Name, body, name, f.Value, value)
 		}
-		if got[name] = f.Value; f.Value != want[name] {
-			s.t.Errorf("%s answers %s with %s = %d, want %d", n.Name, body, name, f.Value, want[name])
+		due := "ok"
+		if strings.HasPrefix(name, "email_") {
+			due = s.emailStatus
+		}
+		if judged && f.Status == due {
+			got[name] = f.Value
 		}
 	}
 	return response.StatusCode == http.StatusOK && maps.Equal(got, want)
@@ -227,7 +235,7 @@ func (s shop) checkCounts() {
 func (s shop) checkRestored(args ...string) {
 	s.t.Run(args[0]+" "+filepath.Base(args[1]), func(t *testing.T) {
 		restored := openShop(t, devcluster.Options{Nodes: 1}, false)
-		restored.paid = s.paid
+		restored.paid, restored.emailStatus = s.paid, s.emailStatus
 		restored.command(devtest.Binary(t), args...)
 		restored.command(devtest.Binary(t), "accept-loss", "--yes") // of what the source may have taken since
 		restored.checkCounts()
