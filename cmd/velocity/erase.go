@@ -29,7 +29,7 @@ type eraseCommand struct {
 }
 
 func (*eraseCommand) Help() string {
-	return `Removes an identifier from the named field of every stored event. Its keys read 0 once the command returns, and it no longer counts as a distinct member. Other keys keep those events. The nodes then rewrite their files in the background. Backups and exports are not touched.
+	return `Removes an identifier from the named field of every stored event. Its keys read 0 once the command returns, and it no longer counts as a distinct member. Other keys keep those events. The nodes then rewrite their files in the background. Backups and exports are not touched. With two regions, it exits 1 unless the other is known to have the erasure within a minute.
 
 Examples:
 
@@ -91,7 +91,7 @@ func (c *eraseCommand) erase(ctx context.Context, client *admin.Client) (*admin.
 	if c.Yes {
 		defer time.AfterFunc(erasureNoteEvery, func() {
 			fmt.Fprintln(os.Stderr, "Waiting for every shard; \"velocity status\" names any that is down. "+
-				"On a standby, or just after a forced promotion or an accepted risk, this can take a minute. If you stop this command, run it again.")
+				"With two regions, or just after a forced promotion or an accepted risk, this can take a minute. If you stop this command, run it again.")
 		}).Stop()
 		erasure, err := client.Erase(ctx, list.requests...)
 		return erasure, list.locate(err)
@@ -174,6 +174,9 @@ func printErasures(r eraseReport) {
 		fmt.Printf("Erased from every event up to %s. Tombstone: %s.\n", timeText(r.At), strings.Join(r.Marks, ", "))
 	}
 	fmt.Printf("Erasures: %d stored, %d in effect, %d gone from every disk.\n", r.Stored, r.InEffect, r.OffDisk)
+	if r.OnStandbys != nil {
+		fmt.Printf("Every standby has %d of them.\n", *r.OnStandbys)
+	}
 	if len(r.WaitingFor) > 0 {
 		fmt.Printf("Files are still to be cleaned on %s; \"velocity erase --wait\" waits for that.\n",
 			strings.Join(r.WaitingFor, ", "))

@@ -10,8 +10,22 @@
 
 **Cost.** Up to 8 s more, if there are such tombstones and the store or a shard is slow.
 
-**No fix is possible** for an erasure that never reached the backup, or whose backup went with its region. The standby gets the same bytes whether or not it happened. It takes the erasure if the old region returns.
-Having `erase` wait for every standby would only move the loss to an erasure that can't be made while one is away.
+**What that left.** A standby can't know of an erasure that never reached the backup, or whose backup went with its region. It gets the same bytes whether or not it happened.
+We had rejected having `erase` wait for every standby, since no erasure could then be made while one is away. That confused storing an erasure with reporting it.
+
+**Second fix.** The erasure is stored and takes effect as before, but `erase` reports success only once every known standby has it. After a minute it exits 1, and says what is still owed.
+A standby's backup already counted the tombstones that it had restored. The active cluster's `restore` now notes that count in the map when it changes, and `velocity erase` prints the least.
+
+| option | outcome |
+| --- | --- |
+| The command reads the standby's backup | Not built. It would need the store's keys, and callers over HTTP would gain nothing |
+| Go by the time that the standby has reached | Not built. The map renews that once a minute, and a round's time doesn't show which map it was made from |
+| **The count, in the map** | Chosen. It costs one more map for each batch of erasures |
+
+An accepted risk can give tombstones' numbers to others, so a count above the cluster's own is ignored.
+
+**Its cost.** A pair that restores only nightly gets exit code 1 from each erasure. A standby whose backup the active cluster doesn't restore is unknown, and isn't waited for.
+
 The rest of this report, Cherokee emails that earlier releases erased, [can't be mended either](s2-clients-4-cherokee-emails.md): their tombstones are hashes.
 
-**Tests.** `backup.AForcedPromotionTakesTheBackupsLastErasures` failed before. `backup.KnownBugAForcedPromotionLacksTheLastErasures` has what remains.
+**Tests.** `backup.AForcedPromotionTakesTheBackupsLastErasures` failed before. `roundtrip.AnErasureThatHasReturnedOutlastsAForcedPromotion` and `roundtrip.AnErasureThatCannotReachTheStandbyFailsAndIsCountedOnceItHas` run the second fix on real processes.

@@ -19,6 +19,15 @@ That left the seconds in which the tombstone travels. The active cluster took an
 **Fix.** From `upgrade finish` on, a position counts its backup's tombstones, so a standby reads in its source's backup how many of its own have arrived. An erasure there is in effect only then. It waits for the restore to pass that moment, and searches as usual.
 Having the active cluster search when a tombstone arrives was rejected: it would erase new events after the command had returned.
 
-**Cost.** The command took 7 s on a standby where it took 2 s, and takes a minute if the active cluster has stopped restoring. It then gives up waiting and the node logs that, since a standby whose source is lost must still be able to erase. `backup.KnownBugAReplayOutlastsAnErasureOnAStandby` has that case.
+**Cost.** The command took 7 s on a standby where it took 2 s, and takes a minute if the active cluster has stopped restoring. It then gives up waiting, since a standby whose source is lost must still be able to erase.
 
 **Tests.** `admin.AnErasureOnAStandbyCoversTheReplaysThatItsSourceTookMeanwhile` and `backup.AStandbyLearnsWhenItsSourceHasItsErasures` failed before.
+
+## Giving up passed for success
+
+The command then exited 0, and only the node's log said that the active cluster lacked the erasure, and took replays for new events.
+
+**Fix.** The erasure stays in effect, and the request fails. Two siblings fail too, which hadn't even been logged: a standby whose own restore has halted, and one whose backup the active cluster never restores.
+A standby whose source was demoted, or that has restored nothing yet, has no active cluster to wait for.
+
+**Tests.** `admin.AnErasureOnAStandbyFailsUnlessTheActiveClusterHasIt`, and on real processes `roundtrip.AnErasureOnAStandbySucceedsOnlyWhileTheActiveClusterRestoresIt`.

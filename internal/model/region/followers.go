@@ -19,6 +19,8 @@ type Follower struct {
 	Follows string `json:"follows"`  // the id of the active cluster's backup in which it would leave its Mark
 	AsOf    int64  `json:"as_of_ms"` // when it was still a standby
 	Since   int64  `json:"since_ms"` // when the active cluster learned of it
+	// Erased counts the active cluster's tombstones that it had restored by AsOf. It is noted from cluster version 3 on.
+	Erased int `json:"erased,omitempty"`
 }
 
 // AsFollower returns what a source says of itself, or nil unless it is a standby of this active cluster that is worth remembering.
@@ -40,7 +42,7 @@ func (o *Own) follower(cluster string) *Follower {
 // KnowsOf reports that a standby's word adds too little to be worth a new map.
 func (o *Own) KnowsOf(f Follower) bool {
 	known := o.follower(f.Cluster)
-	return known != nil && known.Follows == f.Follows && f.AsOf < known.AsOf+RenewEvery
+	return known != nil && known.Follows == f.Follows && known.Erased == f.Erased && f.AsOf < known.AsOf+RenewEvery
 }
 
 // NoteFollower takes a standby's word, unless it has a later one.
@@ -49,7 +51,21 @@ func (o *Own) NoteFollower(f Follower) {
 		o.Followed = append(o.Followed, f)
 	} else if f.AsOf > known.AsOf {
 		known.URL, known.Follows, known.AsOf = f.URL, f.Follows, f.AsOf
+		known.Erased = f.Erased
 	}
+}
+
+// ErasedByAll counts the oldest of a cluster's stored tombstones that all its standbys are known to have.
+// A count above stored is from before an accepted risk lost some, and says nothing of those that now have their numbers.
+func (o *Own) ErasedByAll(stored int) int {
+	least := stored
+	for _, f := range o.Followed {
+		if f.Erased > stored {
+			return 0
+		}
+		least = min(least, f.Erased)
+	}
+	return least
 }
 
 // ForgetFollowers forgets the standbys that have said nothing since some time, until they do.

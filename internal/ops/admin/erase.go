@@ -42,7 +42,8 @@ type EraseRequest struct {
 	EveryField bool `json:"every_field,omitempty"`
 }
 
-// Erase erases identifiers, and returns once a new event would keep them. It waits for shards that are down.
+// Erase erases identifiers, and returns once a new event would keep them. It waits for shards that are down,
+// and fails if another region isn't known to have the erasure after a minute.
 func (c *Client) Erase(ctx context.Context, requests ...EraseRequest) (*Erasure, error) {
 	erasure := new(Erasure)
 	return erasure, c.postErase(ctx, erasePath, requests, erasure)
@@ -63,7 +64,7 @@ func (h *handler) erase(r *http.Request, view current.View) (*Erasure, error) {
 	}
 	// The caller's next event must count, also through a node whose clock is a little behind.
 	time.Sleep(e.stored.At.Sub(e.clock.Now()) + membership.ClockTolerance)
-	return &e.stored, nil
+	return &e.stored, e.awaitOtherRegions(r.Context())
 }
 
 // An eraser is one request's erasure.
@@ -77,6 +78,8 @@ type eraser struct {
 	m      *cluster.Map // has it
 	// lead is how much further ahead the next is dated, so that a cluster which stays slow is in time at last.
 	lead time.Duration
+	// inStep says that no wait for another cluster's events, or for its word, has been given up.
+	inStep bool
 }
 
 // store adds tombstones for the events up to now, or to a later time.

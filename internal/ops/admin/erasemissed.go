@@ -27,10 +27,11 @@ func (e *eraser) coverMissed(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for first, follows := true, unseen <= e.stored.At.UnixMilli(); ; first = false {
+	e.inStep = unseen <= e.stored.At.UnixMilli()
+	for first := true; ; first = false {
 		inEffectBy, drained, err := e.awaitEffect(ctx)
-		if err == nil && follows && e.m.Coverage.PassesOnErasures() {
-			inEffectBy, follows, err = e.awaitActiveCluster(ctx)
+		if err == nil && e.inStep && e.m.Coverage.PassesOnErasures() {
+			inEffectBy, e.inStep, err = e.awaitActiveCluster(ctx)
 		}
 		if err != nil {
 			return err
@@ -96,7 +97,6 @@ func (e *eraser) awaitActiveCluster(ctx context.Context) (inEffectBy time.Time, 
 		return arrived || e.clock.Now().After(giveUpAt)
 	})
 	if err == nil && !arrived {
-		e.Log.Warn("the active cluster has yet to restore an erasure, and takes replays for new events until it has", "number", e.stored.Number)
 		e.began = e.clock.Now() // the next tombstones won't take that long
 		return e.began, false, nil
 	}

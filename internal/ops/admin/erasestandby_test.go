@@ -1,10 +1,12 @@
 package admin
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/model/region"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -26,5 +28,66 @@ func TestAnErasureOnAStandbyCoversTheReplaysThatItsSourceTookMeanwhile(t *testin
 	}).Stop()
 	if erasure := must.Get(client.Erase(t.Context(), cardOf(n))); erasure.At.UnixMilli() < replayedAt {
 		t.Errorf("the erasure ends %d ms before the replay", replayedAt-erasure.At.UnixMilli())
+	}
+}
+
+func TestAnErasureOnAStandbyFailsUnlessTheActiveClusterHasIt(t *testing.T) {
+	t.Parallel()
+	caughtUp := time.Now().Add(time.Hour).UnixMilli()
+	for name, c := range map[string]struct {
+		standby region.Standby
+		fails   bool
+	}{
+		"it restores the erasure":          {region.Standby{Active: "a", AsOf: caughtUp, ActiveHasErased: new(10)}, false},
+		"it has been demoted":              {region.Standby{Active: "a", AsOf: 1, Final: true}, false},
+		"its restore has stopped":          {region.Standby{Active: "a", AsOf: caughtUp, ActiveHasErased: new(0)}, true},
+		"it never restores the standby":    {region.Standby{Active: "a", AsOf: caughtUp}, true},
+		"the standby's restore has halted": {region.Standby{Active: "a", AsOf: 1, ActiveHasErased: new(10)}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			client, fakes := startFakes(t)
+			fakes[0].m.Coverage.Standby = &c.standby
+			_, err := client.Erase(t.Context(), cardOf(fakes[0]))
+			if (err != nil) != c.fails || c.fails && err.Error() != errActiveMayLackErasure.Error() {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}
+
+func TestAnErasureFailsUnlessEveryKnownStandbyHasIt(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		erased []int // by each standby, a moment after the erasure
+		fails  bool
+	}{
+		"both restore it":                 {[]int{1, 1}, false},
+		"one doesn't":                     {[]int{1, 0}, true},
+		"one counts an abandoned history": {[]int{7}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			client, fakes := startFakes(t)
+			n := fakes[0]
+			n.m.Active, n.m.Coverage.Own.Followed = version.Third, make([]region.Follower, len(c.erased))
+			defer time.AfterFunc(5*time.Second, func() {
+				next := n.Map().Next()
+				next.Coverage = next.Coverage.Clone()
+				for i, count := range c.erased {
+					next.Coverage.Own.Followed[i].Erased = count
+				}
+				n.mu.Lock()
+				defer n.mu.Unlock()
+				n.changed = next
+			}).Stop()
+			_, err := client.Erase(t.Context(), cardOf(n))
+			if (err != nil) != c.fails || c.fails && !strings.Contains(err.Error(), "a standby has yet to show") {
+				t.Errorf("got %v", err)
+			}
+			if has := onStandbys(n.Map()); (*has == 1) == c.fails {
+				t.Errorf("it returned while the standbys had %d", *has)
+			}
+		})
 	}
 }

@@ -26,6 +26,8 @@ type Erasures struct {
 	Stored   int `json:"stored"`
 	InEffect int `json:"in_effect"` // their keys read zero
 	OffDisk  int `json:"off_disk"`  // their hashes are in no file of any member
+	// OnStandbys is nil unless the cluster knows of a standby.
+	OnStandbys *int `json:"on_standbys,omitempty"`
 	// WaitingFor names the nodes that are down, or have yet to clean their files.
 	WaitingFor []string `json:"waiting_for"`
 	// MapResumed changes when an accepted risk may have lost some tombstones, whose numbers then go to others.
@@ -47,6 +49,7 @@ func (h *handler) progress(ctx context.Context, m *cluster.Map) (e *Erasures, dr
 	locals, errs := AskAll(ctx, h.Others, m, h.Self, localStatusPath, h.ownStatus)
 	stored := m.Erased.Count
 	e = &Erasures{Stored: stored, InEffect: stored, OffDisk: stored, WaitingFor: []string{}, MapResumed: m.Resumed}
+	e.OnStandbys = onStandbys(m)
 	for i, n := range m.Nodes {
 		if errs[i] == nil && locals[i].Status.MapResumed != m.Resumed {
 			errs[i] = errors.New("it numbers the tombstones otherwise")

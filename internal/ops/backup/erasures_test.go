@@ -52,3 +52,23 @@ func TestAPlannedPromotionTakesTheBackupsLastErasures(t *testing.T) {
 		t.Error("the standby isn't active with the tombstone")
 	}
 }
+
+func TestAnActiveClusterLearnsWhenItsStandbyHasItsErasures(t *testing.T) {
+	t.Parallel()
+	r, source, standby := twoRegions(t, definitionsOf("", authsOfAMonth))
+	for range 3 {
+		r.exchange()
+	}
+	r.eraseCard(source)
+	if own := source.Map.Coverage.Own; len(own.Followed) != 1 || own.ErasedByAll(1) != 0 {
+		t.Fatalf("before any backup, the standbys are %+v", own.Followed)
+	}
+	for range 3 {
+		if r.exchange(); source.Map.Coverage.Own.ErasedByAll(1) > standby.Map.Erased.Count {
+			t.Fatal("the standby is said to have a tombstone that it lacks")
+		}
+	}
+	if own := source.Map.Coverage.Own; own.ErasedByAll(1) != 1 {
+		t.Errorf("in the end, the standbys are %+v", own.Followed)
+	}
+}

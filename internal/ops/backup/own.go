@@ -8,6 +8,7 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/region"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/ops/current"
 )
 
@@ -28,12 +29,17 @@ func (w *Writer) tell(ctx context.Context, view current.View, what string, chang
 	}
 }
 
-// noteStandby tells an active cluster that the source follows it: now and then, and at once if it has been down since the last word.
+// noteStandby tells an active cluster that the source follows it: now and then, and at once if it has been down since the last word,
+// or the source has restored more erasures.
 func (p *pass) noteStandby(ctx context.Context) {
 	m := p.view.Map
 	f := m.Coverage.AsFollower(m.ID, p.source, p.view.Clock.Millis())
 	if f == nil || p.source.AsOf == p.notedAsOf {
 		return
+	}
+	change := control.CoverageChange{FollowedBy: p.source}
+	if erased := p.erasedBySource(); erased != nil && m.Active >= version.Third {
+		f.Erased, change.HasErased = *erased, erased
 	}
 	ctx, cancel := context.WithTimeout(ctx, noteWithin)
 	defer cancel()
@@ -42,7 +48,7 @@ func (p *pass) noteStandby(ctx context.Context) {
 			return
 		}
 	}
-	if _, err := p.change(ctx, control.CoverageChange{FollowedBy: p.source}); err != nil {
+	if _, err := p.change(ctx, change); err != nil {
 		p.notedAsOf = 0
 		p.warn("the cluster has yet to note that it has a standby", "error", err)
 	}

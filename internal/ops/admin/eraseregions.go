@@ -1,0 +1,46 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/version"
+)
+
+// An erasure is only safe once every region has it. A cluster that lacks it serves the identifier, and takes a replay for a new event.
+
+var errActiveMayLackErasure = errors.New("the erasure is in effect on this standby, but the active cluster may lack it, " +
+	"and then takes replays for new events. Repeat it on the active cluster")
+
+// awaitOtherRegions follows coverMissed, and fails unless the cluster's other regions are known to have the tombstones.
+func (e *eraser) awaitOtherRegions(ctx context.Context) error {
+	t := &e.m.Coverage
+	if t.Standby == nil {
+		return e.awaitStandbys(ctx)
+	}
+	if hasActive := !t.IsBlank() && !t.Standby.Final; hasActive && (!e.inStep || !t.PassesOnErasures()) {
+		return errActiveMayLackErasure
+	}
+	return nil
+}
+
+// awaitStandbys gives up after a minute, as when a backup or a restore doesn't run.
+func (e *eraser) awaitStandbys(ctx context.Context) error {
+	giveUpAt := e.clock.Now().Add(travelsWithin)
+	have := func() bool { return onStandbys(e.m) == nil || *onStandbys(e.m) >= e.stored.Number }
+	if err := e.poll(ctx, func() bool { return have() || e.clock.Now().After(giveUpAt) }); err != nil || have() {
+		return err
+	}
+	return fmt.Errorf("erasure %d is in effect here, but a standby has yet to show that it has it, and would serve the identifiers if it were promoted. "+
+		`Run both regions' backups and restores, until "velocity erase" counts it on every standby`, e.stored.Number)
+}
+
+// onStandbys counts the tombstones that every known standby has. It returns nil if there is no standby, or before cluster version 3.
+func onStandbys(m *cluster.Map) *int {
+	if m.Active < version.Third || m.Coverage.Standby != nil || len(m.Coverage.Own.Followed) == 0 {
+		return nil
+	}
+	return new(m.Coverage.Own.ErasedByAll(m.Erased.Count))
+}
