@@ -69,7 +69,7 @@ func (c *backtestCommand) Run(ctx context.Context) (err error) {
 		fmt.Fprintf(os.Stderr, "%d got no values, as no feature names their event type.\n", report.DroppedType)
 	}
 	if rows := test.Imported(); rows > 0 {
-		fmt.Fprintf(os.Stderr, "%d got no values, as they arrived more than id_memory after their time, like imported rows.\n", rows)
+		fmt.Fprintf(os.Stderr, "%d got no values, as they were imported, or arrived more than id_memory after their time.\n", rows)
 	}
 	if report.Incomplete > 0 {
 		fmt.Fprintf(os.Stderr, "%d had a bad value, so the features that need it are null there. The first is %s\n", report.Incomplete, report.Examples[0])

@@ -22,7 +22,7 @@ type exportCommand struct {
 	Output   string        `short:"o" placeholder:"FILE" help:"Write to a file, which appears only once it is complete. The default is standard output."`
 	Format   string        `enum:",jsonl,parquet" default:"" placeholder:"jsonl|parquet" help:"The default is parquet for a file named *.parquet, and otherwise jsonl."`
 	IDPrefix string        `placeholder:"TEXT" help:"Only the events whose ids start with this, or only the buckets of their keys." env:"-"`
-	Arrived  bool          `help:"Add when each event was first logged, which a backtest goes by, and an import keeps." env:"-"`
+	Arrived  bool          `help:"Add when each event was first logged, and whether it was imported. A backtest goes by both, and an import keeps them." env:"-"`
 	Wait     time.Duration `default:"20s" help:"How long to keep asking when no replica of a shard answers."`
 	JSON     bool          `help:"Print the summary on standard error as JSON."`
 	clusterFlags

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"example.com/velocity/internal/testing/devtest"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/tools/devcluster"
+	"example.com/velocity/internal/transport/security"
 )
 
 // backtestAfterImport imports a card's "second" and "first" auths, sends a "live" one, and returns their counts in a backtest of the export.
@@ -76,11 +76,64 @@ func TestABacktestTellsLateEventsByTheIDMemoryOfTheirSource(t *testing.T) {
 	}
 }
 
-func TestKnownBugARecentImportedRowSeesTheFutureInABacktest(t *testing.T) {
+func TestARecentImportedRowGetsNoValuesInABacktest(t *testing.T) {
 	t.Parallel()
-	var broken error
-	if count := backtestAfterImport(t, time.Hour)["first"]; count > 1 {
-		broken = fmt.Errorf("a card's first auth has a count of %d", count)
+	if counts := backtestAfterImport(t, time.Hour); len(counts) != 1 || counts["live"] != 3 {
+		t.Errorf("got %v", counts)
 	}
-	knownbug.Shows(t, "a recent imported row is answered as of its import", broken)
+}
+
+// A field of that name must not be taken for the mark, nor the mark for the field.
+func TestARowStaysImportedThroughAMoveARepairABackupAndAnExport(t *testing.T) {
+	t.Parallel()
+	const rows = 20
+	features := featureFile(t, "fields: {card: key, imported: label}\nfeatures: [{name: auths, events: auth, by: card, window: 30d}]")
+	c, dir := devtest.Start(t, devcluster.Options{Nodes: 3, Shards: 3, Features: features}), t.TempDir()
+	history := "id,type,time,card,imported\n"
+	for i := range rows {
+		history += fmt.Sprintf("old-%d,auth,%d,c%[1]d,no\n", i, time.Now().Add(-time.Hour).UnixMilli())
+		sendEvent(t, c, fmt.Sprint("live-", i), "auth", time.Now().Add(-time.Hour), fmt.Sprintf(`"card": "c%d", "imported": "true"`, i))
+	}
+	must.Succeed(t, os.WriteFile(filepath.Join(dir, "in.csv"), []byte(history), 0o600))
+	expectOutput(t, c, "import "+filepath.Join(dir, "in.csv"), 0)
+
+	check := func(c *devcluster.Cluster, name string) (export string) {
+		t.Helper()
+		export = filepath.Join(dir, name)
+		expectOutput(t, c, "export events --arrived -o "+export, 0)
+		replies := devtest.Run(t, "backtest", "--features", features, "-o", "-", export)
+		for line := range strings.Lines(replies.Stdout) {
+			if strings.Contains(line, `"old-`) != strings.Contains(line, "null") {
+				t.Errorf("%s has the reply %s", name, line)
+			}
+		}
+		if strings.Count(replies.Stdout, "\n") != 2*rows {
+			t.Errorf("%s gives %+v", name, replies)
+		}
+		return export
+	}
+	newCluster := func() *devcluster.Cluster {
+		other, secret := t.TempDir(), must.Get(os.ReadFile(c.CredentialsFile(security.SecretFile)))
+		must.Succeed(t, os.Mkdir(filepath.Join(other, "credentials"), 0o700))
+		must.Succeed(t, os.WriteFile(filepath.Join(other, "credentials", security.SecretFile), secret, 0o600))
+		return devtest.Start(t, devcluster.Options{Nodes: 1, Dir: other, Features: features})
+	}
+	check(c, "first.jsonl")
+
+	expectOutput(t, c, "shards 1", 0)
+	for _, n := range c.Nodes {
+		n.Kill()
+		must.Succeed(t, os.RemoveAll(n.DataDir))
+		devtest.Restart(t, n)
+	}
+	for _, name := range []string{"moved.jsonl", "moved.parquet"} {
+		loaded := newCluster()
+		expectOutput(t, loaded, "import "+check(c, name), 0)
+		check(loaded, "again-"+name)
+	}
+
+	restored := newCluster()
+	expectOutput(t, c, "backup "+filepath.Join(dir, "backup"), 0)
+	expectOutput(t, restored, "restore "+filepath.Join(dir, "backup"), 0)
+	check(restored, "restored.jsonl")
 }

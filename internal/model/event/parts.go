@@ -11,7 +11,8 @@ type Form struct {
 	Identifiers, Integers, Labels FieldMask
 	Version                       uint32
 	Type                          uint8
-	Stamped, Live                 bool
+	Stamped                       bool // it has a stamp that holds a time
+	Live, Imported                bool
 	Origin                        Origin
 }
 
@@ -30,7 +31,8 @@ type Parts struct {
 // Split points p at the event's parts.
 func (e *Event) Split(p *Parts) {
 	stamp, stamped := e.Stamp()
-	p.Form, p.Arrived = Form{e.Identifiers, e.Integers, e.Labels, e.Version, e.Type, stamped, stamp.Live, stamp.Origin}, stamp.Arrived
+	p.Form = Form{e.Identifiers, e.Integers, e.Labels, e.Version, e.Type, stamped && !stamp.isBare(), stamp.Live, stamp.Imported, stamp.Origin}
+	p.Arrived = stamp.Arrived
 	p.IDHash, p.Call, p.Time, p.ID = e.Copy.ID(), binary.LittleEndian.Uint64(e.raw[variantAt:]), e.Time, e.ID()
 	p.Identifiers, p.Integers, p.Labels = e.raw[e.identifiersAt:e.integersAt], e.raw[e.integersAt:e.labelsAt], e.raw[e.labelsAt:e.idAt]
 }
@@ -41,8 +43,11 @@ func (p *Parts) Join(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint64(p.IDHash.Append(dst), p.Call), uint64(f.Version))
 	dst = appendHead(dst, p.Time, f.Type, f.Identifiers, f.Integers, f.Labels)
 	dst = codec.AppendBytes(append(append(append(dst, p.Identifiers...), p.Integers...), p.Labels...), p.ID)
-	if f.Stamped {
-		return Stamp{p.Arrived, f.Origin, f.Live}.Append(dst, p.Time)
+	switch {
+	case f.Stamped:
+		return Stamp{p.Arrived, f.Origin, f.Live, f.Imported}.Append(dst, p.Time)
+	case f.Imported:
+		return Stamp{Imported: true}.Append(dst, p.Time)
 	}
 	return dst
 }

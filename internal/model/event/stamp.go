@@ -6,13 +6,22 @@ import (
 	"example.com/velocity/internal/model/codec"
 )
 
-// A whole event has a stamp behind its id if it is logged again after a move or a restore. Under version.Second,
-// so has one that a call sent, or that was imported while it was fresh:
+// A whole event has a stamp behind its id if a call sent it, if it was imported, or if it is logged again after a move or a restore.
+// Events from before version.Second have only the last kind, and imported ones from before version.Third only if they were fresh.
 //
 //	stampLive (1) | arrival less the event's time (varint)
 //	stampArrived (1) | the same
 //	stampRestored (1) | the same | the origin's life (8), backup (8) and round (uvarint)
-const stampArrived, stampRestored, stampLive = 0xa1, 0xa2, 0xa3
+//	stampJustImported (1), whose arrival is WhenLogged
+//
+// An imported event that is moved or restored adds importedBit to stampArrived or stampRestored.
+const (
+	stampArrived      = 0xa1
+	stampRestored     = 0xa2
+	stampLive         = 0xa3
+	stampJustImported = 0xb0
+	importedBit       = 0x10
+)
 
 // WhenLogged is the arrival in an imported copy's stamp. It stands for the time of the copy's log entry.
 const WhenLogged = 0
@@ -22,6 +31,8 @@ type Stamp struct {
 	Arrived int64  // Unix milliseconds, or WhenLogged
 	Origin  Origin // zero unless it was restored
 	Live    bool   // it is from the call itself, and no shard has handed the copy on. Such a stamp has no Origin
+	// Imported says that the copy first came by an import, and so never had a reply. Only version.Third may store that.
+	Imported bool
 }
 
 // An Origin is the cluster that first logged a copy, and the round of that cluster's backup in which it left.
@@ -39,25 +50,41 @@ func (o Origin) Append(dst []byte) []byte {
 // ReadOrigin is the inverse of Append.
 func ReadOrigin(r *codec.Reader) Origin { return Origin{r.Uint64(), r.Uint64(), int64(r.Uvarint())} }
 
+// isBare reports a stamp that holds no time.
+func (s Stamp) isBare() bool { return s == Stamp{Imported: true} }
+
 // Append appends the stamp to an encoded event that has this time, and no stamp.
 func (s Stamp) Append(encoded []byte, time int64) []byte {
-	switch {
-	case s.Origin != Origin{}:
-		return s.Origin.Append(binary.AppendVarint(append(encoded, stampRestored), s.Arrived-time))
-	case s.Live:
-		return binary.AppendVarint(append(encoded, stampLive), s.Arrived-time)
+	var imported byte
+	if s.Imported {
+		imported = importedBit
 	}
-	return binary.AppendVarint(append(encoded, stampArrived), s.Arrived-time)
+	switch {
+	case s.Live && s.Origin == Origin{}:
+		return binary.AppendVarint(append(encoded, stampLive), s.Arrived-time)
+	case s.Origin != Origin{}:
+		return s.Origin.Append(binary.AppendVarint(append(encoded, stampRestored|imported), s.Arrived-time))
+	case s.isBare():
+		return append(encoded, stampJustImported)
+	}
+	return binary.AppendVarint(append(encoded, stampArrived|imported), s.Arrived-time)
 }
 
 func readStamp(encoded []byte, time int64) (s Stamp, wellFormed bool) {
 	r := codec.NewReader(encoded)
 	kind := r.Byte()
-	s.Arrived, s.Live = time+r.Varint(), kind == stampLive
-	if kind == stampRestored {
+	switch kind {
+	case stampLive, stampArrived, stampArrived | importedBit:
+		s.Arrived = time + r.Varint()
+	case stampRestored, stampRestored | importedBit:
+		s.Arrived = time + r.Varint()
 		s.Origin = ReadOrigin(&r)
+	case stampJustImported:
+	default:
+		return s, false
 	}
-	return s, (s.Live || kind == stampArrived || kind == stampRestored) && r.Err() == nil && r.Len() == 0
+	s.Live, s.Imported = kind == stampLive, kind&importedBit != 0
+	return s, r.Err() == nil && r.Len() == 0
 }
 
 // endsInStamp reports whether what follows an id is one.
@@ -88,7 +115,7 @@ func (e *Event) AppendArrived(dst []byte, arrived int64) []byte {
 	dst = e.AppendWhole(dst)
 	stamp := dst[len(dst)-len(e.raw)+len(e.WithoutStamp()):]
 	if had, found := e.Stamp(); !found || had.Arrived == WhenLogged {
-		return Stamp{Arrived: arrived, Origin: had.Origin}.Append(dst[:len(dst)-len(stamp)], e.Time)
+		return Stamp{Arrived: arrived, Origin: had.Origin, Imported: had.Imported}.Append(dst[:len(dst)-len(stamp)], e.Time)
 	}
 	if stamp[0] == stampLive {
 		stamp[0] = stampArrived

@@ -45,7 +45,7 @@ type Backtest struct {
 	imported      atomic.Int64
 }
 
-// Imported returns how many rows got no values, as they arrived too late for live events.
+// Imported returns how many rows got no values, as they were imported.
 func (b *Backtest) Imported() int64 { return b.imported.Load() }
 
 // A step is a part of the work, and how far that has come.

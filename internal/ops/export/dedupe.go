@@ -68,6 +68,11 @@ func arrivalOf(e *event.Event) int64 {
 	return stamp.Arrived
 }
 
+func isImported(e *event.Event) bool {
+	stamp, _ := e.Stamp()
+	return stamp.Imported
+}
+
 // spillTo makes the file if it is the first event for it.
 func spillTo(s **spill, e *event.Event) (err error) {
 	if *s == nil {

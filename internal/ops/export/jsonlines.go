@@ -40,6 +40,9 @@ func newEventLines(out io.Writer, m *cluster.Map, arrived bool) encoder[eventRow
 		}
 		if arrived && row.event != nil {
 			dst = append(appendTime(append(dst, `"arrived":`...), arrivalOf(row.event)), ',')
+			if isImported(row.event) {
+				dst = append(dst, `"imported":true,`...)
+			}
 		}
 		dst = appendText(append(dst, `"hashed":`...), m.Fingerprint)
 		if row.note != nil {

@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/version"
 )
 
 // A row group is built in memory, so its size bounds the export's.
@@ -30,13 +31,14 @@ func (p bucketParquet) close() error { return p.writer.Close() }
 
 // eventParquet writes events in the shape of their JSON: the fields are a group of optional columns.
 type eventParquet struct {
-	out        io.Writer
-	writer     *parquet.GenericWriter[any] // nil until the first row, or the note in its place
-	layout     *cluster.Map
-	hasArrived bool
+	out         io.Writer
+	writer      *parquet.GenericWriter[any] // nil until the first row, or the note in its place
+	layout      *cluster.Map
+	hasArrived  bool
+	hasImported bool // an earlier release would refuse the column, and its clusters mark no row
 
-	id, eventType, time, arrived, hashed, note int   // column numbers
-	fields                                     []int // column numbers, by field number
+	id, eventType, time, arrived, imported, hashed, note int   // column numbers
+	fields                                               []int // column numbers, by field number
 
 	row    parquet.Row
 	hashes [event.MaxFields][2 * event.HashSize]byte
@@ -46,28 +48,28 @@ type eventParquet struct {
 const required, absent, present = 0, 0, 1
 
 func newEventParquet(out io.Writer, m *cluster.Map, arrived bool) encoder[eventRow] {
-	return &eventParquet{out: out, layout: m, hasArrived: arrived}
+	return &eventParquet{out: out, layout: m, hasArrived: arrived, hasImported: arrived && m.Active >= version.Third}
 }
 
 // begin makes the writer. onlyNote is for the file whose one row has no event.
 func (p *eventParquet) begin(onlyNote bool) {
-	schema := eventSchema(p.layout.Features, p.hasArrived, onlyNote)
+	schema := p.schema(onlyNote)
 	column := func(path ...string) int {
 		leaf, _ := schema.Lookup(path...) // one that it lacks isn't used
 		return leaf.ColumnIndex
 	}
 	p.writer = parquet.NewGenericWriter[any](p.out, append([]parquet.WriterOption{schema}, parquetOptions...)...)
 	p.id, p.eventType, p.time, p.hashed, p.note = column("id"), column("type"), column("time"), column("hashed"), column("export_note")
-	p.arrived = column("arrived")
+	p.arrived, p.imported = column("arrived"), column("imported")
 	p.row = make(parquet.Row, len(schema.Columns()))
 	for _, field := range p.layout.Features.Fields {
 		p.fields = append(p.fields, column("fields", field.Name))
 	}
 }
 
-func eventSchema(defs *feature.Set, arrived, onlyNote bool) *parquet.Schema {
+func (p *eventParquet) schema(onlyNote bool) *parquet.Schema {
 	fields := parquet.Group{}
-	for _, field := range defs.Fields {
+	for _, field := range p.layout.Features.Fields {
 		fields[field.Name] = parquet.Optional(parquet.String())
 		if field.Type == feature.Integer {
 			fields[field.Name] = parquet.Optional(parquet.Int(64))
@@ -78,8 +80,11 @@ func eventSchema(defs *feature.Set, arrived, onlyNote bool) *parquet.Schema {
 		"id": parquet.String(), "type": repetitive, "time": parquet.Timestamp(parquet.Millisecond),
 		"fields": fields, "hashed": repetitive, "export_note": parquet.Optional(parquet.String()),
 	}
-	if arrived {
+	if p.hasArrived {
 		columns["arrived"] = parquet.Optional(parquet.Timestamp(parquet.Millisecond))
+	}
+	if p.hasImported {
+		columns["imported"] = parquet.Optional(parquet.Leaf(parquet.BooleanType))
 	}
 	if onlyNote {
 		for _, name := range []string{"id", "type", "time"} {
@@ -117,6 +122,9 @@ func (p *eventParquet) setEvent(e *event.Event) {
 	p.set(p.time, required, parquet.Int64Value(e.Time))
 	if p.hasArrived {
 		p.set(p.arrived, present, parquet.Int64Value(arrivalOf(e)))
+	}
+	if p.hasImported {
+		p.set(p.imported, present, parquet.BooleanValue(isImported(e)))
 	}
 	for number, column := range p.fields {
 		switch field := uint8(number); {

@@ -13,6 +13,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/formats/source"
 	"example.com/velocity/internal/ops/formats/spelling"
@@ -135,8 +136,10 @@ func (e *rowEncoder) prepare(parsed *intake.Event, fingerprint string, now int64
 	if err == nil && arrived.UnixMilli() > now+intake.MaxFuture.Milliseconds() {
 		return fmt.Errorf("%s is in the future", source.ArrivedName)
 	}
-	e.request.Encoded = event.Stamp{Arrived: arrived.UnixMilli()}.Append(e.request.Encoded, e.request.Time)
-	return err
+	imported, flagErr := e.rows.wasImported()
+	stamp := event.Stamp{Arrived: arrived.UnixMilli(), Imported: imported && e.rows.run.cluster.Map.Active >= version.Third}
+	e.request.Encoded = stamp.Append(e.request.Encoded, e.request.Time)
+	return cmp.Or(err, flagErr)
 }
 
 func (j *job) noteIfUncounted(r *intake.Request) {

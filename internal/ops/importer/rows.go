@@ -35,9 +35,10 @@ type rowReader struct {
 	folders  []folder
 	encoding string
 
-	event   intake.Event
-	from    jsonbody.Provenance
-	arrived string // as it was written
+	event    intake.Event
+	from     jsonbody.Provenance
+	arrived  string // as it was written
+	imported string // likewise
 }
 
 // A folder is a column whose one cell is in the file's path.
@@ -86,6 +87,7 @@ func (r *rowReader) begin(batch source.Batch) {
 // read returns the row's event, and what an export has added to it.
 func (r *rowReader) read(row *source.Row) (_ *intake.Event, _ jsonbody.Provenance, err error) {
 	r.event, r.from, r.arrived = intake.Event{Fields: r.event.Fields[:0]}, jsonbody.Provenance{}, ""
+	r.imported = ""
 	switch {
 	case row.Err != nil:
 		err = row.Err
@@ -123,6 +125,18 @@ func (r *rowReader) arrival() (time.Time, error) {
 	return at, err
 }
 
+// wasImported reports that an export says so of the last row.
+func (r *rowReader) wasImported() (bool, error) {
+	if r.imported == "" {
+		return false, nil
+	}
+	imported, err := strconv.ParseBool(r.imported)
+	if err != nil {
+		return false, fmt.Errorf("%s must be true or false", source.ImportedName)
+	}
+	return imported, nil
+}
+
 // decodeJSON reads a request's body, or else a line of another shape.
 func (r *rowReader) decodeJSON(line []byte) error {
 	o := &r.reading.Source
@@ -131,6 +145,7 @@ func (r *rowReader) decodeJSON(line []byte) error {
 		if body, problem := r.flat.Body(line); !errors.Is(problem, source.ErrPlainBody) {
 			parsed, r.from, err = r.json.Import(body)
 			r.event, r.arrived = *parsed, string(r.flat.Arrived)
+			r.imported = string(r.flat.Imported)
 			return cmp.Or(problem, err)
 		}
 	}
@@ -208,6 +223,8 @@ func (r *rowReader) readCell(c *column, cell string) error {
 		r.from.Note = value
 	case c.Role == source.Arrived:
 		r.arrived = value
+	case c.Role == source.Imported:
+		r.imported = value
 	case c.Role == source.Unnamed:
 		err = errors.New("a column without a name has a value; name it in the header")
 	default:

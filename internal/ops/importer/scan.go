@@ -42,7 +42,8 @@ type Scanned struct {
 	*intake.Request
 	Place   uint64 // rises along the input
 	Arrived int64  // the event's time, unless the row says otherwise
-	// Imported says that an export's row arrived too late for a live event. It had no reply, and one as of its import would see the future.
+	// Imported says that an export marks the row so, or that it arrived too late for a live event, which is all that release 0.5 shows.
+	// It had no reply, and one as of its import would see the future.
 	Imported bool
 }
 
@@ -178,6 +179,9 @@ func (s *Scan) scanBatch(ctx context.Context, r *run, e *rowEncoder, j placedJob
 			parsed.Type, parsed.Fields = e.defs.Types[0], parsed.Fields[:0] // it keeps its row, and without a key no feature applies
 			scanned.Arrived, err = s.prepare(r, e, parsed, from.Fingerprint)
 		}
+		if err == nil {
+			scanned.Imported, err = e.rows.wasImported()
+		}
 		if err != nil {
 			return fmt.Errorf("%s:%d: %w", path, rows[i].Number, e.withoutValues(j.batch.Table, err))
 		}
@@ -188,7 +192,9 @@ func (s *Scan) scanBatch(ctx context.Context, r *run, e *rowEncoder, j placedJob
 			j.totals.Incomplete++
 		}
 		j.totals.Rows, scanned.Place = j.totals.Rows+1, j.place+uint64(i)
-		scanned.Imported = from.Fingerprint != "" && scanned.Arrived-scanned.Time > liveAge+intake.MaxFuture.Milliseconds()
+		if from.Fingerprint != "" && scanned.Arrived-scanned.Time > liveAge+intake.MaxFuture.Milliseconds() {
+			scanned.Imported = true
+		}
 		if err := take(&scanned); err != nil {
 			return err
 		}

@@ -240,13 +240,9 @@ func (h *handler) load(w http.ResponseWriter, r *http.Request) {
 		httpapi.WriteError(w, http.StatusConflict, StandbyCode, ErrStandby.Error())
 		return
 	}
-	stampFresh(m, events, clock.Now())
+	stampImported(m, events, clock.Now())
 	writeStream(r.Context(), promptWriter{w}, func(func([]byte) error) error {
-		err := h.node.Import(r.Context(), events)
-		if err == nil && h.refusesAsStandby(events) { // a leader of 0.4 may have taken them after the final backup
-			return ErrStandby
-		}
-		return err
+		return h.node.Import(r.Context(), events)
 	})
 }
 

@@ -15,8 +15,8 @@ const mostCachedPaths = 1024
 // It is for one goroutine.
 type Flattener struct {
 	Options Options
-	// Arrived is that member of the last line, without its quotes. No body has it.
-	Arrived []byte
+	// Arrived and Imported are those members of the last line, without quotes. No body has them.
+	Arrived, Imported []byte
 
 	tokens       jsontext.Decoder
 	roles        map[string]Role
@@ -36,7 +36,8 @@ func (f *Flattener) Body(line []byte) ([]byte, error) {
 	var unknown strangers
 	number := 0
 	plain := len(f.Options.Rename) == 0
-	f.body, f.fields, f.Arrived = append(f.body[:0], '{'), f.fields[:0], f.Arrived[:0]
+	f.body, f.fields = append(f.body[:0], '{'), f.fields[:0]
+	f.Arrived, f.Imported = f.Arrived[:0], f.Imported[:0]
 	err := f.eachMember(line, func(path []byte, value jsontext.Value) {
 		number++
 		top, _, _ := bytes.Cut(path, []byte("."))
@@ -44,6 +45,8 @@ func (f *Flattener) Body(line []byte) ([]byte, error) {
 		role, known := f.role(path)
 		if string(path) == ArrivedName && f.Options.Name(role) == ArrivedName && isExported(line) { // whose field of that name is in the group
 			role = Arrived
+		} else if string(path) == ImportedName && isExported(line) {
+			role, known = Imported, true
 		}
 		if known {
 			f.put(role, value)
@@ -86,6 +89,9 @@ func (f *Flattener) put(role Role, value jsontext.Value) {
 		return
 	} else if role == Arrived {
 		f.Arrived = append(f.Arrived[:0], bytes.Trim(value, `"`)...)
+		return
+	} else if role == Imported {
+		f.Imported = append(f.Imported[:0], bytes.Trim(value, `"`)...)
 		return
 	}
 	to := &f.body

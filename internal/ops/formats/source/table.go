@@ -20,10 +20,14 @@ const (
 	Ignored
 	Unnamed // must stay empty, as after a separator at the end of each line
 	Arrived
+	Imported
 )
 
 // ArrivedName is that of the column which says when a row was sent.
 const ArrivedName = "arrived"
+
+// ImportedName is that of an export's column which says that a row was imported. In any other file it is an ordinary name.
+const ImportedName = "imported"
 
 var namedRoles = map[string]Role{"id": ID, "type": Type, "time": Time, "hashed": Hashed, "export_note": Note}
 
@@ -120,6 +124,11 @@ func (o Options) Name(role Role) string {
 	return ""
 }
 
+// hasGroupedFields reports that a table has its fields as an export writes them, so that a bare name is no field's.
+func hasGroupedFields(names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "fields.") })
+}
+
 // TypeAdvice is for rows without a type.
 const TypeAdvice = "pass --type TYPE if all rows have the same, or --column NAME=type"
 
@@ -135,6 +144,8 @@ func (o Options) columns(names []string) ([]Column, error) {
 			role, known = named, true
 		} else if name == ArrivedName && o.Name(role) == name && slices.Contains(names, "fields."+name) {
 			role = Arrived
+		} else if name == ImportedName && hasRole(names, Hashed) && (!known || hasGroupedFields(names)) {
+			role, known = Imported, true
 		}
 		if !known {
 			unknown.add(name, i+1)

@@ -46,9 +46,12 @@ func anyRows(r *rand.Rand, variety int) (rows []byte) {
 		}
 		if stamp := (event.Stamp{Arrived: int64(anyNumber(r, variety))}); r.IntN(3) == 0 {
 			stamp.Origin = event.Origin{Incarnation: anyNumber(r, variety), Backup: anyNumber(r, variety), Round: int64(anyNumber(r, variety))}
+			stamp.Imported = r.IntN(2) == 0
 			encoded = stamp.Append(encoded, 0)
 		} else if stamp.Live = stamp.Arrived%2 == 0; stamp.Live {
 			encoded = stamp.Append(encoded, 0)
+		} else if r.IntN(2) == 0 {
+			encoded = event.Stamp{Imported: true}.Append(encoded, 0)
 		}
 		rows = event.AppendRow(rows, event.RowFlags(r.IntN(4)), event.GroupMask(anyNumber(r, variety)), encoded)
 	}

@@ -18,7 +18,7 @@ type shape struct {
 }
 
 // What a stored shape's rows may have.
-const withCall, withStamp, withOrigin, withLiveStamp = 1, 2, 4, 8
+const withCall, withStamp, withOrigin, withLiveStamp, withImportedStamp = 1, 2, 4, 8, 16
 
 func (s *shape) hash() uint64 {
 	f := &s.form
@@ -31,7 +31,8 @@ func (s *shape) append(dst []byte) []byte {
 	dst = codec.AppendUvarints(dst, uint64(f.Identifiers), uint64(f.Integers), uint64(f.Labels), uint64(f.Version))
 	dst = binary.AppendUvarint(append(dst, f.Type), uint64(s.groups))
 	restored := f.Origin != event.Origin{}
-	with := entry.Flag(s.hasCall)*withCall | entry.Flag(f.Stamped)*withStamp | entry.Flag(restored)*withOrigin | entry.Flag(f.Live)*withLiveStamp
+	with := entry.Flag(s.hasCall)*withCall | entry.Flag(f.Stamped)*withStamp | entry.Flag(restored)*withOrigin | entry.Flag(f.Live)*withLiveStamp |
+		entry.Flag(f.Imported)*withImportedStamp
 	dst = append(dst, byte(s.flags), byte(s.idForm), byte(with))
 	if restored {
 		return f.Origin.Append(dst)
@@ -46,6 +47,7 @@ func readShape(r *codec.Reader) shape {
 	}
 	s, with := shape{form: form, groups: event.GroupMask(r.Uvarint()), flags: event.RowFlags(r.Byte()), idForm: idForm(r.Byte())}, r.Byte()
 	s.hasCall, s.form.Stamped, s.form.Live = with&withCall != 0, with&withStamp != 0, with&withLiveStamp != 0
+	s.form.Imported = with&withImportedStamp != 0
 	if with&withOrigin != 0 {
 		s.form.Origin = event.ReadOrigin(r)
 	}
