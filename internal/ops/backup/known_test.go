@@ -9,11 +9,10 @@ import (
 	"example.com/velocity/internal/testing/knownbug"
 )
 
-// eraseCard gives a cluster a tombstone for the card of send, and returns its time.
-func (r *regions) eraseCard(s *site) int64 {
+// eraseCard gives a cluster a tombstone for the card of send.
+func (r *regions) eraseCard(s *site) {
 	tombstone := event.Tombstone{Mark: s.Hasher.Marker().Mark(s.Hasher.Identifier([]byte("card"))), At: r.now()}
 	s.EditMap(func(m *cluster.Map) { m.SetTombstones(m.Tombstones.With(tombstone.Append(nil))) })
-	return tombstone.At
 }
 
 func TestKnownBugEventsCannotMoveToAnotherSecret(t *testing.T) {

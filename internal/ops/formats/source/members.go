@@ -85,12 +85,13 @@ func (f *Flattener) role(path []byte) (Role, bool) {
 }
 
 func (f *Flattener) put(role Role, value jsontext.Value) {
-	if role == Ignored || value.Kind() == 'n' {
+	switch {
+	case role == Ignored || value.Kind() == 'n':
 		return
-	} else if role == Arrived {
+	case role == Arrived:
 		f.Arrived = append(f.Arrived[:0], bytes.Trim(value, `"`)...)
 		return
-	} else if role == Imported {
+	case role == Imported:
 		f.Imported = append(f.Imported[:0], bytes.Trim(value, `"`)...)
 		return
 	}
