@@ -61,7 +61,7 @@ func (c *salvageCommand) Run(ctx context.Context) error {
 func checkOwnDataFolder(dir string) error {
 	info, err := os.Stat(filepath.Join(dir, "shards"))
 	if err != nil {
-		return fmt.Errorf("%s isn't a node's data folder: %w", dir, err)
+		return fmt.Errorf("%s isn't a node's data folder, or that node runs as another user: %w", dir, err)
 	}
 	if user := int(info.Sys().(*syscall.Stat_t).Uid); user != os.Geteuid() {
 		return fmt.Errorf("the node in %s runs as user %d; run this command as that user", dir, user)

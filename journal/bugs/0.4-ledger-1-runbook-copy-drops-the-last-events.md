@@ -8,4 +8,4 @@
 
 **Fix.** The runbook copies `wal` into each kept folder, and the hand-back reads its shard's records from there. A copy without it can't be told from a log that had no such writes.
 
-**Test.** `sim.LastWritesAreLoadedAsTheRunbookSays` failed before.
+**Test.** `sim.LastWritesThatWereCopiedByHandAreLoaded` failed before. [`velocity salvage`](../salvage.md) has since replaced the copying.
