@@ -174,8 +174,7 @@ func (m *amender) finishAmendment(a *amendment, residents *batching) {
 		m.corrector.staleKeys = residents.stale
 		m.corrector.SetRules(m.setting.Rules, m.setting.Unamended.Erasures, false)
 		m.judge.Renew()
-		m.workers.Amended(m.setting)
-		residents.correct(end)
+		residents.followAmendedRuns(end)
 	}, done: func() {
 		r := m.recomputer
 		r.owed = nil

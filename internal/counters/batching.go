@@ -126,6 +126,20 @@ func (g *batching) deal(rules *record.Rules, piece *stream.Piece) {
 	}
 }
 
+// followAmendedRuns is correct, as the first command with those runs. A touch that is still waiting would take a key's uncorrected
+// record together with the amended record of its erased member, and find no reason for a flag.
+//
+// So such a touch is flagged if its key is listed. If the keys have outgrown their list, the reset lets it end under the former runs.
+func (g *batching) followAmendedRuns(done func()) {
+	if g.all.filter == nil {
+		g.c.workers.Amended(g.c.setting, func(key event.Hash) bool {
+			_, listed := g.batchOf[key]
+			return listed
+		})
+	}
+	g.correct(done)
+}
+
 // correct starts on the first batch at once, and calls done once the last has been made.
 func (g *batching) correct(done func()) {
 	if g.batches == nil {

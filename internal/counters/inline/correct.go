@@ -71,13 +71,14 @@ func (rs *residents) correct(t *touch) {
 	}
 }
 
-// Amended follows the publishing of runs that an erasure has changed. They have records that no row has touched, so absent keys
-// are sought in all of them. They no longer show why a stale key is flagged, which the touches that wait don't know either.
-func (c *WorkerPool) Amended(s *Setting) {
+// Amended must be the first command with runs that an erasure has changed. They have records that no row has touched, so absent keys
+// are sought in all of them. They no longer show why a key is flagged, so the touches that wait on the changed keys are told.
+// Any thread may call changed.
+func (c *WorkerPool) Amended(s *Setting, changed func(key event.Hash) bool) {
 	c.onEach(s, func(w *worker) {
 		w.evicted.forgottenThrough = w.Runs.Through()
 		for key, q := range w.queues.byKey {
-			if _, stale := s.Unamended.stale[key]; stale {
+			if changed(key) {
 				q.overtake()
 			}
 		}

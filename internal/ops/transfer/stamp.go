@@ -14,6 +14,9 @@ import (
 // Before version.Third it can only say that a recent one arrives when it is logged. Otherwise that would pass for an earlier release's
 // live event, which arrived at its own time.
 func stampImported(m *cluster.Map, events [][]byte, now time.Time) {
+	if m.Active.Retired() { // release 0.4 may still have to read the logs
+		return
+	}
 	stamp := event.Stamp{Arrived: event.WhenLogged, Imported: m.Active >= version.Third}
 	recent := now.Add(-futureLimit).UnixMilli() // a leader's clock may be behind
 	size := len(events)
