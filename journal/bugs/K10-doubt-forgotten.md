@@ -13,6 +13,9 @@ A failed repair stays pending, and may be repeated from any step. The doubt's no
 
 **Cost.** One empty file for each finding. A doubted replica that restarts audits itself again before it answers.
 
-**What is left.** The note is written by a job, just after the finding. A kill before that is like one before the comparison ended. A disk that can't make even an empty file gets no note, and the node logs that.
+**A disk that refuses the note.** Until 0.6 a restart then forgot the finding, as did a kill before the job that writes it. Now each of the three findings is first a bit in the witness.
+We first meant to give each shard a word there. In a witness that 0.5 made, that would lie in a hole, and touching one on a full tmpfs kills the process. The bits fit into the rest of the last page that 0.5 wrote. That release never reads them, so they need no cluster version.
 
-**Tests.** `sim.ADoubtOutlastsARestart`, `sim.APendingRepairOutlastsARestart` and `files.ARepairOutlastsAnOpeningThatFails` all failed before the fix.
+**What is left.** A reboot forgets a finding whose note the disk has refused. The next comparison finds it again.
+
+**Tests.** `sim.ADoubtOutlastsARestart`, `sim.APendingRepairOutlastsARestart` and `files.ARepairOutlastsAnOpeningThatFails` all failed before the fix. The first two now run once with only the note, and once with only the witness.

@@ -12,9 +12,11 @@ import (
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/storage/smallfile"
 	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/storage/witness"
 )
 
 // A restart mustn't trust what the process before it had found wrong. So each finding leaves a note, which is an empty file.
+// The witness has each finding at once, since the disk may be slow to take the note, or refuse it.
 const (
 	wrongViewsNote = "views.wrong" // in the replica's folder, until the repair
 	wrongLogNote   = "log.wrong"   // likewise
@@ -45,17 +47,19 @@ func (r *Repair) putBack(failed Repair) {
 
 // NoteRepair has the pending repair outlast the process. The next opening waits for that.
 func (o *Opener) NoteRepair() {
-	s, note := o.latest, wrongViewsNote
+	s, note, finding := o.latest, wrongViewsNote, witness.WrongViews
 	if s == nil || o.opening || !o.Repair.DropViews && !o.Repair.SetLogAside {
 		return
 	} else if o.Repair.SetLogAside && !o.Repair.KeepLog {
-		note = wrongLogNote
+		note, finding = wrongLogNote, witness.WrongLog
 	}
+	o.Findings.Note(finding)
 	s.leaveNote(filepath.Join(s.Dir, note), func() bool { return o.latest != s })
 }
 
 // NoteDoubt has the views stay in doubt over a restart.
 func (s *Set) NoteDoubt() {
+	s.Findings.Note(witness.DoubtedViews)
 	s.leaveNote(filepath.Join(s.Path(ViewsFolder), doubtNote), func() bool { return s.closed })
 }
 
@@ -70,14 +74,17 @@ type Notes struct{ Doubted, Copied bool }
 // ReadNotes blocks.
 func (s *Set) ReadNotes() (Notes, error) {
 	names, err := s.FS.List(s.Path(ViewsFolder))
-	return Notes{slices.Contains(names, doubtNote), slices.Contains(names, copiedNote)}, err
+	return Notes{slices.Contains(names, doubtNote) || s.Findings.Has(witness.DoubtedViews), slices.Contains(names, copiedNote)}, err
 }
 
 // EndDoubt removes the views' notes, and then calls done on the loop. One that stays costs only another audit.
 func (s *Set) EndDoubt(done func()) {
 	s.Jobs.Run(host.Urgent, func() error {
 		return errors.Join(s.FS.RemoveAll(filepath.Join(s.Path(ViewsFolder), doubtNote)), s.FS.RemoveAll(filepath.Join(s.Path(ViewsFolder), copiedNote)))
-	}, func(error) { done() })
+	}, func(error) {
+		s.Findings.Drop(witness.DoubtedViews)
+		done()
+	})
 }
 
 func (s *Set) leaveNote(path string, tooLate func() bool) {
@@ -88,18 +95,30 @@ func (s *Set) leaveNote(path string, tooLate func() bool) {
 	note.Set(true)
 }
 
+// listWithNotes lists the replica's folder as if it had taken every note of a repair. It blocks.
+func (s *Set) listWithNotes() ([]string, error) {
+	names, err := s.FS.List(s.Dir)
+	if s.Findings.Has(witness.WrongViews) {
+		names = append(names, wrongViewsNote)
+	}
+	if s.Findings.Has(witness.WrongLog) {
+		names = append(names, wrongLogNote)
+	}
+	return names, err
+}
+
 var errNotedWrong = fmt.Errorf("%w: an earlier process found that of the log, and stopped before it had set it aside", vfs.ErrDamaged)
 
 // hasWrongLog reports that a note speaks against a log of events. The replica must then plan the repair itself, since its
 // unlogged writes go with that log. It blocks.
 func (s *Set) hasWrongLog() bool {
-	names, _ := s.FS.List(s.Dir) // the repair meets any lasting error
+	names, _ := s.listWithNotes() // the repair meets any lasting error
 	return s.Shard != cluster.Control && slices.Contains(names, wrongLogNote) && slices.Contains(names, string(LogFolder))
 }
 
 // repairFolders carries out a repair, and any that has been noted. It may be repeated after a failure at any step. It blocks.
 func (s *Set) repairFolders(repair Repair) error {
-	names, err := s.FS.List(s.Dir)
+	names, err := s.listWithNotes()
 	if err != nil {
 		return err
 	}
@@ -117,11 +136,15 @@ func (s *Set) repairFolders(repair Repair) error {
 			err = s.FS.Rename(s.Path(LogFolder), s.Path(SetAsideFolder))
 		}
 	}
-	if err := cmp.Or(err, s.FS.SyncDir(s.Dir)); err != nil || len(notes) == 0 {
+	if err := cmp.Or(err, s.FS.SyncDir(s.Dir)); err != nil {
 		return err
 	}
+	s.Findings.Clear()
+	if len(notes) == 0 {
+		return nil
+	}
 	for _, note := range notes {
-		err = errors.Join(err, s.FS.Remove(filepath.Join(s.Dir, note)))
+		err = errors.Join(err, s.FS.RemoveAll(filepath.Join(s.Dir, note)))
 	}
 	return errors.Join(err, s.FS.SyncDir(s.Dir))
 }
@@ -147,5 +170,6 @@ func (c *Config) Delete() error {
 			return err
 		}
 	}
+	c.Findings.Clear()
 	return nil
 }

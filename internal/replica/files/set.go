@@ -15,6 +15,7 @@ import (
 	"example.com/velocity/internal/storage/space"
 	"example.com/velocity/internal/storage/tombstones"
 	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/storage/witness"
 )
 
 // A Folder is one of those in a replica's own.
@@ -52,6 +53,8 @@ type Config struct {
 	LogFile   int64        // the size of one of the log's files
 	LongJob   *atomic.Bool // set while one of the node's replicas reads much of its log
 	Logger    *slog.Logger
+	// Findings, in the node's witness, stand in for notes that the disk hasn't taken.
+	Findings witness.Findings
 	// Failed reports, on the loop, a fault that a job has met in the files that are open.
 	Failed func(Fault, error)
 }

@@ -23,6 +23,7 @@ type memory struct {
 	anchor, forgot   atomic.Uint64
 	buffers          [2]bufferState
 	shards           [cluster.MaxShards]storedRecord
+	findings         storedFindings
 }
 
 // A Witness is safe for concurrent use, as long as each shard has one writer at a time.
@@ -51,6 +52,7 @@ func (w *Witness) SetWALEnd(pos uint64) { w.memory.walEnd.Store(pos) }
 func (w *Witness) Clear() {
 	for id := range w.memory.shards {
 		w.SetStanding(uint16(id), Unknown)
+		w.Findings(uint16(id)).Clear()
 	}
 	w.memory.forgot.Store(0)
 	w.SetWALStart(0)
