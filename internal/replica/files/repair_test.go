@@ -17,6 +17,7 @@ import (
 	"example.com/velocity/internal/storage/simfs"
 	"example.com/velocity/internal/storage/smallfile"
 	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/storage/witness"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -100,5 +101,24 @@ func TestAHalfDeletedReplicaDoesNotPassForMoreThanItIs(t *testing.T) {
 		if err := cmp.Or(c.Delete(), c.Delete()); err != nil || has(c.Dir) {
 			t.Errorf("deleting it again gave %v, and left %v", err, disk.Files(c.Dir))
 		}
+	}
+}
+
+func TestAWrongLogThatOnlyTheWitnessKnowsOfIsNotOpened(t *testing.T) {
+	f := newFixture(t, 1)
+	f.opener.Findings = witness.InMemory().Findings(1)
+	f.opener.Findings.Note(witness.WrongLog)
+	f.opener.Close()
+	var refusal error
+	f.opener.Open(&cluster.Map{ID: "test"}, nil, func(_ *Set, _ Fault, err error) {
+		refusal = err
+		f.opener.Close()
+	})
+	if f.Run(time.Second); !errors.Is(refusal, errNotedWrong) {
+		t.Errorf("the opening ended with %v", refusal)
+	}
+	f.opener.Repair.SetLogAside = true
+	if f.open(); f.set.Log.Last() != 0 || f.opener.Findings.Has(witness.WrongLog) {
+		t.Error("the repair has left the log, or the finding")
 	}
 }
