@@ -1,6 +1,6 @@
 # An observer that answers after the resume
 
-**Problem.** A resume waits at most 15 s for [observers](observers.md). One that returned later still had the proof that the disks had gone back, and nobody used it. On four real nodes a count stayed `ok` 5 for 25 events.
+**Problem.** [Until 0.6](waiting-for-observers.md), a resume waited at most 15 s for [observers](observers.md). One that returned later still had the proof that the disks had gone back, and nobody used it. On four real nodes a count stayed `ok` 5 for 25 events.
 
 | option | outcome |
 | --- | --- |

@@ -8,7 +8,7 @@ The answer is an ordinary reminder, so the verdict is the one that a peer's beat
 | choice | options | why |
 | --- | --- | --- |
 | who observes | the control shard; two nodes for each shard; **the next four in the map** | The control shard may be on the very disks that went back, and would log every node's progress. Four links a node leave two nodes outside any shard |
-| how long a resume waits | not at all; for ever; **15 s** | Without a wait the answer races the resume. With no end, three nodes of four couldn't serve after a power cut until the fourth did, or an operator accepted a risk. That is far likelier than the fault itself, and breaks a promise |
+| how long a resume waits | not at all; for ever; **15 s**, [until 0.6](waiting-for-observers.md) | Without a wait the answer races the resume. With no end, three nodes of four couldn't serve after a power cut until the fourth did, or an operator accepted a risk. That is far likelier than the fault itself, and breaks a promise |
 | for how many | one; all; **all for 2 s, then one** | One may have lost its own disk, and one may be gone. The 2 s always pass, since an older map [may lack some](bugs/0.4-resume-1-old-snapshot-knows-no-observers.md) |
 
 We first waited 30 s. `AShardResumesWithoutAFormerHolderThatNoReplicaReliesOn` allows a resume 20 s with the fourth node off, and failed.

@@ -33,7 +33,24 @@ func (n shardHost) AwaitsObservers(id cluster.ShardID) bool {
 	if n.Map().Founded && n.calls.justStarted() { // an older copy's map may be from before they joined
 		return true
 	}
-	return n.teller.Awaits(slices.DeleteFunc(n.possibleObservers(), func(other cluster.NodeID) bool { return !n.isOutside(id, other) }))
+	return n.teller.ExpectsAnswers() && len(n.silentObservers(id)) > 0
+}
+
+// MissingObservers leaves out the drained ones, which an operator may have switched off.
+func (n shardHost) MissingObservers(id cluster.ShardID) []cluster.NodeID {
+	m := n.Map()
+	return slices.DeleteFunc(n.silentObservers(id), func(other cluster.NodeID) bool {
+		return m.Node(other).Leaving != cluster.Staying
+	})
+}
+
+// silentObservers returns the observers outside a shard, unless one of them has answered since the node started.
+func (n *Node) silentObservers(id cluster.ShardID) []cluster.NodeID {
+	outside := slices.DeleteFunc(n.possibleObservers(), func(other cluster.NodeID) bool { return !n.isOutside(id, other) })
+	if slices.ContainsFunc(outside, n.teller.Answered) {
+		return nil
+	}
+	return outside
 }
 
 func (n *Node) sendWords(kind byte, to cluster.NodeID, words []trust.Word) {

@@ -60,7 +60,8 @@ type beat struct {
 	accepted               bool // it has an operator's acceptance of risk
 	unconfirmed            bool // it has restarted, and neither votes nor serves until its peers have answered
 	unwitnessed            bool // its disk may be an older copy, as after a reboot
-	unobserved             bool // its disk may be an older copy, and its observers have yet to answer
+	unobserved             bool // its disk may be an older copy, and its observers may be about to answer
+	missesObservers        bool // its disk may be an older copy, and it needs an observer's answer however long that takes
 	timely                 bool // a majority agrees with its clock
 	storesNothing          bool // as in a Condition
 	slowDisk               bool // a write of its log has lately taken long
@@ -73,7 +74,7 @@ func (b *beat) flags() []*bool {
 	return []*bool{
 		&b.held, &b.seated, &b.serving, &b.voter, &b.leading, &b.follows, &b.led, &b.blank, &b.damaged, &b.releases, &b.prompt,
 		&b.shortOfMemory, &b.asksForReplica, &b.handedOver, &b.accepted, &b.unconfirmed, &b.timely, &b.storesNothing, &b.unobserved,
-		&b.slowDisk, &b.retiredFlag, &b.unwitnessed,
+		&b.slowDisk, &b.retiredFlag, &b.unwitnessed, &b.missesObservers,
 	}
 }
 
@@ -190,6 +191,8 @@ func (b *beats) describe() beat {
 		timely: b.elections.clock.trusted(now, b.Host.Wall()), storesNothing: condition.StoresNothing,
 		unwitnessed: b.disk.MayBeOlder(), unobserved: b.disk.MayBeOlder() && b.owner.AwaitsObservers(), slowDisk: b.elections.diskIsSlow(),
 		mapVersion: b.Node.Map().Version, tombstones: uint64(b.Node.Map().Erased.Count), recounted: uint64(b.Amended),
+
+		missesObservers: b.disk.MayBeOlder() && len(b.owner.MissingObservers()) > 0,
 	}
 }
 

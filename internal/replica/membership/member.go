@@ -28,8 +28,11 @@ type Owner interface {
 	DiskHealthy() bool
 	// KnownNew reports that the cluster is still being founded, so that a shard may start from empty disks.
 	KnownNew() bool
-	// AwaitsObservers reports that nodes outside the shard have yet to say how far they knew the disk to be.
+	// AwaitsObservers reports that the node has just started, and that nodes outside the shard may be about to say how far
+	// they knew the disk to be. It ends by itself. Even a resume whose risk is accepted waits for that.
 	AwaitsObservers() bool
+	// MissingObservers returns the nodes outside the shard of which one must say so, unless an operator accepts the risk.
+	MissingObservers() []cluster.NodeID
 	// DocumentVersion is that of the definitions, or of the map, in the log.
 	DocumentVersion() uint64
 	// Condition returns what peers are told of the replica's files and memory.

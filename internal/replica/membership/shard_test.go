@@ -246,3 +246,5 @@ func (m testMachine) Stalled() bool             { return m.n.View().Stalled() }
 
 func (*testNode) DocumentVersion() uint64 { return 0 }
 func (*testNode) AwaitsObservers() bool   { return false }
+
+func (*testNode) MissingObservers() []cluster.NodeID { return nil }
