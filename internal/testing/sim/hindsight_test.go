@@ -18,6 +18,16 @@ func newStageOfFour(t *testing.T, active version.Cluster) *stage {
 	return s
 }
 
+// A resume waits for a drained observer only 15 s.
+func newStageWithADrainedObserver(t *testing.T, active version.Cluster) *stage {
+	t.Helper()
+	s := newStageOfFour(t, active)
+	drain(s.spare)
+	s.Run(2 * time.Second)
+	s.mustAwait("the drain", func() bool { return len(s.spare.node.Status().Shards) == 0 })
+	return s
+}
+
 // resumeBeforeTheObserver starts the shard's nodes, and the fourth only once they serve.
 func (s *stage) resumeBeforeTheObserver() {
 	s.Run(longestRequest)
@@ -43,7 +53,7 @@ func TestAnObserverThatReturnsLateHasTheLossFlagged(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := newStageOfFour(t, c.active)
+			s := newStageWithADrainedObserver(t, c.active)
 			c.rollBack(s, t)
 			s.resumeBeforeTheObserver()
 			s.ledger.forfeitFrom(0)
@@ -58,7 +68,7 @@ func TestAnObserverThatReturnsLateHasTheLossFlagged(t *testing.T) {
 
 func TestALateObserverFlagsNothingForOneOlderDisk(t *testing.T) {
 	t.Parallel()
-	s := newStageOfFour(t, version.Second)
+	s := newStageWithADrainedObserver(t, version.Second)
 	s.followers[0].disk = s.rollBackUnseen(t)[0]
 	if s.resumeBeforeTheObserver(); len(s.newestMap().Losses) > 0 {
 		t.Errorf("the losses are %+v", s.newestMap().Losses)
@@ -67,7 +77,7 @@ func TestALateObserverFlagsNothingForOneOlderDisk(t *testing.T) {
 
 func TestALateObserverDoesNotReopenAnAcceptedLoss(t *testing.T) {
 	t.Parallel()
-	s := newStageOfFour(t, version.Second)
+	s := newStageWithADrainedObserver(t, version.Second)
 	s.leader.cutPower()
 	for range 50 {
 		s.traffic.mustRecord(t, s.callers[0])
@@ -96,6 +106,8 @@ func TestARiskThatIsAcceptedWhileAResumeOnlyListensCostsNothing(t *testing.T) {
 	s.startHolders()
 	s.Run(time.Second)
 	defer s.operator.keepAccepting()()
+	s.Run(10 * time.Second)
+	s.spare.start()
 	if s.mustAwait("the resume", s.leader.serves); s.newestMap().Risks() != (cluster.Risks{}) {
 		t.Errorf("the cluster has taken a risk, with the losses %+v", s.newestMap().Losses)
 	}

@@ -1,40 +1,13 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/testing/knownbug"
-	"example.com/velocity/internal/testing/must"
 )
-
-func TestKnownBugARestartForgetsADoubtThatCouldNotBeSaved(t *testing.T) {
-	t.Parallel()
-	w := comparingWorld(t)
-	odd, refused := w.machines[0], "doubted"
-	odd.refuseFiles(&refused)
-	w.machines[2].kill()
-	id := odd.falsifyViews(t)
-	odd.config.LongJob.Store(true) // so that its audit waits
-	odd.awaitDifferences(t, id, 1)
-	w.Run(time.Second)
-	for _, m := range w.machines {
-		m.restartToCompareSeldom()
-	}
-	w.awaitHealth("after the restarts")
-	if w.awaitQuiet(); len(w.report.Broken) > 0 {
-		t.Fatal(w.report.Broken)
-	}
-	var wrong error
-	if must.Succeed(t, w.examiner.audit()); len(w.report.Broken) > 0 {
-		wrong, w.report.Broken = errors.New("a replica serves with counts that differ from its log"), nil
-	}
-	knownbug.Shows(t, "a doubt that was never saved", wrong)
-	odd.loseDisk()
-}
 
 func TestKnownBugAnErasedIdentifierNeedsEveryShard(t *testing.T) {
 	t.Parallel()

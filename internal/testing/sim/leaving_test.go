@@ -16,7 +16,7 @@ import (
 func TestAShardResumesWithoutAFormerHolderThatNoReplicaReliesOn(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
-		s := newStageOf(t, Options{Seed: 1 + seed, Seats: 3, Nodes: 4, Shards: 1})
+		s := newStageOf(t, Options{Seed: 1 + seed, Seats: 3, Nodes: 5, Shards: 1}) // one is left to observe
 		former, holders := s.followers[0], []*machine{s.leader, s.followers[1], s.spare}
 		s.moveToSpare(former)
 		s.awaitUnsettled(s.leader.id)
@@ -39,8 +39,10 @@ func TestAShardResumesWithoutAFormerHolderThatNoReplicaReliesOn(t *testing.T) {
 		for _, m := range s.machines {
 			m.cutPower()
 		}
-		for _, m := range holders {
-			m.start()
+		for _, m := range s.machines {
+			if m != former {
+				m.start()
+			}
 		}
 		serves := func() bool {
 			r := s.spare.node.Replica(0)

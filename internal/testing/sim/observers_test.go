@@ -3,9 +3,11 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/storage/simfs"
 )
 
@@ -46,23 +48,67 @@ func TestRuleANodeOutsideTheShardFindsOutOlderDisks(t *testing.T) {
 	}
 }
 
-func TestAShardResumesThoughNoOtherNodeReturns(t *testing.T) {
+// mustWaitForTheObserver has the shard's nodes run alone for far longer than any timer of theirs.
+func (s *stage) mustWaitForTheObserver(t *testing.T) {
+	t.Helper()
+	s.network.hindered = nil
+	s.startHolders()
+	if s.RunUntil(s.leader.serves, 2*time.Minute) {
+		t.Fatal("the shard has resumed without its observer")
+	}
+	want := fmt.Sprintf("n%d to return, or `velocity accept-risk`", s.spare.id)
+	if waitsFor := s.leader.node.Replica(0).Status().WaitingFor; !strings.HasPrefix(waitsFor, want) {
+		t.Errorf("the shard waits for %q", waitsFor)
+	}
+}
+
+func TestOlderDisksWaitForAnObserverThatStaysDown(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3)
+	right := s.rollBackUnseen(t)
+	s.mustWaitForTheObserver(t)
+	s.mustAskAnOperator(t, right)
+}
+
+func TestAnObserversReturnEndsTheWaitAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	s, story := newStageOfFour(t, 0), new(strings.Builder)
+	s.traffic.mustRecord(t, s.callers[0])
+	for _, m := range s.machines {
+		m.cutPower()
+	}
+	s.Story = story
+	s.mustWaitForTheObserver(t)
+	if line := fmt.Sprintf(`node=%d shard=0 waiting_for="n%d to return`, s.leader.id, s.spare.id); strings.Count(story.String(), line) != 1 {
+		t.Errorf("the log should say once what the shard waits for:\n%s", story)
+	}
+	s.spare.start()
+	if s.mustAwait("the resume", s.leader.serves); s.newestMap().Risks() != (cluster.Risks{}) {
+		t.Errorf("the cluster has taken a risk, with the losses %+v", s.newestMap().Losses)
+	}
+}
+
+func TestAResumeWithoutItsObserverTakesAnAcceptedRiskAndIsFlagged(t *testing.T) {
+	t.Parallel()
+	s := newStageOfFour(t, 0)
+	s.rollBackUnseen(t)
+	s.mustWaitForTheObserver(t)
+	s.ledger.forfeitFrom(0)
+	s.operator.accept(s.leader)
+	s.callers[0].reachOnly(s.machines...)
+	s.mustCallNothingOK(t)
+	s.bringAllBack()
+	s.operator.acceptLoss()
+}
+
+func TestAShardResumesThoughItsDrainedObserverStaysDown(t *testing.T) {
+	t.Parallel()
+	s := newStageWithADrainedObserver(t, 0)
 	for _, m := range s.machines {
 		m.cutPower()
 	}
 	s.startHolders()
 	s.mustAwait("the resume", s.leader.serves)
-}
-
-func TestKnownBugOlderDisksAfterARebootWhoseObserversStayDown(t *testing.T) {
-	s := newStage(t, 3)
-	s.rollBackUnseen(t)
-	isolate(s.spare)
-	s.startHolders()
-	s.Run(time.Minute)
-	s.showsLostEvent(t, "older disks whose observers stay down")
-	s.Ruin = true // the observer may yet find them out
 }
 
 // The observers have forgotten, so the shard resumes with no accepted risk.
@@ -72,7 +118,7 @@ func TestRuleATakerThatGoesBackUnobservedIsBackfilled(t *testing.T) {
 	r.finish()
 	for _, m := range r.machines {
 		m.kill()
-		m.remove(t, dataDir+"/observed*")
+		r.forgetObserved(m)
 		m.start()
 	}
 	r.acceptLossOf(r.taker, older...)

@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,11 +13,13 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/node/observing"
 	"example.com/velocity/internal/storage/simfs"
 )
 
 // resumeUnobserved cuts all power, and has some machines resume alone, from copies that lack what happened between.
 func (w *world) resumeUnobserved(older []*machine, between func()) {
+	observer := w.lastUndrainedBut(older)
 	for _, m := range older {
 		m.backups = []*simfs.FS{m.disk.Clone()}
 	}
@@ -25,12 +30,37 @@ func (w *world) resumeUnobserved(older []*machine, between func()) {
 	for _, m := range w.machines {
 		m.cutPower()
 	}
+	if observer != nil { // the resume needs one, so this one has forgotten
+		w.forgetObserved(observer)
+		observer.start()
+		defer observer.cutPower()
+	}
 	w.ledger.forfeitFrom(0)
 	for _, m := range older {
 		m.rollBack()
 		m.debts = nil
 	}
 	w.startAndAwait(older)
+}
+
+func (w *world) lastUndrainedBut(others []*machine) *machine {
+	for _, m := range slices.Backward(w.machines) {
+		if n := w.newestMap().Node(m.id); n != nil && n.Leaving == cluster.Staying && !slices.Contains(others, m) {
+			return m
+		}
+	}
+	return nil
+}
+
+// forgetObserved deletes what a stopped node knows of others' logs.
+func (w *world) forgetObserved(m *machine) {
+	for _, path := range m.disk.Files(dataDir) {
+		if strings.HasPrefix(path, filepath.Join(dataDir, observing.File)) {
+			if err := errors.Join(m.disk.Remove(path), m.disk.SyncDir(dataDir)); err != nil {
+				w.broke("%v", err)
+			}
+		}
+	}
 }
 
 func (w *world) startAndAwait(machines []*machine) {
@@ -98,7 +128,7 @@ func TestALateObserverIsHeardAfterRestarts(t *testing.T) {
 		for name, stop := range map[string]func(*machine){"kill": (*machine).kill, "power cut": (*machine).cutPower} {
 			t.Run(fmt.Sprint(name, older), func(t *testing.T) {
 				t.Parallel()
-				s := newStageOfFour(t, version.Second)
+				s := newStageWithADrainedObserver(t, version.Second)
 				if right := s.rollBackUnseen(t); older == 1 {
 					s.followers[0].disk = right[0]
 				} else {
