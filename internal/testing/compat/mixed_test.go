@@ -1,0 +1,89 @@
+package compat
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/testing/devtest"
+	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
+)
+
+// eachMix runs a test on a cluster of the last release whose first node runs one release, and whose others run the other.
+// An operator uses the first node's release.
+func eachMix(t *testing.T, test func(t *testing.T, s shop, binary string)) {
+	last, own := devtest.LastRelease.Binary(t), devtest.Binary(t)
+	for name, binaries := range map[string][2]string{"one node is upgraded": {own, last}, "one node is not": {last, own}} {
+		t.Run(name, func(t *testing.T) {
+			s := openShop(t, devcluster.Options{Binary: last, Shards: 2}, false)
+			s.payAndErase(last)
+			s.underLoad(func() {
+				s.roll(binaries[0], s.Nodes[0])
+				s.roll(binaries[1], s.Nodes[1:]...)
+			})
+			test(t, s, binaries[0])
+			s.underLoad(func() {})
+			s.checkCounts()
+		})
+	}
+}
+
+func (s shop) try(binary string, args ...string) (output []byte, _ error) {
+	command := exec.CommandContext(devtest.Context(s.t), binary, append(args, "--addr", s.Nodes[0].Addr)...)
+	command.Env = append(command.Environ(), "XDG_CACHE_HOME="+s.t.TempDir())
+	return command.CombinedOutput()
+}
+
+func loseDisk(t *testing.T, n *devcluster.Node) {
+	t.Helper()
+	n.Kill()
+	must.Succeed(t, n.ForgetWitness())
+	must.Succeed(t, os.RemoveAll(n.DataDir))
+}
+
+func TestAnEmptiedNodeCatchesUpBesideTheLastRelease(t *testing.T) {
+	t.Parallel()
+	eachMix(t, func(t *testing.T, s shop, _ string) {
+		s.underLoad(func() {
+			loseDisk(t, s.Nodes[0])
+			devtest.Restart(t, s.Nodes[0])
+		})
+	})
+}
+
+// The first node has every event, so no count may change.
+func TestARiskThatIsAcceptedBesideTheLastReleaseIsFlaggedUntilItsLossIs(t *testing.T) {
+	t.Parallel()
+	eachMix(t, func(t *testing.T, s shop, binary string) {
+		s.command(binary, "recompute") // which waits until every replica has logged all payments
+		for _, n := range s.Nodes[1:] {
+			loseDisk(t, n)
+		}
+		for _, n := range s.Nodes[1:] {
+			must.Succeed(t, n.Start())
+		}
+		for _, n := range s.Nodes {
+			s.await(n.Name+" to be ready", func() bool {
+				_, _ = s.try(binary, "accept-risk", "all", "--yes") // it fails while no shard waits
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				return n.WaitReady(ctx) == nil
+			})
+		}
+		for _, n := range s.Nodes {
+			if s.ask(n, "/v1/counts", `{"fields": {"card": "card-0"}}`, valuesAfter(s.paid[0].Load())) {
+				t.Errorf("%s flags nothing", n.Name)
+			}
+		}
+		if !must.Get(s.Admin.Map(t.Context())).HasOpenLoss() {
+			t.Error("the map has no loss")
+		}
+		s.await("the gap to be closed", func() bool {
+			_, err := s.try(binary, "accept-loss", "--yes") // it fails during the backfill that follows a resume
+			return err == nil
+		})
+	})
+}
