@@ -3,7 +3,6 @@ package compat
 import (
 	"context"
 	"os"
-	"os/exec"
 	"testing"
 	"time"
 
@@ -29,12 +28,6 @@ func eachMix(t *testing.T, test func(t *testing.T, s shop, binary string)) {
 			s.checkCounts()
 		})
 	}
-}
-
-func (s shop) try(binary string, args ...string) (output []byte, _ error) {
-	command := exec.CommandContext(devtest.Context(s.t), binary, append(args, "--addr", s.Nodes[0].Addr)...)
-	command.Env = append(command.Environ(), "XDG_CACHE_HOME="+s.t.TempDir())
-	return command.CombinedOutput()
 }
 
 func loseDisk(t *testing.T, n *devcluster.Node) {

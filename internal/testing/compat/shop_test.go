@@ -82,11 +82,15 @@ func (s shop) awaitVersion(active version.Cluster) {
 	})
 }
 
-func (s shop) command(binary string, args ...string) {
-	s.t.Helper()
+func (s shop) try(binary string, args ...string) (output []byte, _ error) {
 	command := exec.CommandContext(devtest.Context(s.t), binary, append(args, "--addr", s.Nodes[0].Addr)...)
 	command.Env = append(command.Environ(), "XDG_CACHE_HOME="+s.t.TempDir())
-	if output, err := command.CombinedOutput(); err != nil {
+	return command.CombinedOutput()
+}
+
+func (s shop) command(binary string, args ...string) {
+	s.t.Helper()
+	if output, err := s.try(binary, args...); err != nil {
 		s.t.Fatalf("%v: %v\n%s", args, err, output)
 	}
 }
