@@ -14,6 +14,7 @@ import (
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/ops/current"
+	"example.com/velocity/internal/ops/rpc"
 )
 
 type acceptLossCommand struct {
@@ -32,7 +33,7 @@ Examples:
 }
 
 func (c *acceptLossCommand) Run(ctx context.Context) error {
-	client, view, err := c.historyClient(ctx, current.ToChange, admin.DefaultPatience)
+	client, view, err := c.historyClient(ctx, current.ToChange, rpc.DefaultPatience)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"example.com/velocity/internal/ops/backup"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/objects"
+	"example.com/velocity/internal/ops/rpc"
 	"example.com/velocity/internal/ops/transfer"
 )
 
@@ -62,7 +63,7 @@ func (f *clusterFlags) unprovenSender() (*transfer.Sender, error) {
 }
 
 func (c *demoteCommand) Run(ctx context.Context) error {
-	sender, _, err := c.sender(ctx, admin.DefaultPatience)
+	sender, _, err := c.sender(ctx, rpc.DefaultPatience)
 	if err != nil {
 		return err
 	}
@@ -91,7 +92,7 @@ func (c *promoteCommand) vouch(ctx context.Context) (bool, error) {
 }
 
 func (c *promoteCommand) promote(ctx context.Context) (backup.Promoted, error) {
-	sender, _, err := c.sender(ctx, admin.DefaultPatience)
+	sender, _, err := c.sender(ctx, rpc.DefaultPatience)
 	if err != nil {
 		return backup.Promoted{}, err
 	}

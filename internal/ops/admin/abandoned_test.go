@@ -60,7 +60,7 @@ func newLateNetwork() (lateNetwork, *slowSeat) {
 		shared.m = shared.m.Next() // by the controller, which must stop no change that is waited for
 		return shared.changeMap(ctx, change)
 	}
-	others := &Client{scheme: "http", http: &http.Client{Transport: network}}
+	others := clientOver(network)
 	for _, n := range shared.m.Nodes {
 		network.nodes[n.Addr] = NewHandler(Config{Self: n.ID, Node: shared, ChangeMap: overtaken, Others: others})
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/ops/rpc"
 )
 
 const (
@@ -46,19 +47,7 @@ func (h *handler) commit(r *http.Request, how repetition, change func(*cluster.M
 func (h *handler) askSeat(ctx context.Context, seat *cluster.Node, path string, body []byte, changed *cluster.Map) error {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	go func() {
-		defer cancel()
-		for wait := probeAfter; ; wait = statusTimeout {
-			select {
-			case <-ctx.Done():
-				return
-			case <-time.After(wait):
-			}
-			_, errs := AskAll[LocalStatus](ctx, h.Others, &cluster.Map{Nodes: []cluster.Node{*seat}}, 0, localStatusPath, nil)
-			if errs[0] != nil {
-				return
-			}
-		}
-	}()
-	return h.Others.exchange(ctx, seat.Addr, http.MethodPost, path, body, changed)
+	ctx, watchdog := rpc.Watch(ctx, statusTimeout)
+	go watchdog.Probe(probeAfter, statusTimeout, h.Others.probe(seat.Addr))
+	return watchdog.End(h.Others.exchange(ctx, seat.Addr, http.MethodPost, path, body, changed))
 }

@@ -91,11 +91,17 @@ func TestASlowSeatIsWaitedForAndASilentOneIsNot(t *testing.T) {
 	for status, want := range map[time.Duration]time.Duration{0: change, time.Hour: 8 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			seat := answersAfter{http.MethodPost: change, http.MethodGet: status}
-			h, began := &handler{Config: Config{Others: &Client{scheme: "http", http: &http.Client{Transport: seat}}}}, time.Now()
+			h, began := &handler{Config: Config{Others: clientOver(seat)}}, time.Now()
 			err := h.askSeat(t.Context(), &cluster.Node{ID: 1, Addr: "127.0.0.1:1"}, localShardsPath, nil, new(cluster.Map))
 			if took := time.Since(began); took != want || (err == nil) != (status == 0) {
 				t.Errorf("where a status takes %v, got %v after %v", status, err, took)
 			}
 		})
 	}
+}
+
+func clientOver(network http.RoundTripper) *Client {
+	c := NewClient("", nil, "")
+	c.HTTP.Transport = network
+	return c
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/ops/rpc"
 	"example.com/velocity/internal/replica/inspect"
 )
 
@@ -106,30 +107,12 @@ func (f *fanout) unlessSilent(ctx context.Context, to *cluster.Node, call func(c
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	go func() { cancel(f.waitForSilence(ctx, to)) }()
-	return call(ctx)
-}
-
-// waitForSilence returns once ctx has ended, or the node has stopped answering.
-func (f *fanout) waitForSilence(ctx context.Context, of *cluster.Node) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(pulseEvery):
-		}
-		pulse, cancel := context.WithTimeout(ctx, silenceLimit)
-		err := f.client.decode(pulse, of.Addr, http.MethodGet, localStatusPath, &done{}) // /healthz passes though the loop has stalled
-		cancel()
-		if err != nil && ctx.Err() == nil {
-			f.mu.Lock()
-			f.silent[of.ID] = err
-			f.mu.Unlock()
-			return errSilent
-		}
+	ctx, watchdog := rpc.Watch(ctx, silenceLimit)
+	go watchdog.Probe(pulseEvery, pulseEvery, f.client.probe(to.Addr))
+	if err = watchdog.End(call(ctx)); errors.Is(err, rpc.ErrSilent) {
+		f.mu.Lock()
+		f.silent[to.ID] = err
+		f.mu.Unlock()
 	}
+	return err
 }
-
-var errSilent = errors.New("it has stopped answering health checks")

@@ -20,6 +20,7 @@ import (
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/ops/current"
+	"example.com/velocity/internal/ops/rpc"
 	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/server/httpapi"
 )
@@ -50,7 +51,7 @@ var pathsOfANewNode = []string{mapPath, statusPath, localStatusPath, initPath, l
 // CheckCluster refuses a call that was meant for another cluster. A node that has yet to find its own only describes itself, or founds one.
 func CheckCluster(m *cluster.Map, r *http.Request) error {
 	switch path := r.URL.Path; {
-	case !m.MayBe(r.Header.Get(ClusterIDHeader)):
+	case !m.MayBe(r.Header.Get(rpc.ClusterIDHeader)):
 		return cluster.ErrAnother
 	case m.Founded || !strings.HasPrefix(path, "/v1/") || slices.Contains(pathsOfANewNode, path):
 	case m.Provisional():

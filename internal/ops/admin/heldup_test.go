@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/ops/rpc"
 )
 
 func TestAnActionGivesUpANodeThatIsAliveButWhoseLoopIsHeldUp(t *testing.T) {
@@ -23,7 +24,7 @@ func TestAnActionGivesUpANodeThatIsAliveButWhoseLoopIsHeldUp(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 6*silenceLimit)
 	defer cancel()
 	f := (&handler{Config: Config{Others: NewClient("", nil, "")}}).newFanout(nil)
-	if err := f.post(ctx, &cluster.Node{Addr: frozen.Listener.Addr().String()}, localAuditPath, &done{}); !errors.Is(err, errSilent) {
+	if err := f.post(ctx, &cluster.Node{Addr: frozen.Listener.Addr().String()}, localAuditPath, &done{}); !errors.Is(err, rpc.ErrSilent) {
 		t.Errorf("got %v", err)
 	}
 }

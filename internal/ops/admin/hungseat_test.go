@@ -39,7 +39,7 @@ func TestTheNextSeatIsAskedBesideOneThatMayBeHung(t *testing.T) {
 	}
 	for seats, want := range map[threeSeats]time.Duration{{time.Hour, false}: askNextAfter, {9 * time.Second, true}: 9 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
-			h := &handler{Config: Config{Node: &slowSeat{m: m}, Others: &Client{scheme: "http", http: &http.Client{Transport: seats}}}}
+			h := &handler{Config: Config{Node: &slowSeat{m: m}, Others: clientOver(seats)}}
 			began := time.Now()
 			if _, err := h.askControlSeats(t.Context(), localShardsPath, nil); err != nil || time.Since(began) != want {
 				t.Errorf("with %+v, got %v after %v", seats, err, time.Since(began))

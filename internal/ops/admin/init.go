@@ -15,6 +15,7 @@ import (
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/ops/rpc"
 	"example.com/velocity/internal/replica/membership"
 )
 
@@ -222,7 +223,7 @@ func (h *handler) foundingIsLost(ctx context.Context) bool {
 
 // askAll calls a path on every node. The reply of one that fails is nil, and silent names those.
 func askAll[T any](ctx context.Context, c *Client, m *cluster.Map, method, path string) (replies []*T, silent string) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	ctx, cancel := context.WithTimeout(ctx, rpc.ConnectTimeout)
 	defer cancel()
 	replies, errs := askEach(m.Nodes, func(n cluster.Node, reply **T) error { return c.decode(ctx, n.Addr, method, path, reply) })
 	var names []string

@@ -97,7 +97,7 @@ func (c *Client) MembersStatus(ctx context.Context) (*Status, error) {
 	if err != nil {
 		return nil, err
 	}
-	others := &Client{scheme: c.scheme, token: c.token, http: c.http, ClusterID: func() string { return m.ID }}
+	others := &Client{Client: c.OfCluster(m.ID)}
 	for _, n := range m.Nodes {
 		attempt, cancel := context.WithTimeout(ctx, 2*statusTimeout)
 		s := new(Status)

@@ -14,6 +14,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/ops/objects"
+	"example.com/velocity/internal/ops/rpc"
 	"example.com/velocity/internal/ops/transfer"
 )
 
@@ -195,7 +196,7 @@ func (w *Writer) isGone(ctx context.Context) bool {
 // unlessFollowing makes an error a refusal, unless the command waits through any outage.
 func (w *Writer) unlessFollowing(err error) error {
 	if w.Patience != 0 {
-		return refusalError{err}
+		return rpc.Refuse(err)
 	}
 	return err
 }

@@ -14,6 +14,7 @@ import (
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/ops/objects"
+	"example.com/velocity/internal/ops/rpc"
 )
 
 // listSize is how many files of one level make a list of the next. It keeps the manifest short, however many parts there are.
@@ -98,11 +99,11 @@ func (f file) read(ctx context.Context, store objects.Store) ([]byte, error) {
 	data, _, err := store.Get(ctx, f.Name)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return nil, refusalError{missingError{f}}
+		return nil, rpc.Damage(missingError{f})
 	case err != nil:
 		return nil, err
 	case hashOf(data) != f.SHA256:
-		return nil, refuse("the backup's %s is cut short or altered", f.Name)
+		return nil, rpc.Damage(fmt.Errorf("the backup's %s is cut short or altered", f.Name))
 	}
 	return unpacker.DecodeAll(data, nil)
 }

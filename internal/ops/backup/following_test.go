@@ -11,6 +11,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/ops/objects"
+	"example.com/velocity/internal/ops/rpc"
 	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/historytest"
 	"example.com/velocity/internal/testing/must"
@@ -88,7 +89,7 @@ func testOverlappingPasses(t *testing.T, altered bool) {
 		stop()
 	}
 	following.Wait()
-	if altered && (!errors.As(err, new(refusalError)) || asOf() != first) {
+	if altered && (rpc.ClassOf(err) != rpc.Damaged || asOf() != first) {
 		t.Errorf("the restore ended with %v, and vouches for %d ms more", err, asOf()-first)
 	} else if !altered && (err != nil || len(c.Log()) != 20) {
 		t.Errorf("the restore ended with %v, after %d events", err, len(c.Log()))

@@ -1,16 +1,15 @@
 package backup
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"net/http"
 	"sync"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/ops/current"
-	"example.com/velocity/internal/ops/transfer"
+	"example.com/velocity/internal/ops/rpc"
 )
 
 const (
@@ -22,42 +21,25 @@ const (
 type command struct {
 	Options
 
-	mu                 sync.Mutex
-	progressed, warned time.Time
+	worked rpc.Progress
+	mu     sync.Mutex
+	warned time.Time
 }
 
-// Persist repeats a step that fails, unless it was refused.
+// Persist repeats a step that fails, unless the command itself has refused to go on.
 func (o *Options) Persist(ctx context.Context, step func() error) error {
 	return (&command{Options: *o}).persist(ctx, step)
 }
 
-// persist gives up once the command has made no progress within its patience.
+// persist outlasts the nodes' refusals, since each step begins with a new look at the cluster.
 func (c *command) persist(ctx context.Context, step func() error) error {
-	for began := time.Now(); ; time.Sleep(retryPause) {
-		err := step()
-		if err == nil || ctx.Err() != nil || isRefusal(err) || c.isOutOfPatience(began) {
-			return err
-		}
-		c.warn("a step failed, and is tried again", "error", err)
-	}
+	return rpc.Retry{
+		Patience: cmp.Or(c.Patience, rpc.Forever), Pause: retryPause, Progress: &c.worked, Varies: true,
+		Retrying: func(err error) { c.warn("a step failed, and is tried again", "error", err) },
+	}.Do(ctx, step)
 }
 
-func isRefusal(err error) bool {
-	answer, _ := errors.AsType[*transfer.Error](err)
-	return errors.As(err, new(refusalError)) || answer != nil && (answer.Status == http.StatusUnauthorized || answer.Status == http.StatusForbidden)
-}
-
-func (c *command) noteProgress() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.progressed = time.Now()
-}
-
-func (c *command) isOutOfPatience(began time.Time) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.Patience != 0 && min(time.Since(began), time.Since(c.progressed)) > c.Patience
-}
+func (c *command) noteProgress() { c.worked.Note() }
 
 // warn logs only now and then.
 func (c *command) warn(message string, args ...any) {

@@ -14,6 +14,7 @@ import (
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/ops/current"
+	"example.com/velocity/internal/ops/rpc"
 )
 
 // replicatedWithin is how long a following restore waits for a new file, since a bucket's replica gets them in any order.
@@ -109,7 +110,7 @@ func (p *pass) finish(ctx context.Context, l *loader) error {
 		return err
 	}
 	p.report.Events += l.events
-	if errors.As(loadErr, new(refusalError)) && p.wasPruned(ctx) {
+	if rpc.ClassOf(loadErr) == rpc.Damaged && p.wasPruned(ctx) {
 		return errors.New("the backup let old files go while it was read")
 	} else if loadErr != nil {
 		return p.unlessLate(ctx, loadErr)
@@ -124,8 +125,7 @@ func (p *pass) finish(ctx context.Context, l *loader) error {
 
 // unlessLate returns an error as it is, but no refusal for a file that a following restore waits for.
 func (p *pass) unlessLate(ctx context.Context, err error) error {
-	refusal, _ := errors.AsType[refusalError](err)
-	missing, is := errors.AsType[missingError](refusal.error)
+	missing, is := errors.AsType[missingError](err)
 	if is && p.follows && (p.view.Clock.Millis()-missing.Round < replicatedWithin || !missing.isLost(ctx, p.Store)) {
 		return missing
 	}
@@ -160,7 +160,7 @@ func (p *pass) look(ctx context.Context) (err error) {
 		return p.notYet("the backup is of a standby that had yet to restore anything")
 	}
 	if err := p.backup.Whole.Note.Fits(p.view.Map.Features); err != nil && !p.view.Map.Coverage.IsBlank() {
-		return refusalError{err}
+		return rpc.Refuse(err)
 	}
 	p.life = p.view.Map.Incarnation()
 	return p.readDefinitions()

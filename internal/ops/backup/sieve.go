@@ -3,11 +3,11 @@ package backup
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/ops/rpc"
 )
 
 // sieveBytes is how much a sieve holds before it looks through the backup.
@@ -123,7 +123,7 @@ func (s *sieve) dropRepeats(ctx context.Context, files []file) error {
 
 // unlessDamaged passes over a file that is lost or damaged.
 func unlessDamaged(err error) error {
-	if errors.As(err, new(refusalError)) {
+	if rpc.ClassOf(err) == rpc.Damaged {
 		return nil
 	}
 	return err

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/ops/objects"
+	"example.com/velocity/internal/ops/rpc"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -21,7 +22,7 @@ func TestAFollowingBackupWaitsForAMountThatGoesAway(t *testing.T) {
 	s.record(3, 0)
 	must.Succeed(t, os.Rename(s.dir, s.dir+".away"))
 	_, err := w.step(t.Context())
-	if _, left := os.Stat(s.dir); err == nil || isRefusal(err) || !errors.Is(left, fs.ErrNotExist) {
+	if _, left := os.Stat(s.dir); err == nil || rpc.ClassOf(err) != rpc.TryAgain || !errors.Is(left, fs.ErrNotExist) {
 		t.Fatalf("the round ended with %v, and looking for its folder with %v", err, left)
 	}
 	must.Succeed(t, os.Rename(s.dir+".away", s.dir))

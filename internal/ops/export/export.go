@@ -19,6 +19,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/ops/current"
+	"example.com/velocity/internal/ops/rpc"
 	"example.com/velocity/internal/ops/transfer"
 )
 
@@ -148,7 +149,7 @@ func Buckets(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 				return rows.write(newBucketRow(b))
 			}))
 			if written {
-				return final(err) // another replica would repeat what is written already
+				return rpc.Refuse(err) // another replica would repeat what is written already
 			}
 			return err
 		})
@@ -233,18 +234,6 @@ func mayBeReplaced(ctx context.Context, o Options, m *cluster.Map) bool {
 	return err != nil || len(uptime.Unchecked(&m.Coverage)) > 0
 }
 
-// A finalError is one that asking another replica can't mend.
-type finalError struct{ error }
-
-func (e finalError) Unwrap() error { return e.error }
-
-func final(err error) error {
-	if err == nil {
-		return nil
-	}
-	return finalError{err}
-}
-
 // eachShard stops at the first error.
 func (x *exporter) eachShard(ctx context.Context, read func(context.Context, cluster.ShardID) error) error {
 	group, ctx := errgroup.WithContext(ctx)
@@ -255,12 +244,12 @@ func (x *exporter) eachShard(ctx context.Context, read func(context.Context, clu
 	return group.Wait()
 }
 
-// inTurn lets one shard's reader at a time call write, whose errors are final.
+// inTurn lets one shard's reader at a time call write, whose errors no other replica can mend.
 func inTurn[Row any](x *exporter, write func(Row) error) func(Row) error {
 	return func(row Row) error {
 		x.mu.Lock()
 		defer x.mu.Unlock()
-		return final(write(row))
+		return rpc.Refuse(write(row))
 	}
 }
 
@@ -270,7 +259,8 @@ func (x *exporter) fromOneReplica(ctx context.Context, shard cluster.ShardID, re
 	x.mu.Lock()
 	slices.SortStableFunc(seats, func(a, b cluster.NodeID) int { return cmp.Compare(x.failures[a], x.failures[b]) })
 	x.mu.Unlock()
-	for deadline := time.Now().Add(x.patience); ; {
+	retry := rpc.Retry{Patience: x.patience, Pause: retryPause, Varies: true}
+	return retry.Do(ctx, func() error {
 		var reasons []error
 		for _, node := range seats {
 			err := read(transfer.Replica{Shard: shard, Node: node})
@@ -278,7 +268,7 @@ func (x *exporter) fromOneReplica(ctx context.Context, shard cluster.ShardID, re
 				return err
 			}
 			err = fmt.Errorf("shard %d on %s: %w", shard, x.layout.Node(node).Name, err)
-			if errors.As(err, &finalError{}) {
+			if retry.StopsAt(err) {
 				return err
 			}
 			x.mu.Lock()
@@ -286,9 +276,6 @@ func (x *exporter) fromOneReplica(ctx context.Context, shard cluster.ShardID, re
 			x.mu.Unlock()
 			reasons = append(reasons, err)
 		}
-		if time.Now().After(deadline) {
-			return fmt.Errorf("no replica of shard %d could be read:\n%w", shard, errors.Join(reasons...))
-		}
-		time.Sleep(retryPause)
-	}
+		return fmt.Errorf("no replica of shard %d could be read:\n%w", shard, errors.Join(reasons...))
+	})
 }

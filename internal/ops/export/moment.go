@@ -7,6 +7,7 @@ import (
 
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/current"
+	"example.com/velocity/internal/ops/rpc"
 	"example.com/velocity/internal/ops/transfer"
 )
 
@@ -60,5 +61,5 @@ func checkNoneExpired(ctx context.Context, client transfer.Client, from transfer
 	if expired, err := client.Expired(ctx, from); err != nil || !expired {
 		return err
 	}
-	return final(errors.New("events began to expire during the export; run it again"))
+	return rpc.Refuse(errors.New("events began to expire during the export; run it again"))
 }

@@ -8,6 +8,7 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/ops/rpc"
 )
 
 // noteWait is how long a note holds back the batches whose gaps it has.
@@ -76,16 +77,12 @@ func (n *gapNotes) sendNext(ctx context.Context, r *run) {
 	n.next = nil
 	n.mu.Unlock()
 	defer note.taken()
-	for told := false; ; told = true {
-		switch err := r.sendNote(ctx, control.Note{Gaps: note.gaps}, 0); {
-		case err == nil:
-			return
-		case ctx.Err() != nil:
-			n.cutOff.Add(note.gaps)
-			return
-		case !told && r.AwaitsNote != nil:
-			r.AwaitsNote(err)
-		}
-		time.Sleep(retryPause)
+	retry := rpc.Retry{Patience: rpc.Forever, Pause: retryPause, Varies: true}
+	if r.AwaitsNote != nil {
+		var once sync.Once
+		retry.Retrying = func(err error) { once.Do(func() { r.AwaitsNote(err) }) }
+	}
+	if retry.Do(ctx, func() error { return r.sendNote(ctx, control.Note{Gaps: note.gaps}, 0) }) != nil {
+		n.cutOff.Add(note.gaps)
 	}
 }

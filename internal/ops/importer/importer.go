@@ -22,6 +22,7 @@ import (
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/formats/source"
+	"example.com/velocity/internal/ops/rpc"
 	"example.com/velocity/internal/ops/transfer"
 )
 
@@ -218,19 +219,18 @@ func (r *run) inspectAll() error {
 
 // firstView has settled definitions if the import is to be Complete. It waits for a change that backfills nothing,
 // since an interrupted restore leaves one behind.
-func firstView(ctx context.Context, o Options) (current.View, error) {
-	for began := time.Now(); ; time.Sleep(retryPause) {
-		view, err := o.Client.Cluster(ctx, current.ToChange)
-		if err != nil || !o.Complete || view.Map.Upcoming == nil && !view.Map.Features.Backfilling {
-			return view, err
+func firstView(ctx context.Context, o Options) (view current.View, err error) {
+	err = rpc.Retry{Patience: o.Patience, Pause: retryPause}.Do(ctx, func() (err error) {
+		view, err = o.Client.Cluster(ctx, current.ToChange)
+		switch {
+		case err != nil || !o.Complete || view.Map.Upcoming == nil && !view.Map.Features.Backfilling:
+			return rpc.Refuse(err) // the client has used its own patience
+		case slices.ContainsFunc(view.Map.LatestFeatures().Features, (*feature.Feature).AwaitsBackfill):
+			return rpc.Refuse(errors.New("the features are being changed; wait for that to end before an import with --complete"))
 		}
-		if slices.ContainsFunc(view.Map.LatestFeatures().Features, (*feature.Feature).AwaitsBackfill) {
-			return view, errors.New("the features are being changed; wait for that to end before an import with --complete")
-		}
-		if time.Since(began) > o.Patience {
-			return view, control.ErrNotYetNoted
-		}
-	}
+		return control.ErrNotYetNoted
+	})
+	return view, err
 }
 
 // read starts a job for each batch after a checkpoint. A file that can't be read ends the sequence with a failed job.

@@ -3,8 +3,6 @@ package importer
 import (
 	"bytes"
 	"context"
-	"errors"
-	"net/http"
 	"slices"
 
 	"example.com/velocity/internal/control"
@@ -13,6 +11,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/current"
+	"example.com/velocity/internal/ops/rpc"
 	"example.com/velocity/internal/ops/transfer"
 )
 
@@ -43,8 +42,7 @@ func (l *Loader) view(ctx context.Context) (current.View, error) {
 // CheckAccess returns an error if the nodes turn this caller away, and none if they are only down.
 func (l *Loader) CheckAccess(ctx context.Context) error {
 	_, err := l.view(ctx)
-	if refusal, ok := errors.AsType[*transfer.Error](err); ok &&
-		(refusal.Status == http.StatusUnauthorized || refusal.Status == http.StatusForbidden || refusal.Message == cluster.ErrAnother.Error()) {
+	if answer := rpc.AnswerIn(err); answer.DeniesAccess() || answer.Message == cluster.ErrAnother.Error() {
 		return err
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/ops/rpc"
 	"example.com/velocity/internal/ops/transfer"
 )
 
@@ -114,7 +115,7 @@ func (q *inquiry) outranked(ctx context.Context) (rows []int, _ error) {
 				positions, err = node.Outranked(ctx, from, q.logEnds[shard], question.events)
 				return err
 			})
-			if refusal, ok := errors.AsType[*transfer.Error](err); ok && refusal.Status == http.StatusGone {
+			if rpc.AnswerIn(err).Status == http.StatusGone {
 				break // the shard has retired, and on its heirs nothing tells its copies from the import's own
 			} else if err != nil {
 				return nil, err

@@ -1,9 +1,7 @@
 package transfer
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -15,20 +13,15 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/ops/current"
+	"example.com/velocity/internal/ops/rpc"
 )
 
-// silenceLimit is how long a node may send nothing, not even a sign of life, before it counts as down.
-const silenceLimit = 8 * heartbeatEvery
-
-var (
-	errSilent = fmt.Errorf("the node sent nothing for %s", silenceLimit)
-	errNoView = errors.New("no node gave the cluster's map in time")
-)
+var errNoView = errors.New("no node gave the cluster's map in time")
 
 // A Client reaches a cluster through the node at Addr.
 type Client struct {
 	Addr string
-	Call Caller
+	Call rpc.Caller
 	// Patience is how long Call looks for another node when that one declines.
 	Patience time.Duration
 }
@@ -41,14 +34,9 @@ type Replica struct {
 
 // Cluster returns a current map and the cluster's time.
 func (c Client) Cluster(ctx context.Context, purpose current.Purpose) (view current.View, _ error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, c.Patience+2*silenceLimit, errNoView)
+	ctx, cancel := context.WithTimeoutCause(ctx, c.Patience+2*rpc.SilenceLimit, errNoView)
 	defer cancel()
-	response, err := c.call(ctx, http.MethodGet, "cluster?to="+string(purpose), nil)
-	if err != nil {
-		return view, err
-	}
-	defer response.Body.Close()
-	err = json.NewDecoder(response.Body).Decode(&view)
+	err := c.Call.Ask(ctx, c.Addr, http.MethodGet, Prefix+"cluster?to="+string(purpose), nil, rpc.Into(&view))
 	return view, err
 }
 
@@ -98,71 +86,18 @@ func (c Client) Buckets(ctx context.Context, from Replica, asOf int64, of *Chunk
 
 // Import returns once every key has the chunk's events. After an error some may have them, and it is safe to repeat.
 func (c Client) Import(ctx context.Context, fingerprint string, chunk *Chunk) error {
-	body := bytes.NewReader(chunk.finish())
-	return c.exchange(ctx, http.MethodPost, "events?fingerprint="+fingerprint+"&names="+chunk.names, body, func(reply io.Reader) error {
-		return readStream(reply, func([]byte) error { return nil })
-	})
+	return c.stream(ctx, "events?fingerprint="+fingerprint+"&names="+chunk.names, chunk, func([]byte) error { return nil })
 }
 
 // stream posts a chunk, unless it is nil.
 func (c Client) stream(ctx context.Context, path string, chunk *Chunk, visit func(record []byte) error) error {
-	method, sent := http.MethodGet, io.Reader(nil)
+	method, sent := http.MethodGet, []byte(nil)
 	if chunk != nil {
-		method, sent = http.MethodPost, bytes.NewReader(chunk.finish())
+		method, sent = http.MethodPost, chunk.finish()
 	}
 	return c.exchange(ctx, method, path, sent, func(body io.Reader) error { return readStream(body, visit) })
 }
 
-// exchange passes a response's body to read, and gives up on a node that falls silent.
-func (c Client) exchange(ctx context.Context, method, path string, body io.Reader, read func(io.Reader) error) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	watchdog := time.AfterFunc(silenceLimit, func() { cancel(errSilent) })
-	defer watchdog.Stop()
-	response, err := c.call(onSignOfLife(ctx, func() { watchdog.Reset(silenceLimit) }), method, path, body)
-	if err == nil {
-		defer response.Body.Close()
-		err = read(watchedReader{response.Body, watchdog})
-	}
-	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
-		return errSilent
-	}
-	return err
-}
-
-// call turns any status but 200 into an *Error.
-func (c Client) call(ctx context.Context, method, path string, body io.Reader) (*http.Response, error) {
-	response, err := c.Call(ctx, c.Addr, method, Prefix+path, body)
-	if err != nil || response.StatusCode == http.StatusOK {
-		return response, err
-	}
-	defer response.Body.Close()
-	failure := &Error{Status: response.StatusCode, Message: c.Addr + " answered " + response.Status}
-	_ = json.NewDecoder(io.LimitReader(response.Body, 64<<10)).Decode(&errorBody{failure}) // else the status will do
-	return nil, failure
-}
-
-// A watchedReader runs its watchdog only while it waits, so a slow consumer doesn't look like a silent node.
-type watchedReader struct {
-	io.Reader
-	watchdog *time.Timer
-}
-
-func (r watchedReader) Read(p []byte) (int, error) {
-	r.watchdog.Reset(silenceLimit)
-	defer r.watchdog.Stop()
-	return r.Reader.Read(p)
-}
-
-// An Error is a node's answer that it didn't do what was asked.
-type Error struct {
-	Status  int    `json:"-"`
-	Code    string `json:"code"`
-	Message string `json:"message"`
-}
-
-func (e *Error) Error() string { return e.Message }
-
-type errorBody struct {
-	Error *Error `json:"error"`
+func (c Client) exchange(ctx context.Context, method, path string, body []byte, read rpc.Reader) error {
+	return c.Call.Stream(ctx, c.Addr, method, Prefix+path, body, read)
 }

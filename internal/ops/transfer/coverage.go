@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"io"
@@ -10,6 +9,7 @@ import (
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/ops/rpc"
 	"example.com/velocity/internal/server/httpapi"
 )
 
@@ -38,9 +38,7 @@ func (s *Sender) postCoverage(ctx context.Context, from *cluster.Map, request co
 	body, _ := json.Marshal(request) // it holds only names and numbers
 	m := new(cluster.Map)
 	return m, s.OnAnyNode(ctx, "the change", func(node Client) error {
-		return node.exchange(ctx, http.MethodPost, "coverage", bytes.NewReader(body), func(reply io.Reader) error {
-			return json.NewDecoder(reply).Decode(m)
-		})
+		return node.exchange(ctx, http.MethodPost, "coverage", body, rpc.Into(m))
 	})
 }
 

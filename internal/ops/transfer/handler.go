@@ -20,6 +20,7 @@ import (
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/ops/current"
+	"example.com/velocity/internal/ops/rpc"
 	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/server/httpapi"
 )
@@ -55,21 +56,18 @@ type Node interface {
 	NoteLook(backup string, at int64)
 }
 
-// A Caller makes an authenticated request to the node at addr, and returns the response whatever its status.
-type Caller func(ctx context.Context, addr, method, path string, body io.Reader) (*http.Response, error)
-
 type handler struct {
 	self       cluster.NodeID
 	node       Node
 	cluster    current.Source
-	peers      Caller
+	peers      rpc.Caller
 	importRoom int64
 	imports    *semaphore.Weighted
 	questions  chan struct{}
 }
 
 // NewHandler serves exports and imports. It limits the size of requests and the duration of writes itself.
-func NewHandler(self cluster.NodeID, node Node, source current.Source, peers Caller) http.Handler {
+func NewHandler(self cluster.NodeID, node Node, source current.Source, peers rpc.Caller) http.Handler {
 	room := node.Memory() / memoryPerChunkByte
 	h := &handler{self, node, source, peers, room, semaphore.NewWeighted(room), make(chan struct{}, concurrentQuestions)}
 	mux := http.NewServeMux()
@@ -209,7 +207,7 @@ func (h *handler) load(w http.ResponseWriter, r *http.Request) {
 	}
 	release, err := h.awaitRoom(r)
 	if err != nil {
-		httpapi.WriteError(w, http.StatusServiceUnavailable, busyCode, "the node is busy with other imports")
+		httpapi.WriteError(w, http.StatusServiceUnavailable, rpc.BusyCode, "the node is busy with other imports")
 		return
 	}
 	defer release()
@@ -246,10 +244,7 @@ func (h *handler) load(w http.ResponseWriter, r *http.Request) {
 	})
 }
 
-// busyCode is that of an Error from a node that has as many chunks as it takes.
-const busyCode = "busy"
-
-// StandbyCode is that of an Error for ErrStandby.
+// StandbyCode is that of an rpc.Error for ErrStandby.
 const StandbyCode = "standby"
 
 // ErrStandby is the refusal of events that don't come from a backup.
@@ -271,7 +266,7 @@ func (h *handler) awaitRoom(r *http.Request) (release func(), _ error) {
 		size = MaxChunk
 	}
 	size = min(max(size, h.importRoom/concurrentImports), h.importRoom)
-	ctx, cancel := context.WithTimeout(r.Context(), silenceLimit/2)
+	ctx, cancel := context.WithTimeout(r.Context(), rpc.SilenceLimit/2)
 	defer cancel()
 	return func() { h.imports.Release(size) }, h.imports.Acquire(ctx, size)
 }

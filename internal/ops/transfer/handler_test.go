@@ -8,6 +8,7 @@ import (
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/ops/rpc"
 	"example.com/velocity/internal/ops/transfer"
 	"example.com/velocity/internal/testing/historytest"
 )
@@ -32,7 +33,7 @@ func TestNodesRefuseChunksThatWouldCountWrongly(t *testing.T) {
 		chunk.Add(good)
 		chunk.Add(test.event)
 		err := c.Client.Import(t.Context(), test.fingerprint, chunk)
-		if refusal, ok := errors.AsType[*transfer.Error](err); !ok || refusal.Code != test.code {
+		if refusal, ok := errors.AsType[*rpc.Error](err); !ok || refusal.Code != test.code {
 			t.Errorf("%s: got %v, want %s", name, err, test.code)
 		}
 	}

@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,6 +16,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/current"
+	"example.com/velocity/internal/ops/rpc"
 	"example.com/velocity/internal/server/httpapi"
 )
 
@@ -48,7 +48,7 @@ func (c Client) TakeNote(ctx context.Context, note control.Note, completes uint3
 	}
 	for request := (noteRequest{Note: note, Completes: completes}); ; {
 		m, err := c.postNote(ctx, request)
-		if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != overtakenCode {
+		if rpc.AnswerIn(err).Code != overtakenCode {
 			return m, err
 		}
 		view, err := c.Cluster(ctx, current.ToRead)
@@ -71,9 +71,7 @@ func (s *Sender) NoteGaps(ctx context.Context, from *cluster.Map, gaps feature.G
 func (c Client) postNote(ctx context.Context, request noteRequest) (*cluster.Map, error) {
 	body, _ := json.Marshal(request) // it holds only names, numbers and bytes
 	m := new(cluster.Map)
-	return m, c.exchange(ctx, http.MethodPost, "note", bytes.NewReader(body), func(reply io.Reader) error {
-		return json.NewDecoder(reply).Decode(m)
-	})
+	return m, c.exchange(ctx, http.MethodPost, "note", body, rpc.Into(m))
 }
 
 // onControlSeat passes a request to change the map on to a node that can. That one serves it with the cluster's time.
@@ -90,7 +88,7 @@ func (h *handler) onControlSeat(serve func(ctx context.Context, w http.ResponseW
 			current.WriteUnavailable(w, err)
 			return
 		}
-		ctx, cancel := context.WithTimeout(r.Context(), silenceLimit/2)
+		ctx, cancel := context.WithTimeout(r.Context(), rpc.SilenceLimit/2)
 		defer cancel()
 		serve(ctx, w, r.Body, clock.Millis())
 	}

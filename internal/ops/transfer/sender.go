@@ -1,85 +1,45 @@
 package transfer
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"net/http"
-	"slices"
-	"sync"
 	"time"
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/current"
+	"example.com/velocity/internal/ops/rpc"
 )
 
-const (
-	retryPause = 100 * time.Millisecond
-	// shunFor is how long a node that failed gets no chunks while others work.
-	shunFor = 20 * time.Second
-)
-
-// A Sender spreads chunks and other calls over the nodes, and moves one on when its node fails.
+// A Sender has the calls that any node can serve, and moves a call on when its node fails.
 type Sender struct {
+	*rpc.Nodes
+	call        rpc.Caller
 	fingerprint string
-	patience    time.Duration
-
-	mu       sync.Mutex
-	nodes    []*target
-	storedAt time.Time // any chunk
 }
 
-type target struct {
-	client   Client
-	inFlight int
-	failedAt time.Time
-}
-
-// NewSender also uses the client's address, which behind a tunnel is the only one that works. The fingerprint is that of the
-// secret that events are hashed under. A call gives up once no node has done it, or stored any chunk, within the patience.
+// NewSender uses the client's node and the map's. The fingerprint is that of the secret that events are hashed under.
+// A call gives up once no node has done it, or stored any chunk, within the patience.
 func NewSender(client Client, m *cluster.Map, fingerprint string, patience time.Duration) *Sender {
-	s := &Sender{fingerprint: fingerprint, patience: patience, nodes: []*target{{client: Client{Addr: client.Addr, Call: client.Call}}}}
+	s := &Sender{rpc.NewNodes(client.Addr, patience), client.Call, fingerprint}
 	s.Follow(m)
 	return s
 }
 
-// Follow makes the nodes after the first those of a map.
-func (s *Sender) Follow(m *cluster.Map) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	nodes := []*target{s.nodes[0]}
-	for _, node := range m.Nodes {
-		if i := slices.IndexFunc(s.nodes, func(t *target) bool { return t.client.Addr == node.Addr }); i < 0 {
-			nodes = append(nodes, &target{client: Client{Addr: node.Addr, Call: nodes[0].client.Call}})
-		} else if i > 0 {
-			nodes = append(nodes, s.nodes[i])
-		}
-	}
-	s.nodes = nodes
+// OnAnyNode is rpc.Nodes.Do with a Client for each node.
+func (s *Sender) OnAnyNode(ctx context.Context, what string, call func(Client) error) error {
+	return s.Do(ctx, what, func(addr string) error { return call(Client{Addr: addr, Call: s.call}) })
 }
 
 // Import is Client.Import on any node, of events that were encoded under a schema.
 func (s *Sender) Import(ctx context.Context, chunk *Chunk, under *feature.Schema) error {
 	chunk.names = namesOf(under)
-	return s.OnAnyNode(ctx, "the events", func(node Client) error {
-		err := node.Import(ctx, s.fingerprint, chunk)
-		if err == nil {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			s.storedAt = time.Now()
-		}
-		return err
-	})
-}
-
-// outOfPatience counts from the last chunk that was stored, since a node with little memory turns the others away meanwhile.
-func (s *Sender) outOfPatience(began time.Time) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return min(time.Since(began), time.Since(s.storedAt)) > s.patience
+	err := s.OnAnyNode(ctx, "the events", func(node Client) error { return node.Import(ctx, s.fingerprint, chunk) })
+	if err == nil {
+		s.Progress.Note() // a node with little memory turns the other chunks away meanwhile
+	}
+	return err
 }
 
 // TakeNote is Client.TakeNote on any node.
@@ -109,7 +69,7 @@ func (s *Sender) View(ctx context.Context) (current.View, error) { return s.view
 
 func (s *Sender) view(ctx context.Context, purpose current.Purpose) (view current.View, err error) {
 	err = s.OnAnyNode(ctx, "the request for the cluster's map", func(node Client) (err error) {
-		ctx, cancel := context.WithTimeoutCause(ctx, silenceLimit, errSilent)
+		ctx, cancel := context.WithTimeoutCause(ctx, rpc.SilenceLimit, rpc.ErrSilent)
 		defer cancel()
 		view, err = node.Cluster(ctx, purpose)
 		return err
@@ -118,55 +78,4 @@ func (s *Sender) view(ctx context.Context, purpose current.Purpose) (view curren
 		s.Follow(view.Map)
 	}
 	return view, err
-}
-
-// Final marks an error that another node can't mend.
-func Final(err error) error { return &Error{Status: http.StatusConflict, Message: err.Error()} }
-
-// OnAnyNode calls store with one node after another until it succeeds. what is for messages.
-func (s *Sender) OnAnyNode(ctx context.Context, what string, store func(Client) error) error {
-	for began := time.Now(); ; time.Sleep(retryPause) {
-		node := s.pick()
-		err := store(node.client)
-		s.release(node, err)
-		if err == nil || ctx.Err() != nil {
-			return err
-		}
-		refusal, refused := errors.AsType[*Error](err)
-		if refused && isFinal(refusal.Status) {
-			return fmt.Errorf("%s refused %s: %w", node.client.Addr, what, err)
-		}
-		awaitsItsTurn := refused && refusal.Code == busyCode // the chunks ahead of it end by themselves
-		if !awaitsItsTurn && s.outOfPatience(began) {
-			return fmt.Errorf("no node took %s for %s; the last tried was %s: %w", what, s.patience, node.client.Addr, err)
-		}
-	}
-}
-
-func isFinal(status int) bool {
-	return status < http.StatusInternalServerError && status != http.StatusTooManyRequests
-}
-
-// pick returns the least busy node that hasn't failed lately, or else the one that failed longest ago.
-func (s *Sender) pick() *target {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	forgiven := time.Now().Add(-shunFor)
-	best := slices.MinFunc(s.nodes, func(a, b *target) int {
-		if a.failedAt.After(forgiven) || b.failedAt.After(forgiven) {
-			return a.failedAt.Compare(b.failedAt)
-		}
-		return cmp.Or(a.inFlight-b.inFlight, a.failedAt.Compare(b.failedAt)) // so a lone caller doesn't keep going back to one that hangs
-	})
-	best.inFlight++
-	return best
-}
-
-func (s *Sender) release(node *target, err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	node.inFlight, node.failedAt = node.inFlight-1, time.Time{}
-	if err != nil {
-		node.failedAt = time.Now()
-	}
 }

@@ -6,38 +6,47 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/ops/rpc"
 )
 
 func TestAChunkWaitsItsTurnForAsLongAsOthersAreStored(t *testing.T) {
-	t.Parallel()
 	stores := func(ctx context.Context, _, _, _ string, _ io.Reader) (*http.Response, error) {
 		reply := httptest.NewRecorder()
 		writeStream(ctx, reply, func(func([]byte) error) error { return nil })
 		return reply.Result(), nil
 	}
-	s, began := NewSender(Client{Call: stores}, new(cluster.Map), "", time.Hour), time.Now().Add(-2*time.Hour)
-	if !s.outOfPatience(began) {
-		t.Error("it goes on though nothing has been stored")
-	}
-	must.Succeed(t, s.Import(t.Context(), NewChunk(0), new(feature.Schema)))
-	if s.outOfPatience(began) {
-		t.Error("it gives up though another chunk has just been stored")
+	for stored, want := range map[int]time.Duration{0: time.Minute, 4: 3 * time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			s, began := NewSender(Client{Call: stores}, new(cluster.Map), "", time.Minute), time.Now()
+			go func() {
+				for range stored {
+					time.Sleep(30 * time.Second)
+					if err := s.Import(t.Context(), NewChunk(0), new(feature.Schema)); err != nil {
+						t.Error(err)
+					}
+				}
+			}()
+			err := s.OnAnyNode(t.Context(), "it", func(Client) error { return io.ErrUnexpectedEOF })
+			if waited := time.Since(began); err == nil || waited != want {
+				t.Errorf("beside %d chunks that were stored, got %v after %v", stored, err, waited)
+			}
+		})
 	}
 }
 
 func TestAChunkOutwaitsANodeThatIsBusyWithOthers(t *testing.T) {
 	t.Parallel()
-	for code, waits := range map[string]bool{busyCode: true, "catching_up": false} {
+	for code, waits := range map[string]bool{rpc.BusyCode: true, "catching_up": false} {
 		s, tries := NewSender(Client{}, new(cluster.Map), "", 0), 0
 		err := s.OnAnyNode(t.Context(), "it", func(Client) error {
 			tries++
 			if tries < 3 {
-				return &Error{Status: http.StatusServiceUnavailable, Code: code}
+				return &rpc.Error{Status: http.StatusServiceUnavailable, Code: code}
 			}
 			return nil
 		})

@@ -21,6 +21,7 @@ import (
 
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/ops/rpc"
 	"example.com/velocity/internal/storage/vfs"
 )
 
@@ -37,7 +38,6 @@ const (
 	// A producer goes on while a frame is sent, until it has mostUnsent.
 	mostUnsent = 8 * frameTarget
 
-	heartbeatEvery = time.Second
 	// slowReaderLimit is how long a node waits for a reader to take one frame. A stream pins files until it ends, or its replica closes.
 	slowReaderLimit = 10 * time.Minute
 )
@@ -63,7 +63,7 @@ func writeStream(ctx context.Context, out io.Writer, produce func(emit func(reco
 	s := &streamWriter{out: out, full: make(chan struct{}, 1), records: make([]byte, frameHeaderSize), sending: make([]byte, frameHeaderSize)}
 	result := make(chan error, 1)
 	go func() { result <- produce(func(record []byte) error { return s.add(ctx, record) }) }()
-	heartbeat := time.NewTicker(heartbeatEvery)
+	heartbeat := time.NewTicker(rpc.HeartbeatEvery)
 	defer heartbeat.Stop()
 	for {
 		select {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/counters/audit"
+	"example.com/velocity/internal/ops/rpc"
 )
 
 func skip([]byte) error { return nil }
@@ -54,7 +55,7 @@ func clientOf(serve func(io.Writer)) Client {
 
 func TestASilentNodeIsGivenUpOn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if err := clientOf(func(io.Writer) {}).Import(t.Context(), "", NewChunk(0)); !errors.Is(err, errSilent) {
+		if err := clientOf(func(io.Writer) {}).Import(t.Context(), "", NewChunk(0)); !errors.Is(err, rpc.ErrSilent) {
 			t.Fatalf("got %v", err)
 		}
 	})
@@ -64,14 +65,14 @@ func TestASlowNodeIsWaitedFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client := clientOf(func(w io.Writer) {
 			writeStream(t.Context(), w, func(emit func([]byte) error) error {
-				time.Sleep(10 * silenceLimit)
+				time.Sleep(10 * rpc.SilenceLimit)
 				return emit(appendBucket(nil, audit.Bucket{Value: -7}))
 			})
 		})
 		var value int64
 		err := client.Buckets(t.Context(), Replica{}, 0, nil, func(b audit.Bucket) error {
 			value = b.Value
-			time.Sleep(10 * silenceLimit) // a slow consumer is no silent node either
+			time.Sleep(10 * rpc.SilenceLimit) // a slow consumer is no silent node either
 			return nil
 		})
 		if err != nil || value != -7 {

@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"io"
@@ -9,6 +8,7 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/ops/rpc"
 	"example.com/velocity/internal/server/httpapi"
 )
 
@@ -16,7 +16,7 @@ import (
 func (s *Sender) NoteTopics(ctx context.Context, topics cluster.Topics) error {
 	body, _ := json.Marshal(topics) // it holds only numbers
 	return s.OnAnyNode(ctx, "the topics' ids", func(node Client) error {
-		return node.exchange(ctx, http.MethodPost, "topics", bytes.NewReader(body), func(io.Reader) error { return nil })
+		return node.exchange(ctx, http.MethodPost, "topics", body, rpc.Discard)
 	})
 }
 

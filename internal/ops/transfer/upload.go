@@ -1,12 +1,11 @@
 package transfer
 
 import (
-	"context"
 	"io"
 	"net/http"
-	"net/http/httptrace"
-	"net/textproto"
 	"time"
+
+	"example.com/velocity/internal/ops/rpc"
 )
 
 // An upload is a request's body, which may be slow to come. Buffers on the way hide its progress from the sender,
@@ -31,18 +30,10 @@ func (u *upload) extend() {
 
 func (u *upload) Read(p []byte) (int, error) {
 	n, err := u.r.Body.Read(p)
-	if n > 0 && time.Since(u.signedAt) >= heartbeatEvery {
+	if n > 0 && time.Since(u.signedAt) >= rpc.HeartbeatEvery {
 		if u.extend(); u.r.Proto == "HTTP/1.1" { // which the commands speak
 			u.w.WriteHeader(http.StatusProcessing)
 		}
 	}
 	return n, err
-}
-
-// onSignOfLife has a request call back for each that its upload gets.
-func onSignOfLife(ctx context.Context, heard func()) context.Context {
-	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
-		heard()
-		return nil
-	}})
 }

@@ -1,16 +1,15 @@
 package transfer
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
-	"io"
 	"net/http"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/region"
+	"example.com/velocity/internal/ops/rpc"
 	"example.com/velocity/internal/server/httpapi"
 )
 
@@ -57,7 +56,7 @@ func (s *Sender) Uptime(ctx context.Context) (Uptime, error) {
 func (s *Sender) askUptime(ctx context.Context) (u Uptime, err error) {
 	err = s.OnAnyNode(ctx, "the request for the cluster's uptime", func(node Client) error {
 		u = Uptime{}
-		err := node.exchange(ctx, http.MethodGet, "uptime", nil, func(reply io.Reader) error { return json.NewDecoder(reply).Decode(&u) })
+		err := node.exchange(ctx, http.MethodGet, "uptime", nil, rpc.Into(&u))
 		if err == nil && u.Map != nil {
 			s.Follow(u.Map)
 		}
@@ -73,7 +72,7 @@ func (s *Sender) askUptime(ctx context.Context) (u Uptime, err error) {
 func (s *Sender) NoteLook(ctx context.Context, after Uptime, backup string) error {
 	body, _ := json.Marshal(look{after.Map.ID, backup, after.Until}) // it holds only names and numbers
 	return s.OnAnyNode(ctx, "the word that no standby was promoted", func(node Client) error {
-		return node.exchange(ctx, http.MethodPost, "look", bytes.NewReader(body), func(io.Reader) error { return nil })
+		return node.exchange(ctx, http.MethodPost, "look", body, rpc.Discard)
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/model/region"
+	"example.com/velocity/internal/ops/rpc"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -31,7 +32,7 @@ func TestTheUptimeComesBeforeASilentNodeIsGivenUp(t *testing.T) {
 		return reply.Result(), err
 	}
 	must.Get(NewSender(Client{Addr: "silent", Call: call}, m, "", time.Minute).Uptime(t.Context()))
-	if errors.Is(<-ended, errSilent) {
+	if errors.Is(<-ended, rpc.ErrSilent) {
 		t.Error("the other node was asked only then")
 	}
 }
