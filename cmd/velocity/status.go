@@ -101,6 +101,7 @@ var gapAdvice = map[admin.GapCause]string{
 	admin.Promoted:        "Its final backup brings them, unless it reboots or accepts a risk first",
 	admin.PromotedAndDown: "It may have returned on older disks, so its final backup proves nothing. Once that is restored, " + closeGapsAdvice,
 	admin.WentBack:        "It has gone back to older disks. Restore its backup, and then " + closeGapsAdvice,
+	admin.Forked:          `It has met another history of itself. Stop that one's nodes, run "velocity salvage" on their folders, and then "velocity accept-loss"`,
 	admin.RiskAccepted:    "A shard went on without their disks. Bring those back, or " + closeGapsAdvice,
 }
 

@@ -96,11 +96,7 @@ func (c *Controller) Next(now time.Duration, m *cluster.Map) *cluster.Map {
 func (c *Controller) reliedOn(id cluster.NodeID) bool {
 	return slices.ContainsFunc(c.layout.Nodes, func(n cluster.Node) bool {
 		r := c.nodes[n.ID]
-		if n.ID == id && !c.layout.OnlyHandsBack(n) {
-			return false
-		}
-		relies := slices.Contains(r.ReliesOn, id) || n.ID == id && r.MapVersion < c.layout.Resumed
-		return r.reports(c.now) && relies || c.Presence(n.ID) == Away && !r.heard
+		return n.ID != id && (r.reports(c.now) && slices.Contains(r.ReliesOn, id) || c.Presence(n.ID) == Away && !r.heard)
 	})
 }
 

@@ -52,6 +52,7 @@ func (c *calls) justStarted() bool { return c.node.config.Host.Now()-c.startedAt
 
 func (c *calls) call(id cluster.NodeID) {
 	c.node.tellUptime(id)
+	c.node.forks.tell(id)
 	c.node.outbox.send(id, func(dst []byte) []byte { return append(dst, callItem) })
 }
 
@@ -112,6 +113,8 @@ func (n *Node) problem() string {
 		return "its cluster is being founded"
 	case n.Removed():
 		return "it was removed from the cluster, and can join again with an empty folder"
+	case n.forks.silences():
+		return ErrForkUnrecorded.Error()
 	case n.hasRival(n.config.Host.Now()):
 		return "it answers nothing while a node of another cluster with this name and secret calls it a member; its log says which"
 	case !n.calls.reached && len(n.replicas()) == 0:

@@ -26,6 +26,8 @@ func (a *controlAgent) decodeChangeRequest(item codec.Reader) (take func(), _ er
 func (a *controlAgent) receiveChangeRequest(relayed bool, request cluster.ChangeRequest) {
 	switch n, leader := a.node, a.controlLeader(); {
 	case leader == 0:
+	case leader == n.config.ID && request.Fork:
+		n.Replica(cluster.Control).RecordFork()
 	case leader == n.config.ID:
 		if len(a.requests) < 12*len(n.Map().Shards) { // more means that planning is held up
 			a.requests = append(a.requests, request)
@@ -33,4 +35,10 @@ func (a *controlAgent) receiveChangeRequest(relayed bool, request cluster.Change
 	case !relayed:
 		a.sendChangeRequest(leader, true, request)
 	}
+}
+
+// requestLossOfAll asks once for a loss of every key, and of any age.
+func (n *Node) requestLossOfAll(request uint64) {
+	account := &cluster.Account{Shard: cluster.AnyShard, AsOf: cluster.Unproven}
+	shardHost{n}.RequestChange(cluster.ChangeRequest{Version: n.Map().LatestFeatures().Version, ID: request, Account: account})
 }

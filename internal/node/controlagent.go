@@ -12,7 +12,6 @@ import (
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
-	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/replica/membership"
 )
 
@@ -35,13 +34,10 @@ type controlAgent struct {
 
 	relay      int // how many relays the node has given up on
 	answeredAt time.Duration
-	// confirmed is the version of the map that a relay had at its last answer.
-	confirmed   uint64
-	confirmedAt time.Duration
-	inbox       []control.Report
-	requests    []cluster.ChangeRequest
-	controller  *control.Controller // nil unless this node leads; a planning job has it to itself
-	planning    bool
+	inbox      []control.Report
+	requests   []cluster.ChangeRequest
+	controller *control.Controller // nil unless this node leads; a planning job has it to itself
+	planning   bool
 }
 
 func (a *controlAgent) tick() {
@@ -57,8 +53,7 @@ func (a *controlAgent) tick() {
 	if now-a.plannedAt >= planEvery+time.Duration(len(m.Nodes))*planEveryPerNode {
 		a.plannedAt = now
 		a.startPlanning()
-		n.endDispute()
-		n.lostMaps.reportMembers()
+		n.forks.tick()
 		n.offerLostTombstones()
 		n.passWordsOn()
 		n.folder.ReportShortResumes(n.reportShortResume)
@@ -104,7 +99,7 @@ func (a *controlAgent) report(m *cluster.Map, now time.Duration) {
 	}
 	a.answeredAt = cmp.Or(a.answeredAt, now)
 	if now-a.answeredAt > relayPatience {
-		a.relay, a.answeredAt, a.confirmed = a.relay+1, now, 0
+		a.relay, a.answeredAt = a.relay+1, now
 	}
 	a.sendReport(a.relayIn(m), &report)
 }
@@ -114,13 +109,8 @@ func (a *controlAgent) relayIn(m *cluster.Map) cluster.NodeID {
 }
 
 // reliesOn reports whether a resume of a shard that the map puts here may wait for another node.
-// The node relies on itself while it has a log that it may yet hand back.
 func (a *controlAgent) reliesOn(m *cluster.Map, other cluster.NodeID) bool {
 	n := a.node
-	if other == n.config.ID {
-		kept := slices.DeleteFunc(n.kept.Paths(), files.OfControlShard)
-		return len(n.replicas())+len(n.leaving)+len(kept) > 0 && !n.wal.NearlyFull()
-	}
 	return slices.ContainsFunc(n.replicas(), func(r *replica.Replica) bool {
 		return slices.Contains(m.Shard(r.Shard()).Seats, n.config.ID) && slices.Contains(n.reliesOn(r), other)
 	})
@@ -180,15 +170,9 @@ func (a *controlAgent) receiveReport(from cluster.NodeID, report control.Report)
 	}
 }
 
-func (a *controlAgent) reportRelayed(mapVersion uint64) {
+func (a *controlAgent) reportRelayed() {
 	a.node.founding.control.Store(true)
-	a.answeredAt, a.confirmed = a.node.config.Host.Now(), mapVersion
-	a.confirmedAt = a.answeredAt
-}
-
-// confirmsMap reports that the control shard has lately had a leader, and no later map than the node's.
-func (a *controlAgent) confirmsMap() bool {
-	return a.confirmed != 0 && a.confirmed <= a.node.Map().Version && a.node.config.Host.Now()-a.answeredAt < relayPatience
+	a.answeredAt = a.node.config.Host.Now()
 }
 
 func (a *controlAgent) startPlanning() {

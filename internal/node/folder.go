@@ -17,7 +17,7 @@ const IdentityFile = "identity"
 // nodeFiles returns what a node writes at the top of its data folder, apart from its replicas. The map comes first, so that
 // none outlasts the tombstones that it names.
 func nodeFiles() []string {
-	names := append(smallfile.Copies(mapFile), tombstonesHeadFile, tombstonesFile, walFolder)
+	names := append(smallfile.Copies(mapFile), tombstonesHeadFile, tombstonesFile, forkFile, walFolder)
 	return slices.Concat(names, trust.Files(), smallfile.Copies(observing.File))
 }
 

@@ -60,6 +60,10 @@ func (o Operator) read(ctx context.Context, id cluster.ShardID, swept bool, read
 	var owner *replica.Replica
 	var view inspect.View
 	err := o.awaitReplica(context.Background(), id, func(r *replica.Replica, done func(error)) {
+		if o.node.forks.silences() {
+			done(ErrForkUnrecorded)
+			return
+		}
 		var err error
 		owner = r
 		view, err = r.Inspector().Open(swept)

@@ -3,7 +3,6 @@ package node
 import (
 	"fmt"
 	"path/filepath"
-	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
@@ -24,7 +23,6 @@ type maps struct {
 	file   smallfile.Value[*cluster.Map]
 	// settling is the first map with the cluster's id, from when the folder is checked against it.
 	settling *cluster.Map
-	disputed atomic.Uint64 // see NoteOtherMap
 
 	tombstones savedTombstones
 	exchange   tombstoneExchange
@@ -97,7 +95,7 @@ func (n *Node) loadMap() (stored, newest *cluster.Map, err error) {
 		return nil, nil, fmt.Errorf("%s belongs to another cluster, or was written under another secret", n.config.Dir)
 	case stored.Active.Check() != nil:
 		return nil, nil, stored.Active.Check()
-	case stored.Version >= given.Version:
+	case stored.Version >= given.Version || stored.Forks(given):
 		return stored, stored.CompletedFrom(tombstones), nil
 	default:
 		given = given.Inheriting(stored.CompletedFrom(tombstones))
@@ -111,9 +109,21 @@ func (n shardHost) MapCommitted(encoded []byte, tombstones event.Sequence) {
 		if m, err := cluster.DecodeMap(encoded); err != nil {
 			n.config.Log.Error("ignoring a cluster map", "error", err)
 		} else {
-			h.After(0, func() { n.adoptMap(m.CompletedFrom(tombstones)) })
+			h.After(0, func() { n.receiveMap(n.config.ID, m.CompletedFrom(tombstones)) })
 		}
 	})
+}
+
+// receiveMap takes a map from a peer, or from the node's own control log. It may have forked since the link's handshake.
+func (n *Node) receiveMap(from cluster.NodeID, m *cluster.Map) {
+	switch sender := m.Node(from); {
+	case !m.Forks(n.Map()):
+		n.adoptMap(m)
+	case from == n.config.ID || sender == nil:
+		n.forks.hear()
+	default:
+		n.forks.meet(sender.Name)
+	}
 }
 
 func (n *Node) adoptMap(m *cluster.Map) {
@@ -158,20 +168,6 @@ func (n *Node) sendMap(to cluster.NodeID, m *cluster.Map) {
 	n.outbox.send(to, func(dst []byte) []byte { return append(append(dst, mapItem), m.Encode()...) })
 }
 
-// NoteOtherMap says that a member has another map of the same version. A control seat then proposes a later one, once it serves.
-func (n *Node) NoteOtherMap(version uint64) {
-	if version == n.Map().Version {
-		n.maps.disputed.Store(version)
-	}
-}
-
-// endDispute goes on from the log's map, since the node's may be the lost one.
-func (n *Node) endDispute() {
-	if control := n.Replica(cluster.Control); control != nil && n.maps.disputed.Load() == n.Map().Version {
-		control.RepeatMap(n.Map().Version)
-	}
-}
-
 // ProposeMap tries once to make m the next map. It takes effect only if no other map of its version did first.
 func (n *Node) ProposeMap(m *cluster.Map) error {
 	h, control := n.config.Host, n.Replica(cluster.Control)
@@ -181,7 +177,11 @@ func (n *Node) ProposeMap(m *cluster.Map) error {
 	h.Go(host.Urgent, func() {
 		stamped := m.Stamped()
 		encoded := stamped.Encode()
-		h.After(0, func() { control.ProposeMap(stamped, encoded) })
+		h.After(0, func() {
+			if control.TakesMapAfter(n.Map()) {
+				control.ProposeMap(stamped, encoded)
+			}
+		})
 	})
 	return nil
 }

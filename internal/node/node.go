@@ -83,7 +83,7 @@ func (c *Config) fillDefaults() {
 	c.Sizes.LogTail = cmp.Or(c.Sizes.LogTail, int(logTail))
 }
 
-// A Node belongs to its host's loop. Other threads may call only Map, Removed, Receive, ReceiveMaps, the Note methods and its Operator.
+// A Node belongs to its host's loop. Other threads may call only Map, Removed, ForksMet, Receive, ReceiveMaps, the Note methods and its Operator.
 type Node struct {
 	config Config
 	disk   *scheduler.Scheduler
@@ -110,7 +110,7 @@ type Node struct {
 	importer     importer
 	handBacks    handBacks
 	controlAgent controlAgent
-	lostMaps     lostMaps
+	forks        forks
 	traffic      Traffic
 	prompt       []byte // scratch
 	pacer        *raft.Pacer
@@ -122,7 +122,8 @@ func Open(config Config) (*Node, error) {
 	config.fillDefaults()
 	n := &Node{config: config, pacer: &raft.Pacer{Host: config.Host}, proposing: make(chan struct{}, 1), explaining: inspect.NewRoom(config.Memory)}
 	n.disk = scheduler.New(config.FS, config.Host)
-	n.calls.node, n.lostMaps.node = n, n
+	n.calls.node = n
+	n.forks.open(n)
 	n.maps.sentAt = map[cluster.NodeID]time.Duration{}
 	n.outbox = newOutbox(config.Host, n.Map, n.sendParcel)
 	n.offers, n.importer, n.controlAgent = newOffers(n), newImporter(n), controlAgent{node: n}
@@ -130,7 +131,7 @@ func Open(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.kept = &files.Kept{FS: config.FS, Dir: filepath.Join(config.Dir, shardsFolder, keptFolder)}
+	n.kept = newKept(config.FS, config.Dir)
 	if err := n.kept.Load(); err != nil {
 		return nil, err
 	}

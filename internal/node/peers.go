@@ -32,6 +32,7 @@ const (
 	uptimeItem                        // see uptime.go
 	passedOnItem                      // how far the logs of a shard's former nodes have been
 	judgedItem                        // those words again, if they need no more heed
+	forkItem                          // nothing; the sender has heard of a fork that its map has yet to flag
 )
 
 func (n *Node) remindersFor(to cluster.NodeID) item {
@@ -135,7 +136,9 @@ func (n *Node) decodeItem(from cluster.NodeID, mapVersion uint64, kind byte, ite
 		return func() { n.offers.taken(from, token, mapVersion) }, item.Err()
 	case mapItem:
 		m, err := cluster.DecodeMap(item.Rest())
-		return func() { n.lostMaps.receive(m) }, err
+		return func() { n.receiveMap(from, m) }, err
+	case forkItem:
+		return func() { n.forks.hear() }, nil
 	case askTombstonesItem:
 		after := event.ReadPlace(&item)
 		return func() {
@@ -150,7 +153,7 @@ func (n *Node) decodeItem(from cluster.NodeID, mapVersion uint64, kind byte, ite
 		report, err := control.DecodeReport(item.Rest())
 		return func() { n.controlAgent.receiveReport(from, report) }, err
 	case relayedItem:
-		return func() { n.controlAgent.reportRelayed(mapVersion) }, nil
+		return n.controlAgent.reportRelayed, nil
 	case uptimeItem:
 		return n.decodeUptime(item.Rest())
 	case callItem:

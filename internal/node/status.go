@@ -51,7 +51,7 @@ type Cache struct {
 func (n *Node) Status() Status {
 	m := n.Map()
 	s := Status{ID: n.config.ID, Ready: n.Ready(), MapVersion: m.Version, MapResumed: m.Resumed, WALErasures: n.wal.Purged(m)}
-	s.Problem, s.KeptLogs, s.KeptErasures = cmp.Or(n.problem(), n.doubtProblem()), n.kept.Paths(), min(n.kept.Clean(m), n.sweptByLeavers())
+	s.Problem, s.KeptLogs, s.KeptErasures = cmp.Or(n.forks.problem(), n.problem(), n.doubtProblem()), n.kept.Paths(), min(n.kept.Clean(m), n.sweptByLeavers())
 	s.Removed = n.Removed()
 	s.WALBytes, s.WALBacklogBytes, s.DiskFreeBytes = n.wal.Sizes()
 	if err := n.wal.Err(); err != nil {

@@ -51,9 +51,7 @@ func (s *server) rejoin(ctx context.Context, stored *cluster.Map) (*cluster.Map,
 	if theirs, err := s.introduce(ctx, s.Join); err == nil && s.isOurs(theirs, stored) && theirs.Version > stored.Version {
 		newest = theirs
 	}
-	if was := stored.NodeNamed(s.Name); was != nil && newest.NeverGave(was.ID) {
-		return stored, nil // the cluster has lost its join, and learns that from its calls
-	} else if was == nil || newest.Node(was.ID) == nil {
+	if was := stored.NodeNamed(s.Name); was == nil || newest.Node(was.ID) == nil {
 		return nil, fmt.Errorf("%s isn't the folder of a member named %s; a node that was removed can join again with an empty one",
 			s.DataDir, s.Name)
 	}

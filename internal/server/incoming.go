@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"io"
 	"time"
 
@@ -16,18 +17,36 @@ import (
 type incoming struct {
 	server *server
 	hello  *link.Hello
+	// The hello was last checked against these.
+	checked  *view
+	forksMet uint64
 }
 
-// check ends a link that was admitted before this node learned its cluster's id, if the dialer's is another.
-func (in incoming) check() error {
-	if !in.server.view.Load().MayBe(in.hello.ClusterID) {
+func (s *server) newIncoming(h *link.Hello) incoming {
+	return incoming{server: s, hello: h, checked: s.view.Load(), forksMet: s.node.ForksMet()}
+}
+
+// errGreetAgain ends a link whose hello is too old to say which side of a fork its dialer is on.
+var errGreetAgain = errors.New("the dialer may have another history of the cluster")
+
+// check ends a link that the node might no longer admit, since it has learned its cluster's id, or of a fork.
+func (in *incoming) check() error {
+	v := in.server.view.Load()
+	switch {
+	case in.server.node.ForksMet() != in.forksMet:
+		return errGreetAgain
+	case v == in.checked:
+	case !v.MayBe(in.hello.ClusterID):
 		return cluster.ErrAnother
+	case in.hello.Peer && v.forksFrom(in.hello):
+		return errGreetAgain
 	}
+	in.checked = v
 	return nil
 }
 
 // receiveBulk reads and decodes a peer's ordinary link off the loop, and gets no more than about mostAhead ahead of it.
-func (in incoming) receiveBulk(conn *link.Conn, take func(from cluster.NodeID, frame []byte)) error {
+func (in *incoming) receiveBulk(conn *link.Conn, take func(from cluster.NodeID, frame []byte)) error {
 	const mostAhead = 256 << 10
 	ahead := 0
 	return conn.Receive(func(frame []byte) error {
@@ -46,7 +65,7 @@ func (in incoming) receiveBulk(conn *link.Conn, take func(from cluster.NodeID, f
 }
 
 // receiveLaterMap takes only maps from a link, and ends it once this node has the dialer's. The next one is an ordinary link.
-func (in incoming) receiveLaterMap(conn *link.Conn) error {
+func (in *incoming) receiveLaterMap(conn *link.Conn) error {
 	return conn.Receive(func(frame []byte) error {
 		if in.server.view.Load().Version >= in.hello.MapVersion {
 			return io.EOF
@@ -56,20 +75,10 @@ func (in incoming) receiveLaterMap(conn *link.Conn) error {
 	})
 }
 
-// receiveLostMap ends the link after one map, so that the next welcome shows the dialer this node's again.
-func (in incoming) receiveLostMap(conn *link.Conn) error {
-	return conn.Receive(func(frame []byte) error {
-		if !in.server.view.Load().hasLost(in.hello) || in.server.node.ReceiveMaps(frame) {
-			return io.EOF
-		}
-		return nil
-	})
-}
-
 // A promptPeer passes a peer's small frames to the node.
 type promptPeer struct{ incoming }
 
-func (p promptPeer) Handle(frame []byte) error {
+func (p *promptPeer) Handle(frame []byte) error {
 	if err := p.check(); err != nil {
 		return err
 	}
@@ -77,12 +86,12 @@ func (p promptPeer) Handle(frame []byte) error {
 	return nil
 }
 
-func (promptPeer) End() {}
+func (*promptPeer) End() {}
 
 // serveCaller gives a relay's link to a front thread, and a coordinator's to the loop. The caller is as its welcome said.
-func (in incoming) serveCaller(conn *link.Conn, c *connection, caller security.Caller) error {
+func (in *incoming) serveCaller(conn *link.Conn, c *connection, caller security.Caller) error {
 	identify := func() security.Caller { return in.server.identify(c, in.hello.Token) }
-	s, guard := in.server, &roleGuard{incoming: in, identify: identify, granted: caller}
+	s, guard := in.server, &roleGuard{incoming: *in, identify: identify, granted: caller}
 	if s.Credentials != nil {
 		ended := make(chan struct{})
 		defer close(ended)
@@ -171,10 +180,10 @@ func (g *roleGuard) closeOnNewRole(conn *link.Conn, ended <-chan struct{}) {
 }
 
 func (g *roleGuard) Handle(frame []byte) error {
-	if v, tokens := g.server.view.Load(), g.server.Credentials.Edition(); v != g.view || tokens != g.tokens {
-		if err := g.check(); err != nil {
-			return err
-		}
+	if err := g.check(); err != nil {
+		return err
+	}
+	if v, tokens := g.checked, g.server.Credentials.Edition(); v != g.view || tokens != g.tokens {
 		if g.identify() != g.granted { // the caller learns a new role by dialling again
 			return errUnauthenticated
 		}

@@ -9,13 +9,14 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/transport/link"
 	"example.com/velocity/internal/transport/security"
 )
 
 func unstarted(config Config) *server {
-	s := &server{Config: config, entrance: newEntrance(config.Credentials, nil, 0, "", config.Log)}
+	s := &server{Config: config, node: new(node.Node), entrance: newEntrance(config.Credentials, nil, 0, "", config.Log)}
 	s.view.Store(&view{Map: new(cluster.Map)})
 	return s
 }
@@ -30,7 +31,7 @@ func TestAnOpenLinkLosesItsTokenAsSoonAsTheNodeDoes(t *testing.T) {
 	token := must.Get(security.ReadToken(filepath.Join(dir, scorer.Name+security.TokenSuffix)))
 	s := unstarted(Config{Credentials: must.Get(security.Load(dir, "n1")), Log: slog.New(slog.DiscardHandler)})
 	guard := roleGuard{
-		incoming: incoming{s, new(link.Hello)}, Handler: idleHandler{}, granted: scorer,
+		incoming: s.newIncoming(new(link.Hello)), Handler: idleHandler{}, granted: scorer,
 		identify: func() security.Caller { return s.Credentials.Caller(token) },
 	}
 	must.Succeed(t, guard.Handle(nil))

@@ -103,7 +103,7 @@ func (s *server) isOurs(theirs, stored *cluster.Map) bool {
 	case stored != nil && !stored.MayBe(theirs.ID):
 		s.Log.Error("this node's folder or a peer's is of a former cluster with the same name and secret, and must be emptied",
 			"cluster_id", stored.ID, "its_cluster_id", theirs.ID)
-	case stored != nil && theirs.IsLostTo(stored) && theirs.NeverKnewSeatsOf(stored): // the running node decides
+	case stored != nil && theirs.Forks(stored): // the running node finds that out too, and says what to do
 	default:
 		return true
 	}

@@ -14,17 +14,17 @@ import (
 // serveLink runs an incoming link, from another node or from a coordinator, until it ends.
 func (s *server) serveLink(c *connection) {
 	var hello *link.Hello
-	var later, lost bool
+	var later bool
+	var in incoming
 	var caller security.Caller
 	conn, err := link.Accept(c.socket, c, c.secure, func(h *link.Hello) (link.Welcome, error) {
-		if hello, later = h, s.isLaterMember(c, h); later {
+		hello, in = h, s.newIncoming(h)
+		if err := s.refuseFork(c, h); err != nil {
+			return link.Welcome{}, err
+		}
+		if later = s.isLaterMember(c, h); later {
 			s.node.NoteMapVersion(h.MapVersion)
 			return link.Welcome{}, nil
-		}
-		if v := s.view.Load(); s.mayTakeBack(c, h, v) && !h.Prompt {
-			lost = true
-			s.node.NoteLostMember(h.From, h.MapVersion)
-			return link.Welcome{Map: v.logged}, nil
 		}
 		caller = s.identify(c, h.Token)
 		return s.admit(c, h, caller)
@@ -39,16 +39,13 @@ func (s *server) serveLink(c *connection) {
 	if s.view.Load().Large() || hello.Relay {
 		conn.ExpectGaps()
 	}
-	in := incoming{s, hello}
 	switch {
 	case later:
 		err = in.receiveLaterMap(conn)
-	case lost:
-		err = in.receiveLostMap(conn)
 	case !hello.Peer:
 		err = in.serveCaller(conn, c, caller)
 	case hello.Prompt:
-		err = conn.ServeOn(s.loop, func(func([]byte)) link.Handler { return promptPeer{in} })
+		err = conn.ServeOn(s.loop, func(func([]byte)) link.Handler { return &promptPeer{in} })
 	default:
 		s.noteWord(hello)
 		s.peers.heardFrom(hello.From)
@@ -107,10 +104,33 @@ func (s *server) admit(c *connection, h *link.Hello, caller security.Caller) (li
 	return welcome, nil
 }
 
-// isFromNode reports that a node with this one's cluster name and secret is calling, and means to reach this one.
-func (s *server) isFromNode(c *connection, h *link.Hello, v *view) bool {
+// refuseFork turns away a node of another history, whomever it meant to reach. Other callers check the welcome by themselves.
+func (s *server) refuseFork(c *connection, h *link.Hello) error {
+	v := s.view.Load()
+	switch {
+	case h.From == 0 || !v.forksFrom(h):
+		return nil
+	case s.isPeer(c, h, v):
+		s.node.NoteFork(h.Name)
+	case h.Peer:
+		return nil // it is refused for what it is
+	}
+	return fmt.Errorf("%s has %w", s.Name, cluster.ErrForked)
+}
+
+func (v *view) forksFrom(h *link.Hello) bool {
+	return !v.Provisional() && h.ClusterID == v.ID && v.ForksFrom(h.History())
+}
+
+// isPeer reports that a node with this one's cluster name and secret is calling.
+func (s *server) isPeer(c *connection, h *link.Hello, v *view) bool {
 	genuine := s.Credentials == nil || c.nodeName != "" && c.nodeName == h.Name
-	return h.Peer && genuine && h.ToName == s.Name && h.Cluster == v.Cluster && h.Fingerprint == v.Fingerprint
+	return h.Peer && genuine && h.Cluster == v.Cluster && h.Fingerprint == v.Fingerprint
+}
+
+// isFromNode reports that such a node means to reach this one.
+func (s *server) isFromNode(c *connection, h *link.Hello, v *view) bool {
+	return s.isPeer(c, h, v) && h.ToName == s.Name
 }
 
 // isLaterMember reports that a member with a later map is calling, and that this node's own can't place the two of them.
@@ -134,39 +154,16 @@ func (v *view) memberFor(h *link.Hello) *cluster.Node {
 	return nil
 }
 
-// isDisputedBy reports that a member has another map of this version. Release 0.4 sends no stamp.
-func (v *view) isDisputedBy(h *link.Hello) bool {
-	return v.Founded && h.ClusterID == v.ID && h.MapVersion == v.Version && h.MapStamp != "" && (h.MapDigest != v.digest || h.MapStamp != v.Edition().Digest)
-}
-
-// neverHad reports that the dialer's map is no later than this one, and yet made it a member, which this one never did.
-func (v *view) neverHad(h *link.Hello) bool {
-	return v.Founded && h.ClusterID == v.ID && h.MapVersion <= v.Version && v.NeverHad(h.From, h.Name)
-}
-
-// hasLost reports that such a dialer's id is still free.
-func (v *view) hasLost(h *link.Hello) bool { return v.neverHad(h) && v.NeverGave(h.From) }
-
-// mayTakeBack reports that the dialer's join was lost, and that it can be a member again once this node has its map.
-func (s *server) mayTakeBack(c *connection, h *link.Hello, v *view) bool {
-	return s.isFromNode(c, h, v) && v.hasLost(h) && v.NodeNamed(h.Name) == nil && h.Check(v.Map, s.id) == nil
-}
-
 func (s *server) admitPeer(c *connection, h *link.Hello, v *view) error {
-	if s.isFromNode(c, h, v) && v.neverHad(h) {
-		s.node.NoteLostMember(h.From, h.MapVersion)
-	}
 	switch peer := v.memberFor(h); {
-	case peer == nil && v.Founded && h.ClusterID == v.ID && h.MapVersion < v.Version && !s.mayTakeBack(c, h, v):
+	case peer == nil && v.Founded && h.ClusterID == v.ID && h.MapVersion < v.Version:
 		return fmt.Errorf("node %d, %q, was %w", h.From, h.Name, link.ErrRemoved)
 	case peer == nil:
 		return fmt.Errorf("%q is not node %d in the map of %s", h.Name, h.From, s.Name)
 	case s.Credentials != nil && c.nodeName != peer.Name:
 		return fmt.Errorf("only the certificate of %s can act as that node", peer.Name)
-	case v.isDisputedBy(h):
-		if s.node.NoteOtherMap(v.Version); h.MapDigest != v.digest { // with other erasures, say, they can still work together
-			return fmt.Errorf("%s and %s have different maps of one version, since disks have gone back to older copies; the next map ends that", peer.Name, s.Name)
-		}
+	case h.MapVersion == v.Version && h.MapDigest != v.digest && v.Founded:
+		return fmt.Errorf("%s and %s have different maps of one version; the cluster's next map ends that", peer.Name, s.Name)
 	case h.MapVersion == v.Version && h.MapDigest != v.digest:
 		return fmt.Errorf("%s and %s were first started with different --peers, --features, --seats or --shards", peer.Name, s.Name)
 	}

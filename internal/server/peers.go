@@ -120,11 +120,11 @@ func (p *peers) change(edit func(map[cluster.NodeID]*peerLink)) (open bool) {
 	return old != nil
 }
 
-// follow drops the links to nodes that have left or moved, and any whose hello lacked the cluster's id.
+// follow drops the links to nodes that have left or moved, and any whose hello lacked the cluster's id or its epoch.
 func (p *peers) follow(old, next *cluster.Map) {
 	p.drop(func(id cluster.NodeID, _ *peerLink) bool {
 		was, is := old.Node(id), next.Node(id)
-		return old.ID != next.ID || is == nil || was != nil && was.Addr != is.Addr
+		return old.ID != next.ID || old.Epochs.Latest() != next.Epochs.Latest() || is == nil || was != nil && was.Addr != is.Addr
 	})
 }
 
@@ -194,13 +194,11 @@ func (s *server) dialPeer(ctx context.Context, id cluster.NodeID, prompt bool) (
 	answer, err := s.dialMember(ctx, hello)
 	if errors.Is(err, link.ErrRemoved) {
 		s.node.NoteRemoved()
+	} else if errors.Is(err, cluster.ErrForked) {
+		s.node.NoteFork(peer.Name)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", peer.Name, err)
-	}
-	if theirs := answer.Welcome.Map; theirs != nil && s.node.Operator().Outbids(theirs) { // it mustn't get this node's, and outbid too
-		answer.Conn.Close()
-		return nil, fmt.Errorf("%s has resumed from older copies that never knew this node; the next map ends that", peer.Name)
 	}
 	if v.Large() {
 		answer.Conn.ExpectGaps()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/platform/host/realhost"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/transport/link"
@@ -38,7 +39,7 @@ func linkFrom(t *testing.T, s *server, hello *link.Hello) (speak func()) {
 		socket := link.NewSocket(must.Get(listener.Accept()))
 		conn, err := link.Accept(socket, socket, false, func(*link.Hello) (link.Welcome, error) { return link.Welcome{}, nil })
 		if err == nil {
-			err = incoming{s, hello}.receiveBulk(conn, func(cluster.NodeID, []byte) { taken <- nil })
+			err = new(s.newIncoming(hello)).receiveBulk(conn, func(cluster.NodeID, []byte) { taken <- nil })
 		}
 		taken <- err
 	}()
@@ -57,7 +58,7 @@ func serverWithoutLinks(t *testing.T, config Config, m *cluster.Map) *server {
 	t.Helper()
 	loop := must.Get(realhost.NewLoop())
 	t.Cleanup(loop.Close)
-	s := &server{Config: config, id: 1}
+	s := &server{Config: config, id: 1, node: new(node.Node)}
 	s.addresses = newAddresses(&s.Config)
 	s.peers = newPeers(loop, func(ctx context.Context, _ cluster.NodeID, _ bool) (*link.Conn, error) {
 		<-ctx.Done()

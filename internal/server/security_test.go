@@ -157,7 +157,8 @@ func testActingAsANode(t *testing.T, c *devcluster.Cluster) {
 		return node.PeerTLS()
 	}
 	hello := link.NewHello(m, 2, 1)
-	hello.Peer, hello.Name, hello.Token, hello.MapVersion = true, "n2", c.Token, 0 // without a version, it needs no digest
+	hello.Peer, hello.Name, hello.Token = true, "n2", c.Token
+	hello.MapVersion, hello.MapStamp = 0, "" // without a map, it needs no digest
 	for who, config := range map[string]*tls.Config{"an admin": c.TLS, "n3": asNode("n3"), "n2": asNode("n2")} {
 		conn, _, err := link.Dial(devtest.Context(t), c.Nodes[0].Addr, config, hello)
 		if err == nil {

@@ -220,12 +220,18 @@ func (s *server) openWitness(first *cluster.Map) error {
 	return nil
 }
 
+// errCoordinatorsForked takes a lost map that reaches them in the moment before the node has its new epoch.
+var errCoordinatorsForked = errors.New("this node's coordinators have taken a map of another history of the cluster: start it again")
+
 func (s *server) openNode(first *cluster.Map, parcels sender, halt func(error)) error {
 	s.mapChanged(first)
 	mapChanged := func(m *cluster.Map) {
 		s.mapChanged(m)
 		if err := s.checkMove(m); err != nil { // an empty node may have started before its peers
 			s.loop.After(0, func() { halt(err) })
+		}
+		if coordinators := s.pool.Load(); coordinators != nil && coordinators.Map().Forks(m) {
+			s.loop.After(0, func() { halt(errCoordinatorsForked) })
 		}
 	}
 	config := node.Config{

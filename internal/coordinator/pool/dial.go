@@ -51,6 +51,9 @@ func (p *Pool) dial(ctx context.Context, id cluster.NodeID, relay bool) (*link.C
 		if !p.Map().MayBe(welcome.Map.ID) { // the pool has just learned its cluster from another node
 			conn.Close()
 			return nil, nil, cluster.ErrAnother
+		} else if p.Map().Forks(welcome.Map) { // or its side of a fork
+			conn.Close()
+			return nil, nil, cluster.ErrForked
 		}
 	}
 	p.noteClock(id, welcome)

@@ -38,23 +38,10 @@ func (m *Map) DescendsFrom(e Edition) bool {
 	return e.Version <= m.Version && m.editionAt(e.Version) == e
 }
 
-// IsLostTo reports that the map has a later version than the control shard's, and lacks its changes. It came with a node that had
-// missed a resume from older copies. It stands all the same if an operator has chosen it, or if it has moved all
-// the control seats off nodes that it knows.
-func (m *Map) IsLostTo(current *Map) bool {
-	then := m.editionAt(current.Version)
-	lacksChanges := then != current.Edition() && then.Digest != forgotten || m.NeverKnewSeatsOf(current)
-	return m.Version > current.Version && m.ID == current.ID && lacksChanges && m.Resumed <= current.Resumed &&
-		slices.ContainsFunc(current.Control.Seats, func(id NodeID) bool {
-			own := current.Node(id)
-			return slices.Contains(m.Control.Seats, id) || own != nil && m.NodeNamed(own.Name) == nil && !slices.Contains(m.Removed, own.Name)
-		})
-}
-
-// NeverKnewSeatsOf reports that most of another map's control seats are on nodes that this one has never had.
-func (m *Map) NeverKnewSeatsOf(other *Map) bool {
-	known := slices.DeleteFunc(slices.Clone(other.Control.Seats), m.NeverGave)
-	return 2*len(known) < len(other.Control.Seats)
+// Disowns reports whether the map is known not to have come from an edition, though it has reached that version.
+func (m *Map) Disowns(e Edition) bool {
+	then := m.editionAt(e.Version)
+	return e.Version <= m.Version && then != e && then.Digest != forgotten
 }
 
 func (m *Map) editionAt(version uint64) Edition {

@@ -3,7 +3,6 @@ package cluster
 import (
 	"bytes"
 	"encoding/json"
-	"slices"
 
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
@@ -17,86 +16,25 @@ const (
 	skippedShards = 1024
 )
 
-// scatteredNodes keeps two resumes from one map apart. Ids are too short for the whole time, so they can still meet.
-const scatteredNodes = 4096
-
 // Resume returns the map with which a control shard goes on after an accepted risk. Maps that followed m may still be on absent
 // nodes and in clients, so it takes numbers past theirs. Its version is the time, since maps take longer than a millisecond each.
 func (m *Map) Resume(now int64) *Map {
 	next := m.Next()
 	next.Version = max(next.Version, uint64(now))
 	next.Resumed, next.Upcoming = next.Version, m.LatestFeatures().Reissued(now)
-	next.LastNode += min(skippedNodes+NodeID(now/feature.Second%scatteredNodes), ^m.LastNode/2)
+	next.LastNode += min(skippedNodes, ^m.LastNode/2)
 	next.LastShard += min(skippedShards, ^m.LastShard/2)
 	next.admitFounded() // they may have been given keys
 	return next
 }
 
-// ResumeUnasked is Resume after a loss that no operator has accepted. A node that joined under the lost maps is then news.
-func (m *Map) ResumeUnasked(now int64) *Map {
+// ResumeWithGap is Resume after a loss that no operator has accepted. Nothing says which events went with it, so it flags all.
+func (m *Map) ResumeWithGap(now int64) *Map {
 	next := m.Resume(now)
-	if next.LastNode > m.LastNode {
-		next.SkippedNodes = append(slices.Clip(m.SkippedNodes), [2]NodeID{m.LastNode + 1, next.LastNode})
-	}
+	next.Upcoming = next.Upcoming.Renewed(0, nil)
+	next.AddLoss(AnyShard, Unproven, now)
+	next.NoteFoundLate()
 	return next
-}
-
-// WithJoinersOf returns a copy that has also given a lost map's ids, and has their nodes. One whose name or address is in use stays out.
-// One whose name has been removed comes only to hand its events back.
-func (m *Map) WithJoinersOf(lost *Map) *Map {
-	with, leftOut := *m, map[NodeID]bool{}
-	for _, joiner := range lost.Nodes {
-		if joiner.Heir = 0; slices.Contains(m.Removed, joiner.Name) {
-			joiner.Leaving = Removing
-		}
-		clashes := func(n Node) bool { return n.Name == joiner.Name || n.Addr != "" && n.Addr == joiner.Addr }
-		if m.NeverGave(joiner.ID) && !slices.ContainsFunc(m.Nodes, clashes) {
-			with.Nodes = append(slices.Clip(with.Nodes), joiner)
-		} else {
-			leftOut[joiner.ID] = true
-		}
-	}
-	if lost.NeverKnewSeatsOf(m) { // its nodes may be running, and have acted on theirs
-		with.Active = max(m.Active, lost.Active)
-	}
-	with.LastNode = max(m.LastNode, lost.LastNode)
-	with.SkippedNodes = rangesOf(with.LastNode, func(id NodeID) bool { return m.NeverGave(id) && (lost.NeverGave(id) || leftOut[id]) })
-	return &with
-}
-
-// rangesOf returns the ids up to the last that match.
-func rangesOf(last NodeID, matches func(NodeID) bool) (ranges [][2]NodeID) {
-	for before := range last {
-		switch id, end := before+1, len(ranges)-1; {
-		case !matches(id):
-		case end >= 0 && ranges[end][1] == before:
-			ranges[end][1] = id
-		default:
-			ranges = append(ranges, [2]NodeID{id, id})
-		}
-	}
-	return ranges
-}
-
-// HasLostJoinsOf reports that a map of the same cluster is no later than this one, and yet has a node whose id this one never gave.
-func (m *Map) HasLostJoinsOf(other *Map) bool {
-	return m.Founded && other.ID == m.ID && other.Version <= m.Version && slices.ContainsFunc(other.Nodes, func(n Node) bool { return m.NeverGave(n.ID) })
-}
-
-// OnlyHandsBack reports that a member may be one that WithJoinersOf took for that.
-func (m *Map) OnlyHandsBack(n Node) bool {
-	return n.Leaving == Removing && m.Resumed != 0 && slices.Contains(m.Removed, n.Name)
-}
-
-// NeverGave reports that no map which led to this one had a node with the id. So that node wasn't removed.
-func (m *Map) NeverGave(id NodeID) bool {
-	return id > m.LastNode || slices.ContainsFunc(m.SkippedNodes, func(ids [2]NodeID) bool { return ids[0] <= id && id <= ids[1] })
-}
-
-// NeverHad is NeverGave, and is also true if the id is another node's.
-func (m *Map) NeverHad(id NodeID, name string) bool {
-	n := m.Node(id)
-	return m.NeverGave(id) || n != nil && n.Name != name
 }
 
 // Outdates reports that a replica with this version of the definitions mustn't answer: it may have features that events no longer
@@ -122,6 +60,8 @@ type ChangeRequest struct {
 	Names *feature.Schema
 	// Breaks are those of the shard that the map lacks. They come alone, from cluster version 3 on.
 	Breaks region.Breaks
+	// Fork says that the node has met another history of the cluster.
+	Fork bool
 	// Tombstones are a batch of those that are in the log, and not in the map.
 	Tombstones event.TombstoneList
 }
@@ -157,7 +97,7 @@ func (p *ChangeRequest) AccountAmong(requests []ChangeRequest) Account {
 }
 
 // A request's flags.
-const lostShardFlag, accountFlag, namesFlag, breaksFlag = 1, 2, 4, 16
+const lostShardFlag, accountFlag, namesFlag, forkFlag, breaksFlag = 1, 2, 4, 8, 16
 
 // Append appends the request's encoding, which has its fields in order.
 func (p *ChangeRequest) Append(dst []byte) []byte {
@@ -168,6 +108,9 @@ func (p *ChangeRequest) Append(dst []byte) []byte {
 	flagsAt := len(dst)
 	if dst = append(dst, 0); p.LostShard {
 		dst[flagsAt] |= lostShardFlag
+	}
+	if p.Fork {
+		dst[flagsAt] |= forkFlag
 	}
 	if a := p.Account; a != nil {
 		dst[flagsAt] |= accountFlag
@@ -196,7 +139,7 @@ func DecodeChangeRequest(data []byte) (ChangeRequest, error) {
 		request.Forks = append(request.Forks, feature.Skip{After: uint32(r.Uvarint()), Before: uint32(r.Uvarint()), Fields: int(r.Byte()), Types: int(r.Byte())})
 	}
 	flags := r.Byte()
-	request.LostShard = flags&lostShardFlag != 0
+	request.LostShard, request.Fork = flags&lostShardFlag != 0, flags&forkFlag != 0
 	if flags&accountFlag != 0 {
 		request.Account = &Account{ShardID(r.Uvarint()), int64(r.Uvarint()), int64(r.Uvarint())}
 	}

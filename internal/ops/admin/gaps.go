@@ -25,6 +25,7 @@ const (
 	PromotedAndDown GapCause = "promotion_and_break"
 	WentBack        GapCause = "rollback"
 	RiskAccepted    GapCause = "loss"
+	Forked          GapCause = "fork"
 )
 
 // describeGaps lists the open gaps that some window still reaches.
@@ -38,6 +39,8 @@ func describeGaps(m *cluster.Map, now time.Time) (gaps []Gap) {
 			gap.From = utc(g.AsOf)
 		}
 		switch {
+		case m.IsOfFork(g):
+			gap.Cause = Forked
 		case g.IsLostRoundOf(gap.Cluster):
 			gap.Cause = WentBack
 		case g.Cluster != gap.Cluster:

@@ -16,15 +16,12 @@ import (
 // groups that its own log shows to be filled. For any others it asks the control shard, which has them backfilled again.
 // A shard that has resumed always asks, and serves only once that is granted, since the map on its own nodes may be old too.
 
-// Publish makes a leader bring the log up to the map's definitions, or on the control shard go on after it has lost maps.
+// Publish makes a leader bring the log up to the map's definitions, or on the control shard go on after a resume (epochs.go).
 func (r *Rollout) Publish() {
-	switch m, risk := r.Node.Map(), r.member.State().Risk; {
-	case r.Shard != cluster.Control:
+	if m, risk := r.Node.Map(), r.member.State().Risk; r.Shard == cluster.Control {
+		r.publishMap(m, risk)
+	} else {
 		r.publishDefinitions(m, risk)
-	case !r.leader.Changing() && !m.Provisional() && m.Version >= r.document.Version && (risk != 0 || r.mustOutbid(m)):
-		if now := r.member.AgreedTime(); now != 0 {
-			r.resume(m, now)
-		}
 	}
 }
 

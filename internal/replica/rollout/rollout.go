@@ -58,7 +58,7 @@ type Rollout struct {
 	reports    map[cluster.ShardID]Report // the furthest from each shard
 	refilled   map[cluster.ShardID]bool
 	proposedAt time.Duration
-	lostMap    *cluster.Map // see Outbid
+	forkMet    bool // see RecordFork
 }
 
 // A Leader proposes changes of the logged state one at a time, as a membership.Member does.

@@ -1,9 +1,9 @@
 package growth
 
 import (
-	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"example.com/velocity/internal/node"
@@ -14,7 +14,7 @@ import (
 	"example.com/velocity/internal/tools/devcluster"
 )
 
-func TestANodeWithAnotherMapOfTheSameVersionGetsTheClusters(t *testing.T) {
+func TestANodeWithAnotherMapOfTheSameVersionIsRefusedAndFlagged(t *testing.T) {
 	t.Parallel()
 	c := devtest.Start(t, devcluster.Options{Features: featureFile(t, ""), Nodes: 6, Shards: 2})
 	m := must.Get(c.Admin.Map(t.Context()))
@@ -23,12 +23,13 @@ func TestANodeWithAnotherMapOfTheSameVersionGetsTheClusters(t *testing.T) {
 	late.Kill()
 	other := must.Get(c.Admin.Map(t.Context()))
 	slices.Reverse(other.Control.Seats)
+	other.Stamps = other.Stamps[:len(other.Stamps)-1]
+	other = other.Stamped()
 	must.Succeed(t, smallfile.Write(vfs.OS, filepath.Join(late.DataDir, "map"), other.Encode()))
 	start(t, late)
-	devtest.Eventually(t, func() error {
-		if stored := must.Get(node.StoredMap(vfs.OS, late.DataDir)); stored.Version <= other.Version {
-			return fmt.Errorf("the node still has its own version %d", stored.Version)
-		}
-		return nil
-	})
+	awaitThat(t, "the cluster records the fork", func() bool { return must.Get(c.Admin.Map(t.Context())).ForkLastMet() != 0 })
+	awaitThat(t, "the node says so", func() bool { return strings.Contains(late.LogTail(), "another history") })
+	if stored := must.Get(node.StoredMap(vfs.OS, late.DataDir)); stored.Edition() != other.Edition() {
+		t.Errorf("the node has gone from its own map %d to %d", other.Version, stored.Version)
+	}
 }

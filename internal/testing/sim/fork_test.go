@@ -10,6 +10,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/replica/membership"
@@ -209,20 +210,29 @@ func TestAShardThatReturnsWithAnAbandonedErasureKeepsItAndTakesTheNext(t *testin
 	w.operator.awaitErasures()
 }
 
-// Each resume starts from the same log, and the node of the first returns after the second.
+// Each resume starts from the same log, and the node of the first returns after the second. Before there are epochs, it rejoins.
 func TestTwoResumesFromOneLogShareNoTerm(t *testing.T) {
 	t.Parallel()
-	w := fork(t, 3)
-	first, second, spare := w.machines[0], w.machines[1], w.machines[2]
-	w.operator.resumeFrom(first, spare)
-	doomed := len(w.ledger.groups)
-	w.traffic.sendTraffic(w.Now() + time.Second)
-	w.Run(longestRequest)
-	w.ledger.forfeitFrom(doomed)
-	w.operator.resumeFrom(second, spare)
-	w.traffic.sendTraffic(w.Now() + 5*time.Second)
-	w.Run(longestRequest)
-	w.bringAllBack()
+	for active, forks := range map[version.Cluster]bool{version.Second: false, version.Third: true} {
+		w := settledWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 2, Risks: true, Active: active})
+		w.examiner.watchNumbers(map[string][]byte{})
+		first, second, spare := w.machines[0], w.machines[1], w.machines[2]
+		w.operator.resumeFrom(first, spare)
+		doomed := len(w.ledger.groups)
+		w.traffic.sendTraffic(w.Now() + time.Second)
+		w.Run(longestRequest)
+		w.ledger.forfeitFrom(doomed)
+		w.operator.resumeFrom(second, spare)
+		w.replaceCallers()
+		w.traffic.sendTraffic(w.Now() + 5*time.Second)
+		w.Run(longestRequest)
+		first.start()
+		if w.Run(5 * time.Second); w.ledger.hasMetFork() != forks {
+			t.Errorf("under version %d, the two have forked: %t", active, !forks)
+		}
+		w.salvageAllForkedFrom(second)
+		w.bringAllBack()
+	}
 }
 
 // The abandoned definitions and the live ones each give the next field number to a field of their own.

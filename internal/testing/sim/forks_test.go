@@ -34,7 +34,7 @@ func (m *machine) replaceResumes(t *testing.T, list string) {
 // upgradeStates first changes them, so that the lists begin later than any copy of a disk ends.
 func (w *world) upgradeStates(t *testing.T, machines []*machine) {
 	t.Helper()
-	w.operator.mustErase(w.ledger.groups[0])
+	w.reboot(machines[:1])
 	for _, m := range machines {
 		m.dropResumes(t)
 		w.startAndAwait(machines)
@@ -252,8 +252,9 @@ func TestANodeThatKnowsOfLaterSeatsTakesNoPartInAResumeWithoutThem(t *testing.T)
 				stop()
 				h.mustCallNothingOK(t)
 			}
-			h.bringAllBack()
+			h.startAndAwait(h.machines[3:])
 			h.Run(10 * time.Second)
+			h.salvageAllForkedFrom(h.machines[3])
 			h.mustEndFlagged()
 			h.mustHaveTheEvent()
 		})
@@ -289,20 +290,6 @@ func TestALostMapThatComesAfterAPowerCutCostsNoEvents(t *testing.T) {
 			h.mustEndFlagged()
 			h.mustHave(20)
 		})
-	}
-}
-
-// The simulator has no handshake, so the test stands in for it.
-func TestALostMembersCallsHaveOneLossRecorded(t *testing.T) {
-	t.Parallel()
-	w := oneShard(t, 3)
-	for range 2 {
-		w.machines[0].node.NoteLostMember(4, 2)
-		if w.Run(5 * time.Second); len(w.newestMap().Losses) != 1 {
-			t.Fatalf("the losses are %+v", w.newestMap().Losses)
-		}
-		w.operator.acceptLoss()
-		w.reboot(w.machines)
 	}
 }
 

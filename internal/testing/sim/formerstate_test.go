@@ -48,12 +48,9 @@ func TestOlderCopiesOfFormerSeatsDontOutrankThePresentOnes(t *testing.T) {
 	if !present[0].node.Ready() {
 		t.Fatal("the present seats don't serve")
 	}
-	w.mustAwait("the end of the former seats", func() bool {
-		return !slices.ContainsFunc(former, func(m *machine) bool { return len(m.node.Status().Shards) > 0 || m.keepsEvents() })
-	})
-	if m := w.newestMap(); len(m.Losses) != 1 || m.Resumed != 0 { // only the hand-back's
-		t.Errorf("the losses are %+v, and the control shard resumed at %d", m.Losses, m.Resumed)
-	}
+	w.mustCallNothingOK(t)
+	w.salvageAllForkedFrom(present[0])
+	w.operator.acceptLoss()
 	if _, found := h.labelsOn(present[0])["meanwhile"]; !found {
 		t.Error("the event that the former seats took is lost")
 	}

@@ -50,8 +50,10 @@ func (h *twoHistories) meet() {
 	h.Run(10 * time.Second)
 }
 
+// mustEndFlagged keeps the second node's side of any fork.
 func (h *twoHistories) mustEndFlagged() {
 	h.t.Helper()
+	h.salvageAllForkedFrom(h.machines[1])
 	h.bringAllBack()
 	h.awaitHandBacks()
 	h.Run(5 * time.Second)
@@ -269,14 +271,9 @@ func labelsOfALastWrite(t *testing.T, age time.Duration, onceTheLogIsKept func(*
 	})
 	h.declareLabels("later")
 	h.makeMaps(5)
-	m := h.machines[0]
-	m.cutPower()
-	m.disk, m.debts = h.newer, nil
-	m.start()
-	h.mustAwait("the log's end", func() bool {
-		names, _ := m.disk.Clone().List(dataDir + "/shards/kept")
-		return slices.ContainsFunc(names, func(name string) bool { return name[0] == '0' })
-	})
+	h.meet()
+	h.machines[0].salvage()
+	h.machines[0].start()
 	onceTheLogIsKept(h)
 	h.Run(10 * time.Second)
 	h.mustEndFlagged()
@@ -306,23 +303,5 @@ func TestANewerDisksLastWritesKeepTheirNamesOverARestart(t *testing.T) {
 				t.Errorf("with a restart after %v, the event of age %v has %s", after, age, got)
 			}
 		}
-	}
-}
-
-// A member whose link is admitted calls only once.
-func TestADisputedMapIsFollowedOnceTheControlShardServes(t *testing.T) {
-	t.Parallel()
-	w := oneShard(t, 3)
-	w.operator.mustErase(w.ledger.groups[0])
-	disputed := w.newestMap()
-	for _, m := range w.machines {
-		m.cutPower()
-	}
-	w.machines[0].start()
-	w.Run(3 * time.Second)
-	w.machines[0].node.NoteOtherMap(disputed.Version)
-	w.bringAllBack()
-	if m := w.newestMap(); m.Version != disputed.Version+1 || m.Erased != disputed.Erased {
-		t.Errorf("the map is %s", m.Encode())
 	}
 }

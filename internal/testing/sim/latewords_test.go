@@ -86,7 +86,7 @@ func TestALateObserverIsHeardWhateverBecameOfTheResumedNodes(t *testing.T) {
 	}
 }
 
-// With a map of the same version, the observer keeps its own.
+// The observer's map has the same version as the cluster's, or an earlier one.
 func TestALateObserverIsHeardByCopiesFromBeforeTheUpgradeWhoseMapHasChanged(t *testing.T) {
 	t.Parallel()
 	for _, changes := range []int{1, 3} {
@@ -96,11 +96,12 @@ func TestALateObserverIsHeardByCopiesFromBeforeTheUpgradeWhoseMapHasChanged(t *t
 			w.operator.changeMap(func(next *cluster.Map) { next.Active = version.Third })
 		})
 		w.makeMaps(changes)
-		for range 2 { // the observer keeps its word, which mustn't count twice
+		for range 2 { // the loss mustn't count twice
 			w.machines[3].start()
 			if w.Run(10 * time.Second); len(w.newestMap().Losses) != 1 {
 				t.Fatalf("the losses are %+v", w.newestMap().Losses)
 			}
+			w.salvageAllForkedFrom(w.machines[0])
 			w.operator.acceptLoss()
 			w.reboot(w.machines)
 		}

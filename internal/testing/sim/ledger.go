@@ -22,6 +22,8 @@ type ledger struct {
 	*world
 	groups []*group
 	stops  []stop
+	// forkMetAt is when two histories first met since an operator last accepted a loss, or zero.
+	forkMetAt time.Duration
 }
 
 // A group is up to groupSize attempts on a few keys of their own, so that a set of them fits in one number.
@@ -72,6 +74,34 @@ func (g *group) forfeit() {
 	}
 	g.closed, g.keyless = true, nil
 }
+
+// suspendFrom forfeits the events from one group on, until they are restored.
+func (l *ledger) suspendFrom(first int) (restore func()) {
+	saved := map[*attempt]attempt{}
+	for _, g := range l.groups[first:] {
+		for _, a := range g.attempts {
+			saved[a] = *a
+		}
+	}
+	l.forfeitFrom(first)
+	return func() {
+		for a, was := range saved {
+			a.acknowledgedAt, a.declineAcknowledgedAt = was.acknowledgedAt, was.declineAcknowledgedAt
+		}
+	}
+}
+
+// forkKnownWithin is how long the word of a fork may take to reach the other nodes of each side.
+const forkKnownWithin = 200 * time.Millisecond
+
+func (l *ledger) noteFork() {
+	if !l.hasMetFork() {
+		l.note("two histories meet")
+		l.forkMetAt = l.Now()
+	}
+}
+
+func (l *ledger) hasMetFork() bool { return l.forkMetAt != 0 }
 
 func (l *ledger) someGroup() *group {
 	if len(l.groups) == 0 {
@@ -199,6 +229,9 @@ func (l *ledger) cutoffOf(r *request, index int, v answer.Value) (cutoff time.Du
 	switch v.Status {
 	case answer.OK:
 		l.report.OK++
+		if l.hasMetFork() && r.began > l.forkMetAt+forkKnownWithin {
+			l.broke("a value is ok after two histories have met: %+v", v)
+		}
 	case answer.Stale:
 		l.report.Stale++
 		cutoff = l.Now() - v.Age

@@ -1,65 +1,14 @@
 package sim
 
 import (
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/version"
-	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/storage/simfs"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
-
-func TestOutbiddingALostMapKeepsItsNodesApartFromRemovedOnes(t *testing.T) {
-	t.Parallel()
-	h := newTwoHistories(t, version.Second)
-	h.lose(func() { h.makeMaps(5) })
-	h.makeMaps(1)
-	h.meet()
-	h.mustEndFlagged()
-	if m := h.newestMap(); m.Resumed == 0 || !m.NeverGave(4) || m.NeverGave(3) {
-		t.Errorf("the map is %s", m.Encode())
-	}
-}
-
-// receiveFromStranger stands in for the link of a node that the machine's map lacks.
-func (m *machine) receiveFromStranger(theirs *cluster.Map) {
-	const mapItem = 3
-	item := append([]byte{mapItem}, theirs.Encode()...)
-	frame := binary.LittleEndian.AppendUint32(binary.AppendUvarint(nil, theirs.Version), uint32(len(item)))
-	m.node.ReceiveMaps(append(frame, item...))
-}
-
-func TestALostMapShowsAJoinWhoseIDHasBeenGivenAgain(t *testing.T) {
-	t.Parallel()
-	w := withASeatlessObserver(t)
-	nameFourth := func(name string) {
-		w.operator.changeMap(func(next *cluster.Map) { next.Node(4).Name = name })
-		w.Run(time.Second)
-	}
-	w.Run(5 * time.Second)
-	w.machines[3].cutPower()
-	var lost *cluster.Map
-	w.resumeUnobserved(w.machines[:3], func() {
-		nameFourth("lost")
-		w.makeMaps(5)
-		lost = w.newestMap()
-	})
-	nameFourth("later")
-	for _, m := range w.machines[:3] {
-		m.receiveFromStranger(lost)
-	}
-	if w.Run(10 * time.Second); len(w.newestMap().Losses) != 1 {
-		t.Errorf("the losses are %+v", w.newestMap().Losses)
-	}
-	w.operator.acceptLoss()
-}
 
 // withTwoLostJoins has three nodes resume without two that have had most of each shard's seats, and so have the only copies of an event.
 func withTwoLostJoins(t *testing.T, resume func(w *world, older []*machine, between func())) *twoHistories {
@@ -80,12 +29,31 @@ func withTwoLostJoins(t *testing.T, resume func(w *world, older []*machine, betw
 	return h
 }
 
-func (h *twoHistories) startLostJoiners() {
+// meetLostJoiners starts them, and requires that the three keep their map, flag every value and go on storing.
+func (h *twoHistories) meetLostJoiners() {
+	h.t.Helper()
 	for _, m := range h.machines[3:] {
 		m.debts = nil
 		m.start()
 	}
-	h.mustAwait("their return", func() bool { return len(h.machines[0].node.Map().Nodes) == 5 })
+	h.Run(time.Minute)
+	for _, m := range h.machines[:3] {
+		if status := m.node.Status(); !status.Ready || len(m.node.Map().Nodes) != 3 {
+			h.t.Fatalf("n%d has the nodes %+v, and the status %+v", m.id, m.node.Map().Nodes, status)
+		}
+	}
+	h.mustCallNothingOK(h.t)
+	h.storeUnder(h.machines[0].node.Map(), "late")
+}
+
+// salvageLostJoiners has them join anew.
+func (h *twoHistories) salvageLostJoiners() {
+	for _, m := range h.machines[3:] {
+		m.salvage()
+	}
+	h.operator.changeMap(func(next *cluster.Map) { next.Nodes = h.layout.Nodes })
+	h.Run(time.Second)
+	h.mustEndFlagged()
 }
 
 func (h *twoHistories) mustHaveTheEvent() {
@@ -95,48 +63,31 @@ func (h *twoHistories) mustHaveTheEvent() {
 	}
 }
 
-func TestNodesThatJoinedUnderALostMapHandTheirEventsBack(t *testing.T) {
+// Either map may have the higher version. The lost history may have had a resume too, and so knows as many incarnations.
+func TestLostJoinersFlagAServingClusterAndAreSalvaged(t *testing.T) {
 	t.Parallel()
-	h := withTwoLostJoins(t, (*world).resumeUnobserved)
-	h.makeMaps(1)
-	h.startLostJoiners()
-	if h.Run(10 * time.Second); len(h.newestMap().Nodes) != 5 {
-		t.Fatalf("the nodes are %+v", h.newestMap().Nodes)
+	for _, c := range []struct{ changes, lostResumes int }{{1, 0}, {30, 0}, {1, 1}, {30, 1}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			h := withTwoLostJoins(t, func(w *world, older []*machine, between func()) {
+				w.resumeUnobserved(older, func() {
+					for range c.lostResumes {
+						w.reboot(older)
+					}
+					between()
+				})
+			})
+			h.makeMaps(c.changes)
+			h.meetLostJoiners()
+			if h.salvageLostJoiners(); len(h.labelsOn(h.machines[h.newestMap().Shards[0].Seats[0]-1])) != 2 {
+				t.Error("an event is lost")
+			}
+		})
 	}
-	h.mustEndFlagged()
-	h.mustHaveTheEvent()
 }
 
-func TestLostJoinersWhoseNamesWereRemovedHandBackAndLeave(t *testing.T) {
-	t.Parallel()
-	h := withTwoLostJoins(t, (*world).resumeUnobserved)
-	h.operator.changeMap(func(next *cluster.Map) { next.Removed = []string{h.layout.Nodes[3].Name, h.layout.Nodes[4].Name} })
-	h.Run(time.Second)
-	h.startLostJoiners()
-	h.mustAwait("their removal", func() bool { return len(h.newestMap().Nodes) == 3 })
-	h.mustHaveTheEvent()
-	h.operator.changeMap(func(next *cluster.Map) { next.Nodes = h.layout.Nodes }) // the last checks want every machine
-	h.Run(5 * time.Second)
-	h.mustEndFlagged()
-}
-
-func TestLostJoinersHandTheirEventsBackThoughTheirMapIsBehind(t *testing.T) {
-	t.Parallel()
-	h := withTwoLostJoins(t, (*world).resumeUnobserved)
-	lost := must.Get(node.StoredMap(h.machines[3].disk, dataDir))
-	h.makeMaps(int(lost.Version-h.newestMap().Version) + 1)
-	for range 2 {
-		h.machines[0].receiveFromStranger(lost)
-		h.Run(3 * time.Second)
-	}
-	h.startLostJoiners()
-	h.Run(10 * time.Second)
-	h.mustEndFlagged()
-	h.mustHaveTheEvent()
-}
-
-// The third node has a seat in both histories, and the running one knows of no later holder.
-func TestASeatThatResumedWithoutItsRunningMajorityJoinsIt(t *testing.T) {
+// The third node has a seat in both histories. The two joiners have kept running, with most seats of the control shard.
+func TestJoinersThatKeptRunningUndoNoChangeOfTheOtherSide(t *testing.T) {
 	t.Parallel()
 	h := withTwoLostJoins(t, func(w *world, older []*machine, between func()) {
 		for _, m := range older {
@@ -155,39 +106,22 @@ func TestASeatThatResumedWithoutItsRunningMajorityJoinsIt(t *testing.T) {
 		}
 		w.startAndAwait(older)
 	})
+	for _, m := range h.machines[:3] {
+		next := m.node.Map().Next()
+		next.Removed = []string{"retired"}
+		must.Succeed(t, m.node.ProposeMap(next))
+	}
+	h.Run(time.Second)
 	clear(h.network.cut)
 	h.Run(20 * time.Second)
-	if h.awaitHandBacks(); len(h.labelsOn(h.machines[2])) != 1 {
-		t.Error("it lacks the event")
-	}
-}
-
-// The lost history has been through as many resumes as the running one, so the joiners' word against its disks counts.
-func TestKnownBugLostJoinersStopAServingCluster(t *testing.T) {
-	t.Parallel()
-	h := withTwoLostJoins(t, func(w *world, older []*machine, between func()) {
-		w.resumeUnobserved(older, func() {
-			w.reboot(older)
-			between()
-		})
-	})
-	lost := must.Get(node.StoredMap(h.machines[3].disk, dataDir))
-	h.makeMaps(int(lost.Version-h.newestMap().Version) + 1)
-	for range 2 {
-		h.machines[0].receiveFromStranger(lost)
-		h.Run(3 * time.Second)
-	}
-	h.mustAwait("service", func() bool { return h.machines[0].node.Ready() })
-	h.startLostJoiners()
-	h.Run(time.Minute)
-	var stopped error
-	for _, s := range h.machines[0].node.Status().Shards {
-		if strings.Contains(s.WaitingFor, "accept-risk") {
-			stopped = errors.Join(stopped, fmt.Errorf("shard %v waits for %s", s.Shard, s.WaitingFor))
+	for i, m := range h.machines {
+		if own := m.node.Map(); own.ForkLastMet() == 0 || (own.Removed != nil) != (i < 3) {
+			t.Fatalf("n%d has the map %s", m.id, own.Encode())
 		}
 	}
-	defer h.operator.keepAccepting()()
-	h.mustEndFlagged()
-	h.mustHaveTheEvent()
-	knownbug.Shows(t, "lost joiners stop a serving cluster", stopped)
+	h.mustCallNothingOK(t)
+	h.salvageLostJoiners()
+	if h.mustHaveTheEvent(); h.newestMap().Removed == nil {
+		t.Error("the removal is undone")
+	}
 }

@@ -42,6 +42,10 @@ type machine struct {
 	debts       debts
 	// checkedMap is the last of its maps that watchNumbers has seen.
 	checkedMap *cluster.Map
+	// lastMap is the last that checkLineage has seen of the present process.
+	lastMap *cluster.Map
+	// lastNode is the latest process's, whose frames may outlive it.
+	lastNode *node.Node
 	// wrapDisk, if set, comes between the next process and the disk.
 	wrapDisk func(*simfs.FS) vfs.FS
 
@@ -99,7 +103,7 @@ func (m *machine) start() {
 	config.Sizes.LogFile = cmp.Or(w.LogFile, config.Sizes.LogFile)
 	config.RecomputeEvery = cmp.Or(w.RecomputeEvery, config.RecomputeEvery)
 	opened, err := node.Open(config)
-	m.node, m.config = opened, config
+	m.node, m.lastNode, m.lastMap, m.config = opened, cmp.Or(opened, m.lastNode), nil, config
 	if err != nil {
 		w.note("n%d can't start: %v", m.id, err)
 		m.kill()

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"time"
 
 	"example.com/velocity/internal/coordinator"
@@ -24,13 +25,14 @@ type network struct {
 	hindered []hindrance
 	muted    []cluster.ShardID                   // their replicas' beats are lost
 	promptAt map[[2]cluster.NodeID]time.Duration // when the latest prompt frame arrives
+	links    map[[2]cluster.NodeID]*peerLink
 	scratch  []byte
 	sent     int                     // the bytes of all parcels
 	offers   map[cluster.ShardID]int // unless nil, counts their bytes by receiver
 }
 
 func newNetwork(w *world) network {
-	return network{w: w, cut: map[[2]cluster.NodeID]bool{}, promptAt: map[[2]cluster.NodeID]time.Duration{}}
+	return network{w: w, cut: map[[2]cluster.NodeID]bool{}, promptAt: map[[2]cluster.NodeID]time.Duration{}, links: map[[2]cluster.NodeID]*peerLink{}}
 }
 
 func (n *network) delay() time.Duration {
@@ -99,7 +101,7 @@ func (n *network) sendPrompt(from *machine, process *simhost.Host, to cluster.No
 		delete(n.promptAt, pair)
 	}
 	frame, n.promptAt[pair] = bytes.Clone(frame), max(n.promptAt[pair], now+n.delay())
-	n.arrive(to, n.promptAt[pair]-now+held, func(receiver *node.Node) {
+	n.arrive(from, to, n.promptAt[pair]-now+held, func(receiver *node.Node) {
 		receiver.ReceivePrompt(from.id, frame)
 		clear(frame) // the node may not keep it
 	})
@@ -107,15 +109,16 @@ func (n *network) sendPrompt(from *machine, process *simhost.Host, to cluster.No
 
 func (n *network) deliver(from *machine, to cluster.NodeID, frame []byte, delay time.Duration) {
 	frame = bytes.Clone(frame)
-	n.arrive(to, delay, func(receiver *node.Node) {
+	n.arrive(from, to, delay, func(receiver *node.Node) {
 		receiver.Receive(from.id, frame)
 		clear(frame)
 	})
 }
 
-func (n *network) arrive(at cluster.NodeID, delay time.Duration, receive func(*node.Node)) {
+func (n *network) arrive(from *machine, at cluster.NodeID, delay time.Duration, receive func(*node.Node)) {
+	dialer := from.lastNode
 	n.w.After(delay, func() {
-		if target := n.w.machines[at-1]; target.up() {
+		if target := n.w.machines[at-1]; target.up() && n.admits(from, dialer, target) {
 			receiver := target.node
 			target.received++
 			target.host.After(0, func() { receive(receiver) })
@@ -155,6 +158,7 @@ type connection struct {
 	process          *simhost.Host
 	session          session
 	sentAt, returnAt time.Duration // when the latest frame each way arrives
+	forksMet         uint64        // by the node, before it admitted the caller
 	jammed           bool          // a frame was lost, so none behind it can arrive
 }
 
@@ -198,6 +202,8 @@ func (c *caller) checkLinks() {
 		conn := c.connections[i]
 		outward, inward := c.cutFrom(m.id)
 		switch {
+		case conn == nil && m.up() && c.layout.Forks(m.node.Map()): // the handshake fails
+			c.end.LinkDown(m.id)
 		case conn != nil && (conn.process.Killed() && conn.returnAt < c.w.Now() ||
 			conn.jammed && c.w.chance(0.03)), conn == nil && (!m.up() || outward || inward):
 			if conn != nil {
@@ -215,7 +221,7 @@ func (c *caller) checkLinks() {
 
 func (c *caller) connect(i int) *connection {
 	w, m := c.w, c.w.machines[i]
-	conn := &connection{process: m.host}
+	conn := &connection{process: m.host, forksMet: m.node.ForksMet()}
 	conn.session = c.openSession(m, func(frame []byte) {
 		if _, inward := c.cutFrom(m.id); inward || conn.jammed || conn.process.Killed() {
 			conn.jammed = true
@@ -226,7 +232,9 @@ func (c *caller) connect(i int) *connection {
 			if c.connections[i] != conn || c == w.reader && !w.gentle && frame[0] == wire.MapMessage {
 				return
 			}
-			if err := c.end.Receive(m.id, frame); err != nil {
+			if err := c.end.Receive(m.id, frame); errors.Is(err, cluster.ErrForked) {
+				conn.jammed = true
+			} else if err != nil {
 				w.broke("a reply of n%d: %v", m.id, err)
 			}
 		})
@@ -245,6 +253,10 @@ func (c *caller) send(to cluster.NodeID, frame []byte) {
 	}
 	frame, conn.sentAt = bytes.Clone(frame), max(conn.sentAt, w.Now()+w.network.delay())
 	conn.process.After(conn.sentAt-w.Now(), func() {
+		if conn.forksMet != w.machines[to-1].node.ForksMet() { // the node ends the connection
+			conn.jammed = true
+			return
+		}
 		if err := conn.session.Handle(frame); err != nil {
 			w.broke("a request to n%d: %v", to, err)
 		}

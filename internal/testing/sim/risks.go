@@ -163,6 +163,7 @@ func (op *operator) keepAccepting() (stop func()) {
 
 // acceptLoss ends the flags that accepted risks have left.
 func (op *operator) acceptLoss() {
+	op.ledger.forkMetAt = 0
 	flags := func(m *machine) bool {
 		return m.up() && len(m.node.Map().Losses) > 0 && m.node.Map().Coverage.GapsEnd() != 0
 	}

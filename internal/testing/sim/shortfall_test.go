@@ -40,6 +40,7 @@ func (w *world) resumeUnobserved(older []*machine, between func()) {
 		m.rollBack()
 		m.debts = nil
 	}
+	w.replaceCallers()
 	w.startAndAwait(older)
 }
 
@@ -174,6 +175,7 @@ func TestErasuresOfBothHistoriesOutlastALateObserversReturn(t *testing.T) {
 			applied := w.newestMap().Features
 			w.machines[3].start()
 			w.Run(10 * time.Second)
+			w.salvageAllForkedFrom(w.machines[0])
 			m := w.newestMap()
 			for _, g := range erased {
 				if !(event.Sequence{}).With(g.tombstones).Within(m.Tombstones) {
@@ -198,7 +200,6 @@ func TestANewerDiskThatTurnsUpAfterALateLossGetsItsSeat(t *testing.T) {
 			m.kill()
 			w.Run(3 * time.Second)
 			w.startAndAwait(w.machines)
-			w.operator.changeMap(func(*cluster.Map) {})
 		}
 		newer = w.machines[0].disk.Clone()
 	})

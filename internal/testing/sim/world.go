@@ -51,6 +51,8 @@ type Options struct {
 	Cramped bool
 	// Risks replaces the faults with losses that an operator has to accept, among changes of features and erasures.
 	Risks bool
+	// Forks replaces the faults with two histories that meet, one of which an operator salvages. It needs Risks.
+	Forks bool
 	// Demotions has the cluster take turns with another, which takes no events, during the faults.
 	Demotions bool
 	// Relays sends most calls through a node, with hedges.
@@ -137,6 +139,8 @@ func Run(options Options) (report Report) {
 			w.operator.upgradeDuringFaults()
 		}
 		switch {
+		case options.Forks:
+			w.saboteur.runForks()
 		case options.Risks:
 			w.saboteur.runRisks()
 		case options.MovedFolders:

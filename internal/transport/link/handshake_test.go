@@ -1,9 +1,11 @@
 package link
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"strings"
 	"testing"
@@ -147,3 +149,16 @@ type scripted struct {
 }
 
 func (s scripted) Read(b []byte) (int, error) { return s.input.Read(b) }
+
+func TestAHelloHasRoomForAllOfAMapsEpochs(t *testing.T) {
+	name := strings.Repeat("n", 63)
+	m := &cluster.Map{Cluster: name, ID: "0123456789abcdef", Fingerprint: "0123456789abcdef", Version: 1 << 42}
+	for range 1000 {
+		m.Epochs = m.Epochs.With(cluster.Epoch{Name: math.MaxUint64, At: 1 << 42, From: 1 << 42, Accepted: true})
+	}
+	hello := NewHello(m.Stamped(), 1, 2)
+	hello.Name, hello.ToName, hello.Addr, hello.Token = name, name, strings.Repeat("a", 260), strings.Repeat("t", 256)
+	if text, err := json.Marshal(hello); err != nil || len(text) > maxHello {
+		t.Errorf("it takes %d bytes: %v", len(text), err)
+	}
+}
