@@ -16,3 +16,5 @@
 
 - Invisible or full-width characters give a plain address endless spellings, and only a keyed hash of one is left. The log is the same if that event was a stranger's, so it can be neither counted nor erased, and flagging it would flag every email. `velocity.AnASCIIEmailFindsItsOtherSpellingsFromTheFirstRelease` shows it.
 - An earlier release's tombstone has no address from which to make the other hashes. Such an erasure has to be repeated.
+
+**Since fixed.** [A plain address is now `stale`](upgrades-ascii-emails-were-ok-without-other-spellings.md) for a window, and its test has become an ordinary one.

@@ -9,3 +9,5 @@
 **Open.** Leaving the gap where 0.4 reads it would survive both. But 0.4 would then flag the features whose loss was accepted, at its next note, and it writes the same definitions for a loss as for an import that filled the gap.
 
 **Test.** `feature.KnownBugALossThatTheLastReleaseAcceptedExtendsToLaterFeatures`.
+
+**Since fixed.** [Such a closing is now taken for a loss](0.4-daily-4-retirement-extends-an-accepted-loss.md), and `feature.AClosingOfUnknownKindHelpsNoLaterFeature` has replaced that test.

@@ -24,3 +24,5 @@ That outage is certain, and the events that it would cover were acknowledged und
 
 **Tests.** `intake.ARespelledKeyIsFlaggedWhileItsWindowReachesBeforeTheUpgrade`, `compat.AnUpgradeFlagsTheKeysThatTheFirstReleaseHashedOtherwise` and `velocity.AnEmailThatTheFirstReleaseHashedOtherwiseIsFlaggedAndCanBeErased` fail without the fix.
 `velocity.AnASCIIEmailFindsItsOtherSpellingsFromTheFirstRelease` shows what is open.
+
+**Since fixed.** [Such an email is now `stale`](upgrades-ascii-emails-were-ok-without-other-spellings.md), and that test has become an ordinary one.
