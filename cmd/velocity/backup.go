@@ -158,6 +158,9 @@ func describeBackup(r backup.Report) string {
 	return text
 }
 
+// repeatLaterErasures follows a restore. A backup or an export has the same bytes whatever its source erases afterwards.
+const repeatLaterErasures = "This copy can't know of later erasures. Repeat any that its source has made since."
+
 func (c *restoreCommand) Run(ctx context.Context) error {
 	log, queue := c.openLog()
 	defer queue.Close()
@@ -199,6 +202,9 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		fmt.Printf("Loaded %s.\n", english.Plural(int(report.Events), "event", ""))
 		if !report.AsOf.IsZero() {
 			fmt.Printf("The cluster has all that the source had by %s.\n", report.AsOf.Format(export.TimeLayout))
+		}
+		if m != nil && m.Coverage.Standby == nil {
+			fmt.Println(repeatLaterErasures)
 		}
 		printUncovered(report.Uncovered)
 	})

@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
 
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/ops/admin"
 )
@@ -80,6 +82,25 @@ func warnOfLackingEvents(ctx context.Context, client *admin.Client) {
 	}
 }
 
+// warnOfOtherSpellings is for a log that may still have events of release 0.1, which hashed each spelling of an email apart.
+// No erasure can list all those spellings.
+func warnOfOtherSpellings(ctx context.Context, client *admin.Client, requests []admin.EraseRequest) {
+	m, err := client.Map(ctx)
+	if err != nil || m.Features.Respelled <= time.Now().UnixMilli()-m.Features.Retention() {
+		return
+	}
+	reachesEmail := func(request admin.EraseRequest) bool {
+		return slices.ContainsFunc(m.Features.Fields, func(field feature.Field) bool {
+			_, named := request.Fields[field.Name]
+			return field.Type == feature.Email && (named || request.EveryField)
+		})
+	}
+	if slices.ContainsFunc(requests, reachesEmail) {
+		fmt.Fprintln(os.Stderr, "The log may still have events of release 0.1. If one had an email with invisible or full-width characters, "+
+			"it keeps that email until you erase it in that very spelling, or the event expires.")
+	}
+}
+
 var errUnconfirmedErasure = errors.New("nothing was erased. An erasure can't be undone; add --yes if you mean it")
 
 // erase only says what would go, unless the erasure is confirmed.
@@ -88,6 +109,7 @@ func (c *eraseCommand) erase(ctx context.Context, client *admin.Client) (*admin.
 	if err != nil {
 		return nil, err
 	}
+	warnOfOtherSpellings(ctx, client, list.requests)
 	if c.Yes {
 		defer time.AfterFunc(erasureNoteEvery, func() {
 			fmt.Fprintln(os.Stderr, "Waiting for every shard; \"velocity status\" names any that is down. "+

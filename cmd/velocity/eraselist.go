@@ -53,6 +53,8 @@ func (f *listFlags) read(in io.Reader, defs *feature.Set, everyField bool) (list
 	}
 	if table.NoLastLineEnd {
 		warnOfMissingLineEnd(f.From)
+		fmt.Fprintln(os.Stderr, "If you joined several lists that were saved like this one, each one's last identifier has run on "+
+			"into the next header, and isn't erased. Give each list by itself.")
 	}
 	for _, row := range table.Rows {
 		for i, column := range table.Columns {

@@ -60,7 +60,7 @@ func TestARepeatedHeaderErasesNothingUntilAnOptionSaysWhatItIs(t *testing.T) {
 	must.Succeed(t, os.WriteFile(path, []byte("card\ngiftcard\ncard\nphilip"), 0o600))
 	expectOutput(t, c, "erase --yes --from "+path, 1, "line 3 repeats the header")
 	expectOutput(t, c, "erase --yes --joined --one-header --from "+path, exitUsage)
-	expectOutput(t, c, "erase --yes --joined --from "+path, 0, "2 stored", "no line end")
+	expectOutput(t, c, "erase --yes --joined --from "+path, 0, "2 stored", "no line end", "If you joined")
 	expectOutput(t, c, "erase --yes --one-header --from "+path, 0, "5 stored")
 }
 

@@ -54,6 +54,7 @@ type readingFlags struct {
 	AsBoolean        []string          `group:"Reading" placeholder:"NAME" help:"Columns of labels in which TRUE, t, yes, Y and 1 are true, and likewise for false."`
 	AsText           []string          `group:"Reading" placeholder:"NAME" help:"Columns in which cells such as NA, 1.0 or ' a' are real values."`
 	OneHeader        bool              `group:"Reading" help:"Vouch that no rejected CSV row is the header of a joined file, so that the rows below it load." env:"-"`
+	Joined           bool              `group:"Reading" help:"Vouch that each part of a joined CSV file ends its last line, so that a file with a title may have several headers." env:"-"`
 	Verbatim         bool              `group:"Reading" help:"Take such cells as real values in every column, but for those of --null."`
 }
 
@@ -166,7 +167,10 @@ func (f *clusterFlags) dialPool(ctx context.Context, addr string, o pool.Options
 }
 
 func (f *readingFlags) reading() (r importer.Reading, err error) {
-	r.Source = source.Options{Rename: f.Column, Ignore: f.Ignore, Encoding: f.Encoding, Type: f.Type, Backslashes: f.BackslashEscapes, Multiline: f.Multiline}
+	r.Source = source.Options{
+		Rename: f.Column, Ignore: f.Ignore, Encoding: f.Encoding, Type: f.Type,
+		Backslashes: f.BackslashEscapes, Multiline: f.Multiline, Joined: f.Joined,
+	}
 	r.Cells = spelling.Cells{Null: f.Null, Trim: f.Trim, Thousands: f.Thousands, Verbatim: f.Verbatim}
 	r.Scale, r.AsNumber, r.AsBoolean, r.AsText, r.OneHeader = f.Scale, f.AsNumber, f.AsBoolean, f.AsText, f.OneHeader
 	r.Times, r.IgnoreTypes = spelling.Times{DateOrder: f.DateOrder, Unit: f.TimeUnit}, f.IgnoreType

@@ -20,7 +20,7 @@ func TestKnownBugSomeMistakenFilesLoadWithoutAWord(t *testing.T) {
 	sound, paid := first+second+"007,d2\n", "id,type,time,card,amount\na,auth,"+stamp+",c1,"
 	for bug, file := range map[string]struct{ meant, mistaken string }{
 		"a joined part has no header, and another order": {sound, first + second + "d2,007\n"},
-		"a title runs on from the last cell":             {sound, first + "Report for March\nid,type,time,card,device" + second + "007,d2\n"},
+		"only a later part has a title, which runs on":   {sound, first + "Report for March\nid,type,time,card,device" + second + "007,d2\n"},
 		"a key has lost its leading zeros":               {sound, first + second + "7,d2\n"},
 		"all amounts are whole dollars":                  {paid + "1200\n", paid + "12\n"},
 		"a header with semicolons runs on from a cell":   {sound, first + "id;type;time" + second + "007,d2\n"},

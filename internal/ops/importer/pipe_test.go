@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/ops/formats/source"
 	"example.com/velocity/internal/testing/historytest"
 	"example.com/velocity/internal/testing/must"
 )
@@ -24,7 +25,7 @@ func TestRowsFromAPipeLoadBeforeItEndsAndUntilAnAmountOfUnknownUnit(t *testing.T
 		},
 		"full batches": {{manyRows(2 * 16384), 2 * 16384}, {"id,type,time,amount\nd,auth,NOW,500\n", 2 * 16384}},
 	} {
-		p := startPipe(t, Reading{})
+		p := startPipe(t, Reading{Source: source.Options{Joined: true}})
 		p.write(writes...)
 		if stored, err := p.end(); !strings.Contains(fmt.Sprint(err), "--scale amount=0") || stored != writes[len(writes)-1].rows {
 			t.Errorf("%s: %d rows were stored: %v", name, stored, err)

@@ -15,7 +15,7 @@ const maxScale = 18
 
 // A Reading says how to understand the files. A column goes by its own name or by its field's.
 type Reading struct {
-	Source      source.Options // all but its Rename, Ignore, Encoding, Type, Backslashes and Multiline is filled in
+	Source      source.Options // all but its Rename, Ignore, Encoding, Type, Backslashes, Multiline and Joined is filled in
 	Times       spelling.Times
 	Cells       spelling.Cells
 	Scale       map[string]int // how far to the right the point of a column's amounts moves

@@ -41,3 +41,29 @@ func TestAnUndeclaredNameReachesNoMessageOrFile(t *testing.T) {
 		}
 	}
 }
+
+// The first report lacks its last line end, so its last device reads "d1Report for March".
+func TestATitleThatRunsOnFromALastCellLoadsNothing(t *testing.T) {
+	t.Parallel()
+	const header = "id,type,time,card,device\n"
+	const first, second = "Report for February\n" + header + "a,auth,NOW,c1,d1", "Report for March\n" + header + "b,auth,NOW,c2,d2\n"
+	storeNothing(t, map[string]valueCase{
+		"two reports":   {content: first + second, want: "line 4 is a second header"},
+		"a later batch": {content: "Report\n" + manyRows(20_000) + first + second, want: "--joined"},
+	})
+
+	c := historytest.Start(t, "secret")
+	o := optionsFor(t, c)
+	o.Files, o.Reading = []string{pipeOf(t, withTimes(first+second))}, Reading{}.scaled(0)
+	if _, err := Run(t.Context(), o); !strings.Contains(fmt.Sprint(err), "--joined") {
+		t.Errorf("a pipe gave %v", err)
+	}
+}
+
+func TestEmptyLinesAboveAHeaderAreNoTitle(t *testing.T) {
+	t.Parallel()
+	const part = "\r\nid,type,time,card\r\n%s,auth,NOW,c\r\n"
+	if events, messages := load(t, withTimes(fmt.Sprintf(part+part, "a", "b")), Reading{}); len(events) != 2 {
+		t.Errorf("%d events were stored: %s", len(events), messages)
+	}
+}

@@ -33,7 +33,7 @@ func TestALastCellMayHoldAWordOfTheTitle(t *testing.T) {
 	const header = "id,type,time,device\n"
 	for title, device := range map[string]string{"sep=,": "joseph", "auth log": "auth", "Report": "dailyReport"} {
 		joined := title + "\n" + header + "a,auth," + stamp + "," + device + "\n" + header + "b,auth," + stamp + ",d\n"
-		if events, messages := load(t, joined, Reading{}); len(events) != 2 || messages != "" {
+		if events, messages := load(t, joined, Reading{Source: source.Options{Joined: true}}); len(events) != 2 || messages != "" {
 			t.Errorf("below %q, %d events were stored: %s", title, len(events), messages)
 		}
 	}

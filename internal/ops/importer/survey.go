@@ -24,7 +24,7 @@ const pipeSurvey = 500 * time.Millisecond
 // coresPerFile are kept busy by the one goroutine that reads it.
 const coresPerFile = 3
 
-// survey reads the input before anything is loaded, for the checksums of packed files and for two more things.
+// survey reads the input before anything is loaded, for the checksums of packed files, for joins below a title, and for two more things.
 //
 // One is the amounts, since a stored one can't be taken back. Without a scale, one 19.99 shows that its column's 500 is no number
 // of cents either. With or without, one 2.550 leaves open what the marks of the whole column mean.
@@ -179,7 +179,7 @@ func (s *surveyor) surveyFile(number int, start func(*job) error) error {
 		exported = hasHashed(columns)
 	}
 	mayLoadEarly, until := lonePipe && file.IsLive(), time.Now().Add(pipeSurvey)
-	whole := amounts || file.IsPacked() || s.Complete && file.FixedColumns() == nil
+	whole := amounts || file.IsPacked() || file.IsTitled() || s.Complete && file.FixedColumns() == nil
 	for begun := false; !in.unsurveyed && (whole || exported && !s.foundBackup.Load()); {
 		batch, err := file.Next()
 		if errors.Is(err, io.EOF) || err != nil && !whole && !mayNotRepeat(err) { // damage then stops the import in its turn

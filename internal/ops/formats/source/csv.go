@@ -14,6 +14,11 @@ import (
 	"golang.org/x/text/transform"
 )
 
+// errJoinedBelowTitle is for a joined file whose parts may each have a title. If one part lacks its last line end, the next
+// title becomes part of a valid cell. So only the second header shows the join.
+var errJoinedBelowTitle = errors.New("is a second header in a file with a title, so another title may have run on into the cell above it; " +
+	"give each part by itself, or pass --joined if each part ends its last line")
+
 // A csvReader reads delimited text. It is strict about quotes: a lenient reader lets one swallow the following rows.
 type csvReader struct {
 	feed    *feed
@@ -28,6 +33,8 @@ type csvReader struct {
 	failure error  // of a header that ended the last batch
 	header  int64  // the line of the last
 	line    []byte // the first of the last record
+	// titled says that text stands above the first header, and that nobody has vouched for any join.
+	titled bool
 
 	recordLines int // read by records
 	otherLines  int
@@ -54,6 +61,7 @@ func openCSV(in *bufio.Reader, head []byte, feed *feed, o Options) (rowReader, e
 	h := findHeader(head, o)
 	r.in, r.otherLines = bufio.NewReaderSize(text, peekSize), h.linesAbove
 	r.records = newRecordReader(r.in, h.separator)
+	r.titled = !o.Joined && hasText(string(head[:h.offset]))
 	if err := r.follow(h.names, int64(h.linesAbove+1)); err != nil {
 		if above, _, found := bytes.Cut(head, []byte("\n{\"")); found && h.names == nil {
 			return nil, fmt.Errorf("JSON Lines begin at line %d; remove the text above them", bytes.Count(above, []byte("\n"))+2)
@@ -131,6 +139,9 @@ func (r *csvReader) next() (Batch, error) {
 			return Batch{}, err
 		}
 		if r.takeHeader(row) {
+			if r.titled {
+				return Batch{}, fmt.Errorf("line %d %w", row.Number, errJoinedBelowTitle)
+			}
 			continue
 		}
 		unended = r.in.Buffered() == 0 && endsInMidLine(r.read)

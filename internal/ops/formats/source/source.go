@@ -44,6 +44,7 @@ type Options struct {
 	Type        string            // of rows that have none
 	Backslashes bool              // they escape quotes in CSV
 	Multiline   bool              // a quoted CSV cell may have lines that look like rows
+	Joined      bool              // each part of a joined CSV file ends its last line, so no title has run on into a cell
 
 	// The importer applies these. They are here to be refused for a file that doesn't take them.
 	Cells    spelling.Cells
@@ -144,6 +145,12 @@ func (f *File) IsLive() bool { return f.feed != nil }
 
 // IsPacked reports whether this is gzip or zstd, whose rows may be garbled until its end shows otherwise.
 func (f *File) IsPacked() bool { return f.packed }
+
+// IsTitled reports whether this is CSV with a title, in which a second header would put the row above it in doubt.
+func (f *File) IsTitled() bool {
+	r, isCSV := f.rows.(*csvReader)
+	return isCSV && r.titled
+}
 
 // BytesRead says roughly how far into the file reading has got.
 func (f *File) BytesRead() int64 { return f.read.Load() }
