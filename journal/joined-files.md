@@ -18,7 +18,7 @@ Meanwhile an account that was named like its own header was skipped without a wo
 | Load nothing if any row is rejected | Not built. In a trial on 216 joins with the guesses off, it left 21 wrong without a word, where the guesses left 15. It needs a full check of every row before the load, and changes the default for every file with one bad row |
 | **Delete the guesses inside cells** | Chosen. `source/joins.go` and half of `source/runon.go` are gone |
 
-**Cost.** A last cell that runs on into a header with another separator now loads as one wrong value. The rows below it are rejected for their width, so the import exits 1, unless that header has no rows. In an erase list, `tok_2` and the header `device` become `tok_2device`, and the next list's cells are taken for cards. Both cells are valid values. `importer.KnownBugSomeMistakenFilesLoadWithoutAWord` and `velocity.KnownBugAListThatRunsOnIntoAnotherHidesItsLastCard` show them.
+**Cost.** A last cell that runs on into a header with another separator now loads as one wrong value. The rows below it are rejected for their width, so the import exits 1, unless that header has no rows. In an erase list, `tok_2` and the header `device` become `tok_2device`, and the next list's cells are taken for cards. Both cells are valid values. `importer.LimitSomeMistakenFilesLoadWithoutAWord` and `velocity.LimitAListThatRunsOnIntoAnotherHidesItsLastCard` show them.
 
 **What we kept.** A rejected row without a time still [stops the import](bugs/s4-bulk2-header-taken-for-a-bad-row.md) until `--one-header`. That never touches a sound file, and without it all the rows below an unknown header would be stored in the wrong fields, for good.
 In an erase list, a line that repeats the header needs `--joined` or `--one-header`, and one that names another identifier field needs the latter.

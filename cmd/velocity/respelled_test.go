@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/testing/devtest"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/tools/devcluster"
 )
@@ -102,4 +104,27 @@ func TestAnASCIIEmailIsStaleWhileItMayLackOtherSpellingsFromTheFirstRelease(t *t
 		t.Errorf("an email with one login reads %s", reply)
 	}
 	expectOutput(t, c, "explain logins email=ann@example.com", 0, "stale (backfilling)")
+}
+
+func TestLimitAnErasureMissesAnUnusualSpellingFromTheFirstRelease(t *testing.T) {
+	t.Parallel()
+	const unusual, notice = "\uff41nn@example.com", "events of release 0.1"
+	c, formerHash := restoreFirstRelease(t, unusual)
+	stillStored := func() error {
+		if strings.Contains(expectOutput(t, c, "export events", 0), `"email":"`+formerHash) {
+			return errors.New("the email is still stored")
+		}
+		return nil
+	}
+	expectOutput(t, c, "erase --yes --wait email=ann@example.com", 0, notice)
+	knownbug.Limit(t, "an erasure misses spellings that release 0.1 hashed apart", stillStored(), "still stored")
+	expectOutput(t, c, "erase --yes --wait email="+unusual, 0)
+	must.Succeed(t, stillStored())
+
+	newer := devtest.Start(t, devcluster.Options{Nodes: 1})
+	for addr, identifier := range map[string]string{c.Nodes[0].Addr: "text=a", newer.Nodes[0].Addr: "email=ann@example.com"} {
+		if result := devtest.Run(t, "erase", "--yes", "--addr", addr, identifier); result.Code != 0 || strings.Contains(result.Stderr, notice) {
+			t.Errorf("erasing %s gave %+v", identifier, result)
+		}
+	}
 }

@@ -16,12 +16,12 @@ func differs(x *reply, slot uint8, bit int, number int64) error {
 }
 
 // The counters are given another amount than the log has, as a fault in RAM or in them might.
-func TestKnownBugAWrongFigureIsServedUntilItIsCompared(t *testing.T) {
+func TestLimitAWrongFigureIsServedUntilItIsCompared(t *testing.T) {
 	s := newStory(t, withoutOracle)
 	s.record(auth{id: 1, device: 1, time: start, amount: 6})
 	s.recompute()
 	s.log.entries[0].pieces[0] = s.frameOf([]auth{{id: 1, device: 1, time: start, amount: 7}}).Rows
-	knownbug.Shows(t, "a wrong resident record", differs(s.readDevice(1), longSlot, sumBit, 7))
+	knownbug.Limit(t, "a wrong resident record", differs(s.readDevice(1), longSlot, sumBit, 7), "reads 6, not 7")
 	s.restart()
-	knownbug.Shows(t, "a wrong run", differs(s.readDevice(1), longSlot, sumBit, 7))
+	knownbug.Limit(t, "a wrong run", differs(s.readDevice(1), longSlot, sumBit, 7), "reads 6, not 7")
 }

@@ -28,7 +28,7 @@ func TestKnownBugAWriteThatWaitsForTheLogFillsASmallBudget(t *testing.T) {
 		return nil
 	}
 	must.Succeed(t, hasRoom(false))
-	knownbug.Shows(t, "an unlogged write keeps the records of all later ones in RAM", hasRoom(true))
+	knownbug.Shows(t, "an unlogged write keeps the records of all later ones in RAM", hasRoom(true), "the budget is taken")
 }
 
 func TestKnownBugASlowStreamCompetesWithTheLogThoughItHasRoomToWait(t *testing.T) {
@@ -62,7 +62,7 @@ func TestKnownBugASlowStreamCompetesWithTheLogThoughItHasRoomToWait(t *testing.T
 		return broken
 	}
 	must.Succeed(t, givesWay(0))
-	knownbug.Shows(t, "on a slow disk the stream crowds out the log", givesWay(time.Second))
+	knownbug.Shows(t, "on a slow disk the stream crowds out the log", givesWay(time.Second), "in the log's lane")
 }
 
 // An import or a restore that was stopped sends its events again, and each copy is logged.
@@ -85,5 +85,5 @@ func TestKnownBugAnEventCostsMoreOnceItHasBeenLoadedManyTimes(t *testing.T) {
 	if second, eighth := pages[1], pages[7]; eighth > 4*second {
 		grows = fmt.Errorf("the second load read %d pages of ids, and the eighth %d", second, eighth)
 	}
-	knownbug.Shows(t, "an id with many equal copies is listed and sought by name", grows)
+	knownbug.Shows(t, "an id with many equal copies is listed and sought by name", grows, "pages of ids")
 }

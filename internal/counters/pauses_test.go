@@ -36,7 +36,7 @@ func TestKnownBugAReplicaThatIsNeededWhileItSkimsAnswersAtOnce(t *testing.T) {
 		s.Behind(time.Minute)
 		s.await("room for rows", s.TakesBulk)
 		s.apply(s.frameOf([]auth{{id: 1, device: 1, time: start}}))
-	}))
+	}), "waited for a job")
 }
 
 func TestKnownBugAVeryLargeErasureHoldsUpNoOtherKey(t *testing.T) {
@@ -55,5 +55,5 @@ func TestKnownBugAVeryLargeErasureHoldsUpNoOtherKey(t *testing.T) {
 		})
 	}
 	must.Succeed(t, eraseCardOf(10))
-	knownbug.Shows(t, "an erasure that changes more keys than can be listed pauses all counting", eraseCardOf(3000))
+	knownbug.Shows(t, "an erasure that changes more keys than can be listed pauses all counting", eraseCardOf(3000), "waited for a job")
 }

@@ -93,7 +93,7 @@ func TestKnownBugWithLittleMemoryAnEventsReadsDoubleBetweenLaps(t *testing.T) {
 	early, late := readsAsALoadLasts(t, 1<<20)
 	must.Succeed(t, checkReads(early, slices.Min(late), 2))
 	must.Succeed(t, checkReads(early, slices.Max(late), 4))
-	knownbug.Shows(t, "with little memory, each event takes more reads as a load lasts", checkReads(early, slices.Max(late), 2))
+	knownbug.Shows(t, "with little memory, each event takes more reads as a load lasts", checkReads(early, slices.Max(late), 2), "reads of runs at first")
 }
 
 func TestRecordsThatWereOnlyReadGoWhileAWriteCannotBeLogged(t *testing.T) {

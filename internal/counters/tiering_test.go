@@ -206,7 +206,7 @@ func TestKnownBugALookUpGrowsWithTheLengthOfOneEvent(t *testing.T) {
 	if short, long := readFor(50), readFor(500); long > 2*short {
 		grows = fmt.Errorf("it reads %d bytes after 50 minutes, and %d after 500", short, long)
 	}
-	knownbug.Shows(t, "a look-up reads a copy for each id memory that its event has lasted", grows)
+	knownbug.Shows(t, "a look-up reads a copy for each id memory that its event has lasted", grows, "bytes after 50 minutes")
 }
 
 func TestALookUpThatOutlastsItsCopiesInTheLogGivesNoValue(t *testing.T) {

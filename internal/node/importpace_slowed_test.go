@@ -28,5 +28,5 @@ func TestKnownBugAnImportSpeedsUpBesideRequestsThatItSlows(t *testing.T) {
 	if r.bytesPerSecond > first {
 		broken = fmt.Errorf("it took their p99 from %v to %v, yet its rate rose from %.0f to %.0f", alone, beside, first, r.bytesPerSecond)
 	}
-	knownbug.Shows(t, "an import speeds up beside requests that it slows", broken)
+	knownbug.Shows(t, "an import speeds up beside requests that it slows", broken, "its rate rose")
 }

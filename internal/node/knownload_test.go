@@ -17,5 +17,5 @@ func TestKnownBugAMoveKeepsItsPaceWhileCallersAreHeldBack(t *testing.T) {
 	if rest := n.RestAfter(gentleImportRate); rest <= time.Second {
 		broken = fmt.Errorf("it still sends %d bytes in %v", gentleImportRate, rest)
 	}
-	knownbug.Shows(t, "on starved cores a resharding gets writes refused", broken)
+	knownbug.Shows(t, "on starved cores a resharding gets writes refused", broken, "it still sends")
 }

@@ -25,7 +25,7 @@ func TestAFullNodeSaysSoInHTTP2(t *testing.T) {
 	}
 }
 
-func TestKnownBugWithoutTLSOneCallerCrowdsOutTheRest(t *testing.T) {
+func TestLimitWithoutTLSOneCallerCrowdsOutTheRest(t *testing.T) {
 	t.Parallel()
 	c := startWithFewDescriptors(t, false)
 	fill(t, c, "a-flood")
@@ -34,5 +34,5 @@ func TestKnownBugWithoutTLSOneCallerCrowdsOutTheRest(t *testing.T) {
 	if status := readStatus(t, bufio.NewReader(other)); status != http.StatusOK {
 		broken = fmt.Errorf("another caller's event got %d", status)
 	}
-	knownbug.Shows(t, "without TLS all callers have one share", broken)
+	knownbug.Limit(t, "without TLS all callers have one share", broken, "got 503")
 }

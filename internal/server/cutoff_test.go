@@ -96,5 +96,5 @@ func TestKnownBugACutOffNodePassesTheProbeForRouting(t *testing.T) {
 	if status, _ := cut.call(t, "/routez", ""); status == http.StatusOK {
 		broken = errors.New("it passes /routez, though only the others store events")
 	}
-	knownbug.Shows(t, "a cut-off node is still given new callers", broken)
+	knownbug.Shows(t, "a cut-off node is still given new callers", broken, "it passes /routez")
 }

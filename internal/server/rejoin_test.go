@@ -27,5 +27,5 @@ func TestARemovedNodeRejoinsThoughItsFirstMemberIsCutOff(t *testing.T) {
 
 func TestKnownBugARemovedNodeThatReachesOnlyCutOffMembersStaysOut(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, "a removed node takes its former id from a member that is cut off", rejoinThroughACutOffMember(t))
+	knownbug.Shows(t, "a removed node takes its former id from a member that is cut off", rejoinThroughACutOffMember(t), "the node took the id")
 }

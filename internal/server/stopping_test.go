@@ -55,7 +55,7 @@ func TestAProxyWhoseDrainRunsOutFlagsALateRequest(t *testing.T) {
 }
 
 // HTTP/1.1 can't warn an idle connection, so a request may be on its way when that closes.
-func TestKnownBugAStopDropsARequestThatMeetsItsClose(t *testing.T) {
+func TestLimitAStopDropsARequestThatMeetsItsClose(t *testing.T) {
 	t.Parallel()
 	c := devtest.Start(t, devcluster.Options{Nodes: 1})
 	conn := connect(t, c.Nodes[0].Addr, posting(eventsPath, "", anEvent))
@@ -71,5 +71,5 @@ func TestKnownBugAStopDropsARequestThatMeetsItsClose(t *testing.T) {
 	c.Nodes[0].Signal(syscall.SIGTERM)
 	_, _ = replies.Peek(1) // stands for a request that the network delays until the close
 	_, _ = io.WriteString(conn, posting(eventsPath, "", anEvent))
-	knownbug.Shows(t, "a request that meets a stop's close gets no reply", readReply())
+	knownbug.Limit(t, "a request that meets a stop's close gets no reply", readReply(), "EOF|connection reset")
 }

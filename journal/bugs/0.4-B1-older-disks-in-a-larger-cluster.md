@@ -6,7 +6,7 @@
 
 **Fix.** [Observers](../observers.md), once the upgrade is finished. That entry has the cost, and what is left. One that returns after the resume [has the loss flagged](../late-observers.md).
 
-**Tests.** `sim.RuleANodeOutsideTheShardFindsOutOlderDisks` fails without the wait. `sim.KnownBugOlderDisksAfterARebootThatNoPeerSaw` and `sim.OlderDisksWaitForAnObserverThatStaysDown` (a known bug [until 0.6](../waiting-for-observers.md)) show the rest.
+**Tests.** `sim.RuleANodeOutsideTheShardFindsOutOlderDisks` fails without the wait. `sim.LimitOlderDisksAfterARebootThatNoPeerSaw` and `sim.OlderDisksWaitForAnObserverThatStaysDown` (a known bug [until 0.6](../waiting-for-observers.md)) show the rest.
 
 **Once the resumed nodes are gone.** Each node kept its own list of eight resumes, so a late observer went unheard if all three had been emptied, drained, or rebooted nine times.
 The list is now [in the shard's state](../two-histories.md), and a node whose replicas have left still asks its observers. No clock dates a word any more, and none is replaced before its loss is recorded.

@@ -14,4 +14,4 @@
 
 What can be known is flagged: each later restore that finds the source has gone on opens the gap again.
 
-**Test.** `importer.ARestoredClusterFlagsWhatItsSourceTakesLater` is expected to fail.
+**Test.** `importer.LimitARestoredClusterCannotFlagWhatItsSourceTakesLater` is expected to fail.

@@ -19,4 +19,4 @@ It now waits until every node has run for 2 s. `velocity dev` has made all its n
 
 **Cost.** Up to 2 s, once.
 
-**Tests.** `admin.InitLeavesRunningMembersTimeToCall` failed before. `sim.EmptiedNodesThatAreToldToFoundMakeASecondCluster` shows that the nodes alone can't tell.
+**Tests.** `admin.InitLeavesRunningMembersTimeToCall` failed before. `sim.LimitEmptiedNodesThatAreToldToFoundMakeASecondCluster` shows that the nodes alone can't tell.

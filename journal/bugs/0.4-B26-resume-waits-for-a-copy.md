@@ -8,4 +8,4 @@
 | Let the founder answer reads alone, as `stale` | Not built. It helps no write, and the loss must be in the map first, which takes a committed entry |
 | Let an emptied replica acknowledge frames from its write-ahead log before it has the log | Not built, and the one to try. It needs a seat that stores but doesn't cover, and a bound on unlogged rows for the length of a copy |
 
-**Test.** `sim.AResumeAfterAnAcceptedRiskTakesNoLongerForALongerLog` is still expected to fail.
+**Test.** `sim.KnownBugAResumeAfterAnAcceptedRiskWaitsForACopyOfTheLog` is still expected to fail.

@@ -15,4 +15,4 @@
 
 Wherever the later word exists it wins: in the same cluster, in a backup that has run since, with any later export, and now [in a forced promotion](0.4-B39-forced-promotion-lacks-erasures.md).
 
-**Test.** `importer.AnErasureOutlastsARestoreFromAnEarlierBackup` is expected to fail.
+**Test.** `importer.LimitARestoreFromAnEarlierBackupUndoesAnErasure` is expected to fail.

@@ -7,4 +7,4 @@
 **Weighed, and not built.** Shares by source address. Callers behind one balancer or on one machine would still be one, and a fleet of scorers would each get a window and frames of their own, which undoes both the bound on a flood and the batching.
 Unchecked names in place of tokens would work for callers that send them, and are a new feature.
 
-**Test.** `server.KnownBugWithoutTLSOneCallerCrowdsOutTheRest`.
+**Test.** `server.LimitWithoutTLSOneCallerCrowdsOutTheRest`.

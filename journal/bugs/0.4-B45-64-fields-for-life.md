@@ -5,4 +5,4 @@
 We read the two designs there again, and built neither. Each is a new feature: a way to retire a field for good, with new rules for erasures, backups and callers that still send it.
 The limit is documented, and its refusal is clear and changes nothing.
 
-**Test.** `feature.ADroppedFieldMakesRoomForAnother` is expected to fail.
+**Test.** `feature.LimitADroppedFieldMakesNoRoomForAnother` is expected to fail.

@@ -13,7 +13,7 @@ We worked through these, and built none:
 | Name the cluster in every row | Release 0.4 rejects such rows, users' tables gain a column, and no export that exists today is helped |
 | Take rows for the cluster's own if it has them all | This is left to try. It needs a look-up of whole copies on their shards, before the first row is stored. Today's asks only about amounts, and a pipe would have to wait for its end |
 
-**Test.** `importer.AWholeOwnExportClosesTheGapOfItsPart` is expected to fail.
+**Test.** `importer.KnownBugAWholeOwnExportLeavesTheGapOfItsPart` is expected to fail.
 
 A later reading of the look-up left it unbuilt. `inspect.Outranked` could lend its probes of ids and times, but an exported row may be too old for any counter, so only a scan of the logs would find it.
 It would also let part of another cluster's backup pass unflagged wherever both had taken those events, and that trades a needless flag for a wrong `ok`.

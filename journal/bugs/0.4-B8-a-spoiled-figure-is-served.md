@@ -1,6 +1,6 @@
 # A figure that bad RAM or a bug spoils is served until the next comparison
 
-**Found** in the list of known bugs. **Open, and no fix can end it.** `counters.KnownBugAWrongFigureIsServedUntilItIsCompared` shows it.
+**Found** in the list of known bugs. **Open, and no fix can end it.** `counters.LimitAWrongFigureIsServedUntilItIsCompared` shows it.
 
 **Why not.** Take two runs. In one, a caller sends the amount 6. In the other it sends 7, and a bit flips in the node that has just read the request. From then on every node's memory, disk and messages are the same in both,
 so whatever gives `ok` 6 in the first gives it in the second. A flip in the reply's buffer, after the last check, is the same case at the other end. And a bug in the counting is in every replica, so they agree.

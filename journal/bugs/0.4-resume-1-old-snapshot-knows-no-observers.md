@@ -17,4 +17,4 @@ The later map then names the observer, and the usual wait begins. This replaces 
 
 **Test.** `sim.AnObserverFindsOutCopiesFromBeforeItJoined` failed before. On real processes the shard now waits for `accept-risk`.
 
-**Left.** If the node that joined is down, values are wrong [until it returns](../late-observers.md): `sim.KnownBugOlderDisksFromBeforeAnObserverJoinedThatIsDown`.
+**Left.** If the node that joined is down, values are wrong [until it returns](../late-observers.md): `sim.LimitOlderDisksFromBeforeAnObserverJoinedThatIsDown`.

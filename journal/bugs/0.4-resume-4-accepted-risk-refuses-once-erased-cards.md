@@ -18,4 +18,4 @@
 **Tests.** `sim.ALossBeforeTheUpgradeEndsLetsEarlierErasedIdentifiersBeUsed` failed before, and the script now stores the event. `control.OneShardsLossDoesNotStandForAnothersThatWasOverlooked` guards the last part.
 In three mixes of six real nodes of both releases, none dropped a frame.
 
-**Left.** A loss that really has no age, as when all of a shard's logs are gone, or a leader runs 0.4. The ids that would tell a replay were lost, so no fix exists: `sim.KnownBugALossOfUnknownAgeRefusesErasedIdentifiers`.
+**Left.** A loss that really has no age, as when all of a shard's logs are gone, or a leader runs 0.4. The ids that would tell a replay were lost, so no fix exists: `sim.LimitALossOfUnknownAgeRefusesErasedIdentifiers`.

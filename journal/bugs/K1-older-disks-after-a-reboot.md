@@ -35,4 +35,4 @@ Only something outside these machines could tell them apart.
 
 **Cost.** About 15 more bytes in a beat, about 30 in each write of a shard log, one more such write after a burst, shard state format 5 and shard log format 3.
 
-**Tests.** `sim.RuleARunningPeerRemembersHowFarRebootedFoldersWere`, `sim.RuleARebootedPeerRemembersHowFarRebootedFoldersWere` and `sim.RuleAPeersLogShowsThatRebootedFoldersAreOlder` failed before. `sim.KnownBugOlderDisksAfterARebootThatNoPeerSaw` shows the rest.
+**Tests.** `sim.RuleARunningPeerRemembersHowFarRebootedFoldersWere`, `sim.RuleARebootedPeerRemembersHowFarRebootedFoldersWere` and `sim.RuleAPeersLogShowsThatRebootedFoldersAreOlder` failed before. `sim.LimitOlderDisksAfterARebootThatNoPeerSaw` shows the rest.

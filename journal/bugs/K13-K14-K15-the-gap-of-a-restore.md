@@ -18,7 +18,7 @@ An import of the user's own records flags nothing. Its rows are ordinary writes,
 **No fix is possible** for events that the source takes after the import has ended. Take two histories with one backup and one import. In the first the source is gone, and in the second it takes one more event an hour later.
 The restored cluster gets the same bytes at the same times in both, so it answers alike. In the first, the manual of the last release promises `ok` once a window has passed the restore. In the second that same answer lacks the event.
 Asking the source doesn't help, since one that is cut off looks like one that is gone, and that is when backups are restored. Only the operator knows, which is why the manual says to stop the source first.
-`importer.ARestoredClusterFlagsWhatItsSourceTakesLater` shows it. `--complete` with a file that isn't remains the operator's word.
+`importer.LimitARestoredClusterCannotFlagWhatItsSourceTakesLater` shows it. `--complete` with a file that isn't remains the operator's word.
 
 **Tests.** `importer.ARestoreNotesItsGapBeforeItsFirstRow`, `importer.TheGapOfARestoreCoversEventsThatAreDatedAhead` and `importer.APipeClosesNoGap`.
 `history.TheGapSinceABackupEnds` waited for a 1s window to pass a restore's gap, which now takes a minute. It waits for a gap that ends at once instead, and the second test above holds a restore's to its end.

@@ -16,7 +16,7 @@ Those count towards the cluster's limit, and a restore that passes it is refused
 Beside it, a field that took another's column kept the gap of its own name. After a swap it was `ok` where the source had lacked that column. It now waits like any new field.
 
 **No fix is possible** for a backup, or copies of all the folders, from before the erasure. Its bytes are the same whether or not the source erased anything later, and the source may be gone.
-Importing any later export as well brings the tombstones. `importer.AnErasureOutlastsARestoreFromAnEarlierBackup` shows it.
+Importing any later export as well brings the tombstones. `importer.LimitARestoreFromAnEarlierBackupUndoesAnErasure` shows it.
 
 **Tests.** `importer.TombstonesTravelWithoutAnEvent`, `importer.AnErasureFollowsItsFieldToAnotherName` and `importer.AFieldThatTakesAnothersColumnIsNotWholeByItsOwnNote` failed before.
 

@@ -20,6 +20,6 @@ The first version said nothing at all to a read. A caller that only read then to
 - Damage is hidden until it is read. Each comparison reads all exact runs.
 - One damaged run costs a recount of the whole log, since later runs were folded against it. If the second fault comes during the recount, the shard is flagged.
 - K49: two replicas whose digests differ, with the third down, both stop answering. One of them is wrong, and nothing says which until one has recounted its log. An answer from either would be a guess.
-  `sim.TheSoundOneOfTwoReplicasThatDifferGoesOnAnswering` shows the flagged values. Without the difference, the same scene is all `ok`.
+  `sim.LimitTwoReplicasThatDifferBothStopAnswering` shows the flagged values. Without the difference, the same scene is all `ok`.
 
 **Tests.** `sim.AnUnreadableRunFlagsNothingWhileAnotherNodeIsDown` and `sim.ARetryThatMeetsOldDamageDoesNotStopTheLog` failed before the fix.

@@ -9,4 +9,4 @@
 **Why it stays.** Until that copy ends, the log is on one disk. To serve sooner, the emptied replica would have to acknowledge entries without those before them, or the intact one would answer alone.
 The first is a new protocol, and the second gives up the majority that keeps two sides from serving. We tried neither.
 
-**Test.** `sim.AResumeAfterAnAcceptedRiskTakesNoLongerForALongerLog` is expected to fail.
+**Test.** `sim.KnownBugAResumeAfterAnAcceptedRiskWaitsForACopyOfTheLog` is expected to fail.

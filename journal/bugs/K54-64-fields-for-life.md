@@ -7,7 +7,7 @@
 **Why it stays.** A wider mask changes every stored event and message. A number can be used again only once no log, and no caller, has it in its old meaning, and
 [a number that was used twice](K7-numbers-used-twice.md) has already given a wrong answer. We tried neither. The refusal is clear, and changes nothing.
 
-**Test.** `feature.ADroppedFieldMakesRoomForAnother` is expected to fail.
+**Test.** `feature.LimitADroppedFieldMakesNoRoomForAnother` is expected to fail.
 
 **Two ways to use a number again,** neither built:
 

@@ -4,7 +4,7 @@
 
 | change | verdict |
 | --- | --- |
-| K72: `falsifyViews` first waits for the end of all calls | Kept. Its scenarios hold what a replica answers once a difference is found, and still check every such answer. That a wrong figure is served until then is K8, which `counters.KnownBugAWrongFigureIsServedUntilItIsCompared` shows for certain. Without the wait they would meet K8 by chance |
+| K72: `falsifyViews` first waits for the end of all calls | Kept. Its scenarios hold what a replica answers once a difference is found, and still check every such answer. That a wrong figure is served until then is K8, which `counters.LimitAWrongFigureIsServedUntilItIsCompared` shows for certain. Without the wait they would meet K8 by chance |
 | K73: `ManyCopiesOfOneIDCostAboutWhatDistinctIDsDo` counted the simulated disk's allocations | Made strict: it uses real files. The worst of its three cases costs 2.74 times as much as distinct ids, where the simulated disk made that 2.37. The limit is still 3 |
 | K74: the property test went from 100 seeds to 48 | It tries 100 again, and 6 on real threads, where it first had 4 |
 | K74: `AnAppendAllocatesLittle` is left out under the race detector | Kept. With the detector `sync.Pool` drops what it is given at random, so the count isn't the product's. The ordinary step runs it |

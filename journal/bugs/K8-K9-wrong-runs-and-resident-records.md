@@ -26,4 +26,4 @@ which takes up to one more sort's memory. None of that was timed. A replica with
 
 **Tests.** `sim.AnAuditHasWrongRunsMadeAgain`, `sim.AComparisonHasWrongResidentRecordsLoadedAgain`, `audit.AWrongMemberIsFound`, `AKeyThatTheWorkersHaveMislaidIsFound`, `EveryWrongResidentIsFoundInStepsEvenIfItIsTouchedSince` and
 `EveryBucketThatIsNotTheLogsIsFound` failed before. Against false alarms, 4,000 seeds of the property test passed, audits of real nodes under overload found nothing, and nor did three comparisons under load.
-`counters.KnownBugAWrongFigureIsServedUntilItIsCompared` shows the rest.
+`counters.LimitAWrongFigureIsServedUntilItIsCompared` shows the rest.

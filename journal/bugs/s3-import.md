@@ -37,7 +37,7 @@ was stored by the columns of the header above. We took the rule out, so a row of
 
 ## 4: an own export doesn't close the gap of its part (open)
 
-A cluster's own rows without their note begin a restore. An own export never makes up for them, so only `accept-loss` ends the gap. `AWholeOwnExportClosesTheGapOfItsPart` shows it.
+A cluster's own rows without their note begin a restore. An own export never makes up for them, so only `accept-loss` ends the gap. `KnownBugAWholeOwnExportLeavesTheGapOfItsPart` shows it.
 
 **No safe fix.** Import one middle row of the cluster's own export, or one of another cluster's backup with the same time. Rows don't name their cluster, and the map keeps only their time, so the two leave the same state.
 Letting a whole own export close the first would close the second, which is find 1 in two commands.

@@ -112,7 +112,7 @@ func TestKnownBugADroppedFeatureKeepsTheLogLongAfterAnAcceptedRisk(t *testing.T)
 	if kept := settled(t, wanted, evolve(t, file(t, fields, count, card30d).Renewed(0, nil), wanted), 0).Retention(); kept > wanted.Retention() {
 		broken = fmt.Errorf("the log is kept for %s", feature.FormatEachUnit(kept))
 	}
-	knownbug.Shows(t, "a dropped feature keeps the log long after an accepted risk", broken)
+	knownbug.Shows(t, "a dropped feature keeps the log long after an accepted risk", broken, "kept for 62d")
 }
 
 func TestDiffWarnsOfWhatExpiredBeforeTheFourthReleaseLengthenedAWindow(t *testing.T) {

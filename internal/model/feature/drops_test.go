@@ -64,5 +64,5 @@ func TestKnownBugAnAdditionEndsTheRoundsOfADrop(t *testing.T) {
 	if got := settled(t, replacing, evolve(t, replacing, wanted), 0); got.Retention() != wanted.Retention() {
 		tooLong = fmt.Errorf("the log keeps %s", feature.FormatEachUnit(got.Retention()))
 	}
-	knownbug.Shows(t, "an addition that takes all free slots ends the shortening of the log", tooLong)
+	knownbug.Shows(t, "an addition that takes all free slots ends the shortening of the log", tooLong, "keeps 62d")
 }

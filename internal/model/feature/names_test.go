@@ -2,7 +2,6 @@ package feature_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"example.com/velocity/internal/model/event"
@@ -10,15 +9,12 @@ import (
 	"example.com/velocity/internal/testing/knownbug"
 )
 
-func TestADroppedFieldMakesRoomForAnother(t *testing.T) {
+func TestLimitADroppedFieldMakesNoRoomForAnother(t *testing.T) {
 	withField := func(number int) *feature.Set { return file(t, fmt.Sprintf("card: key, f%d: key", number), count) }
 	defs := withField(1)
 	for number := 2; number < event.MaxFields; number++ {
 		defs = evolve(t, defs, withField(number))
 	}
 	_, err := defs.Evolve(withField(event.MaxFields))
-	if err != nil && !strings.Contains(err.Error(), "at most 64 fields") {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, "a cluster takes 64 fields in its life", err)
+	knownbug.Limit(t, "a cluster takes 64 fields in its life", err, "at most 64 fields")
 }

@@ -15,16 +15,16 @@ func (r *regions) eraseCard(s *site) {
 	s.EditMap(func(m *cluster.Map) { m.SetTombstones(m.Tombstones.With(tombstone.Append(nil))) })
 }
 
-func TestKnownBugEventsCannotMoveToAnotherSecret(t *testing.T) {
+func TestLimitEventsCannotMoveToAnotherSecret(t *testing.T) {
 	s := newSite(t)
 	s.record(1, 0)
 	s.backUp()
 	s.expectRestores()
 	_, err := s.restore(historytest.Start(t, "another secret"))
-	knownbug.Shows(t, "the hashing secret can't be changed", err)
+	knownbug.Limit(t, "the hashing secret can't be changed", err, "a cluster with another secret")
 }
 
-func TestKnownBugALeftoverFieldStopsAStandbyThatTheLastReleaseSetUp(t *testing.T) {
+func TestLimitALeftoverFieldStopsAStandbyThatTheFourthReleaseSetUp(t *testing.T) {
 	t.Parallel()
 	r, source, standby := twoRegions(t, definitionsOf("", authsOfAMonth))
 	r.follow()
@@ -32,5 +32,5 @@ func TestKnownBugALeftoverFieldStopsAStandbyThatTheLastReleaseSetUp(t *testing.T
 	r.apply(source, definitionsOf(", merchant: label", authsOfAMonth))
 	source.backUp()
 	_, err := source.restore(standby.Cluster)
-	knownbug.Shows(t, "a standby that 0.4 set up keeps its first fields", err)
+	knownbug.Limit(t, "a standby that 0.4 set up keeps its first fields", err, "merchant can't change from key to label")
 }

@@ -157,7 +157,7 @@ func TestAPromotedStandbysLossEndsWithItsSourcesFinalBackup(t *testing.T) {
 	}
 }
 
-func TestKnownBugAFormerSourceThatIsForcedBackKeepsTheGapOfItsRisk(t *testing.T) {
+func TestLimitAFormerSourceThatIsForcedBackKeepsTheGapOfItsRisk(t *testing.T) {
 	t.Parallel()
 	r, first, second := twoRegions(t, definitionsOf("", authsOfAMonth))
 	r.expectAfterSwitch(second, "auths", 0)
@@ -168,7 +168,7 @@ func TestKnownBugAFormerSourceThatIsForcedBackKeepsTheGapOfItsRisk(t *testing.T)
 	if r.expectRest(); first.Map.HasOpenLoss() {
 		broken = errors.New("the gap is open, though it has every event again")
 	}
-	knownbug.Shows(t, "only a standby closes its own loss", broken)
+	knownbug.Limit(t, "only a standby closes its own loss", broken, "the gap is open")
 }
 
 func TestALossThatTheFormerRegionLearnsOfLateFlagsBoth(t *testing.T) {

@@ -83,7 +83,7 @@ func TestKnownBugAWaiverOutlastsTheReturnOfItsEvents(t *testing.T) {
 	if !r.isLaterFeatureWhole(promoted, authsOfAnHour) {
 		waits = errors.New("a later feature would wait")
 	}
-	knownbug.Shows(t, "an accepted loss holds back later features though its events have returned", waits)
+	knownbug.Shows(t, "an accepted loss holds back later features though its events have returned", waits, "a later feature would wait")
 }
 
 func (r *regions) isLaterFeatureWhole(s *site, definition string) bool {

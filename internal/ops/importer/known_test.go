@@ -13,12 +13,12 @@ import (
 	"example.com/velocity/internal/testing/must"
 )
 
-func TestKnownBugSomeMistakenFilesLoadWithoutAWord(t *testing.T) {
+func TestLimitSomeMistakenFilesLoadWithoutAWord(t *testing.T) {
 	t.Parallel()
 	first := "id,type,time,card,device\na,auth," + stamp + ",c1,d1"
 	second := "\nb,auth," + stamp + ","
 	sound, paid := first+second+"007,d2\n", "id,type,time,card,amount\na,auth,"+stamp+",c1,"
-	for bug, file := range map[string]struct{ meant, mistaken string }{
+	for mistake, file := range map[string]struct{ meant, mistaken string }{
 		"a joined part has no header, and another order": {sound, first + second + "d2,007\n"},
 		"only a later part has a title, which runs on":   {sound, first + "Report for March\nid,type,time,card,device" + second + "007,d2\n"},
 		"a key has lost its leading zeros":               {sound, first + second + "7,d2\n"},
@@ -34,7 +34,7 @@ func TestKnownBugSomeMistakenFilesLoadWithoutAWord(t *testing.T) {
 		if events, messages := load(t, file.mistaken, Reading{}); messages == "" && !reflect.DeepEqual(events, meant) {
 			broken = errors.New("other events were stored")
 		}
-		knownbug.Shows(t, bug, broken)
+		knownbug.Limit(t, mistake, broken, "other events were stored")
 	}
 }
 

@@ -24,7 +24,7 @@ func restoreAround(t *testing.T, meanwhile func(source *historytest.Cluster)) (s
 	return source, restored
 }
 
-func TestAnErasureOutlastsARestoreFromAnEarlierBackup(t *testing.T) {
+func TestLimitARestoreFromAnEarlierBackupUndoesAnErasure(t *testing.T) {
 	t.Parallel()
 	source, restored := restoreAround(t, func(source *historytest.Cluster) {
 		source.Map.SetTombstones(event.Sequence{}.With(event.TombstoneList{}.With(event.Tombstone{Mark: event.Hash{Hi: 1}, At: time.Now().UnixMilli()})))
@@ -33,10 +33,10 @@ func TestAnErasureOutlastsARestoreFromAnEarlierBackup(t *testing.T) {
 	if restored.Map.Tombstones.Len() < source.Map.Tombstones.Len() {
 		broken = errors.New("the restored cluster has the events, and not the tombstone")
 	}
-	knownbug.Shows(t, "a restore undoes the erasures since its backup", broken)
+	knownbug.Limit(t, "a restore undoes the erasures since its backup", broken, "not the tombstone")
 }
 
-func TestARestoredClusterFlagsWhatItsSourceTakesLater(t *testing.T) {
+func TestLimitARestoredClusterCannotFlagWhatItsSourceTakesLater(t *testing.T) {
 	t.Parallel()
 	source, restored := restoreAround(t, func(*historytest.Cluster) {})
 	source.Ahead = time.Hour
@@ -49,5 +49,5 @@ func TestARestoredClusterFlagsWhatItsSourceTakesLater(t *testing.T) {
 	if restored.Map.Features.Feature("card_auths_1m").Whole(later.UnixMilli() + feature.Second) {
 		broken = errors.New("the restored cluster calls a window whole that lacks its source's event")
 	}
-	knownbug.Shows(t, "a restored cluster lacks what its source takes after the restore", broken)
+	knownbug.Limit(t, "a restored cluster lacks what its source takes after the restore", broken, "calls a window whole")
 }

@@ -167,12 +167,12 @@ func TestAnOwnExportIsCheckedAlsoFarIntoAPipe(t *testing.T) {
 	}
 }
 
-func TestAWholeOwnExportClosesTheGapOfItsPart(t *testing.T) {
+func TestKnownBugAWholeOwnExportLeavesTheGapOfItsPart(t *testing.T) {
 	t.Parallel()
 	c := startWithRows(t, 3)
 	own := exportedLines(t, c)
 	must.Get(Run(t.Context(), optionsFor(t, c, own[1])))
-	knownbug.Shows(t, "a cluster's own rows without their note leave a gap that no import closes", complete(t, c, strings.Join(own, "")))
+	knownbug.Shows(t, "a cluster's own rows without their note leave a gap that no import closes", complete(t, c, strings.Join(own, "")), "its backup wasn't shown to be whole")
 }
 
 func TestASplitOwnExportDoesNotOutdateTheBackupBesideIt(t *testing.T) {

@@ -2,7 +2,6 @@ package roundtrip
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -82,10 +81,18 @@ features:
 
 	nodes[1].Kill()
 	expect(2, "a0,NOW,c,,2000, b0,NOW,d,,6,")
+}
 
-	var unreported error
-	if load("b0,LATER,d,,-6,") == 0 {
-		unreported = errors.New("the import exited with 0")
+func TestKnownBugACorrectionWithALaterTimeGoesUnreported(t *testing.T) {
+	t.Parallel()
+	node, path := devtest.Start(t, devcluster.Options{Nodes: 1}).Nodes[0], filepath.Join(t.TempDir(), "rows.csv")
+	withRow := func(age time.Duration, amount int) string {
+		return writeFile(t, path, fmt.Appendf(nil, "id,type,time,card,amount\na,auth,%d,c,%d\n", time.Now().Add(-age).UnixMilli(), amount))
 	}
-	knownbug.Shows(t, "a correction with a later time goes unreported", unreported)
+	velocity(t, node, "import", withRow(10*time.Minute, 5))
+	var unreported error
+	if result := devtest.Run(t, "import", "--addr", node.Addr, "--rejects", path+".rejected", withRow(9*time.Minute, 4)); !strings.Contains(result.Stdout, "without effect") {
+		unreported = fmt.Errorf("the import exited with %d: %s%s", result.Code, result.Stdout, result.Stderr)
+	}
+	knownbug.Shows(t, "a correction with a later time goes unreported", unreported, "exited with 0: Loaded 1 of 1")
 }

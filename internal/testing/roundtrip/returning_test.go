@@ -202,7 +202,7 @@ func TestALookDoesNotWaitBehindALostShard(t *testing.T) {
 	}
 }
 
-func TestKnownBugARegionThatKeptRunningThroughAForcedPromotionCallsNothingOK(t *testing.T) {
+func TestLimitARegionThatKeptRunningThroughAForcedPromotionSaysOK(t *testing.T) {
 	first, second := quietRegions(t, 3)
 	second.run("promote --yes")
 	var broken error
@@ -211,7 +211,7 @@ func TestKnownBugARegionThatKeptRunningThroughAForcedPromotionCallsNothingOK(t *
 			broken = fmt.Errorf("an event was %v", got)
 		}
 	}
-	knownbug.Shows(t, "a region that was never down answers until its backup runs", broken)
+	knownbug.Limit(t, "a region that was never down answers until its backup runs", broken, "an event was stored ok")
 	first.run("backup " + first.url)
 	first.await("refused stale standby")
 }

@@ -17,7 +17,7 @@ func TestKnownBugAnErasedIdentifierNeedsEveryShard(t *testing.T) {
 	x.awaitOffDisk()
 	x.Run(time.Minute)
 	x.killMajority(other)
-	knownbug.Shows(t, "a once-erased identifier needs shards that don't hold its keys", x.payAnew())
+	knownbug.Shows(t, "a once-erased identifier needs shards that don't hold its keys", x.payAnew(), "new event was refused")
 }
 
 func (x *erasure) payAnew() error {
@@ -27,7 +27,7 @@ func (x *erasure) payAnew() error {
 	return nil
 }
 
-func TestKnownBugTombstonesNeverExpire(t *testing.T) {
+func TestLimitTombstonesNeverExpire(t *testing.T) {
 	t.Parallel()
 	w := fork(t, 3)
 	w.operator.mustErase(w.ledger.groups[0])
@@ -38,10 +38,10 @@ func TestKnownBugTombstonesNeverExpire(t *testing.T) {
 	if left := w.newestMap().Tombstones.Len(); left > 0 {
 		wrong = fmt.Errorf("%d are left after five years", left)
 	}
-	knownbug.Shows(t, "tombstones never expire", wrong)
+	knownbug.Limit(t, "tombstones never expire", wrong, "left after five years")
 }
 
-func TestKnownBugALossOfUnknownAgeRefusesErasedIdentifiers(t *testing.T) {
+func TestLimitALossOfUnknownAgeRefusesErasedIdentifiers(t *testing.T) {
 	t.Parallel()
 	x := newErasure(calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Risks: true}))
 	x.erase()
@@ -56,5 +56,5 @@ func TestKnownBugALossOfUnknownAgeRefusesErasedIdentifiers(t *testing.T) {
 	x.machines[0].start()
 	x.operator.accept(x.machines[0], x.machines[1:]...)
 	x.awaitHealth("after the resume")
-	knownbug.Shows(t, "an accepted risk has a once-erased identifier refused", x.payAnew())
+	knownbug.Limit(t, "an accepted risk has a once-erased identifier refused", x.payAnew(), "was refused, .*Reason:erasing")
 }

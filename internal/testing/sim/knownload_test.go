@@ -33,7 +33,7 @@ func TestKnownBugARetiringShardCopiesWhatItsTakerHas(t *testing.T) {
 	if rows > len(events) {
 		broken = fmt.Errorf("the shard that had all %d events has logged %d rows", len(events), rows)
 	}
-	knownbug.Shows(t, "a retirement copies events that the taker has", broken)
+	knownbug.Shows(t, "a retirement copies events that the taker has", broken, `has logged \d+ rows`)
 }
 
 func TestKnownBugALongListFlagsOtherKeysOnAReplicaThatSearchesSlowly(t *testing.T) {
@@ -59,5 +59,5 @@ func TestKnownBugALongListFlagsOtherKeysOnAReplicaThatSearchesSlowly(t *testing.
 	if x.Run(time.Second); x.someReplica(0).Erasures().Logged == 0 {
 		t.Fatal("no tombstone was logged")
 	}
-	knownbug.Shows(t, "a leader logs a long list before a far slower peer has searched for it", broken)
+	knownbug.Shows(t, "a leader logs a long list before a far slower peer has searched for it", broken, "Status:unavailable .*Reason:erasing")
 }

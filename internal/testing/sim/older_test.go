@@ -211,7 +211,7 @@ func TestKilledNodesKeepTheirSeatsOnceAllAreBackOrOneKeptRunning(t *testing.T) {
 }
 
 // Nothing that is present differs from a cluster whose nodes all lost power before the event.
-func TestKnownBugOlderDisksAfterARebootThatNoPeerSaw(t *testing.T) {
+func TestLimitOlderDisksAfterARebootThatNoPeerSaw(t *testing.T) {
 	s := newStageOfThree(t)
 	s.storeAndRollBack(t, s.leader.cutPower)
 	for _, m := range s.followers {
@@ -244,8 +244,8 @@ func TestRuleAFolderLeftBeforeItRejoinedARunningShardIsFoundOut(t *testing.T) {
 	s.mustAskAnOperator(t, right)
 }
 
-// showsLostEvent starts the stopped nodes, and expects a known bug to give a value that is too low.
-func (s *stage) showsLostEvent(t *testing.T, bug string) {
+// showsLostEvent starts the stopped nodes, and expects a documented limit to give a value that is too low.
+func (s *stage) showsLostEvent(t *testing.T, limit string) {
 	t.Helper()
 	if len(s.report.Broken) > 0 {
 		t.Fatal(s.report.Broken)
@@ -258,10 +258,10 @@ func (s *stage) showsLostEvent(t *testing.T, bug string) {
 	s.readFrom(100*time.Millisecond, s.machines...)
 	s.Run(longestRequest)
 	var wrong error
-	if len(s.report.Broken) > 0 && strings.Contains(s.report.Broken[0], "too low") {
+	if len(s.report.Broken) > 0 {
 		wrong = errors.New(s.report.Broken[0])
 	}
-	knownbug.Shows(t, bug, wrong)
+	knownbug.Limit(t, limit, wrong, "ok value too low")
 	s.report.Broken = nil
 	s.ledger.forfeitFrom(0)
 }

@@ -10,8 +10,8 @@ import (
 	"example.com/velocity/internal/testing/knownbug"
 )
 
-// The emptied nodes are just as they were before the first `init`. That is a documented limit, and only the command's note can tell.
-func TestEmptiedNodesThatAreToldToFoundMakeASecondCluster(t *testing.T) {
+// The emptied nodes are just as they were before the first `init`. Only the command's note can tell.
+func TestLimitEmptiedNodesThatAreToldToFoundMakeASecondCluster(t *testing.T) {
 	w := calmWorld(t, 3, 1)
 	former := w.newestMap().ID
 	for _, m := range w.machines {
@@ -29,13 +29,15 @@ func TestEmptiedNodesThatAreToldToFoundMakeASecondCluster(t *testing.T) {
 		m.node.AllowFounding()
 	}
 	w.Run(3 * time.Second)
-	if first := w.machines[0].node; !first.Ready() || first.Map().ID == former {
-		t.Error("no second cluster serves")
+	var wrong error
+	if first := w.machines[0].node; first.Ready() && first.Map().ID != former {
+		wrong = errors.New("a second cluster serves")
 	}
+	knownbug.Limit(t, "init on emptied nodes", wrong, "a second cluster serves")
 }
 
 // The two that are emptied might have ended the founding, and taken events, without the third's knowing.
-func TestKnownBugAFoundingThatLosesTwoDisksNeverEnds(t *testing.T) {
+func TestLimitAFoundingThatLosesTwoDisksNeverEnds(t *testing.T) {
 	w := newWorld(told(Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1}), features(feature.Hour, feature.DefaultIDMemory))
 	last := w.machines[2].node
 	w.mustAwait("the cluster's id", func() bool { return !last.Map().Provisional() })
@@ -49,5 +51,5 @@ func TestKnownBugAFoundingThatLosesTwoDisksNeverEnds(t *testing.T) {
 	if w.Run(time.Minute); !last.Map().Founded {
 		wrong = errors.New("the control shard waits for " + last.Replica(cluster.Control).Status().WaitingFor)
 	}
-	knownbug.Shows(t, "init never ends if two folders are emptied meanwhile", wrong)
+	knownbug.Limit(t, "init never ends if two folders are emptied meanwhile", wrong, "waits for .*accept-risk")
 }

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/testing/knownbug"
 )
 
 // controlApart returns a cluster whose last three nodes have the control shard, and nothing else.
@@ -49,8 +51,8 @@ func TestARiskOnTheControlShardFlagsNothingIfItUndoesNoFeatures(t *testing.T) {
 	}
 }
 
-// Both disks that had the tombstones are lost. That is a documented limit, and `accept-loss` says to repeat erasures.
-func TestAnAcceptedRiskUndoesAnErasureThatNoDiskHasAnyMore(t *testing.T) {
+// Both disks that had the tombstones are lost. So `accept-loss` says to repeat erasures.
+func TestLimitAnAcceptedRiskUndoesAnErasureThatNoDiskHasAnyMore(t *testing.T) {
 	t.Parallel()
 	w := fork(t, 3)
 	g := w.ledger.groups[0]
@@ -59,15 +61,20 @@ func TestAnAcceptedRiskUndoesAnErasureThatNoDiskHasAnyMore(t *testing.T) {
 	w.operator.resumeFrom(w.machines[2], w.machines[:2]...)
 	w.awaitHealth("after the return")
 	w.Run(10 * time.Second)
-	if erased := (event.Sequence{}).With(g.tombstones); erased.Within(w.newestMap().Tombstones) || !w.newestMap().HasOpenLoss() {
-		t.Error("the tombstones are still there, or no loss is flagged")
+	if !w.newestMap().HasOpenLoss() {
+		t.Error("no loss is flagged")
 	}
+	var wrong error
+	if erased := (event.Sequence{}).With(g.tombstones); !erased.Within(w.newestMap().Tombstones) {
+		wrong = errors.New("the tombstones are gone")
+	}
+	knownbug.Limit(t, "an accepted risk undoes an erasure", wrong, "the tombstones are gone")
 	g.tombstones, g.keepsErasure = nil, false // so the final audit expects the cards to count again
 }
 
 // All seats move to the last three nodes. The first then starts from an older folder, on the other side of a cut.
-// That is a documented limit: the command would have needed a false `--stopped`.
-func TestAShardRunsTwiceIfNodesThatAreSaidToBeStoppedRun(t *testing.T) {
+// The command would have needed a false `--stopped`.
+func TestLimitAShardRunsTwiceIfNodesThatAreSaidToBeStoppedRun(t *testing.T) {
 	t.Parallel()
 	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 6, Shards: 1, Risks: true})
 	w.gentle = false
@@ -85,9 +92,11 @@ func TestAShardRunsTwiceIfNodesThatAreSaidToBeStoppedRun(t *testing.T) {
 	former[0].disk = older
 	former[0].start()
 	w.operator.accept(former[0], former[1:]...)
-	if !former[0].serves() || !present[0].serves() {
-		t.Error("only one side serves")
+	var wrong error
+	if former[0].serves() && present[0].serves() {
+		wrong = errors.New("both sides serve")
 	}
+	knownbug.Limit(t, "an accepted risk runs a shard twice", wrong, "both sides serve")
 	for _, m := range former {
 		m.cutPower()
 		m.wipe()

@@ -90,7 +90,7 @@ func TestAnObserverFindsOutCopiesFromBeforeItJoined(t *testing.T) {
 	}
 }
 
-func TestKnownBugOlderDisksFromBeforeAnObserverJoinedThatIsDown(t *testing.T) {
+func TestLimitOlderDisksFromBeforeAnObserverJoinedThatIsDown(t *testing.T) {
 	s := newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: 4, Shards: 1})
 	s.rollBackPastAJoin(t)
 	s.Run(longestRequest)

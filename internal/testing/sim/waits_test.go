@@ -10,7 +10,7 @@ import (
 	"example.com/velocity/internal/testing/knownbug"
 )
 
-func TestTheSoundOneOfTwoReplicasThatDifferGoesOnAnswering(t *testing.T) {
+func TestLimitTwoReplicasThatDifferBothStopAnswering(t *testing.T) {
 	t.Parallel()
 	w := comparingWorld(t)
 	odd, sound := w.machines[0], w.machines[1]
@@ -34,10 +34,10 @@ func TestTheSoundOneOfTwoReplicasThatDifferGoesOnAnswering(t *testing.T) {
 	}
 	w.Run(5 * time.Second)
 	w.traffic.mustRecord(t, w.callers[0])
-	knownbug.Shows(t, "two replicas that differ both stop answering", broken)
+	knownbug.Limit(t, "two replicas that differ both stop answering", broken, "Status:unavailable .*Reason:catching_up")
 }
 
-func TestAResumeAfterAnAcceptedRiskTakesNoLongerForALongerLog(t *testing.T) {
+func TestKnownBugAResumeAfterAnAcceptedRiskWaitsForACopyOfTheLog(t *testing.T) {
 	t.Parallel()
 	outage := func(lengthenings int) time.Duration {
 		w := busyWorld(t, 3, 1)
@@ -57,5 +57,5 @@ func TestAResumeAfterAnAcceptedRiskTakesNoLongerForALongerLog(t *testing.T) {
 	if short, long := outage(0), outage(2); long > 2*short {
 		broken = fmt.Errorf("the intact replica serves after %v with a short log, and after %v with a longer one", short, long)
 	}
-	knownbug.Shows(t, "a resume after an accepted risk waits for a copy of the log", broken)
+	knownbug.Shows(t, "a resume after an accepted risk waits for a copy of the log", broken, "with a longer one")
 }

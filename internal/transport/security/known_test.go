@@ -13,7 +13,7 @@ import (
 	"example.com/velocity/internal/testing/must"
 )
 
-func TestKnownBugACopyThatIsKilledBetweenItsLinesRevokesTheRest(t *testing.T) {
+func TestLimitACopyThatIsKilledBetweenItsLinesRevokesTheRest(t *testing.T) {
 	dir, n1 := issued(t)
 	whole, all := must.Get(os.ReadFile(filepath.Join(dir, TokensFile))), n1.Callers()
 	settle(t, n1, whole[:bytes.LastIndexByte(bytes.TrimSpace(whole), '\n')+1])
@@ -22,7 +22,7 @@ func TestKnownBugACopyThatIsKilledBetweenItsLinesRevokesTheRest(t *testing.T) {
 	if got := n1.Callers(); !slices.Equal(got, all) {
 		broken = fmt.Errorf("after a second, whole copy, the callers are %v", got)
 	}
-	knownbug.Shows(t, "a killed copy of tokens revokes the rest", broken)
+	knownbug.Limit(t, "a killed copy of tokens revokes the rest", broken, "after a second, whole copy")
 }
 
 func TestKnownBugAnEmptiedNodeThatReachesNoPeerTakesARevokedToken(t *testing.T) {

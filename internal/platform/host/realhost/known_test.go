@@ -25,5 +25,5 @@ func TestKnownBugStreamsThatWaitForSyncsHoldUpOtherShardsJobs(t *testing.T) {
 	case <-time.After(200 * time.Millisecond):
 		broken = errors.New("a job doesn't start, though no other uses a core")
 	}
-	knownbug.Shows(t, "with many shards and very slow syncs, background work falls behind", broken)
+	knownbug.Shows(t, "with many shards and very slow syncs, background work falls behind", broken, "a job doesn't start")
 }
