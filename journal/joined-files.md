@@ -20,6 +20,8 @@ Meanwhile an account that was named like its own header was skipped without a wo
 
 **Cost.** A last cell that runs on into a header with another separator now loads as one wrong value. The rows below it are rejected for their width, so the import exits 1, unless that header has no rows. In an erase list, `tok_2` and the header `device` become `tok_2device`, and the next list's cells are taken for cards. Both cells are valid values. `importer.LimitSomeMistakenFilesLoadWithoutAWord` and `velocity.LimitAListThatRunsOnIntoAnotherHidesItsLastCard` show them.
 
+A title that runs on is [refused by a rule on whole lines](assumptions.md#mistaken-files), if the first part has a title too.
+
 **What we kept.** A rejected row without a time still [stops the import](bugs/s4-bulk2-header-taken-for-a-bad-row.md) until `--one-header`. That never touches a sound file, and without it all the rows below an unknown header would be stored in the wrong fields, for good.
 In an erase list, a line that repeats the header needs `--joined` or `--one-header`, and one that names another identifier field needs the latter.
 

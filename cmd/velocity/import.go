@@ -227,6 +227,9 @@ func (c *importCommand) printReport(r importer.Report, rejects string, took time
 		} else if rejects != "" {
 			fmt.Printf("The lines and reasons are in %s.\n", rejects)
 		}
+		if r.Restored {
+			fmt.Println(repeatLaterErasures)
+		}
 		printUncovered(uncovered)
 	})
 }

@@ -134,6 +134,6 @@ func TestARowStaysImportedThroughAMoveARepairABackupAndAnExport(t *testing.T) {
 
 	restored := newCluster()
 	expectOutput(t, c, "backup "+filepath.Join(dir, "backup"), 0)
-	expectOutput(t, restored, "restore "+filepath.Join(dir, "backup"), 0)
+	expectOutput(t, restored, "restore "+filepath.Join(dir, "backup"), 0, repeatLaterErasures)
 	check(restored, "restored.jsonl")
 }

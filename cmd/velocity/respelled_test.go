@@ -33,7 +33,7 @@ features: [{name: logins, events: [login], by: [email], window: 24h}]`), 0o600))
 	note := fmt.Sprintf(`{"as_of":%d,"kinds":{"email":"email","text":"key"},"types":{"login":0}}`, now)
 	row := fmt.Sprintf(`{"id":"old","type":"login","time":%d,"fields":{"email":%q},"hashed":%q,"export_note":%q}`, now, sample[1], sample[2], note)
 	must.Succeed(t, os.WriteFile(backup, []byte(row+"\n"), 0o600))
-	expectOutput(t, c, "import "+backup, 0)
+	expectOutput(t, c, "import "+backup, 0, repeatLaterErasures)
 	expectOutput(t, c, "accept-loss --yes", 0)
 	return c, sample[1]
 }

@@ -19,4 +19,4 @@ We looked for the first word of the title there, but that [rejected sound rows](
 We considered comparing a file with what the cluster holds, such as the size of amounts, or whether a key is known with more zeros. History is mostly imported into an empty cluster, and on any other that would be a guess.
 Requiring `--scale` and a word on zeros for every file would refuse all imports that are right today.
 
-`importer.LimitSomeMistakenFilesLoadWithoutAWord` shows each but the cut, which [now gets a warning](../joined-files.md).
+`importer.LimitSomeMistakenFilesLoadWithoutAWord` shows each but the cut, which [now gets a warning](../joined-files.md). A title that runs on is [refused](../assumptions.md#mistaken-files) if the first part has a title too.

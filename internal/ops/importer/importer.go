@@ -92,6 +92,8 @@ type Report struct {
 	PartialBackup string `json:"partial_backup,omitempty"`
 	// UncheckedBackup says that some export has no totals of its rows' content, so it closes no gap.
 	UncheckedBackup bool `json:"unchecked_backup,omitempty"`
+	// Restored says that the input has rows of another cluster's export.
+	Restored bool `json:"-"`
 	// Noted is the map once it says what the history lacks, or nil if the import had nothing to tell it.
 	Noted *cluster.Map `json:"-"`
 }

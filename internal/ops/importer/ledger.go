@@ -144,6 +144,7 @@ func (l *ledger) close(stopped error) (Report, error) {
 	report.NoLastLineEnd, report.Undeclared = l.Unended, l.undeclared
 	if stopped == nil {
 		report.PartialBackup, report.UncheckedBackup = l.Tally.flaw(), l.Tally.Unchecked
+		report.Restored = l.Origin.restores()
 	}
 	return report, errors.Join(stopped, l.rejects.close())
 }
