@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/server/httpapi"
 	"example.com/velocity/internal/transport/security"
 )
@@ -19,8 +20,9 @@ import (
 const anonymous = "anonymous"
 
 var (
-	errNeedsTLS        = errors.New("this node speaks only TLS: use https, or give the command --ca")
-	errUnauthenticated = security.ErrUnauthenticated
+	errNeedsTLS          = errors.New("this node speaks only TLS: use https, or give the command --ca")
+	errUnauthenticated   = security.ErrUnauthenticated
+	errAwaitsRevocations = errors.New("this node takes no token until the control shard's nodes have told it which are revoked")
 )
 
 // identify says who is calling. Without TLS, whoever can connect is an admin; with it, so is every node of the cluster.
@@ -30,8 +32,15 @@ func (e *entrance) identify(c *connection, token string) security.Caller {
 		return security.Caller{Name: anonymous, Role: security.Admin}
 	case c.nodeName != "" && e.members().NodeNamed(c.nodeName) != nil:
 		return security.Caller{Name: c.nodeName, Role: security.Admin}
+	case e.mustWait(c):
+		return security.Caller{}
 	}
 	return e.credentials.Caller(token)
+}
+
+// mustWait reports that a caller's token can't be judged yet. One that has a node's certificate may be joining, and needn't wait.
+func (e *entrance) mustWait(c *connection) bool {
+	return e.awaitsRevocations.Load() && c.nodeName == ""
 }
 
 func (e *entrance) lacksTLS(c *connection) bool { return e.credentials != nil && !c.secure }
@@ -47,7 +56,11 @@ func connectionOf(r *http.Request) *connection {
 }
 
 func (e *entrance) callerOf(r *http.Request) security.Caller {
-	return e.identify(connectionOf(r), security.BearerToken(r.Header.Get("Authorization")))
+	c, token := connectionOf(r), security.BearerToken(r.Header.Get("Authorization"))
+	if e.mustWait(c) && admin.IsStatusOrInit(r.URL.Path) { // these show why, and found a new cluster
+		return e.credentials.Caller(token)
+	}
+	return e.identify(c, token)
 }
 
 // An origin is what an HTTP request's headers say of where it comes from.
@@ -71,6 +84,8 @@ func (e *entrance) judge(c *connection, caller security.Caller, role security.Ro
 		return &refusal{http.StatusForbidden, "cross_origin", "a web page from another origin may not call this node"}
 	case !e.isOwnHost(from.host):
 		return &refusal{http.StatusForbidden, "unknown_host", "this node doesn't go by that host name; add it to --allowed-hosts"}
+	case caller.Role == security.Nobody && e.mustWait(c):
+		return &refusal{http.StatusServiceUnavailable, "unavailable", errAwaitsRevocations.Error()}
 	case caller.Role == security.Nobody:
 		return &refusal{http.StatusUnauthorized, "unauthenticated", errUnauthenticated.Error()}
 	case !caller.Role.Includes(role):

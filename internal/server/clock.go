@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/coordinator/pool"
 	"example.com/velocity/internal/model/answer"
-	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/platform/host"
@@ -61,15 +59,6 @@ func (w clockWatch) run(ctx context.Context) (wait func()) {
 func isOff(wall int64, agreed current.Clock, delay time.Duration) bool {
 	ahead := time.Duration(wall-agreed.Millis()) * time.Millisecond
 	return max(-ahead, ahead-delay) >= membership.ClockTolerance
-}
-
-// Status adds a wrong clock, which in a node without seats no replica would report.
-func (n shownNode) Status() node.Status {
-	status := n.Operator.Status()
-	if n.server.clockWrong.Load() {
-		status.Ready, status.Problem = false, cmp.Or(status.Problem, "its clock is a second or more off, so it refuses calls")
-	}
-	return status
 }
 
 // A timelyShare refuses HTTP and gRPC calls while the node's clock is wrong.

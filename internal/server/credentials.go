@@ -28,8 +28,9 @@ func (s *server) recallTokens(path string) error {
 	case !smallfile.Gone(err):
 		return fmt.Errorf("neither copy of the tokens' history can be read; if that lasts, delete both, which forgets the revoked tokens: %w", err)
 	case !errors.Is(err, fs.ErrNotExist):
-		s.Log.Warn("this node has forgotten which tokens were revoked, and accepts all that the file lists", "error", err)
+		s.Log.Warn("this node has forgotten which tokens were revoked, and asks the control shard's nodes", "error", err)
 	}
+	s.awaitsRevocations.Store(true)
 	return nil
 }
 
@@ -44,6 +45,9 @@ func (s *server) followCredentials(ctx context.Context) (stop func(), _ error) {
 	reloaded, ended := make(chan struct{}, 1), make(chan struct{})
 	go s.reloadCredentials(ctx, reloaded)
 	save := func() {
+		if s.awaitsRevocations.Load() { // the next process would take the file's tokens for a history
+			return
+		}
 		if history := s.Credentials.History(); !bytes.Equal(history, saved) {
 			if err := smallfile.Write(vfs.OS, path, history); err != nil {
 				s.quiet.warn("the tokens' history can't be saved", "error", err)

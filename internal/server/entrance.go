@@ -44,8 +44,10 @@ type entrance struct {
 	fronts       *realhost.Fronts
 	accounts     *accounts
 	draining     atomic.Bool
-	cutOff       atomic.Bool     // never in a proxy
-	top          grpcapi.TopFunc // nil in a proxy
+	cutOff       atomic.Bool // never in a proxy
+	// awaitsRevocations says that the node has no history of tokens yet, so its file may list revoked ones. See revocations.go.
+	awaitsRevocations atomic.Bool
+	top               grpcapi.TopFunc // nil in a proxy
 
 	// These are set by open.
 	lines    map[host.Rounds]*stream.Line // in which each front thread's replies wait

@@ -22,7 +22,9 @@ func (s *server) routable() bool {
 	return s.ready() || s.wasReady.Load() && s.takesCalls() && s.operator.Stranded()
 }
 
-func (s *server) takesCalls() bool { return !s.draining.Load() && !s.clockWrong.Load() }
+func (s *server) takesCalls() bool {
+	return !s.draining.Load() && !s.clockWrong.Load() && !s.awaitsRevocations.Load()
+}
 
 func reportAlive(w http.ResponseWriter, _ *http.Request) { writeState(w, "alive") }
 

@@ -281,7 +281,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) {
 	}.run(ctx)()
 	defer s.watchPeers(ctx)()
 	s.metrics.WatchLog(s.DroppedLines)
-	s.open(listener, s.routes(others), s.routable, s.serveLink)
+	s.open(listener, s.routes(others), s.routable, s.serveLinkOrDefer)
 	s.Log.Info("serving", "listen", listener.Addr().String(), "version", s.Version, "tls", s.Credentials != nil)
 
 	<-ctx.Done()

@@ -5,12 +5,22 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/velocity/api/velocity/v1"
+	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/tools/devcluster"
+	"example.com/velocity/internal/transport/link"
 	"example.com/velocity/internal/transport/security"
 )
 
@@ -61,4 +71,49 @@ func TestARevokedTokenStaysRevokedOnAnEmptiedNode(t *testing.T) {
 	if code, _ := scorer.call(t, eventsPath, anEvent); code != http.StatusUnauthorized {
 		t.Errorf("the token got %d", code)
 	}
+}
+
+func TestAnEmptiedNodeThatReachesNoPeerTakesNoToken(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Options{TLS: true})
+	revoked := tokenOf(t, c, security.Record)
+	emptied, file, scorer := c.Nodes[0], c.CredentialsFile(security.TokensFile), bearer(c, 0, revoked)
+	older := must.Get(os.ReadFile(file))
+	must.Succeed(t, security.WritePrivate(file, bytes.Replace(older, []byte("\nrecord "), []byte("\n# "), 1)))
+	for _, n := range c.Nodes {
+		expectLog(t, n, `revoked="[{Name:record Role:record}]"`)
+		n.Stop()
+	}
+	must.Succeed(t, os.RemoveAll(emptied.DataDir))
+	must.Succeed(t, security.WritePrivate(file, older))
+
+	for range 2 { // a restart mustn't find a history
+		emptied.Stop()
+		must.Succeed(t, emptied.Start())
+		devtest.Eventually(t, func() error {
+			_, err := admin.NewClient(emptied.Addr, c.TLS, c.Token).Status(t.Context())
+			return err
+		})
+		for _, path := range []string{eventsPath, admin.Prefix + "accept-risk"} {
+			if _, reply := adminOf(c, 0).call(t, path, anEvent); !strings.Contains(reply, errAwaitsRevocations.Error()) {
+				t.Errorf("%s answers %s", path, reply)
+			}
+		}
+	}
+	scorer.expect(t, eventsPath, anEvent, http.StatusServiceUnavailable)
+	_, err := link.Introduce(t.Context(), []string{emptied.Addr}, c.TLS, link.Hello{Token: revoked})
+	if err == nil || !strings.Contains(err.Error(), errAwaitsRevocations.Error()) {
+		t.Errorf("a Go client is told %v", err)
+	}
+	conn := must.Get(grpc.NewClient(emptied.Addr, grpc.WithTransportCredentials(credentials.NewTLS(c.TLS))))
+	defer conn.Close()
+	ctx := metadata.AppendToOutgoingContext(devtest.Context(t), "authorization", "Bearer "+revoked)
+	if _, err := pb.NewVelocityServiceClient(conn).Counts(ctx, &pb.CountsRequest{}); status.Code(err) != codes.Unavailable {
+		t.Errorf("a gRPC caller is told %v", err)
+	}
+
+	devtest.Restart(t, c.Nodes[1:]...)
+	must.Succeed(t, emptied.WaitReady(devtest.Context(t)))
+	scorer.expect(t, eventsPath, anEvent, http.StatusUnauthorized)
+	adminOf(c, 0).expect(t, eventsPath, anEvent, http.StatusOK)
 }

@@ -25,6 +25,9 @@ func (v *visitor) Socket() *stream.Socket { return v.conn.socket.Socket }
 
 // Identify looks the token up each time, so that open connections follow a change of the credentials.
 func (v *visitor) Identify(token string) (*account.Account, security.Role, error) {
+	if token != "" && v.entrance.mustWait(v.conn) {
+		return nil, security.Nobody, errAwaitsRevocations
+	}
 	caller := v.entrance.identify(v.conn, token)
 	if !v.hasPlace && caller.Role != security.Nobody {
 		if err := v.conn.port.places.charge(v.conn, caller.Name); err != nil {

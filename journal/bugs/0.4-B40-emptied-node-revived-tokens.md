@@ -10,8 +10,11 @@
 
 Revocations in the cluster map had been rejected, since one node's wrong file would lock callers out everywhere. The vote avoids that, and changes no stored format.
 
-**What stays.** A node that reaches none of them goes by its file until it does. Nodes of 0.4 share nothing.
+**A node that reaches none of them** went by its file in 0.5. Now one without a history takes no token, but for `status` and `init`, until a seat answers with its own. It saves and shares no history meanwhile, or a restart or a second emptied node would trust that.
+Waiting only for a history would stop a new cluster for good, and one that turns TLS on. So the wait also ends once a majority of the seats is known to have none. Callers are told to try again, not that their token is revoked.
+
+**What stays.** An older copy of a folder has a history, and goes by that until a seat answers. A revoked admin token can read the status of a node that waits.
 
 **Cost.** A start waits up to 2 s for a node that neither answers nor refuses. There is one more route, for admins and nodes.
 
-**Tests.** `server.ARevokedTokenStaysRevokedOnAnEmptiedNode` failed before, on real processes. `security.ANodeTakesARevocationFromMostOfThoseThatKnowTheToken` tests the vote.
+**Tests.** `server.ARevokedTokenStaysRevokedOnAnEmptiedNode` and `server.AnEmptiedNodeThatReachesNoPeerTakesNoToken` failed before, on real processes. `security.ANodeTakesARevocationFromMostOfThoseThatKnowTheToken` tests the vote.

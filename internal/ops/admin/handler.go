@@ -46,6 +46,9 @@ const (
 	localAcceptRiskPath = localPrefix + "accept-risk"
 )
 
+// IsStatusOrInit reports whether a path is all that one of those two commands needs.
+func IsStatusOrInit(path string) bool { return path == statusPath || path == initPath }
+
 var pathsOfANewNode = []string{mapPath, statusPath, localStatusPath, initPath, localInitPath}
 
 // CheckCluster refuses a call that was meant for another cluster. A node that has yet to find its own only describes itself, or founds one.

@@ -66,7 +66,7 @@ func (s *Server) open(conn *h2.Conn, head *h2.Head, caller Caller) (err error) {
 	t := terms{caller: caller, token: security.BearerToken(head.Get("authorization"))}
 	t.account, t.role, err = caller.Identify(t.token)
 	if err != nil {
-		return err
+		return status.Error(codes.Unavailable, err.Error())
 	}
 	if err := t.readHeaders(head, conn.Thread()); err != nil {
 		return err
