@@ -9,7 +9,7 @@ The bar was the rule for this release. Where a cluster would have to guess, it f
 | --- | --- |
 | A title runs on into a cell | **Gave way** for the usual join. It is refused now |
 | A restored copy lacks later erasures, and an erasure misses spellings of 0.1 | Hold, but the commands knew and said nothing. They say so now |
-| Keys under Helm; the secret and tombstones | Stay as limits, but the arguments were wrong, and the manual no longer makes them |
+| The secret and tombstones | Stay as limits, but by choice: the argument claimed too much |
 | All others | Hold |
 
 ## Mistaken files
@@ -105,10 +105,12 @@ We found nothing beyond [the earlier attempts](what-no-node-can-tell.md#bad-ram)
 
 ## Keys under Helm
 
-**The argument:** root has one node's key, which is an admin's, so the others add little. **That is wrong.** A certificate makes an admin only while the map has a node of its name.
-So with one key for each machine, removing the node ends the break-in. With all the keys it doesn't, and the authority must be replaced.
+**The argument:** root has one node's key, which is an admin's, so the others add little.
 
-No refusal or flag applies. A Secret for each pod needs a StatefulSet for each, and a migration of installed releases. It stays as a limit of the chart, and the manual now gives the remedy.
+We first thought that wrong. A certificate makes an admin only while the map has a node of its name, so with one key for each machine, removing the node should end the break-in.
+But a removed node's key can still call as a peer, and claim another history or another cluster, which flags or stops this one. So the remedy is a new authority either way, and the manual now says so. **Holds.**
+
+No refusal or flag applies. A Secret for each pod needs a StatefulSet for each, and a migration of installed releases.
 
 ## The secret and tombstones
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 	pb "example.com/velocity/api/velocity/v1"
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/testing/devtest"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/tools/devcluster"
 	"example.com/velocity/internal/transport/link"
@@ -116,4 +118,46 @@ func TestAnEmptiedNodeThatReachesNoPeerTakesNoToken(t *testing.T) {
 	must.Succeed(t, emptied.WaitReady(devtest.Context(t)))
 	scorer.expect(t, eventsPath, anEvent, http.StatusUnauthorized)
 	adminOf(c, 0).expect(t, eventsPath, anEvent, http.StatusOK)
+}
+
+// Its folder has a history of tokens, which is all that a node has after a power cut, when it must serve.
+func TestLimitARestoredNodeThatReachesNoPeerTakesARevokedToken(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Options{TLS: true})
+	restored, file, scorer := c.Nodes[0], c.CredentialsFile(security.TokensFile), bearer(c, 0, tokenOf(t, c, security.Record))
+	olderTokens, olderFolder := must.Get(os.ReadFile(file)), t.TempDir()
+	devtest.Eventually(t, func() error {
+		_, err := os.Stat(filepath.Join(restored.DataDir, historyFile))
+		return err
+	})
+	restored.Stop()
+	must.Succeed(t, os.CopyFS(olderFolder, os.DirFS(restored.DataDir)))
+	devtest.Restart(t, restored)
+
+	must.Succeed(t, security.WritePrivate(file, bytes.Replace(olderTokens, []byte("\nrecord "), []byte("\n# "), 1)))
+	for _, n := range c.Nodes {
+		expectLog(t, n, `revoked="[{Name:record Role:record}]"`)
+		n.Stop()
+	}
+	must.Succeed(t, os.RemoveAll(restored.DataDir))
+	must.Succeed(t, os.CopyFS(restored.DataDir, os.DirFS(olderFolder)))
+	must.Succeed(t, security.WritePrivate(file, olderTokens))
+	must.Succeed(t, restored.Start())
+	devtest.Eventually(t, func() error {
+		_, err := admin.NewClient(restored.Addr, c.TLS, c.Token).Status(t.Context())
+		return err
+	})
+	var accepted error
+	if code, _ := scorer.call(t, "/metrics", ""); code != http.StatusUnauthorized {
+		accepted = fmt.Errorf("the token got %d", code)
+	}
+	knownbug.Limit(t, "an older folder with an older tokens file knows of no revocation", accepted, "the token got 200")
+
+	devtest.Restart(t, c.Nodes[1:]...)
+	devtest.Eventually(t, func() error {
+		if code, _ := scorer.call(t, "/metrics", ""); code != http.StatusUnauthorized {
+			return fmt.Errorf("once the others are back, the token gets %d", code)
+		}
+		return nil
+	})
 }

@@ -17,4 +17,4 @@ Any rule that stops them stops that cluster too, and so every cluster of three a
 - Those addresses may belong to anyone by then. A cluster that was restored there has the same name and secret, and stops answering when such a stranger calls it a member.
 - It would still miss copies that start elsewhere, or behind a cut.
 
-**Test.** `sim.KnownBugRemovedNodesOnOlderCopiesRunBesideTheirCluster`.
+**Test.** `sim.LimitRemovedNodesOnOlderCopiesRunBesideTheirCluster`.

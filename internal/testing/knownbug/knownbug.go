@@ -9,10 +9,7 @@
 // When the outcome is gone, replace the call with must.Succeed, and take the test off its page.
 package knownbug
 
-import (
-	"regexp"
-	"strings"
-)
+import "regexp"
 
 // The pages that list the tests.
 const (
@@ -28,9 +25,9 @@ type Test interface {
 }
 
 // Shows passes while the named bug makes a check fail. broken is that check's error, and must match the regular expression want.
-func Shows(t Test, bug string, broken error, want ...string) {
+func Shows(t Test, bug string, broken error, want string) {
 	t.Helper()
-	expect(t, bugsPage, bug, broken, strings.Join(want, ""))
+	expect(t, bugsPage, bug, broken, want)
 }
 
 // Limit is like Shows, for a documented limit.

@@ -109,7 +109,7 @@ func TestALateObserverIsHeardByCopiesFromBeforeTheUpgradeWhoseMapHasChanged(t *t
 }
 
 // Neither side's map names a node of the other.
-func TestKnownBugRemovedNodesOnOlderCopiesRunBesideTheirCluster(t *testing.T) {
+func TestLimitRemovedNodesOnOlderCopiesRunBesideTheirCluster(t *testing.T) {
 	t.Parallel()
 	w := oneShard(t, 6)
 	former, present := w.machines[:3], w.machines[3:]
@@ -142,7 +142,7 @@ func TestKnownBugRemovedNodesOnOlderCopiesRunBesideTheirCluster(t *testing.T) {
 	if w.Run(20 * time.Second); former[0].serves() && present[0].serves() {
 		wrong = errors.New("both sides serve")
 	}
-	knownbug.Shows(t, "removed nodes on older copies run as a second cluster", wrong)
+	knownbug.Limit(t, "removed nodes on older copies run as a second cluster", wrong, "both sides serve")
 	for _, m := range former {
 		m.cutPower()
 		m.wipe()
