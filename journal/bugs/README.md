@@ -7,7 +7,6 @@ A file whose name begins with a release was found in that release, or in the fix
 
 ## Still open
 
-- [B14: some mistaken files loaded with exit status 0](0.4-B14-files-that-load-wrongly.md)
 - [On starved cores, one short fault kept a resharding unwell (partly open)](0.4-B17-a-starved-move-copies-again.md)
 - [A second fault during a catch-up has writes refused (open)](0.4-B20-second-fault-during-a-catch-up.md)
 - [With many shards on starved cores, overload ended in serving nothing (partly open)](0.4-B22-many-shards-on-starved-cores.md)
@@ -15,22 +14,12 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A cut-off node keeps its callers](0.4-B29-cut-off-node-passes-routez.md)
 - [A node can pass `--memory` (partly open)](0.4-B31-memory-past-the-bound.md)
 - [A removed node took its former id from a member that was cut off](0.4-B32-rejoin-through-a-cut-off-member.md)
-- [A graceful stop can drop a request](0.4-B33-stop-drops-a-request.md)
+- [B34: a once-erased identifier is refused while any shard is down (open)](0.4-B34-an-erased-identifier-needs-every-shard.md)
 - [A dead caller may get others' writes refused](0.4-B35-dead-caller-on-small-nodes.md)
-- [B38: a recall missed an id whose first few copies had expired](0.4-B38-recall-after-the-first-copies-expired.md)
-- [A damaged log waits beside a serving majority](0.4-a-damaged-log-waits-beside-a-majority.md)
-- [A promoted region can miss that the lost one lacks events](0.4-cities-4-losses-that-the-active-cluster-misses.md)
 - [Dropping the longest feature didn't shorten the log](0.4-daily-2-dropped-feature-keeps-the-long-log.md)
-- [Retiring a shard extended an accepted loss to later features](0.4-daily-4-retirement-extends-an-accepted-loss.md)
 - [Under lasting overload, small nodes seemed to serve almost nothing](0.4-field-6-overload-with-little-memory-serves-almost-nothing.md)
-- [A returning disk's last events lost the type or field that a risk had undone](0.4-ledger-3-last-events-lose-an-undone-type-or-field.md)
 - [A correction with a later time goes unreported](0.4-pipes-12-later-correction-goes-unreported.md)
-- [A partition that a remade topic gains goes by its former offset](0.4-pipes-14-gained-partition-keeps-a-former-offset.md)
-- [A damaged gzip file was counted before its checksum failed](0.4-pipes-4-garbled-rows-load-before-the-checksum.md)
-- [Imported history saw the future in a backtest of an export](0.4-pipes-9-imported-history-sees-the-future.md)
-- [Joined erase lists still passed](0.4-rows-2-joined-erase-list-leaves-no-tombstone.md)
 - [With many shards, slightly slow syncs stalled everything but requests](0.4-slow-syncs-took-turns.md)
-- [A slower consumer rewound the others' offsets](0.4-spark-1-slower-member-rewinds-offsets.md)
 - [Events that are loaded again and again grow dearer](0.4-stall-2-events-that-are-loaded-again-grow-dearer.md)
 - [An accepted loss holds back later features though its events have returned](0.4-waiver-2-waiver-outlasts-its-events-return.md)
 - [A drop's rounds can end early](0.4-waiver-4-a-drops-rounds-end-early.md)
@@ -85,6 +74,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [backup-7: a switch undid a change of features](0.4-backup-7-switch-undoes-a-change-of-features.md)
 - [A forced promotion marked its own backup, and two regions stayed active](0.4-backup-9-forced-promotion-marks-own-backup.md)
 - [The end of a chain kept the gap of its forced promotion](0.4-cities-1-end-of-a-chain-keeps-its-gap.md)
+- [A promoted region can miss that the lost one lacks events](0.4-cities-4-losses-that-the-active-cluster-misses.md)
 - [The final backup of a switch that was called off closed a real gap](0.4-keeper-3-called-off-switch-closes-a-real-gap.md)
 - [Each longer window multiplied a pair's rows](0.4-keeper-4-longer-windows-multiply-a-pairs-rows.md)
 - [A late file of erasures ended a following restore](0.4-look-1-late-erasure-file-ends-a-following-restore.md)
@@ -208,7 +198,9 @@ A file whose name begins with a release was found in that release, or in the fix
 - [K46: lasting overload sagged, and many writes ended `unknown`](K46-lasting-overload.md)
 - [K55: the runs' indexes grew with the disk](K55-indexes-outgrew-the-memory.md)
 - [K66 and K72 to K77: tests that were weakened, skipped or missing](K66-K72-to-K77-weakened-tests.md)
+- [The property test failed on replies to expired events](counters-replies-to-expired-events.md)
 - [The reply to an erased copy counted its id twice](erased-copy-beside-a-later-one.md)
+- [A read that waited through an amendment counted an erased member](erasure-a-waiting-read-kept-an-erased-member.md)
 - [`explain` took 10 s with a damaged run](explain-waited-on-a-damaged-run.md)
 - [A run that the disk wouldn't remove outlasted an erasure](lead-refused-removal-kept-an-erased-key.md)
 - [Background work filled the disk (reader-4, reader-5)](reader-4-5-background-work-filled-the-disk.md)
@@ -303,6 +295,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A folder that wasn't mounted became a new backup](0.4-O13-unmounted-folder.md)
 - [A promotion that a look had seen died with its command](0.4-a-seen-promotion-dies-with-its-command.md)
 - [`--follow` exited if it began in an outage](0.4-backup-8-follow-exits-in-an-outage.md)
+- [Retiring a shard extended an accepted loss to later features](0.4-daily-4-retirement-extends-an-accepted-loss.md)
 - [After a power cut, one missing control node stopped every shard](0.4-regions-1-one-missing-node-stops-every-shard.md)
 - [With a backup of 0.4 still running, a restart stopped the region for good](0.4-regions-2-old-backup-never-ends-the-wait.md)
 - [Healthy shards waited while the backup retried a lost one](0.4-regions-3-look-waits-behind-a-lost-shard.md)
@@ -318,11 +311,13 @@ A file whose name begins with a release was found in that release, or in the fix
 
 ## ids
 
+- [B38: a recall missed an id whose first few copies had expired](0.4-B38-recall-after-the-first-copies-expired.md)
 - [One id that was used over and over stalled its shard](s3-storage-2-reused-id-stalls-the-shard.md)
 
 ## importer
 
 - [A restored cluster can't flag what its source takes later](0.4-B10-restored-copy-cannot-flag-later-events.md)
+- [B14: some mistaken files loaded with exit status 0](0.4-B14-files-that-load-wrongly.md)
 - [An erased identifier returns with an earlier export or backup](0.4-B37-erased-identifier-returns-with-an-earlier-backup.md)
 - [B41: a message repeated an identifier that stood in the header](0.4-B41-identifier-in-a-header.md)
 - [B47: part of a cluster's own export flags every feature (open)](0.4-B47-part-of-an-own-export.md)
@@ -334,6 +329,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Stricter checks refused four sound inputs](0.4-loading-4-sound-files-now-refused.md)
 - [`--timezone` shifted Spark's times](0.4-pipes-10-timezone-shifts-sparks-times.md)
 - [More booleans missed a filter on `true`](0.4-pipes-3-booleans-that-still-miss-their-filter.md)
+- [A damaged gzip file was counted before its checksum failed](0.4-pipes-4-garbled-rows-load-before-the-checksum.md)
 - [Two bare quotes swallowed the rows between them](0.4-pipes-5-two-bare-quotes-swallow-rows.md)
 - [One ancient Kafka record kept a later feature unavailable for months](0.4-pipes-6-one-ancient-record-flags-a-later-feature.md)
 - [An export with a dropped event type couldn't be completed or backtested](0.4-replay-2-export-with-a-dropped-type-cannot-be-completed.md)
@@ -400,6 +396,11 @@ A file whose name begins with a release was found in that release, or in the fix
 
 - [Another cluster's write-ahead log was handed back](0.4-leftover-1-another-clusters-copy-is-handed-back.md)
 - [A closed replica pinned the write-ahead log (reader-7)](reader-7-closed-replica-pinned-the-wal.md)
+
+## kafka
+
+- [A partition that a remade topic gains goes by its former offset](0.4-pipes-14-gained-partition-keeps-a-former-offset.md)
+- [A slower consumer rewound the others' offsets](0.4-spark-1-slower-member-rewinds-offsets.md)
 
 ## link
 
@@ -484,6 +485,7 @@ A file whose name begins with a release was found in that release, or in the fix
 ## server
 
 - [A frozen file system hung a node's admin calls](0.4-B30-frozen-file-system-hung-admin-calls.md)
+- [A graceful stop can drop a request](0.4-B33-stop-drops-a-request.md)
 - [B40: a revoked token worked again on an emptied node](0.4-B40-emptied-node-revived-tokens.md)
 - [Without TLS, one caller's flood gets others refused](0.4-B44-flood-without-tls.md)
 - [B50: no second cluster version had ever run](0.4-B50-one-cluster-version.md)
@@ -531,7 +533,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [On full cores, an import stalled and took the requests with it](0.4-B21-a-slow-import-logged-rows-twice.md)
 - [After an accepted risk, a shard waits for a copy of its log (open)](0.4-B26-resume-waits-for-a-copy.md)
 - [A folder that was left for a snapshot passed for whole](0.4-B3-snapshot-left-behind.md)
-- [B34: a once-erased identifier is refused while any shard is down (open)](0.4-B34-an-erased-identifier-needs-every-shard.md)
 - [A doubt that couldn't be saved was forgotten](0.4-B4-notes-saved-once.md)
 - [Counts that lacked lost events were `ok`](0.4-B5-accepted-risk-unflagged.md)
 - [A returning node dropped an erasure that an accepted risk had lost](0.4-B5-undone-erasure.md)
@@ -542,6 +543,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [L6: a restart forgot that an entry had brought an erased identifier back](0.4-L6-restart-forgot-a-returned-identifier.md)
 - [One shard's stuck amendment stopped erasures on the node's others](0.4-L8-stuck-amendment-held-the-turn.md)
 - [Two tests had been changed to avoid packing and regrouping](0.4-W4-tests-that-avoided-packing-and-regrouping.md)
+- [A damaged log waits beside a serving majority](0.4-a-damaged-log-waits-beside-a-majority.md)
 - [`accept-risk` flagged a shard that was about to resume anyway](0.4-accept-risk-cut-the-wait-for-observers.md)
 - [One change of the map hid a node that had joined after the snapshots](0.4-branch-1-one-change-hides-a-node-that-joined-after-the-snapshots.md)
 - [Old copies cast out the nodes that had the events](0.4-branch-2-old-copies-outbid-the-intact-majority.md)
@@ -570,6 +572,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A demoted cluster stored an import after its final backup](0.4-leads-3-demoted-cluster-stores-an-import.md)
 - [The runbook's copy of a removed node's disk lacked its last events](0.4-ledger-1-runbook-copy-drops-the-last-events.md)
 - [A node that returned after its shard had retired dropped its last events](0.4-ledger-2-returning-node-drops-its-write-ahead-log.md)
+- [A returning disk's last events lost the type or field that a risk had undone](0.4-ledger-3-last-events-lose-an-undone-type-or-field.md)
 - [After a lost shrink, a returning disk's last events never reached their keys](0.4-ledger-4-last-events-miss-their-keys-after-a-lost-shrink.md)
 - [An old loss kept a node with a bad sector out of service](0.4-leftover-2-an-old-loss-keeps-a-node-out.md)
 - [Snapshots from before the upgrade's end could outrun their observer](0.4-losses-1-answered-call-skips-the-observer.md)
@@ -689,10 +692,12 @@ A file whose name begins with a release was found in that release, or in the fix
 - [`data-dir: ""` meant the current folder](0.4-edges-4-empty-setting-is-not-unset.md)
 - [Erase lists still took some joined files](0.4-erase-lists-took-some-joins.md)
 - [Some joined erase lists passed, and some sound ones didn't](0.4-files-4-joined-erase-lists-still-pass.md)
+- [Imported history saw the future in a backtest of an export](0.4-pipes-9-imported-history-sees-the-future.md)
 - [`node replace` advised deleting the last copy](0.4-replace-advised-deleting-the-last-copy.md)
 - [An outcome that was imported within a second arrived with its payment](0.4-replay-1-piped-outcome-arrives-with-its-payment.md)
 - [`explain --at` a reply's `as_of` wasn't that reply](0.4-replay-3-explain-at-differs-from-the-reply.md)
 - [Three leads about messages](0.4-replay-leads-three-messages.md)
+- [Joined erase lists still passed](0.4-rows-2-joined-erase-list-leaves-no-tombstone.md)
 - [rules-7: `features check` passed a file that `apply` refused](0.4-rules-7-check-passes-a-refused-file.md)
 - [A backtest gave late live events no values](0.4-spark-2-backtest-blanks-late-live-events.md)
 - [A backtest with a misspelt event type exited 0](0.4-tickets-2-backtest-passes-a-misspelt-type.md)
@@ -708,6 +713,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [s4-last1-2: `export buckets` keeps picking a damaged log (fixed)](s4-last1-2-export-buckets-picks-a-damaged-log.md)
 - [s4-last1-3: `velocity status` hid a damaged log in a whole shard](s4-last1-3-status-hid-a-damaged-log.md)
 - [tools-1: a removal that was called off exited 0](tools-1-overtaken-change-exited-0.md)
+- [A plain email was `ok` without the events of its other spellings](upgrades-ascii-emails-were-ok-without-other-spellings.md)
 
 ## wal
 
