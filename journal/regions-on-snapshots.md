@@ -1,5 +1,7 @@
 # A lost region that returns on snapshots
 
+[Breaks](breaks.md) have replaced the signs that this entry chose.
+
 All its nodes agree, so it can't tell that it went back. It then [lacked its own events](bugs/0.4-vault-6-region-back-on-snapshots-never-regains-its-events.md), and [vouched for its last ones](bugs/0.4-vault-7-region-back-on-snapshots-closes-a-real-gap.md).
 Only the chosen options were built.
 

@@ -70,11 +70,18 @@ func (all Breaks) endedAfter(at int64) (span Break, found bool) {
 	return Break{all[i].From, all[len(all)-1].Until}, true
 }
 
-// brokeAfter returns the span in which the cluster may have lost events that it acknowledged after some time.
-// A table that lists no breaks may have had one at any time.
-func (t *Table) brokeAfter(at int64) (span Break, found bool) {
+// unlistedUntil returns the time up to which the cluster may have had breaks that the table doesn't list, or zero.
+func (t *Table) unlistedUntil() int64 {
 	if !t.ListsBreaks {
-		return Break{Unproven, Whole}, true
+		return Whole
+	}
+	return t.UpgradedAt
+}
+
+// brokeAfter returns the span in which the cluster may have lost events that it acknowledged after some time.
+func (t *Table) brokeAfter(at int64) (span Break, found bool) {
+	if until := t.unlistedUntil(); until != 0 {
+		return t.Breaks.With(Break{Unproven, until}).endedAfter(at)
 	}
 	return t.Breaks.endedAfter(at)
 }
@@ -93,25 +100,25 @@ func (t *Table) unbrokenUntil() int64 {
 	return Whole
 }
 
-// OwnEventsInDoubt returns the times from which the cluster restores its own events, if another has them.
-// A table that lists no breaks does so from when it stopped vouching for all events, until it was promoted.
+// OwnEventsInDoubt returns the times from which the cluster restores its own events, if another has them: its breaks.
+// Of the time before it listed those, it takes only what it doesn't vouch for. To take all would double its log.
 func (t *Table) OwnEventsInDoubt() Breaks {
-	doubted := Break{t.HasUntil(0), t.PromotedAt}
-	if t.Standby != nil {
-		doubted.Until = Whole
+	unlisted := Break{t.HasUntil(0), t.unlistedUntil()}
+	if t.Standby == nil {
+		unlisted.Until = min(unlisted.Until, t.PromotedAt)
 	}
-	if t.ListsBreaks || doubted.From >= doubted.Until {
+	if unlisted.From >= unlisted.Until {
 		return t.Breaks
 	}
-	return Breaks{doubted}
+	return t.Breaks.With(unlisted)
 }
 
-// BeginListingBreaks is for a cluster that has come to cluster version 3. A break of no length stands for all earlier ones.
+// BeginListingBreaks is for a cluster that has come to cluster version 3.
 func (t *Table) BeginListingBreaks(now int64) {
 	for i, g := range t.Gaps {
 		t.Gaps[i].Replaced = g.Open() && t.IsOfPromotion(g)
 	}
-	t.Breaks, t.ListsBreaks = t.OwnEventsInDoubt().Dated(now).With(Break{now, now}), true
+	t.ListsBreaks, t.UpgradedAt = true, now
 }
 
 // NoteBreaks adds shards' breaks to a table that lists them.

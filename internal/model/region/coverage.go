@@ -39,6 +39,8 @@ type Table struct {
 	// ListsBreaks is true from cluster version 3 on. Breaks then has those of all the cluster's shards.
 	ListsBreaks bool   `json:"lists_breaks,omitempty"`
 	Breaks      Breaks `json:"breaks,omitempty"`
+	// UpgradedAt is when it began to list them, or zero if it has since it was founded. Any earlier time may lie in a break.
+	UpgradedAt int64 `json:"upgraded_at_ms,omitempty"`
 
 	Positions Positions `json:"positions,omitzero"`
 	LoadedAt  int64     `json:"loaded_at_ms,omitempty"` // when a restore last added to what it has

@@ -25,10 +25,7 @@ func (t *Table) LostRound(self string, round int64, then *Table, now int64) *Gap
 		return nil
 	case followsAnother && (then.Stopped() || t.Term > then.Term): // it took no events, or its successor's gap covers them
 		return nil
-	case span.From > round: // it went back before it listed breaks
-		span.From = Unproven
-	}
-	if span.Until == Whole {
+	case span.Until == Whole:
 		span.Until = now
 	}
 	return new(gapOfLostRound(self, round, span))

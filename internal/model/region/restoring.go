@@ -35,7 +35,7 @@ func (s *Source) lead() lead {
 	if m := s.Mark; m.By == s.Cluster && m.Term > l.term { // it has been promoted since the round
 		l.Standby, l.term, l.stopped = Standby{Active: m.By, AsOf: min(l.AsOf, m.At), Backup: s.Backup}, m.Term, false
 	} else if s.Table.IsOvertakenBy(s.Cluster, m) {
-		l.Standby, l.term = Standby{Active: m.By, AsOf: min(l.AsOf, m.At)}, m.Term
+		l.Standby, l.term = Standby{Active: m.By, AsOf: min(l.AsOf, s.Table.completeBefore(m))}, m.Term
 	}
 	return l
 }
@@ -130,6 +130,9 @@ func (t *Table) BeginRestore(self string, s *Source, now int64) {
 		if !t.TakesTurnsWith(self, s) { // it has nothing of that history
 			t.Fence.renewIf(t.Standby.AsOf != 0)
 			t.Line, t.Term, t.Standby = s.line(), l.term, &Standby{Active: l.Active, Backup: l.Backup}
+			if l.Active == self { // it has gone back to before a term of its own, so it follows nobody until the next
+				t.Term, t.Standby = l.term-1, &Standby{Active: s.Cluster, Backup: s.Backup}
+			}
 		} else if later := s.LatestPromotion(); t.Standby.Final && t.IsOvertakenBy(self, later) { // its backup may lack the mark
 			t.Yield(self, later, now)
 			t.Standby.Backup = l.Backup
@@ -168,22 +171,55 @@ func (t *Table) EndRestore(self string, s *Source, now int64) {
 		g.Until, g.Replaced = s.Table.PromotedAt, t.ListsBreaks // which this backup may close
 	}
 	t.takeGapsOf(self, s)
-	theirs := s.Table.findGap(l.Active) // if that is open, the source lacks events of an earlier term of the same cluster
-	if g := t.findGap(l.Active); g != nil && l.Active != s.Cluster && l.Active != self && (theirs == nil || !theirs.Open()) {
-		t.advance(g, l.AsOf)
+	if g := t.findGap(l.Active); g != nil && l.Active != self {
+		t.settleActivesGap(self, s, g)
 	}
 	if g := t.findGap(s.Cluster); g != nil && s.Cluster != self && s.Table.Term >= g.Term {
-		broken := g.Open() && t.IsOfPromotion(*g) && s.Table.HasBrokenSince(g.AsOf)
-		if g.Broken = broken && t.ListsBreaks; l.stopped && !broken && !t.mayHaveGoneOn(s, g) {
-			g.regain()
-		} else {
-			t.advance(g, s.AsOf)
-		}
+		t.settleSourcesGap(self, s, g)
 	}
 	if t.follows(self, l) {
 		t.follow(l)
 	}
 	t.LoadedAt = now
+}
+
+// mayLackToo reports that a cluster may have lost, in a break, the events that another lacks of it.
+// Once it has been promoted again, only the gap of that promotion can still be waiting for them.
+func (t *Table) mayLackToo(theirs Gap, reliesOnSource bool) bool {
+	return theirs.Open() && t.HasBrokenSince(theirs.AsOf) && (t.PromotedAt < theirs.Until || reliesOnSource)
+}
+
+// settleActivesGap is for the gap of the cluster whose term it is, as far as a source knows.
+func (t *Table) settleActivesGap(self string, s *Source, g *Gap) {
+	switch l := s.lead(); {
+	case t.isOfEarlierTerm(self, l, *g): // that cluster has since restored its successors, and taken this gap if it had had a break
+		if l.term == s.Table.Term && l.AsOf >= g.Until && !s.Table.hasOpenPromotionGap() {
+			g.close()
+		}
+	case l.Active != s.Cluster && !s.Table.GapOf(l.Active).Open(): // or else the source lacks events of an earlier term of that cluster
+		t.advance(g, l.AsOf)
+	}
+}
+
+// settleSourcesGap is for the gap of a source's own events.
+func (t *Table) settleSourcesGap(self string, s *Source, g *Gap) {
+	l, ofPromotion := s.lead(), t.IsOfPromotion(*g)
+	broken := g.Open() && ofPromotion && s.Table.HasBrokenSince(g.AsOf)
+	switch g.Broken = broken && t.ListsBreaks; {
+	case l.stopped && !broken && !t.mayHaveGoneOn(s, g):
+		g.regain()
+	case !ofPromotion || s.Table.Standby == nil && !t.isOfEarlierTerm(self, l, *g): // so a gap that stays open still passes with time
+		t.advance(g, s.AsOf)
+	}
+}
+
+// isOfEarlierTerm reports that a promotion's gap is of a cluster which this standby follows again.
+func (t *Table) isOfEarlierTerm(self string, l lead, g Gap) bool {
+	return t.IsOfPromotion(g) && t.follows(self, l) && l.Active == g.Cluster && l.term > g.Term
+}
+
+func (t *Table) hasOpenPromotionGap() bool {
+	return slices.ContainsFunc(t.Gaps, func(g Gap) bool { return g.Open() && t.IsOfPromotion(g) })
 }
 
 // takeGapsOf joins a source's gaps with the table's.
@@ -193,8 +229,7 @@ func (t *Table) takeGapsOf(self string, s *Source) {
 		if theirs.Restoring {
 			theirs.Until = max(theirs.Until, s.AsOf)
 		}
-		// A cluster has the events that another lacks of it, unless it has had a break since.
-		hasOwn := theirs.Cluster == self && t.findGap(self) == nil && (!theirs.Open() || !t.HasBrokenSince(theirs.AsOf))
+		hasOwn := theirs.Cluster == self && t.findGap(self) == nil && !t.mayLackToo(theirs, reliesOnSource)
 		// A follower's later gap is none of this cluster's, and nor is a loss accepted here that was accepted there.
 		concerns := !isFollowed || t.regainsBy(self, s, theirs) || theirs.Open() && (reliesOnSource || theirs.Late || theirs.Until <= t.PromotedAt)
 		if hasOwn || !concerns || t.isSparedBy(self, s, theirs) {

@@ -1,6 +1,9 @@
 package region
 
-import "cmp"
+import (
+	"cmp"
+	"fmt"
+)
 
 // A Mark is what a promotion leaves in the backup of the cluster that was active.
 type Mark struct {
@@ -71,17 +74,22 @@ func (t *Table) Yield(self string, m Mark, now int64) {
 	if !t.IsOvertakenBy(self, m) {
 		return
 	}
-	if t.Standby == nil && m.Term > t.Term+1 { // the term between may have begun at any time
-		m.At = min(m.At, t.PromotedAt)
-	}
-	if t.Standby == nil {
-		m.At = min(m.At, t.unbrokenUntil())
-	}
-	t.Demote(self, now)
-	if m.At < t.Standby.AsOf {
-		t.Standby.AsOf, t.Fence = m.At, Fence{Wanted: true}
+	asOf := t.completeBefore(m)
+	if t.Demote(self, now); asOf < t.Standby.AsOf {
+		t.Standby.AsOf, t.Fence = asOf, Fence{Wanted: true}
 	}
 	t.Term, t.Standby.Active, t.Standby.Backup, t.Standby.Final = m.Term, m.By, Place{}, false
+}
+
+// completeBefore returns a time past which a cluster that a promotion has overtaken may lack events.
+func (t *Table) completeBefore(m Mark) int64 {
+	switch {
+	case t.Standby != nil:
+		return m.At
+	case m.Term > t.Term+1: // the term between may have begun at any time
+		return min(m.At, t.PromotedAt)
+	}
+	return min(m.At, t.unbrokenUntil())
 }
 
 // Promote makes a standby active. Unless it has claimed a final backup, it lacks what the active cluster took since AsOf.
@@ -94,6 +102,7 @@ func (t *Table) Promote(self string, claimed bool, now int64) {
 	case s.Active == self: // who knows which other was promoted meanwhile
 		t.widenGap("", s.AsOf, now)
 	case claimed:
+		t.setAside(t.GapOf(s.Active))
 		t.widenGap(s.Active, s.AsOf, now).close()
 	default:
 		t.foldLosses(self)
@@ -101,6 +110,13 @@ func (t *Table) Promote(self string, claimed bool, now int64) {
 	}
 	t.Term, t.PromotedAt, t.PromotedPast, t.Standby = t.Term+1, now, s.Backup.ID, nil
 	t.Own.Followed = nil
+}
+
+// setAside gives a gap that a final backup has left open a name of its own, so that claiming the backup doesn't close it.
+func (t *Table) setAside(g Gap) {
+	if g.Open() {
+		t.Gaps = append(t.Gaps, Gap{Cluster: fmt.Sprint(g.Cluster, "@", g.AsOf), AsOf: g.AsOf, Until: g.Until, Broken: t.ListsBreaks})
+	}
 }
 
 // widenGap notes that the cluster lacks another's events of this term, from one time to another.

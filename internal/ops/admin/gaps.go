@@ -41,14 +41,14 @@ func describeGaps(m *cluster.Map, now time.Time) (gaps []Gap) {
 		switch {
 		case m.IsOfFork(g):
 			gap.Cause = Forked
+		case g.Broken:
+			gap.Cause = PromotedAndDown
 		case g.IsLostRoundOf(gap.Cluster):
 			gap.Cause = WentBack
 		case g.Cluster != gap.Cluster:
 			gap.Cause = RiskAccepted
 		case !m.Coverage.IsOfPromotion(g):
 			gap.Cause = Restored
-		case g.Broken:
-			gap.Cause = PromotedAndDown
 		default:
 			gap.Cause = Promoted
 		}

@@ -34,6 +34,8 @@ type site struct {
 	dir   string
 	store objects.Store
 	ids   int
+
+	beginsAnew bool // it has lost a backup, so its operator passes --new
 }
 
 func newSite(t *testing.T) *site {
@@ -60,7 +62,7 @@ func (s *site) record(events int, age time.Duration) {
 }
 
 func (s *site) options(c *historytest.Cluster) Options {
-	return Options{s.store, transfer.NewSender(c.Client, c.Map, c.Map.Fingerprint, time.Second), 1, slog.New(slog.DiscardHandler), func(Report) {}, false}
+	return Options{s.store, transfer.NewSender(c.Client, c.Map, c.Map.Fingerprint, time.Second), 1, slog.New(slog.DiscardHandler), func(Report) {}, s.beginsAnew}
 }
 
 func (s *site) writer() *Writer { return must.Get(Open(s.t.Context(), s.options(s.Cluster))) }

@@ -14,7 +14,7 @@ import (
 
 func (s *site) loseBackup() {
 	must.Succeed(s.t, os.RemoveAll(s.dir))
-	s.EditMap(func(m *cluster.Map) { m.Coverage.Own.Places = nil })
+	s.beginsAnew = true
 }
 
 // listNoBreaks takes a cluster back to version 2.
@@ -22,7 +22,7 @@ func (s *site) listNoBreaks() {
 	s.Breaks = nil
 	s.EditMap(func(m *cluster.Map) {
 		m.Active, m.Coverage = version.Second, m.Coverage.Clone()
-		m.Coverage.ListsBreaks, m.Coverage.Breaks = false, nil
+		m.Coverage.ListsBreaks, m.Coverage.Breaks, m.Coverage.UpgradedAt = false, nil, 0
 		for i := range m.Coverage.Gaps {
 			m.Coverage.Gaps[i].Replaced = false
 		}
@@ -152,6 +152,52 @@ func TestAReplacedRegionThatHasRebootedLeavesItsGapToTheOperator(t *testing.T) {
 	}
 	r.acceptLoss()
 	r.expectAfterSwitch(first, "auths", 1)
+}
+
+func TestAGapThatIsLeftToTheOperatorStillPassesWithTime(t *testing.T) {
+	r, lost, promoted := lostAfterASnapshot(t)
+	r.expectRest()
+	r.wait(32 * day)
+	r.cutPower(lost)
+	r.expectRest()
+	r.expectAfterSwitch(lost, "auths", 1)
+	r.expectAfterSwitch(promoted, "auths", 1)
+}
+
+func TestAClaimClosesNoGapThatTheFinalBackupLeftOpen(t *testing.T) {
+	r, lost, promoted := lostAfterASnapshot(t)
+	r.expectRest()
+	for _, next := range []*site{lost, promoted} {
+		r.demote(r.active)
+		r.exchange()
+		if r.promote(next, false); r.active != next || r.isOK(next, "auths") {
+			r.fail("the switch was refused, or has closed the gap")
+		}
+	}
+}
+
+func TestAnOvertakenRegionsBackupVouchesForNothingAfterItsBreak(t *testing.T) {
+	r, lost, _ := lostAfterASnapshot(t)
+	unmarked := lost.elsewhere()
+	unmarked.backUp()
+	mark := must.Get(readMark(t.Context(), unmarked.store, must.Get(openBackup(t.Context(), unmarked.store)).ID))
+	must.Succeed(t, mark.replace(t.Context(), unmarked.store, r.active.Map.Coverage.Promotion(r.active.Map.ID)))
+	r.step("restore its own", func() { r.restore(lost, unmarked) })
+	if lost.Map.Coverage.HasUntil(0) > r.now()-time.Hour.Milliseconds() {
+		r.fail("its values' age hides the events that it lacks")
+	}
+}
+
+func TestAStandbyThatHasForgottenItsWholeTermVouchesForNothing(t *testing.T) {
+	t.Parallel()
+	r, first, second := twoRegions(t, definitionsOf("", authsOfAMonth))
+	goBack := second.Snapshot()
+	r.expectAfterSwitch(second, "auths", 0)
+	r.exchange()
+	goBack()
+	if r.restore(second, first); second.Map.Coverage.HasUntil(0) != 0 || second.Map.Coverage.AwaitsFinalBackup(second.Map.ID) {
+		r.fail("it takes itself for a region that was demoted")
+	}
 }
 
 // goneBack returns a lone cluster that has lost a backed-up event, and one that no backup has.

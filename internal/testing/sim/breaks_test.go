@@ -171,7 +171,7 @@ func TestADemotionEndsOnlyOnceTheMapHasEveryBreak(t *testing.T) {
 	w.mustChangeMap(w.controlLeader(), func(next *cluster.Map) { next.Coverage.Standby = nil })
 }
 
-func TestAnUpgradeAddsABreakOfNoLength(t *testing.T) {
+func TestAnyTimeBeforeAnUpgradeMayLieInABreak(t *testing.T) {
 	t.Parallel()
 	w := settledWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Active: version.Second})
 	w.returnOn(w.copyDisks())
@@ -181,7 +181,7 @@ func TestAnUpgradeAddsABreakOfNoLength(t *testing.T) {
 	began := w.Wall()
 	w.mustChangeMap(w.controlLeader(), func(next *cluster.Map) { next.Active = version.Third })
 	w.Run(time.Second)
-	if breaks := w.newestMap().Coverage.Breaks; len(breaks) != 1 || breaks[0].From != breaks[0].Until || breaks[0].From < began {
-		t.Errorf("the map has the breaks %v", breaks)
+	if table := w.newestMap().Coverage; !table.HasBrokenSince(began) || table.HasBrokenSince(w.Wall()+region.ClocksAgree) {
+		t.Errorf("the map has %+v", table)
 	}
 }
