@@ -151,9 +151,13 @@ func (p *pair) switchOver() {
 	}
 }
 
-func (p *pair) acceptAndForgetLoss() {
+func (p *pair) forgetLoss() {
 	has := idsOf(p.active)
 	p.sent = slices.DeleteFunc(p.sent, func(e sentEvent) bool { return !has[e.id] })
+}
+
+func (p *pair) acceptAndForgetLoss() {
+	p.forgetLoss()
 	p.acceptLoss()
 }
 
@@ -182,14 +186,15 @@ func (p *pair) stepFor(roll int) {
 	case roll < 20:
 		p.do("accept loss", p.acceptAndForgetLoss)
 	case roll < 21:
-		p.do("go back", func() {
+		p.doHarmlessly("go back", func() {
+			p.forgetLoss() // the earlier ones only: its own backup has all that this step takes away
 			goBack := active.Snapshot()
 			p.sendAny()
 			active.backUp()
 			goBack()
 			p.sendAny()
 			p.restore(active, active)
-			p.acceptAndForgetLoss()
+			p.acceptLoss()
 		})
 	case roll < 23:
 		p.doHarmlessly("switch", p.switchOver)
