@@ -9,7 +9,7 @@ import (
 
 func TestOnlyAStandbyGivesUpItsOwnTopicIDsForThoseOfABackup(t *testing.T) {
 	source := &region.Source{Cluster: "other", AsOf: 1000}
-	restored := CoverageChange{End: source, Topics: cluster.Topics{{Reader: 1, ID: 20}, {Reader: 2, ID: 30}}}
+	restored := EndRestore{Source: *source, Topics: cluster.Topics{{Reader: 1, ID: 20}, {Reader: 2, ID: 30}}}
 	for standby, want := range map[*region.Standby]uint32{nil: 10, {}: 20} {
 		m := &cluster.Map{ID: "own", Coverage: region.Table{Standby: standby}, Topics: cluster.Topics{{Reader: 1, ID: 10}}}
 		m.Coverage.BeginRestore(m.ID, source, 2000)

@@ -55,9 +55,9 @@ func (o Operator) AwaitMap(ctx context.Context, version uint64) error {
 }
 
 // ChangeMap proposes what change makes of the newest map, until change returns nil or an error.
+// So change must itself refuse to undo a later one, as package control describes.
 // Nil and a refusal stand only for a map that is proven current, and that every later proof will reach.
 func (o Operator) ChangeMap(ctx context.Context, change func(*cluster.Map) (*cluster.Map, error)) error {
-	change = onlyOnce(change)
 	for current := uint64(0); ; {
 		m, verdict := o.proposeUntilNeedless(ctx, change)
 		if verdict != nil && !errors.Is(verdict, control.ErrRefused) || current != 0 && m.Version == current {
@@ -71,26 +71,6 @@ func (o Operator) ChangeMap(ctx context.Context, change func(*cluster.Map) (*clu
 			return verdict
 		}
 		current = proven
-	}
-}
-
-var errReplaced = errors.New("the change was made, but a later one has replaced it")
-
-// onlyOnce fails a change that is needed again after it was proposed and seen in force, since it would undo a later one.
-func onlyOnce(change func(*cluster.Map) (*cluster.Map, error)) func(*cluster.Map) (*cluster.Map, error) {
-	var proposed, made bool
-	return func(m *cluster.Map) (*cluster.Map, error) {
-		next, err := change(m)
-		switch {
-		case err != nil:
-		case next == nil:
-			made = proposed
-		case made:
-			return nil, errReplaced
-		default:
-			proposed = true
-		}
-		return next, err
 	}
 }
 

@@ -95,7 +95,7 @@ func TestAStalledExportDoesNotKeepAReplicaClosed(t *testing.T) {
 	go func() {
 		defer close(ended)
 		request := httptest.NewRequest(http.MethodGet, transfer.Prefix+"events?shard=0&node=1&arrived=false", nil)
-		transfer.NewHandler(1, n.operator, nil, nil).ServeHTTP(receiver, request)
+		transfer.NewHandler(1, n.operator, nil, nil, nil).ServeHTTP(receiver, request)
 	}()
 	<-stalled
 	time.Sleep(time.Second) // so that the reading of the log comes to wait too

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -11,10 +12,12 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/model/region"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/testing/must"
 )
@@ -51,6 +54,21 @@ func (*slowSeat) Status() node.Status { return node.Status{} }
 
 func (*slowSeat) Uptime() region.Uptime { return region.Uptime{} }
 
+// onBothRoutes runs a test with the routes of the last release, and with this one's.
+func onBothRoutes(t *testing.T, test func(t *testing.T, network lateNetwork, shared *slowSeat)) {
+	for _, active := range []version.Cluster{version.Second, version.Third} {
+		t.Run(fmt.Sprint("version ", active), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network, shared := newLateNetwork()
+				shared.m.Active = active
+				test(t, network, shared)
+			})
+		})
+	}
+}
+
+func (*slowSeat) AgreedTime() int64 { return time.Now().UnixMilli() }
+
 func newLateNetwork() (lateNetwork, *slowSeat) {
 	nodes := []cluster.Node{{ID: 1, Name: "a", Addr: "a"}, {ID: 2, Name: "b", Addr: "b"}, {ID: 3, Name: "c", Addr: "c"}}
 	shared := &slowSeat{m: must.Get(cluster.NewMap("c", "", nodes, 3, 1, featurefile.Reference()))}
@@ -83,8 +101,7 @@ func (n lateNetwork) succeed(t *testing.T, c command) {
 }
 
 func TestAnAbandonedSeatDoesNotUndoALaterChange(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		network, shared := newLateNetwork()
+	onBothRoutes(t, func(t *testing.T, network lateNetwork, shared *slowSeat) {
 		network.succeed(t, askShards("5"))
 		network.succeed(t, askShards(AutoShards))
 		w := network.deliver((<-network.held).WithContext(t.Context()))
@@ -126,8 +143,7 @@ func TestAChangeThatStillWaitsIsNotMadeAgainAfterAnother(t *testing.T) {
 		"many others":      {askShards("5"), slices.Repeat([]command{askShards("4"), askShards(AutoShards)}, 50), errForgotten.Error()},
 		"an unrelated one": {askShards("5"), []command{undrain}, `"fixed_shards":5`},
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			network, shared := newLateNetwork()
+		onBothRoutes(t, func(t *testing.T, network lateNetwork, shared *slowSeat) {
 			shared.m.NodeNamed("d").Leaving = cluster.Draining
 			var left cluster.Map
 			w := network.loseAnswer(t, c.first, func(*http.Request) {}, func() {

@@ -2,15 +2,17 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/testing/must"
 )
 
 // A slowSeat takes some time to commit a change, and more to prove it.
@@ -43,7 +45,7 @@ func (s *slowSeat) changeMap(ctx context.Context, change func(*cluster.Map) (*cl
 func (s *slowSeat) freeShards(t *testing.T) error {
 	s.m = &cluster.Map{FixedShards: 2}
 	h := &handler{Config: Config{Node: s, ChangeMap: s.changeMap}}
-	_, err := h.localSetShards(httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/?count="+AutoShards, nil))
+	_, err := h.serveAsSeat(t.Context(), ticket{id: "t"}, new(control.SetShards))
 	return err
 }
 
@@ -104,4 +106,36 @@ func clientOver(network http.RoundTripper) *Client {
 	c := NewClient("", nil, "")
 	c.HTTP.Transport = network
 	return c
+}
+
+func TestAChangeThatWasMadeIsNotProposedAgain(t *testing.T) {
+	var tickets cluster.UsedTickets // of the last proposal
+	changeMap := func(_ context.Context, change func(*cluster.Map) (*cluster.Map, error)) error {
+		for _, step := range []struct {
+			name             string
+			shards           int
+			follows, propose bool
+			err              error
+		}{
+			{"an outdated map that has it by chance", 5, false, false, nil},
+			{"the current map", 4, false, true, nil},
+			{"a map that beat the proposal", 4, false, true, nil},
+			{"the proposed map", 5, true, false, nil},
+			{"a later change", 4, true, false, errReplaced},
+		} {
+			m := &cluster.Map{FixedShards: step.shards, Shards: make([]cluster.Shard, 5)}
+			if step.follows {
+				m.Tickets = tickets
+			}
+			next, err := change(m)
+			if (next != nil) != step.propose || !errors.Is(err, step.err) {
+				t.Errorf("for %s, got %v and %v", step.name, next, err)
+			} else if next != nil {
+				tickets = next.Tickets
+			}
+		}
+		return nil
+	}
+	h := &handler{Config: Config{ChangeMap: changeMap}}
+	must.Succeed(t, h.commit(t.Context(), &ticket{id: "t"}, &control.SetShards{Count: 5}, 0))
 }

@@ -12,13 +12,11 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/replica/membership"
-	"example.com/velocity/internal/server/httpapi"
 	"example.com/velocity/internal/transport/wire"
 )
 
 const (
-	erasePath      = Prefix + "erase"
-	localErasePath = localPrefix + "erase"
+	erasePath = Prefix + "erase"
 
 	// batchTakes is time enough to store a batch of tombstones.
 	batchTakes      = 100 * time.Millisecond
@@ -94,7 +92,7 @@ func (e *eraser) store(ctx context.Context, through int64) error {
 		erasure.Marks = append(erasure.Marks, mark.String())
 	}
 	for batch := range slices.Chunk(added, event.BatchTombstones*event.TombstoneSize) {
-		m, err := e.askControlSeats(ctx, localErasePath, batch)
+		m, err := e.askControlSeats(ctx, &control.AddTombstones{Tombstones: batch})
 		if err != nil {
 			return err
 		} else if e.m != nil && m.Resumed != e.m.Resumed {
@@ -106,12 +104,4 @@ func (e *eraser) store(ctx context.Context, through int64) error {
 	e.stored = erasure
 	e.Log.Info("erasing identifiers", "number", e.stored.Number, "at", e.stored.At, "marks", erasure.Marks[:min(len(e.marks), mostMarksLogged)])
 	return nil
-}
-
-func (h *handler) localErase(r *http.Request) (*cluster.Map, error) {
-	added, err := httpapi.ReadBody(r, maxLocalBody)
-	if err != nil {
-		return nil, err
-	}
-	return h.commit(r, repeatable, func(m *cluster.Map) (*cluster.Map, error) { return control.Erase(m, added) })
 }

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -10,15 +9,11 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/model/region"
 )
 
-const (
-	featuresPath      = Prefix + "features"
-	localFeaturesPath = localPrefix + "features"
-)
+const featuresPath = Prefix + "features"
 
 // ApplyFeatures sends a feature file, and returns a map that has or announces its features. The cluster does the rest by itself.
 // Without consent, a change that has Losses is refused. A refusal wraps control.ErrRefused.
@@ -29,45 +24,12 @@ func (c *Client) ApplyFeatures(ctx context.Context, file []byte, consent bool) (
 
 func consentQuery(consent bool) string { return fmt.Sprint("?yes=", consent) }
 
-func consents(r *http.Request) bool { return r.URL.Query().Get("yes") == "true" }
-
-func readFeatureFile(r *http.Request) (file []byte, wanted *feature.Set, err error) {
-	if file, err = io.ReadAll(io.LimitReader(r.Body, featurefile.MaxFileSize+1)); err == nil {
-		wanted, err = featurefile.Parse("the feature file", file)
+func parseFeatures(r *http.Request) (control.Change, error) {
+	file, err := io.ReadAll(io.LimitReader(r.Body, featurefile.MaxFileSize+1))
+	if err == nil {
+		_, err = featurefile.Parse("the feature file", file)
 	}
-	if err != nil {
-		return nil, nil, fmt.Errorf("%w: %w", errInvalid, err)
-	}
-	return file, wanted, nil
-}
-
-func (h *handler) applyFeatures(r *http.Request) (*cluster.Map, error) {
-	file, _, err := readFeatureFile(r)
-	if err != nil {
-		return nil, err
-	}
-	return h.askControlSeats(r.Context(), localFeaturesPath+consentQuery(consents(r)), file)
-}
-
-func (h *handler) localApplyFeatures(r *http.Request) (*cluster.Map, error) {
-	_, wanted, err := readFeatureFile(r)
-	if err != nil {
-		return nil, err
-	}
-	for until := time.Now().Add(commitTimeout); ; {
-		changed, err := h.commit(r, onlyOnce, func(m *cluster.Map) (*cluster.Map, error) {
-			next, err := control.ChangeFeatures(m, wanted)
-			control.Rewind(next, time.Now().UnixMilli())
-			if losses := feature.Compare(m.LatestFeatures(), wanted).Losses(); err == nil && losses != "" && !consents(r) {
-				return nil, fmt.Errorf("%w: the file %s; if you mean that, add --yes, or ?yes=true in the admin API", control.ErrRefused, losses)
-			}
-			return next, err
-		})
-		if !errors.Is(err, control.ErrRollingOut) || time.Now().After(until) {
-			return changed, err
-		}
-		time.Sleep(commitTimeout / 30) // that stage is short in a healthy cluster
-	}
+	return &control.ApplyFeatures{File: file, Consent: r.URL.Query().Get("yes") == "true"}, err
 }
 
 // A Rollout says how far the latest change of features has come.

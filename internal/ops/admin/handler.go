@@ -103,10 +103,11 @@ type handler struct {
 	sampling   sync.Mutex    // held while the cluster is asked for its busiest keys
 }
 
-// A Handler also finds the busiest keys for callers that don't use HTTP.
+// A Handler also finds the busiest keys for callers that don't use HTTP, and changes the map for the routes of package transfer.
 type Handler interface {
 	http.Handler
 	Top(context.Context, inspect.BusyQuery) (*Top, error)
+	Change(*http.Request, control.Change) (*cluster.Map, error)
 }
 
 // NewHandler serves the paths under Prefix, ExplainPath and TopPath. Authentication is the server's job.
@@ -122,10 +123,10 @@ func NewHandler(config Config) Handler {
 	mux.Handle("GET "+initPath, reply(h.init))
 	mux.Handle("POST "+initPath, reply(h.init))
 	mux.Handle("POST "+acceptRiskPath, reply(h.acceptRisk))
-	mux.Handle("POST "+nodesPath+"{action}", reply(h.changeNode))
-	mux.Handle("POST "+upgradePath, reply(h.finishUpgrade))
-	mux.Handle("POST "+shardsPath, reply(h.setShards))
-	mux.Handle("POST "+featuresPath, reply(h.applyFeatures))
+	mux.Handle("POST "+nodesPath+"{action}", h.change(parseNodeChange))
+	mux.Handle("POST "+upgradePath, h.change(parseUpgrade))
+	mux.Handle("POST "+shardsPath, h.change(parseShards))
+	mux.Handle("POST "+featuresPath, h.change(parseFeatures))
 	mux.Handle("POST "+erasePath, withView(h, current.ToChange, h.erase))
 	mux.Handle("POST "+erasePreviewPath, withView(h, current.ToRead, h.previewErasure))
 	mux.Handle("POST "+hurryPath, withView(h, current.ToRead, h.hurry))
@@ -142,11 +143,12 @@ func NewHandler(config Config) Handler {
 	mux.Handle("POST "+localProofPath, onReplica(h, func(r *http.Request, shard cluster.ShardID) (uint64, error) {
 		return h.Node.ProveMap(r.Context(), shard)
 	}))
-	mux.Handle("POST "+localNodesPath+"{action}", reply(h.localChangeNode))
-	mux.Handle("POST "+localUpgradePath, reply(h.localFinishUpgrade))
-	mux.Handle("POST "+localShardsPath, reply(h.localSetShards))
-	mux.Handle("POST "+localFeaturesPath, reply(h.localApplyFeatures))
-	mux.Handle("POST "+localErasePath, reply(h.localErase))
+	for _, kind := range control.Kinds {
+		mux.Handle("POST "+changePrefix+kind.Name, h.change(parseKind(kind)))
+	}
+	for path, parse := range legacyRoutes {
+		mux.Handle("POST "+path, h.change(parse))
+	}
 	mux.Handle("POST "+localSightPath, onReplica(h, h.localSight))
 	mux.Handle("POST "+localExplainPath, onReplica(h, h.localExplain))
 	mux.Handle("POST "+localPastPath, onReplica(h, h.localPast))
@@ -183,10 +185,8 @@ func reply[T any](answer func(*http.Request) (T, error)) http.HandlerFunc {
 				w.Header().Set("Connection", "close")
 			}
 			httpapi.WriteError(w, http.StatusBadRequest, "invalid_request", err.Error())
-		case errors.Is(err, control.ErrRefused):
-			httpapi.WriteError(w, http.StatusConflict, "refused", err.Error())
 		case err != nil:
-			current.WriteUnavailable(w, err)
+			rpc.WriteError(w, err)
 		default:
 			writeResult(w, result)
 		}

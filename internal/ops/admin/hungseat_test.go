@@ -41,10 +41,10 @@ func TestTheNextSeatIsAskedBesideOneThatMayBeHung(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			h := &handler{Config: Config{Node: &slowSeat{m: m}, Others: clientOver(seats)}}
 			began := time.Now()
-			if _, err := h.askControlSeats(t.Context(), localShardsPath, nil); err != nil || time.Since(began) != want {
+			if _, err := h.askControlSeats(t.Context(), new(control.SetShards)); err != nil || time.Since(began) != want {
 				t.Errorf("with %+v, got %v after %v", seats, err, time.Since(began))
 			}
-			if _, err := h.askControlSeats(t.Context(), localShardsPath, nil); err != nil || !seats.othersRefuse && time.Since(began) != want {
+			if _, err := h.askControlSeats(t.Context(), new(control.SetShards)); err != nil || !seats.othersRefuse && time.Since(began) != want {
 				t.Errorf("the next change gave %v after %v", err, time.Since(began)-want)
 			}
 		})

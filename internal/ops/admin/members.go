@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -17,8 +18,7 @@ import (
 )
 
 const (
-	nodesPath      = Prefix + "nodes/"
-	localNodesPath = localPrefix + "nodes/"
+	nodesPath = Prefix + "nodes/"
 
 	maxPlaceBytes = 255 // of an address or a zone
 )
@@ -57,7 +57,7 @@ func (c NodeChange) path(prefix string) string {
 	}.Encode()
 }
 
-func parseNodeChange(r *http.Request) (NodeChange, error) {
+func parseNodeChange(r *http.Request) (control.Change, error) {
 	query := r.URL.Query()
 	c := NodeChange{
 		Action: NodeAction(r.PathValue("action")), Name: query.Get("name"), Addr: query.Get("addr"), Zone: query.Get("zone"),
@@ -67,50 +67,24 @@ func parseNodeChange(r *http.Request) (NodeChange, error) {
 	_, _, badAddr := net.SplitHostPort(c.Addr)
 	switch err := security.CheckName(c.Name); {
 	case err != nil:
-		return c, fmt.Errorf("%w: %w", errInvalid, err)
+		return nil, err
 	case c.Action != Join && !departs:
-		return c, fmt.Errorf("%w: the actions are join, drain, undrain, remove and replace", errInvalid)
+		return nil, errors.New("the actions are join, drain, undrain, remove and replace")
 	case c.Action == Join && (badAddr != nil || max(len(c.Addr), len(c.Zone)) > maxPlaceBytes):
-		return c, fmt.Errorf("%w: addr must be HOST:PORT, and it and zone at most %d bytes each", errInvalid, maxPlaceBytes)
+		return nil, fmt.Errorf("addr must be HOST:PORT, and it and zone at most %d bytes each", maxPlaceBytes)
 	case (c.Action == Replace) != (c.With != ""):
-		return c, fmt.Errorf("%w: replace, and only replace, needs with", errInvalid)
+		return nil, errors.New("replace, and only replace, needs with")
 	case c.Onward && c.Action != Remove:
-		return c, fmt.Errorf("%w: only remove takes onward", errInvalid)
+		return nil, errors.New("only remove takes onward")
+	case c.Action == Join:
+		return &control.AddNode{Name: c.Name, Addr: c.Addr, Zone: c.Zone}, nil
 	}
-	return c, nil
+	return &control.SetDeparture{Name: c.Name, How: c.Departure(), Heir: c.With, Onward: c.Onward}, nil
 }
 
 // ChangeNode returns a map that has the change. Shards then move by themselves. A refusal wraps control.ErrRefused.
 func (c *Client) ChangeNode(ctx context.Context, change NodeChange) (*cluster.Map, error) {
 	return fetch[cluster.Map](ctx, c, http.MethodPost, change.path(nodesPath))
-}
-
-func (h *handler) changeNode(r *http.Request) (*cluster.Map, error) {
-	change, err := parseNodeChange(r)
-	if err != nil {
-		return nil, err
-	}
-	return h.askControlSeats(r.Context(), change.path(localNodesPath), nil)
-}
-
-func (h *handler) localChangeNode(r *http.Request) (*cluster.Map, error) {
-	c, err := parseNodeChange(r)
-	if err != nil {
-		return nil, err
-	}
-	if c.Action == Join { // a node asks until it is a member, and hundreds may ask at once
-		return h.commit(r, repeatable, func(m *cluster.Map) (*cluster.Map, error) { return control.Join(m, c.Name, c.Addr, c.Zone) })
-	}
-	wasMember, health := h.Node.Map().NodeNamed(c.Name) != nil, h.status(r.Context())
-	return h.commit(r, onlyOnce, func(m *cluster.Map) (*cluster.Map, error) {
-		if c.Onward {
-			return control.RemoveOnward(m, health, c.Name)
-		}
-		if wasMember && m.NodeNamed(c.Name) == nil && departures[c.Action] == cluster.Removing {
-			return nil, nil // it held nothing, and is gone already
-		}
-		return control.Depart(m, health, c.Name, departures[c.Action], c.With)
-	})
 }
 
 // Presence implements control.Health.

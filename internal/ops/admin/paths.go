@@ -4,6 +4,8 @@ import (
 	"path"
 	"slices"
 	"strings"
+
+	"example.com/velocity/internal/control"
 )
 
 // OnlyLooks reports whether a route only tells how the cluster is.
@@ -13,7 +15,8 @@ func OnlyLooks(route string) bool {
 
 // IsStep reports whether nodes call a route for an action that one of them was asked for.
 func IsStep(route string) bool {
-	return slices.Contains([]string{
+	isFrequentChange := slices.ContainsFunc(control.Kinds, func(k control.Kind) bool { return k.Direct && route == changePrefix+k.Name })
+	return isFrequentChange || slices.Contains([]string{
 		localHurryPath, localRecomputePath, localAuditPath, localExplainPath, localIDsPath, localPastPath, localSightPath, localTopPath, localInitPath,
 	}, route)
 }

@@ -8,6 +8,8 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/ops/rpc"
 )
 
 // askNextAfter is when a seat that couldn't commit has said so.
@@ -16,7 +18,7 @@ const askNextAfter = commitTimeout + time.Second/2
 // askControlSeats posts a change to the control seats in turn, since only they can propose a map.
 // One that is still at work after askNextAfter may be slow or hung, so the next is asked beside it.
 // A refusal waits for those at work, since their change may be its cause.
-func (h *handler) askControlSeats(ctx context.Context, path string, body []byte) (_ *cluster.Map, err error) {
+func (h *handler) askControlSeats(ctx context.Context, c control.Change) (_ *cluster.Map, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type attempt struct {
@@ -25,6 +27,12 @@ func (h *handler) askControlSeats(ctx context.Context, path string, body []byte)
 		err     error
 	}
 	m := h.Node.Map()
+	path, body := changePrefix+control.KindOf(c).Name, control.Encode(c)
+	if m.Active < version.Third {
+		if path, body, err = legacyRequest(c); err != nil {
+			return nil, err
+		}
+	}
 	path, revoke := h.issueTicket(path, m)
 	defer revoke()
 	seats := m.Control.Nodes()
@@ -47,7 +55,7 @@ func (h *handler) askControlSeats(ctx context.Context, path string, body []byte)
 				return a.changed, nil
 			case errors.Is(a.err, control.ErrRefused):
 				unasked, err = nil, a.err
-			case !errors.Is(err, control.ErrRefused):
+			case err == nil, rpc.AnswerIn(a.err).Status != 0 && !errors.Is(err, control.ErrRefused): // a seat's own reason says more than a lost call
 				err = a.err
 			}
 		}

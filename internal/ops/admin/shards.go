@@ -14,8 +14,7 @@ import (
 )
 
 const (
-	shardsPath      = Prefix + "shards"
-	localShardsPath = localPrefix + "shards"
+	shardsPath = Prefix + "shards"
 
 	// AutoShards is the count that follows the nodes.
 	AutoShards = "auto"
@@ -26,33 +25,13 @@ func (c *Client) SetShards(ctx context.Context, count string) (*cluster.Map, err
 	return fetch[cluster.Map](ctx, c, http.MethodPost, shardsPath+"?count="+url.QueryEscape(count))
 }
 
-func parseShardCount(r *http.Request) (int, error) {
+func parseShards(r *http.Request) (control.Change, error) {
 	text := r.URL.Query().Get("count")
 	count, err := strconv.Atoi(text)
 	if text != AutoShards && (err != nil || count < 1 || count >= cluster.MaxShards) {
-		return 0, fmt.Errorf("%w: the number of shards is 1 to %d, or %s", errInvalid, cluster.MaxShards-1, AutoShards)
+		return nil, fmt.Errorf("the number of shards is 1 to %d, or %s", cluster.MaxShards-1, AutoShards)
 	}
-	return count, nil
-}
-
-func (h *handler) setShards(r *http.Request) (*cluster.Map, error) {
-	if _, err := parseShardCount(r); err != nil {
-		return nil, err
-	}
-	return h.askControlSeats(r.Context(), localShardsPath+"?"+r.URL.RawQuery, nil)
-}
-
-func (h *handler) localSetShards(r *http.Request) (*cluster.Map, error) {
-	count, err := parseShardCount(r)
-	if err != nil {
-		return nil, err
-	}
-	return h.commit(r, onlyOnce, func(m *cluster.Map) (*cluster.Map, error) {
-		if err := control.CheckShards(m, count); err != nil {
-			return nil, err
-		}
-		return control.FixShards(m, count), nil
-	})
+	return &control.SetShards{Count: count}, nil
 }
 
 // Resharding says how far a change of the number of shards has come.

@@ -145,12 +145,12 @@ func (w *Writer) step(ctx context.Context) (more bool, err error) {
 	if w.unsure || len(w.last.Dropped) > 0 {
 		err = w.last.tidy(ctx, w.Store)
 	}
-	w.tell(ctx, r.ended, "where its backup is", control.CoverageChange{Wrote: &region.Place{URL: w.Store.URL(), ID: w.last.ID}})
+	w.tell(ctx, r.ended, "where its backup is", &control.NoteBackup{Place: region.Place{URL: w.Store.URL(), ID: w.last.ID}})
 	if w.last.Rewinds != 0 {
-		w.tell(ctx, r.ended, "that it has gone back", control.CoverageChange{Rewind: w.last.Rewinds})
+		w.tell(ctx, r.ended, "that it has gone back", &control.GoBack{Before: w.last.Rewinds})
 	}
 	if gaps := w.last.lostRounds(); len(gaps) > 0 {
-		w.tell(ctx, r.ended, "what it may have lost", control.CoverageChange{LostRounds: gaps})
+		w.tell(ctx, r.ended, "what it may have lost", &control.NoteLostRounds{Gaps: gaps})
 	}
 	return r.more || r.demoting || r.foundRollback, err
 }

@@ -69,9 +69,9 @@ func (w *Writer) flagLostRound(ctx context.Context, r *round, view current.View)
 		return err
 	}
 	w.Log.Warn(`the cluster may have lost events that no backup has, so its values are stale. Import those with --complete, or run "velocity accept-loss"`)
-	change := control.CoverageChange{LostRounds: []region.Gap{*gap}}
+	change := &control.NoteLostRounds{Gaps: []region.Gap{*gap}}
 	if r.Whole == nil { // so the backup has no table that could keep the gap
-		_, err = w.Cluster.ChangeCoverage(ctx, view.Map, change)
+		_, err = w.Cluster.Change(ctx, view.Map, change)
 		return err
 	}
 	r.Whole = new(*r.Whole)

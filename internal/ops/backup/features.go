@@ -68,7 +68,7 @@ func (p *pass) announceFeatures(ctx context.Context) error {
 		}
 		return refuse("this standby can't take its source's features: %w", err)
 	}
-	after, err := p.Cluster.FollowFeatures(ctx, before, p.wanted)
+	after, err := p.Cluster.Change(ctx, before, &control.TakeFeatures{Definitions: p.wanted, Replaces: before.LatestFeatures().Version})
 	if err != nil {
 		return err
 	} else if after.LatestFeatures().Version == before.LatestFeatures().Version {

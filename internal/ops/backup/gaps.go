@@ -14,7 +14,8 @@ import (
 func (l *loader) noteGaps(ctx context.Context) (err error) {
 	if gaps := l.gaps(); !control.HasGaps(l.view.Map, gaps, l.view.Clock.Millis()) {
 		var m *cluster.Map
-		if m, err = l.Cluster.NoteGaps(ctx, l.view.Map, gaps); err == nil {
+		note := &control.NoteHistory{Note: control.Note{Gaps: gaps}, Settled: l.view.Map.Features.Settled}
+		if m, err = l.Cluster.Change(ctx, l.view.Map, note); err == nil {
 			l.view.Map = m
 		}
 	}
@@ -126,7 +127,7 @@ func (l *loader) lowerGaps(ctx context.Context, floor int64) (err error) {
 	case c == nil || !c.Changes(l.view.Map, l.view.Map.Features):
 		return nil
 	case !l.had.Trusted:
-		if _, err = l.change(ctx, control.CoverageChange{RegainTrust: true}); err != nil {
+		if _, err = l.change(ctx, new(control.RegainTrust)); err != nil {
 			return err
 		}
 		return errLoadAgain
@@ -135,7 +136,7 @@ func (l *loader) lowerGaps(ctx context.Context, floor int64) (err error) {
 			return err
 		}
 	}
-	_, err = l.change(ctx, control.CoverageChange{Ceiling: c})
+	_, err = l.change(ctx, &control.LowerGaps{To: *c})
 	return err
 }
 

@@ -14,7 +14,7 @@ func TestALateRequestDoesNotTakeAStandbyBackToEarlierFeatures(t *testing.T) {
 	r.follow()
 	r.apply(source, later)
 	r.follow()
-	_, err := source.options(standby.Cluster).Cluster.FollowFeatures(t.Context(), sentUnder, earlier)
+	_, err := source.options(standby.Cluster).Cluster.Change(t.Context(), sentUnder, &control.TakeFeatures{Definitions: earlier, Replaces: sentUnder.LatestFeatures().Version})
 	if err != nil || standby.Map.Features.Feature("recent") == nil {
 		t.Errorf("got %v, and the standby has\n%s", err, standby.Map.Features.File())
 	}
@@ -25,13 +25,14 @@ func TestALateChangeOfRoleUndoesNoOther(t *testing.T) {
 	_, s, _ := twoRegions(t, definitionsOf("", authsOfAMonth))
 	sender := s.options(s.Cluster).Cluster
 	var sent []func()
-	for _, c := range []control.CoverageChange{{Demote: true}, {Promote: true}, {Demote: true}, {Promote: true}} {
+	for _, c := range []control.CoverageChange{new(control.Demote), new(control.Promote), new(control.Demote), new(control.Promote)} {
+		_, demotes := c.(*control.Demote)
 		from := s.Map
-		send := func() { _, _ = sender.ChangeCoverage(t.Context(), from, c) } // a late one may be refused
+		send := func() { _, _ = sender.Change(t.Context(), from, c) } // a late one may be refused
 		send()
 		sent = append(sent, send)
 		for i, repeat := range sent {
-			if repeat(); (s.Map.Coverage.Standby != nil) != c.Demote {
+			if repeat(); (s.Map.Coverage.Standby != nil) != demotes {
 				t.Fatalf("change %d undid change %d", i+1, len(sent))
 			}
 		}

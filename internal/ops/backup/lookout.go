@@ -83,7 +83,7 @@ func (l *Lookout) look(ctx context.Context) error {
 func (l *Lookout) yield(ctx context.Context, m *cluster.Map, to region.Mark) error {
 	l.found = to
 	_, unmarked := inTime(ctx, markWithin, func(ctx context.Context) (any, error) { return nil, l.leaveMark(ctx, m, to) })
-	if _, err := l.Cluster.ChangeCoverage(ctx, m, control.CoverageChange{Yield: &to}); err != nil {
+	if _, err := l.Cluster.Change(ctx, m, &control.Yield{To: to}); err != nil {
 		return fmt.Errorf("cluster %s was, and this one has yet to be demoted: %w", to.By, errors.Join(err, unmarked))
 	}
 	logYield(l.Log, to)

@@ -65,7 +65,7 @@ func (p *pass) settleRoles(ctx context.Context) error {
 	self, t := p.view.Map.ID, &p.view.Map.Coverage
 	if later := t.Overtaker(self, p.source); later != nil {
 		logYield(p.Log, *later)
-		_, err := p.change(ctx, control.CoverageChange{Yield: later})
+		_, err := p.change(ctx, &control.Yield{To: *later})
 		return err
 	}
 	if t.OwesMarkTo(self, p.source) {

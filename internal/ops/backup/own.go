@@ -17,12 +17,12 @@ const noteWithin = 3 * time.Second
 
 // tell makes a change, unless the cluster has it. If that fails, the next round tries again.
 func (w *Writer) tell(ctx context.Context, view current.View, what string, change control.CoverageChange) {
-	change.Incarnation = view.Map.Incarnation()
-	next, err := control.ChangeCoverage(view.Map, change, view.Clock.Millis())
+	change.GoBy(control.BasisOf(view.Map))
+	next, err := change.Apply(view.Map, view.Clock.Millis())
 	if next != nil {
 		ctx, cancel := context.WithTimeout(ctx, noteWithin)
 		defer cancel()
-		_, err = w.Cluster.ChangeCoverage(ctx, view.Map, change)
+		_, err = w.Cluster.Change(ctx, view.Map, change)
 	}
 	if err != nil {
 		w.Log.Warn("the cluster has yet to note "+what, "error", err)
@@ -37,7 +37,7 @@ func (p *pass) noteStandby(ctx context.Context) {
 	if f == nil || p.source.AsOf == p.notedAsOf {
 		return
 	}
-	change := control.CoverageChange{FollowedBy: p.source}
+	change := &control.NoteStandby{Source: *p.source}
 	if erased := p.erasedBySource(); erased != nil && m.Active >= version.Third {
 		f.Erased, change.HasErased = *erased, erased
 	}

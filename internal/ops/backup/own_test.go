@@ -5,11 +5,12 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"strings"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/ops/transfer"
 	"example.com/velocity/internal/testing/must"
 )
@@ -20,7 +21,7 @@ func TestABackupNeedsNoChangeOfTheMap(t *testing.T) {
 	var asked atomic.Bool
 	o, client := s.options(s.Cluster), s.Client
 	client.Call = func(ctx context.Context, addr, method, path string, body io.Reader) (*http.Response, error) {
-		if strings.HasPrefix(path, transfer.Prefix+"coverage") {
+		if slices.ContainsFunc(control.Kinds, func(k control.Kind) bool { return path == transfer.Prefix+k.Name }) {
 			asked.Store(true)
 			return nil, errors.New("the control shard has no majority")
 		}

@@ -175,7 +175,7 @@ func (p *pass) begin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	changed, err := p.change(ctx, control.CoverageChange{Begin: p.source, LostRounds: lost})
+	changed, err := p.change(ctx, &control.BeginRestore{Source: *p.source, LostRounds: lost})
 	if t := &p.view.Map.Coverage; err == nil && t.Fence.Wanted && (changed || t.IsRestoring() || t.HasUntil(0) == 0) {
 		p.view, err = p.await(ctx, "the shards to flag what the cluster lacks, which follows any backfill or move of keys", isFenced)
 	}
@@ -184,11 +184,11 @@ func (p *pass) begin(ctx context.Context) error {
 
 // change spares the cluster one that would change nothing.
 func (p *pass) change(ctx context.Context, c control.CoverageChange) (changed bool, _ error) {
-	c.Term, c.Incarnation = p.view.Map.Coverage.Term, p.life
-	if next, err := control.ChangeCoverage(p.view.Map, c, p.view.Clock.Millis()); next == nil {
+	c.GoBy(control.Basis{Term: p.view.Map.Coverage.Term, Incarnation: p.life})
+	if next, err := c.Apply(p.view.Map, p.view.Clock.Millis()); next == nil {
 		return false, err
 	}
-	m, err := p.Cluster.ChangeCoverage(ctx, p.view.Map, c)
+	m, err := p.Cluster.Change(ctx, p.view.Map, c)
 	if err == nil {
 		p.view.Map = m
 	}
@@ -207,8 +207,8 @@ func (p *pass) end(ctx context.Context, l *loader) error {
 			return err
 		}
 	}
-	change := control.CoverageChange{End: p.source, HasErased: p.erasedBySource(), From: l.had.From, Retention: l.retention, Trusted: l.had.Trusted}
-	change.Topics = p.backup.Whole.Topics
+	change := &control.EndRestore{Source: *p.source, HasErased: p.erasedBySource(), Topics: p.backup.Whole.Topics}
+	change.AdvanceRestore = control.AdvanceRestore{From: l.had.From, Retention: l.retention, Trusted: l.had.Trusted}
 	if err := l.noteGaps(ctx); err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ func Demote(ctx context.Context, c *transfer.Sender, waiting func()) (changed bo
 		view, err = awaitMap(ctx, c, ready)
 	}
 	if err == nil {
-		_, err = c.ChangeCoverage(ctx, view.Map, control.CoverageChange{Demote: true})
+		_, err = c.Change(ctx, view.Map, new(control.Demote))
 	}
 	if err != nil {
 		return false, err
@@ -120,14 +120,14 @@ func (p Promotion) Run(ctx context.Context) (Promoted, error) {
 	if found.unerased != nil {
 		report.Unerased = found.unerased.Error()
 	}
-	report.Map, err = p.Cluster.ChangeCoverage(ctx, view.Map, control.CoverageChange{Yield: found.overtaken, Promote: true, Claimed: report.Claimed})
+	report.Map, err = p.Cluster.Change(ctx, view.Map, &control.Promote{Past: found.overtaken, Claimed: report.Claimed})
 	return report, err
 }
 
 // stayActive takes a forced promotion of an active cluster for the word that it has no standby to look out for.
 func (p Promotion) stayActive(ctx context.Context, m *cluster.Map) (report Promoted, err error) {
 	if report = (Promoted{Map: m, Forgot: p.Force && m.Coverage.MayBeReplaced()}); report.Forgot {
-		report.Map, err = p.Cluster.ChangeCoverage(ctx, m, control.CoverageChange{ForgetStandbys: true})
+		report.Map, err = p.Cluster.Change(ctx, m, new(control.DropStandbys))
 	}
 	return report, err
 }

@@ -17,7 +17,7 @@ func TestAStandbyLoadsAWindowThatTheLastReleaseLengthenedBeforeItClosesItsGap(t 
 			})
 		},
 		"its restore undoes the rewind": func(s *site, had region.Positions) {
-			must.Get(s.options(s.Cluster).Cluster.ChangeCoverage(s.t.Context(), s.Map, control.CoverageChange{Positions: had.Backups}))
+			must.Get(s.options(s.Cluster).Cluster.Change(s.t.Context(), s.Map, &control.AdvanceRestore{Positions: had.Backups}))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/ops/current"
+	"example.com/velocity/internal/server/httpapi"
 )
 
 // A Class says what a caller should do about an error.
@@ -67,9 +69,9 @@ type Error struct {
 
 func (e *Error) Error() string { return e.Message }
 
-// Is makes a conflict match control.ErrRefused, as it did on the node.
+// Is makes a conflict match the errors of package control, as it did on the node.
 func (e *Error) Is(target error) bool {
-	return target == control.ErrRefused && e.Status == http.StatusConflict
+	return e.Status == http.StatusConflict && (target == control.ErrRefused || target == control.ErrOvertaken && e.Code == overtakenCode)
 }
 
 // DeniesAccess reports that the node turned the caller's credentials away.
@@ -95,4 +97,18 @@ func decodeError(addr string, response *http.Response) *Error {
 		answer.Message = fmt.Sprintf("%s answered %s: %.4096s", addr, response.Status, strings.TrimSpace(string(text)))
 	}
 	return answer
+}
+
+const overtakenCode = "overtaken"
+
+// WriteError answers a request that failed. For the caller, an error that wraps control.ErrRefused is Refused, and any other is TryAgain.
+func WriteError(w http.ResponseWriter, err error) {
+	switch {
+	case errors.Is(err, control.ErrOvertaken):
+		httpapi.WriteError(w, http.StatusConflict, overtakenCode, err.Error())
+	case errors.Is(err, control.ErrRefused):
+		httpapi.WriteError(w, http.StatusConflict, "refused", err.Error())
+	default:
+		current.WriteUnavailable(w, err)
+	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
@@ -51,7 +52,6 @@ type Node interface {
 	Import(ctx context.Context, events [][]byte) error
 	LogEnd(ctx context.Context, shard cluster.ShardID) (uint64, error)
 	Outranked(ctx context.Context, shard cluster.ShardID, through uint64, events []event.Event) ([]int, error)
-	ChangeMap(ctx context.Context, change func(*cluster.Map) (*cluster.Map, error)) error
 	Uptime() region.Uptime
 	NoteLook(backup string, at int64)
 }
@@ -61,15 +61,16 @@ type handler struct {
 	node       Node
 	cluster    current.Source
 	peers      rpc.Caller
+	changer    Changer
 	importRoom int64
 	imports    *semaphore.Weighted
 	questions  chan struct{}
 }
 
 // NewHandler serves exports and imports. It limits the size of requests and the duration of writes itself.
-func NewHandler(self cluster.NodeID, node Node, source current.Source, peers rpc.Caller) http.Handler {
+func NewHandler(self cluster.NodeID, node Node, source current.Source, peers rpc.Caller, changer Changer) http.Handler {
 	room := node.Memory() / memoryPerChunkByte
-	h := &handler{self, node, source, peers, room, semaphore.NewWeighted(room), make(chan struct{}, concurrentQuestions)}
+	h := &handler{self, node, source, peers, changer, room, semaphore.NewWeighted(room), make(chan struct{}, concurrentQuestions)}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+Prefix+"cluster", h.describe)
 	mux.HandleFunc("GET "+Prefix+"events", h.stream(h.events))
@@ -81,9 +82,12 @@ func NewHandler(self cluster.NodeID, node Node, source current.Source, peers rpc
 	mux.HandleFunc("GET "+Prefix+"log-end", h.fromAnyReplica(h.logEnd))
 	mux.HandleFunc("POST "+Prefix+"outranked", h.fromAnyReplica(h.outranked))
 	mux.HandleFunc("GET "+Prefix+"tombstones", h.tombstones)
-	mux.HandleFunc("POST "+Prefix+"note", h.onControlSeat(h.takeNote))
-	mux.HandleFunc("POST "+Prefix+"coverage", h.onControlSeat(h.changeCoverage))
-	mux.HandleFunc("POST "+Prefix+"topics", h.onControlSeat(h.noteTopics))
+	for _, kind := range control.Kinds {
+		if kind.Direct {
+			mux.HandleFunc("POST "+Prefix+kind.Name, h.change(kind.Decode))
+		}
+	}
+	mux.HandleFunc("POST "+Prefix+legacyCoverageRoute, h.change(control.DecodeLegacyCoverage))
 	mux.HandleFunc("GET "+Prefix+"uptime", h.uptime)
 	mux.HandleFunc("POST "+Prefix+"look", h.noteLook)
 	return mux

@@ -18,6 +18,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
@@ -72,7 +73,7 @@ func Start(t testing.TB, secret string) *Cluster {
 	c.Expired = func() bool { return false }
 	var nodes []cluster.Node
 	for id := cluster.NodeID(1); id <= 3; id++ {
-		server := httptest.NewServer(transfer.NewHandler(id, node{c, id}, node{c, id}, call))
+		server := httptest.NewServer(transfer.NewHandler(id, node{c, id}, node{c, id}, call, c.change))
 		t.Cleanup(server.Close)
 		c.Servers = append(c.Servers, server)
 		nodes = append(nodes, cluster.Node{ID: id, Name: fmt.Sprint("n", id), Addr: server.Listener.Addr().String()})
@@ -188,23 +189,25 @@ func (n node) Clock(context.Context) (current.Clock, error) {
 	return current.NewClock(n.shared.Now()), nil
 }
 
-func (n node) ChangeMap(_ context.Context, change func(*cluster.Map) (*cluster.Map, error)) error {
-	n.shared.mu.Lock()
-	defer n.shared.mu.Unlock()
-	if !slices.Contains(n.shared.Map.Control.Seats, n.id) {
-		return errors.New("this node has no control seat")
+// change stands for the control shard.
+func (c *Cluster) change(_ *http.Request, change control.Change) (*cluster.Map, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var now int64
+	if control.KindOf(change).Timed {
+		now = c.Now()
 	}
-	next, err := change(n.shared.Map)
+	next, err := change.Apply(c.Map, now)
 	if next != nil {
 		next.Coverage.Fence = region.Fence{}
 	}
 	if next != nil && next.Upcoming != nil { // its shards take in a change at once
 		for next.Features, next.Upcoming = next.Upcoming, nil; next.Features.Backfilling; {
-			next.Features = next.Features.Backfilled(n.shared.KeptFrom, n.shared.Now())
+			next.Features = next.Features.Backfilled(c.KeptFrom, c.Now())
 		}
 	}
-	n.shared.Map = cmp.Or(next, n.shared.Map)
-	return err
+	c.Map = cmp.Or(next, c.Map)
+	return c.Map, err
 }
 
 func (n node) Expired(cluster.ShardID) (bool, error) { return n.shared.Expired(), nil }

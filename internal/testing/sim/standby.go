@@ -14,10 +14,10 @@ type stop struct{ from, to time.Duration }
 
 // takeTurns demotes and promotes the cluster again and again, and leaves it active.
 func (op *operator) takeTurns(end time.Duration) {
-	change := func(c control.CoverageChange) {
+	change := func(term uint64, c control.CoverageChange) {
 		op.changeMap(func(next *cluster.Map) {
-			c.Incarnation = next.Incarnation()
-			if changed, _ := control.ChangeCoverage(next, c, op.Wall()); changed != nil { // one that comes too late is refused
+			c.GoBy(control.Basis{Term: term, Incarnation: next.Incarnation()})
+			if changed, _ := c.Apply(next, op.Wall()); changed != nil { // one that comes too late is refused
 				next.Coverage = changed.Coverage
 			}
 		})
@@ -32,12 +32,12 @@ func (op *operator) takeTurns(end time.Duration) {
 		}
 		switch now := op.Now(); {
 		case t.Standby == nil && op.chance(0.1) && now < end: // a paused node may propose it much later
-			change(control.CoverageChange{Term: term, Demote: true})
+			change(term, new(control.Demote))
 		case t.Stopped() && t.Term == term && promoteAt == never: // the only node that runs may have a map from before a promotion
 			promoteAt = now + op.upTo(3*time.Second)
 			l.stops = append(l.stops, stop{now, promoteAt})
 		case now >= promoteAt:
-			change(control.CoverageChange{Term: term, Promote: true, Claimed: true})
+			change(term, &control.Promote{Claimed: true})
 		}
 		op.After(100*time.Millisecond, look)
 	}

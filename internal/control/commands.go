@@ -1,0 +1,146 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/model/version"
+)
+
+// AddNode makes a node a member.
+type AddNode struct {
+	Name string `json:"name"`
+	Addr string `json:"addr"`
+	Zone string `json:"zone,omitempty"`
+}
+
+// Apply implements Change.
+func (c *AddNode) Apply(m *cluster.Map, _ int64) (*cluster.Map, error) {
+	return Join(m, c.Name, c.Addr, c.Zone)
+}
+
+// SetDeparture drains, undrains, removes or replaces a node.
+type SetDeparture struct {
+	Name   string            `json:"name"`
+	How    cluster.Departure `json:"how,omitempty"`
+	Heir   string            `json:"heir,omitempty"`   // is offered the node's seats first
+	Onward bool              `json:"onward,omitempty"` // also removes the nodes whose names end in higher numbers
+
+	health    Health
+	wasMember bool
+}
+
+// See implements Surveyor.
+func (c *SetDeparture) See(m *cluster.Map, nodes Survey) {
+	c.health = nodes
+	c.wasMember = m.NodeNamed(c.Name) != nil
+}
+
+// Apply implements Change.
+func (c *SetDeparture) Apply(m *cluster.Map, _ int64) (*cluster.Map, error) {
+	switch {
+	case c.Onward:
+		return RemoveOnward(m, c.health, c.Name)
+	case c.wasMember && m.NodeNamed(c.Name) == nil && c.How == cluster.Removing:
+		return nil, nil // it held nothing, and is gone already
+	}
+	return Depart(m, c.health, c.Name, c.How, c.Heir)
+}
+
+// SetShards fixes the number of shards. With zero, their number follows the nodes.
+type SetShards struct {
+	Count int `json:"count"`
+}
+
+// Apply implements Change.
+func (c *SetShards) Apply(m *cluster.Map, _ int64) (*cluster.Map, error) {
+	if err := CheckShards(m, c.Count); err != nil {
+		return nil, err
+	}
+	return FixShards(m, c.Count), nil
+}
+
+// ApplyFeatures announces a feature file's definitions. Without consent, it refuses a file that would lose history.
+type ApplyFeatures struct {
+	File    []byte `json:"file"`
+	Consent bool   `json:"consent,omitempty"`
+}
+
+// Apply implements Change.
+func (c *ApplyFeatures) Apply(m *cluster.Map, now int64) (*cluster.Map, error) {
+	wanted, err := featurefile.Parse("the feature file", c.File)
+	if err != nil {
+		return nil, refuse("%v", err)
+	}
+	next, err := ChangeFeatures(m, wanted)
+	if losses := feature.Compare(m.LatestFeatures(), wanted).Losses(); err == nil && losses != "" && !c.Consent {
+		return nil, refuse("the file %s; if you mean that, add --yes, or ?yes=true in the admin API", losses)
+	}
+	Rewind(next, now)
+	return next, err
+}
+
+// Upgrade makes the nodes' newest cluster version the active one.
+type Upgrade struct {
+	speaks map[cluster.NodeID]version.Cluster
+}
+
+// See implements Surveyor.
+func (c *Upgrade) See(_ *cluster.Map, nodes Survey) { c.speaks = nodes.Speaks() }
+
+// Apply implements Change.
+func (c *Upgrade) Apply(m *cluster.Map, _ int64) (*cluster.Map, error) {
+	return FinishUpgrade(m, c.speaks)
+}
+
+// AddTombstones stores one batch of an erasure.
+type AddTombstones struct {
+	Tombstones event.TombstoneList `json:"tombstones"`
+}
+
+// Apply implements Change.
+func (c *AddTombstones) Apply(m *cluster.Map, _ int64) (*cluster.Map, error) {
+	return Erase(m, c.Tombstones)
+}
+
+// noteSlack allows for a gap that ends in the future, as that of a new network does, and for clocks that differ.
+const noteSlack = 5 * time.Minute
+
+// ErrOvertaken refuses a NoteHistory that would reopen a gap, or end a later restore.
+var ErrOvertaken = refuse("a restore has ended or a gap was closed since the note was made")
+
+// NoteHistory has the arguments of TakeNote.
+type NoteHistory struct {
+	Note
+	Completes uint32 `json:"completes,omitempty"`
+	// Settled is that of the definitions that the sender went by.
+	Settled uint64 `json:"settled,omitempty"`
+}
+
+// Apply implements Change.
+func (c *NoteHistory) Apply(m *cluster.Map, now int64) (*cluster.Map, error) {
+	if max(c.End(), c.Tombstones.Newest()) > now+noteSlack.Milliseconds() { // a feature would be unavailable, or an identifier uncounted, until then
+		return nil, refuse("the note has a time in the future")
+	}
+	next, err := TakeNote(m, c.Note, c.Completes, now)
+	if next != nil && c.Settled != m.Features.Settled {
+		return nil, ErrOvertaken
+	}
+	return next, err
+}
+
+// NoteTopics records the ids of the Kafka topics that consumers read.
+type NoteTopics cluster.Topics
+
+// Apply implements Change.
+func (c *NoteTopics) Apply(m *cluster.Map, _ int64) (*cluster.Map, error) {
+	next := m.Next()
+	if next.Topics = m.Topics.With(cluster.Topics(*c)); slices.Equal(next.Topics, m.Topics) {
+		return nil, nil
+	}
+	return next, nil
+}
