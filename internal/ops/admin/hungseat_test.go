@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"strings"
@@ -22,6 +23,8 @@ type threeSeats struct {
 
 func (s threeSeats) RoundTrip(r *http.Request) (*http.Response, error) {
 	switch {
+	case r.Context().Err() != nil:
+		return nil, r.Context().Err()
 	case r.URL.Host == "first":
 		return answersAfter{http.MethodPost: s.firstTakes}.RoundTrip(r)
 	case s.othersRefuse:
@@ -31,12 +34,17 @@ func (s threeSeats) RoundTrip(r *http.Request) (*http.Response, error) {
 	return answersAfter{}.RoundTrip(r)
 }
 
-func TestTheNextSeatIsAskedBesideOneThatMayBeHung(t *testing.T) {
+func mapOfThreeSeats() *cluster.Map {
 	nodes := []cluster.Node{{ID: 1, Name: "a"}, {ID: 2, Name: "b"}, {ID: 3, Name: "c"}}
 	m := must.Get(cluster.NewMap("c", "", nodes, 3, 1, featurefile.Reference()))
 	for i, id := range m.Control.Nodes() {
 		m.Node(id).Addr = []string{"first", "second", "third"}[i]
 	}
+	return m
+}
+
+func TestTheNextSeatIsAskedBesideOneThatMayBeHung(t *testing.T) {
+	m := mapOfThreeSeats()
 	for seats, want := range map[threeSeats]time.Duration{{time.Hour, false}: askNextAfter, {9 * time.Second, true}: 9 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			h := &handler{Config: Config{Node: &slowSeat{m: m}, Others: clientOver(seats)}}
@@ -49,4 +57,17 @@ func TestTheNextSeatIsAskedBesideOneThatMayBeHung(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACallerThatCannotWaitOutAHungSeatReachesAnotherNextTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &handler{Config: Config{Node: &slowSeat{m: mapOfThreeSeats()}, Others: clientOver(threeSeats{firstTakes: time.Hour})}}
+		for _, succeeds := range []bool{false, true} {
+			ctx, cancel := context.WithTimeout(t.Context(), askNextAfter/2)
+			if _, err := h.askControlSeats(ctx, new(control.NoteTopics)); (err == nil) != succeeds {
+				t.Errorf("got %v", err)
+			}
+			cancel()
+		}
+	})
 }

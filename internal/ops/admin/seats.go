@@ -60,10 +60,13 @@ func (h *handler) askControlSeats(ctx context.Context, c control.Change) (_ *clu
 			}
 		}
 	}
+	if ctx.Err() != nil { // a caller with a short deadline would otherwise never get past a hung seat
+		h.standIn.Store(&standIn{seats[(first+1)%len(seats)], time.Now()})
+	}
 	return new(cluster.Map), err
 }
 
-// A standIn is a seat that has confirmed a change in place of the first that was asked.
+// A standIn is the seat to ask first, since the usual one didn't confirm a change.
 type standIn struct {
 	seat  cluster.NodeID
 	since time.Time
