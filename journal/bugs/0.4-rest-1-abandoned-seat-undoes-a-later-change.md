@@ -19,4 +19,4 @@
 **What stays.** A command that still waited could make its change twice, which [has its own fix](0.4-tickets-1-waiting-change-is-made-twice.md).
 By the code, an attempt without a ticket, or on a seat of 0.4, can still land late if it never saw its change in force. We didn't stage that.
 
-**Tests.** `admin.AnAbandonedSeatDoesNotUndoALaterChange` failed before. `node.AChangeThatWasMadeIsNotProposedAgain` holds the second rule. The real scene failed 3 times of 4 before, and 0 of 4 after.
+**Tests.** `admin.AnAbandonedSeatDoesNotUndoALaterChange` failed before. `admin.AChangeThatWasMadeIsNotProposedAgain` holds the second rule, which [tickets now keep](../one-client.md). The real scene failed 3 times of 4 before, and 0 of 4 after.
