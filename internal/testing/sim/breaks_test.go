@@ -161,7 +161,8 @@ func TestADemotionEndsOnlyOnceTheMapHasEveryBreak(t *testing.T) {
 	}
 	w.startAndAwait(w.machines)
 	w.mustChangeMap(w.controlLeader(), func(next *cluster.Map) {
-		next.Coverage = must.Get(control.ChangeCoverage(next, control.CoverageChange{Demote: true, Incarnation: next.Incarnation()}, w.Wall())).Coverage
+		demote := control.Demote{Basis: control.BasisOf(next)}
+		next.Coverage = must.Get(demote.Apply(next, w.Wall())).Coverage
 	})
 	if w.Run(10 * time.Second); w.newestMap().Coverage.Stopped() {
 		t.Fatalf("it has ended without a shard's break: %+v", w.newestMap().Coverage)
