@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/tiers"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -105,4 +106,19 @@ func TestAnErasureTakesItsKeysNamesOutOfTheIDFiles(t *testing.T) {
 	s.restart()
 	s.record(a)
 	s.want(s.readDevice(1), longSlot, countBit, 1)
+}
+
+// The copy that is dated after the erasure is the fifth, so only the tier that the amendment adds lists it for the new key.
+func TestACopyFindsOneThatAnAmendmentHasListedAfresh(t *testing.T) {
+	s := newStory(t)
+	for n := range int64(4) {
+		s.record(auth{id: 1, device: 1, time: start - n})
+	}
+	s.record(auth{id: 1, device: 1, time: start + 30*feature.Second})
+	s.recompute()
+	s.restart() // so that the rows are no longer in RAM
+	s.erase(erasure{"device", 1, start + feature.Second})
+	s.sweep()
+	s.await("the sweep", func() bool { return !s.rebuilding })
+	s.want(s.record(auth{id: 1, device: 1, time: start + 40*feature.Second}), longSlot, countBit, 1)
 }

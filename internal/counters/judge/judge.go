@@ -84,7 +84,7 @@ func (j *Judge) ReadAgain() {
 }
 
 // Renew says that those tiers were made again after an erasure.
-func (j *Judge) Renew() { j.order(order{do: func(t *taskState) { t.index.Renew() }}) }
+func (j *Judge) Renew() { j.order(order{do: (*taskState).renew}) }
 
 // Restart has the index forget all, and take in the batches that the published tiers lack. Their verdicts aren't wanted.
 func (j *Judge) Restart(batches []*ids.Batch, rules *record.Rules) {

@@ -30,7 +30,7 @@ type taskState struct {
 
 	published      tiers.Set // retained once
 	streamed       uint64    // the last entry that those have
-	droppedThrough uint64    // no row of a later entry has left the index
+	droppedThrough uint64    // no tier after this entry is needed for a row that has left the index
 	older          tiers.Set // the tiers up to there
 	prober         tiers.Prober
 	room           int64
@@ -123,6 +123,14 @@ func (t *taskState) follow(set tiers.Set, through uint64) {
 	t.published, t.streamed = set, through
 	t.findOlder()
 	t.index.Relist()
+}
+
+// renew has look-ups ask all the published tiers. An amendment lists old rows afresh in a tier that comes after
+// those of their own entries, and may be the only one that has them.
+func (t *taskState) renew() {
+	t.droppedThrough = t.streamed
+	t.findOlder()
+	t.index.Renew()
 }
 
 func (t *taskState) restart(rules *record.Rules) {
