@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"testing"
 
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 )
 
@@ -33,6 +34,21 @@ func TestARecallIsNoLaterThanACopyFromTheMiddleOfARun(t *testing.T) {
 	s.play(int(s.defs().Retention()/feature.Day)-15, 1)
 	if first, middle := s.recall(), start+10*feature.Day; first > middle {
 		t.Errorf("the id was first seen %d ms after a copy that the log has", first-middle)
+	}
+}
+
+// The tier with the first copy is deleted whole, and all the copies that are still listed are later than one that isn't.
+func TestARecallIsNoLaterThanAnUnlistedCopyOnceTheEarliestHasLeftWithItsTier(t *testing.T) {
+	s := newStory(t, withoutOracle)
+	s.record(auth{id: -1, device: 1, time: start, flags: event.Home})
+	s.play(20, 1)
+	unlisted := s.now - feature.Day
+	for _, time := range []int64{s.now, s.now + 1, s.now + 2, s.now + 3, unlisted, s.now + 4} {
+		s.record(auth{id: -1, device: 1, time: time, flags: event.Home})
+	}
+	s.play(int(s.defs().Retention()/feature.Day)-5, 1)
+	if first := s.recall(); first > unlisted {
+		t.Errorf("the id was first seen %d ms after a copy that the log has", first-unlisted)
 	}
 }
 

@@ -24,9 +24,9 @@ The recall then answers with the log's start, which is before every erasure at s
 | Answer with time zero | Not built. That would also apply erasures from before the expired copy |
 | **Ask all tiers for the id's two lists** | Chosen |
 
-By reasoning, one case remains. The first few copies lie in two tiers, of which the older has been deleted; all that are still listed are dated after the erasure; and an unlisted one that was logged later is dated before it.
-That copy is itself stored without the identifier. An undated replay would keep it, as it does once every old copy has expired.
+**Third fix.** One case was left. The earliest copy's tier has been deleted, others of the first few are in a later tier, and an unlisted copy is dated before all that are still listed. Nothing then showed that a copy had expired.
+So each run that lists copies by name also lists the earliest so far under the recall's name. That entry lasts as long as the unlisted copies that it stands for. Files that 0.5 wrote lack it, until they expire.
 
-**Cost.** Up to two entries in each run, for an id with more than four differing copies. A reader needn't know the name, so 0.4 reads these files.
+**Cost.** Up to three entries in each run, for an id with more than four differing copies. A reader needn't know the name, so 0.4 reads these files.
 
-**Test.** `counters.ARecallIsNoLaterThanTheFifthCopyOnceTheFirstFewHaveExpired` failed before the first fix, and `counters.ARecallIsNoLaterThanACopyFromTheMiddleOfARun` before the second.
+**Test.** `counters.ARecallIsNoLaterThanTheFifthCopyOnceTheFirstFewHaveExpired` failed before the first fix, `counters.ARecallIsNoLaterThanACopyFromTheMiddleOfARun` before the second, and `counters.ARecallIsNoLaterThanAnUnlistedCopyOnceTheEarliestHasLeftWithItsTier` before the third.

@@ -17,7 +17,7 @@ func (x *Index) Earliest(id event.Hash, before int64) int64 {
 		}
 	}
 	if h := x.histories.byID[id]; h != nil {
-		before = min(before, h.earliest)
+		before = min(before, h.earliest.time)
 		for _, p := range h.waiting {
 			if q := p.decoded(&row); q.adds {
 				before = min(before, q.row.Event.Time)

@@ -28,8 +28,8 @@ func asName(h event.Hash) event.Hash { return event.Hash{Hi: h.Hi, Lo: h.Lo | 1}
 // earliestName returns the name for the copy of an id with the earliest time, if that isn't among the first few.
 func earliestName(id event.Hash) event.Hash { return asName(id.Combine(id)) }
 
-// LaterName returns the name for a sample of an id's copies after the first few: those that begin and end each file's share.
-// Only a recall reads it, so that it still finds an early copy once the first few have left the log.
+// LaterName returns the name for a sample of an id's copies after the first few: those that begin and end each file's share,
+// and the earliest so far. Only a recall reads it, so that it still finds an early copy once the first few have left the log.
 func LaterName(id event.Hash) event.Hash { return asName(id.Combine(earliestName(id))) }
 
 // A stem gives the names of an id's copies on one key. Each is for a stretch: a numbered time as long as the key's id memory.
