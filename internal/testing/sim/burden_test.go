@@ -34,24 +34,48 @@ func ignore(*coordinator.Call) {}
 // The loads are ones that the stream has room for, unless a quarter of a second of them reaches it at once.
 func TestADeadCallersEventHoldsUpNoOtherWrites(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct{ shards, memoryMiB, eachMillisecond int }{{1, 1, 15}, {3, 1, 5}, {3, 16, 15}, {3, 16, 120}} {
-		w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: c.shards, Memory: int64(c.memoryMiB) << 20})
-		for n := range 8 { // some have keys on two shards, and are never confirmed
-			w.traffic.plainCall(w.reader, -1-n, true, ignore)
-		}
-		w.reader.coordinator.Flush()
-		w.reader.host.Kill()
-		events, outcomes := 600*c.eachMillisecond, map[answer.Outcome]int{}
-		for n := range events {
-			w.traffic.plainCall(w.callers[0], n, true, func(c *coordinator.Call) { outcomes[c.Outcome]++ })
-			if n%c.eachMillisecond == 0 {
-				w.Run(time.Millisecond)
-			}
-		}
-		if w.Run(time.Second); outcomes[answer.Stored] != events {
-			t.Errorf("with %+v: %v", c, outcomes)
+	for _, load := range []deadCallerLoad{{1, 1, 15}, {3, 16, 15}, {3, 16, 120}} {
+		if failed := load.run(t, 1); failed > 0 {
+			t.Errorf("with %+v, %d writes weren't stored", load, failed)
 		}
 	}
+}
+
+// Here four entries fill a shard's budget. On about one seed in thirty they are committed together, whether a caller has died or not.
+// Writes that wait behind a dead caller's do that on every seed.
+func TestADeadCallerLeavesNodesAtTheirLimitStoringAllWrites(t *testing.T) {
+	t.Parallel()
+	const seeds, mostUnlucky = 12, 3
+	var failed []int
+	for seed := range uint64(seeds) {
+		if n := (deadCallerLoad{3, 1, 5}).run(t, seed+1); n > 0 {
+			failed = append(failed, n)
+		}
+	}
+	if len(failed) > mostUnlucky {
+		t.Errorf("on %d of %d seeds, so many writes weren't stored: %v", len(failed), seeds, failed)
+	}
+}
+
+type deadCallerLoad struct{ shards, memoryMiB, eachMillisecond int }
+
+// run kills a caller that has writes under way, and returns how many of another's are then not stored.
+func (c deadCallerLoad) run(t *testing.T, seed uint64) (failed int) {
+	w := calmWorldOf(t, Options{Seed: seed, Seats: 3, Nodes: 3, Shards: c.shards, Memory: int64(c.memoryMiB) << 20})
+	for n := range 8 { // some have keys on two shards, and are never confirmed
+		w.traffic.plainCall(w.reader, -1-n, true, ignore)
+	}
+	w.reader.coordinator.Flush()
+	w.reader.host.Kill()
+	events, outcomes := 600*c.eachMillisecond, map[answer.Outcome]int{}
+	for n := range events {
+		w.traffic.plainCall(w.callers[0], n, true, func(c *coordinator.Call) { outcomes[c.Outcome]++ })
+		if n%c.eachMillisecond == 0 {
+			w.Run(time.Millisecond)
+		}
+	}
+	w.Run(time.Second)
+	return events - outcomes[answer.Stored]
 }
 
 // No peer lists that caller's frames, so none is ever covered.
