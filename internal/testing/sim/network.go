@@ -28,6 +28,7 @@ type network struct {
 	links    map[[2]cluster.NodeID]*peerLink
 	scratch  []byte
 	sent     int                     // the bytes of all parcels
+	prompts  int                     // counts notices, and the other frames that skip the queue
 	offers   map[cluster.ShardID]int // unless nil, counts their bytes by receiver
 }
 
@@ -92,6 +93,7 @@ func (n *network) carries(from, to cluster.NodeID) bool {
 
 // sendPrompt keeps frames in order, but for a few that a broken connection delivers after the next one's, and those that are hindered.
 func (n *network) sendPrompt(from *machine, process *simhost.Host, to cluster.NodeID, frame []byte) {
+	n.prompts++
 	held, hindered := n.hindranceOf(from, to, promptKind(frame))
 	if process.Killed() || !n.carries(from.id, to) || hindered && held == 0 {
 		return
