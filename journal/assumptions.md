@@ -8,6 +8,7 @@ The bar was the rule for this release. Where a cluster would have to guess, it f
 | case | outcome |
 | --- | --- |
 | A title runs on into a cell | **Gave way** for the usual join. It is refused now |
+| All amounts are whole dollars | **Gave way** if they are written as `20.00`. That needs `--scale` now |
 | A restored copy lacks later erasures, and an erasure misses spellings of 0.1 | Hold, but the commands knew and said nothing. They say so now |
 | The secret and tombstones | Stay as limits, but by choice: the argument claimed too much |
 | All others | Hold |
@@ -28,11 +29,16 @@ A titled file is read to its end before any row loads. `importer.ATitleThatRunsO
 
 It isn't quite free. A titled part that is joined to one without a title was sound, and now needs the option. Two tests had such files. We accept that, since parts usually come from one program.
 
+**Whole dollars.** The argument compared `12` with `12`. But a database or a spreadsheet writes money as `20.00`, also when no amount has cents, as with withdrawals or subscriptions. Import read those places and threw them away.
+Measured: `20.00` in CSV or JSON, and a Parquet decimal with two places, each loaded as 20 with no message. **Two or more places after the point now need `--scale`,** as a fraction does. `importer.WholeAmountsWithPlacesForCentsNeedAScale` failed before.
+
+One place doesn't count, since a data frame writes `1299.0` for cents. Someone who keeps cents, or yen, in a column with two places has to add `--scale amount=0`. The other reading is wrong a hundredfold and can't be raised afterwards, so we ask.
+
 | other attempts | outcome |
 | --- | --- |
 | Ask for `--joined` at every second header, which would also cover a title on only a later part | Rejected. Plain joins are common, sound and documented, and a header that runs on is caught by its row's width |
 | Leading zeros: refuse a column of digits whose lengths vary | A guess. Account numbers that count up look the same |
-| Whole dollars: always ask for `--scale` | Sound, but it refuses every import in cents that works today. The user who doesn't know the unit would pass 0 |
+| Whole dollars without places: always ask for `--scale` | Sound, but it refuses every import in cents that works today. The user who doesn't know the unit would pass 0 |
 | A part without a header; a Parquet footer | No evidence. Nothing marks where such a part begins, and a footer has no checksum |
 
 ## Joined lists of erasures

@@ -43,3 +43,25 @@ func TestTheBytesOfAHalfFloatAreNoKey(t *testing.T) {
 		t.Errorf("%d events were stored: %s", len(stored), messages)
 	}
 }
+
+// A file of withdrawals or subscriptions has no amount with cents, but its places for them show the unit.
+func TestWholeAmountsWithPlacesForCentsNeedAScale(t *testing.T) {
+	t.Parallel()
+	const amounts, want = "id,type,time,amount\na,auth,NOW,", "--scale amount=N"
+	storeNothing(t, map[string]valueCase{
+		"CSV":             {content: amounts + "20.00\n", want: want},
+		"four places":     {content: amounts + "-20.0000\n", want: want},
+		"a decimal comma": {content: "id;type;time;amount\na;auth;NOW;20,00\n", want: want},
+		"JSON":            {content: line("a", `"amount":20.00`), want: want},
+		"Parquet":         {content: parquetRow(t, "amount", parquet.Decimal(2, 18, parquet.Int64Type), int64(2000)), want: want},
+	})
+	for name, sound := range map[string]valueCase{
+		"a data frame's float": {content: amounts + "20.0\n"},
+		"a Parquet float":      {content: parquetRow(t, "amount", parquet.Leaf(parquet.DoubleType), 20.0)},
+		"a unit that is given": {content: amounts + "20.00\n", reading: Reading{}.scaled(0)},
+	} {
+		if stored, messages := sound.run(t); len(stored) != 1 || messages != "" {
+			t.Errorf("%s: %d events were stored: %s", name, len(stored), messages)
+		}
+	}
+}

@@ -333,8 +333,19 @@ func surveyCell(c *column, cell string) error {
 		return fmt.Errorf("column %q: %w", c.Name, err)
 	} else if c.scaled {
 		return nil
+	} else if c.Places >= placesOfCents && value != "" {
+		return needsScale(c.cells.Name, "is a decimal with places for cents")
 	}
 	return checkWhole(c.cells.Name, value)
+}
+
+// placesOfCents after the point show a currency's larger unit, even if they are zeros.
+// One zero shows nothing: a data frame writes 1299.0 for any whole number in a column with gaps.
+const placesOfCents = 2
+
+func hasZeroCents(value string) bool {
+	_, cents, _ := strings.Cut(value, ".")
+	return len(cents) >= placesOfCents && strings.Trim(cents, "0") == ""
 }
 
 // endsInCents finds the fraction of an amount that is no plain number, such as "19,99 €" or "$1,299.50".
@@ -344,11 +355,17 @@ var endsInCents = regexp.MustCompile(`\d[.,](?:[1-9]\d?|0[1-9])\D*$`)
 func checkWhole(field, value string) error {
 	if !strings.ContainsFunc(value, func(c rune) bool { return c < '0' || c > '9' }) {
 		return nil
+	} else if hasZeroCents(value) {
+		return needsScale(field, "is written with places for cents")
 	}
 	value = strings.TrimFunc(value, func(c rune) bool { return c != '.' && (c < '0' || c > '9') })
 	if amount, isNumber := intake.ParseDecimal(value); isNumber && amount.IsWhole() || !isNumber && !endsInCents.MatchString(value) {
 		return nil
 	}
-	return fmt.Errorf("%s has a fraction, so the whole column may be in a larger unit than live events send. "+
-		"Pass --scale %[1]s=N to move the point N places to the right in all these files; 2 reads 19.99 as 1999 and 500 as 50000", field)
+	return needsScale(field, "has a fraction")
+}
+
+func needsScale(field, sign string) error {
+	return fmt.Errorf("%s %s, so the whole column may be in a larger unit than live events send. Pass --scale %[1]s=N to move "+
+		"the point N places to the right in all these files; 2 reads 19.99 as 1999 and 500 as 50000, and 0 keeps the unit", field, sign)
 }

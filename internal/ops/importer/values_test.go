@@ -77,7 +77,7 @@ func TestValuesAreReadAsLiveEventsMeanThem(t *testing.T) {
 		"a decimal key":   {content: parquetRow(t, "card", decimal(10), int64(42_0000000000)), want: line("a", `"card":42`)},
 		"a decimal label": {content: parquetRow(t, "country", decimal(2), int64(826_00)), want: line("a", `"country":"826"`)},
 		"a decimal amount, beside text with points": {
-			content: parquetRow(t, "amount", decimal(3), int64(250_000)), reading: germanPoints, want: line("a", `"amount":250`),
+			content: parquetRow(t, "amount", decimal(3), int64(250_000)), reading: germanPoints.scaled(0), want: line("a", `"amount":250`),
 		},
 		"keys that are numbers": {
 			content: "id,type,time,card\n7.0,auth,NOW,43.00\n", reading: Reading{AsNumber: []string{"id", "Card"}}, want: line("7", `"card":43`),
@@ -128,7 +128,7 @@ func TestDoubtfulValuesStoreNothing(t *testing.T) {
 		{content: amounts + "b,refund,never,\"19,99\"\n", want: "--scale amount=N"},
 		{content: amounts + "b,auth,NOW,\"1,299.50\"\n", want: "--thousands"},
 		{content: amounts + "b,auth,NOW,250.000\nc,auth,NOW,1250.000\n", reading: germanPoints, want: "can't be --thousands"},
-		{content: line("a", `"amount":500.00`) + line("b", `"amount":"19.99"`), want: "--scale amount=N"},
+		{content: line("a", `"amount":500.0`) + line("b", `"amount":"19.99"`), want: "--scale amount=N"},
 		{content: parquetRow(t, "amount", decimal(3), int64(250_125)), reading: germanPoints, want: "--scale amount=N"},
 		{content: parquetRow(t, "amount", parquet.Leaf(parquet.FloatType), float32(200_000.01)), reading: inCents, want: "hold exactly"},
 		{content: amounts, reading: Reading{Scale: map[string]int{"card": 2}}, want: "type integer"},
@@ -170,9 +170,9 @@ func TestOneFractionRefusesItsWholeColumn(t *testing.T) {
 	var text strings.Builder
 	text.WriteString("id,type,time,amount\n")
 	for i := range rows {
-		fmt.Fprintf(&text, "e%d,auth,%s,500.00\n", i, stamp)
+		fmt.Fprintf(&text, "e%d,auth,%s,500.0\n", i, stamp)
 	}
-	for last, want := range map[string]int{"19.99": 0, "19.00": rows + 1} {
+	for last, want := range map[string]int{"19.99": 0, "19.0": rows + 1} {
 		for _, piped := range []bool{false, true} {
 			c, content := historytest.Start(t, "secret"), text.String()+"last,auth,"+stamp+","+last
 			o := optionsFor(t, c, content)

@@ -57,7 +57,7 @@ func (in *Input) open(o Options, how reading) (_ *File, err error) {
 	}
 	f.folders = withValues(f.inPath)
 	if o.Type != "" && !hasFolder(f.folders, Type) {
-		f.folders = append(f.folders, Folder{Column{"type", Type, String}, o.Type})
+		f.folders = append(f.folders, Folder{Column{Name: "type", Role: Type, Form: String}, o.Type})
 	}
 	o.Folders = f.folders
 	if f.rows, err = f.detect(raw, o); err != nil {

@@ -88,6 +88,9 @@ func openParquet(in io.Reader, read *atomic.Int64, o Options) (_ rowReader, err 
 			return nil, fmt.Errorf("the column %q %w", column.Name, err)
 		}
 		column.Form = formOf(leaf.Node.Type())
+		if decimal, isDecimal := logicalType(leaf.Node.Type()).(*format.DecimalType); isDecimal {
+			column.Places = int(decimal.Scale)
+		}
 		render := rendererFor(leaf.Node.Type(), o.Scale[column.Role])
 		if leaf.Node.Type().Kind() == parquet.Int96 && int96IsUTC(file, column.Name) {
 			render = renderUTCInt96

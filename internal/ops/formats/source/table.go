@@ -36,6 +36,8 @@ type Column struct {
 	Name string // as in the file
 	Role Role
 	Form Form
+	// Places are those after the point of a Parquet decimal. Its cells leave out the zeros at their end.
+	Places int
 }
 
 // A Form says what a file tells of a column's values.
