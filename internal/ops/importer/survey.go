@@ -329,11 +329,12 @@ func surveyCell(c *column, cell string) error {
 		return nil
 	}
 	value, err := c.value(cell)
-	if errors.Is(err, spelling.ErrMarks) {
+	switch {
+	case errors.Is(err, spelling.ErrMarks):
 		return fmt.Errorf("column %q: %w", c.Name, err)
-	} else if c.scaled {
+	case c.scaled:
 		return nil
-	} else if c.Places >= placesOfCents && value != "" {
+	case c.Places >= placesOfCents && value != "":
 		return needsScale(c.cells.Name, "is a decimal with places for cents")
 	}
 	return checkWhole(c.cells.Name, value)
