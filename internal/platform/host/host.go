@@ -14,7 +14,7 @@ const (
 	Stream
 	// Batch jobs are long, run few at a time, and give way to everything else.
 	Batch
-	// Pressing jobs would be Stream jobs, but are so late that requests suffer for it. A few at a time compete as their equals.
+	// Pressing jobs would be Stream jobs, but are so late that requests suffer for it. They have more threads, and never rest for the loop.
 	Pressing
 )
 

@@ -62,3 +62,17 @@ func TestACandidateThatGivesWayLosesItsCoreToOneThatDoesNot(t *testing.T) {
 		t.Errorf("the first has %v, the later %v, and the one that gives way %v", first.own, later.own, extra.own)
 	}
 }
+
+func TestSpareCoresAreThoseThatOnlyCandidatesWhoGiveWayWant(t *testing.T) {
+	a := allotter{cores: []int{0, 1, 2, 3, 4, 5}}
+	candidates := []*candidate{{wants: 1, givesWay: true}, {wants: 0.01}}
+	for want := 3; want >= -1; want-- {
+		candidates = append(candidates, &candidate{wants: 0.5})
+		if a.allot(candidates, 0); a.spare(candidates, 0) != want {
+			t.Errorf("with %d candidates, %d cores are spare, want %d", len(candidates), a.spare(candidates, 0), want)
+		}
+	}
+	if a.pausedUntil = time.Second; a.spare(candidates, 0) != plenty {
+		t.Error("cores count as scarce while none is given out")
+	}
+}

@@ -15,8 +15,7 @@ const (
 	Prompt Class = iota
 	// Ordinary threads get an equal share.
 	Ordinary
-	// Low threads displace no other when they wake, and are meant to Yield often. They have no lower share of a core:
-	// each collection of garbage stops the whole process until every thread has had a turn.
+	// Low threads displace no other when they wake, get a quarter of an ordinary share, and are meant to Yield often.
 	Low
 	// Borrowing threads are Low ones that may also run on the cores of goroutines that GiveWay. They get those while the owner polls.
 	Borrowing

@@ -20,8 +20,18 @@ func TestWorkersComeOnDutyAtOnceAndGoOffAfterAWhile(t *testing.T) {
 			now += time.Millisecond
 			d.note(time.Duration(step.load*float64(time.Millisecond)), now)
 		}
-		if d.count() != step.want {
-			t.Errorf("after %v at a load of %v, %d are on duty, want %d", step.span, step.load, d.count(), step.want)
+		if d.count(mostWorkers) != step.want {
+			t.Errorf("after %v at a load of %v, %d are on duty, want %d", step.span, step.load, d.count(mostWorkers), step.want)
+		}
+	}
+}
+
+func TestAtMostOneWorkerIsOnDutyWithoutACoreOfItsOwn(t *testing.T) {
+	var d duty
+	d.note(3*time.Second, time.Second)
+	for spareCores, want := range map[int]int{-2: 1, -1: 1, 0: 2, 1: 3, 2: 4, 3: 4} {
+		if got := d.count(spareCores); got != want {
+			t.Errorf("with %d spare cores, %d are on duty, want %d", spareCores, got, want)
 		}
 	}
 }

@@ -40,19 +40,20 @@ func TestADescriptorIsReportedWhileItIsWatchedAndReadable(t *testing.T) {
 	}
 }
 
-func TestBackgroundJobsDisplaceNobodyAndKeepTheirShare(t *testing.T) {
+func TestBackgroundJobsDisplaceNobodyAndHaveAQuarterOfAShare(t *testing.T) {
 	l := startLoop(t, 1)
 	own, err := unix.SchedGetAttr(0, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
-	for priority, want := range map[host.Priority]uint32{host.Urgent: unix.SCHED_NORMAL, host.Stream: unix.SCHED_BATCH, host.Batch: unix.SCHED_BATCH} {
+	ordinary, low := unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: own.Nice}, unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: min(own.Nice+6, 19)}
+	for priority, want := range map[host.Priority]unix.SchedAttr{host.Urgent: ordinary, host.Stream: low, host.Batch: low, host.Pressing: low} {
 		found := make(chan *unix.SchedAttr)
 		l.Go(priority, func() {
 			attr, _ := unix.SchedGetAttr(0, 0)
 			found <- attr
 		})
-		if attr := <-found; attr.Policy != want || attr.Nice != own.Nice {
+		if attr := <-found; attr.Policy != want.Policy || attr.Nice != want.Nice {
 			t.Errorf("a job of priority %d ran with %+v", priority, attr)
 		}
 	}
