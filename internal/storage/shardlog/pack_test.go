@@ -31,6 +31,8 @@ func (testCodec) Pack(dst []byte, keys []uint64, entries []Entry) ([]byte, []uin
 	return dst, keys
 }
 
+func (c testCodec) Paced(func()) Codec { return c }
+
 func (c testCodec) Keys(keys []uint64, block []byte) ([]uint64, error) {
 	err := c.Unpack(block, func(e Entry) { keys = append(keys, xxhash.Sum64(e.Data)) })
 	return keys, err

@@ -22,6 +22,8 @@ type Codec interface {
 	Keys(keys []uint64, block []byte) ([]uint64, error)
 	// Unpack visits a block's entries, without their indexes.
 	Unpack(block []byte, visit func(Entry)) error
+	// Paced returns the same codec for a background job. Its Pack and Unpack call pace between steps of about 100 µs.
+	Paced(pace func()) Codec
 }
 
 const (
@@ -144,11 +146,12 @@ func (w *segmentWriter) encodeBlock(pace func()) {
 	for r := codec.NewReader(w.encoded); r.Len() > 0; {
 		w.entries = append(w.entries, readEntry(&r, w.first+uint64(len(w.entries))))
 	}
+	paced := w.log.options.Codec.Paced(pace)
 	w.beginBlock(kindColumns)
 	w.block = binary.LittleEndian.AppendUint32(w.block, vfs.Checksum(0, w.encoded))
-	w.block, w.spanKeys = w.log.options.Codec.Pack(w.block, w.spanKeys, w.entries)
+	w.block, w.spanKeys = paced.Pack(w.block, w.spanKeys, w.entries)
 	pace()
-	_, again, err := entriesOf(w.block[frame.HeaderSize:], w.log.options.Codec, &w.checked)
+	_, again, err := entriesOf(w.block[frame.HeaderSize:], paced, &w.checked)
 	if err != nil || !bytes.Equal(again, w.encoded) {
 		w.beginBlock(kindCompressed)
 		w.block = appendS2(w.block, w.encoded)

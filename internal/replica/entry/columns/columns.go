@@ -49,10 +49,31 @@ const (
 const mostInColumn = 32 << 20
 
 // A Codec is the shardlog.Codec of a data shard.
-type Codec struct{ hasher *event.Hasher }
+type Codec struct {
+	hasher *event.Hasher
+	pace   func()
+}
 
 // New returns the codec of the cluster that has this hasher. No other can unpack its blocks.
-func New(hasher *event.Hasher) Codec { return Codec{hasher} }
+func New(hasher *event.Hasher) Codec { return Codec{hasher, func() {}} }
+
+// Paced implements shardlog.Codec.
+func (c Codec) Paced(pace func()) shardlog.Codec { return Codec{c.hasher, pace} }
+
+// Packing rowsPerStep takes up to 100 µs, and unpacking them less.
+const rowsPerStep = 128
+
+// steps divide a block's rows, since one entry may have thousands.
+type steps struct {
+	pace func()
+	rows int
+}
+
+func (s *steps) noteRow() {
+	if s.rows++; s.rows%rowsPerStep == 0 {
+		s.pace()
+	}
+}
 
 // Key returns what a log's index has for the identifier with this mark, which is from event.Marker.Mark.
 func Key(mark event.Hash) uint64 { return mark.Hi }
@@ -70,6 +91,7 @@ func (c Codec) Pack(dst []byte, keys []uint64, entries []shardlog.Entry) ([]byte
 	p := packers.Get().(*packer)
 	defer packers.Put(p)
 	p.reset()
+	p.steps = steps{pace: c.pace}
 	for _, e := range entries {
 		p.addEntry(e)
 	}
@@ -111,6 +133,7 @@ func (c Codec) Unpack(block []byte, visit func(shardlog.Entry)) error {
 	if err := u.reset(c.hasher, block); err != nil {
 		return err
 	}
+	u.steps = steps{pace: c.pace}
 	for u.columns[entryColumn].Len() > 0 {
 		e := u.nextEntry()
 		if err := u.err(); err != nil {

@@ -11,6 +11,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/storage/shardlog"
+	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -155,4 +156,15 @@ func FuzzCodec(f *testing.F) {
 			t.Error("other entries came back, and", err)
 		}
 	})
+}
+
+func TestAPacedCodecGoesThroughOneLargeEntryInSteps(t *testing.T) {
+	s, paces := newSender(false), 0
+	entries := []shardlog.Entry{{Data: s.entry()}}
+	paced := New(hasher).Paced(func() { paces++ })
+	block, _ := paced.Pack(nil, nil, entries)
+	must.Succeed(t, paced.Unpack(block, func(shardlog.Entry) {}))
+	if want := 2 * (s.sent / rowsPerStep); paces != want || want == 0 {
+		t.Errorf("packing and unpacking %d rows had %d pauses, want %d", s.sent, paces, want)
+	}
 }

@@ -20,6 +20,7 @@ const rowless = 0
 type packer struct {
 	columns [columnCount][]byte
 	huffman huff0.Scratch
+	steps   steps
 
 	sources      list[source]
 	frameNumbers []uint64 // the latest of each source
@@ -93,6 +94,7 @@ func (p *packer) addRows(rows []byte) {
 			break
 		}
 		p.addRow(&row)
+		p.steps.noteRow()
 		rows = rows[size:]
 	}
 	p.putUvarint(rowCountColumn, count)

@@ -19,6 +19,7 @@ type unpacker struct {
 	columns  [columnCount]codec.Reader
 	expanded [columnCount][]byte
 	huffman  huff0.Scratch
+	steps    steps
 
 	frames      []entry.Frame // the latest of each source
 	shapes      []shape
@@ -117,6 +118,7 @@ func (u *unpacker) appendRows(dst []byte) []byte {
 		u.readValues()
 		u.event = p.Join(u.event[:0])
 		dst = event.AppendRow(dst, s.flags, s.groups, u.event)
+		u.steps.noteRow()
 	}
 	return dst
 }
