@@ -41,7 +41,7 @@ func (c *proxyCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := limitProcess(c.Cores, int64(c.Memory)); err != nil {
+	if _, err := limitProcess(c.Cores, int64(c.Memory), 0); err != nil {
 		return err
 	}
 	log, lines := c.openLog()

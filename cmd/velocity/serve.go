@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -101,7 +102,7 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 	if config.Map, err = c.firstMap(event.NewHasher(config.Secret).Fingerprint()); err != nil {
 		return err
 	}
-	if config.Memory, err = c.limitResources(); err != nil {
+	if config.Memory, config.Warm, err = c.limitResources(); err != nil {
 		return err
 	}
 	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE) // credentials reload by themselves, and a lost log ends nothing
@@ -173,30 +174,45 @@ func (c *serveCommand) definitions() (*feature.Set, error) {
 	return featurefile.Parse(c.Features, text)
 }
 
-// limitResources holds the process to its cores and memory, and returns the latter.
-func (c *serveCommand) limitResources() (int64, error) {
+// limitResources holds the process to its cores and memory, and returns the latter with the channel of machine.LimitMemory.
+func (c *serveCommand) limitResources() (memory int64, warm <-chan struct{}, err error) {
 	if c.CPUs != "" {
 		cpus, err := machine.ParseCPUs(c.CPUs)
 		if err == nil {
 			err = machine.Pin(cpus)
 		}
 		if err != nil {
-			return 0, err
+			return 0, nil, err
 		}
 	}
-	memory := cmp.Or(int64(c.Memory), machine.Memory()/2)
-	return memory, limitProcess(c.Cores, memory)
+	memory = cmp.Or(int64(c.Memory), machine.Memory()/2)
+	// A node that has stored much is about to be busy. One that has stored little, as on a laptop, shouldn't take gigabytes.
+	warm, err = limitProcess(c.Cores, memory, folderSize(c.DataDir))
+	return memory, warm, err
 }
 
-// limitProcess sizes the threads for some cores, unless that is zero, and bounds the memory.
-func limitProcess(cores int, memory int64) error {
+// folderSize passes over whatever it can't read. The node reports that when it opens the folder.
+func folderSize(dir string) (bytes int64) {
+	_ = fs.WalkDir(os.DirFS(dir), ".", func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil {
+			if info, err := entry.Info(); err == nil {
+				bytes += info.Size()
+			}
+		}
+		return nil
+	})
+	return bytes
+}
+
+// limitProcess sizes the threads for some cores, unless that is zero, and bounds the memory as machine.LimitMemory does.
+func limitProcess(cores int, memory, firstRoom int64) (warm <-chan struct{}, err error) {
 	if memory < machine.LeastMemory {
-		return fmt.Errorf("--memory is %v, and must be at least %v", byteSize(memory), byteSize(machine.LeastMemory))
+		return nil, fmt.Errorf("--memory is %v, and must be at least %v", byteSize(memory), byteSize(machine.LeastMemory))
 	}
 	if cores > 0 {
 		runtime.GOMAXPROCS(cores)
 	}
-	machine.LimitMemory(memory)
+	warm = machine.LimitMemory(memory, firstRoom)
 	thread.AllotCores()
-	return nil
+	return warm, nil
 }

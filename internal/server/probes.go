@@ -9,7 +9,7 @@ import (
 
 // ready reports that the node has caught up and serves.
 func (s *server) ready() bool {
-	ready := s.takesCalls() && s.operator.Ready()
+	ready := s.takesCalls() && s.isWarm() && s.operator.Ready()
 	if ready {
 		s.wasReady.Store(true)
 	}
@@ -20,6 +20,15 @@ func (s *server) ready() bool {
 // A node that has just started sees no majority either, and must not let a rolling restart go on.
 func (s *server) routable() bool {
 	return s.ready() || s.wasReady.Load() && s.takesCalls() && s.operator.Stranded()
+}
+
+func (s *server) isWarm() bool {
+	select {
+	case <-s.Warm:
+		return true
+	default:
+		return s.Warm == nil
+	}
 }
 
 func (s *server) takesCalls() bool {

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -51,4 +52,25 @@ func TestANodeWhoseLogIsNotReadStillServes(t *testing.T) {
 	caller := adminOf(c, 0).after(t, adminOf(c, 0))
 	caller.expect(t, eventsPath, "{]", http.StatusBadRequest)
 	caller.expect(t, eventsPath, anEvent, http.StatusOK)
+}
+
+func TestANodeThatHasStoredMuchIsReadyOnlyWithRoomForGarbage(t *testing.T) {
+	t.Parallel()
+	const memory = 768 << 20
+	c := devtest.Start(t, devcluster.Options{Nodes: 1, Memory: memory})
+	n, caller := c.Nodes[0], adminOf(c, 0)
+	goal := func() float64 {
+		_, text, _ := strings.Cut(caller.expect(t, "/metrics", "", http.StatusOK), "\ngo_memstats_next_gc_bytes ")
+		return must.Get(strconv.ParseFloat(strings.Fields(text)[0], 64))
+	}
+	if got := goal(); got > memory/5 {
+		t.Errorf("a new node collects at %.0f bytes", got)
+	}
+	padding := filepath.Join(n.DataDir, "padding")
+	must.Succeed(t, errors.Join(os.WriteFile(padding, nil, 0o600), os.Truncate(padding, memory)))
+	devtest.Restart(t, n)
+	caller.expect(t, "/readyz", "", http.StatusOK)
+	if got := goal(); got < memory/5 || got > memory/2 {
+		t.Errorf("after a restart it collects at %.0f bytes", got)
+	}
 }

@@ -56,7 +56,10 @@ type Config struct {
 	Insecure     bool                  // allows listening beyond loopback without Credentials
 	AllowedHosts []string
 
-	Memory         int64
+	Memory int64
+	// Warm, unless it is nil, closes once the heap has room for the first load. The node isn't ready before.
+	Warm <-chan struct{}
+
 	CloseAfter     time.Duration
 	RecomputeEvery time.Duration
 	ReplaceAfter   time.Duration

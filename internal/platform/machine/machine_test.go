@@ -28,7 +28,7 @@ func TestMemoryIsPlausible(t *testing.T) {
 
 func TestTheLimitMakesRoomForLiveDataAndComesBack(t *testing.T) {
 	t.Setenv("GOMEMLIMIT", "")
-	LimitMemory(LeastMemory)
+	<-LimitMemory(LeastMemory, LeastMemory)
 	collectUntil := func(wanted func(limit int64) bool) {
 		for range 10_000 {
 			runtime.GC()
@@ -87,6 +87,7 @@ func TestReplicasWithTheMostRoomCollectAtDifferentMoments(t *testing.T) {
 	moments := map[int64]bool{}
 	for range 100 {
 		r := room{least: 1 << 20, most: most}
+		r.resize(0, 0, 0)
 		r.resize(live, most, time.Second)
 		spare := r.spare(live)
 		moments[spare>>24] = true
@@ -96,5 +97,38 @@ func TestReplicasWithTheMostRoomCollectAtDifferentMoments(t *testing.T) {
 	}
 	if len(moments) < 5 {
 		t.Errorf("they collect at only %d moments", len(moments))
+	}
+}
+
+func TestTheFirstRoomIsTouchedAndKeepsWithinTheMost(t *testing.T) {
+	for first, want := range map[int64]int64{300 << 20: 300 << 20, 8 << 30: 1 << 30} {
+		r := room{least: 100 << 20, first: first, most: 1 << 30}
+		if added := r.resize(1<<20, 0, 0); added != want || r.bytes != want {
+			t.Errorf("asked for %d bytes, it touched %d of %d", first, added, r.bytes)
+		}
+		if added := r.resize(20<<20, 30<<20, 5*time.Second); added != 0 || r.bytes != want {
+			t.Errorf("the first collection changed the room from %d to %d bytes", want, r.bytes)
+		}
+	}
+}
+
+func TestTheRoomGivesWayToTheTables(t *testing.T) {
+	const bound, live = 3 << 30, 100 << 20
+	r := room{least: 100 << 20, first: bound}
+	for _, left := range []int64{2 << 30, 1 << 30, 300 << 20, 2 << 30} {
+		r.most = mostRoom(bound, left)
+		r.resize(live, 1<<30, time.Second)
+		if r.bytes > left || r.bytes > bound/3 || r.bytes < min(left/4*3, bound/3) {
+			t.Errorf("with %d bytes left by the tables, the room has %d", left, r.bytes)
+		}
+	}
+}
+
+func TestARoomThatFollowsTheTablesByALittleIsNotTouchedAgain(t *testing.T) {
+	r := room{least: 100 << 20, first: 1 << 30, most: 600 << 20}
+	r.resize(0, 0, 0)
+	r.most += 10 << 20
+	if added := r.resize(100<<20, 500<<20, time.Second); added != 0 || r.bytes != r.most {
+		t.Errorf("it touched %d bytes of %d", added, r.bytes)
 	}
 }
