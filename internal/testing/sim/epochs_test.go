@@ -186,3 +186,48 @@ func TestRuleALostMapThatArrivesBetweenAResumeAndItsEpochIsFlagged(t *testing.T)
 		}
 	}
 }
+
+// A change that came first would take a lost map's version, and the epoch would then vouch for that map.
+func TestRuleNoChangeComesBetweenAResumeAndItsEpoch(t *testing.T) {
+	t.Parallel()
+	h, _ := loseAChangeOfFeatures(t)
+	resumedFrom := h.newestMap().Version
+	for i, m := range h.machines { // the epoch waits for the time
+		m.host.SetClockOffset(time.Duration(i) * time.Minute)
+	}
+	for range 10 {
+		h.makeMaps(1)
+	}
+	for _, m := range h.machines {
+		m.host.SetClockOffset(0)
+	}
+	if h.Run(5 * time.Second); h.newestMap().Epochs.Latest().From != resumedFrom {
+		t.Errorf("it resumed from map %d, and has the epochs %+v", resumedFrom, h.newestMap().Epochs)
+	}
+}
+
+// While the control shard has yet to resume, a lost map reaches the leader of another shard, and no other node.
+func TestRuleDefinitionsThatAShardLoggedFromALostMapAreReplaced(t *testing.T) {
+	t.Parallel()
+	w := settledWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 6, Shards: 2, Risks: true})
+	h, copies := &twoHistories{world: w, t: t, first: w.newestMap().Features}, w.snapshots()
+	h.declareLabels("lost")
+	h.declareLabels("lost", "again")
+	lost, late := w.newestMap(), w.controlSeats()[2]
+	w.swapDisks(w.machines, copies)
+	w.replaceCallers()
+	late.kill()
+	w.startAndAwait(w.apart())
+	leader := w.machines[w.apart()[0].node.Replica(1).Leader()-1]
+	release := w.network.hinderKind(hindrance{from: leader, kind: otherItem})
+	leader.receiveMap(lost)
+	w.Run(time.Second)
+	late.start()
+	w.mustAwait("the meeting", w.ledger.hasMetFork)
+	release()
+	w.Run(5 * time.Second)
+	w.salvageAllForkedFrom(late)
+	h.declareLabels("later")
+	h.storeMany("late", 5)
+	h.mustEndFlagged()
+}
