@@ -194,7 +194,8 @@ func (s *server) dialPeer(ctx context.Context, id cluster.NodeID, prompt bool) (
 	answer, err := s.dialMember(ctx, hello)
 	if errors.Is(err, link.ErrRemoved) {
 		s.node.NoteRemoved()
-	} else if errors.Is(err, cluster.ErrForked) {
+	}
+	if errors.Is(errors.Join(err, answer.Passed), cluster.ErrForked) {
 		s.node.NoteFork(peer.Name)
 	}
 	if err != nil {

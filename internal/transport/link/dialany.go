@@ -12,6 +12,8 @@ type Answer struct {
 	Conn    *Conn
 	Welcome *Welcome
 	Addr    string
+	// Passed has the errors of the addresses that failed first. Another node may have refused there.
+	Passed error
 }
 
 // DialAny connects to a node at the first of its addresses to answer. There must be at least one.
@@ -27,7 +29,7 @@ func DialAny(ctx context.Context, addrs []string, config *tls.Config, hello Hell
 			return
 		}
 		select {
-		case answers <- Answer{conn, welcome, addr}:
+		case answers <- Answer{Conn: conn, Welcome: welcome, Addr: addr}:
 		case <-ctx.Done():
 			conn.Close()
 			failures <- ctx.Err()
@@ -42,6 +44,7 @@ func DialAny(ctx context.Context, addrs []string, config *tls.Config, hello Hell
 		}
 		select {
 		case answer := <-answers:
+			answer.Passed = all
 			return answer, nil
 		case err := <-failures:
 			if all, failed = errors.Join(all, err), failed+1; failed == len(addrs) {
