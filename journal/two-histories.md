@@ -1,5 +1,7 @@
 # Telling two histories of a shard apart
 
+What this says of lost maps has been replaced by [epochs](epochs.md).
+
 **Problem.** A shard that resumes from older copies issues terms, indexes, incarnations and versions again. Raft knows two logs for the same by term and index alone.
 So a node that returned on a newer disk never got its seat, its erasures were lost, and its log couldn't be handed back.
 
