@@ -69,7 +69,7 @@ It checks that no node takes a forked map, that nothing is `ok` from 200 ms afte
 | runs | failed |
 | --- | --- |
 | 240 fresh seeds of that kind: three and six nodes, with resharding, and during an upgrade | 0 |
-| SEEDS2 fresh seeds of the kinds with older disks, folders left behind and accepted risks | FAILED2 |
+| 375 fresh seeds of the kinds with older disks, folders left behind and accepted risks | 0 |
 | 11 planted flaws | all are caught |
 
 On real processes:

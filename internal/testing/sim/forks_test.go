@@ -126,7 +126,6 @@ func TestAShardThatBothHistoriesAddedIsNotSpliced(t *testing.T) {
 	h.mustHave(70)
 }
 
-// If the cluster has made no change since, it takes the lost map, and so retires the shard.
 func TestALostMapThatRetiredALiveShardCostsNoEvents(t *testing.T) {
 	t.Parallel()
 	for changes := range 2 {
