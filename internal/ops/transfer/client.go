@@ -52,7 +52,7 @@ type Selection struct {
 // Copies may repeat. The event is valid only during visit.
 func (c Client) Events(ctx context.Context, from Replica, which Selection, visit func(*event.Event) error) error {
 	var e event.Event
-	path := fmt.Sprintf("events?shard=%d&node=%d&id_prefix=%s&guests=%t&renewed_in=%d&arrived=%t",
+	path := fmt.Sprintf("events?shard=%d&node=%d&id_prefix=%s&guests=%t&renewed_in=%d&arrived=%t&"+readsMarksQuery,
 		from.Shard, from.Node, url.QueryEscape(which.IDPrefix), which.Guests, which.RenewedIn, which.Arrived)
 	return c.stream(ctx, path, nil, func(record []byte) error {
 		if err := e.Decode(record); err != nil {

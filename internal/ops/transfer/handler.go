@@ -19,6 +19,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/region"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/rpc"
@@ -73,12 +74,12 @@ func NewHandler(self cluster.NodeID, node Node, source current.Source, peers rpc
 	h := &handler{self, node, source, peers, changer, room, semaphore.NewWeighted(room), make(chan struct{}, concurrentQuestions)}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+Prefix+"cluster", h.describe)
-	mux.HandleFunc("GET "+Prefix+"events", h.stream(h.events))
+	mux.HandleFunc("GET "+Prefix+"events", h.forReadersOfStamps(h.stream(h.events)))
 	mux.HandleFunc("GET "+Prefix+"expired", h.stream(h.expired))
 	mux.HandleFunc("GET "+Prefix+"buckets", h.stream(h.buckets))
 	mux.HandleFunc("POST "+Prefix+"buckets", h.stream(h.buckets))
 	mux.HandleFunc("POST "+Prefix+"events", h.load)
-	mux.HandleFunc("GET "+Prefix+"tail", h.fromAnyReplica(h.tail))
+	mux.HandleFunc("GET "+Prefix+"tail", h.forReadersOfStamps(h.fromAnyReplica(h.tail)))
 	mux.HandleFunc("GET "+Prefix+"log-end", h.fromAnyReplica(h.logEnd))
 	mux.HandleFunc("POST "+Prefix+"outranked", h.fromAnyReplica(h.outranked))
 	mux.HandleFunc("GET "+Prefix+"tombstones", h.tombstones)
@@ -98,6 +99,24 @@ func (h *handler) describe(w http.ResponseWriter, r *http.Request) {
 		current.WriteUnavailable(w, err)
 	} else {
 		httpapi.WriteValue(w, view)
+	}
+}
+
+// readsMarksQuery tells a node that a command can read the stamp of an imported row. Those of 0.5 can't.
+const readsMarksQuery = "imported"
+
+// forReadersOfStamps refuses a command of 0.5 that asks for stamped events, once the cluster marks imported rows.
+// The status is 403, since that release's backup goes on trying after any other.
+func (h *handler) forReadersOfStamps(serve http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		query := r.URL.Query()
+		stamped := r.URL.Path == Prefix+"tail" || query.Get("arrived") == "true"
+		if stamped && h.node.Map().Active >= version.Third && !query.Has(readsMarksQuery) {
+			httpapi.WriteError(w, http.StatusForbidden, "forbidden",
+				"this command is of an earlier release, and can't read what the cluster stores since its upgrade was finished; use the nodes' release")
+			return
+		}
+		serve(w, r)
 	}
 }
 

@@ -16,7 +16,8 @@ import (
 // Tail visits a shard's own events after an entry of its log, and those that may lack a home. It stops after about so many bytes.
 // The event is valid only during visit.
 func (c Client) Tail(ctx context.Context, from AnyReplica, q inspect.TailQuery, visit func(*event.Event) error) (end inspect.TailEnd, _ error) {
-	path := fmt.Sprintf("tail?shard=%d&turn=%d&after=%d&entries=%d&bytes=%d&renewed_in=%d", from.Shard, from.Turn, q.After, q.Entries, q.Bytes, q.RenewedIn)
+	path := fmt.Sprintf("tail?shard=%d&turn=%d&after=%d&entries=%d&bytes=%d&renewed_in=%d&"+readsMarksQuery,
+		from.Shard, from.Turn, q.After, q.Entries, q.Bytes, q.RenewedIn)
 	var e event.Event
 	eventsEnded := false
 	err := c.stream(ctx, path, nil, func(record []byte) error {
