@@ -51,7 +51,7 @@ The prototype passed its 1,000 seeds, and so did the first full version. A secon
 | A file's latest round says whether it has events from within a break | Found by reading: a file can mix those with later ones | A file is read if its earliest event is from before the break's end |
 | Any map of version 3 that lists no breaks is an upgraded one | A cluster that was still being founded got an extra map, which upset three scenarios | It waits for the cluster's id |
 
-The second test's other failures were regions that had lost the mark with their backup, and so took themselves for active. No backup can show those a promotion.
+The second test's other failures were regions that had lost the mark with their backup, and so took themselves for active. That takes [a lease](lease.md).
 
 ## Checks
 

@@ -35,6 +35,8 @@ type (
 	backupCommand struct {
 		backupFlags
 		New bool `env:"-" help:"Begin again where this cluster's backup has been deleted."`
+		// Off by default: see region.Lease for what it gains and costs, and journal/lease.md.
+		Lease string `env:"-" placeholder:"URL" help:"With --follow: the cluster stores events only while it holds a lease there, so that a forced promotion stops it. Use a store in a third region."`
 	}
 	restoreCommand struct{ backupFlags }
 )
@@ -114,6 +116,27 @@ func (c *backupCommand) watch(ctx context.Context, log *slog.Logger) (stop func(
 	return l.Watch(ctx), nil
 }
 
+// keepLease starts before the backup connects too.
+func (c *backupCommand) keepLease(ctx context.Context, log *slog.Logger) (stop func(), err error) {
+	switch {
+	case c.Lease == backup.NoLease:
+		return nil, errors.New(`to turn the lease off, leave out --lease here, and run "velocity promote --yes --lease off"`)
+	case c.Lease != "" && !c.Follow:
+		return nil, errors.New("--lease needs --follow, since the cluster refuses events 15 s after the last renewal")
+	case !c.Follow:
+		return func() {}, nil
+	case c.Lease != "":
+		if _, err := objects.Open(c.Lease); err != nil {
+			return nil, err
+		}
+	}
+	k := backup.LeaseKeeper{URL: c.Lease, Open: objects.Open, Log: log}
+	if k.Cluster, err = c.unprovenSender(); err != nil {
+		return nil, err
+	}
+	return k.Keep(ctx), nil
+}
+
 func (c *backupCommand) Run(ctx context.Context) error {
 	log, queue := c.openLog()
 	defer queue.Close()
@@ -122,6 +145,11 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer stopWatching()
+	stopRenewing, err := c.keepLease(ctx, log)
+	if err != nil {
+		return err
+	}
+	defer stopRenewing()
 	o, _, err := c.options(ctx, log, prometheus.GaugeOpts{
 		Name: "velocity_backup_as_of_timestamp_seconds", Help: "The backup has every event that the cluster had by then.",
 	})

@@ -24,6 +24,7 @@ type demoteCommand struct {
 type promoteCommand struct {
 	Yes    bool   `env:"-" help:"Go on without a final backup. Stop the source first, or callers must no longer reach it."`
 	Backup string `env:"-" placeholder:"URL" help:"Where this machine finds the source's backup. The default is where it was last restored from."`
+	Lease  string `env:"-" placeholder:"URL" help:"Where this machine finds the lease, or off to go on without one. The default is where the source had it."`
 	clusterFlags
 	reportFlags
 }
@@ -38,6 +39,8 @@ Examples:
 
 func (*promoteCommand) Help() string {
 	return `It leaves a mark in the source's backup, so for S3 set the usual AWS_ variables. A source whose "velocity backup" sees the mark demotes itself. Unless this cluster is the first to claim a final backup that it has restored, it needs --yes. Values whose windows reach into the gap are then stale until the source's final backup is restored. If the source has rebooted or accepted a risk meanwhile, they stay stale until "velocity accept-loss".
+
+If the source has a lease, this takes it, and with --yes waits up to 16 s for the source's to end.
 
 On the active cluster, --yes is your word that no standby has been promoted. That ends the stale values after an outage of the whole cluster, and makes it forget a standby that you have retired.
 
@@ -96,7 +99,16 @@ func (c *promoteCommand) promote(ctx context.Context) (backup.Promoted, error) {
 	if err != nil {
 		return backup.Promoted{}, err
 	}
-	promotion := backup.Promotion{Cluster: sender, Open: objects.Open, Force: c.Yes}
+	promotion := backup.Promotion{Cluster: sender, Open: objects.Open, Force: c.Yes, Lease: c.Lease, OpenLease: objects.Open}
+	promotion.Wait = func(left time.Duration) {
+		if left > time.Second {
+			fmt.Fprintf(os.Stderr, "The cluster has taken the lease. Waiting %s for the source's to end.\n", left.Round(time.Second))
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(left):
+		}
+	}
 	if c.Backup != "" {
 		promotion.Open = func(string) (objects.Store, error) { return objects.Open(c.Backup) }
 	}
@@ -104,6 +116,9 @@ func (c *promoteCommand) promote(ctx context.Context) (backup.Promoted, error) {
 }
 
 func (c *promoteCommand) Run(ctx context.Context) error {
+	if c.Lease == backup.NoLease && !c.Yes {
+		return errors.New("--lease off needs --yes, as your word that no other cluster takes events")
+	}
 	vouched, err := c.vouch(ctx)
 	if err != nil {
 		return err
@@ -130,6 +145,8 @@ func (c *promoteCommand) Run(ctx context.Context) error {
 
 func withPromotionAdvice(err error) error {
 	switch {
+	case errors.Is(err, backup.ErrLease):
+		return fmt.Errorf(`%w. If it is elsewhere on this machine, pass --lease. If its store is lost, stop the source and add --yes --lease off`, err)
 	case errors.Is(err, backup.ErrUnerased):
 		return fmt.Errorf(`%w. Let "velocity restore" load them here, and run this again. If the backup is lost, add --yes`, err)
 	case errors.As(err, new(backup.UnclaimedError)) && !errors.Is(err, backup.ErrOtherFeatures):
@@ -154,7 +171,9 @@ func printPromotion(p backup.Promoted) {
 	if p.Unerased != "" {
 		fmt.Printf("It lacks the backup's last erasures until \"velocity restore\" has run: %s.\n", p.Unerased)
 	}
-	if p.Changed && !p.Marked {
+	if url := p.Map.Coverage.Lease.URL; url != "" {
+		fmt.Printf("It stores events only while \"velocity backup --follow\" renews its lease at %s.\n", url)
+	} else if p.Changed && !p.Marked {
 		fmt.Println(`No backup was marked. If the source returns, run "velocity demote" on it before callers reach it.`)
 	}
 }

@@ -53,6 +53,9 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		fmt.Print(notice)
 		printSummary(status)
 		printStandby(status.Standby)
+		if status.Lease != "" {
+			fmt.Println("Lease: ", status.Lease)
+		}
 		printGaps(status.Gaps)
 		printNodes(status.Nodes)
 		printPlacement(status.Placement)

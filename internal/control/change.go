@@ -57,6 +57,7 @@ var Kinds = []Kind{
 	{Name: "demote", of: new(Demote), Direct: true, Timed: true},
 	{Name: "promote", of: new(Promote), Direct: true, Timed: true},
 	{Name: "yield", of: new(Yield), Direct: true, Timed: true},
+	{Name: "lease", of: new(SetLease), Direct: true, Timed: true},
 	{Name: "final-backup", of: new(NameFinalBackup), Direct: true},
 	{Name: "own-backup", of: new(NoteBackup), Direct: true},
 	{Name: "standby", of: new(NoteStandby), Direct: true, Timed: true},

@@ -65,6 +65,23 @@ func (c *Promote) Apply(m *cluster.Map, now int64) (*cluster.Map, error) {
 	})
 }
 
+// SetLease says where the cluster's lease is, or with an empty URL that it has none.
+type SetLease struct {
+	Basis
+	URL string `json:"url"`
+}
+
+// Apply implements Change.
+func (c *SetLease) Apply(m *cluster.Map, now int64) (*cluster.Map, error) {
+	return c.changeRole(m, func(t *region.Table) {
+		if c.URL == "" {
+			t.Lease = region.Lease{}
+		} else if c.URL != t.Lease.URL {
+			t.Lease = region.Lease{URL: c.URL, Since: now}
+		}
+	})
+}
+
 // NoteBackup records a place that the cluster is backed up to.
 type NoteBackup struct {
 	Basis

@@ -17,6 +17,7 @@ var ErrStandby = errors.New("this cluster is a standby, and takes events only fr
 
 var (
 	errNewerDefinitions = errors.New("the events were encoded under definitions that this node doesn't have yet")
+	errNoLease          = errors.New("the cluster's lease has ended, so it stores no events; see \"velocity status\"")
 	errImportTimedOut   = errors.New("a shard didn't take its events in time")
 )
 
@@ -39,6 +40,10 @@ func newImporter(n *Node) importer {
 func (n *Node) StartImport(events [][]byte, done func(error)) {
 	if n.wal.NearlyFull() {
 		done(writelog.ErrNearlyFull)
+		return
+	}
+	if m := n.Map(); m.Coverage.Standby == nil && n.lacksLease(m, n.config.Host.Wall()) {
+		done(errNoLease)
 		return
 	}
 	h, agreed, step := n.config.Host, n.agreedTime(), shardHost{n}.OfferSize()

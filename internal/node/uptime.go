@@ -23,9 +23,9 @@ func (n *Node) extendUptime() {
 	}
 }
 
-// tellUptime sends nothing unless the cluster has a standby, which it notes only from cluster version 2.
+// tellUptime sends nothing unless the cluster has a standby or a lease.
 func (n *Node) tellUptime(to cluster.NodeID) {
-	if !n.Map().Coverage.MayBeReplaced() || n.uptime.From == 0 {
+	if !n.Map().Coverage.MayBeReplaced() && n.uptime.Looks[region.LeaseLook] == 0 || n.uptime.From == 0 {
 		return
 	}
 	uptime := n.uptime
@@ -43,7 +43,7 @@ func (n *Node) decodeUptime(text []byte) (take func(), _ error) {
 
 // doubt returns for how long another cluster may have been active, or zero.
 func (n *Node) doubt() time.Duration {
-	if t := &n.Map().Coverage; t.MayBeReplaced() {
+	if t := &n.Map().Coverage; t.MayBeReplaced() || t.Lease.URL != "" {
 		now := n.config.Host.Wall()
 		if until := n.uptime.ActiveUntil(t, now); until != region.Whole {
 			return region.Age(until, now)
@@ -52,8 +52,17 @@ func (n *Node) doubt() time.Duration {
 	return 0
 }
 
+// lacksLease reports that the cluster has a lease, and that this node has heard of no renewal which still holds.
+func (n *Node) lacksLease(m *cluster.Map, now int64) bool {
+	return now >= n.uptime.LeaseEnd(&m.Coverage)
+}
+
 func (n *Node) doubtProblem() string {
 	t := &n.Map().Coverage
+	if t.Standby == nil && n.lacksLease(n.Map(), n.config.Host.Wall()) {
+		return fmt.Sprintf("it refuses events, since the lease at %s has ended. `velocity backup --follow` renews it. "+
+			"If its store is lost and no standby was promoted, run `velocity promote --yes --lease off`", t.Lease.URL)
+	}
 	unchecked := n.uptime.Unchecked(t)
 	if len(unchecked) == 0 {
 		return ""

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -28,18 +29,23 @@ func followedCluster(t *testing.T, silence int64) *garbledCluster {
 // expect sends an event, and returns the value of its first feature.
 func (c *garbledCluster) expect(t *testing.T, strict bool, outcome answer.Outcome, status answer.Status) answer.Value {
 	t.Helper()
-	var b event.Builder
-	hasher := event.NewHasher(nil)
-	b.SetIdentifier(0, hasher.Identifier([]byte("card")))
-	encoded := b.Append(nil, hasher, event.Head{ID: c.Now().String(), Time: c.Wall(), Version: c.layout.Features.Version})
-	call := &coordinator.Call{Map: c.layout, Event: encoded, Write: true, Strict: strict, Timeout: time.Second, Done: func() {}}
-	c.coordinator.Submit(call)
-	c.coordinator.Flush()
-	c.Run(2 * time.Second)
+	call := c.call(true, strict)
 	if got := call.Values.At(0); call.Outcome != outcome || got.Status != status {
 		t.Fatalf("an event was %s with %+v, not %s and %s", call.Outcome, got, outcome, status)
 	}
 	return call.Values.At(0)
+}
+
+func (c *garbledCluster) call(write, strict bool) *coordinator.Call {
+	var b event.Builder
+	hasher := event.NewHasher(nil)
+	b.SetIdentifier(0, hasher.Identifier([]byte("card")))
+	encoded := b.Append(nil, hasher, event.Head{ID: c.Now().String(), Time: c.Wall(), Version: c.layout.Features.Version})
+	call := &coordinator.Call{Map: c.layout, Event: encoded, Write: write, Groups: 1 << c.layout.Features.Features[0].Slot, Strict: strict, Timeout: time.Second, Done: func() {}}
+	c.coordinator.Submit(call)
+	c.coordinator.Flush()
+	c.Run(2 * time.Second)
+	return call
 }
 
 func forgetUptime(nodes ...*Node) {
@@ -94,4 +100,30 @@ func TestASilentStandbyIsForgottenOnlyByAClusterThatKnowsItsRole(t *testing.T) {
 	c.Run(3 * time.Second)
 	forgetUptime(c.nodes...)
 	c.expect(t, false, answer.Stored, answer.OK)
+}
+
+func TestAClusterStoresEventsOnlyWhileItHoldsItsLease(t *testing.T) {
+	c := newGarbledCluster(t, 1)
+	c.Run(3 * time.Second)
+	renew := func() { c.nodes[0].uptime.NoteLook(region.LeaseLook, c.Wall()); c.Run(2 * time.Second) }
+	renew()
+	next := c.nodes[0].Map().Next()
+	next.Coverage.Lease = region.Lease{URL: "somewhere", Since: c.Wall()}
+	if err := c.nodes[0].ProposeMap(next); err != nil {
+		t.Fatal(err)
+	}
+	forgetUptime(c.nodes[0])
+	c.expect(t, false, answer.Stored, answer.OK)
+	c.Run(30 * time.Second)
+	c.expect(t, false, answer.Refused, answer.Unavailable)
+	if got := c.call(false, false).Values.At(0); got.Status != answer.Stale || got.Age < 21*time.Second || got.Age > 25*time.Second {
+		t.Errorf("21 s after the lease has ended, a value is %+v", got)
+	}
+	var refusal error
+	c.nodes[1].StartImport(nil, func(err error) { refusal = err })
+	if !errors.Is(refusal, errNoLease) {
+		t.Errorf("an import gave %v", refusal)
+	}
+	renew()
+	c.expect(t, true, answer.Stored, answer.OK)
 }

@@ -35,7 +35,8 @@ type Table struct {
 	Gaps    []Gap    `json:"gaps,omitempty"`    // one for each other cluster, closed ones too
 	Fence   Fence    `json:"fence,omitzero"`
 
-	Own Own `json:"own,omitzero"`
+	Own   Own   `json:"own,omitzero"`
+	Lease Lease `json:"lease,omitzero"` // from cluster version 3 on; a standby has its source's
 	// ListsBreaks is true from cluster version 3 on. Breaks then has those of all the cluster's shards.
 	ListsBreaks bool   `json:"lists_breaks,omitempty"`
 	Breaks      Breaks `json:"breaks,omitempty"`

@@ -14,6 +14,8 @@ type Source struct {
 	Mark    Mark   `json:"mark"`     // as it was found after the backup was read
 	// Reclaimed is the last term that the cluster itself began by a mark there, which another may have replaced since.
 	Reclaimed uint64 `json:"reclaimed,omitempty"`
+	// LeaseEnded is when its lease had, if that was before AsOf. Another cluster may have taken events since.
+	LeaseEnded int64 `json:"lease_ended_ms,omitempty"`
 }
 
 // A lead is what a source tells of the term that it knows of.
@@ -25,7 +27,7 @@ type lead struct {
 }
 
 func (s *Source) lead() lead {
-	l := lead{Standby{Active: s.Cluster, AsOf: s.AsOf}, s.Table.Term, s.Table.Stopped() && s.Reclaimed <= s.Table.Term}
+	l := lead{Standby{Active: s.Cluster, AsOf: cmp.Or(s.LeaseEnded, s.AsOf)}, s.Table.Term, s.Table.Stopped() && s.Reclaimed <= s.Table.Term}
 	if s.Table.Standby != nil {
 		l.Standby = *s.Table.Standby
 	}
@@ -177,10 +179,24 @@ func (t *Table) EndRestore(self string, s *Source, now int64) {
 	if g := t.findGap(s.Cluster); g != nil && s.Cluster != self && s.Table.Term >= g.Term {
 		t.settleSourcesGap(self, s, g)
 	}
+	if t.ListsBreaks && t.TakesFeaturesOf(self, s) {
+		t.Lease = s.Table.Lease
+	}
 	if t.follows(self, l) {
 		t.follow(l)
 	}
 	t.LoadedAt = now
+}
+
+// earlierStart joins two open gaps of one cluster. They may be of different terms, and the later one's table may have missed the earlier term.
+func earlierStart(a, b Gap) int64 {
+	if a.AsOf > b.AsOf {
+		a, b = b, a
+	}
+	if b.Term == a.Term || b.Regained >= a.Until { // so that table has had those events
+		return b.AsOf
+	}
+	return a.AsOf
 }
 
 // mayLackToo reports that a cluster may have lost, in a break, the events that another lacks of it.
@@ -236,7 +252,11 @@ func (t *Table) takeGapsOf(self string, s *Source) {
 			continue
 		}
 		g := t.gap(theirs.Cluster)
-		g.Term, g.AsOf, g.Until = max(g.Term, theirs.Term), max(g.AsOf, theirs.AsOf), max(g.Until, theirs.Until)
+		asOf := max(g.AsOf, theirs.AsOf)
+		if g.Open() && theirs.Open() && t.IsOfPromotion(*g) && s.Table.IsOfPromotion(theirs) {
+			asOf = earlierStart(*g, theirs)
+		}
+		g.Term, g.AsOf, g.Until = max(g.Term, theirs.Term), asOf, max(g.Until, theirs.Until)
 		g.Late, g.Regained = g.Late || theirs.Late, max(g.Regained, theirs.Regained)
 		g.Replaced = t.ListsBreaks && (g.Replaced || s.Table.IsOfPromotion(theirs))
 		g.Broken = t.ListsBreaks && g.Open() && (g.Broken || theirs.Broken || g.Cluster == self)

@@ -65,9 +65,12 @@ func (u *Uptime) Unchecked(t *Table) (standbys []Follower) {
 	return standbys
 }
 
-// ActiveUntil returns a time by which no standby had replaced the cluster while it was down, or Whole if none can have.
+// ActiveUntil returns a time by which no standby had replaced the cluster while it was down or had no lease, or Whole if none can have.
 func (u *Uptime) ActiveUntil(t *Table, now int64) int64 {
-	until := int64(Whole)
+	until := u.LeaseEnd(t)
+	if now < until {
+		until = Whole
+	}
 	if !t.MayBeReplaced() {
 		return until
 	}

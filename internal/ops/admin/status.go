@@ -32,6 +32,7 @@ type Status struct {
 	Rollout    Rollout       `json:"rollout"`
 	Standby    *Standby      `json:"standby,omitempty"`
 	Gaps       []Gap         `json:"gaps,omitempty"`
+	Lease      string        `json:"lease,omitempty"` // where it is
 	Placement
 
 	ClusterVersion version.Cluster `json:"cluster_version"` // the active one
@@ -174,6 +175,7 @@ func Summarize(m *cluster.Map, locals []LocalStatus, errs []error) *Status {
 	s.Control = describeShard(m, cluster.Control, replicas[cluster.Control])
 	s.Placement, s.Rollout = describePlacement(m, s), DescribeRollout(m, time.Now())
 	s.Standby, s.Gaps = describeStandby(m), describeGaps(m, time.Now())
+	s.Lease = m.Coverage.Lease.URL
 	s.Healthy = s.Healthy && !slices.ContainsFunc(s.AllShards(), func(each ShardStatus) bool { return each.State != Whole })
 	return s
 }

@@ -203,15 +203,27 @@ func (p *pair) stepFor(roll int) {
 	}
 }
 
-// settle requires that a few exchanges leave one region active, with no gap.
+// settle requires that a few exchanges leave one region active, with no gap but one that a break has left to the operator.
 func (p *pair) settle() {
 	p.doHarmlessly("end", func() { p.exchange(); p.exchange(); p.exchange() })
 	if p.standby().Map.Coverage.Standby == nil {
 		p.fail("both regions are active")
 	}
+	if p.hasOnlyBrokenGaps() {
+		p.do("accept loss", p.acceptAndForgetLoss)
+	}
 	if echoed := p.exchange(); echoed > 0 || p.active.Map.Coverage.GapsEnd() != 0 {
 		p.fail(fmt.Sprint("the regions haven't settled, and ", echoed, " events travel"))
 	}
+}
+
+// hasOnlyBrokenGaps reports that each open gap is of a forced promotion past a region that has had a break since the gap began.
+func (p *pair) hasOnlyBrokenGaps() bool {
+	isBroken := func(g region.Gap) bool {
+		return g.Broken && slices.ContainsFunc(p.sites, func(s *site) bool { return s.Map.ID == g.Source() && s.Map.Coverage.HasBrokenSince(g.AsOf) })
+	}
+	t := &p.active.Map.Coverage
+	return t.GapsEnd() != 0 && !slices.ContainsFunc(t.Gaps, func(g region.Gap) bool { return g.Open() && !isBroken(g) })
 }
 
 func TestAPairOfRegionsIsNeverWrongAndPassesOnNoNeedlessFlag(t *testing.T) {

@@ -31,6 +31,8 @@ type regions struct {
 	active *site            // that callers reach, or nil
 	acked  map[string]int64 // when, by id
 	story  []string
+
+	lease string // its folder, or empty if they have none
 }
 
 func newRegions(t *testing.T, count int) *regions {
@@ -59,10 +61,13 @@ func (r *regions) step(what string, do func()) {
 	}
 	do()
 	for i, s := range r.sites {
-		if s != r.active && s.Map.Coverage.Standby == nil {
+		if r.lease == "" && s != r.active && s.Map.Coverage.Standby == nil {
 			continue // it has been cut off from its callers, and has yet to hear of the promotion
 		}
 		until, has := s.Map.Coverage.HasUntil(0), idsOf(s)
+		if s.Now() >= s.LeaseEnd() {
+			until = min(until, s.LeaseEnd())
+		}
 		for id, at := range r.acked {
 			if at <= until && !has[id] {
 				r.fail(fmt.Sprint("cluster ", i, " lacks an event"))
@@ -91,10 +96,13 @@ func idsOf(s *site) map[string]bool {
 	return ids
 }
 
+// record sends an event to the active region. With a lease, callers reach every region that would store it.
 func (r *regions) record() {
-	if s := r.active; s != nil {
-		s.record(1, -s.Ahead)
-		r.acked[fmt.Sprint(s.ids)] = r.now()
+	for _, s := range r.sites {
+		if r.lease == "" && s == r.active || r.lease != "" && s.Map.Coverage.Standby == nil && s.Now() < s.LeaseEnd() {
+			s.record(1, -s.Ahead)
+			r.acked[fmt.Sprint(s.ids)] = r.now()
+		}
 	}
 }
 
@@ -113,8 +121,12 @@ func (r *regions) demote(s *site) {
 	}
 }
 
+func (r *regions) promotion(s *site, force bool) Promotion {
+	return Promotion{Cluster: s.options(s.Cluster).Cluster, Open: objects.Open, Force: force, OpenLease: objects.Open, Wait: r.wait}
+}
+
 func (r *regions) promote(s *site, force bool) {
-	report, err := Promotion{Cluster: s.options(s.Cluster).Cluster, Open: objects.Open, Force: force}.Run(r.t.Context())
+	report, err := r.promotion(s, force).Run(r.t.Context())
 	if errors.As(err, new(UnclaimedError)) {
 		return
 	}
@@ -337,8 +349,9 @@ func TestAStandbyThatHasBegunToRestoreALaterTermClaimsNoEarlierOne(t *testing.T)
 // forceUnmarked promotes a standby that can't reach its source's backup.
 func (r *regions) forceUnmarked(s *site) Promoted {
 	gone := func(string) (objects.Store, error) { return nil, historytest.ErrFault }
-	r.active = s
-	return must.Get(Promotion{s.options(s.Cluster).Cluster, gone, true}.Run(r.t.Context()))
+	promotion := r.promotion(s, true)
+	promotion.Open, r.active = gone, s
+	return must.Get(promotion.Run(r.t.Context()))
 }
 
 func TestTheFinalBackupOfASwitchThatWasCalledOffClosesNoGap(t *testing.T) {

@@ -68,6 +68,12 @@ type Promotion struct {
 	Open func(url string) (objects.Store, error)
 	// Force goes on without a claim.
 	Force bool
+
+	// Lease is where this machine finds the lease, or NoLease. If it is empty, the cluster's map says where.
+	Lease     string
+	OpenLease func(url string) (objects.Store, error)
+	// Wait lets the time pass for which another cluster may still hold the lease.
+	Wait func(time.Duration)
 }
 
 // Promoted reports on a Promotion.
@@ -94,7 +100,7 @@ func (e UnclaimedError) Unwrap() error { return e.error }
 // ErrUnerased is the cause of an UnclaimedError if the source is demoted, and the standby lacks nothing else.
 var ErrUnerased = errors.New("this standby has yet to restore the backup's last erasures")
 
-// Run leaves its mark before it changes the cluster. If it is killed between the two, it can be run again.
+// Run leaves its mark and takes any lease before it changes the cluster. If it is killed in between, it can be run again.
 func (p Promotion) Run(ctx context.Context) (Promoted, error) {
 	view, err := p.Cluster.View(ctx)
 	if err == nil && !p.Force {
@@ -104,6 +110,13 @@ func (p Promotion) Run(ctx context.Context) (Promoted, error) {
 		return Promoted{}, err
 	} else if view.Map.Coverage.Standby == nil {
 		return p.stayActive(ctx, view.Map)
+	}
+	lease, err := p.openLease(view.Map)
+	if err != nil {
+		return Promoted{}, err
+	}
+	if view, err = lease.yieldToHolder(ctx, view); err != nil {
+		return Promoted{}, err
 	}
 	found := p.mark(ctx, view)
 	switch {
@@ -120,12 +133,26 @@ func (p Promotion) Run(ctx context.Context) (Promoted, error) {
 	if found.unerased != nil {
 		report.Unerased = found.unerased.Error()
 	}
-	report.Map, err = p.Cluster.Change(ctx, view.Map, &control.Promote{Past: found.overtaken, Claimed: report.Claimed})
+	term := view.Map.Coverage.Term + 1
+	if found.overtaken != nil {
+		term = found.overtaken.Term + 1
+	}
+	if err := lease.take(ctx, view.Map, term, report.Claimed); err != nil {
+		return Promoted{}, err
+	}
+	if report.Map, err = p.Cluster.Change(ctx, view.Map, &control.Promote{Past: found.overtaken, Claimed: report.Claimed}); err == nil {
+		report.Map, err = lease.record(ctx, report.Map)
+	}
 	return report, err
 }
 
 // stayActive takes a forced promotion of an active cluster for the word that it has no standby to look out for.
 func (p Promotion) stayActive(ctx context.Context, m *cluster.Map) (report Promoted, err error) {
+	if p.Lease == NoLease {
+		if m, err = (leaseTaker{Promotion: p}).record(ctx, m); err != nil {
+			return report, err
+		}
+	}
 	if report = (Promoted{Map: m, Forgot: p.Force && m.Coverage.MayBeReplaced()}); report.Forgot {
 		report.Map, err = p.Cluster.Change(ctx, m, new(control.DropStandbys))
 	}

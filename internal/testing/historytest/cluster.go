@@ -62,9 +62,10 @@ type Cluster struct {
 	// AllShardsAsked is called before a view that every shard has to prove, if it isn't nil.
 	AllShardsAsked func()
 
-	mu   sync.Mutex
-	log  [][]byte
-	gone int // entries that have expired from its start
+	mu     sync.Mutex
+	uptime region.Uptime
+	log    [][]byte
+	gone   int // entries that have expired from its start
 }
 
 // Start runs a cluster until the test ends.
@@ -126,7 +127,7 @@ func (c *Cluster) Snapshot() (goBack func()) {
 	return func() {
 		time.Sleep(time.Millisecond) // no cluster returns at the time at which it stopped
 		c.mu.Lock()
-		c.Map, c.log, c.Breaks = m, slices.Clone(log), nil
+		c.Map, c.log, c.Breaks, c.uptime = m, slices.Clone(log), nil, region.Uptime{}
 		if m.Coverage.ListsBreaks {
 			c.Breaks = region.Breaks{{From: from, Until: c.Now()}}
 		}
@@ -146,6 +147,9 @@ func (c *Cluster) ReportBreaks() {
 	next.Coverage.NoteBreaks(c.Breaks)
 	c.Map = &next
 }
+
+// LeaseEnd is that of the nodes' uptime.
+func (c *Cluster) LeaseEnd() int64 { return c.uptime.LeaseEnd(&c.Map.Coverage) }
 
 // Now returns the cluster's time.
 func (c *Cluster) Now() int64 { return time.Now().Add(c.Ahead).UnixMilli() }
@@ -170,10 +174,16 @@ func (n node) Map() *cluster.Map {
 
 // Uptime is that of a cluster that has never been down, and so needs no look.
 func (n node) Uptime() region.Uptime {
-	return region.Uptime{From: 1, Until: n.shared.Now()}
+	n.shared.mu.Lock()
+	defer n.shared.mu.Unlock()
+	return region.Uptime{From: 1, Until: n.shared.Now(), Looks: n.shared.uptime.Looks}
 }
 
-func (n node) NoteLook(string, int64) {}
+func (n node) NoteLook(backup string, at int64) {
+	n.shared.mu.Lock()
+	defer n.shared.mu.Unlock()
+	n.shared.uptime.NoteLook(backup, at)
+}
 
 func (n node) Memory() int64 { return 1 << 30 }
 

@@ -53,8 +53,8 @@ func startRegionsOf(t *testing.T, place string, activeNodes int) (first, second 
 	return first, second
 }
 
-func (r *region) follow(command, url string) *exec.Cmd {
-	cmd := exec.CommandContext(r.t.Context(), devtest.Binary(r.t), command, url, "--follow", "--addr", r.Nodes[0].Addr)
+func (r *region) follow(command, url string, flags ...string) *exec.Cmd {
+	cmd := exec.CommandContext(r.t.Context(), devtest.Binary(r.t), append([]string{command, url, "--follow", "--addr", r.Nodes[0].Addr}, flags...)...)
 	cmd.Stderr, cmd.Env = r.t.Output(), append(os.Environ(), "VELOCITY_LOG_LEVEL=warn")
 	must.Succeed(r.t, cmd.Start())
 	r.t.Cleanup(func() { _ = cmd.Wait() }) // the test's end has killed it
