@@ -113,9 +113,10 @@ func (t *Table) Promote(self string, claimed bool, now int64) {
 }
 
 // setAside gives a gap that a final backup has left open a name of its own, so that claiming the backup doesn't close it.
+// A lost round may be from the very time of its start, so the name has its end too.
 func (t *Table) setAside(g Gap) {
 	if g.Open() {
-		t.Gaps = append(t.Gaps, Gap{Cluster: fmt.Sprint(g.Cluster, "@", g.AsOf), AsOf: g.AsOf, Until: g.Until, Broken: t.ListsBreaks})
+		t.Gaps = append(t.Gaps, Gap{Cluster: fmt.Sprint(g.Cluster, "@", g.AsOf, "-", g.Until), AsOf: g.AsOf, Until: g.Until, Broken: t.ListsBreaks})
 	}
 }
 

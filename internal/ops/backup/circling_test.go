@@ -119,7 +119,7 @@ func TestAPairOfRegionsComesToRestWhicheverBackupsItHasUsed(t *testing.T) {
 			for range 40 {
 				switch p.rng.IntN(12) {
 				case 0:
-					p.do("regain locally", func() { p.regainLocally(p.sendAny) })
+					p.do("regain locally", func() { p.forgetLoss(); p.regainLocally(p.sendAny); p.acceptLoss() })
 				case 1:
 					p.do("new backup", func() { p.exchange(); p.standby().loseBackup(); p.exchange() })
 				default:

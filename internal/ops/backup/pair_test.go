@@ -211,6 +211,7 @@ func (p *pair) settle() {
 	}
 	if p.hasOnlyBrokenGaps() {
 		p.do("accept loss", p.acceptAndForgetLoss)
+		p.doHarmlessly("pass that on", func() { p.exchange(); p.exchange(); p.exchange() })
 	}
 	if echoed := p.exchange(); echoed > 0 || p.active.Map.Coverage.GapsEnd() != 0 {
 		p.fail(fmt.Sprint("the regions haven't settled, and ", echoed, " events travel"))
@@ -229,6 +230,7 @@ func (p *pair) hasOnlyBrokenGaps() bool {
 func TestAPairOfRegionsIsNeverWrongAndPassesOnNoNeedlessFlag(t *testing.T) {
 	seeds := []uint64{114, 173, 953, 1112, 1420} // in which a standby's own events have expired, or never reached its source
 	seeds = append(seeds, 3199)                  // in which the entry that would show a rollback expires
+	seeds = append(seeds, 35, 146)               // in which a forced promotion's gap has a break in it
 	seeds = append(seeds, 92, 195)               // in which a backup reads the logs again for a longer window
 	for seed := range uint64(*regionSeeds) {
 		seeds = append(seeds, seed)
