@@ -93,6 +93,7 @@ func (w *world) swapDisks(machines []*machine, spare disks) disks {
 		w.note("n%d has its other disk", m.id)
 		m.disk, spare[m] = spare[m], m.disk
 	}
+	w.Run(time.Millisecond + w.network.slowness) // a frame that outlasted the reboot would tell of the other disk
 	for _, m := range machines {
 		m.debts = nil
 		m.start()
