@@ -62,19 +62,37 @@ func OpenRemains(dir string, scheduled func(host.Priority) vfs.FS, hasher *event
 	}
 	r.Tombstones = s.Tombstones.Sequence().Union(note.Tombstones, note.Tombstones.Len())
 	if from := max(s.Index+1, log.First()); from <= log.Last() {
-		if err := log.Scan(from, log.Last(), r.addTombstones); err != nil && !smallfile.Gone(err) {
+		if err := r.addEntries(from, log.Last()); err != nil && !smallfile.Gone(err) {
 			return nil, err
 		}
 	}
 	return r, nil
 }
 
-func (r *Remains) addTombstones(stored shardlog.Entry) error {
-	e, err := raft.DecodeEntry(stored)
-	if body := codec.NewReader(e.Data); err == nil && e.Change == nil && body.Byte() == entry.Tombstones {
-		body.Uvarint() // their place in the log's sequence
-		list := event.TombstoneList(body.Rest())
-		r.Tombstones = r.Tombstones.Union(list, list.Len())
+// addEntries takes the tombstones of the entries that the state lacks. If the state is lost, it also takes their newest definitions,
+// unless damage may hide newer ones.
+func (r *Remains) addEntries(from, to uint64) error {
+	var newest *feature.Set
+	err := r.reader.Log.Scan(from, to, func(stored shardlog.Entry) error {
+		e, err := raft.DecodeEntry(stored)
+		if err != nil || entry.KindOf(e) == 0 {
+			return err
+		}
+		switch body := codec.NewReader(e.Data); body.Byte() {
+		case entry.Tombstones:
+			body.Uvarint() // their place in the log's sequence
+			list := event.TombstoneList(body.Rest())
+			r.Tombstones = r.Tombstones.Union(list, list.Len())
+		case entry.Document, entry.Renewal:
+			var defs *feature.Set
+			if version := body.Uvarint(); (newest == nil || version > uint64(newest.Version)) && json.Unmarshal(body.Rest(), &defs) == nil {
+				newest = defs
+			}
+		}
+		return nil
+	})
+	if err == nil && r.Defs == nil {
+		r.Defs = newest
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -221,6 +222,23 @@ func TestLastWritesKeepAnUndoneFieldIfTheDamageIsFoundFirst(t *testing.T) {
 	l.absent.start()
 	l.Run(3 * time.Second)
 	reconnect()
+	l.mustBeBack()
+	if got := l.labels()["0"]; got != "lost=lost " {
+		t.Errorf("the event has the labels %q", got)
+	}
+}
+
+// The log's state is then only in the manifest.
+func TestLastWritesKeepAFieldThatWasDeclaredInAnEarlierFileOfADamagedLog(t *testing.T) {
+	t.Parallel()
+	l := loseLastWrites(t, 3, 1, func(l lastWrites) { l.declareLabels("lost") })
+	log := must.Get(l.openLog(l.absent.disk, dataDir+"/shards/0/log"))
+	must.Get(log.Roll())
+	unchanged := log.State()
+	unchanged.Meta = nil
+	must.Succeed(t, errors.Join(log.Append(nil, unchanged), log.Close()))
+	must.Succeed(t, l.absent.disk.FlipByte(dataDir+"/shards/0/log/MANIFEST", 20))
+	l.absent.start()
 	l.mustBeBack()
 	if got := l.labels()["0"]; got != "lost=lost " {
 		t.Errorf("the event has the labels %q", got)

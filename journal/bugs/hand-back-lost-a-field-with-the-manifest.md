@@ -1,0 +1,12 @@
+# A hand-back lost a field if the kept log's manifest was damaged
+
+**Found** when a change to the stream's timing moved two of the simulator's scenarios onto another path. Without that change, one of them failed for 3 seeds of 14.
+
+**Cause.** A log's state, which has its definitions, is in the manifest, and in the active file only if it has changed since that file began. With a damaged manifest and no recent change, a kept log had no definitions.
+Its events were then read by the cluster's. If an accepted risk had undone a field's declaration, they were handed back without that field, and the log was deleted. The scenarios passed only because their seed left the state in the active file.
+
+**Fix.** Without its state, a kept log takes the newest definitions among its entries. It already read them all for their tombstones.
+
+**Limit.** It takes none if an entry is damaged too, since a newer one may be hidden, or if that entry has expired.
+
+**Test.** `sim.LastWritesKeepAFieldThatWasDeclaredInAnEarlierFileOfADamagedLog`.
