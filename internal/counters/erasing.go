@@ -1,9 +1,12 @@
 package counters
 
 import (
+	"cmp"
+
+	"example.com/velocity/internal/counters/fold"
+	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/counters/record"
-	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/counters/stream"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
@@ -42,16 +45,59 @@ func (c *corrector) correctTail(from int) {
 			c.correctingTail, c.streamer.holds = false, c.streamer.holds-1
 		}
 	}
-	c.jobs.start(host.Pressing, nil, func() (_ runs.Set, err error) {
+	job := c.foldJob(host.Pressing, c.catalog.files())
+	startJob(&c.jobs, host.Pressing, job.Base, func() (none fold.Files, err error) {
 		for i := 0; i < len(tail) && err == nil; i++ {
 			notice(tail[i].Rows)
 			err = pace(tail[i].Rows)
 		}
-		return nil, err
-	}, func(runs.Set) {
+		if err == nil {
+			err = eachRival(job, tail, notice)
+		}
+		return none, err
+	}, func(fold.Files) {
 		// A step that is under way goes by the former rules, so its rows must stay as they were counted.
 		c.streamer.afterStep(func() { c.prepareBatching(erased, func(g *batching) { g.correct(ended) }) })
 	})
+}
+
+// eachRival visits the copies in a job's base that compete with some row of the tail in a distinct count.
+// If one of those loses its member, the row may count in its place, though it has no erased identifier itself. It blocks.
+func eachRival(job fold.Job, tail []*stream.Piece, visit func(rows []byte)) error {
+	var sought []ids.Sought
+	var changes []record.Change
+	lookUp := func() error {
+		found, err := job.Base.IDs.Copies(job.Log, sought)
+		for i := range found {
+			for _, c := range found[i].Copies {
+				visit(c.Row)
+			}
+		}
+		sought = sought[:0]
+		return cmp.Or(err, job.Pace())
+	}
+	take := func(row *event.Row) error {
+		var names []ids.Names
+		changes = job.Rules.Unerased().AppendChanges(changes[:0], row) // an erasure alters no name
+		for i := range changes {
+			if c := &changes[i]; c.Features&c.Shape.Distinct != 0 {
+				names = append(names, ids.NamesNear(&row.Event, c))
+			}
+		}
+		if names != nil {
+			sought = append(sought, ids.SoughtNear(row.Event.Copy.ID(), names...))
+		}
+		if len(sought) < idsUnpaced {
+			return nil
+		}
+		return lookUp()
+	}
+	for _, piece := range tail {
+		if err := event.EachRow(piece.Rows, take); err != nil {
+			return err
+		}
+	}
+	return lookUp()
 }
 
 // Narrow takes what a search of the log has found. It reports false while rows that the log may never have are still being counted anew.

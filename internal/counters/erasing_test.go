@@ -2,6 +2,7 @@ package counters_test
 
 import (
 	"testing"
+	"time"
 
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/inline"
@@ -121,4 +122,35 @@ func TestACopyFindsOneThatAnAmendmentHasListedAfresh(t *testing.T) {
 	s.sweep()
 	s.await("the sweep", func() bool { return !s.rebuilding })
 	s.want(s.record(auth{id: 1, device: 1, time: start + 40*feature.Second}), longSlot, countBit, 1)
+}
+
+// displaceByErasure has an id's second copy count in a distinct feature, only because the first, which is in a run, loses its card.
+// That one has left the shortest window, so nothing but the second copy's trace would flag a value there.
+func (s *story) displaceByErasure(others ...auth) {
+	s.record(auth{id: 1, device: 1, card: 2, declined: true, time: s.now - 5*feature.Minute})
+	s.recompute()
+	s.record(append(others, auth{id: 1, device: 1, card: 1, declined: true, time: s.now})...)
+	s.erase(erasure{"card", 2, s.now})
+	s.sim.Run(time.Second)
+}
+
+func TestAResetCorrectsTheMemberOfACopyThatAnErasureLetsCount(t *testing.T) {
+	s := newStory(t, func(r *replica) { r.memory = 1 << 10 }) // so that the suspects outgrow their list
+	s.displaceByErasure(auth{id: 2, device: 1, card: 2, declined: true, time: s.now})
+	s.record(auth{id: 3, device: 1, card: 1, declined: true, time: s.now})
+}
+
+func TestACopyThatAnErasureLetsCountIsInItsKeyOnceTheErasedMemberIsEvicted(t *testing.T) {
+	s := newStory(t, func(r *replica) { r.memory = 400 << 10 })
+	s.displaceByErasure()
+	for round := range 40 {
+		var fresh []auth
+		for n := 100 * round; n < 100*(round+1); n++ {
+			fresh = append(fresh, auth{id: 10 + n, device: 2 + n, time: s.now})
+		}
+		s.apply(s.frameOf(fresh))
+		s.streamAtOnce()
+		s.apply(s.frameOf([]auth{{id: -1 - round, device: 1, time: s.now}})) // which keeps the key resident
+	}
+	s.readDevice(1)
 }
