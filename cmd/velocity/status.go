@@ -127,6 +127,7 @@ func printNodes(nodes []admin.NodeStatus) {
 		if problem := cmp.Or(n.Error, n.DiskError, n.Problem); problem != "" {
 			problems = append(problems, n.Name+": "+problem)
 		}
+		problems = append(problems, cpuShortages(n)...)
 		if len(n.KeptLogs) > 0 {
 			problems = append(problems, fmt.Sprintf("%s: keeps %s, perhaps the last copy of what an accepted risk lost. "+
 				"It hands back any events, and then deletes their log. A control log is for you to delete.", n.Name, english.WordSeries(n.KeptLogs, "and")))

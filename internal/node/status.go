@@ -7,6 +7,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/node/writelog"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/machine"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/membership"
 )
@@ -32,7 +33,8 @@ type Status struct {
 	KeptLogs     []string `json:"kept_logs,omitempty"`
 	KeptErasures int      `json:"kept_erasures"` // the tombstones whose identifiers are in none of them, and in no replica that has yet to be deleted
 
-	Cache Cache `json:"cache"`
+	CPU   machine.CPUShortage `json:"cpu,omitzero"` // which the server fills in
+	Cache Cache               `json:"cache"`
 	// Background is what the disk's scheduler has done since the start, by host.Priority.
 	Background [host.Batch + 1]DiskWork `json:"-"`
 }

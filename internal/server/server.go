@@ -24,6 +24,7 @@ import (
 	"example.com/velocity/internal/platform/dirlock"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/host/realhost"
+	"example.com/velocity/internal/platform/machine"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/storage/witness"
 	"example.com/velocity/internal/transport/security"
@@ -92,6 +93,7 @@ type server struct {
 	pool      atomic.Pointer[pool.Pool] // for relayed, HTTP and gRPC calls; nil until the node serves
 
 	clockWrong atomic.Bool
+	cpu        machine.CPUWatch
 
 	routeProbedAt atomic.Pointer[time.Time]
 }
@@ -283,6 +285,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) {
 		wall:   s.loop.Wall, askEvery: askTimeEvery, wrong: &s.clockWrong, agreed: coordinators.NoteAgreedTime,
 	}.run(ctx)()
 	defer s.watchPeers(ctx)()
+	go s.cpu.Run(ctx)
 	s.metrics.WatchLog(s.DroppedLines)
 	s.open(listener, s.routes(others), s.routable, s.serveLinkOrDefer)
 	s.Log.Info("serving", "listen", listener.Addr().String(), "version", s.Version, "tls", s.Credentials != nil)

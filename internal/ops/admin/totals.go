@@ -3,6 +3,7 @@ package admin
 import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/node"
+	"example.com/velocity/internal/platform/machine"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/membership"
 )
@@ -29,12 +30,14 @@ type Totals struct {
 	ClockSkewMS   int64  `json:"clock_skew_ms"`     // the most by which a live peer's clock differs
 
 	KeptLogs []string `json:"kept_logs,omitempty"` // folders of logs that replicas have given up
+
+	CPU machine.CPUShortage `json:"cpu"`
 }
 
 // Total adds up a node's status.
 func Total(s node.Status) Totals {
 	t := Totals{Ready: s.Ready, DiskBytes: s.WALBytes, DiskFreeBytes: s.DiskFreeBytes, DiskError: s.WALError, Problem: s.Problem}
-	t.KeptLogs = s.KeptLogs
+	t.KeptLogs, t.CPU = s.KeptLogs, s.CPU
 	for _, replica := range s.Shards {
 		if replica.Shard != cluster.Control {
 			t.add(replica)

@@ -3,9 +3,12 @@ package machine
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"runtime"
 	"strconv"
+	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,6 +18,22 @@ func Memory() int64 {
 	var info unix.Sysinfo_t
 	_ = unix.Sysinfo(&info) // fails only for a bad pointer
 	return min(int64(info.Totalram)*int64(info.Unit), groupLimit(os.DirFS("/")))
+}
+
+// ReadCPU returns zero for whatever the kernel doesn't say.
+func ReadCPU() CPUTotals { return readCPU(os.DirFS("/")) }
+
+func readCPU(root fs.FS) (totals CPUTotals) {
+	if cores, folder := groupQuota(root); cores > 0 {
+		totals.Quota, totals.Throttles = cores, groupThrottles(root, folder)
+	}
+	const stealColumn, clockTick = 8, 10 * time.Millisecond
+	allCores, _, _ := strings.Cut(readText(root, "proc/stat"), "\n")
+	if columns := strings.Fields(allCores); len(columns) > stealColumn {
+		ticks, _ := strconv.ParseInt(columns[stealColumn], 10, 64)
+		totals.Stolen = time.Duration(ticks) * clockTick
+	}
+	return totals
 }
 
 // Pin confines the process to some CPUs.

@@ -12,7 +12,6 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/ops/admin"
-	"example.com/velocity/internal/platform/thread"
 )
 
 const maxScrapes = 4
@@ -37,9 +36,7 @@ func New(version string) *Registry {
 	r.factory.NewGauge(prometheus.GaugeOpts{
 		Name: "velocity_build_info", Help: "Always 1.", ConstLabels: prometheus.Labels{"version": version},
 	}).Set(1)
-	r.factory.NewCounterFunc(prometheus.CounterOpts{
-		Name: "velocity_polling_seconds_total", Help: "CPU time in which threads polled with nothing to do, so as to wake sooner.",
-	}, func() float64 { return thread.Polled().Seconds() })
+	r.registry.MustRegister(cpuCollector{})
 	r.requests, r.clients = newRequests(r.factory), newClients(r.factory)
 	r.differences = r.factory.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "velocity_audit_differences", Help: "Buckets that differed from the log in this replica's last audit.",
