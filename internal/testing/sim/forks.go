@@ -55,7 +55,8 @@ func (sab *saboteur) runForks() {
 	}
 }
 
-// makeHistory makes at least one map. Its last events may be in no log yet.
+// makeHistory makes at least one map that no other history has: before cluster version 3, equal changes make equal maps.
+// Its last events may be in no log yet.
 func (sab *saboteur) makeHistory() {
 	sab.awaitHealth("in a history")
 	sab.work()
@@ -65,10 +66,10 @@ func (sab *saboteur) makeHistory() {
 		}
 		sab.awaitHealth("after a power cut")
 	}
-	before := sab.newestMap().Version
+	own := cluster.Topics{{Reader: 1, ID: uint32(sab.Now().Milliseconds())}}
 	sab.await(func() bool {
-		sab.operator.changeMap(func(*cluster.Map) {})
-		return sab.everyMachine(func(m *machine) bool { return m.node.Map().Version > before })
+		sab.operator.changeMap(func(m *cluster.Map) { m.Topics = own })
+		return sab.everyMachine(func(m *machine) bool { return slices.Equal(m.node.Map().Topics, own) })
 	})
 	sab.Run(longestRequest)
 	sab.traffic.write(pick(sab, sab.callers...))
