@@ -53,14 +53,28 @@ The prototype passed its 1,000 seeds, and so did the first full version. A secon
 
 The second test's other failures were regions that had lost the mark with their backup, and so took themselves for active. That takes [a lease](lease.md).
 
+## Two holes that a recorder found
+
+It ran real processes through rollbacks, and checked every answer. The seeded tests had gone back only between commands, and with every shard up.
+
+| what showed | cause | now |
+| --- | --- | --- |
+| A standby went back while `restore --follow` ran. After a planned switch, 1,084 events read `ok` 1,013. Release 0.5 has this too | A pass that was under way recorded its position on the older cluster | A position is refused if the control shard has resumed, or the map has learned of a break, since the pass began |
+| With one shard still down after a rollback, the other said `ok` 1 for 5 | The backup looked for a lost round only once every shard had answered | While a round waits, it asks the shards each second, and flags on the word of those that answer |
+
+For the first, comparing the position with the one that the pass began from isn't enough: the snapshot may be from between that and the pass's rows. The control shard's resume is in the map before any other change, so that check has no race.
+A data shard's break reaches the map later, and the shard may have gone back without the control shard. So a standby also takes its positions back when it learns of a break. Rounds can't be dated by when they were loaded, as in a first restore, so it keeps three checkpoints. Loading everything again at each power cut was the alternative, at ten times the cost of new events.
+
 ## Checks
 
 - The first seeded test of regions passes 1,000 seeds, and the second 300.
 - In the simulator, running machines are copied at any moment, and return on those copies or on empty disks. Every acknowledged event that a shard then lacks lies in one of its breaks, in 180 of 180 seeds.
-- Fourteen planted flaws, one for each rule, are caught.
+- Eighteen planted flaws, one for each rule, are caught.
 - On real processes, the 25 events read `stale` 5, and `stale` 20 after the restore. Three reboots under load, with `backup --follow` running, flag nothing.
 
 ## What it leaves
 
 - A cluster that goes back when nothing knows better says `ok`. That includes a backup that went back with it, unless the cluster has been replaced.
+- Before `upgrade finish` there are no breaks or epochs, so a standby that goes back in the middle of a pass still keeps a hole.
+- An import that runs through a rollback doesn't notice it, like any other caller whose events were acknowledged.
 - Snapshots that include the machines' memory restore the witnesses too, so they make no break.

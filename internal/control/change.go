@@ -64,7 +64,7 @@ var Kinds = []Kind{
 	{Name: "drop-standbys", of: new(DropStandbys), Direct: true, Timed: true},
 
 	{Name: "begin-restore", of: new(BeginRestore), Direct: true, Timed: true},
-	{Name: "advance-restore", of: new(AdvanceRestore), Direct: true},
+	{Name: "advance-restore", of: new(AdvanceRestore), Direct: true, Timed: true},
 	{Name: "end-restore", of: new(EndRestore), Direct: true, Timed: true},
 	{Name: "take-features", of: new(TakeFeatures), Direct: true, Timed: true},
 	{Name: "lower-gaps", of: new(LowerGaps), Direct: true},

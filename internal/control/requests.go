@@ -63,7 +63,7 @@ func noteBreaks(m *cluster.Map, requests []cluster.ChangeRequest) *cluster.Map {
 	}
 	next := m.Next()
 	next.Coverage = m.Coverage.Clone()
-	next.Coverage.NoteBreaks(breaks)
+	next.Coverage.NoteBreaks(m.ID, breaks)
 	return next
 }
 

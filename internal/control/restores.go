@@ -32,16 +32,17 @@ type AdvanceRestore struct {
 	From      int64             `json:"from_ms,omitempty"`      // the time of the earliest events that the restore loads
 	Retention int64             `json:"retention_ms,omitempty"` // the cluster's, while it loaded them
 	Trusted   bool              `json:"trusted,omitempty"`      // the Positions were reached from trusted ones
+	Loaded    bool              `json:"loaded,omitempty"`       // events were loaded on the way to them
 }
 
 // Apply implements Change.
-func (c *AdvanceRestore) Apply(m *cluster.Map, _ int64) (*cluster.Map, error) {
-	return c.advance(m, func(*region.Table) {})
+func (c *AdvanceRestore) Apply(m *cluster.Map, now int64) (*cluster.Map, error) {
+	return c.advance(m, now, func(*region.Table) {})
 }
 
 // advance is editTable that first moves the positions on, unless the cluster has come to need events that the restore passed over.
-func (c *AdvanceRestore) advance(m *cluster.Map, then func(*region.Table)) (*cluster.Map, error) {
-	switch err := c.check(m); {
+func (c *AdvanceRestore) advance(m *cluster.Map, now int64, then func(*region.Table)) (*cluster.Map, error) {
+	switch err := c.checkLoaded(m); {
 	case err != nil:
 		return nil, err
 	case c.Retention != 0 && c.Retention < m.LatestFeatures().Retention():
@@ -50,6 +51,9 @@ func (c *AdvanceRestore) advance(m *cluster.Map, then func(*region.Table)) (*clu
 		return nil, refuse("the cluster came to need earlier events while these were loaded")
 	}
 	return c.editTable(m, func(t *region.Table) {
+		if c.Positions != nil {
+			t.BeforeAdvance(c.Loaded, now)
+		}
 		for _, p := range c.Positions {
 			t.Positions.Advance(c.Incarnation, p)
 			t.Positions.From = max(t.Positions.From, c.From)
@@ -69,7 +73,7 @@ type EndRestore struct {
 
 // Apply implements Change.
 func (c *EndRestore) Apply(m *cluster.Map, now int64) (*cluster.Map, error) {
-	next, err := c.advance(m, func(t *region.Table) {
+	next, err := c.advance(m, now, func(t *region.Table) {
 		t.EndRestore(m.ID, &c.Source, now)
 		t.CloseOwnLosses(m.ID, &c.Source)
 		if c.HasErased != nil && t.Standby != nil && t.Standby.Active == c.Source.Cluster {
@@ -118,7 +122,7 @@ type LowerGaps struct {
 
 // Apply implements Change.
 func (c *LowerGaps) Apply(m *cluster.Map, _ int64) (*cluster.Map, error) {
-	if err := c.check(m); err != nil {
+	if err := c.checkLoaded(m); err != nil {
 		return nil, err
 	}
 	return c.To.lower(m)

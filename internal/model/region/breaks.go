@@ -122,12 +122,20 @@ func (t *Table) BeginListingBreaks(now int64) {
 }
 
 // NoteBreaks adds shards' breaks to a table that lists them.
-func (t *Table) NoteBreaks(breaks Breaks) {
-	if !t.ListsBreaks || len(breaks) == 0 {
+func (t *Table) NoteBreaks(self string, breaks Breaks) {
+	if !t.ListsBreaks {
 		return
 	}
-	if s := t.Standby; s != nil && t.Fence.Wanted { // it may have yielded to a promotion before it heard of them
-		s.AsOf = min(s.AsOf, breaks[0].From)
+	if i := slices.IndexFunc(breaks, t.Breaks.lackAnEndOf); i >= 0 && t.Standby != nil {
+		if t.Fence.Wanted { // it may have yielded to a promotion before it heard of them
+			t.Standby.AsOf = min(t.Standby.AsOf, breaks[i].From)
+		}
+		t.unloadSince(self, breaks[i].From)
 	}
 	t.Breaks = t.Breaks.With(breaks...)
+}
+
+// lackAnEndOf is false of a break that only joins two listed ones, as a shard's oldest may.
+func (all Breaks) lackAnEndOf(b Break) bool {
+	return Breaks{{b.From, b.From}, {b.Until, b.Until}}.Beyond(all) != nil
 }

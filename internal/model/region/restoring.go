@@ -311,6 +311,8 @@ type Positions struct {
 	Trusted bool `json:"trusted,omitempty"`
 	// WholeFrom has, for features that await a backfill, a time from which restores have brought all that the log had let go.
 	WholeFrom map[string]int64 `json:"whole_from,omitempty"`
+	// Checkpoints are a standby's, oldest first. The list is never changed in place.
+	Checkpoints []Checkpoint `json:"checkpoints,omitempty"`
 }
 
 // A Position says that the cluster has the events of a backup's rounds up to one.
@@ -352,7 +354,7 @@ func (p *Positions) Advance(life uint64, to Position) {
 
 // Rewind has the events before a time loaded again from every backup.
 func (p *Positions) Rewind(before int64) {
-	p.From, p.WholeFrom = max(p.From, before), nil
+	p.From, p.WholeFrom, p.Checkpoints = max(p.From, before), nil, nil
 	for i, each := range p.Backups {
 		p.Backups[i] = Position{Backup: each.Backup}
 		if each.Partial == "" {

@@ -109,7 +109,7 @@ func (t *Table) Promote(self string, claimed bool, now int64) {
 		t.widenGap(s.Active, s.AsOf, now)
 	}
 	t.Term, t.PromotedAt, t.PromotedPast, t.Standby = t.Term+1, now, s.Backup.ID, nil
-	t.Own.Followed = nil
+	t.Own.Followed, t.Positions.Checkpoints = nil, nil
 }
 
 // setAside gives a gap that a final backup has left open a name of its own, so that claiming the backup doesn't close it.

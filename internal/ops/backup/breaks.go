@@ -1,10 +1,13 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
 	"slices"
+	"sync"
+	"time"
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
@@ -12,6 +15,7 @@ import (
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/ops/current"
+	"example.com/velocity/internal/ops/rpc"
 	"example.com/velocity/internal/ops/transfer"
 	"example.com/velocity/internal/replica/inspect"
 )
@@ -20,16 +24,16 @@ import (
 const longestRound = feature.Minute
 
 // lostRound returns the gap that the backup's last round leaves if its cluster no longer has what that read, or else nil.
-// It goes by the breaks in the shards' own logs, which the map gets only later.
-func (m *manifest) lostRound(ctx context.Context, c *transfer.Sender, view current.View) (*region.Gap, error) {
-	table, lost := view.Map.Coverage.Clone(), m.isAheadOf(view.Map)
-	for _, shard := range view.Map.Shards {
-		same, read, err := m.hasReadLog(ctx, c, shard.ID)
-		if err != nil {
-			return nil, err
+// It goes by the breaks in the shards' own logs, which the map gets only later. With patience, it goes on without the shards
+// that haven't answered by then. Without, it needs them all.
+func (m *manifest) lostRound(ctx context.Context, c *transfer.Sender, view current.View, patience time.Duration) (*region.Gap, error) {
+	table, lost, silent := view.Map.Coverage.Clone(), m.isAheadOf(view.Map), false
+	for _, answer := range m.askShards(ctx, c, view.Map, patience) {
+		if answer.err != nil && patience == 0 {
+			return nil, answer.err
 		}
-		table.NoteBreaks(read.Breaks)
-		lost = lost || !same && !view.Map.Losses.After(m.MapVersion, shard.ID) // an accepted risk has left a gap of its own
+		table.NoteBreaks(view.Map.ID, answer.breaks)
+		lost, silent = lost || answer.lost, silent || answer.err != nil
 	}
 	if !lost {
 		return nil, nil
@@ -44,8 +48,64 @@ func (m *manifest) lostRound(ctx context.Context, c *transfer.Sender, view curre
 	if m.Whole != nil {
 		then = m.Whole.Coverage
 	}
-	return table.LostRound(view.Map.ID, m.Round, &then, end.Clock.Millis()), nil
+	gap := table.LostRound(view.Map.ID, m.Round, &then, end.Clock.Millis())
+	switch {
+	case gap == nil:
+	case end.Map.Coverage.GapOf(gap.Cluster).Until != 0: // so that all copies of the gap end together
+		return new(end.Map.Coverage.GapOf(gap.Cluster)), nil
+	case silent: // that shard may have gone back further, and until now
+		gap.AsOf, gap.Until = region.Unproven, max(gap.Until, end.Clock.Millis()+region.ClocksAgree)
+	}
+	return gap, nil
 }
+
+// A shardAnswer says whether a shard's log lacks what the backup has read.
+type shardAnswer struct {
+	lost   bool
+	breaks region.Breaks
+	err    error
+}
+
+func (m *manifest) askShards(ctx context.Context, c *transfer.Sender, now *cluster.Map, patience time.Duration) []shardAnswer {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(patience, rpc.Forever))
+	defer cancel()
+	answers := make([]shardAnswer, len(now.Shards))
+	var askers sync.WaitGroup
+	for i, shard := range now.Shards {
+		askers.Go(func() {
+			same, read, err := m.hasReadLog(ctx, c, shard.ID)
+			explained := now.Losses.After(m.MapVersion, shard.ID) // an accepted risk has left a gap of its own
+			answers[i] = shardAnswer{err == nil && !same && !explained, read.Breaks, err}
+		})
+	}
+	askers.Wait()
+	return answers
+}
+
+// watchForLostRound is for a step that needs every shard. While that waits for one, the others answer callers, so this has
+// the cluster flag its values if any of them has lost the backup's last round. The function that it returns ends that.
+func (c *command) watchForLostRound(ctx context.Context, last manifest) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for tick := time.Tick(followEvery); ; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-tick:
+			}
+			if view, err := c.Cluster.View(ctx); err == nil && view.Map.ID == last.ClusterID {
+				if gap, _ := last.lostRound(ctx, c.Cluster, view, followEvery); gap != nil { // the step itself reports errors
+					c.warn(lostRoundWarning)
+					c.tell(ctx, view, "what it may have lost", &control.NoteLostRounds{Gaps: []region.Gap{*gap}})
+				}
+			}
+		}
+	})
+	return func() { cancel(); watcher.Wait() }
+}
+
+const lostRoundWarning = `the cluster may have lost events that no backup has, so its values are stale. Import those with --complete, or run "velocity accept-loss"`
 
 // lostRounds returns the open gaps that the backup's lost rounds have left. The backup keeps them, since its cluster may be unable to.
 func (m *manifest) lostRounds() []region.Gap {
@@ -64,11 +124,11 @@ func (w *whole) noteLostRounds(gaps ...region.Gap) {
 
 // flagLostRound has the cluster flag its values before the logs are read again, which can take long.
 func (w *Writer) flagLostRound(ctx context.Context, r *round, view current.View) error {
-	gap, err := w.last.lostRound(ctx, w.Cluster, view)
+	gap, err := w.last.lostRound(ctx, w.Cluster, view, 0)
 	if gap == nil {
 		return err
 	}
-	w.Log.Warn(`the cluster may have lost events that no backup has, so its values are stale. Import those with --complete, or run "velocity accept-loss"`)
+	w.Log.Warn(lostRoundWarning)
 	change := &control.NoteLostRounds{Gaps: []region.Gap{*gap}}
 	if r.Whole == nil { // so the backup has no table that could keep the gap
 		_, err = w.Cluster.Change(ctx, view.Map, change)
@@ -85,7 +145,8 @@ func (p *pass) ownLostRounds(ctx context.Context) ([]region.Gap, error) {
 	if p.backup.ClusterID != p.view.Map.ID {
 		return nil, nil
 	}
-	gap, err := p.backup.lostRound(ctx, p.Cluster, p.view)
+	defer p.watchForLostRound(ctx, p.backup.manifest)()
+	gap, err := p.backup.lostRound(ctx, p.Cluster, p.view, 0)
 	if gap == nil {
 		return p.backup.lostRounds(), err
 	}

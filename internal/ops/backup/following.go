@@ -118,7 +118,7 @@ func (p *pass) setting() []any {
 	m, b := p.view.Map, &p.backup
 	return []any{
 		m.Incarnation(), m.Coverage.Line, m.Coverage.Term, m.Coverage.Standby == nil, m.Coverage.Positions.Trusted, m.Coverage.Positions.From,
-		m.Coverage.Breaks, m.Features.Version, m.LatestFeatures().Version,
+		p.resumes, m.Features.Version, m.LatestFeatures().Version,
 		b.ID, b.Features, b.Definitions, b.mark.Mark, b.Whole.Incarnation, b.Whole.Coverage, b.Whole.Lasting, b.Whole.WholeFrom,
 	}
 }

@@ -192,7 +192,7 @@ func (l *loader) advance(ctx context.Context, round int64) error {
 	if err := l.noteGaps(ctx); err != nil {
 		return err
 	}
-	_, err := l.change(ctx, &control.AdvanceRestore{Positions: []region.Position{l.position(round)}, From: l.had.From, Retention: l.retention, Trusted: l.had.Trusted})
+	_, err := l.change(ctx, &control.AdvanceRestore{Positions: []region.Position{l.position(round)}, From: l.had.From, Retention: l.retention, Trusted: l.had.Trusted, Loaded: true})
 	return err
 }
 

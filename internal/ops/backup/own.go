@@ -16,16 +16,16 @@ import (
 const noteWithin = 3 * time.Second
 
 // tell makes a change, unless the cluster has it. If that fails, the next round tries again.
-func (w *Writer) tell(ctx context.Context, view current.View, what string, change control.CoverageChange) {
+func (c *command) tell(ctx context.Context, view current.View, what string, change control.CoverageChange) {
 	change.GoBy(control.BasisOf(view.Map))
 	next, err := change.Apply(view.Map, view.Clock.Millis())
 	if next != nil {
 		ctx, cancel := context.WithTimeout(ctx, noteWithin)
 		defer cancel()
-		_, err = w.Cluster.Change(ctx, view.Map, change)
+		_, err = c.Cluster.Change(ctx, view.Map, change)
 	}
 	if err != nil {
-		w.Log.Warn("the cluster has yet to note "+what, "error", err)
+		c.Log.Warn("the cluster has yet to note "+what, "error", err)
 	}
 }
 

@@ -61,11 +61,12 @@ func (r *Restore) Run(ctx context.Context) (_ Report, m *cluster.Map, err error)
 // A pass loads one state of the backup.
 type pass struct {
 	*Restore
-	backup opened
-	source *region.Source
-	view   current.View
-	life   uint64       // the cluster's, as the pass began
-	wanted *feature.Set // the source's definitions
+	backup  opened
+	source  *region.Source
+	view    current.View
+	life    uint64       // the cluster's, as the pass began
+	resumes uint64       // likewise
+	wanted  *feature.Set // the source's definitions
 }
 
 func (r *Restore) catchUp(ctx context.Context) (*cluster.Map, error) {
@@ -162,7 +163,7 @@ func (p *pass) look(ctx context.Context) (err error) {
 	if err := p.backup.Whole.Note.Fits(p.view.Map.Features); err != nil && !p.view.Map.Coverage.IsBlank() {
 		return rpc.Refuse(err)
 	}
-	p.life = p.view.Map.Incarnation()
+	p.life, p.resumes = p.view.Map.Incarnation(), p.view.Map.Resumes()
 	return p.readDefinitions()
 }
 
@@ -184,7 +185,7 @@ func (p *pass) begin(ctx context.Context) error {
 
 // change spares the cluster one that would change nothing.
 func (p *pass) change(ctx context.Context, c control.CoverageChange) (changed bool, _ error) {
-	c.GoBy(control.Basis{Term: p.view.Map.Coverage.Term, Incarnation: p.life})
+	c.GoBy(control.Basis{Term: p.view.Map.Coverage.Term, Incarnation: p.life, Resumes: p.resumes})
 	if next, err := c.Apply(p.view.Map, p.view.Clock.Millis()); next == nil {
 		return false, err
 	}
@@ -208,7 +209,7 @@ func (p *pass) end(ctx context.Context, l *loader) error {
 		}
 	}
 	change := &control.EndRestore{Source: *p.source, HasErased: p.erasedBySource(), Topics: p.backup.Whole.Topics}
-	change.AdvanceRestore = control.AdvanceRestore{From: l.had.From, Retention: l.retention, Trusted: l.had.Trusted}
+	change.AdvanceRestore = control.AdvanceRestore{From: l.had.From, Retention: l.retention, Trusted: l.had.Trusted, Loaded: l.events > 0}
 	if err := l.noteGaps(ctx); err != nil {
 		return err
 	}

@@ -18,7 +18,8 @@ func (r *regions) acceptRisk(s *site) {
 	s.EditMap(func(m *cluster.Map) {
 		m.Upcoming = m.Features.Renewed(0, nil)
 		m.AddLoss(0, cluster.Unproven, r.now())
-		m.Coverage.NoteBreaks(region.Breaks{{From: region.Unproven, Until: r.now()}})
+		m.Coverage.NoteBreaks(m.ID, region.Breaks{{From: region.Unproven, Until: r.now()}})
+		m.Coverage.Fence = region.Fence{}
 		m.Features, m.Upcoming = m.Upcoming, nil
 	})
 }

@@ -57,6 +57,8 @@ type Cluster struct {
 	KeepsBreaks bool
 	// BreaksRead is called after a tail has carried the Breaks, if it isn't nil.
 	BreaksRead func()
+	// IsDown says that a shard answers no tail, if it isn't nil.
+	IsDown func(cluster.ShardID) bool
 	// Fault is called before a node stores a chunk or emits a row, and its error becomes the node's.
 	Fault func(node cluster.NodeID) error
 	// AllShardsAsked is called before a view that every shard has to prove, if it isn't nil.
@@ -129,6 +131,8 @@ func (c *Cluster) Snapshot() (goBack func()) {
 		c.mu.Lock()
 		c.Map, c.log, c.Breaks, c.uptime = m, slices.Clone(log), nil, region.Uptime{}
 		if m.Coverage.ListsBreaks {
+			c.Map = m.Next()
+			c.Map.Epochs = m.Epochs.With(cluster.Epoch{Name: uint64(time.Now().UnixNano()), At: c.Now(), From: m.Version})
 			c.Breaks = region.Breaks{{From: from, Until: c.Now()}}
 		}
 		c.mu.Unlock()
@@ -138,13 +142,25 @@ func (c *Cluster) Snapshot() (goBack func()) {
 	}
 }
 
+// SnapshotOfShards is Snapshot without the control shard, so the map stays as it is.
+func (c *Cluster) SnapshotOfShards() (goBack func()) {
+	log, from := c.Log(), c.Now()
+	return func() {
+		c.mu.Lock()
+		c.log, c.Breaks = slices.Clone(log), region.Breaks{{From: from, Until: c.Now()}}
+		c.mu.Unlock()
+		c.ReportBreaks()
+	}
+}
+
 // ReportBreaks gives the map the shards' breaks.
 func (c *Cluster) ReportBreaks() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	next := *c.Map
 	next.Coverage = next.Coverage.Clone()
-	next.Coverage.NoteBreaks(c.Breaks)
+	next.Coverage.NoteBreaks(next.ID, c.Breaks.Beyond(next.Coverage.Breaks))
+	next.Coverage.Fence = c.Map.Coverage.Fence // its shards take in a new one at once
 	c.Map = &next
 }
 
@@ -274,6 +290,10 @@ func (n node) Buckets(_ context.Context, shard cluster.ShardID, _ int64, _ []eve
 
 // Tail takes each event of the whole cluster for one entry of every shard's log.
 func (n node) Tail(ctx context.Context, shard cluster.ShardID, q inspect.TailQuery, emit func([]byte) error) (end inspect.TailEnd, err error) {
+	if n.shared.IsDown != nil && n.shared.IsDown(shard) {
+		<-ctx.Done()
+		return end, ctx.Err()
+	}
 	size := 0
 	end.Through = uint64(n.shared.gone)
 	err = n.Rows(ctx, shard, func(row *event.Row) error {

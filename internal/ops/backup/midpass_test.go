@@ -1,0 +1,104 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/ops/transfer"
+	"example.com/velocity/internal/testing/devtest"
+)
+
+// restoreThrough runs a restore, and has something happen before one of its requests. The restore may fail.
+func restoreThrough(into, from *site, request int, happen func()) {
+	client, once := into.Client, sync.OnceFunc(happen)
+	var sent atomic.Int64
+	client.Call = func(ctx context.Context, addr, method, path string, body io.Reader) (*http.Response, error) {
+		if sent.Add(1) >= int64(request) {
+			once()
+		}
+		return into.Client.Call(ctx, addr, method, path, body)
+	}
+	restore := Restore{Options: from.options(into.Cluster), Hasher: into.Hasher}
+	restore.Cluster = transfer.NewSender(client, into.Map, into.Map.Fingerprint, time.Second)
+	_, _, _ = restore.Run(into.t.Context()) // the next run must end it
+	once()
+}
+
+// All of a standby goes back, or only its shards. The map may hear of the break before the pass ends, or afterwards.
+func TestAStandbyMayGoBackInTheMiddleOfAPass(t *testing.T) {
+	for seed := range uint64(*regionSeeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r, rng := newRegions(t, 2), rand.New(rand.NewPCG(seed, 10))
+			source, standby := r.sites[0], r.sites[1]
+			follow := func() {
+				for range rng.IntN(8) {
+					r.step("follow", func() { r.record(); r.passOn(source, standby) })
+				}
+			}
+			r.exchange()
+			for range 4 {
+				follow()
+				goBack, what := standby.Snapshot(), "all"
+				if standby.KeepsBreaks = rng.IntN(2) == 0; rng.IntN(2) == 0 {
+					goBack, what = standby.SnapshotOfShards(), "its shards"
+				}
+				follow()
+				request := 1 + rng.IntN(6)
+				r.step(fmt.Sprint(what, " back before request ", request), func() {
+					r.record()
+					source.backUp()
+					restoreThrough(standby, source, request, goBack)
+				})
+				r.step("report", standby.ReportBreaks)
+			}
+			r.step("switch", func() { r.demote(source); r.passOn(source, standby); r.promote(standby, false) })
+			if r.active != standby {
+				r.fail("the switch was refused")
+			}
+		})
+	}
+}
+
+func TestAStandbyLoadsLittleAgainAfterAPowerCut(t *testing.T) {
+	r, source, standby := following(t)
+	for range 40 {
+		r.step("follow", func() { r.record(); r.passOn(source, standby) })
+	}
+	r.cutPower(standby)
+	if events := r.restore(standby, source); events > 6 { // which is half a minute's
+		t.Errorf("it has loaded %d events again", events)
+	}
+}
+
+func TestABackupFlagsALostRoundWhileItWaitsForAnotherShard(t *testing.T) {
+	for name, command := range map[string]func(context.Context, *site){
+		"backup":  func(ctx context.Context, s *site) { _, _ = s.writer().CatchUp(ctx) },
+		"restore": func(ctx context.Context, s *site) { _, _, _ = (&Restore{Options: s.options(s.Cluster)}).Run(ctx) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, s := goneBack(t, func(*site) {})
+			s.IsDown = func(shard cluster.ShardID) bool { return shard == 0 }
+			ctx, stop := context.WithCancel(t.Context())
+			var running sync.WaitGroup
+			running.Go(func() { command(ctx, s) })
+			defer func() { stop(); running.Wait() }()
+			devtest.Eventually(t, func() error {
+				view, err := s.options(s.Cluster).Cluster.View(t.Context())
+				if err == nil && view.Map.Coverage.GapsEnd() == 0 {
+					return fmt.Errorf("the cluster has %+v", view.Map.Coverage)
+				}
+				return err
+			})
+		})
+	}
+}
