@@ -61,6 +61,8 @@ func (h Hash) Combine(next Hash) Hash {
 // Plus is the last step of Combine, so h.Combine(next) is h.Combine(Hash{}).Plus(next).
 func (h Hash) Plus(next Hash) Hash { return Hash{h.Hi + next.Hi, h.Lo + next.Lo} }
 
+func (h Hash) minus(other Hash) Hash { return Hash{h.Hi - other.Hi, h.Lo - other.Lo} }
+
 // scramble is a bijection on 64 bits in which every input bit affects every output bit.
 func scramble(x uint64) uint64 {
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9

@@ -72,6 +72,30 @@ func (l TombstoneList) Newest() (at int64) {
 	return at
 }
 
+// ErasesUntil returns the time of the latest tombstone that takes the identifiers of some marks, if that is after a time.
+// Otherwise it returns that time. A tombstone for every field and one for a named field overlap, so each counts for the other.
+func (s Sequence) ErasesUntil(marks []Hash, fields []string, after int64) (until int64) {
+	ours := map[Hash]bool{}
+	for _, mark := range marks {
+		ours[mark] = true
+	}
+	offsets := []Hash{{}}
+	for _, name := range fields {
+		offsets = append(offsets, fieldOffset(name))
+	}
+	until = after
+	for _, p := range s.pages {
+		for i := 0; i < p.list.Len() && p.newest > until; i++ {
+			t := p.list.Get(i)
+			overlaps := func(offset Hash) bool { return ours[t.Mark.Plus(offset)] || ours[t.Mark.minus(offset)] }
+			if t.At > until && slices.ContainsFunc(offsets, overlaps) {
+				until = t.At
+			}
+		}
+	}
+	return until
+}
+
 // Erasures finds erased identifiers in events. It never changes, and nil stands for none.
 type Erasures struct {
 	marker   Marker
@@ -139,7 +163,7 @@ func (x *Erasures) MarksIn(fields FieldMask) iter.Seq[Hash] {
 				return
 			}
 			for m := fields; m != 0; m &= m - 1 {
-				if offset := x.offsets[m.first()]; !yield(Hash{mark.Hi - offset.Hi, mark.Lo - offset.Lo}) {
+				if !yield(mark.minus(x.offsets[m.first()])) {
 					return
 				}
 			}

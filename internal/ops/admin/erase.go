@@ -60,6 +60,9 @@ func (h *handler) erase(r *http.Request, view current.View) (*Erasure, error) {
 	if err := e.coverMissed(r.Context()); err != nil {
 		return nil, fmt.Errorf("the erasure is stored, but may have missed events, so repeat it: %w", err)
 	}
+	if err := e.adoptLaterTombstones(r.Context()); err != nil {
+		return nil, fmt.Errorf("the erasure is stored, but may still take new events, so repeat it: %w", err)
+	}
 	// The caller's next event must count, also through a node whose clock is a little behind.
 	time.Sleep(e.stored.At.Sub(e.clock.Now()) + membership.ClockTolerance)
 	return &e.stored, e.awaitOtherRegions(r.Context())
@@ -103,5 +106,16 @@ func (e *eraser) store(ctx context.Context, through int64) error {
 	erasure.Number, erasure.Resumed = e.m.Erased.Count, e.m.Resumed
 	e.stored = erasure
 	e.Log.Info("erasing identifiers", "number", e.stored.Number, "at", e.stored.At, "marks", erasure.Marks[:min(len(e.marks), mostMarksLogged)])
+	return nil
+}
+
+// adoptLaterTombstones has the erasure end no sooner than any other of the same identifiers. One that was dated ahead,
+// and whose command was stopped, still takes new events.
+func (e *eraser) adoptLaterTombstones(ctx context.Context) error {
+	if err := e.poll(ctx, func() bool { return e.m.Tombstones.Len() >= e.stored.Number }); err != nil {
+		return err
+	}
+	until := e.m.Tombstones.ErasesUntil(e.marks, e.m.LatestFeatures().FieldNames(), e.stored.At.UnixMilli())
+	e.stored.At = time.UnixMilli(until).UTC()
 	return nil
 }

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/model/routing"
 	"example.com/velocity/internal/testing/must"
@@ -81,5 +83,39 @@ func TestAPreviewCountsARetiringShardsEventsOnce(t *testing.T) {
 	}
 	if losses := must.Get(client.PreviewErasure(t.Context(), cardOf(fakes[0]))).Losses; len(losses) != 1 || losses[0].Copies != 2 {
 		t.Errorf("got %+v", losses)
+	}
+}
+
+// A first erasure was dated ahead, and was stopped while it waited for that time.
+func TestARepeatedErasureOutlastsTheTombstoneOfTheFirst(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		earlier        EraseRequest
+		everyField     bool
+		takesNewEvents bool
+	}{
+		"the same":             {EraseRequest{Fields: Fields{"card": "c"}}, false, true},
+		"first in every field": {EraseRequest{Fields: Fields{"card": "c"}, EveryField: true}, false, true},
+		"then in every field":  {EraseRequest{Fields: Fields{"card": "c"}}, true, true},
+		"another card":         {EraseRequest{Fields: Fields{"card": "d"}}, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			client, fakes := startFakes(t)
+			mark := must.Get(event.ParseHash(must.Get(client.Erase(t.Context(), c.earlier)).Marks[0]))
+			ahead := time.Now().Add(time.Minute)
+			if c.takesNewEvents {
+				ahead = time.Now().Add(5 * time.Second)
+			}
+			n := fakes[0]
+			next := must.Get(control.Erase(n.Map(), event.Tombstone{Mark: mark, At: ahead.UnixMilli()}.Append(nil)))
+			n.mu.Lock()
+			n.changed = next
+			n.mu.Unlock()
+			erasure := must.Get(client.Erase(t.Context(), EraseRequest{Fields: Fields{"card": "c"}, EveryField: c.everyField}))
+			if covers := erasure.At.UnixMilli() >= ahead.UnixMilli(); covers != c.takesNewEvents || time.Now().Before(erasure.At) {
+				t.Errorf("it returned at %v and says %v, beside a tombstone of %v", time.Now(), erasure.At, ahead)
+			}
+		})
 	}
 }
