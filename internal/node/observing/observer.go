@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/storage/smallfile"
 	"example.com/velocity/internal/storage/trust"
@@ -27,6 +28,10 @@ type Observer struct {
 	known map[cluster.NodeID][]trust.Word
 	file  smallfile.Value[string]
 
+	// undercut has the replaced words that show a resume to be short. A node that had its answer from an older disk of this
+	// observer doesn't ask again before it tells, so they go with every answer.
+	undercut map[cluster.NodeID][]trust.Word
+
 	judged  map[logOf]trust.Word // see passing.go
 	changed bool
 	savedAt time.Duration
@@ -35,6 +40,7 @@ type Observer struct {
 // OpenObserver reads what an earlier process has saved. It blocks.
 func OpenObserver(loop host.Loop, files vfs.FS, dir string, logger *slog.Logger) (*Observer, error) {
 	o, path := &Observer{known: map[cluster.NodeID][]trust.Word{}, judged: map[logOf]trust.Word{}}, filepath.Join(dir, File)
+	o.undercut = map[cluster.NodeID][]trust.Word{}
 	o.file = smallfile.Value[string]{
 		Host: loop, Logger: logger, What: "how far other nodes' logs are",
 		Write: func(text string) error { return smallfile.Write(files, path, []byte(text)) },
@@ -55,15 +61,17 @@ func (o *Observer) Take(m *cluster.Map, from cluster.NodeID, progress []trust.Wo
 		if i := slices.IndexFunc(known, func(r trust.Word) bool { return r.Shard == told.Shard }); i < 0 {
 			known = append(known, told)
 		} else if supersedes(told, known[i]) {
+			if known[i].Undercuts(told) && m.Active >= version.Third {
+				o.undercut[from] = append(o.undercut[from], known[i].HistoryOnly())
+			}
 			known[i] = told
 		}
 	}
-	if slices.EqualFunc(known, o.known[from], trust.Word.Equal) {
-		return known
+	if !slices.EqualFunc(known, o.known[from], trust.Word.Equal) {
+		known = slices.DeleteFunc(known, func(r trust.Word) bool { return m.Shard(r.Shard) == nil })
+		o.known[from], o.changed = known, true
 	}
-	known = slices.DeleteFunc(known, func(r trust.Word) bool { return m.Shard(r.Shard) == nil })
-	o.known[from], o.changed = known, true
-	return known
+	return slices.Concat(known, o.undercut[from])
 }
 
 // supersedes lets a later incarnation have less, since it may have resumed from an older log, as an operator asked.

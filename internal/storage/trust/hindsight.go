@@ -27,6 +27,15 @@ type Word struct {
 // Equal reports whether two words say the same.
 func (w Word) Equal(other Word) bool { return reflect.DeepEqual(w, other) }
 
+// Undercuts reports that a later word of the same log has a resume in the place of entries that this one had applied.
+func (w Word) Undercuts(later Word) bool {
+	_, short := later.History.shortOf(w.History)
+	return short
+}
+
+// HistoryOnly returns the word without its reminder. It then judges resumes, and no disk.
+func (w Word) HistoryOnly() Word { return Word{Reminder{Shard: w.Shard}, w.History} }
+
 type hindsight struct {
 	// departed has the last histories of replicas that have left the node. A retired shard has no other.
 	departed map[cluster.ShardID]History
@@ -67,6 +76,13 @@ func (f *Folder) HasDeparted() bool { return len(f.hindsight.departed) > 0 }
 
 // Recall takes what an observer knew before this process told it anything.
 func (f *Folder) Recall(words []Word) { f.hindsight.evidence = append(f.hindsight.evidence, words...) }
+
+// RecallLate takes a word that comes when the log's resumes are past, so it matters only if it shows one of them to be short.
+func (f *Folder) RecallLate(w Word) {
+	if _, short := f.shortOf(w); short && !slices.ContainsFunc(f.hindsight.evidence, w.Equal) {
+		f.Recall([]Word{w})
+	}
+}
 
 // Compare takes a peer's history.
 func (d *Disk) Compare(theirs History) {

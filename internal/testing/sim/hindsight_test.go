@@ -138,3 +138,30 @@ func TestANodeWithoutSeatsBringsBackAnErasureThatAnAcceptedRiskLost(t *testing.T
 		w.operator.awaitErasures()
 	}
 }
+
+// The shard's nodes have had their answer from that observer's older disk, so they tell it their progress without asking first.
+func TestAnObserverThatReturnsOnANewerDiskHasTheLossFlagged(t *testing.T) {
+	t.Parallel()
+	s := newStageOfFour(t, version.Third)
+	s.rollBackUnseen(t)
+	newer := s.spare.disk.Clone()
+	s.forgetObserved(s.spare)
+	s.spare.start()
+	s.ledger.forfeitFrom(0)
+	s.Run(longestRequest)
+	s.startHolders()
+	s.mustAwait("the resume", s.leader.serves)
+	if s.Run(5 * time.Second); len(s.newestMap().Losses) > 0 {
+		t.Fatal("the rollback was noticed without the observer's notes")
+	}
+	s.spare.cutPower()
+	s.spare.disk = newer
+	s.spare.start()
+	s.mustAwait("the loss", func() bool { return len(s.newestMap().Losses) > 0 })
+	s.Run(5 * time.Second)
+	s.callers[0].reachOnly(s.machines...)
+	if v := s.spends(s.callers[0], s.ledger.groups[0])[0]; v.Status != answer.Stale || len(s.newestMap().Losses) != 1 {
+		t.Errorf("a spend is %+v, with the losses %+v", v, s.newestMap().Losses)
+	}
+	s.operator.acceptLoss()
+}
