@@ -40,6 +40,7 @@ There are two laps a day, and merges and laps together write each byte 3.1 times
 
 The leader logs a lap's position, and each replica digests the figures as it writes them. Most records otherwise pass through a lap undecoded, so a digest should cost more than the lap itself. That wasn't timed.
 A small base has a lap every minute under load, so a lap digests only if there has been no comparison for five minutes.
+The next scan was at first due from that same moment, after 5 to 15 minutes. It then came before the next lap in 8 of 120 simulated runs, which cost a scan but no answer. It is now due after 7.5 to 12.5 minutes, and did so in none of the 120.
 Laps end at different times on different replicas, so their rounds are kept apart from those of scans, and wait as long again as the lap took.
 
 ## Warm starts
