@@ -200,6 +200,8 @@ A file whose name begins with a release was found in that release, or in the fix
 - [K66 and K72 to K77: tests that were weakened, skipped or missing](K66-K72-to-K77-weakened-tests.md)
 - [The property test failed on replies to expired events](counters-replies-to-expired-events.md)
 - [The reply to an erased copy counted its id twice](erased-copy-beside-a-later-one.md)
+- [After an erasure, a copy missed the earlier ones that an amendment had listed afresh](erasure-a-copy-missed-what-an-amendment-had-relisted.md)
+- [A recent copy behind an erased one in the runs left a distinct count wrong](erasure-a-recent-copy-behind-an-erased-one-in-the-runs.md)
 - [A read that waited through an amendment counted an erased member](erasure-a-waiting-read-kept-an-erased-member.md)
 - [`explain` took 10 s with a damaged run](explain-waited-on-a-damaged-run.md)
 - [A run that the disk wouldn't remove outlasted an erasure](lead-refused-removal-kept-an-erased-key.md)
@@ -375,6 +377,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [s4-operator-3: `--ignore hashed` had a backup's hashes hashed again](s4-operator-3-ignore-hashed.md)
 - [s4-operator-4: a split own export blocks `--complete` for the backup beside it (open)](s4-operator-4-split-own-export-blocks-complete.md)
 - [s4-operator-5: an own export hid rows whose fingerprint is in their folder](s4-operator-5-fingerprint-in-a-folder.md)
+- [An import or a consumer outlasted a return on snapshots](snapshots-imports-and-consumers-outlasted-a-rollback.md)
 - [tools-4: two needless refusals, and a removed node's status](tools-4-three-needless-refusals.md)
 
 ## inline
@@ -636,6 +639,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [An erased event returned when it was sent again without its time](erased-event-returned-without-its-time.md)
 - [A founder whose disk hung was taken for an older disk](founder-condemned-by-its-own-term.md)
 - [Nodes that were all nearly full couldn't be replaced](full-nodes-could-not-be-replaced.md)
+- [A hand-back lost a field if the kept log's manifest was damaged](hand-back-lost-a-field-with-the-manifest.md)
 - [A starting replica joined a shard that had retired](joining-a-retired-shard.md)
 - [Events with no key were lost with a retiring shard](keyless-events-on-a-retiring-shard.md)
 - [A folder that can't be listed was never made again](lead-unlistable-folder.md)

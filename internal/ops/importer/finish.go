@@ -17,6 +17,8 @@ import (
 const lastWordsFor = 10 * time.Second
 
 var (
+	errBreak = errors.New("a shard has resumed after reboots meanwhile. If its disks went back to snapshots, " +
+		"events that were loaded are lost, and no node can tell; load them all again")
 	errNothingToComplete = errors.New("no row was loaded, so the history isn't marked complete")
 	errFeaturesChanged   = errors.New("the history isn't marked complete, since the features changed during the import; run it again")
 	errPartialBackup     = errors.New("the history isn't marked complete, since the backup isn't whole")
@@ -32,7 +34,7 @@ func (r *run) lastWords(ended context.Context, book *ledger, told *announcer) er
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ended), lastWordsFor)
 	defer cancel()
 	err := r.noteGapsSoFar(ctx, book, told)
-	if lost := r.confirm(ctx, book); errors.Is(lost, transfer.ErrRiskAccepted) {
+	if lost := r.confirm(ctx, book); mayBeLost(lost) {
 		return errors.Join(err, lost)
 	}
 	return err
@@ -43,8 +45,19 @@ func (r *run) confirm(ctx context.Context, book *ledger) error {
 	if r.DryRun || book.Totals.Loaded == 0 {
 		return nil
 	}
-	_, err := r.sender.Confirm(ctx, r.cluster.Map)
+	view, err := r.sender.Confirm(ctx, r.cluster.Map)
+	if err != nil {
+		return err
+	}
+	lastBreak, err := r.sender.LastBreak(ctx, view.Map)
+	if lastBreak > r.lastBreak {
+		return errBreak
+	}
 	return err
+}
+
+func mayBeLost(confirmed error) bool {
+	return errors.Is(confirmed, transfer.ErrRiskAccepted) || errors.Is(confirmed, errBreak)
 }
 
 // noteGapsSoFar covers the expired rows that a stopped import reports as done, since the user may not import them again.
@@ -79,7 +92,7 @@ func (r *run) finish(ctx context.Context, book *ledger) (refusal, err error) {
 		completes, refusal = false, errUncheckedBackup
 	}
 	lost := r.confirm(ctx, book)
-	if errors.Is(lost, transfer.ErrRiskAccepted) {
+	if mayBeLost(lost) {
 		completes, refusal = false, lost
 	} else if lost != nil {
 		return refusal, fmt.Errorf("the shards didn't confirm that they still have the rows: %w", lost)

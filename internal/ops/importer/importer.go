@@ -136,6 +136,8 @@ type run struct {
 	inputs  []input
 	sender  *transfer.Sender
 	earlier *earlierCopies
+	// lastBreak is the end of the cluster's latest break, before any row was sent.
+	lastBreak int64
 
 	sawBlank bool // set while the files are read
 	noted    atomic.Pointer[cluster.Map]
@@ -196,6 +198,11 @@ func prepare(ctx context.Context, o Options) (*run, error) {
 	r := &run{Options: o, cluster: view, sender: transfer.NewSender(o.Client, view.Map, o.Hasher.Fingerprint(), o.Patience)}
 	if err := r.inspectAll(); err != nil {
 		return nil, err
+	}
+	if !r.DryRun {
+		if r.lastBreak, err = r.sender.LastBreak(ctx, view.Map); err != nil {
+			return nil, err
+		}
 	}
 	r.id = r.runID()
 	if r.name, err = r.restoreName(); err != nil {

@@ -10,6 +10,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/rpc"
 	"example.com/velocity/internal/ops/transfer"
@@ -46,6 +47,22 @@ func (l *Loader) CheckAccess(ctx context.Context) error {
 		return err
 	}
 	return nil
+}
+
+// LastBreak is that of a transfer.Sender.
+func (l *Loader) LastBreak(ctx context.Context) (int64, error) {
+	l.sender.Follow(l.latestMap())
+	return l.sender.LastBreak(ctx, l.latestMap())
+}
+
+// BreakSince returns the first break that has ended after some time, as far as the latest map knows.
+func (l *Loader) BreakSince(at int64) (_ region.Break, found bool) {
+	for _, b := range l.latestMap().Coverage.Breaks {
+		if b.Until > at {
+			return b, true
+		}
+	}
+	return region.Break{}, false
 }
 
 // WithTombstones is that of a transfer.Client, on any node.

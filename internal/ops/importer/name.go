@@ -15,10 +15,10 @@ import (
 )
 
 // commandName names an import of files after everything that decides what the rows mean and where they go.
-// After an accepted risk, that is no longer the cluster that acknowledged them.
+// After an accepted risk or a break, that may no longer be the cluster that acknowledged them.
 func (r *run) commandName() []byte {
 	name, m, times := sha256.New(), r.cluster.Map, r.Reading.Times
-	fmt.Fprintln(name, checkpointVersion, m.Cluster, m.ID, m.Fingerprint, m.Risks(), r.Rejects, r.RawRejects)
+	fmt.Fprintln(name, checkpointVersion, m.Cluster, m.ID, m.Fingerprint, m.Risks(), r.lastBreak, r.Rejects, r.RawRejects)
 	fmt.Fprintln(name, r.Reading.Source, r.Reading.Cells, times.Zone, times.DateOrder, times.Unit)
 	fmt.Fprintln(name, r.Reading.AsText, r.Reading.AsNumber)
 	for _, named := range slices.Concat(r.Reading.AsBoolean, r.Reading.IgnoreTypes) {

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -73,5 +74,35 @@ func TestAnImportThatIsStoppedTellsOfAnAcceptedRisk(t *testing.T) {
 	p.write(write{line("b", `"amount":19.99`), 1})
 	if _, err := p.end(); !errors.Is(err, transfer.ErrRiskAccepted) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAnImportThatOutlastsAReturnOnSnapshotsFails(t *testing.T) {
+	t.Parallel()
+	for _, mapLacksTheBreak := range []bool{false, true} {
+		p := startPipe(t, Reading{})
+		p.cluster.KeepsBreaks = mapLacksTheBreak
+		goBack := p.cluster.Snapshot()
+		p.write(write{line("a", `"card":"c"`), 1})
+		goBack()
+		p.write(write{line("b", `"card":"c"`), 1})
+		if stored, err := p.end(); !strings.Contains(fmt.Sprint(err), "load them all again") {
+			t.Errorf("with %d rows of 2 stored, got %v", stored, err)
+		}
+	}
+}
+
+func TestACheckpointDoesNotOutliveAReturnOnSnapshots(t *testing.T) {
+	t.Parallel()
+	c := historytest.Start(t, "secret")
+	o, goBack := optionsFor(t, c, sampleCSV, foreignExport), c.Snapshot()
+	o.Resume = true
+	for i, want := range []int64{0, 2, 0, 2} {
+		if i == 2 {
+			goBack()
+		}
+		if report, _ := Run(t.Context(), o); report.Resumed != want || len(c.Distinct()) != 2 {
+			t.Errorf("run %d skipped %d rows, not %d, and left %d stored", i, report.Resumed, want, len(c.Distinct()))
+		}
 	}
 }

@@ -53,8 +53,37 @@ type batch struct {
 func Run(ctx context.Context, o Options) error {
 	o.Live.Widen(windows)
 	o.Old.Scrub = o.scrub
+	watched, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() { stop(watchBreaks(watched, &o)) }()
+	err := consume(watched, &o)
+	if ctx.Err() == nil && err == nil {
+		return context.Cause(watched)
+	}
+	return err
+}
+
+// watchBreaks returns an error once a shard has had a break. The group's offsets may then be past events that the cluster has lost.
+func watchBreaks(ctx context.Context, o *Options) error {
+	known, err := o.Old.LastBreak(ctx)
+	for ; err != nil; known, err = o.Old.LastBreak(ctx) {
+		if err := pause(ctx, watchEvery); err != nil {
+			return err
+		}
+	}
+	for pause(ctx, watchEvery) == nil {
+		if b, found := o.Old.BreakSince(known); found {
+			return fmt.Errorf("a shard has resumed after reboots or an accepted risk, and may lack the events that were consumed since %s. "+
+				"After a power cut, just start again. If disks were lost or went back to snapshots, first reset the group's offsets to where they were then",
+				time.UnixMilli(b.From).UTC().Format(time.RFC3339))
+		}
+	}
+	return nil
+}
+
+func consume(ctx context.Context, o *Options) error {
 	for {
-		err := runAsMember(ctx, &o)
+		err := runAsMember(ctx, o)
 		if ctx.Err() != nil && (errors.Is(err, context.Cause(ctx)) || errors.Is(err, ctx.Err())) {
 			return nil
 		}

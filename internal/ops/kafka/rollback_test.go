@@ -33,3 +33,27 @@ func TestAConsumerExitsIfTheClusterGoesBackPastItsMap(t *testing.T) {
 		t.Error("it exited 0")
 	}
 }
+
+// Its offsets are committed, and the map is the same. Only the shard's break shows that events may be lost.
+func TestAConsumerExitsIfTheClusterGoesBackPastItsEvents(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	n := r.Nodes[0]
+	c := r.start(topic, "g")
+	r.produce(payment("a", "card", 0))
+	r.awaitCommits(topic, "g")
+	n.Pause()
+	must.Succeed(t, os.CopyFS(n.DataDir+".copy", os.DirFS(n.DataDir)))
+	n.Resume()
+	r.produce(payment("b", "card", 0))
+	r.awaitCommits(topic, "g")
+
+	n.Kill()
+	must.Succeed(t, os.RemoveAll(n.DataDir))
+	must.Succeed(t, errors.Join(os.Rename(n.DataDir+".copy", n.DataDir), n.ForgetWitness()))
+	devtest.Restart(t, n)
+	r.await("the consumer's last words", func() bool { return strings.Contains(c.log(), "reset the group's offsets") })
+	if c.Wait() == nil {
+		t.Error("it exited 0")
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -296,7 +297,7 @@ func (n node) Tail(ctx context.Context, shard cluster.ShardID, q inspect.TailQue
 	}
 	size := 0
 	end.Through = uint64(n.shared.gone)
-	err = n.Rows(ctx, shard, func(row *event.Row) error {
+	visit := func(row *event.Row) error {
 		end.More = size > q.Bytes || q.Entries != 0 && end.Through >= q.After+q.Entries
 		if end.More {
 			return nil
@@ -307,7 +308,10 @@ func (n node) Tail(ctx context.Context, shard cluster.ShardID, q inspect.TailQue
 		}
 		size += len(row.Event.Bytes())
 		return emit(row.Event.AppendArrived(nil, row.Event.Time))
-	})
+	}
+	if q.After != math.MaxInt64 { // which asks for no row, and so meets no Fault
+		err = n.Rows(ctx, shard, visit)
+	}
 	end.Through = max(end.Through, q.After)
 	end.Expired, _ = n.Expired(shard)
 	log, gone := n.shared.Log(), uint64(n.shared.gone)
