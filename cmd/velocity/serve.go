@@ -213,6 +213,7 @@ func limitProcess(cores int, memory, firstRoom int64) (warm <-chan struct{}, err
 		runtime.GOMAXPROCS(cores)
 	}
 	warm = machine.LimitMemory(memory, firstRoom)
+	thread.SetQuota(machine.ReadCPU().Quota)
 	thread.AllotCores()
 	return warm, nil
 }
