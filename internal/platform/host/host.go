@@ -31,7 +31,7 @@ type Host interface {
 	// Share has a job do some tasks together with helpers of its priority, on so many threads in all at most, and returns when
 	// they are done. Tasks start in order. The job does those that no helper is free for, so it never waits for one to start.
 	Share(p Priority, threads, tasks int, do func(thread, task int))
-	// Pace is called by a job between steps of about 100 µs, with no lock held. It may pause the job, and a Pressing one only for its equals.
+	// Pace is called by a job between steps of about 100 µs, with no lock held. It may pause the job, and a Pressing one only for other threads or a CPU quota.
 	// An Urgent job is never paused; its call only marks where the simulator may let other things happen.
 	Pace(p Priority)
 	// Busy reports whether the process has lately left its cores little spare time, so that work which can wait should.
