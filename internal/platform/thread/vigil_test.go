@@ -51,3 +51,24 @@ func TestFewCoresKeepNoVigil(t *testing.T) {
 		}
 	}
 }
+
+func TestALoadIsLightWhileUnderAQuarterOfItsTimeIsWork(t *testing.T) {
+	var l load
+	now := time.Now()
+	for _, workPercent := range []int{10, 30, 90, 20, 0, 50} {
+		for range 3 * reviewEvery / time.Millisecond {
+			now = now.Add(time.Millisecond)
+			l.noteIdle(time.Millisecond*time.Duration(100-workPercent)/100, now)
+		}
+		if l.light != (workPercent < 25) {
+			t.Errorf("with %d%% of work, light is %v", workPercent, l.light)
+		}
+	}
+}
+
+func TestAThreadWithALightLoadSleepsHoweverShortItsWaits(t *testing.T) {
+	v := Vigil{longest: time.Hour, short: true, load: load{light: true}}
+	if polls, sleeps := wait(&v, 1, 0); polls != 0 || sleeps != 1 {
+		t.Errorf("its wait had %d polls and %d sleeps", polls, sleeps)
+	}
+}
