@@ -57,7 +57,7 @@ idle one. With one Stream and one Batch job the gain wasn't clear. The price is 
 
 A collection must wait for every thread to stop, and a starved thread can't. A node should survive a busy neighbour, so it keeps nice 19. If nodes that have their cores
 to themselves miss their p99 while several long jobs run, the class is one line in `internal/platform/thread`. The stops under busy neighbours were seen in one set of three runs, and only with jobs that yield.
-They later proved to be enough for an outage, so [no thread is niced any more](bugs/K69-starved-threads-stopped-the-node.md).
+They later proved to be enough for an outage, so [nice 19 went](bugs/K69-starved-threads-stopped-the-node.md). Jobs now run at [nice 6](jobs-give-way.md).
 
 ## The collector
 

@@ -1,6 +1,6 @@
 # The garbage collector and the memory bound
 
-**Partly superseded** by [the second engine's speed](second-engine-speed.md): the heap now has a steady room in place of `GOGC=200`. The limit stands.
+**Partly superseded** by [the second engine's speed](second-engine-speed.md): the heap now has a steady room in place of `GOGC=200`. [Rare collections](rare-collections.md) has that room's present size. The limit stands.
 
 `--memory` sets Go's soft limit to 90% of the bound, with `GOGC=200` and a small untouched ballast so that a small heap isn't collected many times a second.
 Those figures were chosen, not tuned.

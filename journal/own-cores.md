@@ -1,5 +1,7 @@
 # Cores of their own, and the collector
 
+**Partly superseded:** [jobs give way](jobs-give-way.md) limits the workers on duty, [the heap](rare-collections.md) has more room, and [only busy threads poll](cpu-quota.md).
+
 **Problem.** Well below saturation, a node's loop and workers stalled for 3 to 8 ms several times a second, and for 10 to 37 ms in each collection of garbage.
 
 **How it was found.** Each round or turn over 2 ms was logged with its thread's CPU time, faults and switches, and matched with the kernel's and Go's traces.

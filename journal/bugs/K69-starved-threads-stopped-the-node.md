@@ -1,5 +1,7 @@
 # K69: on busy cores, a cluster stayed unready for minutes after its faults
 
+**Since then,** jobs run at nice 6, and [this test was repeated for that](../jobs-give-way.md#on-crowded-cores).
+
 **Found** in the list of known bugs, as tests that timed out on two cores, and by an earlier tester as an outage without a known cause.
 
 **How it showed.** Five nodes of 160 MiB with five shards shared four cores. For 30 or 40 s callers overloaded them, nodes were killed and paused, and a feature was added.
