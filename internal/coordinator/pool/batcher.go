@@ -45,12 +45,10 @@ func (b *Batcher) Together(submit func()) {
 	submit()
 	b.setGathering(false)
 
-	now := b.host.Now()
-	b.queue.mu.Lock()
 	for _, call := range b.calls {
-		b.queue.calls.Add(call)
+		b.queue.add(call)
 	}
-	b.sendUnlocking(nil, now)
+	b.sendNow()
 	clear(b.calls)
 	b.calls = b.calls[:0]
 }

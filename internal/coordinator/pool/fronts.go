@@ -14,26 +14,33 @@ import (
 func (l *lane) runOn(thread host.Rounds) {
 	l.thread = thread
 	l.rouse = thread.NewTask(host.OnLoop, func() {
-		l.taken = l.takeHanded(l.taken)
+		l.taken = l.takeHanded(l.taken[:0])
 		l.flush(l.taken)
+		clear(l.taken)
 	}).Wake
 }
 
 // endRound sends the queue if it is due: on the thread's lane, or without one on the lane that suits the calls.
 func (p *Pool) endRound(thread host.Rounds, l *lane) {
-	q, now := &p.queue, thread.Now()
+	q := &p.queue
+	q.holding.Add(-1)
+	if q.len() == 0 {
+		return
+	}
+	now := thread.Now()
+	if alarmAt := q.alarmAt.get(); now < alarmAt && alarmAt <= p.due() {
+		return
+	}
+	var b *batch
 	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.holding--
-	p.hurryFullBatch(now)
-	if q.calls.Len() > 0 && now >= q.dueAt {
-		p.sendUnlocking(l, now)
-		q.mu.Lock()
+	if now >= p.due() {
+		b = p.takeLocked(l, now)
+	} else if now >= q.alarmAt.get() { // it rang too early, and rings only once
+		q.alarmAt.set(never)
 	}
-	if q.calls.Len() > 0 && q.roundAt != q.dueAt {
-		q.roundAt = q.dueAt
-		thread.After(q.dueAt-now, func() {})
-	}
+	p.setAlarmLocked(thread, p.due(), now)
+	p.unlock(now)
+	p.send(b)
 }
 
 // within runs f where the lane's coordinator may be used.

@@ -49,9 +49,8 @@ func TestACallerKeepsUpThoughAFlushOutlastsTheGap(t *testing.T) {
 					t.Fatalf("the call of %v is made at %v, behind %d that are unsent", due, now, unsent)
 				}
 				now = max(now, due)
-				p.queue.mu.Lock()
 				p.queue.add(&coordinator.Call{Timeout: time.Second})
-				p.sendIfDueUnlocking(now, false)
+				p.attend(p.sendAt(now), now)
 			}
 			if direct.started == 0 {
 				t.Error("no call went straight to the replicas")

@@ -4,6 +4,7 @@ import (
 	"os"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -26,14 +27,15 @@ func New() *Timer {
 	return t
 }
 
-// Set replaces any earlier setting.
+// Set replaces any earlier setting. Its system call can't block, and doesn't tell Go's scheduler, which could take the caller's slot.
 func (t *Timer) Set(d time.Duration) {
 	if t.plain != nil {
 		t.plain.Set(d)
 		return
 	}
 	_ = t.raw.Control(func(fd uintptr) { // fails only once the timer is closed
-		_ = unix.TimerfdSettime(int(fd), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}, nil)
+		setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}
+		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 	})
 }
 

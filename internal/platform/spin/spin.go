@@ -45,5 +45,8 @@ func (m *Mutex) poll() (locked bool) {
 	return false
 }
 
+// TryLock never waits, and reports whether it has the lock.
+func (m *Mutex) TryLock() bool { return m.mu.TryLock() }
+
 // Unlock releases the lock.
 func (m *Mutex) Unlock() { m.mu.Unlock() }
