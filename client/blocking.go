@@ -29,14 +29,16 @@ func (c *Client) Counts(ctx context.Context, q Query, options ...Option) (Reply,
 	return await(ctx, options, func(call *Call) error { return c.StartCounts(call, &q) })
 }
 
+// A waiter is a call whose goroutine waits for it. That goroutine makes the reply, straight into memory that its caller keeps.
+// The goroutine that reads the answers only wakes it, and so has time for more calls.
 type waiter struct {
-	call Call
-	done chan struct{}
+	call  Call
+	ended chan struct{}
 }
 
 var waiters = sync.Pool{New: func() any {
-	w := &waiter{done: make(chan struct{}, 1)}
-	w.call.Done = func(*Call) { w.done <- struct{}{} }
+	w := &waiter{ended: make(chan struct{}, 1)}
+	w.call.awaited, w.call.Done = true, func(*Call) { w.ended <- struct{}{} }
 	return w
 }}
 
@@ -53,21 +55,44 @@ func await(ctx context.Context, options []Option, start func(*Call) error) (Repl
 		waiters.Put(w)
 		return Reply{}, err
 	}
-	select {
-	case <-w.done:
-	case <-ctx.Done():
-		if !errors.Is(ctx.Err(), context.DeadlineExceeded) {
-			return Reply{}, ctx.Err() // the call is still in flight, so it can't be reused
-		}
-		<-w.done // its own timeout has passed too, and a flagged reply is worth more than an error
+	if !w.wait(ctx) {
+		go w.abandon()
+		return Reply{}, ctx.Err()
 	}
 	reply := w.call.Reply
-	reply.Features, reply.Warnings = slices.Clone(reply.Features), slices.Clone(reply.Warnings)
-	waiters.Put(w)
+	reply.Warnings = slices.Clone(reply.Warnings)
+	w.recycle()
 	if reply.Mistake != nil {
 		return Reply{}, reply.Mistake
 	}
 	return reply, reply.Err()
+}
+
+// wait reports false if the context is canceled first.
+func (w *waiter) wait(ctx context.Context) bool {
+	select {
+	case <-w.ended:
+	case <-ctx.Done():
+		if !errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			return false
+		}
+		<-w.ended // its own timeout has passed too, and a flagged reply is worth more than an error
+	}
+	if w.call.Reply.Mistake == nil {
+		w.call.complete()
+	}
+	return true
+}
+
+// abandon sees a call to its end, so that the observer and the totals learn of it.
+func (w *waiter) abandon() {
+	w.wait(context.Background())
+	w.recycle()
+}
+
+func (w *waiter) recycle() {
+	w.call.Reply = Reply{} // its features are the caller's now
+	waiters.Put(w)
 }
 
 func timeoutOf(ctx context.Context) time.Duration {

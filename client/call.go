@@ -25,12 +25,14 @@ type Call struct {
 	// Reply is valid until the call is started again.
 	Reply Reply
 
-	started time.Time
-	stamped bool // the event has this client's time
-	client  *Client
-	cluster backend // whose map the request was made under
-	request intake.Request
-	sent    coordinator.Call
+	started  time.Time
+	stamped  bool // the event has this client's time
+	awaited  bool // by a goroutine, which calls complete after Done
+	answered bool // the cluster has ended the call, and Reply has yet to be made from that
+	client   *Client
+	cluster  backend // whose map the request was made under
+	request  intake.Request
+	sent     coordinator.Call
 }
 
 // ownBytes is how much of a Call comes before what the coordinator keeps.
@@ -114,7 +116,9 @@ func (c *Client) submit(call *Call, write bool, timeout time.Duration) {
 	}
 	sent.Event, sent.Groups, sent.Write = call.request.Encoded, call.request.Groups, write
 	sent.Strict, sent.Undated, sent.Timeout = call.Strict, write && call.stamped, timeout
-	sent.DoneChanges = [...]prefetch.Span{prefetch.Head(call, ownBytes), prefetch.Elements(call.Reply.Features)}
+	if !call.awaited {
+		sent.DoneChanges = [...]prefetch.Span{prefetch.Head(call, ownBytes), prefetch.Elements(call.Reply.Features)}
+	}
 	call.cluster.Submit(sent)
 }
 
@@ -129,6 +133,11 @@ func (call *Call) upgrade() {
 }
 
 func (call *Call) finish() {
+	call.answered = true
+	call.end()
+}
+
+func (call *Call) fillReply() {
 	sent, reply := &call.sent, &call.Reply
 	*reply = Reply{AsOf: time.UnixMilli(sent.AsOf), Features: slices.Grow(reply.Features[:0], call.request.AnswerCount()), Warnings: call.request.Warnings}
 	if sent.Write {
@@ -141,7 +150,6 @@ func (call *Call) finish() {
 		to.Name, to.Status, to.Value, to.Empty, to.Reason, to.Progress = f.Name, v.Status, v.Value, v.Empty, v.Reason, v.Progress
 		to.Age = (v.Age + time.Millisecond - 1).Truncate(time.Millisecond) // rounding down would promise too much
 	}
-	call.end()
 }
 
 // withholdWrongTime keeps a caller from sending the event again with the stamp of a clock that may be wrong.
@@ -169,9 +177,20 @@ type clockReader interface {
 }
 
 func (call *Call) end() {
+	if !call.awaited {
+		call.complete()
+	}
+	call.Done(call)
+}
+
+// complete makes the reply, unless a recheck has, and counts it.
+func (call *Call) complete() {
+	if call.answered {
+		call.answered = false
+		call.fillReply()
+	}
 	call.client.totals.noteReply(&call.Reply)
 	if observe := call.client.observe; observe != nil {
 		observe(&call.Reply, time.Since(call.started))
 	}
-	call.Done(call)
 }
