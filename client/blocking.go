@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -51,11 +52,14 @@ func await(ctx context.Context, options []Option, start func(*Call) error) (Repl
 	for _, option := range options {
 		option(&w.call)
 	}
+	onDeepStack(func() {})
 	if err := start(&w.call); err != nil {
 		waiters.Put(w)
 		return Reply{}, err
 	}
-	if !w.wait(ctx) {
+	ended := false
+	onDeepStack(func() { ended = w.wait(ctx) })
+	if !ended {
 		go w.abandon()
 		return Reply{}, ctx.Err()
 	}
@@ -82,6 +86,21 @@ func (w *waiter) wait(ctx context.Context) bool {
 		w.call.complete()
 	}
 	return true
+}
+
+// startStack is about how much of its goroutine's stack the start of a call needs.
+const startStack = 2048
+
+// onDeepStack runs f below a frame of startStack bytes.
+//
+// Go gives a new goroutine as much stack as the others were using at the last collection, when most were waiting.
+// If they waited on less than a start needs, each new one would have its stack copied to a larger one, and perhaps twice.
+//
+//go:noinline
+func onDeepStack(f func()) {
+	var room [startStack]byte
+	f()
+	runtime.KeepAlive(&room)
 }
 
 // abandon sees a call to its end, so that the observer and the totals learn of it.
