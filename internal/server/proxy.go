@@ -42,7 +42,7 @@ func RunProxy(ctx context.Context, config ProxyConfig) (err error) {
 	if err != nil {
 		return err
 	}
-	e.fronts, err = realhost.StartFronts()
+	e.fronts, err = realhost.StartProxyFronts()
 	if err != nil {
 		return err
 	}
