@@ -1,0 +1,203 @@
+package pool
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/platform/host/realhost"
+	"example.com/velocity/internal/platform/shorttimer"
+	"example.com/velocity/internal/testing/must"
+)
+
+// promptEngine ends each call as it starts.
+type promptEngine struct {
+	engine
+	flushes atomic.Int64 // that had calls
+}
+
+func (e *promptEngine) Start(calls ...*coordinator.Call) {
+	if len(calls) > 0 {
+		e.flushes.Add(1)
+	}
+	for _, call := range calls {
+		call.Done()
+	}
+}
+
+func (*promptEngine) Flush()              {}
+func (*promptEngine) HasUnsent() bool     { return false }
+func (*promptEngine) SetMap(*cluster.Map) {}
+func (*promptEngine) Close()              {}
+
+// barePool has no links. Its calls go to a promptEngine, which addLanes must give its lanes.
+func barePool(t testing.TB, addLanes func(*Pool) []*lane) (*Pool, *promptEngine) {
+	p, e := &Pool{clock: realhost.New()}, new(promptEngine)
+	p.host = p.clock
+	p.queue.alarmAt.set(never)
+	p.current.Store(&cluster.Map{ID: "bare", Features: featurefile.Reference()})
+	p.lanes.Store(new([]*lane))
+	for _, l := range addLanes(p) {
+		l.engine = e
+	}
+	t.Cleanup(p.closeOwn)
+	return p, e
+}
+
+// quietLanes are a quiet client's, but nothing heeds their timer.
+func quietLanes(p *Pool) []*lane {
+	p.timer, p.relay = shorttimer.New(), newLane(p)
+	return []*lane{p.relay}
+}
+
+func guestLanes(p *Pool) (lanes []*lane) {
+	for range 2 {
+		l := newLane(p)
+		l.guest = must.Get(realhost.StartGuest(p.clock))
+		l.runOn(l.guest)
+		lanes = append(lanes, l)
+	}
+	p.lanes.Store(&lanes)
+	return lanes
+}
+
+// kindsOfPool are the three ways in which a queue is sent.
+var kindsOfPool = map[string]func(*Pool) []*lane{
+	"a quiet client": func(p *Pool) []*lane {
+		lanes := quietLanes(p)
+		go p.sendOverdue()
+		return lanes
+	},
+	"a busy client": func(p *Pool) []*lane {
+		p.timer = shorttimer.New()
+		go p.sendOverdue()
+		return guestLanes(p)
+	},
+	"a node": func(p *Pool) []*lane {
+		lanes := guestLanes(p)
+		for _, l := range lanes {
+			p.options.Fronts = append(p.options.Fronts, l.thread)
+		}
+		var ready sync.WaitGroup
+		for _, l := range lanes {
+			ready.Add(1)
+			l.thread.AroundInput(p.hold, func() { p.endRound(l.thread, l) })
+			l.thread.After(0, ready.Done)
+		}
+		ready.Wait()
+		return lanes
+	},
+}
+
+func newCall(p *Pool, done func()) *coordinator.Call {
+	return &coordinator.Call{Map: p.Map(), Write: true, Timeout: time.Minute, Done: done}
+}
+
+func TestALoneCallLeavesBeforeSubmitReturns(t *testing.T) {
+	p, e := barePool(t, quietLanes)
+	if p.Submit(newCall(p, func() {})); e.flushes.Load() != 1 {
+		t.Error("the call is still waiting")
+	}
+}
+
+func TestCallsThatAreSubmittedTogetherLeaveInOneFlush(t *testing.T) {
+	p, e := barePool(t, quietLanes)
+	ended := 0
+	p.Together(func() {
+		for range mostHeld - 1 {
+			p.Submit(newCall(p, func() { ended++ }))
+		}
+	})
+	if flushes := e.flushes.Load(); flushes != 1 || ended != mostHeld-1 {
+		t.Errorf("%d calls left in %d flushes", ended, flushes)
+	}
+}
+
+func TestSubmitDoesNotWaitForTheLockAndItsHolderSendsTheCall(t *testing.T) {
+	for name, lanes := range kindsOfPool {
+		t.Run(name, func(t *testing.T) {
+			p, _ := barePool(t, lanes)
+			ended := make(chan struct{})
+			p.queue.mu.Lock()
+			p.Submit(newCall(p, func() { close(ended) }))
+			p.unlock(p.host.Now())
+			<-ended
+		})
+	}
+}
+
+// Each round's calls race with each other and with a flush, and no later call comes to rescue one that was overlooked.
+func TestNoCallIsLeftInTheQueue(t *testing.T) {
+	const rounds, callers = 2000, 4
+	for name, lanes := range kindsOfPool {
+		t.Run(name, func(t *testing.T) {
+			p, _ := barePool(t, lanes)
+			for round := range rounds {
+				var pending sync.WaitGroup
+				pending.Add(callers)
+				for caller := range callers {
+					call := newCall(p, pending.Done)
+					if call.Write = (round+caller)%7 != 0; (round+caller)%5 == 0 {
+						go p.Together(func() { p.Submit(call) })
+					} else {
+						go p.Submit(call)
+					}
+				}
+				pending.Wait()
+			}
+		})
+	}
+}
+
+func TestEveryCallEndsOnceThoughThePoolClosesMeanwhile(t *testing.T) {
+	const rounds, callers, each = 50, 4, 500
+	for name, lanes := range kindsOfPool {
+		t.Run(name, func(t *testing.T) {
+			for range rounds {
+				p, _ := barePool(t, lanes)
+				var pending sync.WaitGroup // which panics if a call ends twice
+				pending.Add(callers * each)
+				for caller := range callers {
+					go func() {
+						for i := range each {
+							if p.Submit(newCall(p, pending.Done)); caller == 0 && i == each/2 {
+								p.closeOwn()
+							}
+						}
+					}()
+				}
+				pending.Wait()
+			}
+		})
+	}
+}
+
+// BenchmarkSubmit times only the queue. An operation is one call, by any of the callers.
+func BenchmarkSubmit(b *testing.B) {
+	const inFlight = 1024
+	for _, callers := range []int{1, 2, 3, 7} {
+		b.Run(fmt.Sprint(callers), func(b *testing.B) {
+			p, _ := barePool(b, kindsOfPool["a busy client"])
+			var group sync.WaitGroup
+			for range callers {
+				group.Go(func() {
+					free := make(chan *coordinator.Call, inFlight)
+					for range inFlight {
+						var call *coordinator.Call
+						call = newCall(p, func() { free <- call })
+						free <- call
+					}
+					for range b.N / callers {
+						p.Submit(<-free)
+					}
+				})
+			}
+			group.Wait()
+		})
+	}
+}
