@@ -82,7 +82,7 @@ func (w *waiter) wait(ctx context.Context) bool {
 		}
 		<-w.ended // its own timeout has passed too, and a flagged reply is worth more than an error
 	}
-	if w.call.Reply.Mistake == nil {
+	if w.call.Reply.Mistake == nil { // a recheck has counted its mistake
 		w.call.complete()
 	}
 	return true

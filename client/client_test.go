@@ -40,6 +40,39 @@ func TestCancelingEndsTheWait(t *testing.T) {
 	}
 }
 
+func TestTheObserverSeesACallWhoseCallerHasLeft(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var inFlight *coordinator.Call
+	cluster := &apitest.Cluster{Answer: func(call *coordinator.Call) {
+		inFlight = call
+		cancel()
+	}}
+	cluster.Client()
+	seen := make(chan client.Outcome)
+	c := client.Over(cluster, func(reply *client.Reply, _ time.Duration) { seen <- reply.Outcome })
+	if _, err := c.Record(ctx, auth); !errors.Is(err, context.Canceled) {
+		t.Fatalf("got %v", err)
+	}
+	go inFlight.Done()
+	if outcome := <-seen; outcome != client.Stored {
+		t.Errorf("the observer saw %q", outcome)
+	}
+}
+
+func TestALaterCallLeavesAnEarlierReplyAlone(t *testing.T) {
+	var calls int64
+	c := (&apitest.Cluster{Answer: func(call *coordinator.Call) {
+		calls++
+		call.Values.SetOK(0, calls)
+		call.Done()
+	}}).Client()
+	first, firstErr := c.Record(t.Context(), auth)
+	second, secondErr := c.Record(t.Context(), auth)
+	if err := errors.Join(firstErr, secondErr); err != nil || first.Features[0].Value != 1 || second.Features[0].Value != 2 {
+		t.Errorf("got %+v, then %+v, %v", first, second, err)
+	}
+}
+
 func TestAReadOnlyTokenSendsNoEvent(t *testing.T) {
 	c := (&apitest.Cluster{ReadOnly: true}).Client()
 	_, write := c.Record(t.Context(), auth)

@@ -6,8 +6,8 @@ import (
 	"example.com/velocity/internal/coordinator"
 )
 
-// A Batcher is one goroutine's way into a client's pool. Its Together takes the queue's lock once for all its calls.
-// Goroutines that take it for every call manage only 400,000 a second between them. See journal/kafka.md.
+// A Batcher is one goroutine's way into a client's pool. Its Together holds back only its own calls, however many they are,
+// and then sends them at once. So a bulk sender fills its frames.
 type Batcher struct {
 	*Pool
 

@@ -2,6 +2,7 @@ package pool
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/host/realhost"
 	"example.com/velocity/internal/platform/shorttimer"
 	"example.com/velocity/internal/testing/must"
@@ -128,6 +130,47 @@ func TestSubmitDoesNotWaitForTheLockAndItsHolderSendsTheCall(t *testing.T) {
 			p.unlock(p.host.Now())
 			<-ended
 		})
+	}
+}
+
+// alarmClock is a thread that only notes its timers.
+type alarmClock struct {
+	host.Rounds
+	set func(after time.Duration)
+}
+
+func (a alarmClock) After(d time.Duration, _ func()) { a.set(d) }
+
+func TestAReadThatComesWhileTheAlarmIsSetBringsItForward(t *testing.T) {
+	var p Pool
+	var alarms []time.Duration
+	submit := func(call *coordinator.Call) {
+		p.queue.add(call)
+		p.attend(p.sendAt(0), 0)
+	}
+	p.current.Store(new(cluster.Map))
+	p.lanes.Store(&[]*lane{{thread: alarmClock{set: func(after time.Duration) {
+		if alarms = append(alarms, after); len(alarms) == 1 {
+			submit(new(coordinator.Call))
+		}
+	}}}})
+	p.queue.alarmAt.set(never)
+	p.queue.dueAt.set(writeGap)
+	p.queue.readsDueAt.set(Gap)
+	p.queue.mu.Lock()
+	submit(&coordinator.Call{Write: true})
+	if p.unlock(0); !slices.Equal(alarms, []time.Duration{writeGap, Gap}) {
+		t.Errorf("the alarms were %v", alarms)
+	}
+}
+
+func TestABatchEndsThoughItsLaneHasClosedSinceItWasTaken(t *testing.T) {
+	p, _ := barePool(t, kindsOfPool["a busy client"])
+	ended := false
+	taken := &batch{calls: []*coordinator.Call{newCall(p, func() { ended = true })}, lane: p.firstLane()}
+	p.closeOwn()
+	if p.send(taken); !ended {
+		t.Error("the call is left with the lane")
 	}
 }
 
