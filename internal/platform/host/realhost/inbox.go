@@ -3,48 +3,25 @@ package realhost
 import (
 	"sync/atomic"
 	"time"
+
+	"example.com/velocity/internal/platform/fifo"
 )
 
 // A call is a function on its way to a thread. A task is one call, which is used again and again.
 type call struct {
 	run    func()
 	due    time.Duration // zero for at once
-	next   *call
+	link   fifo.Link[call]
 	queued atomic.Bool
 }
 
-// An inbox takes calls from any thread without a lock, so that a thread of low priority can't hold up its owner.
+// An inbox takes calls without a lock, so that a thread of low priority can't hold up its owner.
 type inbox struct {
-	newest atomic.Pointer[call]
-	_      [56]byte // the rest of its cache line
+	fifo.Inbox[call]
+	_ [56]byte // the rest of its cache line
 }
 
-func (b *inbox) add(c *call) {
-	for {
-		c.next = b.newest.Load()
-		if b.newest.CompareAndSwap(c.next, c) {
-			return
-		}
-	}
-}
-
-func (b *inbox) filled() bool { return b.newest.Load() != nil }
-
-// drain passes on the calls that are there now, oldest first.
-func (b *inbox) drain(take func(*call)) {
-	if !b.filled() {
-		return
-	}
-	var oldest *call
-	for c := b.newest.Swap(nil); c != nil; {
-		c.next, oldest, c = oldest, c, c.next
-	}
-	for oldest != nil {
-		c := oldest
-		oldest, c.next = c.next, nil
-		take(c)
-	}
-}
+func (b *inbox) add(c *call) { b.Add(c, &c.link) }
 
 // A task implements host.Task.
 type task struct {
