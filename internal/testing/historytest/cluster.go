@@ -17,8 +17,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/model/cluster"
@@ -68,7 +66,10 @@ type Cluster struct {
 	mu     sync.Mutex
 	uptime region.Uptime
 	log    [][]byte
-	gone   int // entries that have expired from its start
+	// terms has each entry's, which a signature is of. Each return on a snapshot begins another.
+	terms []uint64
+	term  uint64
+	gone  int // entries that have expired from its start
 }
 
 // Start runs a cluster until the test ends.
@@ -115,10 +116,17 @@ func (c *Cluster) Log() [][]byte {
 	return slices.Clone(c.log)
 }
 
+func (c *Cluster) termsOfLog() []uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.terms)
+}
+
 // Expire lets the log's first events go, as far as no feature needs them.
 func (c *Cluster) Expire() {
 	now, defs := c.Now(), c.Map.Features
 	for e := new(event.Event); len(c.log) > 0 && e.Decode(c.log[0]) == nil && e.Time < now-defs.Retention(); {
+		c.terms = c.terms[1:]
 		c.log, c.gone, c.KeptFrom = c.log[1:], c.gone+1, max(c.KeptFrom, now-defs.Reach())
 		c.Expired = func() bool { return true }
 	}
@@ -126,10 +134,11 @@ func (c *Cluster) Expire() {
 
 // Snapshot returns a function that puts the map and the log back as they are now. The cluster then has a break.
 func (c *Cluster) Snapshot() (goBack func()) {
-	m, log, from := c.Map, c.Log(), c.Now()
+	m, log, terms, from := c.Map, c.Log(), c.termsOfLog(), c.Now()
 	return func() {
 		time.Sleep(time.Millisecond) // no cluster returns at the time at which it stopped
 		c.mu.Lock()
+		c.terms, c.term = slices.Clone(terms), c.term+1
 		c.Map, c.log, c.Breaks, c.uptime = m, slices.Clone(log), nil, region.Uptime{}
 		if m.Coverage.ListsBreaks {
 			c.Map = m.Next()
@@ -145,9 +154,10 @@ func (c *Cluster) Snapshot() (goBack func()) {
 
 // SnapshotOfShards is Snapshot without the control shard, so the map stays as it is.
 func (c *Cluster) SnapshotOfShards() (goBack func()) {
-	log, from := c.Log(), c.Now()
+	log, terms, from := c.Log(), c.termsOfLog(), c.Now()
 	return func() {
 		c.mu.Lock()
+		c.terms, c.term = slices.Clone(terms), c.term+1
 		c.log, c.Breaks = slices.Clone(log), region.Breaks{{From: from, Until: c.Now()}}
 		c.mu.Unlock()
 		c.ReportBreaks()
@@ -248,6 +258,7 @@ func (n node) Import(_ context.Context, events [][]byte) error {
 	n.shared.mu.Lock()
 	defer n.shared.mu.Unlock()
 	n.shared.log = append(n.shared.log, events...)
+	n.shared.terms = append(n.shared.terms, slices.Repeat([]uint64{n.shared.term}, len(events))...)
 	return nil
 }
 
@@ -315,11 +326,12 @@ func (n node) Tail(ctx context.Context, shard cluster.ShardID, q inspect.TailQue
 	end.Through = max(end.Through, q.After)
 	end.Expired, _ = n.Expired(shard)
 	log, gone := n.shared.Log(), uint64(n.shared.gone)
+	terms := n.shared.termsOfLog()
 	sign := func(index uint64) entry.Signature {
 		if index <= gone || index > gone+uint64(len(log)) {
 			return entry.Signature{}
 		}
-		return entry.Signature{From: index, Sum: xxhash.Sum64(log[index-gone-1])}
+		return entry.Signature{From: index, Sum: terms[index-gone-1]}
 	}
 	end.First, end.Last, end.Began, end.Ended = gone+1, gone+uint64(len(log)), sign(q.After), sign(end.Through)
 	if end.Breaks = n.shared.Breaks; n.shared.BreaksRead != nil {
