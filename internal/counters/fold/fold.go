@@ -68,6 +68,8 @@ type piece struct {
 	index  uint64
 	rows   []byte
 	judged *ids.Batch // may be nil
+	// rules, once its new rows have been dealt, have no erasures if its rows are clear of them.
+	rules *record.Rules
 
 	count, before uint32 // its rows, and those of the pieces before it
 }
