@@ -76,6 +76,11 @@ func FuzzRows(f *testing.F) {
 	row := AppendRow(nil, Home|Forward, 0b101, sample(Head{ID: "a"}, 1))
 	f.Add(bytes.Repeat(row, 2), uint64(1<<63|1<<9))
 	f.Fuzz(func(t *testing.T, data []byte, keep uint64) {
+		var first Row
+		id, peeked, peekErr := PeekID(data)
+		if size, err := first.Decode(data); err == nil && (peekErr != nil || peeked != size || id != first.Event.Copy.ID()) {
+			t.Fatalf("a peek at a row of %d bytes gave %v, %d, %v", size, id, peeked, peekErr)
+		}
 		_ = EachRow(data, func(row *Row) error {
 			e := &row.Event
 			slim := decode(t, e.AppendSlim(nil, FieldMask(keep)))
