@@ -2,7 +2,9 @@ package counters_test
 
 import (
 	"context"
+	"flag"
 	"math/rand/v2"
+	"os"
 	"runtime/pprof"
 	"slices"
 	"strconv"
@@ -38,27 +40,37 @@ const (
 	lastTime         = start + stretches*eventsPerStretch/eventsPerMilli
 )
 
+var benchOutcomes = flag.String("outcomes", "", "have the benchmarks send outcomes: with-event, own-event or same-id")
+
+// An outcome follows its event by so many events, which puts a tenth in the next stretch. One in lateShare comes stretches later.
+const outcomeAfter, lateOutcomeAfter, lateShare = eventsPerStretch / 20, 7 * eventsPerStretch / 4, 33
+
 // referenceRules have the tombstones of some years.
-var referenceRules = func() *record.Rules {
+var referenceRules = sync.OnceValue(func() *record.Rules {
 	var list event.TombstoneList
 	for n := range 40_000 {
 		list = event.Tombstone{Mark: hasher.Identifier([]byte(strconv.Itoa(n))), At: start - 1}.Append(list)
 	}
 	defs := featurefile.Reference()
+	if *benchOutcomes != "" {
+		const path = "../../bench/outcomes.yaml"
+		defs = must.Get(featurefile.Parse(path, must.Get(os.ReadFile(path))))
+	}
 	return record.NewRules(defs, event.NewErasures(hasher.Marker(), list, defs.FieldNames()), hasher.Marker())
-}()
+})
 
 // referenceFrames are the everyday mix of the reference features. One in twenty is a retry.
 var referenceFrames = sync.OnceValue(func() (frames [][]byte) {
-	defs, random := referenceRules.Defs, rand.New(rand.NewPCG(1, 2))
+	defs, random := referenceRules().Defs, rand.New(rand.NewPCG(1, 2))
 	mix := &traffic.Mix{Schema: must.Get(traffic.NewSchema(defs)), Plan: must.Get(traffic.NewPlan(1, nil)), Lanes: 1}
-	generator := traffic.NewGenerator(mix, 0)
+	mix.Outcomes = traffic.OutcomeForm(*benchOutcomes)
+	requests := benchRequests{generator: traffic.NewGenerator(mix, 0), form: mix.Outcomes}
 	var recent [1 << 10][]byte
 	var rows []byte
 	for n := range stretches * eventsPerStretch {
 		encoded := recent[random.IntN(len(recent))]
 		if encoded == nil || random.IntN(20) != 0 {
-			encoded = referenceEvent(defs, generator, n)
+			encoded = referenceEvent(defs, requests.next(start+int64(n/eventsPerMilli)))
 			recent[n%len(recent)] = encoded
 		}
 		event.Call{Sender: event.Sender(n), Variant: 1}.Mark(encoded)
@@ -77,17 +89,43 @@ var referenceFrames = sync.OnceValue(func() (frames [][]byte) {
 	return frames
 })
 
-func referenceEvent(defs *feature.Set, generator *traffic.Generator, n int) []byte {
+// benchRequests are a generator's events, and the outcomes that follow them.
+type benchRequests struct {
+	generator    *traffic.Generator
+	form         traffic.OutcomeForm
+	events       int
+	prompt, late []traffic.Request // whose outcomes are to come
+}
+
+func (q *benchRequests) next(now int64) (r traffic.Request) {
+	switch {
+	case len(q.prompt) > outcomeAfter:
+		r, q.prompt = q.prompt[0], q.prompt[1:]
+		r.BecomeOutcome(q.form)
+	case len(q.late) > lateOutcomeAfter/lateShare:
+		r, q.late = q.late[0], q.late[1:]
+		r.BecomeOutcome(q.form)
+	default:
+		q.generator.Next(&r, now)
+		q.events++
+		if q.form.Follows() && q.events%lateShare == 0 {
+			q.late = append(q.late, r)
+		} else if q.form.Follows() {
+			q.prompt = append(q.prompt, r)
+		}
+	}
+	return r
+}
+
+func referenceEvent(defs *feature.Set, r traffic.Request) []byte {
 	var b event.Builder
-	var r traffic.Request
 	var text [64]byte
-	generator.Next(&r, start+int64(n/eventsPerMilli))
 	for f := range traffic.FieldCount {
 		switch number, _ := defs.FieldNumber(f.String()); {
 		case !r.Present.Has(f):
 		case f == traffic.Amount:
 			b.SetInteger(number, int64(r.Values[f]))
-		case f == traffic.Country:
+		case f == traffic.Country || f == traffic.Outcome:
 			b.SetLabel(number, string(r.AppendValue(text[:0], f)))
 		default:
 			b.SetIdentifier(number, hasher.Identifier(r.AppendValue(text[:0], f)))
@@ -176,7 +214,7 @@ func foldJob(b testing.TB) fold.Job {
 	idFolder, _, err := tiers.Open(folder)
 	must.Succeed(b, err)
 	return fold.Job{
-		Scan: runs.Scan{Rules: referenceRules, Horizon: start, Pace: func() error { return nil }},
+		Scan: runs.Scan{Rules: referenceRules(), Horizon: start, Pace: func() error { return nil }},
 		Log:  frameLog{}, RunFolder: folder, IDFolder: idFolder,
 	}
 }
@@ -208,7 +246,7 @@ func BenchmarkAnEvent(b *testing.B) {
 		defer index.Free()
 		add := func(n int) {
 			for _, rows := range stretch(n) {
-				index.Add(nil, &ids.Batch{Rows: rows}, referenceRules, lastTime)
+				index.Add(nil, &ids.Batch{Rows: rows}, referenceRules(), lastTime)
 			}
 		}
 		add(stretches - 3)
@@ -243,7 +281,7 @@ func BenchmarkAnEvent(b *testing.B) {
 func benchmarkWorkers(b *testing.B, workers int) {
 	h, index := &directHost{workers: workers}, ids.New(new(tiers.Prober), offheap.ForRequests)
 	defer index.Free()
-	setting := &inline.Setting{Rules: referenceRules, Horizon: start, Epoch: 1, Memory: 1 << 40}
+	setting := &inline.Setting{Rules: referenceRules(), Horizon: start, Epoch: 1, Memory: 1 << 40}
 	pool := inline.NewWorkerPool(h, setting, func(err error) { b.Error(err) })
 	count := func(frames [][]byte, verdicts [][]ids.Verdict) {
 		for i, rows := range frames {
@@ -253,7 +291,7 @@ func benchmarkWorkers(b *testing.B, workers int) {
 	}
 	var verdicts [][]ids.Verdict
 	for _, rows := range referenceFrames() {
-		verdicts = append(verdicts, index.Add(nil, &ids.Batch{Rows: rows}, referenceRules, lastTime))
+		verdicts = append(verdicts, index.Add(nil, &ids.Batch{Rows: rows}, referenceRules(), lastTime))
 	}
 	const warm = (stretches - 1) * framesPerStretch
 	count(referenceFrames()[:warm], verdicts)

@@ -122,7 +122,7 @@ func BenchmarkWorkersThatEvict(b *testing.B) {
 	const framesPerRun = framesPerStretch / 2
 	offheap.Start(4<<30, func() {})
 	h, job := &directHost{workers: 3}, foldJob(b)
-	setting := &inline.Setting{Rules: referenceRules, Horizon: start, Epoch: 1, Memory: 400 << 20}
+	setting := &inline.Setting{Rules: referenceRules(), Horizon: start, Epoch: 1, Memory: 400 << 20}
 	pool := inline.NewWorkerPool(h, setting, func(err error) { b.Error(err) })
 	var all runs.Set
 	for s := stream.New(0); all.Through() < stretches*framesPerStretch; s.Advance(all.Through()) {
