@@ -2,6 +2,7 @@ package compat
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -44,6 +45,34 @@ func TestAnEmptiedNodeCatchesUpBesideTheLastRelease(t *testing.T) {
 			loseDisk(t, s.Nodes[0])
 			devtest.Restart(t, s.Nodes[0])
 		})
+	})
+}
+
+// This release folds agreeing copies into other bytes than the last did. The audit compares the replicas' digests too.
+func TestCopiesThatAgreeCountAlikeBesideTheLastRelease(t *testing.T) {
+	t.Parallel()
+	eachMix(t, func(t *testing.T, s shop, binary string) {
+		const payments = 60
+		date := time.Now().Format(time.RFC3339)
+		send := func(from, to int, fields string) {
+			for i := from; i < to; i++ {
+				body := fmt.Sprintf(`{"id": "o-%d", "type": "auth", "time": %q, "fields": {"card": "other-%d"%s}}`, i, date, i%2, fields)
+				s.await(body, func() bool { return s.ask(s.Nodes[i%len(s.Nodes)], "/v1/events", body, nil) })
+			}
+		}
+		const later = `, "amount": 3, "ip": "192.0.2.1"`
+		send(0, payments, "")
+		send(0, payments/3, later)
+		s.command(binary, "recompute")
+		send(payments/3, 2*payments/3, later)
+		s.command(binary, "recompute")
+		loseDisk(t, s.Nodes[0]) // it copies the other release's files
+		devtest.Restart(t, s.Nodes[0])
+		send(0, payments, later)
+		want := map[string]int64{"auths_1h": payments / 2, "spend": 3 * payments / 2, "ips": 1}
+		for _, n := range s.Nodes {
+			s.await("the counts", func() bool { return s.ask(n, "/v1/counts", `{"fields": {"card": "other-0"}}`, want) })
+		}
 	})
 }
 
