@@ -33,13 +33,16 @@ func TestALateOutcomeDoesNotCountItsAttemptAgain(t *testing.T) {
 	expect("after a chargeback and its repeats", "101")
 
 	auth.Fields = map[string]any{"card": "tok_1", "amount": 500, "outcome": "declined"}
-	if err := post(node, "/v1/events", auth, new(any)); err == nil {
-		t.Error("a live copy from over a day ago was stored")
+	outcome := body{"auth-1:outcome", "auth_outcome", auth.Time, auth.Fields}
+	for _, old := range []body{auth, outcome} {
+		if err := post(node, "/v1/events", old, new(any)); err == nil {
+			t.Errorf("a live %s from over a day ago was stored", old.Type)
+		}
 	}
-	velocity(t, node, "import", writeLines(t, []body{auth}))
-	expect("after a copy with the attempt's time", "111")
+	velocity(t, node, "import", writeLines(t, []body{auth, outcome}))
+	expect("after an outcome and a copy with the attempt's time", "111")
 
-	auth.Time = time.Now().UnixMilli()
-	record(t, node, []body{auth})
-	expect("after a copy with a new time", "111")
+	auth.Time, outcome.Time = time.Now().UnixMilli(), time.Now().UnixMilli()
+	record(t, node, []body{auth, outcome})
+	expect("after copies with a new time", "111")
 }
