@@ -66,8 +66,10 @@ func TestCopiesThatAgreeCountAlikeBesideTheLastRelease(t *testing.T) {
 		s.command(binary, "recompute")
 		send(payments/3, 2*payments/3, later)
 		s.command(binary, "recompute")
-		loseDisk(t, s.Nodes[0]) // it copies the other release's files
-		devtest.Restart(t, s.Nodes[0])
+		a, b := s.Nodes[0], s.Nodes[1]
+		a.Argv[0], b.Argv[0] = b.Argv[0], a.Argv[0] // each goes on with the other release's files
+		devtest.Restart(t, a)
+		devtest.Restart(t, b)
 		send(0, payments, later)
 		want := map[string]int64{"auths_1h": payments / 2, "spend": 3 * payments / 2, "ips": 1}
 		for _, n := range s.Nodes {
