@@ -56,7 +56,12 @@ func (rs *residents) put(s spot, key event.Hash, whole []byte, stamp uint16) spo
 			return rs.putPaged(s, key, rs.editor.Page(whole, shape, rs.Horizon), stamp)
 		}
 	}
-	return rs.table.put(s, key, whole, stamp)
+	isNew := s.entry == nil
+	s = rs.table.put(s, key, whole, stamp)
+	if isNew {
+		s.setLasting(rs.timeLeft(whole) > lastingFor)
+	}
+	return s
 }
 
 func (rs *residents) putPaged(s spot, key event.Hash, p *record.Paged, stamp uint16) spot {

@@ -4,12 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host/simhost"
 )
 
 func TestAnOfferPassesOverKeysThatMayHaveChanged(t *testing.T) {
-	sim, setting := simhost.New(1), &Setting{Memory: 1 << 20}
+	sim, setting := simhost.New(1), &Setting{Rules: new(record.Rules), Memory: 1 << 20}
 	pool := NewWorkerPool(sim.NewHost(), setting, func(err error) { t.Error(err) })
 	w, untouched, resident, evicted, loading := pool.workers[0], event.Hash{Lo: 1}, event.Hash{Lo: 2}, event.Hash{Lo: 3}, event.Hash{Lo: 4}
 	w.put(w.table.find(resident), resident, []byte{2}, 0)
