@@ -12,8 +12,8 @@ type markIndex struct {
 	adding sync.Mutex
 	// Each part grows by itself, and at a load of its own, so that no addition takes long.
 	parts [markParts]atomic.Pointer[markTable]
-	// filter is a Bloom filter, which takes one load. With 40,000 tombstones it errs for one mark in 400, and with 400,000 for one in 3.
-	filter [1 << 14]atomic.Uint64
+	// filter is replaced by one of twice the size whenever it is full.
+	filter atomic.Pointer[markFilter]
 }
 
 const markParts, leastSlots = 256, 8
@@ -24,23 +24,64 @@ type markTable struct {
 	used  int
 }
 
-func (x *markIndex) filterBits(lo uint32) (word *atomic.Uint64, bits uint64) {
-	return &x.filter[lo%uint32(len(x.filter))], 1<<(lo>>26) | 1<<(lo>>20%64) | 1<<(lo>>14%64)
+// A markFilter is a Bloom filter of the marks' low bits, which takes one load. Its length is a power of two.
+type markFilter []atomic.Uint64
+
+// With filterBitsPerMark, a full filter errs for about one mark in 350. The least one fits in the CPU's first cache.
+const filterBitsPerMark, leastFilterWords = 25, 1 << 10
+
+func (f markFilter) bitsOf(lo uint32) (word *atomic.Uint64, bits uint64) {
+	mixed := uint64(lo) * 0x9e3779b97f4a7c15 // a large filter's word takes too many of the 32 bits to leave 18
+	return &f[int(lo)&(len(f)-1)], 1<<(mixed>>58) | 1<<(mixed>>52%64) | 1<<(mixed>>46%64)
 }
 
-func (x *markIndex) mayHave(lo uint32) bool {
-	word, bits := x.filterBits(lo)
+func (f markFilter) add(lo uint32) {
+	word, bits := f.bitsOf(lo)
+	word.Or(bits)
+}
+
+func (f markFilter) mayHave(lo uint32) bool {
+	word, bits := f.bitsOf(lo)
 	return word.Load()&bits == bits
 }
 
 func (x *markIndex) mayHaveAny(lows []uint32) bool {
-	return slices.ContainsFunc(lows, func(lo uint32) bool { return x.mayHave(lo) })
+	filter := *x.filter.Load()
+	return slices.ContainsFunc(lows, func(lo uint32) bool { return filter.mayHave(lo) })
+}
+
+// filterFor returns the filter, once it has room for so many marks.
+func (x *markIndex) filterFor(marks int) markFilter {
+	words := leastFilterWords
+	for 64*words < filterBitsPerMark*marks {
+		words *= 2
+	}
+	if present := x.filter.Load(); present != nil && len(*present) >= words {
+		return *present
+	}
+	grown := make(markFilter, words)
+	for part := range x.parts {
+		if t := x.parts[part].Load(); t != nil {
+			t.addTo(grown)
+		}
+	}
+	x.filter.Store(&grown)
+	return grown
+}
+
+func (t *markTable) addTo(filter markFilter) {
+	for i := range t.slots {
+		if slot := t.slots[i].Load(); slot != 0 {
+			filter.add(uint32(slot >> 32))
+		}
+	}
 }
 
 // add takes the tombstones from some position on.
 func (x *markIndex) add(first int, list TombstoneList) {
 	x.adding.Lock()
 	defer x.adding.Unlock()
+	filter := x.filterFor(first + list.Len())
 	for i := range list.Len() {
 		mark := list.Get(i).Mark
 		part := int(mark.Hi % markParts)
@@ -50,8 +91,7 @@ func (x *markIndex) add(first int, list TombstoneList) {
 			x.parts[part].Store(t)
 		}
 		t.insert(uint64(mark.Lo)<<32 | uint64(first+i+1))
-		word, bits := x.filterBits(mark.Lo)
-		word.Or(bits)
+		filter.add(mark.Lo)
 	}
 }
 
@@ -85,7 +125,7 @@ func (t *markTable) insert(slot uint64) {
 }
 
 func (x *markIndex) appendPositions(dst []int, mark Hash) []int {
-	if !x.mayHave(mark.Lo) {
+	if !x.filter.Load().mayHave(mark.Lo) {
 		return dst
 	}
 	t := x.parts[mark.Hi%markParts].Load()
