@@ -30,9 +30,6 @@ func (at *place) next(t *table) (p *part, from, to int) {
 	return p, from, at.slot
 }
 
-// hasTurn reports true for each part in one of so many rounds, and for a few parts in every round.
-func (at *place) hasTurn(rounds int) bool { return (at.round+at.part)%rounds == 0 }
-
 // startEmptying picks chunks whose records are few enough to have twice for a while.
 func (h *heap) startEmptying() {
 	var chunks []ref

@@ -19,7 +19,7 @@ func TestTheSweepPassesOverLastingRecordsAndStillRemovesThemOnTime(t *testing.T)
 	)), nil, event.Marker{})
 	rs := &residents{Setting: &Setting{Rules: rules, Horizon: start}}
 	defer rs.table.release()
-	s := sweeper{residents: rs, evicted: new(evictedKeys), room: 1 << 30}
+	s := sweeper{residents: rs, evicted: new(evictedKeys), room: 1 << 30, began: start}
 	shape := rules.InSlot(0)
 	for n := range uint64(keys) {
 		key := event.Hash{Hi: n * 0x9e3779b97f4a7c15}
