@@ -10,3 +10,12 @@ func Check(holds bool, format string, args ...any) {
 		panic("broken invariant: " + fmt.Sprintf(format, args...))
 	}
 }
+
+// Poison overwrites a buffer that is about to be reused, if checks are Enabled. Whoever still reads it then fails a checksum or a comparison.
+func Poison(buffer []byte) {
+	if Enabled {
+		for i := range buffer {
+			buffer[i] = 0xdb
+		}
+	}
+}

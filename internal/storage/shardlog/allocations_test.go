@@ -22,3 +22,18 @@ func TestAnAppendAllocatesLittle(t *testing.T) {
 		t.Errorf("16 MiB took %d bytes", allocated)
 	}
 }
+
+func TestSpoolsOutlastCollections(t *testing.T) {
+	newSpool(nil, 0).release()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for range 10 {
+		runtime.GC()
+		runtime.GC()
+		newSpool(nil, 0).release()
+	}
+	runtime.ReadMemStats(&after)
+	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > spoolSize {
+		t.Errorf("ten spools took %d bytes", allocated)
+	}
+}

@@ -2,8 +2,8 @@ package shardlog
 
 import (
 	"cmp"
-	"sync"
 
+	"example.com/velocity/internal/platform/invariant"
 	"example.com/velocity/internal/storage/frame"
 	"example.com/velocity/internal/storage/vfs"
 )
@@ -19,15 +19,32 @@ type spool struct {
 	err    error // the first failure, after which nothing is written
 }
 
-var spoolPool = sync.Pool{New: func() any { return &spool{buffer: make([]byte, 0, spoolSize)} }}
+// spareBuffers are shared by the process's logs. A sync.Pool would keep one for each slot of Go's scheduler,
+// and drop most of them at each collection of garbage.
+var spareBuffers = make(chan []byte, 4)
 
 func newSpool(file vfs.File, offset int64) *spool {
-	s := spoolPool.Get().(*spool)
-	*s = spool{file: file, offset: offset, buffer: s.buffer[:0]}
+	s := &spool{file: file, offset: offset}
+	select {
+	case s.buffer = <-spareBuffers:
+	default:
+		s.buffer = make([]byte, 0, spoolSize)
+	}
 	return s
 }
 
-func (s *spool) release() { spoolPool.Put(s) }
+// release hands the buffer on. The spool is left without a file, so a write that comes too late fails loudly.
+func (s *spool) release() {
+	if s.buffer == nil {
+		return
+	}
+	invariant.Poison(s.buffer)
+	select {
+	case spareBuffers <- s.buffer[:0]:
+	default:
+	}
+	*s = spool{}
+}
 
 // end returns the offset of the next byte.
 func (s *spool) end() int64 { return s.offset + int64(len(s.buffer)) }
