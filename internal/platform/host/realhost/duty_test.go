@@ -26,12 +26,17 @@ func TestWorkersComeOnDutyAtOnceAndGoOffAfterAWhile(t *testing.T) {
 	}
 }
 
-func TestAtMostOneWorkerIsOnDutyWithoutACoreOfItsOwn(t *testing.T) {
-	var d duty
-	d.note(3*time.Second, time.Second)
-	for spareCores, want := range map[int]int{-2: 1, -1: 1, 0: 2, 1: 3, 2: 4, 3: 4} {
-		if got := d.count(spareCores); got != want {
-			t.Errorf("with %d spare cores, %d are on duty, want %d", spareCores, got, want)
+func TestAtMostOneWorkerIsOnDutyWithoutACoreUnlessTheRestAreFull(t *testing.T) {
+	for _, c := range []struct {
+		load             float64
+		spareCores, want int
+	}{
+		{0.9, -2, 1}, {0.9, -1, 1}, {0.9, 0, 2}, {1.9, 0, 2}, {1.9, 1, 3}, {2.1, 0, 3}, {2.9, 0, 3}, {2.9, 2, 4}, {2.9, 5, 4},
+	} {
+		var d duty
+		d.note(time.Duration(c.load*float64(time.Second)), time.Second)
+		if got := d.count(c.spareCores); got != c.want {
+			t.Errorf("at a load of %v with %d spare cores, %d are on duty, want %d", c.load, c.spareCores, got, c.want)
 		}
 	}
 }
