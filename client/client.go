@@ -77,12 +77,12 @@ func Dial(ctx context.Context, o Options) (*Client, error) {
 	return c, err
 }
 
-// DialOn is how a Velocity proxy makes a Client whose connections one of its threads serves. Applications use [Dial].
+// DialOn is how a Velocity proxy makes a Client whose connections its threads serve. Applications use [Dial].
 // giveUp is like [Client.Close], but later requests get flagged replies.
-func DialOn(ctx context.Context, o Options, thread host.Rounds) (_ *Client, giveUp func(), _ error) {
+func DialOn(ctx context.Context, o Options, threads []host.Rounds) (_ *Client, giveUp func(), _ error) {
 	reported := new(totals)
 	p, err := pool.Dial(ctx, pool.Options{
-		Addrs: o.Addrs, TLS: o.TLS, CurrentTLS: o.CurrentTLS, Token: o.Token, Lanes: o.Lanes, Zone: o.Zone, TakeTotals: reported.take, Thread: thread,
+		Addrs: o.Addrs, TLS: o.TLS, CurrentTLS: o.CurrentTLS, Token: o.Token, Lanes: o.Lanes, Zone: o.Zone, TakeTotals: reported.take, Threads: threads,
 	})
 	if err != nil {
 		return nil, nil, fmt.Errorf("velocity: %w", err)

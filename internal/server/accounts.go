@@ -19,7 +19,7 @@ type accounts struct {
 	byKey  atomic.Pointer[map[accountKey]*account.Account] // never changed in place
 }
 
-// A caller has an account on each front thread, since a proxy has a client on each. They share the caller's memory.
+// A caller has an account on each front thread, since a node's client for it knows its thread. They share the caller's memory.
 type accountKey struct {
 	caller string
 	front  host.Rounds

@@ -34,7 +34,7 @@ type ProxyConfig struct {
 	DroppedLines func() int64
 }
 
-// RunProxy serves HTTP and gRPC callers until ctx ends, and then drains. Each front thread has a Go client of its own.
+// RunProxy serves HTTP and gRPC callers until ctx ends, and then drains. Its front threads share one Go client, and so their frames.
 // It listens only once it has reached the cluster.
 func RunProxy(ctx context.Context, config ProxyConfig) (err error) {
 	e := newEntrance(nil, config.AllowedHosts, config.Memory, config.Version, config.Log)
@@ -54,26 +54,16 @@ func RunProxy(ctx context.Context, config ProxyConfig) (err error) {
 		}
 		e.metrics.ObserveReply(reply, took)
 	}
-	clients := map[host.Rounds]*client.Client{}
-	var giveUps []func()
-	closeClients := func() {
-		for _, giveUp := range giveUps {
-			giveUp()
-		}
+	calls, giveUp := e.awaitCluster(ctx, config.Cluster)
+	if calls == nil {
+		return nil
 	}
-	defer closeClients()
-	for _, front := range e.fronts.All() {
-		c, giveUp := e.awaitCluster(ctx, config.Cluster, front)
-		if c == nil {
-			return nil
-		}
-		clients[front], giveUps = c, append(giveUps, giveUp)
-	}
+	defer giveUp()
 	listener, err := listen(addr)
 	if err != nil {
 		return err
 	}
-	e.openAccounts(func(_ string, front host.Rounds) *client.Client { return clients[front] }, func() int { return int(features.Load()) })
+	e.openAccounts(func(string, host.Rounds) *client.Client { return calls }, func() int { return int(features.Load()) })
 	e.metrics.WatchLog(config.DroppedLines)
 
 	routes, serving := http.NewServeMux(), func() bool { return !e.draining.Load() }
@@ -83,15 +73,15 @@ func RunProxy(ctx context.Context, config ProxyConfig) (err error) {
 	config.Log.Info("serving", "listen", listener.Addr().String(), "version", config.Version)
 
 	<-ctx.Done()
-	e.drain(config.DrainDelay, closeClients)
+	e.drain(config.DrainDelay, giveUp)
 	e.close()
 	return nil
 }
 
 // awaitCluster returns nil if ctx ends first.
-func (e *entrance) awaitCluster(ctx context.Context, options client.Options, front host.Rounds) (_ *client.Client, giveUp func()) {
+func (e *entrance) awaitCluster(ctx context.Context, options client.Options) (_ *client.Client, giveUp func()) {
 	for {
-		calls, giveUp, err := client.DialOn(ctx, options, front)
+		calls, giveUp, err := client.DialOn(ctx, options, e.fronts.All())
 		if err == nil {
 			return calls, giveUp
 		}

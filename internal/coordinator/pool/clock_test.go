@@ -27,7 +27,7 @@ func TestABusyClientRelaysWhileItsClockIsBehind(t *testing.T) {
 			for i := range calls {
 				calls[i] = new(coordinator.Call)
 			}
-			last = p.laneFor(calls, own.Now())
+			last = p.laneFor(calls, nil, own.Now())
 		}
 		if relays := last == p.relay; relays != (behind > time.Second) {
 			t.Errorf("%v behind, it relays: %v", behind, relays)

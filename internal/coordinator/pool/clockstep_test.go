@@ -41,7 +41,7 @@ func mustRecordAs(t *testing.T, want client.Outcome, caller *client.Client, id s
 // The proxy is such a client.
 func TestAClientDatesNoEventAfterItsClockStepsBack(t *testing.T) {
 	c, thread := devtest.Start(t, devcluster.Options{}), startSteppingThread(t)
-	caller := client.Over(must.Get(pool.Dial(devtest.Context(t), pool.Options{Addrs: c.Addrs(), Thread: thread})), nil)
+	caller := client.Over(must.Get(pool.Dial(devtest.Context(t), pool.Options{Addrs: c.Addrs(), Threads: []host.Rounds{thread}})), nil)
 	t.Cleanup(caller.Close)
 	mustRecordAs(t, client.Stored, caller, "before", time.Time{})
 	thread.backMillis.Store(3000)

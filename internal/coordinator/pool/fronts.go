@@ -6,7 +6,7 @@ import (
 	"example.com/velocity/internal/transport/link"
 )
 
-// A node's lanes run on its front threads, one on each. Any goroutine may queue a call. The first thread to end a round when
+// The lanes of a node or a proxy run on its front threads, one on each. Any goroutine may queue a call. The first thread to end a round when
 // the queue is due sends it on its own lane, and reads the replies. So that work falls mostly to the threads with time to spare,
 // and a lone call stays on one thread.
 
@@ -20,8 +20,14 @@ func (l *lane) runOn(thread host.Rounds) {
 	}).Wake
 }
 
-// endRound sends the queue if it is due: on the thread's lane, or without one on the lane that suits the calls.
-func (p *Pool) endRound(thread host.Rounds, l *lane) {
+// sendFrom has each of some front threads hold the queue during its rounds, and send it when it is due.
+func (p *Pool) sendFrom(threads []host.Rounds) {
+	for _, thread := range threads {
+		thread.AroundInput(p.hold, func() { p.endRound(thread) })
+	}
+}
+
+func (p *Pool) endRound(thread host.Rounds) {
 	q := &p.queue
 	q.holding.Add(-1)
 	if q.len() == 0 {
@@ -34,7 +40,7 @@ func (p *Pool) endRound(thread host.Rounds, l *lane) {
 	var b *batch
 	q.mu.Lock()
 	if now >= p.due() {
-		b = p.takeLocked(l, now)
+		b = p.takeLocked(thread, now)
 	} else if now >= q.alarmAt.get() { // it rang too early, and rings only once
 		q.alarmAt.set(never)
 	}

@@ -49,12 +49,12 @@ func TestAPoolStartsWithANodeDownAndUsesItWhenItIsBack(t *testing.T) {
 	}
 }
 
-func TestAClientOnAThreadDependsOnNoNode(t *testing.T) {
+func TestAClientOnFrontThreadsDependsOnNoNode(t *testing.T) {
 	c := devtest.Start(t, devcluster.Options{})
 	for _, direct := range []bool{false, true} {
-		fronts := must.Get(realhost.StartFronts())
+		fronts := must.Get(realhost.StartProxyFronts())
 		t.Cleanup(fronts.Close)
-		caller := client.Over(must.Get(pool.Dial(devtest.Context(t), pool.Options{Addrs: c.Addrs(), Direct: direct, Thread: fronts.Next()})), nil)
+		caller := client.Over(must.Get(pool.Dial(devtest.Context(t), pool.Options{Addrs: c.Addrs(), Direct: direct, Threads: fronts.All()})), nil)
 		t.Cleanup(caller.Close)
 		for i, n := range c.Nodes {
 			card := fmt.Sprint(direct, i)

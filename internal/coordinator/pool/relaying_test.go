@@ -19,7 +19,7 @@ func TestAClientGoesStraightToTheReplicasOnlyWhileItFillsFramesAndHasTheSecret(t
 			var last *lane
 			for range 2 * rate {
 				now += time.Second / time.Duration(rate)
-				last = p.laneFor(calls, now)
+				last = p.laneFor(calls, nil, now)
 			}
 			if direct := last != p.relay; direct != (hasSecret && rate > 30_000) {
 				t.Errorf("with the secret: %v; at %d calls a second it goes straight: %v", hasSecret, rate, direct)

@@ -50,9 +50,10 @@ func newRelayLane(p *Pool) *lane {
 	var r *relaying
 	ring := func() { r.Ring() }
 	var setAlarm func(at time.Duration)
-	if own := p.options.Thread; own == nil {
+	if len(p.options.Threads) == 0 {
 		setAlarm = newTimerAlarm(p.host, ring)
 	} else {
+		own := p.options.Threads[0]
 		setAlarm = (&threadAlarm{thread: own, ring: ring, timerAt: relay.Never}).set
 		l.runOn(own)
 	}

@@ -86,9 +86,9 @@ var kindsOfPool = map[string]func(*Pool) []*lane{
 			p.options.Fronts = append(p.options.Fronts, l.thread)
 		}
 		var ready sync.WaitGroup
+		p.sendFrom(p.options.Fronts)
 		for _, l := range lanes {
 			ready.Add(1)
-			l.thread.AroundInput(p.hold, func() { p.endRound(l.thread, l) })
 			l.thread.After(0, ready.Done)
 		}
 		ready.Wait()
