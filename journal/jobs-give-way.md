@@ -13,7 +13,7 @@ The pressed stream ran at ordinary priority, and some jobs' steps lasted up to 2
 - **The two longest steps are shorter.** A fold judged 256 copies in a step, though a copy costs about ten times as much as a new row; it now judges 32.
   Packing a block of the log and checking it were one step each; both now yield every 128 rows. An entry can hold more than a step, so the codec itself counts the rows.
 - **At most one worker is on duty without a core of its own.** The allotter says how many cores are left for the extra workers, so they all come on duty at once where cores are free.
-  One that is off duty still helps after 1 ms of backlog. A process that gives out no cores has no such limit.
+  One that is off duty still helps after 1 ms of backlog. A process that gives out no cores has no such limit, and it gives way while those on duty are all full.
 
 ## What it gains
 
@@ -24,6 +24,21 @@ The prototype's figures are p99s in ms, from three nodes of six cores, in single
 | nice 6, a low pressed stream and the fold's step, with a node dead on aged state | 23.6; 5.4 | 4.0; 3.2 |
 | those and one notice for each sync, in turns, with the moment of death | 16; 33; 73 on a starved host | 5.4; 6.6; 17 |
 | the same two, on young state at 330,000/s | | no gain |
+
+**The first version lost on a starved host.** Nice 6 and a strict limit on workers ran in turn with the code before, with 1,000 callers at the peak, 2 GiB, a tenth of the aged history and a node killed.
+The host withheld 2.2 to 3.1 cores, so the survivors were overloaded and the runs have no p99.
+
+| | before | the first version |
+| --- | --- | --- |
+| `ok`, %; the rest were refused | 84.2; 87.4; 87.5 | 79.0; 85.0; 84.5 |
+| p50, ms | 29; 18; 22 | 22; 16; 17 |
+| the longest call, ms | 285; 515; 321 | 628; 630; 606 |
+| the longest gap between answers, ms | 41; 136; 151 | 35; 47; 29 |
+| a burst of 500,000/s for 40 s, with 7 cores of steal: `ok`, % | 72.3 | 76.1 |
+| the peak afterwards: p99, ms | 10.7 | 9.5 |
+
+Calls of just over 0.5 s are what a replica's bound on its workers' backlog allows, so I took the limit on workers for the cause. It now gives way once the load is more than those on duty can do.
+The pressed stream's lower weight was the other suspect. A local overload couldn't tell them apart: it was bound by a shared disk, and runs of one build differed fourfold.
 
 ## On crowded cores
 
