@@ -53,32 +53,28 @@ type batch struct {
 func Run(ctx context.Context, o Options) error {
 	o.Live.Widen(windows)
 	o.Old.Scrub = o.scrub
-	watched, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	go func() { stop(watchBreaks(watched, &o)) }()
-	err := consume(watched, &o)
-	if ctx.Err() == nil && err == nil {
-		return context.Cause(watched)
-	}
-	return err
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
+	watcher.Go(func() { reportBreaks(watching, &o) })
+	return consume(ctx, &o)
 }
 
-// watchBreaks returns an error once a shard has had a break. The group's offsets may then be past events that the cluster has lost.
-func watchBreaks(ctx context.Context, o *Options) error {
+// reportBreaks logs each break of a shard, since the group's offsets may then be past events that the cluster has lost.
+// The consumer goes on: most breaks are power cuts, and counts would lag behind a stopped one.
+func reportBreaks(ctx context.Context, o *Options) {
 	known, err := o.Old.LastBreak(ctx)
-	for ; err != nil; known, err = o.Old.LastBreak(ctx) {
-		if err := pause(ctx, watchEvery); err != nil {
-			return err
-		}
-	}
 	for pause(ctx, watchEvery) == nil {
-		if b, found := o.Old.BreakSince(known); found {
-			return fmt.Errorf("a shard has resumed after reboots or an accepted risk, and may lack the events that were consumed since %s. "+
-				"After a power cut, just start again. If disks were lost or went back to snapshots, first reset the group's offsets to where they were then",
-				time.UnixMilli(b.From).UTC().Format(time.RFC3339))
+		if err != nil {
+			known, err = o.Old.LastBreak(ctx)
+		} else if b, found := o.Old.BreakSince(known); found {
+			known = b.Until
+			o.Log.Error("a shard has resumed after reboots or an accepted risk. After a power cut nothing is lost. "+
+				"If disks were lost or went back to snapshots, reset the group's offsets to where they were at this time",
+				"since", time.UnixMilli(b.From).UTC())
 		}
 	}
-	return nil
 }
 
 func consume(ctx context.Context, o *Options) error {

@@ -35,7 +35,7 @@ func TestAConsumerExitsIfTheClusterGoesBackPastItsMap(t *testing.T) {
 }
 
 // Its offsets are committed, and the map is the same. Only the shard's break shows that events may be lost.
-func TestAConsumerExitsIfTheClusterGoesBackPastItsEvents(t *testing.T) {
+func TestAConsumerReportsThatTheClusterMayHaveGoneBackAndGoesOn(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
 	n := r.Nodes[0]
@@ -52,8 +52,7 @@ func TestAConsumerExitsIfTheClusterGoesBackPastItsEvents(t *testing.T) {
 	must.Succeed(t, os.RemoveAll(n.DataDir))
 	must.Succeed(t, errors.Join(os.Rename(n.DataDir+".copy", n.DataDir), n.ForgetWitness()))
 	devtest.Restart(t, n)
-	r.await("the consumer's last words", func() bool { return strings.Contains(c.log(), "reset the group's offsets") })
-	if c.Wait() == nil {
-		t.Error("it exited 0")
-	}
+	r.await("the consumer's report", func() bool { return strings.Contains(c.log(), "reset the group's offsets") })
+	r.produce(payment("c", "card", 0))
+	r.awaitCommits(topic, "g")
 }
