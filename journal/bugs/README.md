@@ -23,6 +23,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Events that are loaded again and again grow dearer](0.4-stall-2-events-that-are-loaded-again-grow-dearer.md)
 - [An accepted loss holds back later features though its events have returned](0.4-waiver-2-waiver-outlasts-its-events-return.md)
 - [A drop's rounds can end early](0.4-waiver-4-a-drops-rounds-end-early.md)
+- [A hand-back lost a field if the kept log's manifest was damaged](hand-back-lost-a-field-with-the-manifest.md)
 
 ## admin
 
@@ -38,6 +39,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [shards-7: while a shard retired, an erasure's preview counted its events twice](0.4-shards-7-erase-preview-doubles-in-a-shrink.md)
 - [One hung disk delayed every change of the map by 10 s](0.4-slow-2-one-hung-disk-delays-every-change.md)
 - [Nodes panicked once shard 0 had retired](0.4-tools-4-nodes-panic-once-shard-0-retires.md)
+- [A repeated `erase` returned while the first one's tombstone still took new events](erasure-a-repeated-erase-returned-early.md)
 - [Tools trusted one clock (operator-8, -9, -10, -11)](operator-8-to-11-tools-trusted-one-clock.md)
 - [Events that the cluster counted were in no export (s1-operator-2)](s1-operator-2-counted-events-in-no-export.md)
 - [s2-restore-7: an audit that overlapped a change of features said that sound replicas disagreed](s2-restore-7-audit-during-a-change.md)
@@ -639,11 +641,11 @@ A file whose name begins with a release was found in that release, or in the fix
 - [An erased event returned when it was sent again without its time](erased-event-returned-without-its-time.md)
 - [A founder whose disk hung was taken for an older disk](founder-condemned-by-its-own-term.md)
 - [Nodes that were all nearly full couldn't be replaced](full-nodes-could-not-be-replaced.md)
-- [A hand-back lost a field if the kept log's manifest was damaged](hand-back-lost-a-field-with-the-manifest.md)
 - [A starting replica joined a shard that had retired](joining-a-retired-shard.md)
 - [Events with no key were lost with a retiring shard](keyless-events-on-a-retiring-shard.md)
 - [A folder that can't be listed was never made again](lead-unlistable-folder.md)
 - [members-4: a node that died during a move was never replaced](members-4-move-blocks-a-rebuild.md)
+- [An observer that returned on its newer disk wasn't heard](observers-a-newer-disk-was-not-heard.md)
 - [operator-4: `explain` credits a copy that doesn't count](operator-4-explain-credits-a-resend.md)
 - [reader-1: a second restart forgot that a folder was old](reader-1-older-folder-forgotten.md)
 - [reader-2: a hole in the write-ahead log counted as an intact disk after a reboot](reader-2-hole-trusted-after-reboot.md)

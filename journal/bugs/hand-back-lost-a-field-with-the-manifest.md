@@ -7,6 +7,6 @@ Its events were then read by the cluster's. If an accepted risk had undone a fie
 
 **Fix.** Without its state, a kept log takes the newest definitions among its entries. It already read them all for their tombstones.
 
-**Limit.** It takes none if an entry is damaged too, since a newer one may be hidden, or if that entry has expired.
+**Still open.** It takes none if an entry is damaged too. Newer definitions could be hidden there, and older ones would pass for proof that the cluster has the earlier events.
 
-**Test.** `sim.LastWritesKeepAFieldThatWasDeclaredInAnEarlierFileOfADamagedLog`.
+**Test.** `sim.LastWritesKeepAFieldThatWasDeclaredInAnEarlierFileOfADamagedLog`, and for the rest `sim.KnownBugALogWithADamagedManifestAndEntryLosesAnUndoneField`.

@@ -16,6 +16,7 @@ import (
 	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/storage/smallfile"
 	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -228,9 +229,9 @@ func TestLastWritesKeepAnUndoneFieldIfTheDamageIsFoundFirst(t *testing.T) {
 	}
 }
 
-// The log's state is then only in the manifest.
-func TestLastWritesKeepAFieldThatWasDeclaredInAnEarlierFileOfADamagedLog(t *testing.T) {
-	t.Parallel()
+// loseAFieldAndTheLogsState damages the absent node's manifest when no other file has the log's state.
+func loseAFieldAndTheLogsState(t *testing.T) lastWrites {
+	t.Helper()
 	l := loseLastWrites(t, 3, 1, func(l lastWrites) { l.declareLabels("lost") })
 	log := must.Get(l.openLog(l.absent.disk, dataDir+"/shards/0/log"))
 	must.Get(log.Roll())
@@ -238,11 +239,31 @@ func TestLastWritesKeepAFieldThatWasDeclaredInAnEarlierFileOfADamagedLog(t *test
 	unchanged.Meta = nil
 	must.Succeed(t, errors.Join(log.Append(nil, unchanged), log.Close()))
 	must.Succeed(t, l.absent.disk.FlipByte(dataDir+"/shards/0/log/MANIFEST", 20))
+	return l
+}
+
+func (l lastWrites) returnWithTheField() error {
 	l.absent.start()
 	l.mustBeBack()
 	if got := l.labels()["0"]; got != "lost=lost " {
-		t.Errorf("the event has the labels %q", got)
+		return fmt.Errorf("the event has the labels %q", got)
 	}
+	return nil
+}
+
+func TestLastWritesKeepAFieldThatWasDeclaredInAnEarlierFileOfADamagedLog(t *testing.T) {
+	t.Parallel()
+	must.Succeed(t, loseAFieldAndTheLogsState(t).returnWithTheField())
+}
+
+func TestKnownBugALogWithADamagedManifestAndEntryLosesAnUndoneField(t *testing.T) {
+	t.Parallel()
+	l := loseAFieldAndTheLogsState(t)
+	files := slices.DeleteFunc(l.absent.disk.Files(dataDir+"/shards/0/log"), func(path string) bool { return filepath.Ext(path) != ".log" })
+	for _, path := range files[:len(files)/2] {
+		must.Succeed(t, l.absent.disk.FlipByte(path, 100)) // past a batch's state, among its entries
+	}
+	knownbug.Shows(t, "a kept log with a damaged manifest and entry loses an undone field", l.returnWithTheField(), `has the labels ""`)
 }
 
 func TestLastWritesKeepAnUndoneFieldIfTheirNodeStopsBeforeItSetsTheLogAside(t *testing.T) {
