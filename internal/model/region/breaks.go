@@ -3,6 +3,8 @@ package region
 import (
 	"cmp"
 	"slices"
+
+	"example.com/velocity/internal/platform/invariant"
 )
 
 const (
@@ -49,8 +51,18 @@ func (all Breaks) Beyond(other Breaks) (lacking Breaks) {
 	return lacking
 }
 
+// checkOrder is for the methods that take the last break for the latest.
+func (all Breaks) checkOrder() {
+	for i := 1; invariant.Enabled && i < len(all); i++ {
+		invariant.Check(all[i-1].From <= all[i-1].Until && all[i-1].Until < all[i].From, "breaks %v overlap or are out of order", all)
+	}
+}
+
 // Undated reports that the last break has no end yet.
-func (all Breaks) Undated() bool { return len(all) > 0 && all[len(all)-1].Until == Whole }
+func (all Breaks) Undated() bool {
+	all.checkOrder()
+	return len(all) > 0 && all[len(all)-1].Until == Whole
+}
 
 // Dated returns a list whose last break ends at some time, unless it has an end.
 func (all Breaks) Dated(until int64) Breaks {
@@ -63,6 +75,7 @@ func (all Breaks) Dated(until int64) Breaks {
 
 // endedAfter returns the span of the breaks that may have ended after some time.
 func (all Breaks) endedAfter(at int64) (span Break, found bool) {
+	all.checkOrder()
 	i := slices.IndexFunc(all, func(b Break) bool { return b.Until >= at-ClocksAgree })
 	if i < 0 {
 		return span, false

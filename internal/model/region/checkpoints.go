@@ -1,8 +1,11 @@
 package region
 
 import (
+	"cmp"
 	"slices"
 	"time"
+
+	"example.com/velocity/internal/platform/invariant"
 )
 
 // A standby can load again whatever a shard has lost in a break. So at each break it takes its positions back to a checkpoint
@@ -41,6 +44,8 @@ func (t *Table) unloadSince(self string, at int64) {
 		return
 	}
 	p := &t.Positions
+	oldestFirst := slices.IsSortedFunc(p.Checkpoints, func(a, b Checkpoint) int { return cmp.Compare(a.At, b.At) })
+	invariant.Check(oldestFirst, "a standby's checkpoints are out of order")
 	p.Checkpoints = slices.DeleteFunc(slices.Clone(p.Checkpoints), func(c Checkpoint) bool { return c.At > at-ClocksAgree })
 	var kept Checkpoint
 	if len(p.Checkpoints) > 0 {

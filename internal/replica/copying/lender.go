@@ -12,6 +12,7 @@ import (
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/invariant"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/files"
@@ -135,6 +136,7 @@ func (l *Lender) consider(from cluster.NodeID, m ask) {
 
 // lend lists the runs first, so that the log goes as far as they do.
 func (l *Lender) lend(to cluster.NodeID, h head) {
+	invariant.Check(!slices.ContainsFunc(l.loans, func(n *loan) bool { return n.to == to }), "a peer gets a second loan")
 	n := &loan{head: h, to: to, heardAt: l.Host.Now(), counters: l.Counters.Lend()}
 	l.loans = append(l.loans, n)
 	open, amended, swept := l.Files, l.Amended, l.owner.Swept()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/invariant"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/storage/space"
 	"example.com/velocity/internal/storage/vfs"
@@ -124,6 +125,8 @@ func (r *round) start(missing []int) {
 // advance takes the next steps.
 func (r *round) advance() {
 	b, now := r.b, r.b.Host.Now()
+	invariant.Check(len(r.missing) <= r.unfinished, "a copy counts a file as checked that it has yet to ask for")
+	invariant.Check(r.unfinished > 0 || len(r.wanted) == 0 && r.partial == nil, "a copy is complete while a file is under way")
 	if r.unfinished == 0 {
 		b.completed(r)
 		return
@@ -192,6 +195,7 @@ func (r *round) writeIfDue() {
 // write blocks.
 func (r *round) write(w wanted) (err error) {
 	defer buffers.Put((*[chunkSize]byte)(w.data[:chunkSize]))
+	invariant.Check((w.offset == 0) == (r.partial == nil), "a copy's chunks are written out of order")
 	if w.offset == 0 {
 		if r.partial, err = r.b.open.Scheduled(host.Stream).Create(r.files.PathOf(w.file) + vfs.TempSuffix); err != nil {
 			return err

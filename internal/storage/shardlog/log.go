@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/invariant"
 	"example.com/velocity/internal/storage/vfs"
 )
 
@@ -131,6 +132,9 @@ func (l *Log) change(edit func(v view) error) error {
 	if err != nil && !errors.Is(err, ErrRefused) {
 		l.err = fmt.Errorf("shard log: %w", err)
 		return l.err
+	}
+	if invariant.Enabled {
+		l.view.Load().checkInvariants()
 	}
 	return err
 }

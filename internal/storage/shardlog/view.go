@@ -1,10 +1,13 @@
 package shardlog
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
 	"sort"
+
+	"example.com/velocity/internal/platform/invariant"
 )
 
 // A view is the log at one moment. Once published it never changes: later views may append to its slices,
@@ -186,6 +189,23 @@ func (v *view) cut(index uint64) {
 		}
 		v.survey()
 	}
+}
+
+// checkInvariants checks what the fields' comments say, and what the searches rely on.
+func (v *view) checkInvariants() {
+	for i := range v.full {
+		f, next := v.file(i), v.file(i+1)
+		invariant.Check(f.number < next.number && f.first <= next.first, "log file %x is out of order", f.number)
+		invariant.Check(f.sealed || !f.segment, "segment %x isn't sealed", f.number)
+	}
+	invariant.Check(v.active.first <= v.last+1, "the active file starts at %d, and the log ends at %d", v.active.first, v.last)
+	invariant.Check(v.terms[0].first < v.first(), "the term of the entry before %d is unknown", v.first())
+	termsAscend := slices.IsSortedFunc(v.terms, func(a, b termRun) int { return cmp.Compare(a.first, b.first) })
+	invariant.Check(termsAscend, "the log's runs of terms are out of order")
+
+	surveyed := *v
+	surveyed.survey()
+	invariant.Check(v.nextLoose == surveyed.nextLoose && v.packed == surveyed.packed, "the log's files changed without a survey")
 }
 
 // survey must follow a change to the list of full files, or to which are loose.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 
+	"example.com/velocity/internal/platform/invariant"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/testing/needs"
 )
@@ -58,9 +59,10 @@ func (r *Release) Binary(tb testing.TB) string {
 	return path
 }
 
-// Build builds the velocity of the module in a folder.
+// Build builds the velocity of the module in a folder. It checks its invariants, as the test's own process does.
 func Build(dir, path string, flags ...string) error {
-	return runIn(dir, "go", append(append([]string{"build", "-buildvcs=false", "-ldflags=-w", "-o", path}, flags...), program)...)
+	build := []string{"build", "-buildvcs=false", "-ldflags=-w " + invariant.LinkerFlag, "-o", path}
+	return runIn(dir, "go", append(append(build, flags...), program)...)
 }
 
 func runIn(dir, name string, args ...string) error {

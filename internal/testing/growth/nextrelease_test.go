@@ -5,11 +5,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"testing"
 
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -81,9 +81,6 @@ func buildNextRelease(t *testing.T) string {
 	}
 	overlay, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "velocity")
 	must.Succeed(t, os.WriteFile(overlay, must.Get(json.Marshal(map[string]any{"Replace": changed})), 0o600))
-	build := exec.Command("go", "build", "-overlay", overlay, "-buildvcs=false", "-ldflags=-w", "-o", binary, "example.com/velocity/cmd/velocity")
-	if output, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, output)
-	}
+	must.Succeed(t, devtest.Build("", binary, "-overlay", overlay))
 	return binary
 }

@@ -3,11 +3,11 @@ package schedule_test
 import (
 	"flag"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/tools/faulttest"
 	"example.com/velocity/internal/tools/faulttest/check"
@@ -24,9 +24,8 @@ func TestPowerCutsAndOperatorsChangesKeepEveryPromise(t *testing.T) {
 	program := *binary
 	if program == "" {
 		program = filepath.Join(t.TempDir(), "velocity")
-		build := exec.Command("go", "build", "-tags", "powercut", "-buildvcs=false", "-ldflags=-w", "-o", program, "example.com/velocity/cmd/velocity")
-		if output, err := build.CombinedOutput(); err != nil {
-			t.Fatalf("%v\n%s", err, output)
+		if err := devtest.Build("", program, "-tags", "powercut"); err != nil {
+			t.Fatal(err)
 		}
 	}
 	t.Setenv("XDG_CACHE_HOME", t.TempDir()) // where imports note how far they have come

@@ -1,6 +1,0 @@
-//go:build !invariants
-
-package invariant
-
-// Enabled says that this build checks invariants.
-const Enabled = false
