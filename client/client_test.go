@@ -13,6 +13,7 @@ import (
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/testing/apitest"
+	"example.com/velocity/internal/testing/needs"
 )
 
 var auth = client.Event{ID: "a", Type: "auth", Fields: []client.Field{
@@ -104,6 +105,7 @@ func TestDefinitionsChangeDuringACall(t *testing.T) {
 }
 
 func TestImportsStayLight(t *testing.T) {
+	needs.FullRun(t)
 	listing, err := exec.Command("go", "list", "-deps", "-f", "{{with .Module}}{{.Path}}{{end}}").Output()
 	if err != nil {
 		t.Fatal(err)

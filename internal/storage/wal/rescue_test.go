@@ -167,6 +167,7 @@ func TestARealKillLosesNoRecord(t *testing.T) {
 	if dir != "" {
 		appendUntilKilled(t, dir)
 	}
+	needs.FullRun(t)
 	dir = t.TempDir()
 	t.Cleanup(func() { must.Succeed(t, witness.Remove(dir)) })
 	for round := range 5 {

@@ -16,6 +16,7 @@ import (
 
 // The test runs itself again in namespaces of its own, where it can mount small file systems.
 func TestAFullFolderIsPassedOver(t *testing.T) {
+	needs.FullRun(t)
 	const inside = "VELOCITY_TEST_IN_NAMESPACE"
 	if os.Getenv(inside) == "" {
 		again := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")

@@ -1,4 +1,4 @@
-// Package devtest gives a test a real cluster of processes.
+// Package devtest gives a test a real cluster of processes. Under -short, it skips the test instead.
 //
 // A package that uses it needs
 //
@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/testing/needs"
 	"example.com/velocity/internal/testing/share"
 	"example.com/velocity/internal/tools/devcluster"
 )
@@ -74,6 +75,7 @@ func listSources() error {
 // To time a release's build instead, put its absolute path in VELOCITY_TEST_BINARY.
 func Binary(tb testing.TB) string {
 	tb.Helper()
+	needs.FullRun(tb)
 	path, err := build()
 	if err != nil {
 		tb.Fatal(err)

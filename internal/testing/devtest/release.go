@@ -36,6 +36,7 @@ var LastRelease = Releases[len(Releases)-1]
 // Source returns a folder with the release's files, which a package's tests share. They need the checkout's history.
 func (r *Release) Source(tb testing.TB) string {
 	tb.Helper()
+	needs.FullRun(tb)
 	if binaryDir == "" {
 		tb.Fatal(errNoMain)
 	}

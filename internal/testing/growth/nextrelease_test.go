@@ -11,6 +11,7 @@ import (
 
 	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 // nextRelease is what the author of a next release might change in the files under internal/. It stands in for that release.
@@ -79,6 +80,7 @@ func buildNextRelease(t *testing.T) string {
 		changed[path] = filepath.Join(dir, fmt.Sprint(i))
 		must.Succeed(t, os.WriteFile(changed[path], pattern.ReplaceAll(source, []byte(change.replacement)), 0o600))
 	}
+	needs.FullRun(t)
 	overlay, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "velocity")
 	must.Succeed(t, os.WriteFile(overlay, must.Get(json.Marshal(map[string]any{"Replace": changed})), 0o600))
 	must.Succeed(t, devtest.Build("", binary, "-overlay", overlay))

@@ -1,6 +1,8 @@
-// Package needs decides what becomes of a test on a machine that lacks something.
+// Package needs decides which tests are left out.
 //
-// On a developer's it is skipped. Where the variable Everything is set, as in CI, it fails.
+// go test -short is the quick tier. It leaves out the tests that start a process or take long, which say so by calling FullRun.
+//
+// A test that the machine lacks something for is skipped. Where the variable Everything is set, as in CI, it fails.
 package needs
 
 import (
@@ -8,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"testing"
 )
 
 // Everything names the environment variable that forbids skipping.
@@ -20,6 +23,14 @@ type Test interface {
 	Fatal(args ...any)
 }
 
+// FullRun skips a test under -short. That is the only use of the flag, so .ci/run need only run the skipped tests afterwards.
+func FullRun(t Test) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("left out by -short")
+	}
+}
+
 // Missing ends a test that this machine can't run, for a reason.
 func Missing(t Test, reason error) {
 	t.Helper()
@@ -30,9 +41,10 @@ func Missing(t Test, reason error) {
 	}
 }
 
-// Program returns the path of the first of some programs that is on PATH.
+// Program returns the path of the first of some programs that is on PATH. It implies FullRun.
 func Program(t Test, names ...string) string {
 	t.Helper()
+	FullRun(t)
 	for _, name := range names {
 		if path, err := exec.LookPath(name); err == nil {
 			return path

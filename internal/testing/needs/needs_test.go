@@ -9,6 +9,7 @@ func (o *outcome) Skip(...any)  { o.skipped = true }
 func (o *outcome) Fatal(...any) { o.failed = true }
 
 func TestAMissingProgramFailsATestOnlyWhereEverythingMustRun(t *testing.T) {
+	FullRun(t)
 	for setting, want := range map[string]outcome{"": {skipped: true}, "1": {failed: true}} {
 		t.Setenv(Everything, setting)
 		var missing, found outcome

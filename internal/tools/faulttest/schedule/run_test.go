@@ -9,6 +9,7 @@ import (
 
 	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 	"example.com/velocity/internal/tools/faulttest"
 	"example.com/velocity/internal/tools/faulttest/check"
 	"example.com/velocity/internal/tools/faulttest/rules"
@@ -21,6 +22,7 @@ var (
 )
 
 func TestPowerCutsAndOperatorsChangesKeepEveryPromise(t *testing.T) {
+	needs.FullRun(t)
 	program := *binary
 	if program == "" {
 		program = filepath.Join(t.TempDir(), "velocity")
