@@ -1,7 +1,6 @@
 package backtest
 
 import (
-	"cmp"
 	"encoding/binary"
 
 	"example.com/velocity/internal/model/codec"
@@ -39,7 +38,12 @@ func (p *packer) send() error {
 	return p.packs.add(p.first, binary.LittleEndian.AppendUint32(p.items, p.rows))
 }
 
-func (p *packer) finish() error { return cmp.Or(p.send(), p.packs.flush()) }
+func (p *packer) finish() error {
+	if err := p.send(); err != nil {
+		return err
+	}
+	return p.packs.flush()
+}
 
 func (b *batch) add(pack []byte) {
 	end := len(pack) - 4

@@ -1,7 +1,6 @@
 package backtest
 
 import (
-	"cmp"
 	"encoding/binary"
 
 	"example.com/velocity/internal/counters/record"
@@ -48,7 +47,10 @@ func (s *splitter) take(o order, body []byte) error {
 	}
 	err := s.toJudge(s.id, s.first, order{})
 	s.first, s.changes = s.first[:0], s.rules.AppendChanges(s.changes[:0], &s.row)
-	return cmp.Or(err, s.toJudge(s.id, s.changes, o))
+	if err != nil {
+		return err
+	}
+	return s.toJudge(s.id, s.changes, o)
 }
 
 func (s *splitter) toKeys(changes []record.Change, o order) (err error) {
@@ -69,7 +71,13 @@ func (s *splitter) toJudge(id event.Hash, changes []record.Change, o order) (err
 }
 
 func (s *splitter) finish() error {
-	return cmp.Or(s.repeats.flush(), s.touches.flush(), s.heads.flush())
+	if err := s.repeats.flush(); err != nil {
+		return err
+	}
+	if err := s.touches.flush(); err != nil {
+		return err
+	}
+	return s.heads.flush()
 }
 
 // recentIDs are those that one reader has seen last.

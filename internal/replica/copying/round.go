@@ -1,7 +1,6 @@
 package copying
 
 import (
-	"cmp"
 	"errors"
 	"maps"
 	"path/filepath"
@@ -218,7 +217,10 @@ func (r *round) finish(file int) {
 		if err = errors.Join(err, written.Close()); err != nil {
 			return err
 		}
-		return cmp.Or(open.FS.Rename(path+vfs.TempSuffix, path), open.FS.SyncDir(r.files.Dir))
+		if err := open.FS.Rename(path+vfs.TempSuffix, path); err != nil {
+			return err
+		}
+		return open.FS.SyncDir(r.files.Dir)
 	}, func(err error) {
 		switch {
 		case r.ended:

@@ -1,7 +1,6 @@
 package erasure
 
 import (
-	"cmp"
 	"errors"
 	"io/fs"
 	"path/filepath"
@@ -155,7 +154,12 @@ func (r *Eraser) endSweep() {
 // recordSweep first removes the files that no step has replaced. It blocks.
 func recordSweep(open *files.Set, done Swept) (recorded bool, _ error) {
 	gone, err := open.RemoveLeftovers()
-	err = cmp.Or(err, open.FS.SyncDir(open.Path(files.LogFolder)), open.FS.SyncDir(open.RunsPath()))
+	if err == nil {
+		err = open.FS.SyncDir(open.Path(files.LogFolder))
+	}
+	if err == nil {
+		err = open.FS.SyncDir(open.RunsPath())
+	}
 	if err != nil || !gone {
 		return false, err
 	}

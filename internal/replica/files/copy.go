@@ -2,7 +2,6 @@ package files
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -135,7 +134,9 @@ func (s *Set) install(c *Copy, m *cluster.Map) error {
 	}
 	var err error
 	if c.Tombstones.Size > 0 {
-		err = cmp.Or(s.FS.Rename(c.PathOf(len(copies)), s.Tombstones.Path), s.FS.SyncDir(s.Path(LogFolder)))
+		if err = s.FS.Rename(c.PathOf(len(copies)), s.Tombstones.Path); err == nil {
+			err = s.FS.SyncDir(s.Path(LogFolder))
+		}
 	}
 	if err == nil {
 		err = s.Log.Adopt(c.Log, copies)
@@ -151,12 +152,18 @@ func (s *Set) install(c *Copy, m *cluster.Map) error {
 
 func (s *Set) installViews(c *Copy) error {
 	views := s.Path(ViewsFolder)
-	err := cmp.Or(s.FS.MkdirAll(s.RunsPath()), vfs.WriteAtomic(s.FS, filepath.Join(views, copiedNote), nil))
+	err := s.FS.MkdirAll(s.RunsPath())
+	if err == nil {
+		err = vfs.WriteAtomic(s.FS, filepath.Join(views, copiedNote), nil)
+	}
 	for i := len(c.logFiles) + 1; i < c.Len() && err == nil; i++ {
 		err = s.FS.Rename(c.PathOf(i), s.LentPath(c, i))
 	}
 	if err == nil {
-		err = cmp.Or(s.FS.SyncDir(s.RunsPath()), s.announce(s.FS, c.Runs.Mark, 0, 0))
+		err = s.FS.SyncDir(s.RunsPath())
+	}
+	if err == nil {
+		err = s.announce(s.FS, c.Runs.Mark, 0, 0)
 	}
 	if err == nil {
 		err = c.Runs.Write(s.FS, s.RunsPath())
@@ -173,7 +180,10 @@ func (s *Set) installViews(c *Copy) error {
 
 // RemoveCopy removes whatever has been gathered. It blocks.
 func (s *Set) RemoveCopy() error {
-	return cmp.Or(s.discard(CopyFolder), s.FS.SyncDir(s.Dir))
+	if err := s.discard(CopyFolder); err != nil {
+		return err
+	}
+	return s.FS.SyncDir(s.Dir)
 }
 
 // Gathered returns the peer whose files an earlier opening was copying, or zero. It blocks.

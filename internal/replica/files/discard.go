@@ -1,7 +1,6 @@
 package files
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -49,11 +48,14 @@ func (c *Config) RemoveLeftovers() (gone bool, _ error) {
 		return false, err
 	}
 	names, err := c.FS.List(c.Dir)
+	if err != nil {
+		return false, err
+	}
 	gone = true
 	for _, name := range names {
 		if strings.Contains(name, unreadableMark) && c.FS.RemoveAll(filepath.Join(c.Dir, name)) != nil {
 			gone = false
 		}
 	}
-	return gone, cmp.Or(err, c.FS.SyncDir(c.Dir))
+	return gone, c.FS.SyncDir(c.Dir)
 }

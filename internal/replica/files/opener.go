@@ -1,7 +1,6 @@
 package files
 
 import (
-	"cmp"
 	"path/filepath"
 	"slices"
 	"time"
@@ -66,7 +65,10 @@ func (o *Opener) Open(m *cluster.Map, load func(*Set) (Fault, error), done func(
 			kind = LogFault
 			return errNotedWrong
 		}
-		if err := cmp.Or(s.FS.MkdirAll(s.Dir), s.repairFolders(repair)); err != nil {
+		if err := s.FS.MkdirAll(s.Dir); err != nil {
+			return err
+		}
+		if err := s.repairFolders(repair); err != nil {
 			return err
 		}
 		repaired = true

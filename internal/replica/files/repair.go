@@ -136,7 +136,8 @@ func (s *Set) repairFolders(repair Repair) error {
 			err = s.FS.Rename(s.Path(LogFolder), s.Path(SetAsideFolder))
 		}
 	}
-	if err := cmp.Or(err, s.FS.SyncDir(s.Dir)); err != nil {
+	unsynced := s.FS.SyncDir(s.Dir) // after a failure too, for the steps before it
+	if err := cmp.Or(err, unsynced); err != nil {
 		return err
 	}
 	s.Findings.Clear()
@@ -166,7 +167,11 @@ func (s *Set) startAfresh(repair Repair) error {
 // The log shows by itself that a part is missing, and goes before the notes that speak against it or the views.
 func (c *Config) Delete() error {
 	for _, path := range []string{filepath.Join(c.Path(ViewsFolder), SweptFile), c.Path(LogFolder), c.Dir} {
-		if err := cmp.Or(c.FS.RemoveAll(path), c.FS.SyncDir(filepath.Dir(path))); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		err := c.FS.RemoveAll(path)
+		if err == nil {
+			err = c.FS.SyncDir(filepath.Dir(path))
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

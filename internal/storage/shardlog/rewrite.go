@@ -79,7 +79,8 @@ func (a *Archive) hasOnlyListedFiles() (only bool, _ error) {
 		only = a.log.expiring.Load() == 0
 		return nil
 	})
-	return only, cmp.Or(err, a.freeAll())
+	unfreed := a.freeAll() // even if the log has stopped
+	return only, cmp.Or(err, unfreed)
 }
 
 // rewriteFile takes what it reads off left. It stays at the file if the log changed in a way that calls for another look.
@@ -98,7 +99,9 @@ func (a *Archive) rewriteFile(v *view, i int, r *Rewriting, left *int64, pace fu
 	}
 	if err == nil && !clean {
 		*left -= f.size
-		err = cmp.Or(a.dropPruned(nil, pace), a.freeAll()) // the first may be a copy of it
+		if err = a.dropPruned(nil, pace); err == nil { // that may be a copy of it
+			err = a.freeAll()
+		}
 	}
 	switch {
 	case err != nil || clean:

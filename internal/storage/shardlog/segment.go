@@ -214,7 +214,8 @@ func (w *segmentWriter) discard(cause error, pace func()) error {
 	if overtaken(cause) {
 		cause = nil
 	}
-	return cmp.Or(cause, w.log.unlink(host.Batch, pace, w.file.name()+vfs.TempSuffix))
+	unremoved := w.log.unlink(host.Batch, pace, w.file.name()+vfs.TempSuffix)
+	return cmp.Or(cause, unremoved)
 }
 
 // rewriteSegment is writeAgain for a segment. edited is that of its writer.

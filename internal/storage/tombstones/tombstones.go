@@ -3,7 +3,6 @@
 package tombstones
 
 import (
-	"cmp"
 	"errors"
 	"io/fs"
 
@@ -67,7 +66,12 @@ func (f *File) Save(s event.Sequence) (err error) {
 		return nil
 	case f.saved.Len() > 0 && filed.Reaches(f.saved.Place()):
 		from = f.saved.Len()
-		err = vfs.With(f.FS, f.Path, func(file vfs.File) error { return cmp.Or(write(file), file.Sync()) })
+		err = vfs.With(f.FS, f.Path, func(file vfs.File) error {
+			if err := write(file); err != nil {
+				return err
+			}
+			return file.Sync()
+		})
 	default:
 		err = vfs.Publish(f.FS, f.Path, write)
 	}
