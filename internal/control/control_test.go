@@ -12,6 +12,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/testing/needs"
 )
 
 func TestNewClustersAreEvenAndInFewSets(t *testing.T) {
@@ -91,6 +92,7 @@ func churn(c *model, changes int) {
 }
 
 func TestAnyChurnEndsInAGoodPlacement(t *testing.T) {
+	needs.FullRun(t)
 	for seed := range uint64(120) {
 		nodes, zones, seats := []int{5, 6, 7, 12, 31}[seed%5], []int{0, 2, 3, 4}[seed%4], []int{3, 3, 5}[seed%3]
 		if seed < 2 {

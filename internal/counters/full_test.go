@@ -11,6 +11,7 @@ import (
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/offheap"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 // A tally sends events to numbered devices, and holds each reply to its own count. That suits more keys than the oracle does.
@@ -101,6 +102,7 @@ func TestRegularKeysStayResidentThroughALastingFlood(t *testing.T) {
 }
 
 func TestIdleRegularKeysOutlastAnyFloodWhileTheyLeaveItRoom(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	const regulars, fresh, rounds = 2000, 1000, 600
 	y := newTally(t, 3<<20)
@@ -157,6 +159,7 @@ func BenchmarkWorkersThatEvict(b *testing.B) {
 }
 
 func TestATableThatHasLostRoomLeavesItToRecordsAndNotToSlots(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	y := newTally(t, 48<<20)
 	for round := range 500 {

@@ -8,6 +8,7 @@ import (
 
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 // inBucketsOf gives the long group a week's window.
@@ -40,6 +41,7 @@ func (s *story) load(copies []auth) {
 }
 
 func TestLongRecordsCountAsShortOnesDo(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	s, random := newStory(t, inBucketsOf(feature.Minute)), rand.New(rand.NewPCG(1, 1))
 	for round := range 4 {

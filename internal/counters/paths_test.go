@@ -17,6 +17,7 @@ import (
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 func TestALaggingStreamChangesNoCount(t *testing.T) {
@@ -170,6 +171,7 @@ func costOf(t *testing.T, copies int, draw func(n int) auth) (bytes uint64) {
 }
 
 func TestManyCopiesOfOneIDCostAboutWhatDistinctIDsDo(t *testing.T) {
+	needs.FullRun(t)
 	for name, draw := range manyCopies {
 		const copies = 40_000
 		one, distinct := costOf(t, copies, draw), costOf(t, copies, func(n int) auth {

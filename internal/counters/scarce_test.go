@@ -10,6 +10,7 @@ import (
 	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 // A steadyLoad is new events on a fixed number of devices and cards.
@@ -39,6 +40,7 @@ func (l *steadyLoad) send(events int) (reads int64) {
 
 // A restart leaves nothing in RAM but the runs' block indexes, and the filters that have room.
 func TestTheRunsIndexesStayWithinTheMemory(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	const memory = 32 << 10
 	l := newSteadyLoad(t, memory, 1<<30)
@@ -97,6 +99,7 @@ func TestKnownBugWithLittleMemoryAnEventsReadsDoubleBetweenLaps(t *testing.T) {
 }
 
 func TestRecordsThatWereOnlyReadGoWhileAWriteCannotBeLogged(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	const memory, keys, together = 1 << 20, 40_000, 500
 	s := newStory(t, withoutOracle)

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"example.com/velocity/internal/testing/needs"
 )
 
 func sortedKeys(random *rand.Rand, count int) []uint64 {
@@ -40,6 +42,7 @@ func passes(f *Filter, key uint64) bool {
 }
 
 func TestEveryKeyPassesWithAnyPlanesAndAnyRoom(t *testing.T) {
+	needs.FullRun(t)
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, count := range []int{0, 1, 63, 64, 1000, 3 * keysPerPiece} {
 		for _, room := range []int{0, count / 2, count, 5 * count} {
@@ -56,6 +59,7 @@ func TestEveryKeyPassesWithAnyPlanesAndAnyRoom(t *testing.T) {
 }
 
 func TestEachPlaneHalvesTheErrors(t *testing.T) {
+	needs.FullRun(t)
 	const count = 400_000
 	random := rand.New(rand.NewPCG(2, 2))
 	keys := sortedKeys(random, count)

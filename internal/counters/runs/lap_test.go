@@ -10,6 +10,7 @@ import (
 	"example.com/velocity/internal/platform/host/simhost"
 	"example.com/velocity/internal/storage/simfs"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 // A track takes laps, with a new run between any two of their steps.
@@ -84,6 +85,7 @@ func (k *track) lap(slices int64, afterStep func()) (err error) {
 }
 
 func TestEveryKeyHasEachEventOnceAtEveryStepOfALap(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	disk := simfs.New(1)
 	k := newTrack(disk, 2000)

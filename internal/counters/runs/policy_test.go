@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/testing/needs"
 )
 
 // A season plays the real policy against a model of a large shard's traffic and disk, with runs that are only sizes.
@@ -106,6 +107,7 @@ func (s *season) play(days int64) {
 
 // A key asks at most one filter for each run.
 func TestRunsStayFewThroughAHundredDaysWithADailyBurst(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	const days = 100
 	for _, s := range []*season{

@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 func rowsOfCardAt(time int64) map[cluster.ShardID][]byte {
@@ -30,6 +31,7 @@ func TestAnErasureCoversWhatAShardStoredBeforeItKnewOfIt(t *testing.T) {
 }
 
 func TestAnErasureCoversAReplayThatCameWhileItsSecondTombstoneWasStored(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	client, fakes := startFakes(t)
 	var replayedAt atomic.Int64

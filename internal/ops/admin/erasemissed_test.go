@@ -10,6 +10,7 @@ import (
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/model/routing"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 func cardOf(n *fakeNode) EraseRequest {
@@ -17,6 +18,7 @@ func cardOf(n *fakeNode) EraseRequest {
 }
 
 func TestAnErasureCoversAReplayThatNoSearchCanFind(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	for name, spoil := range map[string]func(*fakeNode){
 		"on a silent node":            func(n *fakeNode) { n.server.Close() },
@@ -88,6 +90,7 @@ func TestAPreviewCountsARetiringShardsEventsOnce(t *testing.T) {
 
 // A first erasure was dated ahead, and was stopped while it waited for that time.
 func TestARepeatedErasureOutlastsTheTombstoneOfTheFirst(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		earlier        EraseRequest

@@ -8,9 +8,11 @@ import (
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 func TestAnErasureOnAStandbyCoversTheReplaysThatItsSourceTookMeanwhile(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	client, fakes := startFakes(t)
 	const travels = 4 * time.Second
@@ -32,6 +34,7 @@ func TestAnErasureOnAStandbyCoversTheReplaysThatItsSourceTookMeanwhile(t *testin
 }
 
 func TestAnErasureOnAStandbyFailsUnlessTheActiveClusterHasIt(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	caughtUp := time.Now().Add(time.Hour).UnixMilli()
 	for name, c := range map[string]struct {
@@ -57,6 +60,7 @@ func TestAnErasureOnAStandbyFailsUnlessTheActiveClusterHasIt(t *testing.T) {
 }
 
 func TestAnErasureFailsUnlessEveryKnownStandbyHasIt(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		erased []int // by each standby, a moment after the erasure

@@ -10,9 +10,11 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/ops/rpc"
+	"example.com/velocity/internal/testing/needs"
 )
 
 func TestAnActionGivesUpANodeThatIsAliveButWhoseLoopIsHeldUp(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	frozen := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != "/healthz" {

@@ -39,7 +39,7 @@ func (r *regions) returnOnAnySnapshots(rng *rand.Rand, steps int, afterReturn fu
 }
 
 func TestReplacedRegionsMayReturnOnAnySnapshot(t *testing.T) {
-	for seed := range uint64(*regionSeeds) {
+	for seed := range seedCount(t) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			newRegions(t, 2+int(seed%2)).returnOnAnySnapshots(rand.New(rand.NewPCG(seed, 7)), 70, func(*site) {})
@@ -56,7 +56,7 @@ func (r *regions) acceptAllLosses() {
 
 // Each region begins at either cluster version. One that returns may finish its upgrade first, and may have lost its backup.
 func TestRegionsOfEitherVersionMayReturnWithoutTheirBackups(t *testing.T) {
-	for seed := range uint64(*regionSeeds) {
+	for seed := range seedCount(t) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r, rng := newRegions(t, 2+int(seed%2)), rand.New(rand.NewPCG(seed, 8))

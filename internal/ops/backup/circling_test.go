@@ -109,7 +109,7 @@ func TestAPartThatIsLostAfterItWasLoadedStopsNoRestore(t *testing.T) {
 
 func TestAPairOfRegionsComesToRestWhicheverBackupsItHasUsed(t *testing.T) {
 	seeds := []uint64{57, 108, 275} // in which a gap is closed between two rollbacks
-	for seed := range uint64(*regionSeeds) {
+	for seed := range seedCount(t) {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {

@@ -35,7 +35,7 @@ func (s *site) takesEvents() bool { return s.Map.Coverage.Standby == nil && s.No
 // A region that is cut off keeps its callers and its own backup, and no promotion can mark that. It may reach the lease or not.
 func TestWithALeaseNoRegionThatIsCutOffVouchesForAnEventThatItLacks(t *testing.T) {
 	seeds := []uint64{217, 239} // in which two regions have open gaps of different terms of the third
-	for seed := range uint64(*regionSeeds) {
+	for seed := range seedCount(t) {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {

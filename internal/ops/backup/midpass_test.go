@@ -34,7 +34,7 @@ func restoreThrough(into, from *site, request int, happen func()) {
 
 // All of a standby goes back, or only its shards. The map may hear of the break before the pass ends, or afterwards.
 func TestAStandbyMayGoBackInTheMiddleOfAPass(t *testing.T) {
-	for seed := range uint64(*regionSeeds) {
+	for seed := range seedCount(t) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r, rng := newRegions(t, 2), rand.New(rand.NewPCG(seed, 10))

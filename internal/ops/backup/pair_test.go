@@ -232,7 +232,7 @@ func TestAPairOfRegionsIsNeverWrongAndPassesOnNoNeedlessFlag(t *testing.T) {
 	seeds = append(seeds, 3199)                  // in which the entry that would show a rollback expires
 	seeds = append(seeds, 35, 146)               // in which a forced promotion's gap has a break in it
 	seeds = append(seeds, 92, 195)               // in which a backup reads the logs again for a longer window
-	for seed := range uint64(*regionSeeds) {
+	for seed := range seedCount(t) {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {

@@ -10,6 +10,7 @@ import (
 	"example.com/velocity/internal/ops/objects"
 	"example.com/velocity/internal/testing/historytest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 // A lateFailingStore takes longer than the patience over one file, and then fails once for another.
@@ -30,6 +31,7 @@ func (s *lateFailingStore) Get(ctx context.Context, name string) ([]byte, string
 }
 
 func TestARestoreThatHasRunForLongStillOutlastsAFailedRead(t *testing.T) {
+	needs.FullRun(t)
 	s, c := newSite(t), historytest.Start(t, "secret")
 	w := s.writer()
 	for range 2 * listSize {

@@ -20,9 +20,17 @@ import (
 	"example.com/velocity/internal/ops/objects"
 	"example.com/velocity/internal/testing/historytest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
-var regionSeeds = flag.Int("seeds", 24, "how many histories TestRegionsNeverVouchForAnEventThatTheyLack tries")
+var regionSeeds = flag.Int("seeds", 24, "how many histories each seeded test tries")
+
+// seedCount is for the seeded tests, which -short leaves out.
+func seedCount(t *testing.T) uint64 {
+	t.Helper()
+	needs.FullRun(t)
+	return uint64(*regionSeeds)
+}
 
 // regions are clusters that stand in for each other, under an operator who runs commands in any order.
 type regions struct {
@@ -183,7 +191,7 @@ func (r *regions) exchange() (events int64) {
 }
 
 func TestRegionsNeverVouchForAnEventThatTheyLack(t *testing.T) {
-	for seed := range uint64(*regionSeeds) {
+	for seed := range seedCount(t) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r, rng := newRegions(t, 2+int(seed%2)), rand.New(rand.NewPCG(seed, 0))

@@ -43,7 +43,7 @@ func (p *pair) acceptKnownLoss() {
 
 func TestAPairOfRegionsOutlastsSnapshotsAroundForcedPromotions(t *testing.T) {
 	seeds := []uint64{36} // in which a region goes back twice before the other hears of it
-	for seed := range uint64(*regionSeeds) {
+	for seed := range seedCount(t) {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {

@@ -194,7 +194,7 @@ func TestALossThatTheFormerRegionLearnsOfLateFlagsBoth(t *testing.T) {
 }
 
 func TestRegionsThatAcceptRisksNeverVouchForAnEventThatTheyLack(t *testing.T) {
-	for seed := range uint64(*regionSeeds / 2) {
+	for seed := range seedCount(t) / 2 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r, rng := newRegions(t, 3), rand.New(rand.NewPCG(seed, 1))

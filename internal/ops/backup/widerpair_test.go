@@ -88,7 +88,7 @@ func (p *pair) anyWiderStep() {
 }
 
 func TestAPairOfRegionsOutlastsLostRegionsSlowBackfillsAndAnyFeatureFile(t *testing.T) {
-	for seed := range uint64(*regionSeeds) {
+	for seed := range seedCount(t) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			p := newPair(t, rand.NewPCG(seed, 1))

@@ -10,6 +10,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/testing/historytest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 // A piece is some of the three rows of an export.
@@ -111,6 +112,7 @@ func (s scene) check(t *testing.T, files [][]piece, piped bool) error {
 }
 
 func TestOnlyTotalsVouchForAnyTwoPiecesOfExports(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	for _, way := range []string{"apart", "joined", "piped"} {
 		t.Run(way, func(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	"example.com/velocity/internal/ops/formats/source"
 	"example.com/velocity/internal/testing/historytest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 // eventsOf returns the events of a file, unless reading it reports a problem.
@@ -52,6 +53,7 @@ func allocated() uint64 {
 }
 
 func TestNoFlippedBitInAFooterLosesRowsOrTakesGigabytes(t *testing.T) {
+	needs.FullRun(t)
 	c := historytest.Start(t, "secret")
 	c.Map.Features = must.Get(featurefile.Parse("features", []byte(
 		"fields: {card: key, amount: integer}\nfeatures: [{name: spend, events: auth, by: card, window: 1d, sum: amount}]")))

@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/testing/needs"
 )
 
 func TestAnOpenPipeOutlastsAllItsFirstNodes(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	for name, idle := range map[string]bool{"busy": false, "idle": true} {
 		t.Run(name, func(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"example.com/velocity/internal/ops/transfer"
 	"example.com/velocity/internal/testing/historytest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 // A trickle gives a byte at a time until its end.
@@ -29,6 +30,7 @@ func (r trickle) Read(p []byte) (int, error) {
 }
 
 func TestAnUploadMayTakeLongerThanANodeMayBeSilent(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	c, chunk := historytest.Start(t, "secret"), transfer.NewChunk(100)
 	for i := range 100 {

@@ -1,10 +1,10 @@
-// Package invariant checks what the code takes for granted, in builds with the tag "invariants". The simulator's searches use it.
-// A release leaves the checks out, so that a wrong one can't stop a node.
+// Package invariant checks what the code takes for granted. The checks are Enabled in every test, and in no release.
 package invariant
 
 import "fmt"
 
-// Check panics if checks are Enabled and the condition is false. Test Enabled first where the arguments are costly.
+// Check panics if checks are Enabled and the condition is false.
+// Its arguments are computed either way, and may allocate. So on a request's path, test Enabled first or pass none.
 func Check(holds bool, format string, args ...any) {
 	if Enabled && !holds {
 		panic("broken invariant: " + fmt.Sprintf(format, args...))

@@ -12,9 +12,11 @@ import (
 	"example.com/velocity/internal/storage/frame"
 	"example.com/velocity/internal/storage/simfs"
 	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/testing/needs"
 )
 
 func TestCrashAtEveryOperation(t *testing.T) {
+	needs.FullRun(t)
 	segments := 0
 	for seed := range uint64(6) {
 		for ops, crashed := 0, true; crashed; ops++ {

@@ -18,6 +18,7 @@ import (
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/storage/simfs"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 var save = flag.String("save", "", "keep the fresh folders in this archive")
@@ -26,6 +27,7 @@ var save = flag.String("save", "", "keep the fresh folders in this archive")
 const firstWithRuns = "formats-7-released.tar.gz"
 
 func TestArchivedFolders(t *testing.T) {
+	needs.FullRun(t)
 	names, err := filepath.Glob("testdata/*.tar.gz")
 	if err != nil || len(names) == 0 {
 		t.Fatalf("no archives: %v", err)

@@ -7,9 +7,11 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/routing"
+	"example.com/velocity/internal/testing/needs"
 )
 
 func TestADemotionEndsInAnyStepOfAMoveOfKeys(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	for _, shards := range [][2]int{{1, 2}, {2, 1}} {
 		for step := routing.Sending; step <= routing.Leaving; step++ {

@@ -16,6 +16,7 @@ import (
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/storage/shardlog"
 	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/testing/needs"
 )
 
 // exchange sends an event, or a read if it has no id, that the ledger doesn't know of.
@@ -34,6 +35,7 @@ func (tr *traffic) exchange(b *event.Builder, head event.Head) []answer.Value {
 
 // eachSeed runs a test on a share of the seeds, and reports what its world found broken.
 func eachSeed(t *testing.T, share uint64, defs func() *feature.Set, test func(*world)) {
+	needs.FullRun(t)
 	for seed := *first; seed < *first+max(*seeds/share, 1); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -12,6 +12,7 @@ import (
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/inspect"
+	"example.com/velocity/internal/testing/needs"
 )
 
 // A history is a cluster without faults, whose clocks all jump so that days pass quickly. Its events are all on one card.
@@ -26,6 +27,7 @@ func newHistory(t *testing.T, window int64) *history {
 }
 
 func newHistoryOf(t *testing.T, defs *feature.Set) *history {
+	needs.FullRun(t)
 	h := &history{world: newWorld(told(Options{Seed: 1, Seats: 3, Shards: 3}), defs), t: t}
 	h.awaitHealth("starting")
 	atEnd(t, func() {
@@ -208,6 +210,7 @@ func TestNewFeaturesAreUsedOnlyOnceEveryMajorityHasThem(t *testing.T) {
 
 // A pass takes a few beats to be confirmed, so one after another would manage about 10,000 events a second.
 func TestABackfillOfOneShardDoesNotWaitForEachPass(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	const events, perImport, leastPerSecond = 1 << 17, 1 << 12, 20_000
 	w := newWorld(told(Options{Seed: 1, Seats: 3, Shards: 1, Memory: 1 << 30}), features(feature.Hour, feature.Minute))

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/velocity/internal/testing/needs"
 )
 
 // An absent node's seat counts as lost, so with five seats, one more loss during the resume makes three.
@@ -125,6 +127,7 @@ func TestAnOlderDiskLeavesNoSeatVacantAfterAnAcceptance(t *testing.T) {
 
 // Disks are lost, the risk is accepted, and two more faults strike during the resume.
 func TestAnOperatorCanEndAnyOutage(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	for seed := *first; seed < *first+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 	"example.com/velocity/internal/storage/simfs"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 // stopWithAnEvent stops all nodes, with an event that only the followers have.
@@ -88,6 +89,7 @@ func TestNoMissingFileGivesALowValue(t *testing.T) {
 }
 
 func TestAMissingWriteAheadLogIsRememberedWhereverAStartIsStopped(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	for step := 0; step < stepsOfAStart; step += 2 {
 		t.Run(fmt.Sprint(step), func(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 // These show that what a cluster does to recover doesn't add to its load.
@@ -165,6 +166,7 @@ func TestASlowImportEndsAndIsLoggedOnce(t *testing.T) {
 
 // In this run replicas of about 16 KB take the offers of a backfill more slowly than those are repeated.
 func TestABackfillWhoseOffersWaitLongEnds(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	runSeed(t, 93000010, Options{Seats: 5, Cramped: true, Moves: true, Features: true})
 }

@@ -13,6 +13,7 @@ import (
 	"example.com/velocity/internal/replica/explain"
 	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 // longCards needs a card's rows for 20 days, and a device's for 25 hours.
@@ -34,6 +35,7 @@ type guestHouse struct {
 }
 
 func newGuestHouse(t *testing.T, seed uint64) *guestHouse {
+	needs.FullRun(t)
 	w := newWorld(told(Options{Seed: seed, Seats: 3, Nodes: 3, Shards: 2, RecomputeEvery: 300 * time.Millisecond, LogFile: 16 << 10}), longCards())
 	w.awaitHealth("starting")
 	atEnd(t, func() {
@@ -223,6 +225,7 @@ func TestAnEarlierValueIsExplainedWithoutItsGuestsUntilItsHomesExpire(t *testing
 
 // One node is away with writes that its peers have pruned by its return. The audits compare runs from before a pruning with logs from after.
 func TestPruningChangesNoFigure(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	for seed := *first; seed < *first+max(*seeds/10, 1); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/testing/needs"
 	"example.com/velocity/internal/testing/share"
 )
 
@@ -57,6 +58,7 @@ func searching() (given bool) {
 }
 
 func TestSeeds(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	count := seedsOfAKind()
 	cores := make(chan struct{}, runtime.GOMAXPROCS(0)) // the kinds share them, so that none idles behind a slow seed
@@ -161,6 +163,7 @@ func runSeed(t *testing.T, seed uint64, options Options) Report {
 
 // A large cluster has timings of its own. Its runs cost more, so it gets a quarter as many.
 func TestALargeCluster(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	for n := range (*seeds + 3) / 4 {
 		seed := *first + n
@@ -169,6 +172,7 @@ func TestALargeCluster(t *testing.T) {
 }
 
 func TestSeedReplays(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	for seed := range uint64(8) {
 		options := Options{Seed: seed, Seats: 3, Moves: seed%2 == 0, Features: seed%3 == 0}

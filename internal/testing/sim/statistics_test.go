@@ -12,10 +12,12 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 // Each id's amount is a power of two, so the sum tells which events a reply has, and the other values must be of just those.
 func TestStatisticsLeaveOutTheScoredEventThroughFaults(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	const cards, idsPerCard = 10, 20
 	for seed := range uint64(4) {

@@ -6,6 +6,7 @@ import (
 
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/testing/needs"
 )
 
 // These judge simulated time, in which work takes none. So they hold the timers and the rounds of messages.
@@ -66,6 +67,7 @@ func TestAShardResumesWithinSecondsOfItsNodesReturn(t *testing.T) {
 
 // The replica has stepped aside, and takes a moment to notice that it is needed. A busy caller must outwait that.
 func TestAStopBesideAReplicaThatIsBehindFailsNoCall(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	for phase := time.Duration(0); phase < 100*time.Millisecond; phase += 10 * time.Millisecond { // against the beats
 		s := newStage(t, 3)

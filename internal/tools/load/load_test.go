@@ -9,6 +9,7 @@ import (
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/testing/needs"
 	"example.com/velocity/internal/tools/load/driver"
 	"example.com/velocity/internal/tools/load/traffic"
 )
@@ -42,6 +43,7 @@ func TestARightClusterPassesAgainAndAgain(t *testing.T) {
 }
 
 func TestEveryFlawIsCaughtOnAClusterWithHistory(t *testing.T) {
+	needs.FullRun(t)
 	for _, flaw := range []flaw{losesEvents, recountsRetries, repeatsMembers, ignoresWindows, omitsLateEvents} {
 		t.Run(string(flaw), func(t *testing.T) {
 			t.Parallel()

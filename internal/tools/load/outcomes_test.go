@@ -7,6 +7,7 @@ import (
 
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 	"example.com/velocity/internal/tools/load/traffic"
 )
 
@@ -21,6 +22,7 @@ features:
 `
 
 func TestOutcomesAreCheckedInEveryForm(t *testing.T) {
+	needs.FullRun(t)
 	schema := must.Get(traffic.NewSchema(must.Get(featurefile.Parse("outcomes", []byte(outcomeFeatures)))))
 	for _, form := range []traffic.OutcomeForm{traffic.WithEvent, traffic.OwnEvent, traffic.SameID} {
 		for _, flaw := range []flaw{"", ignoresOutcomes, recountsOutcomes} {

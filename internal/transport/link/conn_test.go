@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 func bareAndSecure(t *testing.T, test func(t *testing.T, dialled, accepted *Conn)) {
@@ -67,6 +68,7 @@ func TestSendingToANonReaderClosesTheConnectionWithoutBlocking(t *testing.T) {
 }
 
 func TestAFrameIsAnsweredByAKeepAliveAndItsAbsenceIsNoticed(t *testing.T) {
+	needs.FullRun(t)
 	bareAndSecure(t, func(t *testing.T, dialled, accepted *Conn) {
 		frames, _ := collect(dialled)
 		accepted.Send([]byte("first"))

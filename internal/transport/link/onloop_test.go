@@ -13,6 +13,7 @@ import (
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/host/realhost"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 	"example.com/velocity/internal/transport/stream"
 )
 
@@ -99,6 +100,7 @@ func TestALoopEchoesFramesOfEverySizeInOrder(t *testing.T) {
 }
 
 func TestWhyAConnectionOnALoopEnds(t *testing.T) {
+	needs.FullRun(t)
 	refusal := errors.New("a bad frame")
 	flood := func(_ []byte, send func([]byte)) error {
 		for frame := make([]byte, 1<<20); len(frame) > 0; frame = frame[1<<13:] {

@@ -8,9 +8,11 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 func TestAQuotedCellKeepsItsCarriageReturn(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	keys := []string{"a\r\nb", "a\nb", "a\rb", "a\r\r\nb", "\r\n\n\r\n", "a\n\rb\r", "a" + strings.Repeat("long\r\n\n", 90_000)}
 	for _, end := range []string{"\n", "\r\n", "\r"} {
