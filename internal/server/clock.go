@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/coordinator/pool"
 	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/limits"
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/platform/host"
@@ -58,7 +59,7 @@ func (w clockWatch) run(ctx context.Context) (wait func()) {
 // isOff reports that this machine's clock is surely outside the tolerance, though the agreed time may have come with some delay.
 func isOff(wall int64, agreed current.Clock, delay time.Duration) bool {
 	ahead := time.Duration(wall-agreed.Millis()) * time.Millisecond
-	return max(-ahead, ahead-delay) >= membership.ClockTolerance
+	return max(-ahead, ahead-delay) >= limits.ClockTolerance
 }
 
 // A timelyShare refuses HTTP and gRPC calls while the node's clock is wrong.

@@ -14,9 +14,8 @@ import (
 
 // The limits of one request.
 const (
-	MaxID     = 128  // bytes in an event id
-	MaxValue  = 1024 // bytes in an identifier or a label
-	MaxFuture = time.Minute
+	MaxID    = 128  // bytes in an event id
+	MaxValue = 1024 // bytes in an identifier or a label
 )
 
 // An Event is what a caller asks to have recorded.

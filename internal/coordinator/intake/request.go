@@ -11,6 +11,7 @@ import (
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/limits"
 )
 
 // MissingField is the reason given for a feature that a read names without giving its whole key.
@@ -219,8 +220,8 @@ func (r *Request) encodeEvent(e *Event, now int64, hashed bool) (eventType uint8
 	if e.ID == "" || len(e.ID) > MaxID || !utf8.ValidString(e.ID) {
 		return 0, ErrID
 	}
-	if r.Time > now+MaxFuture.Milliseconds() {
-		return 0, Errorf(InvalidTime, "time", "time is more than %.0f s in the future", MaxFuture.Seconds())
+	if r.Time > now+limits.MaxFuture.Milliseconds() {
+		return 0, Errorf(InvalidTime, "time", "time is more than %.0f s in the future", limits.MaxFuture.Seconds())
 	}
 	eventType, ok := r.defs.TypeNumber(e.Type)
 	if !ok {

@@ -9,6 +9,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/model/limits"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -85,7 +86,7 @@ features:
 				continue
 			}
 			stale = append(stale, f.Name)
-			if vouchedFor := asOf - (v.Age - intake.MaxFuture).Milliseconds(); v.Status != answer.Stale || v.Value != 3 || vouchedFor > f.WindowStart(asOf) {
+			if vouchedFor := asOf - (v.Age - limits.MaxFuture).Milliseconds(); v.Status != answer.Stale || v.Value != 3 || vouchedFor > f.WindowStart(asOf) {
 				t.Errorf("%s is %+v", f.Name, v)
 			}
 		}

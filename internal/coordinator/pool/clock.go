@@ -8,6 +8,7 @@ import (
 
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/limits"
 	"example.com/velocity/internal/transport/link"
 	"example.com/velocity/internal/transport/wire"
 )
@@ -17,7 +18,6 @@ import (
 // which its clock would put before others that they followed.
 
 const (
-	mostBehind = time.Second
 	// keptReadings, of different nodes, let two outvote one whose clock is wrong.
 	keptReadings = 3
 	// How often a client reads a node's clock, in case its own drifts, and while it is behind any.
@@ -45,7 +45,7 @@ func (p *Pool) noteClock(of cluster.NodeID, welcome *link.Welcome) {
 	kept = kept[max(len(kept)-keptReadings, 0):]
 	p.readings.Store(&kept)
 	if !p.inNode() && len(kept) > 0 {
-		p.leastOffset.Store(agreedOffset(kept) - mostBehind.Milliseconds())
+		p.leastOffset.Store(agreedOffset(kept) - limits.RelayIfBehind.Milliseconds())
 	}
 }
 
@@ -62,7 +62,7 @@ func agreedOffset(readings []clockReading) int64 {
 
 // NoteAgreedTime gives a node's own pool a time that a majority has just agreed with, in Unix milliseconds.
 func (p *Pool) NoteAgreedTime(agreed int64) {
-	p.leastOffset.Store(clockReading{wall: agreed, at: p.host.Now()}.offset() - mostBehind.Milliseconds())
+	p.leastOffset.Store(clockReading{wall: agreed, at: p.host.Now()}.offset() - limits.RelayIfBehind.Milliseconds())
 }
 
 // datesTooEarly reports that a call which has just begun would be dated by a clock that is behind the cluster's.
@@ -89,7 +89,7 @@ func (p *Pool) clocksAhead(now time.Duration) (ahead, of int) {
 	}
 	own := p.host.Wall()
 	for _, r := range readings {
-		if r.wall+(now-r.at-mostBehind).Milliseconds() > own {
+		if r.wall+(now-r.at-limits.RelayIfBehind).Milliseconds() > own {
 			ahead++
 		}
 	}

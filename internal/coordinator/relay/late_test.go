@@ -6,15 +6,15 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/limits"
 	"example.com/velocity/internal/testing/must"
-	"example.com/velocity/internal/transport/wire"
 )
 
 func TestACallThatNodesReadLateBlamesNoClock(t *testing.T) {
 	r := newRig(t, 3)
 	r.config.Send = func(to cluster.NodeID, message []byte) {
 		message = slices.Clone(message)
-		r.After(wire.MaxBehind+time.Second, func() { must.Succeed(t, r.sessions[to].Handle(message)) })
+		r.After(limits.MaxBehind+time.Second, func() { must.Succeed(t, r.sessions[to].Handle(message)) })
 	}
 	c := r.prepare(true)
 	c.Timeout = 10 * time.Second

@@ -12,6 +12,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/model/limits"
 	"example.com/velocity/internal/platform/host/simhost"
 	"example.com/velocity/internal/platform/quota"
 	"example.com/velocity/internal/testing/must"
@@ -302,7 +303,7 @@ func TestHedgesAreCappedUnlessTheyWin(t *testing.T) {
 }
 
 func TestACallersClockIsChecked(t *testing.T) {
-	for _, offset := range []time.Duration{-wire.MaxBehind - time.Second, wire.MaxAhead + time.Second} {
+	for _, offset := range []time.Duration{-limits.MaxBehind - time.Second, limits.MaxAhead + time.Second} {
 		r := newRig(t, 3)
 		r.host.SetClockOffset(offset)
 		c := r.record()

@@ -10,13 +10,15 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"example.com/velocity/internal/model/limits"
 )
 
 const (
-	// ClocksAgree is how far apart any two clocks may be, also between regions.
-	ClocksAgree = int64(time.Second / time.Millisecond)
-	// DatedAhead is how long after a moment an event that was acknowledged by then may be dated.
-	DatedAhead = int64(time.Minute/time.Millisecond) + ClocksAgree
+	// ClocksAgree is how far apart any two clocks may be, in milliseconds like all times of a Table.
+	ClocksAgree = int64(limits.ClocksAgree / time.Millisecond)
+	// DatedAhead is how many milliseconds after a moment an event that was acknowledged by then may be dated.
+	DatedAhead = int64(limits.DatedAhead / time.Millisecond)
 	// Whole stands for a time where nothing is lacking.
 	Whole = math.MaxInt64
 )

@@ -10,9 +10,8 @@ import (
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/limits"
 	"example.com/velocity/internal/ops/current"
-	"example.com/velocity/internal/replica/membership"
-	"example.com/velocity/internal/transport/wire"
 )
 
 const (
@@ -64,7 +63,7 @@ func (h *handler) erase(r *http.Request, view current.View) (*Erasure, error) {
 		return nil, fmt.Errorf("the erasure is stored, but may still take new events, so repeat it: %w", err)
 	}
 	// The caller's next event must count, also through a node whose clock is a little behind.
-	time.Sleep(e.stored.At.Sub(e.clock.Now()) + membership.ClockTolerance)
+	time.Sleep(e.stored.At.Sub(e.clock.Now()) + limits.ClockTolerance)
 	return &e.stored, e.awaitOtherRegions(r.Context())
 }
 
@@ -87,7 +86,7 @@ type eraser struct {
 func (e *eraser) store(ctx context.Context, through int64) error {
 	// A caller whose clock is ahead may be stamping an event with a time that is still to come.
 	e.began = e.clock.Now()
-	at := max(through, e.began.Add(wire.MaxAhead+e.lead).UnixMilli())
+	at := max(through, e.began.Add(limits.MaxAhead+e.lead).UnixMilli())
 	erasure := Erasure{At: time.UnixMilli(at).UTC()}
 	var added event.TombstoneList
 	for _, mark := range e.marks {

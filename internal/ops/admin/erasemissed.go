@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
+	"example.com/velocity/internal/model/limits"
 	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/replica/membership"
-	"example.com/velocity/internal/transport/wire"
 )
 
 // A tombstone misses the old copies that are dated after it: events that were dated ahead, and replays that got a new time before
@@ -15,7 +15,7 @@ import (
 
 const (
 	// strayAhead is how long after a tombstone has come into effect a replay that a silent replica has taken can be dated.
-	strayAhead = membership.StoresAloneFor + membership.ClockTolerance + wire.MaxAhead
+	strayAhead = membership.StoresAloneFor + limits.ClockTolerance + limits.MaxAhead
 	// drainWithin is how long replicas are waited for, before they are taken for silent.
 	drainWithin   = time.Second
 	travelsWithin = time.Minute

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/limits"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/replica/membership"
 )
@@ -119,7 +120,7 @@ func (p Prover) ownClock() (current.Clock, error) {
 func promptly(read func() (current.Clock, error)) (current.Clock, error) {
 	began := time.Now()
 	clock, err := read()
-	if err == nil && time.Since(began) > membership.ClockTolerance {
+	if err == nil && time.Since(began) > limits.ClockTolerance {
 		err = errClockLate
 	}
 	return clock, err

@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/limits"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/export"
 	"example.com/velocity/internal/testing/historytest"
@@ -147,12 +147,12 @@ func TestARestoreNotesItsGapBeforeItsFirstRow(t *testing.T) {
 func TestTheGapOfARestoreCoversEventsThatAreDatedAhead(t *testing.T) {
 	t.Parallel()
 	backup, restored := exported(t, startWithRows(t, 1), export.Options{}), historytest.Start(t, "secret")
-	latest := time.Now().Add(intake.MaxFuture).UnixMilli() // that the source can have given an event
+	latest := time.Now().Add(limits.MaxFuture).UnixMilli() // that the source can have given an event
 	if _, err := Run(t.Context(), optionsFor(t, restored, backup)); err != nil {
 		t.Fatal(err)
 	}
 	for _, f := range restored.Map.Features.Features {
-		if passed := time.Now().Add(2*intake.MaxFuture).UnixMilli() + f.Window + f.Bucket; f.WholeFrom <= latest || !f.Whole(passed) {
+		if passed := time.Now().Add(2*limits.MaxFuture).UnixMilli() + f.Window + f.Bucket; f.WholeFrom <= latest || !f.Whole(passed) {
 			t.Errorf("%s is whole from %d ms after the latest event that it may lack", f.Name, f.WholeFrom-latest)
 		}
 	}

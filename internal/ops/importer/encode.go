@@ -13,6 +13,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/limits"
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/formats/source"
@@ -133,7 +134,7 @@ func (e *rowEncoder) prepare(parsed *intake.Event, fingerprint string, now int64
 		return err
 	}
 	arrived, err := e.rows.arrival()
-	if err == nil && arrived.UnixMilli() > now+intake.MaxFuture.Milliseconds() {
+	if err == nil && arrived.UnixMilli() > now+limits.MaxFuture.Milliseconds() {
 		return fmt.Errorf("%s is in the future", source.ArrivedName)
 	}
 	imported, flagErr := e.rows.wasImported()

@@ -16,6 +16,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/limits"
 	"example.com/velocity/internal/ops/formats/source"
 	"example.com/velocity/internal/ops/transfer"
 )
@@ -192,7 +193,7 @@ func (s *Scan) scanBatch(ctx context.Context, r *run, e *rowEncoder, j placedJob
 			j.totals.Incomplete++
 		}
 		j.totals.Rows, scanned.Place = j.totals.Rows+1, j.place+uint64(i)
-		if from.Fingerprint != "" && scanned.Arrived-scanned.Time > liveAge+intake.MaxFuture.Milliseconds() {
+		if from.Fingerprint != "" && scanned.Arrived-scanned.Time > liveAge+limits.MaxFuture.Milliseconds() {
 			scanned.Imported = true
 		}
 		if err := take(&scanned); err != nil {
@@ -263,8 +264,8 @@ func (s *Scan) prepare(r *run, e *rowEncoder, parsed *intake.Event, fingerprint 
 			return 0, fmt.Errorf("time is required, and times must be in the years %d to %d", firstYear, lastYear)
 		}
 	}
-	if parsed.Time.UnixMilli()-at.UnixMilli() > intake.MaxFuture.Milliseconds() {
-		return 0, fmt.Errorf("time is more than %.0f s after %s, so a cluster would have refused the event", intake.MaxFuture.Seconds(), source.ArrivedName)
+	if parsed.Time.UnixMilli()-at.UnixMilli() > limits.MaxFuture.Milliseconds() {
+		return 0, fmt.Errorf("time is more than %.0f s after %s, so a cluster would have refused the event", limits.MaxFuture.Seconds(), source.ArrivedName)
 	}
 	return at.UnixMilli(), e.request.Replay(e.defs, e.hasher, parsed, fingerprint != "", at.UnixMilli())
 }

@@ -18,6 +18,7 @@ import (
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/limits"
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/node"
@@ -37,8 +38,6 @@ const (
 	// concurrentQuestions bounds the memory for the comparisons with earlier copies.
 	concurrentQuestions = 2
 	readLimit           = time.Minute
-	// futureLimit is twice the limit for events, which leaves room for the difference between nodes' clocks.
-	futureLimit = 2 * time.Minute
 )
 
 // A Node is what the handler needs of the node that it runs on.
@@ -295,7 +294,7 @@ func (h *handler) awaitRoom(r *http.Request) (release func(), _ error) {
 }
 
 func checkedEvents(m *cluster.Map, clock current.Clock, records []byte) (events [][]byte, err error) {
-	latest := clock.Now().Add(futureLimit).UnixMilli()
+	latest := clock.Now().Add(limits.MaxImportedFuture).UnixMilli()
 	events = make([][]byte, 0, countRecords(records))
 	err = eachRecord(records, func(encoded []byte) error {
 		events = append(events, encoded)

@@ -6,6 +6,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/limits"
 	"example.com/velocity/internal/model/version"
 )
 
@@ -18,7 +19,7 @@ func stampImported(m *cluster.Map, events [][]byte, now time.Time) {
 		return
 	}
 	stamp := event.Stamp{Arrived: event.WhenLogged, Imported: m.Active >= version.Third}
-	recent := now.Add(-futureLimit).UnixMilli() // a leader's clock may be behind
+	recent := now.Add(-limits.MaxImportedFuture).UnixMilli() // a leader's clock may be behind
 	size := len(events)
 	for _, encoded := range events {
 		size += len(encoded)

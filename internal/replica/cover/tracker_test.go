@@ -8,6 +8,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/model/limits"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -223,7 +224,7 @@ func TestAFrameOfAStartThatIsForgottenWhileOthersAreAwaitedIsMissedAgain(t *test
 	peer.write(2)
 	peer.Restart(own.node, peer.voice)
 	own.hear(peer)
-	*own.now += 2 * rememberWrites
+	*own.now += 2 * limits.RememberWrites
 	own.Forget(*own.now)
 	f := own.write(2)
 	own.hear(peer)
@@ -283,7 +284,7 @@ func TestAWriteIsRememberedUntilWellAfterItIsLogged(t *testing.T) {
 	for _, step := range []struct {
 		after time.Duration
 		want  int
-	}{{0, 3}, {rememberReads + 1, 2}, {rememberWrites + 1, 1}} {
+	}{{0, 3}, {rememberReads + 1, 2}, {limits.RememberWrites + 1, 1}} {
 		if own.Forget(*own.now + step.after); len(own.frames)+len(own.past.places) != step.want || own.Find(id(1)) == nil {
 			t.Errorf("after %v it has %v", step.after, own.frames)
 		}
@@ -311,7 +312,7 @@ func TestAWriteThatWasPutAwayIsFoundAsItWas(t *testing.T) {
 	if position := own.expectCover(t, found, true); position != earlier.Position || found.Index != 7 || found.Position != f.Position || !woken {
 		t.Errorf("found %+v, to be read at %d; the awaited one was woken: %v", found, position, woken)
 	}
-	if own.Forget(*own.now + rememberWrites + 1); own.Find(id(2)) != nil || own.Find(id(3)) != nil {
+	if own.Forget(*own.now + limits.RememberWrites + 1); own.Find(id(2)) != nil || own.Find(id(3)) != nil {
 		t.Error("they are remembered for good")
 	}
 }

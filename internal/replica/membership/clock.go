@@ -4,11 +4,10 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/limits"
 )
 
 const (
-	// ClockTolerance is how far apart two nodes' clocks may be and still confirm each other.
-	ClockTolerance = time.Second
 	// StoresAloneFor is how long a replica that is cut off from its peers may go on taking writes.
 	StoresAloneFor = aliveFor
 	// disagreeFor is how long a majority may fail to confirm a clock, since a delayed beat looks like skew.
@@ -30,7 +29,7 @@ func (c *clock) trusted(now time.Duration, wall int64) bool {
 
 func (c *clock) jumped(offset int64) bool {
 	jump := offset - c.offset
-	return max(jump, -jump) >= ClockTolerance.Milliseconds()
+	return max(jump, -jump) >= limits.ClockTolerance.Milliseconds()
 }
 
 func (c *clock) agreed() int64 {
@@ -46,7 +45,7 @@ func (c *clock) compareWith(p *peer) {
 	const century = 100 * 365 * feature.Day // keeps the skew within a Duration
 	p.skew = time.Duration(min(max(p.wall-c.Host.Wall(), -century), century)) * time.Millisecond
 	c.update() // notices a jump of this node's clock before the beat can confirm it
-	if p.skew.Abs() < ClockTolerance {
+	if p.skew.Abs() < limits.ClockTolerance {
 		p.agreedAt = p.echoedAt
 		c.update()
 	}
@@ -64,6 +63,6 @@ func (c *clock) update() {
 	if agreed := c.peers.majorityTime(now, func(p *peer) time.Duration { return p.agreedAt }); agreed > c.confirmedAt {
 		c.offset, c.confirmedAt, c.disputed = offset, agreed, false
 	}
-	denied := c.peers.majorityTime(now, func(p *peer) time.Duration { return onlyIf(p.skew.Abs() >= ClockTolerance, p.echoedAt) })
+	denied := c.peers.majorityTime(now, func(p *peer) time.Duration { return onlyIf(p.skew.Abs() >= limits.ClockTolerance, p.echoedAt) })
 	c.disputed = c.disputed || denied-c.confirmedAt > disagreeFor
 }

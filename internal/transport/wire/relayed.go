@@ -7,17 +7,12 @@ import (
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
-)
-
-// How far a caller's clock may be from a node's. The past allows for requests that waited.
-const (
-	MaxAhead  = time.Second
-	MaxBehind = 5 * time.Second
+	"example.com/velocity/internal/model/limits"
 )
 
 // InTime reports whether a caller's time is near enough to a node's. Both are Unix milliseconds.
 func InTime(callers, nodes int64) bool {
-	return callers <= nodes+MaxAhead.Milliseconds() && callers >= nodes-MaxBehind.Milliseconds()
+	return callers <= nodes+limits.MaxAhead.Milliseconds() && callers >= nodes-limits.MaxBehind.Milliseconds()
 }
 
 // CallFlags say what a Call asks.

@@ -6,6 +6,7 @@ import (
 
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/model/limits"
 )
 
 // What a node sends starts with one of these. A Reply follows, a cluster map in JSON, an Answer, or a cluster.Difference.
@@ -52,7 +53,7 @@ func (r Refusal) Reason() answer.Reason {
 // After returns what a refusal means if it came so long after the caller read its clock. A node that has fallen seconds behind
 // with its requests takes them for those of a slow clock.
 func (r Refusal) After(delay time.Duration) Refusal {
-	if r == ClockSkew && delay > MaxBehind-MaxAhead {
+	if r == ClockSkew && delay > limits.MaxBehind-limits.MaxAhead {
 		return NotServing
 	}
 	return r
