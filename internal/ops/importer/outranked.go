@@ -86,6 +86,8 @@ func (c *earlierCopies) newInquiry() *inquiry {
 func (q *inquiry) add(row int, encoded []byte) {
 	e := &q.event
 	_ = e.Decode(encoded) // it has just been encoded
+
+	e.Version = q.layout.Features.Version // tells a shard by which ranges it was chosen
 	var groups event.GroupMask
 	for _, f := range q.valued {
 		if f.Takes(e.Type) && e.Present()&f.Needs == f.Needs {

@@ -12,6 +12,7 @@ import (
 	"example.com/velocity/internal/counters/tiers"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/routing"
 	"example.com/velocity/internal/replica/entry"
 )
 
@@ -69,7 +70,7 @@ func (v View) mayBeLogged(through uint64, events []event.Event) (positions []int
 }
 
 func (v View) outranked(ctx context.Context, through uint64, horizon int64, events []event.Event) ([]int, error) {
-	c := newContest(v.snapshot.Rules, horizon, events)
+	c := newContest(v.snapshot.Rules, v.shard, horizon, events)
 	sought := c.sought()
 	older, err := v.snapshot.IDs.Covering(through).Copies(v.snapshot.Log, sought)
 	if err != nil {
@@ -131,10 +132,10 @@ type contest struct {
 	changes []record.Change
 }
 
-func newContest(rules *record.Rules, horizon int64, events []event.Event) *contest {
+func newContest(rules *record.Rules, shard routing.ShardID, horizon int64, events []event.Event) *contest {
 	c := &contest{rules: rules, names: map[event.Hash][]ids.Names{}, least: map[tie]event.Hash{}, met: map[bid]bool{}}
 	for _, e := range events {
-		row, id := event.Row{Groups: rules.Defs.Affected(&e, horizon), Event: e}, e.Copy.ID()
+		row, id := event.Row{Groups: rules.Defs.Affected(&e, horizon) &^ elsewhere(rules.Defs, shard, &e), Event: e}, e.Copy.ID()
 		row.Event.Version = rules.Defs.Version
 		c.bids = append(c.bids, c.bidsOf(&row))
 		for i := range c.changes {
@@ -142,6 +143,22 @@ func newContest(rules *record.Rules, horizon int64, events []event.Event) *conte
 		}
 	}
 	return c
+}
+
+// elsewhere returns the groups in which an event's key is another shard's. If such a key was once this shard's,
+// the log still has its copies from then, but none of the later ones.
+// It returns none for an event from before the last move: that import asks the former shard, about those very copies.
+func elsewhere(defs *feature.Set, shard routing.ShardID, e *event.Event) (groups event.GroupMask) {
+	ranges := defs.Routing.Reads()
+	if ranges == nil || e.Version < defs.Routing.SwitchedIn {
+		return 0
+	}
+	for _, group := range defs.Groups {
+		if e.Present()&group.ByMask == group.ByMask && ranges.ShardOf(group.Route(e).Hi) != shard {
+			groups |= 1 << group.Slot
+		}
+	}
+	return groups
 }
 
 func (c *contest) sought() (all []ids.Sought) {

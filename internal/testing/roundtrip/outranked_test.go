@@ -83,6 +83,38 @@ features:
 	expect(2, "a0,NOW,c,,2000, b0,NOW,d,,6,")
 }
 
+// A shard keeps the rows of a key that has left it, and gets none of that key's later copies.
+func TestARowIsOutrankedOnlyOnceAfterItsKeyHasMoved(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	featureFile := writeFile(t, filepath.Join(dir, "features.yaml"), []byte(`
+fields: {card: key, device: key, amount: integer}
+features:
+  - {name: spend, events: [auth], by: [card], window: 1h, sum: amount}
+  - {name: devices, events: [auth], by: [card], window: 1h, distinct: device}
+  - {name: device_spend, events: [auth], by: [device], window: 24h, sum: amount}
+`))
+	node := devtest.Start(t, devcluster.Options{Nodes: 1, Shards: 2, Features: featureFile}).Nodes[0]
+	const ids = 64
+	at := time.Now().Add(-time.Minute).UnixMilli()
+	withAmount := func(amount int) string {
+		text := []byte("id,type,time,card,device,amount\n")
+		for i := range ids {
+			text = fmt.Appendf(text, "e%d,auth,%d,c%[1]d,d%[1]d,%[3]d\n", i, at, amount)
+		}
+		return writeFile(t, filepath.Join(dir, "rows.csv"), text)
+	}
+	velocity(t, node, "import", withAmount(1))
+	velocity(t, node, "shards", "4")
+	for run, want := range []int64{ids, 0} {
+		result := devtest.Run(t, "import", "--json", "--addr", node.Addr, "--rejects", filepath.Join(dir, "rejects.csv"), withAmount(2))
+		var report struct{ Outranked int64 }
+		if err := json.Unmarshal([]byte(result.Stdout), &report); err != nil || report.Outranked != want {
+			t.Errorf("run %d should have %d rows outranked: %s%s", run+1, want, result.Stdout, result.Stderr)
+		}
+	}
+}
+
 func TestKnownBugACorrectionWithALaterTimeGoesUnreported(t *testing.T) {
 	t.Parallel()
 	node, path := devtest.Start(t, devcluster.Options{Nodes: 1}).Nodes[0], filepath.Join(t.TempDir(), "rows.csv")
