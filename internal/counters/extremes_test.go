@@ -1,11 +1,14 @@
 package counters_test
 
 import (
+	"fmt"
 	"runtime"
 	"testing"
 
 	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/testing/knownbug"
+	"example.com/velocity/internal/testing/must"
 )
 
 // lower sends the copies that displace some events, each of whose amounts was its id.
@@ -40,6 +43,29 @@ func TestAnExtremeThatHasLostAllItsRankedCopiesIsUnsureUntilTheRecompute(t *test
 			s.everywhere(longSlot, sumBit, 1)
 		})
 	}
+}
+
+// Each retry is dated a little earlier, in the same bucket and with the same amount, so it changes no figure.
+func TestKnownBugEarlierRetriesUseUpAnExtremesRanking(t *testing.T) {
+	lowerTheLargestAfterRetries := func(retried ...int) error {
+		s := newStory(t)
+		for id := 1; id <= 4; id++ {
+			s.record(auth{id: id, device: 1, time: start + 1, amount: int64(id)})
+		}
+		for _, id := range retried {
+			s.record(auth{id: id, device: 1, time: start, amount: int64(id)})
+		}
+		s.lower(4)
+		var flagged error
+		if x := s.readDevice(1); x.got[place{0, longSlot}].Unsure != 0 {
+			flagged = fmt.Errorf("the max is unsure after one correction: %+v", x.got)
+		}
+		s.recompute()
+		s.want(s.readDevice(1), longSlot, maxBit, 3)
+		return flagged
+	}
+	must.Succeed(t, lowerTheLargestAfterRetries())
+	knownbug.Shows(t, "earlier retries use up an extreme's ranking", lowerTheLargestAfterRetries(2, 3), "unsure after one correction")
 }
 
 // busyKey has a device with so many events in one bucket, whose amounts are their ids.

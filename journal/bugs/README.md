@@ -23,6 +23,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Events that are loaded again and again grow dearer](0.4-stall-2-events-that-are-loaded-again-grow-dearer.md)
 - [An accepted loss holds back later features though its events have returned](0.4-waiver-2-waiver-outlasts-its-events-return.md)
 - [A drop's rounds can end early](0.4-waiver-4-a-drops-rounds-end-early.md)
+- [Earlier retries use up an extreme's ranking (open)](extremes-earlier-retries-use-up-a-ranking.md)
 - [A hand-back lost a field if the kept log's manifest was damaged](hand-back-lost-a-field-with-the-manifest.md)
 
 ## admin
@@ -473,6 +474,10 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A giver that couldn't gain finished a whole further round](0.4-a-giver-finished-a-vain-round.md)
 - [Tests that others replaced](0.4-replaced-tests-checked.md)
 - [s3-operator-4: erasures at once still grew the control log quadratically](s3-operator-4-erasures-at-once.md)
+
+## roundtrip
+
+- [After a resharding, a row was outranked in every import](import-a-moved-key-stayed-outranked.md)
 
 ## runs
 

@@ -1,0 +1,28 @@
+# Earlier retries use up an extreme's ranking (open)
+
+**Found by** the simulator, on seed 6100102 of `outranked3` at commit 8b3b4c65. One read of a `max` was `unavailable` (`correcting`) while no node was faulty. No value was wrong, and the key's next event ended it.
+
+**Cause.** It needs no fault and no resharding. A bucket [ranks its three best values](K18-storage-1-displaced-extremes.md). The steps below are worked out from the run's story, for one bucket of one device. Each amount is a power of two, and is given by its exponent.
+
+| step | ranking |
+| --- | --- |
+| The bucket has 0, 1, 3, 5, 6, 10 and 11 | 11, 10, 6 |
+| An earlier copy takes 6 out of the window | 11, 10 |
+| 19 arrives | 19, 11, 10 |
+| An earlier copy takes 10 out of the window | 19, 11 |
+| 11 is sent again, dated 343 ms earlier, in the same bucket | 19 |
+| An earlier copy takes 19 out of the window | unsure |
+
+The fifth step is the bug. The retry changes no figure, but it is applied as a removal and an addition. Once 11 is removed, the ranking knows only that the unranked values don't beat 19, so it can't take 11 back.
+In the staged scene, two such retries let a single correction flag the value.
+
+**Why it is still open.**
+
+| option | why not yet |
+| --- | --- |
+| Add the new copy before removing the old | By reading, it saves this run, but not the last value of a full ranking |
+| Cancel a removal against an equal addition in the same bucket | This is the fix. Resident records and the stream's runs both need it, and it was found too late in this release to check a change there |
+
+Neither ends the flag where three of the best events really leave a bucket. The manual allows that, and the simulator's check of `max` doesn't. So `outranked3` can fail in this way on rare seeds even after a fix. The check is unchanged. An exact excuse would count the attempts that have left the bucket.
+
+**Test.** `counters.KnownBugEarlierRetriesUseUpAnExtremesRanking`.
