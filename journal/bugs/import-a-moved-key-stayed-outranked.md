@@ -1,6 +1,6 @@
 # After a resharding, a row was outranked in every import
 
-**Found by** a tester. After `shards 4`, `import --complete` reported the same rows as outranked on five runs in a row, so the manual's "run it again" never closed the gap. No count was wrong.
+**Found by** a tester. After `shards 4`, `import --complete` reported the same rows as outranked on five runs in a row, so the manual's "run it again" never closed the gap. No count was wrong. Release 0.5 has it too.
 
 **Cause.** A row is outranked only until it is stored. The import asks each shard about the keys that it holds, but the shard compared the row on every counter that the row's fields allow.
 If a card's `distinct` needs the device, the card's shard also compared the device's own sum. A shard that had given that device away still had its earlier copy, and never gets a later one. So the row lost there for good.
