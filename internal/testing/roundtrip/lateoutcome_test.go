@@ -1,6 +1,7 @@
 package roundtrip
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -8,10 +9,24 @@ import (
 	"example.com/velocity/internal/tools/devcluster"
 )
 
-// This follows "Outcomes that come late" in docs/counting.md, with the example's features.
+// This follows "Outcomes that come late" in docs/counting.md, in both forms.
 func TestALateOutcomeDoesNotCountItsAttemptAgain(t *testing.T) {
 	t.Parallel()
-	node := devtest.Start(t, devcluster.Options{Nodes: 1, Features: "../../../examples/features/outcomes.yaml"}).Nodes[0]
+	underTheAttemptsID := writeFile(t, filepath.Join(t.TempDir(), "features.yaml"), []byte(`
+fields: {card: key, amount: integer, outcome: label}
+features:
+  - {name: card_attempts_30d, events: [auth], by: [card], window: 30d}
+  - {name: card_declines_30d, events: [auth], by: [card], window: 30d, where: {outcome: [declined]}}
+  - {name: card_chargebacks_90d, events: [chargeback], by: [card], window: 90d}
+`))
+	t.Run("as an event of its own", func(t *testing.T) {
+		sendLateOutcome(t, "../../../examples/features/outcomes.yaml", "auth-1:outcome", "auth_outcome")
+	})
+	t.Run("under the attempt's id", func(t *testing.T) { sendLateOutcome(t, underTheAttemptsID, "auth-1", "auth") })
+}
+
+func sendLateOutcome(t *testing.T, featureFile, id, eventType string) {
+	node := devtest.Start(t, devcluster.Options{Nodes: 1, Features: featureFile}).Nodes[0]
 	expect := func(when, want string) {
 		t.Helper()
 		velocity(t, node, "recompute")
@@ -33,7 +48,7 @@ func TestALateOutcomeDoesNotCountItsAttemptAgain(t *testing.T) {
 	expect("after a chargeback and its repeats", "101")
 
 	auth.Fields = map[string]any{"card": "tok_1", "amount": 500, "outcome": "declined"}
-	outcome := body{"auth-1:outcome", "auth_outcome", auth.Time, auth.Fields}
+	outcome := body{id, eventType, auth.Time, auth.Fields}
 	for _, old := range []body{auth, outcome} {
 		if err := post(node, "/v1/events", old, new(any)); err == nil {
 			t.Errorf("a live %s from over a day ago was stored", old.Type)
