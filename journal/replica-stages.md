@@ -3,7 +3,7 @@
 **Problem.** Where a replica was in its life had to be read from five fields: three pointers that might be nil, a deadline that was zero unless it listened, and a flag in its opener.
 There were 54 tests for nil in 22 files. Copying a peer's files will add a stage, and each of those tests would have had to be read again to see what it meant there.
 
-**Decision.** `core.Stage` names six, with a table of the steps between them. Only the lifecycle moves it. A build with the tag `invariants` checks each step, that the parts fit the stage,
+**Decision.** `core.Stage` names six, with a table of the steps between them. Only the lifecycle moves it. [Every test](invariants.md) checks each step, that the parts fit the stage,
 and at each tick that a serving replica has its seat, its saved id and a proven disk.
 
 | option | outcome |
