@@ -78,6 +78,23 @@ func TestADamagedIndexOfKeysIsReportedAndMended(t *testing.T) {
 	h.must(search())
 }
 
+func TestAFileWhoseDamagedIndexIsStillCachedIsMended(t *testing.T) {
+	h := busyLog(t, 1, 64)
+	damage := FileError{file: h.log.view.Load().full[0]}
+	h.must(h.log.Read([]uint64{damage.file.first}, func(Entry) error { return nil }))
+	h.must(h.disk.FlipByte(h.log.path(damage.file.name()), damage.file.size-2))
+	gaps, _, err := h.log.Archive.Gaps(damage, 100, func() {})
+	h.must(err)
+	var entries []Entry
+	for _, index := range gaps {
+		entries = append(entries, h.history[h.acked].at(index))
+	}
+	if mended, err := h.log.Archive.Mend(damage, entries, func() {}); !mended || err != nil {
+		t.Fatalf("with the entries %v, mending gave %v, %v", gaps, mended, err)
+	}
+	h.must(h.verify())
+}
+
 func TestADamagedFileTellsWhetherEntriesAreThoseThatItHad(t *testing.T) {
 	packed := busyLog(t, 1, 64)
 	packed.must(packed.packAll(testPacking))

@@ -39,8 +39,9 @@ func (a *Archive) Gaps(d FileError, most int, pace func()) (gaps []uint64, few b
 	for s.next < end && len(gaps) <= most {
 		err := s.run(end - 1)
 		if errors.Is(err, vfs.ErrDamaged) { // a read of several pieces may have failed for a later one
-			err = a.log.Read([]uint64{s.next}, s.visit)
-			s.next++
+			index := s.next
+			err = s.run(index) // a Read could take the file's index from the cache, which Mend doesn't
+			s.next = index + 1
 		}
 		switch {
 		case errors.Is(err, vfs.ErrDamaged):
