@@ -163,6 +163,21 @@ func TestACopyTurnsToAnotherPeerIfItsLenderStaysAway(t *testing.T) {
 	}
 }
 
+func (m *machine) largestFile(t *testing.T, suffix string) (largest string) {
+	t.Helper()
+	var most int64
+	for _, path := range m.disk.Files(dataDir + "/shards/0") {
+		must.Succeed(t, vfs.With(m.disk, path, func(f vfs.File) error {
+			size, err := f.Size()
+			if filepath.Ext(path) == suffix && size > most {
+				largest, most = path, size
+			}
+			return err
+		}))
+	}
+	return largest
+}
+
 func TestACopyTakesNoDamagedFile(t *testing.T) {
 	t.Parallel()
 	for _, suffix := range []string{".segment", ".run", ".ids"} {
@@ -171,8 +186,7 @@ func TestACopyTakesNoDamagedFile(t *testing.T) {
 		w.gentle = false
 		leader := w.machines[w.someReplica(0).Leader()-1]
 		m := w.machines[leader.id%3]
-		files := leader.disk.Files(dataDir + "/shards/0")
-		must.Succeed(t, leader.disk.FlipByte(files[slices.IndexFunc(files, func(path string) bool { return filepath.Ext(path) == suffix })], 20))
+		must.Succeed(t, leader.disk.FlipByte(leader.largestFile(t, suffix), 20)) // in a run without records, that would be a filter
 		m.loseDisk()
 		w.mustAwait("the end of the copy", m.serves)
 		if !m.hasCopied() || !leader.foundDamage {
