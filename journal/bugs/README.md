@@ -533,6 +533,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A sound log was called damaged when it was packed during an export](0.4-storage-1-sound-log-called-damaged.md)
 - [One resent id made all replicas call their logs damaged](0.4-storage-3-resend-makes-all-replicas-see-damage.md)
 - [Damage in a segment's index of keys was never reported or mended](0.4-storage-4-damaged-key-index-never-mended.md)
+- [A cached index hid a log file's damage from its mend](log-cached-index-hid-damage-from-a-mend.md)
 - [Three bugs where an erasure meets packing, mending and copying](review-of-sweeps-copies-and-mends.md)
 
 ## sim
