@@ -126,7 +126,7 @@ func (b *handBack) open() {
 		if m.Upcoming != nil {
 			return errStartAgain
 		}
-		since := m.LacksSince(b.shard, b.remains.Defs)
+		since := m.LacksSince(b.shard, b.remains.LastDefs())
 		if b.remains.Diverged = b.diverged; b.diverged {
 			since = cluster.Unproven
 		}
@@ -135,7 +135,7 @@ func (b *handBack) open() {
 			return nil
 		}
 		first = b.remains.FirstFrom(since - entry.ExpirySlack)
-		if b.diverged || b.remains.Defs != nil { // or else it may be a log of the present history, which is only damaged
+		if b.diverged || b.remains.LastDefs() != nil { // or else it may be a log of the present history, which is only damaged
 			unflagged, err = lossBeyondGaps(m, b.shard, b.remains)
 		}
 		return err

@@ -22,8 +22,10 @@ import (
 
 // Remains are what can be read of a log that a replica has given up. Their methods block.
 type Remains struct {
-	// Defs are the log's last definitions, or nil if it has lost them.
+	// Defs are the last definitions that can be read, or nil. They name the fields and types of the log's events.
 	Defs *feature.Set
+	// mayHideDefs says that a damaged entry may have had later ones.
+	mayHideDefs bool
 	// Tombstones are those of the log that can still be read.
 	Tombstones event.Sequence
 	// Damaged counts the entries that Read has passed over.
@@ -62,18 +64,26 @@ func OpenRemains(dir string, scheduled func(host.Priority) vfs.FS, hasher *event
 	}
 	r.Tombstones = s.Tombstones.Sequence().Union(note.Tombstones, note.Tombstones.Len())
 	if from := max(s.Index+1, log.First()); from <= log.Last() {
-		if err := r.addEntries(from, log.Last()); err != nil && !smallfile.Gone(err) {
+		if err := r.addEntries(from, log.Last()); err != nil {
 			return nil, err
 		}
 	}
 	return r, nil
 }
 
-// addEntries takes the tombstones of the entries that the state lacks. If the state is lost, it also takes their newest definitions,
-// unless damage may hide newer ones.
+// LastDefs returns the definitions that the log ended with, or nil if it can't show them. Only those can prove what the cluster has of it.
+func (r *Remains) LastDefs() *feature.Set {
+	if r.mayHideDefs {
+		return nil
+	}
+	return r.Defs
+}
+
+// addEntries takes the tombstones of the sound entries that the state lacks. If the state is lost, it also takes their newest definitions.
 func (r *Remains) addEntries(from, to uint64) error {
 	var newest *feature.Set
-	err := r.reader.Log.Scan(from, to, func(stored shardlog.Entry) error {
+	take := func(stored shardlog.Entry) error {
+		from = stored.Index + 1
 		e, err := raft.DecodeEntry(stored)
 		if err != nil || entry.KindOf(e) == 0 {
 			return err
@@ -90,11 +100,20 @@ func (r *Remains) addEntries(from, to uint64) error {
 			}
 		}
 		return nil
-	})
-	if err == nil && r.Defs == nil {
-		r.Defs = newest
 	}
-	return err
+	damaged := false
+	for ; from <= to; from++ {
+		if err := r.reader.Log.Scan(from, to, take); err == nil {
+			break
+		} else if !smallfile.Gone(err) {
+			return err
+		}
+		damaged = true
+	}
+	if r.Defs == nil {
+		r.Defs, r.mayHideDefs = newest, damaged
+	}
+	return nil
 }
 
 // FirstFrom returns an index before which every entry was logged before a time.

@@ -7,6 +7,9 @@ Its events were then read by the cluster's. If an accepted risk had undone a fie
 
 **Fix.** Without its state, a kept log takes the newest definitions among its entries. It already read them all for their tombstones.
 
-**Still open.** It takes none if an entry is damaged too. Newer definitions could be hidden there, and older ones would pass for proof that the cluster has the earlier events.
+The first fix took none if an entry was damaged too, since newer definitions could be hidden there, and older ones would pass for proof that the cluster has the earlier events.
+But those are two uses. The newest that can be read now name the fields, and prove nothing. The scan also goes on past damage, where it used to miss any later tombstones.
 
-**Test.** `sim.LastWritesKeepAFieldThatWasDeclaredInAnEarlierFileOfADamagedLog`, and for the rest `sim.KnownBugALogWithADamagedManifestAndEntryLosesAnUndoneField`.
+**Left.** If the entry with the definitions is itself damaged or has expired, the log no longer has the field's name. That is a [limit](../../docs/limits.md#every-copy-of-a-fields-name-is-lost).
+
+**Tests.** `sim.LastWritesKeepAFieldThatWasDeclaredInAnEarlierFileOfADamagedLog` and `sim.ALogWithADamagedManifestAndEntryKeepsAnUndoneField`.

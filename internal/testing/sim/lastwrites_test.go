@@ -256,14 +256,28 @@ func TestLastWritesKeepAFieldThatWasDeclaredInAnEarlierFileOfADamagedLog(t *test
 	must.Succeed(t, loseAFieldAndTheLogsState(t).returnWithTheField())
 }
 
-func TestKnownBugALogWithADamagedManifestAndEntryLosesAnUndoneField(t *testing.T) {
+func TestALogWithADamagedManifestAndEntryKeepsAnUndoneField(t *testing.T) {
 	t.Parallel()
 	l := loseAFieldAndTheLogsState(t)
 	files := slices.DeleteFunc(l.absent.disk.Files(dataDir+"/shards/0/log"), func(path string) bool { return filepath.Ext(path) != ".log" })
 	for _, path := range files[:len(files)/2] {
 		must.Succeed(t, l.absent.disk.FlipByte(path, 100)) // past a batch's state, among its entries
 	}
-	knownbug.Shows(t, "a kept log with a damaged manifest and entry loses an undone field", l.returnWithTheField(), `has the labels ""`)
+	must.Succeed(t, l.returnWithTheField())
+}
+
+func TestLimitAFieldIsLostWithEveryCopyOfItsName(t *testing.T) {
+	t.Parallel()
+	l := loseAFieldAndTheLogsState(t)
+	for _, path := range l.absent.disk.Files(dataDir + "/shards/0/log") {
+		file := must.Get(l.absent.disk.Open(path))
+		data := must.Get(vfs.ReadAll(file))
+		must.Succeed(t, file.Close())
+		for at := 100; at < len(data) && filepath.Ext(path) == ".log"; at += 100 { // no entry is left whole
+			must.Succeed(t, l.absent.disk.FlipByte(path, int64(at)))
+		}
+	}
+	knownbug.Limit(t, "a log that has lost an undone field's name hands back its events without it", l.returnWithTheField(), `has the labels ""`)
 }
 
 func TestLastWritesKeepAnUndoneFieldIfTheirNodeStopsBeforeItSetsTheLogAside(t *testing.T) {
