@@ -25,6 +25,7 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | --- | --- |
 | [cover](cover.md) | A replica answers alone once a peer has listed what it held before, so nothing is merged |
 | [uncovered-frames](uncovered-frames.md) | Why a frame that no peer lists keeps its answer open, and what went wrong there |
+| [one-notice-for-each-sync](one-notice-for-each-sync.md) | Writes that share a sync share a notice |
 | [quiet-callers](quiet-callers.md) | A client that sends one event at a time relays it through one node |
 | [hedging](hedging.md) | A late or flagged call goes to a second node too |
 | [front-threads](front-threads.md) | One thread for every three cores reads and answers callers, in rounds |
@@ -47,6 +48,8 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [probes](probes.md) | `/routez` is for balancers, and `/readyz` for restarts |
 | [caller-cpu](caller-cpu.md) | What an event costs the Go client and the generator |
 | [version-range](version-range.md) | A build speaks two cluster versions, and an operator raises the active one |
+| [retiring-a-release](retiring-a-release.md) | A node opens older folders than the releases that it talks to |
+| [rounded-keys](rounded-keys.md) | A JSON number with unwritten digits is no key |
 
 ## Threads and the tail
 
@@ -57,6 +60,9 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [own-cores](own-cores.md) | The busiest threads get cores of their own |
 | [trading-cores](trading-cores.md) | After a collection, tied threads trade cores instead of moving |
 | [memory-limit](memory-limit.md) | How `--memory` sets the collector's limit |
+| [rare-collections](rare-collections.md) | The heap takes the room that the tables leave, and touches it before a node is ready |
+| [jobs-give-way](jobs-give-way.md) | Jobs run at nice 6, in short steps |
+| [cpu-quota](cpu-quota.md) | Only busy threads poll, none does under a CPU quota, and jobs rest near it |
 | [disk-scheduler](disk-scheduler.md) | Background work reaches the disk in small, paced steps |
 | [tail](tail.md) | A timeline of each frame's stages found the stalls that guessing hadn't |
 | [aged-tail](aged-tail.md) | The tail of an aged node was the collector's |
@@ -71,6 +77,8 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [id-tiers](id-tiers.md) | Older ids lie in tiers of their own, apart from the runs |
 | [records](records.md) | A key has one record for each group, in the same bytes in RAM and on disk |
 | [record-speed](record-speed.md) | Cheaper edits, reads and merges of records |
+| [agreeing-copies](agreeing-copies.md) | Copies of an id that agree count as one row |
+| [large-tables](large-tables.md) | A cheaper sweep for expired records, and a filter of tombstones that grows |
 | [runs](runs.md) | The stream and the recompute are one fold, which writes immutable runs |
 | [base-and-laps](base-and-laps.md) | Old runs go into a base that is cut by key |
 | [cold-loads](cold-loads.md) | What a load from the disk costs, and how that fell |
@@ -113,12 +121,18 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [restarted-majority](restarted-majority.md) | Why two killed nodes of three don't resume by themselves |
 | [observers](observers.md) | Nodes outside a shard remember how far its logs went |
 | [late-observers](late-observers.md) | What an observer that answers after the resume can still prove |
+| [waiting-for-observers](waiting-for-observers.md) | After reboots, a resume waits for an observer with no time limit |
 | [short-resumes](short-resumes.md) | A resume from older copies is handled as an accepted risk |
 | [two-histories](two-histories.md) | A shard lists its resumes by random names, so two histories can be told apart |
+| [epochs](epochs.md) | The map lists the control shard's resumes, and a forked map is refused instead of merged |
+| [salvage](salvage.md) | How the events of a stopped side come back |
 | [map-editions](map-editions.md) | How a client tells apart two maps of one version |
 | [founding](founding.md) | Only `velocity init` says that a cluster is new |
+| [second-init](second-init.md) | `init` leaves a note, so that a second one needs `--again` |
+| [clock-steps](clock-steps.md) | Each call is compared with the agreed time |
 | [what-belongs](what-belongs.md) | Whole and valid files in the wrong place are refused |
 | [what-no-node-can-tell](what-no-node-can-tell.md) | An attempt to break three arguments that a fault can't be noticed |
+| [assumptions](assumptions.md) | An attempt to break each stated assumption |
 | [accepted-risks](accepted-risks.md) | What an accepted risk does to version numbers and finished work |
 | [flagging-a-loss](flagging-a-loss.md) | Values that may lack lost events are flagged |
 | [what-an-accepted-risk-undoes](what-an-accepted-risk-undoes.md) | Who can still know of an erasure or a change that was lost |
@@ -146,12 +160,15 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [import-speed](import-speed.md) | How imported rows reach their shards |
 | [bulk-speed](bulk-speed.md) | Imports and backfills, beside requests |
 | [reading-values](reading-values.md) | A file's values are read by their types, and what could mean two things is refused |
+| [joined-files](joined-files.md) | Why nothing looks for a header inside a cell |
 | [gaps](gaps.md) | A cluster knows what history it lacks, and flags those windows |
 | [backups](backups.md) | A backup adds each shard's new rows, as they are encoded |
 | [whole-backups](whole-backups.md) | A backup has the exact definitions, and says what it lacks |
 | [standby](standby.md) | A standby is only a restore, and regions never talk |
 | [returning-region](returning-region.md) | A region that was wholly down looks for a promotion before it says `ok` |
 | [regions-on-snapshots](regions-on-snapshots.md) | What a lost region that returns on snapshots can regain |
+| [breaks](breaks.md) | A resume that nothing vouches for is written down, and only an operator closes its gap |
+| [lease](lease.md) | A lease keeps a region that is cut off from serving |
 | [circling-events](circling-events.md) | A backup brings a restored event only once |
 | [kafka](kafka.md) | When the consumer commits its offsets |
 | [kafka-offsets](kafka-offsets.md) | A group accounts for every offset from 0 on |
@@ -162,6 +179,7 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | entry | what it decided or found |
 | --- | --- |
 | [explaining](explaining.md) | `explain` recounts from the log |
+| [stating-a-reply](stating-a-reply.md) | When `explain --at` may say what a reply had |
 | [status-page](status-page.md) | What the status page measures, and what it may claim |
 | [busiest-keys](busiest-keys.md) | How `top` finds keys without taxing every event |
 | [erasure](erasure.md) | What an erasure removes, and what other keys keep |
@@ -185,6 +203,7 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [many-callers-load](many-callers-load.md) | One schedule drives a thousand callers |
 | [callers-process](callers-process.md) | A thousand Go clients run in child processes |
 | [aged-state](aged-state.md) | How a cluster that is 70 days old is made in minutes |
+| [deep-state](deep-state.md) | A benchmark node that holds a fifth of the customer's keys |
 | [independent-check](independent-check.md) | Five checks by a model that wrote none of the code |
 | [checking-0.4](checking-0.4.md) | The records and seeds that checked 0.4 |
 | [the-manual-against-the-code](the-manual-against-the-code.md) | Where the manual of 0.2 promised less than the brief |
@@ -196,6 +215,8 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | --- | --- |
 | [splitting-the-replica](splitting-the-replica.md) | One package for each of a replica's jobs |
 | [replica-stages](replica-stages.md) | A replica has six named stages |
+| [one-client](one-client.md) | One client for operators, and one typed way to change the map |
+| [invariants](invariants.md) | Invariants are checked in every test, and the limits on clocks stand in one file |
 | [upkeep](upkeep.md) | Equal traces of the simulator show that tidying changed nothing |
 
 ## Figures of each release

@@ -24,7 +24,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [An accepted loss holds back later features though its events have returned](0.4-waiver-2-waiver-outlasts-its-events-return.md)
 - [A drop's rounds can end early](0.4-waiver-4-a-drops-rounds-end-early.md)
 - [Earlier retries use up an extreme's ranking (open)](extremes-earlier-retries-use-up-a-ranking.md)
-- [A hand-back lost a field if the kept log's manifest was damaged](hand-back-lost-a-field-with-the-manifest.md)
 
 ## admin
 
@@ -647,6 +646,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [An erased event returned when it was sent again without its time](erased-event-returned-without-its-time.md)
 - [A founder whose disk hung was taken for an older disk](founder-condemned-by-its-own-term.md)
 - [Nodes that were all nearly full couldn't be replaced](full-nodes-could-not-be-replaced.md)
+- [A hand-back lost a field if the kept log's manifest was damaged](hand-back-lost-a-field-with-the-manifest.md)
 - [A starting replica joined a shard that had retired](joining-a-retired-shard.md)
 - [Events with no key were lost with a retiring shard](keyless-events-on-a-retiring-shard.md)
 - [A folder that can't be listed was never made again](lead-unlistable-folder.md)
