@@ -93,7 +93,7 @@ It is a node's entrance with a Go client behind it, so it has no server code of 
 That run's p99s were spoiled by one stall of 70 ms that all callers saw, and whose cause wasn't found.
 Its client then read replies on a goroutine, which woke the front thread.
 
-Now each front thread has a client of its own, whose links and hedging timer it serves. Two proxies with default settings carried 4,000 events/s, and 4,000 others went straight to the nodes, beside 153,000 more over HTTP.
+Now a front thread serves its links and its hedging timer, and [several share one client](proxy-threads.md). Two proxies with default settings carried 4,000 events/s, and 4,000 others went straight to the nodes, beside 153,000 more over HTTP.
 Runs of 6 s, in ms:
 
 | | p50 through a proxy; without | p99 through a proxy; without |
