@@ -3,7 +3,7 @@
 **Problem.** 40,000 events/s through one proxy should have a p99 of 2 ms. A calm host gave 2.6, and starved ones 23 to 2,300.
 
 **Cause.** A proxy had a node's share of front threads, one for three cores. So with `--cores 4` one thread did all the work, and at that rate it is nearly full.
-In a profile of a full one, the write of each reply took 45% of the time, and all system calls 60%. The client took 14%, and no function of ours had much to give.
+In a profile of a full one, the write of each reply took 45% of the time, and all system calls 60%. The client took about a sixth.
 
 **Decision.** A proxy has a front thread for each core but one. They share one client, as a node's share one pool: the relay runs on the first, and each has its own lane to the replicas.
 The default of two cores still gives one thread, which suits a proxy beside one scorer.
