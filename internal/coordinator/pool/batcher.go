@@ -48,7 +48,7 @@ func (b *Batcher) Together(submit func()) {
 	for _, call := range b.calls {
 		b.queue.add(call)
 	}
-	b.sendNow(nil)
+	b.sendNow()
 	clear(b.calls)
 	b.calls = b.calls[:0]
 }

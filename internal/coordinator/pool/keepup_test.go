@@ -37,7 +37,7 @@ func TestACallerKeepsUpThoughAFlushOutlastsTheGap(t *testing.T) {
 			direct, relayed := &slowWrites{now: &now, takes: toAllNodes}, &slowWrites{now: &now, takes: toAllNodes / nodes}
 			l := newLane(p)
 			l.engine, l.guest = direct, new(realhost.Thread)
-			l.thread = alarmClock{set: func(time.Duration) {}}      // which never rings, so the caller has to send
+			l.thread = l.guest
 			l.rouse = func() { direct.Start(l.takeHanded(nil)...) } // the lane's own goroutine takes none of the caller's time
 			p.lanes.Store(&[]*lane{l})
 			if c.relaysFirst {

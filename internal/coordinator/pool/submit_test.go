@@ -78,7 +78,6 @@ var kindsOfPool = map[string]func(*Pool) []*lane{
 	"a busy client": func(p *Pool) []*lane {
 		p.timer = shorttimer.New()
 		go p.sendOverdue()
-		defer p.startPacer()
 		return guestLanes(p)
 	},
 	"a node": func(p *Pool) []*lane {
