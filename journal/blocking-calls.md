@@ -35,5 +35,8 @@ Even without the call, a goroutine started 1.7 to 4.6 ms late at p99.
 The collector is the likely cause of the tail, but that wasn't proven: `GOGC=400` showed nothing on the crowded machine. A call makes 1,900 bytes of garbage in eight pieces, and the reply's features are about half of it.
 Only a form of `Record` that reuses its reply could save those, and `StartRecord` is that form already.
 
+**Lanes that sleep in Go's poller** leave their thread to the callers that they have just woken. In five pairs at 45,000/s, `Record`'s p99 went from 6.5, 5.6, 3.8, 5.5 and 5.0 ms to 3.7, 2.6, 2.2, 24.7 and 3.1.
+That wasn't kept. It is within that machine's noise, and a process whose cores are full looks into the poller only every 10 ms.
+
 **Once such a program falls behind, it collapses,** in every build. With 1.7 to 4.4 cores of steal, 0% to 72% of answers were `ok`, and some seconds had none.
 Its goroutines have no bound, and a lane probably waits behind them all in Go's run queue.

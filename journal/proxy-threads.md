@@ -16,3 +16,5 @@ The default of two cores still gives one thread, which suits a proxy beside one 
 | three, with a client each (`3274b68b`) | 0.75; 1.15; 91 | 43; 7.3; 688 | 26.5; 27.9; 22.6 | 0; 1.3; 3.1 |
 
 **Wrong guess.** That more threads were enough. Each client then made under 30,000 calls a second, so all relayed, and the nodes paid 11 µs more. The 43 ms was one stall of 80 ms, whose cause wasn't found.
+
+With one client for all threads (`774e9ce7`), a profile at 34,000 requests a second showed no relayed call. That build has yet to be timed on a quiet machine.

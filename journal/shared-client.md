@@ -62,6 +62,20 @@ With 4 to 11 cores of steal, four threads had a p99 of 963 before, and 14.5 and 
 
 A node's front threads use the same queue, and now take its lock only when a flush is due. In a profile of a lone node under 20,000 HTTP requests a second, the queue took 0.32, 0.25 and 0.37 µs a call before, and 0.36, 0.35 and 0.36 after.
 
+## A lane that times the flushes
+
+The caller who finds a flush due wakes the lane, and the next one sets the timer. Those system calls take 20 to 40 µs here, so a start's mean is well above its median.
+In `20c093b8` a busy client's first lane sets itself a timer for each flush, by the rate of the last, and callers make no system call. Two threads, in three runs in turn:
+
+| µs in `StartRecord` | callers send | the lane does |
+| --- | --- | --- |
+| a first form, at 165,000/s: mean | 3.4, 3.4, 2.8 | 2.1, 2.2, 1.8 |
+| the same at 330,000/s | 3.8, 4.1, 2.8 | 2.2, 2.3, 1.6 |
+| the finished form, at 165,000/s on a calmer host: mean | 2.1, 2.2, 2.7 | 1.7, 2.0, 1.7 |
+| the same: p99 | 21, 23, 26 | 5, 9, 6 |
+
+It reaches the roofline. But a flush then waits for a lane that may be reading replies, and the crowded machine couldn't show what that costs. It is off until a quiet one has timed it.
+
 ## A call that nobody sent
 
 The new tests found a fault in the old queue of a node or a proxy. A goroutine that queued a call between rounds woke a task of a front thread. If that thread had just passed the point at which it sends the queue,
