@@ -159,13 +159,13 @@ func loseAChangeOfFeatures(t *testing.T) (h *twoHistories, lost *cluster.Map) {
 	return h, lost
 }
 
-// The map comes before the leader proposes the epoch, while that is on its way into the log, or once some nodes have it.
+// The map comes before the leader proposes the epoch, while that is on its way into the log, or once some or all nodes have it.
 func TestRuleALostMapThatArrivesBetweenAResumeAndItsEpochIsFlagged(t *testing.T) {
 	t.Parallel()
 	rehearsal, _ := loseAChangeOfFeatures(t)
 	rehearsal.RunUntil(func() bool { return rehearsal.newestMap().Epochs != nil }, time.Minute)
 	epochAt := rehearsal.Now()
-	for _, early := range []int{200, 20, 8, 4, 2, 1, 0} {
+	for _, early := range []int{200, 20, 8, 4, 2, 1, 0, -1, -20} {
 		for _, receivers := range [][]int{{0}, {1}, {2}, {0, 1, 2}} {
 			t.Run(fmt.Sprint(early, receivers), func(t *testing.T) {
 				t.Parallel()
