@@ -47,6 +47,9 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [links](links.md) | Who writes to a link, and when a link is given up |
 | [probes](probes.md) | `/routez` is for balancers, and `/readyz` for restarts |
 | [caller-cpu](caller-cpu.md) | What an event costs the Go client and the generator |
+| [shared-client](shared-client.md) | Callers queue their calls without a lock |
+| [blocking-calls](blocking-calls.md) | A waiting goroutine makes its own reply |
+| [proxy-threads](proxy-threads.md) | A proxy has a front thread for each core but one, and they share one client |
 | [version-range](version-range.md) | A build speaks two cluster versions, and an operator raises the active one |
 | [retiring-a-release](retiring-a-release.md) | A node opens older folders than the releases that it talks to |
 | [rounded-keys](rounded-keys.md) | A JSON number with unwritten digits is no key |
