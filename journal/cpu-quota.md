@@ -48,6 +48,11 @@ The first run of the last row was throttled 8 times just before it was measured,
 
 So the work itself takes twice as long when it must wake threads, and the median is 0.1 to 0.3 ms later.
 
+**At the peak, a quota of four cores is still used up.** On the quiet machine, 1,000 HTTP callers had a p99 of 6.85 ms, and the three nodes were throttled 210 times in 11 s. The target was 4 ms and never.
+Release 0.5 had 819 ms and 316 times in 8 s, but on a host with half a core of steal. Each is one run, and other changes lie between them.
+At about 25 µs for a request, the work alone is near four cores, so resting jobs probably can't make the room. That wasn't profiled.
+
 ## Left
 
+Whether polling only from a quarter of the time costs the peak's p99 wasn't timed by itself.
 The quota is read once, at the start. Other processes in the same group aren't counted against it. Version 2 of control groups was tested only with files, since the test machine has its CPU controller in version 1.

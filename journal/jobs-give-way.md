@@ -40,6 +40,10 @@ The host withheld 2.2 to 3.1 cores, so the survivors were overloaded and the run
 Calls of just over 0.5 s are what a replica's bound on its workers' backlog allows, so I took the limit on workers for the cause. It now gives way once the load is more than those on duty can do.
 The pressed stream's lower weight was the other suspect. A local overload couldn't tell them apart: it was bound by a shared disk, and runs of one build differed fourfold.
 
+**The final version misses the target.** The same case ran for 15 s with 0.15 to 0.44 cores of steal, with [the larger heap](rare-collections.md) too, and every answer was `ok`.
+Its p99 was 12.7 and 13.3 ms. With the pressed stream at ordinary weight it was 8.8 and 17.5, so that choice showed no difference, and rests on the prototype alone.
+The code before didn't run beside them, so the prototype's gain is unconfirmed. The starved case wasn't repeated either, so the lifted limit is untimed.
+
 ## On crowded cores
 
 [Nice 19 once stopped whole nodes](bugs/K69-starved-threads-stopped-the-node.md), since a collection waits for every thread. So that test was repeated.
