@@ -3,7 +3,7 @@
 **Problem.** An ordinary program starts a goroutine for each request, calls `Record` with a deadline, and keeps Go's default collector. Offered 165,000 events/s on twelve cores, it stored 137,000 with a p99 of 1.8 s.
 
 **Where it stands.** With [the lock gone](shared-client.md) and the two changes below, all answers are `ok`, with a p50 of 1.16 ms and a p99 of 21. The aim is 2. The program's CPU went from 47 to 39 µs a request.
-Those are single runs of 10 s, and the second had a slightly starved host.
+Those are single runs of 10 s, and the second had a slightly starved host. Two later runs of 7 s had p99s of 12.6 and, on a starved host, 18.6.
 
 The other figures are from a small program and a canned node, on three or four cores of a crowded machine. The same binary's total CPU varied by a fifth there, so only parts of a profile can be compared.
 

@@ -74,7 +74,17 @@ In `20c093b8` a busy client's first lane sets itself a timer for each flush, by 
 | the finished form, at 165,000/s on a calmer host: mean | 2.1, 2.2, 2.7 | 1.7, 2.0, 1.7 |
 | the same: p99 | 21, 23, 26 | 5, 9, 6 |
 
-It reaches the roofline. But a flush then waits for a lane that may be reading replies, and the crowded machine couldn't show what that costs. It is off until a quiet one has timed it.
+It reaches the roofline. But a flush then waits for a lane that may be reading replies, and on the quiet machine it gained nothing, so it was removed.
+These are p99s in ms from runs of 7 s. A star marks a starved host, which the lane's build met more often.
+
+| case | **callers send** | the lane does |
+| --- | --- | --- |
+| `4-threads` | 1.69 | 1.96 |
+| `7-threads@330000` | 2.33, 3.25\* | 5.25\*, 11.5\* |
+| `ordinary` | 12.6, 18.6\* | 18.9\*, 20.4 |
+| `go+reads`; its reads | 1.92; 1.29 | 3.13\*; 1.82\* |
+
+So seven threads have had 1.98 and 2.33 ms on a calm host, and don't yet keep 2 ms reliably.
 
 ## A call that nobody sent
 
