@@ -1,0 +1,192 @@
+# Checking 0.6 from the outside
+
+**Problem.** This release changed what happens after a loss: breaks, epochs, salvage, the lease. Their own tests mostly run in the simulator, and the last release's bugs lay where such a mechanism met an ordinary operation.
+So someone who wrote none of the changes recorded what callers sent and got back on real processes, and checked that record against the manual.
+
+## Method
+
+Each node runs in a network namespace of its own. Callers use HTTP, batches, gRPC, the proxy and the Go client, with skewed keys, retries, replays and differing copies of ids. There are about 50 features, fixed or drawn at random.
+For each value, the checker works out every answer that the record allows. Values of very hot keys are sampled. Afterwards it compares the exported log and buckets with the record, and runs `audit`.
+To test the checker, it was told that eight sends were acknowledged which were never made. It failed, with six missing events and hundreds of wrong values.
+
+A **disaster** takes most or all disks while features change, shards move, and imports and erasures run:
+
+| scene | the disks are |
+| --- | --- |
+| empty | emptied |
+| marked | snapshots with the file `lost` |
+| older | snapshots, and a peer or an observer knows better |
+| rollback | all snapshots, and nothing knows better |
+| fork | snapshots of the first three nodes, which run beside three later ones |
+
+The checker then follows the runbook to one ending: `accept-loss` (waive), `import --complete`, `restore`, the disks' return, their salvage, or a return after `accept-loss`. Nodes are killed on the way.
+
+**A loss excuses no `ok` value**, with three exceptions:
+
+- The operator has accepted it. Then only the events that an export lacked just before are excused.
+- Nothing that runs can know of it yet, as the [assumptions](../docs/limits.md) say.
+- A lost copy from before the window needn't outrank a later copy of its id.
+
+A second, simpler recorder runs two regions, with counts and sums only. It mixes switches, forced promotions, cuts under a lease, snapshots and accepted risks on either side.
+
+## Promises
+
+| checked | how |
+| --- | --- |
+| An acknowledged event stays, a refused one never counts, and an unknown one settles | the final export, and later reads. Settling isn't checked for events from before a disaster |
+| An `ok` value is exact, and a `stale` one's age is true | every kind of value, with filters, resets and calendar windows |
+| An id counts once, the earliest copy wins, and `duplicate` is right | the same |
+| Closed buckets equal a recount | all but calendar buckets |
+| The limits on simultaneous attempts | bursts on new keys |
+| A cut-off node stores nothing and says no `ok`. A wrong clock dates nothing | cuts, and steps of up to 100 days in one process |
+| A lost event lies in a gap that `status` names | an export before the gap is closed |
+| A returned or salvaged disk brings back every event, with its fields | the same. Both histories declare a field, so they use one number twice |
+| Neither side of a fork says a wrong `ok` once they have met | callers on both sides |
+| A following backup flags a rollback, and a restore has all up to its `as_of` | rollbacks, and a new standby at the end |
+| An erased identifier stays gone, and later events keep it | values and exported rows |
+| Only imported copies are `imported` | `export --arrived` |
+| Nodes of 0.5 roll forward and back, also through a loss, and with two regions | any of the above |
+| A standby's age is true, a switch loses nothing, and a lease stops the old region | the second recorder, with callers on both regions |
+
+**Not checked:** latency; TLS and tokens; five seats; over six nodes; real power cuts (a reboot only deletes the witness); full or failing disks; Kafka; `explain` and backtests; that an erased hash leaves the disks;
+older disks whose observers stay down; `accept-risk --stopped`; a second `init`; salvaging a removed node; a Go client of 0.5, though its proxy ran; a real S3 server; and data older than minutes, but for imported rows.
+Overload and short timeouts were in the mix, but only their answers were judged.
+
+## Finds
+
+| | what happened | in 0.5 | now |
+| --- | --- | --- | --- |
+| 1 | After a rollback, a following backup flagged nothing until every shard answered. With one machine off, another shard said `ok` 1 for 5 | it never flagged | mended |
+| 2 | A standby went back to snapshots while `restore --follow` ran. A pass that was in flight recorded its position over the hole. After a planned switch, 1,084 events read `ok` 1,013 | yes | mended once the upgrade is finished |
+| 3 | Recoveries load the same events many times. A backup copied 180,000 rows for 15,000 events, and shards then left service or imports stalled for minutes. No value was wrong | not tried | **open** |
+| 4 | `erase` was stopped while it waited for a tombstone that was dated ahead. Its repeat exited 0 at once, and the next three events read `ok` 0 | yes | mended |
+| 5 | An observer that returned on its newer disk had its notes overwritten before anyone read them, so a rollback stayed `ok` | yes | mended |
+| 6 | After a resharding, `import --complete` called the same rows outranked on every run, and never closed its gap | yes | mended |
+
+Each mended find has a short script, which failed before and passes on ebb0ce32. None lay on the request path.
+
+Find 3 is the [cost of events that are loaded again](bugs/0.4-stall-2-events-that-are-loaded-again-grow-dearer.md): the profiles show look-ups of earlier copies.
+Two to four clusters shared four cores, and a profiled node got 15 to 37% of one. It wasn't tried on cores of its own, so its size on a real machine is unknown.
+
+**Wrong guesses.**
+
+- The first rollbacks copied the disks one after another. Observers then knew better, and the scene was an ordinary accepted risk. The copies must be of one instant.
+- A salvaged folder tells only of its own shards. The checker first expected flags on all keys after one.
+- Find 6 didn't show with two copies of an id. It needs over four.
+
+## Runs
+
+Every run that reached its end is here, but for three that proved the checker and ported it. One of those failed because the checker took a reply without a time for the year 1.
+
+| commit | mix | nodes | seed | disasters → how each ended | faults and commands | requests | result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| ec1be2ca | risk | 3 |  | marked ×3 → return | 19 | 15,836 | passed |
+| ec1be2ca | risk | 4 |  | older ×3 → waive; older ×3 → waive | 29 | 22,184 | passed |
+| 8484a117 | risk | 4 | 11496 | marked ×3 → complete | 20 | 35,177 | passed |
+| 8484a117 | upgraderisk | 4 | 32599 | empty ×3 → waive | 18 | 32,916 | passed |
+| 8484a117 | blind | 4 | 30501 | rollback ×4 → salvage | 22 | 42,716 | checker: it ended the assumption after one salvaged folder |
+| 8484a117 | risk | 3 | 19248 | empty ×2 → complete; marked ×2 → waive | 26 | 63,156 | passed |
+| 8484a117 | upgraderisk | 3 | 13814 | older ×2 → waive | 19 | 35,766 | passed |
+| 8484a117 | clocks | 3 | 16347 |  | 30 | 19,679 | passed |
+| 05fc49ab | fork | 6 | 6911 | fork → newer side | 19 | 44,477 | passed |
+| 05fc49ab | fork | 6 | 26151 | fork → newer side | 15 | 41,972 | passed |
+| 05fc49ab | fork | 6 | 553 |  | 6 | 7,134 | passed |
+| 05fc49ab | fork | 6 | 2865 | fork → newer side | 16 | 32,553 | passed |
+| 05fc49ab | rolling | 5 | 15790 |  | 20 | 21,134 | passed |
+| 05fc49ab | long | 5 | 6844 | older ×3 → complete | 54 | 58,662 | passed |
+| 05fc49ab | risk | 3 | 22946 | older ×2 → complete | 20 | 31,009 | passed |
+| 05fc49ab | plain | 6 | 2780 |  | 30 | 32,239 | passed |
+| 05fc49ab | risk | 3 | 21529 | marked ×2 → salvage | 17 | 34,179 | passed |
+| 5b3576ce | rollback | 4 | 8626 | rollback ×4 → restore | 22 | 26,472 | find 1 |
+| 5b3576ce | risk | 4 | 26566 | marked ×2 → waivereturn | 28 | 26,294 | passed |
+| 5b3576ce | upgrade | 5 | 14732 |  | 46 | 26,629 | passed |
+| 5b3576ce | risk | 5 | 4035 | older ×2 → return | 28 | 33,011 | find 3 |
+| 5b3576ce | fork | 6 | 3169 | fork → newer side | 24 | 24,761 | passed |
+| 5b3576ce | fork | 6 | 15971 | fork → older side | 18 | 49,575 | passed |
+| 5b3576ce | rollback | 4 | 28733 | rollback ×4 → complete | 32 | 43,563 | passed |
+| 899a5cc5 | blind | 5 | 4840 | rollback ×5 → return | 29 | 79,557 | finds 3, 4 and 5; ended early |
+| 899a5cc5 | upgraderisk | 4 | 340 | marked ×3 → return | 26 | 42,937 | passed |
+| 47c1bc2f | risk | 3 | 19344 | marked ×3 → waivereturn; older ×2 → return | 40 | 48,393 | passed |
+| 9c538e8c | risk | 5 | 11910 | marked ×2 → salvage | 26 | 27,703 | passed |
+| 9c538e8c | fork | 6 | 22754 | fork → newer side | 21 | 13,092 | passed |
+| 9c538e8c | long | 5 | 25756 | marked ×5 → salvage | 114 | 30,947 | passed |
+| 9c538e8c | fork | 6 | 17294 | fork → newer side | 21 | 13,410 | passed |
+| 9c538e8c | blind | 3 | 10784 | rollback ×3 → return | 23 | 14,747 | passed |
+| 9c538e8c | rollback | 5 | 3781 | rollback ×5 → restore; rollback ×5 → complete | 34 | 26,999 | find 6 |
+| b9334396 | plain | 5 | 25447 |  | 39 | 11,665 | passed |
+| b9334396 | fork | 6 | 25133 | fork → older side | 17 | 14,084 | passed |
+| b9334396 | upgraderisk | 3 | 32080 | empty ×2 → complete | 25 | 13,778 | passed |
+| b9334396 | risk | 5 | 31390 | empty ×2 → waive | 20 | 13,263 | passed |
+| b9334396 | risk | 3 | 30241 | marked ×2 → waivereturn | 23 | 15,884 | passed |
+| b9334396 | long | 3 | 9277 | older ×2 → complete | 82 | 18,326 | passed |
+| b9334396 | rollback | 3 | 12472 | rollback ×3 → complete | 28 | 13,581 | passed |
+| a78dd31c | rollback | 4 | 32193 | rollback ×4 → salvage | 38 | 16,711 | passed |
+| a78dd31c | busy | 3 | 12528 |  | 15 | 106,466 | passed |
+| a78dd31c | busy | 3 | 30442 |  | 9 | 191,426 | passed |
+| a78dd31c | busy | 3 | 7340 |  | 17 | 137,811 | passed |
+| a78dd31c | fork | 6 | 5840 | fork → older side | 20 | 12,399 | passed |
+| a78dd31c | upgrade | 3 | 28605 |  | 67 | 13,115 | passed |
+| a78dd31c | rollback | 4 | 23490 | rollback ×4 → complete | 13 | 24,283 | find 6 |
+| a78dd31c | upgrade | 3 | 17293 |  | 69 | 14,327 | passed |
+| 773928bb | labels | 3 | 5 | marked ×3 → salvage; marked ×2 → salvage | 24 | 17,630 | passed |
+| 773928bb | busy | 3 | 16699 |  | 18 | 102,398 | passed |
+| 773928bb | clocks | 3 | 1097 |  | 37 | 9,673 | passed |
+| 773928bb | labels | 3 | 18255 | rollback ×3 → salvage | 43 | 14,010 | passed |
+| 773928bb | labels | 4 | 467 | rollback ×4 → return | 31 | 12,283 | passed |
+| 773928bb | busy | 3 | 15653 |  | 29 | 153,180 | passed |
+| 773928bb | plain | 6 | 9444 |  | 43 | 12,682 | passed |
+| 773928bb | clocks | 4 | 27936 |  | 29 | 8,005 | passed |
+| 773928bb | labels | 3 | 25264 | empty ×2 → salvage; rollback ×3 → salvage | 57 | 23,528 | passed |
+| 773928bb | labels | 3 | 26109 | marked ×3 → salvage | 45 | 13,856 | passed |
+| c448e011 | upgraderisk | 5 | 14150 | empty ×2 → complete; empty ×2 → return | 55 | 21,816 | passed |
+| c448e011 | fork | 6 | 10677 | fork → newer side | 16 | 16,496 | passed |
+| c448e011 | copies | 3 | 14022 |  | 18 | 84,791 | passed |
+| c448e011 | copies | 3 | 704 |  | 29 | 96,173 | passed |
+| c448e011 | copiesup | 3 | 18229 |  | 16 | 51,914 | passed |
+| c448e011 | copiesup | 3 | 10338 |  | 13 | 49,359 | passed |
+| c448e011 | copiesup | 3 | 11549 |  | 18 | 51,984 | passed |
+| c448e011 | copiesup | 3 | 28865 |  | 15 | 50,298 | passed |
+| c448e011 | copiesup | 3 | 3404 |  | 17 | 48,769 | passed |
+| c448e011 | copiesup | 3 | 6625 |  | 18 | 49,375 | passed |
+| c448e011 | copiesup | 3 | 8948 |  | 12 | 55,517 | passed |
+| c448e011 | copiesup | 3 | 11330 |  | 13 | 47,892 | passed |
+| ebb0ce32 | rollback | 4 | 22764 | rollback ×4 → restore | 29 | 9,919 | passed |
+| ebb0ce32 | upgraderisk | 3 | 31737 | empty ×2 → complete; marked ×2 → complete | 41 | 22,781 | passed |
+| ebb0ce32 | risk | 4 | 17721 | empty ×3 → waivereturn | 20 | 19,450 | passed |
+| ebb0ce32 | fork | 6 | 28900 | fork → older side | 22 | 14,623 | passed |
+| ebb0ce32 | upgrade | 3 | 7221 |  | 70 | 14,235 | passed |
+| ebb0ce32 | busy | 3 | 16439 |  | 19 | 196,068 | passed |
+| ebb0ce32 | copies | 3 | 25282 |  | 19 | 58,547 | passed |
+| ebb0ce32 | clocks | 5 | 29566 |  | 38 | 8,526 | passed |
+| ebb0ce32 | plain | 4 | 22975 |  | 49 | 26,569 | passed |
+
+That is 79 runs, 56 disasters, 2,297 faults and commands, 3,078,345 requests and 70,741,376 checked values.
+
+The mixes `upgrade`, `upgraderisk`, `rolling` and `copiesup` start on 0.5. `blind` is a rollback without a backup, `long` leaves its gap open for 80 s, and `labels` declares fields.
+`copies` has 80% differing resends, `busy` the highest rate, and `plain` every fault but disasters and clocks. A seed doesn't fix the timing.
+
+### Two regions
+
+| commit | seed and options | operations | events | result |
+| --- | --- | --- | --- | --- |
+| 05fc49ab | 30431 | 5 | 16,330 | find 3 |
+| 05fc49ab | 19031 | 12 | 15,420 | find 3. `--complete` also refused, since the standby was promoted before it had a whole backup |
+| 5b3576ce | 26256 | 13 | 12,380 | find 2 |
+| 899a5cc5 | 22329 | 11 | 11,670 | passed |
+| 5b3576ce | 23513 | 9 | 13,040 | find 3 |
+| 47c1bc2f | 31703 --lease | 7 | 12,060 | passed |
+| 47c1bc2f | 2644 --lease | 4 | 8,850 | passed |
+| 9c538e8c | 28225 --lease | 8 | 11,470 | passed |
+| 9c538e8c | 7339 --lease | 9 | 9,630 | passed |
+| 9c538e8c | 24713 --lease | 7 | 12,310 | passed |
+| b9334396 | 17560 --lease | 5 | 11,170 | passed |
+| b9334396 | 14312 | 16 | 12,070 | passed |
+| b9334396 | 22603 --lease | 5 | 8,680 | passed |
+| a78dd31c | 25204 | 7 | 21,050 | passed |
+| a78dd31c | 10562 | 11 | 20,650 | find 3 |
+| 773928bb | 8163 --lease | 9 | 10,260 | passed |
+| 773928bb | 7005 | 9 | 16,410 | find 3 |
+| c448e011 | 18815 --lease --s3 | 6 | 10,460 | passed |
+| c448e011 | 27256 --upgrade | 15 | 15,200 | passed |
+
+Three more were stopped to free the cores, and one of those had stalled as in find 3. From 899a5cc5 until find 2 was mended, a standby's values weren't judged just after its own rollback.
