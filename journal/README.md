@@ -209,6 +209,7 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [deep-state](deep-state.md) | A benchmark node that holds a fifth of the customer's keys |
 | [independent-check](independent-check.md) | Five checks by a model that wrote none of the code |
 | [checking-0.4](checking-0.4.md) | The records and seeds that checked 0.4 |
+| [checking-0.6](checking-0.6.md) | The record of requests that checked 0.6, and the six bugs that it found |
 | [the-manual-against-the-code](the-manual-against-the-code.md) | Where the manual of 0.2 promised less than the brief |
 | [where-the-documents-disagreed](where-the-documents-disagreed.md) | The same for 0.4, and the rule that a promise stands whole |
 
