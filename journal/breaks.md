@@ -76,5 +76,5 @@ A data shard's break reaches the map later, and the shard may have gone back wit
 
 - A cluster that goes back when nothing knows better says `ok`. That includes a backup that went back with it, unless the cluster has been replaced.
 - Before `upgrade finish` there are no breaks or epochs, so a standby that goes back in the middle of a pass still keeps a hole.
-- A caller whose events were acknowledged does not notice a rollback. [An import and a running consumer do](bugs/snapshots-imports-and-consumers-outlasted-a-rollback.md).
+- A caller whose events were acknowledged does not notice a rollback. [An import and a consumer do](bugs/snapshots-imports-and-consumers-outlasted-a-rollback.md).
 - Snapshots that include the machines' memory restore the witnesses too, so they make no break.

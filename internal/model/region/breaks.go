@@ -51,6 +51,22 @@ func (all Breaks) Beyond(other Breaks) (lacking Breaks) {
 	return lacking
 }
 
+// LastEnd returns when the latest break ended, or zero.
+func (all Breaks) LastEnd() int64 {
+	if all.checkOrder(); len(all) == 0 {
+		return 0
+	}
+	return all[len(all)-1].Until
+}
+
+// FirstAfter returns the first break that has ended after some time.
+func (all Breaks) FirstAfter(at int64) (_ Break, found bool) {
+	if i := slices.IndexFunc(all, func(b Break) bool { return b.Until > at }); i >= 0 {
+		return all[i], true
+	}
+	return Break{}, false
+}
+
 // checkOrder is for the methods that take the last break for the latest.
 func (all Breaks) checkOrder() {
 	for i := 1; invariant.Enabled && i < len(all); i++ {

@@ -49,8 +49,8 @@ func (r *run) confirm(ctx context.Context, book *ledger) error {
 	if err != nil {
 		return err
 	}
-	lastBreak, err := r.sender.LastBreak(ctx, view.Map)
-	if lastBreak > r.lastBreak {
+	breaks, err := r.sender.Breaks(ctx, view.Map)
+	if breaks.LastEnd() > r.lastBreak {
 		return errBreak
 	}
 	return err

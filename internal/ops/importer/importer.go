@@ -200,9 +200,11 @@ func prepare(ctx context.Context, o Options) (*run, error) {
 		return nil, err
 	}
 	if !r.DryRun {
-		if r.lastBreak, err = r.sender.LastBreak(ctx, view.Map); err != nil {
+		breaks, err := r.sender.Breaks(ctx, view.Map)
+		if err != nil {
 			return nil, err
 		}
+		r.lastBreak = breaks.LastEnd()
 	}
 	r.id = r.runID()
 	if r.name, err = r.restoreName(); err != nil {

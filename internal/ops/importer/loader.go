@@ -49,20 +49,10 @@ func (l *Loader) CheckAccess(ctx context.Context) error {
 	return nil
 }
 
-// LastBreak is that of a transfer.Sender.
-func (l *Loader) LastBreak(ctx context.Context) (int64, error) {
+// Breaks is that of a transfer.Sender.
+func (l *Loader) Breaks(ctx context.Context) (region.Breaks, error) {
 	l.sender.Follow(l.latestMap())
-	return l.sender.LastBreak(ctx, l.latestMap())
-}
-
-// BreakSince returns the first break that has ended after some time, as far as the latest map knows.
-func (l *Loader) BreakSince(at int64) (_ region.Break, found bool) {
-	for _, b := range l.latestMap().Coverage.Breaks {
-		if b.Until > at {
-			return b, true
-		}
-	}
-	return region.Break{}, false
+	return l.sender.Breaks(ctx, l.latestMap())
 }
 
 // WithTombstones is that of a transfer.Client, on any node.

@@ -53,38 +53,17 @@ type batch struct {
 func Run(ctx context.Context, o Options) error {
 	o.Live.Widen(windows)
 	o.Old.Scrub = o.scrub
-	var watcher sync.WaitGroup
-	defer watcher.Wait()
-	watching, stop := context.WithCancel(ctx)
-	defer stop()
-	watcher.Go(func() { reportBreaks(watching, &o) })
-	return consume(ctx, &o)
-}
-
-// reportBreaks logs each break of a shard, since the group's offsets may then be past events that the cluster has lost.
-// The consumer goes on: most breaks are power cuts, and counts would lag behind a stopped one.
-func reportBreaks(ctx context.Context, o *Options) {
-	known, err := o.Old.LastBreak(ctx)
-	for pause(ctx, watchEvery) == nil {
-		if err != nil {
-			known, err = o.Old.LastBreak(ctx)
-		} else if b, found := o.Old.BreakSince(known); found {
-			known = b.Until
-			o.Log.Error("a shard has resumed after reboots or an accepted risk. After a power cut nothing is lost. "+
-				"If disks were lost or went back to snapshots, reset the group's offsets to where they were at this time",
-				"since", time.UnixMilli(b.From).UTC())
-		}
-	}
-}
-
-func consume(ctx context.Context, o *Options) error {
 	for {
-		err := runAsMember(ctx, o)
+		err := runAsMember(ctx, &o)
 		if ctx.Err() != nil && (errors.Is(err, context.Cause(ctx)) || errors.Is(err, ctx.Err())) {
 			return nil
 		}
 		if errors.Is(err, errLettersDeleted) {
 			o.Log.Warn("joining the group again, with a new topic for bad records", "cause", err)
+			continue
+		}
+		if errors.Is(err, errBreak) {
+			o.Log.Warn("joining the group again, to consume the latest records once more", "cause", err)
 			continue
 		}
 		if errors.Is(err, errNoLeader) {
@@ -131,6 +110,7 @@ func runAsMember(ctx context.Context, o *Options) error {
 	}
 	start(func() error { return markInOrder(working, k, ordered) })
 	start(func() error { return k.watchTopics(polling) })
+	start(func() error { return k.watchBreaks(polling) })
 	start(func() error { return watchCluster(polling, o) })
 	tasks.Go(func() { o.Metrics.report(polling, k, o.Log) })
 	tasks.Go(func() { k.copyNotes(polling, o.Old.NoteTopics) })

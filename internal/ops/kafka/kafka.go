@@ -20,6 +20,7 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/region"
 )
 
 const (
@@ -71,14 +72,16 @@ type connection struct {
 	reached      reachedBrokers
 
 	latestMap  func() *cluster.Map
+	breaks     region.Breaks       // the cluster's, as they were at the start
 	wholeUntil map[partition]int64 // the holes before it are aborted transactions. Only poll uses it
 
 	mu         sync.Mutex
 	rebalances int
 	lostIn     map[partition]int   // the last rebalance that took each away
 	next       map[partition]int64 // the offset that should be polled next
-	noted      cluster.Topics      // by this member
-	noteRoom   int                 // how many ids the brokers take in a note
+	trails     map[partition]*trail
+	noted      cluster.Topics // by this member
+	noteRoom   int            // how many ids the brokers take in a note
 }
 
 func (k *connection) clientOptions(more ...kgo.Opt) []kgo.Opt {
@@ -92,11 +95,16 @@ func (k *connection) clientOptions(more ...kgo.Opt) []kgo.Opt {
 
 // connect joins the group. It calls stop with any error that won't pass.
 func connect(ctx context.Context, o *Options, stop context.CancelCauseFunc) (_ *connection, err error) {
+	breaks, err := awaitBreaks(ctx, o)
+	if err != nil {
+		return nil, err
+	}
 	connected, hangUp := context.WithCancel(context.WithoutCancel(ctx))
 	k := &connection{
 		Kafka: o.Kafka, log: o.Log, stop: stop, hangUp: hangUp, latestMap: o.Live.Map, noteRoom: usualNoteRoom,
 		certificates: &certificateWatch{seeds: len(o.Brokers), distrusted: map[int32]bool{}},
 		wholeUntil:   map[partition]int64{}, lostIn: map[partition]int{}, next: map[partition]int64{},
+		trails: map[partition]*trail{}, breaks: breaks,
 	}
 	k.client, err = kgo.NewClient(k.clientOptions(
 		kgo.SeedBrokers(o.Brokers...), kgo.WithHooks(&k.reached),

@@ -41,7 +41,7 @@ func (k *connection) takeOver(ctx context.Context, assigned assignment) (assignm
 	return assigned, err
 }
 
-// settlePositions commits those that the group lacks or that move, so that a skip is needed only once.
+// settlePositions commits them all, so that a skip or a replay is needed only once.
 func (k *connection) settlePositions(ctx context.Context, assigned assignment) error {
 	listed := map[string]bounds{}
 	if k.SkipDeleted { // otherwise the first fetch checks the position, and needs no other partition to have a leader
@@ -75,7 +75,7 @@ func (k *connection) settleTopic(ctx context.Context, topic string, positions ma
 	moved := map[int32]kgo.EpochOffset{}
 	for number, has := range bounds {
 		_, own := positions[number]
-		if commit, kept := latest.Lookup(topic, number); remade && !own && kept && !isTagged(commit) && commit.At != has.from {
+		if commit, kept := latest.Lookup(topic, number); remade && !own && kept && !namesItsTopic(commit) && commit.At != has.from {
 			moved[number] = kgo.EpochOffset{Epoch: -1, Offset: has.from}
 		}
 	}
@@ -85,9 +85,13 @@ func (k *connection) settleTopic(ctx context.Context, topic string, positions ma
 		commit, found := latest.Lookup(topic, number)
 		former := k.isOfFormerTopic(commit, remade)
 		if former {
-			next = 0
+			next, commit.Metadata = 0, ""
 		} else if found && commit.Err == nil && commit.At >= 0 {
 			next = min(next, commit.At) // another member may just have reset it
+		}
+		next, err := k.pickUpTrail(ctx, p, commit, next)
+		if err != nil {
+			return err
 		}
 		if has, known := bounds[number]; known && (next < has.from || next > has.to) {
 			_ = k.skipIfAllowed(lossf("%s has the offsets from %d to %d, and the group's next was %d", p, has.from, has.to, next))
@@ -95,15 +99,12 @@ func (k *connection) settleTopic(ctx context.Context, topic string, positions ma
 		}
 		if next != was || former {
 			positions[number], moved[number] = kgo.NoResetOffset().At(next).WithEpoch(-1), kgo.EpochOffset{Epoch: -1, Offset: next}
-		} else if !isTagged(commit) && k.tagOf(topic) != "" {
+		} else {
 			moved[number] = committed.EpochOffset()
 		}
 		k.mu.Lock()
 		k.next[p] = next
 		k.mu.Unlock()
-	}
-	if len(moved) == 0 {
-		return nil
 	}
 	return k.commit(k.withTags(ctx), map[string]map[int32]kgo.EpochOffset{topic: moved})
 }
@@ -150,7 +151,10 @@ func (k *connection) advance(records []*kgo.Record) (holes []hole) {
 			next = k.next[p]
 		}
 		if r.Offset > next {
-			holes = append(holes, hole{p, span{next, r.Offset}})
+			// In a replay, compaction may have deleted what the group consumed the first time.
+			if from := max(next, k.trails[p].furthest); r.Offset > from {
+				holes = append(holes, hole{p, span{from, r.Offset}})
+			}
 		}
 		next = r.Offset + 1
 		if i+1 == len(records) || partitionOf(records[i+1]) != p {

@@ -9,16 +9,17 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/replica/inspect"
 )
 
 var errBreakUndated = errors.New("the shard has only just resumed")
 
-// LastBreak returns when the cluster's latest break ended, or zero. If that has grown between two calls, the cluster may have
-// gone back to snapshots, and lost what it acknowledged meanwhile. It asks every shard, since one serves before the map has its break.
-func (s *Sender) LastBreak(ctx context.Context, m *cluster.Map) (int64, error) {
+// Breaks returns the cluster's breaks. If the last one ends later than at an earlier call, the cluster may have gone back
+// to snapshots, and lost what it acknowledged meanwhile. It asks every shard, since one serves before the map has its break.
+func (s *Sender) Breaks(ctx context.Context, m *cluster.Map) (region.Breaks, error) {
 	if !m.Coverage.ListsBreaks {
-		return 0, nil
+		return nil, nil
 	}
 	ends := make([]inspect.TailEnd, len(m.Shards))
 	group, ctx := errgroup.WithContext(ctx)
@@ -36,13 +37,10 @@ func (s *Sender) LastBreak(ctx context.Context, m *cluster.Map) (int64, error) {
 	}
 	err, all := group.Wait(), m.Coverage.Breaks
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	for _, end := range ends {
 		all = all.With(end.Breaks...)
 	}
-	if len(all) == 0 {
-		return 0, nil
-	}
-	return all[len(all)-1].Until, nil
+	return all, nil
 }

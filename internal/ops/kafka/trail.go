@@ -1,0 +1,80 @@
+package kafka
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"slices"
+
+	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/model/region"
+)
+
+// A trail says how far a group had come in one partition at some past times. A record's timestamp can't tell that,
+// since a consumer may lag. After a break, the group goes back along the trail to records that the cluster surely has.
+type trail struct {
+	lastBreak int64  // the end of the last break that the group has gone back for
+	furthest  int64  // the highest offset that it has ever committed
+	steps     []step // in order of their offsets
+}
+
+// A step says that all records before an offset were acknowledged by some time.
+type step struct {
+	second int64 // since 1970
+	offset int64
+}
+
+// reach notes a commit, which may also go back.
+func (t *trail) reach(now, offset int64) {
+	t.furthest = max(t.furthest, offset)
+	t.steps = slices.DeleteFunc(t.steps, func(s step) bool { return s.offset > offset })
+	if last := len(t.steps) - 1; last < 0 || t.steps[last].offset < offset {
+		t.steps = append(t.steps, step{now/1000 + 1, offset})
+		t.thin()
+	}
+}
+
+// thin drops each step whose neighbours are no further apart than they are old.
+// That leaves a few dozen for a year, and a replay is at most twice as long as it needs to be.
+func (t *trail) thin() {
+	now := t.steps[len(t.steps)-1].second
+	for i := len(t.steps) - 2; i > 0; i-- {
+		if before, after := t.steps[i-1].second, t.steps[i+1].second; after-before <= now-after {
+			t.steps = slices.Delete(t.steps, i, i+1)
+		}
+	}
+}
+
+// firstInDoubt returns the first offset that may have been acknowledged after some time.
+// It isn't sure of that if the trail begins later, in the middle of the partition.
+func (t *trail) firstInDoubt(since int64) (offset int64, sure bool) {
+	for _, s := range slices.Backward(t.steps) {
+		if s.second*1000+region.ClocksAgree <= since {
+			return s.offset, true
+		}
+	}
+	return t.steps[0].offset, t.steps[0].offset == 0
+}
+
+func (t *trail) String() string {
+	data := binary.AppendVarint(binary.AppendVarint(nil, t.lastBreak), t.furthest)
+	var before step
+	for _, s := range t.steps {
+		data, before = binary.AppendVarint(binary.AppendVarint(data, s.second-before.second), s.offset-before.offset), s
+	}
+	return base64.RawStdEncoding.EncodeToString(data)
+}
+
+// parseTrail returns nil for text that holds no trail.
+func parseTrail(text string) *trail {
+	data, err := base64.RawStdEncoding.DecodeString(text)
+	r := codec.NewReader(data)
+	t := &trail{lastBreak: r.Varint(), furthest: r.Varint()}
+	for s := (step{}); r.Len() > 0 && r.Err() == nil; {
+		s = step{s.second + r.Varint(), s.offset + r.Varint()}
+		t.steps = append(t.steps, s)
+	}
+	if err != nil || r.Err() != nil || len(t.steps) == 0 {
+		return nil
+	}
+	return t
+}
