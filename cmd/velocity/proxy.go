@@ -22,7 +22,7 @@ type proxyCommand struct {
 
 	Memory     byteSize      `group:"Tuning" help:"The bound on this process's memory." default:"512MiB" placeholder:"SIZE"`
 	Cores      int           `group:"Tuning" help:"How many cores to size the threads for. All but one serve callers." default:"2" placeholder:"N"`
-	DrainDelay time.Duration `group:"Tuning" help:"After SIGTERM, how long to go on serving, so that the scorer can stop first." default:"0s"`
+	DrainDelay time.Duration `group:"Tuning" help:"After SIGTERM, how long to go on serving, so that the scorer can stop first." default:"5s"`
 	logFlags
 }
 

@@ -54,7 +54,7 @@ type serveCommand struct {
 	CloseAfter     time.Duration `group:"Tuning" help:"How long past its end a bucket closes." default:"1m"`
 	RecomputeEvery time.Duration `group:"Tuning" help:"About how long a logged event waits for the recompute." default:"30s"`
 	ReplaceAfter   time.Duration `group:"Tuning" help:"How long a node may be silent before its seats are rebuilt on others; at least 5s." default:"10m"`
-	DrainDelay     time.Duration `group:"Tuning" help:"After SIGTERM, how long to go on serving while /readyz fails." default:"0s"`
+	DrainDelay     time.Duration `group:"Tuning" help:"After SIGTERM, how long to go on serving while /readyz fails, so that balancers notice." default:"5s"`
 
 	// It is off since nothing can check it. trust.Folder.NeverCopied and journal/restarted-majority.md say what it gains, and when to use it.
 	FoldersNeverCopied bool `group:"Tuning" help:"After all nodes were killed, serve once a majority is back. Counts can be low if a node ever goes back to a folder that it left."`

@@ -8,5 +8,4 @@ peers:
   - n1=10.0.1.10:7400@zone-a
   - n2=10.0.2.10:7400@zone-b
   - n3=10.0.3.10:7400@zone-c
-drain-delay: 5s
 log-format: json

@@ -23,7 +23,7 @@ func (c *Cluster) Proxy(ctx context.Context) (string, error) {
 	c.proxy = netip.AddrPortFrom(first.Addr(), first.Port()+proxyPortAfter).String()
 	running, interrupt := context.WithCancel(context.Background())
 	cores := max(len(c.options.Machine.Generator)/3, 1)
-	cmd := c.Caller(running, c.options.Program, "proxy", "--listen", c.proxy, "--cores", strconv.Itoa(cores))
+	cmd := c.Caller(running, c.options.Program, "proxy", "--listen", c.proxy, "--drain-delay=0s", "--cores", strconv.Itoa(cores))
 	p, err := c.launch(cmd, interrupt)
 	if err != nil {
 		return "", err

@@ -30,7 +30,7 @@ func StartProxy(tb testing.TB, c *devcluster.Cluster, role string) Proxy {
 // StartProxyOf is StartProxy with some binary.
 func StartProxyOf(tb testing.TB, binary string, c *devcluster.Cluster, role string) Proxy {
 	tb.Helper()
-	args := []string{"proxy", "--listen", "127.0.0.1:0", "--cores", "3", "--addr", strings.Join(c.Addrs(), ",")}
+	args := []string{"proxy", "--listen", "127.0.0.1:0", "--cores", "3", "--drain-delay=0s", "--addr", strings.Join(c.Addrs(), ",")}
 	if c.TLS != nil {
 		args = append(args, "--ca", c.CredentialsFile(security.AuthorityFile), "--token-file", c.CredentialsFile(role+security.TokenSuffix))
 	}

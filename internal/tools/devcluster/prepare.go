@@ -210,6 +210,7 @@ func (c *Cluster) ownArguments(n *Node, i int) []string {
 func (c *Cluster) sharedArguments(o Options, l layout) []string {
 	memory := cmp.Or(o.Memory, max(machine.Memory()/2/int64(len(c.Nodes)), machine.LeastMemory))
 	args := []string{"--secret-file", c.CredentialsFile(security.SecretFile), "--memory", strconv.FormatInt(memory, 10)}
+	args = append(args, "--drain-delay=0s") // no balancer has to notice a stop
 	addIf := func(wanted bool, flag string, value any) {
 		if wanted {
 			args = append(args, flag, fmt.Sprint(value))
