@@ -13,14 +13,15 @@ import (
 type initCommand struct {
 	clusterFlags
 	reportFlags
-	Standby bool          `help:"Found it as a standby, which takes no events, and waits for velocity restore." env:"-"`
-	Again   bool          `help:"Found it though init has founded a cluster of this name before. Its counts start from zero." env:"-"`
-	NoteDir string        `help:"Where init notes the clusters that it has founded (default: the folder of --ca)." type:"existingdir" placeholder:"DIR"`
-	Timeout time.Duration `help:"How long to wait for the nodes." default:"5m" env:"-"`
+	Standby         bool          `help:"Found it as a standby, which takes no events, and waits for velocity restore." env:"-" xor:"as"`
+	AwaitingHistory bool          `help:"Flag each window until it has passed the founding, or until import --complete." env:"-" xor:"as"`
+	Again           bool          `help:"Found it though init has founded a cluster of this name before. Its counts start from zero." env:"-"`
+	NoteDir         string        `help:"Where init notes the clusters that it has founded (default: the folder of --ca)." type:"existingdir" placeholder:"DIR"`
+	Timeout         time.Duration `help:"How long to wait for the nodes." default:"5m" env:"-"`
 }
 
 func (*initCommand) Help() string {
-	return `Nodes with empty folders can't tell a new cluster from one that has lost its disks, so they store and answer nothing until this has run. Run it once, when you set a cluster up. After the loss of every disk, it would start the counts again from zero. So it leaves a note beside its credentials, and founds no second cluster of that name without --again or --standby. Without TLS, it keeps a note only in --note-dir. On a cluster that is founded already, it changes nothing.
+	return `Nodes with empty folders can't tell a new cluster from one that has lost its disks, so they store and answer nothing until this has run. Run it once, when you set a cluster up. After the loss of every disk, it would start the counts again from zero. So it leaves a note beside its credentials, and founds no second cluster of that name without --again, --standby or --awaiting-history. Without TLS, it keeps a note only in --note-dir. On a cluster that is founded already, it changes nothing.
 
 Examples:
 
@@ -34,8 +35,8 @@ func (c *initCommand) Run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	options, notes := admin.InitOptions{Standby: c.Standby}, c.notes()
-	if notes != "" && !c.Again && !c.Standby { // a standby says nothing is ok until it has restored a backup
+	options, notes := admin.InitOptions{Standby: c.Standby, AwaitsHistory: c.AwaitingHistory}, c.notes()
+	if notes != "" && !c.Again && !c.Standby && !c.AwaitingHistory { // those two flag what they lack
 		options.MayFound = notes.checkFirst
 	}
 	var said string
@@ -58,6 +59,8 @@ func (c *initCommand) Run(ctx context.Context) error {
 		switch {
 		case report.New && c.Standby:
 			fmt.Println(`Founded a standby. Its values are unavailable until "velocity restore" has loaded a backup.`)
+		case report.New && c.AwaitingHistory:
+			fmt.Println(`Founded a cluster that awaits its history. Send it your events from now on, and load the earlier ones with "velocity import --complete".`)
 		case report.New:
 			fmt.Println("Founded a new cluster.")
 		default:

@@ -9,7 +9,6 @@ import (
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/region"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/membership"
@@ -187,7 +186,7 @@ func (a *controlAgent) startPlanning() {
 	if a.controller == nil {
 		a.controller = control.NewController(cmp.Or(n.config.ReplaceAfter, control.DefaultReplaceAfter))
 	}
-	p := plan{a.controller, h.Now(), n.Map(), a.inbox, a.requests, 0, n.founding.standby.Load(), version.Cluster(n.founding.active.Load())}
+	p := plan{a.controller, h.Now(), n.Map(), a.inbox, a.requests, 0, cmp.Or(n.founding.as.Load(), &control.Founding{})}
 	if n.doubt() == 0 { // or else the cluster's own outage would pass for a standby's silence
 		p.silentSince = n.uptime.Until - region.SilentFor
 	}
@@ -211,9 +210,7 @@ type plan struct {
 	requests   []cluster.ChangeRequest
 	// silentSince is when a standby that is to be forgotten last spoke, at the latest.
 	silentSince int64
-	// What a cluster that has no id yet is to be:
-	standby bool
-	active  version.Cluster
+	founding    *control.Founding // for a cluster that has no id yet
 }
 
 // nextMap returns nil if nothing should change.
@@ -228,11 +225,7 @@ func (p plan) nextMap(h host.Host) *cluster.Map {
 	next := cmp.Or(control.Grant(m, p.requests, h.Wall()), p.controller.Next(p.now, m), control.ForgetStandbys(m, p.silentSince))
 	if m.Provisional() {
 		next = cmp.Or(next, m.Next())
-		next.ID, next.Active = fmt.Sprintf("%016x", h.Rand()), max(m.Active, p.active)
-		if next.Coverage = region.NewActive(); p.standby {
-			next.Coverage = region.NewStandby()
-		}
-		next.Coverage.ListsBreaks = next.Active >= version.Third
+		p.founding.Begin(next, fmt.Sprintf("%016x", h.Rand()), h.Wall())
 	}
 	return next
 }

@@ -33,6 +33,9 @@ var errBeingFounded = errors.New(`the cluster is still being founded; "velocity 
 var errFoundingLost = errors.New("most of a shard's disks were lost during the founding: " +
 	"stop the cluster, empty every node's folder, start them and run init again")
 
+var errAwaitsNothing = errors.New("the cluster was founded, but doesn't await its history, since a node runs an earlier release " +
+	"or another init came first: stop the cluster, empty every node's folder, start them and run init again")
+
 // A Founder is a node's part in founding a cluster.
 type Founder interface {
 	// HasBelonged reports whether the node knows of its cluster, or its folder has anything of one.
@@ -42,7 +45,7 @@ type Founder interface {
 	// MapDigest is equal on nodes that were given the same settings for a new cluster.
 	MapDigest() string
 	// FoundAs comes before AllowFounding.
-	FoundAs(standby bool, active version.Cluster)
+	FoundAs(control.Founding)
 	AllowFounding()
 }
 
@@ -53,13 +56,15 @@ type Init struct {
 	// WaitsFor is empty once the cluster is founded.
 	WaitsFor  string `json:"waits_for,omitempty"`
 	ClusterID string `json:"cluster_id,omitempty"`
+	// HasGaps says that the founded cluster knows of events that it lacks.
+	HasGaps bool `json:"has_gaps,omitempty"`
 	// Lost says that a founding has begun, and that a shard lacks the disks to end it.
 	Lost bool `json:"lost,omitempty"`
 }
 
 // InitOptions say what is to be founded.
 type InitOptions struct {
-	Standby bool
+	Standby, AwaitsHistory bool
 	// NoOthers says that the caller has made all the cluster's nodes, so that they needn't wait for another's call.
 	NoOthers bool
 	// MayFound, if set, is asked with the cluster's name if the node is empty. After an error Init founds nothing: it waits
@@ -88,8 +93,11 @@ func (c *Client) Init(ctx context.Context, options InitOptions, waiting func(for
 		} else if time.Since(hopefulAt) > lostFor {
 			return nil, errFoundingLost
 		}
-		last = Init{New: last.New || step.New, WaitsFor: step.WaitsFor, ClusterID: step.ClusterID}
+		last = Init{New: last.New || step.New, WaitsFor: step.WaitsFor, ClusterID: step.ClusterID, HasGaps: step.HasGaps}
 		if last.WaitsFor == "" {
+			if last.New && options.AwaitsHistory && !last.HasGaps {
+				return nil, errAwaitsNothing
+			}
 			return &last, nil
 		}
 		if err := waiting(last.WaitsFor); err != nil {
@@ -118,7 +126,7 @@ func (r *initRun) step(ctx context.Context) (*Init, error) {
 			r.refusal = r.options.MayFound(status.Cluster)
 		}
 	}
-	path := initPath + standbyQuery(r.options.Standby)
+	path := initPath + foundingQuery(control.Founding{Standby: r.options.Standby, AwaitsHistory: r.options.AwaitsHistory})
 	if r.options.NoOthers {
 		path += "&" + noOthers
 	}
@@ -132,9 +140,18 @@ func (r *initRun) step(ctx context.Context) (*Init, error) {
 	return step, nil
 }
 
-func standbyQuery(standby bool) string { return fmt.Sprint("?standby=", standby) }
+func foundingQuery(f control.Founding) string {
+	return fmt.Sprintf("?standby=%t&awaiting_history=%t&active=%d", f.Standby, f.AwaitsHistory, f.Active)
+}
 
-func asksForStandby(r *http.Request) bool { return r.URL.Query().Get("standby") == "true" }
+func foundingIn(r *http.Request) control.Founding {
+	query := r.URL.Query()
+	active, _ := strconv.ParseUint(query.Get("active"), 10, 16) // without one, the cluster takes the oldest
+	return control.Founding{
+		Standby: query.Get("standby") == "true", AwaitsHistory: query.Get("awaiting_history") == "true",
+		Active: min(version.Cluster(active), version.Newest().Cluster),
+	}
+}
 
 // A start is what a node says about the settings and the folder that it began with.
 type start struct {
@@ -156,8 +173,7 @@ func (h *handler) describeStart(*http.Request) (start, error) {
 }
 
 func (h *handler) allowFounding(r *http.Request) (done, error) {
-	active, _ := strconv.ParseUint(r.URL.Query().Get("active"), 10, 16) // without one, the cluster takes the oldest
-	h.Node.FoundAs(asksForStandby(r), min(version.Cluster(active), version.Newest().Cluster))
+	h.Node.FoundAs(foundingIn(r))
 	h.Node.AllowFounding()
 	return done{}, nil
 }
@@ -167,7 +183,8 @@ func (h *handler) allowFounding(r *http.Request) (done, error) {
 func (h *handler) init(r *http.Request) (*Init, error) {
 	m := h.Node.Map()
 	if m.Founded {
-		return &Init{ClusterID: m.ID}, nil
+		gaps := m.Features.History().Gaps(time.Now().UnixMilli(), false)
+		return &Init{ClusterID: m.ID, HasGaps: !gaps.Empty()}, nil
 	} else if !m.Provisional() {
 		return &Init{WaitsFor: "every shard to start", Lost: h.foundingIsLost(r.Context())}, nil
 	}
@@ -199,11 +216,15 @@ func (h *handler) init(r *http.Request) (*Init, error) {
 	if !r.URL.Query().Has(noOthers) && slices.ContainsFunc(starts, func(s *start) bool { return s.JustStarted }) {
 		return &Init{WaitsFor: "a moment, in case a running cluster has these nodes as members"}, nil
 	}
-	spokenByAll := slices.MinFunc(starts, func(a, b *start) int { return cmp.Compare(a.Speaks, b.Speaks) }).Speaks
+	founding := foundingIn(r)
+	founding.Active = slices.MinFunc(starts, func(a, b *start) int { return cmp.Compare(a.Speaks, b.Speaks) }).Speaks
+	if founding.AwaitsHistory && founding.Active < version.Third {
+		return nil, fmt.Errorf("%w: a cluster can await its history only if every node runs release 0.6 or later", control.ErrRefused)
+	}
 	if r.Method != http.MethodPost {
 		return &Init{New: true}, nil
 	}
-	_, silent = askAll[done](r.Context(), h.Others, m, http.MethodPost, fmt.Sprint(localInitPath, standbyQuery(asksForStandby(r)), "&active=", spokenByAll))
+	_, silent = askAll[done](r.Context(), h.Others, m, http.MethodPost, localInitPath+foundingQuery(founding))
 	return &Init{New: true, WaitsFor: cmp.Or(silent, "every shard to start"), Lost: h.foundingIsLost(r.Context())}, nil
 }
 

@@ -6,17 +6,17 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/testing/must"
 )
 
 type emptyNode struct{ justStarted, allowed atomic.Bool }
 
-func (*emptyNode) HasBelonged() (bool, error)    { return false, nil }
-func (*emptyNode) MapDigest() string             { return "" }
-func (*emptyNode) FoundAs(bool, version.Cluster) {}
-func (n *emptyNode) JustStarted() bool           { return n.justStarted.Load() }
-func (n *emptyNode) AllowFounding()              { n.allowed.Store(true) }
+func (*emptyNode) HasBelonged() (bool, error) { return false, nil }
+func (*emptyNode) MapDigest() string          { return "" }
+func (*emptyNode) FoundAs(control.Founding)   {}
+func (n *emptyNode) JustStarted() bool        { return n.justStarted.Load() }
+func (n *emptyNode) AllowFounding()           { n.allowed.Store(true) }
 
 func TestInitLeavesRunningMembersTimeToCall(t *testing.T) {
 	client, fakes := startFakes(t)

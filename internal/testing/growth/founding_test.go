@@ -2,6 +2,7 @@ package growth
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/client"
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
@@ -198,4 +200,46 @@ func TestInitNotesAClusterThatWasFoundedWithoutANote(t *testing.T) {
 	empty(t, c.Nodes...)
 	start(t, c.Nodes...)
 	fail(t, reach(c, "init", notes), "add --again")
+}
+
+func TestAClusterThatAwaitsItsHistoryFlagsItsWindowsUntilThatIsImported(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Options{})
+	killAll(c)
+	empty(t, c.Nodes...)
+	start(t, c.Nodes...)
+	fail(t, reach(c, "init", "--awaiting-history", "--standby"), "can't be used together")
+	expectOutput(t, reach(c, "init", "--awaiting-history"), "awaits its history")
+
+	caller := must.Get(client.Dial(devtest.Context(t), client.Options{Addrs: c.Addrs()}))
+	defer caller.Close()
+	record := func() (count client.Feature) {
+		devtest.Eventually(t, func() error {
+			reply := must.Get(caller.Record(t.Context(), client.Event{ID: "live", Type: "auth", Fields: []client.Field{client.Text("card", "c")}}))
+			if count, _ = reply.Feature("card_auths_1h"); reply.Outcome != client.Stored {
+				return reply.Err()
+			}
+			return nil
+		})
+		return count
+	}
+	if got := record(); got.Status == client.OK || got.Reason != client.Backfilling {
+		t.Errorf("without its history it says %+v", got)
+	}
+	killAll(c)
+	devtest.Restart(t, c.Nodes...)
+	if got := record(); got.Status == client.OK {
+		t.Errorf("after a restart it says %+v", got)
+	}
+
+	history := filepath.Join(t.TempDir(), "history.csv")
+	row := "old,auth," + time.Now().Add(-10*time.Minute).Format(time.RFC3339) + ",c,d,10.0.0.1,m,a,1"
+	must.Succeed(t, os.WriteFile(history, []byte("id,type,time,card,device,ip,merchant,account,amount\n"+row+"\n"), 0o600))
+	succeed(t, reach(c, "import", "--complete", history))
+	devtest.Eventually(t, func() error {
+		if got := record(); got.Status != client.OK || got.Value != 2 {
+			return fmt.Errorf("with its history it says %+v", got)
+		}
+		return nil
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/feature"
 )
 
@@ -12,7 +13,7 @@ func TestAStandbyIsFoundedAsOneThoughNodesRestart(t *testing.T) {
 		w := newWorld(told(Options{Seed: seed, Seats: 3, Nodes: 3, Shards: 1}), features(feature.Hour, feature.DefaultIDMemory))
 		runInit := func() {
 			for _, m := range w.machines {
-				m.node.Operator().FoundAs(true, w.layout.Active)
+				m.node.Operator().FoundAs(control.Founding{Standby: true, Active: w.layout.Active})
 				m.node.AllowFounding()
 			}
 		}

@@ -1,0 +1,29 @@
+package control
+
+import (
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/region"
+	"example.com/velocity/internal/model/version"
+)
+
+// A Founding is what an operator wants a new cluster to be.
+type Founding struct {
+	Standby bool
+	// AwaitsHistory says that events have happened which the cluster has yet to be given. It begins with a gap for all earlier time.
+	AwaitsHistory bool
+	// Active is its cluster version, or zero for that of its nodes' settings.
+	Active version.Cluster
+}
+
+// Begin turns a change of the map that the nodes made from their settings into the cluster's first map.
+func (f Founding) Begin(next *cluster.Map, id string, now int64) {
+	next.ID, next.Active = id, max(next.Active, f.Active)
+	if next.Coverage = region.NewActive(); f.Standby {
+		next.Coverage = region.NewStandby()
+	}
+	next.Coverage.ListsBreaks = next.Active >= version.Third
+	if defs := next.Features; f.AwaitsHistory {
+		next.Features = defs.History().WithGaps(feature.Gaps{Types: defs.GapsOfAll(now).Types}, now)
+	}
+}
