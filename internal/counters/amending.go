@@ -24,9 +24,10 @@ type amender struct {
 }
 
 func (m *amender) abandonAmendment() {
-	if m.amendment != nil {
-		m.amendment.made.Release()
+	if a := m.amendment; a != nil {
 		m.amendment = nil
+		a.made.Release()
+		a.done(ErrClosed)
 	}
 }
 
@@ -37,7 +38,7 @@ type amendment struct {
 	added *event.Erasures
 	// mustPass is the entry that was applied then. Any later erasure comes after it.
 	mustPass uint64
-	done     func()
+	done     func(error)
 
 	begun   bool // from here on, nothing else changes the exact tiers, or adds an exact run
 	running bool
@@ -49,8 +50,8 @@ type amendment struct {
 }
 
 // Amend brings the runs and the resident records up to the erasures that are unamended now, which the log on disk must have.
-// It calls done at once after that, since those need no longer flag values. It doesn't if the store is closed first.
-func (m *amender) Amend(done func()) {
+// It calls done at once after that, since those need no longer flag values. If the store is closed first, done gets ErrClosed.
+func (m *amender) Amend(done func(error)) {
 	m.amendment = &amendment{
 		rules: m.setting.Rules, added: m.setting.Unamended.Erasures, mustPass: m.applied, done: done, erased: newSuspects(m.budget().erased),
 	}
@@ -161,7 +162,7 @@ func (m *amender) finishAmendment(a *amendment, residents *batching) {
 		steps--
 		if steps == 0 && !m.jobs.closed.Load() {
 			m.amendment, m.corrector.staleKeys, m.streamer.holds = nil, nil, m.streamer.holds-1
-			a.done()
+			a.done(nil)
 			m.schedule()
 		}
 	}

@@ -2,21 +2,15 @@ package counters_test
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
-func TestKnownBugASoughtValueIsNeverAnsweredIfTheStoreCloses(t *testing.T) {
-	knownbug.Shows(t, "a job's caller isn't told that the store has closed", seekAValueAndCloseAtEachStep(t), `answered with \[\]`)
-}
-
-func seekAValueAndCloseAtEachStep(t *testing.T) error {
+func TestASoughtValueIsAnsweredOnceAtWhateverStepTheStoreCloses(t *testing.T) {
 	for steps, answeredFirst := 0, false; !answeredFirst; steps++ {
 		s := withRuns(t)
 		var row event.Row
@@ -34,8 +28,7 @@ func seekAValueAndCloseAtEachStep(t *testing.T) error {
 		s.Close()
 		s.sim.Run(time.Second)
 		if len(ends) != 1 || !answeredFirst && !errors.Is(ends[0], counters.ErrClosed) {
-			return fmt.Errorf("closed after %d steps, it was answered with %v", steps, ends)
+			t.Fatalf("closed after %d steps, it was answered with %v", steps, ends)
 		}
 	}
-	return nil
 }

@@ -51,7 +51,7 @@ func newCore(cfg Config, start Start) *core {
 	}
 	c.setting.Memory = c.budget().resident
 	c.workers = inline.NewWorkerPool(cfg.Host, c.setting, c.jobs.fail)
-	c.judge = judge.New(judge.Config{Host: cfg.Host, WorkerPool: c.workers, Log: cfg.Log, Failed: c.jobs.fail}, start.Position)
+	c.judge = judge.New(judge.Config{Host: cfg.Host, WorkerPool: c.workers, Log: cfg.Log, Failed: c.jobs.failedToRead}, start.Position)
 	c.judge.Follow(start.IDs, start.Position)
 	c.gauge = gauge{memory: cfg.Memory, unlogged: cfg.Unlogged, workers: c.workers, judge: c.judge, recent: &c.recent, stream: c.stream}
 	return c

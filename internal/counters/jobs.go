@@ -46,35 +46,60 @@ func (j *jobs) start(p host.Priority, using runs.Set, work func() (runs.Set, err
 	startJob(j, p, using, work, done)
 }
 
-// startJob runs work with some files retained. Unless that fails or the store is closed, done then takes over those that it made.
-// Work that finds the disk full is run again by retry, and the store serves from the runs that it has meanwhile.
-// Work that meets a damaged file of the log reports that, and is run again by LogMended.
-func startJob[T files[T]](j *jobs, p host.Priority, using T, work func() (T, error), done func(made T)) {
+// runJob runs work off the loop, with some files retained. It then calls done on the loop, whatever has happened.
+// Without an error, done takes over the files that work has made. If the store has been closed meanwhile, the error is ErrClosed.
+func runJob[T files[T]](j *jobs, p host.Priority, using T, work func() (T, error), done func(made T, err error)) {
 	j.running++
 	using.Retain()
 	j.host.Go(p, func() {
 		made, err := work()
 		j.host.After(0, func() {
-			switch {
-			case errors.Is(err, syscall.ENOSPC) && !j.closed.Load():
-				j.retryAt, j.waiting = j.host.Now()+retryAfter, append(j.waiting, putOff(j, p, using, work, done))
-			case err != nil:
-				if mendable(err) && !j.closed.Load() {
-					j.unread = append(j.unread, putOff(j, p, using, work, done))
+			if j.closed.Load() {
+				if err == nil {
+					made.Release()
 				}
-				if p != host.Urgent {
-					j.stalled = err
-				}
-				j.fail(err)
-			case j.closed.Load():
-				made.Release()
-			default:
-				done(made)
+				made, err = *new(T), ErrClosed
 			}
+			done(made, err)
 			using.Release()
 			j.running--
 		})
 	})
+}
+
+// startJob is runJob for a step of the store's own work, which can't go on until the step has succeeded. Only then is next called.
+// After a full disk, retry runs the step again, and the store serves from the runs that it has meanwhile.
+// After a damaged file of the log, LogMended does. Any other failure breaks the store.
+//
+// A job whose caller is outside the store must use runJob, so that the caller is always answered.
+func startJob[T files[T]](j *jobs, p host.Priority, using T, work func() (T, error), next func(made T)) {
+	runJob(j, p, using, work, func(made T, err error) {
+		switch {
+		case err == nil:
+			next(made)
+		case j.closed.Load():
+		case errors.Is(err, syscall.ENOSPC):
+			j.retryAt, j.waiting = j.host.Now()+retryAfter, append(j.waiting, putOff(j, p, using, work, next))
+		default:
+			if mendable(err) {
+				j.unread = append(j.unread, putOff(j, p, using, work, next))
+			}
+			if p != host.Urgent {
+				j.stalled = err
+			}
+			j.fail(err)
+		}
+	})
+}
+
+// failedToRead takes the failure of a job that the judge has started, and what repeats that once the log is mended.
+func (j *jobs) failedToRead(err error, again func()) {
+	j.unread = append(j.unread, func() {
+		if !j.closed.Load() {
+			again()
+		}
+	})
+	j.fail(err)
 }
 
 func mendable(err error) bool { return errors.As(err, new(shardlog.FileError)) }

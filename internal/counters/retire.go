@@ -26,7 +26,6 @@ func (s *Store) Stuck() bool { return s.retired || s.jobs.broken }
 func (s *Store) LogMended() {
 	if !s.retired {
 		s.jobs.readAgain()
-		s.judge.ReadAgain()
 	}
 }
 

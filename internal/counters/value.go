@@ -43,14 +43,9 @@ func (s *Store) LoggedValue(f *feature.Feature, of *event.Event, asOf int64, don
 		}
 		return err
 	}
-	var err error // its caller is told, so the job isn't run again
-	startJob(&s.jobs, host.Stream, job.Base, func() (none fold.Files, _ error) {
-		if err = read(); err != nil {
-			s.Host.After(0, func() { done(nil, false, err) })
-		}
-		return none, nil
-	}, func(fold.Files) {
+	runJob(&s.jobs, host.Stream, job.Base, func() (fold.Files, error) { return fold.Files{}, read() }, func(_ fold.Files, err error) {
 		if err != nil {
+			done(nil, false, err)
 			s.jobs.fail(err)
 			return
 		}

@@ -22,8 +22,8 @@ type Config struct {
 	Host       host.Loop
 	WorkerPool *inline.WorkerPool
 	Log        tiers.Log
-	// Failed is called on the loop if an id's older copies can't be read. Its rows then wait for ReadAgain.
-	Failed func(error)
+	// Failed is called on the loop if an id's older copies can't be read. Its rows then wait until again is called, also on the loop.
+	Failed func(err error, again func())
 }
 
 // A Judge is the task as the loop sees it. Only the loop may call it.
@@ -33,7 +33,6 @@ type Judge struct {
 	orders  mailbox[order]
 	notices mailbox[Notice]
 	taken   []Notice
-	unread  [][]*ids.Lookup // of each job that has failed
 
 	_               [prefetch.LineSize]byte
 	waiting         atomic.Int64 // the loop reads it for each frame, so it is written only when it changes
@@ -73,14 +72,6 @@ func (j *Judge) Issue(cmd *inline.Command, b *ids.Batch) {
 func (j *Judge) Follow(set tiers.Set, through uint64) {
 	set.Retain()
 	j.order(order{do: func(t *taskState) { t.follow(set, through) }})
-}
-
-// ReadAgain repeats the look-ups that have failed.
-func (j *Judge) ReadAgain() {
-	for _, lookups := range j.unread {
-		j.order(order{do: func(t *taskState) { t.fetch(lookups) }})
-	}
-	j.unread = nil
 }
 
 // Renew says that those tiers were made again after an erasure.

@@ -63,10 +63,8 @@ func (t *taskState) fetch(lookups []*ids.Lookup) {
 		defer set.Release()
 		found, err := set.Copies(t.Log, ids.SoughtBy(lookups))
 		if err != nil {
-			t.Host.After(0, func() {
-				t.unread = append(t.unread, lookups)
-				t.Failed(err)
-			})
+			again := func() { t.order(order{do: func(t *taskState) { t.fetch(lookups) }}) }
+			t.Host.After(0, func() { t.Failed(err, again) })
 			return
 		}
 		t.lookups.fetched.put(fetched{lookups, found})

@@ -1,28 +1,19 @@
 package erasure
 
-import (
-	"sync/atomic"
-
-	"example.com/velocity/internal/storage/space"
-)
+import "example.com/velocity/internal/storage/space"
 
 // An amender has the counters corrected for new tombstones. One of a node's replicas does so at a time.
 type amender struct {
 	busy    bool
-	longJob *atomic.Bool // the node's, while it is this replica's turn
+	release func() // gives back its last lease on the node's long job
 	// inherits is set from an empty log until the replica serves with every tombstone amended. It then waits for no turn.
 	inherits bool
 }
 
-func (a *amender) end() {
-	a.busy = false
-	a.giveUpTurn()
-}
-
+// giveUpTurn lets another of the node's replicas begin. It may be repeated.
 func (a *amender) giveUpTurn() {
-	if a.longJob != nil {
-		a.longJob.Store(false)
-		a.longJob = nil
+	if a.release != nil {
+		a.release()
 	}
 }
 
@@ -37,16 +28,21 @@ func (r *Eraser) amendIfDue() {
 		return
 	}
 	if !a.inherits {
-		if !open.LongJob.CompareAndSwap(false, true) {
+		release, ok := open.LeaseLongJob()
+		if !ok {
 			return
 		}
-		a.longJob = open.LongJob
+		a.release = release
 	}
 	a.busy = true
 	through := r.flagged.Through()
-	r.Counters.Amend(func() {
+	r.Counters.Amend(func(err error) {
+		a.busy = false
+		a.giveUpTurn()
+		if err != nil {
+			return
+		}
 		r.Amended = through
-		a.end()
 		r.flagErasures()
 		r.amended()
 	})

@@ -59,9 +59,6 @@ func (r *Eraser) Opened(last Swept, found runs.Set) {
 	}
 }
 
-// Closed follows the closing of the files.
-func (r *Eraser) Closed() { r.amender.end() }
-
 // Tick does whatever is due. A damaged log isn't searched. Counts that are in doubt may have what no sweep would find.
 func (r *Eraser) Tick(logDamaged, countsInDoubt bool) {
 	if r.HasCounters() {

@@ -4,6 +4,7 @@ package files
 import (
 	"log/slog"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 
 	"example.com/velocity/internal/counters/runs"
@@ -51,7 +52,7 @@ type Config struct {
 	Kept      *Kept // the node's
 	Space     *space.Gauge
 	LogFile   int64        // the size of one of the log's files
-	LongJob   *atomic.Bool // set while one of the node's replicas reads much of its log
+	LongJob   *atomic.Bool // the node's, which is set while a lease of LeaseLongJob is out
 	Logger    *slog.Logger
 	// Findings, in the node's witness, stand in for notes that the disk hasn't taken.
 	Findings witness.Findings
@@ -130,14 +131,24 @@ func (s *Set) FailNow(kind Fault, err error) {
 	}
 }
 
+// LeaseLongJob takes the node's one lease on reading much of a log, unless another replica has it.
+// Only the first call of release gives it back, so a late one can't end another replica's lease.
+func (s *Set) LeaseLongJob() (release func(), ok bool) {
+	if !s.LongJob.CompareAndSwap(false, true) {
+		return nil, false
+	}
+	return sync.OnceFunc(func() { s.LongJob.Store(false) }), true
+}
+
 // RunLong runs work that reads much of the log, unless another of the node's replicas is doing such work.
 // Its error is a fault of the given kind.
 func (s *Set) RunLong(kind Fault, work func() error, ended func(ok bool)) (started bool) {
-	if !s.LongJob.CompareAndSwap(false, true) {
+	release, ok := s.LeaseLongJob()
+	if !ok {
 		return false
 	}
 	s.Jobs.Run(host.Batch, work, func(err error) {
-		s.LongJob.Store(false)
+		release()
 		if err != nil {
 			s.FailNow(kind, err)
 		}
