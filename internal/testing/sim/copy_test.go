@@ -13,6 +13,7 @@ import (
 	"example.com/velocity/internal/replica/membership"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 const copyFolder = dataDir + "/shards/0/copy"
@@ -83,6 +84,7 @@ func TestAMovedSeatCopiesItsPeersFiles(t *testing.T) {
 // crashCopies cuts an emptied machine's disk off ever more steps after some moment, until some other comes first.
 func crashCopies(t *testing.T, from, until func(*machine) bool, next func(steps int) int) {
 	t.Helper()
+	needs.FullRun(t) // a skipped step would never end the loop
 	for steps, crashed := 0, true; crashed && !t.Failed(); steps = next(steps) {
 		t.Run(fmt.Sprint(steps), func(t *testing.T) { // which ends in an audit
 			w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, LogFile: 16 << 10, RecomputeEvery: time.Second})

@@ -8,6 +8,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/testing/needs"
 )
 
 // calmWorld returns a healthy cluster in which no answer may be flagged.
@@ -16,7 +17,14 @@ func calmWorld(t *testing.T, nodes, shards int) *world {
 	return calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: nodes, Shards: shards})
 }
 
+// calmWorldOf is for the longer scenarios, which -short leaves out. It runs only those on a stage.
 func calmWorldOf(t *testing.T, options Options) *world {
+	t.Helper()
+	needs.FullRun(t)
+	return startCalmWorld(t, options)
+}
+
+func startCalmWorld(t *testing.T, options Options) *world {
 	t.Helper()
 	w := newWorld(told(options), features(feature.Hour, feature.DefaultIDMemory))
 	w.gentle = true
@@ -94,6 +102,7 @@ func TestADeadNodeIsReplacedAfterTheDelay(t *testing.T) {
 
 // A shard can't spare a second node between the old holder's stop and the new one's start, so that must be a matter of round trips.
 func TestABystanderMayDieDuringAMove(t *testing.T) {
+	needs.FullRun(t)
 	t.Parallel()
 	for seat := range 3 {
 		for delay := time.Duration(0); delay < 1500*time.Millisecond; delay += 140 * time.Millisecond {

@@ -31,7 +31,7 @@ func newStage(t *testing.T, seats int) *stage {
 // newStageOf casts the nodes by their part in the first shard.
 func newStageOf(t *testing.T, options Options) *stage {
 	t.Helper()
-	s := &stage{world: calmWorldOf(t, options)}
+	s := &stage{world: startCalmWorld(t, options)}
 	s.gentle = false
 	placed := s.layout.Shards[0].Seats
 	for _, m := range s.machines {
