@@ -30,7 +30,8 @@ type Call struct {
 	awaited  bool // by a goroutine, which calls complete after Done
 	answered bool // the cluster has ended the call, and Reply has yet to be made from that
 	client   *Client
-	cluster  backend // whose map the request was made under
+	cluster  backend           // whose map the request was made under
+	kept     *intake.EventCopy // for the client's resender, if it has one
 	request  intake.Request
 	sent     coordinator.Call
 }
@@ -49,6 +50,9 @@ func (c *Client) StartRecord(call *Call, e *Event) error {
 		return ErrReadOnly
 	}
 	c.begin(call)
+	if c.resender != nil {
+		call.keep(e)
+	}
 	switch err := c.prepareEvent(call, call.sent.Map.Features, e, call.started.UnixMilli()); {
 	case err == nil:
 		c.submit(call, true, clusterTimeout(call.Timeout))
@@ -90,6 +94,13 @@ func (c *Client) begin(call *Call) {
 	lines.Issue()
 	call.client, call.cluster, call.started = c, c.connections(), time.Now()
 	call.sent.Map, call.sent.Plain = call.cluster.Map(), call.sent.Plain[:0]
+}
+
+func (call *Call) keep(e *Event) {
+	if call.kept == nil {
+		call.kept = new(intake.EventCopy)
+	}
+	call.kept.Set(e)
 }
 
 func (c *Client) prepareEvent(call *Call, defs *feature.Set, e *Event, now int64) error {
@@ -165,8 +176,7 @@ func (call *Call) withholdWrongTime(sent *coordinator.Call) {
 	if sent.ClockDisputed() {
 		disputed.Store(true)
 	}
-	clocks, hasRead := call.cluster.(clockReader)
-	if call.stamped && (disputed.Load() || hasRead && clocks.ClockWasOff(call.started.UnixMilli(), time.Since(call.started))) {
+	if call.stamped && (disputed.Load() || clockWasOff(call.cluster, call.started)) {
 		call.Reply.Time = time.Time{}
 	}
 }
@@ -174,6 +184,12 @@ func (call *Call) withholdWrongTime(sent *coordinator.Call) {
 // A clockReader is a backend that reads the nodes' clocks, as a pool does.
 type clockReader interface {
 	ClockWasOff(showed int64, ago time.Duration) bool
+}
+
+// clockWasOff reports that the nodes' clocks, as far as they are known, contradict this machine's at some moment.
+func clockWasOff(cluster backend, at time.Time) bool {
+	clocks, hasRead := cluster.(clockReader)
+	return hasRead && clocks.ClockWasOff(at.UnixMilli(), time.Since(at))
 }
 
 func (call *Call) end() {
@@ -188,6 +204,9 @@ func (call *Call) complete() {
 	if call.answered {
 		call.answered = false
 		call.fillReply()
+	}
+	if resender := call.client.resender; resender != nil {
+		resender.note(call)
 	}
 	call.client.totals.noteReply(&call.Reply)
 	if observe := call.client.observe; observe != nil {

@@ -43,17 +43,24 @@ type Options struct {
 	Zone string
 	// Lanes is the most connections to each node that calls use. Zero picks a default. Raise it if one core limits the rate.
 	Lanes int
+	// ResendFor, unless it is zero, has the client go on sending an event that wasn't acknowledged for this long, with its id and time.
+	// Its outcome is then [Unknown]. Resends give way to live calls, and end with [Client.Close].
+	ResendFor time.Duration
+	// ResendMemory bounds the bytes of those events. Zero means 64 MiB.
+	ResendMemory int64
 	// Observe may be nil.
 	Observe Observer
 }
 
 // A Client is safe for concurrent use. A process needs only one.
 type Client struct {
-	connections func() backend // the latest
-	observe     Observer
-	totals      *totals
-	closed      atomic.Bool
-	dialed      Options
+	connections   func() backend // the latest
+	observe       Observer
+	totals        *totals
+	resender      *resender // nil without a ResendFor
+	stopResending context.CancelFunc
+	closed        atomic.Bool
+	dialed        Options
 	// clockDisputed says that a node has found this machine's clock wrong, and that no event has been stored since.
 	clockDisputed atomic.Bool
 }
@@ -89,6 +96,11 @@ func DialOn(ctx context.Context, o Options, threads []host.Rounds) (_ *Client, g
 	}
 	c := Over(p, o.Observe)
 	c.totals, c.dialed = reported, o
+	if o.ResendFor > 0 {
+		var resending context.Context
+		resending, c.stopResending = context.WithCancel(context.WithoutCancel(ctx))
+		c.startResending(resending, o.ResendFor, o.ResendMemory)
+	}
 	return c, p.Close, nil
 }
 
@@ -105,5 +117,8 @@ func Over(connections backend, observe Observer) *Client {
 // It must not be called from [Call.Done].
 func (c *Client) Close() {
 	c.closed.Store(true)
+	if c.stopResending != nil {
+		c.stopResending()
+	}
 	c.connections().Close()
 }

@@ -46,6 +46,7 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [one-port-and-credentials](one-port-and-credentials.md) | A node has one port, and tells the protocols apart by their first bytes |
 | [links](links.md) | Who writes to a link, and when a link is given up |
 | [balancers](balancers.md) | A node drains for 5 s by default, and we ship tested files for nginx and HAProxy |
+| [resends](resends.md) | A proxy sends failed events again, at a pace that its live calls set |
 | [probes](probes.md) | `/routez` is for balancers, and `/readyz` for restarts |
 | [caller-cpu](caller-cpu.md) | What an event costs the Go client and the generator |
 | [shared-client](shared-client.md) | Callers queue their calls without a lock |

@@ -22,6 +22,7 @@ type proxyCommand struct {
 
 	Memory     byteSize      `group:"Tuning" help:"The bound on this process's memory." default:"512MiB" placeholder:"SIZE"`
 	Cores      int           `group:"Tuning" help:"How many cores to size the threads for. All but one serve callers." default:"2" placeholder:"N"`
+	ResendFor  time.Duration `group:"Tuning" help:"How long to go on sending an event that wasn't acknowledged. 0 turns that off." default:"10m"`
 	DrainDelay time.Duration `group:"Tuning" help:"After SIGTERM, how long to go on serving, so that the scorer can stop first." default:"5s"`
 	logFlags
 }
@@ -47,7 +48,7 @@ func (c *proxyCommand) Run(ctx context.Context) error {
 	log, lines := c.openLog()
 	defer lines.Close()
 	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE) // a lost log ends nothing
-	cluster := client.Options{Addrs: c.Addr, TLS: config, Token: token, Zone: c.Zone}
+	cluster := client.Options{Addrs: c.Addr, TLS: config, Token: token, Zone: c.Zone, ResendFor: c.ResendFor, ResendMemory: int64(c.Memory) / 4}
 	cluster.CurrentTLS = security.FollowCallerTLS(c.CA, config, func(err error) { log.Warn("keeping the last certificate authority", "error", err) })
 	return server.RunProxy(ctx, server.ProxyConfig{
 		Listen: c.Listen, Cluster: cluster,

@@ -64,6 +64,7 @@ func RunProxy(ctx context.Context, config ProxyConfig) (err error) {
 		return err
 	}
 	e.openAccounts(func(string, host.Rounds) *client.Client { return calls }, func() int { return int(features.Load()) })
+	e.metrics.WatchResends(calls.Resends)
 	e.metrics.WatchLog(config.DroppedLines)
 
 	routes, serving := http.NewServeMux(), func() bool { return !e.draining.Load() }
@@ -75,6 +76,9 @@ func RunProxy(ctx context.Context, config ProxyConfig) (err error) {
 	<-ctx.Done()
 	e.drain(config.DrainDelay, giveUp)
 	e.close()
+	if held := calls.Resends().Held; held > 0 {
+		config.Log.Warn("exiting with events that the cluster may lack", "events", held)
+	}
 	return nil
 }
 

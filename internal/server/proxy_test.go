@@ -65,3 +65,36 @@ func TestAProxy(t *testing.T) {
 		}
 	})
 }
+
+func TestAProxyStoresTheEventsOfAnOutageAfterIt(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Options{TLS: true})
+	proxy := devtest.StartProxy(t, c, "record")
+	caller, rpc := web{addr: proxy.Addr}, grpcOf(t, &devcluster.Cluster{Nodes: []*devcluster.Node{{Addr: proxy.Addr}}})
+	c.Nodes[0].Kill()
+	c.Nodes[1].Kill()
+	const attempts = 50
+	for i := range attempts {
+		request := recordOf(i)
+		request.TimeoutMs = 4
+		if reply := must.Get(rpc.Record(devtest.Context(t), request)); reply.GetOutcome() != pb.Outcome_OUTCOME_UNKNOWN {
+			t.Fatalf("without a majority it got %v", reply)
+		}
+	}
+	caller.expectMetric(t, "resend_held_events", is(attempts))
+	devtest.Restart(t, c.Nodes[:2]...)
+	caller.expectMetric(t, `resend_events_total{end="stored"}`, is(attempts))
+	if reply := must.Get(rpc.Record(devtest.Context(t), recordOf(attempts))); reply.GetFeatures()[0].GetValue() != attempts+1 {
+		t.Errorf("the next attempt got %v", reply)
+	}
+}
+
+func TestAProxyKeepsNoEventThatAStandbyRefuses(t *testing.T) {
+	t.Parallel()
+	proxy := devtest.StartProxy(t, devtest.Start(t, devcluster.Options{Nodes: 1, Standby: true}), "")
+	rpc := grpcOf(t, &devcluster.Cluster{Nodes: []*devcluster.Node{{Addr: proxy.Addr}}})
+	if reply := must.Get(rpc.Record(devtest.Context(t), recordOf(0))); reply.GetOutcome() != pb.Outcome_OUTCOME_REFUSED {
+		t.Errorf("got %v", reply)
+	}
+	web{addr: proxy.Addr}.expectMetric(t, `resend_events_total{end="refused"}`, is(1))
+}
