@@ -1,6 +1,6 @@
 //go:build helm
 
-// These tests need helm, so check-chart.sh runs them.
+// These tests need helm and Kubernetes' servers, so check-chart.sh runs them.
 package deploy
 
 import (
