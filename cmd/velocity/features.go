@@ -200,7 +200,7 @@ func (c *featuresApplyCommand) awaitRollout(ctx context.Context, m *cluster.Map,
 		if !rollout.UnderWay || c.NoWait {
 			return m, nil
 		}
-		if rollout.Percent != shown && len(rollout.Backfilling) > 0 && !c.JSON {
+		if rollout.Percent != shown && len(rollout.Backfilling)+len(rollout.Regrouping) > 0 && !c.JSON {
 			fmt.Printf("Backfilling: %d%%\n", rollout.Percent)
 		}
 		shown = rollout.Percent
@@ -215,9 +215,12 @@ func (c *featuresApplyCommand) awaitRollout(ctx context.Context, m *cluster.Map,
 func printRollout(r admin.Rollout) {
 	var lines []string
 	var stale []admin.Uncovered
-	if len(r.Backfilling) > 0 {
+	switch {
+	case len(r.Backfilling) > 0:
 		lines = append(lines, fmt.Sprintf("Backfilling, %d%% done: %s", r.Percent, strings.Join(r.Backfilling, ", ")))
-	} else if r.UnderWay {
+	case len(r.Regrouping) > 0:
+		lines = append(lines, fmt.Sprintf("Regrouping, %d%% done: %s. No value is flagged for that.", r.Percent, strings.Join(r.Regrouping, ", ")))
+	case r.UnderWay:
 		lines = append(lines, "The shards are taking in a change of features.")
 	}
 	for _, u := range r.Uncovered {

@@ -18,6 +18,7 @@ import (
 	"example.com/velocity/internal/coordinator/pool"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
@@ -154,7 +155,7 @@ func TestApplyWithoutWaitingSaysHowFarTheChangeHasCome(t *testing.T) {
 	must.Succeed(t, err)
 	wanted, err := featurefile.Parse(file, text)
 	must.Succeed(t, err)
-	before := &cluster.Map{Features: featurefile.Reference()}
+	before := &cluster.Map{Features: featurefile.Reference(), Active: version.Third}
 	announced, err := control.ChangeFeatures(before, wanted)
 	must.Succeed(t, err)
 	view := current.View{Map: before, Clock: current.NewClock(time.Now().UnixMilli())}

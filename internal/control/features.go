@@ -27,6 +27,9 @@ func ChangeFeatures(m *cluster.Map, wanted *feature.Set) (*cluster.Map, error) {
 	if m.LatestFeatures().Matches(wanted) {
 		return nil, nil
 	}
+	if err := checkUnderstood(m, wanted); err != nil {
+		return nil, err
+	}
 	present := m.LatestFeatures()
 	if m.Active < version.Third { // FinishUpgrade does this for good
 		present = present.History().WithUnknownClosingsAsLosses()
@@ -36,6 +39,28 @@ func ChangeFeatures(m *cluster.Map, wanted *feature.Set) (*cluster.Map, error) {
 		err = CheckDefinitions(evolved)
 	}
 	return announce(m, evolved, err)
+}
+
+// checkUnderstood refuses definitions that a node of the cluster might misread.
+func checkUnderstood(m *cluster.Map, wanted *feature.Set) error {
+	if key := feature.Novelty(wanted); key != "" && m.Active < version.Third {
+		return refuse(`the features use %s, which release 0.5 doesn't know; run "velocity upgrade finish" first`, key)
+	}
+	return nil
+}
+
+// Regroup returns the map that begins to replace some of the feature.Misfits, or nil if that isn't due.
+// A blank standby waits for its source's features, and new shards for their keys.
+func Regroup(m *cluster.Map, now int64) *cluster.Map {
+	if m.Active < version.Third || !m.Founded || len(m.Founding) > 0 || m.Coverage.IsBlank() || m.Features.AheadOfClock(now) {
+		return nil
+	}
+	replacing := feature.MisfitsOf(m.Features, now).Replacing()
+	if replacing == nil {
+		return nil
+	}
+	next, _ := announce(m, replacing, nil) // after a refusal, the next plan tries again
+	return next
 }
 
 // takeFeatures is ChangeFeatures for a standby, which makes in one step what its source may have made in several.

@@ -222,7 +222,8 @@ func (p plan) nextMap(h host.Host) *cluster.Map {
 	if next := control.LeaveRetiredVersion(m); next != nil && !m.Provisional() {
 		return next
 	}
-	next := cmp.Or(control.Grant(m, p.requests, h.Wall()), p.controller.Next(p.now, m), control.ForgetStandbys(m, p.silentSince))
+	next := cmp.Or(control.Grant(m, p.requests, h.Wall()), p.controller.Next(p.now, m), control.ForgetStandbys(m, p.silentSince),
+		control.Regroup(m, h.Wall()))
 	if m.Provisional() {
 		next = cmp.Or(next, m.Next())
 		p.founding.Begin(next, fmt.Sprintf("%016x", h.Rand()), h.Wall())

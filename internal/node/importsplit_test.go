@@ -37,7 +37,7 @@ func TestAnImportedEventGoesOnlyToTheKeysThatItCanStillAffect(t *testing.T) {
 		{3 * feature.Day, now, 2},
 		{14 * feature.Day, now, 2}, // it hides a copy in the first day of a week
 		{15 * feature.Day, now, 1},
-		{15 * feature.Day, 0, 5},
+		{15 * feature.Day, 0, 6}, // the device and merchant have two groups,
 	} {
 		events := [][]byte{authOnEveryKey(layout, now-c.age)}
 		split := newImportSplit(layout, c.agreed, delivery.ImportStep, events)

@@ -105,6 +105,8 @@ func (in *incoming) serveCaller(conn *link.Conn, c *connection, caller security.
 	case !guard.granted.Role.Includes(security.Client): // it came only for the map
 		conn.Close()
 		return nil
+	case isOfLastRelease(in.hello):
+		begin = func(send func([]byte)) link.Handler { return s.node.NewSession(send).OfLastRelease() }
 	}
 	return conn.ServeOn(thread, func(send func([]byte)) link.Handler {
 		guard.Handler = begin(send)

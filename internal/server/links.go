@@ -17,7 +17,8 @@ func (s *server) serveLink(c *connection) {
 	var later bool
 	var in incoming
 	var caller security.Caller
-	conn, err := link.Accept(c.socket, c, c.secure, func(h *link.Hello) (link.Welcome, error) {
+	var welcome link.Welcome
+	conn, err := link.Accept(c.socket, c, c.secure, func(h *link.Hello) (_ link.Welcome, err error) {
 		hello, in = h, s.newIncoming(h)
 		if err := s.refuseFork(c, h); err != nil {
 			return link.Welcome{}, err
@@ -27,7 +28,8 @@ func (s *server) serveLink(c *connection) {
 			return link.Welcome{}, nil
 		}
 		caller = s.identify(c, h.Token)
-		return s.admit(c, h, caller)
+		welcome, err = s.admit(c, h, caller)
+		return welcome, err
 	})
 	c.port.places.greeted(c)
 	if errors.Is(err, link.ErrRefused) {
@@ -43,6 +45,7 @@ func (s *server) serveLink(c *connection) {
 	case later:
 		err = in.receiveLaterMap(conn)
 	case !hello.Peer:
+		defer s.relayRule.watch(conn, hello, &welcome)()
 		err = in.serveCaller(conn, c, caller)
 	case hello.Prompt:
 		err = conn.ServeOn(s.loop, func(func([]byte)) link.Handler { return &promptPeer{in} })
@@ -86,7 +89,8 @@ func (s *server) admit(c *connection, h *link.Hello, caller security.Caller) (li
 			return link.Welcome{}, err
 		}
 	}
-	welcome := link.Welcome{MayWrite: role.Includes(security.Record), MayHash: role.Includes(security.Client), Other: h.OtherMap(v.logged)}
+	welcome := link.Welcome{MayWrite: role.Includes(security.Record), Other: h.OtherMap(v.logged)}
+	welcome.MayHash = role.Includes(security.Client) && !s.relayRule.binds(h)
 	if !s.clockWrong.Load() {
 		welcome.Clock = time.Now().UnixMilli()
 	}

@@ -26,16 +26,18 @@ func (s *Set) evolve(wanted *Set, regroup func(draft)) (*Set, error) {
 		return nil, err
 	}
 	kept := next.draft().dropAllBut(wanted)
+	var added []*Feature
 	for _, f := range wanted.clone().Features {
 		if i := slices.IndexFunc(kept, f.same); i >= 0 {
-			kept[i].ReplyTo = f.ReplyTo
+			kept[i].ReplyTo, kept[i].PlaceBy = f.ReplyTo, f.PlaceBy
 			next.Features = append(next.Features, kept[i])
 			continue
 		}
 		f.WholeFrom = notYet
-		if err := next.draft().add(f); err != nil {
-			return nil, fmt.Errorf("%w, counting those that this change frees: drop features first, and add the new ones afterwards", err)
-		}
+		next.Features, added = append(next.Features, f), append(added, f)
+	}
+	if err := next.draft().addToNewGroups(added); err != nil {
+		return nil, fmt.Errorf("%w, counting those that this change frees: drop features first, and add the new ones afterwards", err)
 	}
 	regroup(next.draft())
 	// This comes last, so that a slot never means two groups in versions that are in use together.

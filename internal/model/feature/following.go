@@ -17,12 +17,10 @@ func (s *Set) Adopt(wanted *Set) (*Set, error) {
 	wanted = wanted.Rules()
 	next := s.successor()
 	next.IDRule, next.Schema = wanted.IDRule, wanted.Schema
-	next.Features, next.Groups, next.Dropped, next.Additions = nil, nil, nil, nil // the slots stay taken for this version
+	next.Features, next.Groups, next.Dropped, next.Additions = wanted.Features, nil, nil, nil // the slots stay taken for this version
 	next.Fenced = next.Version
-	for _, f := range wanted.Features {
-		if err := next.draft().add(f); err != nil {
-			return nil, err
-		}
+	if err := next.draft().addToNewGroups(next.Features); err != nil {
+		return nil, err
 	}
 	return next.clone(), nil
 }

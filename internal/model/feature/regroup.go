@@ -15,6 +15,7 @@ import (
 //  3. Once shards refuse calls that would read those, they are dropped.
 //
 // So the features stay ok throughout, and each change has its own slot, Since, chains of copies and retention.
+// Misfits are replaced by the same three steps.
 
 const (
 	// mostLonger bounds how many times more of the log a backfill may read for the sake of understudies.
@@ -30,9 +31,9 @@ func (f *Group) shown() []*Feature {
 }
 
 // regroup fills the groups of this version with understudies for older ones on their keys, smallest first.
-// It also replaces those that keep the log long for a dropped feature.
+// It also replaces those that keep the log long for a dropped feature. Misfits wait, so that they don't delay the new features.
 func (d draft) regroup() {
-	d.giveUpUnderstudies(d.prolongsLog)
+	d.giveUpUnderstudies(func(f *Group) bool { return f.Automatic || d.prolongsLog(f) })
 	older := d.replaceable()
 	slices.SortStableFunc(older, func(a, b *Group) int { return cmp.Compare(placesOf(a.shown()), placesOf(b.shown())) })
 	for _, group := range d.Groups { // without those that it adds
@@ -47,13 +48,15 @@ func (d draft) regroup() {
 	d.shortenLog(older)
 }
 
-// replaceable returns the older groups whose features may move. An accepted risk may have lost the home of an event that
-// a group from before it still counts.
+// replaceable returns the older groups whose features may move.
 func (d draft) replaceable() []*Group {
 	return slices.DeleteFunc(slices.Clone(d.Groups), func(f *Group) bool {
-		return f.Since == d.Version || f.Since < d.RenewedIn || len(f.shown()) == 0
+		return f.Since == d.Version || d.predatesRisk(f) || len(f.shown()) == 0
 	})
 }
+
+// predatesRisk reports that an accepted risk may have lost the home of an event that a group still counts, which no backfill would find.
+func (s *Set) predatesRisk(group *Group) bool { return group.Since < s.RenewedIn }
 
 // shortenLog begins to replace those of some groups that prolong the log, and reports whether it has begun any.
 // If they outnumber the free slots, it leaves half of those for the next round, which can't use the slots that this one frees.
@@ -63,7 +66,7 @@ func (d draft) shortenLog(groups []*Group) bool {
 		groups = groups[:(free+1)/2]
 	}
 	for _, group := range groups {
-		d.takeIn(d.addGroup(), group.shown())
+		d.takeIn(d.addGroup(group.shown()[0].PlaceBy), group.shown())
 	}
 	return len(groups) > 0
 }
@@ -93,20 +96,23 @@ func (d draft) prolongsLog(group *Group) bool {
 
 func mayJoin(group *Group, features []*Feature, reach int64) bool {
 	tooLong := func(f *Feature) bool { return f.retention() > reach && !f.AwaitsBackfill() }
-	return slices.Equal(group.Features[0].By, features[0].By) && placesOf(features) < GroupSize && !slices.ContainsFunc(features, tooLong)
+	staysOut := func(f *Feature) bool {
+		return tooLong(f) || !slices.Equal(group.Features[0].By, f.By) || f.PlaceBy != group.PlaceBy
+	}
+	return placesOf(features) < GroupSize && !slices.ContainsFunc(features, staysOut) && !hasBurden(slices.Concat(group.Features, features))
 }
 
 // takeIn adds an understudy for each of an older group's features, or reports false. Those that don't fit get a new group.
 func (d draft) takeIn(group *Group, features []*Feature) bool {
 	var overflow *Group
-	if !d.hasRoom(group, features...) {
-		if !slices.ContainsFunc(features, func(f *Feature) bool { return d.hasRoom(group, f) }) || d.freeSlots() == 0 {
+	if !group.hasRoom(features...) {
+		if !slices.ContainsFunc(features, func(f *Feature) bool { return group.hasRoom(f) }) || d.freeSlots() == 0 {
 			return false
 		}
-		overflow = d.addGroup()
+		overflow = d.addGroup(group.PlaceBy)
 	}
 	for _, f := range features {
-		if d.hasRoom(group, f) {
+		if group.hasRoom(f) {
 			d.addUnderstudy(group, f)
 		} else {
 			d.addUnderstudy(overflow, f)
@@ -156,7 +162,7 @@ func (f *Group) Backfills(e *event.Event) bool {
 func (d draft) endRegrouping(now int64) (replaced bool) {
 	stays := map[*Group]bool{}
 	for _, understudy := range d.Dropped {
-		if f := d.standsBehind(understudy); f != nil && !d.hasAllOf(understudy, f, now) {
+		if f := d.standsBehind(understudy); f != nil && !d.hasAllOf(understudy.WholeFrom, f, now) {
 			stays[f.Group] = true
 			understudy.standDown()
 		}
@@ -174,11 +180,11 @@ func (d draft) endRegrouping(now int64) (replaced bool) {
 	return replaced
 }
 
-// hasAllOf reports whether an understudy has every event that its feature can still show. Releases before 0.3 kept no record of
-// an accepted risk, so any of their events may have lost its home, and with it its part in a backfill.
-func (s *Set) hasAllOf(understudy, f *Feature, now int64) bool {
+// hasAllOf reports whether an understudy that is whole from a time has every event that its feature can still show. Releases before 0.3
+// kept no record of an accepted risk, so any of their events may have lost its home, and with it its part in a backfill.
+func (s *Set) hasAllOf(wholeFrom int64, f *Feature, now int64) bool {
 	shownFrom := max(f.WholeFrom, f.WindowStart(now-earliestRead))
-	return understudy.WholeFrom <= shownFrom && (s.Respelled == 0 || s.Respelled <= shownFrom-f.IDMemory)
+	return wholeFrom <= shownFrom && (s.Respelled == 0 || s.Respelled <= shownFrom-f.IDMemory)
 }
 
 // abandonRegrouping follows an accepted risk, after which neither an understudy nor a replaced group can be trusted.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -42,6 +43,8 @@ type Rollout struct {
 	Uncovered []Uncovered `json:"uncovered"`
 	// Backfilling has the features that wait for the backfill.
 	Backfilling []string `json:"backfilling"`
+	// Regrouping has those that the backfill moves to new groups. They keep their answers meanwhile.
+	Regrouping []string `json:"regrouping,omitempty"`
 }
 
 // An Uncovered is a feature that is flagged until its window lies within its history.
@@ -57,6 +60,7 @@ type Uncovered struct {
 
 // DescribeRollout reads a Rollout from a map.
 func DescribeRollout(m *cluster.Map, now time.Time) Rollout {
+	m = cmp.Or(control.Regroup(m, now.UnixMilli()), m) // which the cluster is about to announce
 	r := Rollout{Version: m.Features.Version, UnderWay: m.Upcoming != nil || m.Features.Backfilling, Percent: 100}
 	r.Uncovered, r.Backfilling = FindUncovered(m, now), []string{}
 	filling := m.Features
@@ -70,6 +74,11 @@ func DescribeRollout(m *cluster.Map, now time.Time) Rollout {
 	for _, f := range filling.Features {
 		if f.AwaitsBackfill() || f.AwaitsRefill(now.UnixMilli()) {
 			r.Backfilling = append(r.Backfilling, f.Name)
+		}
+	}
+	for _, f := range filling.Dropped {
+		if f.Understudy && f.Group.Automatic {
+			r.Regrouping = append(r.Regrouping, f.Name)
 		}
 	}
 	if len(r.Backfilling) == 0 && (m.Features.Resharding() || m.LatestFeatures().Resharding()) {

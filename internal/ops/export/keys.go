@@ -18,8 +18,8 @@ func (x *exporter) selectKeys(ctx context.Context, o Options) (map[cluster.Shard
 		return nil, nil
 	}
 	type key struct {
-		fields event.FieldMask
-		route  event.Hash
+		fields        event.FieldMask
+		digest, route event.Hash
 	}
 	chunks, listed := map[cluster.ShardID]*transfer.Chunk{}, map[key]bool{}
 	list := inTurn(x, func(e *event.Event) error {
@@ -27,7 +27,7 @@ func (x *exporter) selectKeys(ctx context.Context, o Options) (map[cluster.Shard
 			if !group.HasKey(e) {
 				continue
 			}
-			k := key{group.ByMask, group.Route(e)}
+			k := key{group.ByMask, group.KeyDigest(e), group.Route(e)}
 			if listed[k] {
 				continue
 			}

@@ -67,8 +67,8 @@ type tally struct {
 }
 
 type keyOfKind struct {
-	by    event.FieldMask
-	route event.Hash
+	by     event.FieldMask
+	digest event.Hash
 }
 
 // BusyKeys answers a query.
@@ -118,7 +118,7 @@ func (t *tally) note(row *event.Row, live bool) {
 }
 
 func (t *tally) noteKey(group *feature.Group, e *event.Event) {
-	key := keyOfKind{group.ByMask, group.Route(e)}
+	key := keyOfKind{group.ByMask, group.KeyDigest(e)}
 	t.seen[key]++
 	switch seen := t.seen[key]; {
 	case seen == 2:

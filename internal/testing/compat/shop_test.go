@@ -47,10 +47,15 @@ type shop struct {
 	entrances []*devcluster.Node
 	// emailStatus is that of its features by email, which are stale for a window after the first two releases.
 	emailStatus string
+	featureFile string
+	// alsoCounting names any features beyond shopFeatures that count a card's payments. Their keys may have the email too.
+	alsoCounting []string
 }
 
 func openShop(t *testing.T, options devcluster.Options, foundsItself bool) shop {
-	options.Dir, options.Features = t.TempDir(), writeFile(t, filepath.Join(t.TempDir(), "features.yaml"), []byte(shopFeatures))
+	if options.Dir = t.TempDir(); options.Features == "" {
+		options.Features = writeFile(t, filepath.Join(t.TempDir(), "features.yaml"), []byte(shopFeatures))
+	}
 	options.CloseAfter, options.RecomputeEvery = time.Second, 2*time.Second
 	writeFile(t, filepath.Join(options.Dir, "credentials", security.SecretFile), []byte(secret))
 	if foundsItself {
@@ -58,7 +63,7 @@ func openShop(t *testing.T, options devcluster.Options, foundsItself bool) shop 
 		must.Succeed(t, os.Remove(filepath.Join(options.Dir, "unfounded")))
 	}
 	c := devtest.Start(t, options)
-	return shop{c, t, new([cards + 1]atomic.Int64), slices.Clone(c.Nodes), "ok"}
+	return shop{Cluster: c, t: t, paid: new([cards + 1]atomic.Int64), entrances: slices.Clone(c.Nodes), emailStatus: "ok", featureFile: options.Features}
 }
 
 // addProxy must come before the load. A proxy is a Go client of its release.
@@ -131,10 +136,19 @@ func valuesAfter(payments int64) map[string]int64 {
 	return map[string]int64{"auths_1h": payments, "auths_30d": payments, "spend": payments * (payments + 1) / 2, "ips": min(payments, 250)}
 }
 
+// dueAfter is valuesAfter with the features that are alsoCounting.
+func (s shop) dueAfter(payments int64) map[string]int64 {
+	values := valuesAfter(payments)
+	for _, name := range s.alsoCounting {
+		values[name] = payments
+	}
+	return values
+}
+
 // pay sends a card's next payment, which is the same one until it has succeeded.
 func (s shop) pay(n *devcluster.Node, card int) bool {
 	next := s.paid[card].Load() + 1
-	return s.ask(n, "/v1/events", shopPayment(card, next), valuesAfter(next)) && s.paid[card].CompareAndSwap(next-1, next)
+	return s.ask(n, "/v1/events", shopPayment(card, next), s.dueAfter(next)) && s.paid[card].CompareAndSwap(next-1, next)
 }
 
 func shopPayment(card int, number int64) string {
@@ -226,7 +240,7 @@ func (s shop) checkCounts() {
 		all := int64(1)
 		for card := range s.paid {
 			paid := s.paid[card].Load()
-			expect("/v1/counts", fmt.Sprintf(`{"fields": {"card": "card-%d"}}`, card), valuesAfter(paid))
+			expect("/v1/counts", fmt.Sprintf(`{"fields": {"card": "card-%d", "email": "ada@example.com"}}`, card), s.dueAfter(paid))
 			expect("/v1/events", shopPayment(card, 1), nil)
 			all += paid
 		}
@@ -238,8 +252,8 @@ func (s shop) checkCounts() {
 // checkRestored loads a new cluster of this release.
 func (s shop) checkRestored(args ...string) {
 	s.t.Run(args[0]+" "+filepath.Base(args[1]), func(t *testing.T) {
-		restored := openShop(t, devcluster.Options{Nodes: 1}, false)
-		restored.paid, restored.emailStatus = s.paid, s.emailStatus
+		restored := openShop(t, devcluster.Options{Nodes: 1, Features: s.featureFile}, false)
+		restored.paid, restored.emailStatus, restored.alsoCounting = s.paid, s.emailStatus, s.alsoCounting
 		restored.command(devtest.Binary(t), args...)
 		restored.command(devtest.Binary(t), "accept-loss", "--yes") // of what the source may have taken since
 		restored.checkCounts()

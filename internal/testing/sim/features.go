@@ -41,7 +41,7 @@ func (op *operator) edited(edit func(*feature.Feature)) *feature.Set {
 func unlinked(features []*feature.Feature) (copies []*feature.Feature) {
 	for _, f := range features {
 		copies = append(copies, &feature.Feature{
-			Name: f.Name, Events: f.Events, By: f.By, Window: f.Window, Bucket: f.Bucket, Calendar: f.Calendar,
+			Name: f.Name, Events: f.Events, By: f.By, PlaceBy: f.PlaceBy, Window: f.Window, Bucket: f.Bucket, Calendar: f.Calendar,
 			Where: slices.Clone(f.Where), Kind: f.Kind, Of: f.Of, ExcludeCurrent: f.ExcludeCurrent, ResetOn: f.ResetOn,
 		})
 	}
@@ -81,7 +81,7 @@ func (op *operator) awaitRollout() bool {
 		c.coordinator.SetMap(op.newestMap())
 		c.mapChanged(op.newestMap())
 	}
-	if op.Features || op.Reshards || op.Demotions {
+	if op.Features || op.Regroups || op.Reshards || op.Demotions {
 		op.reader.coordinator.SetMap(op.newestMap()) // it ignores maps, so its last reads would never be upgraded
 	}
 	return !op.Reshards || op.awaitHealth("after the resharding")
@@ -110,6 +110,6 @@ func (l *ledger) flaggedByChange(r *request, index int, v answer.Value) bool {
 		return f.AwaitsBackfill()
 	}
 	latest := l.newestMap().LatestFeatures().Features[index]
-	onlyMoved := !l.Features && latest.Rule() == f.Rule() // with several changes it may have been changed and changed back
+	onlyMoved := !l.Features && (l.Regroups || latest.Rule() == f.Rule()) // with several changes it may have been changed and changed back
 	return v.Reason == answer.CatchingUp && v.Age == 0 && latest.Group.Since != f.Group.Since && !onlyMoved
 }

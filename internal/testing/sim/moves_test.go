@@ -26,7 +26,12 @@ func calmWorldOf(t *testing.T, options Options) *world {
 
 func startCalmWorld(t *testing.T, options Options) *world {
 	t.Helper()
-	w := newWorld(told(options), features(feature.Hour, feature.DefaultIDMemory))
+	return calm(t, newWorld(told(options), features(feature.Hour, feature.DefaultIDMemory)))
+}
+
+// calm starts a new world in which no answer may be flagged, and has the end of the test heal and audit it.
+func calm(t *testing.T, w *world) *world {
+	t.Helper()
 	w.gentle = true
 	for i := range w.callers {
 		w.callers[i] = newCaller(w)

@@ -174,7 +174,7 @@ func newCaller(w *world) *caller {
 
 func placeCaller(w *world) *caller {
 	c := &caller{w: w, layout: w.layout, host: w.NewHost(), connections: make([]*connection, len(w.machines))}
-	c.forgetful = (w.Features || w.Reshards) && w.chance(0.4)
+	c.forgetful = (w.Features || w.Regroups || w.Reshards) && w.chance(0.4)
 	if !w.gentle {
 		c.beside = cluster.NodeID(w.rng.IntN(len(w.machines) + 1))
 	}

@@ -1,10 +1,14 @@
 package sim
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/testing/needs"
 )
 
 // The world is gentle, so no value of a feature that was there before may be flagged, also for callers that never hear of maps.
@@ -25,4 +29,68 @@ func TestFeaturesKeepTheirAnswersWhileTheyMoveToANewGroup(t *testing.T) {
 			t.Errorf("with seed %d, the features are %s", seed, w.newestMap().Encode())
 		}
 	}
+}
+
+// burdenedWorld is gentle too. It has had traffic under release 0.5's groups, and has more for a while.
+func burdenedWorld(t *testing.T, seed uint64) *world {
+	needs.FullRun(t)
+	w := newWorld(told(Options{Seed: seed, Seats: 3, Shards: 3, Regroups: true, Active: version.Second}), burdened())
+	calm(t, w)
+	w.traffic.sendTraffic(w.Now() + 16*time.Second)
+	w.Run(2 * time.Second)
+	return w
+}
+
+func placedByOneField(f *feature.Feature) { f.PlaceBy = f.By[0] }
+
+func TestGroupsAreSplitAfterTheUpgradeAndThenPlacedAnewWithNoFlag(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		w := burdenedWorld(t, seed)
+		expect := func(when string, groups int, placeBy string) {
+			w.mustAwait("the end of a regrouping", w.resharded)
+			if defs := w.newestMap().Features; len(defs.Groups) != groups || len(defs.Dropped) > 0 || defs.Features[spend].Group.PlaceBy != placeBy {
+				t.Errorf("with seed %d, %s, the map is %s", seed, when, w.newestMap().Encode())
+			}
+		}
+		w.operator.applyFeatures(w.operator.edited(placedByOneField))
+		w.Run(2 * time.Second)
+		expect("before the upgrade", keyFields, "")
+
+		w.operator.changeMap(finishUpgrade)
+		w.mustAwait("a backfill", func() bool { return w.newestMap().Features.Backfilling })
+		restart := kill(pick(w, w.machines...))
+		expect("after the upgrade", 2*keyFields, "")
+		restart()
+		w.awaitHealth("after a kill")
+
+		w.operator.applyFeatures(w.operator.edited(placedByOneField))
+		w.Run(time.Second)
+		expect("with place_by", 2*keyFields, "card")
+		w.Run(10 * time.Second)
+	}
+}
+
+// Release 0.5 passes over place_by in the maps that it is sent. Here no welcome has told it to relay, as if that came late.
+func TestACallerOfTheLastReleaseGetsNoWrongValueOfAPlacedKey(t *testing.T) {
+	t.Parallel()
+	w := burdenedWorld(t, 1)
+	old := newCaller(w)
+	old.openSession = func(m *machine, send func([]byte)) session {
+		return m.node.NewSession(func(message []byte) {
+			send(bytes.ReplaceAll(message, []byte(`"place_by"`), []byte(`"not_known"`)))
+		}).OfLastRelease()
+	}
+	clear(old.connections)
+	w.operator.changeMap(finishUpgrade)
+	w.mustAwait("the split", func() bool { return w.upgraded() && w.resharded() })
+	w.traffic.mustRecord(t, old)
+
+	w.gentle, w.callers[0] = false, old
+	w.operator.applyFeatures(w.operator.edited(placedByOneField))
+	w.Run(14 * time.Second)
+	if r := w.traffic.record(old); r.Outcome == answer.Stored {
+		t.Error("its event was stored")
+	}
+	w.callers[0] = newCaller(w)
 }

@@ -27,11 +27,11 @@ func (op *operator) reshard(until time.Duration) {
 	op.After(op.upTo(2*time.Second), func() { op.reshard(until) })
 }
 
-// resharded reports that the cluster has the shards that it keeps, and that no change of the definitions is under way.
+// resharded reports that the cluster has the shards that it keeps, and that no change of the definitions is under way or due.
 func (w *world) resharded() bool {
 	m := w.newestMap()
 	drained := func(n cluster.Node) bool { return n.Leaving != cluster.Staying }
 	cannotAdd := len(slices.DeleteFunc(slices.Clone(m.Nodes), drained)) < w.Seats
 	fits := len(m.Shards) == control.MostShards(m) || len(m.Shards) < control.MostShards(m) && cannotAdd
-	return fits && len(m.Founding) == 0 && m.Upcoming == nil && !m.Features.Backfilling
+	return fits && len(m.Founding) == 0 && m.Upcoming == nil && !m.Features.Backfilling && control.Regroup(m, w.Wall()) == nil
 }

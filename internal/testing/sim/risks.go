@@ -93,6 +93,9 @@ func (sab *saboteur) work() {
 	for range sab.rng.IntN(3) {
 		sab.After(sab.upTo(span), func() { sab.operator.eraseCards(pick(sab, sab.ledger.groups...)) })
 	}
+	if sab.Regroups {
+		sab.operator.changePlacements(sab.Now() + span)
+	}
 	if sab.Reshards {
 		sab.After(sab.upTo(span), func() { sab.operator.fixShards(1 + sab.rng.IntN(mostShards)) })
 	}

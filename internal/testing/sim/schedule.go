@@ -13,13 +13,17 @@ type saboteur struct{ *world }
 // runFaults sends traffic while faults come and go.
 func (sab *saboteur) runFaults() {
 	end := sab.Now() + faultsFor
-	if sab.Leaps || sab.Reshards {
+	if sab.Leaps || sab.Reshards || sab.Regroups {
 		end += faultsFor * 3 / 2 // logs are trimmed only every ten seconds, and keys take as long to move
 	}
 	sab.traffic.sendTraffic(end)
 	sab.traffic.sendKeyless(end)
 	if sab.Features {
 		sab.operator.changeFeatures(end)
+	}
+	if sab.Regroups {
+		sab.operator.changePlacements(end)
+		sab.After(sab.upTo(faultsFor), sab.operator.eraseLater)
 	}
 	if sab.Demotions {
 		sab.operator.takeTurns(end)

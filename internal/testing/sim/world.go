@@ -27,6 +27,8 @@ type Options struct {
 	Moves bool
 	// Features changes the features during the faults.
 	Features bool
+	// Regroups begins with groups that the cluster must split, and has changes of place_by and an erasure during the faults.
+	Regroups bool
 	// Rules adds a feature of each rarer kind, filter and option.
 	Rules bool
 	// Outranked dates some events before every window, and gives another amount to copies that are later than an acknowledged one.
@@ -118,6 +120,9 @@ const foundedVersion = 2
 // Run runs one seed.
 func Run(options Options) (report Report) {
 	defs := features(feature.Hour, feature.DefaultIDMemory)
+	if options.Regroups {
+		defs = burdened()
+	}
 	if options.Rules {
 		defs = withRules(defs)
 	}

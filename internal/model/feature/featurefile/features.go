@@ -3,6 +3,7 @@ package featurefile
 import (
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -13,7 +14,7 @@ import (
 
 const maxFeatures = feature.MaxGroups * feature.GroupSize
 
-var featureKeys = append([]string{"name", "events", "by", "window", "bucket", "timezone", "where", "reply_to", "exclude_current", "reset_on"}, kindKeys()[feature.Count+1:]...)
+var featureKeys = append([]string{"name", "events", "by", "place_by", "window", "bucket", "timezone", "where", "reply_to", "exclude_current", "reset_on"}, kindKeys()[feature.Count+1:]...)
 
 // kindKeys returns each kind's key, by its number.
 func kindKeys() (keys []string) {
@@ -84,6 +85,9 @@ func readFeature(node *yaml.Node, fields declared) (f feature.Feature, err error
 	if f.By, err = readList(m.get("by"), "by", maxKeyFields, fields.useAsKey); err != nil {
 		return f, err
 	}
+	if f.PlaceBy, err = readPlaceBy(m.get("place_by"), f.By); err != nil {
+		return f, err
+	}
 	if period := feature.Period(m.get("window").Value); period.Valid() {
 		err = readCalendar(&f, m, period)
 	} else {
@@ -103,6 +107,23 @@ func readFeature(node *yaml.Node, fields declared) (f feature.Feature, err error
 	}
 	f.ResetOn, err = readReset(m.get("reset_on"), f.Kind, fields)
 	return f, err
+}
+
+// readPlaceBy returns "" for a key that is placed by all its fields.
+func readPlaceBy(node *yaml.Node, by []string) (string, error) {
+	if node == nil {
+		return "", nil
+	} else if node.Kind == yaml.SequenceNode && len(node.Content) == 1 { // written like by
+		node = node.Content[0]
+	}
+	name, err := readText(node, "place_by")
+	switch {
+	case err != nil || !slices.Contains(by, name):
+		return "", mistake(node, "place_by must be one of the fields in by: %s", strings.Join(by, " or "))
+	case len(by) == 1:
+		return "", nil
+	}
+	return name, nil
 }
 
 func readReset(node *yaml.Node, kind feature.Kind, fields declared) (*feature.Reset, error) {

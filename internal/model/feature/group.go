@@ -21,6 +21,10 @@ type Group struct {
 	Since uint32 `json:"since"` // the definitions version that made it; older rows don't count on it
 	// Replaced says that only calls under earlier definitions still read it (regroup.go).
 	Replaced bool `json:"replaced,omitempty"`
+	// PlaceBy is the one field of the key that chooses its shard. If it is empty, all of them do.
+	PlaceBy string `json:"place_by,omitempty"`
+	// Automatic says that no operator asked for it: it was made to replace one of the Misfits.
+	Automatic bool `json:"automatic,omitempty"`
 
 	Features []*Feature      `json:"-"`
 	By       []uint8         `json:"-"` // field numbers
@@ -31,7 +35,8 @@ type Group struct {
 	IDMemory int64           `json:"-"` // the greatest of its features'
 
 	replies uint64 // a bit for each event type that some feature replies to
-	// What follows is worked out in advance, for Key and Fact.
+	// What follows is worked out in advance, for Route, Key and Fact.
+	placing uint8 // the number of PlaceBy
 	seed    event.Hash
 	taking  [MaxTypes]uint8    // by event type, the features that list it
 	readers [MaxOperands]uint8 // likewise by operand
@@ -43,6 +48,8 @@ type test struct {
 	*Filter
 	features uint8
 }
+
+func (f *Group) hasRoom(more ...*Feature) bool { return fitInOneGroup(slices.Concat(f.Features, more)) }
 
 // join adds a feature whose names are resolved.
 func (f *Group) join(feature *Feature) {
@@ -98,13 +105,22 @@ func (f *Group) HasKey(e *event.Event) bool { return e.Present()&f.ByMask == f.B
 // Applies reports whether any of the group's features is in the reply to e. Its row then names the group, even if it counts nothing there.
 func (f *Group) Applies(e *event.Event) bool { return f.replies>>e.Type&1 != 0 && f.HasKey(e) }
 
-// Route returns the hash that places e's key on a shard. Groups with the same fields share it.
+// Route returns the hash that places e's key on a shard. With PlaceBy it is that of a key of only that field,
+// so the two are on one shard, and share a row.
 func (f *Group) Route(e *event.Event) event.Hash {
-	route := e.Digest(f.By[0])
-	for _, field := range f.By[1:] {
-		route = route.Combine(e.Digest(field))
+	if f.PlaceBy != "" {
+		return e.Digest(f.placing)
 	}
-	return route
+	return f.KeyDigest(e)
+}
+
+// KeyDigest returns the hash of all the fields of e's key. Groups with the same fields share it.
+func (f *Group) KeyDigest(e *event.Event) event.Hash {
+	digest := e.Digest(f.By[0])
+	for _, field := range f.By[1:] {
+		digest = digest.Combine(e.Digest(field))
+	}
+	return digest
 }
 
 // Key returns the hash under which e's key is stored. It is uniform within a shard, and differs between groups.
@@ -112,7 +128,7 @@ func (f *Group) Key(e *event.Event) event.Hash { return f.KeyAfter(e, e.LastEras
 
 // KeyAfter is Key as it was while one erasure of the key, or with zero none, was the last.
 func (f *Group) KeyAfter(e *event.Event, erasedAt int64) event.Hash {
-	return f.seed.Plus(f.Route(e)).Combine(event.Hash{Hi: uint64(erasedAt)})
+	return f.seed.Plus(f.KeyDigest(e)).Combine(event.Hash{Hi: uint64(erasedAt)})
 }
 
 // KeyText spells each field of e's key: a label as it is, and an identifier's hash in hexadecimal.

@@ -1,0 +1,104 @@
+package feature
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Misfits are the groups that arrange wouldn't make of their features today. Either a feature has been given another PlaceBy,
+// or a short window burdens a long one's record, as release 0.5 allowed. An idle cluster replaces them by itself, through
+// understudies (regroup.go), so no value is flagged.
+//
+// A backfill can take hours. So a misfit waits until its understudies are sure to be whole, and gives way to an operator's change.
+type Misfits struct {
+	defs *Set
+	now  int64
+}
+
+// MisfitsOf returns those of some definitions.
+func MisfitsOf(defs *Set, now int64) Misfits { return Misfits{defs, now} }
+
+// Replacing returns the definitions that follow, and begin to replace the misfits that are ready. It returns nil if none is.
+func (m Misfits) Replacing() *Set {
+	if m.defs.Backfilling || m.defs.Refilling || len(m.defs.Restoring) > 0 {
+		return nil
+	}
+	var next *Set
+	free := m.defs.draft().freeSlots()
+	for _, misfit := range m.defs.Groups {
+		heirs := m.heirsOf(misfit, free)
+		if heirs == nil || m.obstacle(misfit) != "" {
+			continue
+		}
+		if free -= len(heirs); next == nil {
+			next = m.defs.Fencing()
+		}
+		for _, features := range heirs {
+			group := next.draft().addGroup(features[0].PlaceBy)
+			group.Automatic = true
+			for _, f := range features {
+				next.draft().addUnderstudy(group, next.Feature(f.Name))
+			}
+		}
+	}
+	if next == nil {
+		return nil
+	}
+	return next.clone()
+}
+
+// heirsOf returns the groups that should take a group's place, or nil if it is no misfit, or too few slots are free for better ones.
+func (m Misfits) heirsOf(group *Group, freeSlots int) arrangement {
+	misplaced := group.misplaced() != nil
+	if !misplaced && !hasBurden(group.Features) {
+		return nil
+	}
+	heirs := arrange(group.shown(), freeSlots)
+	if len(heirs) > freeSlots || !misplaced && (len(heirs) > freeSlots-spareSlots || slices.ContainsFunc(heirs, hasBurden)) {
+		return nil
+	}
+	return heirs
+}
+
+// obstacle says why a group's features can't move to new groups now, or returns "".
+func (m Misfits) obstacle(group *Group) string {
+	if m.defs.predatesRisk(group) {
+		return "it is older than an accepted risk, so the log may lack events that it counts. To move it, add it again under another name"
+	}
+	history := m.defs.History()
+	logFrom, gapsEnd := history.knownLogFrom(), history.gapsEnd(m.now)
+	for _, f := range group.shown() {
+		if !m.defs.hasAllOf(max(logFrom, gapsEnd(f)), f, m.now) {
+			return "the log doesn't cover the window of " + f.Name + " yet. It will move by itself once it does"
+		}
+	}
+	return ""
+}
+
+// caveats names the features that don't get their PlaceBy at once.
+func (m Misfits) caveats() (caveats []string) {
+	for _, group := range m.defs.Groups {
+		f := group.misplaced()
+		if f == nil {
+			continue
+		}
+		why := m.obstacle(group)
+		if why == "" && m.heirsOf(group, m.defs.draft().freeSlots()) == nil {
+			why = fmt.Sprintf("the cluster has no room for more groups, of at most %d", MaxGroups)
+		}
+		if why != "" {
+			caveats = append(caveats, fmt.Sprintf("%s stays on its present shards, since %s.", f.Name, why))
+		}
+	}
+	return caveats
+}
+
+// misplaced returns a shown feature whose PlaceBy isn't the group's, or nil.
+func (f *Group) misplaced() *Feature {
+	for _, each := range f.Features {
+		if !each.Hidden && each.PlaceBy != f.PlaceBy {
+			return each
+		}
+	}
+	return nil
+}
