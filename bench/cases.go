@@ -29,7 +29,7 @@ type benchCase struct {
 // loadWords are the words of a case that are just flags of velocity load.
 var loadWords = map[string]string{
 	"go": "--via=go", "http": "--via=http", "grpc": "--via=grpc", "grpc-stream": "--via=grpc-stream",
-	"batch": "--batch=100", "strict": "--strict",
+	"batch": "--batch=100", "strict": "--strict", "4ms": "--timeout=4ms", "10ms": "--timeout=10ms",
 	"ordinary": "--ordinary --blocking --lanes=2", "4-threads": "--ordinary --lanes=4", "7-threads": "--ordinary --lanes=7",
 }
 

@@ -4,12 +4,16 @@ import (
 	"cmp"
 	"context"
 	"debug/buildinfo"
+	"errors"
 	"fmt"
 	"runtime/debug"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/velocity/bench/internal/loopback"
 	"example.com/velocity/bench/internal/results"
@@ -43,6 +47,29 @@ var (
 		func(_ saboteur, ctx context.Context, _ int) error { return loopback.Mend(ctx) },
 	}
 )
+
+// stuttering stops a node for 30 ms in every 100, as a CPU limit does.
+func stuttering() outage {
+	const period, stall = 100 * time.Millisecond, 30 * time.Millisecond
+	var ended atomic.Bool
+	var stutterer errgroup.Group
+	begin := func(s saboteur, _ context.Context, id int) error {
+		stutterer.Go(func() (err error) {
+			for node := s.node(id); err == nil && !ended.Load(); time.Sleep(period - stall) {
+				err = node.Signal(syscall.SIGSTOP)
+				time.Sleep(stall)
+				err = errors.Join(err, node.Signal(syscall.SIGCONT))
+			}
+			return err
+		})
+		return nil
+	}
+	end := func(saboteur, context.Context, int) error {
+		ended.Store(true)
+		return stutterer.Wait()
+	}
+	return outage{"stutters", "runs steadily", begin, end}
+}
 
 func signalWith(signal syscall.Signal) func(saboteur, context.Context, int) error {
 	return func(s saboteur, ctx context.Context, id int) error { return s.signal(id, signal)(ctx) }
@@ -78,6 +105,7 @@ type spell struct {
 var schedules = map[string]func(seconds int) []spell{
 	"kill":      func(seconds int) []spell { return []spell{{killing, victim, seconds / 3, seconds}} },
 	"pause":     func(seconds int) []spell { return briefly(pausing, seconds) },
+	"stutter":   func(seconds int) []spell { return []spell{{stuttering(), victim, seconds / 3, seconds}} },
 	"cut":       func(seconds int) []spell { return briefly(cutting, seconds) },
 	"slow-disk": func(seconds int) []spell { return briefly(slowing, seconds) },
 	"away":      func(seconds int) []spell { return []spell{{killing, victim, 1, 1 + seconds/2}} },
