@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -29,16 +30,32 @@ type crowd struct {
 	t       *testing.T
 	random  *rand.Rand
 	callers []*Relay
+	rate    float64
+	timeout time.Duration
+	spread  time.Duration    // of the time that storing takes
 	freeAt  [4]time.Duration // of each node's fronts
 	syncsAt time.Duration    // before which no node stores anything
+	loss    float64          // of the packets to and from the first node
+	resends map[stream]time.Duration
 
-	sends int
-	took  []time.Duration
+	sends, failed int
+	took          []time.Duration
 }
 
-func newCrowd(t *testing.T) *crowd {
-	c := &crowd{rig: newRig(t, 3), t: t, random: rand.New(rand.NewPCG(1, 2))}
-	for range crowdCallers {
+// A stream is one direction of a caller's link to the first node.
+type stream struct {
+	caller *Relay
+	toNode bool
+}
+
+func newCrowd(t *testing.T) *crowd { return newCrowdOf(t, crowdCallers) }
+
+func newCrowdOf(t *testing.T, callers int) *crowd {
+	c := &crowd{
+		rig: newRig(t, 3), t: t, random: rand.New(rand.NewPCG(1, 2)),
+		rate: crowdRate, timeout: time.Second, spread: storingSpread, resends: map[stream]time.Duration{},
+	}
+	for range callers {
 		c.callers = append(c.callers, c.newCaller(c.host))
 	}
 	c.Run(time.Millisecond)
@@ -73,12 +90,41 @@ func (c *crowd) serve(caller *Relay, node cluster.NodeID, request []byte) {
 	values.Reset(len(c.layout.Features.Features))
 	reply := values.Append((&wire.Answer{Number: call.Number, Whole: true, Outcome: answer.Stored}).Append(nil))
 	c.sends++
-	c.work(node, readCost, func() {
-		storing := leastStoring + time.Duration(c.random.Int64N(int64(storingSpread)))
-		c.After(max(c.syncsAt-c.host.Now(), 0)+storing, func() {
-			c.work(node, writeCost, func() { must.Succeed(c.t, caller.Receive(node, reply)) })
-		})
-	})
+	receive := func() { must.Succeed(c.t, caller.Receive(node, reply)) }
+	write := func() { c.carry(node, stream{caller, false}, receive) }
+	store := func() {
+		storing := leastStoring + time.Duration(c.random.Int64N(int64(c.spread)))
+		c.After(max(c.syncsAt-c.host.Now(), 0)+storing, func() { c.work(node, writeCost, write) })
+	}
+	c.carry(node, stream{caller, true}, func() { c.work(node, readCost, store) })
+}
+
+// carry delivers a packet. One that is lost holds up its stream until TCP sends it again.
+func (c *crowd) carry(node cluster.NodeID, s stream, deliver func()) {
+	const retransmitAfter = 200 * time.Millisecond
+	if node != 1 || c.loss == 0 {
+		deliver()
+		return
+	}
+	now := c.host.Now()
+	if c.random.Float64() < c.loss {
+		c.resends[s] = max(c.resends[s], now+retransmitAfter)
+	}
+	c.After(max(c.resends[s]-now, 0), deliver)
+}
+
+func (c *crowd) kill() {
+	for _, caller := range c.callers {
+		caller.LinkDown(1)
+	}
+}
+
+func (c *crowd) pause() { c.freeAt[1] = c.host.Now() + time.Hour }
+
+// stutter stops the first node for a part of every 100 ms from now on.
+func (c *crowd) stutter(stall time.Duration) {
+	c.freeAt[1] = max(c.freeAt[1], c.host.Now()+stall)
+	c.After(100*time.Millisecond, func() { c.stutter(stall) })
 }
 
 func (c *crowd) work(node cluster.NodeID, cost time.Duration, then func()) {
@@ -86,14 +132,19 @@ func (c *crowd) work(node cluster.NodeID, cost time.Duration, then func()) {
 	c.After(c.freeAt[node]-c.host.Now(), then)
 }
 
-// call sends at the peak rate for a time, and returns the calls' times in order.
+// call sends at the crowd's rate for a time, and returns the calls' times in order.
 func (c *crowd) call(length time.Duration) []time.Duration {
-	c.sends, c.took = 0, nil
+	c.sends, c.failed, c.took = 0, 0, nil
 	like := c.prepare(true)
-	for ends := c.host.Now() + length; c.host.Now() < ends; c.Run(time.Duration(c.random.ExpFloat64() * float64(time.Second) / crowdRate)) {
-		call := &coordinator.Call{Map: like.Map, Event: like.Event, Write: true, Timeout: time.Second}
+	for ends := c.host.Now() + length; c.host.Now() < ends; c.Run(time.Duration(c.random.ExpFloat64() * float64(time.Second) / c.rate)) {
+		call := &coordinator.Call{Map: like.Map, Event: like.Event, Write: true, Timeout: c.timeout}
 		began := call.Begin(c.host)
-		call.Done = func() { c.took = append(c.took, c.host.Now()-began) }
+		call.Done = func() {
+			c.took = append(c.took, c.host.Now()-began)
+			if call.Unanswered() {
+				c.failed++
+			}
+		}
 		c.callers[c.random.IntN(len(c.callers))].Start(call)
 	}
 	slices.Sort(c.took)
@@ -121,12 +172,8 @@ func TestACrowdsHedgesHideOneNodesStallAndDoNotProlongTheWholeClusters(t *testin
 
 func TestACrowdsHedgesDoNotProlongAStallWhileANodeIsAway(t *testing.T) {
 	for name, lose := range map[string]func(*crowd){
-		"killed": func(c *crowd) {
-			for _, caller := range c.callers {
-				caller.LinkDown(1)
-			}
-		},
-		"paused": func(c *crowd) { c.freeAt[1] = c.host.Now() + time.Hour },
+		"killed": (*crowd).kill,
+		"paused": (*crowd).pause,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -137,6 +184,47 @@ func TestACrowdsHedgesDoNotProlongAStallWhileANodeIsAway(t *testing.T) {
 			c.syncsAt = c.host.Now() + 3*time.Millisecond
 			if stall := slices.Max(c.call(150 * time.Millisecond)); max(failover, stall) > 10*time.Millisecond {
 				t.Errorf("a call took %v when the node went, and one %v after the stall", failover, stall)
+			}
+		})
+	}
+}
+
+// The nodes are slow enough here that a wait of twice the usual would outlast the timeout.
+func TestACrowdsCallsAreAnsweredInTimeThroughAGreyFailure(t *testing.T) {
+	for name, fail := range map[string]func(*crowd){
+		"stuttering":      func(c *crowd) { c.stutter(30 * time.Millisecond) },
+		"throttled":       func(c *crowd) { c.stutter(80 * time.Millisecond) },
+		"losing 5 in 100": func(c *crowd) { c.loss = 0.05 },
+	} {
+		for _, callers := range []int{crowdCallers, 6} { // the few are as busy as proxies
+			t.Run(fmt.Sprint(name, " with ", callers), func(t *testing.T) {
+				t.Parallel()
+				c := newCrowdOf(t, callers)
+				c.rate, c.timeout, c.spread = 50_000, 10*time.Millisecond, 2500*time.Microsecond
+				c.call(500 * time.Millisecond)
+				fail(c)
+				if calls := len(c.call(time.Second)); c.failed > calls/1000 {
+					t.Errorf("%d of %d calls failed", c.failed, calls)
+				}
+			})
+		}
+	}
+}
+
+func TestAtThePeakFewCallsNoticeANodeThatStopsOrStutters(t *testing.T) {
+	for name, fail := range map[string]func(*crowd){
+		"killed":     (*crowd).kill,
+		"paused":     (*crowd).pause,
+		"stuttering": func(c *crowd) { c.stutter(30 * time.Millisecond) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCrowd(t)
+			c.call(150 * time.Millisecond)
+			fail(c)
+			took := c.call(time.Second)
+			if p99 := took[len(took)*99/100]; p99 > 2*time.Millisecond {
+				t.Errorf("the first second's p99 is %v", p99)
 			}
 		})
 	}

@@ -1,52 +1,28 @@
 package relay
 
-import "time"
+import (
+	"math/bits"
+	"slices"
+	"time"
+)
 
-// A tail tells how long an answer may take before it is late.
-type tail struct {
-	mean, deviation time.Duration
-	samples         time.Duration // up to tailMemory
-	doublings       int           // of the patience, since the last prompt answer
-	shortStallAt    time.Duration // when a late answer last came soon after all, as in a short stall of every disk
-}
+// A late call is hedged freely once its node has been outrun: it is silent, while another has answered a later send.
+// Until then the whole cluster may be slow, and a crowd's hedges would keep it so. Such a hedge takes from a small budget.
+// See journal/hedging.md.
 
 const (
-	tailMemory = 64
-	// One hedge from each of a thousand callers adds about 5 ms to the next calls, so patience must grow by more than that.
-	doublingsAtOnce, mostDoublings = 2, 5
-	stallMemory                    = time.Minute
-	// A node that has answered within aliveFor is more likely slow than gone.
-	aliveFor = 200 * time.Millisecond
+	tailMemory  = 64
+	stallMemory = time.Minute
 	// firstPatience is for a caller that has had no answer yet. Sooner than leastPatience, a hedge would seldom win.
 	firstPatience = 5 * time.Millisecond
 	leastPatience = 2 * time.Millisecond
 )
 
-// doublingsFor returns how often to double the usual patience of a send to a node. After a late send the whole cluster may be slow,
-// and a crowd's hedges would keep it so. With a third of the nodes away, the rest have no time for even one from each caller.
-// See journal/hedging.md.
-func (r *Relay) doublingsFor(e *errand, to *node, now time.Duration) int {
-	away := 0
-	for _, n := range r.nodes {
-		if n.link == down || n.missed > 0 && now-n.sends[n.head].at > leastAvoidance {
-			away++
-		}
-	}
-	stallsBriefly := r.tail.shortStallAt != 0 && now-r.tail.shortStallAt < stallMemory
-	switch {
-	case 3*away >= len(r.nodes):
-		return max(r.tail.doublings, doublingsAtOnce)
-	case now-to.heardAt > aliveFor:
-		return min(r.tail.doublings, len(e.pending))
-	case stallsBriefly && e.call.Timeout >= r.tail.usual()<<doublingsAtOnce: // it has time to see whether this is such a stall too
-		return max(r.tail.doublings, 1)
-	}
-	return r.tail.doublings
-}
-
-// noteLate takes the doublings with which a send was made. Sends that are late together count once.
-func (t *tail) noteLate(doublings int) {
-	t.doublings = max(t.doublings, min(doublings+doublingsAtOnce, mostDoublings))
+// A tail tells how long an answer may take before it is late.
+type tail struct {
+	mean, deviation time.Duration
+	samples         time.Duration // up to tailMemory
+	stallsUntil     time.Duration // stallMemory after the last late answer
 }
 
 // usual is how long a prompt answer may take.
@@ -57,50 +33,94 @@ func (t *tail) usual() time.Duration {
 	return max(2*t.mean+4*t.deviation, leastPatience)
 }
 
-// note takes an answer's time, and what was usual when it was asked for.
-// A late one counts as just late, so that one pause doesn't make the caller slow to notice the next.
-func (t *tail) note(took, usual, now time.Duration) {
-	if took < usual {
-		t.doublings = 0
-	} else if took < usual<<doublingsAtOnce {
-		t.shortStallAt = now
+// note takes an answer's time. A late one counts as just late, so that one pause doesn't make the caller slow to notice the next.
+func (t *tail) note(took, now time.Duration) {
+	if took > t.usual() {
+		t.stallsUntil = now + stallMemory
 	}
+	off := min(took, t.usual()) - t.mean
 	t.samples = min(t.samples+1, tailMemory)
-	off := min(took, usual) - t.mean
 	t.mean += off / t.samples
 	if t.samples > 1 {
 		t.deviation += (off.Abs() - t.deviation) / t.samples
 	}
 }
 
-// An allowance caps the hedges that gain nothing, so that callers don't double the load of a cluster that is slow all over.
-type allowance struct {
-	calls, hedges int // both halve every second
-	second        time.Duration
+// patience returns how long a send may go unanswered before it is hedged, out of the time that its call has left.
+func (r *Relay) patience(left, now time.Duration) time.Duration {
+	away := 0
+	for _, n := range r.nodes {
+		if n.link == down || n.outrun {
+			away++
+		}
+	}
+	switch usual := r.tail.usual(); {
+	case 3*away >= len(r.nodes): // an answer now needs all the other nodes, so a hedge seldom helps, and they have no time for it
+		return 4 * usual
+	case now < r.tail.stallsUntil: // this may be another short stall of every disk
+		return min(2*usual, left/2)
+	default: // new calls leave the node a little sooner, and may make the hedge free
+		return min(usual+usual/5, left/2)
+	}
+}
+
+// leaveOutrun follows a whole answer to a send. It finds the nodes that this send has outrun, and hedges their calls.
+func (r *Relay) leaveOutrun(won *send, now time.Duration) {
+	for _, n := range r.nodes {
+		late := won.hedge || now-n.silentSince > r.tail.usual()
+		if n.outrun || !n.owes() || n.silentSince >= won.at || !late {
+			continue
+		}
+		n.outrun = true
+		if won.hedge {
+			r.hedges.refund()
+		}
+		for _, s := range n.sends[n.head:] {
+			if s.hedge {
+				r.hedges.refund()
+			}
+			if s.errand != nil && s.errand.waitsInVain() {
+				r.advance(s.errand, now)
+			}
+		}
+	}
+}
+
+// waitsInVain reports that every node that has the call has been outrun.
+func (e *errand) waitsInVain() bool {
+	return len(e.pending) > 0 && !slices.ContainsFunc(e.pending, func(p pending) bool { return !p.node.outrun })
+}
+
+// A budget limits the hedges that may gain nothing. Each adds to a debt, which prompt answers pay off.
+type budget struct {
+	debt int // in answers
 }
 
 const (
+	// callsPerHedge prompt answers pay for one hedge.
 	callsPerHedge = 10
-	freeHedges    = 4
+	// freeHedges is the most that a caller with few calls may owe.
+	freeHedges = 4
 )
 
-func (a *allowance) earn(calls int, now time.Duration) {
-	if passed := now/time.Second - a.second; passed > 0 {
-		a.calls, a.hedges, a.second = a.calls>>passed, a.hedges>>passed, a.second+passed
-	}
-	a.calls += calls
+// hedgeLimit returns how many hedges a caller may owe: one for every ten calls in flight, and a few that grow with the call's wait.
+// So a short stall of the whole cluster costs one hedge from each caller, and a call that waits on still gets its own.
+func (r *Relay) hedgeLimit(e *errand, now time.Duration) int {
+	doublings := bits.Len(uint((now - e.call.Began()) / (2 * r.tail.usual())))
+	return min(1+doublings, freeHedges) + len(r.active)/callsPerHedge
 }
 
-// spend reports whether a call that has tried so many nodes may be hedged.
-// The last hedge is kept for a third node, or a burst could spend them all on a second that is silent too.
-func (a *allowance) spend(tried int, now time.Duration) bool {
-	a.earn(0, now)
-	if left := freeHedges + a.calls/callsPerHedge - a.hedges; left <= 0 || left == 1 && tried < 2 {
+// spend reports whether a hedge may go, which it may while less than the limit is owed.
+func (b *budget) spend(limit int) bool {
+	if b.debt >= limit*callsPerHedge {
 		return false
 	}
-	a.hedges++
+	b.debt += callsPerHedge
 	return true
 }
 
-// refund follows a hedge that has won, or that added no load since its node was silent.
-func (a *allowance) refund() { a.hedges = max(a.hedges-1, 0) }
+// earn follows a prompt answer.
+func (b *budget) earn() { b.debt = max(b.debt-1, 0) }
+
+// refund is for a hedge that has outrun a node, or that added no load since its own node was silent.
+func (b *budget) refund() { b.debt = max(b.debt-callsPerHedge, 0) }

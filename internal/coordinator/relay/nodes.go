@@ -11,9 +11,11 @@ import (
 const (
 	// keptLinks lets a call be hedged without a dial, even while one node is away.
 	keptLinks = 3
-	// A node that has served badly is avoided for a time that doubles until it answers promptly.
+	// A node that has served badly is avoided for a time that grows by relapseFactor whenever it does so again within relapseWithin.
 	leastAvoidance = 10 * time.Millisecond
 	mostAvoidance  = 2 * time.Second
+	relapseFactor  = 8
+	relapseWithin  = time.Second
 )
 
 type linkState uint8
@@ -35,25 +37,29 @@ type node struct {
 	first uint64
 	head  int
 
-	missed       int // unanswered sends whose calls have ended without them
-	flagged      int // answers in a row, and not for overload
+	silentSince  time.Duration // while it owes an answer
+	outrun       bool          // in that silence, another node has answered a later send in full
+	flagged      int           // answers in a row, and not for overload
 	heardAt      time.Duration
-	wholeAt      time.Duration // when it last answered in full
 	avoidedUntil time.Duration
 	avoidance    time.Duration
 }
 
 // A send is one copy of a call. It lasts until it is answered or lost, even if the call has ended.
 type send struct {
-	errand        *errand // nil once the call has ended
-	definitions   uint32
-	at, patience  time.Duration
-	doublings     int // of its patience
-	open, overdue bool
-	hedge         bool
+	errand      *errand // nil once the call has ended
+	definitions uint32
+	at          time.Duration
+	open, hedge bool
+	beaten      bool // another node has answered its call promptly
 }
 
+func (n *node) owes() bool { return n.head < len(n.sends) }
+
 func (n *node) add(s send) (number uint64) {
+	if !n.owes() {
+		n.silentSince = s.at
+	}
 	n.sends = append(n.sends, s)
 	return n.first + uint64(len(n.sends)-1)
 }
@@ -71,8 +77,6 @@ func (n *node) settle(s *send) (was send) {
 	was, *s = *s, send{}
 	if was.errand != nil {
 		was.errand.pending = slices.DeleteFunc(was.errand.pending, func(p pending) bool { return p.node == n })
-	} else {
-		n.missed--
 	}
 	for n.head < len(n.sends) && !n.sends[n.head].open {
 		n.head++
@@ -83,19 +87,26 @@ func (n *node) settle(s *send) (was send) {
 	return was
 }
 
-// avoid takes how long the node was away, since it then has as much to catch up on.
-func (n *node) avoid(away, now time.Duration) {
-	if now >= n.avoidedUntil {
-		n.avoidance = min(max(2*n.avoidance, leastAvoidance, away), mostAvoidance)
-		n.avoidedUntil = now + n.avoidance
+// avoid takes when the node's trouble began, since it then has as much to catch up on.
+func (n *node) avoid(since, now time.Duration) {
+	if well := since - n.avoidedUntil; well > relapseWithin {
+		n.avoidance = 0
+	} else if well >= 0 { // otherwise it is the same trouble
+		n.avoidance *= relapseFactor
 	}
+	n.avoidance = min(max(n.avoidance, leastAvoidance, now-since), mostAvoidance)
+	n.avoidedUntil = now + n.avoidance
 }
 
 // penalty orders the nodes that a call could go to. It is zero for one that has been prompt.
-func (n *node) penalty(now time.Duration) time.Duration {
+func (n *node) penalty(usual, now time.Duration) time.Duration {
 	penalty := max(n.avoidedUntil-now, 0)
-	if n.missed > 0 {
-		penalty = mostAvoidance + now - n.heardAt
+	switch silence := now - n.silentSince; {
+	case !n.owes():
+	case n.outrun, n.sends[n.head].errand == nil && n.heardAt <= n.sends[n.head].at: // a call has ended without a word from it
+		penalty = mostAvoidance + silence
+	case silence > usual: // a new call goes elsewhere, which costs no hedge, and may outrun it
+		penalty = max(penalty, silence)
 	}
 	if n.flagged > 0 { // if all flag, the calls go to the one that has done so least
 		return max(penalty, flaggingPenalty+time.Duration(n.flagged))
@@ -110,7 +121,7 @@ func (r *Relay) choose(tried []*node, now time.Duration) (best *node) {
 		if n.link != up || slices.Contains(tried, n) {
 			continue
 		}
-		penalty := n.penalty(now)
+		penalty := n.penalty(r.tail.usual(), now)
 		if slices.ContainsFunc(tried, func(other *node) bool { return other.zone == n.zone }) {
 			penalty++
 		}
@@ -184,10 +195,10 @@ func (r *Relay) linkChanged(id cluster.NodeID, state linkState) {
 		return
 	}
 	if n.link == down {
-		n.avoid(mostAvoidance, now)
+		n.avoid(now-mostAvoidance, now)
 	}
-	n.link = state
-	for n.head < len(n.sends) {
+	n.link, n.outrun = state, false
+	for n.owes() {
 		n.settle(&n.sends[n.head])
 	}
 	r.connect()

@@ -52,10 +52,8 @@ type Relay struct {
 	finished *errand // a list of those whose Done is due
 	alarmAt  time.Duration
 	tail     tail
-	hedges   allowance
+	hedges   budget
 	trialAt  time.Duration
-	// overloadedUntil is a while after any node last shed a call.
-	overloadedUntil time.Duration
 	// strandedSince is zero unless calls have found no node to take them ever since.
 	strandedSince time.Duration
 	hasSent       bool // since the last AskForMap
@@ -101,7 +99,6 @@ func (r *Relay) Start(calls ...*coordinator.Call) {
 	now := r.config.Host.Now()
 	r.mu.Lock()
 	defer r.unlock()
-	r.hedges.earn(len(calls), now)
 	for _, call := range calls {
 		e := newErrand(call, len(r.active))
 		r.active = append(r.active, e)

@@ -176,43 +176,51 @@ func TestALateCallIsHedgedUnchangedAndItsNodeAvoidedUntilItHasRecovered(t *testi
 	}
 }
 
-func TestAHedgeThatWinsEndsTheWaitOfCallsThatWereSentMeanwhile(t *testing.T) {
-	r := newRig(t, 3)
+// warmUp has a call answered in a millisecond, and returns its node.
+func (r *rig) warmUp() cluster.NodeID {
 	r.record()
-	r.taken[0].succeed()
+	first := r.taken[0]
+	first.succeed()
 	r.Run(time.Millisecond)
+	r.taken = nil
+	return first.node
+}
+
+func TestANewCallPassesASilentNodeAndItsAnswerEndsTheWaitOfAllOthers(t *testing.T) {
+	const count = 100
+	r := newRig(t, 3)
+	paused := r.warmUp()
+	r.recordMany(count)
+	r.Run(2 * leastPatience)
 	r.record()
-	r.Run(leastPatience)
-	r.record() // with more patience, since the whole cluster may be slow
-	r.taken[2].succeed()
-	r.Run(leastPatience)
-	if paused := r.taken[0].node; len(r.taken) != 5 || r.taken[3].node != paused || r.taken[4].node == paused {
-		t.Errorf("there were %d sends, and the last went to n%d", len(r.taken), r.taken[len(r.taken)-1].node)
+	last := r.taken[len(r.taken)-1]
+	if len(r.taken) > count*6/5 || last.node == paused {
+		t.Fatalf("there were %d sends, and the last went to n%d", len(r.taken), last.node)
+	}
+	last.succeed()
+	r.Run(time.Millisecond / 2)
+	if hedges := len(r.taken) - count - 1; hedges < count {
+		t.Errorf("%d of %d calls were hedged", hedges, count)
 	}
 }
 
-func TestAfterAShortStallOnlyCallsWithTimeToSpareAreHedgedLater(t *testing.T) {
-	for timeout, doublings := range map[time.Duration]int{4 * time.Millisecond: 0, time.Second: 1} {
+func TestACallIsHedgedByHalfItsTimeoutHoweverSlowAnswersHaveBeen(t *testing.T) {
+	for _, timeout := range []time.Duration{4 * time.Millisecond, 10 * time.Millisecond} {
 		r := newRig(t, 3)
-		for i := range 50 {
-			first := len(r.taken)
+		for range 50 {
 			r.record()
-			if i == 40 {
-				r.Run(leastPatience + time.Millisecond)
-			}
-			for _, send := range r.taken[first:] {
+			r.Run(3 * time.Millisecond)
+			for _, send := range r.taken {
 				send.succeed()
 			}
+			r.taken = nil
 			r.Run(time.Millisecond)
 		}
-		call, first, want := r.prepare(true), len(r.taken), r.tail.usual()<<doublings
+		call := r.prepare(true)
 		call.Timeout = timeout
 		r.start(call)
-		r.Run(call.Began() + want - time.Millisecond/2 - r.host.Now())
-		early := len(r.taken) - first
-		r.Run(time.Millisecond / 2)
-		if sends := len(r.taken) - first; early != 1 || sends != 2 {
-			t.Errorf("a call with %v had %d sends just before %v, and %d then", timeout, early, want, sends)
+		if r.Run(timeout/2 - time.Millisecond); len(r.taken) != 2 {
+			t.Errorf("a call with %v had %d sends by half of that", timeout, len(r.taken))
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 const (
 	trialEvery = 100 * time.Millisecond
 	// flaggingPenalty puts such a node behind any that is only slow, and ahead of one that has gone silent.
-	flaggingPenalty = mostAvoidance + aliveFor
+	flaggingPenalty = mostAvoidance + 200*time.Millisecond
 )
 
 // sendTrials copies a call that has just gone to a sound node to those whose last answers were flagged.
@@ -21,7 +21,7 @@ func (r *Relay) sendTrials(e *errand, now time.Duration) {
 	}
 	r.trialAt = now + trialEvery
 	for _, n := range r.nodes {
-		if n.link == up && n.flagged > 0 && n.head == len(n.sends) && !slices.Contains(e.tried, n) {
+		if n.link == up && n.flagged > 0 && !n.owes() && !slices.Contains(e.tried, n) {
 			r.send(e, n, false, now)
 		}
 	}

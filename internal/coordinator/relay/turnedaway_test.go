@@ -41,7 +41,7 @@ func TestShedEventsAreNotOfferedToEveryNode(t *testing.T) {
 	r := newRig(t, 3)
 	calls := r.recordMany(200)
 	r.refuseAll(answer.Overloaded)
-	if again := len(r.taken) - len(calls); again != freeHedges+len(calls)/callsPerHedge {
+	if again := len(r.taken) - len(calls); again != 1+len(calls)/callsPerHedge {
 		t.Errorf("%d events took %d sends", len(calls), len(r.taken))
 	}
 }
