@@ -264,7 +264,8 @@ func TestTheSentinelIsReadyOnlyWhileEveryNodeIs(t *testing.T) {
 	c.Nodes[1].Kill()
 	c.Nodes[2].Kill()
 	host{addr: c.Nodes[0].Addr}.await(t, "https", "/routez")
-	reply := must.Get(http.DefaultClient.Do(must.Get(http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+addr+path, nil))))
+	reply, err := http.DefaultClient.Do(must.Get(http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+addr+path, nil)))
+	must.Succeed(t, err)
 	defer reply.Body.Close()
 	if reply.StatusCode != http.StatusServiceUnavailable {
 		t.Errorf("the sentinel gave %s", reply.Status)

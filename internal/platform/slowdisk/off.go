@@ -1,6 +1,5 @@
 //go:build !slowdisk
 
-// Package slowdisk lets the benchmark slow one node's syncs. It does nothing without the build tag slowdisk.
 package slowdisk
 
 import "example.com/velocity/internal/platform/host"
