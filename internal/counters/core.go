@@ -36,6 +36,7 @@ type core struct {
 	durableTime int64
 	askedAt     time.Duration // by the last request
 	skimming    bool
+	flushing    bool // the stream takes a step at once, and doesn't give way
 	retired     bool
 	amendment   *amendment // nil unless one is under way
 }
@@ -47,7 +48,7 @@ func newCore(cfg Config, start Start) *core {
 	c.catalog = catalog{folder: cfg.Folder, jobs: &c.jobs, current: start.Runs, ids: start.IDs, amended: start.Amended}
 	c.setting = &inline.Setting{
 		Rules: start.Rules, Unamended: inline.NewUnamended(start.Unamended, inline.ErasedMembers{}, nil, start.Rules.Defs), Horizon: start.LogTime - readSlack,
-		Runs: start.Runs, Epoch: 1,
+		Runs: start.Runs, Epoch: 1, Seat: start.Seat, Leaving: start.Leaving && start.Seat.LeavesAny(),
 	}
 	c.setting.Memory = c.budget().resident
 	c.workers = inline.NewWorkerPool(cfg.Host, c.setting, c.jobs.fail)
@@ -92,6 +93,16 @@ func (c *core) unloggedPieces() (pieces []*stream.Piece) {
 		pieces = append(pieces, &stream.Piece{Rows: b.Rows})
 	}
 	return pieces
+}
+
+// touchedBy returns the wanted records among those that some rows touch, as the sums of those rows and a job's base. It blocks.
+func touchedBy(rows []*stream.Piece, job fold.Job, wanted fold.Wanted) ([]fold.Touched, error) {
+	f := fold.New(job)
+	defer f.Free()
+	for _, piece := range rows {
+		f.Add(piece.Index, piece.Rows)
+	}
+	return f.Touched(wanted)
 }
 
 func (c *core) policy() runs.Policy {

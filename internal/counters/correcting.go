@@ -70,7 +70,7 @@ func (c *corrector) reset(x *suspects, done func()) {
 		}
 		if err = x.noteListed(job); err == nil {
 			x.unlist()
-			afresh.Records, err = f.Touched(afresh.Drops)
+			afresh.Records, err = f.Touched(func(_, hash event.Hash) bool { return afresh.Drops(hash) })
 		}
 		return none, err
 	}, func(fold.Files) { give(afresh) })

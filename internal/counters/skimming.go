@@ -123,7 +123,7 @@ func (k *skimmer) skim(b *Batch, index uint64) bool {
 
 // wantsStep reports that the stream should take one now.
 func (k *skimmer) wantsStep() bool {
-	return k.skimming && (k.closing || !k.maySkim() || k.stream.Lag(0).Bytes >= skimStep/2)
+	return k.flushing || k.skimming && (k.closing || !k.maySkim() || k.stream.Lag(0).Bytes >= skimStep/2)
 }
 
 // noteStep follows the start of one.
@@ -177,12 +177,7 @@ func (k *skimmer) levelNow() {
 		k.progress()
 	})
 	startJob(&k.jobs, host.Urgent, job.Base, func() (none fold.Files, err error) {
-		f := fold.New(job)
-		defer f.Free()
-		for _, piece := range tail {
-			f.Add(piece.Index, piece.Rows)
-		}
-		afresh.Records, err = f.Touched(func(event.Hash) bool { return true })
+		afresh.Records, err = touchedBy(tail, job, func(_, _ event.Hash) bool { return true })
 		return none, err
 	}, func(fold.Files) { give(afresh) })
 }

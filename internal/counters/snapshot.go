@@ -69,6 +69,7 @@ type Stats struct {
 	Hits          int64 `json:"hits"`       // touches of a key that didn't wait
 	ResidentBytes int64 `json:"resident_bytes"`
 	Evictions     int64 `json:"evictions"`
+	LeavesKeys    bool  `json:"leaves_keys"` // to its peers, on the request path
 	MemoryBytes   int64 `json:"memory_bytes"`
 	DiskBytes     int64 `json:"disk_bytes"`
 	Runs          int   `json:"runs"` // the base counts as one
@@ -90,7 +91,7 @@ func (s *Store) Stats() Stats {
 	stats := Stats{
 		Applied: s.applied, Stream: s.stream.Position(), Batch: r.position, StreamBehind: lag.Rows, StreamLag: lag.Age, RecomputeLag: lag.Age,
 		Recomputes: r.count, RecomputedCopies: r.rows, RewrittenRuns: r.rewritten, LastRecompute: r.endedAt, LastRecomputeTook: r.took,
-		ColdKeys: sizes.Records, DiskBytes: sizes.Disk, Runs: len(s.catalog.current),
+		ColdKeys: sizes.Records, DiskBytes: sizes.Disk, Runs: len(s.catalog.current), LeavesKeys: s.Leaving(),
 	}
 	if len(r.owed) > 0 {
 		stats.RecomputeLag = r.lag()

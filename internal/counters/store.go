@@ -72,6 +72,7 @@ type Store struct {
 	amender
 	lapper
 	skimmer
+	leaver
 
 	filling    bool // the runs' filters
 	epochAt    time.Duration
@@ -89,6 +90,9 @@ type Start struct {
 	Rules     *record.Rules
 	Amended   int             // the tombstones that the exact runs are counted with
 	Unamended *event.Erasures // the others, as for SetRules
+	// Seat has the keys that the store may leave to its peers, and Leaving says that it does so from the start.
+	Seat    inline.Seat
+	Leaving bool
 }
 
 // New starts a store in which no key is resident yet.
@@ -108,6 +112,7 @@ func New(cfg Config, start Start) *Store {
 	s.recomputer = recomputer{core: s.core, merger: &s.merger, corrector: &s.corrector, snapshot: s.Snapshot, position: start.Position}
 	s.amender = amender{core: s.core, streamer: &s.streamer, recomputer: &s.recomputer, corrector: &s.corrector, tierKeeper: &s.tierKeeper}
 	s.lapper = lapper{core: s.core, merger: &s.merger, recomputer: &s.recomputer}
+	s.leaver = leaver{core: s.core, streamer: &s.streamer}
 	s.warmer = warmer{core: s.core, due: len(start.Runs) > 0 && !cfg.StartsCold}
 	s.fillFilters(len(start.Runs) > 0)
 	s.resumeRecompute()
@@ -283,6 +288,7 @@ func (s *Store) Tick() {
 func (s *Store) startWhatIsDue() {
 	if !s.jobs.closed.Load() && !s.retired {
 		s.levelIfDue()
+		s.takeOnIfDue()
 		s.streamer.stepIfDue()
 		s.setPace(s.streamer.running && s.streamer.presses)
 		s.recomputeIfDue()

@@ -14,9 +14,12 @@ type Touched struct {
 	Record    []byte
 }
 
+// Wanted chooses records. It takes the key that one belongs to, and its own hash, which for a key is the same.
+type Wanted func(key, hash event.Hash) bool
+
 // Touched returns the wanted records that the rows, or any part of them, could change. Each is dated by all its rows,
 // also by those that don't count. It takes the place of Write.
-func (f *Fold) Touched(wanted func(event.Hash) bool) (touched []Touched, _ error) {
+func (f *Fold) Touched(wanted Wanted) (touched []Touched, _ error) {
 	if err := f.deal(); err != nil {
 		return nil, err
 	}
@@ -28,7 +31,7 @@ func (f *Fold) Touched(wanted func(event.Hash) bool) (touched []Touched, _ error
 	reader := f.Base.Runs.NewReader(f.Rules, f.Horizon)
 	adder := func(t runs.Table) visitor {
 		return func(s *summed) error {
-			if !wanted(s.hash) {
+			if !wanted(s.key, s.hash) {
 				return nil
 			}
 			earlier, err := reader.Record(t, s.hash)
@@ -44,7 +47,7 @@ func (f *Fold) Touched(wanted func(event.Hash) bool) (touched []Touched, _ error
 }
 
 // traceRow dates the wanted records among a row's keys and members.
-func (l *lane) traceRow(row *event.Row, wanted func(event.Hash) bool) {
+func (l *lane) traceRow(row *event.Row, wanted Wanted) {
 	l.changes = l.Rules.AppendChanges(l.changes[:0], row)
 	for _, c := range l.changes {
 		if c.Features = c.Shape.Leads(c.Features); c.Features != 0 {

@@ -3,6 +3,7 @@ package inline
 import (
 	"math"
 	"math/bits"
+	"sync/atomic"
 
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/record"
@@ -27,7 +28,7 @@ type Alone struct {
 // NewAlone returns a worker that has no record.
 func NewAlone(rules *record.Rules) *Alone {
 	a := &Alone{command: Command{Setting: &Setting{Rules: rules}, Reading: ScoredValues}}
-	a.residents.Setting = a.command.Setting
+	a.residents.Setting, a.residents.latestHorizon = a.command.Setting, new(atomic.Int64)
 	return a
 }
 

@@ -27,19 +27,25 @@ type Corrected struct {
 func (c *WorkerPool) Correct(s *Setting, correction *Correction, done func()) {
 	keys := slices.SortedFunc(maps.Keys(correction.Keys), event.Hash.Compare)
 	c.onEach(s, func(w *worker) {
-		for _, key := range keys {
-			if !w.owns(key) {
-				continue
-			}
-			if q := w.queues.byKey[key]; q != nil && correction.Keys[key] {
-				q.overtake()
-			}
-			t := touch{command: w.last, correction: correction}
-			t.Key = key
-			w.queues.add(&t)
+		for _, share := range w.shares {
+			share.queueCorrection(w.last, correction, keys)
 		}
 		w.task.Wake() // the records may have been given already
 	}, done)
+}
+
+func (s *share) queueCorrection(cmd *Command, correction *Correction, keys []event.Hash) {
+	for _, key := range keys {
+		if !s.owns(key) {
+			continue
+		}
+		if q := s.queues.byKey[key]; q != nil && correction.Keys[key] {
+			q.overtake()
+		}
+		t := touch{command: cmd, correction: correction}
+		t.Key = key
+		s.queues.add(&t)
+	}
 }
 
 // Give hands the workers a correction's records.
@@ -74,10 +80,10 @@ func (rs *residents) correct(t *touch) {
 // Amended must be the first command with runs that an erasure has changed. They have records that no row has touched, so absent keys
 // are sought in all of them. They no longer show why a key is flagged, so the touches that wait on the changed keys are told.
 // Any thread may call changed.
-func (c *WorkerPool) Amended(s *Setting, changed func(key event.Hash) bool) {
-	c.onEach(s, func(w *worker) {
-		w.evicted.forgottenThrough = w.Runs.Through()
-		for key, q := range w.queues.byKey {
+func (c *WorkerPool) Amended(under *Setting, changed func(key event.Hash) bool) {
+	c.onEachShare(under, func(s *share) {
+		s.evicted.forgottenThrough = s.Runs.Through()
+		for key, q := range s.queues.byKey {
 			if changed(key) {
 				q.overtake()
 			}

@@ -21,19 +21,19 @@ func RoomFor(record []byte) int64 {
 
 // Offer makes records resident that nobody has asked for yet, where there is room, and then calls done. They are from runs
 // that went through some entry, so it passes over every key that may have changed since.
-func (c *WorkerPool) Offer(s *Setting, records []Stored, through uint64, done func()) {
-	c.onEach(s, func(w *worker) {
+func (c *WorkerPool) Offer(under *Setting, records []Stored, through uint64, done func()) {
+	c.onEachShare(under, func(s *share) {
 		var lines prefetch.Burst
 		for _, r := range records {
-			if w.owns(r.Key) {
-				w.table.prefetchSlot(&lines, r.Key)
-				w.evicted.prefetchCell(&lines, r.Key)
+			if s.owns(r.Key) {
+				s.table.prefetchSlot(&lines, r.Key)
+				s.evicted.prefetchCell(&lines, r.Key)
 			}
 		}
 		lines.Issue()
 		for _, r := range records {
-			if w.owns(r.Key) && !w.sweeper.overfull() && w.cold.absentSince(r.Key, through) {
-				w.put(w.table.find(r.Key), r.Key, r.Record, w.stamp()|asLoaded).seenAgain()
+			if s.owns(r.Key) && !s.sweeper.overfull() && s.cold.absentSince(r.Key, through) {
+				s.put(s.table.find(r.Key), r.Key, r.Record, s.stamp()|asLoaded).seenAgain()
 			}
 		}
 	}, done)

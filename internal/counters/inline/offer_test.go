@@ -12,7 +12,7 @@ import (
 func TestAnOfferPassesOverKeysThatMayHaveChanged(t *testing.T) {
 	sim, setting := simhost.New(1), &Setting{Rules: new(record.Rules), Memory: 1 << 20}
 	pool := NewWorkerPool(sim.NewHost(), setting, func(err error) { t.Error(err) })
-	w, untouched, resident, evicted, loading := pool.workers[0], event.Hash{Lo: 1}, event.Hash{Lo: 2}, event.Hash{Lo: 3}, event.Hash{Lo: 4}
+	w, untouched, resident, evicted, loading := pool.workers[0].shares[keptShare], event.Hash{Lo: 1}, event.Hash{Lo: 2}, event.Hash{Lo: 3}, event.Hash{Lo: 4}
 	w.put(w.table.find(resident), resident, []byte{2}, 0)
 	w.evicted.add(evicted, 6, 0)
 	w.cold.loading[loading] = nil

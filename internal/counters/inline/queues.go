@@ -1,12 +1,10 @@
 package inline
 
 import (
+	"maps"
 	"slices"
-	"sync/atomic"
 
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/platform/host"
-	"example.com/velocity/internal/platform/prefetch"
 )
 
 // touchesPerTurn bounds what queues do at a stretch, so that a long one doesn't hold up the other keys.
@@ -16,7 +14,7 @@ const touchesPerTurn = 256
 type queues struct {
 	cold    *coldKeys
 	sweeper *sweeper
-	done    host.Task // takes the late values
+	late    *lateList
 
 	byKey   map[event.Hash]*queue
 	touches int64 // in all of them
@@ -25,10 +23,6 @@ type queues struct {
 	// paused has the keys that have had their share of a turn, in the order in which they go on.
 	paused []event.Hash
 	spent  int // the touches that queues have done in this turn
-
-	_    [prefetch.LineSize]byte
-	late atomic.Pointer[lateValues]
-	_    [prefetch.LineSize]byte
 }
 
 type queue struct {
@@ -39,14 +33,6 @@ type queue struct {
 	joined int
 	// gathered is how many of the first touches have had their verdicts' records loaded.
 	gathered int
-}
-
-// lateValues are those of touches that have waited. They make a list, newest first.
-type lateValues struct {
-	command *Command
-	touches int32
-	values  []byte
-	next    *lateValues
 }
 
 // newest returns the time of the newest event that waits on a key, or zero.
@@ -61,11 +47,18 @@ func (qs *queues) newest(key event.Hash) (time int64) {
 	return time
 }
 
-func (qs *queues) init(cold *coldKeys, sweeper *sweeper, done host.Task) {
-	qs.cold, qs.sweeper, qs.done, qs.byKey = cold, sweeper, done, map[event.Hash]*queue{}
+func (qs *queues) init(cold *coldKeys, sweeper *sweeper, late *lateList) {
+	qs.cold, qs.sweeper, qs.late, qs.byKey = cold, sweeper, late, map[event.Hash]*queue{}
 }
 
-func (qs *queues) abandon() { qs.byKey, qs.touches, qs.told, qs.paused = nil, 0, nil, nil }
+// skipAll lets the commands of all the touches complete without them. It goes in the keys' order, so that a simulation repeats.
+func (qs *queues) skipAll() {
+	for _, key := range slices.SortedFunc(maps.Keys(qs.byKey), event.Hash.Compare) {
+		for _, t := range qs.byKey[key].touches {
+			qs.late.handOver(&lateValues{command: t.command, touches: 1})
+		}
+	}
+}
 
 // goOn begins a turn, and does the touches whose wait has ended.
 func (qs *queues) goOn() {
@@ -153,7 +146,7 @@ func (qs *queues) drainUpTo(key event.Hash, most int) {
 	for ; most > 0 && len(q.touches) > 0 && qs.cold.ready(&q.touches[0]); q.touches = q.touches[1:] {
 		t := &q.touches[0]
 		if late == nil || late.command != t.command {
-			qs.handOver(late)
+			qs.late.handOver(late)
 			late = &lateValues{command: t.command}
 		}
 		late.touches, late.values = late.touches+1, qs.cold.residents.do(late.values, t)
@@ -163,7 +156,7 @@ func (qs *queues) drainUpTo(key event.Hash, most int) {
 		qs.spent++
 		most--
 	}
-	switch qs.handOver(late); {
+	switch qs.late.handOver(late); {
 	case len(q.touches) == 0:
 		delete(qs.byKey, key)
 	case most > 0:
@@ -181,14 +174,4 @@ func (qs *queues) gatherAhead(q *queue) {
 			qs.cold.gather(t)
 		}
 	}
-}
-
-func (qs *queues) handOver(late *lateValues) {
-	if late == nil {
-		return
-	}
-	for late.next = qs.late.Load(); !qs.late.CompareAndSwap(late.next, late); {
-		late.next = qs.late.Load()
-	}
-	qs.done.Wake()
 }

@@ -10,10 +10,6 @@ import (
 // slotsPerResetTurn take about 100 µs.
 const slotsPerResetTurn = 1024
 
-// A Reset is a correction of more records than can be listed. Each worker finishes all the commands before it,
-// and takes no later one until it has made it.
-type Reset struct{ given atomic.Pointer[Afresh] }
-
 // Afresh is what a reset comes to.
 type Afresh struct {
 	// Drops reports whether a key or a member is to be loaded from the runs again. Any thread may call it.
@@ -24,52 +20,85 @@ type Afresh struct {
 	Records []fold.Touched
 }
 
-// Reset puts a reset among the commands, and calls done, unless it is nil, once it has been made. give must follow.
+// Reset puts a correction of more records than can be listed among the commands. Each worker finishes all the commands before it,
+// and takes no later one until it has made it. done, unless it is nil, is called then. give must follow.
 func (c *WorkerPool) Reset(s *Setting, done func()) (give func(*Afresh)) {
-	r := new(Reset)
-	cmd := eachCommand(s, func(w *worker) { w.finishReset(r.given.Load()) }, done)
-	cmd.reset = r
+	var given atomic.Pointer[Afresh]
+	cmd := eachCommand(s, func(w *worker) {
+		for _, share := range w.shares {
+			share.startAfresh(given.Load().Records)
+		}
+	}, done)
+	cmd.ready = func(w *worker) bool { return given.Load() != nil && w.dropFor(given.Load()) }
 	c.Issue(cmd)
 	return func(a *Afresh) {
-		r.given.Store(a)
+		given.Store(a)
 		c.Wake()
 	}
 }
 
-// readyFor drops a reset's records, some in each turn, and reports whether that is done.
-func (w *worker) readyFor(r *Reset) bool {
-	given := r.given.Load()
-	switch {
-	case w.stopping.Load(): // it may never be given
-		w.stop()
-		return true
-	case given == nil || len(w.queues.byKey)+len(w.cold.loading) > 0:
-		return false
-	}
-	then := Setting{Epoch: w.Epoch, Streamed: w.Epoch}
-	if given.ChangedAfter != nil {
-		then.Streamed = *given.ChangedAfter
-	}
-	drops := func(key event.Hash, e entry) bool {
-		return e.stamp()&asLoaded == 0 && !then.streamed(e.stamp()) || given.Drops(key)
-	}
-	for slots := 0; w.resetParts < len(w.table.parts); w.resetParts++ {
-		if slots >= slotsPerResetTurn {
+// dropFor drops a reset's records, some in each turn, and reports whether that is done.
+func (w *worker) dropFor(a *Afresh) bool {
+	for _, s := range w.shares {
+		if len(s.queues.byKey)+len(s.cold.loading) > 0 {
+			return false
+		}
+		if !s.dropSome(a) {
 			w.task.Wake()
 			return false
 		}
-		p := &w.table.parts[w.resetParts]
-		w.table.removeAllIf(p, drops)
+	}
+	return true
+}
+
+func (s *share) dropSome(a *Afresh) (done bool) {
+	then := Setting{Epoch: s.Epoch, Streamed: s.Epoch}
+	if a.ChangedAfter != nil {
+		then.Streamed = *a.ChangedAfter
+	}
+	drops := func(key event.Hash, e entry) bool {
+		return e.stamp()&asLoaded == 0 && !then.streamed(e.stamp()) || a.Drops(key)
+	}
+	for slots := 0; s.resetParts < len(s.table.parts); s.resetParts++ {
+		if slots >= slotsPerResetTurn {
+			return false
+		}
+		p := &s.table.parts[s.resetParts]
+		s.table.removeAllIf(p, drops)
 		slots += len(p.slots)
 	}
 	return true
 }
 
-func (w *worker) finishReset(given *Afresh) {
-	w.resetParts, w.evicted.forgottenThrough = 0, w.Runs.Through()
-	for _, r := range given.Records {
-		if w.owns(r.Key) {
-			w.put(w.table.find(r.Hash), r.Hash, r.Record, w.stamp()).seenAgain()
+// startAfresh takes its own among the records for which the runs aren't complete. Any key that is absent then may be in any run.
+func (s *share) startAfresh(records []fold.Touched) {
+	s.resetParts, s.evicted.forgottenThrough = 0, s.Runs.Through()
+	for _, r := range records {
+		if s.owns(r.Key) {
+			s.put(s.table.find(r.Hash), r.Hash, r.Record, s.stamp()).seenAgain()
 		}
+	}
+}
+
+// TakeOn must be the first command whose setting isn't Leaving. The workers take no later one until give has been called,
+// with the left keys' records for which the runs aren't complete. If those couldn't be made, the keys stay left.
+func (c *WorkerPool) TakeOn(s *Setting) (give func(records []fold.Touched, made bool)) {
+	type outcome struct {
+		records []fold.Touched
+		made    bool
+	}
+	var given atomic.Pointer[outcome]
+	cmd := eachCommand(s, func(w *worker) {
+		if o := given.Load(); o.made {
+			w.open(leftShare)
+			w.adopt(s)
+			w.shares[leftShare].startAfresh(o.records)
+		}
+	}, nil)
+	cmd.ready = func(*worker) bool { return given.Load() != nil }
+	c.Issue(cmd)
+	return func(records []fold.Touched, made bool) {
+		given.Store(&outcome{records, made})
+		c.Wake()
 	}
 }

@@ -38,6 +38,10 @@ type Setting struct {
 	Runs            runs.Set
 	Epoch, Streamed Epoch
 	Memory          int64 // for all the workers' records
+	// While Leaving, commands neither count nor read the keys that the Seat leaves, and give no figures for them.
+	// The Seat never changes, and only a TakeOn ends Leaving.
+	Seat    Seat
+	Leaving bool
 }
 
 // A Reading says which values a command wants.
@@ -69,8 +73,8 @@ type Command struct {
 	routing
 	number      uint64
 	issuedAt    time.Duration
-	each        func(*worker) // in place of rows
-	reset       *Reset        // which each finishes
+	each        func(*worker)      // in place of rows
+	ready       func(*worker) bool // unless it is nil, a worker takes no more commands until this reports true
 	next        atomic.Pointer[Command]
 	sections    [][]byte     // by worker
 	queued      atomic.Int32 // its touches that wait, or whose values the loop has yet to take
@@ -105,9 +109,10 @@ func NewWorkerPool(h host.Loop, first *Setting, failed func(error)) *WorkerPool 
 	c := &WorkerPool{host: h, oldest: new(Command)}
 	c.newest, c.collect = c.oldest, h.NewTask(host.OnLoop, c.takeResults)
 	for number := range h.Workers() {
-		w := &worker{share: share{number, h.Workers()}, host: h, last: c.oldest, done: c.collect, stopping: &c.stopping}
-		w.task, w.router = h.NewTask(number, w.work), router{shares: h.Workers(), wake: c.Wake}
-		w.init(first, &c.taken, failed)
+		w := &worker{number: number, of: h.Workers(), host: h, last: c.oldest, done: c.collect, stopping: &c.stopping, failed: failed}
+		w.task, w.router = h.NewTask(number, w.work), router{workers: h.Workers(), wake: c.Wake}
+		w.output.taken, w.late.done = &c.taken, c.collect
+		w.start(first)
 		c.workers = append(c.workers, w)
 	}
 	return c
@@ -225,7 +230,7 @@ func (c *WorkerPool) takeResults() {
 		c.report(cmd)
 	}
 	for _, w := range c.workers {
-		for late := w.queues.late.Swap(nil); late != nil; late = late.next {
+		for late := w.late.newest.Swap(nil); late != nil; late = late.next {
 			late.command.Values = append(late.command.Values, late.values...)
 			late.command.queued.Add(-late.touches)
 			c.report(late.command)
@@ -260,6 +265,15 @@ func (c *WorkerPool) report(cmd *Command) {
 // onEach has every worker call a function in its turn, and then the loop another.
 func (c *WorkerPool) onEach(s *Setting, each func(*worker), then func()) {
 	c.Issue(eachCommand(s, each, then))
+}
+
+// onEachShare is onEach for each share that is counted.
+func (c *WorkerPool) onEachShare(s *Setting, each func(*share), then func()) {
+	c.onEach(s, func(w *worker) {
+		for _, share := range w.shares {
+			each(share)
+		}
+	}, then)
 }
 
 func eachCommand(s *Setting, each func(*worker), then func()) *Command {
