@@ -63,6 +63,7 @@ func (l *Latencies) Quantile(share float64) time.Duration {
 type Traffic struct {
 	// HomeEvents leaves out resends. An event has one home shard, so it counts on each replica of that shard alone.
 	HomeEvents uint64        `json:"home_events"`
+	Frames     uint64        `json:"frames"`
 	Latencies  Latencies     `json:"latencies"`
 	Waited     time.Duration `json:"waited_ns"` // by all calls together
 	// LateCalls were read over lateAfter after they were made, by their caller's clock. Overload shows here first.
@@ -75,6 +76,7 @@ type Traffic struct {
 const lateAfter = 500 * time.Millisecond
 
 func (t *Traffic) note(q *serve.Request, homes int) {
+	t.Frames++
 	if q.AsOf < q.Wall-lateAfter.Milliseconds() {
 		t.LateCalls += uint64(q.Count)
 	}
