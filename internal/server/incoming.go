@@ -101,7 +101,7 @@ func (in *incoming) serveCaller(conn *link.Conn, c *connection, caller security.
 	switch {
 	case in.hello.Relay:
 		conn.Limit(relay.MaxRequest)
-		thread, begin = s.frontOf(c), s.relaySession(c, guard.granted)
+		thread, begin = s.frontOf(c), s.relaySession(c, in.hello, guard.granted)
 	case !guard.granted.Role.Includes(security.Client): // it came only for the map
 		conn.Close()
 		return nil
@@ -118,11 +118,14 @@ func (in *incoming) serveCaller(conn *link.Conn, c *connection, caller security.
 // beginSession passes a coordinator's frames to the node.
 func (s *server) beginSession(send func([]byte)) link.Handler { return s.node.NewSession(send) }
 
-func (s *server) relaySession(c *connection, who security.Caller) link.Begin {
+func (s *server) relaySession(c *connection, hello *link.Hello, who security.Caller) link.Begin {
 	caller := relay.Caller{
 		MayWrite: who.Role.Includes(security.Record), MayHash: who.Role.Includes(security.Client),
 		Submit: s.pool.Load().ShareOf(who.Name).Submit, Memory: s.buffers.For(who.Name), Hurry: c.socket.Hurry, Refusal: s.refusalOfRelays,
 		Report: func(t wire.Totals) { s.metrics.ObserveClient(t.Calls, t.Flagged, t.Unstored, t.Rejected) },
+	}
+	if !isOfLastRelease(hello) {
+		caller.Load = s.pool.Load().Load
 	}
 	return func(send func([]byte)) link.Handler { return s.desks[c.front].NewSession(caller, send) }
 }

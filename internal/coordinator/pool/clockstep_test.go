@@ -55,7 +55,7 @@ func TestANodeRefusesTheFirstCallAfterItsClockStepsBack(t *testing.T) {
 	c, thread := devtest.Start(t, devcluster.Options{}), startSteppingThread(t)
 	introduced := must.Get(pool.Dial(devtest.Context(t), pool.Options{Addrs: c.Addrs()}))
 	introduced.Close()
-	coordinators := pool.New(pool.Options{Fronts: []host.Rounds{thread}}, introduced.Map(), introduced.Hasher())
+	coordinators := pool.New(pool.Options{Fronts: []host.Rounds{thread}, FrontsWorked: thread.TakeWorked}, introduced.Map(), introduced.Hasher())
 	caller := client.Over(coordinators, nil)
 	t.Cleanup(caller.Close)
 	coordinators.NoteAgreedTime(thread.Wall())

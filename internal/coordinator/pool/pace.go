@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/coordinator/admission"
+	"example.com/velocity/internal/transport/wire"
 )
 
 const (
@@ -14,8 +15,6 @@ const (
 	savedGaps = 3
 	// writeGap is a busy client's while it has no read to send, and fewer than ampleWrites. A write waits for a sync in any case.
 	writeGap, ampleWrites = 5 * Gap / 2, 32
-	// nodeGap is a node's. Several nodes coordinate at once, on cores that their replicas need too.
-	nodeGap = 2 * Gap
 
 	// A full batch leaves at once. Its size is what makes frames worth their cost on any network.
 	leastBatch   = 256
@@ -54,3 +53,6 @@ func (t *turns) next(lanes []*lane, now time.Duration, gates *admission.Group) *
 	}
 	return lanes[t.last]
 }
+
+// Load returns what a node should tell the relays whose calls it takes.
+func (p *Pool) Load() wire.Load { return p.queue.meter.Load() }

@@ -9,12 +9,14 @@ import (
 	"time"
 
 	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/coordinator/gateway"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/host/realhost"
 	"example.com/velocity/internal/platform/shorttimer"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/transport/wire"
 )
 
 // promptEngine ends each call as it starts.
@@ -85,6 +87,7 @@ var kindsOfPool = map[string]func(*Pool) []*lane{
 		for _, l := range lanes {
 			p.options.Fronts = append(p.options.Fronts, l.thread)
 		}
+		p.queue.meter = gateway.NewMeter(lanes[0].guest.TakeWorked)
 		var ready sync.WaitGroup
 		p.sendFrom(p.options.Fronts)
 		for _, l := range lanes {
@@ -130,6 +133,23 @@ func TestSubmitDoesNotWaitForTheLockAndItsHolderSendsTheCall(t *testing.T) {
 			p.unlock(p.host.Now())
 			<-ended
 		})
+	}
+}
+
+func TestABusyNodesWritesGatherForLongerThanItsReads(t *testing.T) {
+	p, _ := barePool(t, quietLanes)
+	const flushEvery = 10 * time.Millisecond
+	p.queue.meter = gateway.NewMeter(func() time.Duration { return flushEvery })
+	now := time.Duration(0)
+	for range 100 {
+		now += flushEvery
+		p.scheduleLocked(&batch{calls: []*coordinator.Call{newCall(p, nil)}}, now)
+	}
+	p.queue.add(newCall(p, func() {}))
+	writesAt := p.due()
+	p.queue.add(&coordinator.Call{Map: p.Map(), Done: func() {}})
+	if readsAt := p.due(); readsAt != now+gateway.ShortGap || writesAt <= readsAt || p.Load() != wire.CrowdedGateway {
+		t.Errorf("a write waits %v and a read %v; the load is %d", writesAt-now, readsAt-now, p.Load())
 	}
 }
 

@@ -54,6 +54,8 @@ type Caller struct {
 	Refusal func() wire.Refusal
 	// Hurry, unless nil, follows the answer to a read, which shouldn't wait behind those to writes.
 	Hurry func()
+	// Load, unless nil, returns what it is told of the node's load. Callers of release 0.5 know no such message.
+	Load func() wire.Load
 	// Report takes its totals.
 	Report func(wire.Totals)
 	// Memory is charged for the calls in flight, beyond what every connection may have.
@@ -68,10 +70,11 @@ const memoryStep = 32 << 10
 
 // A Session serves one relay's link, on its desk's thread.
 type Session struct {
-	desk    *Desk
-	caller  Caller
-	send    func(message []byte) // nil once the link has closed
-	mapSent uint64
+	desk     *Desk
+	caller   Caller
+	send     func(message []byte) // nil once the link has closed
+	mapSent  uint64
+	loadSent wire.Load
 
 	held, charged int64 // bytes
 }
@@ -212,6 +215,18 @@ func (s *Session) refuse(c *wire.Call, why wire.Refusal) {
 	s.send(s.desk.message)
 }
 
+// tellLoad goes ahead of an answer, and so shares its packet.
+func (s *Session) tellLoad() {
+	if s.caller.Load == nil {
+		return
+	}
+	if load := s.caller.Load(); load != s.loadSent {
+		s.loadSent = load
+		s.desk.message = append(s.desk.message[:0], wire.LoadMessage, byte(load))
+		s.send(s.desk.message)
+	}
+}
+
 // end runs on whichever thread finished the call.
 func (j *job) end() { j.session.desk.done.Put(j) }
 
@@ -224,6 +239,7 @@ func (d *Desk) reply(done []*job) {
 	for _, j := range done {
 		s, call := j.session, &j.call
 		if s.send != nil {
+			s.tellLoad()
 			a := wire.Answer{Number: j.number, Whole: !call.Unanswered(), Outcome: call.Outcome, Duplicate: call.Duplicate, AsOf: call.AsOf}
 			d.message = call.Values.Append(a.Append(d.message[:0]))
 			s.send(d.message)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/transport/wire"
 )
 
 const (
@@ -32,6 +33,7 @@ type node struct {
 	id   cluster.NodeID
 	zone string
 	link linkState
+	load wire.Load // as it last told this link
 
 	sends []send // numbered from first, and unanswered from head on
 	first uint64
@@ -145,7 +147,7 @@ func (r *Relay) node(id cluster.NodeID) *node {
 	return nil
 }
 
-// arrangeNodes follows the map.
+// arrangeNodes follows the map, the links and the load.
 func (r *Relay) arrangeNodes() {
 	var nodes []*node
 	for _, n := range preferred(r.layout.Nodes, r.config.Zone, r.seed) {
@@ -158,6 +160,7 @@ func (r *Relay) arrangeNodes() {
 		}
 	}
 	r.nodes = nodes
+	r.putGatheredFirst()
 	r.connect()
 }
 
@@ -197,11 +200,11 @@ func (r *Relay) linkChanged(id cluster.NodeID, state linkState) {
 	if n.link == down {
 		n.avoid(now-mostAvoidance, now)
 	}
-	n.link, n.outrun = state, false
+	n.link, n.outrun, n.load = state, false, wire.SteadyGateway
 	for n.owes() {
 		n.settle(&n.sends[n.head])
 	}
-	r.connect()
+	r.arrangeNodes()
 	for _, e := range slices.Backward(r.active) {
 		e.tried = without(e.tried, n)
 		if len(e.pending) == 0 {

@@ -43,17 +43,18 @@ type Config struct {
 type Relay struct {
 	config Config
 
-	mu       sync.Mutex
-	closed   bool
-	layout   *cluster.Map
-	nodes    []*node // the preferred first
-	seed     uint64  // of that order
-	active   []*errand
-	finished *errand // a list of those whose Done is due
-	alarmAt  time.Duration
-	tail     tail
-	hedges   budget
-	trialAt  time.Duration
+	mu        sync.Mutex
+	closed    bool
+	layout    *cluster.Map
+	nodes     []*node // the preferred first
+	seed      uint64  // of that order
+	gathering gathering
+	active    []*errand
+	finished  *errand // a list of those whose Done is due
+	alarmAt   time.Duration
+	tail      tail
+	hedges    budget
+	trialAt   time.Duration
 	// strandedSince is zero unless calls have found no node to take them ever since.
 	strandedSince time.Duration
 	hasSent       bool // since the last AskForMap
@@ -123,6 +124,14 @@ func (r *Relay) Receive(from cluster.NodeID, message []byte) error {
 		defer r.unlock()
 		if n := r.node(from); n != nil && in.Err() == nil {
 			r.takeAnswer(n, &a, &in, now)
+		}
+		return in.Err()
+	case wire.LoadMessage:
+		load := wire.Load(in.Byte())
+		r.mu.Lock()
+		defer r.unlock()
+		if n := r.node(from); n != nil {
+			n.load = load
 		}
 		return in.Err()
 	case wire.MapMessage:

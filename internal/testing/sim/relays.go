@@ -7,6 +7,7 @@ import (
 	"example.com/velocity/internal/coordinator/relay"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/platform/quota"
+	"example.com/velocity/internal/transport/wire"
 )
 
 // A front coordinates the calls that are relayed to one process of a node. It is paused and killed with that process.
@@ -57,10 +58,18 @@ func newRelayer(w *world) *caller {
 	}
 	c.openSession = func(m *machine, send func([]byte)) session {
 		f, memory := m.openFront(), quota.New(1<<20, false).For("")
-		return f.desk.NewSession(relay.Caller{MayWrite: true, MayHash: true, Submit: f.submit, Memory: memory}, send)
+		return f.desk.NewSession(relay.Caller{MayWrite: true, MayHash: true, Submit: f.submit, Memory: memory, Load: w.someLoad}, send)
 	}
 	c.checkLinks()
 	return c
+}
+
+// someLoad changes with the time, so that relayers gather and spread again, though no node here is ever busy.
+func (w *world) someLoad() wire.Load {
+	if w.Now()%(4*time.Second) < time.Second/2 {
+		return wire.CrowdedGateway
+	}
+	return wire.RoomyGateway
 }
 
 // someCaller picks the sender of a request.

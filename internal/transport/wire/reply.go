@@ -9,12 +9,13 @@ import (
 	"example.com/velocity/internal/model/limits"
 )
 
-// What a node sends starts with one of these. A Reply follows, a cluster map in JSON, an Answer, or a cluster.Difference.
+// What a node sends starts with one of these. A Reply follows, a cluster map in JSON, an Answer, a cluster.Difference, or a Load.
 const (
 	ReplyMessage byte = iota + 1
 	MapMessage
 	AnswerMessage
 	TombstonesMessage
+	LoadMessage
 )
 
 // A Refusal says why a replica declined a frame.

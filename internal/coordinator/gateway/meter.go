@@ -1,0 +1,100 @@
+// Package gateway keeps a node's frames full. A gateway is a node that coordinates other processes' calls, and each of its flushes
+// costs every replica a frame, however few rows that has. So callers gather on as few gateways as their load needs, and calls
+// wait a little for each other where that pays. See journal/full-frames.md.
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/cpu"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/transport/wire"
+)
+
+// A gap is the least time from one flush to the next.
+const (
+	// ShortGap is for reads, and for a load that has nothing to gain by waiting.
+	ShortGap = 200 * time.Microsecond
+	// busyGap saves busy front threads some of their writes to sockets.
+	busyGap = 300 * time.Microsecond
+	// longGap leaves a timer room to be late, so that no call is held for over 500 µs.
+	longGap = 450 * time.Microsecond
+)
+
+const (
+	// At fullRate calls a second, a flush after longGap has about 16, and its frames cost little beside their rows.
+	fullRate = 32_000
+	// Under gatheringRate, a longer gap would add less than one call to a flush.
+	gatheringRate = 4_000
+	// A gateway is roomy if it could take twice its calls with some to spare.
+	roomyRate = fullRate * 2 / 5
+	// These are shares of the front threads' time.
+	halfBusy, overBusy = 0.5, 0.8
+
+	// sampleEvery keeps the meter off most flushes.
+	sampleEvery = 2 * time.Millisecond
+	// memory is how long a sample counts. A burst of 500,000 calls a second makes a roomy gateway crowded within 7 ms.
+	memory = 100 * time.Millisecond
+)
+
+// A Meter follows one gateway's load. Any goroutine may call Load, and one at a time the rest.
+type Meter struct {
+	takeWorked func() time.Duration
+
+	calls      int // since sampledAt
+	sampledAt  time.Duration
+	rate, busy float64 // moving averages
+	thin       bool    // by the latest sample's map
+
+	_    cpu.CacheLinePad // every answer reads the load, and every flush changes the rest
+	load atomic.Uint32
+}
+
+// NewMeter takes a function that returns how long an average front thread has worked since it was last called.
+func NewMeter(takeWorked func() time.Duration) *Meter { return &Meter{takeWorked: takeWorked} }
+
+// Note counts the calls of a flush.
+func (m *Meter) Note(calls int, layout *cluster.Map, now time.Duration) {
+	m.calls += calls
+	span := now - m.sampledAt
+	if span < sampleEvery {
+		return
+	}
+	weight := min(float64(span)/float64(memory), 1)
+	m.rate += weight * (float64(m.calls)/span.Seconds() - m.rate)
+	m.busy += weight * (float64(m.takeWorked())/float64(span) - m.busy)
+	m.calls, m.sampledAt, m.thin = 0, now, hasThinFrames(layout)
+	m.load.Store(uint32(m.judge()))
+}
+
+// Gap returns how long writes should gather after a flush.
+func (m *Meter) Gap() time.Duration {
+	switch {
+	case m.thin && m.rate >= gatheringRate:
+		return longGap
+	case m.busy > halfBusy:
+		return busyGap
+	}
+	return ShortGap
+}
+
+// Load returns what the gateway tells its callers.
+func (m *Meter) Load() wire.Load { return wire.Load(m.load.Load()) }
+
+func (m *Meter) judge() wire.Load {
+	switch {
+	case m.rate > fullRate || m.busy > overBusy:
+		return wire.CrowdedGateway
+	case m.thin && m.rate < roomyRate && m.busy < halfBusy:
+		return wire.RoomyGateway
+	}
+	return wire.SteadyGateway
+}
+
+// hasThinFrames reports that each flush is divided among shards on different nodes. In a smaller cluster frames fill by themselves
+// before their cost matters, and waiting would only slow calls.
+func hasThinFrames(layout *cluster.Map) bool {
+	return len(layout.Shards) > 1 && len(layout.Nodes) > len(layout.Shards[0].Seats)
+}

@@ -1,0 +1,78 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/transport/wire"
+)
+
+func layoutOf(nodes, shards int) *cluster.Map {
+	m := &cluster.Map{Nodes: make([]cluster.Node, nodes)}
+	for range shards {
+		m.Shards = append(m.Shards, cluster.Shard{Seats: make([]cluster.NodeID, 3)})
+	}
+	return m
+}
+
+// A feeder gives a meter a flush each millisecond.
+type feeder struct {
+	*Meter
+	now, worked time.Duration
+}
+
+func newFeeder() *feeder {
+	f := &feeder{now: time.Hour}
+	f.Meter = NewMeter(func() (worked time.Duration) {
+		worked, f.worked = f.worked, 0
+		return worked
+	})
+	return f
+}
+
+func (f *feeder) feed(layout *cluster.Map, rate int, busy float64, length time.Duration) {
+	for range length / time.Millisecond {
+		f.now += time.Millisecond
+		f.worked += time.Duration(busy * float64(time.Millisecond))
+		f.Note(rate/1000, layout, f.now)
+	}
+}
+
+func TestTheGapAndTheLoadFollowTheRateAndTheFronts(t *testing.T) {
+	for _, c := range []struct {
+		nodes, shards, rate int
+		busy                float64
+		gap                 time.Duration
+		load                wire.Load
+	}{
+		{3, 1, 10_000, 0.2, ShortGap, wire.SteadyGateway},
+		{3, 4, 10_000, 0.2, ShortGap, wire.SteadyGateway},
+		{3, 1, 55_000, 0.45, ShortGap, wire.CrowdedGateway},
+		{3, 1, 55_000, 0.6, busyGap, wire.CrowdedGateway},
+		{9, 3, 1000, 0.1, ShortGap, wire.RoomyGateway},
+		{9, 3, 10_000, 0.2, longGap, wire.RoomyGateway},
+		{9, 3, 10_000, 0.6, longGap, wire.SteadyGateway},
+		{9, 3, 10_000, 0.9, longGap, wire.CrowdedGateway},
+		{9, 3, 25_000, 0.3, longGap, wire.SteadyGateway},
+		{9, 3, 40_000, 0.3, longGap, wire.CrowdedGateway},
+	} {
+		f := newFeeder()
+		f.feed(layoutOf(c.nodes, c.shards), c.rate, c.busy, time.Second)
+		if f.Gap() != c.gap || f.Load() != c.load {
+			t.Errorf("%+v: the gap is %v, and the load %d", c, f.Gap(), f.Load())
+		}
+	}
+}
+
+func TestABurstShowsAtOnceAndIsOverAtTheNextLoneCall(t *testing.T) {
+	f, layout := newFeeder(), layoutOf(9, 3)
+	f.feed(layout, 1000, 0, time.Second)
+	if f.feed(layout, 500_000, 0, 8*time.Millisecond); f.Load() != wire.CrowdedGateway {
+		t.Errorf("in the burst, the load is %d", f.Load())
+	}
+	f.Note(1, layout, f.now+time.Second)
+	if f.Gap() != ShortGap || f.Load() != wire.RoomyGateway {
+		t.Errorf("afterwards the gap is %v, and the load %d", f.Gap(), f.Load())
+	}
+}
