@@ -44,9 +44,12 @@ func (s deepener) deepen(ctx context.Context) error {
 	if err := s.cluster.Settle(ctx); err != nil {
 		return err
 	}
+	if s.base, err = os.MkdirTemp(s.DeepDir, "velocity-base-"); err != nil {
+		return err
+	}
 	var written time.Time
 	err = s.cluster.WhileStopped(ctx, func(dir string) error {
-		args := []string{"write", "--dir", dir, "--cards", strconv.Itoa(s.deepCards)}
+		args := []string{"write", "--dir", dir, "--base", s.base, "--cards", strconv.Itoa(s.deepCards)}
 		if features := s.featuresOf(s.setup); features != "" {
 			args = append(args, "--features", features)
 		}

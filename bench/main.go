@@ -49,6 +49,7 @@ type settings struct {
 	Paid       bool          `group:"Velocity" default:"true" negatable:"" help:"After a case, wait for the work that it has left, and measure that too."`
 	Profile    bool          `group:"Velocity" help:"Save a CPU profile of the first node near the end of each case, as CASE.pprof beside the results."`
 	DeepCards  int           `group:"Velocity" placeholder:"N" help:"Cards in the deep state, beside the same share of the other keys (default 60000000)."`
+	DeepDir    string        `group:"Velocity" default:"/dev/shm" type:"path" help:"Where the deep state's base lies meanwhile. It takes 11 GB."`
 	Audit      bool          `group:"Velocity" default:"true" negatable:"" help:"Audit each cluster before it is removed."`
 
 	AgedDir    string `group:"Aged" default:"aged" type:"path" help:"Where aged clusters are made, and kept for later runs. It must be on the disk to be measured."`

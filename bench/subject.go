@@ -34,6 +34,7 @@ type subject struct {
 	cluster                *velocity.Cluster
 	setup                  setup             // of the cluster
 	stored                 float64           // about how many events the cluster holds
+	base                   string            // the folder of its deep state, or empty
 	reports                []json.RawMessage // of its runs
 }
 
@@ -91,8 +92,8 @@ func (s *subject) removeCluster() error {
 	if s.cluster == nil {
 		return nil
 	}
-	defer func() { s.cluster = nil }()
-	return s.cluster.Stop()
+	defer func() { s.cluster, s.base = nil, "" }()
+	return errors.Join(s.cluster.Stop(), os.RemoveAll(s.base))
 }
 
 // report records a command that isn't timed request by request.

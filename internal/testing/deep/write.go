@@ -27,6 +27,7 @@ const baseThrough = 1
 
 type writeCommand struct {
 	Dir      string `required:"" type:"existingdir" help:"The folder of a stopped velocity dev, with one shard."`
+	Base     string `required:"" type:"existingdir" help:"An empty folder for the base's files, which must stay while the cluster does."`
 	Features string `type:"existingfile" help:"The feature file that it was made with, unless that is the reference."`
 	Cards    uint64 `required:"" help:"So many cards, and the same share of the other keys."`
 }
@@ -39,24 +40,22 @@ func (c *writeCommand) Run(ctx context.Context) error {
 	}
 	definitions, definitionsErr := c.definitions()
 	secret, secretErr := security.ReadSecret(filepath.Join(c.Dir, "credentials", security.SecretFile))
-	staging, stagingErr := os.MkdirTemp(c.Dir, "base")
-	if err := errors.Join(definitionsErr, secretErr, stagingErr); err != nil {
+	if err := errors.Join(definitionsErr, secretErr); err != nil {
 		return err
 	}
-	defer os.RemoveAll(staging)
 
 	hasher := event.NewHasher(secret)
 	b := &base{rules: record.NewRules(definitions, nil, hasher.Marker()), hasher: hasher, now: began.UnixMilli()}
 	if err := b.populate(ctx, traffic.WithCards(c.Cards)); err != nil {
 		return err
 	}
-	source, info := newFolder(staging), runs.Info{Through: baseThrough, Exact: true, Made: b.now}
+	source, info := newFolder(c.Base), runs.Info{Through: baseThrough, Exact: true, Made: b.now}
 	written, err := b.write(ctx, source, info)
 	if err != nil {
 		return err
 	}
-	for _, replica := range replicas {
-		if err := install(newFolder(replica), source, written); err != nil {
+	for i, replica := range replicas {
+		if err := install(i, newFolder(replica), source, written); err != nil {
 			return fmt.Errorf("%s: %w", replica, err)
 		}
 	}
@@ -82,8 +81,8 @@ func newFolder(dir string) *runs.Folder {
 	return folder
 }
 
-// install puts hard links to a base in place of a replica's runs. So the replicas share its disk space and its page cache.
-func install(replica, source *runs.Folder, base runs.Set) error {
+// install puts links to a base in place of a replica's runs, so the replicas share its files.
+func install(number int, replica, source *runs.Folder, base runs.Set) error {
 	former, err := replica.Open()
 	if err != nil {
 		return err
@@ -107,7 +106,10 @@ func install(replica, source *runs.Folder, base runs.Set) error {
 	}
 	next := slices.Concat(base, runs.Set{empty})
 	for _, file := range next.Listed() {
-		if err := os.Link(filepath.Join(source.Dir, file.Name), filepath.Join(replica.Dir, file.Name)); err != nil {
+		// A node empties or reuses a retired file only if that has no other name.
+		shared := filepath.Join(source.Dir, file.Name)
+		own := fmt.Sprint(shared, ".", number)
+		if err := errors.Join(os.Link(shared, own), os.Symlink(own, filepath.Join(replica.Dir, file.Name))); err != nil {
 			return err
 		}
 	}
