@@ -2,6 +2,7 @@ package compat
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -81,8 +82,9 @@ func TestABusyClientOfTheLastReleaseIsServedWhileKeysArePlacedAnew(t *testing.T)
 	devtest.Restart(t, s.Nodes...)
 	s.command(own, "upgrade", "finish")
 	load := func(duration string) error {
-		if output, err := s.try(last, "load", "--rate", "20000", "--duration", duration, "--timeout", "10s"); err != nil {
-			return fmt.Errorf("%w: %s", err, output)
+		output, err := s.try(last, "load", "--rate", "35000", "--duration", duration, "--timeout", "10s")
+		if declined := strings.Contains(string(output), "catching_up"); err != nil || declined {
+			return errors.Join(err, errors.New(string(output)))
 		}
 		return nil
 	}

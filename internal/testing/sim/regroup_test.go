@@ -67,6 +67,10 @@ func TestGroupsAreSplitAfterTheUpgradeAndThenPlacedAnewWithNoFlag(t *testing.T) 
 		w.operator.applyFeatures(w.operator.edited(placedByOneField))
 		w.Run(time.Second)
 		expect("with place_by", 2*keyFields, "card")
+
+		w.operator.fixShards(2)
+		w.Run(time.Second)
+		expect("with fewer shards", 2*keyFields, "card")
 		w.Run(10 * time.Second)
 	}
 }
