@@ -152,7 +152,9 @@ func exampleEvent(defs *feature.Set) string {
 		case feature.IP:
 			fields[field.Name] = "192.0.2.7"
 		case feature.Integer:
-			fields[field.Name] = 1299
+			if !field.Revision { // a revision would need a time
+				fields[field.Name] = 1299
+			}
 		case feature.Network: // derived, never sent
 		}
 	}

@@ -90,9 +90,18 @@ func printExplanation(r *explain.Report) {
 	if r.Node == "" {
 		printScored(r)
 	}
-	if len(r.Events) == 0 {
-		return
+	if len(r.Events) > 0 {
+		printEvents(r)
 	}
+	if len(r.Withdrawn) > 0 {
+		printWithdrawn(r)
+	}
+	if r.Next != "" {
+		fmt.Printf("\nFor older events, add --cursor %s\n", r.Next)
+	}
+}
+
+func printEvents(r *explain.Report) {
 	buckets := [][]any{{"BUCKET", "EVENTS", "VALUE", "BATCH", "STREAM", "INLINE"}}
 	for _, b := range r.Buckets {
 		buckets = append(buckets, []any{
@@ -103,12 +112,22 @@ func printExplanation(r *explain.Report) {
 	printTable(buckets)
 	events := [][]any{{"TIME", "VALUE", "PATH", "ID"}}
 	for _, e := range r.Events {
-		events = append(events, []any{timeText(e.Time), e.Value, e.Path, idText(&e)})
+		id := idText(&e)
+		if e.Revision != 0 {
+			id += fmt.Sprintf(" (revision %d)", e.Revision)
+		}
+		events = append(events, []any{timeText(e.Time), e.Value, e.Path, id})
 	}
 	printTable(events)
-	if r.Next != "" {
-		fmt.Printf("\nFor older events, add --cursor %s\n", r.Next)
+}
+
+func printWithdrawn(r *explain.Report) {
+	fmt.Printf("\nRevisions have withdrawn %s from that window.\n", english.Plural(r.TotalWithdrawn, "event", ""))
+	withdrawn := [][]any{{"TIME", "REVISION", "ID"}}
+	for _, e := range r.Withdrawn {
+		withdrawn = append(withdrawn, []any{timeText(e.Time), e.Revision, idText(&e)})
 	}
+	printTable(withdrawn)
 }
 
 // doubtTexts complete the sentence "The log doesn't show what its reply had, because".

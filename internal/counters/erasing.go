@@ -80,7 +80,7 @@ func eachRival(job fold.Job, tail []*stream.Piece, visit func(rows []byte)) erro
 		var names []ids.Names
 		changes = job.Rules.Unerased().AppendChanges(changes[:0], row) // an erasure alters no name
 		for i := range changes {
-			if c := &changes[i]; c.Features&c.Shape.Distinct != 0 {
+			if c := &changes[i]; c.Claimed()&c.Shape.Distinct != 0 {
 				names = append(names, ids.NamesNear(&row.Event, c))
 			}
 		}

@@ -131,7 +131,8 @@ type Batch struct {
 type Query struct {
 	Reading inline.Reading
 	AsOf    int64
-	// Progress is that of the inline.Command.
+	// These are as in an inline.Command.
+	Warns    bool
 	Progress func()
 }
 
@@ -200,7 +201,7 @@ func (s *Store) command(b *Batch, q Query) *inline.Command {
 	if q.Reading != inline.NoValues {
 		s.askedAt = s.epochAt
 	}
-	return &inline.Command{Setting: s.setting, Rows: b.Rows, Reading: q.Reading, AsOf: q.AsOf, Progress: q.Progress}
+	return &inline.Command{Setting: s.setting, Rows: b.Rows, Reading: q.Reading, AsOf: q.AsOf, Warns: q.Warns, Progress: q.Progress}
 }
 
 // Logged says which entry has a batch that was counted. Entries come in order.

@@ -15,6 +15,7 @@ var leftOutOfDigest = []string{
 	"Set.Expired", "Set.FormerIDMemory", "Set.LogFrom", "Set.Completed", "Set.Waived", // by Set.AsInFirstVersion
 	"Set.Resumes",                                         // until version.Second
 	"Feature.PlaceBy", "Group.PlaceBy", "Group.Automatic", // until version.Third
+	"Field.Revision", "Feature.Latest", // likewise
 }
 
 // addMembers collects the name of each digested JSON member that a value of a type can have, at any depth.

@@ -45,6 +45,9 @@ var (
 		"time must be RFC 3339, such as 2027-01-05T10:00:00.123Z, or Unix milliseconds as a number")
 )
 
+// errUndatedRevision is no InvalidTime, since no other clock or later definitions could make it right.
+var errUndatedRevision = Errorf(InvalidRequest, "time", "time is required in a revision, and must be that of the event which it revises")
+
 // Clip shortens a name that a caller sent, so that an error can repeat it. It gives UTF-8, as gRPC's strings must be.
 func Clip(name string) string { return strings.ToValidUTF8(fmt.Sprintf("%.64s", name), "\uFFFD") }
 
@@ -66,6 +69,17 @@ type Warning struct {
 	Uncounted Cause // empty unless it is the latter
 	// Unconfirmed says that it is neither, but from MayLackFeatures.
 	Unconfirmed bool
+	// Outranked says that it is the OutrankedWarning.
+	Outranked bool
+}
+
+// LeftOut reports that the warning is of a bad value, which the event was stored without.
+func (w Warning) LeftOut() bool { return w.Uncounted == "" && !w.Unconfirmed && !w.Outranked }
+
+// OutrankedWarning is for an event that some feature ignores in favour of another copy of its id.
+var OutrankedWarning = Warning{
+	Field: "id", Outranked: true,
+	Message: "outranked: some feature goes by another copy of this id; to change an event, send its first time and a higher revision",
 }
 
 // MayLackFeatures flags a read that has no features by definitions which may be out of date.

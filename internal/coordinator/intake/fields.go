@@ -52,6 +52,8 @@ func (r *Request) setField(number uint8, f *Field, hashed bool) error {
 	var problem flaw
 	switch declared := &r.defs.Fields[number]; {
 	case f.form == textForm && f.text == "":
+	case declared.Revision:
+		return r.setRevision(number, f)
 	case declared.Type == feature.Integer:
 		problem = r.setInteger(number, f)
 	case declared.Type == feature.Label:
@@ -80,15 +82,30 @@ func (r *Request) setField(number uint8, f *Field, hashed bool) error {
 }
 
 func (r *Request) setInteger(number uint8, f *Field) flaw {
-	value := f.integer
-	if f.form != integerForm {
-		var ok bool
-		if value, ok = ParseWhole(strings.TrimSpace(f.text)); !ok {
-			return notInteger
-		}
+	value, ok := f.whole()
+	if !ok {
+		return notInteger
 	}
 	r.builder.SetInteger(number, value)
 	return sound
+}
+
+// setRevision refuses a bad value. Stored without it, the event would compete with its own first copy.
+func (r *Request) setRevision(number uint8, f *Field) error {
+	value, ok := f.whole()
+	if !ok || value < 0 {
+		return Errorf(InvalidRequest, f.name, "field %q numbers revisions, so it must be a whole number from 0 up that fits in 64 bits", f.name)
+	}
+	r.builder.SetInteger(number, value)
+	r.Revision = value
+	return nil
+}
+
+func (f *Field) whole() (_ int64, ok bool) {
+	if f.form == integerForm {
+		return f.integer, true
+	}
+	return ParseWhole(strings.TrimSpace(f.text))
 }
 
 // ParseWhole reads a number that has no fraction and fits in 64 bits.

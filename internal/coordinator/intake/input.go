@@ -25,7 +25,12 @@ type Event struct {
 	Time     time.Time // kept to the millisecond; the zero time means now
 	Fields   []Field
 	Features []string // the only ones wanted in the reply; none means all that apply
+
+	stamped bool // its sender gave no Time
 }
+
+// Stamp gives a time to an event whose sender gave none. The event can't then be a revision.
+func Stamp(e *Event, at time.Time) { e.Time, e.stamped = at, true }
 
 // A Query is what a caller asks to read.
 type Query struct {

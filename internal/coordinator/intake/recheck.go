@@ -35,7 +35,7 @@ func (r *Request) Probe(defs *feature.Set, hasher *event.Hasher, number int) {
 
 // Clone returns a copy that shares no memory, since a caller's strings may lie in a buffer.
 func (e *Event) Clone() *Event {
-	return &Event{strings.Clone(e.ID), strings.Clone(e.Type), e.Time, cloneFields(e.Fields), cloneNames(e.Features)}
+	return &Event{strings.Clone(e.ID), strings.Clone(e.Type), e.Time, cloneFields(e.Fields), cloneNames(e.Features), e.stamped}
 }
 
 // Clone is as an Event's.

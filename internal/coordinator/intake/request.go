@@ -22,6 +22,7 @@ const MissingField answer.Reason = "missing_field"
 type Request struct {
 	Encoded  []byte          // as package event lays it out
 	Time     int64           // an event's, in Unix milliseconds
+	Revision int64           // an event's, or 0
 	Groups   event.GroupMask // the groups that a read must ask
 	Warnings []Warning
 
@@ -85,11 +86,23 @@ func (r *Request) Record(defs *feature.Set, hasher *event.Hasher, e *Event, now 
 	if !e.Time.IsZero() {
 		r.Time = e.Time.UnixMilli()
 	}
-	if r.Time < now-defs.IDMemory {
-		return Errorf(InvalidTime, "time", "time is more than %v ago: load history with `velocity import` "+
-			"(a number is Unix milliseconds, not seconds)", time.Duration(defs.IDMemory)*time.Millisecond)
+	if err := r.prepareEvent(e, now, false); err != nil {
+		return err
 	}
-	return r.prepareEvent(e, now, false)
+	return r.checkAge(now)
+}
+
+// checkAge refuses an event that is too old to be live.
+func (r *Request) checkAge(now int64) error {
+	oldest := r.defs.IDMemory
+	if r.Time < now-oldest && r.Revision > 0 {
+		oldest = r.defs.RevisionAge()
+	}
+	if r.Time >= now-oldest {
+		return nil
+	}
+	return Errorf(InvalidTime, "time", "time is more than %v ago: load history with `velocity import` "+
+		"(a number is Unix milliseconds, not seconds)", time.Duration(oldest)*time.Millisecond)
 }
 
 func (r *Request) prepareEvent(e *Event, now int64, hashed bool) error {
@@ -133,7 +146,7 @@ func (r *Request) planEvent(eventType uint8, names []string) {
 			r.plan(f, needs)
 		}
 	}
-	if plainlyCounted {
+	if plainlyCounted && r.Revision == 0 {
 		return
 	} else if warning, found := r.Uncounted(); found {
 		r.Warnings = append(r.Warnings, warning)
@@ -211,7 +224,7 @@ func (r *Request) reset(defs *feature.Set, hasher *event.Hasher) {
 	}
 	r.defs, r.hasher, r.named = defs, hasher, false
 	r.Encoded, r.Warnings, r.answers = r.Encoded[:0], r.Warnings[:0], r.answers[:0]
-	r.Time, r.Groups, r.invalid, r.respelled = 0, 0, 0, 0
+	r.Time, r.Revision, r.Groups, r.invalid, r.respelled = 0, 0, 0, 0, 0
 	r.addresses = r.addresses[:0]
 	r.takeDraft()
 }
@@ -230,6 +243,9 @@ func (r *Request) encodeEvent(e *Event, now int64, hashed bool) (eventType uint8
 	}
 	if err := r.setFields(e.Fields, hashed); err != nil {
 		return 0, err
+	}
+	if r.Revision > 0 && (e.Time.IsZero() || e.stamped) {
+		return 0, errUndatedRevision
 	}
 	r.Encoded = r.builder.Append(r.Encoded, r.hasher, event.Head{ID: e.ID, Type: eventType, Time: r.Time, Version: r.defs.Version})
 	return eventType, nil

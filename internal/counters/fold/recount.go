@@ -34,8 +34,9 @@ type contest struct {
 
 // An entrant is a copy in a bucket.
 type entrant struct {
-	id    event.Hash
-	names ids.Names
+	id       event.Hash
+	names    ids.Names
+	revision int64
 	extreme
 }
 
@@ -85,7 +86,7 @@ func (r *recount) enter(row *event.Row) error {
 	r.eachContested(row, func(change *record.Change, x extreme) {
 		for _, c := range r.contests[change.Key] {
 			if c.holds(x) && c.open(x) {
-				c.entrants, r.waiting = append(c.entrants, entrant{row.Event.Copy.ID(), ids.NamesNear(&row.Event, change), x}), r.waiting+1
+				c.entrants, r.waiting = append(c.entrants, entrant{row.Event.Copy.ID(), ids.NamesNear(&row.Event, change), change.Revision, x}), r.waiting+1
 			}
 		}
 	})
@@ -131,7 +132,8 @@ func (c *contest) settle() (settled bool) {
 
 // A rival is a copy of an entrant's id.
 type rival struct {
-	key event.Hash
+	key      event.Hash
+	revision int64
 	extreme
 }
 
@@ -160,11 +162,11 @@ func (r *recount) judge(contests []*contest, each int) error {
 	return nil
 }
 
-// displaces returns a test of whether a copy comes before an entrant in the same event.
+// displaces returns a test of whether a copy comes before an entrant in the same event. An extreme takes the lowest revision.
 func (c *contest) displaces(e entrant) func(rival) bool {
 	return func(other rival) bool {
 		return other.key == c.key && other.bit == e.bit && other.time >= e.time-c.of.IDMemory &&
-			cmp.Or(cmp.Compare(other.time, e.time), cmp.Compare(other.value, e.value)) < 0
+			cmp.Or(cmp.Compare(other.time, e.time), cmp.Compare(other.revision, e.revision), cmp.Compare(other.value, e.value)) < 0
 	}
 }
 
@@ -177,7 +179,7 @@ func (r *recount) rivals(sought []ids.Sought) (map[event.Hash][]rival, error) {
 	note := func(row *event.Row) {
 		id := row.Event.Copy.ID()
 		if _, isSought := rivals[id]; isSought {
-			r.eachContested(row, func(c *record.Change, x extreme) { rivals[id] = append(rivals[id], rival{c.Key, x}) })
+			r.eachContested(row, func(c *record.Change, x extreme) { rivals[id] = append(rivals[id], rival{c.Key, c.Revision, x}) })
 		}
 	}
 	older, err := r.Base.IDs.Copies(r.Log, sought)

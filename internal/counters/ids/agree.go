@@ -15,6 +15,9 @@ func (x *Index) judgeAgreeing(q *question, only *event.Row) (_ Verdict, judged b
 	if !q.rules.Agree(only, row) || !reachesAsFar(q.rules, only, row) {
 		return Verdict{}, false
 	}
+	if q.rules.Supersedes(only, row) { // the chains tell whether the row is outranked
+		return Verdict{}, false
+	}
 	v := Verdict{Row: q.ordinal, Already: x.newMasks()}
 	var operands [feature.MaxOperands]event.Hash
 	for m := row.Groups; m != 0; m &= m - 1 {

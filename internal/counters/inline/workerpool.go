@@ -62,6 +62,7 @@ type Command struct {
 	Counts   bool
 	Reading  Reading
 	AsOf     int64
+	Warns    bool // its Values say which rows are outranked
 	// Progress, if set, is called on the loop once the command is Passed, and again whenever Values has grown.
 	Progress func()
 

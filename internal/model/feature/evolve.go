@@ -69,6 +69,10 @@ func (s *Set) successor() *Set {
 func (d draft) declare(wanted *Set) error {
 	addition := Addition{Version: d.Version, FirstField: len(d.Fields), FirstType: len(d.Types), At: notYet}
 	for _, field := range wanted.Fields {
+		if first := d.RevisionField(); field.Revision && first != nil && first.Name != field.Name {
+			return fmt.Errorf("field %s can't have type revision, because stored events number their revisions in the field %s: use that one",
+				field.Name, first.Name)
+		}
 		if number, known := d.FieldNumber(field.Name); !known {
 			d.Fields, addition.Derives = append(d.Fields, field), addition.Derives || field.Type == Network
 		} else if d.Fields[number] != field {

@@ -32,6 +32,9 @@ func (f *Filter) passes(e *event.Event) bool {
 	return e.Labels.Has(f.number) && slices.Contains(f.Values, string(e.Label(f.number))) != f.Not
 }
 
+// rejects reports that an event has the field, with a value that doesn't pass.
+func (f *Filter) rejects(e *event.Event) bool { return e.Present().Has(f.number) && !f.passes(e) }
+
 func (r *Range) has(n int64) bool { return r.Least <= n && n <= r.Most }
 
 // String spells the filter as a feature file does, and in one way however it was written.

@@ -33,8 +33,10 @@ type Group struct {
 	Operands []Operand       `json:"-"`
 	Longest  int64           `json:"-"` // the greatest window plus bucket
 	IDMemory int64           `json:"-"` // the greatest of its features'
+	Latest   uint8           `json:"-"` // a bit for each feature that is Latest
 
-	replies uint64 // a bit for each event type that some feature replies to
+	revision event.FieldMask // the schema's revision field, if it has one
+	replies  uint64          // a bit for each event type that some feature replies to
 	// What follows is worked out in advance, for Route, Key and Fact.
 	placing uint8 // the number of PlaceBy
 	seed    event.Hash
@@ -61,6 +63,9 @@ func (f *Group) join(feature *Feature) {
 	f.IDMemory = max(f.IDMemory, feature.IDMemory)
 	f.seed = event.Hash{Hi: uint64(f.Since), Lo: uint32(f.Slot)}.Combine(event.Hash{})
 	bit := uint8(1) << feature.Bit
+	if feature.Latest {
+		f.Latest |= bit
+	}
 	for eventType := range uint8(MaxTypes) {
 		if feature.Takes(eventType) {
 			f.taking[eventType] |= bit
@@ -91,6 +96,9 @@ type Fact struct {
 	Time     int64
 	Operands [MaxOperands]event.Hash // a member, or an amount in Hi; zero unless a feature in Counts reads it
 	Counts   uint8                   // bit i: the group's feature i counts this copy
+
+	Revision  int64 `json:",omitempty"`
+	Withdraws uint8 `json:",omitempty"` // see Group.Withdrawn
 }
 
 // Amount returns the value that a feature of amounts takes from the fact.
@@ -150,6 +158,7 @@ func (f *Group) KeyText(e *event.Event) []string {
 // Fact works out which features count e, which must have the group's key.
 func (f *Group) Fact(e *event.Event) (fact Fact) {
 	fact.ID, fact.Time = e.Copy.ID(), e.Time
+	fact.Revision, fact.Withdraws = f.RevisionOf(e), f.Withdrawn(e)
 	fact.Counts = f.Count(&fact.Operands, e)
 	return fact
 }

@@ -10,6 +10,9 @@ func Novelty(defs *Set) string {
 	if slices.ContainsFunc(defs.Features, func(f *Feature) bool { return f.PlaceBy != "" }) || MisroutedByLastRelease(defs, defs.Version) {
 		return "place_by"
 	}
+	if defs.RevisionField() != nil { // which any Latest feature needs
+		return "a field of type revision"
+	}
 	return ""
 }
 

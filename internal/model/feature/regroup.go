@@ -152,7 +152,7 @@ func (f *Feature) standDown() { f.Understudy, f.ReplyTo = false, nil }
 // Backfills reports whether a backfill must bring the group an event. To take an older one's place, it needs even those that
 // it doesn't count, since they make their retries duplicates.
 func (f *Group) Backfills(e *event.Event) bool {
-	return f.Applies(e) && (f.Fact(e).Counts != 0 || slices.ContainsFunc(f.Features, func(each *Feature) bool {
+	return f.Applies(e) && (f.Fact(e).Counts|f.Withdrawn(e) != 0 || slices.ContainsFunc(f.Features, func(each *Feature) bool {
 		return each.Understudy && each.RepliesTo(e.Type) || each.Clears != nil && each.Clears.Understudy && each.Takes(e.Type)
 	}))
 }

@@ -15,7 +15,7 @@ func (s *Schema) RenumberingFrom(other *Schema) event.Renumbering {
 func (s *Schema) Lacking(other *Schema) *Schema {
 	var more Schema
 	for _, field := range other.Fields {
-		if _, known := s.FieldNumber(field.Name); !known && len(s.Fields)+len(more.Fields) < event.MaxFields && s.agreesOn(field.From, other) {
+		if _, known := s.FieldNumber(field.Name); !known && len(s.Fields)+len(more.Fields) < event.MaxFields && s.canDeclare(field, other) {
 			more.Fields = append(more.Fields, field)
 		}
 	}
@@ -33,9 +33,13 @@ func (s *Schema) Lacking(other *Schema) *Schema {
 	return &more
 }
 
-// agreesOn reports that no field of some name is of another kind in s.
-func (s *Schema) agreesOn(name string, other *Schema) bool {
-	number, known := s.FieldNumber(name)
+// canDeclare reports that a field of another schema would mean the same in s. It can't be a second revision field,
+// or derive from a field that is of another kind here.
+func (s *Schema) canDeclare(field Field, other *Schema) bool {
+	if field.Revision {
+		return s.RevisionField() == nil
+	}
+	number, known := s.FieldNumber(field.From)
 	return !known || slices.Contains(other.Fields, s.Fields[number])
 }
 

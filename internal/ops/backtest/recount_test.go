@@ -11,11 +11,13 @@ import (
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/testing/must"
 )
 
 type sent struct {
 	id, kind, card, device, outcome string
-	time, arrived, amount           int64
+	time, arrived, amount, revision int64
 }
 
 // madeUp returns rows in no order, of which a third are copies: the same, changed, or at another time.
@@ -27,7 +29,7 @@ func madeUp(random *rand.Rand, count int) (rows []sent) {
 		now += upTo(1, pace)
 		e := sent{
 			fmt.Sprint("e", i), pick("auth", "auth", "auth", "login", "quote"), pick("a", "a", "b", fmt.Sprint("c", random.IntN(9)), ""), pick("x", "x", "y", ""),
-			pick("approved", "declined", ""), now + upTo(1, 1, feature.Minute) - upTo(1, 1, 1, feature.Minute, feature.Hour, 3*feature.Day), now, upTo(400) - 50,
+			pick("approved", "declined", ""), now + upTo(1, 1, feature.Minute) - upTo(1, 1, 1, feature.Minute, feature.Hour, 3*feature.Day), now, upTo(400) - 50, 0,
 		}
 		if i > 0 && random.IntN(3) == 0 {
 			earlier := rows[i-1-int(upTo(int64(min(i, 10)), int64(i)))]
@@ -52,8 +54,23 @@ func (e sent) key(f *feature.Feature) (key [2]string, has bool) {
 }
 
 func (e sent) countsIn(f *feature.Feature) bool {
-	return slices.Contains(f.Events, e.kind) && (f.Name != "declines" || e.outcome == "declined") && (f.Name != "least" || e.amount >= 100) &&
+	return slices.Contains(f.Events, e.kind) && (!strings.HasPrefix(f.Name, "decline") || e.outcome == "declined") && (f.Name != "least" || e.amount >= 100) &&
 		(f.Of != "card" || e.card != "") && (f.Clears == nil || e.outcome == "approved")
+}
+
+func (e sent) withdrawsFrom(f *feature.Feature) bool {
+	return f.Latest && e.revision > 0 && slices.Contains(f.Events, e.kind) && f.Where != nil && e.outcome == "approved"
+}
+
+// rank is least for the copy that wins among those of one time, before their amounts or members are compared.
+func (e sent) rank(f *feature.Feature) int64 {
+	switch {
+	case e.withdrawsFrom(f):
+		return 1 - 2*e.revision
+	case f.Latest:
+		return -2 * e.revision
+	}
+	return e.revision
 }
 
 // counted returns the copies that count in the reply to the last row.
@@ -61,16 +78,17 @@ func counted(f *feature.Feature, rows []sent) (copies []sent) {
 	own, byID, hasher := rows[len(rows)-1], map[string][]sent{}, event.NewHasher(nil)
 	ownKey, _ := own.key(f)
 	for _, e := range rows {
-		if key, _ := e.key(f); key == ownKey && e.countsIn(f) {
+		if key, _ := e.key(f); key == ownKey && (e.countsIn(f) || e.withdrawsFrom(f)) {
 			byID[e.id] = append(byID[e.id], e)
 		}
 	}
 	for id, rest := range byID {
 		slices.SortFunc(rest, func(a, b sent) int {
+			order := cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.rank(f), b.rank(f)))
 			if f.Kind == feature.Distinct {
-				return cmp.Or(cmp.Compare(a.time, b.time), hasher.Identifier([]byte(a.card)).Compare(hasher.Identifier([]byte(b.card))))
+				return cmp.Or(order, hasher.Identifier([]byte(a.card)).Compare(hasher.Identifier([]byte(b.card))))
 			}
-			return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.amount, b.amount))
+			return cmp.Or(order, cmp.Compare(a.amount, b.amount))
 		})
 		for n := 1; len(rest) > 0; rest, n = rest[n:], 1 {
 			for n < len(rest) && rest[n].time-rest[n-1].time <= f.IDMemory {
@@ -78,7 +96,7 @@ func counted(f *feature.Feature, rows []sent) (copies []sent) {
 			}
 			isOwn := id == own.id && rest[0].time-f.IDMemory <= own.time && own.time <= rest[n-1].time+f.IDMemory
 			switch {
-			case isOwn && f.ExcludeCurrent:
+			case isOwn && f.ExcludeCurrent, rest[0].withdrawsFrom(f):
 			case rest[0].time >= f.WindowStart(own.arrived), isOwn && (own.countsIn(f) || f.Clears != nil):
 				copies = append(copies, rest[0])
 			}
@@ -119,14 +137,28 @@ func recount(f *feature.Feature, rows []sent) string {
 	return ""
 }
 
+// latestFeatures join those of the test's file, if some rows are revisions.
+const latestFeatures = `
+  - {name: latest_spend, events: auth, by: card, window: 24h, sum: amount, revisions: latest}
+  - {name: declined_spend, events: auth, by: card, window: 1h, sum: amount, revisions: latest, where: &declined {outcome: [declined]}}
+  - {name: declined_before, events: auth, by: card, window: 24h, exclude_current: true, revisions: latest, where: *declined}
+  - {name: declined_cards, events: auth, by: device, window: 24h, distinct: card, revisions: latest, where: *declined}
+`
+
 // expectRecount checks one row in so many.
 func expectRecount(t *testing.T, rows []sent, runBytes, every int) {
 	t.Helper()
-	lines, places := []string{"id,type,card,device,outcome,time,arrived,amount"}, make([]int, len(rows))
+	lines, places := []string{"id,type,card,device,outcome,time,arrived,amount,rev"}, make([]int, len(rows))
 	for i, e := range rows {
-		lines, places[i] = append(lines, fmt.Sprintf("%s,%s,%s,%s,%s,%d,%d,%d", e.id, e.kind, e.card, e.device, e.outcome, e.time, e.arrived, e.amount)), i
+		lines = append(lines, fmt.Sprintf("%s,%s,%s,%s,%s,%d,%d,%d,%d", e.id, e.kind, e.card, e.device, e.outcome, e.time, e.arrived, e.amount, e.revision))
+		places[i] = i
 	}
 	b := prepared(t, CSV, strings.Join(lines, "\n"))
+	if slices.ContainsFunc(rows, func(e sent) bool { return e.revision > 0 }) {
+		b.Features = must.Get(featurefile.Parse("", []byte(strings.Replace(b.Features.File(), "fields:", "fields:\n  rev: revision", 1)+latestFeatures)))
+	} else {
+		b.Reading.Source.Ignore = []string{"rev"}
+	}
 	b.runBytes = runBytes
 	got := strings.Split(outputOf(t, b), "\n")[1:]
 	slices.SortStableFunc(places, func(a, b int) int { return cmp.Compare(rows[a].arrived, rows[b].arrived) })
@@ -154,11 +186,24 @@ func TestEveryReplyEqualsARecountOfWhatHadArrived(t *testing.T) {
 	}
 }
 
+func TestEveryReplyToARevisionEqualsARecount(t *testing.T) {
+	for _, runBytes := range []int{0, 1 << 8} {
+		seed := rand.Uint64()
+		t.Log("seed", seed)
+		random := rand.New(rand.NewPCG(seed, 0))
+		rows := madeUp(random, 600)
+		for i := range rows {
+			rows[i].revision = random.Int64N(4)
+		}
+		expectRecount(t, rows, runBytes, 1)
+	}
+}
+
 func TestAnExtremeOutlastsAnyNumberOfDisplacedCopies(t *testing.T) {
 	const start = 1_800_000_000_000
 	var rows []sent
 	for i := range int64(40) {
-		rows = append(rows, sent{fmt.Sprint("e", i%20), "auth", "a", "x", "", start + 100 - i, start + 100 + i, 1000 - i})
+		rows = append(rows, sent{fmt.Sprint("e", i%20), "auth", "a", "x", "", start + 100 - i, start + 100 + i, 1000 - i, 0})
 	}
 	expectRecount(t, rows, 0, 1)
 }
@@ -168,7 +213,7 @@ func TestABusyKeyKeepsTheMembersInItsWindow(t *testing.T) {
 	var rows []sent
 	for i := range int64(20_000) {
 		at := 1_800_000_000_000 + 700*i
-		rows = append(rows, sent{fmt.Sprint("e", i-i%2*random.Int64N(9)), "auth", fmt.Sprint("c", random.IntN(9000)), "x", "", at, at, 30_000 - i})
+		rows = append(rows, sent{fmt.Sprint("e", i-i%2*random.Int64N(9)), "auth", fmt.Sprint("c", random.IntN(9000)), "x", "", at, at, 30_000 - i, 0})
 	}
 	expectRecount(t, rows, 1<<18, 997)
 }

@@ -14,10 +14,13 @@ import (
 //
 //	touch   = shape, change [ verdict ]
 //	verdict = unseen features, changes, counted copies
-//	change  = time, features, flags, each operand that isn't zero
+//	change  = time, features, flags, each operand that isn't zero [ revision, withdrawn features ]
 //
-// The flags have a bit for each such operand, and then this one.
-const undoFlag = 1 << feature.MaxOperands
+// The flags have a bit for each such operand, and then these.
+const (
+	undoFlag = 1 << (feature.MaxOperands + iota)
+	revisionFlag
+)
 
 func appendTouch(dst []byte, c *record.Change) []byte {
 	return appendChange(binary.AppendUvarint(dst, c.Shape.Number()), c)
@@ -51,6 +54,10 @@ func appendChange(dst []byte, c *record.Change) []byte {
 			dst[flags] |= 1 << i
 		}
 	}
+	if c.Revision != 0 {
+		dst = append(binary.AppendVarint(dst, c.Revision), c.Withdraws)
+		dst[flags] |= revisionFlag
+	}
 	return dst
 }
 
@@ -63,6 +70,9 @@ func readChange(in *codec.Reader, c *record.Change) {
 		if flags>>i&1 != 0 {
 			c.Operands[i] = event.Hash{Hi: in.Uvarint(), Lo: uint32(in.Uvarint())}
 		}
+	}
+	if c.Revision, c.Withdraws = 0, 0; flags&revisionFlag != 0 {
+		c.Revision, c.Withdraws = in.Varint(), in.Byte()
 	}
 }
 

@@ -39,6 +39,10 @@ func (l *loader) translatePart(ctx context.Context, part file, visit func(transl
 		return err
 	}
 	defs := l.view.Map.Features
+	if field := head.RevisionField(); field != nil && !slices.Contains(defs.Fields, *field) {
+		return refuse("the backup's events have revisions, and this cluster would take them for plain copies; "+
+			"apply a feature file with the field %s of type revision, and restore again", field.Name)
+	}
 	numbers := defs.RenumberingFrom(&head.Schema)
 	var builder event.Builder
 	var encoded []byte

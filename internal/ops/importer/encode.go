@@ -184,7 +184,7 @@ func (e *rowEncoder) checkType(j *job, parsed *intake.Event, rejection error) er
 func (e *rowEncoder) takeNote(j *job, from jsonbody.Provenance) (transfer.ExportNote, error) {
 	exported, err := readNote(from, e.hasher)
 	if err == nil {
-		err = exported.Fits(e.defs)
+		err = cmp.Or(exported.Fits(e.defs), e.checkRevisionsOf(&exported))
 	}
 	if err != nil {
 		return exported, err

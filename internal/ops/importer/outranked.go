@@ -16,13 +16,13 @@ import (
 	"example.com/velocity/internal/ops/transfer"
 )
 
-var errOutranked = errors.New("the cluster has this id and time with a lesser amount or member, which goes on counting in its place")
+var errOutranked = errors.New("the cluster has this id and time with a lesser amount or member, or with another revision, which goes on counting in its place")
 
 // earlierCopies stands for what the cluster held before the import, so that the import's own rows don't outrank each other.
 type earlierCopies struct {
 	layout  *cluster.Map
 	sender  *transfer.Sender
-	valued  []*feature.Feature                 // those that take an amount or a member from a copy
+	valued  []*feature.Feature                 // those that tell copies apart
 	logEnds []uint64                           // by shard id
 	turns   map[cluster.ShardID]*atomic.Uint32 // they move on from a replica that fails
 }
@@ -35,7 +35,7 @@ func findEarlierCopies(ctx context.Context, r *run, logEnds []uint64) (*earlierC
 		c.turns[s.ID] = new(atomic.Uint32)
 	}
 	ids := int(m.Shards[len(m.Shards)-1].ID) + 1
-	c.valued = slices.DeleteFunc(slices.Clone(m.Features.Features), func(f *feature.Feature) bool { return f.Of == "" })
+	c.valued = slices.DeleteFunc(slices.Clone(m.Features.Features), func(f *feature.Feature) bool { return !f.TellsCopiesApart() })
 	if len(c.valued) == 0 || len(logEnds) == ids {
 		return c, nil
 	}
@@ -90,7 +90,7 @@ func (q *inquiry) add(row int, encoded []byte) {
 	e.Version = q.layout.Features.Version // tells a shard by which ranges it was chosen
 	var groups event.GroupMask
 	for _, f := range q.valued {
-		if f.Takes(e.Type) && e.Present()&f.Needs == f.Needs {
+		if f.Takes(e.Type) && e.Present()&f.Needs == f.Needs || f.Group.Withdrawn(e) != 0 && f.Group.HasKey(e) {
 			groups |= 1 << f.Slot
 		}
 	}

@@ -56,6 +56,8 @@ func (s *Scan) Run(ctx context.Context) (report Report, _ error) {
 	r.cluster.Map = &cluster.Map{Features: s.Features}
 	if err := r.inspectAll(); err != nil {
 		return report, err
+	} else if err := r.checkRevisionsAreRead(); err != nil {
+		return report, err
 	} else if err := r.checkRenames(ctx); err != nil {
 		return report, err
 	}
@@ -193,7 +195,8 @@ func (s *Scan) scanBatch(ctx context.Context, r *run, e *rowEncoder, j placedJob
 			j.totals.Incomplete++
 		}
 		j.totals.Rows, scanned.Place = j.totals.Rows+1, j.place+uint64(i)
-		if from.Fingerprint != "" && scanned.Arrived-scanned.Time > liveAge+limits.MaxFuture.Milliseconds() {
+		// Exports from before imported rows were marked have no revisions, which may come live at any age.
+		if from.Fingerprint != "" && scanned.Revision == 0 && scanned.Arrived-scanned.Time > liveAge+limits.MaxFuture.Milliseconds() {
 			scanned.Imported = true
 		}
 		if err := take(&scanned); err != nil {
@@ -210,6 +213,9 @@ func (e *rowEncoder) scanNote(j *job, text string) (note transfer.ExportNote, _ 
 	}
 	if !slices.Contains(e.source.Ignore, "export_note") { // a request body is read whole all the same
 		j.tally.add(tallyOf(note, e.source))
+	}
+	if err := e.checkRevisionsOf(&note); err != nil {
+		return note, err
 	}
 	kinds := map[string]string{}
 	for name, kind := range note.Kinds {

@@ -30,7 +30,9 @@ const coresPerFile = 3
 // of cents either. With or without, one 2.550 leaves open what the marks of the whole column mean.
 // The other is a backup, which makes the whole command a restore. This cluster's own exports are none if their ids and times add up.
 func (r *run) survey(ctx context.Context, found *provenance) error {
-	if err := r.checkRenames(ctx); err != nil {
+	if err := r.checkRevisionsAreRead(); err != nil {
+		return err
+	} else if err := r.checkRenames(ctx); err != nil {
 		return err
 	}
 	all := &findings{reported: time.Now()}

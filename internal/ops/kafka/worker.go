@@ -95,11 +95,8 @@ func (w *worker) decode(records []*kgo.Record) []*item {
 			continue
 		}
 		e, err := w.decoder.Event(r.Value)
-		if err == nil && e.Time.IsZero() {
-			e.Time, err = intake.FromMillis(millisOf(r))
-		}
-		if err == nil && e.Time.UnixMilli() < spelling.EarliestMillis {
-			err = errWrongUnit
+		if err == nil {
+			err = date(e, r)
 		}
 		if err != nil {
 			w.reject(r, err)
@@ -107,10 +104,27 @@ func (w *worker) decode(records []*kgo.Record) []*item {
 		}
 		it := w.items[i]
 		it.record, it.old = r, time.Since(e.Time) > w.LiveFor
-		it.event = intake.Event{ID: e.ID, Type: e.Type, Time: e.Time, Fields: append(it.event.Fields[:0], e.Fields...)}
+		room := it.event.Fields
+		it.event = *e
+		it.event.Fields, it.event.Features = append(room[:0], e.Fields...), nil
 		items = append(items, it)
 	}
 	return items
+}
+
+// date gives an event without a time that of its record.
+func date(e *intake.Event, r *kgo.Record) error {
+	if e.Time.IsZero() {
+		at, err := intake.FromMillis(millisOf(r))
+		if err != nil {
+			return err
+		}
+		intake.Stamp(e, at)
+	}
+	if e.Time.UnixMilli() < spelling.EarliestMillis {
+		return errWrongUnit
+	}
+	return nil
 }
 
 func (w *worker) reject(r *kgo.Record, mistake error) {
@@ -188,7 +202,7 @@ func (w *worker) settle(it *item) (settled bool) {
 	return true
 }
 
-func lacksValue(w client.Warning) bool { return w.Uncounted == "" || w.Uncounted == intake.LacksField }
+func lacksValue(w client.Warning) bool { return w.LeftOut() || w.Uncounted == intake.LacksField }
 
 func troubleOf(reply *client.Reply) error {
 	for _, f := range reply.Features {

@@ -20,7 +20,7 @@ type Figure struct {
 	current *Copy // that the figure is the reply to, or nil for a read
 }
 
-// A Copy is a logged copy that the feature counts on the key, or that resets it.
+// A Copy is a logged copy that the feature counts on the key, that withdraws its event from it, or that resets it.
 type Copy struct {
 	feature.Fact
 	Index uint64 // of its log entry
@@ -44,7 +44,7 @@ func newestFirst(a, b place) int {
 // Explain recounts the figure from the key's copies, which it reorders.
 func (g *Figure) Explain(copies []Copy, page Page) *Report {
 	f := g.Feature
-	events, reset := g.unclearedEvents(copies)
+	events, withdrawn, reset := g.unclearedEvents(copies)
 	r := &Report{
 		Feature: f.Name, AsOf: moment(g.AsOf), WindowStart: moment(f.WindowStart(g.AsOf)), BucketMS: f.Bucket,
 		Value: g.Value, Recounted: g.valueOf(events), Positions: g.Positions,
@@ -59,36 +59,50 @@ func (g *Figure) Explain(copies []Copy, page Page) *Report {
 	for _, c := range events {
 		r.Events = append(r.Events, g.describe(c))
 	}
+	r.TotalWithdrawn = len(withdrawn)
+	for _, c := range page.alongside(withdrawn, r.Next) {
+		r.Withdrawn = append(r.Withdrawn, g.name(c.Copy))
+	}
 	return r
 }
 
 // unclearedEvents is events, without those up to the window's last reset. It returns that too, or nil.
-func (g *Figure) unclearedEvents(copies []Copy) (events []counted, reset *counted) {
+func (g *Figure) unclearedEvents(copies []Copy) (events, withdrawn []counted, reset *counted) {
 	f := g.Feature
 	if f.Resets == nil {
-		return g.events(copies), nil
+		events, withdrawn = g.events(copies)
+		return events, withdrawn, nil
 	}
-	eventsOf := func(part *feature.Feature) []counted {
-		own := slices.DeleteFunc(slices.Clone(copies), func(c Copy) bool { return c.Counts>>part.Bit&1 == 0 })
+	eventsOf := func(part *feature.Feature) (events, withdrawn []counted) {
+		own := slices.DeleteFunc(slices.Clone(copies), func(c Copy) bool { return c.Claimed()>>part.Bit&1 == 0 })
 		return (&Figure{Feature: part, AsOf: g.AsOf, current: g.current}).events(own)
 	}
-	events, resets := eventsOf(f), eventsOf(f.Resets)
+	events, withdrawn = eventsOf(f)
+	resets, _ := eventsOf(f.Resets)
 	if len(resets) == 0 {
-		return events, nil
+		return events, withdrawn, nil
 	}
-	return slices.DeleteFunc(events, func(c counted) bool { return c.Time <= resets[0].Time }), &resets[0]
+	cleared := func(c counted) bool { return c.Time <= resets[0].Time }
+	return slices.DeleteFunc(events, cleared), slices.DeleteFunc(withdrawn, cleared), &resets[0]
 }
 
-// events returns the window's events, newest first. A distinct member counts on its newest.
-func (g *Figure) events(copies []Copy) (events []counted) {
+// events returns the window's events that count, and those that a revision has withdrawn, each newest first.
+// A distinct member counts on its newest.
+func (g *Figure) events(copies []Copy) (events, withdrawn []counted) {
 	f := g.Feature
 	slices.SortStableFunc(copies, func(a, b Copy) int { return a.ID.Compare(b.ID) })
 	for same := range runs(copies, func(a, b *Copy) bool { return a.ID == b.ID }) {
 		for _, c := range g.winners(same) {
-			events = append(events, counted{c, totalOf(f, &c.Fact)})
+			if c.Claim(f).Withdraws {
+				withdrawn = append(withdrawn, counted{Copy: c})
+			} else {
+				events = append(events, counted{c, totalOf(f, &c.Fact)})
+			}
 		}
 	}
-	slices.SortFunc(events, func(a, b counted) int { return newestFirst(a.place(), b.place()) })
+	for _, list := range [][]counted{events, withdrawn} {
+		slices.SortFunc(list, func(a, b counted) int { return newestFirst(a.place(), b.place()) })
+	}
 	members := map[event.Hash]bool{}
 	for i := 0; i < len(events) && f.Kind == feature.Distinct; i++ {
 		member := events[i].Member(f)
@@ -97,17 +111,17 @@ func (g *Figure) events(copies []Copy) (events []counted) {
 		}
 		members[member] = true
 	}
-	return events
+	return events, withdrawn
 }
 
-// winners returns the copy that stands for each of the figure's events with one id, which is the earliest.
+// winners returns the copy that stands for each of the figure's events with one id.
 func (g *Figure) winners(copies []Copy) (winners []*Copy) {
 	byTime := make([]*Copy, len(copies))
 	var text string
 	for i := range copies {
 		byTime[i], text = &copies[i], cmp.Or(text, copies[i].Text)
 	}
-	slices.SortStableFunc(byTime, g.earliestFirst)
+	slices.SortStableFunc(byTime, g.winnerFirst)
 	for chain := range runs(byTime, func(a, b **Copy) bool { return max((*a).Time-(*b).Time, (*b).Time-(*a).Time) <= g.Feature.IDMemory }) {
 		if g.has(chain[0], chain[len(chain)-1]) {
 			chain[0].Text, winners = text, append(winners, chain[0])
@@ -126,15 +140,9 @@ func (g *Figure) has(first, last *Copy) bool {
 	return !f.ExcludeCurrent && (inWindow || own.Counts>>f.Bit&1 != 0)
 }
 
-func (g *Figure) earliestFirst(a, b *Copy) int {
-	switch f := g.Feature; {
-	case a.Time != b.Time || f.Of == "":
-		return cmp.Compare(a.Time, b.Time)
-	case f.Kind == feature.Distinct:
-		return a.Member(f).Compare(b.Member(f))
-	default:
-		return cmp.Compare(a.Amount(f), b.Amount(f))
-	}
+func (g *Figure) winnerFirst(a, b *Copy) int {
+	x, y := a.Claim(g.Feature), b.Claim(g.Feature)
+	return g.Feature.CompareClaims(&x, &y)
 }
 
 func (g *Figure) path(c *Copy) Path {
@@ -179,11 +187,18 @@ func (g *Figure) valueOf(events []counted) *int64 {
 	return new(kind.Served(sum.Lo, g.AsOf))
 }
 
-func (g *Figure) describe(c counted) Event {
-	e := Event{IDHash: c.ID.String(), Time: moment(c.Time), Path: g.path(c.Copy), Value: *g.valueOf([]counted{c}), Index: c.Index, LoggedAt: c.LoggedAt}
+// name is describe without what the copy adds.
+func (g *Figure) name(c *Copy) Event {
+	e := Event{IDHash: c.ID.String(), Time: moment(c.Time), Revision: c.Revision, Path: g.path(c), Index: c.Index, LoggedAt: c.LoggedAt}
 	if c.Text != "" {
 		e.ID = &c.Text
 	}
+	return e
+}
+
+func (g *Figure) describe(c counted) Event {
+	e := g.name(c.Copy)
+	e.Value = *g.valueOf([]counted{c})
 	if g.Feature.Kind == feature.Distinct {
 		e.Member = c.Member(g.Feature).String()
 	}

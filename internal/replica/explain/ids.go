@@ -58,6 +58,9 @@ func (r *Report) shownEvents() (events []*Event) {
 	for i := range r.Events {
 		events = append(events, &r.Events[i])
 	}
+	for i := range r.Withdrawn {
+		events = append(events, &r.Withdrawn[i])
+	}
 	if r.Reset != nil {
 		events = append(events, r.Reset)
 	}

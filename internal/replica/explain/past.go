@@ -62,6 +62,6 @@ func At(f *feature.Feature, at, now int64, shards []Past, page Page) (*Report, e
 
 // restsOnEventBefore reports whether an event that the figure counts, or its reset, is dated before a time.
 func (g *Figure) restsOnEventBefore(end int64, copies []Copy) bool {
-	events, reset := g.unclearedEvents(copies)
+	events, _, reset := g.unclearedEvents(copies)
 	return len(events) > 0 && events[len(events)-1].Time < end || reset != nil && reset.Time < end
 }

@@ -54,9 +54,9 @@ func (e *Evidence) NoteInFlight(fact feature.Fact) {
 	}
 }
 
-// Repeats reports whether another copy has the same id and time, and counts in the same features.
+// Repeats reports whether another copy has the same id, time and revision, and asks the same features to count it or not.
 func (c *Copy) Repeats(other *feature.Fact) bool {
-	return c.ID == other.ID && c.Time == other.Time && c.Counts == other.Counts
+	return c.ID == other.ID && c.Time == other.Time && c.Revision == other.Revision && c.Counts == other.Counts && c.Withdraws == other.Withdraws
 }
 
 // scored returns nil unless the current copies are of one event. Those of one millisecond have no order.
@@ -70,7 +70,7 @@ func (g *Figure) scored(current, copies []Copy, shards []Past) *Scored {
 		own.Counts |= 1 << resets.Bit
 	}
 	reply := Figure{Feature: g.Feature, AsOf: g.AsOf, current: &own}
-	events, _ := reply.unclearedEvents(copies)
+	events, _, _ := reply.unclearedEvents(copies)
 	return &Scored{ID: own.Text, Recounted: reply.valueOf(events), Doubt: doubt}
 }
 

@@ -59,6 +59,10 @@ type Report struct {
 	LoggedLater int      `json:"logged_later,omitempty"` // events that an earlier time leaves out, and may have had
 	Events      []Event  `json:"events"`
 	Next        string   `json:"next,omitempty"` // the cursor of the next page
+
+	// Withdrawn has the revisions that have taken an event out of the value: the newest, up to a page's worth, from the page's stretch of time.
+	Withdrawn      []Event `json:"withdrawn,omitempty"`
+	TotalWithdrawn int     `json:"total_withdrawn,omitempty"`
 }
 
 // A Bucket is one step of the window.
@@ -79,6 +83,8 @@ type Event struct {
 	Value  int64     `json:"value"`
 	Member string    `json:"member,omitempty"` // the hash of a distinct feature's member
 	Index  uint64    `json:"log_index"`
+	// Revision is the copy's, if it has one.
+	Revision int64 `json:"revision,omitempty"`
 	// LoggedAt is about when the key's shard logged it, if that is known.
 	LoggedAt time.Time `json:"logged_at,omitzero"`
 }
@@ -142,6 +148,15 @@ func (p Page) cut(events []counted) (_ []counted, next string) {
 		return events, ""
 	}
 	return events[:p.Limit], events[p.Limit-1].place().String()
+}
+
+// alongside returns the first of some other events that lie between the page's cursor and the next page's, if there is one.
+func (p Page) alongside(others []counted, next string) []counted {
+	others, _ = p.cut(others)
+	if end, err := parseCursor(next); err == nil {
+		others = slices.DeleteFunc(others, func(c counted) bool { return newestFirst(c.place(), end) > 0 })
+	}
+	return others
 }
 
 func moment(millis int64) time.Time { return time.UnixMilli(millis).UTC() }

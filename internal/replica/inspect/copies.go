@@ -57,7 +57,7 @@ func (s *search) loggedBefore(at int64) uint64 {
 	return s.open.LastBefore(at-entry.ExpirySlack, 0, s.Positions.Applied)
 }
 
-// eachCopy visits what the feature counts on the key, in the entries after one and up to another.
+// eachCopy visits the copies that compete for the feature on the key, in the entries after one and up to another.
 func (s *search) eachCopy(ctx context.Context, after, through uint64, visit func(explain.Copy)) error {
 	return s.rowsOfKey(ctx, &s.query, s.Feature.Group.ByMask, shardlog.Span{From: after + 1, To: through}, s.copiesAmong(visit))
 }
@@ -67,7 +67,7 @@ func (s *search) copiesAmong(visit func(explain.Copy)) entry.DatedVisitor {
 	f := s.Feature
 	return func(index uint64, logged int64, row *event.Row) error {
 		if e := &row.Event; countsOn(row, f.Group) && f.Group.Key(e) == s.key && e.Time >= s.start-f.IDMemory {
-			if fact := f.Group.Fact(e); fact.Counts>>f.Bit&1 != 0 {
+			if fact := f.Group.Fact(e); fact.Claimed()>>f.Bit&1 != 0 {
 				visit(explain.Copy{Fact: fact, Index: index, Text: string(e.ID()), LoggedAt: time.UnixMilli(logged).UTC()})
 			}
 		}

@@ -22,7 +22,7 @@ func (s *pastSearch) weigh(row *event.Row, fact feature.Fact, arrived, logged in
 	case s.Evidence.Doubt == "" && arrived <= s.at+callsOverlap && s.mayHaveLostMember(e):
 		s.Evidence.Doubt = explain.Erased
 	}
-	if fact.Counts&f.Bits() == 0 || arrived > s.at+callsOverlap {
+	if fact.Claimed()&f.Bits() == 0 || arrived > s.at+callsOverlap {
 		return
 	}
 	ended := arrived

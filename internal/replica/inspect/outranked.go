@@ -19,8 +19,8 @@ import (
 // LogEnd returns the last entry of the saved log.
 func (v View) LogEnd() uint64 { return v.through }
 
-// Outranked returns the positions, in order, of the events that bring some feature a new amount or member in vain:
-// the log up to an entry has a copy with their id and time on that counter, and with a lesser one.
+// Outranked returns the positions, in order, of the events that bring some feature a new amount, member or revision in vain:
+// the log up to an entry has a copy with their id and time on that counter, which outranks them.
 // Like an import, it passes over the counters that an event is too old for at the agreed time, unless that is zero.
 func (v View) Outranked(ctx context.Context, through uint64, agreed int64, events []event.Event) (positions []int, _ error) {
 	const bytesPerEvent, least = 4 << 10, 256 // in a contest, with its earlier copy
@@ -107,17 +107,17 @@ func (v View) outranked(ctx context.Context, through uint64, horizon int64, even
 	return c.losers(), err
 }
 
-// A tie is one counter's copies of an id with one time, of which that with the least amount or member counts.
+// A tie is one counter's copies of an id with one time, of which one counts.
 type tie struct {
 	id, key event.Hash
 	time    int64
-	bit     uint8
+	feature *feature.Feature
 }
 
 // A bid is what one copy brings to a tie.
 type bid struct {
 	tie
-	operand event.Hash // ordered so that the least wins
+	claim feature.Claim
 }
 
 // A contest compares some events with the copies that it meets.
@@ -126,14 +126,14 @@ type contest struct {
 	bids  [][]bid                    // by event
 	names map[event.Hash][]ids.Names // by id: those under which the tiers may list its copies
 
-	least map[tie]event.Hash // of the copies met
-	met   map[bid]bool
+	best map[tie]feature.Claim // of the copies met
+	met  map[bid]bool
 
 	changes []record.Change
 }
 
 func newContest(rules *record.Rules, shard routing.ShardID, horizon int64, events []event.Event) *contest {
-	c := &contest{rules: rules, names: map[event.Hash][]ids.Names{}, least: map[tie]event.Hash{}, met: map[bid]bool{}}
+	c := &contest{rules: rules, names: map[event.Hash][]ids.Names{}, best: map[tie]feature.Claim{}, met: map[bid]bool{}}
 	for _, e := range events {
 		row, id := event.Row{Groups: rules.Defs.Affected(&e, horizon) &^ elsewhere(rules.Defs, shard, &e), Event: e}, e.Copy.ID()
 		row.Event.Version = rules.Defs.Version
@@ -172,16 +172,11 @@ func (c *contest) sought() (all []ids.Sought) {
 func (c *contest) bidsOf(row *event.Row) (bids []bid) {
 	c.changes = c.rules.AppendChanges(c.changes[:0], row)
 	for _, change := range c.changes {
-		for m := change.Features; m != 0; m &= m - 1 {
+		for m := change.Claimed(); m != 0; m &= m - 1 {
 			f := change.Shape.Group.Features[bits.TrailingZeros8(m)]
-			if f.Of == "" || f.Hidden {
-				continue
+			if f.TellsCopiesApart() && !f.Hidden {
+				bids = append(bids, bid{tie{row.Event.Copy.ID(), change.Key, change.Time, f}, change.Claim(f)})
 			}
-			operand := change.Operands[f.Operand]
-			if f.Kind != feature.Distinct {
-				operand.Hi ^= 1 << 63 // an amount has a sign
-			}
-			bids = append(bids, bid{tie{row.Event.Copy.ID(), change.Key, change.Time, f.Bit}, operand})
 		}
 	}
 	return bids
@@ -192,8 +187,8 @@ func (c *contest) meet(row *event.Row) {
 		return
 	}
 	for _, b := range c.bidsOf(row) {
-		if least, found := c.least[b.tie]; !found || b.operand.Less(least) {
-			c.least[b.tie] = b.operand
+		if best, found := c.best[b.tie]; !found || b.feature.CompareClaims(&b.claim, &best) < 0 {
+			c.best[b.tie] = b.claim
 		}
 		c.met[b] = true
 	}
@@ -201,8 +196,8 @@ func (c *contest) meet(row *event.Row) {
 
 func (c *contest) losers() (positions []int) {
 	loses := func(b bid) bool {
-		least, found := c.least[b.tie]
-		return found && least.Less(b.operand) && !c.met[b]
+		best, found := c.best[b.tie]
+		return found && c.rules.Outranks(b.feature, &best, &b.claim) && !c.met[b]
 	}
 	for i, bids := range c.bids {
 		if slices.ContainsFunc(bids, loses) {

@@ -90,7 +90,7 @@ func (s *pastSearch) visit(_ uint64, logged int64, row *event.Row) error {
 	if arrived == s.at && (len(s.Current) == 0 || len(s.Current) == 1 && !s.Current[0].Repeats(&fact)) {
 		s.Current = append(s.Current, explain.Copy{Fact: fact, Text: string(e.ID())})
 	}
-	if fact.Counts&s.feature.Bits() == 0 || !s.asked.Wants(&fact, s.start) {
+	if fact.Claimed()&s.feature.Bits() == 0 || !s.asked.Wants(&fact, s.start) {
 		return s.step()
 	}
 	if arrived <= s.at {

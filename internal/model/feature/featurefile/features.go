@@ -14,7 +14,7 @@ import (
 
 const maxFeatures = feature.MaxGroups * feature.GroupSize
 
-var featureKeys = append([]string{"name", "events", "by", "place_by", "window", "bucket", "timezone", "where", "reply_to", "exclude_current", "reset_on"}, kindKeys()[feature.Count+1:]...)
+var featureKeys = append([]string{"name", "events", "by", "place_by", "window", "bucket", "timezone", "where", "reply_to", "exclude_current", "reset_on", "revisions"}, kindKeys()[feature.Count+1:]...)
 
 // kindKeys returns each kind's key, by its number.
 func kindKeys() (keys []string) {
@@ -105,8 +105,26 @@ func readFeature(node *yaml.Node, fields declared) (f feature.Feature, err error
 	if f.Kind, f.Of, err = readKind(m, fields); err != nil {
 		return f, err
 	}
+	if f.Latest, err = readRevisions(m.get("revisions"), f.Kind, fields); err != nil {
+		return f, err
+	}
 	f.ResetOn, err = readReset(m.get("reset_on"), f.Kind, fields)
 	return f, err
+}
+
+// readRevisions reports whether a feature takes each event's latest revision.
+func readRevisions(node *yaml.Node, kind feature.Kind, fields declared) (latest bool, _ error) {
+	switch {
+	case node == nil:
+		return false, nil
+	case node.Value != "latest":
+		return false, mistake(node, "revisions must be latest, or left out")
+	case kind.IsExtreme():
+		return false, mistake(node, "revisions: latest can't go with %s, which keeps too few events to take one back", kind.Key())
+	case fields.revisionField() == nil:
+		return false, mistake(node, "revisions: latest needs a field of type revision; declare one under fields, such as rev: revision")
+	}
+	return true, nil
 }
 
 // readPlaceBy returns "" for a key that is placed by all its fields.

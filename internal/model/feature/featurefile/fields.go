@@ -33,6 +33,10 @@ func readFields(node *yaml.Node) (declared, error) {
 		if fields[i], err = readField(e); err != nil {
 			return nil, err
 		}
+		if first := fields[:i].revisionField(); first != nil && fields[i].Revision {
+			return nil, mistake(e.key, "field %s can't have type revision, since %s has, and a file can have only one such field",
+				fields[i].Name, first.Name)
+		}
 	}
 	for i, e := range section.entries {
 		if fields[i].Type == feature.Network && fields.typeOf(fields[i].From) != feature.IP {
@@ -51,9 +55,12 @@ func readField(e entry) (feature.Field, error) {
 	if e.value.Kind == yaml.MappingNode {
 		return readNetwork(name, e.value)
 	}
+	if e.value.Value == feature.RevisionKind {
+		return feature.Field{Name: name, Type: feature.Integer, Revision: true}, nil
+	}
 	field := feature.Field{Name: name, Type: feature.FieldType(e.value.Value)}
 	if !slices.Contains(sentTypes, field.Type) {
-		err = mistake(e.key, "field %s has the unknown type %q; the types are key, email, ip, integer, label and {network: IP_FIELD}",
+		err = mistake(e.key, "field %s has the unknown type %q; the types are key, email, ip, integer, label, revision and {network: IP_FIELD}",
 			name, field.Type)
 	}
 	return field, err
@@ -88,6 +95,8 @@ func readBits(m *mapping, key string, usual, most int) (int, error) {
 	}
 	return bits, nil
 }
+
+func (d declared) revisionField() *feature.Field { return (&feature.Schema{Fields: d}).RevisionField() }
 
 // typeOf returns "" for a field that isn't declared.
 func (d declared) typeOf(name string) feature.FieldType {
