@@ -154,6 +154,9 @@ func (call *Call) fillReply() {
 	if sent.Write {
 		reply.Outcome, reply.Duplicate, reply.Time = sent.Outcome, sent.Duplicate, time.UnixMilli(call.request.Time)
 		call.withholdWrongTime(sent)
+		if sent.Outranked {
+			reply.Warnings = append(reply.Warnings, intake.OutrankedWarning)
+		}
 	}
 	for f, v := range call.request.Answers(&sent.Values, sent.AsOf) {
 		reply.Features = append(reply.Features, Feature{})

@@ -41,6 +41,7 @@ type Error = intake.Error
 // A Warning has the Field whose value was bad and was left out, and a Message.
 // An event that no feature counts gets one too, whose Uncounted is "missing_field", "filtered" or "type".
 // So does a read that finds no feature while the cluster can't confirm that. That one is Unconfirmed, and its Field is "features".
+// An event that some feature ignores in favour of another copy of its id gets one that is Outranked, and whose Field is "id".
 type Warning = intake.Warning
 
 // ErrReadOnly is returned for an event when the client's token may only read.

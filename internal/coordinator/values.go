@@ -46,7 +46,9 @@ func (f *frame) takeValues(values []byte, age time.Duration) error {
 		if in.Err() != nil || r.call == nil || r.part.lacking&slot == 0 {
 			continue
 		}
-		switch r.call.Duplicate = r.call.Duplicate || figures.Duplicate; {
+		r.call.Duplicate = r.call.Duplicate || figures.Duplicate
+		r.call.Outranked = r.call.Outranked || figures.Outranked
+		switch {
 		case age == exactValues && !r.early && r.call.both.groups&slot != 0:
 			r.part.lacking &^= slot
 			r.call.recordSide(group, &figures, &numbers)

@@ -240,7 +240,9 @@ func (d *Desk) reply(done []*job) {
 		s, call := j.session, &j.call
 		if s.send != nil {
 			s.tellLoad()
-			a := wire.Answer{Number: j.number, Whole: !call.Unanswered(), Outcome: call.Outcome, Duplicate: call.Duplicate, AsOf: call.AsOf}
+			a := wire.Answer{
+				Number: j.number, Whole: !call.Unanswered(), Outcome: call.Outcome, Duplicate: call.Duplicate, Outranked: call.Outranked, AsOf: call.AsOf,
+			}
 			d.message = call.Values.Append(a.Append(d.message[:0]))
 			s.send(d.message)
 			if !call.Write && s.caller.Hurry != nil {

@@ -76,7 +76,7 @@ func (r *Registry) ObserveReply(reply *client.Reply, took time.Duration) {
 	for _, warning := range reply.Warnings {
 		if warning.Uncounted != "" {
 			r.requests.uncounted.WithLabelValues(string(warning.Uncounted)).Inc()
-		} else if !warning.Unconfirmed {
+		} else if warning.LeftOut() {
 			r.requests.invalid.WithLabelValues(warning.Field).Inc()
 		}
 	}

@@ -9,7 +9,7 @@ import (
 
 // Figures say what one row of a frame reads on one of its keys. They are laid out as:
 //
-//	row | slot, plus duplicateFlag and unusualFlag (1) | if unusual, the masks (5) | a signed number for each feature
+//	row | slot, plus duplicateFlag and unusualFlag (1) | if unusual, the masks (4) and more flags (1) | a signed number for each feature
 type Figures struct {
 	Row       int // its place in the frame
 	Slot      uint8
@@ -18,6 +18,8 @@ type Figures struct {
 	Empty, Overflow, Erasing, Unsure uint8
 	// Gone says that the replica no longer has the group. No numbers follow.
 	Gone bool
+	// Outranked says that one of the group's features goes by another copy of the row's id. Only a frame that Warns is told.
+	Outranked bool
 }
 
 const (
@@ -25,17 +27,28 @@ const (
 	unusualFlag
 )
 
+// These follow the masks.
+const (
+	goneFlag = 1 << iota
+	outrankedFlag
+)
+
+// flagIf returns a flag, or none.
+func flagIf(set bool, flag byte) byte {
+	if set {
+		return flag
+	}
+	return 0
+}
+
 // Append appends the figures and their numbers. A first_seen or last_seen is an event time.
 func (f *Figures) Append(dst []byte, numbers []int64) []byte {
-	head := f.Slot
-	if f.Duplicate {
-		head |= duplicateFlag
-	}
+	head, more := f.Slot|flagIf(f.Duplicate, duplicateFlag), flagIf(f.Gone, goneFlag)|flagIf(f.Outranked, outrankedFlag)
 	dst = binary.AppendUvarint(dst, uint64(f.Row))
-	if f.Empty|f.Overflow|f.Erasing|f.Unsure == 0 && !f.Gone {
+	if f.Empty|f.Overflow|f.Erasing|f.Unsure|more == 0 {
 		dst = append(dst, head)
 	} else {
-		dst = codec.AppendBool(append(dst, head|unusualFlag, f.Empty, f.Overflow, f.Erasing, f.Unsure), f.Gone)
+		dst = append(dst, head|unusualFlag, f.Empty, f.Overflow, f.Erasing, f.Unsure, more)
 	}
 	for _, number := range numbers {
 		dst = binary.AppendVarint(dst, number)
@@ -48,6 +61,8 @@ func (f *Figures) Read(in *codec.Reader) {
 	row, head := in.Uvarint(), in.Byte()
 	*f = Figures{Row: int(min(row, 1<<30)), Slot: head % feature.MaxGroups, Duplicate: head&duplicateFlag != 0}
 	if head&unusualFlag != 0 {
-		f.Empty, f.Overflow, f.Erasing, f.Unsure, f.Gone = in.Byte(), in.Byte(), in.Byte(), in.Byte(), in.Bool()
+		f.Empty, f.Overflow, f.Erasing, f.Unsure = in.Byte(), in.Byte(), in.Byte(), in.Byte()
+		more := in.Byte()
+		f.Gone, f.Outranked = more&goneFlag != 0, more&outrankedFlag != 0
 	}
 }

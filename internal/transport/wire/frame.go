@@ -43,6 +43,8 @@ const (
 	Alone Flags = 1 << iota
 	// Again says that the events were sent before, so that the node's meters count them once.
 	Again
+	// Warns asks that the figures say which rows are Outranked. A coordinator of release 0.5 can't read that.
+	Warns
 )
 
 // A Frame is some calls' rows for one shard. Each replica is sent the same, and it is never sent twice.

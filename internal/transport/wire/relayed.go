@@ -86,8 +86,15 @@ type Answer struct {
 	Whole     bool
 	Outcome   answer.Outcome
 	Duplicate bool
+	Outranked bool
 	AsOf      int64
 }
+
+// These share a byte of an Answer. Release 0.5 takes either for a duplicate, which an outranked event is.
+const (
+	answerDuplicate = 1 << iota
+	answerOutranked
+)
 
 // Append appends the message, up to where its answer.Values follow.
 func (a *Answer) Append(dst []byte) []byte {
@@ -95,13 +102,16 @@ func (a *Answer) Append(dst []byte) []byte {
 	if a.Refusal != NotRefused {
 		return dst
 	}
-	return binary.AppendVarint(codec.AppendBool(a.Outcome.Append(codec.AppendBool(dst, a.Whole)), a.Duplicate), a.AsOf)
+	dst = a.Outcome.Append(codec.AppendBool(dst, a.Whole))
+	return binary.AppendVarint(append(dst, flagIf(a.Duplicate, answerDuplicate)|flagIf(a.Outranked, answerOutranked)), a.AsOf)
 }
 
 // Read reads what follows AnswerMessage, up to the values.
 func (a *Answer) Read(in *codec.Reader) {
 	*a = Answer{Number: in.Uvarint(), Refusal: Refusal(in.Byte())}
 	if a.Refusal == NotRefused {
-		a.Whole, a.Outcome, a.Duplicate, a.AsOf = in.Bool(), answer.ReadOutcome(in), in.Bool(), in.Varint()
+		a.Whole, a.Outcome = in.Bool(), answer.ReadOutcome(in)
+		flags := in.Byte()
+		a.Duplicate, a.Outranked, a.AsOf = flags&answerDuplicate != 0, flags&answerOutranked != 0, in.Varint()
 	}
 }

@@ -32,7 +32,7 @@ var (
 		{Number: 3, Cover: coverOf(voice(0, 1, 2, 3), voice(1, 1, 2, 3)), Values: []byte("values")},
 		{Number: 4, Age: 100 * 24 * time.Hour, Values: []byte("values")},
 	}
-	figures = []Figures{{}, {Row: 1000, Slot: 63, Duplicate: true}, {Slot: 1, Empty: 1, Overflow: 2, Erasing: 4}, {Unsure: 8}, {Gone: true}}
+	figures = []Figures{{}, {Row: 1000, Slot: 63, Duplicate: true}, {Slot: 1, Empty: 1, Overflow: 2, Erasing: 4}, {Unsure: 8}, {Gone: true}, {Outranked: true}}
 )
 
 func TestARequestsFramesReadBack(t *testing.T) {
