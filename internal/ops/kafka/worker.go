@@ -104,9 +104,10 @@ func (w *worker) decode(records []*kgo.Record) []*item {
 		}
 		it := w.items[i]
 		it.record, it.old = r, time.Since(e.Time) > w.LiveFor
-		room := it.event.Fields
+		fields := it.event.Fields[:0]
+		fields = append(fields, e.Fields...)
 		it.event = *e
-		it.event.Fields, it.event.Features = append(room[:0], e.Fields...), nil
+		it.event.Fields, it.event.Features = fields, nil
 		items = append(items, it)
 	}
 	return items
