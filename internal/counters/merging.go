@@ -39,6 +39,16 @@ type merger struct {
 
 func (m *merger) isPutOff() bool { return m.Host.Now() < m.putOffUntil }
 
+// isBehind reports that enough exact runs for another merge have gathered after those that are being merged.
+func (m *merger) isBehind() bool {
+	var through uint64
+	for _, some := range m.exact {
+		through = max(through, some.Through())
+	}
+	exact := m.catalog.current.Exact()
+	return through != 0 && exact[len(exact.Covering(through)):].Mergeable() != nil
+}
+
 // write has a job make a file of about some size. done takes it over, or gets nil if that has been put off.
 func (m *merger) write(p host.Priority, from runs.Set, size int64, work func() (*runs.Run, error), done func(made runs.Set)) {
 	endPromise := m.Folder.Space.Promise(size)

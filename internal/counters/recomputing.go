@@ -31,9 +31,14 @@ type recomputer struct {
 	waiters  []waiter   // in the order of their entries
 	owed     []owedStep // in the provisional runs, oldest first
 
-	count, rows, rewritten int64
-	endedAt                int64
-	took                   time.Duration
+	vouchers  []recompute.Voucher // the latest, its own included
+	ownTurns  []uint64            // the cuts of its own
+	confirmed []uint64            // as in a recompute.Job
+
+	count, rows, rewritten      int64
+	recomputedRuns, vouchedRuns int64
+	endedAt                     int64
+	took                        time.Duration
 }
 
 // An owedStep is one of the stream's, and when its oldest row came.
@@ -78,14 +83,19 @@ func (r *recomputer) lag() time.Duration {
 
 // setPace has a recompute catch up whose next job is half due, but not beside a step of the stream that is pressed.
 // An amendment that is as far behind presses too, since it ends only by outrunning the stream.
+// Merges catch up likewise. A turn always hurries, since peers wait for it, unless those or the stream need the cores.
 func (r *recomputer) setPace(streamPresses bool) {
-	pace := host.Batch
+	pace, turnPace, mergesBehind := host.Batch, host.Batch, r.merger.isBehind()
 	if behind := len(r.owed) >= mostProvisional*3/2; behind && r.amendment != nil {
 		pace = host.Pressing
-	} else if behind && !streamPresses {
+	} else if (behind || mergesBehind) && !streamPresses {
 		pace = host.Stream
 	}
+	if !mergesBehind && !streamPresses {
+		turnPace = host.Stream
+	}
 	r.jobs.keepsUpAs.Store(uint32(pace))
+	r.jobs.takesTurnsAs.Store(uint32(turnPace))
 }
 
 // runsForJob returns how many of some runs have a job's steps. Those that were merged while they waited have more than one.
@@ -141,22 +151,38 @@ func (r *recomputer) recomputeIfDue() {
 	if r.running || len(replaced) == 0 || r.setting.Unamended != nil {
 		return
 	}
-	wanted := r.firstWantedAfter(r.position)
-	if wanted != 0 && wanted <= replaced.Through() {
-		replaced = replaced.Covering(wanted)
-	} else if r.recovering() || r.lag() < r.RecomputeEvery && len(replaced) < mostProvisional && !r.importsAlone() {
+	if replaced = r.due(replaced); len(replaced) == 0 {
 		return
 	}
 	replaced = recompute.Next(replaced, r.runsForJob(replaced), r.budget().step)
 	r.running, r.assigned = true, replaced.Through()
 	exact, provisional := r.catalog.files().Exact(), r.catalog.files().Part(replaced)
-	r.recompute(exact, provisional, func(job *recompute.Job) (fold.Files, error) { return job.Replace(provisional) }, func(made fold.Files) {
+	job := r.newJob(exact, provisional)
+	job.Vouchers, job.Confirmed = slices.Clone(r.vouchers), slices.Clone(r.confirmed)
+	r.run(job, provisional, func() (fold.Files, error) { return job.Replace(provisional) }, func(made fold.Files) {
+		r.noteVouched(job, replaced)
 		r.catalog.replaceFiles(replaced, made, func() {
 			r.running = false
 			r.corrector.suspects.noteDisplaced(replaced)
 			r.recomputed()
 		})
 	})
+}
+
+// due returns those of some provisional runs that should be made exact now. A waiter doesn't wait for vouchers.
+func (r *recomputer) due(provisional runs.Set) runs.Set {
+	switch wanted := r.firstWantedAfter(r.position); {
+	case wanted != 0 && wanted <= provisional.Through():
+		return provisional.Covering(wanted)
+	case r.recovering():
+		return nil
+	case r.lag() >= r.RecomputeEvery || len(provisional) >= mostProvisional || r.importsAlone():
+		return r.unawaited(provisional)
+	case len(r.cuts) > 0: // vouchers rest on the provisional runs, so those are kept few. Ones that displace are cheaper together
+		return r.unawaited(provisional.BeforeDisplacing())
+	default:
+		return nil
+	}
 }
 
 // importsAlone reports that many rows come in bulk and no requests, so that there is nothing to gain by waiting.
@@ -186,7 +212,11 @@ func (r *recomputer) mergeWaitingIfDue() {
 
 // recompute has work done by a job that follows some files, and that may use some others.
 func (r *recomputer) recompute(base, others fold.Files, work func(*recompute.Job) (fold.Files, error), done func(made fold.Files)) {
-	began := r.Host.Now()
+	job := r.newJob(base, others)
+	r.run(job, others, func() (fold.Files, error) { return work(job) }, done)
+}
+
+func (r *recomputer) newJob(base, others fold.Files) *recompute.Job {
 	job := &recompute.Job{Job: r.foldJob(host.Batch, base), LogTime: r.durableTime, StepBytes: r.budget().step}
 	job.Pace = r.jobs.keepUp
 	job.Policy.Room = max(job.Policy.Room-r.IDFolder.Memory(), r.Memory()/8) // for the tiers that it has yet to publish
@@ -197,7 +227,13 @@ func (r *recomputer) recompute(base, others fold.Files, work func(*recompute.Job
 		job.Helpers = r.jobs.helpers(host.Stream) // merges and packing have the few Batch threads
 		job.Helpers.Count = r.Host.Workers()
 	}
-	startJob(&r.jobs, host.Batch, base.Then(others), func() (fold.Files, error) { return work(job) }, func(made fold.Files) {
+	return job
+}
+
+// run has a job do its work, and adds that to the statistics.
+func (r *recomputer) run(job *recompute.Job, others fold.Files, work func() (fold.Files, error), done func(made fold.Files)) {
+	began := r.Host.Now()
+	startJob(&r.jobs, host.Batch, job.Base.Then(others), work, func(made fold.Files) {
 		r.count, r.rows, r.rewritten = r.count+1, r.rows+job.Rows, r.rewritten+job.Rewritten
 		r.endedAt, r.took = r.Host.Wall(), r.Host.Now()-began
 		done(made)

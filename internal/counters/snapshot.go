@@ -57,8 +57,10 @@ type Stats struct {
 	RecomputeLag time.Duration `json:"recompute_lag_ns"` // the age of the oldest logged row that no exact run has
 
 	Recomputes        int64         `json:"recomputes"`        // since the store was opened
-	RecomputedCopies  int64         `json:"recomputed_copies"` // likewise, in rows
+	RecomputedCopies  int64         `json:"recomputed_copies"` // likewise, in rows, here or by a peer that vouched
 	RewrittenRuns     int64         `json:"rewritten_runs"`    // likewise, the provisional ones that differed from the recompute
+	RecomputedRuns    int64         `json:"recomputed_runs"`   // likewise, those that this replica recomputed
+	VouchedRuns       int64         `json:"vouched_runs"`      // and those that it left to a peer
 	LastRecompute     int64         `json:"last_recompute_ms"` // when it ended, in Unix milliseconds; 0 if none has
 	LastRecomputeTook time.Duration `json:"last_recompute_ns"`
 
@@ -90,7 +92,8 @@ func (s *Store) Stats() Stats {
 	lag := s.stream.Lag(now)
 	stats := Stats{
 		Applied: s.applied, Stream: s.stream.Position(), Batch: r.position, StreamBehind: lag.Rows, StreamLag: lag.Age, RecomputeLag: lag.Age,
-		Recomputes: r.count, RecomputedCopies: r.rows, RewrittenRuns: r.rewritten, LastRecompute: r.endedAt, LastRecomputeTook: r.took,
+		Recomputes: r.count, RecomputedCopies: r.rows, RewrittenRuns: r.rewritten, RecomputedRuns: r.recomputedRuns, VouchedRuns: r.vouchedRuns,
+		LastRecompute: r.endedAt, LastRecomputeTook: r.took,
 		ColdKeys: sizes.Records, DiskBytes: sizes.Disk, Runs: len(s.catalog.current), LeavesKeys: s.Leaving(),
 	}
 	if len(r.owed) > 0 {

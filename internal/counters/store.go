@@ -18,6 +18,7 @@ import (
 	"example.com/velocity/internal/counters/amend"
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/counters/recompute"
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/counters/tiers"
@@ -55,6 +56,8 @@ type Config struct {
 	StartsCold bool
 	// Progress is called when TakesBulk may have turned true, or QueuedBulk has fallen.
 	Progress func()
+	// Announce sends a voucher to the replica's peers. It is called only after a Cut that names this replica.
+	Announce func(recompute.Voucher)
 	// Failed reports damage or a disk error, after which some work never ends, so the store must be closed in time.
 	Failed func(error)
 	Logger *slog.Logger // may be nil
@@ -292,6 +295,7 @@ func (s *Store) startWhatIsDue() {
 		s.takeOnIfDue()
 		s.streamer.stepIfDue()
 		s.setPace(s.streamer.running && s.streamer.presses)
+		s.takeTurnIfDue()
 		s.recomputeIfDue()
 		s.amendIfDue()
 		s.mergeWaitingIfDue()
@@ -306,6 +310,7 @@ func (s *Store) runsChanged(former runs.Set, first func()) {
 	current := s.catalog.current
 	if current.Through() > s.stream.Position() {
 		s.stream.Advance(current.Through())
+		s.cuts.noteStreamed(current.Through(), s.Host.Now())
 	}
 	s.judge.Follow(s.catalog.ids, s.stream.Position())
 	s.change(func(next *inline.Setting) { next.Runs = current })

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/counters/fold"
+	"example.com/velocity/internal/counters/stream"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/host"
 )
@@ -45,29 +46,35 @@ func (st *streamer) stepIfDue() {
 	if st.running || st.holds > 0 {
 		return
 	}
-	lag, most := st.stream.Lag(st.Host.Now()), st.budget().step
-	through, large := min(st.durable, st.applied), lag.Bytes >= most || st.gauge.backlog() > st.Memory()/24 || st.skimmer.wantsStep()
+	lag, most := st.stream.Lag(now), st.budget().step
+	large := lag.Bytes >= most || st.gauge.backlog() > st.Memory()/24 || st.skimmer.wantsStep()
 	large = large || lag.Rows >= bulkStepRows && st.recomputer.importsAlone()
-	if wanted := st.recomputer.firstWantedAfter(position); wanted != 0 {
-		through = min(through, wanted)
-	} else if lag.Age < st.RecomputeEvery/streamsPerRecompute-st.early && !large && st.durableTime-st.logTime < quietStep {
+	wanted, next := st.recomputer.firstWantedAfter(position), st.nextCut(lag, most)
+	if wanted == 0 && !large && !st.isTime(next, lag) {
 		return
 	}
+	through := st.endOfStep(wanted, next, lag)
 	if st.skimming {
 		most = min(most, skimStep)
 	}
-	step := st.stream.Next(min(through, st.recent.countedThrough()), most)
+	step := st.stream.Next(through, most)
 	if step.Through <= position {
 		return
 	}
 	st.running, st.logTime = true, st.durableTime
 	st.skimmer.noteStep(lag.Bytes)
 	st.early = time.Duration(st.Host.Rand() % uint64(st.RecomputeEvery/streamsPerRecompute/3+1))
+	if bytes := lag.Bytes - st.stream.LagAfter(step.Through, now).Bytes; next != nil && bytes >= st.bytesPerCut() { // it was cut for its size
+		large, most = true, bytes
+	}
 	gathered := lag.TimeToGather(most)
 	if large && 2*st.recent.offered.bytes < lag.Bytes { // an import can wait
 		st.gauge.pressIfSlow(now, st.took, gathered)
 	}
 	job, priority := st.job(st.skimming || st.gauge.pressed(now), large && 2*st.work > gathered || st.Idle() && lag.Bytes > mostUnfinished)
+	if ahead := st.cuts.after(step.Through - 1); len(ahead) > 0 { // no run's horizon is before an earlier one's
+		job.Horizon = min(job.Horizon, max(ahead[0].horizon, st.catalog.current.Horizon()))
+	}
 	logTime := st.durableTime
 	st.presses = priority == host.Pressing
 	startJob(&st.jobs, priority, job.Base, func() (fold.Files, error) { return step.Run(job, logTime) }, func(made fold.Files) {
@@ -83,6 +90,43 @@ func (st *streamer) stepIfDue() {
 			st.tick()
 		})
 	})
+}
+
+// nextCut returns where the next step should end, or nil. A stream that is behind passes as many cuts as fit in a step of so many bytes.
+func (st *streamer) nextCut(lag stream.Lag, most int64) *cut {
+	ahead := st.cuts.after(st.stream.Position())
+	if len(ahead) == 0 || st.skimming {
+		return nil
+	}
+	for len(ahead) > 1 && ahead[1].index <= st.durable && lag.Bytes-st.stream.LagAfter(ahead[1].index, 0).Bytes <= most {
+		ahead = ahead[1:]
+	}
+	return &ahead[0]
+}
+
+// endOfStep takes the entry that a waiter wants or zero, and the next cut or nil. It returns zero to wait until that cut has been
+// saved and its rows counted, unless the rows take too much memory or have waited too long.
+func (st *streamer) endOfStep(wanted uint64, next *cut, lag stream.Lag) uint64 {
+	through := min(st.durable, st.applied, st.recent.countedThrough())
+	switch {
+	case wanted != 0: // it passes any cuts, as nobody would wait for their vouchers
+		return min(through, wanted)
+	case next == nil:
+		return through
+	case through < next.index && st.gauge.backlog() <= st.Memory()/16 && lag.Age < st.RecomputeEvery:
+		return 0
+	default:
+		return min(through, next.index)
+	}
+}
+
+// isTime reports that a step is due however small it is.
+func (st *streamer) isTime(next *cut, lag stream.Lag) bool {
+	longest := st.RecomputeEvery / streamsPerRecompute
+	if len(st.cuts) == 0 { // or else an early step could come before the cut
+		longest -= st.early
+	}
+	return next != nil && st.Host.Now() >= next.stepAt || lag.Age >= longest || st.durableTime-st.logTime >= quietStep
 }
 
 // job returns that of a step. It is heavy if one thread alone would be busy for over half the time.

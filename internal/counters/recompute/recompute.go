@@ -23,9 +23,14 @@ type Job struct {
 	Stepped func(fold.Job) error
 	// Provisional has Write make runs that must be recomputed in their turn.
 	Provisional bool
+	// Vouchers may spare Replace some steps. Confirmed has the digests of the latest steps that became exact unchanged, and Replace adds to it.
+	Vouchers  []Voucher
+	Confirmed []uint64
 
-	// Rows counts those that it has recomputed, and Rewritten the provisional runs that it has found to differ.
+	// Rows counts those that it has made exact, and Rewritten the provisional runs that it has found to differ.
 	Rows, Rewritten int64
+	// Accepted has the last entry of each step that a voucher has made exact.
+	Accepted []uint64
 }
 
 var errStepFull = errors.New("the step is full")
@@ -33,15 +38,13 @@ var errStepFull = errors.New("the step is full")
 // Next returns the first of some provisional runs, for one Replace. These are a few, or a whole step's worth if an extreme is displaced.
 func Next(provisional runs.Set, few int, stepBytes int64) runs.Set {
 	n := min(len(provisional), few)
-	if slices.ContainsFunc(provisional[:n], displaces) {
+	if slices.ContainsFunc(provisional[:n], (*runs.Run).Displaces) {
 		for size := provisional[:n].Sizes().Disk; n < len(provisional) && size < stepBytes; n++ {
 			size += provisional[n : n+1].Sizes().Disk
 		}
 	}
 	return provisional[:n]
 }
-
-func displaces(r *runs.Run) bool { return len(r.Displaced) > 0 }
 
 // Replace returns exact files, retained once, for the range of some provisional ones.
 // A run that comes out the same, as most do, is confirmed and not written again. From one with a displaced extreme on,
@@ -51,12 +54,12 @@ func (j *Job) Replace(provisional fold.Files) (exact fold.Files, err error) {
 	for left := provisional.Runs; len(left) > 0; {
 		first, last := left[0], left[0]
 		var made fold.Files
-		if displaces(first) {
+		if first.Displaces() {
 			last = left[len(left)-1]
 		}
 		j.Horizon = last.Horizon
-		if !displaces(first) {
-			made, err = j.confirm(provisional.Part(left[:1]))
+		if !first.Displaces() {
+			made, err = j.acceptOrConfirm(provisional.Part(left[:1]))
 		}
 		if made.Runs == nil && err == nil {
 			j.Rewritten++
@@ -71,6 +74,17 @@ func (j *Job) Replace(provisional fold.Files) (exact fold.Files, err error) {
 		left = left[len(left.Covering(last.Through)):]
 	}
 	return exact, nil
+}
+
+func (j *Job) acceptOrConfirm(step fold.Files) (fold.Files, error) {
+	exact, err := j.accept(step)
+	if exact.Runs == nil && err == nil {
+		exact, err = j.confirm(step)
+	}
+	if exact.Runs != nil && slices.Equal(exact.IDs, step.IDs) {
+		j.Confirmed = append(j.Confirmed, j.digestOf(step))
+	}
+	return exact, err
 }
 
 // confirm takes one run and its ids. It returns no files if the run can't stand.

@@ -83,6 +83,16 @@ func (t *table) endIndex(at int64) {
 	t.firsts, t.offsets = slices.Clone(t.firsts), slices.Concat(t.offsets, []int64{at})
 }
 
+// Displaces reports that the recompute must write the run again, since it may leave an extreme unsure.
+func (r *Run) Displaces() bool { return len(r.Displaced) > 0 }
+
+// AppendSummary appends what two runs of the same contents have in common: the footer, without the time at which each was made.
+func (r *Run) AppendSummary(dst []byte) []byte {
+	undated := *r
+	undated.Made = 0
+	return undated.appendFooter(dst)
+}
+
 // Confirmed returns the run as an exact one, retained once.
 func (r *Run) Confirmed() *Run {
 	exact := &Run{r.Info, r.contents}

@@ -34,6 +34,17 @@ func (s Set) Through() uint64 {
 	return s[len(s)-1].Through
 }
 
+// BeforeDisplacing returns the runs before the first that Displaces.
+func (s Set) BeforeDisplacing() Set { return s.until((*Run).Displaces) }
+
+// Horizon returns the earliest time as of which all of them may be read.
+func (s Set) Horizon() (horizon int64) {
+	for _, r := range s {
+		horizon = max(horizon, r.Horizon)
+	}
+	return horizon
+}
+
 func (s Set) until(past func(*Run) bool) Set {
 	if i := slices.IndexFunc(s, past); i >= 0 {
 		return s[:i:i]

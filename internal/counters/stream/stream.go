@@ -76,11 +76,18 @@ func (l Lag) TimeToGather(bytes int64) time.Duration {
 }
 
 // Lag returns how far the stream is behind the log.
-func (s *Stream) Lag(now time.Duration) Lag {
-	if len(s.pieces) == 0 || s.stopped {
+func (s *Stream) Lag(now time.Duration) Lag { return s.lagOf(s.pieces, now) }
+
+// LagAfter is Lag for the rows after an entry.
+func (s *Stream) LagAfter(index uint64, now time.Duration) Lag {
+	return s.lagOf(s.pieces[s.countThrough(index):], now)
+}
+
+func (s *Stream) lagOf(pieces []*Piece, now time.Duration) Lag {
+	if len(pieces) == 0 || s.stopped {
 		return Lag{}
 	}
-	oldest := s.pieces[0]
+	oldest := pieces[0]
 	return Lag{s.total.bytes - oldest.before.bytes, s.total.rows - oldest.before.rows, now - oldest.loggedAt}
 }
 

@@ -70,7 +70,7 @@ var spoken = []Formats{
 
 		ShardLog: 4,
 
-		LastEntry: 14,
+		LastEntry: 15,
 
 		ShardState: 6,
 		LostRecord: 1,

@@ -24,6 +24,7 @@ const (
 	Frames                     // the leader's time, or zero; then frames
 	Lap                        // like a Comparison, or zero for no digest
 	Shortfall                  // the index of a founding entry that lacks earlier ones, a Raft id from it, and the version of the document then
+	Cut                        // the seat that recomputes the step which ends here
 )
 
 // NoIndex is past every entry.

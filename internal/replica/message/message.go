@@ -28,6 +28,7 @@ const (
 	DeliveredKind
 	CopyingKind
 	SearchedKind
+	VoucherKind
 )
 
 // Append appends a message's kind and some varints.

@@ -33,7 +33,7 @@ type Upkeep struct {
 
 	trimmedAt time.Duration
 	trimming  bool
-	awaited   uint64 // the last entry whose origin waits for it to be saved
+	awaited   uint64 // the last entry whose saving somebody waits for
 	stalledAt uint64 // the applied index at which memory last ran out
 }
 
@@ -62,7 +62,7 @@ func (u *Upkeep) Tick() {
 	}
 }
 
-// SaveSoon follows the applying of offered rows, whose origin sends no more until they are saved.
+// SaveSoon follows the applying of offered rows, whose origin sends no more until they are saved, or of a cut, which the stream waits for.
 func (u *Upkeep) SaveSoon() { u.awaited = u.Applied }
 
 // SaveForStream follows running out of memory. The stream, which frees it, goes on only once the applied index is saved.

@@ -103,7 +103,7 @@ func (g gauges) count(name, help string, value int64) {
 }
 
 func (g gauges) setCounters(replicas []replica.Status) {
-	var runs, slicesLeft, evictions, idLookups, idReads, idFilterBytes int64
+	var runs, slicesLeft, evictions, idLookups, idReads, idFilterBytes, recomputed, vouched int64
 	for _, replica := range replicas {
 		if replica.Shard == cluster.Control {
 			continue
@@ -111,11 +111,14 @@ func (g gauges) setCounters(replicas []replica.Status) {
 		c := replica.Counts
 		runs, slicesLeft, evictions = runs+int64(c.Runs), slicesLeft+int64(c.SlicesLeft), evictions+c.Evictions
 		idLookups, idReads, idFilterBytes = idLookups+c.IDLookups, idReads+c.IDReads, idFilterBytes+c.IDFilterBytes
+		recomputed, vouched = recomputed+c.RecomputedRuns, vouched+c.VouchedRuns
 		for path, entry := range map[string]uint64{"applied": c.Applied, "stream": c.Stream, "recompute": c.Batch} {
 			g <- prometheus.MustNewConstMetric(logPosition, prometheus.GaugeValue, float64(entry), admin.ShardName(replica.Shard), path)
 		}
 	}
 	g.set("runs", "Sorted files of the counters. A key that isn't resident is sought in each whose filter may have it.", float64(runs))
+	g.count("recomputed_runs_total", "Provisional runs that this node has recomputed from its log.", recomputed)
+	g.count("vouched_runs_total", "Provisional runs that became exact because a peer had recomputed them.", vouched)
 	g.set("lap_slices_left", "Slices of the base that laps under way have yet to write.", float64(slicesLeft))
 	g.count("cache_evictions_total", "Records that left memory.", evictions)
 	g.count("id_lookups_total", "Ids that requests have sought on disk.", idLookups)

@@ -220,6 +220,75 @@ func (x *Holding) GetCondition() uint32 {
 	return 0
 }
 
+// One replica's recompute of a step, as recompute.Voucher describes it.
+type Voucher struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Through       uint64                 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
+	Step          uint64                 `protobuf:"fixed64,2,opt,name=step,proto3" json:"step,omitempty"`
+	Log           uint64                 `protobuf:"fixed64,3,opt,name=log,proto3" json:"log,omitempty"`
+	RestsOn       []uint64               `protobuf:"fixed64,4,rep,packed,name=rests_on,json=restsOn,proto3" json:"rests_on,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Voucher) Reset() {
+	*x = Voucher{}
+	mi := &file_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Voucher) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Voucher) ProtoMessage() {}
+
+func (x *Voucher) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Voucher.ProtoReflect.Descriptor instead.
+func (*Voucher) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Voucher) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Voucher) GetStep() uint64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Voucher) GetLog() uint64 {
+	if x != nil {
+		return x.Log
+	}
+	return 0
+}
+
+func (x *Voucher) GetRestsOn() []uint64 {
+	if x != nil {
+		return x.RestsOn
+	}
+	return nil
+}
+
 var File_peer_proto protoreflect.FileDescriptor
 
 const file_peer_proto_rawDesc = "" +
@@ -241,7 +310,12 @@ const file_peer_proto_rawDesc = "" +
 	"\x04addr\x18\x02 \x01(\fR\x04addr\"=\n" +
 	"\aHolding\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
-	"\tcondition\x18\x02 \x01(\rR\tconditionB0Z.example.com/velocity/internal/transport/peerpbb\x06proto3"
+	"\tcondition\x18\x02 \x01(\rR\tcondition\"d\n" +
+	"\aVoucher\x12\x18\n" +
+	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\x06R\x04step\x12\x10\n" +
+	"\x03log\x18\x03 \x01(\x06R\x03log\x12\x19\n" +
+	"\brests_on\x18\x04 \x03(\x06R\arestsOnB0Z.example.com/velocity/internal/transport/peerpbb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -255,11 +329,12 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_peer_proto_goTypes = []any{
 	(*Report)(nil),  // 0: velocity.peer.Report
 	(*Address)(nil), // 1: velocity.peer.Address
 	(*Holding)(nil), // 2: velocity.peer.Holding
+	(*Voucher)(nil), // 3: velocity.peer.Voucher
 }
 var file_peer_proto_depIdxs = []int32{
 	1, // 0: velocity.peer.Report.moved:type_name -> velocity.peer.Address
@@ -282,7 +357,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,279 @@
+package counters_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/counters"
+	"example.com/velocity/internal/counters/recompute"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/testing/must"
+)
+
+const usualRecomputeEvery = 30 * time.Second
+
+var firstAuth, secondAuth = auth{id: 1, device: 1, card: 1, time: start, amount: 7}, auth{id: 2, device: 1, card: 1, time: start, amount: 1}
+
+// newPeer returns one replica of a shard. The test carries vouchers between them.
+func newPeer(t *testing.T) *story {
+	return newStory(t, withoutOracle, func(r *replica) { r.recomputeEvery = usualRecomputeEvery })
+}
+
+// cut logs one, and waits for the stream's step.
+func (s *story) cut(ownTurn bool) {
+	s.t.Helper()
+	s.apply()
+	s.Cut(s.now, ownTurn)
+	s.sync()
+	s.await("the step", func() bool { return s.Stats().Stream == s.applied() })
+}
+
+// takeTurn logs a cut that names this replica, and returns what it tells its peers.
+func (s *story) takeTurn() recompute.Voucher {
+	s.t.Helper()
+	before := len(s.announced)
+	s.cut(true)
+	s.await("the voucher", func() bool { return len(s.announced) > before })
+	return s.announced[before]
+}
+
+// recordAs gives the request path and the stream one event, and the log on disk another.
+func (s *story) recordAs(streamed, logged auth) {
+	s.record(streamed)
+	s.log.entries[s.applied()-1].pieces[0] = s.frameOf([]auth{logged}).Rows
+}
+
+// wantExact waits for all runs to be exact, and checks how they became so.
+func (s *story) wantExact(vouched, recomputed, rewritten int64) {
+	s.t.Helper()
+	s.await("the recompute", func() bool { return s.Recomputed() == s.applied() })
+	if stats := s.Stats(); stats.VouchedRuns != vouched || stats.RecomputedRuns != recomputed || stats.RewrittenRuns != rewritten {
+		s.t.Fatalf("want %d runs vouched for, %d recomputed and %d rewritten: %+v", vouched, recomputed, rewritten, stats)
+	}
+}
+
+func TestAVoucherMakesAnEqualRunExact(t *testing.T) {
+	sender, receiver := newPeer(t), newPeer(t)
+	sender.record(firstAuth)
+	voucher := sender.takeTurn()
+	sender.wantExact(0, 1, 0)
+
+	receiver.record(firstAuth)
+	receiver.Vouch(voucher) // even before its cut
+	receiver.apply()
+	receiver.Cut(receiver.now, false)
+	receiver.Durable(receiver.applied(), receiver.now+feature.Minute) // the log's time has moved on by its step
+	receiver.wantExact(1, 0, 0)
+	receiver.restart()
+	if receiver.Recomputed() != receiver.applied() {
+		t.Errorf("after a restart: %+v", receiver.Stats())
+	}
+	receiver.everywhere(longSlot, sumBit, 7)
+}
+
+func TestAVoucherHoldsOnlyForTheSameFilesLogAndRules(t *testing.T) {
+	otherAmount, otherID := firstAuth, firstAuth
+	otherAmount.amount, otherID.id = 6, 9
+	for name, c := range map[string]struct {
+		streamed, logged auth
+		redefines        bool
+		rewritten        int64
+	}{
+		"its run differs":        {streamed: otherAmount, logged: firstAuth, rewritten: 1},
+		"its ids differ":         {streamed: otherID, logged: firstAuth, rewritten: 1},
+		"its log differs":        {streamed: firstAuth, logged: otherAmount, rewritten: 1},
+		"its definitions differ": {streamed: firstAuth, logged: firstAuth, redefines: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sender, receiver := newPeer(t), newPeer(t)
+			sender.record(firstAuth)
+			receiver.recordAs(c.streamed, c.logged)
+			if receiver.cut(false); c.redefines {
+				receiver.redefine(feature.Day)
+			}
+			receiver.Vouch(sender.takeTurn())
+			receiver.wantExact(0, 1, c.rewritten)
+			receiver.restart()
+			receiver.everywhere(longSlot, sumBit, c.logged.amount)
+		})
+	}
+}
+
+func TestAVoucherFromBeforeAnErasureDoesNotHold(t *testing.T) {
+	sender, receiver := newPeer(t), newPeer(t)
+	sender.apply()
+	sender.recompute()
+	sender.record(firstAuth)
+	receiver.erase(erasure{"card", 2, start})
+	receiver.sweep()
+	receiver.await("the sweep", func() bool { return !receiver.rebuilding })
+	receiver.record(firstAuth)
+	receiver.cut(false)
+	receiver.Vouch(sender.takeTurn())
+	receiver.wantExact(0, 1, 0)
+}
+
+// A bug in the stream is the same on every replica.
+func TestNobodyVouchesForAStepThatIsWrongEverywhere(t *testing.T) {
+	otherAmount, otherID := firstAuth, firstAuth
+	otherAmount.amount, otherID.id = 6, 9
+	for _, wrong := range []auth{otherAmount, otherID} {
+		sender, receiver := newPeer(t), newPeer(t)
+		sender.recordAs(wrong, firstAuth)
+		receiver.recordAs(wrong, firstAuth)
+		receiver.cut(false)
+		receiver.Vouch(sender.takeTurn())
+		for _, s := range []*story{sender, receiver} {
+			s.wantExact(0, 1, 1)
+			s.restart()
+			s.record(firstAuth)
+			s.everywhere(longSlot, sumBit, 7)
+		}
+	}
+}
+
+func TestATurnDoesNotWaitForEarlierStepsToBeExact(t *testing.T) {
+	sender, receiver := newPeer(t), newPeer(t)
+	sender.record(firstAuth)
+	sender.cut(false)
+	sender.record(secondAuth)
+	voucher := sender.takeTurn()
+	if voucher.Step == 0 || sender.Recomputed() != 0 {
+		t.Fatalf("it sent %+v, with %+v", voucher, sender.Stats())
+	}
+	receiver.record(firstAuth)
+	receiver.takeTurn()
+	receiver.record(secondAuth)
+	receiver.cut(false)
+	receiver.Vouch(voucher)
+	receiver.wantExact(1, 1, 0)
+}
+
+// The first step has the wrong card on every replica. So on top of it, the stream and the recompute both take the second's card to be new.
+func TestAVoucherThatRestsOnAWrongStepDoesNotHold(t *testing.T) {
+	otherCard := firstAuth
+	otherCard.card = 2
+	sender, early, late := newPeer(t), newPeer(t), newPeer(t)
+	peers := []*story{sender, early, late}
+	for _, s := range peers {
+		s.recordAs(otherCard, firstAuth)
+		s.cut(false)
+		s.record(secondAuth)
+	}
+	voucher := sender.takeTurn()
+	if voucher.Step == 0 {
+		t.Fatal("the second step didn't match")
+	}
+	early.cut(false)
+	late.cut(false)
+	early.Vouch(voucher)
+	late.await("the first step's recompute", func() bool { return late.Recomputed() > 0 })
+	late.Vouch(voucher)
+	for _, s := range peers {
+		s.wantExact(0, 2, 2)
+		s.restart()
+		s.everywhere(longSlot, distinctBit, 1)
+	}
+}
+
+func TestAReplicaWaitsForAVoucherOnlySoLong(t *testing.T) {
+	s := newPeer(t)
+	for id := range 4 { // these would start a recompute at once
+		s.recordAs(auth{id: id, device: 1, time: start, amount: 1}, auth{id: id, device: 1, time: start, amount: 2})
+		s.cut(false)
+	}
+	if s.sim.Run(usualRecomputeEvery / 3); s.Recomputed() != 0 {
+		t.Fatalf("it didn't wait: %+v", s.Stats())
+	}
+	s.wantExact(0, 4, 4)
+	s.restart()
+	s.everywhere(longSlot, sumBit, 8)
+}
+
+func TestAReplicaWaitsForNoVoucherOnceRunsHaveGathered(t *testing.T) {
+	s := newStory(t, withoutOracle) // it would wait for half an hour
+	for id := range 12 {
+		s.record(auth{id: id, device: 1, time: start})
+		s.cut(false)
+	}
+	s.await("the recompute", func() bool { return s.Recomputed() > 0 })
+}
+
+func TestAnOperatorsRecomputeWaitsForNoVoucher(t *testing.T) {
+	s := newStory(t, withoutOracle)
+	s.record(firstAuth)
+	s.cut(false)
+	s.recompute()
+	s.wantExact(0, 1, 0)
+}
+
+func TestADisplacedExtremeIsRecomputedByEveryReplica(t *testing.T) {
+	s := newStory(t, func(r *replica) { r.now += 10 })
+	s.record(auth{id: 1, device: 1, time: start + 9, amount: 8})
+	s.recompute()
+	s.record(auth{id: 1, device: 1, time: start + 1, amount: 2})
+	s.cut(false)
+	s.record(secondAuth)
+	if voucher := s.takeTurn(); voucher.Step != 0 {
+		t.Errorf("it sent %+v on top of that run", voucher)
+	}
+	for range 2 {
+		s.cut(false)
+	}
+	s.wantExact(0, 5, 1)
+	s.everywhere(longSlot, maxBit, 2)
+}
+
+func TestAStreamThatIsShortOfMemoryWaitsForNoCut(t *testing.T) {
+	s := newStory(t, withoutOracle, func(r *replica) { r.memory = 1 << 20 })
+	s.record(firstAuth)
+	s.cut(false)
+	cut := s.applied()
+	s.fillByLog(false)
+	s.sync()
+	s.await("a step of its own", func() bool { return s.Stats().Stream > cut })
+}
+
+// A staller never starts the Batch jobs that come while it is stalling.
+type staller struct {
+	stepCounter
+	stalling bool
+}
+
+func (h *staller) Go(p host.Priority, f func()) {
+	if !h.stalling || p != host.Batch {
+		h.stepCounter.Go(p, f)
+	}
+}
+
+func TestATurnYieldsToMergesThatAreBehind(t *testing.T) {
+	s, steps := newStory(t, withoutOracle), map[host.Priority]int{}
+	s.cutPower()
+	s.process = s.sim.NewHost()
+	h := &staller{stepCounter: stepCounter{s.process, steps}}
+	must.Succeed(t, s.open(h, s.disk))
+	for step := range 13 {
+		copies := make([]auth, 300)
+		for i := range copies {
+			id := 1 + step*len(copies) + i
+			copies[i] = auth{id: id, device: id, card: id, time: s.now}
+		}
+		s.load(copies)
+		s.process.Hold(host.Batch)
+		s.cut(true)
+		clear(steps)
+		s.process.Release(host.Batch)
+		s.await("the voucher", func() bool { return len(s.announced) > step })
+		if rests := steps[host.Batch] > 0; rests != (step == 12) { // six runs are being merged, and six more wait
+			t.Fatalf("with %d exact runs, the turn's steps by priority were %v", step, steps)
+		}
+		s.Recompute(func(snapshot *counters.Snapshot, _ error) {
+			snapshot.Release()
+			h.stalling = true // the merges that follow
+		})
+		s.await("the recompute", func() bool { return h.stalling })
+		s.sim.Run(time.Second)
+		h.stalling = false
+	}
+}

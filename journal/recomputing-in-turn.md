@@ -1,0 +1,96 @@
+# Recomputing in turn
+
+**Problem.** A cluster folded each event six times: on each of three replicas, once in the stream and once in the recompute. The three recomputes read the same log and nearly always [confirmed](runs.md) the stream's run.
+Sharing the recompute could save two thirds of its cost. Every step must still be recomputed from the log on disk, and a run that differs must be overwritten.
+
+**Choice.** The leader logs cuts, so that the replicas write the same runs, and names one replica for each. That one recomputes the step, and sends a voucher. [Counters](../docs/counters.md#taking-turns) has the rules.
+A prototype showed that the runs are the same (42 of 42, on real nodes), and gained 1.7 µs on the deep state and 2.1 on the aged one, in single runs.
+
+## What it gains
+
+On the deep state with 10 million cards, in turn. CPU is a node's for an event: `work` during the run, and `paid` from idle to idle. This was timed before two small changes to where a step ends.
+
+| case | | without turns | with |
+| --- | --- | --- | --- |
+| the peak for 45 s, two pairs | `paid`, µs | 14.4, 15.3 | 14.1, 12.9 |
+| | `work`, µs | 12.3, 13.1 | 13.0, 11.8 |
+| | p99, ms | 1.56, 1.61 | 1.54, 1.50 |
+| a burst of 30 s, one pair, on a starved host | `ok` | 90.8% | 88.8% |
+| | `paid`, µs | 16.4 | 20.1 |
+| | `work`, µs | 12.0 | 13.0 |
+| | the longest gap, ms | 57 | 324 |
+
+Two pairs are too few to show a gain. The burst was worse, though its host withheld fewer cores (0.6 against 2.5), and that isn't explained. Vouched runs weren't counted in these runs.
+
+## Why a voucher is as good as a recompute
+
+A recompute is a function of the log's rows, the rules, the horizon and the earlier runs. The voucher has a digest of each input that two replicas could disagree on, and one of the output.
+So a replica that accepts it would have come to the same files, provided that the exact runs of both are right. That holds by induction, and the comparisons check it.
+
+A voucher that doesn't match costs only a recompute. So nothing about cuts has to be reliable: a replica may miss one, step by itself, or restart.
+
+| rule | planted flaws, all caught |
+| --- | --- |
+| 1. A voucher holds only for the same run, ids, horizon, definitions, tombstones and log | `voucher-ignores-*` (five), `cut-has-own-horizon` |
+| 2. Whatever has none is recomputed here, and overwritten if it differs | `voucher-for-a-wrong-run`, `voucher-for-wrong-ids`, `voucher-awaited-*` (three) |
+| 3. A turn is taken on top of provisional runs | `turn-needs-exact-runs` |
+| 4. It holds only if those became exact unchanged | `voucher-rests-on-anything` |
+| 5. A replica with suspect or copied runs sends none | `suspect-vouches`, `copy-vouches` |
+| Turns wait for the upgrade, pass over dead seats, and yield to merges | `cut-before-upgrade`, `dead-seat-has-turns`, `turn-ahead-of-merges` |
+
+## What changed from the prototype
+
+**Rule 4 went by time, and now goes by content.** In the prototype, a replica that had rewritten a run accepted no voucher for the entries that it had applied by then. On paper that has a hole.
+A row can be judged while it is only held, against a tier that is about to be rewritten, and be logged afterwards. A slower peer then recomputes its step on top of the same wrong tier, and both agree. This wasn't reproduced.
+A voucher now lists the provisional steps beneath it, and each must be one that the receiver has confirmed.
+
+That made a step of one replica's own dear: in the simulator, it spoiled the next three vouchers too, since it stayed provisional for the recompute's whole period. So once there are cuts, a run becomes exact as soon as no voucher is awaited.
+
+**The receiver reads its log back.** See the next section.
+
+**A stream never waits for a cut when it is short of memory.** The prototype put off a due step until it was half as large again, and ignored the records that couldn't be evicted. Cuts now come at three quarters of each limit, and the limits are as they were.
+
+**A turn is the replica's one recompute job.** The prototype ran it beside another, and so a third fold in memory that is budgeted for two.
+
+**Turns yield to merges.** In a burst the prototype gathered 43 runs. Merges had only ever hurried when the recompute was behind, and with turns it seldom is. They now hurry once another merge's worth of runs waits, and a turn then rests like any batch job. It does so beside a pressed stream too.
+A replica that is twelve runs behind neither waits nor vouches. Under overload the cluster should therefore work as it did without turns, but the one timed burst says otherwise.
+
+**A named replica that can't vouch says so,** and its peers don't wait.
+
+## What a voucher can't catch
+
+| fault | before | now |
+| --- | --- | --- |
+| a wrong run from one replica's stream, judge or RAM | its recompute | the digests differ, so its recompute |
+| the same wrong run on all, from a bug | each recompute | the named replica's. It vouches for nothing, and then each recomputes |
+| a damaged file of the receiver's log | its recompute read it | reading it back for the digest does |
+| wrong rows in the receiver's log, under a right checksum | its recompute made its run wrong too; the comparison found that, and it copied the log | the log's digest differs, so the same |
+| the sender's recompute errs, and just as the receiver's stream did | didn't arise | the comparison, or an audit. It takes two equal faults on two machines |
+| a run damaged after its digest was taken | checksums and the comparison; a recompute never read the file | the same |
+
+Reading the log back had no samples in one profile of 8 s, where a turn had 32. The prototype didn't read the receiver's log. Packing would have found a damaged file later. But wrong rows under a right checksum would have stayed unseen in two steps of three until an audit, while exports and rebuilds read them.
+
+An audit is unchanged: it recounts each replica's own log. `velocity recompute` waits for no voucher, and uses those that have come.
+
+## Where it gains less
+
+- A run in which a copy displaces an extreme is written again by every replica, and nobody vouches on top of it. Traffic that does so in every step gains nothing. The simulator's usual traffic often does.
+- A lap or a comparison ends a step of its own, and waits for no voucher. A small base has many laps. On real nodes of 768 MiB with a young state, 10 of 18 runs were vouched for, where 12 would be two thirds.
+- Steps come every 7.5 s in place of 8.3 on average, or are a quarter smaller, so there are more runs to merge.
+
+## Scenarios that failed
+
+Six failed with the prototype, which wasn't run again. Its count of recomputed rows left out the vouched ones, and some scenarios take that for the rows in the log. The count now includes them. Cuts also move the timing of every scenario, which showed five older faults:
+
+| scenario | wrong | why |
+| --- | --- | --- |
+| two in which last writes keep an undone field | the product | [a field was lost with the log's manifest](bugs/hand-back-lost-a-field-with-the-manifest.md) |
+| a log is mended while it is packed | the product | a flip hit a file's index. The search for unreadable entries took that index from the cache and found none, so the mend failed, and the whole log was copied. [It now reads the disk](bugs/log-cached-index-hid-damage-from-a-mend.md) |
+| a hand-back logs only what the shard lacks | not settled | without cuts, 6 seeds of 30 logged some copies again too, which changes no count. My guess was further copies that the id files don't list. With one copy of each event, five seeds passed with cuts, but one of them failed without. So that is at most a part of the cause |
+| a copy takes no damaged file | the test | the first run had no records, so the flipped byte was in a filter, which is checked on opening. It now damages the largest file |
+| a demotion during a move of keys | the test | a step of the move took the map's next version, and the promotion wasn't tried again |
+
+One more failure was the change's own. In "a slow import ends and is logged once", nodes have 32 KB and each step takes half a second. The import took 53 to 58 s in place of 43 to 45, and for 3 seeds of 16 an offer was logged twice, which changes no count.
+My first guess was that steps were too small, and having a stream that is short of memory ignore cuts changed nothing. A trace showed steps without rows: a lap's entry just after a cut needed one of its own.
+A step that somebody waits for now passes any cuts. All of 32 seeds then passed, in 46 to 52 s. The rest of the loss is twice as many laps, since runs become exact sooner, and there a lap is due every few steps.
+The second logging is probably a repeat that crosses its acknowledgement, which a slow import could always meet.
