@@ -178,7 +178,7 @@ func (m *amender) finishAmendment(a *amendment, residents *batching) {
 		residents.followAmendedRuns(end)
 	}, done: func() {
 		r := m.recomputer
-		r.owed = nil
+		r.owed, r.rewrittenThrough = nil, m.catalog.current.Through()
 		if len(m.catalog.current.Provisional()) > 0 {
 			r.noteStreamed(m.Host.Now())
 		}

@@ -46,7 +46,6 @@ func newCore(cfg Config, start Start) *core {
 	c := &core{Config: cfg, stream: stream.New(start.Position), applied: start.Position, durable: start.Position, durableTime: start.LogTime}
 	c.jobs.host, c.jobs.failed = cfg.Host, cfg.Failed
 	c.jobs.keepsUpAs.Store(uint32(host.Batch))
-	c.jobs.takesTurnsAs.Store(uint32(host.Batch))
 	c.catalog = catalog{folder: cfg.Folder, jobs: &c.jobs, current: start.Runs, ids: start.IDs, amended: start.Amended}
 	c.setting = &inline.Setting{
 		Rules: start.Rules, Unamended: inline.NewUnamended(start.Unamended, inline.ErasedMembers{}, nil, start.Rules.Defs), Horizon: start.LogTime - readSlack,

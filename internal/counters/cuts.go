@@ -14,10 +14,9 @@ const mostCuts = 64
 type cut struct {
 	index   uint64
 	horizon int64
-	ownTurn bool          // this replica has yet to recompute the step for its peers
 	stepAt  time.Duration // is random, so that replicas take their steps at different moments
-	// streamedAt is when the stream's runs reached it, or zero.
-	streamedAt time.Duration
+	// ownTurn says that it names this replica, and turnOwed that the peers have yet to hear the outcome.
+	ownTurn, turnOwed bool
 }
 
 // cuts are the latest ones, in the order of the log.
@@ -38,12 +37,12 @@ func (all cuts) after(index uint64) cuts {
 	return nil
 }
 
-func (all cuts) noteStreamed(position uint64, now time.Duration) {
-	for i := range all {
-		if c := &all[i]; c.index <= position && c.streamedAt == 0 {
-			c.streamedAt = now
-		}
+// at returns the cut at an entry, or nil.
+func (all cuts) at(index uint64) *cut {
+	if ahead := all.after(index - 1); len(ahead) > 0 && ahead[0].index == index {
+		return &ahead[0]
 	}
+	return nil
 }
 
 // latest returns at most so many of a list's last items.
@@ -64,7 +63,7 @@ func (s *Store) CutDue() bool {
 // Cut ends a step at the entry that is applied now. It takes the log's time there, and whether the step is this replica's to recompute.
 func (s *Store) Cut(logTime int64, ownTurn bool) {
 	now := s.Host.Now()
-	next := cut{index: s.applied, horizon: logTime - auditSlack, ownTurn: ownTurn, stepAt: now}
+	next := cut{index: s.applied, horizon: logTime - auditSlack, stepAt: now, ownTurn: ownTurn, turnOwed: ownTurn}
 	if !ownTurn { // or else the peers wait for it
 		next.stepAt += time.Duration(s.Host.Rand() % uint64(s.stream.LagAfter(s.cuts.last(), now).Age/3+1))
 	}

@@ -27,8 +27,8 @@ type jobs struct {
 	forGood bool  // and not for damage that the log's owner can mend
 	stalled error // of one that the runs wait for, which is any but a request's
 	closed  atomic.Bool
-	// These are the host.Priority by which keepUp and takeTurn give way.
-	keepsUpAs, takesTurnsAs atomic.Uint32
+	// keepsUpAs is the host.Priority by which keepUp gives way.
+	keepsUpAs atomic.Uint32
 
 	waiting []func() // work that found the disk full
 	retryAt time.Duration
@@ -156,9 +156,6 @@ func (j *jobs) pace(p host.Priority) func() error {
 // keepUp is the pace of the recompute and of merges, whose debt makes every event dearer. A Batch job's rests would let that
 // grow under a load that lasts, so they give way less while they catch up. Laps and packing then wait.
 func (j *jobs) keepUp() error { return j.pace(host.Priority(j.keepsUpAs.Load()))() }
-
-// takeTurn is the pace of a recompute that the peers wait for.
-func (j *jobs) takeTurn() error { return j.pace(host.Priority(j.takesTurnsAs.Load()))() }
 
 // helpers take a fold to two threads for every three workers, which is about its cost beside theirs.
 func (j *jobs) helpers(p host.Priority) fold.Helpers {

@@ -23,6 +23,7 @@ type recomputer struct {
 	merger    *merger
 	corrector *corrector
 	snapshot  func() *Snapshot
+	turns     turns
 
 	position uint64 // the last entry that the exact runs have
 	running  bool
@@ -31,9 +32,8 @@ type recomputer struct {
 	waiters  []waiter   // in the order of their entries
 	owed     []owedStep // in the provisional runs, oldest first
 
-	vouchers  []recompute.Voucher // the latest, its own included
-	ownTurns  []uint64            // the cuts of its own
-	confirmed []uint64            // as in a recompute.Job
+	// rewrittenThrough is the last entry of any run that may have changed on becoming exact.
+	rewrittenThrough uint64
 
 	count, rows, rewritten      int64
 	recomputedRuns, vouchedRuns int64
@@ -58,6 +58,7 @@ func (r *recomputer) resumeRecompute() {
 		r.position = provisional[0].After
 		r.noteStreamed(r.Host.Now())
 	}
+	r.rewrittenThrough = r.position
 }
 
 func (r *recomputer) firstWantedAfter(position uint64) uint64 {
@@ -81,21 +82,16 @@ func (r *recomputer) lag() time.Duration {
 	return r.Host.Now() - r.owed[0].began
 }
 
-// setPace has a recompute catch up whose next job is half due, but not beside a step of the stream that is pressed.
+// setPace has the recompute and merges catch up once either is behind, but not beside a step of the stream that is pressed.
 // An amendment that is as far behind presses too, since it ends only by outrunning the stream.
-// Merges catch up likewise. A turn always hurries, since peers wait for it, unless those or the stream need the cores.
 func (r *recomputer) setPace(streamPresses bool) {
-	pace, turnPace, mergesBehind := host.Batch, host.Batch, r.merger.isBehind()
+	pace := host.Batch
 	if behind := len(r.owed) >= mostProvisional*3/2; behind && r.amendment != nil {
 		pace = host.Pressing
-	} else if (behind || mergesBehind) && !streamPresses {
+	} else if (behind || r.merger.isBehind()) && !streamPresses {
 		pace = host.Stream
 	}
-	if !mergesBehind && !streamPresses {
-		turnPace = host.Stream
-	}
 	r.jobs.keepsUpAs.Store(uint32(pace))
-	r.jobs.takesTurnsAs.Store(uint32(turnPace))
 }
 
 // runsForJob returns how many of some runs have a job's steps. Those that were merged while they waited have more than one.
@@ -142,25 +138,56 @@ func (r *recomputer) answerWaiters() {
 	}
 }
 
-// recomputeIfDue waits for erasures to be amended, since all exact runs must be counted with the same ones.
+// Vouch takes a peer's voucher.
+func (r *recomputer) Vouch(v recompute.Voucher) {
+	r.turns.note(v)
+	r.schedule()
+}
+
+// recomputeIfDue starts the most useful job. Runs with vouchers cost next to nothing, a turn spares every replica a step,
+// and any other step serves only this one. So replicas that have all fallen behind still share the work.
+// It waits for erasures to be amended, since all exact runs must be counted with the same ones.
 func (r *recomputer) recomputeIfDue() {
-	replaced := r.catalog.current.Provisional()
+	r.turns.declineUseless()
+	ready := r.catalog.current.Provisional()
 	if len(r.merging) > 0 {
-		replaced = replaced.Covering(r.merging[0][0].After)
+		ready = ready.Covering(r.merging[0][0].After)
 	}
-	if r.running || len(replaced) == 0 || r.setting.Unamended != nil {
+	wanted := r.firstWantedAfter(r.position)
+	isWanted := wanted != 0 && wanted <= ready.Through()
+	if isWanted {
+		ready = ready.Covering(wanted)
+	}
+	if r.running || len(ready) == 0 || r.setting.Unamended != nil || r.recovering() && !isWanted {
 		return
 	}
-	if replaced = r.due(replaced); len(replaced) == 0 {
-		return
+	if vouched := r.turns.vouched(ready); len(vouched) > 0 {
+		r.makeExact(vouched)
+	} else if run := r.turns.next(ready); run != nil {
+		r.takeTurn(run)
+	} else if isWanted || r.isDue(ready) {
+		r.makeExact(r.turns.beforeNextCut(ready))
 	}
-	replaced = recompute.Next(replaced, r.runsForJob(replaced), r.budget().step)
+}
+
+// isDue reports that this replica should now recompute the first of some provisional runs for itself.
+func (r *recomputer) isDue(provisional runs.Set) bool {
+	if r.lag() >= r.RecomputeEvery {
+		return true
+	}
+	return (len(provisional) >= mostProvisional || r.importsAlone()) && !r.turns.awaits(provisional)
+}
+
+// makeExact takes the first few of some provisional runs.
+func (r *recomputer) makeExact(some runs.Set) {
+	replaced := recompute.Next(some, r.runsForJob(some), r.budget().step)
 	r.running, r.assigned = true, replaced.Through()
-	exact, provisional := r.catalog.files().Exact(), r.catalog.files().Part(replaced)
-	job := r.newJob(exact, provisional)
-	job.Vouchers, job.Confirmed = slices.Clone(r.vouchers), slices.Clone(r.confirmed)
+	provisional := r.catalog.files().Part(replaced)
+	job := r.newJob(r.catalog.files().Exact(), provisional)
+	job.Vouchers, job.RewrittenThrough = slices.Clone(r.turns.vouchers), r.rewrittenThrough
 	r.run(job, provisional, func() (fold.Files, error) { return job.Replace(provisional) }, func(made fold.Files) {
-		r.noteVouched(job, replaced)
+		r.rewrittenThrough = job.RewrittenThrough
+		r.countRuns(replaced, job.Accepted)
 		r.catalog.replaceFiles(replaced, made, func() {
 			r.running = false
 			r.corrector.suspects.noteDisplaced(replaced)
@@ -169,20 +196,33 @@ func (r *recomputer) recomputeIfDue() {
 	})
 }
 
-// due returns those of some provisional runs that should be made exact now. A waiter doesn't wait for vouchers.
-func (r *recomputer) due(provisional runs.Set) runs.Set {
-	switch wanted := r.firstWantedAfter(r.position); {
-	case wanted != 0 && wanted <= provisional.Through():
-		return provisional.Covering(wanted)
-	case r.recovering():
-		return nil
-	case r.lag() >= r.RecomputeEvery || len(provisional) >= mostProvisional || r.importsAlone():
-		return r.unawaited(provisional)
-	case len(r.cuts) > 0: // vouchers rest on the provisional runs, so those are kept few. Ones that displace are cheaper together
-		return r.unawaited(provisional.BeforeDisplacing())
-	default:
-		return nil
+// countRuns takes the runs that a job has made exact, and the last entries of those whose vouchers held. A turn has been counted already.
+func (r *recomputer) countRuns(replaced runs.Set, accepted []uint64) {
+	for _, run := range replaced {
+		if !slices.Contains(accepted, run.Through) {
+			r.recomputedRuns++
+		} else if c := r.cuts.at(run.Through); c == nil || !c.ownTurn {
+			r.vouchedRuns++
+		}
 	}
+}
+
+// takeTurn recomputes a provisional run for the peers. It doesn't wait for the earlier runs to be exact,
+// or only one replica would be at work at a time.
+func (r *recomputer) takeTurn(run *runs.Run) {
+	r.running, r.assigned = true, run.Through
+	files := r.catalog.files()
+	base, step := fold.Files{Runs: files.Runs.Covering(run.After), IDs: files.IDs.Covering(run.After)}, files.Part(runs.Set{run})
+	job := r.newJob(base, step)
+	var voucher recompute.Voucher
+	startJob(&r.jobs, host.Batch, base.Then(step), func() (none fold.Files, err error) {
+		voucher, err = job.Check(step)
+		return none, err
+	}, func(fold.Files) {
+		r.running, r.recomputedRuns = false, r.recomputedRuns+1
+		r.turns.end(voucher)
+		r.schedule()
+	})
 }
 
 // importsAlone reports that many rows come in bulk and no requests, so that there is nothing to gain by waiting.

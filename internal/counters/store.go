@@ -112,7 +112,7 @@ func New(cfg Config, start Start) *Store {
 	s.tierKeeper = tierKeeper{core: s.core, starting: len(start.IDs) > 0}
 	s.streamer = streamer{core: s.core, recomputer: &s.recomputer, skimmer: &s.skimmer, logTime: start.LogTime}
 	s.corrector = corrector{core: s.core, streamer: &s.streamer, suspects: newSuspects(s.budget().suspects)}
-	s.recomputer = recomputer{core: s.core, merger: &s.merger, corrector: &s.corrector, snapshot: s.Snapshot, position: start.Position}
+	s.recomputer = recomputer{core: s.core, merger: &s.merger, corrector: &s.corrector, snapshot: s.Snapshot, turns: turns{core: s.core}, position: start.Position}
 	s.amender = amender{core: s.core, streamer: &s.streamer, recomputer: &s.recomputer, corrector: &s.corrector, tierKeeper: &s.tierKeeper}
 	s.lapper = lapper{core: s.core, merger: &s.merger, recomputer: &s.recomputer}
 	s.leaver = leaver{core: s.core, streamer: &s.streamer}
@@ -295,7 +295,6 @@ func (s *Store) startWhatIsDue() {
 		s.takeOnIfDue()
 		s.streamer.stepIfDue()
 		s.setPace(s.streamer.running && s.streamer.presses)
-		s.takeTurnIfDue()
 		s.recomputeIfDue()
 		s.amendIfDue()
 		s.mergeWaitingIfDue()
@@ -310,7 +309,6 @@ func (s *Store) runsChanged(former runs.Set, first func()) {
 	current := s.catalog.current
 	if current.Through() > s.stream.Position() {
 		s.stream.Advance(current.Through())
-		s.cuts.noteStreamed(current.Through(), s.Host.Now())
 	}
 	s.judge.Follow(s.catalog.ids, s.stream.Position())
 	s.change(func(next *inline.Setting) { next.Runs = current })

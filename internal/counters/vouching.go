@@ -3,91 +3,89 @@ package counters
 import (
 	"slices"
 
-	"example.com/velocity/internal/counters/fold"
 	"example.com/velocity/internal/counters/recompute"
 	"example.com/velocity/internal/counters/runs"
-	"example.com/velocity/internal/platform/host"
 )
 
 // Each cut names the replica that recomputes its step, and that sends the others a voucher. A replica recomputes for itself
 // whatever has no voucher in time, or one that doesn't hold. See journal/recomputing-in-turn.md.
 
-// A replica neither waits for vouchers nor makes any once mostUnvouched provisional runs have gathered.
+// Once mostUnvouched provisional runs have gathered, a replica waits for no voucher, and puts off the turns for any later runs.
 const mostUnvouched = 3 * mostProvisional
 
-// Vouch takes a voucher, whose cut may be still to come.
-func (r *recomputer) Vouch(v recompute.Voucher) {
-	r.vouchers = latest(append(r.vouchers, v), mostCuts)
-	r.schedule()
+// turns keeps a replica's vouchers, and tells the recomputer which provisional runs to take next.
+type turns struct {
+	*core
+	vouchers []recompute.Voucher // the latest, its own included
 }
 
-// unawaited returns the first of some provisional runs, for as long as no voucher is worth waiting for.
-func (r *recomputer) unawaited(provisional runs.Set) runs.Set {
-	for i, run := range provisional.BeforeDisplacing() { // nobody vouches for such a run, or on top of it
-		if len(provisional)-i < mostUnvouched && r.awaitsVoucher(run) {
+// note takes a voucher, whose cut may be still to come.
+func (t *turns) note(v recompute.Voucher) { t.vouchers = latest(append(t.vouchers, v), mostCuts) }
+
+// answer returns what the named replica has said of a run's step, or nil.
+func (t *turns) answer(run *runs.Run) *recompute.Voucher {
+	if at := slices.IndexFunc(t.vouchers, func(v recompute.Voucher) bool { return v.Through == run.Through }); at >= 0 {
+		return &t.vouchers[at]
+	}
+	return nil
+}
+
+// vouched returns the first of some provisional runs, for as long as each has a voucher. The recompute finds out whether those hold.
+func (t *turns) vouched(provisional runs.Set) runs.Set {
+	for i, run := range provisional {
+		if v := t.answer(run); v == nil || v.Declines() || run.Displaces() {
 			return provisional[:i]
 		}
 	}
 	return provisional
 }
 
-func (r *recomputer) awaitsVoucher(run *runs.Run) bool {
-	hasCome := slices.ContainsFunc(r.vouchers, func(v recompute.Voucher) bool { return v.Through == run.Through })
-	return !hasCome && slices.ContainsFunc(r.cuts, func(c cut) bool {
-		return c.index == run.Through && r.Host.Now()-c.streamedAt < r.RecomputeEvery/2
-	})
+// awaits reports that the voucher for the first of some provisional runs may yet come, and that few enough wait behind it.
+func (t *turns) awaits(provisional runs.Set) bool {
+	first := provisional[0]
+	return len(provisional) < mostUnvouched && !first.Displaces() && t.cuts.at(first.Through) != nil && t.answer(first) == nil
 }
 
-// takeTurnIfDue recomputes a step for the peers, or tells them that it can't. It doesn't wait for the earlier steps to be exact,
-// or only one replica would be at work at a time.
-func (r *recomputer) takeTurnIfDue() {
-	at := slices.IndexFunc(r.cuts, func(c cut) bool { return c.ownTurn && c.streamedAt != 0 })
-	if at < 0 || r.running { // the budget has memory for one job
-		return
+// beforeNextCut returns the first of some provisional runs, and those after it for which no voucher can come.
+// A job that took more would hold up this replica's turn, and would miss the vouchers that come while it runs.
+func (t *turns) beforeNextCut(provisional runs.Set) runs.Set {
+	for i, run := range provisional.BeforeDisplacing() {
+		if i > 0 && t.cuts.at(run.Through) != nil {
+			return provisional[:i]
+		}
 	}
-	through, files := r.cuts[at].index, r.catalog.files()
-	r.cuts[at].ownTurn = false
-	steps := files.Runs.Provisional().Covering(through)
-	if !r.canVouch(steps, through) {
-		r.endTurn(recompute.Voucher{Through: through})
-		return
+	return provisional
+}
+
+// next returns the run among some provisional ones that this replica should now recompute for its peers, or nil.
+func (t *turns) next(provisional runs.Set) *runs.Run {
+	for _, run := range provisional[:min(len(provisional), mostUnvouched)] {
+		if c := t.cuts.at(run.Through); c != nil && c.turnOwed {
+			return run
+		}
 	}
-	step := files.Part(latest(steps, 1))
-	after := step.Runs[0].After
-	base := fold.Files{Runs: files.Runs.Covering(after), IDs: files.IDs.Covering(after)}
-	job := r.newJob(base, step)
-	job.Pace = r.jobs.takeTurn
-	var voucher recompute.Voucher
-	r.running = true
-	startJob(&r.jobs, host.Batch, base.Then(step), func() (none fold.Files, err error) {
-		voucher, err = job.Check(step)
-		return none, err
-	}, func(fold.Files) {
-		r.running = false
-		r.endTurn(voucher)
-	})
+	return nil
 }
 
-// canVouch takes the provisional runs up to a cut. It is false if the voucher would be of no use, or if other work comes first.
-func (r *recomputer) canVouch(steps runs.Set, cut uint64) bool {
-	usable := steps.BeforeDisplacing().Through() == cut && max(len(r.owed), len(steps)) < mostUnvouched
-	return usable && r.setting.Unamended == nil && r.amendment == nil && !r.recovering()
+// end tells the peers how a turn has come out.
+func (t *turns) end(v recompute.Voucher) {
+	if c := t.cuts.at(v.Through); c != nil {
+		c.turnOwed = false
+	}
+	t.note(v)
+	t.Announce(v)
 }
 
-func (r *recomputer) endTurn(v recompute.Voucher) {
-	r.Announce(v)
-	r.ownTurns = latest(append(r.ownTurns, v.Through), mostCuts)
-	r.Vouch(v)
-}
-
-// noteVouched follows a job that has replaced some runs.
-func (r *recomputer) noteVouched(job *recompute.Job, replaced runs.Set) {
-	r.confirmed = latest(job.Confirmed, mostCuts)
-	for _, run := range replaced {
-		if slices.Contains(job.Accepted, run.Through) && !slices.Contains(r.ownTurns, run.Through) {
-			r.vouchedRuns++
-		} else {
-			r.recomputedRuns++
+// declineUseless ends the turns that can give no voucher soon, so that the peers don't wait for one.
+// None would hold on top of a run that is sure to be written again.
+func (t *turns) declineUseless() {
+	for _, c := range t.cuts {
+		if !c.turnOwed || c.index > t.stream.Position() {
+			continue
+		}
+		endsARun := t.catalog.current.Provisional().BeforeDisplacing().Covering(c.index).Through() == c.index
+		if !endsARun || t.setting.Unamended != nil || t.recovering() {
+			t.end(recompute.Voucher{Through: c.index})
 		}
 	}
 }

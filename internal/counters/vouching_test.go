@@ -124,8 +124,9 @@ func TestNobodyVouchesForAStepThatIsWrongEverywhere(t *testing.T) {
 		receiver.recordAs(wrong, firstAuth)
 		receiver.cut(false)
 		receiver.Vouch(sender.takeTurn())
+		sender.wantExact(0, 2, 1) // its turn wrote nothing
+		receiver.wantExact(0, 1, 1)
 		for _, s := range []*story{sender, receiver} {
-			s.wantExact(0, 1, 1)
 			s.restart()
 			s.record(firstAuth)
 			s.everywhere(longSlot, sumBit, 7)
@@ -170,10 +171,81 @@ func TestAVoucherThatRestsOnAWrongStepDoesNotHold(t *testing.T) {
 	early.Vouch(voucher)
 	late.await("the first step's recompute", func() bool { return late.Recomputed() > 0 })
 	late.Vouch(voucher)
+	sender.wantExact(0, 3, 2) // its own voucher doesn't hold either
+	early.wantExact(0, 2, 2)
+	late.wantExact(0, 2, 2)
 	for _, s := range peers {
-		s.wantExact(0, 2, 2)
 		s.restart()
 		s.everywhere(longSlot, distinctBit, 1)
+	}
+}
+
+func TestARestartForgetsNoWrongStepBeneathAVoucher(t *testing.T) {
+	otherCard := firstAuth
+	otherCard.card = 2
+	sender, receiver := newPeer(t), newPeer(t)
+	for _, s := range []*story{sender, receiver} {
+		s.recordAs(otherCard, firstAuth)
+		s.cut(false)
+		s.sim.Run(usualRecomputeEvery / 2)
+		s.record(secondAuth)
+	}
+	voucher := sender.takeTurn()
+	receiver.cut(false)
+	receiver.await("the first step's recompute", func() bool { return receiver.Recomputed() > 0 })
+	receiver.restart()
+	receiver.Vouch(voucher)
+	receiver.wantExact(0, 1, 1)
+	receiver.restart()
+	receiver.everywhere(longSlot, distinctBit, 1)
+}
+
+func TestAVoucherHoldsThoughTheEarlierStepsEndedElsewhere(t *testing.T) {
+	sender, receiver := newPeer(t), newPeer(t)
+	sender.record(firstAuth)
+	sender.streamAtOnce() // as when it is short of memory
+	receiver.record(firstAuth)
+	for _, s := range []*story{sender, receiver} {
+		s.record(secondAuth)
+		s.cut(false)
+		s.record(auth{id: 3, device: 1, card: 2, time: start})
+	}
+	receiver.cut(false)
+	receiver.Vouch(sender.takeTurn())
+	receiver.wantExact(1, 1, 0)
+}
+
+// As after a burst, in which no replica had a core to spare.
+func TestReplicasThatAreAllBehindStillShareTheWork(t *testing.T) {
+	const rounds = 3
+	peers := []*story{newPeer(t), newPeer(t), newPeer(t)}
+	for seat, s := range peers {
+		s.process.Hold(host.Batch)
+		for step := range rounds * len(peers) {
+			s.record(auth{id: step, device: 1, time: start, amount: 1})
+			s.cut(step%len(peers) == seat)
+		}
+		s.sim.Run(2 * usualRecomputeEvery)
+	}
+	for _, s := range peers {
+		s.process.Release(host.Batch)
+	}
+	for round := range rounds {
+		for _, s := range peers {
+			s.await("a turn", func() bool { return len(s.announced) > round })
+		}
+		for seat, s := range peers {
+			peers[(seat+1)%len(peers)].Vouch(s.announced[round])
+			peers[(seat+2)%len(peers)].Vouch(s.announced[round])
+		}
+	}
+	for _, s := range peers {
+		s.await("the recompute", func() bool { return s.Recomputed() == s.applied() })
+		if stats := s.Stats(); stats.RecomputedRuns > rounds+1 { // it may begin a peer's last step before that voucher comes
+			t.Errorf("%d runs were recomputed, and %d vouched for", stats.RecomputedRuns, stats.VouchedRuns)
+		}
+		s.restart()
+		s.everywhere(longSlot, sumBit, rounds*int64(len(peers)))
 	}
 }
 
@@ -183,7 +255,7 @@ func TestAReplicaWaitsForAVoucherOnlySoLong(t *testing.T) {
 		s.recordAs(auth{id: id, device: 1, time: start, amount: 1}, auth{id: id, device: 1, time: start, amount: 2})
 		s.cut(false)
 	}
-	if s.sim.Run(usualRecomputeEvery / 3); s.Recomputed() != 0 {
+	if s.sim.Run(usualRecomputeEvery / 2); s.Recomputed() != 0 {
 		t.Fatalf("it didn't wait: %+v", s.Stats())
 	}
 	s.wantExact(0, 4, 4)
@@ -247,7 +319,7 @@ func (h *staller) Go(p host.Priority, f func()) {
 	}
 }
 
-func TestATurnYieldsToMergesThatAreBehind(t *testing.T) {
+func TestMergesHurryOnceTheyAreBehind(t *testing.T) {
 	s, steps := newStory(t, withoutOracle), map[host.Priority]int{}
 	s.cutPower()
 	s.process = s.sim.NewHost()
@@ -265,8 +337,8 @@ func TestATurnYieldsToMergesThatAreBehind(t *testing.T) {
 		clear(steps)
 		s.process.Release(host.Batch)
 		s.await("the voucher", func() bool { return len(s.announced) > step })
-		if rests := steps[host.Batch] > 0; rests != (step == 12) { // six runs are being merged, and six more wait
-			t.Fatalf("with %d exact runs, the turn's steps by priority were %v", step, steps)
+		if hurries := steps[host.Stream] > 0; hurries != (step == 12) { // six runs are being merged, and six more wait
+			t.Fatalf("with %d exact runs, the pace that merges share with a turn was %v", step, steps)
 		}
 		s.Recompute(func(snapshot *counters.Snapshot, _ error) {
 			snapshot.Release()

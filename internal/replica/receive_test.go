@@ -22,7 +22,7 @@ var sampleMessages = [][]byte{
 	message.Append(nil, message.GrantKind, 2, 3, 1, 0),
 	message.Append(nil, message.RolloutKind, 2, 3, 4, 5, 0, 1),
 	message.Append(nil, message.DigestKind, 1, 2, 1),
-	compare.Voucher{Through: 1, Step: 2, Log: 3, RestsOn: []uint64{4, 5}}.Append(nil),
+	compare.Voucher{Through: 1, Step: 2, Log: 3, ExactThrough: 4}.Append(nil),
 	message.Append(nil, message.DeliveredKind, 1, 2),
 	message.Append(nil, message.SearchedKind, 1),
 	message.Append(nil, message.CopyingKind, 1, 2, 3, 4),

@@ -23,9 +23,10 @@ type Job struct {
 	Stepped func(fold.Job) error
 	// Provisional has Write make runs that must be recomputed in their turn.
 	Provisional bool
-	// Vouchers may spare Replace some steps. Confirmed has the digests of the latest steps that became exact unchanged, and Replace adds to it.
-	Vouchers  []Voucher
-	Confirmed []uint64
+	// Vouchers may spare Replace some steps.
+	Vouchers []Voucher
+	// RewrittenThrough is the last entry of any run that has changed on becoming exact. Replace moves it on.
+	RewrittenThrough uint64
 
 	// Rows counts those that it has made exact, and Rewritten the provisional runs that it has found to differ.
 	Rows, Rewritten int64
@@ -52,7 +53,7 @@ func Next(provisional runs.Set, few int, stepBytes int64) runs.Set {
 func (j *Job) Replace(provisional fold.Files) (exact fold.Files, err error) {
 	base := j.Base
 	for left := provisional.Runs; len(left) > 0; {
-		first, last := left[0], left[0]
+		first, last, rewritten := left[0], left[0], j.Rewritten
 		var made fold.Files
 		if first.Displaces() {
 			last = left[len(left)-1]
@@ -70,6 +71,9 @@ func (j *Job) Replace(provisional fold.Files) (exact fold.Files, err error) {
 			j.Base = base // so that the job can be tried again
 			return fold.Files{}, err
 		}
+		if j.Rewritten > rewritten {
+			j.RewrittenThrough = last.Through
+		}
 		exact, j.Base = exact.Then(made), j.Base.Then(made)
 		left = left[len(left.Covering(last.Through)):]
 	}
@@ -77,14 +81,10 @@ func (j *Job) Replace(provisional fold.Files) (exact fold.Files, err error) {
 }
 
 func (j *Job) acceptOrConfirm(step fold.Files) (fold.Files, error) {
-	exact, err := j.accept(step)
-	if exact.Runs == nil && err == nil {
-		exact, err = j.confirm(step)
+	if exact, err := j.accept(step); exact.Runs != nil || err != nil {
+		return exact, err
 	}
-	if exact.Runs != nil && slices.Equal(exact.IDs, step.IDs) {
-		j.Confirmed = append(j.Confirmed, j.digestOf(step))
-	}
-	return exact, err
+	return j.confirm(step)
 }
 
 // confirm takes one run and its ids. It returns no files if the run can't stand.

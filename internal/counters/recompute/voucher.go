@@ -20,9 +20,12 @@ type Voucher struct {
 	Step uint64
 	// Log is the digest of the step's rows on disk.
 	Log uint64
-	// RestsOn has the digests of the earlier steps that were still provisional. If any of those is wrong, this one may be too.
-	RestsOn []uint64
+	// ExactThrough is where the sender's exact runs ended. If the stream erred after that, this step may rest on its error.
+	ExactThrough uint64
 }
+
+// Declines reports that the sender vouches for nothing.
+func (v Voucher) Declines() bool { return v.Step == 0 }
 
 // Check recomputes one provisional run that follows Base, whose last runs may be provisional too. It publishes nothing.
 func (j *Job) Check(step fold.Files) (Voucher, error) {
@@ -33,10 +36,7 @@ func (j *Job) Check(step fold.Files) (Voucher, error) {
 	if exact.Runs == nil || j.Rewritten > 0 || err != nil {
 		return Voucher{Through: r.Through}, err
 	}
-	v := Voucher{Through: r.Through, Step: j.digestOf(step)}
-	for _, earlier := range j.Base.Runs.Provisional() {
-		v.RestsOn = append(v.RestsOn, j.digestOf(j.Base.Part(runs.Set{earlier})))
-	}
+	v := Voucher{Through: r.Through, Step: j.digestOf(step), ExactThrough: j.Base.Runs.Exact().Through()}
 	v.Log, _, err = j.digestLog(r)
 	return v, err
 }
@@ -45,7 +45,7 @@ func (j *Job) Check(step fold.Files) (Voucher, error) {
 func (j *Job) accept(step fold.Files) (fold.Files, error) {
 	r, digest := step.Runs[0], j.digestOf(step)
 	at := slices.IndexFunc(j.Vouchers, func(v Voucher) bool { return v.Step == digest })
-	if at < 0 || slices.ContainsFunc(j.Vouchers[at].RestsOn, j.isUnconfirmed) {
+	if at < 0 || j.Vouchers[at].ExactThrough < j.RewrittenThrough {
 		return fold.Files{}, nil
 	}
 	own, rows, err := j.digestLog(r)
@@ -55,8 +55,6 @@ func (j *Job) accept(step fold.Files) (fold.Files, error) {
 	j.Rows, j.Accepted = j.Rows+rows, append(j.Accepted, r.Through)
 	return fold.Files{Runs: runs.Set{r.Confirmed()}, IDs: step.IDs.Retain()}, nil
 }
-
-func (j *Job) isUnconfirmed(step uint64) bool { return !slices.Contains(j.Confirmed, step) }
 
 // digestOf covers a step's range, horizon, run and ids, and the definitions and tombstones that the job counts with.
 func (j *Job) digestOf(step fold.Files) uint64 {

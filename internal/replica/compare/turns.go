@@ -27,7 +27,7 @@ type Voucher recompute.Voucher
 
 // Append implements message.Message.
 func (m Voucher) Append(dst []byte) []byte {
-	encoded := &peerpb.Voucher{Through: m.Through, Step: m.Step, Log: m.Log, RestsOn: m.RestsOn}
+	encoded := &peerpb.Voucher{Through: m.Through, Step: m.Step, Log: m.Log, ExactThrough: m.ExactThrough}
 	dst, _ = proto.MarshalOptions{}.MarshalAppend(append(dst, message.VoucherKind), encoded) // numbers always encode
 	return dst
 }
@@ -36,7 +36,7 @@ func (m Voucher) Append(dst []byte) []byte {
 func DecodeVoucher(data []byte) (Voucher, error) {
 	var m peerpb.Voucher
 	err := proto.Unmarshal(data, &m)
-	return Voucher{Through: m.Through, Step: m.Step, Log: m.Log, RestsOn: m.RestsOn}, err
+	return Voucher{Through: m.Through, Step: m.Step, Log: m.Log, ExactThrough: m.ExactThrough}, err
 }
 
 // Announce sends the replica's own voucher. One whose runs are suspect, or a copy of a peer's, has no second opinion to give.

@@ -226,7 +226,7 @@ type Voucher struct {
 	Through       uint64                 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
 	Step          uint64                 `protobuf:"fixed64,2,opt,name=step,proto3" json:"step,omitempty"`
 	Log           uint64                 `protobuf:"fixed64,3,opt,name=log,proto3" json:"log,omitempty"`
-	RestsOn       []uint64               `protobuf:"fixed64,4,rep,packed,name=rests_on,json=restsOn,proto3" json:"rests_on,omitempty"`
+	ExactThrough  uint64                 `protobuf:"varint,4,opt,name=exact_through,json=exactThrough,proto3" json:"exact_through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,11 +282,11 @@ func (x *Voucher) GetLog() uint64 {
 	return 0
 }
 
-func (x *Voucher) GetRestsOn() []uint64 {
+func (x *Voucher) GetExactThrough() uint64 {
 	if x != nil {
-		return x.RestsOn
+		return x.ExactThrough
 	}
-	return nil
+	return 0
 }
 
 var File_peer_proto protoreflect.FileDescriptor
@@ -310,12 +310,12 @@ const file_peer_proto_rawDesc = "" +
 	"\x04addr\x18\x02 \x01(\fR\x04addr\"=\n" +
 	"\aHolding\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
-	"\tcondition\x18\x02 \x01(\rR\tcondition\"d\n" +
+	"\tcondition\x18\x02 \x01(\rR\tcondition\"n\n" +
 	"\aVoucher\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x06R\x04step\x12\x10\n" +
-	"\x03log\x18\x03 \x01(\x06R\x03log\x12\x19\n" +
-	"\brests_on\x18\x04 \x03(\x06R\arestsOnB0Z.example.com/velocity/internal/transport/peerpbb\x06proto3"
+	"\x03log\x18\x03 \x01(\x06R\x03log\x12#\n" +
+	"\rexact_through\x18\x04 \x01(\x04R\fexactThroughB0Z.example.com/velocity/internal/transport/peerpbb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
