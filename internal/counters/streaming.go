@@ -72,9 +72,7 @@ func (st *streamer) stepIfDue() {
 		st.gauge.pressIfSlow(now, st.took, gathered)
 	}
 	job, priority := st.job(st.skimming || st.gauge.pressed(now), large && 2*st.work > gathered || st.Idle() && lag.Bytes > mostUnfinished)
-	if ahead := st.cuts.after(step.Through - 1); len(ahead) > 0 { // no run's horizon is before an earlier one's
-		job.Horizon = min(job.Horizon, max(ahead[0].horizon, st.catalog.current.Horizon()))
-	}
+	job.Horizon = st.horizonOfStep(step.Through, job.Horizon)
 	logTime := st.durableTime
 	st.presses = priority == host.Pressing
 	startJob(&st.jobs, priority, job.Base, func() (fold.Files, error) { return step.Run(job, logTime) }, func(made fold.Files) {
@@ -118,6 +116,16 @@ func (st *streamer) endOfStep(wanted uint64, next *cut, lag stream.Lag) uint64 {
 	default:
 		return min(through, next.index)
 	}
+}
+
+// horizonOfStep takes the step's last entry, and the horizon of the moment. It returns the horizon of the cut at or after that entry,
+// so that every replica leaves out the same expired buckets. No run's horizon is before an earlier run's, though.
+func (st *streamer) horizonOfStep(through uint64, present int64) int64 {
+	ahead := st.cuts.after(through - 1)
+	if len(ahead) == 0 {
+		return present
+	}
+	return min(present, max(ahead[0].horizon, st.catalog.current.Horizon()))
 }
 
 // isTime reports that a step is due however small it is.
