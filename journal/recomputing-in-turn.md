@@ -8,7 +8,19 @@ A prototype showed that the runs are the same (42 of 42, on real nodes), and gai
 
 ## What it gains
 
-On the deep state with 10 million cards, in turn. CPU is a node's for an event: `work` during the run, and `paid` from idle to idle. This was timed before two small changes to where a step ends.
+Three real nodes took 29,000 events/s for 170 s, on one crowded core each. A build with a trace counted each replica's folds, and their threads' CPU.
+
+| replica | steps | turns | steps recomputed for itself | CPU of the stream, s | of the recompute, vouchers included |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 25 | 8 | 3 | 13.7 | 7.4 |
+| 2 | 24 | 8 | 2 | 13.3 | 7.2 |
+| 3 | 25 | 7 | 4 | 15.6 | 8.2 |
+
+A turn took 0.8 s, so recomputing every full step would have taken about 18 s. The steps for itself are an empty one at the start, the last one, and on some replicas the first, which came before any cut.
+
+## The first version, which gained little
+
+It was timed on the deep state with 10 million cards, in turn. CPU is a node's for an event: `work` during the run, and `paid` from idle to idle. This was timed before two small changes to where a step ends.
 
 | case | | without turns | with |
 | --- | --- | --- | --- |
@@ -20,7 +32,17 @@ On the deep state with 10 million cards, in turn. CPU is a node's for an event: 
 | | `work`, µs | 12.0 | 13.0 |
 | | the longest gap, ms | 57 | 324 |
 
-Two pairs are too few to show a gain. The burst was worse, though its host withheld fewer cores (0.6 against 2.5), and that isn't explained. Vouched runs weren't counted in these runs.
+Two pairs are too few to show a gain. The burst was worse, though its host withheld fewer cores (0.6 against 2.5). Vouched runs weren't counted in these runs.
+
+A trace on overloaded nodes then showed **no peer's voucher accepted in a minute**. That version shared the work only while every replica had time to spare:
+
+| cause | now |
+| --- | --- |
+| A replica waited 15 s for a voucher, and then recomputed up to four late steps in one job. Its own turn waited behind that job, so its peers waited in vain and did the same. With twelve runs it took no turns at all | A turn goes before any step that serves one replica alone, and a job takes one such step. So replicas that are all behind take only their turns. Nine steps behind, one recomputed at most four, and seven with the old order |
+| A voucher listed the digests of the provisional runs beneath it. If one replica's step had ended off a cut, no voucher on top of that run held, from it or for it | Rule 4 goes by position, as below |
+| A turn hurried, where the recompute had rested whenever requests wanted its core. So the work that a burst used to leave as debt was done during it | A turn rests like any recompute, and the wait is as long as the recompute's always was |
+
+Which of these made the timed burst worse wasn't found out.
 
 ## Why a voucher is as good as a recompute
 
@@ -34,17 +56,18 @@ A voucher that doesn't match costs only a recompute. So nothing about cuts has t
 | 1. A voucher holds only for the same run, ids, horizon, definitions, tombstones and log | `voucher-ignores-*` (five), `cut-has-own-horizon` |
 | 2. Whatever has none is recomputed here, and overwritten if it differs | `voucher-for-a-wrong-run`, `voucher-for-wrong-ids`, `voucher-awaited-*` (three) |
 | 3. A turn is taken on top of provisional runs | `turn-needs-exact-runs` |
-| 4. It holds only if those became exact unchanged | `voucher-rests-on-anything` |
+| 4. It holds only if the receiver has overwritten no run in their range | `voucher-rests-on-anything`, `voucher-rests-on-forgotten-step` |
 | 5. A replica with suspect or copied runs sends none | `suspect-vouches`, `copy-vouches` |
-| Turns wait for the upgrade, pass over dead seats, and yield to merges | `cut-before-upgrade`, `dead-seat-has-turns`, `turn-ahead-of-merges` |
+| Turns wait for the upgrade, pass over dead seats, come first, and don't starve merges | `cut-before-upgrade`, `dead-seat-has-turns`, `turn-after-late-steps`, `merges-never-hurry` |
 
 ## What changed from the prototype
 
-**Rule 4 went by time, and now goes by content.** In the prototype, a replica that had rewritten a run accepted no voucher for the entries that it had applied by then. On paper that has a hole.
+**Rule 4 went by time, then by content, and now by position.** In the prototype, a replica that had rewritten a run accepted no voucher for the entries that it had applied by then. On paper that has a hole.
 A row can be judged while it is only held, against a tier that is about to be rewritten, and be logged afterwards. A slower peer then recomputes its step on top of the same wrong tier, and both agree. This wasn't reproduced.
-A voucher now lists the provisional steps beneath it, and each must be one that the receiver has confirmed.
+The first version's voucher listed the provisional steps beneath it, and each had to be one that the receiver had confirmed. That was safe, and too strict.
 
-That made a step of one replica's own dear: in the simulator, it spoiled the next three vouchers too, since it stayed provisional for the recompute's whole period. So once there are cuts, a run becomes exact as soon as no voucher is awaited.
+A voucher now says where its sender's exact runs ended. The receiver accepts it unless it has overwritten a run after that entry. A bug in the stream errs on every replica, so the receiver meets it in that range too, wherever its steps ended.
+After a restart or an amendment it takes all its exact runs to have been overwritten.
 
 **The receiver reads its log back.** See the next section.
 
@@ -52,8 +75,7 @@ That made a step of one replica's own dear: in the simulator, it spoiled the nex
 
 **A turn is the replica's one recompute job.** The prototype ran it beside another, and so a third fold in memory that is budgeted for two.
 
-**Turns yield to merges.** In a burst the prototype gathered 43 runs. Merges had only ever hurried when the recompute was behind, and with turns it seldom is. They now hurry once another merge's worth of runs waits, and a turn then rests like any batch job. It does so beside a pressed stream too.
-A replica that is twelve runs behind neither waits nor vouches. Under overload the cluster should therefore work as it did without turns, but the one timed burst says otherwise.
+**Merges hurry by their own backlog.** In a burst the prototype gathered 43 runs. Merges had only ever hurried when the recompute was behind, and with turns it seldom is. They now hurry once another merge's worth of runs waits.
 
 **A named replica that can't vouch says so,** and its peers don't wait.
 
@@ -66,9 +88,10 @@ A replica that is twelve runs behind neither waits nor vouches. Under overload t
 | a damaged file of the receiver's log | its recompute read it | reading it back for the digest does |
 | wrong rows in the receiver's log, under a right checksum | its recompute made its run wrong too; the comparison found that, and it copied the log | the log's digest differs, so the same |
 | the sender's recompute errs, and just as the receiver's stream did | didn't arise | the comparison, or an audit. It takes two equal faults on two machines |
+| the sender's earlier provisional run is wrong on it alone, and its recompute on top of that errs just as the receiver's stream did | didn't arise | likewise two equal faults |
 | a run damaged after its digest was taken | checksums and the comparison; a recompute never read the file | the same |
 
-Reading the log back had no samples in one profile of 8 s, where a turn had 32. The prototype didn't read the receiver's log. Packing would have found a damaged file later. But wrong rows under a right checksum would have stayed unseen in two steps of three until an audit, while exports and rebuilds read them.
+Reading the log back takes about a twentieth of a turn's CPU. The prototype didn't read the receiver's log. Packing would have found a damaged file later. But wrong rows under a right checksum would have stayed unseen in two steps of three until an audit, while exports and rebuilds read them.
 
 An audit is unchanged: it recounts each replica's own log. `velocity recompute` waits for no voucher, and uses those that have come.
 
@@ -86,7 +109,7 @@ Six failed with the prototype, which wasn't run again. Its count of recomputed r
 | --- | --- | --- |
 | two in which last writes keep an undone field | the product | [a field was lost with the log's manifest](bugs/hand-back-lost-a-field-with-the-manifest.md) |
 | a log is mended while it is packed | the product | a flip hit a file's index. The search for unreadable entries took that index from the cache and found none, so the mend failed, and the whole log was copied. [It now reads the disk](bugs/log-cached-index-hid-damage-from-a-mend.md) |
-| a hand-back logs only what the shard lacks | not settled | without cuts, 6 seeds of 30 logged some copies again too, which changes no count. My guess was further copies that the id files don't list. With one copy of each event, five seeds passed with cuts, but one of them failed without. So that is at most a part of the cause |
+| a hand-back logs only what the shard lacks | not settled | without cuts, 6 seeds of 30 logged some copies again too, which changes no count. My guess was further copies that the id files don't list, but with one copy of each event a seed still failed. The scenario is unchanged, and passes with the present rules |
 | a copy takes no damaged file | the test | the first run had no records, so the flipped byte was in a filter, which is checked on opening. It now damages the largest file |
 | a demotion during a move of keys | the test | a step of the move took the map's next version, and the promotion wasn't tried again |
 
