@@ -7,11 +7,13 @@ The simulator runs them as `relayed3` and `relayed5`, and three planted flaws re
 
 | question | choice | why not the others |
 | --- | --- | --- |
-| When is a call late? | After twice the mean plus four deviations, and 2 ms at least; [longer](#with-a-node-away-one-hedge-each-was-too-many) while all nodes seem slow. A late answer counts as only just late | A tracked p99.5 needs thousands of calls to settle. One estimate for each node has no fresh samples for the spare ones. Unclamped, one pause would hide the next |
+| When is a call late? | After twice the mean plus four deviations, and 2 ms at least. A late answer counts as only just late | A tracked p99.5 needs thousands of calls to settle. One estimate for each node has no fresh samples for the spare ones. Unclamped, one pause would hide the next |
 | How is a stamped time checked? | Every send carries the caller's clock, and the node picks `as_of` | A mark on stamped events alone would let a wrong clock pass the client's own range check. The caller's `as_of` would split frames that others share |
-| How many hedges? | Four, plus a tenth of the recent calls. One that wins is given back | A fixed burst large enough for a proxy would let 1,000 clients double the load for over a second. Without the refund, a batch sent to a paused node would trickle out |
+| How many hedges? | [One to four, which prompt answers pay off](#a-budget-in-place-of-the-doubling), and any number from a node that has been outrun | A fixed burst large enough for a proxy would let 1,000 clients double the load for over a second. Without the refund, a batch sent to a paused node would trickle out |
 | When is a node tried again? | By real calls, once it owes nothing and some time has passed | A ping can't show that the node is cut off from its peers |
 | How many links? | Three | With two, every client would shake hands with the survivors just after a kill |
+
+The sections up to [the budget](#a-budget-in-place-of-the-doubling) tell of releases 0.4 and 0.5, whose patience doubled.
 
 ## Figures
 
@@ -84,6 +86,71 @@ Twice the patience for all would leave a scorer with a budget of 4 ms no hedge, 
 and only for a minute after a late answer has come within that time. The runs above had the first condition alone.
 
 Through one proxy, 14,000 events/s beside the rest of the peak had a p99 of 1.55, against 1.36 without it. With the leader killed, the longest call was 5.0.
+
+## A budget in place of the doubling
+
+**Problem.** A node that was stopped for 30 ms in every 100 failed 6.6% to 7.9% of 100 Go clients' calls with a timeout of 10 ms, on nodes of one core. One that stayed stopped failed 0.4% and 1.6%.
+Patience doubled up to 32 times, whatever the deadline, so the hedge never left. And the node was forgiven at its first prompt answer, so calls returned before each stall.
+A prototype that only capped the patience and forgave later left 0.07%, 0.7% and 5.4%. The cap also removes what stopped the storms, so something else had to.
+
+**Decision.** Time no longer stops a storm: a budget does, and proof lifts it.
+
+| rule | what it replaced |
+| --- | --- |
+| A silent node is **outrun** once another has answered a later send. All its calls are then hedged at once, free | Cutting the patience of waiting calls, a rule for calls at half their timeout, and a memory of overload |
+| New calls pass a node that has been silent for the usual time. That adds no load, and their answers are the proof | They followed the first call until its hedge had won |
+| Without proof, a caller may owe one hedge, one more for each doubling of the call's wait up to four, and a tenth of its calls in flight. Ten prompt answers pay for one | Four and a tenth of a second's calls, which were earned by sending, so also in a stall |
+| Patience is 1.2 times the usual, or twice for a minute after a late answer, and never over half of the time that is left | Five doublings, two at a time, and less for a node that wasn't heard lately |
+| A node that relapses within a second is avoided eight times as long | Twice as long, and only until one prompt answer |
+
+One exception stays: with a third of the nodes away, patience is four times the usual, whatever the deadline. On three nodes every answer then needs both of the others.
+Without it, a stall of 3 ms after a kill failed 4,406 calls with a timeout of 4 ms, against 84 with it.
+
+The figures are from `crowd_test.go`'s crowd in simulated time, over 600 ms, or 102,000 calls. It had met twelve short stalls before. Each cell is the old rules, and then the new.
+"Slow" has answers of 0.5 to 3.5 ms at 50,000 calls a second, and "busy" has queues that are 75% full. The six callers are as busy as proxies.
+
+| fault | calls over 2 ms, with a timeout of 1 s | failed, with 10 ms | with 4 ms | six callers, with 10 ms |
+| --- | --- | --- | --- | --- |
+| one node stops for 30 ms in every 100 | 3,818; 1,379 | 0; 0 | 461; 2 | 0; 0 |
+| the same, slow | 16,567; 15,860 | 1,106; 11 | 1,806; 1,026 | 134; 0 |
+| for 80 ms in every 100 | 1,850; 910 | 0; 0 | 10; 1 | 0; 0 |
+| it loses 5% of its packets | 1,056; 780 | 0; 0 | 0; 2 | 0; 0 |
+| it is paused | 561; 448 | 0; 0 | 0; 0 | 0; 0 |
+| every disk stalls for 3 ms | 429; 365 | 0; 0 | 48; 41 | 0; 0 |
+| the same, busy | 932; 798 | 0; 0 | 3,225; 535 | 0; 0 |
+| for 8 ms, busy | 14,795; 10,094 | 706; 202 | 9,320; 5,426 | 2,958; 1,232 |
+| for 3 ms, with one node dead | 676; 790 | 0; 0 | 75; 104 | 0; 0 |
+| for 8 ms, with one node dead | 5,788; 7,058 | 160; 139 | 2,263; 2,514 | 150; 229 |
+| for 3 ms, as one node is paused | 1,402; 1,297 | 0; 0 | 556; 456 | 0; 0 |
+
+Storms are no worse, except a little while a node is away. A timeout of 4 ms can't be met through a fault when answers take up to 3.5. There the new rules also hedge up to a tenth of all calls with no fault at all: 17,000 of 135,000, where the old hedged 1,600.
+
+What lost, each tried on a crowd that had met no stall:
+
+| option | result |
+| --- | --- |
+| New calls stay with a silent node until a hedge wins | For six callers a pause put 442 calls over 2 ms, against 163 |
+| Two hedges from the start | Busy, a stall of 3 ms failed 4,007 calls of 4 ms, against 130 |
+| One more hedge for each earlier send that the node owes | Busy, a stall of 8 ms failed 5,738 calls of 10 ms, against 226 |
+| The next hedge only once the last is fully paid | Slow and stuttering, 50 calls of 30,000 failed, against 9 when one prompt answer is enough |
+| Avoiding a node whenever a hedge beats it, even a late hedge | Busy, a stall of 8 ms failed 8,205 of six callers' calls, and 1,443 without, though on a crowd that had met stalls. They probably all left the same node |
+| One fixed patience, of four times the mean; of three times | The longest call of a pause was 5.4 ms, over the test's 5; busy, a stall of 3 ms put 3,771 calls over 2 ms, against 1,248 |
+
+The crowd at first showed no failure under the old rules, since its answers took a millisecond, and four times the usual patience was seldom needed. It took slow answers to show the bug.
+
+### On real nodes
+
+Three nodes shared three crowded cores, with folders in RAM, and the generator had one. The timeout was 10 ms, and runs of 5 s alternated. The share of calls that weren't `ok`, in per cent:
+
+| callers | fault | old | new |
+| --- | --- | --- | --- |
+| 100 Go clients, 3,000/s | none | 0.23, 0, 0.16, 0, 0.33, 0 | 0, 0.95, 0.02, 0.23, 0.07, 0.41 |
+| | one node stops for 30 ms in every 100 | 6.1, 9.0, 7.6, 8.7, 7.6, 8.0 | 0.03, 0.01, 2.4, 0.35, 0.18, 0.38 |
+| the same, 2,000/s | 5% of the packets to and from one node's port are lost | 1.3, 1.7 | 0.21, 0.51 |
+| one proxy, 2,000/s | the stutter | 0.28, 0.22 | 0.10, 0 |
+| | the loss | 0.10, 0.05 | 0.14, 0 |
+
+This machine's own noise is over the target of 0.1%. In the run with 2.4% the p99 was 14 ms, which is past the timeout, so the generator was late itself.
 
 ## Wrong guesses
 
