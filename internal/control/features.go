@@ -55,7 +55,7 @@ func Regroup(m *cluster.Map, now int64) *cluster.Map {
 	if m.Active < version.Third || !m.Founded || len(m.Founding) > 0 || m.Coverage.IsBlank() || m.Features.AheadOfClock(now) {
 		return nil
 	}
-	replacing := feature.MisfitsOf(m.Features, now).Replacing()
+	replacing := feature.MisfitsOf(m.Features).Replacing(now)
 	if replacing == nil {
 		return nil
 	}

@@ -9,17 +9,15 @@ import (
 // or a short window burdens a long one's record, as release 0.5 allowed. An idle cluster replaces them by itself, through
 // understudies (regroup.go), so no value is flagged.
 //
-// A backfill can take hours. So a misfit waits until its understudies are sure to be whole, and gives way to an operator's change.
-type Misfits struct {
-	defs *Set
-	now  int64
-}
+// A backfill can take hours. So a misfit waits until its understudies are sure to be whole, and gives way to an operator's change
+// and to a new gap.
+type Misfits struct{ defs *Set }
 
 // MisfitsOf returns those of some definitions.
-func MisfitsOf(defs *Set, now int64) Misfits { return Misfits{defs, now} }
+func MisfitsOf(defs *Set) Misfits { return Misfits{defs} }
 
 // Replacing returns the definitions that follow, and begin to replace the misfits that are ready. It returns nil if none is.
-func (m Misfits) Replacing() *Set {
+func (m Misfits) Replacing(now int64) *Set {
 	if m.defs.Backfilling || m.defs.Refilling || len(m.defs.Restoring) > 0 {
 		return nil
 	}
@@ -27,7 +25,7 @@ func (m Misfits) Replacing() *Set {
 	free := m.defs.draft().freeSlots()
 	for _, misfit := range m.defs.Groups {
 		heirs := m.heirsOf(misfit, free)
-		if heirs == nil || m.obstacle(misfit) != "" {
+		if heirs == nil || m.obstacle(misfit, now) != "" {
 			continue
 		}
 		if free -= len(heirs); next == nil {
@@ -47,6 +45,23 @@ func (m Misfits) Replacing() *Set {
 	return next.clone()
 }
 
+// Moving names the features whose misfits are being replaced. If there are any, the backfill does nothing else for the features or their gaps.
+func (m Misfits) Moving() (names []string) {
+	for _, f := range m.defs.Dropped {
+		if f.Understudy && f.Group.Automatic {
+			names = append(names, f.Name)
+		}
+	}
+	return names
+}
+
+// PutOff is Set.Fencing without the understudies of misfits, so that the fence needn't wait for them.
+func (m Misfits) PutOff() *Set {
+	next := m.defs.Fencing()
+	next.draft().dropGroups(func(f *Group) bool { return f.Automatic && !f.Replaced && next.isSpare(f) })
+	return next.clone()
+}
+
 // heirsOf returns the groups that should take a group's place, or nil if it is no misfit, or too few slots are free for better ones.
 func (m Misfits) heirsOf(group *Group, freeSlots int) arrangement {
 	misplaced := group.misplaced() != nil
@@ -61,14 +76,14 @@ func (m Misfits) heirsOf(group *Group, freeSlots int) arrangement {
 }
 
 // obstacle says why a group's features can't move to new groups now, or returns "".
-func (m Misfits) obstacle(group *Group) string {
+func (m Misfits) obstacle(group *Group, now int64) string {
 	if m.defs.predatesRisk(group) {
 		return "it is older than an accepted risk, so the log may lack events that it counts. To move it, add it again under another name"
 	}
 	history := m.defs.History()
-	logFrom, gapsEnd := history.knownLogFrom(), history.gapsEnd(m.now)
+	logFrom, gapsEnd := history.knownLogFrom(), history.gapsEnd(now)
 	for _, f := range group.shown() {
-		if !m.defs.hasAllOf(max(logFrom, gapsEnd(f)), f, m.now) {
+		if !m.defs.hasAllOf(max(logFrom, gapsEnd(f)), f, now) {
 			return "the log doesn't cover the window of " + f.Name + " yet. It will move by itself once it does"
 		}
 	}
@@ -76,13 +91,13 @@ func (m Misfits) obstacle(group *Group) string {
 }
 
 // caveats names the features that don't get their PlaceBy at once.
-func (m Misfits) caveats() (caveats []string) {
+func (m Misfits) caveats(now int64) (caveats []string) {
 	for _, group := range m.defs.Groups {
 		f := group.misplaced()
 		if f == nil {
 			continue
 		}
-		why := m.obstacle(group)
+		why := m.obstacle(group, now)
 		if why == "" && m.heirsOf(group, m.defs.draft().freeSlots()) == nil {
 			why = fmt.Sprintf("the cluster has no room for more groups, of at most %d", MaxGroups)
 		}

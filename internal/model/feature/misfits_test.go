@@ -38,7 +38,7 @@ func asLastRelease(t *testing.T, features ...string) *feature.Set {
 func regrouped(t *testing.T, s *feature.Set) (_ *feature.Set, regroupings int) {
 	t.Helper()
 	for s = settled(t, s, s, 0); regroupings < feature.MaxGroups; regroupings++ {
-		next := feature.MisfitsOf(s, now).Replacing()
+		next := feature.MisfitsOf(s).Replacing(now)
 		if next == nil {
 			return s, regroupings
 		}
@@ -160,18 +160,18 @@ func TestAMisfitWaitsUntilTheLogCoversItsWindow(t *testing.T) {
 		t.Errorf("the caveats are %q", caveats)
 	}
 	const covered = now + 6*feature.Day + feature.Minute
-	if feature.MisfitsOf(s, covered-1).Replacing() != nil {
+	if feature.MisfitsOf(s).Replacing(covered-1) != nil {
 		t.Error("a backfill begins that would be in vain")
 	}
-	if moved := feature.MisfitsOf(s, covered).Replacing().Backfilled(old.LogFrom, covered); moved.Features[0].Group.PlaceBy != "card" {
+	if moved := feature.MisfitsOf(s).Replacing(covered).Backfilled(old.LogFrom, covered); moved.Features[0].Group.PlaceBy != "card" {
 		t.Errorf("the definitions are %s", must.Get(json.Marshal(moved)))
 	}
 }
 
 func TestABackfillThatFindsTooLittleLogIsNotRepeatedAtOnce(t *testing.T) {
 	old := asLastRelease(t, pairEvents, pairAuths)
-	s := settled(t, old, feature.MisfitsOf(old, now).Replacing(), now-feature.Day)
-	if len(s.Groups) != 1 || s.Groups[0].Since != 1 || feature.MisfitsOf(s, now).Replacing() != nil {
+	s := settled(t, old, feature.MisfitsOf(old).Replacing(now), now-feature.Day)
+	if len(s.Groups) != 1 || s.Groups[0].Since != 1 || feature.MisfitsOf(s).Replacing(now) != nil {
 		t.Errorf("the definitions are %s", must.Get(json.Marshal(s)))
 	}
 }
@@ -189,7 +189,7 @@ func TestAGroupFromBeforeAnAcceptedRiskStaysWhereItIs(t *testing.T) {
 
 func TestAnOperatorsChangeDoesNotWaitForARegrouping(t *testing.T) {
 	old := asLastRelease(t, pairEvents, pairAuths)
-	s := evolve(t, feature.MisfitsOf(old, now).Replacing(), file(t, manyFields, pairEvents, pairAuths, count))
+	s := evolve(t, feature.MisfitsOf(old).Replacing(now), file(t, manyFields, pairEvents, pairAuths, count))
 	if unfilled, _ := s.Unfilled(); unfilled != 1<<s.Feature("count").Slot {
 		t.Errorf("the groups %b are to be filled", unfilled)
 	}
@@ -201,7 +201,7 @@ func TestAnOperatorsChangeDoesNotWaitForARegrouping(t *testing.T) {
 func TestTheLastReleaseMisroutesFromTheFirstPlacedGroupUntilItsEnd(t *testing.T) {
 	plain := file(t, fields, pairAuths)
 	asked := settled(t, plain, evolve(t, plain, file(t, fields, pairAuths+byCard)), 0)
-	filling := feature.MisfitsOf(asked, now).Replacing()
+	filling := feature.MisfitsOf(asked).Replacing(now)
 	placed := settled(t, asked, filling, 0)
 	if feature.MisroutedByLastRelease(filling, asked.Version) || !feature.MisroutedByLastRelease(filling, filling.Version) {
 		t.Error("calls are misrouted from another version than the understudy's")

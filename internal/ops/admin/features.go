@@ -10,6 +10,7 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/model/region"
 )
@@ -76,11 +77,7 @@ func DescribeRollout(m *cluster.Map, now time.Time) Rollout {
 			r.Backfilling = append(r.Backfilling, f.Name)
 		}
 	}
-	for _, f := range filling.Dropped {
-		if f.Understudy && f.Group.Automatic {
-			r.Regrouping = append(r.Regrouping, f.Name)
-		}
-	}
+	r.Regrouping = feature.MisfitsOf(filling).Moving()
 	if len(r.Backfilling) == 0 && (m.Features.Resharding() || m.LatestFeatures().Resharding()) {
 		r.UnderWay, r.Percent = false, 100
 	}

@@ -234,7 +234,7 @@ func firstView(ctx context.Context, o Options) (view current.View, err error) {
 	err = rpc.Retry{Patience: o.Patience, Pause: retryPause}.Do(ctx, func() (err error) {
 		view, err = o.Client.Cluster(ctx, current.ToChange)
 		switch {
-		case err != nil || !o.Complete || view.Map.Upcoming == nil && !view.Map.Features.Backfilling:
+		case err != nil || !o.Complete || view.Map.Upcoming == nil && !control.BackfillHoldsNotes(view.Map.Features):
 			return rpc.Refuse(err) // the client has used its own patience
 		case slices.ContainsFunc(view.Map.LatestFeatures().Features, (*feature.Feature).AwaitsBackfill):
 			return rpc.Refuse(errors.New("the features are being changed; wait for that to end before an import with --complete"))
