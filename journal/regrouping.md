@@ -15,6 +15,7 @@ Each change still has its own slot, `Since`, chains of copies and retention, so 
 **A regrouping can cost a far longer backfill.** A feature of a minute needs a day of the log, and an understudy for 30 days needs 62. So a family takes in only features that at most triple its reading.
 Long features take in short ones, and a key keeps at most one unfilled family for each such class of window.
 We also considered regrouping afterwards, in the background. At Tallowmere's size that is hours of backfill, unasked, for one record an event.
+A cluster does it only [where far more is gained](placing-and-splitting-groups.md).
 
 **A backfill used to bring only the events that count.** A regrouped key then no longer called the retry of a filtered event a `duplicate`. It now gets those too.
 
