@@ -137,14 +137,17 @@ func (ex *examiner) checkAllAnswered() {
 
 func (ex *examiner) checkFinalCounts() {
 	waiting := 0
-	counted := make([][keyFields]int64, len(ex.ledger.groups))
+	counted := make([][keyFields][2]int64, len(ex.ledger.groups)) // the events, and those that stand
 	for _, g := range ex.ledger.groups {
 		for key := range keysPerField {
 			waiting++
 			ex.traffic.read(pick(ex, ex.callers...), g, [keyFields]int{key, key}, func(r *request) {
 				waiting--
 				for field := range keyFields {
-					counted[g.number][field] |= r.Values.At(field*featuresPerKey + spend).Value
+					counted[g.number][field][0] |= r.Values.At(field*featuresPerKey + spend).Value
+					if ex.Revisions {
+						counted[g.number][field][1] |= r.Values.At(firstStanding + field).Value
+					}
 				}
 			})
 		}

@@ -57,6 +57,7 @@ type attempt struct {
 	// The requests that may have stored a copy, and a declined copy: all but the refused.
 	copies, declinedCopies int
 	requests               int
+	claims                 []*claim
 	// When a request, as opposed to an import, first stored it in the latest group that any did.
 	recordedAt    time.Duration
 	recordedUnder uint32
@@ -71,22 +72,31 @@ func (l *ledger) addGroup() *group {
 func (g *group) forfeit() {
 	for _, a := range g.attempts {
 		a.acknowledgedAt, a.declineAcknowledgedAt, a.recordedAt = never, never, never
+		for _, c := range a.claims {
+			c.acknowledgedAt = never
+		}
 	}
 	g.closed, g.keyless = true, nil
 }
 
 // suspendFrom forfeits the events from one group on, until they are restored.
 func (l *ledger) suspendFrom(first int) (restore func()) {
-	saved := map[*attempt]attempt{}
+	saved, savedClaims := map[*attempt]attempt{}, map[*claim]claim{}
 	for _, g := range l.groups[first:] {
 		for _, a := range g.attempts {
 			saved[a] = *a
+			for _, c := range a.claims {
+				savedClaims[c] = *c
+			}
 		}
 	}
 	l.forfeitFrom(first)
 	return func() {
 		for a, was := range saved {
 			a.acknowledgedAt, a.declineAcknowledgedAt = was.acknowledgedAt, was.declineAcknowledgedAt
+		}
+		for c, was := range savedClaims {
+			c.acknowledgedAt = was.acknowledgedAt
 		}
 	}
 }
@@ -145,6 +155,10 @@ func (l *ledger) newAttempt() (*group, *attempt) {
 func (r *request) sent(stamp int64) {
 	if a := r.attempt; r.Write && !r.misdated {
 		a.earliest, a.latest, a.requests = min(a.earliest, stamp), max(a.latest, stamp), a.requests+1
+		if c := r.claim; c != nil { // a request may be a copy of another, and has a fate of its own
+			r.claim = &claim{time: c.time, revision: c.revision, stands: c.stands, acknowledgedAt: never}
+			a.claims = append(a.claims, r.claim)
+		}
 	}
 	r.countCopy(1)
 }
@@ -154,6 +168,9 @@ func (r *request) acknowledged(now time.Duration) {
 	if r.declined {
 		r.attempt.declineAcknowledgedAt = min(r.attempt.declineAcknowledgedAt, now)
 	}
+	if r.claim != nil {
+		r.claim.acknowledgedAt = now
+	}
 }
 
 func (r *request) countCopy(n int) {
@@ -161,6 +178,9 @@ func (r *request) countCopy(n int) {
 		r.attempt.copies += n
 		if r.declined {
 			r.attempt.declinedCopies += n
+		}
+		if r.claim != nil {
+			r.claim.refused = n < 0
 		}
 	}
 }
@@ -196,9 +216,12 @@ func (l *ledger) check(r *request) {
 		l.broke("an answer took %v, past its timeout of %v", l.Now()-r.began, r.Timeout)
 	}
 	for i, v := range r.Values.All() {
-		if i < others {
+		switch {
+		case i < keyFields*featuresPerKey:
 			l.checkValue(r, i/featuresPerKey, i%featuresPerKey, v)
-		} else {
+		case l.Revisions:
+			l.checkStanding(r, i, v)
+		default:
 			l.checkRule(r, i, v)
 		}
 		l.report.Trace = l.report.Trace*1099511628211 ^ uint64(v.Value) ^ uint64(l.Now())

@@ -62,6 +62,7 @@ type request struct {
 	keys     [keyFields]int
 	attempt  *attempt // nil for a read
 	declined bool
+	claim    *claim // nil unless it says whether its event stands
 	began    time.Duration
 	gentle   bool // it began while at most one node was faulty
 	misdated bool // its caller's clock is hours off, so it must have no effect
@@ -152,6 +153,9 @@ func (tr *traffic) compose(wall int64) (*request, *event.Builder, event.Head) {
 		stamp = wall - tr.rng.Int64N(2000)
 	}
 	b, head := tr.describe(r, stamp)
+	if tr.Revisions {
+		tr.revise(r, b, stamp)
+	}
 	if tr.Outranked && a.acknowledgedAt != never && stamp > a.latest && (g.outranked == nil || g.outranked == a) {
 		g.outranked = a
 		b.SetInteger(amountField, outrankedAmount|1<<a.bit)

@@ -31,6 +31,8 @@ type Options struct {
 	Regroups bool
 	// Rules adds a feature of each rarer kind, filter and option.
 	Rules bool
+	// Revisions numbers the copies, and adds features that take the latest. It doesn't go with Rules or Outranked.
+	Revisions bool
 	// Outranked dates some events before every window, and gives another amount to copies that are later than an acknowledged one.
 	Outranked bool
 	// Reshards adds and retires shards during the faults.
@@ -125,6 +127,9 @@ func Run(options Options) (report Report) {
 	}
 	if options.Rules {
 		defs = withRules(defs)
+	}
+	if options.Revisions {
+		defs = withRevisions(defs)
 	}
 	w := newWorld(options, defs)
 	defer func() {
