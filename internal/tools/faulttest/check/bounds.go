@@ -13,6 +13,8 @@ import (
 type knownCopy struct {
 	sent, acknowledged time.Duration
 	earliest, latest   int64 // its time, which is uncertain if the reply with its stamp was lost
+	rank               int64
+	withdraws          bool // then it has no amount or member
 	amount             int64
 	member             string
 	losses             losses
@@ -20,7 +22,7 @@ type knownCopy struct {
 	erased             bool
 }
 
-// A counter holds the copies that one feature would count on one key, by event id.
+// A counter holds the copies that one feature would count on one key, or that would withdraw from it, by event id.
 type counter map[string][]knownCopy
 
 type counterName struct {
@@ -31,10 +33,10 @@ type counterName struct {
 // A ledger holds every counter.
 type ledger map[counterName]counter
 
-// add enters a copy on each counter that would count it.
+// add enters a copy on each counter that would count it, or that it would withdraw from.
 func (l ledger) add(set *rules.Set, e *record.Event, c knownCopy) {
 	for _, f := range set.Features {
-		if !f.Counts(e.Type, e.Fields) {
+		if !f.Counts(e.Type, e.Fields) && !f.Withdraws(e.Type, e.Fields) {
 			continue
 		}
 		key, _ := f.Key(e.Fields)
@@ -47,9 +49,19 @@ func (l ledger) add(set *rules.Set, e *record.Event, c knownCopy) {
 }
 
 func (c knownCopy) on(f *rules.Feature, e *record.Event) knownCopy {
+	c.rank, c.withdraws = f.Rank(e.Fields), f.Withdraws(e.Type, e.Fields)
+	if c.withdraws {
+		c.loss, c.erased = c.losses.on(&rules.Feature{By: f.By})
+		return c
+	}
 	c.amount, c.member = f.Amount(e.Fields), e.Fields[f.Distinct]
 	c.loss, c.erased = c.losses.on(f)
 	return c
+}
+
+// outranks reports that both copies surely have the same time, and that this one wins by its revision.
+func (c knownCopy) outranks(other knownCopy) bool {
+	return c.rank < other.rank && c.earliest == other.latest && c.latest == other.earliest
 }
 
 func (c knownCopy) mayBeGone(at time.Duration) bool { return c.erased && c.loss.from <= at }
@@ -59,6 +71,7 @@ func (c knownCopy) mayBeGone(at time.Duration) bool { return c.erased && c.loss.
 func (l ledger) bounds(f *rules.Feature, op *record.Op, cutoff time.Duration) (least, most int64) {
 	key, _ := f.Key(op.Fields)
 	copiesByID := l[counterName{f, key}]
+	own := ownCopies(copiesByID[op.ID], f, op)
 	scored := op.IsWrite() && f.Counts(op.Type, op.Fields)
 	windowStart := f.WindowStart(op.AsOf)
 	t := tally{distinct: f.Distinct != ""}
@@ -66,6 +79,8 @@ func (l ledger) bounds(f *rules.Feature, op *record.Op, cutoff time.Duration) (l
 	for id, copies := range copiesByID {
 		if scored && id == op.ID {
 			continue
+		} else if id == op.ID {
+			copies = own
 		}
 		var certain bool
 		visible, certain = inWindow(visible[:0], copies, cutoff, op.End, windowStart)
@@ -74,7 +89,7 @@ func (l ledger) bounds(f *rules.Feature, op *record.Op, cutoff time.Duration) (l
 		}
 	}
 	if scored { // it counts once, whatever its time and outcome
-		visible, _ = inWindow(visible[:0], copiesByID[op.ID], cutoff, op.End, math.MinInt64)
+		visible, _ = inWindow(visible[:0], own, cutoff, op.End, math.MinInt64)
 		erased := slices.ContainsFunc(copiesByID[op.ID], func(c knownCopy) bool { return c.mayBeGone(op.End) })
 		if !op.MayCount() || erased { // so the ledger may lack it
 			visible = append(visible, knownCopy{}.on(f, &op.Event))
@@ -84,17 +99,28 @@ func (l ledger) bounds(f *rules.Feature, op *record.Op, cutoff time.Duration) (l
 	return t.bounds()
 }
 
+// ownCopies takes those of a write's id. If the write is stored and its value is ok, that can't go by a revision which the write outranks.
+func ownCopies(copies []knownCopy, f *rules.Feature, op *record.Op) []knownCopy {
+	sent := slices.IndexFunc(copies, func(c knownCopy) bool { return c.sent == op.Start && c.acknowledged == op.End })
+	if sent < 0 || copies[sent].mayBeGone(op.End) || op.Features[f.Name].Status != record.OK {
+		return copies
+	}
+	return slices.DeleteFunc(slices.Clone(copies), copies[sent].outranks)
+}
+
 // inWindow appends the copies of one id that a reply may have counted. The reply may go by any copy that had been sent,
-// unless an earlier one was acknowledged. So the id is certain to count only if none of those can lie before the window.
+// unless one that beats it was acknowledged. So the id is certain to count only if none of those can lie before the window.
 func inWindow(dst, copies []knownCopy, cutoff, replied time.Duration, windowStart int64) (_ []knownCopy, certain bool) {
 	acknowledged, allInside, countsBy := false, true, int64(math.MaxInt64)
+	known := func(c knownCopy) bool { return c.acknowledged < cutoff && !c.mayBeGone(replied) }
 	for _, c := range copies {
-		if c.acknowledged < cutoff && !c.mayBeGone(replied) {
+		if known(c) {
 			acknowledged, countsBy = true, min(countsBy, c.latest)
 		}
 	}
 	for _, c := range copies {
-		if c.sent > replied || c.earliest > countsBy || c.erased && c.loss.by < cutoff {
+		outranked := slices.ContainsFunc(copies, func(other knownCopy) bool { return known(other) && other.outranks(c) })
+		if c.sent > replied || c.earliest > countsBy || outranked || c.erased && c.loss.by < cutoff {
 			continue
 		}
 		allInside = allInside && c.earliest >= windowStart
@@ -113,8 +139,13 @@ type tally struct {
 	possible    []string
 }
 
-// add counts one id, which contributes as one of its copies or, unless certain, as none.
+// add counts one id, which contributes as one of its copies or, unless certain, as none. It overwrites the copies.
 func (t *tally) add(copies []knownCopy, certain bool) {
+	possible := len(copies)
+	if copies = slices.DeleteFunc(copies, func(c knownCopy) bool { return c.withdraws }); len(copies) == 0 {
+		return
+	}
+	certain = certain && len(copies) == possible
 	least, most := copies[0].amount, copies[0].amount
 	for _, c := range copies[1:] {
 		least, most = min(least, c.amount), max(most, c.amount)

@@ -8,6 +8,8 @@ fields:
   ip: ip
   amount: integer
   outcome: label
+  status: label
+  rev: revision
 
 features:
   - { name: card_auths_10s, events: [auth], by: [card], window: 10s }
@@ -16,10 +18,13 @@ features:
   - { name: card_spend_1m, events: [auth], by: [card], window: 1m, sum: amount }
   - { name: card_spend_15m, events: [auth], by: [card], window: 15m, bucket: 10s, sum: amount }
   - { name: card_declines_1h, events: [auth], by: [card], window: 1h, where: { outcome: [declined] } }
+  - { name: card_net_spend_1h, events: [auth], by: [card], window: 1h, sum: amount, revisions: latest, where: { status: [pending, captured] } }
+  - { name: card_last_amounts_1m, events: [auth], by: [card], window: 1m, sum: amount, revisions: latest }
 
   - { name: device_events_15m, events: [auth, login], by: [device], window: 15m, bucket: 10s }
   - { name: device_cards_1m, events: [auth], by: [device], window: 1m, distinct: card }
   - { name: device_cards_1h, events: [auth], by: [device], window: 1h, distinct: card }
+  - { name: device_paid_cards_1h, events: [auth], by: [device], window: 1h, distinct: card, revisions: latest, where: { status: [captured] } }
 
   - { name: ip_events_1m, events: [auth, login], by: [ip], window: 1m }
   - { name: ip_logins_24h, events: [login], by: [ip], window: 24h }

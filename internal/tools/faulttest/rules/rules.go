@@ -24,8 +24,9 @@ var Default []byte
 
 // The field types that are kept as sent. All others are identifiers, which the log holds hashed.
 const (
-	Integer = "integer"
-	Label   = "label"
+	Integer  = "integer"
+	Label    = "label"
+	Revision = "revision"
 )
 
 const day = 24 * time.Hour
@@ -34,6 +35,8 @@ const day = 24 * time.Hour
 type Set struct {
 	Fields   map[string]string // the type of each field
 	Features []*Feature
+	// RevisionField is empty if the file has none.
+	RevisionField string
 }
 
 // A Feature is a count, a sum or a distinct count over a window.
@@ -46,6 +49,10 @@ type Feature struct {
 	Where    map[string][]string `yaml:"where"`
 	Sum      string              `yaml:"sum"`
 	Distinct string              `yaml:"distinct"`
+	// Revisions is "latest", or empty.
+	Revisions string `yaml:"revisions"`
+
+	revisionField string
 }
 
 // A Span is a length of time in milliseconds.
@@ -75,12 +82,16 @@ func Parse(file []byte) (*Set, error) {
 	}
 	set := &Set{Fields: map[string]string{}}
 	for name, kind := range doc.Fields {
-		if slices.Contains([]string{"key", "email", "ip", Integer, Label}, kind.Value) {
+		if slices.Contains([]string{"key", "email", "ip", Integer, Label, Revision}, kind.Value) {
 			set.Fields[name] = kind.Value
+		}
+		if kind.Value == Revision {
+			set.RevisionField = name
 		}
 	}
 	for _, options := range doc.Features {
 		if f, err := decodeFeature(options); err == nil && set.canJudge(f) {
+			f.revisionField = set.RevisionField
 			set.Features = append(set.Features, f)
 		}
 	}
@@ -126,7 +137,7 @@ func (s *Set) canJudge(f *Feature) bool {
 // IsIdentifier reports whether the log holds a field hashed.
 func (s *Set) IsIdentifier(field string) bool {
 	kind := s.Fields[field]
-	return kind != "" && kind != Integer && kind != Label
+	return kind != "" && kind != Integer && kind != Label && kind != Revision
 }
 
 // Key returns the feature's key among fields, spelled as export buckets does. It is false if a by field is absent.
@@ -156,6 +167,28 @@ func (f *Feature) Counts(eventType string, fields map[string]string) bool {
 	}
 	operand := f.Sum + f.Distinct
 	return f.Applies(eventType, fields) && (operand == "" || fields[operand] != "")
+}
+
+// Withdraws reports whether such an event is a revision that takes its id out of the feature, unless another copy wins.
+func (f *Feature) Withdraws(eventType string, fields map[string]string) bool {
+	if f.Revisions == "" || f.Rank(fields) == 0 || !f.Applies(eventType, fields) {
+		return false
+	}
+	for field, allowed := range f.Where {
+		if value := fields[field]; value != "" && !slices.Contains(allowed, value) {
+			return true
+		}
+	}
+	return false
+}
+
+// Rank orders the copies of an id that have the same time, by their revisions. The least wins.
+func (f *Feature) Rank(fields map[string]string) int64 {
+	revision, _ := strconv.ParseInt(fields[f.revisionField], 10, 64) // an absent one is 0
+	if f.Revisions != "" {
+		return -revision
+	}
+	return revision
 }
 
 // Amount returns what a counted event adds to a count or a sum.

@@ -34,6 +34,7 @@ const (
 type original struct {
 	record.Event
 	differsIn string // a field, or timeDimension
+	revised   bool   // its copies are instead revisions, each with a number of its own
 }
 
 // A generator makes up requests for any feature file. Its keys collide often, but retire, which leaves
@@ -43,7 +44,7 @@ type generator struct {
 	rules  *rules.Set
 	run    uint32 // is in every id and identifier, so that runs can share a cluster
 	types  []string
-	fields []string
+	fields []string // without the revision field
 	labels map[string][]string
 
 	sent   []original
@@ -56,7 +57,7 @@ func newGenerator(set *rules.Set, seed uint64) *generator {
 		random: rand.New(rand.NewPCG(seed, 1)),
 		rules:  set,
 		run:    rand.Uint32(),
-		fields: slices.Sorted(maps.Keys(set.Fields)),
+		fields: slices.DeleteFunc(slices.Sorted(maps.Keys(set.Fields)), func(field string) bool { return field == set.RevisionField }),
 		labels: map[string][]string{},
 	}
 	for _, f := range set.Features {
@@ -97,6 +98,7 @@ func (g *generator) event(now time.Time) record.Event {
 	if g.percent(60) {
 		first.differsIn = pick(g.random, g.fields)
 	}
+	first.revised = g.rules.RevisionField != "" && e.Time != 0 && g.percent(30)
 	g.sent = append(g.sent, first)
 	return e
 }
@@ -109,7 +111,9 @@ func (g *generator) copyOfEarlier(now time.Time) record.Event {
 	first := pick(g.random, candidates)
 	e := first.Event
 	switch {
-	case g.percent(50): // a plain retry
+	case first.revised && g.percent(80):
+		e.Fields = g.revised(e.Fields)
+	case first.revised, g.percent(50): // a plain retry
 	case first.differsIn == timeDimension:
 		e.Time = g.eventTime(now)
 	default:
@@ -120,6 +124,25 @@ func (g *generator) copyOfEarlier(now time.Time) record.Event {
 		}
 	}
 	return e
+}
+
+// revised returns the fields of a revision. Numbers come in no order. It has new amounts and labels, and may lack or change one more field.
+func (g *generator) revised(first map[string]string) map[string]string {
+	fields := maps.Clone(first)
+	for _, field := range g.fields {
+		if !g.rules.IsIdentifier(field) {
+			fields[field] = g.value(field)
+		}
+	}
+	switch field := pick(g.random, g.fields); g.random.IntN(4) {
+	case 0:
+		delete(fields, field)
+	case 1:
+		fields[field] = g.value(field)
+	}
+	g.fresh++
+	fields[g.rules.RevisionField] = strconv.Itoa(g.random.IntN(8)<<32 + g.fresh)
+	return fields
 }
 
 // burst returns attempts that differ only in their ids, on keys that nothing else uses.
