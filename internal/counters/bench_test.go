@@ -8,6 +8,7 @@ import (
 	"runtime/pprof"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -40,7 +41,7 @@ const (
 	lastTime         = start + stretches*eventsPerStretch/eventsPerMilli
 )
 
-var benchOutcomes = flag.String("outcomes", "", "have the benchmarks send outcomes: with-event, own-event or same-id")
+var benchOutcomes = flag.String("outcomes", "", "have the benchmarks send outcomes: with-event, own-event, same-id or revised")
 
 // An outcome follows its event by so many events, which puts a tenth in the next stretch. One in lateShare comes stretches later.
 const outcomeAfter, lateOutcomeAfter, lateShare = eventsPerStretch / 20, 7 * eventsPerStretch / 4, 33
@@ -54,7 +55,11 @@ var referenceRules = sync.OnceValue(func() *record.Rules {
 	defs := featurefile.Reference()
 	if *benchOutcomes != "" {
 		const path = "../../bench/outcomes.yaml"
-		defs = must.Get(featurefile.Parse(path, must.Get(os.ReadFile(path))))
+		text := string(must.Get(os.ReadFile(path)))
+		if traffic.OutcomeForm(*benchOutcomes) == traffic.Revised { // the features on outcomes follow revisions
+			text = strings.NewReplacer("outcome: label", "outcome: label\n  rev: revision", "where:", "revisions: latest, where:").Replace(text)
+		}
+		defs = must.Get(featurefile.Parse(path, []byte(text)))
 	}
 	return record.NewRules(defs, event.NewErasures(hasher.Marker(), list, defs.FieldNames()), hasher.Marker())
 })
@@ -130,6 +135,9 @@ func referenceEvent(defs *feature.Set, r traffic.Request) []byte {
 		default:
 			b.SetIdentifier(number, hasher.Identifier(r.AppendValue(text[:0], f)))
 		}
+	}
+	if number, _ := defs.FieldNumber(traffic.RevisionName); r.Revised {
+		b.SetInteger(number, 1)
 	}
 	number, _ := defs.TypeNumber(r.Type.String())
 	return b.Append(nil, hasher, event.Head{ID: string(r.AppendID(text[:0])), Type: number, Time: r.Time, Version: 1})

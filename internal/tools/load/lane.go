@@ -230,7 +230,7 @@ func (l *lane) fillPlanned(s *slot) {
 	stamp, random := l.clock.unixMilli(s.sample.Due), l.generator.Random()
 	if s.origin = l.pickRetry(stamp); s.origin != nil {
 		s.Request, s.sample.Retry = s.origin.request, true
-		if random.Float64() < restampedShare {
+		if random.Float64() < restampedShare && !s.Request.Revised { // a revision must keep its time
 			s.Request.Time = stamp
 		}
 		return
@@ -254,7 +254,9 @@ func (l *lane) fillOutcome(s *slot, scored *origin) {
 		s.origin = l.newOrigin()
 		s.origin.request = scored.request
 	}
-	s.origin.request.BecomeOutcome(l.config.Outcomes)
+	if l.config.Outcomes != traffic.Revised || scored.event.Acknowledged() { // otherwise a retry takes the revision's place
+		s.origin.request.BecomeOutcome(l.config.Outcomes)
+	}
 	s.Request = s.origin.request
 	l.offerForRetry(s.origin)
 }

@@ -24,6 +24,10 @@ const (
 
 	ignoresOutcomes  flaw = "counts no outcome"
 	recountsOutcomes flaw = "counts an outcome twice"
+
+	ignoresTips       flaw = "keeps an event's first amount"
+	ignoresReversals  flaw = "withdraws no event"
+	revisesEverything flaw = "revises a feature that takes the first copy"
 )
 
 // model is a naive cluster, which recounts the events on a key for every answer. It answers late and out of order,
@@ -41,6 +45,8 @@ type model struct {
 type modelEvent struct {
 	time, amount int64
 	member       string
+	revised      bool
+	withdrawn    bool
 }
 
 func newModel(definitions *feature.Set) *model {
@@ -90,6 +96,8 @@ func (m *model) answer(q *traffic.Request) traffic.Reply {
 		id := ""
 		if m.counts(f, q) {
 			id = m.store(key, f, q)
+		} else if q.Revised && m.follows(f) && m.flaw != ignoresReversals && slices.Contains(f.Events, q.Type.String()) {
+			m.put(key, string(q.AppendID(nil)), modelEvent{revised: true, withdrawn: true})
 		}
 		reply.Values[i] = answer.Value{Status: answer.OK, Value: m.count(key, f, id, reply.AsOf)}
 		if m.flaw == losesEvents && rand.N(10) == 0 {
@@ -108,20 +116,31 @@ func (m *model) counts(f *feature.Feature, q *traffic.Request) bool {
 	return q.Class != traffic.Read && slices.Contains(f.Events, q.Type.String())
 }
 
-func (m *model) store(key string, f *feature.Feature, q *traffic.Request) (id string) {
+// follows reports whether a feature takes an event's revision.
+func (m *model) follows(f *feature.Feature) bool { return f.Latest || m.flaw == revisesEverything }
+
+func (m *model) put(key, id string, e modelEvent) {
 	if m.counters[key] == nil {
 		m.counters[key] = map[string]modelEvent{}
 	}
+	m.counters[key][id] = e
+}
+
+func (m *model) store(key string, f *feature.Feature, q *traffic.Request) (id string) {
 	id = string(q.AppendID(nil))
-	_, known := m.counters[key][id]
+	former, known := m.counters[key][id]
 	if m.flaw == recountsOutcomes && len(f.Where) > 0 {
-		m.counters[key][id+" twice"] = modelEvent{time: q.Time}
+		m.put(key, id+" twice", modelEvent{time: q.Time})
 	}
 	if known && m.flaw == recountsRetries {
 		id += " again"
 	}
-	if !known || rand.N(2) == 0 {
-		m.counters[key][id] = modelEvent{q.Time, int64(q.Values[traffic.Amount]), text(q, f.Of)}
+	wins := rand.N(2) == 0
+	if q.Revised != former.revised {
+		wins = q.Revised == (m.follows(f) && m.flaw != ignoresTips)
+	}
+	if !known || wins {
+		m.put(key, id, modelEvent{time: q.Time, amount: int64(q.Values[traffic.Amount]), member: text(q, f.Of), revised: q.Revised})
 	}
 	return id
 }
@@ -131,7 +150,7 @@ func (m *model) count(key string, f *feature.Feature, scored string, asOf int64)
 	for id, e := range m.counters[key] {
 		counted := e.time >= f.WindowStart(asOf) || m.flaw == ignoresWindows || id == scored && m.flaw != omitsLateEvents
 		switch {
-		case !counted:
+		case !counted || e.withdrawn:
 		case f.Kind == feature.Sum:
 			value += e.amount
 		case f.Kind == feature.Count || m.flaw == repeatsMembers || !members[e.member]:

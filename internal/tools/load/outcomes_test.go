@@ -41,6 +41,33 @@ func TestOutcomesAreCheckedInEveryForm(t *testing.T) {
 	}
 }
 
+const revisedFeatures = `
+fields: { card: key, account: key, device: key, amount: integer, outcome: label, rev: revision }
+features:
+  - { name: attempted, events: [auth], by: [device], window: 1h, sum: amount }
+  - { name: declined_cards, events: [auth], by: [device], window: 1m, distinct: card, where: { outcome: [declined] } }
+  - { name: approved, events: [auth], by: [device], window: 1h, sum: amount, revisions: latest, where: { outcome: [approved] } }
+  - { name: successes, events: [login], by: [account], window: 1m, revisions: latest, where: { outcome: [ok] } }
+`
+
+func TestRevisionsAreChecked(t *testing.T) {
+	needs.FullRun(t)
+	schema := must.Get(traffic.NewSchema(must.Get(featurefile.Parse("revisions", []byte(revisedFeatures)))))
+	for _, flaw := range []flaw{"", ignoresTips, ignoresReversals, revisesEverything} {
+		t.Run(string(flaw), func(t *testing.T) {
+			t.Parallel()
+			_, config := setUp(t, 500, "bot=100")
+			config.Outcomes, config.Duration = traffic.Revised, soonAfter+2*time.Second
+			cluster := newModel(schema.Definitions)
+			cluster.flaw = flaw
+			r := Run(t.Context(), cluster, schema, config)
+			if len(r.SkippedFeatures) > 0 || (r.Wrong == 0) != (flaw == "") {
+				t.Errorf("the report is:\n%s", r)
+			}
+		})
+	}
+}
+
 func TestAClusterWithoutOutcomesRefusesThem(t *testing.T) {
 	schema, _ := setUp(t, 1)
 	if schema.CheckOutcomes(traffic.WithEvent) != nil || schema.CheckOutcomes(traffic.SameID) == nil {

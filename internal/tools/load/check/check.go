@@ -20,6 +20,8 @@ const (
 	ledgerCount = 1024
 	// slack is how far as_of may be from the time of its request, in milliseconds.
 	slack = feature.Minute
+	// unbounded is the upper bound of a value that has none.
+	unbounded = math.MaxInt64
 )
 
 // A Checker is the record of one run. It is safe for concurrent use.
@@ -28,7 +30,7 @@ type Checker struct {
 	Skipped []string
 
 	groups         []group
-	features       int
+	indexes        int // of the rules: one for each feature, and then those of the subtracted ones
 	preloadedCards uint64
 	members        members
 	ledgers        [ledgerCount]ledger
@@ -37,7 +39,7 @@ type Checker struct {
 // New returns a checker with room for about that many counters, for a cluster on which the first preloadedCards cards
 // were preloaded.
 func New(schema *traffic.Schema, counters int, preloadedCards uint64) *Checker {
-	c := &Checker{preloadedCards: preloadedCards, features: len(schema.Definitions.Features)}
+	c := &Checker{preloadedCards: preloadedCards, indexes: len(schema.Definitions.Features)}
 	for i, f := range schema.Definitions.Features {
 		r, known := newRule(i, f, schema.Fields)
 		if !known {
@@ -45,6 +47,10 @@ func New(schema *traffic.Schema, counters int, preloadedCards uint64) *Checker {
 			continue
 		}
 		c.addRule(r)
+		if r.latest {
+			r.subtracted, r.index, c.indexes = true, c.indexes, c.indexes+1
+			c.addRule(r)
+		}
 		if r.kind == feature.Distinct {
 			c.members.life = max(c.members.life, r.window+r.bucket+2*slack)
 		}
@@ -70,7 +76,17 @@ type Event struct {
 	all copies
 	// withOutcome are those that a feature sees if it needs the outcome, which the first ones may lack.
 	withOutcome copies
+	revisions   copies // which are among neither of those
 }
+
+// Acknowledged reports whether a copy of the event has been.
+func (e *Event) Acknowledged() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.all.acked
+}
+
+func (e *Event) isRevised() bool { return e.revisions.earliest != 0 }
 
 // copies is what is known of some of an event's copies.
 type copies struct {
@@ -82,7 +98,10 @@ func (c *copies) noteSent(time int64) {
 	c.earliest, c.latest = min(cmp.Or(c.earliest, time), time), max(c.latest, time)
 }
 
-func (e *Event) seenBy(r *rule) *copies {
+func (e *Event) seenBy(r *rule, q *traffic.Request) *copies {
+	if q.Revised {
+		return &e.revisions
+	}
 	if r.needs.Has(traffic.Outcome) {
 		return &e.withOutcome
 	}
@@ -97,7 +116,7 @@ type Attempt struct {
 	repeat  bool    // the event had been acknowledged
 	places  []place // by group
 	// least has, for each feature, the lowest right value for the window at began and for the window one bucket later.
-	// Which of them holds isn't known until the reply gives its as_of.
+	// For a subtracted rule it has what was surely taken back. Which of them holds isn't known until the reply gives its as_of.
 	least [][2]int64
 }
 
@@ -110,7 +129,7 @@ type Verdict struct {
 // Prepare gives an attempt its memory, if it has none yet.
 func (c *Checker) Prepare(a *Attempt) {
 	if a.least == nil {
-		a.places, a.least = touched[place](len(c.groups), len(c.groups)), touched[[2]int64](c.features, c.features)
+		a.places, a.least = touched[place](len(c.groups), len(c.groups)), touched[[2]int64](c.indexes, c.indexes)
 	}
 }
 
@@ -124,6 +143,10 @@ func (c *Checker) Begin(a *Attempt, q *traffic.Request, e *Event, now int64) {
 		if g := &c.groups[i]; g.tracks(q) {
 			a.places[i] = c.beginTracked(a, g)
 		}
+	}
+	if q.Revised {
+		e.revisions.noteSent(q.Time)
+		return
 	}
 	e.all.noteSent(q.Time)
 	if q.Present.Has(traffic.Outcome) {
@@ -165,7 +188,9 @@ func (c *Checker) End(a *Attempt, reply *traffic.Reply, now int64) Verdict {
 			c.endUntracked(&j, g)
 		}
 	}
-	if stored {
+	if stored && a.request.Revised {
+		a.event.revisions.acked = true
+	} else if stored {
 		a.event.all.acked = true
 		a.event.withOutcome.acked = a.event.withOutcome.acked || a.request.Present.Has(traffic.Outcome)
 	}
@@ -181,8 +206,13 @@ func (c *Checker) endTracked(j *judgement, g *group, at place) {
 		if !t.applies(j.request) {
 			continue
 		}
-		if j.hasValue(t.rule) {
-			j.boundTracked(&t)
+		if !t.subtracted && j.hasValue(t.rule) {
+			least, most := j.trackedBounds(&t)
+			if t.latest {
+				back := c.tally(j.Attempt, l, at, g, i+1)
+				least, most = j.subtract(&back, t.index, least, most)
+			}
+			j.bound(t.rule, max(least, j.leastOwn(t.rule)), most)
 		}
 		if j.stored && !t.event.acked {
 			t.recordAcked()
@@ -193,13 +223,13 @@ func (c *Checker) endTracked(j *judgement, g *group, at place) {
 func (c *Checker) endUntracked(j *judgement, g *group) {
 	for i := range g.rules {
 		r, q := &g.rules[i], j.request
-		if !r.applies(q) || !j.hasValue(r) {
+		if r.subtracted || !r.applies(q) || !j.hasValue(r) {
 			continue
 		}
-		least := r.weight(q)
+		least := j.leastOwn(r)
 		if r.holdsPreload && q.Values[traffic.Card] <= c.preloadedCards && j.reply.Values[r.index].Status == answer.OK {
 			least++
 		}
-		j.bound(r, least, math.MaxInt64)
+		j.bound(r, least, unbounded)
 	}
 }

@@ -2,7 +2,6 @@ package check
 
 import (
 	"fmt"
-	"math"
 
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/tools/load/traffic"
@@ -31,8 +30,9 @@ func (j *judgement) hasValue(r *rule) bool {
 	return false
 }
 
-func (j *judgement) boundTracked(t *tally) {
-	least, most, asOf := t.weight(j.request), int64(math.MaxInt64), j.reply.AsOf
+// trackedBounds returns the least and the most that a counter can have added up to.
+func (j *judgement) trackedBounds(t *tally) (least, most int64) {
+	most, asOf := unbounded, j.reply.AsOf
 	if later := t.firstBucket(asOf) - t.firstBucket(j.began); later <= 1 && j.reply.Values[t.index].Status == answer.OK {
 		least = j.least[t.index][max(later, 0)]
 	}
@@ -40,7 +40,7 @@ func (j *judgement) boundTracked(t *tally) {
 		most = t.most(asOf)
 		j.Values++
 	}
-	j.bound(t.rule, least, most)
+	return j.allowForOwnRevision(t, least, most)
 }
 
 func (j *judgement) bound(r *rule, least, most int64) {

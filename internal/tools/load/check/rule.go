@@ -23,11 +23,15 @@ type rule struct {
 	countries      uint64 // a bit for each country that passes the filter
 	outcomes       uint64 // and for each outcome
 	holdsPreload   bool   // the feature counts a preloaded card's event
+	latest         bool   // it takes an event's revision
+	// subtracted marks the rule that follows each latest one in its group, and has what revisions take back. No reply has its value.
+	subtracted bool
 }
 
 // newRule reads a definition, and reports whether the checker can work out its values.
 func newRule(index int, f *feature.Feature, sent traffic.FieldSet) (rule, bool) {
 	r := rule{name: f.Name, index: index, window: f.Window, bucket: f.Bucket, kind: f.Kind, countries: ^uint64(0), outcomes: ^uint64(0)}
+	r.latest = f.Latest && f.Kind != feature.Distinct // a revision keeps its event's members
 	known := !f.ExcludeCurrent && f.Calendar == nil && f.ResetOn == nil &&
 		(f.Kind == feature.Count || f.Kind == feature.Sum || f.Kind == feature.Distinct)
 	need := func(name string) traffic.Field {
@@ -48,6 +52,7 @@ func newRule(index int, f *feature.Feature, sent traffic.FieldSet) (rule, bool) 
 			r.countries &= passing(filter, traffic.Countries)
 		case traffic.Outcome:
 			r.outcomes &= passing(filter, traffic.Outcomes)
+			known = known && f.Latest == r.latest // but it may withdraw one
 		default:
 			known = false
 		}
@@ -75,8 +80,8 @@ func (r *rule) applies(q *traffic.Request) bool {
 	return q.Present&r.by == r.by && (q.Class == traffic.Read || r.replies[q.Type])
 }
 
-// weight returns what the request adds to the feature: 0 if it isn't counted.
-func (r *rule) weight(q *traffic.Request) int64 {
+// ownWeight returns what the request would add to the feature as its event's only copy.
+func (r *rule) ownWeight(q *traffic.Request) int64 {
 	switch {
 	case q.Class == traffic.Read, !r.counts[q.Type], q.Present&r.needs != r.needs:
 		return 0

@@ -28,7 +28,7 @@ type tally struct {
 
 // tally returns the view of a group's i-th counter.
 func (c *Checker) tally(a *Attempt, l *ledger, at place, g *group, i int) tally {
-	return tally{&g.rules[i], l, &c.members, a.began, at.key, &l.counters[int(at.first)+i], a.request, a.event.seenBy(&g.rules[i])}
+	return tally{&g.rules[i], l, &c.members, a.began, at.key, &l.counters[int(at.first)+i], a.request, a.event.seenBy(&g.rules[i], a.request)}
 }
 
 func (t *tally) memberName() uint64 {
@@ -67,6 +67,9 @@ func (t *tally) sum(first int64) *sums {
 func (t *tally) least(now int64) [2]int64 {
 	first, heldIn := t.firstBucket(now), t.scored().acked
 	s := t.sum(first)
+	if t.subtracted { // the request's own revision may not be stored
+		return [2]int64{s.window.acked, s.next.acked}
+	}
 	return [2]int64{t.plusScored(s.window.acked, heldIn, first), t.plusScored(s.next.acked, heldIn, first+1)}
 }
 

@@ -14,7 +14,8 @@ func (r *Request) Append(dst []byte) []byte {
 	for _, value := range r.Values {
 		dst = binary.LittleEndian.AppendUint64(dst, value)
 	}
-	return codec.AppendUvarints(append(dst, byte(r.Type), byte(r.Class)), uint64(r.Present), uint64(r.Tracked), uint64(r.Unique))
+	dst = codec.AppendBool(append(dst, byte(r.Type), byte(r.Class)), r.Revised)
+	return codec.AppendUvarints(dst, uint64(r.Present), uint64(r.Tracked), uint64(r.Unique))
 }
 
 // ReadRequest is the inverse of Append, for a request that a Generator made.
@@ -23,7 +24,7 @@ func (s *Schema) ReadRequest(r *Request, in *codec.Reader) {
 	for f := range r.Values {
 		r.Values[f] = in.Uint64()
 	}
-	r.Type, r.Class = Type(in.Byte())%TypeCount, Class(in.Byte())
+	r.Type, r.Class, r.Revised = Type(in.Byte())%TypeCount, Class(in.Byte()), in.Bool()
 	r.Present, r.Tracked, r.Unique = FieldSet(in.Uvarint()), FieldSet(in.Uvarint()), FieldSet(in.Uvarint())
 	r.extras = &s.extras[r.Type%firstTypes]
 }

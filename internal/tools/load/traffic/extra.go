@@ -25,7 +25,7 @@ func extrasOf(definitions *feature.Set, t Type) (extras []extra) {
 				used = x.noteUse(f) || used
 			}
 		}
-		if _, known := FieldNamed(x.Name); used && !known && x.Type != feature.Network {
+		if _, known := FieldNamed(x.Name); used && !known && x.Type != feature.Network && !x.Revision {
 			extras = append(extras, x)
 		}
 	}

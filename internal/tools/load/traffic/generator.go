@@ -83,7 +83,7 @@ func (g *Generator) Next(r *Request, now int64) {
 	*r = Request{Namespace: g.mix.Namespace, ID: g.lastID, Time: now}
 	g.source().fill(g, r)
 	r.deriveEmail()
-	if !g.mix.Outcomes.Follows() {
+	if form := g.mix.Outcomes; !form.Follows() || form == Revised {
 		r.setOutcome()
 	}
 	r.Present &= g.mix.Schema.Fields

@@ -81,6 +81,7 @@ type Request struct {
 	Values    [FieldCount]uint64
 	Type      Type
 	Class     Class
+	Revised   bool // it is its event's revision
 
 	Present FieldSet
 	Tracked FieldSet // keys on which the checker records every event
@@ -121,6 +122,9 @@ func (r *Request) Fields() iter.Seq2[Field, string] {
 				return
 			}
 		}
+		if r.Revised {
+			yield(revisionField, RevisionName)
+		}
 	}
 }
 
@@ -128,7 +132,9 @@ const emailDomain = "@example.com"
 
 // AppendValue appends the text of one of the Fields. It needs no escaping in JSON.
 func (r *Request) AppendValue(dst []byte, f Field) []byte {
-	if f >= FieldCount {
+	if f == revisionField {
+		return append(dst, '1')
+	} else if f >= FieldCount {
 		return (*r.extras)[f-FieldCount].appendValue(dst, r)
 	}
 	number, own := r.Values[f], (r.Tracked | r.Unique).Has(f)
