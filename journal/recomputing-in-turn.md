@@ -20,7 +20,7 @@ A turn took 0.8 s, so recomputing every full step would have taken about 18 s. T
 
 ## The first version, which gained little
 
-It was timed on the deep state with 10 million cards, in turn. CPU is a node's for an event: `work` during the run, and `paid` from idle to idle. This was timed before two small changes to where a step ends.
+That is commit `3e6dc7ff`. It was timed on the deep state with 10 million cards, in turn. CPU is a node's for an event: `work` during the run, and `paid` from idle to idle. This was timed before two small changes to where a step ends.
 
 | case | | without turns | with |
 | --- | --- | --- | --- |
