@@ -72,10 +72,9 @@ func scramble(x uint64) uint64 {
 
 type sipKey [2]uint64
 
-func (k sipKey) hash(b []byte) Hash {
-	hi, lo := siphash.Hash128(k[0], k[1], b)
-	return Hash{hi, uint32(lo)}
-}
+func (k sipKey) hash(b []byte) Hash { return sipResult(siphash.Hash128(k[0], k[1], b)) }
+
+func sipResult(first, second uint64) Hash { return Hash{first, uint32(second)} }
 
 // A Hasher turns identifiers and event ids into hashes under a cluster's secret.
 type Hasher struct {

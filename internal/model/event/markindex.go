@@ -1,7 +1,6 @@
 package event
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -43,11 +42,6 @@ func (f markFilter) add(lo uint32) {
 func (f markFilter) mayHave(lo uint32) bool {
 	word, bits := f.bitsOf(lo)
 	return word.Load()&bits == bits
-}
-
-func (x *markIndex) mayHaveAny(lows []uint32) bool {
-	filter := *x.filter.Load()
-	return slices.ContainsFunc(lows, func(lo uint32) bool { return filter.mayHave(lo) })
 }
 
 // filterFor returns the filter, once it has room for so many marks.

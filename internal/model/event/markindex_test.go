@@ -20,13 +20,13 @@ func TestTheFilterOfMarksSeldomErrsHoweverManyThereAre(t *testing.T) {
 	for s.Len() < 700_000 {
 		s = s.With(randomTombstones(random, 1+s.Len()/3))
 		for i := range s.Len() {
-			if !s.index.mayHaveAny([]uint32{s.Get(i).Mark.Lo}) {
+			if !s.index.filter.Load().mayHave(s.Get(i).Mark.Lo) {
 				t.Fatalf("tombstone %d of %d is missing", i, s.Len())
 			}
 		}
 		passed := 0
 		for range strangers {
-			if s.index.mayHaveAny([]uint32{random.Uint32()}) {
+			if s.index.filter.Load().mayHave(random.Uint32()) {
 				passed++
 			}
 		}

@@ -5,6 +5,8 @@ import (
 	"iter"
 	"math"
 	"slices"
+
+	"example.com/velocity/internal/platform/siphashes"
 )
 
 // TombstoneSize is the encoded size of a Tombstone.
@@ -17,6 +19,20 @@ type Marker struct{ key sipKey }
 func (m Marker) Mark(identifier Hash) Hash {
 	var encoded [HashSize]byte
 	return m.key.hash(identifier.Append(encoded[:0]))
+}
+
+// EachMark visits the Mark of each of some encoded identifiers, in order. For many, it is several times quicker than Mark.
+func (m Marker) EachMark(identifiers []byte, visit func(mark Hash)) {
+	var messages siphashes.Messages
+	var sums siphashes.Sums
+	for len(identifiers) >= HashSize {
+		count := copy(messages[:], identifiers) / HashSize
+		siphashes.Sum(m.key[0], m.key[1], &messages, count, &sums)
+		for i := range count {
+			visit(sipResult(sums.First[i], sums.Second[i]))
+		}
+		identifiers = identifiers[count*HashSize:]
+	}
 }
 
 // MarkIn returns the mark that erases an identifier from one field alone.
@@ -191,56 +207,6 @@ func (x *Erasures) appendTimes(times []int64, mark Hash) []int64 {
 	return times
 }
 
-// Has reports whether any of an event's identifiers has been erased from its field.
-func (x *Erasures) Has(e *Event) bool { return x.mayHave(e) && x.TimesIn(e, e.Identifiers) != nil }
-
-// appendMarks appends the low bits of each mark that would erase one of an event's identifiers.
-func (x *Erasures) appendMarks(dst []uint32, e *Event) []uint32 {
-	for m, encoded := e.Identifiers, e.raw[e.identifiersAt:]; m != 0; m, encoded = m&(m-1), encoded[HashSize:] {
-		mark := x.marker.key.hash(encoded[:HashSize])
-		dst = append(dst, mark.Lo, mark.Plus(x.offsets[m.first()]).Lo)
-	}
-	return dst
-}
-
-func (x *Erasures) mayHave(e *Event) bool {
-	var room [16]uint32
-	return x.sequence.index.mayHaveAny(x.appendMarks(room[:0], e))
-}
-
-// HasAnyIn is Has for a sequence of rows. It asks the filter for many at once, so that the cache misses overlap.
-// It reports true if a row is malformed.
-func (x *Erasures) HasAnyIn(rows []byte) bool {
-	const rowsTogether = 16
-	var room [16 * rowsTogether]uint32
-	var taken [rowsTogether]struct{ size, marks int }
-	var row Row
-	for len(rows) > 0 {
-		marks, count := room[:0], 0
-		for rest := rows; len(rest) > 0 && count < rowsTogether; count++ {
-			size, err := row.Decode(rest)
-			if err != nil {
-				return true
-			}
-			marks, rest = x.appendMarks(marks, &row.Event), rest[size:]
-			taken[count].size, taken[count].marks = size, 2*row.Event.Identifiers.count()
-		}
-		for _, each := range taken[:count] {
-			if x.sequence.index.mayHaveAny(marks[:each.marks]) && x.hasFirstOf(rows) {
-				return true
-			}
-			rows, marks = rows[each.size:], marks[each.marks:]
-		}
-	}
-	return false
-}
-
-func (x *Erasures) hasFirstOf(rows []byte) bool {
-	var row Row
-	_, _ = row.Decode(rows) // it has been decoded before
-	return x.Has(&row.Event)
-}
-
 // TimesIn returns when any of some identifiers of an event was erased.
 func (x *Erasures) TimesIn(e *Event, fields FieldMask) (times []int64) {
 	for m := fields & e.Identifiers; m != 0; m &= m - 1 {
@@ -262,7 +228,7 @@ func (x *Erasures) erasedAt(e *Event, field uint8) int64 {
 
 // between returns those of e's identifiers that have a tombstone dated from one time through another.
 func (x *Erasures) between(e *Event, from, through int64) (erased FieldMask) {
-	if x == nil || x.newest < from || !x.mayHave(e) {
+	if x == nil || x.newest < from || !x.Has(e) {
 		return 0
 	}
 	within := func(at int64) bool { return from <= at && at <= through }

@@ -105,3 +105,18 @@ func TestAnErasedIdentifierIsFoundInAnyRowOfAFrame(t *testing.T) {
 		}
 	}
 }
+
+func TestEachMarkGivesTheMarksInOrder(t *testing.T) {
+	hasher := NewHasher([]byte("secret"))
+	var identifiers []byte
+	var want []Hash
+	for n := range 50 {
+		var got []Hash
+		hasher.Marker().EachMark(identifiers, func(mark Hash) { got = append(got, mark) })
+		if !slices.Equal(got, want) {
+			t.Fatalf("%d identifiers have the marks %v, and not %v", n, got, want)
+		}
+		next := hasher.Identifier(fmt.Append(nil, n))
+		identifiers, want = next.Append(identifiers), append(want, hasher.Marker().Mark(next))
+	}
+}

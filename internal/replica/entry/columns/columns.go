@@ -108,9 +108,7 @@ func (c Codec) Pack(dst []byte, keys []uint64, entries []shardlog.Entry) ([]byte
 }
 
 func (c Codec) appendKeys(keys []uint64, hashes []byte) []uint64 {
-	for marker := c.hasher.Marker(); len(hashes) >= event.HashSize; hashes = hashes[event.HashSize:] {
-		keys = append(keys, Key(marker.Mark(event.ReadHash(hashes))))
-	}
+	c.hasher.Marker().EachMark(hashes, func(mark event.Hash) { keys = append(keys, Key(mark)) })
 	return keys
 }
 

@@ -1,0 +1,60 @@
+package event
+
+import "example.com/velocity/internal/platform/siphashes"
+
+// Has reports whether any of an event's identifiers has been erased from its field.
+func (x *Erasures) Has(e *Event) bool {
+	search := erasedSearch{erasures: x}
+	search.add(e)
+	return search.finish()
+}
+
+// HasAnyIn is Has for a sequence of rows. It reports true if a row is malformed.
+func (x *Erasures) HasAnyIn(rows []byte) bool {
+	search := erasedSearch{erasures: x}
+	var row Row
+	for len(rows) > 0 && !search.found {
+		size, err := row.Decode(rows)
+		if err != nil {
+			return true
+		}
+		search.add(&row.Event)
+		rows = rows[size:]
+	}
+	return search.finish()
+}
+
+// An erasedSearch seeks identifiers among the tombstones. It gathers a batch at a time, whose marks cost little more than one.
+type erasedSearch struct {
+	erasures    *Erasures
+	identifiers siphashes.Messages
+	fields      [siphashes.Batch]uint8
+	count       int
+	found       bool
+}
+
+func (s *erasedSearch) add(e *Event) {
+	for m, encoded := e.Identifiers, e.raw[e.identifiersAt:]; m != 0; m, encoded = m&(m-1), encoded[HashSize:] {
+		*(*[HashSize]byte)(s.identifiers[s.count*HashSize:]) = [HashSize]byte(encoded)
+		s.fields[s.count] = m.first()
+		if s.count++; s.count == siphashes.Batch {
+			s.finish()
+		}
+	}
+}
+
+// finish seeks the identifiers that have gathered, and reports whether any so far has been erased.
+func (s *erasedSearch) finish() (found bool) {
+	x, fields := s.erasures, s.fields[:s.count]
+	var sums siphashes.Sums
+	siphashes.Sum(x.marker.key[0], x.marker.key[1], &s.identifiers, s.count, &sums)
+	filter := *x.sequence.index.filter.Load()
+	for i, field := range fields {
+		mark := sipResult(sums.First[i], sums.Second[i])
+		if filter.mayHave(mark.Lo) || filter.mayHave(mark.Plus(x.offsets[field]).Lo) {
+			s.found = s.found || x.TimesOfMark(field, mark) != nil
+		}
+	}
+	s.count = 0
+	return s.found
+}
