@@ -49,9 +49,14 @@ func (s *erasedSearch) finish() (found bool) {
 	var sums siphashes.Sums
 	siphashes.Sum(x.marker.key[0], x.marker.key[1], &s.identifiers, s.count, &sums)
 	filter := *x.sequence.index.filter.Load()
+	var words [siphashes.Batch]struct{ everywhere, inField uint64 }
+	for i, field := range fields { // a loop of loads alone, so that their cache misses overlap
+		lo := uint32(sums.Second[i])
+		words[i].everywhere, words[i].inField = filter.wordOf(lo).Load(), filter.wordOf(lo+x.offsets[field].Lo).Load()
+	}
 	for i, field := range fields {
 		mark := sipResult(sums.First[i], sums.Second[i])
-		if filter.mayHave(mark.Lo) || filter.mayHave(mark.Plus(x.offsets[field]).Lo) {
+		if hasBitsOf(words[i].everywhere, mark.Lo) || hasBitsOf(words[i].inField, mark.Plus(x.offsets[field]).Lo) {
 			s.found = s.found || x.TimesOfMark(field, mark) != nil
 		}
 	}

@@ -29,20 +29,17 @@ type markFilter []atomic.Uint64
 // With filterBitsPerMark, a full filter errs for about one mark in 350. The least one fits in the CPU's first cache.
 const filterBitsPerMark, leastFilterWords = 25, 1 << 10
 
-func (f markFilter) bitsOf(lo uint32) (word *atomic.Uint64, bits uint64) {
+func (f markFilter) wordOf(lo uint32) *atomic.Uint64 { return &f[int(lo)&(len(f)-1)] }
+
+func bitsOf(lo uint32) uint64 {
 	mixed := uint64(lo) * 0x9e3779b97f4a7c15 // a large filter's word takes too many of the 32 bits to leave 18
-	return &f[int(lo)&(len(f)-1)], 1<<(mixed>>58) | 1<<(mixed>>52%64) | 1<<(mixed>>46%64)
+	return 1<<(mixed>>58) | 1<<(mixed>>52%64) | 1<<(mixed>>46%64)
 }
 
-func (f markFilter) add(lo uint32) {
-	word, bits := f.bitsOf(lo)
-	word.Or(bits)
-}
+func hasBitsOf(word uint64, lo uint32) bool { return bitsOf(lo)&^word == 0 }
 
-func (f markFilter) mayHave(lo uint32) bool {
-	word, bits := f.bitsOf(lo)
-	return word.Load()&bits == bits
-}
+func (f markFilter) add(lo uint32)          { f.wordOf(lo).Or(bitsOf(lo)) }
+func (f markFilter) mayHave(lo uint32) bool { return hasBitsOf(f.wordOf(lo).Load(), lo) }
 
 // filterFor returns the filter, once it has room for so many marks.
 func (x *markIndex) filterFor(marks int) markFilter {
