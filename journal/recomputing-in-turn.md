@@ -18,6 +18,8 @@ Three real nodes took 29,000 events/s for 170 s, on one crowded core each. A bui
 
 A turn took 0.8 s, so recomputing every full step would have taken about 18 s. The steps for itself are an empty one at the start, the last one, and on some replicas the first, which came before any cut.
 
+The present rules haven't been timed on a quiet machine, or in a real burst.
+
 ## The first version, which gained little
 
 That is commit `3e6dc7ff`. It was timed on the deep state with 10 million cards, in turn. CPU is a node's for an event: `work` during the run, and `paid` from idle to idle. This was timed before two small changes to where a step ends.
@@ -34,7 +36,7 @@ That is commit `3e6dc7ff`. It was timed on the deep state with 10 million cards,
 
 Two pairs are too few to show a gain. The burst was worse, though its host withheld fewer cores (0.6 against 2.5). Vouched runs weren't counted in these runs.
 
-A trace on overloaded nodes then showed **no peer's voucher accepted in a minute**. That version shared the work only while every replica had time to spare:
+A trace of three nodes on two cores then showed a replica that accepted **no peer's voucher in a minute**. That version shared the work only while every replica had time to spare:
 
 | cause | now |
 | --- | --- |

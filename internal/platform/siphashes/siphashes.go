@@ -5,7 +5,10 @@ package siphashes
 import "github.com/dchest/siphash"
 
 // A Batch has so many messages, each of MessageSize bytes.
-const Batch, MessageSize = 16, 12
+const (
+	Batch       = 16
+	MessageSize = 12
+)
 
 // Messages are a Batch of them, one after another.
 type Messages [Batch * MessageSize]byte
