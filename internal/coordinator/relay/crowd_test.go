@@ -229,3 +229,22 @@ func TestAtThePeakFewCallsNoticeANodeThatStopsOrStutters(t *testing.T) {
 		})
 	}
 }
+
+func TestHedgesAddUnderATenthToALastingOverload(t *testing.T) {
+	for _, callers := range []int{crowdCallers, 6} {
+		for _, timeout := range []time.Duration{4 * time.Millisecond, 10 * time.Millisecond, time.Second} {
+			t.Run(fmt.Sprint(callers, " with ", timeout), func(t *testing.T) {
+				t.Parallel()
+				c := newCrowdOf(t, callers)
+				c.timeout = timeout
+				c.call(150 * time.Millisecond)
+				const overload, lasts = 400_000, 300 * time.Millisecond
+				c.rate = overload
+				c.call(lasts)
+				if calls := int(overload * lasts.Seconds()); c.sends > calls+calls/10 {
+					t.Errorf("about %d calls took %d sends", calls, c.sends)
+				}
+			})
+		}
+	}
+}
