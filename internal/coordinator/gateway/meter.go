@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -66,7 +67,7 @@ func (m *Meter) Note(calls int, layout *cluster.Map, now time.Duration) {
 	m.rate += weight * (float64(m.calls)/span.Seconds() - m.rate)
 	m.busy += weight * (float64(m.takeWorked())/float64(span) - m.busy)
 	m.calls, m.sampledAt, m.thin = 0, now, hasThinFrames(layout)
-	m.load.Store(uint32(m.judge()))
+	m.load.Store(uint32(m.judge(layout)))
 }
 
 // Gap returns how long writes should gather after a flush.
@@ -83,10 +84,11 @@ func (m *Meter) Gap() time.Duration {
 // Load returns what the gateway tells its callers.
 func (m *Meter) Load() wire.Load { return wire.Load(m.load.Load()) }
 
-func (m *Meter) judge() wire.Load {
+func (m *Meter) judge(layout *cluster.Map) wire.Load {
 	switch {
 	case m.rate > fullRate || m.busy > overBusy:
 		return wire.CrowdedGateway
+	case layout.Active < version.Third: // callers might gather on a node of release 0.5, which would never tell them to spread
 	case m.thin && m.rate < roomyRate && m.busy < halfBusy:
 		return wire.RoomyGateway
 	}

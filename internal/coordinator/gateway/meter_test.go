@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/transport/wire"
 )
 
 func layoutOf(nodes, shards int) *cluster.Map {
-	m := &cluster.Map{Nodes: make([]cluster.Node, nodes)}
+	m := &cluster.Map{Nodes: make([]cluster.Node, nodes), Active: version.Third}
 	for range shards {
 		m.Shards = append(m.Shards, cluster.Shard{Seats: make([]cluster.NodeID, 3)})
 	}
@@ -62,6 +63,14 @@ func TestTheGapAndTheLoadFollowTheRateAndTheFronts(t *testing.T) {
 		if f.Gap() != c.gap || f.Load() != c.load {
 			t.Errorf("%+v: the gap is %v, and the load %d", c, f.Gap(), f.Load())
 		}
+	}
+}
+
+func TestNoGatewayIsRoomyUntilTheUpgradeHasFinished(t *testing.T) {
+	f, layout := newFeeder(), layoutOf(9, 3)
+	layout.Active = version.Second
+	if f.feed(layout, 1000, 0, time.Second); f.Load() != wire.SteadyGateway {
+		t.Errorf("the load is %d", f.Load())
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/platform/quota"
 	"example.com/velocity/internal/testing/must"
 )
@@ -33,7 +34,7 @@ func newField(t *testing.T, zones, own string) *field {
 		nodes[i].Zone = zones[i : i+1]
 	}
 	m := must.Get(cluster.NewMap("test", hasher.Fingerprint(), nodes, 3, len(nodes)/3, featurefile.Reference()))
-	m.ID = "founded"
+	m.ID, m.Active = "founded", version.Third
 	desk, allowed := NewDesk(f.host, hasher, func() *cluster.Map { return m }), map[cluster.NodeID]Caller{}
 	for _, n := range nodes {
 		allowed[n.ID] = f.newGateway(m, n.ID)
