@@ -24,7 +24,7 @@ The threshold is arithmetic, and wasn't tuned: a replica pays about 10 µs a fra
 ## Gateways
 
 Every coordinating node sends frames to every replica, so spreading callers over 30 nodes leaves frames nearly empty. Callers gather on 2 + nodes/3 of them, which follows the cluster's computed capacity.
-Feedback from busy nodes would gather them more tightly, but a burst would then land on one node first.
+They now [gather more tightly](full-frames.md) while the load is low.
 
 Nine nodes of one core, 100 clients and 10,000 events/s on a busy machine: 551, 560 and 569 µs of the nodes' CPU for an event with nine gateways, and 525, 542 and 532 with five.
 At that rate frames are nearly empty either way. The rates at which it should matter weren't measured.

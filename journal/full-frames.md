@@ -1,0 +1,58 @@
+# Gateways and gaps follow the load
+
+**Problem.** A frame costs each replica about 13 µs, as much as three rows, and frames grow as coordinators times shards. Nine nodes took 3.7 to 4.0 frames for each event from 100 quiet clients at 15,000 a second.
+Callers always spread over [2 + nodes/3 gateways](quiet-callers.md#gateways), and each flushed every 200 µs. The aim was 1.5 frames, with no call held over 500 µs, and no loss on three nodes.
+
+Prototypes with fixed settings showed the way. Two gateways gave 2.1 and 2.0 frames, and two with a gap of 500 µs gave 1.4, on nearly full cores.
+Two others halved the packets, by sending to two replicas or by having one pass the frame on. Saturation hardly moved, so it is frames that count.
+
+**Decision.** Each node measures its calls a second and how busy its front threads are, over about 100 ms. That one meter sets the node's gap, and tells its callers whether to gather, stay or spread.
+[The architecture](../docs/architecture.md#gateways) has the rules. Nothing here bears on an answer's being right: any node may coordinate any call.
+
+## Who decides how many gateways
+
+Only the chosen option was built.
+
+| option | verdict |
+| --- | --- |
+| The control shard, in the map | A burst would wait for a report, a round of Raft and a new map for every caller |
+| Each node infers the cluster's rate from the rows that its replicas get | No feedback to go wrong, but a hot key or a busy client misleads it, and it says nothing of the gateway's own threads |
+| A full gateway sends some callers on to the next | With 100 gateways a burst walks a long chain, with a handshake at each step |
+| **Callers halve their choice while their gateway is roomy, and go straight back when it is crowded** | Chosen. Roomy is 40% of full, so a halving leaves a gateway at 80% at most. The way back is a link that is already up |
+
+The load is a message of its own, sent only when it changes, so answers are no longer. A node of release 0.5 never sends it, and callers who had gathered on one would stay through a burst. So no node is roomy before cluster version 3.
+
+## The gap
+
+| gap | when | why |
+| --- | --- | --- |
+| 450 µs | several shards on different nodes, from 4,000 calls a second | It leaves a timer 50 µs to be late. Below that rate it would add under one call to a flush |
+| 300 µs | the fronts are over half busy | In a prototype on a noisy host, it took the p90 of 1,000 HTTPS callers from 2.6 ms to 2.0 |
+| 200 µs | otherwise, and whenever a read or 32 calls wait | As before |
+
+## Figures
+
+In simulated time, 300 real relays on nine nodes gather on one gateway at 15,000 calls a second, and on two at 34,000. In a burst to 500,000 they are on all five within 10 ms, without a dial.
+
+Nine real nodes and 100 clients shared four crowded cores, with folders in RAM. These are single runs of 6 s, of both changes together:
+
+| offered | build | gateways in use | frames an event | packets with data | `ok` | p50; p99 in ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6,000/s | before | 5 | 2.68 | 8.4 | all | 27; 78 |
+| | after | 3 | 1.46 | 6.3 | all | 26; 295 |
+| 15,000/s | before | 5 | 0.97 | 3.4 | 55% | 938; 1,409 |
+| | after | 3 | 0.65 | 3.4 | all | 111; 346 |
+
+The cores were full, which fills frames by itself, so these don't show that the aim is met. By arithmetic, one gateway at 15,000 a second gives about 1.2.
+The callers stopped at three gateways, probably because a thread that waits for a core counts as busy. `velocity_replica_frames_total` gives the count on any cluster.
+
+## What it costs
+
+- A write on a cluster with several shards waits up to 250 µs longer.
+- A gathered gateway's pause is felt by all the callers of its zone, and costs each a hedge. That node also holds a link from each.
+- With three zones there are three gateways at least, so 15,000 calls a second should take about 2.5 frames each. That is arithmetic.
+
+## For doors
+
+A door would gather all coordinators' rows for one shard. It has the same two questions: how long to wait, and how many of a shard's seats to use.
+`gateway.Meter` answers both from a count of what was flushed, and has no thread or clock of its own. Doors are needed where this rule ends: every gateway is full, and its 16 to 32 calls still divide among so many shards that frames have under three rows.
