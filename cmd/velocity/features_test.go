@@ -183,7 +183,7 @@ func TestDiffsRefusalsAndWindowsThatTheLogLacks(t *testing.T) {
 	expectOutput(t, c, "features diff "+editedFeatures(t, "sum: amount", "sum: card"), 1, "features.yaml: line 17")
 	expectOutput(t, c, "features apply "+editedFeatures(t, "email: email", "email: key"), 1,
 		"field email can't change from email to key")
-	expectOutput(t, c, "features apply "+editedFeatures(t, "fields:", "id_memory: 1h\nfields:"), 1, "id_memory can't change")
+	expectOutput(t, c, "features apply "+editedFeatures(t, "fields:", "id_memory: 2d\nfields:"), 1, "id_memory can't change")
 
 	network := editedFeatures(t, "fields:\n", "fields:\n  net: { network: ip }\n",
 		spendFeature, "  - { name: net_auths_1h, events: [auth], by: [net], window: 1h }\n")

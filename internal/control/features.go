@@ -27,9 +27,6 @@ func ChangeFeatures(m *cluster.Map, wanted *feature.Set) (*cluster.Map, error) {
 	if m.LatestFeatures().Matches(wanted) {
 		return nil, nil
 	}
-	if err := checkUnderstood(m, wanted); err != nil {
-		return nil, err
-	}
 	present := m.LatestFeatures()
 	if m.Active < version.Third { // FinishUpgrade does this for good
 		present = present.History().WithUnknownClosingsAsLosses()
@@ -81,6 +78,9 @@ func announce(m *cluster.Map, evolved *feature.Set, err error) (*cluster.Map, er
 	}
 	if err != nil {
 		return nil, refuse("%v", err)
+	}
+	if err := checkUnderstood(m, evolved); err != nil {
+		return nil, err
 	}
 	if m.LatestFeatures().Resharding() {
 		return nil, refuse("keys are moving between shards; change the features once \"velocity status\" shows that this has ended")

@@ -16,6 +16,7 @@ var leftOutOfDigest = []string{
 	"Set.Resumes",                                         // until version.Second
 	"Feature.PlaceBy", "Group.PlaceBy", "Group.Automatic", // until version.Third
 	"Field.Revision", "Feature.Latest", // likewise
+	"IDRule.Shortened", "Group.FormerIDRule",
 }
 
 // addMembers collects the name of each digested JSON member that a value of a type can have, at any depth.

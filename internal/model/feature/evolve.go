@@ -17,11 +17,10 @@ import (
 func (s *Set) Evolve(wanted *Set) (*Set, error) { return s.evolve(wanted, draft.regroup) }
 
 func (s *Set) evolve(wanted *Set, regroup func(draft)) (*Set, error) {
-	if err := s.keepsIDMemory(&wanted.IDRule); err != nil {
+	next := s.Fencing()
+	if err := next.draft().takeIDRule(&wanted.IDRule); err != nil {
 		return nil, err
 	}
-	next := s.successor()
-	next.Backfilling, next.Progress = true, 0
 	if err := next.draft().declare(wanted); err != nil {
 		return nil, err
 	}
@@ -48,7 +47,7 @@ func (s *Set) evolve(wanted *Set, regroup func(draft)) (*Set, error) {
 
 // Matches reports whether evolving s into wanted would change nothing.
 func (s *Set) Matches(wanted *Set) bool {
-	return s.keepsIDMemory(&wanted.IDRule) == nil && len(Compare(s, wanted).Diff()) == 0
+	return len(Compare(s, wanted).Diff()) == 0
 }
 
 // clone returns a deep copy, linked afresh.

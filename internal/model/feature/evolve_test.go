@@ -170,7 +170,7 @@ func TestRefusals(t *testing.T) {
 		f.Window *= 2
 	}
 	for want, c := range map[string][2]*feature.Set{
-		"id_memory can't change from the default to 1h": {file(t, fields, count), forgetful},
+		"id_memory can't change from 1h to the default": {forgetful, file(t, fields, count)},
 		"field card can't change from key to email":     {file(t, fields, count), file(t, "card: email", count)},
 		"to {network: ip, v4_bits: 16, v6_bits: 64}": {
 			file(t, fields+", n: {network: ip}", count), file(t, fields+", n: {network: ip, v4_bits: 16}", count),

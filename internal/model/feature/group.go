@@ -25,6 +25,8 @@ type Group struct {
 	PlaceBy string `json:"place_by,omitempty"`
 	// Automatic says that no operator asked for it: it was made to replace one of the Misfits.
 	Automatic bool `json:"automatic,omitempty"`
+	// FormerIDRule is the rule that it was made under and still counts by, if the id memory has been shortened since.
+	FormerIDRule *IDRule `json:"former_id_rule,omitempty"`
 
 	Features []*Feature      `json:"-"`
 	By       []uint8         `json:"-"` // field numbers

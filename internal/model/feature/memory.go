@@ -1,6 +1,10 @@
 package feature
 
-import "fmt"
+import (
+	"cmp"
+	"errors"
+	"fmt"
+)
 
 // Copies of an id that are each within a feature's id memory of the one before are one event.
 // A feature file may set one id memory for all. Otherwise each feature has its own, with which no value holds an id twice.
@@ -19,7 +23,12 @@ const (
 type IDRule struct {
 	// IDMemory is the greatest age of a live event, and the least id memory of any feature.
 	IDMemory     int64 `json:"id_memory_ms"`
-	SetsIDMemory bool  `json:"sets_id_memory,omitempty"` // the feature file gave it, so it is every feature's
+	SetsIDMemory bool  `json:"sets_id_memory,omitempty"`      // the feature file gave it, so it is every feature's
+	Shortened    bool  `json:"id_memory_shortened,omitempty"` // it has been longer in this cluster, or in its source
+}
+
+func newIDRule(idMemory int64) IDRule {
+	return IDRule{IDMemory: cmp.Or(idMemory, leastIDMemory), SetsIDMemory: idMemory != DefaultIDMemory}
 }
 
 // idMemoryIsSet goes by the duration too, since earlier releases stored only that.
@@ -37,16 +46,29 @@ func (r *IDRule) idMemoryOf(f *Feature) int64 {
 // HasDefaultIDMemory reports that each feature has its own.
 func (r *IDRule) HasDefaultIDMemory() bool { return !r.idMemoryIsSet() }
 
-// SetsIgnorableIDMemory reports the one setting that a cluster with the default takes in its file, and ignores.
-func (r *IDRule) SetsIgnorableIDMemory() bool { return r.SetsIDMemory && r.IDMemory == leastIDMemory }
+// SetsIgnorableIDMemory reports a setting that may be a leftover in the file of a cluster with the default, since releases up to 0.5 ignored it there.
+func (r *IDRule) SetsIgnorableIDMemory() bool {
+	return r.SetsIDMemory && r.IDMemory == leastIDMemory && !r.Shortened
+}
 
-// keepsIDMemory refuses another id memory. A file may still say 24h to a cluster that has none, as it did to earlier releases.
-func (r *IDRule) keepsIDMemory(wanted *IDRule) error {
-	if wanted.IDMemory == r.IDMemory && (wanted.idMemoryIsSet() || !r.idMemoryIsSet()) {
+// takeIDRule gives a shorter id memory to the groups that are made from now on. A group's records and id files depend on which copies
+// were one event, so those that exist keep their rule until they have been replaced, as Misfits.
+func (d draft) takeIDRule(wanted *IDRule) error {
+	switch {
+	case wanted.spellIDMemory() == d.spellIDMemory():
 		return nil
+	case wanted.HasDefaultIDMemory() || wanted.IDMemory > d.IDMemory:
+		return fmt.Errorf("id_memory can't change from %s to %s, because the log may lack the copies that a longer one would recognize; it can be at most %s",
+			d.spellIDMemory(), wanted.spellIDMemory(), FormatDuration(d.IDMemory))
+	case d.Refilling:
+		return errors.New("id_memory can't change until the shards have recounted the events of release 0.2 or earlier; try again later")
 	}
-	return fmt.Errorf("id_memory can't change from %s to %s, because it decided which stored copies are one event",
-		r.spellIDMemory(), wanted.spellIDMemory())
+	former := d.IDRule
+	for _, group := range d.Groups {
+		group.FormerIDRule = cmp.Or(group.FormerIDRule, &former)
+	}
+	d.IDRule = IDRule{IDMemory: wanted.IDMemory, SetsIDMemory: true, Shortened: true}
+	return nil
 }
 
 func (r *IDRule) spellIDMemory() string {

@@ -48,14 +48,39 @@ func TestEachFeaturesIDMemoryCoversItsWindowUnlessTheFileSetsOne(t *testing.T) {
 	}
 }
 
-func TestAnUpgradedClusterStillTakesAFileThatSays24h(t *testing.T) {
-	saysADay := withIDMemory("id_memory: 24h")
-	upgraded := asReleased(saysADay)
-	if !upgraded.Matches(saysADay) || !upgraded.Matches(withIDMemory("")) || evolve(t, upgraded, saysADay).Retention() != upgraded.Retention() {
-		t.Error("the file changes the cluster's id memory")
+func TestAShorterIDMemoryReachesAFeatureOnlyThroughANewGroup(t *testing.T) {
+	for _, before := range []*feature.Set{withIDMemory(""), asReleased(withIDMemory("id_memory: 24h")), withIDMemory("id_memory: 7d")} {
+		wanted := withIDMemory("id_memory: 24h")
+		evolved := evolve(t, before, wanted)
+		if got, had := evolved.Feature("monthly").IDMemory, before.Feature("monthly").IDMemory; got != had {
+			t.Errorf("a group's id memory has changed from %d to %d", had, got)
+		}
+		change := feature.Compare(before, evolved)
+		if losses := change.Losses(); !strings.Contains(losses, "shortens id_memory") || feature.Novelty(evolved) == "" {
+			t.Errorf("the losses are %q, and the novelty %q", losses, feature.Novelty(evolved))
+		}
+		if caveats := strings.Join(change.Caveats(now), " "); !strings.Contains(caveats, "will keep events for 32d instead") {
+			t.Errorf("the caveats are %q", caveats)
+		}
+		after, _ := regrouped(t, evolved)
+		if !after.Matches(wanted) || after.Retention() != wanted.Retention() || after.Feature("count").IDMemory != feature.Day {
+			t.Errorf("the definitions end as %s", must.Get(json.Marshal(after)))
+		}
 	}
-	if _, err := saysADay.Evolve(withIDMemory("")); err == nil || !strings.Contains(err.Error(), "from 24h to the default") {
-		t.Errorf("unsetting the id memory gave %v", err)
+}
+
+func TestAGroupKeepsItsIDMemoryThroughTwoShortenings(t *testing.T) {
+	twice := evolve(t, evolve(t, withIDMemory(""), withIDMemory("id_memory: 24h")), withIDMemory("id_memory: 2h"))
+	if got := twice.Feature("monthly").IDMemory; got != 31*feature.Day+slack {
+		t.Errorf("it is %d", got)
+	}
+}
+
+func TestIDMemoryNeverGrows(t *testing.T) {
+	for _, c := range [][2]string{{"id_memory: 24h", ""}, {"id_memory: 2h", "id_memory: 3h"}, {"", "id_memory: 25h"}} {
+		if _, err := withIDMemory(c[0]).Evolve(withIDMemory(c[1])); err == nil || !strings.Contains(err.Error(), "it can be at most") {
+			t.Errorf("from %q to %q gave %v", c[0], c[1], err)
+		}
 	}
 }
 

@@ -5,9 +5,9 @@ import (
 	"slices"
 )
 
-// Misfits are the groups that arrange wouldn't make of their features today. Either a feature has been given another PlaceBy,
-// or a short window burdens a long one's record, as release 0.5 allowed. An idle cluster replaces them by itself, through
-// understudies (regroup.go), so no value is flagged.
+// Misfits are the groups that arrange wouldn't make of their features today. A feature has been given another PlaceBy, or the id
+// memory has been shortened, or a short window burdens a long one's record, as release 0.5 allowed. An idle cluster replaces them
+// by itself, through understudies (regroup.go), so no value is flagged.
 //
 // A backfill can take hours. So a misfit waits until its understudies are sure to be whole, and gives way to an operator's change
 // and to a new gap.
@@ -64,12 +64,12 @@ func (m Misfits) PutOff() *Set {
 
 // heirsOf returns the groups that should take a group's place, or nil if it is no misfit, or too few slots are free for better ones.
 func (m Misfits) heirsOf(group *Group, freeSlots int) arrangement {
-	misplaced := group.misplaced() != nil
-	if !misplaced && !hasBurden(group.Features) {
+	asked := group.unmetWish() != ""
+	if !asked && !hasBurden(group.Features) {
 		return nil
 	}
 	heirs := arrange(group.shown(), freeSlots)
-	if len(heirs) > freeSlots || !misplaced && (len(heirs) > freeSlots-spareSlots || slices.ContainsFunc(heirs, hasBurden)) {
+	if len(heirs) > freeSlots || !asked && (len(heirs) > freeSlots-spareSlots || slices.ContainsFunc(heirs, hasBurden)) {
 		return nil
 	}
 	return heirs
@@ -90,11 +90,11 @@ func (m Misfits) obstacle(group *Group, now int64) string {
 	return ""
 }
 
-// caveats names the features that don't get their PlaceBy at once.
+// caveats names the features that don't get their PlaceBy or their shorter id memory at once.
 func (m Misfits) caveats(now int64) (caveats []string) {
 	for _, group := range m.defs.Groups {
-		f := group.misplaced()
-		if f == nil {
+		wish := group.unmetWish()
+		if wish == "" {
 			continue
 		}
 		why := m.obstacle(group, now)
@@ -102,18 +102,21 @@ func (m Misfits) caveats(now int64) (caveats []string) {
 			why = fmt.Sprintf("the cluster has no room for more groups, of at most %d", MaxGroups)
 		}
 		if why != "" {
-			caveats = append(caveats, fmt.Sprintf("%s stays on its present shards, since %s.", f.Name, why))
+			caveats = append(caveats, fmt.Sprintf("%s, since %s.", wish, why))
 		}
 	}
 	return caveats
 }
 
-// misplaced returns a shown feature whose PlaceBy isn't the group's, or nil.
-func (f *Group) misplaced() *Feature {
-	for _, each := range f.Features {
-		if !each.Hidden && each.PlaceBy != f.PlaceBy {
-			return each
+// unmetWish says how a shown feature of the group differs from what the feature file asks for, or returns "".
+func (f *Group) unmetWish() string {
+	for _, each := range f.shown() {
+		switch {
+		case each.PlaceBy != f.PlaceBy:
+			return each.Name + " stays on its present shards"
+		case f.FormerIDRule != nil:
+			return "The group of " + each.Name + " keeps its longer id memory"
 		}
 	}
-	return nil
+	return ""
 }

@@ -30,10 +30,11 @@ func (op *operator) edited(edit func(*feature.Feature)) *feature.Set {
 	for _, f := range all {
 		edit(f)
 	}
-	wanted, err := feature.New(latest.Fields, all, latest.IDMemory)
+	wanted, err := feature.New(latest.Fields, all, feature.DefaultIDMemory)
 	if err != nil {
 		panic(err)
 	}
+	wanted.IDRule = latest.IDRule
 	return wanted
 }
 
