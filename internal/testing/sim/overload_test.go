@@ -80,7 +80,7 @@ func TestAChangeOfFeaturesDoesNotHaveWaitingDeliveriesLoggedAgain(t *testing.T) 
 		w.abandon(events, 0)
 		same := w.operator.edited(func(*feature.Feature) {})
 		added := &feature.Feature{Name: "of_no_event", Events: []string{"unused"}, By: []string{"member"}, Window: feature.Hour, Bucket: feature.Minute}
-		wanted, err := feature.New(same.Fields, append(w.operator.edited(func(*feature.Feature) {}).Features, added), same.IDMemory)
+		wanted, err := feature.New(same.Fields, append(w.operator.edited(func(*feature.Feature) {}).Features, added), feature.DefaultIDMemory)
 		must.Succeed(t, err)
 		w.operator.applyFeatures(wanted)
 		w.Run(late + 10*time.Second)

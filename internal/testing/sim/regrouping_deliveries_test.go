@@ -19,7 +19,7 @@ func TestARegroupingHasWaitingDeliveriesLoggedOnceMoreHoweverLongTheyWait(t *tes
 		w.Run(3 * time.Second)
 		same := w.operator.edited(func(*feature.Feature) {})
 		added := &feature.Feature{Name: "of_no_event", Events: []string{"unused"}, By: same.Features[0].By, Window: feature.Hour, Bucket: feature.Minute}
-		w.operator.applyFeatures(must.Get(feature.New(same.Fields, append(w.operator.edited(func(*feature.Feature) {}).Features, added), same.IDMemory)))
+		w.operator.applyFeatures(must.Get(feature.New(same.Fields, append(w.operator.edited(func(*feature.Feature) {}).Features, added), feature.DefaultIDMemory)))
 		w.Run(late + 10*time.Second)
 		mend()
 		w.operator.awaitRollout()
