@@ -37,14 +37,24 @@ func (o Operator) Responds(patience time.Duration) bool {
 
 // holds asks the loop whether something is so, and reports false if that doesn't answer in time.
 func (o Operator) holds(patience time.Duration, condition func() bool) bool {
-	answer := make(chan bool, 1)
-	o.loop().After(0, func() { answer <- condition() })
+	holds, _ := askWithin(o, patience, condition)
+	return holds
+}
+
+func askWithin[T any](o Operator, patience time.Duration, question func() T) (_ T, answered bool) {
+	answer := make(chan T, 1)
+	o.loop().After(0, func() { answer <- question() })
 	select {
-	case holds := <-answer:
-		return holds
+	case value := <-answer:
+		return value, true
 	case <-time.After(patience):
-		return false
+		return *new(T), false
 	}
+}
+
+// PromptStatus is Status, but waits for the loop only as long as Ready does.
+func (o Operator) PromptStatus() (_ Status, answered bool) {
+	return askWithin(o, readyPatience, o.node.Status)
 }
 
 // Status is the Node's.

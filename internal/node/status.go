@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"example.com/velocity/internal/model/cluster"
@@ -37,6 +38,23 @@ type Status struct {
 	Cache Cache               `json:"cache"`
 	// Background is what the disk's scheduler has done since the start, by host.Priority.
 	Background [host.Batch + 1]DiskWork `json:"-"`
+}
+
+// WhyNotReady returns the first cause, or "" if the node is ready.
+func (s Status) WhyNotReady() string {
+	if cause := cmp.Or(s.Problem, s.WALError); s.Ready {
+		return ""
+	} else if cause != "" {
+		return cause
+	}
+	for _, r := range s.Shards {
+		if r.WaitingFor != "" && r.Shard == cluster.Control {
+			return "its replica of the control shard waits for " + r.WaitingFor
+		} else if r.WaitingFor != "" {
+			return fmt.Sprintf("its replica of shard %d waits for %s", r.Shard, r.WaitingFor)
+		}
+	}
+	return "its replicas are still opening, or waiting for their votes"
 }
 
 // DiskWork counts bytes.

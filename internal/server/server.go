@@ -287,6 +287,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) {
 		wall:   s.loop.Wall, askEvery: askTimeEvery, wrong: &s.clockWrong, agreed: coordinators.NoteAgreedTime,
 	}.run(ctx)()
 	defer s.watchPeers(ctx)()
+	defer s.logTroubles(ctx)()
 	go s.cpu.Run(ctx)
 	s.metrics.WatchLog(s.DroppedLines)
 	s.open(listener, s.routes(others), s.routable, s.serveLinkOrDefer)

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -69,7 +70,8 @@ func TestSIGTERMLetsARequestInProgressFinish(t *testing.T) {
 		t.Errorf("the request got %d", status)
 	}
 	<-n.Exited()
-	if log := n.LogTail(); strings.Count(log, "\n") != 3 || !strings.Contains(log, "admin/init") {
+	ofStarvedHost := regexp.MustCompile(`.*msg=("not ready"|ready|"the process didn't run).*\n`)
+	if log := ofStarvedHost.ReplaceAllString(n.LogTail(), ""); strings.Count(log, "\n") != 3 || !strings.Contains(log, "admin/init") {
 		t.Errorf("a node's whole life should take three lines of log, and one for who founded it:\n%s", log)
 	}
 }

@@ -51,8 +51,10 @@ func (v View) Phase() (phase Phase, waitingFor string) {
 		return Minority, "a majority to agree with this node's clock"
 	case inMajority && s.Defs == nil && s.Shard != cluster.Control:
 		return Draining, "the feature definitions"
-	case inMajority && (!m.proofs.caughtUp || m.lag.aside):
+	case inMajority && !m.proofs.caughtUp:
 		return Joining, "the entries that it has missed"
+	case inMajority && m.lag.aside:
+		return Joining, "its log to gain on the others', having stepped aside after a pause, on a slow disk or for lack of CPU"
 	case inMajority:
 		return Serving, ""
 	case m.resume.stuck(now) && (!s.serving || countNonzero(m.resume.callRoll().assignSeats()) >= s.Majority()):
