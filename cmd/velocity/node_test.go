@@ -10,6 +10,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/ops/current"
@@ -36,6 +37,7 @@ func newScriptedCluster(t *testing.T) scriptedCluster {
 		nodes = append(nodes, cluster.Node{ID: id, Name: fmt.Sprint("n", id), Addr: fmt.Sprint("127.0.0.1:", id)})
 	}
 	m := must.Get(cluster.NewMap("test", "f", nodes, 3, 1, featurefile.Reference()))
+	m.Active = version.Newest().Cluster
 	m.ID, m.Shards[0].Seats, m.Control.Seats = "one", []cluster.NodeID{1, 2, 3}, []cluster.NodeID{1, 2, 3}
 	for i := range m.Nodes {
 		m.Nodes[i].Addr = server.Listener.Addr().String()
