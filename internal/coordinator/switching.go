@@ -12,11 +12,14 @@ import (
 
 // An attempt that reads a key from its giver could miss one that reads it from its taker, and be missed by it. More would then
 // pass a limit than is promised. So between those steps comes routing.Ready, whose writes read both, and keep the greater counts.
+// A feature that goes to a group on other shards is feature.Switching meanwhile, and its two groups are the sides.
 
 // bothSides are the groups that a write reads from two shards.
 type bothSides struct {
 	groups   event.GroupMask
 	halfRead event.GroupMask // one has given its exact values, which are as good as stale ones until the other has
+	// former has the exact values from the former groups of Switching features, by the shown feature's Index.
+	former map[int]answer.Value
 }
 
 func bothSidesOf(parts []part) (both bothSides) {
@@ -47,7 +50,7 @@ func (c *Call) recordSide(group *feature.Group, figures *wire.Figures, numbers *
 	}
 	for i, f := range group.Features {
 		keepsFirst := firstHasMore
-		if f.Kind == feature.Count || f.Kind == feature.Sum || f.Kind == feature.Distinct {
+		if isLimited(f) {
 			keepsFirst = first[i].Value > second[i].Value
 		}
 		if first[i].Status == answer.Unavailable {
@@ -59,18 +62,60 @@ func (c *Call) recordSide(group *feature.Group, figures *wire.Figures, numbers *
 	}
 }
 
+// isLimited reports a feature whose value tells how many attempts came before.
+func isLimited(f *feature.Feature) bool {
+	return f.Kind == feature.Count || f.Kind == feature.Sum || f.Kind == feature.Distinct
+}
+
+// recordSwitching follows the exact values of either side's group. Whichever comes second leaves the greater counts.
+func (c *Call) recordSwitching(group *feature.Group, figures *wire.Figures, numbers *[feature.GroupSize]int64) {
+	if c.standsIn || figures.Gone { // a former group goes only once the new one has all its attempts
+		return
+	}
+	for bit, f := range group.Features {
+		shown := f.SwitchedTo(c.Map.Features)
+		if shown == nil || !isLimited(f) {
+			continue
+		}
+		if f.Hidden {
+			if c.both.former == nil {
+				c.both.former = map[int]answer.Value{}
+			}
+			c.both.former[shown.Index] = valueOf(figures, bit, numbers[bit], answer.Value{Status: answer.OK})
+		}
+		former, read := c.both.former[shown.Index]
+		if own := c.Values.At(shown.Index); read && own.Status == answer.OK && (former.Status != answer.OK || former.Value > own.Value) {
+			c.Values.Set(shown.Index, former)
+		}
+	}
+}
+
+// flagIfFormerGroupUnread makes stale the values of Switching features whose former group hasn't answered.
+func (c *Call) flagIfFormerGroupUnread(p *part, reason answer.Reason, now time.Duration) {
+	for m := p.lacking; m != 0; m &= m - 1 {
+		for _, f := range c.Map.Features.Group(m.First()).Features {
+			if shown := f.SwitchedTo(c.Map.Features); shown != nil {
+				c.makeStale(shown.Index, reason, now)
+			}
+		}
+	}
+}
+
+// makeStale leaves a value that is flagged already.
+func (c *Call) makeStale(index int, reason answer.Reason, now time.Duration) {
+	if v := c.Values.At(index); v.Status == answer.OK {
+		v.Status, v.Age, v.Reason = answer.Stale, max(now-c.began, time.Millisecond), reason
+		c.Values.Set(index, v)
+	}
+}
+
 // flagIfOnlyOnTakers makes the takers' values stale if their giver hasn't stored the event. An accepted risk may have calls read
 // from the giver again, and those wouldn't see this attempt.
 func (c *Call) flagIfOnlyOnTakers(giver *part, reason answer.Reason, now time.Duration) {
 	if giver.stored || !c.Map.Features.Routing.ReadsTakers() {
 		return
 	}
-	c.eachFeature(giver.Unread, func(index int) {
-		if v := c.Values.At(index); v.Status == answer.OK {
-			v.Status, v.Age, v.Reason = answer.Stale, max(now-c.began, time.Millisecond), reason
-			c.Values.Set(index, v)
-		}
-	})
+	c.eachFeature(giver.Unread, func(index int) { c.makeStale(index, reason, now) })
 }
 
 // valuesOf leaves those of hidden features without a Status.

@@ -55,6 +55,9 @@ func (f *frame) takeValues(values []byte, age time.Duration) error {
 		case age == exactValues && !r.early:
 			r.part.lacking &^= slot
 			r.call.record(group, &figures, &numbers, answer.Value{Status: answer.OK})
+			if group.Switching {
+				r.call.recordSwitching(group, &figures, &numbers)
+			}
 		case r.call.both.halfRead&slot != 0:
 		case r.part.stale&slot == 0 || age <= 0:
 			r.part.stale |= slot
@@ -83,17 +86,24 @@ func (c *Call) record(group *feature.Group, figures *wire.Figures, numbers *[fea
 			c.Values.Set(f.Index, answer.Value{Status: answer.Unavailable, Reason: answer.Backfilling, Progress: c.Map.Features.Percent(f, c.AsOf)})
 		case usual:
 			c.Values.SetOK(f.Index, number)
-		case figures.Erasing>>bit&1 != 0:
-			c.Values.Set(f.Index, answer.Value{Status: answer.Unavailable, Reason: answer.Erasing})
-		case figures.Unsure>>bit&1 != 0:
-			c.Values.Set(f.Index, answer.Value{Status: answer.Unavailable, Reason: answer.Correcting})
-		case figures.Overflow>>bit&1 != 0:
-			c.Values.Set(f.Index, answer.Value{Status: answer.Unavailable, Reason: answer.Overflow})
 		default:
-			like.Value, like.Empty = number, figures.Empty>>bit&1 != 0
-			c.Values.Set(f.Index, like)
+			c.Values.Set(f.Index, valueOf(figures, bit, number, like))
 		}
 	}
+}
+
+// valueOf returns a copy of like with one feature's number, unless its replica has flagged that.
+func valueOf(figures *wire.Figures, bit int, number int64, like answer.Value) answer.Value {
+	switch {
+	case figures.Erasing>>bit&1 != 0:
+		return answer.Value{Status: answer.Unavailable, Reason: answer.Erasing}
+	case figures.Unsure>>bit&1 != 0:
+		return answer.Value{Status: answer.Unavailable, Reason: answer.Correcting}
+	case figures.Overflow>>bit&1 != 0:
+		return answer.Value{Status: answer.Unavailable, Reason: answer.Overflow}
+	}
+	like.Value, like.Empty = number, figures.Empty>>bit&1 != 0
+	return like
 }
 
 func (c *Call) eachFeature(groups event.GroupMask, visit func(index int)) {
@@ -117,6 +127,7 @@ func (seen *view) salvage(call *Call, p *part, now time.Duration) {
 	}
 	reason := p.refusal.Reason()
 	call.flagIfOnlyOnTakers(p, reason, now)
+	call.flagIfFormerGroupUnread(p, reason, now)
 	call.eachFeature(p.lacking&p.stale, func(index int) {
 		if v := call.Values.At(index); v.Status == answer.Stale {
 			v.Age, v.Reason = max(v.Age+now-call.began, time.Millisecond), reason

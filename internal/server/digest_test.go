@@ -13,8 +13,8 @@ import (
 
 var leftOutOfDigest = []string{
 	"Set.Expired", "Set.FormerIDMemory", "Set.LogFrom", "Set.Completed", "Set.Waived", // by Set.AsInFirstVersion
-	"Set.Resumes",                                         // until version.Second
-	"Feature.PlaceBy", "Group.PlaceBy", "Group.Automatic", // until version.Third
+	"Set.Resumes",                                                              // until version.Second
+	"Feature.PlaceBy", "Feature.Switching", "Group.PlaceBy", "Group.Automatic", // until version.Third
 	"Field.Revision", "Feature.Latest", // likewise
 	"IDRule.Shortened", "Group.FormerIDRule",
 }

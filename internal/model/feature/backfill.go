@@ -32,7 +32,8 @@ func (s *Set) Backfilled(logFrom, now int64) *Set {
 		next.Fenced = s.Version
 	}
 	shortened := next.draft().endsShortening()
-	if next.draft().dropGroups((*Group).isReplaced) {
+	switched := next.draft().endSwitching()
+	if next.draft().dropGroups((*Group).isReplaced) || switched {
 		next.Fenced = s.Version
 	}
 	next.draft().noteExpiry(logFrom, now)

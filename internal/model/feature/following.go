@@ -7,7 +7,7 @@ import "slices"
 func (s *Set) Rules() *Set {
 	rules := (&Set{IDRule: s.IDRule, Schema: s.Schema, Features: s.Features, Groups: s.Groups, Dropped: s.Dropped}).clone()
 	for _, f := range rules.everyFeature() {
-		f.WholeFrom, f.ClosedTo = 0, 0
+		f.WholeFrom, f.ClosedTo, f.Switching = 0, 0, false
 	}
 	return rules
 }

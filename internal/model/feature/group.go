@@ -19,7 +19,7 @@ const (
 type Group struct {
 	Slot  uint8  `json:"slot"`
 	Since uint32 `json:"since"` // the definitions version that made it; older rows don't count on it
-	// Replaced says that only calls under earlier definitions still read it (regroup.go).
+	// Replaced says that only calls under earlier definitions still need it, and any that are Switching (regroup.go).
 	Replaced bool `json:"replaced,omitempty"`
 	// PlaceBy is the one field of the key that chooses its shard. If it is empty, all of them do.
 	PlaceBy string `json:"place_by,omitempty"`
@@ -28,14 +28,15 @@ type Group struct {
 	// FormerIDRule is the rule that it was made under and still counts by, if the id memory has been shortened since.
 	FormerIDRule *IDRule `json:"former_id_rule,omitempty"`
 
-	Features []*Feature      `json:"-"`
-	By       []uint8         `json:"-"` // field numbers
-	ByMask   event.FieldMask `json:"-"`
-	Needs    event.FieldMask `json:"-"` // every field that its features read
-	Operands []Operand       `json:"-"`
-	Longest  int64           `json:"-"` // the greatest window plus bucket
-	IDMemory int64           `json:"-"` // the greatest of its features'
-	Latest   uint8           `json:"-"` // a bit for each feature that is Latest
+	Features  []*Feature      `json:"-"`
+	By        []uint8         `json:"-"` // field numbers
+	ByMask    event.FieldMask `json:"-"`
+	Needs     event.FieldMask `json:"-"` // every field that its features read
+	Operands  []Operand       `json:"-"`
+	Longest   int64           `json:"-"` // the greatest window plus bucket
+	IDMemory  int64           `json:"-"` // the greatest of its features'
+	Latest    uint8           `json:"-"` // a bit for each feature that is Latest
+	Switching bool            `json:"-"` // some feature is
 
 	revision event.FieldMask // the schema's revision field, if it has one
 	replies  uint64          // a bit for each event type that some feature replies to
@@ -61,6 +62,7 @@ func (f *Group) join(feature *Feature) {
 	f.Features = append(f.Features, feature)
 	f.replies |= feature.replies
 	f.Needs |= feature.Needs
+	f.Switching = f.Switching || feature.Switching
 	f.Longest = max(f.Longest, feature.Window+feature.Bucket)
 	f.IDMemory = max(f.IDMemory, feature.IDMemory)
 	f.seed = event.Hash{Hi: uint64(f.Since), Lo: uint32(f.Slot)}.Combine(event.Hash{})

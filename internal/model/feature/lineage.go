@@ -143,7 +143,13 @@ func (s *Set) Fence() uint32 {
 
 // Renewed returns the definitions that follow s, in which some groups start empty and are backfilled, as shards have requested.
 func (s *Set) Renewed(groups event.GroupMask, requests []uint64) *Set {
+	for _, f := range s.Features {
+		if f.Switching { // its former group is given up, and may have attempts that this one lacks
+			groups |= 1 << f.Slot
+		}
+	}
 	next := s.successor()
+	next.draft().endSwitching()
 	next.Backfilling, next.Progress, next.RenewedFor = s.Backfilling || groups != 0, 0, slices.Concat(s.RenewedFor, requests)
 	next.Fenced, next.RenewedIn = s.Fence(), next.Version
 	restarted := next.Routing.Restart(next.Version) // a taker may have lost rows

@@ -214,3 +214,34 @@ func TestTheLastReleaseMisroutesFromTheFirstPlacedGroupUntilItsEnd(t *testing.T)
 		}
 	}
 }
+
+// switching returns definitions in which pair_auths has just gone to its card's shard.
+func switching(t *testing.T, more ...string) *feature.Set {
+	t.Helper()
+	old := file(t, fields, append(more, pairAuths)...)
+	asked := settled(t, old, evolve(t, old, file(t, fields, append(more, pairAuths+byCard)...)), 0)
+	return feature.MisfitsOf(asked).Replacing(now).Backfilled(0, now)
+}
+
+func TestAFeatureIsSwitchingUntilABackfillHasFencedOffItsFormerGroup(t *testing.T) {
+	s := switching(t)
+	overtaken := evolve(t, s, file(t, fields, pairAuths+byCard, count))
+	for _, s := range []*feature.Set{s, s.Resumed(), overtaken} {
+		if f := s.Feature("pair_auths"); !s.Backfilling || len(s.Dropped) != 1 || s.Dropped[0].SwitchedTo(s) != f {
+			t.Errorf("the definitions are %s", must.Get(json.Marshal(s)))
+		}
+		if next := s.Backfilled(0, now); feature.IsSwitching(next) || next.Fence() < s.Version {
+			t.Errorf("they end as %s", must.Get(json.Marshal(next)))
+		}
+	}
+	if split := feature.MisfitsOf(asLastRelease(t, pairEvents, pairAuths)).Replacing(now).Backfilled(0, now); feature.IsSwitching(split) {
+		t.Error("features that stay on their shards are switching")
+	}
+}
+
+func TestAnAcceptedRiskHasASwitchingFeatureCountedAfresh(t *testing.T) {
+	s := switching(t, count).Renewed(0, []uint64{1})
+	if !s.Feature("pair_auths").AwaitsBackfill() || !s.Backfilling || s.Feature("count").AwaitsBackfill() || feature.IsSwitching(s) {
+		t.Errorf("the definitions are %s", must.Get(json.Marshal(s)))
+	}
+}

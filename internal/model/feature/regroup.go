@@ -12,6 +12,7 @@ import (
 //
 //  1. It has a hidden understudy for each of their features, which the backfill fills with the new ones.
 //  2. The features change places with their understudies. Their former groups are Replaced, and still counted.
+//     Writes read those too, if they are on other shards (switching.go).
 //  3. Once shards refuse calls that would read those, they are dropped.
 //
 // So the features stay ok throughout, and each change has its own slot, Since, chains of copies and retention.
@@ -129,7 +130,7 @@ func (d draft) addUnderstudy(group *Group, f *Feature) {
 	}
 	understudy := *f
 	understudy.Slot, understudy.WholeFrom = group.Slot, notYet
-	understudy.Hidden, understudy.Understudy = true, true
+	understudy.Hidden, understudy.Understudy, understudy.Switching = true, true, false
 	d.Dropped = append(d.Dropped, &understudy)
 	_ = d.link(&understudy) // as the feature itself was
 	if f.AwaitsBackfill() { // nobody reads it yet
@@ -157,7 +158,7 @@ func (f *Group) Backfills(e *event.Event) bool {
 	}))
 }
 
-// endRegrouping follows a backfill, and reports whether it has replaced any group. An understudy that lacks more of its
+// endRegrouping follows a backfill, and reports whether another version must follow. An understudy that lacks more of its
 // window than its feature does stays hidden for good. The older group then stays too, so none of its features moves to a spare one.
 func (d draft) endRegrouping(now int64) (replaced bool) {
 	stays := map[*Group]bool{}
@@ -170,6 +171,7 @@ func (d draft) endRegrouping(now int64) (replaced bool) {
 	for _, understudy := range d.Dropped {
 		if f := d.standsBehind(understudy); f != nil && (!stays[f.Group] || !d.isSpare(understudy.Group)) {
 			f.changePlaces(understudy)
+			replaced = f.beginSwitching(understudy) || replaced
 		}
 		understudy.standDown()
 	}
@@ -215,9 +217,9 @@ func (s *Set) shownOrToBe() []*Feature {
 	return slices.DeleteFunc(slices.Concat(s.Features, s.Dropped), func(f *Feature) bool { return f.Hidden && !f.Understudy })
 }
 
-// needs reports whether a group has a feature that is shown, or an understudy for one.
+// needs reports whether a group has a feature that is shown, an understudy for one, or one that writes still read.
 func (d draft) needs(group *Group) bool {
-	return !d.isSpare(group) || slices.ContainsFunc(group.Features, func(f *Feature) bool { return d.standsBehind(f) != nil })
+	return !d.isSpare(group) || group.Switching || slices.ContainsFunc(group.Features, func(f *Feature) bool { return d.standsBehind(f) != nil })
 }
 
 // standsBehind returns the feature whose place another is to take, or nil.

@@ -95,9 +95,10 @@ func (r *Rollout) followRouting(former *feature.Set, before *Backfill, index uin
 
 // mayEndStep holds a step of a resharding until the events that only this shard had under the one before are on all their shards,
 // and until a new shard has stopped skimming, and corrected for the erasures from before its time. A giver must have caught up with its log.
+// Features that are Switching wait only for the first of those.
 func (r *Rollout) mayEndStep() bool {
 	if !r.Defs.Resharding() {
-		return true
+		return !feature.IsSwitching(r.Defs) || r.replica.DeliveredThrough(r.backfill.End)
 	}
 	if r.pursues() && !r.replayerOf(replayedStep).pursuit.level {
 		return false
