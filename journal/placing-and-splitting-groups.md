@@ -70,6 +70,9 @@ It was restarted, and then took 20,000 more. Each figure is from one run.
 
 Every auth's value of the long window was checked, and right. The regrouping took 7 s.
 
+An auth now touches one more record. On the deep state with 10 million cards, one calm pair of 20 s runs gave 12.0 µs of a node's CPU an event with the split, and 12.4 without. Runs repeat to about 8%, so no cost showed.
+That state has no pairs, so it shows no gain either.
+
 **My first try showed a third of the gain in keys:** 1.04 million against 0.71. An import gives no row to an event that is past its window and id memory, so it left out the logins of six days, which live traffic would have kept.
 The table's run therefore has windows of 1 minute and 23 hours, and a history of 21 hours.
 
@@ -94,7 +97,28 @@ The earlier entry rejected regrouping unasked, as hours of backfill for one reco
 
 Groups from before an accepted risk never move, as before. The map doesn't date every risk, so it can't tell when their windows have passed it.
 
+## The limit on attempts, which I broke
+
+Understudies had only ever been on their feature's shard, where one row counts on both groups at once. On another shard, an attempt under the old definitions read the old group, one under the new read the new group, and both saw 1, also with `strict`.
+[A resharding](resharding.md) has the same problem, and I hadn't carried its rule over. The simulator checks the limit, but 280 seeds of the new kinds passed. One failed after an unrelated change had shifted the timing.
+Three staged scenes then failed at once: two attempts that overlap, one that only the old shard has stored, and one that reaches only the new shard.
+
+| option | verdict |
+| --- | --- |
+| Refuse the old definitions before anyone uses the new | Calls are flagged in between |
+| A version of its own in which writes read both sides, before the switch | It would work, but the version of the switch keeps and fences the old group already |
+| **In the version of the switch, writes read both groups and keep the greater count. It ends once the shards have delivered** | Chosen. Neighbouring versions share a side, and the next finds every earlier attempt in the new group |
+
+Both groups were answering such a write anyway, so it costs no frame. If the old group doesn't answer, the value is `stale`. Its shard is needed for the event to be stored in any case.
+
+Its siblings:
+
+- **A changed or re-added feature** is flagged until its backfill ends, and that brings every drained event, acknowledged or not. So no `ok` attempt is on both sides.
+- **A read** after the switch may lack an unacknowledged event that one before it counted. The promises allow that, as in a resharding.
+- **An operator's change** during the switch keeps both groups until its own backfill ends.
+- **An accepted risk** during the switch gives up the old group, so the feature is counted afresh, and flagged meanwhile. Until a shard has logged that, an attempt there may miss one that only the old group had.
+
 ## Tests
 
-The simulator's `regroup` kinds begin with the groups of 0.5, and change placements among faults, an erasure, reshardings, accepted risks, demotions and the upgrade. Six planted flaws are caught.
+The simulator's `regroup` kinds begin with the groups of 0.5, and change placements among faults, an erasure, reshardings, accepted risks, demotions and the upgrade. Nine planted flaws are caught.
 Backups and restores aren't in the simulator, so `testing/compat` has them on real processes, with the binary of 0.5 and its proxy.
