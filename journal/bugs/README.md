@@ -481,6 +481,7 @@ A file whose name begins with a release was found in that release, or in the fix
 ## runs
 
 - [A damaged filter hid keys, and an unreadable one ended the node](K22-damaged-mapped-filters.md)
+- [A closed store still held the files that it was freeing](counters-a-closed-store-still-held-its-strays.md)
 - [Removing a file emptied its hard links](lead-removal-emptied-hard-links.md)
 
 ## security

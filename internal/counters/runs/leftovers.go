@@ -65,7 +65,11 @@ func (f *Folder) RemoveStrays(isStray func(path string) bool) error {
 	// That process may have ended before its manifest was durable, and files that the one before names are gone now.
 	err = errors.Join(err, f.FS.SyncDir(f.Dir))
 	if strays != nil {
-		f.Host.Go(host.Batch, func() { free(strays, err == nil) })
+		f.open.Add(int64(len(strays)))
+		f.Host.Go(host.Batch, func() {
+			free(strays, err == nil)
+			f.open.Add(-int64(len(strays)))
+		})
 	}
 	return err
 }

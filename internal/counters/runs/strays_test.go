@@ -27,7 +27,11 @@ func TestAStrayIsEmptiedOnlyOnceItsRemovalIsDurable(t *testing.T) {
 		must.Get(stray.WriteAt([]byte("run"), 0))
 		f := &Folder{FS: folderSyncs{disk, failure}, Paced: func(host.Priority) vfs.FS { return disk }, Dir: "/", Host: clock.NewHost()}
 		err := f.RemoveStrays(func(string) bool { return true })
+		freeing := f.Files()
 		clock.Run(time.Second)
+		if freeing != 1 || f.Files() != 0 {
+			t.Errorf("the folder had %d files while it freed one, and has %d now", freeing, f.Files())
+		}
 		if size := must.Get(stray.Size()); size != left || !errors.Is(err, failure) {
 			t.Errorf("it has %d bytes after %v", size, err)
 		}
