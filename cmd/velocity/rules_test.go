@@ -84,7 +84,7 @@ features:
 	expectOutput(t, c, "export buckets", 0, `"feature":"usual"`)
 	expectOutput(t, c, "explain --json usual card=Go", 0, `"value": 400,`, `"matches": true`)
 	expectOutput(t, c, "explain --json spread card=Go", 0, `"value": 356,`, `"matches": true`)
-	pay("2", "c", 5000, "shops=1 spread=356 usual=500")
+	pay("2", "c", 5000, "!id shops=1 spread=356 usual=500") // a later copy that differs is outranked
 	for card := range ways {
 		expectOutput(t, c, "erase --yes card="+card, 0)
 	}
