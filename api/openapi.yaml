@@ -232,6 +232,9 @@ components:
             - { type: string, format: date-time }
             - { type: number }
             - { type: "null" }
+        stamp:
+          $ref: "#/components/schemas/Event/properties/time"
+          description: In place of `time`, the caller's clock, for an event that has no time of its own. A revision can't have one.
         fields: { $ref: "#/components/schemas/Fields" }
         features:
           type: array

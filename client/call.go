@@ -26,7 +26,7 @@ type Call struct {
 	Reply Reply
 
 	started  time.Time
-	stamped  bool // the event has this client's time
+	stamped  bool // the event has no time of its own, only that of a clock on its way
 	awaited  bool // by a goroutine, which calls complete after Done
 	answered bool // the cluster has ended the call, and Reply has yet to be made from that
 	client   *Client
@@ -104,7 +104,7 @@ func (call *Call) keep(e *Event) {
 }
 
 func (c *Client) prepareEvent(call *Call, defs *feature.Set, e *Event, now int64) error {
-	call.stamped = e.Time.IsZero()
+	call.stamped = intake.IsUndated(e)
 	err := call.request.Record(defs, call.cluster.Hasher(), e, now)
 	if err == nil && !call.cluster.MayHash() {
 		call.sent.Plain, err = call.request.AppendPlain(call.sent.Plain[:0], e.ID, e.Type, e.Fields)

@@ -6,6 +6,7 @@ import (
 
 	"example.com/velocity/client"
 	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/testing/apitest"
 )
@@ -21,6 +22,11 @@ func TestARefusalHandsOutNoStampOfAWrongClock(t *testing.T) {
 			c, e := cluster.Client(), client.Event{ID: "a", Type: "auth", Fields: []client.Field{client.Int(field, 1)}}
 			if reply, _ := c.Record(t.Context(), e); reply.Outcome != client.Refused || reply.Time.IsZero() != (reason == client.ClockSkew) {
 				t.Errorf("with %s, the reply is %+v", reason, reply)
+			}
+			stamped := e
+			intake.Stamp(&stamped, given)
+			if reply, _ := c.Record(t.Context(), stamped); reply.Time.IsZero() != (reason == client.ClockSkew) {
+				t.Errorf("with %s, the caller's stamp came back as %v", reason, reply.Time)
 			}
 			e.Time = given
 			if reply, _ := c.Record(t.Context(), e); !reply.Time.Equal(given) {

@@ -86,7 +86,7 @@ func (r *resender) note(call *Call) {
 		return
 	}
 	r.liveFailed.Add(1)
-	h := &heldEvent{started: call.started, stamped: call.kept.Time.IsZero()}
+	h := &heldEvent{started: call.started, stamped: call.stamped}
 	h.Set(&call.kept.Event)
 	h.Time = reply.Time // which is zero if the clock may be wrong
 

@@ -32,6 +32,9 @@ type Event struct {
 // Stamp gives a time to an event whose sender gave none. The event can't then be a revision.
 func Stamp(e *Event, at time.Time) { e.Time, e.stamped = at, true }
 
+// IsUndated reports that an event has no time of its own, though it may have been stamped.
+func IsUndated(e *Event) bool { return e.Time.IsZero() || e.stamped }
+
 // A Query is what a caller asks to read.
 type Query struct {
 	Fields   []Field

@@ -244,7 +244,7 @@ func (r *Request) encodeEvent(e *Event, now int64, hashed bool) (eventType uint8
 	if err := r.setFields(e.Fields, hashed); err != nil {
 		return 0, err
 	}
-	if r.Revision > 0 && (e.Time.IsZero() || e.stamped) {
+	if r.Revision > 0 && IsUndated(e) {
 		return 0, errUndatedRevision
 	}
 	r.Encoded = r.builder.Append(r.Encoded, r.hasher, event.Head{ID: e.ID, Type: eventType, Time: r.Time, Version: r.defs.Version})

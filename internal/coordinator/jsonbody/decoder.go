@@ -13,7 +13,7 @@ import (
 const MaxSize = 64 << 10
 
 var (
-	eventKeys  = []string{"id", "type", "time", "fields", "features"}
+	eventKeys  = []string{"id", "type", "time", "stamp", "fields", "features"}
 	importKeys = []string{"id", "type", "time", "fields", "features", "hashed", "export_note"}
 	queryKeys  = []string{"fields", "features"}
 	batchKeys  = []string{"events"}
@@ -131,8 +131,8 @@ func (d *Decoder) member(key string) (err error) {
 		d.event.ID, err = d.id()
 	case "type":
 		d.event.Type, err = d.text(key)
-	case "time":
-		d.event.Time, err = d.time()
+	case "time", "stamp":
+		err = d.date(key)
 	case "hashed":
 		d.provenance.Fingerprint, err = d.optionalText(key)
 	case "export_note":
@@ -156,6 +156,21 @@ func (d *Decoder) id() (string, error) {
 		}
 	}
 	return "", intake.ErrID
+}
+
+// date reads an event's own time, or the stamp that its sender gave it for lack of one.
+func (d *Decoder) date(key string) error {
+	switch at, err := d.time(); {
+	case err != nil || at.IsZero():
+		return err
+	case !d.event.Time.IsZero():
+		return intake.Errorf(intake.InvalidRequest, key, "an event has either a time or a stamp")
+	case key == "stamp":
+		intake.Stamp(&d.event, at)
+	default:
+		d.event.Time = at
+	}
+	return nil
 }
 
 func (d *Decoder) time() (time.Time, error) {

@@ -29,6 +29,15 @@ func TestEvent(t *testing.T) {
 	}
 }
 
+func TestAStampIsATimeThatIsNotTheEventsOwn(t *testing.T) {
+	var d jsonbody.Decoder
+	for body, undated := range map[string]bool{`{"stamp": 1000, "time": null}`: true, `{"time": 1000, "stamp": null}`: false} {
+		if e, err := d.Event([]byte(body)); err != nil || e.Time.UnixMilli() != 1000 || intake.IsUndated(e) != undated {
+			t.Errorf("%s gave %+v, %v", body, e, err)
+		}
+	}
+}
+
 func TestMistakes(t *testing.T) {
 	var d jsonbody.Decoder
 	for body, want := range map[string]intake.Code{
@@ -40,6 +49,7 @@ func TestMistakes(t *testing.T) {
 		`{"id": "\ud800"}`:               intake.InvalidID,
 		`{"time": "4111"}`:               intake.InvalidTime,
 		`{"time": {}}`:                   intake.InvalidTime,
+		`{"time": 1, "stamp": 1}`:        intake.InvalidRequest,
 		`{"type": 1}`:                    intake.InvalidRequest,
 		`{"fields": ["4111"]}`:           intake.InvalidRequest,
 		`{"feilds": {}}`:                 intake.InvalidRequest,
