@@ -1141,7 +1141,8 @@ const file_velocity_v1_velocity_proto_rawDesc = "" +
 	"\x06Record\x12\x1a.velocity.v1.RecordRequest\x1a\x1b.velocity.v1.RecordResponse\x12A\n" +
 	"\x06Counts\x12\x1a.velocity.v1.CountsRequest\x1a\x1b.velocity.v1.CountsResponse\x12E\n" +
 	"\x06Stream\x12\x1a.velocity.v1.StreamRequest\x1a\x1b.velocity.v1.StreamResponse(\x010\x01\x128\n" +
-	"\x03Top\x12\x17.velocity.v1.TopRequest\x1a\x18.velocity.v1.TopResponseB1Z/example.com/velocity/api/velocity/v1;velocityv1b\x06proto3"
+	"\x03Top\x12\x17.velocity.v1.TopRequest\x1a\x18.velocity.v1.TopResponseBL\n" +
+	"\x17com.example.velocity.v1P\x01Z/example.com/velocity/api/velocity/v1;velocityv1b\x06proto3"
 
 var (
 	file_velocity_v1_velocity_proto_rawDescOnce sync.Once
