@@ -34,7 +34,7 @@ var loadWords = map[string]string{
 }
 
 // scenarioWords add a scenario at this rate.
-var scenarioWords = map[string]int{"hot-key": 50_000, "cold-reads": 20_000, "fresh-devices": 25_000, "wide-ip": 17_000}
+var scenarioWords = map[string]int{"hot-key": 50_000, "cold-reads": 20_000, "fresh-devices": 25_000, "wide-ip": 17_000, "stuffing": 600_000}
 
 // A caseRunner measures what --cases names.
 type caseRunner struct{ *subject }

@@ -45,6 +45,9 @@ type Figures struct {
 	Classes map[string]Latency `json:"classes,omitempty"`
 	Flagged Latency            `json:"flagged_answers,omitzero"` // the true waits of those that weren't ok
 	Reasons map[string]int64   `json:"flagged,omitempty"`
+
+	OKShareByType map[string]float64 `json:"ok_share_by_type,omitempty"`
+	TurnedAway    int64              `json:"turned_away,omitempty"` // refused for overload within the timeout
 }
 
 // A Latency is that of one class of requests.

@@ -171,7 +171,7 @@ func (l *lane) send(scored *origin, due, now time.Duration) {
 		l.fillPlanned(s)
 	}
 	s.origin.users++
-	s.sample.Class = s.Request.Class
+	s.sample.Class, s.sample.Type = s.Request.Class, s.Request.Type
 	l.checker.Begin(&s.attempt, &s.Request, &s.origin.event, l.clock.unixMilli(now))
 	l.inFlight++
 	s.send()
@@ -220,7 +220,7 @@ func (l *lane) skip(due, now time.Duration, why error) {
 	x := &l.skipped
 	l.generator.Next(&x.Request, l.clock.unixMilli(due))
 	x.Reply.Err = why
-	sample := report.Sample{Due: due, Sent: now, Done: now, Class: x.Request.Class}
+	sample := report.Sample{Due: due, Sent: now, Done: now, Class: x.Request.Class, Type: x.Request.Type}
 	l.recorder.Answered(&sample, &x.Reply)
 	l.recorder.Record(&sample)
 }

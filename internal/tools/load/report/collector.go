@@ -61,6 +61,7 @@ func (c *Collector) Finish(run Run, sending, cpu, clientsCPU time.Duration) *Rep
 		Run: run, Latency: t.overall(), Seconds: max(sending, t.lastDone, time.Millisecond).Seconds(),
 		Checked: t.checked, CheckedValues: t.values, Wrong: t.wrong, WrongExamples: t.wrongExamples,
 		Retries: t.retries, Outcomes: t.outcomes, Flagged: t.flagged, ErrorExamples: t.errorExamples,
+		OKShareByType: map[string]float64{}, TurnedAway: t.turnedAway,
 		Classes:        map[string]Latency{},
 		OKAnswers:      t.histograms[okAnswers].latency(),
 		FlaggedAnswers: t.histograms[flaggedAnswers].latency(),
@@ -77,6 +78,11 @@ func (c *Collector) Finish(run Run, sending, cpu, clientsCPU time.Duration) *Rep
 	for class := range traffic.ClassCount {
 		if h := t.histograms[class]; h.TotalCount() > 0 {
 			r.Classes[class.String()] = h.latency()
+		}
+	}
+	for eventType := range traffic.TypeCount {
+		if events := t.events[eventType]; events > 0 {
+			r.OKShareByType[eventType.String()] = float64(t.okEvents[eventType]) / float64(events)
 		}
 	}
 	for _, second := range c.series {

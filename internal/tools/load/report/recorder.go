@@ -24,6 +24,7 @@ const (
 type Sample struct {
 	Due, Sent, Done time.Duration
 	Class           traffic.Class
+	Type            traffic.Type
 	Retry           bool
 	Verdict         check.Verdict
 
@@ -61,6 +62,8 @@ type tally struct {
 	histograms                      [histogramCount]histogram
 	outcomes, flagged               map[string]int64
 	retries, checked, values, wrong int64
+	turnedAway                      int64 // refused for overload within the timeout
+	events, okEvents                [traffic.TypeCount]int64
 	lastDone, longestCall           time.Duration
 	wrongExamples, errorExamples    []string
 }
@@ -83,6 +86,11 @@ func (t *tally) add(other *tally) {
 	for reason, n := range other.flagged {
 		t.flagged[reason] += n
 	}
+	for i := range t.events {
+		t.events[i] += other.events[i]
+		t.okEvents[i] += other.okEvents[i]
+	}
+	t.turnedAway += other.turnedAway
 	t.retries += other.retries
 	t.checked += other.checked
 	t.values += other.values
@@ -171,6 +179,9 @@ func (r *Recorder) Record(s *Sample) {
 	} else {
 		t.flagged[s.flag]++
 		t.histograms[flaggedAnswers].record(wait)
+		if s.flag == string(answer.Overloaded) && s.outcome != string(answer.Unknown) && wait <= r.timeout {
+			t.turnedAway++
+		}
 		wait = max(wait, r.timeout) // a missed deadline, however quickly it was admitted
 	}
 	t.histograms[s.Class].record(wait)
@@ -181,6 +192,12 @@ func (r *Recorder) Record(s *Sample) {
 func (t *tally) count(s *Sample) {
 	t.lastDone, t.longestCall = max(t.lastDone, s.Done), max(t.longestCall, s.Done-s.Sent)
 	t.outcomes[s.outcome]++
+	if s.Class != traffic.Read {
+		t.events[s.Type]++
+		if s.flag == "" {
+			t.okEvents[s.Type]++
+		}
+	}
 	if s.err != nil && len(t.errorExamples) < maxExamples {
 		t.errorExamples = addExamples(t.errorExamples, s.err.Error())
 	}

@@ -57,6 +57,9 @@ type Report struct {
 	ClientsCPU      float64 `json:"clients_cpu_us,omitempty"` // the part of that in its child processes
 	OKShare         float64 `json:"ok_share"`
 
+	OKShareByType map[string]float64 `json:"ok_share_by_type"` // of events
+	TurnedAway    int64              `json:"turned_away"`      // refused for overload within the timeout
+
 	Checked       int64    `json:"checked"` // answers with a value that was held to both bounds
 	CheckedValues int64    `json:"checked_values"`
 	Wrong         int64    `json:"wrong"`
@@ -104,7 +107,11 @@ func (r *Report) String() string {
 	row("Ok", "%.4f%% of answers", 100*r.OKShare)
 	if len(r.Flagged) > 0 {
 		row("  ok answers", "%s", r.OKAnswers)
+		for _, name := range slices.Sorted(maps.Keys(r.OKShareByType)) {
+			row("  "+name, "%.4f%% ok", 100*r.OKShareByType[name])
+		}
 		row("  the others", "%s (%s)", r.FlaggedAnswers, counts(r.Flagged))
+		row("  turned away", "%d of those were refused for overload within the timeout", r.TurnedAway)
 	}
 	for _, example := range r.ErrorExamples {
 		row("  error", "%s", example)
