@@ -74,7 +74,7 @@ func (c *Call) leaveFlows() {
 func (c *Call) noteTimeouts(now time.Duration) {
 	for i := range c.parts {
 		if p := &c.parts[i]; p.flow != nil && p.askedAt != 0 && now >= c.deadline {
-			p.flow.NoteTimeout(now)
+			p.flow.NoteTimeout(now-p.askedAt, now)
 		}
 	}
 }

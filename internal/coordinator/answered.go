@@ -37,8 +37,10 @@ func (c *Call) Marks() event.Call { return c.marks }
 // Began returns when the call began, by its Host's monotonic clock.
 func (c *Call) Began() time.Duration { return c.began }
 
-// Deadline returns when the call must end, by the same clock.
-func (c *Call) Deadline() time.Duration { return c.deadline }
+// Ticket returns what a gate needs to know of the call.
+func (c *Call) Ticket() admission.Ticket {
+	return admission.Ticket{Caller: c.Caller, Writes: c.Write, Type: c.eventType, Timeout: c.Timeout, Deadline: c.deadline}
+}
 
 // AppendFlows appends a gate's flows for the call's shards.
 func (c *Call) AppendFlows(flows []*admission.Flow[*Call], gate *admission.Gate[*Call]) []*admission.Flow[*Call] {

@@ -113,7 +113,7 @@ func (c *Coordinator) Start(calls ...*Call) {
 			continue
 		}
 		call.checked = checked
-		c.gate.Offer(call, call.deadline, now)
+		c.gate.Offer(call, call.Ticket(), now)
 	}
 }
 

@@ -28,11 +28,3 @@ func (c *Coordinator) linger(call *Call, now time.Duration) bool {
 	c.active[call.position], call.seats = standIn, call.seats[:0]
 	return true
 }
-
-// timeLeft is zero for a stand-in.
-func (c *Call) timeLeft(now time.Duration) time.Duration {
-	if c.standsIn {
-		return 0
-	}
-	return c.deadline - now
-}

@@ -1,38 +1,35 @@
 package admission
 
-import "time"
-
-const (
-	// Hurry is the time left at which a call stops waiting for an overloaded shard.
-	Hurry = time.Second
-
-	// Waiting absorbs a burst or a pause. But a flow whose calls have been held back for burstFor is overloaded, as is one whose
-	// shard says so. Until calmAfter later, whatever has waited for sheddingWait is refused, so that the rest are served in time.
-	burstFor     = 500 * time.Millisecond
-	sheddingWait = 5 * time.Millisecond
-	calmAfter    = time.Second
-	patientGrain = 50 * time.Millisecond // lets patient calls change lines together
+import (
+	"cmp"
+	"slices"
+	"time"
 )
+
+// calmAfter is how long a decline or a late answer is remembered.
+const calmAfter = time.Second
 
 // A Flow is the calls of one route: a window of them in flight, and those that it holds back.
 type Flow[C any] struct {
 	window
 	gate   *Gate[C]
+	demand *demand // its caller's
 	places places
-	// Calls with time to spare have a line of their own, which is no sign of overload, until they are in a Hurry.
-	hurried, patient line[C]
-	patientWentLast  bool
 
-	fullSince    time.Duration // zero unless hurried calls have been held back ever since
-	overloadedAt time.Duration
-	listed, due  bool // among the gate's flows of those names
+	lines       []*line[C]
+	length      int // of all lines
+	declinedAt  time.Duration
+	listed, due bool // among the gate's flows of those names
 }
 
 // InFlight returns how many calls have entered and not left.
 func (f *Flow[C]) InFlight() int { return f.inFlight }
 
 // Enter counts a call that is sent.
-func (f *Flow[C]) Enter(now time.Duration) { f.inFlight, f.probedAt = f.inFlight+1, now }
+func (f *Flow[C]) Enter(now time.Duration) {
+	f.inFlight, f.probedAt = f.inFlight+1, now
+	f.peak = max(f.peak, f.inFlight)
+}
 
 // Leave follows the end of the shard's work for a call. Gate.Advance should come soon.
 func (f *Flow[C]) Leave() {
@@ -45,52 +42,114 @@ func (f *Flow[C]) Leave() {
 // NoteDeclined says that the shard had no room for calls that were sent at some time.
 func (f *Flow[C]) NoteDeclined(sentAt, now time.Duration) {
 	f.halve(sentAt, now)
-	f.overloadedAt = now
+	f.declinedAt = now
 }
 
-func (f *Flow[C]) length() int { return f.hurried.Len() + f.patient.Len() }
+// lastStart returns when a call must leave to be answered in time. One that has half of its time may always try.
+func (f *Flow[C]) lastStart(t *Ticket) time.Duration {
+	return t.Deadline - min(f.lately, t.budget()/2)
+}
 
 func (f *Flow[C]) add(w waiting[C], now time.Duration) {
-	w.since, w.limit = now, (w.deadline - Hurry - sheddingWait).Truncate(patientGrain)
-	if w.limit > now {
-		f.patient.add(w)
-		return
+	k := f.demand.kindOf(&w.Ticket, now)
+	w.since, w.limit = now, f.lastStart(&w.Ticket)
+	if k.urgency == patient {
+		w.limit = w.patientUntil()
 	}
-	if f.hurried.Len() == 0 {
-		f.fullSince = now
-	}
-	w.limit = w.deadline
-	f.hurried.add(w)
+	f.lineOf(k).join(w)
+	f.length++
 }
 
-// takeNext has the lines take turns, so that neither starves the other.
-func (f *Flow[C]) takeNext() waiting[C] {
-	f.patientWentLast = f.hurried.Len() == 0 || f.patient.Len() > 0 && !f.patientWentLast
-	if f.patientWentLast {
-		return f.patient.TakeFirst()
+func (f *Flow[C]) lineOf(k *kind) *line[C] {
+	i := slices.IndexFunc(f.lines, func(l *line[C]) bool { return l.kind == k })
+	if i < 0 {
+		i, f.lines = len(f.lines), append(f.lines, &line[C]{kind: k})
 	}
-	return f.hurried.TakeFirst()
+	return f.lines[i]
 }
 
-// expire moves the calls that have no more time to spare to the hurried line, and refuses those that are at their deadline.
-func (f *Flow[C]) expire(now time.Duration, refuse func(waiting[C])) {
-	if f.patient.limit <= now {
-		f.patient.sweep(now, func(w waiting[C]) { f.add(w, now) })
+// admits reports whether a call that has just come may leave without waiting.
+func (f *Flow[C]) admits(k *kind, now time.Duration) bool {
+	if f.length == 0 {
+		return f.hasRoom(1, now)
 	}
-	if f.hurried.limit <= now+tickEvery {
-		f.hurried.sweep(now+2*tickEvery, refuse)
-	}
+	return k.urgency != patient && f.lineOf(k).Len() == 0 && f.favors(k, now) && f.hasRoom(overdraft, now)
 }
 
-// shed refuses the excess of a flow that is overloaded. One that takes too much memory also loses its latest patient calls.
-func (f *Flow[C]) shed(tooLong bool, now time.Duration, refuse func(waiting[C])) {
-	if tooLong || now-f.fullSince > burstFor || f.overloadedAt != 0 && now-f.overloadedAt < calmAfter {
-		for f.hurried.since() < now-sheddingWait {
-			f.overloadedAt = now
-			refuse(f.hurried.TakeFirst())
+// favors reports that calls of a kind that has grown more are waiting.
+func (f *Flow[C]) favors(k *kind, now time.Duration) bool {
+	own := f.demand.excess(k, now)
+	return slices.ContainsFunc(f.lines, func(l *line[C]) bool { return l.Len() > 0 && f.demand.excess(l.kind, now) > own })
+}
+
+// precedes orders lines that have calls: first the kind that has grown least, and of equals the one that has waited longest.
+func (f *Flow[C]) precedes(a, b *line[C], now time.Duration) bool {
+	return cmp.Or(cmp.Compare(f.demand.excess(a.kind, now), f.demand.excess(b.kind, now)), cmp.Compare(a.At(0).since, b.At(0).since)) < 0
+}
+
+// takeNext serves the first line. One that is being shed gives its newest call, which has the most time left.
+func (f *Flow[C]) takeNext(now time.Duration) waiting[C] {
+	var next *line[C]
+	for _, l := range f.lines {
+		if l.Len() > 0 && (next == nil || f.precedes(l, next, now)) {
+			next = l
 		}
 	}
-	for l := &f.patient; tooLong && l.Len() > 0 && now-l.At(l.Len()-1).since <= burstFor; {
-		refuse(l.TakeLast())
+	f.length--
+	if f.sheds(next, now) {
+		return next.TakeLast()
 	}
+	return next.TakeFirst()
+}
+
+// sheds reports that a line, which has calls, faces a lasting overload and is the one to give way.
+func (f *Flow[C]) sheds(l *line[C], now time.Duration) bool {
+	return l.kind.urgency != patient && (l.hasStood(now) || f.wasDeclined(now)) && !f.favors(l.kind, now)
+}
+
+func (f *Flow[C]) wasDeclined(now time.Duration) bool {
+	return f.declinedAt != 0 && now-f.declinedAt < calmAfter
+}
+
+// expire moves the calls that have no more time to spare to another line, and refuses those that would be late by the next tick.
+func (f *Flow[C]) expire(now time.Duration) {
+	for _, l := range f.lines {
+		if l.kind.urgency == patient {
+			l.sweep(now, func(w waiting[C]) {
+				f.length--
+				f.add(w, now)
+			})
+		} else {
+			l.sweep(now+tickEvery, func(w waiting[C]) { f.refuse(w, TooLate, now) })
+		}
+	}
+}
+
+// shed refuses the excess of the lines that are overloaded. A flow that takes too much memory also loses its latest patient calls.
+func (f *Flow[C]) shed(tooLong bool, now time.Duration) {
+	cause := ShardBusy
+	if tooLong {
+		cause = TooMany
+	} else if f.wasDeclined(now) {
+		cause = ShardFull
+	}
+	for _, l := range f.lines {
+		if l.kind.urgency == patient {
+			for tooLong && l.Len() > 0 && now-l.At(l.Len()-1).since <= Hurry/2 {
+				f.refuse(l.TakeLast(), cause, now)
+			}
+			continue
+		}
+		for l.Len() > 0 && (tooLong || f.sheds(l, now)) && now-l.At(0).since > l.At(0).sheddingWait() {
+			l.shedAt = now
+			f.refuse(l.TakeFirst(), cause, now)
+		}
+	}
+}
+
+// refuse takes a call that has just left one of the lines.
+func (f *Flow[C]) refuse(w waiting[C], cause Cause, now time.Duration) {
+	f.length--
+	f.gate.group.waiting.Add(-1)
+	f.gate.refuse(w.call, cause, now)
 }

@@ -1,4 +1,5 @@
-// Package admission is a caller's one rule against overload: a call leaves once each shard that it needs has room for it.
+// Package admission is a caller's one rule against overload: a call leaves once each shard that it needs has room for it,
+// unless it could no longer be answered by its deadline. See journal/deadlines.md.
 //
 // Each route has its own window and its own lines. So neither a slow shard, nor one token's flood, nor writes that a shard
 // declines hold back any other call. A Gate has no lock of its own.
@@ -19,7 +20,7 @@ const (
 	// mostWaiting bounds the calls in all lines. Past it, the longer ones are cut.
 	mostWaiting = 1 << 17
 	// A call that has had its turn in one flow may fill overdraft times the window of another. Otherwise two full flows could
-	// pass it back and forth for good.
+	// pass it back and forth for good. So may one that would otherwise wait for a flood's answers.
 	overdraft = 2
 )
 
@@ -48,10 +49,16 @@ type Gate[C any] struct {
 	ticking       bool
 	group         *Group
 	shardsPerNode int
-	flows         [][]*[2]*Flow[C] // by caller, by shard, and by kind
-	listed        []*Flow[C]       // those that may have waiting calls
-	due           []*Flow[C]       // those of them that may have room
-	needed        []*Flow[C]       // scratch
+	timeouts      timeouts
+	callers       []*caller[C]
+	listed        []*Flow[C] // those that may have waiting calls
+	due           []*Flow[C] // those of them that may have room
+	needed        []*Flow[C] // scratch
+}
+
+type caller[C any] struct {
+	demand demand
+	flows  []*[2]*Flow[C] // by shard: its reads and its writes
 }
 
 // A Group is the gates of one caller. They share its windows, and its bound on waiting calls.
@@ -59,6 +66,7 @@ type Group struct {
 	waiting atomic.Int64
 	others  atomic.Int32
 	extra   atomic.Int32 // windows
+	refused [causes]atomic.Uint64
 }
 
 // Widen gives the caller some times the usual windows.
@@ -69,7 +77,7 @@ func (g *Group) SetBusy(gates int) { g.others.Store(int32(gates - 1)) }
 
 // New returns a gate, which is alone if its group is nil. While any calls wait, the host calls tick, which must call Tick.
 func New[C any](owner Owner[C], h host.Host, tick func(), group *Group) *Gate[C] {
-	return &Gate[C]{owner: owner, host: h, tick: tick, group: cmp.Or(group, new(Group))}
+	return &Gate[C]{owner: owner, host: h, tick: tick, group: cmp.Or(group, new(Group)), timeouts: timeouts{shortest: Hurry}}
 }
 
 // SetShardsPerNode says how many shards share each node's cores.
@@ -80,12 +88,17 @@ func (g *Gate[C]) usualWindow() int {
 	return max(whole*shardsPerCall/max(g.shardsPerNode, shardsPerCall)/int(1+g.group.others.Load()), leastWindow)
 }
 
+func (g *Gate[C]) caller(number int) *caller[C] {
+	for number >= len(g.callers) {
+		g.callers = append(g.callers, new(caller[C]))
+	}
+	return g.callers[number]
+}
+
 // Flow returns a route's.
 func (g *Gate[C]) Flow(r Route) *Flow[C] {
-	for r.Caller >= len(g.flows) {
-		g.flows = append(g.flows, nil)
-	}
-	byShard := &g.flows[r.Caller]
+	c := g.caller(r.Caller)
+	byShard := &c.flows
 	for int(r.Shard) >= len(*byShard) {
 		*byShard = append(*byShard, new([2]*Flow[C]))
 	}
@@ -94,26 +107,54 @@ func (g *Gate[C]) Flow(r Route) *Flow[C] {
 		flow = &(*byShard)[r.Shard][1]
 	}
 	if *flow == nil {
-		*flow = &Flow[C]{window: newWindow(g.usualWindow), gate: g}
+		*flow = &Flow[C]{window: newWindow(g.usualWindow, &g.timeouts.shortest), gate: g, demand: &c.demand}
 	}
 	return *flow
 }
 
-// Offer starts a call, or has it wait.
-func (g *Gate[C]) Offer(call C, deadline, now time.Duration) {
+// Offer starts a call, has it wait, or refuses it.
+func (g *Gate[C]) Offer(call C, t Ticket, now time.Duration) {
+	d := &g.caller(t.Caller).demand
+	d.advance(now)
+	k := d.kindOf(&t, now)
+	k.offered++
+	g.timeouts.note(t.budget(), now)
 	g.needed = g.owner.AppendFlows(g.needed[:0], call)
+	if g.isTooLate(&t, now) {
+		g.refuse(call, TooLate, now)
+		return
+	}
 	for _, f := range g.needed {
-		if !f.hasRoom(1, now) || f.length() > 0 {
+		if !f.admits(k, now) {
 			g.group.waiting.Add(1)
-			g.hold(f, waiting[C]{call: call, deadline: deadline}, now)
+			g.hold(f, waiting[C]{call: call, Ticket: t}, now)
 			return
 		}
+	}
+	g.start(call, k, now)
+}
+
+// isTooLate reports that one of the needed flows wouldn't answer a call in time.
+func (g *Gate[C]) isTooLate(t *Ticket, now time.Duration) bool {
+	return now > t.Deadline || slices.ContainsFunc(g.needed, func(f *Flow[C]) bool { return now > f.lastStart(t) })
+}
+
+func (g *Gate[C]) start(call C, k *kind, now time.Duration) {
+	k.sent++
+	for _, f := range g.needed {
+		f.noteSent(k.hasGrown())
 	}
 	g.owner.Start(call, now)
 }
 
+func (g *Gate[C]) refuse(call C, cause Cause, now time.Duration) {
+	g.group.refused[cause].Add(1)
+	g.owner.Refuse(call, now)
+}
+
 func (g *Gate[C]) hold(f *Flow[C], w waiting[C], now time.Duration) {
 	f.add(w, now)
+	f.demand.held = true
 	if !f.listed {
 		f.listed, g.listed = true, append(g.listed, f)
 		g.keepTicking()
@@ -142,15 +183,19 @@ func (g *Gate[C]) IsDue() bool { return len(g.due) > 0 }
 
 func (g *Gate[C]) release(f *Flow[C], now time.Duration) {
 	lacksRoom := func(other *Flow[C]) bool { return !other.hasRoom(overdraft, now) }
-	for f.length() > 0 && f.hasRoom(1, now) {
-		w := f.takeNext()
+	for f.length > 0 && f.hasRoom(1, now) {
+		w := f.takeNext(now)
 		g.needed = g.owner.AppendFlows(g.needed[:0], w.call)
 		if i := slices.IndexFunc(g.needed, lacksRoom); i >= 0 { // it waits there, and holds up none that can go
 			g.hold(g.needed[i], w, now)
 			continue
 		}
 		g.group.waiting.Add(-1)
-		g.owner.Start(w.call, now)
+		if g.isTooLate(&w.Ticket, now) {
+			g.refuse(w.call, TooLate, now)
+		} else {
+			g.start(w.call, f.demand.kindOf(&w.Ticket, now), now)
+		}
 	}
 }
 
@@ -159,18 +204,18 @@ func (g *Gate[C]) HoldsBack() bool { return len(g.listed) > 0 }
 
 // Tick starts the calls that time has made room for, and refuses those that have waited too long.
 func (g *Gate[C]) Tick(now time.Duration) {
-	refuse, length := g.refuser(now), 0
+	length := 0
 	for _, f := range g.listed {
-		f.expire(now, refuse)
 		g.release(f, now)
-		length += f.length()
+		f.expire(now)
+		length += f.length
 	}
 	tooMany := g.group.waiting.Load() > mostWaiting
 	for _, f := range g.listed {
-		f.shed(tooMany && f.length() >= length/len(g.listed), now, refuse)
+		f.shed(tooMany && f.length >= length/len(g.listed), now)
 	}
 	g.listed = slices.DeleteFunc(g.listed, func(f *Flow[C]) bool {
-		f.listed = f.length() > 0
+		f.listed = f.length > 0
 		return !f.listed
 	})
 	g.ticking = false
@@ -179,17 +224,10 @@ func (g *Gate[C]) Tick(now time.Duration) {
 
 // RefuseAll refuses the calls that wait.
 func (g *Gate[C]) RefuseAll(now time.Duration) {
-	refuse := g.refuser(now)
 	for _, f := range g.listed {
-		for f.length() > 0 {
-			refuse(f.takeNext())
+		for f.length > 0 {
+			g.group.waiting.Add(-1)
+			g.owner.Refuse(f.takeNext(now).call, now)
 		}
-	}
-}
-
-func (g *Gate[C]) refuser(now time.Duration) func(waiting[C]) {
-	return func(w waiting[C]) {
-		g.group.waiting.Add(-1)
-		g.owner.Refuse(w.call, now)
 	}
 }

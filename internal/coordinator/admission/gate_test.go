@@ -8,10 +8,14 @@ import (
 	"example.com/velocity/internal/platform/host/simhost"
 )
 
+// These are the waits of a call with the default timeout.
+const burstFor, sheddingWait = Hurry / 2, 5 * time.Millisecond
+
 type call struct {
 	timeout time.Duration
 	routes  []Route
 	stream  *stream
+	load    *load
 	came    time.Duration
 }
 
@@ -58,7 +62,7 @@ func (g *testGate) add(count int, timeout time.Duration) (calls []*call) {
 	for range count {
 		c := &call{timeout: timeout, routes: []Route{{}}}
 		calls = append(calls, c)
-		g.Offer(c, g.now+timeout, g.now)
+		g.Offer(c, Ticket{Timeout: timeout, Deadline: g.now + timeout}, g.now)
 	}
 	return calls
 }
@@ -119,7 +123,7 @@ func TestLastingOverloadShedsTheExcessAndKeepsTheWaitShort(t *testing.T) {
 	if len(q.sent) != 20_000 || len(q.sent)+len(q.refused)+q.length() != 40_000 {
 		t.Errorf("%d calls were sent, %d refused, and %d wait", len(q.sent), len(q.refused), q.length())
 	}
-	if waited := q.now - q.Flow(Route{}).hurried.since(); waited > sheddingWait {
+	if waited := q.now - q.Flow(Route{}).lines[0].At(0).since; waited > sheddingWait {
 		t.Errorf("the oldest call has waited %v", waited)
 	}
 

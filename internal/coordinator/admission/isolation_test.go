@@ -66,7 +66,7 @@ func (s *stream) offer(g *testGate) {
 		routes = append(routes, Route{Caller: s.caller, Shard: shard})
 	}
 	for range s.arriving {
-		g.Offer(&call{routes: routes, stream: s, came: g.now}, g.now+s.timeout, g.now)
+		g.Offer(&call{routes: routes, stream: s, came: g.now}, Ticket{Caller: s.caller, Timeout: s.timeout, Deadline: g.now + s.timeout}, g.now)
 	}
 }
 

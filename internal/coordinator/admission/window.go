@@ -2,6 +2,7 @@ package admission
 
 import (
 	"cmp"
+	"math"
 	"time"
 )
 
@@ -12,10 +13,18 @@ const (
 	shardsPerCall = 4
 	// A shard that is far away gets headroom round trips' worth of calls.
 	headroom = 3
-	// An answer is late once it takes mostQueued more than those. That is far short of a replica's wait for a confirmation.
+	// mostQueued, beyond those, bounds the queue of calls with long timeouts. A replica waits little longer for a confirmation.
 	mostQueued = 50 * time.Millisecond
-	// Delays may have other causes, so they leave one narrowShare of a window.
-	narrowShare = 8
+	// Delays may have other causes. So they leave as many calls as a very slow shard answers in time, which is a window in
+	// slowestWindow, and never under fewestInFlight.
+	slowestWindow  = 8 * time.Second
+	fewestInFlight = 8
+	// mostStep is the most places that a prompt answer adds.
+	mostStep = 0.5
+	// fairStep times the root of its size is what a window gains in a round trip that just meets the target.
+	fairStep = 0.4
+	// Moving averages are over the latest calls.
+	latest = 32
 	// leastWindow is where one starts again that has been shut.
 	leastWindow = 16
 	// A window that is shut lets one call through every probeEvery.
@@ -24,24 +33,29 @@ const (
 )
 
 // A window is how many calls may be with a shard at once. It grows with the distance to the shard, but not with its queues.
-// A call that is declined halves it, one that is late or times out takes one place, and two that are prompt give one back.
+// A call that is declined halves it, and one that times out takes a place.
+// Each answer moves it by up to half a place, toward the size at which answers take their target.
 type window struct {
-	inFlight int
-	size     float64    // under 1 while it is shut
-	usual    func() int // its size while its shard is near and well
-	widest   int
-	cutAt    time.Duration // when it last shrank
-	halvedAt time.Duration
-	probedAt time.Duration
+	inFlight       int
+	peak, lastPeak int        // the most in flight since the last resize, and before it
+	size           float64    // under 1 while it is shut
+	usual          func() int // its size while its shard is near and well
+	widest         int
+	timeout        *time.Duration // the shortest among the calls that share the shard
+	cutAt          time.Duration  // when it last shrank
+	halvedAt       time.Duration
+	probedAt       time.Duration
 
 	resizedAt time.Duration
 	roundTrip time.Duration // the shortest seen, which creeps up so that a longer path is learned in the end
 	quickest  time.Duration // since resizedAt
 	answers   int           // likewise
+	lately    time.Duration // the mean time of the latest answers
+	grown     float64       // the share of the latest calls whose kinds had grown
 }
 
-func newWindow(usual func() int) window {
-	return window{size: float64(usual()), usual: usual, widest: usual()}
+func newWindow(usual func() int, timeout *time.Duration) window {
+	return window{size: float64(usual()), usual: usual, widest: usual(), timeout: timeout}
 }
 
 // hasRoom reports whether a call may leave, if the window may be overdrawn by some factor.
@@ -56,38 +70,91 @@ func (w *window) hasRoom(factor int, now time.Duration) bool {
 }
 
 func (w *window) resize(now time.Duration) {
-	creep := time.Duration(256)
-	if w.size <= w.narrowest() { // the delay isn't this window's doing
-		creep = 1
-	}
 	if w.quickest != 0 {
-		w.roundTrip = min(cmp.Or(w.roundTrip+w.roundTrip/creep, w.quickest), w.quickest)
+		w.roundTrip = min(w.longestRoundTrip(), w.quickest)
 	}
 	w.widest = max(w.usual(), int(headroom*time.Duration(w.answers)*w.roundTrip/(now-w.resizedAt)))
 	if now-w.cutAt > calmAfter || w.size > float64(w.widest) {
 		w.size = float64(w.widest)
 	}
 	w.resizedAt, w.quickest, w.answers = now, 0, 0
+	w.peak, w.lastPeak = w.inFlight, w.peak
 }
 
-// NoteAnswer takes a call that the shard has answered, some time after it was sent and with some time left.
-func (w *window) NoteAnswer(took, left, now time.Duration) {
-	w.answers, w.quickest = w.answers+1, min(cmp.Or(w.quickest, took), took)
-	late := w.roundTrip != 0 && took > headroom*w.roundTrip+mostQueued
+// longestRoundTrip is how far the round trip may rise at a resize.
+func (w *window) longestRoundTrip() time.Duration {
+	crept := w.roundTrip + w.roundTrip/256
 	switch {
-	case late && w.size >= w.narrowest():
-		w.NoteTimeout(now)
-	case now-took > w.halvedAt && (took < left || w.size < leastWindow):
-		w.size = min(max(w.size+0.5, leastWindow), float64(w.widest))
+	case w.roundTrip == 0:
+		return never
+	case w.size <= w.narrowest() && float64(w.peak) <= overdraft*w.narrowest(): // the delay isn't this window's doing
+		return 2 * w.roundTrip
+	case w.cutAt >= w.resizedAt: // a standing queue would pass for distance, and the target would run away with it
+		return max(w.roundTrip, min(crept, *w.timeout/4, mostQueued/2))
+	}
+	return crept
+}
+
+// target returns how long answers should take. Queues get half of the time that the round trip leaves, and the rest is for the tail.
+// Calls of kinds that have grown aim at half of that, so they give way before other callers see a late answer.
+func (w *window) target() time.Duration {
+	spare := max(*w.timeout-w.roundTrip, w.roundTrip)
+	queued := min(spare/2, (headroom-1)*w.roundTrip+mostQueued)
+	return w.roundTrip + time.Duration(float64(queued)*(1-w.grown/2))
+}
+
+func (w *window) noteSent(grown bool) {
+	if w.grown -= w.grown / latest; grown {
+		w.grown += 1.0 / latest
+	} else if w.grown < 1e-3 { // arithmetic on far smaller numbers is slow
+		w.grown = 0
 	}
 }
 
-// NoteTimeout takes a call whose time has run out while the shard had it.
-func (w *window) NoteTimeout(now time.Duration) {
-	w.size, w.cutAt = max(w.size-1, min(w.size, w.narrowest())), now
+// NoteAnswer takes a call that the shard has answered, some time after it was sent. One that has timed out has cost its place already.
+func (w *window) NoteAnswer(took time.Duration, timedOut bool, now time.Duration) {
+	w.answers, w.quickest = w.answers+1, min(cmp.Or(w.quickest, took), took)
+	w.roundTrip = min(cmp.Or(w.roundTrip, took), took)
+	w.lately += (took - w.lately) / latest
+	if !timedOut || w.size < fewestInFlight {
+		w.follow(took, now)
+	}
 }
 
-func (w *window) narrowest() float64 { return float64(max(w.widest/narrowShare, leastWindow)) }
+// follow moves the window for one answer. By Little's law, target/took of its size would have met the target. A whole window's
+// answers go half of the way there, since the next ones were sent before the change.
+func (w *window) follow(took, now time.Duration) {
+	// Small windows are given a little more, so that callers who compete end up with equal ones.
+	step := (float64(w.target())/float64(max(took, 1))-1)/2 + fairStep/math.Sqrt(max(w.size, fewestInFlight))
+	switch {
+	case step < 0 && w.size >= fewestInFlight:
+		w.narrow(w.unused()-step, now)
+	case now-took <= w.halvedAt:
+	case w.size < fewestInFlight:
+		w.size = leastWindow
+	default:
+		w.size = min(w.size+min(step, mostStep), float64(w.widest))
+	}
+}
+
+// NoteTimeout takes a call whose time has run out while the shard had it, some time after it was sent.
+func (w *window) NoteTimeout(took, now time.Duration) {
+	if took > w.target() {
+		w.narrow(w.unused(), now)
+	}
+	w.narrow(1, now)
+}
+
+// unused places all go at the first late call, since a flood would fill them before they had gone one by one.
+func (w *window) unused() float64 { return max(w.size-float64(max(w.peak, w.lastPeak)), 0) }
+
+func (w *window) narrow(places float64, now time.Duration) {
+	w.size, w.cutAt = max(w.size-places, min(w.size, w.narrowest())), now
+}
+
+func (w *window) narrowest() float64 {
+	return max(float64(w.widest)*float64(*w.timeout)/float64(slowestWindow), fewestInFlight)
+}
 
 // NoteCrowded takes a shard's warning, on calls that were sent at some time. Unlike a decline, it never shuts the window.
 func (w *window) NoteCrowded(sentAt, now time.Duration) {

@@ -5,6 +5,10 @@ import (
 	"time"
 )
 
+func newTestWindow(timeout time.Duration) window {
+	return newWindow(func() int { return usualWindow }, &timeout)
+}
+
 // run resizes a window for a while, at a steady rate of calls a second and a steady quickest round trip.
 func (w *window) run(span time.Duration, rate int, quickest time.Duration) {
 	for range span / resizeEvery {
@@ -25,7 +29,7 @@ func TestTheWindowIsThreeRoundTripsOfCalls(t *testing.T) {
 		"far":               {100_000, 60 * time.Millisecond, 18_000},
 		"far and unhurried": {100, 60 * time.Millisecond, usualWindow},
 	} {
-		w := newWindow(func() int { return usualWindow })
+		w := newTestWindow(Hurry)
 		w.run(time.Second, c.rate, c.roundTrip)
 		if w.widest != c.size {
 			t.Errorf("%s: the window is %d, want %d", name, w.widest, c.size)
@@ -34,7 +38,7 @@ func TestTheWindowIsThreeRoundTripsOfCalls(t *testing.T) {
 }
 
 func TestQueuesInTheClusterDoNotOpenTheWindowButALongerPathDoesInTheEnd(t *testing.T) {
-	w := newWindow(func() int { return usualWindow })
+	w := newTestWindow(Hurry)
 	w.run(time.Second, 100_000, time.Millisecond)
 	w.run(10*time.Second, 100_000, 50*time.Millisecond)
 	if w.widest != usualWindow {
@@ -53,7 +57,7 @@ func TestQueuesInTheClusterDoNotOpenTheWindowButALongerPathDoesInTheEnd(t *testi
 // fill fills the window, and ends all its calls in one way. It returns how many there were.
 func (w *window) fill(now *time.Duration, took time.Duration, end func()) (calls int) {
 	for ; w.hasRoom(1, *now); w.inFlight++ {
-		w.probedAt = *now
+		w.probedAt, w.peak = *now, max(w.peak, w.inFlight+1)
 		calls++
 	}
 	for *now += took; w.inFlight > 0; w.inFlight-- {
@@ -64,22 +68,24 @@ func (w *window) fill(now *time.Duration, took time.Duration, end func()) (calls
 
 func TestTheWindowClosesWhileCallsTimeOutAndOpensAgain(t *testing.T) {
 	const timeout = 30 * time.Millisecond
-	w, now := newWindow(func() int { return usualWindow }), time.Second
-	late := func() { w.NoteTimeout(now) }
-	if first, second := w.fill(&now, timeout, late), w.fill(&now, timeout, late); first != usualWindow || second != usualWindow/narrowShare {
+	w, now := newTestWindow(timeout), time.Second
+	w.run(resizeEvery, 1000, time.Millisecond)
+	w.resizedAt = now
+	late := func() { w.NoteTimeout(timeout, now) }
+	if first, second := w.fill(&now, timeout, late), w.fill(&now, timeout, late); first != usualWindow || second != fewestInFlight {
 		t.Errorf("%d calls timed out, and then %d", first, second)
 	}
 	for range 10 {
-		if calls := w.fill(&now, 2*timeout/3, func() { w.NoteAnswer(2*timeout/3, timeout/3, now) }); calls != usualWindow/narrowShare {
+		if calls := w.fill(&now, 2*timeout/3, func() { w.NoteAnswer(2*timeout/3, false, now) }); calls > leastWindow {
 			t.Fatalf("answers that were only just in time opened it to %d", calls)
 		}
 	}
-	prompt := func() { w.NoteAnswer(time.Millisecond, timeout, now) }
-	for range 6 {
+	prompt := func() { w.NoteAnswer(time.Millisecond, false, now) }
+	for range 14 {
 		w.fill(&now, time.Millisecond, prompt)
 	}
 	if calls := w.fill(&now, timeout, late); calls != usualWindow {
-		t.Errorf("after 6 prompt round trips it allows %d", calls)
+		t.Errorf("after 14 prompt round trips it allows %d", calls)
 	}
 	now += calmAfter + resizeEvery
 	if calls := w.fill(&now, time.Millisecond, prompt); calls != usualWindow {
@@ -88,13 +94,13 @@ func TestTheWindowClosesWhileCallsTimeOutAndOpensAgain(t *testing.T) {
 }
 
 func TestAFewCallsWithShortTimeoutsLeaveTheWindowOpen(t *testing.T) {
-	w := newWindow(func() int { return usualWindow })
+	w := newTestWindow(Hurry)
 	w.inFlight = 3
 	for now := time.Second; now < time.Minute; now += time.Millisecond {
 		if now%(10*time.Millisecond) == 0 {
-			w.NoteTimeout(now)
+			w.NoteTimeout(time.Millisecond, now)
 		} else {
-			w.NoteAnswer(time.Millisecond, time.Second, now)
+			w.NoteAnswer(time.Millisecond, false, now)
 		}
 		if !w.hasRoom(1, now) || w.size < usualWindow-1 {
 			t.Fatalf("after %v it allows %v", now, w.size)
@@ -103,7 +109,7 @@ func TestAFewCallsWithShortTimeoutsLeaveTheWindowOpen(t *testing.T) {
 }
 
 func TestEachRoundOfDeclinesHalvesTheWindowUntilOnlyProbesLeave(t *testing.T) {
-	w, now := newWindow(func() int { return usualWindow }), time.Second
+	w, now := newTestWindow(Hurry), time.Second
 	declined := func() { w.halve(now-time.Millisecond+1, now) }
 	for want := usualWindow; want > 0; want /= 2 {
 		if calls := w.fill(&now, time.Millisecond, declined); calls != want {
@@ -115,14 +121,14 @@ func TestEachRoundOfDeclinesHalvesTheWindowUntilOnlyProbesLeave(t *testing.T) {
 		probes += w.fill(&now, time.Millisecond, declined)
 	}
 	now += probeEvery
-	w.fill(&now, time.Millisecond, func() { w.NoteAnswer(time.Millisecond, time.Second, now) })
+	w.fill(&now, time.Millisecond, func() { w.NoteAnswer(time.Millisecond, false, now) })
 	if calls := w.fill(&now, time.Millisecond, declined); probes != 10 || calls != leastWindow {
 		t.Errorf("%d probes left in 60 ms, and %d calls after one was answered", probes, calls)
 	}
 }
 
 func TestALongOutageLeavesTheWindowAsItWas(t *testing.T) {
-	w := newWindow(func() int { return usualWindow })
+	w := newTestWindow(Hurry)
 	w.run(time.Second, 100_000, time.Millisecond)
 	for minute := range 30 {
 		if w.run(time.Minute, 100_000, 0); w.widest != usualWindow {
@@ -136,13 +142,13 @@ func (w *window) serve(now *time.Duration, rounds int, takes func(calls int) tim
 	for range rounds {
 		w.hasRoom(1, *now)
 		took = takes(int(w.size))
-		w.fill(now, took, func() { w.NoteAnswer(took, time.Minute, *now) })
+		w.fill(now, took, func() { w.NoteAnswer(took, false, *now) })
 	}
 	return took
 }
 
 func TestLateAnswersNarrowAWindowUnlessThatIsNoHelp(t *testing.T) {
-	w, now := newWindow(func() int { return usualWindow }), time.Second
+	w, now := newTestWindow(Hurry), time.Second
 	w.serve(&now, 200, func(int) time.Duration { return time.Millisecond })
 	queueing := func(calls int) time.Duration { return time.Duration(calls) * 150 * time.Microsecond }
 	if took := w.serve(&now, 10, queueing); took > 2*mostQueued {

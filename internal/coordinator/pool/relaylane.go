@@ -95,7 +95,7 @@ func (r *relaying) Start(calls ...*coordinator.Call) {
 	if len(calls) > 0 {
 		r.admit(func(now time.Duration) {
 			for _, call := range calls {
-				r.gate.Offer(call, call.Deadline(), now)
+				r.gate.Offer(call, call.Ticket(), now)
 			}
 		})
 	}

@@ -1,0 +1,75 @@
+package admission
+
+import "time"
+
+const (
+	// Demand is counted by periods.
+	period = 100 * time.Millisecond
+	// usualPeriods is how long a usual rate remembers.
+	usualPeriods = int(10 * time.Minute / period)
+	// A kind has grown once it sends growth times its usual calls.
+	growth = 2
+)
+
+// A demand is what one caller asks for, now and usually.
+type demand struct {
+	kinds   []*kind
+	began   time.Duration // the period
+	held    bool          // some call in it had to wait, so it teaches nothing about what is usual
+	periods int           // that have taught something
+}
+
+// A kind is a caller's calls that are alike. Kinds get their usual rates first, and equal shares of what is left.
+type kind struct {
+	kindKey
+	usual         float64 // calls a second; zero for patient ones, which can wait for what is left
+	offered, sent int     // in this period
+	hadGrown      bool    // in the one before
+}
+
+// hasGrown reports that this period or the last had far more calls than usual.
+func (k *kind) hasGrown() bool { return k.hadGrown || k.exceeds(period) }
+
+func (k *kind) exceeds(span time.Duration) bool {
+	return float64(k.offered) > growth*k.usual*span.Seconds()
+}
+
+type kindKey struct {
+	writes    bool
+	eventType uint8
+	urgency   urgency
+}
+
+func (d *demand) kindOf(t *Ticket, now time.Duration) *kind {
+	key := kindKey{t.Writes, t.Type, t.urgency(now)}
+	for _, k := range d.kinds {
+		if k.kindKey == key {
+			return k
+		}
+	}
+	d.kinds = append(d.kinds, &kind{kindKey: key})
+	return d.kinds[len(d.kinds)-1]
+}
+
+// excess returns how many more calls of a kind have been sent in this period than is usual.
+func (d *demand) excess(k *kind, now time.Duration) float64 {
+	return float64(k.sent) - k.usual*(now-d.began).Seconds()
+}
+
+// advance begins a new period if one is due.
+func (d *demand) advance(now time.Duration) {
+	if now-d.began < period {
+		return
+	}
+	span, teaches := now-d.began, !d.held && d.began != 0
+	if teaches {
+		d.periods = min(d.periods+1, usualPeriods)
+	}
+	for _, k := range d.kinds {
+		if teaches && k.urgency != patient {
+			k.usual += (float64(k.sent)/span.Seconds() - k.usual) / float64(d.periods)
+		}
+		k.hadGrown, k.offered, k.sent = k.exceeds(span), 0, 0
+	}
+	d.began, d.held = now, false
+}

@@ -1,0 +1,48 @@
+package admission
+
+import "time"
+
+// Hurry is the time left at which a call stops waiting for an overloaded shard.
+const Hurry = time.Second
+
+// A Ticket is what a gate knows of a call.
+type Ticket struct {
+	Caller int
+	Writes bool
+	Type   uint8 // of its event
+	// Timeout is all the time that the call had. Some may have passed in sockets and queues.
+	Timeout, Deadline time.Duration
+}
+
+// budget is the part of the call's timeout for which it is in a Hurry. Every wait is a share of that.
+func (t *Ticket) budget() time.Duration { return min(t.Timeout, Hurry) }
+
+// An urgency sorts calls by their timeouts, so that none waits behind others that can wait far longer.
+type urgency uint8
+
+const (
+	urgent  urgency = iota // up to a 64th of Hurry, as a scorer's calls are
+	brisk                  // up to an eighth
+	hurried                // the rest
+	patient                // with more than Hurry left
+)
+
+func (t *Ticket) urgency(now time.Duration) urgency {
+	switch {
+	case t.Timeout <= Hurry/64:
+		return urgent
+	case t.Timeout <= Hurry/8:
+		return brisk
+	case t.Timeout <= Hurry || t.patientUntil() <= now:
+		return hurried
+	}
+	return patient
+}
+
+func (t *Ticket) patientUntil() time.Duration {
+	const grain = 50 * time.Millisecond // lets patient calls change lines together
+	return (t.Deadline - Hurry - t.sheddingWait()).Truncate(grain)
+}
+
+// sheddingWait is how long the call waits in a line that is being shed. Such a line only has to keep its window full.
+func (t *Ticket) sheddingWait() time.Duration { return max(t.budget()/200, tickEvery) }
