@@ -47,8 +47,12 @@ func await(ctx context.Context, options []Option, start func(*Call) error) (Repl
 	if err := ctx.Err(); err != nil {
 		return Reply{}, err
 	}
+	timeout := timeoutOf(ctx)
+	if timeout <= 0 { // in a program that is behind, so is the timer that would tell the context
+		return Reply{}, context.DeadlineExceeded
+	}
 	w := waiters.Get().(*waiter)
-	w.call.Timeout, w.call.Strict = timeoutOf(ctx), false
+	w.call.Timeout, w.call.Strict = timeout, false
 	for _, option := range options {
 		option(&w.call)
 	}
@@ -116,7 +120,7 @@ func (w *waiter) recycle() {
 
 func timeoutOf(ctx context.Context) time.Duration {
 	if deadline, ok := ctx.Deadline(); ok {
-		return max(time.Until(deadline), 1)
+		return time.Until(deadline)
 	}
 	return DefaultTimeout
 }

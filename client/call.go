@@ -17,6 +17,8 @@ import (
 type Call struct {
 	// Timeout is when the reply comes at the latest, with whatever isn't ready flagged. Zero means [DefaultTimeout].
 	Timeout time.Duration
+	// Waited is how much of Timeout has passed before the start, as in a queue. A call with too little left is refused.
+	Waited time.Duration
 	// Strict has the meaning of [Strict].
 	Strict bool
 	// Done is called once Reply is filled, perhaps before the start returns.
@@ -127,6 +129,7 @@ func (c *Client) submit(call *Call, write bool, timeout time.Duration) {
 	}
 	sent.Event, sent.Groups, sent.Write = call.request.Encoded, call.request.Groups, write
 	sent.Strict, sent.Undated, sent.Timeout = call.Strict, write && call.stamped, timeout
+	sent.Waited = max(call.Waited, 0)
 	if !call.awaited {
 		sent.DoneChanges = [...]prefetch.Span{prefetch.Head(call, ownBytes), prefetch.Elements(call.Reply.Features)}
 	}

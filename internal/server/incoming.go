@@ -122,6 +122,7 @@ func (s *server) relaySession(c *connection, hello *link.Hello, who security.Cal
 	caller := relay.Caller{
 		MayWrite: who.Role.Includes(security.Record), MayHash: who.Role.Includes(security.Client),
 		Submit: s.pool.Load().ShareOf(who.Name).Submit, Memory: s.buffers.For(who.Name), Hurry: c.socket.Hurry, Refusal: s.refusalOfRelays,
+		Waited: c.socket.Waited,
 		Report: func(t wire.Totals) { s.metrics.ObserveClient(t.Calls, t.Flagged, t.Unstored, t.Rejected) },
 	}
 	if !isOfLastRelease(hello) {

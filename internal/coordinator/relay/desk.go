@@ -3,6 +3,7 @@ package relay
 import (
 	"cmp"
 	"sync"
+	"time"
 
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/coordinator/intake"
@@ -54,6 +55,8 @@ type Caller struct {
 	Refusal func() wire.Refusal
 	// Hurry, unless nil, follows the answer to a read, which shouldn't wait behind those to writes.
 	Hurry func()
+	// Waited, unless nil, returns how long ago the request that is being handled reached the machine.
+	Waited func() time.Duration
 	// Load, unless nil, returns what it is told of the node's load. Callers of release 0.5 know no such message.
 	Load func() wire.Load
 	// Report takes its totals.
@@ -109,6 +112,10 @@ func (s *Session) Handle(request []byte) error {
 		s.mapSent = m.Version
 		s.send(s.desk.mapMessage(m))
 	}
+	var waited time.Duration
+	if s.caller.Waited != nil {
+		waited = s.caller.Waited()
+	}
 	for in.Len() > 0 {
 		var c wire.Call
 		c.Read(&in)
@@ -119,7 +126,7 @@ func (s *Session) Handle(request []byte) error {
 		case c.Flags&wire.Records != 0 && (!s.caller.MayWrite || c.Flags&wire.Plain == 0 && !s.caller.MayHash):
 			s.refuse(&c, wire.NotServing) // its role has just changed, as its link's welcome has told it
 		default:
-			if err := s.begin(m, &c); err != nil {
+			if err := s.begin(m, &c, waited); err != nil {
 				return err
 			}
 		}
@@ -134,7 +141,7 @@ func (d *Desk) mapMessage(m *cluster.Map) []byte {
 	return d.encodedMap
 }
 
-func (s *Session) begin(m *cluster.Map, c *wire.Call) error {
+func (s *Session) begin(m *cluster.Map, c *wire.Call, waited time.Duration) error {
 	encoded, refusal := s.desk.encode(m, c)
 	if s.caller.Refusal != nil {
 		refusal = cmp.Or(s.caller.Refusal(), refusal)
@@ -157,6 +164,7 @@ func (s *Session) begin(m *cluster.Map, c *wire.Call) error {
 	call := &j.call
 	call.Map, call.Event, call.Groups, call.Relayed = m, append(call.Event[:0], encoded...), c.Groups, c.Marks
 	call.Write, call.Strict, call.Timeout = c.Flags&wire.Records != 0, c.Flags&wire.Strict != 0, c.Timeout
+	call.Waited = waited
 	s.caller.Submit(call)
 	return nil
 }

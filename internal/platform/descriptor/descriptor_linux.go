@@ -16,6 +16,28 @@ func (fd Socket) write(b []byte) (int, error) { return fd.transfer(unix.SYS_WRIT
 // Receive is Read for a socket alone. It skips the checks on files, which take half a microsecond.
 func (fd Socket) Receive(b []byte) (int, error) { return fd.transfer(unix.SYS_RECVFROM, b) }
 
+// StampArrivals has the kernel note when each packet arrives.
+func (fd Socket) StampArrivals() {
+	_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // without it, ReceiveStamped gives no time
+}
+
+// ReceiveStamped is Receive, and says when the last of the bytes arrived, in Unix nanoseconds. That is zero if they have no stamp.
+func (fd Socket) ReceiveStamped(b []byte) (n int, arrived int64, err error) {
+	var control struct {
+		unix.Cmsghdr
+		stamp unix.Timespec
+	}
+	data := unix.Iovec{Base: unsafe.SliceData(b)}
+	data.SetLen(len(b))
+	message := unix.Msghdr{Iov: &data, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control))}
+	message.SetControllen(int(unsafe.Sizeof(control)))
+	count, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, uintptr(fd), uintptr(unsafe.Pointer(&message)), 0)
+	if errno != 0 {
+		return 0, 0, errno
+	}
+	return int(count), control.stamp.Nano(), nil
+}
+
 func (fd Socket) send(b []byte) (int, error) { return fd.transfer(unix.SYS_SENDTO, b) }
 
 // transfer doesn't tell the scheduler of a call that can't block, which would wake its monitor and risk the core.

@@ -22,6 +22,15 @@ func (fd Socket) write(b []byte) (int, error) {
 // Receive is Read for a socket alone.
 func (fd Socket) Receive(b []byte) (int, error) { return fd.Read(b) }
 
+// StampArrivals does nothing, since only Linux stamps a stream's packets.
+func (Socket) StampArrivals() {}
+
+// ReceiveStamped is Receive, with no time of arrival.
+func (fd Socket) ReceiveStamped(b []byte) (n int, arrived int64, err error) {
+	n, err = fd.Receive(b)
+	return n, 0, err
+}
+
 func (fd Socket) send(b []byte) (int, error) { return fd.write(b) }
 
 // AvoidPacing does nothing, since only Linux paces by default.

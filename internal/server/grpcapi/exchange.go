@@ -48,6 +48,7 @@ func (t *terms) start(conn *h2.Conn, r *request, owner interface{ answered(*exch
 	x.conn, x.account, x.owner, x.kind, x.tag, x.mistake = conn, t.account, owner, r.kind, r.tag, nil
 	x.id = append(x.id[:0], r.id[:min(len(r.id), intake.MaxID)]...)
 	x.call.Strict, x.call.Timeout = r.strict, cmp.Or(time.Duration(r.timeoutMS)*time.Millisecond, client.DefaultTimeout)
+	x.call.Waited = conn.Waited()
 	if t.deadline != 0 {
 		x.call.Timeout = min(x.call.Timeout, timeoutWithin(t.deadline-conn.Thread().Now()))
 	}

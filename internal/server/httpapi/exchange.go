@@ -124,7 +124,7 @@ func (x *exchange) startItems(decoder *jsonbody.Decoder, bodies [][]byte, p para
 	}
 	for _, body := range bodies {
 		it := items.Get().(*item)
-		it.exchange, it.call.Strict, it.call.Timeout = x, p.strict, p.timeout
+		it.exchange, it.call.Strict, it.call.Timeout, it.call.Waited = x, p.strict, p.timeout, p.waited
 		x.items = append(x.items, it)
 		x.pending.Add(1)
 		if it.mistake = it.start(x.account.Client, decoder, body); it.mistake != nil {

@@ -66,6 +66,7 @@ func (m *multiplexed) Receive(body []byte, ended bool) (used int) {
 		m.taken, m.exchange = true, newExchange()
 		m.stream.ResetAfter(account.ReplyTimeout)
 		conn := m.stream.Conn()
+		m.parameters.waited = conn.Waited()
 		m.exchange.startWithCopy(m.account, m.route, m.parameters, body, func() { conn.Post(m.reply) })
 	}
 	return len(body)

@@ -84,7 +84,7 @@ func (s *session) Receive(input []byte) (used int, _ error) {
 	if size := h.size + h.bodySize; payer != nil && len(request) >= size {
 		s.enter(answering, account.ReplyTimeout)
 		s.wire.Pause()
-		s.exchange = newExchange()
+		s.exchange, s.parameters.waited = newExchange(), s.wire.Waited()
 		s.exchange.startWithCopy(payer, h.route, s.parameters, request[h.size:size], s.onAnswer)
 		return used + size, nil
 	}

@@ -25,6 +25,8 @@ type Socket struct {
 
 	fd       descriptor.Socket
 	readable bool
+	stamped  bool  // its arrivals are
+	arrived  int64 // the last bytes read, in Unix nanoseconds; zero if that isn't known
 
 	output  sync.Mutex // comes after mu, and is apart so that reading doesn't wait for another thread's write
 	sending []byte     // what is left of the backlog's last chunk to be taken
@@ -48,11 +50,32 @@ func (s *Socket) Read(b []byte) (int, error) {
 		return 0, errDrained
 	}
 	s.readable = false // if there is more, the next round says so
-	n, err := s.fd.Receive(b[:min(len(b), ReadStep)])
+	n, err := s.receive(b[:min(len(b), ReadStep)])
 	if n == 0 && err == nil {
 		return 0, io.EOF
 	}
 	return n, err
+}
+
+func (s *Socket) receive(b []byte) (n int, err error) {
+	if !s.stamped {
+		return s.fd.Receive(b)
+	}
+	n, s.arrived, err = s.fd.ReceiveStamped(b)
+	return n, err
+}
+
+// Waited returns how long ago the last bytes that were read reached this machine, so earlier ones have waited at least as long.
+// Only the thread that serves the socket may call it. The first call turns the kernel's stamps on, and returns zero.
+func (s *Socket) Waited() time.Duration {
+	if !s.stamped {
+		s.stamped = true
+		s.fd.StampArrivals()
+	}
+	if s.arrived == 0 {
+		return 0
+	}
+	return max(time.Since(time.Unix(0, s.arrived)), 0)
 }
 
 // Write keeps what the kernel doesn't take from a served socket.
@@ -113,7 +136,7 @@ func (s *Socket) attach(stream *Stream, start func()) (err error) {
 		return err
 	}
 	_ = s.ordinary.Close() // the duplicate keeps the connection open
-	s.stream = stream
+	s.stream, s.arrived = stream, 0
 	s.fd.AvoidPacing()
 	stream.thread.After(0, start) // under the lock, so that it comes before any Close
 	return nil

@@ -151,6 +151,9 @@ func (s *Stream) WhenSent(f func()) {
 // Behind reports that the kernel has no room for some of them.
 func (s *Stream) Behind() bool { return s.kept > 0 }
 
+// Waited is its socket's.
+func (s *Stream) Waited() time.Duration { return s.socket.Waited() }
+
 // Progress returns the counts so far.
 func (s *Stream) Progress() Progress { return s.progress }
 
