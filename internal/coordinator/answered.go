@@ -42,6 +42,15 @@ func (c *Call) Ticket() admission.Ticket {
 	return admission.Ticket{Caller: c.Caller, Writes: c.Write, Type: c.eventType, Timeout: c.Timeout, Deadline: c.deadline}
 }
 
+// Traffic returns what a throttle needs to know of the call.
+func (c *Call) Traffic() admission.Traffic {
+	var shards uint64
+	for i := range c.parts {
+		shards |= 1 << (c.parts[i].Shard % 64)
+	}
+	return admission.TrafficOf(c.Ticket(), shards)
+}
+
 // AppendFlows appends a gate's flows for the call's shards.
 func (c *Call) AppendFlows(flows []*admission.Flow[*Call], gate *admission.Gate[*Call]) []*admission.Flow[*Call] {
 	for i := range c.parts {

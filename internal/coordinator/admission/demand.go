@@ -40,8 +40,10 @@ type kindKey struct {
 	urgency   urgency
 }
 
+func (t *Ticket) kindKey(now time.Duration) kindKey { return kindKey{t.Writes, t.Type, t.urgency(now)} }
+
 func (d *demand) kindOf(t *Ticket, now time.Duration) *kind {
-	key := kindKey{t.Writes, t.Type, t.urgency(now)}
+	key := t.kindKey(now)
 	for _, k := range d.kinds {
 		if k.kindKey == key {
 			return k

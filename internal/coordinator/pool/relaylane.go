@@ -19,7 +19,8 @@ type relaying struct {
 	host      host.Host
 	holdsBack atomic.Bool
 
-	mu sync.Mutex
+	mu       sync.Mutex
+	throttle admission.Throttle
 	verdicts
 }
 
@@ -89,13 +90,22 @@ func (r *relaying) leaveFlows(call *coordinator.Call) {
 	}
 	clear(call.Places)
 	call.Places = call.Places[:0]
+	if now := r.host.Now(); call.Unanswered() && call.HasReason(answer.Overloaded) {
+		r.throttle.NoteShed(call.Traffic(), now)
+	} else if r.throttle.IsOn(now) {
+		r.throttle.NoteEnd(call.Traffic(), !call.Unanswered(), now)
+	}
 }
 
 func (r *relaying) Start(calls ...*coordinator.Call) {
 	if len(calls) > 0 {
 		r.admit(func(now time.Duration) {
 			for _, call := range calls {
-				r.gate.Offer(call, call.Ticket(), now)
+				if r.throttle.IsOn(now) && r.throttle.Refuses(call.Traffic(), now) {
+					r.Refuse(call, now)
+				} else {
+					r.gate.Offer(call, call.Ticket(), now)
+				}
 			}
 		})
 	}
