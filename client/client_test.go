@@ -33,6 +33,21 @@ func TestAPassedDeadlineStillGivesTheReply(t *testing.T) {
 	}
 }
 
+// An overdue context is one whose timer has yet to run.
+type overdue struct{ context.Context }
+
+func (overdue) Deadline() (time.Time, bool) { return time.Unix(1, 0), true }
+
+func TestACallThatStartsAfterItsDeadlineIsNotSent(t *testing.T) {
+	cluster := &apitest.Cluster{Answer: func(call *coordinator.Call) {
+		t.Error("it was sent")
+		call.Done()
+	}}
+	if _, err := cluster.Client().Record(overdue{t.Context()}, auth); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestCancelingEndsTheWait(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cluster := &apitest.Cluster{Answer: func(*coordinator.Call) { cancel() }}

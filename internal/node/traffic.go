@@ -98,3 +98,10 @@ func (t *Traffic) noteAnswered(calls int, took time.Duration) {
 
 // Traffic returns the totals so far.
 func (n *Node) Traffic() Traffic { return n.traffic }
+
+// Declined returns how many frames the replicas have had no room for, or zero while the loop is held up.
+func (o Operator) Declined() uint64 {
+	const patience = 100 * time.Millisecond
+	frames, _ := askWithin(o, patience, func() uint64 { return o.node.traffic.overloaded })
+	return frames
+}

@@ -46,10 +46,11 @@ func (t *troubleLog) note(cause string, now time.Time) {
 	t.changes, t.loggedAt = 0, now
 }
 
-// logTroubles says when the node fails its probe, is throttled or stalls, so that an operator can tell afterwards what happened.
+// logTroubles says when the node fails its probe, is throttled, sheds calls or stalls, so that an operator can tell afterwards what happened.
 func (s *server) logTroubles(ctx context.Context) (wait func()) {
 	unready := troubleLog{log: s.Log, begins: "not ready", ends: "ready"}
 	throttled := troubleLog{log: s.Log, begins: "throttled", ends: "not throttled for a minute"}
+	shedding, sheds := troubleLog{log: s.Log, begins: "shedding", ends: "no longer shedding"}, new(shedWatch)
 	startedAt, lookedAt := time.Now(), time.Now()
 	return repeat(ctx, lookEvery, func() {
 		if gap := time.Since(lookedAt); gap > time.Second {
@@ -59,6 +60,7 @@ func (s *server) logTroubles(ctx context.Context) (wait func()) {
 			unready.note(cause, time.Now())
 		}
 		throttled.note(s.whyThrottled(), time.Now())
+		shedding.note(sheds.why(s.pool.Load().Refusals(), s.operator.Declined(), time.Now()), time.Now())
 		lookedAt = time.Now()
 	})
 }

@@ -7,7 +7,7 @@ type Cause int
 const (
 	TooLate   Cause = iota // too little of its timeout was left
 	ShardBusy              // its line had stood for long
-	ShardFull              // and the shard had declined calls
+	ShardFull              // its shard had declined calls
 	TooMany                // the lines took too much memory
 	causes
 )

@@ -74,12 +74,16 @@ func (w *window) resize(now time.Duration) {
 		w.roundTrip = min(w.longestRoundTrip(), w.quickest)
 	}
 	w.widest = max(w.usual(), int(headroom*time.Duration(w.answers)*w.roundTrip/(now-w.resizedAt)))
-	if now-w.cutAt > calmAfter || w.size > float64(w.widest) {
+	rested := !w.wasUsed() || now-w.resizedAt > calmAfter
+	if now-w.cutAt > calmAfter && rested || w.size > float64(w.widest) {
 		w.size = float64(w.widest)
 	}
 	w.resizedAt, w.quickest, w.answers = now, 0, 0
 	w.peak, w.lastPeak = w.inFlight, w.peak
 }
+
+// wasUsed reports that most of the window has been in flight since the last resize.
+func (w *window) wasUsed() bool { return float64(w.peak) > w.size/2 }
 
 // longestRoundTrip is how far the round trip may rise at a resize.
 func (w *window) longestRoundTrip() time.Duration {
@@ -89,7 +93,7 @@ func (w *window) longestRoundTrip() time.Duration {
 		return never
 	case w.size <= w.narrowest() && float64(w.peak) <= overdraft*w.narrowest(): // the delay isn't this window's doing
 		return 2 * w.roundTrip
-	case w.cutAt >= w.resizedAt: // a standing queue would pass for distance, and the target would run away with it
+	case w.wasUsed(): // a standing queue would pass for distance, and the target would run away with it
 		return max(w.roundTrip, min(crept, *w.timeout/4, mostQueued/2))
 	}
 	return crept

@@ -158,3 +158,18 @@ func TestLateAnswersNarrowAWindowUnlessThatIsNoHelp(t *testing.T) {
 		t.Errorf("a shard that is only slow is sent %v calls at a time", w.size)
 	}
 }
+
+func TestTheQueueOfALastingOverloadDoesNotPassForDistance(t *testing.T) {
+	for timeout, longest := range map[time.Duration]time.Duration{10 * time.Millisecond: 7 * time.Millisecond, Hurry: 150 * time.Millisecond} {
+		w, now := newTestWindow(timeout), time.Second
+		w.serve(&now, 200, func(int) time.Duration { return time.Millisecond })
+		queueing := func(calls int) time.Duration {
+			return time.Duration(calls) * timeout / 400 / max(timeout/mostQueued, 1)
+		}
+		for now < 5*time.Minute {
+			if took := w.serve(&now, 100, queueing); took > longest {
+				t.Fatalf("after %v with a timeout of %v, calls queue for %v", now, timeout, took)
+			}
+		}
+	}
+}

@@ -56,3 +56,6 @@ func (t *turns) next(lanes []*lane, now time.Duration, gates *admission.Group) *
 
 // Load returns what a node should tell the relays whose calls it takes.
 func (p *Pool) Load() wire.Load { return p.queue.meter.Load() }
+
+// Refusals counts the calls that the pool's coordinators have turned away.
+func (p *Pool) Refusals() admission.Refusals { return p.gates.Refusals() }
