@@ -47,3 +47,4 @@ With one shard and 350,000 offered, the seconds served 95,000 to 140,000, but fo
 A call that a shut window holds back is refused after 5 ms, not at once.
 
 **Later.** A replica got [one budget](one-budget.md), and late answers narrow a window too.
+[Deadlines](deadlines.md) then replaced the fixed times.

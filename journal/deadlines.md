@@ -1,0 +1,77 @@
+# Admitting calls by their deadlines
+
+**Problem.** [The caller's window](one-window.md) suited a timeout of one second: an answer was late after 50 ms, 256 calls stayed in flight whatever happened, and shedding began after 500 ms.
+A scorer has 4 ms. Three nodes of one core, offered 90,000 events/s by 50 clients, gave 55,700 `ok` answers a second with a timeout of 1 s, and 5,150 with 10 ms. They still stored 54,300 a second, too late. Those are single runs.
+The excess was also refused at random, so a flood of logins took payments with it.
+
+## The rule
+
+Everything scales with the timeout.
+
+| part | what it does |
+| --- | --- |
+| The target | A window follows each answer's time toward a round trip plus half of what the shortest timeouts leave. 50 ms stays only as the ceiling for long timeouts, since a replica's wait for a confirmation is a deadline too |
+| The last start | A call leaves only while it has as long as answers have lately taken. One with half of its timeout may always try, so an old estimate can't shut a shard out |
+| Standing lines | A line that has stood for half a call's timeout serves its newest calls, and refuses the rest after a millisecond or a few |
+| Kinds | Each event type and class of timeout has a line. The one that is least above its usual rate goes first, and may overdraw the window |
+| Growth | Calls of a kind that has doubled aim at half of the queue. So a flood gives way to other tokens and other processes too, with no message between them |
+| Sockets | The kernel stamps arrivals, and a call's timeout counts from then |
+| The throttle | A relaying client whose calls keep being shed refuses most of the excess itself |
+
+## What else we considered
+
+These were judged on paper, and not built.
+
+| option | why not |
+| --- | --- |
+| CoDel alone | It sees one local queue. Ours is in the replicas, behind several coordinators. We kept its idea that only a standing queue is overload |
+| Refusing by measured delay, without a window | At five times capacity, one round trip of blindness admits five round trips of work |
+| Credits from the replicas, as in Breakwater | A new protocol, for what the time of answers already says. It would let a replica announce its shortest timeout, which is still missing |
+| Fixed priorities, as in DAGOR | Users would have to rank their event types, and an attack can come on the first |
+| Replicas that drop late frames | Another replica may hold the frame, so the outcome would be `unknown`, and the row would be logged all the same |
+| The sender's clock, for the time in a socket | It has whole milliseconds, may be a second off, and HTTP has none |
+| The start of the thread's round | Free, but blind to the time before the round, and to a paused process |
+
+## Each part by itself
+
+The model in `admission/overload_test.go` has six real gates before one shard that serves 200,000 calls a second, with a round trip of 0.6 ms and some jitter. Refusals cost nothing there. It is deterministic.
+
+| | with all parts | without that part |
+| --- | --- | --- |
+| The target by timeouts: `ok` at twice capacity, as a share of capacity, with 4 ms and 10 ms | 99.8%, 99.9% | 0%, 48% |
+| The same at five times | 99.9%, 99.9% | 0%, 44% |
+| Dropping unused places at the first late call: what a stall of 30 ms costs calls of 4 ms | 34 ms | 72 ms |
+
+In the next table, payments take 70% of capacity with a timeout of 10 ms, beside a flood of three times capacity. The figures are the payments that were `ok`, from 100 ms after the flood began.
+
+| the flood is | with all parts | without usual rates | without the tighter target | without the gain for small windows |
+| --- | --- | --- | --- | --- |
+| another type | 100% | 68% | 90% | 100% |
+| another type, with timeouts of 1 s | 100% | 68% | 68% | 100% |
+| another token | 100% | 48% | 64% | 97% |
+| another token, with timeouts of 1 s | 99.97% | 18% | 29% | 85% |
+
+The overdraft gains nothing at 10 ms. At 4 ms it takes payments from 96.6% to 99.95%. Sparing a favored line from shedding gains nothing in the model, which has no declines.
+The flood's first queue costs payments 24 to 71 ms of their calls, since no late answer has warned of it yet.
+
+A call's way through the gate, with its answer, takes 62 to 75 ns. A write and a read on loopback took 9.0, 13.9 and 10.5 µs, and with stamps 9.3, 11.0 and 11.5, on a crowded machine.
+
+## What went wrong on the way
+
+- **Windows that compete drifted apart,** until one coordinator had 365 places and later 8. One more place a round trip was too weak a pull. It is now 0.4 times the root of the size.
+- **Cutting a window to the calls in flight** went by the moment of the late answer. Answers come in frames, so the last of a frame found almost none in flight. It now goes by the recent peak.
+- **A window that touched its floor doubled its round trip,** and so its target, for good. Now it must have been that small for a whole period.
+- **Growth was first the caller's,** and not the kind's. A coordinator that had only room for payments still aimed low, and 15% of them were refused.
+- **A new window learned its round trip only after 100 ms,** and so filled all 2,048 places.
+- **The round trip crept up under a lasting overload,** by a 256th every 100 ms, in the old code too. The standing queue passed for distance, and the target and the widest window followed it.
+  Long queues make confirmations late, and every row is then delivered again. That is one cause of a served rate that decays over minutes, by reading; we haven't shown it on real nodes. A window in use now creeps only to a quarter of the timeout, or 25 ms.
+
+## What it costs, and what it lacks
+
+- A stall longer than the timeout now refuses events that used to be stored late, as `unknown`. They count only if they are sent again.
+- Once one call in 64 has a short timeout, the others get only the rate that keeps the queues short.
+- TCP gives a read the stamp of its last packet. So a link that never rests, as a proxy's, shows almost no wait, and a relay's keep-alive hides a long pause. Waits are never overstated, unless the clock steps forward.
+- A separate busy client with only long timeouts doesn't know of the others' short ones.
+- Where many coordinators' floors of 8 calls add up to more than a shard answers in time, they take the queue for distance. Large clusters are untested.
+- The other known cause of decay is untouched: a flood of new keys outgrows memory, and cold loads cost more.
+- A blocking call whose deadline has passed now returns at once, even if its context's timer is behind too. Whether that ends [an ordinary program's collapse](blocking-calls.md) wasn't measured.
