@@ -60,6 +60,9 @@ func Rewind(m *cluster.Map, now int64) {
 	if kept := m.Features.Retention(); m.Upcoming.Retention() > kept {
 		m.Coverage.Positions.Rewind(now - kept + feature.Hour) // its logs go on expiring until they have the change
 	}
+	if age, outlasts := feature.RetentionOf(m.Upcoming).Outlasts(feature.RetentionOf(m.Features)); outlasts {
+		m.Coverage.Positions.Rewind(now - age + feature.Hour) // and are pruned until then
+	}
 	for number := len(m.Features.Types); number < len(m.Upcoming.Types); number++ {
 		names := func(f *feature.Feature) bool { return f.RepliesTo(uint8(number)) || f.IsResetBy(uint8(number)) }
 		if !slices.ContainsFunc(m.Upcoming.Features, names) { // 0.4 passed over the events of such a type

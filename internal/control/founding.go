@@ -23,6 +23,7 @@ func (f Founding) Begin(next *cluster.Map, id string, now int64) {
 		next.Coverage = region.NewStandby()
 	}
 	next.Coverage.ListsBreaks = next.Active >= version.Third
+	next.Features = next.Features.History().WithFounding(now)
 	if defs := next.Features; f.AwaitsHistory {
 		next.Features = defs.History().WithGaps(feature.Gaps{Types: defs.GapsOfAll(now).Types}, now)
 	}

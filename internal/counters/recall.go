@@ -21,7 +21,8 @@ func (s *Store) Recall(rows []byte, progress func()) *inline.Command {
 		return inline.Skipped()
 	}
 	s.level()
-	r := &recall{earliest: map[event.Hash]int64{}, logStart: s.Horizon() - s.setting.Rules.Defs.Retention()}
+	defs := s.setting.Rules.Defs
+	r := &recall{earliest: map[event.Hash]int64{}, logStart: s.Horizon() - defs.Retention(), lean: defs.Lean}
 	cmd := new(inline.Command)
 	finish := func(tiers.Set) {
 		cmd.Finish(r.values())
@@ -49,6 +50,7 @@ type recall struct {
 	older    []ids.Sought // those that the tiers may have
 	tiers    tiers.Set
 	logStart int64 // an event time
+	lean     bool
 }
 
 func (r *recall) lookInRAM(index *ids.Index, rows []byte) {
@@ -70,8 +72,12 @@ func (r *recall) lookOnDisk(log runs.Log) error {
 	found, err := r.tiers.Copies(log, r.older)
 	for i := 0; i < len(found) && err == nil; i++ {
 		r.note(r.older[i].ID, found[i])
-		if found[i].HasNames {
-			err = r.lookAmongMany(log, r.older[i].ID)
+		switch id := r.older[i].ID; {
+		case !found[i].HasNames:
+		case r.lean && len(found[i].Copies) == 0: // its first few have been pruned, although their entries remain
+			r.earliest[id] = min(r.earliest[id], r.logStart)
+		default:
+			err = r.lookAmongMany(log, id)
 		}
 	}
 	return err

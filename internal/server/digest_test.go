@@ -16,7 +16,7 @@ var leftOutOfDigest = []string{
 	"Set.Resumes",                                                              // until version.Second
 	"Feature.PlaceBy", "Feature.Switching", "Group.PlaceBy", "Group.Automatic", // until version.Third
 	"Field.Revision", "Feature.Latest", // likewise
-	"IDRule.Shortened", "Group.FormerIDRule",
+	"IDRule.Shortened", "Group.FormerIDRule", "Set.LogRule",
 }
 
 // addMembers collects the name of each digested JSON member that a value of a type can have, at any depth.

@@ -37,6 +37,7 @@ func (s *Set) Backfilled(logFrom, now int64) *Set {
 		next.Fenced = s.Version
 	}
 	next.draft().noteExpiry(logFrom, now)
+	next.draft().notePruning(s, now)
 	next.draft().dateAdditions(now)
 	gapsEnd := next.History().gapsEnd(now)
 	for _, f := range next.everyFeature() {

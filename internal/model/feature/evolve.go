@@ -21,6 +21,7 @@ func (s *Set) evolve(wanted *Set, regroup func(draft)) (*Set, error) {
 	if err := next.draft().takeIDRule(&wanted.IDRule); err != nil {
 		return nil, err
 	}
+	next.Lean = wanted.Lean
 	if err := next.draft().declare(wanted); err != nil {
 		return nil, err
 	}
@@ -42,6 +43,7 @@ func (s *Set) evolve(wanted *Set, regroup func(draft)) (*Set, error) {
 	// This comes last, so that a slot never means two groups in versions that are in use together.
 	next.draft().dropGroups(func(f *Group) bool { return !f.Replaced && !next.draft().needs(f) })
 	next.draft().noteLongerIDMemory(s)
+	next.draft().noteFormerAges(s)
 	return next.clone(), nil
 }
 

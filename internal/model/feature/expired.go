@@ -2,6 +2,7 @@ package feature
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
@@ -18,9 +19,12 @@ func (g *Gaps) AddExpired(defs *Set, eventType string, time int64) {
 	g.Types.Raise(eventType, time+1+defs.IDMemory) // no feature's is shorter
 }
 
+// expiryNames returns the names in Expired that concern a feature.
+func (h History) expiryNames(f *Feature) []string { return slices.Concat(f.Events, h.prunedNames(f)) }
+
 // hidesUntil returns the time before which a copy that a feature counts may belong to an event that has expired.
 func (h History) hidesUntil(f *Feature) (until int64) {
-	for _, name := range f.Events {
+	for _, name := range h.expiryNames(f) {
 		if before := h.Expired[name]; before != 0 {
 			until = max(until, before+f.IDMemory)
 		}
@@ -106,13 +110,15 @@ func (d draft) waiveExpiryForClosed(now int64) {
 
 // expiredOutside returns what remains of Expired once some features are taken for whole.
 func (h History) expiredOutside(closed *Set, now int64) (left Times) {
-	for number, name := range h.Types {
-		before := h.Expired[name]
-		for f := range closed.Parts() {
-			if f.Takes(uint8(number)) {
-				before = min(before, f.WindowStart(now)-f.IDMemory)
+	lowered := maps.Clone(h.Expired)
+	for f := range closed.Parts() {
+		for _, name := range h.expiryNames(f) {
+			if before, known := lowered[name]; known {
+				lowered[name] = min(before, f.WindowStart(now)-f.IDMemory)
 			}
 		}
+	}
+	for name, before := range lowered {
 		left.Raise(name, before)
 	}
 	return left

@@ -3,9 +3,9 @@ package feature
 import "slices"
 
 // Rules returns what another cluster needs in order to count as this one does: every name that was ever declared,
-// the id memory, and the features with their calendars. It says nothing of this cluster's history.
+// the id memory, the retention, and the features with their calendars. It says nothing of this cluster's history.
 func (s *Set) Rules() *Set {
-	rules := (&Set{IDRule: s.IDRule, Schema: s.Schema, Features: s.Features, Groups: s.Groups, Dropped: s.Dropped}).clone()
+	rules := (&Set{IDRule: s.IDRule, LogRule: LogRule{Lean: s.Lean}, Schema: s.Schema, Features: s.Features, Groups: s.Groups, Dropped: s.Dropped}).clone()
 	for _, f := range rules.everyFeature() {
 		f.WholeFrom, f.ClosedTo, f.Switching = 0, 0, false
 	}
@@ -16,7 +16,7 @@ func (s *Set) Rules() *Set {
 func (s *Set) Adopt(wanted *Set) (*Set, error) {
 	wanted = wanted.Rules()
 	next := s.successor()
-	next.IDRule, next.Schema = wanted.IDRule, wanted.Schema
+	next.IDRule, next.Lean, next.Schema = wanted.IDRule, wanted.Lean, wanted.Schema
 	next.Features, next.Groups, next.Dropped, next.Additions = wanted.Features, nil, nil, nil // the slots stay taken for this version
 	next.Fenced = next.Version
 	if err := next.draft().addToNewGroups(next.Features); err != nil {
@@ -105,6 +105,12 @@ func (h History) Under(c Ceiling, source *Schema) *Set {
 			}
 			next.FieldsByType.Raise(name, field.Name, left)
 		}
+	}
+	for name, end := range h.recordedPruning().Expired {
+		if eventType, _ := prunedType(name); slices.Contains(source.Types, eventType) {
+			end = min(end, c.Expired[name])
+		}
+		next.Expired.Raise(name, end)
 	}
 	next.Additions = compact(additions)
 	for _, f := range next.Features {

@@ -13,6 +13,7 @@ type Gaps struct {
 	// FieldsByType are the gaps of fields that remain for some event types, after they were closed for others.
 	FieldsByType TimesByType `json:"fields_by_type,omitempty"`
 	// Expired has, for event types, a time before which copies may have expired. They matter for an id memory longer.
+	// It also has what a lean log has been pruned of (pruned.go).
 	Expired Times `json:"expired,omitempty"`
 	// Respelled is as in a Set. It is a gap only for some keys.
 	Respelled int64 `json:"respelled,omitempty"`

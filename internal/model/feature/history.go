@@ -48,6 +48,7 @@ func (h History) SettledGaps(now int64) Gaps {
 	}
 	settled.Expired = nil
 	gaps := settled.History().Gaps(now, false)
+	gaps.Add(h.recordedPruning())       // which can't be told from that of imported events
 	for name, end := range gaps.Types { // only what never reached the log
 		gaps.Expired.Raise(name, min(h.Expired[name], end))
 	}
@@ -93,7 +94,9 @@ func (h History) WithLogFrom(start, now int64) *Set {
 // That includes the features that are added later.
 func (h History) WithGaps(gaps Gaps, now int64) *Set {
 	next, additions := h.clone(), h.additionsByName()
-	next.Expired = nil
+	pruned := h.recordedPruning()
+	pruned.Add(gaps.PrunedAfter(0))
+	next.Expired = pruned.Expired
 	for i := range additions {
 		if a := &additions[i]; i < len(h.Fields) {
 			a.At = max(a.At, gaps.Fields[h.Fields[i].Name])

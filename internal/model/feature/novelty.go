@@ -13,6 +13,9 @@ func Novelty(defs *Set) string {
 	if defs.RevisionField() != nil { // which any Latest feature needs
 		return "a field of type revision"
 	}
+	if defs.Lean {
+		return "retention: " + LeanRetention
+	}
 	if defs.Shortened {
 		return "an id_memory that has been shortened"
 	}

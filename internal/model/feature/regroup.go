@@ -92,7 +92,7 @@ func (d draft) prolongsLog(group *Group) bool {
 	for _, f := range d.Features {
 		reach, idMemory = max(reach, f.Window+f.Bucket), max(idMemory, f.IDMemory)
 	}
-	return group.Longest > reach || group.IDMemory > idMemory
+	return group.Longest > reach || group.IDMemory > idMemory || retentionFor(d.Set, group.Features).exceeds(retentionFor(d.Set, d.Features))
 }
 
 func mayJoin(group *Group, features []*Feature, reach int64) bool {

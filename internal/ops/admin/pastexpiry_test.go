@@ -32,3 +32,20 @@ func TestAPastWindowIsRefusedIfItsEventsExpiredBeforeTheLastReleasesRestore(t *t
 		}
 	}
 }
+
+func TestAPastWindowIsRefusedIfALeanLogMayHaveLostItsKey(t *testing.T) {
+	const now = 20_000 * feature.Day
+	defs := *featurefile.Reference()
+	defs.Lean = true
+	lean := fanout{m: &cluster.Map{Features: &defs}}
+	for _, c := range []struct {
+		feature string
+		days    int64
+		refused bool
+	}{{"ip_events_1h", 31, false}, {"ip_events_1h", 33, true}, {"card_auths_1h", 60, false}} {
+		_, err := lean.explainPast(t.Context(), figureRequest{Feature: c.feature, at: now - c.days*feature.Day, now: now}, 0)
+		if (err != nil) != c.refused {
+			t.Errorf("%s of %d days ago gave %v", c.feature, c.days, err)
+		}
+	}
+}

@@ -49,8 +49,10 @@ func NewExportNote(m *cluster.Map, asOf int64, expired bool) ExportNote {
 
 // AddGapsOf widens the gaps by what a cluster's log lacks at some time.
 func (n *ExportNote) AddGapsOf(m *cluster.Map, now int64, expired bool) {
-	n.Add(m.Features.History().Gaps(now, expired))
-	n.Add(m.LatestFeatures().History().Gaps(now, expired)) // shards may let events go by these already
+	for _, defs := range []*feature.Set{m.Features, m.LatestFeatures()} { // shards may let events go by the latest already
+		n.Add(defs.History().Gaps(now, expired))
+		n.Add(defs.History().Pruned(now))
+	}
 }
 
 // AddLackOfOthers widens the gaps by what a cluster lacks of other clusters' events, since an export doesn't carry its coverage.

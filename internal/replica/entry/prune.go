@@ -29,26 +29,32 @@ func NewUnmarker() shardlog.Edit {
 	}
 }
 
-// Prune returns a stored entry's data without the guests that no read from a horizon on needs, or nil if that changes nothing.
-// The other guests keep only the fields that count them. A guest is a row whose event is known to have its home on another shard.
-func Prune(defs *feature.Set, horizon int64, stored shardlog.Entry) []byte {
-	return editFrames(stored, func(f *Frame) []byte {
-		if !f.Delivered {
-			return nil
-		}
-		kept := make([]byte, 0, len(f.Rows))
-		err := event.EachRow(f.Rows, func(row *event.Row) error {
-			switch {
-			case row.Flags != 0 || row.MayLackHome(defs.RenewedIn):
-				kept = event.AppendRow(kept, row.Flags, row.Groups, row.Event.Bytes())
-			case row.Event.Time+defs.NeededFor(row) >= horizon:
-				kept = event.AppendSlimRow(kept, row.Groups, &row.Event, defs.Needs(row.Groups))
+// NewPruner returns an edit that takes out of an entry what no read from a horizon on needs.
+//
+// A guest is a row whose event is known to have its home on another shard. It goes once its own shard is done with it, and until then
+// keeps only the fields that count it there. Other rows follow the feature.Retention.
+func NewPruner(defs *feature.Set, horizon int64) shardlog.Edit {
+	retention := feature.RetentionOf(defs)
+	return func(stored shardlog.Entry) []byte {
+		logged := timeOf(stored)
+		return editFrames(stored, func(f *Frame) []byte {
+			kept := make([]byte, 0, len(f.Rows))
+			err := event.EachRow(f.Rows, func(row *event.Row) error {
+				e := &row.Event
+				isGuest := f.Delivered && row.Flags == 0 && !row.MayLackHome(defs.RenewedIn)
+				switch age := horizon - max(e.Time, logged); { // an imported event is as young as its entry, so that backups have time to read it
+				case isGuest && e.Time+defs.NeededFor(row) < horizon, !retention.Prune(e, age):
+				case isGuest:
+					kept = event.AppendSlimRow(kept, row.Groups, e, defs.Needs(row.Groups))
+				default:
+					kept = event.AppendRow(kept, row.Flags, row.Groups, e.Bytes())
+				}
+				return nil
+			})
+			if err != nil || len(kept) == len(f.Rows) {
+				return nil
 			}
-			return nil
+			return kept
 		})
-		if err != nil || len(kept) == len(f.Rows) {
-			return nil
-		}
-		return kept
-	})
+	}
 }

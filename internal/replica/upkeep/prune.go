@@ -1,6 +1,8 @@
 package upkeep
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"example.com/velocity/internal/model/feature"
@@ -11,16 +13,20 @@ import (
 // prunedOver is how many times longer than SpreadOver the pruning is spread, since a whole segment falls due at once.
 const prunedOver = 32
 
-// prune is pack for taking the guests out of old segments. A lone shard has too few. An audit needs all that were there when it began.
+// prune is pack for taking out of old segments what is no longer needed. An audit needs all that was there when it began.
 func (p *Packer) prune() time.Duration {
-	if len(p.Node.Map().Shards) == 1 || len(p.Files.Audits) > 0 {
+	log, defs, horizon := p.Files.Log, p.Defs, entry.Horizon(p.Time)
+	ages := leanAges(defs)
+	if len(p.Node.Map().Shards) > 1 { // a lone shard has too few guests
+		ages = append(ages, guestAges(defs)...)
+	}
+	if len(ages) == 0 || len(p.Files.Audits) > 0 {
 		return longestRest
 	}
-	log, defs, horizon := p.Files.Log, p.Defs, entry.Horizon(p.Time)
 	packing := p.packing()
 	pruning := shardlog.Pruning{
-		Before: min(packing.Before, p.Needed()), Now: horizon, Since: packing.Since, Ages: pruningAges(defs),
-		Edit: func(e shardlog.Entry) []byte { return entry.Prune(defs, horizon, e) },
+		Before: min(packing.Before, p.Needed()), Now: horizon, Since: packing.Since, Ages: ages,
+		Edit: entry.NewPruner(defs, horizon), EditChangedAt: defs.LeanerAt,
 	}
 	steps, room := log.Archive.Prunable(pruning)
 	if steps == 0 || !p.Files.Space.AmpleAfter(room) {
@@ -30,13 +36,24 @@ func (p *Packer) prune() time.Duration {
 	return restAfter(steps, prunedOver*p.SpreadOver)
 }
 
-// pruningAges are few, since each costs a writing of the segment: the first is at most half the log's retention,
+// guestAges are few, since each costs a writing of the segment: the first is at most half the log's retention,
 // and each other a quarter of the one before.
-func pruningAges(defs *feature.Set) (ages []int64) {
+func guestAges(defs *feature.Set) (ages []int64) {
 	most := defs.Retention() / 2
 	for _, retention := range defs.Retentions() {
 		if retention <= most {
 			ages, most = append(ages, retention+entry.ExpirySlack), retention/4
+		}
+	}
+	return ages
+}
+
+// leanAges leaves out any age that another, or the log's end, follows within an eighth of it.
+func leanAges(defs *feature.Set) (ages []int64) {
+	next := defs.Retention()
+	for _, age := range slices.Backward(slices.Sorted(maps.Values(feature.RetentionOf(defs).Ages()))) {
+		if age+age/8 < next {
+			ages, next = append(ages, age+entry.ExpirySlack), age
 		}
 	}
 	return ages

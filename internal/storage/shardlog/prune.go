@@ -10,12 +10,18 @@ type Pruning struct {
 	Now, Since int64
 	Ages       []int64
 	Edit       Edit
+	// EditChangedAt is the log time from which Edit takes out more. Once that has come, earlier prunings count for nothing.
+	EditChangedAt int64
 }
 
 func (p *Pruning) isDue(v *view, i int) bool {
 	f := &v.full[i]
+	prunedAtAge := f.prunedAtAge
+	if f.time < p.EditChangedAt-prunedAtAge && p.EditChangedAt <= p.Now {
+		prunedAtAge = 0
+	}
 	return f.segment && f.time >= p.Since && v.end(i) <= p.Before &&
-		slices.ContainsFunc(p.Ages, func(age int64) bool { return f.prunedAtAge < age && age <= p.Now-f.time })
+		slices.ContainsFunc(p.Ages, func(age int64) bool { return prunedAtAge < age && age <= p.Now-f.time })
 }
 
 // A prunedDraft is a segment that is being written again.

@@ -34,7 +34,7 @@ func (op *operator) edited(edit func(*feature.Feature)) *feature.Set {
 	if err != nil {
 		panic(err)
 	}
-	wanted.IDRule = latest.IDRule
+	wanted.IDRule, wanted.Lean = latest.IDRule, latest.Lean
 	return wanted
 }
 

@@ -34,9 +34,11 @@ type guestHouse struct {
 	card, device event.Hash
 }
 
-func newGuestHouse(t *testing.T, seed uint64) *guestHouse {
+func newGuestHouse(t *testing.T, seed uint64) *guestHouse { return guestHouseOf(t, seed, longCards()) }
+
+func guestHouseOf(t *testing.T, seed uint64, defs *feature.Set) *guestHouse {
 	needs.FullRun(t)
-	w := newWorld(told(Options{Seed: seed, Seats: 3, Nodes: 3, Shards: 2, RecomputeEvery: 300 * time.Millisecond, LogFile: 16 << 10}), longCards())
+	w := newWorld(told(Options{Seed: seed, Seats: 3, Nodes: 3, Shards: 2, RecomputeEvery: 300 * time.Millisecond, LogFile: 16 << 10}), defs)
 	w.awaitHealth("starting")
 	atEnd(t, func() {
 		if len(w.report.Broken) > 0 {

@@ -68,7 +68,7 @@ func parse(data []byte) (*feature.Set, error) {
 	if err := linesOf(string(text)).check(root); err != nil {
 		return nil, err
 	}
-	top, err := readMapping(root, "the file", "fields", "features", "id_memory")
+	top, err := readMapping(root, "the file", "fields", "features", "id_memory", "retention")
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +85,22 @@ func parse(data []byte) (*feature.Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	return readFeatures(top.get("features"), fields, idMemory)
+	defs, err := readFeatures(top.get("features"), fields, idMemory)
+	if node := top.get("retention"); node != nil && err == nil {
+		defs.Lean, err = readIsLean(node)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return defs, nil
+}
+
+func readIsLean(node *yaml.Node) (bool, error) {
+	text, err := readText(node, "retention")
+	if err == nil && text != feature.LeanRetention && text != feature.FullRetention {
+		err = mistake(node, "retention %q must be %s or %s; how long the log is kept follows from the windows", text, feature.FullRetention, feature.LeanRetention)
+	}
+	return text == feature.LeanRetention, err
 }
 
 // decode returns the root of the file's only document.

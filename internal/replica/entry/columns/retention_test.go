@@ -39,29 +39,39 @@ func firstShard(shards int, rowsByDays map[int64]float64) func(rows, encoded []b
 
 // BenchmarkRetention packs and prunes one shard's log, and weighs its sizes by the days that it has each. Run it with -benchtime 1x.
 func BenchmarkRetention(b *testing.B) {
+	lean := *reference
+	lean.Lean = true
 	for _, shards := range []int{1, 3, 10} {
-		b.Run(fmt.Sprint(shards), func(b *testing.B) {
-			s, rowsByDays := newSender(true), map[int64]float64{}
-			s.share = firstShard(shards, rowsByDays)
-			log := must.Get(shardlog.Open(vfs.OS, b.TempDir(), shardlog.Options{Codec: New(hasher)}))
-			defer log.Close()
-			s.fill(b, log)
-			packAll(b, log)
-			var byteDays, age int64
-			for _, next := range []int64{51 * feature.Hour, 339 * feature.Hour, reference.Retention()} {
-				byteDays, age = byteDays+log.Size()*(next-age)/feature.Day, next
-				p := shardlog.Pruning{Before: math.MaxUint64, Now: s.now() + 1 + age, Ages: []int64{age}}
-				p.Edit = func(e shardlog.Entry) []byte { return entry.Prune(reference, p.Now, e) }
-				for steps, _ := log.Archive.Prunable(p); steps > 0; steps, _ = log.Archive.Prunable(p) {
-					must.Succeed(b, log.Archive.Prune(p, func() {}))
-				}
-			}
-			perEvent := float64(shards) / float64(s.sent)
-			b.ReportMetric(float64(byteDays)/float64(age/feature.Day)*perEvent, "B/event")
-			for days, rows := range rowsByDays {
-				b.ReportMetric(rows*perEvent, fmt.Sprintf("rows-of-%dd/event", days))
-			}
+		b.Run(fmt.Sprint(shards), func(b *testing.B) { weighLog(b, reference, shards, 51*feature.Hour, 339*feature.Hour) })
+		b.Run(fmt.Sprint(shards, "-lean"), func(b *testing.B) {
+			weighLog(b, &lean, shards, 51*feature.Hour, 339*feature.Hour, 32*feature.Day+entry.ExpirySlack)
 		})
+	}
+}
+
+func weighLog(b *testing.B, defs *feature.Set, shards int, pruningAges ...int64) {
+	s, rowsByDays := newSender(true), map[int64]float64{}
+	s.share = firstShard(shards, rowsByDays)
+	log := must.Get(shardlog.Open(vfs.OS, b.TempDir(), shardlog.Options{Codec: New(hasher)}))
+	defer log.Close()
+	s.fill(b, log)
+	packAll(b, log)
+	var byteDays, age int64
+	for _, next := range append(pruningAges, defs.Retention()) {
+		byteDays, age = byteDays+log.Size()*(next-age)/feature.Day, next
+		p := shardlog.Pruning{Before: math.MaxUint64, Now: s.now() + 1 + age, Ages: []int64{age}}
+		p.Edit = entry.NewPruner(defs, p.Now)
+		if age < defs.Retention() {
+			for steps, _ := log.Archive.Prunable(p); steps > 0; steps, _ = log.Archive.Prunable(p) {
+				must.Succeed(b, log.Archive.Prune(p, func() {}))
+			}
+		}
+	}
+	perEvent := float64(shards) / float64(s.sent)
+	b.ReportMetric(float64(byteDays)/float64(age/feature.Day)*perEvent, "B/event")
+	b.ReportMetric(float64(log.Size())*perEvent, "B/event-at-the-end")
+	for days, rows := range rowsByDays {
+		b.ReportMetric(rows*perEvent, fmt.Sprintf("rows-of-%dd/event", days))
 	}
 }
 
@@ -88,13 +98,13 @@ func TestAGuestThatOutlastsAPruningIsSlimAndCountsAsBefore(t *testing.T) {
 		return changes, homes, wholeGuests
 	}
 	logged := s.entry()
-	pruned := entry.Prune(reference, horizon, shardlog.Entry{Data: logged})
+	pruned := entry.NewPruner(reference, horizon)(shardlog.Entry{Data: logged})
 	before, homesBefore, _ := needed(logged)
 	after, homes, wholeGuests := needed(pruned)
 	if !slices.Equal(after, before) || homes != homesBefore || wholeGuests > 0 {
 		t.Errorf("%d changes of %d, %d whole homes of %d, and %d whole guests", len(after), len(before), homes, homesBefore, wholeGuests)
 	}
-	if entry.Prune(reference, horizon, shardlog.Entry{Data: pruned}) != nil {
+	if entry.NewPruner(reference, horizon)(shardlog.Entry{Data: pruned}) != nil {
 		t.Error("a second pruning changes it again")
 	}
 }
