@@ -22,7 +22,7 @@ func (s *Store) Recall(rows []byte, progress func()) *inline.Command {
 	}
 	s.level()
 	defs := s.setting.Rules.Defs
-	r := &recall{earliest: map[event.Hash]int64{}, logStart: s.Horizon() - defs.Retention(), lean: defs.Lean}
+	r := &recall{earliest: map[event.Hash]int64{}, logStart: s.Horizon() - defs.Retention(), pruned: defs.LeanerAt != 0 || defs.Lean}
 	cmd := new(inline.Command)
 	finish := func(tiers.Set) {
 		cmd.Finish(r.values())
@@ -50,7 +50,7 @@ type recall struct {
 	older    []ids.Sought // those that the tiers may have
 	tiers    tiers.Set
 	logStart int64 // an event time
-	lean     bool
+	pruned   bool  // the log is lean or has been, so it may have an entry and lack its events
 }
 
 func (r *recall) lookInRAM(index *ids.Index, rows []byte) {
@@ -72,25 +72,24 @@ func (r *recall) lookOnDisk(log runs.Log) error {
 	found, err := r.tiers.Copies(log, r.older)
 	for i := 0; i < len(found) && err == nil; i++ {
 		r.note(r.older[i].ID, found[i])
-		switch id := r.older[i].ID; {
-		case !found[i].HasNames:
-		case r.lean && len(found[i].Copies) == 0: // its first few have been pruned, although their entries remain
-			r.earliest[id] = min(r.earliest[id], r.logStart)
-		default:
-			err = r.lookAmongMany(log, id)
+		if found[i].HasNames {
+			err = r.lookAmongMany(log, r.older[i].ID, found[i].Copies)
 		}
 	}
 	return err
 }
 
 // lookAmongMany is for an id that has more copies than the id files list.
-func (r *recall) lookAmongMany(log runs.Log, id event.Hash) error {
+func (r *recall) lookAmongMany(log runs.Log, id event.Hash, firstFew []ids.Copy) error {
 	later, err := r.tiers.FirstLater(log, id)
 	if err != nil {
 		return err
 	}
 	r.note(id, later)
 	expired, err := r.tiers.ListsExpired(id, log.First())
+	if r.pruned && !expired && err == nil {
+		expired, err = r.tiers.ListsPruned(id, firstFew)
+	}
 	if expired {
 		r.earliest[id] = min(r.earliest[id], r.logStart)
 	}

@@ -65,6 +65,21 @@ func TestARecallOfManyCopiesIsExactWhileNoneHasExpired(t *testing.T) {
 	}
 }
 
+func TestARecallIsNoLaterThanAnUnlistedCopyOnceALeanLogHasLostTheFirst(t *testing.T) {
+	s := newStory(t, withoutOracle, func(r *replica) { r.defs().Lean = true })
+	s.record(auth{id: -1, device: 1, time: start, flags: event.Home})
+	s.play(20, 1)
+	unlisted := s.now - feature.Day
+	for _, time := range []int64{s.now, s.now + 1, s.now + 2, s.now + 3, unlisted, s.now + 4} {
+		s.record(auth{id: -1, device: 1, time: time, flags: event.Home})
+	}
+	s.play(5, 1)
+	s.log.edit(s.Recomputed(), func(_ uint64, row *event.Row) bool { return row.Event.Time != start })
+	if first := s.recall(); first > unlisted {
+		t.Errorf("the id was first seen %d ms after a copy that the log has", first-unlisted)
+	}
+}
+
 // recall returns when the id -1 was first seen.
 func (s *story) recall() int64 {
 	s.expireLog()
