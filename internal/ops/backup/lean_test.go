@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
 )
 
@@ -63,7 +64,10 @@ func TestAStandbyHasALeanSourcesGapsAndNoOthers(t *testing.T) {
 func TestARestoreHasTheGapsOfPruningThatItsSourceImported(t *testing.T) {
 	t.Parallel()
 	r, source, other := twoRegions(t, definitionsOf(", till: key", authsOfAMonth))
-	source.Map.Features = source.Map.Features.History().WithGaps(leanOf(authsOfAMonth).History().Pruned(r.now()), r.now())
+	source.backUp()
+	source.EditMap(func(m *cluster.Map) {
+		m.Features = m.Features.History().WithGaps(leanOf(authsOfAMonth).History().Pruned(r.now()), r.now())
+	})
 	other.Map.Features, other.Map.Coverage = definitionsOf(", till: key", authsOfAMonth, tillsOfAMonth), source.Map.Coverage
 	r.send("auth", 0)
 	source.backUp()
