@@ -61,17 +61,17 @@ func TestAStandbyHasALeanSourcesGapsAndNoOthers(t *testing.T) {
 	r.expectAfterSwitch(standby, "auths", 1)
 }
 
-func TestARestoreHasTheGapsOfPruningThatItsSourceImported(t *testing.T) {
+func TestAStandbyHasTheGapsOfPruningThatItsSourceImported(t *testing.T) {
 	t.Parallel()
-	r, source, other := twoRegions(t, definitionsOf(", till: key", authsOfAMonth))
-	source.backUp()
+	r, source, standby := twoRegions(t, definitionsOf(", till: key", authsOfAMonth))
+	r.follow()
 	source.EditMap(func(m *cluster.Map) {
 		m.Features = m.Features.History().WithGaps(leanOf(authsOfAMonth).History().Pruned(r.now()), r.now())
 	})
-	other.Map.Features, other.Map.Coverage = definitionsOf(", till: key", authsOfAMonth, tillsOfAMonth), source.Map.Coverage
-	r.send("auth", 0)
-	source.backUp()
-	if r.restore(other, source); other.Map.Features.Feature("tills").Whole(r.now()) {
-		t.Errorf("the features are %s", other.Map.Encode())
+	r.send("auth", 40*leanDay)
+	r.follow()
+	r.expectAfterSwitch(standby, "auths", 1)
+	if r.apply(standby, definitionsOf(", till: key", authsOfAMonth, tillsOfAMonth)); r.isOK(standby, "tills") {
+		t.Errorf("the features are %s", standby.Map.Encode())
 	}
 }
