@@ -223,6 +223,7 @@ func (g *guestHouse) reshardAtRandom() {
 	g.operator.fixShards(count)
 	g.mustAwait("a resharding", func() bool { return len(g.newestMap().Shards) == count && g.resharded() })
 	g.awaitHealth("after a resharding")
+	g.layout = g.newestMap() // which new callers start from
 }
 
 // eraseTheDevice has later payments use another.
