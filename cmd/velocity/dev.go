@@ -26,6 +26,7 @@ type devCommand struct {
 	Features       string        `help:"A new cluster's feature file (default: the reference features)." type:"existingfile" placeholder:"FILE"`
 	CloseAfter     time.Duration `help:"How long past its end a bucket closes." default:"1m"`
 	RecomputeEvery time.Duration `help:"About how long a logged event waits for the recompute." default:"30s"`
+	LeaveKeys      bool          `help:"Have two replicas of three count each key, as with serve."`
 	Seats          int           `help:"Replicas of each shard in a new cluster (default 3)." placeholder:"N"`
 	Shards         int           `help:"Shards of a new cluster (default: nodes divided by seats)." placeholder:"N"`
 	Memory         byteSize      `help:"Each node's memory bound (default: together, half of the machine's)." placeholder:"SIZE"`
@@ -44,10 +45,13 @@ Examples:
 }
 
 func (c *devCommand) Run(ctx context.Context) error {
+	args := []string{"--close-after=" + c.CloseAfter.String(), "--recompute-every=" + c.RecomputeEvery.String()}
+	if c.LeaveKeys {
+		args = append(args, "--leave-keys")
+	}
 	cluster, err := devcluster.New(devcluster.Options{
 		Dir: c.Dir, Nodes: c.Nodes, Port: int(c.Port), Features: c.Features, Seats: c.Seats, Shards: c.Shards, TLS: c.TLS, Standby: c.Standby,
-		Memory: int64(c.Memory), CPUs: c.CPUs,
-		Args: []string{"--close-after=" + c.CloseAfter.String(), "--recompute-every=" + c.RecomputeEvery.String()},
+		Memory: int64(c.Memory), CPUs: c.CPUs, Args: args,
 	})
 	if err != nil {
 		return err

@@ -57,6 +57,7 @@ type serveCommand struct {
 	DrainDelay     time.Duration `group:"Tuning" help:"After SIGTERM, how long to go on serving while /readyz fails, so that balancers notice." default:"5s"`
 
 	// It is off since nothing can check it. trust.Folder.NeverCopied and journal/restarted-majority.md say what it gains, and when to use it.
+	LeaveKeys          bool `group:"Tuning" help:"Leave a third of the keys to the other replicas. It saves CPU and memory, but answers can be much slower after a node fails."`
 	FoldersNeverCopied bool `group:"Tuning" help:"After all nodes were killed, serve once a majority is back. Counts can be low if a node ever goes back to a folder that it left."`
 
 	logFlags
@@ -88,7 +89,7 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 	config := server.Config{
 		Name: c.Name, Listen: c.Listen, DataDir: c.DataDir, Insecure: c.Insecure, AllowedHosts: c.AllowedHosts,
 		CloseAfter: c.CloseAfter, RecomputeEvery: c.RecomputeEvery, DrainDelay: c.DrainDelay,
-		ReplaceAfter: c.ReplaceAfter, Join: c.Join, FoldersNeverCopied: c.FoldersNeverCopied,
+		ReplaceAfter: c.ReplaceAfter, Join: c.Join, FoldersNeverCopied: c.FoldersNeverCopied, LeavesKeys: c.LeaveKeys,
 		FeaturesFile: c.Features, Version: buildVersion(), Log: log.With("node", c.Name), DroppedLines: lines.Dropped,
 	}
 	if config.Secret, config.Credentials, err = c.loadCredentials(); err != nil {

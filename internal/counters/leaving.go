@@ -25,7 +25,7 @@ func (l *leaver) Seat() inline.Seat { return l.setting.Seat }
 // Leaving reports that commands give no figures for the keys that the seat leaves.
 func (l *leaver) Leaving() bool { return l.setting.Leaving }
 
-// Leave drops the records of those keys. Commands that still wait for one of them complete without its figures.
+// Leave drops the records of those keys, and calls off a TakeOn. Commands that still wait for one of them complete without its figures.
 func (l *leaver) Leave() {
 	l.takingOn = false
 	if l.setting.Leaving || !l.setting.Seat.LeavesAny() || l.retired {
@@ -33,6 +33,7 @@ func (l *leaver) Leave() {
 	}
 	l.change(func(next *inline.Setting) { next.Leaving = true })
 	l.workers.Adopt(l.setting, nil)
+	l.Logger.Info("a replica leaves some keys to its peers")
 }
 
 // TakeOn soon ends Leaving. The keys are cold then.
@@ -63,14 +64,16 @@ func (l *leaver) takeOnNow() {
 	l.takingOn = false
 	l.change(func(next *inline.Setting) { next.Leaving = false })
 	tail, job, seat := l.tail(), l.foldJob(host.Urgent, l.catalog.files()), l.setting.Seat
-	give := l.workers.TakeOn(l.setting)
+	give, began := l.workers.TakeOn(l.setting), l.Host.Now()
 	var records []fold.Touched
 	runJob(&l.jobs, host.Urgent, job.Base, func() (none fold.Files, err error) {
 		records, err = touchedBy(tail, job, func(key, _ event.Hash) bool { return seat.Leaves(key) })
 		return none, err
 	}, func(_ fold.Files, err error) {
 		give(records, err == nil)
-		if err != nil && !l.jobs.closed.Load() { // the other keys are still served
+		if err == nil {
+			l.Logger.Info("a replica counts all keys, since too few of its peers give values", "requests_waited", l.Host.Now()-began)
+		} else if !l.jobs.closed.Load() { // the other keys are still served
 			l.Leave()
 			l.jobs.fail(err)
 		}

@@ -123,7 +123,7 @@ func (k *skimmer) skim(b *Batch, index uint64) bool {
 
 // wantsStep reports that the stream should take one now.
 func (k *skimmer) wantsStep() bool {
-	return k.flushing || k.skimming && (k.closing || !k.maySkim() || k.stream.Lag(0).Bytes >= skimStep/2)
+	return k.skimming && (k.closing || !k.maySkim() || k.stream.Lag(0).Bytes >= skimStep/2)
 }
 
 // noteStep follows the start of one.

@@ -50,6 +50,9 @@ func (st *streamer) stepIfDue() {
 	large := lag.Bytes >= most || st.gauge.backlog() > st.Memory()/24 || st.skimmer.wantsStep()
 	large = large || lag.Rows >= bulkStepRows && st.recomputer.importsAlone()
 	wanted, next := st.recomputer.firstWantedAfter(position), st.nextCut(lag, most)
+	if wanted == 0 && st.flushing {
+		wanted = st.applied
+	}
 	if wanted == 0 && !large && !st.isTime(next, lag) {
 		return
 	}
@@ -71,7 +74,7 @@ func (st *streamer) stepIfDue() {
 	if large && 2*st.recent.offered.bytes < lag.Bytes { // an import can wait
 		st.gauge.pressIfSlow(now, st.took, gathered)
 	}
-	job, priority := st.job(st.skimming || st.gauge.pressed(now), large && 2*st.work > gathered || st.Idle() && lag.Bytes > mostUnfinished)
+	job, priority := st.job(st.skimming || st.flushing || st.gauge.pressed(now), large && 2*st.work > gathered || st.Idle() && lag.Bytes > mostUnfinished)
 	job.Horizon = st.horizonOfStep(step.Through, job.Horizon)
 	logTime := st.durableTime
 	st.presses = priority == host.Pressing

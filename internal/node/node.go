@@ -66,6 +66,7 @@ type Config struct {
 	CloseAfter, RecomputeEvery time.Duration
 	ReplaceAfter               time.Duration // how long a node may be silent before its seats go to others
 	FoldersNeverCopied         bool          // as in a trust.Folder
+	LeavesKeys                 bool          // as in serve.Config
 	Log                        *slog.Logger
 
 	// The rest are for tests. LongJob is set while a replica reads its whole log, which one does at a time.

@@ -67,6 +67,8 @@ type Config struct {
 	DrainDelay     time.Duration
 	// FoldersNeverCopied is as in a trust.Folder.
 	FoldersNeverCopied bool
+	// LeavesKeys is as in serve.Config.
+	LeavesKeys bool
 
 	Version string
 	Log     *slog.Logger
@@ -243,7 +245,8 @@ func (s *server) openNode(first *cluster.Map, parcels sender, halt func(error)) 
 	config := node.Config{
 		ID: s.id, Host: s.loop, FS: s.metrics.TimeSyncs(vfs.OS), Dir: s.DataDir, Witness: s.witness,
 		Map: first, Send: parcels.add, SendPrompt: s.peers.sendPrompt, MapChanged: mapChanged, Memory: nodeMemory(s.Memory),
-		CloseAfter: s.CloseAfter, RecomputeEvery: s.RecomputeEvery, ReplaceAfter: s.ReplaceAfter, FoldersNeverCopied: s.FoldersNeverCopied, Log: s.Log,
+		CloseAfter: s.CloseAfter, RecomputeEvery: s.RecomputeEvery, ReplaceAfter: s.ReplaceAfter, FoldersNeverCopied: s.FoldersNeverCopied,
+		LeavesKeys: s.LeavesKeys, Log: s.Log,
 		Hasher: event.NewHasher(s.Secret), Halt: halt,
 	}
 	if len(s.Join) == 0 {

@@ -64,6 +64,7 @@ type beat struct {
 	missesObservers        bool // its disk may be an older copy, and it needs an observer's answer however long that takes
 	timely                 bool // a majority agrees with its clock
 	storesNothing          bool // as in a Condition
+	givesNoValues          bool // likewise
 	slowDisk               bool // a write of its log has lately taken long
 	retiredFlag            bool // ignored. Release 0.5 always sets it, so its bit can't be used again
 
@@ -74,7 +75,7 @@ func (b *beat) flags() []*bool {
 	return []*bool{
 		&b.held, &b.seated, &b.serving, &b.voter, &b.leading, &b.follows, &b.led, &b.blank, &b.damaged, &b.releases, &b.prompt,
 		&b.shortOfMemory, &b.asksForReplica, &b.handedOver, &b.accepted, &b.unconfirmed, &b.timely, &b.storesNothing, &b.unobserved,
-		&b.slowDisk, &b.retiredFlag, &b.unwitnessed, &b.missesObservers,
+		&b.slowDisk, &b.retiredFlag, &b.unwitnessed, &b.missesObservers, &b.givesNoValues,
 	}
 }
 
@@ -193,6 +194,7 @@ func (b *beats) describe() beat {
 		mapVersion: b.Node.Map().Version, tombstones: uint64(b.Node.Map().Erased.Count), recounted: uint64(b.Amended),
 
 		missesObservers: b.disk.MayBeOlder() && len(b.owner.MissingObservers()) > 0,
+		givesNoValues:   condition.GivesNoValues,
 	}
 }
 

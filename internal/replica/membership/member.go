@@ -51,6 +51,7 @@ type Condition struct {
 	LogDamaged    bool // it is about to
 	ShortOfMemory bool // it has no room for an import
 	StoresNothing bool // its disk is nearly full, hangs or fails
+	GivesNoValues bool // it may store writes, but peers can't leave keys to it
 	// Shed is the share of all writes that it has no room for, in 255ths.
 	Shed uint8
 }

@@ -64,7 +64,17 @@ func (v View) OthersGiveValues(now time.Duration) bool {
 }
 
 func (v View) othersGiveValues(now time.Duration, amended int) bool {
-	return v.m.peers.othersCan(now, func(p *peer) bool { return p.recounted >= uint64(amended) && p.serving && p.timely && !p.damaged })
+	return v.m.peers.othersCan(now, func(p *peer) bool { return p.recounted >= uint64(amended) && givesValues(p) && !p.damaged })
+}
+
+func givesValues(p *peer) bool { return p.serving && p.timely && !p.givesNoValues }
+
+// PeersCountLeftKeys reports that the peers which give values make a majority with this replica, so that one of them counts each key that it leaves.
+// A peer that stores nothing gives a write no covered values.
+func (v View) PeersCountLeftKeys(now time.Duration) bool {
+	return v.m.peers.majorityTime(now, func(p *peer) time.Duration {
+		return onlyIf(givesValues(p) && p.alive(now) && !p.storesNothing, now)
+	}) != 0
 }
 
 // HasSoundPeer reports that a live peer takes writes, and knows of no damage in its files.

@@ -157,6 +157,7 @@ func TestAnObserverThatReturnsOnANewerDiskHasTheLossFlagged(t *testing.T) {
 	s.spare.cutPower()
 	s.spare.disk = newer
 	s.spare.start()
+	s.traffic.record(s.freshCaller()) // the nodes of an idle shard speak to their observers only once a minute
 	s.mustAwait("the loss", func() bool { return len(s.newestMap().Losses) > 0 })
 	s.Run(5 * time.Second)
 	s.callers[0].reachOnly(s.machines...)

@@ -11,15 +11,17 @@ import (
 	"example.com/velocity/internal/storage/space"
 )
 
+func nearlyFillDisk(m *machine) func() {
+	m.disk.SetFree(space.Reserve - 1)
+	return func() { m.disk.SetFree(simfs.Plenty) }
+}
+
 // eachRefusal has the faults with which a replica serves and follows the log, but takes no writes.
 func eachRefusal(t *testing.T, test func(*testing.T, func(*machine) (mend func()))) {
 	t.Helper()
 	for name, fault := range map[string]func(*machine) func(){
 		"wrong clock": skewClock,
-		"nearly full": func(m *machine) func() {
-			m.disk.SetFree(space.Reserve - 1)
-			return func() { m.disk.SetFree(simfs.Plenty) }
-		},
+		"nearly full": nearlyFillDisk,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -308,6 +308,18 @@ func TestALongTailThatWasNeverCommittedIsReplacedAtOnce(t *testing.T) {
 	}
 }
 
+// awaitLongAbsence is for replicas whose disks are full. They come back for a moment after pauses that double, and a call that meets
+// one of those moments may be stored. So it returns early in a pause that outlasts the call.
+func (w *world) awaitLongAbsence(machines []*machine) {
+	seenAt := w.Now()
+	w.mustAwait("a long pause", func() bool {
+		if slices.ContainsFunc(machines, func(m *machine) bool { return m.status().Phase != membership.Opening }) {
+			seenAt = w.Now()
+		}
+		return w.Now()-seenAt > 3300*time.Millisecond
+	})
+}
+
 // The ledger holds each value to its age.
 func TestAMajorityThatCannotStoreGivesItsCountsAsStale(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -333,6 +345,9 @@ func TestAMajorityThatCannotStoreGivesItsCountsAsStale(t *testing.T) {
 				defer c.strike(m)()
 			}
 			w.Run(c.after)
+			if c.outcome == answer.Refused {
+				w.awaitLongAbsence(w.machines[:c.disks])
+			}
 			_, next := w.ledger.newAttempt()
 			next.keys, next.member = first.keys, first.member
 			r := w.traffic.retry(g, next)

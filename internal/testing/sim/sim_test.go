@@ -93,12 +93,17 @@ func TestSeeds(t *testing.T) {
 		"cramped3":         {Seats: 3, Cramped: true}, "cramped5": {Seats: 5, Cramped: true, Moves: true, Features: true},
 		"regroup3": {Seats: 3, Shards: 3, Regroups: true, Relays: true}, "regroup5": {Seats: 5, Regroups: true, Features: true, Moves: true},
 		"regroupreshard": {Seats: 3, Regroups: true, Reshards: true, Leaps: true}, "regrouprisks": {Seats: 3, Regroups: true, Risks: true, Features: true},
-		"upgraderegroup": upgrading(Options{Seats: 3, Regroups: true, Reshards: true, Demotions: true}),
-		"upgrade3":       upgrading(Options{Seats: 3, Moves: true, Features: true, Relays: true}),
-		"upgradeleft":    upgrading(Options{Seats: 3, Nodes: 4, Ruin: true, MovedFolders: true}),
-		"upgradeolder":   upgrading(Options{Seats: 3, Nodes: 4, Ruin: true, OlderDisks: true}),
-		"upgraderisks":   upgrading(Options{Seats: 3, Risks: true, Features: true}),
-		"upgradereshard": upgrading(Options{Seats: 3, Reshards: true, Demotions: true}),
+		"upgraderegroup":    upgrading(Options{Seats: 3, Regroups: true, Reshards: true, Demotions: true}),
+		"twoofthree":        {Seats: 3, LeavesKeys: true, Features: true, Relays: true, Leaps: true, Rules: true},
+		"threeoffive":       {Seats: 5, LeavesKeys: true, Moves: true, Cramped: true},
+		"twoofthreereshard": {Seats: 3, LeavesKeys: true, Reshards: true, Revisions: true, Demotions: true},
+		"twoofthreerisks":   {Seats: 3, LeavesKeys: true, Risks: true, Features: true},
+		"upgradetwoofthree": upgrading(Options{Seats: 3, LeavesKeys: true, Moves: true}),
+		"upgrade3":          upgrading(Options{Seats: 3, Moves: true, Features: true, Relays: true}),
+		"upgradeleft":       upgrading(Options{Seats: 3, Nodes: 4, Ruin: true, MovedFolders: true}),
+		"upgradeolder":      upgrading(Options{Seats: 3, Nodes: 4, Ruin: true, OlderDisks: true}),
+		"upgraderisks":      upgrading(Options{Seats: 3, Risks: true, Features: true}),
+		"upgradereshard":    upgrading(Options{Seats: 3, Reshards: true, Demotions: true}),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

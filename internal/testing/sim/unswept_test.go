@@ -11,37 +11,69 @@ import (
 	"example.com/velocity/internal/testing/must"
 )
 
+// membersBeside reads the device's members through a replica that has yet to sweep and another. If that is the same one, it uses all three.
+func (x *erasure) membersBeside(unswept, other *machine, write bool) answer.Value {
+	caller := newCaller(x.world)
+	if other != unswept {
+		caller.reachOnly(unswept, other)
+	}
+	b, head := x.payment(x.bystander, 32)
+	r, done := new(request), false
+	r.Map, r.Write, r.Timeout, r.Done = x.newestMap(), write, time.Second, func() { done = true }
+	x.traffic.encode(r, b, head)
+	caller.coordinator.Submit(&r.Call)
+	x.mustAwait("the answer", func() bool { return done })
+	return r.Values.At(featuresPerKey + members)
+}
+
 // expectOKBeside reads and writes through a replica that has yet to sweep and each of the others in turn, and then through all three.
 func (x *erasure) expectOKBeside(t *testing.T, unswept *machine) {
 	t.Helper()
 	for i := range 30 {
-		caller := newCaller(x.world)
-		if other := x.machines[i%3]; other != unswept {
-			caller.reachOnly(unswept, other)
-		}
-		b, head := x.payment(x.bystander, 32)
-		r, done := new(request), false
-		r.Map, r.Write, r.Timeout, r.Done = x.newestMap(), i%2 == 0, time.Second, func() { done = true }
-		x.traffic.encode(r, b, head)
-		caller.coordinator.Submit(&r.Call)
-		x.mustAwait("the answer", func() bool { return done })
-		if got := r.Values.At(featuresPerKey + members); got != (answer.Value{Status: answer.OK, Value: 1}) {
+		if got := x.membersBeside(unswept, x.machines[i%3], i%2 == 0); got != (answer.Value{Status: answer.OK, Value: 1}) {
 			t.Fatalf("call %d got %+v for the device's members", i, got)
 		}
+	}
+}
+
+func (x *erasure) sweepAllBut(unswept *machine) {
+	x.eraseWithoutSweeping()
+	x.expect("before any sweep", 0, 63, erasing)
+	for _, m := range x.machines {
+		m.config.LongJob.Store(m == unswept)
+	}
+	x.Run(5 * time.Second)
+}
+
+// Only a caller that also misses the key's other replica gets the flag, and that promptly.
+func TestRuleAReplicaThatCannotSweepGivesItsValuesLast(t *testing.T) {
+	t.Parallel()
+	flagged := 0
+	for number := range 3 {
+		x := newErasure(calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, LeavesKeys: true}))
+		unswept := x.machines[number]
+		x.sweepAllBut(unswept)
+		for i := range 30 {
+			began, other := x.Now(), x.machines[i%3]
+			got := x.membersBeside(unswept, other, i%2 == 0)
+			if got == flaggedErasing && other != unswept && x.Now()-began < promptly {
+				flagged++
+			} else if got != (answer.Value{Status: answer.OK, Value: 1}) {
+				t.Fatalf("call %d got %+v for the device's members", i, got)
+			}
+		}
+		x.holdSweeps(false)
+	}
+	if flagged != 2*10 { // two replicas count the device, and each is once the caller's only one for it
+		t.Errorf("%d calls were flagged", flagged)
 	}
 }
 
 func TestOneReplicaThatCannotSweepFlagsNothing(t *testing.T) {
 	t.Parallel()
 	x := newErasure(calmWorld(t, 3, 1))
-	unswept := x.machines[0]
-	x.eraseWithoutSweeping()
-	x.expect("before any sweep", 0, 63, erasing)
-	for _, m := range x.machines[1:] {
-		m.config.LongJob.Store(false)
-	}
-	x.Run(5 * time.Second)
-	x.expectOKBeside(t, unswept)
+	x.sweepAllBut(x.machines[0])
+	x.expectOKBeside(t, x.machines[0])
 
 	defer kill(x.machines[1])()
 	x.expectSpends("just as another dies", 0, 63, 1)

@@ -59,6 +59,8 @@ type Options struct {
 	Forks bool
 	// Demotions has the cluster take turns with another, which takes no events, during the faults.
 	Demotions bool
+	// LeavesKeys has each replica leave some keys to its peers.
+	LeavesKeys bool
 	// Relays sends most calls through a node, with hedges.
 	Relays bool
 	// Active, unless zero, is the cluster version that the run begins with, in place of the newest.
