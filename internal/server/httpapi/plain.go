@@ -31,6 +31,7 @@ type head struct {
 	route                      route
 	query, host, authorization []byte
 	size, bodySize             int
+	lengthLine                 int // where Content-Length begins
 }
 
 type verdict uint8
@@ -54,6 +55,9 @@ func (h *head) parse(input []byte) verdict {
 			return other
 		}
 		line, first := window[h.size:h.size+end-1], h.size == 0
+		if h.bodySize == 0 {
+			h.lengthLine = h.size
+		}
 		h.size += end + 1
 		switch {
 		case len(line) == 0 && h.host != nil && h.bodySize > 0:

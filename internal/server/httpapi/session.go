@@ -31,6 +31,7 @@ type session struct {
 	held                      account.Hold // for a reply that has yet to leave
 
 	// A caller nearly always repeats these.
+	last                       lastHead
 	query, host, authorization string
 	parameters                 parameters
 }
@@ -75,11 +76,10 @@ func (s *session) checkDeadline() {
 func (s *session) Receive(input []byte) (used int, _ error) {
 	request := bytes.TrimLeft(input, "\r\n") // some callers send a line end after a body
 	used = len(input) - len(request)
-	var h head
 	var payer *account.Account
-	verdict := h.parse(request)
+	h, verdict := s.readHead(request)
 	if verdict == plain {
-		payer = s.admit(&h)
+		payer = s.caller.Admit(s.host, s.authorization, h.route != countsRoute)
 	}
 	if size := h.size + h.bodySize; payer != nil && len(request) >= size {
 		s.enter(answering, account.ReplyTimeout)
@@ -97,25 +97,43 @@ func (s *session) Receive(input []byte) (used int, _ error) {
 	return used, nil
 }
 
-// admit leaves every refusal to net/http, which words it.
-func (s *session) admit(h *head) *account.Account {
+// readHead leaves every refusal to net/http, which words it.
+func (s *session) readHead(request []byte) (head, verdict) {
+	h, repeated := s.last.match(request)
+	if repeated {
+		return h, plain
+	}
+	if verdict := h.parse(request); verdict != plain {
+		return h, verdict
+	}
+	if !s.keepValues(&h) {
+		return h, other
+	}
+	had := cap(s.last.text)
+	s.last.set(request, &h)
+	if cap(s.last.text) != had {
+		s.wire.Footprints.Reading.Add(s.last.text)
+	}
+	return h, plain
+}
+
+// keepValues copies those that have changed since the last request, and reports whether they are valid.
+func (s *session) keepValues(h *head) (valid bool) {
 	if string(h.query) != s.query {
 		var err error
 		s.query = string(h.query)
 		s.wire.Footprints.Reading.Add(s.query)
 		s.parameters, err = parseParameters(s.query)
 		if err != nil {
-			return nil
+			return false
 		}
 	}
 	if string(h.host) != s.host || string(h.authorization) != s.authorization {
 		s.host, s.authorization = string(h.host), string(h.authorization)
 		s.wire.Footprints.Reading.Add(s.host, s.authorization)
-		if !httpguts.ValidHostHeader(s.host) {
-			return nil
-		}
+		return httpguts.ValidHostHeader(s.host)
 	}
-	return s.caller.Admit(s.host, s.authorization, h.route != countsRoute)
+	return true
 }
 
 func (s *session) reply() {
