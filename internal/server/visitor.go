@@ -17,18 +17,23 @@ type visitor struct {
 	goodHost string           // the last that was admitted
 	name     string           // of the last caller
 	account  *account.Account // that caller's
+
+	// The last look-up of a token, which holds for as long as the edition does.
+	token   string
+	edition security.Edition
+	caller  security.Caller
 }
 
 func (v *visitor) Thread() host.Rounds { return v.entrance.frontOf(v.conn) }
 
 func (v *visitor) Socket() *stream.Socket { return v.conn.socket.Socket }
 
-// Identify looks the token up each time, so that open connections follow a change of the credentials.
+// Identify is called for each request, so that open connections follow a change of the credentials.
 func (v *visitor) Identify(token string) (*account.Account, security.Role, error) {
 	if token != "" && v.entrance.mustWait(v.conn) {
 		return nil, security.Nobody, errAwaitsRevocations
 	}
-	caller := v.entrance.identify(v.conn, token)
+	caller := v.identify(token)
 	if !v.hasPlace && caller.Role != security.Nobody {
 		if err := v.conn.port.places.charge(v.conn, caller.Name); err != nil {
 			return nil, caller.Role, err
@@ -39,6 +44,18 @@ func (v *visitor) Identify(token string) (*account.Account, security.Role, error
 		v.name, v.account = caller.Name, v.entrance.accounts.of(accountKey{caller.Name, v.Thread()})
 	}
 	return v.account, caller.Role, nil
+}
+
+// identify is the entrance's, without the digest of a token that the connection repeats.
+func (v *visitor) identify(token string) security.Caller {
+	e := v.entrance
+	if e.credentials == nil || v.conn.nodeName != "" || e.mustWait(v.conn) {
+		return e.identify(v.conn, token)
+	}
+	if edition := e.credentials.Edition(); token != v.token || edition != v.edition {
+		v.token, v.edition, v.caller = token, edition, e.credentials.Caller(token)
+	}
+	return v.caller
 }
 
 func (v *visitor) Admit(hostName, authorization string, write bool) *account.Account {
