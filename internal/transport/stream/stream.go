@@ -69,6 +69,7 @@ type Stream struct {
 	kept     int     // bytes that the kernel has refused so far; nothing is read while there are any
 	awaits   interest
 	paused   bool
+	drained  bool // TLS holds no whole record
 	progress Progress
 	whenSent func()
 
@@ -214,7 +215,9 @@ func (s *Stream) goOn() {
 	if s.receiving() && len(s.input) > 0 {
 		s.deliver(s.input)
 	}
-	s.read()
+	if !s.drained {
+		s.read()
+	}
 }
 
 func (s *Stream) ready() {
@@ -231,11 +234,13 @@ func (s *Stream) ready() {
 	}
 }
 
-// read takes all that TLS holds, since the socket won't be ready for that again.
+// read takes all that TLS holds, since the socket won't be ready for that again. A handler that has just paused, with no input left,
+// gets one more read. That nearly always finds nothing, and spares Resume a read when TLS has left the cache.
 func (s *Stream) read() {
 	borrowed := inputs.Get().(*[ReadStep]byte)
 	defer inputs.Put(borrowed)
-	for s.receiving() {
+	s.drained = false
+	for s.receiving() || s.open() && len(s.input) == 0 {
 		input := borrowed[:0]
 		if len(s.input) > 0 {
 			s.input = slices.Grow(s.input, min(len(s.input)+leastRead, ReadStep)) // only by what has arrived
@@ -246,19 +251,24 @@ func (s *Stream) read() {
 			s.progress.Heard++
 			s.deliver(input[:len(input)+n])
 		}
-		if errors.Is(err, errDrained) {
+		if err != nil {
+			s.drained = errors.Is(err, errDrained)
+			if !s.drained && s.receiving() { // otherwise the replies go first; a later read meets the error again
+				s.Fail(err)
+			}
 			return
-		}
-		if s.receiving() { // otherwise the replies go first; a later read meets the error again
-			s.Fail(err)
 		}
 	}
 }
 
 // deliver is given all the unused input, in the stream's own buffer unless that was empty.
 func (s *Stream) deliver(input []byte) {
-	used, err := s.handler.Receive(input)
-	s.Fail(err)
+	var used int
+	if !s.paused {
+		var err error
+		used, err = s.handler.Receive(input)
+		s.Fail(err)
+	}
 	switch rest := input[used:]; {
 	case cap(s.input) > keptBuffer && len(rest) < ReadStep:
 		s.input = slices.Clone(rest)
