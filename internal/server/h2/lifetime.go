@@ -78,7 +78,7 @@ func (c *Conn) stop() {
 		c.enter(hushed)
 		c.wrote(c.framer.WritePing(false, warningPing))
 	}
-	for _, s := range c.streams {
+	for s := range c.streams.all {
 		s.Resume()
 	}
 }
@@ -108,7 +108,7 @@ func (c *Conn) takePing(f *http2.PingFrame) {
 }
 
 func (c *Conn) leaveIfDone() {
-	if c.phase == leaving && len(c.streams) == 0 {
+	if c.phase == leaving && c.streams.count == 0 {
 		c.sayGoodbye(http2.ErrCodeNo)
 	}
 }
@@ -135,7 +135,7 @@ func (c *Conn) check() {
 	}
 	c.thread.After(checkEvery, c.check)
 	now := c.thread.Now()
-	for _, s := range c.streams {
+	for s := range c.streams.all {
 		if s.deadline != 0 && now >= s.deadline {
 			s.reset(http2.ErrCodeCancel)
 		}
@@ -157,7 +157,7 @@ func (c *Conn) checkSilence(now time.Duration) {
 }
 
 func (c *Conn) checkPhase(now time.Duration) {
-	if c.wasUsed || len(c.streams) > 0 {
+	if c.wasUsed || c.streams.count > 0 {
 		c.usedAt, c.wasUsed = now, false
 	}
 	switch late := now-c.enteredAt >= grace; {

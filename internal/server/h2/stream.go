@@ -189,10 +189,7 @@ func (s *Stream) close() {
 		return
 	}
 	c := s.conn
-	delete(c.streams, s.id)
-	if c.latest == s {
-		c.latest = nil
-	}
+	c.streams.remove(s)
 	c.closed, c.hasRoom, c.wasUsed = append(c.closed, s), c.hasRoom || s.Held(), true
 	s.closed, s.input, s.output = true, nil, nil
 }
