@@ -1,6 +1,8 @@
 package h2
 
 import (
+	"bytes"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -41,15 +43,35 @@ type headReader struct {
 	encoded, decoded int
 	malformed        bool
 	unfinished       bool
+	// block is what head was decoded from, if that only refers to HPACK's tables. It has then left them as they were,
+	// so the same block next gives the same head.
+	block []byte
+	room  [24]byte // for that
 }
 
 func (r *headReader) init() { r.decoder = hpack.NewDecoder(headerTable, r.add) }
 
-func (r *headReader) begin(ended bool) {
-	*r = headReader{decoder: r.decoder, head: Head{Fields: r.head.Fields[:0], ContentLength: -1, Ended: ended}}
+// read takes the next fragment of a block. The head is whole after the last.
+func (r *headReader) read(fragment []byte, last bool) error {
+	first := !r.unfinished
+	if first && last && len(r.block) > 0 && bytes.Equal(fragment, r.block) {
+		return nil
+	}
+	if first {
+		*r = headReader{decoder: r.decoder, head: Head{Fields: r.head.Fields[:0], ContentLength: -1, Ended: r.head.Ended}}
+	}
+	if first && last && len(fragment) <= len(r.room) && onlyRefers(fragment) {
+		r.block = append(r.room[:0], fragment...)
+	}
+	return r.decode(fragment, last)
 }
 
-func (r *headReader) read(fragment []byte, last bool) error {
+// onlyRefers reports that each field of a block is a one-byte index. A longer index ends in a byte without that bit.
+func onlyRefers(block []byte) bool {
+	return !slices.ContainsFunc(block, func(b byte) bool { return b < indexedField })
+}
+
+func (r *headReader) decode(fragment []byte, last bool) error {
 	r.unfinished = !last
 	r.encoded += frameHeader + len(fragment)
 	if r.encoded > 4*maxHead {

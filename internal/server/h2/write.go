@@ -38,6 +38,7 @@ func flagIf(set bool, flag http2.Flags) http2.Flags {
 // From HPACK, RFC 7541.
 const (
 	literalField = 0x00
+	indexedField = 0x80
 	emptyTable   = 0x20
 	longString   = 0x7f
 )
