@@ -13,7 +13,7 @@ import (
 type Footprint struct {
 	count int
 	// Each has the address of its first line, and in the spare bits the number of lines.
-	stretches [23]uintptr
+	stretches [31]uintptr
 }
 
 // Add lists what pointers and functions point to, and the bytes of strings. It passes over any other value, and any that there is no room for.

@@ -9,6 +9,8 @@ import (
 	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"example.com/velocity/internal/platform/prefetch"
 )
 
 // maxHead bounds a request's headers as HTTP/2 counts them. It leaves a handler room to word the refusal of those over 16 KiB.
@@ -35,6 +37,14 @@ func (h *Head) Get(name string) string {
 	return ""
 }
 
+// addTo lists the memory that opening a request reads.
+func (h *Head) addTo(f *prefetch.Footprint) {
+	f.Add(h.Fields, h.Path)
+	for _, field := range h.Fields {
+		f.Add(field.Name, field.Value)
+	}
+}
+
 // A headReader decodes a connection's blocks of headers, each of which may refer to those before it.
 type headReader struct {
 	decoder          *hpack.Decoder
@@ -54,7 +64,7 @@ func (r *headReader) init() { r.decoder = hpack.NewDecoder(headerTable, r.add) }
 // read takes the next fragment of a block. The head is whole after the last.
 func (r *headReader) read(fragment []byte, last bool) error {
 	first := !r.unfinished
-	if first && last && len(r.block) > 0 && bytes.Equal(fragment, r.block) {
+	if first && last && r.repeatable() && bytes.Equal(fragment, r.block) {
 		return nil
 	}
 	if first {
@@ -65,6 +75,8 @@ func (r *headReader) read(fragment []byte, last bool) error {
 	}
 	return r.decode(fragment, last)
 }
+
+func (r *headReader) repeatable() bool { return len(r.block) > 0 }
 
 // onlyRefers reports that each field of a block is a one-byte index. A longer index ends in a byte without that bit.
 func onlyRefers(block []byte) bool {
