@@ -57,6 +57,18 @@ func TestARevokedTokenStaysRevokedUntilItIsRenamed(t *testing.T) {
 	scorer.expect(t, eventsPath, anEvent, http.StatusOK)
 }
 
+func TestAConnectionThatRepeatsItsHeadFollowsItsToken(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Options{Nodes: 1, TLS: true})
+	scorer, file := bearer(c, 0, tokenOf(t, c, security.Record)), c.CredentialsFile(security.TokensFile)
+	bearer(c, 0, tokenOf(t, c, security.Read)).after(t, scorer).expect(t, eventsPath, anEvent, http.StatusForbidden)
+
+	scorer = scorer.after(t, scorer)
+	must.Succeed(t, security.WritePrivate(file, bytes.Replace(must.Get(os.ReadFile(file)), []byte("\nrecord "), []byte("\n# "), 1)))
+	expectLog(t, c.Nodes[0], `revoked="[{Name:record Role:record}]"`)
+	scorer.expect(t, eventsPath, anEvent, http.StatusUnauthorized)
+}
+
 func TestARevokedTokenStaysRevokedOnAnEmptiedNode(t *testing.T) {
 	t.Parallel()
 	c := devtest.Start(t, devcluster.Options{TLS: true})

@@ -106,6 +106,30 @@ func TestAPausedStreamHoldsBackItsInput(t *testing.T) {
 	})
 }
 
+func TestAPauseLosesNoRecordThatTLSHasTakenAlready(t *testing.T) {
+	bareAndSecure(t, func(r *rig, line string) {
+		r.stream.Write([]byte(line))
+		r.stream.Pause()
+		r.stream.WhenSent(r.stream.Resume)
+	}, func(t *testing.T, r *rig) {
+		r.say(t, "read\n")
+		expect(t, r.far, "unread\n")
+		for count := 1; count <= 4; count++ {
+			held, said := make(chan struct{}), make(chan struct{})
+			r.thread.After(0, func() { // so that one read of the socket takes all the records
+				close(held)
+				<-said
+			})
+			<-held
+			for range count {
+				r.say(t, "again\n")
+			}
+			close(said)
+			expect(t, r.far, strings.Repeat("again\n", count))
+		}
+	})
+}
+
 // long is more than the kernel takes at once.
 var long = strings.Repeat("0123456", 2<<20)
 
