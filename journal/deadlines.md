@@ -56,6 +56,22 @@ The flood's first queue costs payments 24 to 71 ms of their calls, since no late
 
 A call's way through the gate, with its answer, takes 62 to 75 ns. A write and a read on loopback took 9.0, 13.9 and 10.5 µs, and with stamps 9.3, 11.0 and 11.5, on a crowded machine.
 
+## On real processes
+
+Three nodes shared one core of a machine whose load was 80 to 170, with the generator on three more. So the nodes stalled all the time, and only the comparison means anything.
+The timeout was 30 ms. Old and new took turns, for three runs of 3 s each, and no answer was wrong.
+
+| offered a second | old | new |
+| --- | --- | --- |
+| 50,000 by 20 quiet clients: `ok` a second | 889; 989; 700 | 3,910; 3,503; 6,566 |
+| the same: timed out, thousands | 146; 131; 145 | 1.2; 2.1; 1.5 |
+| 90,000 by a busy client: `ok` a second | 26,944; 8,220; 19,444 | 26,241; 18,434; 19,541 |
+| 10,000 straight afterwards: `ok` | 56%; 89%; 77% | 96%; 74%; 76% |
+| the same: refused | under 0.2% | 4%; 24%; 21% |
+| 10,000 and 80,000 logins: payments that were `ok` | 16%; 8%; 12% | 50%; 40%; 48% |
+
+The generator fell behind in the last row. The row of refusals shows the price: the old code stored those events, too late to score them.
+
 ## What went wrong on the way
 
 - **Windows that compete drifted apart,** until one coordinator had 365 places and later 8. One more place a round trip was too weak a pull. It is now 0.4 times the root of the size.
