@@ -28,11 +28,13 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [one-notice-for-each-sync](one-notice-for-each-sync.md) | Writes that share a sync share a notice |
 | [quiet-callers](quiet-callers.md) | A client that sends one event at a time relays it through one node |
 | [hedging](hedging.md) | A late or flagged call goes to a second node too |
+| [full-frames](full-frames.md) | Callers gather on as few gateways as their load needs, and calls wait for company where that pays |
 | [front-threads](front-threads.md) | One thread for every three cores reads and answers callers, in rounds |
 | [cold-connections](cold-connections.md) | A connection lists its objects, so that they can be prefetched together |
 | [shared-writes](shared-writes.md) | Threads that would only poll encrypt and write replies |
 | [reads-among-writes](reads-among-writes.md) | A read's reply skips the line of writes' replies |
 | [one-window](one-window.md) | One admission rule: a window for each token, shard and kind of call |
+| [deadlines](deadlines.md) | Calls are admitted by their deadlines, and what has grown is shed first |
 | [one-budget](one-budget.md) | One bound on a replica's memory, with a warning to callers before it is reached |
 
 ## Ways in
@@ -84,7 +86,10 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [record-speed](record-speed.md) | Cheaper edits, reads and merges of records |
 | [agreeing-copies](agreeing-copies.md) | Copies of an id that agree count as one row |
 | [large-tables](large-tables.md) | A cheaper sweep for expired records, and a filter of tombstones that grows |
+| [marks-in-vectors](marks-in-vectors.md) | Sixteen identifiers are hashed at once, in place of a coordinator that vouches for tombstones |
 | [runs](runs.md) | The stream and the recompute are one fold, which writes immutable runs |
+| [recomputing-in-turn](recomputing-in-turn.md) | One replica recomputes each step, and vouches for it to the others |
+| [two-of-three](two-of-three.md) | A replica may leave a third of the keys to its peers. That is off by default, since it made a failure slower |
 | [base-and-laps](base-and-laps.md) | Old runs go into a base that is cut by key |
 | [cold-loads](cold-loads.md) | What a load from the disk costs, and how that fell |
 | [aged-cpu](aged-cpu.md) | Where an aged node's CPU goes |
@@ -100,9 +105,11 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | --- | --- |
 | [filters-and-replies](filters-and-replies.md) | Ranges, statistics, `exclude_current` and `reply_to` |
 | [resets](resets.md) | How a reset stays exact when it comes late |
+| [revisions](revisions.md) | A higher revision replaces or withdraws an event |
 | [kinds-speed](kinds-speed.md) | What each kind of feature costs on a cluster |
 | [changing-features](changing-features.md) | When a new counter is whole, and why old writers are refused |
 | [regrouping](regrouping.md) | Features that are added one at a time come to share a record |
+| [placing-and-splitting-groups](placing-and-splitting-groups.md) | `place_by`, short windows in groups of their own, and the one regrouping that serves both |
 
 ## Storage
 
@@ -112,6 +119,7 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [shard-log](shard-log.md) | The layout of a shard's log |
 | [segments](segments.md) | The log is packed into columns, in blocks of 64 KiB |
 | [pruning](pruning.md) | A shard keeps a row only while one of its features needs it |
+| [retention](retention.md) | Why the log keeps twice the window, how a lean log keeps less, and a shorter id memory |
 | [small-files](small-files.md) | Three rules for small files on a bad disk |
 | [rebuilding-by-copy](rebuilding-by-copy.md) | An emptied replica copies a peer's files instead of counting again |
 
@@ -221,6 +229,7 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | --- | --- |
 | [splitting-the-replica](splitting-the-replica.md) | One package for each of a replica's jobs |
 | [replica-stages](replica-stages.md) | A replica has six named stages |
+| [jobs-call-back](jobs-call-back.md) | A job always calls back, and a node's long job is a lease |
 | [one-client](one-client.md) | One client for operators, and one typed way to change the map |
 | [invariants](invariants.md) | Invariants are checked in every test, and the limits on clocks stand in one file |
 | [upkeep](upkeep.md) | Equal traces of the simulator show that tidying changed nothing |
