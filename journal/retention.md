@@ -34,8 +34,6 @@ The price is a new long feature on another identifier, which waits for up to a m
 
 ## What had to hold
 
-Each has a planted flaw.
-
 - **What is pruned is a gap, and lasts an id memory longer.** A gap of a field has one end for all features, so it couldn't say that. These gaps are kept among the expired copies, under names of their own, which exports, backups and waivers already carry.
 - **A backfill goes by the former features.** Shards prune by those until they have the change. The gap is dated by the backfill's end, which is late by its duration, and needs no report from the shards.
 - **Hidden features and resets count as readers.** The audit compares hidden features too.
@@ -43,6 +41,7 @@ Each has a planted flaw.
 - **A standby prunes for longer than its source,** since it takes a change later. It loads the older events again, as it does for a longer window.
 - **Segments that were pruned already are pruned again** when the log gets leaner. With a 400-day feature, guests leave at the very age at which logins now do, so no old segment would have fallen due.
 - **The recall took an entry that was still in the log for proof that its row was.** For an id with many copies it now checks the rows.
+- **A pruned type's ids leave too,** by the classes that guests have in the id files. At 12 bytes for 802 days, a login's id would otherwise take more than its row does for 62.
 
 A young cluster has pruned nothing, but no shard's report can say so. One that is founded lean notes the time, by the control leader's clock. Any other assumes the worst.
 

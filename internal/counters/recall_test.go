@@ -6,6 +6,7 @@ import (
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/testing/must"
 )
 
 func TestARecallIsNoLaterThanTheFifthCopyOnceTheFirstFewHaveExpired(t *testing.T) {
@@ -77,6 +78,28 @@ func TestARecallIsNoLaterThanAnUnlistedCopyOnceALeanLogHasLostTheFirst(t *testin
 	s.log.edit(s.Recomputed(), func(_ uint64, row *event.Row) bool { return row.Event.Time != start })
 	if first := s.recall(); first > unlisted {
 		t.Errorf("the id was first seen %d ms after a copy that the log has", first-unlisted)
+	}
+}
+
+// The log keeps all its rows here, so the recall shows what the id files list.
+func TestALeanLogsIDFilesListATypeOnlyWhileItIsKept(t *testing.T) {
+	for _, c := range []struct {
+		lean   bool
+		days   int
+		listed bool
+	}{{true, 10, true}, {true, 30, false}, {false, 30, true}} {
+		s := newStory(t, withoutOracle, func(r *replica) {
+			countOf := func(eventType string, days int64) *feature.Feature {
+				return &feature.Feature{Name: eventType, Events: []string{eventType}, By: []string{"device"}, Window: days * feature.Day, Bucket: feature.Hour}
+			}
+			defs := must.Get(feature.New(r.defs().Fields, []*feature.Feature{countOf("auth", 5), countOf("login", 30)}, r.idMemory))
+			defs.Lean, r.versions = c.lean, []*feature.Set{defs}
+		})
+		s.record(auth{id: -1, device: 1, time: start, flags: event.Home})
+		s.play(c.days, 1)
+		if listed := s.recall() == start; listed != c.listed {
+			t.Errorf("with %+v, it is the other way", c)
+		}
 	}
 }
 

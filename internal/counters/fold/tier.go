@@ -18,11 +18,15 @@ func (l *lane) keep(key event.Hash, index uint64) {
 	}
 }
 
-// keepNew is keep for a row whose id has no other copy. A guest is listed only for as long as it matters.
+// keepNew is keep for a row whose id has no other copy. A guest is listed only for as long as it matters,
+// and so is an event that a lean log is pruned of.
 func (l *lane) keepNew(row *event.Row, index uint64) {
 	stay := tiers.WholeStay
+	needed, leaves := l.Rules.Retention.EventAge(row.Event.Type)
 	if row.Flags == 0 {
-		needed := l.Rules.Defs.NeededFor(row)
+		needed, leaves = l.Rules.Defs.NeededFor(row), true
+	}
+	if leaves {
 		stay = l.Policy.StayFor(needed)
 		l.departing[stay] = max(l.departing[stay], row.Event.Time+needed)
 	}

@@ -92,6 +92,15 @@ func newTypeRetention(defs *Set, takers []*Feature) typeRetention {
 	return kept
 }
 
+// EventAge returns the age after which events of a type are pruned, or false if they stay as long as the log.
+func (r Retention) EventAge(eventType uint8) (age int64, pruned bool) {
+	if int(eventType) >= len(r.byType) {
+		return 0, false
+	}
+	age = r.byType[eventType].event
+	return age, age < r.log
+}
+
 // Prune points e at what the log keeps of it at some age, or reports false if that is nothing.
 func (r Retention) Prune(e *event.Event, age int64) (kept bool) {
 	if int(e.Type) >= len(r.byType) {
@@ -116,8 +125,8 @@ func (r Retention) Prune(e *event.Event, age int64) (kept bool) {
 func (r Retention) Ages() (ages Ages) {
 	for eventType, of := range r.byType {
 		name := r.schema.Types[eventType]
-		if of.event < r.log {
-			ages.lower(prunedName(name, ""), of.event)
+		if age, pruned := r.EventAge(uint8(eventType)); pruned {
+			ages.lower(prunedName(name, ""), age)
 		}
 		for field, age := range of.fields {
 			if age < of.event {
