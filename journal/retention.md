@@ -65,6 +65,8 @@ One real node took 70 days of the aged history under a leaping clock, at 2 milli
 The lean node's old keys and ids were right, and its audit clean. A replay on day 29 was a duplicate. Imported replays of 170 pruned events changed no 30-day bucket.
 A backup that began after the pruning gave another cluster the same 30-day totals, and flagged only the feature that the source flags.
 
+Three lean nodes then took 70 days with a window of 400 days on payments, and of 7 on logins. They kept every payment, and only the last 14 to 15 days of logins. The audit was clean.
+
 `BenchmarkRetention` packs and prunes the everyday mix, and weighs each size by its days.
 
 | bytes an event in the log | 1 shard | 3 | 10 |
