@@ -7,9 +7,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"example.com/velocity/client"
 	"example.com/velocity/internal/coordinator/jsonbody"
+	"example.com/velocity/internal/platform/prefetch"
 	"example.com/velocity/internal/server/account"
 )
 
@@ -53,10 +55,14 @@ type exchange struct {
 	held     account.Hold
 	body     []byte // a copy, of one that its owner couldn't keep
 	route    route
-	items    []*item
 	mistake  error // in a batch as a whole
 	pending  atomic.Int32
 	answered func()
+
+	// Most requests have one item. It lies here with its list, so that the reply needn't follow pointers through cold memory.
+	items []*item
+	room  [1]*item
+	first item
 }
 
 // An item is one event or read.
@@ -68,11 +74,15 @@ type item struct {
 }
 
 var (
-	exchanges = sync.Pool{New: func() any { return new(exchange) }}
+	exchanges = sync.Pool{New: func() any {
+		x := new(exchange)
+		x.items, x.first.call.Done = x.room[:0], x.first.end
+		return x
+	}}
 	decoders  = sync.Pool{New: func() any { return new(jsonbody.Decoder) }}
 	items     = sync.Pool{New: func() any {
 		it := new(item)
-		it.call.Done = func(*client.Call) { it.exchange.endOne() }
+		it.call.Done = it.end
 		return it
 	}}
 )
@@ -82,7 +92,9 @@ func newExchange() *exchange { return exchanges.Get().(*exchange) }
 func (x *exchange) release() {
 	for _, it := range x.items {
 		it.exchange, it.id = nil, ""
-		items.Put(it)
+		if it != &x.first {
+			items.Put(it)
+		}
 	}
 	clear(x.items)
 	x.items, x.mistake, x.answered, x.account, x.held = x.items[:0], nil, nil, nil, account.Hold{}
@@ -122,8 +134,11 @@ func (x *exchange) startItems(decoder *jsonbody.Decoder, bodies [][]byte, p para
 	if x.mistake != nil {
 		bodies = nil
 	}
-	for _, body := range bodies {
-		it := items.Get().(*item)
+	for i, body := range bodies {
+		it := &x.first
+		if i > 0 {
+			it = items.Get().(*item)
+		}
 		it.exchange, it.call.Strict, it.call.Timeout, it.call.Waited = x, p.strict, p.timeout, p.waited
 		x.items = append(x.items, it)
 		x.pending.Add(1)
@@ -144,6 +159,7 @@ func (x *exchange) endOne() {
 // finish appends the reply, and ends the exchange. What it held is to be ended once the reply has left.
 func (x *exchange) finish(dst []byte) (body []byte, status int, held account.Hold) {
 	defer x.release()
+	x.fetchReply()
 	if errors.Is(x.mistake, ErrNoMemory) {
 		return append(appendError(dst, "overloaded", "", ErrNoMemory.Error()), '\n'), http.StatusServiceUnavailable, x.held
 	}
@@ -160,6 +176,16 @@ func (x *exchange) finish(dst []byte) (body []byte, status int, held account.Hol
 		dst, status = x.items[0].appendReply(dst)
 	}
 	return append(dst, '\n'), status, x.held
+}
+
+// fetchReply asks for the first item's reply all at once. Another core has often just written it.
+func (x *exchange) fetchReply() {
+	var lines prefetch.List
+	lines.WriteSpan(prefetch.Head(x, unsafe.Offsetof(x.first)+unsafe.Offsetof(x.first.call)+unsafe.Offsetof(x.first.call.Reply)+unsafe.Sizeof(client.Reply{})))
+	lines.Issue()
+	lines.ReadSpan(prefetch.Elements(x.first.call.Reply.Features))
+	lines.ReadBytes(x.body[:min(len(x.body), prefetch.LineSize)]) // where the id usually is
+	lines.Issue()
 }
 
 // appendResults answers a batch, whose events are each stored or turned down on their own.
@@ -192,6 +218,8 @@ func (it *item) start(cluster *client.Client, decoder *jsonbody.Decoder, body []
 	it.id = e.ID
 	return cluster.StartRecord(&it.call, e)
 }
+
+func (it *item) end(*client.Call) { it.exchange.endOne() }
 
 func (it *item) appendReply(dst []byte) (body []byte, status int) {
 	switch reply := &it.call.Reply; {
