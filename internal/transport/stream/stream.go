@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/prefetch"
 )
 
 const (
@@ -220,9 +221,17 @@ func (s *Stream) goOn() {
 	}
 }
 
+// fetch asks for the stream itself, which holds the lists of what else to fetch.
+func (s *Stream) fetch() {
+	var lines prefetch.List
+	lines.ReadSpan(prefetch.Value(s))
+	lines.Issue()
+}
+
 func (s *Stream) ready() {
-	s.watcher.KeepCore()
+	s.fetch()
 	s.Footprints.Reading.Fetch()
+	s.watcher.KeepCore()
 	switch {
 	case s.Behind():
 		s.flush.Wake()
