@@ -108,6 +108,9 @@ func ParseTime(text string) (time.Time, error) {
 
 // ParseMillis reads a number of Unix milliseconds, and drops its fraction.
 func ParseMillis(literal string) (time.Time, error) {
+	if millis, err := strconv.ParseUint(literal, 10, 63); err == nil { // the usual case, and quicker
+		return FromMillis(int64(millis))
+	}
 	millis, err := strconv.ParseFloat(literal, 64)
 	if err != nil || math.IsNaN(millis) {
 		return time.Time{}, ErrTimeFormat

@@ -2,8 +2,10 @@ package jsonbody
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
+	"math/bits"
 	"unsafe"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -64,7 +66,7 @@ func (c *cursor) unexpected() error {
 func (c *cursor) value() (string, error) {
 	var size int
 	if first := c.peek(); first == '"' {
-		size = plainStringSize(c.body[c.at:])
+		size = plainStringSize(c.bytes[c.at:])
 	} else if first >= '1' && first <= '9' {
 		size = naturalSize(c.body[c.at:])
 	}
@@ -76,13 +78,33 @@ func (c *cursor) value() (string, error) {
 }
 
 // plainStringSize returns zero unless the string that text starts with is whole, and has no escape.
-func plainStringSize(text string) int {
-	for i := 1; i < len(text) && text[i] >= ' ' && text[i] != '\\'; i++ {
-		if text[i] == '"' {
-			return i + 1
+func plainStringSize(text []byte) int {
+	for i := 1; i+8 <= len(text); i += 8 {
+		if found := specialBytes(binary.LittleEndian.Uint64(text[i:])); found != 0 {
+			return sizeIfQuote(text, i+bits.TrailingZeros64(found)/8)
+		}
+	}
+	for i := max(len(text)-8, 1); i < len(text); i++ {
+		if text[i] < ' ' || text[i] == '\\' || text[i] == '"' {
+			return sizeIfQuote(text, i)
 		}
 	}
 	return 0
+}
+
+func sizeIfQuote(text []byte, last int) int {
+	if text[last] != '"' {
+		return 0
+	}
+	return last + 1
+}
+
+// specialBytes looks for a quote, a backslash or a control character among eight bytes. The lowest bit that it sets is in the
+// first of them. Subtracting a limit from a smaller byte sets that byte's top bit, and may disturb only the bytes after it.
+func specialBytes(word uint64) uint64 {
+	const each = 0x0101010101010101
+	below := func(word, limit uint64) uint64 { return (word - limit*each) &^ word & (0x80 * each) }
+	return below(word, ' ') | below(word^'"'*each, 1) | below(word^'\\'*each, 1)
 }
 
 // naturalSize returns zero unless the number that text starts with has only digits.
@@ -151,8 +173,24 @@ func (c *cursor) name() (string, error) {
 	return name, c.pass(':')
 }
 
+// plainText reads the next value only if that is a string without escapes.
+func (c *cursor) plainText() (_ string, ok bool) {
+	if c.peek() != '"' {
+		return "", false
+	}
+	size := plainStringSize(c.bytes[c.at:])
+	if size == 0 {
+		return "", false
+	}
+	c.at += size
+	return c.body[c.at-size+1 : c.at-1], true
+}
+
 // text reads the string that is the value of key.
 func (c *cursor) text(key string) (string, error) {
+	if text, ok := c.plainText(); ok {
+		return text, nil
+	}
 	raw, err := c.value()
 	if err != nil {
 		return "", err

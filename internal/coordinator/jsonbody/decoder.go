@@ -194,6 +194,10 @@ func (d *Decoder) field() error {
 	if err != nil {
 		return err
 	}
+	if text, ok := d.plainText(); ok {
+		d.event.Fields = append(d.event.Fields, intake.Text(name, text))
+		return nil
+	}
 	raw, err := d.value()
 	if err != nil {
 		return err
