@@ -62,11 +62,8 @@ func appendFigures(dst []byte, r *client.Reply) []byte {
 }
 
 func appendFeature(dst []byte, f *client.Feature) []byte {
-	dst = append(append(dst, '"'), f.Name...) // no name needs escaping
-	if f.Status == client.OK && !f.Empty {
-		return append(strconv.AppendInt(append(dst, `":{"status":"ok","value":`...), f.Value, 10), '}')
-	}
-	dst = append(append(append(dst, `":{"status":"`...), f.Status...), '"')
+	dst = append(append(append(dst, '"'), f.Name...), `":{"status":"`...) // no name needs escaping
+	dst = append(append(dst, f.Status...), '"')
 	switch {
 	case f.Status == client.Unavailable:
 	case f.Empty:

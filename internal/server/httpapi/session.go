@@ -151,9 +151,8 @@ func (s *session) reply() {
 	}
 	now := s.thread.Now()
 	last := s.express.draining.Load() || now >= s.lastsTo || s.express.SendsAway != nil && s.express.SendsAway(now-s.bornAt)
-	scratch.head = appendHead(scratch.head[:0], status, last, len(scratch.body))
-	s.wire.Write(scratch.head)
-	s.wire.Write(scratch.body)
+	scratch.response = appendResponse(scratch.response[:0], status, last, scratch.body)
+	s.wire.Write(scratch.response)
 	s.deadline = now + s.express.ReadTimeout
 	if last {
 		s.wire.Finish()
@@ -171,15 +170,15 @@ func (s *session) sent() {
 	}
 }
 
-func appendHead(dst []byte, status int, last bool, bodySize int) []byte {
+func appendResponse(dst []byte, status int, last bool, body []byte) []byte {
 	dst = strconv.AppendInt(append(dst, "HTTP/1.1 "...), int64(status), 10)
 	dst = append(append(dst, ' '), http.StatusText(status)...)
 	dst = append(append(dst, "\r\nContent-Type: application/json\r\nDate: "...), date()...)
-	dst = strconv.AppendInt(append(dst, "\r\nContent-Length: "...), int64(bodySize), 10)
+	dst = strconv.AppendInt(append(dst, "\r\nContent-Length: "...), int64(len(body)), 10)
 	if last {
 		dst = append(dst, "\r\nConnection: close"...)
 	}
-	return append(dst, "\r\n\r\n"...)
+	return append(append(dst, "\r\n\r\n"...), body...)
 }
 
 // leave gives the connection back to net/http.
