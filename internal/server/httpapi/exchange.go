@@ -181,7 +181,8 @@ func (x *exchange) finish(dst []byte) (body []byte, status int, held account.Hol
 // fetchReply asks for the first item's reply all at once. Another core has often just written it.
 func (x *exchange) fetchReply() {
 	var lines prefetch.List
-	lines.WriteSpan(prefetch.Head(x, unsafe.Offsetof(x.first)+unsafe.Offsetof(x.first.call)+unsafe.Offsetof(x.first.call.Reply)+unsafe.Sizeof(client.Reply{})))
+	const replyAt = unsafe.Offsetof(x.first) + unsafe.Offsetof(x.first.call) + unsafe.Offsetof(x.first.call.Reply)
+	lines.WriteSpan(prefetch.Head(x, replyAt+unsafe.Sizeof(client.Reply{})))
 	lines.Issue()
 	lines.ReadSpan(prefetch.Elements(x.first.call.Reply.Features))
 	lines.ReadBytes(x.body[:min(len(x.body), prefetch.LineSize)]) // where the id usually is

@@ -139,7 +139,7 @@ func (s *session) keepValues(h *head) (valid bool) {
 func (s *session) reply() {
 	scratch := newScratch()
 	defer scratch.release()
-	if s.exchange.route == countsRoute {
+	if s.last.route == countsRoute {
 		s.wire.Hurry()
 	}
 	var status int
