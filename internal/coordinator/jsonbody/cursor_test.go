@@ -1,6 +1,7 @@
 package jsonbody
 
 import (
+	"bytes"
 	"encoding/json"
 	"testing"
 )
@@ -39,4 +40,24 @@ func FuzzACursorTakesExactlyJSON(f *testing.F) {
 			t.Errorf("%q gave %v at %d", body, err, c.at)
 		}
 	})
+}
+
+func TestAStringEndsAtItsFirstSpecialByteWhereverThatIs(t *testing.T) {
+	for size := 2; size < 20; size++ {
+		for at := 1; at < size; at++ {
+			for b := range 256 {
+				text := append(append([]byte{'"'}, bytes.Repeat([]byte{'#'}, size-1)...), '"')
+				text[at] = byte(b)
+				want := len(text)
+				if b == '"' {
+					want = at + 1
+				} else if b < ' ' || b == '\\' {
+					want = 0
+				}
+				if got := plainStringSize(text); got != want {
+					t.Fatalf("%q has the size %d, want %d", text, got, want)
+				}
+			}
+		}
+	}
 }
