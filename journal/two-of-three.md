@@ -103,7 +103,7 @@ Where one peer is down and the other stops giving values, calls wait from half a
 | --- | --- |
 | Five on cover and replaced holders | They let only one replica be covered, on purpose, and need its values for every key. They hold with all keys counted, which is the default |
 | One on a replica that can't sweep | The weaker case above. It holds with all keys counted, and a second test holds the new rule |
-| An observer that returns | It passed by its seed, and failed on 5 of 12 with all keys counted. An idle shard speaks to its observers only once a minute, so the test now sends an event |
+| An observer that returns | It passed by its seed, and failed on 5 of 12 with all keys counted. An idle shard spoke to its observers only once a minute. [A restarted observer now asks](bugs/observers-an-idle-shard-told-a-restarted-one-late.md), and the test is unchanged |
 | Two full disks | Likewise: it failed on 9 seeds of 300 with this change, and 8 without. Such replicas return for a moment now and then, and the call now begins in a long pause |
 
 That was the whole simulator with every replica leaving keys. Five kinds of seeded run and a dozen scenarios now do so, and each rule has a planted flaw, but for the stream's steps.

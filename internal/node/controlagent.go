@@ -55,6 +55,7 @@ func (a *controlAgent) tick() {
 		n.forks.tick()
 		n.offerLostTombstones()
 		n.passWordsOn()
+		n.askToBeTold()
 		n.folder.ReportShortResumes(n.reportShortResume)
 	}
 }

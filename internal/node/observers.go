@@ -5,17 +5,20 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/storage/trust"
 )
 
-// possibleObservers are so many that two are outside any of the node's shards, if the cluster is large enough.
+// observerCount is so many that two are outside any of a node's shards, if the cluster is large enough.
+func observerCount(m *cluster.Map) int { return len(m.Shard(cluster.Control).Seats) + 1 }
+
 func (n *Node) possibleObservers() []cluster.NodeID {
 	m := n.Map()
 	if !m.Founded || n.Removed() {
 		return nil
 	}
-	return following(m, n.config.ID, len(m.Shard(cluster.Control).Seats)+1)
+	return following(m, n.config.ID, observerCount(m))
 }
 
 func (n *Node) isOutside(id cluster.ShardID, other cluster.NodeID) bool {
@@ -65,6 +68,35 @@ func (n *Node) sendWords(kind byte, to cluster.NodeID, words []trust.Word) {
 
 func (n *Node) tellObserver(to cluster.NodeID, progress []trust.Word) {
 	n.sendWords(progressItem, to, progress)
+}
+
+// askToBeTold is for the nodes that this one observes, and that have told it nothing since it started.
+// An idle shard has nothing new to tell, so it wouldn't learn that its observer now knows more, or less.
+func (n *Node) askToBeTold() {
+	m, self := n.Map(), n.config.ID
+	if !m.Founded || n.Removed() || m.Active < version.Third {
+		return
+	}
+	for _, other := range preceding(m, self, observerCount(m)) {
+		if !n.observer.HasHeard(other) && hasShardWithout(m, other, self) {
+			n.sendWords(tellAgainItem, other, nil)
+		}
+	}
+}
+
+func hasShardWithout(m *cluster.Map, holder, outsider cluster.NodeID) bool {
+	for _, shard := range m.AllShards() {
+		if slices.Contains(shard.Seats, holder) && !slices.Contains(shard.Seats, outsider) {
+			return true
+		}
+	}
+	return false
+}
+
+// preceding returns the nodes that have one among the count that follow them.
+func preceding(m *cluster.Map, self cluster.NodeID, count int) []cluster.NodeID {
+	others := following(m, self, len(m.Nodes))
+	return others[max(len(others)-count, 0):]
 }
 
 func (n *Node) decodeWords(kind byte, from cluster.NodeID, text []byte) (take func(), err error) {

@@ -33,6 +33,7 @@ const (
 	passedOnItem                      // how far the logs of a shard's former nodes have been
 	judgedItem                        // those words again, if they need no more heed
 	forkItem                          // nothing; the sender has heard of a fork that its map has yet to flag
+	tellAgainItem                     // nothing; the sender observes the receiver, and has had no progress since it started
 )
 
 func (n *Node) remindersFor(to cluster.NodeID) item {
@@ -162,6 +163,8 @@ func (n *Node) decodeItem(from cluster.NodeID, mapVersion uint64, kind byte, ite
 		return func() { n.calls.receiveAnswer(from) }, nil
 	case progressItem, observedItem, passedOnItem, judgedItem:
 		return n.decodeWords(kind, from, item.Rest())
+	case tellAgainItem:
+		return func() { n.teller.TellAgain(from) }, nil
 	case changeRequestItem:
 		return n.controlAgent.decodeChangeRequest(item)
 	}

@@ -653,6 +653,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A folder that can't be listed was never made again](lead-unlistable-folder.md)
 - [members-4: a node that died during a move was never replaced](members-4-move-blocks-a-rebuild.md)
 - [An observer that returned on its newer disk wasn't heard](observers-a-newer-disk-was-not-heard.md)
+- [An idle shard told a restarted observer late](observers-an-idle-shard-told-a-restarted-one-late.md)
 - [operator-4: `explain` credits a copy that doesn't count](operator-4-explain-credits-a-resend.md)
 - [reader-1: a second restart forgot that a folder was old](reader-1-older-folder-forgotten.md)
 - [reader-2: a hole in the write-ahead log counted as an intact disk after a reboot](reader-2-hole-trusted-after-reboot.md)

@@ -27,6 +27,7 @@ const (
 type Observer struct {
 	known map[cluster.NodeID][]trust.Word
 	file  smallfile.Value[string]
+	heard map[cluster.NodeID]bool // since this process started
 
 	// undercut has the replaced words that show a resume to be short. A node that had its answer from an older disk of this
 	// observer doesn't ask again before it tells, so they go with every answer.
@@ -40,7 +41,7 @@ type Observer struct {
 // OpenObserver reads what an earlier process has saved. It blocks.
 func OpenObserver(loop host.Loop, files vfs.FS, dir string, logger *slog.Logger) (*Observer, error) {
 	o, path := &Observer{known: map[cluster.NodeID][]trust.Word{}, judged: map[logOf]trust.Word{}}, filepath.Join(dir, File)
-	o.undercut = map[cluster.NodeID][]trust.Word{}
+	o.undercut, o.heard = map[cluster.NodeID][]trust.Word{}, map[cluster.NodeID]bool{}
 	o.file = smallfile.Value[string]{
 		Host: loop, Logger: logger, What: "how far other nodes' logs are",
 		Write: func(text string) error { return smallfile.Write(files, path, []byte(text)) },
@@ -56,6 +57,7 @@ func OpenObserver(loop host.Loop, files vfs.FS, dir string, logger *slog.Logger)
 
 // Take adds a node's progress, and returns all that is known of it. That never changes, so any thread may read it.
 func (o *Observer) Take(m *cluster.Map, from cluster.NodeID, progress []trust.Word) []trust.Word {
+	o.heard[from] = true
 	known := slices.Clone(o.known[from])
 	for _, told := range progress {
 		if i := slices.IndexFunc(known, func(r trust.Word) bool { return r.Shard == told.Shard }); i < 0 {
@@ -73,6 +75,9 @@ func (o *Observer) Take(m *cluster.Map, from cluster.NodeID, progress []trust.Wo
 	}
 	return slices.Concat(known, o.undercut[from])
 }
+
+// HasHeard reports whether a node has told this process anything.
+func (o *Observer) HasHeard(node cluster.NodeID) bool { return o.heard[node] }
 
 // supersedes lets a later incarnation have less, since it may have resumed from an older log, as an operator asked.
 func supersedes(told, known trust.Word) bool {

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/node/observing"
 	"example.com/velocity/internal/storage/simfs"
 )
 
@@ -157,7 +160,6 @@ func TestAnObserverThatReturnsOnANewerDiskHasTheLossFlagged(t *testing.T) {
 	s.spare.cutPower()
 	s.spare.disk = newer
 	s.spare.start()
-	s.traffic.record(s.freshCaller()) // the nodes of an idle shard speak to their observers only once a minute
 	s.mustAwait("the loss", func() bool { return len(s.newestMap().Losses) > 0 })
 	s.Run(5 * time.Second)
 	s.callers[0].reachOnly(s.machines...)
@@ -165,4 +167,17 @@ func TestAnObserverThatReturnsOnANewerDiskHasTheLossFlagged(t *testing.T) {
 		t.Errorf("a spend is %+v, with the losses %+v", v, s.newestMap().Losses)
 	}
 	s.operator.acceptLoss()
+}
+
+func TestRuleAnIdleShardTellsARestartedObserverAtOnce(t *testing.T) {
+	t.Parallel()
+	s := newStageOfFour(t, version.Third)
+	s.Run(10 * time.Second)
+	s.spare.cutPower()
+	s.forgetObserved(s.spare)
+	s.spare.start()
+	s.Run(3 * time.Second)
+	if !slices.Contains(s.spare.disk.Files(dataDir), filepath.Join(dataDir, observing.File)) {
+		t.Error("the observer has saved nothing")
+	}
 }
