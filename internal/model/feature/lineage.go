@@ -149,11 +149,12 @@ func (s *Set) Renewed(groups event.GroupMask, requests []uint64) *Set {
 		}
 	}
 	next := s.successor()
-	next.draft().endSwitching()
+	switched := next.draft().endSwitching()
 	next.Backfilling, next.Progress, next.RenewedFor = s.Backfilling || groups != 0, 0, slices.Concat(s.RenewedFor, requests)
 	next.Fenced, next.RenewedIn = s.Fence(), next.Version
 	restarted := next.Routing.Restart(next.Version) // a taker may have lost rows
-	if restarted {
+	// A shard that has yet to log these definitions would answer a call under s alone, and miss the attempts of the other side.
+	if restarted || switched {
 		next.Fenced = next.Version
 	}
 	next.draft().abandonRegrouping()

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/replica/message"
@@ -112,4 +114,28 @@ func TestRuleAnAttemptThatOnlyTheNewGroupHasIsStaleDuringTheSwitch(t *testing.T)
 	c := p.caller()
 	c.reachOnly(p.holders(p.taker)...)
 	p.expect(c, answer.Stale)
+}
+
+// The former group's shard has logged the definitions that follow an accepted risk, and the new group's shard hasn't heard of them.
+func TestRuleAnAcceptedRiskDuringTheSwitchHidesNoAttempt(t *testing.T) {
+	p := beginPlacing(t)
+	takers := p.holders(p.taker)
+	others := slices.DeleteFunc(slices.Clone(p.machines), func(m *machine) bool { return slices.Contains(takers, m) })
+	p.operator.moveControl(others[0].id, others[1].id, others[2].id)
+	undo, early := p.hinderOffers(p.taker), p.callerOfGiver()
+	p.expect(early, answer.OK)
+	early.host.Kill()
+	p.switchSides()
+
+	late := p.caller()
+	for _, m := range takers {
+		defer cutLinks(m, "cut off", true, true, others)()
+	}
+	p.operator.changeMap(func(next *cluster.Map) { next.Upcoming = next.LatestFeatures().Renewed(0, nil) })
+	p.Run(time.Second)
+	sent, b, head := p.attempt()
+	if got := p.traffic.call(late, sent, b, head).Values.At(attempts); got.Status == answer.OK {
+		t.Errorf("attempt %d saw %+v", len(p.group.attempts), got)
+	}
+	undo()
 }
