@@ -56,7 +56,10 @@ With both, 100% were in one run, and 96.8% in another, where the cores were full
 Keys of one field recur and stay in RAM, so a second record would only cost them. The ratio of 24 is the prototype's, and wasn't tuned.
 
 More groups could exhaust the 64 slots, and a file that 0.5 takes must still be taken. So windows are kept apart only while that leaves 16 slots free.
-The slots that a split has taken aren't given back, so a cluster with split groups reaches the limit that much sooner when features are added.
+At first an addition heeded no such bound, so features that came one at a time stayed apart until no slot was left.
+
+The slots that a split has taken aren't given back, so a later file that 0.5 would take can still be refused near 64 groups. That misses the aim. A slot can't mean two groups in neighbouring versions,
+so a change that needs those slots would first have to wait for a backfill that joins the groups again. That wasn't built.
 
 One node imported 3 million events, with pairs drawn as in the everyday mix from 5,400 devices, which is the same number of events for each device as Tallowmere has in a week.
 It was restarted, and then took 20,000 more. Each figure is from one run.
@@ -116,7 +119,8 @@ Its siblings:
 - **A changed or re-added feature** is flagged until its backfill ends, and that brings every drained event, acknowledged or not. So no `ok` attempt is on both sides.
 - **A read** after the switch may lack an unacknowledged event that one before it counted. The promises allow that, as in a resharding.
 - **An operator's change** during the switch keeps both groups until its own backfill ends.
-- **An accepted risk** during the switch gives up the old group, so the feature is counted afresh, and flagged meanwhile. Until a shard has logged that, an attempt there may miss one that only the old group had.
+- **An accepted risk** during the switch gives up the old group, so the feature is counted afresh, and flagged meanwhile. Those definitions also fence off the version of the switch.
+  At first they didn't, and a staged scene had a third attempt see 2, as `ok`: the old shard had logged them and said that its group was gone, as at the end of any switch, while the new shard answered alone.
 
 ## Tests
 

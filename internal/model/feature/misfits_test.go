@@ -9,6 +9,7 @@ import (
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -244,4 +245,25 @@ func TestAnAcceptedRiskHasASwitchingFeatureCountedAfresh(t *testing.T) {
 	if !s.Feature("pair_auths").AwaitsBackfill() || !s.Backfilling || s.Feature("count").AwaitsBackfill() || feature.IsSwitching(s) {
 		t.Errorf("the definitions are %s", must.Get(json.Marshal(s)))
 	}
+}
+
+func TestAnAdditionSharesItsKeysGroupOnceSlotsAreScarce(t *testing.T) {
+	all := pairs(feature.MaxGroups - 1)
+	var features []string
+	for pair := range slices.Chunk(all, 2) {
+		features = append(features, pair[0])
+	}
+	s := file(t, manyFields, features...)
+	for pair := range slices.Chunk(all[:6], 2) {
+		features = append(features, pair[1])
+		s = settled(t, s, evolve(t, s, file(t, manyFields, features...)), 0)
+	}
+	if len(s.Groups) != feature.MaxGroups-1 {
+		t.Errorf("there are %d groups", len(s.Groups))
+	}
+}
+
+func TestKnownBugSplitGroupsKeepSlotsThatALaterFileNeeds(t *testing.T) {
+	_, err := file(t, manyFields, pairs(1)...).Evolve(file(t, manyFields, pairs(feature.MaxGroups)...))
+	knownbug.Shows(t, "a short window's own group isn't given back when the slots run out", err, "more than 64 groups")
 }

@@ -43,7 +43,7 @@ func (d draft) regroup() {
 		}
 		reach := mostLonger * group.retention()
 		older = slices.DeleteFunc(older, func(other *Group) bool {
-			return mayJoin(group, other.shown(), reach) && d.takeIn(group, other.shown())
+			return d.mayJoin(group, other.shown(), reach) && d.takeIn(group, other.shown())
 		})
 	}
 	d.shortenLog(older)
@@ -95,12 +95,13 @@ func (d draft) prolongsLog(group *Group) bool {
 	return group.Longest > reach || group.IDMemory > idMemory || retentionFor(d.Set, group.Features).exceeds(retentionFor(d.Set, d.Features))
 }
 
-func mayJoin(group *Group, features []*Feature, reach int64) bool {
+func (d draft) mayJoin(group *Group, features []*Feature, reach int64) bool {
 	tooLong := func(f *Feature) bool { return f.retention() > reach && !f.AwaitsBackfill() }
 	staysOut := func(f *Feature) bool {
 		return tooLong(f) || !slices.Equal(group.Features[0].By, f.By) || f.PlaceBy != group.PlaceBy
 	}
-	return placesOf(features) < GroupSize && !slices.ContainsFunc(features, staysOut) && !hasBurden(slices.Concat(group.Features, features))
+	keptApart := d.freeSlots() >= spareSlots && hasBurden(slices.Concat(group.Features, features))
+	return placesOf(features) < GroupSize && !slices.ContainsFunc(features, staysOut) && !keptApart
 }
 
 // takeIn adds an understudy for each of an older group's features, or reports false. Those that don't fit get a new group.
