@@ -79,8 +79,8 @@ var (
 		x.items, x.first.call.Done = x.room[:0], x.first.end
 		return x
 	}}
-	decoders  = sync.Pool{New: func() any { return new(jsonbody.Decoder) }}
-	items     = sync.Pool{New: func() any {
+	decoders = sync.Pool{New: func() any { return new(jsonbody.Decoder) }}
+	items    = sync.Pool{New: func() any {
 		it := new(item)
 		it.call.Done = it.end
 		return it
