@@ -1,0 +1,190 @@
+package clients
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/testing/devtest"
+	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
+)
+
+func TestMain(m *testing.M) { devtest.Main(m) }
+
+const (
+	featureFile  = "testdata/features.yaml"
+	featureNames = "auths,spend,online_auths,device_auths,value"
+)
+
+// TestEveryLibraryPassesTheSharedCases has all drivers take each step together, so that they share its faults.
+//
+// A case starts with "== TITLE", and has a step on each line:
+//
+//	pause|resume|kill|restart NAME   strikes a node or a proxy
+//	COMMAND -> RESULT                goes to each driver. The result's values are patterns, or ranges such as 2..4
+//	repeat N COMMAND -> RESULT       runs it N times in turn, with $i from 0
+//	crowd N COMMAND -> RESULT        runs it N times at once
+//	eventually COMMAND -> RESULT     runs it until it gives that
+//
+// Besides a driver's commands there are "front0 mode=MODE", "close front0" for its connections, "fronts" for their
+// report, and "cluster card=CARD" for the Go client's view. $me differs for each case and driver, and $time is that of
+// the last event.
+func TestEveryLibraryPassesTheSharedCases(t *testing.T) {
+	drivers := startDrivers(t)
+	s := startStage(t, featureFile)
+	s.addImpostor(t)
+	s.variables["standby"] = devtest.Start(t, devcluster.Options{Nodes: 1, Seats: 1, Standby: true, Features: featureFile}).Nodes[0].Addr
+	s.variables["huge"] = strings.Repeat("x", 70_000)
+
+	for number, text := range strings.Split(string(must.Get(os.ReadFile("testdata/cases.txt"))), "\n== ")[1:] {
+		title, steps, _ := strings.Cut(text, "\n")
+		t.Run(title, func(t *testing.T) {
+			var actors []*actor
+			for _, d := range drivers {
+				actors = append(actors, newActor(t, s, d, number))
+			}
+			for step := range strings.SplitSeq(steps, "\n") {
+				verb, name, _ := strings.Cut(step, " ")
+				if verb == "" || verb == "#" || s.fault(t, verb, name) {
+					continue
+				}
+				var all sync.WaitGroup
+				for _, a := range actors {
+					all.Go(func() {
+						if err := a.perform(step); err != nil {
+							t.Errorf("%s: %s\n%v", a.driver.name, step, err)
+						}
+					})
+				}
+				all.Wait()
+			}
+		})
+	}
+}
+
+// An actor takes one driver through one case.
+type actor struct {
+	t         *testing.T
+	stage     *stage
+	driver    *driver
+	fronts    *fronts
+	variables words
+}
+
+func newActor(t *testing.T, s *stage, d *driver, number int) *actor {
+	a := &actor{t: t, stage: s, driver: d, fronts: startFronts(t, s.variables["proxy0"]), variables: maps.Clone(s.variables)}
+	a.variables["me"] = fmt.Sprint(d.name, number)
+	a.variables["now"] = strconv.FormatInt(time.Now().UnixMilli(), 10)
+	for name, server := range a.fronts.servers {
+		a.variables[name] = server.Listener.Addr().String()
+	}
+	return a
+}
+
+func (a *actor) perform(step string) error {
+	command, want, _ := strings.Cut(step, " -> ")
+	want = a.expand(want)
+	verb, rest, _ := strings.Cut(command, " ")
+	switch verb {
+	case "eventually":
+		return retry(devtest.Context(a.t), func() error { return a.check(want, a.expand(rest)) })
+	case "crowd":
+		return a.check(want, a.expandMany(rest)...)
+	case "repeat":
+		for _, command := range a.expandMany(rest) {
+			if err := a.check(want, command); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return a.check(want, a.expand(command))
+}
+
+func (a *actor) expand(text string) string {
+	return os.Expand(text, func(name string) string { return a.variables[name] })
+}
+
+// expandMany takes "N COMMAND".
+func (a *actor) expandMany(text string) (commands []string) {
+	count, command, _ := strings.Cut(text, " ")
+	for i := range must.Get(strconv.Atoi(count)) {
+		a.variables["i"] = strconv.Itoa(i)
+		commands = append(commands, a.expand(command))
+	}
+	return commands
+}
+
+func (a *actor) check(want string, commands ...string) error {
+	results, err := a.run(commands)
+	for _, got := range results {
+		if stamp := got["time"]; stamp != "" && stamp != "none" {
+			a.variables["time"] = stamp
+		}
+		for key, pattern := range parseWords(want) {
+			if value, found := got[key]; !found || !matches(pattern, value) {
+				return fmt.Errorf("%s is wrong in %v", key, got)
+			}
+		}
+	}
+	return err
+}
+
+func (a *actor) run(commands []string) ([]words, error) {
+	switch verb, rest, _ := strings.Cut(commands[0], " "); verb {
+	case "fronts":
+		return []words{a.fronts.report()}, nil
+	case "front0", "front1":
+		a.fronts.setMode(verb, parseWords(rest)["mode"])
+		return nil, nil
+	case "close":
+		a.fronts.servers[rest].CloseClientConnections()
+		return nil, nil
+	case "cluster":
+		values, err := a.stage.read(a.t, unescape(parseWords(rest)["card"]))
+		return []words{values}, err
+	}
+	for i := range commands {
+		commands[i] += " show=" + featureNames
+	}
+	return a.driver.obey(commands...)
+}
+
+func matches(pattern, value string) bool {
+	least, most, isRange := strings.Cut(pattern, "..")
+	if !isRange {
+		return regexp.MustCompile("^(?:" + pattern + ")$").MatchString(value)
+	}
+	number, err := strconv.Atoi(value)
+	return err == nil && number >= must.Get(strconv.Atoi(least)) && number <= must.Get(strconv.Atoi(cmp.Or(most, strconv.Itoa(math.MaxInt))))
+}
+
+var escapes = regexp.MustCompile(`(\\u\w{4})+`)
+
+func unescape(text string) string {
+	return escapes.ReplaceAllStringFunc(text, func(escaped string) (plain string) {
+		_ = json.Unmarshal([]byte(`"`+escaped+`"`), &plain)
+		return plain
+	})
+}
+
+// retry is devtest.Eventually for a goroutine other than the test's.
+func retry(ctx context.Context, check func() error) error {
+	for {
+		if err := check(); err == nil || ctx.Err() != nil {
+			return err
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}

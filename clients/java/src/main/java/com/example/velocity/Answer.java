@@ -1,0 +1,4 @@
+package com.example.velocity;
+
+/** What one send comes to: a {@link Reply} or a {@link MistakeException}. */
+interface Answer {}

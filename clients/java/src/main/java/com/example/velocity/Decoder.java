@@ -1,0 +1,89 @@
+package com.example.velocity;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** Reads the JSON of replies and errors. */
+final class Decoder {
+  private Decoder() {}
+
+  /** A response that isn't Velocity's, such as a balancer's page, leaves the outcome unknown. */
+  static Answer decode(Request request, Http.Response response) {
+    try {
+      Map<?, ?> message = (Map<?, ?>) Json.parse(response.body());
+      if (message.get("error") instanceof Map<?, ?> error) {
+        return error(request, response.status(), error);
+      }
+      return reply(request, message);
+    } catch (RuntimeException notVelocitys) {
+      return request.failure("unreachable", true);
+    }
+  }
+
+  private static Answer error(Request request, int status, Map<?, ?> error) {
+    String code = text(error, "code");
+    if (status == 401) {
+      return request.failure("unauthenticated", false);
+    }
+    if (status >= 400 && status < 500) {
+      return new MistakeException(code, (String) error.get("field"), text(error, "message"));
+    }
+    if (status == 503 && (code.equals("overloaded") || code.equals("unavailable"))) {
+      return request.failure("busy", false);
+    }
+    throw new IllegalArgumentException("not one of Velocity's errors");
+  }
+
+  private static Reply reply(Request request, Map<?, ?> message) {
+    Outcome outcome = request.isEvent() ? Outcome.valueOf(text(message, "outcome").toUpperCase(Locale.ROOT)) : null;
+    Map<String, Feature> features = new LinkedHashMap<>();
+    for (Map.Entry<?, ?> entry : ((Map<?, ?>) message.get("features")).entrySet()) {
+      features.put((String) entry.getKey(), feature((Map<?, ?>) entry.getValue()));
+    }
+    // A node that is cut off may not know every feature.
+    boolean inDoubt = outcome != null && outcome != Outcome.STORED;
+    List<Reply.Warning> warnings = new ArrayList<>();
+    if (message.get("warnings") instanceof List<?> list) {
+      for (Object item : list) {
+        Reply.Warning warning = new Reply.Warning(text((Map<?, ?>) item, "field"), text((Map<?, ?>) item, "message"));
+        warnings.add(warning);
+        inDoubt |= warning.field().equals("features");
+      }
+    }
+    return new Reply(
+        outcome,
+        Collections.unmodifiableMap(features),
+        inDoubt ? "unconfirmed" : "absent",
+        List.copyOf(warnings),
+        Optional.of(Instant.parse(text(message, "as_of"))),
+        message.containsKey("time") ? Optional.of(request.time()) : Optional.empty(),
+        Boolean.TRUE.equals(message.get("duplicate")),
+        0);
+  }
+
+  private static Feature feature(Map<?, ?> feature) {
+    String status = text(feature, "status");
+    Long value = (Long) feature.get("value");
+    if (status.equals("ok")) {
+      return value == null ? new Feature.Empty() : new Feature.Ok(value);
+    }
+    if (status.equals("stale")) {
+      OptionalLong staleValue = value == null ? OptionalLong.empty() : OptionalLong.of(value);
+      return new Feature.Stale(staleValue, Duration.ofMillis((Long) feature.get("age_ms")), text(feature, "reason"));
+    }
+    return new Feature.Unavailable(text(feature, "reason"));
+  }
+
+  private static String text(Map<?, ?> object, String key) {
+    return (String) Objects.requireNonNull(object.get(key));
+  }
+}

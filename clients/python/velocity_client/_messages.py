@@ -1,0 +1,112 @@
+"""Requests and replies as JSON."""
+
+import json
+import time as clock
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+from typing import Any
+
+from ._reply import Empty, Feature, FieldWarning, MistakeError, Ok, Outcome, Reply, Stale, Unavailable
+
+Fields = Mapping[str, str | int | bool | None]
+
+_EPOCH = datetime.fromtimestamp(0, UTC)
+_MILLISECOND = timedelta(milliseconds=1)
+_MAX_BODY = 64 << 10
+_MAX_VALUE = 1024
+
+
+@dataclass(slots=True)
+class Request:
+    """The part of a request that is the same in every send."""
+
+    target: str  # lacks only the number of timeout_ms
+    body: bytes
+    time: datetime | None = None  # of an event; a read has none
+    stamped: bool = False  # the time is from this machine's clock
+
+    def failure(self, reason: str, outcome: Outcome = "refused") -> Reply:
+        """Stands in for a reply that didn't come."""
+        return Reply(outcome=outcome if self.time else None, features={}, missing_reason=reason)
+
+
+def encode_event(
+    event_id: str, event_type: str, fields: Fields, time: datetime | None, features: Sequence[str], strict: bool
+) -> Request:
+    stamped = time is None
+    millis = clock.time_ns() // 1_000_000 if time is None else (time - _EPOCH) // _MILLISECOND
+    body = _encode({"id": event_id, "type": event_type, "stamp" if stamped else "time": millis}, fields, features)
+    target = "/v1/events?strict=true&timeout_ms=" if strict else "/v1/events?timeout_ms="
+    return Request(target, body, _EPOCH + millis * _MILLISECOND, stamped)
+
+
+def encode_read(fields: Fields, features: Sequence[str]) -> Request:
+    return Request("/v1/counts?timeout_ms=", _encode({}, fields, features))
+
+
+def _encode(message: dict[str, object], fields: Fields, features: Sequence[str]) -> bytes:
+    message["fields"] = {name: _field_value(name, value) for name, value in fields.items()}
+    message["features"] = features
+    body = json.dumps(message).encode()
+    if len(body) > _MAX_BODY:
+        raise MistakeError("too_large", None, "the body is over 64 KiB")
+    return body
+
+
+def _field_value(name: str, value: object) -> object:
+    if isinstance(value, str):
+        # A huge value would fail the whole event. One that is just too long spoils only its field.
+        return value if len(value) <= _MAX_VALUE else "?" * (_MAX_VALUE + 1)
+    if value is None or isinstance(value, int):
+        return value
+    raise TypeError(f"field {name!r} must be a str, an int, a bool or None")
+
+
+def decode(request: Request, status: int, body: bytes) -> Reply | MistakeError:
+    """Reads a response. One that isn't Velocity's, such as a balancer's page, leaves the outcome unknown."""
+    try:
+        message = json.loads(body)
+        if "error" in message:
+            return _decode_error(request, status, message["error"])
+        return _decode_reply(request, message)
+    except (ValueError, LookupError, TypeError, AttributeError):
+        return request.failure("unreachable", "unknown")
+
+
+def _decode_error(request: Request, status: int, error: Any) -> Reply | MistakeError:
+    code = error["code"]
+    if status == 401:
+        return request.failure("unauthenticated")
+    if 400 <= status < 500:
+        return MistakeError(code, error.get("field"), error["message"])
+    if status == 503 and code in ("overloaded", "unavailable"):
+        return request.failure("busy")
+    raise ValueError("not one of Velocity's errors")
+
+
+def _decode_reply(request: Request, message: Any) -> Reply:
+    outcome = message["outcome"] if request.time else None
+    features = {name: _decode_feature(feature) for name, feature in message["features"].items()}
+    warnings = [FieldWarning(warning["field"], warning["message"]) for warning in message.get("warnings", ())]
+    # A node that is cut off may not know every feature.
+    in_doubt = outcome not in (None, "stored") or any(warning.field == "features" for warning in warnings)
+    return Reply(
+        outcome=outcome,
+        features=features,
+        missing_reason="unconfirmed" if in_doubt else "absent",
+        warnings=warnings,
+        as_of=datetime.fromisoformat(message["as_of"]),
+        time=request.time if "time" in message else None,
+        duplicate=message.get("duplicate", False),
+    )
+
+
+def _decode_feature(feature: Any) -> Feature:
+    match feature["status"]:
+        case "ok":
+            return Empty() if feature["value"] is None else Ok(feature["value"])
+        case "stale":
+            return Stale(feature["value"], feature["age_ms"], feature["reason"])
+        case _:
+            return Unavailable(feature["reason"])

@@ -1,0 +1,8 @@
+fields: { card: key, device: key, amount: integer, status: label, online: label, rev: revision }
+features:
+  - { name: auths, events: [auth], by: [card], window: 1h }
+  - { name: spend, events: [auth], by: [card], window: 1h, sum: amount, revisions: latest, where: { status: [spent] } }
+  - { name: online_auths, events: [auth], by: [card], window: 1h, where: { online: [true] } }
+  - { name: device_auths, events: [auth], by: [device], window: 1h }
+  # The TypeScript library looks for this name in a reply's text.
+  - { name: value, events: [auth], by: [card], window: 1h, max: amount }

@@ -1,0 +1,153 @@
+/** Requests and replies as JSON. */
+
+import { MistakeError, Reply, type Feature, type FieldWarning, type Outcome } from "./reply.js";
+
+/** A number must be a safe integer. Give a larger one as a bigint or a string. */
+export type Fields = Readonly<Record<string, string | bigint | number | boolean | null | undefined>>;
+
+export interface Query {
+  fields: Fields;
+  /** The only features wanted. By default, all that apply. */
+  features?: readonly string[];
+}
+
+export interface Event extends Query {
+  id: string;
+  type: string;
+  /** Without it the event is stamped now. A revision must have its event's time, or it is a MistakeError. */
+  time?: Date | undefined;
+  strict?: boolean;
+}
+
+/** The part of a request that is the same in every send. */
+export interface Request {
+  /** Lacks only the number of timeout_ms. */
+  target: string;
+  body: string;
+  /** An event's. A read has none. */
+  time?: Date;
+  /** The time is from this machine's clock. */
+  stamped?: boolean;
+}
+
+export type Answer = Reply | MistakeError;
+
+const MAX_BODY = 64 << 10;
+const MAX_VALUE = 1024;
+
+export function encodeEvent(event: Event): Request {
+  const stamped = event.time === undefined;
+  const time = event.time ?? new Date(Date.now());
+  // Unlike JSON.stringify, toISOString throws for an invalid date.
+  const head = { id: event.id, type: event.type, [stamped ? "stamp" : "time"]: time.toISOString() };
+  const target = event.strict ? "/v1/events?strict=true&timeout_ms=" : "/v1/events?timeout_ms=";
+  return { target, body: encode(head, event), time, stamped };
+}
+
+export function encodeRead(query: Query): Request {
+  return { target: "/v1/counts?timeout_ms=", body: encode({}, query) };
+}
+
+function encode(head: object, query: Query): string {
+  const fields = Object.fromEntries(Object.entries(query.fields).map(([name, value]) => [name, fieldValue(name, value)]));
+  const body = JSON.stringify({ ...head, fields, features: query.features });
+  if (Buffer.byteLength(body) > MAX_BODY) {
+    throw new MistakeError("too_large", undefined, "the body is over 64 KiB");
+  }
+  return body;
+}
+
+function fieldValue(name: string, value: Fields[string]): unknown {
+  if (typeof value === "string") {
+    // A huge value would fail the whole event. One that is just too long spoils only its field.
+    return value.length <= MAX_VALUE ? value : "?".repeat(MAX_VALUE + 1);
+  }
+  if (typeof value === "bigint") {
+    return value.toString();
+  }
+  if (value === undefined || value === null || typeof value === "boolean" || Number.isSafeInteger(value)) {
+    return value;
+  }
+  throw new TypeError(`field "${name}" must be a string, a bigint, a safe integer, a boolean or null`);
+}
+
+/** Stands in for a reply that didn't come. */
+export function failure(request: Request, reason: string, outcome: Outcome = "refused"): Reply {
+  return new Reply(request.time ? outcome : undefined, reason);
+}
+
+interface ErrorMessage {
+  error: { code: string; field?: string; message: string };
+}
+
+interface ReplyMessage {
+  outcome?: Outcome;
+  duplicate?: boolean;
+  time?: string;
+  as_of: string;
+  features: Record<string, FeatureMessage>;
+  warnings?: FieldWarning[];
+}
+
+interface FeatureMessage {
+  status: string;
+  value: string | null;
+  age_ms: number;
+  reason: string;
+}
+
+// JSON.parse would round values past 2^53, so they get quotes first. No string can match, since its quotes are escaped.
+const VALUE = /"value":\s*(-?\d+)/g;
+
+/** Reads a response. One that isn't Velocity's, such as a balancer's page, leaves the outcome unknown. */
+export function decode(request: Request, status: number, body: string): Answer {
+  try {
+    const message = JSON.parse(body.replace(VALUE, '"value":"$1"')) as ErrorMessage | ReplyMessage;
+    return "error" in message ? decodeError(request, status, message) : decodeReply(request, message);
+  } catch {
+    return failure(request, "unreachable", "unknown");
+  }
+}
+
+function decodeError(request: Request, status: number, { error }: ErrorMessage): Answer {
+  if (status === 401) {
+    return failure(request, "unauthenticated");
+  }
+  if (status >= 400 && status < 500 && typeof error.code === "string") {
+    return new MistakeError(error.code, error.field, error.message);
+  }
+  if (status === 503 && (error.code === "overloaded" || error.code === "unavailable")) {
+    return failure(request, "busy");
+  }
+  throw new SyntaxError("not one of Velocity's errors");
+}
+
+function decodeReply(request: Request, message: ReplyMessage): Reply {
+  const { outcome, warnings = [] } = message;
+  const asOf = new Date(message.as_of);
+  if (Number.isNaN(asOf.getTime()) || (request.time && !outcome)) {
+    throw new SyntaxError("not one of Velocity's replies");
+  }
+  // A node that is cut off may not know every feature.
+  const inDoubt = (outcome && outcome !== "stored") || warnings.some((warning) => warning.field === "features");
+  const reply = new Reply(outcome, inDoubt ? "unconfirmed" : "absent");
+  for (const [name, feature] of Object.entries(message.features)) {
+    reply.features.set(name, decodeFeature(feature));
+  }
+  reply.warnings = warnings;
+  reply.asOf = asOf;
+  reply.time = message.time ? request.time : undefined;
+  reply.duplicate = message.duplicate ?? false;
+  return reply;
+}
+
+function decodeFeature({ status, value, age_ms: ageMs, reason }: FeatureMessage): Feature {
+  switch (status) {
+    case "ok":
+      return value === null ? { status: "empty" } : { status, value: BigInt(value) };
+    case "stale":
+      return { status, staleValue: value === null ? null : BigInt(value), ageMs, reason };
+    default:
+      return { status: "unavailable", reason };
+  }
+}
