@@ -35,13 +35,14 @@ class Attempt:
     withdrawn: bool = False
 
 
-class Connection(asyncio.Protocol):
+class Connection(asyncio.BufferedProtocol):
     """Outlives a call's deadline and reads the late reply, since new handshakes would add to an overload."""
 
     def __init__(self, endpoint: "Endpoint") -> None:
         self._endpoint = endpoint
         self._loop = asyncio.get_running_loop()
         self._transport: asyncio.Transport | None = None
+        self._buffer = memoryview(bytearray(16 << 10))  # a plain Protocol allocates 256 KiB for each read
         self._received = b""
         self._attempt: Attempt | None = None
         self._is_greeting = False
@@ -91,8 +92,11 @@ class Connection(asyncio.Protocol):
     def eof_received(self) -> None:
         self.connection_lost(None)
 
-    def data_received(self, data: bytes) -> None:
-        self._received += data
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._buffer
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self._received += self._buffer[:nbytes]
         try:
             response = parse_response(self._received)
         except ValueError as error:
