@@ -53,6 +53,9 @@ func startDrivers(tb testing.TB) (drivers []*driver) {
 	for _, program := range []string{"java", "javac", "mvn", "python3", "pyproject-build", "node", "npm"} {
 		needs.Program(tb, program)
 	}
+	if _, err := os.Stat("/usr/share/maven-repo/org/apache/maven/plugins/maven-jar-plugin"); err != nil {
+		needs.Missing(tb, err)
+	}
 	sources, installed := tb.TempDir(), tb.TempDir()
 	var installs errgroup.Group
 	for library, script := range installScripts {

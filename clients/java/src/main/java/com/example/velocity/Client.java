@@ -87,6 +87,8 @@ public final class Client implements AutoCloseable {
       List<Address> parsed = addresses.stream().map(text -> new Address(text, tls, token)).toList();
       Client client = new Client(parsed, timeout, clock);
       client.makeContact();
+      // Loading a call's classes takes longer than a scorer's timeout, so an empty read does that now.
+      client.counts(new Query(new Fields()), Duration.ofSeconds(1));
       return client;
     }
   }
