@@ -115,7 +115,7 @@ class Connection(asyncio.BufferedProtocol):
         endpoint = self._endpoint
         try:
             await self._loop.create_connection(lambda: self, endpoint.host, endpoint.port, ssl=endpoint.tls)
-        except OSError as error:
+        except (OSError, UnicodeError) as error:
             self.close(str(error))
 
     def _check_for_stall(self) -> None:

@@ -36,8 +36,8 @@ const MAX_BODY = 64 << 10;
 const MAX_VALUE = 1024;
 
 export function encodeEvent(event: Event): Request {
-  const stamped = event.time === undefined;
   const time = event.time ?? new Date(Date.now());
+  const stamped = time !== event.time;
   // Unlike JSON.stringify, toISOString throws for an invalid date.
   const head = { id: event.id, type: event.type, [stamped ? "stamp" : "time"]: time.toISOString() };
   const target = event.strict ? "/v1/events?strict=true&timeout_ms=" : "/v1/events?timeout_ms=";
