@@ -72,6 +72,26 @@ The timeout was 30 ms. Old and new took turns, for three runs of 3 s each, and n
 
 The generator fell behind in the last row. The row of refusals shows the price: the old code stored those events, too late to score them.
 
+## On the benchmark's machine, the aims are missed
+
+The aim was `ok` answers at 80% of capacity under twice that load, and 99.9% of payments beside a flood of logins. **No case met it.** These are single runs of 8 s, with TLS and 10 million cards. A star marks a starved host.
+The new build lacks only the log's line and the bound on the round trip's creep.
+
+| case | `ok`, old and new | stored a second, thousands | timed out, thousands |
+| --- | --- | --- | --- |
+| the peak, 1,000 Go clients, 4 ms | 86.7%\*; 83.4%\* | 149; 145 | 154; 135 |
+| 500,000 a second, 1,000 Go clients, 10 ms | 0.3%; 2.5% | 30; 43 | 1,601; 1,447 |
+| 400,000 a second, 1,000 HTTP callers, 4 ms | 0%; 0% | 212; 204 | 86; 31 |
+| 1,000,000 a second, four busy clients, 4 ms | 2.9%; 5.7%\* | 199; 290 | 865; 30 |
+| the peak and 600,000 logins, busy clients, 10 ms | 11.7%; 15.2%\* | 253; 259 | 202; 2 |
+
+- **At the peak with 4 ms, the new build refused 55,662 calls, against 309.** So it isn't shown to refuse only what would have been late. Both hosts were starved, and neither build was within its capacity for that timeout.
+- In every overload the generator was itself over a timeout late at p99, and a third to two thirds of the calls got no answer. So these rows partly measure the generator. The HTTP calls queued in their callers.
+- Busy clients' timeouts nearly went away. A thousand quiet clients still collapse, with a p99 of 2.5 s, and we didn't find where their calls wait. Without the throttle that case had 0.5% `ok`, and stored 39,000 a second.
+- Payments showed no real preference: 16.6% `ok`, against 15.1% of logins. The generator skips calls whatever their type, and that run had no calm start to learn usual rates from.
+
+The next step is a generator that keeps up, or smaller nodes, and then a profile of the thousand clients.
+
 ## What went wrong on the way
 
 - **Windows that compete drifted apart,** until one coordinator had 365 places and later 8. One more place a round trip was too weak a pull. It is now 0.4 times the root of the size.
