@@ -27,8 +27,17 @@ The load is a message of its own, sent only when it changes, so answers are no l
 | gap | when | why |
 | --- | --- | --- |
 | 450 µs | several shards on different nodes, from 4,000 calls a second | It leaves a timer 50 µs to be late. Below that rate it would add under one call to a flush |
-| 300 µs | the fronts are over half busy | In a prototype on a noisy host, it took the p90 of 1,000 HTTPS callers from 2.6 ms to 2.0 |
 | 200 µs | otherwise, and whenever a read or 32 calls wait | As before |
+
+**A third gap lost.** `f3d75573` waited 300 µs while the fronts were over half busy, since in a prototype on a noisy host that took the p90 of 1,000 HTTPS callers from 2.6 ms to 2.0.
+A timeline then showed that a frame's wait was a third of the median answer. With 1,000 Go clients and TLS at the peak, in three pairs of 30 s on a quiet machine:
+
+| gap | p50, ms | p99, ms | µs of CPU an event | cores of steal |
+| --- | --- | --- | --- | --- |
+| 300 µs | 1.18; 1.06; 1.05 | 5.21; 3.09; 3.73 | 26.0; 26.1; 25.6 | 0.16; 0.06; 0.04 |
+| 200 µs | 0.99; 0.97; 0.92 | 3.34; 3.12; 2.05 | 26.5; 26.7; 25.8 | 0.02; 0.03; 0.02 |
+
+It saved 0.4 µs, and cost about 0.1 ms at the median. Its side had more steal each time, so the p99s prove little. We removed it, without timing it over HTTPS.
 
 ## Figures
 
@@ -45,6 +54,17 @@ Nine real nodes and 100 clients shared four crowded cores, with folders in RAM. 
 
 The cores were full, which fills frames by itself, so these don't show that the aim is met. By arithmetic, one gateway at 15,000 a second gives about 1.2.
 The callers stopped at three gateways, probably because a thread that waits for a core counts as busy. `velocity_replica_frames_total` gives the count on any cluster.
+
+On a quiet machine of 32 cores, the same nine nodes ran twice for 6 s with each build, in turn. Every answer was `ok`.
+
+| offered | build | frames an event | p99 in ms |
+| --- | --- | --- | --- |
+| 15,000/s | before | 5.76; 5.77 | 1.88; 1.87 |
+| | after | 3.19; 3.36 | 1.60; 1.57 |
+| 60,000/s | before | 2.72; 2.70 | 2.34; 2.59 |
+| | after | 1.40; 1.26 | 2.19; 2.32 |
+
+So frames about halve, and **the aim of 1.5 at 15,000 a second is missed.** We didn't record on how many gateways the callers were. Each halving takes a second, so runs this short may understate the gain.
 
 ## What it costs
 

@@ -150,7 +150,10 @@ Three nodes shared three crowded cores, with folders in RAM, and the generator h
 | one proxy, 2,000/s | the stutter | 0.28, 0.22 | 0.10, 0 |
 | | the loss | 0.10, 0.05 | 0.14, 0 |
 
-This machine's own noise is over the target of 0.1%. In the run with 2.4% the p99 was 14 ms, which is past the timeout, so the generator was late itself.
+On the benchmark's machine, 1,000 clients with TLS sent the peak for 15 s, once with each build. With a stuttering node and a timeout of 10 ms, 93.88% were `ok` before and 99.06% after. The host starved both runs, by 0.9 and 0.2 cores.
+With the new rule on a calm host, a pause had a p99 of 3.2 ms and a kill 8.7. The old rule's runs of those were starved, and had 21 and 6.6. **None of the aims is met by these runs.**
+
+The crowded machine's own noise is over the target of 0.1%. In the run with 2.4% the p99 was 14 ms, which is past the timeout, so the generator was late itself.
 
 Overload is no worse. Three nodes on one core, offered 18,000 events/s by 200 clients, stored 8,100 to 10,400 a second with the old rules, and 7,200 to 14,100 with the new, in seven runs each.
 In the simulated crowd at a third over its capacity, hedges added 6% at most.

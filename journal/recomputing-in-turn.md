@@ -18,7 +18,8 @@ Three real nodes took 29,000 events/s for 170 s, on one crowded core each. A bui
 
 A turn took 0.8 s, so recomputing every full step would have taken about 18 s. The steps for itself are an empty one at the start, the last one, and on some replicas the first, which came before any cut.
 
-The present rules haven't been timed on a quiet machine, or in a real burst.
+On a quiet machine, one pair of runs of 60 s at the peak had 10 million cards. With the turns, a node's CPU for an event, from idle to idle, fell from 17.0 µs to 15.0, and the p99 from 1.74 ms to 1.59.
+An earlier pair was of no use, since the host starved the run with the turns: it had 18.6 µs against 17.6. A burst hasn't been timed with and without them.
 
 ## The first version, which gained little
 

@@ -18,8 +18,6 @@ import (
 const (
 	// ShortGap is for reads, and for a load that has nothing to gain by waiting.
 	ShortGap = 200 * time.Microsecond
-	// busyGap saves busy front threads some of their writes to sockets.
-	busyGap = 300 * time.Microsecond
 	// longGap leaves a timer room to be late, so that no call is held for over 500 µs.
 	longGap = 450 * time.Microsecond
 )
@@ -72,11 +70,8 @@ func (m *Meter) Note(calls int, layout *cluster.Map, now time.Duration) {
 
 // Gap returns how long writes should gather after a flush.
 func (m *Meter) Gap() time.Duration {
-	switch {
-	case m.thin && m.rate >= gatheringRate:
+	if m.thin && m.rate >= gatheringRate {
 		return longGap
-	case m.busy > halfBusy:
-		return busyGap
 	}
 	return ShortGap
 }
