@@ -33,7 +33,8 @@ const (
 //
 //	pause|resume|kill|restart NAME   strikes a node or a proxy
 //	COMMAND -> RESULT                goes to each driver. The result's values are patterns, or ranges such as 2..4
-//	repeat N COMMAND -> RESULT       runs it N times in turn, with $i from 0
+//	repeat N COMMAND -> RESULT       runs it N times in turn, with $i from 1. With "! pause NAME" or "! kill NAME" after it,
+//	                                 the first driver to get halfway strikes, while the others have calls in flight
 //	crowd N COMMAND -> RESULT        runs it N times at once
 //	eventually COMMAND -> RESULT     runs it until it gives that
 //
@@ -55,22 +56,27 @@ func TestEveryLibraryPassesTheSharedCases(t *testing.T) {
 				actors = append(actors, newActor(t, s, d, number))
 			}
 			for step := range strings.SplitSeq(steps, "\n") {
-				verb, name, _ := strings.Cut(step, " ")
-				if verb == "" || verb == "#" || s.fault(t, verb, name) {
-					continue
+				if verb, name, _ := strings.Cut(step, " "); verb != "" && verb != "#" && !s.fault(t, verb, name) {
+					performTogether(t, s, actors, step)
 				}
-				var all sync.WaitGroup
-				for _, a := range actors {
-					all.Go(func() {
-						if err := a.perform(step); err != nil {
-							t.Errorf("%s: %s\n%v", a.driver.name, step, err)
-						}
-					})
-				}
-				all.Wait()
 			}
 		})
 	}
+}
+
+func performTogether(t *testing.T, s *stage, actors []*actor, step string) {
+	step, fault, _ := strings.Cut(step, " ! ")
+	verb, name, _ := strings.Cut(fault, " ")
+	halfway := sync.OnceFunc(func() { s.fault(t, verb, name) })
+	var all sync.WaitGroup
+	for _, a := range actors {
+		all.Go(func() {
+			if err := a.perform(step, halfway); err != nil {
+				t.Errorf("%s: %s\n%v", a.driver.name, step, err)
+			}
+		})
+	}
+	all.Wait()
 }
 
 // An actor takes one driver through one case.
@@ -92,38 +98,38 @@ func newActor(t *testing.T, s *stage, d *driver, number int) *actor {
 	return a
 }
 
-func (a *actor) perform(step string) error {
-	command, want, _ := strings.Cut(step, " -> ")
-	want = a.expand(want)
-	verb, rest, _ := strings.Cut(command, " ")
+func (a *actor) perform(step string, halfway func()) error {
+	step, want, _ := strings.Cut(step, " -> ")
+	verb, rest, _ := strings.Cut(step, " ")
+	count, command, _ := strings.Cut(rest, " ")
+	times, _ := strconv.Atoi(count)
 	switch verb {
 	case "eventually":
-		return retry(devtest.Context(a.t), func() error { return a.check(want, a.expand(rest)) })
+		want, command := a.expand(want, 0), a.expand(rest, 0)
+		return retry(devtest.Context(a.t), func() error { return a.check(want, command) })
 	case "crowd":
-		return a.check(want, a.expandMany(rest)...)
+		var commands []string
+		for i := 1; i <= times; i++ {
+			commands = append(commands, a.expand(command, i))
+		}
+		return a.check(a.expand(want, 0), commands...)
 	case "repeat":
-		for _, command := range a.expandMany(rest) {
-			if err := a.check(want, command); err != nil {
+		for i := 1; i <= times; i++ {
+			if i == times/2 {
+				halfway()
+			}
+			if err := a.check(a.expand(want, i), a.expand(command, i)); err != nil {
 				return err
 			}
 		}
 		return nil
 	}
-	return a.check(want, a.expand(command))
+	return a.check(a.expand(want, 0), a.expand(step, 0))
 }
 
-func (a *actor) expand(text string) string {
+func (a *actor) expand(text string, i int) string {
+	a.variables["i"] = strconv.Itoa(i)
 	return os.Expand(text, func(name string) string { return a.variables[name] })
-}
-
-// expandMany takes "N COMMAND".
-func (a *actor) expandMany(text string) (commands []string) {
-	count, command, _ := strings.Cut(text, " ")
-	for i := range must.Get(strconv.Atoi(count)) {
-		a.variables["i"] = strconv.Itoa(i)
-		commands = append(commands, a.expand(command))
-	}
-	return commands
 }
 
 func (a *actor) check(want string, commands ...string) error {
