@@ -12,7 +12,7 @@ A connection is used every 6 ms, and its request passes through about 25 objects
 | Our own record layer on the handshake's keys, or the kernel's | Not built. Go gives the keys out only through its debugging log, and key updates, alerts and TLS 1.2 would be a second way to serve a request |
 | **Fetch the library's objects** | Reflection finds them by the names of private fields, and nothing is read or written. If Go renames one, requests get slower and a test fails |
 | One list, fetched when the request arrives | In profiles of a starved host, TLS's writing took 0.28 to 0.32 of the system call's time, as with no list. Fetched when the reply is queued, 0.26 with the fetching; just before it leaves, **0.20** |
-| Remember each connection's token | The digest is 0.2 µs once the token is in the cache. Not worth a second place that must follow a revocation |
+| Remember each connection's token | The digest is 0.2 µs once the token is in the cache. Not worth a second place that must follow a revocation. [It was built later](a-requests-cost.md) |
 | A shorter way to write an `ok` value | 1.12 and 1.20 µs a reply, against 1.17 and 0.92. Dropped |
 
 The change by itself, with the second list still fetched early, on a calm host, in single runs of 9 s at 169,000 events/s. Times are in ms, and the generator's CPU in µs a request:
