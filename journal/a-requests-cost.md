@@ -3,7 +3,7 @@
 **Problem.** At 165,000 events/s from 1,000 HTTPS callers, a node spent 30 µs on an event, which is 5.1 of its 6 cores, before the recompute was paid for. The two front threads used 1.68 cores, or 30 µs for each of their requests.
 A program that makes only the same system calls needs [10 to 13](front-threads.md#what-a-call-costs-and-what-is-left-to-take). The aim was 16 to 20.
 
-**Result.** The changes below take about 3.5 µs from an HTTPS request and 4.5 from a unary gRPC call, as measured here. A relayed call gains nothing. **The aim is missed.**
+**Result.** The changes below take 2 to 3.5 µs of the program's own time from an HTTPS request, and 2.5 to 4.5 from a unary gRPC call. A relayed call gains nothing. **The aim is missed.**
 
 ## How it was measured
 
@@ -33,12 +33,24 @@ In µs a request, before and after. A semicolon separates pairs of runs.
 | **A repeated block of HPACK isn't decoded** | taking the headers | 4.21 | 2.24 | 14.3, 14.6 |
 | **That head's strings join the footprint** | fetching, and opening the call | 6.05; 5.09 | 5.56; 4.63 | 16.1, 15.4; 13.9, 13.2 |
 
-The first head's text is one more thing to fetch, and fetching was 0.46 higher in its pair. So its net gain may be as low as 0.25.
+The HTTP/1.1 head's text is one more thing to fetch, and fetching was 0.46 higher in its pair. So its net gain may be as low as 0.25.
 
 **Which callers gain.** A head with a header that changes, such as `traceparent`, is parsed as before, and also copied.
 A block of HPACK counts as repeated only if each field is an index. Such a block leaves the table as it was, so the same bytes mean the same again. Any other may add to the table.
 The load generator's gRPC calls are of that kind, since their `grpc-timeout` is constant. A caller whose timeout differs in each call, or who doesn't index its token, gains nothing from the last two rows. No stock client was timed.
 Fuzz tests hold both shortcuts to the full parsers.
+
+## All together
+
+The newer build also has other changes made meanwhile, among them [the time of arrival](deadlines.md), which costs about 0.5 µs. Each cell has two pairs, in either order of the nodes.
+
+| µs a request | outside the kernel, before | after | in all, before | after |
+| --- | --- | --- | --- | --- |
+| HTTPS | 27.8; 27.5 | 25.7; 24.0 | 56.1; 55.6 | 54.4; 53.0 |
+| unary gRPC | 27.3; 33.7 | 22.6; 31.0 | 55.1; 59.6 | 51.6; 58.7 |
+| relayed | 18.6; 19.8 | 19.7; 19.7 | 44.6; 46.1 | 46.7; 46.9 |
+
+Every answer was `ok`, and none of those checked was wrong.
 
 ## The reflection into crypto/tls stays
 
@@ -57,6 +69,7 @@ It won all three pairs, in either order of the nodes. In the first, the node wit
 | --- | --- |
 | Copying a reply's body once less, with an `ok` value worded in one piece (`12b6749d`) | 3.54 against 3.41 without. The guess was 1 µs. A copy of 1 KB in the cache is nearly free, and the time goes to reading the values, which another core wrote |
 | `PREFETCHT1` in place of `PREFETCHT0` | fetching took 3.08 against 3.23, and 2.10 against 2.02 |
+| Renewing [the release's profile](burst.md#the-profile), with profiles of a crowded machine | 24.4 and 21.8 outside the kernel, against 22.6 and 21.4 with the old one. That one still gains: 24.7 and 17.0, against 26.1 and 18.2 with none, though the second pair's kernel differed as much |
 | A larger footprint in general | Fetching isn't free. A dozen more lines cost 0.35 µs, so a core seems to keep only about a dozen misses in flight |
 
 ## What is left
@@ -64,7 +77,7 @@ It won all three pairs, in either order of the nodes. In the first, the node wit
 | HTTPS, in one pair on the last code | µs | why it stays |
 | --- | --- | --- |
 | `sendto` | 15.4 | In a profile, six tenths were the caller's TCP and its wake-up, which loopback runs on the sender's core. A real network moves that to the caller |
-| `recvmsg` | 2.9 | [The time of arrival](deadlines.md) costs about 0.5, with its clock read |
+| `recvmsg` | 2.9 | It is the one read, and also gives the time of arrival |
 | epoll, with sleeping | 5.4 | A busy thread doesn't sleep, and shares each call among its requests |
 | fetching | 1.8 | Most lines are TLS's. Fetching fewer would take more of its private names |
 | JSON; checking and hashing | 1.2; 2.1 | No function has over 0.4 |
