@@ -78,7 +78,8 @@ func (r *headReader) read(fragment []byte, last bool) error {
 
 func (r *headReader) repeatable() bool { return len(r.block) > 0 }
 
-// onlyRefers reports that each field of a block is a one-byte index. A longer index ends in a byte without that bit.
+// onlyRefers reports that each field of a block is an index of one byte. Those have the top bit set, which the last byte of a
+// longer index has not.
 func onlyRefers(block []byte) bool {
 	return !slices.ContainsFunc(block, func(b byte) bool { return b < indexedField })
 }

@@ -270,7 +270,7 @@ func (s *Stream) read() {
 	}
 }
 
-// deliver is given all the unused input, in the stream's own buffer unless that was empty.
+// deliver is given all the unused input, in the stream's own buffer unless that was empty. During a pause it only keeps that.
 func (s *Stream) deliver(input []byte) {
 	var used int
 	if !s.paused {
