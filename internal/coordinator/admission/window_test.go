@@ -67,29 +67,36 @@ func (w *window) fill(now *time.Duration, took time.Duration, end func()) (calls
 }
 
 func TestTheWindowClosesWhileCallsTimeOutAndOpensAgain(t *testing.T) {
-	const timeout = 30 * time.Millisecond
-	w, now := newTestWindow(timeout), time.Second
-	w.run(resizeEvery, 1000, time.Millisecond)
-	w.resizedAt = now
-	late := func() { w.NoteTimeout(timeout, now) }
-	if first, second := w.fill(&now, timeout, late), w.fill(&now, timeout, late); first != usualWindow || second != fewestInFlight {
-		t.Errorf("%d calls timed out, and then %d", first, second)
-	}
-	for range 10 {
-		if calls := w.fill(&now, 2*timeout/3, func() { w.NoteAnswer(2*timeout/3, false, now) }); calls > leastWindow {
-			t.Fatalf("answers that were only just in time opened it to %d", calls)
-		}
-	}
-	prompt := func() { w.NoteAnswer(time.Millisecond, false, now) }
-	for range 14 {
-		w.fill(&now, time.Millisecond, prompt)
-	}
-	if calls := w.fill(&now, timeout, late); calls != usualWindow {
-		t.Errorf("after 14 prompt round trips it allows %d", calls)
-	}
-	now += calmAfter + resizeEvery
-	if calls := w.fill(&now, time.Millisecond, prompt); calls != usualWindow {
-		t.Errorf("after a rest it allows %d", calls)
+	for timeout, want := range map[time.Duration]struct{ closed, justInTime, roundTrips int }{
+		Hurry:                 {usualWindow / 8, usualWindow / 8, 6},
+		30 * time.Millisecond: {fewestInFlight, leastWindow, 14},
+	} {
+		t.Run(timeout.String(), func(t *testing.T) {
+			w, now := newTestWindow(timeout), time.Second
+			w.run(resizeEvery, 1000, time.Millisecond)
+			w.resizedAt = now
+			late := func() { w.NoteTimeout(timeout, now) }
+			if first, second := w.fill(&now, timeout, late), w.fill(&now, timeout, late); first != usualWindow || second != want.closed {
+				t.Errorf("%d calls timed out, and then %d", first, second)
+			}
+			for range 10 {
+				calls := w.fill(&now, 2*timeout/3, func() { w.NoteAnswer(2*timeout/3, false, now) })
+				if calls < want.closed || calls > want.justInTime {
+					t.Fatalf("answers that were only just in time took it to %d", calls)
+				}
+			}
+			prompt := func() { w.NoteAnswer(time.Millisecond, false, now) }
+			for range want.roundTrips {
+				w.fill(&now, time.Millisecond, prompt)
+			}
+			if calls := w.fill(&now, timeout, late); calls != usualWindow {
+				t.Errorf("after %d prompt round trips it allows %d", want.roundTrips, calls)
+			}
+			now += calmAfter + resizeEvery
+			if calls := w.fill(&now, time.Millisecond, prompt); calls != usualWindow {
+				t.Errorf("after a rest it allows %d", calls)
+			}
+		})
 	}
 }
 

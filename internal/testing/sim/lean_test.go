@@ -197,19 +197,24 @@ func TestALeanLogChangesNoValue(t *testing.T) {
 			g := guestHouseOf(t, seed, withLogins(true))
 			copies := map[string][]int64{}
 			for round := range 12 {
-				for range 15 {
-					id, age := fmt.Sprint(g.rng.IntN(60)), pick(g, 0, g.rng.Int64N(23*feature.Hour), g.rng.Int64N(25*feature.Day))
-					if copies[id] = append(copies[id], g.Wall()-age); age < feature.Day {
-						g.pay(id, 1, age)
-					} else {
-						g.importPayment(id, g.Wall()-age)
-					}
-				}
+				g.replaySome(copies)
 				pick(g, g.replaceAll, g.cutPowerOfOne, g.reshardAtRandom, g.eraseTheDevice)()
 				g.wait(pick(g, aDay, 3*aDay, 5*aDay))
 				g.expectSpend(fmt.Sprint("in round ", round), eventsInWindow(g.newestMap().Features.Features[spend], copies, g.Wall()))
 			}
 		})
+	}
+}
+
+// replaySome sends or imports copies of a few ids, and adds their times to the earlier ones.
+func (g *guestHouse) replaySome(copies map[string][]int64) {
+	for range 15 {
+		id, age := fmt.Sprint(g.rng.IntN(60)), pick(g, 0, g.rng.Int64N(23*feature.Hour), g.rng.Int64N(25*feature.Day))
+		if copies[id] = append(copies[id], g.Wall()-age); age < feature.Day {
+			g.pay(id, 1, age)
+		} else {
+			g.importPayment(id, g.Wall()-age)
+		}
 	}
 }
 
