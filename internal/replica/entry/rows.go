@@ -22,6 +22,8 @@ type Summary struct {
 	Time    int64 // the leader's, or zero
 	Forward bool  // a row is marked so
 	Erased  bool  // a row has an erased identifier
+	// Needless says that nothing keeps a part of the entry, since the counters have their own copy of every frame.
+	Needless bool
 }
 
 // BeginRows returns an entry to append rows to.

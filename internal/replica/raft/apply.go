@@ -56,6 +56,7 @@ func (g *Group) applyNext() bool {
 		g.applyQueue[0], g.applyQueue = nil, g.applyQueue[1:]
 		g.deliver(batch.GetResponses())
 		g.tail.trim(g.keptBytes(), g.writer.savedCommit) // only now does Raft know that it won't read them again
+		g.recycler.recycle(g.tail.before)
 		deferred := g.deferred
 		g.deferred, g.deferredBytes = nil, 0
 		for _, m := range deferred {

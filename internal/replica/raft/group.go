@@ -85,6 +85,7 @@ type Group struct {
 
 	deferredBytes int
 	writer        writer
+	recycler      recycler
 	laggards      map[uint64]*laggard
 }
 
@@ -252,7 +253,10 @@ func (g *Group) contain(call func()) {
 	call()
 }
 
-func (g *Group) send(m *raftpb.Message) { g.Machine.SendRaft(m.GetTo(), Message{m}) }
+func (g *Group) send(m *raftpb.Message) {
+	g.recycler.noteSent(m)
+	g.Machine.SendRaft(m.GetTo(), Message{m})
+}
 
 // takeReady hands Raft's output to the network, the writer and the applier.
 func (g *Group) takeReady() {

@@ -29,7 +29,7 @@ func (m Message) Append(dst []byte) []byte {
 // Decode is the inverse of Append.
 func Decode(data []byte) (Message, error) {
 	m := new(raftpb.Message)
-	if err := proto.Unmarshal(data, m); err != nil {
+	if err := unmarshal(data, m); err != nil {
 		return Message{}, err
 	}
 	if m.GetTerm() > MaxTerm {

@@ -34,13 +34,16 @@ func (p *Path) Apply(e raft.Entry) (summary entry.Summary, lacking []cluster.Sha
 		p.owe(e.Index)
 	}
 	unconfirmed := false
+	summary.Needless = entry.KindOf(e) == entry.Frames
 	summary.Time, err = entry.EachFrame(e.Data, func(logged *entry.Frame) error {
 		if logged.Owes(p.config.Replica.Fence()) {
 			more := p.lacking(logged)
 			summary.Forward, lacking, unconfirmed = true, append(lacking, more...), unconfirmed || more == nil
 		}
 		summary.Erased = summary.Erased || entry.Scrubbed(p.Erasures, logged.Rows) != nil
-		return p.applyFrame(logged, e.Index)
+		kept, err := p.applyFrame(logged, e.Index)
+		summary.Needless = summary.Needless && !kept
+		return err
 	})
 	if unconfirmed {
 		lacking = nil
@@ -56,13 +59,14 @@ func (p *Path) lacking(logged *entry.Frame) []cluster.ShardID {
 	return nil
 }
 
-func (p *Path) applyFrame(logged *entry.Frame, index uint64) error {
+// applyFrame reports whether the counters keep the entry's own rows.
+func (p *Path) applyFrame(logged *entry.Frame, index uint64) (kept bool, _ error) {
 	f, now := p.tracker.Find(logged.ID), p.Host.Now()
 	var batch *counters.Batch
 	swept := false // the entry comes from a log that has lost identifiers to a tombstone which is yet to be applied here
 	switch {
 	case f != nil && f.Index != 0: // it was logged twice
-		return nil
+		return false, nil
 	case f != nil && f.Data != nil:
 		swept = len(logged.Rows) < len(f.Data.Rows)
 		p.orderer.Logged(&f.Data.Write, index)
@@ -74,18 +78,20 @@ func (p *Path) applyFrame(logged *entry.Frame, index uint64) error {
 	switch {
 	case batch != nil && swept:
 		p.Counters.LoggedWithout(batch, index, logged.Rows)
+		kept = true
 	case batch != nil:
 		p.Counters.Logged(batch, index)
 	case index <= p.Applied:
 	case entry.CountRows(logged.Rows) == 0:
-		return codec.ErrMalformed
+		return false, codec.ErrMalformed
 	default:
 		p.Counters.CountBulk(index, logged.Rows, logged.ID == wire.FrameID{})
+		kept = true
 	}
 	if f != nil && f.Waiter != nil {
 		f.Waiter()
 	}
-	return nil
+	return kept, nil
 }
 
 // Advance follows the applying of an entry.
