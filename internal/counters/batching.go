@@ -71,7 +71,7 @@ func (g *batching) split(size int) {
 }
 
 func (g *batching) unsifted() (pieces []*stream.Piece, bytes int) {
-	pieces = g.c.stream.Pieces()
+	pieces = g.c.loggedTail()
 	pieces = slices.Clip(pieces[sort.Search(len(pieces), func(i int) bool { return pieces[i].Index > g.sifted }):])
 	for _, p := range pieces {
 		bytes += len(p.Rows)
@@ -151,7 +151,7 @@ func (g *batching) correct(done func()) {
 
 func (g *batching) correctFrom(i int, done func()) {
 	unsifted, _ := g.unsifted()
-	g.c.correct(g.batches[i].suspects, slices.Concat(g.batches[i].rows, unsifted, g.c.unloggedPieces()), func() {
+	g.c.correct(g.batches[i].suspects, g.c.withUnlogged(slices.Concat(g.batches[i].rows, unsifted)), func() {
 		switch {
 		case g.c.jobs.closed.Load():
 		case i+1 == len(g.batches):

@@ -20,6 +20,7 @@ type core struct {
 	workers *inline.WorkerPool
 	judge   *judge.Judge
 	recent  recent
+	held    rowStore
 	stream  *stream.Stream
 	cuts    cuts
 	jobs    jobs
@@ -84,12 +85,17 @@ func (c *core) nextEpoch() {
 	})
 }
 
-// tail returns the rows that have been counted, and that the runs lack.
-func (c *core) tail() []*stream.Piece {
-	return append(slices.Clip(c.stream.Pieces()), c.unloggedPieces()...)
+// tail returns the rows that have been counted, and that the runs lack. They are valid for good.
+func (c *core) tail() []*stream.Piece { return c.withUnlogged(c.loggedTail()) }
+
+// loggedTail returns those of them that the log has.
+func (c *core) loggedTail() []*stream.Piece {
+	c.held.abandon()
+	return c.stream.Pieces()
 }
 
-func (c *core) unloggedPieces() (pieces []*stream.Piece) {
+func (c *core) withUnlogged(pieces []*stream.Piece) []*stream.Piece {
+	pieces = slices.Clip(pieces)
 	for _, b := range c.recent.unlogged() {
 		pieces = append(pieces, &stream.Piece{Rows: b.Rows})
 	}

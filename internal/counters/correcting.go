@@ -31,12 +31,13 @@ type corrector struct {
 func (c *corrector) correctSuspects() {
 	c.takeNotices()
 	if len(c.suspects.keys) > 0 || c.suspects.filter != nil {
-		c.correct(c.suspects, c.tail(), nil)
+		c.correct(c.suspects, c.withUnlogged(c.stream.Pieces()), nil)
 		c.suspects = newSuspects(c.budget().suspects)
 	}
 }
 
 // correct resets some records to the runs' figures plus the tail, or at least its rows on their keys. What is counted meanwhile waits, and follows.
+// It borrows those rows, so their memory is reused afterwards.
 func (c *corrector) correct(x *suspects, tail []*stream.Piece, done func()) {
 	if x.filter != nil {
 		c.reset(x, done)
@@ -46,9 +47,13 @@ func (c *corrector) correct(x *suspects, tail []*stream.Piece, done func()) {
 	correction, job := &inline.Correction{Keys: x.keys}, c.foldJob(host.Urgent, c.catalog.files())
 	c.workers.Correct(c.setting, correction, done)
 	var corrected inline.Corrected
+	giveBack := c.held.lend()
 	startJob(&c.jobs, host.Urgent, job.Base, func() (fold.Files, error) {
 		return fold.Files{}, x.recount(&corrected, job, tail)
-	}, func(fold.Files) { c.workers.Give(correction, &corrected) })
+	}, func(fold.Files) {
+		giveBack()
+		c.workers.Give(correction, &corrected)
+	})
 }
 
 // reset is correct for suspects that aren't listed. It drops their records, and replaces those that the tail touches.

@@ -134,7 +134,7 @@ func (c *corrector) LoggedWithout(b *Batch, index uint64, rows []byte) {
 		return
 	}
 	c.level()
-	c.recent.logged(b, index)
+	c.recent.logged(b, index) // but not its chunk, which must never be reused
 	c.stream.Add(index, rows, b.count, b.HeldAt, nil)
 	c.unscrubbed = append(c.unscrubbed, &stream.Piece{Rows: b.Rows})
 }

@@ -155,7 +155,7 @@ func (k *skimmer) levelNow() {
 		k.rounds = min(k.rounds+1, mostRounds)
 	}
 	var batches []*ids.Batch
-	for _, piece := range k.stream.Pieces() {
+	for _, piece := range k.loggedTail() {
 		batches = append(batches, &ids.Batch{Rows: piece.Rows, Index: piece.Index, HeldAt: k.Host.Now()})
 	}
 	for _, b := range k.recent.unlogged() {

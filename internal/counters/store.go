@@ -128,6 +128,7 @@ type Batch struct {
 	ids.Batch
 	count int // of its rows
 	epoch *epoch
+	chunk *chunk // has the rows, unless it is nil
 }
 
 // A Query says which values are wanted of some rows.
@@ -192,6 +193,7 @@ func (s *Store) Read(b *Batch, q Query) *inline.Command {
 	}
 	s.level()
 	cmd := s.command(b, q)
+	s.held.noteRead(b, cmd)
 	if q.Reading == inline.ScoredValues {
 		s.judge.Issue(cmd, &b.Batch)
 	} else {
@@ -213,6 +215,7 @@ func (s *Store) Logged(b *Batch, index uint64) {
 		return
 	}
 	s.recent.logged(b, index)
+	b.chunk.logged(index)
 	s.stream.Add(index, b.Rows, b.count, b.HeldAt, &b.Batch)
 }
 

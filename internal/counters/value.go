@@ -13,7 +13,7 @@ import (
 // It is nil if it is empty or too large, if an erasure may have changed it, or if it is unsure until the next recompute.
 // done isn't called if the store is closed just as the value has been read.
 func (s *Store) LoggedValue(f *feature.Feature, of *event.Event, asOf int64, done func(value *int64, unsure bool, err error)) {
-	job, tail := s.foldJob(host.Stream, s.catalog.files()), s.stream.Pieces()
+	job, tail := s.foldJob(host.Stream, s.catalog.files()), s.loggedTail()
 	shape, key := job.Rules.Key(f.Slot, of)
 	if shape == nil {
 		done(nil, false, nil)

@@ -39,6 +39,7 @@ type Judge struct {
 	_               [prefetch.LineSize]byte
 	bytes, lookedUp atomic.Int64
 	canDrop         atomic.Bool
+	finishedThrough atomic.Uint64
 }
 
 // An order is a command with its batch, or else a function, which may work on a batch too.
@@ -121,6 +122,9 @@ func (j *Judge) Notices() []Notice {
 	j.taken = j.notices.take(j.taken)
 	return j.taken
 }
+
+// FinishedThrough returns an entry up to which the published tiers have all rows, and the index reads none any more.
+func (j *Judge) FinishedThrough() uint64 { return j.finishedThrough.Load() }
 
 // Bytes returns about how much memory the index holds.
 func (j *Judge) Bytes() int64 { return j.bytes.Load() }

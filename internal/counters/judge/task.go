@@ -55,6 +55,7 @@ func (t *taskState) work() {
 	t.release()
 	t.trim()
 	t.canDrop.Store(t.mayDrop())
+	t.finishedThrough.Store(t.lastFinished())
 	t.bytes.Store(t.index.Bytes())
 	if waiting := t.index.Waiting(); t.waiting.Load() != waiting {
 		t.waiting.Store(waiting)
@@ -149,6 +150,14 @@ func (t *taskState) findOlder() {
 func (t *taskState) mayDrop() bool {
 	b := t.index.Oldest()
 	return b != nil && cmp.Or(b.Entry(), b.Follows+1) <= t.streamed
+}
+
+// lastFinished is for FinishedThrough. The batches before the oldest have been dropped.
+func (t *taskState) lastFinished() uint64 {
+	if b := t.index.Oldest(); b != nil {
+		return min(b.Follows, t.streamed)
+	}
+	return t.streamed
 }
 
 // droppable returns the oldest logged batch, if the tiers have it.

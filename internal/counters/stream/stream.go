@@ -94,7 +94,7 @@ func (s *Stream) lagOf(pieces []*Piece, now time.Duration) Lag {
 // Stop says that no more steps will be taken, so that there is no lag to make up.
 func (s *Stream) Stop() { s.stopped = true }
 
-// Pieces returns all that the runs lack. Nothing changes them afterwards.
+// Pieces returns all that the runs lack. Nothing changes them afterwards, but their owner may reuse the rows once the runs have them.
 func (s *Stream) Pieces() []*Piece { return s.pieces }
 
 func (s *Stream) countThrough(index uint64) int {
