@@ -78,9 +78,19 @@ func (r *Run) placeOf(key event.Hash) place { return place(key.Hi * r.stretch) }
 
 func (t *table) neededAt(horizon int64) bool { return t.until > horizon && t.count > 0 }
 
-// endIndex takes the end of the last block, and gives up the index's spare room.
-func (t *table) endIndex(at int64) {
-	t.firsts, t.offsets = slices.Clone(t.firsts), slices.Concat(t.offsets, []int64{at})
+// A blockStart is a block's place in the index.
+type blockStart struct {
+	first  uint64
+	offset int64
+}
+
+// setIndex takes all the blocks, and the end of the last.
+func (t *table) setIndex(blocks []blockStart, end int64) {
+	t.firsts, t.offsets = make([]uint64, len(blocks)), make([]int64, len(blocks)+1)
+	for i, block := range blocks {
+		t.firsts[i], t.offsets[i] = block.first, block.offset
+	}
+	t.offsets[len(blocks)] = end
 }
 
 // Displaces reports that the recompute must write the run again, since it may leave an extreme unsure.
@@ -90,7 +100,7 @@ func (r *Run) Displaces() bool { return len(r.Displaced) > 0 }
 func (r *Run) AppendSummary(dst []byte) []byte {
 	undated := *r
 	undated.Made = 0
-	return undated.appendFooter(dst)
+	return undated.appendFooter(slices.Grow(dst, r.usualFooterSize()))
 }
 
 // Confirmed returns the run as an exact one, retained once.
@@ -105,6 +115,12 @@ func (r *Run) Confirmed() *Run {
 var magic = string([]byte{'V', 'R', 'N', version.First.Formats().Run})
 
 const trailerSize = 16
+
+// usualFooterSize is enough unless many blocks have over 16 KiB, or many keys are displaced.
+func (r *Run) usualFooterSize() int {
+	const head, perBlock = 256, 10
+	return head + perBlock*(len(r.tables[Members].firsts)+len(r.tables[Keys].firsts))
+}
 
 func (r *Run) appendFooter(dst []byte) []byte {
 	dst = codec.AppendUvarints(dst, r.After, r.Through, uint64(r.Made), uint64(r.Horizon))
@@ -149,11 +165,12 @@ func (r *Run) loadFooter(f vfs.File) (err error) {
 		t := &r.tables[i]
 		t.count, t.until, t.filterSize, t.filterSum = int64(in.Uvarint()), int64(in.Uvarint()), int64(in.Uvarint()), uint32(in.Uvarint())
 		at := int64(in.Uvarint())
-		for range in.Count() {
-			t.firsts, t.offsets = append(t.firsts, in.Uint64()), append(t.offsets, at)
+		blocks := make([]blockStart, in.Count())
+		for i := range blocks {
+			blocks[i] = blockStart{in.Uint64(), at}
 			at += int64(in.Uvarint())
 		}
-		t.endIndex(at)
+		t.setIndex(blocks, at)
 		r.want(t)
 	}
 	return in.Err()

@@ -11,6 +11,7 @@ import (
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/offheap"
 	"example.com/velocity/internal/storage/vfs"
 )
 
@@ -39,6 +40,7 @@ type Writer struct {
 	err   error
 
 	grain   int
+	blocks  []blockStart // of the table so far
 	block   []byte
 	lastKey uint64 // its high bits
 	buffer  []byte
@@ -97,7 +99,7 @@ func (w *Writer) Add(key event.Hash, value []byte, until int64) {
 		w.endBlock()
 	}
 	if len(w.block) == 0 {
-		t.firsts, t.offsets, w.lastKey = append(t.firsts, key.Hi), append(t.offsets, w.offset()), key.Hi
+		w.blocks, w.lastKey = offheap.Append(offheap.ForJobs, w.blocks, blockStart{key.Hi, w.offset()}), key.Hi
 	}
 	gap := key.Hi - w.lastKey
 	gapSize := (bits.Len64(gap|1) + 7) / 8
@@ -122,9 +124,15 @@ func (w *Writer) endBlock() {
 func (w *Writer) endTable() {
 	if t := w.table; t != nil {
 		w.endBlock()
-		t.endIndex(w.offset())
+		t.setIndex(w.blocks, w.offset())
+		w.freeBlocks()
 		w.writeFilter(t)
 	}
+}
+
+func (w *Writer) freeBlocks() {
+	offheap.Free(w.blocks)
+	w.blocks = nil
 }
 
 func (w *Writer) write(data []byte) {
@@ -157,6 +165,7 @@ func (w *Writer) Finish(cause error) (*Run, error) {
 		w.endTable()
 		w.writeFooter()
 	}
+	w.freeBlocks()
 	stepBuffers.Put((*[stepSize]byte)(w.buffer[:stepSize]))
 	w.buffer = nil
 	err := errors.Join(cause, w.err)
@@ -183,7 +192,7 @@ func (w *Writer) Finish(cause error) (*Run, error) {
 // writeFooter pads the file to whole blocks, so that writing over a spare reads nothing.
 func (w *Writer) writeFooter() {
 	w.run.digest = w.digest.Sum64()
-	start, footer := w.offset(), w.run.appendFooter(nil)
+	start, footer := w.offset(), w.run.appendFooter(make([]byte, 0, w.run.usualFooterSize()+vfs.BlockSize))
 	footer = append(footer, make([]byte, -(start+int64(len(footer))+trailerSize)&(vfs.BlockSize-1))...)
 	w.run.checksum = vfs.Checksum(0, footer)
 	footer = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(footer, uint64(start)), w.run.checksum)

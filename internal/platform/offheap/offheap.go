@@ -89,7 +89,19 @@ func Zeroed[T any](use Use, n int) []T {
 	return items
 }
 
-// Free takes back what Make or Zeroed returned, with the capacity that it had. Nothing may use it afterwards.
+// Append is the built-in append for items that are nil, or that Make or Append has returned. It frees what they outgrow.
+func Append[T any](use Use, items []T, item T) []T {
+	const least = 64
+	if len(items) == cap(items) {
+		grown := Make[T](use, max(2*len(items), least))[:len(items)]
+		copy(grown, items)
+		Free(items)
+		items = grown
+	}
+	return append(items, item)
+}
+
+// Free takes back what Make, Zeroed or Append returned, with the capacity that it had. Nothing may use it afterwards.
 func Free[T any](items []T) {
 	for use := range regions {
 		if r := regions[use].Load(); r != nil {

@@ -53,7 +53,8 @@ func (b *Builder) Release() {
 	for _, batch := range b.batches {
 		offheap.Free(batch.postings)
 	}
-	b.batches, b.flushed = nil, b.flushed[:1]
+	offheap.Free(b.waiting)
+	b.batches, b.flushed, b.waiting = nil, b.flushed[:1], nil
 }
 
 // Add takes the keys of the next span, which ends before an index.
@@ -64,7 +65,7 @@ func (b *Builder) Add(keys []uint64, end uint64, pace func()) {
 	b.bounds = append(b.bounds[:min(len(b.bounds), MostSpans)], end)
 	span := uint64(len(b.bounds) - 2)
 	for _, key := range keys {
-		b.waiting = append(b.waiting, uint64(fingerprint(key, b.salt))<<spanBits|span)
+		b.waiting = offheap.Append(offheap.ForJobs, b.waiting, uint64(fingerprint(key, b.salt))<<spanBits|span)
 	}
 	if len(b.waiting) >= batchSize {
 		b.Flush(pace)
