@@ -15,6 +15,7 @@ import (
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/counters/tiers"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/offheap"
 	"example.com/velocity/internal/platform/prefetch"
 )
 
@@ -101,6 +102,8 @@ func (f *Fold) Free() {
 	for _, l := range f.lanes {
 		l.free()
 	}
+	offheap.Free(f.copies.places)
+	f.copies.places = nil
 }
 
 // Add takes rows of a log entry. They must not change until Free.
@@ -113,10 +116,12 @@ func (f *Fold) AddJudged(index uint64, rows []byte, judged *ids.Batch) {
 
 // AddCopy is Add for rows that its caller won't keep. It fails if the job is to end.
 func (f *Fold) AddCopy(index uint64, rows []byte) error {
-	kept, err := f.own().copyRows(rows)
-	f.Add(index, kept)
-	return err
+	f.Add(index, append(f.own().copied.take(len(rows), rowsPage), rows...))
+	return f.own().paceCopying(rows)
 }
+
+// Expect makes room for so many more calls of Add.
+func (f *Fold) Expect(pieces int) { f.pieces = slices.Grow(f.pieces, pieces) }
 
 var errTooLarge = errors.New("the entries have too many rows for one fold")
 
@@ -126,12 +131,11 @@ func (f *Fold) AddLogged(after, through uint64, mostBytes int64) (fits bool, _ e
 	var bytes atomic.Int64
 	read := make([][]piece, len(f.lanes))
 	err := f.divide(int(through-after), func(number, from, to int) error {
-		return f.Log.Scan(after+uint64(from)+1, after+uint64(to), func(index uint64, rows []byte) error {
+		return f.Log.Scan(after+uint64(from)+1, after+uint64(to), func(index uint64, rows []byte) (err error) {
 			if index != through && bytes.Add(int64(len(rows))) > mostBytes {
 				return errTooLarge
 			}
-			kept, err := f.lanes[number].copyRows(rows)
-			read[number] = append(read[number], piece{index: index, rows: kept})
+			read[number], err = f.lanes[number].addCopy(read[number], index, rows)
 			return err
 		})
 	})
@@ -203,9 +207,9 @@ func (f *Fold) deal() error {
 func (f *Fold) startSorters(rows, changes int64) {
 	f.byListing, f.byMember, f.byKey = newSorter(rows), newSorter(rows), newSorter(changes)
 	for _, l := range f.lanes {
-		l.ids.start(f.byListing)
-		l.members.start(f.byMember)
-		l.keys.start(f.byKey)
+		l.ids.start(f.byListing, len(f.lanes))
+		l.members.start(f.byMember, len(f.lanes))
+		l.keys.start(f.byKey, len(f.lanes))
 	}
 }
 

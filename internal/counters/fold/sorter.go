@@ -19,23 +19,34 @@ const (
 	itemsPerStep = 1 << 10
 	// pagesPerSlab is the most that an arena takes at once.
 	pagesPerSlab = 1 << 8
+	// A part has sparePages more than usual: the open ones, and some for chance.
+	sparePages = 4
 )
 
 // An arena hands out memory that is all given back at once.
 type arena[T any] struct {
 	slabs [][]T
-	room  []T
+	used  int // of the last
 }
 
 // take returns no items, with room for n.
 func (a *arena[T]) take(n, page int) []T {
-	if n > len(a.room) {
-		a.room = offheap.Make[T](offheap.ForJobs, max(n, page*min(1<<min(len(a.slabs), 20), pagesPerSlab)))
-		a.slabs = append(a.slabs, a.room)
+	if !a.hasRoom(n) {
+		size := max(n, page*min(1<<min(len(a.slabs), 20), pagesPerSlab))
+		a.slabs, a.used = append(a.slabs, offheap.Make[T](offheap.ForJobs, size)), 0
 	}
-	taken := a.room[:0:n]
-	a.room = a.room[n:]
-	return taken
+	return a.extend(0, n)
+}
+
+func (a *arena[T]) hasRoom(n int) bool {
+	return len(a.slabs) > 0 && a.used+n <= len(a.slabs[len(a.slabs)-1])
+}
+
+// extend returns the last items that were taken, with room for n more. The arena must have that room.
+func (a *arena[T]) extend(last, n int) []T {
+	items := a.slabs[len(a.slabs)-1][a.used-last : a.used : a.used+n]
+	a.used += n
+	return items
 }
 
 func (a *arena[T]) free() {
@@ -55,11 +66,13 @@ type dealer struct {
 	lines    prefetch.List
 }
 
-// start readies the dealer for a sorter.
-func (d *dealer) start(s *sorter) {
+// start readies the dealer for a sorter, which has so many dealers.
+func (d *dealer) start(s *sorter, dealers int) {
 	d.partBits, d.open, d.full = s.partBits, make([][]item, len(s.parts)), make([][][]item, len(s.parts))
+	pages := s.usualPages/dealers + sparePages
+	lists := make([][]item, len(s.parts)*pages)
 	for part := range d.open {
-		d.open[part] = d.arena.take(itemsPerPage, itemsPerPage)
+		d.open[part], d.full[part] = d.arena.take(itemsPerPage, itemsPerPage), lists[part*pages:][:0:pages]
 	}
 }
 
@@ -85,20 +98,24 @@ func (d *dealer) add(key event.Hash, h head, wide uint64, narrow uint32) {
 
 // A sorter groups items by key. Its parts are ranges of keys, in order, and each is sorted by itself.
 type sorter struct {
-	partBits uint8
-	parts    [][][]item // in pages
-	items    int64
+	partBits   uint8
+	parts      [][][]item // in pages
+	usualPages int        // of a part
+	items      int64
 }
 
 // newSorter returns one for about so many items.
 func newSorter(items int64) *sorter {
 	partBits := uint8(min(bits.Len64(uint64(items/itemsPerPart)), mostPartBits))
-	return &sorter{partBits: partBits, parts: make([][][]item, 1<<partBits)}
+	return &sorter{partBits: partBits, parts: make([][][]item, 1<<partBits), usualPages: int(items >> partBits / itemsPerPage)}
 }
 
 // collect takes what has been dealt so far.
 func (s *sorter) collect(d *dealer) {
 	for part, page := range d.open {
+		if s.parts[part] == nil { // it takes the list over
+			s.parts[part], d.full[part] = d.full[part], nil
+		}
 		s.parts[part] = append(append(s.parts[part], d.full[part]...), page)
 		d.full[part], d.open[part] = d.full[part][:0], page[len(page):]
 	}

@@ -41,7 +41,7 @@ func TestTheSorterGroupsAsAStableSortDoes(t *testing.T) {
 			for _, count := range []int{0, 1, 2, itemsPerPage, itemsPerPage + 1, 3000} {
 				s := newSorter(itemsPerPart << partBits / 2)
 				var d dealer
-				d.start(s)
+				d.start(s, 1)
 				want := make([]item, count)
 				for i := range want {
 					key := draw()
@@ -76,7 +76,7 @@ func TestTheSorterGroupsAsAStableSortDoes(t *testing.T) {
 func TestTheSorterStopsAtTheFirstError(t *testing.T) {
 	s := newSorter(0)
 	var d dealer
-	d.start(s)
+	d.start(s, 1)
 	defer d.free()
 	for n := range uint64(3) {
 		d.add(event.Hash{Hi: n}, 0, 0, 0)

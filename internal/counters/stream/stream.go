@@ -123,6 +123,7 @@ func (s *Stream) Next(through uint64, mostBytes int64) Step {
 func (step Step) Run(job fold.Job, logTime int64) (fold.Files, error) {
 	f := fold.New(job)
 	defer f.Free()
+	f.Expect(len(step.pieces))
 	for _, p := range step.pieces {
 		f.AddJudged(p.Index, p.Rows, p.judged)
 	}
