@@ -138,6 +138,8 @@ type Query struct {
 	// These are as in an inline.Command.
 	Warns    bool
 	Progress func()
+	// Room, unless it is nil, takes the Values. It is the command's until that is complete.
+	Room []byte
 }
 
 // Count counts well-formed rows, which must never change, and reads their keys in the same touch. Logged must follow in time.
@@ -206,7 +208,9 @@ func (s *Store) command(b *Batch, q Query) *inline.Command {
 	if q.Reading != inline.NoValues {
 		s.askedAt = s.epochAt
 	}
-	return &inline.Command{Setting: s.setting, Rows: b.Rows, Reading: q.Reading, AsOf: q.AsOf, Warns: q.Warns, Progress: q.Progress}
+	return &inline.Command{
+		Setting: s.setting, Rows: b.Rows, Reading: q.Reading, AsOf: q.AsOf, Warns: q.Warns, Progress: q.Progress, Values: q.Room[:0],
+	}
 }
 
 // Logged says which entry has a batch that was counted. Entries come in order.

@@ -6,6 +6,7 @@
 package inline
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -15,7 +16,6 @@ import (
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
-	"example.com/velocity/internal/platform/slab"
 )
 
 // An Epoch is a stretch of a replica's time. It counts round, in epochBits.
@@ -66,7 +66,7 @@ type Command struct {
 	// Progress, if set, is called on the loop once the command is Passed, and again whenever Values has grown.
 	Progress func()
 
-	// Values is a sequence of wire.Figures, in no order.
+	// Values is a sequence of wire.Figures, in no order. The issuer may set it to an empty slice, whose room is then used.
 	Values []byte
 	// ClearOf, once it is Passed, is nil or erasures that have none of its rows' identifiers.
 	ClearOf *event.Erasures
@@ -98,11 +98,10 @@ type WorkerPool struct {
 	stopping atomic.Bool
 	taken    atomic.Uint64 // the number of the last command whose values have been copied from the workers
 
-	oldest, newest *Command // the last that has been passed, and the last issued
-	unfinished     int      // the bytes of the rows whose commands aren't complete
-	unpassed       int      // and of those that aren't passed
-	sections       slab.Of[[]byte]
-	values         slab.Of[byte]
+	oldest, newest *Command   // the last that has been passed, and the last issued
+	unfinished     int        // the bytes of the rows whose commands aren't complete
+	unpassed       int        // and of those that aren't passed
+	spareSections  [][][]byte // of the commands that have been passed
 }
 
 // NewWorkerPool starts the workers. Every key is absent. failed is called on the loop if a record can't be read from the runs.
@@ -140,11 +139,21 @@ func (c *WorkerPool) Release(commands []*Command) {
 }
 
 func (c *WorkerPool) append(cmd *Command) {
-	cmd.number, cmd.sections = c.newest.number+1, c.sections.Make(len(c.workers))
+	cmd.number, cmd.sections = c.newest.number+1, c.takeSections()
 	cmd.issuedAt = c.host.Now()
 	cmd.workersLeft.Store(int32(len(c.workers)))
 	c.newest.next.Store(cmd)
 	c.newest, c.unfinished, c.unpassed = cmd, c.unfinished+len(cmd.Rows), c.unpassed+len(cmd.Rows)
+}
+
+// takeSections returns an empty one for each worker.
+func (c *WorkerPool) takeSections() (sections [][]byte) {
+	last := len(c.spareSections) - 1
+	if last < 0 {
+		return make([][]byte, len(c.workers))
+	}
+	sections, c.spareSections = c.spareSections[last], c.spareSections[:last]
+	return sections
 }
 
 // Wake has the workers look again at the touches that wait for verdicts or corrections.
@@ -225,8 +234,8 @@ func (c *WorkerPool) takeResults() {
 	for cmd := c.oldest.next.Load(); cmd != nil && cmd.workersLeft.Load() == 0; cmd = cmd.next.Load() {
 		c.oldest.next.Store(nil) // or whoever keeps a command would keep all the later ones
 		c.oldest, c.unpassed = cmd, c.unpassed-len(cmd.Rows)
-		cmd.Values, cmd.passed = c.join(cmd.Values, cmd.sections), true
-		cmd.sections = nil
+		c.join(cmd)
+		cmd.passed = true
 		c.taken.Store(cmd.number)
 		c.report(cmd)
 	}
@@ -239,18 +248,22 @@ func (c *WorkerPool) takeResults() {
 	}
 }
 
-// join takes the values that have come late, and yet first. It empties the sections.
-func (c *WorkerPool) join(late []byte, sections [][]byte) []byte {
-	size := len(late)
-	for _, section := range sections {
+// join appends a command's sections to its Values, which may have some that came late and yet first. It takes the sections back.
+func (c *WorkerPool) join(cmd *Command) {
+	const mostSpare = 1 << 10
+	size := 0
+	for _, section := range cmd.sections {
 		size += len(section)
 	}
-	values := c.values.Make(size)[:len(late)]
-	copy(values, late)
-	for i, section := range sections {
-		values, sections[i] = append(values, section...), nil
+	cmd.Values = slices.Grow(cmd.Values, size)
+	for _, section := range cmd.sections {
+		cmd.Values = append(cmd.Values, section...)
 	}
-	return values
+	clear(cmd.sections)
+	if len(c.spareSections) < mostSpare {
+		c.spareSections = append(c.spareSections, cmd.sections)
+	}
+	cmd.sections = nil
 }
 
 func (c *WorkerPool) report(cmd *Command) {
