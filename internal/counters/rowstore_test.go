@@ -1,0 +1,47 @@
+package counters
+
+import (
+	"testing"
+
+	"example.com/velocity/internal/counters/inline"
+)
+
+func TestRowsAreReusedOnlyOnceEveryReaderHasFinished(t *testing.T) {
+	const applied, entry = 4, 7
+	for reader, hold := range map[string]func(*rowStore, *Batch) (through uint64, finish func()){
+		"whoever needs their entry": func(*rowStore, *Batch) (uint64, func()) { return entry - 1, func() {} },
+		"a job":                     func(r *rowStore, _ *Batch) (uint64, func()) { return entry, r.lend() },
+		"a command": func(r *rowStore, b *Batch) (uint64, func()) {
+			cmd := new(inline.Command)
+			r.noteRead(b, cmd)
+			return entry, func() { cmd.Finish(nil) }
+		},
+	} {
+		r := new(rowStore)
+		b := r.newBatch([]byte("rows"), applied)
+		b.Follows = applied
+		b.chunk.logged(entry)
+		r.closeChunk()
+		through, finish := hold(r, b)
+		if r.recycle(through); string(b.Rows) != "rows" {
+			t.Errorf("they were reused while %s read them", reader)
+		}
+		finish()
+		if r.recycle(entry); string(b.Rows) == "rows" {
+			t.Errorf("they weren't reused once %s had finished", reader)
+		}
+	}
+}
+
+func TestRowsThatAreAbandonedOrUnloggedHoldUpNoOthers(t *testing.T) {
+	r := new(rowStore)
+	abandoned := r.newBatch([]byte("rows"), 0)
+	r.abandon()
+	unlogged, later := r.newBatch([]byte("rows"), 0), r.newBatch([]byte("rows"), 0)
+	abandoned.chunk.logged(1)
+	later.chunk.logged(1)
+	r.closeChunk()
+	if r.recycle(1); string(abandoned.Rows) != "rows" || string(unlogged.Rows) != "rows" || string(later.Rows) == "rows" {
+		t.Errorf("the rows are %q, %q and %q", abandoned.Rows, unlogged.Rows, later.Rows)
+	}
+}
