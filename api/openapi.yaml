@@ -121,6 +121,44 @@ paths:
         4XX: { $ref: "#/components/responses/Mistake" }
         "503": { $ref: "#/components/responses/Mistake" }
 
+  /v1/features:
+    get:
+      operationId: listFeatures
+      summary: List the features
+      description: The feature file that was applied last. A feature that is still being backfilled is listed too.
+      responses:
+        "200":
+          description: The feature file, as text and in parts.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, file, fields, types, features]
+                properties:
+                  version: { type: integer, format: int64, description: "A checksum of the file, so compare it only for equality." }
+                  file: { type: string, description: The whole file in YAML. }
+                  types: { type: array, items: { type: string }, description: The event types that can be sent. }
+                  fields:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, type]
+                      properties:
+                        name: { type: string }
+                        type: { type: string, description: As the file spells it. }
+                  features:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, events, by, rule]
+                      properties:
+                        name: { type: string }
+                        events: { type: array, items: { type: string } }
+                        by: { type: array, items: { type: string } }
+                        rule: { type: string, description: "All but its name, as the file spells it." }
+        4XX: { $ref: "#/components/responses/Mistake" }
+        "503": { $ref: "#/components/responses/Mistake" }
+
   /v1/top:
     get:
       operationId: top

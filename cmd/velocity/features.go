@@ -25,6 +25,7 @@ import (
 const mapSpreads = 2 * coordinator.AskForMapEvery
 
 type featuresCommand struct {
+	Show  featuresShowCommand  `cmd:"" help:"Print the cluster's feature file, with its version in a comment."`
 	Check featuresCheckCommand `cmd:"" help:"Check a feature file, with no cluster."`
 	Diff  featuresDiffCommand  `cmd:"" help:"Check a feature file, and show how it differs from the cluster's."`
 	Apply featuresApplyCommand `cmd:"" help:"Change the cluster's features to a file's, and backfill the new ones."`
@@ -35,9 +36,11 @@ func (*featuresCommand) Help() string {
 
 Examples:
 
+	velocity features show > features.yaml
 	velocity features check features.yaml
 	velocity features diff features.yaml
 	velocity features apply features.yaml
+	velocity features apply features.yaml --if-version 2841007316
 	velocity features apply features.yaml --no-wait --json`
 }
 
@@ -52,12 +55,17 @@ type featuresFlags struct {
 }
 
 type (
+	featuresShowCommand struct {
+		clusterFlags
+		reportFlags
+	}
 	featuresCheckCommand struct{ featureFileFlags }
 	featuresDiffCommand  struct{ featuresFlags }
 	featuresApplyCommand struct {
 		featuresFlags
-		NoWait bool `help:"Return once the change is accepted, without waiting for the backfill." env:"-"`
-		Yes    bool `help:"Confirm that features are dropped, or that the longest window shrinks and history expires." env:"-"`
+		NoWait    bool    `help:"Return once the change is accepted, without waiting for the backfill." env:"-"`
+		Yes       bool    `help:"Confirm that features are dropped, or that the longest window shrinks and history expires." env:"-"`
+		IfVersion *uint32 `help:"Refuse unless the cluster's features still have this version, as \"features show\" printed it." placeholder:"N" env:"-"`
 	}
 )
 
@@ -69,6 +77,7 @@ type featuresPlan struct {
 
 	file   []byte
 	wanted *feature.Set
+	before *cluster.Map
 	client *admin.Client // that gave the map
 	clock  current.Clock
 }
@@ -88,6 +97,7 @@ func (f *featuresFlags) plan(ctx context.Context) (plan *featuresPlan, err error
 		return nil, err
 	}
 	m := view.Map
+	plan.before = m
 	plan.clock, m.Features, m.Upcoming = view.Clock, m.LatestFeatures(), nil
 	next, err := control.ChangeFeatures(m, plan.wanted)
 	if next != nil {
@@ -103,6 +113,14 @@ func (f *featureFileFlags) read() (text []byte, defs *feature.Set, err error) {
 		defs, err = featurefile.Parse(f.File, text)
 	}
 	return text, defs, err
+}
+
+func (c *featuresShowCommand) Run(ctx context.Context) error {
+	listing, err := ask(ctx, &c.clusterFlags, (*admin.Client).ListFeatures)
+	if err != nil {
+		return err
+	}
+	return c.print(listing, func() { fmt.Printf("# version: %d\n%s", listing.Version, listing.File) })
 }
 
 func (c *featuresCheckCommand) Run() error {
@@ -170,10 +188,15 @@ func (c *featuresApplyCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if c.IfVersion != nil { // the cluster checks too, but the plan of an outdated file would only mislead
+		if err := control.CheckFileVersion(plan.before, *c.IfVersion); err != nil {
+			return err
+		}
+	}
 	if !c.JSON {
 		plan.printText()
 	}
-	m, err := plan.client.ApplyFeatures(ctx, plan.file, c.Yes)
+	m, err := c.send(ctx, plan)
 	if err == nil {
 		m, err = c.awaitRollout(ctx, m, plan)
 	}
@@ -191,6 +214,13 @@ func (c *featuresApplyCommand) Run(ctx context.Context) error {
 		}
 		printRollout(report.Rollout)
 	})
+}
+
+func (c *featuresApplyCommand) send(ctx context.Context, plan *featuresPlan) (*cluster.Map, error) {
+	if c.IfVersion != nil {
+		return plan.client.ApplyFeaturesIf(ctx, *c.IfVersion, plan.file, c.Yes)
+	}
+	return plan.client.ApplyFeatures(ctx, plan.file, c.Yes)
 }
 
 func (c *featuresApplyCommand) awaitRollout(ctx context.Context, m *cluster.Map, plan *featuresPlan) (_ *cluster.Map, err error) {

@@ -68,6 +68,8 @@ func (c *SetShards) Apply(m *cluster.Map, _ int64) (*cluster.Map, error) {
 type ApplyFeatures struct {
 	File    []byte `json:"file"`
 	Consent bool   `json:"consent,omitempty"`
+	// IfVersion, unless it is nil, is the FileVersion that the cluster's features must have.
+	IfVersion *uint32 `json:"if_version,omitempty"`
 }
 
 // Apply implements Change.
@@ -76,12 +78,31 @@ func (c *ApplyFeatures) Apply(m *cluster.Map, now int64) (*cluster.Map, error) {
 	if err != nil {
 		return nil, refuse("%v", err)
 	}
+	if c.IfVersion != nil && !m.LatestFeatures().Matches(wanted) { // if they match, this change may be what altered the version
+		if err := CheckFileVersion(m, *c.IfVersion); err != nil {
+			return nil, err
+		}
+	}
 	next, err := ChangeFeatures(m, wanted)
 	if losses := feature.Compare(m.LatestFeatures(), wanted).Losses(); err == nil && losses != "" && !c.Consent {
 		return nil, refuse("the file %s; if you mean that, add --yes, or ?yes=true in the admin API", losses)
 	}
 	Rewind(next, now)
 	return next, err
+}
+
+// ErrIfVersionTooEarly refuses a condition that a seat of release 0.5 would pass over.
+var ErrIfVersionTooEarly = refuse(`release 0.5 doesn't know --if-version; run "velocity upgrade finish" first`)
+
+// CheckFileVersion refuses unless the features that were applied last have some FileVersion.
+func CheckFileVersion(m *cluster.Map, expected uint32) error {
+	if m.Active < version.Third {
+		return ErrIfVersionTooEarly
+	}
+	if present := m.LatestFeatures().FileVersion(); present != expected {
+		return refuse(`the cluster's features are at version %d, not %d; redo your edit on what "velocity features show" prints now`, present, expected)
+	}
+	return nil
 }
 
 // Upgrade makes the nodes' newest cluster version the active one.

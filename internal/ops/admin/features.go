@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 
 	"example.com/velocity/internal/control"
@@ -15,13 +16,23 @@ import (
 	"example.com/velocity/internal/model/region"
 )
 
-const featuresPath = Prefix + "features"
+const (
+	featuresPath = Prefix + "features"
+	// ifVersionPath is followed by the version. That is no query, because a node of release 0.5 would ignore one.
+	ifVersionPath = featuresPath + "/if-version/"
+)
 
 // ApplyFeatures sends a feature file, and returns a map that has or announces its features. The cluster does the rest by itself.
 // Without consent, a change that has Losses is refused. A refusal wraps control.ErrRefused.
 func (c *Client) ApplyFeatures(ctx context.Context, file []byte, consent bool) (*cluster.Map, error) {
 	m := new(cluster.Map)
 	return m, c.exchange(ctx, c.addr, http.MethodPost, featuresPath+consentQuery(consent), file, m)
+}
+
+// ApplyFeaturesIf is ApplyFeatures, but is refused unless the cluster's features have the version that a Listing gave.
+func (c *Client) ApplyFeaturesIf(ctx context.Context, version uint32, file []byte, consent bool) (*cluster.Map, error) {
+	m := new(cluster.Map)
+	return m, c.exchange(ctx, c.addr, http.MethodPost, fmt.Sprint(ifVersionPath, version, consentQuery(consent)), file, m)
 }
 
 func consentQuery(consent bool) string { return fmt.Sprint("?yes=", consent) }
@@ -31,7 +42,15 @@ func parseFeatures(r *http.Request) (control.Change, error) {
 	if err == nil {
 		_, err = featurefile.Parse("the feature file", file)
 	}
-	return &control.ApplyFeatures{File: file, Consent: r.URL.Query().Get("yes") == "true"}, err
+	change := &control.ApplyFeatures{File: file, Consent: r.URL.Query().Get("yes") == "true"}
+	if text := r.PathValue("version"); text != "" {
+		version, err := strconv.ParseUint(text, 10, 32)
+		if err != nil {
+			return nil, fmt.Errorf("%q isn't a version of the features; GET %s has the present one", text, ListingPath)
+		}
+		change.IfVersion = new(uint32(version))
+	}
+	return change, err
 }
 
 // A Rollout says how far the latest change of features has come.

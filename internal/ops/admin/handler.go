@@ -110,7 +110,7 @@ type Handler interface {
 	Change(*http.Request, control.Change) (*cluster.Map, error)
 }
 
-// NewHandler serves the paths under Prefix, ExplainPath and TopPath. Authentication is the server's job.
+// NewHandler serves the paths under Prefix, ExplainPath, ListingPath and TopPath. Authentication is the server's job.
 func NewHandler(config Config) Handler {
 	h := &handler{Config: config, prover: Prover{config.Self, config.Node, config.Others}, explaining: make(chan struct{}, explainsAtOnce)}
 	h.gathering = inspect.NewRoom(config.Memory)
@@ -127,6 +127,8 @@ func NewHandler(config Config) Handler {
 	mux.Handle("POST "+upgradePath, h.change(parseUpgrade))
 	mux.Handle("POST "+shardsPath, h.change(parseShards))
 	mux.Handle("POST "+featuresPath, h.change(parseFeatures))
+	mux.Handle("POST "+ifVersionPath+"{version}", h.change(parseFeatures))
+	mux.Handle("GET "+ListingPath, withView(h, current.ToRead, listFeatures))
 	mux.Handle("POST "+erasePath, withView(h, current.ToChange, h.erase))
 	mux.Handle("POST "+erasePreviewPath, withView(h, current.ToRead, h.previewErasure))
 	mux.Handle("POST "+hurryPath, withView(h, current.ToRead, h.hurry))

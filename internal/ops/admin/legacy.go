@@ -47,6 +47,9 @@ func legacyRequest(c control.Change) (path string, body []byte, _ error) {
 		}
 		return localShardsPath + "?count=" + strconv.Itoa(c.Count), nil, nil
 	case *control.ApplyFeatures:
+		if c.IfVersion != nil {
+			return "", nil, control.ErrIfVersionTooEarly
+		}
 		return localFeaturesPath + consentQuery(c.Consent), c.File, nil
 	case *control.Upgrade:
 		return localUpgradePath, nil, nil
