@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/export"
 	"example.com/velocity/internal/ops/transfer"
@@ -22,10 +23,20 @@ type exportCommand struct {
 	Output   string        `short:"o" placeholder:"FILE" help:"Write to a file, which appears only once it is complete. The default is standard output."`
 	Format   string        `enum:",jsonl,parquet" default:"" placeholder:"jsonl|parquet" help:"The default is parquet for a file named *.parquet, and otherwise jsonl."`
 	IDPrefix string        `placeholder:"TEXT" help:"Only the events whose ids start with this, or only the buckets of their keys." env:"-"`
+	Since    moment        `placeholder:"TIME" help:"Only the events that are dated from then on, in RFC 3339 or Unix milliseconds." env:"-"`
+	Until    moment        `placeholder:"TIME" help:"Only the events that are dated before then." env:"-"`
 	Arrived  bool          `help:"Add when each event was first logged, and whether it was imported. A backtest goes by both, and an import keeps them." env:"-"`
 	Wait     time.Duration `default:"20s" help:"How long to keep asking when no replica of a shard answers."`
 	JSON     bool          `help:"Print the summary on standard error as JSON."`
 	clusterFlags
+}
+
+// A moment is a flag's time. It is zero if the flag is absent.
+type moment struct{ time.Time }
+
+func (m *moment) UnmarshalText(text []byte) (err error) {
+	m.Time, err = admin.ParseMoment(string(text))
+	return err
 }
 
 func (*exportCommand) Help() string {
@@ -35,18 +46,22 @@ Examples:
 
 	velocity export events > events.jsonl
 	velocity export events -o backup.parquet
+	velocity export events --since 2027-01-05T13:00:00Z --until 2027-01-05T14:00:00Z
 	velocity export buckets | grep card_auths_1h`
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
-	if c.Arrived && c.What != "events" {
-		return errors.New("--arrived is only for events")
+	if c.What != "events" && (c.Arrived || !c.Since.IsZero() || !c.Until.IsZero()) {
+		return errors.New("--arrived, --since and --until are only for events")
+	} else if !c.Until.IsZero() && !c.Since.Before(c.Until.Time) {
+		return errors.New("--since must be before --until")
 	}
 	client, _, err := c.historyClient(ctx, current.ToRead, c.Wait)
 	if err != nil {
 		return err
 	}
 	options := export.Options{Client: client, Format: c.format(), Patience: c.Wait, IDPrefix: c.IDPrefix, Arrived: c.Arrived}
+	options.Since, options.Until = c.Since.Time, c.Until.Time
 	write := export.Events
 	if c.What == "buckets" {
 		write = export.Buckets

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/cluster"
@@ -21,18 +22,27 @@ const (
 	mostListedIDs = 750_000
 )
 
+// ParseMoment reads a time that an operator gives. Its error completes a sentence that starts with the option's name.
+func ParseMoment(text string) (time.Time, error) {
+	at, err := intake.ParseTime(text)
+	if err != nil {
+		at, err = intake.ParseMillis(text)
+	}
+	if err != nil || at.Year() <= 1970 { // as seconds would be
+		return at, errors.New("must be an RFC 3339 time, such as 2027-01-05T14:16:39Z, or Unix milliseconds")
+	}
+	return at, nil
+}
+
 // parseEarlier reads the time that an explanation is for, or returns zero for none. It allows for a clock that is a little fast.
 func parseEarlier(text string, now int64) (int64, error) {
 	if text == "" {
 		return 0, nil
 	}
-	at, err := intake.ParseTime(text)
-	if err != nil {
-		at, err = intake.ParseMillis(text)
-	}
+	at, err := ParseMoment(text)
 	switch {
-	case err != nil, at.Year() <= 1970: // as seconds would be
-		return 0, fmt.Errorf("%w: at must be an RFC 3339 time, such as 2027-01-05T14:16:39Z, or Unix milliseconds", errInvalid)
+	case err != nil:
+		return 0, fmt.Errorf("%w: at %w", errInvalid, err)
 	case at.UnixMilli() > now+feature.Minute:
 		return 0, fmt.Errorf("%w: at is in the future", errInvalid)
 	}

@@ -41,8 +41,20 @@ type Options struct {
 	Patience time.Duration // how long to keep asking when no replica of a shard answers
 	// IDPrefix, unless it is empty, selects the events whose ids start with it, or the buckets of their keys.
 	IDPrefix string
+	// Since and Until, unless they are zero, select the events that are dated from the one and before the other.
+	Since, Until time.Time
 	// Arrived adds a column that says when each copy was first logged.
 	Arrived bool
+}
+
+// isSelection reports that an export of events may leave some out, so that it is no backup.
+func (o Options) isSelection() bool {
+	return o.IDPrefix != "" || !o.Since.IsZero() || !o.Until.IsZero()
+}
+
+func (o Options) selectsTime(millis int64) bool {
+	at := time.UnixMilli(millis)
+	return !at.Before(o.Since) && (o.Until.IsZero() || at.Before(o.Until))
 }
 
 // A Summary describes a complete export.
@@ -78,7 +90,7 @@ func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 	rows := notedRows{rows: newEventLines(out, x.layout, o.Arrived), defs: x.layout.Features}
 	rows.note = transfer.NewExportNote(x.layout, x.summary.AsOf.UnixMilli(), expired)
 	rows.note.AddLackOfOthers(x.layout)
-	rows.note.Selection = o.IDPrefix != ""
+	rows.note.Selection = o.isSelection()
 	if o.Arrived && !rows.note.DefaultIDMemory {
 		rows.note.IDMemory = x.layout.Features.IDMemory
 	}
@@ -95,9 +107,15 @@ func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 	distinct := newDeduper(copiesInMemory, write)
 	distinct.earliest = o.Arrived
 	defer distinct.discard()
+	add := inTurn(x, func(e *event.Event) error {
+		if !o.selectsTime(e.Time) {
+			return nil
+		}
+		return distinct.add(e)
+	})
 	err = x.eachShard(ctx, func(ctx context.Context, shard cluster.ShardID) error {
 		return x.fromOneReplica(ctx, shard, func(from transfer.Replica) error {
-			if err := o.Client.Events(ctx, from, x.selection, inTurn(x, distinct.add)); err != nil || expired {
+			if err := o.Client.Events(ctx, from, x.selection, add); err != nil || expired {
 				return err
 			}
 			return checkNoneExpired(ctx, o.Client, from)
@@ -114,7 +132,7 @@ func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 		return x.summary, err
 	}
 	rows.note.AddGapsOf(end.Map, end.Clock.Millis(), expired) // events have gone on expiring, and imports may have left gaps
-	x.summary.Blank = x.summary.Rows == 0 && x.layout.Erased.Count == 0 && o.Format != Parquet
+	x.summary.Blank = x.summary.Rows == 0 && x.layout.Erased.Count == 0 && o.Format != Parquet && !o.isSelection()
 	return x.summary, rows.finish()
 }
 

@@ -79,7 +79,7 @@ func (t tally) whole() bool { return t.flaw() == "" && !t.Unchecked }
 func (t tally) flaw() string {
 	switch {
 	case t.Selection:
-		return "it is a selection by --id-prefix"
+		return "it is a selection by --id-prefix, --since or --until"
 	case t.Starts > t.Ends:
 		return "its last row is missing, as when an export or a copy is cut short"
 	case t.Uncounted: // its rows can't be told from those that have totals

@@ -30,7 +30,7 @@ type ExportNote struct {
 	// Counted promises a Total on the last row. Older exports have neither.
 	Counted   bool   `json:"counted,omitempty"`
 	Total     *Total `json:"total,omitempty"`
-	Selection bool   `json:"selection,omitempty"` // of ids, so it is no backup
+	Selection bool   `json:"selection,omitempty"` // of ids or times, so it is no backup
 }
 
 // NewExportNote describes a log at some time, by a map that HasTombstones. expired says that it has let some events go.
