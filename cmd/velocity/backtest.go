@@ -20,6 +20,7 @@ type backtestCommand struct {
 	Files    []string `arg:"" name:"file" help:"JSON Lines, CSV or Parquet, as for import."`
 	Features string   `required:"" placeholder:"FILE" help:"The feature file."`
 	Output   string   `required:"" short:"o" placeholder:"FILE" help:"A file named *.jsonl, *.csv or *.parquet, which appears only once it is complete. - is standard output."`
+	Keep     []string `placeholder:"COLUMN" help:"Copy these columns of the input to the output. They need not be declared." env:"-"`
 	TempDir  string   `placeholder:"DIR" help:"Where to sort. The default is the output's folder."`
 	readingFlags
 }
@@ -30,7 +31,7 @@ the rows had been sent one by one. They count in order of the column arrived, or
 
 Examples:
 
-	velocity backtest --features features.yaml -o training.parquet history.csv
+	velocity backtest --features features.yaml -o training.parquet --keep is_fraud history.csv
 	velocity backtest --features new-rule.yaml -o replies.csv --column received_at=arrived 2027-*.jsonl.gz`
 }
 
@@ -43,6 +44,7 @@ func (c *backtestCommand) Run(ctx context.Context) (err error) {
 	} else if test.Reading, err = c.reading(); err != nil {
 		return err
 	}
+	test.Reading.Source.Keep = c.Keep
 	existing, _ := os.Stat(c.Output) // a file that isn't there is the same as no other
 	for _, path := range c.Files {
 		if input, _ := os.Stat(path); os.SameFile(existing, input) {

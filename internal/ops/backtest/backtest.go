@@ -72,7 +72,7 @@ func (b *Backtest) begin(name string, total int64) *step {
 
 // Run writes a row for each of the input's.
 func (b *Backtest) Run(ctx context.Context, out io.Writer) (report importer.Report, _ error) {
-	output, err := newOutput(b.Format, b.Features, out)
+	output, err := newOutput(b.Format, b.Features, b.Reading.Source.Keep, out)
 	if err != nil {
 		return report, err
 	}
@@ -115,7 +115,7 @@ func (b *Backtest) Run(ctx context.Context, out io.Writer) (report importer.Repo
 	return report, b.write(ctx, &packs, output)
 }
 
-// read sorts the rows by id. Each is the bits of the features that its reply has, and its event.
+// read sorts the rows by id. Each is the bits of the features that its reply has, its kept values, and its event.
 func (b *Backtest) read(ctx context.Context, hasher *event.Hasher, copies *sorter) (importer.Report, error) {
 	const whole = 1000
 	scan := importer.Scan{Files: b.Files, Reading: b.Reading, Features: b.Features, Hasher: hasher}
@@ -132,7 +132,7 @@ func (b *Backtest) read(ctx context.Context, hasher *event.Hasher, copies *sorte
 			if row.Arrived < b.firstArrivals[worker] {
 				b.firstArrivals[worker] = row.Arrived
 			}
-			body = append(row.AppendServed(body[:0]), row.Encoded...)
+			body = append(appendKept(row.AppendServed(body[:0]), row.Kept), row.Encoded...)
 			if row.Imported {
 				b.imported.Add(1)
 				clear(body[:servedSize(b.Features)])

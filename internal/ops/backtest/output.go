@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -47,7 +48,7 @@ type output interface {
 	close() error
 }
 
-func newOutput(format Format, defs *feature.Set, out io.Writer) (output, error) {
+func newOutput(format Format, defs *feature.Set, kept []string, out io.Writer) (output, error) {
 	names := []string{"id", "time"}
 	for _, f := range defs.Features {
 		if f.Name == "id" || f.Name == "time" {
@@ -55,13 +56,21 @@ func newOutput(format Format, defs *feature.Set, out io.Writer) (output, error) 
 		}
 		names = append(names, f.Name)
 	}
+	for i, name := range kept {
+		if slices.Contains(names, name) || slices.Contains(kept[:i], name) {
+			return nil, fmt.Errorf("--keep %s: the output has a column of that name already", name)
+		}
+	}
 	switch format {
 	case Parquet:
-		return newParquetOutput(names, out), nil
+		return newParquetOutput(names, kept, out), nil
 	case CSV:
-		return &csvOutput{textOutput{out}}, csv.NewWriter(out).WriteAll([][]string{names}) // no feature's name starts like a formula
+		for _, name := range kept { // no feature's name starts like a formula
+			names = append(names, spelling.AsText(name))
+		}
+		return &csvOutput{textOutput{out}}, csv.NewWriter(out).WriteAll([][]string{names})
 	default:
-		return newJSONOutput(names, out), nil
+		return newJSONOutput(names, kept, out), nil
 	}
 }
 
@@ -84,14 +93,19 @@ func appendTime(dst []byte, millis int64) []byte {
 type jsonOutput struct {
 	textOutput
 	keys     []string // of the features, each with its comma and colon
+	keptKeys []string // likewise
 	lineSize int      // about
 }
 
-func newJSONOutput(names []string, out io.Writer) *jsonOutput {
+func newJSONOutput(names, kept []string, out io.Writer) *jsonOutput {
 	o := &jsonOutput{textOutput: textOutput{out}, lineSize: 96}
 	for _, name := range names[2:] {
 		key := `,"` + name + `":` // no name needs escapes
 		o.keys, o.lineSize = append(o.keys, key), o.lineSize+len(key)+len("null")
+	}
+	for _, name := range kept {
+		key, _ := jsontext.AppendQuote([]byte(","), name) // it mends a name that isn't UTF-8
+		o.keptKeys = append(o.keptKeys, string(key)+":")
 	}
 	return o
 }
@@ -109,6 +123,9 @@ func (o *jsonOutput) encode(b *batch) func() error {
 				text = append(text, "null"...)
 			}
 		}
+		for i, value := range r.kept {
+			text = value.appendJSON(append(text, o.keptKeys[i]...))
+		}
 		text = append(text, "}\n"...)
 	})
 	return o.commit(text)
@@ -118,18 +135,26 @@ type csvOutput struct{ textOutput }
 
 func (o *csvOutput) encode(b *batch) func() error {
 	text := bytes.NewBuffer(make([]byte, 0, 2*len(b.items)))
-	ids := csv.NewWriter(text) // no other cell needs quotes
-	b.each(func(r *reply) {
-		_ = ids.Write([]string{spelling.AsText(string(r.id))}) // a buffer doesn't fail
-		ids.Flush()
+	quoting := csv.NewWriter(text) // only ids and kept values need it
+	writeText := func(cell string) {
+		_ = quoting.Write([]string{cell}) // a buffer doesn't fail
+		quoting.Flush()
 		text.Truncate(text.Len() - len("\n"))
+	}
+	b.each(func(r *reply) {
+		writeText(spelling.AsText(string(r.id)))
 		rest := appendTime(append(text.AvailableBuffer(), ','), r.time)
 		for _, c := range r.cells {
 			if rest = append(rest, ','); c.known {
 				rest = strconv.AppendInt(rest, c.value, 10)
 			}
 		}
-		text.Write(append(rest, '\n'))
+		text.Write(rest)
+		for _, value := range r.kept {
+			text.WriteByte(',')
+			writeText(value.cell())
+		}
+		text.WriteByte('\n')
 	})
 	return o.commit(text.Bytes())
 }

@@ -12,7 +12,7 @@ import (
 type parquetOutput struct{ writer *parquet.GenericWriter[any] }
 
 // newParquetOutput makes its schema from a struct, since a parquet.Group would sort the columns by name.
-func newParquetOutput(names []string, out io.Writer) *parquetOutput {
+func newParquetOutput(names, kept []string, out io.Writer) *parquetOutput {
 	var fields []reflect.StructField
 	add := func(of reflect.Type, tag string) {
 		fields = append(fields, reflect.StructField{Name: fmt.Sprint("F", len(fields)), Type: of, Tag: reflect.StructTag(fmt.Sprintf("parquet:%q", tag))})
@@ -21,6 +21,9 @@ func newParquetOutput(names []string, out io.Writer) *parquetOutput {
 	add(reflect.TypeFor[int64](), names[1]+",timestamp(millisecond)")
 	for _, name := range names[2:] {
 		add(reflect.TypeFor[*int64](), name+",optional")
+	}
+	for _, name := range kept {
+		add(reflect.TypeFor[*string](), name+",optional")
 	}
 	schema := parquet.NewSchema("reply", parquet.SchemaOf(reflect.New(reflect.StructOf(fields)).Interface()))
 	return &parquetOutput{parquet.NewGenericWriter[any](out, schema, parquet.Compression(&parquet.Snappy))}
@@ -56,6 +59,13 @@ func (o *parquetOutput) encode(b *batch) func() error {
 				put(2+i, 1, parquet.Int64Value(c.value))
 			} else {
 				put(2+i, 0, parquet.NullValue())
+			}
+		}
+		for i, value := range r.kept {
+			if column := 2 + len(r.cells) + i; len(value.text) > 0 {
+				put(column, 1, parquet.ByteArrayValue(value.text))
+			} else {
+				put(column, 0, parquet.NullValue())
 			}
 		}
 	})

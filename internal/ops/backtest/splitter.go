@@ -20,14 +20,17 @@ type splitter struct {
 	row     event.Row
 	changes []record.Change
 	body    []byte
+	kept    []keptValue
 }
 
 func (s *splitter) take(o order, body []byte) error {
-	served, e := body[:servedSize(s.rules.Defs)], &s.row.Event
-	if err := e.Decode(body[len(served):]); err != nil {
+	var encoded []byte
+	s.kept, encoded = readKept(body[servedSize(s.rules.Defs):], s.kept)
+	forOutput, e := body[:len(body)-len(encoded)], &s.row.Event
+	if err := e.Decode(encoded); err != nil {
 		return err
 	}
-	s.body = append(append(binary.AppendVarint(binary.AppendVarint(s.body[:0], e.Time), o.arrived-e.Time), served...), e.ID()...)
+	s.body = append(append(binary.AppendVarint(binary.AppendVarint(s.body[:0], e.Time), o.arrived-e.Time), forOutput...), e.ID()...)
 	if err := s.heads.add(s.places.head(o.place), s.body); err != nil {
 		return err
 	}
@@ -37,7 +40,7 @@ func (s *splitter) take(o order, body []byte) error {
 			s.row.Groups |= 1 << group.Slot
 		}
 	}
-	if id := event.ReadHash(body[len(served):]); id != o.group { // it was scattered
+	if id := event.ReadHash(encoded); id != o.group { // it was scattered
 		s.changes = s.rules.AppendChanges(s.changes[:0], &s.row)
 		return s.toJudge(id, s.changes, o)
 	}

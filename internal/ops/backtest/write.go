@@ -11,11 +11,15 @@ import (
 	"example.com/velocity/internal/transport/wire"
 )
 
+// mostBatchBytes bounds a batch whose rows keep long values.
+const mostBatchBytes = 32 << 20
+
 // A reply is one row of the output.
 type reply struct {
 	id    []byte
 	time  int64
 	cells []cell // by Feature.Index
+	kept  []keptValue
 }
 
 type cell struct {
@@ -47,7 +51,7 @@ func (b *batch) each(visit func(*reply)) {
 		r.time = in.Varint()
 		asOf = r.time + in.Varint()
 		served = body[len(body)-in.Len():]
-		r.id = served[servedSize(b.defs):]
+		r.kept, r.id = readKept(served[servedSize(b.defs):], r.kept)
 		clear(r.cells)
 	}
 	visit(&r)
@@ -87,7 +91,7 @@ func (b *Backtest) write(ctx context.Context, packs *sorter, out output) error {
 	for part := 0; part < parts && err == nil; part++ {
 		err = m.each(ctx, part, func(_ order, pack []byte) error {
 			next.add(pack)
-			if next.rows >= most {
+			if next.rows >= most || len(next.items) >= mostBatchBytes {
 				send()
 			}
 			return ctx.Err()

@@ -36,6 +36,7 @@ type Scan struct {
 	Progress func(totals Totals, share float64)
 
 	fingerprint atomic.Pointer[string] // that all rows must have
+	kept        *keptColumns
 }
 
 // A Scanned row is valid during a taker's call.
@@ -46,12 +47,14 @@ type Scanned struct {
 	// Imported says that an export marks the row so, or that it arrived too late for a live event, which is all that release 0.5 shows.
 	// It had no reply, and one as of its import would see the future.
 	Imported bool
+	Kept     []source.Kept // for each of source.Options.Keep
 }
 
 var errPartOfAnExport = errors.New("the export lacks some of its rows, as when a copy is cut short; give all of it, or pass --ignore export_note to count only these")
 
 // Run reports the rows, and has an example if some are incomplete.
 func (s *Scan) Run(ctx context.Context) (report Report, _ error) {
+	s.kept = newKeptColumns(&s.Reading.Source, s.Features.FieldNames())
 	r := &run{Options: Options{Files: s.Files, Reading: s.Reading, Hasher: s.Hasher, Progress: s.Progress}}
 	r.cluster.Map = &cluster.Map{Features: s.Features}
 	if err := r.inspectAll(); err != nil {
@@ -75,6 +78,8 @@ func (s *Scan) Run(ctx context.Context) (report Report, _ error) {
 		j, err := nextFinished(ctx, ordered)
 		if j == nil && err == nil && (noted.Starts > noted.Ends || report.Rows < noted.Written.Rows) {
 			return report, errPartOfAnExport
+		} else if j == nil && err == nil && report.Rows > 0 {
+			return report, s.kept.checkAllFound()
 		} else if j == nil {
 			return report, err
 		}
@@ -154,6 +159,7 @@ func (s *Scan) work(ctx context.Context, r *run, work <-chan placedJob, take fun
 
 func (s *Scan) scanBatch(ctx context.Context, r *run, e *rowEncoder, j placedJob, take func(*Scanned) error) error {
 	path, rows, scanned := r.inputs[j.at.File].Path, j.batch.Rows(), Scanned{Request: &e.request}
+	scanned.Kept = make([]source.Kept, len(s.kept.names))
 	e.rows.begin(j.batch)
 	e.rows.settleBooleans(ctx, j.batch, rows)
 	var liveAge int64
@@ -198,6 +204,9 @@ func (s *Scan) scanBatch(ctx context.Context, r *run, e *rowEncoder, j placedJob
 		// Exports from before imported rows were marked have no revisions, which may come live at any age.
 		if from.Fingerprint != "" && scanned.Revision == 0 && scanned.Arrived-scanned.Time > liveAge+limits.MaxFuture.Milliseconds() {
 			scanned.Imported = true
+		}
+		if len(scanned.Kept) > 0 {
+			e.rows.flat.ReadKept(&j.batch, &rows[i], scanned.Kept, s.kept.note)
 		}
 		if err := take(&scanned); err != nil {
 			return err

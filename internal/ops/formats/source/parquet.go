@@ -77,7 +77,7 @@ func openParquet(in io.Reader, read *atomic.Int64, o Options) (_ rowReader, err 
 	leaves := slices.DeleteFunc(slices.Clone(file.Metadata().Schema), func(e format.SchemaElement) bool { return !e.Type.Valid })
 	r := &parquetReader{file: counted, table: &Table{}, groups: file.RowGroups(), layouts: file.Metadata().RowGroups}
 	for i, column := range columns {
-		if column.Role == Ignored {
+		if column.Role == Ignored && o.keptAs(column.Name) < 0 {
 			continue
 		}
 		leaf, _ := file.Schema().Lookup(paths[i]...)

@@ -40,6 +40,7 @@ type Options struct {
 	Scale       map[Role]int      // decimal places that an integer field is to keep
 	Rename      map[string]string // from a file's column to id, type, time or a field
 	Ignore      []string          // columns, or fields of JSON lines, to leave out
+	Keep        []string          // columns or members that ReadKept returns, even if they are ignored
 	Encoding    string            // of text without a byte order mark; empty means UTF-8
 	Type        string            // of rows that have none
 	Backslashes bool              // they escape quotes in CSV
