@@ -24,6 +24,7 @@ type eraseCommand struct {
 	clusterFlags
 	reportFlags
 	listFlags
+	hashFlags
 	Identifiers []string `arg:"" optional:"" name:"field=value" sep:"none" help:"The identifiers to erase. With none, say how far earlier erasures have come."`
 	EveryField  bool     `help:"Erase the values from all other fields too." env:"-"`
 	Yes         bool     `help:"Confirm that this can't be undone. Without it, only say what would go." env:"-"`
@@ -39,6 +40,7 @@ Examples:
 	velocity erase card=tok_4242 --yes
 	velocity erase email=Bob@example.com --every-field --yes
 	velocity erase account=a-17 email=ann@example.com --yes --wait
+	velocity erase --hash device=5b1f0c9e7a3d44e2906c81af --yes
 	velocity erase --from requests.csv --yes
 	velocity erase`
 }
@@ -49,8 +51,10 @@ type eraseReport struct {
 	*admin.Erasures
 }
 
+func (c *eraseCommand) namesIdentifiers() bool { return len(c.Identifiers)+len(c.Hash) > 0 }
+
 func (c *eraseCommand) Run(ctx context.Context) (err error) {
-	if len(c.Identifiers) == 0 && c.From == "" && (c.Yes || c.EveryField) {
+	if !c.namesIdentifiers() && c.From == "" && (c.Yes || c.EveryField) {
 		return errors.New("nothing was erased, since no identifier or file is named; to see how far earlier erasures have come, pass neither --yes nor --every-field")
 	}
 	client, err := c.admin()
@@ -58,7 +62,7 @@ func (c *eraseCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	var report eraseReport
-	if len(c.Identifiers) > 0 || c.From != "" {
+	if c.namesIdentifiers() || c.From != "" {
 		if report.Erasure, err = c.erase(ctx, client); err != nil {
 			return err
 		}
@@ -122,15 +126,18 @@ func (c *eraseCommand) erase(ctx context.Context, client *admin.Client) (*admin.
 	if err != nil {
 		return nil, list.locate(err)
 	}
+	if len(preview.Losses) == 0 && c.From == "" {
+		hintAtHashes(list.requests[0].Fields)
+	}
 	return nil, cmp.Or(c.print(preview, func() { printPreview(preview) }), errUnconfirmedErasure)
 }
 
 // list returns what the command is to erase.
 func (c *eraseCommand) list(ctx context.Context, client *admin.Client) (eraseList, error) {
 	if c.From == "" {
-		fields, err := parseFields(c.Identifiers)
-		return eraseList{requests: []admin.EraseRequest{{Fields: fields, EveryField: c.EveryField}}}, err
-	} else if len(c.Identifiers) > 0 {
+		fields, hashes, err := c.parseWith(c.Identifiers)
+		return eraseList{requests: []admin.EraseRequest{{Fields: fields, Hashes: hashes, EveryField: c.EveryField}}}, err
+	} else if c.namesIdentifiers() {
 		return eraseList{}, errors.New("give identifiers or --from, but not both")
 	}
 	m, err := client.Map(ctx)

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -11,6 +14,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/replica/explain"
 )
@@ -18,11 +22,33 @@ import (
 type explainCommand struct {
 	clusterFlags
 	reportFlags
+	hashFlags
 	Feature string   `arg:"" help:"The feature's name."`
-	Key     []string `arg:"" name:"field=value" sep:"none" help:"The fields of its key."`
+	Key     []string `arg:"" optional:"" name:"field=value" sep:"none" help:"The fields of its key."`
 	At      string   `help:"Explain the value as of an earlier time, in RFC 3339 or Unix milliseconds." placeholder:"TIME" env:"-"`
 	Limit   int      `help:"How many events to list, up to 500." default:"50" env:"-"`
 	Cursor  string   `help:"Go on from where an earlier page ended." env:"-"`
+}
+
+type hashFlags struct {
+	Hash []string `help:"Name an identifier by the hash that top and exports print, in the place of field=value. Needs the role \"admin\"." placeholder:"FIELD=HEX" sep:"none" env:"-"`
+}
+
+// parseWith reads a command's arguments of the form field=value, and its hashes.
+func (f *hashFlags) parseWith(arguments []string) (fields admin.Fields, hashes admin.Hashes, err error) {
+	if fields, err = parseFields(arguments); err == nil {
+		hashes, err = parseFields(f.Hash)
+	}
+	return fields, hashes, err
+}
+
+// hintAtHashes is for a command that has found nothing, perhaps because it hashed a hash again.
+func hintAtHashes(fields admin.Fields) {
+	for _, name := range slices.Sorted(maps.Keys(fields)) {
+		if _, err := event.ParseHash(fields[name]); err == nil {
+			fmt.Fprintf(os.Stderr, "The value of %s looks like a hash. If it is one, pass it as --hash %[1]s=HEX.\n", name)
+		}
+	}
 }
 
 func (*explainCommand) Help() string {
@@ -32,20 +58,24 @@ Examples:
 
 	velocity explain card_spend_24h card=tok_4242
 	velocity explain card_auths_1h card=tok_4242 --at 2027-01-05T14:16:39.417Z
+	velocity explain device_events_24h --hash device=5b1f0c9e7a3d44e2906c81af
 	velocity explain device_merchant_auths_7d device=d-17 merchant=m-3 --limit 200 --json`
 }
 
 func (c *explainCommand) Run(ctx context.Context) error {
-	fields, err := parseFields(c.Key)
+	fields, hashes, err := c.parseWith(c.Key)
 	if err != nil {
 		return err
 	}
-	request := admin.ExplainRequest{Feature: c.Feature, Fields: fields, At: c.At, Page: explain.Page{Cursor: c.Cursor, Limit: c.Limit}}
+	request := admin.ExplainRequest{Feature: c.Feature, Fields: fields, Hashes: hashes, At: c.At, Page: explain.Page{Cursor: c.Cursor, Limit: c.Limit}}
 	report, err := ask(ctx, &c.clusterFlags, func(client *admin.Client, ctx context.Context) (*explain.Report, error) {
 		return client.Explain(ctx, request)
 	})
 	if err != nil {
 		return err
+	}
+	if report.TotalEvents == 0 {
+		hintAtHashes(fields)
 	}
 	if err := c.print(report, func() { printExplanation(report) }); err != nil || report.Matches {
 		return err

@@ -29,12 +29,13 @@ type Erasure struct {
 	// Resumed is the map's. Number can be compared only while MapResumed equals it.
 	Resumed uint64    `json:"resumed,omitempty"`
 	At      time.Time `json:"at"`    // events up to this time lose the identifiers
-	Marks   []string  `json:"marks"` // the tombstones' hashes, in the order of the fields' names
+	Marks   []string  `json:"marks"` // the tombstones' hashes, by the fields' names: first of values, then of hashes
 }
 
 // An EraseRequest names identifiers, each with the field that loses it.
 type EraseRequest struct {
 	Fields Fields `json:"fields"`
+	Hashes Hashes `json:"hashes,omitempty"`
 	// EveryField has all other fields lose them too.
 	EveryField bool `json:"every_field,omitempty"`
 }
@@ -48,7 +49,7 @@ func (c *Client) Erase(ctx context.Context, requests ...EraseRequest) (*Erasure,
 
 // erase stores tombstones, and then more for any events that those have missed.
 func (h *handler) erase(r *http.Request, view current.View) (*Erasure, error) {
-	marks, err := h.readMarks(r, view.Map.Features)
+	marks, err := h.readMarks(r, view)
 	if err != nil {
 		return nil, err
 	}

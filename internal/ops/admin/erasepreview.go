@@ -43,7 +43,7 @@ func (c *Client) PreviewErasure(ctx context.Context, requests ...EraseRequest) (
 }
 
 func (h *handler) previewErasure(r *http.Request, view current.View) (*ErasePreview, error) {
-	marks, err := h.readMarks(r, view.Map.Features)
+	marks, err := h.readMarks(r, view)
 	if err != nil {
 		return nil, err
 	}

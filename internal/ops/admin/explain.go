@@ -25,6 +25,8 @@ import (
 const ExplainPath = "/v1/explain"
 
 const (
+	// adminExplainPath is ExplainPath for the role admin, which may also name identifiers by their hashes.
+	adminExplainPath = Prefix + "explain"
 	localExplainPath = localPrefix + "explain"
 	localIDsPath     = localPrefix + "ids"
 
@@ -49,14 +51,18 @@ type Explainer interface {
 type ExplainRequest struct {
 	Feature string `json:"feature"`
 	Fields  Fields `json:"fields"`
-	At      string `json:"at,omitempty"` // an earlier time, in RFC 3339 or Unix milliseconds
+	Hashes  Hashes `json:"hashes,omitempty"` // in the place of some fields; they need the role admin
+	At      string `json:"at,omitempty"`     // an earlier time, in RFC 3339 or Unix milliseconds
 	explain.Page
 }
 
 // Explain asks what makes up a value.
 func (c *Client) Explain(ctx context.Context, request ExplainRequest) (*explain.Report, error) {
-	report := new(explain.Report)
-	return report, c.post(ctx, c.addr, ExplainPath, request, report)
+	report, path := new(explain.Report), ExplainPath
+	if len(request.Hashes) > 0 {
+		path = adminExplainPath
+	}
+	return report, c.post(ctx, c.addr, path, request, report)
 }
 
 // A figureRequest is an ExplainRequest with its key hashed, on its way to a replica.
@@ -115,9 +121,11 @@ func (h *handler) readExplainRequest(r *http.Request, view current.View) (reques
 	m := view.Map
 	var sent ExplainRequest
 	fields, err := readFields(r, jsonbody.Option{Key: "feature", Into: &sent.Feature}, jsonbody.Option{Key: "at", Into: &sent.At},
-		jsonbody.Option{Key: "limit", Into: &sent.Limit}, jsonbody.Option{Key: "cursor", Into: &sent.Cursor})
+		jsonbody.Option{Key: "limit", Into: &sent.Limit}, jsonbody.Option{Key: "cursor", Into: &sent.Cursor}, jsonbody.Option{Key: hashesKey, Into: &sent.Hashes})
 	if err != nil {
 		return request, 0, err
+	} else if len(sent.Hashes) > 0 && r.URL.Path != adminExplainPath {
+		return request, 0, intake.Errorf(intake.InvalidRequest, hashesKey, "hashes need the role admin, so post them to %s", adminExplainPath)
 	}
 	sent.Limit = cmp.Or(sent.Limit, explain.DefaultLimit)
 	if err := sent.Check(); err != nil {
@@ -134,7 +142,7 @@ func (h *handler) readExplainRequest(r *http.Request, view current.View) (reques
 		return request, 0, err
 	}
 	asOf := cmp.Or(at, now)
-	key, err := h.encodeKey(m.Features, fields...)
+	key, err := h.encodeMixedKey(m.Features, fields, sent.Hashes)
 	switch {
 	case err != nil:
 		return request, 0, err

@@ -134,6 +134,7 @@ func NewHandler(config Config) Handler {
 	mux.Handle("POST "+hurryPath, withView(h, current.ToRead, h.hurry))
 	mux.Handle("GET "+erasuresPath, withView(h, current.ToChange, h.erasures))
 	mux.Handle("POST "+ExplainPath, withView(h, current.ToRead, h.explain))
+	mux.Handle("POST "+adminExplainPath, withView(h, current.ToRead, h.explain))
 	mux.Handle("GET "+TopPath, reply(h.top))
 	mux.Handle("GET "+localTopPath, reply(h.localTop))
 

@@ -13,6 +13,7 @@ import (
 	"example.com/velocity/internal/coordinator/jsonbody"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/server/httpapi"
 )
 
@@ -39,7 +40,7 @@ func (c *Client) postErase(ctx context.Context, path string, requests []EraseReq
 }
 
 // readMarks returns the marks of the tombstones that a body asks for: all of them, or an error.
-func (h *handler) readMarks(r *http.Request, defs *feature.Set) ([]event.Hash, error) {
+func (h *handler) readMarks(r *http.Request, view current.View) ([]event.Hash, error) {
 	limit, marksOf := int64(jsonbody.MaxSize), h.marksOfRequest
 	if r.URL.Query().Has(linesQuery) {
 		limit, marksOf = maxLinesBody, h.marksOfLines
@@ -48,14 +49,14 @@ func (h *handler) readMarks(r *http.Request, defs *feature.Set) ([]event.Hash, e
 	if err != nil {
 		return nil, err
 	}
-	return marksOf(body, defs)
+	return marksOf(body, view)
 }
 
-func (h *handler) marksOfLines(body []byte, defs *feature.Set) (marks []event.Hash, _ error) {
+func (h *handler) marksOfLines(body []byte, view current.View) (marks []event.Hash, _ error) {
 	number := 0
 	for line := range bytes.SplitSeq(bytes.TrimSpace(body), []byte("\n")) {
 		number++
-		more, err := h.marksOfRequest(line, defs)
+		more, err := h.marksOfRequest(line, view)
 		if mistake, ok := errors.AsType[*intake.Error](err); ok {
 			return nil, intake.Errorf(mistake.Code, mistake.Field, "request %d: %s", number, mistake.Message)
 		} else if err != nil {
@@ -69,12 +70,14 @@ func (h *handler) marksOfLines(body []byte, defs *feature.Set) (marks []event.Ha
 	return marks, nil
 }
 
-func (h *handler) marksOfRequest(body []byte, defs *feature.Set) (marks []event.Hash, _ error) {
+func (h *handler) marksOfRequest(body []byte, view current.View) (marks []event.Hash, _ error) {
+	defs := view.Map.Features
 	var everyField bool
-	fields, err := new(jsonbody.Decoder).Fields(body, jsonbody.Option{Key: "every_field", Into: &everyField})
+	var hashes Hashes
+	fields, err := new(jsonbody.Decoder).Fields(body, jsonbody.Option{Key: "every_field", Into: &everyField}, jsonbody.Option{Key: hashesKey, Into: &hashes})
 	if err != nil {
 		return nil, err
-	} else if len(fields) == 0 {
+	} else if len(fields)+len(hashes) == 0 {
 		return nil, intake.Errorf(intake.InvalidRequest, "fields", "name a field and its value")
 	} else if err := new(intake.Request).Read(defs, h.Hasher, &intake.Query{Fields: fields}); err != nil { // as for a repeated field
 		return nil, err
@@ -92,6 +95,16 @@ func (h *handler) marksOfRequest(body []byte, defs *feature.Set) (marks []event.
 			marks = append(marks, h.Hasher.Marker().MarkIn(field.Name(), identifier))
 		}
 		marks = append(marks, former...)
+	}
+	hashed, err := readHashes(defs, hashes, fields)
+	if err != nil {
+		return nil, err
+	}
+	for _, field := range hashed {
+		if err := field.checkErasable(defs, everyField, view.Clock.Millis()); err != nil {
+			return nil, err
+		}
+		marks = append(marks, h.Hasher.Marker().MarkIn(field.Name, field.hash))
 	}
 	return marks, nil
 }
