@@ -60,7 +60,8 @@ func TestAHashFromAnExportNamesTheSameIdentifierAsItsValue(t *testing.T) {
 	expectOutput(t, c, "erase --yes --every-field --hash "+device, exitFailed, "can't be erased from every field")
 
 	asReader := fmt.Sprintf(`{"feature":"device_events_24h","hashes":{"device":%q}}`, hashes["device"])
-	response := must.Get(c.Admin.Call(t.Context(), c.Nodes[0].Addr, http.MethodPost, admin.ExplainPath, strings.NewReader(asReader)))
+	response, err := c.Admin.Call(t.Context(), c.Nodes[0].Addr, http.MethodPost, admin.ExplainPath, strings.NewReader(asReader))
+	must.Succeed(t, err)
 	must.Succeed(t, response.Body.Close())
 	if response.StatusCode != http.StatusBadRequest {
 		t.Errorf("the readers' route answered a hash with %s", response.Status)

@@ -76,11 +76,12 @@ func (s *Scan) Run(ctx context.Context) (report Report, _ error) {
 	var noted tally
 	for {
 		j, err := nextFinished(ctx, ordered)
-		if j == nil && err == nil && (noted.Starts > noted.Ends || report.Rows < noted.Written.Rows) {
+		switch {
+		case j == nil && err == nil && (noted.Starts > noted.Ends || report.Rows < noted.Written.Rows):
 			return report, errPartOfAnExport
-		} else if j == nil && err == nil && report.Rows > 0 {
+		case j == nil && err == nil && report.Rows > 0:
 			return report, s.kept.checkAllFound()
-		} else if j == nil {
+		case j == nil:
 			return report, err
 		}
 		noted.add(j.tally)
@@ -205,9 +206,7 @@ func (s *Scan) scanBatch(ctx context.Context, r *run, e *rowEncoder, j placedJob
 		if from.Fingerprint != "" && scanned.Revision == 0 && scanned.Arrived-scanned.Time > liveAge+limits.MaxFuture.Milliseconds() {
 			scanned.Imported = true
 		}
-		if len(scanned.Kept) > 0 {
-			e.rows.flat.ReadKept(&j.batch, &rows[i], scanned.Kept, s.kept.note)
-		}
+		e.rows.flat.ReadKept(&j.batch, &rows[i], scanned.Kept, s.kept.note)
 		if err := take(&scanned); err != nil {
 			return err
 		}

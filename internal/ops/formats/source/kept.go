@@ -20,6 +20,9 @@ func (o Options) keptAs(name string) int {
 
 // ReadKept fills in a row's value for each of Options.Keep. It calls found with the place of each that the row has, even if that is empty.
 func (f *Flattener) ReadKept(batch *Batch, row *Row, values []Kept, found func(int)) {
+	if len(values) == 0 {
+		return
+	}
 	clear(values)
 	take := func(name string, value Kept) {
 		if i := f.Options.keptAs(name); i >= 0 {
