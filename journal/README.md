@@ -44,11 +44,13 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [interfaces](interfaces.md) | HTTP, gRPC, the Go client and import share one intake, so they agree on every key |
 | [http-in-rounds](http-in-rounds.md) | Why net/http costs so much for a small request, and the fast path beside it |
 | [http-and-grpc](http-and-grpc.md) | HTTP/1.1, HTTP/2 and gRPC run on the front threads, in servers of our own |
+| [a-requests-cost](a-requests-cost.md) | Repeated heads aren't parsed again, the reflection into TLS stays, and the kernel is most of what is left |
 | [ways-in-that-real-callers-use](ways-in-that-real-callers-use.md) | Early cancellations, odd authorities, callers' own certificates and gzip are served |
 | [one-port-and-credentials](one-port-and-credentials.md) | A node has one port, and tells the protocols apart by their first bytes |
 | [links](links.md) | Who writes to a link, and when a link is given up |
 | [balancers](balancers.md) | A node drains for 5 s by default, and we ship tested files for nginx and HAProxy |
 | [resends](resends.md) | A proxy sends failed events again, at a pace that its live calls set |
+| [scorers-libraries](scorers-libraries.md) | Why the libraries have their own HTTP, how they hedge, and how a stamp is kept from passing for an event's time |
 | [probes](probes.md) | `/routez` is for balancers, and `/readyz` for restarts |
 | [caller-cpu](caller-cpu.md) | What an event costs the Go client and the generator |
 | [shared-client](shared-client.md) | Callers queue their calls without a lock |
