@@ -23,9 +23,11 @@ type explainCommand struct {
 	clusterFlags
 	reportFlags
 	hashFlags
-	Feature string   `arg:"" help:"The feature's name."`
+	Feature string   `arg:"" optional:"" help:"The feature's name. Leave it out with --event."`
 	Key     []string `arg:"" optional:"" name:"field=value" sep:"none" help:"The fields of its key."`
 	At      string   `help:"Explain the value as of an earlier time, in RFC 3339 or Unix milliseconds." placeholder:"TIME" env:"-"`
+	Event   string   `help:"List the copies of the event with this id, and its features as of its arrival. Give one of its identifiers too. Needs the role \"admin\"." placeholder:"ID" env:"-"`
+	Fields  bool     `help:"Add each event's fields. Needs the role \"admin\"." env:"-"`
 	Limit   int      `help:"How many events to list, up to 500." default:"50" env:"-"`
 	Cursor  string   `help:"Go on from where an earlier page ended." env:"-"`
 }
@@ -59,15 +61,23 @@ Examples:
 	velocity explain card_spend_24h card=tok_4242
 	velocity explain card_auths_1h card=tok_4242 --at 2027-01-05T14:16:39.417Z
 	velocity explain device_events_24h --hash device=5b1f0c9e7a3d44e2906c81af
+	velocity explain device_cards_10m device=d-17 --fields
+	velocity explain --event auth-7f3a card=tok_4242
 	velocity explain device_merchant_auths_7d device=d-17 merchant=m-3 --limit 200 --json`
 }
 
 func (c *explainCommand) Run(ctx context.Context) error {
+	if c.Event != "" {
+		return c.explainEvent(ctx)
+	} else if c.Feature == "" {
+		return errors.New("name a feature and its key, or pass --event")
+	}
 	fields, hashes, err := c.parseWith(c.Key)
 	if err != nil {
 		return err
 	}
-	request := admin.ExplainRequest{Feature: c.Feature, Fields: fields, Hashes: hashes, At: c.At, Page: explain.Page{Cursor: c.Cursor, Limit: c.Limit}}
+	request := admin.ExplainRequest{Feature: c.Feature, Fields: fields, Hashes: hashes, At: c.At, WithFields: c.Fields}
+	request.Page = explain.Page{Cursor: c.Cursor, Limit: c.Limit}
 	report, err := ask(ctx, &c.clusterFlags, func(client *admin.Client, ctx context.Context) (*explain.Report, error) {
 		return client.Explain(ctx, request)
 	})
@@ -77,7 +87,7 @@ func (c *explainCommand) Run(ctx context.Context) error {
 	if report.TotalEvents == 0 {
 		hintAtHashes(fields)
 	}
-	if err := c.print(report, func() { printExplanation(report) }); err != nil || report.Matches {
+	if err := c.print(report, func() { printExplanation(report, c.Fields) }); err != nil || report.Matches {
 		return err
 	}
 	return fmt.Errorf(`the events come to %s; unless an erasure is under way, run "velocity audit"`, figureText(report.Recounted))
@@ -99,7 +109,7 @@ func parseFields(arguments []string) (admin.Fields, error) {
 	return fields, nil
 }
 
-func printExplanation(r *explain.Report) {
+func printExplanation(r *explain.Report, withFields bool) {
 	source := "by the events that had arrived then"
 	if r.Node != "" {
 		source = fmt.Sprintf("on %s (shard %d)", r.Node, r.Shard)
@@ -121,7 +131,7 @@ func printExplanation(r *explain.Report) {
 		printScored(r)
 	}
 	if len(r.Events) > 0 {
-		printEvents(r)
+		printEvents(r, withFields)
 	}
 	if len(r.Withdrawn) > 0 {
 		printWithdrawn(r)
@@ -131,7 +141,7 @@ func printExplanation(r *explain.Report) {
 	}
 }
 
-func printEvents(r *explain.Report) {
+func printEvents(r *explain.Report, withFields bool) {
 	buckets := [][]any{{"BUCKET", "EVENTS", "VALUE", "BATCH", "STREAM", "INLINE"}}
 	for _, b := range r.Buckets {
 		buckets = append(buckets, []any{
@@ -141,12 +151,19 @@ func printEvents(r *explain.Report) {
 	}
 	printTable(buckets)
 	events := [][]any{{"TIME", "VALUE", "PATH", "ID"}}
+	if withFields {
+		events[0] = append(events[0], "FIELDS")
+	}
 	for _, e := range r.Events {
 		id := idText(&e)
 		if e.Revision != 0 {
 			id += fmt.Sprintf(" (revision %d)", e.Revision)
 		}
-		events = append(events, []any{timeText(e.Time), e.Value, e.Path, id})
+		row := []any{timeText(e.Time), e.Value, e.Path, id}
+		if withFields {
+			row = append(row, fieldsText(e.Fields))
+		}
+		events = append(events, row)
 	}
 	printTable(events)
 }

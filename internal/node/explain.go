@@ -71,6 +71,15 @@ func (o Operator) FindIDs(ctx context.Context, id cluster.ShardID, search explai
 	return texts, err
 }
 
+// Whole searches the local replica's log for copies with all their fields.
+func (o Operator) Whole(ctx context.Context, id cluster.ShardID, q inspect.WholeQuery) (copies []inspect.WholeCopy, err error) {
+	err = o.readLog(ctx, id, func(v inspect.View) error {
+		copies, err = v.Whole(ctx, q)
+		return err
+	})
+	return copies, err
+}
+
 // Sight searches the local replica's log for what an erasure would take.
 func (o Operator) Sight(ctx context.Context, id cluster.ShardID, q *inspect.Query) (found *inspect.Found, err error) {
 	err = o.readLog(ctx, id, func(v inspect.View) error {

@@ -64,6 +64,8 @@ func testHTTPRoles(t *testing.T, c *devcluster.Cluster) {
 		{countsPath, aQuery, security.Read},
 		{eventsPath, anEvent, security.Record},
 		{"/v1/explain", `{"feature": "card_auths_1m", "fields": {"card": "tok_1"}}`, security.Read},
+		{"/v1/features", "", security.Read},
+		{"/v1/admin/explain", `{"feature": "card_auths_1m", "fields": {"card": "tok_1"}, "with_fields": true}`, security.Admin},
 		{"/v1/admin/erase", `{"fields": {"card": "tok_erased"}}`, security.Admin},
 		{"/v1/admin/status", "", security.Admin},
 		{"/v1/admin/history/cluster", "", security.Admin},

@@ -16,6 +16,7 @@ import (
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/replica/explain"
 	"example.com/velocity/internal/replica/inspect"
@@ -25,7 +26,7 @@ import (
 const ExplainPath = "/v1/explain"
 
 const (
-	// adminExplainPath is ExplainPath for the role admin, which may also name identifiers by their hashes.
+	// adminExplainPath is ExplainPath for the role admin, which may also name identifiers by their hashes, and see events' fields.
 	adminExplainPath = Prefix + "explain"
 	localExplainPath = localPrefix + "explain"
 	localIDsPath     = localPrefix + "ids"
@@ -42,6 +43,7 @@ type Explainer interface {
 	Explain(ctx context.Context, shard cluster.ShardID, feature string, key event.Event, page explain.Page) (*explain.Report, error)
 	FindIDs(ctx context.Context, shard cluster.ShardID, search explain.Search) (map[string]string, error)
 	Past(ctx context.Context, shard cluster.ShardID, q inspect.PastQuery) (explain.Past, error)
+	Whole(ctx context.Context, shard cluster.ShardID, q inspect.WholeQuery) ([]inspect.WholeCopy, error)
 	AuditSample(ctx context.Context, shard cluster.ShardID, keys int, asOf int64) (audit.Result, error)
 	BusyKeys(ctx context.Context, q inspect.BusyQuery) BusyKeys
 	Sight(ctx context.Context, shard cluster.ShardID, q *inspect.Query) (*inspect.Found, error)
@@ -53,13 +55,17 @@ type ExplainRequest struct {
 	Fields  Fields `json:"fields"`
 	Hashes  Hashes `json:"hashes,omitempty"` // in the place of some fields; they need the role admin
 	At      string `json:"at,omitempty"`     // an earlier time, in RFC 3339 or Unix milliseconds
+	// WithFields adds each listed event's fields. It needs the role admin.
+	WithFields bool `json:"with_fields,omitempty"`
 	explain.Page
 }
+
+func (r *ExplainRequest) needsAdmin() bool { return len(r.Hashes) > 0 || r.WithFields }
 
 // Explain asks what makes up a value.
 func (c *Client) Explain(ctx context.Context, request ExplainRequest) (*explain.Report, error) {
 	report, path := new(explain.Report), ExplainPath
-	if len(request.Hashes) > 0 {
+	if request.needsAdmin() {
 		path = adminExplainPath
 	}
 	return report, c.post(ctx, c.addr, path, request, report)
@@ -73,6 +79,8 @@ type figureRequest struct {
 	at      int64 // zero for now
 	now     int64
 	route   uint64 // the hash that places the key
+
+	withFields bool
 }
 
 // A figureReply has a report, or says why no other replica need be asked.
@@ -87,19 +95,35 @@ func (h *handler) explain(r *http.Request, view current.View) (*explain.Report, 
 	if err != nil {
 		return nil, err
 	}
+	done, err := h.awaitTurnToExplain()
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	report, err := h.explainFigure(ctx, f, request, id)
+	if err == nil && request.withFields && len(report.Events) > 0 {
+		err = f.addFields(ctx, report, request.Key)
+	}
+	return report, err
+}
+
+func (h *handler) awaitTurnToExplain() (done func(), _ error) {
 	select {
 	case h.explaining <- struct{}{}:
-		defer func() { <-h.explaining }()
+		return func() { <-h.explaining }, nil
 	case <-time.After(explainQueue):
 		return nil, errExplaining
 	}
+}
+
+func (h *handler) explainFigure(ctx context.Context, f *fanout, request figureRequest, id cluster.ShardID) (*explain.Report, error) {
 	ask := f.explainPresent
 	if request.at != 0 {
 		ask = f.explainPast
 	}
 	report, err := ask(ctx, request, id)
 	if err == nil {
-		report.SetStatus(view.Map, h.Node.Uptime(), request.route, request.at != 0)
+		report.SetStatus(f.m, h.Node.Uptime(), request.route, request.at != 0)
 	}
 	return report, err
 }
@@ -121,11 +145,12 @@ func (h *handler) readExplainRequest(r *http.Request, view current.View) (reques
 	m := view.Map
 	var sent ExplainRequest
 	fields, err := readFields(r, jsonbody.Option{Key: "feature", Into: &sent.Feature}, jsonbody.Option{Key: "at", Into: &sent.At},
-		jsonbody.Option{Key: "limit", Into: &sent.Limit}, jsonbody.Option{Key: "cursor", Into: &sent.Cursor}, jsonbody.Option{Key: hashesKey, Into: &sent.Hashes})
+		jsonbody.Option{Key: "limit", Into: &sent.Limit}, jsonbody.Option{Key: "cursor", Into: &sent.Cursor},
+		jsonbody.Option{Key: hashesKey, Into: &sent.Hashes}, jsonbody.Option{Key: "with_fields", Into: &sent.WithFields})
 	if err != nil {
 		return request, 0, err
-	} else if len(sent.Hashes) > 0 && r.URL.Path != adminExplainPath {
-		return request, 0, intake.Errorf(intake.InvalidRequest, hashesKey, "hashes need the role admin, so post them to %s", adminExplainPath)
+	} else if sent.needsAdmin() && r.URL.Path != adminExplainPath {
+		return request, 0, intake.Errorf(intake.InvalidRequest, "", "hashes and with_fields need the role admin, so post them to %s", adminExplainPath)
 	}
 	sent.Limit = cmp.Or(sent.Limit, explain.DefaultLimit)
 	if err := sent.Check(); err != nil {
@@ -136,16 +161,24 @@ func (h *handler) readExplainRequest(r *http.Request, view current.View) (reques
 		return request, 0, intake.Errorf(intake.UnknownFeature, sent.Feature, "feature %q is not declared in the feature file",
 			intake.Clip(sent.Feature))
 	}
-	now := view.Clock.Millis()
-	at, err := parseEarlier(sent.At, now)
+	at, err := parseEarlier(sent.At, view.Clock.Millis())
 	if err != nil {
 		return request, 0, err
 	}
-	asOf := cmp.Or(at, now)
 	key, err := h.encodeMixedKey(m.Features, fields, sent.Hashes)
-	switch {
-	case err != nil:
+	if err != nil {
 		return request, 0, err
+	}
+	request, shard, err := h.newFigureRequest(view, f, key, at)
+	request.Page, request.withFields = sent.Page, sent.WithFields
+	return request, shard, err
+}
+
+// newFigureRequest also returns the key's shard. It fails unless the feature has a value at that time, which is zero for now.
+func (h *handler) newFigureRequest(view current.View, f *feature.Feature, key hashedKey, at int64) (request figureRequest, _ cluster.ShardID, _ error) {
+	m, now := view.Map, view.Clock.Millis()
+	asOf := cmp.Or(at, now)
+	switch {
 	case !f.Group.HasKey(&key.Event):
 		return request, 0, fmt.Errorf("%w: the key of %s is %s", errInvalid, f.Name, strings.Join(f.By, " and "))
 	case !f.Whole(asOf), key.respelled&f.Group.ByMask != 0 && !m.Features.ForRespelledKey(f).Whole(asOf):
@@ -155,7 +188,7 @@ func (h *handler) readExplainRequest(r *http.Request, view current.View) (reques
 	if m.HasUntil(f, asOf, func() uint64 { return route.Hi }) <= at { // also without at, if it can vouch for nothing
 		return request, 0, fmt.Errorf("%s may lack events that another cluster had taken by then, or that an accepted risk has lost", f.Name)
 	}
-	return figureRequest{f.Name, key.Bytes(), sent.Page, at, now, route.Hi}, m.ShardOf(route), nil
+	return figureRequest{Feature: f.Name, Key: key.only(h.Hasher, f.Group.ByMask), at: at, now: now, route: route.Hi}, m.ShardOf(route), nil
 }
 
 // askAny posts to one of a shard's replicas after another, until one answers.

@@ -51,17 +51,7 @@ func (h *handler) encodeMixedKey(defs *feature.Set, values []intake.Field, hashe
 	if err != nil {
 		return key, err
 	}
-	var b event.Builder
-	for number := range uint8(event.MaxFields) {
-		switch {
-		case key.Identifiers.Has(number):
-			b.SetIdentifier(number, key.Identifier(number))
-		case key.Integers.Has(number):
-			b.SetInteger(number, key.Integer(number))
-		case key.Labels.Has(number):
-			b.SetLabel(number, string(key.Label(number)))
-		}
-	}
+	b := key.builder(key.Present())
 	for _, f := range fields {
 		b.SetIdentifier(f.number, f.hash)
 	}

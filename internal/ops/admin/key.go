@@ -67,6 +67,28 @@ type hashedKey struct {
 	respelled event.FieldMask
 }
 
+// builder returns one that has some of the key's fields.
+func (k *hashedKey) builder(fields event.FieldMask) *event.Builder {
+	b := new(event.Builder)
+	for number := range uint8(event.MaxFields) {
+		switch {
+		case !fields.Has(number):
+		case k.Identifiers.Has(number):
+			b.SetIdentifier(number, k.Identifier(number))
+		case k.Integers.Has(number):
+			b.SetInteger(number, k.Integer(number))
+		case k.Labels.Has(number):
+			b.SetLabel(number, string(k.Label(number)))
+		}
+	}
+	return b
+}
+
+// only encodes a read that has some of the key's fields.
+func (k *hashedKey) only(hasher *event.Hasher, fields event.FieldMask) []byte {
+	return k.builder(fields).Append(nil, hasher, event.Head{Version: k.Version})
+}
+
 // encodeKey gives an error for a bad value, which a read would leave out.
 func (h *handler) encodeKey(defs *feature.Set, fields ...intake.Field) (key hashedKey, _ error) {
 	var request intake.Request

@@ -17,7 +17,8 @@ func OnlyLooks(route string) bool {
 func IsStep(route string) bool {
 	isFrequentChange := slices.ContainsFunc(control.Kinds, func(k control.Kind) bool { return k.Direct && route == changePrefix+k.Name })
 	return isFrequentChange || slices.Contains([]string{
-		localHurryPath, localRecomputePath, localAuditPath, localExplainPath, localIDsPath, localPastPath, localSightPath, localTopPath, localInitPath,
+		localHurryPath, localRecomputePath, localAuditPath, localExplainPath, localIDsPath, localPastPath, localWholePath,
+		localSightPath, localTopPath, localInitPath,
 	}, route)
 }
 

@@ -85,6 +85,8 @@ type Event struct {
 	Index  uint64    `json:"log_index"`
 	// Revision is the copy's, if it has one.
 	Revision int64 `json:"revision,omitempty"`
+	// Fields are the copy's, if they were asked for and found.
+	Fields Fields `json:"fields,omitempty"`
 	// LoggedAt is about when the key's shard logged it, if that is known.
 	LoggedAt time.Time `json:"logged_at,omitzero"`
 }

@@ -81,8 +81,7 @@ func (v View) Past(ctx context.Context, q PastQuery) (explain.Past, error) {
 
 func (s *pastSearch) visit(_ uint64, logged int64, row *event.Row) error {
 	e, group := &row.Event, s.feature.Group
-	whole := row.Flags&event.Home != 0 || row.MayLackHome(s.snapshot.Rules.Defs.RenewedIn)
-	if !whole || e.Time < s.start-s.feature.IDMemory || e.Time > s.at+loggedEarly || !group.HasKey(e) || group.Key(e) != s.key {
+	if !s.isWhole(row) || e.Time < s.start-s.feature.IDMemory || e.Time > s.at+loggedEarly || !group.HasKey(e) || group.Key(e) != s.key {
 		return s.step()
 	}
 	fact, arrived := group.Fact(e), entry.Arrival(e, logged)
