@@ -37,11 +37,13 @@ type hashFlags struct {
 }
 
 // parseWith reads a command's arguments of the form field=value, and its hashes.
-func (f *hashFlags) parseWith(arguments []string) (fields admin.Fields, hashes admin.Hashes, err error) {
-	if fields, err = parseFields(arguments); err == nil {
-		hashes, err = parseFields(f.Hash)
+func (f *hashFlags) parseWith(arguments []string) (admin.Fields, admin.Hashes, error) {
+	fields, err := parseFields(arguments)
+	if err != nil {
+		return nil, nil, err
 	}
-	return fields, hashes, err
+	hashes, err := parseFields(f.Hash)
+	return fields, admin.Hashes(hashes), err
 }
 
 // hintAtHashes is for a command that has found nothing, perhaps because it hashed a hash again.

@@ -6,7 +6,7 @@ import (
 	"example.com/velocity/internal/coordinator/intake"
 )
 
-// An Option is a key that a body may have beside its fields. Into points to a string, an int, a bool or a map of strings, which null leaves alone.
+// An Option is a key that a body may have beside its fields. Into points to a string, an int, a bool or a map of strings that decodes itself, which null leaves alone.
 type Option struct {
 	Key  string
 	Into any
@@ -36,8 +36,8 @@ func kindOf(target any) string {
 	switch target.(type) {
 	case *bool:
 		return "true or false"
-	case *map[string]string:
-		return "an object of strings"
+	case json.Unmarshaler:
+		return "an object of strings, with each name once"
 	case *int:
 		return "a whole number"
 	}

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/go-json-experiment/json"
+
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
@@ -12,7 +14,12 @@ import (
 const hashesKey = "hashes"
 
 // Hashes name identifiers as top and exports print them, by field name.
-type Hashes = map[string]string
+type Hashes map[string]string
+
+// UnmarshalJSON refuses a repeated name. With encoding/json, an erasure would take only the last of its hashes.
+func (h *Hashes) UnmarshalJSON(data []byte) error {
+	return json.Unmarshal(data, (*map[string]string)(h))
+}
 
 // A hashedField is one entry of Hashes that has been checked.
 type hashedField struct {

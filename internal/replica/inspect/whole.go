@@ -34,7 +34,7 @@ type WholeCopies map[string]WholeCopy
 
 // Add takes in a copy, given its decoded event.
 func (w WholeCopies) Add(e *event.Event, c WholeCopy) {
-	name := fmt.Sprint(e.Copy.ID(), e.Type, e.Time, e.Content())
+	name := fmt.Sprintf("%v %d %d %s", e.Copy.ID(), e.Type, e.Time, e.Content())
 	if known, seen := w[name]; !seen || c.Arrived < known.Arrived {
 		w[name] = c
 	}

@@ -16,7 +16,7 @@ func TestTheLastReleasePassesOverNoConditionAndNoHash(t *testing.T) {
 	t.Parallel()
 	last, own := devtest.LastRelease.Binary(t), devtest.Binary(t)
 	s := openShop(t, devcluster.Options{Binary: last, Shards: 2}, false)
-	s.roll(own, s.Nodes[0])
+	s.underLoad(func() { s.roll(own, s.Nodes[0]) })
 	before := must.Get(s.Admin.ListFeatures(t.Context()))
 	edited := []byte(before.File + strings.TrimPrefix(pairFeatures, "\n"))
 	for _, n := range s.Nodes {
@@ -34,7 +34,7 @@ func TestTheLastReleasePassesOverNoConditionAndNoHash(t *testing.T) {
 			t.Errorf("before the upgrade is finished, %q gives %v: %s", command, err, output)
 		}
 	}
-	s.roll(own, s.Nodes[1:]...)
+	s.underLoad(func() { s.roll(own, s.Nodes[1:]...) })
 	s.command(own, "upgrade", "finish")
 	s.command(own, apply...)
 }

@@ -1,0 +1,42 @@
+# The analyst's commands
+
+A trial with 600 card tests hidden among 150,000 payments showed where an investigation stopped. The hash that `top` printed was hashed again by `explain`, which said 0 where the value was 200.
+No command led from an event's id to its features, or from a distinct count to its members. No command printed the feature file, and an outdated file undid a later edit.
+The options below were weighed on paper, and only the chosen ones were built.
+
+## Which number is the features' version
+
+| option | verdict |
+| --- | --- |
+| The definitions' own version | It also rises for fences, reshardings and automatic regroupings, so an edit would be refused although nobody had changed anything |
+| A count of edits in the map | A node of 0.5 would drop it. Every path that changes features would have to raise it, standbys' and restores' too. A map that an accepted risk takes back would use a number twice |
+| A checksum of the spelled file | Chosen. It stores nothing, and no path can forget it |
+
+The cost is that the number doesn't count up, and that a change which was undone goes unnoticed. The second is harmless, since the edit then starts from the present file after all.
+
+A node of 0.5 ignores an unknown query, so the condition is in the path, which it answers with 404. A seat of 0.5 would lose the condition too, so it is refused until `upgrade finish`.
+A seat applies a change again to see that it is committed. So the change checks the version only while the file still differs from the cluster's. The command checks it in any case.
+
+## Erasing by hash
+
+A value's erasure can make more tombstones than one: for the spellings of earlier releases, and with `--every-field` for what each other field makes of the value. A hash gives none of those.
+Erasing less with a warning would leave data that someone believes gone, so a hash is refused in both cases. Otherwise the tombstones are the same, which a test compares.
+One case can't be seen in advance: a backup of 0.1 or 0.2 that is restored later, with an unusual email. The manual says so.
+
+## Finding an event's fields
+
+A key's shard keeps slim rows, and only an event's home shard has all its fields. The log has an index by identifier, and none by id.
+
+| option | verdict |
+| --- | --- |
+| An export by id prefix | It needs no new route, but reads every shard's whole log |
+| The search that finds ids' texts | It guesses stretches of the log from a time, which `--event` doesn't have, and stops at the first copy |
+| Ask every shard for whole rows, through an identifier's index | Chosen. One query serves `--event` and `--fields`, and the log's reader has already dropped what was erased |
+
+`--event` then works out each feature as `--at` does, so it has the same doubts about what was served.
+On three local nodes with four shards and 24,000 events, one run of `--fields` took 0.15 s, and one of `--event` with twelve features 0.32 s. Neither was timed on a large log.
+
+## Exporting a stretch of time
+
+The command filters the rows, and the nodes send their whole logs. Late, imported and moved events can lie anywhere after their time, so a node could skip only the start of its log.
+That, and filtering on the node, would save time on a large cluster, and are left to do.
