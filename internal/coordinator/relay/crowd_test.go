@@ -24,6 +24,8 @@ const (
 	leastStoring, storingSpread = 500 * time.Microsecond, 600 * time.Microsecond
 )
 
+var notFlagged answer.Reason
+
 // A crowd is many quiet callers, and nodes that are only queues.
 type crowd struct {
 	*rig
@@ -37,6 +39,8 @@ type crowd struct {
 	syncsAt time.Duration    // before which no node stores anything
 	loss    float64          // of the packets to and from the first node
 	resends map[stream]time.Duration
+	// coordinate has a node work on a call that reached its machine at some time.
+	coordinate func(from *Relay, node cluster.NodeID, call *wire.Call, came time.Duration, reply func(answer.Reason))
 
 	sends, failed int
 	took          []time.Duration
@@ -55,6 +59,7 @@ func newCrowdOf(t *testing.T, callers int) *crowd {
 		rig: newRig(t, 3), t: t, random: rand.New(rand.NewPCG(1, 2)),
 		rate: crowdRate, timeout: time.Second, spread: storingSpread, resends: map[stream]time.Duration{},
 	}
+	c.coordinate = c.store
 	for range callers {
 		c.callers = append(c.callers, c.newCaller(c.host))
 	}
@@ -83,20 +88,38 @@ func (c *crowd) newCaller(h *simhost.Host) (r *Relay) {
 
 func (c *crowd) serve(caller *Relay, node cluster.NodeID, request []byte) {
 	var call wire.Call
-	var values answer.Values
 	in := codec.NewReader(request)
 	in.Uvarint()
 	call.Read(&in)
-	values.Reset(len(c.layout.Features.Features))
-	reply := values.Append((&wire.Answer{Number: call.Number, Whole: true, Outcome: answer.Stored}).Append(nil))
 	c.sends++
-	receive := func() { must.Succeed(c.t, caller.Receive(node, reply)) }
-	write := func() { c.carry(node, stream{caller, false}, receive) }
-	store := func() {
-		storing := leastStoring + time.Duration(c.random.Int64N(int64(c.spread)))
-		c.After(max(c.syncsAt-c.host.Now(), 0)+storing, func() { c.work(node, writeCost, write) })
+	reply := func(flagged answer.Reason) {
+		receive := func() { must.Succeed(c.t, caller.Receive(node, c.encodeAnswer(call.Number, flagged))) }
+		c.work(node, writeCost, func() { c.carry(node, stream{caller, false}, receive) })
 	}
-	c.carry(node, stream{caller, true}, func() { c.work(node, readCost, store) })
+	c.carry(node, stream{caller, true}, func() {
+		came := c.host.Now()
+		c.work(node, readCost, func() { c.coordinate(caller, node, &call, came, reply) })
+	})
+}
+
+// store is a node that admits every call, and never gives one up.
+func (c *crowd) store(_ *Relay, _ cluster.NodeID, _ *wire.Call, _ time.Duration, reply func(answer.Reason)) {
+	storing := leastStoring + time.Duration(c.random.Int64N(int64(c.spread)))
+	c.After(max(c.syncsAt-c.host.Now(), 0)+storing, func() { reply(notFlagged) })
+}
+
+func (c *crowd) encodeAnswer(number uint64, flagged answer.Reason) []byte {
+	var values answer.Values
+	values.Reset(len(c.layout.Features.Features))
+	a := wire.Answer{Number: number, Whole: true, Outcome: answer.Stored}
+	if flagged != notFlagged {
+		values.Set(0, answer.Value{Status: answer.Unavailable, Reason: flagged})
+		a.Whole, a.Outcome = false, answer.Unknown
+	}
+	if flagged == answer.Overloaded {
+		a.Outcome = answer.Refused
+	}
+	return values.Append(a.Append(nil))
 }
 
 // carry delivers a packet. One that is lost holds up its stream until TCP sends it again.
