@@ -50,12 +50,13 @@ type window struct {
 	roundTrip time.Duration // the shortest seen, which creeps up so that a longer path is learned in the end
 	quickest  time.Duration // since resizedAt
 	answers   int           // likewise
+	standing  time.Duration // the queue that never emptied in the last period of steady use; never, if there was none lately
 	lately    time.Duration // the mean time of the latest answers
 	grown     float64       // the share of the latest calls whose kinds had grown
 }
 
 func newWindow(usual func() int, timeout *time.Duration) window {
-	return window{size: float64(usual()), usual: usual, widest: usual(), timeout: timeout}
+	return window{size: float64(usual()), usual: usual, widest: usual(), timeout: timeout, standing: never}
 }
 
 // hasRoom reports whether a call may leave, if the window may be overdrawn by some factor.
@@ -72,11 +73,14 @@ func (w *window) hasRoom(factor int, now time.Duration) bool {
 func (w *window) resize(now time.Duration) {
 	if w.quickest != 0 {
 		w.roundTrip = min(w.longestRoundTrip(), w.quickest)
+		if w.wasUsed() && float64(w.lastPeak) > w.size/2 { // the period in which a flood begins still has quick answers
+			w.standing = w.quickest - w.roundTrip
+		}
 	}
 	w.widest = max(w.usual(), int(headroom*time.Duration(w.answers)*w.roundTrip/(now-w.resizedAt)))
 	rested := !w.wasUsed() || now-w.resizedAt > calmAfter
 	if now-w.cutAt > calmAfter && rested || w.size > float64(w.widest) {
-		w.size = float64(w.widest)
+		w.size, w.standing = float64(w.widest), never
 	}
 	w.resizedAt, w.quickest, w.answers = now, 0, 0
 	w.peak, w.lastPeak = w.inFlight, w.peak
@@ -101,10 +105,11 @@ func (w *window) longestRoundTrip() time.Duration {
 
 // target returns how long answers should take. Queues get half of the time that the round trip leaves, and the rest is for the tail.
 // Calls of kinds that have grown aim at half of that, so they give way before other callers see a late answer.
+// They give up no more than the queue that stands, since fewer calls wouldn't shorten a delay such as uneven syncs.
 func (w *window) target() time.Duration {
 	spare := max(*w.timeout-w.roundTrip, w.roundTrip)
 	queued := min(spare/2, (headroom-1)*w.roundTrip+mostQueued)
-	return w.roundTrip + time.Duration(float64(queued)*(1-w.grown/2))
+	return w.roundTrip + queued - time.Duration(w.grown*float64(min(queued/2, w.standing)))
 }
 
 func (w *window) noteSent(grown bool) {
