@@ -87,10 +87,68 @@ The new build lacks only the log's line and the bound on the round trip's creep.
 
 - **At the peak with 4 ms, the new build refused 55,662 calls, against 309.** So it isn't shown to refuse only what would have been late. Both hosts were starved, and neither build was within its capacity for that timeout.
 - In every overload the generator was itself over a timeout late at p99, and a third to two thirds of the calls got no answer. So these rows partly measure the generator. The HTTP calls queued in their callers.
-- Busy clients' timeouts nearly went away. A thousand quiet clients still collapse, with a p99 of 2.5 s, and we didn't find where their calls wait. Without the throttle that case had 0.5% `ok`, and stored 39,000 a second.
+- Busy clients' timeouts nearly went away. A thousand quiet clients still collapse, with a p99 of 2.5 s, probably [mostly in the generator](#where-a-thousand-clients-calls-wait). Without the throttle that case had 0.5% `ok`, and stored 39,000 a second.
 - Payments showed no real preference: 16.6% `ok`, against 15.1% of logins. The generator skips calls whatever their type, and that run had no calm start to learn usual rates from.
 
-The next step is a generator that keeps up, or smaller nodes, and then a profile of the thousand clients.
+The next step is a generator that keeps up, or smaller nodes.
+
+## A delay that is no queue
+
+**Problem.** At the peak, a timeout of 4 ms seemed to make the cluster slower and dearer than one of 1 s: a p50 of 1.8 ms against 1.0, 31 µs an event against 26, and those 55,662 refusals.
+
+`relay/gatedcrowd_test.go` joins 1,000 real relays to six real gates, in simulated time. Frames leave every 300 µs for a shard that is under half busy, and a sync's p99 is 2.4 times its median.
+The desk, the coordinator and the clients' throttle are left out. With the real median of 0.5 ms nothing fails. Slower syncs, as on a starved host, show the bug.
+These are the failed calls of about 255,000, with a timeout of 4 ms, from single runs of prototypes:
+
+| | syncs of 0.75 ms | 1 ms | 1.2 ms | the tests of floods |
+| --- | --- | --- | --- | --- |
+| before | 154 | 87,526 | 171,325 | pass |
+| windows that never close | 4 | 1,046 | 5,819 | |
+| no hedges | | 60,317 | | |
+| timeouts cost a window nothing | | 30,888 | | |
+| no tighter target for kinds that have grown | 38 | 1,061 | 22,603 | fail |
+| a window narrows only once answers have been late for a target's time; for two | | 84,334; 68,615 | | fail |
+| the tighter target gives up only the last period's standing queue | | 1,966 | | fail: 94% to 98% of payments |
+| the same, by a minimum that rises over 1,024 answers; over 256 | | 19,234; 34,830 | | fail |
+| **the same, but by the last period of steady use, and all of it until there is one** | 25 | 3,776 | 51,136 | pass |
+| and a timeout that comes before the target costs no place | 25 | 839 | 30,084 | pass |
+
+**The cause.** The round trip is the quickest answer, and the usual one takes about twice that with no queue at all. Calls that have grown aimed between the two, so the window closed, though fewer calls were answered no sooner.
+Every kind counts as grown until a period without waiting calls has taught its rate. A closed window allows no such period, so it stayed closed.
+
+**Decision.** Growth takes off the target no more than the queue that stands, which is a period's quickest answer less the round trip. In the test, with syncs of 1 ms, 33% of calls failed before, and 0.7% do now.
+The last row lost on paper. Hedges have half of a timeout, so their timeouts say little. But where the target is longer than calls have left, nothing would narrow the window at all.
+
+**Cost.** Once a window has found no standing queue, it remembers that until it has had a calm second. A flood that begins meanwhile gives way a period or two later. The row with 94% to 98% shows about what that costs, over two seconds.
+
+**Still open.** With syncs of 1.2 ms, 15% of calls fail in the test, against 67% before and 2.3% without windows. The round trip should be the usual time of an answer without a queue, and we found no way to measure that while others queue.
+A stall of all disks for 2 to 4 ms also costs about twice what it must: 1,150 calls in five stalls or so, against 603 without windows, 615 without hedges, and 504 without either.
+The fix hasn't been timed on real nodes, so it isn't shown that this was the cause of the 55,662.
+
+### Wrong guesses
+
+- **An event costs more with a short timeout.** The benchmark divides CPU by the events that were acknowledged, and one that times out is still worked on. With those counted, 30.5 and 31.4 µs become 27.0 and 28.1.
+- **Admission raised the median.** The build before it had 1.81 ms too. In the model, a timeout of 4 ms moves the median by under 0.1 ms, also with random stalls of nodes. Starved runs with a timeout of 1 s had medians of 1.2 to 1.8 ms, so the host is the likely cause.
+- **Hedges close the windows.** They [add load](hedging.md#a-short-timeout-with-no-fault), but the windows closed without them too.
+
+## Where a thousand clients' calls wait
+
+A generator's lane hands each request to a child process through a pipe. The queue before that pipe has no deadline, and a call's timeout starts only once the child has read it.
+So children with too little CPU send every old request with a whole timeout, and take its answer too late.
+
+We offered 60,000 events/s by 99 clients, with 10 ms, on a crowded machine. Three nodes had two cores, and the generator two. A trial build timed each call inside its child. Runs took 4 s.
+
+| | two runs | release 0.5, two runs |
+| --- | --- | --- |
+| p99 of the whole wait, ms | 136; 134 | 1,081; 872 |
+| p99 of the lane's own lateness | 16; 5 | 19; 13 |
+| p99 inside the client, by child | 29 to 37; 10 to 42 | |
+| events acknowledged | 6,640; 20,385 | 1,487; 1,116 |
+| events that one replica counted | 24,005; 53,484 | 116,941; 131,068 |
+
+So most of the tail is outside the client, in the pipes, and the collapse isn't new. The rest is a client that outlasts its timeout, probably since its one thread has no time for its timers.
+The 115 µs an event at 500,000 a second is the same division as above: with the calls that timed out, it is 22.
+This wasn't repeated at full size. The generator should drop a request that is a timeout old when its child reads it, as its lanes do. Until then, that case says little about the cluster.
 
 ## What went wrong on the way
 

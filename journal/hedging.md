@@ -158,6 +158,24 @@ The crowded machine's own noise is over the target of 0.1%. In the run with 2.4%
 Overload is no worse. Three nodes on one core, offered 18,000 events/s by 200 clients, stored 8,100 to 10,400 a second with the old rules, and 7,200 to 14,100 with the new, in seven runs each.
 In the simulated crowd at a third over its capacity, hedges added 6% at most.
 
+## A short timeout with no fault
+
+With a timeout of 4 ms a call is hedged after 1.8, which is sooner than an answer counts as late. In [the crowd with real gates](deadlines.md#a-delay-that-is-no-queue), with windows held open, at the peak:
+
+| | the median answer, ms | sends for a call | failed, of 255,000 | failed without hedges |
+| --- | --- | --- | --- | --- |
+| syncs of 0.5 ms | 0.97 | 1.005 | 0 | 0 |
+| and all disks stall for 2 to 4 ms, about every 300 | 0.98 | 1.026 | 603 | 504 |
+| syncs of 0.75 ms | 1.32 | 1.085 | 4 | |
+| syncs of 1 ms | 1.69 | 1.164 | 1,046 | 1,035 |
+| syncs of 1.2 ms | 1.98 | 1.191 | 5,819 | |
+
+So these hedges gain nothing, and pass the budget's tenth. Without hedges, trials of nodes that had flagged an answer added 0.2%. The rest is probably the refund for a hedge that wins, and the free hedges after it.
+On a calm host they are too few to explain a slower cluster, which we had suspected.
+
+We tried never hedging before the usual time. With real windows, the stalls then cost 1.005 sends and 798 calls, against 1.035 and 1,150. But with random stalls of single nodes 10,737 calls failed, against 7,907.
+Those are single runs, and the second figure varies widely. We kept the rule, since hiding one node's stall is what hedges are for.
+
 ## Wrong guesses
 
 - **A node that flags an answer is at fault.** With one shard of ten down, every such answer moved the caller on, so three nodes sent frames where one had. A node is now avoided only once another has done better. The gain in CPU wasn't measured here.
