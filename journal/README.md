@@ -108,6 +108,7 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [filters-and-replies](filters-and-replies.md) | Ranges, statistics, `exclude_current` and `reply_to` |
 | [resets](resets.md) | How a reset stays exact when it comes late |
 | [revisions](revisions.md) | A higher revision replaces or withdraws an event |
+| [analyst-commands](analyst-commands.md) | Why the features' version is a checksum, when a hash can't be erased, and how an event's fields are found |
 | [kinds-speed](kinds-speed.md) | What each kind of feature costs on a cluster |
 | [changing-features](changing-features.md) | When a new counter is whole, and why old writers are refused |
 | [regrouping](regrouping.md) | Features that are added one at a time come to share a record |

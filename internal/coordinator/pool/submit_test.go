@@ -136,14 +136,18 @@ func TestSubmitDoesNotWaitForTheLockAndItsHolderSendsTheCall(t *testing.T) {
 	}
 }
 
-func TestABusyNodesWritesGatherForLongerThanItsReads(t *testing.T) {
+func TestWhereFramesAreThinANodesWritesGatherForLongerThanItsReads(t *testing.T) {
 	p, _ := barePool(t, quietLanes)
+	twoShards := *p.Map()
+	twoShards.Shards = make([]cluster.Shard, 2)
+	twoShards.Nodes = make([]cluster.Node, 6)
+	p.current.Store(&twoShards)
 	const flushEvery = 10 * time.Millisecond
 	p.queue.meter = gateway.NewMeter(func() time.Duration { return flushEvery })
 	now := time.Duration(0)
 	for range 100 {
 		now += flushEvery
-		p.scheduleLocked(&batch{calls: []*coordinator.Call{newCall(p, nil)}}, now)
+		p.scheduleLocked(&batch{calls: slices.Repeat([]*coordinator.Call{newCall(p, nil)}, 100)}, now)
 	}
 	p.queue.add(newCall(p, func() {}))
 	writesAt := p.due()
