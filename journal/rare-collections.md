@@ -63,7 +63,7 @@ Where invariants are checked, a spool is overwritten when it is released, and ev
 **That check has caught nothing, even with the rule removed:** with every answer called reusable, one seed of each kind still passed. By reading, only the list of logged answers can outlast the recent ones, and rarely.
 A unit test covers the rule. A late call would also do no harm, since advancing an answer only sends what is due.
 
-**Not reused.**
+**Not reused** at that time. [Rows, a follower's entries and the fold's lists now are](less-garbage.md).
 
 - **Commands,** about 20 bytes an event. The pool, each worker, the router, the judge and the list of what is being counted all keep one for different times, and a command that is reused too soon is a wrong count.
 - **Held rows and Raft's copy of each entry,** about 300 bytes. A prototype kept those and the values in rings off the heap, which halved the collections. But nothing owned them there.

@@ -40,3 +40,31 @@ func TestAnAnswerIsReusedOnlyIfNothingCanStillAdvanceIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerTakesBackOnlyTheRoomOfACompleteCommand(t *testing.T) {
+	for _, complete := range []bool{false, true} {
+		a := &answer{path: new(Path), to: nobody{}, room: make([]byte, 8), command: new(inline.Command)}
+		a.command.Values = a.query().Room
+		if complete {
+			a.command.Finish(a.command.Values)
+		}
+		if a.end(); (a.room != nil) != complete {
+			t.Errorf("complete is %v, and the answer has room for %d bytes", complete, cap(a.room))
+		}
+	}
+}
+
+func TestTheOldestOpenAnswerIsFoundAmongTheLateOnesFirst(t *testing.T) {
+	var owed answers
+	late, recent := new(answer), new(answer)
+	owed.recent = []*answer{{done: true}}
+	if owed.oldest() != nil {
+		t.Error("it found one that is done")
+	}
+	if owed.recent = append(owed.recent, recent, new(answer)); owed.oldest() != recent {
+		t.Error("it missed the first recent one that is open")
+	}
+	if owed.late.PushBack(late); owed.oldest() != late {
+		t.Error("it missed the late one")
+	}
+}
