@@ -70,6 +70,7 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [trading-cores](trading-cores.md) | After a collection, tied threads trade cores instead of moving |
 | [memory-limit](memory-limit.md) | How `--memory` sets the collector's limit |
 | [rare-collections](rare-collections.md) | The heap takes the room that the tables leave, and touches it before a node is ready |
+| [less-garbage](less-garbage.md) | Held rows and received entries have one owner each, so their memory is reused |
 | [jobs-give-way](jobs-give-way.md) | Jobs run at nice 6, in short steps |
 | [cpu-quota](cpu-quota.md) | Only busy threads poll, none does under a CPU quota, and jobs rest near it |
 | [disk-scheduler](disk-scheduler.md) | Background work reaches the disk in small, paced steps |
