@@ -56,8 +56,9 @@ type serveCommand struct {
 	ReplaceAfter   time.Duration `group:"Tuning" help:"How long a node may be silent before its seats are rebuilt on others; at least 5s." default:"10m"`
 	DrainDelay     time.Duration `group:"Tuning" help:"After SIGTERM, how long to go on serving while /readyz fails, so that balancers notice." default:"5s"`
 
+	// It is off since it makes a failure slower. serve.Config.LeavesKeys and journal/two-of-three.md say what it gains, and when to use it.
+	LeaveKeys bool `group:"Tuning" help:"Leave a third of the keys to the other replicas. It saves CPU and memory, but answers can be much slower after a node fails."`
 	// It is off since nothing can check it. trust.Folder.NeverCopied and journal/restarted-majority.md say what it gains, and when to use it.
-	LeaveKeys          bool `group:"Tuning" help:"Leave a third of the keys to the other replicas. It saves CPU and memory, but answers can be much slower after a node fails."`
 	FoldersNeverCopied bool `group:"Tuning" help:"After all nodes were killed, serve once a majority is back. Counts can be low if a node ever goes back to a folder that it left."`
 
 	logFlags
