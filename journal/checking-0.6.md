@@ -190,3 +190,97 @@ The mixes `upgrade`, `upgraderisk`, `rolling` and `copiesup` start on 0.5. `blin
 | c448e011 | 27256 --upgrade | 15 | 15,200 | passed |
 
 Three more were stopped to free the cores, and one of those had stalled as in find 3. From 899a5cc5 until find 2 was mended, a standby's values weren't judged just after its own rollback.
+
+## The second check: revisions, regrouping and speed work
+
+Later work on 0.6 changed how events are counted, placed, admitted and kept. Again someone who wrote none of it checked it on real processes, by the method above, with the model extended from the manual.
+It found no loss and no wrong value. Two or three faults and commands run at a time: kills, pauses, stutters, cuts, emptied disks, changes of features, reshardings, erasures and imports.
+Each run ends with reads at rest, the exported log and buckets, and `audit`.
+
+### Promises
+
+These come on top of the first four rows of the table above, and its row on erasures.
+
+| checked | how | mix |
+| --- | --- | --- |
+| The highest revision that has a say wins, a withdrawal takes the event back, and other features keep the lowest | a quarter of the events get up to four revisions: late, out of order, tied, or with another key or time | all |
+| A losing revision gets the warning `outranked`, and an id without differing copies never does | each reply. The first half only in runs without an erasure | all |
+| A `refused` event is never stored, though a proxy and a Go client resend. One that they keep is stored, or counted as given up | the final export, and their counts | all |
+| A regrouping changes no value, never says `backfilling`, and keeps the limit on attempts | `place_by` changes every few seconds. From 064ddf9d, bursts are also judged on a placed key | `regroup` and most others |
+| Nodes of 0.5 roll forward and back, and then take `place_by` and revisions | beside a proxy of 0.5, or Go clients of 0.5 | `upgrade`, `oldclient` |
+| Turns leave the buckets equal to a recount | no extremes or resets, since their corrections stop the turns | `turns` |
+| Hedges, gathering and shedding change no answer | timeouts of 4 to 10 ms, with floods of twenty times the rate; six nodes with four shards | `overload`, `gateways` |
+| A cluster that awaits its history says no `ok` without it | the model counts 3,000 earlier events from the start, and they are imported halfway | `awaiting` |
+| A shorter id memory gives the old or the new count until the regrouping ends, and then the new. A lean log changes no value | windows of 20 to 30 s, and id memories of 4 to 25 s | `expiry`, `shorten`, `lean` |
+| A standby's age is true, and a switch loses nothing | it is read under load, then promoted, read and audited. Some runs kill `backup` and `restore` | `standby`, `busy`, `fast`, and where noted |
+| Reused rows and entries corrupt nothing | up to about 4,500 calls a second, with pauses, drains, lost packets, a backup and `explain` | `busy`, `fast` |
+
+### What the checker can catch
+
+| planted | result |
+| --- | --- |
+| 26 sends recorded as acknowledged, and never made | caught: 20 copies missing from the log, and thousands of wrong values |
+| the flaw `withdrawal-not-backfilled` | missed in two runs. Caught, with over 600 wrong values, once the run ended by adding a filtered feature that is alone in its group |
+| the flaw `switch-reads-at-once` | **missed** in two runs, the second with bursts on a placed key |
+| the flaw `lean-drops-hiding-copy` | **missed** in one run |
+
+So these runs say little about the instant of a switch, or about what a lean log must keep. Only the Go tests hold those rules.
+
+### Finds
+
+| | what happened | now |
+| --- | --- | --- |
+| 7 | On starved cores, some calls got `clock_skew` though no clock was wrong. By its code, a resender that sees this gives up every event that it has stamped. With the default id memory, a proxy gave up 436 of 4,603 kept events in one run, and a Go client 351 of 3,407 in another. None had been acknowledged, and all were counted as given up | **open**. Which node refused, and why, wasn't traced. It came with three clusters on four cores, and didn't recur at a lower rate |
+
+**Wrong guess.** The checker wanted `outranked` for a retry of revision 0 that asks for the same amount as the winning revision. Such a copy is no revision, and nothing of it is ignored.
+
+**Not checked:** disasters, forced promotions and leases beside the new mechanisms; wrong clocks; five seats; latency, and the shares of `ok` under overload; `explain`'s replies; the scorers' libraries; rates near the peak; and data older than minutes, but for imported rows.
+Most mixes hardly use the turns: at their ends the nodes had accepted 335 vouchers, and recomputed 12,958 runs. In the calm `turns` run it was 71 and 74. Nothing shows that callers gathered on fewer gateways. With windows of seconds, few or no buckets are left to compare at the end.
+
+### Runs
+
+Every run without a plant is here. `plain` has the ordinary faults and commands. `regroup`, `oldclient` and `gateways` always use TLS.
+
+| commit | mix | also | seed | faults and commands | requests | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6c9e36b0 | plain | TLS | 2 | 7 | 14,652 | passed |
+| dd0c9df4 | turns |  | 20586 | 9 | 53,551 | passed; find 7 |
+| dd0c9df4 | upgrade |  | 2358 | 20 | 44,746 | passed |
+| dd0c9df4 | expiry |  | 32666 | 21 | 57,812 | passed; find 7 |
+| dd0c9df4 | standby |  | 31281 | 24 | 39,101 | passed |
+| dd0c9df4 | shorten |  | 2669 | 18 | 76,126 | passed |
+| dd0c9df4 | regroup |  | 30561 | 17 | 54,705 | passed |
+| dd0c9df4 | overload |  | 16363 | 21 | 119,428 | passed; 35 replies were over 1.5 s late |
+| dd0c9df4 | awaiting |  | 30944 | 28 | 81,842 | passed; find 7 |
+| dd0c9df4 | oldclient |  | 26808 | 33 | 35,979 | checker: it exported during a resharding, so the log went unchecked |
+| dd0c9df4 | gateways |  | 11016 | 23 | 36,593 | checker: it wanted a warning that the manual doesn't promise |
+| 79f443bf | lean |  | 17729 | 31 | 32,693 | passed |
+| 79f443bf | regroup | `--leave-keys` | 21994 | 30 | 22,294 | passed |
+| 79f443bf | overload |  | 304 | 23 | 68,049 | passed |
+| 79f443bf | turns |  | 7371 | 26 | 25,052 | passed |
+| 79f443bf | upgrade | `--leave-keys`, a standby | 28193 | 42 | 30,188 | passed |
+| 79f443bf | shorten | a standby, turns lean | 25030 | 27 | 31,094 | passed |
+| 48dd8b50 | plain | random features, TLS, `--leave-keys` | 28719 | 31 | 25,194 | passed |
+| 48dd8b50 | expiry | random features | 27811 | 40 | 30,350 | passed |
+| 48dd8b50 | gateways | `--leave-keys` | 29192 | 23 | 25,036 | passed |
+| 48dd8b50 | oldclient |  | 27471 | 51 | 26,257 | passed |
+| 48dd8b50 | regroup | random features, joins and removals | 24833 | 24 | 21,853 | passed |
+| 48dd8b50 | awaiting | a standby | 9243 | 24 | 48,791 | passed |
+| 48dd8b50 | shorten | random features, from the default | 6399 | 28 | 26,908 | passed |
+| 48dd8b50 | lean | random features, a standby | 8829 | 48 | 32,809 | passed |
+| 064ddf9d | busy |  | 16325 | 26 | 99,360 | passed |
+| bd28aa7a | fast |  | 322 | 18 | 172,639 | passed |
+| bd28aa7a | upgrade | a standby | 22709 | 23 | 27,836 | passed |
+| bd28aa7a | overload | TLS | 26560 | 21 | 78,282 | passed |
+| bd28aa7a | shorten | `--leave-keys`, turns lean | 29150 | 24 | 27,671 | passed |
+| bd28aa7a | regroup |  | 12411 | 31 | 32,812 | passed |
+| bd28aa7a | turns |  | 22322 | 35 | 27,902 | passed |
+| bd28aa7a | oldclient |  | 13493 | 45 | 22,742 | passed |
+| bd28aa7a | gateways |  | 30783 | 24 | 24,136 | passed |
+| bd28aa7a | awaiting |  | 5444 | 17 | 12,880 | passed |
+| f0113e8d | busy |  | 8160 | 23 | 43,614 | passed |
+| f0113e8d | lean | TLS | 15200 | 25 | 23,694 | passed |
+| f0113e8d | turns | one fault at a time | 15796 | 4 | 51,246 | passed |
+| f0113e8d | standby | TLS | 12311 | 24 | 22,249 | passed |
+
+That is 39 runs, 1,009 faults and commands, 1,728,166 requests and 38,488,150 checked values.
