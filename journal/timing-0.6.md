@@ -1,0 +1,126 @@
+# Timing 0.6
+
+**Problem.** The target is a p99 of 2 ms for real callers, over three minutes, as the median of three runs. Earlier runs lasted seconds, and so left out the recompute, merges and collections.
+
+**Result. No target is met.** Only three runs lasted three minutes, each of a different case, and their p99s were 2.25, 4.38 and 64 ms. None had 0.5 beside it. No answer was wrong in any run.
+
+## Method
+
+[The benchmark](../bench/README.md) ran on a virtual machine of 32 cores, with three nodes of six cores on one disk. The rate is 165,000 events/s and the state `deep`, unless a row says otherwise.
+Runs of three minutes had 60 million cards. Most others had 10 million, which saves 45 s of set-up but also lowers the memory bound to 9 GB, and skipped the audit.
+Release 0.5 took its load from the generator of `7043f835`, since its own lacks `deep`.
+
+Times are in ms. CPU is a node's µs for an event, without polling. Steal is the cores that the host withheld, and a star marks a starved host. Semicolons divide runs.
+
+## The first short runs
+
+These lasted 8 s each, in turn, with TLS. The figures are p99s.
+
+| case | 0.5 | `ebb0ce32` |
+| --- | --- | --- |
+| one Go client | 2.14; 1.80; 1.83 | 1.86; 1.66; 1.78 |
+| 1,000 HTTPS callers | 7.39\*; 5.82\*; 2.93 | 2.58; 1.74; 2.73 |
+| a kill | 17.0\*; 12.0; 6.21 | 2.13; 10.1\*; 189\* |
+| seven threads, 330,000/s | 74 to 86% `ok` | all `ok`: 3.63\*; 2.54; 112\* |
+
+CPU went from 12.4–13.1 to 11.7–12.7. Only the shared client was a clear gain.
+
+Slow syncs had followed the writing of the deep state's 11 GB by about a minute, in five set-ups of six. The base now lies in `/dev/shm`, so **loads from the base don't touch the disk.**
+
+## Three minutes
+
+Every answer was `ok`, and the audits were clean. The first two runs had their metrics scraped every second, and the first was profiled, which may have lengthened their tails.
+
+| build | case | p50 | p99 | median second's p99 | worst second's | seconds over 2 | CPU | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `a56d02a7` | `http+1000+tls`\* | 1.58 | 63.7 | 6.46 | 188 | 180 | 30.4 | 0.23 |
+| the same | `1000+tls+kill` | 0.95 | 4.38 | 3.26 | 15.0 | 157 | | 0.01 |
+| `f0113e8d` | one Go client | 1.01 | 2.25 | 1.81 | 17.4 | 56 | 17.6 | 0.01 |
+
+The last run's CPU was 15.6, 20.1 and 16.9 in its three minutes, and no second's p99 passed 2.3 in the first 30 s. So a short run on fewer keys, with 12 µs and 1.6 ms, flatters both figures. The recompute kept up, 18 s behind.
+
+## What makes a second slow
+
+- **No margin over HTTPS.** 30.4 µs is 5.1 cores of six, and the recompute had stopped: it was 175 s behind at the end. The loop and the fronts took three cores. With 2.4 cores of steal, a run of 90 s had 47% `ok`.
+- **Collections.** In the run with a kill, the ten seconds that had one had a median p99 of 10.3, against 3.3 for all. Four of the six worst seconds had one. A node made about 110 MB of garbage a second.
+- **Syncs, on a calm host.** In a timeline of `1000+tls` at `83a72074`, nearly every slow frame waited for a sync. In six of the seven worst tenths of a second, all three logs were slow at once, for 2 to 4 ms, mostly beside a job's step on the disk. The nodes share that disk.
+- **The gap between flushes.** A frame waited 0.29 ms of its median 0.88 to be sent. [That gap is now shorter](full-frames.md).
+
+**A wrong guess.** A timeline on a starved host blamed counting for 34% of rows and syncs for 19%, and showed workers displaced by other threads. I took that for the cause on calm hosts too. There, counting had a p99 of 0.54.
+
+## Other cases
+
+These are single runs of `83a72074`. The two rows with gRPC and seven threads were profiled.
+
+| case | s | `ok`, % | p99 | CPU | steal |
+| --- | --- | --- | --- | --- | --- |
+| `1000+tls`, with a timeline | 45 | 100 | 2.03 | 25.6 | 0.02 |
+| `grpc+1000+tls` | 45 | 100 | 2.54 | 27.1 | 0.02 |
+| `http+1000+tls` | 60 | 100 | 3.44 | 28.0 | 0.03 |
+| `1000+tls+kill` | 60 | 100 | 4.61; its worst second, 31, came before the kill | | 0.08 |
+| `7-threads@330000` | 60 | 97.8 | about 2.7 for 30 s, and then refusals | 14.0 | 0.03 |
+| `burst`\*, on seven cores | 45 | 67.1 | | 14.3 | 0.83 |
+| `outcomes`\* | 45 | 100 | 5.31 | 12.2 a request | 0.75 |
+
+At 330,000/s the nodes loaded 3.5 records for 100 events, so the small memory bound may have caused the refusals.
+
+## Each change by itself
+
+| change | case | before | after |
+| --- | --- | --- | --- |
+| Groups by window, `e78cda30` | one Go client, 20 s | CPU 12.4, p99 1.95 | 12.0, 1.62 |
+| [Recomputing in turn](recomputing-in-turn.md), an early build | one Go client, 75 s; CPU from idle to idle | 17.6, p99 1.77 | 18.6\*, 5.79\* |
+| The same, `3cf165a8` | 60 s | 17.0, p99 1.74 | 15.0, 1.59 |
+| [Two counters of three](two-of-three.md), an early build | 330,000/s, 21 s | CPU 12.0, p99 2.62 | 10.8, 3.10; 10.8, 2.80 |
+| The same | `1000+tls+kill`, 21 s | p99 2.11 | 37.9; 117, with 94 refusals |
+| The same, finished | 24 s | | 14.6 |
+| Hedges before the deadline, `4c9c2b44` | a stuttering node and 10 ms; young, 15 s | 93.9%\* `ok`, with steal 0.89 | 99.1%\*, with 0.24 |
+| The same | a pause; a kill | p99 21.3\*; 6.59\* | 3.23; 8.70 |
+| [Gateways that follow the load](full-frames.md) | nine nodes, 15,000/s, 6 s | 5.8 frames an event, p99 1.88; 1.87 | 3.2, 1.60; 3.4, 1.57 |
+| The same | 60,000/s | 2.7 frames, p99 2.34; 2.59 | 1.4, 2.19; 1.3, 2.32 |
+| A gap of 200 µs in place of 300 | `1000+tls`, 30 s | p99 5.21\*; 3.09; 3.73 | 3.34; 3.12; 2.05 |
+
+One more pair of runs before two counters of three had 7 and 12 cores of steal, and 13% and 49% `ok`. A burst of 20 s on six cores, before the turns, had 76.7% `ok`.
+
+## A timeout of 4 ms at the peak
+
+The case is `1000+tls`, for 20 s with a timeout of 4 ms, and then for 20 s with 1 s, always in that order. The middle two builds ran in turn, and so did the other two.
+
+| build | 4 ms: `ok`, % | refused, thousands | steal | 1 s: p99 | CPU | steal |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.5 | 96.5\*; 99.1 | 3; 0 | 0.13; 0.05 | 15.7\*; 6.27\* | 27.6; 26.8 | 0.14; 0.16 |
+| `83a72074`, with the new hedges | 93.0\*; 94.6\*; 95.4\* | 9; 0; 1 | 0.12; 0.19; 0.19 | 3.49\*; 3.60\*; 2.54 | 25.9; 25.3; 25.2 | 0.10; 0.10; 0.01 |
+| `387ab19b`, with admission by deadline | 95.3\*; 98.0; 94.0\* | 23; 4; 34 | 0.16; 0.06; 0.13 | 4.86\*; 3.90\*; 1.82 | 26.5; 26.5; 26.3 | 0.21; 0.10; 0.01 |
+| `f0113e8d` | 95.9\* | 20 | 0.12 | 3.94 | 27.5 | 0.07 |
+
+**With 4 ms, 0.6 is no better than 0.5, and perhaps a point worse** at like steal. It refuses more calls, and more answers come late: 19,000 to 38,000, against under 2,000. The cause wasn't found.
+
+## Overload
+
+One pair of 8 s runs, with TLS, before and after admission by deadline. The generator's own lateness had a p99 of 4 to 61 ms in the overloads, so they partly measure the generator.
+
+| case | `ok`, %, before | after |
+| --- | --- | --- |
+| `1000+4ms` at the peak | 86.7\*, with 309 refusals | 83.4\*, with 55,662 |
+| `1000+10ms@500000` | 0.3 | 2.5, or 0.5 without the client's own refusals |
+| `http+1000+4ms@400000` | 0 | 0 |
+| `burst+10ms+stuffing` | 11.7 | 15.2\*: payments 16.6, logins 15.1 |
+| `burst+4ms@1000000` | 2.9 | 5.7\* |
+
+## Runs that a starved host spoiled
+
+These lasted 12 to 15 s, and decide nothing. Each figure is the percentage `ok`, with the steal in brackets. So the gap of 120 µs, any gap over HTTPS, and the cheaper fronts have no timing of their own.
+
+| build | `1000+tls` | `http+1000+tls` | `grpc+1000+tls` |
+| --- | --- | --- | --- |
+| a gap of 300 µs | 99.3 (1.3); 99.0 (2.2) | 100 (1.0); 48.8 (2.6) | |
+| 200 µs | 66.2 (5.8); 39.0 (6.9) | 95.2 (2.2); 0 (6.0) | |
+| 120 µs | 53.6 (6.1); 100 (0.4) | 46.8 (7.0); 100 (0.7) | |
+| before the cheaper fronts | | 7.2 (5.5) | 100 (1.6) |
+| after | | 26.5 (4.6) | 99.9 (2.3) |
+
+The starved timeline above also had a kill, with 99.9% `ok` and a p99 of 46, at 0.31 cores of steal.
+
+## Not timed again
+
+Four threads on one client, the proxy, a CPU quota, scarce memory, outcomes under one id, and the most that each way in takes at 2 ms. The benchmark builds without the releases' `release.pgo`.
