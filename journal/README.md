@@ -223,7 +223,7 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [deep-state](deep-state.md) | A benchmark node that holds a fifth of the customer's keys |
 | [independent-check](independent-check.md) | Five checks by a model that wrote none of the code |
 | [checking-0.4](checking-0.4.md) | The records and seeds that checked 0.4 |
-| [checking-0.6](checking-0.6.md) | The record of requests that checked 0.6, and the six bugs that it found |
+| [checking-0.6](checking-0.6.md) | The records of requests that checked 0.6, and what they found |
 | [the-manual-against-the-code](the-manual-against-the-code.md) | Where the manual of 0.2 promised less than the brief |
 | [where-the-documents-disagreed](where-the-documents-disagreed.md) | The same for 0.4, and the rule that a promise stands whole |
 
@@ -246,6 +246,7 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [second-engine-speed](second-engine-speed.md) | The first runs of today's engine |
 | [figures-of-0.3](figures-of-0.3.md) | The figures of 0.2 and 0.3 |
 | [timing-0.4](timing-0.4.md) | Every run behind the figures of 0.4 |
+| [timing-0.6](timing-0.6.md) | Every run of 0.6 on a quiet machine so far, the starved ones too |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes to 0.2 cost |
 | [cost-of-the-fixes-to-0.4](cost-of-the-fixes-to-0.4.md) | What the fixes to 0.4 cost |
 

@@ -107,3 +107,8 @@ Where one peer is down and the other stops giving values, calls wait from half a
 | Two full disks | Likewise: it failed on 9 seeds of 300 with this change, and 8 without. Such replicas return for a moment now and then, and the call now begins in a long pause |
 
 That was the whole simulator with every replica leaving keys. Five kinds of seeded run and a dozen scenarios now do so, and each rule has a planted flaw, but for the stream's steps.
+
+## The finished build, timed
+
+One later run of 24 s had the finished design, 1,000 callers at the peak, a calm host and a killed node. Its p99 was 14.6 ms, five seconds were over 10 ms, and the worst had 47.
+That is better than the prototype, and still far from the 2.11 ms without it. So it stays off. [The timings](timing-0.6.md) have every run.
