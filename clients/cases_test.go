@@ -38,7 +38,7 @@ const (
 //	crowd N COMMAND -> RESULT        runs it N times at once
 //	eventually COMMAND -> RESULT     runs it until it gives that
 //
-// Besides a driver's commands there are "front0 mode=MODE", "close front0" for its connections, "fronts" for their
+// Besides a driver's commands there are "front0 mode=MODE", "close idle" for idle connections, "fronts" for their
 // report, and "cluster card=CARD" for the Go client's view. $me differs for each case and driver, and $time is that of
 // the last event.
 func TestEveryLibraryPassesTheSharedCases(t *testing.T) {
@@ -155,7 +155,7 @@ func (a *actor) run(commands []string) ([]words, error) {
 		a.fronts.setMode(verb, parseWords(rest)["mode"])
 		return nil, nil
 	case "close":
-		a.fronts.servers[rest].CloseClientConnections()
+		devtest.Eventually(a.t, a.fronts.closeIdle)
 		return nil, nil
 	case "cluster":
 		values, err := a.stage.read(a.t, unescape(parseWords(rest)["card"]))

@@ -27,6 +27,7 @@ type fronts struct {
 	modes               map[string]string
 	modeChanged         chan struct{}
 	connections, closed int
+	idle                map[net.Conn]bool
 	events              []sentEvent // since a mode was last set
 }
 
@@ -38,6 +39,7 @@ type sentEvent struct {
 
 func startFronts(tb testing.TB, proxy string) *fronts {
 	f := &fronts{proxy: proxy, servers: map[string]*httptest.Server{}, modes: map[string]string{}, modeChanged: make(chan struct{})}
+	f.idle = map[net.Conn]bool{}
 	for _, name := range []string{"front0", "front1"} {
 		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { f.serve(name, w, r) }))
 		server.Config.ConnState = f.noteConnection
@@ -51,15 +53,32 @@ func startFronts(tb testing.TB, proxy string) *fronts {
 	return f
 }
 
-func (f *fronts) noteConnection(_ net.Conn, state http.ConnState) {
+func (f *fronts) noteConnection(conn net.Conn, state http.ConnState) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if delete(f.idle, conn); state == http.StateIdle {
+		f.idle[conn] = true
+	}
 	if state == http.StateNew {
 		f.connections++
 	}
 	if state == http.StateClosed {
 		f.closed++
 	}
+}
+
+// closeIdle closes a library's two spare connections, once both have had their greetings answered.
+// One that closed during its greeting would be a failure to connect, after which a library waits before it dials again.
+func (f *fronts) closeIdle() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.idle) < 2 {
+		return fmt.Errorf("only %d connections are idle", len(f.idle))
+	}
+	for conn := range f.idle {
+		_ = conn.Close()
+	}
+	return nil
 }
 
 func (f *fronts) setMode(name, mode string) {
