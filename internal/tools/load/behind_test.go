@@ -25,10 +25,11 @@ func TestALaneThatCantKeepUpStillShowsWhatIsServed(t *testing.T) {
 	newLane(r, 0).pace(t.Context())
 
 	got := r.collector.Finish(report.Run{}, config.Duration, 0, 0)
-	if late := got.Flagged["late"]; late > sent/100 || sent < got.Count*2/5 {
-		t.Errorf("of %d requests, %d were sent and answered at once, and %d of those were late", got.Count, sent, late)
+	due := got.Lateness.Count
+	if late := got.Flagged["late"] + got.Flagged["sent_late"]; late > sent/100 || sent < due*2/5 {
+		t.Errorf("of %d requests, %d were sent and answered at once, and %d of those were late", due, sent, late)
 	}
-	if missed := got.Flagged["no_answer"]; missed == 0 || sent+missed != got.Count {
-		t.Errorf("of %d requests, %d were sent, and %d count as missed", got.Count, sent, missed)
+	if got.NotSent == 0 || sent+got.NotSent != due || got.Count != sent || got.OKShare > float64(sent)/float64(due) {
+		t.Errorf("of %d requests, %d were sent, and %d count as not sent:\n%s", due, sent, got.NotSent, got)
 	}
 }

@@ -37,10 +37,7 @@ const (
 	readyFor   = 50 * time.Millisecond
 )
 
-var (
-	errTooLate = errors.New("not sent: the generator fell a whole timeout behind its schedule")
-	errTooMany = errors.New("not sent: too many requests were in flight")
-)
+var errTooMany = errors.New("not sent: too many requests were in flight")
 
 // A lane sends its share of the requests on schedule, whether or not the earlier ones were answered.
 type lane struct {
@@ -58,7 +55,7 @@ type lane struct {
 	unmade     int     // slots that may still be made
 	inFlight   int
 	sentInRow  int // since replies were last collected
-	skipping   bool
+	skipper    driver.Skipper
 	free       []*slot
 	skipped    driver.Exchange // scratch
 
@@ -96,6 +93,7 @@ func newLane(r *run, index int) *lane {
 		recorder:  r.collector.NewRecorder(),
 		unmade:    max(r.config.MaxInFlight/r.mix.Lanes, 1),
 		outcomes:  newOutcomeQueues(),
+		skipper:   driver.Skipper{Timeout: r.config.Timeout},
 	}
 	if fleet, is := r.driver.(*driver.Fleet); is {
 		l.poll, l.sleepless, l.cores = fleet.Poll(index), fleet.Polls, fleet.Cores(index)
@@ -153,8 +151,8 @@ func (l *lane) pace(ctx context.Context) {
 
 // send starts the outcome of an event that was scored earlier, or with nil the next request of the plan.
 func (l *lane) send(scored *origin, due, now time.Duration) {
-	if l.isTooLate(now - due) {
-		l.skip(due, now, errTooLate)
+	if l.skipper.Skips(now - due) {
+		l.skip(due, now, traffic.ErrNotSent)
 		return
 	}
 	s := l.take()
@@ -164,7 +162,7 @@ func (l *lane) send(scored *origin, due, now time.Duration) {
 	}
 	var turn timeline.Turn
 	turn.Begin()
-	s.sample = report.Sample{Due: due, Sent: now}
+	s.sample, s.Due, s.Took = report.Sample{Due: due, Sent: now}, l.clock.zero.Add(due), 0
 	if scored != nil {
 		l.fillOutcome(s, scored)
 	} else {
@@ -176,13 +174,6 @@ func (l *lane) send(scored *origin, due, now time.Duration) {
 	l.inFlight++
 	s.send()
 	turn.End(timeline.SenderTurn)
-}
-
-// isTooLate has a lane that is a whole timeout behind skip half of that. If it skipped only what is overdue, it would stay
-// a timeout behind, and every answer would be late however well the cluster served.
-func (l *lane) isTooLate(behind time.Duration) bool {
-	l.skipping = behind > l.config.Timeout || l.skipping && behind > l.config.Timeout/2
-	return l.skipping
 }
 
 // idle takes replies, or else sleeps for some of the time until the next request.
@@ -215,7 +206,7 @@ func (l *lane) collect() bool {
 	return first != nil
 }
 
-// skip counts a request that can't be sent as a missed deadline.
+// skip counts a request that can't be sent.
 func (l *lane) skip(due, now time.Duration, why error) {
 	x := &l.skipped
 	l.generator.Next(&x.Request, l.clock.unixMilli(due))
@@ -331,7 +322,9 @@ func (s *slot) warm() {
 func (s *slot) done() {
 	s.warm()
 	l := s.lane
-	s.sample.Done = l.clock.now()
+	if s.sample.Done = l.clock.now(); s.Took != 0 { // the rest was spent in the generator
+		s.sample.Sent = s.sample.Done - s.Took
+	}
 	s.sample.Verdict = l.checker.End(&s.attempt, &s.Reply, l.clock.unixMilli(s.sample.Done))
 	l.recorder.Answered(&s.sample, &s.Reply)
 	for s.next = l.answered.Load(); !l.answered.CompareAndSwap(s.next, s); {

@@ -28,7 +28,9 @@ const (
 type childProcess struct {
 	clients Driver
 	schema  *traffic.Schema
-	sends   []childSend // by number
+	sends   []*childSend // by number
+	skipper Skipper
+	output  io.Writer
 	handled atomic.Int64
 	polled  atomic.Int64 // nanoseconds in which nothing came
 
@@ -39,8 +41,9 @@ type childProcess struct {
 }
 
 type childSend struct {
-	*Exchange
-	send func()
+	Exchange
+	send   func()
+	sentAt time.Time
 }
 
 // RunChild is the program of a process that Options.Child makes. It ends with its standard input.
@@ -51,7 +54,7 @@ func RunChild(ctx context.Context, o Options) error {
 		return err
 	}
 	defer clients.Close()
-	p := &childProcess{clients: clients}
+	p := &childProcess{clients: clients, skipper: Skipper{Timeout: o.Timeout}, output: os.Stdout}
 	p.schema, err = traffic.NewSchema(definitions)
 	if err := errors.Join(err, syscall.SetNonblock(syscall.Stdin, true)); err != nil {
 		return err
@@ -79,21 +82,27 @@ func (p *childProcess) start(message []byte) {
 	in := codec.NewReader(message)
 	number := in.Uvarint()
 	if number == uint64(len(p.sends)) {
-		x := new(Exchange)
-		x.Done = func() { p.reply(number, &x.Reply) }
-		p.sends = append(p.sends, childSend{x, p.clients.Bind(x)})
+		s := new(childSend)
+		s.Done = func() { p.reply(number, &s.Reply, time.Since(s.sentAt)) }
+		s.send, p.sends = p.clients.Bind(&s.Exchange), append(p.sends, s)
 	}
-	p.schema.ReadRequest(&p.sends[number].Request, &in)
-	p.sends[number].send()
+	s := p.sends[number]
+	if s.Due = readDue(&in); p.skipper.Skips(s.behind()) {
+		p.write(func(dst []byte) []byte { return binary.AppendUvarint(append(dst, skipMessage), number) })
+		return
+	}
+	p.schema.ReadRequest(&s.Request, &in)
+	s.sentAt = time.Now()
+	s.send()
 }
 
-func (p *childProcess) reply(number uint64, r *traffic.Reply) {
+func (p *childProcess) reply(number uint64, r *traffic.Reply, took time.Duration) {
 	p.handled.Add(1)
 	p.write(func(dst []byte) []byte {
 		if r.Err != nil {
 			return append(binary.AppendUvarint(append(dst, mistakeMessage), number), r.Err.Error()...)
 		}
-		return p.codec.append(binary.AppendUvarint(append(dst, replyMessage), number), r)
+		return p.codec.append(codec.AppendUvarints(append(dst, replyMessage), number, uint64(took)), r)
 	})
 }
 
@@ -108,7 +117,7 @@ func (p *childProcess) write(appendMessage func([]byte) []byte) {
 		message, start = beginMessage(p.message)
 		p.message = endMessage(binary.AppendUvarint(append(message, workMessage), uint64(worked)), start)
 	}
-	_, _ = os.Stdout.Write(p.message) // if the generator has gone, so has the input
+	_, _ = p.output.Write(p.message) // if the generator has gone, so has the input
 }
 
 // keepPolling keeps the process's thread from sleeping. Waking a core can take milliseconds on a virtual machine, and would hold up

@@ -16,6 +16,7 @@ import (
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/descriptor"
 	"example.com/velocity/internal/tools/load/cores"
+	"example.com/velocity/internal/tools/load/traffic"
 )
 
 // ChildrenPerLane is how many processes share a lane's Go clients. A client's part of a request takes over three times the lane's.
@@ -125,7 +126,7 @@ func (c *child) send(x *Exchange) {
 	number := c.free[len(c.free)-1]
 	c.free, c.inFlight[number] = c.free[:len(c.free)-1], x
 	message, start := beginMessage(c.unsent)
-	c.unsent = endMessage(x.Request.Append(binary.AppendUvarint(message, number)), start)
+	c.unsent = endMessage(x.Request.Append(appendDue(binary.AppendUvarint(message, number), x.Due)), start)
 	if start == 0 {
 		c.flush()
 	}
@@ -168,12 +169,16 @@ func (c *child) handle(message []byte) {
 	}
 	x := c.inFlight[number]
 	c.free, c.inFlight[number] = append(c.free, number), nil
-	if kind == mistakeMessage {
+	switch kind {
+	case mistakeMessage:
 		x.fail(RejectedError{string(in.Rest())})
-		return
+	case skipMessage:
+		x.fail(traffic.ErrNotSent)
+	default:
+		x.Took = time.Duration(in.Uvarint())
+		x.Reply = c.codec.read(&in, c.features)
+		x.Done()
 	}
-	x.Reply = c.codec.read(&in, c.features)
-	x.Done()
 }
 
 func (group *children) worked() (sum time.Duration) {

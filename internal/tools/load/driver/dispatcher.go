@@ -24,7 +24,7 @@ const (
 	rotateEvery = 64
 )
 
-var errQueueFull = errors.New("not sent: every connection was busy and the queue was full")
+var errAllBusy = errors.New("not sent: every connection was busy for too long")
 
 // A transport makes one request at a time, to one of the cluster's nodes.
 type transport interface {
@@ -46,6 +46,7 @@ type dispatcher struct {
 	idle    [][]*carrier // by the node that each began with
 	turn    int
 	waiting []*Exchange
+	skipper Skipper
 }
 
 // A carrier is a transport and the requests that it has.
@@ -59,6 +60,7 @@ type carrier struct {
 
 func newDispatcher(o Options, nodes int, newTransport func(index int, finished func(error)) transport, closed func()) *dispatcher {
 	d := &dispatcher{batch: max(o.Batch, 1), scattered: o.Callers > 0, closed: closed, idle: make([][]*carrier, nodes)}
+	d.skipper.Timeout = o.Timeout
 	count := int(min(max(o.Rate*slowAnswer, leastCarriers), mostCarriers))
 	if d.batch > 1 {
 		count = batchCarriers
@@ -91,7 +93,7 @@ func (d *dispatcher) send(x *Exchange) {
 		c.batch = append(c.batch, x)
 		c.start(c.node, c.batch)
 	} else if full {
-		x.fail(errQueueFull)
+		x.fail(errAllBusy)
 	}
 }
 
@@ -130,10 +132,13 @@ func (d *dispatcher) takeAnyIdleLocked() *carrier {
 	return nil
 }
 
-// reload gives a carrier the oldest waiting requests: one read, or a batch of events. Without any, it becomes idle.
-func (d *dispatcher) reload(c *carrier) (loaded bool) {
+// reload gives a carrier the oldest requests that are worth sending: one read, or a batch of events. Without any, it becomes idle.
+func (d *dispatcher) reload(c *carrier) (loaded bool, skipped []*Exchange) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	for len(d.waiting) > 0 && d.skipper.Skips(d.waiting[0].behind()) {
+		skipped, d.waiting = append(skipped, d.waiting[0]), d.waiting[1:]
+	}
 	next := d.waiting[:min(len(d.waiting), d.batch)]
 	if read := slices.IndexFunc(next, func(x *Exchange) bool { return x.Request.Class == traffic.Read }); read >= 0 {
 		next = next[:max(read, 1)]
@@ -142,7 +147,7 @@ func (d *dispatcher) reload(c *carrier) (loaded bool) {
 	if len(next) == 0 {
 		d.idle[c.home] = append(d.idle[c.home], c)
 	}
-	return len(next) > 0
+	return len(next) > 0, skipped
 }
 
 // finish ends a batch. Like a real caller, it first tries one other node.
@@ -158,7 +163,11 @@ func (c *carrier) finish(err error) {
 		}
 		x.Done()
 	}
-	if c.dispatcher.reload(c) {
+	loaded, skipped := c.dispatcher.reload(c)
+	if loaded {
 		c.start(c.node, c.batch)
+	}
+	for _, x := range skipped {
+		x.fail(errAllBusy)
 	}
 }

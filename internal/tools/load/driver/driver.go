@@ -52,6 +52,8 @@ type Exchange struct {
 	Request traffic.Request
 	Reply   traffic.Reply // its Values are valid only during Done
 	Lane    int           // that sends it
+	Due     time.Time     // when it should be sent; with zero, it is sent however long it has to wait
+	Took    time.Duration // by the caller's own clock, if that is in another process
 	Done    func()        // called once for each send, when Reply is filled; it must not block
 }
 
@@ -142,6 +144,14 @@ func (n names) set(reply *traffic.Reply, name string, value answer.Value) {
 	if i, known := n[name]; known {
 		reply.Values[i] = value
 	}
+}
+
+// behind returns how long ago the request was due.
+func (x *Exchange) behind() time.Duration {
+	if x.Due.IsZero() {
+		return 0
+	}
+	return time.Since(x.Due)
 }
 
 func (x *Exchange) fail(err error) {

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"encoding/binary"
+	"time"
 
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/codec"
@@ -9,11 +10,12 @@ import (
 )
 
 // The generator and a child process exchange messages on two pipes. Each has its length first.
-// The generator's have a request's number, and the request. The child's begin with one of these.
+// The generator's have a request's number, when it was due, and the request. The child's begin with one of these.
 const (
 	readyMessage   byte = iota // its clients are connected; then the version of their definitions
-	replyMessage               // then the request's number, and the reply
+	replyMessage               // then the request's number, the nanoseconds that it took, and the reply
 	mistakeMessage             // then the request's number, and why it was turned down
+	skipMessage                // then the number of a request that came too late to be sent
 	workMessage                // then the nanoseconds that the child has worked for so far
 )
 
@@ -27,6 +29,21 @@ func beginMessage(dst []byte) (_ []byte, start int) {
 func endMessage(dst []byte, start int) []byte {
 	binary.LittleEndian.PutUint32(dst[start:], uint32(len(dst)-start-lengthBytes))
 	return dst
+}
+
+// appendDue uses the wall clock, which the processes share.
+func appendDue(dst []byte, due time.Time) []byte {
+	if due.IsZero() {
+		return binary.AppendVarint(dst, 0)
+	}
+	return binary.AppendVarint(dst, due.UnixNano())
+}
+
+func readDue(in *codec.Reader) (due time.Time) {
+	if nanos := in.Varint(); nanos != 0 {
+		due = time.Unix(0, nanos)
+	}
+	return due
 }
 
 // A pipeReader cuts what comes through a pipe into messages.

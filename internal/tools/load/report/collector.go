@@ -43,6 +43,7 @@ func (c *Collector) EndSecond() Second {
 		Second:  len(c.series) + 1,
 		Latency: c.second.overall(),
 		OK:      c.second.histograms[okAnswers].TotalCount(),
+		NotSent: c.second.flagged[notSent],
 		Wrong:   c.second.wrong,
 	}
 	if hot := c.second.histograms[traffic.HotWrite]; hot.TotalCount() > 0 {
@@ -61,7 +62,7 @@ func (c *Collector) Finish(run Run, sending, cpu, clientsCPU time.Duration) *Rep
 		Run: run, Latency: t.overall(), Seconds: max(sending, t.lastDone, time.Millisecond).Seconds(),
 		Checked: t.checked, CheckedValues: t.values, Wrong: t.wrong, WrongExamples: t.wrongExamples,
 		Retries: t.retries, Outcomes: t.outcomes, Flagged: t.flagged, ErrorExamples: t.errorExamples,
-		OKShareByType: map[string]float64{}, TurnedAway: t.turnedAway,
+		OKShareByType: map[string]float64{}, TurnedAway: t.turnedAway, NotSent: t.flagged[notSent],
 		Classes:        map[string]Latency{},
 		OKAnswers:      t.histograms[okAnswers].latency(),
 		FlaggedAnswers: t.histograms[flaggedAnswers].latency(),
@@ -70,7 +71,7 @@ func (c *Collector) Finish(run Run, sending, cpu, clientsCPU time.Duration) *Rep
 	}
 	r.EventsPerSecond = float64(t.outcomes[string(answer.Stored)]) / r.Seconds
 	r.OKPerSecond = float64(r.OKAnswers.Count) / r.Seconds
-	r.OKShare = float64(r.OKAnswers.Count) / float64(max(r.Count, 1))
+	r.OKShare = float64(r.OKAnswers.Count) / float64(max(r.Count+r.NotSent, 1))
 	perRequest := func(cpu time.Duration) float64 { return float64(cpu.Microseconds()) / float64(max(r.Count, 1)) }
 	r.LongestCall, r.CPUPerRequest, r.ClientsCPU = t.longestCall.Seconds()*1000, perRequest(cpu+clientsCPU), perRequest(clientsCPU)
 	c.gaps.answered(sending)

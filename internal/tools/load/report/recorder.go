@@ -2,6 +2,7 @@ package report
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -53,7 +54,7 @@ func (h histogram) latency() Latency {
 const (
 	okAnswers      = traffic.ClassCount + iota // the true wait for answers that were ok
 	flaggedAnswers                             // and for the others
-	lateness                                   // from when a request was due until it was sent
+	lateness                                   // the time that a request spent in the generator, after it was due
 	histogramCount
 )
 
@@ -153,8 +154,13 @@ type Recorder struct {
 // Answered gives a sample that is done what it needs of the reply. It takes no lock.
 func (r *Recorder) Answered(s *Sample, reply *traffic.Reply) {
 	s.outcome, s.flag, s.err = outcomeOf(s.Class, reply), flagOf(s.Class, reply), reply.Err
-	if s.flag == "" && s.Done-s.Due > r.timeout {
+	switch {
+	case errors.Is(s.err, traffic.ErrNotSent):
+		s.flag = notSent
+	case s.flag == "" && s.Done-s.Sent > r.timeout:
 		s.flag = "late"
+	case s.flag == "" && s.Done-s.Due > r.timeout:
+		s.flag = "sent_late"
 	}
 	if s.flag == "" && s.Due >= 0 {
 		r.gaps.answered(s.Done)
@@ -174,9 +180,15 @@ func (r *Recorder) Record(s *Sample) {
 		return
 	}
 	wait := s.Done - s.Due
-	if s.flag == "" {
+	switch s.flag {
+	case notSent: // the cluster had no part in it
+		t.flagged[notSent]++
+		t.countEvent(s)
+		t.histograms[lateness].record(wait)
+		return
+	case "":
 		t.histograms[okAnswers].record(wait)
-	} else {
+	default:
 		t.flagged[s.flag]++
 		t.histograms[flaggedAnswers].record(wait)
 		if s.flag == string(answer.Overloaded) && s.outcome != string(answer.Unknown) && wait <= r.timeout {
@@ -192,12 +204,7 @@ func (r *Recorder) Record(s *Sample) {
 func (t *tally) count(s *Sample) {
 	t.lastDone, t.longestCall = max(t.lastDone, s.Done), max(t.longestCall, s.Done-s.Sent)
 	t.outcomes[s.outcome]++
-	if s.Class != traffic.Read {
-		t.events[s.Type]++
-		if s.flag == "" {
-			t.okEvents[s.Type]++
-		}
-	}
+	t.countEvent(s)
 	if s.err != nil && len(t.errorExamples) < maxExamples {
 		t.errorExamples = addExamples(t.errorExamples, s.err.Error())
 	}
@@ -210,7 +217,16 @@ func (t *tally) count(s *Sample) {
 	}
 }
 
-const noAnswer = "no_answer"
+func (t *tally) countEvent(s *Sample) {
+	if s.Class != traffic.Read {
+		t.events[s.Type]++
+		if s.flag == "" {
+			t.okEvents[s.Type]++
+		}
+	}
+}
+
+const noAnswer, notSent = "no_answer", "not_sent"
 
 func outcomeOf(class traffic.Class, reply *traffic.Reply) string {
 	switch {

@@ -24,6 +24,7 @@ type Second struct {
 	Second int `json:"second"` // from 1
 	Latency
 	OK           int64   `json:"ok"`
+	NotSent      int64   `json:"not_sent,omitempty"`
 	Wrong        int64   `json:"wrong"`
 	HotKeyP99    float64 `json:"hot_key_p99_ms,omitempty"`
 	OtherKeysP99 float64 `json:"other_keys_p99_ms,omitempty"`
@@ -59,6 +60,7 @@ type Report struct {
 
 	OKShareByType map[string]float64 `json:"ok_share_by_type"` // of events
 	TurnedAway    int64              `json:"turned_away"`      // refused for overload within the timeout
+	NotSent       int64              `json:"not_sent"`         // since the generator was too far behind; they aren't ok, and have no latency
 
 	Checked       int64    `json:"checked"` // answers with a value that was held to both bounds
 	CheckedValues int64    `json:"checked_values"`
@@ -83,7 +85,7 @@ func (l Latency) String() string {
 
 // String is a line of live progress.
 func (s Second) String() string {
-	return fmt.Sprintf("%4ds %9d ok %7d flagged %3d wrong   %s", s.Second, s.OK, s.Count-s.OK, s.Wrong, s.Latency)
+	return fmt.Sprintf("%4ds %9d ok %7d flagged %3d wrong   %s", s.Second, s.OK, s.Count+s.NotSent-s.OK, s.Wrong, s.Latency)
 }
 
 // String is the summary for people.
@@ -103,6 +105,9 @@ func (r *Report) String() string {
 	}
 	row("Worst second", "p99 %.2f ms; longest gap between ok answers %.1f ms; longest call %.1f ms", r.WorstSecondP99, r.LongestGap, r.LongestCall)
 	row("Generator late", "%s (part of the latency)", r.Lateness)
+	if r.NotSent > 0 {
+		row("  not sent", "%d requests, which aren't ok and have no latency. Give the generator more cores", r.NotSent)
+	}
 	row("Generator CPU", "%.1f µs a request, with its clients", r.CPUPerRequest)
 	row("Ok", "%.4f%% of answers", 100*r.OKShare)
 	if len(r.Flagged) > 0 {

@@ -3,6 +3,7 @@ package report_test
 import (
 	"encoding/json"
 	"errors"
+	"maps"
 	"math"
 	"strings"
 	"testing"
@@ -45,8 +46,22 @@ func TestAnAnswerAfterItsTimeoutIsNotOK(t *testing.T) {
 		lane.Answered(&s, &traffic.Reply{Outcome: answer.Stored})
 		lane.Record(&s)
 	}
-	if r := collector.Finish(report.Run{}, time.Second, 0, 0); r.OKShare != 0.5 || r.Flagged["late"] != 1 || r.LongestCall != 3 {
+	if r := collector.Finish(report.Run{}, time.Second, 0, 0); r.OKShare != 0.5 || r.Flagged["sent_late"] != 1 || r.LongestCall != 3 {
 		t.Errorf("want one late answer, after a call of 3 ms:\n%s", r)
+	}
+}
+
+func TestTheGeneratorsFailuresAreNotTheClusters(t *testing.T) {
+	const ms = time.Millisecond
+	collector := report.NewCollector(4 * ms)
+	lane := collector.NewRecorder()
+	for s, err := range map[*report.Sample]error{{Done: ms}: nil, {Done: 5 * ms}: nil, {Sent: 4 * ms, Done: 5 * ms}: nil, {Done: time.Second}: traffic.ErrNotSent} {
+		lane.Answered(s, &traffic.Reply{Outcome: answer.Stored, Err: err})
+		lane.Record(s)
+	}
+	r := collector.Finish(report.Run{}, time.Second, 0, 0)
+	if want := map[string]int64{"late": 1, "sent_late": 1, "not_sent": 1}; !maps.Equal(r.Flagged, want) || r.OKShare != 0.25 || r.Max > 6 || r.LongestCall != 5 {
+		t.Errorf("want one answer ok, and no latency for the request that wasn't sent:\n%s", r)
 	}
 }
 

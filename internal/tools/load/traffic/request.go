@@ -5,6 +5,7 @@
 package traffic
 
 import (
+	"errors"
 	"iter"
 	"strconv"
 
@@ -98,6 +99,9 @@ type Reply struct {
 	AsOf      int64          // Unix milliseconds
 	Values    []answer.Value // in the order of the cluster's features; an absent one has no Status
 }
+
+// ErrNotSent is the Reply's Err for a request that the generator had no time to send. It says nothing of the cluster.
+var ErrNotSent = errors.New("not sent: the generator fell a whole timeout behind its schedule")
 
 // AppendID appends the event id.
 func (r *Request) AppendID(dst []byte) []byte {
