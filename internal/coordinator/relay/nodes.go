@@ -123,7 +123,7 @@ func (r *Relay) choose(tried []*node, now time.Duration) (best *node) {
 		if n.link != up || slices.Contains(tried, n) {
 			continue
 		}
-		penalty := n.penalty(r.tail.usual(), now)
+		penalty := n.penalty(r.tail.Usual(), now)
 		if slices.ContainsFunc(tried, func(other *node) bool { return other.zone == n.zone }) {
 			penalty++
 		}

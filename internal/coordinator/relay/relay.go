@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/coordinator/hedge"
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
@@ -52,8 +53,8 @@ type Relay struct {
 	active    []*errand
 	finished  *errand // a list of those whose Done is due
 	alarmAt   time.Duration
-	tail      tail
-	hedges    budget
+	tail      hedge.Tail
+	hedges    hedge.Budget
 	trialAt   time.Duration
 	// strandedSince is zero unless calls have found no node to take them ever since.
 	strandedSince time.Duration

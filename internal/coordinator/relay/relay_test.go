@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/coordinator/hedge"
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
@@ -154,7 +155,7 @@ func TestALateCallIsHedgedUnchangedAndItsNodeAvoidedUntilItHasRecovered(t *testi
 		r := newRig(t, 3)
 		hashed := r.prepare(true)
 		c := r.start(r.prepare(hasSecret))
-		r.Run(firstPatience)
+		r.Run(hedge.FirstPatience)
 		slow, hedge := r.taken[0], r.taken[1]
 		c.Marks().Mark(hashed.Event)
 		if !slices.Equal(slow.Event, hashed.Event) || !slices.Equal(hedge.Event, hashed.Event) || slow.node == hedge.node {
@@ -191,7 +192,7 @@ func TestANewCallPassesASilentNodeAndItsAnswerEndsTheWaitOfAllOthers(t *testing.
 	r := newRig(t, 3)
 	paused := r.warmUp()
 	r.recordMany(count)
-	r.Run(2 * leastPatience)
+	r.Run(2 * hedge.LeastPatience)
 	r.record()
 	last := r.taken[len(r.taken)-1]
 	if len(r.taken) > count*6/5 || last.node == paused {
@@ -238,7 +239,7 @@ func TestAnEventIsRefusedOnlyIfEverySendWas(t *testing.T) {
 	} {
 		r := newRig(t, 3)
 		call := r.record()
-		r.Run(3 * firstPatience)
+		r.Run(3 * hedge.FirstPatience)
 		for _, hedge := range r.taken[1:3] {
 			refuse(r, hedge)
 		}
@@ -296,7 +297,7 @@ func TestHedgesAreCappedUnlessTheyWin(t *testing.T) {
 	r := newRig(t, 3)
 	calls := r.recordMany(count)
 	r.Run(100 * time.Millisecond)
-	if hedges := len(r.taken) - count; hedges != freeHedges+count/callsPerHedge {
+	if hedges := len(r.taken) - count; hedges != hedge.FreeHedges+count/hedge.AnswersPerHedge {
 		t.Errorf("a cluster that answers nothing got %d hedges", hedges)
 	}
 	for next, round := count, 0; round < 100; round++ {

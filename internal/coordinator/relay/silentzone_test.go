@@ -3,6 +3,8 @@ package relay
 import (
 	"testing"
 	"time"
+
+	"example.com/velocity/internal/coordinator/hedge"
 )
 
 func TestACallerWithNoTimeToHedgeLosesOneCallToASilentZone(t *testing.T) {
@@ -37,9 +39,9 @@ func TestWithOneZoneAFailedCallPutsOnlyItsOwnNodeLast(t *testing.T) {
 	r.taken[0].succeed()
 	r.Run(time.Millisecond)
 	c := r.prepare(true)
-	c.Timeout = leastPatience / 2
+	c.Timeout = hedge.LeastPatience / 2
 	r.start(c)
-	r.Run(firstPatience)
+	r.Run(hedge.FirstPatience)
 	if next := r.choose(nil, r.host.Now()).id; !c.done || next == r.taken[0].node {
 		t.Errorf("the next call goes to n%d", next)
 	}

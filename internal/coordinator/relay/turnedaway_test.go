@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/coordinator/hedge"
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
 )
@@ -41,7 +42,7 @@ func TestShedEventsAreNotOfferedToEveryNode(t *testing.T) {
 	r := newRig(t, 3)
 	calls := r.recordMany(200)
 	r.refuseAll(answer.Overloaded)
-	if again := len(r.taken) - len(calls); again != 1+len(calls)/callsPerHedge {
+	if again := len(r.taken) - len(calls); again != 1+len(calls)/hedge.AnswersPerHedge {
 		t.Errorf("%d events took %d sends", len(calls), len(r.taken))
 	}
 }
