@@ -278,6 +278,7 @@ components:
           type: array
           items: { type: string }
           description: The only features wanted in the reply. It changes nothing that is counted.
+        windows: { $ref: "#/components/schemas/Windows" }
       examples:
         - { id: auth-7f3a, type: auth, fields: { card: tok_123, ip: 192.0.2.7, amount: 1299 } }
     Query:
@@ -289,6 +290,23 @@ components:
           type: array
           items: { type: string }
           description: Without it, all features whose key is among the fields.
+        windows: { $ref: "#/components/schemas/Windows" }
+    Windows:
+      type: object
+      description: Parts of features' declared windows, each under a name of the caller's.
+      maxProperties: 16
+      additionalProperties:
+        type: object
+        required: [feature, from]
+        additionalProperties: false
+        properties:
+          feature: { type: string }
+          from:
+            type: [string, number]
+            description: RFC 3339, Unix milliseconds, or a duration before as_of such as 168h. It is rounded down to one of the feature's buckets.
+          to:
+            type: [string, number, "null"]
+            description: Likewise, but rounded up. Without it there is no upper end.
     Fields:
       type: object
       description: Fields that the feature file declares. Null or empty is absent. A bad value is left out, with a warning.
@@ -311,6 +329,7 @@ components:
         time: { type: string, format: date-time, description: "As it was sent or stamped. Left out if the event had none, wasn't stored, and was stamped by a clock that may be wrong." }
         as_of: { type: string, format: date-time }
         features: { $ref: "#/components/schemas/Features" }
+        windows: { $ref: "#/components/schemas/WindowValues" }
         warnings: { $ref: "#/components/schemas/Warnings" }
     QueryReply:
       type: object
@@ -318,6 +337,7 @@ components:
       properties:
         as_of: { type: string, format: date-time }
         features: { $ref: "#/components/schemas/Features" }
+        windows: { $ref: "#/components/schemas/WindowValues" }
         warnings: { $ref: "#/components/schemas/Warnings" }
     BatchReply:
       type: object
@@ -333,6 +353,16 @@ components:
     Features:
       type: object
       additionalProperties: { $ref: "#/components/schemas/Feature" }
+    WindowValues:
+      type: object
+      description: One for each window that the request chose.
+      additionalProperties:
+        allOf:
+          - $ref: "#/components/schemas/Feature"
+          - type: object
+            properties:
+              from: { type: string, format: date-time, description: As it was rounded. }
+              to: { type: string, format: date-time, description: As it was rounded. }
     Feature:
       type: object
       required: [status]

@@ -8,7 +8,9 @@ import (
 
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/coordinator/intake"
+	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/platform/prefetch"
 )
 
@@ -73,7 +75,7 @@ func (c *Client) StartCounts(call *Call, q *Query) error {
 		return ErrClosed
 	}
 	c.begin(call)
-	switch err := c.prepareQuery(call, call.sent.Map.Features, q); {
+	switch err := c.prepareQuery(call, call.sent.Map.Features, q, call.started.UnixMilli()); {
 	case err == nil && (call.request.Groups != 0 || len(q.Fields) == 0):
 		c.submit(call, false, clusterTimeout(call.Timeout))
 	case err == nil, intake.NeedsRecheck(err):
@@ -108,18 +110,33 @@ func (call *Call) keep(e *Event) {
 func (c *Client) prepareEvent(call *Call, defs *feature.Set, e *Event, now int64) error {
 	call.stamped = intake.IsUndated(e)
 	err := call.request.Record(defs, call.cluster.Hasher(), e, now)
+	if err == nil && len(e.Windows) > 0 {
+		err = call.choose(e.Windows, now)
+	}
 	if err == nil && !call.cluster.MayHash() {
 		call.sent.Plain, err = call.request.AppendPlain(call.sent.Plain[:0], e.ID, e.Type, e.Fields)
 	}
 	return err
 }
 
-func (c *Client) prepareQuery(call *Call, defs *feature.Set, q *Query) error {
+func (c *Client) prepareQuery(call *Call, defs *feature.Set, q *Query, now int64) error {
 	err := call.request.Read(defs, call.cluster.Hasher(), q)
+	if err == nil && len(q.Windows) > 0 {
+		err = call.choose(q.Windows, now)
+	}
 	if err == nil && !call.cluster.MayHash() {
 		call.sent.Plain, err = call.request.AppendPlain(call.sent.Plain[:0], "", "", q.Fields)
 	}
 	return err
+}
+
+var errWindowsBeforeUpgrade = intake.Errorf(intake.InvalidWindow, "windows", "a call can choose windows only after `velocity upgrade finish`")
+
+func (call *Call) choose(windows []Window, now int64) error {
+	if call.sent.Map.Active < version.Third {
+		return errWindowsBeforeUpgrade
+	}
+	return call.request.Choose(windows, now)
 }
 
 func (c *Client) submit(call *Call, write bool, timeout time.Duration) {
@@ -127,7 +144,7 @@ func (c *Client) submit(call *Call, write bool, timeout time.Duration) {
 	if sent.Done == nil {
 		sent.Done, sent.Upgrade = call.finish, call.upgrade
 	}
-	sent.Event, sent.Groups, sent.Write = call.request.Encoded, call.request.Groups, write
+	sent.Event, sent.Groups, sent.Choices, sent.Write = call.request.Encoded, call.request.Groups, call.request.Choices, write
 	sent.Strict, sent.Undated, sent.Timeout = call.Strict, write && call.stamped, timeout
 	sent.Waited = max(call.Waited, 0)
 	if !call.awaited {
@@ -143,7 +160,7 @@ func clusterTimeout(timeout time.Duration) time.Duration {
 
 func (call *Call) upgrade() {
 	call.request.Upgrade(call.sent.Map.Features)
-	call.sent.Event, call.sent.Groups = call.request.Encoded, call.request.Groups
+	call.sent.Event, call.sent.Groups, call.sent.Choices = call.request.Encoded, call.request.Groups, call.request.Choices
 }
 
 func (call *Call) finish() {
@@ -153,7 +170,10 @@ func (call *Call) finish() {
 
 func (call *Call) fillReply() {
 	sent, reply := &call.sent, &call.Reply
-	*reply = Reply{AsOf: time.UnixMilli(sent.AsOf), Features: slices.Grow(reply.Features[:0], call.request.AnswerCount()), Warnings: call.request.Warnings}
+	*reply = Reply{
+		AsOf: time.UnixMilli(sent.AsOf), Features: slices.Grow(reply.Features[:0], call.request.AnswerCount()),
+		Windows: reply.Windows[:0], Warnings: call.request.Warnings,
+	}
 	if sent.Write {
 		reply.Outcome, reply.Duplicate, reply.Time = sent.Outcome, sent.Duplicate, time.UnixMilli(call.request.Time)
 		call.withholdWrongTime(sent)
@@ -163,10 +183,23 @@ func (call *Call) fillReply() {
 	}
 	for f, v := range call.request.Answers(&sent.Values, sent.AsOf) {
 		reply.Features = append(reply.Features, Feature{})
-		to := &reply.Features[len(reply.Features)-1]
-		to.Name, to.Status, to.Value, to.Empty, to.Reason, to.Progress = f.Name, v.Status, v.Value, v.Empty, v.Reason, v.Progress
-		to.Age = (v.Age + time.Millisecond - 1).Truncate(time.Millisecond) // rounding down would promise too much
+		reply.Features[len(reply.Features)-1].set(f.Name, &v)
 	}
+	for a := range call.request.WindowAnswers(&sent.Values, sent.AsOf) {
+		var w WindowValue
+		if w.set(a.Name, &a.Value); a.To != 0 {
+			w.From = time.UnixMilli(a.From)
+		}
+		if a.To != 0 && a.To != feature.NoEnd {
+			w.To = time.UnixMilli(a.To)
+		}
+		reply.Windows = append(reply.Windows, w)
+	}
+}
+
+func (f *Feature) set(name string, v *answer.Value) {
+	f.Name, f.Status, f.Value, f.Empty, f.Reason, f.Progress = name, v.Status, v.Value, v.Empty, v.Reason, v.Progress
+	f.Age = (v.Age + time.Millisecond - 1).Truncate(time.Millisecond) // rounding down would promise too much
 }
 
 // withholdWrongTime keeps a caller from sending the event again with the stamp of a clock that may be wrong.

@@ -86,7 +86,7 @@ func (r *recheck) prepare(defs *feature.Set) error {
 	if r.event != nil {
 		return r.client.prepareEvent(r.call, defs, r.event, r.sent.AsOf)
 	}
-	return r.client.prepareQuery(r.call, defs, r.query)
+	return r.client.prepareQuery(r.call, defs, r.query, r.sent.AsOf)
 }
 
 func newer(a, b *cluster.Map) *cluster.Map {
@@ -107,10 +107,20 @@ func (r *recheck) refuse(reason answer.Reason) {
 	for _, name := range r.features(call.sent.Map.Features) {
 		reply.Features = append(reply.Features, Feature{Name: name, Status: answer.Unavailable, Reason: reason})
 	}
+	for _, w := range r.windows() {
+		reply.Windows = append(reply.Windows, WindowValue{Feature: Feature{Name: w.Name, Status: answer.Unavailable, Reason: reason}})
+	}
 	if r.query != nil && len(reply.Features) == 0 {
 		reply.Warnings = []Warning{intake.MayLackFeatures(reason)}
 	}
 	call.end()
+}
+
+func (r *recheck) windows() []Window {
+	if r.event != nil {
+		return r.event.Windows
+	}
+	return r.query.Windows
 }
 
 func (r *recheck) features(defs *feature.Set) (names []string) {

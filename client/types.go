@@ -2,10 +2,12 @@ package client
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/feature"
 )
 
 // An Event is something to count. It has these fields:
@@ -15,13 +17,31 @@ import (
 //	Time     time.Time // kept to the millisecond; the zero time means now
 //	Fields   []Field
 //	Features []string  // the only ones wanted in the reply; none means all that apply
+//	Windows  []Window  // parts of features' windows that are wanted too
 type Event = intake.Event
 
 // A Query reads without recording. It has these fields:
 //
 //	Fields   []Field
 //	Features []string // none means all whose key is among the fields
+//	Windows  []Window
 type Query = intake.Query
+
+// A Window asks for a feature over part of its declared window, such as since a customer's own midnight. It has these fields:
+//
+//	Name     string // under which the reply has it
+//	Feature  string
+//	From, To Bound  // From is rounded down to one of the feature's buckets, and To up. Without To there is no upper end
+type Window = intake.Window
+
+// A Bound is one end of a [Window], made by [At] or [Ago].
+type Bound = feature.Bound
+
+// At returns the bound at a time.
+func At(t time.Time) Bound { return intake.At(t) }
+
+// Ago returns the bound at so long before the reply's AsOf.
+func Ago(d time.Duration) Bound { return intake.Ago(d) }
 
 // A Field is a named value, made by [Text], [Int] or [Bool].
 type Field = intake.Field
@@ -95,6 +115,7 @@ const (
 	InvalidField = answer.InvalidField // a field that the feature needs had a bad value
 	MissingField = intake.MissingField // a query named the feature without giving its whole key
 
+	InvalidWindow   = intake.OutsideWindow   // a chosen window's start left the declared one during the call, or its feature changed
 	Unauthenticated = answer.Unauthenticated // the nodes no longer accept this client's token
 )
 
@@ -111,13 +132,20 @@ type Feature struct {
 	Progress uint8
 }
 
+// A WindowValue answers a [Window], and has its Name. Its status is never better than that of the window's feature.
+type WindowValue struct {
+	Feature
+	From, To time.Time // as they were rounded; To is zero without an upper end, and both may be if there is no value
+}
+
 // A Reply answers an event or a query. Outcome, Duplicate and Time are for events only.
 type Reply struct {
 	Outcome   Outcome
-	Duplicate bool      // some key had the id already
-	Time      time.Time // the event's time, as it was sent or stamped; zero if it failed, and the stamp may be wrong
-	AsOf      time.Time // the moment from which windows were measured
-	Features  []Feature // in the order of the feature file
+	Duplicate bool          // some key had the id already
+	Time      time.Time     // the event's time, as it was sent or stamped; zero if it failed, and the stamp may be wrong
+	AsOf      time.Time     // the moment from which windows were measured
+	Features  []Feature     // in the order of the feature file
+	Windows   []WindowValue // in the order of the request
 	Warnings  []Warning
 	// Mistake is an [*Error] that was found after the start. The reply then has nothing else.
 	Mistake error
@@ -131,6 +159,14 @@ func (r Reply) Feature(name string) (Feature, bool) {
 		}
 	}
 	return Feature{}, false
+}
+
+// Window returns a chosen window by name, and whether the reply has it.
+func (r Reply) Window(name string) (WindowValue, bool) {
+	if i := slices.IndexFunc(r.Windows, func(w WindowValue) bool { return w.Name == name }); i >= 0 {
+		return r.Windows[i], true
+	}
+	return WindowValue{}, false
 }
 
 // Err returns [ErrUnknown] or [ErrRefused] for an event that wasn't acknowledged, and otherwise the Mistake or nil.

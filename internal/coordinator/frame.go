@@ -70,6 +70,7 @@ func (fs *frames) begin(head wire.Frame, first *Call, now time.Duration) (f *fra
 	}
 	fs.lastNumber++
 	head.ID, head.Rows = wire.FrameID{Coordinator: fs.coordinator + 2*uint64(first.Caller), Number: fs.lastNumber}, f.Rows[:0]
+	head.Windows = f.Windows[:0]
 	*f = frame{
 		Frame: head, caller: first.Caller, defs: first.Map.Features, madeAt: now,
 		rows: f.rows[:0], targets: f.targets[:0], synced: f.synced[:0], covered: f.covered[:0],

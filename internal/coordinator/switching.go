@@ -18,7 +18,7 @@ import (
 type bothSides struct {
 	groups   event.GroupMask
 	halfRead event.GroupMask // one has given its exact values, which are as good as stale ones until the other has
-	// former has the exact values from the former groups of Switching features, by the shown feature's Index.
+	// former has the exact values from the former groups of Switching features, by their places among the call's Values.
 	former map[int]answer.Value
 }
 
@@ -40,24 +40,35 @@ func (c *Call) recordSide(group *feature.Group, figures *wire.Figures, numbers *
 		c.record(group, figures, numbers, answer.Value{Status: answer.Stale, Age: coveredValuesOnly})
 		return
 	}
-	first := c.valuesOf(group)
+	first, firstHasMore := c.Values.All(), false
 	c.record(group, figures, numbers, answer.Value{Status: answer.OK})
-	second, firstHasMore := c.valuesOf(group), false
-	for i, f := range slices.Backward(group.Features) { // so that an average goes with the first sum that differs
-		if f.Kind == feature.Sum && first[i].Value != second[i].Value {
-			firstHasMore = first[i].Value > second[i].Value
+	for _, f := range slices.Backward(group.Features) { // so that an average goes with the first sum that differs
+		if f.Hidden || f.Kind != feature.Sum {
+			continue
+		} else if second := c.Values.At(f.Index).Value; first[f.Index].Value != second {
+			firstHasMore = first[f.Index].Value > second
 		}
 	}
-	for i, f := range group.Features {
-		keepsFirst := firstHasMore
+	keepGreater := func(f *feature.Feature, index int) {
+		earlier, later, keepsFirst := first[index], c.Values.At(index), firstHasMore
 		if isLimited(f) {
-			keepsFirst = first[i].Value > second[i].Value
+			keepsFirst = earlier.Value > later.Value
 		}
-		if first[i].Status == answer.Unavailable {
-			c.Values.Set(f.Index, first[i])
-		} else if keepsFirst && second[i].Status == answer.OK {
-			first[i].Status = answer.OK
-			c.Values.Set(f.Index, first[i])
+		if earlier.Status == answer.Unavailable {
+			c.Values.Set(index, earlier)
+		} else if keepsFirst && later.Status == answer.OK {
+			earlier.Status = answer.OK
+			c.Values.Set(index, earlier)
+		}
+	}
+	for _, f := range group.Features {
+		if !f.Hidden {
+			keepGreater(f, f.Index)
+		}
+	}
+	for label := range c.Choices {
+		if f, index := c.choice(label); f.Slot == group.Slot {
+			keepGreater(f, index)
 		}
 	}
 }
@@ -73,20 +84,28 @@ func (c *Call) recordSwitching(group *feature.Group, figures *wire.Figures, numb
 		return
 	}
 	for bit, f := range group.Features {
-		shown := f.SwitchedTo(c.Map.Features)
-		if shown == nil || !isLimited(f) {
-			continue
+		if shown := f.SwitchedTo(c.Map.Features); shown != nil && isLimited(f) {
+			c.compareSides(shown.Index, f.Hidden, c.valueOf(f, figures.Reading(bit, numbers[bit]), answer.Value{Status: answer.OK}))
 		}
-		if f.Hidden {
-			if c.both.former == nil {
-				c.both.former = map[int]answer.Value{}
-			}
-			c.both.former[shown.Index] = valueOf(figures, bit, numbers[bit], answer.Value{Status: answer.OK})
+	}
+	c.eachChosen(figures, func(shown *feature.Feature, index int, value answer.Value) {
+		if shown.Switching && isLimited(shown) {
+			c.compareSides(index, shown.Slot != group.Slot, value)
 		}
-		former, read := c.both.former[shown.Index]
-		if own := c.Values.At(shown.Index); read && own.Status == answer.OK && (former.Status != answer.OK || former.Value > own.Value) {
-			c.Values.Set(shown.Index, former)
+	})
+}
+
+// compareSides follows one side's exact value for a place among the call's Values.
+func (c *Call) compareSides(index int, isFormer bool, value answer.Value) {
+	if isFormer {
+		if c.both.former == nil {
+			c.both.former = map[int]answer.Value{}
 		}
+		c.both.former[index] = value
+	}
+	former, read := c.both.former[index]
+	if own := c.Values.At(index); read && own.Status == answer.OK && (former.Status != answer.OK || former.Value > own.Value) {
+		c.Values.Set(index, former)
 	}
 }
 
@@ -116,14 +135,4 @@ func (c *Call) flagIfOnlyOnTakers(giver *part, reason answer.Reason, now time.Du
 		return
 	}
 	c.eachFeature(giver.Unread, func(index int) { c.makeStale(index, reason, now) })
-}
-
-// valuesOf leaves those of hidden features without a Status.
-func (c *Call) valuesOf(group *feature.Group) (values [feature.GroupSize]answer.Value) {
-	for i, f := range group.Features {
-		if !f.Hidden {
-			values[i] = c.Values.At(f.Index)
-		}
-	}
-	return values
 }

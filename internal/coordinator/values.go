@@ -75,9 +75,6 @@ func (c *Call) record(group *feature.Group, figures *wire.Figures, numbers *[fea
 	usual := like.Status == answer.OK && figures.Empty|figures.Erasing|figures.Unsure|figures.Overflow == 0 && !figures.Gone
 	for bit, f := range group.Features {
 		number := numbers[bit%feature.GroupSize]
-		if figures.Empty>>bit&1 == 0 {
-			number = f.Kind.Served(number, c.AsOf)
-		}
 		switch {
 		case f.Hidden:
 		case figures.Gone:
@@ -85,24 +82,30 @@ func (c *Call) record(group *feature.Group, figures *wire.Figures, numbers *[fea
 		case !f.Whole(c.AsOf):
 			c.Values.Set(f.Index, answer.Value{Status: answer.Unavailable, Reason: answer.Backfilling, Progress: c.Map.Features.Percent(f, c.AsOf)})
 		case usual:
-			c.Values.SetOK(f.Index, number)
+			c.Values.SetOK(f.Index, f.Kind.Served(number, c.AsOf))
 		default:
-			c.Values.Set(f.Index, valueOf(figures, bit, number, like))
+			c.Values.Set(f.Index, c.valueOf(f, figures.Reading(bit, number), like))
 		}
+	}
+	if len(figures.Chosen) > 0 {
+		c.recordChosen(group, figures)
 	}
 }
 
 // valueOf returns a copy of like with one feature's number, unless its replica has flagged that.
-func valueOf(figures *wire.Figures, bit int, number int64, like answer.Value) answer.Value {
+func (c *Call) valueOf(f *feature.Feature, r wire.Reading, like answer.Value) answer.Value {
 	switch {
-	case figures.Erasing>>bit&1 != 0:
+	case r.Erasing:
 		return answer.Value{Status: answer.Unavailable, Reason: answer.Erasing}
-	case figures.Unsure>>bit&1 != 0:
+	case r.Unsure:
 		return answer.Value{Status: answer.Unavailable, Reason: answer.Correcting}
-	case figures.Overflow>>bit&1 != 0:
+	case r.Overflow:
 		return answer.Value{Status: answer.Unavailable, Reason: answer.Overflow}
+	case r.Empty:
+		like.Empty = true
+	default:
+		like.Value = f.Kind.Served(r.Number, c.AsOf)
 	}
-	like.Value, like.Empty = number, figures.Empty>>bit&1 != 0
 	return like
 }
 

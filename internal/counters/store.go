@@ -25,6 +25,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/transport/wire"
 )
 
 const (
@@ -137,6 +138,7 @@ type Query struct {
 	AsOf    int64
 	// These are as in an inline.Command.
 	Warns    bool
+	Windows  []wire.Window
 	Progress func()
 	// Room, unless it is nil, takes the Values. It is the command's until that is complete.
 	Room []byte
@@ -209,7 +211,8 @@ func (s *Store) command(b *Batch, q Query) *inline.Command {
 		s.askedAt = s.epochAt
 	}
 	return &inline.Command{
-		Setting: s.setting, Rows: b.Rows, Reading: q.Reading, AsOf: q.AsOf, Warns: q.Warns, Progress: q.Progress, Values: q.Room[:0],
+		Setting: s.setting, Rows: b.Rows, Reading: q.Reading, AsOf: q.AsOf, Warns: q.Warns, Windows: q.Windows,
+		Progress: q.Progress, Values: q.Room[:0],
 	}
 }
 

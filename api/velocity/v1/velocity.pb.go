@@ -148,7 +148,8 @@ type RecordRequest struct {
 	// The reply comes by then, with whatever isn't ready flagged. Zero means 1000. An earlier gRPC deadline wins.
 	TimeoutMs uint32 `protobuf:"varint,6,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// The only features wanted in the reply. None means all that apply. It changes nothing that is counted.
-	Features      []string `protobuf:"bytes,7,rep,name=features,proto3" json:"features,omitempty"`
+	Features      []string  `protobuf:"bytes,7,rep,name=features,proto3" json:"features,omitempty"`
+	Windows       []*Window `protobuf:"bytes,8,rep,name=windows,proto3" json:"windows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +233,13 @@ func (x *RecordRequest) GetFeatures() []string {
 	return nil
 }
 
+func (x *RecordRequest) GetWindows() []*Window {
+	if x != nil {
+		return x.Windows
+	}
+	return nil
+}
+
 type RecordResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -243,8 +251,10 @@ type RecordResponse struct {
 	// The moment from which windows were measured.
 	AsOfMs int64 `protobuf:"varint,5,opt,name=as_of_ms,json=asOfMs,proto3" json:"as_of_ms,omitempty"`
 	// In the order of the feature file. Each that counts the event includes it exactly once.
-	Features      []*Feature `protobuf:"bytes,6,rep,name=features,proto3" json:"features,omitempty"`
-	Warnings      []*Warning `protobuf:"bytes,7,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Features []*Feature `protobuf:"bytes,6,rep,name=features,proto3" json:"features,omitempty"`
+	Warnings []*Warning `protobuf:"bytes,7,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// In the order of the request.
+	Windows       []*WindowValue `protobuf:"bytes,8,rep,name=windows,proto3" json:"windows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,13 +338,21 @@ func (x *RecordResponse) GetWarnings() []*Warning {
 	return nil
 }
 
+func (x *RecordResponse) GetWindows() []*WindowValue {
+	if x != nil {
+		return x.Windows
+	}
+	return nil
+}
+
 type CountsRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Fields map[string]string      `protobuf:"bytes,1,rep,name=fields,proto3" json:"fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// None means all whose key is among the fields.
-	Features      []string `protobuf:"bytes,2,rep,name=features,proto3" json:"features,omitempty"`
-	Strict        bool     `protobuf:"varint,3,opt,name=strict,proto3" json:"strict,omitempty"`
-	TimeoutMs     uint32   `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	Features      []string  `protobuf:"bytes,2,rep,name=features,proto3" json:"features,omitempty"`
+	Strict        bool      `protobuf:"varint,3,opt,name=strict,proto3" json:"strict,omitempty"`
+	TimeoutMs     uint32    `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	Windows       []*Window `protobuf:"bytes,5,rep,name=windows,proto3" json:"windows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,11 +415,19 @@ func (x *CountsRequest) GetTimeoutMs() uint32 {
 	return 0
 }
 
+func (x *CountsRequest) GetWindows() []*Window {
+	if x != nil {
+		return x.Windows
+	}
+	return nil
+}
+
 type CountsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AsOfMs        int64                  `protobuf:"varint,1,opt,name=as_of_ms,json=asOfMs,proto3" json:"as_of_ms,omitempty"`
 	Features      []*Feature             `protobuf:"bytes,2,rep,name=features,proto3" json:"features,omitempty"`
 	Warnings      []*Warning             `protobuf:"bytes,3,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Windows       []*WindowValue         `protobuf:"bytes,4,rep,name=windows,proto3" json:"windows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +483,225 @@ func (x *CountsResponse) GetWarnings() []*Warning {
 	return nil
 }
 
+func (x *CountsResponse) GetWindows() []*WindowValue {
+	if x != nil {
+		return x.Windows
+	}
+	return nil
+}
+
+// Asks for a feature over part of its declared window. A request can have 16.
+type Window struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Under which the reply has it.
+	Name    string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Feature string `protobuf:"bytes,2,opt,name=feature,proto3" json:"feature,omitempty"`
+	// Unix milliseconds, or milliseconds before as_of. It is rounded down to one of the feature's buckets.
+	//
+	// Types that are valid to be assigned to From:
+	//
+	//	*Window_FromMs
+	//	*Window_FromAgoMs
+	From isWindow_From `protobuf_oneof:"from"`
+	// Likewise, but rounded up. Without it there is no upper end.
+	//
+	// Types that are valid to be assigned to To:
+	//
+	//	*Window_ToMs
+	//	*Window_ToAgoMs
+	To            isWindow_To `protobuf_oneof:"to"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Window) Reset() {
+	*x = Window{}
+	mi := &file_velocity_v1_velocity_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Window) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Window) ProtoMessage() {}
+
+func (x *Window) ProtoReflect() protoreflect.Message {
+	mi := &file_velocity_v1_velocity_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Window.ProtoReflect.Descriptor instead.
+func (*Window) Descriptor() ([]byte, []int) {
+	return file_velocity_v1_velocity_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Window) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Window) GetFeature() string {
+	if x != nil {
+		return x.Feature
+	}
+	return ""
+}
+
+func (x *Window) GetFrom() isWindow_From {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Window) GetFromMs() int64 {
+	if x != nil {
+		if x, ok := x.From.(*Window_FromMs); ok {
+			return x.FromMs
+		}
+	}
+	return 0
+}
+
+func (x *Window) GetFromAgoMs() int64 {
+	if x != nil {
+		if x, ok := x.From.(*Window_FromAgoMs); ok {
+			return x.FromAgoMs
+		}
+	}
+	return 0
+}
+
+func (x *Window) GetTo() isWindow_To {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *Window) GetToMs() int64 {
+	if x != nil {
+		if x, ok := x.To.(*Window_ToMs); ok {
+			return x.ToMs
+		}
+	}
+	return 0
+}
+
+func (x *Window) GetToAgoMs() int64 {
+	if x != nil {
+		if x, ok := x.To.(*Window_ToAgoMs); ok {
+			return x.ToAgoMs
+		}
+	}
+	return 0
+}
+
+type isWindow_From interface {
+	isWindow_From()
+}
+
+type Window_FromMs struct {
+	FromMs int64 `protobuf:"varint,3,opt,name=from_ms,json=fromMs,proto3,oneof"`
+}
+
+type Window_FromAgoMs struct {
+	FromAgoMs int64 `protobuf:"varint,4,opt,name=from_ago_ms,json=fromAgoMs,proto3,oneof"`
+}
+
+func (*Window_FromMs) isWindow_From() {}
+
+func (*Window_FromAgoMs) isWindow_From() {}
+
+type isWindow_To interface {
+	isWindow_To()
+}
+
+type Window_ToMs struct {
+	ToMs int64 `protobuf:"varint,5,opt,name=to_ms,json=toMs,proto3,oneof"`
+}
+
+type Window_ToAgoMs struct {
+	ToAgoMs int64 `protobuf:"varint,6,opt,name=to_ago_ms,json=toAgoMs,proto3,oneof"`
+}
+
+func (*Window_ToMs) isWindow_To() {}
+
+func (*Window_ToAgoMs) isWindow_To() {}
+
+type WindowValue struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has the window's name.
+	Value *Feature `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
+	// As they were rounded.
+	FromMs        *int64 `protobuf:"varint,2,opt,name=from_ms,json=fromMs,proto3,oneof" json:"from_ms,omitempty"`
+	ToMs          *int64 `protobuf:"varint,3,opt,name=to_ms,json=toMs,proto3,oneof" json:"to_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WindowValue) Reset() {
+	*x = WindowValue{}
+	mi := &file_velocity_v1_velocity_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WindowValue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WindowValue) ProtoMessage() {}
+
+func (x *WindowValue) ProtoReflect() protoreflect.Message {
+	mi := &file_velocity_v1_velocity_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WindowValue.ProtoReflect.Descriptor instead.
+func (*WindowValue) Descriptor() ([]byte, []int) {
+	return file_velocity_v1_velocity_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *WindowValue) GetValue() *Feature {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *WindowValue) GetFromMs() int64 {
+	if x != nil && x.FromMs != nil {
+		return *x.FromMs
+	}
+	return 0
+}
+
+func (x *WindowValue) GetToMs() int64 {
+	if x != nil && x.ToMs != nil {
+		return *x.ToMs
+	}
+	return 0
+}
+
 type StreamRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Any number. It comes back on the reply.
@@ -472,7 +717,7 @@ type StreamRequest struct {
 
 func (x *StreamRequest) Reset() {
 	*x = StreamRequest{}
-	mi := &file_velocity_v1_velocity_proto_msgTypes[4]
+	mi := &file_velocity_v1_velocity_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +729,7 @@ func (x *StreamRequest) String() string {
 func (*StreamRequest) ProtoMessage() {}
 
 func (x *StreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_velocity_v1_velocity_proto_msgTypes[4]
+	mi := &file_velocity_v1_velocity_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +742,7 @@ func (x *StreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
 func (*StreamRequest) Descriptor() ([]byte, []int) {
-	return file_velocity_v1_velocity_proto_rawDescGZIP(), []int{4}
+	return file_velocity_v1_velocity_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StreamRequest) GetTag() uint64 {
@@ -563,7 +808,7 @@ type StreamResponse struct {
 
 func (x *StreamResponse) Reset() {
 	*x = StreamResponse{}
-	mi := &file_velocity_v1_velocity_proto_msgTypes[5]
+	mi := &file_velocity_v1_velocity_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +820,7 @@ func (x *StreamResponse) String() string {
 func (*StreamResponse) ProtoMessage() {}
 
 func (x *StreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_velocity_v1_velocity_proto_msgTypes[5]
+	mi := &file_velocity_v1_velocity_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +833,7 @@ func (x *StreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse.ProtoReflect.Descriptor instead.
 func (*StreamResponse) Descriptor() ([]byte, []int) {
-	return file_velocity_v1_velocity_proto_rawDescGZIP(), []int{5}
+	return file_velocity_v1_velocity_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StreamResponse) GetTag() uint64 {
@@ -673,7 +918,7 @@ type Feature struct {
 
 func (x *Feature) Reset() {
 	*x = Feature{}
-	mi := &file_velocity_v1_velocity_proto_msgTypes[6]
+	mi := &file_velocity_v1_velocity_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +930,7 @@ func (x *Feature) String() string {
 func (*Feature) ProtoMessage() {}
 
 func (x *Feature) ProtoReflect() protoreflect.Message {
-	mi := &file_velocity_v1_velocity_proto_msgTypes[6]
+	mi := &file_velocity_v1_velocity_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +943,7 @@ func (x *Feature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feature.ProtoReflect.Descriptor instead.
 func (*Feature) Descriptor() ([]byte, []int) {
-	return file_velocity_v1_velocity_proto_rawDescGZIP(), []int{6}
+	return file_velocity_v1_velocity_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Feature) GetName() string {
@@ -754,7 +999,7 @@ type Warning struct {
 
 func (x *Warning) Reset() {
 	*x = Warning{}
-	mi := &file_velocity_v1_velocity_proto_msgTypes[7]
+	mi := &file_velocity_v1_velocity_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +1011,7 @@ func (x *Warning) String() string {
 func (*Warning) ProtoMessage() {}
 
 func (x *Warning) ProtoReflect() protoreflect.Message {
-	mi := &file_velocity_v1_velocity_proto_msgTypes[7]
+	mi := &file_velocity_v1_velocity_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +1024,7 @@ func (x *Warning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warning.ProtoReflect.Descriptor instead.
 func (*Warning) Descriptor() ([]byte, []int) {
-	return file_velocity_v1_velocity_proto_rawDescGZIP(), []int{7}
+	return file_velocity_v1_velocity_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Warning) GetField() string {
@@ -809,7 +1054,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_velocity_v1_velocity_proto_msgTypes[8]
+	mi := &file_velocity_v1_velocity_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +1066,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_velocity_v1_velocity_proto_msgTypes[8]
+	mi := &file_velocity_v1_velocity_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +1079,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_velocity_v1_velocity_proto_rawDescGZIP(), []int{8}
+	return file_velocity_v1_velocity_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Error) GetCode() string {
@@ -870,7 +1115,7 @@ type TopRequest struct {
 
 func (x *TopRequest) Reset() {
 	*x = TopRequest{}
-	mi := &file_velocity_v1_velocity_proto_msgTypes[9]
+	mi := &file_velocity_v1_velocity_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +1127,7 @@ func (x *TopRequest) String() string {
 func (*TopRequest) ProtoMessage() {}
 
 func (x *TopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_velocity_v1_velocity_proto_msgTypes[9]
+	mi := &file_velocity_v1_velocity_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +1140,7 @@ func (x *TopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopRequest.ProtoReflect.Descriptor instead.
 func (*TopRequest) Descriptor() ([]byte, []int) {
-	return file_velocity_v1_velocity_proto_rawDescGZIP(), []int{9}
+	return file_velocity_v1_velocity_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TopRequest) GetField() string {
@@ -926,7 +1171,7 @@ type TopResponse struct {
 
 func (x *TopResponse) Reset() {
 	*x = TopResponse{}
-	mi := &file_velocity_v1_velocity_proto_msgTypes[10]
+	mi := &file_velocity_v1_velocity_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1183,7 @@ func (x *TopResponse) String() string {
 func (*TopResponse) ProtoMessage() {}
 
 func (x *TopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_velocity_v1_velocity_proto_msgTypes[10]
+	mi := &file_velocity_v1_velocity_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1196,7 @@ func (x *TopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopResponse.ProtoReflect.Descriptor instead.
 func (*TopResponse) Descriptor() ([]byte, []int) {
-	return file_velocity_v1_velocity_proto_rawDescGZIP(), []int{10}
+	return file_velocity_v1_velocity_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TopResponse) GetOverMs() int64 {
@@ -990,7 +1235,7 @@ type BusyKey struct {
 
 func (x *BusyKey) Reset() {
 	*x = BusyKey{}
-	mi := &file_velocity_v1_velocity_proto_msgTypes[11]
+	mi := &file_velocity_v1_velocity_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1247,7 @@ func (x *BusyKey) String() string {
 func (*BusyKey) ProtoMessage() {}
 
 func (x *BusyKey) ProtoReflect() protoreflect.Message {
-	mi := &file_velocity_v1_velocity_proto_msgTypes[11]
+	mi := &file_velocity_v1_velocity_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1260,7 @@ func (x *BusyKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BusyKey.ProtoReflect.Descriptor instead.
 func (*BusyKey) Descriptor() ([]byte, []int) {
-	return file_velocity_v1_velocity_proto_rawDescGZIP(), []int{11}
+	return file_velocity_v1_velocity_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BusyKey) GetBy() []string {
@@ -1050,7 +1295,7 @@ var File_velocity_v1_velocity_proto protoreflect.FileDescriptor
 
 const file_velocity_v1_velocity_proto_rawDesc = "" +
 	"\n" +
-	"\x1avelocity/v1/velocity.proto\x12\vvelocity.v1\"\xab\x02\n" +
+	"\x1avelocity/v1/velocity.proto\x12\vvelocity.v1\"\xda\x02\n" +
 	"\rRecordRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x1c\n" +
@@ -1059,12 +1304,13 @@ const file_velocity_v1_velocity_proto_rawDesc = "" +
 	"\x06strict\x18\x05 \x01(\bR\x06strict\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x06 \x01(\rR\ttimeoutMs\x12\x1a\n" +
-	"\bfeatures\x18\a \x03(\tR\bfeatures\x1a9\n" +
+	"\bfeatures\x18\a \x03(\tR\bfeatures\x12-\n" +
+	"\awindows\x18\b \x03(\v2\x13.velocity.v1.WindowR\awindows\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\n" +
 	"\n" +
-	"\b_time_ms\"\x85\x02\n" +
+	"\b_time_ms\"\xb9\x02\n" +
 	"\x0eRecordResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x14.velocity.v1.OutcomeR\aoutcome\x12\x1c\n" +
@@ -1072,20 +1318,39 @@ const file_velocity_v1_velocity_proto_rawDesc = "" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x18\n" +
 	"\bas_of_ms\x18\x05 \x01(\x03R\x06asOfMs\x120\n" +
 	"\bfeatures\x18\x06 \x03(\v2\x14.velocity.v1.FeatureR\bfeatures\x120\n" +
-	"\bwarnings\x18\a \x03(\v2\x14.velocity.v1.WarningR\bwarnings\"\xdd\x01\n" +
+	"\bwarnings\x18\a \x03(\v2\x14.velocity.v1.WarningR\bwarnings\x122\n" +
+	"\awindows\x18\b \x03(\v2\x18.velocity.v1.WindowValueR\awindows\"\x8c\x02\n" +
 	"\rCountsRequest\x12>\n" +
 	"\x06fields\x18\x01 \x03(\v2&.velocity.v1.CountsRequest.FieldsEntryR\x06fields\x12\x1a\n" +
 	"\bfeatures\x18\x02 \x03(\tR\bfeatures\x12\x16\n" +
 	"\x06strict\x18\x03 \x01(\bR\x06strict\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x1a9\n" +
+	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12-\n" +
+	"\awindows\x18\x05 \x03(\v2\x13.velocity.v1.WindowR\awindows\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8e\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc2\x01\n" +
 	"\x0eCountsResponse\x12\x18\n" +
 	"\bas_of_ms\x18\x01 \x01(\x03R\x06asOfMs\x120\n" +
 	"\bfeatures\x18\x02 \x03(\v2\x14.velocity.v1.FeatureR\bfeatures\x120\n" +
-	"\bwarnings\x18\x03 \x03(\v2\x14.velocity.v1.WarningR\bwarnings\"\x98\x01\n" +
+	"\bwarnings\x18\x03 \x03(\v2\x14.velocity.v1.WarningR\bwarnings\x122\n" +
+	"\awindows\x18\x04 \x03(\v2\x18.velocity.v1.WindowValueR\awindows\"\xb6\x01\n" +
+	"\x06Window\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\afeature\x18\x02 \x01(\tR\afeature\x12\x19\n" +
+	"\afrom_ms\x18\x03 \x01(\x03H\x00R\x06fromMs\x12 \n" +
+	"\vfrom_ago_ms\x18\x04 \x01(\x03H\x00R\tfromAgoMs\x12\x15\n" +
+	"\x05to_ms\x18\x05 \x01(\x03H\x01R\x04toMs\x12\x1c\n" +
+	"\tto_ago_ms\x18\x06 \x01(\x03H\x01R\atoAgoMsB\x06\n" +
+	"\x04fromB\x04\n" +
+	"\x02to\"\x87\x01\n" +
+	"\vWindowValue\x12*\n" +
+	"\x05value\x18\x01 \x01(\v2\x14.velocity.v1.FeatureR\x05value\x12\x1c\n" +
+	"\afrom_ms\x18\x02 \x01(\x03H\x00R\x06fromMs\x88\x01\x01\x12\x18\n" +
+	"\x05to_ms\x18\x03 \x01(\x03H\x01R\x04toMs\x88\x01\x01B\n" +
+	"\n" +
+	"\b_from_msB\b\n" +
+	"\x06_to_ms\"\x98\x01\n" +
 	"\rStreamRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x124\n" +
 	"\x06record\x18\x02 \x01(\v2\x1a.velocity.v1.RecordRequestH\x00R\x06record\x124\n" +
@@ -1157,7 +1422,7 @@ func file_velocity_v1_velocity_proto_rawDescGZIP() []byte {
 }
 
 var file_velocity_v1_velocity_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_velocity_v1_velocity_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_velocity_v1_velocity_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_velocity_v1_velocity_proto_goTypes = []any{
 	(Outcome)(0),           // 0: velocity.v1.Outcome
 	(Status)(0),            // 1: velocity.v1.Status
@@ -1165,45 +1430,52 @@ var file_velocity_v1_velocity_proto_goTypes = []any{
 	(*RecordResponse)(nil), // 3: velocity.v1.RecordResponse
 	(*CountsRequest)(nil),  // 4: velocity.v1.CountsRequest
 	(*CountsResponse)(nil), // 5: velocity.v1.CountsResponse
-	(*StreamRequest)(nil),  // 6: velocity.v1.StreamRequest
-	(*StreamResponse)(nil), // 7: velocity.v1.StreamResponse
-	(*Feature)(nil),        // 8: velocity.v1.Feature
-	(*Warning)(nil),        // 9: velocity.v1.Warning
-	(*Error)(nil),          // 10: velocity.v1.Error
-	(*TopRequest)(nil),     // 11: velocity.v1.TopRequest
-	(*TopResponse)(nil),    // 12: velocity.v1.TopResponse
-	(*BusyKey)(nil),        // 13: velocity.v1.BusyKey
-	nil,                    // 14: velocity.v1.RecordRequest.FieldsEntry
-	nil,                    // 15: velocity.v1.CountsRequest.FieldsEntry
+	(*Window)(nil),         // 6: velocity.v1.Window
+	(*WindowValue)(nil),    // 7: velocity.v1.WindowValue
+	(*StreamRequest)(nil),  // 8: velocity.v1.StreamRequest
+	(*StreamResponse)(nil), // 9: velocity.v1.StreamResponse
+	(*Feature)(nil),        // 10: velocity.v1.Feature
+	(*Warning)(nil),        // 11: velocity.v1.Warning
+	(*Error)(nil),          // 12: velocity.v1.Error
+	(*TopRequest)(nil),     // 13: velocity.v1.TopRequest
+	(*TopResponse)(nil),    // 14: velocity.v1.TopResponse
+	(*BusyKey)(nil),        // 15: velocity.v1.BusyKey
+	nil,                    // 16: velocity.v1.RecordRequest.FieldsEntry
+	nil,                    // 17: velocity.v1.CountsRequest.FieldsEntry
 }
 var file_velocity_v1_velocity_proto_depIdxs = []int32{
-	14, // 0: velocity.v1.RecordRequest.fields:type_name -> velocity.v1.RecordRequest.FieldsEntry
-	0,  // 1: velocity.v1.RecordResponse.outcome:type_name -> velocity.v1.Outcome
-	8,  // 2: velocity.v1.RecordResponse.features:type_name -> velocity.v1.Feature
-	9,  // 3: velocity.v1.RecordResponse.warnings:type_name -> velocity.v1.Warning
-	15, // 4: velocity.v1.CountsRequest.fields:type_name -> velocity.v1.CountsRequest.FieldsEntry
-	8,  // 5: velocity.v1.CountsResponse.features:type_name -> velocity.v1.Feature
-	9,  // 6: velocity.v1.CountsResponse.warnings:type_name -> velocity.v1.Warning
-	2,  // 7: velocity.v1.StreamRequest.record:type_name -> velocity.v1.RecordRequest
-	4,  // 8: velocity.v1.StreamRequest.counts:type_name -> velocity.v1.CountsRequest
-	3,  // 9: velocity.v1.StreamResponse.record:type_name -> velocity.v1.RecordResponse
-	5,  // 10: velocity.v1.StreamResponse.counts:type_name -> velocity.v1.CountsResponse
-	10, // 11: velocity.v1.StreamResponse.error:type_name -> velocity.v1.Error
-	1,  // 12: velocity.v1.Feature.status:type_name -> velocity.v1.Status
-	13, // 13: velocity.v1.TopResponse.keys:type_name -> velocity.v1.BusyKey
-	2,  // 14: velocity.v1.VelocityService.Record:input_type -> velocity.v1.RecordRequest
-	4,  // 15: velocity.v1.VelocityService.Counts:input_type -> velocity.v1.CountsRequest
-	6,  // 16: velocity.v1.VelocityService.Stream:input_type -> velocity.v1.StreamRequest
-	11, // 17: velocity.v1.VelocityService.Top:input_type -> velocity.v1.TopRequest
-	3,  // 18: velocity.v1.VelocityService.Record:output_type -> velocity.v1.RecordResponse
-	5,  // 19: velocity.v1.VelocityService.Counts:output_type -> velocity.v1.CountsResponse
-	7,  // 20: velocity.v1.VelocityService.Stream:output_type -> velocity.v1.StreamResponse
-	12, // 21: velocity.v1.VelocityService.Top:output_type -> velocity.v1.TopResponse
-	18, // [18:22] is the sub-list for method output_type
-	14, // [14:18] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	16, // 0: velocity.v1.RecordRequest.fields:type_name -> velocity.v1.RecordRequest.FieldsEntry
+	6,  // 1: velocity.v1.RecordRequest.windows:type_name -> velocity.v1.Window
+	0,  // 2: velocity.v1.RecordResponse.outcome:type_name -> velocity.v1.Outcome
+	10, // 3: velocity.v1.RecordResponse.features:type_name -> velocity.v1.Feature
+	11, // 4: velocity.v1.RecordResponse.warnings:type_name -> velocity.v1.Warning
+	7,  // 5: velocity.v1.RecordResponse.windows:type_name -> velocity.v1.WindowValue
+	17, // 6: velocity.v1.CountsRequest.fields:type_name -> velocity.v1.CountsRequest.FieldsEntry
+	6,  // 7: velocity.v1.CountsRequest.windows:type_name -> velocity.v1.Window
+	10, // 8: velocity.v1.CountsResponse.features:type_name -> velocity.v1.Feature
+	11, // 9: velocity.v1.CountsResponse.warnings:type_name -> velocity.v1.Warning
+	7,  // 10: velocity.v1.CountsResponse.windows:type_name -> velocity.v1.WindowValue
+	10, // 11: velocity.v1.WindowValue.value:type_name -> velocity.v1.Feature
+	2,  // 12: velocity.v1.StreamRequest.record:type_name -> velocity.v1.RecordRequest
+	4,  // 13: velocity.v1.StreamRequest.counts:type_name -> velocity.v1.CountsRequest
+	3,  // 14: velocity.v1.StreamResponse.record:type_name -> velocity.v1.RecordResponse
+	5,  // 15: velocity.v1.StreamResponse.counts:type_name -> velocity.v1.CountsResponse
+	12, // 16: velocity.v1.StreamResponse.error:type_name -> velocity.v1.Error
+	1,  // 17: velocity.v1.Feature.status:type_name -> velocity.v1.Status
+	15, // 18: velocity.v1.TopResponse.keys:type_name -> velocity.v1.BusyKey
+	2,  // 19: velocity.v1.VelocityService.Record:input_type -> velocity.v1.RecordRequest
+	4,  // 20: velocity.v1.VelocityService.Counts:input_type -> velocity.v1.CountsRequest
+	8,  // 21: velocity.v1.VelocityService.Stream:input_type -> velocity.v1.StreamRequest
+	13, // 22: velocity.v1.VelocityService.Top:input_type -> velocity.v1.TopRequest
+	3,  // 23: velocity.v1.VelocityService.Record:output_type -> velocity.v1.RecordResponse
+	5,  // 24: velocity.v1.VelocityService.Counts:output_type -> velocity.v1.CountsResponse
+	9,  // 25: velocity.v1.VelocityService.Stream:output_type -> velocity.v1.StreamResponse
+	14, // 26: velocity.v1.VelocityService.Top:output_type -> velocity.v1.TopResponse
+	23, // [23:27] is the sub-list for method output_type
+	19, // [19:23] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_velocity_v1_velocity_proto_init() }
@@ -1213,22 +1485,29 @@ func file_velocity_v1_velocity_proto_init() {
 	}
 	file_velocity_v1_velocity_proto_msgTypes[0].OneofWrappers = []any{}
 	file_velocity_v1_velocity_proto_msgTypes[4].OneofWrappers = []any{
+		(*Window_FromMs)(nil),
+		(*Window_FromAgoMs)(nil),
+		(*Window_ToMs)(nil),
+		(*Window_ToAgoMs)(nil),
+	}
+	file_velocity_v1_velocity_proto_msgTypes[5].OneofWrappers = []any{}
+	file_velocity_v1_velocity_proto_msgTypes[6].OneofWrappers = []any{
 		(*StreamRequest_Record)(nil),
 		(*StreamRequest_Counts)(nil),
 	}
-	file_velocity_v1_velocity_proto_msgTypes[5].OneofWrappers = []any{
+	file_velocity_v1_velocity_proto_msgTypes[7].OneofWrappers = []any{
 		(*StreamResponse_Record)(nil),
 		(*StreamResponse_Counts)(nil),
 		(*StreamResponse_Error)(nil),
 	}
-	file_velocity_v1_velocity_proto_msgTypes[6].OneofWrappers = []any{}
+	file_velocity_v1_velocity_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_velocity_v1_velocity_proto_rawDesc), len(file_velocity_v1_velocity_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -18,6 +18,7 @@ const (
 	InvalidParameter Code = "invalid_parameter"
 	InvalidID        Code = "invalid_id"
 	InvalidTime      Code = "invalid_time"
+	InvalidWindow    Code = "invalid_window"
 	UnknownType      Code = "unknown_type"
 	UnknownField     Code = "unknown_field"
 	UnknownFeature   Code = "unknown_feature"

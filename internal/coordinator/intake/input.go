@@ -25,6 +25,7 @@ type Event struct {
 	Time     time.Time // kept to the millisecond; the zero time means now
 	Fields   []Field
 	Features []string // the only ones wanted in the reply; none means all that apply
+	Windows  []Window
 
 	stamped bool // its sender gave no Time
 }
@@ -39,6 +40,7 @@ func IsUndated(e *Event) bool { return e.Time.IsZero() || e.stamped }
 type Query struct {
 	Fields   []Field
 	Features []string // none means all whose key is among the fields
+	Windows  []Window
 }
 
 // A Field is a named value, as it was sent.

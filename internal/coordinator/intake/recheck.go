@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 	"strconv"
-	"strings"
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
@@ -13,7 +12,7 @@ import (
 // NeedsRecheck reports that a Request's error would be none under later definitions, or by another clock.
 func NeedsRecheck(err error) bool {
 	mistake, ok := errors.AsType[*Error](err)
-	return ok && slices.Contains([]Code{UnknownField, UnknownType, UnknownFeature, InvalidTime}, mistake.Code)
+	return ok && slices.Contains([]Code{UnknownField, UnknownType, UnknownFeature, InvalidTime, InvalidWindow}, mistake.Code)
 }
 
 // Probe prepares a read of one feature of a made-up key, which replicas answer only if its definitions and its time are right.
@@ -31,27 +30,4 @@ func (r *Request) Probe(defs *feature.Set, hasher *event.Hasher, number int) {
 	}
 	r.plan(f, f.Group.ByMask)
 	r.Encoded = r.builder.Append(r.Encoded, hasher, event.Head{Version: defs.Version})
-}
-
-// Clone returns a copy that shares no memory, since a caller's strings may lie in a buffer.
-func (e *Event) Clone() *Event {
-	return &Event{strings.Clone(e.ID), strings.Clone(e.Type), e.Time, cloneFields(e.Fields), cloneNames(e.Features), e.stamped}
-}
-
-// Clone is as an Event's.
-func (q *Query) Clone() *Query { return &Query{cloneFields(q.Fields), cloneNames(q.Features)} }
-
-func cloneNames(names []string) (cloned []string) {
-	for _, name := range names {
-		cloned = append(cloned, strings.Clone(name))
-	}
-	return cloned
-}
-
-func cloneFields(fields []Field) []Field {
-	fields = slices.Clone(fields)
-	for i, f := range fields {
-		fields[i].name, fields[i].text = strings.Clone(f.name), strings.Clone(f.text)
-	}
-	return fields
 }

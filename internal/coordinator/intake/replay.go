@@ -18,7 +18,7 @@ func (r *Request) AppendServed(dst []byte) []byte {
 	start := len(dst)
 	dst = append(dst, make([]byte, (len(r.defs.Features)+7)/8)...)
 	for _, p := range r.answers {
-		if p.lack == noLack || p.lack == respelledField {
+		if p.isAsked() {
 			dst[start+int(p.index/8)] |= 1 << (p.index % 8)
 		}
 	}

@@ -20,10 +20,11 @@ const MissingField answer.Reason = "missing_field"
 // A Request is one checked event or read. The zero value is ready, and a reused one doesn't allocate.
 // Record, Import and Read each overwrite all of it. It must not be copied.
 type Request struct {
-	Encoded  []byte          // as package event lays it out
-	Time     int64           // an event's, in Unix milliseconds
-	Revision int64           // an event's, or 0
-	Groups   event.GroupMask // the groups that a read must ask
+	Encoded  []byte           // as package event lays it out
+	Time     int64            // an event's, in Unix milliseconds
+	Revision int64            // an event's, or 0
+	Groups   event.GroupMask  // the groups that a read must ask
+	Choices  []feature.Choice // the chosen windows that the cluster must read
 	Warnings []Warning
 
 	defs      *feature.Set
@@ -33,6 +34,7 @@ type Request struct {
 	named     bool // it names its features
 	addresses []address
 	answers   []planned
+	chosen    []chosen
 	*draft
 
 	// A usual request's slices lie in the room, so that its memory is in one piece.
@@ -73,10 +75,13 @@ const (
 	noLack lack = iota
 	invalidField
 	missingField
+	unfitWindow
 	respelledField // which matters only for a while
 )
 
-var lackReasons = [...]answer.Reason{invalidField: answer.InvalidField, missingField: MissingField}
+var lackReasons = [...]answer.Reason{invalidField: answer.InvalidField, missingField: MissingField, unfitWindow: OutsideWindow}
+
+func (p planned) isAsked() bool { return p.lack == noLack || p.lack == respelledField }
 
 // Record prepares a live event. One without a time is stamped now, in Unix milliseconds.
 func (r *Request) Record(defs *feature.Set, hasher *event.Hasher, e *Event, now int64) error {
@@ -134,16 +139,9 @@ func (r *Request) planEvent(eventType uint8, names []string) {
 		if !f.RepliesTo(eventType) || !r.keyWasSent(f) {
 			continue
 		}
-		needs := f.Group.ByMask
-		if f.Takes(eventType) {
-			needs = f.Needs
-			plainlyCounted = plainlyCounted || needs&absent == 0 && len(f.Where) == 0
-		}
-		if f.IsResetBy(eventType) {
-			needs |= f.Resets.Needs
-		}
+		plainlyCounted = plainlyCounted || f.Takes(eventType) && f.Needs&absent == 0 && len(f.Where) == 0
 		if !r.named || slices.Contains(names, f.Name) {
-			r.plan(f, needs)
+			r.plan(f, needsOf(f, eventType))
 		}
 	}
 	if plainlyCounted && r.Revision == 0 {
@@ -151,6 +149,18 @@ func (r *Request) planEvent(eventType uint8, names []string) {
 	} else if warning, found := r.Uncounted(); found {
 		r.Warnings = append(r.Warnings, warning)
 	}
+}
+
+// needsOf returns the fields on which a feature's value depends, in the reply to an event of some type.
+func needsOf(f *feature.Feature, eventType uint8) event.FieldMask {
+	needs := f.Group.ByMask
+	if f.Takes(eventType) {
+		needs = f.Needs
+	}
+	if f.IsResetBy(eventType) {
+		needs |= f.Resets.Needs
+	}
+	return needs
 }
 
 // Import prepares an event from history, which must have a time and may be of any age.
@@ -202,19 +212,23 @@ func (r *Request) AnswerCount() int { return len(r.answers) }
 func (r *Request) Answers(values *answer.Values, asOf int64) iter.Seq2[*feature.Feature, answer.Value] {
 	return func(yield func(*feature.Feature, answer.Value) bool) {
 		for _, p := range r.answers {
-			value := values.At(int(p.index))
-			switch {
-			case p.lack == respelledField:
-				value = r.respelledValue(r.defs.Features[p.index], value, asOf)
-			case p.lack != noLack:
-				value = answer.Value{Status: answer.Unavailable, Reason: lackReasons[p.lack]}
-			case r.defs.Respelled != 0:
-				value = FlagOtherSpellings(r.defs, r.defs.Features[p.index], value, asOf)
-			}
-			if !yield(r.defs.Features[p.index], value) {
+			if !yield(r.defs.Features[p.index], r.valueOf(p, values, asOf)) {
 				return
 			}
 		}
+	}
+}
+
+func (r *Request) valueOf(p planned, values *answer.Values, asOf int64) answer.Value {
+	switch value := values.At(int(p.index)); {
+	case p.lack == respelledField:
+		return r.respelledValue(r.defs.Features[p.index], value, asOf)
+	case p.lack != noLack:
+		return answer.Value{Status: answer.Unavailable, Reason: lackReasons[p.lack]}
+	case r.defs.Respelled != 0:
+		return FlagOtherSpellings(r.defs, r.defs.Features[p.index], value, asOf)
+	default:
+		return value
 	}
 }
 
@@ -225,7 +239,7 @@ func (r *Request) reset(defs *feature.Set, hasher *event.Hasher) {
 	r.defs, r.hasher, r.named = defs, hasher, false
 	r.Encoded, r.Warnings, r.answers = r.Encoded[:0], r.Warnings[:0], r.answers[:0]
 	r.Time, r.Revision, r.Groups, r.invalid, r.respelled = 0, 0, 0, 0, 0
-	r.addresses = r.addresses[:0]
+	r.addresses, r.chosen, r.Choices = r.addresses[:0], r.chosen[:0], r.Choices[:0]
 	r.takeDraft()
 }
 
@@ -257,14 +271,18 @@ func (r *Request) keyWasSent(f *feature.Feature) bool {
 }
 
 func (r *Request) plan(f *feature.Feature, needs event.FieldMask) {
+	r.answers = append(r.answers, r.planned(f, needs))
+}
+
+// planned also adds the feature's group to those that are asked, unless a field that it needs is bad.
+func (r *Request) planned(f *feature.Feature, needs event.FieldMask) planned {
 	if needs&r.invalid != 0 {
-		r.answers = append(r.answers, planned{uint16(f.Index), invalidField})
-		return
+		return planned{uint16(f.Index), invalidField}
 	}
 	p := planned{index: uint16(f.Index)}
 	if needs&r.respelled != 0 {
 		p.lack = respelledField
 	}
-	r.answers = append(r.answers, p)
 	r.Groups |= 1 << f.Slot
+	return p
 }

@@ -49,6 +49,8 @@ func (r *Request) Upgrade(defs *feature.Set) {
 	} else {
 		r.planRead(asked)
 	}
+	_ = e.Decode(r.Encoded)
+	r.planChosen(&e)
 }
 
 // deriveNetworks sets, or marks as invalid, each network that is derived from an address.

@@ -13,9 +13,9 @@ import (
 const MaxSize = 64 << 10
 
 var (
-	eventKeys  = []string{"id", "type", "time", "stamp", "fields", "features"}
-	importKeys = []string{"id", "type", "time", "fields", "features", "hashed", "export_note"}
-	queryKeys  = []string{"fields", "features"}
+	eventKeys  = []string{"id", "type", "time", "stamp", "fields", "features", "windows"}
+	importKeys = []string{"id", "type", "time", "fields", "features", "windows", "hashed", "export_note"}
+	queryKeys  = []string{"fields", "features", "windows"}
 	batchKeys  = []string{"events"}
 )
 
@@ -59,7 +59,7 @@ func (d *Decoder) Import(line []byte) (*intake.Event, Provenance, error) {
 // Query reads the body of a read.
 func (d *Decoder) Query(body []byte) (*intake.Query, error) {
 	err := d.decodeOne(body, queryKeys)
-	d.query = intake.Query{Fields: d.event.Fields, Features: d.event.Features}
+	d.query = intake.Query{Fields: d.event.Fields, Features: d.event.Features, Windows: d.event.Windows}
 	return &d.query, err
 }
 
@@ -90,7 +90,7 @@ func (d *Decoder) decodeOne(body []byte, keys []string) error {
 }
 
 func (d *Decoder) reset() {
-	d.event = intake.Event{Fields: d.event.Fields[:0], Features: d.event.Features[:0]}
+	d.event = intake.Event{Fields: d.event.Fields[:0], Features: d.event.Features[:0], Windows: d.event.Windows[:0]}
 	d.provenance = Provenance{}
 }
 
@@ -103,8 +103,17 @@ func (d *Decoder) decode(body []byte, keys []string, member func(key string) err
 	if d.peek() != '{' {
 		return intake.Errorf(intake.InvalidJSON, "", "the body must be a JSON object, in UTF-8")
 	}
+	err := d.object("", keys, member)
+	if err == nil && strings.Trim(d.body[d.at:], " \t\r\n") != "" {
+		return intake.Errorf(intake.InvalidJSON, "", "the body goes on after its JSON object, at byte %d", d.at)
+	}
+	return err
+}
+
+// object calls member to read the value of each key of the object that comes next. It takes each of some keys once.
+func (d *Decoder) object(name string, keys []string, member func(key string) error) error {
 	var seen uint
-	err := d.each('{', "", func() error {
+	return d.each('{', name, func() error {
 		key, err := d.name()
 		switch i := slices.Index(keys, key); {
 		case err != nil:
@@ -119,10 +128,6 @@ func (d *Decoder) decode(body []byte, keys []string, member func(key string) err
 			return member(key)
 		}
 	})
-	if err == nil && strings.Trim(d.body[d.at:], " \t\r\n") != "" {
-		return intake.Errorf(intake.InvalidJSON, "", "the body goes on after its JSON object, at byte %d", d.at)
-	}
-	return err
 }
 
 func (d *Decoder) member(key string) (err error) {
@@ -141,6 +146,8 @@ func (d *Decoder) member(key string) (err error) {
 		err = d.each('{', key, d.field)
 	case "features":
 		err = d.each('[', key, d.featureName)
+	case "windows":
+		err = d.each('{', key, d.window)
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -150,7 +151,7 @@ func (s *Session) begin(m *cluster.Map, c *wire.Call, waited time.Duration) erro
 		s.refuse(c, refusal)
 		return nil
 	}
-	if !isWellFormed(m.Features, encoded, c.Groups) {
+	if !isWellFormed(m.Features, encoded, c) {
 		return codec.ErrMalformed
 	}
 	const jobBytes, featureBytes = 1 << 10, 80
@@ -164,7 +165,7 @@ func (s *Session) begin(m *cluster.Map, c *wire.Call, waited time.Duration) erro
 	call := &j.call
 	call.Map, call.Event, call.Groups, call.Relayed = m, append(call.Event[:0], encoded...), c.Groups, c.Marks
 	call.Write, call.Strict, call.Timeout = c.Flags&wire.Records != 0, c.Flags&wire.Strict != 0, c.Timeout
-	call.Waited = waited
+	call.Waited, call.Choices = waited, c.Choices
 	s.caller.Submit(call)
 	return nil
 }
@@ -189,17 +190,17 @@ func (d *Desk) encode(m *cluster.Map, c *wire.Call) ([]byte, wire.Refusal) {
 }
 
 // isWellFormed keeps one caller from spoiling a frame that others share.
-func isWellFormed(defs *feature.Set, encoded []byte, groups event.GroupMask) bool {
+func isWellFormed(defs *feature.Set, encoded []byte, c *wire.Call) bool {
 	var e event.Event
 	if len(encoded) > MaxRequest || e.Decode(encoded) != nil || e.Version != defs.Version {
 		return false
 	}
-	for ; groups != 0; groups &= groups - 1 {
+	for groups := c.Groups; groups != 0; groups &= groups - 1 {
 		if group := defs.Group(groups.First()); group == nil || !group.HasKey(&e) {
 			return false
 		}
 	}
-	return true
+	return !slices.ContainsFunc(c.Choices, func(choice feature.Choice) bool { return choice.Feature >= len(defs.Features) })
 }
 
 func (s *Session) hold(bytes int64) bool {

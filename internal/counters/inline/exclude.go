@@ -31,20 +31,28 @@ func (rs *residents) memberOf(t *touch, c *record.Change, bit uint8) event.Hash 
 	return rs.Rules.Member(c, bit)
 }
 
+// viewMember returns the record of a change's member, as far as the touch reads it.
+func (rs *residents) viewMember(t *touch, c *record.Change, bit uint8) []byte {
+	s := rs.table.find(rs.memberOf(t, c, bit))
+	if t.clip != nil {
+		return rs.clipped(s, t.Shape.Members[bit], t.clip, &rs.member)
+	}
+	return rs.view(s, t.command.AsOf, &rs.member)
+}
+
 // readWithout reads the features again in whose windows a copy is counted, as if it were taken back.
 func (rs *residents) readWithout(values *record.Values, t *touch, c *record.Change) {
 	asOf, shape := t.command.AsOf, t.Shape
 	var undo record.Edit
 	undo.Set(c)
-	undo.Undo, undo.Features = true, c.Features&shape.Excluding&^shape.Before(c.Time, asOf)
+	undo.Undo, undo.Features = true, c.Features&shape.Excluding&t.concernedBy(c.Time)&^shape.Before(c.Time, asOf)
 	if c == &t.Change { // the values are those of the record alone
 		undo.Features &^= shape.Beating(values, &undo)
 	}
 	var without record.Values
 	for m := undo.Features & shape.Distinct; m != 0; m &= m - 1 {
 		bit := uint8(bits.TrailingZeros8(m))
-		member := rs.view(rs.table.find(rs.memberOf(t, c, bit)), asOf, &rs.member)
-		rs.editor.Read(&without, member, shape.Members[bit], asOf, new(record.Edit))
+		rs.editor.Read(&without, rs.viewMember(t, c, bit), shape.Members[bit], asOf, new(record.Edit))
 		if without.Numbers[bit] > 1 { // another event has the member too
 			undo.Features &^= 1 << bit
 		}
@@ -54,7 +62,10 @@ func (rs *residents) readWithout(values *record.Values, t *touch, c *record.Chan
 	}
 	s := rs.table.find(t.Key)
 	current := s.record()
-	if p := rs.table.paged(s); p != nil {
+	if t.clip != nil {
+		t.clip.Around = c.Time
+		current = rs.clipped(s, shape, t.clip, &rs.member)
+	} else if p := rs.table.paged(s); p != nil {
 		rs.member = rs.editor.SummaryAround(rs.member[:0], p, asOf, c.Time)
 		current = rs.member
 	}

@@ -22,7 +22,8 @@ type touch struct {
 	targets     []target     // its key, and then those members
 	loads       []event.Hash // the records that it has had loaded
 	erased      *erasedKey
-	correction  *Correction // in place of a row
+	correction  *Correction  // in place of a row
+	clip        *record.Clip // while a window that its call has chosen is read
 }
 
 // A target is a record that a touch names.

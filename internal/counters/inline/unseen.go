@@ -37,10 +37,10 @@ func (rs *residents) includeUnseen(values *record.Values, t *touch, verdict *ids
 // readWith reads some features again, as if their windows also held a copy.
 func (rs *residents) readWith(values *record.Values, t *touch, current []byte, c *record.Change, features uint8) {
 	asOf, shape := t.command.AsOf, t.Shape
+	features &= t.concernedBy(c.Time)
 	for m := features & shape.Distinct; m != 0; m &= m - 1 {
 		bit := uint8(bits.TrailingZeros8(m))
-		member := rs.view(rs.table.find(rs.memberOf(t, c, bit)), asOf, &rs.member)
-		if shape.Members[bit].LastBuckets(member, asOf)[bit] != 0 { // another event has the member too
+		if shape.Members[bit].LastBuckets(rs.viewMember(t, c, bit), asOf)[bit] != 0 { // another event has the member too
 			features &^= 1 << bit
 		}
 	}

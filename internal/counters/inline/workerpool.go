@@ -16,6 +16,7 @@ import (
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/transport/wire"
 )
 
 // An Epoch is a stretch of a replica's time. It counts round, in epochBits.
@@ -63,6 +64,7 @@ type Command struct {
 	Reading  Reading
 	AsOf     int64
 	Warns    bool // its Values say which rows are outranked
+	Windows  []wire.Window
 	// Progress, if set, is called on the loop once the command is Passed, and again whenever Values has grown.
 	Progress func()
 

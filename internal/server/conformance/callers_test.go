@@ -21,6 +21,8 @@ import (
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/coordinator/pool"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/testing/apitest"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -32,6 +34,7 @@ type request struct {
 	time     time.Time
 	fields   fields
 	features []string
+	windows  []client.Window
 	strict   bool
 	timeout  time.Duration
 }
@@ -83,9 +86,9 @@ func overClient(t *testing.T, c *client.Client) caller {
 			options = append(options, client.Strict())
 		}
 		if r.kind == "" {
-			return c.Counts(ctx, client.Query{Fields: values, Features: r.features}, options...)
+			return c.Counts(ctx, client.Query{Fields: values, Features: r.features, Windows: r.windows}, options...)
 		}
-		reply, err := c.Record(ctx, client.Event{ID: r.id, Type: r.kind, Time: r.time, Fields: values}, options...)
+		reply, err := c.Record(ctx, client.Event{ID: r.id, Type: r.kind, Time: r.time, Fields: values, Windows: r.windows}, options...)
 		if errors.Is(err, reply.Err()) {
 			err = nil
 		}
@@ -102,6 +105,9 @@ func overHTTP(_ *testing.T, addr string) caller {
 		if !r.time.IsZero() {
 			body["time"] = r.time
 		}
+		if r.windows != nil {
+			body["windows"] = windowsInJSON(r.windows)
+		}
 		text, err := json.Marshal(body)
 		if err != nil {
 			return client.Reply{}, err
@@ -111,17 +117,31 @@ func overHTTP(_ *testing.T, addr string) caller {
 	}
 }
 
+func windowsInJSON(windows []client.Window) map[string]any {
+	spell := func(b client.Bound) any {
+		return map[feature.BoundKind]any{feature.AtTime: time.UnixMilli(b.Millis), feature.BeforeAsOf: fmt.Sprint(b.Millis/1000, "s")}[b.Kind]
+	}
+	all := map[string]any{}
+	for _, w := range windows {
+		all[w.Name] = map[string]any{"feature": w.Feature, "from": spell(w.From), "to": spell(w.To)}
+	}
+	return all
+}
+
 type httpReply struct {
 	client.Reply
-	AsOf     time.Time `json:"as_of"`
-	Features map[string]struct {
-		Status   client.Status
-		Value    json.RawMessage
-		AgeMs    int64 `json:"age_ms"`
-		Reason   client.Reason
-		Progress uint8
-	}
-	Error *client.Error
+	AsOf              time.Time `json:"as_of"`
+	Features, Windows map[string]httpValue
+	Error             *client.Error
+}
+
+type httpValue struct {
+	Status   client.Status
+	Value    json.RawMessage
+	AgeMs    int64 `json:"age_ms"`
+	Reason   client.Reason
+	Progress uint8
+	From, To time.Time
 }
 
 // post labels the body as curl does by default.
@@ -152,7 +172,7 @@ func post(ctx context.Context, url string, body []byte) (client.Reply, error) {
 func (h *httpReply) convert() (reply client.Reply, err error) {
 	reply = h.Reply
 	reply.AsOf = h.AsOf
-	for name, f := range h.Features {
+	convert := func(name string, f httpValue) client.Feature {
 		figure := client.Feature{
 			Name: name, Status: f.Status, Empty: string(f.Value) == "null",
 			Age: time.Duration(f.AgeMs) * time.Millisecond, Reason: f.Reason,
@@ -163,7 +183,13 @@ func (h *httpReply) convert() (reply client.Reply, err error) {
 		} else if f.Value != nil {
 			err = errors.Join(err, fmt.Errorf("%s is unavailable but has a value", name))
 		}
-		reply.Features = append(reply.Features, figure)
+		return figure
+	}
+	for name, f := range h.Features {
+		reply.Features = append(reply.Features, convert(name, f))
+	}
+	for name, w := range h.Windows {
+		reply.Windows = append(reply.Windows, client.WindowValue{Feature: convert(name, w), From: w.From, To: w.To})
 	}
 	return reply, err
 }
@@ -213,10 +239,10 @@ func overStream(t *testing.T, addr string) caller {
 func (r request) message() *pb.StreamRequest {
 	timeout := uint32(r.timeout.Milliseconds())
 	if r.kind == "" {
-		counts := &pb.CountsRequest{Fields: r.fields, Features: r.features, Strict: r.strict, TimeoutMs: timeout}
+		counts := &pb.CountsRequest{Fields: r.fields, Features: r.features, Strict: r.strict, TimeoutMs: timeout, Windows: apitest.WindowMessages(r.windows)}
 		return &pb.StreamRequest{Request: &pb.StreamRequest_Counts{Counts: counts}}
 	}
-	record := &pb.RecordRequest{Id: r.id, Type: r.kind, Fields: r.fields, Strict: r.strict, TimeoutMs: timeout}
+	record := &pb.RecordRequest{Id: r.id, Type: r.kind, Fields: r.fields, Strict: r.strict, TimeoutMs: timeout, Windows: apitest.WindowMessages(r.windows)}
 	if !r.time.IsZero() {
 		record.TimeMs = new(r.time.UnixMilli())
 	}
@@ -233,23 +259,35 @@ func fromRecord(response *pb.RecordResponse) client.Reply {
 type figures interface {
 	GetAsOfMs() int64
 	GetFeatures() []*pb.Feature
+	GetWindows() []*pb.WindowValue
 	GetWarnings() []*pb.Warning
 }
 
 func fromFigures(response figures) client.Reply {
 	reply := client.Reply{AsOf: time.UnixMilli(response.GetAsOfMs())}
 	for _, f := range response.GetFeatures() {
-		reply.Features = append(reply.Features, client.Feature{
-			Name: f.GetName(), Status: client.Status(enumWord(f.GetStatus())), Value: f.GetValue(),
-			Empty:  f.Value == nil && f.GetStatus() != pb.Status_STATUS_UNAVAILABLE,
-			Age:    time.Duration(f.GetAgeMs()) * time.Millisecond,
-			Reason: client.Reason(f.GetReason()), Progress: uint8(f.GetProgress()),
-		})
+		reply.Features = append(reply.Features, fromFeature(f))
+	}
+	for _, w := range response.GetWindows() {
+		value := client.WindowValue{Feature: fromFeature(w.GetValue()), From: time.UnixMilli(w.GetFromMs())}
+		if w.ToMs != nil {
+			value.To = time.UnixMilli(w.GetToMs())
+		}
+		reply.Windows = append(reply.Windows, value)
 	}
 	for _, w := range response.GetWarnings() {
 		reply.Warnings = append(reply.Warnings, client.Warning{Field: w.GetField(), Message: w.GetMessage()})
 	}
 	return reply
+}
+
+func fromFeature(f *pb.Feature) client.Feature {
+	return client.Feature{
+		Name: f.GetName(), Status: client.Status(enumWord(f.GetStatus())), Value: f.GetValue(),
+		Empty:  f.Value == nil && f.GetStatus() != pb.Status_STATUS_UNAVAILABLE,
+		Age:    time.Duration(f.GetAgeMs()) * time.Millisecond,
+		Reason: client.Reason(f.GetReason()), Progress: uint8(f.GetProgress()),
+	}
 }
 
 // enumWord turns STATUS_OK into ok.

@@ -32,6 +32,8 @@ var checks = map[string]func(*session){
 	"canonical identifiers":            canonicalIdentifiers,
 	"window edges":                     windowEdges,
 	"a reply includes its event":       aReplyIncludesItsEvent,
+	"chosen windows":                   chosenWindows,
+	"mistakes in windows":              mistakesInWindowsStoreNothing,
 	"event time":                       eventTime,
 	"an id counts once":                anIDCountsOnce,
 	"an extreme follows its copy":      anExtremeFollowsItsCopy,

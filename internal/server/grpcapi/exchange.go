@@ -65,10 +65,10 @@ func (x *exchange) submit(r *request) (err error) {
 	case noRequest:
 		return errNoRequest
 	case countsRequest:
-		r.query = client.Query{Fields: r.fields, Features: r.features}
+		r.query = client.Query{Fields: r.fields, Features: r.features, Windows: r.windows}
 		return x.account.Client.StartCounts(&x.call, &r.query)
 	}
-	r.event = client.Event{ID: r.id, Type: r.typ, Fields: r.fields, Features: r.features}
+	r.event = client.Event{ID: r.id, Type: r.typ, Fields: r.fields, Features: r.features, Windows: r.windows}
 	if r.hasTime {
 		r.event.Time, err = intake.FromMillis(r.timeMS)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 	"unsafe"
 
 	pb "example.com/velocity/api/velocity/v1"
@@ -64,10 +65,21 @@ type featureStorage struct {
 	value   int64
 }
 
+func (s *featureStorage) set(f *client.Feature) *pb.Feature {
+	s.message = pb.Feature{
+		Name: f.Name, Status: statusOf(f.Status), AgeMs: f.Age.Milliseconds(), Reason: string(f.Reason), Progress: uint32(f.Progress),
+	}
+	if f.Status != client.Unavailable && !f.Empty {
+		s.value, s.message.Value = f.Value, &s.value
+	}
+	return &s.message
+}
+
 func (r *responder) recordResponse(id []byte, reply *client.Reply) *pb.RecordResponse {
 	r.record = pb.RecordResponse{
 		Id: unsafe.String(unsafe.SliceData(id), len(id)), Outcome: outcomeOf(reply.Outcome), Duplicate: reply.Duplicate,
 		AsOfMs: reply.AsOf.UnixMilli(), Features: r.featureMessages(reply.Features), Warnings: warningMessages(reply.Warnings),
+		Windows: windowMessages(reply.Windows),
 	}
 	if !reply.Time.IsZero() {
 		r.record.TimeMs = reply.Time.UnixMilli()
@@ -78,6 +90,7 @@ func (r *responder) recordResponse(id []byte, reply *client.Reply) *pb.RecordRes
 func (r *responder) countsResponse(reply *client.Reply) *pb.CountsResponse {
 	r.counts = pb.CountsResponse{
 		AsOfMs: reply.AsOf.UnixMilli(), Features: r.featureMessages(reply.Features), Warnings: warningMessages(reply.Warnings),
+		Windows: windowMessages(reply.Windows),
 	}
 	return &r.counts
 }
@@ -87,16 +100,23 @@ func (r *responder) featureMessages(features []client.Feature) []*pb.Feature {
 		r.features, r.storage = make([]*pb.Feature, len(features)), make([]featureStorage, len(features))
 	}
 	for i := range features {
-		f, stored := &features[i], &r.storage[i]
-		stored.message = pb.Feature{
-			Name: f.Name, Status: statusOf(f.Status), AgeMs: f.Age.Milliseconds(), Reason: string(f.Reason), Progress: uint32(f.Progress),
-		}
-		if f.Status != client.Unavailable && !f.Empty {
-			stored.value, stored.message.Value = f.Value, &stored.value
-		}
-		r.features[i] = &stored.message
+		r.features[i] = r.storage[i].set(&features[i])
 	}
 	return r.features[:len(features)]
+}
+
+func windowMessages(windows []client.WindowValue) (messages []*pb.WindowValue) {
+	millis := func(t time.Time) *int64 {
+		if t.IsZero() {
+			return nil
+		}
+		return new(t.UnixMilli())
+	}
+	for i := range windows {
+		w := &windows[i]
+		messages = append(messages, &pb.WindowValue{Value: new(featureStorage).set(&w.Feature), FromMs: millis(w.From), ToMs: millis(w.To)})
+	}
+	return messages
 }
 
 func warningMessages(warnings []client.Warning) (messages []*pb.Warning) {

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"example.com/velocity/client"
+	"example.com/velocity/internal/model/feature"
 )
 
 type requestKind uint8
@@ -28,6 +29,7 @@ type request struct {
 	hasTime   bool
 	fields    []client.Field
 	features  []string
+	windows   []client.Window
 	strict    bool
 	timeoutMS uint32
 	malformed bool
@@ -56,7 +58,7 @@ func (r *request) release() {
 }
 
 func (r *request) become(kind requestKind) {
-	*r = request{kind: kind, tag: r.tag, malformed: r.malformed, fields: r.fields[:0], features: r.features[:0]}
+	*r = request{kind: kind, tag: r.tag, malformed: r.malformed, fields: r.fields[:0], features: r.features[:0], windows: r.windows[:0]}
 }
 
 // A member is one field of a message, by its number and wire type.
@@ -79,7 +81,12 @@ const (
 
 	countsFields, countsFeatures, countsStrict, countsTimeout = 1<<3 | sized, 2<<3 | sized, 3<<3 | varint, 4<<3 | varint
 
+	recordWindows, countsWindows = 8<<3 | sized, 5<<3 | sized
+
 	entryKey, entryValue = 1<<3 | sized, 2<<3 | sized
+
+	windowName, windowFeature                        = 1<<3 | sized, 2<<3 | sized
+	windowFrom, windowFromAgo, windowTo, windowToAgo = 3<<3 | varint, 4<<3 | varint, 5<<3 | varint, 6<<3 | varint
 )
 
 // next takes a member off the front of a message, and reports false at its end or at a fault.
@@ -147,6 +154,8 @@ func (r *request) takeRecordMember(m *member) {
 		r.timeMS, r.hasTime = int64(m.number), true
 	case recordFields:
 		r.addField(m.bytes)
+	case recordWindows:
+		r.addWindow(m.bytes)
 	case recordStrict:
 		r.strict = m.number != 0
 	case recordTimeout:
@@ -162,11 +171,36 @@ func (r *request) takeCountsMember(m *member) {
 		r.addField(m.bytes)
 	case countsFeatures:
 		r.features = append(r.features, m.text())
+	case countsWindows:
+		r.addWindow(m.bytes)
 	case countsStrict:
 		r.strict = m.number != 0
 	case countsTimeout:
 		r.timeoutMS = uint32(m.number)
 	}
+}
+
+func (r *request) addWindow(message []byte) {
+	var m member
+	var w client.Window
+	for r.next(&message, &m) {
+		at, ago := client.Bound{Kind: feature.AtTime, Millis: int64(m.number)}, client.Bound{Kind: feature.BeforeAsOf, Millis: int64(m.number)}
+		switch m.key {
+		case windowName:
+			w.Name = m.text()
+		case windowFeature:
+			w.Feature = m.text()
+		case windowFrom:
+			w.From = at
+		case windowFromAgo:
+			w.From = ago
+		case windowTo:
+			w.To = at
+		case windowToAgo:
+			w.To = ago
+		}
+	}
+	r.windows = append(r.windows, w)
 }
 
 // mostFields is more than a feature file can declare. It bounds the search for a repeated name.

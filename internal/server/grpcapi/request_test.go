@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/velocity/api/velocity/v1"
+	"example.com/velocity/internal/testing/apitest"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -13,8 +14,12 @@ var (
 	fullRecord = &pb.RecordRequest{
 		Id: "a", Type: "auth", TimeMs: new(int64(-1)), Fields: map[string]string{"card": "c", "": "", "ip": ""}, Strict: true, TimeoutMs: 4,
 		Features: []string{"f", ""},
+		Windows:  []*pb.Window{{Name: "w", Feature: "f", From: &pb.Window_FromMs{FromMs: -1}, To: &pb.Window_ToAgoMs{}}, {}},
 	}
-	fullCounts = &pb.CountsRequest{Fields: map[string]string{"card": "d"}, Features: []string{"g"}, Strict: true, TimeoutMs: 1 << 31}
+	fullCounts = &pb.CountsRequest{
+		Fields: map[string]string{"card": "d"}, Features: []string{"g"}, Strict: true, TimeoutMs: 1 << 31,
+		Windows: []*pb.Window{{From: &pb.Window_FromAgoMs{FromAgoMs: 5}, To: &pb.Window_ToMs{ToMs: 6}}},
+	}
 )
 
 func TestTheExamplesHaveEveryFieldOfTheProtoFile(t *testing.T) {
@@ -33,15 +38,18 @@ func (r *request) generated() *pb.StreamRequest {
 	for _, f := range r.fields {
 		fields[f.Name()] = f.Written()
 	}
+	windows := apitest.WindowMessages(r.windows)
 	switch r.kind {
 	case recordRequest:
-		record := &pb.RecordRequest{Id: r.id, Type: r.typ, Fields: fields, Strict: r.strict, TimeoutMs: r.timeoutMS, Features: r.features}
+		record := &pb.RecordRequest{Id: r.id, Type: r.typ, Fields: fields, Strict: r.strict, TimeoutMs: r.timeoutMS, Features: r.features, Windows: windows}
 		if r.hasTime {
 			record.TimeMs = &r.timeMS
 		}
 		message.Request = &pb.StreamRequest_Record{Record: record}
 	case countsRequest:
-		message.Request = &pb.StreamRequest_Counts{Counts: &pb.CountsRequest{Fields: fields, Features: r.features, Strict: r.strict, TimeoutMs: r.timeoutMS}}
+		message.Request = &pb.StreamRequest_Counts{Counts: &pb.CountsRequest{
+			Fields: fields, Features: r.features, Strict: r.strict, TimeoutMs: r.timeoutMS, Windows: windows,
+		}}
 	}
 	return message
 }

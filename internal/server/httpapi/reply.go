@@ -47,9 +47,13 @@ func appendFigures(dst []byte, r *client.Reply) []byte {
 	dst = appendTime(append(dst, `"as_of":`...), r.AsOf)
 	dst = append(dst, `,"features":{`...)
 	for i := range r.Features {
-		dst = appendFeature(appendComma(dst), &r.Features[i])
+		dst = append(append(append(appendComma(dst), '"'), r.Features[i].Name...), '"') // no feature's name needs escaping
+		dst = append(appendValue(dst, &r.Features[i]), '}')
 	}
 	dst = append(dst, '}')
+	if len(r.Windows) > 0 {
+		dst = appendWindows(dst, r.Windows)
+	}
 	if len(r.Warnings) > 0 {
 		dst = append(dst, `,"warnings":[`...)
 		for _, w := range r.Warnings {
@@ -61,9 +65,25 @@ func appendFigures(dst []byte, r *client.Reply) []byte {
 	return append(dst, '}')
 }
 
-func appendFeature(dst []byte, f *client.Feature) []byte {
-	dst = append(append(append(dst, '"'), f.Name...), `":{"status":"`...) // no name needs escaping
-	dst = append(append(dst, f.Status...), '"')
+func appendWindows(dst []byte, windows []client.WindowValue) []byte {
+	dst = append(dst, `,"windows":{`...)
+	for i := range windows {
+		w := &windows[i]
+		dst = appendValue(appendString(appendComma(dst), w.Name), &w.Feature)
+		if !w.From.IsZero() {
+			dst = appendTime(append(dst, `,"from":`...), w.From)
+		}
+		if !w.To.IsZero() {
+			dst = appendTime(append(dst, `,"to":`...), w.To)
+		}
+		dst = append(dst, '}')
+	}
+	return append(dst, '}')
+}
+
+// appendValue follows a name, and leaves its object open.
+func appendValue(dst []byte, f *client.Feature) []byte {
+	dst = append(append(append(dst, `:{"status":"`...), f.Status...), '"')
 	switch {
 	case f.Status == client.Unavailable:
 	case f.Empty:
@@ -78,7 +98,7 @@ func appendFeature(dst []byte, f *client.Feature) []byte {
 			dst = strconv.AppendInt(append(dst, `,"progress":`...), int64(f.Progress), 10)
 		}
 	}
-	return append(dst, '}')
+	return dst
 }
 
 func appendString(dst []byte, s string) []byte {

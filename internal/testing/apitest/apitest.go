@@ -11,6 +11,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/model/version"
 )
 
 // AsOf is the as_of of every reply: 2027-01-05T10:00:00.005Z.
@@ -34,11 +35,13 @@ func (c *Cluster) Client() *client.Client {
 }
 
 // Define replaces the features.
-func (c *Cluster) Define(features *feature.Set) { c.current.Store(&cluster.Map{Features: features}) }
+func (c *Cluster) Define(features *feature.Set) {
+	c.current.Store(&cluster.Map{Features: features, Active: version.Third})
+}
 
 // Submit answers a call.
 func (c *Cluster) Submit(call *coordinator.Call) {
-	count := len(call.Map.Features.Features)
+	count := call.ValueCount()
 	call.Outcome, call.AsOf = answer.Stored, AsOf
 	call.Values.Reset(count)
 	for i := range count {

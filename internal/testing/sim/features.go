@@ -101,6 +101,7 @@ func (tr *traffic) encode(r *request, b *event.Builder, head event.Head) {
 	for _, group := range r.Map.Features.Groups {
 		r.Groups |= 1 << group.Slot
 	}
+	r.choose()
 }
 
 // flaggedByChange reports whether a value is missing only because its feature is new, or has been replaced.

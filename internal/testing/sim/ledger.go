@@ -215,7 +215,7 @@ func (l *ledger) check(r *request) {
 	if r.overdue(l.Now()) {
 		l.broke("an answer took %v, past its timeout of %v", l.Now()-r.began, r.Timeout)
 	}
-	for i, v := range r.Values.All() {
+	for i, v := range r.featureValues() {
 		switch {
 		case i < keyFields*featuresPerKey:
 			l.checkValue(r, i/featuresPerKey, i%featuresPerKey, v)
@@ -226,6 +226,7 @@ func (l *ledger) check(r *request) {
 		}
 		l.report.Trace = l.report.Trace*1099511628211 ^ uint64(v.Value) ^ uint64(l.Now())
 	}
+	l.checkChosen(r)
 	l.checkStopped(r)
 	if r.Write && !r.attempt.old {
 		l.checkLimits(r)

@@ -53,7 +53,7 @@ func (l *ledger) checkStopped(r *request) {
 		if r.Outcome == answer.Stored {
 			l.broke("a standby stored an event")
 		}
-		for _, v := range r.Values.All() {
+		for _, v := range r.featureValues() {
 			if v.Status == answer.OK || v.Status == answer.Stale && l.Now()-v.Age > s.from {
 				l.broke("a standby vouched for what another cluster may have taken: %+v", v)
 			}

@@ -45,6 +45,8 @@ const (
 	Again
 	// Warns asks that the figures say which rows are Outranked. A coordinator of release 0.5 can't read that.
 	Warns
+	// hasWindows is set only in the encoding.
+	hasWindows
 )
 
 // A Frame is some calls' rows for one shard. Each replica is sent the same, and it is never sent twice.
@@ -57,6 +59,8 @@ type Frame struct {
 	// AsOf is that of its first call. The others' are in the same second, and so have the same windows.
 	AsOf int64
 	Rows []byte // see event.Row
+	// Windows are in the order of their rows. Only from version.Third on can a frame have any.
+	Windows []Window
 	// Lacking is all that a Confirm has after its id.
 	Lacking []cluster.ShardID
 }
@@ -74,8 +78,12 @@ func (f *Frame) Append(dst []byte) []byte {
 		}
 		return dst
 	}
-	dst = binary.AppendVarint(binary.AppendUvarint(append(dst, byte(f.Flags)), uint64(f.Definitions)), f.AsOf)
-	return codec.AppendBytes(dst, f.Rows)
+	dst = append(dst, byte(f.Flags)|flagIf(len(f.Windows) > 0, byte(hasWindows)))
+	dst = codec.AppendBytes(binary.AppendVarint(binary.AppendUvarint(dst, uint64(f.Definitions)), f.AsOf), f.Rows)
+	if len(f.Windows) > 0 {
+		dst = appendWindows(dst, f.Windows)
+	}
+	return dst
 }
 
 // Read reads a request's next frame, without checking or copying its rows.
@@ -88,6 +96,9 @@ func (f *Frame) Read(in *codec.Reader) {
 		}
 	case Write, Score, Read, Recall:
 		f.Flags, f.Definitions, f.AsOf, f.Rows = Flags(in.Byte()), uint32(in.Uvarint()), in.Varint(), in.Bytes()
+		if f.Flags&hasWindows != 0 {
+			f.Flags, f.Windows = f.Flags&^hasWindows, readWindows(in)
+		}
 	default:
 		in.Fail()
 	}

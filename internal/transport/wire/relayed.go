@@ -7,6 +7,7 @@ import (
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/limits"
 )
 
@@ -24,6 +25,8 @@ const (
 	Strict
 	Plain   // its body is a plain form, which the node must hash
 	Reports // it is no call: its body is Totals, and it gets no answer
+	// chooses is set only in the encoding.
+	chooses
 )
 
 // LongestTimeout bounds a Call's.
@@ -39,14 +42,19 @@ type Call struct {
 	Timeout     time.Duration
 	Groups      event.GroupMask
 	Body        []byte
+	Choices     []feature.Choice // only from version.Third on
 }
 
 // Append appends a call to a request.
 func (c *Call) Append(dst []byte) []byte {
-	dst = binary.AppendUvarint(append(binary.AppendUvarint(dst, c.Number), byte(c.Flags)), uint64(c.Definitions))
+	flags := byte(c.Flags) | flagIf(len(c.Choices) > 0, byte(chooses))
+	dst = binary.AppendUvarint(append(binary.AppendUvarint(dst, c.Number), flags), uint64(c.Definitions))
 	dst = binary.AppendVarint(binary.LittleEndian.AppendUint64(dst, uint64(c.Marks.Sender)<<33|uint64(c.Marks.Variant)), c.Clock)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(c.Timeout.Microseconds())), uint64(c.Groups))
-	return codec.AppendBytes(dst, c.Body)
+	if dst = codec.AppendBytes(dst, c.Body); len(c.Choices) > 0 {
+		dst = appendChoices(dst, c.Choices)
+	}
+	return dst
 }
 
 // Read reads a request's next call, without checking or copying its body.
@@ -55,6 +63,9 @@ func (c *Call) Read(in *codec.Reader) {
 		Number: in.Uvarint(), Flags: CallFlags(in.Byte()), Definitions: uint32(in.Uvarint()), Marks: event.NewCall(in.Uint64()), Clock: in.Varint(),
 		Timeout: time.Duration(min(in.Uvarint(), uint64(LongestTimeout.Microseconds()))) * time.Microsecond,
 		Groups:  event.GroupMask(in.Uvarint()), Body: in.Bytes(),
+	}
+	if c.Flags&chooses != 0 {
+		c.Flags, c.Choices = c.Flags&^chooses, readChoices(in)
 	}
 }
 

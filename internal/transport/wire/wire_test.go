@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/model/feature"
 )
 
 func voice(seat uint8, known ...uint64) Voice {
@@ -24,6 +25,7 @@ var (
 	frames = []Frame{
 		{Kind: Write, Shard: 300, ID: FrameID{1 << 63, 1 << 40}, Flags: Alone | Again, Definitions: 7, AsOf: 1_800_000_000_000, Rows: []byte("rows")},
 		{Kind: Read, ID: FrameID{1, 2}, AsOf: -1, Rows: []byte{0}},
+		{Kind: Read, ID: FrameID{1, 4}, Rows: []byte{0}, Windows: []Window{{300, 63, 7, 15, feature.Span{From: feature.Day, To: feature.NoEnd}}}},
 		{Kind: Confirm, Shard: 2, ID: FrameID{1, 3}},
 	}
 	replies = []Reply{
@@ -32,7 +34,10 @@ var (
 		{Number: 3, Cover: coverOf(voice(0, 1, 2, 3), voice(1, 1, 2, 3)), Values: []byte("values")},
 		{Number: 4, Age: 100 * 24 * time.Hour, Values: []byte("values")},
 	}
-	figures = []Figures{{}, {Row: 1000, Slot: 63, Duplicate: true}, {Slot: 1, Empty: 1, Overflow: 2, Erasing: 4}, {Unsure: 8}, {Gone: true}, {Outranked: true}}
+	figures = []Figures{
+		{}, {Row: 1000, Slot: 63, Duplicate: true}, {Slot: 1, Empty: 1, Overflow: 2, Erasing: 4}, {Unsure: 8}, {Gone: true}, {Outranked: true},
+		{Chosen: []Chosen{{0, Reading{Number: -7}}, {15, Reading{Empty: true}}, {1, Reading{Overflow: true}}, {2, Reading{Unsure: true}}}},
+	}
 )
 
 func TestARequestsFramesReadBack(t *testing.T) {
@@ -97,7 +102,7 @@ func TestFiguresReadBack(t *testing.T) {
 	for _, want := range figures {
 		var got Figures
 		in := codec.NewReader(want.Append(nil, []int64{-5}))
-		if got.Read(&in); got != want || in.Varint() != -5 || in.Len() > 0 {
+		if got.Read(&in); !reflect.DeepEqual(got, want) || in.Varint() != -5 || in.Len() > 0 {
 			t.Errorf("got %+v, want %+v", got, want)
 		}
 	}
@@ -172,7 +177,7 @@ func FuzzFigures(f *testing.F) {
 		in := codec.NewReader(data)
 		first.Read(&in)
 		in = codec.NewReader(first.Append(nil, nil))
-		if second.Read(&in); first != second || first.Row < 0 {
+		if second.Read(&in); !reflect.DeepEqual(first, second) || first.Row < 0 {
 			t.Errorf("%+v came back as %+v", first, second)
 		}
 	})

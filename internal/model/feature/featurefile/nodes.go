@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -115,20 +114,11 @@ func readList(node *yaml.Node, what string, most int, read func(*yaml.Node, stri
 	return values, nil
 }
 
-var (
-	durationPart    = regexp.MustCompile(`(\d{1,9})([smhd])`)
-	durationPattern = regexp.MustCompile(`^(` + durationPart.String() + `){1,4}$`)
-	durationUnits   = map[string]int64{"s": feature.Second, "m": feature.Minute, "h": feature.Hour, "d": feature.Day}
-)
-
 // readDuration returns the milliseconds in a value such as 90s or 1h30m.
-func readDuration(node *yaml.Node, what string, longest int64) (total int64, err error) {
-	if !durationPattern.MatchString(node.Value) {
+func readDuration(node *yaml.Node, what string, longest int64) (int64, error) {
+	total, ok := feature.ParseDuration(node.Value)
+	if !ok {
 		return 0, mistake(node, "%s %q is not a duration; write whole s, m, h or d, such as 90s, 10m, 24h or 30d", what, node.Value)
-	}
-	for _, part := range durationPart.FindAllStringSubmatch(node.Value, -1) {
-		count, _ := strconv.ParseInt(part[1], 10, 64) // nine digits always fit
-		total += count * durationUnits[part[2]]
 	}
 	if total == 0 || total > longest {
 		return 0, mistake(node, "%s %s must be from 1s to %dd", what, node.Value, longest/feature.Day)
