@@ -6,8 +6,8 @@ import (
 	"example.com/velocity/internal/model/version"
 )
 
-// choose has some requests also ask for parts of one key's windows: the spend before and after a moment among the attempts' times,
-// and all the attempts. It draws no random number, and so changes no seed's story.
+// choose has some requests also ask for parts of windows: one key's spend before and after a moment among the attempts' times,
+// and all the attempts of each key. It draws no random number, and so changes no seed's story.
 func (r *request) choose() {
 	r.Choices = nil
 	if r.Map.Active < version.Third || r.keys[1] != 0 && r.attempt != nil && r.attempt.bit%2 != 0 {
@@ -19,7 +19,9 @@ func (r *request) choose() {
 	r.Choices = []feature.Choice{
 		{Feature: first + spend, From: ago(features[spend].Window), To: split},
 		{Feature: first + spend, From: split},
-		{Feature: first + attempts, From: ago(features[attempts].Window)},
+	}
+	for field := range keyFields {
+		r.Choices = append(r.Choices, feature.Choice{Feature: field*featuresPerKey + attempts, From: ago(features[attempts].Window)})
 	}
 }
 
