@@ -53,6 +53,8 @@ func (c *Call) recordSide(group *feature.Group, figures *wire.Figures, numbers *
 		earlier, later, keepsFirst := first[index], c.Values.At(index), firstHasMore
 		if isLimited(f) {
 			keepsFirst = earlier.Value > later.Value
+		} else if f.Kind == feature.Last { // those of all a key's groups must come from one side
+			keepsFirst = false
 		}
 		if earlier.Status == answer.Unavailable {
 			c.Values.Set(index, earlier)

@@ -89,7 +89,7 @@ func (m *amender) beginAmendment(a *amendment) {
 	a.begun, a.running, a.after = true, true, m.recomputer.position
 	rules, unamended := m.setting.Rules, m.setting.Unamended.Erasures
 	exact := &amend.Job{
-		Search: m.Search, Through: a.after, Added: a.added, LogTime: m.durableTime,
+		Through: a.after, Added: a.added, LogTime: m.durableTime,
 		Memory: m.Memory() / 16, Notice: a.erased.noteAllCopies(rules, unamended, m.setting.Horizon),
 	}
 	m.recomputer.recompute(m.catalog.files().Exact(), fold.Files{}, func(job *recompute.Job) (fold.Files, error) {

@@ -131,5 +131,5 @@ func (c *core) scan(p host.Priority) runs.Scan {
 }
 
 func (c *core) foldJob(p host.Priority, base fold.Files) fold.Job {
-	return fold.Job{Scan: c.scan(p), Base: base, Log: c.Log, Policy: c.idPolicy(), RunFolder: c.Folder, IDFolder: c.IDFolder}
+	return fold.Job{Scan: c.scan(p), Base: base, Log: c.Log, Search: c.Search, Policy: c.idPolicy(), RunFolder: c.Folder, IDFolder: c.IDFolder}
 }

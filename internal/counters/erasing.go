@@ -61,7 +61,7 @@ func (c *corrector) correctTail(from int) {
 	})
 }
 
-// eachRival visits the copies in a job's base that compete with some row of the tail in a distinct count.
+// eachRival visits the copies in a job's base that compete with some row of the tail in a distinct count or a same.
 // If one of those loses its member, the row may count in its place, though it has no erased identifier itself. It blocks.
 func eachRival(job fold.Job, tail []*stream.Piece, visit func(rows []byte)) error {
 	var sought []ids.Sought
@@ -80,7 +80,7 @@ func eachRival(job fold.Job, tail []*stream.Piece, visit func(rows []byte)) erro
 		var names []ids.Names
 		changes = job.Rules.Unerased().AppendChanges(changes[:0], row) // an erasure alters no name
 		for i := range changes {
-			if c := &changes[i]; c.Claimed()&c.Shape.Distinct != 0 {
+			if c := &changes[i]; c.Claimed()&c.Shape.OfMembers() != 0 {
 				names = append(names, ids.NamesNear(&row.Event, c))
 			}
 		}

@@ -17,6 +17,7 @@ func BenchmarkKinds(b *testing.B) {
 	for _, rule := range []string{
 		"reply_to: e", "sum: n", "distinct: m", "max: n", "last_seen: true", "avg: n", "stddev: n",
 		"max: n, exclude_current: true", "last_seen: true, exclude_current: true", "stddev: n, exclude_current: true", "sum: n, reset_on: {events: e}",
+		"last: n", "last: n, exclude_current: true", "last: n, nth: 64", "same: m, of_last: 20, exclude_current: true",
 	} {
 		for _, key := range []struct {
 			name, bucket string
@@ -49,6 +50,7 @@ func steadyKey(b *testing.B, file string, gap int64) func() {
 	return func() {
 		n++
 		c.Time, c.Features, c.Operands[0].Hi = c.Time+gap, 1, n*37%5000
+		c.ID = n * 0x9e3779b97f4a7c15
 		if n%1000 == 0 {
 			c.Features = c.Shape.Features()
 		}

@@ -15,7 +15,6 @@ import (
 	"log/slog"
 	"time"
 
-	"example.com/velocity/internal/counters/amend"
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/counters/recompute"
@@ -46,7 +45,7 @@ type Config struct {
 	Folder   *runs.Folder
 	IDFolder *tiers.Folder
 	Log      runs.Log
-	Search   amend.Search // in that log
+	Search   runs.Search // in that log
 	// Memory returns the store's share of its node's.
 	Memory func() int64
 	// Unlogged returns how much of a budget is taken by the writes that the log has yet to bring. It may be nil.

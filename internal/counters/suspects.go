@@ -133,7 +133,7 @@ func (x *suspects) noteFound(rules *record.Rules, found []ids.Found) {
 func (x *suspects) noteMembers(rules *record.Rules, c record.Change, e *event.Event) {
 	whole := c.Shape.Group.Fact(e)
 	c.Operands = whole.Operands
-	for m := c.Shape.Leads(whole.Counts); m != 0; m &= m - 1 {
+	for m := c.Shape.TracedLeads(whole.Counts); m != 0; m &= m - 1 {
 		x.members[rules.Member(&c, uint8(bits.TrailingZeros8(m)))] = c.Key
 	}
 	x.keepWithinMemory()

@@ -10,6 +10,7 @@ import (
 )
 
 // LoggedValue calls done with a feature's value over just the entries that are applied now, for the key of an event.
+// A same compares that event's member.
 // It is nil if it is empty or too large, if an erasure may have changed it, or if it is unsure until the next recompute.
 // done isn't called if the store is closed just as the value has been read.
 func (s *Store) LoggedValue(f *feature.Feature, of *event.Event, asOf int64, done func(value *int64, unsure bool, err error)) {
@@ -29,6 +30,9 @@ func (s *Store) LoggedValue(f *feature.Feature, of *event.Event, asOf int64, don
 			return err
 		}
 		var editor record.Editor
+		own := record.Change{Shape: shape}
+		shape.Group.Count(&own.Operands, of)
+		editor.Compare(&own)
 		editor.Read(&values, found.Records[key], shape, asOf, new(record.Edit))
 		if reset, cleared := values.LastReset(f, asOf); cleared {
 			step := shape.Members[f.Bit].StepKey(key, reset)

@@ -15,7 +15,7 @@ var leftOutOfDigest = []string{
 	"Set.Expired", "Set.FormerIDMemory", "Set.LogFrom", "Set.Completed", "Set.Waived", // by Set.AsInFirstVersion
 	"Set.Resumes",                                                              // until version.Second
 	"Feature.PlaceBy", "Feature.Switching", "Group.PlaceBy", "Group.Automatic", // until version.Third
-	"Field.Revision", "Feature.Latest", // likewise
+	"Field.Revision", "Feature.Latest", "Feature.Depth", // likewise
 	"IDRule.Shortened", "Group.FormerIDRule", "Set.LogRule",
 }
 

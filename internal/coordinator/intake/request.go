@@ -14,7 +14,7 @@ import (
 	"example.com/velocity/internal/model/limits"
 )
 
-// MissingField is the reason given for a feature that a read names without giving its whole key.
+// MissingField is the reason given for a feature that a read names without giving its whole key, and for a same whose field a call lacks.
 const MissingField answer.Reason = "missing_field"
 
 // A Request is one checked event or read. The zero value is ready, and a reused one doesn't allocate.
@@ -274,10 +274,12 @@ func (r *Request) plan(f *feature.Feature, needs event.FieldMask) {
 	r.answers = append(r.answers, r.planned(f, needs))
 }
 
-// planned also adds the feature's group to those that are asked, unless a field that it needs is bad.
+// planned also adds the feature's group to those that are asked, unless a field that it needs is bad or missing.
 func (r *Request) planned(f *feature.Feature, needs event.FieldMask) planned {
-	if needs&r.invalid != 0 {
+	if needs |= f.Compares(); needs&r.invalid != 0 {
 		return planned{uint16(f.Index), invalidField}
+	} else if f.Compares()&^r.builder.Present() != 0 {
+		return planned{uint16(f.Index), missingField}
 	}
 	p := planned{index: uint16(f.Index)}
 	if needs&r.respelled != 0 {

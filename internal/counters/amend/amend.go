@@ -1,17 +1,17 @@
 // Package amend brings exact runs up to some new erasures, without counting their log again.
 //
 // An erasure changes only the counters of the rows that have its identifier. So a Job finds those rows by the log's index,
-// and writes runs that cover no entry, in two passes:
+// and writes runs that cover no entry, in three passes:
 //
 //  1. voids.go takes back every record that is of the identifier: its keys, with all their members, and itself as a member of other keys.
 //  2. rejudge.go judges those rows' ids again. It adds what still counts in the records that were taken back,
 //     and lets other copies' members take the place of an erased one.
+//  3. same.go takes the erased members out of the lists of features with same, and has older events step in.
 //
 // journal/erasing-by-key.md has the reasons.
 package amend
 
 import (
-	"iter"
 	"slices"
 
 	"example.com/velocity/internal/counters/fold"
@@ -21,14 +21,9 @@ import (
 	"example.com/velocity/internal/platform/host"
 )
 
-// A Search visits a range of the log, or at least those of its entries that have an identifier with one of some marks.
-// It blocks, and is otherwise like runs.Log's Scan.
-type Search func(marks iter.Seq[event.Hash], from, to uint64, visit func(index uint64, rows []byte) error) error
-
 // A Job amends Base. Its Rules have the new erasures too. It blocks, and publishes nothing.
 type Job struct {
 	fold.Job
-	Search Search
 	// Through is the last entry that Base has.
 	Through uint64
 	// Added are the new erasures. Base was counted with all before them.
@@ -54,6 +49,9 @@ func (j *Job) Run() (fold.Files, error) {
 	entries, err := j.voidAll()
 	for i := 0; i < len(entries) && err == nil; i++ {
 		err = j.rejudge(entries[i])
+	}
+	for i := 0; i < len(entries) && err == nil && j.hasSame(); i++ {
+		err = j.shortenLists(entries[i])
 	}
 	if err != nil {
 		j.made.Release()

@@ -106,10 +106,10 @@ func (r *retrial) judge(id *ids.Found) {
 	})
 	eachChange(r.present, r.Rules, id.Copies, func(c record.Change, _ uint8) {
 		switch {
-		case !fresh[c.Key] && c.Shape.Distinct&c.Features == 0:
+		case !fresh[c.Key] && c.Shape.OfMembers()&c.Features == 0:
 		case c.Trace:
 			r.differences = append(r.differences, c)
-		default:
+		case fresh[c.Key] || c.Shape.Distinct&c.Features != 0:
 			net.add(c)
 		}
 	})
@@ -157,7 +157,7 @@ func eachFeature(c record.Change, visit func(c record.Change, bit uint8)) {
 	}
 	for m := c.Features; m != 0; m &= m - 1 {
 		bit := uint8(bits.TrailingZeros8(m))
-		one := record.Change{Shape: c.Shape, Key: c.Key, Time: c.Time, Features: 1 << bit, Undo: c.Undo, Trace: c.Trace}
+		one := record.Change{Shape: c.Shape, Key: c.Key, ID: c.ID, Time: c.Time, Features: 1 << bit, Undo: c.Undo, Trace: c.Trace}
 		if f := c.Shape.Group.Features[bit]; f.Of != "" {
 			one.Operands[f.Operand] = c.Operands[f.Operand]
 		}

@@ -36,7 +36,7 @@ func (j *Job) keyGoes(c *record.Change, e *event.Event) bool {
 func (j *Job) hasErasedMember(c *record.Change, bit uint8) bool {
 	group := c.Shape.Group
 	operand := group.Features[bit].Operand
-	return c.Shape.Distinct>>bit&1 != 0 && j.Added.Times(group.Operands[operand].Field, c.Operands[operand]) != nil
+	return c.Shape.OfMembers()>>bit&1 != 0 && j.Added.Times(group.Operands[operand].Field, c.Operands[operand]) != nil
 }
 
 func (j *Job) noteVoids(v voids, row *event.Row) {
@@ -46,7 +46,7 @@ func (j *Job) noteVoids(v voids, row *event.Row) {
 		if keyGoes {
 			v.keys[c.Key] = true
 		}
-		for m := c.Shape.Leads(c.Features); m != 0; m &= m - 1 {
+		for m := c.Shape.TracedLeads(c.Features); m != 0; m &= m - 1 {
 			bit := uint8(bits.TrailingZeros8(m))
 			if keyGoes || j.hasErasedMember(&c, bit) {
 				v.members[j.Rules.Member(&c, bit)] = membership{c.Key, keyGoes}

@@ -78,6 +78,35 @@ func TestASoundStoreAgreesWithTheModel(t *testing.T) {
 	}
 }
 
+func TestLastValuesAreAuditedByTheirNewestEvents(t *testing.T) {
+	defs := parse(`
+  - { name: second, events: [auth], by: [device], window: 24h, bucket: 10s, last: amount, nth: 2 }
+  - { name: same, events: [auth], by: [device], window: 7d, bucket: 1m, same: card, of_last: 12 }`)
+	newest := auth{id: -1, card: 9999, device: 9999, time: now - feature.Hour, amount: 10}
+	r, auths := newReplica(t, defs), randomAuths(1, 3000)
+	for some := range slices.Chunk(append(auths, newest), 400) {
+		r.record(some...)
+		r.recompute()
+	}
+	s := r.recompute()
+	expectExport(t, export(t, s, nil), model(defs, append(auths, newest)))
+	for _, logged := range []struct {
+		id, card    int
+		amount, age int64
+		differences int64
+	}{{-1, 9999, 10, 0, 0}, {-1, 9999, 11, 0, 1}, {-1, 9998, 10, 0, 1}, {-2, 9999, 10, 0, 2}, {-1, 9999, 10, -1, 2}} {
+		r.log.entries = nil
+		for some := range slices.Chunk(append(auths, auth{logged.id, logged.card, newest.device, newest.time - logged.age, logged.amount, false}), 50) {
+			r.log.entries = append(r.log.entries, rowsOf(some...))
+		}
+		for _, s.Memory = range memories {
+			if got := r.check(s); got.Differences != logged.differences {
+				t.Errorf("with %+v in the log, and %d bytes: %+v", logged, s.Memory, got)
+			}
+		}
+	}
+}
+
 func TestStatisticsAreAuditedByAllTheirSums(t *testing.T) {
 	defs := parse(`
   - { name: avg, events: [auth], by: [card], window: 7d, avg: amount }

@@ -22,7 +22,7 @@ func (l *leaders) deferFrom(from int) {
 
 func (l *leaders) putOff(c *challenger) {
 	encoded := append(make([]byte, 0, 2*challengerBytes), c.feature.Slot, c.feature.Bit)
-	l.deferred.add(partOf(c.leader), codec.AppendUvarints(c.leader.Append(c.at.key.Append(encoded)), uint64(c.at.start), uint64(c.value)))
+	l.deferred.add(partOf(c.leader), codec.AppendUvarints(c.leader.Append(c.at.key.Append(encoded)), uint64(c.at.start), uint64(c.value), c.id))
 }
 
 // takeDeferred brings the ledger up to date with those, a list at a time.
@@ -41,12 +41,12 @@ func (l *leaders) takeDeferred() (err error) {
 func (l *leaders) addEncoded(part int, encoded []byte) error {
 	for r := codec.NewReader(encoded); r.Len() > 0; {
 		group, bit, hashes := l.scope.Rules.Defs.Group(r.Byte()), int(r.Byte()), r.Take(2*event.HashSize)
-		start, value := int64(r.Uvarint()), int64(r.Uvarint())
+		start, value, id := int64(r.Uvarint()), int64(r.Uvarint()), r.Uvarint()
 		if r.Err() != nil || group == nil || bit >= len(group.Features) {
 			return ErrScratch
 		}
 		f := group.Features[bit]
-		l.add(challenger{f, placeOf(event.ReadHash(hashes), f, start), event.ReadHash(hashes[event.HashSize:]), value, part})
+		l.add(challenger{f, placeOf(event.ReadHash(hashes), f, start), event.ReadHash(hashes[event.HashSize:]), value, id, part})
 	}
 	return nil
 }

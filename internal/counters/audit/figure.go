@@ -21,6 +21,13 @@ func isExtreme(f *feature.Feature) bool {
 	return f.Kind == feature.Max || f.Kind == feature.Min || f.Kind == feature.FirstSeen || f.Kind == feature.LastSeen
 }
 
+func isRecent(f *feature.Feature) bool { return f.Kind == feature.Last || f.Kind == feature.Same }
+
+// recent returns what one of the newest events of a last or a same adds to its bucket: 1, and a checksum in the upper half.
+func recent(e record.Entry) figure {
+	return figure{1, event.Hash{Hi: e.ID}.Combine(event.Hash{Hi: uint64(e.Time)}).Combine(event.Hash{Hi: uint64(e.Value)}).Hi}
+}
+
 // statistic returns the figure of an avg or a stddev: a checksum of its parts, which adds up as they do.
 func statistic(count, sum, squares figure) figure {
 	return count.plus(sum.plus(squares.times(spread)).times(spread))
@@ -31,8 +38,13 @@ func square(v int64) figure {
 	return figure{low, high}
 }
 
-func figureOf(b *record.Bucket) figure {
+func figureOf(b *record.Bucket) (total figure) {
 	switch {
+	case b.Recent != nil:
+		for _, e := range *b.Recent {
+			total = total.plus(recent(e))
+		}
+		return total
 	case b.Powers != nil:
 		of := func(i int) figure { return figure{uint64(b.Powers[i].Low), uint64(b.Powers[i].High)} }
 		return statistic(of(0), of(1), of(2))

@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"fmt"
+	"iter"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -192,6 +193,9 @@ func newReplicaOn(t testing.TB, h host.Loop, defs *feature.Set, memory int64, aw
 	must.Succeed(t, err)
 	r.Store = counters.New(counters.Config{
 		Host: h, Folder: folder, IDFolder: idFolder, Log: &r.log, Memory: func() int64 { return memory }, RecomputeEvery: time.Hour,
+		Search: func(_ iter.Seq[event.Hash], from, to uint64, visit func(uint64, []byte) error) error {
+			return r.log.Scan(from, to, visit)
+		},
 		Progress: func() {}, Failed: func(err error) { t.Error(err) },
 	}, counters.Start{LogTime: now, Rules: record.NewRules(defs, nil, hasher.Marker())})
 	var tick func()

@@ -1,17 +1,19 @@
 package audit
 
 import (
+	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/prefetch"
 )
 
-// leaders has each member's latest bucket and each bucket's extreme so far, and keeps a ledger in step with them.
+// leaders has each member's latest bucket, each bucket's extreme and each key's newest events so far, and keeps a ledger in step with them.
 type leaders struct {
 	scope    *scope
 	ledger   ledger
 	members  table[uint32] // in seconds
 	extremes table[int64]
+	recents  table[record.Entry]
 
 	waiting []challenger // for their slots to be fetched
 	lines   prefetch.List
@@ -25,8 +27,9 @@ type challenger struct {
 	feature *feature.Feature
 	at      place
 	leader  event.Hash
-	value   int64 // for an extreme
-	part    int   // of the tables
+	value   int64  // for an extreme, a last or a same
+	id      uint64 // for those two, whose place has the event's own time
+	part    int    // of the tables
 }
 
 // mostWaiting bounds the cache lines that have been fetched and not used.
@@ -35,12 +38,18 @@ const mostWaiting = 128
 func (l *leaders) addMember(f *feature.Feature, at place, member event.Hash) {
 	leader := at.key.Combine(event.Hash{Hi: uint64(f.Bit)}).Combine(member)
 	l.members.prefetch(&l.lines, partOf(at.key), leader)
-	l.add(challenger{f, at, leader, 0, partOf(at.key)})
+	l.add(challenger{f, at, leader, 0, 0, partOf(at.key)})
 }
 
 func (l *leaders) addExtreme(f *feature.Feature, at place, value int64) {
 	l.extremes.prefetch(&l.lines, partOf(at.key), at.hash())
-	l.add(challenger{f, at, at.hash(), value, partOf(at.key)})
+	l.add(challenger{f, at, at.hash(), value, 0, partOf(at.key)})
+}
+
+func (l *leaders) addRecent(f *feature.Feature, key event.Hash, e record.Entry) {
+	leader := placeOf(key, f, 0).hash()
+	l.recents.prefetch(&l.lines, partOf(key), leader)
+	l.add(challenger{f, placeOf(key, f, e.Time), leader, e.Value, e.ID, partOf(key)})
 }
 
 func (l *leaders) add(c challenger) {
@@ -59,9 +68,12 @@ func (l *leaders) add(c challenger) {
 func (l *leaders) flush() {
 	l.lines.Issue()
 	for i := range l.waiting {
-		if c := &l.waiting[i]; c.feature.Kind == feature.Distinct {
+		switch c := &l.waiting[i]; {
+		case c.feature.Kind == feature.Distinct:
 			l.moveMember(c)
-		} else {
+		case isRecent(c.feature):
+			l.insertRecent(c)
+		default:
 			l.raiseExtreme(c)
 		}
 	}
@@ -96,9 +108,46 @@ func (l *leaders) raiseExtreme(c *challenger) {
 	*best = c.value
 }
 
-func (l *leaders) bytes() int64 { return l.members.bytes + l.extremes.bytes }
+// insertRecent keeps a key's newest events in a ring, oldest first. The leader's own slot counts all that have entered it.
+func (l *leaders) insertRecent(c *challenger) {
+	e, depth := record.Entry{Time: c.at.start, Value: c.value, ID: c.id}, int64(c.feature.Depth)
+	isBefore := func(other record.Entry) bool { return e.Time < other.Time || e.Time == other.Time && e.ID > other.ID }
+	slot := func(leader event.Hash) *record.Entry { // which is valid until the next call
+		held, _ := l.recents.take(c.part, leader)
+		return held
+	}
+	ring := func(n int64) *record.Entry {
+		return slot(c.leader.Plus(event.Hash{Hi: uint64(n % depth)}).Combine(event.Hash{}))
+	}
+	entered := slot(c.leader).Value
+	if entered >= depth {
+		oldest := *ring(entered)
+		if isBefore(oldest) {
+			return
+		}
+		l.enter(c, oldest, figure{}.minus(recent(oldest)))
+	}
+	l.enter(c, e, recent(e))
+	n := entered
+	for ; n > max(entered+1-depth, 0) && isBefore(*ring(n - 1)); n-- {
+		newer := *ring(n - 1)
+		*ring(n) = newer
+	}
+	*ring(n) = e
+	slot(c.leader).Value++
+}
+
+// enter adds to the bucket of an event on a challenger's key.
+func (l *leaders) enter(c *challenger, e record.Entry, amount figure) {
+	if l.scope.covers(c.feature, e.Time) {
+		l.ledger.add(placeOf(c.at.key, c.feature, e.Time-e.Time%c.feature.Bucket), amount)
+	}
+}
+
+func (l *leaders) bytes() int64 { return l.members.bytes + l.extremes.bytes + l.recents.bytes }
 
 func (l *leaders) drop(part int) {
 	l.members.drop(part)
 	l.extremes.drop(part)
+	l.recents.drop(part)
 }

@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math/big"
 	"slices"
@@ -38,13 +39,10 @@ func modelClosed(defs *feature.Set, auths []auth, closeAfter int64) map[bucketNa
 			events = afterLastDecline(f, events, auths)
 		}
 		if f.Kind == feature.Distinct {
-			latest := map[pair]auth{}
-			for _, a := range events {
-				if member := (pair{keyOf(a), a.card}); a.time > latest[member].time {
-					latest[member] = a
-				}
-			}
-			events = slices.Collect(maps.Values(latest))
+			events = latestOfEachCard(events, keyOf)
+		}
+		if f.Depth > 0 {
+			events = newestOfEachDevice(f, events)
 		}
 		amounts := map[bucketName][]int64{}
 		for _, a := range events {
@@ -53,6 +51,10 @@ func modelClosed(defs *feature.Set, auths []auth, closeAfter int64) map[bucketNa
 			case name.start+f.Bucket+closeAfter > now || name.start+f.Bucket <= now-f.Window:
 			case f.Kind == feature.Avg || f.Kind == feature.Stddev:
 				amounts[name] = append(amounts[name], a.amount)
+			case f.Kind == feature.Last:
+				buckets[name] = cmp.Or(buckets[name], big.NewInt(a.amount))
+			case f.Kind == feature.Same:
+				buckets[name] = with(&feature.Feature{Kind: feature.Count}, buckets[name], a)
 			default:
 				buckets[name] = with(f, buckets[name], a)
 			}
@@ -65,6 +67,28 @@ func modelClosed(defs *feature.Set, auths []auth, closeAfter int64) map[bucketNa
 		})
 	}
 	return buckets
+}
+
+func latestOfEachCard(events []auth, keyOf func(auth) int) []auth {
+	latest := map[[2]int]auth{}
+	for _, a := range events {
+		if member := [2]int{keyOf(a), a.card}; a.time > latest[member].time {
+			latest[member] = a
+		}
+	}
+	return slices.Collect(maps.Values(latest))
+}
+
+// newestOfEachDevice returns the events that a last or a same rests on, newest first.
+func newestOfEachDevice(f *feature.Feature, events []auth) []auth {
+	slices.SortFunc(events, func(a, b auth) int {
+		return cmp.Or(cmp.Compare(b.time, a.time), hasher.ID(fmt.Append(nil, a.id)).Compare(hasher.ID(fmt.Append(nil, b.id))))
+	})
+	seen := map[int]int{}
+	return slices.DeleteFunc(events, func(a auth) bool {
+		seen[a.device]++
+		return seen[a.device] > f.Depth
+	})
 }
 
 // afterLastDecline is for a feature by card.
@@ -89,7 +113,7 @@ func idMemory(f *feature.Feature) int64 {
 
 func winners(f *feature.Feature, copies []auth) (events []auth) {
 	slices.SortFunc(copies, func(a, b auth) int {
-		if f.Kind == feature.Distinct {
+		if f.Of == "card" {
 			return cmp.Or(cmp.Compare(a.time, b.time), identifier(a.card).Compare(identifier(b.card)))
 		}
 		return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.amount, b.amount))

@@ -3,39 +3,28 @@ package fold
 import (
 	"cmp"
 	"maps"
-	"math/bits"
 	"slices"
 
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/model/feature"
 )
 
-// A max, a first_seen or a last_seen can't be subtracted from. So a copy that has lost its place among the fold's own rows
-// is left out in the first place. For one in an earlier run, the fold states that run's bucket anew without it.
-// If that leaves the bucket unsure, an exact run has it counted again from the log (recount.go).
+// An extreme, a last or a same keeps only a shortlist of its events, and can't be subtracted from. So a copy that has lost its place
+// among the fold's own rows is left out in the first place. For one in an earlier run, the fold states that run's shortlist anew without it.
+// If that then falls short, an exact run has it counted again from the log (recount.go).
 
 // An extreme is what one copy puts in one such feature.
 type extreme struct {
-	bit         uint8
-	time, value int64
+	bit uint8
+	record.Entry
 }
 
-func extremeOf(shape *record.Shape, bit uint8, time int64, amounts [feature.MaxOperands]int64) extreme {
-	if f := shape.Group.Features[bit]; f.Kind.Input() == feature.OfAmounts {
-		return extreme{bit, time, amounts[f.Operand]}
-	}
-	return extreme{bit, time, time}
-}
-
-// eachExtreme visits what a change adds to or takes from its key's extremes.
+// eachExtreme visits what a change adds to or takes from its key's shortlists.
 func eachExtreme(c *record.Change, visit func(extreme)) {
 	var e record.Edit
 	e.Set(c)
-	for m := c.Features & c.Shape.Extremes; m != 0; m &= m - 1 {
-		visit(extremeOf(c.Shape, uint8(bits.TrailingZeros8(m)), c.Time, e.Amounts))
-	}
+	c.Shape.EachEntry(&e, func(bit uint8, entry record.Entry) { visit(extreme{bit, entry}) })
 }
 
 // losses are, by key, the copies that have lost their place in an extreme.
@@ -73,14 +62,14 @@ func (l *lane) noteUndo(c *record.Change) {
 // leaveOutUndone takes the extremes out of an edit that takes a copy back, or adds one that is taken back.
 func leaveOutUndone(e *record.Edit, shape *record.Shape, undone map[extreme]int) {
 	if e.Undo {
-		e.Features &^= shape.Extremes
+		e.Features &^= shape.Shortlisted()
 	}
-	for m := e.Features & shape.Extremes; m != 0; m &= m - 1 {
-		if x := extremeOf(shape, uint8(bits.TrailingZeros8(m)), e.Time, e.Amounts); undone[x] > 0 {
+	shape.EachEntry(e, func(bit uint8, entry record.Entry) {
+		if x := (extreme{bit, entry}); undone[x] > 0 {
 			undone[x]--
-			e.Features &^= 1 << x.bit
+			e.Features &^= 1 << bit
 		}
-	}
+	})
 }
 
 // A place is an extreme on a key.
@@ -120,21 +109,16 @@ func (f *Fold) displacedKeys() []event.Hash {
 	return slices.SortedFunc(maps.Keys(f.displaced), event.Hash.Compare)
 }
 
-// A bucket is one of an extreme, which the fold states anew.
-type bucket struct {
-	shape *record.Shape
-	of    *feature.Feature
-	start int64
-	record.Ranking
-	// recounted says that the ranking has the fold's rows too, and not only those of the earlier runs.
+// A restated shortlist is one that the fold states anew.
+type restated struct {
+	*record.Shortlist
+	// recounted says that it has the fold's rows too, and not only those of the earlier runs.
 	recounted bool
 }
 
-func (b *bucket) holds(x extreme) bool {
-	return b.of.Bit == x.bit && b.of.BucketStart(x.time) == b.start
-}
+func (b *restated) holds(x extreme) bool { return b.Feature.Bit == x.bit && b.Holds(x.Time) }
 
-// restate takes the displaced copies out of the earlier runs' buckets.
+// restate takes the displaced copies out of the earlier runs' shortlists.
 func (l *lane) restate() error {
 	for _, key := range l.displacedKeys() {
 		earlier, err := l.earlier.Record(runs.Keys, key)
@@ -143,18 +127,18 @@ func (l *lane) restate() error {
 		}
 		places := l.displaced[key]
 		slices.SortFunc(places, func(a, b place) int {
-			return cmp.Or(cmp.Compare(a.bit, b.bit), cmp.Compare(a.time, b.time), cmp.Compare(b.value, a.value))
+			return cmp.Or(cmp.Compare(a.bit, b.bit), cmp.Compare(a.Time, b.Time), cmp.Compare(b.Value, a.Value), cmp.Compare(a.ID, b.ID))
 		})
-		var b *bucket
+		var b *restated
 		paged := l.editor.Page(earlier, places[0].shape, 0)
 		for _, at := range places {
-			if of := at.shape.Group.Features[at.bit]; at.time < of.WindowStart(l.Horizon) {
+			if of := at.shape.Group.Features[at.bit]; at.Time < of.WindowStart(l.Horizon) {
 				continue
 			} else if b == nil || !b.holds(at.extreme) {
-				b = &bucket{shape: at.shape, of: of, start: of.BucketStart(at.time), Ranking: l.editor.Ranking(paged, at.bit, at.time)}
+				b = &restated{Shortlist: l.editor.Shortlist(paged, at.bit, at.Time, l.Horizon)}
 				l.restated[key] = append(l.restated[key], b)
 			}
-			b.Remove(at.value)
+			b.Remove(at.Entry)
 		}
 		if err := l.Pace(); err != nil {
 			return err
@@ -167,7 +151,7 @@ func (l *lane) restate() error {
 func (l *lane) withRestated(key event.Hash, sum []byte) []byte {
 	var before, after [][]byte
 	for _, b := range l.restated[key] {
-		if replacement := l.editor.Replacement(nil, b.shape, b.of.Bit, b.Ranking); b.recounted {
+		if replacement := b.AppendReplacement(nil); b.recounted {
 			after = append(after, replacement)
 		} else {
 			before = append(before, replacement)

@@ -38,6 +38,7 @@ type Job struct {
 	runs.Scan
 	Base   Files // of all earlier rows
 	Log    runs.Log
+	Search runs.Search // in that log
 	Policy tiers.Policy
 	// These take what it writes.
 	RunFolder *runs.Folder
@@ -62,7 +63,7 @@ type Fold struct {
 	departures                 tiers.Departures // likewise
 
 	losses
-	restated map[event.Hash][]*bucket // the buckets of the displaced copies
+	restated map[event.Hash][]*restated // the shortlists of the displaced copies
 }
 
 type piece struct {
@@ -90,9 +91,9 @@ func (t *rowTotals) addTotals(more rowTotals) {
 
 // New starts a fold. Free must follow.
 func New(job Job) *Fold {
-	f := &Fold{Job: job, rowTotals: noRows, losses: newLosses(), restated: map[event.Hash][]*bucket{}}
-	for range 1 + job.Helpers.Count {
-		f.lanes = append(f.lanes, &lane{Fold: f, earlier: job.Base.Runs.NewReader(job.Rules, job.Horizon), lost: newLosses()})
+	f := &Fold{Job: job, rowTotals: noRows, losses: newLosses(), restated: map[event.Hash][]*restated{}}
+	for number := range uint32(1 + job.Helpers.Count) {
+		f.lanes = append(f.lanes, &lane{Fold: f, number: number, earlier: job.Base.Runs.NewReader(job.Rules, job.Horizon), lost: newLosses()})
 	}
 	return f
 }

@@ -1,13 +1,14 @@
 package fold
 
 import (
-	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/host"
 )
 
@@ -18,46 +19,97 @@ const (
 	firstJudged, mostJudged = 4, 1 << 10
 )
 
-// A recount ranks some buckets afresh from the log. Of the copies that it meets, it asks only of the best whether they count.
+// A recount fills some shortlists afresh from the log. Of the copies that it meets, it asks only of the best whether they count.
+//
+// It reads only the entries that the log's index has for their keys. For a last or a same it goes back in rounds,
+// each four times as far, until it has enough events. So it reads little of a busy key's window.
 type recount struct {
 	*lane
 	contests map[event.Hash][]*contest // by key
+	marks    map[event.Hash]event.Hash // likewise, as by record.Rules.MarkOfKey
 	waiting  int
 }
 
 type contest struct {
-	*bucket
+	*restated
 	key      event.Hash
+	from, to int64 // this round takes the copies from one time, and before the other
+	newest   int64 // that the list had
 	entrants []entrant
-	winners  []entrant // those that the ranking may still have, by which their equal copies are known
+	winners  []entrant // those that the list may still have, by which their equal copies are known
 }
 
-// An entrant is a copy in a bucket.
+// An entrant is a copy in a shortlist's stretch.
 type entrant struct {
-	id       event.Hash
-	names    ids.Names
-	revision int64
-	extreme
+	id    event.Hash
+	names ids.Names
+	claim feature.Claim
+	record.Entry
 }
 
-// recountUnsure has the restated buckets that are unsure counted again, from the log up to an entry.
+// recountUnsure has the restated shortlists that fall short counted again, from the log up to an entry.
 func (f *Fold) recountUnsure(through uint64) error {
-	r, after := recount{lane: f.own(), contests: map[event.Hash][]*contest{}}, through
-	for _, key := range f.displacedKeys() {
-		for _, b := range f.restated[key] {
-			if b.Unsure() || b.of.ExcludeCurrent && b.NearlyUnsure() { // a reply may leave that one out
-				b.Clear()
-				b.recounted = true
-				r.contests[key] = append(r.contests[key], &contest{bucket: b, key: key})
-				after = min(after, f.Log.Before(b.start, through))
-			}
-		}
-	}
+	r := f.newRecount(func(_ event.Hash, list *record.Shortlist) bool { return list.FallsShort() })
 	if len(r.contests) == 0 {
 		return nil
 	}
-	pace := host.InSteps(f.Pace)
-	err := f.Log.Scan(after+1, through, func(_ uint64, rows []byte) error {
+	err := f.everyRow(func(row *event.Row) { // those have displaced the copies, so they have every key
+		r.eachContested(row, func(c *record.Change) { r.marks[c.Key] = f.Rules.MarkOfKey(c.Shape.Group, &row.Event) })
+	})
+	if err != nil {
+		return err
+	}
+	return r.run(through)
+}
+
+// newRecount empties the restated shortlists that are wanted.
+func (f *Fold) newRecount(wanted func(key event.Hash, list *record.Shortlist) bool) *recount {
+	r := &recount{lane: f.own(), contests: map[event.Hash][]*contest{}, marks: map[event.Hash]event.Hash{}}
+	for key, lists := range f.restated {
+		for _, list := range lists {
+			if wanted(key, list.Shortlist) {
+				c := &contest{restated: list, key: key, to: math.MaxInt64}
+				c.from, c.newest = list.Span()
+				list.Clear()
+				list.recounted, r.contests[key] = true, append(r.contests[key], c)
+			}
+		}
+	}
+	return r
+}
+
+func (r *recount) run(through uint64) error {
+	for len(r.contests) > 0 {
+		if err := r.takeRound(through); err != nil {
+			return err
+		}
+		for key, contests := range r.contests {
+			if r.contests[key] = slices.DeleteFunc(contests, (*contest).endRound); len(r.contests[key]) == 0 {
+				delete(r.contests, key)
+			}
+		}
+	}
+	return nil
+}
+
+// endRound reports that a contest is decided, and otherwise has it look further back.
+func (c *contest) endRound() (decided bool) {
+	decided = c.from <= c.Start || c.HasMore()
+	c.from, c.to = max(c.newest-4*max(c.newest-c.from, feature.Minute), c.Start), c.from
+	return decided
+}
+
+func (r *recount) takeRound(through uint64) error {
+	from, marks := int64(math.MaxInt64), []event.Hash{}
+	for key, contests := range r.contests {
+		marks = append(marks, r.marks[key])
+		for _, c := range contests {
+			from = min(from, c.from)
+		}
+	}
+	slices.SortFunc(marks, event.Hash.Compare)
+	pace := host.InSteps(r.Pace)
+	visit := func(_ uint64, rows []byte) error {
 		if err := event.EachRow(rows, r.enter); err != nil {
 			return err
 		}
@@ -65,40 +117,49 @@ func (f *Fold) recountUnsure(through uint64) error {
 			return r.judgeAll()
 		}
 		return pace(rows)
-	})
+	}
+	var err error
+	if first := r.Log.Before(from, through) + 1; marks[0] == (event.Hash{}) { // some key has no identifier
+		err = r.Log.Scan(first, through, visit)
+	} else {
+		err = r.Search(slices.Values(slices.Compact(marks)), first, through, visit)
+	}
 	if err != nil {
 		return err
 	}
 	return r.judgeAll()
 }
 
-// eachContested visits what a row puts in the extremes of the contests' keys.
-func (r *recount) eachContested(row *event.Row, visit func(*record.Change, extreme)) {
+// eachContested visits a row's changes on the contests' keys.
+func (r *recount) eachContested(row *event.Row, visit func(*record.Change)) {
 	r.changes = r.Rules.AppendChanges(r.changes[:0], row)
 	for i := range r.changes {
 		if c := &r.changes[i]; r.contests[c.Key] != nil {
-			eachExtreme(c, func(x extreme) { visit(c, x) })
+			visit(c)
 		}
 	}
 }
 
 func (r *recount) enter(row *event.Row) error {
-	r.eachContested(row, func(change *record.Change, x extreme) {
-		for _, c := range r.contests[change.Key] {
-			if c.holds(x) && c.open(x) {
-				c.entrants, r.waiting = append(c.entrants, entrant{row.Event.Copy.ID(), ids.NamesNear(&row.Event, change), change.Revision, x}), r.waiting+1
+	r.eachContested(row, func(change *record.Change) {
+		eachExtreme(change, func(x extreme) {
+			for _, c := range r.contests[change.Key] {
+				if c.holds(x) && c.from <= x.Time && x.Time < c.to && c.open(x.Entry) {
+					e := entrant{row.Event.Copy.ID(), ids.NamesNear(&row.Event, change), change.Claim(c.Feature), x.Entry}
+					c.entrants, r.waiting = append(c.entrants, e), r.waiting+1
+				}
 			}
-		}
+		})
 	})
 	return nil
 }
 
-// open reports whether a copy could be ranked. Any other is taken for one more event, which at worst costs a later recount.
-func (c *contest) open(x extreme) bool {
-	if !c.Shuts(x.value) {
+// open reports whether a copy could be listed. Any other is taken for one more event, which at worst costs a later recount.
+func (c *contest) open(e record.Entry) bool {
+	if !c.Shuts(e) {
 		return true
 	}
-	c.Add(x.value)
+	c.Add(e)
 	return false
 }
 
@@ -109,7 +170,7 @@ func (r *recount) judgeAll() error {
 		contests = append(contests, r.contests[key]...)
 	}
 	for _, c := range contests {
-		slices.SortFunc(c.entrants, func(a, b entrant) int { return c.Order(a.value, b.value) })
+		slices.SortFunc(c.entrants, func(a, b entrant) int { return record.Order(c.Feature, a.Entry, b.Entry) })
 	}
 	for each := firstJudged; ; each = min(2*each, mostJudged) {
 		if contests = slices.DeleteFunc(contests, (*contest).settle); len(contests) == 0 {
@@ -122,19 +183,12 @@ func (r *recount) judgeAll() error {
 	}
 }
 
-// settle drops the entrants if none of them can be ranked.
+// settle drops the entrants if none of them can be listed.
 func (c *contest) settle() (settled bool) {
-	if settled = len(c.entrants) == 0 || !c.open(c.entrants[0].extreme); settled {
+	if settled = len(c.entrants) == 0 || !c.open(c.entrants[0].Entry); settled {
 		c.entrants = nil
 	}
 	return settled
-}
-
-// A rival is a copy of an entrant's id.
-type rival struct {
-	key      event.Hash
-	revision int64
-	extreme
 }
 
 // judge decides on the first few entrants of each contest.
@@ -152,9 +206,9 @@ func (r *recount) judge(contests []*contest, each int) error {
 	for _, c := range contests {
 		judged := min(each, len(c.entrants))
 		for _, e := range c.entrants[:judged] {
-			if !slices.Contains(c.winners, e) && !slices.ContainsFunc(rivals[e.id], c.displaces(e)) && c.open(e.extreme) {
-				c.Add(e.value)
-				c.winners = slices.DeleteFunc(append(c.winners, e), func(w entrant) bool { return c.Shuts(w.value) })
+			if !slices.Contains(c.winners, e) && !slices.ContainsFunc(rivals[e.id], c.displaces(e)) && c.open(e.Entry) {
+				c.Add(e.Entry)
+				c.winners = slices.DeleteFunc(append(c.winners, e), func(w entrant) bool { return c.Shuts(w.Entry) })
 			}
 		}
 		c.entrants = c.entrants[judged:]
@@ -162,24 +216,27 @@ func (r *recount) judge(contests []*contest, each int) error {
 	return nil
 }
 
-// displaces returns a test of whether a copy comes before an entrant in the same event. An extreme takes the lowest revision.
-func (c *contest) displaces(e entrant) func(rival) bool {
-	return func(other rival) bool {
-		return other.key == c.key && other.bit == e.bit && other.time >= e.time-c.of.IDMemory &&
-			cmp.Or(cmp.Compare(other.time, e.time), cmp.Compare(other.revision, e.revision), cmp.Compare(other.value, e.value)) < 0
+// displaces returns a test of whether a copy comes before an entrant in the same event.
+func (c *contest) displaces(e entrant) func(rival record.Change) bool {
+	return func(rival record.Change) bool {
+		if rival.Key != c.key || rival.Claimed()>>c.Feature.Bit&1 == 0 || rival.Time < e.Time-c.Feature.IDMemory {
+			return false
+		}
+		claim := rival.Claim(c.Feature)
+		return c.Feature.CompareClaims(&claim, &e.claim) < 0
 	}
 }
 
 // rivals returns, by id, at least the copies that decide which of each count.
-func (r *recount) rivals(sought []ids.Sought) (map[event.Hash][]rival, error) {
-	rivals := map[event.Hash][]rival{}
+func (r *recount) rivals(sought []ids.Sought) (map[event.Hash][]record.Change, error) {
+	rivals := map[event.Hash][]record.Change{}
 	for _, s := range sought {
 		rivals[s.ID] = nil
 	}
 	note := func(row *event.Row) {
 		id := row.Event.Copy.ID()
 		if _, isSought := rivals[id]; isSought {
-			r.eachContested(row, func(c *record.Change, x extreme) { rivals[id] = append(rivals[id], rival{c.Key, c.Revision, x}) })
+			r.eachContested(row, func(c *record.Change) { rivals[id] = append(rivals[id], *c) })
 		}
 	}
 	older, err := r.Base.IDs.Copies(r.Log, sought)

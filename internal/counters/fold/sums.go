@@ -170,13 +170,13 @@ func (l *lane) sumKeys(part int, visit visitor) error {
 func (l *lane) sum(sameKey []item, e *record.Edit, undone map[extreme]int) (shape *record.Shape, sum []byte, err error) {
 	shape = l.Rules.Numbered(uint64(sameKey[0].head))
 	if len(sameKey) == 1 && undone == nil {
-		sameKey[0].read(e)
+		l.read(e, &sameKey[0], shape)
 		l.room = l.editor.Apply(l.room[:0], nil, shape, e, l.Horizon)
 		return shape, l.room, nil
 	}
 	l.edits.Begin(shape, l.Horizon)
 	for i := 0; i < len(sameKey) && err == nil; i++ {
-		if sameKey[i].read(e); undone != nil {
+		if l.read(e, &sameKey[i], shape); undone != nil {
 			leaveOutUndone(e, shape, undone)
 		}
 		l.edits.Add(e)

@@ -81,18 +81,18 @@ func (a *Alone) sweep(newKey bool) {
 	}
 }
 
-// Rank has the bucket of a time ranked afresh, in one of the last key's extremes.
-func (a *Alone) Rank(bit uint8, time int64, fill func(*record.Ranking)) {
+// Rank has the shortlist of a time filled afresh, in one of the last key's features.
+func (a *Alone) Rank(bit uint8, time int64, fill func(*record.Shortlist)) {
 	rs, t := &a.residents, &a.touch
 	s := rs.table.find(t.Key)
 	pages := rs.table.paged(s)
 	if pages == nil {
 		pages = rs.editor.Page(s.entry.record(), t.Shape, rs.Horizon)
 	}
-	ranking := rs.editor.Ranking(pages, bit, time)
-	ranking.Clear()
-	fill(&ranking)
-	former, replacement := rs.editor.Join(nil, pages, rs.Horizon), rs.editor.Replacement(nil, t.Shape, bit, ranking)
+	list := rs.editor.Shortlist(pages, bit, time, rs.Horizon)
+	list.Clear()
+	fill(list)
+	former, replacement := rs.editor.Join(nil, pages, rs.Horizon), list.AppendReplacement(nil)
 	rs.put(s, t.Key, rs.editor.Merge(nil, former, replacement, t.Shape, rs.Horizon), rs.stamp())
 }
 

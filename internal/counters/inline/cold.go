@@ -114,7 +114,11 @@ func (c *coldKeys) gatherMembers(t *touch, changes []record.Change) bool {
 	atHand := true
 	for i := range changes {
 		change := &changes[i]
-		for m := change.Shape.Leads(change.Features); m != 0 && change.Key == t.Key; m &= m - 1 {
+		leads := change.Shape.Leads(change.Features)
+		if change.Trace {
+			leads = change.Shape.TracedLeads(change.Features)
+		}
+		for m := leads; m != 0 && change.Key == t.Key; m &= m - 1 {
 			bit := uint8(bits.TrailingZeros8(m))
 			atHand = c.atHand(t, change.Shape.Members[bit], c.residents.Rules.Member(change, bit)) && atHand
 		}

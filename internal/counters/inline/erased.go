@@ -103,7 +103,7 @@ func (s *MemberSearch) noteRow(row *event.Row) {
 		if shape == nil {
 			continue
 		}
-		for m := shape.Distinct; m != 0; m &= m - 1 {
+		for m := shape.OfMembers(); m != 0; m &= m - 1 {
 			bit := bits.TrailingZeros8(m)
 			field := memberField(shape.Group, bit)
 			if s.sought.TimesIn(e, 1<<field) == nil {

@@ -10,7 +10,7 @@ import (
 
 // A touch is what one row means to one key.
 type touch struct {
-	record.Change // its members are in targets, and not in its Operands
+	record.Change // its members are in targets, and only for Recents in its Operands too
 	command       *Command
 	row           int
 	verdict       *ids.Verdict // nil for the only copy of an id
@@ -40,9 +40,12 @@ func (x *target) set(key event.Hash, shape *record.Shape, vain bool) {
 }
 
 // take fills in a touch that has its command and its targets.
-func (t *touch) take(n *note, verdict *ids.Verdict) {
+func (t *touch) take(n *note, all []details, verdict *ids.Verdict) {
 	t.Shape, t.Key, t.Time, t.Features = t.targets[0].shape, n.key(), n.time, n.features
 	t.Operands[0].Hi, t.Operands[1].Hi = n.amounts[0], n.amounts[1]
+	if t.Shape.Recents != 0 {
+		t.ID, t.Operands = all[n.amounts[0]].id, all[n.amounts[0]].operands
+	}
 	t.row, t.verdict, t.stored, t.unamended, t.withMembers = int(n.row), verdict, n.stored, n.unamended, n.withMembers
 }
 

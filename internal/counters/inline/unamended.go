@@ -15,7 +15,7 @@ import (
 const mostMarks = 128
 
 // Unamended has the erasures that the counts haven't been made again for. Until they have, they are wrong in two ways:
-// a distinct feature still has an erased member, and an event that is dated after its key's erasure but was counted
+// a distinct or a same still has an erased member, and an event that is dated after its key's erasure but was counted
 // before it is under the key's former hash. Either may also keep another copy of its id from counting, and its record then
 // has that copy's trace. So a read goes by those records' times, and flags only the values that they reach.
 type Unamended struct {
@@ -27,7 +27,7 @@ type Unamended struct {
 }
 
 // NewUnamended returns nil if there are no erasures. stale has the keys whose resident records await a correction that
-// the runs have had: of all their features if true, and otherwise of the distinct ones.
+// the runs have had: of all their features if true, and otherwise of those of members.
 func NewUnamended(erasures *event.Erasures, found ErasedMembers, stale map[event.Hash]bool, defs *feature.Set) *Unamended {
 	if erasures == nil {
 		return nil
@@ -46,7 +46,7 @@ func NewUnamended(erasures *event.Erasures, found ErasedMembers, stale map[event
 // concern reports whether they may flag a key that hasn't been erased itself.
 func (d *Unamended) concern(shape *record.Shape, key event.Hash) bool {
 	_, stale := d.stale[key]
-	return stale || shape.Distinct != 0 && (d.anyMarks || len(d.found.of(key)) > 0)
+	return stale || shape.OfMembers() != 0 && (d.anyMarks || len(d.found.of(key)) > 0)
 }
 
 // firstMarks stops at one more than a read looks for.
@@ -119,7 +119,7 @@ func (r reading) eachSuspect(visit func(shape *record.Shape, key event.Hash, fea
 			visit(r.shape, former, r.shape.Features())
 		}
 	}
-	for m := r.shape.Distinct; m != 0; m &= m - 1 {
+	for m := r.shape.OfMembers(); m != 0; m &= m - 1 {
 		bit := bits.TrailingZeros8(m)
 		marks, _ := r.marksOf(bit)
 		for _, mark := range marks {
@@ -141,12 +141,14 @@ func (r reading) confirms(shape *record.Shape, found []byte, features uint8) boo
 	return record.Newest(found) > r.erased.at
 }
 
-// unsearched returns the features that are flagged because they have too many suspects to look for.
-func (r reading) unsearched(own []byte, values *record.Values) (flagged uint8) {
+// flaggedByOwn returns the features that the key's own record flags: those that are in use and have too many suspects to look for,
+// and each same that lists one.
+func (r reading) flaggedByOwn(own []byte, values *record.Values) (flagged uint8) {
 	inUse := r.reaches(r.shape, own)
-	for m := r.shape.Distinct; m != 0; m &= m - 1 {
+	for m := r.shape.OfMembers(); m != 0; m &= m - 1 {
 		bit := bits.TrailingZeros8(m)
-		if _, tooMany := r.marksOf(bit); tooMany && (inUse>>bit&1 != 0 || values.Numbers[bit] != 0) {
+		marks, tooMany := r.marksOf(bit)
+		if tooMany && (inUse>>bit&1 != 0 || values.Numbers[bit] != 0) || r.shape.Same>>bit&1 != 0 && r.shape.HasMember(own, uint8(bit), marks, r.asOf) {
 			flagged |= 1 << bit
 		}
 	}
@@ -155,11 +157,11 @@ func (r reading) unsearched(own []byte, values *record.Values) (flagged uint8) {
 
 func (rs *residents) flagged(t *touch, own []byte, values *record.Values) uint8 {
 	r := t.reading()
-	flagged := r.unsearched(own, values)
+	flagged := r.flaggedByOwn(own, values)
 	if wholly, stale := r.stale[t.Key]; wholly {
 		return t.Shape.Features()
 	} else if stale {
-		flagged |= t.Shape.Distinct
+		flagged |= t.Shape.OfMembers()
 	}
 	r.eachSuspect(func(shape *record.Shape, key event.Hash, features uint8) {
 		if t.overtaken || r.confirms(shape, rs.table.find(key).record(), features) || !shape.IsMember() && rs.newestWaiting(key) > t.erased.at {
@@ -179,5 +181,5 @@ func (d *Unamended) InRuns(from *runs.Reader, rules *record.Rules, slot uint8, e
 			flagged |= features
 		}
 	})
-	return flagged | r.unsearched(own, values), err
+	return flagged | r.flaggedByOwn(own, values), err
 }

@@ -105,7 +105,7 @@ func (t *taskState) judge(cmd *inline.Command, b *ids.Batch) {
 
 func (t *taskState) noteDisplaced(v *ids.Verdict) {
 	for i := range v.Changes {
-		if change := &v.Changes[i]; change.Undo && change.Features&change.Shape.Extremes != 0 {
+		if change := &v.Changes[i]; change.Undo && change.Features&change.Shape.Shortlisted() != 0 {
 			t.notices.put(Notice{Displaced: change.Key})
 		}
 	}

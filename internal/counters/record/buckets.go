@@ -12,6 +12,9 @@ type Bucket struct {
 	// Low and High are the two halves of a sum that overflows.
 	Low, High int64
 	Powers    *Powers // of an avg or a stddev, whose Value is the bucket's own
+	// Recent has those of the newest events of a last or a same that are in the bucket, newest first.
+	// The Value of a last is that of the first of them, and the Value of a same is their number.
+	Recent *[]Entry
 }
 
 // AppendBuckets appends the buckets of a key's record that a read as of some time counts, by feature and then by time.
@@ -30,7 +33,10 @@ func (x *Editor) appendBuckets(dst []Bucket, record []byte, shape *Shape, asOf i
 		s := &shape.series[i]
 		var body []byte
 		body, rest = nextSeries(rest)
-		if !s.additive() {
+		if s.holds == recentEvents {
+			dst = s.appendRecentBuckets(dst, shape.Group.Features[s.bit], recentsIn(body), s.start(s.first(seconds(asOf))))
+			continue
+		} else if !s.additive() {
 			x.rankings = s.appendRankings(x.rankings[:0], body, s.bucketOf(seconds(newest)), s.first(seconds(asOf)))
 			dst = s.appendBest(dst, shape.Group.Features[s.bit], x.rankings)
 			continue

@@ -12,7 +12,8 @@ type Edit struct {
 	// Features count the event, a distinct one as a new member.
 	Features uint8
 	Undo     bool
-	Amounts  [feature.MaxOperands]int64
+	Amounts  [feature.MaxOperands]int64 // or for a same, the upper part of a member's mark
+	ID       uint64                     // as in a Change, for Recents
 	// Moved has a bit for each other distinct feature in which the event changes a member's newest bucket.
 	Moved uint8
 	Moves [feature.GroupSize]Move
@@ -27,6 +28,10 @@ func (e *Edit) Set(c *Change) {
 	for i := range c.Operands {
 		e.Amounts[i] = int64(c.Operands[i].Hi)
 	}
+	if c.Shape.Recents != 0 {
+		e.ID = c.ID
+		c.Shape.markMembers(&e.Amounts, c)
+	}
 }
 
 // Move has a distinct feature go by what the event did to its member, instead of counting a new one.
@@ -37,7 +42,7 @@ func (e *Edit) Move(bit uint8, m Move) {
 	}
 }
 
-// An Editor writes records. It only holds scratch space, and the zero value is ready.
+// An Editor writes records. It only holds scratch space and what Compare was given, and the zero value is ready.
 //
 // Each method appends its result to dst, which must not overlap its input, and leaves out the buckets that no read as of
 // the horizon or later counts.
@@ -50,6 +55,7 @@ type Editor struct {
 	patches                [mostSeries]patch
 	pages                  []page
 	whole                  [1]page
+	compared               [feature.MaxOperands]int64
 }
 
 // Apply appends a record with an edit made. The record may be empty, or have other bytes after it.
@@ -124,12 +130,7 @@ func (x *Editor) appendSum(dst []byte, v *Values, shape *Shape, horizon, asOf in
 		bodyA, a.series = nextSeries(a.series)
 		bodyB, b.series = nextSeries(b.series)
 		if !s.additive() {
-			now := s.bucketOf(tick)
-			dst = x.appendSumOfExtremes(dst, s, bodyA, bodyB, now, s.first(horizonSecond))
-			if v != nil {
-				v.setExtreme(s, s.bestIn(dst[start+1:], now, s.first(asOfSecond)))
-			}
-			dst = endSeries(dst, start)
+			dst = endSeries(x.appendSumOfShortlists(dst, v, s, bodyA, bodyB, tick, horizonSecond, asOfSecond), start)
 			continue
 		}
 		var ta, tb totals
@@ -165,6 +166,24 @@ func (x *Editor) appendSum(dst []byte, v *Values, shape *Shape, horizon, asOf in
 	}
 	if v != nil {
 		x.setTotals(v, shape)
+	}
+	return dst
+}
+
+// appendSumOfShortlists is appendSum for one series that isn't additive.
+func (x *Editor) appendSumOfShortlists(dst []byte, v *Values, s *series, earlier, later []byte, tick, horizonSecond, asOfSecond uint32) []byte {
+	start, now := len(dst), s.bucketOf(tick)
+	if s.holds == recentEvents {
+		dst = s.appendSumOfRecents(dst, earlier, later, x.parts[1].edit, s.start(s.first(horizonSecond)))
+	} else {
+		dst = x.appendSumOfExtremes(dst, s, earlier, later, now, s.first(horizonSecond))
+	}
+	switch {
+	case v == nil:
+	case s.holds == recentEvents:
+		x.setRecent(v, s, recentsIn(dst[start:]), s.start(s.first(asOfSecond)), nil)
+	default:
+		v.setExtreme(s, s.bestIn(dst[start:], now, s.first(asOfSecond)))
 	}
 	return dst
 }

@@ -24,14 +24,23 @@ func (s *Shape) addMembers(f *feature.Feature) *Shape {
 	members := s.Members[lead]
 	s.Members[f.Bit], members.longest = members, max(members.longest, f.Window+f.Bucket)
 	members.features, members.counts = members.features|1<<f.Bit, members.counts|1<<f.Bit
-	for features := range s.leads {
+	for features := 0; features < len(s.leads) && f.Kind != feature.Same; features++ {
 		s.leads[features] |= uint8(features) >> f.Bit & 1 << lead
 	}
 	return members
 }
 
-// Leads returns a bit for each of the Members that some features have.
+// addCount gives members the series of a feature.
+func (s *Shape) addCount(f *feature.Feature) {
+	s.series = append(s.series, newSeries(f, feature.Count, 0))
+	s.plain = arePlain(s.series)
+}
+
+// Leads returns a bit for each of the Members in which some features count an event.
 func (s *Shape) Leads(features uint8) uint8 { return s.leads[features] }
+
+// TracedLeads is Leads for a trace, which a same keeps too.
+func (s *Shape) TracedLeads(features uint8) uint8 { return s.leads[features] | features&s.Same }
 
 // MemberKey returns the key of a member with the shape. It goes by the member's mark, so that a tombstone finds it.
 func (s *Shape) MemberKey(key, mark event.Hash) event.Hash {

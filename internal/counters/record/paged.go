@@ -22,7 +22,9 @@ type Paged struct {
 	shape  *Shape
 	newest int64
 	series [][]page // each oldest first
-	bytes  int64    // of the pages' bodies
+	// recents has, by feature, the series that are never cut.
+	recents [feature.GroupSize][]byte
+	bytes   int64 // of those, and of the pages' bodies
 }
 
 // A page is a short series of its own, counted back from its last bucket. None is empty.
@@ -42,6 +44,10 @@ func (x *Editor) Page(record []byte, shape *Shape, horizon int64) *Paged {
 		s := &shape.series[i]
 		var body []byte
 		body, rest = nextSeries(rest)
+		if s.holds == recentEvents {
+			x.editRecents(p, s, body, new(Edit), horizon)
+			continue
+		}
 		x.decode(s, []page{{body: body, last: s.bucketOf(shape.tick(newest))}}, s.first(seconds(horizon)))
 		x.replace(p, i, 0, 0)
 	}
@@ -145,6 +151,8 @@ func (x *Editor) ApplyPaged(p *Paged, e *Edit, horizon int64) {
 			x.addPaged(p, i, cell{e.Moves[s.bit].To, 1}, first)
 			x.addPaged(p, i, cell{e.Moves[s.bit].From, -1}, first)
 		case e.Features>>s.bit&1 == 0:
+		case s.holds == recentEvents:
+			x.editRecents(p, s, p.recents[s.bit], e, horizon)
 		case s.additive():
 			x.addPaged(p, i, cell{bucket, s.value(e)}, first)
 		case bucket >= max(first, 1):
@@ -153,6 +161,14 @@ func (x *Editor) ApplyPaged(p *Paged, e *Edit, horizon int64) {
 			x.replace(p, i, from, to)
 		}
 	}
+}
+
+// editRecents gives a record one such series, with an edit made.
+func (x *Editor) editRecents(p *Paged, s *series, body []byte, e *Edit, horizon int64) {
+	x.room[1] = s.appendSumOfRecents(x.room[1][:0], body, nil, e, s.start(s.first(seconds(horizon))))
+	p.bytes -= int64(cap(p.recents[s.bit]))
+	p.recents[s.bit] = stored(p.recents[s.bit][:0], x.room[1])
+	p.bytes += int64(cap(p.recents[s.bit]))
 }
 
 func (x *Editor) addPaged(p *Paged, series int, c cell, first uint32) {
@@ -185,6 +201,10 @@ func (x *Editor) Join(dst []byte, p *Paged, horizon int64) []byte {
 	dst = p.AppendHead(dst)
 	for i, pages := range p.series {
 		s := &p.shape.series[i]
+		if s.holds == recentEvents {
+			dst = endSeries(s.appendSumOfRecents(append(dst, 0), p.recents[s.bit], nil, new(Edit), s.start(s.first(seconds(horizon)))), len(dst))
+			continue
+		}
 		x.decode(s, pages, s.first(seconds(horizon)))
 		start, now := len(dst), s.bucketOf(p.shape.tick(p.newest))
 		dst = endSeries(s.appendExtremes(appendBody(append(dst, 0), x.earlier, now), x.rankings, now), start)
@@ -204,6 +224,7 @@ func (x *Editor) SummaryAround(dst []byte, p *Paged, asOf, time int64) []byte {
 		s, start := &p.shape.series[i], len(dst)
 		first, now := s.first(seconds(asOf)), s.bucketOf(p.shape.tick(p.newest))
 		if dst, pages = append(dst, 0), pages[pageFrom(pages, first):]; len(pages) == 0 {
+			dst = endSeries(append(dst, p.recents[s.bit]...), start)
 			continue
 		}
 		if !s.additive() {
@@ -258,12 +279,4 @@ func (s *series) outermost(pages []page) []page {
 		}
 	}
 	return nil
-}
-
-// Ranking returns a copy of the bucket that holds a time, in one of a record's extremes.
-func (x *Editor) Ranking(p *Paged, bit uint8, time int64) Ranking {
-	i := p.shape.firstSeries(bit)
-	s := &p.shape.series[i]
-	x.open(p, i, s.bucketOf(seconds(time)), 0)
-	return *s.rankingIn(&x.rankings, s.bucketOf(seconds(time)))
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+
+	"example.com/velocity/internal/model/feature"
 )
 
 // ranked is how many values a bucket of an extreme keeps, so that the next can step in when a copy is taken back.
@@ -28,10 +30,14 @@ const (
 )
 
 func (s *series) newRanking(bucket uint32) Ranking {
-	if s.kind.KeepsLeast() {
-		return Ranking{bucket: bucket, flip: -1}
+	return Ranking{bucket: bucket, flip: flipOf(s.kind)}
+}
+
+func flipOf(kind feature.Kind) int64 {
+	if kind.KeepsLeast() {
+		return -1
 	}
-	return Ranking{bucket: bucket}
+	return 0
 }
 
 // Unsure reports that all the ranked values have been taken back, so that only the log can tell the bucket's extreme.
@@ -203,20 +209,4 @@ func (s *series) rankingIn(rankings *[]Ranking, bucket uint32) *Ranking {
 		*rankings = slices.Insert(*rankings, at, s.newRanking(bucket))
 	}
 	return &(*rankings)[at]
-}
-
-// Clear empties the bucket.
-func (r *Ranking) Clear() { *r = Ranking{bucket: r.bucket, flip: r.flip} }
-
-// Replacement appends a record that, merged as the later one, sets an extreme's bucket whatever it was.
-func (x *Editor) Replacement(dst []byte, shape *Shape, bit uint8, r Ranking) []byte {
-	r.replaces = true
-	dst = appendHead(dst, shape, int64(r.bucket)*shape.Group.Features[bit].Bucket)
-	for i := range shape.series {
-		s, start := &shape.series[i], len(dst)
-		if dst = append(dst, 0); s.bit == bit {
-			dst = endSeries(s.appendExtremes(dst, []Ranking{r}, r.bucket), start)
-		}
-	}
-	return dst
 }

@@ -10,7 +10,8 @@ import (
 // Values are a key's figures, by feature bit. A first_seen or last_seen is an event time.
 type Values struct {
 	Numbers [feature.GroupSize]int64
-	// Those numbers are zero. An extreme is Unsure if it may be in a Ranking that is.
+	// Those numbers are zero. A feature is Unsure if its Shortlist has lost the events that it needs.
+	// A same is Empty if it has no member to compare.
 	Empty, Overflow, Unsure uint8
 }
 
@@ -41,7 +42,10 @@ func (x *Editor) Read(v *Values, record []byte, shape *Shape, asOf int64, unseen
 		s := &shape.series[i]
 		var body []byte
 		body, rest = nextSeries(rest)
-		if !s.additive() {
+		if s.holds == recentEvents {
+			x.readRecent(v, s, body, s.start(s.first(second)), unseen)
+			continue
+		} else if !s.additive() {
 			v.setExtreme(s, x.bestWith(s, body, s.bucketOf(tick), s.first(second), unseen))
 			continue
 		}
@@ -55,7 +59,7 @@ func (x *Editor) Read(v *Values, record []byte, shape *Shape, asOf int64, unseen
 	x.setTotals(v, shape)
 }
 
-// setTotals works out the features that aren't extremes, from the totals of their series.
+// setTotals works out the features that add up, from the totals of their series.
 func (x *Editor) setTotals(v *Values, shape *Shape) {
 	for i := 0; i < len(shape.series); i++ {
 		switch s := &shape.series[i]; {
@@ -154,7 +158,7 @@ func wideSum(limbs []int64) (low, high int64) {
 // Beating returns the extremes whose values are better than an edit's, and so the same without it.
 func (s *Shape) Beating(v *Values, e *Edit) (features uint8) {
 	for i := range s.series {
-		if each := &s.series[i]; !each.additive() {
+		if each := &s.series[i]; s.Extremes>>each.bit&1 != 0 {
 			order := each.newRanking(0)
 			if order.Order(v.Numbers[each.bit], each.value(e)) < 0 {
 				features |= 1 << each.bit

@@ -23,11 +23,14 @@ const (
 	squareLimbs
 	rankedAmounts
 	rankedTimes
+	recentEvents
 )
 
 // contentOf returns that of one of a kind's series, and which limb of it.
 func contentOf(kind feature.Kind, limb uint8) (_ content, part uint8) {
 	switch {
+	case kind.IsRecent():
+		return recentEvents, 0
 	case kind.Input() == feature.OfTimes:
 		return rankedTimes, 0
 	case kind.IsExtreme():
@@ -49,9 +52,11 @@ type series struct {
 	operand    uint8
 	holds      content
 	limb, part uint8 // its place among the feature's series, and among those that hold the same
-	window     uint32
-	bucket     uint32
-	inverse    uint64 // of bucket, which makes a division a multiplication
+	// These are of recentEvents: the feature's Depth, and how many events the series keeps.
+	depth, capacity uint8
+	window          uint32
+	bucket          uint32
+	inverse         uint64 // of bucket, which makes a division a multiplication
 	// irregular is the feature, unless its window simply slides by the series' buckets.
 	irregular *feature.Feature
 }
@@ -60,6 +65,9 @@ func newSeries(f *feature.Feature, kind feature.Kind, limb uint8) series {
 	bucket := uint64(f.Step / feature.Second)
 	s := series{kind: kind, bit: f.Bit, operand: f.Operand, limb: limb, window: uint32(f.Window / feature.Second), bucket: uint32(bucket), inverse: 1<<63/bucket + 1}
 	s.holds, s.part = contentOf(kind, limb)
+	if kind.IsRecent() {
+		s.depth, s.capacity = uint8(f.Depth), uint8(capacityOf(f))
+	}
 	if f.Calendar != nil || f.Step != f.Bucket {
 		s.irregular = f
 	}
@@ -99,7 +107,7 @@ func (s *series) value(e *Edit) (value int64) {
 		value = limb(amount, s.part)
 	case squareLimbs:
 		value = squareLimb(amount, s.part)
-	case rankedAmounts:
+	case rankedAmounts, recentEvents:
 		return amount
 	case rankedTimes:
 		return e.Time

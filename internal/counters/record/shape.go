@@ -5,15 +5,19 @@
 // is the Merge of those of its parts. docs/formats/runs.md has the layout.
 package record
 
-import "example.com/velocity/internal/model/feature"
+import (
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+)
 
 // A Shape says which series a record has.
 type Shape struct {
 	Group *feature.Group
 	// Members has, by bit, the shape of each distinct feature's members, and of each resettable one's steps.
+	// A same has members too, whose records hold nothing but traces.
 	Members [feature.GroupSize]*Shape
-	// These have a bit for each feature of that sort. An extreme is a max, min, first_seen or last_seen.
-	Distinct, Extremes, Resettable uint8
+	// These have a bit for each feature of that sort. An extreme is a max, min, first_seen or last_seen, and Recents are last and same.
+	Distinct, Extremes, Resettable, Recents, Same uint8
 	// Excluding has the features that leave an event out of its own reply.
 	Excluding uint8
 	// OfAmount has the features that read each operand as an amount.
@@ -25,6 +29,8 @@ type Shape struct {
 	shortest int64 // the least that any window reaches back
 	features uint8
 	plain    bool
+	marker   event.Marker
+	compared [feature.MaxOperands]bool // the operands that a same reads
 	// These have the features whose value, with one event, is 1, its amount or its time, and with none is null.
 	counts, amounts, times, nullable uint8
 
@@ -59,11 +65,14 @@ func newShape(group *feature.Group) *Shape {
 		switch {
 		case f.Kind.IsExtreme():
 			s.Extremes |= 1 << f.Bit
-		case f.Kind.Input() == feature.OfMembers:
+		case f.Kind == feature.Last:
+			s.Recents |= 1 << f.Bit
+		case f.Kind == feature.Same:
+			s.Recents, s.Same, s.compared[f.Operand] = s.Recents|1<<f.Bit, s.Same|1<<f.Bit, true
+			s.addMembers(f).addCount(f)
+		case f.Kind == feature.Distinct:
 			s.Distinct |= 1 << f.Bit
-			members := s.addMembers(f)
-			members.series = append(members.series, newSeries(f, feature.Count, 0))
-			members.plain = arePlain(members.series)
+			s.addMembers(f).addCount(f)
 		case f.ResetOn != nil:
 			s.Resettable |= 1 << f.Bit
 			s.addMembers(f).becomeSteps(f)
@@ -79,6 +88,7 @@ func (s *Shape) noteReading(f *feature.Feature) {
 		s.shortest = 0
 	}
 	switch bit := uint8(1) << f.Bit; {
+	case f.Kind.IsRecent():
 	case f.Kind.Input() == feature.OfTimes:
 		s.times |= bit
 	case f.Kind.Input() != feature.OfAmounts:
@@ -90,6 +100,12 @@ func (s *Shape) noteReading(f *feature.Feature) {
 		s.nullable |= 1 << f.Bit
 	}
 }
+
+// Shortlisted has the features that keep only a few of their events, and so can't simply take one back.
+func (s *Shape) Shortlisted() uint8 { return s.Extremes | s.Recents }
+
+// OfMembers has the features from which an erasure can take a member.
+func (s *Shape) OfMembers() uint8 { return s.Distinct | s.Same }
 
 // Tag returns the number by which Rules.Tagged finds the shape.
 func (s *Shape) Tag() uint64 { return s.tag }

@@ -4,6 +4,7 @@ import "encoding/binary"
 
 // Most records have one event, and such a record just states it: its features, and the amounts that those read.
 // A member's that can have only one feature doesn't state that. singleBit in the time tells it from a record of series.
+// A shape with Recents has no such form.
 const singleBit = 1 << (8*timeSize - 1)
 
 // IsSingle reports that a record states a single event.
@@ -14,7 +15,7 @@ func IsSingle(record []byte) bool {
 
 // standsAlone reports whether an edit of an empty record can be stated as a single event.
 func (s *Shape) standsAlone(e *Edit) bool {
-	return !e.Undo && uint64(e.Time) < singleBit && (s.key == nil && e.Moved == 0 || s.key != nil && e.Features&s.features != 0)
+	return !e.Undo && s.Recents == 0 && uint64(e.Time) < singleBit && (s.key == nil && e.Moved == 0 || s.key != nil && e.Features&s.features != 0)
 }
 
 func (s *Shape) statesFeatures() bool { return s.key == nil || s.features != 1<<s.lead }

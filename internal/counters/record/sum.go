@@ -7,7 +7,7 @@ import (
 	"example.com/velocity/internal/model/feature"
 )
 
-// A Sum makes the record of some edits, as applying them in turn would, and encodes it only once. They take back no extreme.
+// A Sum makes the record of some edits, as applying them in turn would, and encodes it only once. They take back nothing that is Shortlisted.
 // It only holds scratch space between records, and the zero value is ready.
 type Sum struct {
 	shape   *Shape
@@ -17,12 +17,14 @@ type Sum struct {
 	newest  int64
 	series  []gathered
 	editor  Editor
+	room    []byte
 }
 
 // gathered is the buckets of one series. They are in order, and each is there once, unless settled is less than their number.
 type gathered struct {
 	cells    []cell
 	rankings []Ranking
+	recents  []byte // that series, or else nothing
 	settled  int
 	from     uint32 // the first bucket that is kept
 }
@@ -48,7 +50,8 @@ func (u *Sum) clear() {
 	u.newest, u.series = 0, slices.Grow(u.series[:0], len(u.shape.series))[:len(u.shape.series)]
 	for i := range u.series {
 		g := &u.series[i]
-		g.cells, g.rankings, g.settled, g.from = g.cells[:0], g.rankings[:0], 0, max(u.shape.series[i].first(seconds(u.horizon)), 1)
+		g.cells, g.rankings, g.recents = g.cells[:0], g.rankings[:0], g.recents[:0]
+		g.settled, g.from = 0, max(u.shape.series[i].first(seconds(u.horizon)), 1)
 	}
 }
 
@@ -63,6 +66,8 @@ func (u *Sum) gather(e *Edit) {
 		case e.Features>>s.bit&1 == 0:
 		case s.additive():
 			g.add(cell{s.bucketOf(tick), s.value(e)})
+		case s.holds == recentEvents:
+			g.recents, u.room = s.appendSumOfRecents(u.room[:0], g.recents, nil, e, s.start(g.from)), g.recents
 		default:
 			g.rank(s, s.bucketOf(tick), s.value(e))
 		}
@@ -134,7 +139,9 @@ func (u *Sum) Append(dst []byte) []byte {
 	dst = appendHead(dst, u.shape, newest)
 	for i := range u.series {
 		s, g, start := &u.shape.series[i], &u.series[i], len(dst)
-		if dst = append(dst, 0); len(g.cells)+len(g.rankings) > 0 {
+		if dst = append(dst, 0); len(g.recents) > 0 {
+			dst = endSeries(append(dst, g.recents...), start)
+		} else if len(g.cells)+len(g.rankings) > 0 {
 			now := s.bucketOf(u.shape.tick(newest))
 			g.settle()
 			dst = endSeries(s.appendExtremes(appendBody(dst, g.cells, now), g.rankings, now), start)

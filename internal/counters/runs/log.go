@@ -1,5 +1,11 @@
 package runs
 
+import (
+	"iter"
+
+	"example.com/velocity/internal/model/event"
+)
+
 // A Log is the shard's log on disk. Its methods block, are safe for concurrent use, and pass over entries that have
 // expired. They may visit an entry's rows in several pieces, each valid during its visit.
 type Log interface {
@@ -12,3 +18,7 @@ type Log interface {
 	// Before returns an index, less than through, after which every entry with an event of the given time or later lies.
 	Before(time int64, through uint64) uint64
 }
+
+// A Search visits a range of the log, or at least those of its entries that have an identifier with one of some marks.
+// It blocks, and is otherwise like Log's Scan.
+type Search func(marks iter.Seq[event.Hash], from, to uint64, visit func(index uint64, rows []byte) error) error

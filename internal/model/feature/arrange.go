@@ -55,7 +55,7 @@ func fitInOneGroup(features []*Feature) bool {
 	operands, places := map[operand]bool{}, 0
 	for _, f := range features {
 		if f.Of != "" {
-			operands[operand{f.Of, f.Kind == Distinct}] = true
+			operands[operand{f.Of, f.Kind.Input() == OfMembers}] = true
 		}
 		if f.Clears == nil { // or it is among the places of that feature
 			places += f.places()

@@ -61,6 +61,8 @@ func (f *Feature) WhyNotChosen(hasEnd bool) string {
 	switch {
 	case f.ResetOn != nil:
 		return "it has reset_on"
+	case f.Kind.IsRecent():
+		return "it has " + f.Kind.Key()
 	case hasEnd && f.Kind == Distinct:
 		return "a distinct count keeps only each member's latest event, so its window can't have a to"
 	}

@@ -46,6 +46,9 @@ type Group struct {
 	taking  [MaxTypes]uint8    // by event type, the features that list it
 	readers [MaxOperands]uint8 // likewise by operand
 	tests   []test
+	// compared has the operands that a Same reads, and hasLast says that some feature is a Last.
+	compared event.FieldMask
+	hasLast  bool
 }
 
 // A test is a filter, and all the features that have it.
@@ -66,6 +69,7 @@ func (f *Group) join(feature *Feature) {
 	f.Longest = max(f.Longest, feature.Window+feature.Bucket)
 	f.IDMemory = max(f.IDMemory, feature.IDMemory)
 	f.seed = event.Hash{Hi: uint64(f.Since), Lo: uint32(f.Slot)}.Combine(event.Hash{})
+	f.compared, f.hasLast = f.compared|feature.Compares(), f.hasLast || feature.Kind == Last
 	bit := uint8(1) << feature.Bit
 	if feature.Latest {
 		f.Latest |= bit
@@ -98,7 +102,7 @@ type Operand struct {
 type Fact struct {
 	ID       event.Hash
 	Time     int64
-	Operands [MaxOperands]event.Hash // a member, or an amount in Hi; zero unless a feature in Counts reads it
+	Operands [MaxOperands]event.Hash // a member, or an amount in Hi; zero unless a Same or a feature in Counts reads it
 	Counts   uint8                   // bit i: the group's feature i counts this copy
 
 	Revision  int64 `json:",omitempty"`
@@ -108,7 +112,7 @@ type Fact struct {
 // Amount returns the value that a feature of amounts takes from the fact.
 func (f *Fact) Amount(of *Feature) int64 { return int64(f.Operands[of.Operand].Hi) }
 
-// Member returns the member that a Distinct feature takes from the fact.
+// Member returns the member that a Distinct or a Same takes from the fact.
 func (f *Fact) Member(of *Feature) event.Hash { return f.Operands[of.Operand] }
 
 // HasKey reports whether e has every field of the group's key.
@@ -140,6 +144,9 @@ func (f *Group) Key(e *event.Event) event.Hash { return f.KeyAfter(e, e.LastEras
 
 // KeyAfter is Key as it was while one erasure of the key, or with zero none, was the last.
 func (f *Group) KeyAfter(e *event.Event, erasedAt int64) event.Hash {
+	if f.hasLast { // the low bits choose the replicas that count a key, and one of them must give all its last values
+		return f.KeyDigest(e).Combine(event.Hash{Hi: f.seed.Hi + uint64(erasedAt)})
+	}
 	return f.seed.Plus(f.KeyDigest(e)).Combine(event.Hash{Hi: uint64(erasedAt)})
 }
 
@@ -180,7 +187,7 @@ func (f *Group) Count(operands *[MaxOperands]event.Hash, e *event.Event) (counts
 	*operands = [MaxOperands]event.Hash{}
 	for i, operand := range f.Operands {
 		switch readers := f.readers[i]; {
-		case counts&readers == 0:
+		case counts&readers == 0 && (!operand.Member || !f.compared.Has(operand.Field)):
 		case !e.Present().Has(operand.Field):
 			counts &^= readers
 		case operand.Member:

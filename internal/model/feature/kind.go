@@ -14,6 +14,8 @@ const (
 	Min
 	Avg
 	Stddev
+	Last
+	Same
 
 	// KindCount is how many there are.
 	KindCount
@@ -26,7 +28,7 @@ type Input uint8
 const (
 	OfEvents  Input = iota // one for each
 	OfAmounts              // an integer field
-	OfMembers              // one for each value of a field, at its latest event
+	OfMembers              // a field of any type, whose values are only told apart
 	OfTimes                // a reply gives such a figure as an age
 )
 
@@ -37,6 +39,7 @@ const (
 	keepingGreatest
 	keepingLeast
 	describing
+	keepingRecent
 )
 
 // kinds says what each kind means. All that counts or serves asks here, but for the audit, which checks it.
@@ -54,7 +57,12 @@ var kinds = [KindCount]struct {
 	Min:       {"min", OfAmounts, keepingLeast},
 	Avg:       {"avg", OfAmounts, describing},
 	Stddev:    {"stddev", OfAmounts, describing},
+	Last:      {"last", OfAmounts, keepingRecent},
+	Same:      {"same", OfMembers, keepingRecent},
 }
+
+// MaxDepth bounds a feature's Depth.
+const MaxDepth = 64
 
 // Key returns what a feature file calls the kind. Count has none.
 func (k Kind) Key() string { return kinds[k].key }
@@ -67,6 +75,20 @@ func (k Kind) IsExtreme() bool { return kinds[k].combining == keepingGreatest ||
 
 // KeepsLeast reports that the kind is an extreme, and which.
 func (k Kind) KeepsLeast() bool { return kinds[k].combining == keepingLeast }
+
+// IsRecent reports that the figure rests on only the newest few events. Of those with one time, that with the least id hash is the newest.
+func (k Kind) IsRecent() bool { return kinds[k].combining == keepingRecent }
+
+// DepthKey returns what a feature file calls the Depth of a kind that IsRecent, and otherwise "".
+func (k Kind) DepthKey() string {
+	switch k {
+	case Last:
+		return "nth"
+	case Same:
+		return "of_last"
+	}
+	return ""
+}
 
 // IsStatistic reports that Statistic gives the figure. There is none without an event.
 func (k Kind) IsStatistic() bool { return kinds[k].combining == describing }

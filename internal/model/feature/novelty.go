@@ -13,6 +13,9 @@ func Novelty(defs *Set) string {
 	if defs.RevisionField() != nil { // which any Latest feature needs
 		return "a field of type revision"
 	}
+	if i := slices.IndexFunc(defs.everyFeature(), func(f *Feature) bool { return f.Kind.IsRecent() }); i >= 0 {
+		return defs.everyFeature()[i].Kind.Key()
+	}
 	if defs.Lean {
 		return "retention: " + LeanRetention
 	}

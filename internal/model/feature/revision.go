@@ -102,7 +102,7 @@ func (f *Feature) CompareClaims(a, b *Claim) int {
 		return 1
 	case b.Withdraws && !a.Withdraws:
 		return -1
-	case f.Kind == Distinct:
+	case f.Kind.Input() == OfMembers:
 		return a.Operand.Compare(b.Operand)
 	}
 	return cmp.Compare(int64(a.Operand.Hi), int64(b.Operand.Hi))

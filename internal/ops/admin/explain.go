@@ -80,6 +80,8 @@ type figureRequest struct {
 	now     int64
 	route   uint64 // the hash that places the key
 
+	compared   event.Hash // as in an explain.Figure. Key then has that field too, and bareKey never has
+	bareKey    []byte
 	withFields bool
 }
 
@@ -102,7 +104,7 @@ func (h *handler) explain(r *http.Request, view current.View) (*explain.Report, 
 	defer done()
 	report, err := h.explainFigure(ctx, f, request, id)
 	if err == nil && request.withFields && len(report.Events) > 0 {
-		err = f.addFields(ctx, report, request.Key)
+		err = f.addFields(ctx, report, request.bareKey)
 	}
 	return report, err
 }
@@ -188,7 +190,9 @@ func (h *handler) newFigureRequest(view current.View, f *feature.Feature, key ha
 	if m.HasUntil(f, asOf, func() uint64 { return route.Hi }) <= at { // also without at, if it can vouch for nothing
 		return request, 0, fmt.Errorf("%s may lack events that another cluster had taken by then, or that an accepted risk has lost", f.Name)
 	}
-	return figureRequest{Feature: f.Name, Key: key.only(h.Hasher, f.Group.ByMask), at: at, now: now, route: route.Hi}, m.ShardOf(route), nil
+	request = figureRequest{Feature: f.Name, at: at, now: now, route: route.Hi, compared: explain.ComparedIn(f, &key.Event)}
+	request.Key, request.bareKey = key.only(h.Hasher, f.Group.ByMask|f.Compares()), key.only(h.Hasher, f.Group.ByMask)
+	return request, m.ShardOf(route), nil
 }
 
 // askAny posts to one of a shard's replicas after another, until one answers.

@@ -97,7 +97,7 @@ func (f *fanout) explainPast(ctx context.Context, request figureRequest, keysSha
 		}
 	}
 	shards = append(shards, explain.Past{KeptFrom: keptFrom, Evidence: new(explain.Evidence)}) // for the logs that came before these
-	report, err := explain.At(asked, request.at, request.now, shards, request.Page)
+	report, err := explain.At(asked, request.compared, request.at, request.now, shards, request.Page)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalid, err)
 	}

@@ -132,7 +132,7 @@ func countingCopy(defs *feature.Set, f *feature.Feature, id event.Hash, listed *
 		}
 		switch fact := f.Group.Fact(e); {
 		case fact.Counts>>f.Bit&1 == 0 || fact.Revision != listed.Revision:
-		case f.Kind == feature.Distinct && fact.Member(f).String() != listed.Member:
+		case f.Kind.Input() == feature.OfMembers && fact.Member(f).String() != listed.Member:
 		case found == nil, hasOperand && e.Integers.Has(operand) && e.Integer(operand) < found.event.Integer(operand): // the least amount counts
 			found = &copies[i]
 		}

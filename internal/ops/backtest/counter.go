@@ -60,7 +60,7 @@ func (c *counter) expect(o order, touch []byte) {
 	}
 }
 
-// correct enters the last touch in the ledger, and reads it again if an extreme was unsure.
+// correct enters the last touch in the ledger, and reads it again if a value was unsure.
 func (c *counter) correct(verdict *ids.Verdict, asOf int64) {
 	changes := []record.Change{c.own}
 	if verdict != nil {

@@ -36,7 +36,7 @@ func (j *judge) take(o order, body []byte) error {
 	v.Changes = slices.DeleteFunc(v.Changes, func(c record.Change) bool { return c.Trace }) // those count nothing
 	o.group, j.body = key, appendVerdict(append(j.body[:0], touch...), v, j.own.Shape)
 	err := j.touches.add(o, j.body)
-	if err == nil && slices.ContainsFunc(v.Changes, func(c record.Change) bool { return c.Undo && c.Features&c.Shape.Extremes != 0 }) {
+	if err == nil && slices.ContainsFunc(v.Changes, func(c record.Change) bool { return c.Undo && c.Features&c.Shape.Shortlisted() != 0 }) {
 		return j.touches.add(order{group: key}, nil) // it comes before the key's touches, and asks for a ledger
 	}
 	return err

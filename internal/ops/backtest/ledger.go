@@ -1,29 +1,32 @@
 package backtest
 
 import (
+	"cmp"
 	"container/heap"
 	"maps"
-	"math/bits"
 
 	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/model/feature"
 )
 
-// A ledger has every value in one key's extremes. A record ranks only the best few of a bucket, and once copies
-// have displaced those, a replica finds the next in its log. The ledger stands in for that.
+// A ledger has every event of one key's features that keep only a shortlist. Once copies have displaced the events on one,
+// a replica finds the next in its log. The ledger stands in for that.
 type ledger struct {
 	buckets   map[bucket]*values
-	displaced map[bucket]bool // those that have lost a value since they were last ranked
+	displaced map[bucket]bool // those that have lost an event since they were last ranked
 	kept      int             // the buckets that the last sweep left
 }
 
+// A bucket is the stretch of a shortlist. A last or a same has only one, whose start is zero.
 type bucket struct {
 	feature *feature.Feature
 	start   int64
 }
 
-func (b bucket) expired(asOf int64) bool { return b.start < b.feature.WindowStart(asOf) }
+func (b bucket) expired(asOf int64) bool {
+	return !b.feature.Kind.IsRecent() && b.start < b.feature.WindowStart(asOf)
+}
 
 // values are those that were added, less those that were taken back.
 type values struct{ added, takenBack bestFirst }
@@ -33,25 +36,27 @@ func newLedger() *ledger {
 }
 
 func (l *ledger) enter(c *record.Change, asOf int64) {
-	for m := c.Features & c.Shape.Extremes &^ c.Shape.Before(c.Time, asOf); m != 0; m &= m - 1 {
-		f := c.Shape.Group.Features[bits.TrailingZeros8(m)]
-		at, value := bucket{f, f.BucketStart(c.Time)}, c.Time
-		if f.Kind.Input() == feature.OfAmounts {
-			value = int64(c.Operands[f.Operand].Hi)
+	var e record.Edit
+	e.Set(c)
+	e.Features &^= c.Shape.Before(c.Time, asOf)
+	c.Shape.EachEntry(&e, func(bit uint8, entry record.Entry) {
+		at := bucket{feature: c.Shape.Group.Features[bit]}
+		if !at.feature.Kind.IsRecent() {
+			at.start = at.feature.BucketStart(c.Time)
 		}
 		v := l.buckets[at]
 		if v == nil {
-			none := bestFirst{least: f.Kind.KeepsLeast()}
+			none := bestFirst{of: at.feature}
 			v = &values{none, none}
 			l.buckets[at] = v
 		}
 		if c.Undo {
 			l.displaced[at] = true
-			heap.Push(&v.takenBack, value)
+			heap.Push(&v.takenBack, entry)
 		} else {
-			heap.Push(&v.added, value)
+			heap.Push(&v.added, entry)
 		}
-	}
+	})
 	if len(l.buckets) > 2*l.kept {
 		maps.DeleteFunc(l.buckets, func(b bucket, _ *values) bool { return b.expired(asOf) })
 		maps.DeleteFunc(l.displaced, func(b bucket, _ bool) bool { return b.expired(asOf) })
@@ -68,42 +73,40 @@ func (l *ledger) rank(worker *inline.Alone, asOf int64) {
 	clear(l.displaced)
 }
 
-// fill adds the best values, and one that doesn't fit, which tells the ranking that there are more.
-func (v *values) fill(r *record.Ranking) {
-	var best []int64
+// fill adds the best events, and one that doesn't fit, which tells the list that there are more.
+func (v *values) fill(list *record.Shortlist) {
+	var best []record.Entry
 	for full := false; !full && v.added.Len() > 0; {
-		value := v.added.values[0]
+		e := v.added.entries[0]
 		heap.Pop(&v.added)
-		if v.takenBack.Len() > 0 && v.takenBack.values[0] == value {
+		if v.takenBack.Len() > 0 && v.takenBack.entries[0] == e {
 			heap.Pop(&v.takenBack)
 			continue
 		}
-		full, best = r.Shuts(value), append(best, value)
-		r.Add(value)
+		full, best = list.Shuts(e), append(best, e)
+		list.Add(e)
 	}
-	for _, value := range best {
-		heap.Push(&v.added, value)
+	for _, e := range best {
+		heap.Push(&v.added, e)
 	}
 }
 
-// bestFirst is a heap.
+// bestFirst is a heap. Only equal entries have the same place in its order.
 type bestFirst struct {
-	values []int64
-	least  bool
+	entries []record.Entry
+	of      *feature.Feature
 }
 
-func (h *bestFirst) Len() int      { return len(h.values) }
-func (h *bestFirst) Swap(i, j int) { h.values[i], h.values[j] = h.values[j], h.values[i] }
-func (h *bestFirst) Push(v any)    { h.values = append(h.values, v.(int64)) }
+func (h *bestFirst) Len() int      { return len(h.entries) }
+func (h *bestFirst) Swap(i, j int) { h.entries[i], h.entries[j] = h.entries[j], h.entries[i] }
+func (h *bestFirst) Push(e any)    { h.entries = append(h.entries, e.(record.Entry)) }
 
 func (h *bestFirst) Less(i, j int) bool {
-	if h.least {
-		return h.values[i] < h.values[j]
-	}
-	return h.values[i] > h.values[j]
+	a, b := h.entries[i], h.entries[j]
+	return cmp.Or(record.Order(h.of, a, b), cmp.Compare(a.Time, b.Time), cmp.Compare(a.Value, b.Value)) < 0
 }
 
 func (h *bestFirst) Pop() any {
-	h.values = h.values[:len(h.values)-1]
+	h.entries = h.entries[:len(h.entries)-1]
 	return nil // callers look at the best beforehand
 }

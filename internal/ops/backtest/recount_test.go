@@ -85,7 +85,7 @@ func counted(f *feature.Feature, rows []sent) (copies []sent) {
 	for id, rest := range byID {
 		slices.SortFunc(rest, func(a, b sent) int {
 			order := cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.rank(f), b.rank(f)))
-			if f.Kind == feature.Distinct {
+			if f.Of == "card" {
 				return cmp.Or(order, hasher.Identifier([]byte(a.card)).Compare(hasher.Identifier([]byte(b.card))))
 			}
 			return cmp.Or(order, cmp.Compare(a.amount, b.amount))
@@ -116,6 +116,9 @@ func recount(f *feature.Feature, rows []sent) string {
 	if _, has := own.key(f); !has || !slices.Contains(slices.Concat(f.Events, f.ReplyTo), own.kind) {
 		return ""
 	}
+	if f.Depth > 0 {
+		return recountRecent(f, counted(f, rows), own)
+	}
 	var amounts, ages []int64
 	var sum, squares int64
 	cards := map[string]bool{}
@@ -137,12 +140,37 @@ func recount(f *feature.Feature, rows []sent) string {
 	return ""
 }
 
+func recountRecent(f *feature.Feature, events []sent, own sent) string {
+	hasher := event.NewHasher(nil)
+	slices.SortFunc(events, func(a, b sent) int {
+		return cmp.Or(cmp.Compare(b.time, a.time), hasher.ID([]byte(a.id)).Compare(hasher.ID([]byte(b.id))))
+	})
+	events = events[:min(len(events), f.Depth)]
+	switch {
+	case f.Kind == feature.Same && own.card != "":
+		return fmt.Sprint(len(slices.DeleteFunc(events, func(e sent) bool { return e.card != own.card })))
+	case f.Kind == feature.Last && len(events) == f.Depth:
+		return fmt.Sprint(events[f.Depth-1].amount)
+	}
+	return ""
+}
+
+// recentFeatures join those of the test's file.
+const recentFeatures = `
+  - {name: last_amount, events: auth, by: card, window: 24h, last: amount}
+  - {name: declined_third, events: auth, reply_to: quote, by: card, window: 1h, last: amount, nth: 3, exclude_current: true, where: {outcome: [declined]}}
+  - {name: same_card, events: auth, reply_to: quote, by: device, window: 24h, same: card, of_last: 3, exclude_current: true}
+  - {name: declined_same_card, events: [auth, login], by: device, window: 7d, same: card, of_last: 64, where: {outcome: [declined]}}
+`
+
 // latestFeatures join those of the test's file, if some rows are revisions.
 const latestFeatures = `
   - {name: latest_spend, events: auth, by: card, window: 24h, sum: amount, revisions: latest}
   - {name: declined_spend, events: auth, by: card, window: 1h, sum: amount, revisions: latest, where: &declined {outcome: [declined]}}
   - {name: declined_before, events: auth, by: card, window: 24h, exclude_current: true, revisions: latest, where: *declined}
   - {name: declined_cards, events: auth, by: device, window: 24h, distinct: card, revisions: latest, where: *declined}
+  - {name: declined_last, events: auth, by: card, window: 24h, last: amount, revisions: latest, where: *declined}
+  - {name: latest_same_card, events: auth, by: device, window: 24h, same: card, of_last: 2, revisions: latest}
 `
 
 // expectRecount checks one row in so many.
@@ -154,6 +182,7 @@ func expectRecount(t *testing.T, rows []sent, runBytes, every int) {
 		places[i] = i
 	}
 	b := prepared(t, CSV, strings.Join(lines, "\n"))
+	b.Features = must.Get(featurefile.Parse("", []byte(b.Features.File()+recentFeatures)))
 	if slices.ContainsFunc(rows, func(e sent) bool { return e.revision > 0 }) {
 		b.Features = must.Get(featurefile.Parse("", []byte(strings.Replace(b.Features.File(), "fields:", "fields:\n  rev: revision", 1)+latestFeatures)))
 	} else {

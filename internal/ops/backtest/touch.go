@@ -12,7 +12,7 @@ import (
 
 // A touch is what one copy means to one key. Only a copy that isn't its id's first has a verdict.
 //
-//	touch   = shape, change [ verdict ]
+//	touch   = shape [ id, if that has Recents ] change [ verdict ]
 //	verdict = unseen features, changes, counted copies
 //	change  = time, features, flags, each operand that isn't zero [ revision, withdrawn features ]
 //
@@ -23,11 +23,16 @@ const (
 )
 
 func appendTouch(dst []byte, c *record.Change) []byte {
-	return appendChange(binary.AppendUvarint(dst, c.Shape.Number()), c)
+	if dst = binary.AppendUvarint(dst, c.Shape.Number()); c.Shape.Recents != 0 {
+		dst = binary.LittleEndian.AppendUint64(dst, c.ID)
+	}
+	return appendChange(dst, c)
 }
 
 func readTouch(in *codec.Reader, c *record.Change, key event.Hash, rules *record.Rules) {
-	c.Shape, c.Key = rules.Numbered(in.Uvarint()), key
+	if c.Shape, c.Key = rules.Numbered(in.Uvarint()), key; c.Shape.Recents != 0 {
+		c.ID = in.Uint64()
+	}
 	readChange(in, c)
 }
 
@@ -61,7 +66,7 @@ func appendChange(dst []byte, c *record.Change) []byte {
 	return dst
 }
 
-// readChange leaves the shape and the key as they are.
+// readChange leaves the shape, the key and the id as they are.
 func readChange(in *codec.Reader, c *record.Change) {
 	c.Time, c.Features = in.Varint(), in.Byte()
 	flags := in.Byte()

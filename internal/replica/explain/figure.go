@@ -16,6 +16,8 @@ type Figure struct {
 	AsOf      int64
 	Value     *int64
 	Positions Positions
+	// Compared is the member that a same counts, or zero if none was given.
+	Compared event.Hash
 
 	current *Copy // that the figure is the reply to, or nil for a read
 }
@@ -32,13 +34,23 @@ type Copy struct {
 // counted is the copy that stands for an event in the window, and what it adds.
 type counted struct {
 	*Copy
-	adds total
+	adds  total
+	gives bool // the value of a last
 }
 
 func (c counted) place() place { return place{c.Time, c.ID} }
 
 func newestFirst(a, b place) int {
 	return cmp.Or(cmp.Compare(b.time, a.time), a.id.Compare(b.id))
+}
+
+// ComparedIn returns the Compared of a figure whose key and member some event has.
+func ComparedIn(f *feature.Feature, e *event.Event) event.Hash {
+	if f.Compares() == 0 {
+		return event.Hash{}
+	}
+	fact := f.Group.Fact(e)
+	return fact.Member(f)
 }
 
 // Explain recounts the figure from the key's copies, which it reorders.
@@ -87,7 +99,7 @@ func (g *Figure) unclearedEvents(copies []Copy) (events, withdrawn []counted, re
 }
 
 // events returns the window's events that count, and those that a revision has withdrawn, each newest first.
-// A distinct member counts on its newest.
+// A distinct member counts on its newest. A last or a same has only the events that it rests on.
 func (g *Figure) events(copies []Copy) (events, withdrawn []counted) {
 	f := g.Feature
 	slices.SortStableFunc(copies, func(a, b Copy) int { return a.ID.Compare(b.ID) })
@@ -96,12 +108,15 @@ func (g *Figure) events(copies []Copy) (events, withdrawn []counted) {
 			if c.Claim(f).Withdraws {
 				withdrawn = append(withdrawn, counted{Copy: c})
 			} else {
-				events = append(events, counted{c, totalOf(f, &c.Fact)})
+				events = append(events, counted{Copy: c, adds: totalOf(f, &c.Fact)})
 			}
 		}
 	}
 	for _, list := range [][]counted{events, withdrawn} {
 		slices.SortFunc(list, func(a, b counted) int { return newestFirst(a.place(), b.place()) })
+	}
+	if f.Kind.IsRecent() {
+		return g.recent(events), withdrawn
 	}
 	members := map[event.Hash]bool{}
 	for i := 0; i < len(events) && f.Kind == feature.Distinct; i++ {
@@ -112,6 +127,18 @@ func (g *Figure) events(copies []Copy) (events, withdrawn []counted) {
 		members[member] = true
 	}
 	return events, withdrawn
+}
+
+// recent cuts the events of a last or a same short, and marks those that make its value.
+func (g *Figure) recent(events []counted) []counted {
+	f := g.Feature
+	events = events[:min(len(events), f.Depth)]
+	for i := range events {
+		if events[i].gives = i+1 == f.Depth; f.Kind == feature.Same && events[i].Member(f) != g.Compared {
+			events[i].adds = total{}
+		}
+	}
+	return events
 }
 
 // winners returns the copy that stands for each of the figure's events with one id.
@@ -175,8 +202,15 @@ func (g *Figure) buckets(events []counted) []Bucket {
 func (g *Figure) valueOf(events []counted) *int64 {
 	var sum total
 	kind := g.Feature.Kind
-	if kind.IsStatistic() {
+	switch {
+	case kind.IsStatistic():
 		return statisticOf(kind, events)
+	case kind == feature.Same && g.Compared == event.Hash{}:
+		return nil
+	case kind == feature.Last:
+		if events = slices.DeleteFunc(slices.Clone(events), func(c counted) bool { return !c.gives }); len(events) == 0 {
+			return nil
+		}
 	}
 	for _, c := range events {
 		sum.merge(kind, c.adds)
@@ -198,8 +232,10 @@ func (g *Figure) name(c *Copy) Event {
 
 func (g *Figure) describe(c counted) Event {
 	e := g.name(c.Copy)
-	e.Value = *g.valueOf([]counted{c})
-	if g.Feature.Kind == feature.Distinct {
+	if e.Value = c.adds.Lo; !g.Feature.Kind.IsRecent() {
+		e.Value = *g.valueOf([]counted{c})
+	}
+	if g.Feature.Kind.Input() == feature.OfMembers {
 		e.Member = c.Member(g.Feature).String()
 	}
 	return e

@@ -25,8 +25,8 @@ type Past struct {
 }
 
 // At recounts a figure as of an earlier time, from what every shard tells. It fails if their logs don't cover its window,
-// or the id memory before one of its events.
-func At(f *feature.Feature, at, now int64, shards []Past, page Page) (*Report, error) {
+// or the id memory before one of its events. compared is as in a Figure.
+func At(f *feature.Feature, compared event.Hash, at, now int64, shards []Past, page Page) (*Report, error) {
 	var copies, current []Copy
 	var certainFrom int64
 	later := map[event.Hash]bool{}
@@ -48,7 +48,7 @@ func At(f *feature.Feature, at, now int64, shards []Past, page Page) (*Report, e
 	if slices.ContainsFunc(shards, func(past Past) bool { return past.Unsought }) { // then no event has moved, and a part would mislead
 		clear(later)
 	}
-	figure := Figure{Feature: f, AsOf: at}
+	figure := Figure{Feature: f, AsOf: at, Compared: compared}
 	if certainFrom > f.WindowStart(at) && figure.restsOnEventBefore(certainFrom, copies) {
 		return nil, fmt.Errorf("the log no longer covers that window's id memory: the key's events before %s may be replays of some that have expired",
 			moment(certainFrom).Format(time.RFC3339))

@@ -19,7 +19,7 @@ const (
 	Overlap Doubt = "overlap"
 	// Redefined says that the feature was added, changed or regrouped after the event.
 	Redefined Doubt = "redefined"
-	// Erased says that an erasure may since have taken a member from a distinct count.
+	// Erased says that an erasure may since have taken a member from a distinct count or a same.
 	Erased Doubt = "erased"
 	// Unrecorded says that the log doesn't show the event's own call. It was imported, restored or moved, or is from before release 0.5.
 	// A node of 0.5 can't tell, and neither can a cluster that may lack events.
@@ -55,13 +55,15 @@ func (e *Evidence) NoteInFlight(fact feature.Fact) {
 }
 
 // Repeats reports whether another copy has the same id, time and revision, and asks the same features to count it or not.
-func (c *Copy) Repeats(other *feature.Fact) bool {
-	return c.ID == other.ID && c.Time == other.Time && c.Revision == other.Revision && c.Counts == other.Counts && c.Withdraws == other.Withdraws
+// For a feature that compares members, it must also have the same one.
+func (c *Copy) Repeats(other *feature.Fact, in *feature.Feature) bool {
+	return c.ID == other.ID && c.Time == other.Time && c.Revision == other.Revision && c.Counts == other.Counts && c.Withdraws == other.Withdraws &&
+		(in.Kind != feature.Same || c.Member(in) == other.Member(in))
 }
 
 // scored returns nil unless the current copies are of one event. Those of one millisecond have no order.
 func (g *Figure) scored(current, copies []Copy, shards []Past) *Scored {
-	if len(current) == 0 || slices.ContainsFunc(current, func(c Copy) bool { return !c.Repeats(&current[0].Fact) }) {
+	if len(current) == 0 || slices.ContainsFunc(current, func(c Copy) bool { return !c.Repeats(&current[0].Fact, g.Feature) }) {
 		return nil
 	}
 	own := current[0]
@@ -70,6 +72,9 @@ func (g *Figure) scored(current, copies []Copy, shards []Past) *Scored {
 		own.Counts |= 1 << resets.Bit
 	}
 	reply := Figure{Feature: g.Feature, AsOf: g.AsOf, current: &own}
+	if g.Feature.Kind == feature.Same {
+		reply.Compared = own.Member(g.Feature)
+	}
 	events, _, _ := reply.unclearedEvents(copies)
 	return &Scored{ID: own.Text, Recounted: reply.valueOf(events), Doubt: doubt}
 }

@@ -30,7 +30,8 @@ type Positions struct {
 	Applied uint64 `json:"applied"`
 }
 
-// A Report explains one feature of one key. A value is nil if there is none: an extreme of no events, or a sum past 64 bits.
+// A Report explains one feature of one key. A value is nil if there is none: an extreme of no events, a sum past 64 bits,
+// or a same that was given no member.
 type Report struct {
 	Feature     string    `json:"feature"`
 	AsOf        time.Time `json:"as_of"`
@@ -81,7 +82,7 @@ type Event struct {
 	Time   time.Time `json:"time"`
 	Path   Path      `json:"path"`
 	Value  int64     `json:"value"`
-	Member string    `json:"member,omitempty"` // the hash of a distinct feature's member
+	Member string    `json:"member,omitempty"` // the hash of the member of a distinct or a same
 	Index  uint64    `json:"log_index"`
 	// Revision is the copy's, if it has one.
 	Revision int64 `json:"revision,omitempty"`

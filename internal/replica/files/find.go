@@ -24,7 +24,7 @@ func KeysOf(marks iter.Seq[event.Hash]) shardlog.Keys {
 	return keys
 }
 
-// Search is an amend.Search.
+// Search is a runs.Search.
 func (s *Set) Search(marks iter.Seq[event.Hash], from, to uint64, visit func(index uint64, rows []byte) error) error {
 	spans, err := s.Log.Find(KeysOf(marks), shardlog.Span{From: from, To: to}, func() error {
 		s.Host.Pace(host.Batch)

@@ -36,9 +36,9 @@ func (s *pastSearch) weigh(row *event.Row, fact feature.Fact, arrived, logged in
 	}
 }
 
-// mayHaveLostMember reports an event in the window of a distinct count that lacks its member, if anything has been erased since.
+// mayHaveLostMember reports an event in the window of a distinct count or a same that lacks its member, if anything has been erased since.
 func (s *pastSearch) mayHaveLostMember(e *event.Event) bool {
 	f := s.feature
-	return f.Kind == feature.Distinct && f.Takes(e.Type) && e.Time >= s.start && s.erasures.Newest() >= s.at &&
+	return f.Kind.Input() == feature.OfMembers && f.Takes(e.Type) && e.Time >= s.start && s.erasures.Newest() >= s.at &&
 		!e.Present().Has(f.Group.Operands[f.Operand].Field)
 }

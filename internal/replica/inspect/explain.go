@@ -34,7 +34,7 @@ func tooManyEvents(most int) error {
 // A Figure is one feature of one key, as the views gave it.
 type Figure struct {
 	explain.Figure
-	// Unsure says that the figure is an extreme that has no value until the next recompute.
+	// Unsure says that the figure has lost events to other copies, and has no value until the next recompute.
 	Unsure bool
 	// Erasing says that an erasure may explain a difference from the recount: it has taken the value, or began after that was read.
 	Erasing bool
@@ -46,7 +46,7 @@ type Figure struct {
 }
 
 // ReadFigure reads a feature's value over the applied log, and calls done once the log on disk reaches that far.
-// query has the fields of the key. It gives up silently after patience, or if the replica's files are closed.
+// query has the fields of the key, and any that the feature Compares. It gives up silently after patience, or if the replica's files are closed.
 func (in *Inspector) ReadFigure(name string, query event.Event, patience time.Duration, done func(*Figure, error)) {
 	if !in.serves() || in.Defs == nil || in.Counters.Retired() {
 		done(nil, ErrNotServing)
@@ -64,7 +64,7 @@ func (in *Inspector) ReadFigure(name string, query event.Event, patience time.Du
 	query.Erasures = in.Erasures
 	stats, erasing := in.Counters.Stats(), !in.eraser.Finished()
 	figure := &Figure{MostCopies: maxExplained, key: f.Group.Key(&query), query: query, Figure: explain.Figure{
-		Feature: f, AsOf: asOf,
+		Feature: f, AsOf: asOf, Compared: explain.ComparedIn(f, &query),
 		Positions: explain.Positions{Batch: stats.Batch, Stream: stats.Stream, Applied: stats.Applied},
 	}}
 	in.Counters.LoggedValue(f, &query, asOf, func(value *int64, unsure bool, err error) {

@@ -86,7 +86,7 @@ func (s *pastSearch) visit(_ uint64, logged int64, row *event.Row) error {
 	}
 	fact, arrived := group.Fact(e), entry.Arrival(e, logged)
 	s.weigh(row, fact, arrived, logged)
-	if arrived == s.at && (len(s.Current) == 0 || len(s.Current) == 1 && !s.Current[0].Repeats(&fact)) {
+	if arrived == s.at && (len(s.Current) == 0 || len(s.Current) == 1 && !s.Current[0].Repeats(&fact, s.feature)) {
 		s.Current = append(s.Current, explain.Copy{Fact: fact, Text: string(e.ID())})
 	}
 	if fact.Claimed()&s.feature.Bits() == 0 || !s.asked.Wants(&fact, s.start) {

@@ -137,7 +137,7 @@ func (g *guestHouse) explainAt(query inspect.PastQuery) (*explain.Report, error)
 			return err
 		})
 	}
-	return explain.At(g.layout.Features.Feature(query.Feature), query.At, g.Wall(), shards, explain.Page{Limit: 1})
+	return explain.At(g.layout.Features.Feature(query.Feature), event.Hash{}, query.At, g.Wall(), shards, explain.Page{Limit: 1})
 }
 
 func TestAGuestGoesOnlyOnceItCanHideNoCopy(t *testing.T) {

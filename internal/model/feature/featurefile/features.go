@@ -14,7 +14,7 @@ import (
 
 const maxFeatures = feature.MaxGroups * feature.GroupSize
 
-var featureKeys = append([]string{"name", "events", "by", "place_by", "window", "bucket", "timezone", "where", "reply_to", "exclude_current", "reset_on", "revisions"}, kindKeys()[feature.Count+1:]...)
+var featureKeys = append([]string{"name", "events", "by", "place_by", "window", "bucket", "timezone", "where", "reply_to", "exclude_current", "reset_on", "revisions", "nth", "of_last"}, kindKeys()[feature.Count+1:]...)
 
 // kindKeys returns each kind's key, by its number.
 func kindKeys() (keys []string) {
@@ -105,11 +105,30 @@ func readFeature(node *yaml.Node, fields declared) (f feature.Feature, err error
 	if f.Kind, f.Of, err = readKind(m, fields); err != nil {
 		return f, err
 	}
+	if f.Depth, err = readDepth(m, f.Kind); err != nil {
+		return f, err
+	}
 	if f.Latest, err = readRevisions(m.get("revisions"), f.Kind, fields); err != nil {
 		return f, err
 	}
 	f.ResetOn, err = readReset(m.get("reset_on"), f.Kind, fields)
 	return f, err
+}
+
+// readDepth returns how many of the newest events a last or a same rests on.
+func readDepth(m *mapping, kind feature.Kind) (int, error) {
+	for _, other := range []feature.Kind{feature.Last, feature.Same} {
+		if node := m.get(other.DepthKey()); node != nil && other != kind {
+			return 0, mistake(node, "%s goes only with %s", other.DepthKey(), other.Key())
+		}
+	}
+	switch {
+	case !kind.IsRecent():
+		return 0, nil
+	case kind == feature.Same && m.get(kind.DepthKey()) == nil:
+		return 0, mistake(m.get(kind.Key()), "same needs of_last, which is how many of the newest events to compare, such as of_last: 20")
+	}
+	return readNumber(m, kind.DepthKey(), 1, feature.MaxDepth)
 }
 
 // readRevisions reports whether a feature takes each event's latest revision.

@@ -77,14 +77,14 @@ func readNetwork(name string, node *yaml.Node) (feature.Field, error) {
 		return field, err
 	}
 	field.From = m.get("network").Value
-	if field.V4Bits, err = readBits(m, "v4_bits", defaultV4Bits, 32); err != nil {
+	if field.V4Bits, err = readNumber(m, "v4_bits", defaultV4Bits, 32); err != nil {
 		return field, err
 	}
-	field.V6Bits, err = readBits(m, "v6_bits", defaultV6Bits, 128)
+	field.V6Bits, err = readNumber(m, "v6_bits", defaultV6Bits, 128)
 	return field, err
 }
 
-func readBits(m *mapping, key string, usual, most int) (int, error) {
+func readNumber(m *mapping, key string, usual, most int) (int, error) {
 	node := m.get(key)
 	if node == nil {
 		return usual, nil
