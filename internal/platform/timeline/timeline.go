@@ -19,7 +19,7 @@ const (
 	Answered
 
 	WALWrite   // Size is in bytes
-	DiskStep   // Subject is its lane, and Size its stride
+	DiskStep   // Subject is its Operation, and Size its stride
 	Yield      // a tied goroutine was long in getting its turn back
 	Collection // of garbage; it has just ended
 
@@ -31,6 +31,19 @@ const (
 	CallerTurn
 
 	Worked // sums up some turns of any length, and has their kind as its Subject
+)
+
+// An Operation is what a job's step does on the disk.
+type Operation uint8
+
+// The operations.
+const (
+	Write Operation = iota
+	Read
+	Free
+	SyncFile
+	SyncFolder
+	ChangeName
 )
 
 // A Mark is one record of a timeline's file.

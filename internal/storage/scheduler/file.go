@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/timeline"
 	"example.com/velocity/internal/storage/vfs"
 )
 
@@ -54,7 +55,7 @@ func (f *file) send() error {
 	}
 	at := f.from &^ (transferStep - 1)
 	if f.from < f.to {
-		f.leaving = f.fs.start(f.to-at, transferStep, func(limit int64) (int64, error) {
+		f.leaving = f.fs.start(timeline.Write, f.to-at, transferStep, func(limit int64) (int64, error) {
 			at += limit
 			return limit, f.writeOut(at-limit, limit)
 		})
@@ -84,7 +85,7 @@ func (f *file) Sync() error {
 	if err := cmp.Or(f.send(), f.settle()); err != nil {
 		return err
 	}
-	return f.fs.once(f.File.Sync)
+	return f.fs.once(timeline.SyncFile, f.File.Sync)
 }
 
 func (f *file) Close() error { return errors.Join(f.settle(), f.File.Close()) }
@@ -95,7 +96,7 @@ func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
 		n = min(n+transferStep, len(p))
 	}
 	cached := n
-	err = f.fs.inSteps(int64(len(p)-n), transferStep, func(limit int64) (int64, error) {
+	err = f.fs.inSteps(timeline.Read, int64(len(p)-n), transferStep, func(limit int64) (int64, error) {
 		did, err := f.File.ReadAt(p[n:][:limit], offset+int64(n))
 		n += did
 		return int64(did), err
@@ -115,7 +116,7 @@ func (f *file) Truncate(to int64) error {
 	if to >= size || to < 0 {
 		return f.File.Truncate(to)
 	}
-	return f.fs.inSteps(size-to, freeStep, func(limit int64) (int64, error) {
+	return f.fs.inSteps(timeline.Free, size-to, freeStep, func(limit int64) (int64, error) {
 		if err := f.File.Truncate(size - limit); err != nil {
 			return 0, err
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/timeline"
 	"example.com/velocity/internal/storage/vfs"
 )
 
@@ -31,28 +32,28 @@ func (fs *fileSystem) wrap(plain vfs.File, err error) (vfs.File, error) {
 }
 
 func (fs *fileSystem) Rename(from, to string) error {
-	return fs.once(func() error { return fs.FS.Rename(from, to) })
+	return fs.once(timeline.ChangeName, func() error { return fs.FS.Rename(from, to) })
 }
 
 func (fs *fileSystem) SyncDir(dir string) error {
-	return fs.once(func() error { return fs.FS.SyncDir(dir) })
+	return fs.once(timeline.SyncFolder, func() error { return fs.FS.SyncDir(dir) })
 }
 
 // Remove unlinks a file, and then frees it in steps unless it has another name. Where freed blocks are discarded, a large file at once stalls the disk.
 func (fs *fileSystem) Remove(path string) error {
 	f, err := fs.Open(path)
 	if err != nil { // it is a folder, or Remove will say what is wrong
-		return fs.once(func() error { return fs.FS.Remove(path) })
+		return fs.once(timeline.ChangeName, func() error { return fs.FS.Remove(path) })
 	}
-	if err = fs.once(func() error { return fs.FS.Remove(path) }); err == nil && !f.HasMoreNamesThan(0) {
+	if err = fs.once(timeline.ChangeName, func() error { return fs.FS.Remove(path) }); err == nil && !f.HasMoreNamesThan(0) {
 		err = f.Truncate(0)
 	}
 	return errors.Join(err, f.Close())
 }
 
 // once does something as one step.
-func (fs *fileSystem) once(do func() error) error {
-	t := &task{steps: 1, light: true}
+func (fs *fileSystem) once(op timeline.Operation, do func() error) error {
+	t := &task{operation: op, steps: 1, light: true}
 	t.advance = func(int64) bool {
 		t.err = do()
 		fs.totals.Steps.Add(1)
@@ -63,16 +64,16 @@ func (fs *fileSystem) once(do func() error) error {
 }
 
 // inSteps has do work through a size. Each call gets a limit, which is all that is left or whole units, and says how much it did.
-func (fs *fileSystem) inSteps(size, unit int64, do func(limit int64) (int64, error)) error {
-	return fs.start(size, unit, do).wait()
+func (fs *fileSystem) inSteps(op timeline.Operation, size, unit int64, do func(limit int64) (int64, error)) error {
+	return fs.start(op, size, unit, do).wait()
 }
 
 // start is inSteps without the wait.
-func (fs *fileSystem) start(size, unit int64, do func(limit int64) (int64, error)) *task {
+func (fs *fileSystem) start(op timeline.Operation, size, unit int64, do func(limit int64) (int64, error)) *task {
 	if size <= 0 {
 		return nil
 	}
-	t := &task{steps: max(1, (size+unit/2)/unit)}
+	t := &task{operation: op, steps: max(1, (size+unit/2)/unit)}
 	t.light = t.steps == 1 && fs.priority == host.Urgent
 	t.advance = func(stride int64) bool {
 		limit := stride * unit

@@ -45,6 +45,7 @@ type Totals struct{ BytesRead, BytesWritten, BytesFreed, Steps atomic.Int64 }
 
 // A task is one call's work.
 type task struct {
+	operation timeline.Operation
 	// steps is about how many it has left.
 	steps int64
 	// advance does up to stride steps' worth in one operation.
@@ -104,6 +105,9 @@ func (s *Scheduler) needsNoTurn(t *task) bool {
 func (s *Scheduler) advance(t *task, stride int64) (finished bool) {
 	began := s.host.Now()
 	finished = t.advance(stride)
+	if timeline.Enabled {
+		timeline.NoteSpan(timeline.DiskStep, uint64(t.operation), s.host.Now()-began, int(stride))
+	}
 	if s.noteDelay(began); finished && t.done != nil {
 		close(t.done)
 	}
@@ -145,7 +149,6 @@ func (s *Scheduler) serve() {
 			continue
 		}
 		finished := s.take(next)
-		timeline.NoteSpan(timeline.DiskStep, uint64(next.lane), s.host.Now()-start, int(next.stride))
 		s.mu.Lock()
 		s.queue.taken(next, finished, start, s.host.Now())
 	}

@@ -53,10 +53,9 @@ func (r *run) describe(stalls int) string {
 	for kind := timeline.WALWrite; kind <= timeline.CallerTurn; kind++ {
 		text.WriteString(r.describeKind(kind))
 	}
-	text.WriteString("cores:" + r.busiest() + "\np99s:")
-	for _, second := range r.cut(time.Second) {
-		fmt.Fprintf(&text, " %.2g", times(second).at(0.99).Seconds()*1000)
-	}
+	text.WriteString(r.describeDisk() + r.describeCollections())
+	text.WriteString("cores:" + r.busiest() + "\nseconds' p99s:")
+	fmt.Fprintf(&text, " %v", sampleOf(r.cut(time.Second), func(second []trip) time.Duration { return times(second).at(0.99) }))
 	tenths := r.cut(time.Second / 10)
 	slices.SortFunc(tenths, func(a, b []trip) int { return cmp.Compare(r.excess(b), r.excess(a)) })
 	for _, trips := range tenths[:min(stalls, len(tenths))] {
@@ -178,12 +177,12 @@ func cause(m timeline.Mark) string {
 
 // beside names the longest thing of each kind that each process did during a trip. The caller has the last number.
 func (r *run) beside(t trip) (text string) {
-	began := t.sent - t.stages[queueing]
+	from := t.sent - t.stages[queueing]
 	for number, p := range r.processes() {
 		for kind := timeline.WALWrite; kind <= timeline.CallerTurn; kind++ {
-			marks := p.during(kind, began, began+t.took)
+			marks := p.during(kind, from, from+t.took)
 			if kind == timeline.Collection {
-				marks = p.during(kind, began, began+t.took+time.Second/20)
+				marks = p.during(kind, from, from+t.took+time.Second/20)
 			}
 			if len(marks) == 0 {
 				continue
