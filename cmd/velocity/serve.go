@@ -217,6 +217,5 @@ func limitProcess(cores int, memory, firstRoom int64) (warm <-chan struct{}, err
 	warm = machine.LimitMemory(memory, firstRoom)
 	thread.SetQuota(machine.ReadCPU().Quota)
 	thread.AllotCores()
-	go thread.X()
 	return warm, nil
 }

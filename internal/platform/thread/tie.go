@@ -65,7 +65,6 @@ func yield() {
 // Follow takes the goroutine back to its core if Go has just moved it. That must happen before the kernel takes the shared core away
 // that it has landed on, so this costs only nanoseconds, and belongs between any two small steps.
 func (t *Tie) Follow() {
-	Pass(1)
 	slot := procPin()
 	procUnpin()
 	if slot != t.slot && t.Holds() {
@@ -80,9 +79,6 @@ func (t *Tie) Loosen() { t.moveTo(0) }
 // moveTo gets the goroutine's core back before anything else. It moves mostly during a collection, when the shared cores are crowded,
 // and a change of class would put it last in their queue. See journal/trading-cores.md.
 func (t *Tie) moveTo(thread int) {
-	if loose.Load() {
-		return
-	}
 	if thread == t.thread && thread == int(t.candidate.thread.Load()) {
 		return
 	}
