@@ -193,13 +193,12 @@ func (c *serveCommand) limitResources() (memory int64, warm <-chan struct{}, err
 	return memory, warm, err
 }
 
-// folderSize passes over whatever it can't read. The node reports that when it opens the folder.
+// folderSize counts the files that links lead to, and passes over whatever it can't read. The node reports that when it opens the folder.
 func folderSize(dir string) (bytes int64) {
-	_ = fs.WalkDir(os.DirFS(dir), ".", func(_ string, entry fs.DirEntry, err error) error {
-		if err == nil {
-			if info, err := entry.Info(); err == nil {
-				bytes += info.Size()
-			}
+	folder := os.DirFS(dir)
+	_ = fs.WalkDir(folder, ".", func(path string, _ fs.DirEntry, _ error) error {
+		if info, err := fs.Stat(folder, path); err == nil {
+			bytes += info.Size()
 		}
 		return nil
 	})

@@ -77,6 +77,9 @@ func TestTheHeapsRoomStaysUntilLiveDataFillsHalf(t *testing.T) {
 	if added := r.resize(10<<20, 200<<20, time.Second); added <= 0 || r.bytes != r.most {
 		t.Errorf("one that fills its room every second touched %d bytes of %d", added, r.bytes)
 	}
+	if added := r.resize(10<<20, r.bytes/4*3, 2*time.Minute); added != 0 || r.bytes != r.most {
+		t.Errorf("one that had used most of its room by Go's own collection touched %d bytes of %d", added, r.bytes)
+	}
 	if r.resize(1<<20, 0, 2*quietAfter); r.bytes != r.least {
 		t.Errorf("a quiet process keeps %d bytes", r.bytes)
 	}
@@ -91,7 +94,7 @@ func TestReplicasWithTheMostRoomCollectAtDifferentMoments(t *testing.T) {
 		r.resize(live, most, time.Second)
 		spare := r.spare(live)
 		moments[spare>>24] = true
-		if live+spare > most || spare < most/2 {
+		if live+spare > most || (live+spare)/10*11 < most { // below that, Go would give pages back
 			t.Fatalf("it collects after %d bytes", spare)
 		}
 	}

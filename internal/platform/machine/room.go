@@ -13,8 +13,11 @@ const (
 	// The room is at least growthFactor times the live data when it is set, and is set again once those fill half of it.
 	growthFactor = 3
 	// It is also set again once garbage fills it within half of collectEvery. A collection holds requests up for 10 ms or more,
-	// and through a node that coordinates them no other replica hides that.
-	collectEvery = 40 * time.Second
+	// and through a node that coordinates them no other replica hides that. More would gain little: Go collects every two minutes in any case.
+	collectEvery = 100 * time.Second
+	// A collection comes early by up to this share of the room. Go keeps a tenth more than the next collection's goal, and gives
+	// the rest to the system. So with a larger share, requests would fault the end of the room in again, in small pages.
+	earlyShare = 12
 	// While new room is being touched, the heap may still grow by this share of all that is in use.
 	leastSpareShare = 8
 	// A quiet process keeps this share of its bound as room, up to leastRoomLimit.
@@ -22,9 +25,9 @@ const (
 	leastRoomLimit = 128 << 20
 	// A busy one takes this share at most.
 	mostRoomShare = 3
-	// firstRoomLimit holds the garbage of collectEvery at a node's rated load, and takes a few seconds to touch.
+	// firstRoomLimit holds about the garbage of collectEvery at a node's rated load, and takes a few seconds to touch.
 	firstRoomLimit = 4 << 30
-	// Go collects every two minutes in any case, and then gives the system what a quiet process has stopped using.
+	// A process is quiet if it hasn't used half of its room in quietAfter. Go then gives the system what it has stopped using.
 	quietAfter = 100 * time.Second
 )
 
@@ -72,7 +75,7 @@ func (r *room) keep(collected chan struct{}, most func() int64, warmed func()) {
 // room once that is at its most. So it is random, or they would all collect at once, and none would hide another's stall.
 func (r *room) spare(live int64) int64 {
 	most := max(r.bytes-live, live/leastSpareShare)
-	return most - rand.Int64N(most/4+1)
+	return most - rand.Int64N(most/earlyShare+1)
 }
 
 // touchRoom keeps new room in use until it is touched, so that nothing else is given it before. A collection then hands it over.
@@ -85,7 +88,7 @@ func touchRoom(bytes int64, done, collected chan<- struct{}) {
 
 // resize takes what was allocated since the last collection and in what time, and returns how much to touch.
 func (r *room) resize(live, made int64, lasted time.Duration) (added int64) {
-	was, quiet := r.bytes, lasted > quietAfter
+	was, quiet := r.bytes, lasted > quietAfter && made < r.bytes/2
 	if was == 0 {
 		added = max(min(r.first, r.most), 0)
 		r.bytes = max(added, r.least)
