@@ -14,7 +14,7 @@ The rule for settling them: a promise stands whole, and a case that breaks it is
 | D9 | A 503 has features, but not at a node's limits | Such a request is never read, so its features aren't known. The API's page now says so |
 | D10 | An undeclared name gets a 4xx, but `refused` without a majority | A 4xx tells the caller to drop the event, and that node's features may be old. It stays |
 | D11 | A resharding keeps every answer `ok`, but not on starved cores | [Partly fixed](bugs/0.4-B17-a-starved-move-copies-again.md) |
-| D12 | `--memory` bounds the process, but small nodes pass it | [A bug, and open](bugs/0.4-B31-memory-past-the-bound.md) |
+| D12 | `--memory` bounds the process, but small nodes pass it | [A bug, since fixed](bugs/0.4-B31-memory-past-the-bound.md) |
 | D13 | An erased identifier never comes back from a backup, but does from an older one | A backup can't know of a later erasure. That is a known issue |
 | D14 | A node can die without a pause, but calls may wait for an election while a seat moves | A seat that is changing hands serves nothing for a moment, so a death then is a second fault. The README's sentence holds for one |
 | D15 | Under overload the rest is answered in time, but the served rate has fallen | What still falls is a known issue |

@@ -86,7 +86,7 @@ func TestMistakesAreExplained(t *testing.T) {
 	expect(t, exitFailed, "needs TLS", serve("--listen=:0", "--advertise=127.0.0.1:1")...)
 	expect(t, exitFailed, "belongs to node a", serve("--name=b", "--listen=127.0.0.1:0")...)
 	expect(t, exitFailed, "--peers doesn't list a", serve("--peers=b=127.0.0.1:1")...)
-	expect(t, exitFailed, "at least 64 MiB", serve("--memory=1MB")...)
+	expect(t, exitFailed, "at least 256 MiB", serve("--memory=255MiB")...)
 	expect(t, exitFailed, "bad.yaml", serve("--features", badFeatures)...)
 	expect(t, exitFailed, "--secret-file", "serve", "--name=a", "--data-dir", dir)
 	expect(t, exitFailed, "1 to 300 nodes", "dev", "--nodes=301", "--dir", dir)

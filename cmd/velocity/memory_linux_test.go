@@ -103,8 +103,8 @@ func TestOneIDOnManyKeysStaysWithinTheMemoryBound(t *testing.T) {
 }
 
 func TestErasingAMemberWithManyEventsStaysWithinTheMemoryBound(t *testing.T) {
-	n := startBounded(t, 128<<20)
-	n.load(n.file(900_000, func(i int) payment { return payment{i, 0, i % 1000, 0} }))
+	n := startBounded(t, 256<<20)
+	n.load(n.file(1_800_000, func(i int) payment { return payment{i, 0, i % 1000, 0} }))
 	n.eraseDevice()
 	must.Succeed(t, n.withinBound())
 }

@@ -189,7 +189,7 @@ func (c *serveCommand) limitResources() (memory int64, warm <-chan struct{}, err
 	}
 	memory = cmp.Or(int64(c.Memory), machine.Memory()/2)
 	// A node that has stored much is about to be busy. One that has stored little, as on a laptop, shouldn't take gigabytes.
-	warm, err = limitProcess(c.Cores, memory, folderSize(c.DataDir))
+	warm, err = limitProcess(c.Cores, memory, machine.LeastMemory, folderSize(c.DataDir))
 	return memory, warm, err
 }
 
@@ -206,9 +206,9 @@ func folderSize(dir string) (bytes int64) {
 }
 
 // limitProcess sizes the threads for some cores, unless that is zero, and bounds the memory as machine.LimitMemory does.
-func limitProcess(cores int, memory, firstRoom int64) (warm <-chan struct{}, err error) {
-	if memory < machine.LeastMemory {
-		return nil, fmt.Errorf("--memory is %v, and must be at least %v", byteSize(memory), byteSize(machine.LeastMemory))
+func limitProcess(cores int, memory, leastMemory, firstRoom int64) (warm <-chan struct{}, err error) {
+	if memory < leastMemory {
+		return nil, fmt.Errorf("--memory is %v, and must be at least %v", byteSize(memory), byteSize(leastMemory))
 	}
 	if cores > 0 {
 		runtime.GOMAXPROCS(cores)

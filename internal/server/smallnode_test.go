@@ -1,17 +1,14 @@
 package server
 
 import (
-	"fmt"
 	"testing"
 
-	"example.com/velocity/internal/testing/knownbug"
+	"example.com/velocity/internal/platform/machine"
 )
 
-func TestKnownBugASmallNodeHasRoomForItsTables(t *testing.T) {
-	const bound = 128 << 20
-	var broken error
-	if planned := fixedMemory + nodeMemory(bound); planned > bound {
-		broken = fmt.Errorf("when it is busy and its tables are full, it takes %d MiB", planned>>20)
+func TestTheSmallestNodeHasRoomForItsTables(t *testing.T) {
+	tables := nodeMemory(machine.LeastMemory)
+	if planned := fixedMemory + tables; tables <= 0 || planned > machine.LeastMemory/10*9 {
+		t.Errorf("when it is busy and its %d MiB of tables are full, it takes %d MiB", tables>>20, planned>>20)
 	}
-	knownbug.Shows(t, "a node of 128 MiB passes its bound", broken, `it takes \d+ MiB`)
 }

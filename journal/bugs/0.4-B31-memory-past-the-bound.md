@@ -1,4 +1,4 @@
-# A node can pass `--memory` (partly open)
+# A node can pass `--memory`
 
 **Found by** the test of overload.
 
@@ -36,6 +36,20 @@ The search for earlier copies no longer keeps an empty copy for each id.
 
 **Test.** `httpapi.MostOfALargeRequestStaysUnreadUntilItCanBeCharged` fails without the fix.
 
-## What is left
+## Small nodes
 
-A busy process takes about 128 MiB whatever its bound, which is why the manual asks for 512. `server.KnownBugASmallNodeHasRoomForItsTables` shows that a smaller one plans to pass its bound. Refusing to start would stop nodes that run today.
+**Cause.** A busy process takes about 128 MiB whatever its bound. A node of 64 or 128 MiB planned tables on top of that.
+
+**Fix.** A node refuses to start with less than 256 MiB. That stops smaller ones which run today, so we first left it. But a bound that overload breaks gets the process killed in an attack, when it is needed most.
+
+Three nodes of 256 MiB and three cores each were offered 300,000 events/s with TLS for 22 s, and stored 13,000 to 42,000. These are their peaks in MiB, without the 32 of the program's own file, which the system can take back.
+
+| callers | peaks |
+| --- | --- |
+| one Go client | 179; 180; 179 |
+| 1,000 by HTTP, with a timeout of 10 s | 219; 224; 222 |
+| 1,000 by gRPC | 245; 221; 223 |
+
+So 256 holds, with little to spare.
+
+**Tests.** `server.TheSmallestNodeHasRoomForItsTables` replaces the expected failure. Two tests that ran smaller nodes now have 256 MiB, and as many more events.

@@ -12,7 +12,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [With many shards on starved cores, overload ended in serving nothing (partly open)](0.4-B22-many-shards-on-starved-cores.md)
 - [A long erasure delays other keys (partly open)](0.4-B23-a-long-erasure-and-other-keys.md)
 - [A cut-off node keeps its callers](0.4-B29-cut-off-node-passes-routez.md)
-- [A node can pass `--memory` (partly open)](0.4-B31-memory-past-the-bound.md)
+- [A node can pass `--memory`](0.4-B31-memory-past-the-bound.md)
 - [A removed node took its former id from a member that was cut off](0.4-B32-rejoin-through-a-cut-off-member.md)
 - [B34: a once-erased identifier is refused while any shard is down (open)](0.4-B34-an-erased-identifier-needs-every-shard.md)
 - [A dead caller may get others' writes refused](0.4-B35-dead-caller-on-small-nodes.md)

@@ -16,8 +16,8 @@ const (
 	leastGarbage = 8 << 20
 )
 
-// LeastMemory is the smallest bound that a node can keep to.
-const LeastMemory = 64 << 20
+// LeastMemory is the smallest bound that a node can keep to under overload. See journal/bugs/0.4-B31-memory-past-the-bound.md.
+const LeastMemory = 256 << 20
 
 // ballast is never touched, so it takes no memory. Without it, a tiny heap's percentage would be too coarse to set a goal by.
 var ballast []byte
