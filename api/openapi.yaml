@@ -156,6 +156,8 @@ paths:
                         events: { type: array, items: { type: string } }
                         by: { type: array, items: { type: string } }
                         rule: { type: string, description: "All but its name, as the file spells it." }
+                        description: { type: string }
+                        owner: { type: string }
         4XX: { $ref: "#/components/responses/Mistake" }
         "503": { $ref: "#/components/responses/Mistake" }
 

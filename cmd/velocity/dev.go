@@ -148,6 +148,9 @@ func shellWord(text string) string { return "'" + strings.ReplaceAll(text, "'", 
 func exampleEvent(defs *feature.Set) string {
 	fields := map[string]any{}
 	for _, field := range defs.Fields {
+		if field.IsDerived() {
+			continue
+		}
 		switch field.Type {
 		case feature.Key, feature.Label:
 			fields[field.Name] = field.Name + "-1"
@@ -159,7 +162,6 @@ func exampleEvent(defs *feature.Set) string {
 			if !field.Revision { // a revision would need a time
 				fields[field.Name] = 1299
 			}
-		case feature.Network: // derived, never sent
 		}
 	}
 	body, _ := json.Marshal(struct { // strings and numbers always encode

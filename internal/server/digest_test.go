@@ -17,6 +17,7 @@ var leftOutOfDigest = []string{
 	"Feature.PlaceBy", "Feature.Switching", "Group.PlaceBy", "Group.Automatic", // until version.Third
 	"Field.Revision", "Feature.Latest", "Feature.Depth", // likewise
 	"IDRule.Shortened", "Group.FormerIDRule", "Set.LogRule",
+	"Field.Prefix", "Field.Domain", "Filter.Between", "Filter.Any", "Feature.Notes",
 }
 
 // addMembers collects the name of each digested JSON member that a value of a type can have, at any depth.

@@ -9,7 +9,7 @@ import (
 	"example.com/velocity/internal/transport/link"
 )
 
-// A relayRule makes the clients of release 0.5 relay all their calls, once the features have a feature.Novelty.
+// A relayRule makes the clients of release 0.5 relay all their calls, once the features have a feature.CountingNovelty.
 //
 // Such a client relays whenever a welcome says that it may not hash. So the node says that from then on, and closes the links
 // on which it has said otherwise. The rule only keeps those clients served: node.Session declines any frame that one has misrouted.
@@ -25,7 +25,7 @@ func newRelayRule() relayRule {
 
 // follow takes each of the node's maps. A provisional one has only the features in its own settings.
 func (r relayRule) follow(m *cluster.Map) {
-	if !m.Provisional() && feature.Novelty(m.LatestFeatures()) != "" {
+	if !m.Provisional() && feature.CountingNovelty(m.LatestFeatures()) != "" {
 		r.enforce()
 	}
 }

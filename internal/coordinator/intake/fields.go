@@ -45,6 +45,7 @@ func (r *Request) setFields(fields []Field, hashed bool) error {
 			return err
 		}
 	}
+	r.deriveTexts()
 	return nil
 }
 
@@ -52,6 +53,8 @@ func (r *Request) setField(number uint8, f *Field, hashed bool) error {
 	var problem flaw
 	switch declared := &r.defs.Fields[number]; {
 	case f.form == textForm && f.text == "":
+	case declared.IsDerived() && !hashed:
+		return Errorf(InvalidRequest, f.name, "field %q is derived from %q, and can't be sent", f.name, declared.From)
 	case declared.Revision:
 		return r.setRevision(number, f)
 	case declared.Type == feature.Integer:
@@ -65,10 +68,8 @@ func (r *Request) setField(number uint8, f *Field, hashed bool) error {
 		r.noteRespelledKey(number, f)
 	case declared.Type == feature.Email:
 		problem = r.setEmail(number, f)
-	case declared.Type == feature.IP:
-		problem = r.setIP(number, f)
 	default:
-		return Errorf(InvalidRequest, f.name, "field %q is derived from %q, and can't be sent", f.name, declared.From)
+		problem = r.setIP(number, f)
 	}
 	if problem != sound {
 		if f.garbled {
@@ -176,13 +177,13 @@ func (r *Request) setKey(number uint8, f *Field) flaw {
 	}
 	switch {
 	case f.form == integerForm:
-		r.setIdentifier(number, strconv.AppendInt(r.canonical[:0], f.integer, 10))
+		r.setSpelled(number, strconv.AppendInt(r.canonical[:0], f.integer, 10))
 	case problem != sound:
 		return problem
 	case len(text) > MaxValue:
 		return tooLong
 	default:
-		r.setIdentifier(number, append(r.canonical[:0], text...))
+		r.setSpelled(number, append(r.canonical[:0], text...))
 	}
 	return sound
 }
@@ -199,7 +200,7 @@ func (r *Request) setEmail(number uint8, f *Field) flaw {
 		return notUTF8
 	} else if len(canonical) > 0 {
 		r.noteRespelledEmail(number, f, canonical)
-		r.setIdentifier(number, canonical)
+		r.setSpelled(number, canonical)
 	}
 	return sound
 }

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"strconv"
 
@@ -22,9 +23,12 @@ func (r *Request) Probe(defs *feature.Set, hasher *event.Hasher, number int) {
 	defer r.dropDraft()
 	f, value := defs.Features[0], "probe "+strconv.Itoa(number)
 	for _, field := range f.Group.By {
-		if defs.Fields[field].Type == feature.Label {
+		switch defs.Fields[field].Type {
+		case feature.Label:
 			r.builder.SetLabel(field, value)
-		} else {
+		case feature.Integer:
+			r.builder.SetInteger(field, math.MinInt64+int64(number))
+		default:
 			r.setIdentifier(field, append(r.canonical[:0], value...))
 		}
 	}

@@ -33,6 +33,7 @@ type Request struct {
 	respelled event.FieldMask
 	named     bool // it names its features
 	addresses []address
+	spellings []byte
 	answers   []planned
 	chosen    []chosen
 	*draft
@@ -42,6 +43,7 @@ type Request struct {
 		answers   [16]planned
 		addresses [1]address
 		encoded   [160]byte
+		spellings [128]byte
 	}
 }
 
@@ -235,11 +237,12 @@ func (r *Request) valueOf(p planned, values *answer.Values, asOf int64) answer.V
 func (r *Request) reset(defs *feature.Set, hasher *event.Hasher) {
 	if r.answers == nil {
 		r.Encoded, r.addresses, r.answers = r.room.encoded[:], r.room.addresses[:], r.room.answers[:]
+		r.spellings = r.room.spellings[:]
 	}
 	r.defs, r.hasher, r.named = defs, hasher, false
 	r.Encoded, r.Warnings, r.answers = r.Encoded[:0], r.Warnings[:0], r.answers[:0]
 	r.Time, r.Revision, r.Groups, r.invalid, r.respelled = 0, 0, 0, 0, 0
-	r.addresses, r.chosen, r.Choices = r.addresses[:0], r.chosen[:0], r.Choices[:0]
+	r.addresses, r.spellings, r.chosen, r.Choices = r.addresses[:0], r.spellings[:0], r.chosen[:0], r.Choices[:0]
 	r.takeDraft()
 }
 

@@ -36,7 +36,7 @@ func (r *Request) Uncounted() (_ Warning, found bool) {
 		if !f.Takes(e.Type) {
 			continue
 		}
-		switch filter, absent := f.FilterStopping(&e), f.Needs&^e.Present(); {
+		switch filter, absent := f.FilterStopping(&e), f.Lacks(&e); {
 		case filter == nil && absent == 0:
 			return Warning{}, false
 		case filter == nil:

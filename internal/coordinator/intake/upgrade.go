@@ -1,18 +1,11 @@
 package intake
 
 import (
-	"net/netip"
 	"slices"
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 )
-
-// An address is kept until its request ends, in case later definitions derive a network from it. A bad one is the zero Addr.
-type address struct {
-	field uint8
-	addr  netip.Addr
-}
 
 // Upgrade makes an event or a read what it would have been under later definitions. One that named features keeps those that remain.
 func (r *Request) Upgrade(defs *feature.Set) {
@@ -40,6 +33,7 @@ func (r *Request) Upgrade(defs *feature.Set) {
 	for _, a := range r.addresses {
 		r.deriveNetworks(a)
 	}
+	r.deriveTexts()
 	r.Encoded = r.builder.Append(r.Encoded[:0], r.hasher, event.Head{
 		ID: string(e.ID()), Type: e.Type, Time: e.Time, Version: defs.Version,
 	})
@@ -51,18 +45,4 @@ func (r *Request) Upgrade(defs *feature.Set) {
 	}
 	_ = e.Decode(r.Encoded)
 	r.planChosen(&e)
-}
-
-// deriveNetworks sets, or marks as invalid, each network that is derived from an address.
-func (r *Request) deriveNetworks(a address) {
-	for i := range r.defs.Fields {
-		switch network := &r.defs.Fields[i]; {
-		case network.From != r.defs.Fields[a.field].Name:
-		case a.addr.IsValid():
-			r.noteRespelledNetwork(uint8(i), a.addr)
-			r.setIdentifier(uint8(i), networkOf(a.addr, network).AppendTo(r.canonical[:0]))
-		default:
-			r.invalid |= 1 << i
-		}
-	}
 }

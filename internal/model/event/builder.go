@@ -39,6 +39,11 @@ func (b *Builder) SetLabel(field uint8, v string) {
 	b.texts[field] = v
 }
 
+// Label returns a label field that has been set.
+func (b *Builder) Label(field uint8) (_ string, isSet bool) {
+	return b.texts[field], b.labels.Has(field)
+}
+
 // A Head is everything about an event but its fields. A read needs only Version.
 type Head struct {
 	ID      string

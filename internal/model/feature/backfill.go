@@ -19,7 +19,7 @@ type Addition struct {
 	Version    uint32 `json:"version"`
 	FirstField int    `json:"first_field"`
 	FirstType  int    `json:"first_type"`
-	Derives    bool   `json:"derives,omitempty"` // one of the fields is a Network
+	Derives    bool   `json:"derives,omitempty"` // one of the fields is derived
 	At         int64  `json:"at_ms"`             // events from this time on have them
 }
 

@@ -15,12 +15,12 @@ import (
 type Period string
 
 // usualLengths has each period's longest, if the clocks don't change in it.
-var usualLengths = map[Period]int64{"day": Day, "week": 7 * Day, "month": 31 * Day}
+var usualLengths = map[Period]int64{"day": Day, "week": 7 * Day, "month": 31 * Day, "year": 366 * Day}
 
-// Valid reports whether the period is day, week or month.
+// Valid reports whether the period is day, week, month or year.
 func (p Period) Valid() bool { return usualLengths[p] != 0 }
 
-// A Calendar is a window that starts with the local day, week or month. It holds its zone's rules, so that no node's own matter.
+// A Calendar is a window that starts with the local day, week, month or year. It holds its zone's rules, so that no node's own matter.
 type Calendar struct {
 	Period  Period   `json:"period"`
 	Zone    string   `json:"zone"`
@@ -38,8 +38,8 @@ func (o Offset) ahead() int64 { return o[1] * Second }
 // quarter divides every offset that is in use.
 const quarter = 15 * Minute
 
-// pastAnyPeriod is longer than a month in any zone.
-const pastAnyPeriod = 33 * Day
+// pastAnyPeriod is longer than a year in any zone.
+const pastAnyPeriod = 368 * Day
 
 // A Calendar has its zone's rules between these years. They are fixed, so that a file always gives the same definitions.
 const firstYear, lastYear = 2024, 2075
@@ -147,6 +147,8 @@ func (c *Calendar) findStart(asOf int64) int64 {
 		midnight -= int64(local.Weekday()-time.Monday+7) % 7 * Day
 	case "month":
 		midnight -= int64(local.Day()-1) * Day
+	case "year":
+		midnight -= int64(local.YearDay()-1) * Day
 	}
 	// The clocks may skip that midnight, or show it twice.
 	for i := c.placeOf(midnight - Day); ; i++ {

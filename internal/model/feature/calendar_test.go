@@ -17,6 +17,7 @@ func TestACalendarsWindowStartsWhenTheLocalPeriodDoes(t *testing.T) {
 		zone := must.Get(zones.Load(name))
 		for period, numberOf := range map[string]func(time.Time) int{
 			"day": time.Time.Day, "week": func(t time.Time) int { _, week := t.ISOWeek(); return week }, "month": func(t time.Time) int { return int(t.Month()) },
+			"year": time.Time.Year,
 		} {
 			written := file(t, fields, fmt.Sprintf("name: f, events: auth, by: card, window: %s, timezone: %s", period, name))
 			f := evolve(t, file(t, fields, count), written).Feature("f") // so it has been through JSON

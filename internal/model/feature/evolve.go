@@ -29,7 +29,7 @@ func (s *Set) evolve(wanted *Set, regroup func(draft)) (*Set, error) {
 	var added []*Feature
 	for _, f := range wanted.clone().Features {
 		if i := slices.IndexFunc(kept, f.same); i >= 0 {
-			kept[i].ReplyTo, kept[i].PlaceBy = f.ReplyTo, f.PlaceBy
+			kept[i].ReplyTo, kept[i].PlaceBy, kept[i].Notes = f.ReplyTo, f.PlaceBy, f.Notes
 			next.Features = append(next.Features, kept[i])
 			continue
 		}
@@ -75,7 +75,7 @@ func (d draft) declare(wanted *Set) error {
 				field.Name, first.Name)
 		}
 		if number, known := d.FieldNumber(field.Name); !known {
-			d.Fields, addition.Derives = append(d.Fields, field), addition.Derives || field.Type == Network
+			d.Fields, addition.Derives = append(d.Fields, field), addition.Derives || field.IsDerived()
 		} else if d.Fields[number] != field {
 			return fmt.Errorf("field %s can't change from %s to %s, because stored events hold it as it was: declare a field with a new name",
 				field.Name, d.Fields[number].Kind(), field.Kind())
@@ -104,7 +104,7 @@ func (d draft) dropAllBut(wanted *Set) (kept []*Feature) {
 		if slices.ContainsFunc(wanted.Features, f.same) {
 			kept = append(kept, f)
 		} else {
-			f.Hidden, f.ReplyTo, d.Dropped = true, nil, append(d.Dropped, f)
+			f.Hidden, f.ReplyTo, f.Notes, d.Dropped = true, nil, Notes{}, append(d.Dropped, f)
 		}
 	}
 	d.Features = nil

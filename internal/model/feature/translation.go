@@ -24,8 +24,8 @@ func (s *Schema) Lacking(other *Schema) *Schema {
 			more.Types = append(more.Types, name)
 		}
 	}
-	if len(s.Fields)+len(more.Fields) == event.MaxFields { // a network's address may not have fitted
-		more.Fields = slices.DeleteFunc(more.Fields, func(f Field) bool { return f.Type == Network })
+	if len(s.Fields)+len(more.Fields) == event.MaxFields { // a derived field's source may not have fitted
+		more.Fields = slices.DeleteFunc(more.Fields, Field.IsDerived)
 	}
 	if len(more.Fields)+len(more.Types) == 0 {
 		return nil

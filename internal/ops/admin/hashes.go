@@ -69,7 +69,7 @@ func (h *handler) encodeMixedKey(defs *feature.Set, values []intake.Field, hashe
 // checkErasable refuses a hash whose erasure would take something else than its value's does.
 func (f hashedField) checkErasable(defs *feature.Set, everyField bool, now int64) error {
 	switch {
-	case f.Type == feature.Network:
+	case f.IsDerived():
 		return intake.Errorf(intake.InvalidRequest, f.Name, "field %q is derived from %q, and can't be erased by itself", f.Name, f.From)
 	case everyField:
 		return intake.Errorf(intake.InvalidRequest, f.Name, "a hash can't be erased from every field, since other fields may spell its value otherwise; "+

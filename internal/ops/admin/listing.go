@@ -32,6 +32,7 @@ type ListedFeature struct {
 	Events []string `json:"events"`
 	By     []string `json:"by"`
 	Rule   string   `json:"rule"`
+	feature.Notes
 }
 
 // ListFeatures returns the features that were applied last, even if they are still being backfilled.
@@ -46,7 +47,7 @@ func listFeatures(_ *http.Request, view current.View) (Listing, error) {
 		listing.Fields = append(listing.Fields, ListedField{field.Name, field.Kind()})
 	}
 	for _, f := range defs.Features {
-		listing.Features = append(listing.Features, ListedFeature{f.Name, f.Events, f.By, feature.QuoteNames(f.Rule())})
+		listing.Features = append(listing.Features, ListedFeature{f.Name, f.Events, f.By, feature.QuoteNames(f.Rule()), f.Notes})
 	}
 	return listing, nil
 }

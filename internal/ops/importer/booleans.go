@@ -36,7 +36,7 @@ func booleansOf(defs *feature.Set, label string) booleans {
 	var named []string
 	for _, f := range defs.Features {
 		for ; f != nil; f = f.Resets {
-			for _, filter := range f.Where {
+			for _, filter := range feature.FieldFilters(f.Where) {
 				if filter.Field == label {
 					named = append(named, filter.Values...)
 				}

@@ -29,7 +29,7 @@ type rowEncoder struct {
 	hasher    *event.Hasher
 	clock     current.Clock
 	source    source.Options
-	networks  networks
+	derived   derivedFields
 	keepRows  bool
 	earlier   *earlierCopies
 
@@ -41,7 +41,7 @@ func newRowEncoder(r *run) *rowEncoder {
 	return &rowEncoder{
 		clusterID: r.cluster.Map.ID, defs: r.cluster.Map.Features, hasher: r.Hasher, clock: r.cluster.Clock,
 		source: r.Reading.Source, rows: newRowReader(r), retention: retentionOf(r.cluster.Map),
-		networks: findNetworks(r.cluster.Map.Features), keepRows: r.RawRejects, earlier: r.earlier,
+		derived: findDerived(r.cluster.Map.Features), keepRows: r.RawRejects, earlier: r.earlier,
 	}
 }
 
@@ -105,7 +105,7 @@ func (e *rowEncoder) encodeBatch(ctx context.Context, j *job, path string, rows 
 			j.totals.Loaded++
 			chunk.Add(e.request.Encoded)
 			if fingerprint != "" {
-				e.networks.noteMissing(&j.gaps, parsed)
+				e.derived.noteMissing(&j.gaps, parsed)
 			} else {
 				inquiry.add(i, e.request.Encoded)
 				j.noteIfUncounted(&e.request)

@@ -90,7 +90,7 @@ func (q *inquiry) add(row int, encoded []byte) {
 	e.Version = q.layout.Features.Version // tells a shard by which ranges it was chosen
 	var groups event.GroupMask
 	for _, f := range q.valued {
-		if f.Takes(e.Type) && e.Present()&f.Needs == f.Needs || f.Group.Withdrawn(e) != 0 && f.Group.HasKey(e) {
+		if f.Takes(e.Type) && f.Lacks(e) == 0 && f.FilterStopping(e) == nil || f.Group.Withdrawn(e) != 0 && f.Group.HasKey(e) {
 			groups |= 1 << f.Slot
 		}
 	}

@@ -142,7 +142,7 @@ func (r *run) deal(ctx context.Context, ordered chan<- *job, work chan<- placedJ
 
 func (s *Scan) work(ctx context.Context, r *run, work <-chan placedJob, take func(*Scanned) error) {
 	e := newRowEncoder(r)
-	e.networks = slices.DeleteFunc(e.networks, e.isUnread)
+	e.derived = slices.DeleteFunc(e.derived, e.isUnread)
 	for {
 		select {
 		case j := <-work:
@@ -230,7 +230,7 @@ func (e *rowEncoder) scanNote(j *job, text string) (note transfer.ExportNote, _ 
 		kinds[e.source.LoadedName(name)] = kind
 	}
 	for _, field := range e.defs.Fields {
-		if kind, had := kinds[field.Name]; !e.isUnread(field) && kind != field.Kind() && (had || field.Type == feature.Network) {
+		if kind, had := kinds[field.Name]; !e.isUnread(field) && kind != field.Kind() && (had || field.IsDerivedFromHash()) {
 			return note, fmt.Errorf("the export's source had no field %s of this kind, and hashes can't be turned into it; use raw rows", field.Name)
 		}
 	}
@@ -250,10 +250,10 @@ func (e *rowEncoder) lackOf(parsed *intake.Event, exported bool) error {
 	}
 	var gaps feature.Gaps
 	if exported {
-		e.networks.noteMissing(&gaps, parsed)
+		e.derived.noteMissing(&gaps, parsed)
 	}
 	if !gaps.Empty() {
-		return errors.New("the exported row has an address without its network, which its source declared later")
+		return errors.New("the exported row has an identifier without its network, prefix or domain, which its source declared later")
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 
@@ -92,8 +93,10 @@ func (n *ExportNote) Fits(defs *feature.Set) error {
 // declared it, or as another kind, or if the import ignores it.
 func (n *ExportNote) For(defs *feature.Set, ignores func(field string) bool) control.Note {
 	gaps := defs.GapsOfAll(n.AsOf + region.DatedAhead)
+	alike := func(field feature.Field) bool { return n.Kinds[field.Name] == field.Kind() }
 	for _, field := range defs.Fields {
-		if n.Kinds[field.Name] == field.Kind() && !ignores(field.Name) {
+		source, _ := defs.FieldNumber(cmp.Or(field.From, field.Name)) // a prefix is a label or a hash, as its source is
+		if alike(field) && alike(defs.Fields[source]) && !ignores(field.Name) {
 			gaps.Fields[field.Name] = n.Fields[field.Name]
 		}
 	}

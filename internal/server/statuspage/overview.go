@@ -74,13 +74,13 @@ func describeCluster(m *cluster.Map, samples []sample, errs []error, measured in
 	return o
 }
 
-// lookupKeys lists each key's fields as a caller sends them, so a network is given by one of its addresses.
+// lookupKeys lists each key's fields as a caller sends them, so a derived field is given by its source.
 func lookupKeys(defs *feature.Set) (keys [][]string) {
 	for _, f := range defs.Features {
 		var key []string
 		for _, number := range f.Group.By {
 			field := defs.Fields[number]
-			if field.Type == feature.Network {
+			if field.IsDerived() {
 				field.Name = field.From
 			}
 			if !slices.Contains(key, field.Name) {

@@ -21,6 +21,8 @@ const (
 	MaxFileSize = 256 << 10
 
 	maxName         = 64
+	maxNote         = 500
+	maxAlternatives = 16
 	maxKeyFields    = 8
 	maxFilterValues = 256
 	maxBuckets      = 7 * 24 * 60

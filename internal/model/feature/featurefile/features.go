@@ -14,7 +14,10 @@ import (
 
 const maxFeatures = feature.MaxGroups * feature.GroupSize
 
-var featureKeys = append([]string{"name", "events", "by", "place_by", "window", "bucket", "timezone", "where", "reply_to", "exclude_current", "reset_on", "revisions", "nth", "of_last"}, kindKeys()[feature.Count+1:]...)
+var featureKeys = append([]string{
+	"name", "events", "by", "place_by", "window", "bucket", "timezone", "where", "reply_to", "exclude_current", "reset_on", "revisions",
+	"nth", "of_last", "description", "owner",
+}, kindKeys()[feature.Count+1:]...)
 
 // kindKeys returns each kind's key, by its number.
 func kindKeys() (keys []string) {
@@ -111,7 +114,13 @@ func readFeature(node *yaml.Node, fields declared) (f feature.Feature, err error
 	if f.Latest, err = readRevisions(m.get("revisions"), f.Kind, fields); err != nil {
 		return f, err
 	}
-	f.ResetOn, err = readReset(m.get("reset_on"), f.Kind, fields)
+	if f.ResetOn, err = readReset(m.get("reset_on"), f.Kind, fields); err != nil {
+		return f, err
+	}
+	if f.Description, err = readNote(m, "description"); err != nil {
+		return f, err
+	}
+	f.Owner, err = readNote(m, "owner")
 	return f, err
 }
 
@@ -129,6 +138,19 @@ func readDepth(m *mapping, kind feature.Kind) (int, error) {
 		return 0, mistake(m.get(kind.Key()), "same needs of_last, which is how many of the newest events to compare, such as of_last: 20")
 	}
 	return readNumber(m, kind.DepthKey(), 1, feature.MaxDepth)
+}
+
+// readNote reads text for people, which may be left out.
+func readNote(m *mapping, key string) (string, error) {
+	node := m.get(key)
+	if node == nil {
+		return "", nil
+	}
+	text, err := readText(node, key)
+	if err == nil && len(text) > maxNote {
+		err = mistake(node, "%s can be at most %d bytes", key, maxNote)
+	}
+	return strings.TrimSpace(text), err
 }
 
 // readRevisions reports whether a feature takes each event's latest revision.
@@ -202,7 +224,7 @@ func readCalendar(f *feature.Feature, m *mapping, period feature.Period) error {
 
 func readWindow(m *mapping) (window, bucket int64, err error) {
 	if zone := m.get("timezone"); zone != nil {
-		return 0, 0, mistake(zone, "timezone goes only with a window of day, week or month")
+		return 0, 0, mistake(zone, "timezone goes only with a window of day, week, month or year")
 	}
 	windowNode, bucketNode := m.get("window"), m.get("bucket")
 	window, err = readDuration(windowNode, "window", maxWindow)

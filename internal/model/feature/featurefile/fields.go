@@ -10,11 +10,6 @@ import (
 	"example.com/velocity/internal/model/feature"
 )
 
-const (
-	defaultV4Bits = 24
-	defaultV6Bits = 64
-)
-
 var sentTypes = []feature.FieldType{feature.Key, feature.Email, feature.IP, feature.Integer, feature.Label}
 
 // declared is the file's fields section.
@@ -39,9 +34,8 @@ func readFields(node *yaml.Node) (declared, error) {
 		}
 	}
 	for i, e := range section.entries {
-		if fields[i].Type == feature.Network && fields.typeOf(fields[i].From) != feature.IP {
-			return nil, mistake(e.value, "network field %s is from %q, which is not a declared ip field",
-				fields[i].Name, fields[i].From)
+		if err := fields.resolveSource(&fields[i], e.value); err != nil {
+			return nil, err
 		}
 	}
 	return fields, nil
@@ -53,34 +47,17 @@ func readField(e entry) (feature.Field, error) {
 		return feature.Field{}, err
 	}
 	if e.value.Kind == yaml.MappingNode {
-		return readNetwork(name, e.value)
+		return readDerived(name, e.value)
 	}
 	if e.value.Value == feature.RevisionKind {
 		return feature.Field{Name: name, Type: feature.Integer, Revision: true}, nil
 	}
 	field := feature.Field{Name: name, Type: feature.FieldType(e.value.Value)}
 	if !slices.Contains(sentTypes, field.Type) {
-		err = mistake(e.key, "field %s has the unknown type %q; the types are key, email, ip, integer, label, revision and {network: IP_FIELD}",
+		err = mistake(e.key, "field %s has the unknown type %q; the types are key, email, ip, integer, label, revision, "+
+			"{network: FIELD}, {prefix: FIELD, length: N} and {domain: FIELD}",
 			name, field.Type)
 	}
-	return field, err
-}
-
-// readNetwork reads {network: ip, v4_bits: 24, v6_bits: 64}.
-func readNetwork(name string, node *yaml.Node) (feature.Field, error) {
-	field := feature.Field{Name: name, Type: feature.Network}
-	m, err := readMapping(node, "field "+name, "network", "v4_bits", "v6_bits")
-	if err != nil {
-		return field, err
-	}
-	if err := m.require("network"); err != nil {
-		return field, err
-	}
-	field.From = m.get("network").Value
-	if field.V4Bits, err = readNumber(m, "v4_bits", defaultV4Bits, 32); err != nil {
-		return field, err
-	}
-	field.V6Bits, err = readNumber(m, "v6_bits", defaultV6Bits, 128)
 	return field, err
 }
 
@@ -122,8 +99,8 @@ func (d declared) use(node *yaml.Node, what string, want feature.FieldType) (str
 
 func (d declared) useAsKey(node *yaml.Node, what string) (string, error) {
 	name, err := d.use(node, what, "")
-	if err == nil && d.typeOf(name) == feature.Integer {
-		err = mistake(node, "%s can't use the integer field %s; declare it as a key or a label", what, name)
+	if revision := d.revisionField(); err == nil && revision != nil && revision.Name == name {
+		err = mistake(node, "%s can't use %s, since each revision of an event would then be on a key of its own", what, name)
 	}
 	return name, err
 }

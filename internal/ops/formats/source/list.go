@@ -91,7 +91,7 @@ func ReadList(raw io.Reader, defs *feature.Set, o ListOptions) (*List, error) {
 func identifierNames(defs *feature.Set) func(cell string) bool {
 	names := map[string]bool{}
 	for _, field := range defs.Fields {
-		names[fold(field.Name)] = field.Type == feature.Key || field.Type == feature.Email || field.Type == feature.IP
+		names[fold(field.Name)] = !field.IsDerived() && field.Type != feature.Integer && field.Type != feature.Label
 	}
 	return func(cell string) bool { return names[fieldName(cell)] }
 }

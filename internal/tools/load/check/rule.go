@@ -47,6 +47,7 @@ func newRule(index int, f *feature.Feature, sent traffic.FieldSet) (rule, bool) 
 		r.of = need(f.Of)
 	}
 	for _, filter := range f.Where {
+		known = known && filter.Between == nil && filter.Any == nil
 		switch need(filter.Field) {
 		case traffic.Country:
 			r.countries &= passing(filter, traffic.Countries)

@@ -25,7 +25,7 @@ func extrasOf(definitions *feature.Set, t Type) (extras []extra) {
 				used = x.noteUse(f) || used
 			}
 		}
-		if _, known := FieldNamed(x.Name); used && !known && x.Type != feature.Network && !x.Revision {
+		if _, known := FieldNamed(x.Name); used && !known && !x.IsDerived() && !x.Revision {
 			extras = append(extras, x)
 		}
 	}
@@ -33,7 +33,7 @@ func extrasOf(definitions *feature.Set, t Type) (extras []extra) {
 }
 
 func (x *extra) noteUse(f *feature.Feature) (used bool) {
-	for _, filter := range f.Where {
+	for _, filter := range feature.FieldFilters(f.Where) {
 		if filter.Field == x.Name {
 			x.choices, used = append(x.choices, filter.Values...), true
 		}

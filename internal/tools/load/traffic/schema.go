@@ -35,7 +35,7 @@ func NewSchema(definitions *feature.Set) (*Schema, error) {
 	}
 	for _, declared := range definitions.Fields {
 		f, sent := FieldNamed(declared.Name)
-		if !sent || declared.Type == feature.Network {
+		if !sent || declared.IsDerived() {
 			continue
 		}
 		if declared.Type == feature.IP && f != IP || (declared.Type == feature.Integer) != (f == Amount) {
