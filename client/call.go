@@ -36,6 +36,7 @@ type Call struct {
 	client   *Client
 	cluster  backend           // whose map the request was made under
 	kept     *intake.EventCopy // for the client's resender, if it has one
+	resendAs time.Time         // the failed event's time, for the resender. It is zero if that is a stamp which was found wrong
 	request  intake.Request
 	sent     coordinator.Call
 }
@@ -215,7 +216,11 @@ func (call *Call) withholdWrongTime(sent *coordinator.Call) {
 	if sent.ClockDisputed() {
 		disputed.Store(true)
 	}
-	if call.stamped && (disputed.Load() || clockWasOff(call.cluster, call.started)) {
+	if call.stamped && (sent.ClockDisputed() || clockWasOff(call.cluster, call.started)) {
+		call.Reply.Time = time.Time{}
+	}
+	// Another call's refusal may be a node's own fault. It is no reason to lose this event, whose stamp the resender checks again.
+	if call.resendAs = call.Reply.Time; call.stamped && disputed.Load() {
 		call.Reply.Time = time.Time{}
 	}
 }

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -38,10 +39,10 @@ func TestARefusalHandsOutNoStampOfAWrongClock(t *testing.T) {
 
 type clusterWithClocks struct {
 	*apitest.Cluster
-	off bool
+	off atomic.Bool
 }
 
-func (c *clusterWithClocks) ClockWasOff(int64, time.Duration) bool { return c.off }
+func (c *clusterWithClocks) ClockWasOff(int64, time.Duration) bool { return c.off.Load() }
 
 func TestNoFailureHandsOutAStampWhileTheClockIsInDoubt(t *testing.T) {
 	var reason client.Reason
@@ -59,7 +60,8 @@ func TestNoFailureHandsOutAStampWhileTheClockIsInDoubt(t *testing.T) {
 		reason          client.Reason
 		off, hasNoStamp bool
 	}{{client.Timeout, true, true}, {client.Timeout, false, false}, {client.ClockSkew, false, true}, {client.Timeout, false, true}, {}, {client.Timeout, false, false}} {
-		reason, cluster.off = step.reason, step.off
+		reason = step.reason
+		cluster.off.Store(step.off)
 		reply, _ := c.Record(t.Context(), client.Event{ID: "a", Type: "auth", Fields: []client.Field{client.Int("card", 1)}})
 		if reply.Time.IsZero() != step.hasNoStamp {
 			t.Errorf("reply %d has the time %v", i, reply.Time)

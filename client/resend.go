@@ -57,8 +57,6 @@ type resender struct {
 	mu     sync.Mutex
 	held   fifo.Queue[*heldEvent]
 	counts Resends
-	// clockWrongAt is when a node last refused this client's clock. No earlier stamp is sent again.
-	clockWrongAt time.Time
 }
 
 type heldEvent struct {
@@ -88,13 +86,10 @@ func (r *resender) note(call *Call) {
 	r.liveFailed.Add(1)
 	h := &heldEvent{started: call.started, stamped: call.stamped}
 	h.Set(&call.kept.Event)
-	h.Time = reply.Time // which is zero if the clock may be wrong
+	h.Time = call.resendAs
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if call.client.clockDisputed.Load() {
-		r.clockWrongAt = time.Now()
-	}
 	switch {
 	case h.Time.IsZero() || isRefusedForGood(reply):
 		r.counts.Refused++
@@ -153,7 +148,7 @@ func (r *resender) take(most int64) (round []*heldEvent) {
 		switch h := r.held.TakeFirst(); {
 		case time.Since(h.started) > r.period:
 			r.release(h, &r.counts.Expired)
-		case h.stamped && (!h.started.After(r.clockWrongAt) || clockWasOff(r.quiet.connections(), h.started)):
+		case h.stamped && clockWasOff(r.quiet.connections(), h.started):
 			r.release(h, &r.counts.Refused)
 		default:
 			round = append(round, h)
@@ -187,9 +182,6 @@ func (r *resender) send(round []*heldEvent) (settled bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	settled = true
-	if r.quiet.clockDisputed.Load() {
-		r.clockWrongAt = time.Now()
-	}
 	for i, h := range round {
 		switch reply := &calls[i].Reply; {
 		case reply.Outcome == Stored:

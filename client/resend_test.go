@@ -17,7 +17,8 @@ import (
 // A flakyCluster refuses events for as long as it has a reason.
 type flakyCluster struct {
 	*client.Client
-	t *testing.T
+	t      *testing.T
+	clocks *clusterWithClocks
 
 	mu     sync.Mutex
 	refuse func(*coordinator.Call) client.Reason
@@ -30,7 +31,9 @@ func withResends(t *testing.T, memory int64, test func(*flakyCluster)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		f := &flakyCluster{t: t, stored: map[string]int{}}
-		f.Client = (&apitest.Cluster{Answer: f.answer}).Client().Resending(t.Context(), time.Minute, memory)
+		f.clocks = &clusterWithClocks{Cluster: &apitest.Cluster{Answer: f.answer}}
+		f.clocks.Client() // which gives it a map and a secret
+		f.Client = client.Over(f.clocks, nil).Resending(t.Context(), time.Minute, memory)
 		test(f)
 	})
 }
@@ -165,10 +168,29 @@ func TestAStampIsNotSentAgainOnceItsClockIsFoundWrong(t *testing.T) {
 		dated.Time = time.Now()
 		f.send(dated)
 		f.refuseAll(client.ClockSkew)
+		f.clocks.off.Store(true)
 		time.Sleep(time.Second)
 		f.refuseAll("")
 		time.Sleep(time.Second)
 		if got := f.Resends(); got != (client.Resends{Stored: 1, Refused: 100}) {
+			t.Errorf("the resends are %+v", got)
+		}
+	})
+}
+
+// A node that is starved of CPU, or whose own clock is wrong, also answers clock_skew.
+func TestOneCallsClockSkewLosesNoOtherEvent(t *testing.T) {
+	withResends(t, 0, func(f *flakyCluster) {
+		f.refuseAll(client.Overloaded)
+		f.record(1, 100*time.Millisecond)
+		f.refuseAll(client.ClockSkew)
+		f.record(1, time.Millisecond)
+		time.Sleep(time.Second)
+		f.refuseAll(client.Overloaded)
+		f.record(1, 100*time.Millisecond)
+		f.refuseAll("")
+		time.Sleep(2 * time.Second)
+		if got := f.Resends(); got != (client.Resends{Stored: 200, Refused: 1}) {
 			t.Errorf("the resends are %+v", got)
 		}
 	})

@@ -230,7 +230,7 @@ So these runs say little about the instant of a switch, or about what a lean log
 
 | | what happened | now |
 | --- | --- | --- |
-| 7 | On starved cores, some calls got `clock_skew` though no clock was wrong. By its code, a resender that sees this gives up every event that it has stamped. With the default id memory, a proxy gave up 436 of 4,603 kept events in one run, and a Go client 351 of 3,407 in another. None had been acknowledged, and all were counted as given up | **open**. Which node refused, and why, wasn't traced. It came with three clusters on four cores, and didn't recur at a lower rate |
+| 7 | On starved cores, some calls got `clock_skew` though no clock was wrong. By its code, a resender that sees this gives up every event that it has stamped. With the default id memory, a proxy gave up 436 of 4,603 kept events in one run, and a Go client 351 of 3,407 in another. None had been acknowledged, and all were counted as given up | [fixed](resends.md): only the refused call's own event is given up. Which node refused, and why, wasn't traced. It came with three clusters on four cores, and didn't recur at a lower rate |
 
 **Wrong guess.** The checker wanted `outranked` for a retry of revision 0 that asks for the same amount as the winning revision. Such a copy is no revision, and nothing of it is ignored.
 

@@ -25,4 +25,6 @@ The price is that raw identifiers stay in the proxy's memory for up to ten minut
 
 In a test with a simulated clock, a failing cluster got under 25 resends in 3 s beside 30,000 live calls, and the backlog was gone within 7 s of its return. The pace has not been timed against real nodes under overload.
 
-**Clocks.** A resend carries its first stamp as an explicit `time`, which no node can tell from a caller's. So a stamp is dropped if any node has refused the client's clock since it was made, or if the nodes' clocks, as the client has read them, contradict it.
+**Clocks.** A resend carries its first stamp as an explicit `time`, which no node can tell from a caller's. So a stamp is dropped if its own call was refused for the clock, or if the nodes' clocks, as the client has read them, contradict it.
+
+At first any `clock_skew` dropped every earlier stamp too. That was wrong: a node also gives that reason for a frame that has waited 5 s, and while it doubts its own clock. On starved cores a proxy so [gave up 436 of 4,603 events](checking-0.6.md#the-second-check-revisions-regrouping-and-speed-work). The readings alone already showed a wrong clock, so we removed the second rule.

@@ -73,7 +73,9 @@ func (e Entry) put(room *[entrySize]byte) []byte {
 
 // isFirstOf reports whether some entries start with the same copy. Its value matters too: until an erasure is amended,
 // a list may have both a copy with the erased member, which flags it, and the one that has taken its place.
-func (e Entry) isFirstOf(entries []byte) bool { return entryID(entries) == e.ID && readEntry(entries) == e }
+func (e Entry) isFirstOf(entries []byte) bool {
+	return entryID(entries) == e.ID && readEntry(entries) == e
+}
 
 func newestFirst(a, b Entry) int { return cmp.Or(cmp.Compare(b.Time, a.Time), cmp.Compare(a.ID, b.ID)) }
 
