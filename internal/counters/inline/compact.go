@@ -11,7 +11,7 @@ import (
 // Once those pass a share of the bytes in use, and leastUnused, the emptiest chunks are emptied and given back.
 const (
 	unusedShare = 4
-	leastUnused = 2 * chunkSize
+	leastUnused = 2 * smallChunk
 	// That takes a round of the table, at leastPace slots for each touch. At full speed it would double a worker's load,
 	// so the pace rises only as far as the unused places go on growing: by one for each 1/pacesPerHeap of the bytes in use.
 	leastPace, pacesPerHeap = 2, 512
@@ -30,34 +30,37 @@ func (at *place) next(t *table) (p *part, from, to int) {
 	return p, from, at.slot
 }
 
+func (c *chunk) fullness() float64 { return float64(c.used) / float64(len(c.memory)) }
+
 // startEmptying picks chunks whose records are few enough to have twice for a while.
 func (h *heap) startEmptying() {
 	var chunks []ref
-	for i, chunk := range h.chunks {
-		if chunk != nil && ref(i) != (h.end-1)>>chunkBits {
+	for i, c := range h.chunks {
+		if c.memory != nil && ref(i) != (h.end-1)>>chunkBits {
 			chunks = append(chunks, ref(i))
 		}
 	}
 	// Eviction leaves all about equally full. Among those the highest go first, so that whole huge pages come free.
-	mean := int32(chunkSize * h.bytes / (h.bytes + h.unused))
-	fullness := func(chunk ref) int32 {
-		if bytes := h.uses[chunk].bytes; bytes < mean/2 || bytes > (mean+3*chunkSize)/4 {
-			return bytes
+	mean := float64(h.bytes) / float64(h.bytes+h.unused)
+	roughly := func(fullness float64) float64 {
+		if fullness < mean/2 || fullness > (mean+3)/4 {
+			return fullness
 		}
 		return mean
 	}
-	slices.SortStableFunc(chunks, func(a, b ref) int {
-		return cmp.Or(cmp.Compare(fullness(a), fullness(b)), cmp.Compare(offheap.Height(h.chunks[b]), offheap.Height(h.chunks[a])), cmp.Compare(h.uses[a].bytes, h.uses[b].bytes))
+	slices.SortStableFunc(chunks, func(first, second ref) int {
+		a, b := &h.chunks[first], &h.chunks[second]
+		return cmp.Or(cmp.Compare(roughly(a.fullness()), roughly(b.fullness())), cmp.Compare(offheap.Height(b.memory), offheap.Height(a.memory)), cmp.Compare(a.fullness(), b.fullness()))
 	})
 	clear(h.free[:])
 	h.vacated = 0
 	var moved int64
-	for _, chunk := range chunks {
+	for _, number := range chunks {
 		if moved > h.bytes/unusedShare {
 			break
 		}
-		h.uses[chunk].emptying, h.emptying, moved = true, h.emptying+1, moved+int64(h.uses[chunk].bytes)
-		h.freeIfEmptied(chunk)
+		h.chunks[number].emptying, h.emptying, moved = true, h.emptying+1, moved+int64(h.chunks[number].used)
+		h.freeIfEmptied(number)
 	}
 }
 
@@ -97,7 +100,7 @@ func (t *table) moveOut(p *part, from, to int) {
 	lines := &t.lines
 	moving := make([]int, 0, slotsAtOnce)
 	for at := from; at < to; at++ {
-		if r := p.slots[at].ref(); r != 0 && r < firstLarge && t.heap.uses[r>>chunkBits].emptying {
+		if r := p.slots[at].ref(); r != 0 && r < firstLarge && t.heap.chunks[r>>chunkBits].emptying {
 			moving = append(moving, at)
 			lines.Add(&t.heap.at(r)[0])
 		}

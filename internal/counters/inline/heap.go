@@ -3,7 +3,6 @@ package inline
 import (
 	"encoding/binary"
 	"math/bits"
-	"slices"
 	"unsafe"
 
 	"example.com/velocity/internal/platform/offheap"
@@ -12,11 +11,15 @@ import (
 
 const (
 	unit          = 8 // places are aligned to this many bytes
-	chunkBits     = 15
-	chunkSize     = unit << chunkBits
 	linearClasses = 64
+	// A heap's chunks are small until it has mostInSmallChunks bytes, so that a small heap leaves little unused.
+	// Later ones are full, so that a large heap's list of chunks stays in the core's cache: every touch reads it.
+	chunkBits         = 18
+	fullChunk         = unit << chunkBits
+	smallChunk        = 256 << 10
+	mostInSmallChunks = 64 << 20
 	// A place above largestShared lies in no chunk.
-	largestShared = chunkSize / 8
+	largestShared = smallChunk / 8
 )
 
 // A ref names a place: its chunk and its offset in units, or from firstLarge on a large one by its number. Zero is none.
@@ -46,7 +49,7 @@ func (c class) size() int {
 
 // A heap holds one worker's records, outside the garbage collector's sight.
 type heap struct {
-	chunks     [][]byte
+	chunks     []chunk
 	large      [][]byte
 	spareLarge []ref
 	next, end  ref         // the unused part of the newest chunk
@@ -55,44 +58,50 @@ type heap struct {
 	mostBytes  int64
 	unused     int64 // the rest of the chunks
 
-	uses        []chunkUse // by chunk
 	spareChunks []ref
 	emptying    int   // chunks
 	vacated     int64 // the bytes that have left those
 }
 
-type chunkUse struct {
-	bytes    int32
-	emptying bool // its records are being moved out, and its free places are on no list
+type chunk struct {
+	memory   []byte
+	used     int32 // bytes
+	emptying bool  // its records are being moved out, and its free places are on no list
 }
 
 func (h *heap) at(r ref) []byte {
 	if r >= firstLarge {
 		return h.large[r-firstLarge]
 	}
-	return h.chunks[r>>chunkBits][r%(1<<chunkBits)*unit:]
+	return h.chunks[r>>chunkBits].memory[r%(1<<chunkBits)*unit:]
 }
 
-func (h *heap) addChunk() (r ref) {
+// addChunk makes a new one the newest.
+func (h *heap) addChunk() {
 	if len(h.chunks) == 0 {
-		h.chunks, h.uses = append(h.chunks, nil), append(h.uses, chunkUse{})
+		h.chunks = append(h.chunks, chunk{})
 	}
+	var r ref
 	if last := len(h.spareChunks) - 1; last >= 0 {
 		r, h.spareChunks = h.spareChunks[last], h.spareChunks[:last]
 	} else if r = ref(len(h.chunks)) << chunkBits; r == firstLarge {
 		panic("a worker's records have outgrown their references")
 	} else {
-		h.chunks, h.uses = append(h.chunks, nil), append(h.uses, chunkUse{})
+		h.chunks = append(h.chunks, chunk{})
 	}
-	h.chunks[r>>chunkBits], h.unused = offheap.Make[byte](offheap.ForRecords, chunkSize), h.unused+chunkSize
-	return r
+	size := smallChunk
+	if h.bytes+h.unused >= mostInSmallChunks {
+		size = fullChunk
+	}
+	h.chunks[r>>chunkBits].memory, h.unused = offheap.Make[byte](offheap.ForRecords, size), h.unused+int64(size)
+	h.next, h.end = r, r+ref(size/unit)
 }
 
-func (h *heap) freeIfEmptied(chunk ref) {
-	if h.uses[chunk].bytes == 0 {
-		offheap.Free(h.chunks[chunk])
-		h.chunks[chunk], h.uses[chunk], h.spareChunks = nil, chunkUse{}, append(h.spareChunks, chunk<<chunkBits)
-		h.unused, h.emptying = h.unused-chunkSize, h.emptying-1
+func (h *heap) freeIfEmptied(number ref) {
+	if c := &h.chunks[number]; c.used == 0 {
+		offheap.Free(c.memory)
+		h.unused, h.emptying = h.unused-int64(len(c.memory)), h.emptying-1
+		*c, h.spareChunks = chunk{}, append(h.spareChunks, number<<chunkBits)
 	}
 }
 
@@ -119,13 +128,12 @@ func (h *heap) take(c class) (r ref) {
 			prefetch.ForWriting(prefetch.Address(unsafe.SliceData(h.at(next))))
 		}
 	case h.end-h.next < ref(size/unit):
-		h.next = h.addChunk()
-		h.end = h.next + chunkSize/unit
+		h.addChunk()
 		fallthrough
 	default:
 		r, h.next = h.next, h.next+ref(size/unit)
 	}
-	h.uses[r>>chunkBits].bytes += int32(size)
+	h.chunks[r>>chunkBits].used += int32(size)
 	h.unused -= int64(size)
 	return r
 }
@@ -136,8 +144,8 @@ func (h *heap) give(r ref, c class) {
 		h.large[r-firstLarge], h.spareLarge = nil, append(h.spareLarge, r)
 		return
 	}
-	use := &h.uses[r>>chunkBits]
-	if use.bytes, h.unused = use.bytes-int32(c.size()), h.unused+int64(c.size()); use.emptying {
+	in := &h.chunks[r>>chunkBits]
+	if in.used, h.unused = in.used-int32(c.size()), h.unused+int64(c.size()); in.emptying {
 		h.vacated += int64(c.size())
 		h.freeIfEmptied(r >> chunkBits)
 		return
@@ -147,11 +155,14 @@ func (h *heap) give(r ref, c class) {
 }
 
 // mostHeapBytes leaves room below the chunks that a ref can name.
-const mostHeapBytes = chunkSize << (32 - chunkBits) / 4 * 3
+const mostHeapBytes = fullChunk << (32 - chunkBits) / 4 * 3
 
 func (h *heap) release() {
-	for _, chunk := range slices.Concat(h.chunks, h.large) {
-		offheap.Free(chunk)
+	for _, c := range h.chunks {
+		offheap.Free(c.memory)
+	}
+	for _, place := range h.large {
+		offheap.Free(place)
 	}
 	*h = heap{}
 }

@@ -4,7 +4,7 @@ import "testing"
 
 // Empty chunks stand for the gigabytes of records that have taken all but one of the numbers.
 func TestLargeRecordsGetPlacesOfTheirOwnHoweverManyChunksThereAre(t *testing.T) {
-	h := heap{chunks: make([][]byte, 1<<(32-chunkBits)-1)}
+	h := heap{chunks: make([]chunk, 1<<(32-chunkBits)-1)}
 	defer h.release()
 	large := classFor(largestShared + 1)
 	var refs []ref

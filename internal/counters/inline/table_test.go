@@ -80,7 +80,7 @@ func TestRecordsThatGrowTogetherLeaveLittleUnused(t *testing.T) {
 	}
 	var taken int64
 	for _, chunk := range table.heap.chunks {
-		taken += int64(len(chunk))
+		taken += int64(len(chunk.memory))
 	}
 	if taken > 2*keys*longest || taken+table.slotBytes != table.bytes() {
 		t.Errorf("%d bytes of records take %d, and the table owns up to %d", keys*longest, taken, table.bytes())

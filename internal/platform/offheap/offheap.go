@@ -20,7 +20,7 @@ type Use int
 const (
 	ForJobs     Use = iota // which take their own page faults
 	ForRequests            // whose pages are touched ahead of need, and go back to the system once many are free
-	// ForRecords is ForRequests for chunks of one size, whose owners free the highest first.
+	// ForRecords is ForRequests for chunks of up to a huge page, whose owners free the highest first.
 	ForRecords
 )
 
