@@ -107,7 +107,7 @@ func (t *table) moveOut(p *part, from, to int) {
 	}
 	lines.Issue()
 	for _, at := range moving {
-		t.move(spot{p, at, t.heap.at(p.slots[at].ref())})
+		t.move(t.spotAt(p, at))
 	}
 }
 
@@ -115,7 +115,7 @@ func (t *table) move(s spot) {
 	c, paged := s.entry.class(), t.takePaged(s)
 	from, to := s.ref(), t.heap.take(c)
 	copy(t.heap.at(to), s.entry[:c.size()])
-	s.part.slots[s.at] += slot(to) - slot(from)
+	*s.slot += slot(to) - slot(from)
 	if t.heap.give(from, c); paged != nil {
 		t.attach(to, paged)
 	}

@@ -13,7 +13,7 @@ type longRecords struct {
 	bytes   int64
 }
 
-func (s spot) ref() ref { return s.part.slots[s.at].ref() }
+func (s spot) ref() ref { return s.slot.ref() }
 
 func (e entry) isPaged() bool { return e != nil && e[stampAt+1]&(inPages>>8) != 0 }
 

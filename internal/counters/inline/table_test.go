@@ -3,6 +3,7 @@ package inline
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"example.com/velocity/internal/model/event"
@@ -14,6 +15,11 @@ func TestAClassIsTheLeastThatHoldsASize(t *testing.T) {
 			t.Fatalf("%d bytes get class %d, of %d", size, c, c.size())
 		}
 	}
+}
+
+func remove(from *table, key event.Hash) {
+	p := from.partOf(key)
+	from.remove(p, slices.Index(p.slots, *from.find(key).slot))
 }
 
 func TestATableHoldsWhatAMapDoes(t *testing.T) {
@@ -31,20 +37,20 @@ func TestATableHoldsWhatAMapDoes(t *testing.T) {
 			t.Fatalf("%v is there: %v", key, s.entry != nil)
 		}
 		if s.entry != nil && random.IntN(3) == 0 {
-			table.remove(s)
+			remove(&table, key)
 			delete(model, key)
 			continue
 		}
 		model[key] = bytes.Repeat([]byte{byte(random.Uint32())}, 1+random.IntN(4*largestShared)>>random.IntN(30))
 		s = table.put(s, key, model[key], uint16(random.Uint32()))
 		s.seenAgain()
-		if got := s.part.keyOf(s.part.slots[s.at], s.entry); got != key {
+		if got := table.partOf(key).keyOf(*s.slot, s.entry); got != key {
 			t.Fatalf("%v is stored as %v", key, got)
 		}
 		table.compact(4)
 	}
 	for key := range model {
-		table.remove(table.find(key))
+		remove(&table, key)
 	}
 	if table.keys != 0 || table.heap.bytes != 0 {
 		t.Fatalf("an empty table has %d keys, in %d bytes", table.keys, table.heap.bytes)
@@ -115,7 +121,7 @@ func TestCompactingAfterATableHasShrunkMovesFewRecordsForEachTouch(t *testing.T)
 		table.put(table.find(keyOf(n)), keyOf(n), make([]byte, 200), 0)
 	}
 	for n := 0; table.heap.emptying == 0; n += 2 {
-		table.remove(table.find(keyOf(n)))
+		remove(&table, keyOf(n))
 		table.compact(1)
 	}
 	touches, moves := 0, table.keys/unusedShare
