@@ -155,6 +155,10 @@ func (l frameLog) Scan(from, to uint64, visit func(uint64, []byte) error) (err e
 	return err
 }
 
+func (l frameLog) ScanAs(_ host.Priority, from, to uint64, visit func(uint64, []byte) error) error {
+	return l.Scan(from, to, visit)
+}
+
 func (l frameLog) Read(indexes []uint64, visit func(uint64, []byte) error) error {
 	for _, index := range indexes {
 		if err := l.Scan(index, index, visit); err != nil {

@@ -15,8 +15,8 @@ type cut struct {
 	index   uint64
 	horizon int64
 	stepAt  time.Duration // is random, so that replicas take their steps at different moments
-	// ownTurn says that it names this replica, and turnOwed that the peers have yet to hear the outcome.
-	ownTurn, turnOwed bool
+	// ownTurn says that it names this replica, and answered that the peers have heard from this replica about its step.
+	ownTurn, answered bool
 }
 
 // cuts are the latest ones, in the order of the log.
@@ -63,7 +63,7 @@ func (s *Store) CutDue() bool {
 // Cut ends a step at the entry that is applied now. It takes the log's time there, and whether the step is this replica's to recompute.
 func (s *Store) Cut(logTime int64, ownTurn bool) {
 	now := s.Host.Now()
-	next := cut{index: s.applied, horizon: logTime - auditSlack, stepAt: now, ownTurn: ownTurn, turnOwed: ownTurn}
+	next := cut{index: s.applied, horizon: logTime - auditSlack, stepAt: now, ownTurn: ownTurn}
 	if !ownTurn { // or else the peers wait for it
 		next.stepAt += time.Duration(s.Host.Rand() % uint64(s.stream.LagAfter(s.cuts.last(), now).Age/3+1))
 	}

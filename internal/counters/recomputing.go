@@ -144,11 +144,10 @@ func (r *recomputer) Vouch(v recompute.Voucher) {
 	r.schedule()
 }
 
-// recomputeIfDue starts the most useful job. Runs with vouchers cost next to nothing, a turn spares every replica a step,
-// and any other step serves only this one. So replicas that have all fallen behind still share the work.
+// recomputeIfDue takes the runs with vouchers at once, since those cost next to nothing.
 // It waits for erasures to be amended, since all exact runs must be counted with the same ones.
 func (r *recomputer) recomputeIfDue() {
-	r.turns.declineUseless()
+	r.turns.answerCuts()
 	ready := r.catalog.current.Provisional()
 	if len(r.merging) > 0 {
 		ready = ready.Covering(r.merging[0][0].After)
@@ -163,8 +162,6 @@ func (r *recomputer) recomputeIfDue() {
 	}
 	if vouched := r.turns.vouched(ready); len(vouched) > 0 {
 		r.makeExact(vouched)
-	} else if run := r.turns.next(ready); run != nil {
-		r.takeTurn(run)
 	} else if isWanted || r.isDue(ready) {
 		r.makeExact(r.turns.beforeNextCut(ready))
 	}
@@ -205,24 +202,6 @@ func (r *recomputer) countRuns(replaced runs.Set, accepted []uint64) {
 			r.vouchedRuns++
 		}
 	}
-}
-
-// takeTurn recomputes a provisional run for the peers. It doesn't wait for the earlier runs to be exact,
-// or only one replica would be at work at a time.
-func (r *recomputer) takeTurn(run *runs.Run) {
-	r.running, r.assigned = true, run.Through
-	files := r.catalog.files()
-	base, step := fold.Files{Runs: files.Runs.Covering(run.After), IDs: files.IDs.Covering(run.After)}, files.Part(runs.Set{run})
-	job := r.newJob(base, step)
-	var voucher recompute.Voucher
-	startJob(&r.jobs, host.Batch, base.Then(step), func() (none fold.Files, err error) {
-		voucher, err = job.Check(step)
-		return none, err
-	}, func(fold.Files) {
-		r.running, r.recomputedRuns = false, r.recomputedRuns+1
-		r.turns.end(voucher)
-		r.schedule()
-	})
 }
 
 // importsAlone reports that many rows come in bulk and no requests, so that there is nothing to gain by waiting.

@@ -56,7 +56,7 @@ type Config struct {
 	StartsCold bool
 	// Progress is called when TakesBulk may have turned true, or QueuedBulk has fallen.
 	Progress func()
-	// Announce sends a voucher to the replica's peers. It is called only after a Cut that names this replica.
+	// Announce sends a voucher to the replica's peers. It is called at most once for each Cut.
 	Announce func(recompute.Voucher)
 	// Failed reports damage or a disk error, after which some work never ends, so the store must be closed in time.
 	Failed func(error)

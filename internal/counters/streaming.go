@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/counters/fold"
+	"example.com/velocity/internal/counters/recompute"
 	"example.com/velocity/internal/counters/stream"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/host"
@@ -78,7 +79,18 @@ func (st *streamer) stepIfDue() {
 	job.Horizon = st.horizonOfStep(step.Through, job.Horizon)
 	logTime := st.durableTime
 	st.presses = priority == host.Pressing
-	startJob(&st.jobs, priority, job.Base, func() (fold.Files, error) { return step.Run(job, logTime) }, func(made fold.Files) {
+	turns, voucher := &st.recomputer.turns, recompute.Voucher{}
+	isTurn := turns.isOwn(step.Through)
+	startJob(&st.jobs, priority, job.Base, func() (made fold.Files, err error) {
+		if isTurn {
+			made, voucher, err = recompute.TakeTurn(job, step, logTime)
+			return made, err
+		}
+		return step.Run(job, logTime)
+	}, func(made fold.Files) {
+		if isTurn {
+			turns.end(voucher)
+		}
 		st.took = st.Host.Now() - now
 		st.work = st.took * time.Duration(1+job.Helpers.Count)
 		st.catalog.replaceFiles(nil, made, func() {

@@ -7,24 +7,31 @@ import (
 	"example.com/velocity/internal/counters/runs"
 )
 
-// Each cut names the replica that recomputes its step, and that sends the others a voucher. A replica recomputes for itself
-// whatever has no voucher in time, or one that doesn't hold. See journal/recomputing-in-turn.md.
+// Each cut names the replica that recomputes its step in place of its stream, and that sends the others a voucher. They send it back
+// if their streams agree. A replica recomputes for itself whatever has no voucher in time, or one that doesn't hold. See journal/recomputing-in-turn.md.
 
-// Once mostUnvouched provisional runs have gathered, a replica waits for no voucher, and puts off the turns for any later runs.
+// Once mostUnvouched provisional runs have gathered, a replica waits for no voucher.
 const mostUnvouched = 3 * mostProvisional
 
 // turns keeps a replica's vouchers, and tells the recomputer which provisional runs to take next.
 type turns struct {
 	*core
-	vouchers []recompute.Voucher // the latest, its own included
+	vouchers []recompute.Voucher // the latest
+	taken    int64               // turns that have given a voucher
 }
 
 // note takes a voucher, whose cut may be still to come.
-func (t *turns) note(v recompute.Voucher) { t.vouchers = latest(append(t.vouchers, v), mostCuts) }
+func (t *turns) note(v recompute.Voucher) {
+	if known := t.answer(v.Through); known == nil {
+		t.vouchers = latest(append(t.vouchers, v), mostCuts)
+	} else if known.Declines() {
+		*known = v
+	}
+}
 
-// answer returns what the named replica has said of a run's step, or nil.
-func (t *turns) answer(run *runs.Run) *recompute.Voucher {
-	if at := slices.IndexFunc(t.vouchers, func(v recompute.Voucher) bool { return v.Through == run.Through }); at >= 0 {
+// answer returns what the replica has heard of the step that ends at an entry, or nil.
+func (t *turns) answer(through uint64) *recompute.Voucher {
+	if at := slices.IndexFunc(t.vouchers, func(v recompute.Voucher) bool { return v.Through == through }); at >= 0 {
 		return &t.vouchers[at]
 	}
 	return nil
@@ -33,7 +40,7 @@ func (t *turns) answer(run *runs.Run) *recompute.Voucher {
 // vouched returns the first of some provisional runs, for as long as each has a voucher. The recompute finds out whether those hold.
 func (t *turns) vouched(provisional runs.Set) runs.Set {
 	for i, run := range provisional {
-		if v := t.answer(run); v == nil || v.Declines() || run.Displaces() {
+		if v := t.answer(run.Through); v == nil || v.Declines() || run.Displaces() {
 			return provisional[:i]
 		}
 	}
@@ -43,11 +50,11 @@ func (t *turns) vouched(provisional runs.Set) runs.Set {
 // awaits reports that the voucher for the first of some provisional runs may yet come, and that few enough wait behind it.
 func (t *turns) awaits(provisional runs.Set) bool {
 	first := provisional[0]
-	return len(provisional) < mostUnvouched && !first.Displaces() && t.cuts.at(first.Through) != nil && t.answer(first) == nil
+	return len(provisional) < mostUnvouched && !first.Displaces() && t.cuts.at(first.Through) != nil && t.answer(first.Through) == nil
 }
 
 // beforeNextCut returns the first of some provisional runs, and those after it for which no voucher can come.
-// A job that took more would hold up this replica's turn, and would miss the vouchers that come while it runs.
+// A job that took more would miss the vouchers that come while it runs.
 func (t *turns) beforeNextCut(provisional runs.Set) runs.Set {
 	for i, run := range provisional.BeforeDisplacing() {
 		if i > 0 && t.cuts.at(run.Through) != nil {
@@ -57,35 +64,45 @@ func (t *turns) beforeNextCut(provisional runs.Set) runs.Set {
 	return provisional
 }
 
-// next returns the run among some provisional ones that this replica should now recompute for its peers, or nil.
-func (t *turns) next(provisional runs.Set) *runs.Run {
-	for _, run := range provisional[:min(len(provisional), mostUnvouched)] {
-		if c := t.cuts.at(run.Through); c != nil && c.turnOwed {
-			return run
-		}
-	}
-	return nil
+// isOwn reports that the step which ends at an entry is this replica's to recompute, and that its voucher could hold.
+// None would on top of a run that is sure to be written again.
+func (t *turns) isOwn(through uint64) bool {
+	c, beneath := t.cuts.at(through), t.catalog.current.Provisional()
+	return c != nil && c.ownTurn && !slices.ContainsFunc(beneath, (*runs.Run).Displaces) && t.setting.Unamended == nil && !t.recovering()
 }
 
-// end tells the peers how a turn has come out.
+// end tells the peers how a turn has come out. The replica keeps no voucher of its own: only a peer can show that its fold was right.
 func (t *turns) end(v recompute.Voucher) {
-	if c := t.cuts.at(v.Through); c != nil {
-		c.turnOwed = false
+	if v.Declines() {
+		t.note(v)
+	} else {
+		t.taken++
 	}
-	t.note(v)
+	if c := t.cuts.at(v.Through); c != nil {
+		c.answered = true
+	}
 	t.Announce(v)
 }
 
-// declineUseless ends the turns that can give no voucher soon, so that the peers don't wait for one.
-// None would hold on top of a run that is sure to be written again.
-func (t *turns) declineUseless() {
-	for _, c := range t.cuts {
-		if !c.turnOwed || c.index > t.stream.Position() {
+// answerCuts takes those that the stream has passed. It declines the turns that it didn't take, so that nobody waits for them.
+// It sends back each peer's voucher whose files the stream has written too, which is the second opinion that the peer waits for.
+func (t *turns) answerCuts() {
+	for i := range t.cuts {
+		c := &t.cuts[i]
+		if c.answered || c.index > t.stream.Position() {
 			continue
 		}
-		endsARun := t.catalog.current.Provisional().BeforeDisplacing().Covering(c.index).Through() == c.index
-		if !endsARun || t.setting.Unamended != nil || t.recovering() {
+		if c.ownTurn {
 			t.end(recompute.Voucher{Through: c.index})
+		} else if v := t.answer(c.index); v != nil && !v.Declines() {
+			if c.answered = true; t.hasFilesOf(v) {
+				t.Announce(*v)
+			}
 		}
 	}
+}
+
+func (t *turns) hasFilesOf(v *recompute.Voucher) bool {
+	upTo := t.catalog.current.Provisional().Covering(v.Through)
+	return len(upTo) > 0 && recompute.Digest(t.setting.Rules, t.catalog.files().Part(upTo[len(upTo)-1:])) == v.Step
 }

@@ -57,7 +57,6 @@ func TestAVoucherMakesAnEqualRunExact(t *testing.T) {
 	sender, receiver := newPeer(t), newPeer(t)
 	sender.record(firstAuth)
 	voucher := sender.takeTurn()
-	sender.wantExact(0, 1, 0)
 
 	receiver.record(firstAuth)
 	receiver.Vouch(voucher) // even before its cut
@@ -70,6 +69,34 @@ func TestAVoucherMakesAnEqualRunExact(t *testing.T) {
 		t.Errorf("after a restart: %+v", receiver.Stats())
 	}
 	receiver.everywhere(longSlot, sumBit, 7)
+	sender.Vouch(receiver.announced[0])
+	sender.wantExact(0, 1, 0)
+}
+
+// A fault in the named replica's one fold must not make its run exact.
+func TestATurnsRunIsRecomputedAgainUnlessAPeerHasTheSame(t *testing.T) {
+	otherAmount := firstAuth
+	otherAmount.amount = 6
+	sender, receiver := newPeer(t), newPeer(t)
+	sender.recordAs(firstAuth, otherAmount)
+	voucher := sender.takeTurn()
+	sender.log.entries[0].pieces[0] = sender.frameOf([]auth{firstAuth}).Rows // so the turn has misread it
+	receiver.record(firstAuth)
+	receiver.cut(false)
+	receiver.Vouch(voucher)
+	if receiver.wantExact(0, 1, 0); len(receiver.announced) > 0 {
+		t.Errorf("the receiver seconded %+v", receiver.announced)
+	}
+	sender.wantExact(0, 2, 1)
+	sender.restart()
+	sender.everywhere(longSlot, sumBit, 7)
+}
+
+func TestAVoucherThatNoPeerSendsBackDoesNotHoldForItsSender(t *testing.T) {
+	s := newPeer(t)
+	s.record(firstAuth)
+	s.takeTurn()
+	s.wantExact(0, 2, 0)
 }
 
 func TestAVoucherHoldsOnlyForTheSameFilesLogAndRules(t *testing.T) {
@@ -124,7 +151,7 @@ func TestNobodyVouchesForAStepThatIsWrongEverywhere(t *testing.T) {
 		receiver.recordAs(wrong, firstAuth)
 		receiver.cut(false)
 		receiver.Vouch(sender.takeTurn())
-		sender.wantExact(0, 2, 1) // its turn wrote nothing
+		sender.wantExact(0, 2, 0) // its turn went by the log
 		receiver.wantExact(0, 1, 1)
 		for _, s := range []*story{sender, receiver} {
 			s.restart()
@@ -144,7 +171,8 @@ func TestATurnDoesNotWaitForEarlierStepsToBeExact(t *testing.T) {
 		t.Fatalf("it sent %+v, with %+v", voucher, sender.Stats())
 	}
 	receiver.record(firstAuth)
-	receiver.takeTurn()
+	sender.Vouch(receiver.takeTurn())
+	receiver.Vouch(sender.announced[1])
 	receiver.record(secondAuth)
 	receiver.cut(false)
 	receiver.Vouch(voucher)
@@ -169,6 +197,7 @@ func TestAVoucherThatRestsOnAWrongStepDoesNotHold(t *testing.T) {
 	early.cut(false)
 	late.cut(false)
 	early.Vouch(voucher)
+	sender.Vouch(early.announced[0])
 	late.await("the first step's recompute", func() bool { return late.Recomputed() > 0 })
 	late.Vouch(voucher)
 	sender.wantExact(0, 3, 2) // its own voucher doesn't hold either
@@ -230,18 +259,17 @@ func TestReplicasThatAreAllBehindStillShareTheWork(t *testing.T) {
 	for _, s := range peers {
 		s.process.Release(host.Batch)
 	}
-	for round := range rounds {
-		for _, s := range peers {
-			s.await("a turn", func() bool { return len(s.announced) > round })
-		}
+	for range 2 { // the turns' vouchers, and then the same ones coming back
 		for seat, s := range peers {
-			peers[(seat+1)%len(peers)].Vouch(s.announced[round])
-			peers[(seat+2)%len(peers)].Vouch(s.announced[round])
+			for _, v := range s.announced {
+				peers[(seat+1)%len(peers)].Vouch(v)
+				peers[(seat+2)%len(peers)].Vouch(v)
+			}
 		}
 	}
 	for _, s := range peers {
 		s.await("the recompute", func() bool { return s.Recomputed() == s.applied() })
-		if stats := s.Stats(); stats.RecomputedRuns > rounds+1 { // it may begin a peer's last step before that voucher comes
+		if stats := s.Stats(); stats.RecomputedRuns > rounds+1 { // it has begun the first step before any voucher comes
 			t.Errorf("%d runs were recomputed, and %d vouched for", stats.RecomputedRuns, stats.VouchedRuns)
 		}
 		s.restart()
@@ -332,19 +360,16 @@ func TestMergesHurryOnceTheyAreBehind(t *testing.T) {
 			copies[i] = auth{id: id, device: id, card: id, time: s.now}
 		}
 		s.load(copies)
-		s.process.Hold(host.Batch)
-		s.cut(true)
+		s.cut(false)
 		clear(steps)
-		s.process.Release(host.Batch)
-		s.await("the voucher", func() bool { return len(s.announced) > step })
-		if hurries := steps[host.Stream] > 0; hurries != (step == 12) { // six runs are being merged, and six more wait
-			t.Fatalf("with %d exact runs, the pace that merges share with a turn was %v", step, steps)
-		}
 		s.Recompute(func(snapshot *counters.Snapshot, _ error) {
 			snapshot.Release()
 			h.stalling = true // the merges that follow
 		})
 		s.await("the recompute", func() bool { return h.stalling })
+		if hurries := steps[host.Stream] > 0; hurries != (step == 12) { // six runs are being merged, and six more wait
+			t.Fatalf("with %d exact runs, the pace that merges share with the recompute was %v", step, steps)
+		}
 		s.sim.Run(time.Second)
 		h.stalling = false
 	}

@@ -154,6 +154,10 @@ func (l *memoryLog) Scan(from, to uint64, visit func(uint64, []byte) error) erro
 	return nil
 }
 
+func (l *memoryLog) ScanAs(_ host.Priority, from, to uint64, visit func(uint64, []byte) error) error {
+	return l.Scan(from, to, visit)
+}
+
 func (l *memoryLog) Read(indexes []uint64, visit func(uint64, []byte) error) error {
 	for _, index := range indexes {
 		if err := visit(index, l.entries[index-1]); err != nil {

@@ -7,13 +7,15 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"example.com/velocity/internal/counters/fold"
+	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
+	"example.com/velocity/internal/counters/stream"
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
 )
 
-// A Voucher says that a replica has recomputed one of the stream's steps from its log, and has come to the same files.
-// Another replica with the same log and the same files would too, so it needn't.
+// A Voucher says what files a replica came to when it recomputed one of the stream's steps from its log.
+// Another replica with the same log would come to those too. So if its stream has written them, it needn't.
 type Voucher struct {
 	Through uint64 // the step's last entry
 	// Step is the digest of the step's files and rules. Zero vouches for nothing, and says that nobody should wait.
@@ -27,28 +29,42 @@ type Voucher struct {
 // Declines reports that the sender vouches for nothing.
 func (v Voucher) Declines() bool { return v.Step == 0 }
 
-// Check recomputes one provisional run that follows Base, whose last runs may be provisional too. It publishes nothing.
-func (j *Job) Check(step fold.Files) (Voucher, error) {
-	r := step.Runs[0]
-	j.Horizon = r.Horizon
-	exact, err := j.confirm(step)
-	defer exact.Release()
-	if exact.Runs == nil || j.Rewritten > 0 || err != nil {
-		return Voucher{Through: r.Through}, err
+// TakeTurn takes the place of a step of the stream. It recomputes the step's provisional files, which follow the job's Base,
+// and returns their voucher. Base's last runs may be provisional too. If the log can't be read, the stream takes its step after all.
+func TakeTurn(job fold.Job, step stream.Step, logTime int64) (fold.Files, Voucher, error) {
+	f, declined := fold.New(job), Voucher{Through: step.Through}
+	defer f.Free()
+	inRAM := step.Twins()
+	logged, err := digestLog(&job, step.After, step.Through, func(index uint64, rows []byte) error {
+		if twin := inRAM(index, rows); twin != nil { // which spares a copy, and its memory
+			f.Add(index, twin)
+			return nil
+		}
+		return f.AddCopy(index, rows)
+	})
+	if err != nil { // the recompute that follows will report it
+		made, err := step.Run(job, logTime)
+		return made, declined, err
 	}
-	v := Voucher{Through: r.Through, Step: j.digestOf(step), ExactThrough: j.Base.Runs.Exact().Through()}
-	v.Log, _, err = j.digestLog(r)
-	return v, err
+	made, err := f.Write(step.Info(logTime))
+	if err != nil || made.Runs[0].Displaces() {
+		return made, declined, err
+	}
+	return made, Voucher{step.Through, Digest(job.Rules, made), logged, job.Base.Runs.Exact().Through()}, nil
 }
 
 // accept is confirm for a step that has a voucher. It returns no files if there is none, or if that doesn't hold here.
 func (j *Job) accept(step fold.Files) (fold.Files, error) {
-	r, digest := step.Runs[0], j.digestOf(step)
+	r, digest := step.Runs[0], Digest(j.Rules, step)
 	at := slices.IndexFunc(j.Vouchers, func(v Voucher) bool { return v.Step == digest })
 	if at < 0 || j.Vouchers[at].ExactThrough < j.RewrittenThrough {
 		return fold.Files{}, nil
 	}
-	own, rows, err := j.digestLog(r)
+	var rows int64
+	own, err := digestLog(&j.Job, r.After, r.Through, func(_ uint64, some []byte) error {
+		rows += int64(event.CountRows(some))
+		return nil
+	})
 	if own != j.Vouchers[at].Log || err != nil {
 		return fold.Files{}, err
 	}
@@ -56,31 +72,33 @@ func (j *Job) accept(step fold.Files) (fold.Files, error) {
 	return fold.Files{Runs: runs.Set{r.Confirmed()}, IDs: step.IDs.Retain()}, nil
 }
 
-// digestOf covers a step's range, horizon, run and ids, and the definitions and tombstones that the job counts with.
-func (j *Job) digestOf(step fold.Files) uint64 {
+// Digest covers a step's range, horizon, run and ids, and the definitions and tombstones that it is counted with.
+func Digest(rules *record.Rules, step fold.Files) uint64 {
 	var tombstones int
-	if j.Rules.Erasures != nil {
-		tombstones = j.Rules.Erasures.Through()
+	if rules.Erasures != nil {
+		tombstones = rules.Erasures.Through()
 	}
-	all := codec.AppendUvarints(nil, uint64(j.Rules.Defs.Version), uint64(tombstones))
+	all := codec.AppendUvarints(nil, uint64(rules.Defs.Version), uint64(tombstones))
 	return xxhash.Sum64(step.IDs.AppendSummary(step.Runs[0].AppendSummary(all)))
 }
 
-// digestLog reads a run's entries from the disk, which also checks that they are intact there.
-func (j *Job) digestLog(r *runs.Run) (digest uint64, count int64, err error) {
+// digestLog reads and visits a step's entries from the disk, which also checks that they are intact there.
+func digestLog(j *fold.Job, after, through uint64, visit func(index uint64, rows []byte) error) (uint64, error) {
 	const paceEvery = 256 << 10 // bytes
 	all, unpaced := xxhash.New(), 0
 	var number [8]byte
-	err = j.Log.Scan(r.After+1, r.Through, func(index uint64, rows []byte) error {
+	err := j.Log.ScanAs(j.Priority, after+1, through, func(index uint64, rows []byte) error {
 		binary.LittleEndian.PutUint64(number[:], index)
 		_, _ = all.Write(number[:]) // hashing can't fail
 		_, _ = all.Write(rows)
-		count += int64(event.CountRows(rows))
+		if err := visit(index, rows); err != nil {
+			return err
+		}
 		if unpaced += len(rows); unpaced < paceEvery {
 			return nil
 		}
 		unpaced = 0
 		return j.Pace()
 	})
-	return all.Sum64(), count, err
+	return all.Sum64(), err
 }

@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
 )
 
 // A Log is the shard's log on disk. Its methods block, are safe for concurrent use, and pass over entries that have
@@ -13,6 +14,8 @@ type Log interface {
 	First() uint64
 	// Scan visits the entries from one index to another, inclusive.
 	Scan(from, to uint64, visit func(index uint64, rows []byte) error) error
+	// ScanAs is Scan for a job that can't wait behind the Batch ones.
+	ScanAs(p host.Priority, from, to uint64, visit func(index uint64, rows []byte) error) error
 	// Read visits some entries, whose indexes are in order. A request may be waiting for it.
 	Read(indexes []uint64, visit func(index uint64, rows []byte) error) error
 	// Before returns an index, less than through, after which every entry with an event of the given time or later lies.

@@ -5,6 +5,7 @@
 package stream
 
 import (
+	"bytes"
 	"slices"
 	"sort"
 	"time"
@@ -68,11 +69,11 @@ type Lag struct {
 }
 
 // TimeToGather returns about how long so many of its bytes took to come. A step of that size must be quicker, or the lag grows.
-func (l Lag) TimeToGather(bytes int64) time.Duration {
-	if l.Bytes <= bytes {
+func (l Lag) TimeToGather(size int64) time.Duration {
+	if l.Bytes <= size {
 		return l.Age
 	}
-	return time.Duration(float64(l.Age) * float64(bytes) / float64(l.Bytes))
+	return time.Duration(float64(l.Age) * float64(size) / float64(l.Bytes))
 }
 
 // Lag returns how far the stream is behind the log.
@@ -127,7 +128,33 @@ func (step Step) Run(job fold.Job, logTime int64) (fold.Files, error) {
 	for _, p := range step.pieces {
 		f.AddJudged(p.Index, p.Rows, p.judged)
 	}
-	return f.Write(runs.Info{After: step.After, Through: step.Through, Made: logTime})
+	return f.Write(step.Info(logTime))
+}
+
+// Info returns that of the step's run.
+func (step Step) Info(logTime int64) runs.Info {
+	return runs.Info{After: step.After, Through: step.Through, Made: logTime}
+}
+
+// Twins returns a function that takes the log's pieces in their order. For each it returns the same bytes among the step's rows, or nil.
+func (step Step) Twins() func(index uint64, rows []byte) []byte {
+	left := step.pieces
+	return func(index uint64, rows []byte) []byte {
+		for len(left) > 0 && left[0].Index <= index {
+			next := left[0]
+			if left = left[1:]; next.Index == index {
+				return ifEqual(next.Rows, rows)
+			}
+		}
+		return nil
+	}
+}
+
+func ifEqual(own, other []byte) []byte {
+	if bytes.Equal(own, other) {
+		return own
+	}
+	return nil
 }
 
 // Advance follows the publishing of a run that ends at an entry.

@@ -39,7 +39,7 @@ func DecodeVoucher(data []byte) (Voucher, error) {
 	return Voucher{Through: m.Through, Step: m.Step, Log: m.Log, ExactThrough: m.ExactThrough}, err
 }
 
-// Announce sends the replica's own voucher. One whose runs are suspect, or a copy of a peer's, has no second opinion to give.
+// Announce sends a voucher that the replica has made, or that it seconds. One whose runs are suspect, or a copy of a peer's, has no second opinion to give.
 func (c *Comparer) Announce(v recompute.Voucher) {
 	if !c.IsRunning() {
 		return

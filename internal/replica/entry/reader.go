@@ -132,7 +132,12 @@ func (l RowLog) First() uint64 { return l.Log.First() }
 
 // Scan implements runs.Log.
 func (l RowLog) Scan(from, to uint64, visit func(index uint64, rows []byte) error) error {
-	return l.scan(host.Batch, from, to, func(index uint64, f *Frame) error { return visit(index, f.Rows) })
+	return l.ScanAs(host.Batch, from, to, visit)
+}
+
+// ScanAs implements runs.Log.
+func (l RowLog) ScanAs(p host.Priority, from, to uint64, visit func(index uint64, rows []byte) error) error {
+	return l.scan(p, from, to, func(index uint64, f *Frame) error { return visit(index, f.Rows) })
 }
 
 // Read implements runs.Log.
