@@ -28,17 +28,6 @@ func (s *story) readsBystanderWithoutJobs(happen func()) (broken error) {
 	return broken
 }
 
-func TestKnownBugAReplicaThatIsNeededWhileItSkimsAnswersAtOnce(t *testing.T) {
-	s := newStory(t, withoutOracle)
-	s.record(auth{id: -1, device: bystander, time: start})
-	s.recompute()
-	knownbug.Shows(t, "a replica that skims must fold all its rows before it answers anything", s.readsBystanderWithoutJobs(func() {
-		s.Behind(time.Minute)
-		s.await("room for rows", s.TakesBulk)
-		s.apply(s.frameOf([]auth{{id: 1, device: 1, time: start}}))
-	}), "waited for a job")
-}
-
 func TestKnownBugAVeryLargeErasureHoldsUpNoOtherKey(t *testing.T) {
 	eraseCardOf := func(devices int) error {
 		s := newStory(t, withoutOracle, func(r *replica) { r.memory = 1 << 20 })

@@ -100,9 +100,10 @@ func (k *skimmer) maySkim() bool {
 }
 
 // takesRows is false while the workers finish before it skims, and whenever it then waits for the stream.
+// It leaves half of the budget to the writes that its replica may have to store meanwhile.
 func (k *skimmer) takesRows() bool {
 	if k.skimming {
-		return k.maySkim() && k.stream.Lag(0).Bytes < 2*skimStep
+		return k.maySkim() && k.stream.Lag(0).Bytes < min(2*skimStep, k.gauge.budget()/2)
 	}
 	return !k.warmsFirst() && (!k.maySkim() || k.workers.Unfinished() == 0)
 }

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"example.com/velocity/internal/model/version"
 )
 
 // A replica that is far behind its peers harms the requests that it answers, and offers the leader writes that the log has
 // already. So while the others take writes without it, it declines requests and only follows the log.
+// If they need it for a majority, it stores and lists frames, and still leaves the values to a peer. See journal/keeping-a-spare.md.
 
 const (
 	// Beats and ticks alone make a level replica look up to 250 ms behind.
@@ -15,7 +18,7 @@ const (
 	stepBackAt  = 300 * time.Millisecond
 )
 
-// lag measures how far a replica is behind a majority of the others, as the time since they were where it is now.
+// lag measures how far a replica is behind the peers that answer for it, as the time since they were where it is now.
 type lag struct {
 	*self
 	peers *peers
@@ -25,15 +28,17 @@ type lag struct {
 	targetAt time.Duration // no earlier than this
 	behind   bool
 	aside    bool // it is behind, or its counters have yet to recover from that
+	needed   bool // the others take no writes without it
 }
 
 func (l *lag) update() {
 	now := l.Host.Now()
-	if !l.peers.othersCan(now, takesWrites) {
+	l.needed = !l.peers.othersCan(now, takesWrites)
+	others := l.reference(now)
+	if others == nil {
 		l.behind, l.aside = false, false
 		return
 	}
-	others := l.slowestOfMajority(now)
 	if l.Applied >= l.target {
 		l.levelAt, l.target, l.targetAt = l.targetAt, others.applied, others.echoedAt
 	}
@@ -41,12 +46,29 @@ func (l *lag) update() {
 		l.levelAt, l.target, l.targetAt = now, others.applied, now
 	}
 	l.behind = now-l.levelAt > stepAsideAt || l.aside && now-l.levelAt > stepBackAt
-	l.aside = l.behind || l.aside && l.HasCounters() && l.Counters.Skimming()
+	l.aside = l.behind || l.aside && l.HasCounters() && (l.Counters.Skimming() || l.needed && l.holdsBacklog(now))
 }
 
-// slowestOfMajority returns the last of the peers that take writes, make a majority, and have applied most.
-func (l *lag) slowestOfMajority(now time.Duration) *peer {
+// holdsBacklog reports old unlogged writes. They gather while a replica is needed and behind, since nothing is committed without it.
+func (l *lag) holdsBacklog(now time.Duration) bool {
+	arrived, exists := l.Unlogged.Oldest()
+	return exists && now-arrived > stepAsideAt
+}
+
+// reference returns the peer to measure against, or nil if none can answer for this replica. Of those that take writes and have
+// applied most, it is the last of a majority, or else the first that gives values.
+//
+// A peer gives none while it waits for this replica's notices. So that doesn't count against it once this replica is behind,
+// and could get no cover itself. Release 0.5 doesn't say whether it gives values.
+func (l *lag) reference(now time.Duration) *peer {
 	fit := slices.DeleteFunc(slices.Clone(l.peers.list), func(p *peer) bool { return !takesWrites(p) || !p.reliedOn(now) })
 	slices.SortFunc(fit, func(a, b *peer) int { return cmp.Compare(b.applied, a.applied) })
-	return fit[l.Majority()-1]
+	if !l.needed {
+		return fit[l.Majority()-1]
+	}
+	first := slices.IndexFunc(fit, func(p *peer) bool { return l.behind || givesValues(p) && !p.damaged })
+	if first < 0 || l.Node.Map().Active < version.Third {
+		return nil
+	}
+	return fit[first]
 }

@@ -35,8 +35,11 @@ func (v View) Unconfirmed() bool { return v.m.self.unconfirmed() }
 // Behind reports that the replica is Lagging, and has yet to reach the others' log.
 func (v View) Behind() bool { return v.m.lag.behind }
 
-// Lagging reports that the replica is far behind a majority, and should leave requests to them.
+// Lagging reports that the replica is far behind its peers, and should leave the values to them.
 func (v View) Lagging() bool { return v.m.lag.aside }
+
+// Needed reports that the others make no majority that takes writes. Like Lagging, it changes only with a Tick.
+func (v View) Needed() bool { return v.m.lag.needed }
 
 // InMajority reports that the round trips to a serving majority, this replica counted in, last until a time.
 func (v View) InMajority(at time.Duration) bool { return v.m.peers.inMajority(at) }

@@ -127,10 +127,10 @@ func (p *Path) Joined() {
 	p.CountUnlogged()
 }
 
-// CountUnlogged counts the writes from before the files were opened, each once the log has reached its definitions.
+// CountUnlogged counts the writes that were only stored, or are from before the files were opened, each once the log has reached its definitions.
 // It must follow each change of those. The replica had them when it took the write, so it has them again before it serves.
 func (p *Path) CountUnlogged() {
-	if !p.IsRunning() || !p.HasCounters() || p.Defs == nil {
+	if !p.IsRunning() || !p.HasCounters() || p.Defs == nil || p.uncounted {
 		return
 	}
 	for w := range p.orderer.Writes() {
@@ -149,7 +149,7 @@ func (p *Path) Closed() {
 	for w := range p.orderer.Writes() {
 		p.tracker.Find(w.ID).Data.batch = nil
 	}
-	p.Vouched, p.vouching = entry.NoIndex, vouching{}
+	p.Vouched, p.vouching, p.uncounted = entry.NoIndex, vouching{}, false
 }
 
 // LogLost says that the entries which were applied are gone.

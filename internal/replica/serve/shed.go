@@ -25,7 +25,10 @@ func isShed(id wire.FrameID, shed uint8) bool {
 }
 
 // full reports that the replica has used up its budget, or that its workers are far behind.
-func (p *Path) full() bool { return p.Counters.Full() || p.Counters.Busy() }
+func (p *Path) full() bool { return p.Counters.Full() || p.busy() }
+
+// busy reports that a frame would wait too long for the workers.
+func (p *Path) busy() bool { return p.Counters.Busy() && !p.storesOnly() }
 
 // spares reports whether a write is taken even while others are declined. Light callers have a reserve beyond the budget.
 func (p *Path) spares(id wire.FrameID, size int) bool {

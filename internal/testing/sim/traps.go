@@ -12,7 +12,7 @@ import (
 var trapFaults = []fault{
 	cutOneLink, stallCallers, hinderMessages, hinderMessages, hinderMessages, starveLog, outliveAcknowledger,
 	outliveAcknowledger, supplant, supplant, rollBackInOutage,
-	dieBeforeSync,
+	dieBeforeSync, needLaggard,
 }
 
 // A hindrance delays or loses one kind of message.
@@ -194,6 +194,26 @@ func supplant(m *machine) func() {
 		return cutLinks(m, "cut off as its seats move", w.chance(0.5), true, w.machines)
 	}
 	return w.network.hinderKind(hindrance{kind: beatMessage, delay: w.upTo(300 * time.Millisecond)})
+}
+
+// needLaggard keeps the log from a node until it has stepped aside. Another node then fails, and the log comes in a trickle.
+func needLaggard(m *machine) func() {
+	w, over := m.w, false
+	undos := []func(){w.network.hinderKind(hindrance{to: m, kind: raftMessage})}
+	w.After(700*time.Millisecond, func() {
+		if !over {
+			undos[0]()
+			trickle := w.network.hinderKind(hindrance{to: m, kind: raftMessage, delay: w.upTo(2 * time.Second)})
+			undos = append(undos, trickle, pick(w, kill, pause, isolate)(w.machines[int(m.id)%len(w.machines)]))
+			w.traffic.readAllSoon()
+		}
+	})
+	return func() {
+		over = true
+		for _, undo := range undos {
+			undo()
+		}
+	}
 }
 
 // rollBackInOutage returns a disk to how it was a moment ago, while the other nodes are down and come back one by one.

@@ -1,0 +1,46 @@
+package serve
+
+import (
+	"bytes"
+
+	"example.com/velocity/internal/counters"
+	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/transport/wire"
+)
+
+// A replica that is behind can get no cover, so its values would be of no use. But a write needs only its SYNCED, and a peer's values
+// need only its notices. So while it is needed for a majority, it stores and lists frames without counting them, and goes on catching up.
+// The log brings those writes to its counters in turn. See journal/keeping-a-spare.md.
+//
+// Values must count every write that is held. So it follows no peer's notices until it has counted those that are left.
+
+// storesOnly reports that the replica leaves its counters to the log.
+func (p *Path) storesOnly() bool { return p.uncounted || p.member.Lagging() }
+
+// reviewStoring counts the writes that are left, once the replica has caught up.
+func (p *Path) reviewStoring() {
+	if p.uncounted && !p.member.Lagging() {
+		p.uncounted = false
+		p.CountUnlogged()
+	}
+}
+
+// storeOnly takes a frame that Accept has admitted, and that the tracker has as f or not at all. Its answer ends with the sync.
+func (p *Path) storeOnly(q *Request, a *answer, f *frame) {
+	a.mute, a.batch = true, new(counters.Batch)
+	switch {
+	case q.Kind != wire.Write:
+		p.tracker.Hold(q.ID, false, q.Now)
+	case f == nil:
+		p.uncounted = true
+		f = p.hold(q.stored(bytes.Clone(q.Rows)), q.Count, nil, q.Now)
+	}
+	if a.owesSynced = q.Kind == wire.Write; a.owesSynced && f.Data != nil {
+		a.walEnd = f.Data.walEnd
+	}
+}
+
+// stored returns the write as the logs have it, with a copy of its rows.
+func (q *Request) stored(rows []byte) entry.Frame {
+	return entry.Frame{ID: q.ID, Delivered: q.Flags&wire.Alone != 0, Definitions: q.Definitions, Rows: rows}
+}

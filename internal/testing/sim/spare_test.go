@@ -1,0 +1,128 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/testing/must"
+)
+
+// neededWithin is how soon a replica finds that a peer has gone.
+const neededWithin = 400 * time.Millisecond
+
+// newLaggardStage has three nodes, of which one follower has stepped aside. It gets no entries until it is let.
+func newLaggardStage(t *testing.T, active version.Cluster) (s *stage, laggard, other *machine, letCatchUp func()) {
+	t.Helper()
+	s = newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Active: active})
+	laggard, other = s.followers[0], s.followers[1]
+	letCatchUp = s.network.hinderKind(hindrance{to: laggard, kind: raftMessage})
+	s.mustBeOK(t, s.attempt(now(s.leader), now(other)), promptly)
+	if s.Run(time.Second); laggard.node.Ready() {
+		t.Fatal("the replica hasn't stepped aside")
+	}
+	return s, laggard, other, letCatchUp
+}
+
+func (m *machine) touches() int64 {
+	counts := m.status().Counts
+	return int64(counts.Hits) + int64(counts.ColdKeys)
+}
+
+func TestAReplicaThatIsNeededWhileItCatchesUpStoresWithoutCounting(t *testing.T) {
+	t.Parallel()
+	for _, dies := range []string{"follower", "leader"} {
+		s, laggard, other, letCatchUp := newLaggardStage(t, 0)
+		victim, survivor := other, s.leader
+		if dies == "leader" {
+			victim, survivor = survivor, victim
+		}
+		before := laggard.touches()
+		bringBack := kill(victim)
+		s.Run(neededWithin)
+		for range 10 {
+			s.mustBeOK(t, s.attempt(now(survivor), now(laggard)), promptly)
+			s.mustBeOK(t, s.ask(now(survivor), now(laggard)), promptly)
+			s.Run(100 * time.Millisecond)
+		}
+		if after := laggard.touches(); after != before {
+			t.Errorf("once the %s had died, the replica's counters touched %d keys", dies, after-before)
+		}
+		letCatchUp()
+		s.mustAwait("its return", laggard.node.Ready)
+		s.Run(promptly)
+		unmute := s.mute(laggard)
+		s.mustBeOK(t, s.attempt(now(survivor), now(laggard)), promptly)
+		unmute()
+		bringBack()
+	}
+}
+
+// The leader lacks the write, so the log doesn't bring it.
+func TestRuleWritesThatWereOnlyStoredAreCountedBeforeAnyValue(t *testing.T) {
+	s, laggard, other, letCatchUp := newLaggardStage(t, 0)
+	hear := s.network.hinderKind(hindrance{from: s.leader, to: laggard, kind: beatMessage})
+	s.Run(neededWithin)
+	s.mustBeOK(t, s.attempt(now(other), now(laggard)), promptly)
+	hear()
+	s.Run(promptly)
+	letCatchUp()
+	s.mustAwait("its return", laggard.node.Ready)
+	if s.Run(promptly); laggard.status().PendingRows == 0 {
+		t.Fatal("the write has been logged")
+	}
+	s.mute(laggard)
+	s.mustBeOK(t, s.ask(now(other), now(laggard)), promptly)
+}
+
+func TestRuleAReplicaThatOnlyStoresWaitsForItsSync(t *testing.T) {
+	s, laggard, other, _ := newLaggardStage(t, 0)
+	defer kill(other)()
+	s.Run(neededWithin)
+	release := hangDisk(laggard)
+	write := s.attempt(now(s.leader), now(laggard))
+	if s.Run(promptly); write.done {
+		t.Fatalf("a write that one disk has is %s", write.Outcome)
+	}
+	release()
+	s.mustBeOK(t, write, promptly)
+}
+
+func TestRuleAReplicaThatFallsBehindAPeerWithoutValuesGoesOnCounting(t *testing.T) {
+	s := newStageOfThree(t)
+	s.mustBeOK(t, s.attempt(now(s.leader), now(s.followers[0]), now(s.followers[1])), promptly)
+	must.Succeed(t, s.examiner.audit()) // it also writes every key to a run
+	damaged, laggard := s.followers[0], s.followers[1]
+	kill(damaged)() // which leaves the keys cold
+	s.awaitHealth("after a restart")
+	s.network.hinderKind(hindrance{from: s.leader, to: laggard, kind: beatMessage})
+	s.network.hinderKind(hindrance{from: s.leader, to: damaged, kind: beatMessage}) // or it would leave for a repair
+	s.network.hinderKind(hindrance{from: laggard, kind: raftMessage})
+	s.network.hinderKind(hindrance{from: damaged, to: laggard, kind: raftMessage})
+	s.Run(neededWithin)
+	defer damaged.failReads(t, ".run", vfs.ErrDamaged)()
+	s.ask(now(damaged), now(laggard)) // which finds the damage
+	s.Run(neededWithin)
+	s.network.hinderKind(hindrance{to: laggard, kind: raftMessage})
+	s.attempt(now(s.leader), now(damaged), now(laggard))
+	if s.Run(time.Second); laggard.status().Applied >= damaged.status().Applied {
+		t.Fatal("the replica isn't behind")
+	}
+	before := laggard.touches()
+	s.ask(now(damaged), now(laggard))
+	if s.Run(promptly); laggard.touches() == before {
+		t.Error("it has left the values to a peer with damaged runs")
+	}
+}
+
+// Release 0.5 doesn't say when it gives no values.
+func TestRuleANeededReplicaCountsUntilTheUpgradeIsFinished(t *testing.T) {
+	s, laggard, other, _ := newLaggardStage(t, version.Second)
+	before := laggard.touches()
+	defer kill(other)()
+	s.Run(neededWithin)
+	if s.mustBeOK(t, s.attempt(now(s.leader), now(laggard)), promptly); laggard.touches() == before {
+		t.Error("it has left the values to its peer")
+	}
+}
