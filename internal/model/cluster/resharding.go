@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/model/routing"
+	"example.com/velocity/internal/model/version"
 )
 
 // Seats returns how many each data shard has.
@@ -52,7 +53,10 @@ func (m *Map) BeginResharding(retiring []ShardID) {
 			staying = append(staying, s.ID)
 		}
 	}
-	m.Upcoming = m.Features.Resharded(m.Ranges(), m.Ranges().Spread(staying))
+	m.Upcoming = m.Features.Resharded(m.Ranges(), m.Ranges().SpreadFrom(m.Features.Routing.Origins, staying))
+	if m.Active >= version.Third { // a taker of release 0.5 would pass on none of a returning key's earlier rows
+		m.Upcoming.Routing.NoteOrigins()
+	}
 }
 
 func (m *Map) admitFounded() { m.Shards, m.Founding = append(m.Shards, m.Founding...), nil }

@@ -67,6 +67,7 @@ func (s *Set) Reissued(now int64) *Set {
 	next := s.successor()
 	next.Version = max(next.Version, uint32(now/Second)+1)
 	next.Skips = append(next.Skips, Skip{s.Version, next.Version, len(s.Fields), len(s.Types)})
+	next.Routing.ForgetOrigins()
 	return next
 }
 
@@ -152,6 +153,7 @@ func (s *Set) Renewed(groups event.GroupMask, requests []uint64) *Set {
 	switched := next.draft().endSwitching()
 	next.Backfilling, next.Progress, next.RenewedFor = s.Backfilling || groups != 0, 0, slices.Concat(s.RenewedFor, requests)
 	next.Fenced, next.RenewedIn = s.Fence(), next.Version
+	next.Routing.ForgetOrigins()
 	restarted := next.Routing.Restart(next.Version) // a taker may have lost rows
 	// A shard that has yet to log these definitions would answer a call under s alone, and miss the attempts of the other side.
 	if restarted || switched {

@@ -37,6 +37,10 @@ type Routing struct {
 	Target Table `json:"target,omitempty"`
 	Step   Step  `json:"step,omitempty"`
 
+	// Origins, unless it is nil, has for each key another shard that had it last and still has its rows, or else its own.
+	Origins Table `json:"origins,omitempty"`
+	// Returning are the moving keys whose taker was their origin.
+	Returning Spans `json:"returning,omitempty"`
 	// The rest are versions of the definitions.
 	Began      uint32 `json:"began,omitempty"`       // with which givers last began to read their logs
 	Since      uint32 `json:"since,omitempty"`       // the first under which events reach every taker so far
@@ -47,6 +51,9 @@ type Routing struct {
 
 // Valid reports that the routing has the tables that its step needs.
 func (r *Routing) Valid() bool {
+	if r.Origins != nil && !r.Origins.Valid() {
+		return false
+	}
 	if r.Step == Still {
 		return r.Ranges == nil || r.Ranges.Valid()
 	}
@@ -114,8 +121,10 @@ func (r *Routing) GiversPerTaker() int {
 }
 
 // cuts returns the ranges within which neither table changes its shard.
-func (r *Routing) cuts() Table {
-	cuts := slices.Concat(r.Ranges, r.Target)
+func (r *Routing) cuts() Table { return cutsOf(r.Ranges, r.Target) }
+
+func cutsOf(tables ...Table) Table {
+	cuts := slices.Concat(tables...)
 	slices.SortFunc(cuts, byStart)
 	return slices.CompactFunc(cuts, func(a, b Range) bool { return a.From == b.From })
 }
@@ -131,7 +140,7 @@ func (r *Routing) Advance(version uint32) {
 	case Leaving:
 		r.Final = r.SwitchedIn
 	case Leaving + 1:
-		r.Ranges, r.Target, r.Step = r.Target, nil, Still
+		r.Ranges, r.Target, r.Returning, r.Step = r.Target, nil, nil, Still
 	default:
 	}
 }
@@ -147,24 +156,34 @@ func (r *Routing) Restart(version uint32) bool {
 
 // An Arrival says that a shard began to take some keys at an entry of its log. Its giver then offered all their rows, so any that
 // the shard has from an earlier time with those keys needn't be passed on. They would double with each return.
+// Keys that are Returning have no Arrival, since their giver leaves out the earlier rows.
 type Arrival struct {
 	From  uint64 `json:"from"`
 	Last  uint64 `json:"last"`
 	Index uint64 `json:"index"`
+	// FilledAt is the entry at which double writes began, so the keys' rows before it are copies of the giver's.
+	// Until then, Move is the Began of that move. Both are zero if the definitions kept no Origins.
+	Move     uint32 `json:"move,omitempty"`
+	FilledAt uint64 `json:"filled_at,omitempty"`
 }
+
+func (a *Arrival) has(hash uint64) bool { return a.From <= hash && hash <= a.Last }
 
 // Arrivals are a shard's.
 type Arrivals []Arrival
 
 // With adds what a shard takes in a change that it logged at an entry, and forgets the keys that it no longer has.
 func (as Arrivals) With(r *Routing, shard ShardID, index uint64) (next Arrivals) {
-	cuts := r.cuts()
+	cuts := cutsOf(r.Ranges, r.Target, r.Returning.edges())
 	var had Arrivals
 	for i, cut := range cuts {
-		piece := Arrival{cut.From, cuts.last(i), index}
-		if r.Ranges.ShardOf(cut.From) == shard {
+		piece := Arrival{From: cut.From, Last: cuts.last(i), Index: index}
+		if r.Origins != nil {
+			piece.Move = r.Began
+		}
+		if takes := r.Target.ShardOf(cut.From) == shard; r.Ranges.ShardOf(cut.From) == shard || takes && r.Returning.Has(cut.From) {
 			had = append(had, piece)
-		} else if r.Target.ShardOf(cut.From) == shard {
+		} else if takes {
 			next = append(next, piece)
 		}
 	}
@@ -178,5 +197,5 @@ func (as Arrivals) With(r *Routing, shard ShardID, index uint64) (next Arrivals)
 
 // Outdate reports that a key has arrived since an entry.
 func (as Arrivals) Outdate(hash, index uint64) bool {
-	return slices.ContainsFunc(as, func(a Arrival) bool { return index < a.Index && a.From <= hash && hash <= a.Last })
+	return slices.ContainsFunc(as, func(a Arrival) bool { return index < a.Index && a.has(hash) })
 }

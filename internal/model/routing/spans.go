@@ -31,3 +31,11 @@ func (t Table) SpansOf(shard ShardID) (spans Spans) {
 func (ss Spans) Has(hash uint64) bool {
 	return slices.ContainsFunc(ss, func(s Span) bool { return s.From <= hash && hash <= s.Last })
 }
+
+// edges returns ranges without shards that begin where a span does, and just after one.
+func (ss Spans) edges() (edges Table) {
+	for _, s := range ss {
+		edges = append(edges, Range{From: s.From}, Range{From: s.Last + 1})
+	}
+	return edges
+}

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -21,19 +22,30 @@ type holder struct {
 }
 
 // Spread returns the table that divides the keys about evenly among some shards, and moves few of them.
-func (t Table) Spread(shards []ShardID) Table {
+func (t Table) Spread(shards []ShardID) Table { return t.SpreadFrom(nil, shards) }
+
+// SpreadFrom is Spread for keys with Origins, which may be nil. The keys of a shard that goes return to theirs while that has room.
+func (t Table) SpreadFrom(origins Table, shards []ShardID) Table {
 	holders, orphans := make([]*holder, len(shards)), new(holder)
 	for i, shard := range shards {
 		holders[i] = &holder{shard: shard}
 	}
-	for i, r := range t {
+	formerlyOf := make([]holder, len(shards)) // the orphans that came from each
+	cuts := cutsOf(t, origins)
+	for i, cut := range cuts {
 		h := orphans
-		if at := slices.Index(shards, r.Shard); at >= 0 {
+		if at := slices.Index(shards, t.ShardOf(cut.From)); at >= 0 {
 			h = holders[at]
+		} else if origins != nil && slices.Contains(shards, origins.ShardOf(cut.From)) {
+			h = &formerlyOf[slices.Index(shards, origins.ShardOf(cut.From))]
 		}
-		h.take(piece{r.From, t.share(i)})
+		h.take(piece{cut.From, cuts.share(i)})
 	}
 	even, byShare := 1/float64(len(shards)), func(a, b *holder) int { return cmp.Compare(a.share, b.share) }
+	for i, h := range holders {
+		formerlyOf[i].give(h, (1+slack)*even-h.share, 0)
+		formerlyOf[i].give(orphans, math.Inf(1), 0)
+	}
 	for {
 		giver, taker := slices.MaxFunc(holders, byShare), slices.MinFunc(holders, byShare)
 		surplus, lack := giver.share-even, even-taker.share
@@ -70,5 +82,7 @@ func tableOf(holders []*holder) (t Table) {
 		}
 	}
 	slices.SortFunc(t, byStart)
-	return slices.CompactFunc(t, func(a, b Range) bool { return a.Shard == b.Shard })
+	return slices.CompactFunc(t, sameShard)
 }
+
+func sameShard(a, b Range) bool { return a.Shard == b.Shard }

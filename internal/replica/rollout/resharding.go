@@ -55,7 +55,7 @@ func (g *giving) add(to delivery.RowsByShard, index uint64, logged int64, row *e
 			continue
 		}
 		hash := f.Route(e).Hi
-		if taker := routes.Target.ShardOf(hash); taker != g.shard && routes.Ranges.ShardOf(hash) == g.shard && !g.arrivals.Outdate(hash, index) {
+		if taker := routes.Target.ShardOf(hash); taker != g.shard && routes.Ranges.ShardOf(hash) == g.shard && !g.isNeedless(hash, index) {
 			g.parts = cluster.AddToPart(g.parts, cluster.Part{Shard: taker, Groups: 1 << f.Slot})
 		}
 	}
@@ -79,6 +79,11 @@ func (g *giving) add(to delivery.RowsByShard, index uint64, logged int64, row *e
 	}
 }
 
+// isNeedless reports that a moving key's taker has its row in an entry, or is sent a later copy of it.
+func (g *giving) isNeedless(hash, index uint64) bool {
+	return g.arrivals.Outdate(hash, index) || g.arrivals.CameFromOrigin(hash, index) && g.defs.Routing.Returning.Has(hash)
+}
+
 // followRouting comes when r.Defs have replaced other definitions at an entry.
 func (r *Rollout) followRouting(former *feature.Set, before *Backfill, index uint64) {
 	b, routes := r.backfill, &r.Defs.Routing
@@ -87,6 +92,7 @@ func (r *Rollout) followRouting(former *feature.Set, before *Backfill, index uin
 	case routes.Step == routing.Sending && !former.Resharding():
 		b.Arrivals = b.Arrivals.With(routes, r.Shard, index)
 	case routes.Step == routing.Copying && former.Routing.Step == routing.Sending && routes.Began == former.Routing.Began:
+		b.Arrivals = b.Arrivals.Filled(routes, index)
 		if former.Routing.OffersRows() {
 			b.Through = before.Through
 		}

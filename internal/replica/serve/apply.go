@@ -1,6 +1,8 @@
 package serve
 
 import (
+	"math"
+
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
@@ -127,19 +129,28 @@ func (p *Path) Joined() {
 	p.CountUnlogged()
 }
 
-// CountUnlogged counts the writes that were only stored, or are from before the files were opened, each once the log has reached its definitions.
+// CountUnlogged counts the writes from before the files were opened, each once the log has reached its definitions.
 // It must follow each change of those. The replica had them when it took the write, so it has them again before it serves.
 func (p *Path) CountUnlogged() {
-	if !p.IsRunning() || !p.HasCounters() || p.Defs == nil || p.uncounted {
-		return
+	if p.IsRunning() && p.HasCounters() && p.Defs != nil && !p.uncounted { // or else reviewStoring will
+		p.countUnlogged(math.MaxInt)
 	}
+}
+
+// countUnlogged stops after so many bytes, and reports whether it has counted all that it can.
+func (p *Path) countUnlogged(bytes int) (all bool) {
 	for w := range p.orderer.Writes() {
 		if h := p.tracker.Find(w.ID).Data; h.batch == nil && w.Definitions <= p.Defs.Version {
+			if bytes <= 0 {
+				return false
+			}
+			bytes -= len(w.Rows)
 			h.batch = new(counters.Batch)
 			h.batch.Rows = w.Rows
 			p.Counters.Count(h.batch, counters.Query{})
 		}
 	}
+	return true
 }
 
 // Closed follows the closing of the replica's files. Only the unlogged writes remain.

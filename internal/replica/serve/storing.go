@@ -12,16 +12,19 @@ import (
 // need only its notices. So while it is needed for a majority, it stores and lists frames without counting them, and goes on catching up.
 // The log brings those writes to its counters in turn. See journal/keeping-a-spare.md.
 //
-// Values must count every write that is held. So it follows no peer's notices until it has counted those that are left.
+// Values must count every write that is held. So once it is level, it counts new writes as they come, and the earlier ones a few at a time.
+// Until none is left, it gives no values and follows no peer's notices.
 
-// storesOnly reports that the replica leaves its counters to the log.
+// mostCountedInATick bytes of rows hold up a replica's syncs for a few milliseconds, where the loop does the counting.
+const mostCountedInATick = 64 << 10
+
+// storesOnly reports that the replica leaves the values to its peers.
 func (p *Path) storesOnly() bool { return p.uncounted || p.member.Lagging() }
 
-// reviewStoring counts the writes that are left, once the replica has caught up.
+// reviewStoring counts some of the writes that are left, once the replica has caught up.
 func (p *Path) reviewStoring() {
 	if p.uncounted && !p.member.Lagging() {
-		p.uncounted = false
-		p.CountUnlogged()
+		p.uncounted = !p.countUnlogged(mostCountedInATick)
 	}
 }
 
@@ -31,9 +34,12 @@ func (p *Path) storeOnly(q *Request, a *answer, f *frame) {
 	switch {
 	case q.Kind != wire.Write:
 		p.tracker.Hold(q.ID, false, q.Now)
-	case f == nil:
+	case f != nil:
+	case p.member.Lagging() || p.Counters.Busy():
 		p.uncounted = true
 		f = p.hold(q.stored(bytes.Clone(q.Rows)), q.Count, nil, q.Now)
+	default:
+		f = p.holdUnread(q.stored(q.Rows), q.Count, q.Now)
 	}
 	if a.owesSynced = q.Kind == wire.Write; a.owesSynced && f.Data != nil {
 		a.walEnd = f.Data.walEnd

@@ -8,33 +8,8 @@ import (
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
-	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/testing/knownbug"
-	"example.com/velocity/internal/testing/must"
 )
-
-func TestKnownBugARetiringShardCopiesWhatItsTakerHas(t *testing.T) {
-	t.Parallel()
-	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Reshards: true})
-	events, _ := w.plainEvents(200)
-	imported := false
-	w.traffic.importThen(w.machines[0], events, func(err error) { imported = err == nil })
-	w.mustAwait("the import", func() bool { return imported })
-	for _, shards := range []int{2, 1} {
-		w.operator.fixShards(shards)
-		w.mustAwait("the start", func() bool { return w.newestMap().Features.Resharding() })
-		w.mustAwait("the end", w.resharded)
-	}
-	rows := 0
-	must.Succeed(t, withView(w.someReplica(0), func(v inspect.View) error {
-		return v.Rows(func(*event.Row) error { rows++; return nil })
-	}))
-	var broken error
-	if rows > len(events) {
-		broken = fmt.Errorf("the shard that had all %d events has logged %d rows", len(events), rows)
-	}
-	knownbug.Shows(t, "a retirement copies events that the taker has", broken, `has logged \d+ rows`)
-}
 
 func TestKnownBugALongListFlagsOtherKeysOnAReplicaThatSearchesSlowly(t *testing.T) {
 	t.Parallel()

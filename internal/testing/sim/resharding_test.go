@@ -13,6 +13,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/routing"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/replica/message"
 	"example.com/velocity/internal/storage/simfs"
@@ -32,12 +33,23 @@ type resharding struct {
 // beginResharding returns in the step Sending, with one event stored. With apart, the device is on a third shard.
 func beginResharding(t *testing.T, from, to int, apart bool) *resharding {
 	t.Helper()
+	return beginReshardingUnder(t, 0, from, to, apart)
+}
+
+func beginReshardingUnder(t *testing.T, active version.Cluster, from, to int, apart bool) *resharding {
+	t.Helper()
 	t.Parallel()
-	r := &resharding{world: calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3*max(from, to) + 1, Shards: from, Reshards: true, Risks: true}), t: t}
+	options := Options{Seed: 1, Seats: 3, Nodes: 3*max(from, to) + 1, Shards: from, Reshards: true, Risks: true, Active: active}
+	r := &resharding{world: calmWorldOf(t, options), t: t}
 	r.gentle, r.release = false, func() {}
 	atEnd(t, func() { r.network.hindered = nil })
 	r.operator.fixShards(to)
 	r.reach(routing.Sending)
+	r.storeInNewGroup(apart)
+	return r
+}
+
+func (r *resharding) storeInNewGroup(apart bool) {
 	routes := r.newestMap().Features.Routing
 	for fits := false; !fits; {
 		r.ledger.someGroup().closed = true
@@ -47,7 +59,6 @@ func beginResharding(t *testing.T, from, to int, apart bool) *resharding {
 		fits = r.giver != r.taker && r.device == routes.Target.ShardOf(device) && apart == (r.device != r.giver && r.device != r.taker)
 	}
 	r.store()
-	return r
 }
 
 func (r *resharding) route(field int) uint64 {
@@ -329,19 +340,6 @@ func TestRuleATakerThatGoesBackToBeforeTheMoveIsBackfilled(t *testing.T) {
 	older := r.copyDisksOf(r.taker)
 	r.finish()
 	r.acceptLossOf(r.taker, older...)
-}
-
-func TestRowsDoNotDoubleWhenKeysComeAndGo(t *testing.T) {
-	r := beginResharding(t, 1, 2, false)
-	r.finish()
-	for _, count := range []int{1, 2, 1, 2, 1} {
-		r.operator.fixShards(count)
-		r.Run(time.Second)
-		r.finish()
-	}
-	if rows := r.rowsOf(r.giver); rows != 4 {
-		t.Errorf("after three returns, one event has %d rows", rows)
-	}
 }
 
 // The control shard's nodes go back to before the growth while all others are down.

@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/version"
+)
+
+// tour has the cluster take each number of shards in turn.
+func (w *world) tour(counts ...int) {
+	for _, count := range counts {
+		w.operator.fixShards(count)
+		w.mustAwait("the start", func() bool { return w.newestMap().Features.Resharding() })
+		w.mustAwait("the end", w.resharded)
+	}
+}
+
+func (r *resharding) mustCountCard(want int64) {
+	r.t.Helper()
+	if got := r.readCard(r.caller()); got.Status != answer.OK || got.Value != want {
+		r.t.Errorf("the card reads %+v", got)
+	}
+}
+
+func TestARetiringShardSendsNothingThatCameFromItsTaker(t *testing.T) {
+	t.Parallel()
+	for _, counts := range [][2]int{{1, 2}, {3, 4}, {2, 4}} {
+		r := &resharding{world: calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: counts[0], Reshards: true}), t: t}
+		events, _ := r.plainEvents(200)
+		imported := false
+		r.traffic.importThen(r.machines[0], events, func(err error) { imported = err == nil })
+		r.mustAwait("the import", func() bool { return imported })
+		r.Run(time.Second)
+		rows := func() (all int) {
+			for _, s := range r.layout.Shards {
+				all += r.rowsOf(s.ID)
+			}
+			return all
+		}
+		before := rows()
+		if r.tour(counts[1], counts[0]); rows() != before {
+			t.Errorf("%d shards had %d rows, and have %d after a time as %d", counts[0], before, rows(), counts[1])
+		}
+	}
+}
+
+func TestRowsDoNotDoubleWhenKeysComeAndGo(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		active version.Cluster
+		rows   int
+	}{"during an upgrade": {version.Second, 4}, "after it": {version.Third, 1}} {
+		t.Run(name, func(t *testing.T) {
+			r := beginReshardingUnder(t, c.active, 1, 2, false)
+			r.finish()
+			for _, count := range []int{1, 2, 1, 2, 1} {
+				r.tour(count)
+				r.mustCountCard(1)
+			}
+			if rows := r.rowsOf(r.giver); rows != c.rows {
+				t.Errorf("after three returns, one event has %d rows", rows)
+			}
+		})
+	}
+}
+
+// Keys go on to third shards, and come back by other ways. The ledger reads them all at the end.
+func TestRuleOnlyAKeysLastGiverIsSparedItsRows(t *testing.T) {
+	t.Parallel()
+	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Reshards: true})
+	for _, count := range []int{2, 4, 3, 2, 4, 1, 3} {
+		w.traffic.sendTraffic(w.Now() + time.Second)
+		w.Run(2 * time.Second)
+		w.tour(count)
+	}
+}
+
+func TestRuleAShardThatHasLostItsDisksIsSentItsReturningKeysRows(t *testing.T) {
+	r := beginResharding(t, 2, 4, false)
+	for r.giver == 0 { // whose nodes have most of the control shard
+		r.storeInNewGroup(false)
+	}
+	r.finish()
+	r.ledger.forfeitFrom(0)
+	if r.acceptLossOf(r.giver); r.newestMap().Features.LastReissue() != 0 {
+		t.Fatal("the control shard was lost too")
+	}
+	r.operator.acceptLoss()
+	r.mustCountCard(1)
+	r.tour(2)
+	r.mustCountCard(1)
+}
+
+// The shards may have gone through moves that the control shard has forgotten.
+func TestRuleDefinitionsThatFollowLostMapsKnowNoOrigins(t *testing.T) {
+	r := beginResharding(t, 1, 2, false)
+	r.finish()
+	if defs := r.newestMap().Features; defs.Routing.Origins == nil || defs.Reissued(r.Wall()).Routing.Origins != nil {
+		t.Errorf("the origins were %v, and must be forgotten", defs.Routing.Origins)
+	}
+}
