@@ -1,4 +1,4 @@
-# A second fault during a catch-up has writes refused (open)
+# A second fault during a catch-up has writes refused
 
 **Found by** [the measurements of a returning node](../returning.md#left).
 
@@ -8,10 +8,12 @@ Before [a replica that is behind was spared needless work](0.4-B19-erase-waits-f
 
 **Cause.** The returning replica skims, and is needed at once. It first folds the rows in its RAM, while every request waits. Then its keys are cold, and it still has the log to catch up on.
 
-**Not fixed.** It could store and list frames without counting them, and leave the values to its peer. But a held write is counted at once everywhere else, and the end of a skim rests on that. It needs a design of its own, which we didn't attempt.
+**Left open at first.** It could store and list frames without counting them, and leave the values to its peer. But a held write is counted at once everywhere else, and the end of a skim rests on that. It needs a design of its own, which we didn't attempt.
 
 **Traced again,** with 141,230 refused. The replica took writes within a second, so the fold is the lesser cause. Its own log has none of them until it has applied all that it missed, which took 7 s on its one loop.
 Those held writes filled its budget after 3 s, at about 90,000 rows, and the refusals followed. Reading values was under a tenth of its time, so leaving those to the peer would gain little.
 What is left to try is to let go of a held write once the peer's log has committed it. The replica could then give no values, and serve no fetch of that write, until it has caught up.
 
-**Test.** `counters.KnownBugAReplicaThatIsNeededWhileItSkimsAnswersAtOnce` shows the first wait.
+**Fix.** The replica [stores without counting](../keeping-a-spare.md) after all. Reading values was cheap, but counting them ended the skim, and that made the catch-up slow enough for the budget to fill.
+
+**Test.** `sim.AReplicaThatIsNeededWhileItCatchesUpStoresWithoutCounting`.

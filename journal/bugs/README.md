@@ -8,11 +8,9 @@ A file whose name begins with a release was found in that release, or in the fix
 ## Still open
 
 - [On starved cores, one short fault kept a resharding unwell (partly open)](0.4-B17-a-starved-move-copies-again.md)
-- [A second fault during a catch-up has writes refused (open)](0.4-B20-second-fault-during-a-catch-up.md)
 - [With many shards on starved cores, overload ended in serving nothing (partly open)](0.4-B22-many-shards-on-starved-cores.md)
 - [A long erasure delays other keys (partly open)](0.4-B23-a-long-erasure-and-other-keys.md)
 - [A cut-off node keeps its callers](0.4-B29-cut-off-node-passes-routez.md)
-- [A node can pass `--memory`](0.4-B31-memory-past-the-bound.md)
 - [A removed node took its former id from a member that was cut off](0.4-B32-rejoin-through-a-cut-off-member.md)
 - [B34: a once-erased identifier is refused while any shard is down (open)](0.4-B34-an-erased-identifier-needs-every-shard.md)
 - [A dead caller may get others' writes refused](0.4-B35-dead-caller-on-small-nodes.md)
@@ -495,6 +493,7 @@ A file whose name begins with a release was found in that release, or in the fix
 ## server
 
 - [A frozen file system hung a node's admin calls](0.4-B30-frozen-file-system-hung-admin-calls.md)
+- [A node can pass `--memory`](0.4-B31-memory-past-the-bound.md)
 - [A graceful stop can drop a request](0.4-B33-stop-drops-a-request.md)
 - [B40: a revoked token worked again on an emptied node](0.4-B40-emptied-node-revived-tokens.md)
 - [Without TLS, one caller's flood gets others refused](0.4-B44-flood-without-tls.md)
@@ -541,6 +540,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Older disks passed after a reboot, though other nodes could have told](0.4-B1-older-disks-in-a-larger-cluster.md)
 - [Parts of two folders without labels pass for one](0.4-B16-mixed-folders-without-labels.md)
 - [A folder passed for whole though an empty one had replaced it](0.4-B2-empty-successor.md)
+- [A second fault during a catch-up has writes refused](0.4-B20-second-fault-during-a-catch-up.md)
 - [On full cores, an import stalled and took the requests with it](0.4-B21-a-slow-import-logged-rows-twice.md)
 - [After an accepted risk, a shard waits for a copy of its log (open)](0.4-B26-resume-waits-for-a-copy.md)
 - [A folder that was left for a snapshot passed for whole](0.4-B3-snapshot-left-behind.md)

@@ -27,7 +27,7 @@ func newLaggardStage(t *testing.T, active version.Cluster) (s *stage, laggard, o
 
 func (m *machine) touches() int64 {
 	counts := m.status().Counts
-	return int64(counts.Hits) + int64(counts.ColdKeys)
+	return counts.Hits + counts.ColdKeys
 }
 
 func TestAReplicaThatIsNeededWhileItCatchesUpStoresWithoutCounting(t *testing.T) {
