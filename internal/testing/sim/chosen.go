@@ -10,7 +10,7 @@ import (
 // and all the attempts of each key. It draws no random number, and so changes no seed's story.
 func (r *request) choose() {
 	r.Choices = nil
-	if r.Map.Active < version.Third || r.keys[1] != 0 && r.attempt != nil && r.attempt.bit%2 != 0 {
+	if r.group == nil || r.Map.Active < version.Third || r.keys[1] != 0 && r.attempt != nil && r.attempt.bit%2 != 0 {
 		return
 	}
 	first, features := r.group.number%keyFields*featuresPerKey, r.Map.Features.Features
