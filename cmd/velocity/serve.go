@@ -20,6 +20,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/node/door"
 	"example.com/velocity/internal/platform/machine"
 	"example.com/velocity/internal/platform/thread"
 	"example.com/velocity/internal/server"
@@ -55,6 +56,7 @@ type serveCommand struct {
 	RecomputeEvery time.Duration `group:"Tuning" help:"About how long a logged event waits for the recompute." default:"30s"`
 	ReplaceAfter   time.Duration `group:"Tuning" help:"How long a node may be silent before its seats are rebuilt on others; at least 5s." default:"10m"`
 	DrainDelay     time.Duration `group:"Tuning" help:"After SIGTERM, how long to go on serving while /readyz fails, so that balancers notice." default:"5s"`
+	Doors          door.Mode     `group:"Tuning" help:"When this node joins many coordinators' thin frames into one: auto, or for tests always or never." enum:"auto,always,never" default:"auto"`
 
 	// It is off since it makes a failure slower. serve.Config.LeavesKeys and journal/two-of-three.md say what it gains, and when to use it.
 	LeaveKeys bool `group:"Tuning" help:"Leave a third of the keys to the other replicas. It saves CPU and memory, but answers can be much slower after a node fails."`
@@ -90,7 +92,7 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 	config := server.Config{
 		Name: c.Name, Listen: c.Listen, DataDir: c.DataDir, Insecure: c.Insecure, AllowedHosts: c.AllowedHosts,
 		CloseAfter: c.CloseAfter, RecomputeEvery: c.RecomputeEvery, DrainDelay: c.DrainDelay,
-		ReplaceAfter: c.ReplaceAfter, Join: c.Join, FoldersNeverCopied: c.FoldersNeverCopied, LeavesKeys: c.LeaveKeys,
+		ReplaceAfter: c.ReplaceAfter, Join: c.Join, FoldersNeverCopied: c.FoldersNeverCopied, LeavesKeys: c.LeaveKeys, Doors: c.Doors,
 		FeaturesFile: c.Features, Version: buildVersion(), Log: log.With("node", c.Name), DroppedLines: lines.Dropped,
 	}
 	if config.Secret, config.Credentials, err = c.loadCredentials(); err != nil {

@@ -33,6 +33,8 @@ type Config struct {
 	MapChanged func(*cluster.Map)
 	// Group, unless nil, is shared by the coordinators of one caller.
 	Group *admission.Group
+	// Zone is the caller's, if it is known. Its doors are preferred.
+	Zone string
 }
 
 // A Coordinator is safe for concurrent use.
@@ -45,6 +47,7 @@ type Coordinator struct {
 	closed   bool
 	view     view
 	outbox   outbox
+	watch    watch
 	gate     *admission.Gate[*Call]
 	active   []*Call
 	finished *Call         // a list of the calls whose Done is due
@@ -57,12 +60,19 @@ func New(config Config) *Coordinator {
 	c.view = view{layout: config.Map, busy: func() bool { return len(c.active) > manyCalls }}
 	c.outbox = outbox{
 		view: &c.view, config: &c.config, frames: frames{coordinator: config.Host.Rand() | 1, sent: map[uint64]*frame{}},
-		left: func(f *frame, now time.Duration) { c.checkHope(f, wire.NotRefused, now) },
+		left: c.frameLeft,
 	}
 	c.gate = admission.New[*Call](gateOwner{c}, config.Host, c.tickGate, config.Group)
 	c.gate.SetShardsPerNode(shardsPerNode(config.Map))
 	c.tombstones.Store(c.tombstonesOf(config.Map))
 	return c
+}
+
+func (c *Coordinator) frameLeft(f *frame, now time.Duration) {
+	if f.door != 0 {
+		c.watchPassed(f, now)
+	}
+	c.checkHope(f, wire.NotRefused, now)
 }
 
 func (c *Coordinator) tickGate() {

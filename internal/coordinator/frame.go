@@ -30,6 +30,11 @@ type frame struct {
 	lacking  []cluster.ShardID // the shards that haven't stored some call that has left
 	failed   bool              // too few of its targets are left to answer it
 	refusal  wire.Refusal
+
+	direct    bool           // it may take no door
+	door      cluster.NodeID // through which it went, or zero
+	timed     bool           // that door's answer has been
+	confirmed bool
 }
 
 type row struct {
@@ -80,6 +85,7 @@ func (fs *frames) begin(head wire.Frame, first *Call, now time.Duration) (f *fra
 }
 
 func (fs *frames) end(f *frame) {
+	f.door = 0
 	if delete(fs.sent, f.ID.Number); len(fs.unused) < mostUnused {
 		fs.unused = append(fs.unused, f)
 	}
@@ -142,7 +148,7 @@ func (c *Coordinator) leaveFrames(call *Call, now time.Duration) {
 	for _, s := range call.seats {
 		f := s.frame
 		f.rows[s.row] = row{}
-		if f.awaitsConfirmation() {
+		if f.AwaitsConfirmation() {
 			f.noteLacking(call)
 		}
 		if f.waiting--; f.waiting == 0 && f.sent {
@@ -153,8 +159,6 @@ func (c *Coordinator) leaveFrames(call *Call, now time.Duration) {
 	call.seats = call.seats[:0]
 }
 
-func (f *frame) awaitsConfirmation() bool { return f.Kind == wire.Write && f.Flags&wire.Alone == 0 }
-
 func (f *frame) noteLacking(call *Call) {
 	for i := range call.parts {
 		if p := &call.parts[i]; !p.stored && !slices.Contains(f.lacking, p.Shard) {
@@ -163,17 +167,24 @@ func (f *frame) noteLacking(call *Call) {
 	}
 }
 
-// retire tells the replicas which shards may lack the frame's events, so that they deliver them to no others.
+// retire follows the leaving of a frame's last call.
 func (c *Coordinator) retire(f *frame, now time.Duration) {
 	timeline.Note(timeline.Ended, f.ID.Coordinator+f.ID.Number)
-	if f.awaitsConfirmation() {
-		confirmation := wire.Frame{Kind: wire.Confirm, Shard: f.Shard, ID: f.ID, Lacking: f.lacking}
-		for _, t := range f.targets {
-			if n := c.view.nodes.get(t.node); !n.down {
-				c.view.nodes.add(n, &confirmation, now+confirmWithin)
-			}
-		}
+	if f.AwaitsConfirmation() && !f.confirmed {
+		c.confirm(f, now+confirmWithin)
 		c.setTimer(now+confirmWithin, now)
 	}
 	c.outbox.frames.end(f)
+}
+
+// confirm tells the replicas which shards may lack the frame's events, so that they deliver them to no others.
+// Only its door knows what they call a frame that has gone through one.
+func (c *Coordinator) confirm(f *frame, sendBy time.Duration) {
+	confirmation := wire.Frame{Kind: wire.Confirm, Shard: f.Shard, ID: f.ID, Lacking: f.lacking}
+	for _, t := range f.targets {
+		if n := c.view.nodes.get(t.node); !n.down && (f.door == 0 || f.door == t.node) {
+			c.view.nodes.add(n, nil, &confirmation, sendBy)
+		}
+	}
+	f.confirmed = true
 }

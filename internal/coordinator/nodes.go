@@ -54,10 +54,13 @@ func (ns *nodes) get(id cluster.NodeID) *node {
 	return ns.byID[id]
 }
 
-// add puts a frame in a node's next message.
-func (ns *nodes) add(n *node, f *wire.Frame, sendBy time.Duration) {
+// add puts a frame in a node's next message. With a passage, the node is to be its door.
+func (ns *nodes) add(n *node, passage *wire.Passage, f *wire.Frame, sendBy time.Duration) {
 	if len(n.unsent) == 0 {
 		ns.unsent, n.sendBy = append(ns.unsent, n), sendBy
+	}
+	if passage != nil {
+		n.unsent = passage.Append(n.unsent)
 	}
 	n.unsent, n.sendBy = f.Append(n.unsent), min(n.sendBy, sendBy)
 }
@@ -70,6 +73,14 @@ func (ns *nodes) canReachMajority(placement *cluster.Shard, now time.Duration) b
 		}
 	}
 	return reachable >= cluster.Majority(len(placement.Seats))
+}
+
+// lose notes that a target's replies won't come. With a door, that goes for all of them.
+func (f *frame) lose(t *target) {
+	t.lost = true
+	for i := 0; f.door == t.node && i < len(f.targets); i++ {
+		f.targets[i].lost = true
+	}
 }
 
 // LinkDown says that messages to a node are lost, and that none can be sent for now.
@@ -93,9 +104,12 @@ func (c *Coordinator) linkChanged(id cluster.NodeID, down bool) {
 	}
 	n.down, n.waitingSince = down, 0
 	now := c.config.Host.Now()
+	if down {
+		c.loseDoors(id, now)
+	}
 	for _, f := range slices.SortedFunc(maps.Values(c.outbox.frames.sent), func(a, b *frame) int { return cmp.Compare(a.ID.Number, b.ID.Number) }) {
 		if t := f.target(id); t != nil && down {
-			t.lost = true
+			f.lose(t)
 			c.checkHope(f, wire.NotRefused, now)
 		}
 	}

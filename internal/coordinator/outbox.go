@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/platform/timeline"
@@ -66,20 +67,29 @@ func (o *outbox) sendFrame(f *frame, now time.Duration) {
 	if first := f.rows[0].call; timeline.Enabled && first != nil {
 		timeline.NoteSpan(timeline.Sent, f.ID.Coordinator+f.ID.Number, now-first.began, len(f.rows))
 	}
-	for _, id := range placement.Nodes() {
-		n := o.nodes.get(id)
-		if n.down || o.nodes.spares(n, placement, now) {
-			continue
-		}
-		n.askedAt = now
-		if f.targets = append(f.targets, target{node: id}); n.waitingSince == 0 {
-			n.waitingSince = now
-		}
-		if o.nodes.add(n, &f.Frame, now); len(n.unsent) >= messageBytes {
-			o.send(n)
-		}
+	if !o.passOn(f, placement, now) {
+		o.sendDirectly(f, placement, now)
 	}
 	o.left(f, now)
+}
+
+func (o *outbox) sendDirectly(f *frame, placement *cluster.Shard, now time.Duration) {
+	for _, id := range placement.Nodes() {
+		if n := o.nodes.get(id); !n.down && !o.nodes.spares(n, placement, now) {
+			f.targets = append(f.targets, target{node: id})
+			o.ask(n, nil, f, now)
+		}
+	}
+}
+
+// ask gives a node a frame that it must answer.
+func (o *outbox) ask(n *node, passage *wire.Passage, f *frame, now time.Duration) {
+	if n.askedAt = now; n.waitingSince == 0 {
+		n.waitingSince = now
+	}
+	if o.nodes.add(n, passage, &f.Frame, now); len(n.unsent) >= messageBytes {
+		o.send(n)
+	}
 }
 
 func (o *outbox) send(n *node) {

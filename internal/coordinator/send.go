@@ -58,6 +58,7 @@ func (c *Coordinator) askPart(call *Call, p *part, now time.Duration) {
 	if len(call.Choices) > 0 && kind != wire.Recall {
 		f.Windows = call.appendWindows(f.Windows, len(f.rows), p.Groups)
 	}
+	f.direct = f.direct || call.avoidsDoors
 	call.seats = append(call.seats, seat{f, len(f.rows)})
 	// A cluster at a retired version may still have nodes of 0.4, which can't read a stamp.
 	if kind == wire.Write && call.unstamped && !c.view.layout.Active.Retired() {

@@ -30,6 +30,7 @@ type shard struct {
 	filling      [][wire.Recall + 1]*frame
 	answered     time.Duration // when the latest frame that has resolved a part was made
 	askedAgainAt time.Duration // when it was last sent a part that it had left unanswered
+	doors        shardDoors
 }
 
 func (v *view) shard(id cluster.ShardID) *shard {

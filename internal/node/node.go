@@ -13,6 +13,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/region"
+	"example.com/velocity/internal/node/door"
 	"example.com/velocity/internal/node/observing"
 	"example.com/velocity/internal/node/writelog"
 	"example.com/velocity/internal/platform/host"
@@ -67,10 +68,12 @@ type Config struct {
 	ReplaceAfter               time.Duration // how long a node may be silent before its seats go to others
 	FoldersNeverCopied         bool          // as in a trust.Folder
 	LeavesKeys                 bool          // as in serve.Config
+	Doors                      door.Mode
 	Log                        *slog.Logger
 
 	// The rest are for tests. LongJob is set while a replica reads its whole log, which one does at a time.
 	WALFile int64
+	DoorGap time.Duration
 	LongJob *atomic.Bool
 	Sizes   replica.Sizes
 }
@@ -112,6 +115,7 @@ type Node struct {
 	handBacks    handBacks
 	controlAgent controlAgent
 	forks        forks
+	doors        doors
 	traffic      Traffic
 	prompt       []byte // scratch
 	pacer        *raft.Pacer
@@ -125,6 +129,7 @@ func Open(config Config) (*Node, error) {
 	n.disk = scheduler.New(config.FS, config.Host)
 	n.calls.node = n
 	n.forks.open(n)
+	n.doors.open(n)
 	n.maps.sentAt = map[cluster.NodeID]time.Duration{}
 	n.outbox = newOutbox(config.Host, n.Map, n.sendParcel)
 	n.offers, n.importer, n.controlAgent = newOffers(n), newImporter(n), controlAgent{node: n}
@@ -193,6 +198,7 @@ func (n *Node) tick() {
 	n.extendUptime()
 	n.controlAgent.tick()
 	n.calls.tick()
+	n.doors.tick()
 	n.teller.Tick(n.observers())
 	n.observer.Tick()
 	n.outbox.tick()

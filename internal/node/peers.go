@@ -189,7 +189,9 @@ func (n shardHost) SendPrompt(to cluster.NodeID, id cluster.ShardID, message []b
 // ReceivePrompt takes a frame of a peer's SendPrompt, and doesn't keep it.
 func (n *Node) ReceivePrompt(from cluster.NodeID, frame []byte) {
 	in := codec.NewReader(frame)
-	if r := n.Replica(cluster.ShardID(in.Uvarint())); r != nil {
+	if id := cluster.ShardID(in.Uvarint()); id == cluster.Control {
+		n.doors.receive(from, &in)
+	} else if r := n.Replica(id); r != nil {
 		r.Path().ReceivePrompt(from, in.Rest())
 	}
 }

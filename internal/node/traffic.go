@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"time"
 
+	"example.com/velocity/internal/node/door"
 	"example.com/velocity/internal/replica/serve"
 	"example.com/velocity/internal/transport/wire"
 )
@@ -67,7 +68,8 @@ type Traffic struct {
 	Latencies  Latencies     `json:"latencies"`
 	Waited     time.Duration `json:"waited_ns"` // by all calls together
 	// LateCalls were read over lateAfter after they were made, by their caller's clock. Overload shows here first.
-	LateCalls uint64 `json:"late_calls"`
+	LateCalls uint64      `json:"late_calls"`
+	Door      door.Totals `json:"door,omitzero"`
 
 	declined, overloaded uint64 // frames, and those of them that there was no room for
 	strained             uint64 // ticks of replicas that had callers hold their writes back, for lack of cores
@@ -97,7 +99,10 @@ func (t *Traffic) noteAnswered(calls int, took time.Duration) {
 }
 
 // Traffic returns the totals so far.
-func (n *Node) Traffic() Traffic { return n.traffic }
+func (n *Node) Traffic() Traffic {
+	n.traffic.Door = n.doors.Totals()
+	return n.traffic
+}
 
 // Declined returns how many frames the replicas have had no room for, or zero while the loop is held up.
 func (o Operator) Declined() uint64 {

@@ -20,6 +20,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/node"
+	"example.com/velocity/internal/node/door"
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/platform/dirlock"
 	"example.com/velocity/internal/platform/host"
@@ -69,6 +70,7 @@ type Config struct {
 	FoldersNeverCopied bool
 	// LeavesKeys is as in serve.Config.
 	LeavesKeys bool
+	Doors      door.Mode
 
 	Version string
 	Log     *slog.Logger
@@ -246,7 +248,7 @@ func (s *server) openNode(first *cluster.Map, parcels sender, halt func(error)) 
 		ID: s.id, Host: s.loop, FS: s.metrics.TimeSyncs(vfs.OS), Dir: s.DataDir, Witness: s.witness,
 		Map: first, Send: parcels.add, SendPrompt: s.peers.sendPrompt, MapChanged: mapChanged, Memory: nodeMemory(s.Memory),
 		CloseAfter: s.CloseAfter, RecomputeEvery: s.RecomputeEvery, ReplaceAfter: s.ReplaceAfter, FoldersNeverCopied: s.FoldersNeverCopied,
-		LeavesKeys: s.LeavesKeys, Log: s.Log,
+		LeavesKeys: s.LeavesKeys, Doors: s.Doors, Log: s.Log,
 		Hasher: event.NewHasher(s.Secret), Halt: halt,
 	}
 	if len(s.Join) == 0 {
@@ -273,7 +275,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) {
 	ownMap := func() *cluster.Map { return s.view.Load().Map }
 	coordinators := pool.New(pool.Options{
 		Own: ownMap, DialOwn: s.dialMember, From: s.id, Fronts: s.fronts.All(), Loop: s.loop, Serve: s.beginSession,
-		FrontsWorked: s.fronts.TakeWorked,
+		FrontsWorked: s.fronts.TakeWorked, Zone: s.Map.NodeNamed(s.Name).Zone,
 	}, ownMap(), event.NewHasher(s.Secret))
 	s.pool.Store(coordinators)
 	coordinators.Adopt(ownMap()) // one may have come just now

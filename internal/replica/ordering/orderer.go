@@ -8,7 +8,6 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/core"
-	"example.com/velocity/internal/replica/delivery"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/transport/wire"
 )
@@ -148,7 +147,7 @@ func (o *Orderer) Oldest() (arrived time.Duration, exists bool) {
 func (o *Orderer) Late() bool {
 	const commitWithin = 200 * time.Millisecond
 	arrived, exists := o.Oldest()
-	return exists && o.Host.Now()-arrived > delivery.ConfirmationWait(o.Node.Map())+o.gatherFor()+commitWithin
+	return exists && o.Host.Now()-arrived > wire.ConfirmationWait(o.Node.Map())+o.gatherFor()+commitWithin
 }
 
 // Newest returns when the latest write arrived, logged or not.
@@ -222,7 +221,7 @@ func (o *Orderer) readyAt(w *Write, place uint64) time.Duration {
 	if w.Delivered || w.Lacking != nil || place < o.urgentThrough {
 		return w.Arrived
 	}
-	return w.Arrived + delivery.ConfirmationWait(o.Node.Map())
+	return w.Arrived + wire.ConfirmationWait(o.Node.Map())
 }
 
 // ready returns about an entry's worth of the writes that may be proposed. It passes over those that wait for a

@@ -12,7 +12,6 @@ import (
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/host/simhost"
 	"example.com/velocity/internal/replica/core"
-	"example.com/velocity/internal/replica/delivery"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/replica/message"
@@ -161,7 +160,7 @@ func TestABurstIsCutIntoEntries(t *testing.T) {
 func TestAWriteWaitsForItsConfirmationButNotForGood(t *testing.T) {
 	leader, _ := newPair(t)
 	leader.hold(1).Delivered = false
-	leader.expectLog(t, delivery.ConfirmationWait(new(cluster.Map))-time.Millisecond)
+	leader.expectLog(t, wire.ConfirmationWait(new(cluster.Map))-time.Millisecond)
 	leader.expectLog(t, commitWithin, []uint64{1})
 }
 

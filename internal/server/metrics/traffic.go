@@ -16,6 +16,10 @@ var (
 		"Events, from all callers, whose home shard has a replica here. Each counts on every replica of that shard.", nil, nil)
 	frames = prometheus.NewDesc("velocity_replica_frames_total",
 		"Frames that coordinators have sent to this node's replicas. Each costs about as much as three calls.", nil, nil)
+	doorParts = prometheus.NewDesc("velocity_door_parts_total",
+		"Coordinators' thin frames that this node has taken at its doors.", nil, nil)
+	doorFrames = prometheus.NewDesc("velocity_door_frames_total",
+		"Frames that this node has joined those into.", nil, nil)
 	lateCalls = prometheus.NewDesc("velocity_replica_late_calls_total",
 		"Calls that this node read over 0.5 s after they were made: it is overloaded, or the caller's clock is behind.", nil, nil)
 	replyDuration = prometheus.NewDesc("velocity_replica_reply_duration_seconds",
@@ -48,6 +52,8 @@ func (read trafficCollector) Collect(out chan<- prometheus.Metric) {
 	}
 	out <- prometheus.MustNewConstMetric(homeEvents, prometheus.CounterValue, float64(traffic.HomeEvents))
 	out <- prometheus.MustNewConstMetric(frames, prometheus.CounterValue, float64(traffic.Frames))
+	out <- prometheus.MustNewConstMetric(doorParts, prometheus.CounterValue, float64(traffic.Door.Parts))
+	out <- prometheus.MustNewConstMetric(doorFrames, prometheus.CounterValue, float64(traffic.Door.Frames))
 	out <- prometheus.MustNewConstMetric(lateCalls, prometheus.CounterValue, float64(traffic.LateCalls))
 	out <- prometheus.MustNewConstHistogram(replyDuration, calls, traffic.Waited.Seconds(), buckets)
 }

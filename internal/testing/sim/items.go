@@ -35,8 +35,18 @@ const (
 	fetchedMessage
 )
 
+// Those of doors likewise follow doorKinds.
+const (
+	doorKinds byte = 192 + iota
+	doorRequest
+	doorReply
+)
+
 func promptKind(frame []byte) byte {
-	_, shardSize := binary.Uvarint(frame)
+	shard, shardSize := binary.Uvarint(frame)
+	if cluster.ShardID(shard) == cluster.Control {
+		return doorKinds + frame[shardSize]
+	}
 	return promptKinds + frame[shardSize]
 }
 

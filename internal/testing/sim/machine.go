@@ -89,6 +89,9 @@ func (m *machine) start() {
 		ReplaceAfter: replaceAfter, FoldersNeverCopied: w.NeverCopied, LeavesKeys: w.LeavesKeys, Halt: m.halt, Hasher: w.hasher,
 		Sizes: w.someSizes(),
 	}
+	if w.Doors {
+		config.Doors, config.DoorGap = w.someDoors()
+	}
 	if m.wrapDisk != nil {
 		config.FS = m.wrapDisk(m.view)
 	}
@@ -151,6 +154,7 @@ func (w *world) someSizes() replica.Sizes {
 func (m *machine) kill() {
 	if m.up() {
 		m.w.note("n%d is killed", m.id)
+		m.countDoors()
 		m.host.Kill()
 		m.view.Revoke()
 		m.disk.Restart()

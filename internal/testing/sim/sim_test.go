@@ -115,7 +115,7 @@ func TestSeeds(t *testing.T) {
 				workers.Go(func() {
 					for n := next.Add(1) - 1; n < count && failures.Load() < 10; n = next.Add(1) - 1 {
 						cores <- struct{}{}
-						report := runSeed(t, *first+n, options)
+						report := runSeed(t, *first+n, halfWithDoors(*first+n, options))
 						<-cores
 						failures.Add(uint64(min(len(report.Broken), 1)))
 						mu.Lock()
@@ -132,6 +132,9 @@ func TestSeeds(t *testing.T) {
 			if count >= 20 && total.Segments == 0 {
 				t.Error("no log was packed")
 			}
+			if count >= 20 && !options.Upgrade && total.Joined == 0 {
+				t.Error("no door joined two frames")
+			}
 			if options.Upgrade && count >= 20 && total.Upgrades == 0 {
 				t.Error("no upgrade was finished")
 			}
@@ -140,6 +143,12 @@ func TestSeeds(t *testing.T) {
 			}
 		})
 	}
+}
+
+// halfWithDoors gives doors to seeds that are odd and to seeds that are even, since machines go by that.
+func halfWithDoors(seed uint64, options Options) Options {
+	options.Doors = seed%4 < 2
+	return options
 }
 
 func upgrading(options Options) Options {
@@ -151,6 +160,7 @@ func (r *Report) add(other Report) {
 	r.OK, r.Stale, r.Flagged = r.OK+other.OK, r.Stale+other.Stale, r.Flagged+other.Flagged
 	r.Stored, r.Refused, r.Lost = r.Stored+other.Stored, r.Refused+other.Refused, r.Lost+other.Lost
 	r.Faults, r.Maps, r.Backfilling = r.Faults+other.Faults, r.Maps+other.Maps, r.Backfilling+other.Backfilling
+	r.Passed, r.Joined = r.Passed+other.Passed, r.Joined+other.Joined
 	r.Segments, r.Upgrades = r.Segments+other.Segments, r.Upgrades+other.Upgrades
 }
 
@@ -179,7 +189,7 @@ func TestALargeCluster(t *testing.T) {
 	t.Parallel()
 	for n := range (*seeds + 3) / 4 {
 		seed := *first + n
-		runSeed(t, seed, Options{Seats: 3, Nodes: 17, Shards: 6, Moves: seed&2 != 0, Features: seed&4 != 0})
+		runSeed(t, seed, Options{Seats: 3, Nodes: 17, Shards: 6, Doors: seed&1 != 0, Moves: seed&2 != 0, Features: seed&4 != 0})
 	}
 }
 
@@ -187,7 +197,7 @@ func TestSeedReplays(t *testing.T) {
 	needs.FullRun(t)
 	t.Parallel()
 	for seed := range uint64(8) {
-		options := Options{Seed: seed, Seats: 3, Moves: seed%2 == 0, Features: seed%3 == 0}
+		options := Options{Seed: seed, Seats: 3, Moves: seed%2 == 0, Features: seed%3 == 0, Doors: seed >= 4}
 		if a, b := Run(options), Run(options); a.Trace != b.Trace || a.Trace == 0 || len(a.Broken) > 0 {
 			t.Errorf("seed %d gave traces %x and %x, and broke %q", seed, a.Trace, b.Trace, a.Broken)
 		}

@@ -76,6 +76,9 @@ func hinderMessages(m *machine) func() {
 	w := m.w
 	kind := pick(w, raftMessage, raftMessage, beatMessage, pushMessage, proposalMessage, proposalMessage,
 		offerMessage, ballotMessage, grantMessage, noticeMessage, noticeMessage, queryMessage, fetchMessage, fetchedMessage)
+	if w.Doors && w.chance(0.2) {
+		kind = pick(w, doorRequest, doorReply)
+	}
 	return w.network.hinderKind(hindrance{
 		pick(w, m, nil), pick(w, nil, nil, pick(w, w.machines...)), kind, pick(w, 0, w.upTo(4*time.Second)),
 	})

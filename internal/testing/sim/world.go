@@ -61,6 +61,8 @@ type Options struct {
 	Demotions bool
 	// LeavesKeys has each replica leave some keys to its peers.
 	LeavesKeys bool
+	// Doors has most nodes keep their doors open, however little traffic there is.
+	Doors bool
 	// Relays sends most calls through a node, with hedges.
 	Relays bool
 	// Active, unless zero, is the cluster version that the run begins with, in place of the newest.
@@ -89,6 +91,7 @@ type Report struct {
 	Maps                  int // that followed the founding, or the last accepted risk
 	Segments              int // in the logs at the end
 	Upgrades              int // that were finished
+	Passed, Joined        int // frames that went through doors, and those of them that joined an earlier one
 	// Trace is a hash of every answer and its time, which is equal when a run replays.
 	Trace uint64
 }
@@ -141,6 +144,9 @@ func Run(options Options) (report Report) {
 		m := w.newestMap()
 		w.report.Maps = int(m.Version - max(m.Resumed, foundedVersion))
 		w.report.Segments = w.segments()
+		for _, m := range w.machines {
+			m.countDoors()
+		}
 		if w.upgraded() {
 			w.report.Upgrades++
 		}

@@ -65,6 +65,9 @@ type Frame struct {
 	Lacking []cluster.ShardID
 }
 
+// AwaitsConfirmation reports a write whose events other shards may lack.
+func (f *Frame) AwaitsConfirmation() bool { return f.Kind == Write && f.Flags&Alone == 0 }
+
 // BeginRequest appends what every request starts with: the sender's map version.
 func BeginRequest(dst []byte, mapVersion uint64) []byte { return binary.AppendUvarint(dst, mapVersion) }
 

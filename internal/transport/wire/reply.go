@@ -9,13 +9,16 @@ import (
 	"example.com/velocity/internal/model/limits"
 )
 
-// What a node sends starts with one of these. A Reply follows, a cluster map in JSON, an Answer, a cluster.Difference, or a Load.
+// What a node sends starts with one of these. A Reply follows, a cluster map in JSON, an Answer, a cluster.Difference, a Load,
+// replies that a door passes back, or a DoorState.
 const (
 	ReplyMessage byte = iota + 1
 	MapMessage
 	AnswerMessage
 	TombstonesMessage
 	LoadMessage
+	PassedBackMessage
+	DoorStateMessage
 )
 
 // A Refusal says why a replica declined a frame.
@@ -78,6 +81,9 @@ type Reply struct {
 	Cover Majority
 	Age   time.Duration
 }
+
+// Doubts reports that the reply's Age is about another cluster, and not about stale values.
+func (r *Reply) Doubts() bool { return r.Age != 0 && (r.Cover.size > 0 || len(r.Values) == 0) }
 
 // Append appends the message:
 //

@@ -1,0 +1,157 @@
+package coordinator
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/transport/wire"
+)
+
+// While a shard's nodes say that their doors are open, a thin frame goes to one of them, which joins it with other coordinators'.
+// The frame still has its targets, and their replies come back through the door, so it is judged as any other. See package node/door.
+
+// directEvery is how often a shard gets a frame directly all the same. That keeps the links up for a hedge, and finds silent nodes.
+const directEvery = time.Second
+
+// A door is a node that wants one shard's thin frames.
+type door struct {
+	node         cluster.NodeID
+	rank         uint64 // the least is preferred
+	avoidedUntil time.Duration
+}
+
+// shardDoors is what a coordinator knows of one shard's.
+type shardDoors struct {
+	open     []door // by rank
+	directAt time.Duration
+	// suspect has had a frame for too long, and has answered none since suspectedAt. New frames go another way meanwhile.
+	suspect     cluster.NodeID
+	suspectedAt time.Duration
+}
+
+func (s *shardDoors) shut(id cluster.NodeID) {
+	s.open = slices.DeleteFunc(s.open, func(d door) bool { return d.node == id })
+}
+
+func (s *shardDoors) avoid(id cluster.NodeID, until time.Duration) {
+	if i := slices.IndexFunc(s.open, func(d door) bool { return d.node == id }); i >= 0 {
+		s.open[i].avoidedUntil = until
+	}
+}
+
+// choose returns the best door among some nodes, or zero.
+func (s *shardDoors) choose(nodes []cluster.NodeID, now time.Duration) cluster.NodeID {
+	for _, d := range s.open {
+		if d.node != s.suspect && now >= d.avoidedUntil && slices.Contains(nodes, d.node) {
+			return d.node
+		}
+	}
+	return 0
+}
+
+func (c *Coordinator) takeDoorState(from cluster.NodeID, state wire.DoorState) {
+	c.mu.Lock()
+	defer c.unlock()
+	c.view.nodes.get(from).waitingSince = 0
+	s := &c.view.shard(state.Shard).doors
+	if s.shut(from); state.Open {
+		s.open = append(s.open, door{node: from, rank: c.rankOf(from, state.Shard)})
+		slices.SortFunc(s.open, func(a, b door) int { return cmp.Compare(a.rank, b.rank) })
+	}
+}
+
+// rankOf spreads coordinators over a shard's doors. One in their own zone comes first, since a frame then crosses no more zones
+// than it would directly.
+func (c *Coordinator) rankOf(id cluster.NodeID, shard cluster.ShardID) uint64 {
+	const elsewhere = 1 << 63
+	seed := binary.LittleEndian.AppendUint64(nil, c.outbox.frames.coordinator)
+	rank := xxhash.Sum64(codec.AppendUvarints(seed, uint64(id), uint64(shard))) | elsewhere
+	if n := c.view.layout.Node(id); n != nil && n.Zone == c.config.Zone {
+		rank -= elsewhere
+	}
+	return rank
+}
+
+// passOn sends a frame through a door, if one will do.
+func (o *outbox) passOn(f *frame, placement *cluster.Shard, now time.Duration) (sent bool) {
+	s := &o.shard(f.Shard).doors
+	if len(s.open) == 0 || f.direct || f.Kind == wire.Recall || len(f.rows) > wire.ThinRows {
+		return false
+	}
+	passage := wire.Passage{Patience: f.patience(now)}
+	targets := passage.Targets[:0]
+	for _, id := range placement.Nodes() {
+		if o.nodes.get(id).reachable(now) {
+			targets = append(targets, id)
+		}
+	}
+	if now-s.directAt >= directEvery || len(targets) < cluster.Majority(f.seats) {
+		s.directAt = now
+		return false
+	}
+	if f.door = s.choose(targets, now); f.door == 0 {
+		return false
+	}
+	for _, id := range targets {
+		f.targets = append(f.targets, target{node: id})
+	}
+	o.ask(o.nodes.get(f.door), &passage, f, now)
+	return true
+}
+
+// patience leaves the frame's most hurried call a quarter of its time for whatever the door has by then.
+func (f *frame) patience(now time.Duration) time.Duration {
+	left := wire.LongestTimeout
+	for _, r := range f.rows {
+		if r.call != nil {
+			left = min(left, r.call.deadline-now)
+		}
+	}
+	return max(left-left/4, 0)
+}
+
+// receivePassedBack takes what a door has heard of one frame.
+func (c *Coordinator) receivePassedBack(from cluster.NodeID, in *codec.Reader) error {
+	number, now := in.Uvarint(), c.config.Host.Now()
+	c.mu.Lock()
+	defer c.unlock()
+	c.view.nodes.get(from).waitingSince = 0
+	f := c.outbox.frames.sent[number]
+	if f == nil || f.door != from {
+		return in.Err()
+	}
+	if in.Len() == 0 {
+		c.takeTurnedAway(f, now)
+	}
+	var reply wire.Reply
+	for sent := passedOf(f); in.Len() > 0 && sent.lasts(); {
+		if replica := wire.ReadPassedBack(in, &reply); in.Err() == nil {
+			if err := c.receiveReply(f, replica, &reply, now); err != nil {
+				return err
+			}
+		}
+	}
+	return in.Err()
+}
+
+// takeTurnedAway is for a frame that its door has sent to no replica. That is mostly because one of the two has a newer map.
+func (c *Coordinator) takeTurnedAway(f *frame, now time.Duration) {
+	const avoidFor = 20 * time.Millisecond
+	c.view.shard(f.Shard).doors.avoid(f.door, now+avoidFor)
+	f.door, f.targets, f.failed = 0, f.targets[:0], true
+	for _, r := range f.rows {
+		if r.call != nil && f.Kind == wire.Write {
+			r.call.mayBeStored--
+		}
+		if r.isAwaited(f) && r.call.standsIn {
+			r.part.askedAt = 0
+		}
+	}
+	c.askDirectly(f, now)
+}
