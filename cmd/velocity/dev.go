@@ -15,6 +15,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/node/door"
 	"example.com/velocity/internal/tools/devcluster"
 	"example.com/velocity/internal/transport/security"
 )
@@ -27,6 +28,7 @@ type devCommand struct {
 	CloseAfter     time.Duration `help:"How long past its end a bucket closes." default:"1m"`
 	RecomputeEvery time.Duration `help:"About how long a logged event waits for the recompute." default:"30s"`
 	LeaveKeys      bool          `help:"Have two replicas of three count each key, as with serve."`
+	Doors          string        `help:"When nodes join thin frames, as with serve: ${enum}." enum:"auto,always,never" default:"auto"`
 	Seats          int           `help:"Replicas of each shard in a new cluster (default 3)." placeholder:"N"`
 	Shards         int           `help:"Shards of a new cluster (default: nodes divided by seats)." placeholder:"N"`
 	Memory         byteSize      `help:"Each node's memory bound (default: together, half of the machine's)." placeholder:"SIZE"`
@@ -46,6 +48,9 @@ Examples:
 
 func (c *devCommand) Run(ctx context.Context) error {
 	args := []string{"--close-after=" + c.CloseAfter.String(), "--recompute-every=" + c.RecomputeEvery.String()}
+	if c.Doors != string(door.Auto) {
+		args = append(args, "--doors="+c.Doors)
+	}
 	if c.LeaveKeys {
 		args = append(args, "--leave-keys")
 	}

@@ -64,13 +64,14 @@ type faultRunCommand struct {
 	Shards int  `help:"The number of shards. By default as in any cluster." group:"Cluster"`
 	Port   int  `help:"The first node's port. By default any that is free." group:"Cluster"`
 	TLS    bool `help:"Use TLS and tokens." group:"Cluster"`
+	Doors  bool `help:"Keep every door open, so that frames travel as in a large cluster." group:"Cluster"`
 	reportFlags
 }
 
 func (c *faultRunCommand) options() (o faulttest.Options, err error) {
 	o = faulttest.Options{
 		Faults: schedule.Kinds(), Hold: c.Hold, Progress: os.Stderr,
-		Nodes: c.Nodes, Seats: c.Seats, Shards: c.Shards, Port: c.Port, TLS: c.TLS,
+		Nodes: c.Nodes, Seats: c.Seats, Shards: c.Shards, Port: c.Port, TLS: c.TLS, Doors: c.Doors,
 	}
 	if c.Short {
 		o.Faults, o.Hold, o.Shards = schedule.ShortKinds(), c.Hold/5, cmp.Or(c.Shards, 4)

@@ -275,7 +275,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) {
 	ownMap := func() *cluster.Map { return s.view.Load().Map }
 	coordinators := pool.New(pool.Options{
 		Own: ownMap, DialOwn: s.dialMember, From: s.id, Fronts: s.fronts.All(), Loop: s.loop, Serve: s.beginSession,
-		FrontsWorked: s.fronts.TakeWorked, Zone: s.Map.NodeNamed(s.Name).Zone,
+		FrontsWorked: s.fronts.TakeWorked, Zone: cmp.Or(ownMap().Node(s.id), new(cluster.Node)).Zone,
 	}, ownMap(), event.NewHasher(s.Secret))
 	s.pool.Store(coordinators)
 	coordinators.Adopt(ownMap()) // one may have come just now

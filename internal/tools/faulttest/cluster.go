@@ -41,9 +41,13 @@ func newLocalCluster(o Options, died func(error)) (*localCluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	var args []string
+	if o.Doors {
+		args = []string{"--doors=always"}
+	}
 	dev, err := devcluster.New(devcluster.Options{
 		Binary: o.Binary, Dir: filepath.Join(o.Dir, "cluster"), Nodes: o.Nodes, Seats: o.Seats, Shards: o.Shards, Port: o.Port,
-		TLS: o.TLS, Features: features, CloseAfter: closeAfter, RecomputeEvery: recomputeEvery,
+		TLS: o.TLS, Features: features, CloseAfter: closeAfter, RecomputeEvery: recomputeEvery, Args: args,
 		Advertise: func(i int, _ string) string { return listeners[i].Addr().String() },
 	})
 	if err != nil {

@@ -53,8 +53,9 @@ type Options struct {
 	Nodes  int
 	Seats  int
 	TLS    bool
-	Shards int // zero means the default
-	Port   int // of the first node; zero means any
+	Doors  bool // are always open
+	Shards int  // zero means the default
+	Port   int  // of the first node; zero means any
 }
 
 // Validate returns an error for options that Run must not be given.

@@ -30,6 +30,7 @@ type Options struct {
 	// Callers, unless zero, is how many Go clients, HTTP connections or gRPC channels there are. Each request goes to one
 	// at random, which splits Poisson arrivals into independent Poisson arrivals for each.
 	Callers     int
+	Direct      bool    // each of those Go clients is a coordinator, and relays nothing
 	Lanes       int     // that divide the Callers; only Go clients may be fewer, and are then shared
 	Connections int     // to each node, or calls in flight to each for gRPC; zero for a number that suits Via
 	Batch       int     // the most events in one HTTP request, or in flight on one gRPC stream; 0 or 1 sends them singly

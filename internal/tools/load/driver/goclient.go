@@ -21,6 +21,7 @@ const callerLanes = 2
 // goDriver uses the asynchronous form of the public Go client.
 type goDriver struct {
 	clients  []*client.Client
+	direct   *directCallers // nil unless the options ask for them
 	options  Options
 	features []string // the names, in the order of a reply's values
 }
@@ -30,7 +31,17 @@ func newGoDriver(ctx context.Context, o Options, n names) (Driver, error) {
 	for name, i := range n {
 		d.features[i] = name
 	}
-	err := connectAll(len(d.clients), func(i int) (err error) {
+	var err error
+	if o.Direct {
+		if d.direct, err = startDirectCallers(o.Lanes); err != nil {
+			return nil, err
+		}
+	}
+	err = connectAll(len(d.clients), func(i int) (err error) {
+		if o.Direct {
+			d.clients[i], err = d.direct.dial(ctx, o, i)
+			return err
+		}
 		settings := client.Options{Addrs: []string{o.Addr}, TLS: o.TLS, Token: o.Token, Lanes: o.Connections}
 		if o.Callers > 0 { // each stands for a small process, which wouldn't size itself by all of this machine's cores
 			settings.Lanes = cmp.Or(o.Connections, callerLanes)
@@ -80,6 +91,9 @@ func (d *goDriver) Close() {
 		if c != nil {
 			c.Close()
 		}
+	}
+	if d.direct != nil {
+		d.direct.close()
 	}
 }
 
