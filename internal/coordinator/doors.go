@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -22,8 +23,9 @@ const directEvery = time.Second
 // A door is a node that wants one shard's thin frames.
 type door struct {
 	node         cluster.NodeID
-	rank         uint64 // the least is preferred
-	avoidedUntil time.Duration
+	rank         uint64        // the least is preferred
+	avoidedUntil time.Duration // after it was outrun
+	shutUntil    time.Duration // after it turned a frame away
 }
 
 // shardDoors is what a coordinator knows of one shard's.
@@ -39,20 +41,24 @@ func (s *shardDoors) shut(id cluster.NodeID) {
 	s.open = slices.DeleteFunc(s.open, func(d door) bool { return d.node == id })
 }
 
-func (s *shardDoors) avoid(id cluster.NodeID, until time.Duration) {
+// find returns a door that nobody will choose, if the node's has been shut.
+func (s *shardDoors) find(id cluster.NodeID) *door {
 	if i := slices.IndexFunc(s.open, func(d door) bool { return d.node == id }); i >= 0 {
-		s.open[i].avoidedUntil = until
+		return &s.open[i]
 	}
+	return new(door)
 }
 
-// choose returns the best door among some nodes, or zero.
+// choose returns the best door among some nodes, or zero. If all have been outrun lately, their shard is busy,
+// and frames that went directly would make that worse.
 func (s *shardDoors) choose(nodes []cluster.NodeID, now time.Duration) cluster.NodeID {
+	best := door{avoidedUntil: math.MaxInt64}
 	for _, d := range s.open {
-		if d.node != s.suspect && now >= d.avoidedUntil && slices.Contains(nodes, d.node) {
-			return d.node
+		if d.node != s.suspect && now >= d.shutUntil && max(d.avoidedUntil, now) < max(best.avoidedUntil, now) && slices.Contains(nodes, d.node) {
+			best = d
 		}
 	}
-	return 0
+	return best.node
 }
 
 func (c *Coordinator) takeDoorState(from cluster.NodeID, state wire.DoorState) {
@@ -142,8 +148,8 @@ func (c *Coordinator) receivePassedBack(from cluster.NodeID, in *codec.Reader) e
 
 // takeTurnedAway is for a frame that its door has sent to no replica. That is mostly because one of the two has a newer map.
 func (c *Coordinator) takeTurnedAway(f *frame, now time.Duration) {
-	const avoidFor = 20 * time.Millisecond
-	c.view.shard(f.Shard).doors.avoid(f.door, now+avoidFor)
+	const shutFor = 20 * time.Millisecond
+	c.view.shard(f.Shard).doors.find(f.door).shutUntil = now + shutFor
 	f.door, f.targets, f.failed = 0, f.targets[:0], true
 	for _, r := range f.rows {
 		if r.call != nil && f.Kind == wire.Write {

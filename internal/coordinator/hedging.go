@@ -135,8 +135,7 @@ func (c *Coordinator) noteAnswered(f *frame, now time.Duration) {
 	case f.door == suspect:
 		s.suspect = 0
 	case f.madeAt >= s.suspectedAt:
-		s.suspect = 0
-		s.avoid(suspect, now+avoidOutrunFor)
+		s.suspect, s.find(suspect).avoidedUntil = 0, now+avoidOutrunFor
 		w.budget.Refund()
 		c.leaveDoor(func(other *frame) bool { return other.door == suspect && other.Shard == f.Shard }, now)
 	}

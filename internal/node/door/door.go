@@ -23,6 +23,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/shares"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -35,6 +36,7 @@ const (
 	mostRows = 1 << 16
 	// patrolEvery is how often the frames that lack replies are looked at.
 	patrolEvery = time.Millisecond
+	crowdedFor  = 2 * time.Second
 )
 
 // Config says what a Door runs on.
@@ -66,6 +68,9 @@ type Door struct {
 	patrolling  bool
 	patrolTimer func()
 	totals      Totals
+
+	crowdedUntil time.Duration // crowdedFor after a replica last warned of overload, or declined for it
+	shares       shares.Shares // of the parts since
 
 	// Scratch:
 	request Request
@@ -140,7 +145,7 @@ func (d *Door) canPass(m *cluster.Map, p *Part) bool {
 		return false
 	case p.Definitions != m.Features.Version: // it couldn't read the values
 		return false
-	case !wire.InTime(p.AsOf, p.Wall) || d.rows+p.Count > mostRows:
+	case !wire.InTime(p.AsOf, p.Wall) || !p.hasOrderlyWindows() || d.rows+p.Count > mostRows:
 		return false
 	}
 	targets, holders := p.Targets.List(), placement.Nodes()
@@ -152,18 +157,39 @@ func (d *Door) canPass(m *cluster.Map, p *Part) bool {
 	return len(targets) >= cluster.Majority(len(placement.Seats))
 }
 
+func (p *Part) hasOrderlyWindows() bool {
+	byRow := func(a, b wire.Window) int { return cmp.Compare(a.Row, b.Row) }
+	return len(p.Windows) == 0 || slices.IsSortedFunc(p.Windows, byRow) && p.Windows[len(p.Windows)-1].Row < p.Count
+}
+
 // frameFor returns the unsent frame that takes a part's rows.
 func (d *Door) frameFor(m *cluster.Map, p *Part) *joined {
-	shared := terms{head: wire.RequestHead{MapVersion: p.Head.MapVersion, Checked: p.Head.Checked}, targets: p.Targets, late: p.From.late}
+	shared := terms{
+		head: wire.RequestHead{MapVersion: p.Head.MapVersion, Checked: p.Head.Checked}, targets: p.Targets,
+		late: p.From.late, light: d.isLight(p),
+	}
 	for _, j := range d.filling {
 		if j.terms == shared && j.Joins(p.Frame) {
 			return j
 		}
 	}
 	j := d.takeUnused()
-	j.begin(shared, p.Frame, d.nextID(), m)
+	if j.begin(shared, p.Frame, d.nextID(), m); shared.light {
+		j.ID.Coordinator-- // which replicas take for another caller
+	}
 	d.filling = append(d.filling, j)
 	return j
+}
+
+// isLight tells the callers that replicas would spare, while those are short of room.
+func (d *Door) isLight(p *Part) bool {
+	if p.Now >= d.crowdedUntil || p.Kind != wire.Write {
+		return false
+	}
+	d.shares.Fade(p.Now)
+	light := d.shares.Light(p.ID.Coordinator, len(p.Rows), 0)
+	d.shares.Note(p.ID.Coordinator, len(p.Rows), false)
+	return light
 }
 
 // nextID begins at a random number, since replies name only that, and some may still come for the node's last process.
@@ -233,6 +259,9 @@ func (d *Door) send(targets *wire.Targets) {
 func (d *Door) Receive(from cluster.NodeID, message []byte) {
 	if len(message) == 0 || message[0] != wire.ReplyMessage || d.reply.Decode(message[1:]) != nil {
 		return
+	}
+	if d.reply.Crowded || d.reply.Refusal == wire.Overloaded {
+		d.crowdedUntil = d.config.Host.Now() + crowdedFor
 	}
 	if j := d.sent[d.reply.Number]; j != nil {
 		if j.take(from, &d.reply, d.config.Host); j.unanswered == 0 {

@@ -33,6 +33,8 @@ type terms struct {
 	targets wire.Targets
 	// late keeps origins that confirm late from having the others' rows delivered.
 	late bool
+	// light keeps a flood from having the others' rows declined.
+	light bool
 }
 
 // A joined is a frame that a door has made, and what has come back for it.
@@ -79,7 +81,7 @@ type row struct {
 // begin keeps the memory of an earlier frame.
 func (j *joined) begin(shared terms, first *wire.Frame, id wire.FrameID, m *cluster.Map) {
 	head := *first
-	head.ID, head.Rows = id, j.Rows[:0]
+	head.ID, head.Rows, head.Windows = id, j.Rows[:0], j.Windows[:0]
 	*j = joined{
 		Frame: head, terms: shared, defs: m.Features, seats: len(m.Shard(head.Shard).Seats), latestAsOf: head.AsOf,
 		parts: j.parts[:0], rows: j.rows[:0], synced: j.synced[:0], declined: j.declined[:0], stored: head.Kind != wire.Write, impatientAt: never,
@@ -97,6 +99,10 @@ func (j *joined) add(p *Part) {
 	added.headSize = len(added.message)
 	for groups := range event.RowGroups(p.Rows) {
 		j.rows, added.lacking = append(j.rows, row{index, groups}), added.lacking+groups.Count()
+	}
+	for _, w := range p.Windows {
+		w.Row += added.firstRow
+		j.Windows = append(j.Windows, w)
 	}
 	j.Rows = append(j.Rows, p.Rows...)
 	j.Flags &= p.Flags

@@ -32,7 +32,7 @@ func (p *Path) busy() bool { return p.Counters.Busy() && !p.storesOnly() }
 
 // spares reports whether a write is taken even while others are declined. Light callers have a reserve beyond the budget.
 func (p *Path) spares(id wire.FrameID, size int) bool {
-	return p.shares.light(id.Coordinator, size, min(p.mostUnlogged(p.Counters.Budget()), p.Counters.Budget())/4)
+	return p.shares.Light(id.Coordinator, size, min(p.mostUnlogged(p.Counters.Budget()), p.Counters.Budget())/4)
 }
 
 // reviewShares remembers a flood for as long as it keeps other writes out altogether.
@@ -40,8 +40,8 @@ func (p *Path) reviewShares() {
 	if p.HasCounters() && p.full() {
 		return
 	}
-	if p.shares.pastBounds = 0; p.member.ShedByMajority(p.Shed()) < math.MaxUint8 {
-		p.shares.fade(p.Host.Now())
+	if p.shares.NoteRoom(); p.member.ShedByMajority(p.Shed()) < math.MaxUint8 {
+		p.shares.Fade(p.Host.Now())
 	}
 }
 
