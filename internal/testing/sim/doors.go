@@ -8,6 +8,12 @@ import (
 
 // someDoors returns a process's mode and gap. Calls are few here, so they meet only if some doors are shut and the rest wait long.
 func (w *world) someDoors() (door.Mode, time.Duration) {
+	switch {
+	case w.DoorGap != 0:
+		return door.Always, w.DoorGap
+	case !w.Doors:
+		return door.Auto, 0
+	}
 	return pick(w, door.Always, door.Always, door.Never), pick(w, 0, 3*time.Millisecond)
 }
 

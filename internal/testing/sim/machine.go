@@ -89,9 +89,7 @@ func (m *machine) start() {
 		ReplaceAfter: replaceAfter, FoldersNeverCopied: w.NeverCopied, LeavesKeys: w.LeavesKeys, Halt: m.halt, Hasher: w.hasher,
 		Sizes: w.someSizes(),
 	}
-	if w.Doors {
-		config.Doors, config.DoorGap = w.someDoors()
-	}
+	config.Doors, config.DoorGap = w.someDoors()
 	if m.wrapDisk != nil {
 		config.FS = m.wrapDisk(m.view)
 	}

@@ -63,6 +63,8 @@ type Options struct {
 	LeavesKeys bool
 	// Doors has most nodes keep their doors open, however little traffic there is.
 	Doors bool
+	// DoorGap, unless zero, has all nodes do so, and fixes how long frames gather there.
+	DoorGap time.Duration
 	// Relays sends most calls through a node, with hedges.
 	Relays bool
 	// Active, unless zero, is the cluster version that the run begins with, in place of the newest.
