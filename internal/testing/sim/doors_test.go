@@ -199,6 +199,12 @@ func TestWhileAShardStallsTheOthersDoorsHaveNothingDeliveredToEachOther(t *testi
 	}
 }
 
+// loseLink lets what the caller has sent arrive.
+func (c *caller) loseLink(m *machine) {
+	c.connections[m.id-1] = nil
+	c.end.LinkDown(m.id)
+}
+
 func (w *world) setAllClocks(offset time.Duration) {
 	for _, m := range w.machines {
 		m.host.SetClockOffset(offset)
@@ -209,16 +215,17 @@ func TestRuleAWriteWhoseDoorIsLostIsNotRefused(t *testing.T) {
 	t.Parallel()
 	d := newDoorway(t, Options{Nodes: 3, Shards: 1})
 	c, door := d.callers[0], d.doorOf(0)
-	d.gentle, c.connections[door.id-1].returnAt = false, d.Now()+time.Minute
-	frames := door.node.Traffic().Door.Frames
+	d.gentle = false
 	var outcome answer.Outcome
 	d.traffic.plainCall(c, 0, true, func(call *coordinator.Call) { outcome = call.Outcome })
-	d.RunUntil(func() bool { return door.node.Traffic().Door.Frames > frames }, time.Second)
-	d.Run(time.Millisecond / 2) // the replicas have it by now, and decline every later send
+	c.coordinator.Flush()
+	for _, conn := range c.connections {
+		conn.sentAt = d.Now() + 100*time.Millisecond
+	}
+	c.loseLink(door)
+	d.Run(50 * time.Millisecond) // the replicas have it by now, and decline every later send
 	d.setAllClocks(time.Hour)
 	defer d.setAllClocks(0)
-	c.connections[door.id-1] = nil
-	c.end.LinkDown(door.id)
 	if d.Run(2 * time.Second); outcome != answer.Unknown {
 		t.Errorf("a write that its door had passed on was %s", outcome)
 	}
@@ -324,6 +331,7 @@ func TestRuleAHedgeIsCheckedAgainstNewTombstones(t *testing.T) {
 		c.coordinator.Flush()
 		c.avoids = 0
 		c.coordinator.SetMap(d.newestMap())
+		c.loseLink(d.doorOf(0))
 	})
 }
 
