@@ -2,7 +2,10 @@ package faulttest_test
 
 import (
 	"encoding/json"
+	"io"
+	"net/http"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -51,8 +54,9 @@ func TestShortRun(t *testing.T) {
 	}
 }
 
+// The cluster's doors are open, so that frames travel as in a large one.
 func TestRecordThenCheck(t *testing.T) {
-	cluster := devtest.Start(t, devcluster.Options{CloseAfter: time.Second, TLS: true})
+	cluster := devtest.Start(t, devcluster.Options{CloseAfter: time.Second, TLS: true, Args: []string{"--doors=always"}})
 	file := filepath.Join(t.TempDir(), "record.jsonl")
 	recording := devtest.Run(t, "fault-test", "record", file, "--nodes", strings.Join(cluster.Addrs(), ","),
 		"--ca", cluster.CredentialsFile("ca.pem"), "--token", cluster.Token,
@@ -62,6 +66,14 @@ func TestRecordThenCheck(t *testing.T) {
 	}
 	requirePass(t, devtest.Run(t, "fault-test", "check", file, "--json"),
 		append(chancy, "refused", "available", "minority", "ready")...)
+	if !slices.ContainsFunc(cluster.Addrs(), func(addr string) bool {
+		metrics, err := cluster.Admin.Call(devtest.Context(t), addr, http.MethodGet, "/metrics", nil)
+		must.Succeed(t, err)
+		defer metrics.Body.Close()
+		return regexp.MustCompile(`\nvelocity_door_parts_total [1-9]`).Match(must.Get(io.ReadAll(metrics.Body)))
+	}) {
+		t.Error("no frame went through a door")
+	}
 }
 
 func TestRefusesBadOptions(t *testing.T) {
