@@ -30,7 +30,7 @@ func (tr *traffic) exchange(b *event.Builder, head event.Head) []answer.Value {
 	if r.Write && r.Outcome != answer.Stored {
 		tr.broke("event %s was %s", head.ID, r.Outcome)
 	}
-	return r.Values.All()
+	return r.featureValues()
 }
 
 // eachSeed runs a test on a share of the seeds, and reports what its world found broken.

@@ -60,7 +60,7 @@ func TestAReplicaThatIsFarBehindStoresBesideAPeerThatTakesNoWrites(t *testing.T)
 		caller := newCaller(s.world)
 		caller.beside = 0 // or it might share the wrong clock
 		if r := s.traffic.record(caller); r.Outcome != answer.Stored {
-			t.Errorf("an event is %s, with %+v", r.Outcome, r.Values.All()[0])
+			t.Errorf("an event is %s, with %+v", r.Outcome, r.featureValues()[0])
 		}
 	})
 }

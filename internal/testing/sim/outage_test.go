@@ -265,7 +265,7 @@ func TestAReplicaThatIsFarBehindAnswersOnlyWhenItIsNeeded(t *testing.T) {
 	behind := s.followers[0]
 	readWith := func(other *machine) answer.Status {
 		s.reader.reachOnly(behind, other)
-		return s.traffic.call(s.reader, &request{group: s.event.group, keys: s.event.keys}, new(event.Builder), event.Head{}).Values.All()[0].Status
+		return s.traffic.call(s.reader, &request{group: s.event.group, keys: s.event.keys}, new(event.Builder), event.Head{}).featureValues()[0].Status
 	}
 	s.network.hinderKind(hindrance{to: behind, kind: raftMessage})
 	s.storeOn(t, s.leader, s.followers[1])
@@ -351,7 +351,7 @@ func TestAMajorityThatCannotStoreGivesItsCountsAsStale(t *testing.T) {
 			_, next := w.ledger.newAttempt()
 			next.keys, next.member = first.keys, first.member
 			r := w.traffic.retry(g, next)
-			for _, v := range r.Values.All() {
+			for _, v := range r.featureValues() {
 				if r.Outcome != c.outcome || v.Status != answer.Stale || v.Reason != c.reason {
 					t.Fatalf("an event was %s, with %+v", r.Outcome, v)
 				}

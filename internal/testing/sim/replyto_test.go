@@ -50,7 +50,7 @@ func (tr *traffic) quote(m *cluster.Map, id string, exact *int) {
 	tr.setKeys(r, b)
 	tr.encode(r, b, event.Head{ID: id, Type: 1, Time: tr.Wall()})
 	r.Done = func() {
-		for i, v := range r.Values.All() {
+		for i, v := range r.featureValues() {
 			tr.ledger.checkValue(r, i/featuresPerKey, i%featuresPerKey, v)
 			if v.Status == answer.OK && v.Value > 0 {
 				*exact++

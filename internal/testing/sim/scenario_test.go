@@ -44,7 +44,7 @@ func (tr *traffic) record(c *caller) *request {
 func (tr *traffic) mustRecord(t *testing.T, c *caller) {
 	t.Helper()
 	r := tr.record(c)
-	for _, v := range r.Values.All() {
+	for _, v := range r.featureValues() {
 		if r.Outcome != answer.Stored || v.Status != answer.OK {
 			t.Fatalf("at %v an event was %s, with %+v", tr.Now(), r.Outcome, v)
 		}

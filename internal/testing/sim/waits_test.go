@@ -23,7 +23,7 @@ func TestLimitTwoReplicasThatDifferBothStopAnswering(t *testing.T) {
 	w.Run(3 * time.Second)
 	var broken error
 	for range 20 { // so that both shards are asked
-		for _, v := range w.traffic.record(w.callers[0]).Values.All() {
+		for _, v := range w.traffic.record(w.callers[0]).featureValues() {
 			if v.Status != answer.OK {
 				broken = fmt.Errorf("a value is %+v", v)
 			}
