@@ -148,23 +148,26 @@ func (c *cursor) each(open byte, key string, item func() error) error {
 		return intake.Errorf(intake.InvalidRequest, key, "%s must be %s", key, want)
 	}
 	c.at++
-	var err error
-	for first := true; err == nil && c.peek() != end; first = false {
-		if !first {
-			err = c.pass(',')
+	for more := c.peek() != end; more; {
+		if err := item(); err != nil {
+			return err
 		}
-		if err == nil {
-			err = item()
+		if more = c.peek() == ','; more {
+			c.at++
 		}
 	}
-	c.at++
-	return err
+	return c.pass(end)
 }
 
 // name reads an object's next name, and its colon.
 func (c *cursor) name() (string, error) {
 	if c.peek() != '"' {
 		return "", c.unexpected()
+	}
+	rest := c.body[c.at:]
+	if size := plainStringSize(c.bytes[c.at:]); size > 0 && size < len(rest) && rest[size] == ':' { // the usual case, and quicker
+		c.at += size + 1
+		return rest[1 : size-1], nil
 	}
 	name, err := c.text("")
 	if err != nil {
