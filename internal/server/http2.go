@@ -23,12 +23,12 @@ const (
 // A multiplexer opens the requests of one connection of HTTP/2, which carries both APIs.
 type multiplexer struct {
 	*visitor
-	ownPlace quota.Share // covers one request at a time, so that a probe is never refused
+	httpPlace *account.OwnPlace // so that a probe is never refused
 }
 
 // serveHTTP2 gives a connection to a front thread.
 func (e *entrance) serveHTTP2(c *connection) error {
-	m, thread := multiplexer{&visitor{entrance: e, conn: c}, quota.New(1, false).For("")}, e.frontOf(c)
+	m, thread := multiplexer{&visitor{entrance: e, conn: c}, new(account.OwnPlace)}, e.frontOf(c)
 	return m.Socket().Serve(thread, c, nil, func(wire *stream.Stream) stream.Handler {
 		wire.Footprints.Reading.Add(c, m.visitor)
 		return h2.NewConn(thread, wire, h2.Options{Open: m.open, Stopping: e.stopping, SendsAway: e.sendsAway, Ended: func() { _ = c.Close() }})
@@ -65,7 +65,7 @@ func (m multiplexer) findPlace(caller security.Caller, head *h2.Head) (place acc
 	if caller.Role == security.Nobody {
 		share, need, lack = m.entrance.buffers.For(caller.Name), size, httpapi.ErrNoMemory
 	}
-	found := place.Take(&m.ownPlace, 1, quota.Share.Take) || place.Take(&share, need, quota.Share.Take)
+	found := place.TakeOwn(m.httpPlace) || place.Take(&share, need, quota.Share.Take)
 	if !found {
 		return place, lack
 	}

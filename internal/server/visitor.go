@@ -11,12 +11,13 @@ import (
 
 // A visitor is a connection as the front thread that serves it sees it: an httpapi.Caller, and a grpcapi.Caller.
 type visitor struct {
-	entrance *entrance
-	conn     *connection
-	hasPlace bool
-	goodHost string           // the last that was admitted
-	name     string           // of the last caller
-	account  *account.Account // that caller's
+	entrance  *entrance
+	conn      *connection
+	hasPlace  bool
+	goodHost  string           // the last that was admitted
+	name      string           // of the last caller
+	account   *account.Account // that caller's
+	callPlace account.OwnPlace
 
 	// The last look-up of a token, which holds for as long as the edition does.
 	token   string
@@ -27,6 +28,8 @@ type visitor struct {
 func (v *visitor) Thread() host.Rounds { return v.entrance.frontOf(v.conn) }
 
 func (v *visitor) Socket() *stream.Socket { return v.conn.socket.Socket }
+
+func (v *visitor) OwnPlace() *account.OwnPlace { return &v.callPlace }
 
 // Identify is called for each request, so that open connections follow a change of the credentials.
 func (v *visitor) Identify(token string) (*account.Account, security.Role, error) {

@@ -3,7 +3,8 @@ package quota
 
 import (
 	"context"
-	"sync"
+
+	"example.com/velocity/internal/platform/spin"
 )
 
 // A Quota is safe for concurrent use.
@@ -11,7 +12,7 @@ type Quota struct {
 	size int64
 	fair bool
 
-	mu        sync.Mutex
+	mu        spin.Mutex // front threads take it
 	free      int64
 	held      map[string]int64
 	oversized map[string]bool          // whether a caller holds such an amount

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"sync"
 	"time"
+	"unsafe"
 
 	"example.com/velocity/client"
 	"example.com/velocity/internal/coordinator/intake"
+	"example.com/velocity/internal/platform/prefetch"
 	"example.com/velocity/internal/server/account"
 	"example.com/velocity/internal/server/h2"
 )
@@ -78,7 +80,18 @@ func (x *exchange) submit(r *request) (err error) {
 	return x.account.Client.StartRecord(&x.call, &r.event)
 }
 
+// fetchReply asks for the reply all at once. Another core has often just written it.
+func (x *exchange) fetchReply() {
+	var lines prefetch.List
+	lines.WriteSpan(prefetch.Head(x, unsafe.Offsetof(x.call)+unsafe.Offsetof(x.call.Reply)+unsafe.Sizeof(client.Reply{})))
+	lines.Issue()
+	lines.ReadSpan(prefetch.Elements(x.call.Reply.Features))
+	lines.ReadBytes(x.id)
+	lines.Issue()
+}
+
 func (x *exchange) end() {
+	x.fetchReply()
 	x.mistake = cmp.Or(x.mistake, x.call.Reply.Mistake)
 	x.account.Reject(x.mistake, x.kind == recordRequest)
 	x.owner.answered(x)

@@ -70,6 +70,32 @@ func TestALargeMessageCountsAgainstItsCallersMemory(t *testing.T) {
 	}
 }
 
+func TestAConnectionHasRoomForOneSmallCallWhenItsCallersMemoryIsFull(t *testing.T) {
+	share, started := quota.New(4, false).For(""), make(chan *coordinator.Call)
+	for share.Take(1) {
+	}
+	service := pb.NewVelocityServiceClient(connect(t, &apitest.Cluster{Answer: func(call *coordinator.Call) { started <- call }}, node{memory: &share}))
+	for range 3 {
+		ended := make(chan error)
+		go func() {
+			_, err := service.Record(t.Context(), auth)
+			ended <- err
+		}()
+		select {
+		case err := <-ended:
+			t.Fatalf("a lone call got %v", err)
+		case call := <-started:
+			if _, err := service.Record(t.Context(), auth); status.Code(err) != codes.Unavailable {
+				t.Errorf("a second call at once got %v", err)
+			}
+			call.Done()
+		}
+		if err := <-ended; err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 func TestACancelledCallIsChargedUntilItsWorkIsDone(t *testing.T) {
 	const requestBytes = 1 << 30 // more than a quota gives a caller twice
 	for name, call := range map[string]func(context.Context, pb.VelocityServiceClient) error{

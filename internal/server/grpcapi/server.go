@@ -37,6 +37,8 @@ var (
 type Caller interface {
 	// Identify returns the account and the role of a token, or an error if it must try again later.
 	Identify(token string) (*account.Account, security.Role, error)
+	// OwnPlace returns the connection's place for a unary call.
+	OwnPlace() *account.OwnPlace
 }
 
 // A Server serves VelocityService, and the standard health and reflection services, which need no token.

@@ -45,6 +45,7 @@ type node struct {
 	maxAge     time.Duration
 
 	account account.Account
+	place   *account.OwnPlace
 }
 
 func (n *node) Identify(token string) (*account.Account, security.Role, error) {
@@ -54,8 +55,11 @@ func (n *node) Identify(token string) (*account.Account, security.Role, error) {
 	return &n.account, n.roles[token], nil
 }
 
+func (n *node) OwnPlace() *account.OwnPlace { return n.place }
+
 func serve(t *testing.T, cluster *apitest.Cluster, n node) (addr string) {
 	n.account = account.Account{Client: cluster.Client(), Memory: n.memory, EventBytes: func() int64 { return n.eventBytes }}
+	n.place = new(account.OwnPlace)
 	server := grpcapi.New(func() bool { return n.ready == nil || n.ready() })
 	t.Cleanup(server.Stop)
 	return apitest.ServeHTTP2(t.Context(), t, func(conn *h2.Conn, head *h2.Head) {

@@ -29,8 +29,10 @@ func openUnary(conn *h2.Conn, t *terms, kind requestKind) error {
 	if err := t.authorize(kind); err != nil {
 		return err
 	}
-	if err := t.charge(callBytes + t.account.BytesFor(1)); err != nil {
-		return err
+	if need := callBytes + t.account.BytesFor(1); need > account.FreeBytes || !t.charged.TakeOwn(t.caller.OwnPlace()) {
+		if err := t.charge(need); err != nil {
+			return err
+		}
 	}
 	u := unaries.Get().(*unary)
 	*u = unary{terms: *t, kind: kind}

@@ -15,9 +15,6 @@ import (
 	"example.com/velocity/internal/server/account"
 )
 
-// freeBytes of a request are covered by what its connection is allowed.
-const freeBytes = 64 << 10
-
 // ErrNoMemory is why a request is refused whose caller has no memory for it.
 var ErrNoMemory = errors.New("this caller's requests in progress take all the memory that it may have; try again")
 
@@ -85,7 +82,7 @@ func memoryFor(a *account.Account, r *http.Request) int64 {
 // charge takes the memory for a small batch's events, if its caller has that now.
 func (x *exchange) charge(events int) (ok bool) {
 	need := x.account.BytesFor(events)
-	return need <= freeBytes || x.held.Take(x.account.Memory, need, quota.Share.Take)
+	return need <= account.FreeBytes || x.held.Take(x.account.Memory, need, quota.Share.Take)
 }
 
 // timeLeft returns what a wait leaves of a request's timeout, which is zero if it states none.
