@@ -18,6 +18,7 @@ var leftOutOfDigest = []string{
 	"Field.Revision", "Feature.Latest", "Feature.Depth", // likewise
 	"IDRule.Shortened", "Group.FormerIDRule", "Set.LogRule",
 	"Field.Prefix", "Field.Domain", "Filter.Between", "Filter.Any", "Feature.Notes",
+	"Routing.Origins", "Routing.Returning",
 }
 
 // addMembers collects the name of each digested JSON member that a value of a type can have, at any depth.

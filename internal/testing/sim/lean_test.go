@@ -225,6 +225,9 @@ func (g *guestHouse) cutPowerOfOne() {
 
 func (g *guestHouse) reshardAtRandom() {
 	count := 1 + g.rng.IntN(3)
+	if count == len(g.newestMap().Shards) { // nothing would wait for that map, and the next proposal would lose to it
+		return
+	}
 	g.operator.fixShards(count)
 	g.mustAwait("a resharding", func() bool { return len(g.newestMap().Shards) == count && g.resharded() })
 	g.awaitHealth("after a resharding")
