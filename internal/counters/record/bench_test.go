@@ -46,17 +46,15 @@ func BenchmarkCountAndRead(b *testing.B) {
 	})
 }
 
-func BenchmarkCountInPlace(b *testing.B) {
+// BenchmarkCountAgain has each edit in the same second as the last.
+func BenchmarkCountAgain(b *testing.B) {
 	benchmarkShapes(b, func(b *testing.B, shape *Shape, record []byte, e *Edit) {
 		var x Editor
 		var v Values
+		var edited []byte
 		record = x.Apply(nil, record, shape, e, now)
-		edited := make([]byte, len(record))
 		for b.Loop() {
-			copy(edited, record)
-			if !x.CountInPlace(&v, edited, shape, e, now, e.Time) {
-				b.Skip("such an edit isn't made in place")
-			}
+			edited = x.Count(edited[:0], &v, record, shape, e, now, e.Time)
 		}
 	})
 }

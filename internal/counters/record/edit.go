@@ -52,7 +52,7 @@ type Editor struct {
 	rankings               []Ranking
 	totals                 [mostSeries]int64 // of the series that are being read
 	room                   [2][]byte
-	patches                [mostSeries]patch
+	latest                 latest
 	pages                  []page
 	whole                  [1]page
 	compared               [feature.MaxOperands]int64
@@ -71,12 +71,12 @@ func (x *Editor) Count(dst []byte, v *Values, record []byte, shape *Shape, e *Ed
 		}
 		return appendSingle(dst, shape, e)
 	}
-	x.parts[0].open(record, shape)
-	if shape.plain && !e.Undo && e.Moved == 0 && e.Time >= max(x.parts[0].time, horizon) && e.Time < singleBit {
-		if edited := x.appendLatest(dst, v, shape, e, horizon, asOf); edited != nil {
+	if shape.plain && !e.Undo && e.Moved == 0 {
+		if edited := x.appendLatest(dst, v, record, shape, e, horizon, asOf); edited != nil {
 			return edited
 		}
 	}
+	x.parts[0].open(record, shape)
 	x.parts[1].state(e, shape)
 	return x.appendSum(dst, v, shape, horizon, asOf)
 }

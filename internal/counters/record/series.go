@@ -48,7 +48,7 @@ func contentOf(kind feature.Kind, limb uint8) (_ content, part uint8) {
 // A series is one row of buckets. Its times are in seconds, since every window and bucket is a whole number of those.
 type series struct {
 	kind       feature.Kind
-	bit        uint8
+	bit, mask  uint8 // its feature's place in the group, and just that bit
 	operand    uint8
 	holds      content
 	limb, part uint8 // its place among the feature's series, and among those that hold the same
@@ -63,7 +63,7 @@ type series struct {
 
 func newSeries(f *feature.Feature, kind feature.Kind, limb uint8) series {
 	bucket := uint64(f.Step / feature.Second)
-	s := series{kind: kind, bit: f.Bit, operand: f.Operand, limb: limb, window: uint32(f.Window / feature.Second), bucket: uint32(bucket), inverse: 1<<63/bucket + 1}
+	s := series{kind: kind, bit: f.Bit, mask: 1 << f.Bit, operand: f.Operand, limb: limb, window: uint32(f.Window / feature.Second), bucket: uint32(bucket), inverse: 1<<63/bucket + 1}
 	s.holds, s.part = contentOf(kind, limb)
 	if kind.IsRecent() {
 		s.depth, s.capacity = uint8(f.Depth), uint8(capacityOf(f))

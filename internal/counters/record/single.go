@@ -25,8 +25,8 @@ func appendSingle(dst []byte, s *Shape, e *Edit) []byte {
 	if s.statesFeatures() {
 		dst = append(dst, e.Features&s.features)
 	}
-	for i, readers := range s.OfAmount {
-		if e.Features&readers != 0 {
+	for i := range s.OfAmount {
+		if e.Features&s.OfAmount[i] != 0 {
 			dst = binary.AppendVarint(dst, e.Amounts[i])
 		}
 	}

@@ -1,6 +1,9 @@
 package record
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // totals is an additive series with its header decoded, which is all that an ordinary touch needs:
 //
@@ -39,7 +42,12 @@ func (t *totals) decode(body []byte, now, first uint32) {
 func decodeOlder(body []byte, newest, first uint32) (total int64, oldest uint32, entries []byte) {
 	older, at := uvarint(body, 0)
 	span, at := uvarint(body, at)
-	total, oldest = unzigzag(older), newest-uint32(span)
+	total, oldest, at = skipEntries(body, at, unzigzag(older), newest-uint32(span), first)
+	return total, oldest, body[at:]
+}
+
+// skipEntries passes over the entries from a position on that are before a bucket. It takes and returns the total and the oldest bucket of all the rest.
+func skipEntries(body []byte, at int, total int64, oldest, first uint32) (_ int64, _ uint32, end int) {
 	for oldest < first {
 		var packed uint64
 		gap := uint64(1)
@@ -49,7 +57,7 @@ func decodeOlder(body []byte, newest, first uint32) (total int64, oldest uint32,
 		}
 		total, oldest = total-unzigzag(packed>>1), oldest+uint32(gap)
 	}
-	return total, oldest, body[at:]
+	return total, oldest, at
 }
 
 // move makes empty totals those of a member's move, from first on. They may use some room.
@@ -89,10 +97,15 @@ func (t *totals) takeOldest() (value int64) {
 }
 
 func appendEntry(dst []byte, value int64, gap uint32) []byte {
+	dst = slices.Grow(dst, binary.MaxVarintLen64+binary.MaxVarintLen32)
+	return dst[:putEntry(dst[:cap(dst)], len(dst), value, gap)]
+}
+
+func putEntry(out []byte, at int, value int64, gap uint32) (end int) {
 	if gap == 1 {
-		return binary.AppendUvarint(dst, zigzag(value)<<1)
+		return putUvarint(out, at, zigzag(value)<<1)
 	}
-	return binary.AppendUvarint(binary.AppendUvarint(dst, zigzag(value)<<1|1), uint64(gap))
+	return putUvarint(out, putUvarint(out, at, zigzag(value)<<1|1), uint64(gap))
 }
 
 func appendHeader(dst []byte, back uint32, head, older int64, span uint32) []byte {
