@@ -8,7 +8,6 @@ import (
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/platform/prefetch"
 )
 
 // fewRecords stay in a core's own cache.
@@ -22,7 +21,6 @@ type Alone struct {
 	touch     touch
 	kept      int   // the records that the last sweep left
 	soonest   int64 // the earliest expiry that it found among the last key's
-	lines     prefetch.Burst
 }
 
 // NewAlone returns a worker that has no record.
@@ -35,9 +33,8 @@ func NewAlone(rules *record.Rules) *Alone {
 // Expect brings the places of a later copy's members into the CPU's cache.
 func (a *Alone) Expect(c *record.Change) {
 	for m := c.Shape.Leads(c.Features); m != 0; m &= m - 1 {
-		a.residents.table.prefetchSlot(&a.lines, a.residents.Rules.Member(c, uint8(bits.TrailingZeros8(m))))
+		a.residents.table.fetchSlot(a.residents.Rules.Member(c, uint8(bits.TrailingZeros8(m))))
 	}
-	a.lines.Issue()
 }
 
 // Score counts a copy, and appends the wire.Figures of its reply. On one key, asOf must never fall.

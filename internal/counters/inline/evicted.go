@@ -92,12 +92,7 @@ func (e *evictedKeys) mayHave(key event.Hash) bool {
 	return c != nil && (c.newer&bits == bits || c.older&bits == bits)
 }
 
-// prefetchPart comes a while before prefetchCell.
-func (e *evictedKeys) prefetchPart(lines *prefetch.Burst, key event.Hash) {
-	if e.parts != nil {
-		lines.Add(prefetch.First(&e.parts[partNumber(key)]))
-	}
-}
+func (e *evictedKeys) isEmpty() bool { return e.parts == nil }
 
 func (e *evictedKeys) prefetchCell(lines *prefetch.Burst, key event.Hash) {
 	if c := e.cellOf(key); c != nil {

@@ -39,13 +39,17 @@ func classFor(size int) class {
 	return class(linearClasses + 4*(shift-4) + (units-1)>>shift - 3)
 }
 
-func (c class) size() int {
-	if c <= linearClasses {
-		return int(c) * unit
+func (c class) size() int { return classSizes[c] }
+
+var classSizes = func() (sizes [1 << 8]int) {
+	for c := range sizes {
+		sizes[c] = c * unit
+		if steps := c - linearClasses - 1; steps >= 0 {
+			sizes[c] = (steps%4 + 5) << (steps/4 + 4) * unit
+		}
 	}
-	steps := int(c) - linearClasses - 1
-	return (steps%4 + 5) << (steps/4 + 4) * unit
-}
+	return sizes
+}()
 
 // A heap holds one worker's records, outside the garbage collector's sight.
 type heap struct {

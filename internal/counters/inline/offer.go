@@ -26,7 +26,7 @@ func (c *WorkerPool) Offer(under *Setting, records []Stored, through uint64, don
 		var lines prefetch.Burst
 		for _, r := range records {
 			if s.owns(r.Key) {
-				s.table.prefetchSlot(&lines, r.Key)
+				s.table.fetchSlot(r.Key)
 				s.evicted.prefetchCell(&lines, r.Key)
 			}
 		}

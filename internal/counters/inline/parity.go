@@ -1,9 +1,9 @@
 package inline
 
 import (
-	"encoding/binary"
 	"errors"
 	"math/bits"
+	"unsafe"
 )
 
 // An entry's place has an even number of ones, so any one bit that flips while it rests is found at its next use.
@@ -17,9 +17,14 @@ var errFlipped = errors.New("a record in RAM has changed by itself: test this ma
 
 // ones returns the parity of the entry's place. One whose class has flipped may seem to reach past its chunk.
 func (e entry) ones() uint8 {
+	const wordsAtOnce = 4
+	words := unsafe.Slice((*uint64)(unsafe.Pointer(&e[0])), uint(min(e.class().size(), len(e)))/unit) // places are aligned
 	var all uint64
-	for rest := e[:min(e.class().size(), len(e))]; len(rest) >= unit; rest = rest[unit:] {
-		all ^= binary.LittleEndian.Uint64(rest)
+	for ; len(words) > wordsAtOnce; words = words[wordsAtOnce:] {
+		all ^= words[0] ^ words[1] ^ words[2] ^ words[3]
+	}
+	for _, word := range words {
+		all ^= word
 	}
 	return uint8(bits.OnesCount64(all) & 1)
 }

@@ -29,8 +29,8 @@ type touch struct {
 // A target is a record that a touch names.
 type target struct {
 	key   event.Hash
-	hint  hint
 	shape *record.Shape
+	hint
 	loads bool // its group has found it absent, and perhaps in the runs
 	vain  bool // its touch would neither count nor read anything
 }
@@ -51,12 +51,16 @@ func (t *touch) take(n *note, all []details, verdict *ids.Verdict) {
 
 // isProvided reports that a touch of a group needs no load.
 func (t *touch) isProvided() bool {
-	for i := range t.targets {
-		if t.targets[i].loads {
+	return noneLoads(t.targets) && t.Shape.Resettable == 0 // or else its record names the steps that a read needs
+}
+
+func noneLoads(targets []target) bool {
+	for i := range targets {
+		if targets[i].loads {
 			return false
 		}
 	}
-	return t.Shape.Resettable == 0 // or else its record names the steps that a read needs
+	return true
 }
 
 func (t *touch) awaitsWord() bool {

@@ -58,7 +58,11 @@ func (f *Figures) Append(dst []byte, numbers []int64) []byte {
 		}
 	}
 	for _, number := range numbers {
-		dst = binary.AppendVarint(dst, number)
+		if uint64(number) < 0x40 { // as most counts are
+			dst = append(dst, byte(number<<1))
+		} else {
+			dst = binary.AppendVarint(dst, number)
+		}
 	}
 	return dst
 }
