@@ -34,7 +34,7 @@ type FieldMask uint64
 func (m FieldMask) Has(field uint8) bool { return m>>field&1 != 0 }
 
 // rank counts the fields before this one.
-func (m FieldMask) rank(field uint8) int { return bits.OnesCount64(uint64(m) & (1<<field - 1)) }
+func (m FieldMask) rank(field uint8) int { return bits.OnesCount64(uint64(m) & (1<<(field%MaxFields) - 1)) }
 
 func (m FieldMask) count() int { return bits.OnesCount64(uint64(m)) }
 
@@ -73,7 +73,8 @@ func (e *Event) Decode(raw []byte) error {
 		return codec.ErrMalformed
 	}
 	e.raw, e.Copy, e.Sender = raw, ReadCopyID(raw), Sender(binary.LittleEndian.Uint32(raw[senderAt:])&^randomVariant)
-	e.Version, e.Time, e.Type = uint32(version), int64(binary.LittleEndian.Uint64(raw[at:])), raw[at+timeAndTypeSize-1]
+	timeAndType := (*[timeAndTypeSize]byte)(raw[at:])
+	e.Version, e.Time, e.Type = uint32(version), int64(binary.LittleEndian.Uint64(timeAndType[:])), timeAndType[timeAndTypeSize-1]
 	identifiers, at := uvarintAt(raw, at+timeAndTypeSize)
 	integers, at := uvarintAt(raw, at)
 	labels, at := uvarintAt(raw, at)
@@ -89,7 +90,7 @@ func (e *Event) Decode(raw []byte) error {
 		at = skipBytes(raw, at)
 	}
 	e.idAt = at
-	if at = skipBytes(raw, at); at != len(raw) && !endsInStamp(raw, at) {
+	if at = skipBytes(raw, at); at != len(raw) && !endsInShortLiveStamp(raw, at) && !endsInStamp(raw, at) {
 		return codec.ErrMalformed
 	}
 	return nil
@@ -98,11 +99,12 @@ func (e *Event) Decode(raw []byte) error {
 // uvarintAt returns a varint and where it ends, which is past the end of data if it is malformed.
 // Every event is decoded a dozen times, and unlike a codec.Reader this keeps the position in a register.
 func uvarintAt(data []byte, at int) (v uint64, end int) {
+	if uint(at) < uint(len(data)) && data[at] < 0x80 {
+		return uint64(data[at]), at + 1
+	}
 	for shift := uint(0); uint(at) < uint(len(data)) && shift < 64; shift += 7 {
-		b := data[at]
-		at++
-		v |= uint64(b&0x7f) << shift
-		if b < 0x80 {
+		v |= uint64(data[at]&0x7f) << (shift % 64)
+		if at++; data[at-1] < 0x80 {
 			return v, at
 		}
 	}
@@ -141,7 +143,8 @@ func (e *Event) ID() []byte {
 
 // Identifier returns a field that is in e.Identifiers.
 func (e *Event) Identifier(field uint8) Hash {
-	return ReadHash(e.raw[e.identifiersAt+HashSize*e.Identifiers.rank(field):])
+	at := e.identifiersAt + HashSize*e.Identifiers.rank(field)
+	return ReadHash(e.raw[at : at+HashSize : at+HashSize])
 }
 
 // Integer returns a field that is in e.Integers.
@@ -165,14 +168,17 @@ func (e *Event) Label(field uint8) []byte {
 
 // Digest stands for a present field of any type, as a key or as a distinct member.
 func (e *Event) Digest(field uint8) Hash {
-	switch {
-	case e.Identifiers.Has(field):
+	if e.Identifiers.Has(field % MaxFields) {
 		return e.Identifier(field)
-	case e.Labels.Has(field):
-		return sipKey{}.hash(e.Label(field))
-	default:
-		return sipKey{}.hash(binary.LittleEndian.AppendUint64(nil, uint64(e.Integer(field))))
 	}
+	return e.digestValue(field)
+}
+
+func (e *Event) digestValue(field uint8) Hash {
+	if e.Labels.Has(field) {
+		return sipKey{}.hash(e.Label(field))
+	}
+	return sipKey{}.hash(binary.LittleEndian.AppendUint64(nil, uint64(e.Integer(field))))
 }
 
 // AppendSlim appends the event with only the fields in keep, and without a checksum of the others.

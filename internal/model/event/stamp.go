@@ -87,6 +87,11 @@ func readStamp(encoded []byte, time int64) (s Stamp, wellFormed bool) {
 	return s, r.Err() == nil && r.Len() == 0
 }
 
+// endsInShortLiveStamp is endsInStamp for the usual stamp, of a call that came within 63 ms of its event's time. It is inlined.
+func endsInShortLiveStamp(raw []byte, idEnd int) bool {
+	return idEnd == len(raw)-2 && raw[idEnd] == stampLive && raw[idEnd+1] < 0x80
+}
+
 // endsInStamp reports whether what follows an id is one.
 func endsInStamp(raw []byte, idEnd int) bool {
 	_, wellFormed := readStamp(raw[min(idEnd, len(raw)):], 0)

@@ -133,8 +133,8 @@ func (f *Group) Route(e *event.Event) event.Hash {
 // KeyDigest returns the hash of all the fields of e's key. Groups with the same fields share it.
 func (f *Group) KeyDigest(e *event.Event) event.Hash {
 	digest := e.Digest(f.By[0])
-	for _, field := range f.By[1:] {
-		digest = digest.Combine(e.Digest(field))
+	for i := 1; i < len(f.By); i++ {
+		digest = digest.Combine(e.Digest(f.By[i]))
 	}
 	return digest
 }
@@ -144,10 +144,16 @@ func (f *Group) Key(e *event.Event) event.Hash { return f.KeyAfter(e, e.LastEras
 
 // KeyAfter is Key as it was while one erasure of the key, or with zero none, was the last.
 func (f *Group) KeyAfter(e *event.Event, erasedAt int64) event.Hash {
-	if f.hasLast { // the low bits choose the replicas that count a key, and one of them must give all its last values
-		return f.KeyDigest(e).Combine(event.Hash{Hi: f.seed.Hi + uint64(erasedAt)})
+	var digest event.Hash
+	if field := f.By[0] % event.MaxFields; len(f.By) == 1 && e.Identifiers.Has(field) { // the usual key, without two calls
+		digest = e.Identifier(field)
+	} else {
+		digest = f.KeyDigest(e)
 	}
-	return f.seed.Plus(f.KeyDigest(e)).Combine(event.Hash{Hi: uint64(erasedAt)})
+	if f.hasLast { // the low bits choose the replicas that count a key, and one of them must give all its last values
+		return digest.Combine(event.Hash{Hi: f.seed.Hi + uint64(erasedAt)})
+	}
+	return f.seed.Plus(digest).Combine(event.Hash{Hi: uint64(erasedAt)})
 }
 
 // KeyText spells each field of e's key: a label as it is, and an identifier's hash in hexadecimal.
