@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+	"unsafe"
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/offheap"
@@ -60,19 +61,28 @@ func (a *arena[T]) free() {
 type dealer struct {
 	arena    arena[item]
 	partBits uint8
-	open     [][]item // each part's last page
+	open     []openPage // each part's last
 	full     [][][]item
-	items    int64
 	lines    prefetch.List
+}
+
+// An openPage has room for more items. It takes fewer instructions to fill than a slice.
+type openPage struct {
+	items      *[itemsPerPage]item
+	from, next uint32 // the items between them have yet to be collected
+}
+
+func (d *dealer) newPage() openPage {
+	return openPage{items: (*[itemsPerPage]item)(d.arena.take(itemsPerPage, itemsPerPage)[:itemsPerPage])}
 }
 
 // start readies the dealer for a sorter, which has so many dealers.
 func (d *dealer) start(s *sorter, dealers int) {
-	d.partBits, d.open, d.full = s.partBits, make([][]item, len(s.parts)), make([][][]item, len(s.parts))
+	d.partBits, d.open, d.full = s.partBits, make([]openPage, len(s.parts)), make([][][]item, len(s.parts))
 	pages := s.usualPages/dealers + sparePages
 	lists := make([][]item, len(s.parts)*pages)
 	for part := range d.open {
-		d.open[part], d.full[part] = d.arena.take(itemsPerPage, itemsPerPage), lists[part*pages:][:0:pages]
+		d.open[part], d.full[part] = d.newPage(), lists[part*pages:][:0:pages]
 	}
 }
 
@@ -85,15 +95,19 @@ func (d *dealer) free() {
 // add asks for the line that the part fills next, since too many are open for the CPU to foresee that.
 func (d *dealer) add(key event.Hash, h head, wide uint64, narrow uint32) {
 	part := key.Hi >> 1 >> ((63 - d.partBits) & 63)
-	page := d.open[part][:len(d.open[part])+1]
-	it := &page[len(page)-1]
+	page := &d.open[part]
+	it := &page.items[page.next%itemsPerPage]
 	it.hi, it.lo, it.narrow, it.wide, it.head = key.Hi, key.Lo, narrow, wide, h
-	if len(page) == cap(page) {
-		d.full[part], page = append(d.full[part], page), d.arena.take(itemsPerPage, itemsPerPage)
+	if page.next++; page.next == itemsPerPage {
+		d.turnPage(part)
+		return
 	}
-	d.open[part] = page
-	d.lines.Write(prefetch.Address(&page[:len(page)+1][len(page)]))
-	d.items++
+	d.lines.Write(prefetch.Address(it) + unsafe.Sizeof(*it))
+}
+
+func (d *dealer) turnPage(part uint64) {
+	page := &d.open[part]
+	d.full[part], *page = append(d.full[part], page.items[page.from:]), d.newPage()
 }
 
 // A sorter groups items by key. Its parts are ranges of keys, in order, and each is sorted by itself.
@@ -112,14 +126,18 @@ func newSorter(items int64) *sorter {
 
 // collect takes what has been dealt so far.
 func (s *sorter) collect(d *dealer) {
-	for part, page := range d.open {
+	for part := range d.open {
+		page := &d.open[part]
+		s.items += int64(page.next - page.from)
+		for _, full := range d.full[part] {
+			s.items += int64(len(full))
+		}
 		if s.parts[part] == nil { // it takes the list over
 			s.parts[part], d.full[part] = d.full[part], nil
 		}
-		s.parts[part] = append(append(s.parts[part], d.full[part]...), page)
-		d.full[part], d.open[part] = d.full[part][:0], page[len(page):]
+		s.parts[part] = append(append(s.parts[part], d.full[part]...), page.items[page.from:page.next])
+		d.full[part], page.from = d.full[part][:0], page.next
 	}
-	s.items, d.items = s.items+d.items, 0
 }
 
 // A table is where a lane sorts a part.
@@ -151,13 +169,13 @@ func (s *sorter) eachIn(part int, on *table, pace func() error, visit func(sameK
 
 // eachKey visits the items of each key among some that are sorted.
 func eachKey(sorted []item, pace func() error, visit func(sameKey []item) error) error {
-	unpaced := itemsPerStep
-	for rest := sorted; len(rest) > 0; {
-		n := sameKeyCount(rest)
-		err := visit(rest[:n])
-		rest, unpaced = rest[n:], unpaced+n
-		if err == nil && unpaced >= itemsPerStep {
-			unpaced, err = 0, pace()
+	for from, to, paceAt := 0, 0, 0; from < len(sorted); from = to {
+		for to = from + 1; to < len(sorted) && sorted[to].hi == sorted[from].hi && sorted[to].lo == sorted[from].lo; {
+			to++
+		}
+		err := visit(sorted[from:to])
+		if err == nil && to >= paceAt {
+			paceAt, err = to+itemsPerStep, pace()
 		}
 		if err != nil {
 			return err

@@ -60,6 +60,9 @@ type Editor struct {
 
 // Apply appends a record with an edit made. The record may be empty, or have other bytes after it.
 func (x *Editor) Apply(dst, record []byte, shape *Shape, e *Edit, horizon int64) []byte {
+	if len(record) == 0 && shape.standsAlone(e) { // as for most of a fold's keys, which this spares a call
+		return appendSingle(dst, shape, e)
+	}
 	return x.Count(dst, nil, record, shape, e, horizon, 0)
 }
 

@@ -25,7 +25,7 @@ func appendSingle(dst []byte, s *Shape, e *Edit) []byte {
 	if s.statesFeatures() {
 		dst = append(dst, e.Features&s.features)
 	}
-	for i := range s.OfAmount {
+	for i := 0; i < len(s.OfAmount) && e.Features&(s.OfAmount[0]|s.OfAmount[1]) != 0; i++ {
 		if e.Features&s.OfAmount[i] != 0 {
 			dst = binary.AppendVarint(dst, e.Amounts[i])
 		}

@@ -95,10 +95,13 @@ func gapAt(key []byte, lengths uint64) uint64 {
 
 // step moves to the block's next entry, which must exist.
 func (c *cursor) step() {
-	lengths, n := lengthsAt(c.rest)
-	gapSize, key := lengths%8+1, c.rest[n:]
-	c.key = event.Hash{Hi: c.key.Hi + gapAt(key, lengths), Lo: binary.LittleEndian.Uint32(key[gapSize:])}
-	c.value, c.rest = key[gapSize+4:][:lengths/8], key[gapSize+4+lengths/8:]
+	rest := c.rest
+	lengths, n := lengthsAt(rest)
+	lowAt := n + int(lengths%8) + 1
+	end := lowAt + 4 + int(lengths/8)
+	c.key.Hi += gapAt(rest[n:n+8:n+8], lengths)
+	c.key.Lo = binary.LittleEndian.Uint32(rest[lowAt : lowAt+4 : lowAt+4])
+	c.value, c.rest = rest[lowAt+4:end], rest[end:]
 }
 
 // next moves to the table's next entry, and reports whether there is one.

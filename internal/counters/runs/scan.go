@@ -25,10 +25,70 @@ type Scan struct {
 // bytesPerStep of values take about 100 µs, with a key counted as bytesPerKey more.
 const bytesPerStep, bytesPerKey = 64 << 10, 48
 
-// each visits a table's keys in order, up to some high bits, with the cursors that are at each, oldest file first.
-func (s Set) each(last uint64, scan *Scan, t Table, visit func(key event.Hash, at []*cursor) error) error {
-	var open, at []*cursor
-	for _, r := range s {
+// A merging is some cursors that go through their files side by side.
+type merging struct {
+	cursors []*cursor // oldest file first
+	// marks has the high bits of each cursor's key, with its place among them in the lowest placeBits.
+	marks []uint64
+}
+
+const (
+	placeBits = 16
+	// ended is the mark of a cursor that has no more keys. It is greater than any other.
+	ended = math.MaxUint64
+)
+
+// advance moves a cursor to its next key.
+func (m *merging) advance(place int) error {
+	c := m.cursors[place]
+	more, err := c.next()
+	if m.marks[place] = ended; more {
+		m.marks[place] = c.key.Hi>>placeBits<<placeBits | uint64(place)
+	}
+	return err
+}
+
+// least returns the place of the first cursor that is at the least key, and whether another may be at that key too.
+// It returns -1 once all have ended. Which is the least is random, so it avoids branching on that.
+func (m *merging) least() (place int, shared bool) {
+	least, second := uint64(ended), uint64(ended)
+	for _, mark := range m.marks {
+		least, second = min(least, mark), min(second, max(least, mark))
+	}
+	if least == ended {
+		return -1, false
+	}
+	if place = int(uint16(least)); (least^second)>>placeBits != 0 {
+		return place, false
+	}
+	for other := place + 1; other < len(m.marks); other++ {
+		if m.marks[other] != ended && m.cursors[other].key.Less(m.cursors[place].key) {
+			place = other
+		}
+	}
+	return place, true
+}
+
+// addUpLater adds what the cursors after a place have for its key. It needs none of them to stay there, so it advances them.
+func (m *merging) addUpLater(place int, sum *adder) (bytes int, _ error) {
+	key := m.cursors[place].key
+	for other := place + 1; other < len(m.marks); other++ {
+		if c := m.cursors[other]; m.marks[other] != ended && c.key == key {
+			sum.add(c.value)
+			sum.detach()
+			bytes += bytesPerKey + len(c.value)
+			if err := m.advance(other); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return bytes, nil
+}
+
+// each adds up a table's records in the order of their keys, up to some high bits, and visits each sum.
+func (s Set) each(last uint64, scan *Scan, t Table, sum *adder, visit func(event.Hash, *adder) error) error {
+	m := merging{marks: make([]uint64, len(s))}
+	for place, r := range s {
 		file, err := r.folder.Paced(scan.Priority).Open(r.path())
 		if err != nil {
 			return r.folder.missing(err)
@@ -38,57 +98,45 @@ func (s Set) each(last uint64, scan *Scan, t Table, visit func(key event.Hash, a
 		defer stepBuffers.Put(window)
 		c := &cursor{run: r, table: &r.tables[t], file: file, readAhead: stepSize, window: window[:0]}
 		c.block = max(c.table.blocksUpTo(scan.From, r.placeOf(scan.From))-1, 0)
-		open, at = append(open, c), append(at, c)
-	}
-	for unpaced := 0; ; {
-		for _, c := range at {
-			if more, err := c.next(); err != nil {
+		m.cursors = append(m.cursors, c)
+		for first := true; first || m.marks[place] != ended && c.key.Less(scan.From); first = false {
+			if err := m.advance(place); err != nil {
 				return err
-			} else if !more {
-				open = slices.DeleteFunc(open, func(other *cursor) bool { return other == c })
 			}
 		}
-		if len(open) == 0 {
-			return nil
-		}
-		at = appendLeast(at[:0], open)
-		if at[0].key.Hi > last {
-			return nil
-		} else if at[0].key.Less(scan.From) {
-			continue
-		}
-		err := visit(at[0].key, at)
-		for _, c := range at {
-			unpaced += bytesPerKey + len(c.value)
-		}
-		if err == nil && unpaced >= bytesPerStep {
-			unpaced, err = 0, scan.Pace()
-		}
-		if err != nil {
-			return err
-		}
 	}
+	return m.each(last, scan.Pace, sum, visit)
 }
 
-// appendLeast appends the cursors that are at the least key. Which those are is random, so it avoids branching on that.
-func appendLeast(dst, cursors []*cursor) []*cursor {
-	const placeBits = 16
-	least, second := uint64(math.MaxUint64), uint64(math.MaxUint64)
-	for i, c := range cursors {
-		marked := c.key.Hi>>placeBits<<placeBits | uint64(i)
-		least, second = min(least, marked), min(second, max(least, marked))
-	}
-	if least>>placeBits != second>>placeBits {
-		return append(dst, cursors[uint16(least)])
-	}
-	for _, c := range cursors {
-		if len(dst) == 0 || c.key == dst[0].key {
-			dst = append(dst, c)
-		} else if c.key.Less(dst[0].key) {
-			dst = append(dst[:0], c)
+func (m *merging) each(last uint64, pace func() error, sum *adder, visit func(event.Hash, *adder) error) error {
+	for unpaced := 0; ; {
+		place, shared := m.least()
+		if place < 0 || m.cursors[place].key.Hi > last {
+			return nil
+		}
+		c := m.cursors[place]
+		sum.reset()
+		sum.add(c.value)
+		unpaced += bytesPerKey + len(c.value)
+		if shared {
+			bytes, err := m.addUpLater(place, sum)
+			if unpaced += bytes; err != nil {
+				return err
+			}
+		}
+		if err := visit(c.key, sum); err != nil {
+			return err
+		}
+		if err := m.advance(place); err != nil {
+			return err
+		}
+		if unpaced >= bytesPerStep {
+			if err := pace(); err != nil {
+				return err
+			}
+			unpaced = 0
 		}
 	}
-	return dst
 }
 
 // A Visitor takes the sum of a key's or a member's records, which is valid during the call. An error ends the scan.
@@ -114,13 +162,7 @@ func (s Set) eachSum(last uint64, scan *Scan, t Table, visit func(event.Hash, *a
 	for {
 		parts, end := s.partsFrom(rest.From)
 		parts = slices.DeleteFunc(parts, func(r *Run) bool { return !r.tables[t].neededAt(scan.Horizon) })
-		err := parts.each(min(end, last), &rest, t, func(key event.Hash, at []*cursor) error {
-			sum.reset()
-			for _, c := range at {
-				sum.add(c.value)
-			}
-			return visit(key, &sum)
-		})
+		err := parts.each(min(end, last), &rest, t, &sum, visit)
 		if err != nil || end >= last {
 			return err
 		}

@@ -37,11 +37,11 @@ func (w *Writer) addSum(key event.Hash, sum *adder) error {
 	case sum.voidUntil > sum.horizon:
 		until := sum.voidUntil
 		if sum.record != nil {
-			until = max(until, sum.shape.Until(record.Newest(sum.record)))
+			until = max(until, sum.until)
 		}
 		w.Add(key, append(appendVoid(nil, sum.voidUntil), sum.record...), until)
 	case sum.record != nil:
-		return w.AddRecord(key, sum.shape, sum.record)
+		w.Add(key, sum.record, sum.until)
 	}
 	return w.err
 }

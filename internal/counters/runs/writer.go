@@ -101,15 +101,15 @@ func (w *Writer) Add(key event.Hash, value []byte, until int64) {
 	if len(w.block) == 0 {
 		w.blocks, w.lastKey = offheap.Append(offheap.ForJobs, w.blocks, blockStart{key.Hi, w.offset()}), key.Hi
 	}
+	t.count, t.until = t.count+1, max(t.until, until)
 	gap := key.Hi - w.lastKey
-	gapSize := (bits.Len64(gap|1) + 7) / 8
-	w.block = binary.LittleEndian.AppendUint64(binary.AppendUvarint(w.block, uint64(len(value)<<3|(gapSize-1))), gap)
-	w.block = binary.LittleEndian.AppendUint32(w.block[:len(w.block)-8+gapSize], key.Lo)
-	w.block, w.lastKey = append(w.block, value...), key.Hi
-	if t.filter.bytes != nil {
+	gapSize := (uint(bits.Len64(gap|1)) + 7) / 8
+	block := binary.LittleEndian.AppendUint64(binary.AppendUvarint(w.block, uint64(len(value))<<3|uint64(gapSize-1)), gap)
+	block = binary.LittleEndian.AppendUint32(block[:uint(len(block))-8+gapSize], key.Lo)
+	if w.lastKey = key.Hi; t.filter.bytes != nil {
 		t.filter.add(w.run.placeOf(key), key)
 	}
-	t.count, t.until = t.count+1, max(t.until, until)
+	w.block = append(block, value...)
 }
 
 func (w *Writer) offset() int64 { return w.written + int64(len(w.buffer)) }
