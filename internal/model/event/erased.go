@@ -9,7 +9,16 @@ func (x *Erasures) Has(e *Event) bool {
 	return search.finish()
 }
 
-// HasAnyIn is Has for a sequence of rows. It reports true if a row is malformed.
+// HasAnyOf is Has for some rows.
+func (x *Erasures) HasAnyOf(rows []Row) bool {
+	search := erasedSearch{erasures: x}
+	for i := range rows {
+		search.add(&rows[i].Event)
+	}
+	return search.finish()
+}
+
+// HasAnyIn is Has for an encoded sequence of rows. It reports true if a row is malformed.
 func (x *Erasures) HasAnyIn(rows []byte) bool {
 	search := erasedSearch{erasures: x}
 	var row Row
@@ -34,10 +43,13 @@ type erasedSearch struct {
 }
 
 func (s *erasedSearch) add(e *Event) {
-	for m, encoded := e.Identifiers, e.raw[e.identifiersAt:]; m != 0; m, encoded = m&(m-1), encoded[HashSize:] {
-		*(*[HashSize]byte)(s.identifiers[s.count*HashSize:]) = [HashSize]byte(encoded)
-		s.fields[s.count] = m.first()
-		if s.count++; s.count == siphashes.Batch {
+	for m, encoded := e.Identifiers, e.raw[e.identifiersAt:e.integersAt]; m != 0; {
+		copied := copy(s.identifiers[s.count*HashSize:], encoded)
+		encoded = encoded[copied:]
+		for ; copied > 0; copied, m = copied-HashSize, m&(m-1) {
+			s.fields[s.count], s.count = m.first(), s.count+1
+		}
+		if s.count == siphashes.Batch {
 			s.finish()
 		}
 	}
