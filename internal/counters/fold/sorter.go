@@ -169,12 +169,13 @@ func (s *sorter) eachIn(part int, on *table, pace func() error, visit func(sameK
 
 // eachKey visits the items of each key among some that are sorted.
 func eachKey(sorted []item, pace func() error, visit func(sameKey []item) error) error {
-	for from, to, paceAt := 0, 0, 0; from < len(sorted); from = to {
-		for to = from + 1; to < len(sorted) && sorted[to].hi == sorted[from].hi && sorted[to].lo == sorted[from].lo; {
+	for from, paceAt := 0, 0; from < len(sorted); {
+		to := from + 1
+		for to < len(sorted) && sorted[to].hi == sorted[from].hi && sorted[to].lo == sorted[from].lo {
 			to++
 		}
 		err := visit(sorted[from:to])
-		if err == nil && to >= paceAt {
+		if from = to; err == nil && to >= paceAt {
 			paceAt, err = to+itemsPerStep, pace()
 		}
 		if err != nil {

@@ -21,11 +21,12 @@ func uvarint(b []byte, at int) (v uint64, end int) {
 }
 
 // tagOf is uvarint for a record's start. Most tags take two bytes.
-func tagOf(record []byte) (tag uint64, end int) {
+func tagOf(record []byte) uint64 {
 	if record[0] >= 0x80 && record[1] < 0x80 {
-		return uint64(record[0]&0x7f) | uint64(record[1])<<7, 2
+		return uint64(record[0]&0x7f) | uint64(record[1])<<7
 	}
-	return uvarint(record, 0)
+	tag, _ := uvarint(record, 0)
+	return tag
 }
 
 func zigzag(v int64) uint64   { return uint64(v<<1) ^ uint64(v>>63) }

@@ -109,7 +109,8 @@ func (w *Writer) Add(key event.Hash, value []byte, until int64) {
 	if w.lastKey = key.Hi; t.filter.bytes != nil {
 		t.filter.add(w.run.placeOf(key), key)
 	}
-	w.block = append(block, value...)
+	block = append(block, value...)
+	w.block = block
 }
 
 func (w *Writer) offset() int64 { return w.written + int64(len(w.buffer)) }

@@ -34,7 +34,9 @@ type FieldMask uint64
 func (m FieldMask) Has(field uint8) bool { return m>>field&1 != 0 }
 
 // rank counts the fields before this one.
-func (m FieldMask) rank(field uint8) int { return bits.OnesCount64(uint64(m) & (1<<(field%MaxFields) - 1)) }
+func (m FieldMask) rank(field uint8) int {
+	return bits.OnesCount64(uint64(m) & (1<<(field%MaxFields) - 1))
+}
 
 func (m FieldMask) count() int { return bits.OnesCount64(uint64(m)) }
 
