@@ -81,7 +81,9 @@ func (m *Meter) Load() wire.Load { return wire.Load(m.load.Load()) }
 
 func (m *Meter) judge(layout *cluster.Map) wire.Load {
 	switch {
-	case m.rate > fullRate || m.busy > overBusy:
+	case m.busy > overBusy:
+		return wire.FullGateway
+	case m.rate > fullRate:
 		return wire.CrowdedGateway
 	case layout.Active < version.Third: // callers might gather on a node of release 0.5, which would never tell them to spread
 	case m.thin && m.rate < roomyRate && m.busy < halfBusy:

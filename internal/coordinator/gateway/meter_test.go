@@ -54,7 +54,7 @@ func TestTheGapAndTheLoadFollowTheRateAndTheFronts(t *testing.T) {
 		{9, 3, 1000, 0.1, ShortGap, wire.RoomyGateway},
 		{9, 3, 10_000, 0.2, longGap, wire.RoomyGateway},
 		{9, 3, 10_000, 0.6, longGap, wire.SteadyGateway},
-		{9, 3, 10_000, 0.9, longGap, wire.CrowdedGateway},
+		{9, 3, 10_000, 0.9, longGap, wire.FullGateway},
 		{9, 3, 25_000, 0.3, longGap, wire.SteadyGateway},
 		{9, 3, 40_000, 0.3, longGap, wire.CrowdedGateway},
 	} {

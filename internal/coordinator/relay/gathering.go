@@ -11,38 +11,46 @@ import (
 
 // A caller begins on any of the gateways. While its own is roomy it keeps to the first half of them, then to the first quarter,
 // and so on. All callers have the gateways in one order, so they meet. Once its own is crowded it goes straight back to where it began,
-// by a link that it has kept. See journal/full-frames.md.
+// by a link that it has kept. If that one's threads are full too, it takes twice as many nodes for gateways, and in the end all.
+// See journal/full-frames.md.
 
-// gatherEvery lets the gateways' meters show what one halving has done before the next.
-const gatherEvery = time.Second
+// These let the gateways' meters show what one step has done before the next.
+const gatherEvery, widenEvery = time.Second, 300 * time.Millisecond
 
 // gathering is how far a caller has narrowed its choice of gateways.
 type gathering struct {
-	halvings  int
+	halvings  int  // a doubling counts as minus one
 	narrowest bool // another halving would leave a zone without a gateway
-	changedAt time.Duration
+	widest    bool // every node is a gateway
+	load      wire.Load
+	changedAt time.Duration // when that, or the choice, last changed
 }
 
 // followLoad is called for each answer, with the node that gave it.
 func (r *Relay) followLoad(n *node, now time.Duration) {
-	switch g := &r.gathering; {
-	case n.load == wire.CrowdedGateway && g.halvings > 0:
+	g := &r.gathering
+	if n.load != g.load {
+		g.load, g.changedAt = n.load, now
+	}
+	switch lasted, isOwn := now-g.changedAt, n == r.nodes[0]; {
+	case (n.load == wire.CrowdedGateway || n.load == wire.FullGateway) && g.halvings > 0:
 		g.halvings = 0
-	case n.load != wire.RoomyGateway:
-		g.changedAt = now
-		return
-	case n == r.nodes[0] && !g.narrowest && now-g.changedAt >= gatherEvery:
+	case n.load == wire.FullGateway && isOwn && !g.widest && lasted >= widenEvery:
+		g.halvings--
+	case n.load == wire.RoomyGateway && isOwn && !g.narrowest && lasted >= gatherEvery:
 		g.halvings++
 	default:
 		return
 	}
-	r.gathering.changedAt = now
+	g.changedAt = now
 	r.arrangeNodes()
 }
 
-// putGatheredFirst moves a gathering caller's gateway to the head of its nodes. Those that are down are passed over, as by all callers.
+// putGatheredFirst moves the gateway of a caller that has gathered or spread to the head of its nodes. Those that are down are passed over, as by all callers.
 func (r *Relay) putGatheredFirst() {
-	candidates := gateways(r.layout.Nodes)
+	g := &r.gathering
+	candidates := gateways(r.layout.Nodes, max(-g.halvings, 0))
+	g.widest = len(candidates) == len(r.layout.Nodes)
 	isElsewhere := func(n cluster.Node) bool { return n.Zone != r.config.Zone }
 	if near := slices.DeleteFunc(slices.Clone(candidates), isElsewhere); r.config.Zone != "" && len(near) > 0 {
 		candidates = near
@@ -52,9 +60,8 @@ func (r *Relay) putGatheredFirst() {
 	for _, n := range candidates {
 		zones[n.Zone] = true
 	}
-	g := &r.gathering
-	width := max((len(candidates)-1)>>g.halvings+1, len(zones))
-	g.narrowest = width == len(zones)
+	width := max((len(candidates)-1)>>max(g.halvings, 0)+1, len(zones))
+	g.narrowest = width == len(zones) && g.halvings >= 0
 	if g.halvings == 0 || width == 0 {
 		return
 	}

@@ -24,6 +24,7 @@ type field struct {
 	callers []*Relay
 	served  map[cluster.NodeID]int
 	dials   int
+	perCall time.Duration // of a gateway's front thread
 }
 
 // newField takes a letter for each node's zone, and the callers' zone.
@@ -59,9 +60,14 @@ func newField(t *testing.T, zones, own string) *field {
 }
 
 func (f *field) newGateway(m *cluster.Map, id cluster.NodeID) Caller {
-	meter := gateway.NewMeter(func() time.Duration { return 0 })
+	var worked time.Duration
+	meter := gateway.NewMeter(func() (taken time.Duration) {
+		taken, worked = worked, 0
+		return taken
+	})
 	submit := func(call *coordinator.Call) {
 		f.served[id]++
+		worked += f.perCall
 		meter.Note(1, m, call.Begin(f.host))
 		f.After(time.Millisecond, func() {
 			call.Outcome = answer.Stored
@@ -111,6 +117,22 @@ func TestGatheredCallersSpreadInABurstWithoutADial(t *testing.T) {
 	f.call(500_000, 10*time.Millisecond)
 	if got := f.call(500_000, 20*time.Millisecond); len(got) != 5 || f.served[1] > 3000 || f.dials != dials {
 		t.Errorf("after %d dials, the nodes served %v", f.dials-dials, f.served)
+	}
+}
+
+func TestCallersTakeMoreGatewaysOnlyWhileThoseAreFull(t *testing.T) {
+	f := newField(t, "abcabcabcabcabcabc", "")
+	if f.call(300_000, time.Second/2); len(f.served) != 8 {
+		t.Errorf("with time to spare, the nodes served %v", f.served)
+	}
+	f.perCall = 800 * time.Microsecond
+	f.call(14_000, 2*time.Second)
+	if f.call(14_000, time.Second); time.Duration(slices.Max(slices.Collect(maps.Values(f.served))))*f.perCall > time.Second {
+		t.Errorf("one gateway has more calls than it has time for: %v", f.served)
+	}
+	f.call(1000, 12*time.Second)
+	if got := f.call(1000, time.Second); len(got) != 3 {
+		t.Errorf("afterwards the nodes served %v", f.served)
 	}
 }
 

@@ -67,7 +67,7 @@ func newRelayer(w *world) *caller {
 // someLoad changes with the time, so that relayers gather and spread again, though no node here is ever busy.
 func (w *world) someLoad() wire.Load {
 	if w.Now()%(4*time.Second) < time.Second/2 {
-		return wire.CrowdedGateway
+		return wire.FullGateway
 	}
 	return wire.RoomyGateway
 }

@@ -7,5 +7,6 @@ type Load uint8
 const (
 	SteadyGateway  Load = iota // callers should stay where they are
 	RoomyGateway               // they may gather on fewer nodes
-	CrowdedGateway             // they should spread
+	CrowdedGateway             // they should spread over the usual gateways
+	FullGateway                // and over more nodes than those
 )
