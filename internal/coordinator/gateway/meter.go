@@ -45,7 +45,7 @@ type Meter struct {
 	calls      int // since sampledAt
 	sampledAt  time.Duration
 	rate, busy float64 // moving averages
-	thin       bool    // by the latest sample's map
+	thin       bool    // by the latest sample's map. Otherwise frames fill by themselves, and waiting would only slow calls
 
 	_    cpu.CacheLinePad // every answer reads the load, and every flush changes the rest
 	load atomic.Uint32
@@ -64,7 +64,7 @@ func (m *Meter) Note(calls int, layout *cluster.Map, now time.Duration) {
 	weight := min(float64(span)/float64(memory), 1)
 	m.rate += weight * (float64(m.calls)/span.Seconds() - m.rate)
 	m.busy += weight * (float64(m.takeWorked())/float64(span) - m.busy)
-	m.calls, m.sampledAt, m.thin = 0, now, hasThinFrames(layout)
+	m.calls, m.sampledAt, m.thin = 0, now, layout.Divided()
 	m.load.Store(uint32(m.judge(layout)))
 }
 
@@ -90,10 +90,4 @@ func (m *Meter) judge(layout *cluster.Map) wire.Load {
 		return wire.RoomyGateway
 	}
 	return wire.SteadyGateway
-}
-
-// hasThinFrames reports that each flush is divided among shards on different nodes. In a smaller cluster frames fill by themselves
-// before their cost matters, and waiting would only slow calls.
-func hasThinFrames(layout *cluster.Map) bool {
-	return len(layout.Shards) > 1 && len(layout.Nodes) > len(layout.Shards[0].Seats)
 }

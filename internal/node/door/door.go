@@ -62,6 +62,7 @@ type Door struct {
 	rows        int // in all that haven't ended
 	confirmer   confirmer
 	meters      []*meter
+	noted       []*meter // by the request that is being read
 	flushTask   host.Task
 	flushedAt   time.Duration
 	flushIsDue  bool
@@ -111,8 +112,6 @@ type Part struct {
 	From  *Origin
 	Head  wire.RequestHead
 	Count int // of the rows
-	// First says that no earlier frame of its request was for this shard.
-	First bool
 	Now   time.Duration
 	Wall  int64
 }
@@ -233,7 +232,7 @@ func (d *Door) flush() {
 		j.forgetAt = now + listenFor
 		d.sent[j.ID.Number], d.awaited = j, append(d.awaited, j)
 		d.totals.Frames++
-		d.request = Request{Senders: j.senders, LatestAsOf: j.latestAsOf, Encoded: j.Append(j.head.Append(d.request.Encoded[:0]))}
+		d.request = Request{Senders: d.takeUnreported(j.Shard), LatestAsOf: j.latestAsOf, Encoded: j.Append(j.head.Append(d.request.Encoded[:0]))}
 		d.send(&j.targets)
 	}
 	clear(d.filling)

@@ -296,3 +296,25 @@ func TestADoorIsOpenWhileItsShardHasManySenders(t *testing.T) {
 		t.Errorf("the caller was told %+v", c.states)
 	}
 }
+
+// Three busy clients flush every 100 µs, each time with a read and a few writes.
+func TestFewRowsOpenADoorOnlyWhereShardsAreOnDifferentNodes(t *testing.T) {
+	for _, divided := range []bool{false, true} {
+		r, c := newRig(), newCaller()
+		if divided {
+			r.layout.Nodes, r.layout.Shards = append(r.layout.Nodes, cluster.Node{ID: 4}), append(r.layout.Shards, cluster.Shard{ID: 1})
+		}
+		for range 50 {
+			for range 30_000 / 50 {
+				r.NoteFrame(0, 1, false)
+				r.NoteFrame(0, 2, false)
+				r.EndRequest()
+			}
+			r.Run(time.Second / 50)
+			r.Tick(func(cluster.ShardID) bool { return true })
+		}
+		if r.Advise(&c.Origin, 0, false); len(c.states) > 0 != divided {
+			t.Errorf("with divided %v, the caller was told %+v", divided, c.states)
+		}
+	}
+}

@@ -44,7 +44,6 @@ type joined struct {
 	defs       *feature.Set
 	seats      int
 	latestAsOf int64
-	senders    int
 	parts      []part
 	rows       []row
 	debt       *debt // nil if no part needs confirming
@@ -108,9 +107,6 @@ func (j *joined) add(p *Part) {
 	j.Flags &= p.Flags
 	j.AsOf, j.latestAsOf = min(j.AsOf, p.AsOf), max(j.latestAsOf, p.AsOf)
 	j.unanswered, j.lacking, j.impatientAt = j.unanswered+1, j.lacking+added.lacking, min(j.impatientAt, added.dueAt)
-	if p.First {
-		j.senders++
-	}
 }
 
 // take gives each part its share of a reply.

@@ -25,6 +25,9 @@ const (
 	// A door opens once so many requests a second bring its shard thin frames, and shuts below the second rate.
 	// The three gateways of a small cluster send 15,000 at most, and three doors make no more than that.
 	opensAt, shutsAt = 20_000, 16_000
+	// Where all shards are on the same nodes, only requests of up to loneRows count. A few busy clients may send more requests than
+	// opensAt, but those have three rows or more, and a door would have little to join them with.
+	loneRows = 2
 	// memory is how long a request counts.
 	memory = 250 * time.Millisecond
 )
@@ -36,9 +39,12 @@ type meter struct {
 	sampledAt time.Duration
 	rate      float64
 	open      bool
+
+	rows       int  // in the request that is being read
+	passes     bool // some of those are for the door
+	unreported int  // requests that only this node has seen, and has yet to tell its peers of
 }
 
-// meterOf is for a shard of which the node has a replica.
 func (d *Door) meterOf(shard cluster.ShardID) *meter {
 	for _, m := range d.meters {
 		if m.shard == shard {
@@ -49,9 +55,41 @@ func (d *Door) meterOf(shard cluster.ShardID) *meter {
 	return d.meters[len(d.meters)-1]
 }
 
-// NoteRequests counts those that have brought thin frames for one of the node's replicas, directly or through a peer's door.
+// NoteFrame takes a coordinator's frame for one of the node's replicas. EndRequest must follow the last of its request.
+func (d *Door) NoteFrame(shard cluster.ShardID, rows int, passes bool) {
+	m := d.meterOf(shard)
+	if m.rows == 0 {
+		d.noted = append(d.noted, m)
+	}
+	m.rows, m.passes = m.rows+rows, m.passes || passes
+}
+
+// EndRequest counts the request for each shard that it had few rows for.
+func (d *Door) EndRequest() {
+	mostRows := loneRows
+	if d.config.Map().Divided() {
+		mostRows = wire.ThinRows
+	}
+	for _, m := range d.noted {
+		if m.rows <= mostRows {
+			if m.requests++; m.passes {
+				m.unreported++
+			}
+		}
+		m.rows, m.passes = 0, false
+	}
+	d.noted = d.noted[:0]
+}
+
+// NoteRequests counts those that have come to a peer's door.
 func (d *Door) NoteRequests(shard cluster.ShardID, requests int) {
 	d.meterOf(shard).requests += requests
+}
+
+func (d *Door) takeUnreported(shard cluster.ShardID) (requests int) {
+	m := d.meterOf(shard)
+	requests, m.unreported = m.unreported, 0
+	return requests
 }
 
 // Tick opens and shuts the doors. Only a node whose replica serves is worth sending to.

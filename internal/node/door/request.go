@@ -8,7 +8,7 @@ import (
 
 // A Request is what a door sends to a replica's node.
 type Request struct {
-	// Senders is how many coordinators' requests the frame stands for.
+	// Senders is how many requests for the shard have come to the door since its last frame.
 	Senders int
 	// LatestAsOf is the greatest of its parts'. The frame has the least, and the replica's clock must allow both.
 	LatestAsOf int64

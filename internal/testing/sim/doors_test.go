@@ -335,6 +335,35 @@ func TestRuleAHedgeIsCheckedAgainstNewTombstones(t *testing.T) {
 	})
 }
 
+// Forty coordinators send a lone row every 1.6 ms, which is 25,000 requests a second.
+func TestManyCoordinatorsOpenTheDoorsAndKeepThemOpen(t *testing.T) {
+	t.Parallel()
+	w := calmWorld(t, 3, 1)
+	var callers []*caller
+	for range 40 {
+		callers = append(callers, newCaller(w))
+	}
+	framesIn := func(length time.Duration) (calls int, frames uint64) {
+		before := w.machines[0].node.Traffic().Frames
+		for end := w.Now() + length; w.Now() < end; calls++ {
+			w.traffic.plainCall(callers[calls%len(callers)], calls%10, false, ignore)
+			w.Run(40 * time.Microsecond)
+		}
+		return calls, w.machines[0].node.Traffic().Frames - before
+	}
+	framesIn(time.Second)
+	if calls, frames := framesIn(time.Second / 2); frames > uint64(calls)*3/5 {
+		t.Errorf("%d calls took %d frames", calls, frames)
+	}
+	w.Run(time.Second)
+	for _, c := range callers {
+		w.traffic.record(c) // which hears that its door has shut
+	}
+	if calls, frames := framesIn(10 * time.Millisecond); frames < uint64(calls)*9/10 {
+		t.Errorf("after a quiet second, %d calls took %d frames", calls, frames)
+	}
+}
+
 func TestAFloodThroughADoorGetsNoLightCallersWriteDeclined(t *testing.T) {
 	t.Parallel()
 	d := newDoorway(t, Options{Nodes: 3, Shards: 1, Memory: 512 << 10, Unlogged: 64 << 10})

@@ -13,7 +13,7 @@ import (
 // A door is a node that joins the thin frames of many coordinators into one, for one of its shards. See package node/door.
 
 // ThinRows is the most rows in a frame that gains by going through a door.
-const ThinRows = 8
+const ThinRows = 16
 
 // Targets are the nodes that a frame is for. Zeroes follow them.
 type Targets [cluster.MaxSeats + 1]cluster.NodeID
