@@ -29,6 +29,8 @@ type jobs struct {
 	closed  atomic.Bool
 	// keepsUpAs is the host.Priority by which keepUp gives way.
 	keepsUpAs atomic.Uint32
+	// pressed says that the stream has lately been short of time or memory.
+	pressed atomic.Bool
 
 	waiting []func() // work that found the disk full
 	retryAt time.Duration
@@ -156,6 +158,25 @@ func (j *jobs) pace(p host.Priority) func() error {
 // keepUp is the pace of the recompute and of merges, whose debt makes every event dearer. A Batch job's rests would let that
 // grow under a load that lasts, so they give way less while they catch up. Laps and packing then wait.
 func (j *jobs) keepUp() error { return j.pace(host.Priority(j.keepsUpAs.Load()))() }
+
+// Accepting vouchers and merging tiers take a tenth of the stream's time or so. Until they are done, every new id asks one more
+// filter for each step, which soon costs more than they do. So they go on beside a stream that is pressed, when all else waits.
+
+// thriftyPriority returns the priority of such a job that starts now.
+func (j *jobs) thriftyPriority() host.Priority {
+	if j.pressed.Load() {
+		return host.Pressing
+	}
+	return host.Batch
+}
+
+// thriftyPace is keepUp for such a job.
+func (j *jobs) thriftyPace() error {
+	if j.pressed.Load() {
+		return j.pace(host.Pressing)()
+	}
+	return j.keepUp()
+}
 
 // helpers take a fold to two threads for every three workers, which is about its cost beside theirs.
 func (j *jobs) helpers(p host.Priority) fold.Helpers {

@@ -161,9 +161,9 @@ func (r *recomputer) recomputeIfDue() {
 		return
 	}
 	if vouched := r.turns.vouched(ready); len(vouched) > 0 {
-		r.makeExact(vouched)
+		r.makeExact(vouched, r.jobs.thriftyPriority(), r.jobs.thriftyPace)
 	} else if isWanted || r.isDue(ready) {
-		r.makeExact(r.turns.beforeNextCut(ready))
+		r.makeExact(r.turns.beforeNextCut(ready), host.Batch, r.jobs.keepUp)
 	}
 }
 
@@ -176,13 +176,13 @@ func (r *recomputer) isDue(provisional runs.Set) bool {
 }
 
 // makeExact takes the first few of some provisional runs.
-func (r *recomputer) makeExact(some runs.Set) {
+func (r *recomputer) makeExact(some runs.Set, p host.Priority, pace func() error) {
 	replaced := recompute.Next(some, r.runsForJob(some), r.budget().step)
 	r.running, r.assigned = true, replaced.Through()
 	provisional := r.catalog.files().Part(replaced)
 	job := r.newJob(r.catalog.files().Exact(), provisional)
-	job.Vouchers, job.RewrittenThrough = slices.Clone(r.turns.vouchers), r.rewrittenThrough
-	r.run(job, provisional, func() (fold.Files, error) { return job.Replace(provisional) }, func(made fold.Files) {
+	job.Vouchers, job.RewrittenThrough, job.Pace = slices.Clone(r.turns.vouchers), r.rewrittenThrough, pace
+	r.run(p, job, provisional, func() (fold.Files, error) { return job.Replace(provisional) }, func(made fold.Files) {
 		r.rewrittenThrough = job.RewrittenThrough
 		r.countRuns(replaced, job.Accepted)
 		r.catalog.replaceFiles(replaced, made, func() {
@@ -232,7 +232,7 @@ func (r *recomputer) mergeWaitingIfDue() {
 // recompute has work done by a job that follows some files, and that may use some others.
 func (r *recomputer) recompute(base, others fold.Files, work func(*recompute.Job) (fold.Files, error), done func(made fold.Files)) {
 	job := r.newJob(base, others)
-	r.run(job, others, func() (fold.Files, error) { return work(job) }, done)
+	r.run(host.Batch, job, others, func() (fold.Files, error) { return work(job) }, done)
 }
 
 func (r *recomputer) newJob(base, others fold.Files) *recompute.Job {
@@ -250,9 +250,9 @@ func (r *recomputer) newJob(base, others fold.Files) *recompute.Job {
 }
 
 // run has a job do its work, and adds that to the statistics.
-func (r *recomputer) run(job *recompute.Job, others fold.Files, work func() (fold.Files, error), done func(made fold.Files)) {
+func (r *recomputer) run(p host.Priority, job *recompute.Job, others fold.Files, work func() (fold.Files, error), done func(made fold.Files)) {
 	began := r.Host.Now()
-	startJob(&r.jobs, host.Batch, job.Base.Then(others), work, func(made fold.Files) {
+	startJob(&r.jobs, p, job.Base.Then(others), work, func(made fold.Files) {
 		r.count, r.rows, r.rewritten = r.count+1, r.rows+job.Rows, r.rewritten+job.Rewritten
 		r.endedAt, r.took = r.Host.Wall(), r.Host.Now()-began
 		done(made)

@@ -304,6 +304,7 @@ func (s *Store) startWhatIsDue() {
 		s.takeOnIfDue()
 		s.streamer.stepIfDue()
 		s.setPace(s.streamer.running && s.streamer.presses)
+		s.jobs.pressed.Store(s.gauge.pressed(s.Host.Now()))
 		s.recomputeIfDue()
 		s.amendIfDue()
 		s.mergeWaitingIfDue()

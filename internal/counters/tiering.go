@@ -34,7 +34,7 @@ func (t *tierKeeper) tend() {
 		t.editsExact = true
 		t.edit(&t.editsExact, nil, func(current tiers.Set) tiers.Set { return current.Unexpired(first) })
 	}
-	t.mergeIfDue(&t.editsExact, &policy, exact, host.Batch, tiers.Job{Priority: host.Batch, Pace: t.jobs.keepUp})
+	t.mergeIfDue(&t.editsExact, &policy, exact, t.jobs.thriftyPriority(), tiers.Job{Priority: host.Batch, Pace: t.jobs.thriftyPace})
 	provisional := files.Runs.Provisional()
 	for i := range provisional { // those of runs that have been merged while they wait for the recompute
 		t.mergeIfDue(&t.editsProvisional, &policy, files.Part(provisional[i:i+1]).IDs, host.Pressing, tiers.Job{Priority: host.Stream, Pace: t.jobs.pace(host.Pressing)})

@@ -374,3 +374,29 @@ func TestMergesHurryOnceTheyAreBehind(t *testing.T) {
 		h.stalling = false
 	}
 }
+
+// Under overload no Batch job gets on. Every step would then leave a tier for each new id to ask.
+func TestVouchersAndTiersDoNotWaitBehindAPressedStream(t *testing.T) {
+	short := func(r *replica) { r.memory = 1 << 20 }
+	sender, receiver := newStory(t, withoutOracle, short), newStory(t, withoutOracle, short)
+	receiver.process.Hold(host.Batch)
+	for id := range 4 { // so many tiers are merged
+		for _, s := range []*story{sender, receiver} {
+			s.record(auth{id: -1 - id, device: 1, time: start})
+		}
+		sender.takeTurn()
+		receiver.cut(false)
+	}
+	lastCut := receiver.applied()
+	receiver.fillByLog(false)
+	receiver.sync()
+	receiver.await("a pressed step", func() bool { return receiver.Stats().Stream > lastCut })
+	for _, v := range sender.announced {
+		receiver.Vouch(v)
+	}
+	receiver.await("one exact tier", func() bool {
+		files := receiver.Snapshot()
+		defer files.Release()
+		return receiver.Recomputed() == lastCut && len(files.IDs.Covering(lastCut)) == 1
+	})
+}
