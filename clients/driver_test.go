@@ -23,9 +23,10 @@ import (
 //	clock ahead=MS                                   sets the clock that stamps events
 //	record id=ID [type=TYPE] [time=MS] [strict=yes]  with the words of counts
 //	counts show=NAME,... [features=NAME,...] [timeout=MS] [text.FIELD=VALUE] [int.FIELD=VALUE] [bool.FIELD=VALUE]
+//	       [window=FEATURE from=MS [to=SECONDS_AGO]]
 //	bare port=PORT request=TEXT                      writes to a socket and reads once, without the library
 //
-// A call gives mistake=CODE:FIELD, or else outcome, sends, duplicate, time, warnings, micros and each feature of show.
+// A call gives mistake=CODE:FIELD, or else outcome, sends, duplicate, time, warnings, window, from, micros and each feature of show.
 type driver struct {
 	name    string
 	process *exec.Cmd

@@ -7,6 +7,7 @@ import com.example.velocity.Fields;
 import com.example.velocity.MistakeException;
 import com.example.velocity.Query;
 import com.example.velocity.Reply;
+import com.example.velocity.Window;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -115,11 +116,12 @@ public final class Driver {
 
   private String call(String verb, Map<String, String> args) {
     List<String> features = args.containsKey("features") ? List.of(args.get("features").split(",")) : List.of();
-    Query query = new Query(fieldsOf(args), features);
+    Query query = new Query(fieldsOf(args), features, windowsOf(args));
     Instant time = args.containsKey("time") ? Instant.ofEpochMilli(Long.parseLong(args.get("time"))) : null;
     Event event = new Event(args.get("id"), args.getOrDefault("type", "auth"), query.fields())
         .withTime(time)
         .withFeatures(features.toArray(String[]::new))
+        .withWindows(query.windows())
         .withStrict(args.containsKey("strict"));
     Duration timeout = args.containsKey("timeout") ? Duration.ofMillis(Long.parseLong(args.get("timeout"))) : PATIENT;
     long started = System.nanoTime();
@@ -146,6 +148,15 @@ public final class Driver {
     return fields;
   }
 
+  private static Map<String, Window> windowsOf(Map<String, String> args) {
+    if (!args.containsKey("window")) {
+      return Map.of();
+    }
+    Instant from = Instant.ofEpochMilli(Long.parseLong(args.get("from")));
+    Window window = new Window(args.get("window"), from);
+    return Map.of("w", args.containsKey("to") ? window.to(Duration.ofSeconds(Long.parseLong(args.get("to")))) : window);
+  }
+
   private static String took(long started) {
     long micros = (System.nanoTime() - started) / 1000;
     return "micros=" + micros;
@@ -157,6 +168,9 @@ public final class Driver {
     words.add("sends=" + reply.sends() + " duplicate=" + reply.duplicate());
     words.add("time=" + reply.time().map(time -> Long.toString(time.toEpochMilli())).orElse("none"));
     words.add("warnings=" + String.join(",", reply.warnings().stream().map(Reply.Warning::field).toList()));
+    Reply.WindowValue window = reply.windows().get("w");
+    words.add("window=" + show(reply.window("w")));
+    words.add("from=" + (window == null ? "none" : window.from().orElseThrow().toEpochMilli()));
     for (String name : names) {
       words.add(name + "=" + show(reply.feature(name)));
     }

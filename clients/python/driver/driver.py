@@ -9,11 +9,11 @@ import socket
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from functools import partial
 from typing import Any
 
-from velocity_client import AsyncClient, Client, Empty, Feature, MistakeError, Ok, Reply, Stale, Unavailable
+from velocity_client import AsyncClient, Client, Empty, Feature, MistakeError, Ok, Reply, Stale, Unavailable, Window
 
 Arguments = dict[str, str]
 
@@ -35,6 +35,9 @@ def options_of(verb: str, args: Arguments) -> dict[str, Any]:
     options: dict[str, Any] = {"fields": fields}
     if "features" in args:
         options["features"] = args["features"].split(",")
+    if "window" in args:
+        end = timedelta(seconds=int(args["to"])) if "to" in args else None
+        options["windows"] = {"w": Window(args["window"], datetime.fromtimestamp(int(args["from"]) / 1000, UTC), end)}
     if "timeout" in args:
         options["timeout"] = int(args["timeout"]) / 1000
     if args.get("time"):
@@ -57,7 +60,9 @@ def show_feature(feature: Feature) -> str:
 
 
 def show(reply: Reply, names: list[str]) -> str:
+    start = reply.windows["w"].start if reply.windows else None
     words = [
+        f"window={show_feature(reply.window('w'))} from={round(start.timestamp() * 1000) if start else 'none'}",
         f"outcome={reply.outcome or 'none'} sends={reply.sends} duplicate={str(reply.duplicate).lower()}",
         f"time={round(reply.time.timestamp() * 1000) if reply.time else 'none'}",
         f"warnings={','.join(warning.field for warning in reply.warnings)}",

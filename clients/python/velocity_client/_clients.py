@@ -12,7 +12,7 @@ from typing import Self
 
 from ._call import Call, Ration, check_timeout
 from ._endpoint import Endpoint
-from ._messages import Fields, Request, encode_event, encode_read
+from ._messages import Fields, Request, Windows, encode_event, encode_read
 from ._reply import MistakeError, Reply
 
 _File = str | os.PathLike[str]
@@ -54,13 +54,16 @@ class AsyncClient:
         *,
         time: datetime | None = None,
         features: Sequence[str] = (),
+        windows: Windows = None,
         strict: bool = False,
         timeout: float | None = None,
     ) -> Reply:
-        return await self._call(encode_event(id, type, fields, time, features, strict), timeout)
+        return await self._call(encode_event(id, type, fields, time, features, windows, strict), timeout)
 
-    async def counts(self, fields: Fields, *, features: Sequence[str] = (), timeout: float | None = None) -> Reply:
-        return await self._call(encode_read(fields, features), timeout)
+    async def counts(
+        self, fields: Fields, *, features: Sequence[str] = (), windows: Windows = None, timeout: float | None = None
+    ) -> Reply:
+        return await self._call(encode_read(fields, features, windows), timeout)
 
     def close(self) -> None:
         self._closed = True
@@ -132,6 +135,7 @@ class Client:
         *,
         time: datetime | None = None,
         features: Sequence[str] = (),
+        windows: Windows = None,
         strict: bool = False,
         timeout: float | None = None,
     ) -> Reply:
@@ -140,11 +144,13 @@ class Client:
         An event without a time is stamped now. A revision must have its event's time, or it is a MistakeError.
         A timeout or a fault raises nothing: check the reply's outcome, and the kind of each feature.
         """
-        return self._call(encode_event(id, type, fields, time, features, strict), timeout)
+        return self._call(encode_event(id, type, fields, time, features, windows, strict), timeout)
 
-    def counts(self, fields: Fields, *, features: Sequence[str] = (), timeout: float | None = None) -> Reply:
+    def counts(
+        self, fields: Fields, *, features: Sequence[str] = (), windows: Windows = None, timeout: float | None = None
+    ) -> Reply:
         """Reads features without recording anything."""
-        return self._call(encode_read(fields, features), timeout)
+        return self._call(encode_read(fields, features, windows), timeout)
 
     def close(self) -> None:
         """Ends the connections. Calls in flight return at once, flagged."""

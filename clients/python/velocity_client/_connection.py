@@ -18,7 +18,7 @@ _STALL_SECONDS = 5.0  # a connection is closed once it is this far overdue
 _CLOCK_TOLERANCE_SECONDS = 1.0
 
 # An empty read checks the token, and its as_of gives the server's clock.
-_GREETING = encode_read({}, ())
+_GREETING = encode_read({}, (), None)
 
 
 @dataclass(slots=True, eq=False)

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from typing import Any
 
-from ._reply import Empty, Feature, FieldWarning, MistakeError, Ok, Outcome, Reply, Stale, Unavailable
+from ._reply import Empty, Feature, FieldWarning, MistakeError, Ok, Outcome, Reply, Stale, Unavailable, WindowValue
 
 Fields = Mapping[str, str | int | bool | None]
 
@@ -15,6 +15,18 @@ _EPOCH = datetime.fromtimestamp(0, UTC)
 _MILLISECOND = timedelta(milliseconds=1)
 _MAX_BODY = 64 << 10
 _MAX_VALUE = 1024
+
+
+@dataclass(slots=True, frozen=True)
+class Window:
+    """Asks for a feature over part of its declared window. Each end is a time, or whole seconds before the reply."""
+
+    feature: str
+    start: datetime | timedelta
+    end: datetime | timedelta | None = None
+
+
+Windows = Mapping[str, Window] | None
 
 
 @dataclass(slots=True)
@@ -32,26 +44,43 @@ class Request:
 
 
 def encode_event(
-    event_id: str, event_type: str, fields: Fields, time: datetime | None, features: Sequence[str], strict: bool
+    event_id: str,
+    event_type: str,
+    fields: Fields,
+    time: datetime | None,
+    features: Sequence[str],
+    windows: Windows,
+    strict: bool,
 ) -> Request:
     stamped = time is None
     millis = clock.time_ns() // 1_000_000 if time is None else (time - _EPOCH) // _MILLISECOND
-    body = _encode({"id": event_id, "type": event_type, "stamp" if stamped else "time": millis}, fields, features)
+    head = {"id": event_id, "type": event_type, "stamp" if stamped else "time": millis}
+    body = _encode(head, fields, features, windows)
     target = "/v1/events?strict=true&timeout_ms=" if strict else "/v1/events?timeout_ms="
     return Request(target, body, _EPOCH + millis * _MILLISECOND, stamped)
 
 
-def encode_read(fields: Fields, features: Sequence[str]) -> Request:
-    return Request("/v1/counts?timeout_ms=", _encode({}, fields, features))
+def encode_read(fields: Fields, features: Sequence[str], windows: Windows) -> Request:
+    return Request("/v1/counts?timeout_ms=", _encode({}, fields, features, windows))
 
 
-def _encode(message: dict[str, object], fields: Fields, features: Sequence[str]) -> bytes:
+def _encode(message: dict[str, object], fields: Fields, features: Sequence[str], windows: Windows) -> bytes:
     message["fields"] = {name: _field_value(name, value) for name, value in fields.items()}
     message["features"] = features
+    if windows:
+        message["windows"] = {
+            name: {"feature": w.feature, "from": _bound(w.start), "to": _bound(w.end)} for name, w in windows.items()
+        }
     body = json.dumps(message).encode()
     if len(body) > _MAX_BODY:
         raise MistakeError("too_large", None, "the body is over 64 KiB")
     return body
+
+
+def _bound(bound: datetime | timedelta | None) -> int | str | None:
+    if isinstance(bound, timedelta):
+        return f"{bound // timedelta(seconds=1)}s"
+    return None if bound is None else (bound - _EPOCH) // _MILLISECOND
 
 
 def _field_value(name: str, value: object) -> object:
@@ -95,11 +124,17 @@ def _decode_reply(request: Request, message: Any) -> Reply:
         outcome=outcome,
         features=features,
         missing_reason="unconfirmed" if in_doubt else "absent",
+        windows={name: _decode_window(window) for name, window in message.get("windows", {}).items()},
         warnings=warnings,
         as_of=datetime.fromisoformat(message["as_of"]),
         time=request.time if "time" in message else None,
         duplicate=message.get("duplicate", False),
     )
+
+
+def _decode_window(window: Any) -> WindowValue:
+    start, end = (datetime.fromisoformat(window[key]) if key in window else None for key in ("from", "to"))
+    return WindowValue(_decode_feature(window), start, end)
 
 
 def _decode_feature(feature: Any) -> Feature:

@@ -1,7 +1,7 @@
 """What a call returns."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Literal
 
@@ -47,6 +47,15 @@ class FieldWarning:
     message: str
 
 
+@dataclass(slots=True)
+class WindowValue:
+    """A chosen window's value, and its ends as they were rounded."""
+
+    value: Feature
+    start: datetime | None
+    end: datetime | None
+
+
 @dataclass(slots=True, kw_only=True)
 class Reply:
     """The reply to an event or a read."""
@@ -56,6 +65,7 @@ class Reply:
     features: Mapping[str, Feature]
     missing_reason: str
     """Why `features` lacks any other name: "absent" if it doesn't apply, or else what went wrong."""
+    windows: Mapping[str, WindowValue] = field(default_factory=dict)
     warnings: Sequence[FieldWarning] = ()
     as_of: datetime | None = None
     """None if the cluster didn't answer."""
@@ -69,6 +79,10 @@ class Reply:
     def feature(self, name: str) -> Feature:
         """Returns a feature, which is Unavailable if the reply lacks it."""
         return self.features.get(name) or Unavailable(self.missing_reason)
+
+    def window(self, name: str) -> Feature:
+        """Returns the value of a chosen window, which is Unavailable if the reply lacks it."""
+        return self.windows[name].value if name in self.windows else Unavailable(self.missing_reason)
 
 
 class MistakeError(Exception):

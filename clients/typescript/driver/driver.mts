@@ -45,12 +45,14 @@ function show(reply: Reply, names: string[]): string {
   return [
     `outcome=${reply.outcome ?? "none"} sends=${reply.sends} duplicate=${reply.duplicate}`,
     `time=${reply.time?.getTime() ?? "none"} warnings=${reply.warnings.map((warning) => warning.field).join()}`,
+    `window=${showFeature(reply.window("w"))} from=${reply.windows.get("w")?.from?.getTime() ?? "none"}`,
     ...names.map((name) => `${name}=${showFeature(reply.feature(name))}`),
   ].join(" ");
 }
 
 async function call(verb: string, args: Arguments): Promise<string> {
-  const query = { fields: fieldsOf(args), features: args.features?.split(",") };
+  const windows = args.window ? { w: { feature: args.window, from: new Date(Number(args.from)), to: args.to && `${args.to}s` } } : undefined;
+  const query = { fields: fieldsOf(args), features: args.features?.split(","), windows };
   const time = args.time ? new Date(Number(args.time)) : undefined;
   const event = { ...query, id: args.id ?? "", type: args.type ?? "auth", time, strict: "strict" in args };
   const options = { timeoutMs: args.timeout ? Number(args.timeout) : undefined };

@@ -5,10 +5,19 @@ import { MistakeError, Reply, type Feature, type FieldWarning, type Outcome } fr
 /** A number must be a safe integer. Give a larger one as a bigint or a string. */
 export type Fields = Readonly<Record<string, string | bigint | number | boolean | null | undefined>>;
 
+/** Asks for a feature over part of its declared window. Each end is a time, or a duration before the reply, such as "168h". */
+export interface Window {
+  feature: string;
+  from: Date | string;
+  to?: Date | string | undefined;
+}
+
 export interface Query {
   fields: Fields;
   /** The only features wanted. By default, all that apply. */
   features?: readonly string[];
+  /** By names of your own. */
+  windows?: Readonly<Record<string, Window>> | undefined;
 }
 
 export interface Event extends Query {
@@ -50,11 +59,17 @@ export function encodeRead(query: Query): Request {
 
 function encode(head: object, query: Query): string {
   const fields = Object.fromEntries(Object.entries(query.fields).map(([name, value]) => [name, fieldValue(name, value)]));
-  const body = JSON.stringify({ ...head, fields, features: query.features });
+  const chosen = Object.entries(query.windows ?? {}).map(([name, w]) => [name, { ...w, from: bound(w.from), to: w.to && bound(w.to) }] as const);
+  const body = JSON.stringify({ ...head, fields, features: query.features, windows: query.windows && Object.fromEntries(chosen) });
   if (Buffer.byteLength(body) > MAX_BODY) {
     throw new MistakeError("too_large", undefined, "the body is over 64 KiB");
   }
   return body;
+}
+
+/** Throws for an invalid date, which would otherwise pass for no end. */
+function bound(end: Date | string): string {
+  return typeof end === "string" ? end : end.toISOString();
 }
 
 function fieldValue(name: string, value: Fields[string]): unknown {
@@ -86,6 +101,7 @@ interface ReplyMessage {
   time?: string;
   as_of: string;
   features: Record<string, FeatureMessage>;
+  windows?: Record<string, FeatureMessage & { from?: string; to?: string }>;
   warnings?: FieldWarning[];
 }
 
@@ -133,6 +149,10 @@ function decodeReply(request: Request, message: ReplyMessage): Reply {
   const reply = new Reply(outcome, inDoubt ? "unconfirmed" : "absent");
   for (const [name, feature] of Object.entries(message.features)) {
     reply.features.set(name, decodeFeature(feature));
+  }
+  for (const [name, window] of Object.entries(message.windows ?? {})) {
+    const [from, to] = [window.from, window.to].map((end) => (end ? new Date(end) : undefined));
+    reply.windows.set(name, { value: decodeFeature(window), from, to });
   }
   reply.warnings = warnings;
   reply.asOf = asOf;

@@ -17,11 +17,19 @@ export interface FieldWarning {
   message: string;
 }
 
+/** A chosen window's value, and its ends as they were rounded. */
+export interface WindowValue {
+  value: Feature;
+  from: Date | undefined;
+  to: Date | undefined;
+}
+
 /** The reply to an event or a read. */
 export class Reply {
   /** A read has none. */
   outcome: Outcome | undefined;
   features = new Map<string, Feature>();
+  windows = new Map<string, WindowValue>();
   /** Why `features` lacks any other name: "absent" if it doesn't apply, or else what went wrong. */
   missingReason: string;
   warnings: FieldWarning[] = [];
@@ -42,6 +50,11 @@ export class Reply {
   /** Returns a feature, which is unavailable if the reply lacks it. */
   feature(name: string): Feature {
     return this.features.get(name) ?? { status: "unavailable", reason: this.missingReason };
+  }
+
+  /** Returns the value of a chosen window, which is unavailable if the reply lacks it. */
+  window(name: string): Feature {
+    return this.windows.get(name)?.value ?? { status: "unavailable", reason: this.missingReason };
   }
 }
 

@@ -146,6 +146,7 @@ final class Call {
     return new Reply(
         outcome,
         best.features(),
+        best.windows(),
         best.missingReason(),
         best.warnings(),
         best.asOf(),

@@ -62,12 +62,27 @@ final class Decoder {
     return new Reply(
         outcome,
         Collections.unmodifiableMap(features),
+        message.get("windows") instanceof Map<?, ?> windows ? windows(windows) : Map.of(),
         inDoubt ? "unconfirmed" : "absent",
         List.copyOf(warnings),
         Optional.of(Instant.parse(text(message, "as_of"))),
         message.containsKey("time") ? Optional.of(request.time()) : Optional.empty(),
         Boolean.TRUE.equals(message.get("duplicate")),
         0);
+  }
+
+  private static Map<String, Reply.WindowValue> windows(Map<?, ?> message) {
+    Map<String, Reply.WindowValue> windows = new LinkedHashMap<>();
+    for (Map.Entry<?, ?> entry : message.entrySet()) {
+      Map<?, ?> window = (Map<?, ?>) entry.getValue();
+      Reply.WindowValue value = new Reply.WindowValue(feature(window), time(window, "from"), time(window, "to"));
+      windows.put((String) entry.getKey(), value);
+    }
+    return Collections.unmodifiableMap(windows);
+  }
+
+  private static Optional<Instant> time(Map<?, ?> object, String key) {
+    return Optional.ofNullable((String) object.get(key)).map(Instant::parse);
   }
 
   private static Feature feature(Map<?, ?> feature) {

@@ -19,6 +19,7 @@ import java.util.Optional;
 public record Reply(
     Outcome outcome,
     Map<String, Feature> features,
+    Map<String, WindowValue> windows,
     String missingReason,
     List<Warning> warnings,
     Optional<Instant> asOf,
@@ -29,6 +30,15 @@ public record Reply(
 
   /** Something about a field that didn't fail the call, such as a bad value. */
   public record Warning(String field, String message) {}
+
+  /** A chosen window's value, and its ends as they were rounded. */
+  public record WindowValue(Feature value, Optional<Instant> from, Optional<Instant> to) {}
+
+  /** Returns the value of a chosen window, which is unavailable if the reply lacks it. */
+  public Feature window(String name) {
+    WindowValue window = windows.get(name);
+    return window != null ? window.value() : new Feature.Unavailable(missingReason);
+  }
 
   /** Returns a feature, which is unavailable if the reply lacks it. */
   public Feature feature(String name) {

@@ -26,18 +26,24 @@ record Request(String target, String body, Instant time, boolean stamped) {
     message.put("type", event.type());
     message.put(stamped ? "stamp" : "time", millis);
     String target = event.strict() ? "/v1/events?strict=true&timeout_ms=" : "/v1/events?timeout_ms=";
-    String body = encode(message, event.fields(), event.features());
+    String body = encode(message, event.fields(), event.features(), event.windows());
     return new Request(target, body, Instant.ofEpochMilli(millis), stamped);
   }
 
   static Request of(Query query) {
-    String body = encode(new LinkedHashMap<>(), query.fields(), query.features());
+    String body = encode(new LinkedHashMap<>(), query.fields(), query.features(), query.windows());
     return new Request("/v1/counts?timeout_ms=", body, null, false);
   }
 
-  private static String encode(Map<String, Object> message, Fields fields, List<String> features) {
+  private static String encode(
+      Map<String, Object> message, Fields fields, List<String> features, Map<String, Window> windows) {
     message.put("fields", fields.values);
     message.put("features", features);
+    if (!windows.isEmpty()) {
+      Map<String, Object> chosen = new LinkedHashMap<>();
+      windows.forEach((name, window) -> chosen.put(name, window.message));
+      message.put("windows", chosen);
+    }
     StringBuilder body = new StringBuilder(256);
     Json.write(body, message);
     if (body.length() > MAX_BODY) {
@@ -52,8 +58,8 @@ record Request(String target, String body, Instant time, boolean stamped) {
 
   /** Stands in for a reply that didn't come. */
   Reply failure(String reason, boolean mayBeStored) {
-    Outcome outcome = mayBeStored ? Outcome.UNKNOWN : Outcome.REFUSED;
-    return new Reply(
-        isEvent() ? outcome : null, Map.of(), reason, List.of(), Optional.empty(), Optional.empty(), false, 0);
+    Outcome failed = mayBeStored ? Outcome.UNKNOWN : Outcome.REFUSED;
+    Outcome outcome = isEvent() ? failed : null;
+    return new Reply(outcome, Map.of(), Map.of(), reason, List.of(), Optional.empty(), Optional.empty(), false, 0);
   }
 }
