@@ -352,8 +352,15 @@ func TestManyCoordinatorsOpenTheDoorsAndKeepThemOpen(t *testing.T) {
 		return calls, w.machines[0].node.Traffic().Frames - before
 	}
 	framesIn(time.Second)
-	if calls, frames := framesIn(time.Second / 2); frames > uint64(calls)*3/5 {
-		t.Errorf("%d calls took %d frames", calls, frames)
+	var before []uint64
+	for _, m := range w.machines {
+		before = append(before, m.node.Traffic().Door.Parts)
+	}
+	calls, frames := framesIn(time.Second / 2)
+	for i, m := range w.machines {
+		if parts := m.node.Traffic().Door.Parts - before[i]; frames > uint64(calls)*3/5 || parts < uint64(calls)/6 {
+			t.Errorf("%d calls took %d frames, and %d of them the door of n%d", calls, frames, parts, m.id)
+		}
 	}
 	w.Run(time.Second)
 	for _, c := range callers {
