@@ -152,7 +152,7 @@ func TestWhereFramesAreThinANodesWritesGatherForLongerThanItsReads(t *testing.T)
 	p.queue.add(newCall(p, func() {}))
 	writesAt := p.due()
 	p.queue.add(&coordinator.Call{Map: p.Map(), Done: func() {}})
-	if readsAt := p.due(); readsAt != now+gateway.ShortGap || writesAt <= readsAt || p.Load() != wire.CrowdedGateway {
+	if readsAt := p.due(); readsAt != now+gateway.ShortGap || writesAt <= readsAt || p.Load() != wire.FullGateway {
 		t.Errorf("a write waits %v and a read %v; the load is %d", writesAt-now, readsAt-now, p.Load())
 	}
 }
