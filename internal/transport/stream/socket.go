@@ -2,6 +2,7 @@ package stream
 
 import (
 	"errors"
+	"example.com/velocity/internal/platform/probe"
 	"io"
 	"net"
 	"sync"
@@ -58,7 +59,8 @@ func (s *Socket) Read(b []byte) (int, error) {
 }
 
 func (s *Socket) receive(b []byte) (n int, err error) {
-	if !s.stamped {
+	if !s.stamped || probe.On('u') {
+		s.arrived = 0
 		return s.fd.Receive(b)
 	}
 	n, s.arrived, err = s.fd.ReceiveStamped(b)

@@ -7,11 +7,13 @@ package stream
 import (
 	"crypto/tls"
 	"errors"
+	"example.com/velocity/internal/platform/probe"
 	"io"
 	"net"
 	"slices"
 	"sync"
 	"time"
+	"unsafe"
 
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/prefetch"
@@ -54,15 +56,17 @@ type Stream struct {
 	// MostRead is the size of one read. The handler may lower it.
 	MostRead int
 
-	thread  host.Rounds
-	watcher host.Watcher
-	socket  *Socket
-	text    io.ReadWriter
-	handler Handler
-	flush   host.Task
-	line    *Line // may be nil
-	inLine  bool
-	parcel  parcel
+	thread   host.Rounds
+	watcher  host.Watcher
+	socket   *Socket
+	text     io.ReadWriter
+	handler  Handler
+	flush    host.Task
+	line     *Line // may be nil
+	inLine   bool
+	parcel   parcel
+	queuedAt time.Duration
+	plain    Footprints
 
 	input    []byte // what the handler has left
 	output   []byte
@@ -118,6 +122,7 @@ func (s *Socket) Serve(thread host.Rounds, text io.ReadWriter, unread []byte, be
 		stream.handler = begin(stream)
 		stream.Footprints.Reading.Add(stream.handler)
 		stream.goOn()
+		stream.plain = stream.Footprints.withoutPaths(text)
 	})
 }
 
@@ -129,6 +134,7 @@ func (s *Stream) Write(data []byte) {
 	if s.lent == nil {
 		s.lent = outputs.Get().(*[]byte)
 		s.output = *s.lent
+		s.queuedAt = probe.Now()
 		s.flushInTurn()
 	}
 	s.output = append(s.output, data...)
@@ -221,6 +227,12 @@ func (s *Stream) goOn() {
 	}
 }
 
+// State returns where the stream lies, without its footprints.
+func (s *Stream) State() prefetch.Span {
+	const from = unsafe.Offsetof(s.MostRead)
+	return prefetch.Head((*byte)(unsafe.Add(unsafe.Pointer(s), from)), unsafe.Sizeof(*s)-from)
+}
+
 // fetch asks for the stream itself, which holds the lists of what else to fetch.
 func (s *Stream) fetch() {
 	var lines prefetch.List
@@ -230,7 +242,14 @@ func (s *Stream) fetch() {
 
 func (s *Stream) ready() {
 	s.fetch()
-	s.Footprints.Reading.Fetch()
+	if s.progress.Heard == 20 { // the handler has listed all its memory
+		s.plain = s.Footprints.withoutPaths(s.text)
+	}
+	if probe.On('z') {
+		s.plain.Reading.Fetch()
+	} else {
+		s.Footprints.Reading.Fetch()
+	}
 	s.watcher.KeepCore()
 	switch {
 	case s.Behind():
@@ -259,6 +278,10 @@ func (s *Stream) read() {
 		if n > 0 {
 			s.progress.Heard++
 			s.deliver(input[:len(input)+n])
+			if probe.On('r') && s.paused {
+				s.drained = true
+				return
+			}
 		}
 		if err != nil {
 			s.drained = errors.Is(err, errDrained)
