@@ -6,7 +6,6 @@
 package coordinator
 
 import (
-	"example.com/velocity/internal/platform/probe"
 	"math"
 	"sync/atomic"
 	"time"
@@ -92,11 +91,7 @@ func (c *Coordinator) unlock() {
 	c.mu.Unlock()
 	for call != nil {
 		next := call.next
-		if call.Home != nil {
-			call.Home.Put(call)
-		} else {
-			call.Done()
-		}
+		call.Done()
 		call = next
 	}
 }
@@ -134,11 +129,6 @@ func (c *Coordinator) Start(calls ...*Call) {
 
 // finish flags whatever isn't resolved, and ends the call.
 func (c *Coordinator) finish(call *Call, now time.Duration) {
-	if !call.standsIn && call.started() && call.Waited > 0 {
-		probe.Note(probe.Sock, call.Waited)
-		probe.Note(probe.Queue, call.startedAt-call.began)
-		probe.Note(probe.Cluster, now-call.startedAt)
-	}
 	stored := len(call.parts) > 0 && call.stores()
 	for i := range call.parts {
 		p := &call.parts[i]

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"example.com/velocity/internal/platform/probe"
 	"sync/atomic"
 	"time"
 
@@ -68,7 +67,6 @@ type timelyShare struct {
 	pool.Share
 	front      host.Host
 	clockWrong *atomic.Bool
-	home       *host.Mailbox[*coordinator.Call]
 }
 
 func (t timelyShare) Submit(call *coordinator.Call) {
@@ -76,9 +74,6 @@ func (t timelyShare) Submit(call *coordinator.Call) {
 		call.Begin(t.front)
 		call.Refuse(answer.ClockSkew)
 		return
-	}
-	if call.Home = nil; probe.On('m') {
-		call.Home = t.home
 	}
 	t.Share.Submit(call)
 }

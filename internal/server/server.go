@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"example.com/velocity/internal/coordinator"
 	"fmt"
 	"log/slog"
 	"net"
@@ -283,7 +282,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) {
 	s.openDesks()
 	s.openAccounts(
 		func(caller string, front host.Rounds) *client.Client {
-			return client.Over(timelyShare{coordinators.ShareOf(caller), front, &s.clockWrong, coordinator.NewHome(front)}, s.metrics.ObserveReply)
+			return client.Over(timelyShare{coordinators.ShareOf(caller), front, &s.clockWrong}, s.metrics.ObserveReply)
 		},
 		func() int { return len(coordinators.Map().Features.Features) })
 	others := admin.NewClient("", s.peerTLS, "")

@@ -75,8 +75,3 @@ func (f *Footprint) Fetch() {
 	}
 	lines.Issue()
 }
-
-// Remove drops what another lists.
-func (f *Footprint) Remove(other *Footprint) {
-	f.count = len(slices.DeleteFunc(f.stretches[:f.count], func(s uintptr) bool { return slices.Contains(other.stretches[:other.count], s) }))
-}

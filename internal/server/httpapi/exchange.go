@@ -3,14 +3,10 @@ package httpapi
 import (
 	"cmp"
 	"errors"
-	"example.com/velocity/internal/platform/host"
-	"example.com/velocity/internal/platform/probe"
-	"example.com/velocity/internal/transport/stream"
 	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"example.com/velocity/client"
@@ -62,18 +58,12 @@ type exchange struct {
 	mistake  error // in a batch as a whole
 	pending  atomic.Int32
 	answered func()
-	answers  *host.Mailbox[*exchange]
-	session  *session
-	wire     *stream.Stream
-	endedAt  time.Duration
 
 	// Most requests have one item. It lies here with its list, so that the reply needn't follow pointers through cold memory.
 	items []*item
 	room  [1]*item
 	first item
 }
-
-const replyAt = unsafe.Offsetof(exchange{}.first) + unsafe.Offsetof(item{}.call) + unsafe.Offsetof(client.Call{}.Reply)
 
 // An item is one event or read.
 type item struct {
@@ -107,7 +97,6 @@ func (x *exchange) release() {
 		}
 	}
 	clear(x.items)
-	x.answers = nil
 	x.items, x.mistake, x.answered, x.account, x.held = x.items[:0], nil, nil, nil, account.Hold{}
 	exchanges.Put(x)
 }
@@ -163,11 +152,6 @@ func (x *exchange) startItems(decoder *jsonbody.Decoder, bodies [][]byte, p para
 
 func (x *exchange) endOne() {
 	if x.pending.Add(-1) == 0 {
-		x.endedAt = probe.Now()
-		if x.answers != nil {
-			x.answers.Put(x)
-			return
-		}
 		x.answered()
 	}
 }
@@ -176,7 +160,6 @@ func (x *exchange) endOne() {
 func (x *exchange) finish(dst []byte) (body []byte, status int, held account.Hold) {
 	defer x.release()
 	x.fetchReply()
-	probe.Note(probe.Back, probe.Now()-x.endedAt)
 	if errors.Is(x.mistake, ErrNoMemory) {
 		return append(appendError(dst, "overloaded", "", ErrNoMemory.Error()), '\n'), http.StatusServiceUnavailable, x.held
 	}
@@ -198,9 +181,7 @@ func (x *exchange) finish(dst []byte) (body []byte, status int, held account.Hol
 // fetchReply asks for the first item's reply all at once. Another core has often just written it.
 func (x *exchange) fetchReply() {
 	var lines prefetch.List
-	if x.answers != nil {
-		return
-	}
+	const replyAt = unsafe.Offsetof(x.first) + unsafe.Offsetof(x.first.call) + unsafe.Offsetof(x.first.call.Reply)
 	lines.WriteSpan(prefetch.Head(x, replyAt+unsafe.Sizeof(client.Reply{})))
 	lines.Issue()
 	lines.ReadSpan(prefetch.Elements(x.first.call.Reply.Features))

@@ -48,12 +48,11 @@ type Express struct {
 
 	mu       sync.Mutex
 	sessions map[*session]struct{}
-	answers  map[host.Rounds]*host.Mailbox[*exchange]
 }
 
 // NewExpress returns a server without connections.
 func NewExpress(o ExpressOptions) *Express {
-	return &Express{ExpressOptions: o, sessions: map[*session]struct{}{}, answers: map[host.Rounds]*host.Mailbox[*exchange]{}}
+	return &Express{ExpressOptions: o, sessions: map[*session]struct{}{}}
 }
 
 // Drain ends each connection with its next reply, and takes no more.
@@ -100,10 +99,6 @@ func (e *Express) serve(conn net.Conn, unread []byte) error {
 	}
 	caller := e.Caller(conn)
 	s := &session{express: e, conn: conn, caller: caller, thread: caller.Thread()}
-	if e.answers[s.thread] == nil {
-		e.answers[s.thread] = host.NewMailbox(s.thread, replyToAll)
-	}
-	s.answers = e.answers[s.thread]
 	if err := s.caller.Socket().Serve(s.thread, conn, unread, s.begin); err != nil {
 		return err
 	}

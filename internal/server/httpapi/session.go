@@ -2,15 +2,11 @@ package httpapi
 
 import (
 	"bytes"
-	"example.com/velocity/client"
-	"example.com/velocity/internal/platform/prefetch"
-	"example.com/velocity/internal/platform/probe"
 	"net"
 	"net/http"
 	"os"
 	"strconv"
 	"time"
-	"unsafe"
 
 	"golang.org/x/net/http/httpguts"
 
@@ -28,7 +24,6 @@ type session struct {
 	wire    *stream.Stream
 
 	onAnswer, onSent func()
-	answers          *host.Mailbox[*exchange]
 
 	state                     sessionState
 	deadline, bornAt, lastsTo time.Duration // on the thread's clock
@@ -90,9 +85,6 @@ func (s *session) Receive(input []byte) (used int, _ error) {
 		s.enter(answering, account.ReplyTimeout)
 		s.wire.Pause()
 		s.exchange, s.parameters.waited = newExchange(), s.wire.Waited()
-		if s.exchange.answers = nil; probe.On('n') {
-			s.exchange.answers, s.exchange.session, s.exchange.wire = s.answers, s, s.wire
-		}
 		s.exchange.startWithCopy(payer, h.route, s.parameters, request[h.size:size], s.onAnswer)
 		return used + size, nil
 	}
@@ -142,24 +134,6 @@ func (s *session) keepValues(h *head) (valid bool) {
 		return httpguts.ValidHostHeader(s.host)
 	}
 	return true
-}
-
-func replyToAll(answered []*exchange) {
-	var lines prefetch.List
-	for _, x := range answered {
-		lines.WriteSpan(prefetch.Head(x, replyAt+unsafe.Sizeof(client.Reply{})))
-	}
-	lines.Issue()
-	for _, x := range answered {
-		lines.WriteSpan(prefetch.Value(x.session))
-		lines.WriteSpan(x.wire.State())
-		lines.ReadSpan(prefetch.Elements(x.first.call.Reply.Features))
-		lines.ReadBytes(x.body[:min(len(x.body), prefetch.LineSize)])
-	}
-	lines.Issue()
-	for _, x := range answered {
-		x.session.reply()
-	}
 }
 
 func (s *session) reply() {

@@ -3,7 +3,6 @@ package load
 import (
 	"context"
 	"errors"
-	"example.com/velocity/internal/platform/probe"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -325,10 +324,6 @@ func (s *slot) done() {
 	l := s.lane
 	if s.sample.Done = l.clock.now(); s.Took != 0 { // the rest was spent in the generator
 		s.sample.Sent = s.sample.Done - s.Took
-	}
-	if l.poll != nil {
-		probe.Note(probe.All, s.sample.Done-s.sample.Due)
-		probe.Note(probe.Late, s.sample.Sent-s.sample.Due)
 	}
 	s.sample.Verdict = l.checker.End(&s.attempt, &s.Reply, l.clock.unixMilli(s.sample.Done))
 	l.recorder.Answered(&s.sample, &s.Reply)

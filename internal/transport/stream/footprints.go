@@ -28,15 +28,3 @@ func (f *Footprints) AddTLS(c *tls.Conn) (found bool) {
 	}
 	return f.Reading.AddPath(c, "rawInput", "buf") && f.Reading.AddPath(c, "in", "cipher", "aead") && f.Writing.AddPath(c, "out", "cipher", "aead")
 }
-
-func (f *Footprints) withoutPaths(text io.ReadWriter) Footprints {
-	plain, paths := *f, Footprints{}
-	if c, is := text.(*tls.Conn); is {
-		paths.Reading.AddPath(c, "rawInput", "buf")
-		paths.Reading.AddPath(c, "in", "cipher", "aead")
-		paths.Writing.AddPath(c, "out", "cipher", "aead")
-	}
-	plain.Reading.Remove(&paths.Reading)
-	plain.Writing.Remove(&paths.Writing)
-	return plain
-}

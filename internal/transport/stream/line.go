@@ -1,7 +1,6 @@
 package stream
 
 import (
-	"example.com/velocity/internal/platform/probe"
 	"slices"
 
 	"example.com/velocity/internal/platform/fifo"
@@ -77,25 +76,16 @@ func (l *Line) writeSome() {
 			s.endRound()
 		}
 	}
-	if probe.On('e') {
-		count = l.shelf.len()
-	} else if probe.On('s') {
-		count = leastWrites
-	}
 	if l.spreads > 0 {
 		all := l.shelf.len() + l.waiting.Len()
 		count = min(max(all/writeShare, leastWrites), all)
 		l.spreads -= count
 	}
-	began := probe.Now()
 	for ; count > 0 && l.shelf.Step(); count-- {
 		(*l.packed.At(0)).watcher.KeepCore()
 	}
-	probe.Add(probe.OwnWrites, probe.Now()-began)
 	l.unpackSent()
 	if len(l.leaving) > 0 && l.packed.Len() == 0 {
-		began := probe.Now()
-		defer func() { probe.Add(probe.OwnWrites, probe.Now()-began) }()
 		thread.Yield() // only another thread's write is left, and that thread may be waiting for this core
 	}
 	if l.waiting.Len()+l.packed.Len()+len(l.leaving) > 0 {

@@ -1,9 +1,6 @@
 package stream
 
-import (
-	"example.com/velocity/internal/platform/probe"
-	"sync/atomic"
-)
+import "sync/atomic"
 
 // largestParcel keeps the sending of one to a few microseconds.
 const largestParcel = 4 << 10
@@ -38,17 +35,8 @@ func (s *Stream) sendParcel() bool {
 	if !s.parcel.state.CompareAndSwap(offered, sending) {
 		return false
 	}
-	began := probe.Now()
-	if probe.On('z') {
-		s.plain.Writing.Fetch()
-	} else {
-		s.Footprints.Writing.Fetch()
-	}
+	s.Footprints.Writing.Fetch()
 	_, s.parcel.err = s.text.Write(*s.parcel.data)
-	now := probe.Now()
-	probe.Note(probe.Write, now-s.queuedAt)
-	probe.Add(probe.Sends, now-began)
-	probe.Add(probe.Calls, 1)
 	s.parcel.state.Store(sent)
 	return true
 }

@@ -2,7 +2,6 @@ package stream
 
 import (
 	"errors"
-	"example.com/velocity/internal/platform/probe"
 	"io"
 	"net"
 	"sync"
@@ -59,8 +58,7 @@ func (s *Socket) Read(b []byte) (int, error) {
 }
 
 func (s *Socket) receive(b []byte) (n int, err error) {
-	if !s.stamped || probe.On('u') {
-		s.arrived = 0
+	if !s.stamped {
 		return s.fd.Receive(b)
 	}
 	n, s.arrived, err = s.fd.ReceiveStamped(b)

@@ -7,13 +7,11 @@ package stream
 import (
 	"crypto/tls"
 	"errors"
-	"example.com/velocity/internal/platform/probe"
 	"io"
 	"net"
 	"slices"
 	"sync"
 	"time"
-	"unsafe"
 
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/prefetch"
@@ -56,17 +54,15 @@ type Stream struct {
 	// MostRead is the size of one read. The handler may lower it.
 	MostRead int
 
-	thread   host.Rounds
-	watcher  host.Watcher
-	socket   *Socket
-	text     io.ReadWriter
-	handler  Handler
-	flush    host.Task
-	line     *Line // may be nil
-	inLine   bool
-	parcel   parcel
-	queuedAt time.Duration
-	plain    Footprints
+	thread  host.Rounds
+	watcher host.Watcher
+	socket  *Socket
+	text    io.ReadWriter
+	handler Handler
+	flush   host.Task
+	line    *Line // may be nil
+	inLine  bool
+	parcel  parcel
 
 	input    []byte // what the handler has left
 	output   []byte
@@ -122,7 +118,6 @@ func (s *Socket) Serve(thread host.Rounds, text io.ReadWriter, unread []byte, be
 		stream.handler = begin(stream)
 		stream.Footprints.Reading.Add(stream.handler)
 		stream.goOn()
-		stream.plain = stream.Footprints.withoutPaths(text)
 	})
 }
 
@@ -134,7 +129,6 @@ func (s *Stream) Write(data []byte) {
 	if s.lent == nil {
 		s.lent = outputs.Get().(*[]byte)
 		s.output = *s.lent
-		s.queuedAt = probe.Now()
 		s.flushInTurn()
 	}
 	s.output = append(s.output, data...)
@@ -227,12 +221,6 @@ func (s *Stream) goOn() {
 	}
 }
 
-// State returns where the stream lies, without its footprints.
-func (s *Stream) State() prefetch.Span {
-	const from = unsafe.Offsetof(s.MostRead)
-	return prefetch.Head((*byte)(unsafe.Add(unsafe.Pointer(s), from)), unsafe.Sizeof(*s)-from)
-}
-
 // fetch asks for the stream itself, which holds the lists of what else to fetch.
 func (s *Stream) fetch() {
 	var lines prefetch.List
@@ -242,14 +230,7 @@ func (s *Stream) fetch() {
 
 func (s *Stream) ready() {
 	s.fetch()
-	if s.progress.Heard == 20 { // the handler has listed all its memory
-		s.plain = s.Footprints.withoutPaths(s.text)
-	}
-	if probe.On('z') {
-		s.plain.Reading.Fetch()
-	} else {
-		s.Footprints.Reading.Fetch()
-	}
+	s.Footprints.Reading.Fetch()
 	s.watcher.KeepCore()
 	switch {
 	case s.Behind():
@@ -278,10 +259,6 @@ func (s *Stream) read() {
 		if n > 0 {
 			s.progress.Heard++
 			s.deliver(input[:len(input)+n])
-			if probe.On('r') && s.paused {
-				s.drained = true
-				return
-			}
 		}
 		if err != nil {
 			s.drained = errors.Is(err, errDrained)

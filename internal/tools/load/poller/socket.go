@@ -2,7 +2,6 @@ package poller
 
 import (
 	"errors"
-	"example.com/velocity/internal/platform/probe"
 	"io"
 	"net"
 	"sync"
@@ -52,7 +51,6 @@ func (s *Socket) Watch(p *Poller, arrived func()) error {
 	if err != nil {
 		return err
 	}
-	fd.StampArrivals()
 	if err := p.add(fd, s); err != nil {
 		_ = fd.Close()
 		return err
@@ -85,10 +83,7 @@ func (s *Socket) Read(b []byte) (int, error) {
 	case !s.readable:
 		return 0, ErrDrained
 	}
-	n, at, err := s.fd.ReceiveStamped(b)
-	if at != 0 {
-		probe.Note(probe.Rx, time.Since(time.Unix(0, at)))
-	}
+	n, err := s.fd.Receive(b)
 	s.readable = n == len(b) || s.ending // after a short read, asking again would be a system call for nothing
 	if n == 0 && err == nil {
 		return 0, io.EOF
