@@ -61,7 +61,7 @@ Every answer was `ok`, and none of those checked was wrong.
 | HTTPS | 7.2; 7.0 | 9.2; 8.3 |
 | relayed | 6.8 | 7.5 |
 
-It won all three pairs, in either order of the nodes. In the first, the node without it was also 6% slower in the kernel.
+It won all three pairs, in either order of the nodes, and [four more runs](the-way-in-at-its-floor.md#variants-that-take-turns) later. In the first, the node without it was also 6% slower in the kernel.
 
 ## What lost
 

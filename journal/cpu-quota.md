@@ -52,6 +52,20 @@ So the work itself takes twice as long when it must wake threads, and the median
 Release 0.5 had 819 ms and 316 times in 8 s, but on a host with half a core of steal. Each is one run, and other changes lie between them.
 At about 25 µs for a request, the work alone is near four cores, so resting jobs probably can't make the room. That wasn't profiled.
 
+## A front thread for every two cores
+
+**Problem.** The benchmark binds each node to six cores, so under its quota a node still had two front threads. In a container with only a quota of four, Go counts four cores, which gave one.
+And without polling, no other thread [writes its replies](shared-writes.md). A node with a quota now has one for every two cores of that.
+
+A lone node with a quota of four was offered 55,000 HTTP calls a second, which is its part of the peak. The builds ran in turn, for 7 s each.
+
+| front threads | thousands stored a second | p50, ms | cores used |
+| --- | --- | --- | --- |
+| one | 33; 47; 36 | about 1,000 | 1.6 |
+| **two** | 55; 55; 55 | 0.70; 0.72; 0.76 | 2.8 to 2.9 |
+
+More lost. In another set, two threads used 2.5 to 2.9 cores, four 2.8 to 3.0, and five 3.0 to 3.3, all with a p50 of about 0.6 ms. The node slept 29,000 times a second with two, and 50,000 times with five.
+
 ## Left
 
 Whether polling only from a quarter of the time costs the peak's p99 wasn't timed by itself.
