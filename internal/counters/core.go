@@ -32,10 +32,13 @@ type core struct {
 	level func()
 	// recovering reports that a catch-up needs the cores.
 	recovering func() bool
+	// lastMergeable returns the last entry of the provisional runs that it lets be merged.
+	lastMergeable func() uint64
 
 	applied     uint64
 	durable     uint64 // the last entry that a restart would find applied
 	durableTime int64
+	corrections int           // that the workers have been given
 	askedAt     time.Duration // by the last request
 	skimming    bool
 	flushing    bool // the stream takes a step at once, and doesn't give way

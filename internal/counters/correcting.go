@@ -39,7 +39,7 @@ func (c *corrector) correctSuspects() {
 // correct resets some records to the runs' figures plus the tail, or at least its rows on their keys. What is counted meanwhile waits, and follows.
 // It borrows those rows, so their memory is reused afterwards.
 func (c *corrector) correct(x *suspects, tail []*stream.Piece, done func()) {
-	if x.filter != nil {
+	if c.corrections++; x.filter != nil {
 		c.reset(x, done)
 		return
 	}

@@ -210,7 +210,7 @@ func (r *recomputer) importsAlone() bool { return r.recent.offered.bytes > mostU
 // mergeWaitingIfDue leaves alone the runs that a job has, and those that a waiter's snapshot must end among.
 func (r *recomputer) mergeWaitingIfDue() {
 	waiting := r.catalog.current.Provisional()
-	if len(waiting) < mostWaiting || r.merger.isPutOff() {
+	if len(waiting) < mostWaiting && !r.recovering() || r.merger.isPutOff() {
 		return
 	}
 	assigned := r.assigned
@@ -220,7 +220,7 @@ func (r *recomputer) mergeWaitingIfDue() {
 	if len(r.merging) > 0 {
 		assigned = max(assigned, r.merging[len(r.merging)-1].Through())
 	}
-	some := waiting[len(waiting.Covering(assigned)):].Mergeable()
+	some := waiting[len(waiting.Covering(assigned)):].Covering(r.lastMergeable()).Mergeable()
 	if some == nil {
 		return
 	}

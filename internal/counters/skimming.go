@@ -20,8 +20,8 @@ const (
 	// It takes the rows of one step while it sorts those of another.
 	skimStep   = 32 << 20
 	mostRounds = 10
-	// Its regular keys have a headStart on the rows that follow a skim, which would otherwise load them one by one.
-	headStart = 2 * time.Second
+	// The request path soon makes up for a lag of slightLag.
+	slightLag = 2 * time.Second
 	// steadyAfter so long without skimming, a replica that is level has caught up for good.
 	steadyAfter = 10 * time.Second
 )
@@ -30,16 +30,17 @@ const (
 // The resident records and the id index are out of date meanwhile. So whatever uses them calls level first.
 type skimmer struct {
 	*core
-	warmer *warmer
-	wanted bool
-	// closing says that the log has been reached. The steps then follow each other for as long as each halves the backlog.
+	warmer    *warmer
+	refresher *refresher // nil until the skim has reached the log
+	wanted    bool
+	behind    bool
+	// closing says that the log has been reached. Once the refresher keeps up, the steps follow each other for as long as each halves the backlog.
 	closing bool
 	backlog int64 // at the last of those
 	endedAt time.Duration
 	// chasingSince is when the request path began to catch up on more than a skim would leave, or zero.
 	chasingSince time.Duration
-	unasked      bool // nothing has needed the records since a catch-up's skim ended
-	rounds       int  // since the replica fell behind. Each leaves it cold, and so makes the next wait twice as long
+	rounds       int // since the replica fell behind. Each leaves it cold, and so makes the next wait twice as long
 
 	// These are from when it began.
 	from     uint64       // the stream's position
@@ -55,7 +56,7 @@ func (k *skimmer) Behind(by time.Duration) {
 		from = skimColdFrom
 	}
 	k.wanted = by+k.chased(by) > from<<k.rounds+time.Duration(records)*perResident || k.wanted && (by > 0 || k.skimming)
-	if by > 0 || !k.closing {
+	if k.behind = by > 0; k.behind || !k.closing {
 		k.closing, k.backlog = by == 0, math.MaxInt64
 	}
 	if by == 0 && k.Host.Now()-k.endedAt > steadyAfter {
@@ -65,7 +66,7 @@ func (k *skimmer) Behind(by time.Duration) {
 
 // chased returns how long the request path has been catching up. That counts as lag, since beside peers that are as busy as they can be it gains little.
 func (k *skimmer) chased(by time.Duration) time.Duration {
-	if by <= headStart || k.skimming {
+	if by <= slightLag || k.skimming {
 		k.chasingSince = 0
 		return 0
 	}
@@ -81,22 +82,25 @@ func (k *skimmer) Replayed() {
 
 // Skimming reports that a request would have to wait for the rows which only the stream has been given, or for the keys that those have dropped.
 func (k *skimmer) Skimming() bool {
-	return (k.skimming || k.resets > 0 || k.warmsFirst()) && !k.streamIsStuck()
+	return (k.skimming || k.resets > 0) && !k.streamIsStuck()
 }
 
-func (k *skimmer) warmsFirst() bool {
-	return k.unasked && (k.resets > 0 || k.warmer.unfinished()) && k.Host.Now()-k.endedAt < headStart
+// isEnding reports that the skim waits only for the stream.
+func (k *skimmer) isEnding() bool {
+	return k.closing && k.refresher != nil && (k.refresher.keepsUp() || !k.refresher.goesOn())
 }
 
 func (k *skimmer) isRecovering() bool {
-	return k.skimming || (k.resets > 0 || k.warmer.unfinished()) && k.Host.Now()-k.endedAt < steadyAfter
+	return k.skimming || (k.resets > 0 || k.warmer.unfinished() || k.behind) && k.Host.Now()-k.endedAt < steadyAfter
 }
 
 func (k *skimmer) streamIsStuck() bool { return k.jobs.broken || len(k.jobs.waiting) > 0 }
 
 // maySkim leaves erasures to the request path, since their corrections rest on what it has counted.
-func (k *skimmer) maySkim() bool {
-	return k.wanted && k.resets == 0 && k.setting.Unamended == nil && k.amendment == nil && !k.streamIsStuck()
+func (k *skimmer) maySkim() bool { return k.wanted && k.isUndisturbed() }
+
+func (k *skimmer) isUndisturbed() bool {
+	return k.resets == 0 && k.setting.Unamended == nil && k.amendment == nil && !k.streamIsStuck()
 }
 
 // takesRows is false while the workers finish before it skims, and whenever it then waits for the stream.
@@ -105,7 +109,7 @@ func (k *skimmer) takesRows() bool {
 	if k.skimming {
 		return k.maySkim() && k.stream.Lag(0).Bytes < min(2*skimStep, k.gauge.budget()/2)
 	}
-	return !k.warmsFirst() && (!k.maySkim() || k.workers.Unfinished() == 0)
+	return !k.maySkim() || k.workers.Unfinished() == 0
 }
 
 // skim takes a logged batch in place of the request path, or reports false. A touch that waited could load rows that came after it, so none may.
@@ -124,35 +128,66 @@ func (k *skimmer) skim(b *Batch, index uint64) bool {
 
 // wantsStep reports that the stream should take one now.
 func (k *skimmer) wantsStep() bool {
-	return k.skimming && (k.closing || !k.maySkim() || k.stream.Lag(0).Bytes >= skimStep/2)
+	return k.skimming && (k.isEnding() || !k.maySkim() || k.stream.Lag(0).Bytes >= skimStep/2)
 }
 
 // noteStep follows the start of one.
 func (k *skimmer) noteStep(backlog int64) {
-	if k.skimming && k.closing && backlog < skimStep {
+	if k.skimming && k.isEnding() && backlog < skimStep {
 		k.wanted, k.backlog = k.wanted && backlog < k.backlog/2, backlog
 	}
 }
 
 func (k *skimmer) levelIfDue() {
-	if k.skimming && (k.closing || !k.maySkim()) && (k.stream.Lag(0).Bytes == 0 || k.streamIsStuck()) {
+	if k.skimming && k.closing && k.refresher == nil && k.maySkim() && !k.warmer.running {
+		k.beginRefresh()
+	}
+	k.refresher.addIfDue()
+	refreshed := k.refresher.isLevel() || !k.refresher.goesOn() || !k.isUndisturbed()
+	if k.skimming && (k.isEnding() || !k.maySkim()) && refreshed && (k.stream.Lag(0).Bytes == 0 || k.streamIsStuck()) {
 		k.levelNow()
-		k.unasked = k.closing
 	}
 	if !k.wanted && !k.skimming && k.resets == 0 {
 		k.warmer.warmIfDue()
 	}
 }
 
+// beginRefresh drops the records that the runs so far have put out of date.
+func (k *skimmer) beginRefresh() {
+	set := k.catalog.current.Retain()
+	r := &refresher{core: k.core, warmer: k.warmer, through: set.Through(), target: set.Through(), rules: k.setting.Rules, corrections: k.corrections}
+	afresh, give := k.reset(k.from, func() {
+		if r.goesOn() {
+			r.load(set)
+		}
+		set.Release()
+	})
+	k.refresher = r
+	give(afresh)
+}
+
+// reset drops the records that the runs have changed since an entry, and those that had rows which the runs lacked. give must follow.
+func (k *skimmer) reset(from uint64, done func()) (_ *inline.Afresh, give func(*inline.Afresh)) {
+	had, _ := k.workers.Resident()
+	newer := k.catalog.current.Since(from).Retain()
+	return &inline.Afresh{Drops: newer.MayHave, ChangedAfter: new(k.streamed)}, k.workers.Reset(k.setting, func() {
+		newer.Release()
+		if has, _ := k.workers.Resident(); has < had/2 {
+			k.warmer.due = !k.StartsCold
+		}
+		done()
+		k.schedule()
+		k.progress()
+	})
+}
+
 // levelNow gives the id index the rows that the runs lack. It drops the records that may be out of date, and replaces those that these rows touch.
 func (k *skimmer) levelNow() {
-	k.unasked = false
 	if !k.skimming || k.jobs.closed.Load() {
 		return
 	}
 	k.skimming, k.wanted, k.endedAt = false, false, k.Host.Now()
-	had, _ := k.workers.Resident()
-	if had > 0 || k.closing {
+	if had, _ := k.workers.Resident(); had > 0 || k.closing {
 		k.rounds = min(k.rounds+1, mostRounds)
 	}
 	var batches []*ids.Batch
@@ -164,19 +199,14 @@ func (k *skimmer) levelNow() {
 	}
 	k.judge.Restart(batches, k.setting.Rules)
 
-	newer := k.catalog.current.Since(k.from).Retain()
-	afresh := &inline.Afresh{Drops: newer.MayHave, ChangedAfter: new(k.streamed)}
 	k.resets++
+	r := cmp.Or(k.refresher, &refresher{through: k.from, stage: givenUp})
+	afresh, give := k.reset(r.through, func() { k.resets-- })
+	if r.isLevel() {
+		afresh.Drops = nil
+	}
+	r.stage, k.refresher = givenUp, nil
 	tail, job := k.tail(), k.foldJob(host.Urgent, k.catalog.files())
-	give := k.workers.Reset(k.setting, func() {
-		k.resets--
-		newer.Release()
-		if has, _ := k.workers.Resident(); has < had/2 {
-			k.warmer.due = !k.StartsCold
-		}
-		k.schedule()
-		k.progress()
-	})
 	startJob(&k.jobs, host.Urgent, job.Base, func() (none fold.Files, err error) {
 		afresh.Records, err = touchedBy(tail, job, func(_, _ event.Hash) bool { return true })
 		return none, err

@@ -23,8 +23,7 @@ const (
 // a request a random read. A key is regular if it has more than one event, and where room is short the latest are taken.
 type warmer struct {
 	*core
-	due   bool
-	lanes int // that are at work, each on its own range of keys
+	due, running bool
 }
 
 // Warming reports that the store is still loading its regular keys, or its filters, or has yet to recover from skimming. It serves meanwhile.
@@ -32,70 +31,122 @@ func (s *Store) Warming() bool {
 	return (s.warmer.unfinished() || s.tierKeeper.starting || s.filling || s.skimming || s.resets > 0) && !s.jobs.broken
 }
 
-func (w *warmer) unfinished() bool { return w.due || w.lanes > 0 }
+func (w *warmer) unfinished() bool { return w.due || w.running }
 
+// warmIfDue is for a store that counts. Each part is read from the latest runs, and a skim puts the rest off.
 func (w *warmer) warmIfDue() {
-	if !w.due || w.lanes > 0 {
-		return
+	if w.due && !w.running {
+		w.warm(func() runs.Set { return w.setting.Runs }, func() bool { return !w.skimming }, func() {})
 	}
-	lanes := uint64(w.Host.Workers() + 1)
-	steps := uint64(w.setting.Runs.Sizes().Disk/max(min(w.Memory()/32, mostPerWarmStep), leastJobMemory)) + 1
-	w.due, w.lanes = false, int(lanes)
+}
+
+// warm gives up during an erasure, which changes records outside the workers' sight.
+func (w *warmer) warm(from func() runs.Set, wanted func() bool, done func()) {
+	w.due, w.running = false, true
+	w.inParts(from(), func(keys keyRange, next func(goOn bool)) {
+		then, set, scan := w.setting, from(), w.scan(host.Stream)
+		canWarm := func() bool {
+			w.due = w.due || !wanted()
+			return wanted() && w.setting.Rules == then.Rules && w.setting.Unamended == nil && w.amendment == nil && !w.retired && !w.jobs.closed.Load()
+		}
+		if !canWarm() {
+			next(false)
+			return
+		}
+		scan.From = keys.from
+		var regulars []inline.Stored
+		runJob(&w.jobs, host.Urgent, set, func() (_ runs.Set, err error) { // it gives way, but takes no thread from the stream
+			regulars, err = findRegulars(set, &scan, keys, then.Memory*3/4/keys.of)
+			return nil, err
+		}, func(_ runs.Set, err error) {
+			if err != nil {
+				w.jobs.fail(err)
+				next(false)
+				return
+			}
+			offer := func(some []inline.Stored, done func()) { w.workers.Offer(w.setting, some, set.Through(), done) }
+			handOver(regulars, canWarm, offer, func() { next(true) })
+		})
+	}, func() {
+		w.running = false
+		done()
+	})
+}
+
+// A keyRange is one of so many equal ones. Its last keys have some high bits.
+type keyRange struct {
+	from event.Hash
+	last uint64
+	of   int64
+}
+
+// inParts divides the keys into ranges whose share of some runs fits in memory, and has several under way at once.
+// Once one is told not to go on, those that were to follow it are left out.
+func (c *core) inParts(set runs.Set, each func(keys keyRange, next func(goOn bool)), done func()) {
+	lanes := uint64(c.Host.Workers() + 1)
+	steps := uint64(set.Sizes().Disk/max(min(c.Memory()/32, mostPerWarmStep), leastJobMemory)) + 1
+	parts, running := lanes*steps, lanes
+	width := math.MaxUint64 / parts
+	var take func(part uint64)
+	take = func(part uint64) {
+		keys := keyRange{from: event.Hash{Hi: part * width}, last: math.MaxUint64, of: int64(parts)}
+		if part+1 < parts {
+			keys.last = (part+1)*width - 1
+		}
+		each(keys, func(goOn bool) {
+			if goOn && (part+1)%steps != 0 {
+				take(part + 1)
+			} else if running--; running == 0 {
+				done()
+			}
+		})
+	}
 	for lane := range lanes {
-		w.warm(lane*steps, (lane+1)*steps, lanes*steps)
+		take(lane * steps)
 	}
 }
 
-// warm takes the keys' parts from one to before another. It gives up during an erasure, which changes records outside the workers' sight.
-func (w *warmer) warm(part, end, parts uint64) {
-	then, scan := w.setting, w.scan(host.Stream)
-	if part == end || !w.canWarm(then) {
-		w.lanes, w.due = w.lanes-1, w.due || w.skimming
-		return
-	}
-	width, last := math.MaxUint64/parts, uint64(math.MaxUint64)
-	if part+1 < parts {
-		last = (part+1)*width - 1
-	}
-	room := then.Memory * 3 / 4 / int64(parts)
-	scan.From = event.Hash{Hi: part * width}
-	var regulars []inline.Stored
-	w.jobs.start(host.Urgent, then.Runs, func() (_ runs.Set, err error) { // it gives way, but takes no thread from the stream
-		regulars, err = findRegulars(then.Runs, &scan, last, room)
-		return nil, err
-	}, func(runs.Set) { w.offer(then, regulars, func() { w.warm(part+1, end, parts) }) })
-}
-
-func (w *warmer) canWarm(since *inline.Setting) bool {
-	return w.setting.Rules == since.Rules && w.setting.Unamended == nil && w.amendment == nil && !w.skimming && !w.retired && !w.jobs.closed.Load()
-}
-
-// offer hands the workers a few records at a time, which were read under some setting.
-func (w *warmer) offer(readIn *inline.Setting, records []inline.Stored, done func()) {
-	if len(records) == 0 || !w.canWarm(readIn) {
+// handOver gives the workers a few records at a time, for as long as they are wanted.
+func handOver(records []inline.Stored, wanted func() bool, give func(some []inline.Stored, done func()), done func()) {
+	if len(records) == 0 || !wanted() {
 		done()
 		return
 	}
 	some := records[:min(len(records), warmedAtOnce)]
-	w.workers.Offer(w.setting, some, readIn.Runs.Through(), func() { w.offer(readIn, records[len(some):], done) })
+	give(some, func() { handOver(records[len(some):], wanted, give, done) })
+}
+
+// copiedRecords outlast the scan that found them.
+type copiedRecords struct {
+	list []inline.Stored
+	room []byte
+}
+
+func roomForRecords(set runs.Set, keys keyRange) *copiedRecords {
+	return &copiedRecords{list: make([]inline.Stored, 0, set.Sizes().Records/keys.of*17/16)}
+}
+
+// add is a runs.Visitor.
+func (c *copiedRecords) add(key event.Hash, _ *record.Shape, sum []byte) error {
+	if cap(c.room)-len(c.room) < len(sum) {
+		c.room = make([]byte, 0, leastJobMemory)
+	}
+	c.room = append(c.room[len(c.room):], sum...)
+	c.list = append(c.list, inline.Stored{Key: key, Record: c.room})
+	return nil
 }
 
 // findRegulars returns those among a range of keys that fit in some room. It blocks.
-func findRegulars(set runs.Set, scan *runs.Scan, last uint64, room int64) (found []inline.Stored, err error) {
-	var copies []byte
-	err = set.EachRecordUpTo(last, scan, runs.Keys, func(key event.Hash, _ *record.Shape, sum []byte) error {
+func findRegulars(set runs.Set, scan *runs.Scan, keys keyRange, room int64) (found []inline.Stored, err error) {
+	regulars := roomForRecords(set, keys)
+	err = set.EachRecordUpTo(keys.last, scan, runs.Keys, func(key event.Hash, shape *record.Shape, sum []byte) error {
 		if record.IsSingle(sum) {
 			return nil
 		}
-		if cap(copies)-len(copies) < len(sum) {
-			copies = make([]byte, 0, leastJobMemory)
-		}
-		copies = append(copies[len(copies):], sum...)
-		found = append(found, inline.Stored{Key: key, Record: copies})
 		room -= inline.RoomFor(sum)
-		return nil
+		return regulars.add(key, shape, sum)
 	})
-	if room < 0 {
+	if found = regulars.list; room < 0 {
 		slices.SortFunc(found, func(a, b inline.Stored) int { return cmp.Compare(record.Newest(b.Record), record.Newest(a.Record)) })
 	}
 	for ; room < 0; found = found[:len(found)-1] {

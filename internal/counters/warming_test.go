@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/testing/must"
 )
 
 func (s *story) awaitWarmth() {
@@ -55,20 +58,89 @@ func TestAReplayLoadsNoKeyAndIsFollowedByTheRegularOnes(t *testing.T) {
 	}
 }
 
-func TestAfterASkimTheRegularKeysAreLoadedBeforeMoreRowsAreTaken(t *testing.T) {
-	s := newStory(t, func(r *replica) { r.warms = true })
-	s.record(auth{id: 1, device: 1, time: start})
-	s.recompute()
+// skimWhileWarming has a restarted store reach the log, and then skim some events while its keys are being loaded.
+func (s *story) skimWhileWarming(events ...auth) {
+	s.warms = true
+	s.restart()
 	s.Behind(time.Minute)
 	s.await("room for rows", s.TakesBulk)
-	s.apply(s.frameOf([]auth{{id: 2, device: 1, time: start}}))
+	s.apply(s.frameOf([]auth{{id: -1, device: bystander, time: start}}))
+	s.sync()
+	s.process.Hold(host.Urgent)
+	s.Behind(0)
+	for _, each := range events {
+		if s.sim.Run(time.Second); !s.TakesBulk() {
+			s.t.Fatal("the log waits for the regular keys")
+		}
+		s.apply(s.frameOf([]auth{each}))
+		s.sync()
+	}
+}
+
+func TestASkimGoesOnWhileTheRegularKeysAreLoadedAndLeavesThemCurrent(t *testing.T) {
+	s := newStory(t)
+	s.record(auth{id: 1, device: 1, time: start}, auth{id: 2, device: 1, time: start})
+	s.recompute()
+	s.skimWhileWarming(auth{id: 3, device: 1, time: start}, auth{id: 4, device: 1, time: start})
+	s.process.Release(host.Urgent)
+	s.awaitWarmth()
+	before := s.Stats()
+	s.want(s.readDevice(1), longSlot, countBit, 4)
+	if loads := s.Stats().Loads - before.Loads; loads != 0 || before.Hits != 0 {
+		t.Errorf("a regular key took %d loads, after %d touches", loads, before.Hits)
+	}
+}
+
+// skimPastTheLog has a skim reach the log and ready its records, and then fall behind again, so that it goes on.
+func (s *story) skimPastTheLog() {
+	s.Behind(time.Minute)
+	s.await("room for rows", s.TakesBulk)
+	s.apply(s.frameOf([]auth{{id: -1, device: bystander, time: s.now}}))
+	s.Behind(0)
+	s.Tick()
+	s.Behind(time.Second)
+	if s.sim.Run(time.Second); !s.Skimming() {
+		s.t.Fatal("the skim has ended")
+	}
+}
+
+func (s *story) endSkim() {
 	s.sync()
 	s.Behind(0)
-	s.await("the end of the skim", func() bool { return !s.TakesBulk() })
-	s.await("room for rows", s.TakesBulk)
-	before := s.Stats()
+	s.awaitWarmth()
+}
+
+func TestAResidentMemberFollowsTheEndOfASkim(t *testing.T) {
+	s := newStory(t)
+	s.record(auth{id: 1, device: 1, card: 1, time: s.now})
+	s.recompute()
+	s.skimPastTheLog()
+	s.now += 20 * feature.Hour
+	s.apply(s.frameOf([]auth{{id: 2, device: 1, card: 1, time: s.now}}))
+	s.endSkim()
+	s.record(auth{id: 3, device: 1, card: 1, time: s.now})
+	s.now += 10 * feature.Hour
+	s.want(s.readDevice(1), longSlot, distinctBit, 1)
+}
+
+// The corrected record has the rows that the stream has yet to write.
+func TestACorrectionAtTheEndOfASkimCountsNoRowTwice(t *testing.T) {
+	s := newStory(t)
+	s.record(auth{id: 1, device: 1, time: start, amount: 6})
+	s.lower(1) // so that the recompute ranks the key's extremes afresh
+	s.streamAtOnce()
+	s.skimPastTheLog()
+	s.sync()
+	s.streamAtOnce()
+	s.sim.Run(time.Second)
+	recomputed := false
+	s.Recompute(func(snapshot *counters.Snapshot, err error) {
+		must.Succeed(t, err)
+		snapshot.Release()
+		recomputed = true
+	})
+	s.apply(s.frameOf([]auth{{id: 2, device: 1, time: start, amount: 10}}))
+	s.await("the recompute", func() bool { return recomputed })
+	s.endSkim()
 	s.want(s.readDevice(1), longSlot, countBit, 2)
-	if loads := s.Stats().Loads - before.Loads; loads != 0 {
-		t.Errorf("a regular key took %d loads", loads)
-	}
 }

@@ -42,3 +42,30 @@ func (c *WorkerPool) Offer(under *Setting, records []Stored, through uint64, don
 func (c *coldKeys) absentSince(key event.Hash, index uint64) bool {
 	return !c.isLoading(key) && c.residents.table.find(key).entry == nil && c.sought(runs.Keys, key).Through <= index
 }
+
+// Add adds what some later runs have to those of their keys and members that are resident, and then calls done.
+// Each resident record must be the sum of the runs before those.
+func (c *WorkerPool) Add(under *Setting, later []Stored, done func()) {
+	c.onEachShare(under, func(s *share) { // a member's hash doesn't say whose it is
+		for _, r := range later {
+			s.table.fetchSlot(r.Key)
+		}
+		for _, r := range later {
+			s.add(r)
+		}
+	}, done)
+}
+
+func (rs *residents) add(later Stored) {
+	s := rs.table.find(later.Key)
+	if s.entry == nil {
+		return
+	}
+	earlier := s.record()
+	if p := rs.table.paged(s); p != nil {
+		rs.member = rs.editor.Join(rs.member[:0], p, rs.Horizon)
+		earlier = rs.member
+	}
+	rs.edited = rs.editor.Merge(rs.edited[:0], earlier, later.Record, rs.Rules.ShapeOf(later.Record), rs.Horizon)
+	rs.put(s, later.Key, rs.edited, rs.stamp()|asLoaded).seenAgain()
+}

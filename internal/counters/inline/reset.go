@@ -13,6 +13,7 @@ const slotsPerResetTurn = 1024
 // Afresh is what a reset comes to.
 type Afresh struct {
 	// Drops reports whether a key or a member is to be loaded from the runs again. Any thread may call it.
+	// If it is nil, nothing is dropped.
 	Drops func(event.Hash) bool
 	// ChangedAfter, unless it is nil, also drops the records that have been changed since that epoch.
 	ChangedAfter *Epoch
@@ -43,7 +44,7 @@ func (w *worker) dropFor(a *Afresh) bool {
 		if len(s.queues.byKey)+len(s.cold.loading) > 0 {
 			return false
 		}
-		if !s.dropSome(a) {
+		if a.Drops != nil && !s.dropSome(a) {
 			w.task.Wake()
 			return false
 		}

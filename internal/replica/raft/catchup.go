@@ -16,7 +16,7 @@ import (
 
 const (
 	catchUpRetry = 500 * time.Millisecond
-	// Besides what the Pacer allows, a message has half as much again as the log has grown since the one before, so a member gains however slow the pace.
+	// Besides what the Pacer allows, a message has more than the log has grown since the one before, so a member gains however slow the pace.
 	mostCatchUpBytes = 4 << 20
 	catchUpStepBytes = 64 << 10
 	// One unansweredShare of what a member may have unapplied is sent ahead of its answers.
@@ -171,7 +171,7 @@ func (g *Group) sendOldEntries(member uint64, l *laggard, priority host.Priority
 		return false
 	}
 	m := &raftpb.Message{Type: raftpb.MsgApp.Enum(), From: new(g.id), To: new(member), Term: new(g.Term())}
-	growth := (g.tail.totalBytes - l.logBytes) * 3 / 2
+	growth := g.guaranteed(g.tail.totalBytes - l.logBytes)
 	size := min(g.Pacer.size()+growth, mostCatchUpBytes, g.maxUnappliedBytes())
 	l.logBytes, l.sentFrom, l.sentAt = g.tail.totalBytes, next, now
 	m.Commit = new(g.tail.before)
@@ -187,6 +187,15 @@ func (g *Group) sendOldEntries(member uint64, l *laggard, priority host.Priority
 		})
 	})
 	return true
+}
+
+// guaranteed returns how much a member is sent, whatever the Pacer allows, after the log has grown by some bytes.
+// On busy cores a turn is slow though the network has room, and sending an entry costs a hundredth of serving it.
+func (g *Group) guaranteed(grown int) int {
+	if g.Host.Busy() {
+		return 4 * grown
+	}
+	return grown * 3 / 2
 }
 
 // sendRead sends an append that readEntries has filled.
