@@ -26,6 +26,14 @@ type Parcel struct {
 	mapVersion uint64
 	head       item // unless nil, it starts each frame, since any of them may be lost
 	items      []item
+	releases   []func()
+}
+
+// Release lets the messages' memory be reused. It may follow the last Encode, once.
+func (p Parcel) Release() {
+	for _, release := range p.releases {
+		release()
+	}
 }
 
 // Encode passes the parcel's frames to send. It builds each in scratch, which it returns for the next parcel.
@@ -51,15 +59,16 @@ type outbox struct {
 }
 
 type addressed struct {
-	to    cluster.NodeID
-	items []item
+	to       cluster.NodeID
+	items    []item
+	releases []func()
 }
 
 func newOutbox(loop host.Loop, layout func() *cluster.Map, send func(cluster.NodeID, Parcel)) *outbox {
 	o := &outbox{heads: map[cluster.NodeID]func(cluster.NodeID) item{}}
 	o.flush = loop.NewTask(host.OnLoop, func() {
 		for _, each := range o.due {
-			parcel := Parcel{mapVersion: layout().Version, items: each.items}
+			parcel := Parcel{mapVersion: layout().Version, items: each.items, releases: each.releases}
 			if head := o.heads[each.to]; head != nil {
 				parcel.head = head(each.to)
 			}
@@ -74,6 +83,12 @@ func newOutbox(loop host.Loop, layout func() *cluster.Map, send func(cluster.Nod
 func (o *outbox) send(to cluster.NodeID, items ...item) {
 	o.due = withItems(o.due, to, items)
 	o.flush.Wake()
+}
+
+// releaseWith follows a send, and has that parcel's Release call a function.
+func (o *outbox) releaseWith(to cluster.NodeID, release func()) {
+	parcel := &o.due[slices.IndexFunc(o.due, func(each addressed) bool { return each.to == to })]
+	parcel.releases = append(parcel.releases, release)
 }
 
 // startWith gives this round's parcel a head, which is made once the round ends.
@@ -93,7 +108,7 @@ func (o *outbox) tick() {
 func withItems(list []addressed, to cluster.NodeID, items []item) []addressed {
 	i := slices.IndexFunc(list, func(each addressed) bool { return each.to == to })
 	if i < 0 {
-		return append(list, addressed{to, items})
+		return append(list, addressed{to: to, items: items})
 	}
 	list[i].items = append(list[i].items, items...)
 	return list

@@ -47,6 +47,9 @@ func (n shardHost) Send(to cluster.NodeID, id cluster.ShardID, m message.Message
 		n.tellUptime(to) // before it serves
 	}
 	n.outbox.send(to, func(dst []byte) []byte { return m.Append(binary.AppendUvarint(append(dst, shardItem), uint64(id))) })
+	if m, reusable := m.(message.Releaser); reusable {
+		n.outbox.releaseWith(to, m.Release)
+	}
 }
 
 func (n *Node) sendParcel(to cluster.NodeID, parcel Parcel) {

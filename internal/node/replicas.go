@@ -72,7 +72,7 @@ func (n *Node) newReplica(id cluster.ShardID) *replica.Replica {
 	r := replica.New(c.Host, replica.Config{
 		Shard: id, Self: c.ID, Node: shardHost{n}, FS: c.FS, Dir: filepath.Join(c.Dir, shardsFolder, folderOf(id)),
 		Witness: c.Witness, Folder: n.folder, Memory: n.memoryShare, RecomputeEvery: c.RecomputeEvery, LeavesKeys: c.LeavesKeys, Sizes: c.Sizes, Log: c.Log,
-		Kept: n.kept, LongJob: c.LongJob, Pacer: n.pacer, Hasher: c.Hasher, Scheduled: n.disk.For, Space: &n.space,
+		Kept: n.kept, LongJob: c.LongJob, Pacer: n.pacer, Hasher: c.Hasher, Scheduled: n.disk.For, ReadSpare: n.disk.ReadSpare, Space: &n.space,
 	})
 	for _, former := range n.undeleted {
 		if former.Shard() == id {

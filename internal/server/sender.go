@@ -26,6 +26,7 @@ func startSender(ctx context.Context, send func(to cluster.NodeID, frame []byte)
 			select {
 			case p := <-parcels:
 				scratch = p.Encode(scratch, func(frame []byte) { send(p.to, frame) })
+				p.Release()
 			case <-ctx.Done():
 				return
 			}

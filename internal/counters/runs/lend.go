@@ -23,6 +23,12 @@ func ManifestOf(s Set, amended int, ids []byte) Manifest {
 	return Manifest{markOf(list), list}
 }
 
+// Amended returns the tombstones that the runs are counted with.
+func (m Manifest) Amended() uint64 {
+	amended, _ := binary.Uvarint(m.List)
+	return amended
+}
+
 func markOf(list []byte) uint64 {
 	hash := sha256.Sum256(list)
 	return binary.LittleEndian.Uint64(hash[:])

@@ -11,6 +11,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/buffers"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/invariant"
 	"example.com/velocity/internal/replica/core"
@@ -46,8 +47,12 @@ type Lender struct {
 	*core.Core
 	member membership.View
 	owner  Owner
+	read   readFunc
 	loans  []*loan // one at most for each peer
 }
+
+// A readFunc fills a buffer from a file, as fast as requests allow. It blocks.
+type readFunc = func(file vfs.File, data []byte, offset int64) error
 
 type loan struct {
 	head
@@ -59,8 +64,8 @@ type loan struct {
 }
 
 // NewLender returns one without loans.
-func NewLender(c *core.Core, member membership.View, owner Owner) *Lender {
-	return &Lender{Core: c, member: member, owner: owner}
+func NewLender(c *core.Core, member membership.View, owner Owner, read readFunc) *Lender {
+	return &Lender{Core: c, member: member, owner: owner, read: read}
 }
 
 // Tick ends the loans that nobody uses.
@@ -169,8 +174,8 @@ func (l *Lender) send(to cluster.NodeID, m want) {
 		return
 	}
 	var data []byte
-	open.Jobs.Run(host.Stream, func() (err error) {
-		data, err = n.read(open, m.part)
+	open.Jobs.Run(host.Urgent, func() (err error) { // a step of the stream may have all its threads for seconds
+		data, err = n.read(open, m.part, l.read)
 		return err
 	}, func(err error) {
 		switch {
@@ -195,20 +200,18 @@ func (l *Lender) refuseMissing(n *loan, file int) {
 }
 
 // read blocks.
-func (n *loan) read(open *files.Set, p part) ([]byte, error) {
+func (n *loan) read(open *files.Set, p part, read readFunc) ([]byte, error) {
 	if listed, _ := n.files.File(p.file); p.offset+p.size > listed.Size {
 		return nil, codec.ErrMalformed
 	}
+	data := buffers.Get(int(p.size))[:p.size]
 	if n.files.IsTombstones(p.file) {
 		first := p.offset / event.TombstoneSize
 		list := n.tombstones.List(int(first), min(int(first+p.size/event.TombstoneSize+2), n.tombstones.Len()))
-		return list[p.offset-first*event.TombstoneSize:][:p.size], nil
+		copy(data, list[p.offset-first*event.TombstoneSize:])
+		return data, nil
 	}
-	data := make([]byte, p.size)
-	return data, vfs.With(open.Scheduled(host.Stream), open.LentPath(n.files, p.file), func(file vfs.File) error {
-		_, err := file.ReadAt(data, p.offset)
-		return err
-	})
+	return data, vfs.With(open.FS, open.LentPath(n.files, p.file), func(file vfs.File) error { return read(file, data, p.offset) })
 }
 
 // check finds out whether the damage that a borrower has met is in the lender's own file.

@@ -5,14 +5,15 @@
 // until it has all of a recent one. It then opens its files again with those, and follows the log from there.
 // Nothing that it has gathered counts until then, so any fault costs only the files under way. journal/rebuilding-by-copy.md has more.
 //
+// A second peer sends the older segments meanwhile, in helper.go.
 // A replica that lacks only the entries of a damaged file gets those alone, in mender.go.
 package copying
 
 import (
 	"bytes"
-	"sync"
 
 	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/platform/buffers"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/replica/message"
 	"example.com/velocity/internal/storage/shardlog"
@@ -95,11 +96,14 @@ func (m want) Append(dst []byte) []byte {
 	return m.append(dst, wantKind, uint64(m.file), uint64(m.offset), uint64(m.size))
 }
 
+// A chunk owns its data, which is from package buffers.
 type chunk struct {
 	head
 	part
 	data []byte
 }
+
+func (m chunk) Release() { buffers.Put(m.data) }
 
 func (m chunk) Append(dst []byte) []byte {
 	return append(m.append(dst, chunkKind, uint64(m.file), uint64(m.offset), uint64(m.size)), m.data...)
@@ -133,9 +137,6 @@ func (m givenEntry) Append(dst []byte) []byte {
 	return append(m.append(dst, givenEntryKind, m.tombstones, m.Term, uint64(m.Type)), m.Data...)
 }
 
-// buffers has the borrower's, each of chunkSize.
-var buffers = sync.Pool{New: func() any { return new([chunkSize]byte) }}
-
 // Decode reads what follows message.CopyingKind.
 func Decode(r *codec.Reader) Message {
 	switch kind, h := r.Uvarint(), (head{r.Uvarint()}); kind {
@@ -149,7 +150,7 @@ func Decode(r *codec.Reader) Message {
 		return want{h, readPart(r)}
 	case chunkKind:
 		m := chunk{head: h, part: readPart(r)}
-		m.data = buffers.Get().(*[chunkSize]byte)[:m.size]
+		m.data = buffers.Get(int(m.size))[:m.size]
 		copy(m.data, r.Take(int(m.size)))
 		return m
 	case complaintKind:

@@ -7,10 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"example.com/velocity/internal/platform/buffers"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/invariant"
 	"example.com/velocity/internal/replica/files"
-	"example.com/velocity/internal/storage/space"
+	"example.com/velocity/internal/storage/shardlog"
 	"example.com/velocity/internal/storage/vfs"
 )
 
@@ -21,22 +22,32 @@ const (
 	window = 8
 )
 
-// A round fetches the files of one loan that the borrower lacks, in order.
+// A round fetches the files of one loan that its source lacks, in the order of its user's plan.
 type round struct {
-	b        *Borrower
+	s        *source
 	files    *files.Copy
 	began    time.Duration
 	ended    bool
 	segments int // so many of the files
 
-	total, lacked int64 // bytes
-	missing       []int // the files that have yet to be asked for wholly
-	offset        int64 // in the first of them
+	state         []fileState // nil until it has started
+	total, lacked int64       // bytes
+	helpers       int64       // the bytes that the helper's folder had at the start
+	missing       []int       // the files that have yet to be asked for wholly
+	offset        int64       // in the first of them
 	wanted        []wanted
 	writing       bool
 	partial       vfs.File // is the writing job's
-	unfinished    int      // the files that aren't yet checked
+	unfinished    int      // the files that are neither checked nor spared
 }
+
+type fileState uint8
+
+const (
+	absent fileState = iota
+	underWay
+	whole
+)
 
 type wanted struct {
 	part
@@ -44,36 +55,42 @@ type wanted struct {
 	data    []byte // nil until it has come
 }
 
-func (b *Borrower) beginRoundIfDue() {
-	c := b.offered
-	if c == nil || b.jobs > 0 {
+func (s *source) beginRoundIfDue() {
+	c := s.offered
+	if c == nil || s.jobs > 0 {
 		return
 	}
-	c.Dir = b.open.CopyDir(b.from)
-	r := &round{b: b, files: c, began: b.Host.Now(), segments: c.Log.Segments()}
-	b.round, b.offered, b.hasFolder = r, nil, true
-	var missing []int
-	b.run(func() (err error) {
-		missing, err = tidy(b.open, c)
+	order := s.user.plan(c)
+	r := &round{s: s, files: c, began: s.Host.Now(), segments: c.Log.Segments()}
+	s.round, s.offered = r, nil
+	var state []fileState
+	var helpers int64
+	s.run(func() (err error) {
+		state, err = tidy(s.open, c)
+		helpers = files.GatheredIn(s.open.FS, filepath.Join(c.Dir, helpersFolder))
 		return err
 	}, func(err error) {
 		switch {
 		case r.ended:
 		case err != nil:
-			b.failedAt(c.Len(), err)
+			s.failedAt(c.Len(), err)
 		default:
-			r.start(missing)
+			r.helpers = helpers
+			r.start(state, order)
 		}
 	})
 }
 
-// tidy removes all that has been gathered but the files of a copy, and returns those that it lacks. It blocks.
-func tidy(open *files.Set, c *files.Copy) (missing []int, _ error) {
+// tidy removes all that has been gathered in a copy's folder but its files, and returns which of those it has. It blocks.
+func tidy(open *files.Set, c *files.Copy) (state []fileState, _ error) {
 	if err := open.FS.MkdirAll(c.Dir); err != nil {
 		return nil, err
 	}
-	unlisted := map[string]bool{}
-	for _, dir := range []string{filepath.Dir(c.Dir), c.Dir} {
+	dirs, unlisted := []string{c.Dir}, map[string]bool{}
+	if filepath.Base(c.Dir) != helpersFolder {
+		dirs = append(dirs, filepath.Dir(c.Dir))
+	}
+	for _, dir := range dirs {
 		names, err := open.FS.List(dir)
 		if err != nil {
 			return nil, err
@@ -83,9 +100,11 @@ func tidy(open *files.Set, c *files.Copy) (missing []int, _ error) {
 		}
 	}
 	delete(unlisted, c.Dir)
-	for i := range c.Len() {
-		if listed, _ := c.File(i); listed.Size > 0 && !unlisted[c.PathOf(i)] {
-			missing = append(missing, i)
+	delete(unlisted, filepath.Join(c.Dir, helpersFolder))
+	state = make([]fileState, c.Len())
+	for i := range state {
+		if listed, _ := c.File(i); listed.Size == 0 || unlisted[c.PathOf(i)] {
+			state[i] = whole
 		}
 		delete(unlisted, c.PathOf(i))
 	}
@@ -98,7 +117,7 @@ func tidy(open *files.Set, c *files.Copy) (missing []int, _ error) {
 			return nil, err
 		}
 	}
-	return missing, nil
+	return state, nil
 }
 
 func (r *round) sizeOf(file int) int64 {
@@ -106,55 +125,81 @@ func (r *round) sizeOf(file int) int64 {
 	return listed.Size
 }
 
-func (r *round) start(missing []int) {
-	for i := range r.files.Len() {
-		r.total += r.sizeOf(i)
+func (r *round) start(state []fileState, order []int) {
+	for _, i := range order {
+		if r.total += r.sizeOf(i); state[i] == absent {
+			r.missing, r.lacked = append(r.missing, i), r.lacked+r.sizeOf(i)
+		}
 	}
-	for _, i := range missing {
-		r.lacked += r.sizeOf(i)
+	r.state, r.unfinished = state, len(r.missing)
+	r.s.gathered, r.s.heardAt = r.total-r.lacked, r.s.Host.Now()
+	if r.s.user.started(r) {
+		r.advance()
 	}
-	if !r.b.open.Space.Fits(r.lacked, space.Floor) {
-		r.b.stop()
-		return
-	}
-	r.b.gathered, r.b.heardAt, r.missing, r.unfinished = r.total-r.lacked, r.b.Host.Now(), missing, len(missing)
-	r.advance()
 }
 
 // advance takes the next steps.
 func (r *round) advance() {
-	b, now := r.b, r.b.Host.Now()
-	invariant.Check(len(r.missing) <= r.unfinished, "a copy counts a file as checked that it has yet to ask for")
-	invariant.Check(r.unfinished > 0 || len(r.wanted) == 0 && r.partial == nil, "a copy is complete while a file is under way")
-	if r.unfinished == 0 {
-		b.completed(r)
-		return
-	}
-	if r.isStale(now) && r.unfinished == len(r.missing) {
-		b.renew()
-		return
-	}
-	for !r.isStale(now) && len(r.wanted) < window && len(r.missing) > 0 {
+	s, now := r.s, r.s.Host.Now()
+	for r.dropSpared(); !r.isStale(now) && len(r.wanted) < window && len(r.missing) > 0; r.dropSpared() {
 		p := part{r.missing[0], r.offset, min(r.sizeOf(r.missing[0])-r.offset, chunkSize)}
-		r.wanted, r.offset = append(r.wanted, wanted{part: p, askedAt: now}), r.offset+p.size
-		b.Send(b.from, want{b.asked, p})
+		r.wanted, r.offset, r.state[p.file] = append(r.wanted, wanted{part: p, askedAt: now}), r.offset+p.size, underWay
+		s.Send(s.from, want{s.asked, p})
 		if r.offset == r.sizeOf(p.file) {
 			r.missing, r.offset = r.missing[1:], 0
 		}
 	}
-	r.writeIfDue()
+	invariant.Check(len(r.missing) <= r.unfinished, "a copy counts a file as checked that it has yet to ask for")
+	invariant.Check(r.unfinished > 0 || len(r.wanted) == 0 && r.partial == nil, "a copy is complete while a file is under way")
+	switch {
+	case r.unfinished == 0:
+		s.user.completed(r)
+	case r.isStale(now) && r.unfinished == len(r.missing):
+		s.renew()
+	default:
+		r.writeIfDue()
+	}
+}
+
+func (r *round) dropSpared() {
+	for len(r.missing) > 0 && r.offset == 0 && r.s.user.spares(r, r.missing[0]) {
+		r.missing, r.unfinished = r.missing[1:], r.unfinished-1
+	}
 }
 
 // isStale reports that a new loan should follow the segment that was asked for last. The files after the segments last only a minute or so.
 func (r *round) isStale(now time.Duration) bool {
-	return len(r.missing) > 0 && r.offset == 0 && r.missing[0] <= r.segments && now-r.began > freshFor && r.b.gathered > r.total-r.lacked
+	return len(r.missing) > 0 && r.offset == 0 && r.missing[0] <= r.segments && now-r.began > freshFor && r.s.gathered > r.total-r.lacked
+}
+
+func (r *round) isComplete() bool { return r.state != nil && r.unfinished == 0 }
+
+// lacksSegments reports that some have yet to be asked for.
+func (r *round) lacksSegments() bool { return len(r.missing) > 0 && r.missing[0] < r.segments }
+
+// hasAskedFor reports that some entries are all in segments that are whole or under way, or that come after the segments.
+func (r *round) hasAskedFor(s shardlog.Span) bool {
+	log := r.files.Log
+	from, to := min(log.Locate(s.From), r.segments), min(log.Locate(s.To)+1, r.segments)
+	return r.state != nil && !slices.Contains(r.state[from:to], absent)
+}
+
+// unfinishedFiles returns the first file that isn't whole and the one after the last, or else the number of files twice.
+func (r *round) unfinishedFiles() (from, to int) {
+	for to = len(r.state); from < to && r.state[from] == whole; {
+		from++
+	}
+	for from < to && r.state[to-1] == whole {
+		to--
+	}
+	return from, to
 }
 
 func (r *round) wantAgain(now time.Duration) {
 	for i := range r.wanted {
-		if w := &r.wanted[i]; w.data == nil && now-max(w.askedAt, r.b.heardAt) > askAgainAfter {
+		if w := &r.wanted[i]; w.data == nil && now-max(w.askedAt, r.s.heardAt) > askAgainAfter {
 			w.askedAt = now
-			r.b.Send(r.b.from, want{r.b.asked, w.part})
+			r.s.Send(r.s.from, want{r.s.asked, w.part})
 		}
 	}
 }
@@ -174,15 +219,15 @@ func (r *round) writeIfDue() {
 	}
 	r.writing = true
 	w := r.wanted[0]
-	r.b.run(func() error { return r.write(w) }, func(err error) {
+	r.s.run(func() error { return r.write(w) }, func(err error) {
 		r.writing = false
 		switch {
 		case r.ended:
 			r.end()
 		case err != nil:
-			r.b.failedAt(w.file, err)
+			r.s.failedAt(w.file, err)
 		default:
-			r.wanted, r.b.gathered, r.b.heardAt = r.wanted[1:], r.b.gathered+w.size, r.b.Host.Now()
+			r.wanted, r.s.gathered, r.s.heardAt = r.wanted[1:], r.s.gathered+w.size, r.s.Host.Now()
 			if w.offset+w.size == r.sizeOf(w.file) {
 				r.finish(w.file)
 			}
@@ -193,10 +238,10 @@ func (r *round) writeIfDue() {
 
 // write blocks.
 func (r *round) write(w wanted) (err error) {
-	defer buffers.Put((*[chunkSize]byte)(w.data[:chunkSize]))
+	defer buffers.Put(w.data)
 	invariant.Check((w.offset == 0) == (r.partial == nil), "a copy's chunks are written out of order")
 	if w.offset == 0 {
-		if r.partial, err = r.b.open.Scheduled(host.Stream).Create(r.files.PathOf(w.file) + vfs.TempSuffix); err != nil {
+		if r.partial, err = r.s.open.Scheduled(host.Stream).Create(r.files.PathOf(w.file) + vfs.TempSuffix); err != nil {
 			return err
 		}
 	}
@@ -206,9 +251,9 @@ func (r *round) write(w wanted) (err error) {
 
 // finish makes a file durable and checks it, while the next is fetched.
 func (r *round) finish(file int) {
-	open, written, path := r.b.open, r.partial, r.files.PathOf(file)
+	open, written, path := r.s.open, r.partial, r.files.PathOf(file)
 	r.partial = nil
-	r.b.run(func() error {
+	r.s.run(func() error {
 		err := written.Sync()
 		if err == nil {
 			err = open.Check(r.files, file, path+vfs.TempSuffix)
@@ -225,9 +270,9 @@ func (r *round) finish(file int) {
 		switch {
 		case r.ended:
 		case err != nil:
-			r.b.failedAt(file, err)
+			r.s.failedAt(file, err)
 		default:
-			r.unfinished, r.b.heardAt = r.unfinished-1, r.b.Host.Now()
+			r.state[file], r.unfinished, r.s.heardAt = whole, r.unfinished-1, r.s.Host.Now()
 			r.advance()
 		}
 	})
@@ -239,6 +284,6 @@ func (r *round) end() {
 	if r.writing || r.partial == nil {
 		return
 	}
-	r.b.run(r.partial.Close, func(error) {})
+	r.s.run(r.partial.Close, func(error) {})
 	r.partial = nil
 }

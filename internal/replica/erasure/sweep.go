@@ -74,8 +74,13 @@ func LoadSwept(open *files.Set, s State) (last Swept, _ error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, vfs.ErrDamaged) {
 		return last, err
 	}
+	return decodeSwept(data), nil
+}
+
+// decodeSwept takes no data for no sweep.
+func decodeSwept(data []byte) Swept {
 	fields := codec.NewReader(data)
-	return Swept{int(fields.Uvarint()), fields.Uvarint()}, nil
+	return Swept{int(fields.Uvarint()), fields.Uvarint()}
 }
 
 func (r *Eraser) sweepIfDue() {
@@ -174,4 +179,10 @@ func (r *Eraser) SweptRecord() []byte {
 		return nil
 	}
 	return r.sweep.done.encode()
+}
+
+// LesserRecord returns the SweptRecord of a log that has files of two replicas.
+func LesserRecord(a, b []byte) []byte {
+	x, y := decodeSwept(a), decodeSwept(b)
+	return Swept{min(x.tombstones, y.tombstones), min(x.through, y.through)}.encode()
 }

@@ -12,6 +12,12 @@ type Message interface {
 	Append(dst []byte) []byte
 }
 
+// A Releaser is a message whose memory can be reused. Release is called once nothing will encode it again, or never.
+type Releaser interface {
+	Message
+	Release()
+}
+
 // A message's first byte is its kind.
 const (
 	RaftKind byte = iota + 1

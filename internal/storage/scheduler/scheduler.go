@@ -35,6 +35,8 @@ type Scheduler struct {
 	busyUntil atomic.Int64
 	slowUntil atomic.Int64
 
+	spare sync.Mutex // is held for a step of ReadSpare, and its rest
+
 	mu      sync.Mutex
 	queue   queue
 	serving bool

@@ -151,7 +151,7 @@ type finding struct {
 func (f *finding) narrow(known Span, spans []Span) {
 	f.keep(Span{To: known.From - 1})
 	for _, s := range spans {
-		f.keep(s)
+		f.keep(Span{From: s.From, To: min(s.To, known.To)}) // a draft's index may have grown since
 	}
 	f.rest.From = max(f.rest.From, known.To+1)
 }

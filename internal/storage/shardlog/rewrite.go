@@ -105,7 +105,7 @@ func (a *Archive) rewriteFile(v *view, i int, r *Rewriting, left *int64, pace fu
 	}
 	switch {
 	case err != nil || clean:
-	case f.segment:
+	case f.segment && !f.loose:
 		clean, err = a.rewriteSegment(*f, v.end(i), r.Edit, spans, pace)
 	default:
 		clean, err = a.writeAgain(v, i, r.Edit, pace)

@@ -37,7 +37,7 @@ type file struct {
 	time         int64 // a log time that follows all its entries, or undated
 	size         int64
 	indexOffset  int64 // where a full file's marks are stored
-	loose        bool  // it is to be sealed: it has overwritten entries, is mostly waste, or is of version 1
+	loose        bool  // it is to be sealed: it has overwritten entries or another file's, is mostly waste, or is of version 1
 	sealed       bool
 	revision     uint64 // how often a sealed file has been rewritten
 

@@ -48,7 +48,7 @@ func (m *machine) lender() *machine {
 // beginSlowCopy empties a machine, and returns once it has some of a peer's files. Its jobs are slow until it is restarted.
 func (m *machine) beginSlowCopy(files int) {
 	m.loseDisk()
-	m.host.Delay(host.Stream, 10*time.Millisecond)
+	m.host.Delay(host.Urgent, 10*time.Millisecond)
 	m.w.mustAwait("the copy", func() bool { return len(m.gathered()) >= files })
 }
 
@@ -249,8 +249,9 @@ func copyBesideUnlistable(t *testing.T, folders ...string) (*erasure, *machine) 
 	}
 	bringBack()
 	m.host.Delay(host.Urgent, 1500*time.Millisecond) // or it would follow so short a log before it asks for a copy
-	x.mustAwait("the copy", m.hasCopied)
+	x.mustAwait("the start of the copy", m.isGathering)
 	m.host.Delay(host.Urgent, 0)
+	x.mustAwait("the copy", m.hasCopied)
 	x.mustAwait("its return", m.serves)
 	x.Run(30 * time.Second)
 	return x, m

@@ -102,6 +102,7 @@ func (m *machine) start() {
 	config.Sizes.StartsCold = w.Seed%2 == 1 // as the scenarios' is
 	config.Sizes.Unlogged = cmp.Or(w.Unlogged, config.Sizes.Unlogged)
 	config.Sizes.LogFile = cmp.Or(w.LogFile, config.Sizes.LogFile)
+	config.Sizes.Segment = cmp.Or(w.Segment, config.Sizes.Segment)
 	config.RecomputeEvery = cmp.Or(w.RecomputeEvery, config.RecomputeEvery)
 	opened, err := node.Open(config)
 	m.node, m.lastNode, m.lastMap, m.config = opened, cmp.Or(opened, m.lastNode), nil, config

@@ -84,6 +84,7 @@ func (n *network) checkUnchanged(from *machine, parcel node.Parcel, sent []byte)
 		if !same || len(rest) > 0 {
 			n.w.broke("a message of n%d changed after it was sent", from.id)
 		}
+		parcel.Release()
 	})
 }
 

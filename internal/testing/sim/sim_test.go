@@ -99,6 +99,7 @@ func TestSeeds(t *testing.T) {
 		"twoofthreereshard": {Seats: 3, LeavesKeys: true, Reshards: true, Revisions: true, Demotions: true},
 		"twoofthreerisks":   {Seats: 3, LeavesKeys: true, Risks: true, Features: true},
 		"upgradetwoofthree": upgrading(Options{Seats: 3, LeavesKeys: true, Moves: true}),
+		"segments3":         withManySegments(Options{Seats: 3, Shards: 1, Moves: true, Leaps: true, Revisions: true, Features: true}),
 		"upgrade3":          upgrading(Options{Seats: 3, Moves: true, Features: true, Relays: true}),
 		"upgradeleft":       upgrading(Options{Seats: 3, Nodes: 4, Ruin: true, MovedFolders: true}),
 		"upgradeolder":      upgrading(Options{Seats: 3, Nodes: 4, Ruin: true, OlderDisks: true}),

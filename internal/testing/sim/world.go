@@ -76,9 +76,9 @@ type Options struct {
 	// Memory and Unlogged, unless zero, fix each node's memory and its bound on unlogged rows.
 	Memory   int64
 	Unlogged int
-	// LogFile and RecomputeEvery, unless zero, are those of every node.
-	LogFile        int64
-	RecomputeEvery time.Duration
+	// LogFile, Segment and RecomputeEvery, unless zero, are those of every node.
+	LogFile, Segment int64
+	RecomputeEvery   time.Duration
 	// Story, if set, receives the faults, the nodes' logs and the answers.
 	Story io.Writer
 }
