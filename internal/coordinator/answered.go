@@ -1,10 +1,12 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"example.com/velocity/internal/coordinator/admission"
 	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 )
 
@@ -39,16 +41,12 @@ func (c *Call) Began() time.Duration { return c.began }
 
 // Ticket returns what a gate needs to know of the call.
 func (c *Call) Ticket() admission.Ticket {
-	return admission.Ticket{Caller: c.Caller, Writes: c.Write, Type: c.eventType, Timeout: c.Timeout, Deadline: c.deadline}
+	return admission.Ticket{Caller: c.Caller, Writes: c.Write, Type: c.eventType, Rationed: c.Rationed, Timeout: c.Timeout, Deadline: c.deadline}
 }
 
-// Traffic returns what a throttle needs to know of the call.
-func (c *Call) Traffic() admission.Traffic {
-	var shards uint64
-	for i := range c.parts {
-		shards |= 1 << (c.parts[i].Shard % 64)
-	}
-	return admission.TrafficOf(c.Ticket(), shards)
+// Needs reports whether the call has a part for a shard.
+func (c *Call) Needs(shard cluster.ShardID) bool {
+	return slices.ContainsFunc(c.parts, func(p part) bool { return p.Shard == shard })
 }
 
 // AppendFlows appends a gate's flows for the call's shards.

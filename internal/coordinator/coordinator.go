@@ -123,7 +123,7 @@ func (c *Coordinator) Start(calls ...*Call) {
 			continue
 		}
 		call.checked = checked
-		c.gate.Offer(call, call.Ticket(), now)
+		call.Ration = c.gate.Offer(call, call.Ticket(), now)
 	}
 }
 

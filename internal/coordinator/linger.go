@@ -16,7 +16,7 @@ func (c *Coordinator) linger(call *Call, now time.Duration) bool {
 	if c.closed || call.unresolved == 0 || call.recalling() || now-call.startedAt >= lingerFor || !c.view.awaitsAnswers(call, now) {
 		return false
 	}
-	standIn := &Call{Map: call.Map, Write: call.Write, Caller: call.Caller, Done: func() {}, progress: call.progress}
+	standIn := &Call{Map: call.Map, Write: call.Write, Caller: call.Caller, Waited: call.Waited, Done: func() {}, progress: call.progress}
 	standIn.parts, standIn.seats, standIn.standsIn = slices.Clone(call.parts), slices.Clone(call.seats), true
 	standIn.deadline, standIn.retryAt = call.startedAt+lingerFor, now+LongestPause
 	for _, s := range call.seats {

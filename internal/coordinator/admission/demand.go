@@ -21,35 +21,38 @@ type demand struct {
 
 // A kind is a caller's calls that are alike. Kinds get their usual rates first, and equal shares of what is left.
 type kind struct {
-	kindKey
-	usual         float64 // calls a second; zero for patient ones, which can wait for what is left
-	offered, sent int     // in this period
-	hadGrown      bool    // in the one before
+	Kind
+	usual    float64 // calls a second; zero for patient ones, which can wait for what is left
+	offered  float64 // in this period
+	sent     int     // likewise
+	hadGrown bool    // in the one before
 }
 
 // hasGrown reports that this period or the last had far more calls than usual.
 func (k *kind) hasGrown() bool { return k.hadGrown || k.exceeds(period) }
 
 func (k *kind) exceeds(span time.Duration) bool {
-	return float64(k.offered) > growth*k.usual*span.Seconds()
+	return k.offered > growth*k.usual*span.Seconds()
 }
 
-type kindKey struct {
+// A Kind is what tells one caller's kinds apart.
+type Kind struct {
 	writes    bool
 	eventType uint8
 	urgency   urgency
 }
 
-func (t *Ticket) kindKey(now time.Duration) kindKey { return kindKey{t.Writes, t.Type, t.urgency(now)} }
+// Kind returns the call's, at some time.
+func (t *Ticket) Kind(now time.Duration) Kind { return Kind{t.Writes, t.Type, t.urgency(now)} }
 
 func (d *demand) kindOf(t *Ticket, now time.Duration) *kind {
-	key := t.kindKey(now)
+	key := t.Kind(now)
 	for _, k := range d.kinds {
-		if k.kindKey == key {
+		if k.Kind == key {
 			return k
 		}
 	}
-	d.kinds = append(d.kinds, &kind{kindKey: key})
+	d.kinds = append(d.kinds, &kind{Kind: key})
 	return d.kinds[len(d.kinds)-1]
 }
 

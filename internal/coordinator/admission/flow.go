@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"example.com/velocity/internal/model/cluster"
 )
 
 // calmAfter is how long a decline or a late answer is remembered.
@@ -13,6 +15,7 @@ const calmAfter = time.Second
 type Flow[C any] struct {
 	window
 	gate   *Gate[C]
+	shard  cluster.ShardID
 	demand *demand // its caller's
 	places places
 
@@ -47,7 +50,7 @@ func (f *Flow[C]) NoteDeclined(sentAt, now time.Duration) {
 
 // lastStart returns when a call must leave to be answered in time. One that has half of its time may always try.
 func (f *Flow[C]) lastStart(t *Ticket) time.Duration {
-	return t.Deadline - min(f.lately, t.budget()/2)
+	return t.Deadline - min(f.expected(), t.budget()/2)
 }
 
 func (f *Flow[C]) add(w waiting[C], now time.Duration) {
@@ -56,8 +59,10 @@ func (f *Flow[C]) add(w waiting[C], now time.Duration) {
 	if k.urgency == patient {
 		w.limit = w.patientUntil()
 	}
-	f.lineOf(k).join(w)
-	f.length++
+	l := f.lineOf(k)
+	l.join(w)
+	f.length, l.held = f.length+1, l.held+1
+	f.noteHeld(now)
 }
 
 func (f *Flow[C]) lineOf(k *kind) *line[C] {
@@ -66,6 +71,24 @@ func (f *Flow[C]) lineOf(k *kind) *line[C] {
 		i, f.lines = len(f.lines), append(f.lines, &line[C]{kind: k})
 	}
 	return f.lines[i]
+}
+
+// noteOffer counts a call that has just come, perhaps too late already. It returns the ration of its kind.
+func (f *Flow[C]) noteOffer(k *kind, t *Ticket, tooLate bool, now time.Duration) Ration {
+	if k.urgency == patient { // it can wait for room
+		return Ration{}
+	}
+	l := f.lineOf(k)
+	if l.note(t, tooLate, now); l.share != 0 { // so calls are being held back, by their callers
+		f.noteHeld(now)
+	}
+	return Ration{f.shard, uint8(l.parts())}
+}
+
+// noteHeld follows a call that couldn't leave at once.
+func (f *Flow[C]) noteHeld(now time.Duration) {
+	f.demand.held = true
+	f.gauge.noteHeld(now)
 }
 
 // admits reports whether a call that has just come may leave without waiting.
@@ -111,6 +134,13 @@ func (f *Flow[C]) wasDeclined(now time.Duration) bool {
 	return f.declinedAt != 0 && now-f.declinedAt < calmAfter
 }
 
+func (f *Flow[C]) whyShed(now time.Duration) Cause {
+	if f.wasDeclined(now) {
+		return ShardFull
+	}
+	return ShardBusy
+}
+
 // expire moves the calls that have no more time to spare to another line, and refuses those that would be late by the next tick.
 func (f *Flow[C]) expire(now time.Duration) {
 	for _, l := range f.lines {
@@ -120,35 +150,34 @@ func (f *Flow[C]) expire(now time.Duration) {
 				f.add(w, now)
 			})
 		} else {
-			l.sweep(now+tickEvery, func(w waiting[C]) { f.refuse(w, TooLate, now) })
+			l.sweep(now+tickEvery, func(w waiting[C]) { f.refuse(l, w, TooLate, now) })
 		}
 	}
 }
 
 // shed refuses the excess of the lines that are overloaded. A flow that takes too much memory also loses its latest patient calls.
 func (f *Flow[C]) shed(tooLong bool, now time.Duration) {
-	cause := ShardBusy
+	cause := f.whyShed(now)
 	if tooLong {
 		cause = TooMany
-	} else if f.wasDeclined(now) {
-		cause = ShardFull
 	}
 	for _, l := range f.lines {
 		if l.kind.urgency == patient {
 			for tooLong && l.Len() > 0 && now-l.At(l.Len()-1).since <= Hurry/2 {
-				f.refuse(l.TakeLast(), cause, now)
+				f.refuse(l, l.TakeLast(), cause, now)
 			}
 			continue
 		}
 		for l.Len() > 0 && (tooLong || f.sheds(l, now)) && now-l.At(0).since > l.At(0).sheddingWait() {
 			l.shedAt = now
-			f.refuse(l.TakeFirst(), cause, now)
+			f.refuse(l, l.TakeFirst(), cause, now)
 		}
 	}
 }
 
 // refuse takes a call that has just left one of the lines.
-func (f *Flow[C]) refuse(w waiting[C], cause Cause, now time.Duration) {
+func (f *Flow[C]) refuse(from *line[C], w waiting[C], cause Cause, now time.Duration) {
+	from.noteShed(now)
 	f.length--
 	f.gate.group.waiting.Add(-1)
 	f.gate.refuse(w.call, cause, now)

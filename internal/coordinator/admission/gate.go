@@ -107,31 +107,40 @@ func (g *Gate[C]) Flow(r Route) *Flow[C] {
 		flow = &(*byShard)[r.Shard][1]
 	}
 	if *flow == nil {
-		*flow = &Flow[C]{window: newWindow(g.usualWindow, &g.timeouts.shortest), gate: g, demand: &c.demand}
+		*flow = &Flow[C]{window: newWindow(g.usualWindow, &g.timeouts.shortest), gate: g, shard: r.Shard, demand: &c.demand}
 	}
 	return *flow
 }
 
-// Offer starts a call, has it wait, or refuses it.
-func (g *Gate[C]) Offer(call C, t Ticket, now time.Duration) {
+// Offer starts a call, has it wait, or refuses it. It returns the least ration that calls like it have.
+func (g *Gate[C]) Offer(call C, t Ticket, now time.Duration) Ration {
 	d := &g.caller(t.Caller).demand
 	d.advance(now)
 	k := d.kindOf(&t, now)
-	k.offered++
 	g.timeouts.note(t.budget(), now)
 	g.needed = g.owner.AppendFlows(g.needed[:0], call)
-	if g.isTooLate(&t, now) {
-		g.refuse(call, TooLate, now)
-		return
-	}
+	tooLate := g.isTooLate(&t, now)
+	var ration Ration
+	var full *Flow[C]
 	for _, f := range g.needed {
-		if !f.admits(k, now) {
-			g.group.waiting.Add(1)
-			g.hold(f, waiting[C]{call: call, Ticket: t}, now)
-			return
+		ration = ration.orLess(f.noteOffer(k, &t, tooLate, now))
+		if full == nil && !f.admits(k, now) {
+			full = f
 		}
 	}
-	g.start(call, k, now)
+	k.offered += t.standsFor(ration)
+	switch {
+	case tooLate:
+		g.refuse(call, TooLate, now)
+	case full == nil:
+		g.start(call, k, now)
+	case !t.Rationed && full.lineOf(k).Len() > 0 && full.lineOf(k).turnsAway():
+		g.refuse(call, full.whyShed(now), now)
+	default:
+		g.group.waiting.Add(1)
+		g.hold(full, waiting[C]{call: call, Ticket: t}, now)
+	}
+	return ration
 }
 
 // isTooLate reports that one of the needed flows wouldn't answer a call in time.
@@ -154,7 +163,6 @@ func (g *Gate[C]) refuse(call C, cause Cause, now time.Duration) {
 
 func (g *Gate[C]) hold(f *Flow[C], w waiting[C], now time.Duration) {
 	f.add(w, now)
-	f.demand.held = true
 	if !f.listed {
 		f.listed, g.listed = true, append(g.listed, f)
 		g.keepTicking()
@@ -191,10 +199,11 @@ func (g *Gate[C]) release(f *Flow[C], now time.Duration) {
 			continue
 		}
 		g.group.waiting.Add(-1)
-		if g.isTooLate(&w.Ticket, now) {
+		if k := f.demand.kindOf(&w.Ticket, now); g.isTooLate(&w.Ticket, now) {
+			f.lineOf(k).noteShed(now)
 			g.refuse(w.call, TooLate, now)
 		} else {
-			g.start(w.call, f.demand.kindOf(&w.Ticket, now), now)
+			g.start(w.call, k, now)
 		}
 	}
 }

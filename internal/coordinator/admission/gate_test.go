@@ -62,7 +62,7 @@ func (g *testGate) add(count int, timeout time.Duration) (calls []*call) {
 	for range count {
 		c := &call{timeout: timeout, routes: []Route{{}}}
 		calls = append(calls, c)
-		g.Offer(c, Ticket{Timeout: timeout, Deadline: g.now + timeout}, g.now)
+		g.Offer(c, Ticket{Rationed: true, Timeout: timeout, Deadline: g.now + timeout}, g.now)
 	}
 	return calls
 }

@@ -12,6 +12,7 @@ const never = time.Duration(math.MaxInt64)
 // A line is the calls of one kind that wait for one flow, in the order of their coming.
 type line[C any] struct {
 	fifo.Queue[waiting[C]]
+	rationer
 	kind  *kind
 	limit time.Duration // no waiting call's is earlier
 

@@ -113,7 +113,7 @@ func (a answer) deliver(now time.Duration) {
 		flow.NoteTimeout(a.at-a.sentAt, now)
 		return
 	}
-	flow.NoteAnswer(a.at-a.sentAt, timedOut, now)
+	flow.NoteAnswer(a.at-a.sentAt, 0, timedOut, now)
 	flow.Leave()
 	if !timedOut && a.came >= countFrom {
 		a.load.ok++

@@ -10,12 +10,24 @@ type Ticket struct {
 	Caller int
 	Writes bool
 	Type   uint8 // of its event
+	// Rationed says that its caller keeps to the rations that it is told.
+	Rationed bool
 	// Timeout is all the time that the call had. Some may have passed in sockets and queues.
 	Timeout, Deadline time.Duration
 }
 
 // budget is the part of the call's timeout for which it is in a Hurry. Every wait is a share of that.
 func (t *Ticket) budget() time.Duration { return min(t.Timeout, Hurry) }
+
+func (t *Ticket) arrival() time.Duration { return t.Deadline - t.Timeout }
+
+// standsFor returns how many calls its caller has made for each that it has sent.
+func (t *Ticket) standsFor(r Ration) float64 {
+	if !t.Rationed || r.Share == 0 {
+		return 1
+	}
+	return WholeShare / float64(r.Share)
+}
 
 // An urgency sorts calls by their timeouts, so that none waits behind others that can wait far longer.
 type urgency uint8

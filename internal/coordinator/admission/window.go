@@ -35,33 +35,27 @@ const (
 // A window is how many calls may be with a shard at once. It grows with the distance to the shard, but not with its queues.
 // A call that is declined halves it, and one that times out takes a place.
 // Each answer moves it by up to half a place, toward the size at which answers take their target.
+// Delays never take the places that its gauge says are needed.
 type window struct {
+	gauge
 	inFlight       int
 	peak, lastPeak int        // the most in flight since the last resize, and before it
 	size           float64    // under 1 while it is shut
 	usual          func() int // its size while its shard is near and well
 	widest         int
-	timeout        *time.Duration // the shortest among the calls that share the shard
-	cutAt          time.Duration  // when it last shrank
+	cutAt          time.Duration // when it last shrank
+	lateSince      time.Duration // zero if the last answer was prompt
 	halvedAt       time.Duration
 	probedAt       time.Duration
-
-	resizedAt time.Duration
-	roundTrip time.Duration // the shortest seen, which creeps up so that a longer path is learned in the end
-	quickest  time.Duration // since resizedAt
-	answers   int           // likewise
-	standing  time.Duration // the queue that never emptied in the last period of steady use; never, if there was none lately
-	lately    time.Duration // the mean time of the latest answers
-	grown     float64       // the share of the latest calls whose kinds had grown
 }
 
 func newWindow(usual func() int, timeout *time.Duration) window {
-	return window{size: float64(usual()), usual: usual, widest: usual(), timeout: timeout, standing: never}
+	return window{gauge: gauge{timeout: timeout}, size: float64(usual()), usual: usual, widest: usual()}
 }
 
 // hasRoom reports whether a call may leave, if the window may be overdrawn by some factor.
 func (w *window) hasRoom(factor int, now time.Duration) bool {
-	if now-w.resizedAt >= resizeEvery {
+	if now-w.began >= resizeEvery {
 		w.resize(now)
 	}
 	if w.size < 1 {
@@ -71,18 +65,12 @@ func (w *window) hasRoom(factor int, now time.Duration) bool {
 }
 
 func (w *window) resize(now time.Duration) {
-	if w.quickest != 0 {
-		w.roundTrip = min(w.longestRoundTrip(), w.quickest)
-		if w.wasUsed() && float64(w.lastPeak) > w.size/2 { // the period in which a flood begins still has quick answers
-			w.standing = w.quickest - w.roundTrip
-		}
-	}
-	w.widest = max(w.usual(), int(headroom*time.Duration(w.answers)*w.roundTrip/(now-w.resizedAt)))
-	rested := !w.wasUsed() || now-w.resizedAt > calmAfter
+	rested := !w.wasUsed() || now-w.began > calmAfter
+	w.endPeriod(w.longestRoundTrip(), float64(w.peak) <= overdraft*w.narrowest(), now)
+	w.widest = max(w.usual(), int(headroom*w.rate*w.roundTrip.Seconds()))
 	if now-w.cutAt > calmAfter && rested || w.size > float64(w.widest) {
-		w.size, w.standing = float64(w.widest), never
+		w.size = float64(w.widest)
 	}
-	w.resizedAt, w.quickest, w.answers = now, 0, 0
 	w.peak, w.lastPeak = w.inFlight, w.peak
 }
 
@@ -103,30 +91,12 @@ func (w *window) longestRoundTrip() time.Duration {
 	return crept
 }
 
-// target returns how long answers should take. Queues get half of the time that the round trip leaves, and the rest is for the tail.
-// Calls of kinds that have grown aim at half of that, so they give way before other callers see a late answer.
-// They give up no more than the queue that stands, since fewer calls wouldn't shorten a delay such as uneven syncs.
-func (w *window) target() time.Duration {
-	spare := max(*w.timeout-w.roundTrip, w.roundTrip)
-	queued := min(spare/2, (headroom-1)*w.roundTrip+mostQueued)
-	return w.roundTrip + queued - time.Duration(w.grown*float64(min(queued/2, w.standing)))
-}
-
-func (w *window) noteSent(grown bool) {
-	if w.grown -= w.grown / latest; grown {
-		w.grown += 1.0 / latest
-	} else if w.grown < 1e-3 { // arithmetic on far smaller numbers is slow
-		w.grown = 0
-	}
-}
-
-// NoteAnswer takes a call that the shard has answered, some time after it was sent. One that has timed out has cost its place already.
-func (w *window) NoteAnswer(took time.Duration, timedOut bool, now time.Duration) {
-	w.answers, w.quickest = w.answers+1, min(cmp.Or(w.quickest, took), took)
-	w.roundTrip = min(cmp.Or(w.roundTrip, took), took)
-	w.lately += (took - w.lately) / latest
+// NoteAnswer takes a call that the shard has answered, some time after it was sent. Before that it may have waited in a socket.
+// One that has timed out has cost its place already.
+func (w *window) NoteAnswer(took, waited time.Duration, timedOut bool, now time.Duration) {
+	w.noteAnswer(took)
 	if !timedOut || w.size < fewestInFlight {
-		w.follow(took, now)
+		w.follow(took+waited, now)
 	}
 }
 
@@ -135,9 +105,12 @@ func (w *window) NoteAnswer(took time.Duration, timedOut bool, now time.Duration
 func (w *window) follow(took, now time.Duration) {
 	// Small windows are given a little more, so that callers who compete end up with equal ones.
 	step := (float64(w.target())/float64(max(took, 1))-1)/2 + fairStep/math.Sqrt(max(w.size, fewestInFlight))
+	if step >= 0 {
+		w.lateSince = 0
+	}
 	switch {
 	case step < 0 && w.size >= fewestInFlight:
-		w.narrow(w.unused()-step, now)
+		w.noteLate(took, -step, now)
 	case now-took <= w.halvedAt:
 	case w.size < fewestInFlight:
 		w.size = leastWindow
@@ -149,16 +122,26 @@ func (w *window) follow(took, now time.Duration) {
 // NoteTimeout takes a call whose time has run out while the shard had it, some time after it was sent.
 func (w *window) NoteTimeout(took, now time.Duration) {
 	if took > w.target() {
-		w.narrow(w.unused(), now)
+		w.noteLate(took, 1, now)
+	} else {
+		w.narrow(1, now)
 	}
-	w.narrow(1, now)
+}
+
+// noteLate takes places for a late call only if it was sent after another had proved late, and no answer has been prompt since.
+// A stall makes late just the calls that it finds in flight, and fewer calls afterwards wouldn't help those.
+func (w *window) noteLate(took time.Duration, places float64, now time.Duration) {
+	if w.lateSince = cmp.Or(w.lateSince, now); now-took < w.lateSince {
+		places = 0
+	}
+	w.narrow(w.unused()+places, now)
 }
 
 // unused places all go at the first late call, since a flood would fill them before they had gone one by one.
 func (w *window) unused() float64 { return max(w.size-float64(max(w.peak, w.lastPeak)), 0) }
 
 func (w *window) narrow(places float64, now time.Duration) {
-	w.size, w.cutAt = max(w.size-places, min(w.size, w.narrowest())), now
+	w.size, w.cutAt = max(w.size-places, min(w.size, max(w.narrowest(), w.needed()))), now
 }
 
 func (w *window) narrowest() float64 {

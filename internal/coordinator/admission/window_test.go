@@ -13,7 +13,7 @@ func newTestWindow(timeout time.Duration) window {
 func (w *window) run(span time.Duration, rate int, quickest time.Duration) {
 	for range span / resizeEvery {
 		w.answers, w.quickest = rate/int(time.Second/resizeEvery), quickest
-		w.resize(w.resizedAt + resizeEvery)
+		w.resize(w.began + resizeEvery)
 	}
 }
 
@@ -60,6 +60,9 @@ func (w *window) fill(now *time.Duration, took time.Duration, end func()) (calls
 		w.probedAt, w.peak = *now, max(w.peak, w.inFlight+1)
 		calls++
 	}
+	for at := *now; at < *now+took; at += resizeEvery / 8 {
+		w.noteHeld(at)
+	}
 	for *now += took; w.inFlight > 0; w.inFlight-- {
 		end()
 	}
@@ -73,19 +76,20 @@ func TestTheWindowClosesWhileCallsTimeOutAndOpensAgain(t *testing.T) {
 	} {
 		t.Run(timeout.String(), func(t *testing.T) {
 			w, now := newTestWindow(timeout), time.Second
-			w.run(resizeEvery, 1000, time.Millisecond)
-			w.resizedAt = now
+			w.run(resizeEvery, 100, time.Millisecond)
+			w.began = now
 			late := func() { w.NoteTimeout(timeout, now) }
-			if first, second := w.fill(&now, timeout, late), w.fill(&now, timeout, late); first != usualWindow || second != want.closed {
-				t.Errorf("%d calls timed out, and then %d", first, second)
+			first, second, third := w.fill(&now, timeout, late), w.fill(&now, timeout, late), w.fill(&now, timeout, late)
+			if first != usualWindow || second != usualWindow || third != want.closed { // the first may have met a stall
+				t.Errorf("%d calls timed out, then %d, and then %d", first, second, third)
 			}
 			for range 10 {
-				calls := w.fill(&now, 2*timeout/3, func() { w.NoteAnswer(2*timeout/3, false, now) })
+				calls := w.fill(&now, 2*timeout/3, func() { w.NoteAnswer(2*timeout/3, 0, false, now) })
 				if calls < want.closed || calls > want.justInTime {
 					t.Fatalf("answers that were only just in time took it to %d", calls)
 				}
 			}
-			prompt := func() { w.NoteAnswer(time.Millisecond, false, now) }
+			prompt := func() { w.NoteAnswer(time.Millisecond, 0, false, now) }
 			for range want.roundTrips {
 				w.fill(&now, time.Millisecond, prompt)
 			}
@@ -107,7 +111,7 @@ func TestAFewCallsWithShortTimeoutsLeaveTheWindowOpen(t *testing.T) {
 		if now%(10*time.Millisecond) == 0 {
 			w.NoteTimeout(time.Millisecond, now)
 		} else {
-			w.NoteAnswer(time.Millisecond, false, now)
+			w.NoteAnswer(time.Millisecond, 0, false, now)
 		}
 		if !w.hasRoom(1, now) || w.size < usualWindow-1 {
 			t.Fatalf("after %v it allows %v", now, w.size)
@@ -128,7 +132,7 @@ func TestEachRoundOfDeclinesHalvesTheWindowUntilOnlyProbesLeave(t *testing.T) {
 		probes += w.fill(&now, time.Millisecond, declined)
 	}
 	now += probeEvery
-	w.fill(&now, time.Millisecond, func() { w.NoteAnswer(time.Millisecond, false, now) })
+	w.fill(&now, time.Millisecond, func() { w.NoteAnswer(time.Millisecond, 0, false, now) })
 	if calls := w.fill(&now, time.Millisecond, declined); probes != 10 || calls != leastWindow {
 		t.Errorf("%d probes left in 60 ms, and %d calls after one was answered", probes, calls)
 	}
@@ -149,7 +153,7 @@ func (w *window) serve(now *time.Duration, rounds int, takes func(calls int) tim
 	for range rounds {
 		w.hasRoom(1, *now)
 		took = takes(int(w.size))
-		w.fill(now, took, func() { w.NoteAnswer(took, false, *now) })
+		w.fill(now, took, func() { w.NoteAnswer(took, 0, false, *now) })
 	}
 	return took
 }

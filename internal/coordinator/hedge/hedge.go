@@ -32,6 +32,12 @@ func (t *Tail) Usual() time.Duration {
 	return max(2*t.mean+4*t.deviation, LeastPatience)
 }
 
+// Mean is how long an answer takes on average.
+func (t *Tail) Mean() time.Duration { return t.mean }
+
+// Slow is the time that all but one or two answers in a hundred take, when nothing is amiss.
+func (t *Tail) Slow() time.Duration { return t.mean + 4*t.deviation }
+
 // Stalled reports that an answer has been late in the last minute.
 func (t *Tail) Stalled(now time.Duration) bool { return now < t.stallsUntil }
 

@@ -19,8 +19,7 @@ type relaying struct {
 	host      host.Host
 	holdsBack atomic.Bool
 
-	mu       sync.Mutex
-	throttle admission.Throttle
+	mu sync.Mutex
 	verdicts
 }
 
@@ -90,22 +89,13 @@ func (r *relaying) leaveFlows(call *coordinator.Call) {
 	}
 	clear(call.Places)
 	call.Places = call.Places[:0]
-	if now := r.host.Now(); call.Unanswered() && call.HasReason(answer.Overloaded) {
-		r.throttle.NoteShed(call.Traffic(), now)
-	} else if r.throttle.IsOn(now) {
-		r.throttle.NoteEnd(call.Traffic(), !call.Unanswered(), now)
-	}
 }
 
 func (r *relaying) Start(calls ...*coordinator.Call) {
 	if len(calls) > 0 {
 		r.admit(func(now time.Duration) {
 			for _, call := range calls {
-				if r.throttle.IsOn(now) && r.throttle.Refuses(call.Traffic(), now) {
-					r.Refuse(call, now)
-				} else {
-					r.gate.Offer(call, call.Ticket(), now)
-				}
+				r.gate.Offer(call, call.Ticket(), now)
 			}
 		})
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/coordinator/admission"
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
@@ -29,21 +30,22 @@ var notFlagged answer.Reason
 // A crowd is many quiet callers, and nodes that are only queues.
 type crowd struct {
 	*rig
-	t       *testing.T
-	random  *rand.Rand
-	callers []*Relay
-	rate    float64
-	timeout time.Duration
-	spread  time.Duration    // of the time that storing takes
-	freeAt  [4]time.Duration // of each node's fronts
-	syncsAt time.Duration    // before which no node stores anything
-	loss    float64          // of the packets to and from the first node
-	resends map[stream]time.Duration
+	t        *testing.T
+	random   *rand.Rand
+	callers  []*Relay
+	rate     float64
+	timeout  time.Duration
+	spread   time.Duration    // of the time that storing takes
+	slowness int              // how many times longer than the standard's its fronts take
+	freeAt   [4]time.Duration // of each node's fronts
+	syncsAt  time.Duration    // before which no node stores anything
+	loss     float64          // of the packets to and from the first node
+	resends  map[stream]time.Duration
 	// coordinate has a node work on a call that reached its machine at some time.
-	coordinate func(from *Relay, node cluster.NodeID, call *wire.Call, came time.Duration, reply func(answer.Reason))
+	coordinate func(from *Relay, node cluster.NodeID, call *wire.Call, came time.Duration, reply func(answer.Reason)) admission.Ration
 
-	sends, failed int
-	took          []time.Duration
+	sends, failed, refused int
+	took                   []time.Duration
 }
 
 // A stream is one direction of a caller's link to the first node.
@@ -57,7 +59,7 @@ func newCrowd(t *testing.T) *crowd { return newCrowdOf(t, crowdCallers) }
 func newCrowdOf(t *testing.T, callers int) *crowd {
 	c := &crowd{
 		rig: newRig(t, 3), t: t, random: rand.New(rand.NewPCG(1, 2)),
-		rate: crowdRate, timeout: time.Second, spread: storingSpread, resends: map[stream]time.Duration{},
+		rate: crowdRate, slowness: 1, timeout: time.Second, spread: storingSpread, resends: map[stream]time.Duration{},
 	}
 	c.coordinate = c.store
 	for range callers {
@@ -92,20 +94,27 @@ func (c *crowd) serve(caller *Relay, node cluster.NodeID, request []byte) {
 	in.Uvarint()
 	call.Read(&in)
 	c.sends++
+	var ration admission.Ration
 	reply := func(flagged answer.Reason) {
-		receive := func() { must.Succeed(c.t, caller.Receive(node, c.encodeAnswer(call.Number, flagged))) }
+		receive := func() {
+			if ration.Share != 0 {
+				must.Succeed(c.t, caller.Receive(node, appendRation(nil, ration)))
+			}
+			must.Succeed(c.t, caller.Receive(node, c.encodeAnswer(call.Number, flagged)))
+		}
 		c.work(node, writeCost, func() { c.carry(node, stream{caller, false}, receive) })
 	}
 	c.carry(node, stream{caller, true}, func() {
 		came := c.host.Now()
-		c.work(node, readCost, func() { c.coordinate(caller, node, &call, came, reply) })
+		c.work(node, readCost, func() { ration = c.coordinate(caller, node, &call, came, reply) })
 	})
 }
 
 // store is a node that admits every call, and never gives one up.
-func (c *crowd) store(_ *Relay, _ cluster.NodeID, _ *wire.Call, _ time.Duration, reply func(answer.Reason)) {
+func (c *crowd) store(_ *Relay, _ cluster.NodeID, _ *wire.Call, _ time.Duration, reply func(answer.Reason)) (none admission.Ration) {
 	storing := leastStoring + time.Duration(c.random.Int64N(int64(c.spread)))
 	c.After(max(c.syncsAt-c.host.Now(), 0)+storing, func() { reply(notFlagged) })
+	return none
 }
 
 func (c *crowd) encodeAnswer(number uint64, flagged answer.Reason) []byte {
@@ -151,13 +160,13 @@ func (c *crowd) stutter(stall time.Duration) {
 }
 
 func (c *crowd) work(node cluster.NodeID, cost time.Duration, then func()) {
-	c.freeAt[node] = max(c.freeAt[node], c.host.Now()) + cost
+	c.freeAt[node] = max(c.freeAt[node], c.host.Now()) + time.Duration(c.slowness)*cost
 	c.After(c.freeAt[node]-c.host.Now(), then)
 }
 
 // call sends at the crowd's rate for a time, and returns the calls' times in order.
 func (c *crowd) call(length time.Duration) []time.Duration {
-	c.sends, c.failed, c.took = 0, 0, nil
+	c.sends, c.failed, c.refused, c.took = 0, 0, 0, nil
 	like := c.prepare(true)
 	for ends := c.host.Now() + length; c.host.Now() < ends; c.Run(time.Duration(c.random.ExpFloat64() * float64(time.Second) / c.rate)) {
 		call := &coordinator.Call{Map: like.Map, Event: like.Event, Write: true, Timeout: c.timeout}
@@ -166,6 +175,9 @@ func (c *crowd) call(length time.Duration) []time.Duration {
 			c.took = append(c.took, c.host.Now()-began)
 			if call.Unanswered() {
 				c.failed++
+			}
+			if call.Outcome == answer.Refused {
+				c.refused++
 			}
 		}
 		c.callers[c.random.IntN(len(c.callers))].Start(call)

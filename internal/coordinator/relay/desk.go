@@ -58,7 +58,8 @@ type Caller struct {
 	Hurry func()
 	// Waited, unless nil, returns how long ago the request that is being handled reached the machine.
 	Waited func() time.Duration
-	// Load, unless nil, returns what it is told of the node's load. Callers of release 0.5 know no such message.
+	// Load, unless nil, returns what it is told of the node's load. Callers of release 0.5 know no such message,
+	// nor any ration.
 	Load func() wire.Load
 	// Report takes its totals.
 	Report func(wire.Totals)
@@ -165,7 +166,7 @@ func (s *Session) begin(m *cluster.Map, c *wire.Call, waited time.Duration) erro
 	call := &j.call
 	call.Map, call.Event, call.Groups, call.Relayed = m, append(call.Event[:0], encoded...), c.Groups, c.Marks
 	call.Write, call.Strict, call.Timeout = c.Flags&wire.Records != 0, c.Flags&wire.Strict != 0, c.Timeout
-	call.Waited, call.Choices = waited, c.Choices
+	call.Waited, call.Choices, call.Rationed = waited, c.Choices, s.caller.Load != nil
 	s.caller.Submit(call)
 	return nil
 }
@@ -236,6 +237,14 @@ func (s *Session) tellLoad() {
 	}
 }
 
+// tellRation goes just ahead of the answer to a call.
+func (s *Session) tellRation(call *coordinator.Call) {
+	if r := call.Ration; call.Rationed && r.Share != 0 {
+		s.desk.message = appendRation(s.desk.message[:0], r)
+		s.send(s.desk.message)
+	}
+}
+
 // end runs on whichever thread finished the call.
 func (j *job) end() { j.session.desk.done.Put(j) }
 
@@ -249,6 +258,7 @@ func (d *Desk) reply(done []*job) {
 		s, call := j.session, &j.call
 		if s.send != nil {
 			s.tellLoad()
+			s.tellRation(call)
 			a := wire.Answer{
 				Number: j.number, Whole: !call.Unanswered(), Outcome: call.Outcome, Duplicate: call.Duplicate, Outranked: call.Outranked, AsOf: call.AsOf,
 			}

@@ -1,8 +1,8 @@
 package relay
 
 import (
-	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,8 +10,6 @@ import (
 	"example.com/velocity/internal/coordinator/admission"
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/testing/knownbug"
-	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -42,6 +40,7 @@ type frontOf struct {
 // A front stands for a coordinator.
 type front struct {
 	*gatedCrowd
+	node       cluster.NodeID
 	gate       *admission.Gate[*admitted]
 	filling    []*admitted
 	answeredAt time.Duration // of the latest frame
@@ -50,24 +49,29 @@ type front struct {
 type admitted struct {
 	reply  func(answer.Reason) // nil once it has been answered
 	ticket admission.Ticket
+	waited time.Duration
 }
 
 func newGatedCrowd(t *testing.T, syncs time.Duration) *gatedCrowd {
-	c := &gatedCrowd{crowd: newCrowd(t), fronts: map[frontOf]*front{}, syncs: syncs}
+	return newGatedCrowdOf(t, crowdCallers, syncs)
+}
+
+func newGatedCrowdOf(t *testing.T, callers int, syncs time.Duration) *gatedCrowd {
+	c := &gatedCrowd{crowd: newCrowdOf(t, callers), fronts: map[frontOf]*front{}, syncs: syncs}
 	c.timeout, c.coordinate = coordinator.LessWayBack(scorersTimeout), c.offer
 	return c
 }
 
-func (c *gatedCrowd) offer(from *Relay, node cluster.NodeID, call *wire.Call, came time.Duration, reply func(answer.Reason)) {
+func (c *gatedCrowd) offer(from *Relay, node cluster.NodeID, call *wire.Call, came time.Duration, reply func(answer.Reason)) admission.Ration {
 	key := frontOf{node, from.seed % frontsPerNode}
 	f := c.fronts[key]
 	if f == nil {
-		f = &front{gatedCrowd: c}
+		f = &front{gatedCrowd: c, node: node}
 		f.gate = admission.New[*admitted](f, c.host, func() { f.gate.Tick(c.host.Now()) }, nil)
 		c.fronts[key] = f
 	}
-	a := &admitted{reply, admission.Ticket{Writes: true, Timeout: call.Timeout, Deadline: came + call.Timeout}}
-	f.gate.Offer(a, a.ticket, c.host.Now())
+	a := &admitted{reply, admission.Ticket{Writes: true, Rationed: true, Timeout: call.Timeout, Deadline: came + call.Timeout}, c.host.Now() - came}
+	return f.gate.Offer(a, a.ticket, c.host.Now())
 }
 
 func (f *front) flow() *admission.Flow[*admitted] { return f.gate.Flow(admission.Route{Writes: true}) }
@@ -97,10 +101,10 @@ func (f *front) flush(madeAt time.Duration) {
 	f.filling, f.shardFreeAt = nil, max(f.shardFreeAt, now)+time.Duration(len(rows))*rowCost
 	sync := time.Duration(float64(f.syncs) * math.Exp(syncSpread*f.random.NormFloat64()))
 	f.answeredAt = max(f.answeredAt, max(f.shardFreeAt, max(now, f.syncsAt)+sync)+frameTravel)
-	f.After(f.answeredAt-now, func() {
+	take := func() {
 		now := f.host.Now()
 		for _, a := range rows {
-			f.flow().NoteAnswer(now-madeAt, a.reply == nil, now)
+			f.flow().NoteAnswer(now-madeAt, a.waited, a.reply == nil, now)
 			f.flow().Leave()
 			if a.reply != nil {
 				a.reply(notFlagged)
@@ -108,44 +112,65 @@ func (f *front) flush(madeAt time.Duration) {
 			}
 		}
 		f.gate.Advance(now)
-	})
-}
-
-// checkFailures sends the peak, which is under half of what the shard can take, and allows some share of it to fail.
-func (c *gatedCrowd) checkFailures(allowed float64) error {
-	c.call(500 * time.Millisecond)
-	calls := len(c.call(time.Second))
-	c.t.Logf("%d calls took %d sends, and %d failed", calls, c.sends, c.failed)
-	if float64(c.failed) > allowed*float64(calls) {
-		return fmt.Errorf("%d of %d calls failed", c.failed, calls)
 	}
-	return nil
+	f.After(f.answeredAt-now, func() { f.work(f.node, 0, take) })
 }
 
-// With windows that never close, 0.4% fail when syncs take twice as long.
-func TestShortTimeoutsAreMetWithinCapacityThoughSyncsAreSlow(t *testing.T) {
-	for syncs, allowed := range map[time.Duration]float64{medianSync: 0, 2 * medianSync: 0.03} {
+// The peak is under half of what the shard can take. The failures allowed are about those with windows that never close.
+func TestWithinCapacitySlowSyncsGetNoCallRefusedAndFewHedged(t *testing.T) {
+	for syncs, allowed := range map[time.Duration]float64{medianSync: 0, 3 * medianSync / 2: 0.001, 12 * medianSync / 5: 0.03} {
 		t.Run(syncs.String(), func(t *testing.T) {
 			t.Parallel()
-			must.Succeed(t, newGatedCrowd(t, syncs).checkFailures(allowed))
+			c := newGatedCrowd(t, syncs)
+			c.call(700 * time.Millisecond) // in which new windows learn how long answers take
+			calls := len(c.call(500 * time.Millisecond))
+			if float64(c.failed) > allowed*float64(calls) || c.refused > calls/1000 || c.sends > calls+calls/50 {
+				t.Errorf("%d calls took %d sends; %d failed, and %d of those were refused", calls, c.sends, c.failed, c.refused)
+			}
 		})
 	}
 }
 
-// With windows that never close, 2.3% fail.
-func TestKnownBugWindowsCloseOnADelayThatIsNoQueue(t *testing.T) {
-	t.Parallel()
-	err := newGatedCrowd(t, 1200*time.Microsecond).checkFailures(0.04)
-	knownbug.Shows(t, "calls are refused within capacity, once answers take half of their timeout", err, "calls failed")
+// newSmallCrowd has nodes whose front threads can answer, or refuse, 60,000 calls a second.
+func newSmallCrowd(t *testing.T, rate float64) *gatedCrowd {
+	c := newGatedCrowdOf(t, 300, medianSync)
+	c.slowness, c.rate = 5, rate
+	c.call(300 * time.Millisecond)
+	return c
 }
 
-func TestKnownBugShortTimeoutsHedgeWithNoFault(t *testing.T) {
+func TestAStallOfEveryDiskGetsNoCallRefusedAndSendsNoCallerToAnotherNode(t *testing.T) {
 	t.Parallel()
-	c := newGatedCrowd(t, 3*medianSync/2)
-	must.Succeed(t, c.checkFailures(0.001))
-	var err error
-	if calls := len(c.took); c.sends > calls+calls/50 {
-		err = fmt.Errorf("%d calls took %d sends", calls, c.sends)
+	c := newSmallCrowd(t, 20_000)
+	for range 5 {
+		c.syncsAt = c.host.Now() + 3*time.Millisecond
+		c.call(200 * time.Millisecond)
+		left := 0
+		for _, caller := range c.callers {
+			if slices.ContainsFunc(caller.nodes, func(n *node) bool { return n.flagged > 0 }) {
+				left++
+			}
+		}
+		if c.failed == 0 || c.refused > 0 || left > 0 {
+			t.Errorf("%d calls failed, %d were refused, and %d callers left a node", c.failed, c.refused, left)
+		}
 	}
-	knownbug.Shows(t, "calls that would be answered in time are hedged", err, "sends")
+}
+
+// Without rations no call would be answered in time, since a refusal costs these nodes as much as an answer.
+func TestCallersKeepToRationsAndSendAllAgainSoonAfterAnOverload(t *testing.T) {
+	t.Parallel()
+	const usual = 40_000
+	c := newSmallCrowd(t, usual)
+	c.rate = 120_000
+	c.call(700 * time.Millisecond)
+	calls := len(c.call(time.Second))
+	if ok := calls - c.failed; ok < usual*8/10 || c.refused < c.failed*85/100 {
+		t.Errorf("of %d calls, %d were ok and %d refused", calls, ok, c.refused)
+	}
+	c.rate = usual / 2
+	c.call(time.Second)
+	if c.call(200 * time.Millisecond); c.failed > 0 {
+		t.Errorf("%d calls failed a second after the overload", c.failed)
+	}
 }

@@ -17,13 +17,14 @@ func (r *Relay) patience(left, now time.Duration) time.Duration {
 			away++
 		}
 	}
+	hurried := max(left/2, r.tail.Slow())
 	switch usual := r.tail.Usual(); {
 	case 3*away >= len(r.nodes): // an answer now needs all the other nodes, so a hedge seldom helps, and they have no time for it
 		return 4 * usual
 	case r.tail.Stalled(now): // this may be another short stall of every disk
-		return min(2*usual, left/2)
+		return min(2*usual, hurried)
 	default: // new calls leave the node a little sooner, and may make the hedge free
-		return min(usual+usual/5, left/2)
+		return min(usual+usual/5, hurried)
 	}
 }
 

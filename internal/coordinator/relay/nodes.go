@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/velocity/internal/coordinator/admission"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/transport/wire"
 )
@@ -35,6 +36,10 @@ type node struct {
 	link linkState
 	load wire.Load // as it last told this link
 
+	ration   admission.Ration // that goes with its next answer
+	throttle admission.Throttle
+	overdue  time.Duration // how long its last answer took, if the call had ended by then
+
 	sends []send // numbered from first, and unanswered from head on
 	first uint64
 	head  int
@@ -42,6 +47,7 @@ type node struct {
 	silentSince  time.Duration // while it owes an answer
 	outrun       bool          // in that silence, another node has answered a later send in full
 	flagged      int           // answers in a row, and not for overload
+	timedOutAt   time.Duration // when the first of them came that was only a short timeout
 	heardAt      time.Duration
 	avoidedUntil time.Duration
 	avoidance    time.Duration
@@ -51,6 +57,7 @@ type node struct {
 type send struct {
 	errand      *errand // nil once the call has ended
 	definitions uint32
+	kind        admission.Kind
 	at          time.Duration
 	open, hedge bool
 	beaten      bool // another node has answered its call promptly
@@ -200,7 +207,7 @@ func (r *Relay) linkChanged(id cluster.NodeID, state linkState) {
 	if n.link == down {
 		n.avoid(now-mostAvoidance, now)
 	}
-	n.link, n.outrun, n.load = state, false, wire.SteadyGateway
+	n.link, n.outrun, n.load, n.ration = state, false, wire.SteadyGateway, admission.Ration{}
 	for n.owes() {
 		n.settle(&n.sends[n.head])
 	}

@@ -135,6 +135,14 @@ func (r *Relay) Receive(from cluster.NodeID, message []byte) error {
 			n.load = load
 		}
 		return in.Err()
+	case wire.RationMessage:
+		ration := readRation(&in)
+		r.mu.Lock()
+		defer r.unlock()
+		if n := r.node(from); n != nil {
+			n.ration = ration
+		}
+		return in.Err()
 	case wire.MapMessage:
 		m, err := cluster.DecodeMap(in.Rest())
 		if err == nil {

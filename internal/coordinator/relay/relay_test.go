@@ -205,12 +205,16 @@ func TestANewCallPassesASilentNodeAndItsAnswerEndsTheWaitOfAllOthers(t *testing.
 	}
 }
 
-func TestACallIsHedgedByHalfItsTimeoutHoweverSlowAnswersHaveBeen(t *testing.T) {
-	for _, timeout := range []time.Duration{4 * time.Millisecond, 10 * time.Millisecond} {
-		r := newRig(t, 3)
+func TestACallIsHedgedByHalfItsTimeoutUnlessAnswersUsuallyTakeLonger(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		timeout, answers time.Duration
+		sends            int
+	}{{4 * ms, 3 * ms / 2, 2}, {10 * ms, 4 * ms, 2}, {4 * ms, 3 * ms, 1}} {
+		r, timeout := newRig(t, 3), c.timeout
 		for range 50 {
 			r.record()
-			r.Run(3 * time.Millisecond)
+			r.Run(c.answers - ms)
 			for _, send := range r.taken {
 				send.succeed()
 			}
@@ -220,8 +224,11 @@ func TestACallIsHedgedByHalfItsTimeoutHoweverSlowAnswersHaveBeen(t *testing.T) {
 		call := r.prepare(true)
 		call.Timeout = timeout
 		r.start(call)
-		if r.Run(timeout/2 - time.Millisecond); len(r.taken) != 2 {
-			t.Errorf("a call with %v had %d sends by half of that", timeout, len(r.taken))
+		if r.Run(timeout/2 - time.Millisecond); len(r.taken) != c.sends {
+			t.Errorf("%+v: a call had %d sends by half of its timeout", c, len(r.taken))
+		}
+		if r.Run(timeout); c.sends == 1 && len(r.taken) > 1 {
+			t.Errorf("%+v: a call was hedged too late for an answer", c)
 		}
 	}
 }

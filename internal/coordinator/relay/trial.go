@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -14,9 +15,21 @@ const (
 	flaggingPenalty = mostAvoidance + 200*time.Millisecond
 )
 
+// noteFlagged counts an answer against its node. A short timeout runs out in any brief stall of the disks, and a crowd that left
+// its nodes for that would add a tenth to the load in trials. So such a timeout counts only if it was sent after an earlier one came.
+func (r *Relay) noteFlagged(n *node, s *send, timedOut bool, now time.Duration) {
+	switch short := timedOut && now-s.at < 2*r.tail.Usual(); {
+	case short && s.hedge: // it had only part of its call's time
+	case short && s.at < cmp.Or(n.timedOutAt, Never):
+		n.timedOutAt = cmp.Or(n.timedOutAt, now)
+	default:
+		n.flagged++
+	}
+}
+
 // sendTrials copies a call that has just gone to a sound node to those whose last answers were flagged.
 func (r *Relay) sendTrials(e *errand, now time.Duration) {
-	if now < r.trialAt || len(e.pending) != 1 || e.pending[0].node.flagged > 0 {
+	if now < r.trialAt || len(e.pending) != 1 || e.pending[0].node.flagged > 0 || e.pending[0].node.throttle.IsOn() {
 		return
 	}
 	r.trialAt = now + trialEvery

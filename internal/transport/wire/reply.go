@@ -10,7 +10,8 @@ import (
 )
 
 // What a node sends starts with one of these. A Reply follows, a cluster map in JSON, an Answer, a cluster.Difference, a Load,
-// replies that a door passes back, or a DoorState.
+// replies that a door passes back, a DoorState,
+// or the shard and the share of the ration for calls like the one whose answer comes next.
 const (
 	ReplyMessage byte = iota + 1
 	MapMessage
@@ -19,6 +20,7 @@ const (
 	LoadMessage
 	PassedBackMessage
 	DoorStateMessage
+	RationMessage
 )
 
 // A Refusal says why a replica declined a frame.

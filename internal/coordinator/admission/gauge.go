@@ -1,0 +1,96 @@
+package admission
+
+import (
+	"cmp"
+	"time"
+)
+
+// A gauge learns from one shard's answers how long they should take, a period at a time.
+type gauge struct {
+	timeout *time.Duration // the shortest among the calls that share the shard
+	tally                  // of this period
+
+	roundTrip time.Duration // the shortest seen, which creeps up so that a longer path is learned in the end
+	// base is how long answers take with no queue. Uneven syncs make that far more than the round trip.
+	base   time.Duration
+	lately time.Duration // the mean time of the latest answers
+	grown  float64       // the share of the latest calls whose kinds had grown
+
+	// These are of the last period.
+	rate     float64 // answers a second
+	pressure float64 // the share of it in which calls were held back
+}
+
+// A tally is what a gauge has seen in one period.
+type tally struct {
+	began    time.Duration
+	answers  int
+	total    time.Duration // of their times, none of which counts for more than the timeout
+	quickest time.Duration
+	heldIn   slots
+}
+
+func (g *gauge) noteAnswer(took time.Duration) {
+	g.answers, g.total = g.answers+1, g.total+min(took, *g.timeout)
+	g.quickest = min(cmp.Or(g.quickest, took), took)
+	g.roundTrip = min(cmp.Or(g.roundTrip, took), took)
+	g.lately += (took - g.lately) / latest
+}
+
+func (g *gauge) noteHeld(now time.Duration) { g.heldIn.mark(now-g.began, resizeEvery) }
+
+func (g *gauge) noteSent(grown bool) {
+	if g.grown -= g.grown / latest; grown {
+		g.grown += 1.0 / latest
+	} else if g.grown < 1e-3 { // arithmetic on far smaller numbers is slow
+		g.grown = 0
+	}
+}
+
+// endPeriod takes how far the round trip may rise, and whether the window was too narrow to have made any queue.
+func (g *gauge) endPeriod(longestRoundTrip time.Duration, narrow bool, now time.Duration) {
+	g.rate, g.pressure = float64(g.answers)/(now-g.began).Seconds(), g.heldIn.share()
+	if g.answers > 0 {
+		g.roundTrip = min(longestRoundTrip, g.quickest)
+		g.learnBase(g.pressure <= 0.5 || narrow)
+	}
+	g.tally = tally{began: now}
+}
+
+// learnBase takes the period's mean, less any queue that stood all through it. Under an overload a queue may also come and go,
+// and would pass for unevenness. So the base may then only fall.
+func (g *gauge) learnBase(mayRise bool) {
+	mean := g.total / time.Duration(g.answers)
+	if g.base == 0 { // a flood's first queue has gone by the end of the period
+		mean = min(mean, g.lately)
+	}
+	seen := min(g.roundTrip+max(mean-g.quickest, 0), *g.timeout*2/3, g.roundTrip+mostQueued/2)
+	switch {
+	case g.base == 0:
+		g.base = seen
+	case seen < g.base:
+		g.base += (seen - g.base) / 2
+	case mayRise:
+		g.base += (seen - g.base) / 8
+	}
+}
+
+// target returns how long answers should take under an overload. Queues get a third of the time that the base leaves, and the
+// rest is for the tail. Calls of kinds that have grown aim at half of that, so they give way before other callers see a late answer.
+func (g *gauge) target() time.Duration {
+	base := max(g.roundTrip, g.base)
+	spare := max(*g.timeout-base, 2*g.roundTrip)
+	queued := min(spare/3, (headroom-1)*g.roundTrip+mostQueued)
+	return base + queued - time.Duration(g.grown*float64(queued/2))
+}
+
+// needed returns how many places keep up the last period's rate for as long as its answers are in time. With fewer, a stall or a slow
+// sync would get calls refused that the shard could answer. Only an overload, which holds calls back all the time, takes them away.
+func (g *gauge) needed() float64 {
+	return (1 - g.pressure) * g.rate * min(*g.timeout, g.roundTrip+2*mostQueued).Seconds()
+}
+
+// expected returns how long a call should be given. Only under an overload do the last answers tell how long the next will take.
+func (g *gauge) expected() time.Duration {
+	return g.roundTrip + time.Duration(g.pressure*float64(g.lately-g.roundTrip))
+}
