@@ -38,6 +38,7 @@ A timeline then showed that a frame's wait was a third of the median answer. Wit
 | 200 µs | 0.99; 0.97; 0.92 | 3.34; 3.12; 2.05 | 26.5; 26.7; 25.8 | 0.02; 0.03; 0.02 |
 
 It saved 0.4 µs, and cost about 0.1 ms at the median. Its side had more steal each time, so the p99s prove little. We removed it, without timing it over HTTPS.
+[A better measurement](the-way-in-at-its-floor.md#flushes) later brought back a gap that grows with the fronts' load.
 
 ## Figures
 

@@ -4,6 +4,7 @@
 Each node takes a third of the calls, so a call's way in costs about 35 µs. [The last attempt](a-requests-cost.md) took off 3, but couldn't resolve a change of under 1 µs.
 
 **Result.** Sockets and TLS cost 1 to 4 µs more than in a bare program, mostly since [other cores write the replies](shared-writes.md). Of the rest, only the number of flushes is worth over a microsecond a call.
+A busy node now [flushes less often](#flushes), which saves about 0.3 of its cores at the peak.
 
 ## The floor
 
@@ -35,7 +36,7 @@ The same benchmark of JSON took 0.77 µs on one core, and a second later 1.18. S
 One build had each variant behind a switch, and all processes changed to the next by the wall clock. Both sides thus meet the same host and the same state.
 It timed each stage of a call, and for each turn it divided the threads' time by their calls. With turns of 20 ms, the median turn's cost for the same code differed by up to 0.4 µs.
 
-The build, with the bare program, is the commit "Time a call's stages and costs under variants that take turns". The next one removes it.
+The build, with the bare program, is `3357180c`. The next commit removes it.
 
 These are changes in µs a call, on a lone node with TLS and 333 callers, at 40,000 or 45,000 calls a second. The host was busy, so an HTTPS call cost 38 to 40 µs. Semicolons divide runs.
 
@@ -91,4 +92,23 @@ Three nodes that didn't poll, as under a CPU quota, shared nine crowded cores an
 | 450 | 2.28 | 45.4 | 3.8 |
 | 700 | 2.18 | 42.6 | 4.5 |
 
-With the files in RAM, the p50s were 2.8, 2.2, 2.0 and 2.0. So where cores are short, a longer gap makes answers come sooner. [On a calm host it makes them later](full-frames.md#the-gap).
+With the files in RAM, the p50s were 2.8, 2.2, 2.0 and 2.0. So where cores are short, a longer gap makes answers come sooner.
+
+The full case then ran on a calm host, for 75 s in turns of 600 ms. The gap was crossed with three places for the second worker's work. Each cell has the figure for 200 µs, and then for 330.
+
+| the second worker | a node's cores | the caller's p50, ms | p90 | p99 |
+| --- | --- | --- | --- | --- |
+| on the shared cores | 4.84; 4.52 | 1.00; 1.04 | 1.43; 1.43 | 3.54; 2.25 |
+| on a core of its own | 4.82; 4.60 | 0.97; 1.04 | 1.38; 1.38 | 3.19; 2.02 |
+| on the shared cores, and the idle loop counts too | 4.95; 4.63 | 1.04; 1.11 | 1.43; 1.53 | 2.33; 2.97 |
+
+The cores and the p50 agree in all three. Each p99 rests on 18 turns, so it is weaker evidence. With no second worker, and the loop and the front threads counting between polls, the p50 was 1.24 and the p99 3.93.
+
+**Decision.** The gap grows from 200 to 450 µs as a node's front threads go from 40% to 80% busy. Reads, and 32 calls, still leave after 200 µs.
+
+| option | verdict |
+| --- | --- |
+| A longer gap always | A node with cores to spare would only answer later |
+| A step to 300 µs at half busy | [It was built and removed](full-frames.md#the-gap), after separate runs in which its side had more steal. That verdict was wrong |
+| A share of the time that answers take | Not built. It would also notice crowded cores while the front threads are idle, but it would slow a quiet cluster that spans zones |
+| **By how busy the front threads are** | The gateway's meter has that already. It also rises when a node is down, under a quota, and when the host withholds cores |

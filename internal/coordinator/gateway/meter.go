@@ -31,6 +31,8 @@ const (
 	roomyRate = fullRate * 2 / 5
 	// These are shares of the front threads' time.
 	halfBusy, overBusy = 0.5, 0.8
+	// From easyBusy to overBusy the gap grows, since a flush costs the nodes as much as three calls. See journal/the-way-in-at-its-floor.md.
+	easyBusy = 0.4
 
 	// sampleEvery keeps the meter off most flushes.
 	sampleEvery = 2 * time.Millisecond
@@ -45,7 +47,7 @@ type Meter struct {
 	calls      int // since sampledAt
 	sampledAt  time.Duration
 	rate, busy float64 // moving averages
-	thin       bool    // by the latest sample's map. Otherwise frames fill by themselves, and waiting would only slow calls
+	thin       bool    // by the latest sample's map. Otherwise frames fill by themselves, and waiting pays only on a busy node
 
 	_    cpu.CacheLinePad // every answer reads the load, and every flush changes the rest
 	load atomic.Uint32
@@ -73,7 +75,8 @@ func (m *Meter) Gap() time.Duration {
 	if m.thin && m.rate >= gatheringRate {
 		return longGap
 	}
-	return ShortGap
+	pressure := min(max((m.busy-easyBusy)/(overBusy-easyBusy), 0), 1)
+	return ShortGap + time.Duration(pressure*float64(longGap-ShortGap))
 }
 
 // Load returns what the gateway tells its callers.

@@ -49,8 +49,9 @@ func TestTheGapAndTheLoadFollowTheRateAndTheFronts(t *testing.T) {
 	}{
 		{3, 1, 10_000, 0.2, ShortGap, wire.SteadyGateway},
 		{3, 4, 10_000, 0.2, ShortGap, wire.SteadyGateway},
-		{3, 1, 55_000, 0.45, ShortGap, wire.CrowdedGateway},
-		{3, 1, 55_000, 0.6, ShortGap, wire.CrowdedGateway},
+		{3, 1, 55_000, 0.35, ShortGap, wire.CrowdedGateway},
+		{3, 1, 55_000, 0.6, (ShortGap + longGap) / 2, wire.CrowdedGateway},
+		{3, 1, 55_000, 0.95, longGap, wire.FullGateway},
 		{9, 3, 1000, 0.1, ShortGap, wire.RoomyGateway},
 		{9, 3, 10_000, 0.2, longGap, wire.RoomyGateway},
 		{9, 3, 10_000, 0.6, longGap, wire.SteadyGateway},
@@ -60,7 +61,7 @@ func TestTheGapAndTheLoadFollowTheRateAndTheFronts(t *testing.T) {
 	} {
 		f := newFeeder()
 		f.feed(layoutOf(c.nodes, c.shards), c.rate, c.busy, time.Second)
-		if f.Gap() != c.gap || f.Load() != c.load {
+		if f.Gap().Round(time.Microsecond) != c.gap || f.Load() != c.load {
 			t.Errorf("%+v: the gap is %v, and the load %d", c, f.Gap(), f.Load())
 		}
 	}
