@@ -379,7 +379,7 @@ components:
         value:
           type: [integer, "null"]
           format: int64
-          description: Missing when unavailable. Null when a max, min, avg, stddev, first_seen or last_seen feature has no event in its window.
+          description: Missing when unavailable. Null when a max, min, avg, stddev, first_seen, last_seen or last feature has no event to give.
         age_ms:
           type: integer
           description: When stale, how far behind the value may be. When unavailable, for how long it has been so.
@@ -390,6 +390,10 @@ components:
         progress:
           type: integer
           description: With the reason backfilling, the percentage of the backfill that is done, and after that of the window that is covered.
+        since:
+          type: string
+          format: date-time
+          description: With a lifetime window, unless it is unavailable, the time from which it covers every event.
     Explanation:
       type: object
       required: [feature, as_of, window_start, bucket_ms, value, recounted, matches, status, node, shard, positions, buckets, total_events, events]

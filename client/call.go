@@ -185,6 +185,9 @@ func (call *Call) fillReply() {
 	for f, v := range call.request.Answers(&sent.Values, sent.AsOf) {
 		reply.Features = append(reply.Features, Feature{})
 		reply.Features[len(reply.Features)-1].set(f.Name, &v)
+		if f.IsLifetime && v.Status != Unavailable {
+			reply.Features[len(reply.Features)-1].Since = time.UnixMilli(f.Since())
+		}
 	}
 	for a := range call.request.WindowAnswers(&sent.Values, sent.AsOf) {
 		var w WindowValue

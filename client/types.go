@@ -113,7 +113,7 @@ const (
 	Overflow     = answer.Overflow     // the sum doesn't fit in 64 bits
 	Standby      = answer.Standby      // the cluster takes no events, and follows another's backup
 	InvalidField = answer.InvalidField // a field that the feature needs had a bad value
-	MissingField = intake.MissingField // a query named the feature without giving its whole key
+	MissingField = intake.MissingField // a query named the feature without giving its whole key, or a call lacks the field of a same
 
 	InvalidWindow   = intake.OutsideWindow   // a chosen window's start left the declared one during the call, or its feature changed
 	Unauthenticated = answer.Unauthenticated // the nodes no longer accept this client's token
@@ -124,12 +124,14 @@ type Feature struct {
 	Name   string
 	Status Status
 	Value  int64         // meaningless when Unavailable or Empty
-	Empty  bool          // a max, min, avg, stddev, first_seen or last_seen feature has no event in its window
+	Empty  bool          // a max, min, avg, stddev, first_seen, last_seen or last feature has no event to give
 	Age    time.Duration // when Stale, how far behind Value may be; when Unavailable, for how long it has been so
 	Reason Reason        // unless OK
 	// Progress is for the reason Backfilling: the percentage of the backfill that is done,
 	// and after that of the window that is covered.
 	Progress uint8
+	// Since is the time from which a feature with a lifetime window covers every event. It is zero for any other, and when Unavailable.
+	Since time.Time
 }
 
 // A WindowValue answers a [Window], and has its Name. Its status is never better than that of the window's feature.

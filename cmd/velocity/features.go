@@ -258,6 +258,10 @@ func printRollout(r admin.Rollout) {
 			lines = append(lines, "Every feature is flagged until a restore has ended. If its command was killed, run the same one again, or see accept-loss.")
 			break
 		}
+		if u.OKAt.IsZero() {
+			lines = append(lines, u.Feature+` has a lifetime window, so it is flagged until the gap is closed by "velocity import --complete" or "velocity accept-loss".`)
+			continue
+		}
 		if !u.StaleSince.IsZero() {
 			stale = append(stale, u)
 			continue

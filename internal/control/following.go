@@ -21,7 +21,8 @@ func FollowFeatures(m *cluster.Map, wanted *feature.Set, now int64) (*cluster.Ma
 	}
 	change, takeStep := takeFeatures, makeRoom
 	if m.Coverage.IsBlank() {
-		change, takeStep = adoptFeatures, adoptFeatures
+		change = func(m *cluster.Map, wanted *feature.Set) (*cluster.Map, error) { return adoptFeatures(m, wanted, now) }
+		takeStep = change
 	}
 	next, err := change(m, wanted)
 	if step := m.LatestFeatures().StepTowards(wanted); errors.Is(err, ErrRefused) && (!HasFeaturesOf(m, step) || m.LatestFeatures().CanMakeRoom()) {
@@ -37,7 +38,7 @@ func HasFeaturesOf(m *cluster.Map, wanted *feature.Set) bool {
 	return own.Matches(wanted) && (!m.Coverage.IsBlank() || own.IDRule == wanted.IDRule && wanted.Extends(&own.Schema))
 }
 
-func adoptFeatures(m *cluster.Map, wanted *feature.Set) (*cluster.Map, error) {
+func adoptFeatures(m *cluster.Map, wanted *feature.Set, now int64) (*cluster.Map, error) {
 	adopted, err := m.Features.Adopt(wanted)
 	if m.Upcoming != nil || m.Features.Backfilling {
 		return nil, ErrRollingOut
@@ -45,7 +46,7 @@ func adoptFeatures(m *cluster.Map, wanted *feature.Set) (*cluster.Map, error) {
 		return nil, refuse("%v", err)
 	}
 	next := m.Next()
-	next.Upcoming = adopted
+	next.Upcoming = adopted.History().WithNewLifetimes(now) // until a whole backup vouches for more
 	return next, nil
 }
 

@@ -15,7 +15,7 @@ var leftOutOfDigest = []string{
 	"Set.Expired", "Set.FormerIDMemory", "Set.LogFrom", "Set.Completed", "Set.Waived", // by Set.AsInFirstVersion
 	"Set.Resumes",                                                              // until version.Second
 	"Feature.PlaceBy", "Feature.Switching", "Group.PlaceBy", "Group.Automatic", // until version.Third
-	"Field.Revision", "Feature.Latest", "Feature.Depth", // likewise
+	"Field.Revision", "Feature.Latest", "Feature.Depth", "Feature.Lifetime", // likewise
 	"IDRule.Shortened", "Group.FormerIDRule", "Set.LogRule",
 	"Field.Prefix", "Field.Domain", "Filter.Between", "Filter.Any", "Feature.Notes",
 	"Routing.Origins", "Routing.Returning",

@@ -904,14 +904,16 @@ type Feature struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Status Status                 `protobuf:"varint,2,opt,name=status,proto3,enum=velocity.v1.Status" json:"status,omitempty"`
-	// Missing when unavailable, and when a max, min, avg, stddev, first_seen or last_seen feature has no event in its window.
+	// Missing when unavailable, and when a max, min, avg, stddev, first_seen, last_seen or last feature has no event to give.
 	Value *int64 `protobuf:"varint,3,opt,name=value,proto3,oneof" json:"value,omitempty"`
 	// When stale, how far behind the value may be. When unavailable, for how long it has been so.
 	AgeMs int64 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// Why it isn't ok, such as "timeout" or "invalid_field". Later versions may add reasons.
 	Reason string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	// With the reason "backfilling": the percentage of the backfill that is done, and after that of the window that is covered.
-	Progress      uint32 `protobuf:"varint,6,opt,name=progress,proto3" json:"progress,omitempty"`
+	Progress uint32 `protobuf:"varint,6,opt,name=progress,proto3" json:"progress,omitempty"`
+	// With a lifetime window, unless it is unavailable: the time from which it covers every event, in Unix milliseconds.
+	SinceMs       *int64 `protobuf:"varint,7,opt,name=since_ms,json=sinceMs,proto3,oneof" json:"since_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -984,6 +986,13 @@ func (x *Feature) GetReason() string {
 func (x *Feature) GetProgress() uint32 {
 	if x != nil {
 		return x.Progress
+	}
+	return 0
+}
+
+func (x *Feature) GetSinceMs() int64 {
+	if x != nil && x.SinceMs != nil {
+		return *x.SinceMs
 	}
 	return 0
 }
@@ -1362,15 +1371,17 @@ const file_velocity_v1_velocity_proto_rawDesc = "" +
 	"\x06counts\x18\x03 \x01(\v2\x1b.velocity.v1.CountsResponseH\x00R\x06counts\x12*\n" +
 	"\x05error\x18\x04 \x01(\v2\x12.velocity.v1.ErrorH\x00R\x05errorB\n" +
 	"\n" +
-	"\bresponse\"\xba\x01\n" +
+	"\bresponse\"\xe7\x01\n" +
 	"\aFeature\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.velocity.v1.StatusR\x06status\x12\x19\n" +
 	"\x05value\x18\x03 \x01(\x03H\x00R\x05value\x88\x01\x01\x12\x15\n" +
 	"\x06age_ms\x18\x04 \x01(\x03R\x05ageMs\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x1a\n" +
-	"\bprogress\x18\x06 \x01(\rR\bprogressB\b\n" +
-	"\x06_value\"9\n" +
+	"\bprogress\x18\x06 \x01(\rR\bprogress\x12\x1e\n" +
+	"\bsince_ms\x18\a \x01(\x03H\x01R\asinceMs\x88\x01\x01B\b\n" +
+	"\x06_valueB\v\n" +
+	"\t_since_ms\"9\n" +
 	"\aWarning\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\"K\n" +

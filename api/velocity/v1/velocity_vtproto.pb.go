@@ -795,6 +795,11 @@ func (m *Feature) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SinceMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SinceMs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Progress != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Progress))
 		i--
@@ -1479,6 +1484,9 @@ func (m *Feature) SizeVT() (n int) {
 	}
 	if m.Progress != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Progress))
+	}
+	if m.SinceMs != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SinceMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3519,6 +3527,26 @@ func (m *Feature) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SinceMs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SinceMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -93,6 +93,9 @@ func (r *Request) Record(defs *feature.Set, hasher *event.Hasher, e *Event, now 
 	if !e.Time.IsZero() {
 		r.Time = e.Time.UnixMilli()
 	}
+	if _, isCarried := event.HashInCarriedID(e.ID); isCarried {
+		return Errorf(InvalidID, "id", "ids that start with %s are the cluster's own, and can only be imported", event.CarriedPrefix)
+	}
 	if err := r.prepareEvent(e, now, false); err != nil {
 		return err
 	}

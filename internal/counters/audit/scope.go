@@ -60,6 +60,9 @@ func newScope(snapshot *counters.Snapshot, asOf, closeAfter int64, wanted func(*
 			if wanted(f) {
 				s.slots, fs.features = s.slots|1<<group.Slot, fs.features|1<<f.Bit
 				fs.first[f.Bit], fs.end[f.Bit] = f.WindowStart(asOf), f.BucketStart(asOf-closeAfter)
+				if f.IsLifetime { // its one bucket never closes
+					fs.end[f.Bit] = math.MaxInt64
+				}
 				fs.earliest = min(fs.earliest, fs.first[f.Bit]-f.IDMemory)
 			}
 		}

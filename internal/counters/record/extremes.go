@@ -24,7 +24,7 @@ func (s *series) bestIn(body []byte, now, first uint32) Ranking {
 
 // extremes returns a part's series, given its next body.
 func (p *part) extremes(s *series, body []byte) []byte {
-	if p.edit.Features>>s.bit&1 == 0 || s.bucketOf(p.tick) == 0 {
+	if p.edit.Features>>s.bit&1 == 0 {
 		return body
 	}
 	return binary.AppendVarint(append(p.room[:0], 1<<countAt), s.value(p.edit)-s.origin(s.bucketOf(p.tick)))

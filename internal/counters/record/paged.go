@@ -155,7 +155,7 @@ func (x *Editor) ApplyPaged(p *Paged, e *Edit, horizon int64) {
 			x.editRecents(p, s, p.recents[s.bit], e, horizon)
 		case s.additive():
 			x.addPaged(p, i, cell{bucket, s.value(e)}, first)
-		case bucket >= max(first, 1):
+		case bucket >= first:
 			from, to := x.open(p, i, bucket, first)
 			s.rankingIn(&x.rankings, bucket).edit(s.value(e), e.Undo)
 			x.replace(p, i, from, to)

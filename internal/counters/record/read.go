@@ -171,9 +171,11 @@ func (s *Shape) Beating(v *Values, e *Edit) (features uint8) {
 // SurelyHolds is a quick test that Before returns none. It may also be false when that does.
 func (s *Shape) SurelyHolds(time, asOf int64) bool { return time >= asOf-s.shortest }
 
-// Before returns the features whose windows, as of some time, start after an event's.
+// Before returns the features whose windows, as of some time, start after an event's. Zero, for no event, is before a lifetime too.
 func (s *Shape) Before(time, asOf int64) (features uint8) {
-	if s.SurelyHolds(time, asOf) {
+	if time == 0 {
+		return s.Features()
+	} else if s.SurelyHolds(time, asOf) {
 		return 0
 	}
 	return s.windowsAfter(seconds(time), seconds(asOf))

@@ -49,7 +49,7 @@ const (
 )
 
 func newShape(group *feature.Group) *Shape {
-	s := &Shape{Group: group, tag: (uint64(group.Since)<<slotBits | uint64(group.Slot)) << memberBits, longest: group.Longest, shortest: group.Longest}
+	s := &Shape{Group: group, tag: (uint64(group.Since)<<slotBits | uint64(group.Slot)) << memberBits, longest: group.Reach(), shortest: group.Longest}
 	for _, f := range group.Features {
 		s.features |= 1 << f.Bit
 		s.noteReading(f)

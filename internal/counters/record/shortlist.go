@@ -41,6 +41,9 @@ type Shortlist struct {
 	ranking Ranking
 	recents []byte
 	newest  int64 // of the record that it came from
+	// The log may have let a lifetime's spare events go, if a better one was before carriedBefore. lostCarried says that such a one is gone.
+	carriedBefore int64
+	lostCarried   bool
 }
 
 // Shortlist returns a copy of the one that holds a time, in one of a record's features.
@@ -48,6 +51,9 @@ func (x *Editor) Shortlist(p *Paged, bit uint8, time, horizon int64) *Shortlist 
 	at, f := p.shape.firstSeries(bit), p.shape.Group.Features[bit]
 	s := &p.shape.series[at]
 	l := &Shortlist{Feature: f, Start: f.BucketStart(time), shape: p.shape, series: s, newest: p.newest}
+	if f.IsLifetime {
+		l.carriedBefore = horizon - f.Window
+	}
 	if l.isRecent() {
 		l.Start = f.WindowStart(horizon)
 		l.recents = s.appendRecents(nil, recentsIn(p.recents[bit]), recents{}, l.Start)
@@ -62,7 +68,7 @@ func (l *Shortlist) isRecent() bool { return l.series.holds == recentEvents }
 
 // Holds reports whether a time is in its stretch.
 func (l *Shortlist) Holds(time int64) bool {
-	return time >= l.Start && (l.isRecent() || time < l.Start+l.Feature.Bucket)
+	return time >= l.Start && (l.isRecent() || time < l.Start+l.Feature.Step)
 }
 
 // Span returns the times between which its best events are likely to be.
@@ -81,11 +87,22 @@ func Order(f *feature.Feature, a, b Entry) int {
 	return (&Ranking{flip: flipOf(f.Kind)}).Order(a.Value, b.Value)
 }
 
+// Best returns the values of an extreme's list, best first.
+func (l *Shortlist) Best() (entries []Entry) {
+	for _, score := range l.ranking.scores[:l.ranking.count] {
+		entries = append(entries, Entry{Value: score ^ l.ranking.flip})
+	}
+	return entries
+}
+
 // Add takes in an event.
 func (l *Shortlist) Add(e Entry) { l.edit(e, false) }
 
 // Remove takes back an event that was added.
-func (l *Shortlist) Remove(e Entry) { l.edit(e, true) }
+func (l *Shortlist) Remove(e Entry) {
+	l.lostCarried = l.lostCarried || e.Time < l.carriedBefore
+	l.edit(e, true)
+}
 
 func (l *Shortlist) edit(e Entry, undo bool) {
 	switch {
@@ -114,7 +131,7 @@ func (l *Shortlist) FallsShort() bool {
 	if l.isRecent() {
 		return l.HasMore() && len(recentsIn(l.recents).counted()) < neededBy(l.Feature)*entrySize
 	}
-	return l.ranking.Unsure() || l.Feature.ExcludeCurrent && l.ranking.NearlyUnsure() // a reply may leave that one out
+	return l.lostCarried || l.ranking.Unsure() || l.Feature.ExcludeCurrent && l.ranking.NearlyUnsure() // a reply may leave that one out
 }
 
 // Clear empties it.

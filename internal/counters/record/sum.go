@@ -51,7 +51,7 @@ func (u *Sum) clear() {
 	for i := range u.series {
 		g := &u.series[i]
 		g.cells, g.rankings, g.recents = g.cells[:0], g.rankings[:0], g.recents[:0]
-		g.settled, g.from = 0, max(u.shape.series[i].first(seconds(u.horizon)), 1)
+		g.settled, g.from = 0, u.shape.series[i].first(seconds(u.horizon))
 	}
 }
 
@@ -76,7 +76,7 @@ func (u *Sum) gather(e *Edit) {
 
 func (g *gathered) add(c cell) {
 	switch last := len(g.cells) - 1; {
-	case c.value == 0 || c.bucket < g.from:
+	case c.value == 0 || c.bucket < max(g.from, 1):
 	case last >= 0 && g.cells[last].bucket == c.bucket:
 		g.cells[last].value += c.value
 	default:

@@ -123,7 +123,7 @@ func (ls Losses) After(mapVersion uint64, id ShardID) bool {
 
 // HasUntil is that of the map's coverage for one value, whose key has the hash that route returns.
 func (m *Map) HasUntil(f *feature.Feature, asOf int64, route func() uint64) int64 {
-	start := f.WindowStart(asOf)
+	start := f.VouchedFrom(asOf)
 	until := m.Coverage.HasUntil(start)
 	if until == region.Whole {
 		return until

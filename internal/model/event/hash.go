@@ -100,7 +100,12 @@ func NewHasher(secret []byte) *Hasher {
 func (h *Hasher) Identifier(value []byte) Hash { return h.identifiers.hash(value) }
 
 // ID hashes an event id.
-func (h *Hasher) ID(id []byte) Hash { return h.ids.hash(id) }
+func (h *Hasher) ID(id []byte) Hash {
+	if spelled, isCarried := HashInCarriedID(id); isCarried {
+		return spelled
+	}
+	return h.ids.hash(id)
+}
 
 // Marker returns what makes tombstones under the secret.
 func (h *Hasher) Marker() Marker { return h.marker }

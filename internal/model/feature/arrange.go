@@ -42,7 +42,7 @@ func shareWell(features ...*Feature) bool { return canShare(features...) && !has
 
 func canShare(features ...*Feature) bool {
 	differs := func(f *Feature) bool {
-		return !slices.Equal(f.By, features[0].By) || f.PlaceBy != features[0].PlaceBy
+		return !slices.Equal(f.By, features[0].By) || f.PlaceBy != features[0].PlaceBy || f.IsLifetime != features[0].IsLifetime
 	}
 	return !slices.ContainsFunc(features, differs) && fitInOneGroup(features)
 }
@@ -57,7 +57,7 @@ func fitInOneGroup(features []*Feature) bool {
 		if f.Of != "" {
 			operands[operand{f.Of, f.Kind.Input() == OfMembers}] = true
 		}
-		if f.Clears == nil { // or it is among the places of that feature
+		if f.Clears == nil && f.CarriedOf == nil { // or it is among the places of that feature
 			places += f.places()
 		}
 	}
@@ -66,7 +66,7 @@ func fitInOneGroup(features []*Feature) bool {
 
 // hasBurden reports that some type of event counts only in windows that are much shorter than the longest of these features.
 func hasBurden(features []*Feature) bool {
-	if len(features[0].By) == 1 {
+	if len(features[0].By) == 1 || features[0].IsLifetime {
 		return false
 	}
 	longestOf := map[string]int64{}

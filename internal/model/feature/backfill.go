@@ -45,6 +45,7 @@ func (s *Set) Backfilled(logFrom, now int64) *Set {
 			f.WholeFrom = max(logFrom, gapsEnd(f))
 		}
 	}
+	next.draft().dateLifetimes(s, now)
 	next.Backfilling, next.Progress = next.draft().endRegrouping(now) || next.Resharding(), 0
 	if shortened && !next.Backfilling {
 		next.Backfilling = next.draft().shortenLog(next.draft().replaceable())
@@ -87,7 +88,7 @@ func (s *Set) WithProgress(percent uint8) *Set {
 func (s *Set) Unfilled() (groups event.GroupMask, retention int64) {
 	for _, f := range s.shownOrToBe() {
 		if f.AwaitsBackfill() {
-			groups, retention = groups|1<<f.Slot, max(retention, f.Group.retention())
+			groups, retention = groups|1<<f.Slot, max(retention, f.Group.NeededFor())
 		}
 	}
 	return groups, retention
@@ -101,7 +102,7 @@ func (s *Set) Affected(e *event.Event, horizon int64) event.GroupMask {
 func (s *Set) affected(e *event.Event, horizon, mostIDMemory int64) (groups event.GroupMask) {
 	for _, group := range s.Groups {
 		for _, f := range group.Features {
-			if f.Takes(e.Type) && e.Time >= horizon-f.Window-f.Bucket-min(f.IDMemory, mostIDMemory) {
+			if f.Takes(e.Type) && e.Time >= horizon-f.reach()-min(f.IDMemory, mostIDMemory) {
 				groups |= 1 << group.Slot
 				break
 			}
@@ -116,7 +117,7 @@ func (s *Set) FilledBy(row *event.Row, horizon int64) (groups event.GroupMask) {
 	e := &row.Event
 	for _, f := range s.Groups {
 		named := row.Groups>>f.Slot&1 != 0 && s.CountedOn(f.Slot, e) != nil
-		if (named || len(e.ID()) > 0 && f.Applies(e)) && e.Time >= horizon-f.Longest-f.IDMemory {
+		if (named || len(e.ID()) > 0 && f.Applies(e)) && e.Time >= horizon-f.NeededFor() {
 			groups |= 1 << f.Slot
 		}
 	}
@@ -139,7 +140,7 @@ func (f *Feature) Whole(asOf int64) bool {
 }
 
 func (f *Feature) covers(asOf int64) bool {
-	return f.WholeFrom == 0 || f.WindowStart(asOf) >= f.WholeFrom
+	return f.WholeFrom == 0 || f.IsLifetime && !f.AwaitsBackfill() || f.WindowStart(asOf) >= f.WholeFrom
 }
 
 // WholeAt returns the first as_of at which a feature that no longer awaits its backfill is Whole.

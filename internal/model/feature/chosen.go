@@ -61,6 +61,8 @@ func (f *Feature) WhyNotChosen(hasEnd bool) string {
 	switch {
 	case f.ResetOn != nil:
 		return "it has reset_on"
+	case f.IsLifetime:
+		return "its window is " + LifetimeWindow
 	case f.Kind.IsRecent():
 		return "it has " + f.Kind.Key()
 	case hasEnd && f.Kind == Distinct:

@@ -107,7 +107,7 @@ func (h History) readFrom(eventType int, fields event.FieldMask, now int64) int6
 	from := int64(math.MaxInt64)
 	for f := range h.Parts() {
 		if f.Takes(uint8(eventType)) && f.Needs&fields == fields {
-			from = min(from, f.WindowStart(now))
+			from = min(from, f.needsFrom(now))
 		}
 	}
 	return from

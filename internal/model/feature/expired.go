@@ -100,7 +100,7 @@ func (d draft) noteExpiry(logFrom, now int64) {
 // waiveExpiryForClosed spares the features whose gaps were closed an expiry that a later backfill has found again.
 func (d draft) waiveExpiryForClosed(now int64) {
 	closed := slices.DeleteFunc(slices.Clone(d.Features), func(f *Feature) bool {
-		return f.ClosedTo == 0 || !f.covers(now) || d.History().declaredAt(f) <= f.WindowStart(now)
+		return f.ClosedTo == 0 || !f.covers(now) || d.History().declaredAt(f) <= f.needsFrom(now)
 	})
 	if len(closed) > 0 {
 		d.Waived = d.Waived.with(d.History().waive(Gaps{Expired: d.Expired}, closed, now))
@@ -114,7 +114,7 @@ func (h History) expiredOutside(closed *Set, now int64) (left Times) {
 	for f := range closed.Parts() {
 		for _, name := range h.expiryNames(f) {
 			if before, known := lowered[name]; known {
-				lowered[name] = min(before, f.WindowStart(now)-f.IDMemory)
+				lowered[name] = min(before, f.needsFrom(now)-f.IDMemory)
 			}
 		}
 	}

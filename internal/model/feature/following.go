@@ -7,7 +7,7 @@ import "slices"
 func (s *Set) Rules() *Set {
 	rules := (&Set{IDRule: s.IDRule, LogRule: LogRule{Lean: s.Lean}, Schema: s.Schema, Features: s.Features, Groups: s.Groups, Dropped: s.Dropped}).clone()
 	for _, f := range rules.everyFeature() {
-		f.WholeFrom, f.ClosedTo, f.Switching = 0, 0, false
+		f.WholeFrom, f.ClosedTo, f.Switching, f.CoversFrom, f.FilledAt = 0, 0, false, 0, 0
 	}
 	return rules
 }
@@ -69,7 +69,7 @@ func (h History) WholeFroms() Times {
 	times := Times{}
 	for _, f := range h.Features {
 		if !f.AwaitsBackfill() && !f.restoring {
-			times[f.Name] = f.WholeFrom
+			times[f.Name] = f.Since()
 		}
 	}
 	return times
@@ -116,6 +116,9 @@ func (h History) Under(c Ceiling, source *Schema) *Set {
 	for _, f := range next.Features {
 		if from, known := c.WholeFrom[f.Name]; known && !f.AwaitsBackfill() {
 			f.LowerGap(from)
+			if f.IsLifetime && from > f.CoversFrom { // the source's gap may have been too old for it by the time that it came
+				f.WholeFrom = from
+			}
 		}
 	}
 	return next
@@ -123,7 +126,7 @@ func (h History) Under(c Ceiling, source *Schema) *Set {
 
 // LowerGap makes a feature that isn't shared yet whole from a time, at the latest.
 func (f *Feature) LowerGap(to int64) {
-	if to < f.WholeFrom {
+	if f.CoversFrom = min(f.CoversFrom, to); to < f.WholeFrom {
 		f.ClosedTo, f.WholeFrom = max(f.ClosedTo, f.WholeFrom), to
 	}
 }

@@ -28,15 +28,16 @@ type Group struct {
 	// FormerIDRule is the rule that it was made under and still counts by, if the id memory has been shortened since.
 	FormerIDRule *IDRule `json:"former_id_rule,omitempty"`
 
-	Features  []*Feature      `json:"-"`
-	By        []uint8         `json:"-"` // field numbers
-	ByMask    event.FieldMask `json:"-"`
-	Needs     event.FieldMask `json:"-"` // every field that its features read
-	Operands  []Operand       `json:"-"`
-	Longest   int64           `json:"-"` // the greatest window plus bucket
-	IDMemory  int64           `json:"-"` // the greatest of its features'
-	Latest    uint8           `json:"-"` // a bit for each feature that is Latest
-	Switching bool            `json:"-"` // some feature is
+	Features   []*Feature      `json:"-"`
+	By         []uint8         `json:"-"` // field numbers
+	ByMask     event.FieldMask `json:"-"`
+	Needs      event.FieldMask `json:"-"` // every field that its features read
+	Operands   []Operand       `json:"-"`
+	Longest    int64           `json:"-"` // the greatest window plus bucket
+	IDMemory   int64           `json:"-"` // the greatest of its features'
+	Latest     uint8           `json:"-"` // a bit for each feature that is Latest
+	Switching  bool            `json:"-"` // some feature is
+	IsLifetime bool            `json:"-"` // all its features are
 
 	revision event.FieldMask // the schema's revision field, if it has one
 	replies  uint64          // a bit for each event type that some feature replies to
@@ -49,6 +50,7 @@ type Group struct {
 	// compared has the operands that a Same reads, and hasLast says that some feature is a Last.
 	compared event.FieldMask
 	hasLast  bool
+	carried  uint8 // the features that count only carried copies
 }
 
 // A test is a filter, and all the features that have it.
@@ -71,6 +73,9 @@ func (f *Group) join(feature *Feature) {
 	f.seed = event.Hash{Hi: uint64(f.Since), Lo: uint32(f.Slot)}.Combine(event.Hash{})
 	f.compared, f.hasLast = f.compared|feature.Compares(), f.hasLast || feature.Kind == Last
 	bit := uint8(1) << feature.Bit
+	if f.IsLifetime = feature.IsLifetime; feature.CarriedOf != nil {
+		f.carried |= bit
+	}
 	if feature.Latest {
 		f.Latest |= bit
 	}
@@ -184,6 +189,9 @@ func (f *Group) Fact(e *event.Event) (fact Fact) {
 func (f *Group) Count(operands *[MaxOperands]event.Hash, e *event.Event) (counts uint8) {
 	if e.Type < MaxTypes {
 		counts = f.taking[e.Type]
+	}
+	if counts&f.carried != 0 && !e.IsCarried() {
+		counts &^= f.carried
 	}
 	for _, t := range f.tests {
 		if counts&t.features != 0 && !t.passes(e) {

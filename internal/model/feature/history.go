@@ -66,8 +66,8 @@ func (h History) loggedFrom(eventType uint8, fields event.FieldMask, now int64) 
 		if !f.Takes(eventType) {
 			reads = f.Resets.Needs
 		}
-		if reads&fields == fields { // whoever closed its gap vouched for no more than it reads
-			from = min(from, max(f.WholeFrom, f.WindowStart(now)))
+		if from = max(from, f.CoversFrom); reads&fields == fields { // whoever closed its gap vouched for no more than it reads
+			from = min(from, max(f.WholeFrom, f.needsFrom(now)))
 		}
 		earliest = min(earliest, from)
 	}
@@ -116,7 +116,7 @@ func (h History) WithGaps(gaps Gaps, now int64) *Set {
 	if !h.Waived.includes(gaps.Waived) {
 		before, after := h.unwaived(h.Waived, now), h.unwaived(next.Waived, now)
 		for _, f := range next.Features {
-			if from := after(f); from > max(before(f), f.WindowStart(now)) {
+			if from := after(f); from > max(before(f), f.needsFrom(now)) {
 				f.WholeFrom = max(f.WholeFrom, from)
 			}
 		}
@@ -128,7 +128,7 @@ func (h History) WithGaps(gaps Gaps, now int64) *Set {
 		if f.ClosedTo != 0 { // a longer feature's backfill may have noted again the expiry that was closed for this one
 			lacks = &sinceClosed
 		}
-		if from := lacks.History().declaredAt(f); from > f.WindowStart(now) {
+		if from := lacks.History().declaredAt(f); from > f.needsFrom(now) {
 			f.WholeFrom = max(f.WholeFrom, from)
 		}
 	}
@@ -138,7 +138,7 @@ func (h History) WithGaps(gaps Gaps, now int64) *Set {
 // ReachesInto reports whether the window of some feature that has been backfilled reaches into one of the gaps.
 func (h History) ReachesInto(gaps Gaps, now int64) bool {
 	gapsEnd := h.withOnly(gaps, now).gapsEnd(now)
-	return slices.ContainsFunc(h.Features, func(f *Feature) bool { return !f.AwaitsBackfill() && gapsEnd(f) > f.WindowStart(now) })
+	return slices.ContainsFunc(h.Features, func(f *Feature) bool { return !f.AwaitsBackfill() && gapsEnd(f) > f.needsFrom(now) })
 }
 
 // withOnly returns the history as it would be with no other gaps.

@@ -80,6 +80,9 @@ func (m Misfits) obstacle(group *Group, now int64) string {
 	if m.defs.predatesRisk(group) {
 		return "it is older than an accepted risk, so the log may lack events that it counts. To move it, add it again under another name"
 	}
+	if group.IsLifetime {
+		return "it has a lifetime window. To move it, add it again under another name"
+	}
 	history := m.defs.History()
 	logFrom, gapsEnd := history.knownLogFrom(), history.gapsEnd(now)
 	for _, f := range group.shown() {

@@ -9,6 +9,7 @@ import (
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
@@ -266,4 +267,13 @@ func TestAnAdditionSharesItsKeysGroupOnceSlotsAreScarce(t *testing.T) {
 func TestKnownBugSplitGroupsKeepSlotsThatALaterFileNeeds(t *testing.T) {
 	_, err := file(t, manyFields, pairs(1)...).Evolve(file(t, manyFields, pairs(feature.MaxGroups)...))
 	knownbug.Shows(t, "a short window's own group isn't given back when the slots run out", err, "more than 64 groups")
+}
+
+func TestLastValuesAndLifetimesWaitForTheUpgrade(t *testing.T) {
+	for keys, want := range map[string]string{"1h, last: amount": "last", "1h, same: amount, of_last: 2": "same", "lifetime, max: amount": "window: lifetime"} {
+		defs := must.Get(featurefile.Parse("test", []byte("fields: {card: key, amount: integer}\nfeatures: [{name: f, events: auth, by: card, window: "+keys+"}]")))
+		if got := feature.CountingNovelty(defs); got != want {
+			t.Errorf("%s has the novelty %q", keys, got)
+		}
+	}
 }

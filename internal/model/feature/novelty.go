@@ -31,6 +31,9 @@ func CountingNovelty(defs *Set) string {
 	if defs.RevisionField() != nil { // which any Latest feature needs
 		return "a field of type revision"
 	}
+	if defs.HasLifetime() {
+		return "window: " + LifetimeWindow
+	}
 	if defs.Lean {
 		return "retention: " + LeanRetention
 	}

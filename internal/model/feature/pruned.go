@@ -108,10 +108,9 @@ func (h History) PrunedBefore(f *Feature, now int64) (before int64) {
 
 // WithFounding returns the same version of a new cluster's definitions, which know that its logs are empty.
 func (h History) WithFounding(now int64) *Set {
-	if !h.Lean {
-		return h.Set
+	founded := h.WithNewLifetimes(now)
+	if h.Lean {
+		founded.FoundedAt = now
 	}
-	founded := h.clone()
-	founded.FoundedAt = now
 	return founded
 }

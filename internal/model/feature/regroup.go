@@ -25,8 +25,6 @@ const (
 	earliestRead = Minute
 )
 
-func (f *Group) retention() int64 { return f.Longest + f.IDMemory }
-
 func (f *Group) shown() []*Feature {
 	return slices.DeleteFunc(slices.Clone(f.Features), func(each *Feature) bool { return each.Hidden })
 }
@@ -41,7 +39,7 @@ func (d draft) regroup() {
 		if group.Since != d.Version {
 			continue
 		}
-		reach := mostLonger * group.retention()
+		reach := mostLonger * group.NeededFor()
 		older = slices.DeleteFunc(older, func(other *Group) bool {
 			return d.mayJoin(group, other.shown(), reach) && d.takeIn(group, other.shown())
 		})
@@ -49,10 +47,10 @@ func (d draft) regroup() {
 	d.shortenLog(older)
 }
 
-// replaceable returns the older groups whose features may move.
+// replaceable returns the older groups whose features may move. A lifetime's never do: the log has the events that it rests on only for the key's own shard.
 func (d draft) replaceable() []*Group {
 	return slices.DeleteFunc(slices.Clone(d.Groups), func(f *Group) bool {
-		return f.Since == d.Version || d.predatesRisk(f) || len(f.shown()) == 0
+		return f.Since == d.Version || d.predatesRisk(f) || f.IsLifetime || len(f.shown()) == 0
 	})
 }
 
@@ -98,7 +96,7 @@ func (d draft) prolongsLog(group *Group) bool {
 func (d draft) mayJoin(group *Group, features []*Feature, reach int64) bool {
 	tooLong := func(f *Feature) bool { return f.retention() > reach && !f.AwaitsBackfill() }
 	staysOut := func(f *Feature) bool {
-		return tooLong(f) || !slices.Equal(group.Features[0].By, f.By) || f.PlaceBy != group.PlaceBy
+		return tooLong(f) || group.IsLifetime || !slices.Equal(group.Features[0].By, f.By) || f.PlaceBy != group.PlaceBy
 	}
 	keptApart := d.freeSlots() >= spareSlots && hasBurden(slices.Concat(group.Features, features))
 	return placesOf(features) < GroupSize && !slices.ContainsFunc(features, staysOut) && !keptApart

@@ -31,12 +31,12 @@ func (f *Feature) IsResetBy(eventType uint8) bool {
 	return f.Resets != nil && f.Resets.Takes(eventType)
 }
 
-// Bits has those of the feature and of its Resets.
+// Bits has those of the feature and of its Resets or its Carried.
 func (f *Feature) Bits() uint8 { return (1<<f.places() - 1) << f.Bit }
 
 // places is how many of its group's the feature takes.
 func (f *Feature) places() int {
-	if f.ResetOn == nil {
+	if f.ResetOn == nil && !f.needsCarried() {
 		return 1
 	}
 	return 2
@@ -62,7 +62,9 @@ func (f *Feature) newResets() *Feature {
 
 // step returns the one with which a window has about as many steps as a step has milliseconds. That bounds both records.
 func (f *Feature) step() int64 {
-	if f.ResetOn == nil {
+	if f.IsLifetime {
+		return lifetimeStep
+	} else if f.ResetOn == nil {
 		return f.Bucket
 	}
 	mostTotals := func(step int64) int64 { return max(step, f.Window/step) }

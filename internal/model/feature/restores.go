@@ -28,5 +28,5 @@ func (h History) WithRestores(r Restores) *Set {
 // LacksBackupRows reports whether some window reaches into a backup that isn't known to have been restored whole.
 func (h History) LacksBackupRows(now int64) bool {
 	return len(h.Restoring) > 0 ||
-		h.Unrestored != 0 && slices.ContainsFunc(h.Features, func(f *Feature) bool { return f.WindowStart(now) < h.Unrestored })
+		h.Unrestored != 0 && slices.ContainsFunc(h.Features, func(f *Feature) bool { return f.needsFrom(now) < h.Unrestored })
 }

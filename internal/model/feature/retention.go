@@ -22,11 +22,13 @@ const (
 	FullRetention = "full"
 )
 
-// A LogRule is the part of the definitions that only a lean log needs.
+// A LogRule is the part of the definitions that only a lean log or a lifetime feature needs.
 type LogRule struct {
 	Lean bool `json:"lean,omitempty"`
 	// FoundedAt is when a cluster that began lean was founded, or zero. Its logs had nothing to prune until an age after that.
 	FoundedAt int64 `json:"founded_at_ms,omitempty"`
+	// BeganAt is when any cluster was founded, or zero if release 0.5 or an earlier one founded it.
+	BeganAt int64 `json:"began_at_ms,omitempty"`
 	// LeanerAt is when the log last began to keep less of something. Segments that were pruned before then are pruned again.
 	LeanerAt int64 `json:"leaner_at_ms,omitempty"`
 	// FormerAges are the least that the log was pruned at, under the definitions before a backfill that has yet to end.
@@ -76,7 +78,7 @@ func newTypeRetention(defs *Set, takers []*Feature) typeRetention {
 	}
 	kept.fields = slices.Repeat([]int64{kept.event}, len(defs.Fields))
 	for _, f := range takers {
-		kept.event = max(kept.event, f.retention())
+		kept.event = max(kept.event, min(f.retention(), defs.Retention()))
 	}
 	identifiers := defs.Identifiers()
 	for field := range uint8(len(kept.fields)) {
@@ -85,7 +87,7 @@ func newTypeRetention(defs *Set, takers []*Feature) typeRetention {
 		}
 		for _, f := range takers {
 			if f.Needs.Has(field) {
-				kept.fields[field] = max(kept.fields[field], f.retention())
+				kept.fields[field] = max(kept.fields[field], min(f.retention(), defs.Retention()))
 			}
 		}
 	}

@@ -71,7 +71,7 @@ type Rollout struct {
 type Uncovered struct {
 	Feature string    `json:"feature"`
 	From    time.Time `json:"history_from"`
-	OKAt    time.Time `json:"ok_at"`
+	OKAt    time.Time `json:"ok_at,omitzero"` // zero for a lifetime feature, which waits until the gap is closed
 	// StaleSince is set if it is only stale, since all that it lacks is another cluster's events from then on.
 	StaleSince time.Time `json:"stale_since,omitzero"`
 	// Restoring says that both times will move on, since a restore hasn't ended.
@@ -108,13 +108,16 @@ func FindUncovered(m *cluster.Map, now time.Time) []Uncovered {
 	uncovered, defs, asOf := []Uncovered{}, m.LatestFeatures(), now.UnixMilli()
 	gaps := region.Table{Gaps: m.Coverage.Gaps} // a standby's lag doesn't pass with time
 	for _, f := range defs.Features {
-		until, whole := gaps.HasUntil(f.WindowStart(asOf)), f.Whole(asOf)
+		until, whole := gaps.HasUntil(f.VouchedFrom(asOf)), f.Whole(asOf)
 		if f.AwaitsBackfill() || f.AwaitsRefill(asOf) || whole && until == region.Whole {
 			continue
 		}
 		waiting := *f
 		waiting.WholeFrom = max(f.WholeFrom, gaps.GapsEnd())
 		u := Uncovered{Feature: f.Name, From: utc(waiting.WholeFrom), OKAt: utc(waiting.WholeAt()), Restoring: len(defs.Restoring) > 0 || gaps.IsRestoring()}
+		if f.IsLifetime {
+			u.OKAt = time.Time{}
+		}
 		if whole && until != 0 {
 			u.StaleSince = utc(until)
 		}

@@ -1,9 +1,11 @@
 package admin
 
 import (
+	"slices"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/region"
 )
 
@@ -31,7 +33,8 @@ const (
 // describeGaps lists the open gaps that some window still reaches.
 func describeGaps(m *cluster.Map, now time.Time) (gaps []Gap) {
 	for _, g := range m.Coverage.Gaps {
-		if !g.Open() || g.End() < now.UnixMilli()-m.LatestFeatures().Reach() {
+		holdsBack := func(f *feature.Feature) bool { return f.VouchedFrom(now.UnixMilli()) < g.End() }
+		if defs := m.LatestFeatures(); !g.Open() || g.End() < now.UnixMilli()-defs.Reach() && !slices.ContainsFunc(defs.Features, holdsBack) {
 			continue
 		}
 		gap := Gap{Cluster: g.Source(), Until: utc(g.Until)}

@@ -101,7 +101,7 @@ func (c *wholeCopy) fields(defs *feature.Set) explain.Fields {
 
 // addFields gives each event on a report's page the fields of the copy that counts.
 func (f *fanout) addFields(ctx context.Context, report *explain.Report, key []byte) error {
-	query := inspect.WholeQuery{Key: key, Since: report.WindowStart.UnixMilli()}
+	query := inspect.WholeQuery{Key: key, Since: report.Events[len(report.Events)-1].Time.UnixMilli()}
 	for _, e := range report.Events {
 		id, err := event.ParseHash(e.IDHash)
 		if err != nil {

@@ -36,7 +36,7 @@ func (s *splitter) take(o order, body []byte) error {
 	}
 	s.row.Groups = 0
 	for _, group := range s.rules.Defs.Groups {
-		if group.Applies(e) {
+		if group.Applies(e) && (group.IsLifetime || !e.IsCarried()) { // an export may have the event under its own id too, which hashes otherwise here
 			s.row.Groups |= 1 << group.Slot
 		}
 	}

@@ -95,7 +95,8 @@ func keepsAll(defs, other *feature.Set) bool {
 	for _, f := range other.Features { // and not the hidden ones, which a standby never gets
 		needed = max(needed, f.Window+f.Bucket+f.IDMemory)
 	}
-	return defs.Retention() >= min(needed, other.Retention()) && hasAll(defs.Types, other.Types) && hasAll(defs.Fields, other.Fields)
+	return defs.Retention() >= min(needed, other.Retention()) && (defs.HasLifetime() || !other.HasLifetime()) &&
+		hasAll(defs.Types, other.Types) && hasAll(defs.Fields, other.Fields)
 }
 
 func digestOf(defs *feature.Set) string { return hashOf(fmt.Append(nil, defs.File(), defs.Types))[:16] }

@@ -125,7 +125,9 @@ func prefixOf(serial uint64) string {
 type edit struct {
 	manifest
 	store objects.Store
-	mu    sync.Mutex // for Added and Parts, while parts are written
+	// keepsRoundsFrom goes with PrunedTo, and spares the parts of that round and later ones.
+	keepsRoundsFrom int64
+	mu              sync.Mutex // for Added and Parts, while parts are written
 }
 
 func (e *edit) write(ctx context.Context, content []byte) (file, error) {
@@ -163,11 +165,12 @@ func (e *edit) fold(ctx context.Context, files []file) (folded []file, _ error) 
 	return folded, nil
 }
 
-// prune returns the files without the parts that have no event from PrunedTo on. It writes anew each list that had one.
+// prune returns the files without the parts that have no event from PrunedTo on, unless lifetime features need them.
+// It writes anew each list that had one.
 func (e *edit) prune(ctx context.Context, files []file) (kept []file, _ error) {
 	for _, f := range files {
 		switch {
-		case f.Level == 0 && f.Latest < e.PrunedTo:
+		case f.Level == 0 && f.Latest < e.PrunedTo && f.Round < e.keepsRoundsFrom:
 			e.Dropped, e.Pruned = append(e.Dropped, f.Name), true
 			e.LetGo = pruning{max(e.LetGo.Round, f.Round), max(e.LetGo.Latest, f.Latest)}
 		case f.Level == 0 || f.Earliest >= e.PrunedTo:

@@ -74,7 +74,9 @@ func (l *loader) ceiling(floor int64) *control.Ceiling {
 	c := &control.Ceiling{Version: m.LatestFeatures().Version, Source: l.wanted.Schema, Ceiling: feature.Ceiling{WholeFrom: feature.Times{}}}
 	floor = max(floor, whole.Coverage.GapEndOf(m.ID)) // the source can't vouch for this cluster's own last events
 	for name, from := range whole.WholeFrom {
-		c.WholeFrom[name] = max(from, floor)
+		if f := l.wanted.Feature(name); f == nil || !f.IsLifetime || from >= floor { // a lifetime would take the floor for a gap
+			c.WholeFrom[name] = max(from, floor)
+		}
 	}
 	c.Add(feature.Gaps{Types: m.Features.GapsOfAll(floor).Types})
 	c.Add(whole.Note.Gaps)

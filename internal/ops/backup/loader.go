@@ -37,6 +37,7 @@ type loader struct {
 	lost      int64         // the last round of the cluster's own backup that it may lack, or zero
 	breaks    region.Breaks // from within which it loads its own events
 	oldest    int64         // the time of the earliest event that can still count
+	loadsFrom int64         // oldest, or zero if lifetime features take events of any age
 	leftOut   bool          // the source may have earlier ones, which the cluster never gets
 	// onlyRestored has it load the events that the source has restored, whatever the positions say.
 	onlyRestored bool
@@ -58,6 +59,9 @@ func newLoader(ctx context.Context, p *pass, earlier *outcome) (l *loader, err e
 	}
 	l.recorded, l.rewound = l.had.Of(l.tag, l.life, l.features), l.had.Find(l.tag, l.life).Rewound
 	l.from, l.oldest, l.breaks = l.recorded, p.view.Clock.Millis()-l.retention, m.Coverage.OwnEventsInDoubt()
+	if !m.Features.HasLifetime() && !m.LatestFeatures().HasLifetime() {
+		l.loadsFrom = l.oldest
+	}
 	if earlier != nil {
 		l.from = earlier.pass.backup.Round
 	} else if reflect.DeepEqual(p.reached, l.progress(p.reached.Through)) {
@@ -130,10 +134,10 @@ func (l *loader) each(ctx context.Context, files []file, visit func(context.Cont
 		case l.lost != 0 && f.Round > l.lost && f.Level == 0:
 		case f.Round <= l.rewound && (f.Events == 0 || f.Earliest >= l.had.From):
 		case f.Round <= l.from || f.Events > 0 && !l.lacksAnOriginOf(f):
-		case f.Events > 0 && f.Latest < l.oldest:
+		case f.Events > 0 && f.Latest < l.loadsFrom:
 			l.leftOut = true
 		case f.Level == 0:
-			l.leftOut = l.leftOut || f.Events > 0 && f.Earliest < l.oldest
+			l.leftOut = l.leftOut || f.Events > 0 && f.Earliest < l.loadsFrom
 			err = visit(ctx, f)
 		default:
 			var listed []file

@@ -57,6 +57,9 @@ func (w *Writer) copyLog(ctx context.Context, r *round, shard cluster.ShardID, q
 		r.missed = true // nothing shows that the entries which have expired were those that it had read
 	}
 	r.Signatures[shard] = ends[last].Ended
+	if r.carriedUntil = min(r.carriedUntil, ends[last].CarriedUntil); ends[last].More { // it hasn't read those copies yet
+		r.carriedUntil = 0
+	}
 	for i, end := range ends[:last+1] {
 		r.missed = r.missed || end.First > startOf(i)+1
 	}

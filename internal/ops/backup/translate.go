@@ -54,7 +54,7 @@ func (l *loader) translatePart(ctx context.Context, part file, visit func(transl
 		restored := stamp.Origin != event.Origin{}
 		stamp.Origin = cmp.Or(stamp.Origin, head.Origin)
 		eventType, declared := numbers.Type(e)
-		if !declared || e.Time < l.oldest || l.has(stamp.Origin, stamp.Origin.Round, e.Time) || l.onlyRestored && !restored {
+		if !declared || e.Time < l.loadsFrom || l.has(stamp.Origin, stamp.Origin.Round, e.Time) || l.onlyRestored && !restored {
 			return nil
 		}
 		numbers.Fill(&builder, e)

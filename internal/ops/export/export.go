@@ -227,7 +227,7 @@ func start(ctx context.Context, o Options) (*exporter, error) {
 	summary := Summary{AsOf: view.Clock.Now().Truncate(time.Millisecond)}
 	replaced := mayBeReplaced(ctx, o, view.Map)
 	for _, f := range view.Map.Features.Features {
-		if asOf := summary.AsOf.UnixMilli(); replaced || !f.Whole(asOf) || view.Map.Coverage.HasUntil(f.WindowStart(asOf)) != region.Whole {
+		if asOf := summary.AsOf.UnixMilli(); replaced || !f.Whole(asOf) || view.Map.Coverage.HasUntil(f.VouchedFrom(asOf)) != region.Whole {
 			summary.Partial = append(summary.Partial, f.Name)
 		}
 	}

@@ -23,15 +23,16 @@ import (
 
 // A rowEncoder turns rows into encoded events, through the same intake as live requests. Each worker has one.
 type rowEncoder struct {
-	clusterID string
-	defs      *feature.Set
-	retention int64
-	hasher    *event.Hasher
-	clock     current.Clock
-	source    source.Options
-	derived   derivedFields
-	keepRows  bool
-	earlier   *earlierCopies
+	clusterID   string
+	defs        *feature.Set
+	retention   int64
+	hasher      *event.Hasher
+	clock       current.Clock
+	source      source.Options
+	derived     derivedFields
+	keepsAnyAge func(eventType string) bool
+	keepRows    bool
+	earlier     *earlierCopies
 
 	rows    *rowReader
 	request intake.Request
@@ -40,7 +41,7 @@ type rowEncoder struct {
 func newRowEncoder(r *run) *rowEncoder {
 	return &rowEncoder{
 		clusterID: r.cluster.Map.ID, defs: r.cluster.Map.Features, hasher: r.Hasher, clock: r.cluster.Clock,
-		source: r.Reading.Source, rows: newRowReader(r), retention: retentionOf(r.cluster.Map),
+		source: r.Reading.Source, rows: newRowReader(r), retention: retentionOf(r.cluster.Map), keepsAnyAge: keepsAnyAge(r.cluster.Map),
 		derived: findDerived(r.cluster.Map.Features), keepRows: r.RawRejects, earlier: r.earlier,
 	}
 }
@@ -48,6 +49,21 @@ func newRowEncoder(r *run) *rowEncoder {
 // retentionOf returns the age at which a row expires. Features that are being added need their rows already.
 func retentionOf(m *cluster.Map) int64 {
 	return max(m.Features.Retention(), m.LatestFeatures().Retention())
+}
+
+// keepsAnyAge returns a test for the types of event that never expire, since a lifetime feature takes them.
+func keepsAnyAge(m *cluster.Map) func(eventType string) bool {
+	return func(eventType string) bool {
+		return m.Features.KeepsAnyAge(eventType) || m.LatestFeatures().KeepsAnyAge(eventType)
+	}
+}
+
+// earlierOf takes times that may be nil, and keeps no pointer to the second.
+func earlierOf(time, other *int64) *int64 {
+	if other != nil && (time == nil || *other < *time) {
+		return new(*other)
+	}
+	return time
 }
 
 // encodeBatch returns the job's events, and notes its totals and problems.
@@ -98,11 +114,12 @@ func (e *rowEncoder) encodeBatch(ctx context.Context, j *job, path string, rows 
 		case err != nil:
 			j.totals.Rejected++
 			j.problems = append(j.problems, e.problem(path, table, row, rejected, err))
-		case e.request.Time < oldest:
+		case e.request.Time < oldest && !e.keepsAnyAge(parsed.Type):
 			j.totals.Expired++
 			j.gaps.AddExpired(e.defs, parsed.Type, e.request.Time)
 		default:
 			j.totals.Loaded++
+			j.earliest = earlierOf(j.earliest, &e.request.Time)
 			chunk.Add(e.request.Encoded)
 			if fingerprint != "" {
 				e.derived.noteMissing(&j.gaps, parsed)

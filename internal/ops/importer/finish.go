@@ -112,7 +112,7 @@ func (r *run) finish(ctx context.Context, book *ledger) (refusal, err error) {
 	case defs.History().LacksBackupRows(view.Clock.Millis()) && !vouches(book, defs), lacksBackup(view):
 		return errPartialRestore, nil
 	default:
-		return refusal, r.sendNote(ctx, control.Note{Gaps: book.Gaps, Imported: true}, defs.Version)
+		return refusal, r.sendNote(ctx, control.Note{Gaps: book.Gaps, Imported: true, ImportedFrom: book.Earliest}, defs.Version)
 	}
 }
 
@@ -162,6 +162,6 @@ func (r *run) sendNote(ctx context.Context, note control.Note, completes uint32)
 // lacksBackup reports that some window reaches into a backup that "velocity restore" hasn't loaded to its end.
 func lacksBackup(view current.View) bool {
 	return slices.ContainsFunc(view.Map.Features.Features, func(f *feature.Feature) bool {
-		return view.Map.Coverage.HasUntil(f.WindowStart(view.Clock.Millis())) == 0
+		return view.Map.Coverage.HasUntil(f.VouchedFrom(view.Clock.Millis())) == 0
 	})
 }

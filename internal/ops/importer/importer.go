@@ -113,6 +113,7 @@ type job struct {
 	done     chan struct{}   // closed once the fields below are set
 	schema   *feature.Schema // that its rows were encoded under
 	totals   Totals
+	earliest *int64 // as in a checkpoint
 	problems []problem
 	gaps     feature.Gaps
 	newGaps  bool           // the cluster lacked some of those

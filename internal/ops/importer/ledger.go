@@ -23,6 +23,7 @@ const (
 type checkpoint struct {
 	Next        position
 	Totals      Totals
+	Earliest    *int64 // the time of the earliest row that is loaded, if any is
 	Uncounted   int64
 	RejectsSize int64
 	Gaps        feature.Gaps // that these rows leave
@@ -104,7 +105,7 @@ func (l *ledger) enter(j *job) error {
 	l.Suspect = l.Suspect.or(j.suspect)
 	l.add(provenance{j.origin, j.tally.AsOf})
 	l.Tally.add(j.tally)
-	l.Uncounted += j.uncounted
+	l.Uncounted, l.Earliest = l.Uncounted+j.uncounted, earlierOf(l.Earliest, j.earliest)
 	l.Totals.Rows += j.totals.Rows
 	l.Totals.Loaded += j.totals.Loaded
 	l.Totals.Incomplete += j.totals.Incomplete

@@ -94,7 +94,7 @@ func (l *Loader) Load(ctx context.Context, events []*intake.Event) ([]Result, er
 			return nil, control.ErrNotYetNoted
 		case err != nil:
 			results[i].Mistake = err
-		case request.Time < oldest:
+		case request.Time < oldest && !keepsAnyAge(view.Map)(e.Type):
 			results[i].Expired = true
 			gaps.AddExpired(defs, e.Type, request.Time)
 		default:

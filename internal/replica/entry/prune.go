@@ -41,7 +41,7 @@ func NewPruner(defs *feature.Set, horizon int64) shardlog.Edit {
 			kept := make([]byte, 0, len(f.Rows))
 			err := event.EachRow(f.Rows, func(row *event.Row) error {
 				e := &row.Event
-				isGuest := f.Delivered && row.Flags == 0 && !row.MayLackHome(defs.RenewedIn)
+				isGuest := f.Delivered && row.Flags == 0 && !e.IsCarried() && !row.MayLackHome(defs.RenewedIn)
 				switch age := horizon - max(e.Time, logged); { // an imported event is as young as its entry, so that backups have time to read it
 				case isGuest && e.Time+defs.NeededFor(row) < horizon, !retention.Prune(e, age):
 				case isGuest:

@@ -58,7 +58,7 @@ func (g *Figure) Explain(copies []Copy, page Page) *Report {
 	f := g.Feature
 	events, withdrawn, reset := g.unclearedEvents(copies)
 	r := &Report{
-		Feature: f.Name, AsOf: moment(g.AsOf), WindowStart: moment(f.WindowStart(g.AsOf)), BucketMS: f.Bucket,
+		Feature: f.Name, AsOf: moment(g.AsOf), WindowStart: moment(f.VouchedFrom(g.AsOf)), BucketMS: f.Bucket,
 		Value: g.Value, Recounted: g.valueOf(events), Positions: g.Positions,
 		Buckets: g.buckets(events), TotalEvents: len(events), Events: []Event{},
 	}
@@ -187,6 +187,9 @@ func (g *Figure) buckets(events []counted) []Bucket {
 	for same := range runs(events, func(a, b *counted) bool { return f.BucketStart(a.Time) == f.BucketStart(b.Time) }) {
 		start := f.BucketStart(same[0].Time)
 		b := Bucket{moment(start), moment(start + f.Bucket), len(same), g.valueOf(same), map[Path]*int64{}}
+		if f.IsLifetime {
+			b.Start, b.End = moment(min(f.Since(), same[len(same)-1].Time)), moment(g.AsOf)
+		}
 		for _, path := range []Path{Batch, Stream, Inline} {
 			held := slices.DeleteFunc(slices.Clone(same), func(c counted) bool { return g.path(c.Copy) != path })
 			if len(held) > 0 {

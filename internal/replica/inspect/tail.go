@@ -29,6 +29,8 @@ type TailEnd struct {
 	Ended entry.Signature `json:"ended"` // of Through
 
 	Breaks region.Breaks `json:"breaks,omitempty"` // the shard's, which the map may not have yet
+	// CarriedUntil is a log time. Lifetime features need no row from before it, since the log up to Last has later copies of those.
+	CarriedUntil int64 `json:"carried_until_ms,omitempty"`
 }
 
 // Tail emits the events whose home the shard is, and those that may lack one. Each has a stamp.
@@ -62,6 +64,6 @@ func (v View) Tail(ctx context.Context, q TailQuery, emit func(encoded []byte) e
 		end.Ended, err = v.open.Sign(end.Through)
 	}
 	end.First, end.Last, end.Expired = v.open.Log.First(), v.through, v.Expired()
-	end.Breaks = v.breaks
+	end.Breaks, end.CarriedUntil = v.breaks, v.carried
 	return end, err
 }

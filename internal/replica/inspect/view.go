@@ -38,11 +38,12 @@ type Inspector struct {
 	eraser   *erasure.Eraser
 	comparer *compare.Comparer
 	breaks   *region.Breaks // in the replica's state
+	carried  *int64         // likewise, as in a TailEnd
 }
 
 // New returns an Inspector.
-func New(c *core.Core, member membership.View, eraser *erasure.Eraser, comparer *compare.Comparer, breaks *region.Breaks) *Inspector {
-	return &Inspector{c, member, eraser, comparer, breaks}
+func New(c *core.Core, member membership.View, eraser *erasure.Eraser, comparer *compare.Comparer, breaks *region.Breaks, carriedUntil *int64) *Inspector {
+	return &Inspector{c, member, eraser, comparer, breaks, carriedUntil}
 }
 
 // A View gives blocking access to a serving replica's files, off the loop, and keeps them open until it is closed.
@@ -57,6 +58,7 @@ type View struct {
 	shard    routing.ShardID
 	ranges   routing.Table
 	breaks   region.Breaks
+	carried  int64
 	claim    *Claim
 }
 
@@ -68,7 +70,7 @@ func (in *Inspector) Open(swept bool) (View, error) {
 	case swept && !in.eraser.Finished():
 		return View{}, ErrErasing
 	}
-	return View{in.Counters.Snapshot(), in.Files, in.Files.Jobs.Hold(), in.Saved, in.Erasures, swept, in.Shard, in.ranges(), *in.breaks, nil}, nil
+	return View{in.Counters.Snapshot(), in.Files, in.Files.Jobs.Hold(), in.Saved, in.Erasures, swept, in.Shard, in.ranges(), *in.breaks, *in.carried, nil}, nil
 }
 
 // serves is false until the node's map has any loss of the shard, since nothing would flag what is read before.

@@ -31,6 +31,7 @@ const (
 	refilledStep            // as replayedStep
 	completeStep            // a time, as in a Completeness
 	breakEndStep            // a time after the latest resume; see breaks.go
+	carriedStep             // index, the log time before which all is carried, the leader's time, its id memory; see carrying.go
 )
 
 const (
@@ -55,6 +56,7 @@ type Backfill struct {
 	Arrivals routing.Arrivals `json:"arrivals,omitempty"`
 	Complete Completeness     `json:"complete,omitzero"`
 	Breaks   region.Breaks    `json:"breaks,omitempty"`
+	Carrying Carrying         `json:"carrying,omitzero"`
 }
 
 func (b *Backfill) done() bool { return b.End != 0 && b.Through >= b.End }
@@ -103,6 +105,8 @@ func (r *Rollout) ApplyBackfill(index uint64, body *codec.Reader) {
 		b.Complete.At = max(b.Complete.At, int64(body.Uvarint()))
 	case breakEndStep:
 		b.Breaks = b.Breaks.Dated(int64(body.Uvarint()))
+	case carriedStep:
+		b.Carrying.apply(index, body.Uvarint(), int64(body.Uvarint()), int64(body.Uvarint()), int64(body.Uvarint()))
 	}
 }
 
@@ -115,6 +119,7 @@ func (r *Rollout) Tick() {
 	if m.Upcoming == nil && !m.Features.Backfilling {
 		r.dateUpgrade(m)
 		r.refill(m)
+		r.carryIfDue(m)
 		return
 	}
 	if r.Shard == cluster.Control {

@@ -38,7 +38,7 @@ func (r *Rollout) giving() *giving {
 
 // oldest returns the time before which no event is passed on.
 func (g *giving) oldest() int64 {
-	if g.retires {
+	if g.retires || g.defs.HasLifetime() {
 		return 0
 	}
 	return g.horizon - g.defs.Retention()
@@ -51,7 +51,7 @@ func (g *giving) add(to delivery.RowsByShard, index uint64, logged int64, row *e
 	g.parts = g.parts[:0]
 	for m := row.Groups; m != 0; m &= m - 1 {
 		f := g.defs.CountedOn(m.First(), e)
-		if f == nil || e.Time < g.horizon-f.Longest-f.IDMemory {
+		if f == nil || e.Time < g.horizon-f.NeededFor() {
 			continue
 		}
 		hash := f.Route(e).Hi

@@ -41,6 +41,7 @@ type Rollout struct {
 	triedAt time.Duration
 
 	replayer         *replayer
+	carrier          *carrier
 	markedAt         time.Duration
 	breaksReportedAt time.Duration
 
@@ -106,7 +107,7 @@ func (r *Rollout) Adopted(former *feature.Set, index uint64) {
 	}
 	b, before := r.backfill, *r.backfill
 	// An accepted risk may have lost the entry that logged the document's fence.
-	*b = Backfill{Fence: max(b.Fence, r.Defs.Fence()), KeptFrom: b.KeptFrom, Refill: b.Refill, Arrivals: b.Arrivals, Complete: b.Complete, Breaks: b.Breaks}
+	*b = Backfill{Fence: max(b.Fence, r.Defs.Fence()), KeptFrom: b.KeptFrom, Refill: b.Refill, Arrivals: b.Arrivals, Complete: b.Complete, Breaks: b.Breaks, Carrying: b.Carrying}
 	if !r.Defs.DescendsFrom(b.Complete.LossIn) { // these have recorded it again
 		b.Complete.LossIn = r.Defs.Version
 	}

@@ -72,6 +72,9 @@ func (s *featureStorage) set(f *client.Feature) *pb.Feature {
 	if f.Status != client.Unavailable && !f.Empty {
 		s.value, s.message.Value = f.Value, &s.value
 	}
+	if !f.Since.IsZero() {
+		s.message.SinceMs = new(f.Since.UnixMilli())
+	}
 	return &s.message
 }
 

@@ -91,6 +91,9 @@ func appendValue(dst []byte, f *client.Feature) []byte {
 	default:
 		dst = strconv.AppendInt(append(dst, `,"value":`...), f.Value, 10)
 	}
+	if !f.Since.IsZero() {
+		dst = appendTime(append(dst, `,"since":`...), f.Since)
+	}
 	if f.Status != client.OK {
 		dst = strconv.AppendInt(append(dst, `,"age_ms":`...), f.Age.Milliseconds(), 10)
 		dst = appendString(append(dst, `,"reason":`...), string(f.Reason))

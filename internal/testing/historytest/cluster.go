@@ -49,6 +49,8 @@ type Cluster struct {
 	Expired func() bool
 	// KeptFrom is what a backfill finds, once Expire has let events go.
 	KeptFrom int64
+	// CarriedUntil is as in a tail's end.
+	CarriedUntil int64
 	// Ahead is how far the cluster's time is ahead of this machine's.
 	Ahead time.Duration
 	// Breaks are those that its shards have logged. With KeepsBreaks, the map gets a snapshot's only by ReportBreaks.
@@ -325,6 +327,7 @@ func (n node) Tail(ctx context.Context, shard cluster.ShardID, q inspect.TailQue
 	}
 	end.Through = max(end.Through, q.After)
 	end.Expired, _ = n.Expired(shard)
+	end.CarriedUntil = n.shared.CarriedUntil
 	log, gone := n.shared.Log(), uint64(n.shared.gone)
 	terms := n.shared.termsOfLog()
 	sign := func(index uint64) entry.Signature {

@@ -44,6 +44,7 @@ func unlinked(features []*feature.Feature) (copies []*feature.Feature) {
 		copies = append(copies, &feature.Feature{
 			Name: f.Name, Events: f.Events, By: f.By, PlaceBy: f.PlaceBy, Window: f.Window, Bucket: f.Bucket, Calendar: f.Calendar,
 			Where: slices.Clone(f.Where), Kind: f.Kind, Of: f.Of, ExcludeCurrent: f.ExcludeCurrent, ResetOn: f.ResetOn, Latest: f.Latest,
+			Depth: f.Depth, Lifetime: feature.Lifetime{IsLifetime: f.IsLifetime},
 		})
 	}
 	return copies

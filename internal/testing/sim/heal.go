@@ -72,6 +72,9 @@ func (ex *examiner) heal() {
 	if ex.Regroups && (!ex.awaitHealth("before the erasures") || !ex.operator.awaitErasures()) {
 		return
 	}
+	if ex.Lasting && ex.awaitHealth("before the logs expire") && ex.awaitHandBacks() && ex.operator.awaitRollout() {
+		ex.outliveLogs()
+	}
 	for attempt := 0; ex.awaitHealth("after the faults") && ex.awaitHandBacks() && ex.operator.awaitRollout() && ex.awaitQuiet(); attempt++ {
 		// Reading a whole log can turn up a flipped byte, from which the replica then has to recover.
 		if attempt > 0 { // a replica that was rebuilt for one refuses audits until it has swept

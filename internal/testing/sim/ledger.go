@@ -219,6 +219,8 @@ func (l *ledger) check(r *request) {
 		switch {
 		case i < keyFields*featuresPerKey:
 			l.checkValue(r, i/featuresPerKey, i%featuresPerKey, v)
+		case l.Lasting:
+			l.checkLasting(r, i, v)
 		case l.Revisions:
 			l.checkStanding(r, i, v)
 		default:

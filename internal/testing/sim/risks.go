@@ -284,7 +284,7 @@ func (ex *examiner) watchNumbers(named map[string][]byte) {
 			m.checkedMap = m.node.Map()
 			defs := m.checkedMap.LatestFeatures()
 			check("map", m.checkedMap.Version, m.checkedMap)
-			check("definitions", uint64(defs.Version), defs.Fields, defs.Features, defs.Groups, defs.Routing)
+			check("definitions", uint64(defs.Version), defs.Fields, undated(defs), defs.Groups, defs.Routing)
 		}
 	}
 	ex.After(20*time.Millisecond, func() { ex.watchNumbers(named) })

@@ -61,6 +61,7 @@ type request struct {
 	group    *group
 	keys     [keyFields]int
 	attempt  *attempt // nil for a read
+	member   int      // the attempt's, or the one that a read gives
 	declined bool
 	claim    *claim // nil unless it says whether its event stands
 	began    time.Duration
@@ -165,6 +166,7 @@ func (tr *traffic) compose(wall int64) (*request, *event.Builder, event.Head) {
 
 func (tr *traffic) describe(r *request, stamp int64) (*event.Builder, event.Head) {
 	b, a := new(event.Builder), r.attempt
+	r.member = a.member
 	b.SetIdentifier(memberField, tr.hash("member", a.member))
 	b.SetInteger(amountField, 1<<a.bit)
 	if r.declined {
@@ -176,7 +178,12 @@ func (tr *traffic) describe(r *request, stamp int64) (*event.Builder, event.Head
 func (tr *traffic) read(c *caller, g *group, keys [keyFields]int, then func(*request)) {
 	r := &request{group: g, keys: keys}
 	r.Strict = tr.chance(0.2)
-	tr.submit(c, r, new(event.Builder), event.Head{}, then)
+	b := new(event.Builder)
+	if tr.Lasting {
+		r.member = tr.rng.IntN(groupSize / 3)
+		b.SetIdentifier(memberField, tr.hash("member", r.member))
+	}
+	tr.submit(c, r, b, event.Head{}, then)
 }
 
 // afterAcknowledgement reads the event's keys, and springs a waiting fault, at the moment when either is likeliest to find a flaw.

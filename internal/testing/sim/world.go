@@ -33,6 +33,8 @@ type Options struct {
 	Rules bool
 	// Revisions numbers the copies, and adds features that take the latest. It doesn't go with Rules or Outranked.
 	Revisions bool
+	// Lasting adds features with last, same and lifetime windows, and lets the logs expire at the end. It doesn't go with those two or Outranked.
+	Lasting bool
 	// Outranked dates some events before every window, and gives another amount to copies that are later than an acknowledged one.
 	Outranked bool
 	// Reshards adds and retires shards during the faults.
@@ -137,6 +139,9 @@ func Run(options Options) (report Report) {
 	}
 	if options.Revisions {
 		defs = withRevisions(defs)
+	}
+	if options.Lasting {
+		defs = withLasting(defs)
 	}
 	w := newWorld(options, defs)
 	defer func() {

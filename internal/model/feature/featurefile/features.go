@@ -1,6 +1,7 @@
 package featurefile
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"strings"
@@ -93,6 +94,8 @@ func readFeature(node *yaml.Node, fields declared) (f feature.Feature, err error
 	}
 	if period := feature.Period(m.get("window").Value); period.Valid() {
 		err = readCalendar(&f, m, period)
+	} else if period == feature.LifetimeWindow {
+		err = readLifetime(&f, m)
 	} else {
 		f.Window, f.Bucket, err = readWindow(m)
 	}
@@ -107,6 +110,10 @@ func readFeature(node *yaml.Node, fields declared) (f feature.Feature, err error
 	}
 	if f.Kind, f.Of, err = readKind(m, fields); err != nil {
 		return f, err
+	}
+	if f.IsLifetime && !f.Kind.IsExtreme() {
+		return f, mistake(m.get("window"), "window: lifetime goes only with first_seen, last_seen, max or min, since %s would need the whole log",
+			cmp.Or(f.Kind.Key(), "a count"))
 	}
 	if f.Depth, err = readDepth(m, f.Kind); err != nil {
 		return f, err
@@ -219,6 +226,16 @@ func readCalendar(f *feature.Feature, m *mapping, period feature.Period) error {
 	} else if err := f.UseCalendar(period, zone); err != nil {
 		return mistake(node, "timezone %s: %v", node.Value, err)
 	}
+	return nil
+}
+
+func readLifetime(f *feature.Feature, m *mapping) error {
+	for _, key := range []string{"bucket", "timezone"} {
+		if node := m.get(key); node != nil {
+			return mistake(node, "window: lifetime takes no %s", key)
+		}
+	}
+	f.UseLifetime()
 	return nil
 }
 

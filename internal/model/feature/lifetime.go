@@ -1,0 +1,119 @@
+package feature
+
+import (
+	"math"
+	"slices"
+)
+
+// A lifetime feature is an extreme with one bucket, which never expires. The log keeps no more for it than for a window as long as
+// a live event may be old: each shard carries the few events that the values rest on past the log's expiry (package counters/carry).
+//
+// It has no window that a gap could pass out of. So it answers once it is backfilled, and says since when it has every event.
+
+// LifetimeWindow is how a feature file spells such a window.
+const LifetimeWindow = "lifetime"
+
+const (
+	// Forever is how long after its time an event matters to a lifetime feature.
+	Forever = 200 * 365 * Day
+	// lifetimeStep is the one bucket. It is the most seconds that a record can count.
+	lifetimeStep = math.MaxUint32 * Second
+)
+
+// A Lifetime is the part of a feature that only such a window needs.
+type Lifetime struct {
+	IsLifetime bool `json:"lifetime,omitempty"`
+	// CoversFrom is where the log began when the feature was filled, or an earlier time that an import has vouched for.
+	CoversFrom int64 `json:"covers_from_ms,omitempty"`
+	// FilledAt is when its shards last got rows that were long in the log: by its backfill, or as keys moved.
+	FilledAt int64 `json:"filled_at_ms,omitempty"`
+
+	// Carried is a hidden twin of a max or a min that counts only carried copies, and has the next Bit. CarriedOf leads back from that.
+	Carried, CarriedOf *Feature `json:"-"`
+}
+
+// UseLifetime gives a feature that window. Its Window is then only how long the log must keep every event for it.
+func (f *Feature) UseLifetime() { f.IsLifetime, f.Window, f.Bucket = true, Second, Second }
+
+// needsCarried reports that a later event doesn't simply beat an earlier one, or lose to it.
+func (f *Feature) needsCarried() bool {
+	return f.IsLifetime && f.Kind.Input() == OfAmounts && f.CarriedOf == nil
+}
+
+// newCarried returns the feature's Carried, yet to be linked.
+func (f *Feature) newCarried() *Feature {
+	twin := &Feature{Name: f.Name + " (carried)", Kind: f.Kind, Of: f.Of, Events: f.Events, Where: slices.Clone(f.Where), By: f.By, Hidden: true, Slot: f.Slot}
+	twin.UseLifetime()
+	twin.CarriedOf = f
+	return twin
+}
+
+// Since returns the time from which a lifetime feature has every event. It may have earlier ones too.
+func (f *Feature) Since() int64 {
+	if f.AwaitsBackfill() {
+		return f.CoversFrom
+	}
+	return max(f.CoversFrom, f.WholeFrom)
+}
+
+// VouchedFrom returns the time from which a value as of some time claims to have every event.
+func (f *Feature) VouchedFrom(asOf int64) int64 {
+	if f.IsLifetime {
+		return f.Since()
+	}
+	return f.WindowStart(asOf)
+}
+
+// needsFrom returns the time after which a gap in the log concerns the feature. A lifetime's older events have been carried.
+func (f *Feature) needsFrom(now int64) int64 {
+	if f.IsLifetime {
+		return max(f.CoversFrom, now-f.Window)
+	}
+	return f.WindowStart(now)
+}
+
+// HasLifetime reports whether some group is of lifetime features.
+func (s *Set) HasLifetime() bool {
+	return slices.ContainsFunc(s.Groups, func(f *Group) bool { return f.IsLifetime })
+}
+
+// KeepsAnyAge reports whether some lifetime feature takes a type of event, so that none of those is too old to be loaded.
+func (s *Set) KeepsAnyAge(eventType string) bool {
+	return slices.ContainsFunc(s.Features, func(f *Feature) bool { return f.IsLifetime && slices.Contains(f.Events, eventType) })
+}
+
+// dateLifetimes follows a backfill, once the features that awaited it have their WholeFrom.
+func (d draft) dateLifetimes(backfilled *Set, now int64) {
+	for i, f := range d.Features {
+		awaited := backfilled.Features[i].AwaitsBackfill()
+		if f.IsLifetime && awaited {
+			f.CoversFrom, f.WholeFrom = max(f.WholeFrom, d.BeganAt, min(d.Respelled, now)), 0
+		}
+		if f.IsLifetime && (awaited || backfilled.Resharding()) {
+			f.FilledAt = now
+		}
+	}
+}
+
+// WithLifetimesFrom returns the same version of the definitions, in which each lifetime feature covers no less than from some time on.
+func (h History) WithLifetimesFrom(start int64) *Set {
+	next := h.clone()
+	for _, f := range next.Features {
+		if f.IsLifetime {
+			f.CoversFrom = min(f.CoversFrom, start)
+		}
+	}
+	return next
+}
+
+// WithNewLifetimes returns the same version of the definitions of a cluster that has no event yet.
+func (h History) WithNewLifetimes(now int64) *Set {
+	next := h.clone()
+	next.BeganAt = now
+	for _, f := range next.Features {
+		if f.IsLifetime {
+			f.CoversFrom = now
+		}
+	}
+	return next
+}

@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/testing/must"
+)
+
+// lifetimesOnly has the largest amount of a card, and the least of a device. Its logs keep about two days.
+func lifetimesOnly(lean bool, more ...*feature.Feature) *feature.Set {
+	all := []*feature.Feature{{Name: "largest", By: []string{"card"}, Kind: feature.Max}, {Name: "least", By: []string{"device"}, Kind: feature.Min}}
+	for _, f := range all {
+		f.Events, f.Of = []string{"auth"}, "amount"
+		f.UseLifetime()
+	}
+	defs := must.Get(feature.New(usualFeatures().Fields, append(all, more...), feature.DefaultIDMemory))
+	defs.Lean = lean
+	return defs
+}
+
+// expectExtremes wants those amounts from a cluster whose logs have few rows from before some time, and then from replicas that had only those.
+func (g *guestHouse) expectExtremes(when string, before int64, mostRows int, want ...answer.Value) {
+	g.t.Helper()
+	g.layout = g.newestMap()
+	if homes, guests := g.rowsBefore(before); homes+guests > mostRows {
+		g.t.Errorf("%s, the logs have %d old homes and %d old guests", when, homes, guests)
+	}
+	for _, then := range []func(){g.replaceAll, func() {}} {
+		if got := g.traffic.exchange(g.payment(0), event.Head{}); !slices.Equal(got[:len(want)], want) {
+			g.t.Errorf("%s, got %+v, want %+v", when, got, want)
+		}
+		must.Succeed(g.t, g.examiner.audit())
+		then()
+	}
+}
+
+func TestALifetimeOutlastsTheLogsAndFollowsItsKeys(t *testing.T) {
+	for _, lean := range []bool{false, true} {
+		t.Run(fmt.Sprint("lean ", lean), func(t *testing.T) {
+			t.Parallel()
+			g := guestHouseOf(t, 1, lifetimesOnly(lean))
+			for n := range int64(payments) {
+				g.pay(fmt.Sprint("payment ", n), 100+n, 0)
+			}
+			g.pay("payment 99", 150, feature.Minute) // an earlier copy, so the runner-up counts
+			paid, ok := g.Wall()+1, func(value int64) answer.Value { return answer.Value{Status: answer.OK, Value: value} }
+			age := func() {
+				for range 4 {
+					g.wait(30 * time.Hour)
+				}
+			}
+			age()
+			g.expectExtremes("after five days", paid, 6, ok(198), ok(100))
+			g.operator.fixShards(3)
+			g.mustAwait("a resharding", func() bool { return len(g.newestMap().Shards) == 3 && g.resharded() })
+			age()
+			g.expectExtremes("after a resharding", paid, 12, ok(198), ok(100))
+			device := g.device
+			g.eraseTheDevice()
+			g.operator.awaitErasures()
+			g.device = device
+			age()
+			g.expectExtremes("after an erasure", paid, 6, ok(198), answer.Value{Status: answer.OK, Empty: true})
+		})
+	}
+}
