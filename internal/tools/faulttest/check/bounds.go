@@ -1,6 +1,8 @@
 package check
 
 import (
+	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -54,7 +56,7 @@ func (c knownCopy) on(f *rules.Feature, e *record.Event) knownCopy {
 		c.loss, c.erased = c.losses.on(&rules.Feature{By: f.By})
 		return c
 	}
-	c.amount, c.member = f.Amount(e.Fields), e.Fields[f.Distinct]
+	c.amount, c.member = f.Amount(e.Fields), e.Fields[f.Member()]
 	c.loss, c.erased = c.losses.on(f)
 	return c
 }
@@ -66,15 +68,26 @@ func (c knownCopy) outranks(other knownCopy) bool {
 
 func (c knownCopy) mayBeGone(at time.Duration) bool { return c.erased && c.loss.from <= at }
 
-// bounds returns the least and the greatest value that op may be given for f, if it must count what was
-// acknowledged before cutoff.
-func (l ledger) bounds(f *rules.Feature, op *record.Op, cutoff time.Duration) (least, most int64) {
+// A judgement adds up the events that a value may rest on.
+type judgement interface {
+	// add takes one id, which contributes as one of its copies or, unless certain, as none. It may overwrite the copies.
+	add(copies []knownCopy, certain bool)
+	// allows takes nil for a value that says that there is no event.
+	allows(value *int64) bool
+	fmt.Stringer // says what it allows
+}
+
+// judge returns what op may be given for f, if it must count what was acknowledged before cutoff.
+func (l ledger) judge(f *rules.Feature, op *record.Op, cutoff time.Duration) judgement {
 	key, _ := f.Key(op.Fields)
 	copiesByID := l[counterName{f, key}]
 	own := ownCopies(copiesByID[op.ID], f, op)
 	scored := op.IsWrite() && f.Counts(op.Type, op.Fields)
 	windowStart := f.WindowStart(op.AsOf)
-	t := tally{distinct: f.Distinct != ""}
+	var t judgement = &tally{distinct: f.Distinct != ""}
+	if f.Picks() {
+		t = &lineup{feature: f, op: op}
+	}
 	var visible []knownCopy
 	for id, copies := range copiesByID {
 		if scored && id == op.ID {
@@ -92,11 +105,11 @@ func (l ledger) bounds(f *rules.Feature, op *record.Op, cutoff time.Duration) (l
 		visible, _ = inWindow(visible[:0], own, cutoff, op.End, math.MinInt64)
 		erased := slices.ContainsFunc(copiesByID[op.ID], func(c knownCopy) bool { return c.mayBeGone(op.End) })
 		if !op.MayCount() || erased { // so the ledger may lack it
-			visible = append(visible, knownCopy{}.on(f, &op.Event))
+			visible = append(visible, knownCopy{earliest: timeOf(op), latest: cmp.Or(timeOf(op), math.MaxInt64)}.on(f, &op.Event))
 		}
-		t.add(visible, !erased || !t.distinct) // an erased member counts nowhere
+		t.add(visible, !erased || f.Member() == "") // an erased member counts nowhere
 	}
-	return t.bounds()
+	return t
 }
 
 // ownCopies takes those of a write's id. If the write is stored and its value is ok, that can't go by a revision which the write outranks.
@@ -139,13 +152,10 @@ type tally struct {
 	possible    []string
 }
 
-// add counts one id, which contributes as one of its copies or, unless certain, as none. It overwrites the copies.
 func (t *tally) add(copies []knownCopy, certain bool) {
-	possible := len(copies)
-	if copies = slices.DeleteFunc(copies, func(c knownCopy) bool { return c.withdraws }); len(copies) == 0 {
+	if copies, certain = standing(copies, certain); len(copies) == 0 {
 		return
 	}
-	certain = certain && len(copies) == possible
 	least, most := copies[0].amount, copies[0].amount
 	for _, c := range copies[1:] {
 		least, most = min(least, c.amount), max(most, c.amount)
@@ -165,6 +175,22 @@ func (t *tally) add(copies []knownCopy, certain bool) {
 	if certain {
 		t.certain = append(t.certain, copies[0].member)
 	}
+}
+
+// standing leaves out the copies that withdraw an event, which is then no longer certain.
+func standing(copies []knownCopy, certain bool) (_ []knownCopy, stillCertain bool) {
+	rest := slices.DeleteFunc(copies, func(c knownCopy) bool { return c.withdraws })
+	return rest, certain && len(rest) == len(copies)
+}
+
+func (t *tally) allows(value *int64) bool {
+	least, most := t.bounds()
+	return value != nil && least <= *value && *value <= most
+}
+
+func (t *tally) String() string {
+	least, most := t.bounds()
+	return fmt.Sprint(least, " to ", most)
 }
 
 func (t *tally) bounds() (least, most int64) {

@@ -28,6 +28,9 @@ func recount(set *rules.Set, events []record.Event) map[bucketName]int64 {
 	}
 	buckets := map[bucketName]int64{}
 	for name, copiesByID := range l {
+		if name.feature.Picks() { // it keeps only what a reply can need, so it is left to the audit
+			continue
+		}
 		latestOf := map[string]int64{} // by member
 		for _, copies := range copiesByID {
 			first := slices.MinFunc(copies, func(a, b knownCopy) int {
@@ -57,7 +60,7 @@ func bucketsEqualRecount(e *evidence, r *Result) {
 	want := recount(e.rules, e.Final.Events)
 	for _, b := range e.Final.Buckets {
 		i := slices.IndexFunc(e.rules.Features, func(f *rules.Feature) bool { return f.Name == b.Feature })
-		if i < 0 {
+		if i < 0 || e.rules.Features[i].Picks() {
 			continue
 		}
 		name := bucketName{counterName{e.rules.Features[i], b.Key}, b.Start}

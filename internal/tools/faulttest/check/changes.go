@@ -19,7 +19,7 @@ type losses map[string]loss
 func (all losses) on(f *rules.Feature) (first loss, erased bool) {
 	first = loss{record.Never, record.Never}
 	for field, l := range all {
-		if field == f.Distinct || slices.Contains(f.By, field) {
+		if field == f.Member() || slices.Contains(f.By, field) {
 			first, erased = loss{min(first.from, l.from), min(first.by, l.by)}, true
 		}
 	}
@@ -105,7 +105,16 @@ func (e *evidence) wasDropped(op *record.Op, feature string) bool {
 	})
 }
 
-// changeExplains reports whether an operator's change accounts for a flag.
+// keyWasCorrected reports whether several copies of some event had been sent with a request's key.
+func (e *evidence) keyWasCorrected(op *record.Op, f *rules.Feature) bool {
+	key, _ := f.Key(op.Fields)
+	return slices.ContainsFunc(e.Ops, func(other *record.Op) bool {
+		otherKey, _ := f.Key(other.Fields)
+		return other.MayCount() && other.Start <= op.End && otherKey == key && e.writes[other.ID][0] != other
+	})
+}
+
+// changeExplains reports whether an operator's change, or a caller's correction, accounts for a flag.
 func (e *evidence) changeExplains(op *record.Op, feature string, v record.Value) bool {
 	i := slices.IndexFunc(e.rules.Features, func(f *rules.Feature) bool { return f.Name == feature })
 	switch {
@@ -113,6 +122,8 @@ func (e *evidence) changeExplains(op *record.Op, feature string, v record.Value)
 		return false
 	case v.Reason == "catching_up": // the caller has yet to hear that it is gone
 		return e.wasDropped(op, feature) && v.AgeMS != nil && *v.AgeMS == 0
+	case v.Reason == "correcting":
+		return e.rules.Features[i].Picks() && e.keyWasCorrected(op, e.rules.Features[i])
 	case v.Reason == "backfilling":
 		return slices.ContainsFunc(e.Faults, func(f *record.Fault) bool { return overlaps(f, op) && slices.Contains(f.Added, feature) })
 	}
@@ -142,7 +153,7 @@ func (e *evidence) erasureExplains(op *record.Op, f *rules.Feature, erased field
 		return c.Correcting && covers(c, erasure.Start, erasure.End) && overlaps(c, op)
 	})
 	if !slices.Contains(f.By, erased.field) || op.Fields[erased.field] != erased.value {
-		return f.Distinct == erased.field && correcting && keyHas(mayBeOld)
+		return f.Member() == erased.field && correcting && keyHas(mayBeOld)
 	}
 	replay := op.IsWrite() && mayBeOld(op)
 	if replay && !e.datedBefore(op, erasure) && e.mayBeKnownByID(op, erasure) {

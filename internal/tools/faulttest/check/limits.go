@@ -42,7 +42,7 @@ func (e *evidence) checkBursts(r *Result, strict bool, allowed func(limit int64)
 // countsSeen returns, in ascending order, the ok counts of the attempts whose window held the whole burst.
 // A burst's events differ only in their ids.
 func countsSeen(f *rules.Feature, burst []*record.Op) []int64 {
-	if f.Sum != "" || f.Distinct != "" || !f.Counts(burst[0].Type, burst[0].Fields) {
+	if f.Sum != "" || f.Distinct != "" || f.Picks() || !f.Counts(burst[0].Type, burst[0].Fields) {
 		return nil
 	}
 	var counts []int64

@@ -41,21 +41,29 @@ func (e *evidence) checkValues(r *Result, l ledger, ops []*record.Op, status str
 	for _, op := range ops {
 		for _, f := range e.rules.Features {
 			v := op.Features[f.Name]
-			if v.Status != status || v.Value == nil {
+			if v.Status != status || v.Value == nil && !mayBeEmpty(f) {
 				continue
 			}
 			cutoff := op.Start
 			if status == record.Stale && v.AgeMS != nil {
 				cutoff -= time.Duration(min(*v.AgeMS, op.Start.Milliseconds()+1)) * time.Millisecond
 			}
-			least, most := l.bounds(f, op, cutoff)
-			r.require(least <= *v.Value && *v.Value <= most, func() string {
+			allowed := l.judge(f, op, cutoff)
+			r.require(allowed.allows(v.Value), func() string {
 				key, _ := f.Key(op.Fields)
-				return fmt.Sprintf("%v: %s of %s is %d, but what was acknowledged by %.3fs allows %d to %d",
-					op, f.Name, key, *v.Value, cutoff.Seconds(), least, most)
+				return fmt.Sprintf("%v: %s of %s is %s, but what was acknowledged by %.3fs allows %v", op, f.Name, key, spell(v.Value), cutoff.Seconds(), allowed)
 			})
 		}
 	}
+}
+
+func mayBeEmpty(f *rules.Feature) bool { return f.Picks() && f.Same == "" }
+
+func spell(value *int64) string {
+	if value == nil {
+		return "null"
+	}
+	return fmt.Sprint(*value)
 }
 
 func okValues(e *evidence, r *Result)    { e.checkValues(r, e.sentLedger(), e.Ops, record.OK) }
@@ -86,7 +94,9 @@ func (e *evidence) replyFlaw(op *record.Op) string {
 			return f.Name + " is missing"
 		case present && !expected:
 			return f.Name + " doesn't apply"
-		case present && !wellFormed(v):
+		case present && (f.Same != "" && op.Fields[f.Same] == "") != (v.Reason == record.MissingField):
+			return fmt.Sprintf("%s is %s with the reason %q", f.Name, v.Status, v.Reason)
+		case present && !wellFormed(v, mayBeEmpty(f)):
 			return fmt.Sprintf("%s is %q, with value: %t, age: %t, reason: %q",
 				f.Name, v.Status, v.Value != nil, v.AgeMS != nil, v.Reason)
 		}
@@ -111,13 +121,13 @@ func belongsInReply(f *rules.Feature, op *record.Op) bool {
 	return keyed
 }
 
-func wellFormed(v record.Value) bool {
+func wellFormed(v record.Value, mayBeEmpty bool) bool {
 	flagged := v.Reason != "" && v.AgeMS != nil && *v.AgeMS >= 0
 	switch v.Status {
 	case record.OK:
-		return v.Value != nil
+		return v.Value != nil || mayBeEmpty
 	case record.Stale:
-		return v.Value != nil && flagged
+		return (v.Value != nil || mayBeEmpty) && flagged
 	case record.Unavailable:
 		return v.Value == nil && flagged
 	}

@@ -99,6 +99,9 @@ const (
 	Unavailable = "unavailable"
 )
 
+// MissingField is the reason of a value that compares a field which the request lacks. It is no sign of trouble.
+const MissingField = "missing_field"
+
 // A Value is one feature in a reply.
 type Value struct {
 	Status string `json:"status"`
@@ -123,7 +126,7 @@ func (o *Op) TroubleBeyond(expected func(feature string, v Value) bool) string {
 	}
 	flagged := ""
 	for name, v := range o.Features {
-		if v.Status != OK && !expected(name, v) {
+		if v.Status != OK && v.Reason != MissingField && !expected(name, v) {
 			flagged = max(flagged, fmt.Sprintf("%s %s (%s)", name, v.Status, v.Reason))
 		}
 	}

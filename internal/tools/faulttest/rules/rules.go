@@ -39,16 +39,24 @@ type Set struct {
 	RevisionField string
 }
 
-// A Feature is a count, a sum or a distinct count over a window.
+// A Feature is a count, a sum, a distinct count, an extreme or a look at the last events, over a window.
 type Feature struct {
-	Name     string              `yaml:"name"`
-	Events   []string            `yaml:"events"`
-	By       []string            `yaml:"by"`
-	Window   Span                `yaml:"window"`
-	Bucket   Span                `yaml:"bucket"`
-	Where    map[string][]string `yaml:"where"`
-	Sum      string              `yaml:"sum"`
-	Distinct string              `yaml:"distinct"`
+	Name      string              `yaml:"name"`
+	Events    []string            `yaml:"events"`
+	By        []string            `yaml:"by"`
+	Window    Span                `yaml:"window"`
+	Bucket    Span                `yaml:"bucket"`
+	Where     map[string][]string `yaml:"where"`
+	Sum       string              `yaml:"sum"`
+	Distinct  string              `yaml:"distinct"`
+	Max       string              `yaml:"max"`
+	Min       string              `yaml:"min"`
+	FirstSeen bool                `yaml:"first_seen"`
+	LastSeen  bool                `yaml:"last_seen"`
+	Last      string              `yaml:"last"`
+	Nth       int                 `yaml:"nth"`
+	Same      string              `yaml:"same"`
+	OfLast    int                 `yaml:"of_last"`
 	// Revisions is "latest", or empty.
 	Revisions string `yaml:"revisions"`
 
@@ -58,8 +66,15 @@ type Feature struct {
 // A Span is a length of time in milliseconds.
 type Span int64
 
-// UnmarshalText reads a Go duration or a number of days, such as 30d.
+// lifetime is a window that reaches back before every event.
+const lifetime Span = 1 << 60
+
+// UnmarshalText reads a Go duration, a number of days such as 30d, or the word lifetime.
 func (s *Span) UnmarshalText(text []byte) error {
+	if string(text) == "lifetime" {
+		*s = lifetime
+		return nil
+	}
 	if days, ok := strings.CutSuffix(string(text), "d"); ok {
 		n, err := strconv.ParseInt(days, 10, 64)
 		*s = Span(n * day.Milliseconds())
@@ -96,7 +111,7 @@ func Parse(file []byte) (*Set, error) {
 		}
 	}
 	if len(set.Features) == 0 {
-		return nil, errors.New("the feature file has no count, sum or distinct feature keyed by an identifier")
+		return nil, errors.New("the feature file has no feature that can be judged and is keyed by an identifier")
 	}
 	return set, nil
 }
@@ -126,7 +141,7 @@ func defaultBucket(window Span) Span {
 }
 
 func (s *Set) canJudge(f *Feature) bool {
-	needed := append([]string{f.Sum, f.Distinct}, f.By...)
+	needed := append([]string{f.Number(), f.Member()}, f.By...)
 	for field := range f.Where {
 		needed = append(needed, field)
 	}
@@ -165,7 +180,7 @@ func (f *Feature) Counts(eventType string, fields map[string]string) bool {
 			return false
 		}
 	}
-	operand := f.Sum + f.Distinct
+	operand := f.Number() + f.Member()
 	return f.Applies(eventType, fields) && (operand == "" || fields[operand] != "")
 }
 
@@ -191,12 +206,21 @@ func (f *Feature) Rank(fields map[string]string) int64 {
 	return revision
 }
 
-// Amount returns what a counted event adds to a count or a sum.
+// Number returns the integer field that the feature reads, if any.
+func (f *Feature) Number() string { return f.Sum + f.Max + f.Min + f.Last }
+
+// Member returns the field that it compares, if any.
+func (f *Feature) Member() string { return f.Distinct + f.Same }
+
+// Picks reports that its value rests on only some of the events in its window.
+func (f *Feature) Picks() bool { return f.FirstSeen || f.LastSeen || f.Max+f.Min+f.Last+f.Same != "" }
+
+// Amount returns the number that the feature takes from a counted event, or else 1.
 func (f *Feature) Amount(fields map[string]string) int64 {
-	if f.Sum == "" {
+	if f.Number() == "" {
 		return 1
 	}
-	amount, _ := strconv.ParseInt(fields[f.Sum], 10, 64) // the workload sends whole numbers only
+	amount, _ := strconv.ParseInt(fields[f.Number()], 10, 64) // the workload sends whole numbers only
 	return amount
 }
 

@@ -12,7 +12,7 @@ features:
   - {name: 7d, events: [auth], by: [card], window: 7d}
   - {name: 30d, events: [auth], by: [card], window: 30d}
   - {name: own bucket, events: [auth], by: [card], window: 1h, bucket: 10s}
-  - {name: unknown option, events: [auth], by: [card], window: 1h, max: amount}
+  - {name: unknown option, events: [auth], by: [card], window: 1h, avg: amount}
   - {name: unknown field type, events: [auth], by: [card, net], window: 1h}
   - {name: shared key, events: [auth], by: [country], window: 1h}
 `))

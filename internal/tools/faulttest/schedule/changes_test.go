@@ -81,8 +81,8 @@ func (s *Schedule) file(name string) string {
 func (s *Schedule) changeFeatures(ctx context.Context) error {
 	dropped := shuffled(s.random, [][]string{
 		{"ip_events_1m", "ip_logins_24h"}, // all of one key's
-		{"device_cards_1h", "card_declines_1h"},
-		{"card_spend_15m", "device_merchant_spend_7d"},
+		{"device_cards_1h", "card_declines_1h", "card_device_of_last_5"},
+		{"card_spend_15m", "device_merchant_spend_7d", "card_largest_ever"},
 	})[0]
 	lines := slices.DeleteFunc(strings.Split(string(rules.Default), "\n"), func(line string) bool {
 		return slices.ContainsFunc(dropped, func(name string) bool { return strings.Contains(line, name) })

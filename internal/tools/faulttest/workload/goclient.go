@@ -49,7 +49,7 @@ func (c goCaller) send(ctx context.Context, op *record.Op) (client.Reply, error)
 // valueOf gives a feature the form that it has in HTTP.
 func valueOf(f client.Feature) record.Value {
 	v := record.Value{Status: string(f.Status), Reason: string(f.Reason)}
-	if f.Status != client.Unavailable || f.Value != 0 {
+	if f.Status != client.Unavailable && !f.Empty || f.Value != 0 {
 		v.Value = new(f.Value)
 	}
 	if f.Status != client.OK {
