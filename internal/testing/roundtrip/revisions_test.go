@@ -98,12 +98,7 @@ func overGoClient(t *testing.T, addr string) sender {
 // This follows "A payment's life" in examples/features/README.md, and then makes the mistakes that docs/counting.md lists.
 func TestAPaymentsLifeThroughEveryWayIn(t *testing.T) {
 	t.Parallel()
-	c := devtest.Start(t, devcluster.Options{Nodes: 3, Shards: 3, Features: paymentLife})
-	node, proxy := c.Nodes[0], devtest.StartProxy(t, c, "")
-	ways := map[string]sender{
-		"http": overHTTP(node.Addr), "grpc": overGRPC(t, node.Addr), "go": overGoClient(t, node.Addr),
-		"proxy-http": overHTTP(proxy.Addr), "proxy-grpc": overGRPC(t, proxy.Addr),
-	}
+	node, ways := everyWay(t, paymentLife)
 	type fields = map[string]any
 	for way, send := range ways {
 		for _, age := range []time.Duration{time.Minute, 20 * 24 * time.Hour} {
