@@ -277,14 +277,14 @@ func (r *Request) keyWasSent(f *feature.Feature) bool {
 }
 
 func (r *Request) plan(f *feature.Feature, needs event.FieldMask) {
-	r.answers = append(r.answers, r.planned(f, needs))
+	r.answers = append(r.answers, r.planned(f, needs, r.builder.Present()))
 }
 
 // planned also adds the feature's group to those that are asked, unless a field that it needs is bad or missing.
-func (r *Request) planned(f *feature.Feature, needs event.FieldMask) planned {
+func (r *Request) planned(f *feature.Feature, needs, present event.FieldMask) planned {
 	if needs |= f.Compares(); needs&r.invalid != 0 {
 		return planned{uint16(f.Index), invalidField}
-	} else if f.Compares()&^r.builder.Present() != 0 {
+	} else if f.Compares()&^present != 0 {
 		return planned{uint16(f.Index), missingField}
 	}
 	p := planned{index: uint16(f.Index)}

@@ -119,9 +119,9 @@ func (r *Request) planChosen(e *event.Event) {
 		case f.Group.ByMask&^(e.Present()|r.invalid) != 0:
 			c.planned = planned{uint16(f.Index), missingField}
 		case len(e.ID()) > 0:
-			c.planned = r.planned(f, needsOf(f, e.Type))
+			c.planned = r.planned(f, needsOf(f, e.Type), e.Present())
 		default:
-			c.planned = r.planned(f, f.Group.ByMask)
+			c.planned = r.planned(f, f.Group.ByMask, e.Present())
 		}
 		if c.isAsked() {
 			c.label, r.Choices = len(r.Choices), append(r.Choices, feature.Choice{Feature: int(c.index), From: c.From, To: c.To})
