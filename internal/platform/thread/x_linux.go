@@ -1,7 +1,12 @@
 package thread
 
 import (
+	"fmt"
+	"maps"
+	"os"
 	"runtime"
+	"slices"
+	"sync"
 	"time"
 	"unsafe"
 
@@ -32,3 +37,54 @@ func metronome(i int) {
 
 // Owns reports that the goroutine has a core of its own.
 func (t *Tie) Owns() bool { return t.candidate.own != nil }
+
+type tally struct {
+	n, long   int
+	sum, most time.Duration
+}
+
+var (
+	statMu sync.Mutex
+	stats  = map[string]*tally{}
+)
+
+func stat(name string, since time.Time) {
+	if !statting {
+		return
+	}
+	d := time.Since(since)
+	if trial.On('k') {
+		name += " K"
+	}
+	statMu.Lock()
+	defer statMu.Unlock()
+	t := stats[name]
+	if t == nil {
+		t = new(tally)
+		stats[name] = t
+	}
+	if t.n, t.sum, t.most = t.n+1, t.sum+d, max(t.most, d); d > 500*time.Microsecond {
+		t.long++
+	}
+}
+
+func init() {
+	go func() {
+		for range time.Tick(15 * time.Second) {
+			statMu.Lock()
+			all := stats
+			stats = map[string]*tally{}
+			statMu.Unlock()
+			text := ""
+			for _, k := range slices.Sorted(maps.Keys(all)) {
+				text += fmt.Sprintf("XSTAT %s: n=%d long=%d sum=%v most=%v\n", k, all[k].n, all[k].long, all[k].sum.Round(1e5), all[k].most.Round(1e4))
+			}
+			fmt.Fprintln(os.Stderr, text+"XSTAT")
+		}
+	}()
+}
+
+var statting = os.Getenv("XSTAT") != ""
+
+// Core returns the core that the thread is on.
+func Core() int { return currentCore() }
