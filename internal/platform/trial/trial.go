@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-const slice, settle = 400 * time.Millisecond, 30 * time.Millisecond
+const slice, settle = 600 * time.Millisecond, 130 * time.Millisecond
 
 var (
 	modes = strings.Split(os.Getenv("X"), ",")
