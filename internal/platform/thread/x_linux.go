@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -70,7 +71,7 @@ func stat(name string, since time.Time) {
 
 func init() {
 	go func() {
-		for range time.Tick(15 * time.Second) {
+		for range time.Tick(60 * time.Second) {
 			statMu.Lock()
 			all := stats
 			stats = map[string]*tally{}
@@ -88,3 +89,34 @@ var statting = os.Getenv("XSTAT") != ""
 
 // Core returns the core that the thread is on.
 func Core() int { return currentCore() }
+
+type lastStep struct {
+	at    int64
+	where string
+}
+
+var lastSteps sync.Map
+
+// NoteStep sums up the long steps of jobs by where they began and ended.
+func NoteStep() {
+	if !statting {
+		return
+	}
+	var ts unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &ts)
+	var pcs [9]uintptr
+	where, frames := "", runtime.CallersFrames(pcs[:runtime.Callers(3, pcs[:])])
+	for n, more := 0, true; more && n < 2; {
+		var f runtime.Frame
+		if f, more = frames.Next(); filepath.Base(f.File) != "jobs.go" && filepath.Base(f.File) != "scheduler.go" && filepath.Base(f.File) != "filesystem.go" {
+			where, n = where+fmt.Sprintf("%s:%d ", filepath.Base(f.File), f.Line), n+1
+		}
+	}
+	if was, ok := lastSteps.Swap(threadID(), lastStep{ts.Nano(), where}); ok {
+		d := time.Duration(ts.Nano() - was.(lastStep).at)
+		stat("steps", time.Now().Add(-d))
+		if d > 400*time.Microsecond {
+			stat("STEP "+was.(lastStep).where+"-> "+where, time.Now().Add(-d))
+		}
+	}
+}
