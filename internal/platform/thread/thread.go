@@ -56,8 +56,8 @@ func Start(name string, class Class, run func()) (ended <-chan struct{}) {
 		defer close(done)
 		runtime.LockOSThread() // for good, so that no other goroutine inherits the class
 		become(name, class)
-		if class == Borrowing || class == Low {
-			tied.borrowers.Store(threadID(), class == Borrowing)
+		if class == Borrowing {
+			tied.borrowers.Store(threadID(), true)
 			defer tied.borrowers.Delete(threadID())
 		}
 		run()

@@ -1,7 +1,6 @@
 package thread
 
 import (
-	"example.com/velocity/internal/platform/trial"
 	"time"
 	_ "unsafe" // for the runtime's functions
 
@@ -21,7 +20,7 @@ const (
 // It doesn't lock the goroutine to the thread. A locked one needs two other threads to wake it whenever Go has interrupted it,
 // as Go does every 10 ms, and several times in each collection of garbage. So the thread's class follows the goroutine instead.
 type Tie struct {
-	Name, why             string
+	Name                  string
 	thread                int // on which it last found itself; zero while it is loose
 	slot                  int // in Go's scheduler; it nearly always changes when the thread does
 	renewedAt, followedAt time.Duration
@@ -43,19 +42,10 @@ func (t *Tie) Renew(now time.Duration) {
 		return
 	}
 	t.followedAt = now
-	if since := now - t.renewedAt; !trial.On('k') && since >= renewEvery || trial.On('k') && (since >= 9*time.Millisecond || since >= 4*time.Millisecond && canSpin(0)) {
+	if now-t.renewedAt >= renewEvery {
 		t.renewedAt = now
-		b := time.Now()
 		yield() // or Go would interrupt it at a worse moment, and offer it to any thread
 		t.candidate.ranOn.Store(int32(currentCore()))
-		if !t.Holds() {
-			stat(t.Name+" tie", b)
-		} else if t.thread != threadID() {
-			stat(t.Name+" yield+move", b)
-			t.why = "yield"
-		} else {
-			stat(t.Name+" yield", b)
-		}
 	}
 	t.moveTo(threadID())
 }
@@ -92,13 +82,6 @@ func (t *Tie) moveTo(thread int) {
 	if thread == t.thread && thread == int(t.candidate.thread.Load()) {
 		return
 	}
-	kind := t.why
-	if t.why = ""; thread == 0 {
-		kind = "loosen"
-	} else if t.thread == 0 {
-		kind = "first"
-	}
-	defer stat(t.Name+" moveTo "+kind, time.Now())
 	t.thread = thread
 	freed, ready := tied.move(&t.candidate, thread)
 	if ready {
@@ -128,6 +111,3 @@ func procPin() int
 
 //go:linkname procUnpin runtime.procUnpin
 func procUnpin()
-
-//go:linkname canSpin sync.runtime_canSpin
-func canSpin(int) bool

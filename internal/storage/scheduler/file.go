@@ -3,8 +3,6 @@ package scheduler
 import (
 	"cmp"
 	"errors"
-	"example.com/velocity/internal/platform/thread"
-	"example.com/velocity/internal/platform/trial"
 
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/timeline"
@@ -39,9 +37,6 @@ func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 			err = f.send()
 			f.from, f.to = at, at
 			continue
-		}
-		if trial.On('y') {
-			thread.Yield()
 		}
 		var did int
 		did, err = f.File.WriteAt(p[n:min(n+int(transferStep-f.to%transferStep), len(p))], f.to)

@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"example.com/velocity/internal/platform/trial"
 	"math"
 	"slices"
 	"time"
@@ -113,7 +112,7 @@ func (q *queue) next(now time.Duration, idle bool) (next turn, wait time.Duratio
 	}
 	for i := range q.lanes {
 		l := &q.lanes[i]
-		if used := float64(now-l.since) / float64(patience[i]); len(l.tasks) > 0 && !(trial.On('d') && i != express && i != 0) && used > most && (stride > 0 || i == express) {
+		if used := float64(now-l.since) / float64(patience[i]); len(l.tasks) > 0 && used > most && (stride > 0 || i == express) {
 			most, next = used, turn{l.tasks[0], i, l.tasks[0].fit(stride)}
 		}
 	}

@@ -146,7 +146,7 @@ func (s *Scheduler) serve() {
 		next, wait := s.queue.next(start, s.idle())
 		s.mu.Unlock()
 		if next.task == nil {
-			s.sleeper.Sleep(max(wait, 50*time.Microsecond))
+			s.sleeper.Sleep(wait)
 			s.mu.Lock()
 			continue
 		}

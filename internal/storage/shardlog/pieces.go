@@ -2,8 +2,6 @@ package shardlog
 
 import (
 	"encoding/binary"
-	"example.com/velocity/internal/platform/thread"
-	"example.com/velocity/internal/platform/trial"
 
 	"example.com/velocity/internal/storage/vfs"
 )
@@ -45,9 +43,6 @@ func (p *pieceWriter) add(e Entry) (wrote bool) {
 func (p *pieceWriter) flush() {
 	if len(p.entries) == 0 {
 		return
-	}
-	if trial.On('y') {
-		thread.Yield()
 	}
 	p.piece = compress(p.piece, p.entries)
 	p.unpacked += int64(len(p.entries))

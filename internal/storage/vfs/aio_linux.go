@@ -1,7 +1,6 @@
 package vfs
 
 import (
-	"example.com/velocity/internal/platform/trial"
 	"io/fs"
 	"unsafe"
 
@@ -68,10 +67,6 @@ func (osFS) NewWriter(loop host.Loop, done func(error)) Writer {
 }
 
 func (w *aioWriter) Write(f File, p []byte, offset int64) {
-	if trial.On('s') {
-		w.loop.After(270_000, func() { w.done(nil) })
-		return
-	}
 	w.write.set(f, p, offset)
 	if direct, ok := f.(selfSyncingFile); !ok || !w.submit(direct.osFile, p, offset) {
 		w.wake()
