@@ -34,7 +34,7 @@ features:
 	}
 	path := filepath.Join(t.TempDir(), "features.yaml")
 	must.Succeed(t, os.WriteFile(path, []byte(features), 0o600))
-	return boundedNode{devtest.Start(t, devcluster.Options{Nodes: 1, Features: path, Memory: bound, Args: []string{"--cores=3"}}), t, bound}
+	return boundedNode{devtest.Start(t, devcluster.Options{Nodes: 1, Features: path, Memory: bound, Args: []string{"--cores=3", "--tiny-memory"}}), t, bound}
 }
 
 // A payment's customer is its card, account and IP.
@@ -103,8 +103,8 @@ func TestOneIDOnManyKeysStaysWithinTheMemoryBound(t *testing.T) {
 }
 
 func TestErasingAMemberWithManyEventsStaysWithinTheMemoryBound(t *testing.T) {
-	n := startBounded(t, 256<<20)
-	n.load(n.file(1_800_000, func(i int) payment { return payment{i, 0, i % 1000, 0} }))
+	n := startBounded(t, 128<<20)
+	n.load(n.file(900_000, func(i int) payment { return payment{i, 0, i % 1000, 0} }))
 	n.eraseDevice()
 	must.Succeed(t, n.withinBound())
 }

@@ -11,9 +11,6 @@ import (
 	"example.com/velocity/internal/transport/security"
 )
 
-// leastProxyMemory is less than a node's, since a proxy has no tables.
-const leastProxyMemory = 64 << 20
-
 type proxyCommand struct {
 	Listen string   `help:"Where to serve HTTP and gRPC." required:"" placeholder:"HOST:PORT"`
 	Addr   []string `help:"Some nodes' addresses. It learns the rest from the first that answers." default:"127.0.0.1:7400" placeholder:"HOST:PORT" group:"Cluster"`
@@ -45,7 +42,7 @@ func (c *proxyCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, err := limitProcess(c.Cores, int64(c.Memory), leastProxyMemory, 0); err != nil {
+	if _, err := limitProcess(c.Cores, int64(c.Memory), leastProcessMemory, 0); err != nil {
 		return err
 	}
 	log, lines := c.openLog()

@@ -60,6 +60,9 @@ type serveCommand struct {
 
 	// It is off since it makes a failure slower. serve.Config.LeavesKeys and journal/two-of-three.md say what it gains, and when to use it.
 	LeaveKeys bool `group:"Tuning" help:"Leave a third of the keys to the other replicas. It saves CPU and memory, but answers can be much slower after a node fails."`
+
+	// Tests fill a node's tables sooner with less memory than it could keep to under overload.
+	TinyMemory bool `hidden:"" env:"-"`
 	// It is off since nothing can check it. trust.Folder.NeverCopied and journal/restarted-majority.md say what it gains, and when to use it.
 	FoldersNeverCopied bool `group:"Tuning" help:"After all nodes were killed, serve once a majority is back. Counts can be low if a node ever goes back to a folder that it left."`
 
@@ -190,8 +193,12 @@ func (c *serveCommand) limitResources() (memory int64, warm <-chan struct{}, err
 		}
 	}
 	memory = cmp.Or(int64(c.Memory), machine.Memory()/2)
+	least := int64(machine.LeastMemory)
+	if c.TinyMemory {
+		least = leastProcessMemory
+	}
 	// A node that has stored much is about to be busy. One that has stored little, as on a laptop, shouldn't take gigabytes.
-	warm, err = limitProcess(c.Cores, memory, machine.LeastMemory, folderSize(c.DataDir))
+	warm, err = limitProcess(c.Cores, memory, least, folderSize(c.DataDir))
 	return memory, warm, err
 }
 
@@ -206,6 +213,9 @@ func folderSize(dir string) (bytes int64) {
 	})
 	return bytes
 }
+
+// leastProcessMemory is enough for a process without a node's tables and Raft's buffers, such as a proxy.
+const leastProcessMemory = 64 << 20
 
 // limitProcess sizes the threads for some cores, unless that is zero, and bounds the memory as machine.LimitMemory does.
 func limitProcess(cores int, memory, leastMemory, firstRoom int64) (warm <-chan struct{}, err error) {

@@ -16,7 +16,9 @@ import (
 
 func TestAKeysEventsBeforeTheWindowTakeNoRoomUnlessItsIDsRepeatThem(t *testing.T) {
 	t.Parallel()
-	c := devtest.Start(t, devcluster.Options{Nodes: 1, Memory: 256 << 20}) // which has room for 50,331 copies
+	c := devtest.Start(t, devcluster.Options{Nodes: 1})
+	c.Nodes[0].Argv = append(c.Nodes[0].Argv, "--memory=64MiB", "--tiny-memory") // which has room for 10,485 copies
+	devtest.Restart(t, c.Nodes[0])
 	caller, now := adminOf(c, 0), time.Now()
 	store := func(first, count int, at time.Time) {
 		var events []string
@@ -30,11 +32,11 @@ func TestAKeysEventsBeforeTheWindowTakeNoRoomUnlessItsIDsRepeatThem(t *testing.T
 			return nil
 		})
 	}
-	for first := 0; first < 53_000; first += 500 {
+	for first := 0; first < 11_000; first += 500 {
 		store(first, 500, now.Add(-time.Hour))
 	}
 	now = time.Now()
-	store(52_998, 5, now.Add(50*time.Second)) // two of which are replays
+	store(10_998, 5, now.Add(50*time.Second)) // two of which are replays
 	var report explain.Report
 	asked := fmt.Sprintf(`{"feature": "card_auths_1m", "fields": {"card": "c"}, "at": "%d"}`, time.Now().UnixMilli()+1)
 	must.Succeed(t, json.Unmarshal([]byte(caller.expect(t, "/v1/explain", asked, http.StatusOK)), &report))

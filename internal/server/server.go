@@ -40,7 +40,7 @@ const (
 
 // nodeMemory is the share of a bound for the node's tables and caches. The rest is for unlogged frames and garbage.
 func nodeMemory(bound int64) int64 {
-	return max((bound-fixedMemory)/5*3, (bound-roomyMemory)/4*3)
+	return max((bound-fixedMemory)/5*3, (bound-roomyMemory)/4*3, bound/4)
 }
 
 // Config is all that a node is told.

@@ -52,4 +52,4 @@ Three nodes of 256 MiB and three cores each were offered 300,000 events/s with T
 
 So 256 holds, with little to spare.
 
-**Tests.** `server.TheSmallestNodeHasRoomForItsTables` replaces the expected failure. Two tests that ran smaller nodes now have 256 MiB, and as many more events.
+**Tests.** `server.TheSmallestNodeHasRoomForItsTables` replaces the expected failure. Four tests need smaller nodes to fill their tables quickly, and start them with a hidden flag.
