@@ -181,7 +181,7 @@ func (r *round) lacksSegments() bool { return len(r.missing) > 0 && r.missing[0]
 func (r *round) hasAskedFor(s shardlog.Span) bool {
 	log := r.files.Log
 	from, to := min(log.Locate(s.From), r.segments), min(log.Locate(s.To)+1, r.segments)
-	return r.state != nil && !slices.Contains(r.state[from:to], absent)
+	return r.state != nil && !slices.Contains(r.state[min(from, to):to], absent) // a file may have no entries
 }
 
 // unfinishedFiles returns the first file that isn't whole and the one after the last, or else the number of files twice.

@@ -17,11 +17,15 @@ func (n *Loan) Spliced(i, j int, other *Loan) (spliced *Loan, from, to int) {
 	if theirs, known := other.term(last); !known || theirs != own || other.first() > first {
 		return nil, 0, 0
 	}
-	from, to = other.locate(first), other.locate(last)+1
+	if first <= last {
+		from, to = other.locate(first), other.locate(last)+1
+	}
 	taken := slices.Clone(other.full[from:to])
-	head, tail := &taken[0], &taken[len(taken)-1]
-	head.loose, head.first = head.loose || head.first < first, first
-	tail.loose, tail.time = tail.loose || other.end(to-1) > last+1, min(tail.time, n.full[j-1].time)
+	if len(taken) > 0 { // or else its own have no entries
+		head, tail := &taken[0], &taken[len(taken)-1]
+		head.loose, head.first = head.loose || head.first < first, first
+		tail.loose, tail.time = tail.loose || other.end(to-1) > last+1, min(tail.time, n.full[j-1].time)
+	}
 	spliced = &Loan{n.view}
 	spliced.full = slices.Concat(n.full[:i], taken, n.full[j:])
 	spliced.survey()

@@ -56,6 +56,15 @@ func TestASplicedLogHasEachEntryOnceAndKeepsNoneThatIsErased(t *testing.T) {
 	}
 }
 
+func TestAFileWithoutEntriesIsReplacedByNone(t *testing.T) {
+	_, own := lendPacked(t, 52<<10)
+	_, other := lendPacked(t, 84<<10)
+	own.full = slices.Insert(slices.Clone(own.full), 1, own.full[1])
+	if spliced, from, to := own.Spliced(1, 2, other); from != to || len(spliced.full) != len(own.full)-1 {
+		t.Errorf("it has taken the files from %d to %d", from, to)
+	}
+}
+
 func TestNoLogIsSplicedWithOtherEntriesOrTooFew(t *testing.T) {
 	_, own := lendPacked(t, 52<<10)
 	for name, spoil := range map[string]func(*Loan){

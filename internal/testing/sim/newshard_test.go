@@ -13,10 +13,7 @@ func TestANewShardSkimsWhatItCannotKeepUpWithAndThenAnswers(t *testing.T) {
 	t.Parallel()
 	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 6, Shards: 1, Memory: 1 << 20, Reshards: true})
 	w.operator.fixShards(1)
-	events, _ := w.plainEvents(12000)
-	imported := false
-	w.traffic.importThen(w.machines[0], events, func(err error) { imported = err == nil })
-	w.mustAwait("the import", func() bool { return imported })
+	w.importPlainEvents(12000)
 	takers := w.machines[3:]
 	for _, m := range takers {
 		m.host.Delay(host.Urgent, 40*time.Millisecond)

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/testing/knownbug"
 )
 
 // tour has the cluster take each number of shards in turn.
@@ -28,10 +30,7 @@ func TestARetiringShardSendsNothingThatCameFromItsTaker(t *testing.T) {
 	t.Parallel()
 	for _, counts := range [][2]int{{1, 2}, {3, 4}, {2, 4}} {
 		r := &resharding{world: calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: counts[0], Reshards: true}), t: t}
-		events, _ := r.plainEvents(200)
-		imported := false
-		r.traffic.importThen(r.machines[0], events, func(err error) { imported = err == nil })
-		r.mustAwait("the import", func() bool { return imported })
+		r.importPlainEvents(200)
 		r.Run(time.Second)
 		rows := func() (all int) {
 			for _, s := range r.layout.Shards {
@@ -100,4 +99,25 @@ func TestRuleDefinitionsThatFollowLostMapsKnowNoOrigins(t *testing.T) {
 	if defs := r.newestMap().Features; defs.Routing.Origins == nil || defs.Reissued(r.Wall()).Routing.Origins != nil {
 		t.Errorf("the origins were %v, and must be forgotten", defs.Routing.Origins)
 	}
+}
+
+// No key has been on the taker before, so none of these rows has an older copy that matters.
+func TestKnownBugARetiringShardsRowsAreSoughtAmongOtherKeysCopies(t *testing.T) {
+	t.Parallel()
+	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 2, Reshards: true, RecomputeEvery: time.Second})
+	w.importPlainEvents(200)
+	w.Run(20 * time.Second) // the ids leave RAM
+	w.tour(1)
+	var broken error
+	if sought := w.someReplica(0).Status().Counts.IDLookups; sought > 20 {
+		broken = fmt.Errorf("the taker has sought %d ids on its disk", sought)
+	}
+	knownbug.Shows(t, "a taker reads the older copies of events that it has for other keys", broken, `has sought \d+ ids`)
+}
+
+func (w *world) importPlainEvents(count int) {
+	events, _ := w.plainEvents(count)
+	imported := false
+	w.traffic.importThen(w.machines[0], events, func(err error) { imported = err == nil })
+	w.mustAwait("the import", func() bool { return imported })
 }
