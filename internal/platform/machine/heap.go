@@ -42,7 +42,7 @@ func LimitMemory(bytes, firstRoom int64) (warm <-chan struct{}) {
 		return warmed
 	}
 	collected := make(chan struct{}, 1)
-	r := &room{least: least, first: min(firstRoom, firstRoomLimit)}
+	r := &room{least: least, first: min(firstRoom, mostGarbage)}
 	most := func() int64 { return mostRoom(bytes, limit-offheap.Resident()-overhead()) }
 	go r.keep(collected, most, sync.OnceFunc(func() { close(warmed) }))
 	afterEachCollection(func() {

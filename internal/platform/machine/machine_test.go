@@ -135,3 +135,11 @@ func TestARoomThatFollowsTheTablesByALittleIsNotTouchedAgain(t *testing.T) {
 		t.Errorf("it touched %d bytes of %d", added, r.bytes)
 	}
 }
+
+func TestARestartedNodeTouchesNoMoreRoomForGarbageUnderLoad(t *testing.T) {
+	r := room{least: 100 << 20, first: mostGarbage, most: 20 << 30}
+	r.resize(0, 0, 0)
+	if added := r.resize(300<<20, mostGarbage, 10*time.Second); added != 0 || r.bytes != mostGarbage {
+		t.Errorf("it touched %d bytes of %d", added, r.bytes)
+	}
+}

@@ -25,8 +25,9 @@ const (
 	leastRoomLimit = 128 << 20
 	// A busy one takes this share at most.
 	mostRoomShare = 3
-	// firstRoomLimit holds about the garbage of collectEvery at a node's rated load, and takes a few seconds to touch.
-	firstRoomLimit = 4 << 30
+	// mostGarbage is about that of collectEvery at a node's rated load. A restarted node touches as much before it is ready,
+	// and so never has to under load, which would disturb requests more than a collection does.
+	mostGarbage = 4 << 30
 	// A process is quiet if it hasn't used half of its room in quietAfter. Go then gives the system what it has stopped using.
 	quietAfter = 100 * time.Second
 )
@@ -95,12 +96,12 @@ func (r *room) resize(live, made int64, lasted time.Duration) (added int64) {
 		return added
 	}
 	garbage := int64(float64(made) * float64(collectEvery) / float64(max(lasted, time.Second))) // a start's burst says little
-	if quiet || was > r.most || 2*live > was || garbage > 2*was {
+	if quiet || was > r.most || 2*live > was || min(garbage, mostGarbage) > 2*was {
 		wanted := max(growthFactor*live, live+garbage)
-		wanted += wanted / growthFactor
+		wanted = min(wanted+wanted/growthFactor, max(mostGarbage, (growthFactor+1)*live))
 		r.bytes = max(min(wanted, max(r.most, live+live/2)), r.least)
 	}
-	if quiet || r.bytes > r.most || r.bytes-was < was/leastSpareShare { // a little growth isn't worth the collection that it costs
+	if quiet || r.bytes > r.most || r.bytes < 2*was { // Go would place less in the old room, which the collection has just freed
 		return 0
 	}
 	return r.bytes - was
