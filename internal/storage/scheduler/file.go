@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/thread"
 	"example.com/velocity/internal/platform/timeline"
 	"example.com/velocity/internal/storage/vfs"
 )
@@ -37,6 +38,9 @@ func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 			err = f.send()
 			f.from, f.to = at, at
 			continue
+		}
+		if n > 0 {
+			thread.Yield() // a step takes about as long as a job may keep its core
 		}
 		var did int
 		did, err = f.File.WriteAt(p[n:min(n+int(transferStep-f.to%transferStep), len(p))], f.to)

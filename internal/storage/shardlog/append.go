@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/fnv"
+
+	"example.com/velocity/internal/platform/thread"
 )
 
 // Append stores entries and a state in one atomic, durable step. The entries are consecutive, and may be none.
@@ -66,7 +68,9 @@ func (l *Log) write(v *view, b *batch) error {
 	defer p.release()
 	out.add(b.head())
 	for _, e := range b.entries {
-		p.add(e)
+		if p.add(e) {
+			thread.Yield() // a busy shard's append computes for 5 ms, and whoever waits for the core would wait for the kernel's tick
+		}
 	}
 	p.flush()
 	if err := out.finish(v.active.salt); err != nil {
