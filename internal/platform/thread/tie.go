@@ -9,7 +9,10 @@ import (
 
 const (
 	// renewEvery and LongestDoze together are short of the 10 ms after which Go interrupts a goroutine.
-	renewEvery = 5 * time.Millisecond
+	renewEvery = 4 * time.Millisecond
+	// A goroutine that it has woken waits in its queue until another thread takes it. A yield would give that one the thread
+	// and the core, and getting them back takes milliseconds. So it waits for an empty queue, until renewLatest.
+	renewLatest = 9 * time.Millisecond
 	// followEvery spaces the system calls that find out which thread it is on.
 	followEvery = 100 * time.Microsecond
 )
@@ -42,7 +45,7 @@ func (t *Tie) Renew(now time.Duration) {
 		return
 	}
 	t.followedAt = now
-	if now-t.renewedAt >= renewEvery {
+	if since := now - t.renewedAt; since >= renewLatest || since >= renewEvery && canSpin(0) {
 		t.renewedAt = now
 		yield() // or Go would interrupt it at a worse moment, and offer it to any thread
 		t.candidate.ranOn.Store(int32(currentCore()))
@@ -103,6 +106,11 @@ func (t *Tie) moveTo(thread int) {
 //
 //go:linkname goyield runtime.goyield
 func goyield()
+
+// canSpin reports true only if the thread's queue of goroutines is empty. The runtime keeps it as it does goyield.
+//
+//go:linkname canSpin sync.runtime_canSpin
+func canSpin(spunSoFar int) bool
 
 // procPin returns the number of the goroutine's slot. The runtime keeps it and procUnpin as it does goyield.
 //
