@@ -54,12 +54,17 @@ func TestACandidateThatGivesWayLosesItsCoreToOneThatDoesNot(t *testing.T) {
 	a := allotter{cores: []int{0, 1, 2, 3}}
 	first, extra, later, laterExtra := &candidate{wants: 0.3}, &candidate{wants: 1, givesWay: true}, &candidate{wants: 0.5}, &candidate{wants: 1, givesWay: true}
 	a.allot([]*candidate{first, extra}, 0)
-	if changed := a.allot([]*candidate{first, extra, laterExtra}, 0); changed || extra.own == nil {
-		t.Fatal("it gave way to one of its own kind")
+	all := []*candidate{first, extra, laterExtra, {wants: 1, givesWay: true}}
+	if a.allot(all, 0); extra.own == nil || len(a.shared(all)) != 1 {
+		t.Fatalf("beside its own kind it has %v, and %v are left", extra.own, a.shared(all))
 	}
-	a.allot([]*candidate{first, extra, later}, 0)
-	if first.own == nil || later.own == nil || extra.own != nil {
-		t.Errorf("the first has %v, the later %v, and the one that gives way %v", first.own, later.own, extra.own)
+	all = append(all, later)
+	if a.allot(all, 0); first.own == nil || later.own == nil || len(a.shared(all)) != 1 || a.lodger(all) == nil {
+		t.Errorf("the first has %v, the later %v, and %v are left", first.own, later.own, a.shared(all))
+	}
+	all = append(all, &candidate{wants: 0.4}) // for which there is no core
+	if a.allot(all, 0); !slices.Equal(owned(all), owned([]*candidate{first, later})) || len(a.shared(all)) != 2 {
+		t.Errorf("the first has %v, the later %v, and %v are owned", first.own, later.own, owned(all))
 	}
 }
 

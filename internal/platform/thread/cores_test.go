@@ -49,7 +49,7 @@ func TestOnlyTheCoreOfAGoroutineThatGivesWayIsLentAndNotDuringAPause(t *testing.
 	ts, a := &ties{byThread: map[int]*candidate{}}, &allotter{cores: []int{0, 1, 2, 3}}
 	ts.move(&candidate{wants: 1}, loop)
 	ts.move(&candidate{wants: 1, givesWay: true}, worker)
-	ts.borrowers.Store(borrower, true)
+	ts.jobs.Store(borrower, Borrowing)
 	ts.unlentFor.Store(1)
 	mayUse := func(thread, owner int) bool { return slices.Contains(ts.coresOf(thread), ts.coresOf(owner)[0]) }
 	for _, lent := range []bool{false, true} {
@@ -57,5 +57,28 @@ func TestOnlyTheCoreOfAGoroutineThatGivesWayIsLentAndNotDuringAPause(t *testing.
 		if !changed || mayUse(borrower, worker) != lent || mayUse(borrower, loop) || mayUse(other, worker) {
 			t.Errorf("the borrower has %v, the worker %v and the loop %v", ts.coresOf(borrower), ts.coresOf(worker), ts.coresOf(loop))
 		}
+	}
+}
+
+func TestAWorkerOnOneOfTheJobsCoresSharesItWithThemAndWithNoOrdinaryThread(t *testing.T) {
+	const loop, front, worker, stream, batch, ordinary = 1, 2, 3, 4, 5, 6
+	ts, a := &ties{byThread: map[int]*candidate{}}, &allotter{cores: []int{0, 1, 2, 3}}
+	ts.move(&candidate{wants: 0.5}, loop)
+	ts.move(&candidate{wants: 0.5}, front)
+	ts.move(&candidate{wants: 1, givesWay: true}, worker)
+	ts.jobs.Store(stream, Low)
+	ts.jobs.Store(batch, Borrowing)
+	ts.unlentFor.Store(10)
+	ts.review(a, 0)
+	owned := slices.Concat(ts.coresOf(loop), ts.coresOf(front), ts.coresOf(worker), ts.coresOf(ordinary))
+	if !slices.Equal(slices.Sorted(slices.Values(owned)), a.cores) {
+		t.Fatalf("the loop, the front, the worker and ordinary threads have %v", owned)
+	}
+	want := slices.Sorted(slices.Values(owned[2:]))
+	if !slices.Equal(ts.coresOf(stream), want) || !slices.Equal(ts.coresOf(batch), want) {
+		t.Errorf("jobs have %v and %v, want %v", ts.coresOf(stream), ts.coresOf(batch), want)
+	}
+	if ts.review(a, 0) {
+		t.Error("the cores changed hands under a steady load")
 	}
 }

@@ -17,7 +17,7 @@ const (
 	Ordinary
 	// Low threads displace no other when they wake, get a quarter of an ordinary share, and are meant to Yield often.
 	Low
-	// Borrowing threads are Low ones that may also run on the cores of goroutines that GiveWay. They get those while the owner polls.
+	// Borrowing threads are Low ones that may also run on the cores of all goroutines that GiveWay. They get those while the owner polls.
 	Borrowing
 )
 
@@ -56,9 +56,9 @@ func Start(name string, class Class, run func()) (ended <-chan struct{}) {
 		defer close(done)
 		runtime.LockOSThread() // for good, so that no other goroutine inherits the class
 		become(name, class)
-		if class == Borrowing {
-			tied.borrowers.Store(threadID(), true)
-			defer tied.borrowers.Delete(threadID())
+		if class >= Low {
+			tied.jobs.Store(threadID(), class)
+			defer tied.jobs.Delete(threadID())
 		}
 		run()
 	}()
