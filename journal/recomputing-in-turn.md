@@ -6,6 +6,8 @@ Sharing the recompute could save two thirds of its cost. Every step must still b
 **Choice.** The leader logs cuts, so that the replicas write the same runs, and names one replica for each. That one recomputes the step, and sends a voucher. [Counters](../docs/counters.md#taking-turns) has the rules.
 A prototype showed that the runs are the same (42 of 42, on real nodes), and gained 1.7 µs on the deep state and 2.1 on the aged one, in single runs.
 
+The rest of this entry describes the first design, in which the named replica folded its step twice. [It now folds once](#one-fold-for-a-turn).
+
 ## What it gains
 
 Three real nodes took 29,000 events/s for 170 s, on one crowded core each. A build with a trace counted each replica's folds, and their threads' CPU.
@@ -120,3 +122,26 @@ One more failure was the change's own. In "a slow import ends and is logged once
 My first guess was that steps were too small, and having a stream that is short of memory ignore cuts changed nothing. A trace showed steps without rows: a lap's entry just after a cut needed one of its own.
 A step that somebody waits for now passes any cuts. All of 32 seeds then passed, in 46 to 52 s. The rest of the loss is twice as many laps, since runs become exact sooner, and there a lap is due every few steps.
 The second logging is probably a repeat that crosses its acknowledgement, which a slow import could always meet.
+
+## One fold for a turn
+
+**Problem.** A cluster still folded each step four times. And a turn was a Batch job, so a node with no spare core took none: with 1,000 callers, or at 330,000 events/s, the recompute was 50 to 57 s behind after a minute.
+
+**Choice.** The named replica doesn't stream its step. It folds the log's rows from its disk, trusts nothing of the judge, and writes that as its provisional run. A turn is so as prompt as any step, and a cluster folds three times.
+[The figures](an-events-cost.md) are with the other savings.
+
+| option | outcome |
+| --- | --- |
+| That run is exact at once | No. A fault in that one fold, such as a flipped bit, would stay until the next comparison. Until now two folds had always agreed |
+| A peer sends the voucher back once it has accepted it | No. Accepting reads the log, in a job that may be starved. The named replica would then recompute for itself just when the cores are full |
+| **A peer sends it back as soon as its stream has the same files** | Chosen. That takes only a digest on the loop, and no new message. The two folds are now on different machines. Without an answer, the named replica recomputes like any other |
+
+The turn compares each piece of the log with the stream's rows in RAM, and uses those where the bytes are equal. So it needs no memory for a copy, which the budget has only for one job. If the log can't be read, the stream takes its usual step, and declines.
+
+Three flaws replace `voucher-for-a-wrong-run`, `voucher-for-wrong-ids` and `turn-after-late-steps`, whose code is gone: `turn-trusts-rows-in-ram`, `turn-vouches-for-itself` and `voucher-seconded-unseen`.
+
+**A hole in rule 4, found by reading** after `66382f34`. The rule counts on a bug of the stream erring on every replica, so that the receiver has a run to overwrite. But the named replica has streamed nothing there.
+Say that every judge takes an id for another, and its retry comes in the next step. A peer's turn on top of its wrong tier then counts the retry, the first replica's stream does too, and the voucher held.
+So a turn that no peer has seconded now counts as overwritten, and after a restart every provisional run does. The flaws are `voucher-rests-on-a-turn` and `voucher-rests-on-forgotten-turn`.
+
+**What is weaker.** A judge that errs on the named replica alone no longer shows in `rewritten_runs` for that step, since no run is made from its verdicts. That never corrected the resident records; an audit does.

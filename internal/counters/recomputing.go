@@ -58,7 +58,7 @@ func (r *recomputer) resumeRecompute() {
 		r.position = provisional[0].After
 		r.noteStreamed(r.Host.Now())
 	}
-	r.rewrittenThrough = r.position
+	r.rewrittenThrough = max(r.position, r.catalog.current.Through()) // any provisional run may be of a turn
 }
 
 func (r *recomputer) firstWantedAfter(position uint64) uint64 {
@@ -181,9 +181,12 @@ func (r *recomputer) makeExact(some runs.Set, p host.Priority, pace func() error
 	r.running, r.assigned = true, replaced.Through()
 	provisional := r.catalog.files().Part(replaced)
 	job := r.newJob(r.catalog.files().Exact(), provisional)
-	job.Vouchers, job.RewrittenThrough, job.Pace = slices.Clone(r.turns.vouchers), r.rewrittenThrough, pace
+	job.Vouchers, job.Pace = slices.Clone(r.turns.vouchers), pace
+	job.RewrittenThrough = max(r.rewrittenThrough, r.turns.lastUnseconded(replaced.Through()))
 	r.run(p, job, provisional, func() (fold.Files, error) { return job.Replace(provisional) }, func(made fold.Files) {
-		r.rewrittenThrough = job.RewrittenThrough
+		if job.Rewritten > 0 {
+			r.rewrittenThrough = job.RewrittenThrough
+		}
 		r.countRuns(replaced, job.Accepted)
 		r.catalog.replaceFiles(replaced, made, func() {
 			r.running = false

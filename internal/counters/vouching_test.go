@@ -209,6 +209,29 @@ func TestAVoucherThatRestsOnAWrongStepDoesNotHold(t *testing.T) {
 	}
 }
 
+// Every judge has taken the first step's id for another, and so takes its retry for a new event. So does a turn on top of a wrong tier.
+// The replica whose turn the first step was has no run of it to overwrite.
+func TestAVoucherThatRestsOnAWrongStepDoesNotHoldWhereThatWasATurn(t *testing.T) {
+	otherID := firstAuth
+	otherID.id = 9
+	for _, restarts := range []bool{false, true} {
+		first, second := newPeer(t), newPeer(t)
+		for _, s := range []*story{first, second} {
+			s.recordAs(otherID, firstAuth)
+			s.cut(s == first)
+			s.record(firstAuth)
+		}
+		voucher := second.takeTurn()
+		if first.cut(false); restarts {
+			first.restart()
+		}
+		first.Vouch(voucher)
+		first.await("the recompute", func() bool { return first.Recomputed() == first.applied() })
+		first.restart()
+		first.everywhere(longSlot, sumBit, 7)
+	}
+}
+
 func TestARestartForgetsNoWrongStepBeneathAVoucher(t *testing.T) {
 	otherCard := firstAuth
 	otherCard.card = 2
