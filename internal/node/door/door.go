@@ -32,6 +32,8 @@ const (
 	defaultGap = 200 * time.Microsecond
 	// A joined frame of fullBytes leaves at once, and so do mostFilling frames that can't be joined with each other.
 	fullBytes, mostFilling = 16 << 10, 32
+	// mostPartBytes keeps a joined frame well within what a replica takes.
+	mostPartBytes = 4 * fullBytes
 	// mostRows may wait for their replies. That bounds the memory.
 	mostRows = 1 << 16
 	// patrolEvery is how often the frames that lack replies are looked at.
@@ -144,7 +146,9 @@ func (d *Door) canPass(m *cluster.Map, p *Part) bool {
 		return false
 	case p.Definitions != m.Features.Version: // it couldn't read the values
 		return false
-	case !wire.InTime(p.AsOf, p.Wall) || !p.hasOrderlyWindows() || d.rows+p.Count > mostRows:
+	case !wire.InTime(p.AsOf, p.Wall) || !p.hasOrderlyWindows():
+		return false
+	case len(p.Rows) > mostPartBytes || d.rows+p.Count > mostRows:
 		return false
 	}
 	targets, holders := p.Targets.List(), placement.Nodes()

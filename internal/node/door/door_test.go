@@ -158,6 +158,7 @@ func TestAPartThatCannotBePassedOnIsTurnedAway(t *testing.T) {
 		"a node twice":         func(p *Part) { p.Targets = wire.Targets{2, 2} },
 		"a minority":           func(p *Part) { p.Targets = wire.Targets{2} },
 		"another row's window": func(p *Part) { p.Windows = []wire.Window{{Row: 1}} },
+		"too many bytes":       func(p *Part) { p.Rows = event.AppendRow(nil, 0, 1, make([]byte, mostPartBytes)) },
 		"too many rows":        func(p *Part) { p.Count = mostRows + 1 },
 	} {
 		r, c := newRig(), newCaller()
