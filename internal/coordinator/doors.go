@@ -2,15 +2,13 @@ package coordinator
 
 import (
 	"cmp"
-	"encoding/binary"
 	"math"
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -76,8 +74,7 @@ func (c *Coordinator) takeDoorState(from cluster.NodeID, state wire.DoorState) {
 // than it would directly.
 func (c *Coordinator) rankOf(id cluster.NodeID, shard cluster.ShardID) uint64 {
 	const elsewhere = 1 << 63
-	seed := binary.LittleEndian.AppendUint64(nil, c.outbox.frames.coordinator)
-	rank := xxhash.Sum64(codec.AppendUvarints(seed, uint64(id), uint64(shard))) | elsewhere
+	rank := event.Hash{Hi: c.outbox.frames.coordinator, Lo: uint32(id)<<16 | uint32(shard)}.Combine(event.Hash{}).Hi | elsewhere
 	if n := c.view.layout.Node(id); n != nil && n.Zone == c.config.Zone {
 		rank -= elsewhere
 	}
@@ -90,7 +87,7 @@ func (o *outbox) passOn(f *frame, placement *cluster.Shard, now time.Duration) (
 	if len(s.open) == 0 || f.direct || f.Kind == wire.Recall || len(f.rows) > wire.ThinRows {
 		return false
 	}
-	passage := wire.Passage{Patience: f.patience(now)}
+	passage := wire.Passage{Patience: f.timeLeft(now) * 3 / 4} // the rest is for whatever the door has by then
 	targets := passage.Targets[:0]
 	for _, id := range placement.Nodes() {
 		if o.nodes.get(id).reachable(now) {
@@ -111,15 +108,15 @@ func (o *outbox) passOn(f *frame, placement *cluster.Shard, now time.Duration) (
 	return true
 }
 
-// patience leaves the frame's most hurried call a quarter of its time for whatever the door has by then.
-func (f *frame) patience(now time.Duration) time.Duration {
+// timeLeft returns that of the frame's most hurried call.
+func (f *frame) timeLeft(now time.Duration) time.Duration {
 	left := wire.LongestTimeout
 	for _, r := range f.rows {
 		if r.call != nil {
 			left = min(left, r.call.deadline-now)
 		}
 	}
-	return max(left-left/4, 0)
+	return max(left, 0)
 }
 
 // receivePassedBack takes what a door has heard of one frame.
@@ -155,9 +152,6 @@ func (c *Coordinator) takeTurnedAway(f *frame, now time.Duration) {
 		if r.call != nil && f.Kind == wire.Write {
 			r.call.mayBeStored--
 		}
-		if r.isAwaited(f) && r.call.standsIn {
-			r.part.askedAt = 0
-		}
 	}
-	c.askDirectly(f, now)
+	c.giveUpOnDoor(f, now)
 }

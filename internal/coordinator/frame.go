@@ -33,6 +33,7 @@ type frame struct {
 
 	direct    bool           // it may take no door
 	door      cluster.NodeID // through which it went, or zero
+	lateAt    time.Duration  // if that hasn't answered by then
 	timed     bool           // that door's answer has been
 	confirmed bool
 }

@@ -51,8 +51,9 @@ func (f *frame) isAwaited() bool {
 
 // watchPassed follows the sending of a frame to its door.
 func (c *Coordinator) watchPassed(f *frame, now time.Duration) {
+	f.lateAt = f.madeAt + min(c.watch.tail.Usual(), c.watch.tail.Hurried(f.timeLeft(f.madeAt)))
 	c.watch.recent.Add(passedOf(f))
-	c.lookBy(f.madeAt+c.watch.tail.Usual(), now)
+	c.lookBy(f.lateAt, now)
 }
 
 func (c *Coordinator) lookBy(at, now time.Duration) {
@@ -72,11 +73,11 @@ func (c *Coordinator) lookBy(at, now time.Duration) {
 }
 
 func (c *Coordinator) lookAtPassed(now time.Duration) {
-	w, usual := &c.watch, c.watch.tail.Usual()
+	w := &c.watch
 	for w.recent.Len() > 0 {
 		oldest := *w.recent.At(0)
-		if oldest.lasts() && now-oldest.frame.madeAt < usual {
-			c.lookBy(oldest.frame.madeAt+usual, now)
+		if oldest.lasts() && now < oldest.frame.lateAt {
+			c.lookBy(oldest.frame.lateAt, now)
 			break
 		}
 		if w.recent.TakeFirst(); oldest.lasts() {
@@ -89,17 +90,20 @@ func (c *Coordinator) lookAtPassed(now time.Duration) {
 		return !p.lasts() || !p.frame.isAwaited() || c.hedgeLate(p.frame, inFlight, now)
 	})
 	if len(w.late) > 0 {
-		c.lookBy(now+usual/2, now)
+		c.lookBy(now+w.tail.Usual()/2, now)
 	}
 	c.confirmOverdue(now)
 }
 
-// hedgeLate suspects the frame's door, and reports whether the budget has allowed a hedge.
+// hedgeLate suspects the frame's door, and reports whether it has sent a hedge.
 func (c *Coordinator) hedgeLate(f *frame, inFlight int, now time.Duration) bool {
 	if s := &c.view.shard(f.Shard).doors; s.suspect == 0 {
 		s.suspect, s.suspectedAt = f.door, now
 	}
-	if !c.watch.budget.Spend(c.watch.tail.Limit(now-f.madeAt, inFlight)) {
+	hasTime := func(r row) bool {
+		return r.isAwaited(f) && !r.call.standsIn && !c.watch.tail.TooLate(r.call.deadline-now, r.call.Timeout)
+	}
+	if !slices.ContainsFunc(f.rows, hasTime) || !c.watch.budget.Spend(c.watch.tail.Limit(now-f.madeAt, inFlight)) {
 		return false
 	}
 	c.askDirectly(f, now)
@@ -119,6 +123,16 @@ func (c *Coordinator) askDirectly(f *frame, now time.Duration) {
 	if f.waiting--; f.waiting == 0 {
 		c.retire(f, now)
 	}
+}
+
+// giveUpOnDoor is askDirectly for a frame that won't be answered soon, so that no stand-in need keep its place either.
+func (c *Coordinator) giveUpOnDoor(f *frame, now time.Duration) {
+	for _, r := range f.rows {
+		if r.isAwaited(f) && r.call.standsIn {
+			r.part.askedAt = 0
+		}
+	}
+	c.askDirectly(f, now)
 }
 
 // noteAnswered follows a frame's resolving some of its parts.
@@ -145,7 +159,7 @@ func (c *Coordinator) noteAnswered(f *frame, now time.Duration) {
 func (c *Coordinator) leaveDoor(chosen func(*frame) bool, now time.Duration) {
 	leave := func(p passed) {
 		if p.lasts() && chosen(p.frame) && p.frame.isAwaited() {
-			c.askDirectly(p.frame, now)
+			c.giveUpOnDoor(p.frame, now)
 		}
 	}
 	for _, p := range c.watch.late {

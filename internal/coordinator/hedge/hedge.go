@@ -32,11 +32,14 @@ func (t *Tail) Usual() time.Duration {
 	return max(2*t.mean+4*t.deviation, LeastPatience)
 }
 
-// Mean is how long an answer takes on average.
-func (t *Tail) Mean() time.Duration { return t.mean }
-
 // Slow is the time that all but one or two answers in a hundred take, when nothing is amiss.
 func (t *Tail) Slow() time.Duration { return t.mean + 4*t.deviation }
+
+// Hurried returns when a request with so much time left is hedged at the latest.
+func (t *Tail) Hurried(left time.Duration) time.Duration { return max(left/2, t.Slow()) }
+
+// TooLate reports that the answer to a hedge would most likely miss its call's deadline.
+func (t *Tail) TooLate(left, timeout time.Duration) bool { return left <= min(t.mean, timeout/2) }
 
 // Stalled reports that an answer has been late in the last minute.
 func (t *Tail) Stalled(now time.Duration) bool { return now < t.stallsUntil }

@@ -17,7 +17,7 @@ func (r *Relay) patience(left, now time.Duration) time.Duration {
 			away++
 		}
 	}
-	hurried := max(left/2, r.tail.Slow())
+	hurried := r.tail.Hurried(left)
 	switch usual := r.tail.Usual(); {
 	case 3*away >= len(r.nodes): // an answer now needs all the other nodes, so a hedge seldom helps, and they have no time for it
 		return 4 * usual

@@ -161,6 +161,24 @@ func TestRuleADoorsFaultCostsOnlyAHedge(t *testing.T) {
 	}
 }
 
+// A call's answer takes about a millisecond here.
+func TestAPausedDoorCostsHurriedCallsFewTimeouts(t *testing.T) {
+	t.Parallel()
+	d := newDoorway(t, Options{Nodes: 3, Shards: 1})
+	d.gentle = false
+	outcomes := map[answer.Outcome]int{}
+	for n := range 400 {
+		if n == 200 {
+			defer pause(d.doorOf(0))()
+		}
+		d.traffic.plainCallWithin(4*time.Millisecond, d.callers[0], n, true, func(c *coordinator.Call) { outcomes[c.Outcome]++ })
+		d.Run(time.Millisecond)
+	}
+	if d.Run(time.Second); outcomes[answer.Stored] < 397 {
+		t.Errorf("400 writes ended as %v", outcomes)
+	}
+}
+
 // The examiner requires the dead caller's event on both its keys.
 func TestRuleADoorsFrameIsConfirmedOnlyByAllItsParts(t *testing.T) {
 	t.Parallel()
