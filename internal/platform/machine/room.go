@@ -57,7 +57,8 @@ func (r *room) keep(collected chan struct{}, most func() int64, warmed func()) {
 			added = r.resize(live, allocated()-allocatedBefore, time.Since(last))
 		}
 		last, allocatedBefore = time.Now(), allocated()
-		debug.SetGCPercent(int(100 * r.spare(live) / (live + int64(len(ballast)))))
+		spare := r.spare(live) + added // or taking the new room would start a collection at once
+		debug.SetGCPercent(int(100 * spare / (live + int64(len(ballast)))))
 		select {
 		case <-touched:
 			touched = nil
