@@ -1,6 +1,6 @@
 # Cores of their own, and the collector
 
-**Partly superseded:** [jobs give way](jobs-give-way.md) limits the workers on duty, [the heap](rare-collections.md) has more room, and [only busy threads poll](cpu-quota.md).
+**Partly superseded:** [a worker keeps ordinary threads off its core](displaced-workers.md), [jobs give way](jobs-give-way.md) limits the workers on duty, [the heap](rare-collections.md) has more room, and [only busy threads poll](cpu-quota.md).
 
 **Problem.** Well below saturation, a node's loop and workers stalled for 3 to 8 ms several times a second, and for 10 to 37 ms in each collection of garbage.
 

@@ -75,3 +75,42 @@ A unit test covers the rule. A late call would also do no harm, since advancing 
 An overlay of 60 lines on Go's runtime kept request goroutines on their threads during a collection, and spared them from helping it. With [jobs that give way](jobs-give-way.md) and two changes to notices and frames,
 it gave 1.96 and 1.84 ms at 2 GiB. That proves the cause. But users must get the same program from `go install`, on any toolchain.
 Without the overlay, the same changes gave 1.46 ms at 4 GiB, with a timer in place of the disk.
+
+## Once in 100 seconds
+
+With [less garbage](less-garbage.md), a follower at the peak makes about 42 MB a second, and a leader 65. Those figures are scaled up from a profile at 49,000 events/s. Four things kept collections frequent, or added to their harm.
+
+| cause | change |
+| --- | --- |
+| The room was sized for 40 s of garbage | It is sized for 100 s, up to 4 GiB. Go collects every two minutes in any case |
+| The benchmark's base is behind symbolic links, which didn't count as stored data. So its nodes began with the least room, and grew it under load | Links count |
+| A collection came early by up to a quarter of the room. Go keeps only a tenth more than its next goal, so it could give the room's end back, to be faulted in again | It comes early by up to a twelfth |
+| New room that is smaller than the old fits into the old, which has just been freed. So Go cleared gigabytes for nothing, and the new pages stayed untouched | Only a room that doubles is touched, and one of 4 GiB never grows for garbage |
+
+The last two were found by reading the runtime. Taking new room also started a second collection at once, which the logs showed. It no longer does. None of these was timed by itself.
+
+## How a collection holds requests up
+
+Go's trace of five collections, on a node of six cores, showed these. Each took 25 to 33 ms.
+
+| cause | size |
+| --- | --- |
+| Stopping the world, and getting each request goroutine back on a thread | 0.5 to 1.5 ms, twice |
+| A goroutine waits in the queue of a marking thread that has no core. Go starts one for each idle slot, so about nine share two cores | 2 to 4 ms, once or twice |
+| A worker that was off duty is woken for the backlog, and waits among them | 1 to 3 ms, several times |
+| Go interrupts every goroutine about every 0.2 ms, until the last marking thread has had a turn | for 3 to 5 ms |
+| Helping to mark | 0.2 ms for each goroutine |
+
+All but the first last as long as the marking does, which takes about 40 ms of CPU. There are only 100,000 live objects, but slabs among them hold a batch and a piece for each frame of the last 15 s, with about ten pointers.
+
+`4168df86` has trials, which took turns on one node of a busy machine. Each figure is the median time for which calls took over 3 ms, of 12 or 13 collections. With no collection it was 12 ms.
+
+| trial | ms |
+| --- | --- |
+| as it is | 35 |
+| jobs wait until it is over | 42 |
+| and Go has 8 slots meanwhile | 49 |
+| jobs wait, and all threads may use all cores; with 8 slots; with 6 | 40; 47; 62 |
+| request threads wait too, so that six cores mark for 10 ms | 34 to 41 |
+
+None gained. **What is left** is to mark less: one batch for each entry of the log, in place of one for each frame, would remove most of the pointers.
