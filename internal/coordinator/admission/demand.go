@@ -15,7 +15,7 @@ const (
 type demand struct {
 	kinds   []*kind
 	began   time.Duration // the period
-	held    bool          // some call in it had to wait, so it teaches nothing about what is usual
+	heldIn  slots         // when calls had to wait; if that is over half of it, it teaches nothing about what is usual
 	periods int           // that have taught something
 }
 
@@ -66,7 +66,7 @@ func (d *demand) advance(now time.Duration) {
 	if now-d.began < period {
 		return
 	}
-	span, teaches := now-d.began, !d.held && d.began != 0
+	span, teaches := now-d.began, d.heldIn.share() <= 0.5 && d.began != 0
 	if teaches {
 		d.periods = min(d.periods+1, usualPeriods)
 	}
@@ -76,5 +76,5 @@ func (d *demand) advance(now time.Duration) {
 		}
 		k.hadGrown, k.offered, k.sent = k.exceeds(span), 0, 0
 	}
-	d.began, d.held = now, false
+	d.began, d.heldIn = now, 0
 }

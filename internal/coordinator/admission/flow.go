@@ -8,8 +8,12 @@ import (
 	"example.com/velocity/internal/model/cluster"
 )
 
-// calmAfter is how long a decline or a late answer is remembered.
-const calmAfter = time.Second
+const (
+	// calmAfter is how long a decline or a late answer is remembered.
+	calmAfter = time.Second
+	// Kinds that have grown are a flood once they make floodShare of a gate's calls.
+	floodShare = 0.25
+)
 
 // A Flow is the calls of one route: a window of them in flight, and those that it holds back.
 type Flow[C any] struct {
@@ -79,15 +83,15 @@ func (f *Flow[C]) noteOffer(k *kind, t *Ticket, tooLate bool, now time.Duration)
 		return Ration{}
 	}
 	l := f.lineOf(k)
-	if l.note(t, tooLate, now); l.share != 0 { // so calls are being held back, by their callers
+	if l.note(t, tooLate, f.gate.grown > floodShare && !k.hasGrown(), now); l.share != 0 { // so calls are being held back, by their callers
 		f.noteHeld(now)
 	}
 	return Ration{f.shard, uint8(l.parts())}
 }
 
-// noteHeld follows a call that couldn't leave at once.
+// noteHeld says that calls can't leave at once.
 func (f *Flow[C]) noteHeld(now time.Duration) {
-	f.demand.held = true
+	f.demand.heldIn.mark(now-f.demand.began, period)
 	f.gauge.noteHeld(now)
 }
 

@@ -50,6 +50,7 @@ type Gate[C any] struct {
 	group         *Group
 	shardsPerNode int
 	timeouts      timeouts
+	grown         recentShare // of its calls, whose kinds had
 	callers       []*caller[C]
 	listed        []*Flow[C] // those that may have waiting calls
 	due           []*Flow[C] // those of them that may have room
@@ -129,6 +130,7 @@ func (g *Gate[C]) Offer(call C, t Ticket, now time.Duration) Ration {
 		}
 	}
 	k.offered += t.standsFor(ration)
+	g.grown.note(k.hasGrown())
 	switch {
 	case tooLate:
 		g.refuse(call, TooLate, now)
@@ -151,7 +153,7 @@ func (g *Gate[C]) isTooLate(t *Ticket, now time.Duration) bool {
 func (g *Gate[C]) start(call C, k *kind, now time.Duration) {
 	k.sent++
 	for _, f := range g.needed {
-		f.noteSent(k.hasGrown())
+		f.grown.note(k.hasGrown())
 	}
 	g.owner.Start(call, now)
 }
@@ -217,7 +219,9 @@ func (g *Gate[C]) Tick(now time.Duration) {
 	for _, f := range g.listed {
 		g.release(f, now)
 		f.expire(now)
-		length += f.length
+		if length += f.length; f.length > 0 {
+			f.noteHeld(now)
+		}
 	}
 	tooMany := g.group.waiting.Load() > mostWaiting
 	for _, f := range g.listed {

@@ -14,11 +14,11 @@ type gauge struct {
 	// base is how long answers take with no queue. Uneven syncs make that far more than the round trip.
 	base   time.Duration
 	lately time.Duration // the mean time of the latest answers
-	grown  float64       // the share of the latest calls whose kinds had grown
+	grown  recentShare   // of the calls that were sent, whose kinds had
 
 	// These are of the last period.
-	rate     float64 // answers a second
-	pressure float64 // the share of it in which calls were held back
+	rate       float64 // answers a second
+	overloaded bool    // calls were held back all through it
 }
 
 // A tally is what a gauge has seen in one period.
@@ -39,20 +39,12 @@ func (g *gauge) noteAnswer(took time.Duration) {
 
 func (g *gauge) noteHeld(now time.Duration) { g.heldIn.mark(now-g.began, resizeEvery) }
 
-func (g *gauge) noteSent(grown bool) {
-	if g.grown -= g.grown / latest; grown {
-		g.grown += 1.0 / latest
-	} else if g.grown < 1e-3 { // arithmetic on far smaller numbers is slow
-		g.grown = 0
-	}
-}
-
 // endPeriod takes how far the round trip may rise, and whether the window was too narrow to have made any queue.
 func (g *gauge) endPeriod(longestRoundTrip time.Duration, narrow bool, now time.Duration) {
-	g.rate, g.pressure = float64(g.answers)/(now-g.began).Seconds(), g.heldIn.share()
+	g.rate, g.overloaded = float64(g.answers)/(now-g.began).Seconds(), g.heldIn.lasted()
 	if g.answers > 0 {
 		g.roundTrip = min(longestRoundTrip, g.quickest)
-		g.learnBase(g.pressure <= 0.5 || narrow)
+		g.learnBase(!g.overloaded || narrow)
 	}
 	g.tally = tally{began: now}
 }
@@ -81,16 +73,33 @@ func (g *gauge) target() time.Duration {
 	base := max(g.roundTrip, g.base)
 	spare := max(*g.timeout-base, 2*g.roundTrip)
 	queued := min(spare/3, (headroom-1)*g.roundTrip+mostQueued)
-	return base + queued - time.Duration(g.grown*float64(queued/2))
+	return base + queued - time.Duration(float64(g.grown)*float64(queued/2))
 }
 
 // needed returns how many places keep up the last period's rate for as long as its answers are in time. With fewer, a stall or a slow
-// sync would get calls refused that the shard could answer. Only an overload, which holds calls back all the time, takes them away.
+// sync would get calls refused that the shard could answer. Only an overload takes them away.
 func (g *gauge) needed() float64 {
-	return (1 - g.pressure) * g.rate * min(*g.timeout, g.roundTrip+2*mostQueued).Seconds()
+	if g.overloaded {
+		return 0
+	}
+	return g.rate * min(*g.timeout, g.roundTrip+2*mostQueued).Seconds()
 }
 
 // expected returns how long a call should be given. Only under an overload do the last answers tell how long the next will take.
 func (g *gauge) expected() time.Duration {
-	return g.roundTrip + time.Duration(g.pressure*float64(g.lately-g.roundTrip))
+	if g.overloaded {
+		return g.lately
+	}
+	return g.roundTrip
+}
+
+// A recentShare is that of the latest calls which had some quality.
+type recentShare float64
+
+func (s *recentShare) note(has bool) {
+	if *s -= *s / latest; has {
+		*s += 1.0 / latest
+	} else if *s < 1e-3 { // arithmetic on far smaller numbers is slow
+		*s = 0
+	}
 }

@@ -45,25 +45,25 @@ type rationer struct {
 	credit        int
 	wasShedding   bool          // all through the last period
 	lastLeastWait time.Duration // in that period
-	intake
+	arrivals
 }
 
-// An intake is what a line has seen in one period.
-type intake struct {
+// arrivals are what a line has seen in one period.
+type arrivals struct {
 	began                    time.Duration
 	cameIn, promptIn, shedIn slots
 	leastWait                time.Duration // in a socket
 	came, held, shed         int           // of the calls that weren't too late already
 }
 
-// note counts a call that has come.
-func (r *rationer) note(t *Ticket, tooLate bool, now time.Duration) {
+// note counts a call that has come. It is excused if any queue in its socket is the doing of other kinds.
+func (r *rationer) note(t *Ticket, tooLate, excused bool, now time.Duration) {
 	if now-r.began >= rationEvery {
 		r.review(t.budget(), now)
 	}
 	at, wait := now-r.began, now-t.arrival()
 	r.cameIn.mark(at, rationEvery)
-	if r.leastWait = min(r.leastWait, wait); wait < t.budget()/8 {
+	if r.leastWait = min(r.leastWait, wait); excused || wait < t.budget()/8 {
 		r.promptIn.mark(at, rationEvery)
 	}
 	if !tooLate { // those may come from a stall of this thread, which fewer calls wouldn't cure
@@ -76,28 +76,27 @@ func (r *rationer) noteShed(now time.Duration) {
 	r.shedIn.mark(now-r.began, rationEvery)
 }
 
-// queued returns the share of the period in which every call had waited in its socket.
-func (i *intake) queued() float64 { return (i.cameIn &^ i.promptIn).share() }
+// queuedIn returns when every call had waited in its socket.
+func (a *arrivals) queuedIn() slots { return a.cameIn &^ a.promptIn }
 
 // review begins a ration only for what no stall explains: two periods of shedding, or one in which every call has
 // lost half of its budget in a socket.
 func (r *rationer) review(budget, now time.Duration) {
-	const most = 0.75
-	shedding := r.shedIn.share() > most
-	if r.share != 0 || shedding && r.wasShedding || r.queued() > most && r.leastWait > budget/2 {
+	shedding := r.shedIn.lasted()
+	if r.share != 0 || shedding && r.wasShedding || r.queuedIn().lasted() && r.leastWait > budget/2 {
 		r.share = max(cmp.Or(r.share, 1)*r.change(), leastShare)
 	}
 	if r.share >= 1 || now-r.began > rationLasts {
 		r.share, r.growth = 0, 0
 	}
-	r.wasShedding, r.lastLeastWait, r.intake = shedding, r.leastWait, intake{began: now, leastWait: never}
+	r.wasShedding, r.lastLeastWait, r.arrivals = shedding, r.leastWait, arrivals{began: now, leastWait: never}
 }
 
 // change returns the factor for the next period's share.
 func (r *rationer) change() float64 {
 	growth := r.growth
 	r.growth = 0
-	switch queued := r.queued(); {
+	switch queued := r.queuedIn().share(); {
 	case queued > 0.25 && r.leastWait < r.lastLeastWait && r.promptIn == 0: // the last cut is taking effect
 		return 1
 	case queued > 0.25:

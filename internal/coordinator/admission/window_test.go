@@ -60,7 +60,7 @@ func (w *window) fill(now *time.Duration, took time.Duration, end func()) (calls
 		w.probedAt, w.peak = *now, max(w.peak, w.inFlight+1)
 		calls++
 	}
-	for at := *now; at < *now+took; at += resizeEvery / 8 {
+	for at := *now; at < *now+took; at += resizeEvery / 8 { // more calls are waiting
 		w.noteHeld(at)
 	}
 	for *now += took; w.inFlight > 0; w.inFlight-- {

@@ -62,11 +62,15 @@ func (r *Registry) ObserveRejection(kind, code string) {
 func (r *Registry) ObserveReply(reply *client.Reply, took time.Duration) {
 	r.requests.latency[reply.Outcome].Observe(took.Seconds())
 	exact := 0
-	for i := range reply.Features {
-		if f := &reply.Features[i]; f.Status == client.OK {
-			exact++
+	for rest := reply.Features; len(rest) > 0; { // a refusal's features are all alike, and need one look-up
+		f, alike := &rest[0], 1
+		for alike < len(rest) && rest[alike].Status == f.Status && rest[alike].Reason == f.Reason {
+			alike++
+		}
+		if rest = rest[alike:]; f.Status == client.OK {
+			exact += alike
 		} else {
-			r.requests.flagged.WithLabelValues(string(f.Status), string(f.Reason)).Inc()
+			r.requests.flagged.WithLabelValues(string(f.Status), string(f.Reason)).Add(float64(alike))
 		}
 	}
 	r.requests.exact.Add(float64(exact))
