@@ -67,13 +67,30 @@ On a quiet machine of 32 cores, the same nine nodes ran twice for 6 s with each 
 
 So frames about halve, and **the aim of 1.5 at 15,000 a second is missed.** We didn't record on how many gateways the callers were. Each halving takes a second, so runs this short may understate the gain.
 
+### A busy thread isn't a full one
+
+Longer runs still gave 3.1 and 3.5 frames. The callers had stopped on three gateways, whose one front thread each was just over half busy at 3,400 to 6,300 calls a second.
+Most of that time is a cost of each flush and each wake-up, which doesn't double with the calls. So we tried a meter that ignores it, once for 8 s after 6, on the quiet machine:
+
+| at 15,000/s | gateways | their fronts' share | frames an event | p50; p99 in ms | µs of CPU an event, with polling |
+| --- | --- | --- | --- | --- | --- |
+| roomy only under half busy | 3 | 52% to 56% | 3.51 | 1.61; 2.77 | 495 |
+| whatever the share | 1 | 92% | **1.18** | 1.43; 2.30 | 319 |
+
+That gateway still flushed about 1,970 times a second, which is all that its gap allows. So a busy gateway is now roomy while it flushes over 1,500 times a second, and full only under 1,000.
+**That rule itself hasn't been timed.** By those figures it gives the second row. One that has 12,000 calls and can't take twice as many would have its callers gather and spread about once a second.
+
+### More gateways than a third
+
+A call from a quiet client with TLS costs its gateway's fronts about 30 µs. So a million a second need 30 cores, which the 14 gateways of 36 nodes of eight cores don't have: each has two front threads.
+A caller whose gateway stays full for 300 ms now doubles its choice, up to all nodes. [Doors](doors.md) keep that many coordinators' frames cheap. This is tested only in simulated time.
+
 ## What it costs
 
 - A write on a cluster with several shards waits up to 250 µs longer.
 - A gathered gateway's pause is felt by all the callers of its zone, and costs each a hedge. That node also holds a link from each.
 - With three zones there are three gateways at least, so 15,000 calls a second should take about 2.5 frames each. That is arithmetic.
 
-## For doors
+## Where this ends
 
-A door would gather all coordinators' rows for one shard. It has the same two questions: how long to wait, and how many of a shard's seats to use.
-`gateway.Meter` answers both from a count of what was flushed, and has no thread or clock of its own. Doors are needed where this rule ends: every gateway is full, and its 16 to 32 calls still divide among so many shards that frames have under three rows.
+[Doors](doors.md) take over once every gateway is full, and its 16 to 32 calls still divide among so many shards that frames have only a few rows.

@@ -31,6 +31,9 @@ const (
 	roomyRate = fullRate * 2 / 5
 	// These are shares of the front threads' time.
 	halfBusy, overBusy = 0.5, 0.8
+	// Those shares alone say little: a thread that is 92% busy may be prompt, and take twice the calls in fuller rounds.
+	// So a busy gateway also goes by its flushes a second, which longGap alone would keep at about 2,000.
+	promptFlushes, lateFlushes = 1500, 1000
 	// From easyBusy to overBusy the gap grows, since a flush costs the nodes as much as three calls. See journal/the-way-in-at-its-floor.md.
 	easyBusy = 0.4
 
@@ -44,10 +47,10 @@ const (
 type Meter struct {
 	takeWorked func() time.Duration
 
-	calls      int // since sampledAt
-	sampledAt  time.Duration
-	rate, busy float64 // moving averages
-	thin       bool    // by the latest sample's map. Otherwise frames fill by themselves, and waiting pays only on a busy node
+	calls, flushes   int // since sampledAt
+	sampledAt        time.Duration
+	rate, pace, busy float64 // moving averages of calls and flushes a second, and of the fronts' share
+	thin             bool    // by the latest sample's map. Otherwise frames fill by themselves, and waiting pays only on a busy node
 
 	_    cpu.CacheLinePad // every answer reads the load, and every flush changes the rest
 	load atomic.Uint32
@@ -58,15 +61,16 @@ func NewMeter(takeWorked func() time.Duration) *Meter { return &Meter{takeWorked
 
 // Note counts the calls of a flush.
 func (m *Meter) Note(calls int, layout *cluster.Map, now time.Duration) {
-	m.calls += calls
+	m.calls, m.flushes = m.calls+calls, m.flushes+1
 	span := now - m.sampledAt
 	if span < sampleEvery {
 		return
 	}
 	weight := min(float64(span)/float64(memory), 1)
 	m.rate += weight * (float64(m.calls)/span.Seconds() - m.rate)
+	m.pace += weight * (float64(m.flushes)/span.Seconds() - m.pace)
 	m.busy += weight * (float64(m.takeWorked())/float64(span) - m.busy)
-	m.calls, m.sampledAt, m.thin = 0, now, layout.Divided()
+	m.calls, m.flushes, m.sampledAt, m.thin = 0, 0, now, layout.Divided()
 	m.load.Store(uint32(m.judge(layout)))
 }
 
@@ -84,12 +88,12 @@ func (m *Meter) Load() wire.Load { return wire.Load(m.load.Load()) }
 
 func (m *Meter) judge(layout *cluster.Map) wire.Load {
 	switch {
-	case m.busy > overBusy:
+	case m.busy > overBusy && m.pace < lateFlushes:
 		return wire.FullGateway
 	case m.rate > fullRate:
 		return wire.CrowdedGateway
 	case layout.Active < version.Third: // callers might gather on a node of release 0.5, which would never tell them to spread
-	case m.thin && m.rate < roomyRate && m.busy < halfBusy:
+	case m.thin && m.rate < roomyRate && (m.busy < halfBusy || m.pace > promptFlushes):
 		return wire.RoomyGateway
 	}
 	return wire.SteadyGateway

@@ -17,14 +17,14 @@ func layoutOf(nodes, shards int) *cluster.Map {
 	return m
 }
 
-// A feeder gives a meter a flush each millisecond.
+// A feeder gives a meter flushes at a steady pace.
 type feeder struct {
 	*Meter
-	now, worked time.Duration
+	now, worked, every time.Duration
 }
 
 func newFeeder() *feeder {
-	f := &feeder{now: time.Hour}
+	f := &feeder{now: time.Hour, every: 2 * time.Millisecond}
 	f.Meter = NewMeter(func() (worked time.Duration) {
 		worked, f.worked = f.worked, 0
 		return worked
@@ -33,10 +33,10 @@ func newFeeder() *feeder {
 }
 
 func (f *feeder) feed(layout *cluster.Map, rate int, busy float64, length time.Duration) {
-	for range length / time.Millisecond {
-		f.now += time.Millisecond
-		f.worked += time.Duration(busy * float64(time.Millisecond))
-		f.Note(rate/1000, layout, f.now)
+	for range length / f.every {
+		f.now += f.every
+		f.worked += time.Duration(busy * float64(f.every))
+		f.Note(rate/int(time.Second/f.every), layout, f.now)
 	}
 }
 
@@ -63,6 +63,16 @@ func TestTheGapAndTheLoadFollowTheRateAndTheFronts(t *testing.T) {
 		f.feed(layoutOf(c.nodes, c.shards), c.rate, c.busy, time.Second)
 		if f.Gap().Round(time.Microsecond) != c.gap || f.Load() != c.load {
 			t.Errorf("%+v: the gap is %v, and the load %d", c, f.Gap(), f.Load())
+		}
+	}
+}
+
+func TestABusyGatewayThatFlushesOnTimeIsNotFull(t *testing.T) {
+	for rate, want := range map[int]wire.Load{6000: wire.RoomyGateway, 16_000: wire.SteadyGateway, 40_000: wire.CrowdedGateway} {
+		f := newFeeder()
+		f.every = 500 * time.Microsecond
+		if f.feed(layoutOf(9, 3), rate, 0.92, time.Second); f.Load() != want {
+			t.Errorf("at %d calls a second, the load is %d", rate, f.Load())
 		}
 	}
 }

@@ -60,7 +60,8 @@ func newField(t *testing.T, zones, own string) *field {
 }
 
 func (f *field) newGateway(m *cluster.Map, id cluster.NodeID) Caller {
-	var worked time.Duration
+	var worked, freeAt time.Duration
+	waiting := 0
 	meter := gateway.NewMeter(func() (taken time.Duration) {
 		taken, worked = worked, 0
 		return taken
@@ -68,7 +69,11 @@ func (f *field) newGateway(m *cluster.Map, id cluster.NodeID) Caller {
 	submit := func(call *coordinator.Call) {
 		f.served[id]++
 		worked += f.perCall
-		meter.Note(1, m, call.Begin(f.host))
+		waiting++
+		if now := call.Begin(f.host); now >= freeAt {
+			meter.Note(waiting, m, now)
+			freeAt, waiting = now+time.Duration(waiting)*f.perCall, 0
+		}
 		f.After(time.Millisecond, func() {
 			call.Outcome = answer.Stored
 			call.NoteAnswered()
