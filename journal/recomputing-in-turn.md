@@ -142,6 +142,6 @@ Three flaws replace `voucher-for-a-wrong-run`, `voucher-for-wrong-ids` and `turn
 
 **A hole in rule 4, found by reading** after `66382f34`. The rule counts on a bug of the stream erring on every replica, so that the receiver has a run to overwrite. But the named replica has streamed nothing there.
 Say that every judge takes an id for another, and its retry comes in the next step. A peer's turn on top of its wrong tier then counts the retry, the first replica's stream does too, and the voucher held.
-So a turn that no peer has seconded now counts as overwritten, and after a restart every provisional run does. The flaws are `voucher-rests-on-a-turn` and `voucher-rests-on-forgotten-turn`.
-
-**What is weaker.** A judge that errs on the named replica alone no longer shows in `rewritten_runs` for that step, since no run is made from its verdicts. That never corrected the resident records; an audit does.
+The first fix (`0b0056da`) took every turn that no peer had seconded for overwritten. That cost up to three more folds after any step off a cut, as after an election, and a scenario caught it.
+A stream is the same fold as a turn, but for what it trusts. So the turn now checks those things: the rows in RAM, and the judge's word on ids and tombstones. If any was wrong, the step counts as overwritten. After a restart every provisional run does.
+The flaws are `voucher-rests-on-a-turn`, `voucher-rests-on-forgotten-turn` and `turn-checks-no-verdict`.

@@ -17,7 +17,6 @@ type cut struct {
 	stepAt  time.Duration // is random, so that replicas take their steps at different moments
 	// ownTurn says that it names this replica, and answered that the peers have heard from this replica about its step.
 	ownTurn, answered bool
-	taken             bool // its turn, which has given a voucher
 }
 
 // cuts are the latest ones, in the order of the log.

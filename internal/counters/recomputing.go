@@ -181,12 +181,9 @@ func (r *recomputer) makeExact(some runs.Set, p host.Priority, pace func() error
 	r.running, r.assigned = true, replaced.Through()
 	provisional := r.catalog.files().Part(replaced)
 	job := r.newJob(r.catalog.files().Exact(), provisional)
-	job.Vouchers, job.Pace = slices.Clone(r.turns.vouchers), pace
-	job.RewrittenThrough = max(r.rewrittenThrough, r.turns.lastUnseconded(replaced.Through()))
+	job.Vouchers, job.RewrittenThrough, job.Pace = slices.Clone(r.turns.vouchers), r.rewrittenThrough, pace
 	r.run(p, job, provisional, func() (fold.Files, error) { return job.Replace(provisional) }, func(made fold.Files) {
-		if job.Rewritten > 0 {
-			r.rewrittenThrough = job.RewrittenThrough
-		}
+		r.rewrittenThrough = max(r.rewrittenThrough, job.RewrittenThrough)
 		r.countRuns(replaced, job.Accepted)
 		r.catalog.replaceFiles(replaced, made, func() {
 			r.running = false
@@ -205,6 +202,14 @@ func (r *recomputer) countRuns(replaced runs.Set, accepted []uint64) {
 			r.vouchedRuns++
 		}
 	}
+}
+
+// endTurn takes a step that the stream might have got wrong for one that has been written again, since the peers' streams may have.
+func (r *recomputer) endTurn(turn recompute.Turn) {
+	if turn.StreamErred {
+		r.rewrittenThrough = max(r.rewrittenThrough, turn.Through)
+	}
+	r.turns.end(turn.Voucher)
 }
 
 // importsAlone reports that many rows come in bulk and no requests, so that there is nothing to gain by waiting.

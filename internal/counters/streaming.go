@@ -79,17 +79,17 @@ func (st *streamer) stepIfDue() {
 	job.Horizon = st.horizonOfStep(step.Through, job.Horizon)
 	logTime := st.durableTime
 	st.presses = priority == host.Pressing
-	turns, voucher := &st.recomputer.turns, recompute.Voucher{}
-	isTurn := turns.isOwn(step.Through)
+	var turn recompute.Turn
+	isTurn := st.recomputer.turns.isOwn(step.Through)
 	startJob(&st.jobs, priority, job.Base, func() (made fold.Files, err error) {
 		if isTurn {
-			made, voucher, err = recompute.TakeTurn(job, step, logTime)
+			made, turn, err = recompute.TakeTurn(job, step, logTime)
 			return made, err
 		}
 		return step.Run(job, logTime)
 	}, func(made fold.Files) {
 		if isTurn {
-			turns.end(voucher)
+			st.recomputer.endTurn(turn)
 		}
 		st.took = st.Host.Now() - now
 		st.work = st.took * time.Duration(1+job.Helpers.Count)

@@ -79,20 +79,9 @@ func (t *turns) end(v recompute.Voucher) {
 		t.taken++
 	}
 	if c := t.cuts.at(v.Through); c != nil {
-		c.answered, c.taken = true, !v.Declines()
+		c.answered = true
 	}
 	t.Announce(v)
-}
-
-// lastUnseconded returns the end of this replica's last turn up to an entry, among those that no peer's stream is known to match, or zero.
-// The streams may all have erred there, as its own would have. So such a step counts as one that it has had to write again.
-func (t *turns) lastUnseconded(upTo uint64) (through uint64) {
-	for _, c := range t.cuts {
-		if v := t.answer(c.index); c.index <= upTo && c.taken && (v == nil || v.Declines()) {
-			through = c.index
-		}
-	}
-	return through
 }
 
 // answerCuts takes those that the stream has passed. It declines the turns that it didn't take, so that nobody waits for them.

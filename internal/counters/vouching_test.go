@@ -232,6 +232,26 @@ func TestAVoucherThatRestsOnAWrongStepDoesNotHoldWhereThatWasATurn(t *testing.T)
 	}
 }
 
+// The judge has taken the first step's id for another, and so takes its retry for a new event, though the tier is right.
+func TestATurnFindsThatItsStreamWouldHaveTrustedAWrongVerdict(t *testing.T) {
+	otherID := firstAuth
+	otherID.id = 9
+	s, peer := newPeer(t), newPeer(t)
+	s.recordAs(otherID, firstAuth)
+	peer.record(firstAuth)
+	for _, each := range []*story{s, peer} {
+		each.apply()
+		each.recompute()
+		each.record(firstAuth)
+	}
+	peer.cut(false)
+	peer.Vouch(s.takeTurn())
+	s.Vouch(peer.announced[0])
+	s.wantExact(0, 3, 1) // it accepts no voucher that began before that step was exact, not even its own
+	s.restart()
+	s.everywhere(longSlot, sumBit, 7)
+}
+
 func TestARestartForgetsNoWrongStepBeneathAVoucher(t *testing.T) {
 	otherCard := firstAuth
 	otherCard.card = 2

@@ -58,6 +58,7 @@ type Fold struct {
 	rowTotals
 
 	copies                     copies
+	misjudged                  atomic.Bool
 	byListing, byMember, byKey *sorter
 	longEntries                int64            // of its tier
 	departures                 tiers.Departures // likewise
@@ -67,9 +68,10 @@ type Fold struct {
 }
 
 type piece struct {
-	index  uint64
-	rows   []byte
-	judged *ids.Batch // may be nil
+	index uint64
+	rows  []byte
+	// One of these may be set. The fold trusts the first, and only checks the second.
+	judged, doubted *ids.Batch
 	// rules, once its new rows have been dealt, have no erasures if its rows are clear of them.
 	rules *record.Rules
 
@@ -114,6 +116,15 @@ func (f *Fold) Add(index uint64, rows []byte) { f.AddJudged(index, rows, nil) }
 func (f *Fold) AddJudged(index uint64, rows []byte, judged *ids.Batch) {
 	f.pieces, f.bytes = append(f.pieces, piece{index: index, rows: rows, judged: judged}), f.bytes+int64(len(rows))
 }
+
+// AddDoubted is Add, and has Misjudged check the batch that AddJudged would trust.
+func (f *Fold) AddDoubted(index uint64, rows []byte, doubted *ids.Batch) {
+	f.Add(index, rows)
+	f.pieces[len(f.pieces)-1].doubted = doubted
+}
+
+// Misjudged follows the fold's result. It reports that trusting some doubted batch might have changed that.
+func (f *Fold) Misjudged() bool { return f.misjudged.Load() }
 
 // AddCopy is Add for rows that its caller won't keep. It fails if the job is to end.
 func (f *Fold) AddCopy(index uint64, rows []byte) error {

@@ -72,7 +72,7 @@ func (j *Job) Replace(provisional fold.Files) (exact fold.Files, err error) {
 			return fold.Files{}, err
 		}
 		if j.Rewritten > rewritten {
-			j.RewrittenThrough = last.Through
+			j.RewrittenThrough = max(j.RewrittenThrough, last.Through)
 		}
 		exact, j.Base = exact.Then(made), j.Base.Then(made)
 		left = left[len(left.Covering(last.Through)):]

@@ -29,28 +29,28 @@ type Voucher struct {
 // Declines reports that the sender vouches for nothing.
 func (v Voucher) Declines() bool { return v.Step == 0 }
 
-// TakeTurn takes the place of a step of the stream. It recomputes the step's provisional files, which follow the job's Base,
-// and returns their voucher. Base's last runs may be provisional too. If the log can't be read, the stream takes its step after all.
-func TakeTurn(job fold.Job, step stream.Step, logTime int64) (fold.Files, Voucher, error) {
-	f, declined := fold.New(job), Voucher{Through: step.Through}
+// A Turn says how one has come out.
+type Turn struct {
+	Voucher
+	// StreamErred says that the stream might have written other files, since its rows or the verdicts on them were wrong.
+	StreamErred bool
+}
+
+// TakeTurn takes the place of a step of the stream. It recomputes the step's provisional files, which follow the job's Base.
+// Base's last runs may be provisional too. If the log can't be read, the stream takes its step after all.
+func TakeTurn(job fold.Job, step stream.Step, logTime int64) (fold.Files, Turn, error) {
+	f, inRAM, turn := fold.New(job), step.Compare(), Turn{Voucher: Voucher{Through: step.Through}}
 	defer f.Free()
-	inRAM := step.Twins()
-	logged, err := digestLog(&job, step.After, step.Through, func(index uint64, rows []byte) error {
-		if twin := inRAM(index, rows); twin != nil { // which spares a copy, and its memory
-			f.Add(index, twin)
-			return nil
-		}
-		return f.AddCopy(index, rows)
-	})
+	logged, err := digestLog(&job, step.After, step.Through, func(index uint64, rows []byte) error { return inRAM.Add(f, index, rows) })
 	if err != nil { // the recompute that follows will report it
 		made, err := step.Run(job, logTime)
-		return made, declined, err
+		return made, turn, err
 	}
 	made, err := f.Write(step.Info(logTime))
-	if err != nil || made.Runs[0].Displaces() {
-		return made, declined, err
+	if turn.StreamErred = inRAM.Differs() || f.Misjudged(); err == nil && !made.Runs[0].Displaces() {
+		turn.Voucher = Voucher{step.Through, Digest(job.Rules, made), logged, job.Base.Runs.Exact().Through()}
 	}
-	return made, Voucher{step.Through, Digest(job.Rules, made), logged, job.Base.Runs.Exact().Through()}, nil
+	return made, turn, err
 }
 
 // accept is confirm for a step that has a voucher. It returns no files if there is none, or if that doesn't hold here.

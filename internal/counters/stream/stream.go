@@ -136,26 +136,33 @@ func (step Step) Info(logTime int64) runs.Info {
 	return runs.Info{After: step.After, Through: step.Through, Made: logTime}
 }
 
-// Twins returns a function that takes the log's pieces in their order. For each it returns the same bytes among the step's rows, or nil.
-func (step Step) Twins() func(index uint64, rows []byte) []byte {
-	left := step.pieces
-	return func(index uint64, rows []byte) []byte {
-		for len(left) > 0 && left[0].Index <= index {
-			next := left[0]
-			if left = left[1:]; next.Index == index {
-				return ifEqual(next.Rows, rows)
-			}
-		}
-		return nil
-	}
+// A Comparison gives a fold the log's pieces in their order, and tells whether the stream has the same ones for a step.
+type Comparison struct {
+	left    []*Piece
+	differs bool
 }
 
-func ifEqual(own, other []byte) []byte {
-	if bytes.Equal(own, other) {
-		return own
+// Compare starts one.
+func (step Step) Compare() *Comparison { return &Comparison{left: step.pieces} }
+
+// Add takes the next piece. Where the stream has the same bytes, the fold gets those, which spares a copy and its memory.
+func (c *Comparison) Add(f *fold.Fold, index uint64, rows []byte) error {
+	for len(c.left) > 0 && c.left[0].Index < index {
+		c.left, c.differs = c.left[1:], true
 	}
-	return nil
+	if len(c.left) > 0 && c.left[0].Index == index {
+		own := c.left[0]
+		if c.left = c.left[1:]; bytes.Equal(own.Rows, rows) {
+			f.AddDoubted(index, own.Rows, own.judged)
+			return nil
+		}
+	}
+	c.differs = true
+	return f.AddCopy(index, rows)
 }
+
+// Differs follows the last Add.
+func (c *Comparison) Differs() bool { return c.differs || len(c.left) > 0 }
 
 // Advance follows the publishing of a run that ends at an entry.
 func (s *Stream) Advance(position uint64) {
