@@ -18,4 +18,5 @@ The default of two cores still gives one thread, which suits a proxy beside one 
 **Wrong guess.** That more threads were enough. Each client then made under 30,000 calls a second, so all relayed, and the nodes paid 11 µs more. The 43 ms was one stall of 80 ms, whose cause wasn't found.
 
 With one client for all threads (`774e9ce7`), a profile at 34,000 requests a second showed no relayed call. In two runs of 7 s, the p99 was **1.12 ms** on a calm host, and 1.93 on a starved one.
+A later run of 60 s on `deep` state had 1.06 ms, and no second over 1.5.
 A node paid 20.6 to 21.1 µs a request, which is still 6 more than behind one thread. The likely cause is that threads with time to spare send more and smaller frames. That wasn't checked.

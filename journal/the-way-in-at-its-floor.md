@@ -4,7 +4,7 @@
 Each node takes a third of the calls, so a call's way in costs about 35 µs. [The last attempt](a-requests-cost.md) took off 3, but couldn't resolve a change of under 1 µs.
 
 **Result.** Sockets and TLS cost 1 to 4 µs more than in a bare program, mostly since [other cores write the replies](shared-writes.md). Of the rest, only the number of flushes is worth over a microsecond a call.
-A busy node now [flushes less often](#flushes), which saves about 0.3 of its cores at the peak.
+A busy node now [flushes less often](#flushes), which saves 0.2 to 0.3 of its cores at the peak.
 
 ## The floor
 
@@ -104,7 +104,7 @@ The full case then ran on a calm host, for 75 s in turns of 600 ms. The gap was 
 
 The cores and the p50 agree in all three. Each p99 rests on 18 turns, so it is weaker evidence. With no second worker, and the loop and the front threads counting between polls, the p50 was 1.24 and the p99 3.93.
 
-**Decision.** The gap grows from 200 to 450 µs as a node's front threads go from 40% to 80% busy. Reads, and 32 calls, still leave after 200 µs.
+**Decision.** The gap grows from 200 to 450 µs as a node's front threads go from 50% to 90% busy. Reads, and 32 calls, still leave after 200 µs.
 
 | option | verdict |
 | --- | --- |
@@ -112,3 +112,17 @@ The cores and the p50 agree in all three. Each p99 rests on 18 turns, so it is w
 | A step to 300 µs at half busy | [It was built and removed](full-frames.md#the-gap), after separate runs in which its side had more steal. That verdict was wrong |
 | A share of the time that answers take | Not built. It would also notice crowded cores while the front threads are idle, but it would slow a quiet cluster that spans zones |
 | **By how busy the front threads are** | The gateway's meter has that already. It also rises when a node is down, under a quota, and when the host withholds cores |
+
+A build whose gap grew from 60% to 90% busy then took turns with two fixed gaps, on a calm host. It chose about 300 µs at the peak. The first case ran for 60 s, and the second for 20.
+
+| case | gap | a node's cores | p50, ms | p90 | p99 |
+| --- | --- | --- | --- | --- | --- |
+| HTTPS on `deep` | 200 µs | 4.73 | 1.00 | 1.38 | 2.68 |
+| | growing | 4.56 | 1.00 | 1.43 | 2.50 |
+| | 450 µs | 4.36 | 1.11 | 1.53 | 2.77 |
+| HTTP on young state, with a quota of four cores | 200 µs | 4.03 | 1.38 | 4.84 | 14.2 |
+| | growing | 3.92 | 1.38 | 3.08 | 11.9 |
+| | 450 µs | 3.78 | 1.48 | 3.19 | 10.8 |
+
+So 450 µs is too long for the peak, and the growth now begins at 50%, which should give about 330. That last setting wasn't timed against the others.
+**The quota is still too small:** those nodes were throttled 336 times.

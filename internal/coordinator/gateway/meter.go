@@ -34,8 +34,8 @@ const (
 	// Those shares alone say little: a thread that is 92% busy may be prompt, and take twice the calls in fuller rounds.
 	// So a busy gateway also goes by its flushes a second, which longGap alone would keep at about 2,000.
 	promptFlushes, lateFlushes = 1500, 1000
-	// From easyBusy to overBusy the gap grows, since a flush costs the nodes as much as three calls. See journal/the-way-in-at-its-floor.md.
-	easyBusy = 0.4
+	// From halfBusy to fullBusy the gap grows, since a flush costs the nodes as much as three calls. See journal/the-way-in-at-its-floor.md.
+	fullBusy = 0.9
 
 	// sampleEvery keeps the meter off most flushes.
 	sampleEvery = 2 * time.Millisecond
@@ -79,7 +79,7 @@ func (m *Meter) Gap() time.Duration {
 	if m.thin && m.rate >= gatheringRate {
 		return longGap
 	}
-	pressure := min(max((m.busy-easyBusy)/(overBusy-easyBusy), 0), 1)
+	pressure := min(max((m.busy-halfBusy)/(fullBusy-halfBusy), 0), 1)
 	return ShortGap + time.Duration(pressure*float64(longGap-ShortGap))
 }
 

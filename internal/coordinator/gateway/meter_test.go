@@ -49,8 +49,8 @@ func TestTheGapAndTheLoadFollowTheRateAndTheFronts(t *testing.T) {
 	}{
 		{3, 1, 10_000, 0.2, ShortGap, wire.SteadyGateway},
 		{3, 4, 10_000, 0.2, ShortGap, wire.SteadyGateway},
-		{3, 1, 55_000, 0.35, ShortGap, wire.CrowdedGateway},
-		{3, 1, 55_000, 0.6, (ShortGap + longGap) / 2, wire.CrowdedGateway},
+		{3, 1, 55_000, 0.45, ShortGap, wire.CrowdedGateway},
+		{3, 1, 55_000, 0.7, (ShortGap + longGap) / 2, wire.CrowdedGateway},
 		{3, 1, 55_000, 0.95, longGap, wire.FullGateway},
 		{9, 3, 1000, 0.1, ShortGap, wire.RoomyGateway},
 		{9, 3, 10_000, 0.2, longGap, wire.RoomyGateway},
