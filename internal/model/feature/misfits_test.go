@@ -277,3 +277,17 @@ func TestLastValuesAndLifetimesWaitForTheUpgrade(t *testing.T) {
 		}
 	}
 }
+
+func TestALifetimeIsCountedAfreshOnlyIfTheOperatorSaysSo(t *testing.T) {
+	with := func(keys string) *feature.Set {
+		return must.Get(featurefile.Parse("test", []byte("fields: {card: key, amount: integer}\nfeatures: [{name: f, events: auth, by: card, "+keys+"}]")))
+	}
+	for keys, forgets := range map[string]bool{
+		"window: lifetime, max: amount, reply_to: login": false, "window: lifetime, max: amount, place_by: card": false,
+		"window: lifetime, min: amount": true, "window: lifetime, max: amount, exclude_current: true": true, "window: 400d, max: amount": true,
+	} {
+		if losses := feature.Compare(with("window: lifetime, max: amount"), with(keys)).Losses(); strings.Contains(losses, "forgets") != forgets {
+			t.Errorf("%s has the losses %q", keys, losses)
+		}
+	}
+}

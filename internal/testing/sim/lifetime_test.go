@@ -70,3 +70,26 @@ func TestALifetimeOutlastsTheLogsAndFollowsItsKeys(t *testing.T) {
 		})
 	}
 }
+
+func TestALongWindowBecomesALifetimeWithAllItsEvents(t *testing.T) {
+	t.Parallel()
+	windowed := unlinked(lifetimesOnly(false).Features)
+	for _, f := range windowed {
+		f.Lifetime, f.Window, f.Bucket = feature.Lifetime{}, 20*feature.Day, feature.Day
+	}
+	g := guestHouseOf(t, 1, must.Get(feature.New(usualFeatures().Fields, windowed, feature.DefaultIDMemory)))
+	began := g.Wall()
+	for n := range int64(payments) {
+		g.pay(fmt.Sprint("payment ", n), 100+n, 0)
+	}
+	paid := g.Wall() + 1
+	g.wait(10 * 24 * time.Hour)
+	g.apply(lifetimesOnly(false))
+	for range 4 {
+		g.wait(30 * time.Hour)
+	}
+	g.expectExtremes("five days later", paid, 6, answer.Value{Status: answer.OK, Value: 199}, answer.Value{Status: answer.OK, Value: 100})
+	if since := g.newestMap().Features.Features[0].Since(); since > began {
+		t.Errorf("it covers from %d ms after the first payment", since-began)
+	}
+}
