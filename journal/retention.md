@@ -87,5 +87,4 @@ Its filters fell to a tenth, which is 8 GB a node for Tallowmere, where arithmet
 ## Left
 
 - Imports and restores aren't pruned as they are loaded, and a backup keeps what it has read for the full time. So a new standby needs a full log's room at first.
-- An event that must outlive the log, such as a lifetime's extreme, would have to be spared in `Retention.Prune` as well as in the expiry.
 - The cost of the further pruning in p99 is unmeasured.
