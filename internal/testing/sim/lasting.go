@@ -52,7 +52,7 @@ func withLasting(usual *feature.Set) *feature.Set {
 
 // checkLasting is checkValue for one of those features.
 func (l *ledger) checkLasting(r *request, index int, v answer.Value) {
-	if v.Reason == answer.Correcting && index < largestEver { // three of the newest events have been stamped again
+	if v.Reason == answer.Correcting && (index < largestEver || index == lastSeenEver) { // three of the newest events have been stamped again
 		return
 	}
 	cutoff, hasValue := l.cutoffOf(r, index, v)

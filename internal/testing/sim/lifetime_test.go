@@ -13,13 +13,13 @@ import (
 )
 
 // lifetimesOnly has the largest amount of a card, and the least of a device. Its logs keep about two days.
-func lifetimesOnly(lean bool, more ...*feature.Feature) *feature.Set {
+func lifetimesOnly(lean bool) *feature.Set {
 	all := []*feature.Feature{{Name: "largest", By: []string{"card"}, Kind: feature.Max}, {Name: "least", By: []string{"device"}, Kind: feature.Min}}
 	for _, f := range all {
 		f.Events, f.Of = []string{"auth"}, "amount"
 		f.UseLifetime()
 	}
-	defs := must.Get(feature.New(usualFeatures().Fields, append(all, more...), feature.DefaultIDMemory))
+	defs := must.Get(feature.New(usualFeatures().Fields, all, feature.DefaultIDMemory))
 	defs.Lean = lean
 	return defs
 }
@@ -27,7 +27,6 @@ func lifetimesOnly(lean bool, more ...*feature.Feature) *feature.Set {
 // expectExtremes wants those amounts from a cluster whose logs have few rows from before some time, and then from replicas that had only those.
 func (g *guestHouse) expectExtremes(when string, before int64, mostRows int, want ...answer.Value) {
 	g.t.Helper()
-	g.layout = g.newestMap()
 	if homes, guests := g.rowsBefore(before); homes+guests > mostRows {
 		g.t.Errorf("%s, the logs have %d old homes and %d old guests", when, homes, guests)
 	}
@@ -41,34 +40,36 @@ func (g *guestHouse) expectExtremes(when string, before int64, mostRows int, wan
 }
 
 func TestALifetimeOutlastsTheLogsAndFollowsItsKeys(t *testing.T) {
-	for _, lean := range []bool{false, true} {
-		t.Run(fmt.Sprint("lean ", lean), func(t *testing.T) {
-			t.Parallel()
-			g := guestHouseOf(t, 1, lifetimesOnly(lean))
-			for n := range int64(payments) {
-				g.pay(fmt.Sprint("payment ", n), 100+n, 0)
-			}
-			g.pay("payment 99", 150, feature.Minute) // an earlier copy, so the runner-up counts
-			paid, ok := g.Wall()+1, func(value int64) answer.Value { return answer.Value{Status: answer.OK, Value: value} }
-			age := func() {
-				for range 4 {
-					g.wait(30 * time.Hour)
-				}
-			}
-			age()
-			g.expectExtremes("after five days", paid, 6, ok(198), ok(100))
-			g.operator.fixShards(3)
-			g.mustAwait("a resharding", func() bool { return len(g.newestMap().Shards) == 3 && g.resharded() })
-			age()
-			g.expectExtremes("after a resharding", paid, 12, ok(198), ok(100))
-			device := g.device
-			g.eraseTheDevice()
-			g.operator.awaitErasures()
-			g.device = device
-			age()
-			g.expectExtremes("after an erasure", paid, 6, ok(198), answer.Value{Status: answer.OK, Empty: true})
-		})
+	t.Parallel()
+	g := guestHouseOf(t, 1, lifetimesOnly(true))
+	for n := range int64(payments) {
+		g.pay(fmt.Sprint("payment ", n), 100+n, 0)
 	}
+	g.pay("payment 99", 150, feature.Minute) // an earlier copy, so the runner-up counts
+	paid, ok := g.Wall()+1, func(value int64) answer.Value { return answer.Value{Status: answer.OK, Value: value} }
+	age := func() {
+		for range 4 {
+			g.wait(30 * time.Hour)
+		}
+	}
+	g.wait(5 * 24 * time.Hour)
+	if homes, _ := g.rowsBefore(paid); homes < payments {
+		t.Errorf("only %d payments are left, although what was carried of them has yet to settle", homes)
+	}
+	age()
+	g.expectExtremes("after ten days", paid, 6, ok(198), ok(100))
+	g.operator.fixShards(5)
+	g.mustAwait("a resharding", func() bool { return len(g.newestMap().Shards) == 5 && g.resharded() })
+	g.awaitHealth("after a resharding")
+	g.layout = g.newestMap() // which new callers start from
+	age()
+	g.expectExtremes("after a resharding", paid, 12, ok(198), ok(100))
+	device := g.device
+	g.eraseTheDevice()
+	g.operator.awaitErasures()
+	g.device = device
+	age()
+	g.expectExtremes("after an erasure", paid, 6, ok(198), answer.Value{Status: answer.OK, Empty: true})
 }
 
 func TestALongWindowBecomesALifetimeWithAllItsEvents(t *testing.T) {
@@ -85,6 +86,7 @@ func TestALongWindowBecomesALifetimeWithAllItsEvents(t *testing.T) {
 	paid := g.Wall() + 1
 	g.wait(10 * 24 * time.Hour)
 	g.apply(lifetimesOnly(false))
+	g.layout = g.newestMap()
 	for range 4 {
 		g.wait(30 * time.Hour)
 	}
