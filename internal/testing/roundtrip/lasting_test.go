@@ -175,7 +175,8 @@ func TestLastValuesAndLifetimesCountAlikeWhereverTheLogGoes(t *testing.T) {
 		t.Errorf("before the import, a card has %q", got)
 	}
 	velocity(t, node, "import", "--complete", writeLines(t, old))
-	record(t, node, live[:1]) // so that the backtest has a reply after the import
+	live[0].Time++
+	record(t, node, live[:1]) // a copy that changes nothing, so that the backtest has a reply after the import
 	velocity(t, node, "features", "apply", all)
 	expectLasting(t, "after a backfill", node)
 	velocity(t, node, "shards", "5")
