@@ -69,3 +69,44 @@ Damage in a filter is now found a moment after the opening. The block indexes ar
 
 We tried freeing a chunk's buffer once its message had been encoded. The simulator refused that at once: a message may never change after it is sent, and it checks by encoding each again later.
 That rule is worth more than the garbage, so the change was dropped.
+
+## From both peers, at a steady pace
+
+**Wrong guess:** that a copy beside requests ran at 90 MB/s. A lender read in the stream's lane of [the scheduler](disk-scheduler.md), which starts at 32 MB/s and speeds up for as long as it has work.
+We saw 33 MB/s in the first seconds, and 105 in the ninth. So the figure was the mean of a short ramp. A copy of hours would have gone on until the lender's disk was full, beside the syncs of the only two replicas left.
+
+A lender now reads 256 KiB at a time for the whole node, and then rests as long as that took. So it goes by its disk from the start, and leaves it half the time. What is in the page cache takes no rest.
+Neither side's jobs wait for a thread of the stream any more.
+
+The buffers are reused after all. A parcel is released once it has been encoded, and the simulator releases it only after its second look, so its rule stands.
+
+| to use two peers | outcome |
+| --- | --- |
+| Take any file from either | Replicas end their files at different entries |
+| The log from one, and the runs from the other | Not built. The log is nine tenths of a full shard |
+| Divide the log in the middle | Not built. A slow or dead peer would hold up its half |
+| **One sends the newest segments first and the other the oldest, until they meet** | Chosen. The lender's messages are unchanged |
+
+The files at the seam have some of their neighbours' entries. They are marked loose, as a file with overwritten entries is, and so are written again. These rules have planted flaws:
+
+- **The lender's runs must be amended for every tombstone that the helper's files may have been swept for.** An amendment finds its rows by their identifiers. The borrower waits for that as long as for a silent lender, and then does without the helper's files.
+- **The copy is swept only as far as both peers were.**
+- **A sweep unpacks all of a loose segment.** Release 0.5 would take over the block with the seam, and keep its erased identifiers. So there is no helper before version 3.
+- The two must have the same term at the seam, and a helper that fails leaves its unsent files to the lender.
+
+The helper's list is kept only in memory. If the borrower restarts while that peer is down, the lender sends its part again.
+
+**Bugs on the way.** We took the manifest's `Mark` for its count of tombstones, so the helper's files were thrown away at random. A file without entries crashed the borrower, which the first seed of the new kind `segments3` found.
+Moving the jobs off the stream's threads also undid the delay by which the tests slowed a copy, so their faults came after its end.
+
+Nodes of three cores took 40,000 events/s. The lenders shared a disk, and their logs were dropped from the page cache. The borrower's folder was in RAM, so its disk isn't in these figures. The copy grew from 1.2 to 2.2 GB over the runs.
+
+| | MB/s | steal |
+| --- | --- | --- |
+| before | 104, with the log in part cached. Four more runs hadn't ended after 13 s; two of them were sampled, and had got to about 50 and 70 | 1.1 to 5.6 |
+| **after** | **846; 314; 283** | 0; 0.2; 0.9 |
+| after, on a starved host | 194; 183; 145; 128 | 2.7 to 5.8 |
+
+In the run with no steal, the copy's two seconds had p99s of 3.2 and 1.4 ms, against about 1.2 before it. In the next, the p99 went from about 15 ms to 28, and the p50 from 2.5 to as much as 22.
+So callers do notice on a disk that is busy already. With steal of 0.9 or more, calls were refused with either build, also before the copy began.
+Only about half of that log was in segments, and the helper sent a seventh to a fifth of the bytes. Its share wasn't timed by itself.

@@ -25,3 +25,16 @@ Each has a planted flaw.
 Expiry, pruning and erasures need no rule. A shard treats its old rows alike whether it has their keys or not.
 
 **A test that showed nothing.** The first one for a loss passed with its flaw. The shard's nodes also had most of the control shard, whose resume forgets the origins as well.
+
+## Measured
+
+Three idle nodes of three cores, with their files in RAM, took some cards, and went from one shard to two and back. About three events in four have a row that moves. The times are of the whole way back, of which over 9 s is its five steps.
+
+| events | before | after | the taker's log grew by |
+| --- | --- | --- | --- |
+| 2 million | 45.2 s; 56.5 s | 9.9 s; 9.9 s | 84 MB before, and 0.3 after |
+| 6 million | | 10.1 s | 0.25 MB |
+
+So 4.5 million rows went at 445,000 a second with the steps included, and the 3 million more took no time that shows. The giver still reads its log.
+
+**What stays slow.** An event that came while the keys were away is often on the taker too, for its other keys. Its row must be sent, and is still an old copy there. `sim.KnownBugARetiringShardsRowsAreSoughtAmongOtherKeysCopies` shows that.
