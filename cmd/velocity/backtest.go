@@ -21,6 +21,7 @@ type backtestCommand struct {
 	Features string   `required:"" placeholder:"FILE" help:"The feature file."`
 	Output   string   `required:"" short:"o" placeholder:"FILE" help:"A file named *.jsonl, *.csv or *.parquet, which appears only once it is complete. - is standard output."`
 	Keep     []string `placeholder:"COLUMN" help:"Copy these columns of the input to the output. They need not be declared." env:"-"`
+	Window   []string `placeholder:"NAME=FEATURE,FROM[,TO]" sep:"none" help:"Add a column for a window that each call would have chosen." env:"-"`
 	TempDir  string   `placeholder:"DIR" help:"Where to sort. The default is the output's folder."`
 	readingFlags
 }
@@ -45,6 +46,13 @@ func (c *backtestCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	test.Reading.Source.Keep = c.Keep
+	for _, text := range c.Window {
+		w, err := backtest.ParseWindow(text, test.Features)
+		if err != nil {
+			return err
+		}
+		test.Windows = append(test.Windows, w)
+	}
 	existing, _ := os.Stat(c.Output) // a file that isn't there is the same as no other
 	for _, path := range c.Files {
 		if input, _ := os.Stat(path); os.SameFile(existing, input) {

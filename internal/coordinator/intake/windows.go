@@ -38,6 +38,15 @@ func Ago(d time.Duration) feature.Bound {
 	return feature.Bound{Kind: feature.BeforeAsOf, Millis: d.Milliseconds()}
 }
 
+// ParseBound reads a duration before the reply's as_of, or a time in RFC 3339.
+func ParseBound(text string) (feature.Bound, error) {
+	if millis, ok := feature.ParseDuration(text); ok {
+		return feature.Bound{Kind: feature.BeforeAsOf, Millis: millis}, nil
+	}
+	at, err := ParseTime(text)
+	return At(at), err
+}
+
 // chosen is a Window that a request has taken. Its strings are its own.
 type chosen struct {
 	Window

@@ -1,6 +1,8 @@
 package jsonbody
 
 import (
+	"time"
+
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/feature"
 )
@@ -28,23 +30,22 @@ func (d *Decoder) window() (err error) {
 	return err
 }
 
-func (d *Decoder) bound(window, key string) (feature.Bound, error) {
+func (d *Decoder) bound(window, key string) (b feature.Bound, _ error) {
 	text, err := d.value()
-	if err != nil || text == "null" {
-		return feature.Bound{}, err
-	}
-	parse := intake.ParseMillis
-	if text[0] == '"' {
+	switch {
+	case err != nil || text == "null":
+		return b, err
+	case text[0] == '"':
 		text, _ = unquote(text)
-		parse = intake.ParseTime
-		if millis, ok := feature.ParseDuration(text); ok {
-			return feature.Bound{Kind: feature.BeforeAsOf, Millis: millis}, nil
-		}
+		b, err = intake.ParseBound(text)
+	default:
+		var at time.Time
+		at, err = intake.ParseMillis(text)
+		b = intake.At(at)
 	}
-	at, err := parse(text)
 	if err != nil {
-		return feature.Bound{}, intake.Errorf(intake.InvalidRequest, window,
+		return b, intake.Errorf(intake.InvalidRequest, window,
 			"the %s of window %q must be RFC 3339, Unix milliseconds as a number, or a duration such as 90s, 1h30m or 7d", key, intake.Clip(window))
 	}
-	return intake.At(at), nil
+	return b, nil
 }

@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/transport/wire"
 )
 
 // fewRecords stay in a core's own cache.
@@ -38,9 +39,9 @@ func (a *Alone) Expect(c *record.Change) {
 }
 
 // Score counts a copy, and appends the wire.Figures of its reply. On one key, asOf must never fall.
-func (a *Alone) Score(dst []byte, c *record.Change, verdict *ids.Verdict, asOf int64) []byte {
+func (a *Alone) Score(dst []byte, c *record.Change, verdict *ids.Verdict, asOf int64, windows ...wire.Window) []byte {
 	rs, t := &a.residents, &a.touch
-	rs.Horizon, a.command.AsOf, a.command.Counts = asOf, asOf, true
+	rs.Horizon, a.command.AsOf, a.command.Counts, a.command.Windows = asOf, asOf, true, windows
 	a.sweep(c.Key != t.Key)
 	*t = touch{Change: *c, command: &a.command, verdict: verdict, stored: true, withMembers: c.Shape.Leads(c.Features), targets: t.targets[:0]}
 	t.targets = append(t.targets, target{shape: c.Shape, key: c.Key})

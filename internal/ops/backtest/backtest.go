@@ -31,6 +31,7 @@ const (
 // A Backtest is run once.
 type Backtest struct {
 	Features *feature.Set
+	Windows  []Window
 	Files    []string
 	Reading  importer.Reading
 	Format   Format
@@ -72,7 +73,7 @@ func (b *Backtest) begin(name string, total int64) *step {
 
 // Run writes a row for each of the input's.
 func (b *Backtest) Run(ctx context.Context, out io.Writer) (report importer.Report, _ error) {
-	output, err := newOutput(b.Format, b.Features, b.Reading.Source.Keep, out)
+	output, err := newOutput(b.Format, b.Features, b.Windows, b.Reading.Source.Keep, out)
 	if err != nil {
 		return report, err
 	}
@@ -104,7 +105,7 @@ func (b *Backtest) Run(ctx context.Context, out io.Writer) (report importer.Repo
 	if err != nil {
 		return report, err
 	}
-	err = b.pass(ctx, "4/6 counting", &touches, func() stage { return newCounter(b.rules, places, &figures) })
+	err = b.pass(ctx, "4/6 counting", &touches, func() stage { return newCounter(b.rules, b.Windows, places, &figures) })
 	if err != nil {
 		return report, err
 	}

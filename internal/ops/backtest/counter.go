@@ -1,6 +1,8 @@
 package backtest
 
 import (
+	"slices"
+
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/counters/record"
@@ -12,6 +14,7 @@ import (
 // A counter takes the touches of one key after another, and passes on the figures that each reads.
 type counter struct {
 	rules   *record.Rules
+	windows []Window
 	places  spread
 	figures *inlet
 	worker  *inline.Alone
@@ -19,12 +22,13 @@ type counter struct {
 
 	own, later record.Change
 	verdict    ids.Verdict
+	chosen     []wire.Window
 	body       []byte
 }
 
-func newCounter(rules *record.Rules, places spread, figures *sorter) *counter {
+func newCounter(rules *record.Rules, windows []Window, places spread, figures *sorter) *counter {
 	return &counter{
-		rules: rules, places: places, figures: figures.inlet(), worker: inline.NewAlone(rules),
+		rules: rules, windows: windows, places: places, figures: figures.inlet(), worker: inline.NewAlone(rules),
 		verdict: ids.Verdict{Unseen: new([feature.MaxGroups]uint8)},
 	}
 }
@@ -46,7 +50,8 @@ func (c *counter) take(o order, touch []byte) error {
 		verdict = &c.verdict
 		readVerdict(&in, verdict, &c.own)
 	}
-	c.body = c.worker.Score(c.body[:0], &c.own, verdict, o.arrived)
+	c.chosen = appendWindows(c.chosen[:0], c.windows, c.rules.Defs, c.own.Shape.Group, o.arrived)
+	c.body = c.worker.Score(c.body[:0], &c.own, verdict, o.arrived, c.chosen...)
 	if c.ledger != nil {
 		c.correct(verdict, o.arrived)
 	}
@@ -71,7 +76,7 @@ func (c *counter) correct(verdict *ids.Verdict, asOf int64) {
 	}
 	var figures wire.Figures
 	figures.Read(new(codec.NewReader(c.body)))
-	if figures.Unsure != 0 {
+	if figures.Unsure != 0 || slices.ContainsFunc(figures.Chosen, func(w wire.Chosen) bool { return w.Unsure }) {
 		c.ledger.rank(c.worker, asOf)
 		c.body = c.worker.Reread(c.body[:0])
 	}

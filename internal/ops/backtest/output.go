@@ -48,13 +48,22 @@ type output interface {
 	close() error
 }
 
-func newOutput(format Format, defs *feature.Set, kept []string, out io.Writer) (output, error) {
+func newOutput(format Format, defs *feature.Set, windows []Window, kept []string, out io.Writer) (output, error) {
 	names := []string{"id", "time"}
 	for _, f := range defs.Features {
 		if f.Name == "id" || f.Name == "time" {
 			return nil, fmt.Errorf("the output has a column %s of its own, so give that feature another name", f.Name)
 		}
 		names = append(names, f.Name)
+	}
+	if len(windows) > feature.MaxChosen {
+		return nil, fmt.Errorf("a call can choose at most %d windows", feature.MaxChosen)
+	}
+	for _, w := range windows {
+		if slices.Contains(names, w.Name) {
+			return nil, fmt.Errorf("--window %s: the output has a column of that name already", w.Name)
+		}
+		names = append(names, w.Name)
 	}
 	for i, name := range kept {
 		if slices.Contains(names, name) || slices.Contains(kept[:i], name) {

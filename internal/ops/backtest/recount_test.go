@@ -110,8 +110,8 @@ func counted(f *feature.Feature, rows []sent) (copies []sent) {
 	return copies
 }
 
-// recount returns a feature's cell for the last row.
-func recount(f *feature.Feature, rows []sent) string {
+// recount returns a feature's cell for the last row, or that of a window which is chosen from it.
+func recount(f *feature.Feature, rows []sent, chosen *Window) string {
 	own := rows[len(rows)-1]
 	if _, has := own.key(f); !has || !slices.Contains(slices.Concat(f.Events, f.ReplyTo), own.kind) {
 		return ""
@@ -123,6 +123,9 @@ func recount(f *feature.Feature, rows []sent) string {
 	var sum, squares int64
 	cards := map[string]bool{}
 	for _, e := range counted(f, rows) {
+		if chosen != nil && !chosen.Span(f, own.arrived).Has(e.time) {
+			continue
+		}
 		amounts, ages = append(amounts, e.amount), append(ages, max(own.arrived-e.time, 0))
 		sum, squares, cards[e.card] = sum+e.amount, squares+e.amount*e.amount, true
 	}
@@ -188,6 +191,18 @@ func expectRecount(t *testing.T, rows []sent, runBytes, every int) {
 	} else {
 		b.Reading.Source.Ignore = []string{"rev"}
 	}
+	for _, f := range b.Features.Features {
+		from, to := feature.FormatDuration(f.Window/2), ",1s"
+		if f.Kind == feature.Distinct {
+			to = ""
+		}
+		if w, err := ParseWindow(fmt.Sprintf("w%d=%s,%s%s", f.Index, f.Name, from, to), b.Features); err == nil && f.Calendar == nil && len(b.Windows) < feature.MaxChosen {
+			b.Windows = append(b.Windows, w)
+		}
+	}
+	if len(b.Windows) < 8 {
+		t.Fatalf("only %d windows were chosen", len(b.Windows))
+	}
 	b.runBytes = runBytes
 	got := strings.Split(outputOf(t, b), "\n")[1:]
 	slices.SortStableFunc(places, func(a, b int) int { return cmp.Compare(rows[a].arrived, rows[b].arrived) })
@@ -199,7 +214,10 @@ func expectRecount(t *testing.T, rows []sent, runBytes, every int) {
 		}
 		want := []string{rows[place].id, string(appendTime(nil, rows[place].time))}
 		for _, f := range b.Features.Features {
-			want = append(want, recount(f, arrived))
+			want = append(want, recount(f, arrived, nil))
+		}
+		for _, w := range b.Windows {
+			want = append(want, recount(b.Features.Features[w.Feature], arrived, &w))
 		}
 		if got[place] != strings.Join(want, ",") {
 			t.Fatalf("%+v gave\n%s, not\n%s", rows[place], got[place], strings.Join(want, ","))

@@ -18,7 +18,7 @@ const mostBatchBytes = 32 << 20
 type reply struct {
 	id    []byte
 	time  int64
-	cells []cell // by Feature.Index
+	cells []cell // by Feature.Index, and then for each Window
 	kept  []keptValue
 }
 
@@ -29,14 +29,15 @@ type cell struct {
 
 // A batch is the sorted items of consecutive rows.
 type batch struct {
-	defs  *feature.Set
-	items []byte // each is a flag for a head, and a body with its length
-	rows  int
+	defs    *feature.Set
+	windows []Window
+	items   []byte // each is a flag for a head, and a body with its length
+	rows    int
 }
 
 // each visits the replies. Each is valid during its visit.
 func (b *batch) each(visit func(*reply)) {
-	r := reply{cells: make([]cell, len(b.defs.Features))}
+	r := reply{cells: make([]cell, len(b.defs.Features)+len(b.windows))}
 	var served []byte
 	var asOf int64
 	for items := codec.NewReader(b.items); items.Len() > 0; {
@@ -60,11 +61,16 @@ func (b *batch) each(visit func(*reply)) {
 func (b *batch) takeFigures(r *reply, in *codec.Reader, served []byte, asOf int64) {
 	var figures wire.Figures
 	figures.Read(in)
-	lacking := figures.Empty | figures.Overflow | figures.Unsure
+	cellOf := func(f *feature.Feature, read wire.Reading) cell {
+		return cell{f.Kind.Served(read.Number, asOf), !read.Empty && !read.Overflow && !read.Unsure && served[f.Index/8]>>(f.Index%8)&1 != 0}
+	}
+	for _, chosen := range figures.Chosen {
+		r.cells[len(b.defs.Features)+int(chosen.Label)] = cellOf(b.defs.Features[b.windows[chosen.Label].Feature], chosen.Reading)
+	}
 	for bit, f := range b.defs.Group(figures.Slot).Features {
 		number := in.Varint()
 		if !f.Hidden {
-			r.cells[f.Index] = cell{f.Kind.Served(number, asOf), lacking>>bit&1 == 0 && served[f.Index/8]>>(f.Index%8)&1 != 0}
+			r.cells[f.Index] = cellOf(f, figures.Reading(bit, number))
 		}
 	}
 }
@@ -76,10 +82,10 @@ func (b *Backtest) write(ctx context.Context, packs *sorter, out output) error {
 	group.SetLimit(b.workers)
 	turn := make(chan struct{})
 	close(turn)
-	next, most := &batch{defs: b.Features}, out.cellsPerBatch()/(len(b.Features.Features)+16)+1
+	next, most := &batch{defs: b.Features, windows: b.Windows}, out.cellsPerBatch()/(len(b.Features.Features)+16)+1
 	send := func() {
 		full, own, following := next, turn, make(chan struct{})
-		next, turn = &batch{defs: b.Features, items: make([]byte, 0, len(full.items)*9/8)}, following
+		next, turn = &batch{defs: b.Features, windows: b.Windows, items: make([]byte, 0, len(full.items)*9/8)}, following
 		group.Go(func() error {
 			defer close(following)
 			commit := out.encode(full)
