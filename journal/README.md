@@ -29,6 +29,7 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [quiet-callers](quiet-callers.md) | A client that sends one event at a time relays it through one node |
 | [hedging](hedging.md) | A late or flagged call goes to a second node too |
 | [full-frames](full-frames.md) | Callers gather on as few gateways as their load needs, and calls wait for company where that pays |
+| [doors](doors.md) | In a large cluster, one node of a shard joins many coordinators' thin frames |
 | [front-threads](front-threads.md) | One thread for every three cores reads and answers callers, in rounds |
 | [cold-connections](cold-connections.md) | A connection lists its objects, so that they can be prefetched together |
 | [shared-writes](shared-writes.md) | Threads that would only poll encrypt and write replies |
@@ -99,6 +100,7 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [aged-steady-state](aged-steady-state.md) | What happens after the first minute at the peak |
 | [keeping-up](keeping-up.md) | Why nodes with full memory fell behind |
 | [skimming](skimming.md) | A replica that is far behind catches up by the stream alone |
+| [keeping-a-spare](keeping-a-spare.md) | A replica that catches up has a guaranteed share, and stores events as soon as it is needed |
 | [audit-speed](audit-speed.md) | An audit takes a few passes over the log, in bounded memory |
 | [bad-ram](bad-ram.md) | Resident records have a parity bit, and a mismatch stops the node |
 
@@ -109,6 +111,10 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [filters-and-replies](filters-and-replies.md) | Ranges, statistics, `exclude_current` and `reply_to` |
 | [resets](resets.md) | How a reset stays exact when it comes late |
 | [revisions](revisions.md) | A higher revision replaces or withdraws an event |
+| [chosen-windows](chosen-windows.md) | A call's own window is read from a clipped record, and takes its feature's status |
+| [last-values](last-values.md) | `last` and `same` rest on one list of each key's newest events |
+| [lifetime](lifetime.md) | The rows that an extreme rests on are logged again before they expire |
+| [derived-fields](derived-fields.md) | Prefixes and domains are derived on intake, and what `any` withdraws |
 | [analyst-commands](analyst-commands.md) | Why the features' version is a checksum, when a hash can't be erased, and how an event's fields are found |
 | [kinds-speed](kinds-speed.md) | What each kind of feature costs on a cluster |
 | [changing-features](changing-features.md) | When a new counter is whole, and why old writers are refused |
@@ -167,6 +173,7 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [placement](placement.md) | How seats are spread over nodes and zones |
 | [handover](handover.md) | A seat moves without a moment in which one failure stops the shard |
 | [resharding](resharding.md) | A range of keys moves as a backfill |
+| [returning-keys](returning-keys.md) | A retiring shard sends a key's former shard only the rows that it lacks |
 | [scaling](scaling.md) | What 3 to 300 separate machines served |
 
 ## Imports, backups and regions
