@@ -58,7 +58,7 @@ A paused node's link gathered five seconds of frames in the caller. After 750 ms
 
 ## The profile
 
-`cmd/velocity/release.pgo` merges CPU profiles of a node under a burst, of one under HTTP, and of the generator. Only `deploy/build.sh` uses it, since as `default.pgo` it would have every build compile all packages twice.
+`cmd/velocity/release.pgo` merges CPU profiles of a node under a burst, of one under HTTP, of the generator, and [of one on the deep state](an-events-cost.md#each-change). Only `deploy/build.sh` uses it, since as `default.pgo` it would have every build compile all packages twice.
 To renew it, merge new ones from `/debug/pprof/profile` with `go tool pprof -proto`.
 
 ## Left
