@@ -66,6 +66,20 @@ A lone node with a quota of four was offered 55,000 HTTP calls a second, which i
 
 More lost. In another set, two threads used 2.5 to 2.9 cores, four 2.8 to 3.0, and five 3.0 to 3.3, all with a p50 of about 0.6 ms. The node slept 29,000 times a second with two, and 50,000 times with five.
 
+## Naps lost
+
+A thread with nothing to do slept for a fixed time before it asked to be woken, so that work could gather. It is the commit "Try naps in place of wake-ups under a CPU quota".
+Three nodes with quotas of four cores took 144,000 HTTP calls a second for 25 s, with 450 µs between flushes. [The variants took turns](the-way-in-at-its-floor.md#variants-that-take-turns).
+
+| naps | a node's cores | p50, ms | p90 |
+| --- | --- | --- | --- |
+| none | 3.74 | 1.33 | 1.76 |
+| 60 µs, only on front threads | 3.70 | 1.33 | 1.76 |
+| 60 µs | 3.76 | 1.38 | 1.82 |
+| 150 µs | 3.53 | 1.58 | 2.10 |
+
+The guess was 0.3 cores for the short nap. Probably a timer costs about as much as a wake-up. The long one adds a quarter of a millisecond, and by these figures the peak would still need four cores.
+
 ## Left
 
 Whether polling only from a quarter of the time costs the peak's p99 wasn't timed by itself.
