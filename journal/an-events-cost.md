@@ -3,7 +3,7 @@
 **Problem.** Over three minutes at the peak, an event cost a node of the [deep state](deep-state.md) 17.6 µs. The aim was 10, and the roofline is about 5.
 At 330,000 events/s, nodes of six cores served for 30 s and then refused calls.
 
-**Result. The aim is missed.** The workers take about a fifth less, and a cluster folds each step three times in place of four.
+**Result. The aim is missed.** An event cost 15.6 µs in one run of a minute at the peak, with all that it left to do. In a test program the workers take 14 to 21% less, and a cluster folds each step three times in place of four.
 With `--leave-keys` too, nodes of six cores took 330,000 events/s for 90 s with every answer `ok`, at 11.3 µs. But the p99 was 14.5 ms, and merges didn't keep up.
 
 ## The budget
@@ -45,8 +45,12 @@ These are single runs, with 60 million cards and three nodes of six cores. CPU i
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | `c19855ee`, before | 330,000/s for 100 s | 94% | 16.5 | refusals | | 57 | 22 | 0.33 |
 | `a816063e`, with the release's old profile and `--leave-keys` | 330,000/s for 90 s | all | 11.3 | 14.5 | 2.33 | 8 | 22 | 0.01 |
+| `72309bf0`, before | the peak for 60 s | all | 20.2; 21.6 from idle to idle | 5.63 | | | 11 | 1.13 |
+| `7dee5bbf`, with no profile | the peak for 60 s | all | 15.1; 15.6 from idle to idle | 2.29 | 1.98 | | 10 | 0.05 |
 
-The second has three changes at once, and `--leave-keys` is probably half of the gain. In its profile the workers took 3.8 µs, the folds 3.2 and ids 0.75.
+**The gain at the peak hasn't been measured on real nodes,** since the host starved the run before. [An earlier run](timing-0.6.md#three-minutes) had 15.6 µs in its first minute and 17.6 over three, and no run of three minutes has followed.
+
+The run with `--leave-keys` has three changes at once, and that switch is probably half of the gain. In its profile the workers took 3.8 µs, the folds 3.2 and ids 0.75.
 The stream was still pressed and waited for half a core, while the threads with cores of their own polled for 1.6. So the next gain there is in how the cores are divided.
 
 ## Each change
