@@ -3,8 +3,10 @@ package counters
 import (
 	"time"
 
+	"example.com/velocity/internal/counters/fold"
 	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/counters/runs"
+	"example.com/velocity/internal/counters/stream"
 	"example.com/velocity/internal/counters/tiers"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/storage/vfs"
@@ -37,6 +39,11 @@ func (s *Store) Snapshot() *Snapshot {
 		Scan: s.scan(host.Batch), Runs: s.catalog.current.Retain(), IDs: s.catalog.ids.Retain(), Position: s.Recomputed(), Log: s.Log,
 		Memory: max(s.Memory()/8, leastJobMemory), Scratch: s.Folder.Scratch, store: s, streamed: s.setting.Streamed,
 	}
+}
+
+// Tail returns the logged rows that a snapshot of this moment lacks, and the job that adds them to its runs.
+func (s *Store) Tail(of *Snapshot) ([]*stream.Piece, fold.Job) {
+	return s.loggedTail(), s.foldJob(host.Stream, fold.Files{Runs: of.Runs, IDs: of.IDs})
 }
 
 // Release may be called from any thread, and more than once.

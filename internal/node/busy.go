@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/platform/host"
@@ -27,4 +28,23 @@ func (o Operator) BusyKeys(ctx context.Context, q inspect.BusyQuery) map[cluster
 		}
 	}
 	return found
+}
+
+// erasurePatience is how long Highest waits for an erasure, before another replica is asked.
+const erasurePatience = 3 * time.Second
+
+// Highest searches the local replica's counts, which by then hold every acknowledged event.
+func (o Operator) Highest(ctx context.Context, id cluster.ShardID, q inspect.HighestQuery) (found inspect.Highest, err error) {
+	if err := o.complete(ctx, id); err != nil {
+		return found, err
+	}
+	waiting, cancel := context.WithTimeout(ctx, erasurePatience)
+	defer cancel()
+	err = afterErasures(waiting, func() error {
+		return o.readView(ctx, id, (*inspect.Inspector).OpenWithTail, func(v inspect.View) (err error) {
+			found, err = v.Highest(ctx, q)
+			return err
+		})
+	})
+	return found, err
 }

@@ -57,6 +57,11 @@ func Interruptible(ctx context.Context) (context.Context, context.CancelCauseFun
 // read keeps a replica's files open while a thread of low priority reads them. That thread is the call's own, since
 // an export takes as long as its receiver likes. With swept, the views must match the log.
 func (o Operator) read(ctx context.Context, id cluster.ShardID, swept bool, read func(inspect.View) error) error {
+	return o.readView(ctx, id, func(in *inspect.Inspector) (inspect.View, error) { return in.Open(swept) }, read)
+}
+
+// readView is read for any way of opening a view.
+func (o Operator) readView(ctx context.Context, id cluster.ShardID, open func(*inspect.Inspector) (inspect.View, error), read func(inspect.View) error) error {
 	var owner *replica.Replica
 	var view inspect.View
 	err := o.awaitReplica(context.Background(), id, func(r *replica.Replica, done func(error)) {
@@ -66,7 +71,7 @@ func (o Operator) read(ctx context.Context, id cluster.ShardID, swept bool, read
 		}
 		var err error
 		owner = r
-		view, err = r.Inspector().Open(swept)
+		view, err = open(r.Inspector())
 		done(err)
 	})
 	if err != nil {

@@ -46,6 +46,19 @@ func (f *Fold) Touched(wanted Wanted) (touched []Touched, _ error) {
 	return touched, err
 }
 
+// EachAddition visits what the rows add to each member, and then to each key, in the order of their hashes.
+// The record is valid during the call. It takes the place of Write.
+func (f *Fold) EachAddition(visit runs.Visitor) error {
+	if err := f.deal(); err != nil {
+		return err
+	}
+	each := func(s *summed) error { return visit(s.hash, s.shape, s.record) }
+	if err := f.eachMember(each); err != nil {
+		return err
+	}
+	return f.eachKey(each)
+}
+
 // traceRow dates the wanted records among a row's keys and members.
 func (l *lane) traceRow(row *event.Row, wanted Wanted) {
 	l.changes = l.Rules.AppendChanges(l.changes[:0], row)

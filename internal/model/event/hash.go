@@ -53,7 +53,7 @@ func (h Hash) String() string { return hex.EncodeToString(h.Append(nil)) }
 
 // Combine derives a hash from two that are already uniform. Their order matters.
 func (h Hash) Combine(next Hash) Hash {
-	hi := scramble(h.Hi ^ scramble(uint64(h.Lo)+0x9e3779b97f4a7c15))
+	hi := scramble(h.Hi ^ scramble(uint64(h.Lo)+lowOffset))
 	lo := h.Lo ^ uint32(scramble(hi)>>32)
 	return Hash{hi, lo}.Plus(next)
 }
@@ -61,13 +61,31 @@ func (h Hash) Combine(next Hash) Hash {
 // Plus is the last step of Combine, so h.Combine(next) is h.Combine(Hash{}).Plus(next).
 func (h Hash) Plus(next Hash) Hash { return Hash{h.Hi + next.Hi, h.Lo + next.Lo} }
 
-func (h Hash) minus(other Hash) Hash { return Hash{h.Hi - other.Hi, h.Lo - other.Lo} }
+// Minus undoes Plus.
+func (h Hash) Minus(other Hash) Hash { return Hash{h.Hi - other.Hi, h.Lo - other.Lo} }
+
+// Uncombine returns the hash h for which h.Combine(next) is combined.
+func Uncombine(combined, next Hash) Hash {
+	mixed := combined.Minus(next)
+	lo := mixed.Lo ^ uint32(scramble(mixed.Hi)>>32)
+	return Hash{unscramble(mixed.Hi) ^ scramble(uint64(lo)+lowOffset), lo}
+}
+
+// lowOffset keeps Combine from mapping zero to itself.
+const lowOffset = 0x9e3779b97f4a7c15
 
 // scramble is a bijection on 64 bits in which every input bit affects every output bit.
 func scramble(x uint64) uint64 {
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
 	x = (x ^ x>>27) * 0x94d049bb133111eb
 	return x ^ x>>31
+}
+
+// unscramble is the inverse of scramble. Its factors are the inverses of that one's, modulo 2⁶⁴.
+func unscramble(x uint64) uint64 {
+	x = (x ^ x>>31 ^ x>>62) * 0x319642b2d24d8ec3
+	x = (x ^ x>>27 ^ x>>54) * 0x96de1b173f119089
+	return x ^ x>>30 ^ x>>60
 }
 
 type sipKey [2]uint64

@@ -103,7 +103,7 @@ func (s Sequence) ErasesUntil(marks []Hash, fields []string, after int64) (until
 	for _, p := range s.pages {
 		for i := 0; i < p.list.Len() && p.newest > until; i++ {
 			t := p.list.Get(i)
-			overlaps := func(offset Hash) bool { return ours[t.Mark.Plus(offset)] || ours[t.Mark.minus(offset)] }
+			overlaps := func(offset Hash) bool { return ours[t.Mark.Plus(offset)] || ours[t.Mark.Minus(offset)] }
 			if t.At > until && slices.ContainsFunc(offsets, overlaps) {
 				until = t.At
 			}
@@ -179,7 +179,7 @@ func (x *Erasures) MarksIn(fields FieldMask) iter.Seq[Hash] {
 				return
 			}
 			for m := fields; m != 0; m &= m - 1 {
-				if !yield(mark.minus(x.offsets[m.first()])) {
+				if !yield(mark.Minus(x.offsets[m.first()])) {
 					return
 				}
 			}

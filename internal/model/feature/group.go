@@ -161,6 +161,14 @@ func (f *Group) KeyAfter(e *event.Event, erasedAt int64) event.Hash {
 	return f.seed.Plus(digest).Combine(event.Hash{Hi: uint64(erasedAt)})
 }
 
+// DigestIn undoes Key for a key that was never erased, and returns its KeyDigest. For any other, the result stands for nothing.
+func (f *Group) DigestIn(key event.Hash) event.Hash {
+	if f.hasLast {
+		return event.Uncombine(key, event.Hash{Hi: f.seed.Hi})
+	}
+	return event.Uncombine(key, event.Hash{}).Minus(f.seed)
+}
+
 // KeyText spells each field of e's key: a label as it is, and an identifier's hash in hexadecimal.
 func (f *Group) KeyText(e *event.Event) []string {
 	text := make([]string, len(f.By))

@@ -46,6 +46,7 @@ type Explainer interface {
 	Whole(ctx context.Context, shard cluster.ShardID, q inspect.WholeQuery) ([]inspect.WholeCopy, error)
 	AuditSample(ctx context.Context, shard cluster.ShardID, keys int, asOf int64) (audit.Result, error)
 	BusyKeys(ctx context.Context, q inspect.BusyQuery) BusyKeys
+	Highest(ctx context.Context, shard cluster.ShardID, q inspect.HighestQuery) (inspect.Highest, error)
 	Sight(ctx context.Context, shard cluster.ShardID, q *inspect.Query) (*inspect.Found, error)
 }
 

@@ -136,6 +136,7 @@ func NewHandler(config Config) Handler {
 	mux.Handle("POST "+ExplainPath, withView(h, current.ToRead, h.explain))
 	mux.Handle("POST "+adminExplainPath, withView(h, current.ToRead, h.explain))
 	mux.Handle("POST "+explainEventPath, withView(h, current.ToRead, h.explainEvent))
+	mux.Handle("GET "+highestPath, withView(h, current.ToRead, h.highest))
 	mux.Handle("GET "+TopPath, reply(h.top))
 	mux.Handle("GET "+localTopPath, reply(h.localTop))
 
@@ -157,6 +158,7 @@ func NewHandler(config Config) Handler {
 	mux.Handle("POST "+localExplainPath, onReplica(h, h.localExplain))
 	mux.Handle("POST "+localPastPath, onReplica(h, h.localPast))
 	mux.Handle("POST "+localWholePath, onReplica(h, h.localWhole))
+	mux.Handle("POST "+localHighestPath, onReplica(h, h.localHighest))
 	mux.Handle("POST "+localIDsPath, onReplica(h, h.localIDs))
 	mux.Handle("POST "+localRecomputePath, onReplica(h, func(r *http.Request, shard cluster.ShardID) (done, error) {
 		return done{}, h.Node.Recompute(r.Context(), shard)

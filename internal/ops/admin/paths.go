@@ -18,7 +18,7 @@ func IsStep(route string) bool {
 	isFrequentChange := slices.ContainsFunc(control.Kinds, func(k control.Kind) bool { return k.Direct && route == changePrefix+k.Name })
 	return isFrequentChange || slices.Contains([]string{
 		localHurryPath, localRecomputePath, localAuditPath, localExplainPath, localIDsPath, localPastPath, localWholePath,
-		localSightPath, localTopPath, localInitPath,
+		localSightPath, localTopPath, localHighestPath, localInitPath,
 	}, route)
 }
 

@@ -7,6 +7,8 @@ import (
 
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/counters/audit"
+	"example.com/velocity/internal/counters/fold"
+	"example.com/velocity/internal/counters/stream"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/model/routing"
@@ -60,6 +62,10 @@ type View struct {
 	breaks   region.Breaks
 	carried  int64
 	claim    *Claim
+
+	// These are set by OpenWithTail.
+	tail    []*stream.Piece
+	tailJob fold.Job
 }
 
 // Open returns a view, which must be passed to Close. With swept, it is for a reader that expects the views to match the log.
@@ -70,7 +76,10 @@ func (in *Inspector) Open(swept bool) (View, error) {
 	case swept && !in.eraser.Finished():
 		return View{}, ErrErasing
 	}
-	return View{in.Counters.Snapshot(), in.Files, in.Files.Jobs.Hold(), in.Saved, in.Erasures, swept, in.Shard, in.ranges(), *in.breaks, *in.carried, nil}, nil
+	return View{
+		snapshot: in.Counters.Snapshot(), open: in.Files, release: in.Files.Jobs.Hold(), through: in.Saved, erasures: in.Erasures, swept: swept,
+		shard: in.Shard, ranges: in.ranges(), breaks: *in.breaks, carried: *in.carried,
+	}, nil
 }
 
 // serves is false until the node's map has any loss of the shard, since nothing would flag what is read before.

@@ -107,6 +107,8 @@ func TestUnderTLSThePageTakesAReadToken(t *testing.T) {
 	page.expect("#node-summary", "3 of 3 up")
 	page.submit("#fields input", "tok_1")
 	page.expect("#counts", "card_auths_30d 1 ok")
+	page.findHighest("card_auths_30d", "")
+	page.expect("#highest-note", "needs a token of the role admin")
 }
 
 func readToken(t *testing.T, c *devcluster.Cluster) string {

@@ -44,11 +44,32 @@
 /** @typedef {{status: "ok" | "stale" | "unavailable", value?: number | bigint | null, reason?: string}} Count */
 /** @typedef {{features: Record<string, Count>, warnings?: {message: string}[]}} Counts */
 
+/** @typedef {{key: string[], value: number | bigint, buckets?: {start_ms: number, value: number | bigint}[]}} HighKey */
+
+/**
+ * @typedef {object} Highest
+ * @property {string} feature
+ * @property {string[]} by
+ * @property {number} as_of_ms
+ * @property {number} window_start_ms
+ * @property {number} bucket_ms
+ * @property {HighKey[]} keys
+ * @property {boolean} more
+ * @property {Count["status"]} status
+ * @property {string} [reason]
+ * @property {number} left_out
+ * @property {{shard: number, error: string}[]} missing_shards
+ */
+
 const tokenKey = "velocity-token";
 const patienceMillis = 5000;
+const searchPatienceMillis = 300_000;
 
 /** The node wants a token, or a different one. */
 export class Unauthenticated extends Error {}
+
+/** The token's role doesn't allow the call. */
+export class Forbidden extends Error {}
 
 export class Removed extends Error {}
 
@@ -66,16 +87,26 @@ export const fetchOverview = () => call("status/overview", {});
  */
 export const fetchCounts = (fields) => call("v1/counts", { method: "POST", body: JSON.stringify({ fields }) });
 
+/** @returns {Promise<{features: {name: string}[]}>} */
+export const fetchFeatures = () => call("v1/features", {});
+
+/**
+ * @param {Record<string, string>} query
+ * @returns {Promise<Highest>}
+ */
+export const fetchHighest = (query) => call(`v1/admin/top?${new URLSearchParams(query)}`, {}, searchPatienceMillis);
+
 /**
  * @param {string} path
  * @param {RequestInit} request
  */
-async function call(path, request) {
+async function call(path, request, patience = patienceMillis) {
   /** @type {HeadersInit} */
   const headers = hasToken() ? { Authorization: `Bearer ${sessionStorage.getItem(tokenKey)}` } : {};
-  const response = await fetch(path, { ...request, headers, signal: AbortSignal.timeout(patienceMillis) });
+  const response = await fetch(path, { ...request, headers, signal: AbortSignal.timeout(patience) });
   const body = JSON.parse(await response.text(), keepAllDigits);
   if (response.status === 410) throw new Removed(body.error.message);
+  if (response.status === 403) throw new Forbidden(body.error.message);
   if (!response.ok) {
     throw response.status === 401 ? new Unauthenticated(body.error.message) : new Error(body.error.message);
   }

@@ -3,6 +3,7 @@
 import { fetchOverview, hasToken, Removed, setToken, Unauthenticated } from "./api.js";
 import { showCluster, showVerdict } from "./cluster.js";
 import { byId, html, show } from "./dom.js";
+import { offerFeatures } from "./highest.js";
 import { offerKeys } from "./lookup.js";
 import { addPoint, drawPlots } from "./plots.js";
 
@@ -42,6 +43,7 @@ function showOverview(overview) {
   showCluster(overview);
   addPoint(overview);
   offerKeys(overview.keys);
+  offerFeatures();
 }
 
 /** @param {Error} refusal */
