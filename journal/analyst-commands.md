@@ -40,3 +40,29 @@ On three local nodes with four shards and 24,000 events, one run of `--fields` t
 
 The command filters the rows, and the nodes send their whole logs. Late, imported and moved events can lie anywhere after their time, so a node could skip only the start of its log.
 That, and filtering on the node, would save time on a large cluster, and are left to do.
+
+## Ranking keys by a feature
+
+`top` sampled the last five seconds of the log, so the attack of half an hour before showed nothing. The runs have every key's buckets, but only under a hash of the key, and they lack the last ten seconds or so.
+
+| to count the newest events | verdict |
+| --- | --- |
+| Ask for a recompute, and read the exact runs | It is the least code. But it writes a run out of turn, and under load it waits for all that the recompute owes |
+| Rank by the runs, and then read the best keys' present values | It misses an attack that began in the last seconds |
+| Read the resident records | That takes the workers' time, and a replica that leaves keys to its peers lacks a third of them |
+| Fold the rows that no run has, as the stream does, and add that to the scan | Chosen. It only reads, and judges copies by the same code |
+
+The fold and the scan use rules in which every other group is gone, so they sort and merge nothing for those.
+
+| to name a key | verdict |
+| --- | --- |
+| Read the whole log, as an export of buckets does | It is always right, and takes as long as an export. It is the last resort |
+| Read the log around the record's newest time | It is quick for live events, and finds no late or imported one. It comes second |
+| Undo the hash | A record's key is a reversible mix of the identifier's hash, so a key of one identifier needs no read at all. It comes first |
+
+An erasure adds its time to the mix, so the inverse is wrong for an identifier that has come back. Once a cluster has any tombstone, the log's index must therefore bear the inverse out.
+
+After a resharding, a giver keeps the records of keys that have left, with values that are out of date. Only a key's name tells its shard. So a replica keeps 2,048 candidates or more,
+names them from the top until it has enough of its own, and scans again if they run out. All shards go by the asker's ranges, so a key that is moving is listed once.
+
+A node of 0.5 has neither route, and a cluster that may have such nodes refuses the command.

@@ -49,7 +49,7 @@ func recountRanked(t *testing.T, c *devcluster.Cluster) map[string]map[string]in
 	}
 	slices.SortFunc(events, func(a, b rankedEvent) int { return a.Time.Compare(b.Time) })
 	values, seen := map[string]map[string]int64{}, map[string]bool{}
-	for _, name := range strings.Fields("tries tries_lately cards unverified spend largest latest") {
+	for name := range strings.FieldsSeq("tries tries_lately cards unverified spend largest latest") {
 		values[name] = map[string]int64{}
 	}
 	firstOf := func(what string) (first bool) {

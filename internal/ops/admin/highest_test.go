@@ -24,7 +24,8 @@ func (r fakeRanker) Highest(context.Context, cluster.ShardID, inspect.HighestQue
 
 func TestTheHighestKeysAreNeverSilentlyPartial(t *testing.T) {
 	client, fakes := startFakes(t)
-	request := HighestRequest{Feature: "card_auths_30d"}
+	m, request := fakes[0].m, HighestRequest{Feature: "card_auths_30d"}
+	m.Active = version.Third
 	for _, n := range fakes {
 		n.Explainer = fakeRanker{err: inspect.ErrErasing}
 	}
@@ -35,7 +36,6 @@ func TestTheHighestKeysAreNeverSilentlyPartial(t *testing.T) {
 	if list := must.Get(client.Highest(t.Context(), request)); len(list.Missing) != 0 || len(list.Keys) != 1 || list.LeftOut != 2 {
 		t.Errorf("with the last replica's answer, got %+v", list)
 	}
-	m := fakes[0].m
 	m.Features.Feature(request.Feature).WholeFrom = fakes[0].AgreedTime()
 	if _, err := client.Highest(t.Context(), request); err == nil || !strings.Contains(err.Error(), "until its history is whole") {
 		t.Errorf("a feature that isn't whole gave %v", err)

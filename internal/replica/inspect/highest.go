@@ -69,7 +69,7 @@ func (v View) Highest(ctx context.Context, q HighestQuery) (found Highest, _ err
 		if err == nil {
 			err = list.take(ctx, page.Keys)
 		}
-		if err != nil || len(list.keys) == q.Limit || len(page.Keys) < size {
+		if err != nil || list.isFull() || len(page.Keys) < size {
 			return Highest{list.keys, page.Unranked + list.unnamed}, err
 		}
 		after = &page.Keys[size-1]
@@ -88,12 +88,15 @@ type listing struct {
 	unnamed int
 }
 
+// isFull gives a place to each key without a name too, so that a log which has lost its events costs one search, and not one for every key.
+func (l *listing) isFull() bool { return len(l.keys)+l.unnamed >= l.Limit }
+
 func (l *listing) take(ctx context.Context, best []highest.Key) error {
-	for len(best) > 0 && len(l.keys) < l.Limit {
+	for len(best) > 0 && !l.isFull() {
 		some := best[:min(max(l.Limit, l.seen), len(best))] // twice as many each time, since naming them may read much of the log
 		best, l.seen = best[len(some):], l.seen+len(some)
 		names, err := l.nameKeys(ctx, l.feature.Group, some)
-		for i := 0; i < len(some) && len(l.keys) < l.Limit && err == nil; i++ {
+		for i := 0; i < len(some) && !l.isFull() && err == nil; i++ {
 			if name, found := names[some[i].Hash]; !found {
 				l.unnamed++
 			} else if l.Ranges == nil || l.Ranges.ShardOf(name.route) == l.shard {

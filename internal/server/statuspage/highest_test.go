@@ -32,10 +32,10 @@ features:
   - {name: tries, events: auth, by: [device, shop], window: 24h, bucket: 1h}`), 0o600))
 	c := devtest.Start(t, devcluster.Options{Nodes: 3, Shards: 2, TLS: true, Features: features})
 	hour := time.Now().UTC().Truncate(time.Hour)
-	send := func(device string, hoursAgo time.Duration, count int, amount int64) {
+	send := func(device string, hoursAgo, count int, amount int64) {
 		for i := range count {
 			body := fmt.Sprintf(`{"id":"%s-%d-%d","type":"auth","time":%d,"fields":{"device":%[1]q,"shop":%[5]q,"amount":%d}}`,
-				device, hoursAgo, i, hour.Add(-hoursAgo*time.Hour).UnixMilli(), shop, amount)
+				device, hoursAgo, i, hour.Add(-time.Duration(hoursAgo)*time.Hour).UnixMilli(), shop, amount)
 			expectStatus(t, c.Admin, c.Nodes[0].Addr, "/v1/events?timeout_ms=30000", body, http.StatusOK)
 		}
 	}
