@@ -1,5 +1,24 @@
 // Package control works out each next cluster map: from an operator's command, or from what the nodes report.
-// Nothing here reads a clock or does I/O.
+//
+// The goal is that a cluster grows, shrinks and heals without an operator placing any seat, and that no request waits for this.
+// The map only says who should hold each seat. The shard's replicas carry a move out among themselves (package
+// replica/membership), so a map that is late or badly planned can cost time, but no acknowledged event.
+//
+// # Invariants
+//
+//  1. Nothing here reads a clock or does I/O. A map goes in, with the time and what is known of the nodes, and the next map
+//     comes out. Package node proposes that to the control shard.
+//  2. Each map is made from the one before, and has the next version. Of two that are made from one version, the control shard
+//     takes only the first.
+//  3. All that must last is in the map. A [Controller] only remembers the nodes' reports, so a new leader starts with a new one.
+//
+// # How the cluster heals
+//
+// Each node reports how its replicas are, at least once a second. The control shard's leader gives those reports to its
+// Controller, and asks it for the next map. [Plan] records the moves that have arrived, abandons those that won't, and starts
+// a few new ones. A node that stays silent loses its seats to others, unless so many are silent that an [Outage] is the likelier cause.
+//
+// # The files
 //
 //	change.go                 the table of commands
 //	commands.go               those about nodes, shards, features, erasures and imports

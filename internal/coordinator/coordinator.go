@@ -1,8 +1,3 @@
-// Package coordinator turns events and reads into frames for their shards' replicas, and the replies into answers.
-//
-// A write is stored once a majority has synced its frame. Its values are the first that one replica sends as covered.
-//
-// The Go client and every node's HTTP and gRPC servers use it. It has no goroutines, sockets or clocks of its own.
 package coordinator
 
 import (

@@ -1,13 +1,3 @@
-// Package counters is one replica's counts, kept by three paths that divide the shard's log by position:
-//
-//	log:  1 ............. b ............... s ............. applied     held
-//	      └─ exact runs ──┘└─ provisional ──┘└─ only in resident records ───┘
-//	         recompute/       stream/           inline/
-//
-// A resident record is the runs as they were when it was loaded, plus all that the request path has counted since.
-// The figures of any other key come from the runs alone. docs/counters.md explains more.
-//
-// A Store belongs to the loop, and ties those parts together.
 package counters
 
 import (

@@ -1,6 +1,3 @@
-// Package node hosts one machine's shard replicas and the write-ahead log that they share.
-//
-// Like a replica, a Node has no goroutines, sockets or clocks of its own. The server package supplies real ones.
 package node
 
 import (

@@ -1,8 +1,3 @@
-// Package importer loads files of past events into a cluster.
-//
-// A survey of the input comes first. Then one goroutine reads batches of rows. Workers check, hash, encode and send them,
-// in any order. Results are then taken in the order of the files, so that the totals, the rejects file and the checkpoint always
-// describe the same prefix of the input. Sending an event twice changes nothing, so retrying and resuming need no further care.
 package importer
 
 import (

@@ -1,9 +1,3 @@
-// Package shardlog is one shard replica's Raft log, which is also its archive of events.
-//
-// Each Append adds one frame to the active file, in compressed pieces that can be read alone. A manifest lists the files,
-// so Open reads only it and the active file, and a missing file is noticed. Readers work on immutable views and never wait for a change.
-// Old files are packed into segments, which are smaller, far fewer, and can be searched by key.
-// docs/formats/shard-log.md has the layout.
 package shardlog
 
 import (
