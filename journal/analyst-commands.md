@@ -66,3 +66,10 @@ After a resharding, a giver keeps the records of keys that have left, with value
 names them from the top until it has enough of its own, and scans again if they run out. All shards go by the asker's ranges, so a key that is moving is listed once.
 
 A node of 0.5 has neither route, and a cluster that may have such nodes refuses the command.
+
+The first version of those rules kept the other groups in their mask of revised features, and crashed on a revision. The test on a cluster had none.
+The counters' random worlds found it at the second seed, once they compared a search with each key's own value.
+
+### What it takes
+
+One node on six cores had [the deep state](deep-state.md) with 48 million keys, of which 14 million were cards. Its runs were in RAM.
