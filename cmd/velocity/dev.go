@@ -27,7 +27,7 @@ type devCommand struct {
 	Features       string        `help:"A new cluster's feature file (default: the reference features)." type:"existingfile" placeholder:"FILE"`
 	CloseAfter     time.Duration `help:"How long past its end a bucket closes." default:"1m"`
 	RecomputeEvery time.Duration `help:"About how long a logged event waits for the recompute." default:"30s"`
-	LeaveKeys      bool          `help:"Have two replicas of three count each key, as with serve."`
+	LeaveKeys      bool          `help:"Have two replicas of three count each key, as with serve." default:"true" negatable:""`
 	Doors          string        `help:"When nodes join thin frames, as with serve: ${enum}." enum:"auto,always,never" default:"auto"`
 	Seats          int           `help:"Replicas of each shard in a new cluster (default 3)." placeholder:"N"`
 	Shards         int           `help:"Shards of a new cluster (default: nodes divided by seats)." placeholder:"N"`
@@ -51,8 +51,8 @@ func (c *devCommand) Run(ctx context.Context) error {
 	if c.Doors != string(door.Auto) {
 		args = append(args, "--doors="+c.Doors)
 	}
-	if c.LeaveKeys {
-		args = append(args, "--leave-keys")
+	if !c.LeaveKeys {
+		args = append(args, "--no-leave-keys")
 	}
 	cluster, err := devcluster.New(devcluster.Options{
 		Dir: c.Dir, Nodes: c.Nodes, Port: int(c.Port), Features: c.Features, Seats: c.Seats, Shards: c.Shards, TLS: c.TLS, Standby: c.Standby,

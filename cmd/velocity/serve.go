@@ -57,9 +57,7 @@ type serveCommand struct {
 	ReplaceAfter   time.Duration `group:"Tuning" help:"How long a node may be silent before its seats are rebuilt on others; at least 5s." default:"10m"`
 	DrainDelay     time.Duration `group:"Tuning" help:"After SIGTERM, how long to go on serving while /readyz fails, so that balancers notice." default:"5s"`
 	Doors          door.Mode     `group:"Tuning" help:"When this node joins many coordinators' thin frames into one: auto, or for tests always or never." enum:"auto,always,never" default:"auto"`
-
-	// It is off since it makes a failure slower. serve.Config.LeavesKeys and journal/two-of-three.md say what it gains, and when to use it.
-	LeaveKeys bool `group:"Tuning" help:"Leave a third of the keys to the other replicas. It saves CPU and memory, but answers can be much slower after a node fails."`
+	LeaveKeys      bool          `group:"Tuning" help:"Leave a third of the keys to the other replicas, which saves CPU and memory. Without it, one node alone has stale values for all keys." default:"true" negatable:""`
 
 	// Tests fill a node's tables sooner with less memory than it could keep to under overload.
 	TinyMemory bool `hidden:"" env:"-"`
