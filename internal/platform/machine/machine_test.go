@@ -143,3 +143,16 @@ func TestARestartedNodeTouchesNoMoreRoomForGarbageUnderLoad(t *testing.T) {
 		t.Errorf("it touched %d bytes of %d", added, r.bytes)
 	}
 }
+
+func TestACollectionStartsBeforeGosOwnAtAnyUsualRateOfGarbage(t *testing.T) {
+	for _, perSecond := range []int64{0, 1 << 20, 60 << 20, 250 << 20} {
+		var since time.Duration
+		made := func() int64 { return perSecond * since.Milliseconds() / 1000 }
+		for wait := shortestGap; wait > 0; wait = nextLook(mostGarbage-mostGarbage/aheadShare-made(), since) {
+			since += wait
+		}
+		if made() >= mostGarbage || since >= 2*time.Minute || made() < mostGarbage/10*9 && since < longestGap {
+			t.Errorf("at %d MiB a second it starts after %v, with %d MiB", perSecond>>20, since, made()>>20)
+		}
+	}
+}

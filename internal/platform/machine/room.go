@@ -1,12 +1,14 @@
 package machine
 
 import (
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
 	"time"
 
 	"example.com/velocity/internal/platform/offheap"
+	"example.com/velocity/internal/platform/thread"
 )
 
 const (
@@ -18,6 +20,12 @@ const (
 	// A collection comes early by up to this share of the room. Go keeps a tenth more than the next collection's goal, and gives
 	// the rest to the system. So with a larger share, requests would fault the end of the room in again, in small pages.
 	earlyShare = 12
+	// The process starts a collection a share of the room ahead of Go, or else after longestGap. It leaves those to Go that come
+	// within shortestGap, since it would often start a second beside Go's.
+	aheadShare              = 16
+	shortestGap, longestGap = 3 * time.Second, 115 * time.Second
+	// It makes at most mostPerLook bytes of garbage in lookEvery.
+	lookEvery, mostPerLook = 250 * time.Millisecond, 64 << 20
 	// While new room is being touched, the heap may still grow by this share of all that is in use.
 	leastSpareShare = 8
 	// A quiet process keeps this share of its bound as room, up to leastRoomLimit.
@@ -49,7 +57,9 @@ type room struct {
 func (r *room) keep(collected chan struct{}, most func() int64, warmed func()) {
 	last, allocatedBefore := time.Now(), allocated()
 	var touched chan struct{} // nil unless a collection may count new room as live data
-	for range collected {
+	due := int64(math.MaxInt64)
+	for {
+		awaitCollection(collected, due, last)
 		live := max(liveHeap()-int64(len(ballast)), 0)
 		var added int64
 		if touched == nil {
@@ -58,6 +68,7 @@ func (r *room) keep(collected chan struct{}, most func() int64, warmed func()) {
 		}
 		last, allocatedBefore = time.Now(), allocated()
 		spare := r.spare(live) + added // or taking the new room would start a collection at once
+		due = allocatedBefore + spare - spare/aheadShare
 		debug.SetGCPercent(int(100 * spare / (live + int64(len(ballast)))))
 		select {
 		case <-touched:
@@ -71,6 +82,33 @@ func (r *room) keep(collected chan struct{}, most func() int64, warmed func()) {
 			warmed()
 		}
 	}
+}
+
+// awaitCollection starts one itself once so much has been allocated in all. That is shortly before Go would, which gives no warning.
+func awaitCollection(collected <-chan struct{}, due int64, last time.Time) {
+	for {
+		wait := nextLook(due-allocated(), time.Since(last))
+		if wait == 0 {
+			thread.Collect()
+			wait = longestGap
+		}
+		select {
+		case <-collected:
+			return
+		case <-time.After(wait):
+		}
+	}
+}
+
+// nextLook takes the bytes that are left until a collection is due, and the time since the last. It returns zero if one should start.
+func nextLook(left int64, since time.Duration) time.Duration {
+	switch {
+	case since < shortestGap:
+		return shortestGap - since
+	case left <= 0 || since >= longestGap:
+		return 0
+	}
+	return min(time.Duration(1+min(left, mostGarbage)/mostPerLook)*lookEvery, longestGap-since)
 }
 
 // spare returns how much garbage there may be at the next collection. Replicas make the same garbage, and have the same
