@@ -32,6 +32,8 @@ The first row's last cell probably includes a stall at the end of the run. The m
 With 1,000 HTTPS callers, the own core by itself took the p99 from 3.54 to 3.19, and with longer gaps between frames from 2.25 to 2.02. A request's wait in its socket fell from 0.90 to 0.31 at p99.
 The append's yields by themselves took the calls over 2 ms from 18.7% to 15.8%, and with a node dead from 5.0% to 3.3%. The median turn didn't change, so that may be noise.
 
+**Cost.** Collections of garbage had one core left, and became [several times worse](rare-collections.md#which-cores-collect). They now get both.
+
 ## What lost
 
 | trial | result |
@@ -39,6 +41,7 @@ The append's yields by themselves took the calls over 2 ms from 18.7% to 15.8%, 
 | Jobs sleep while a worker on their core has work | no clear gain, above |
 | A thread that wakes every 250 µs on each shared core, so that slices end on time | calls over 2 ms went from 15.8% to 19.0%, and from 3.3% to 5.0% with a node dead |
 | A worker without a core sleeps, and doesn't poll | 15.3%, and 5.8% |
+| On top of the own core: jobs keep off it too; jobs sleep while the worker has work; no help from workers off duty | in a later run, each had 8.0 to 9.9% of calls over 2 ms, against 9.1% |
 | The idle loop takes shares of the keys | 2.33 against 3.54, but 2.97 against 2.25 with the longer gaps. A long turn would also stop the protocol |
 | No second worker: the loop and the front threads take shares | 3.93 against 2.25 |
 

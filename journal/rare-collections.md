@@ -114,3 +114,18 @@ All but the first last as long as the marking does, which takes about 40 ms of C
 | request threads wait too, so that six cores mark for 10 ms | 34 to 41 |
 
 None gained. **What is left** is to mark less: one batch for each entry of the log, in place of one for each frame, would remove most of the pointers.
+
+## Which cores collect
+
+[Keeping ordinary threads off the second worker's core](displaced-workers.md) left the marking threads one core of six. At the peak, with a node dead, three collections then marked for 86, 156 and 198 ms, and their seconds had p99s of 74 to 128 ms.
+On two cores such seconds had had 10 to 22.
+
+Go gives no warning of a collection. So a node now starts each one itself, a sixteenth of the room early, and lets ordinary threads use all the jobs' cores until the marking is over. **That wasn't timed at the peak when this was written.**
+
+More trials took turns on one calm node with a lighter load, whose marking threads had two cores anyway. Each turn of 0.6 s had one collection. These are the calls over 5 ms, in %, in two runs:
+
+| no collection | as it is | jobs wait | and all cores for ordinary threads | jobs wait, and a thread that ends slices on time | jobs wait, and 8 slots |
+| --- | --- | --- | --- | --- | --- |
+| 0.4; 0.2 | 1.7; 1.3 | 2.5; 1.9 | 2.6; 2.1 | 2.8; 2.3 | 3.7; 2.9 |
+
+In the first run the last three also woke no worker that was off duty, which by itself made it 4.7. So nothing else is prepared.

@@ -9,7 +9,7 @@ A write needs two replicas' disks in any case, so it is enough that any two repl
 | Two count each key, and the survivors take on all keys after a death | Not built. Their work would rise by half just when they have no spare, on keys that are cold. And two survivors already count every key |
 | **Two count each key, and a replica takes on the rest only if the peers that give values make no majority with it** | Built. One killed, paused or slow node changes nothing in what the others count |
 
-**It is off by default, behind `--leave-keys`.** It saves CPU and memory, but the only timing on a quiet machine showed a far worse tail after a kill.
+**It is the default, and `--no-leave-keys` turns it off.** It was off at first, for a far worse tail after a kill. [The last section](#the-default) has the likely cause.
 
 The price is in the tail. A call's values used to come from the fastest replica. Now each key's come from the faster of two, and a call with several keys mostly needs the second fastest of three.
 With a node down it needs both survivors' workers, as it always needed both their disks.
@@ -112,3 +112,23 @@ That was the whole simulator with every replica leaving keys. Five kinds of seed
 
 One later run of 24 s had the finished design, 1,000 callers at the peak, a calm host and a killed node. Its p99 was 14.6 ms, five seconds were over 10 ms, and the worst had 47.
 That is better than the prototype, and still far from the 2.11 ms without it. So it stays off. [The timings](timing-0.6.md) have every run.
+
+## The default
+
+Later runs had 1,000 TLS callers at the peak on `deep`, with 10 million cards and 20 GiB. The heap's room was now ready before the load.
+
+| single runs | p99, ms | |
+| --- | --- | --- |
+| a kill, 36 s, all keys | 2.64 | the kill's second had 6.9. Workers took 1.46 cores, and were displaced for 108 ms a second |
+| the same, two of three | 2.30 | 2.8; 1.00 cores; 3 ms |
+| a kill, 110 s, two of three | 4.61 | one second of 40 ms soon after the kill, and 7,766 refusals in the last two |
+| a kill, 170 s, two of three | 4.61 | no slow second at the kill. The three worst had 74 to 128 ms |
+| HTTPS, no fault, 60 s, two of three | 1.86 | with all keys, three runs of nearby builds had 2.78 to 15.0 |
+| 330,000/s on 60 million cards, all keys | missed | refusals from 33 s on |
+| the same on a later build, two of three | 14.5 | all `ok` for 90 s, and the recompute kept up |
+
+**The kill isn't what hurts.** In the run of 170 s, the nodes' logs showed that each of the three worst seconds was a collection of garbage on a survivor. No other replica has a third of the keys then, so nothing hides whatever holds its workers up.
+The earlier runs' nodes [began with the least room for their heaps](rare-collections.md#once-in-100-seconds), and grew it through several collections in just those first seconds. That is the likely cause of their tails, but they have no log of collections to prove it.
+The refusals came when a node's first collection under load was due, in a build that would then have cleared gigabytes beside its second worker. That is unproved too, and didn't recur once the room had stopped growing.
+
+On six cores the tenth that it saves decides whether the jobs keep up, and so it is on. Before that, two seeds of every kind of simulated run were tried with every replica leaving keys, and none failed for it.
