@@ -120,7 +120,7 @@ None gained. **What is left** is to mark less: one batch for each entry of the l
 [Keeping ordinary threads off the second worker's core](displaced-workers.md) left the marking threads one core of six. At the peak, with a node dead, three collections then marked for 86, 156 and 198 ms, and their seconds had p99s of 74 to 128 ms.
 On two cores such seconds had had 10 to 22.
 
-Go gives no warning of a collection. So a node now starts each one itself, a sixteenth of the room early, and lets ordinary threads use all the jobs' cores until the marking is over. **That wasn't timed at the peak when this was written.**
+Go gives no warning of a collection. So a node now starts each one itself, an eighth of the room early. With a sixteenth, Go still came first on a small node. It lets ordinary threads use all the jobs' cores until the marking is over. **That wasn't timed at the peak when this was written.**
 
 More trials took turns on one calm node with a lighter load, whose marking threads had two cores anyway. Each turn of 0.6 s had one collection. These are the calls over 5 ms, in %, in two runs:
 

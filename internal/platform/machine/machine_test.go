@@ -151,7 +151,7 @@ func TestACollectionStartsBeforeGosOwnAtAnyUsualRateOfGarbage(t *testing.T) {
 		for wait := shortestGap; wait > 0; wait = nextLook(mostGarbage-mostGarbage/aheadShare-made(), since) {
 			since += wait
 		}
-		if made() >= mostGarbage || since >= 2*time.Minute || made() < mostGarbage/10*9 && since < longestGap {
+		if made() >= mostGarbage || since >= 2*time.Minute || made() < mostGarbage/10*8 && since < longestGap {
 			t.Errorf("at %d MiB a second it starts after %v, with %d MiB", perSecond>>20, since, made()>>20)
 		}
 	}

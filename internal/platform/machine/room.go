@@ -22,7 +22,7 @@ const (
 	earlyShare = 12
 	// The process starts a collection a share of the room ahead of Go, or else after longestGap. It leaves those to Go that come
 	// within shortestGap, since it would often start a second beside Go's.
-	aheadShare              = 16
+	aheadShare              = 8
 	shortestGap, longestGap = 3 * time.Second, 115 * time.Second
 	// It makes at most mostPerLook bytes of garbage in lookEvery.
 	lookEvery, mostPerLook = 250 * time.Millisecond, 64 << 20
