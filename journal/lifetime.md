@@ -24,6 +24,7 @@ A carried copy's id spells its original's hash, so the two are one event everywh
    A later amount may still be lowered. So a `max` or `min` has a hidden twin that counts only carried copies, and only that can outdo a row.
 2. **A copy that beats one which is logged later.** Otherwise the loser would count once the winner had expired.
 3. **The winner over any copy that is carried.** A row that one feature needs may be a loser in another.
+4. **A loser from before the last move of keys, if it would be the extreme.** The giver may not know that it has lost, and goes on carrying it. [The second reading](second-readings.md#two-wrong-lifetimes) found that.
 
 ## What the tests found
 

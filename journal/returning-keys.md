@@ -23,6 +23,7 @@ Each has a planted flaw.
 - **A loss ends it,** also in the middle of a move. The origins are noted when a move begins and not when it ends, so a risk during the move is covered too.
 
 Expiry, pruning and erasures need no rule. A shard treats its old rows alike whether it has their keys or not.
+Lifetime features are the exception, so a cluster with one [keeps no origins](second-readings.md#two-wrong-lifetimes).
 
 **A test that showed nothing.** The first one for a loss passed with its flaw. The shard's nodes also had most of the control shard, whose resume forgets the origins as well.
 

@@ -13,6 +13,7 @@ import (
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/storage/simfs"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 const lifetimeFeatures = `
@@ -155,35 +156,63 @@ func (l *life) rowsInLog() (rows int) {
 	return rows
 }
 
+// live has events, faults and erasures for about ten days, and then none for a week.
+func (l *life) live(seed uint64) {
+	for range 40 {
+		for range l.random.IntN(10) {
+			l.sent = append(l.sent, l.draw())
+			l.record(l.sent[len(l.sent)-1])
+		}
+		l.pass()
+		switch l.random.IntN(12) {
+		case 0, 1:
+			l.cutPower()
+			l.disk = simfs.New(seed) // so that the runs are made from the log alone
+			must.Succeed(l.t, l.boot())
+			l.recompute()
+		case 2:
+			l.erase(erasure{"card", 1 + l.random.IntN(l.keys), l.now})
+			l.sweep()
+			l.await("the amendment", func() bool { return !l.rebuilding })
+			l.now++
+		}
+		l.examine()
+	}
+	for range 30 {
+		l.pass()
+	}
+	l.examine()
+}
+
 func TestALifetimeOutlastsTheLogAndIsCountedAfreshFromWhatIsCarried(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		l := newLife(t, seed)
-		for range 40 {
-			for range l.random.IntN(10) {
-				l.sent = append(l.sent, l.draw())
-				l.record(l.sent[len(l.sent)-1])
-			}
-			l.pass()
-			switch l.random.IntN(12) {
-			case 0, 1:
-				l.cutPower()
-				l.disk = simfs.New(seed) // so that the runs are made from the log alone
-				must.Succeed(t, l.boot())
-				l.recompute()
-			case 2:
-				l.erase(erasure{"card", 1 + l.random.IntN(l.keys), l.now})
-				l.sweep()
-				l.await("the amendment", func() bool { return !l.rebuilding })
-				l.now++
-			}
-			l.examine()
-		}
-		for range 30 {
-			l.pass()
-		}
-		l.examine()
+		l.live(seed)
 		if rows, features := l.rowsInLog(), len(l.defs().Features)-1; rows > 3*features*l.keys {
 			t.Errorf("seed %d: an idle log keeps %d rows of %d, for %d keys", seed, rows, len(l.sent), l.keys)
 		}
 	})
+}
+
+// Displaced copies from before a move are carried too, and must never count.
+func TestALifetimeWhoseKeysHaveMovedKeepsOnlyTheCorrectionsFromThen(t *testing.T) {
+	needs.FullRun(t)
+	t.Parallel()
+	for seed := range uint64(12) {
+		l := newLife(t, seed)
+		movedAt := l.now + 2*feature.Day
+		for _, f := range l.defs().Features {
+			f.FilledAt = movedAt
+		}
+		l.live(seed)
+		copiesOf, displaced := map[int]int{}, 0
+		for _, a := range l.sent {
+			if copiesOf[a.id]++; copiesOf[a.id] > 1 && a.time < movedAt+feature.Day {
+				displaced++
+			}
+		}
+		if rows := l.rowsInLog(); rows > 3*(len(l.defs().Features)-1)*l.keys+2*displaced {
+			t.Errorf("seed %d: an idle log keeps %d rows for %d keys and %d displaced copies", seed, rows, l.keys, displaced)
+		}
+	}
 }

@@ -2,7 +2,7 @@
 // before the stretch expires. The log then always has what it takes to count those features afresh.
 //
 // A copy is needed if it may be its key's extreme, now or once live copies have displaced later events, or if it hides a copy of its
-// id that is logged later. journal/lifetime.md has the reasons.
+// id that is logged later, or that another shard may still have. journal/lifetime.md has the reasons.
 package carry
 
 import (

@@ -10,11 +10,15 @@ import (
 	"example.com/velocity/internal/model/feature"
 )
 
+// No copy that a key's earlier shard has is dated more than giverLags after the feature's keys last moved.
+const giverLags = feature.Hour
+
 // A judge decides on one key after another.
 type judge struct {
 	*Stretch
 	named     map[event.Hash]bool
 	records   *runs.Reader
+	stored    *record.Paged // the key's record
 	editor    record.Editor
 	ranked    []rankedCopy // scratch
 	needsMore bool         // than it did when this was last cleared
@@ -38,26 +42,26 @@ func (j *judge) judgeKey(copies []keyedCopy) error {
 	if err != nil {
 		return err
 	}
-	pages := j.editor.Page(stored, copies[0].Shape, j.Horizon)
+	j.stored = j.editor.Page(stored, copies[0].Shape, j.Horizon)
 	for j.needsMore = true; j.needsMore; { // what one feature needs may have to be hidden from another
 		j.needsMore = false
 		for _, f := range copies[0].Shape.Group.Features {
 			if f.CarriedOf == nil {
-				j.judgeFeature(f, copies, pages)
+				j.judgeFeature(f, copies)
 			}
 		}
 	}
 	return nil
 }
 
-func (j *judge) judgeFeature(f *feature.Feature, copies []keyedCopy, stored *record.Paged) {
+func (j *judge) judgeFeature(f *feature.Feature, copies []keyedCopy) {
 	var best candidate
 	for rest := copies; len(rest) > 0; {
 		ofID := leading(rest, func(c *keyedCopy) event.Hash { return c.id })
 		j.judgeID(f, ofID, &best)
 		rest = rest[len(ofID):]
 	}
-	if best.keyedCopy != nil && !best.loggedAgain && !j.isOutdone(f, &best, stored) {
+	if best.keyedCopy != nil && !best.loggedAgain && !j.isOutdone(f, &best) {
 		j.need(best.keyedCopy)
 	}
 }
@@ -78,6 +82,7 @@ func (j *judge) judgeID(f *feature.Feature, copies []keyedCopy, best *candidate)
 			n++
 		}
 		j.judgeEvent(f, rest[:n], best)
+		j.judgeLosers(f, rest[:n])
 		rest = rest[n:]
 	}
 }
@@ -96,6 +101,22 @@ func (j *judge) judgeEvent(f *feature.Feature, ranked []rankedCopy, best *candid
 			j.need(cmp.Or(own, equal[0].keyedCopy))
 		} else if own != nil && !loggedAgain && (lastIndex(losers) > lastIndex(equal) || j.named[own.id] && !own.carried) {
 			j.need(own) // the tiers list only some copies of an id that has names
+		}
+	}
+}
+
+// judgeLosers keeps those of an event's displaced copies that would be the key's extreme, so that the winner follows them for good.
+// A shard that had the key before may not have heard of the winner. It goes on carrying such a copy, also into backups, and may get the key back.
+func (j *judge) judgeLosers(f *feature.Feature, ranked []rankedCopy) {
+	for start := equalAt(ranked, 0); start < len(ranked); start = equalAt(ranked, start) {
+		own, loggedAgain := j.pick(ranked[start:equalAt(ranked, start)])
+		if own == nil || loggedAgain || own.Time > f.FilledAt+giverLags {
+			continue
+		}
+		var best candidate
+		challenge(f, &best, ranked[0].keyedCopy, false)
+		if challenge(f, &best, own, false); best.keyedCopy == own && !j.isOutdone(f, &best) {
+			j.need(own)
 		}
 	}
 }
@@ -162,8 +183,8 @@ func challenge(f *feature.Feature, best *candidate, c *keyedCopy, loggedAgain bo
 }
 
 // isOutdone reports that the log has another event which will always do in a candidate's place.
-func (j *judge) isOutdone(f *feature.Feature, c *candidate, stored *record.Paged) bool {
-	all := j.editor.Shortlist(stored, f.Bit, c.Time, j.Horizon).Best()
+func (j *judge) isOutdone(f *feature.Feature, c *candidate) bool {
+	all := j.editor.Shortlist(j.stored, f.Bit, c.Time, j.Horizon).Best()
 	beats := func(entries []record.Entry, n int) bool {
 		return n < len(entries) && record.Order(f, entries[n], c.entry) < 0
 	}
@@ -174,7 +195,7 @@ func (j *judge) isOutdone(f *feature.Feature, c *candidate, stored *record.Paged
 		return beats(all, 0)
 	}
 	// A live copy may lower any later amount, so only one that has been carried is sure to stay.
-	carried := j.editor.Shortlist(stored, f.Carried.Bit, c.Time, j.Horizon).Best()
+	carried := j.editor.Shortlist(j.stored, f.Carried.Bit, c.Time, j.Horizon).Best()
 	if len(carried) == 0 || len(all) == 0 || record.Order(f, carried[0], all[0]) < 0 { // an import has displaced that one
 		return false
 	}

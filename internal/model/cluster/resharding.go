@@ -54,7 +54,9 @@ func (m *Map) BeginResharding(retiring []ShardID) {
 		}
 	}
 	m.Upcoming = m.Features.Resharded(m.Ranges(), m.Ranges().SpreadFrom(m.Features.Routing.Origins, staying))
-	if m.Active >= version.Third { // a taker of release 0.5 would pass on none of a returning key's earlier rows
+	if m.Features.HasLifetime() { // an origin has let go of old rows that may hide the later ones
+		m.Upcoming.Routing.ForgetOrigins()
+	} else if m.Active >= version.Third { // a taker of release 0.5 would pass on none of a returning key's earlier rows
 		m.Upcoming.Routing.NoteOrigins()
 	}
 }

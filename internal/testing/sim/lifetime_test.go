@@ -95,3 +95,72 @@ func TestALongWindowBecomesALifetimeWithAllItsEvents(t *testing.T) {
 		t.Errorf("it covers from %d ms after the first payment", since-began)
 	}
 }
+
+// onEachCard acts on some cards, of which any move takes a few.
+func (g *guestHouse) onEachCard(act func(n int)) {
+	for n := range 8 {
+		g.card = g.hash("one of several", n)
+		act(n)
+	}
+}
+
+func (g *guestHouse) reshard(count int) {
+	g.tour(count)
+	g.awaitHealth("after a resharding")
+	g.layout = g.newestMap() // which new callers start from
+}
+
+func (g *guestHouse) expectLargest(want int64) {
+	g.t.Helper()
+	for _, then := range []func(){g.replaceAll, func() {}} {
+		g.onEachCard(func(n int) {
+			if got := g.value(0); got != (answer.Value{Status: answer.OK, Value: want}) {
+				g.t.Errorf("card %d has %+v, want %d", n, got, want)
+			}
+		})
+		must.Succeed(g.t, g.examiner.audit())
+		then()
+	}
+}
+
+// The giver never hears of the correction, and goes on carrying the copy that it has displaced.
+func TestALifetimesCorrectionHoldsWhenItsKeyReturns(t *testing.T) {
+	t.Parallel()
+	g := guestHouseOf(t, 1, lifetimesOnly(false))
+	g.reshard(1)
+	g.onEachCard(func(n int) {
+		g.pay(fmt.Sprint("usual ", n), 50, 0)
+		g.pay(fmt.Sprint("mistaken ", n), 900, 0)
+		g.pay(fmt.Sprint("mistaken too ", n), 800, 0)
+	})
+	g.reshard(2)
+	g.onEachCard(func(n int) {
+		g.pay(fmt.Sprint("mistaken ", n), 9, feature.Hour)
+		g.pay(fmt.Sprint("mistaken too ", n), 8, feature.Hour)
+	})
+	for range 8 {
+		g.wait(30 * time.Hour)
+	}
+	g.reshard(1)
+	g.expectLargest(50)
+}
+
+// The first shard has passed over the copy that counts, since it knew of no other.
+func TestALifetimesReplayStaysHiddenWhenItsKeyReturns(t *testing.T) {
+	t.Parallel()
+	g := guestHouseOf(t, 1, lifetimesOnly(false))
+	g.reshard(1)
+	g.onEachCard(func(n int) {
+		g.pay(fmt.Sprint("usual ", n), 50, 0)
+		g.pay(fmt.Sprint("small ", n), 9, 0)
+	})
+	g.wait(20 * time.Hour)
+	g.reshard(2)
+	g.onEachCard(func(n int) { g.pay(fmt.Sprint("small ", n), 900, 0) })
+	g.wait(20 * time.Hour)
+	g.reshard(1)
+	for range 24 {
+		g.wait(10 * time.Hour)
+	}
+	g.expectLargest(50)
+}
