@@ -195,7 +195,6 @@ func (c *serveCommand) limitResources() (memory int64, warm <-chan struct{}, err
 	if c.TinyMemory {
 		least = leastProcessMemory
 	}
-	go thread.TryCollections(int64(c.Name[len(c.Name)-1]))
 	// A node that has stored much is about to be busy. One that has stored little, as on a laptop, shouldn't take gigabytes.
 	warm, err = limitProcess(c.Cores, memory, least, folderSize(c.DataDir))
 	return memory, warm, err

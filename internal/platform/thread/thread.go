@@ -64,6 +64,3 @@ func Start(name string, class Class, run func()) (ended <-chan struct{}) {
 	}()
 	return done
 }
-
-// Core returns the core that the thread is on.
-func Core() int { return currentCore() }

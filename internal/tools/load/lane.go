@@ -3,7 +3,6 @@ package load
 import (
 	"context"
 	"errors"
-	"example.com/velocity/internal/platform/trial"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -199,7 +198,6 @@ func (l *lane) collect() bool {
 	}
 	first := l.answered.Swap(nil)
 	for s := first; s != nil; s = s.next {
-		trial.Note(time.Now().Add(s.sample.Due-l.clock.now()), s.sample.Done-s.sample.Due)
 		l.recorder.Record(&s.sample)
 		l.release(s.origin)
 		l.free = append(l.free, s)

@@ -7,7 +7,6 @@ package load
 import (
 	"cmp"
 	"context"
-	"example.com/velocity/internal/platform/trial"
 	"fmt"
 	"io"
 	"math"
@@ -85,7 +84,6 @@ func (c clock) unixMilli(at time.Duration) int64 {
 
 // Run sends traffic through a driver. If ctx ends, it stops early and reports on what was sent.
 func Run(ctx context.Context, d driver.Driver, schema *traffic.Schema, config Config) *report.Report {
-	defer trial.Print(time.Now())
 	r := newRun(d, schema, config)
 	lanes := make([]*lane, r.mix.Lanes)
 	for i := range lanes {
