@@ -67,22 +67,24 @@ func (g *gauge) learnBase(mayRise bool) {
 	}
 }
 
-// target returns how long answers should take under an overload. Queues get a third of the time that the base leaves, and the
-// rest is for the tail. Calls of kinds that have grown aim at half of that, so they give way before other callers see a late answer.
+// target returns how long answers should take under an overload. A queue as long as the base keeps a shard busy. It gets between
+// a sixth and a third of the time that the base leaves, and the rest is for the tail.
+// Calls of kinds that have grown aim at half of that queue, so they give way before other callers see a late answer.
 func (g *gauge) target() time.Duration {
 	base := max(g.roundTrip, g.base)
 	spare := max(*g.timeout-base, 2*g.roundTrip)
-	queued := min(spare/3, (headroom-1)*g.roundTrip+mostQueued)
+	queued := min(max(base, spare/6), spare/3, (headroom-1)*g.roundTrip+mostQueued)
 	return base + queued - time.Duration(float64(g.grown)*float64(queued/2))
 }
 
-// needed returns how many places keep up the last period's rate for as long as its answers are in time. With fewer, a stall or a slow
-// sync would get calls refused that the shard could answer. Only an overload takes them away.
+// needed returns how many places keep up the last period's rate for two timeouts, since the calls that a stall has made late still
+// hold theirs. With fewer, calls would be refused that the shard could answer. Kinds that have grown get one timeout,
+// and only an overload takes the places away.
 func (g *gauge) needed() float64 {
 	if g.overloaded {
 		return 0
 	}
-	return g.rate * min(*g.timeout, g.roundTrip+2*mostQueued).Seconds()
+	return g.rate * min(g.timeout.Seconds()*float64(2-g.grown), (g.roundTrip+2*mostQueued).Seconds())
 }
 
 // expected returns how long a call should be given. Only under an overload do the last answers tell how long the next will take.

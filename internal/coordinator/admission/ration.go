@@ -31,7 +31,7 @@ const (
 	rationEvery = 50 * time.Millisecond
 	leastShare  = 1.0 / 64
 	// A ration leaves shedShare of its calls to be shed, so that the window stays full.
-	shedShare = 1.0 / 6
+	shedShare = 0.1
 	// A share grows by firstGrowth in a period in which no call had to wait, and twice as fast in each that follows.
 	firstGrowth = 1.0 / 32
 	// A period changes a share by half at most.
