@@ -4,6 +4,8 @@
 A scorer has 4 ms. Three nodes of one core, offered 90,000 events/s by 50 clients, gave 55,700 `ok` answers a second with a timeout of 1 s, and 5,150 with 10 ms. They still stored 54,300 a second, too late. Those are single runs.
 The excess was also refused at random, so a flood of logins took payments with it.
 
+[A later redesign](rations.md) changed the target, the last start and the throttle. This entry tells of the first design.
+
 ## The rule
 
 Everything scales with the timeout.

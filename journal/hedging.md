@@ -176,6 +176,9 @@ On a calm host they are too few to explain a slower cluster, which we had suspec
 We tried never hedging before the usual time. With real windows, the stalls then cost 1.005 sends and 798 calls, against 1.035 and 1,150. But with random stalls of single nodes 10,737 calls failed, against 7,907.
 Those are single runs, and the second figure varies widely. We kept the rule, since hiding one node's stall is what hedges are for.
 
+That was the wrong choice. [On real nodes](rations.md#the-cause) the hedges and trials added 18% to a cluster with no core to spare, and were the main cause of its failures.
+A call is now never hedged before the mean plus four deviations, nor once it has less than the mean left.
+
 ## Wrong guesses
 
 - **A node that flags an answer is at fault.** With one shard of ten down, every such answer moved the caller on, so three nodes sent frames where one had. A node is now avoided only once another has done better. The gain in CPU wasn't measured here.
