@@ -53,7 +53,7 @@ Together they added 18% to nodes and clients that had little to spare, which mad
 
 Each client used to work out its own throttle, from the calls that nodes had shed. One of a thousand clients sees a few of those a second, and forgot them after 200 ms. So the crowd kept returning at full rate.
 A node sees tens of thousands of calls a second. It sets a share for each token, shard and kind every 50 ms, as SIP's and Diameter's overload control do.
-Three nodes of one core, offered 90,000 calls a second with 10 ms, answered 26,000 with the old throttle. With a first ration they answered 59,000 of 130,000, though on a quicker host.
+Three nodes of one core, offered 90,000 calls a second with 10 ms, answered 28,000 with the old throttle. With a first ration they answered 59,000 of 130,000, though on a quicker host.
 
 ## What lost
 
@@ -66,8 +66,8 @@ The model is `relay/gatedcrowd_test.go`. Its figures here are the failed calls o
 | In an overload it falls whenever an answer is late | 138,372. A noisy host always has a late answer |
 | The places that are kept shrink with the share of time in which calls wait | The second group of rows above: a few stalls took them away |
 | Calls that were too late on arrival cut the ration | On a starved host it fell to the least, with idle cores: 6% `ok` |
-| Calls beyond a ration try every other node | In the model, a halved ration then cut a tenth of the load |
-| Trials once a second | Stalls of single nodes failed 4,294 calls, against 441: callers had no sound node left to hedge to |
+| Calls beyond a ration try every other node | Halving all three rations then cuts only an eighth of the load |
+| Trials once a second | With syncs of 0.5 ms, stalls of single nodes failed 4,294 calls, against 441: callers had no sound node left to hedge to |
 | Two timeouts' places for all kinds | Beside a flood, the model's payments fell from 99.99% to 99.55% |
 | Queues of a third of the spare time, with 10 ms; shedding a sixth | Beside a real flood, 86% to 92% of payments were `ok`. With half that queue 98.9% were, and when shedding 6%, 99.2%. Single runs |
 
