@@ -41,7 +41,7 @@ The append's yields by themselves took the calls over 2 ms from 18.7% to 15.8%, 
 | Jobs sleep while a worker on their core has work | no clear gain, above |
 | A thread that wakes every 250 µs on each shared core, so that slices end on time | calls over 2 ms went from 15.8% to 19.0%, and from 3.3% to 5.0% with a node dead |
 | A worker without a core sleeps, and doesn't poll | 15.3%, and 5.8% |
-| On top of the own core: jobs keep off it too; jobs sleep while the worker has work; no help from workers off duty | in a later run, each had 8.0 to 9.9% of calls over 2 ms, against 9.1% |
+| On top of the own core: jobs keep off it too; jobs sleep while the worker has work; no help from workers off duty | in a later run of `43c70f90`'s variants, each had 8.0 to 9.9% of calls over 2 ms, against 9.1% |
 | The idle loop takes shares of the keys | 2.33 against 3.54, but 2.97 against 2.25 with the longer gaps. A long turn would also stop the protocol |
 | No second worker: the loop and the front threads take shares | 3.93 against 2.25 |
 

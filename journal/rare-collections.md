@@ -122,7 +122,7 @@ On two cores such seconds had had 10 to 22.
 
 Go gives no warning of a collection. So a node now starts each one itself, an eighth of the room early. With a sixteenth, Go still came first on a small node. It lets ordinary threads use all the jobs' cores until the marking is over. **That wasn't timed at the peak when this was written.**
 
-More trials took turns on one calm node with a lighter load, whose marking threads had two cores anyway. Each turn of 0.6 s had one collection. These are the calls over 5 ms, in %, in two runs:
+More trials, in `43c70f90`, took turns on one calm node with a lighter load, whose marking threads had two cores anyway. Each turn of 0.6 s had one collection. These are the calls over 5 ms, in %, in two runs:
 
 | no collection | as it is | jobs wait | and all cores for ordinary threads | jobs wait, and a thread that ends slices on time | jobs wait, and 8 slots |
 | --- | --- | --- | --- | --- | --- |
