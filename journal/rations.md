@@ -76,7 +76,7 @@ A new window that starts at the peak with slow syncs also refuses calls for half
 
 ## Results
 
-The standard set-up, with 10 million cards, in single runs of 12 s on a calm host. The build lacks the room for two timeouts and the shorter queues.
+The standard set-up, with 10 million cards, in single runs of 12 s on a calm host. The build is from before `2a07567c`: it has the new hedges, the rations and the first new window.
 
 | case | `ok` |
 | --- | --- |
