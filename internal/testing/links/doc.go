@@ -1,0 +1,2 @@
+// Package links tests that the links between the repository's Markdown files lead somewhere.
+package links
