@@ -35,6 +35,7 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [shared-writes](shared-writes.md) | Threads that would only poll encrypt and write replies |
 | [reads-among-writes](reads-among-writes.md) | A read's reply skips the line of writes' replies |
 | [one-window](one-window.md) | One admission rule: a window for each token, shard and kind of call |
+| [rations](rations.md) | Why calls of 4 ms failed within capacity, and how nodes ration an overload |
 | [deadlines](deadlines.md) | Calls are admitted by their deadlines, and what has grown is shed first |
 | [one-budget](one-budget.md) | One bound on a replica's memory, with a warning to callers before it is reached |
 
@@ -45,6 +46,7 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [interfaces](interfaces.md) | HTTP, gRPC, the Go client and import share one intake, so they agree on every key |
 | [http-in-rounds](http-in-rounds.md) | Why net/http costs so much for a small request, and the fast path beside it |
 | [http-and-grpc](http-and-grpc.md) | HTTP/1.1, HTTP/2 and gRPC run on the front threads, in servers of our own |
+| [the-way-in-at-its-floor](the-way-in-at-its-floor.md) | What a bare TLS server costs, and why a busy node flushes less often |
 | [a-requests-cost](a-requests-cost.md) | Repeated heads aren't parsed again, the reflection into TLS stays, and the kernel is most of what is left |
 | [ways-in-that-real-callers-use](ways-in-that-real-callers-use.md) | Early cancellations, odd authorities, callers' own certificates and gzip are served |
 | [one-port-and-credentials](one-port-and-credentials.md) | A node has one port, and tells the protocols apart by their first bytes |
@@ -68,6 +70,8 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [loop](loop.md) | One thread owns a node's protocol state, and what each of its tricks gains |
 | [more-threads](more-threads.md) | Ids are checked off the loop, and a fold runs on several threads |
 | [own-cores](own-cores.md) | The busiest threads get cores of their own |
+| [displaced-workers](displaced-workers.md) | Other threads took the second worker's core, and now keep off it |
+| [slow-syncs](slow-syncs.md) | Slow syncs wait in the shared device, and holding jobs' writes back didn't help |
 | [trading-cores](trading-cores.md) | After a collection, tied threads trade cores instead of moving |
 | [memory-limit](memory-limit.md) | How `--memory` sets the collector's limit |
 | [rare-collections](rare-collections.md) | The heap takes the room that the tables leave, and touches it before a node is ready |
@@ -93,7 +97,8 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [marks-in-vectors](marks-in-vectors.md) | Sixteen identifiers are hashed at once, in place of a coordinator that vouches for tombstones |
 | [runs](runs.md) | The stream and the recompute are one fold, which writes immutable runs |
 | [recomputing-in-turn](recomputing-in-turn.md) | One replica recomputes each step, and vouches for it to the others |
-| [two-of-three](two-of-three.md) | A replica may leave a third of the keys to its peers. That is off by default, since it made a failure slower |
+| [an-events-cost](an-events-cost.md) | What an event costs a node on the deep state, and each cut in that |
+| [two-of-three](two-of-three.md) | A replica may leave a third of the keys to its peers. That first made a failure slower, and is now the default |
 | [base-and-laps](base-and-laps.md) | Old runs go into a base that is cut by key |
 | [cold-loads](cold-loads.md) | What a load from the disk costs, and how that fell |
 | [aged-cpu](aged-cpu.md) | Where an aged node's CPU goes |
@@ -230,6 +235,7 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [deep-state](deep-state.md) | A benchmark node that holds a fifth of the customer's keys |
 | [independent-check](independent-check.md) | Five checks by a model that wrote none of the code |
 | [checking-0.4](checking-0.4.md) | The records and seeds that checked 0.4 |
+| [second-readings](second-readings.md) | What a second reader found in changed tests, and in the riskiest changes |
 | [checking-0.6](checking-0.6.md) | The records of requests that checked 0.6, and what they found |
 | [the-manual-against-the-code](the-manual-against-the-code.md) | Where the manual of 0.2 promised less than the brief |
 | [where-the-documents-disagreed](where-the-documents-disagreed.md) | The same for 0.4, and the rule that a promise stands whole |
