@@ -22,6 +22,9 @@ const (
 
 const comparedEvents = 12
 
+// A list of a key's newest events can run short only once spareEvents of them have been displaced.
+const spareEvents = 3
+
 func withLasting(usual *feature.Set) *feature.Set {
 	all := unlinked(usual.Features)
 	for i, f := range []feature.Feature{
@@ -52,7 +55,7 @@ func withLasting(usual *feature.Set) *feature.Set {
 
 // checkLasting is checkValue for one of those features.
 func (l *ledger) checkLasting(r *request, index int, v answer.Value) {
-	if v.Reason == answer.Correcting && (index < largestEver || index == lastSeenEver) { // three of the newest events have been stamped again
+	if v.Reason == answer.Correcting && (index < largestEver || index == lastSeenEver) && r.restamped() >= spareEvents {
 		return
 	}
 	cutoff, hasValue := l.cutoffOf(r, index, v)
@@ -73,6 +76,16 @@ func (l *ledger) checkLasting(r *request, index int, v answer.Value) {
 	if !right {
 		l.broke("%s value of %s is %+v, with %d attempts that it must have, and %d that it may", v.Status, f.Name, v, len(certain), len(possible))
 	}
+}
+
+// restamped returns how many copies on a request's device may have been displaced by one with another time.
+func (r *request) restamped() (copies int) {
+	for _, a := range r.group.attempts {
+		if a.keys[deviceField] == r.keys[deviceField] && a.earliest != a.latest {
+			copies += max(a.copies-1, 1)
+		}
+	}
+	return copies
 }
 
 // attemptsIn returns those that a value must have, and those that it may.
