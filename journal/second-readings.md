@@ -1,5 +1,40 @@
 # Second readings
 
+A fault test may be replaced only by one as strict. So someone who wrote none of the changes read every test, checker and planted flaw that was altered or deleted since `0016944f`, and then the riskiest changes themselves.
+
+## Tests that were weaker
+
+| what was lost | now |
+| --- | --- |
+| The simulator excused every `correcting` on a `last`, a `same` or a `last_seen`, and checked nothing else of that value | Only where three copies on the key may have been displaced |
+| The relay's test of slow syncs began to count after 700 ms in place of 500, and for half as long | Failures and hedges are counted as before, and meet the old limits. Only the new limit on refusals begins at 700 ms. With syncs of 1.2 ms, 0.25% are refused if one counts from 500 |
+| The throttle's tests went with its design. Nothing then showed that a ration spares other event types, or that it lapses | `admission.ARationHoldsBackOnlyItsKindOnItsShardAndOnlyForAWhile` |
+
+## Tests that are as strict
+
+| change | why |
+| --- | --- |
+| `watchNumbers` ignores what a lifetime covers | Only in the first version of the definitions, and only with such a feature |
+| `featureValues` | It leaves out only chosen windows, which have their own check |
+| The fault test takes `missing_field` for no trouble | It requires that reason exactly where a `same` lacks its field |
+| The fault test excuses `correcting`, and leaves some buckets to the audit | Only for kinds that it couldn't judge before. One repeated id on the key is excuse enough, which is looser than the rule. The counters' oracle has the exact one |
+| `ARetiringShardCopies…` and `RowsDoNotDouble…` | Their successors want the same numbers or smaller ones, and also read the value |
+| `AReplicaThatIsNeededWhileItSkims…` and `AfterASkim…` | Both described a design that has gone. Their successors have the same promises: no wait for a job, and no load for a regular key |
+| `beginSlowCopy`, `copyBesideUnlistable`, `reshardAtRandom` | Only the staging changed |
+| Three deleted flaws of vouchers | Their code has gone. Flaws for a turn that trusts its rows, its verdicts or itself have taken their place, and are caught |
+| The digest's list | `feature.Novelty` or the routing keeps each new member out until version 3 |
+| The meter's, the pool's and the window's tests | They state new behaviour as exactly as they did the old. A window now closes one round later, on purpose |
+| `WhereFramesAreThin…`, and the libraries' `close idle` | The assertions are the same |
+
+## Still unproven
+
+- **A resent stamp.** `AStampIsNotSentAgain…` now needs the client's readings of the nodes' clocks to contradict the stamp, where one refusal used to do.
+  A machine that is frozen with its monotonic clock has wrong readings until it has dialled two nodes again. It might resend an unacknowledged event with too early a time. No test stages that.
+- **`helper.mayBeOutdated` has no planted flaw.** The splice compares terms too, so this rule could matter only where an accepted risk has reused a term.
+- **Most of the simulator's scenarios count every key on every replica,** though a server now leaves keys by default.
+
+Reading found no fault in turns and vouchers, in a replica that only stores, in a copy from two peers or in doors. It found no change of a file or a protocol that reaches release 0.5 before version 3.
+
 ## Two wrong lifetimes
 
 Lifetime windows and [returning keys](returning-keys.md) were built side by side, and no test had both. Reading one against the other gave two suspicions.

@@ -122,10 +122,13 @@ func TestWithinCapacitySlowSyncsGetNoCallRefusedAndFewHedged(t *testing.T) {
 		t.Run(syncs.String(), func(t *testing.T) {
 			t.Parallel()
 			c := newGatedCrowd(t, syncs)
-			c.call(700 * time.Millisecond) // in which new windows learn how long answers take
-			calls := len(c.call(500 * time.Millisecond))
-			if float64(c.failed) > allowed*float64(calls) || c.refused > calls/1000 || c.sends > calls+calls/50 {
-				t.Errorf("%d calls took %d sends; %d failed, and %d of those were refused", calls, c.sends, c.failed, c.refused)
+			c.call(500 * time.Millisecond)
+			early := len(c.call(200 * time.Millisecond)) // new windows still refuse a few, as they learn how long answers take
+			failed, sends := c.failed, c.sends
+			later := len(c.call(800 * time.Millisecond))
+			calls, failed, sends := early+later, failed+c.failed, sends+c.sends
+			if float64(failed) > allowed*float64(calls) || c.refused > later/1000 || sends > calls+calls/50 {
+				t.Errorf("%d calls took %d sends; %d failed, and %d of those were refused", calls, sends, failed, c.refused)
 			}
 		})
 	}
