@@ -2,7 +2,7 @@
 
 **Problem.** The target is a p99 of 2 ms for real callers, over three minutes, as the median of three runs. Earlier runs lasted seconds, and so left out the recompute, merges and collections.
 
-**Result. No target is met.** Only three runs lasted three minutes, each of a different case, and their p99s were 2.25, 4.38 and 64 ms. None had 0.5 beside it. No answer was wrong in any run.
+**Result.** [The second day](#the-second-day) has the latest figures. On the first, no target was met. Only three runs lasted three minutes, each of a different case, and their p99s were 2.25, 4.38 and 64 ms. None had 0.5 beside it. No answer was wrong in any run.
 
 ## Method
 
@@ -121,6 +121,106 @@ These lasted 12 to 15 s, and decide nothing. Each figure is the percentage `ok`,
 
 The starved timeline above also had a kill, with 99.9% `ok` and a p99 of 46, at 0.31 cores of steal.
 
-## Not timed again
+## The second day
 
-Four threads on one client, the proxy, a CPU quota, scarce memory, outcomes under one id, and the most that each way in takes at 2 ms. The benchmark builds without the releases' `release.pgo`.
+The method is the same. These runs had 10 million cards and a memory bound of 20 GiB, unless a row says 60M or young, and skipped the audit. No answer was wrong.
+"Two" means that two replicas of three count each key, which is now the default, and "PGO" a build with `release.pgo`. "Second" is the median second's p99, and "late" the p99 of the generator's own lateness.
+
+### At the peak
+
+Every answer was `ok`. Each row is a single run, so a difference between two rows may be the host's.
+
+| build | case | s | p99 | second | CPU | late | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `0016944f`, 60M, profiled | `http+1000+tls` | 75 | 15.0 | 4.13 | 29.9 | 0.15 | 0.06 |
+| the same | `1000+tls` | 75 | 4.83 | 3.95 | 28.5 | 0.05 | 0.10 |
+| the same | `grpc+1000+tls` | 30 | 2.04 | 1.78 | 28.6 | 0.13 | 0.00 |
+| `c19855ee`, with a timeline | `1000+tls`\* | 75 | 14.7 | 4.58 | 28.6 | 1.05 | 0.19 |
+| the same | `1000+tls+kill` | 36 | 2.64 | 2.16 | | 0.27 | 0.02 |
+| the same, two | `1000+tls+kill` | 36 | 2.30 | 2.03 | | 0.26 | 0.02 |
+| `3327b932`, PGO, two | `http+1000+tls` | 60 | 1.86 | 1.74 | 26.0 | 0.12 | 0.01 |
+| `a816063e`, PGO, with a trace of the disk | `1000+tls` | 60 | 5.76 | 3.77 | 26.3 | 0.71 | 0.10 |
+| `72309bf0`, 60M | one Go client\* | 60 | 5.63 | 4.78 | 20.2 | 0.57 | 1.13 |
+| `7dee5bbf`, 60M | one Go client | 60 | 2.29 | 1.98 | 15.1 | 0.10 | 0.05 |
+| `b20ad53f`, PGO, two, 60M | `4-threads` | 50 | 1.84 | 1.80 | 11.0 | 0.28 | 0.01 |
+| `b20ad53f`, PGO | `outcomes` | 30 | 2.88 | 2.53 | 10.2 a request | 0.13 | 0.09 |
+| the same | `outcomes-same-id`\* | 30 | 8.89 | 6.88 | 14.7 a request | 0.53 | 0.61 |
+| `3327b932`, PGO, young | `quota+http+1000`, throttled 605 times | 20 | 30.3 | 16.1 | 23.6 | 0.09 | 0.02 |
+
+While three replicas counted each key, a node had no core to spare for 1,000 callers. The first two runs grew slower as they went, and their recompute was 57 and 50 s behind after a minute.
+
+### Other rates
+
+| build | case | s | `ok`, % | p99 | second | CPU | late | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `a816063e`, PGO | `http+200+proxy@40000` | 60 | 100 | 1.06 | 1.03 | 21.1 | 0.04 | 0.00 |
+| `c19855ee`, 60M, profiled | `burst@330000`\* | 100 | 94.2 | | | 16.5 | 2.48 | 0.33 |
+| `3327b932`, PGO, two | `burst@330000` | 60 | 100 | 8.83 | 3.06 | 11.5 | 0.23 | 0.03 |
+| `a816063e`, PGO, two, 60M, profiled | `burst@330000` | 90 | 100 | 14.5 | 2.33 | 11.3 | 0.15 | 0.01 |
+| `b20ad53f`, PGO, two, 60M | `7-threads@330000`\* | 50 | 100 | 5.47 | 4.09 | 11.3 | 0.95 | 0.39 |
+| the same | `burst`\*, at 500,000/s | 50 | 98.6 | | 10.8 | 10.1 | 66 | 0.21 |
+
+**A wrong guess.** The first day blamed the refusals at 330,000/s on a small memory bound. With the full bound and no loads they still began after 33 s. No run with two counters of three had any at that rate.
+
+### A node returns
+
+| build | case | ready after | p99 | worst second after the return | late | steal |
+| --- | --- | --- | --- | --- | --- | --- |
+| `c19855ee` | `away`, for 25 s | 34 s, when the load had ended | 2.05 | 6.9 | 0.09 | 0.01 |
+| `b20ad53f`, PGO | the same\* | 18 s, under load | 3.26 | 5.8 | 0.12 | 0.24 |
+| `0b0056da`, PGO, young | `death` at 40,000/s, with an empty disk | 5.2 s | 1.55 | 2.8 | 0.10 | not noted |
+
+### Short timeouts
+
+The first row lasted 30 s at `0016944f`, on 60M. The others lasted 12 s at `0b0056da` with PGO, which has the first [rations](rations.md).
+
+| case | `ok`, % | `ok` a second, thousands | late | steal | the rest |
+| --- | --- | --- | --- | --- | --- |
+| `1000+tls+4ms`, before | 95.5 | 161 | 0.05 | 0.07 | mostly timed out |
+| `1000+tls+4ms` | 99.3 | 168 | 0.50 | 0.04 | mostly timed out |
+| `1000+tls+10ms+stutter` | 99.96 | 169 | 0.23 | 0.01 | mostly timed out |
+| `burst+10ms@165000` | 99.86 | 169 | 0.13 | 0.01 | timed out, or refused |
+| `http+1000+tls+10ms@330000` | 66.5 | about 220 | 5.47 | 0.00 | late or unanswered, and none refused |
+| `burst+10ms@800000` | 44.2 | about 355 | 9.86 | 0.02 | mostly refused; once no `ok` for 641 ms |
+| `burst+10ms+stuffing@165000`\* | 32.2, of logins and payments alike | about 250 | 11.6 | 0.02 | mostly never sent |
+
+The generator was itself overloaded in the last three, and the last says nothing about the nodes.
+
+### The release's profile
+
+These runs of `http+1000+tls` at `b20ad53f` lasted 20 s each, in turn. Each figure is the CPU, with the steal in brackets. CPU follows the steal, and **no gain shows.**
+
+| build | CPU | p99 |
+| --- | --- | --- |
+| no profile | 25.5 (0.07); 27.5 (0.83); 26.0 (0.11) | 2.85; 18.1; 3.47 |
+| `release.pgo` | 26.9 (0.82); 26.7 (0.35) | 8.77; 5.98 |
+| a profile of the first of these runs | 25.8 (0.08); 26.6 (0.43) | 3.01; 5.44 |
+
+### Runs that mixed variants
+
+These trial builds switched between variants several times a second, so a whole run's figures describe no design. The entries that are linked compare the variants.
+
+| trial | case | s | p99 | `ok`, % | steal |
+| --- | --- | --- | --- | --- | --- |
+| [hedges and refusals](rations.md) | `1000+tls+4ms` | 40; 40; 30 | 5.86; 4.19; 4.01 | 87.9; 92.2; 98.8 | 0.29; 0.33; 0.09 |
+| the same | `1000+tls+10ms@330000`, which fills the generator | 10 | 26.6 | 38.1 | 0.01 |
+| [the way in](the-way-in-at-its-floor.md) | `http+1000+tls` | 60; 75; 60 | 15.6; 2.86; 2.78 | 100 | 0.42; 0.02; 0.07 |
+| [a quota](cpu-quota.md) | `quota+http+1000`, at the peak; at 140,000/s | 20; 25 | 12.9; 4.38 | 100 | 0.02; 0.04 |
+| [workers](displaced-workers.md) | `1000+tls` | 90 | 3.42 | 100 | 0.01 |
+| the same | `1000+tls+kill`; twice more with two | 150; 110; 170 | 7.62; 4.61; 4.61 | 100; 99.96; 100 | 0.05; 0.01; 0.06 |
+
+In the last run, each of the three worst seconds, of 74 to 128 ms, was [a collection](rare-collections.md) on a survivor. [The doors](doors.md) had runs of their own.
+
+### Spoiled by the host
+
+| build | case | `ok`, % | steal |
+| --- | --- | --- | --- |
+| `c19855ee`'s forerunner, with a timeline | `1000+tls`; `1000+tls+kill` | 2.8; 99.2 | 16.9; 2.0 |
+| `27cd7d04` | `burst@330000` on 60M; `away`; `http+1000+tls` | 77.4; 99.9; 63.1 | 7.6; 2.9; 5.6 |
+| `1877b9a5`, PGO | `http+1000+tls` | 98.5 | 1.2 |
+
+Two more runs were stopped when the steal passed two cores.
+
+## Not timed
+
+Scarce memory, a paused node, one node with 300 million cards, five minutes of overload, and the most that each way in takes at 2 ms.
