@@ -72,4 +72,20 @@ The counters' random worlds found it at the second seed, once they compared a se
 
 ### What it takes
 
-One node on six cores had [the deep state](deep-state.md) with 48 million keys, of which 14 million were cards. Its runs were in RAM.
+One node on six cores had [the deep state](deep-state.md) with 48 million keys, of which 14 million were cards. Its runs were in RAM, and it had no tombstone. The machine was busy with other work. Each row has three runs of the command.
+
+| feature | the node | seconds |
+| --- | --- | --- |
+| `card_auths_30d` | idle | 6.6, 4.2, 4.9 |
+| `card_auths_1h` | idle | 3.3, 4.0, 2.7 |
+| `card_auths_30d` | taking 50,000 events a second | 6.5, 6.3, 7.7 |
+
+Under that load, runs of 9 s alternated without and with the command. The client's p99 was 1.1, 1.8 and 1.4 ms without, and 1.3, 2.1 and 3.8 ms with it. The median stayed at 0.4 to 0.5 ms, and every answer was `ok`.
+
+A profile gave about 65 ns to pass any record, and 150 ns more to read a card's. A record with no event in the window isn't read.
+By extrapolation, 50 million keys that are all of the feature's group, all in its window and on one shard would take 10 to 11 s on an idle node, which just misses the goal of 10 s.
+Shards are searched side by side. Runs that must come from a disk weren't timed: these had 2.6 GB.
+Several threads for each shard would be quicker. They weren't built, since they would take the cores that the stream needs under load.
+
+Naming was timed on 2 million imported events, with two cores. A feature by device and merchant, whose best keys were at the log's end, took 0.6 to 0.7 s. So such a key of an import of 50 million events could take about 15 s.
+With one tombstone, a feature by card took 1.1 to 1.5 s there.

@@ -27,6 +27,7 @@ features:
   - {name: unverified, events: auth, by: device, window: 24h, reset_on: {events: [verified]}}
   - {name: spend, events: auth, by: [card, shop], sum: amount, window: 24h}
   - {name: largest, events: auth, by: shop, max: amount, window: 24h}
+  - {name: largest_ever, events: auth, by: shop, max: amount, window: lifetime}
   - {name: latest, events: auth, by: card, last: amount, window: 24h}
   - {name: familiar, events: auth, by: card, same: device, of_last: 5, window: 24h}`
 
@@ -83,6 +84,7 @@ func recountRanked(t *testing.T, c *devcluster.Cluster) map[string]map[string]in
 			values["cards"][f.Device]++
 		}
 	}
+	values["largest_ever"] = values["largest"]
 	maps.DeleteFunc(values["spend"], func(_ string, sum int64) bool { return sum == 0 })
 	return values
 }
@@ -111,7 +113,7 @@ func expectTopToMatchARecount(t *testing.T, c *devcluster.Cluster, when string) 
 				for _, b := range k.Buckets {
 					total -= b.Value
 				}
-				if request.Buckets && (len(k.Buckets) == 0 || total != 0 && name != "largest" && name != "latest") {
+				if request.Buckets && (len(k.Buckets) == 0 || total != 0 && !strings.HasPrefix(name, "largest") && name != "latest") {
 					t.Errorf("%s, the buckets of %s don't add up: %+v", when, name, k)
 				}
 			}

@@ -78,7 +78,7 @@ type Page struct {
 // Page goes through every record, and returns so many keys with a value of at least some figure. They follow a key, unless that is nil.
 // A count, sum or distinct of zero is left out, as that of every key without events is.
 func (s *Search) Page(least int64, after *Key, size int) (page Page, _ error) {
-	bit, kind := uint8(1)<<s.feature.Bit, s.feature.Kind
+	bit, kind, start := uint8(1)<<s.feature.Bit, s.feature.Kind, s.feature.WindowStart(s.asOf)
 	isTotal := kind == feature.Count || kind == feature.Sum || kind == feature.Distinct
 	var last *Key // of those that are kept, once they are enough
 	cut := func() {
@@ -88,7 +88,9 @@ func (s *Search) Page(least int64, after *Key, size int) (page Page, _ error) {
 		}
 	}
 	err := s.eachRecord(func(hash event.Hash, stored []byte) error {
-		if _, err := s.read(hash, stored, least); err != nil {
+		if record.Newest(stored) < start { // as most are, if the group has a longer window too
+			return nil
+		} else if _, err := s.read(hash, stored, least); err != nil {
 			return err
 		}
 		key := Key{hash, kind.Served(s.values.Numbers[s.feature.Bit], s.asOf), record.Newest(stored)}
