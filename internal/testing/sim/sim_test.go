@@ -57,6 +57,12 @@ func searching() (given bool) {
 	return given
 }
 
+// mostlyLeavingKeys gives two seeds of three the product's default, unless their kind has that anyway.
+func mostlyLeavingKeys(seed uint64, options Options) Options {
+	options.LeavesKeys = options.LeavesKeys || seed%3 != 1
+	return options
+}
+
 func TestSeeds(t *testing.T) {
 	needs.FullRun(t)
 	t.Parallel()
@@ -119,7 +125,7 @@ func TestSeeds(t *testing.T) {
 				workers.Go(func() {
 					for n := next.Add(1) - 1; n < count && failures.Load() < 10; n = next.Add(1) - 1 {
 						cores <- struct{}{}
-						report := runSeed(t, *first+n, halfWithDoors(*first+n, options))
+						report := runSeed(t, *first+n, mostlyLeavingKeys(*first+n, halfWithDoors(*first+n, options)))
 						<-cores
 						failures.Add(uint64(min(len(report.Broken), 1)))
 						mu.Lock()
