@@ -59,7 +59,7 @@ func TestAHashFromAnExportNamesTheSameIdentifierAsItsValue(t *testing.T) {
 	}
 	var ofHashes, ofValues admin.Erasure
 	must.Succeed(t, json.Unmarshal([]byte(expectOutput(t, c, byHash+" --yes --json", 0)), &ofHashes))
-	expectOutput(t, c, "explain device_events_24h --hash "+device, 0, "is 0 as of", "holds 0 events")
+	expectOutput(t, c, "explain device_events_24h --hash "+device, 0, "is 0 as of", "rests on 0 events")
 	if left := exportedRows(t, c, "")["e0"].Fields; left["device"] != nil || left["email"] != nil || left["merchant"] != hashes["merchant"] {
 		t.Errorf("the event is left with %v", left)
 	}
