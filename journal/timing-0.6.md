@@ -188,7 +188,7 @@ The generator was itself overloaded in the last three, and the last says nothing
 
 ### The release's profile
 
-These runs of `http+1000+tls` at `b20ad53f` lasted 20 s each, in turn. Each figure is the CPU, with the steal in brackets. CPU follows the steal, and **no gain shows.**
+These runs of `http+1000+tls` at `b20ad53f` lasted 20 s each, in turn. Each figure is the CPU, with the steal in brackets. CPU follows the steal, and **no gain shows,** though so few runs can hide 1 µs. So the benchmark still builds without a profile.
 
 | build | CPU | p99 |
 | --- | --- | --- |
@@ -219,7 +219,7 @@ In the last run, each of the three worst seconds, of 74 to 128 ms, was [a collec
 | `27cd7d04` | `burst@330000` on 60M; `away`; `http+1000+tls` | 77.4; 99.9; 63.1 | 7.6; 2.9; 5.6 |
 | `1877b9a5`, PGO | `http+1000+tls` | 98.5 | 1.2 |
 
-Two more runs were stopped when the steal passed two cores.
+Four more runs were stopped when the steal passed two cores. Two of them were meant to last three minutes, at `63716e22`: `http+1000+tls` and one Go client.
 
 ## Not timed
 
