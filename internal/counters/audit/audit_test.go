@@ -362,6 +362,34 @@ func TestResidentsAreComparedWithProvisionalRunsToo(t *testing.T) {
 	}
 }
 
+// Events that push others out of a resident list, and are then corrected, leave it short. The runs get only the corrections.
+// That is no damage, but a wrong entry in what is left of the list still is.
+func TestAListThatHasRunShortIsComparedAsFarAsItGoes(t *testing.T) {
+	defs := parse("  - { name: third, events: [auth], by: [card], window: 1h, last: amount, nth: 3 }\n" +
+		"  - { name: same, events: [auth], by: [card], window: 1h, same: device, of_last: 2 }\n")
+	differences := func(corrected int, apart, counted int64) int64 {
+		r := newReplica(t, defs)
+		for id := range 8 {
+			r.record(auth{id: id, time: now - 10*feature.Minute - int64(id)*apart})
+		}
+		r.apply(rowsOf(auth{id: 8, time: now, amount: 1}), rowsOf(auth{id: 8, time: now, amount: counted}))
+		s := r.recompute()
+		for _, age := range []int64{feature.Second, 30 * feature.Minute} {
+			for n := range corrected {
+				r.record(auth{id: 9 + n, time: now - age - int64(n)*apart})
+			}
+		}
+		return r.check(s).Differences
+	}
+	for _, apart := range []int64{1, feature.Minute} {
+		for corrected := range 7 {
+			if right, wrong := differences(corrected, apart, 1), differences(corrected, apart, 2); right != 0 || wrong != 1 {
+				t.Errorf("%d events corrected, %d ms apart: %d differences, and %d with a wrong amount", corrected, apart, right, wrong)
+			}
+		}
+	}
+}
+
 func digestOf(t *testing.T, perRun int, auths ...auth) uint64 {
 	r := newReplica(t, testDefs)
 	for some := range slices.Chunk(auths, perRun) {

@@ -3,6 +3,7 @@ package audit
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/counters/record"
@@ -172,20 +173,26 @@ func (c *residentCheck) compareKey(key event.Hash, resident, stored []byte) {
 	for served, right := c.served, c.right; len(served)+len(right) > 0; {
 		var b *record.Bucket
 		var is, should figure
-		var unsure bool
 		order := compareFirst(served, right)
 		if order <= 0 {
-			b, is, unsure, served = &served[0], figureOf(&served[0]), served[0].Unsure, served[1:]
+			b, is, served = &served[0], figureOf(&served[0]), served[1:]
 		}
 		if order >= 0 {
-			b, should, unsure, right = &right[0], figureOf(&right[0]), unsure || right[0].Unsure, right[1:]
+			b, should, right = &right[0], figureOf(&right[0]), right[1:]
 		}
-		if is != should && shown(b.Feature) && !unsure {
+		if is != should && shown(b.Feature) && !unsureOf(c.served, b) && !unsureOf(c.right, b) {
 			d := difference(b.Feature, placeOf(key, b.Feature, b.Start), is, should)
 			d.Resident, c.found.Resident = true, c.found.Resident+1
 			c.found.Note(d)
 		}
 	}
+}
+
+// unsureOf reports whether a record's buckets leave one open. A list of newest events that has run short says nothing of earlier ones.
+func unsureOf(buckets []record.Bucket, b *record.Bucket) bool {
+	return slices.ContainsFunc(buckets, func(own record.Bucket) bool {
+		return own.Unsure && own.Feature == b.Feature && (own.Start == b.Start || isRecent(b.Feature) && own.Start > b.Start)
+	})
 }
 
 // compareFirst orders the first buckets of two lists. An empty one comes last.

@@ -244,9 +244,10 @@ func (s *Shape) HasMember(record []byte, bit uint8, marks []event.Hash, asOf int
 }
 
 // appendRecentBuckets leaves out the spare events, since those depend on how the runs were divided.
+// If the list has too few left, its oldest bucket is Unsure, and earlier ones may be missing.
 func (s *series) appendRecentBuckets(dst []Bucket, f *feature.Feature, list recents, from int64) []Bucket {
-	first := len(dst)
-	for rest, n := list.counted(), 0; len(rest) > 0 && n < f.Depth && entryTime(rest) >= from; rest, n = rest[entrySize:], n+1 {
+	first, n := len(dst), 0
+	for rest := list.counted(); len(rest) > 0 && n < f.Depth && entryTime(rest) >= from; rest, n = rest[entrySize:], n+1 {
 		e := readEntry(rest)
 		if start := f.BucketStart(e.Time); len(dst) == first || dst[len(dst)-1].Start != start {
 			dst = append(dst, Bucket{Feature: f, Start: start, Value: e.Value, Recent: new([]Entry)})
@@ -255,6 +256,12 @@ func (s *series) appendRecentBuckets(dst []Bucket, f *feature.Feature, list rece
 		if *b.Recent = append(*b.Recent, e); s.kind == feature.Same {
 			b.Value = int64(len(*b.Recent))
 		}
+	}
+	if n < f.Depth && list.mayLackFrom(from) {
+		if start := f.BucketStart(list.oldest().Time); len(dst) == first || dst[len(dst)-1].Start != start {
+			dst = append(dst, Bucket{Feature: f, Start: start, Recent: new([]Entry)})
+		}
+		dst[len(dst)-1].Unsure = true
 	}
 	slices.Reverse(dst[first:])
 	return dst
