@@ -27,9 +27,23 @@ That is more cautious than it need be. A window that lies after a gap is flagged
 | --- | --- |
 | Read with a later `as_of`, so that the window starts at `from` | No end, and no calendar windows. The rule that a reply includes its own event however old would also have applied |
 | A second reader for ranges | It would repeat `exclude_current`, unseen events and distinct members |
-| **Clip the record, and read as usual** | Chosen. A total is the difference of two suffix sums, and a long record decodes two or three pages |
+| **Clip the record, and read as usual** | Chosen. A long record decodes only the pages at the range's ends |
 
 A distinct count keeps each member in the bucket of its latest event. So it has every suffix, and no range with an end.
+
+## Cost
+
+The aim is at most twice what a sum costs. `BenchmarkKinds` counts an event in a sum over seven days and reads it back, with and without the day before yesterday. These are ns, the median of three runs on a busy machine.
+
+| key | the sum alone | with the window | at first |
+| --- | --- | --- | --- |
+| hot: all its events in one bucket | 328 | 693 | 761 |
+| quiet: 14 buckets in use | 372 | 839 | 1,136 |
+| busy: 168 | 480 | 2,032 | 2,059 |
+| fine: 10,080, in pages | 1,475 | 2,578 | 1,768, beside a sum of 1,147 |
+
+The first version took the difference of two suffix sums, and went through empty series. One pass helped the small records only.
+**So the aim is missed, most on a record that is just too short for pages.** Its buckets can be decoded only from the oldest on. A whole event costs a node over 10 µs, and we haven't timed windows there, or on keys that must be loaded.
 
 ## What the tests found
 

@@ -26,7 +26,10 @@ func (x *Editor) Clipped(room *[]byte, record []byte, shape *Shape, clip *Clip) 
 	*room = appendHead((*room)[:0], shape, newest)
 	for i := range shape.series {
 		s, whole := &shape.series[i], [1]page{}
-		whole[0].body, rest = nextSeries(rest)
+		if whole[0].body, rest = nextSeries(rest); len(whole[0].body) == 0 {
+			*room = append(*room, 0)
+			continue
+		}
 		whole[0].last = s.bucketOf(seconds(newest))
 		*room = x.appendClipped(*room, s, whole[:], newest, clip)
 	}
@@ -48,9 +51,11 @@ func (x *Editor) appendClipped(dst []byte, s *series, pages []page, newest int64
 	if dst = append(dst, 0); s.bit != clip.Bit || first >= end {
 		return dst
 	}
-	pages = pages[pageFrom(pages, first):min(pageFrom(pages, end)+1, len(pages))]
+	if len(pages) > 1 {
+		pages = pages[pageFrom(pages, first):min(pageFrom(pages, end)+1, len(pages))]
+	}
 	if s.additive() {
-		if total := totalFrom(pages, first) - totalFrom(pages, end); total != 0 {
+		if total := totalBetween(pages, first, end); total != 0 {
 			dst = appendHeader(dst, 0, total, 0, 0)
 		}
 	} else if last := len(pages) - 1; last >= 0 {
@@ -62,4 +67,23 @@ func (x *Editor) appendClipped(dst []byte, s *series, pages []page, newest int64
 		dst = s.appendExtremes(dst, x.rankings, s.bucketOf(seconds(newest)))
 	}
 	return endSeries(dst, start)
+}
+
+// totalBetween adds up some buckets, which begin in the first of the pages and end in the last.
+func totalBetween(pages []page, first, end uint32) (total int64) {
+	for i := range pages {
+		p := &pages[i]
+		if i > 0 && p.last < end {
+			total += p.figure
+			continue
+		}
+		var t totals
+		if t.decode(p.body, p.last, first); t.newest < end {
+			total += t.older + t.head
+		}
+		for t.newest >= end && t.oldest < end {
+			total += t.takeOldest()
+		}
+	}
+	return total
 }
