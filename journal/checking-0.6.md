@@ -284,3 +284,101 @@ Every run without a plant is here. `plain` has the ordinary faults and commands.
 | f0113e8d | standby | TLS | 12311 | 24 | 22,249 | passed |
 
 That is 39 runs, 1,009 faults and commands, 1,728,166 requests and 38,488,150 checked values.
+
+## The third check: new kinds of feature, doors and returns
+
+The last work on 0.6 added lifetimes, `last` and `same`, chosen windows, derived fields and wider filters. It also added doors, replicas that only store, copies from two peers and rations, and made `--leave-keys` the default.
+Someone who wrote none of it extended the first check's model from the manual. It found no loss, no wrong value and no crash. It found one outage, which is fixed, and one needless flag, which is open.
+
+Every run has `--leave-keys` and the new kinds of feature, except that `turns` has no extremes or lists. A quarter of the calls choose windows, and Go clients that coordinate directly are among the callers.
+Each run ends with reads at rest, the exported log and buckets, and `audit`. A **switch** then restores a following backup into a new cluster, promotes that, and checks its values too.
+
+| mix | what it adds to kills and pauses | what it checks |
+| --- | --- | --- |
+| `life` | windows of up to 12 s and id memories of 5 or 10 s, with emptied disks, reshardings, erasures and changes of features | lifetime values outlast the log, also in a backup, and `since` is true |
+| `doors` | `--doors=always`, short timeouts, and callers that die or lose some of the nodes | a `refused` event is never stored, and an `unknown` one counts on all its keys or none |
+| `catchup` | a second node dies while the first is away, catching up or emptied | values and the log |
+| `turns` | up to about 900 calls a second, with one fault at a time | buckets equal a recount, though replicas accept vouchers |
+| `overload` | floods of twenty times the rate, with timeouts of 4 or 10 ms on 60% of calls | outcomes and values, as in `doors` |
+| `upgrade` | nodes go from 0.5 and back, and the new kinds are added after `upgrade finish` | values and the log |
+| `broad` | most of those faults at once, with joins, removals, imports and audits | all of those |
+
+The log outlasts its windows by five minutes. So two `life` runs took eight or nine minutes, and the others but the first used a **hastened** build, with 15 s in place of those five minutes.
+`fault-test --doors` also passed once, with `--leave-keys`.
+
+### What the checker can catch
+
+| planted | result |
+| --- | --- |
+| 4 sends recorded as acknowledged, and never made | caught: all four missing from the log, and hundreds of wrong values |
+| the flaw `lifetime-stays-with-giver` | caught, with over 3,000 wrong values |
+| the flaw `chosen-has-its-end` | caught |
+| the flaw `last-short-list-trusted` | missed at first. Caught, with about 500 wrong values, once some callers corrected most of a key's newest events. Most later runs have such callers |
+| the flaw `lifetime-expires-uncarried` | **missed** in one run |
+| the flaw `door-confirms-by-first` | **missed** in one run |
+| the flaw `stored-stays-uncounted` | **missed** in three runs, two of them with backlogs of 50,000 events or more |
+
+So these runs say little about carrying that falls behind, about a door's confirmations, or about replicas that only store. Nothing shows that a replica was in that state for long. Only the Go tests hold those rules.
+
+### Finds
+
+| | what happened | now |
+| --- | --- | --- |
+| 8 | An `audit` under load found differences in `last` and `same`, and seven of nine replicas left service for about 5 s, all three of one shard among them. No value was wrong | fixed in 3c3a4c07 |
+| 9 | A cluster that 0.5 founded doesn't know when that was. So a lifetime's `since` is 1970 if no event had expired when the feature was added | the manual says so |
+| 10 | A cluster from 0.5 had finished its upgrade, and was going from two shards to four. One node came back with an empty disk, and kept the logs of two new shards as perhaps the last copies. From about then on, all values were `stale` (`backfilling`) as after a loss. No operator had accepted a risk, and the export had every acknowledged event | **open**, and seen once |
+
+**Find 8.** New events push others out of a resident list. If they are then corrected, the list is short and its key is flagged, as designed. The runs get only the corrections, so their list is whole.
+The comparison of the two allowed for an unsure extreme, but not for an unsure list. Replicas also make that comparison by themselves, so it needed no operator, though we saw it only in audits.
+Now a short list marks its oldest bucket unsure, and only later ones are compared. In 45 s of audits and recomputes, replicas left service 15 times before the fix and never after it.
+`audit.AListThatHasRunShortIsComparedAsFarAsItGoes` shows it. The checker had audited mostly at rest, when a recompute has just filled the lists again.
+
+A replica whose resident records differ still leaves service without waiting until it can be spared. So any other false difference that all replicas share would stop a shard for seconds.
+
+**Not checked:** revisions, except by the fault test, and so `last` with `revisions: latest`; the closed buckets of lifetimes and lists, except by `audit`; disasters, wrong clocks and TLS; five seats; doors that open by themselves; latency; rates near the peak; and data older than minutes, but for imported rows.
+
+### Runs
+
+These are the runs without a plant that had ended when this was written. One more was stopped, since two clusters on four cores starved each other.
+
+| commit | mix | also | seed | faults and commands | requests | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| c6069299 | life | a switch | 17618 | 20 | 57,228 | checker: a `same` without its field |
+| 9ce4ac3f | doors |  | 10854 | 21 | 9,413 | passed |
+| 9ce4ac3f | life | hastened, a switch | 23098 | 46 | 23,963 | passed |
+| fb37b692 | upgrade |  | 20376 | 29 | 21,791 | find 9 |
+| fb37b692 | overload |  | 7422 | 20 | 29,509 | passed |
+| fb37b692 | life | hastened, random features, a switch, its backup pauses | 24932 | 42 | 18,020 | passed; new features waited, as the hastened build had one slack unscaled |
+| fb37b692 | catchup |  | 15925 | 21 | 37,980 | passed |
+| fb37b692 | turns |  | 20812 | 8 | 175,343 | checker: it sent an undeclared type |
+| fb37b692 | doors | random features | 5582 | 24 | 9,947 | passed |
+| fb37b692 | life | hastened, a switch, a lean log | 17839 | 42 | 15,783 | passed; the same |
+| 9ce4ac3f | life | a switch | 22421 | 72 | 67,821 | checker: a `same` without its field |
+| fb37b692 | broad | random features, a switch | 16188 | 34 | 12,720 | passed |
+| eea377a9 | upgrade | hastened, a switch | 22319 | 38 | 21,508 | passed |
+| eea377a9 | overload | random features | 84 | 23 | 20,115 | passed |
+| eea377a9 | life | hastened, random features, a switch, its backup begins late | 20484 | 41 | 30,373 | passed |
+| eea377a9 | broad | a switch | 3583 | 28 | 21,033 | passed |
+| eea377a9 | turns |  | 24192 | 9 | 160,958 | passed |
+| 0c0d7c38 | catchup | random features | 8133 | 19 | 31,185 | passed |
+| 0c0d7c38 | doors | a busy client | 9793 | 29 | 13,444 | passed |
+| 0c0d7c38 | life | hastened, a switch, its backup pauses | 19484 | 39 | 26,565 | passed |
+| 0c0d7c38 | life | hastened | 10479 | 44 | 30,411 | passed |
+| ff96fe23 | catchup | a large backlog | 9816 | 6 | 20,613 | passed |
+| ff96fe23 | broad | a switch | 16801 | 21 | 19,177 | find 8 |
+| 19a090ea | doors |  | 9956 | 29 | 15,772 | passed |
+| ff96fe23 | turns |  | 3385 | 12 | 146,721 | passed |
+| 19a090ea | catchup | a large backlog | 14105 | 4 | 27,453 | passed |
+| 19a090ea | overload |  | 14903 | 28 | 76,278 | passed |
+| 19a090ea | broad | random features, a switch | 30756 | 25 | 39,423 | passed |
+| 19a090ea | upgrade | a switch | 27452 | 30 | 17,644 | passed |
+| 3c3a4c07 | doors | only audits and recomputes | 13478 | 59 | 15,749 | passed |
+| 19a090ea | catchup | a large backlog | 28531 | 16 | 24,679 | passed |
+| 19a090ea | doors | only audits and recomputes | 32439 | 71 | 17,499 | find 8 |
+| 19a090ea | overload | random features, a busy client | 25577 | 32 | 96,732 | passed |
+| 19a090ea | life | a switch | 7904 | 79 | 44,296 | passed |
+| 3c3a4c07 | upgrade | random features, many audits | 3129 | 31 | 17,485 | find 10. The checker also overflowed on ages of over 24 days, and misjudged 71 stale values |
+| 3c3a4c07 | life | hastened, a switch, many audits | 28105 | 43 | 20,526 | passed |
+| 3c3a4c07 | broad | a switch, many audits | 2898 | 29 | 24,652 | passed |
+
+That is 37 runs, 1,164 faults and commands, 1,459,809 requests and 35,379,916 checked values.
