@@ -326,7 +326,7 @@ So these runs say little about carrying that falls behind, about a door's confir
 | --- | --- | --- |
 | 8 | An `audit` under load found differences in `last` and `same`, and seven of nine replicas left service for about 5 s, all three of one shard among them. No value was wrong | fixed in 3c3a4c07 |
 | 9 | A cluster that 0.5 founded doesn't know when that was. So a lifetime's `since` is 1970 if no event had expired when the feature was added | the manual says so |
-| 10 | A cluster from 0.5 had finished its upgrade, and was going from two shards to four. One node came back with an empty disk, and kept the logs of two new shards as perhaps the last copies. From about then on, all values were `stale` (`backfilling`) as after a loss. No operator had accepted a risk, and the export had every acknowledged event | **open**, and seen once |
+| 10 | A cluster from 0.5 had finished its upgrade, and was changing its shard count. One node came back with an empty disk, and two seconds later kept the logs of two shards as perhaps the last copies. From about then on, all values were `stale` (`backfilling`) as after a loss. No operator had accepted a risk, and the export had every acknowledged event | **open**, and seen once |
 
 **Find 8.** New events push others out of a resident list. If they are then corrected, the list is short and its key is flagged, as designed. The runs get only the corrections, so their list is whole.
 The comparison of the two allowed for an unsure extreme, but not for an unsure list. Replicas also make that comparison by themselves, so it needed no operator, though we saw it only in audits.
@@ -334,6 +334,8 @@ Now a short list marks its oldest bucket unsure, and only later ones are compare
 `audit.AListThatHasRunShortIsComparedAsFarAsItGoes` shows it. The checker had audited mostly at rest, when a recompute has just filled the lists again.
 
 A replica whose resident records differ still leaves service without waiting until it can be spared. So any other false difference that all replicas share would stop a shard for seconds.
+
+**Find 10** isn't traced. Those two shards had probably just retired. `isDroppedInService` takes a shard for one of another history if the replica's own definitions don't retire it, and those of a replica that is still catching up may be too old to.
 
 **Not checked:** revisions, except by the fault test, and so `last` with `revisions: latest`; the closed buckets of lifetimes and lists, except by `audit`; disasters, wrong clocks and TLS; five seats; doors that open by themselves; latency; rates near the peak; and data older than minutes, but for imported rows.
 
