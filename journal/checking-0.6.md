@@ -288,7 +288,7 @@ That is 39 runs, 1,009 faults and commands, 1,728,166 requests and 38,488,150 ch
 ## The third check: new kinds of feature, doors and returns
 
 The last work on 0.6 added lifetimes, `last` and `same`, chosen windows, derived fields and wider filters. It also added doors, replicas that only store, copies from two peers and rations, and made `--leave-keys` the default.
-Someone who wrote none of it extended the first check's model from the manual. It found no loss, no wrong value and no crash. It found one outage, which is fixed, and one needless flag, which is open.
+Someone who wrote none of it extended the first check's model from the manual. It found no loss, no wrong value and no crash. It found one outage and one needless gap, and both are fixed.
 
 Every run has `--leave-keys` and the new kinds of feature, except that `turns` has no extremes or lists. A quarter of the calls choose windows, and Go clients that coordinate directly are among the callers.
 Each run ends with reads at rest, the exported log and buckets, and `audit`. A **switch** then restores a following backup into a new cluster, promotes that, and checks its values too.
@@ -326,7 +326,7 @@ So these runs say little about carrying that falls behind, about a door's confir
 | --- | --- | --- |
 | 8 | An `audit` under load found differences in `last` and `same`, and seven of nine replicas left service for about 5 s, all three of one shard among them. No value was wrong | fixed in 3c3a4c07 |
 | 9 | A cluster that 0.5 founded doesn't know when that was. So a lifetime's `since` is 1970 if no event had expired when the feature was added | the manual says so |
-| 10 | A cluster from 0.5 had finished its upgrade, and was changing its shard count. One node came back with an empty disk, and two seconds later kept the logs of two shards as perhaps the last copies. From about then on, all values were `stale` (`backfilling`) as after a loss. No operator had accepted a risk, and the export had every acknowledged event | **open**, and seen once |
+| 10 | A cluster from 0.5 had finished its upgrade, and was changing its shard count. One node came back with an empty disk, and two seconds later kept the logs of two shards as perhaps the last copies. From about then on, all values were `stale` (`backfilling`) as after a loss. No operator had accepted a risk, and the export had every acknowledged event | fixed |
 
 **Find 8.** New events push others out of a resident list. If they are then corrected, the list is short and its key is flagged, as designed. The runs get only the corrections, so their list is whole.
 The comparison of the two allowed for an unsure extreme, but not for an unsure list. Replicas also make that comparison by themselves, so it needed no operator, though we saw it only in audits.
@@ -335,13 +335,15 @@ Now a short list marks its oldest bucket unsure, and only later ones are compare
 
 A replica whose resident records differ still leaves service without waiting until it can be spared. So any other false difference that all replicas share would stop a shard for seconds.
 
-**Find 10** isn't traced. Those two shards had probably just retired. `isDroppedInService` takes a shard for one of another history if the replica's own definitions don't retire it, and those of a replica that is still catching up may be too old to.
+**Find 10.** Those two shards had just retired. A replica takes a map that drops its shard for one of another history if its own definitions don't retire the shard, and those of one that is catching up may be too old to.
+So it kept its log as diverged, which opened a gap on all keys. Our first guess blamed the upgrade and the empty disk, but in the simulator a plain restart about 0.1 s before the retirement is enough.
+Now only a replica that serves and isn't lagging judges that. `sim.ANodeThatCatchesUpWhileItsShardRetiresFlagsNothing` shows it.
 
 **Not checked:** revisions, except by the fault test, and so `last` with `revisions: latest`; the closed buckets of lifetimes and lists, except by `audit`; disasters, wrong clocks and TLS; five seats; doors that open by themselves; latency; rates near the peak; and data older than minutes, but for imported rows.
 
 ### Runs
 
-These are the runs without a plant that had ended when this was written. One more was stopped, since two clusters on four cores starved each other.
+Every run without a plant is here, and all came before the fix of find 10. One more was stopped, since two clusters on four cores starved each other.
 
 | commit | mix | also | seed | faults and commands | requests | result |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -382,5 +384,9 @@ These are the runs without a plant that had ended when this was written. One mor
 | 3c3a4c07 | upgrade | random features, many audits | 3129 | 31 | 17,485 | find 10. The checker also overflowed on ages of over 24 days, and misjudged 71 stale values |
 | 3c3a4c07 | life | hastened, a switch, many audits | 28105 | 43 | 20,526 | passed |
 | 3c3a4c07 | broad | a switch, many audits | 2898 | 29 | 24,652 | passed |
+| 3c3a4c07 | doors | random features, many audits | 8434 | 42 | 17,662 | passed |
+| 3c3a4c07 | overload | random features, a busy client | 18317 | 26 | 87,622 | passed |
+| 3c3a4c07 | catchup |  | 27024 | 113 | 26,121 | passed |
+| 3c3a4c07 | catchup |  | 19955 | 77 | 29,223 | passed |
 
-That is 37 runs, 1,164 faults and commands, 1,459,809 requests and 35,379,916 checked values.
+That is 41 runs, 1,422 faults and commands, 1,620,437 requests and 38,543,596 checked values.

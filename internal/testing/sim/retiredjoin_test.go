@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/routing"
 	"example.com/velocity/internal/storage/simfs"
 	"example.com/velocity/internal/storage/vfs"
 )
@@ -50,6 +51,31 @@ func TestANodeStartsWhileItsShardsRetire(t *testing.T) {
 		w.awaitHealth("after the start")
 		if !staged {
 			t.Error("the node knew of the retirement too soon")
+		}
+	}
+}
+
+// A replica that is catching up has old definitions, which don't retire its shard. That is no sign of another history.
+func TestANodeThatCatchesUpWhileItsShardRetiresFlagsNothing(t *testing.T) {
+	t.Parallel()
+	const earliest = 1200 * time.Millisecond // of the returns, which come ever closer to the retirement
+	for after := earliest; ; after += 50 * time.Millisecond {
+		w := settledWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 2, Reshards: true})
+		m := w.machines[2]
+		m.kill()
+		w.operator.fixShards(1)
+		w.mustAwait("the leaving", func() bool { return w.newestMap().Features.Routing.Step == routing.Leaving })
+		if w.Run(after); w.newestMap().Shard(1) == nil {
+			if after == earliest {
+				t.Error("the shard retired before the first return")
+			}
+			return
+		}
+		m.start()
+		w.mustAwait("the retirement", func() bool { return w.newestMap().Shard(1) == nil })
+		w.Run(10 * time.Second)
+		if gaps := w.newestMap().Coverage.Gaps; len(gaps) > 0 {
+			t.Errorf("a return after %v leaves the gaps %+v", after, gaps)
 		}
 	}
 }
