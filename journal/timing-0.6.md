@@ -224,3 +224,17 @@ Four more runs were stopped when the steal passed two cores. Two of them were me
 ## Not timed
 
 Scarce memory, a paused node, one node with 300 million cards, five minutes of overload, and the most that each way in takes at 2 ms.
+
+### Three minutes on the second day's last engine
+
+These are runs of `ded1381c` with `release.pgo`, default settings and 60 million cards. No answer was wrong, and the audits were clean. None had 0.5 beside it.
+
+| case | `ok`, % | p99 | median second's p99 | CPU | steal | the generator's lateness | the first day's p99 and CPU |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| one Go client | 100 | 6.72 | 1.71 | 12.6 | 0.01 | 0.09 | 2.25; 17.6 |
+| `http+1000+tls`\* | 100 | 6.69 | 4.40 | 26.7 | 0.20 | 0.20 | 63.7\*; 30.4 |
+| `1000+tls+kill`\*, after that on the same cluster | 99.96 | 11.65 | 4.61 | | 0.02 | 1.84 | 4.38 |
+
+**An event costs less, but two of the three p99s are worse than on the first day.** With one client, seconds 106 to 109 had 15 to 94 ms, which is about when the first collections are due.
+With a node dead, the worst second had 145 ms, and 11,261 calls were refused. Those moments were 11 s apart, like the survivors' two collections, whose marking took 108 and 128 ms.
+So collections are now rarer and several times longer, and giving them both of the jobs' cores didn't cure that. The larger heap and [the workers' cores](displaced-workers.md) are the suspects, and neither was timed alone.
