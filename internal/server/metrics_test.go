@@ -58,6 +58,12 @@ func TestFaultsMoveTheMetrics(t *testing.T) {
 	n1.expectMetric(t, `invalid_fields_total{field="ip"}`, is(1))
 	n1.expectMetric(t, "sync_duration_seconds_count", positive)
 
+	// A replica leaves a third of the keys to its peers, and never loads those. Of this many, each replica counts some.
+	const rareCards = 24
+	for i := range rareCards {
+		n1.expect(t, eventsPath, fmt.Sprintf(`{"id": "rare-%d", "type": "auth", "fields": {"card": "rare-%[1]d"}}`, i), http.StatusOK)
+	}
+
 	sent := 0
 	sendAnother := func() {
 		sent++
@@ -106,7 +112,9 @@ func TestFaultsMoveTheMetrics(t *testing.T) {
 
 	restarted := adminOf(c, 1)
 	devtest.Eventually(t, func() error { // any replica may give the values
-		restarted.expect(t, "/v1/counts?timeout_ms=30000", `{"fields": {"card": "rare"}}`, http.StatusOK) // which no start loads
+		for i := range rareCards { // which no start loads
+			restarted.expect(t, "/v1/counts?timeout_ms=30000", fmt.Sprintf(`{"fields": {"card": "rare-%d"}}`, i), http.StatusOK)
+		}
 		if strings.Contains(restarted.expect(t, "/metrics", "", http.StatusOK), "\nvelocity_cache_misses_total 0\n") {
 			return errors.New("no key was loaded after a restart")
 		}
