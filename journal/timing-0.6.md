@@ -238,3 +238,14 @@ These are runs of `ded1381c` with `release.pgo`, default settings and 60 million
 **An event costs less, but two of the three p99s are worse than on the first day.** With one client, seconds 106 to 109 had 15 to 94 ms, which is about when the first collections are due.
 With a node dead, the worst second had 145 ms, and 11,261 calls were refused. Those moments were 11 s apart, like the survivors' two collections, whose marking took 108 and 128 ms.
 So collections are now rarer and several times longer, and giving them both of the jobs' cores didn't cure that. The larger heap and [the workers' cores](displaced-workers.md) are the suspects, and neither was timed alone.
+
+A second round ran on a calm host. All answers were `ok` and none was wrong. Only the first run was audited.
+
+| case | p99 | median second's p99 | worst second's | CPU | steal | the generator's lateness |
+| --- | --- | --- | --- | --- | --- | --- |
+| one Go client | 6.72 | 1.81 | 210 | 13.0 | 0.06 | 0.10 |
+| `http+1000+tls` | 2.48 | 1.82 | 13 | 24.7 | 0.00 | 0.11 |
+| `1000+tls+kill` | 5.50 | 3.09 | 49 | | 0.02 | 1.05 |
+
+One client stalled after second 100 again, but that stall doesn't seem to coincide with a node's collection. So its cause is unknown, and blaming the collections for it was a guess.
+The next trial is that case with a timeline, with and without `--no-leave-keys`.
