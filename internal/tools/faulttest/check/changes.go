@@ -152,10 +152,11 @@ func (e *evidence) erasureExplains(op *record.Op, f *rules.Feature, erased field
 	correcting := slices.ContainsFunc(e.Faults, func(c *record.Fault) bool {
 		return c.Correcting && covers(c, erasure.Start, erasure.End) && overlaps(c, op)
 	})
-	if !slices.Contains(f.By, erased.field) || op.Fields[erased.field] != erased.value {
-		return f.Member() == erased.field && correcting && keyHas(mayBeOld)
+	named := op.Fields[erased.field] == erased.value
+	replay := named && op.IsWrite() && mayBeOld(op)
+	if !named || !slices.Contains(f.By, erased.field) {
+		return f.Same == erased.field && replay || f.Member() == erased.field && correcting && keyHas(mayBeOld)
 	}
-	replay := op.IsWrite() && mayBeOld(op)
 	if replay && !e.datedBefore(op, erasure) && e.mayBeKnownByID(op, erasure) {
 		return true
 	}

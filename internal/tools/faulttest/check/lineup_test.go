@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -62,6 +63,37 @@ func TestAPickedValueMustBeThatOfTheRightEvent(t *testing.T) {
 		tw.change(s)
 		if report := judge(t, s); strings.Join(report.Broken(), " ") != tw.breaks {
 			t.Errorf("%s broke %v, want [%s]\n%v", tw.name, report.Broken(), tw.breaks, report)
+		}
+	}
+}
+
+func TestASameIsErasingOnlyForAReplayThatHasLostItsField(t *testing.T) {
+	replay := func(s *story) *record.Op {
+		op := s.write("two again", "n1", 20, "a", "20", record.Stored, map[string]record.Value{})
+		op.Time = s.op["two"].Time
+		return op
+	}
+	for _, c := range []struct {
+		name    string
+		send    func(*story) *record.Op
+		erased  string
+		feature string
+		excused bool
+	}{
+		{"a replay", replay, "d", "same", true},
+		{"a replay's other feature", replay, "d", "last", false},
+		{"a replay with another device", replay, "other", "same", false},
+		{"a new event", func(s *story) *record.Op {
+			return s.write("new", "n1", 20, "a", "20", record.Stored, map[string]record.Value{})
+		}, "d", "same", false},
+		{"a read", func(s *story) *record.Op { return s.read("read", "n1", 20, "a", map[string]record.Value{}) }, "d", "same", false},
+	} {
+		s := pickingStory()
+		s.Faults = append(s.Faults, &record.Fault{Start: at(10), End: at(11), Erased: map[string]string{"device": c.erased}})
+		op := c.send(s)
+		op.Features[c.feature] = record.Value{Status: record.Unavailable, AgeMS: new(int64), Reason: "erasing"}
+		if report := judge(t, s); slices.Contains(report.Broken(), "available") == c.excused {
+			t.Errorf("%s: excused is not %t\n%v", c.name, c.excused, report)
 		}
 	}
 }
