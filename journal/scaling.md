@@ -222,3 +222,13 @@ The p99 in ms of one Go client, and then the floor's, in one run of 5 s each. Th
 | 40,000, straight to the replicas | 6.2, 3.9 | 15.7, 18.5 | 40.4, 11.0 | 120, 80, gathering calls |
 
 Twelve nodes may have the same trouble with packets, but they are under the rule's 16.
+
+## Release 0.6, with quiet callers
+
+[Doors](doors.md), [gateways that follow the load](full-frames.md) and [two counters of three](two-of-three.md) have run on one machine only, where more nodes can't serve more.
+Every large run above had busy clients, whose calls share packets. A quiet caller's don't. These questions are written before the machines are borrowed:
+
+11. How many quiet calls a second does one of these machines carry, as a node and as a generator, at two, four and eight cores? That sizes the rest. It needs two clusters of three nodes, and a few generators.
+12. Do 1,000,000 events/s hold over 300 million cards, all `ok` in three runs of three, while a node and then a zone are lost? [By arithmetic](doors.md#the-size-of-a-cluster-for-a-million) it needs 36 nodes of eight cores.
+13. Do 102 nodes of two cores serve 2.6 times what 30 do?
+14. Only if they do: do 300 nodes carry 500,000 events/s, all `ok`?
