@@ -26,7 +26,7 @@ import (
 //	       [window=FEATURE from=MS [to=SECONDS_AGO]]
 //	bare port=PORT request=TEXT                      writes to a socket and reads once, without the library
 //
-// A call gives mistake=CODE:FIELD, or else outcome, sends, duplicate, time, warnings, window, from, micros and each feature of show.
+// A call gives mistake=CODE:FIELD, or else outcome, sends, duplicate, time, warnings, window, from, since, micros and each feature of show.
 type driver struct {
 	name    string
 	process *exec.Cmd

@@ -171,6 +171,9 @@ public final class Driver {
     Reply.WindowValue window = reply.windows().get("w");
     words.add("window=" + show(reply.window("w")));
     words.add("from=" + (window == null ? "none" : window.from().orElseThrow().toEpochMilli()));
+    List<String> since = new ArrayList<>();
+    reply.since().forEach((name, start) -> since.add(name + ":" + start.toEpochMilli()));
+    words.add("since=" + String.join(",", since));
     for (String name : names) {
       words.add(name + "=" + show(reply.feature(name)));
     }

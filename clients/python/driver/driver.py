@@ -66,6 +66,7 @@ def show(reply: Reply, names: list[str]) -> str:
         f"outcome={reply.outcome or 'none'} sends={reply.sends} duplicate={str(reply.duplicate).lower()}",
         f"time={round(reply.time.timestamp() * 1000) if reply.time else 'none'}",
         f"warnings={','.join(warning.field for warning in reply.warnings)}",
+        "since=" + ",".join(f"{name}:{round(start.timestamp() * 1000)}" for name, start in reply.since.items()),
     ]
     return " ".join(words + [f"{name}={show_feature(reply.feature(name))}" for name in names])
 

@@ -125,6 +125,7 @@ def _decode_reply(request: Request, message: Any) -> Reply:
         features=features,
         missing_reason="unconfirmed" if in_doubt else "absent",
         windows={name: _decode_window(window) for name, window in message.get("windows", {}).items()},
+        since={name: datetime.fromisoformat(f["since"]) for name, f in message["features"].items() if "since" in f},
         warnings=warnings,
         as_of=datetime.fromisoformat(message["as_of"]),
         time=request.time if "time" in message else None,

@@ -66,6 +66,8 @@ class Reply:
     missing_reason: str
     """Why `features` lacks any other name: "absent" if it doesn't apply, or else what went wrong."""
     windows: Mapping[str, WindowValue] = field(default_factory=dict)
+    since: Mapping[str, datetime] = field(default_factory=dict)
+    """For each lifetime feature that has a value, the time from which it has every event."""
     warnings: Sequence[FieldWarning] = ()
     as_of: datetime | None = None
     """None if the cluster didn't answer."""

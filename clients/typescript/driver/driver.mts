@@ -46,6 +46,7 @@ function show(reply: Reply, names: string[]): string {
     `outcome=${reply.outcome ?? "none"} sends=${reply.sends} duplicate=${reply.duplicate}`,
     `time=${reply.time?.getTime() ?? "none"} warnings=${reply.warnings.map((warning) => warning.field).join()}`,
     `window=${showFeature(reply.window("w"))} from=${reply.windows.get("w")?.from?.getTime() ?? "none"}`,
+    `since=${[...reply.since].map(([name, start]) => `${name}:${start.getTime()}`).join()}`,
     ...names.map((name) => `${name}=${showFeature(reply.feature(name))}`),
   ].join(" ");
 }

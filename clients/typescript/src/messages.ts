@@ -110,6 +110,7 @@ interface FeatureMessage {
   value: string | null;
   age_ms: number;
   reason: string;
+  since?: string;
 }
 
 // JSON.parse would round values past 2^53, so they get quotes first. No string can match, since its quotes are escaped.
@@ -149,6 +150,9 @@ function decodeReply(request: Request, message: ReplyMessage): Reply {
   const reply = new Reply(outcome, inDoubt ? "unconfirmed" : "absent");
   for (const [name, feature] of Object.entries(message.features)) {
     reply.features.set(name, decodeFeature(feature));
+    if (feature.since) {
+      reply.since.set(name, new Date(feature.since));
+    }
   }
   for (const [name, window] of Object.entries(message.windows ?? {})) {
     const [from, to] = [window.from, window.to].map((end) => (end ? new Date(end) : undefined));

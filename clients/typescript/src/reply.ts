@@ -30,6 +30,8 @@ export class Reply {
   outcome: Outcome | undefined;
   features = new Map<string, Feature>();
   windows = new Map<string, WindowValue>();
+  /** For each lifetime feature that has a value, the time from which it has every event. */
+  since = new Map<string, Date>();
   /** Why `features` lacks any other name: "absent" if it doesn't apply, or else what went wrong. */
   missingReason: string;
   warnings: FieldWarning[] = [];

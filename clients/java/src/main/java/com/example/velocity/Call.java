@@ -147,6 +147,7 @@ final class Call {
         outcome,
         best.features(),
         best.windows(),
+        best.since(),
         best.missingReason(),
         best.warnings(),
         best.asOf(),

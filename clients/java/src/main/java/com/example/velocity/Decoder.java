@@ -46,8 +46,12 @@ final class Decoder {
   private static Reply reply(Request request, Map<?, ?> message) {
     Outcome outcome = request.isEvent() ? Outcome.valueOf(text(message, "outcome").toUpperCase(Locale.ROOT)) : null;
     Map<String, Feature> features = new LinkedHashMap<>();
+    Map<String, Instant> since = new LinkedHashMap<>();
     for (Map.Entry<?, ?> entry : ((Map<?, ?>) message.get("features")).entrySet()) {
-      features.put((String) entry.getKey(), feature((Map<?, ?>) entry.getValue()));
+      String name = (String) entry.getKey();
+      Map<?, ?> feature = (Map<?, ?>) entry.getValue();
+      features.put(name, feature(feature));
+      time(feature, "since").ifPresent(start -> since.put(name, start));
     }
     // A node that is cut off may not know every feature.
     boolean inDoubt = outcome != null && outcome != Outcome.STORED;
@@ -63,6 +67,7 @@ final class Decoder {
         outcome,
         Collections.unmodifiableMap(features),
         message.get("windows") instanceof Map<?, ?> windows ? windows(windows) : Map.of(),
+        Collections.unmodifiableMap(since),
         inDoubt ? "unconfirmed" : "absent",
         List.copyOf(warnings),
         Optional.of(Instant.parse(text(message, "as_of"))),

@@ -9,6 +9,7 @@ import java.util.Optional;
  * The reply to an event or a read.
  *
  * @param outcome null for a read
+ * @param since for each lifetime feature that has a value, the time from which it has every event
  * @param missingReason why {@code features} lacks any other name: "absent" if it doesn't apply, or else what went wrong
  * @param asOf empty if the cluster didn't answer
  * @param time the time to give a retry or a revision. If it is empty, retry without one.
@@ -20,6 +21,7 @@ public record Reply(
     Outcome outcome,
     Map<String, Feature> features,
     Map<String, WindowValue> windows,
+    Map<String, Instant> since,
     String missingReason,
     List<Warning> warnings,
     Optional<Instant> asOf,

@@ -60,6 +60,7 @@ record Request(String target, String body, Instant time, boolean stamped) {
   Reply failure(String reason, boolean mayBeStored) {
     Outcome failed = mayBeStored ? Outcome.UNKNOWN : Outcome.REFUSED;
     Outcome outcome = isEvent() ? failed : null;
-    return new Reply(outcome, Map.of(), Map.of(), reason, List.of(), Optional.empty(), Optional.empty(), false, 0);
+    return new Reply(
+        outcome, Map.of(), Map.of(), Map.of(), reason, List.of(), Optional.empty(), Optional.empty(), false, 0);
   }
 }
