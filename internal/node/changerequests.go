@@ -3,6 +3,7 @@ package node
 import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/node/peer"
 )
 
 // RequestChange tells any control seat, which passes it on.
@@ -12,19 +13,19 @@ func (n shardHost) RequestChange(request cluster.ChangeRequest) {
 }
 
 func (a *controlAgent) sendChangeRequest(to cluster.NodeID, relayed bool, request cluster.ChangeRequest) {
-	a.node.outbox.send(to, func(dst []byte) []byte {
-		return request.Append(codec.AppendBool(append(dst, changeRequestItem), relayed))
+	a.node.mail.Send(to, func(dst []byte) []byte {
+		return request.Append(codec.AppendBool(append(dst, peer.ChangeRequestItem), relayed))
 	})
 }
 
-func (a *controlAgent) decodeChangeRequest(item codec.Reader) (take func(), _ error) {
+func (a *controlAgent) decodeChangeRequest(_ peer.Sender, item codec.Reader) (take func(), _ error) {
 	relayed := item.Bool()
 	request, err := cluster.DecodeChangeRequest(item.Rest())
 	return func() { a.receiveChangeRequest(relayed, request) }, err
 }
 
 func (a *controlAgent) receiveChangeRequest(relayed bool, request cluster.ChangeRequest) {
-	switch n, leader := a.node, a.controlLeader(); {
+	switch n, leader := a.node, a.node.leaderOf(cluster.Control); {
 	case leader == 0:
 	case leader == n.config.ID && request.Fork:
 		n.Replica(cluster.Control).RecordFork()
@@ -35,10 +36,4 @@ func (a *controlAgent) receiveChangeRequest(relayed bool, request cluster.Change
 	case !relayed:
 		a.sendChangeRequest(leader, true, request)
 	}
-}
-
-// requestLossOfAll asks once for a loss of every key, and of any age.
-func (n *Node) requestLossOfAll(request uint64) {
-	account := &cluster.Account{Shard: cluster.AnyShard, AsOf: cluster.Unproven}
-	shardHost{n}.RequestChange(cluster.ChangeRequest{Version: n.Map().LatestFeatures().Version, ID: request, Account: account})
 }

@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/region"
+	"example.com/velocity/internal/node/peer"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/membership"
@@ -37,27 +40,33 @@ type controlAgent struct {
 	requests   []cluster.ChangeRequest
 	controller *control.Controller // nil unless this node leads; a planning job has it to itself
 	planning   bool
+
+	foundAs atomic.Pointer[control.Founding] // nil for an ordinary cluster
 }
 
-func (a *controlAgent) tick() {
+func (a *controlAgent) open(n *Node) {
+	a.node = n
+	n.mail.Handle(peer.ReportItem, a.decodeReport)
+	n.mail.HandleBare(peer.RelayedItem, a.reportRelayed)
+	n.mail.Handle(peer.ChangeRequestItem, a.decodeChangeRequest)
+}
+
+// tick reports whether it was time to plan, as it is a few times a second on every node.
+func (a *controlAgent) tick() (planned bool) {
 	n := a.node
 	now, m := n.config.Host.Now(), n.Map()
-	if !m.Founded && a.controlLeader() != 0 {
-		n.founding.control.Store(true)
+	if !m.Founded && n.leaderOf(cluster.Control) != 0 {
+		n.maps.Founding.NoteControlLeader()
 	}
 	if now-a.reportedAt >= reportChangesEvery && (!m.Founded || a.hasMove()) {
 		a.reportedAt = now
 		a.report(m, now)
 	}
-	if now-a.plannedAt >= planEvery+time.Duration(len(m.Nodes))*planEveryPerNode {
+	if planned = now-a.plannedAt >= planEvery+time.Duration(len(m.Nodes))*planEveryPerNode; planned {
 		a.plannedAt = now
 		a.startPlanning()
-		n.forks.tick()
-		n.offerLostTombstones()
-		n.passWordsOn()
-		n.askToBeTold()
-		n.folder.ReportShortResumes(n.reportShortResume)
 	}
+	return planned
 }
 
 // reportOnTheSecond has all nodes report together, as far as their clocks agree, so that a relay wakes once for many.
@@ -80,7 +89,7 @@ func (a *controlAgent) hasMove() bool {
 // report says nothing while the disk fails or hangs, so that such a node gets no seats and in time loses its own.
 func (a *controlAgent) report(m *cluster.Map, now time.Duration) {
 	n := a.node
-	if !n.wal.Healthy() || n.awaitsMap() {
+	if !n.wal.Healthy() || n.maps.AwaitsMap() {
 		return
 	}
 	report := control.Report{Node: n.config.ID, MapVersion: m.Version, NearlyFull: n.wal.NearlyFull(), HasAddrs: n.config.AddrOf != nil}
@@ -135,31 +144,28 @@ func ConditionOf(a replica.Status) control.Condition {
 
 // sendReport lets the reports that it relays wait for each other.
 func (a *controlAgent) sendReport(to cluster.NodeID, report *control.Report) {
-	send := a.node.outbox.send
+	send := a.node.mail.Send
 	if report.Node != a.node.config.ID {
-		send = a.node.outbox.sendWithTick
+		send = a.node.mail.SendWithTick
 	}
-	send(to, func(dst []byte) []byte { return report.Append(append(dst, reportItem)) })
+	send(to, func(dst []byte) []byte { return report.Append(append(dst, peer.ReportItem)) })
 }
 
-// controlLeader returns zero unless this node has a control replica that has seen a working leader lately.
-func (a *controlAgent) controlLeader() cluster.NodeID {
-	if r := a.node.Replica(cluster.Control); r != nil {
-		return r.Leader()
-	}
-	return 0
+func (a *controlAgent) decodeReport(from peer.Sender, item codec.Reader) (take func(), _ error) {
+	report, err := control.DecodeReport(item.Rest())
+	return func() { a.receiveReport(from.ID, report) }, err
 }
 
 func (a *controlAgent) receiveReport(from cluster.NodeID, report control.Report) {
-	n, leader, firstHand := a.node, a.controlLeader(), from == report.Node
+	n, leader, firstHand := a.node, a.node.leaderOf(cluster.Control), from == report.Node
 	if leader == 0 {
 		if report.MapVersion > n.Map().Version {
-			n.shareMap(from) // like any frame, it gets the newer map back, from which a resume should go on
+			n.maps.Share(from) // like any frame, it gets the newer map back, from which a resume should go on
 		}
 		return
 	}
 	if firstHand {
-		n.outbox.sendWithTick(from, func(dst []byte) []byte { return append(dst, relayedItem) })
+		n.mail.SendWithTick(from, peer.Bare(peer.RelayedItem))
 	}
 	if leader == n.config.ID {
 		if len(a.inbox) < 4*control.MaxNodes { // more means that planning is held up
@@ -170,26 +176,26 @@ func (a *controlAgent) receiveReport(from cluster.NodeID, report control.Report)
 	}
 }
 
-func (a *controlAgent) reportRelayed() {
-	a.node.founding.control.Store(true)
+func (a *controlAgent) reportRelayed(peer.Sender) {
+	a.node.maps.Founding.NoteControlLeader()
 	a.answeredAt = a.node.config.Host.Now()
 }
 
 func (a *controlAgent) startPlanning() {
 	n, h := a.node, a.node.config.Host
-	if a.controlLeader() != n.config.ID {
+	if n.leaderOf(cluster.Control) != n.config.ID {
 		a.controller, a.inbox, a.requests = nil, nil, nil
 		return
 	}
-	if a.planning || n.Map().Provisional() && !n.founding.allowed.Load() { // only init knows whether to found a standby
+	if a.planning || n.Map().Provisional() && !n.maps.Founding.Allowed() { // only init knows whether to found a standby
 		return
 	}
 	if a.controller == nil {
 		a.controller = control.NewController(cmp.Or(n.config.ReplaceAfter, control.DefaultReplaceAfter))
 	}
-	p := plan{a.controller, h.Now(), n.Map(), a.inbox, a.requests, 0, cmp.Or(n.founding.as.Load(), &control.Founding{})}
-	if n.doubt() == 0 { // or else the cluster's own outage would pass for a standby's silence
-		p.silentSince = n.uptime.Until - region.SilentFor
+	p := plan{a.controller, h.Now(), n.Map(), a.inbox, a.requests, 0, cmp.Or(a.foundAs.Load(), &control.Founding{})}
+	if n.uptime.Doubt(n.Map()) == 0 { // or else the cluster's own outage would pass for a standby's silence
+		p.silentSince = n.uptime.Known.Until - region.SilentFor
 	}
 	a.planning, a.inbox, a.requests = true, nil, nil
 	h.Go(host.Stream, func() {

@@ -29,12 +29,7 @@ func (d *doors) open(n *Node) {
 	})
 }
 
-func (d *doors) tick() {
-	d.Tick(func(shard cluster.ShardID) bool {
-		r := d.node.Replica(shard)
-		return r != nil && r.ServesInMajority()
-	})
-}
+func (d *doors) tick() { d.Tick(d.node.servesInMajority) }
 
 func (d *doors) begin(kind byte) []byte {
 	return append(binary.AppendUvarint(d.message[:0], uint64(cluster.Control)), kind)

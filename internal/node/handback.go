@@ -12,7 +12,6 @@ import (
 	"example.com/velocity/internal/node/writelog"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
-	"example.com/velocity/internal/replica/delivery"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/storage/owner"
@@ -73,11 +72,11 @@ func (b *handBack) begin() {
 	}
 	asked := b.heirs()
 	waiting, allTaken, newestMap := len(asked), true, uint64(0)
+	definitions := n.Map().Features.Version
+	wanted := func() bool { return !n.closed && n.Map().Features.Version == definitions }
 	for _, id := range asked {
-		offer := delivery.Offer{Definitions: n.Map().Features.Version, Kind: delivery.Backfill}
-		wanted := func() bool { return !n.closed && n.Map().Features.Version == offer.Definitions }
-		n.offers.add(addressedOffer{Offer: offer, to: id}, wanted, func(outcome takenOffer) {
-			allTaken, newestMap = allTaken && outcome.leader != 0, max(newestMap, outcome.mapVersion)
+		n.importer.Probe(id, definitions, wanted, func(taken bool, mapVersion uint64) {
+			allTaken, newestMap = allTaken && taken, max(newestMap, mapVersion)
 			switch waiting--; {
 			case waiting > 0:
 			case allTaken && newestMap <= n.Map().Version && slices.Equal(asked, b.heirs()):
@@ -185,13 +184,13 @@ func (b *handBack) goOn(from uint64) {
 		b.inJob(func() error { return n.kept.Remove(b.path) }, b.removed)
 		return
 	}
-	split := newImportSplit(m, n.agreedTime(), shardHost{n}.OfferSize(), nil)
+	split := n.importer.NewSplit()
 	b.inJob(func() (err error) {
 		if err := b.remains.Remove(from); err != nil {
 			return err
 		}
 		from, err = b.remains.Read(from, handBackRows, m.Features, func(_ uint64, logged int64, row *event.Row) error {
-			return split.addLogged(row, logged)
+			return split.AddLogged(row, logged)
 		})
 		n.config.Host.Pace(host.Stream)
 		return err
@@ -200,23 +199,8 @@ func (b *handBack) goOn(from uint64) {
 			b.end(writelog.ErrNearlyFull)
 			return
 		}
-		n.importer.deliverLacking(split, b.unlessFailed(func() { b.goOn(from) }))
+		n.importer.DeliverLacking(split, b.unlessFailed(func() { b.goOn(from) }))
 	})
-}
-
-// addLogged takes a row from a log. A slim one can only go to the groups that it names.
-func (s *importSplit) addLogged(row *event.Row, logged int64) error {
-	e, defs := row.Event, s.layout.Features
-	if len(e.ID()) > 0 {
-		return s.add(e.AppendArrived(nil, entry.Arrival(&e, logged)))
-	}
-	s.parts = s.layout.SplitWrite(s.parts[:0], &e, defs.FilledBy(row, s.horizon))
-	e.Version = defs.Version
-	for _, part := range s.parts {
-		s.encoded = e.AppendSlim(s.encoded[:0], defs.Needs(part.Groups))
-		s.rest.Add(part.Shard, 0, part.Groups, s.encoded, s.step, 0)
-	}
-	return nil
 }
 
 func (b *handBack) inJob(work func() error, then func()) {

@@ -9,6 +9,7 @@ import (
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/node/maps"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/thread"
 	"example.com/velocity/internal/replica"
@@ -65,8 +66,8 @@ func (o Operator) readView(ctx context.Context, id cluster.ShardID, open func(*i
 	var owner *replica.Replica
 	var view inspect.View
 	err := o.awaitReplica(context.Background(), id, func(r *replica.Replica, done func(error)) {
-		if o.node.forks.silences() {
-			done(ErrForkUnrecorded)
+		if o.node.maps.Forks.Silences() {
+			done(maps.ErrForkUnrecorded)
 			return
 		}
 		var err error

@@ -9,9 +9,13 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/node/door"
+	"example.com/velocity/internal/node/gossip"
+	"example.com/velocity/internal/node/ingest"
+	"example.com/velocity/internal/node/maps"
 	"example.com/velocity/internal/node/observing"
+	"example.com/velocity/internal/node/peer"
+	"example.com/velocity/internal/node/traffic"
 	"example.com/velocity/internal/node/writelog"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
@@ -97,25 +101,23 @@ type Node struct {
 	leaving      []*replica.Replica // being deleted
 	undeleted    []*replica.Replica // waiting for another try
 	definitions  atomic.Pointer[definitions]
-	maps         maps
 	proposing    chan struct{} // holds a value while an operator's change of the map is proposed
 	explaining   *inspect.Room
-	founding     founding
-	calls        calls
-	uptime       region.Uptime
-	teller       *observing.Teller
-	observer     *observing.Observer
 	wal          *writelog.Log
-	outbox       *outbox
-	offers       offers
-	importer     importer
 	handBacks    handBacks
 	controlAgent controlAgent
-	forks        forks
 	doors        doors
-	traffic      Traffic
+	traffic      traffic.Totals
 	prompt       []byte // scratch
 	pacer        *raft.Pacer
+
+	// These parts are packages of their own, and know nothing of a Node.
+	mail      peer.Mail
+	maps      *maps.Keeper
+	importer  *ingest.Importer
+	calls     *gossip.Calls
+	uptime    *gossip.Uptime
+	observers *gossip.Observers
 }
 
 // Open replays the write-ahead log and starts the replicas, which catch up in the background.
@@ -124,13 +126,12 @@ func Open(config Config) (*Node, error) {
 	config.fillDefaults()
 	n := &Node{config: config, pacer: &raft.Pacer{Host: config.Host}, proposing: make(chan struct{}, 1), explaining: inspect.NewRoom(config.Memory)}
 	n.disk = scheduler.New(config.FS, config.Host)
-	n.calls.node = n
-	n.forks.open(n)
 	n.doors.open(n)
-	n.maps.sentAt = map[cluster.NodeID]time.Duration{}
-	n.outbox = newOutbox(config.Host, n.Map, n.sendParcel)
-	n.offers, n.importer, n.controlAgent = newOffers(n), newImporter(n), controlAgent{node: n}
-	first, err := n.openMap()
+	n.openMail()
+	n.importer = n.newImporter()
+	n.controlAgent.open(n)
+	n.uptime = gossip.NewUptime(n.gossipConfig())
+	first, err := n.openMaps()
 	if err != nil {
 		return nil, err
 	}
@@ -143,7 +144,8 @@ func Open(config Config) (*Node, error) {
 		return nil, err
 	}
 	n.folder.NeverCopied = config.FoldersNeverCopied
-	if n.observer, err = observing.OpenObserver(config.Host, config.FS, config.Dir, config.Log); err != nil {
+	observer, err := observing.OpenObserver(config.Host, config.FS, config.Dir, config.Log)
+	if err != nil {
 		return nil, err
 	}
 	hadReplicas, err := n.createReplicas(first)
@@ -159,8 +161,7 @@ func Open(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.calls.startedAt = config.Host.Now() // nobody was heard during the replay
-	n.teller = observing.NewTeller(config.Host, n.folder, n.tellObserver)
+	n.startGossip(observer)
 	for _, r := range n.startable() {
 		r.Start()
 	}
@@ -184,28 +185,29 @@ func (n *Node) tick() {
 	if n.closed {
 		return
 	}
-	n.importer.pace.beginTick()
+	n.importer.BeginTick()
 	next := replica.RestingTickEvery
 	for _, r := range n.startable() {
 		next = min(next, r.Tick())
 		if r.Path().Strained() {
-			n.traffic.strained++
+			n.traffic.Strained++
 		}
 	}
 	n.extendUptime()
-	n.controlAgent.tick()
-	n.calls.tick()
+	if n.controlAgent.tick() {
+		n.maps.Review()
+		n.observers.Review()
+	}
+	n.calls.Tick()
 	n.doors.tick()
-	n.teller.Tick(n.observers())
-	n.observer.Tick()
-	n.outbox.tick()
+	n.observers.Tick()
+	n.mail.Tick()
 	n.wal.Tick()
-	n.offers.tick()
-	n.importer.pace.tick(&n.traffic, n.config.Host.Busy(), n.Map().Coverage.Standby != nil)
+	n.importer.Tick(&n.traffic)
 	n.retireReplicas()
-	n.seekTombstones()
+	n.maps.Tick()
 	n.handBackKeptLogs()
-	n.importer.pace.tickDueAt = n.config.Host.Now() + next
+	n.importer.ExpectTick(next)
 	n.config.Host.After(next, n.tick)
 }
 

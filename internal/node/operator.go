@@ -2,10 +2,10 @@ package node
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/node/traffic"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
 )
@@ -61,7 +61,14 @@ func (o Operator) PromptStatus() (_ Status, answered bool) {
 func (o Operator) Status() Status { return host.Await(o.loop(), o.node.Status) }
 
 // Traffic is the Node's.
-func (o Operator) Traffic() Traffic { return host.Await(o.loop(), o.node.Traffic) }
+func (o Operator) Traffic() traffic.Totals { return host.Await(o.loop(), o.node.Traffic) }
+
+// Declined returns how many frames the replicas have had no room for, or zero while the loop is held up.
+func (o Operator) Declined() uint64 {
+	const patience = 100 * time.Millisecond
+	frames, _ := askWithin(o, patience, func() uint64 { return o.node.traffic.Overloaded })
+	return frames
+}
 
 // AcceptRisk is the Node's.
 func (o Operator) AcceptRisk(id cluster.ShardID) error {
@@ -84,24 +91,7 @@ func (o Operator) HurryErasures(id cluster.ShardID) error {
 func (o Operator) Import(ctx context.Context, events [][]byte) error {
 	done := make(chan error, 1)
 	o.loop().After(0, func() { o.node.StartImport(events, func(err error) { done <- err }) })
-	return awaitWhileRising(ctx, done, &o.node.importer.taken, stuckImportAfter)
-}
-
-// awaitWhileRising gives up on an import once a count has stood still for a whole span.
-func awaitWhileRising(ctx context.Context, done <-chan error, count *atomic.Uint64, span time.Duration) error {
-	for {
-		before := count.Load()
-		select {
-		case err := <-done:
-			return err
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-time.After(span):
-		}
-		if count.Load() == before {
-			return errImportTimedOut
-		}
-	}
+	return o.node.importer.Await(ctx, done)
 }
 
 // Close stops the node, and waits for its files to close. Everything that was acknowledged is on disk already.

@@ -26,6 +26,7 @@ const (
 type layout struct {
 	*cluster.Map
 	list    []*replica.Replica
+	shards  []cluster.ShardID // of the list
 	byShard map[cluster.ShardID]*replica.Replica
 
 	indexed    sync.Once
@@ -44,6 +45,7 @@ func (l *layout) replica(id cluster.ShardID) *replica.Replica { return l.byShard
 func newLayout(m *cluster.Map, replicas []*replica.Replica) *layout {
 	l := &layout{Map: m, list: replicas, byShard: map[cluster.ShardID]*replica.Replica{}}
 	for _, r := range replicas {
+		l.shards = append(l.shards, r.Shard())
 		l.byShard[r.Shard()] = r
 	}
 	return l
@@ -53,6 +55,29 @@ func (n *Node) replicas() []*replica.Replica { return n.layout.Load().list }
 
 // Replica returns the node's replica of a shard, or nil.
 func (n *Node) Replica(id cluster.ShardID) *replica.Replica { return n.layout.Load().replica(id) }
+
+// agreedTime returns the time if a majority of some shard has just confirmed this node's clock, and otherwise zero.
+func (n *Node) agreedTime() int64 {
+	for _, r := range n.replicas() {
+		if agreed := r.AgreedTime(); agreed != 0 {
+			return agreed
+		}
+	}
+	return 0
+}
+
+func (n *Node) servesInMajority(id cluster.ShardID) bool {
+	r := n.Replica(id)
+	return r != nil && r.ServesInMajority()
+}
+
+// leaderOf returns zero unless this node has a replica of the shard that has seen a working leader lately.
+func (n *Node) leaderOf(id cluster.ShardID) cluster.NodeID {
+	if r := n.Replica(id); r != nil {
+		return r.Leader()
+	}
+	return 0
+}
 
 // without returns a copy of the list that lacks r.
 func without(list []*replica.Replica, r *replica.Replica) []*replica.Replica {
@@ -130,7 +155,7 @@ func (n *Node) createReplicas(m *cluster.Map) (hadFolder bool, _ error) {
 	}
 	var replicas []*replica.Replica
 	for id, placement := range m.AllShards() {
-		if found := slices.Contains(folders, folderOf(id)); found || slices.Contains(placement.Nodes(), n.config.ID) && n.maps.file.Stored.Shard(id) != nil {
+		if found := slices.Contains(folders, folderOf(id)); found || slices.Contains(placement.Nodes(), n.config.ID) && n.maps.Saved().Shard(id) != nil {
 			replicas, hadFolder = append(replicas, n.newReplica(id)), hadFolder || found
 		}
 	}
@@ -161,7 +186,7 @@ func (n *Node) arrange(m *cluster.Map) {
 
 // mayAdd reports that a restart would know of a shard, and that the node has no replica of it, not even one that is being deleted.
 func (n *Node) mayAdd(id cluster.ShardID) bool {
-	return n.maps.file.Stored.Shard(id) != nil && n.Replica(id) == nil &&
+	return n.maps.Saved().Shard(id) != nil && n.Replica(id) == nil &&
 		!slices.ContainsFunc(n.leaving, func(r *replica.Replica) bool { return r.Shard() == id })
 }
 

@@ -12,6 +12,7 @@ import (
 	"strconv"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/node/maps"
 	"example.com/velocity/internal/node/writelog"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/storage/owner"
@@ -185,7 +186,7 @@ func (s *salvage) keepLogs() error {
 func (s *salvage) noteMap() error {
 	var note files.MapNote
 	if s.stored != nil && !s.stored.Provisional() {
-		tombstones := new(savedTombstones).load(&Config{FS: s.fs, Dir: s.dir, Log: slog.New(slog.DiscardHandler)})
+		tombstones := maps.StoredTombstones(s.fs, s.dir)
 		note = files.MapNote{Defs: s.stored.LatestFeatures(), Tombstones: tombstones.List(0, tombstones.Len())}
 	}
 	return s.kept.MarkSalvaged(note, s.into)

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/node/maps"
+	"example.com/velocity/internal/node/traffic"
 	"example.com/velocity/internal/node/writelog"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/machine"
@@ -71,14 +73,14 @@ type Cache struct {
 func (n *Node) Status() Status {
 	m := n.Map()
 	s := Status{ID: n.config.ID, Ready: n.Ready(), MapVersion: m.Version, MapResumed: m.Resumed, WALErasures: n.wal.Purged(m)}
-	s.Problem, s.KeptLogs, s.KeptErasures = cmp.Or(n.forks.problem(), n.problem(), n.doubtProblem()), n.kept.Paths(), min(n.kept.Clean(m), n.sweptByLeavers())
+	s.Problem, s.KeptLogs, s.KeptErasures = cmp.Or(n.maps.Forks.Problem(), n.problem(), n.uptime.Problem()), n.kept.Paths(), min(n.kept.Clean(m), n.sweptByLeavers())
 	s.Removed = n.Removed()
 	s.WALBytes, s.WALBacklogBytes, s.DiskFreeBytes = n.wal.Sizes()
 	if err := n.wal.Err(); err != nil {
 		s.WALError = err.Error()
 	} else if n.wal.NearlyFull() {
 		s.WALError = writelog.ErrNearlyFull.Error()
-	} else if err := cmp.Or(n.maps.file.Err(), n.folder.Unsaved(), n.observer.Unsaved()); err != nil {
+	} else if err := cmp.Or(n.maps.Unsaved(), n.folder.Unsaved(), n.observers.Unsaved()); err != nil {
 		s.WALError = err.Error()
 	}
 	for priority := range s.Background {
@@ -101,6 +103,31 @@ func (n *Node) Status() Status {
 	return s
 }
 
+// problem says what keeps the node from being a working member of its cluster, or returns "".
+func (n *Node) problem() string {
+	switch m := n.Map(); {
+	case m.Provisional():
+		return "it has yet to find its cluster, and waits for a member's call or for `velocity init`"
+	case !m.Founded:
+		return "its cluster is being founded"
+	case n.Removed():
+		return "it was removed from the cluster, and can join again with an empty folder"
+	case n.maps.Forks.Silences():
+		return maps.ErrForkUnrecorded.Error()
+	case n.maps.Founding.HasRival(n.config.Host.Now()):
+		return "it answers nothing while a node of another cluster with this name and secret calls it a member; its log says which"
+	case !n.calls.Reached() && len(n.replicas()) == 0:
+		return "it has yet to reach another member"
+	}
+	return ""
+}
+
+// Traffic returns the totals so far.
+func (n *Node) Traffic() traffic.Totals {
+	n.traffic.Door = n.doors.Totals()
+	return n.traffic
+}
+
 // reliesOn adds the nodes that the map gives a replica's shard to those that its log does.
 // One that has failed names none, like a node that is down, since it can't learn that the shard has let a node go.
 func (n *Node) reliesOn(r *replica.Replica) []cluster.NodeID {
@@ -108,7 +135,7 @@ func (n *Node) reliesOn(r *replica.Replica) []cluster.NodeID {
 		return nil
 	}
 	nodes := r.ReliesOn()
-	for _, m := range []*cluster.Map{n.Map(), n.maps.file.Stored} {
+	for _, m := range []*cluster.Map{n.Map(), n.maps.Saved()} {
 		if m.Shard(r.Shard()) != nil {
 			nodes = append(nodes, m.Shard(r.Shard()).Nodes()...)
 		}

@@ -50,7 +50,7 @@ func (c *garbledCluster) call(write, strict bool) *coordinator.Call {
 
 func forgetUptime(nodes ...*Node) {
 	for _, n := range nodes {
-		n.uptime = region.Uptime{}
+		n.uptime.Known = region.Uptime{}
 	}
 }
 
@@ -71,11 +71,11 @@ func TestAClusterInDoubtStoresEventsAndFlagsTheirValues(t *testing.T) {
 			t.Errorf("got %+v", got)
 		}
 	}
-	c.nodes[0].uptime.NoteLook("backup", before-1)
-	c.nodes[0].uptime.NoteLook("another", c.Wall())
+	c.nodes[0].uptime.Known.NoteLook("backup", before-1)
+	c.nodes[0].uptime.Known.NoteLook("another", c.Wall())
 	c.Run(2 * time.Second)
 	c.expect(t, false, answer.Stored, answer.Stale)
-	c.nodes[0].uptime.NoteLook("backup", c.Wall())
+	c.nodes[0].uptime.Known.NoteLook("backup", c.Wall())
 	c.Run(2 * time.Second)
 	forgetUptime(c.nodes[0])
 	c.expect(t, false, answer.Stored, answer.OK)
@@ -96,7 +96,7 @@ func TestASilentStandbyIsForgottenOnlyByAClusterThatKnowsItsRole(t *testing.T) {
 	forgetUptime(c.nodes...)
 	c.Run(10 * time.Second)
 	c.expect(t, false, answer.Stored, answer.Stale)
-	c.nodes[0].uptime.NoteLook("backup", c.Wall())
+	c.nodes[0].uptime.Known.NoteLook("backup", c.Wall())
 	c.Run(3 * time.Second)
 	forgetUptime(c.nodes...)
 	c.expect(t, false, answer.Stored, answer.OK)
@@ -105,7 +105,7 @@ func TestASilentStandbyIsForgottenOnlyByAClusterThatKnowsItsRole(t *testing.T) {
 func TestAClusterStoresEventsOnlyWhileItHoldsItsLease(t *testing.T) {
 	c := newGarbledCluster(t, 1)
 	c.Run(3 * time.Second)
-	renew := func() { c.nodes[0].uptime.NoteLook(region.LeaseLook, c.Wall()); c.Run(2 * time.Second) }
+	renew := func() { c.nodes[0].uptime.Known.NoteLook(region.LeaseLook, c.Wall()); c.Run(2 * time.Second) }
 	renew()
 	next := c.nodes[0].Map().Next()
 	next.Coverage.Lease = region.Lease{URL: "somewhere", Since: c.Wall()}

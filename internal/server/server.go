@@ -21,6 +21,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/node/door"
+	"example.com/velocity/internal/node/maps"
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/platform/dirlock"
 	"example.com/velocity/internal/platform/host"
@@ -106,7 +107,7 @@ type server struct {
 // Run serves until ctx ends, and then drains.
 func Run(ctx context.Context, config Config) error {
 	for s := newServer(config); ; {
-		var guess *node.WrongGuessError
+		var guess *maps.WrongGuessError
 		if err := s.run(ctx); !errors.As(err, &guess) {
 			return err
 		}

@@ -22,6 +22,7 @@ import (
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/node"
+	"example.com/velocity/internal/node/ingest"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/rpc"
 	"example.com/velocity/internal/replica/inspect"
@@ -270,7 +271,7 @@ func (h *handler) load(w http.ResponseWriter, r *http.Request) {
 const StandbyCode = "standby"
 
 // ErrStandby is the refusal of events that don't come from a backup.
-var ErrStandby = node.ErrStandby
+var ErrStandby = ingest.ErrStandby
 
 // refusesAsStandby takes well-formed events.
 func (h *handler) refusesAsStandby(events [][]byte) bool {

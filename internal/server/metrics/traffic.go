@@ -5,7 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"example.com/velocity/internal/node"
+	"example.com/velocity/internal/node/traffic"
 )
 
 // Reply times are exported in one bucket for each doubling, between these.
@@ -27,33 +27,33 @@ var (
 )
 
 // WatchTraffic reports what reaches the node's replicas, which includes the traffic of Go clients.
-func (r *Registry) WatchTraffic(read func() node.Traffic) {
+func (r *Registry) WatchTraffic(read func() traffic.Totals) {
 	r.registry.MustRegister(trafficCollector(read))
 }
 
-type trafficCollector func() node.Traffic
+type trafficCollector func() traffic.Totals
 
 func (read trafficCollector) Describe(out chan<- *prometheus.Desc) {
 	prometheus.DescribeByCollect(read, out)
 }
 
 func (read trafficCollector) Collect(out chan<- prometheus.Metric) {
-	traffic, answered := askLoop(read)
+	totals, answered := askLoop(read)
 	if !answered {
 		return
 	}
 	buckets, calls := map[float64]uint64{}, uint64(0)
-	for bucket, n := range traffic.Latencies {
+	for bucket, n := range totals.Latencies {
 		calls += n
-		bound := node.LatencyBound(bucket)
-		if (bucket+1)%node.BucketsPerDoubling == 0 && bound >= shortestBound && bound <= longestBound {
+		bound := traffic.LatencyBound(bucket)
+		if (bucket+1)%traffic.BucketsPerDoubling == 0 && bound >= shortestBound && bound <= longestBound {
 			buckets[bound.Seconds()] = calls
 		}
 	}
-	out <- prometheus.MustNewConstMetric(homeEvents, prometheus.CounterValue, float64(traffic.HomeEvents))
-	out <- prometheus.MustNewConstMetric(frames, prometheus.CounterValue, float64(traffic.Frames))
-	out <- prometheus.MustNewConstMetric(doorParts, prometheus.CounterValue, float64(traffic.Door.Parts))
-	out <- prometheus.MustNewConstMetric(doorFrames, prometheus.CounterValue, float64(traffic.Door.Frames))
-	out <- prometheus.MustNewConstMetric(lateCalls, prometheus.CounterValue, float64(traffic.LateCalls))
-	out <- prometheus.MustNewConstHistogram(replyDuration, calls, traffic.Waited.Seconds(), buckets)
+	out <- prometheus.MustNewConstMetric(homeEvents, prometheus.CounterValue, float64(totals.HomeEvents))
+	out <- prometheus.MustNewConstMetric(frames, prometheus.CounterValue, float64(totals.Frames))
+	out <- prometheus.MustNewConstMetric(doorParts, prometheus.CounterValue, float64(totals.Door.Parts))
+	out <- prometheus.MustNewConstMetric(doorFrames, prometheus.CounterValue, float64(totals.Door.Frames))
+	out <- prometheus.MustNewConstMetric(lateCalls, prometheus.CounterValue, float64(totals.LateCalls))
+	out <- prometheus.MustNewConstHistogram(replyDuration, calls, totals.Waited.Seconds(), buckets)
 }

@@ -13,6 +13,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/node"
+	"example.com/velocity/internal/node/traffic"
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/server/httpapi"
@@ -49,7 +50,7 @@ func Files() http.Handler {
 type Node interface {
 	Map() *cluster.Map
 	Status() node.Status
-	Traffic() node.Traffic
+	Traffic() traffic.Totals
 	BusyKeys(context.Context, inspect.BusyQuery) admin.BusyKeys
 }
 

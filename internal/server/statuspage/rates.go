@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/node"
+	"example.com/velocity/internal/node/traffic"
 )
 
 // longestGap is how late a round may be, and still be compared with the one before. An older one says nothing of now.
@@ -15,7 +15,7 @@ type interval struct {
 	length     time.Duration
 	homeEvents uint64
 	lateCalls  uint64
-	latencies  node.Latencies
+	latencies  traffic.Latencies
 }
 
 func (i *interval) perSecond(count uint64) float64 { return float64(count) / i.length.Seconds() }
@@ -63,8 +63,8 @@ func (measured intervals) eventsPerSecond(m *cluster.Map) *float64 {
 	return new(sum * float64(len(m.Shards)) / replicas)
 }
 
-func (measured intervals) latencies() *node.Latencies {
-	all := new(node.Latencies)
+func (measured intervals) latencies() *traffic.Latencies {
+	all := new(traffic.Latencies)
 	for _, i := range measured {
 		for bucket, calls := range i.latencies {
 			all[bucket] += calls
@@ -74,7 +74,7 @@ func (measured intervals) latencies() *node.Latencies {
 }
 
 // quantileMillis returns nil if there were no calls.
-func quantileMillis(l *node.Latencies, share float64) *float64 {
+func quantileMillis(l *traffic.Latencies, share float64) *float64 {
 	if l.Calls() == 0 {
 		return nil
 	}

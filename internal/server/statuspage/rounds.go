@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/node"
+	"example.com/velocity/internal/node/traffic"
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/replica/inspect"
 )
@@ -29,7 +29,7 @@ type sample struct {
 	admin.LocalStatus
 	Started  int64          `json:"started_ns"` // tells one run of the node from the next
 	Uptime   time.Duration  `json:"uptime_ns"`
-	Traffic  node.Traffic   `json:"traffic"`
+	Traffic  traffic.Totals `json:"traffic"`
 	BusyKeys admin.BusyKeys `json:"busy_keys"`
 }
 

@@ -15,6 +15,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/node"
+	"example.com/velocity/internal/node/traffic"
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/inspect"
@@ -55,7 +56,7 @@ type fakeNode struct {
 }
 
 func (n fakeNode) Map() *cluster.Map                                        { return n.cluster.layout }
-func (fakeNode) Traffic() node.Traffic                                      { return node.Traffic{} }
+func (fakeNode) Traffic() traffic.Totals                                    { return traffic.Totals{} }
 func (fakeNode) BusyKeys(context.Context, inspect.BusyQuery) admin.BusyKeys { return nil }
 
 func (n fakeNode) Status() node.Status {
@@ -99,7 +100,7 @@ func TestAnotherNodeAtAnAddressIsNotTakenForTheOneMeant(t *testing.T) {
 func TestTheRateCountsAnEventOnceWhicheverNodesWereMeasured(t *testing.T) {
 	m := newFakeCluster(t, 3).layout
 	at := func(started int64, uptime time.Duration, events uint64) *sample {
-		return &sample{Started: started, Uptime: uptime, Traffic: node.Traffic{HomeEvents: events}}
+		return &sample{Started: started, Uptime: uptime, Traffic: traffic.Totals{HomeEvents: events}}
 	}
 	before, after := at(1, time.Second, 500), at(1, 3*time.Second, 2500)
 	for name, third := range map[string]*sample{
@@ -117,9 +118,9 @@ func TestTheRateCountsAnEventOnceWhicheverNodesWereMeasured(t *testing.T) {
 }
 
 func TestANodeIsBehindOnlyWhileManyOfItsCallsAreLate(t *testing.T) {
-	before := &sample{Traffic: node.Traffic{LateCalls: 5000}}
+	before := &sample{Traffic: traffic.Totals{LateCalls: 5000}}
 	for late, want := range map[uint64]bool{0: false, 5: false, 50: true} {
-		after := &sample{Uptime: time.Second, Traffic: node.Traffic{LateCalls: 5000 + late, Latencies: node.Latencies{100}}}
+		after := &sample{Uptime: time.Second, Traffic: traffic.Totals{LateCalls: 5000 + late, Latencies: traffic.Latencies{100}}}
 		measured := measure(map[cluster.NodeID]*sample{1: before}, map[cluster.NodeID]*sample{1: after}, time.Second)
 		if got := measured[1].fallingBehind(); got != want {
 			t.Errorf("with %d of 100 calls late, behind is %v", late, got)

@@ -1,4 +1,4 @@
-package node
+package ingest
 
 import (
 	"fmt"
@@ -11,10 +11,10 @@ import (
 func TestKnownBugAMoveKeepsItsPaceWhileCallersAreHeldBack(t *testing.T) {
 	var starved starvedNode
 	starved.run(time.Minute, true, true)
-	n := shardHost{new(Node)}
-	n.importer.pace.rate = starved.importRate
+	var im Importer
+	im.pace.rate = starved.importRate
 	var broken error
-	if rest := n.RestAfter(gentleImportRate); rest <= time.Second {
+	if rest := im.RestAfter(gentleImportRate); rest <= time.Second {
 		broken = fmt.Errorf("it still sends %d bytes in %v", gentleImportRate, rest)
 	}
 	knownbug.Shows(t, "on starved cores a resharding gets writes refused", broken, "it still sends")

@@ -1,4 +1,4 @@
-package node
+package ingest
 
 import (
 	"example.com/velocity/internal/model/cluster"
@@ -10,9 +10,9 @@ import (
 // splitStep is how many events are split between pauses.
 const splitStep = 256
 
-// An importSplit turns events into rows for their shards. Most of a long history is too old for most of its keys'
+// A Split turns events into rows for their shards. Most of a long history is too old for most of its keys'
 // windows, and gets no row there. The home shard keeps the whole event in any case.
-type importSplit struct {
+type Split struct {
 	layout     *cluster.Map
 	horizon    int64
 	home, rest delivery.RowsByShard
@@ -24,9 +24,9 @@ type importSplit struct {
 	encoded []byte
 }
 
-// newImportSplit takes the agreed time, or zero, with which nothing is too old.
-func newImportSplit(m *cluster.Map, agreed int64, step int, events [][]byte) *importSplit {
-	s := &importSplit{
+// newSplit takes the agreed time, or zero, with which nothing is too old.
+func newSplit(m *cluster.Map, agreed int64, step int, events [][]byte) *Split {
+	s := &Split{
 		layout: m, horizon: entry.Horizon(agreed), step: step,
 		home: delivery.RowsByShard{}, rest: delivery.RowsByShard{},
 	}
@@ -36,7 +36,7 @@ func newImportSplit(m *cluster.Map, agreed int64, step int, events [][]byte) *im
 	return s
 }
 
-func (s *importSplit) addAll(events [][]byte, pace func()) error {
+func (s *Split) addAll(events [][]byte, pace func()) error {
 	for i, encoded := range events {
 		if err := s.add(encoded); err != nil {
 			return err
@@ -51,7 +51,7 @@ func (s *importSplit) addAll(events [][]byte, pace func()) error {
 	return nil
 }
 
-func (s *importSplit) add(encoded []byte) error {
+func (s *Split) add(encoded []byte) error {
 	e, defs := &s.event, s.layout.Features
 	if err := e.Decode(encoded); err != nil {
 		return err
@@ -76,7 +76,7 @@ func (s *importSplit) add(encoded []byte) error {
 }
 
 // offers returns those of one kind. Every home shard gets an ImportRest, whose acknowledgement says that reads count both.
-func (s *importSplit) offers(kind delivery.OfferKind) (offers []addressedOffer) {
+func (s *Split) offers(kind delivery.OfferKind) (offers []addressedOffer) {
 	for _, shard := range s.layout.Shards {
 		id, lists := shard.ID, s.home[shard.ID]
 		if kind == delivery.ImportRest && (lists == nil || s.rest[id] != nil) {
@@ -90,4 +90,19 @@ func (s *importSplit) offers(kind delivery.OfferKind) (offers []addressedOffer) 
 		}
 	}
 	return offers
+}
+
+// AddLogged takes a row from a log. A slim one can only go to the groups that it names.
+func (s *Split) AddLogged(row *event.Row, logged int64) error {
+	e, defs := row.Event, s.layout.Features
+	if len(e.ID()) > 0 {
+		return s.add(e.AppendArrived(nil, entry.Arrival(&e, logged)))
+	}
+	s.parts = s.layout.SplitWrite(s.parts[:0], &e, defs.FilledBy(row, s.horizon))
+	e.Version = defs.Version
+	for _, part := range s.parts {
+		s.encoded = e.AppendSlim(s.encoded[:0], defs.Needs(part.Groups))
+		s.rest.Add(part.Shard, 0, part.Groups, s.encoded, s.step, 0)
+	}
+	return nil
 }

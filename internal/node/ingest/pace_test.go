@@ -1,19 +1,20 @@
-package node
+package ingest
 
 import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/node/traffic"
 	"example.com/velocity/internal/transport/wire"
 )
 
 func TestAnImportTakesOnlyWhatRequestsLeave(t *testing.T) {
 	const calls = 1000
 	var r importRate
-	var traffic Traffic
+	var totals traffic.Totals
 	for _, wait := range []time.Duration{time.Second, time.Millisecond} { // a slow start isn't usual
-		traffic.noteAnswered(calls, wait)
-		r.review(&traffic, false, false)
+		totals.NoteAnswered(calls, wait)
+		r.review(&totals, false, false)
 	}
 	r.bytesPerSecond = gentleImportRate
 	for _, step := range []struct {
@@ -33,9 +34,9 @@ func TestAnImportTakesOnlyWhatRequestsLeave(t *testing.T) {
 			r.spend(1)
 		}
 		if step.wait != 0 {
-			traffic.noteAnswered(calls, step.wait)
+			totals.NoteAnswered(calls, step.wait)
 		}
-		r.review(&traffic, step.busy, step.importing)
+		r.review(&totals, step.busy, step.importing)
 		if int(r.bytesPerSecond) != int(step.want*gentleImportRate) {
 			t.Errorf("%s: %.2f times the first rate, want %.2f", step.what, r.bytesPerSecond/gentleImportRate, step.want)
 		}
@@ -44,12 +45,12 @@ func TestAnImportTakesOnlyWhatRequestsLeave(t *testing.T) {
 
 func TestAnImportSpeedsUpByHowManyCallsAreLate(t *testing.T) {
 	for late, factor := range map[int]float64{50: speedUp, 500: creepUp, 2000: slowDown} {
-		var traffic Traffic
+		var totals traffic.Totals
 		r := importRate{bytesPerSecond: 4 * gentleImportRate, usualTail: time.Millisecond}
 		r.spend(1)
-		traffic.noteAnswered(80_000, time.Millisecond/2)
-		traffic.noteAnswered(late, 2*time.Millisecond)
-		r.review(&traffic, false, true)
+		totals.NoteAnswered(80_000, time.Millisecond/2)
+		totals.NoteAnswered(late, 2*time.Millisecond)
+		r.review(&totals, false, true)
 		if r.bytesPerSecond != 4*gentleImportRate*factor {
 			t.Errorf("after %d late calls, the rate is %.0f", late, r.bytesPerSecond)
 		}
@@ -58,11 +59,11 @@ func TestAnImportSpeedsUpByHowManyCallsAreLate(t *testing.T) {
 
 func TestAnImportGivesWayToRequestsThatItHarms(t *testing.T) {
 	var r importRate
-	var traffic Traffic
-	quick := func() { traffic.noteAnswered(100, time.Millisecond) }
-	slow := func() { traffic.noteAnswered(100, 100*time.Millisecond) }
+	var totals traffic.Totals
+	quick := func() { totals.NoteAnswered(100, time.Millisecond) }
+	slow := func() { totals.NoteAnswered(100, 100*time.Millisecond) }
 	quick()
-	r.review(&traffic, false, false)
+	r.review(&totals, false, false)
 	for _, step := range []struct {
 		what     string
 		requests func()
@@ -70,13 +71,13 @@ func TestAnImportGivesWayToRequestsThatItHarms(t *testing.T) {
 	}{
 		{"slow requests", slow, leastImportRate},
 		{"quick ones", quick, gentleImportRate},
-		{"overload", func() { quick(); traffic.noteRefusal(wire.Overloaded) }, leastImportRate},
-		{"a node that is catching up", func() { traffic.noteRefusal(wire.NotServing) }, gentleImportRate},
+		{"overload", func() { quick(); totals.NoteRefusal(wire.Overloaded) }, leastImportRate},
+		{"a node that is catching up", func() { totals.NoteRefusal(wire.NotServing) }, gentleImportRate},
 	} {
 		for range 20 {
 			r.spend(1)
 			step.requests()
-			r.review(&traffic, true, true)
+			r.review(&totals, true, true)
 		}
 		if r.bytesPerSecond != step.want {
 			t.Errorf("after %s, the rate is %.0f, and not %.0f", step.what, r.bytesPerSecond, step.want)
@@ -85,12 +86,12 @@ func TestAnImportGivesWayToRequestsThatItHarms(t *testing.T) {
 }
 
 func TestAnImportBesideRequestsBeginsSlowly(t *testing.T) {
-	var traffic Traffic
+	var totals traffic.Totals
 	for _, before := range []float64{0, gentleImportRate} {
 		r := importRate{bytesPerSecond: before}
 		for range 10 {
-			traffic.noteAnswered(10, time.Millisecond)
-			r.review(&traffic, false, false)
+			totals.NoteAnswered(10, time.Millisecond)
+			r.review(&totals, false, false)
 		}
 		if r.bytesPerSecond != leastImportRate {
 			t.Errorf("after a rate of %.0f and a pause, it would begin at %.0f", before, r.bytesPerSecond)
@@ -101,16 +102,16 @@ func TestAnImportBesideRequestsBeginsSlowly(t *testing.T) {
 // A move of keys can last for days, in which requests get slower and quicker for reasons of their own.
 func TestBulkWorkIsNotHeldBackForGoodBySlownessThatItDoesNotCause(t *testing.T) {
 	var r importRate
-	var traffic Traffic
+	var totals traffic.Totals
 	run := func(wait, span time.Duration) {
 		for range span / reviewEvery {
 			r.spend(1)
-			traffic.noteAnswered(100, wait)
-			r.review(&traffic, false, true)
+			totals.NoteAnswered(100, wait)
+			r.review(&totals, false, true)
 		}
 	}
-	traffic.noteAnswered(100, time.Millisecond)
-	r.review(&traffic, false, false)
+	totals.NoteAnswered(100, time.Millisecond)
+	r.review(&totals, false, false)
 	if run(30*time.Millisecond, 30*time.Second); r.bytesPerSecond < gentleImportRate {
 		t.Errorf("beside requests that stay slow, the rate is %.0f", r.bytesPerSecond)
 	}

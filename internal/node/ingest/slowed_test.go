@@ -1,10 +1,11 @@
-package node
+package ingest
 
 import (
 	"fmt"
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/node/traffic"
 	"example.com/velocity/internal/testing/knownbug"
 )
 
@@ -12,17 +13,17 @@ import (
 func TestKnownBugAnImportSpeedsUpBesideRequestsThatItSlows(t *testing.T) {
 	const calls, alone, beside = 1000, 80 * time.Millisecond, 600 * time.Millisecond
 	var r importRate
-	var traffic Traffic
-	traffic.noteAnswered(calls, alone)
-	r.review(&traffic, false, false)
+	var totals traffic.Totals
+	totals.NoteAnswered(calls, alone)
+	r.review(&totals, false, false)
 	first := r.bytesPerSecond
 	if first == 0 {
 		t.Fatal("an import beside requests begins with no limit")
 	}
 	for range 30 * time.Second / reviewEvery {
 		r.spend(1)
-		traffic.noteAnswered(calls, beside)
-		r.review(&traffic, true, true)
+		totals.NoteAnswered(calls, beside)
+		r.review(&totals, true, true)
 	}
 	var broken error
 	if r.bytesPerSecond > first {

@@ -1,4 +1,4 @@
-package node
+package ingest
 
 import (
 	"sync/atomic"
@@ -6,13 +6,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/velocity/internal/node/traffic"
 	"example.com/velocity/internal/replica"
 )
 
 // A starvedNode has late ticks, and slow answers.
 type starvedNode struct {
 	importRate
-	traffic Traffic
+	totals traffic.Totals
 }
 
 func (n *starvedNode) run(span time.Duration, importing, strained bool) {
@@ -24,10 +25,10 @@ func (n *starvedNode) run(span time.Duration, importing, strained bool) {
 			n.spend(1)
 		}
 		if strained {
-			n.traffic.strained++
+			n.totals.Strained++
 		}
-		n.traffic.noteAnswered(1000, 100*time.Millisecond)
-		n.review(&n.traffic, false, importing)
+		n.totals.NoteAnswered(1000, 100*time.Millisecond)
+		n.review(&n.totals, false, importing)
 	}
 }
 
@@ -46,8 +47,8 @@ func TestOnStarvedCoresAnImportCreepsUpUntilCallersAreHeldBack(t *testing.T) {
 			t.Errorf("once callers have been held back for %v, the rate is %.0f", span, n.bytesPerSecond)
 		}
 	}
-	n.traffic.strained++
-	if n.review(&n.traffic, false, true); n.bytesPerSecond == 0 {
+	n.totals.Strained++
+	if n.review(&n.totals, false, true); n.bytesPerSecond == 0 {
 		t.Error("a node that is too strained to answer any call counts as idle")
 	}
 }

@@ -1,4 +1,4 @@
-package node
+package traffic
 
 import (
 	"testing"
@@ -35,7 +35,7 @@ func TestAQuantileIsRoundedUpByAtMostAQuarter(t *testing.T) {
 
 func TestTheMeterCountsNewEventsAtHomeAndLateCalls(t *testing.T) {
 	const now = 1_000_000
-	var got Traffic
+	var got Totals
 	for _, frame := range []struct {
 		wire.Frame
 		rows, homes int
@@ -44,8 +44,8 @@ func TestTheMeterCountsNewEventsAtHomeAndLateCalls(t *testing.T) {
 		{wire.Frame{Kind: wire.Write, Flags: wire.Again, AsOf: now - 2*lateAfter.Milliseconds()}, 1, 1},
 		{wire.Frame{Kind: wire.Read, AsOf: now}, 1, 1},
 	} {
-		got.note(&serve.Request{Frame: &frame.Frame, Count: frame.rows, Wall: now}, frame.homes)
-		got.noteAnswered(frame.rows, time.Millisecond)
+		got.NoteFrame(&serve.Request{Frame: &frame.Frame, Count: frame.rows, Wall: now}, frame.homes)
+		got.NoteAnswered(frame.rows, time.Millisecond)
 	}
 	if got.HomeEvents != 1 || got.LateCalls != 1 || got.Latencies.Calls() != 4 {
 		t.Errorf("got %+v, want 1 event, 1 late call and 4 calls", got)

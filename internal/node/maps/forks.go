@@ -1,4 +1,4 @@
-package node
+package maps
 
 import (
 	"errors"
@@ -12,6 +12,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/node/peer"
 	"example.com/velocity/internal/storage/smallfile"
 	"example.com/velocity/internal/storage/vfs"
 )
@@ -37,8 +38,9 @@ const forkAdvice = "Disks have gone back to older copies, or a copy of the clust
 // ErrForkUnrecorded is the refusal of a node that has met a fork, until its map flags every value.
 var ErrForkUnrecorded = errors.New("it has met another history of its cluster, and answers nothing until its control shard has recorded that")
 
-type forks struct {
-	node *Node
+// Forks takes a node through those steps.
+type Forks struct {
+	config *Config
 	// unrecorded says that the node has heard of a fork, and has yet to save a map with its gap.
 	unrecorded bool
 	file       smallfile.Value[bool]
@@ -52,10 +54,11 @@ type forkedNode struct {
 }
 
 // open takes a file that can't be read for one that exists.
-func (f *forks) open(n *Node) {
-	c, path := &n.config, filepath.Join(n.config.Dir, forkFile)
+func (f *Forks) open(c *Config) {
+	c.Mail.HandleBare(peer.ForkItem, func(peer.Sender) { f.hear() })
+	path := filepath.Join(c.Dir, forkFile)
 	_, err := vfs.ReadChecked(c.FS, path)
-	f.node, f.unrecorded = n, !errors.Is(err, fs.ErrNotExist)
+	f.config, f.unrecorded = c, !errors.Is(err, fs.ErrNotExist)
 	f.file = smallfile.Value[bool]{Host: c.Host, Logger: c.Log, What: "the note of a fork", Stored: f.unrecorded, Write: func(exists bool) error {
 		if exists {
 			return vfs.WriteAtomic(c.FS, path, nil)
@@ -64,32 +67,29 @@ func (f *forks) open(n *Node) {
 	}}
 }
 
-// NoteFork says that a link was refused, at either end, because the named node's map is forked from this one's.
-func (n *Node) NoteFork(name string) { n.config.Host.After(0, func() { n.forks.meet(name) }) }
+// Meetings counts the times that the node has begun to meet a fork. Any thread may call it.
+func (f *Forks) Meetings() uint64 { return f.meetings.Load() }
 
-// ForksMet counts the times that the node has begun to meet a fork. A link that is older than the last may lead to the other side.
-func (n *Node) ForksMet() uint64 { return n.forks.meetings.Load() }
-
-func (f *forks) meet(name string) {
-	n, now := f.node, f.node.config.Host.Now()
+// Meet says that the named node's map is forked from this one's.
+func (f *Forks) Meet(name string) {
+	now := f.config.Host.Now()
 	if i := slices.IndexFunc(f.others, func(o forkedNode) bool { return o.name == name }); i >= 0 {
 		f.others[i].metAt = now
 	} else {
 		f.others = append(f.others, forkedNode{name, now})
 		f.meetings.Add(1)
-		n.config.Log.Error("a node has another history of this cluster, so no value is ok. "+forkAdvice, "its_name", name)
+		f.config.Log.Error("a node has another history of this cluster, so no value is ok. "+forkAdvice, "its_name", name)
 	}
 	if f.hear() {
-		for _, member := range n.Map().Nodes {
+		for _, member := range f.config.Node.Map().Nodes {
 			f.tell(member.ID)
 		}
 	}
 }
 
 // hear takes word of a fork, and reports whether that has silenced the node.
-func (f *forks) hear() (silenced bool) {
-	n := f.node
-	if f.unrecorded || n.Map().Provisional() || n.Map().FlagsFork(n.config.Host.Wall()) {
+func (f *Forks) hear() (silenced bool) {
+	if m := f.config.Node.Map(); f.unrecorded || m.Provisional() || m.FlagsFork(f.config.Host.Wall()) {
 		return false
 	}
 	f.unrecorded = true
@@ -98,43 +98,46 @@ func (f *forks) hear() (silenced bool) {
 	return true
 }
 
+// TellOfFork passes on word of a fork that the map has yet to flag, if there is one.
+func (k *Keeper) TellOfFork(to cluster.NodeID) { k.Forks.tell(to) }
+
 // tell passes the word on, since this side may have no control majority to record it.
-func (f *forks) tell(to cluster.NodeID) {
-	if n := f.node; f.silences() && n.Map().Active >= version.Third {
-		n.outbox.send(to, func(dst []byte) []byte { return append(dst, forkItem) })
+func (f *Forks) tell(to cluster.NodeID) {
+	if f.Silences() && f.config.Node.Map().Active >= version.Third {
+		f.config.Mail.Send(to, peer.Bare(peer.ForkItem))
 	}
 }
 
-// silences reports that the node must answer nothing.
-func (f *forks) silences() bool {
-	return f.unrecorded && !f.node.Map().FlagsFork(f.node.config.Host.Wall())
+// Silences reports that the node must answer nothing.
+func (f *Forks) Silences() bool {
+	return f.unrecorded && !f.config.Node.Map().FlagsFork(f.config.Host.Wall())
 }
 
-func (f *forks) tick() {
-	n, h := f.node, f.node.config.Host
+func (f *Forks) review(saved *cluster.Map) {
+	h := f.config.Host
 	f.others = slices.DeleteFunc(f.others, func(o forkedNode) bool { return h.Now()-o.metAt > forkMetWithin })
-	if f.unrecorded && n.maps.file.Stored.FlagsFork(h.Wall()) {
+	if f.unrecorded && saved.FlagsFork(h.Wall()) {
 		f.unrecorded = false
 		f.file.Set(false)
 	}
-	if m := n.Map(); f.silences() || len(f.others) > 0 && m.ForkLastMet() != 0 && m.ForkIsDue(h.Wall()) {
+	if m := f.config.Node.Map(); f.Silences() || len(f.others) > 0 && m.ForkLastMet() != 0 && m.ForkIsDue(h.Wall()) {
 		defs := m.LatestFeatures().Version
-		shardHost{n}.RequestChange(cluster.ChangeRequest{
-			Fork: true, Version: defs, ID: cluster.RequestID(cluster.Control, uint64(defs), uint64(n.config.ID)<<48),
+		f.config.Node.RequestChange(cluster.ChangeRequest{
+			Fork: true, Version: defs, ID: cluster.RequestID(cluster.Control, uint64(defs), uint64(f.config.Self)<<48),
 			Account: &cluster.Account{Shard: cluster.AnyShard, AsOf: cluster.Unproven}, // for a leader of release 0.5
 		})
 	}
 }
 
-// problem says what an operator must do about a fork, or returns "".
-func (f *forks) problem() string {
+// Problem says what an operator must do about a fork, or returns "".
+func (f *Forks) Problem() string {
 	var names []string
 	for _, o := range f.others {
 		names = append(names, o.name)
 	}
 	slices.Sort(names)
 	var said []string
-	if f.silences() {
+	if f.Silences() {
 		said = append(said, ErrForkUnrecorded.Error())
 	}
 	if names != nil {

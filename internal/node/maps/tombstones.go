@@ -1,4 +1,4 @@
-package node
+package maps
 
 import (
 	"encoding/json"
@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/node/peer"
 	"example.com/velocity/internal/storage/tombstones"
 	"example.com/velocity/internal/storage/vfs"
 )
@@ -71,46 +73,60 @@ type tombstoneExchange struct {
 }
 
 // askForTombstones asks a peer, if the map lacks any and no answer is expected.
-func (n *Node) askForTombstones(peer cluster.NodeID) {
-	x, m, now := &n.maps.exchange, n.Map(), n.config.Host.Now()
+func (k *Keeper) askForTombstones(from cluster.NodeID) {
+	x, m, now := &k.exchange, k.current(), k.config.Host.Now()
 	if m.HasTombstones() || x.askedAt != 0 && now-x.askedAt < sendMapEvery {
 		return
 	}
 	x.askedAt = now
 	place := x.gathering.Place(m)
-	n.outbox.send(peer, func(dst []byte) []byte { return place.Append(append(dst, askTombstonesItem)) })
+	k.config.Mail.Send(from, func(dst []byte) []byte { return place.Append(append(dst, peer.AskTombstonesItem)) })
 }
 
-// seekTombstones is for when a question or its answer was lost, or no peer has spoken yet.
-func (n *Node) seekTombstones() {
-	if m := n.Map(); !m.HasTombstones() {
-		n.askForTombstones(m.Nodes[n.config.Host.Rand()%uint64(len(m.Nodes))].ID)
+// Tick asks for the map's tombstones again, in case a question or its answer was lost, or no peer has spoken yet.
+func (k *Keeper) Tick() {
+	if m := k.current(); !m.HasTombstones() {
+		k.askForTombstones(m.Nodes[k.config.Host.Rand()%uint64(len(m.Nodes))].ID)
 	}
 }
 
 // offerLostTombstones is for a node that was down when the control shard lost them, and has no shard's log that would bring them back.
-func (n *Node) offerLostTombstones() {
-	switch x, m := &n.maps.exchange, n.Map(); {
+func (k *Keeper) offerLostTombstones() {
+	switch x, m := &k.exchange, k.current(); {
 	case !m.HasTombstones():
 	case x.known.Within(m.Tombstones):
 		x.known = m.Tombstones
 	default:
-		shardHost{n}.RequestChange(cluster.ChangeRequest{Tombstones: x.known.Without(m.Tombstones)})
+		k.config.Node.RequestChange(cluster.ChangeRequest{Tombstones: x.known.Without(m.Tombstones)})
 	}
 }
 
-func (n *Node) sendTombstones(to cluster.NodeID, after event.Place) {
-	if m := n.Map(); m.HasTombstones() && after != m.Erased {
-		n.outbox.send(to, func(dst []byte) []byte { return m.TombstonesAfter(after).Append(append(dst, tombstonesItem)) })
+func (k *Keeper) decodeAskForTombstones(from peer.Sender, item codec.Reader) (take func(), _ error) {
+	after := event.ReadPlace(&item)
+	return func() {
+		if from.MapVersion <= k.current().Version {
+			k.sendTombstones(from.ID, after)
+		}
+	}, item.Err()
+}
+
+func (k *Keeper) sendTombstones(to cluster.NodeID, after event.Place) {
+	if m := k.current(); m.HasTombstones() && after != m.Erased {
+		k.config.Mail.Send(to, func(dst []byte) []byte { return m.TombstonesAfter(after).Append(append(dst, peer.TombstonesItem)) })
 	}
 }
 
-func (n *Node) takeTombstones(d cluster.Difference) {
-	x := &n.maps.exchange
-	complete, goOn := x.gathering.Take(n.Map(), d)
+func (k *Keeper) decodeTombstones(_ peer.Sender, item codec.Reader) (take func(), _ error) {
+	d, err := cluster.DecodeDifference(item.Rest())
+	return func() { k.takeTombstones(d) }, err
+}
+
+func (k *Keeper) takeTombstones(d cluster.Difference) {
+	x := &k.exchange
+	complete, goOn := x.gathering.Take(k.current(), d)
 	if goOn {
 		x.askedAt = 0
 	} else if complete != nil {
-		n.adoptMap(complete)
+		k.adoptMap(complete)
 	}
 }

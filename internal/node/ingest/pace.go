@@ -1,9 +1,10 @@
-package node
+package ingest
 
 import (
 	"cmp"
 	"time"
 
+	"example.com/velocity/internal/node/traffic"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/delivery"
 )
@@ -47,18 +48,18 @@ type pacedOffer struct {
 type importRate struct {
 	bytesPerSecond float64 // zero for no limit
 	reviewedAt     time.Duration
-	totals         Traffic       // the node's, at that time
-	usualTail      time.Duration // the p99 at up to the gentle rate
-	tickDelay      time.Duration // the mean of the last several seconds
-	importing      bool          // an offer has gone out since
+	totals         traffic.Totals // the node's, at that time
+	usualTail      time.Duration  // the p99 at up to the gentle rate
+	tickDelay      time.Duration  // the mean of the last several seconds
+	importing      bool           // an offer has gone out since
 }
 
 // review takes the node's totals. The rate rises past the gentle one only while it is what holds offers back.
-func (r *importRate) review(t *Traffic, busy, holdingBack bool) {
-	recent := t.Latencies.since(&r.totals.Latencies)
+func (r *importRate) review(t *traffic.Totals, busy, holdingBack bool) {
+	recent := t.Latencies.Since(&r.totals.Latencies)
 	calls, tail, late, importing := recent.Calls(), recent.Quantile(0.99), r.countLate(recent), r.importing
-	declined, overloaded := t.declined > r.totals.declined, t.overloaded > r.totals.overloaded
-	strained := t.strained > r.totals.strained
+	declined, overloaded := t.Declined > r.totals.Declined, t.Overloaded > r.totals.Overloaded
+	strained := t.Strained > r.totals.Strained
 	r.followTail(tail)
 	r.totals, r.importing = *t, false
 	if calls == 0 && !declined && !strained {
@@ -83,9 +84,9 @@ func (r *importRate) review(t *Traffic, busy, holdingBack bool) {
 	r.bytesPerSecond = max(r.bytesPerSecond, min(least, gentleImportRate))
 }
 
-func (r *importRate) countLate(calls *Latencies) (late uint64) {
+func (r *importRate) countLate(calls *traffic.Latencies) (late uint64) {
 	for bucket, count := range calls {
-		if r.usualTail != 0 && float64(LatencyBound(bucket)) > mostLater*float64(r.usualTail) {
+		if r.usualTail != 0 && float64(traffic.LatencyBound(bucket)) > mostLater*float64(r.usualTail) {
 			late += count
 		}
 	}
@@ -117,44 +118,48 @@ func (r *importRate) spend(bytes int) time.Duration {
 	return time.Duration(float64(bytes) / r.bytesPerSecond * float64(time.Second))
 }
 
-func (p *importPace) beginTick() {
-	if p.tickDueAt != 0 {
+// ExpectTick says when the node's next tick is due. How late ticks come shows whether the cores are starved.
+func (im *Importer) ExpectTick(after time.Duration) { im.pace.tickDueAt = im.pace.loop.Now() + after }
+
+// BeginTick is the first call of that tick.
+func (im *Importer) BeginTick() {
+	if p := &im.pace; p.tickDueAt != 0 {
 		p.rate.noteTick(p.loop.Now() - p.tickDueAt)
 	}
 }
 
 // tick sets no limit on a standby, whose restore must keep up with another cluster's peak.
-func (p *importPace) tick(traffic *Traffic, busy, standby bool) {
+func (p *importPace) tick(totals *traffic.Totals, busy, standby bool) {
 	if standby {
-		p.rate = importRate{totals: *traffic}
+		p.rate = importRate{totals: *totals}
 	} else if now := p.loop.Now(); now-p.rate.reviewedAt >= reviewEvery {
 		p.rate.reviewedAt = now
-		p.rate.review(traffic, busy, p.running || p.giverRests)
+		p.rate.review(totals, busy, p.running || p.giverRests)
 		p.giverRests = false
 	}
 }
 
 // RestAfter lets a shard that passes on its keys go at the same rate, but no slower than the gentle one. That takes a few percent of a core,
 // so it isn't what makes requests slow, and an overloaded cluster needs its move to end.
-func (n shardHost) RestAfter(bytes int) time.Duration {
-	p := &n.importer.pace
+func (im *Importer) RestAfter(bytes int) time.Duration {
+	p := &im.pace
 	rest := min(p.rate.spend(bytes), time.Duration(bytes)*time.Second/gentleImportRate)
 	p.giverRests = p.giverRests || rest > time.Millisecond
 	return rest
 }
 
 // OfferSize is small beside requests, since each waits for the rows that are ahead of it.
-func (n shardHost) OfferSize() int {
-	size := delivery.BulkStep(n.memoryShare())
-	if n.importer.pace.rate.bytesPerSecond != 0 {
+func (im *Importer) OfferSize() int {
+	size := delivery.BulkStep(im.config.MemoryShare())
+	if im.pace.rate.bytesPerSecond != 0 {
 		return min(size, delivery.PacedStep)
 	}
 	return size
 }
 
 // BulkPriority keeps an idle node's offers from waiting for a thread behind the stream's long steps.
-func (n shardHost) BulkPriority() host.Priority {
-	if n.importer.pace.rate.bytesPerSecond == 0 {
+func (im *Importer) BulkPriority() host.Priority {
+	if im.pace.rate.bytesPerSecond == 0 {
 		return host.Pressing
 	}
 	return host.Stream

@@ -1,4 +1,4 @@
-package node
+package peer
 
 import (
 	"encoding/binary"
@@ -11,10 +11,13 @@ import (
 // fullFrame is the size at which a frame takes no more items.
 const fullFrame = 64 << 10
 
-// An item appends one message to a frame. That happens off the loop, so what it reads must never change.
-type item func(dst []byte) []byte
+// An Item appends one message to a frame. That happens off the loop, so what it reads must never change.
+type Item func(dst []byte) []byte
 
-func (i item) appendSized(dst []byte) []byte {
+// Bare returns an item of a kind that nothing follows.
+func Bare(kind byte) Item { return func(dst []byte) []byte { return append(dst, kind) } }
+
+func (i Item) appendSized(dst []byte) []byte {
 	start := len(dst)
 	dst = i(append(dst, 0, 0, 0, 0))
 	binary.LittleEndian.PutUint32(dst[start:], uint32(len(dst)-start-4))
@@ -24,8 +27,8 @@ func (i item) appendSized(dst []byte) []byte {
 // A Parcel is what one round of the loop has for a peer. Any thread may encode it.
 type Parcel struct {
 	mapVersion uint64
-	head       item // unless nil, it starts each frame, since any of them may be lost
-	items      []item
+	head       Item // unless nil, it starts each frame, since any of them may be lost
+	items      []Item
 	releases   []func()
 }
 
@@ -50,22 +53,22 @@ func (p Parcel) Encode(scratch []byte, send func(frame []byte)) []byte {
 	return scratch
 }
 
-// An outbox gathers a round's items into one parcel for each peer.
-type outbox struct {
+// An Outbox gathers a round's items into one parcel for each peer.
+type Outbox struct {
 	flush   host.Task
 	due     []addressed
 	patient []addressed                                  // until the next tick
-	heads   map[cluster.NodeID]func(cluster.NodeID) item // of the parcels that are due
+	heads   map[cluster.NodeID]func(cluster.NodeID) Item // of the parcels that are due
 }
 
 type addressed struct {
 	to       cluster.NodeID
-	items    []item
+	items    []Item
 	releases []func()
 }
 
-func newOutbox(loop host.Loop, layout func() *cluster.Map, send func(cluster.NodeID, Parcel)) *outbox {
-	o := &outbox{heads: map[cluster.NodeID]func(cluster.NodeID) item{}}
+func newOutbox(loop host.Loop, layout func() *cluster.Map, send func(cluster.NodeID, Parcel)) *Outbox {
+	o := &Outbox{heads: map[cluster.NodeID]func(cluster.NodeID) Item{}}
 	o.flush = loop.NewTask(host.OnLoop, func() {
 		for _, each := range o.due {
 			parcel := Parcel{mapVersion: layout().Version, items: each.items, releases: each.releases}
@@ -80,32 +83,35 @@ func newOutbox(loop host.Loop, layout func() *cluster.Map, send func(cluster.Nod
 	return o
 }
 
-func (o *outbox) send(to cluster.NodeID, items ...item) {
+// Send has items go when the round ends.
+func (o *Outbox) Send(to cluster.NodeID, items ...Item) {
 	o.due = withItems(o.due, to, items)
 	o.flush.Wake()
 }
 
-// releaseWith follows a send, and has that parcel's Release call a function.
-func (o *outbox) releaseWith(to cluster.NodeID, release func()) {
+// ReleaseWith follows a Send, and has that parcel's Release call a function.
+func (o *Outbox) ReleaseWith(to cluster.NodeID, release func()) {
 	parcel := &o.due[slices.IndexFunc(o.due, func(each addressed) bool { return each.to == to })]
 	parcel.releases = append(parcel.releases, release)
 }
 
-// startWith gives this round's parcel a head, which is made once the round ends.
-func (o *outbox) startWith(to cluster.NodeID, head func(cluster.NodeID) item) { o.heads[to] = head }
+// StartWith gives this round's parcel a head, which is made once the round ends.
+func (o *Outbox) StartWith(to cluster.NodeID, head func(cluster.NodeID) Item) { o.heads[to] = head }
 
-func (o *outbox) sendWithTick(to cluster.NodeID, items ...item) {
+// SendWithTick has items wait for the next tick, so that more share a frame.
+func (o *Outbox) SendWithTick(to cluster.NodeID, items ...Item) {
 	o.patient = withItems(o.patient, to, items)
 }
 
-func (o *outbox) tick() {
+// Tick sends the items that have waited for it.
+func (o *Outbox) Tick() {
 	for _, each := range o.patient {
-		o.send(each.to, each.items...)
+		o.Send(each.to, each.items...)
 	}
 	o.patient = nil
 }
 
-func withItems(list []addressed, to cluster.NodeID, items []item) []addressed {
+func withItems(list []addressed, to cluster.NodeID, items []Item) []addressed {
 	i := slices.IndexFunc(list, func(each addressed) bool { return each.to == to })
 	if i < 0 {
 		return append(list, addressed{to: to, items: items})

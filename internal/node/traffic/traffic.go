@@ -1,4 +1,5 @@
-package node
+// Package traffic counts the calls that a node has served, and how long they took. Metrics show that, and imports set their pace by it.
+package traffic
 
 import (
 	"math/bits"
@@ -39,8 +40,8 @@ func (l *Latencies) Calls() (calls uint64) {
 	return calls
 }
 
-// since returns the calls that earlier totals lack.
-func (l *Latencies) since(earlier *Latencies) *Latencies {
+// Since returns the calls that earlier totals lack.
+func (l *Latencies) Since(earlier *Latencies) *Latencies {
 	later := *l
 	for i, n := range earlier {
 		later[i] -= n
@@ -60,8 +61,8 @@ func (l *Latencies) Quantile(share float64) time.Duration {
 	return 0
 }
 
-// Traffic is what coordinators, in Go clients and in nodes, have asked of a node since it started.
-type Traffic struct {
+// Totals are what coordinators, in Go clients and in nodes, have asked of a node since it started.
+type Totals struct {
 	// HomeEvents leaves out resends. An event has one home shard, so it counts on each replica of that shard alone.
 	HomeEvents uint64        `json:"home_events"`
 	Frames     uint64        `json:"frames"`
@@ -71,13 +72,14 @@ type Traffic struct {
 	LateCalls uint64      `json:"late_calls"`
 	Door      door.Totals `json:"door,omitzero"`
 
-	declined, overloaded uint64 // frames, and those of them that there was no room for
-	strained             uint64 // ticks of replicas that had callers hold their writes back, for lack of cores
+	Declined, Overloaded uint64 `json:"-"` // frames, and those of them that there was no room for
+	Strained             uint64 `json:"-"` // ticks of replicas that had callers hold their writes back, for lack of cores
 }
 
 const lateAfter = 500 * time.Millisecond
 
-func (t *Traffic) note(q *serve.Request, homes int) {
+// NoteFrame counts a frame, of whose rows so many are on their home shard.
+func (t *Totals) NoteFrame(q *serve.Request, homes int) {
 	t.Frames++
 	if q.AsOf < q.Wall-lateAfter.Milliseconds() {
 		t.LateCalls += uint64(q.Count)
@@ -87,26 +89,15 @@ func (t *Traffic) note(q *serve.Request, homes int) {
 	}
 }
 
-func (t *Traffic) noteRefusal(why wire.Refusal) {
-	if t.declined++; why == wire.Overloaded {
-		t.overloaded++
+// NoteRefusal counts a frame that was declined.
+func (t *Totals) NoteRefusal(why wire.Refusal) {
+	if t.Declined++; why == wire.Overloaded {
+		t.Overloaded++
 	}
 }
 
-func (t *Traffic) noteAnswered(calls int, took time.Duration) {
+// NoteAnswered counts the calls of a frame that has had its last reply.
+func (t *Totals) NoteAnswered(calls int, took time.Duration) {
 	t.Latencies[latencyBucket(took)] += uint64(calls)
 	t.Waited += took * time.Duration(calls)
-}
-
-// Traffic returns the totals so far.
-func (n *Node) Traffic() Traffic {
-	n.traffic.Door = n.doors.Totals()
-	return n.traffic
-}
-
-// Declined returns how many frames the replicas have had no room for, or zero while the loop is held up.
-func (o Operator) Declined() uint64 {
-	const patience = 100 * time.Millisecond
-	frames, _ := askWithin(o, patience, func() uint64 { return o.node.traffic.overloaded })
-	return frames
 }

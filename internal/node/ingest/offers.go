@@ -1,4 +1,4 @@
-package node
+package ingest
 
 import (
 	"cmp"
@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/node/peer"
 	"example.com/velocity/internal/replica/delivery"
 )
 
@@ -15,14 +17,14 @@ const mostOpenOffers = 32
 
 // offers are the rows that this node has for other shards' leaders. Each is repeated until it is taken, or no longer wanted.
 type offers struct {
-	node    *Node
+	config  *Config
 	next    uint64
 	lanes   []*lane
 	leaders map[cluster.ShardID]cluster.NodeID // who took the last offer; any other replica passes it on
 }
 
-func newOffers(n *Node) offers {
-	return offers{node: n, next: n.config.Host.Rand() >> 1, leaders: map[cluster.ShardID]cluster.NodeID{}}
+func newOffers(c *Config) offers {
+	return offers{config: c, next: c.Host.Rand() >> 1, leaders: map[cluster.ShardID]cluster.NodeID{}}
 }
 
 type addressedOffer struct {
@@ -65,32 +67,39 @@ type takenOffer struct {
 	at         time.Duration
 }
 
-func (n shardHost) Offer(id cluster.ShardID, offer delivery.Offer, wanted func() bool, done func(taken bool)) {
+// Offer hands rows to a shard's log, for as long as that is wanted. It calls done later.
+func (im *Importer) Offer(id cluster.ShardID, offer delivery.Offer, wanted func() bool, done func(taken bool)) {
 	send := func() {
-		n.offers.add(addressedOffer{Offer: offer, to: id}, wanted, func(outcome takenOffer) { done(outcome.leader != 0) })
+		im.offers.add(addressedOffer{Offer: offer, to: id}, wanted, func(outcome takenOffer) { done(outcome.leader != 0) })
 	}
-	if offer.Kind == delivery.Backfill && !n.Map().Features.Resharding() { // a move's giver and taker rest by themselves
-		n.importer.pace.add(offer, send)
+	if offer.Kind == delivery.Backfill && !im.config.Map().Features.Resharding() { // a move's giver and taker rest by themselves
+		im.pace.add(offer, send)
 	} else {
 		send()
 	}
 }
 
+// Probe has a shard take an offer without rows, ahead of any that are paced. done gets the version of the map of the leader that took it.
+func (im *Importer) Probe(id cluster.ShardID, definitions uint32, wanted func() bool, done func(taken bool, mapVersion uint64)) {
+	empty := addressedOffer{Offer: delivery.Offer{Definitions: definitions, Kind: delivery.Backfill}, to: id}
+	im.offers.add(empty, wanted, func(outcome takenOffer) { done(outcome.leader != 0, outcome.mapVersion) })
+}
+
 func (o *offers) add(offer addressedOffer, wanted func() bool, done func(takenOffer)) {
 	o.next++
-	offer.Origin, offer.Token = o.node.config.ID, o.next
+	offer.Origin, offer.Token = o.config.Self, o.next
 	i := slices.IndexFunc(o.lanes, func(l *lane) bool { return l.to == offer.to && l.kind == offer.Kind })
 	if i < 0 {
 		i, o.lanes = len(o.lanes), append(o.lanes, &lane{to: offer.to, kind: offer.Kind})
 	}
 	l := o.lanes[i]
-	possible := func() bool { return o.node.Map().Shard(offer.to) != nil && wanted() }
+	possible := func() bool { return o.config.Map().Shard(offer.to) != nil && wanted() }
 	l.offers = append(l.offers, &openOffer{Offer: offer.Offer, wanted: possible, done: done})
 	o.sendDue(l)
 }
 
 func (o *offers) sendDue(l *lane) {
-	now, leader := o.node.config.Host.Now(), o.localLeader(l.to)
+	now, leader := o.config.Host.Now(), o.config.Leader(l.to)
 	for _, offer := range l.open() {
 		// An import is repeated seldom, and may have gone with the last leader.
 		mayBeLost := l.kind >= delivery.ImportRest && leader != 0 && leader != offer.leader
@@ -102,29 +111,27 @@ func (o *offers) sendDue(l *lane) {
 			delete(o.leaders, l.to)
 		}
 		offer.sends, offer.dueAt = offer.sends+1, now+l.kind.RepeatAfter(offer.sends)
-		shardHost{o.node}.Send(o.recipient(l.to, offer), l.to, offer.Offer)
+		o.config.Send(o.recipient(l.to, offer), l.to, offer.Offer)
 	}
-}
-
-// localLeader returns zero unless this node has a replica of the shard that knows its leader.
-func (o *offers) localLeader(id cluster.ShardID) cluster.NodeID {
-	if local := o.node.Replica(id); local != nil {
-		return local.Leader()
-	}
-	return 0
 }
 
 // recipient tries a shard's nodes in turn unless its leader is known.
 func (o *offers) recipient(id cluster.ShardID, offer *openOffer) cluster.NodeID {
-	to, nodes := cmp.Or(o.localLeader(id), o.leaders[id]), o.node.Map().Shard(id).Nodes()
+	to, nodes := cmp.Or(o.config.Leader(id), o.leaders[id]), o.config.Map().Shard(id).Nodes()
 	if slices.Contains(nodes, to) {
 		return to
 	}
 	return nodes[(offer.Token+uint64(offer.sends))%uint64(len(nodes))]
 }
 
-func (n shardHost) Taken(origin cluster.NodeID, token uint64) {
-	n.outbox.send(origin, func(dst []byte) []byte { return binary.AppendUvarint(append(dst, takenItem), token) })
+// Taken tells the node that made an offer that a log here has it.
+func (im *Importer) Taken(origin cluster.NodeID, token uint64) {
+	im.config.Mail.Send(origin, func(dst []byte) []byte { return binary.AppendUvarint(append(dst, peer.TakenItem), token) })
+}
+
+func (o *offers) decodeTaken(from peer.Sender, item codec.Reader) (take func(), _ error) {
+	token := item.Uvarint()
+	return func() { o.taken(from.ID, token, from.MapVersion) }, item.Err()
 }
 
 func (o *offers) taken(leader cluster.NodeID, token, mapVersion uint64) {
@@ -133,7 +140,7 @@ func (o *offers) taken(leader cluster.NodeID, token, mapVersion uint64) {
 			done := l.offers[i].done
 			l.offers, o.leaders[l.to] = slices.Delete(l.offers, i, i+1), leader
 			o.sendDue(l)
-			done(takenOffer{l.to, leader, token, mapVersion, o.node.config.Host.Now()})
+			done(takenOffer{l.to, leader, token, mapVersion, o.config.Host.Now()})
 			return
 		}
 	}

@@ -1,4 +1,4 @@
-package node
+package peer
 
 import (
 	"bytes"
@@ -26,19 +26,19 @@ func TestARoundsItemsShareFramesInOrderAndPatientOnesWaitForTheTick(t *testing.T
 			frames = append(frames, letters)
 		})
 	})
-	of := func(letter string, size int) item {
+	of := func(letter string, size int) Item {
 		return func(dst []byte) []byte { return append(dst, bytes.Repeat([]byte(letter), size)...) }
 	}
-	o.sendWithTick(2, of("p", 1))
-	o.send(2, of("a", 1))
-	o.send(3, of("x", 1))
-	o.send(2, of("b", fullFrame))
-	o.send(2, of("c", 1))
+	o.SendWithTick(2, of("p", 1))
+	o.Send(2, of("a", 1))
+	o.Send(3, of("x", 1))
+	o.Send(2, of("b", fullFrame))
+	o.Send(2, of("c", 1))
 	scheduler.Run(time.Second)
-	o.send(2, of("d", fullFrame), of("e", 1))
-	o.startWith(2, func(cluster.NodeID) item { return of("H", fullFrame) })
+	o.Send(2, of("d", fullFrame), of("e", 1))
+	o.StartWith(2, func(cluster.NodeID) Item { return of("H", fullFrame) })
 	scheduler.Run(time.Second)
-	o.tick()
+	o.Tick()
 	scheduler.Run(time.Second)
 	if !slices.Equal(frames, []string{"ab", "c", "x", "Hd", "He", "p"}) {
 		t.Errorf("the frames were %q", frames)

@@ -1,4 +1,4 @@
-package node
+package ingest
 
 import (
 	"math/bits"
@@ -40,7 +40,7 @@ func TestAnImportedEventGoesOnlyToTheKeysThatItCanStillAffect(t *testing.T) {
 		{15 * feature.Day, 0, 6}, // the device and merchant have two groups,
 	} {
 		events := [][]byte{authOnEveryKey(layout, now-c.age)}
-		split := newImportSplit(layout, c.agreed, delivery.ImportStep, events)
+		split := newSplit(layout, c.agreed, delivery.ImportStep, events)
 		if err := split.addAll(events, nil); err != nil {
 			t.Fatal(err)
 		}
