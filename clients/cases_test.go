@@ -35,6 +35,7 @@ const (
 //	COMMAND -> RESULT                goes to each driver. The result's values are patterns, or ranges such as 2..4
 //	repeat N COMMAND -> RESULT       runs it N times in turn, with $i from 1. With "! pause NAME" or "! kill NAME" after it,
 //	                                 the first driver to get halfway strikes, while the others have calls in flight
+//	score N COMMAND -> RESULT        is repeat for events of one card that may fail. Any ok count of them must still be right
 //	crowd N COMMAND -> RESULT        runs it N times at once
 //	eventually COMMAND -> RESULT     runs it until it gives that
 //
@@ -86,6 +87,7 @@ type actor struct {
 	driver    *driver
 	fronts    *fronts
 	variables words
+	tally     map[string]int // of outcomes, during a score
 }
 
 func newActor(t *testing.T, s *stage, d *driver, number int) *actor {
@@ -113,7 +115,11 @@ func (a *actor) perform(step string, halfway func()) error {
 			commands = append(commands, a.expand(command, i))
 		}
 		return a.check(a.expand(want, 0), commands...)
-	case "repeat":
+	case "repeat", "score":
+		if verb == "score" {
+			a.tally = map[string]int{}
+			defer func() { a.tally = nil }()
+		}
 		for i := 1; i <= times; i++ {
 			if i == times/2 {
 				halfway()
@@ -137,6 +143,9 @@ func (a *actor) check(want string, commands ...string) error {
 	for _, got := range results {
 		if stamp := got["time"]; stamp != "" && stamp != "none" {
 			a.variables["time"] = stamp
+		}
+		if err := a.score(got); err != nil {
+			return err
 		}
 		for key, pattern := range parseWords(want) {
 			if value, found := got[key]; !found || !matches(pattern, value) {
@@ -183,6 +192,19 @@ func unescape(text string) string {
 		_ = json.Unmarshal([]byte(`"`+escaped+`"`), &plain)
 		return plain
 	})
+}
+
+// score requires that an ok count has every stored event and the scored one, and none that was refused.
+func (a *actor) score(got words) error {
+	if a.tally == nil {
+		return nil
+	}
+	a.tally[got["outcome"]]++
+	allowed := fmt.Sprintf("%d..%d", max(a.tally["stored"], 1), a.tally["stored"]+a.tally["unknown"])
+	if count, isOK := strings.CutPrefix(got["auths"], "ok:"); isOK && !matches(allowed, count) {
+		return fmt.Errorf("after the outcomes %v, auths is wrong in %v", a.tally, got)
+	}
+	return nil
 }
 
 // retry is devtest.Eventually for a goroutine other than the test's.
