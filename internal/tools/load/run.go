@@ -12,7 +12,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
-	"runtime/debug"
 	"sync"
 	"time"
 
@@ -70,9 +69,6 @@ type run struct {
 	clock     clock
 }
 
-// garbagePercent lets the heap grow so far past the set-up's that a usual run has no collection.
-const garbagePercent = 600
-
 // clock tells monotonic time from the end of the warm-up.
 type clock struct{ zero time.Time }
 
@@ -89,13 +85,12 @@ func Run(ctx context.Context, d driver.Driver, schema *traffic.Schema, config Co
 	for i := range lanes {
 		lanes[i] = newLane(r, i)
 	}
+	runtime.GC()
 	if !config.Ordinary {
 		thread.Reserve(len(lanes)) // a lane never gives up its slot in Go's scheduler
 		defer thread.Reserve(-len(lanes))
-		// A collection takes a quarter of the cores for tens of milliseconds, which would pass for the cluster's latency.
-		defer debug.SetGCPercent(debug.SetGCPercent(garbagePercent))
+		defer putOffCollections()()
 	}
-	runtime.GC()
 	r.clock = clock{time.Now().Add(config.Warmup)}
 	var pacers sync.WaitGroup
 	for _, l := range lanes {
