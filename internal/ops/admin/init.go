@@ -195,7 +195,7 @@ func (h *handler) init(r *http.Request) (*Init, error) {
 		case s.Cluster != m.Cluster || s.Fingerprint != m.Fingerprint:
 			return nil, fmt.Errorf("%w: the node at %s has another --cluster or hashing secret", control.ErrRefused, n.Addr)
 		case s.HasBelonged:
-			return &Init{WaitsFor: fmt.Sprintf("the cluster whose data %s has; a new one needs empty folders", n.Name)}, nil
+			return &Init{WaitsFor: fmt.Sprintf("the cluster whose data %s has. If that goes on and you meant to found another cluster, empty every folder", n.Name)}, nil
 		}
 	}
 	if silent != "" {
