@@ -17,7 +17,7 @@ func TestAGapThatAnEarlierReleaseClosedHoldsBackALaterFeatureBeforeAndAfterTheUp
 		week  = "  - {name: week, events: auth, by: card, window: 7d}\n"
 	)
 	parse := func(text string) *feature.Set { return must.Get(featurefile.Parse("f.yaml", []byte(text))) }
-	closed := parse(month).History().WithoutEventsBefore(now-feature.Day, now).History().WithoutGaps(now)
+	closed := parse(month).WithoutEventsBefore(now-feature.Day, now).WithoutGaps(now)
 	mixed := must.Get(cluster.NewMap("test", "f", []cluster.Node{{ID: 1}}, 1, 1, closed))
 	mixed.Active = version.Second
 	finished := must.Get(FinishUpgrade(mixed, map[cluster.NodeID]version.Cluster{1: version.Third}))

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/missing"
 	"example.com/velocity/internal/testing/needs"
 )
 
@@ -316,9 +316,9 @@ func BenchmarkIdleRound(b *testing.B) {
 }
 
 func TestAWholeRestoreDoesNotMakeUpForOneThatAnEarlierReleaseLeftPartial(t *testing.T) {
-	left := feature.Restores{Unrestored: 5}
-	for _, before := range []feature.Restores{{}, left} {
-		begun := (&Note{Restore: RestoreBegun, Import: 1, Run: 3, Gaps: feature.Gaps{Types: feature.Times{"auth": 9}}}).after(before)
+	left := missing.Restores{Unrestored: 5}
+	for _, before := range []missing.Restores{{}, left} {
+		begun := (&Note{Restore: RestoreBegun, Import: 1, Run: 3, Gaps: missing.Gaps{Types: missing.Times{"auth": 9}}}).after(before)
 		if ended := (&Note{Restore: RestoreWhole, Import: 1, Run: 3}).after(begun); (ended.Unrestored == 0) != (before.Unrestored == 0) || ended.Restoring != nil {
 			t.Errorf("%+v became %+v", before, ended)
 		}

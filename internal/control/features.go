@@ -29,7 +29,7 @@ func ChangeFeatures(m *cluster.Map, wanted *feature.Set) (*cluster.Map, error) {
 	}
 	present := m.LatestFeatures()
 	if m.Active < version.Third { // FinishUpgrade does this for good
-		present = present.History().WithUnknownClosingsAsLosses()
+		present = present.WithUnknownClosingsAsLosses()
 	}
 	evolved, err := present.Evolve(wanted)
 	if err == nil {

@@ -46,7 +46,7 @@ func adoptFeatures(m *cluster.Map, wanted *feature.Set, now int64) (*cluster.Map
 		return nil, refuse("%v", err)
 	}
 	next := m.Next()
-	next.Upcoming = adopted.History().WithNewLifetimes(now) // until a whole backup vouches for more
+	next.Upcoming = adopted.WithNewLifetimes(now) // until a whole backup vouches for more
 	return next, nil
 }
 
@@ -98,7 +98,7 @@ func (c *Ceiling) forBackfill(m *cluster.Map, defs *feature.Set) map[string]int6
 }
 
 func (c *Ceiling) lowers(defs *feature.Set) bool {
-	return !sameDefinitions(defs.History().Under(c.Ceiling, &c.Source), defs.History().Under(feature.Ceiling{}, new(feature.Schema)))
+	return !sameDefinitions(defs.Under(c.Ceiling, &c.Source), defs.Under(feature.Ceiling{}, new(feature.Schema)))
 }
 
 func (c *Ceiling) lower(m *cluster.Map) (*cluster.Map, error) {
@@ -108,7 +108,7 @@ func (c *Ceiling) lower(m *cluster.Map) (*cluster.Map, error) {
 		return nil, nil
 	}
 	next := m.Next()
-	next.Features = m.Features.History().Under(c.Ceiling, &c.Source)
+	next.Features = m.Features.Under(c.Ceiling, &c.Source)
 	next.Features.Settled++
 	if times := c.forBackfill(m, m.Features); len(times) > 0 {
 		next.Coverage.Positions.WholeFrom = times

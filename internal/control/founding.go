@@ -2,7 +2,7 @@ package control
 
 import (
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/missing"
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/model/version"
 )
@@ -23,8 +23,8 @@ func (f Founding) Begin(next *cluster.Map, id string, now int64) {
 		next.Coverage = region.NewStandby()
 	}
 	next.Coverage.ListsBreaks = next.Active >= version.Third
-	next.Features = next.Features.History().WithFounding(now)
+	next.Features = next.Features.WithFounding(now)
 	if defs := next.Features; f.AwaitsHistory {
-		next.Features = defs.History().WithGaps(feature.Gaps{Types: defs.GapsOfAll(now).Types}, now)
+		next.Features = defs.WithGaps(missing.Gaps{Types: defs.GapsOfAll(now).Types}, now)
 	}
 }

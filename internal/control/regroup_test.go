@@ -54,7 +54,7 @@ func TestOnlyAnIdleClusterRegroups(t *testing.T) {
 // regroupingMap has a gap in every window, which all coordinators know, and is in the backfill of a regrouping.
 func regroupingMap(gap Note, now int64) *cluster.Map {
 	m := must.Get(ChangeFeatures(unplacedMap(version.Third), featurefile.Reference()))
-	m.Features, m.Upcoming = m.Upcoming.Backfilled(0, now).History().WithGaps(gap.Gaps, now), nil
+	m.Features, m.Upcoming = m.Upcoming.Backfilled(0, now).WithGaps(gap.Gaps, now), nil
 	m.Features = Regroup(m, now).Upcoming
 	return m
 }

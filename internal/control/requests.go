@@ -39,7 +39,7 @@ func Grant(m *cluster.Map, requests []cluster.ChangeRequest, now int64) *cluster
 	}
 	next = cmp.Or(next, m.Next())
 	if lostShard {
-		defs = defs.History().WithoutEventsBefore(now, now)
+		defs = defs.WithoutEventsBefore(now, now)
 	}
 	next.Upcoming = defs.Renewed(groups, ids)
 	next.Upcoming.Forks = feature.JoinForks(defs.Forks, forks)

@@ -42,9 +42,9 @@ func FinishUpgrade(m *cluster.Map, speaks map[cluster.NodeID]version.Cluster) (*
 	next := m.Next()
 	next.Active = newest
 	if m.Active < version.Third {
-		next.Features = m.Features.History().WithUnknownClosingsAsLosses()
+		next.Features = m.Features.WithUnknownClosingsAsLosses()
 		if m.Upcoming != nil {
-			next.Upcoming = m.Upcoming.History().WithUnknownClosingsAsLosses()
+			next.Upcoming = m.Upcoming.WithUnknownClosingsAsLosses()
 		}
 	}
 	return next, nil

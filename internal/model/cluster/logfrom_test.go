@@ -10,7 +10,7 @@ import (
 )
 
 // wholeAfterRetiring closes a longer feature's gap before or after a shard retires, and then adds another feature.
-func wholeAfterRetiring(closeGaps func(feature.History, int64) *feature.Set, closesFirst bool) (closed, added bool) {
+func wholeAfterRetiring(closeGaps func(*feature.Set, int64) *feature.Set, closesFirst bool) (closed, added bool) {
 	const (
 		now, logFrom = 20_000 * feature.Day, 19_999 * feature.Day
 
@@ -30,11 +30,11 @@ func wholeAfterRetiring(closeGaps func(feature.History, int64) *feature.Set, clo
 	}
 	m = &cluster.Map{Features: must.Get(featurefile.Parse("test", []byte(day))), FirstShards: 2, Shards: []cluster.Shard{{}, {ID: 1}}}
 	if apply(day+month, logFrom); closesFirst {
-		m.Features = closeGaps(m.Features.History(), now)
+		m.Features = closeGaps(m.Features, now)
 	}
 	m.BeginResharding([]cluster.ShardID{0})
 	if finish(logFrom); !closesFirst {
-		m.Features = closeGaps(m.Features.History(), now)
+		m.Features = closeGaps(m.Features, now)
 	}
 	apply(day+month+later, 0) // the taker's own log has let nothing go
 	return m.Features.Feature("month").Whole(now), m.Features.Feature("later").Whole(now)
@@ -42,15 +42,15 @@ func wholeAfterRetiring(closeGaps func(feature.History, int64) *feature.Set, clo
 
 func TestAnAcceptedLossHelpsNoLaterFeatureOnceItsShardHasRetired(t *testing.T) {
 	for _, acceptsFirst := range []bool{true, false} {
-		if accepted, added := wholeAfterRetiring(feature.History.WithoutGaps, acceptsFirst); !accepted || added {
+		if accepted, added := wholeAfterRetiring((*feature.Set).WithoutGaps, acceptsFirst); !accepted || added {
 			t.Errorf("accepting first: %v. The accepted feature is whole: %v, and the later one: %v", acceptsFirst, accepted, added)
 		}
 	}
 }
 
 func TestOnlyACompletedHistoryServesALaterFeatureOnceItsShardHasRetired(t *testing.T) {
-	for imported, closeGaps := range map[bool]func(feature.History, int64) *feature.Set{
-		true: feature.History.WithHistoryImported, false: feature.History.WithLossAccepted,
+	for imported, closeGaps := range map[bool]func(*feature.Set, int64) *feature.Set{
+		true: (*feature.Set).WithHistoryImported, false: (*feature.Set).WithLossAccepted,
 	} {
 		for _, closesFirst := range []bool{true, false} {
 			if closed, added := wholeAfterRetiring(closeGaps, closesFirst); !closed || added != imported {

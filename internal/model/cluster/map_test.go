@@ -48,7 +48,7 @@ func TestWhatARetiredShardHadLetGoStaysAGap(t *testing.T) {
 		m.Features = m.Upcoming
 		m.EndBackfill(expired, now)
 	}
-	if gaps := m.Upcoming.History().Gaps(now, false); len(m.Shards) != 1 || gaps.Types["auth"] != expired || !m.Upcoming.Features[0].Whole(now) {
+	if gaps := m.Upcoming.Gaps(now, false); len(m.Shards) != 1 || gaps.Types["auth"] != expired || !m.Upcoming.Features[0].Whole(now) {
 		t.Errorf("%d shards have the gaps %+v", len(m.Shards), gaps)
 	}
 }

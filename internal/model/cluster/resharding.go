@@ -69,7 +69,7 @@ func (m *Map) EndBackfill(logFrom, now int64) {
 	defs := m.Features
 	retires := func(s Shard) bool { return defs.Routing.Retires(s.ID) }
 	if logFrom != 0 && slices.ContainsFunc(m.Shards, retires) { // the log that shows what has expired is about to go
-		defs = defs.History().WithLogFrom(logFrom, now)
+		defs = defs.WithLogFrom(logFrom, now)
 	}
 	if !defs.Completed {
 		logFrom = max(logFrom, defs.LogFrom) // which may be that of a retired shard

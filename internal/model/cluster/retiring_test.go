@@ -6,13 +6,14 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/model/missing"
 	"example.com/velocity/internal/testing/must"
 )
 
 func TestRetiringAShardReopensNoGapButHoldsBackLaterFeatures(t *testing.T) {
 	const now, logFrom = 20_000 * feature.Day, 19_999 * feature.Day
 	const file = "fields: {card: key, till: key}\nfeatures:\n- {name: cards, events: auth, by: card, window: 30d}\n"
-	closed := must.Get(featurefile.Parse("test", []byte(file))).History().WithoutEventsBefore(logFrom, now).History().WithoutGaps(now)
+	closed := must.Get(featurefile.Parse("test", []byte(file))).WithoutEventsBefore(logFrom, now).WithoutGaps(now)
 	closed.Additions, closed.FieldsByType = nil, nil // only the shards know what a lengthened window lacked
 	m := &cluster.Map{Features: closed, FirstShards: 2, Shards: []cluster.Shard{{}, {ID: 1}}}
 	m.BeginResharding([]cluster.ShardID{1})
@@ -21,7 +22,7 @@ func TestRetiringAShardReopensNoGapButHoldsBackLaterFeatures(t *testing.T) {
 			t.Fatal("the feature waits again")
 		}
 	}
-	if !m.Features.History().WithGaps(feature.Gaps{}, now).Feature("cards").Whole(now) {
+	if !m.Features.WithGaps(missing.Gaps{}, now).Feature("cards").Whole(now) {
 		t.Error("the feature waits again after the next import")
 	}
 	for _, later := range []string{"by: card, window: 60d", "by: till, window: 30d"} {

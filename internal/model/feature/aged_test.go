@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/missing"
 	"example.com/velocity/internal/testing/knownbug"
 )
 
@@ -30,24 +31,24 @@ func change(t *testing.T, defs *feature.Set, features ...string) *feature.Set {
 // completed returns such a cluster's definitions once it has added card30d, and closed its gap.
 func completed(t *testing.T) *feature.Set {
 	t.Helper()
-	return change(t, file(t, fields, card24h), card24h, card30d).History().WithoutGaps(now)
+	return change(t, file(t, fields, card24h), card24h, card30d).WithoutGaps(now)
 }
 
 func TestALongerFeatureReopensNoOthersGap(t *testing.T) {
 	defs := change(t, completed(t), card24h, card30d, ipMonth)
-	var oldRow feature.Gaps
-	oldRow.AddExpired(defs, "auth", now-365*feature.Day)
-	expired := func(before int64) feature.Gaps { return feature.Gaps{Expired: feature.Times{"auth": before}} }
+	var oldRow missing.Gaps
+	oldRow.AddExpired(defs.IDMemory, "auth", now-365*feature.Day)
+	expired := func(before int64) missing.Gaps { return missing.Gaps{Expired: missing.Times{"auth": before}} }
 	for name, c := range map[string]struct {
-		gaps  feature.Gaps
+		gaps  missing.Gaps
 		whole bool
 	}{
 		"a row that is a year old":      {oldRow, true},
-		"its own note":                  {defs.History().Gaps(now, true), true},
+		"its own note":                  {defs.Gaps(now, true), true},
 		"a note of a later expiry":      {expired(now - 20*feature.Day), false},
 		"one of another within its ids": {expired(now - 50*feature.Day), false},
 	} {
-		after := defs.History().WithGaps(c.gaps, now)
+		after := defs.WithGaps(c.gaps, now)
 		if closed, added := after.Feature("card_30d").Whole(now), after.Feature("ip_month").Whole(now); closed != c.whole || added {
 			t.Errorf("after %s, the completed feature is whole: %v, and the longer one: %v", name, closed, added)
 		}
@@ -59,7 +60,7 @@ func TestDiffWarnsOfTheFeaturesThatAnAgedLogCannotCover(t *testing.T) {
 	forgetful := func(features ...string) *feature.Set {
 		defs := file(t, fields, features...)
 		defs.IDRule = feature.IDRule{IDMemory: 12 * feature.Hour, SetsIDMemory: true}
-		return defs.Rules()
+		return defs.OnlyRules()
 	}
 	lengthened := settled(t, forgetful(card24h), evolve(t, forgetful(card24h), forgetful(card24h, card30d)), keptFrom)
 	for name, c := range map[string]struct {

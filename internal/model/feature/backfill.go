@@ -2,35 +2,19 @@ package feature
 
 import (
 	"math"
-	"slices"
 
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/missing"
 )
 
 // notYet stands for a time that is known only once the backfill has ended.
-const notYet = math.MaxInt64
-
-// derivedSlack covers events that were stamped in the future by a coordinator which didn't derive a field yet.
-const derivedSlack = 2 * Minute
-
-// An Addition is fields and event types that earlier events lack: those from two numbers on, up to the next Addition's.
-// A change that declares some makes one, and so does an import that leaves a gap.
-type Addition struct {
-	Version    uint32 `json:"version"`
-	FirstField int    `json:"first_field"`
-	FirstType  int    `json:"first_type"`
-	Derives    bool   `json:"derives,omitempty"` // one of the fields is derived
-	At         int64  `json:"at_ms"`             // events from this time on have them
-}
+const notYet = missing.NotYet
 
 // Backfilled returns the definitions that follow s once every shard has replayed its log, which was whole from logFrom on.
 func (s *Set) Backfilled(logFrom, now int64) *Set {
 	next := s.successor()
 	next.LogFrom = max(s.LogFrom, logFrom)
-	if s.Resharding() {
-		next.Routing.Advance(next.Version)
-		next.Fenced = s.Version
-	}
+	next.advanceKeys(s.Version, next.Version)
 	shortened := next.draft().endsShortening()
 	switched := next.draft().endSwitching()
 	if next.draft().dropGroups((*Group).isReplaced) || switched {
@@ -38,8 +22,8 @@ func (s *Set) Backfilled(logFrom, now int64) *Set {
 	}
 	next.draft().noteExpiry(logFrom, now)
 	next.draft().notePruning(s, now)
-	next.draft().dateAdditions(now)
-	gapsEnd := next.History().gapsEnd(now)
+	next.Missing = next.Dated(now)
+	gapsEnd := next.gapsEnd()
 	for _, f := range next.everyFeature() {
 		if f.AwaitsBackfill() {
 			f.WholeFrom = max(logFrom, gapsEnd(f))
@@ -53,16 +37,6 @@ func (s *Set) Backfilled(logFrom, now int64) *Set {
 	return next.clone()
 }
 
-func (d draft) dateAdditions(now int64) {
-	for i := range d.Additions {
-		if a := &d.Additions[i]; a.At == notYet && a.Derives {
-			a.At = now + derivedSlack
-		} else if a.At == notYet {
-			a.At = now
-		}
-	}
-}
-
 // Resumed is Fencing in the middle of a backfill, which loses no progress.
 func (s *Set) Resumed() *Set {
 	next := s.Fencing()
@@ -73,7 +47,7 @@ func (s *Set) Resumed() *Set {
 // Drained returns the same version, once no event under an earlier one can be stored. All from then on have the new names.
 func (s *Set) Drained(now int64) *Set {
 	next := s.clone()
-	next.draft().dateAdditions(now)
+	next.Missing = next.Dated(now)
 	return next
 }
 
@@ -85,8 +59,8 @@ func (s *Set) WithProgress(percent uint8) *Set {
 }
 
 // Unfilled returns the groups that the backfill must fill, and how long after its time an event can matter to them.
-func (s *Set) Unfilled() (groups event.GroupMask, retention int64) {
-	for _, f := range s.shownOrToBe() {
+func (r *Rules) Unfilled() (groups event.GroupMask, retention int64) {
+	for _, f := range r.shownOrToBe() {
 		if f.AwaitsBackfill() {
 			groups, retention = groups|1<<f.Slot, max(retention, f.Group.NeededFor())
 		}
@@ -95,12 +69,12 @@ func (s *Set) Unfilled() (groups event.GroupMask, retention int64) {
 }
 
 // Affected returns the groups in which an event, or another copy that it hides, may count in a read as of horizon or later.
-func (s *Set) Affected(e *event.Event, horizon int64) event.GroupMask {
-	return s.affected(e, horizon, math.MaxInt64)
+func (r *Rules) Affected(e *event.Event, horizon int64) event.GroupMask {
+	return r.affected(e, horizon, math.MaxInt64)
 }
 
-func (s *Set) affected(e *event.Event, horizon, mostIDMemory int64) (groups event.GroupMask) {
-	for _, group := range s.Groups {
+func (r *Rules) affected(e *event.Event, horizon, mostIDMemory int64) (groups event.GroupMask) {
+	for _, group := range r.Groups {
 		for _, f := range group.Features {
 			if f.Takes(e.Type) && e.Time >= horizon-f.reach()-min(f.IDMemory, mostIDMemory) {
 				groups |= 1 << group.Slot
@@ -113,10 +87,10 @@ func (s *Set) affected(e *event.Event, horizon, mostIDMemory int64) (groups even
 
 // FilledBy returns the groups for which a row has all that they need, and which may still need it at a horizon.
 // A whole event has that for any. A slim one has it only for those that the row names.
-func (s *Set) FilledBy(row *event.Row, horizon int64) (groups event.GroupMask) {
+func (r *Rules) FilledBy(row *event.Row, horizon int64) (groups event.GroupMask) {
 	e := &row.Event
-	for _, f := range s.Groups {
-		named := row.Groups>>f.Slot&1 != 0 && s.CountedOn(f.Slot, e) != nil
+	for _, f := range r.Groups {
+		named := row.Groups>>f.Slot&1 != 0 && r.CountedOn(f.Slot, e) != nil
 		if (named || len(e.ID()) > 0 && f.Applies(e)) && e.Time >= horizon-f.NeededFor() {
 			groups |= 1 << f.Slot
 		}
@@ -126,9 +100,7 @@ func (s *Set) FilledBy(row *event.Row, horizon int64) (groups event.GroupMask) {
 
 // Upgradable reports whether an event that was encoded under a version would have the same fields under s.
 func (s *Set) Upgradable(version uint32) bool {
-	return s.DescendsFrom(version) && !slices.ContainsFunc(s.Additions, func(a Addition) bool {
-		return a.Derives && a.Version > version
-	})
+	return s.DescendsFrom(version) && !s.DerivesAfter(version)
 }
 
 // AwaitsBackfill reports whether the log has yet to be replayed for the feature.

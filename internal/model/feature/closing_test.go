@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/missing"
 )
 
 func TestClosingAGapVouchesOnlyForWhatFeaturesRead(t *testing.T) {
@@ -13,10 +14,10 @@ func TestClosingAGapVouchesOnlyForWhatFeaturesRead(t *testing.T) {
 		"name: devices, events: [auth], by: [device], window: 10m",
 		"name: logins, events: [login], by: [device], window: 30d",
 	}
-	types := feature.Gaps{Types: feature.Times{"auth": now, "login": now}}
-	fields := feature.Gaps{Fields: feature.Times{"device": now, "shop": now}}
+	types := missing.Gaps{Types: missing.Times{"auth": now, "login": now}}
+	fields := missing.Gaps{Fields: missing.Times{"device": now, "shop": now}}
 	for _, c := range []struct {
-		gaps  feature.Gaps
+		gaps  missing.Gaps
 		added string
 		whole bool
 	}{
@@ -36,11 +37,11 @@ func TestClosingAGapVouchesOnlyForWhatFeaturesRead(t *testing.T) {
 		{fields, "events: [login], by: [device], window: 31d", false},
 		{fields, "events: [auth], by: [shop], window: 1m", false},
 	} {
-		closed := file(t, declared, present...).History().WithGaps(c.gaps, now).History().WithoutGaps(now).History().WithoutGaps(now)
+		closed := file(t, declared, present...).WithGaps(c.gaps, now).WithoutGaps(now).WithoutGaps(now)
 		wanted := file(t, declared, append([]string{"name: added, " + c.added}, present...)...)
 		for how, defs := range map[string]*feature.Set{
-			"applied":  evolve(t, closed, wanted).Backfilled(0, now).History().WithGaps(feature.Gaps{}, now),
-			"restored": wanted.History().WithGaps(closed.History().Gaps(now, false), now),
+			"applied":  evolve(t, closed, wanted).Backfilled(0, now).WithGaps(missing.Gaps{}, now),
+			"restored": wanted.WithGaps(closed.Gaps(now, false), now),
 		} {
 			for _, f := range defs.Features {
 				if want := c.whole || f.Name != "added"; f.Whole(now) != want {
@@ -54,8 +55,8 @@ func TestClosingAGapVouchesOnlyForWhatFeaturesRead(t *testing.T) {
 func TestClosingTheWaitForAnExpiredLogVouchesForNoOtherType(t *testing.T) {
 	const logins = "name: logins, events: [auth, login], by: [card], window: 1h"
 	wanted := file(t, fields, logins, "name: month, events: [login], by: [card], window: 30d")
-	closed := evolve(t, file(t, fields, logins), wanted).Backfilled(now-feature.Day, now).History().WithoutGaps(now)
-	if gaps := closed.History().Gaps(now, true); gaps.Types["auth"] < now-feature.Day || gaps.Types["login"] > now-30*feature.Day {
+	closed := evolve(t, file(t, fields, logins), wanted).Backfilled(now-feature.Day, now).WithoutGaps(now)
+	if gaps := closed.Gaps(now, true); gaps.Types["auth"] < now-feature.Day || gaps.Types["login"] > now-30*feature.Day {
 		t.Errorf("an export would say that the log lacks only %v", gaps)
 	}
 }

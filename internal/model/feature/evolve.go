@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/missing"
 )
 
 // Evolve returns the definitions that follow s and have the fields and features of wanted. They are Backfilling.
@@ -22,10 +23,10 @@ func (s *Set) evolve(wanted *Set, regroup func(draft)) (*Set, error) {
 		return nil, err
 	}
 	next.Lean = wanted.Lean
-	if err := next.draft().declare(wanted); err != nil {
+	if err := next.draft().declare(&wanted.Schema); err != nil {
 		return nil, err
 	}
-	kept := next.draft().dropAllBut(wanted)
+	kept := next.draft().dropAllBut(&wanted.Rules)
 	var added []*Feature
 	for _, f := range wanted.clone().Features {
 		if i := slices.IndexFunc(kept, f.same); i >= 0 {
@@ -67,8 +68,8 @@ func (s *Set) successor() *Set {
 }
 
 // declare adds the fields and event types that are new in wanted.
-func (d draft) declare(wanted *Set) error {
-	addition := Addition{Version: d.Version, FirstField: len(d.Fields), FirstType: len(d.Types), At: notYet}
+func (d draft) declare(wanted *Schema) error {
+	addition := missing.Addition{Version: d.Version, FirstField: len(d.Fields), FirstType: len(d.Types), At: notYet}
 	for _, field := range wanted.Fields {
 		if first := d.RevisionField(); field.Revision && first != nil && first.Name != field.Name {
 			return fmt.Errorf("field %s can't have type revision, because stored events number their revisions in the field %s: use that one",
@@ -84,14 +85,13 @@ func (d draft) declare(wanted *Set) error {
 	for _, name := range wanted.Types {
 		if !slices.Contains(d.Types, name) {
 			d.Types = append(d.Types, name)
-			d.Expired.Raise(name, noneExpired)
 		}
 	}
 	if len(d.Fields) > event.MaxFields || len(d.Types) > MaxTypes {
 		return errTooManyNames
 	}
 	if len(d.Fields) > addition.FirstField || len(d.Types) > addition.FirstType {
-		d.Additions = append(d.Additions, addition)
+		d.Missing = d.Declared(addition, d.Types[addition.FirstType:])
 	}
 	return nil
 }
@@ -99,7 +99,7 @@ func (d draft) declare(wanted *Set) error {
 var errTooManyNames = errors.New("a cluster can have at most 64 fields and 64 event types, counting those of its earlier feature files")
 
 // dropAllBut empties Features. It returns those that wanted has too, and hides the rest.
-func (d draft) dropAllBut(wanted *Set) (kept []*Feature) {
+func (d draft) dropAllBut(wanted *Rules) (kept []*Feature) {
 	for _, f := range d.Features {
 		if slices.ContainsFunc(wanted.Features, f.same) {
 			kept = append(kept, f)
@@ -121,8 +121,8 @@ func (f *Feature) same(other *Feature) bool {
 }
 
 // everyFeature returns the features, hidden ones too, in the order in which they joined their groups.
-func (s *Set) everyFeature() []*Feature {
-	return slices.SortedStableFunc(slices.Values(slices.Concat(s.Features, s.Dropped)), func(a, b *Feature) int {
+func (r *Rules) everyFeature() []*Feature {
+	return slices.SortedStableFunc(slices.Values(slices.Concat(r.Features, r.Dropped)), func(a, b *Feature) int {
 		return cmp.Compare(a.Bit, b.Bit)
 	})
 }

@@ -1,11 +1,16 @@
 package feature
 
-import "slices"
+import (
+	"slices"
 
-// Rules returns what another cluster needs in order to count as this one does: every name that was ever declared,
+	"example.com/velocity/internal/model/missing"
+)
+
+// OnlyRules returns what another cluster needs in order to count as this one does: every name that was ever declared,
 // the id memory, the retention, and the features with their calendars. It says nothing of this cluster's history.
-func (s *Set) Rules() *Set {
-	rules := (&Set{IDRule: s.IDRule, LogRule: LogRule{Lean: s.Lean}, Schema: s.Schema, Features: s.Features, Groups: s.Groups, Dropped: s.Dropped}).clone()
+func (s *Set) OnlyRules() *Set {
+	rules := (&Set{Rules: s.Rules}).clone()
+	rules.LogRule = LogRule{Lean: s.Lean}
 	for _, f := range rules.everyFeature() {
 		f.WholeFrom, f.ClosedTo, f.Switching, f.CoversFrom, f.FilledAt = 0, 0, false, 0, 0
 	}
@@ -14,7 +19,7 @@ func (s *Set) Rules() *Set {
 
 // Adopt is Evolve for a cluster that has never stored an event. It keeps nothing of its own, and no feature has a gap.
 func (s *Set) Adopt(wanted *Set) (*Set, error) {
-	wanted = wanted.Rules()
+	wanted = wanted.OnlyRules()
 	next := s.successor()
 	next.IDRule, next.Lean, next.Schema = wanted.IDRule, wanted.Lean, wanted.Schema
 	next.Features, next.Groups, next.Dropped, next.Additions = wanted.Features, nil, nil, nil // the slots stay taken for this version
@@ -40,9 +45,9 @@ func (s *Set) WithCalendarsOf(other *Set) *Set {
 // StepTowards returns wanted with only the features that s has too, or else with its first. Going there frees room for the rest.
 func (s *Set) StepTowards(wanted *Set) *Set {
 	step := wanted.clone()
-	keeps := s
+	keeps := &s.Rules
 	if !slices.ContainsFunc(wanted.Features, func(f *Feature) bool { return slices.ContainsFunc(s.Features, f.same) }) {
-		keeps = &Set{Features: wanted.Features[:min(len(wanted.Features), 1)]}
+		keeps = &Rules{Features: wanted.Features[:min(len(wanted.Features), 1)]}
 	}
 	step.Features = step.draft().dropAllBut(keeps)
 	return step.clone()
@@ -54,20 +59,20 @@ func (s *Set) MakeRoom(step *Set) (*Set, error) {
 }
 
 // CanMakeRoom reports that MakeRoom would free a slot even if it dropped no feature.
-func (s *Set) CanMakeRoom() bool {
-	return slices.ContainsFunc(s.Groups, func(f *Group) bool { return !f.Replaced && s.isSpare(f) })
+func (r *Rules) CanMakeRoom() bool {
+	return slices.ContainsFunc(r.Groups, func(f *Group) bool { return !f.Replaced && r.isSpare(f) })
 }
 
 // A Ceiling is the most that a standby can lack, once it has every event that its source has.
 type Ceiling struct {
-	Gaps
-	WholeFrom Times `json:"whole_from"` // of each of the source's features, also if it is zero
+	missing.Gaps
+	WholeFrom missing.Times `json:"whole_from"` // of each of the source's features, also if it is zero
 }
 
 // WholeFroms returns a Ceiling's WholeFrom, of the features that have one.
-func (h History) WholeFroms() Times {
-	times := Times{}
-	for _, f := range h.Features {
+func (r *Rules) WholeFroms() missing.Times {
+	times := missing.Times{}
+	for _, f := range r.Features {
 		if !f.AwaitsBackfill() && !f.restoring {
 			times[f.Name] = f.Since()
 		}
@@ -77,42 +82,14 @@ func (h History) WholeFroms() Times {
 
 // Under returns the same version of the definitions, with no gap that ends later than in a Ceiling.
 // The names that the source's Schema lacks keep theirs.
-func (h History) Under(c Ceiling, source *Schema) *Set {
-	next, additions := h.clone(), h.additionsByName()
-	before := slices.Clone(additions)
-	next.FieldsByType, next.Expired, next.Completed = nil, nil, false
-	if len(source.Types) > 0 && h.Waived.includes(c.Waived) {
-		next.Waived = c.Waived
-	}
-	for i, field := range h.Fields {
+func (s *Set) Under(c Ceiling, source *Schema) *Set {
+	next, shared := s.clone(), missing.Names{Types: source.Types}
+	for _, field := range s.Fields {
 		if slices.Contains(source.Fields, field) {
-			additions[i].At = min(additions[i].At, c.Fields[field.Name])
+			shared.Fields = append(shared.Fields, field.Name)
 		}
 	}
-	for i, name := range h.Types {
-		a, former := &additions[len(h.Fields)+i], before[len(h.Fields)+i].At
-		missing, expired := c.Types[name], c.Expired[name]
-		if !slices.Contains(source.Types, name) {
-			missing, expired = notYet, notYet
-		}
-		a.At = min(a.At, missing)
-		next.Expired.Raise(name, min(h.Expired[name], expired))
-		for number, field := range h.Fields { // what a wider gap covered may remain for some fields
-			own := max(h.FieldsByType[name][field.Name], former, before[number].At)
-			left := min(own, max(c.FieldsByType[name][field.Name], missing, c.Fields[field.Name]))
-			if left <= max(a.At, additions[number].At) {
-				left = min(left, h.FieldsByType[name][field.Name])
-			}
-			next.FieldsByType.Raise(name, field.Name, left)
-		}
-	}
-	for name, end := range h.recordedPruning().Expired {
-		if eventType, _ := prunedType(name); slices.Contains(source.Types, eventType) {
-			end = min(end, c.Expired[name])
-		}
-		next.Expired.Raise(name, end)
-	}
-	next.Additions = compact(additions)
+	next.Missing = next.Capped(s.names(), c.Gaps, shared)
 	for _, f := range next.Features {
 		if from, known := c.WholeFrom[f.Name]; known && !f.AwaitsBackfill() {
 			f.LowerGap(from)

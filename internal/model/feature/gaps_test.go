@@ -5,31 +5,32 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/missing"
 )
 
 func TestAGapHoldsBackOnlyTheFeaturesThatReachIntoIt(t *testing.T) {
 	const recent, old = now - feature.Minute, now - 3*feature.Hour
 	for name, c := range map[string]struct {
-		gaps    feature.Gaps
+		gaps    missing.Gaps
 		waiting []string
 	}{
-		"none":                 {feature.Gaps{}, nil},
-		"an undeclared name":   {feature.Gaps{Fields: feature.Times{"shop": recent}, Types: feature.Times{"refund": recent}}, nil},
-		"a field":              {feature.Gaps{Fields: feature.Times{"amount": recent}}, []string{"spend", "largest"}},
-		"the last field":       {feature.Gaps{Fields: feature.Times{"outcome": recent}}, []string{"by_ip"}},
-		"a type":               {feature.Gaps{Types: feature.Times{"login": recent}}, []string{"by_ip"}},
-		"before short windows": {feature.Gaps{Types: feature.Times{"auth": old}}, []string{"spend"}},
+		"none":                 {missing.Gaps{}, nil},
+		"an undeclared name":   {missing.Gaps{Fields: missing.Times{"shop": recent}, Types: missing.Times{"refund": recent}}, nil},
+		"a field":              {missing.Gaps{Fields: missing.Times{"amount": recent}}, []string{"spend", "largest"}},
+		"the last field":       {missing.Gaps{Fields: missing.Times{"outcome": recent}}, []string{"by_ip"}},
+		"a type":               {missing.Gaps{Types: missing.Times{"login": recent}}, []string{"by_ip"}},
+		"before short windows": {missing.Gaps{Types: missing.Times{"auth": old}}, []string{"spend"}},
 	} {
 		all := file(t, fields, count, spend, largest, byIP)
-		existing := all.History().WithGaps(c.gaps, now)
-		few := file(t, fields, "name: other, events: [auth, login], by: [card], window: 1s").History().WithGaps(c.gaps, now)
+		existing := all.WithGaps(c.gaps, now)
+		few := file(t, fields, "name: other, events: [auth, login], by: [card], window: 1s").WithGaps(c.gaps, now)
 		for _, defs := range []*feature.Set{existing, evolve(t, few, all).Backfilled(0, now)} {
 			var waiting []string
 			for _, f := range defs.Features {
 				if !f.Whole(now) {
 					waiting = append(waiting, f.Name)
 				}
-				if !f.Whole(now+feature.Day+feature.Hour) || !defs.History().WithoutGaps(now).Feature(f.Name).Whole(now) {
+				if !f.Whole(now+feature.Day+feature.Hour) || !defs.WithoutGaps(now).Feature(f.Name).Whole(now) {
 					t.Errorf("%s: %s waits for good", name, f.Name)
 				}
 			}
@@ -45,18 +46,18 @@ func TestGapsPassFromOneClusterToTheNext(t *testing.T) {
 	wanted := file(t, fields+", net: {network: ip}", spend, byNet)
 	filling := evolve(t, file(t, fields, spend), wanted)
 	source, declared := filling.Backfilled(now-feature.Day, now), now+2*feature.Minute
-	want := feature.Gaps{Fields: feature.Times{"net": declared}, Types: feature.Times{"auth": now - 25*feature.Hour, "refund": declared}}
+	want := missing.Gaps{Fields: missing.Times{"net": declared}, Types: missing.Times{"auth": now - 25*feature.Hour, "refund": declared}}
 	for defs, authsKept := range map[*feature.Set]int64{filling: wanted.Retention(), source: feature.Day + wanted.Feature("spend").IDMemory} {
-		want.Expired = feature.Times{"auth": now - authsKept, "refund": now - wanted.Retention()}
-		if got := defs.History().Gaps(now, true); !reflect.DeepEqual(got, want) {
+		want.Expired = missing.Times{"auth": now - authsKept, "refund": now - wanted.Retention()}
+		if got := defs.Gaps(now, true); !reflect.DeepEqual(got, want) {
 			t.Errorf("version %d lacks %v, not %v", defs.Version, got, want)
 		}
-		restored := wanted.History().WithGaps(want, now)
-		if got := restored.History().Gaps(now, false); !reflect.DeepEqual(got, want) || restored.Version != 1 || !restored.Upgradable(1) {
+		restored := wanted.WithGaps(want, now)
+		if got := restored.Gaps(now, false); !reflect.DeepEqual(got, want) || restored.Version != 1 || !restored.Upgradable(1) {
 			t.Errorf("the restored cluster lacks %v, not %v", got, want)
 		}
 	}
-	if noted := source.History().WithGaps(feature.Gaps{Fields: feature.Times{"card": 1}}, now); noted.Upgradable(1) || !noted.Upgradable(2) {
+	if noted := source.WithGaps(missing.Gaps{Fields: missing.Times{"card": 1}}, now); noted.Upgradable(1) || !noted.Upgradable(2) {
 		t.Errorf("the note has changed which events lack the network: %+v", noted.Additions)
 	}
 }

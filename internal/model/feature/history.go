@@ -1,64 +1,77 @@
 package feature
 
 import (
+	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/missing"
 )
 
-// A History is a Set as a record of what its cluster's log lacks. It reports gaps, and returns Sets with more or fewer.
-type History struct{ *Set }
+// This file joins the features to the table of what the log lacks. Package missing says when the gaps that concern a feature end.
+// If the feature's window reaches back further, that time becomes its WholeFrom.
 
-// History returns that side of the definitions.
-func (s *Set) History() History { return History{s} }
+// names returns the schema as package missing takes it.
+func (s *Schema) names() missing.Names {
+	n := missing.Names{Types: s.Types}
+	for _, field := range s.Fields {
+		n.Fields = append(n.Fields, field.Name)
+	}
+	return n
+}
+
+// reader returns the feature as package missing takes it.
+func (f *Feature) reader() *missing.Reader {
+	r := &missing.Reader{Rule: f.waiverName(), Events: f.Events, Types: f.types, Fields: f.Needs, IDMemory: f.IDMemory}
+	if f.Resets != nil {
+		r.Resets = f.Resets.reader()
+	}
+	return r
+}
+
+// waiverName changes with the feature's rule.
+func (f *Feature) waiverName() string {
+	return fmt.Sprintf("%s/%08x", f.Name, crc32.Checksum([]byte(f.countingRule()), crc32.MakeTable(crc32.Castagnoli)))
+}
+
+func readersOf(features []*Feature) (readers []*missing.Reader) {
+	for _, f := range features {
+		readers = append(readers, f.reader())
+	}
+	return readers
+}
+
+func windowsOf(features []*Feature, now int64) (windows []missing.Window) {
+	for f := range (&Rules{Features: features}).Parts() {
+		windows = append(windows, missing.Window{Reader: f.reader(), From: f.needsFrom(now)})
+	}
+	return windows
+}
 
 // Gaps returns what a log under these definitions lacks now. expired says that it has let some events go.
-func (h History) Gaps(now int64, expired bool) (gaps Gaps) {
-	gaps.Add(Gaps{FieldsByType: h.FieldsByType, Expired: h.Expired, Respelled: h.EndRespelling(now).Respelled, Waived: h.Waived})
-	for i, a := range h.additionsByName() {
-		at := min(a.At, now+derivedSlack)
-		if i < len(h.Fields) {
-			gaps.Fields.Raise(h.Fields[i].Name, at)
-			continue
-		}
-		if len(h.Restoring) > 0 {
-			at = now + derivedSlack
-		} else if expired {
-			at = max(at, h.loggedFrom(uint8(a.FirstType), 0, now))
-			for number, field := range h.Fields {
-				if from := h.loggedFrom(uint8(a.FirstType), 1<<number, now); from > at {
-					gaps.FieldsByType.Raise(h.Types[a.FirstType], field.Name, from)
-				}
-			}
-			gaps.Expired.Raise(h.Types[a.FirstType], now-h.Retention())
-		}
-		gaps.Types.Raise(h.Types[a.FirstType], at)
+func (s *Set) Gaps(now int64, expired bool) missing.Gaps {
+	var expiry *missing.Expiry
+	if expired {
+		loggedFrom := func(eventType uint8, fields event.FieldMask) int64 { return s.loggedFrom(eventType, fields, now) }
+		expiry = &missing.Expiry{Before: now - s.Retention(), LoggedFrom: loggedFrom}
 	}
+	gaps := s.Named(s.names(), now, expiry)
+	gaps.Respelled = s.respelledBy(now)
 	return gaps
 }
 
 // SettledGaps is Gaps for a log that has let nothing go, without those of the names that a backfill is still declaring.
-func (h History) SettledGaps(now int64) Gaps {
-	settled := *h.Set
-	settled.Additions = slices.Clone(h.Additions)
-	for i := range settled.Additions {
-		if a := &settled.Additions[i]; a.At == notYet {
-			a.At = 0
-		}
-	}
-	settled.Expired = nil
-	gaps := settled.History().Gaps(now, false)
-	gaps.Add(h.recordedPruning())       // which can't be told from that of imported events
-	for name, end := range gaps.Types { // only what never reached the log
-		gaps.Expired.Raise(name, min(h.Expired[name], end))
-	}
+func (s *Set) SettledGaps(now int64) missing.Gaps {
+	gaps := s.Lasting(s.names(), now)
+	gaps.Respelled = s.respelledBy(now)
 	return gaps
 }
 
 // loggedFrom returns a time from which the log has every event of a type with some fields: at least what the type's features have.
-func (h History) loggedFrom(eventType uint8, fields event.FieldMask, now int64) int64 {
+func (r *Rules) loggedFrom(eventType uint8, fields event.FieldMask, now int64) int64 {
 	earliest := now
-	for _, f := range h.Features {
+	for _, f := range r.Features {
 		if !f.Takes(eventType) && !f.IsResetBy(eventType) {
 			continue
 		}
@@ -76,59 +89,41 @@ func (h History) loggedFrom(eventType uint8, fields event.FieldMask, now int64) 
 
 // WithLogFrom returns the same version of the definitions, which remember that the logs may lack any event before a time.
 // That holds back no present feature: each has had its gap, if it reaches so far.
-func (h History) WithLogFrom(start, now int64) *Set {
-	lacking := h.Gaps(now, true)
+func (s *Set) WithLogFrom(start, now int64) *Set {
+	lacking := s.Gaps(now, true)
 	lacking = lacking.CutAt(start)
 	lacking.Expired = nil
 	for name, from := range lacking.Types {
-		lacking.Expired.Raise(name, from-h.LongestIDMemory())
+		lacking.Expired.Raise(name, from-s.LongestIDMemory())
 	}
-	next := h.WithGaps(lacking, now)
+	next := s.WithGaps(lacking, now)
 	for i, f := range next.Features {
-		f.WholeFrom = h.Features[i].WholeFrom
+		f.WholeFrom = s.Features[i].WholeFrom
 	}
 	return next
 }
 
 // WithGaps returns the same version of the definitions, in which no feature is Whole while its window reaches into a gap.
 // That includes the features that are added later.
-func (h History) WithGaps(gaps Gaps, now int64) *Set {
-	next, additions := h.clone(), h.additionsByName()
-	pruned := h.recordedPruning()
-	pruned.Add(gaps.PrunedAfter(0))
-	next.Expired = pruned.Expired
-	for i := range additions {
-		if a := &additions[i]; i < len(h.Fields) {
-			a.At = max(a.At, gaps.Fields[h.Fields[i].Name])
-		} else {
-			name := h.Types[a.FirstType]
-			next.Expired.Raise(name, h.expiredWith(gaps, name, a.At))
-			a.At = max(a.At, gaps.Types[name])
-		}
-	}
-	next.Additions, next.Respelled = compact(additions), max(h.Respelled, gaps.Respelled)
-	for _, name := range h.Types {
-		for _, field := range h.Fields {
-			next.FieldsByType.Raise(name, field.Name, gaps.FieldsByType[name][field.Name])
-		}
-	}
-	next.Waived = h.Waived.with(gaps.Waived)
-	if !h.Waived.includes(gaps.Waived) {
-		before, after := h.unwaived(h.Waived, now), h.unwaived(next.Waived, now)
+func (s *Set) WithGaps(gaps missing.Gaps, now int64) *Set {
+	next, names := s.clone(), s.names()
+	next.Missing, next.Respelled = next.Widened(names, gaps), max(s.Respelled, gaps.Respelled)
+	if !s.Waived.Includes(gaps.Waived) {
+		before, after := s.Waived.Ends(names), next.Waived.Ends(names)
 		for _, f := range next.Features {
-			if from := after(f); from > max(before(f), f.needsFrom(now)) {
+			if from := after(f.reader()); from > max(before(f.reader()), f.needsFrom(now)) {
 				f.WholeFrom = max(f.WholeFrom, from)
 			}
 		}
 	}
-	sinceClosed := *next
-	sinceClosed.Expired = h.otherExpiries(gaps)
+	sinceClosed := next.Missing
+	sinceClosed.Expired = s.OtherExpiries(gaps)
 	for _, f := range next.Features {
-		lacks := next
+		lacks := next.Missing
 		if f.ClosedTo != 0 { // a longer feature's backfill may have noted again the expiry that was closed for this one
-			lacks = &sinceClosed
+			lacks = sinceClosed
 		}
-		if from := lacks.History().declaredAt(f); from > f.needsFrom(now) {
+		if from := lacks.EndFor(names, f.reader()); from > f.needsFrom(now) {
 			f.WholeFrom = max(f.WholeFrom, from)
 		}
 	}
@@ -136,77 +131,40 @@ func (h History) WithGaps(gaps Gaps, now int64) *Set {
 }
 
 // ReachesInto reports whether the window of some feature that has been backfilled reaches into one of the gaps.
-func (h History) ReachesInto(gaps Gaps, now int64) bool {
-	gapsEnd := h.withOnly(gaps, now).gapsEnd(now)
-	return slices.ContainsFunc(h.Features, func(f *Feature) bool { return !f.AwaitsBackfill() && gapsEnd(f) > f.needsFrom(now) })
-}
-
-// withOnly returns the history as it would be with no other gaps.
-func (h History) withOnly(gaps Gaps, now int64) History {
-	bare := *h.Set
-	bare.Additions, bare.FieldsByType, bare.Expired, bare.Waived = nil, nil, nil, nil
-	return bare.History().WithGaps(gaps, now).History()
+func (r *Rules) ReachesInto(gaps missing.Gaps, now int64) bool {
+	end := missing.Table{}.Widened(r.names(), gaps).Ends(r.names())
+	return slices.ContainsFunc(r.Features, func(f *Feature) bool { return !f.AwaitsBackfill() && end(f.reader()) > f.needsFrom(now) })
 }
 
 // gapsEnd returns a function that gives the end of the gaps that hold back a feature, waived ones included.
-func (h History) gapsEnd(now int64) func(*Feature) int64 {
-	unwaived := h.unwaived(h.Waived, now)
-	return func(f *Feature) int64 { return max(h.declaredAt(f), unwaived(f)) }
+func (s *Set) gapsEnd() func(*Feature) int64 {
+	end := s.Ends(s.names())
+	return func(f *Feature) int64 { return end(f.reader()) }
 }
 
 // WaitsLongerThan reports whether some feature becomes Whole later than in other definitions of the same version.
-func (h History) WaitsLongerThan(other *Set) bool {
-	return slices.ContainsFunc(h.Features, func(f *Feature) bool { return f.WholeFrom > other.Features[f.Index].WholeFrom })
-}
-
-// compact undoes additionsByName, as far as the times allow.
-func compact(additions []Addition) []Addition {
-	return slices.CompactFunc(additions, func(a, b Addition) bool { return a.Version == b.Version && a.At == b.At })
-}
-
-// additionsByName returns Additions that mean the same as the Set's, with one for each field, and then one for each event type.
-func (h History) additionsByName() []Addition {
-	each := make([]Addition, len(h.Fields)+len(h.Types))
-	fields, types := each[:len(h.Fields)], each[len(h.Fields):]
-	for _, a := range append([]Addition{{}}, h.Additions...) {
-		for i := a.FirstField; i < len(fields); i++ {
-			fields[i] = Addition{a.Version, i, 0, a.Derives, a.At}
-		}
-		for i := a.FirstType; i < len(types); i++ {
-			types[i] = Addition{a.Version, len(fields), i, a.Derives, a.At}
-		}
-	}
-	return each
+func (r *Rules) WaitsLongerThan(other *Set) bool {
+	return slices.ContainsFunc(r.Features, func(f *Feature) bool { return f.WholeFrom > other.Features[f.Index].WholeFrom })
 }
 
 // WithoutEventsBefore returns the same version of the definitions, with a gap in every type of event up to a time.
-func (h History) WithoutEventsBefore(end, now int64) *Set {
-	var gaps Gaps
-	for _, name := range h.Types {
+func (s *Set) WithoutEventsBefore(end, now int64) *Set {
+	var gaps missing.Gaps
+	for _, name := range s.Types {
 		gaps.Types.Raise(name, end)
 	}
-	return h.WithGaps(gaps, now)
+	return s.WithGaps(gaps, now)
 }
 
-// declaredAt returns the time from which events have all the fields and types that a feature reads, and their earliest copies.
-func (h History) declaredAt(f *Feature) (at int64) {
-	at = h.hidesUntil(f)
-	if f.Resets != nil {
-		at = max(at, h.declaredAt(f.Resets))
-	}
-	fields, types := uint64(f.Needs), f.types
-	for _, a := range slices.Backward(h.Additions) {
-		if fields>>a.FirstField != 0 || types>>a.FirstType != 0 {
-			at = max(at, a.At)
-		}
-		fields, types = fields&(1<<a.FirstField-1), types&(1<<a.FirstType-1)
-	}
-	for _, name := range f.Events {
-		for field, from := range h.FieldsByType[name] {
-			if number, _ := h.FieldNumber(field); f.Needs.Has(number) {
-				at = max(at, from)
-			}
-		}
-	}
-	return at
+// WithRestores returns the same version of the definitions with other Restores.
+func (s *Set) WithRestores(r missing.Restores) *Set {
+	changed := *s
+	changed.Restores = r
+	return changed.clone()
+}
+
+// LacksBackupRows reports whether some window reaches into a backup that isn't known to have been restored whole.
+func (s *Set) LacksBackupRows(now int64) bool {
+	return len(s.Restoring) > 0 ||
+		s.Unrestored != 0 && slices.ContainsFunc(s.Features, func(f *Feature) bool { return f.needsFrom(now) < s.Unrestored })
 }

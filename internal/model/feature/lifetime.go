@@ -73,13 +73,13 @@ func (f *Feature) needsFrom(now int64) int64 {
 }
 
 // HasLifetime reports whether some group is of lifetime features.
-func (s *Set) HasLifetime() bool {
-	return slices.ContainsFunc(s.Groups, func(f *Group) bool { return f.IsLifetime })
+func (r *Rules) HasLifetime() bool {
+	return slices.ContainsFunc(r.Groups, func(f *Group) bool { return f.IsLifetime })
 }
 
 // KeepsAnyAge reports whether some lifetime feature takes a type of event, so that none of those is too old to be loaded.
-func (s *Set) KeepsAnyAge(eventType string) bool {
-	return slices.ContainsFunc(s.Features, func(f *Feature) bool { return f.IsLifetime && slices.Contains(f.Events, eventType) })
+func (r *Rules) KeepsAnyAge(eventType string) bool {
+	return slices.ContainsFunc(r.Features, func(f *Feature) bool { return f.IsLifetime && slices.Contains(f.Events, eventType) })
 }
 
 // dateLifetimes follows a backfill, once the features that awaited it have their WholeFrom.
@@ -96,8 +96,8 @@ func (d draft) dateLifetimes(backfilled *Set, now int64) {
 }
 
 // WithLifetimesFrom returns the same version of the definitions, in which each lifetime feature covers no less than from some time on.
-func (h History) WithLifetimesFrom(start int64) *Set {
-	next := h.clone()
+func (s *Set) WithLifetimesFrom(start int64) *Set {
+	next := s.clone()
 	for _, f := range next.Features {
 		if f.IsLifetime {
 			f.CoversFrom = min(f.CoversFrom, start)
@@ -107,8 +107,8 @@ func (h History) WithLifetimesFrom(start int64) *Set {
 }
 
 // WithNewLifetimes returns the same version of the definitions of a cluster that has no event yet.
-func (h History) WithNewLifetimes(now int64) *Set {
-	next := h.clone()
+func (s *Set) WithNewLifetimes(now int64) *Set {
+	next := s.clone()
 	next.BeganAt = now
 	for _, f := range next.Features {
 		if f.IsLifetime {

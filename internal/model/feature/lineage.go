@@ -151,12 +151,10 @@ func (s *Set) Renewed(groups event.GroupMask, requests []uint64) *Set {
 	}
 	next := s.successor()
 	switched := next.draft().endSwitching()
-	next.Backfilling, next.Progress, next.RenewedFor = s.Backfilling || groups != 0, 0, slices.Concat(s.RenewedFor, requests)
-	next.Fenced, next.RenewedIn = s.Fence(), next.Version
-	next.Routing.ForgetOrigins()
-	restarted := next.Routing.Restart(next.Version) // a taker may have lost rows
+	next.Backfilling = s.Backfilling || groups != 0
+	next.renew(next.Version, s.Fence(), slices.Concat(s.RenewedFor, requests))
 	// A shard that has yet to log these definitions would answer a call under s alone, and miss the attempts of the other side.
-	if restarted || switched {
+	if switched {
 		next.Fenced = next.Version
 	}
 	next.draft().abandonRegrouping()

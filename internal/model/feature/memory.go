@@ -79,20 +79,20 @@ func (r *IDRule) spellIDMemory() string {
 }
 
 // LongestIDMemory returns how far apart two copies may be and still be one event to some feature, hidden or not.
-func (s *Set) LongestIDMemory() (longest int64) {
-	for _, f := range s.Groups {
+func (r *Rules) LongestIDMemory() (longest int64) {
+	for _, f := range r.Groups {
 		longest = max(longest, f.IDMemory)
 	}
 	return longest
 }
 
 // Reach returns the greatest window plus bucket of any feature, hidden or not. The log is whole for at least that long.
-func (s *Set) Reach() (longest int64) {
-	for _, f := range s.Groups {
+func (r *Rules) Reach() (longest int64) {
+	for _, f := range r.Groups {
 		longest = max(longest, f.Longest)
 	}
 	return longest
 }
 
 // Retention returns how long after its time an event can still affect a figure: by counting, or by hiding a later copy.
-func (s *Set) Retention() int64 { return s.Reach() + s.LongestIDMemory() }
+func (r *Rules) Retention() int64 { return r.Reach() + r.LongestIDMemory() }

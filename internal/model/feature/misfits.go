@@ -83,8 +83,7 @@ func (m Misfits) obstacle(group *Group, now int64) string {
 	if group.IsLifetime {
 		return "it has a lifetime window. To move it, add it again under another name"
 	}
-	history := m.defs.History()
-	logFrom, gapsEnd := history.knownLogFrom(), history.gapsEnd(now)
+	logFrom, gapsEnd := m.defs.knownLogFrom(), m.defs.gapsEnd()
 	for _, f := range group.shown() {
 		if !m.defs.hasAllOf(max(logFrom, gapsEnd(f)), f, now) {
 			return "the log doesn't cover the window of " + f.Name + " yet. It will move by itself once it does"

@@ -6,8 +6,8 @@ import "example.com/velocity/internal/model/event"
 // Shards refill those after the upgrade. No shard can tell whether another has one for it, so values wait until all have ended.
 
 // FormerlyAffected is Affected as those releases had it.
-func (s *Set) FormerlyAffected(e *event.Event, horizon int64) event.GroupMask {
-	return s.affected(e, horizon, s.IDMemory)
+func (r *Rules) FormerlyAffected(e *event.Event, horizon int64) event.GroupMask {
+	return r.affected(e, horizon, r.IDMemory)
 }
 
 // EndRefilling returns the same version of the definitions, once every shard has refilled.

@@ -197,12 +197,12 @@ func (d draft) abandonRegrouping() {
 }
 
 // isSpare reports that a group shows no feature. It is to replace another, or has been replaced.
-func (s *Set) isSpare(group *Group) bool {
-	return !slices.ContainsFunc(s.Features, func(f *Feature) bool { return f.Group == group })
+func (r *Rules) isSpare(group *Group) bool {
+	return !slices.ContainsFunc(r.Features, func(f *Feature) bool { return f.Group == group })
 }
 
 // HasSpareGroups reports that a regrouping holds slots which its end will free.
-func (s *Set) HasSpareGroups() bool { return slices.ContainsFunc(s.Groups, s.isSpare) }
+func (r *Rules) HasSpareGroups() bool { return slices.ContainsFunc(r.Groups, r.isSpare) }
 
 // WithoutSpareGroups returns the definitions without what they hold only during a regrouping.
 func (s *Set) WithoutSpareGroups() *Set {
@@ -212,8 +212,8 @@ func (s *Set) WithoutSpareGroups() *Set {
 }
 
 // shownOrToBe returns the features that are shown, and the understudies.
-func (s *Set) shownOrToBe() []*Feature {
-	return slices.DeleteFunc(slices.Concat(s.Features, s.Dropped), func(f *Feature) bool { return f.Hidden && !f.Understudy })
+func (r *Rules) shownOrToBe() []*Feature {
+	return slices.DeleteFunc(slices.Concat(r.Features, r.Dropped), func(f *Feature) bool { return f.Hidden && !f.Understudy })
 }
 
 // needs reports whether a group has a feature that is shown, an understudy for one, or one that writes still read.

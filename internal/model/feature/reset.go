@@ -16,9 +16,9 @@ func (r *Reset) String() string {
 }
 
 // Parts yields what is counted for the features that are shown: each, and then its Resets if it has those.
-func (s *Set) Parts() iter.Seq[*Feature] {
+func (r *Rules) Parts() iter.Seq[*Feature] {
 	return func(yield func(*Feature) bool) {
-		for _, f := range s.Features {
+		for _, f := range r.Features {
 			if !yield(f) || f.Resets != nil && !yield(f.Resets) {
 				return
 			}

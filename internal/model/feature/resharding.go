@@ -2,14 +2,10 @@ package feature
 
 import "example.com/velocity/internal/model/routing"
 
-// Resharding reports that keys are moving between shards. The definitions are Backfilling until that has ended.
-func (s *Set) Resharding() bool { return s.Routing.Step != routing.Still }
-
 // Resharded returns the definitions that follow s, and begin to move the keys from one table to another.
 func (s *Set) Resharded(from, to routing.Table) *Set {
 	next := s.Fencing()
-	r := &next.Routing
-	r.Ranges, r.Target, r.Step, r.Began = from, to, routing.Sending, next.Version
+	next.beginMovingKeys(from, to, next.Version)
 	return next
 }
 

@@ -4,13 +4,10 @@ package feature
 // so the value of such a key lacks the events from before Set.Respelled. Definitions that were stored without that time may be
 // the first release's, or those of a cluster that took over its events. Until EndRespelling, every window reaches back before it.
 
-// Respelling reports that the upgrade has yet to be dated.
-func (s *Set) Respelling() bool { return s.Respelled == notYet }
-
 // EndRespelling returns the same version of the definitions, with an upgrade that is over by now.
 func (s *Set) EndRespelling(now int64) *Set {
 	dated := *s
-	dated.Respelled = min(s.Respelled, now+derivedSlack)
+	dated.Respelled = s.respelledBy(now)
 	return dated.clone()
 }
 

@@ -5,9 +5,10 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/missing"
 )
 
-// A log is kept for Set.Retention, which is about twice the longest window: an event that has left a window still hides its later
+// A log is kept for Rules.Retention, which is about twice the longest window: an event that has left a window still hides its later
 // copies there. With "retention: lean", the log is pruned of what no feature needs for that:
 //
 //   - An event goes once every feature that takes its type is done with it.
@@ -62,7 +63,7 @@ func retentionFor(defs *Set, features []*Feature) Retention {
 	if !defs.Lean {
 		return r
 	}
-	parts := slices.Collect((&Set{Features: features}).Parts())
+	parts := slices.Collect((&Rules{Features: features}).Parts())
 	for eventType := range defs.Types {
 		takers := slices.DeleteFunc(slices.Clone(parts), func(f *Feature) bool { return !f.Takes(uint8(eventType)) })
 		r.byType = append(r.byType, newTypeRetention(defs, takers))
@@ -128,11 +129,11 @@ func (r Retention) Ages() (ages Ages) {
 	for eventType, of := range r.byType {
 		name := r.schema.Types[eventType]
 		if age, pruned := r.EventAge(uint8(eventType)); pruned {
-			ages.lower(prunedName(name, ""), age)
+			ages.lower(missing.PrunedName(name, ""), age)
 		}
 		for field, age := range of.fields {
 			if age < of.event {
-				ages.lower(prunedName(name, r.schema.Fields[field].Name), age)
+				ages.lower(missing.PrunedName(name, r.schema.Fields[field].Name), age)
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/model/missing"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -70,13 +71,13 @@ func TestAFeatureWaitsUntilNoPrunedCopyCanHideOneInItsWindow(t *testing.T) {
 		"in the log":          evolve(t, old, wanted).Backfilled(0, now),
 		"before two changes":  evolve(t, evolve(t, old, leanFile(yearly, loginsByIP, loginsByCard, count)), wanted).Backfilled(0, now),
 		"while it was lean":   evolve(t, backToFull, fullFile(yearly, loginsByIP, loginsByCard)).Backfilled(0, now),
-		"in an export's logs": wanted.History().WithGaps(old.History().Pruned(now), now),
+		"in an export's logs": wanted.WithGaps(old.Pruned(now), now),
 	} {
 		added := defs.Feature("by_card")
 		if added.Whole(now+29*feature.Day) || !added.Whole(now+31*feature.Day) || !defs.Feature("logins").Whole(now) || !defs.Feature("yearly").Whole(now) {
 			t.Errorf("after a pruning %s, it is whole from hour %d", how, (added.WholeFrom-now)/feature.Hour)
 		}
-		if closed := defs.History().WithoutGaps(now).History().WithGaps(feature.Gaps{}, now); !closed.Feature("by_card").Whole(now) {
+		if closed := defs.WithoutGaps(now).WithGaps(missing.Gaps{}, now); !closed.Feature("by_card").Whole(now) {
 			t.Errorf("after a pruning %s, the gap can't be closed", how)
 		}
 	}

@@ -33,14 +33,14 @@ func (s *Schema) revisionMask() event.FieldMask {
 }
 
 // HasLatest reports whether some feature that is shown is Latest.
-func (s *Set) HasLatest() bool {
-	return slices.ContainsFunc(s.Features, func(f *Feature) bool { return f.Latest })
+func (r *Rules) HasLatest() bool {
+	return slices.ContainsFunc(r.Features, func(f *Feature) bool { return f.Latest })
 }
 
 // RevisionAge returns the greatest age of a live revision. Any event in the window of a Latest feature can be revised.
-func (s *Set) RevisionAge() int64 {
-	age := s.IDMemory
-	for _, f := range s.Features {
+func (r *Rules) RevisionAge() int64 {
+	age := r.IDMemory
+	for _, f := range r.Features {
 		if f.Latest {
 			age = max(age, f.Window+f.Bucket)
 		}

@@ -1,6 +1,10 @@
 package feature
 
-import "slices"
+import (
+	"slices"
+
+	"example.com/velocity/internal/model/missing"
+)
 
 // A Schema is the declared fields and event types. Stored events name them by their places in these lists.
 type Schema struct {
@@ -39,8 +43,8 @@ func (s *Schema) Extends(other *Schema) bool {
 }
 
 // GapsOfAll gives every field and event type the same time.
-func (s *Schema) GapsOfAll(at int64) Gaps {
-	gaps := Gaps{Fields: Times{}, Types: Times{}}
+func (s *Schema) GapsOfAll(at int64) missing.Gaps {
+	gaps := missing.Gaps{Fields: missing.Times{}, Types: missing.Times{}}
 	for _, field := range s.Fields {
 		gaps.Fields[field.Name] = at
 	}

@@ -46,7 +46,7 @@ func (s *Schema) canDeclare(field Field, other *Schema) bool {
 // Declaring returns the definitions that follow s, with the same features and some more names.
 func (s *Set) Declaring(more *Schema) (*Set, error) {
 	next := s.Fencing()
-	if err := next.draft().declare(&Set{Schema: *more}); err != nil {
+	if err := next.draft().declare(more); err != nil {
 		return nil, err
 	}
 	return next.clone(), nil

@@ -18,8 +18,8 @@ func TestOnlyNamesThatCanBeDeclaredAreLacking(t *testing.T) {
 
 func TestATranslatedRowKeepsItsNamesAndItsCall(t *testing.T) {
 	payer, amount := Field{Name: "payer", Type: Label}, Field{Name: "amount", Type: Integer}
-	own := &Set{Version: 3, Schema: Schema{[]Field{amount}, []string{"login", "refund"}}}
-	other := &Set{Version: 5, Schema: Schema{[]Field{payer, amount}, []string{"refund", "lost"}}}
+	own := &Set{Version: 3, Rules: Rules{Schema: Schema{[]Field{amount}, []string{"login", "refund"}}}}
+	other := &Set{Version: 5, Rules: Rules{Schema: Schema{[]Field{payer, amount}, []string{"refund", "lost"}}}}
 	for eventType, kept := range []bool{true, false} {
 		var b event.Builder
 		b.SetLabel(0, "x")

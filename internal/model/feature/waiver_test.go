@@ -9,20 +9,20 @@ import (
 )
 
 func restoredFrom(source *feature.Set) *feature.Set {
-	return source.Rules().History().WithGaps(source.History().Gaps(now, true), now)
+	return source.OnlyRules().WithGaps(source.Gaps(now, true), now)
 }
 
-func closesEitherWay(h feature.History, name string) bool {
+func closesEitherWay(h *feature.Set, name string) bool {
 	return restoredFrom(h.WithLossAccepted(now)).Feature(name).Whole(now) && restoredFrom(h.WithHistoryImported(now)).Feature(name).Whole(now)
 }
 
 func TestAnAcceptedLossHelpsNoLaterFeature(t *testing.T) {
 	lengthened := change(t, file(t, fields, card24h), card24h, card30d)
 	for how, lacking := range map[string]*feature.Set{
-		"an import left the gap": file(t, fields, card24h, card30d).History().WithoutEventsBefore(keptFrom, now),
+		"an import left the gap": file(t, fields, card24h, card30d).WithoutEventsBefore(keptFrom, now),
 		"the log had expired":    lengthened,
 	} {
-		accepted := lacking.History().WithLossAccepted(now).History().WithLossAccepted(now)
+		accepted := lacking.WithLossAccepted(now).WithLossAccepted(now)
 		for name, wanted := range map[string]*feature.Set{
 			"card_7d":  file(t, fields, card24h, card30d, card7d),
 			"card_30d": file(t, fields, card24h, card30d+", exclude_current: true"),
@@ -33,7 +33,7 @@ func TestAnAcceptedLossHelpsNoLaterFeature(t *testing.T) {
 				"added":                  added,
 				"added after a restore":  evolve(t, restoredFrom(accepted), wanted).Backfilled(0, now),
 				"added before a restore": restoredFrom(restoredFrom(added)),
-				"in a new cluster":       wanted.History().WithGaps(accepted.History().Gaps(now, true), now),
+				"in a new cluster":       wanted.WithGaps(accepted.Gaps(now, true), now),
 			} {
 				if got := defs.Feature(name).WholeAt(); got != okAt {
 					t.Errorf("%s, and %s is %s. It is whole %d hours early", how, name, where, (okAt-got)/feature.Hour)
@@ -41,14 +41,14 @@ func TestAnAcceptedLossHelpsNoLaterFeature(t *testing.T) {
 				if !defs.Feature("card_24h").Whole(now) || name == "card_7d" && !defs.Feature("card_30d").Whole(now) {
 					t.Errorf("%s, and %s is %s. An accepted feature waits again", how, name, where)
 				}
-				if !closesEitherWay(defs.History(), name) {
+				if !closesEitherWay(defs, name) {
 					t.Errorf("%s, and %s is %s. Its gap can't be closed", how, name, where)
 				}
 			}
 			if caveats := fmt.Sprint(feature.Compare(accepted, evolve(t, accepted, wanted)).Caveats(now)); !strings.Contains(caveats, "unavailable") {
 				t.Errorf("%s, and the caveats for %s are %s", how, name, caveats)
 			}
-			if !wanted.History().ReachesInto(accepted.History().Gaps(now, false), now) {
+			if !wanted.ReachesInto(accepted.Gaps(now, false), now) {
 				t.Errorf("%s, and a note that holds back %s would need no fence", how, name)
 			}
 		}
@@ -56,9 +56,9 @@ func TestAnAcceptedLossHelpsNoLaterFeature(t *testing.T) {
 }
 
 func TestAnImportMakesUpForAnAcceptedLossOnlyAsFarAsFeaturesRead(t *testing.T) {
-	accepted := file(t, fields, card7d, card30d).History().WithoutEventsBefore(keptFrom, now).History().WithLossAccepted(now)
+	accepted := file(t, fields, card7d, card30d).WithoutEventsBefore(keptFrom, now).WithLossAccepted(now)
 	week := file(t, fields, card7d)
-	imported := settled(t, week, evolve(t, accepted, week), 0).History().WithHistoryImported(now)
+	imported := settled(t, week, evolve(t, accepted, week), 0).WithHistoryImported(now)
 	for window, want := range map[string]bool{"6d": true, "14d": false} {
 		wanted := file(t, fields, card7d, "name: later, events: [auth], by: [card], window: "+window)
 		if got := evolve(t, imported, wanted).Backfilled(0, now).Feature("later").Whole(now); got != want {
@@ -81,33 +81,33 @@ func TestALongerFeatureReopensNoClosedGapInARestoredCluster(t *testing.T) {
 // closedByTheFourthRelease returns definitions as 0.4 left them after accept-loss, and after import --complete too.
 func closedByTheFourthRelease(t *testing.T) *feature.Set {
 	t.Helper()
-	closed := file(t, fields, card30d).History().WithoutEventsBefore(keptFrom, now).History().WithLossAccepted(now)
+	closed := file(t, fields, card30d).WithoutEventsBefore(keptFrom, now).WithLossAccepted(now)
 	closed.Expired, closed.LogFrom, closed.Waived = nil, 0, nil
 	return closed
 }
 
 func TestAClosingOfUnknownKindHelpsNoLaterFeature(t *testing.T) {
-	waived := closedByTheFourthRelease(t).History().WithUnknownClosingsAsLosses()
+	waived := closedByTheFourthRelease(t).WithUnknownClosingsAsLosses()
 	added := evolve(t, waived, file(t, fields, card30d, card7d)).Backfilled(0, now)
 	for where, defs := range map[string]*feature.Set{"added": added, "restored": restoredFrom(added)} {
 		if later := defs.Feature("card_7d"); later.WholeFrom != keptFrom {
 			t.Errorf("once it is %s, the later feature is whole from %d, not %d", where, later.WholeFrom, keptFrom)
 		}
-		if !defs.Feature("card_30d").Whole(now) || !closesEitherWay(defs.History(), "card_7d") {
+		if !defs.Feature("card_30d").Whole(now) || !closesEitherWay(defs, "card_7d") {
 			t.Errorf("once it is %s, the closed feature waits again, or the later one's gap can't be closed", where)
 		}
 	}
 }
 
 func TestAClosingOfAKnownKindStaysAsItIs(t *testing.T) {
-	lacking := file(t, fields, card30d).History().WithoutEventsBefore(keptFrom, now).History()
+	lacking := file(t, fields, card30d).WithoutEventsBefore(keptFrom, now)
 	for kind, defs := range map[string]*feature.Set{
-		"none":      lacking.Set,
+		"none":      lacking,
 		"an import": lacking.WithHistoryImported(now),
 		"a loss":    lacking.WithLossAccepted(now),
-		"converted": closedByTheFourthRelease(t).History().WithUnknownClosingsAsLosses(),
+		"converted": closedByTheFourthRelease(t).WithUnknownClosingsAsLosses(),
 	} {
-		if defs.History().WithUnknownClosingsAsLosses() != defs {
+		if defs.WithUnknownClosingsAsLosses() != defs {
 			t.Errorf("%s: the definitions changed", kind)
 		}
 	}

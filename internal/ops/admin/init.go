@@ -183,7 +183,7 @@ func (h *handler) allowFounding(r *http.Request) (done, error) {
 func (h *handler) init(r *http.Request) (*Init, error) {
 	m := h.Node.Map()
 	if m.Founded {
-		gaps := m.Features.History().Gaps(time.Now().UnixMilli(), false)
+		gaps := m.Features.Gaps(time.Now().UnixMilli(), false)
 		return &Init{ClusterID: m.ID, HasGaps: !gaps.Empty()}, nil
 	} else if !m.Provisional() {
 		return &Init{WaitsFor: "every shard to start", Lost: h.foundingIsLost(r.Context())}, nil

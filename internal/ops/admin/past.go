@@ -67,9 +67,9 @@ func admitWithin(claim *inspect.Claim) func() error {
 // explainPast asks every shard, since any may be the home of the key's events.
 func (f *fanout) explainPast(ctx context.Context, request figureRequest, keysShard cluster.ShardID) (*explain.Report, error) {
 	asked := f.m.Features.Feature(request.Feature)
-	keptFrom := f.m.Features.History().ExpiredBefore(asked)
+	keptFrom := f.m.Features.ExpiredBefore(asked)
 	for _, defs := range []*feature.Set{f.m.Features, f.m.LatestFeatures()} { // shards may prune by the latest already
-		keptFrom = max(keptFrom, defs.History().PrunedBefore(asked, request.now))
+		keptFrom = max(keptFrom, defs.PrunedBefore(asked, request.now))
 	}
 	if keptFrom > max(asked.WindowStart(request.at), 0) {
 		return nil, fmt.Errorf("%w: the log no longer covers that window, since some of its events may have expired", errInvalid)

@@ -6,13 +6,14 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/model/missing"
 )
 
 func TestAPastWindowIsRefusedIfItsEventsExpiredBeforeARestore(t *testing.T) {
 	const now, expired = 20_000 * feature.Day, 19_900 * feature.Day
-	defs, gaps := featurefile.Reference(), feature.Gaps{}
-	gaps.AddExpired(defs, "auth", expired)
-	restored := fanout{m: &cluster.Map{Features: defs.History().WithGaps(gaps, now)}}
+	defs, gaps := featurefile.Reference(), missing.Gaps{}
+	gaps.AddExpired(defs.IDMemory, "auth", expired)
+	restored := fanout{m: &cluster.Map{Features: defs.WithGaps(gaps, now)}}
 	for at, refused := range map[int64]bool{expired: true, expired + feature.Hour: false} {
 		if _, err := restored.explainPast(t.Context(), figureRequest{Feature: "card_auths_1m", at: at}, 0); (err != nil) != refused {
 			t.Errorf("%d ms after the last expired event, got %v", at-expired, err)
@@ -22,10 +23,10 @@ func TestAPastWindowIsRefusedIfItsEventsExpiredBeforeARestore(t *testing.T) {
 
 func TestAPastWindowIsRefusedIfItsEventsExpiredBeforeTheLastReleasesRestore(t *testing.T) {
 	const now, expired = 20_000 * feature.Day, 19_900 * feature.Day
-	defs, gaps := featurefile.Reference(), feature.Gaps{}
-	gaps.AddExpired(defs, "auth", expired)
+	defs, gaps := featurefile.Reference(), missing.Gaps{}
+	gaps.AddExpired(defs.IDMemory, "auth", expired)
 	gaps.Expired = nil // which 0.4 didn't note
-	restored := fanout{m: &cluster.Map{Features: defs.History().WithGaps(gaps, now)}}
+	restored := fanout{m: &cluster.Map{Features: defs.WithGaps(gaps, now)}}
 	for at, refused := range map[int64]bool{expired: true, expired + feature.Hour: false} {
 		if _, err := restored.explainPast(t.Context(), figureRequest{Feature: "card_auths_1m", at: at, now: now}, 0); (err != nil) != refused {
 			t.Errorf("%d ms after the last expired event, got %v", at-expired, err)

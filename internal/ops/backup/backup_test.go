@@ -316,7 +316,7 @@ features: [{name: spend, events: [refund, auth], by: card, window: 1h, sum: amou
 	must.Get(s.restore(c))
 	var e event.Event
 	must.Succeed(t, e.Decode(c.Log()[0]))
-	if gaps := c.Map.Features.History().Gaps(time.Now().UnixMilli(), false); e.Type != 1 || e.Present() != 1 || e.Integer(0) != 1 || gaps.Fields["card"] == 0 || gaps.Fields["amount"] != 0 {
+	if gaps := c.Map.Features.Gaps(time.Now().UnixMilli(), false); e.Type != 1 || e.Present() != 1 || e.Integer(0) != 1 || gaps.Fields["card"] == 0 || gaps.Fields["amount"] != 0 {
 		t.Errorf("got %+v, with the gaps %+v", e, gaps)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/missing"
 )
 
 // noteGaps tells the cluster what it still lacks once it has all of the backup.
@@ -23,7 +24,7 @@ func (l *loader) noteGaps(ctx context.Context) (err error) {
 }
 
 // gaps flow with the events: a cluster takes the backup's only for the times at which it relies on that backup.
-func (l *loader) gaps() (gaps feature.Gaps) {
+func (l *loader) gaps() (gaps missing.Gaps) {
 	m, whole := l.view.Map, l.backup.Whole
 	follows, restored := m.Coverage.Follows(m.ID, l.source), max(l.from, l.rewound)
 	gaps.Add(whole.Lasting)
@@ -41,7 +42,7 @@ func (l *loader) gaps() (gaps feature.Gaps) {
 	missesSome := restored < max(l.backup.Missed.Round, l.backup.LetGo.Round)
 	switch hasNews := l.events > 0 || l.leftOut; {
 	case restored < l.lost && l.backup.Definitions == nil && l.wanted.Retention() >= l.retention: // its lacks are only assumed
-		if gaps = (feature.Gaps{}); l.leftOut || l.backup.Pruned {
+		if gaps = (missing.Gaps{}); l.leftOut || l.backup.Pruned {
 			gaps = expiredThrough(m.Features, l.oldest-1)
 		}
 		gaps.Add(whole.Lasting)
@@ -60,7 +61,7 @@ func (l *loader) gaps() (gaps feature.Gaps) {
 	case hasNews || missesSome && m.Coverage.GapEndOf(l.backup.ClusterID) != 0:
 		return withUndeclared.CutAt(m.Coverage.ReliesUntil(m.ID, l.source))
 	}
-	return feature.Gaps{}
+	return missing.Gaps{}
 }
 
 // ceiling returns the most that a standby lacks once the pass has ended, or nil if the backup doesn't show that.
@@ -71,19 +72,19 @@ func (l *loader) ceiling(floor int64) *control.Ceiling {
 	if !isComplete || !m.Coverage.TakesFeaturesOf(m.ID, l.source) || !m.LatestFeatures().Matches(l.wanted) {
 		return nil
 	}
-	c := &control.Ceiling{Version: m.LatestFeatures().Version, Source: l.wanted.Schema, Ceiling: feature.Ceiling{WholeFrom: feature.Times{}}}
+	c := &control.Ceiling{Version: m.LatestFeatures().Version, Source: l.wanted.Schema, Ceiling: feature.Ceiling{WholeFrom: missing.Times{}}}
 	floor = max(floor, whole.Coverage.GapEndOf(m.ID)) // the source can't vouch for this cluster's own last events
 	for name, from := range whole.WholeFrom {
 		if f := l.wanted.Feature(name); f == nil || !f.IsLifetime || from >= floor { // a lifetime would take the floor for a gap
 			c.WholeFrom[name] = max(from, floor)
 		}
 	}
-	c.Add(feature.Gaps{Types: m.Features.GapsOfAll(floor).Types})
+	c.Add(missing.Gaps{Types: m.Features.GapsOfAll(floor).Types})
 	c.Add(whole.Note.Gaps)
 	c.Add(expiredThrough(m.Features, l.oldest-1))
-	lacked := feature.Gaps{Types: m.Features.GapsOfAll(whole.Coverage.GapsEnd()).Types}
+	lacked := missing.Gaps{Types: m.Features.GapsOfAll(whole.Coverage.GapsEnd()).Types}
 	lacked.Add(whole.Note.Gaps)
-	c.Add(feature.Gaps{Waived: m.Features.Waived.Within(lacked)}) // the source's loss may have been accepted only here
+	c.Add(missing.Gaps{Waived: m.Features.Waived.Within(lacked)}) // the source's loss may have been accepted only here
 	return c
 }
 

@@ -2,24 +2,25 @@ package backup
 
 import (
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/missing"
 )
 
 // A lack is old events that a backup's source has had, and that the backup doesn't have.
 type lack struct {
 	// Round is the last that could have had any. A cluster that has restored it doesn't lack them.
 	Round int64 `json:"round"`
-	feature.Gaps
+	missing.Gaps
 }
 
-func (l lack) with(round int64, gaps feature.Gaps) lack {
+func (l lack) with(round int64, gaps missing.Gaps) lack {
 	wider := lack{Round: max(l.Round, round)}
 	wider.Add(l.Gaps)
-	wider.Add(feature.Gaps{Types: gaps.Types, FieldsByType: gaps.FieldsByType, Expired: gaps.Expired})
+	wider.Add(missing.Gaps{Types: gaps.Types, FieldsByType: gaps.FieldsByType, Expired: gaps.Expired})
 	return wider
 }
 
 // within returns what remains of a lack once the backup has all of a log with some gaps.
-func (l lack) within(log feature.Gaps) (left lack) {
+func (l lack) within(log missing.Gaps) (left lack) {
 	for name, end := range l.Types {
 		left.Types.Raise(name, min(end, log.Types[name]))
 	}
@@ -44,7 +45,7 @@ func (l lack) within(log feature.Gaps) (left lack) {
 
 // isClosedIn reports that a lack would hold back some features, but none for longer than a gap that an operator has closed.
 func (l lack) isClosedIn(defs *feature.Set, now int64) (closed bool) {
-	for i, f := range defs.History().WithGaps(l.Gaps, now).Features {
+	for i, f := range defs.WithGaps(l.Gaps, now).Features {
 		had := defs.Features[i]
 		if f.WholeFrom > max(had.WholeFrom, had.ClosedTo) {
 			return false
@@ -55,9 +56,9 @@ func (l lack) isClosedIn(defs *feature.Set, now int64) (closed bool) {
 }
 
 // expiredThrough returns the gaps of a history without its events up to a time.
-func expiredThrough(defs *feature.Set, latest int64) (gaps feature.Gaps) {
+func expiredThrough(defs *feature.Set, latest int64) (gaps missing.Gaps) {
 	for _, name := range defs.Types {
-		gaps.AddExpired(defs, name, latest)
+		gaps.AddExpired(defs.IDMemory, name, latest)
 	}
 	return gaps
 }
@@ -69,7 +70,7 @@ type pruning struct {
 }
 
 // lacksAfter returns what a cluster that has restored a round can't get from the backup any more.
-func (m *manifest) lacksAfter(round int64, defs *feature.Set) (gaps feature.Gaps) {
+func (m *manifest) lacksAfter(round int64, defs *feature.Set) (gaps missing.Gaps) {
 	if round < m.Missed.Round {
 		gaps.Add(m.Missed.Gaps)
 	}

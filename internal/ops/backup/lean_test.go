@@ -24,7 +24,7 @@ func TestABackupKnowsWhetherItReadALeanLogBeforeItWasPruned(t *testing.T) {
 		pause  time.Duration
 		missed bool
 	}{{"in time", 20 * leanDay, false}, {"too late", 33 * leanDay, true}} {
-		r, source, other := twoRegions(t, leanOf(authsOfAMonth).History().WithFounding(time.Now().UnixMilli()))
+		r, source, other := twoRegions(t, leanOf(authsOfAMonth).WithFounding(time.Now().UnixMilli()))
 		other.Map.Features, other.Map.Coverage = definitionsOf(", till: key", authsOfAMonth, tillsOfAMonth), source.Map.Coverage
 		for range 2 {
 			source.backUp()
@@ -66,7 +66,7 @@ func TestAStandbyHasTheGapsOfPruningThatItsSourceImported(t *testing.T) {
 	r, source, standby := twoRegions(t, definitionsOf(", till: key", authsOfAMonth))
 	r.follow()
 	source.EditMap(func(m *cluster.Map) {
-		m.Features = m.Features.History().WithGaps(leanOf(authsOfAMonth).History().Pruned(r.now()), r.now())
+		m.Features = m.Features.WithGaps(leanOf(authsOfAMonth).Pruned(r.now()), r.now())
 	})
 	r.send("auth", 40*leanDay)
 	r.follow()

@@ -7,6 +7,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/model/missing"
 )
 
 // A manifest without Definitions is of release 0.4. It says less of its backup, so its reader assumes the rest.
@@ -41,7 +42,7 @@ func (w *whole) takeClosed() {
 	if w == nil || len(w.Closed) == 0 {
 		return
 	}
-	w.WholeFrom = feature.Times{}
+	w.WholeFrom = missing.Times{}
 	for name := range w.Closed {
 		w.WholeFrom[name] = 0
 	}

@@ -11,7 +11,7 @@ func lifetimeRegions(t *testing.T) (r *regions, source *site) {
 	t.Parallel()
 	r = newRegions(t, 3)
 	defs := definitionsOf("", "{name: first, events: auth, by: card, window: lifetime, first_seen: true}")
-	r.sites[0].Map.Features = defs.History().WithNewLifetimes(r.now() - 1000*feature.Day)
+	r.sites[0].Map.Features = defs.WithNewLifetimes(r.now() - 1000*feature.Day)
 	return r, r.sites[0]
 }
 

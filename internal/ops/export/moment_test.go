@@ -11,8 +11,8 @@ import (
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/model/missing"
 	"example.com/velocity/internal/testing/historytest"
 )
 
@@ -73,7 +73,7 @@ func TestBucketsAreNotExportedWhileShardsDifferInTheirRules(t *testing.T) {
 func TestAnExportHasTheGapsThatWereNotedWhileItRan(t *testing.T) {
 	t.Parallel()
 	c := startChanging(t, func(m *cluster.Map) {
-		m.Features = m.Features.History().WithGaps(feature.Gaps{Types: feature.Times{"auth": 12345}}, time.Now().UnixMilli())
+		m.Features = m.Features.WithGaps(missing.Gaps{Types: missing.Times{"auth": 12345}}, time.Now().UnixMilli())
 	})
 	var out strings.Builder
 	if _, err := Events(t.Context(), &out, Options{Client: c.Client}); err != nil || !strings.Contains(out.String(), `\"auth\":12345`) {

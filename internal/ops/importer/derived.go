@@ -5,6 +5,7 @@ import (
 
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/missing"
 )
 
 // derivedFields are those that are derived from an identifier, such as a network. A hashed identifier gives none.
@@ -15,7 +16,7 @@ func findDerived(defs *feature.Set) derivedFields {
 }
 
 // noteMissing widens the gaps by each of them that an exported event should have, and lacks.
-func (all derivedFields) noteMissing(gaps *feature.Gaps, e *intake.Event) {
+func (all derivedFields) noteMissing(gaps *missing.Gaps, e *intake.Event) {
 	has := func(name string) bool {
 		return slices.ContainsFunc(e.Fields, func(f intake.Field) bool { return f.Name() == name })
 	}

@@ -116,7 +116,7 @@ func (e *rowEncoder) encodeBatch(ctx context.Context, j *job, path string, rows 
 			j.problems = append(j.problems, e.problem(path, table, row, rejected, err))
 		case e.request.Time < oldest && !e.keepsAnyAge(parsed.Type):
 			j.totals.Expired++
-			j.gaps.AddExpired(e.defs, parsed.Type, e.request.Time)
+			j.gaps.AddExpired(e.defs.IDMemory, parsed.Type, e.request.Time)
 		default:
 			j.totals.Loaded++
 			j.earliest = earlierOf(j.earliest, &e.request.Time)

@@ -9,6 +9,7 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/missing"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/transfer"
 )
@@ -109,7 +110,7 @@ func (r *run) finish(ctx context.Context, book *ledger) (refusal, err error) {
 		return transfer.ErrRiskAccepted, nil
 	case !defs.Matches(r.cluster.Map.Features):
 		return errFeaturesChanged, nil
-	case defs.History().LacksBackupRows(view.Clock.Millis()) && !vouches(book, defs), lacksBackup(view):
+	case defs.LacksBackupRows(view.Clock.Millis()) && !vouches(book, defs), lacksBackup(view):
 		return errPartialRestore, nil
 	default:
 		return refusal, r.sendNote(ctx, control.Note{Gaps: book.Gaps, Imported: true, ImportedFrom: book.Earliest}, defs.Version)
@@ -135,7 +136,7 @@ func (r *run) lastNote(ctx context.Context, book *ledger, kept bool) (note contr
 }
 
 // gapsToRepeat leaves out those that the cluster has had, if someone may have closed them since.
-func (r *run) gapsToRepeat(ctx context.Context, book *ledger) feature.Gaps {
+func (r *run) gapsToRepeat(ctx context.Context, book *ledger) missing.Gaps {
 	if r.DryRun || book.Gaps.Empty() {
 		return book.Gaps
 	}

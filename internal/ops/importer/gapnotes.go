@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/control"
-	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/missing"
 	"example.com/velocity/internal/ops/rpc"
 )
 
@@ -19,20 +19,20 @@ const noteWait = time.Second
 type gapNotes struct {
 	due    chan struct{} // signals that next is set
 	wait   time.Duration
-	cutOff feature.Gaps // of the notes that were being sent at the stop
+	cutOff missing.Gaps // of the notes that were being sent at the stop
 
 	mu   sync.Mutex
 	next *gapNote
 }
 
 type gapNote struct {
-	gaps    feature.Gaps
+	gaps    missing.Gaps
 	awaited context.Context // ends once the cluster has the gaps, or noteWait has passed
 	taken   context.CancelFunc
 }
 
 // add returns once the cluster has the gaps, or their note is late.
-func (n *gapNotes) add(ctx context.Context, gaps feature.Gaps) {
+func (n *gapNotes) add(ctx context.Context, gaps missing.Gaps) {
 	n.mu.Lock()
 	if n.next == nil {
 		n.next = new(gapNote)
@@ -46,7 +46,7 @@ func (n *gapNotes) add(ctx context.Context, gaps feature.Gaps) {
 }
 
 // start sends notes until stop is called. The gaps that are left then are for the import's last note.
-func (n *gapNotes) start(ctx context.Context, r *run) (stop func() (left feature.Gaps)) {
+func (n *gapNotes) start(ctx context.Context, r *run) (stop func() (left missing.Gaps)) {
 	n.due, n.wait = make(chan struct{}, 1), cmp.Or(r.noteWait, noteWait)
 	ctx, cancel := context.WithCancel(ctx)
 	var sender sync.WaitGroup
@@ -59,7 +59,7 @@ func (n *gapNotes) start(ctx context.Context, r *run) (stop func() (left feature
 			}
 		}
 	})
-	return func() feature.Gaps {
+	return func() missing.Gaps {
 		cancel()
 		sender.Wait()
 		n.mu.Lock()

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/missing"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/transfer"
 	"example.com/velocity/internal/testing/historytest"
@@ -55,9 +55,9 @@ func (p *pipedImport) awaitGap(age time.Duration) {
 	p.await(func() bool { return p.gaps().Types["auth"] > time.Now().Add(-age).UnixMilli() })
 }
 
-func (p *pipedImport) gaps() feature.Gaps {
+func (p *pipedImport) gaps() missing.Gaps {
 	view := must.Get(p.cluster.Client.Cluster(p.t.Context(), current.ToRead))
-	return view.Map.Features.History().Gaps(view.Clock.Millis(), false)
+	return view.Map.Features.Gaps(view.Clock.Millis(), false)
 }
 
 func TestAPipeDoesNotReopenAGapThatWasClosed(t *testing.T) {
@@ -67,7 +67,7 @@ func TestAPipeDoesNotReopenAGapThatWasClosed(t *testing.T) {
 	p.write(write{datedLine("expired", 80*day), 0})
 	p.awaitGap(81 * day)
 	p.cluster.EditMap(func(m *cluster.Map) {
-		m.Features = must.Get(m.Features.Evolve(withLongWindow())).History().WithoutGaps(time.Now().UnixMilli())
+		m.Features = must.Get(m.Features.Evolve(withLongWindow())).WithoutGaps(time.Now().UnixMilli())
 		m.Features.Backfilling = false
 		m.Features.Settled++
 	})

@@ -15,6 +15,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/missing"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/formats/source"
 	"example.com/velocity/internal/ops/rpc"
@@ -110,7 +111,7 @@ type job struct {
 	totals   Totals
 	earliest *int64 // as in a checkpoint
 	problems []problem
-	gaps     feature.Gaps
+	gaps     missing.Gaps
 	newGaps  bool           // the cluster lacked some of those
 	notes    []control.Note // of exports
 	origin   origin

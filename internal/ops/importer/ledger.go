@@ -8,7 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/missing"
 	"example.com/velocity/internal/ops/formats/source"
 	"example.com/velocity/internal/storage/vfs"
 )
@@ -26,7 +26,7 @@ type checkpoint struct {
 	Earliest    *int64 // the time of the earliest row that is loaded, if any is
 	Uncounted   int64
 	RejectsSize int64
-	Gaps        feature.Gaps // that these rows leave
+	Gaps        missing.Gaps // that these rows leave
 	provenance               // of all the input, as far as it is known
 	Tally       tally
 	Suspect     suspect
@@ -43,7 +43,7 @@ type ledger struct {
 	resumed    int64
 	examples   []string
 	undeclared error        // the first
-	unnoted    feature.Gaps // those that the cluster may never have had
+	unnoted    missing.Gaps // those that the cluster may never have had
 }
 
 func openLedger(r *run) (*ledger, error) {

@@ -10,6 +10,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/missing"
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/rpc"
@@ -87,7 +88,7 @@ func (l *Loader) Load(ctx context.Context, events []*intake.Event) ([]Result, er
 	oldest := now - retentionOf(view.Map)
 	results, encoded := make([]Result, len(events)), make([][]byte, len(events))
 	var request intake.Request
-	var gaps feature.Gaps
+	var gaps missing.Gaps
 	for i, e := range events {
 		switch err := request.Import(defs, l.hasher, e, "", now); {
 		case err != nil && view.Map.Upcoming != nil && request.Import(view.Map.Upcoming, l.hasher, e, "", now) == nil:
@@ -96,7 +97,7 @@ func (l *Loader) Load(ctx context.Context, events []*intake.Event) ([]Result, er
 			results[i].Mistake = err
 		case request.Time < oldest && !keepsAnyAge(view.Map)(e.Type):
 			results[i].Expired = true
-			gaps.AddExpired(defs, e.Type, request.Time)
+			gaps.AddExpired(defs.IDMemory, e.Type, request.Time)
 		default:
 			nowhere, _ := request.Uncounted()
 			results[i].Incomplete = len(request.Warnings) > 0 || nowhere.Uncounted == intake.LacksField
@@ -132,12 +133,12 @@ func (l *Loader) send(ctx context.Context, events [][]byte, under *feature.Schem
 }
 
 // noteExpired gives the cluster the gaps that it doesn't know, each with its margin.
-func (l *Loader) noteExpired(ctx context.Context, gaps feature.Gaps, view current.View, oldest int64) error {
+func (l *Loader) noteExpired(ctx context.Context, gaps missing.Gaps, view current.View, oldest int64) error {
 	var note control.Note
 	for eventType, end := range gaps.Expired {
-		known := view.Map.Features.History().Gaps(view.Clock.Millis(), false)
+		known := view.Map.Features.Gaps(view.Clock.Millis(), false)
 		if end > known.Expired[eventType] || gaps.Types[eventType] > known.Types[eventType] {
-			note.AddExpired(view.Map.Features, eventType, min(l.margins.widen(eventType, end), oldest)-1)
+			note.AddExpired(view.Map.Features.IDMemory, eventType, min(l.margins.widen(eventType, end), oldest)-1)
 		}
 	}
 	if note.Empty() {

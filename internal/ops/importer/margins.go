@@ -4,13 +4,14 @@ import (
 	"sync"
 
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/missing"
 )
 
 // margins keep each load of a long, expired history from changing the map. An event type's margin starts at nothing, and doubles
 // whenever its events pass it. So a few stray events leave little more than their own gap.
 type margins struct {
 	mu           sync.Mutex
-	widths, ends feature.Times
+	widths, ends missing.Times
 }
 
 // widen returns the end to note for a gap.

@@ -19,7 +19,7 @@ func TestACopyOfItsFileEndsAKilledRestoreOfAnyRelease(t *testing.T) {
 		if byEarlierRelease {
 			restores := killed.Restores
 			restores.Restoring = []uint64{0x9e3779b97f4a7c15}
-			killed = killed.History().WithRestores(restores)
+			killed = killed.WithRestores(restores)
 		}
 		c.EditMap(func(m *cluster.Map) { m.Features = killed })
 		must.Get(Run(t.Context(), optionsFor(t, c, part)))

@@ -10,6 +10,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/model/missing"
 	"example.com/velocity/internal/ops/export"
 	"example.com/velocity/internal/testing/historytest"
 	"example.com/velocity/internal/testing/must"
@@ -91,7 +92,7 @@ func expiredRow() string {
 var foreignExport = "id,type,time,hashed\na,auth," + stamp + ",another-secret\n"
 
 func lacksAuths(c *historytest.Cluster) bool {
-	return c.Map.Features.History().Gaps(time.Now().UnixMilli(), false).Types["auth"] != 0
+	return c.Map.Features.Gaps(time.Now().UnixMilli(), false).Types["auth"] != 0
 }
 
 func TestAnImportThatStopsNotesWhatItHasLeftOut(t *testing.T) {
@@ -219,7 +220,7 @@ func TestAFieldThatTakesAnothersColumnIsNotWholeByItsOwnNote(t *testing.T) {
 	t.Parallel()
 	source, restored := startWithRows(t, 1), historytest.Start(t, "secret")
 	now := time.Now().UnixMilli()
-	source.Map.Features = source.Map.Features.History().WithGaps(feature.Gaps{Fields: feature.Times{"device": now}}, now)
+	source.Map.Features = source.Map.Features.WithGaps(missing.Gaps{Fields: missing.Times{"device": now}}, now)
 	o := optionsFor(t, restored, exported(t, source, export.Options{Format: export.Parquet}))
 	o.Complete, o.Reading.Source.Rename = true, map[string]string{"card": "device", "device": "card"}
 	if _, err := Run(t.Context(), o); err != nil || !waits(t, restored) {

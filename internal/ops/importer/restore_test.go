@@ -107,7 +107,7 @@ func TestARestoreFlagsHoweverLongItIsSilent(t *testing.T) {
 		t.Errorf("the gap ends while it runs: %v, and after it: %v", minuteIsWholeTomorrow(during), minuteIsWholeTomorrow(c.Map))
 	}
 	now := time.Now().UnixMilli() + feature.Day
-	if lacks := during.Features.History().Gaps(now, false); lacks.Types["auth"] < now {
+	if lacks := during.Features.Gaps(now, false); lacks.Types["auth"] < now {
 		t.Errorf("an export meanwhile would note only %v", lacks)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/limits"
+	"example.com/velocity/internal/model/missing"
 	"example.com/velocity/internal/ops/formats/source"
 	"example.com/velocity/internal/ops/transfer"
 )
@@ -248,7 +249,7 @@ func (e *rowEncoder) lackOf(parsed *intake.Event, exported bool) error {
 	if warnings := e.request.Warnings; len(warnings) > 0 && warnings[0].Uncounted == "" {
 		return joinWarnings(warnings)
 	}
-	var gaps feature.Gaps
+	var gaps missing.Gaps
 	if exported {
 		e.derived.noteMissing(&gaps, parsed)
 	}

@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/missing"
 	"example.com/velocity/internal/model/region"
 )
 
@@ -37,7 +38,7 @@ type ExportNote struct {
 // NewExportNote describes a log at some time, by a map that HasTombstones. expired says that it has let some events go.
 func NewExportNote(m *cluster.Map, asOf int64, expired bool) ExportNote {
 	defs := m.Features
-	gaps := feature.Gaps{Types: defs.GapsOfAll(0).Types}
+	gaps := missing.Gaps{Types: defs.GapsOfAll(0).Types}
 	kinds := map[string]string{}
 	for _, field := range defs.Fields {
 		kinds[field.Name] = field.Kind()
@@ -51,8 +52,8 @@ func NewExportNote(m *cluster.Map, asOf int64, expired bool) ExportNote {
 // AddGapsOf widens the gaps by what a cluster's log lacks at some time.
 func (n *ExportNote) AddGapsOf(m *cluster.Map, now int64, expired bool) {
 	for _, defs := range []*feature.Set{m.Features, m.LatestFeatures()} { // shards may let events go by the latest already
-		n.Add(defs.History().Gaps(now, expired))
-		n.Add(defs.History().Pruned(now))
+		n.Add(defs.Gaps(now, expired))
+		n.Add(defs.Pruned(now))
 	}
 }
 
@@ -62,7 +63,7 @@ func (n *ExportNote) AddLackOfOthers(m *cluster.Map) {
 	if m.Coverage.Standby != nil {
 		end = n.AsOf + region.DatedAhead
 	}
-	n.Add(feature.Gaps{Types: m.Features.GapsOfAll(end).Types})
+	n.Add(missing.Gaps{Types: m.Features.GapsOfAll(end).Types})
 }
 
 // LiveAge returns the greatest age of the source's live events, or 0 if the note doesn't say.

@@ -1,11 +1,11 @@
-package feature
+package missing
 
 import (
 	"maps"
 	"slices"
 )
 
-// Gaps say what a history is known to lack: before the time of a field, events may lack that field,
+// Gaps say what a log is known to lack: before the time of a field, events may lack that field,
 // and before the time of an event type, such events may be missing. Times are Unix milliseconds.
 type Gaps struct {
 	Fields Times `json:"fields,omitempty"`
@@ -15,7 +15,7 @@ type Gaps struct {
 	// Expired has, for event types, a time before which copies may have expired. They matter for an id memory longer.
 	// It also has what a lean log has been pruned of (pruned.go).
 	Expired Times `json:"expired,omitempty"`
-	// Respelled is as in a Set. It is a gap only for some keys.
+	// Respelled is the time before which events may have the first release's spellings of emails and networks. It is a gap only for such keys.
 	Respelled int64 `json:"respelled,omitempty"`
 	// Waived has more gaps, which were closed for only some features.
 	Waived *Waiver `json:"waived,omitempty"`
@@ -50,6 +50,14 @@ func (t *TimesByType) Raise(eventType, field string, at int64) {
 	(*t)[eventType] = times
 }
 
+func (t *TimesByType) add(more TimesByType) {
+	for eventType, times := range more {
+		for field, at := range times {
+			t.Raise(eventType, field, at)
+		}
+	}
+}
+
 // Empty reports whether nothing is lacking.
 func (g *Gaps) Empty() bool {
 	return len(g.Fields)+len(g.Types)+len(g.FieldsByType)+len(g.Expired) == 0 && g.Respelled == 0 && g.Waived == nil
@@ -70,7 +78,7 @@ func (g *Gaps) End() (end int64) {
 
 // Add widens the gaps by some more.
 func (g *Gaps) Add(more Gaps) {
-	g.Respelled, g.Waived = max(g.Respelled, more.Respelled), g.Waived.with(more.Waived)
+	g.Respelled, g.Waived = max(g.Respelled, more.Respelled), g.Waived.With(more.Waived)
 	for name, at := range more.Fields {
 		g.Fields.Raise(name, at)
 	}
@@ -80,11 +88,7 @@ func (g *Gaps) Add(more Gaps) {
 	for name, at := range more.Expired {
 		g.Expired.Raise(name, at)
 	}
-	for eventType, times := range more.FieldsByType {
-		for field, at := range times {
-			g.FieldsByType.Raise(eventType, field, at)
-		}
-	}
+	g.FieldsByType.add(more.FieldsByType)
 }
 
 // CutAt returns the same gaps, but that all end by some time.

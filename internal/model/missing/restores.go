@@ -1,6 +1,4 @@
-package feature
-
-import "slices"
+package missing
 
 // Restores is what the definitions remember of restores that haven't ended with a whole backup.
 type Restores struct {
@@ -16,17 +14,4 @@ type Restores struct {
 	Unproven []uint64 `json:"unproven,omitempty"`
 	// Settled counts the times that a restore has ended or gaps were closed. A note that was sent before one must not follow it.
 	Settled uint64 `json:"settled,omitempty"`
-}
-
-// WithRestores returns the same version of the definitions with other Restores.
-func (h History) WithRestores(r Restores) *Set {
-	changed := *h.Set
-	changed.Restores = r
-	return changed.clone()
-}
-
-// LacksBackupRows reports whether some window reaches into a backup that isn't known to have been restored whole.
-func (h History) LacksBackupRows(now int64) bool {
-	return len(h.Restoring) > 0 ||
-		h.Unrestored != 0 && slices.ContainsFunc(h.Features, func(f *Feature) bool { return f.needsFrom(now) < h.Unrestored })
 }
