@@ -39,7 +39,7 @@ type waiter struct {
 
 var waiters = sync.Pool{New: func() any {
 	w := &waiter{ended: make(chan struct{}, 1)}
-	w.call.awaited, w.call.Done = true, func(*Call) { w.ended <- struct{}{} }
+	w.call.sent.Awaited, w.call.Done = true, func(*Call) { w.ended <- struct{}{} }
 	return w
 }}
 

@@ -31,7 +31,6 @@ type Call struct {
 
 	started  time.Time
 	stamped  bool // the event has no time of its own, only that of a clock on its way
-	awaited  bool // by a goroutine, which calls complete after Done
 	answered bool // the cluster has ended the call, and Reply has yet to be made from that
 	client   *Client
 	cluster  backend           // whose map the request was made under
@@ -148,7 +147,7 @@ func (c *Client) submit(call *Call, write bool, timeout time.Duration) {
 	sent.Event, sent.Groups, sent.Choices, sent.Write = call.request.Encoded, call.request.Groups, call.request.Choices, write
 	sent.Strict, sent.Undated, sent.Timeout = call.Strict, write && call.stamped, timeout
 	sent.Waited = max(call.Waited, 0)
-	if !call.awaited {
+	if !sent.Awaited {
 		sent.DoneChanges = [...]prefetch.Span{prefetch.Head(call, ownBytes), prefetch.Elements(call.Reply.Features)}
 	}
 	call.cluster.Submit(sent)
@@ -240,7 +239,7 @@ func clockWasOff(cluster backend, at time.Time) bool {
 }
 
 func (call *Call) end() {
-	if !call.awaited {
+	if !call.sent.Awaited { // otherwise the goroutine that waits for it does that
 		call.complete()
 	}
 	call.Done(call)

@@ -15,6 +15,9 @@ func (l *lane) runOn(thread host.Rounds) {
 	l.thread = thread
 	l.rouse = thread.NewTask(host.OnLoop, func() {
 		l.taken = l.takeHanded(l.taken[:0])
+		if l.guest != nil && len(l.taken) > 0 {
+			l.guest.SetParking(l.taken[0].Awaited)
+		}
 		l.flush(l.taken)
 		clear(l.taken)
 	}).Wake

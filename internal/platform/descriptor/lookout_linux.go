@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -35,11 +36,19 @@ func NewLookout(watched int) (*Lookout, error) {
 	return l, nil
 }
 
-// Await returns true once the set has an event, and false once the lookout is closed.
+// Await returns true once the set has an event or the wait is interrupted, and false once the lookout is closed.
 func (l *Lookout) Await() bool {
+	err := l.raw.Read(l.step)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		// It stays armed, so the next wait begins with a look. Arming it again wouldn't repeat a signal that has come meanwhile.
+		return l.file.SetReadDeadline(time.Time{}) == nil
+	}
 	l.armed = false
-	return l.raw.Read(l.step) == nil
+	return err == nil
 }
+
+// Interrupt ends an Await, or else the next one. The waiter is then first in line for the caller's slot in Go's scheduler.
+func (l *Lookout) Interrupt() { _ = l.file.SetReadDeadline(time.Unix(1, 0)) } // fails only once the lookout is closed
 
 func (l *Lookout) armOrLook(own uintptr) (done bool) {
 	if !l.armed {

@@ -72,6 +72,9 @@ func (w *waiter) closeSet() {
 
 func (w *waiter) interrupt() { w.ringBell() }
 
+// interruptRest ends only a rest.
+func (w *waiter) interruptRest() { w.lookout.Interrupt() }
+
 func (w *waiter) poll() (anyReady bool) {
 	w.collect(0)
 	return w.ready > 0

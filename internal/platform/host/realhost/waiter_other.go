@@ -38,6 +38,8 @@ func (w *waiter) release() { _, _ = w.bell.Close(), w.rung.Close() }
 
 func (w *waiter) interrupt() { _, _ = w.bell.Write([]byte{0}) } // fails only once the thread has ended
 
+func (w *waiter) interruptRest() { w.interrupt() }
+
 func (w *waiter) setAlarm(now, due time.Duration) { w.timeout = min(due-now, time.Hour) }
 
 func (w *waiter) poll() (anyReady bool) { return w.collect(0) }
