@@ -21,13 +21,15 @@ func Strict() Option { return func(call *Call) { call.Strict = true } }
 //
 // With [ErrUnknown] or [ErrRefused] the reply is filled too, so its OK features can be used. A mistake in the event
 // is an [*Error]. If ctx is canceled, the event may still be stored. A retry with the same ID and Time is safe.
-func (c *Client) Record(ctx context.Context, e Event, options ...Option) (Reply, error) {
-	return await(ctx, options, func(call *Call) error { return c.StartRecord(call, &e) })
+func (c *Client) Record(ctx context.Context, e Event, options ...Option) (reply Reply, err error) {
+	err = await(ctx, &reply, options, func(call *Call) error { return c.StartRecord(call, &e) })
+	return reply, err
 }
 
 // Counts reads features without recording anything. Deadlines work as in [Client.Record].
-func (c *Client) Counts(ctx context.Context, q Query, options ...Option) (Reply, error) {
-	return await(ctx, options, func(call *Call) error { return c.StartCounts(call, &q) })
+func (c *Client) Counts(ctx context.Context, q Query, options ...Option) (reply Reply, err error) {
+	err = await(ctx, &reply, options, func(call *Call) error { return c.StartCounts(call, &q) })
+	return reply, err
 }
 
 // A waiter is a call whose goroutine waits for it. That goroutine makes the reply, straight into memory that its caller keeps.
@@ -43,13 +45,14 @@ var waiters = sync.Pool{New: func() any {
 	return w
 }}
 
-func await(ctx context.Context, options []Option, start func(*Call) error) (Reply, error) {
+// await fills in its caller's reply, since copies of that would take a kilobyte of a new goroutine's stack.
+func await(ctx context.Context, reply *Reply, options []Option, start func(*Call) error) error {
 	if err := ctx.Err(); err != nil {
-		return Reply{}, err
+		return err
 	}
 	timeout := timeoutOf(ctx)
 	if timeout <= 0 { // in a program that is behind, so is the timer that would tell the context
-		return Reply{}, context.DeadlineExceeded
+		return context.DeadlineExceeded
 	}
 	w := waiters.Get().(*waiter)
 	w.call.Timeout, w.call.Strict = timeout, false
@@ -59,21 +62,26 @@ func await(ctx context.Context, options []Option, start func(*Call) error) (Repl
 	onDeepStack(func() {})
 	if err := start(&w.call); err != nil {
 		waiters.Put(w)
-		return Reply{}, err
+		return err
 	}
 	ended := false
 	onDeepStack(func() { ended = w.wait(ctx) })
 	if !ended {
 		go w.abandon()
-		return Reply{}, ctx.Err()
+		return ctx.Err()
 	}
-	reply := w.call.Reply
+	return w.handOver(reply)
+}
+
+// handOver ends the waiter's use.
+func (w *waiter) handOver(reply *Reply) error {
+	defer w.recycle()
+	if mistake := w.call.Reply.Mistake; mistake != nil {
+		return mistake
+	}
+	*reply = w.call.Reply
 	reply.Warnings = slices.Clone(reply.Warnings)
-	w.recycle()
-	if reply.Mistake != nil {
-		return Reply{}, reply.Mistake
-	}
-	return reply, reply.Err()
+	return reply.Err()
 }
 
 // wait reports false if the context is canceled first.
