@@ -14,7 +14,7 @@ import (
 
 // startGossip follows the replay of the write-ahead log, during which nobody was heard.
 func (n *Node) startGossip(observer *observing.Observer) {
-	n.calls = gossip.NewCalls(n.gossipConfig(), n.maps, n.uptime)
+	n.calls = gossip.NewCalls(n.gossipConfig(), &n.maps, n.uptime)
 	n.observers = gossip.NewObservers(n.gossipConfig(), n.calls, gossipHost{shardHost{n}}, n.folder, observer)
 }
 

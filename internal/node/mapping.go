@@ -10,12 +10,11 @@ import (
 )
 
 // openMaps returns the map to start from.
-func (n *Node) openMaps() (first *cluster.Map, err error) {
+func (n *Node) openMaps() (*cluster.Map, error) {
 	c := &n.config
-	n.maps, first, err = maps.Open(maps.Config{
+	return n.maps.Open(maps.Config{
 		Self: c.ID, Node: mapHost{shardHost{n}}, Host: c.Host, FS: c.FS, Dir: c.Dir, Mail: n.mail, Log: c.Log, Changed: c.MapChanged, Halt: c.Halt,
 	}, c.Map)
-	return first, err
 }
 
 // mapHost is the node as the keeper of its map sees it.

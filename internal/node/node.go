@@ -113,7 +113,7 @@ type Node struct {
 
 	// These parts are packages of their own, and know nothing of a Node.
 	mail      peer.Mail
-	maps      *maps.Keeper
+	maps      maps.Keeper
 	importer  *ingest.Importer
 	calls     *gossip.Calls
 	uptime    *gossip.Uptime

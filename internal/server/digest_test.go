@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -21,13 +22,25 @@ var leftOutOfDigest = []string{
 	"Routing.Origins", "Routing.Returning",
 }
 
+// fieldsOf returns a struct's fields. For a Set those are the fields of its three parts, as in its JSON and in the release's own type.
+func fieldsOf(of reflect.Type) (fields []reflect.StructField) {
+	for field := range of.Fields() {
+		if of == reflect.TypeFor[feature.Set]() && field.Anonymous && field.Tag == "" {
+			fields = slices.AppendSeq(fields, field.Type.Fields())
+		} else {
+			fields = append(fields, field)
+		}
+	}
+	return fields
+}
+
 // addMembers collects the name of each digested JSON member that a value of a type can have, at any depth.
 func addMembers(members []string, of reflect.Type) []string {
 	switch of.Kind() {
 	case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
 		return addMembers(members, of.Elem())
 	case reflect.Struct:
-		for field := range of.Fields() {
+		for _, field := range fieldsOf(of) {
 			if slices.Contains(leftOutOfDigest, of.Name()+"."+field.Name) {
 				continue
 			}

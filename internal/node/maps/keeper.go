@@ -61,15 +61,14 @@ type Keeper struct {
 	exchange   tombstoneExchange
 }
 
-// Open returns a Keeper, and the map to start from: the one in the folder, unless the given one is newer. It blocks.
-func Open(config Config, given *cluster.Map) (*Keeper, *cluster.Map, error) {
-	k := &Keeper{config: config, sentAt: map[cluster.NodeID]time.Duration{}}
+// Open starts a new Keeper, and returns the map to start from: the one in the folder, unless the given one is newer. It blocks.
+func (k *Keeper) Open(config Config, given *cluster.Map) (*cluster.Map, error) {
+	k.config, k.sentAt = config, map[cluster.NodeID]time.Duration{}
 	k.Forks.open(&k.config)
 	config.Mail.Handle(peer.MapItem, k.decodeMap)
 	config.Mail.Handle(peer.AskTombstonesItem, k.decodeAskForTombstones)
 	config.Mail.Handle(peer.TombstonesItem, k.decodeTombstones)
-	first, err := k.openMap(given)
-	return k, first, err
+	return k.openMap(given)
 }
 
 func (k *Keeper) current() *cluster.Map { return k.config.Node.Map() }

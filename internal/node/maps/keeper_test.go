@@ -18,7 +18,7 @@ import (
 
 // A member is a Keeper, and as much of a node as that needs.
 type member struct {
-	*Keeper
+	Keeper
 	*peertest.End
 	layout   *cluster.Map
 	requests []cluster.ChangeRequest
@@ -35,7 +35,7 @@ func (*member) LabelFolder(*cluster.Map) error          { return nil }
 func start(network *peertest.Network, id cluster.NodeID, disk vfs.FS, given *cluster.Map) (m *member, err error) {
 	m = new(member)
 	m.End = network.Join(id, m.Map)
-	m.Keeper, m.layout, err = Open(Config{
+	m.layout, err = m.Open(Config{
 		Self: id, Node: m, Host: m.Host, FS: disk, Dir: "/data", Mail: m.Mail,
 		Log: slog.New(slog.DiscardHandler), Halt: func(err error) { m.halted = err },
 	}, given)
