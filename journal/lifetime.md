@@ -43,6 +43,17 @@ The first version passed every scenario that was written by hand. `TestALifetime
 A backup drops a part by the times of its events, and a carried copy is old when it arrives. So with lifetime features it also keeps its parts by their rounds, from the time that every shard has carried.
 One that has missed events vouches for a later `since` until the shards have carried those.
 
+## Exports
+
+`import --complete` used to move every lifetime's `since` back to the earliest row in the files. [An outside check](checking-0.6.md#the-fourth-check-everything-at-once) showed that this is wrong for an export, in two ways.
+
+- The earliest row may have been carried for another feature. So a feature that was added later, or that the source never had, claimed years for which it had nothing.
+- An export has only homes. A backfill gives a key's shard a new row that is no home, and that row is carried a longest window later. Its home may expire long before.
+
+Now the export's last note lists the features that it can vouch for, with their `since`. It asks the shards how far they have carried, as a backup does. Any other feature covers only the time after the export's gaps.
+
+We passed over exporting the uncarried rows too. That would keep the values, but it needs a change in the nodes, and doubles an export for a month after a backfill.
+
 ## Cost
 
 An event took 17.2 µs of a node's CPU on cold keys and 15.2 on hot ones, against 17.6 and 16.7 for a sum, by [the method for last values](last-values.md#cost).

@@ -37,7 +37,7 @@ func (s *Set) knownLogFrom() (logFrom int64) {
 func (s *Set) WithUnknownClosingsAsLosses() *Set {
 	var lost missing.Gaps
 	for _, f := range s.Features {
-		if s.Completed || s.Waived != nil && s.Waived.For[f.waiverName()] != 0 {
+		if s.Completed || s.Waived != nil && s.Waived.For[f.RuleName()] != 0 {
 			continue
 		}
 		for number, name := range s.Types {

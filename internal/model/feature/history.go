@@ -23,15 +23,15 @@ func (s *Schema) names() missing.Names {
 
 // reader returns the feature as package missing takes it.
 func (f *Feature) reader() *missing.Reader {
-	r := &missing.Reader{Rule: f.waiverName(), Events: f.Events, Types: f.types, Fields: f.Needs, IDMemory: f.IDMemory}
+	r := &missing.Reader{Rule: f.RuleName(), Events: f.Events, Types: f.types, Fields: f.Needs, IDMemory: f.IDMemory}
 	if f.Resets != nil {
 		r.Resets = f.Resets.reader()
 	}
 	return r
 }
 
-// waiverName changes with the feature's rule.
-func (f *Feature) waiverName() string {
+// RuleName is the feature's name with a checksum of its rule, by which another cluster can recognise it.
+func (f *Feature) RuleName() string {
 	return fmt.Sprintf("%s/%08x", f.Name, crc32.Checksum([]byte(f.countingRule()), crc32.MakeTable(crc32.Castagnoli)))
 }
 

@@ -3,6 +3,8 @@ package feature
 import (
 	"math"
 	"slices"
+
+	"example.com/velocity/internal/model/missing"
 )
 
 // A lifetime feature is an extreme with one bucket, which never expires. The log keeps no more for it than for a window as long as
@@ -95,15 +97,31 @@ func (d draft) dateLifetimes(backfilled *Set, now int64) {
 	}
 }
 
-// WithLifetimesFrom returns the same version of the definitions, in which each lifetime feature covers no less than from some time on.
-func (s *Set) WithLifetimesFrom(start int64) *Set {
+// WithLifetimesFrom returns the same version of the definitions, in which the named lifetime features cover no less than from their times on.
+func (s *Set) WithLifetimesFrom(starts missing.Times) *Set {
 	next := s.clone()
 	for _, f := range next.Features {
-		if f.IsLifetime {
+		if start, named := starts[f.Name]; named && f.IsLifetime {
 			f.CoversFrom = min(f.CoversFrom, start)
 		}
 	}
 	return next
+}
+
+// Lifetimes returns a time for each lifetime feature, by its name.
+func (r *Rules) Lifetimes(timeOf func(*Feature) int64) missing.Times {
+	times := missing.Times{}
+	for _, f := range r.Features {
+		if f.IsLifetime {
+			times[f.Name] = timeOf(f)
+		}
+	}
+	return times
+}
+
+// EndOfGaps returns the time from which a history with some gaps has all that a feature reads.
+func (r *Rules) EndOfGaps(gaps missing.Gaps, f *Feature) int64 {
+	return max(missing.Table{}.Widened(r.names(), gaps).Ends(r.names())(f.reader()), gaps.Respelled)
 }
 
 // WithNewLifetimes returns the same version of the definitions of a cluster that has no event yet.

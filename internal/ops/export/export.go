@@ -87,6 +87,10 @@ func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 	if err != nil {
 		return x.summary, err
 	}
+	carriedUntil, err := x.carriedUntil(ctx, o.Client, expired)
+	if err != nil {
+		return x.summary, err
+	}
 	rows := notedRows{rows: newEventLines(out, x.layout, o.Arrived), defs: x.layout.Features}
 	rows.note = transfer.NewExportNote(x.layout, x.summary.AsOf.UnixMilli(), expired)
 	rows.note.AddLackOfOthers(x.layout)
@@ -132,6 +136,7 @@ func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 		return x.summary, err
 	}
 	rows.note.AddGapsOf(end.Map, end.Clock.Millis(), expired) // events have gone on expiring, and imports may have left gaps
+	rows.note.BeganAt, rows.note.Lifetimes = x.layout.Features.BeganAt, x.lifetimes(end, carriedUntil)
 	x.summary.Blank = x.summary.Rows == 0 && x.layout.Erased.Count == 0 && o.Format != Parquet && !o.isSelection()
 	return x.summary, rows.finish()
 }

@@ -212,6 +212,9 @@ func (e *rowEncoder) takeNote(j *job, from jsonbody.Provenance) (transfer.Export
 	}
 	j.notes = append(j.notes, note)
 	j.gaps.Add(note.Gaps)
+	if exported.Total != nil {
+		raiseEach(&j.lifetimes, exported.LifetimesFor(e.defs, leftOut(&exported, e.source)))
+	}
 	by := provenanceBy(exported, e.clusterID)
 	j.tally.add(tallyOf(exported, e.source))
 	j.origin, j.tally.AsOf = max(j.origin, by.Origin), max(j.tally.AsOf, by.AsOf)

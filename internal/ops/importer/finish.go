@@ -113,7 +113,8 @@ func (r *run) finish(ctx context.Context, book *ledger) (refusal, err error) {
 	case defs.LacksBackupRows(view.Clock.Millis()) && !vouches(book, defs), lacksBackup(view):
 		return errPartialRestore, nil
 	default:
-		return refusal, r.sendNote(ctx, control.Note{Gaps: book.Gaps, Imported: true, ImportedFrom: book.Earliest}, defs.Version)
+		lifetimes := defs.Lifetimes(func(f *feature.Feature) int64 { return max(*book.Earliest, book.Lifetimes[f.Name]) })
+		return refusal, r.sendNote(ctx, control.Note{Gaps: book.Gaps, Imported: true, LifetimesFrom: lifetimes}, defs.Version)
 	}
 }
 

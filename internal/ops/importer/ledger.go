@@ -23,7 +23,8 @@ const (
 type checkpoint struct {
 	Next        position
 	Totals      Totals
-	Earliest    *int64 // the time of the earliest row that is loaded, if any is
+	Earliest    *int64        // the time of the earliest row that is loaded, if any is
+	Lifetimes   missing.Times // the time before which some export lacks events of each lifetime feature
 	Uncounted   int64
 	RejectsSize int64
 	Gaps        missing.Gaps // that these rows leave
@@ -102,6 +103,7 @@ func (l *ledger) enter(j *job) error {
 	l.Unended = append(l.Unended, j.unended...)
 	l.Next, l.RejectsSize = position{j.at.File, j.at.Batch + 1}, l.rejects.size
 	l.Gaps.Add(j.gaps)
+	raiseEach(&l.Lifetimes, j.lifetimes)
 	l.Suspect = l.Suspect.or(j.suspect)
 	l.add(provenance{j.origin, j.tally.AsOf})
 	l.Tally.add(j.tally)
@@ -114,6 +116,12 @@ func (l *ledger) enter(j *job) error {
 	l.Totals.DroppedType += j.totals.DroppedType
 	l.Totals.Rejected += j.totals.Rejected
 	return nil
+}
+
+func raiseEach(times *missing.Times, to missing.Times) {
+	for name, at := range to {
+		times.Raise(name, at)
+	}
 }
 
 func (l *ledger) note(example string) {

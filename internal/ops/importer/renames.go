@@ -70,7 +70,6 @@ func columnsOf(ctx context.Context, in input, o source.Options, whole bool) ([]s
 // noteFor follows the fields of an export that are loaded under other names. Their erasures go with them.
 // What the note says of a name that a column has left or taken no longer holds, so that field counts as new.
 func noteFor(exported transfer.ExportNote, defs *feature.Set, o source.Options) (control.Note, error) {
-	var changed []string
 	tombstones := exported.Tombstones
 	for _, from := range slices.Sorted(maps.Keys(exported.Kinds)) {
 		role, _ := o.FieldRole(from)
@@ -78,7 +77,7 @@ func noteFor(exported transfer.ExportNote, defs *feature.Set, o source.Options) 
 			continue
 		}
 		to := o.Name(role)
-		if changed = append(changed, from, to); tombstones.Len() == 0 || !isHashed(defs.Fields[role].Kind()) {
+		if tombstones.Len() == 0 || !isHashed(defs.Fields[role].Kind()) {
 			continue
 		}
 		if isHashed(exported.Kinds[to]) { // no tombstone says which field it is for, so those of that name can't be left out
@@ -88,7 +87,18 @@ func noteFor(exported transfer.ExportNote, defs *feature.Set, o source.Options) 
 		tombstones = slices.Concat(tombstones, exported.Tombstones.Renamed(from, to))
 	}
 	exported.Tombstones = tombstones
-	return exported.For(defs, func(field string) bool { return o.IgnoresField(field) || slices.Contains(changed, field) }), nil
+	return exported.For(defs, leftOut(&exported, o)), nil
+}
+
+// leftOut returns a test for the fields that don't get the export's values of their name, since they are ignored or renamed.
+func leftOut(exported *transfer.ExportNote, o source.Options) func(field string) bool {
+	var renamed []string
+	for from := range exported.Kinds {
+		if role, _ := o.FieldRole(from); role >= 0 && o.Name(role) != from {
+			renamed = append(renamed, from, o.Name(role))
+		}
+	}
+	return func(field string) bool { return o.IgnoresField(field) || slices.Contains(renamed, field) }
 }
 
 // isHashed takes a field's kind, or nothing for no field.

@@ -21,26 +21,47 @@ func (s *Sender) Breaks(ctx context.Context, m *cluster.Map) (region.Breaks, err
 	if !m.Coverage.ListsBreaks {
 		return nil, nil
 	}
+	ends, err := s.logEnds(ctx, m, "the request for a shard's breaks", func(end *inspect.TailEnd) error {
+		if end.Breaks.Undated() {
+			return errBreakUndated
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	all := m.Coverage.Breaks
+	for _, end := range ends {
+		all = all.With(end.Breaks...)
+	}
+	return all, nil
+}
+
+// CarriedUntil returns the least of the shards' inspect.TailEnd.CarriedUntil.
+func (s *Sender) CarriedUntil(ctx context.Context, m *cluster.Map) (int64, error) {
+	ends, err := s.logEnds(ctx, m, "the request for what a shard has carried", func(*inspect.TailEnd) error { return nil })
+	until := int64(math.MaxInt64)
+	for _, end := range ends {
+		until = min(until, end.CarriedUntil)
+	}
+	return until, err
+}
+
+// logEnds asks every shard for a tail without rows, and asks again while check refuses its answer.
+func (s *Sender) logEnds(ctx context.Context, m *cluster.Map, what string, check func(*inspect.TailEnd) error) ([]inspect.TailEnd, error) {
 	ends := make([]inspect.TailEnd, len(m.Shards))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, shard := range m.Shards {
 		group.Go(func() error {
 			from := AnyReplica{Shard: shard.ID}
-			return s.OnAnyNode(ctx, "the request for a shard's breaks", func(node Client) (err error) {
+			return s.OnAnyNode(ctx, what, func(node Client) (err error) {
 				ends[i], err = node.Tail(ctx, from, inspect.TailQuery{After: math.MaxInt64}, func(*event.Event) error { return nil })
-				if from.Turn++; err == nil && ends[i].Breaks.Undated() {
-					return errBreakUndated
+				if from.Turn++; err != nil {
+					return err
 				}
-				return err
+				return check(&ends[i])
 			})
 		})
 	}
-	err, all := group.Wait(), m.Coverage.Breaks
-	if err != nil {
-		return nil, err
-	}
-	for _, end := range ends {
-		all = all.With(end.Breaks...)
-	}
-	return all, nil
+	return ends, group.Wait()
 }

@@ -29,6 +29,11 @@ type ExportNote struct {
 	// IDMemory is the source's, if that isn't the default. Only exports with arrivals have it, and none from before 0.5.
 	IDMemory int64 `json:"id_memory_ms,omitempty"`
 
+	// Only an export's last note has these two. BeganAt is when the source was founded, if it knows.
+	// Lifetimes has the Since of each lifetime feature whose carried copies are all in the export, by its RuleName.
+	BeganAt   int64         `json:"began_at_ms,omitempty"`
+	Lifetimes missing.Times `json:"lifetimes,omitempty"`
+
 	// Counted promises a Total on the last row. Older exports have neither.
 	Counted   bool   `json:"counted,omitempty"`
 	Total     *Total `json:"total,omitempty"`
@@ -109,4 +114,21 @@ func (n *ExportNote) For(defs *feature.Set, ignores func(field string) bool) con
 	note := control.Note{Tombstones: n.Tombstones}
 	note.Add(gaps) // without the complete names
 	return note
+}
+
+// LifetimesFor returns the time from which the export has all that each lifetime feature of a cluster needs.
+// That reaches into the export's gaps only for a feature that the source had too, since old events were carried for no other.
+func (n *ExportNote) LifetimesFor(defs *feature.Set, ignores func(field string) bool) missing.Times {
+	gapless := ExportNote{AsOf: n.AsOf, Kinds: n.Kinds, Counted: n.Counted}
+	gapless.Types = missing.Times{}
+	for name := range n.Types {
+		gapless.Types[name] = 0
+	}
+	all, ofNames := n.For(defs, ignores).Gaps, gapless.For(defs, ignores).Gaps
+	return defs.Lifetimes(func(f *feature.Feature) int64 {
+		if since, carried := n.Lifetimes[f.RuleName()]; carried {
+			return max(since, defs.EndOfGaps(ofNames, f))
+		}
+		return max(n.BeganAt, defs.EndOfGaps(all, f))
+	})
 }

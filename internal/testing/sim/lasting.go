@@ -196,5 +196,5 @@ func undated(defs *feature.Set) []*feature.Feature {
 	if defs.Version > 1 || !defs.HasLifetime() {
 		return defs.Features
 	}
-	return defs.WithLifetimesFrom(0).Features
+	return defs.WithLifetimesFrom(defs.Lifetimes(func(*feature.Feature) int64 { return 0 })).Features
 }

@@ -1,0 +1,75 @@
+package importer
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/ops/export"
+	"example.com/velocity/internal/testing/historytest"
+	"example.com/velocity/internal/testing/must"
+)
+
+const sourcesLifetimes = `
+fields: {card: key, device: key, amount: integer}
+features:
+  - {name: month, events: [auth], by: [card], window: 30d}
+  - {name: old, events: [auth], by: [card], window: lifetime, first_seen: true}
+  - {name: added, events: [auth], by: [device], window: lifetime, max: amount}
+`
+
+// startLasting returns a cluster that is 1,000 days old, with a row of 900 days. Its feature "added" covers 200 days.
+func startLasting(t *testing.T) *historytest.Cluster {
+	c := startWith(t, sourcesLifetimes)
+	must.Get(Run(t.Context(), optionsFor(t, c, fmt.Sprintf("id,type,time,card,amount\na,auth,%d,41,5\n", daysAgo(900)))))
+	c.Map.Features = c.Map.Features.WithNewLifetimes(daysAgo(1000))
+	added := c.Map.Features.Feature("added")
+	added.CoversFrom, added.FilledAt = daysAgo(200), daysAgo(170)
+	c.Expired, c.CarriedUntil = func() bool { return true }, daysAgo(32)
+	return c
+}
+
+func daysAgo(days int64) int64 { return time.Now().UnixMilli() - days*feature.Day - feature.Hour }
+
+func expectDaysCovered(t *testing.T, when string, c *historytest.Cluster, want map[string]int64) {
+	t.Helper()
+	got := c.Map.Features.Lifetimes(func(f *feature.Feature) int64 { return (time.Now().UnixMilli() - f.Since()) / feature.Day })
+	if !maps.Equal(got, want) {
+		t.Errorf("%s, the lifetimes cover %v days, not %v", when, got, want)
+	}
+}
+
+func TestARestoredLifetimeCoversNoMoreThanItsExport(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		change          func(*historytest.Cluster)
+		ignore          []string
+		old, added, new int64 // the log has all events for the month and its bucket, which is 31 days
+	}{
+		"once all is carried":   {func(*historytest.Cluster) {}, nil, 900, 200, 31},
+		"before any expiry":     {func(c *historytest.Cluster) { c.Expired, c.CarriedUntil = func() bool { return false }, 0 }, nil, 900, 200, 900},
+		"soon after a backfill": {func(c *historytest.Cluster) { c.Map.Features.Feature("added").FilledAt = daysAgo(10) }, nil, 900, 31, 31},
+		"if carrying is late":   {func(c *historytest.Cluster) { c.CarriedUntil = daysAgo(70) }, nil, 31, 31, 31},
+		"without a field":       {func(*historytest.Cluster) {}, []string{"device"}, 900, 0, 31},
+	} {
+		source := startLasting(t)
+		test.change(source)
+		restored := startWith(t, sourcesLifetimes+"  - {name: new, events: [auth], by: [card], window: lifetime, min: amount}\n")
+		restored.Map.Features = restored.Map.Features.WithNewLifetimes(daysAgo(0))
+		o := optionsFor(t, restored, exported(t, source, export.Options{}))
+		o.Complete, o.Reading.Source.Ignore = true, test.ignore
+		must.Get(Run(t.Context(), o))
+		expectDaysCovered(t, name, restored, map[string]int64{"old": test.old, "added": test.added, "new": test.new})
+	}
+}
+
+func TestAClustersOwnExportLengthensNoLifetime(t *testing.T) {
+	t.Parallel()
+	c := startLasting(t)
+	o := optionsFor(t, c, exported(t, c, export.Options{}))
+	o.Complete = true
+	must.Get(Run(t.Context(), o))
+	expectDaysCovered(t, "after the import", c, map[string]int64{"old": 1000, "added": 200})
+}
