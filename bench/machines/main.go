@@ -1,4 +1,4 @@
-// Machines judges a run on separate machines from its generators' reports. README.md has the steps.
+// Machines judges a run on separate machines from its generators' reports, and times those machines' floor. README.md has the steps.
 package main
 
 import (
@@ -64,12 +64,12 @@ func lastOf(reports []report, seconds int) (last tally, _ error) {
 	return last, nil
 }
 
-type command struct {
+type judgeCommand struct {
 	Reports []string `arg:"" type:"existingfile" help:"The report of each generator in one run."`
 	Last    uint8    `default:"30" help:"How many seconds to judge, at the run's end."`
 }
 
-func (c *command) Run() error {
+func (c *judgeCommand) Run() error {
 	reports := make([]report, len(c.Reports))
 	var whole tally
 	var offered, late float64
@@ -99,6 +99,11 @@ func (c *command) Run() error {
 }
 
 func main() {
-	parsed := kong.Parse(new(command), kong.Name("machines"), kong.Description("Judges a run on separate machines."))
+	var commands struct {
+		Judge     judgeCommand     `cmd:"" default:"withargs" help:"Judge a run by its generators' reports."`
+		FloorNode floorNodeCommand `cmd:"" help:"Be a node of the floor for one caller."`
+		Floor     floorCommand     `cmd:"" help:"Time a bare synced write to two of three such nodes."`
+	}
+	parsed := kong.Parse(&commands, kong.Name("machines"), kong.Description("Measures a cluster on separate machines."))
 	parsed.FatalIfErrorf(parsed.Run())
 }

@@ -37,10 +37,8 @@ func Measure(
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	schedule := openloop.New(rate, duration)
-	copies := make([]atomic.Int32, len(schedule.Due))
 	var pids []int
-	var links []*openloop.Queue[byte]
+	var conns []net.Conn
 	for i := range nodes {
 		node := m.Servers.Part(i, nodes).Command(ctx, self, append(nodeArgs, dir)...)
 		conn, err := start(node)
@@ -51,7 +49,18 @@ func Measure(
 			stop()
 			_, _ = conn.Close(), node.Wait() // it was killed
 		}()
-		pids, links = append(pids, node.Process.Pid), append(links, newSender(ctx, conn))
+		pids, conns = append(pids, node.Process.Pid), append(conns, conn)
+	}
+	return Offer(ctx, conns, pids, rate, duration)
+}
+
+// Offer sends events to nodes that run already, and times each until two have synced it. The pids are those on this machine.
+func Offer(ctx context.Context, conns []net.Conn, pids []int, rate int, duration time.Duration) (*results.Run, error) {
+	schedule := openloop.New(rate, duration)
+	copies := make([]atomic.Int32, len(schedule.Due))
+	var links []*openloop.Queue[byte]
+	for _, conn := range conns {
+		links = append(links, newSender(ctx, conn))
 		go readFrames(conn, func(frames []byte) {
 			for now := time.Now(); len(frames) > 0; frames = frames[frameSize:] {
 				if event := binary.LittleEndian.Uint32(frames); copies[event].Add(1) == majority {

@@ -14,25 +14,36 @@ import (
 
 const journalSize = 64 << 20
 
-// ServeNode is a node's whole life. It commits in groups: one write and one fdatasync for all the frames that came
-// during the last, which then go back as their own acknowledgements.
+// ServeNode is the whole life of a node that Measure has started.
 func ServeNode(ctx context.Context, dir string) error {
+	listener, err := net.FileListener(os.Stdin)
+	if err != nil {
+		return err
+	}
+	return Serve(ctx, listener, dir)
+}
+
+// Serve takes one caller's events until it hangs up. It commits in groups: one write and one fdatasync for all the frames that came
+// during the last, which then go back as their own acknowledgements.
+func Serve(ctx context.Context, listener net.Listener, dir string) error {
 	journal, err := newJournal(dir)
 	if err != nil {
 		return err
 	}
 	defer journal.Close()
-	listener, err := net.FileListener(os.Stdin)
-	if err != nil {
-		return err
-	}
 	fmt.Println("ready")
 	conn, err := listener.Accept()
 	if err != nil {
 		return err
 	}
+	defer conn.Close()
+	ctx, hungUp := context.WithCancel(ctx)
+	defer hungUp()
 	arrived, replies := openloop.NewQueue[byte](), newSender(ctx, conn)
-	go readFrames(conn, func(frames []byte) { arrived.Add(frames...) })
+	go func() {
+		readFrames(conn, func(frames []byte) { arrived.Add(frames...) })
+		hungUp()
+	}()
 	offset := 0
 	return arrived.Serve(ctx, func(frames []byte) error {
 		if offset+len(frames) > journalSize {
