@@ -10,7 +10,7 @@ import (
 	"example.com/velocity/internal/model/answer"
 )
 
-// A roundTrip follows what a busy client's quickest recent call took. So it shows a queue that all shards share, and not a slow shard.
+// A roundTrip follows what the quickest recent call of a gateway or a busy client took. So it shows a queue that all shards share, and not a slow shard.
 //
 // In a large cluster each flush is a packet to every node. Calls therefore gather for a part of that time, and a network that
 // queues packets gets fewer and fuller ones. See journal/scaling.md.
@@ -49,8 +49,14 @@ func (r *roundTrip) note(sentAt, now time.Duration) {
 
 // gap returns the least time to the next flush, which on a prompt network is zero.
 func (r *roundTrip) gap() time.Duration {
-	const flushesPerRoundTrip, longest = 4, 10 * time.Millisecond
-	gap := time.Duration(r.latest.Load()) / flushesPerRoundTrip
+	const (
+		flushesPerRoundTrip = 4
+		// Even across zones a call needs no longer than this, so the rest of its time was spent in queues.
+		unqueued = 3 * time.Millisecond
+		longest  = 20 * time.Millisecond
+	)
+	took := time.Duration(r.latest.Load())
+	gap := max(took/flushesPerRoundTrip, took-unqueued)
 	if gap <= writeGap {
 		return 0
 	}
