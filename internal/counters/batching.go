@@ -73,10 +73,7 @@ func (g *batching) split(size int) {
 func (g *batching) unsifted() (pieces []*stream.Piece, bytes int) {
 	pieces = g.c.loggedTail()
 	pieces = slices.Clip(pieces[sort.Search(len(pieces), func(i int) bool { return pieces[i].Index > g.sifted }):])
-	for _, p := range pieces {
-		bytes += len(p.Rows)
-	}
-	return pieces, bytes
+	return pieces, int(g.c.stream.BytesOf(pieces))
 }
 
 // sift calls then once it is nearly level with the log, or has stopped gaining on it.
@@ -87,12 +84,14 @@ func (g *batching) sift(then func()) {
 		return
 	}
 	rules, pace := g.c.setting.Rules, host.InSteps(g.c.jobs.pace(host.Pressing))
-	g.c.jobs.start(host.Pressing, nil, func() (_ runs.Set, err error) {
-		for i := 0; i < len(pieces) && err == nil; i++ {
-			g.deal(rules, pieces[i])
-			err = pace(pieces[i].Rows)
+	g.c.jobs.start(host.Pressing, nil, func() (runs.Set, error) {
+		for index, rows := range stream.Rows(pieces...) {
+			g.deal(rules, index, rows)
+			if err := pace(rows); err != nil {
+				return nil, err
+			}
 		}
-		return nil, err
+		return nil, nil
 	}, func(runs.Set) {
 		g.sifted = pieces[len(pieces)-1].Index
 		if _, more := g.unsifted(); more < bytes/2 {
@@ -103,10 +102,10 @@ func (g *batching) sift(then func()) {
 	})
 }
 
-// deal gives each row of a piece to the batches that have its keys.
-func (g *batching) deal(rules *record.Rules, piece *stream.Piece) {
+// deal gives each of an entry's rows to the batches that have its keys.
+func (g *batching) deal(rules *record.Rules, index uint64, rows []byte) {
 	var row event.Row
-	for rows := piece.Rows; len(rows) > 0; {
+	for len(rows) > 0 {
 		size, _ := row.Decode(rows) // they have been counted
 		var dealt *stream.Piece
 		for m := row.Groups; m != 0; m &= m - 1 {
@@ -116,7 +115,7 @@ func (g *batching) deal(rules *record.Rules, piece *stream.Piece) {
 				continue
 			}
 			if dealt == nil {
-				dealt = &stream.Piece{Index: piece.Index, Rows: rows[:size]}
+				dealt = stream.NewPiece(index, rows[:size])
 			}
 			if b := &g.batches[i]; len(b.rows) == 0 || b.rows[len(b.rows)-1] != dealt {
 				b.rows = append(b.rows, dealt)

@@ -100,17 +100,17 @@ func (c *core) loggedTail() []*stream.Piece {
 func (c *core) withUnlogged(pieces []*stream.Piece) []*stream.Piece {
 	pieces = slices.Clip(pieces)
 	for _, b := range c.recent.unlogged() {
-		pieces = append(pieces, &stream.Piece{Rows: b.Rows})
+		pieces = append(pieces, stream.NewPiece(0, b.Rows))
 	}
 	return pieces
 }
 
 // touchedBy returns the wanted records among those that some rows touch, as the sums of those rows and a job's base. It blocks.
-func touchedBy(rows []*stream.Piece, job fold.Job, wanted fold.Wanted) ([]fold.Touched, error) {
+func touchedBy(pieces []*stream.Piece, job fold.Job, wanted fold.Wanted) ([]fold.Touched, error) {
 	f := fold.New(job)
 	defer f.Free()
-	for _, piece := range rows {
-		f.Add(piece.Index, piece.Rows)
+	for index, rows := range stream.Rows(pieces...) {
+		f.Add(index, rows)
 	}
 	return f.Touched(wanted)
 }

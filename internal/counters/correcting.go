@@ -66,9 +66,9 @@ func (c *corrector) reset(x *suspects, done func()) {
 	startJob(&c.jobs, host.Urgent, job.Base, func() (none fold.Files, err error) {
 		f := fold.New(job)
 		defer f.Free()
-		for _, piece := range tail {
-			f.Add(piece.Index, piece.Rows)
-			_ = event.EachRow(piece.Rows, func(row *event.Row) error { // they have been counted
+		for index, rows := range stream.Rows(tail...) {
+			f.Add(index, rows)
+			_ = event.EachRow(rows, func(row *event.Row) error { // they have been counted
 				x.noteCopy(job.Rules, row)
 				return nil
 			})
@@ -88,12 +88,12 @@ func (x *suspects) recount(corrected *inline.Corrected, job fold.Job, tail []*st
 	f := fold.New(job)
 	defer f.Free()
 	var row event.Row
-	for _, piece := range tail {
-		for rows := piece.Rows; len(rows) > 0; {
+	for index, rows := range stream.Rows(tail...) {
+		for len(rows) > 0 {
 			size, _ := row.Decode(rows) // they have been counted
 			if x.touchedBy(job.Rules, &row) {
 				x.noteCopy(job.Rules, &row)
-				f.Add(piece.Index, rows[:size])
+				f.Add(index, rows[:size])
 			}
 			rows = rows[size:]
 		}

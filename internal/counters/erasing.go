@@ -46,15 +46,14 @@ func (c *corrector) correctTail(from int) {
 		}
 	}
 	job := c.foldJob(host.Pressing, c.catalog.files())
-	startJob(&c.jobs, host.Pressing, job.Base, func() (none fold.Files, err error) {
-		for i := 0; i < len(tail) && err == nil; i++ {
-			notice(tail[i].Rows)
-			err = pace(tail[i].Rows)
+	startJob(&c.jobs, host.Pressing, job.Base, func() (none fold.Files, _ error) {
+		for _, rows := range stream.Rows(tail...) {
+			notice(rows)
+			if err := pace(rows); err != nil {
+				return none, err
+			}
 		}
-		if err == nil {
-			err = eachRival(job, tail, notice)
-		}
-		return none, err
+		return none, eachRival(job, tail, notice)
 	}, func(fold.Files) {
 		// A step that is under way goes by the former rules, so its rows must stay as they were counted.
 		c.streamer.afterStep(func() { c.prepareBatching(erased, func(g *batching) { g.correct(ended) }) })
@@ -92,8 +91,8 @@ func eachRival(job fold.Job, tail []*stream.Piece, visit func(rows []byte)) erro
 		}
 		return lookUp()
 	}
-	for _, piece := range tail {
-		if err := event.EachRow(piece.Rows, take); err != nil {
+	for _, rows := range stream.Rows(tail...) {
+		if err := event.EachRow(rows, take); err != nil {
 			return err
 		}
 	}
@@ -118,8 +117,8 @@ func (c *corrector) Watch(search *inline.MemberSearch) (tail [][]byte) {
 	if search == nil {
 		return nil
 	}
-	for _, piece := range append(c.tail(), c.unscrubbed...) {
-		tail = append(tail, piece.Rows)
+	for _, rows := range stream.Rows(append(c.tail(), c.unscrubbed...)...) {
+		tail = append(tail, rows)
 	}
 	return tail
 }
@@ -136,5 +135,5 @@ func (c *corrector) LoggedWithout(b *Batch, index uint64, rows []byte) {
 	c.level()
 	c.recent.logged(b, index) // but not its chunk, which must never be reused
 	c.stream.Add(index, rows, b.count, b.HeldAt, nil)
-	c.unscrubbed = append(c.unscrubbed, &stream.Piece{Rows: b.Rows})
+	c.unscrubbed = append(c.unscrubbed, stream.NewPiece(0, b.Rows))
 }

@@ -4,6 +4,7 @@ import (
 	"example.com/velocity/internal/counters/fold"
 	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/counters/runs"
+	"example.com/velocity/internal/counters/stream"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
 )
@@ -42,8 +43,8 @@ func (v *Snapshot) TouchedResidents(t runs.Table, keys []event.Hash, done func(R
 			defer job.Base.Release()
 			f, wanted := fold.New(job), map[event.Hash]runs.Table{}
 			defer f.Free()
-			for _, piece := range tail {
-				f.Add(piece.Index, piece.Rows)
+			for index, rows := range stream.Rows(tail...) {
+				f.Add(index, rows)
 			}
 			for _, key := range keys {
 				wanted[key] = t

@@ -77,7 +77,7 @@ func (r *rowStore) newBatch(rows []byte, applied uint64) *Batch {
 	c.bytes = append(c.bytes, rows...)
 	c.unlogged++
 	c.last = max(c.last, applied+1)
-	b.Rows, b.chunk = slices.Clip(c.bytes[len(c.bytes)-len(rows):]), c
+	b.Rows, b.chunk = c.bytes[len(c.bytes)-len(rows):], c // not clipped, so that the id index can join them
 	r.bytes += len(rows)
 	return b
 }

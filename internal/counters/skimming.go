@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/counters/fold"
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/counters/stream"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
 )
@@ -191,8 +192,8 @@ func (k *skimmer) levelNow() {
 		k.rounds = min(k.rounds+1, mostRounds)
 	}
 	var batches []*ids.Batch
-	for _, piece := range k.loggedTail() {
-		batches = append(batches, &ids.Batch{Rows: piece.Rows, Index: piece.Index, HeldAt: k.Host.Now()})
+	for index, rows := range stream.Rows(k.loggedTail()...) {
+		batches = append(batches, &ids.Batch{Rows: rows, Index: index, HeldAt: k.Host.Now()})
 	}
 	for _, b := range k.recent.unlogged() {
 		batches = append(batches, &b.Batch)

@@ -283,6 +283,7 @@ func (s *Store) Tick() {
 	}
 	s.Folder.Filters.Set(s.runFilterRoom())
 	s.takeNotices()
+	s.stream.Settle(s.recent.countedThrough())
 	s.judge.Trim(s.budget().recent / 2)
 	s.schedule()
 	s.progress()

@@ -70,10 +70,11 @@ type Fold struct {
 type piece struct {
 	index uint64
 	rows  []byte
-	// One of these may be set. The fold trusts the first, and only checks the second.
-	judged, doubted *ids.Batch
-	// rules, once its new rows have been dealt, have no erasures if its rows are clear of them.
-	rules *record.Rules
+	// The request path has found these. The fold trusts them, or only checks them if they are doubted.
+	novelty          ids.Novelty
+	isClear, doubted bool
+	// hasErased, once its new rows have been dealt, says that some row has an erased identifier.
+	hasErased bool
 
 	count, before uint32 // its rows, and those of the pieces before it
 }
@@ -110,20 +111,22 @@ func (f *Fold) Free() {
 }
 
 // Add takes rows of a log entry. They must not change until Free.
-func (f *Fold) Add(index uint64, rows []byte) { f.AddJudged(index, rows, nil) }
+func (f *Fold) Add(index uint64, rows []byte) { f.AddJudged(index, rows, ids.Novelty{}, nil) }
 
 // AddJudged is Add for rows on which the request path has given all its verdicts. The fold doesn't look again where that found no copy.
-func (f *Fold) AddJudged(index uint64, rows []byte, judged *ids.Batch) {
-	f.pieces, f.bytes = append(f.pieces, piece{index: index, rows: rows, judged: judged}), f.bytes+int64(len(rows))
+// clearOf is as in an ids.Batch.
+func (f *Fold) AddJudged(index uint64, rows []byte, novelty ids.Novelty, clearOf *event.Erasures) {
+	isClear := clearOf != nil && clearOf == f.Rules.Erasures
+	f.pieces, f.bytes = append(f.pieces, piece{index: index, rows: rows, novelty: novelty, isClear: isClear}), f.bytes+int64(len(rows))
 }
 
-// AddDoubted is Add, and has Misjudged check the batch that AddJudged would trust.
-func (f *Fold) AddDoubted(index uint64, rows []byte, doubted *ids.Batch) {
-	f.Add(index, rows)
-	f.pieces[len(f.pieces)-1].doubted = doubted
+// AddDoubted is Add, and has Misjudged check what AddJudged would trust.
+func (f *Fold) AddDoubted(index uint64, rows []byte, novelty ids.Novelty, clearOf *event.Erasures) {
+	f.AddJudged(index, rows, novelty, clearOf)
+	f.pieces[len(f.pieces)-1].doubted = true
 }
 
-// Misjudged follows the fold's result. It reports that trusting some doubted batch might have changed that.
+// Misjudged follows the fold's result. It reports that trusting some doubted rows might have changed that.
 func (f *Fold) Misjudged() bool { return f.misjudged.Load() }
 
 // AddCopy is Add for rows that its caller won't keep. It fails if the job is to end.

@@ -53,8 +53,8 @@ func NewSearch(f *feature.Feature, asOf int64, tail []*stream.Piece, job fold.Jo
 	s.scan.Horizon, s.reader = asOf, s.runs.NewReader(job.Rules, asOf)
 	added := fold.New(job)
 	defer added.Free()
-	for _, piece := range tail {
-		added.Add(piece.Index, piece.Rows)
+	for index, rows := range stream.Rows(tail...) {
+		added.Add(index, rows)
 	}
 	return s, added.EachAddition(func(hash event.Hash, shape *record.Shape, addition []byte) error {
 		switch {

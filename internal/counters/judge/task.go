@@ -53,6 +53,7 @@ func (t *taskState) work() {
 	}
 	t.lookUp() // first, so that the workers needn't queue a row whose page was in the cache
 	t.release()
+	t.index.Join()
 	t.trim()
 	t.canDrop.Store(t.mayDrop())
 	t.finishedThrough.Store(t.lastFinished())

@@ -14,7 +14,7 @@ import (
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/platform/slab"
+	"example.com/velocity/internal/platform/fifo"
 )
 
 // A Stream is the logged rows that no run has yet. It belongs to the loop.
@@ -22,22 +22,20 @@ type Stream struct {
 	stopped  bool
 	position uint64
 	pieces   []*Piece
-	made     slab.Of[Piece]
+	open     bool  // the last piece may take more frames, since nobody has been given it
 	total    sizes // of all pieces so far
+
+	unsettled fifo.Queue[unsettled]
 
 	// A step ends before the first rows of each version of the definitions. A backfilled row then asks no tier that has the row it was made from.
 	version uint32
 	ends    []uint64
 }
 
-// A Piece is some of the rows of one log entry.
-type Piece struct {
-	Index uint64
-	Rows  []byte
-
-	judged   *ids.Batch
-	loggedAt time.Duration
-	before   sizes
+// unsettled is a frame on which the request path may not have given all its verdicts.
+type unsettled struct {
+	piece  *Piece
+	judged *ids.Batch
 }
 
 type sizes struct{ bytes, rows int64 }
@@ -57,9 +55,21 @@ func (s *Stream) Add(index uint64, rows []byte, count int, now time.Duration, ju
 			s.ends = append(s.ends, index-1)
 		}
 	}
-	piece := s.made.New()
-	*piece, s.pieces = Piece{index, rows, judged, now, s.total}, append(s.pieces, piece)
+	if !s.open || !s.pieces[len(s.pieces)-1].takes(index, rows) {
+		s.pieces, s.open = append(s.pieces, &Piece{Index: index, loggedAt: now, before: s.total}), true
+	}
+	piece := s.pieces[len(s.pieces)-1]
+	piece.add(rows)
+	s.unsettled.Add(unsettled{piece, judged})
 	s.total = sizes{s.total.bytes + int64(len(rows)), s.total.rows + int64(count)}
+}
+
+// Settle says that the request path has given all its verdicts on the entries up to one. The stream then lets go of their batches.
+func (s *Stream) Settle(through uint64) {
+	for s.unsettled.Len() > 0 && s.unsettled.At(0).piece.Index <= through {
+		frame := s.unsettled.TakeFirst()
+		frame.piece.settle(frame.judged)
+	}
 }
 
 // A Lag is what the stream has yet to do.
@@ -96,7 +106,18 @@ func (s *Stream) lagOf(pieces []*Piece, now time.Duration) Lag {
 func (s *Stream) Stop() { s.stopped = true }
 
 // Pieces returns all that the runs lack. Nothing changes them afterwards, but their owner may reuse the rows once the runs have them.
-func (s *Stream) Pieces() []*Piece { return s.pieces }
+func (s *Stream) Pieces() []*Piece {
+	s.open = false
+	return s.pieces
+}
+
+// BytesOf returns the bytes of rows in some of its pieces, which must be the last.
+func (s *Stream) BytesOf(last []*Piece) int64 {
+	if len(last) == 0 {
+		return 0
+	}
+	return s.total.bytes - last[0].before.bytes
+}
 
 func (s *Stream) countThrough(index uint64) int {
 	return sort.Search(len(s.pieces), func(i int) bool { return s.pieces[i].Index > index })
@@ -108,8 +129,9 @@ type Step struct {
 	pieces         []*Piece
 }
 
-// Next returns the step to an entry, or else to the one with which it has more than so many bytes.
+// Next returns the step to an entry, or else to the one with which it has more than so many bytes. It settles all up to the former.
 func (s *Stream) Next(through uint64, mostBytes int64) Step {
+	s.Settle(through)
 	full := sort.Search(len(s.pieces), func(i int) bool { return s.pieces[i].before.bytes-s.pieces[0].before.bytes > mostBytes })
 	if full < len(s.pieces) {
 		through = min(through, s.pieces[full-1].Index)
@@ -117,16 +139,23 @@ func (s *Stream) Next(through uint64, mostBytes int64) Step {
 	if len(s.ends) > 0 {
 		through = min(through, s.ends[0])
 	}
-	return Step{s.position, through, s.pieces[:s.countThrough(through)]}
+	return Step{s.position, through, s.Pieces()[:s.countThrough(through)]}
 }
 
 // Run makes the step's run and its tier of ids. It blocks.
 func (step Step) Run(job fold.Job, logTime int64) (fold.Files, error) {
 	f := fold.New(job)
 	defer f.Free()
-	f.Expect(len(step.pieces))
+	frames := 0
 	for _, p := range step.pieces {
-		f.AddJudged(p.Index, p.Rows, p.judged)
+		frames += len(p.frames)
+	}
+	f.Expect(frames)
+	for _, p := range step.pieces {
+		for frame := range p.frames {
+			novelty, clearOf := p.found(frame)
+			f.AddJudged(p.Index, p.rows(frame), novelty, clearOf)
+		}
 	}
 	return f.Write(step.Info(logTime))
 }
@@ -136,24 +165,29 @@ func (step Step) Info(logTime int64) runs.Info {
 	return runs.Info{After: step.After, Through: step.Through, Made: logTime}
 }
 
-// A Comparison gives a fold the log's pieces in their order, and tells whether the stream has the same ones for a step.
+// A Comparison gives a fold the log's frames in their order, and tells whether the stream has the same ones for a step.
 type Comparison struct {
 	left    []*Piece
+	frame   int // the next, in the first of those
 	differs bool
 }
 
 // Compare starts one.
 func (step Step) Compare() *Comparison { return &Comparison{left: step.pieces} }
 
-// Add takes the next piece. Where the stream has the same bytes, the fold gets those, which spares a copy and its memory.
+// Add takes the next frame. Where the stream has the same bytes, the fold gets those, which spares a copy and its memory.
 func (c *Comparison) Add(f *fold.Fold, index uint64, rows []byte) error {
 	for len(c.left) > 0 && c.left[0].Index < index {
-		c.left, c.differs = c.left[1:], true
+		c.left, c.frame, c.differs = c.left[1:], 0, true
 	}
 	if len(c.left) > 0 && c.left[0].Index == index {
-		own := c.left[0]
-		if c.left = c.left[1:]; bytes.Equal(own.Rows, rows) {
-			f.AddDoubted(index, own.Rows, own.judged)
+		own := c.left[0].rows(c.frame)
+		novelty, clearOf := c.left[0].found(c.frame)
+		if c.frame++; c.frame == len(c.left[0].frames) {
+			c.left, c.frame = c.left[1:], 0
+		}
+		if bytes.Equal(own, rows) {
+			f.AddDoubted(index, own, novelty, clearOf)
 			return nil
 		}
 	}
@@ -166,6 +200,6 @@ func (c *Comparison) Differs() bool { return c.differs || len(c.left) > 0 }
 
 // Advance follows the publishing of a run that ends at an entry.
 func (s *Stream) Advance(position uint64) {
-	s.made, s.ends = slab.Of[Piece]{}, slices.DeleteFunc(s.ends, func(end uint64) bool { return end <= position })
+	s.open, s.ends = false, slices.DeleteFunc(s.ends, func(end uint64) bool { return end <= position })
 	s.position, s.pieces = position, append([]*Piece(nil), s.pieces[s.countThrough(position):]...)
 }

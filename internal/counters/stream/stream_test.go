@@ -1,6 +1,8 @@
 package stream_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,5 +18,28 @@ func TestABacklogGivesAStepNoMoreTime(t *testing.T) {
 		if got := s.Lag(now).TimeToGather(step); got != min(now, step/perSecond*time.Second) {
 			t.Fatalf("%v behind, a step's rows seem to have taken %v", now, got)
 		}
+	}
+}
+
+func TestFramesShareAPieceAndKeepTheirOrder(t *testing.T) {
+	array, another := []byte("aabbcc"), []byte("ee")
+	s := stream.New(0)
+	for _, rows := range [][]byte{array[2:4], array[:2], array[4:6], another} {
+		s.Add(1, rows, 1, 0, nil)
+	}
+	given := s.Pieces()
+	s.Add(1, another[1:], 1, 0, nil)
+	s.Add(2, another[:1], 1, 0, nil)
+	for want, pieces := range map[string][]*stream.Piece{"1bb 1aa 1cc 1ee ": given, "1bb 1aa 1cc 1ee 1e 2e ": s.Pieces()} {
+		var got strings.Builder
+		for index, rows := range stream.Rows(pieces...) {
+			fmt.Fprintf(&got, "%d%s ", index, rows)
+		}
+		if got.String() != want {
+			t.Errorf("the frames are %q, and not %q", got.String(), want)
+		}
+	}
+	if len(given) != 2 {
+		t.Errorf("two arrays make %d pieces", len(given))
 	}
 }

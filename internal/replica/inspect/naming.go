@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/counters/highest"
+	"example.com/velocity/internal/counters/stream"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/replica/entry"
@@ -99,13 +100,16 @@ func (n *naming) since(time int64) shardlog.Span {
 }
 
 // inTail reads the entries that have been applied, and have yet to be saved.
-func (n *naming) inTail(context.Context, []highest.Key) (err error) {
-	for i := 0; i < len(n.tail) && err == nil; i++ {
-		if piece := n.tail[i]; piece.Index > n.through {
-			err = event.EachRow(piece.Rows, func(row *event.Row) error { return n.note(&row.Event) })
+func (n *naming) inTail(context.Context, []highest.Key) error {
+	for index, rows := range stream.Rows(n.tail...) {
+		if index <= n.through {
+			continue
+		}
+		if err := event.EachRow(rows, func(row *event.Row) error { return n.note(&row.Event) }); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 // near reads what was logged around the time of each key's newest event, which is where a live one lies.
