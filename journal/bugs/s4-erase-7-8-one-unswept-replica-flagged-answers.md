@@ -24,4 +24,4 @@ That has since been done: a new replica [copies](../rebuilding-by-copy.md) corre
 
 **Cost.** One number in a beat, and a look at the peers for each frame. The last replica to finish a sweep gives no values until it has, so the shard's tail is that of two replicas.
 
-**Tests.** `sim.OneReplicaThatCannotSweepFlagsNothing` and `OldErasuresFlagNothingWhileAReplicaIsRebuilt` failed before. The second first passed on the old code, since a restart in the simulator let the sweep go.
+**Tests.** `sim.OneReplicaThatCannotSweepFlagsNothingWhereNoKeysAreLeft` and `OldErasuresFlagNothingWhileAReplicaIsRebuilt` failed before. The second first passed on the old code, since a restart in the simulator let the sweep go.

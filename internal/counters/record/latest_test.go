@@ -18,8 +18,9 @@ func TestTheUsualEditGivesWhatAnyOtherWould(t *testing.T) {
 	general.plain = false
 	var x Editor
 	var record []byte
-	at, longest := int64(now), 0
-	for i := range 50_000 {
+	const edits = 50_000
+	at, longest, usual := int64(now), 0, 0
+	for i := range edits {
 		e := d.edit()
 		if at += d.span() >> (i / 5000 % 2 * (3 + d.IntN(9))); i%3 != 0 {
 			e.Amounts[0] = d.Int64N(5) - 2
@@ -28,15 +29,21 @@ func TestTheUsualEditGivesWhatAnyOtherWould(t *testing.T) {
 			record = nil
 		}
 		horizon := at - d.Int64N(10*feature.Second)
-		asOf := horizon + d.span()
+		if i%20 == 7 { // a late one, which may be before the record's newest event or the horizon
+			e.Time -= d.span() >> d.IntN(9)
+		}
+		asOf, before := horizon+d.span(), bytes.Clone(record)
 		var got, want Values
+		if record != nil && x.appendLatest(nil, nil, record, plain, e, horizon, asOf) != nil {
+			usual++
+		}
 		wanted := x.Count([]byte{7}, &want, record, &general, e, horizon, asOf)
-		if made := x.Count([]byte{7}, &got, record, plain, e, horizon, asOf); !bytes.Equal(made, wanted) || got != want {
-			t.Fatalf("%+v on %x gave\n%x and %+v, not\n%x and %+v", e, record, made, got, wanted, want)
+		if made := x.Count([]byte{7}, &got, record, plain, e, horizon, asOf); !bytes.Equal(made, wanted) || got != want || !bytes.Equal(record, before) {
+			t.Fatalf("%+v on %x gave\n%x and %+v, not\n%x and %+v", e, before, made, got, wanted, want)
 		}
 		record, longest = wanted[1:], max(longest, len(wanted))
 	}
-	if !plain.plain || longest < Long/2 {
-		t.Errorf("the longest record had %d bytes", longest)
+	if !plain.plain || longest < Long/2 || usual < edits/2 {
+		t.Errorf("the longest record had %d bytes, and %d of %d edits were usual", longest, usual, edits)
 	}
 }

@@ -155,6 +155,7 @@ func TestStreamsSettleBetweenDistantNodes(t *testing.T) {
 
 func TestALostNoticeIsMissedThoughNoneFollows(t *testing.T) {
 	s, a, b, _ := newCoverStage(t)
+	s.useKeysOf(b)
 	s.mute(b)
 	read := s.ask(late(a, 2*time.Millisecond), now(b))
 	s.Run(500 * time.Microsecond)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
@@ -34,9 +35,13 @@ func (s *stage) start(r *request, b *event.Builder, head event.Head, to ...route
 func (s *stage) freshCaller() *caller {
 	c := newCaller(s.world)
 	c.beside = 0
-	c.coordinator.SetMap(s.newestMap())
-	c.mapChanged(s.newestMap())
+	c.learnMap()
 	return c
+}
+
+func (c *caller) learnMap() {
+	c.coordinator.SetMap(c.w.newestMap())
+	c.mapChanged(c.w.newestMap())
 }
 
 type route struct {
@@ -100,13 +105,32 @@ func newCoverStage(t *testing.T) (s *stage, a, b *machine, letFetch func()) {
 	return s, s.followers[0], s.followers[1], s.network.hinderKind(hindrance{kind: fetchMessage})
 }
 
-// mute loses a node's notices. Of two nodes, only that one can then be covered, so the values are its own.
+// useKeysOf gives the first group only keys that some replicas all count. It comes before any event.
+func (s *stage) useKeysOf(machines ...*machine) {
+	layout := s.newestMap()
+	leaves := func(key int) bool {
+		var b event.Builder
+		var e event.Event
+		s.traffic.setKeys(&request{group: new(group), keys: [keyFields]int{key, key}}, &b)
+		_ = e.Decode(b.Append(nil, s.hasher, event.Head{})) // it is a builder's
+		return slices.ContainsFunc(machines, func(m *machine) bool {
+			seat := inline.Seat{Number: slices.Index(layout.Shards[0].Seats, m.id), Of: s.Seats}
+			return slices.ContainsFunc(layout.Features.Groups, func(g *feature.Group) bool { return seat.Leaves(g.Key(&e)) })
+		})
+	}
+	for leaves(0) || leaves(1) {
+		s.traffic.firstKey++
+	}
+}
+
+// mute loses a node's notices. Of two nodes, only that one can then be covered, so the values are its own. It must count their keys.
 func (s *stage) mute(m *machine) (undo func()) {
 	return s.network.hinderKind(hindrance{from: m, kind: noticeMessage})
 }
 
 func TestRuleValuesWaitForWhatAPeerHeldBefore(t *testing.T) {
 	s, a, b, letFetch := newCoverStage(t)
+	s.useKeysOf(s.leader)
 	s.mustBeOK(t, s.attempt(now(a), now(b)), promptly)
 	s.mute(s.leader)
 	read := s.ask(now(s.leader), late(a, time.Millisecond))
@@ -117,6 +141,7 @@ func TestRuleValuesWaitForWhatAPeerHeldBefore(t *testing.T) {
 
 func TestRuleADuplicateIsFoundOnAPeer(t *testing.T) {
 	s, a, b, letFetch := newCoverStage(t)
+	s.useKeysOf(s.leader)
 	first := s.attempt(now(a), now(b))
 	s.mustBeOK(t, first, promptly)
 	s.mute(s.leader)
@@ -130,6 +155,7 @@ func TestRuleADuplicateIsFoundOnAPeer(t *testing.T) {
 func TestRuleAnyReplicaSendsValues(t *testing.T) {
 	s, _, _, _ := newCoverStage(t)
 	for i, m := range s.machines {
+		s.useKeysOf(m)
 		unmute := s.mute(m)
 		s.mustBeOK(t, s.ask(now(m), now(s.machines[(i+1)%3])), promptly)
 		unmute()
@@ -138,6 +164,7 @@ func TestRuleAnyReplicaSendsValues(t *testing.T) {
 
 func TestRuleAListedReadIsNotAwaited(t *testing.T) {
 	s, a, b, _ := newCoverStage(t)
+	s.useKeysOf(b)
 	s.ask(now(a))
 	s.Run(time.Millisecond)
 	s.mustBeOK(t, s.ask(now(a), now(b)), promptly)
@@ -158,6 +185,7 @@ func (s *stage) fetchOnly(by, from *machine) {
 
 func TestRuleAFetchedFrameIsListed(t *testing.T) {
 	s, a, b, letFetch := newCoverStage(t)
+	s.useKeysOf(s.leader)
 	letFetch()
 	s.fetchOnly(b, a)
 	write := s.attempt(now(a), late(b, 20*time.Millisecond))
@@ -195,6 +223,7 @@ func (s *stage) storeByTheLog(t *testing.T, follower *machine) {
 
 func TestRuleAFrameFromTheLogIsListed(t *testing.T) {
 	s, a, b, _ := newCoverStage(t)
+	s.useKeysOf(b)
 	s.network.hinderKind(hindrance{to: b, kind: raftMessage})
 	s.storeByTheLog(t, a)
 	s.mute(b)
@@ -218,6 +247,7 @@ func TestRuleARestartedReplicaAppliesAsMuchAsBefore(t *testing.T) {
 
 func TestRuleAStreamStartsWithTheUnloggedFramesAndTheReads(t *testing.T) {
 	s, a, b, letFetch := newCoverStage(t)
+	s.useKeysOf(s.leader)
 	mend := s.network.hinderKind(hindrance{to: s.leader, kind: noticeMessage})
 	s.mustBeOK(t, s.attempt(now(a), now(b)), promptly)
 	mend()
@@ -228,6 +258,7 @@ func TestRuleAStreamStartsWithTheUnloggedFramesAndTheReads(t *testing.T) {
 
 func TestRuleAStreamStartsWithTheLog(t *testing.T) {
 	s, a, b, _ := newCoverStage(t)
+	s.useKeysOf(b)
 	mend := s.network.hinderKind(hindrance{to: b, kind: noticeMessage})
 	s.network.hinderKind(hindrance{to: b, kind: raftMessage, delay: 400 * time.Millisecond})
 	s.mustBeOK(t, s.attempt(now(s.leader), now(a)), promptly)
@@ -240,6 +271,7 @@ func TestRuleAStreamStartsWithTheLog(t *testing.T) {
 // The log won't bring a frame again to a replica that has applied and forgotten it.
 func TestRuleAPeerThatCanNoLongerSendAFrameStartsAgain(t *testing.T) {
 	s, a, b, letFetch := newCoverStage(t)
+	s.useKeysOf(a)
 	catchUp := s.network.hinderKind(hindrance{to: b, kind: raftMessage})
 	s.mustBeOK(t, s.attempt(now(s.leader), now(a), now(b)), promptly)
 	s.Run(7 * time.Second)
@@ -295,12 +327,13 @@ func (s *stage) supplantUnheard(t *testing.T, holder *machine, unaware ...*machi
 			}
 		}
 	}
-	s.awaitServing(t, s.spare)
+	s.awaitNewHolder(t)
 }
 
 func TestRuleAReplacedHolderNeitherCoversNorIsCovered(t *testing.T) {
 	s := newStage(t, 3)
 	zombie := s.followers[0]
+	s.useKeysOf(zombie)
 	s.supplantUnheard(t, zombie, zombie)
 	s.storeOn(t, s.spare, s.followers[1])
 	s.readUnawareFrom(s.leader, zombie)
@@ -309,6 +342,7 @@ func TestRuleAReplacedHolderNeitherCoversNorIsCovered(t *testing.T) {
 func TestRuleOnePeerCanOutdateAnother(t *testing.T) {
 	s := newStage(t, 5)
 	zombie, unaware := s.followers[0], s.followers[1]
+	s.useKeysOf(zombie)
 	s.supplantUnheard(t, zombie, zombie, unaware)
 	s.storeOn(t, s.spare, s.followers[2], s.followers[3])
 	s.readUnawareFrom(s.leader, zombie, unaware)
@@ -431,6 +465,7 @@ func TestRuleAFrameIsNotReadAgainOnceItsWindowsHavePassed(t *testing.T) {
 
 func TestRuleAnImportIsVouchedFor(t *testing.T) {
 	s, a, b, _ := newCoverStage(t)
+	s.useKeysOf(b)
 	s.network.hinderKind(hindrance{to: b, kind: raftMessage})
 	s.network.hinderKind(hindrance{from: s.leader, to: b, kind: beatMessage}) // or it would find itself behind, and step aside
 	s.traffic.importEvents(s.leader)
@@ -448,6 +483,7 @@ func TestRuleARestoredFrameIsCountedUnderItsDefinitions(t *testing.T) {
 	s.RunUntil(func() bool { return b.node.Replica(0).Status().Definitions == uint64(version) }, time.Second)
 	hangDisk(b)
 	s.RunUntil(func() bool { return s.newestMap().Features.Version == version }, time.Second)
+	s.useKeysOf(b)
 	write := s.attempt(now(s.leader), now(a), now(b))
 	s.RunUntil(func() bool { return write.done }, promptly)
 	kill(b)()

@@ -162,3 +162,19 @@ func TestRuleASharedCopyIsSweptOnlyAsFarAsBothPeersWere(t *testing.T) {
 	c.awaitOffDisk()
 	c.expectGone("after the copy")
 }
+
+// Only an election lets a shard go on from older copies, with other entries under the same terms and indexes.
+func TestRuleASharedCopyTakesNoFilesThatWereListedBeforeAnElection(t *testing.T) {
+	t.Parallel()
+	c := newSharedCopy(t, Options{Seed: 2})
+	c.begin()
+	mend := cutLinks(c.borrower, "cut off from its helper", true, true, []*machine{c.helper}) // which so can't list its files again
+	letStand := c.network.hinderKind(hindrance{from: c.helper, kind: ballotMessage})
+	kill(c.lender)()
+	if _, helpers := c.end(t); helpers > 0 {
+		t.Errorf("it has %d of the helper's files", helpers)
+	}
+	letStand()
+	mend()
+	c.mustBeSound(t)
+}

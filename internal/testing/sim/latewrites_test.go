@@ -18,6 +18,7 @@ func TestAReplicaThatIsBehindDoesNotReadWhatTheOthersHaveAnswered(t *testing.T) 
 
 func TestAReplicaThatIsBehindGivesValuesWhileAPeerIsDown(t *testing.T) {
 	s, a, b, _ := newCoverStage(t)
+	s.useKeysOf(b)
 	a.kill()
 	s.mute(b)
 	s.mustBeOK(t, s.attempt(now(s.leader), late(b, 700*time.Millisecond)), time.Second)

@@ -22,7 +22,7 @@ const takenOnWithin = 2 * time.Second
 // newKeysStage has events on so many keys that each seat leaves some.
 func newKeysStage(t *testing.T, options Options) *stage {
 	t.Helper()
-	options.Seed, options.Shards, options.LeavesKeys = 1, 1, true
+	options.Seed, options.Shards = 1, 1
 	s := newStageOf(t, options)
 	s.network.hindered = nil
 	for range 6 {

@@ -168,7 +168,7 @@ func TestASlowImportEndsAndIsLoggedOnce(t *testing.T) {
 func TestABackfillWhoseOffersWaitLongEnds(t *testing.T) {
 	needs.FullRun(t)
 	t.Parallel()
-	runSeed(t, 93000010, Options{Seats: 5, Cramped: true, Moves: true, Features: true})
+	runSeed(t, 93000010, Options{Seats: 5, Cramped: true, Moves: true, Features: true, KeepsAllKeys: true})
 }
 
 func TestAStreamThatRequestsStarveCatchesUpAtTheirPriority(t *testing.T) {

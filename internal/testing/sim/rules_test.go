@@ -123,6 +123,13 @@ func (s *stage) moveToSpare(holder *machine) {
 	s.RunUntil(func() bool { return s.spare.node.Replica(0) != nil }, 3*time.Second)
 }
 
+// awaitNewHolder also tells the stage's caller of the spare. That can't fetch a frame that it missed, and would then never be covered.
+func (s *stage) awaitNewHolder(t *testing.T) {
+	t.Helper()
+	s.awaitServing(t, s.spare)
+	s.callers[0].learnMap()
+}
+
 func TestRuleAReplyDiesWithItsIncarnation(t *testing.T) {
 	s := newStage(t, 3)
 	late, lost := s.followers[0], s.followers[1]
@@ -203,10 +210,11 @@ func TestRuleAnOldHolderDrainsBeforeItVouches(t *testing.T) {
 func TestRuleAReplacedHolderProvesNoAge(t *testing.T) {
 	s := newStage(t, 5)
 	zombie, lagging := s.followers[0], s.followers[1]
+	s.useKeysOf(lagging)
 	catchUp := s.network.hinderKind(hindrance{to: lagging, kind: raftMessage})
 	s.moveToSpare(zombie)
 	cutLinks(zombie, "cut from all but one", true, true, []*machine{s.leader, s.spare, s.followers[2], s.followers[3]})
-	s.awaitServing(t, s.spare)
+	s.awaitNewHolder(t)
 	s.storeOn(t, s.spare, s.followers[2], s.followers[3])
 	s.Run(400 * time.Millisecond)
 	catchUp()

@@ -57,9 +57,9 @@ func searching() (given bool) {
 	return given
 }
 
-// mostlyLeavingKeys gives two seeds of three the product's default, unless their kind has that anyway.
-func mostlyLeavingKeys(seed uint64, options Options) Options {
-	options.LeavesKeys = options.LeavesKeys || seed%3 != 1
+// mostlyLeavingKeys gives two seeds of three the product's default, and all seeds of the kinds that are named for it.
+func mostlyLeavingKeys(kind string, seed uint64, options Options) Options {
+	options.KeepsAllKeys = seed%3 == 1 && !strings.Contains(kind, "twoofthree") && kind != "threeoffive"
 	return options
 }
 
@@ -97,17 +97,17 @@ func TestSeeds(t *testing.T) {
 		"revisionsregroup":  {Seats: 3, Shards: 3, Revisions: true, Regroups: true},
 		"lastingreshard":    {Seats: 3, Lasting: true, Leaps: true, Moves: true, Reshards: true, Demotions: true},
 		"lastingrisks":      {Seats: 3, Lasting: true, Risks: true, Features: true},
-		"lastingtwoofthree": {Seats: 3, Lasting: true, LeavesKeys: true, Features: true, Relays: true},
+		"lastingtwoofthree": {Seats: 3, Lasting: true, Features: true, Relays: true},
 		"outranked3":        {Seats: 3, Outranked: true, Reshards: true, Features: true},
 		"cramped3":          {Seats: 3, Cramped: true}, "cramped5": {Seats: 5, Cramped: true, Moves: true, Features: true},
 		"regroup3": {Seats: 3, Shards: 3, Regroups: true, Relays: true}, "regroup5": {Seats: 5, Regroups: true, Features: true, Moves: true},
 		"regroupreshard": {Seats: 3, Regroups: true, Reshards: true, Leaps: true}, "regrouprisks": {Seats: 3, Regroups: true, Risks: true, Features: true},
 		"upgraderegroup":    upgrading(Options{Seats: 3, Regroups: true, Reshards: true, Demotions: true}),
-		"twoofthree":        {Seats: 3, LeavesKeys: true, Features: true, Relays: true, Leaps: true, Rules: true},
-		"threeoffive":       {Seats: 5, LeavesKeys: true, Moves: true, Cramped: true},
-		"twoofthreereshard": {Seats: 3, LeavesKeys: true, Reshards: true, Revisions: true, Demotions: true},
-		"twoofthreerisks":   {Seats: 3, LeavesKeys: true, Risks: true, Features: true},
-		"upgradetwoofthree": upgrading(Options{Seats: 3, LeavesKeys: true, Moves: true}),
+		"twoofthree":        {Seats: 3, Features: true, Relays: true, Leaps: true, Rules: true},
+		"threeoffive":       {Seats: 5, Moves: true, Cramped: true},
+		"twoofthreereshard": {Seats: 3, Reshards: true, Revisions: true, Demotions: true},
+		"twoofthreerisks":   {Seats: 3, Risks: true, Features: true},
+		"upgradetwoofthree": upgrading(Options{Seats: 3, Moves: true}),
 		"segments3":         withManySegments(Options{Seats: 3, Shards: 1, Moves: true, Leaps: true, Revisions: true, Features: true}),
 		"upgrade3":          upgrading(Options{Seats: 3, Moves: true, Features: true, Relays: true}),
 		"upgradeleft":       upgrading(Options{Seats: 3, Nodes: 4, Ruin: true, MovedFolders: true}),
@@ -125,7 +125,7 @@ func TestSeeds(t *testing.T) {
 				workers.Go(func() {
 					for n := next.Add(1) - 1; n < count && failures.Load() < 10; n = next.Add(1) - 1 {
 						cores <- struct{}{}
-						report := runSeed(t, *first+n, mostlyLeavingKeys(*first+n, halfWithDoors(*first+n, options)))
+						report := runSeed(t, *first+n, mostlyLeavingKeys(name, *first+n, halfWithDoors(*first+n, options)))
 						<-cores
 						failures.Add(uint64(min(len(report.Broken), 1)))
 						mu.Lock()
@@ -217,5 +217,5 @@ func TestSeedReplays(t *testing.T) {
 // In this run a founder loses power, and a move to another seat then names it, while the others still need its disk.
 func TestAFounderTakesBackItsOwnSeatBeforeItMoves(t *testing.T) {
 	t.Parallel()
-	runSeed(t, 93072025, Options{Seats: 3, Moves: true, Handovers: true})
+	runSeed(t, 93072025, Options{Seats: 3, Moves: true, Handovers: true, KeepsAllKeys: true})
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/testing/must"
@@ -13,16 +14,21 @@ import (
 const neededWithin = 400 * time.Millisecond
 
 // newLaggardStage has three nodes, of which one follower has stepped aside. It gets no entries until it is let.
-func newLaggardStage(t *testing.T, active version.Cluster) (s *stage, laggard, other *machine, letCatchUp func()) {
+// The stage's keys are those that it counts, and the survivor too. So the victim leaves them.
+func newLaggardStage(t *testing.T, active version.Cluster, victimLeads bool) (s *stage, laggard, survivor, victim *machine, letCatchUp func()) {
 	t.Helper()
 	s = newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Active: active})
-	laggard, other = s.followers[0], s.followers[1]
+	laggard, survivor, victim = s.followers[0], s.leader, s.followers[1]
+	if victimLeads {
+		survivor, victim = victim, survivor
+	}
+	s.useKeysOf(laggard, survivor)
 	letCatchUp = s.network.hinderKind(hindrance{to: laggard, kind: raftMessage})
-	s.mustBeOK(t, s.attempt(now(s.leader), now(other)), promptly)
+	s.mustBeOK(t, s.attempt(now(s.leader), now(s.followers[1])), promptly)
 	if s.Run(time.Second); laggard.node.Ready() {
 		t.Fatal("the replica hasn't stepped aside")
 	}
-	return s, laggard, other, letCatchUp
+	return s, laggard, survivor, victim, letCatchUp
 }
 
 func (m *machine) touches() int64 {
@@ -33,11 +39,7 @@ func (m *machine) touches() int64 {
 func TestAReplicaThatIsNeededWhileItCatchesUpStoresWithoutCounting(t *testing.T) {
 	t.Parallel()
 	for _, dies := range []string{"follower", "leader"} {
-		s, laggard, other, letCatchUp := newLaggardStage(t, 0)
-		victim, survivor := other, s.leader
-		if dies == "leader" {
-			victim, survivor = survivor, victim
-		}
+		s, laggard, survivor, victim, letCatchUp := newLaggardStage(t, 0, dies == "leader")
 		before := laggard.touches()
 		bringBack := kill(victim)
 		s.Run(neededWithin)
@@ -59,9 +61,29 @@ func TestAReplicaThatIsNeededWhileItCatchesUpStoresWithoutCounting(t *testing.T)
 	}
 }
 
+// Nobody counts those keys until the survivor has missed its peer, and has then waited for three beats.
+func TestLimitTheKeysThatASurvivorLeavesWaitWhileItsOnlyPeerCatchesUp(t *testing.T) {
+	t.Parallel()
+	for _, leaderDies := range []bool{false, true} {
+		s, laggard, survivor, victim, _ := newLaggardStage(t, 0, leaderDies)
+		bringBack := kill(victim)
+		s.Run(neededWithin)
+		began := s.Now()
+		for range 10 {
+			s.ledger.addGroup()
+			s.mustBeOK(t, s.attempt(now(survivor), now(laggard)), time.Second)
+		}
+		if waited := s.Now() - began; waited < promptly || waited > time.Second {
+			t.Errorf("the events took %v", waited)
+		}
+		s.mustReadAll(t, answer.OK, survivor, laggard)
+		bringBack()
+	}
+}
+
 // The leader lacks the write, so the log doesn't bring it.
 func TestRuleWritesThatWereOnlyStoredAreCountedBeforeAnyValue(t *testing.T) {
-	s, laggard, other, letCatchUp := newLaggardStage(t, 0)
+	s, laggard, other, _, letCatchUp := newLaggardStage(t, 0, true)
 	hear := s.network.hinderKind(hindrance{from: s.leader, to: laggard, kind: beatMessage})
 	s.Run(neededWithin)
 	s.mustBeOK(t, s.attempt(now(other), now(laggard)), promptly)
@@ -77,7 +99,7 @@ func TestRuleWritesThatWereOnlyStoredAreCountedBeforeAnyValue(t *testing.T) {
 }
 
 func TestRuleAReplicaThatOnlyStoresWaitsForItsSync(t *testing.T) {
-	s, laggard, other, _ := newLaggardStage(t, 0)
+	s, laggard, _, other, _ := newLaggardStage(t, 0, false)
 	defer kill(other)()
 	s.Run(neededWithin)
 	release := hangDisk(laggard)
@@ -91,10 +113,12 @@ func TestRuleAReplicaThatOnlyStoresWaitsForItsSync(t *testing.T) {
 
 func TestRuleAReplicaThatFallsBehindAPeerWithoutValuesGoesOnCounting(t *testing.T) {
 	s := newStageOfThree(t)
-	s.mustBeOK(t, s.attempt(now(s.leader), now(s.followers[0]), now(s.followers[1])), promptly)
-	must.Succeed(t, s.examiner.audit()) // it also writes every key to a run
 	damaged, laggard := s.followers[0], s.followers[1]
-	kill(damaged)() // which leaves the keys cold
+	s.useKeysOf(damaged, laggard)
+	s.mustBeOK(t, s.attempt(now(s.leader), now(damaged), now(laggard)), promptly)
+	s.awaitQuiet()
+	must.Succeed(t, s.examiner.audit()) // it also writes every key to a run
+	kill(damaged)()                     // which leaves the keys cold
 	s.awaitHealth("after a restart")
 	s.network.hinderKind(hindrance{from: s.leader, to: laggard, kind: beatMessage})
 	s.network.hinderKind(hindrance{from: s.leader, to: damaged, kind: beatMessage}) // or it would leave for a repair
@@ -118,7 +142,7 @@ func TestRuleAReplicaThatFallsBehindAPeerWithoutValuesGoesOnCounting(t *testing.
 
 // Release 0.5 doesn't say when it gives no values.
 func TestRuleANeededReplicaCountsUntilTheUpgradeIsFinished(t *testing.T) {
-	s, laggard, other, _ := newLaggardStage(t, version.Second)
+	s, laggard, _, other, _ := newLaggardStage(t, version.Second, false)
 	before := laggard.touches()
 	defer kill(other)()
 	s.Run(neededWithin)

@@ -74,6 +74,8 @@ type traffic struct {
 	*world
 	open   map[*request]*caller // the requests that have yet to be answered
 	ambush func()               // a fault that waits for the next acknowledgement
+	// firstKey is the number from which each group's keys are named.
+	firstKey int
 }
 
 // sendTraffic keeps requests coming, in bursts, until a time.
@@ -208,7 +210,7 @@ func (tr *traffic) readFromSome(g *group, keys [keyFields]int) {
 
 func (tr *traffic) setKeys(r *request, b *event.Builder) {
 	for field, key := range r.keys {
-		b.SetIdentifier(uint8(field), tr.hash(field, r.group.number, key))
+		b.SetIdentifier(uint8(field), tr.hash(field, r.group.number, tr.firstKey+key))
 	}
 }
 

@@ -50,7 +50,7 @@ func TestRuleAReplicaThatCannotSweepGivesItsValuesLast(t *testing.T) {
 	t.Parallel()
 	flagged := 0
 	for number := range 3 {
-		x := newErasure(calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, LeavesKeys: true}))
+		x := newErasure(calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1}))
 		unswept := x.machines[number]
 		x.sweepAllBut(unswept)
 		for i := range 30 {
@@ -69,9 +69,9 @@ func TestRuleAReplicaThatCannotSweepGivesItsValuesLast(t *testing.T) {
 	}
 }
 
-func TestOneReplicaThatCannotSweepFlagsNothing(t *testing.T) {
+func TestOneReplicaThatCannotSweepFlagsNothingWhereNoKeysAreLeft(t *testing.T) {
 	t.Parallel()
-	x := newErasure(calmWorld(t, 3, 1))
+	x := newErasure(calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, KeepsAllKeys: true}))
 	x.sweepAllBut(x.machines[0])
 	x.expectOKBeside(t, x.machines[0])
 

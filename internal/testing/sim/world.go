@@ -61,8 +61,8 @@ type Options struct {
 	Forks bool
 	// Demotions has the cluster take turns with another, which takes no events, during the faults.
 	Demotions bool
-	// LeavesKeys has each replica leave some keys to its peers.
-	LeavesKeys bool
+	// KeepsAllKeys has no replica leave keys to its peers, as with --no-leave-keys.
+	KeepsAllKeys bool
 	// Doors has most nodes keep their doors open, however little traffic there is.
 	Doors bool
 	// DoorGap, unless zero, has all nodes do so, and fixes how long frames gather there.
