@@ -103,6 +103,7 @@ func (m *machine) start() {
 	config.Sizes.Unlogged = cmp.Or(w.Unlogged, config.Sizes.Unlogged)
 	config.Sizes.LogFile = cmp.Or(w.LogFile, config.Sizes.LogFile)
 	config.Sizes.Segment = cmp.Or(w.Segment, config.Sizes.Segment)
+	config.Sizes.LogTail = cmp.Or(w.LogTail, config.Sizes.LogTail)
 	config.RecomputeEvery = cmp.Or(w.RecomputeEvery, config.RecomputeEvery)
 	opened, err := node.Open(config)
 	m.node, m.lastNode, m.lastMap, m.config = opened, cmp.Or(opened, m.lastNode), nil, config

@@ -78,8 +78,9 @@ type Options struct {
 	// Memory and Unlogged, unless zero, fix each node's memory and its bound on unlogged rows.
 	Memory   int64
 	Unlogged int
-	// LogFile, Segment and RecomputeEvery, unless zero, are those of every node.
+	// LogFile, Segment, LogTail and RecomputeEvery, unless zero, are those of every node.
 	LogFile, Segment int64
+	LogTail          int
 	RecomputeEvery   time.Duration
 	// Story, if set, receives the faults, the nodes' logs and the answers.
 	Story io.Writer
