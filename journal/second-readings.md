@@ -9,6 +9,7 @@ A fault test may be replaced only by one as strict. So someone who wrote none of
 | The simulator excused every `correcting` on a `last`, a `same` or a `last_seen`, and checked nothing else of that value | Only where three copies on the key may have been displaced |
 | The relay's test of slow syncs began to count after 700 ms in place of 500, and for half as long | Failures and hedges are counted as before, and meet the old limits. Only the new limit on refusals begins at 700 ms. With syncs of 1.2 ms, 0.25% are refused if one counts from 500 |
 | The throttle's tests went with its design. Nothing then showed that a ration spares other event types, or that it lapses | `admission.ARationHoldsBackOnlyItsKindOnItsShardAndOnlyForAWhile` |
+| `AnEditInPlace…` went with that edit. The test of the usual edit had no late event, and didn't check that its quick path was ever taken. With either half of the check for late events removed, the whole package passed | `record.TheUsualEditGivesWhatAnyOtherWould` has late events, wants half of the edits to be quick, and checks that the old record is untouched. It fails without either half |
 
 ## Tests that are as strict
 
@@ -24,14 +25,16 @@ A fault test may be replaced only by one as strict. So someone who wrote none of
 | Three deleted flaws of vouchers | Their code has gone. Flaws for a turn that trusts its rows, its verdicts or itself have taken their place, and are caught |
 | The digest's list | `feature.Novelty` or the routing keeps each new member out until version 3 |
 | The meter's, the pool's and the window's tests | They state new behaviour as exactly as they did the old. A window now closes one round later, on purpose |
+| `KnownBugASmallNode…` | Such a node is now refused. The smallest that starts must plan for nine tenths of its bound, where the whole used to do. Two other tests grew with that size |
+| `FaultsMoveTheMetrics` | It wants the same load after a restart, and reads 24 cards since the replica may leave any one |
+| The fault test excuses `erasing` on a `same` | Only for a write that names the erased value in the compared field and may be old, as the manual says |
 | `WhereFramesAreThin…`, and the libraries' `close idle` | The assertions are the same |
 
 ## Still unproven
 
 - **A resent stamp.** `AStampIsNotSentAgain…` now needs the client's readings of the nodes' clocks to contradict the stamp, where one refusal used to do.
   A machine that is frozen with its monotonic clock has wrong readings until it has dialled two nodes again. It might resend an unacknowledged event with too early a time. No test stages that.
-- **`helper.mayBeOutdated` has no planted flaw.** The splice compares terms too, so this rule could matter only where an accepted risk has reused a term.
-- **Most of the simulator's scenarios count every key on every replica,** though a server now leaves keys by default.
+- **`helper.mayBeOutdated`** has a test and a planted flaw, which show that files listed before an election aren't used. No test stages the harm itself: the splice compares terms too, so that takes an accepted risk which reuses a term.
 
 Reading found no fault in turns and vouchers, in a replica that only stores, in a copy from two peers or in doors. It found no change of a file or a protocol that reaches release 0.5 before version 3.
 

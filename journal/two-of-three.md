@@ -108,6 +108,19 @@ Where one peer is down and the other stops giving values, calls wait from half a
 
 That was the whole simulator with every replica leaving keys. Five kinds of seeded run and a dozen scenarios now do so, and each rule has a planted flaw, but for the stream's steps.
 
+Once leaving keys was the default, all scenarios were switched to it. Eight of 561 failed, none through a fault in the product, and two of the simulator's 172 planted flaws were no longer caught.
+
+| tests | cause | now |
+| --- | --- | --- |
+| Four on cover and on a needed replica | They need one replica's values, and it left their keys. Others of that sort had passed by the luck of their keys | All choose keys that it counts |
+| Three on replaced holders | Not the cause that we gave above. Their caller hadn't heard of the new holder, which so missed a frame that the stage forbids it to fetch | The caller is told |
+| One on a replica that can't sweep | The weaker case | It keeps all keys, and its name says so |
+| The flaw `strict-one-round` | Of three attempts in a circle, one now takes its values from the replica that has seen them all | The test runs both ways |
+| The flaw `entry-reused-though-counted` | A seeded run had caught it, and now looped on the overwritten rows | It has a scenario of its own |
+
+Choosing the keys showed a wait that luck had hidden. If a node dies while another catches up, calls on the survivor's left keys end 1.2 s after the death, where its other keys need under 0.4 s.
+The survivor counts on the dead peer for 750 ms, waits three beats, and is then asked again. We first guessed that the laggard claimed to give values, but it doesn't. The wait is a [stated limit](../docs/limits.md#refusals-and-waits).
+
 ## The finished build, timed
 
 One later run of 24 s had the finished design, 1,000 callers at the peak, a calm host and a killed node. Its p99 was 14.6 ms, five seconds were over 10 ms, and the worst had 47.

@@ -6,8 +6,14 @@ import (
 )
 
 // Three attempts that each reach another pair of replicas can arrive in a circle, in which each has seen only one other.
+// Where keys are left, one of them takes its values from the replica that has seen all three, so that alone wouldn't show the rule.
 func TestRuleAStrictAttemptIsReadAfterItIsStored(t *testing.T) {
-	w := calmWorld(t, 3, 1)
+	for _, keepsAll := range []bool{true, false} {
+		calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, KeepsAllKeys: keepsAll}).attemptInCircles()
+	}
+}
+
+func (w *world) attemptInCircles() {
 	callers := []*caller{newCaller(w), newCaller(w), newCaller(w)}
 	w.gentle = false
 	for i, c := range callers {
