@@ -65,6 +65,7 @@ type beat struct {
 	timely                 bool // a majority agrees with its clock
 	storesNothing          bool // as in a Condition
 	givesNoValues          bool // likewise
+	aside                  bool // that is because it has stepped aside, so it takes writes only while it finds itself needed
 	slowDisk               bool // a write of its log has lately taken long
 	retiredFlag            bool // ignored. Release 0.5 always sets it, so its bit can't be used again
 
@@ -75,7 +76,7 @@ func (b *beat) flags() []*bool {
 	return []*bool{
 		&b.held, &b.seated, &b.serving, &b.voter, &b.leading, &b.follows, &b.led, &b.blank, &b.damaged, &b.releases, &b.prompt,
 		&b.shortOfMemory, &b.asksForReplica, &b.handedOver, &b.accepted, &b.unconfirmed, &b.timely, &b.storesNothing, &b.unobserved,
-		&b.slowDisk, &b.retiredFlag, &b.unwitnessed, &b.missesObservers, &b.givesNoValues,
+		&b.slowDisk, &b.retiredFlag, &b.unwitnessed, &b.missesObservers, &b.givesNoValues, &b.aside,
 	}
 }
 
@@ -195,6 +196,7 @@ func (b *beats) describe() beat {
 
 		missesObservers: b.disk.MayBeOlder() && len(b.owner.MissingObservers()) > 0,
 		givesNoValues:   condition.GivesNoValues,
+		aside:           condition.GivesNoValues && b.elections.lag.aside,
 	}
 }
 

@@ -158,7 +158,7 @@ func (e *elections) pauseCampaigns() {
 }
 
 func (e *elections) wantsElection(now time.Duration) bool {
-	if !e.isVoter() || e.unconfirmed() || e.Applied < e.StateIndex || !e.healthy() || e.lag.aside && !e.lag.needed {
+	if !e.isVoter() || e.unconfirmed() || e.Applied < e.StateIndex || !e.healthy() || e.lag.aside && !e.lag.missed {
 		return false
 	}
 	_, waiting := e.Unlogged.Oldest()

@@ -28,12 +28,14 @@ type lag struct {
 	targetAt time.Duration // no earlier than this
 	behind   bool
 	aside    bool // it is behind, or its counters have yet to recover from that
-	needed   bool // the others take no writes without it
+	missed   bool // the others are too few to take writes
+	needed   bool // they are, without those that have stepped aside too
 }
 
 func (l *lag) update() {
 	now := l.Host.Now()
-	l.needed = !l.peers.othersCan(now, takesWrites)
+	l.missed = !l.peers.othersCan(now, takesWrites)
+	l.needed = !l.peers.othersCan(now, func(p *peer) bool { return takesWrites(p) && !p.aside })
 	others := l.reference(now)
 	if others == nil {
 		l.behind, l.aside = false, false
@@ -63,7 +65,7 @@ func (l *lag) holdsBacklog(now time.Duration) bool {
 func (l *lag) reference(now time.Duration) *peer {
 	fit := slices.DeleteFunc(slices.Clone(l.peers.list), func(p *peer) bool { return !takesWrites(p) || !p.reliedOn(now) })
 	slices.SortFunc(fit, func(a, b *peer) int { return cmp.Compare(b.applied, a.applied) })
-	if !l.needed {
+	if !l.missed {
 		return fit[l.Majority()-1]
 	}
 	first := slices.IndexFunc(fit, func(p *peer) bool { return l.behind || givesValues(p) && !p.damaged })

@@ -38,7 +38,7 @@ func (v View) Behind() bool { return v.m.lag.behind }
 // Lagging reports that the replica is far behind its peers, and should leave the values to them.
 func (v View) Lagging() bool { return v.m.lag.aside }
 
-// Needed reports that the others make no majority that takes writes. Like Lagging, it changes only with a Tick.
+// Needed reports that the others make no majority that takes writes, but for any that are Lagging. Like that, it changes only with a Tick.
 func (v View) Needed() bool { return v.m.lag.needed }
 
 // InMajority reports that the round trips to a serving majority, this replica counted in, last until a time.

@@ -6,6 +6,7 @@ import (
 
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/testing/must"
 )
@@ -149,4 +150,24 @@ func TestRuleANeededReplicaCountsUntilTheUpgradeIsFinished(t *testing.T) {
 	if s.mustBeOK(t, s.attempt(now(s.leader), now(laggard)), promptly); laggard.touches() == before {
 		t.Error("it has left the values to its peer")
 	}
+}
+
+// The first has reached the log, but stays aside until its skim ends. So the second is the last, and steps aside too.
+func TestTwoReplicasThatHaveSteppedAsideStillStore(t *testing.T) {
+	t.Parallel()
+	s, first, _, second, letCatchUp := newLaggardStage(t, 0, false)
+	s.Run(12 * time.Second) // enough for a skim
+	s.mustBeOK(t, s.attempt(now(s.leader), now(second)), promptly)
+	for _, priority := range []host.Priority{host.Stream, host.Pressing} {
+		first.host.Hold(priority)
+		defer first.host.Release(priority)
+	}
+	letCatchUp()
+	s.mustAwait("the end of the log", func() bool { return first.status().Applied == s.leader.status().Applied })
+	s.network.hinderKind(hindrance{to: second, kind: raftMessage})
+	s.mustBeOK(t, s.attempt(now(s.leader), now(second)), promptly)
+	if s.Run(2 * time.Second); first.node.Ready() || second.node.Ready() {
+		t.Fatalf("the first is ready: %t, and the second: %t", first.node.Ready(), second.node.Ready())
+	}
+	s.mustBeOK(t, s.attempt(now(s.leader), now(first), now(second)), promptly)
 }
