@@ -65,6 +65,19 @@ It ran real processes through rollbacks, and checked every answer. The seeded te
 For the first, comparing the position with the one that the pass began from isn't enough: the snapshot may be from between that and the pass's rows. The control shard's resume is in the map before any other change, so that check has no race.
 A data shard's break reaches the map later, and the shard may have gone back without the control shard. So a standby also takes its positions back when it learns of a break. Rounds can't be dated by when they were loaded, as in a first restore, so it keeps three checkpoints. Loading everything again at each power cut was the alternative, at ten times the cost of new events.
 
+### The first hole, before the upgrade is finished
+
+A map of cluster version 2 lists no resumes, so that check passes there. A test of the real commands shows what follows: after a planned switch, the standby is `ok` with 2 events of 3, though it has finished its upgrade since.
+Going back between two passes does no harm. We weighed three fixes, and built none.
+
+| option | why not |
+| --- | --- |
+| Have a leader of 0.6 note each resume in a new member of the map, which 0.5 would keep | It needs a new map after every resume. Under version 2, nodes compare maps by their digests, so that would change which returns they take for a fork, in clusters that still have nodes of 0.5. It would not help under a leader of 0.5 |
+| Have `restore` compare each shard's Raft term before and after a pass | The standby can still go back between that look and the change that records the position. Every election would also cost a pass |
+| Tie a pass to one process of one node, which no rollback outlives | Nodes of 0.5 can't check it, and a restore could no longer move on when a node fails |
+
+Each would be a second mechanism for a state that `upgrade finish` ends, and none covers that whole state. So it stays a [limit](../docs/limits.md#disks-go-back-before-an-upgrade-from-05-is-finished), as it was in 0.5.
+
 ## Checks
 
 - The first seeded test of regions passes 1,000 seeds, and the second 300.
