@@ -13,6 +13,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/trial"
 )
 
 const (
@@ -125,6 +126,10 @@ func (g *Gate[C]) Offer(call C, t Ticket, now time.Duration) Ration {
 	var full *Flow[C]
 	for _, f := range g.needed {
 		ration = ration.orLess(f.noteOffer(k, &t, tooLate, now))
+		tooLate = k.urgency != patient && f.lineOf(k).drains(&t, g.grown > floodShare && !k.hasGrown(), now) || tooLate
+		if l := f.lineOf(k); !tooLate && !t.Rationed && k.urgency != patient && (trial.On('V') || trial.On('W') && now-t.arrival() >= t.budget()/8 && !(g.grown > floodShare && !k.hasGrown())) {
+			tooLate = l.turnsAway()
+		}
 		if full == nil && !f.admits(k, now) {
 			full = f
 		}
