@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/platform/trial"
 )
 
 const (
@@ -84,7 +83,7 @@ func (f *Flow[C]) noteOffer(k *kind, t *Ticket, tooLate bool, now time.Duration)
 		return Ration{}
 	}
 	l := f.lineOf(k)
-	if l.note(t, tooLate, f.gate.grown > floodShare && !k.hasGrown(), now); l.share != 0 || l.backedUp && trial.On('S') { // so calls are being held back, by their callers
+	if l.note(t, tooLate, f.gate.excuses(k), now); l.share != 0 || k.sockets.pressure != easy { // so calls are being held back before they come
 		f.noteHeld(now)
 	}
 	return Ration{f.shard, uint8(l.parts())}
@@ -185,5 +184,5 @@ func (f *Flow[C]) refuse(from *line[C], w waiting[C], cause Cause, now time.Dura
 	from.noteShed(now)
 	f.length--
 	f.gate.group.waiting.Add(-1)
-	f.gate.refuse(w.call, cause, now)
+	f.gate.refuse(w.call, &w.Ticket, from.kind, cause, now)
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/platform/trial"
 )
 
 // Refusing a call at a node costs a read and a write of a socket, which is much of what answering it costs. So in a lasting
@@ -44,7 +43,6 @@ const (
 type rationer struct {
 	share, growth float64 // zero while there is no ration
 	credit        int
-	backedUp      bool
 	wasShedding   bool          // all through the last period
 	lastLeastWait time.Duration // in that period
 	arrivals
@@ -54,7 +52,6 @@ type rationer struct {
 type arrivals struct {
 	began                    time.Duration
 	cameIn, promptIn, shedIn slots
-	drained, all             int
 	leastWait                time.Duration // in a socket
 	came, held, shed         int           // of the calls that weren't too late already
 }
@@ -66,8 +63,7 @@ func (r *rationer) note(t *Ticket, tooLate, excused bool, now time.Duration) {
 	}
 	at, wait := now-r.began, now-t.arrival()
 	r.cameIn.mark(at, rationEvery)
-	r.all++
-	if r.leastWait = min(r.leastWait, wait); excused || wait < t.budget()/8 {
+	if r.leastWait = min(r.leastWait, wait); excused || !t.hasQueued(now) {
 		r.promptIn.mark(at, rationEvery)
 	}
 	if !tooLate { // those may come from a stall of this thread, which fewer calls wouldn't cure
@@ -87,7 +83,6 @@ func (a *arrivals) queuedIn() slots { return a.cameIn &^ a.promptIn }
 // lost half of its budget in a socket.
 func (r *rationer) review(budget, now time.Duration) {
 	shedding := r.shedIn.lasted()
-	r.backedUp = (r.queuedIn().lasted() || r.backedUp && float64(r.drained+r.shed) > shedShare*float64(r.all)) && now-r.began < 2*rationEvery
 	if r.share != 0 || shedding && r.wasShedding || r.queuedIn().lasted() && r.leastWait > budget/2 {
 		r.share = max(cmp.Or(r.share, 1)*r.change(), leastShare)
 	}
@@ -131,13 +126,5 @@ func takeTurn(credit *int, share int) bool {
 		return false
 	}
 	*credit -= WholeShare
-	return true
-}
-
-func (r *rationer) drains(t *Ticket, excused bool, now time.Duration) bool {
-	if !(trial.On('S') && r.backedUp || trial.On('T')) || excused || t.Rationed || now-t.arrival() < t.budget()/8 {
-		return false
-	}
-	r.drained++
 	return true
 }

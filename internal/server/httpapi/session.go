@@ -11,7 +11,6 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"example.com/velocity/internal/platform/host"
-	"example.com/velocity/internal/platform/trial"
 	"example.com/velocity/internal/server/account"
 	"example.com/velocity/internal/transport/stream"
 )
@@ -29,7 +28,6 @@ type session struct {
 	state                     sessionState
 	deadline, bornAt, lastsTo time.Duration // on the thread's clock
 	exchange                  *exchange
-	arrived                   time.Duration
 	held                      account.Hold // for a reply that has yet to leave
 
 	// A caller nearly always repeats these.
@@ -87,7 +85,6 @@ func (s *session) Receive(input []byte) (used int, _ error) {
 		s.enter(answering, account.ReplyTimeout)
 		s.wire.Pause()
 		s.exchange, s.parameters.waited = newExchange(), s.wire.Waited()
-		s.arrived = s.thread.Now() - s.parameters.waited
 		s.exchange.startWithCopy(payer, h.route, s.parameters, request[h.size:size], s.onAnswer)
 		return used + size, nil
 	}
@@ -144,13 +141,6 @@ func (s *session) reply() {
 	defer scratch.release()
 	if s.last.route == countsRoute {
 		s.wire.Hurry()
-	}
-	if s.exchange.first.call.Reply.Outcome == "refused" {
-		by := s.arrived + s.parameters.timeout*8/10
-		if trial.On('L') || trial.On('K') && s.thread.Now() > by {
-			by += 200 * time.Millisecond
-		}
-		s.wire.Defer(by)
 	}
 	var status int
 	scratch.body, status, s.held = s.exchange.finish(scratch.body[:0])

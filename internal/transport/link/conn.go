@@ -33,7 +33,6 @@ var (
 
 // A Conn is an established connection. One goroutine calls Receive; any may call the rest.
 type Conn struct {
-	prefer bool
 	socket *Socket
 	stream net.Conn // socket, or TLS over it
 	secure bool

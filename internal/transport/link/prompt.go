@@ -31,7 +31,7 @@ func NewOnLoop(loop host.Rounds, config Config) *OnLoop {
 		})
 	}
 	p.link = New(config)
-	p.link.receive = func(conn *Conn) error { conn.prefer = true; return conn.ServeOn(loop, p.begin) }
+	p.link.receive = func(conn *Conn) error { return conn.ServeOn(loop, p.begin) }
 	return p
 }
 

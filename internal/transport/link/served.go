@@ -28,9 +28,6 @@ func (c *Conn) ServeOn(loop host.Rounds, begin Begin) error {
 	err := c.socket.Serve(loop, c.stream, unread, func(served *stream.Stream) stream.Handler {
 		s := &servedConn{loop: loop, stream: served, limit: c.limit, ended: ended, watch: watch{phase: c.watch.phase}}
 		send := s.send
-		if c.prefer {
-			served.Prefer()
-		}
 		s.handler = begin(send)
 		served.Footprints.Reading.Add(send, s.handler)
 		loop.After(s.watch.untilNextCheck(), s.check)

@@ -2,12 +2,10 @@ package stream
 
 import (
 	"slices"
-	"time"
 
 	"example.com/velocity/internal/platform/fifo"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/thread"
-	"example.com/velocity/internal/platform/trial"
 )
 
 const (
@@ -26,8 +24,6 @@ type Line struct {
 	packed   fifo.Queue[*Stream] // those on the shelf, in its order
 	leaving  []*Stream           // those that have been taken from it, until their parcels are sent
 	shelf    *shelf
-	later    fifo.Queue[deferred]
-	owner    host.Rounds
 	task     host.Task
 	withdraw func()
 	spreads  int // for so many more writes
@@ -35,7 +31,7 @@ type Line struct {
 
 // NewLine returns one for a thread.
 func NewLine(owner host.Rounds) *Line {
-	l := &Line{shelf: new(shelf), owner: owner}
+	l := &Line{shelf: new(shelf)}
 	l.task, l.withdraw = owner.NewLastTask(l.writeSome), thread.OfferChore(l.shelf)
 	return l
 }
@@ -68,43 +64,7 @@ func (s *Stream) flushInTurn() {
 	}
 }
 
-type deferred struct {
-	s  *Stream
-	by time.Duration
-}
-
-func perRound() int {
-	switch {
-	case trial.On('C'):
-		return 2
-	case trial.On('D'):
-		return 4
-	case trial.On('E'):
-		return 8
-	}
-	return 0
-}
-
-func (s *Stream) Defer(by time.Duration) {
-	if s.line != nil && !s.inLine && (trial.On('B') || perRound() > 0) {
-		s.inLine = true
-		s.line.later.Add(deferred{s, by})
-		s.line.task.Wake()
-	}
-}
-
 func (l *Line) writeSome() {
-	if l.later.Len() > 0 {
-		now := l.owner.Now()
-		for n := 0; l.later.Len() > 0 && (n < perRound() || trial.On('B') && (n < 3 && l.waiting.Len()+l.shelf.len() == 0 || l.later.At(0).by <= now)); n++ {
-			s := l.later.TakeFirst().s
-			s.inLine = false
-			s.endRound()
-		}
-		if l.later.Len() > 0 {
-			l.task.Wake()
-		}
-	}
 	count := max(l.shelf.len(), leastWrites) // other threads have had a round for those
 	for range min(l.waiting.Len(), l.shelf.room()) {
 		s := l.waiting.TakeFirst()

@@ -370,9 +370,3 @@ func (s *Stream) close(why error) {
 	s.ended, s.input, s.output, s.kept = true, nil, nil, 0
 	s.handler.End(why)
 }
-
-func (s *Stream) Prefer() {
-	if p, ok := s.watcher.(interface{ Prefer(int) }); ok {
-		p.Prefer(int(s.socket.fd))
-	}
-}

@@ -12,7 +12,6 @@ import (
 	"example.com/velocity/internal/platform/descriptor"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/thread"
-	"example.com/velocity/internal/platform/trial"
 )
 
 // mostReady bounds a round. The kernel hands out the other descriptors first in the next.
@@ -29,8 +28,6 @@ type waiter struct {
 	ringBell     func()
 	lookout      *descriptor.Lookout // where an idle loop waits
 	watched      watchList
-
-	first []int
 
 	events [mostReady]unix.EpollEvent
 	ready  int
@@ -112,7 +109,7 @@ func (w *waiter) rest() {
 //
 //go:noinline
 func (w *waiter) collect(timeout time.Duration) (timedOut bool) {
-	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(w.epoll), uintptr(unsafe.Pointer(&w.events)), uintptr(most()),
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(w.epoll), uintptr(unsafe.Pointer(&w.events)), mostReady,
 		uintptr(timeout.Milliseconds()), 0, 0)
 	if w.ready = int(n); errno != 0 { // a signal
 		w.ready = 0
@@ -126,16 +123,7 @@ func (w *waiter) serveReady() {
 			ready()
 		}
 	}
-	if w.ready == most() && trial.On('A') {
-		for _, fd := range w.first {
-			if ready := w.watched.get(fd); ready != nil {
-				ready()
-			}
-		}
-	}
 }
-
-func (w *waiter) Prefer(fd int) { w.first = append(w.first, fd) }
 
 func (w *waiter) add(fd int, mode uint32, ready func()) error {
 	w.watched.set(fd, ready)
@@ -166,11 +154,4 @@ func (w *waiter) AwaitRoom(fd int, wanted bool) {
 func (w *waiter) Unwatch(fd int) {
 	_ = w.control(unix.EPOLL_CTL_DEL, fd, 0)
 	w.watched.set(fd, nil)
-}
-
-func most() int {
-	if trial.On('M') {
-		return 16
-	}
-	return mostReady
 }
