@@ -31,7 +31,7 @@ type kind struct {
 
 // hasGrown reports that this period or the last had far more calls than usual, or that their callers are being held back.
 func (k *kind) hasGrown() bool {
-	return k.hadGrown || k.exceeds(period) || k.sockets.pressure == withholding
+	return k.hadGrown || k.exceeds(period) || k.sockets.overrun
 }
 
 func (k *kind) exceeds(span time.Duration) bool {

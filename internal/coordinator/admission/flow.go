@@ -83,7 +83,7 @@ func (f *Flow[C]) noteOffer(k *kind, t *Ticket, tooLate bool, now time.Duration)
 		return Ration{}
 	}
 	l := f.lineOf(k)
-	if l.note(t, tooLate, f.gate.excuses(k), now); l.share != 0 || k.sockets.pressure != easy { // so calls are being held back before they come
+	if l.note(t, tooLate, f.gate.excuses(k), now); l.share != 0 || k.sockets.overrun { // so calls are being held back before they come
 		f.noteHeld(now)
 	}
 	return Ration{f.shard, uint8(l.parts())}

@@ -172,7 +172,7 @@ func (g *Gate[C]) start(call C, k *kind, now time.Duration) {
 
 func (g *Gate[C]) refuse(call C, t *Ticket, k *kind, cause Cause, now time.Duration) {
 	g.group.refused[cause].Add(1)
-	if (k.sockets.pressure == withholding || trialJ() && now > t.Deadline) && g.watchesSockets(t, k) {
+	if (k.sockets.overrun || trialJ() && now > t.Deadline) && g.watchesSockets(t, k) {
 		g.withheld.add(call, k, now)
 		g.keepTicking()
 	} else {

@@ -6,32 +6,19 @@ import (
 	"example.com/velocity/internal/platform/fifo"
 )
 
-// If a node's own thread is what can't keep up, calls queue in its sockets, oldest first, and in the end every one is late.
-// Callers who keep to rations then send less. For the others, such as those of HTTP, the gate keeps that queue short itself.
-// See journal/backed-up-sockets.md.
+// Once calls come faster than a node's thread can even refuse them, they queue in its sockets until every reply is late.
+// Callers who keep to rations then send less. The others, such as those of HTTP, can't be told, but one that waits for a reply
+// sends nothing meanwhile. So the gate then serves the newest calls, and keeps the others' refusals until the thread has room.
+// That makes some replies very late, in place of all a little. See journal/backed-up-sockets.md.
 
-// A pressure is what a gate does about the queue in which the calls of one kind stand.
-type pressure uint8
-
-const (
-	// easy takes the calls as they come.
-	easy pressure = iota
-	// draining refuses those that have queued, so that the newest are served.
-	draining
-	// withholding also keeps the refusals back. It follows only if the queue has outlasted the draining, so no reply was coming
-	// in time anyway. A caller that waits for one sends nothing more meanwhile.
-	withholding
-)
-
-// longestWithheld is how long a refusal is kept back at most.
+// longestWithheld is how long a refusal is kept at most.
 const longestWithheld = 4 * rationEvery
 
 // sockets follows one kind's calls from callers who can't be told a ration.
 type sockets struct {
-	pressure pressure
-	withheld int           // refusals
-	lastMean time.Duration // of the period before
-	waits
+	overrun          bool // its refusals are withheld
+	withheld         int
+	waits, lastWaits waits
 }
 
 // waits are how long the calls of one period had been in their sockets.
@@ -39,55 +26,39 @@ type waits struct {
 	began  time.Duration
 	cameIn slots
 	total  time.Duration
-	// Of the calls that came, so many had queued, and so many of those had lost half of their budget.
-	came, queued, halved float64
+	// Of the calls that came, so many had queued, and so many of those were past their deadlines.
+	came, queued, late float64
 }
 
-// stood reports that nearly all calls had queued, all through the period. No stall explains that.
-func (w *waits) stood() bool { return w.cameIn.lasted() && w.queued > (1-shedShare)*w.came }
+// stood reports a queue all through the period, and one so long that even prompt refusals came late.
+func (w *waits) stood() bool {
+	return w.cameIn.lasted() && w.queued > (1-shedShare)*w.came && w.late > shedShare*w.came
+}
 
 func (w *waits) mean() time.Duration { return w.total / time.Duration(max(w.came, 1)) }
 
 // turnsAway counts a call that has come, and reports whether to refuse it. It is excused if any queue is the doing of other kinds.
 func (s *sockets) turnsAway(t *Ticket, excused bool, now time.Duration) bool {
-	if now-s.began >= rationEvery {
-		s.pressure, s.lastMean = s.next(t.budget(), now), s.mean()
-		s.waits = waits{began: now}
-		if !trialG() {
-			s.pressure = easy
-		} else if !trialH() {
-			s.pressure = min(s.pressure, draining)
-		}
+	w := &s.waits
+	if now-w.began >= rationEvery {
+		s.review(t.budget(), now)
 	}
-	wait := now - t.arrival()
-	s.cameIn.mark(now-s.began, rationEvery)
-	s.came, s.total = s.came+1, s.total+wait
+	w.cameIn.mark(now-w.began, rationEvery)
+	w.came, w.total = w.came+1, w.total+now-t.arrival()
 	if excused || !t.hasQueued(now) {
 		return false
 	}
-	if s.queued++; wait > t.budget()/2 {
-		s.halved++
+	if w.queued++; now > t.Deadline {
+		w.late++
 	}
-	return s.pressure != easy
+	return s.overrun
 }
 
-// next returns the pressure for the next period. A queue that leaves its calls time enough starts none.
-func (s *sockets) next(budget, now time.Duration) pressure {
-	recedes := s.mean() < s.lastMean-budget/2 // as what a stall has left does
-	switch {
-	case now-s.began > longestWithheld: // the calls had stopped
-		return easy
-	case s.pressure == easy:
-		if s.stood() && s.halved > shedShare*s.came {
-			return draining
-		}
-		return easy
-	case s.stood() && !recedes, s.withheld > 0 && s.pressure == withholding:
-		return withholding
-	case s.pressure == withholding, s.queued > shedShare*s.came:
-		return draining
-	}
-	return easy
+// review tells an overrun from the backlog of a stall, which recedes. It lasts until no refusal is left.
+func (s *sockets) review(budget, now time.Duration) {
+	begins := s.waits.stood() && s.lastWaits.stood() && s.waits.mean() > s.lastWaits.mean()-budget/2
+	s.overrun = (s.withheld > 0 || begins && now-s.waits.began < 2*rationEvery) && trialH()
+	s.waits, s.lastWaits = waits{began: now}, s.waits
 }
 
 // withheld are the refusals that a gate keeps back, oldest first.
