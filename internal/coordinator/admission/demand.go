@@ -26,13 +26,10 @@ type kind struct {
 	offered  float64 // in this period
 	sent     int     // likewise
 	hadGrown bool    // in the one before
-	sockets  sockets
 }
 
-// hasGrown reports that this period or the last had far more calls than usual, or that their callers are being held back.
-func (k *kind) hasGrown() bool {
-	return k.hadGrown || k.exceeds(period) || k.sockets.overrun
-}
+// hasGrown reports that this period or the last had far more calls than usual.
+func (k *kind) hasGrown() bool { return k.hadGrown || k.exceeds(period) }
 
 func (k *kind) exceeds(span time.Duration) bool {
 	return k.offered > growth*k.usual*span.Seconds()

@@ -83,7 +83,7 @@ func (f *Flow[C]) noteOffer(k *kind, t *Ticket, tooLate bool, now time.Duration)
 		return Ration{}
 	}
 	l := f.lineOf(k)
-	if l.note(t, tooLate, f.gate.excuses(k), now); l.share != 0 || k.sockets.overrun { // so calls are being held back before they come
+	if l.note(t, tooLate, f.gate.grown > floodShare && !k.hasGrown(), now); l.share != 0 { // so calls are being held back, by their callers
 		f.noteHeld(now)
 	}
 	return Ration{f.shard, uint8(l.parts())}
@@ -184,5 +184,5 @@ func (f *Flow[C]) refuse(from *line[C], w waiting[C], cause Cause, now time.Dura
 	from.noteShed(now)
 	f.length--
 	f.gate.group.waiting.Add(-1)
-	f.gate.refuse(w.call, &w.Ticket, from.kind, cause, now)
+	f.gate.refuse(w.call, cause, now)
 }

@@ -55,7 +55,6 @@ type Gate[C any] struct {
 	listed        []*Flow[C] // those that may have waiting calls
 	due           []*Flow[C] // those of them that may have room
 	needed        []*Flow[C] // scratch
-	withheld      withheld[C]
 }
 
 type caller[C any] struct {
@@ -69,8 +68,6 @@ type Group struct {
 	others  atomic.Int32
 	extra   atomic.Int32 // windows
 	refused [causes]atomic.Uint64
-	// ServesSockets says that its calls come from other processes, and have waited in this one's sockets. It is set before any call.
-	ServesSockets bool
 }
 
 // Widen gives the caller some times the usual windows.
@@ -124,7 +121,6 @@ func (g *Gate[C]) Offer(call C, t Ticket, now time.Duration) Ration {
 	g.timeouts.note(t.budget(), now)
 	g.needed = g.owner.AppendFlows(g.needed[:0], call)
 	tooLate := g.isTooLate(&t, now)
-	queued := g.watchesSockets(&t, k) && k.sockets.turnsAway(&t, g.excuses(k), now)
 	var ration Ration
 	var full *Flow[C]
 	for _, f := range g.needed {
@@ -136,26 +132,18 @@ func (g *Gate[C]) Offer(call C, t Ticket, now time.Duration) Ration {
 	k.offered += t.standsFor(ration)
 	g.grown.note(k.hasGrown())
 	switch {
-	case tooLate, queued:
-		g.refuse(call, &t, k, TooLate, now)
+	case tooLate:
+		g.refuse(call, TooLate, now)
 	case full == nil:
 		g.start(call, k, now)
 	case !t.Rationed && full.lineOf(k).Len() > 0 && full.lineOf(k).turnsAway():
-		g.refuse(call, &t, k, full.whyShed(now), now)
+		g.refuse(call, full.whyShed(now), now)
 	default:
 		g.group.waiting.Add(1)
 		g.hold(full, waiting[C]{call: call, Ticket: t}, now)
 	}
 	return ration
 }
-
-// watchesSockets reports that a call is among those whose queue in the sockets only the gate can keep short.
-func (g *Gate[C]) watchesSockets(t *Ticket, k *kind) bool {
-	return g.group.ServesSockets && !t.Rationed && k.urgency != patient
-}
-
-// excuses reports that any queue in the sockets is the doing of other kinds.
-func (g *Gate[C]) excuses(k *kind) bool { return g.grown > floodShare && !k.hasGrown() }
 
 // isTooLate reports that one of the needed flows wouldn't answer a call in time.
 func (g *Gate[C]) isTooLate(t *Ticket, now time.Duration) bool {
@@ -170,14 +158,9 @@ func (g *Gate[C]) start(call C, k *kind, now time.Duration) {
 	g.owner.Start(call, now)
 }
 
-func (g *Gate[C]) refuse(call C, t *Ticket, k *kind, cause Cause, now time.Duration) {
+func (g *Gate[C]) refuse(call C, cause Cause, now time.Duration) {
 	g.group.refused[cause].Add(1)
-	if (k.sockets.overrun || trialJ() && now > t.Deadline) && g.watchesSockets(t, k) {
-		g.withheld.add(call, k, now)
-		g.keepTicking()
-	} else {
-		g.owner.Refuse(call, now)
-	}
+	g.owner.Refuse(call, now)
 }
 
 func (g *Gate[C]) hold(f *Flow[C], w waiting[C], now time.Duration) {
@@ -189,7 +172,7 @@ func (g *Gate[C]) hold(f *Flow[C], w waiting[C], now time.Duration) {
 }
 
 func (g *Gate[C]) keepTicking() {
-	if !g.ticking && len(g.listed)+g.withheld.Len() > 0 {
+	if !g.ticking && len(g.listed) > 0 {
 		g.ticking = true
 		g.host.After(tickEvery, g.tick)
 	}
@@ -220,7 +203,7 @@ func (g *Gate[C]) release(f *Flow[C], now time.Duration) {
 		g.group.waiting.Add(-1)
 		if k := f.demand.kindOf(&w.Ticket, now); g.isTooLate(&w.Ticket, now) {
 			f.lineOf(k).noteShed(now)
-			g.refuse(w.call, &w.Ticket, k, TooLate, now)
+			g.refuse(w.call, TooLate, now)
 		} else {
 			g.start(w.call, k, now)
 		}
@@ -248,16 +231,12 @@ func (g *Gate[C]) Tick(now time.Duration) {
 		f.listed = f.length > 0
 		return !f.listed
 	})
-	g.withheld.tick(g.owner, now)
 	g.ticking = false
 	g.keepTicking()
 }
 
 // RefuseAll refuses the calls that wait.
 func (g *Gate[C]) RefuseAll(now time.Duration) {
-	for g.withheld.Len() > 0 {
-		g.withheld.releaseFirst(g.owner, now)
-	}
 	for _, f := range g.listed {
 		for f.length > 0 {
 			g.group.waiting.Add(-1)

@@ -63,7 +63,7 @@ func (r *rationer) note(t *Ticket, tooLate, excused bool, now time.Duration) {
 	}
 	at, wait := now-r.began, now-t.arrival()
 	r.cameIn.mark(at, rationEvery)
-	if r.leastWait = min(r.leastWait, wait); excused || !t.hasQueued(now) {
+	if r.leastWait = min(r.leastWait, wait); excused || wait < t.budget()/8 {
 		r.promptIn.mark(at, rationEvery)
 	}
 	if !tooLate { // those may come from a stall of this thread, which fewer calls wouldn't cure

@@ -21,9 +21,6 @@ func (t *Ticket) budget() time.Duration { return min(t.Timeout, Hurry) }
 
 func (t *Ticket) arrival() time.Duration { return t.Deadline - t.Timeout }
 
-// hasQueued reports that a call which has just come has spent too long in its socket for that to be chance.
-func (t *Ticket) hasQueued(now time.Duration) bool { return now-t.arrival() >= t.budget()/8 }
-
 // standsFor returns how many calls its caller has made for each that it has sent.
 func (t *Ticket) standsFor(r Ration) float64 {
 	if !t.Rationed || r.Share == 0 {
