@@ -29,6 +29,23 @@ What remains is the 225 ms in which a silent peer is still relied on.
 
 **The limit.** Until the replica's log is level, both survivors hold every new write. That was up to 230,000 rows here. A skim now leaves half of the budget to them.
 
+## Two replicas aside
+
+One run at 800,000 events a second had [no `ok` answer for 641 ms](timing-0.6.md#short-timeouts), and flagged 42,000 as `catching_up`. So many in that time need quick declines from two replicas: in a stall, calls would have kept their places in the window.
+
+A replica that had stepped aside still counted, for its peers, as one that takes writes. That seemed safe, since only the last of three steps aside. But one that skims stays aside after it has reached the log.
+If the second then fell half a second behind, it stepped aside too, and both declined every frame until one was back. The simulator shows that in `TestTwoReplicasThatHaveSteppedAsideStillStore`.
+
+| option | outcome |
+| --- | --- |
+| A peer that gives no values doesn't count | Built first, since beats say that already. A peer that only waits for a notice says it too, and a test found a laggard taking requests for no reason |
+| The second doesn't step aside | Not built. Two nodes that return together both need to skim |
+| **A beat says that its sender is aside, and such a peer doesn't count** | Chosen. Both then find themselves needed, and store without counting. Whom a replica measures its lag against is unchanged |
+
+If the third replica leaves keys to the other two, those keys still wait until it has taken them on.
+
+**It isn't shown that this caused that run's gap.** We have no logs of it, and a repeat of 25 s without the fix had no such flag, and no gap over 27 ms.
+
 ## A node that was never ready
 
 On a quiet machine, a node with 10 million cards was away for 25 s at the peak. It wasn't ready until the load had ended, 24 s after its start.
@@ -61,3 +78,6 @@ A correction puts in a record that has later rows, and a recompute can join runs
 The last row's two runs stored 75,000 and 63,000 events a second, since the second's generator fell behind. With only the second and third changes above, a like run on a starved host was ready after 28 s.
 
 **Seven seconds is out of reach for a deep node.** It loads about 2 million keys a second on four cores, and much of that is the first touch of their memory.
+
+A later profile looked for one cause, on a node of four cores with 5 million cards, which had been away for 20 s of an offered 54,000 events a second. The generator had one core, and fell behind.
+The node was ready after 7.4 s, on about 2.7 cores. Of its samples in 14 s, scanning for regular keys had 14%, putting them in the tables 15%, and touching memory ahead 9%. No part is large enough to halve the time, so nothing was changed.

@@ -109,4 +109,4 @@ In a node that only refuses, system calls take 43% of the time and reading the r
 ## Not tried
 
 - A client stops waiting at 90% of its timeout, and its node at 81%. Smaller margins would save some of the last timeouts, but flagged replies would come late more often.
-- Serving the newest sockets first, so that HTTP keeps some answers past its cliff.
+- Serving the newest sockets first, so that HTTP keeps some answers past its cliff. [A later entry](backed-up-sockets.md) tried designs like it.
