@@ -90,6 +90,8 @@ func (m *Meter) judge(layout *cluster.Map) wire.Load {
 	switch {
 	case m.busy > overBusy && m.pace < lateFlushes:
 		return wire.FullGateway
+	case m.rate > fullRate && m.pace < lateFlushes && layout.Large(): // it spaces its flushes since its network queues: see journal/scaling.md
+		return wire.FullGateway
 	case m.rate > fullRate:
 		return wire.CrowdedGateway
 	case layout.Active < version.Third: // callers might gather on a node of release 0.5, which would never tell them to spread

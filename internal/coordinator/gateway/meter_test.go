@@ -77,6 +77,16 @@ func TestABusyGatewayThatFlushesOnTimeIsNotFull(t *testing.T) {
 	}
 }
 
+func TestALargeClustersCrowdedGatewayIsFullOnceItFlushesSeldom(t *testing.T) {
+	for every, want := range map[time.Duration]wire.Load{longGap: wire.CrowdedGateway, 5 * time.Millisecond: wire.FullGateway} {
+		f := newFeeder()
+		f.every = every
+		if f.feed(layoutOf(18, 6), 40_000, 0.3, time.Second); f.Load() != want {
+			t.Errorf("with a flush every %v, the load is %d", every, f.Load())
+		}
+	}
+}
+
 func TestNoGatewayIsRoomyUntilTheUpgradeHasFinished(t *testing.T) {
 	f, layout := newFeeder(), layoutOf(9, 3)
 	layout.Active = version.Second

@@ -11,7 +11,7 @@ import (
 
 // A caller begins on any of the gateways. While its own is roomy it keeps to the first half of them, then to the first quarter,
 // and so on. All callers have the gateways in one order, so they meet. Once its own is crowded it goes straight back to where it began,
-// by a link that it has kept. If that one's threads are full too, it takes twice as many nodes for gateways, and in the end all.
+// by a link that it has kept. If that one's threads or network are full too, it takes twice as many nodes for gateways, and in the end all.
 // See journal/full-frames.md.
 
 // These let the gateways' meters show what one step has done before the next.
@@ -25,6 +25,8 @@ type gathering struct {
 	load      wire.Load
 	changedAt time.Duration // when that, or the choice, last changed
 }
+
+func (g *gathering) doublings() int { return max(-g.halvings, 0) }
 
 // followLoad is called for each answer, with the node that gave it.
 func (r *Relay) followLoad(n *node, now time.Duration) {
@@ -46,10 +48,10 @@ func (r *Relay) followLoad(n *node, now time.Duration) {
 	r.arrangeNodes()
 }
 
-// putGatheredFirst moves the gateway of a caller that has gathered or spread to the head of its nodes. Those that are down are passed over, as by all callers.
+// putGatheredFirst moves the gateway of a caller that has gathered to the head of its nodes. Those that are down are passed over, as by all callers.
 func (r *Relay) putGatheredFirst() {
 	g := &r.gathering
-	candidates := gateways(r.layout.Nodes, max(-g.halvings, 0))
+	candidates := gateways(r.layout, g.doublings())
 	g.widest = len(candidates) == len(r.layout.Nodes)
 	isElsewhere := func(n cluster.Node) bool { return n.Zone != r.config.Zone }
 	if near := slices.DeleteFunc(slices.Clone(candidates), isElsewhere); r.config.Zone != "" && len(near) > 0 {
@@ -62,7 +64,7 @@ func (r *Relay) putGatheredFirst() {
 	}
 	width := max((len(candidates)-1)>>max(g.halvings, 0)+1, len(zones))
 	g.narrowest = width == len(zones) && g.halvings >= 0
-	if g.halvings == 0 || width == 0 {
+	if g.halvings <= 0 || width == 0 {
 		return
 	}
 	chosen := slices.MinFunc(candidates[:width], func(a, b cluster.Node) int { return cmp.Compare(draw(r.seed, a.ID), draw(r.seed, b.ID)) })

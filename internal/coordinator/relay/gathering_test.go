@@ -103,9 +103,9 @@ func TestCallersGatherOnAsFewGatewaysAsTheirLoadNeeds(t *testing.T) {
 	}{
 		{"aaa", "", 3000, []cluster.NodeID{1, 2, 3}},
 		{"aaaaaaaaa", "", 15_000, []cluster.NodeID{1}},
-		{"aaaaaaaaa", "", 34_000, []cluster.NodeID{1, 2}},
-		{"aaabbbccc", "", 3000, []cluster.NodeID{1, 4, 7}},
-		{"aaabbbccc", "b", 3000, []cluster.NodeID{4}},
+		{"aaaaaaaaa", "", 34_000, []cluster.NodeID{1, 4}},
+		{"aaabbbccc", "", 3000, []cluster.NodeID{1, 5, 9}},
+		{"aaabbbccc", "b", 3000, []cluster.NodeID{5}},
 	} {
 		f := newField(t, c.zones, c.own)
 		f.call(c.rate, 4*time.Second)
@@ -149,7 +149,7 @@ func TestGatheredCallersAllMoveToTheNextGatewayWhenTheirsDies(t *testing.T) {
 		caller.LinkDown(1)
 	}
 	f.Run(time.Millisecond)
-	if got := f.call(5000, time.Second); !slices.Equal(got, []cluster.NodeID{2}) {
+	if got := f.call(5000, time.Second); !slices.Equal(got, []cluster.NodeID{4}) {
 		t.Errorf("the nodes served %v", f.served)
 	}
 }

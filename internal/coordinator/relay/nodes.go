@@ -157,7 +157,7 @@ func (r *Relay) node(id cluster.NodeID) *node {
 // arrangeNodes follows the map, the links and the load.
 func (r *Relay) arrangeNodes() {
 	var nodes []*node
-	for _, n := range preferred(r.layout.Nodes, r.config.Zone, r.seed) {
+	for _, n := range preferred(r.layout, r.config.Zone, r.seed, r.gathering.doublings()) {
 		nodes = append(nodes, cmp.Or(r.node(n.ID), &node{id: n.ID}))
 		nodes[len(nodes)-1].zone = n.Zone
 	}

@@ -1,11 +1,14 @@
 package relay
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/testing/must"
 )
 
 func TestCallersSpreadOverAFewNodesOfEveryZone(t *testing.T) {
@@ -24,10 +27,27 @@ func TestCallersSpreadOverAFewNodesOfEveryZone(t *testing.T) {
 		}
 		callers := map[cluster.NodeID]int{}
 		for seed := range uint64(1000) {
-			callers[preferred(nodes, c.own, seed)[0].ID]++
+			callers[preferred(&cluster.Map{Nodes: nodes}, c.own, seed, 0)[0].ID]++
 		}
 		if !slices.Equal(slices.Sorted(maps.Keys(callers)), c.want) || slices.Max(slices.Collect(maps.Values(callers))) > 1200/len(c.want) {
 			t.Errorf("with the zones %s, callers in %q go to %v", c.zones, c.own, callers)
+		}
+	}
+}
+
+func TestNoShardHasASecondGatewayUntilEachHasOne(t *testing.T) {
+	for _, zones := range []string{"a", "abc"} {
+		nodes := make([]cluster.Node, 36)
+		for i := range nodes {
+			id := cluster.NodeID(i + 1)
+			nodes[i] = cluster.Node{ID: id, Name: fmt.Sprint("n", id), Addr: fmt.Sprint("db:", id), Zone: string(zones[i%len(zones)])}
+		}
+		m := must.Get(cluster.NewMap("test", hasher.Fingerprint(), nodes, 3, len(nodes)/3, featurefile.Reference()))
+		first := gateways(m, 0)[:len(m.Shards)]
+		for _, s := range m.Shards {
+			if !slices.ContainsFunc(first, func(n cluster.Node) bool { return slices.Contains(s.Seats, n.ID) }) {
+				t.Errorf("with the zones %s, shard %d has none of the first gateways, %v", zones, s.ID, first)
+			}
 		}
 	}
 }
