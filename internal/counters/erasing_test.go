@@ -154,3 +154,38 @@ func TestACopyThatAnErasureLetsCountIsInItsKeyOnceTheErasedMemberIsEvicted(t *te
 	}
 	s.readDevice(1)
 }
+
+// The id files list only a few of an id's many copies. Until an amendment, those needn't have the one that takes the place of an erased one.
+// No record shows that here, since the event is older than every window.
+func TestALateCopyIsFlaggedWhileItsEventsWinnerIsErasedAndUnamended(t *testing.T) {
+	const sumBit, shortDistinctBit, successor = 1, 2, 5
+	for _, c := range []struct {
+		erasure
+		idMemory int64 // a member's trace lasts for that long
+		bit      int
+		want     int64
+	}{
+		{erasure{"card", 1, start + successor}, feature.Minute, shortDistinctBit, 1},
+		{erasure{"device", 1, start + successor - 1}, feature.DefaultIDMemory, sumBit, 100 + successor},
+	} {
+		t.Run(c.field, func(t *testing.T) {
+			s := newStory(t, func(r *replica) { r.remember(c.idMemory) })
+			for i, card := range []int{1, 1, 1, 1, 1, successor: 3, 4} {
+				s.record(auth{id: 1, device: 1, card: card, amount: int64(i), time: start + int64(i)})
+			}
+			s.now += 2 * feature.Hour
+			s.apply()
+			s.recompute()
+			s.restart()
+			s.erase(c.erasure)
+			s.record(auth{id: 2, device: 1, card: 3, amount: 100, time: s.now})
+			late := auth{id: 1, device: 1, card: 2, amount: 50, time: start + 10}
+			if got := s.record(late).got[place{0, 0}]; got.Erasing>>c.bit&1 == 0 {
+				t.Errorf("before the amendment it got %+v", got)
+			}
+			s.sweep()
+			s.await("the sweep", func() bool { return !s.rebuilding })
+			s.want(s.record(late), 0, c.bit, c.want)
+		})
+	}
+}

@@ -192,6 +192,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [After a few costly reads, an idle cluster refused a small burst](0.4-press-1-stale-speed-refuses-a-small-burst.md)
 - [rules-3: with `exclude_current`, a value stayed `correcting` through every recompute](0.4-rules-3-correcting-outlasts-recompute.md)
 - [On crowded cores, an erasure held the stream until writes were refused](0.4-stall-1-an-erasure-holds-the-stream-on-crowded-cores.md)
+- [A late copy's reply went by the wrong copy while an erasure was corrected](0.5-late-copy-of-an-erased-winner.md)
 - [K18 and storage-1: an extreme keeps a displaced copy, and its recount fills the RAM](K18-storage-1-displaced-extremes.md)
 - [K19: a replay after a day counts twice](K19-an-id-counts-twice.md)
 - [K28: nothing bounded the provisional runs](K28-provisional-runs-pile-up.md)

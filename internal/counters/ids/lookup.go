@@ -12,6 +12,8 @@ type olderCopies struct {
 	met     Need    // all such, but for those that are listed by name
 	sought  nameSet // and all under these names, once a look-up has ended. It is nil unless some that were needed may have one
 	relists int     // of the Index, at the last look-up
+	// erasedMembers has, by key, the features in which one of them has a member that is erased and unamended.
+	erasedMembers map[event.Hash]uint8
 }
 
 // A Lookup asks for the copies of an id that the Index no longer has.
@@ -151,6 +153,9 @@ func (h *history) takeIn(x *Index, found Found) {
 	for _, c := range found.Copies {
 		_, _ = row.Decode(c.Row) // it has been decoded before
 		h.addCounted(x, h.waiting[0].question.rules, &row, arrival{index: c.Index})
+		if x.unamended != nil {
+			h.older.noteErasedMembers(x, &row.Event)
+		}
 	}
 	h.older.met = found.Met
 	if !found.HasNames {
