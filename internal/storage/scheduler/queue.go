@@ -15,15 +15,6 @@ const (
 	longestStride = 4
 )
 
-// A disk that stalls has work of its own. So the Stream and Batch lanes rest after a step that took stallFactor times the usual, and
-// leastStall. They earn that rest at restShare of the time, up to mostRest.
-const (
-	stallFactor    = 10
-	leastStall     = 3500 * time.Microsecond
-	rest, mostRest = 600 * time.Millisecond, 6 * time.Second
-	restShare      = 5
-)
-
 // Each priority has a lane. Urgent tasks of one step have another, which has no gaps, since there is nothing to spread.
 const (
 	express = int(host.Batch) + 1
@@ -45,20 +36,6 @@ type queue struct {
 	now   time.Duration
 	owed  float64       // steps that have fallen due
 	took  time.Duration // the last turn that wasn't express
-
-	usual, earned, restUntil time.Duration
-}
-
-func (q *queue) noteStep(took, now time.Duration) {
-	if took > max(leastStall, stallFactor*q.usual) && q.usual > 0 {
-		more := min(now+rest-max(q.restUntil, now), q.earned)
-		q.restUntil, q.earned = max(q.restUntil, now)+more, q.earned-more
-	}
-	q.usual += (min(took, 2*q.usual+time.Millisecond) - q.usual) / 256
-}
-
-func (q *queue) rests(lane int, now time.Duration) bool {
-	return now < q.restUntil && (lane == int(host.Stream) || lane == int(host.Batch))
 }
 
 type lane struct {
@@ -115,7 +92,6 @@ func (q *queue) accrue(now time.Duration) {
 	if q.empty() { // what a job computes between its calls counts as its wait
 		pace = all
 	}
-	q.earned = min(q.earned+(now-q.now)/restShare, mostRest)
 	passed := (now - q.now).Seconds()
 	q.owed, q.now = min(q.owed+pace*passed, longestStride), now
 	for i := range express {
@@ -136,14 +112,11 @@ func (q *queue) next(now time.Duration, idle bool) (next turn, wait time.Duratio
 	}
 	for i := range q.lanes {
 		l := &q.lanes[i]
-		if used := float64(now-l.since) / float64(patience[i]); len(l.tasks) > 0 && used > most && (stride > 0 || i == express) && (idle || !q.rests(i, now)) {
+		if used := float64(now-l.since) / float64(patience[i]); len(l.tasks) > 0 && used > most && (stride > 0 || i == express) {
 			most, next = used, turn{l.tasks[0], i, l.tasks[0].fit(stride)}
 		}
 	}
 	seconds := min((1-q.owed)/working, 1/all) // a job that is between two calls may be back by the latter
-	if q.owed >= 1 {
-		seconds = 1 / all
-	}
 	return next, time.Duration(math.Ceil(seconds * float64(time.Second)))
 }
 
@@ -153,9 +126,6 @@ func (q *queue) taken(t turn, finished bool, start, end time.Duration) {
 		q.owed, q.took = max(0, q.owed-float64(t.stride)), end-start
 	}
 	q.accrue(end)
-	if t.task.operation == 0 {
-		q.noteStep(end-start, end)
-	}
 	t.task.steps -= t.stride
 	l := &q.lanes[t.lane]
 	l.tasks, l.since = slices.Delete(l.tasks, 0, 1), start
