@@ -45,6 +45,19 @@ func CollectAs(way string) {
 	if has("6") {
 		runtime.GOMAXPROCS(6)
 	}
+	var over atomic.Bool
+	if has("P") { // goroutines that sleep in idle slots, so that no thread marks there
+		for range 6 {
+			go func() {
+				for !over.Load() {
+					var state atomic.Uint32
+					state.Store(dozing)
+					doze(&state)
+				}
+			}()
+		}
+		time.Sleep(300 * time.Microsecond)
+	}
 	before := collections()
 	go runtime.GC()
 	for collections() == before {
@@ -52,6 +65,11 @@ func CollectAs(way string) {
 	}
 	if has("6") {
 		runtime.GOMAXPROCS(procs)
+	}
+	over.Store(true)
+	if has("R") {
+		wide.Store(false)
+		tied.setCollecting(false)
 	}
 	jobGate.Store(nil)
 	tieGate.Store(nil)
