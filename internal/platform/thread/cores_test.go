@@ -81,7 +81,7 @@ func TestAWorkerOnOneOfTheJobsCoresSharesItWithThemAndWithNoOrdinaryThread(t *te
 	if ts.review(a, 0) {
 		t.Error("the cores changed hands under a steady load")
 	}
-	if ts.collecting.Store(true); !slices.Equal(ts.coresOf(ordinary), want) {
-		t.Errorf("garbage is collected on %v, want %v", ts.coresOf(ordinary), want)
+	if ts.collecting.Store(true); !slices.Equal(ts.coresOf(ordinary), a.cores) {
+		t.Errorf("garbage is collected on %v, want %v", ts.coresOf(ordinary), a.cores)
 	}
 }

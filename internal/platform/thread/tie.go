@@ -41,6 +41,7 @@ func (t *Tie) Holds() bool { return t.thread != 0 }
 
 // Renew ties the goroutine, or keeps it so. It should follow each short step, with no lock held.
 func (t *Tie) Renew(now time.Duration) {
+	AwaitCollection()
 	if t.Holds() && now-t.followedAt < followEvery {
 		return
 	}
