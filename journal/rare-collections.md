@@ -129,3 +129,5 @@ More trials, in `43c70f90`, took turns on one calm node with a lighter load, who
 | 0.4; 0.2 | 1.7; 1.3 | 2.5; 1.9 | 2.6; 2.1 | 2.8; 2.3 | 3.7; 2.9 |
 
 In the first run the last three also woke no worker that was off duty, which by itself made it 4.7. So nothing else is prepared.
+
+[A later entry](short-collections.md) marks less, and halts requests so that all cores can mark.
