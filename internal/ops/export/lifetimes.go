@@ -12,7 +12,8 @@ import (
 )
 
 // An export has only the rows that are their events' homes. A lifetime feature may rest on a row that is none: one that a backfill
-// or a move of keys has brought, or one whose shard is late with its carrying. The home can then expire before that row is carried.
+// or a move of keys has brought, one that a standby has carried, or one whose shard is late with its carrying.
+// The home can then expire before that row is carried as one.
 // So the note vouches for a feature's older events only while every row that has yet to be carried still has its home.
 
 // carriedUntil returns a log time before which all rows have been carried, or needn't be. It is asked before the logs are read.
@@ -32,7 +33,7 @@ func (x *exporter) lifetimes(end current.View, carriedUntil int64) missing.Times
 		if !f.IsLifetime || later == nil || later.RuleName() != f.RuleName() || slices.Contains(x.summary.Partial, f.Name) {
 			continue
 		}
-		if carriedUntil > max(f.FilledAt, later.FilledAt, expiredUntil) {
+		if carriedUntil > max(f.FilledAt, later.FilledAt, end.Map.Coverage.PromotedAt, expiredUntil) {
 			all[f.RuleName()] = max(f.Since(), later.Since())
 		}
 	}

@@ -48,11 +48,12 @@ func TestARestoredLifetimeCoversNoMoreThanItsExport(t *testing.T) {
 		ignore          []string
 		old, added, new int64 // the log has all events for the month and its bucket, which is 31 days
 	}{
-		"once all is carried":   {func(*historytest.Cluster) {}, nil, 900, 200, 31},
-		"before any expiry":     {func(c *historytest.Cluster) { c.Expired, c.CarriedUntil = func() bool { return false }, 0 }, nil, 900, 200, 900},
-		"soon after a backfill": {func(c *historytest.Cluster) { c.Map.Features.Feature("added").FilledAt = daysAgo(10) }, nil, 900, 31, 31},
-		"if carrying is late":   {func(c *historytest.Cluster) { c.CarriedUntil = daysAgo(70) }, nil, 31, 31, 31},
-		"without a field":       {func(*historytest.Cluster) {}, []string{"device"}, 900, 0, 31},
+		"once all is carried":    {func(*historytest.Cluster) {}, nil, 900, 200, 31},
+		"before any expiry":      {func(c *historytest.Cluster) { c.Expired, c.CarriedUntil = func() bool { return false }, 0 }, nil, 900, 200, 900},
+		"soon after a backfill":  {func(c *historytest.Cluster) { c.Map.Features.Feature("added").FilledAt = daysAgo(10) }, nil, 900, 31, 31},
+		"soon after a promotion": {func(c *historytest.Cluster) { c.Map.Coverage.PromotedAt = daysAgo(10) }, nil, 31, 31, 31},
+		"if carrying is late":    {func(c *historytest.Cluster) { c.CarriedUntil = daysAgo(70) }, nil, 31, 31, 31},
+		"without a field":        {func(*historytest.Cluster) {}, []string{"device"}, 900, 0, 31},
 	} {
 		source := startLasting(t)
 		test.change(source)
