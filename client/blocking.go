@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"example.com/velocity/internal/xp"
 	"runtime"
 	"slices"
 	"sync"
@@ -41,7 +42,7 @@ type waiter struct {
 
 var waiters = sync.Pool{New: func() any {
 	w := &waiter{ended: make(chan struct{}, 1)}
-	w.call.sent.Awaited, w.call.Done = true, func(*Call) { w.ended <- struct{}{} }
+	w.call.sent.Awaited, w.call.Done = true, func(*Call) { w.call.sent.XP[2] = xp.Now(); w.ended <- struct{}{} }
 	return w
 }}
 
@@ -59,13 +60,20 @@ func await(ctx context.Context, reply *Reply, options []Option, start func(*Call
 	for _, option := range options {
 		option(&w.call)
 	}
-	onDeepStack(func() {})
+	slim := xp.On("s")
+	if !slim {
+		onDeepStack(func() {})
+	}
 	if err := start(&w.call); err != nil {
 		waiters.Put(w)
 		return err
 	}
 	ended := false
-	onDeepStack(func() { ended = w.wait(ctx) })
+	if slim {
+		ended = w.wait(ctx)
+	} else {
+		onDeepStack(func() { ended = w.wait(ctx) })
+	}
 	if !ended {
 		go w.abandon()
 		return ctx.Err()
@@ -80,6 +88,7 @@ func (w *waiter) handOver(reply *Reply) error {
 		return mistake
 	}
 	*reply = w.call.Reply
+	reply.XP = w.call.sent.XP
 	reply.Warnings = slices.Clone(reply.Warnings)
 	return reply.Err()
 }

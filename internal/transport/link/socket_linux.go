@@ -2,6 +2,7 @@ package link
 
 import (
 	"errors"
+	"example.com/velocity/internal/xp"
 	"io"
 	"net"
 	"os"
@@ -41,8 +42,13 @@ func (d *direct) attach(conn net.Conn) {
 	}
 	_ = raw.Control(retransmitSooner)
 	d.raw = raw
+	_ = raw.Control(func(fd uintptr) { descriptor.Socket(fd).StampArrivals() })
 	d.reading.attempt = func(fd uintptr) bool {
-		d.reading.count, d.reading.err = descriptor.Socket(fd).Receive(d.reading.data)
+		var at int64
+		d.reading.count, at, d.reading.err = descriptor.Socket(fd).ReceiveStamped(d.reading.data)
+		if at != 0 {
+			xp.Arrived.Store(xp.Now() - int32((time.Now().UnixNano()-at)/1000))
+		}
 		return !errors.Is(d.reading.err, syscall.EAGAIN)
 	}
 	d.writing.attempt = func(fd uintptr) bool {

@@ -3,6 +3,7 @@ package driver
 import (
 	"encoding/binary"
 	"errors"
+	"example.com/velocity/internal/xp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -33,7 +34,7 @@ type children [ChildrenPerLane]*child
 type child struct {
 	process           *exec.Cmd
 	requests, replies descriptor.Socket
-	features          int
+	features, turn    int
 	worked            atomic.Int64
 
 	unsent   []byte
@@ -92,7 +93,14 @@ func (c *child) awaitReady(replies io.Reader, definitions uint32) error {
 }
 
 func (group *children) Bind(x *Exchange) func() {
-	return func() { group[rand.IntN(len(group))].send(x) }
+	return func() {
+		if xp.On("q") {
+			group[0].turn++
+			group[group[0].turn%len(group)].send(x)
+		} else {
+			group[rand.IntN(len(group))].send(x)
+		}
+	}
 }
 
 func (group *children) Close() {
