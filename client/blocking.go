@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"example.com/velocity/internal/xp"
 	"runtime"
 	"slices"
 	"sync"
@@ -42,7 +41,7 @@ type waiter struct {
 
 var waiters = sync.Pool{New: func() any {
 	w := &waiter{ended: make(chan struct{}, 1)}
-	w.call.sent.Awaited, w.call.Done = true, func(*Call) { w.call.sent.XP[2] = xp.Now(); w.ended <- struct{}{} }
+	w.call.sent.Awaited, w.call.Done = true, func(*Call) { w.ended <- struct{}{} }
 	return w
 }}
 
@@ -60,20 +59,13 @@ func await(ctx context.Context, reply *Reply, options []Option, start func(*Call
 	for _, option := range options {
 		option(&w.call)
 	}
-	slim := xp.On("s")
-	if !slim {
-		onDeepStack(func() {})
-	}
+	onDeepStack(func() {})
 	if err := start(&w.call); err != nil {
 		waiters.Put(w)
 		return err
 	}
 	ended := false
-	if slim {
-		ended = w.wait(ctx)
-	} else {
-		onDeepStack(func() { ended = w.wait(ctx) })
-	}
+	onDeepStack(func() { ended = w.wait(ctx) })
 	if !ended {
 		go w.abandon()
 		return ctx.Err()
@@ -88,7 +80,6 @@ func (w *waiter) handOver(reply *Reply) error {
 		return mistake
 	}
 	*reply = w.call.Reply
-	reply.XP = w.call.sent.XP
 	reply.Warnings = slices.Clone(reply.Warnings)
 	return reply.Err()
 }

@@ -172,7 +172,7 @@ func (call *Call) fillReply() {
 	sent, reply := &call.sent, &call.Reply
 	*reply = Reply{
 		AsOf: time.UnixMilli(sent.AsOf), Features: slices.Grow(reply.Features[:0], call.request.AnswerCount()),
-		Windows: reply.Windows[:0], Warnings: call.request.Warnings, XP: sent.XP,
+		Windows: reply.Windows[:0], Warnings: call.request.Warnings,
 	}
 	if sent.Write {
 		reply.Outcome, reply.Duplicate, reply.Time = sent.Outcome, sent.Duplicate, time.UnixMilli(call.request.Time)

@@ -151,7 +151,6 @@ type Reply struct {
 	Warnings  []Warning
 	// Mistake is an [*Error] that was found after the start. The reply then has nothing else.
 	Mistake error
-	XP      [8]int32
 }
 
 // Feature returns a feature by name, and whether the reply has it.

@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"example.com/velocity/internal/xp"
 	"time"
 
 	"example.com/velocity/internal/coordinator/admission"
@@ -43,11 +42,6 @@ func (t *turns) next(lanes []*lane, now time.Duration, gates *admission.Group) *
 			}
 		}
 		t.extra = min(int(float64(worked)/float64(now-t.since)/laneShare), len(lanes)-1)
-		if xp.On("1") {
-			t.extra = 0
-		} else if xp.On("2") {
-			t.extra = min(t.extra, 1)
-		}
 		gates.SetBusy(1 + t.extra)
 		t.since = now
 	}

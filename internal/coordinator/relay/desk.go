@@ -2,8 +2,6 @@ package relay
 
 import (
 	"cmp"
-	"encoding/binary"
-	"example.com/velocity/internal/xp"
 	"slices"
 	"sync"
 	"time"
@@ -248,7 +246,7 @@ func (s *Session) tellRation(call *coordinator.Call) {
 }
 
 // end runs on whichever thread finished the call.
-func (j *job) end() { j.call.XP[2] = xp.Now(); j.session.desk.done.Put(j) }
+func (j *job) end() { j.session.desk.done.Put(j) }
 
 func (d *Desk) reply(done []*job) {
 	var lines prefetch.List
@@ -265,9 +263,6 @@ func (d *Desk) reply(done []*job) {
 				Number: j.number, Whole: !call.Unanswered(), Outcome: call.Outcome, Duplicate: call.Duplicate, Outranked: call.Outranked, AsOf: call.AsOf,
 			}
 			d.message = call.Values.Append(a.Append(d.message[:0]))
-			for _, t := range [...]int32{call.XP[0], call.XP[1], call.XP[2], xp.Now()} {
-				d.message = binary.LittleEndian.AppendUint32(d.message, uint32(t))
-			}
 			s.send(d.message)
 			if !call.Write && s.caller.Hurry != nil {
 				s.caller.Hurry()

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"example.com/velocity/internal/xp"
 	"slices"
 	"time"
 )
@@ -12,9 +11,6 @@ import (
 
 // patience returns how long a send may go unanswered before it is hedged, out of the time that its call has left.
 func (r *Relay) patience(left, now time.Duration) time.Duration {
-	if xp.On("h") {
-		return 50 * time.Millisecond
-	}
 	away := 0
 	for _, n := range r.nodes {
 		if n.link == down || n.outrun {

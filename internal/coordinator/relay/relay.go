@@ -5,7 +5,6 @@
 package relay
 
 import (
-	"example.com/velocity/internal/xp"
 	"math"
 	"slices"
 	"sync"
@@ -82,7 +81,7 @@ func (r *Relay) Open() {
 func (r *Relay) unlock() {
 	e := r.finished
 	r.finished = nil
-	if len(r.active) == 0 && !xp.On("t") {
+	if len(r.active) == 0 {
 		r.setAlarm(Never)
 	}
 	r.mu.Unlock()
@@ -219,9 +218,6 @@ func (r *Relay) Ring() {
 }
 
 func (r *Relay) setAlarm(at time.Duration) {
-	if xp.On("T") && r.alarmAt != 0 {
-		return
-	}
 	if at != r.alarmAt {
 		r.alarmAt = at
 		r.config.SetAlarm(at)

@@ -2,7 +2,6 @@ package link
 
 import (
 	"errors"
-	"example.com/velocity/internal/xp"
 	"io"
 	"net"
 	"os"
@@ -42,13 +41,8 @@ func (d *direct) attach(conn net.Conn) {
 	}
 	_ = raw.Control(retransmitSooner)
 	d.raw = raw
-	_ = raw.Control(func(fd uintptr) { descriptor.Socket(fd).StampArrivals() })
 	d.reading.attempt = func(fd uintptr) bool {
-		var at int64
-		d.reading.count, at, d.reading.err = descriptor.Socket(fd).ReceiveStamped(d.reading.data)
-		if at != 0 {
-			xp.Arrived.Store(xp.Now() - int32((time.Now().UnixNano()-at)/1000))
-		}
+		d.reading.count, d.reading.err = descriptor.Socket(fd).Receive(d.reading.data)
 		return !errors.Is(d.reading.err, syscall.EAGAIN)
 	}
 	d.writing.attempt = func(fd uintptr) bool {

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"example.com/velocity/internal/xp"
 	"sync/atomic"
 	"time"
 )
@@ -84,10 +83,6 @@ func (c *Conn) check() {
 		return
 	}
 	c.timer.Reset(c.watch.untilNextCheck())
-	if xp.On("k") {
-		c.mu.Unlock()
-		return
-	}
 	keepAlive, err := c.watch.observe(activity{c.reads.Load(), c.writes.Load(), c.writing, c.awaiting.Load(), c.owing.Load(), c.socket.direct.acknowledged})
 	if err != nil {
 		c.failLocked(err)

@@ -2,10 +2,8 @@ package realhost
 
 import (
 	"errors"
-	"example.com/velocity/internal/xp"
 	"fmt"
 	"os"
-	"syscall"
 	"time"
 	"unsafe"
 
@@ -96,11 +94,6 @@ func (w *waiter) doze() (idle bool) { return w.collect(thread.LongestDoze) }
 
 // block is doze in an ordinary system call, so that Go can give the slot to another goroutine.
 func (w *waiter) block() (idle bool) {
-	if xp.On("b") {
-		n := w.blockNow()
-		w.ready = max(n, 0)
-		return n == 0
-	}
 	n, _ := unix.EpollWait(w.epoll, w.events[:], int(thread.LongestDoze.Milliseconds())) // a signal only ends the sleep early
 	w.ready = max(n, 0)
 	return n == 0
@@ -161,15 +154,4 @@ func (w *waiter) AwaitRoom(fd int, wanted bool) {
 func (w *waiter) Unwatch(fd int) {
 	_ = w.control(unix.EPOLL_CTL_DEL, fd, 0)
 	w.watched.set(fd, nil)
-}
-
-//go:nosplit
-func (w *waiter) blockNow() int {
-	xp.Entersyscallblock()
-	n, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(w.epoll), uintptr(unsafe.Pointer(&w.events)), mostReady, 4, 0, 0)
-	xp.Exitsyscall()
-	if errno != 0 {
-		return -1
-	}
-	return int(n)
 }

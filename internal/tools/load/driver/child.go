@@ -4,8 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"example.com/velocity/internal/platform/descriptor"
-	"example.com/velocity/internal/xp"
 	"io"
 	"os"
 	"runtime/debug"
@@ -32,7 +30,6 @@ type childProcess struct {
 	schema  *traffic.Schema
 	sends   []*childSend // by number
 	skipper Skipper
-	inRow   int
 	output  io.Writer
 	handled atomic.Int64
 	polled  atomic.Int64 // nanoseconds in which nothing came
@@ -63,11 +60,6 @@ func RunChild(ctx context.Context, o Options) error {
 		return err
 	}
 	debug.SetGCPercent(-1)
-	if os.Getenv("VHUGE") != "" {
-		xp.Collapse()
-	}
-	xp.Init(2 << 20)
-	defer xp.Save()
 	debug.SetMemoryLimit(childMemory)
 	p.write(func(dst []byte) []byte {
 		return binary.LittleEndian.AppendUint32(append(dst, readyMessage), definitions.Version)
@@ -76,15 +68,8 @@ func RunChild(ctx context.Context, o Options) error {
 		go p.keepPolling()
 	}
 	var incoming pipeReader
-	turns, _ := poller.NewTurns()
 	for requests := os.NewFile(uintptr(syscall.Stdin), "requests"); err == nil; { // now in Go's poller
-		_, err = incoming.readOnce(requests.Read, func(message []byte) {
-			if p.inRow++; p.inRow > 3 && xp.On("r") || p.inRow > 8 && xp.On("R") {
-				_ = turns.Pass()
-				p.inRow = 1
-			}
-			p.start(message)
-		})
+		_, err = incoming.readOnce(requests.Read, p.start)
 	}
 	if errors.Is(err, io.EOF) {
 		return nil
@@ -132,15 +117,6 @@ func (p *childProcess) write(appendMessage func([]byte) []byte) {
 		message, start = beginMessage(p.message)
 		p.message = endMessage(binary.AppendUvarint(append(message, workMessage), uint64(worked)), start)
 	}
-	if xp.On("w") {
-		if n, _ := descriptor.Socket(1).Write(p.message); n > 0 {
-			p.message = p.message[n:]
-			if len(p.message) == 0 {
-				p.message = message[:0]
-				return
-			}
-		}
-	}
 	_, _ = p.output.Write(p.message) // if the generator has gone, so has the input
 }
 
@@ -150,7 +126,6 @@ func (p *childProcess) keepPolling() {
 	turns, err := poller.NewTurns()
 	for began, handled := time.Now(), int64(0); err == nil; {
 		err = turns.Pass()
-		p.inRow = 0
 		before := handled
 		if handled = p.handled.Load(); handled == before {
 			thread.Yield()

@@ -3,7 +3,6 @@ package driver
 import (
 	"encoding/binary"
 	"errors"
-	"example.com/velocity/internal/xp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -34,7 +33,7 @@ type children [ChildrenPerLane]*child
 type child struct {
 	process           *exec.Cmd
 	requests, replies descriptor.Socket
-	features, turn    int
+	features          int
 	worked            atomic.Int64
 
 	unsent   []byte
@@ -93,14 +92,7 @@ func (c *child) awaitReady(replies io.Reader, definitions uint32) error {
 }
 
 func (group *children) Bind(x *Exchange) func() {
-	return func() {
-		if xp.On("q") {
-			group[0].turn++
-			group[group[0].turn%len(group)].send(x)
-		} else {
-			group[rand.IntN(len(group))].send(x)
-		}
-	}
+	return func() { group[rand.IntN(len(group))].send(x) }
 }
 
 func (group *children) Close() {

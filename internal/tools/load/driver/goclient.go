@@ -13,7 +13,6 @@ import (
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/platform/prefetch"
 	"example.com/velocity/internal/tools/load/traffic"
-	"example.com/velocity/internal/xp"
 )
 
 // callerLanes is what a client has on four cores. A quiet one opens none.
@@ -61,7 +60,6 @@ type goCall struct {
 	*goDriver
 	exchange *Exchange
 	call     client.Call
-	row      xp.Row
 }
 
 // A spelling is a request as the client takes it. Spellings and values are needed only for a moment, so they are pooled,
@@ -81,11 +79,7 @@ var (
 func (d *goDriver) Bind(x *Exchange) func() {
 	c := &goCall{goDriver: d, exchange: x}
 	if d.options.Blocking {
-		return func() {
-			c.row = xp.Row{GC: xp.GC(), V: uint8(xp.Variant())}
-			c.row.T[0], c.row.T[1] = xp.At(x.Due), xp.Now()
-			go c.await(&x.Request)
-		}
+		return func() { go c.await(&x.Request) }
 	}
 	c.call.Timeout, c.call.Strict, c.call.Done = d.options.Timeout, d.options.Strict, c.done
 	c.call.Reply.Features = make([]client.Feature, 0, len(d.features))
@@ -104,7 +98,6 @@ func (d *goDriver) Close() {
 }
 
 func (c *goCall) send(q *traffic.Request) {
-	c.row.V, c.row.T[0], c.row.T[1] = uint8(xp.Variant()), xp.At(c.exchange.Due), xp.Now()
 	var lines prefetch.List
 	lines.WriteSpan(prefetch.Head(c, 4*prefetch.LineSize)) // which the client reads first
 	lines.Issue()
@@ -130,20 +123,12 @@ func (c *goCall) send(q *traffic.Request) {
 
 // await makes a request as an ordinary program does: with new strings, a context and the blocking form of the client.
 func (c *goCall) await(q *traffic.Request) {
-	row := c.row
-	row.T[2] = xp.Now()
-	defer func() { row.T[7] = xp.Now(); row.GC = row.GC || xp.GC(); xp.Add(&row) }()
 	ctx, cancel := context.WithTimeout(context.Background(), c.options.Timeout)
 	defer cancel()
 	fields := make([]client.Field, 0, traffic.FieldCount)
 	var text [64]byte
 	for f, name := range q.Fields() {
 		fields = append(fields, client.Text(name, string(q.AppendValue(text[:0], f))))
-	}
-	if xp.On("F") || xp.On("f") {
-		fake(ctx, fields, &row)
-		c.exchange.fail(errFake)
-		return
 	}
 	var options []client.Option
 	if c.options.Strict {
@@ -157,8 +142,6 @@ func (c *goCall) await(q *traffic.Request) {
 		e := client.Event{ID: string(q.AppendID(text[:0])), Type: q.Type.String(), Time: time.UnixMilli(q.Time), Fields: fields}
 		reply, err = caller.Record(ctx, e, options...)
 	}
-	copy(row.T[3:], reply.XP[:3])
-	row.T[6] = xp.Now()
 	if mistake, is := errors.AsType[*client.Error](err); is {
 		c.exchange.fail(RejectedError{mistake.Error()})
 	} else if errors.Is(err, context.DeadlineExceeded) { // before it was sent
@@ -180,12 +163,7 @@ func (c *goCall) done(call *client.Call) {
 		c.exchange.fail(RejectedError{mistake.Error()})
 		return
 	}
-	row, x := c.row, call.Reply.XP
 	c.deliver(&call.Reply)
-	if c.options.Callers > 15 && x[3] != 0 {
-		row.T[2], row.T[3], row.T[4], row.T[5], row.T[6], row.T[7], row.T[8], row.T[9], row.Sends = x[1], x[3], x[4], x[5], x[6], x[0], x[2], xp.Now(), uint8(x[7])
-		xp.Add(&row)
-	}
 }
 
 func (c *goCall) deliver(from *client.Reply) {
