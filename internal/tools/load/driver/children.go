@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"sync/atomic"
@@ -27,7 +26,10 @@ var errChildEnded = errors.New("a process with some of the Go clients has ended"
 // children are the Driver of a lane whose Go clients run in processes of their own, with one thread each. In the generator's
 // process, a thousand clients would wait for each other in Go's scheduler, which a thousand scorers don't.
 // See journal/callers-process.md. Only the lane may send and poll.
-type children [ChildrenPerLane]*child
+type children struct {
+	all  [ChildrenPerLane]*child
+	last int // to be given a request
+}
 
 // A child is the generator's end of one such process.
 type child struct {
@@ -46,9 +48,9 @@ type child struct {
 
 func startChildren(o Options, definitions *feature.Set, places []cores.Set) (*children, error) {
 	group := new(children)
-	for i := range group {
+	for i := range group.all {
 		var err error
-		group[i], err = startChild(o.Child((o.Callers+i)/len(group)), definitions, places[i])
+		group.all[i], err = startChild(o.Child((o.Callers+i)/ChildrenPerLane), definitions, places[i])
 		if err != nil {
 			group.Close()
 			return nil, err
@@ -91,12 +93,16 @@ func (c *child) awaitReady(replies io.Reader, definitions uint32) error {
 	return nil
 }
 
+// Bind has the children take turns, since requests that met in one by chance would wait for its thread. Each picks a client at random.
 func (group *children) Bind(x *Exchange) func() {
-	return func() { group[rand.IntN(len(group))].send(x) }
+	return func() {
+		group.last = (group.last + 1) % ChildrenPerLane
+		group.all[group.last].send(x)
+	}
 }
 
 func (group *children) Close() {
-	for _, c := range group {
+	for _, c := range group.all {
 		if c != nil {
 			c.close()
 		}
@@ -105,7 +111,7 @@ func (group *children) Close() {
 
 // Poll takes the replies that have come.
 func (group *children) Poll() {
-	for _, c := range group {
+	for _, c := range group.all {
 		c.poll()
 	}
 }
@@ -182,7 +188,7 @@ func (c *child) handle(message []byte) {
 }
 
 func (group *children) worked() (sum time.Duration) {
-	for _, c := range group {
+	for _, c := range group.all {
 		sum += time.Duration(c.worked.Load())
 	}
 	return sum
