@@ -17,6 +17,8 @@ The seed had an erased member. Staging the same with an erased key gave a sum of
 
 **Cost.** A comparison for each command. While an erasure is unamended, an id that is listed by name also has its identifiers looked up among the tombstones. Such ids' histories are read again when the unamended erasures change.
 
-**Wrong guess.** We expected plain reads to be wrong too, where a new copy is linked to its event only by an unlisted one. They are flagged already, since a member's trace lasts an id memory past the last copy.
+**Wrong guesses.** The first fix went by the index's newest erasures, and so flagged a row that had waited for its look-up since before one. The usual 100 seeds passed, and four of 290 fresh ones didn't. Each row now carries its own.
+
+We expected plain reads to be wrong too, where a new copy is linked to its event only by an unlisted one. They are flagged already, since a member's trace lasts an id memory past the last copy.
 
 **Test.** `counters.ALateCopyIsFlaggedWhileItsEventsWinnerIsErasedAndUnamended`, with a planted flaw for the member and one for the key.

@@ -12,8 +12,9 @@ type olderCopies struct {
 	met     Need    // all such, but for those that are listed by name
 	sought  nameSet // and all under these names, once a look-up has ended. It is nil unless some that were needed may have one
 	relists int     // of the Index, at the last look-up
-	// erasedMembers has, by key, the features in which one of them has a member that is erased and unamended.
+	// erasedMembers has, by key, the features in which one of them has lost its member to an unamended erasure.
 	erasedMembers map[event.Hash]uint8
+	unamended     *event.Erasures // as of the rows that they are for
 }
 
 // A Lookup asks for the copies of an id that the Index no longer has.
@@ -40,6 +41,7 @@ func (h *history) needOf(x *Index, q *question) Need {
 func (h *history) lacksOlder(x *Index, q *question) bool {
 	if h.stale(x, q) {
 		h.gather(x, q.rules, h.held)
+		h.older.unamended = q.unamended
 	}
 	if need := h.older.met.With(h.needOf(x, q)); need != h.older.met {
 		if q.mayHaveOlder && h.older.met == noCopies || x.MayHave(h.id, need) {
@@ -153,8 +155,8 @@ func (h *history) takeIn(x *Index, found Found) {
 	for _, c := range found.Copies {
 		_, _ = row.Decode(c.Row) // it has been decoded before
 		h.addCounted(x, h.waiting[0].question.rules, &row, arrival{index: c.Index})
-		if x.unamended != nil {
-			h.older.noteErasedMembers(x, &row.Event)
+		if h.older.unamended != nil {
+			h.older.noteErasedMembers(x.scratch.changes, &row.Event)
 		}
 	}
 	h.older.met = found.Met

@@ -91,10 +91,8 @@ func (t *taskState) judge(cmd *inline.Command, b *ids.Batch) {
 	t.lines.AddAll(b.Rows[:min(len(b.Rows), bytesPerTurn)]) // from the loop's cache
 	t.lines.Issue()
 	t.judged, t.rules = append(t.judged, cmd), cmd.Rules
-	if cmd.Unamended == nil {
-		t.index.SetUnamended(nil)
-	} else {
-		t.index.SetUnamended(cmd.Unamended.Erasures)
+	if t.index.Unamended = nil; cmd.Unamended != nil {
+		t.index.Unamended = cmd.Unamended.Erasures
 	}
 	if !cmd.Counts {
 		cmd.Verdicts = t.index.Check(nil, b, cmd.Rules, cmd.AsOf)
