@@ -32,6 +32,46 @@ A killed node costs each client about 45 µs at once. A child has 111 of them, s
 
 The checker's maps took 1.5 µs a request in page faults, so it now has tables that are touched beforehand.
 
+## The children's own queues
+
+**Problem.** With TLS, the median second's p99 was 2.7 to 3.8 ms for 1,000 Go clients, and 1.8 for 1,000 HTTPS callers. We suspected the hedges, the clients' timers and the gateways' relay path.
+
+The trial `f6400648` stamps each stage of a call, in the child and in the node. The kernel stamps the answer's arrival. These are from a run of 45 s at the peak on a calm host, in µs:
+
+| stage | p50 | p99 | the longest stage in so many of the calls over 2 ms |
+| --- | --- | --- | --- |
+| from when it is due until the child starts it | 27 | 390 | 4% |
+| checking and hashing | 5 | 10 | |
+| the write, and the node's socket | 30 | 166 | 1% |
+| gathering for a frame | 121 | 279 | |
+| the replicas, with their syncs | 640 | 1,879 | 64% |
+| back to the link's thread | 10 | 128 | |
+| the node's write | 29 | 302 | 3% |
+| **the answer waits for the child to read it** | 48 | 1,005 | 26% |
+| the reply | 4 | 8 | |
+
+Variants took turns every 0.37 s. The median turn's p99 was 2.29 ms, and **1.74 without the two waits for the child,** which is what HTTPS callers get. A child serves 111 clients on one thread, and is about 70% busy. No scorer has that queue.
+The larger wait was also missing from the generator's lateness, since a child started all the requests that it had before it read any answer.
+
+**All three suspects were wrong.** The median turn had 2.39 without hedges, 2.49 without their timer, and 2.33 without the checks of links and the reports. Only 0.22% of calls were hedged.
+The relay path allocates nothing for a call. Most slow calls waited for the replicas, in a run whose host had [spells of slow syncs](timing-0.6.md).
+We didn't find out why the p99 is lower with a node dead. Two nodes then share the disk, in place of three.
+
+**Decision.** The client is unchanged, and the generator has two small changes. They make its figures truer, and no real caller faster.
+
+- A lane gives its children requests in turn (`11e570b5`). Each still picks one of its clients at random, and the nodes get the same arrivals.
+- A child that is behind reads answers after every three requests (`4b410e62`). Its queue then shows as the generator's lateness.
+
+These are from one lane at 55,000/s against one node in RAM, on a busy machine whose stalls spoil the p99s. Times are in µs.
+
+| | before | in turn | answers first | both |
+| --- | --- | --- | --- | --- |
+| the wait to start, at p90 | 158 | 85 | 316 | 201 |
+| the wait to be read, at p90 | 336 | 174 | 182 | 160 |
+| the same at p99 | 7,523 | 5,448 | 496 | 495 |
+
+Huge pages for a child's heap showed no gain: 44.8, 38.5 and 41.8 µs a request, against 33.0, 43.2 and 38.5. Nor did writing to its pipe without telling Go's scheduler.
+
 ## Lanes that changed threads
 
 With TLS or reads, HTTP's lanes were 0.5 to 1.7 ms late at p99. Lanes that poll didn't yield, so Go interrupted them all every 10 ms, and could give each another's thread and core.
