@@ -22,9 +22,6 @@ const (
 	reportWorkEvery = 10 * time.Millisecond
 	// childMemory is when a child collects garbage. That would hold up all its clients at once, which no scorer's does.
 	childMemory = 512 << 20
-	// mostStartsInRow has a child that is behind read its clients' answers first. So its queue shows as the generator's lateness,
-	// and doesn't pass for the cluster's.
-	mostStartsInRow = 3
 )
 
 // A childProcess sends the generator's requests through its own Go clients.
@@ -36,7 +33,6 @@ type childProcess struct {
 	output  io.Writer
 	handled atomic.Int64
 	polled  atomic.Int64 // nanoseconds in which nothing came
-	inRow   atomic.Int32 // requests since answers were last looked for
 
 	mu         sync.Mutex
 	message    []byte
@@ -68,14 +64,12 @@ func RunChild(ctx context.Context, o Options) error {
 	p.write(func(dst []byte) []byte {
 		return binary.LittleEndian.AppendUint32(append(dst, readyMessage), definitions.Version)
 	})
-	start := p.start
 	if o.Polls() {
 		go p.keepPolling()
-		start = p.betweenAnswers(start)
 	}
 	var incoming pipeReader
 	for requests := os.NewFile(uintptr(syscall.Stdin), "requests"); err == nil; { // now in Go's poller
-		_, err = incoming.readOnce(requests.Read, start)
+		_, err = incoming.readOnce(requests.Read, p.start)
 	}
 	if errors.Is(err, io.EOF) {
 		return nil
@@ -100,18 +94,6 @@ func (p *childProcess) start(message []byte) {
 	p.schema.ReadRequest(&s.Request, &in)
 	s.sentAt = time.Now()
 	s.send()
-}
-
-// betweenAnswers returns a start that gives way to answers now and then, where the system allows that.
-func (p *childProcess) betweenAnswers(start func(message []byte)) func(message []byte) {
-	turns, err := poller.NewTurns()
-	return func(message []byte) {
-		if err == nil && p.inRow.Add(1) > mostStartsInRow {
-			err = turns.Pass()
-			p.inRow.Store(1)
-		}
-		start(message)
-	}
 }
 
 func (p *childProcess) reply(number uint64, r *traffic.Reply, took time.Duration) {
@@ -144,7 +126,6 @@ func (p *childProcess) keepPolling() {
 	turns, err := poller.NewTurns()
 	for began, handled := time.Now(), int64(0); err == nil; {
 		err = turns.Pass()
-		p.inRow.Store(0)
 		before := handled
 		if handled = p.handled.Load(); handled == before {
 			thread.Yield()
