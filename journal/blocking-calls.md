@@ -2,8 +2,8 @@
 
 **Problem.** An ordinary program starts a goroutine for each request, calls `Record` with a deadline, and keeps Go's default collector. Offered 165,000 events/s on twelve cores, it stored 137,000 with a p99 of 1.8 s.
 
-**Where it stands.** With [the lock gone](shared-client.md) and the changes below, all answers are `ok`. In one run on a half-starved host the p99 went from 38 ms to 23, where the same program without any client had 7. The aim is 2.
-What is left comes with Go's collections, and half of a request's garbage is the reply's features.
+**Where it stands.** With [the lock gone](shared-client.md) and the changes below, all answers are `ok`. On twelve calm cores the p99 is about 8.5 ms, where the same program without any client has 3.8. The aim is 2.
+The latest change didn't move that figure, but it keeps a program that is short of cores from falling behind. The tail comes with Go's collections, and half of a request's garbage is the reply's features.
 
 ## Lanes that kept the program's slots
 
@@ -14,7 +14,7 @@ A lane slept in a system call, and Go takes a slot from such a thread only when 
 So the lane is woken at each of its flushes, even if the process is too busy to look into the poller. That was the fault of the earlier trial, below.
 Lanes of asynchronous calls sleep as before. Their callers don't give up their slots, and we didn't time the change for them.
 
-The next change (`faa20a66`) passes the reply by pointer, which takes 820 bytes off the stack. These are runs of 5 and 6 s against one node in RAM, in turn, on a busy machine. Each cell has the p50 and the p99 in ms.
+The next change (`faa20a66`) passes the reply by pointer, which takes about 800 bytes off the stack. These are runs of 5 and 6 s against one node in RAM, in turn, on a busy machine. Each cell has the p50 and the p99 in ms.
 
 | | before | the lane parks | and the smaller stack |
 | --- | --- | --- | --- |
@@ -34,7 +34,18 @@ A program on five cores that was stopped for 0.3 s at 50,000/s was back at a p99
 
 In the trial `f6400648`, variants take turns every 1.7 s. The **floor** replaces `Record` with a wait of about 0.7 ms, and keeps its garbage. It also skips the check of the answer, which takes about 2 µs.
 
-This is one run of 80 s at the peak, on three nodes. The host withheld 0.4 cores, so every row is worse than on a calm one. Times are in ms.
+This is one run of 60 s at the peak, on three nodes and a calm host. Times are in ms.
+
+| | p50 | p99 | the median turn's p99 | outside collections: p99 | during them: p50 | and p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 1.20 | 8.6 | 2.11 | 2.6 | 6.8 | 32 |
+| **the lane parks** | 1.07 | 8.5 | 2.23 | 7.8 | 4.0 | 15 |
+| two lanes, which park | 1.08 | 8.7 | 1.89 | 3.5 | 7.3 | 50 |
+| the floor, which waits for no disk | 0.95 | 3.8 | 1.31 | 1.4 | 4.1 | 20 |
+
+About 2% of calls meet a collection, which is enough to set the p99. The second row's 7.8 may be a spell of [slow syncs](stalls-of-three-minutes.md#the-hosts-disk): its calls waited 4.8 ms for the cluster at p99, and the first row's 1.9.
+
+This is one of 80 s, with an earlier form of the trial, while the host withheld 0.4 cores:
 
 | | p50 | p99 | outside collections: p99 | during them: p50 |
 | --- | --- | --- | --- | --- |
@@ -58,7 +69,7 @@ This is one of 66 s at 120,000/s, on nine cores and one node in RAM:
 | the floor | 0.92 | 2.1 | 1.3 | 4.0 |
 | the floor without the features' garbage | 0.92 | 1.4 | 1.2 | 5.2 |
 
-A row has at most nine collections, so these tails don't rank the cures: an earlier run had them in another order. We chose by the medians, and by the wake-up that doesn't need the poller.
+A row has at most eleven collections, so these tails don't rank the cures: an earlier run had them in another order. We chose by the medians, and by the wake-up that doesn't need the poller.
 A limit of two lanes might gain more, but it would also cap a larger program's rate.
 
 ### What else we tried

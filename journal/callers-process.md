@@ -51,24 +51,26 @@ The trial `f6400648` stamps each stage of a call, in the child and in the node. 
 | the reply | 4 | 8 | |
 
 Variants took turns every 0.37 s. The median turn's p99 was 2.29 ms, and **1.74 without the two waits for the child,** which is what HTTPS callers get. A child serves 111 clients on one thread, and is about 70% busy. No scorer has that queue.
-The larger wait was also missing from the generator's lateness, since a child started all the requests that it had before it read any answer.
+The larger wait is also missing from the generator's lateness, since a child starts all the requests that it has before it reads any answer.
 
 **All three suspects were wrong.** The median turn had 2.39 without hedges, 2.49 without their timer, and 2.33 without the checks of links and the reports. Only 0.22% of calls were hedged.
-The relay path allocates nothing for a call. Most slow calls waited for the replicas, in a run whose host had [spells of slow syncs](timing-0.6.md).
+The relay path allocates nothing for a call. Most slow calls waited for the replicas, and that host has [spells of slow syncs](stalls-of-three-minutes.md#the-hosts-disk).
 We didn't find out why the p99 is lower with a node dead. Two nodes then share the disk, in place of three.
 
-**Decision.** The client is unchanged, and the generator has two small changes. They make its figures truer, and no real caller faster.
+**Decision.** The client is unchanged. A lane now gives its children requests in turn (`11e570b5`), which makes the generator's figures truer, and no real caller faster.
+Each child still picks one of its clients at random, and the nodes get the same arrivals.
 
-- A lane gives its children requests in turn (`11e570b5`). Each still picks one of its clients at random, and the nodes get the same arrivals.
-- A child that is behind reads answers after every three requests (`4b410e62`). Its queue then shows as the generator's lateness.
+We also had a child read answers after every three requests (`4b410e62`), so that its queue would show as lateness. It did, but the looks cost a child time when it had none, and we removed them.
+Both runs below had starved hosts, so neither shows the gain on a calm one.
 
-These are from one lane at 55,000/s against one node in RAM, on a busy machine whose stalls spoil the p99s. Times are in µs.
-
-| | before | in turn | answers first | both |
+| | before | **in turn** | answers first | both |
 | --- | --- | --- | --- | --- |
-| the wait to start, at p90 | 158 | 85 | 316 | 201 |
-| the wait to be read, at p90 | 336 | 174 | 182 | 160 |
-| the same at p99 | 7,523 | 5,448 | 496 | 495 |
+| one lane at 55,000/s, and a node in RAM: calls over 2 ms | 6.6% | 3.8% | 8.0% | 8.8% |
+| the wait to start at p90, µs | 158 | 85 | 316 | 201 |
+| the wait to be read at p90, µs | 336 | 174 | 182 | 160 |
+| the peak, with 0.75 cores of steal: the median turn's p99, ms | 10.8 | 7.4 | 11.3 | 17.9 |
+| the wait to start at p90, µs | 536 | 354 | 1,857 | 2,603 |
+| the wait to be read at p90, µs | 1,078 | 815 | 436 | 428 |
 
 Huge pages for a child's heap showed no gain: 44.8, 38.5 and 41.8 µs a request, against 33.0, 43.2 and 38.5. Nor did writing to its pipe without telling Go's scheduler.
 
