@@ -65,14 +65,8 @@ func TestFreshOutputOfTheBinary(t *testing.T) {
 		must.Succeed(t, err)
 		must.Succeed(t, reply.Body.Close())
 	}
-	for _, command := range [][]string{
-		{"erase", "--yes", "--wait", "card=card-0"}, {"backup", o.path("backup")},
-		{"export", "events", "-o", o.path("export.jsonl")}, {"export", "events", "--arrived", "-o", o.path("export.parquet")},
-	} {
-		if result := devtest.Run(t, append(command, "--addr", n.Addr)...); result.Code != 0 {
-			t.Fatalf("%s gave %+v", command, result)
-		}
-	}
+	mustRun(t, n.Addr, "erase", "--yes", "--wait", "card=card-0")
+	o.writeFrom(t, n.Addr)
 	n.Kill()
 	writeFile(t, o.path("identity"), must.Get(os.ReadFile(filepath.Join(n.DataDir, "identity"))))
 	var packed bytes.Buffer
@@ -83,6 +77,21 @@ func TestFreshOutputOfTheBinary(t *testing.T) {
 	o.check(t)
 }
 
+// outputFiles are what writeFrom takes from a cluster.
+var outputFiles = []string{"backup", "export.jsonl", "export.parquet"}
+
+func (o output) writeFrom(t *testing.T, addr string) {
+	mustRun(t, addr, "backup", o.path("backup"))
+	mustRun(t, addr, "export", "events", "-o", o.path("export.jsonl"))
+	mustRun(t, addr, "export", "events", "--arrived", "-o", o.path("export.parquet"))
+}
+
+func mustRun(t *testing.T, addr string, command ...string) {
+	if result := devtest.Run(t, append(command, "--addr", addr)...); result.Code != 0 {
+		t.Fatalf("%s gave %+v", command, result)
+	}
+}
+
 func writeFile(t *testing.T, path string, data []byte) string {
 	must.Succeed(t, os.MkdirAll(filepath.Dir(path), 0o700))
 	must.Succeed(t, os.WriteFile(path, data, 0o600))
@@ -90,32 +99,36 @@ func writeFile(t *testing.T, path string, data []byte) string {
 }
 
 func (o output) check(t *testing.T) {
-	o.checkLoading(t, "backup", func(c *historytest.Cluster, path string) error {
-		sender := transfer.NewSender(c.Client, c.Map, c.Map.Fingerprint, time.Second)
-		options := backup.Options{Store: must.Get(objects.Open(path)), Cluster: sender, Patience: 1, Log: slog.New(slog.DiscardHandler), Progress: func(backup.Report) {}}
-		_, _, err := (&backup.Restore{Options: options, Hasher: hasher}).Run(t.Context())
-		if until := time.UnixMilli(c.Map.Coverage.HasUntil(0)); until.Sub(o.time()).Abs() > time.Hour/2 {
-			t.Errorf("the backup vouches for the events until %v", until)
-		}
-		return err
-	})
-	for _, name := range []string{"export.jsonl", "export.parquet"} {
-		o.checkLoading(t, name, func(c *historytest.Cluster, path string) error {
-			_, err := importer.Run(t.Context(), importer.Options{Files: []string{path}, Client: c.Client, Hasher: hasher})
-			return err
-		})
+	for _, name := range outputFiles {
+		o.checkLoading(t, name)
 	}
 	o.checkWitness(t)
 	o.checkIdentity(t)
 }
 
-// checkLoading sets a cluster's clock back to the payments, so that they never expire.
-func (o output) checkLoading(t *testing.T, name string, load func(c *historytest.Cluster, path string) error) {
-	c := historytest.Start(t, secret)
-	c.Ahead = time.Until(o.time().Add(time.Hour))
-	if err := load(c, o.path(name)); err != nil {
+// load restores or imports one of the outputFiles. An import may be --complete.
+func (o output) load(t *testing.T, c *historytest.Cluster, name string, complete bool) {
+	var err error
+	if name == "backup" {
+		sender := transfer.NewSender(c.Client, c.Map, c.Map.Fingerprint, time.Second)
+		options := backup.Options{Store: must.Get(objects.Open(o.path(name))), Cluster: sender, Patience: 1, Log: slog.New(slog.DiscardHandler), Progress: func(backup.Report) {}}
+		_, _, err = (&backup.Restore{Options: options, Hasher: hasher}).Run(t.Context())
+		if until := time.UnixMilli(c.Map.Coverage.HasUntil(0)); until.Sub(o.time()).Abs() > time.Hour/2 {
+			t.Errorf("the backup vouches for the events until %v", until)
+		}
+	} else {
+		_, err = importer.Run(t.Context(), importer.Options{Files: []string{o.path(name)}, Client: c.Client, Hasher: hasher, Complete: complete})
+	}
+	if err != nil {
 		t.Fatalf("%s: %v", name, err)
 	}
+}
+
+// checkLoading sets a cluster's clock back to the payments, so that they never expire.
+func (o output) checkLoading(t *testing.T, name string) {
+	c := historytest.Start(t, secret)
+	c.Ahead = time.Until(o.time().Add(time.Hour))
+	o.load(t, c, name, false)
 	var want [][]byte
 	for n := range outputPayments {
 		fields := []intake.Field{intake.Text("device", "d"), intake.Int("amount", int64(n)), intake.Text("country", "FR")}

@@ -45,12 +45,12 @@ type testCluster struct {
 func folderOf(id cluster.NodeID) string { return fmt.Sprint("/n", id) }
 
 // launch starts each node of a map in its folder of one disk, as after a reboot, once some time has passed.
-func launch(t *testing.T, disk *simfs.FS, m *cluster.Map, after time.Duration) *testCluster {
+func launch(t *testing.T, disk *simfs.FS, m *cluster.Map, after time.Duration, settings ...func(*node.Config)) *testCluster {
 	t.Helper()
 	c := &testCluster{Scheduler: simhost.New(uint64(after)), t: t}
 	c.Run(after)
 	for _, member := range m.Nodes {
-		c.addNode(disk, m, member.ID)
+		c.addNode(disk, m, member.ID, settings)
 	}
 	c.coordinator = coordinator.New(coordinator.Config{
 		Host: c.NewHost(), Map: m, Wake: func() {},
@@ -62,9 +62,9 @@ func launch(t *testing.T, disk *simfs.FS, m *cluster.Map, after time.Duration) *
 }
 
 // start is launch, and waits until the nodes are ready.
-func start(t *testing.T, disk *simfs.FS, m *cluster.Map, after time.Duration) *testCluster {
+func start(t *testing.T, disk *simfs.FS, m *cluster.Map, after time.Duration, settings ...func(*node.Config)) *testCluster {
 	t.Helper()
-	c := launch(t, disk, m, after)
+	c := launch(t, disk, m, after, settings...)
 	for _, n := range c.nodes {
 		c.await("a node to be ready", n.Ready)
 	}
@@ -84,8 +84,8 @@ func (c *testCluster) awaitRefill() {
 	c.coordinator.SetMap(c.nodes[0].Map())
 }
 
-func (c *testCluster) addNode(disk *simfs.FS, m *cluster.Map, id cluster.NodeID) {
-	n, err := node.Open(node.Config{
+func (c *testCluster) addNode(disk *simfs.FS, m *cluster.Map, id cluster.NodeID, settings []func(*node.Config)) {
+	config := node.Config{
 		ID: id, Host: c.NewHost(), FS: disk, Dir: folderOf(id), Witness: witness.InMemory(), Map: m, Hasher: hasher,
 		Log: slog.New(noComplaints{slog.DiscardHandler, c.t}), RecomputeEvery: 1000 * time.Hour,
 		Memory: 16 << 20, WALFile: 16 << 10, Sizes: replica.Sizes{LogFile: 16 << 10, Segment: 18 << 10, MarkedFor: 10 * time.Second},
@@ -95,7 +95,11 @@ func (c *testCluster) addNode(disk *simfs.FS, m *cluster.Map, id cluster.NodeID)
 		SendPrompt: func(to cluster.NodeID, frame []byte) {
 			c.carry(frame, func(frame []byte) { c.nodes[to-1].ReceivePrompt(id, frame) })
 		},
-	})
+	}
+	for _, set := range settings {
+		set(&config)
+	}
+	n, err := node.Open(config)
 	c.must(err)
 	n.AllowFounding()
 	session := n.NewSession(func(reply []byte) {
@@ -146,6 +150,18 @@ func (c *testCluster) call(call *coordinator.Call) *coordinator.Call {
 	c.coordinator.Flush()
 	c.await("an answer", func() bool { return done })
 	return call
+}
+
+func (c *testCluster) time() time.Time { return time.UnixMilli(c.Wall()) }
+
+func (c *testCluster) importEvents(encoded ...[]byte) {
+	c.t.Helper()
+	done := false
+	c.nodes[0].StartImport(encoded, func(err error) {
+		c.must(err)
+		done = true
+	})
+	c.await("an import", func() bool { return done })
 }
 
 func (c *testCluster) record(e *intake.Event) (duplicate bool) {

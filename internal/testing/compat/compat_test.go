@@ -244,7 +244,7 @@ func (c *testCluster) checkAudits() {
 		}
 	})
 	for _, f := range c.nodes[0].Map().Features.Features {
-		if compared[f.Name] == 0 {
+		if compared[f.Name] == 0 && f.Whole(c.Wall()) {
 			c.t.Errorf("the audits compared no bucket of %s", f.Name)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/platform/host/simhost"
@@ -75,23 +76,28 @@ func (c *testCluster) recordPayments(after, through int) {
 	}
 }
 
+// firstMap is that of three nodes and three shards, at the newest cluster version.
+func firstMap(t *testing.T, name string, defs *feature.Set) *cluster.Map {
+	nodes := []cluster.Node{{ID: 1, Name: "n1"}, {ID: 2, Name: "n2"}, {ID: 3, Name: "n3"}}
+	m, err := cluster.NewMap(name, hasher.Fingerprint(), nodes, 3, 3, defs)
+	if err != nil {
+		t.Fatal(err)
+	}
+	m.Active = version.Newest().Cluster
+	return m
+}
+
 // writeHistory returns the disk of a cluster that was killed just after it had acknowledged the last payment.
 func writeHistory(t *testing.T) *simfs.FS {
 	defs, err := featurefile.Parse("features.yaml", []byte(features))
 	if err != nil {
 		t.Fatal(err)
 	}
-	nodes := []cluster.Node{{ID: 1, Name: "n1"}, {ID: 2, Name: "n2"}, {ID: 3, Name: "n3"}}
-	m, err := cluster.NewMap("archived", hasher.Fingerprint(), nodes, 3, 3, defs)
-	if err != nil {
-		t.Fatal(err)
-	}
-	m.Active = version.Newest().Cluster
 	disk := simfs.New(1)
-	c := start(t, disk, m, 70*time.Second)
+	c := start(t, disk, firstMap(t, "archived", defs), 70*time.Second)
 	c.recordPayments(0, recomputed)
 	c.retireAShard()
-	c.erase("erased")
+	c.erase("erased", 1100) // enough to fill a page of tombstones
 	c.recompute()
 	c.writeBases()
 	c.recordPayments(recomputed, logged-10)
@@ -106,11 +112,15 @@ func writeHistory(t *testing.T) *simfs.FS {
 func (c *testCluster) retireAShard() {
 	next := control.FixShards(c.nodes[0].Map(), 2)
 	c.must(c.nodes[0].ProposeMap(next))
+	c.awaitRollout("a shard to retire", func(m *cluster.Map) bool { return len(m.Shards) == next.FixedShards })
+}
+
+// awaitRollout waits until every node's map has a change, and its backfill has ended.
+func (c *testCluster) awaitRollout(what string, has func(*cluster.Map) bool) {
+	c.t.Helper()
 	c.Run(10 * time.Second) // for most of its steps
 	for _, n := range c.nodes {
-		c.await("a shard to retire", func() bool {
-			return len(n.Map().Shards) == next.FixedShards && n.Map().Upcoming == nil && !n.Map().Features.Backfilling
-		})
+		c.await(what, func() bool { return has(n.Map()) && n.Map().Upcoming == nil && !n.Map().Features.Backfilling })
 	}
 	c.coordinator.SetMap(c.nodes[0].Map())
 }
@@ -124,9 +134,8 @@ func (c *testCluster) writeBases() {
 	c.eachReplica(func(r *replica.Replica) { c.await("a lap", func() bool { return r.Status().Counts.Laps > 0 }) })
 }
 
-// erase also erases enough unused cards to fill a page of tombstones.
-func (c *testCluster) erase(card string) {
-	const count = 1100
+// erase makes up the count with unused cards.
+func (c *testCluster) erase(card string, count int) {
 	var list event.TombstoneList
 	for n := range count {
 		list = list.With(event.Tombstone{Mark: hasher.Marker().Mark(hasher.Identifier([]byte(card))), At: c.Wall()})

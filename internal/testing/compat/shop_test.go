@@ -59,11 +59,16 @@ func openShop(t *testing.T, options devcluster.Options, foundsItself bool) shop 
 	options.CloseAfter, options.RecomputeEvery = time.Second, 2*time.Second
 	writeFile(t, filepath.Join(options.Dir, "credentials", security.SecretFile), []byte(secret))
 	if foundsItself {
-		must.Get(devcluster.New(options)).Stop()
-		must.Succeed(t, os.Remove(filepath.Join(options.Dir, "unfounded")))
+		skipInit(t, options)
 	}
 	c := devtest.Start(t, options)
 	return shop{Cluster: c, t: t, paid: new([cards + 1]atomic.Int64), entrances: slices.Clone(c.Nodes), emailStatus: "ok", featureFile: options.Features}
+}
+
+// skipInit makes a cluster's folder, whose start then runs no "init".
+func skipInit(t *testing.T, options devcluster.Options) {
+	must.Get(devcluster.New(options)).Stop()
+	must.Succeed(t, os.Remove(filepath.Join(options.Dir, "unfounded")))
 }
 
 // addProxy must come before the load. A proxy is a Go client of its release.
