@@ -21,8 +21,8 @@ We first set back only the host's clock, and saw a count of 2 that looked like a
 
 ## The check before 0.6
 
-All of `compat` passed on e7bd6aeb. So clusters of 0.1 to 0.5 that are killed under load upgrade with the same counts, 0.5 rolls forward and back, and each release's exports and backups load.
-We ran the rest by hand, on that commit or one a few minutes later. The product needed no change.
+All of `compat` passed on b9218559. So clusters of 0.1 to 0.5 that are killed under load upgrade with the same counts, 0.5 rolls forward and back, and each release's exports and backups load.
+We ran the rest by hand, on ce9c4275 or 2efa4d1a. The product needed no change.
 
 | check | result |
 | --- | --- |
@@ -38,7 +38,8 @@ We ran the rest by hand, on that commit or one a few minutes later. The product 
 
 Not run: `consume`, and `backup` to a bucket, whose old command lines are only parsed; and the steps for systemd, Docker and Kubernetes.
 
-The thirteen scripts that showed bugs of 0.5 all exit 0. Under 1.75 times its capacity and a timeout of 10 ms, a small cluster gave `ok` answers at 77% of that capacity, where the script asks for half. With one node throttled, 0.04% of answers weren't `ok`.
+The thirteen scripts that showed bugs of 0.5 all exit 0 on ce9c4275. Under 1.75 times its capacity and a timeout of 10 ms, a small cluster gave `ok` answers at 77% of that capacity, where the script asks for half. With one node throttled, 0.04% of answers weren't `ok`.
+On 119a03a1, twelve exit 0 beside other heavy work, the first of those two with 59%. The second couldn't set its scene, since 11% of answers were late even without a fault.
 The two scripts for `explain --at` pass because it now states no reply in their scenes, with or without their triggers.
 
 ## Archiving the rules of 0.6
