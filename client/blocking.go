@@ -51,7 +51,7 @@ func await(ctx context.Context, reply *Reply, options []Option, start func(*Call
 		return err
 	}
 	timeout := timeoutOf(ctx)
-	if timeout <= 0 { // in a program that is behind, so is the timer that would tell the context
+	if timeout <= 0 { // the deadline has passed, though a busy program's timer may not have told the context yet
 		return context.DeadlineExceeded
 	}
 	w := waiters.Get().(*waiter)
@@ -73,7 +73,7 @@ func await(ctx context.Context, reply *Reply, options []Option, start func(*Call
 	return w.handOver(reply)
 }
 
-// handOver ends the waiter's use.
+// handOver gives the reply to the caller, and recycles the waiter.
 func (w *waiter) handOver(reply *Reply) error {
 	defer w.recycle()
 	if mistake := w.call.Reply.Mistake; mistake != nil {

@@ -30,7 +30,7 @@ type Call struct {
 	Reply Reply
 
 	started  time.Time
-	stamped  bool // the event has no time of its own, only that of a clock on its way
+	stamped  bool // the event came without a time, and was stamped by this machine or one before it
 	answered bool // the cluster has ended the call, and Reply has yet to be made from that
 	client   *Client
 	cluster  backend           // whose map the request was made under
@@ -91,7 +91,8 @@ func (c *Client) StartCounts(call *Call, q *Query) error {
 // and the others wait for company. They are not a transaction, and start must not wait for their replies.
 func (c *Client) Together(start func()) { c.connections().Together(start) }
 
-// begin has the call's memory, which another core used last, fetched while the request is checked and hashed.
+// begin readies a call for a new request. It prefetches the call's memory, which another core used last, so that it arrives
+// while the request is checked and hashed.
 func (c *Client) begin(call *Call) {
 	var lines prefetch.List
 	lines.WriteSpan(prefetch.Head(call, ownBytes+coordinator.SendingBytes))
@@ -205,8 +206,10 @@ func (f *Feature) set(name string, v *answer.Value) {
 	f.Age = (v.Age + time.Millisecond - 1).Truncate(time.Millisecond) // rounding down would promise too much
 }
 
-// withholdWrongTime keeps a caller from sending the event again with the stamp of a clock that may be wrong.
-// A call may fail for another reason before any node says so. It therefore goes by earlier calls, and by the nodes' clocks, too.
+// withholdWrongTime clears the Time of a failed event's reply if this machine stamped the event, and its clock may be wrong.
+// Otherwise the caller would send the event again with that wrong time.
+// A call may fail for another reason before any node disputes the clock. So this also goes by what earlier calls were told,
+// and by the nodes' clocks.
 func (call *Call) withholdWrongTime(sent *coordinator.Call) {
 	disputed := &call.client.clockDisputed
 	if call.Reply.Outcome == Stored {
@@ -221,7 +224,8 @@ func (call *Call) withholdWrongTime(sent *coordinator.Call) {
 	if call.stamped && (sent.ClockDisputed() || clockWasOff(call.cluster, call.started)) {
 		call.Reply.Time = time.Time{}
 	}
-	// Another call's refusal may be a node's own fault. It is no reason to lose this event, whose stamp the resender checks again.
+	// If only another call found the clock disputed, the node's clock may have been the wrong one. So the resender keeps the
+	// event's time, and checks it again before it sends.
 	if call.resendAs = call.Reply.Time; call.stamped && disputed.Load() {
 		call.Reply.Time = time.Time{}
 	}
@@ -239,7 +243,7 @@ func clockWasOff(cluster backend, at time.Time) bool {
 }
 
 func (call *Call) end() {
-	if !call.sent.Awaited { // otherwise the goroutine that waits for it does that
+	if !call.sent.Awaited { // a blocking call's own goroutine makes its reply
 		call.complete()
 	}
 	call.Done(call)

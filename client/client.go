@@ -1,11 +1,3 @@
-// Package client records events in a Velocity cluster and reads their counts.
-//
-// A quiet Client sends each call to one node, and to another as well if the answer is late. A busy one talks to the replicas
-// of each key itself. Neither depends on any one node. If its token may have the hashing secret, it hashes identifiers before
-// they leave the process. It reconnects by itself, and follows changes to the cluster's nodes and features.
-//
-// [Client.Record] and [Client.Counts] wait for the reply. [Client.StartRecord] and [Client.StartCounts] don't, and
-// don't allocate.
 package client
 
 import (
@@ -54,7 +46,7 @@ type Options struct {
 
 // A Client is safe for concurrent use. A process needs only one.
 type Client struct {
-	connections   func() backend // the latest
+	connections   func() backend // returns the latest, since a pool may be replaced
 	observe       Observer
 	totals        *totals
 	resender      *resender // nil without a ResendFor

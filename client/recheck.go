@@ -20,13 +20,15 @@ const (
 	probeAgainAfter = 20 * time.Millisecond
 )
 
-// A recheck is of a request that is a mistake by this client's map or clock. A caller drops such a request, and the map may be old or
-// the clock wrong. So the client first reads a made-up key, which replicas answer only if both are right, and then judges again.
-// It does the same for a read that needs no shard, since later definitions may have features for its fields.
+// A recheck confirms a mistake before the caller is told of it. A request may look wrong only because this client's map is old
+// or its clock is off, and a caller who is told of a mistake drops the event.
+// So the client first sends a probe, which reads a made-up key. Replicas answer that only if the client's definitions and
+// clock are right. The client then checks the request again.
+// A read that needs no shard is rechecked too, since newer definitions may have features for its fields.
 type recheck struct {
 	client *Client
 	call   *Call
-	event  *Event // or else
+	event  *Event // nil for a query
 	query  *Query
 
 	probe intake.Request
@@ -48,7 +50,7 @@ func (r *recheck) prepareProbe() {
 	r.sent.Event, r.sent.Groups = r.probe.Encoded, r.probe.Groups
 }
 
-// judge follows the probe's answer, which may have brought a newer map.
+// judge checks the request again once the probe has ended. The probe's answer may have brought a newer map.
 func (r *recheck) judge() {
 	call := r.call
 	call.sent.Map = newer(r.sent.Map, r.call.cluster.Map())

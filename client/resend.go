@@ -134,7 +134,8 @@ func (r *resender) run(ctx context.Context) {
 	}
 }
 
-// nextSize follows a round that has stored so many. A live failure takes back what eight live successes allow.
+// nextSize returns how many events the next round may send, given how many the last one stored. Each live failure takes back
+// what eight live successes allow.
 func (r *resender) nextSize(stored int64) int64 {
 	allowed := idleResends + (r.liveStored.Swap(0)-8*r.liveFailed.Swap(0))/2
 	return max(min(2*stored, allowed), 1)
@@ -157,7 +158,7 @@ func (r *resender) take(most int64) (round []*heldEvent) {
 	return round
 }
 
-// release needs the lock.
+// release stops holding an event, and adds one to the count for its cause. The caller must hold r.mu.
 func (r *resender) release(h *heldEvent, cause *int64) {
 	r.counts.Held, r.counts.HeldBytes = r.counts.Held-1, r.counts.HeldBytes-h.Size()
 	*cause++

@@ -18,7 +18,7 @@ func (c gateOwner) AppendFlows(flows []*flow, call *Call) []*flow {
 }
 
 func (c gateOwner) Start(call *Call, now time.Duration) {
-	if c.tombstones.Load() != call.checked { // they came while it waited
+	if c.tombstones.Load() != call.checked { // new tombstones came while the call waited
 		c.reviewRecall(call, now)
 	}
 	call.position, call.startedAt, call.retryAt = len(c.active), now, now+askSilentAfter
@@ -70,7 +70,7 @@ func (c *Call) leaveFlows() {
 	}
 }
 
-// noteTimeouts takes a call that is ending.
+// noteTimeouts tells the window of each shard that still owes an answer, if the call is ending because its time has run out.
 func (c *Call) noteTimeouts(now time.Duration) {
 	for i := range c.parts {
 		if p := &c.parts[i]; p.flow != nil && p.askedAt != 0 && now >= c.deadline {

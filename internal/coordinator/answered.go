@@ -10,8 +10,8 @@ import (
 	"example.com/velocity/internal/model/event"
 )
 
-// Unanswered reports that a call has ended without the word of some shard's majority. With that word, the call's
-// definitions were not outdated, and its caller's clock was within the replicas' tolerance.
+// Unanswered reports that a call has ended before a majority of each of its shards had answered. If they all did answer, that
+// also shows that the call's definitions were current, and that its caller's clock was within the replicas' tolerance.
 func (c *Call) Unanswered() bool { return c.unresolved > 0 }
 
 // ClockDisputed reports that a call has ended unanswered, since a node found its caller's clock outside the tolerance.
@@ -31,9 +31,9 @@ func (c *Call) resolveAsFlagged(reason answer.Reason) {
 	c.unresolved = 0
 }
 
-// The rest is for a call that has begun here, and that a node coordinates.
+// The rest of this file is for package relay, whose calls begin in this process and are coordinated by a node.
 
-// Marks returns what tells the call's copies of its event from other calls'.
+// Marks returns the call's random tag, which tells its own sendings of an event from other calls' copies.
 func (c *Call) Marks() event.Call { return c.marks }
 
 // Began returns when the call began, by its Host's monotonic clock.

@@ -44,7 +44,8 @@ func (c *Call) eachChosen(figures *wire.Figures, visit func(f *feature.Feature, 
 	}
 }
 
-// recordChosen leaves out those of a Switching feature's former group.
+// recordChosen stores the values of the call's Choices from one group's figures. It skips those that come from a Switching
+// feature's former group.
 func (c *Call) recordChosen(group *feature.Group, figures *wire.Figures) {
 	c.eachChosen(figures, func(f *feature.Feature, index int, value answer.Value) {
 		if f.Slot == group.Slot {

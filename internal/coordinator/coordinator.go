@@ -46,7 +46,7 @@ type Coordinator struct {
 	gate     *admission.Gate[*Call]
 	active   []*Call
 	finished *Call         // a list of the calls whose Done is due
-	timerAt  time.Duration // of the one timer that counts, or zero
+	timerAt  time.Duration // when the latest timer fires, or zero; earlier timers do nothing
 }
 
 // New returns a coordinator that takes every node to be reachable until it hears otherwise.
@@ -138,7 +138,7 @@ func (c *Coordinator) finish(call *Call, now time.Duration) {
 	switch {
 	case !call.Write:
 		call.Outcome = ""
-	case stored && (call.unresolved == 0 || call.Duplicate): // otherwise a key that wasn't read may have had the id
+	case stored && (call.unresolved == 0 || call.Duplicate): // an unanswered shard might have known the id, so Duplicate would be unsure
 		call.Outcome = answer.Stored
 	case stored, call.mayBeStored > 0:
 		call.Outcome = answer.Unknown

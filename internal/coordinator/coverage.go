@@ -11,8 +11,10 @@ import (
 	"example.com/velocity/internal/model/region"
 )
 
-// Replicas know nothing of other clusters. What this one lacks of them is in each call's map, and is flagged here.
-// An earlier map only makes values seem older, but for the changes that a region.Fence follows.
+// Replicas know nothing of other clusters. The cluster map says which events this cluster lacks of another region's, and the
+// coordinator flags the values that may miss them.
+// An outdated map is safe for this, since it only makes values seem older than they are. The exceptions are the changes that a
+// region.Fence follows.
 
 // onStandby reports that the call is a write which must only be scored.
 func (c *Call) onStandby() bool { return c.Write && c.Map.Coverage.Standby != nil }

@@ -39,7 +39,7 @@ func (s *shardDoors) shut(id cluster.NodeID) {
 	s.open = slices.DeleteFunc(s.open, func(d door) bool { return d.node == id })
 }
 
-// find returns a door that nobody will choose, if the node's has been shut.
+// find returns a node's door. If that has been shut, it returns a dummy, so that callers need no check.
 func (s *shardDoors) find(id cluster.NodeID) *door {
 	if i := slices.IndexFunc(s.open, func(d door) bool { return d.node == id }); i >= 0 {
 		return &s.open[i]
@@ -108,7 +108,7 @@ func (o *outbox) passOn(f *frame, placement *cluster.Shard, now time.Duration) (
 	return true
 }
 
-// timeLeft returns that of the frame's most hurried call.
+// timeLeft returns the time until the earliest deadline among the frame's calls.
 func (f *frame) timeLeft(now time.Duration) time.Duration {
 	left := wire.LongestTimeout
 	for _, r := range f.rows {

@@ -25,7 +25,7 @@ type frame struct {
 	synced   []wire.Voice
 	stored   bool
 	doubters int
-	covered  []coveredValues   // that can't be used until a majority has synced, or shares their doubt
+	covered  []coveredValues   // replies that are kept until a majority has synced, or shares their doubt
 	salvaged int               // how many of those have been taken as stale ones
 	lacking  []cluster.ShardID // the shards that haven't stored some call that has left
 	failed   bool              // too few of its targets are left to answer it
@@ -33,8 +33,8 @@ type frame struct {
 
 	direct    bool           // it may take no door
 	door      cluster.NodeID // through which it went, or zero
-	lateAt    time.Duration  // if that hasn't answered by then
-	timed     bool           // that door's answer has been
+	lateAt    time.Duration  // when that door's answer counts as late
+	timed     bool           // the time of that door's answer has been noted
 	confirmed bool
 }
 
@@ -48,7 +48,7 @@ type row struct {
 type target struct {
 	node           cluster.NodeID
 	declined, lost bool
-	doubts         bool // that its cluster is still the active one
+	doubts         bool // it isn't sure that its cluster is still the active one
 }
 
 type coveredValues struct {
@@ -57,7 +57,7 @@ type coveredValues struct {
 	doubt  time.Duration // for how long another cluster may have been active
 }
 
-// frames are a coordinator's.
+// frames are all of one coordinator's frames, and the numbers that name them.
 type frames struct {
 	coordinator, lastNumber uint64
 	unsent                  []*frame
@@ -65,7 +65,7 @@ type frames struct {
 	unused                  []*frame
 }
 
-// mostUnused frames are kept for their memory.
+// mostUnused is how many ended frames are kept, so that their memory can be reused.
 const mostUnused = 256
 
 func (fs *frames) begin(head wire.Frame, first *Call, now time.Duration) (f *frame) {
@@ -111,7 +111,8 @@ func (f *frame) count() (declined, left int) {
 	return declined, left
 }
 
-// confirms reports whether a majority has synced the write, with none among it who knows a member of the cover to be replaced.
+// confirms reports whether a majority has synced the write. It leaves out any replica which knows that one of the cover's
+// replicas has been replaced, since that cover may miss writes which the new replica has acknowledged.
 func (f *frame) confirms(cover *wire.Majority) bool {
 	var room [cluster.MaxSeats + 1]wire.Voice
 	voices := room[:0]
@@ -123,7 +124,8 @@ func (f *frame) confirms(cover *wire.Majority) bool {
 	return wire.HasMajority(voices)
 }
 
-// noteDoubt reports whether a node's doubt is the one that makes a majority's.
+// noteDoubt records that a node doubts whether its cluster is still the active one. It reports whether that has just made a
+// majority of doubters.
 func (f *frame) noteDoubt(node cluster.NodeID) bool {
 	t := f.target(node)
 	if t == nil || t.doubts {
@@ -133,7 +135,9 @@ func (f *frame) noteDoubt(node cluster.NodeID) bool {
 	return f.doubters == cluster.Majority(f.seats)
 }
 
-// canUse reports whether covered values are as good as any that may follow. A lone doubter may only have been away itself.
+// canUse reports whether to take a reply's covered values now, because no later reply can be better. A write's values wait
+// until it is stored. Values that come with a doubt wait until a majority doubts, since a lone doubter may only have been away
+// itself.
 func (f *frame) canUse(cover *wire.Majority, doubt time.Duration) bool {
 	return (f.Kind != wire.Write || f.stored && f.confirms(cover)) && (doubt == 0 || f.doubters >= cluster.Majority(f.seats))
 }
@@ -144,7 +148,7 @@ func (f *frame) keep(reply *wire.Reply) {
 	last.cover, last.values, last.doubt = reply.Cover, append(last.values[:0], reply.Values...), reply.Age
 }
 
-// leaveFrames makes whatever is on its way to a call miss it.
+// leaveFrames takes a call out of its frames, so that later replies no longer reach it.
 func (c *Coordinator) leaveFrames(call *Call, now time.Duration) {
 	for _, s := range call.seats {
 		f := s.frame
@@ -168,7 +172,7 @@ func (f *frame) noteLacking(call *Call) {
 	}
 }
 
-// retire follows the leaving of a frame's last call.
+// retire ends a frame whose last call has left, and confirms it if its replicas wait for that.
 func (c *Coordinator) retire(f *frame, now time.Duration) {
 	timeline.Note(timeline.Ended, f.ID.Coordinator+f.ID.Number)
 	if f.AwaitsConfirmation() && !f.confirmed {
@@ -179,7 +183,7 @@ func (c *Coordinator) retire(f *frame, now time.Duration) {
 }
 
 // confirm tells the replicas which shards may lack the frame's events, so that they deliver them to no others.
-// Only its door knows what they call a frame that has gone through one.
+// If the frame went through a door, the replicas know it under the door's id, so the confirmation goes to the door.
 func (c *Coordinator) confirm(f *frame, sendBy time.Duration) {
 	confirmation := wire.Frame{Kind: wire.Confirm, Shard: f.Shard, ID: f.ID, Lacking: f.lacking}
 	for _, t := range f.targets {

@@ -31,14 +31,14 @@ func passedOf(f *frame) passed { return passed{f, f.ID.Number} }
 
 func (p passed) lasts() bool { return p.frame.ID.Number == p.number && p.frame.door != 0 }
 
-// A watch has a coordinator's passed frames.
+// A watch follows the frames that a coordinator has sent through doors, to hedge those that are late.
 type watch struct {
 	recent      fifo.Queue[passed]
 	late        []passed           // and not hedged
 	unconfirmed fifo.Queue[passed] // writes that are no longer recent
 	tail        hedge.Tail
 	budget      hedge.Budget
-	timerAt     time.Duration // of the one timer that counts, or zero
+	timerAt     time.Duration // when the latest timer fires, or zero; earlier timers do nothing
 }
 
 func (r *row) isAwaited(f *frame) bool {
@@ -49,7 +49,7 @@ func (f *frame) isAwaited() bool {
 	return !f.failed && slices.ContainsFunc(f.rows, func(r row) bool { return r.isAwaited(f) })
 }
 
-// watchPassed follows the sending of a frame to its door.
+// watchPassed starts timing a frame that has just been sent to a door.
 func (c *Coordinator) watchPassed(f *frame, now time.Duration) {
 	f.lateAt = f.madeAt + min(c.watch.tail.Usual(), c.watch.tail.Hurried(f.timeLeft(f.madeAt)))
 	c.watch.recent.Add(passedOf(f))
@@ -135,7 +135,8 @@ func (c *Coordinator) giveUpOnDoor(f *frame, now time.Duration) {
 	c.askDirectly(f, now)
 }
 
-// noteAnswered follows a frame's resolving some of its parts.
+// noteAnswered is called when a frame's replies have resolved some of its parts. It times the frame's door, and decides about
+// a suspected one: that is cleared if it has answered, and avoided if a later frame has outrun it.
 func (c *Coordinator) noteAnswered(f *frame, now time.Duration) {
 	w, s := &c.watch, &c.view.shard(f.Shard).doors
 	if f.door != 0 && !f.timed {
@@ -170,7 +171,8 @@ func (c *Coordinator) leaveDoor(chosen func(*frame) bool, now time.Duration) {
 	}
 }
 
-// loseDoors follows the loss of a node's link. The next one begins with its doors shut.
+// loseDoors forgets the doors of a node whose link is lost, and hedges the frames that they had. The node announces its open
+// doors again on the next link.
 func (c *Coordinator) loseDoors(id cluster.NodeID, now time.Duration) {
 	for _, s := range c.view.shards {
 		if s != nil {
@@ -180,8 +182,10 @@ func (c *Coordinator) loseDoors(id cluster.NodeID, now time.Duration) {
 	c.leaveDoor(func(f *frame) bool { return f.door == id }, now)
 }
 
-// confirmOverdue doesn't wait for the calls of a write that has gone through a door. One slow shard would leave nearly every
-// joined frame unconfirmed, and all their rows would be delivered to all shards. So it names the shards that lack them so far.
+// confirmOverdue confirms the writes that went through a door long ago, even if their calls haven't ended, and names the
+// shards that lack them so far.
+// A door confirms its joined frame only once all its coordinators have. Without this, one slow shard would leave nearly every
+// joined frame unconfirmed, and all their rows would be delivered to all shards.
 func (c *Coordinator) confirmOverdue(now time.Duration) {
 	w, within, confirmed := &c.watch, wire.ConfirmationWait(c.view.layout)*3/4, false
 	for ; w.unconfirmed.Len() > 0; w.unconfirmed.TakeFirst() {

@@ -5,8 +5,9 @@ import (
 	"time"
 )
 
-// The cluster goes on working for a call whose time has run out. If that work counted for nothing, a caller with a short
-// timeout could queue any amount of it, and would confirm none. So a stand-in waits for the call's frames, and sends nothing.
+// The cluster goes on working for a call whose time has run out. If the call gave up its place in the window then, a caller
+// with a short timeout could queue any amount of such work, and would confirm none of its frames. So a stand-in keeps the
+// call's place until its frames are answered. A stand-in sends nothing.
 
 // lingerFor is how long after a call's start its stand-in gives up.
 const lingerFor = time.Second

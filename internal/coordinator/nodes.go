@@ -32,7 +32,8 @@ func (n *node) reachable(now time.Duration) bool {
 	return !n.down && (n.waitingSince == 0 || now-n.waitingSince < silentAfter)
 }
 
-// spares reports that a frame would only add to what a silent node has to work through when it returns.
+// spares reports that a silent node needn't be sent a frame, because the others make a majority and it was tried lately. More
+// frames would only add to what it has to work through when it returns.
 func (ns *nodes) spares(n *node, placement *cluster.Shard, now time.Duration) bool {
 	return !n.reachable(now) && now-n.askedAt < askSilentEvery && ns.canReachMajority(placement, now)
 }
@@ -92,7 +93,7 @@ func (c *Coordinator) LinkUp(id cluster.NodeID) { c.linkChanged(id, false) }
 // LinkGone is LinkDown for a link that the next frame will make anew.
 func (c *Coordinator) LinkGone(id cluster.NodeID) {
 	c.LinkDown(id)
-	c.LinkUp(id) // as it takes any node to be that it hasn't tried
+	c.LinkUp(id) // a node counts as reachable until it has been tried
 }
 
 func (c *Coordinator) linkChanged(id cluster.NodeID, down bool) {

@@ -15,7 +15,7 @@ import (
 type outbox struct {
 	*view
 	config    *Config
-	left      func(*frame, time.Duration) // follows the sending of each frame
+	left      func(*frame, time.Duration) // is called after each frame is sent
 	hasUnsent atomic.Bool                 // is read without the coordinator's lock
 	frames    frames
 	gathering gathering
@@ -60,7 +60,7 @@ func (o *outbox) flush(now, confirmationsDueBy time.Duration) {
 func (o *outbox) sendFrame(f *frame, now time.Duration) {
 	placement := o.placement(f.Shard)
 	f.sent, f.seats, o.frames.sent[f.ID.Number] = true, len(placement.Seats), f
-	if f.waiting == 0 { // its calls have ended, and had to count on its being sent
+	if f.waiting == 0 { // all its calls have ended, so it is dropped
 		o.frames.end(f)
 		return
 	}
@@ -98,7 +98,8 @@ func (o *outbox) send(n *node) {
 	o.config.Send(n.id, o.nodes.message)
 }
 
-// requestHead may ask for tombstones.
+// requestHead returns the head of the next message to a node. It asks for tombstones if the map names some that the
+// coordinator lacks.
 func (o *outbox) requestHead() wire.RequestHead {
 	head := wire.RequestHead{MapVersion: o.layout.Version, Checked: o.layout.Tombstones.Place()}
 	if g := &o.gathering; !o.layout.HasTombstones() && o.config.Host.Now() >= g.askAgainAt {

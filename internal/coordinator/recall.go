@@ -14,7 +14,7 @@ import (
 // that has been erased first asks the shards when they saw its id, and leaves out what was erased since.
 // Every shard then gets the same event, whatever it knows itself.
 
-// A recall is that part of a call.
+// A recall is a call's state in that first step.
 type recall struct {
 	erasures      *event.Erasures
 	asking        bool
@@ -32,7 +32,7 @@ type Question struct {
 	Lost      event.FieldMask
 }
 
-// beginRecalls is for calls that have yet to ask anything.
+// beginRecalls begins a recall for each of the calls that needs one. None of them may have sent anything yet.
 func (t *tombstones) beginRecalls(calls []*Call) {
 	if t.index == nil {
 		return

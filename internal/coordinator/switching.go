@@ -10,9 +10,12 @@ import (
 	"example.com/velocity/internal/transport/wire"
 )
 
-// An attempt that reads a key from its giver could miss one that reads it from its taker, and be missed by it. More would then
-// pass a limit than is promised. So between those steps comes routing.Ready, whose writes read both, and keep the greater counts.
-// A feature that goes to a group on other shards is feature.Switching meanwhile, and its two groups are the sides.
+// While a key moves between shards, the shard that it leaves is its giver, and the one that it goes to is its taker. If one
+// attempt read the key from the giver and another from the taker, each could miss the other, and more would pass a limit than
+// is promised. So a move has a step between the two, routing.Ready, in which writes read both sides and keep the greater
+// counts.
+// The same holds for a feature that goes to a group on other shards. It is feature.Switching meanwhile, and its two groups are
+// the sides.
 
 // bothSides are the groups that a write reads from two shards.
 type bothSides struct {
@@ -80,7 +83,8 @@ func isLimited(f *feature.Feature) bool {
 	return f.Kind == feature.Count || f.Kind == feature.Sum || f.Kind == feature.Distinct
 }
 
-// recordSwitching follows the exact values of either side's group. Whichever comes second leaves the greater counts.
+// recordSwitching takes the exact values of a Switching feature's former or new group. Once both have come, the greater counts
+// remain.
 func (c *Call) recordSwitching(group *feature.Group, figures *wire.Figures, numbers *[feature.GroupSize]int64) {
 	if c.standsIn || figures.Gone { // a former group goes only once the new one has all its attempts
 		return
@@ -97,7 +101,7 @@ func (c *Call) recordSwitching(group *feature.Group, figures *wire.Figures, numb
 	})
 }
 
-// compareSides follows one side's exact value for a place among the call's Values.
+// compareSides takes one side's exact value for a place among the call's Values, and keeps the greater of the two sides'.
 func (c *Call) compareSides(index int, isFormer bool, value answer.Value) {
 	if isFormer {
 		if c.both.former == nil {
@@ -122,7 +126,7 @@ func (c *Call) flagIfFormerGroupUnread(p *part, reason answer.Reason, now time.D
 	}
 }
 
-// makeStale leaves a value that is flagged already.
+// makeStale flags an ok value as stale. It leaves a value that is flagged already.
 func (c *Call) makeStale(index int, reason answer.Reason, now time.Duration) {
 	if v := c.Values.At(index); v.Status == answer.OK {
 		v.Status, v.Age, v.Reason = answer.Stale, max(now-c.began, time.Millisecond), reason

@@ -11,7 +11,8 @@ import (
 // askForTombstonesEvery is how long an answer is expected for.
 const askForTombstonesEvery = 100 * time.Millisecond
 
-// tombstones are those that the coordinator has of its map's. It works with any number of them, since nodes check the rest.
+// tombstones are the records of erasures that the coordinator has so far. It may lack some that its map names, and still
+// works, since each request says which it was checked against and the nodes check the rest.
 type tombstones struct {
 	place  event.Place
 	fields []string
@@ -26,13 +27,14 @@ func (c *Coordinator) tombstonesOf(m *cluster.Map) *tombstones {
 	return &tombstones{m.Tombstones.Place(), fields, m.Tombstones.Erasures(c.config.Marker, 0, fields)}
 }
 
-// A gathering gets the others from the nodes.
+// A gathering fetches the tombstones that the coordinator lacks from the nodes.
 type gathering struct {
 	cluster.Gathering
 	askAgainAt time.Duration
 }
 
-// askForTombstones doesn't wait for a request that the question could ride on.
+// askForTombstones asks a node for the lacking tombstones at once, without waiting for a request that the question could ride
+// on.
 func (c *Coordinator) askForTombstones(id cluster.NodeID) {
 	c.mu.Lock()
 	defer c.unlock()

@@ -10,7 +10,7 @@ import (
 	"example.com/velocity/internal/transport/wire"
 )
 
-// These stand in for an age.
+// takeValues is given the age of stale values. These two special ages mark values that aren't old.
 const (
 	exactValues time.Duration = -1
 	// coveredValuesOnly count all that was acknowledged before their call began. But attempts that no majority has
@@ -18,7 +18,8 @@ const (
 	coveredValuesOnly time.Duration = 0
 )
 
-// takeCovered is takeValues for those that lack none of this cluster's events, but may lack another's.
+// takeCovered is takeValues for covered values. If their replica doubts that its cluster is still the active one, they may
+// lack another cluster's events, and the calls keep that doubt for flagDoubt.
 func (f *frame) takeCovered(values []byte, age, doubt time.Duration) error {
 	for i := 0; doubt != 0 && i < len(f.rows); i++ {
 		if r := &f.rows[i]; r.call != nil && r.part.lacking != 0 {

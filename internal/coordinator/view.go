@@ -21,7 +21,7 @@ func (v *view) reaches(id cluster.ShardID, now time.Duration) bool {
 	return v.nodes.canReachMajority(v.placement(id), now)
 }
 
-// A shard is what the coordinator has lately seen of one.
+// A shard is what the coordinator has lately seen of one shard.
 type shard struct {
 	troubleSince time.Duration // zero while its last call went well
 	// unwritableSince is zero while its last write went well. A shard that can't store may still answer reads.
@@ -84,8 +84,9 @@ func (v *view) hasHope(call *Call, now time.Duration) bool {
 	return slices.ContainsFunc(call.parts, func(p part) bool { return !p.resolved && !p.recalled && !v.hopeless(call, &p, now) })
 }
 
-// seemsLost reports whether to send an unanswered part again. With many calls in flight it more likely waits in a queue,
-// which repeats would only lengthen. So it must have been overtaken, or be the one that finds out.
+// seemsLost reports whether to send an unanswered part again. With many calls in flight, the part more likely waits in a
+// queue, which repeats would only lengthen. It is then sent again only if a much later frame has been answered, or as the
+// shard's one probe in each askSilentAfter.
 func (v *view) seemsLost(p *part, now time.Duration) bool {
 	s := v.shard(p.Shard)
 	queued := v.busy() && v.reaches(p.Shard, now)
@@ -108,7 +109,8 @@ func (v *view) refusedAsOutdated(call *Call) bool {
 	return slices.ContainsFunc(call.parts, func(p part) bool { return p.refusal != wire.NotRefused }) && call.IsOutdatedBy(v.layout)
 }
 
-// excuseShards follows finding that the trouble was the call's.
+// excuseShards clears the trouble of the shards that refused a call for its outdated definitions, since the fault was the
+// call's.
 func (v *view) excuseShards(call *Call) {
 	for _, p := range call.parts {
 		if p.refusal == wire.OutdatedDefinitions {

@@ -15,7 +15,7 @@ const (
 type demand struct {
 	kinds   []*kind
 	began   time.Duration // the period
-	heldIn  slots         // when calls had to wait; if that is over half of it, it teaches nothing about what is usual
+	heldIn  slots         // when calls had to wait; a period that is over half held teaches nothing about what is usual
 	periods int           // that have taught something
 }
 
@@ -42,7 +42,7 @@ type Kind struct {
 	urgency   urgency
 }
 
-// Kind returns the call's, at some time.
+// Kind returns the call's kind. That depends on the time, since a patient call becomes hurried as its deadline nears.
 func (t *Ticket) Kind(now time.Duration) Kind { return Kind{t.Writes, t.Type, t.urgency(now)} }
 
 func (d *demand) kindOf(t *Ticket, now time.Duration) *kind {

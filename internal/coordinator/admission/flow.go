@@ -26,7 +26,7 @@ type Flow[C any] struct {
 	lines       []*line[C]
 	length      int // of all lines
 	declinedAt  time.Duration
-	listed, due bool // among the gate's flows of those names
+	listed, due bool // it is in Gate.listed, and in Gate.due
 }
 
 // InFlight returns how many calls have entered and not left.
@@ -38,7 +38,7 @@ func (f *Flow[C]) Enter(now time.Duration) {
 	f.peak = max(f.peak, f.inFlight)
 }
 
-// Leave follows the end of the shard's work for a call. Gate.Advance should come soon.
+// Leave gives up a call's place, once the shard has no more work for it. Gate.Advance should come soon.
 func (f *Flow[C]) Leave() {
 	f.inFlight--
 	if f.listed && !f.due {

@@ -1,8 +1,3 @@
-// Package admission is a caller's one rule against overload: a call leaves once each shard that it needs has room for it,
-// unless it could no longer be answered by its deadline. See journal/deadlines.md.
-//
-// Each route has its own window and its own lines. So neither a slow shard, nor one token's flood, nor writes that a shard
-// declines hold back any other call. A Gate has no lock of its own.
 package admission
 
 import (
@@ -50,7 +45,7 @@ type Gate[C any] struct {
 	group         *Group
 	shardsPerNode int
 	timeouts      timeouts
-	grown         recentShare // of its calls, whose kinds had
+	grown         recentShare // the share of its latest calls whose kinds had grown
 	callers       []*caller[C]
 	listed        []*Flow[C] // those that may have waiting calls
 	due           []*Flow[C] // those of them that may have room
@@ -96,7 +91,7 @@ func (g *Gate[C]) caller(number int) *caller[C] {
 	return g.callers[number]
 }
 
-// Flow returns a route's.
+// Flow returns a route's flow, and makes it on first use.
 func (g *Gate[C]) Flow(r Route) *Flow[C] {
 	c := g.caller(r.Caller)
 	byShard := &c.flows

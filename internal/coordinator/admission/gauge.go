@@ -14,7 +14,7 @@ type gauge struct {
 	// base is how long answers take with no queue. Uneven syncs make that far more than the round trip.
 	base   time.Duration
 	lately time.Duration // the mean time of the latest answers
-	grown  recentShare   // of the calls that were sent, whose kinds had
+	grown  recentShare   // the share of the latest calls sent whose kinds had grown
 
 	// These are of the last period.
 	rate       float64 // answers a second
@@ -39,7 +39,8 @@ func (g *gauge) noteAnswer(took time.Duration) {
 
 func (g *gauge) noteHeld(now time.Duration) { g.heldIn.mark(now-g.began, resizeEvery) }
 
-// endPeriod takes how far the round trip may rise, and whether the window was too narrow to have made any queue.
+// endPeriod learns from the period's answers, and begins the next. The round trip may rise up to longestRoundTrip. narrow says
+// that the window was too small to have made any queue.
 func (g *gauge) endPeriod(longestRoundTrip time.Duration, narrow bool, now time.Duration) {
 	g.rate, g.overloaded = float64(g.answers)/(now-g.began).Seconds(), g.heldIn.lasted()
 	if g.answers > 0 {
@@ -95,7 +96,7 @@ func (g *gauge) expected() time.Duration {
 	return g.roundTrip
 }
 
-// A recentShare is that of the latest calls which had some quality.
+// A recentShare is a moving average: the share of the latest calls that had some quality.
 type recentShare float64
 
 func (s *recentShare) note(has bool) {

@@ -6,7 +6,8 @@ import (
 	"example.com/velocity/internal/platform/fifo"
 )
 
-// A Place is a call's in a flow whose owner hears only of whole calls, and can't tell which of their shards they wait for.
+// A Place is one call's place in a flow's window. It is for a relay, which hears only of whole calls, and can't tell which of
+// their shards they wait for.
 type Place[C any] struct {
 	flow   *Flow[C]
 	number int
@@ -18,14 +19,15 @@ type places struct {
 	first int
 }
 
-// Take is Enter for such a flow.
+// Take is Enter for a relay's flow. It returns the place, which the call must leave.
 func (f *Flow[C]) Take(now time.Duration) Place[C] {
 	f.Enter(now)
 	f.places.held.Add(true)
 	return Place[C]{f, f.places.first + f.places.held.Len() - 1}
 }
 
-// Leave follows the end of the call. If the shard has answered it, earlier calls lose their places too: they wait for other shards.
+// Leave gives up the place when its call ends. If the shard has answered the call, earlier calls lose their places too, since
+// they must be waiting for other shards.
 func (p Place[C]) Leave(answered bool) {
 	all := &p.flow.places
 	if p.number >= all.first {

@@ -109,7 +109,8 @@ func (r *rationer) change() float64 {
 	return max(served/(1-shedShare), 1-mostChange)
 }
 
-// turnsAway keeps a call that has to wait to the ration, in place of a caller that can't.
+// turnsAway reports whether to refuse a call that would have to wait. It applies the ration on behalf of callers that can't
+// keep to one themselves, such as those over HTTP.
 func (r *rationer) turnsAway() bool {
 	if r.share == 0 || takeTurn(&r.credit, r.parts()) {
 		return false

@@ -32,7 +32,7 @@ func (t *Throttle) Note(kind Kind, r Ration, now time.Duration) {
 	t.rations[i].Ration, t.rations[i].toldAt = r, now
 }
 
-// Lift follows an answer that came with no ration, to a call that needed some shards.
+// Lift ends the rations of a kind on a call's shards, after that call's answer has come with none.
 func (t *Throttle) Lift(kind Kind, needs func(cluster.ShardID) bool) {
 	t.rations = slices.DeleteFunc(t.rations, func(h heeded) bool { return h.kind == kind && needs(h.Shard) })
 }

@@ -15,8 +15,9 @@ const (
 	headroom = 3
 	// mostQueued, beyond those, bounds the queue of calls with long timeouts. A replica waits little longer for a confirmation.
 	mostQueued = 50 * time.Millisecond
-	// Delays may have other causes. So they leave as many calls as a very slow shard answers in time, which is a window in
-	// slowestWindow, and never under fewestInFlight.
+	// Late answers may have causes other than this caller's load. So they never narrow a window below the calls that a very
+	// slow shard would answer in time, which is one that takes slowestWindow for a whole window. Nor do they narrow it below
+	// fewestInFlight.
 	slowestWindow  = 8 * time.Second
 	fewestInFlight = 8
 	// mostStep is the most places that a prompt answer adds.
@@ -25,7 +26,7 @@ const (
 	fairStep = 0.4
 	// Moving averages are over the latest calls.
 	latest = 32
-	// leastWindow is where one starts again that has been shut.
+	// leastWindow is the size at which a window opens again after it has been shut.
 	leastWindow = 16
 	// A window that is shut lets one call through every probeEvery.
 	probeEvery  = 5 * time.Millisecond
@@ -137,7 +138,8 @@ func (w *window) noteLate(took time.Duration, places float64, now time.Duration)
 	w.narrow(w.unused()+places, now)
 }
 
-// unused places all go at the first late call, since a flood would fill them before they had gone one by one.
+// unused returns the places that no call has taken lately. They all go at the first late call, since a flood would fill them
+// before they had gone one by one.
 func (w *window) unused() float64 { return max(w.size-float64(max(w.peak, w.lastPeak)), 0) }
 
 func (w *window) narrow(places float64, now time.Duration) {
@@ -155,7 +157,8 @@ func (w *window) NoteCrowded(sentAt, now time.Duration) {
 	w.size = max(w.size, least)
 }
 
-// halve follows a decline. The calls that were sent before the last one say nothing new.
+// halve halves the window after a decline. Calls that were sent before the last halving say nothing new, and don't halve it
+// again.
 func (w *window) halve(sentAt, now time.Duration) {
 	if sentAt > w.halvedAt {
 		w.size, w.halvedAt, w.probedAt = min(w.size, float64(w.inFlight))/2, now, now

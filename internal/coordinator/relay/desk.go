@@ -54,7 +54,7 @@ type Caller struct {
 	Submit func(*coordinator.Call)
 	// Refusal, unless nil, says whether the node turns every call away for now, and why.
 	Refusal func() wire.Refusal
-	// Hurry, unless nil, follows the answer to a read, which shouldn't wait behind those to writes.
+	// Hurry, unless nil, is called after the answer to a read, so that it leaves without waiting for those to writes.
 	Hurry func()
 	// Waited, unless nil, returns how long ago the request that is being handled reached the machine.
 	Waited func() time.Duration
@@ -225,7 +225,7 @@ func (s *Session) refuse(c *wire.Call, why wire.Refusal) {
 	s.send(s.desk.message)
 }
 
-// tellLoad goes ahead of an answer, and so shares its packet.
+// tellLoad tells the caller the node's load, if that has changed. It goes just ahead of an answer, and so shares its packet.
 func (s *Session) tellLoad() {
 	if s.caller.Load == nil {
 		return
@@ -237,7 +237,7 @@ func (s *Session) tellLoad() {
 	}
 }
 
-// tellRation goes just ahead of the answer to a call.
+// tellRation tells the caller the ration for calls like this one, if there is any, just ahead of the answer.
 func (s *Session) tellRation(call *coordinator.Call) {
 	if r := call.Ration; call.Rationed && r.Share != 0 {
 		s.desk.message = appendRation(s.desk.message[:0], r)

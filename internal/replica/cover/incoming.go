@@ -155,7 +155,9 @@ func (t *Tracker[T]) followFirst(s *incoming, now time.Duration) bool {
 	return true
 }
 
-// holdsAll goes on from where it last stopped, as a start lists a whole backlog. Those before may have been forgotten since.
+// holdsAll reports whether the replica holds every write that a stream's start lists. A start may list a long backlog, so the
+// search goes on from where it last stopped. It then checks from the beginning once more, since writes may have been forgotten
+// meanwhile.
 func (t *Tracker[T]) holdsAll(s *incoming, start []listed) bool {
 	for _, from := range [...]int{s.held, 0} {
 		if at := slices.IndexFunc(start[from:], t.lacks); at >= 0 {
@@ -167,7 +169,8 @@ func (t *Tracker[T]) holdsAll(s *incoming, start []listed) bool {
 	return true
 }
 
-// lacks is false for any read, which adds nothing to the counts.
+// lacks reports a listed write that the replica doesn't hold. No read is ever lacking, since a read adds nothing to the
+// counts.
 func (t *Tracker[T]) lacks(l listed) bool {
 	if !l.write {
 		return false

@@ -36,8 +36,8 @@ func (t *Tracker[T]) Vouch(index uint64) {
 	}
 }
 
-// Flush sends each stream a notice of what is new. Only a replica that serves may call it, and only one that has called
-// EndStreams since it last didn't.
+// Flush sends each stream a notice of what is new. Only a replica that serves may call it. One that has stopped serving and
+// begun again must first end its old streams, with EndStreams.
 func (t *Tracker[T]) Flush(own wire.Voice) {
 	o := &t.out
 	for i := 0; o.due && i < len(o.streams); i++ {

@@ -14,7 +14,7 @@ type past struct {
 	writes fifo.Queue[pastWrite]
 	places map[wire.FrameID]int // counted from the first write that was ever added
 	gone   int
-	// forgotten is the last entry that had one of those.
+	// forgotten is the log entry of the last write that was dropped from here.
 	forgotten uint64
 }
 

@@ -34,7 +34,7 @@ type Orderer struct {
 	queue  queue
 	task   host.Task
 
-	term, leader  uint64 // under which the writes before handed were given to the log
+	term, leader  uint64 // Raft's, when the writes before the place handed were proposed or pushed
 	handed        uint64
 	gathered      int    // about the bytes of the writes after those
 	urgentThrough uint64 // somebody waits for the writes before this place
@@ -90,7 +90,7 @@ func (o *Orderer) DropThrough(ids []wire.FrameID) (found bool) {
 	return found
 }
 
-// NewestID returns that of the latest write, logged or not.
+// NewestID returns the id of the latest write, logged or not.
 func (o *Orderer) NewestID() wire.FrameID { return o.queue.newestID }
 
 // Unsaved returns the writes that a restart might not find in the log: the unlogged ones, and those that were applied just now.
@@ -117,10 +117,10 @@ func (o *Orderer) Writes() iter.Seq[*Write] {
 	}
 }
 
-// Bytes returns the size of their rows.
+// Bytes returns the size of the unlogged writes' rows.
 func (o *Orderer) Bytes() int { return o.queue.bytes }
 
-// Rows returns their number.
+// Rows returns how many rows the unlogged writes have.
 func (o *Orderer) Rows() int { return o.queue.rows }
 
 // Scrub takes the identifiers that the replica knows to be erased out of the unsaved writes.

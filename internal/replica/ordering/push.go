@@ -36,7 +36,7 @@ func DecodePush(in *codec.Reader) Push { return Push{in.Uvarint(), in.Bool(), by
 
 // pushing is a follower's progress under one leader.
 type pushing struct {
-	since    time.Duration // it has followed that leader
+	since    time.Duration // when it began to follow that leader
 	pushedAt time.Duration // when it last began from its oldest write
 	// behind is what the leader had applied when the write at a place was first overdue.
 	behind, place uint64

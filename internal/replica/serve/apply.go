@@ -96,7 +96,7 @@ func (p *Path) applyFrame(logged *entry.Frame, index uint64) (kept bool, _ error
 	return kept, nil
 }
 
-// Advance follows the applying of an entry.
+// Advance must be called after an entry has been applied. It wakes whatever waited for that.
 func (p *Path) Advance() {
 	p.orderer.Advance()
 	p.task.Wake()
@@ -123,7 +123,7 @@ func (p *Path) Restore(f entry.Frame, after uint64) {
 // ReplayFrom returns the first entry that may have a restored write.
 func (p *Path) ReplayFrom() uint64 { return p.replayFrom }
 
-// Joined follows the replay of the log.
+// Joined says that the saved log has been replayed, so the restored writes that it didn't have can be counted.
 func (p *Path) Joined() {
 	p.replayFrom = entry.NoIndex
 	p.CountUnlogged()
@@ -153,7 +153,8 @@ func (p *Path) countUnlogged(bytes int) (all bool) {
 	return true
 }
 
-// Closed follows the closing of the replica's files. Only the unlogged writes remain.
+// Closed says that the replica's files have been closed. The path drops its answers and streams, and keeps only the unlogged
+// writes.
 func (p *Path) Closed() {
 	p.answers.drop()
 	p.tracker.Reset()
@@ -169,7 +170,8 @@ func (p *Path) LogLost() {
 	p.orderer.LogLost()
 }
 
-// ForgetWrites drops the unlogged ones too, up to the last that has one of the ids. It reports whether any had. The files must be closed.
+// ForgetWrites drops the unlogged writes, up to the last that has one of the ids. It reports whether any had one. The files
+// must be closed.
 func (p *Path) ForgetWrites(ids []wire.FrameID) (found bool) {
 	if found = p.orderer.DropThrough(ids); found {
 		p.tracker.Reset()

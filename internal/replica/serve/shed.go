@@ -11,12 +11,13 @@ import (
 	"example.com/velocity/internal/transport/wire"
 )
 
-// A write that only a minority takes is never acknowledged, yet the log brings it to the others. Replicas that each took
-// whatever came just as they had room would so keep each other full, for as long as the load lasts. So they agree on the
-// share of writes to decline, and all choose the same ones.
-// Before that they warn the callers, which then hold writes back. One that a shard declines may be stored by the others, and has to be delivered.
+// A write that only a minority takes is never acknowledged, yet the log brings it to the others. If each replica took whatever
+// came while it had room, they would keep each other full of such writes for as long as the load lasted. So the replicas agree
+// on the share of writes to decline, and all choose the same ones, by a hash of the frame's id.
+// Before they decline any, they warn the callers, which then hold writes back. That is cheaper, since an event that one shard
+// declines may be stored by its other shards, and must then be delivered.
 
-// warnFrom is a share of the budget.
+// warnFrom is the share of the budget in use from which callers are warned.
 const warnFrom = 7. / 8
 
 // isShed reports whether a write is among those that are declined at some level. The first level only warns.
@@ -35,7 +36,8 @@ func (p *Path) spares(id wire.FrameID, size int) bool {
 	return p.shares.Light(id.Coordinator, size, min(p.mostUnlogged(p.Counters.Budget()), p.Counters.Budget())/4)
 }
 
-// reviewShares remembers a flood for as long as it keeps other writes out altogether.
+// reviewShares lets the record of who has sent how much fade. It doesn't fade while the replica is full or all writes are
+// declined, or a flood would come to pass for a light caller.
 func (p *Path) reviewShares() {
 	if p.HasCounters() && p.full() {
 		return
@@ -45,7 +47,8 @@ func (p *Path) reviewShares() {
 	}
 }
 
-// Shed returns the replica's own membership.Condition.Shed.
+// Shed returns how hard the replica wants its shard to shed writes: zero not at all, one only to warn, and 255 to decline them
+// all. Its peers get that as membership.Condition.Shed.
 func (p *Path) Shed() uint8 {
 	room := 1 - float64(p.crowding)
 	if room == 1 && p.fill() < warnFrom && !p.strain.warns {
@@ -74,7 +77,8 @@ func (p *Path) fill() float64 {
 	return p.Counters.Fill()
 }
 
-// crowding is zero until the budget is used up. It then follows the peaks of its use, from one there to zero at three quarters.
+// crowding says how short of room the replica has lately been, from zero to one. It is zero until the budget is used up. From
+// then on it follows the peaks of the budget's use: one when all is used, and zero at three quarters.
 type crowding float64
 
 // crowdingFades is longer than the log's ups and downs, and than peers take to hear of a change.

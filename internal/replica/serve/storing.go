@@ -15,7 +15,8 @@ import (
 // Values must count every write that is held. So once it is level, it counts new writes as they come, and the earlier ones a few at a time.
 // Until none is left, it gives no values and follows no peer's notices.
 
-// mostCountedInATick bytes of rows hold up a replica's syncs for a few milliseconds, where the loop does the counting.
+// mostCountedInATick bounds the bytes of earlier rows that one tick counts. Where the loop does the counting itself, that many
+// hold up the replica's syncs for a few milliseconds.
 const mostCountedInATick = 64 << 10
 
 // storesOnly reports that the replica leaves the values to its peers.

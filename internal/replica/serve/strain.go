@@ -26,7 +26,7 @@ func (s *strain) tick(now time.Duration, logIsLate bool) {
 	s.tickedAt, s.warns = now, logIsLate && s.delay > lateLoop
 }
 
-// Strained reports that the replica warns its callers for that.
+// Strained reports that the replica warns its callers because its log and its loop are both late.
 func (p *Path) Strained() bool { return p.strain.warns && p.IsRunning() }
 
 func (p *Path) reviewStrain() {
