@@ -60,7 +60,7 @@ func (o *outbox) flush(now, confirmationsDueBy time.Duration) {
 func (o *outbox) sendFrame(f *frame, now time.Duration) {
 	placement := o.placement(f.Shard)
 	f.sent, f.seats, o.frames.sent[f.ID.Number] = true, len(placement.Seats), f
-	if f.waiting == 0 { // all its calls have ended, so it is dropped
+	if f.waiting == 0 { // its calls have all ended, with outcomes that allow for its being sent or not
 		o.frames.end(f)
 		return
 	}

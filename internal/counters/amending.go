@@ -14,7 +14,7 @@ import (
 	"example.com/velocity/internal/storage/vfs"
 )
 
-// An amender makes one amendment at a time.
+// An amender corrects the runs for new erasures, one amendment at a time.
 type amender struct {
 	*core
 	streamer   *streamer
@@ -36,7 +36,7 @@ func (m *amender) abandonAmendment() {
 type amendment struct {
 	rules *record.Rules // with all the erasures that there were when it began
 	added *event.Erasures
-	// mustPass is the entry that was applied then. Any later erasure comes after it.
+	// mustPass is the entry that was applied when the amendment was asked for. Any later erasure comes after it.
 	mustPass uint64
 	done     func(error)
 
@@ -46,7 +46,7 @@ type amendment struct {
 	// after is where the exact runs ended. made has the runs from there through its last pass, and all the tiers.
 	after, through uint64
 	made           fold.Files
-	erased         *suspects // its passes' own
+	erased         *suspects // the resident records that its passes have found to be changed
 }
 
 // Amend brings the runs and the resident records up to the erasures that are unamended now, which the log on disk must have.

@@ -36,7 +36,8 @@ type batch struct {
 	rows []*stream.Piece
 }
 
-// prepareBatching holds up no request. It takes the suspects over.
+// prepareBatching divides the suspects into batches, and finds each batch's rows. That holds up no request. It takes the
+// suspects over.
 func (c *corrector) prepareBatching(x *suspects, done func(*batching)) {
 	g := &batching{c: c, all: x, sifted: c.stream.Position()}
 	if x.filter != nil || len(x.keys) == 0 {

@@ -27,7 +27,8 @@ func sortingRoom(memory int64) int64 { return min(memory/24*5, mostSorting) }
 // allFiltersRoom returns what recent rows, sorting, and the least share of resident records leave of a store's memory.
 func allFiltersRoom(memory int64) int64 { return memory - memory/8 - sortingRoom(memory) - memory/8 }
 
-// idFilterRoom is most of that, since every event asks those filters, and only one with a cold key asks the runs'.
+// idFilterRoom returns the room for the filters of ids. They get most of allFiltersRoom, since every event asks them, while
+// only an event with a cold key asks the runs' filters.
 func idFilterRoom(memory int64) int64 { return allFiltersRoom(memory) / 6 * 5 }
 
 func (c *core) runFilterRoom() int64 {

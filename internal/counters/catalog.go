@@ -16,7 +16,7 @@ type catalog struct {
 	current runs.Set  // retained once
 	ids     tiers.Set // likewise
 	amended int       // the tombstones that the exact runs are counted with
-	// changed follows each step, and takes over the former runs.
+	// changed is called after each step, and takes over the former runs.
 	changed func(former runs.Set, first func())
 
 	queue []edit // the first is under way
@@ -32,7 +32,7 @@ type edit struct {
 	// These are the same for the tiers. Without nextIDs they stay as they are.
 	nextIDs func(current tiers.Set) tiers.Set
 	madeIDs tiers.Set
-	amended int // zero leaves it as it is
+	amended int // the new catalog.amended, or zero to leave that as it is
 }
 
 func (e *edit) release() {

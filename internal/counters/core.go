@@ -26,20 +26,20 @@ type core struct {
 	jobs    jobs
 	catalog catalog
 	gauge   gauge
-	// schedule has every part start what is due, and tick does so after all else that is.
+	// schedule has every part start the work that is due. tick is Store.Tick, which does the periodic work first.
 	schedule, tick func()
 	// level ends any skimming, so that the commands and orders after it find all the rows.
 	level func()
 	// recovering reports that a catch-up needs the cores.
 	recovering func() bool
-	// lastMergeable returns the last entry of the provisional runs that it lets be merged.
+	// lastMergeable returns the last entry of the provisional runs that may be merged during a catch-up.
 	lastMergeable func() uint64
 
 	applied     uint64
 	durable     uint64 // the last entry that a restart would find applied
 	durableTime int64
 	corrections int           // that the workers have been given
-	askedAt     time.Duration // by the last request
+	askedAt     time.Duration // when the last request came
 	skimming    bool
 	flushing    bool // the stream takes a step at once, and doesn't give way
 	retired     bool
@@ -91,7 +91,7 @@ func (c *core) nextEpoch() {
 // tail returns the rows that have been counted, and that the runs lack. They are valid for good.
 func (c *core) tail() []*stream.Piece { return c.withUnlogged(c.loggedTail()) }
 
-// loggedTail returns those of them that the log has.
+// loggedTail returns the part of the tail that the log has.
 func (c *core) loggedTail() []*stream.Piece {
 	c.held.abandon()
 	return c.stream.Pieces()

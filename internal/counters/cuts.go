@@ -8,7 +8,7 @@ import (
 // A shard's leader logs cuts. Every replica's stream ends a step at each, with the same horizon, so that they all write the same run.
 // A stream that can't wait for a cut takes a step of its own.
 
-// mostCuts are remembered, and as many vouchers. A replica that is further behind recomputes for itself.
+// mostCuts is how many cuts are remembered, and how many vouchers. A replica that is further behind recomputes for itself.
 const mostCuts = 64
 
 type cut struct {
@@ -48,7 +48,8 @@ func (all cuts) at(index uint64) *cut {
 // latest returns at most so many of a list's last items.
 func latest[S ~[]T, T any](list S, most int) S { return list[max(len(list)-most, 0):] }
 
-// beforeOwnStep takes a limit at which a stream steps by itself, and returns that for a cut. The rest is time for the cut to arrive.
+// beforeOwnStep returns when the leader should log a cut, given the limit at which a stream would step by itself. The last
+// quarter is time for the cut to arrive.
 func beforeOwnStep[T int64 | time.Duration](limit T) T { return limit / 4 * 3 }
 
 func (c *core) bytesPerCut() int64 { return beforeOwnStep(min(c.budget().step, c.Memory()/24)) }
@@ -64,7 +65,7 @@ func (s *Store) CutDue() bool {
 func (s *Store) Cut(logTime int64, ownTurn bool) {
 	now := s.Host.Now()
 	next := cut{index: s.applied, horizon: logTime - auditSlack, stepAt: now, ownTurn: ownTurn}
-	if !ownTurn { // or else the peers wait for it
+	if !ownTurn { // its own turn is never put off, since the peers wait for it
 		next.stepAt += time.Duration(s.Host.Rand() % uint64(s.stream.LagAfter(s.cuts.last(), now).Age/3+1))
 	}
 	s.cuts = latest(append(s.cuts, next), mostCuts)

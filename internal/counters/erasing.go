@@ -33,7 +33,8 @@ func (c *corrector) SetRules(rules *record.Rules, unamended *event.Erasures, new
 	}
 }
 
-// correctTail takes the tombstones from a position on. Any that come meanwhile share the next round.
+// correctTail counts the rows that the runs lack anew, for the tombstones from a position on. Any that come meanwhile share
+// the next round.
 func (c *corrector) correctTail(from int) {
 	tail, erased, added := append(c.tail(), c.unscrubbed...), newSuspects(c.budget().erased), c.tailErasures.From(from)
 	erased.tailThrough = added.Through()

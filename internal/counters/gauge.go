@@ -30,8 +30,8 @@ type gauge struct {
 	pressedUntil time.Duration
 }
 
-// workersBehind reports that the rows which the workers have yet to finish pass one part of their bounds.
-// One that waits for the disk takes many times its own size.
+// workersBehind reports that the workers' unfinished rows take more than 1/parts of their bounds.
+// A row that waits for the disk takes many times its own size.
 func (g *gauge) workersBehind(parts int64) bool {
 	waiting := parts * (g.workers.Waiting() + g.judge.Waiting())
 	return parts*int64(g.workers.Unfinished()) > mostUnfinished || waiting > leastWaiting && waiting > g.memory()/4
@@ -58,8 +58,9 @@ func (g *gauge) budget() int64    { return g.memory() / 8 }
 func (g *gauge) bulkShare() int64 { return g.memory() / 12 }
 func (g *gauge) used() int64      { return g.backlog() + g.unlogged(g.budget()) }
 
-// fill leaves out what offered rows take beyond their share. Only the leader can hold those back, and it hears late of a
-// follower's backlog, so they may take all the room.
+// fill returns the share of the budget that is in use. It leaves out what offered rows take beyond their own share. Only the
+// leader can hold those back, and it hears late of a follower's backlog, so they could otherwise take all the room from live
+// writes.
 func (g *gauge) fill() float64 {
 	return float64(g.used()-max(g.recent.offered.bytes-g.bulkShare(), 0)) / float64(g.budget()+1)
 }
@@ -69,14 +70,16 @@ func (g *gauge) roomForBulk() int64 { return g.bulkShare() - g.used() }
 // pressed reports that the stream doesn't give way to requests.
 func (g *gauge) pressed(now time.Duration) bool { return now < g.pressedUntil }
 
-// pressIfFilling goes by the memory. Rows in bulk alone don't take a tenth of it.
+// pressIfFilling stops the stream from giving way once its backlog takes a tenth of the memory. Rows in bulk alone never take
+// that much.
 func (g *gauge) pressIfFilling(now time.Duration) {
 	if g.backlog() > g.memory()/10 {
 		g.pressedUntil = now + pressedFor
 	}
 }
 
-// pressIfSlow takes the time of the last step, and that in which the rows of the next have come. So a burst is met before the memory fills.
+// pressIfSlow stops the stream from giving way if its last step took longer than the rows of the next took to gather. So a
+// burst is met before the memory fills.
 func (g *gauge) pressIfSlow(now, took, gathered time.Duration) {
 	const quickerIfPressed = 2
 	if took > gathered || g.pressed(now) && quickerIfPressed*took > gathered {

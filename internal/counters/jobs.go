@@ -25,7 +25,7 @@ type jobs struct {
 	running int
 	broken  bool  // one has failed
 	forGood bool  // and not for damage that the log's owner can mend
-	stalled error // of one that the runs wait for, which is any but a request's
+	stalled error // the failure of a job that the runs wait for, which is any but a request's
 	closed  atomic.Bool
 	// keepsUpAs is the host.Priority by which keepUp gives way.
 	keepsUpAs atomic.Uint32

@@ -5,8 +5,9 @@ import (
 	"example.com/velocity/internal/platform/host"
 )
 
-// A shard's leader logs where laps end, so that its replicas can compare what they write. One that has missed that entry,
-// or has made its runs again, begins a lap by itself once it is overdue: due so many times over.
+// A lap merges the oldest exact runs into the base. A shard's leader logs where laps end, so that its replicas can compare
+// what they write. A replica that has missed that entry, or has made its runs again, begins a lap by itself once one is due
+// this many times over.
 const overdue = 2
 
 // A lapper has the exact runs go into the base.

@@ -19,7 +19,7 @@ type leaver struct {
 	backlog  int64 // the stream's, when it last took a step for that
 }
 
-// Seat returns that of the Start.
+// Seat returns the seat that the store was started with, which decides the keys that it may leave.
 func (l *leaver) Seat() inline.Seat { return l.setting.Seat }
 
 // Leaving reports that commands give no figures for the keys that the seat leaves.
@@ -36,7 +36,7 @@ func (l *leaver) Leave() {
 	l.Logger.Info("a replica leaves some keys to its peers")
 }
 
-// TakeOn soon ends Leaving. The keys are cold then.
+// TakeOn has the request path count the left keys again. That takes a moment, and their records are then not resident.
 func (l *leaver) TakeOn() {
 	if l.setting.Leaving && !l.takingOn {
 		l.takingOn, l.backlog = true, math.MaxInt64

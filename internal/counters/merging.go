@@ -74,7 +74,8 @@ func (m *merger) merge(p host.Priority, some runs.Set, scan runs.Scan, underWay 
 	})
 }
 
-// mergeIfDue takes the entry through which a lap is about to begin, or zero.
+// mergeIfDue starts the next merge of exact runs, if one is due. nextLap is the entry through which a lap is about to begin,
+// or zero.
 func (m *merger) mergeIfDue(nextLap uint64) {
 	if m.isPutOff() {
 		return

@@ -10,8 +10,9 @@ import (
 	"example.com/velocity/internal/platform/host"
 )
 
-// mostProvisional runs start a recompute before its time, as an import does. A job takes about as many, so that a backlog
-// is published and merged bit by bit: every look-up asks each run, and a restart loses what wasn't published.
+// With mostProvisional provisional runs, a recompute starts before its time, as it does in an import. A job takes about as
+// many, so that a backlog is published and merged bit by bit: every look-up asks each run, and a restart loses what wasn't
+// published.
 const mostProvisional = 4
 
 // Once mostWaiting provisional runs wait for a recompute that is starved, slow or put off, they are merged without it.
@@ -144,7 +145,8 @@ func (r *recomputer) Vouch(v recompute.Voucher) {
 	r.schedule()
 }
 
-// recomputeIfDue takes the runs with vouchers at once, since those cost next to nothing.
+// recomputeIfDue starts making provisional runs exact. It takes those with vouchers at once, since they cost next to nothing,
+// and the others when they are due or waited for.
 // It waits for erasures to be amended, since all exact runs must be counted with the same ones.
 func (r *recomputer) recomputeIfDue() {
 	r.turns.answerCuts()
@@ -175,7 +177,7 @@ func (r *recomputer) isDue(provisional runs.Set) bool {
 	return (len(provisional) >= mostProvisional || r.importsAlone()) && !r.turns.awaits(provisional)
 }
 
-// makeExact takes the first few of some provisional runs.
+// makeExact starts a job that replaces the first few of some provisional runs by exact ones.
 func (r *recomputer) makeExact(some runs.Set, p host.Priority, pace func() error) {
 	replaced := recompute.Next(some, r.runsForJob(some), r.budget().step)
 	r.running, r.assigned = true, replaced.Through()
@@ -193,7 +195,8 @@ func (r *recomputer) makeExact(some runs.Set, p host.Priority, pace func() error
 	})
 }
 
-// countRuns takes the runs that a job has made exact, and the last entries of those whose vouchers held. A turn has been counted already.
+// countRuns adds the runs that a job has made exact to the statistics. accepted has the last entries of those whose vouchers
+// held. The replica's own turns have been counted already.
 func (r *recomputer) countRuns(replaced runs.Set, accepted []uint64) {
 	for _, run := range replaced {
 		if !slices.Contains(accepted, run.Through) {
@@ -204,7 +207,8 @@ func (r *recomputer) countRuns(replaced runs.Set, accepted []uint64) {
 	}
 }
 
-// endTurn takes a step that the stream might have got wrong for one that has been written again, since the peers' streams may have.
+// endTurn is called when this replica has recomputed the step of its own turn. If the stream would perhaps have got that step
+// wrong, it counts as a run that was rewritten, since the peers' streams may have made that error.
 func (r *recomputer) endTurn(turn recompute.Turn) {
 	if turn.StreamErred {
 		r.rewrittenThrough = max(r.rewrittenThrough, turn.Through)
@@ -215,7 +219,8 @@ func (r *recomputer) endTurn(turn recompute.Turn) {
 // importsAlone reports that many rows come in bulk and no requests, so that there is nothing to gain by waiting.
 func (r *recomputer) importsAlone() bool { return r.recent.offered.bytes > mostUnfinished && r.Idle() }
 
-// mergeWaitingIfDue leaves alone the runs that a job has, and those that a waiter's snapshot must end among.
+// mergeWaitingIfDue merges provisional runs while many wait for the recompute. It leaves alone the runs that a job has, and
+// those among which a waiter's snapshot must end.
 func (r *recomputer) mergeWaitingIfDue() {
 	waiting := r.catalog.current.Provisional()
 	if len(waiting) < mostWaiting && !r.recovering() || r.merger.isPutOff() {
@@ -267,7 +272,8 @@ func (r *recomputer) run(p host.Priority, job *recompute.Job, others fold.Files,
 	})
 }
 
-// recomputed follows the publishing of exact runs.
+// recomputed is called once exact runs have been published. It corrects the resident records that they affect, and answers
+// those who waited.
 func (r *recomputer) recomputed() {
 	r.position = max(r.position, r.catalog.current.Exact().Through())
 	r.owed = slices.DeleteFunc(r.owed, func(step owedStep) bool { return step.through <= r.position })

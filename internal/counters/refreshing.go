@@ -56,7 +56,8 @@ func (r *refresher) lastMergeable() uint64 {
 	return r.target
 }
 
-// load follows the dropping. It takes the runs up to through, and no other pass of the warmer may be running.
+// load loads the regular keys from some runs, once the outdated records have been dropped. The runs must end at r.through, and
+// no other pass of the warmer may be running.
 func (r *refresher) load(set runs.Set) {
 	if r.stage = adding; !r.warmer.due {
 		return

@@ -66,7 +66,7 @@ func (s *Store) Recycle(through uint64) {
 	s.held.recycle(min(through, s.judge.FinishedThrough()))
 }
 
-// newBatch takes the last entry that has been applied.
+// newBatch copies rows into the chunk that is being filled. applied is the last entry that has been applied.
 func (r *rowStore) newBatch(rows []byte, applied uint64) *Batch {
 	if r.filling == nil || len(rows) > cap(r.filling.bytes)-len(r.filling.bytes) {
 		r.closeChunk()
@@ -119,7 +119,8 @@ func (r *rowStore) lend() (giveBack func()) {
 	return func() { r.loans-- }
 }
 
-// recycle abandons a chunk with a write that the log still lacks, since the later ones would wait behind it.
+// recycle reuses the chunks whose entries all users have finished with. A chunk with a write that the log still lacks is left
+// to the collector, since the later ones would wait behind it.
 func (r *rowStore) recycle(through uint64) {
 	r.reads = slices.DeleteFunc(r.reads, func(read counting) bool { return read.command.Complete() })
 	for _, read := range r.reads {

@@ -23,7 +23,7 @@ const (
 	mostRounds = 10
 	// The request path soon makes up for a lag of slightLag.
 	slightLag = 2 * time.Second
-	// steadyAfter so long without skimming, a replica that is level has caught up for good.
+	// A replica that has gone steadyAfter without skimming, and is level, has caught up for good.
 	steadyAfter = 10 * time.Second
 )
 
@@ -97,7 +97,8 @@ func (k *skimmer) isRecovering() bool {
 
 func (k *skimmer) streamIsStuck() bool { return k.jobs.broken || len(k.jobs.waiting) > 0 }
 
-// maySkim leaves erasures to the request path, since their corrections rest on what it has counted.
+// maySkim reports that a skim is wanted and possible. There is none during an erasure, whose corrections rest on what the
+// request path has counted.
 func (k *skimmer) maySkim() bool { return k.wanted && k.isUndisturbed() }
 
 func (k *skimmer) isUndisturbed() bool {
@@ -113,7 +114,8 @@ func (k *skimmer) takesRows() bool {
 	return !k.maySkim() || k.workers.Unfinished() == 0
 }
 
-// skim takes a logged batch in place of the request path, or reports false. A touch that waited could load rows that came after it, so none may.
+// skim gives a logged batch to the stream alone, or reports false if the request path must count it. A skim begins only once
+// the workers have finished, since a touch that still waited could load rows that came after it.
 func (k *skimmer) skim(b *Batch, index uint64) bool {
 	if !k.skimming && k.maySkim() && k.workers.Unfinished() == 0 {
 		k.skimming, k.from, k.streamed = true, k.stream.Position(), k.setting.Streamed
@@ -127,12 +129,12 @@ func (k *skimmer) skim(b *Batch, index uint64) bool {
 	return k.skimming
 }
 
-// wantsStep reports that the stream should take one now.
+// wantsStep reports that the stream should take a step now.
 func (k *skimmer) wantsStep() bool {
 	return k.skimming && (k.isEnding() || !k.maySkim() || k.stream.Lag(0).Bytes >= skimStep/2)
 }
 
-// noteStep follows the start of one.
+// noteStep is called as a step starts. Near the end of a skim, it stops the skim once a step no longer halves the backlog.
 func (k *skimmer) noteStep(backlog int64) {
 	if k.skimming && k.isEnding() && backlog < skimStep {
 		k.wanted, k.backlog = k.wanted && backlog < k.backlog/2, backlog
@@ -182,7 +184,8 @@ func (k *skimmer) reset(from uint64, done func()) (_ *inline.Afresh, give func(*
 	})
 }
 
-// levelNow gives the id index the rows that the runs lack. It drops the records that may be out of date, and replaces those that these rows touch.
+// levelNow ends a skim. It gives the id index the rows that the runs lack, drops the resident records that may be out of date,
+// and replaces those that these rows touch.
 func (k *skimmer) levelNow() {
 	if !k.skimming || k.jobs.closed.Load() {
 		return

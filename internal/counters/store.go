@@ -23,7 +23,8 @@ const (
 	auditSlack = 90 * feature.Second
 
 	epochLength = 100 * time.Millisecond
-	// mostUnfinished bytes of rows may be with the workers, and mostBulk of those that no request brought be ahead of one.
+	// mostUnfinished bounds the bytes of rows that are with the workers. mostBulk bounds those that no request brought, since
+	// a request may have to wait behind them.
 	mostUnfinished = 16 << 20
 	mostBulk       = 128 << 10
 	mostIdleBulk   = 4 * mostBulk
@@ -53,7 +54,7 @@ type Config struct {
 	Logger *slog.Logger // may be nil
 }
 
-// A Store is not safe for concurrent use.
+// A Store is one replica's counts. Each embedded part does one kind of work, and they share the core. It belongs to the loop.
 type Store struct {
 	*core
 	merger     merger
@@ -67,7 +68,7 @@ type Store struct {
 	skimmer
 	leaver
 
-	filling    bool // the runs' filters
+	filling    bool // the runs' filters are still being read
 	epochAt    time.Duration
 	bulk       int // the bytes of CountBulk's rows that the workers have yet to pass
 	queuedBulk int // and of those that they have passed, and not completed
@@ -82,7 +83,7 @@ type Start struct {
 	LogTime   int64
 	Rules     *record.Rules
 	Amended   int             // the tombstones that the exact runs are counted with
-	Unamended *event.Erasures // the others, as for SetRules
+	Unamended *event.Erasures // the erasures that the runs haven't been amended for, or nil
 	// Seat has the keys that the store may leave to its peers, and Leaving says that it does so from the start.
 	Seat    inline.Seat
 	Leaving bool
@@ -125,7 +126,7 @@ type Batch struct {
 type Query struct {
 	Reading inline.Reading
 	AsOf    int64
-	// These are as in an inline.Command.
+	// Warns has the values say which rows are outranked. inline.Command explains the other two.
 	Warns    bool
 	Windows  []wire.Window
 	Progress func()
@@ -242,10 +243,10 @@ func (s *Store) Busy() bool { return !s.retired && (s.gauge.workersBehind(1) || 
 // Fill returns the share of the replica's budget that live writes find taken.
 func (s *Store) Fill() float64 { return s.gauge.fill() }
 
-// Budget returns its bytes.
+// Budget returns the bytes that the replica may use for rows which the runs lack.
 func (s *Store) Budget() int64 { return s.gauge.budget() }
 
-// Full reports that it has no room for more writes.
+// Full reports that the budget has no room for more writes.
 func (s *Store) Full() bool { return s.Fill() >= 1 }
 
 // NearlyFull reports that more rows in bulk could soon make the store Full.

@@ -117,8 +117,10 @@ func (st *streamer) nextCut(lag stream.Lag, most int64) *cut {
 	return &ahead[0]
 }
 
-// endOfStep takes the entry that a waiter wants or zero, and the next cut or nil. It returns zero to wait until that cut has been
-// saved and its rows counted, unless the rows take too much memory or have waited too long.
+// endOfStep returns the last entry of the next step. wanted is the entry that a waiter needs, or zero, and next is the next
+// cut, or nil.
+// It returns zero to wait until that cut has been saved and its rows counted, unless the rows take too much memory or have
+// waited too long.
 func (st *streamer) endOfStep(wanted uint64, next *cut, lag stream.Lag) uint64 {
 	through := min(st.durable, st.applied, st.recent.countedThrough())
 	switch {
@@ -133,8 +135,9 @@ func (st *streamer) endOfStep(wanted uint64, next *cut, lag stream.Lag) uint64 {
 	}
 }
 
-// horizonOfStep takes the step's last entry, and the horizon of the moment. It returns the horizon of the cut at or after that entry,
-// so that every replica leaves out the same expired buckets. No run's horizon is before an earlier run's, though.
+// horizonOfStep returns the time before which a step leaves out expired buckets. That is the horizon of the cut at or after
+// the step's last entry, so that every replica leaves out the same ones. It is never later than the present horizon, nor set
+// back before an earlier run's.
 func (st *streamer) horizonOfStep(through uint64, present int64) int64 {
 	ahead := st.cuts.after(through - 1)
 	if len(ahead) == 0 {
@@ -152,7 +155,7 @@ func (st *streamer) isTime(next *cut, lag stream.Lag) bool {
 	return next != nil && st.Host.Now() >= next.stepAt || lag.Age >= longest || st.durableTime-st.logTime >= quietStep
 }
 
-// job returns that of a step. It is heavy if one thread alone would be busy for over half the time.
+// job returns the job for a step, and its priority. A step is heavy if one thread alone would be busy for over half the time.
 func (st *streamer) job(pressed, heavy bool) (fold.Job, host.Priority) {
 	job, priority := st.foldJob(host.Stream, st.catalog.files()), host.Stream
 	if pressed { // the disk's scheduler sees only this step's writes, and not that another step waits

@@ -10,7 +10,7 @@ import (
 // Each cut names the replica that recomputes its step in place of its stream, and that sends the others a voucher. They send it back
 // if their streams agree. A replica recomputes for itself whatever has no voucher in time, or one that doesn't hold. See journal/recomputing-in-turn.md.
 
-// Once mostUnvouched provisional runs have gathered, a replica waits for no voucher.
+// Once mostUnvouched provisional runs have gathered, a replica stops waiting for vouchers, and recomputes for itself.
 const mostUnvouched = 3 * mostProvisional
 
 // turns keeps a replica's vouchers, and tells the recomputer which provisional runs to take next.
@@ -20,7 +20,7 @@ type turns struct {
 	taken    int64               // turns that have given a voucher
 }
 
-// note takes a voucher, whose cut may be still to come.
+// note keeps a voucher. It may arrive before this replica has applied its cut.
 func (t *turns) note(v recompute.Voucher) {
 	if known := t.answer(v.Through); known == nil {
 		t.vouchers = latest(append(t.vouchers, v), mostCuts)
@@ -64,8 +64,8 @@ func (t *turns) beforeNextCut(provisional runs.Set) runs.Set {
 	return provisional
 }
 
-// isOwn reports that the step which ends at an entry is this replica's to recompute, and that its voucher could hold.
-// None would on top of a run that is sure to be written again.
+// isOwn reports that the step which ends at an entry is this replica's to recompute, and that its voucher could hold. No
+// voucher holds for a step on top of a run that is sure to be written again.
 func (t *turns) isOwn(through uint64) bool {
 	c, beneath := t.cuts.at(through), t.catalog.current.Provisional()
 	return c != nil && c.ownTurn && !slices.ContainsFunc(beneath, (*runs.Run).Displaces) && t.setting.Unamended == nil && !t.recovering()
@@ -84,8 +84,10 @@ func (t *turns) end(v recompute.Voucher) {
 	t.Announce(v)
 }
 
-// answerCuts takes those that the stream has passed. It declines the turns that it didn't take, so that nobody waits for them.
-// It sends back each peer's voucher whose files the stream has written too, which is the second opinion that the peer waits for.
+// answerCuts answers the peers about each cut that the stream has passed. If the cut was this replica's turn and it didn't
+// take that, it declines, so that nobody waits for a voucher.
+// If a peer has sent a voucher and the stream has written the same files, it sends the voucher back. That is the second
+// opinion which the peer waits for.
 func (t *turns) answerCuts() {
 	for i := range t.cuts {
 		c := &t.cuts[i]

@@ -40,7 +40,8 @@ func (w *warmer) warmIfDue() {
 	}
 }
 
-// warm gives up during an erasure, which changes records outside the workers' sight.
+// warm loads the regular keys, a range at a time. It gives up during an erasure, which changes records outside the workers'
+// sight.
 func (w *warmer) warm(from func() runs.Set, wanted func() bool, done func()) {
 	w.due, w.running = false, true
 	w.inParts(from(), func(keys keyRange, next func(goOn bool)) {
@@ -73,7 +74,7 @@ func (w *warmer) warm(from func() runs.Set, wanted func() bool, done func()) {
 	})
 }
 
-// A keyRange is one of so many equal ones. Its last keys have some high bits.
+// A keyRange is one of several equal ranges of keys. last is the high 64 bits of its last key, and of is the number of ranges.
 type keyRange struct {
 	from event.Hash
 	last uint64

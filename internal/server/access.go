@@ -38,7 +38,8 @@ func (e *entrance) identify(c *connection, token string) security.Caller {
 	return e.credentials.Caller(token)
 }
 
-// mustWait reports that a caller's token can't be judged yet. One that has a node's certificate may be joining, and needn't wait.
+// mustWait reports that a caller's token can't be judged yet, because the node doesn't know which tokens are revoked. A caller
+// with a node's certificate may be joining, and needn't wait.
 func (e *entrance) mustWait(c *connection) bool {
 	return e.awaitsRevocations.Load() && c.nodeName == ""
 }
@@ -57,7 +58,7 @@ func connectionOf(r *http.Request) *connection {
 
 func (e *entrance) callerOf(r *http.Request) security.Caller {
 	c, token := connectionOf(r), security.BearerToken(r.Header.Get("Authorization"))
-	if e.mustWait(c) && admin.IsStatusOrInit(r.URL.Path) { // these show why, and found a new cluster
+	if e.mustWait(c) && admin.IsStatusOrInit(r.URL.Path) { // status shows why the node waits, and init founds a new cluster
 		return e.credentials.Caller(token)
 	}
 	return e.identify(c, token)
@@ -74,7 +75,8 @@ type refusal struct {
 	code, message string
 }
 
-// judge returns nil for a caller who has a role, unless a web page of another site has sent it.
+// judge returns why a request is refused, or nil if its caller has the role and no web page of another site has sent it. The
+// role Nobody admits everyone.
 func (e *entrance) judge(c *connection, caller security.Caller, role security.Role, from origin) *refusal {
 	switch {
 	case e.lacksTLS(c):

@@ -19,13 +19,14 @@ type accounts struct {
 	byKey  atomic.Pointer[map[accountKey]*account.Account] // never changed in place
 }
 
-// A caller has an account on each front thread, since a node's client for it knows its thread. They share the caller's memory.
+// An accountKey names an account. A caller has one on each front thread, since an account's client belongs to one thread. All
+// of a caller's accounts share its memory.
 type accountKey struct {
 	caller string
 	front  host.Rounds
 }
 
-// openAccounts is told how to get a caller's client, and how many features there are.
+// openAccounts sets the accounts up. clientOf returns a caller's client, and features says how many features a reply may have.
 func (e *entrance) openAccounts(clientOf func(caller string, front host.Rounds) *client.Client, features func() int) {
 	const callBytes, featureBytes = 2 << 10, 160 // what a request takes in flight, with its values and its reply
 	e.accounts = &accounts{open: func(key accountKey) *account.Account {
@@ -38,7 +39,7 @@ func (e *entrance) openAccounts(clientOf func(caller string, front host.Rounds) 
 	e.accounts.byKey.Store(&map[accountKey]*account.Account{})
 }
 
-// of takes a lock only for a caller's first request.
+// of returns a caller's account, and opens it on first use. Only that takes a lock.
 func (a *accounts) of(key accountKey) *account.Account {
 	if known := (*a.byKey.Load())[key]; known != nil {
 		return known

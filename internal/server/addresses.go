@@ -51,7 +51,7 @@ func (a *addresses) settle(m *cluster.Map) {
 	}
 }
 
-// usual takes a node of the logged map, as do the methods that follow.
+// usual returns a node's usual address. The node must be from the logged map, here and in the methods that follow.
 func (a *addresses) usual(n *cluster.Node) string {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -59,7 +59,8 @@ func (a *addresses) usual(n *cluster.Node) string {
 	return usual
 }
 
-// lookUp ends a detour that is no longer one.
+// lookUp returns a node's usual address, and the other one that may be tried, if any. It ends a detour that no longer matches
+// that.
 func (a *addresses) lookUp(n *cluster.Node) (usual, other string, w *whereabouts) {
 	if a.others[n.ID] == nil {
 		a.others[n.ID] = new(whereabouts)
@@ -93,8 +94,8 @@ func (a *addresses) toTry(n *cluster.Node) []string {
 	}
 }
 
-// heard follows any word from a node. One that names no address is where the map says.
-// It and reached report whether another address is in use now.
+// heard notes the address that a node has named for itself in a message. If it has named none, it is where the map says.
+// It reports whether another address is in use now.
 func (a *addresses) heard(n *cluster.Node, named string) (changed bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -107,7 +108,7 @@ func (a *addresses) heard(n *cluster.Node, named string) (changed bool) {
 	return w.detour != before
 }
 
-// reached follows a node's welcome at an address.
+// reached notes that a node has answered at an address. It reports whether another address is in use now.
 func (a *addresses) reached(n *cluster.Node, at string) (changed bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -15,7 +15,8 @@ import (
 	"example.com/velocity/internal/replica/membership"
 )
 
-// Replicas let a call be seconds behind, since it may have waited. So a node itself sees to it that it dates none by a wrong clock.
+// Replicas accept a call whose time is seconds behind theirs, since it may have waited on its way. So they can't catch a slow
+// clock, and each node checks its own before it dates calls by it.
 
 // askTimeEvery is for a node whose clock no majority confirms, such as one without seats.
 const askTimeEvery = 2 * time.Second
@@ -25,14 +26,15 @@ type clockWatch struct {
 	prover   admin.Prover
 	wall     func() int64
 	askEvery time.Duration
-	// wrong is its verdict. A step of the clock gets there only at the next check, so each call is compared with the time that agreed is told.
+	// wrong is the watch's verdict. It shows a step of the clock only at the next check. So agreed is told the cluster's time
+	// as well, and each call is compared with that.
 	wrong  *atomic.Bool
 	agreed func(unixMillis int64)
 }
 
 // run keeps checking until ctx ends.
 func (w clockWatch) run(ctx context.Context) (wait func()) {
-	var agreed, own current.Clock // the second is this machine's when it last asked, so that a step shows
+	var agreed, own current.Clock // own is this machine's clock when it last asked, so that a step shows
 	var askedAt time.Time
 	check := func() {
 		if w.prover.Node.Map().Provisional() {

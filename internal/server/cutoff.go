@@ -6,11 +6,11 @@ import (
 	"time"
 )
 
-// A node that is cut off can't tell that from being the last one running, so it passes /routez. But it keeps no connection for long,
-// and so its callers' balancer gives them a better node if there is one.
-// It does so only while a balancer probes it, since other callers might be sent to dead nodes.
+// A node that is cut off from its peers can't tell that from being the last one running, so it still passes /routez. But it
+// asks its callers to connect anew after a short stay, so that their balancer can give them a better node if there is one.
+// It does that only while a balancer probes it, since callers without one might be sent to dead nodes.
 
-// briefStay is how long it keeps one, and how long it first waits for its peers.
+// briefStay is how long a node that is cut off keeps a connection, and how long it first waits for its peers.
 const briefStay = 2 * time.Second
 
 // watchPeers keeps saying whether the node is cut off, until ctx ends.

@@ -61,7 +61,7 @@ type entrance struct {
 	serving  sync.WaitGroup
 }
 
-// newEntrance returns one that knows of no nodes, and has yet to be given its threads and accounts.
+// newEntrance returns an entrance that knows of no nodes, and has yet to be given its threads and accounts.
 func newEntrance(credentials *security.Credentials, allowedHosts []string, memory int64, version string, log *slog.Logger) *entrance {
 	return &entrance{
 		credentials: credentials, allowedHosts: allowedHosts, members: func() *cluster.Map { return new(cluster.Map) }, memory: memory,
@@ -84,7 +84,8 @@ func (e *entrance) resolve(at string, insecure bool, refusal error) (*net.TCPAdd
 	return addr, nil
 }
 
-// listen outwaits a killed process, which a node's lock on its folder has not done if the folder was emptied or replaced.
+// listen waits a moment for a killed process to give up the port. The lock on the data folder usually waits for that, but not
+// if the folder was emptied or replaced.
 func listen(addr *net.TCPAddr) (listener net.Listener, err error) {
 	dirlock.Outwait(func() bool {
 		listener, err = net.Listen("tcp", addr.String())

@@ -23,7 +23,8 @@ func newRelayRule() relayRule {
 	return relayRule{inForce, enforce}
 }
 
-// follow takes each of the node's maps. A provisional one has only the features in its own settings.
+// follow puts the rule in force if a map's features need it. It ignores a provisional map, whose features are only those in
+// the node's own settings.
 func (r relayRule) follow(m *cluster.Map) {
 	if !m.Provisional() && feature.CountingNovelty(m.LatestFeatures()) != "" {
 		r.enforce()

@@ -79,7 +79,7 @@ func (p *peers) existing(id cluster.NodeID) *peerLink {
 	return nil
 }
 
-// use returns nil once the links are closed.
+// use returns the links to a node, and makes them if need be. It returns nil after close.
 func (p *peers) use(id cluster.NodeID) *peerLink {
 	target := p.existing(id)
 	if target == nil {
@@ -220,7 +220,8 @@ func (s *server) dialMember(ctx context.Context, hello link.Hello) (link.Answer,
 	return answer, err
 }
 
-// noteWord follows a peer's hello, and each frame on that link. It reports whether the peer is still a member.
+// noteWord is called for a peer's hello, and for each frame on that link. It notes the peer's address, and reports whether the
+// peer is still a member.
 func (s *server) noteWord(h *link.Hello) (isMember bool) {
 	peer := s.view.Load().memberFor(h)
 	if peer != nil && s.addresses.heard(peer, h.Addr) {

@@ -7,7 +7,8 @@ import (
 	"example.com/velocity/internal/node"
 )
 
-// mostParcels is many ticks' worth in the largest cluster. Sending never blocks, so they gather only without CPU time.
+// mostParcels bounds the parcels that wait to be sent. It is many ticks' worth in the largest cluster. Sending never blocks,
+// so parcels pile up only when the process lacks CPU time.
 const mostParcels = 8 << 10
 
 // A sender encodes and writes what the loop has for peers, in order, on a goroutine.

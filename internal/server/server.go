@@ -1,4 +1,3 @@
-// Package server runs one node in a real process: its port, its links to other nodes, and its HTTP and gRPC services.
 package server
 
 import (
@@ -67,22 +66,22 @@ type Config struct {
 	RecomputeEvery time.Duration
 	ReplaceAfter   time.Duration
 	DrainDelay     time.Duration
-	// FoldersNeverCopied is as in a trust.Folder.
+	// FoldersNeverCopied is the operator's promise that no data folder is ever replaced by an older copy. See trust.Folder.
 	FoldersNeverCopied bool
-	// LeavesKeys is as in serve.Config.
+	// LeavesKeys lets each replica leave a third of the keys to its peers on the request path. See serve.Config.
 	LeavesKeys bool
 	Doors      door.Mode
 
 	Version string
 	Log     *slog.Logger
-	// DroppedLines counts those that Log had no room for.
+	// DroppedLines counts the lines that Log had no room for.
 	DroppedLines func() int64
 }
 
 type server struct {
 	Config
 	*entrance
-	found     *cluster.Map // by an earlier run, whose settings were wrong
+	found     *cluster.Map // the cluster's map, if an earlier run has found that the settings guessed it wrongly
 	id        cluster.NodeID
 	peerTLS   *tls.Config
 	view      atomic.Pointer[view]
@@ -194,7 +193,8 @@ func (s *server) run(ctx context.Context) error {
 	return host.Await(s.loop, func() error { return halted })
 }
 
-// syncExistingFiles covers a folder that was just copied into place, which a power cut could otherwise still tear.
+// syncExistingFiles syncs the data folder's file system. The folder may just have been copied into place, and a power cut
+// could otherwise still tear it.
 func (s *server) syncExistingFiles() error {
 	const onlyTheLock = 1
 	if entries, err := os.ReadDir(s.DataDir); err != nil || len(entries) <= onlyTheLock {
@@ -231,7 +231,8 @@ func (s *server) openWitness(first *cluster.Map) error {
 	return nil
 }
 
-// errCoordinatorsForked takes a lost map that reaches them in the moment before the node has its new epoch.
+// errCoordinatorsForked stops a node whose coordinators have taken a map of another history of the cluster. Such a map can
+// reach them in the moment before the node has its new epoch.
 var errCoordinatorsForked = errors.New("this node's coordinators have taken a map of another history of the cluster: start it again")
 
 func (s *server) openNode(first *cluster.Map, parcels sender, halt func(error)) error {

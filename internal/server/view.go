@@ -32,7 +32,8 @@ func (s *server) givenAddrs(v *view) map[cluster.NodeID]string {
 // addressChanged makes the view again, and has the links follow.
 func (s *server) addressChanged() { s.mapChanged(nil) }
 
-// mapChanged ignores a map that a newer one has overtaken.
+// mapChanged publishes a new view of a map, and has the links and coordinators follow it. If the map is nil, or a newer one
+// has overtaken it, the view is made again from the present map.
 func (s *server) mapChanged(m *cluster.Map) {
 	s.viewing.Lock()
 	defer s.viewing.Unlock()

@@ -90,7 +90,8 @@ func (qs *queues) add(t *touch) {
 	}
 }
 
-// listen follows finding a queue's first touch not ready. Word may have come since, so it goes by what can be awaited.
+// listen is called when a queue's first touch wasn't ready. If the touch can wait for word from the loop, it lists the key in
+// told. It doesn't check whether that word has come, since it may come at any moment.
 func (qs *queues) listen(key event.Hash, q *queue) {
 	if t := &q.touches[0]; !q.told && (t.correction != nil || t.verdict != nil && t.verdict.Pending != nil) {
 		q.told, qs.told = true, append(qs.told, key)
@@ -133,7 +134,8 @@ func (qs *queues) resumePaused() {
 	qs.cold.collect()
 }
 
-// drain follows the end of a key's wait. It does one touch even in a turn that is spent, while the records are at hand.
+// drain does a key's queued touches once its wait has ended. It does one even in a turn that is spent, while the records are
+// at hand.
 func (qs *queues) drain(key event.Hash) { qs.drainUpTo(key, max(1, touchesPerTurn-qs.spent)) }
 
 // drainUpTo does a key's touches for as long as they are ready, and pauses the key after some.

@@ -12,8 +12,8 @@ func (s Seat) leftParts() int { return (s.Of - 1) / 2 }
 // LeavesAny is false in a shard of one or two seats.
 func (s Seat) LeavesAny() bool { return s.leftParts() > 0 }
 
-// Leaves reports whether a key is among those. It goes by the low bits, since an erasure changes the others,
-// and the worker that reads an erased key also looks at its former records.
+// Leaves reports whether the seat leaves a key to its peers. It goes by the key's low bits, which an erasure doesn't change.
+// So the replica that reads an erased key also has that key's former records.
 func (s Seat) Leaves(key event.Hash) bool {
 	if !s.LeavesAny() {
 		return false

@@ -1,8 +1,3 @@
-// Package inline is the request path's counting: the resident records, and the workers that own them.
-//
-// Each worker has a share of the keys, and all take the same commands in the same order. A key is resident and its record
-// complete, or it is absent and the runs are complete for it. Whatever must wait, for a record or for an id's older
-// copies, waits in a queue of its key's own, so the other keys go on.
 package inline
 
 import (
@@ -19,7 +14,8 @@ import (
 	"example.com/velocity/internal/transport/wire"
 )
 
-// An Epoch is a stretch of a replica's time. It counts round, in epochBits.
+// An Epoch numbers a short stretch of a replica's time. It has epochBits bits, and wraps around. It has nothing to do with a
+// cluster's epochs.
 type Epoch uint16
 
 const (
@@ -132,7 +128,7 @@ func (c *WorkerPool) IssueHeld(cmd *Command) {
 	c.append(cmd)
 }
 
-// Release follows setting the Verdicts of held commands.
+// Release lets the workers take held commands, once their Verdicts have been set.
 func (c *WorkerPool) Release(commands []*Command) {
 	for _, cmd := range commands {
 		cmd.held.Store(false)
@@ -165,8 +161,8 @@ func (c *WorkerPool) Wake() {
 	}
 }
 
-// Expire has no read as of an earlier time than a horizon answered, whenever it was issued. What such a read
-// has waited for may come without the events that it needs.
+// Expire stops the workers from answering any read that is as of a time before the horizon, even one that was issued earlier.
+// The record that such a read has waited for may come without the events that it needs.
 func (c *WorkerPool) Expire(horizon int64) {
 	for _, w := range c.workers {
 		w.latestHorizon.Store(horizon)
@@ -179,7 +175,8 @@ func (c *WorkerPool) Unfinished() int { return c.unfinished }
 // Unpassed returns the bytes of the rows whose commands aren't passed.
 func (c *WorkerPool) Unpassed() int { return c.unpassed }
 
-// TimeToPass returns how long those will take, at the slowest worker's latest speed. One that has rested since has none.
+// TimeToPass returns how long the unpassed rows will take, at the slowest worker's latest speed. A worker that has rested
+// since it was last timed is left out.
 func (c *WorkerPool) TimeToPass() (takes time.Duration) {
 	for _, w := range c.workers {
 		if first := c.oldest.next.Load(); first == nil || int64(first.issuedAt) > w.shared.speedLapses.Load() {

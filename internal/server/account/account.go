@@ -1,4 +1,5 @@
-// Package account is what serves one caller, whichever way its requests come in.
+// Package account holds what a node keeps for one caller, whether that comes by HTTP or by gRPC: its client of the cluster,
+// and its share of the memory for requests.
 package account
 
 import (

@@ -53,7 +53,7 @@ func (r route) maxBody() int64 {
 type exchange struct {
 	account  *account.Account
 	held     account.Hold
-	body     []byte // a copy, of one that its owner couldn't keep
+	body     []byte // a copy of the request's, if its buffer was about to be reused
 	route    route
 	mistake  error // in a batch as a whole
 	pending  atomic.Int32
@@ -101,8 +101,9 @@ func (x *exchange) release() {
 	exchanges.Put(x)
 }
 
-// start calls answered, perhaps before it returns, once finish may be called. The body must not change until then.
-// A request that is paid for was charged before it was read.
+// start decodes a body and starts its calls. It calls answered once finish may be called, which may be before it returns. The
+// body must not change until then.
+// paid says that the request's memory was charged before it was read.
 func (x *exchange) start(payer *account.Account, route route, p parameters, body []byte, paid bool, answered func()) {
 	decoder := decoders.Get().(*jsonbody.Decoder)
 	x.account, x.route, x.answered = payer, route, answered

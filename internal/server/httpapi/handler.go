@@ -1,4 +1,17 @@
 // Package httpapi serves events and reads over HTTP, as api/openapi.yaml describes. Authentication is the server's job.
+//
+// net/http costs about as much for a small request as the rest of the node does. So usual requests, which are called plain,
+// are served on the front threads, with no goroutine. There are three ways in:
+//
+//	Handler    any request, through net/http (handler.go)
+//	Express    plain requests of HTTP/1.1, on a connection that it has taken over from net/http (express.go, session.go)
+//	OpenPlain  plain requests of HTTP/2 (multiplexed.go)
+//
+// plain.go says what is plain. Any request that is in the least doubtful goes back to net/http, so the fast path needs only a
+// small part of HTTP. A fuzz test compares the two parsers.
+//
+// All three ways hand the body to an exchange, which decodes it, calls the Go client and writes the reply's JSON (exchange.go,
+// reply.go). So they give the same answers. journal/http-and-grpc.md has the measurements.
 package httpapi
 
 import (

@@ -96,7 +96,7 @@ func patienceWithin(timeout time.Duration) time.Duration {
 	return whole - min(whole/2, admission.Hurry)
 }
 
-// awaitMemory follows a charge that failed.
+// awaitMemory waits for the memory that charge couldn't get, and returns what is left of the timeout.
 func (x *exchange) awaitMemory(events int, timeout time.Duration) (left time.Duration) {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(context.Background(), patienceWithin(timeout))

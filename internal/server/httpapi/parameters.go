@@ -13,7 +13,7 @@ import (
 type parameters struct {
 	strict  bool
 	timeout time.Duration
-	waited  time.Duration // no parameter: how much of the timeout the request spent in its socket
+	waited  time.Duration // not in the URL: how much of the timeout the request spent in its socket
 }
 
 // parseParameters refuses a name that it doesn't know, since a mistyped "strict" would silently weaken the answer.
