@@ -1,4 +1,13 @@
 // Velocity counts events in sliding windows for fraud scoring. This binary runs nodes and operates clusters.
+//
+// root.go lists the commands, and each has a file of its own. A command parses its flags, calls a package under internal, and
+// prints the result:
+//
+//	serve, proxy             internal/server
+//	dev, load, fault-test    internal/tools
+//	the operators' commands  internal/ops, which calls any node of a running cluster
+//
+// docs/commands.md lists them for users, and docs/architecture.md is the place to start reading the code.
 package main
 
 import (

@@ -77,7 +77,8 @@ func (l *lifecycle) failInBackground(kind files.Fault, err error) {
 // awaitsMend reports that damage has stopped the replay.
 func (l *lifecycle) awaitsMend() bool { return l.damage.inReplay && l.r.core.Stage() == core.Replaying }
 
-// mendForReplay gives the log up only if a majority is there and can't help. Until then, the shard couldn't go on anyway.
+// mendForReplay has the peers mend the damage that stopped a replay. It gives the log up only if a majority is there and can't
+// help. Until then, the shard couldn't go on anyway.
 func (l *lifecycle) mendForReplay() {
 	c, d, now := &l.r.core, &l.damage, l.r.core.Host.Now()
 	present := 0
@@ -101,7 +102,7 @@ func (l *lifecycle) hindersWork() bool {
 	return l.damage.err != nil && (l.opener.Repair.DropViews || !l.r.mender.Mended())
 }
 
-// cannotSend follows a failure to read old entries for a member.
+// cannotSend is called when the leader can't read the old entries that a member needs.
 func (l *lifecycle) cannotSend(err error) {
 	l.failInBackground(files.LogFault, err)
 	l.damage.inTheWay = l.damage.err != nil

@@ -49,7 +49,8 @@ func (p *Pool) noteClock(of cluster.NodeID, welcome *link.Welcome) {
 	}
 }
 
-// agreedOffset is one that half of the readings reach, and the latest too. So one reading is enough after all clocks have stepped back.
+// agreedOffset returns the greatest offset that half of the readings reach, but no more than the latest one's. So one new
+// reading is enough after all clocks have stepped back.
 func agreedOffset(readings []clockReading) int64 {
 	var offsets []int64
 	for _, r := range readings {
@@ -96,7 +97,8 @@ func (p *Pool) clocksAhead(now time.Duration) (ahead, of int) {
 	return ahead, len(readings)
 }
 
-// isBehind goes by the nodes that the pool read last. It takes a tie for yes, since relaying is right whichever clock is wrong.
+// isBehind reports that the pool's clock is behind those of half the nodes that it read last. A tie counts as behind, since
+// relaying is right whichever clock is wrong.
 func (p *Pool) isBehind(now time.Duration) bool {
 	ahead, of := p.clocksAhead(now)
 	return ahead > 0 && 2*ahead >= of

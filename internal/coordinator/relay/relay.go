@@ -1,7 +1,3 @@
-// Package relay has a node coordinate a quiet caller's calls, which then share frames with other callers'.
-//
-// A Relay is the caller's end. It sends each call to one node, and hedges: if the answer is late or flagged, or the link
-// breaks, it sends the same call to another. A Desk is the node's end. Neither has goroutines, sockets or clocks of its own.
 package relay
 
 import (
@@ -164,7 +160,7 @@ func (r *Relay) SetMap(m *cluster.Map) {
 	}
 }
 
-// AskForMap is as a coordinator's, and does nothing while calls ask anyway.
+// AskForMap asks a node for any newer map. It does nothing while calls are being sent, since those ask too.
 func (r *Relay) AskForMap() {
 	r.mu.Lock()
 	defer r.unlock()

@@ -114,7 +114,7 @@ func (f *Fold) Free() {
 func (f *Fold) Add(index uint64, rows []byte) { f.AddJudged(index, rows, ids.Novelty{}, nil) }
 
 // AddJudged is Add for rows on which the request path has given all its verdicts. The fold doesn't look again where that found no copy.
-// clearOf is as in an ids.Batch.
+// clearOf is nil, or erasures that are known to have none of the rows' identifiers.
 func (f *Fold) AddJudged(index uint64, rows []byte, novelty ids.Novelty, clearOf *event.Erasures) {
 	isClear := clearOf != nil && clearOf == f.Rules.Erasures
 	f.pieces, f.bytes = append(f.pieces, piece{index: index, rows: rows, novelty: novelty, isClear: isClear}), f.bytes+int64(len(rows))

@@ -12,7 +12,7 @@ import (
 // mostStamps is how far back a map can show what it descends from.
 const mostStamps = 32
 
-// forgotten stands for the digests before those.
+// forgotten stands for the digest of a map that is older than the stamps reach.
 const forgotten = "forgotten"
 
 // An Edition names one map, which its version alone doesn't.
@@ -30,7 +30,7 @@ func (m *Map) Stamped() *Map {
 	return &stamped
 }
 
-// Edition returns the map's own.
+// Edition returns the name of this map.
 func (m *Map) Edition() Edition { return m.editionAt(m.Version) }
 
 // DescendsFrom reports whether the map is known to be that edition, or to have come from it.

@@ -28,10 +28,10 @@ type Epoch struct {
 	Accepted bool `json:"accepted,omitempty"`
 }
 
-// Epochs are the latest, the oldest first.
+// Epochs are a cluster's latest epochs, the oldest first.
 type Epochs []Epoch
 
-// Latest returns the present one.
+// Latest returns the present epoch.
 func (es Epochs) Latest() Epoch {
 	if len(es) == 0 {
 		return Epoch{}
@@ -59,7 +59,7 @@ type History struct {
 	Epochs Epochs
 }
 
-// History returns the map's.
+// History returns what is needed to compare the map with another.
 func (m *Map) History() History { return History{m.Edition(), m.Epochs} }
 
 // A kinship says how two maps of one cluster are related.
@@ -71,7 +71,7 @@ const (
 	forked
 )
 
-// compareEpochs takes what it can't tell for a fork.
+// compareEpochs says how two maps are related. If their lists of epochs can't show that, they count as forked.
 func compareEpochs(a, b History) kinship {
 	if a.Epochs.Latest() == b.Epochs.Latest() {
 		return oneLine

@@ -121,7 +121,8 @@ func (ls Losses) After(mapVersion uint64, id ShardID) bool {
 	return false
 }
 
-// HasUntil is that of the map's coverage for one value, whose key has the hash that route returns.
+// HasUntil returns the time up to which one value is known to have all its events, or region.Whole if it lacks none. route
+// returns the hash of the value's key.
 func (m *Map) HasUntil(f *feature.Feature, asOf int64, route func() uint64) int64 {
 	start := f.VouchedFrom(asOf)
 	until := m.Coverage.HasUntil(start)

@@ -10,7 +10,7 @@ import (
 	"example.com/velocity/internal/model/region"
 )
 
-// These are more than are likely to have been added under maps that were lost.
+// A resumed map skips so many numbers. That is more than the lost maps are likely to have used.
 const (
 	skippedNodes  = 256
 	skippedShards = 1024

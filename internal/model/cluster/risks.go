@@ -25,7 +25,8 @@ func (m *Map) Resumes() uint64 {
 	return binary.LittleEndian.Uint64(sum[:])
 }
 
-// Incarnation names the cluster between two accepted risks. Within one life it keeps all that it has logged.
+// Incarnation changes each time a shard may have lost acknowledged events. While it stays the same, the cluster keeps all that
+// it has logged.
 func (m *Map) Incarnation() uint64 {
 	sum := sha256.Sum256(fmt.Append(nil, m.ID, " ", m.Risks()))
 	return binary.LittleEndian.Uint64(sum[:])

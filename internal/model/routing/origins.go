@@ -5,7 +5,7 @@ import "slices"
 // A giver keeps the rows of the keys that it gives away. If those keys later return to it, their history needn't be sent back.
 // The definitions say which keys do, so that the giver and the taker agree. See journal/returning-keys.md.
 
-// NoteOrigins follows the beginning of a move.
+// NoteOrigins must be called when a move begins. It notes which keys return to a shard that still has their rows.
 func (r *Routing) NoteOrigins() {
 	former, cuts := r.Origins, cutsOf(r.Ranges, r.Target, r.Origins)
 	r.Origins, r.Returning = nil, nil
@@ -29,7 +29,7 @@ func (r *Routing) NoteOrigins() {
 	r.Origins = slices.CompactFunc(r.Origins, sameShard)
 }
 
-// ForgetOrigins follows any event in which a shard may have lost rows.
+// ForgetOrigins must be called whenever a shard may have lost rows, since no origin can then be relied on.
 func (r *Routing) ForgetOrigins() { r.Origins, r.Returning = nil, nil }
 
 // Filled returns the arrivals with a note that a move's double writes begin at an entry.

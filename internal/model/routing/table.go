@@ -1,4 +1,3 @@
-// Package routing says which shard has which keys, also while some are moving.
 package routing
 
 import (

@@ -21,7 +21,7 @@ type markFile struct {
 	region.Mark
 	// Past is a promotion that this one was forced past, of which the file may have been the only record.
 	Past *region.Mark `json:"past,omitempty"`
-	// Reclaimed is as in a region.Source.
+	// Reclaimed is the last term that the backup's own cluster began by a mark here, which another may have replaced since.
 	Reclaimed uint64 `json:"reclaimed,omitempty"`
 	tag       string
 }

@@ -1,5 +1,17 @@
 // Package host is all that nodes and coordinators know of time, chance and concurrency.
-// A server supplies goroutines and real clocks; the simulator supplies a seeded event queue.
+//
+// The goal is that the simulator runs the same code as a server, and that a seed replays any failure. So the protocol's
+// packages start no goroutine, read no clock and draw no random number of their own. They ask a [Host]. Package realhost
+// supplies threads and real clocks, and package simhost a seeded queue of events.
+//
+// A node's host is a [Loop]. Its work is of three kinds:
+//
+//	on the loop  all protocol state, which so needs no lock; nothing here may block
+//	a Task       a function that the loop or one worker runs whenever it is woken; it must not block either
+//	a job        work that may block on the disk, started by Go with a Priority
+//
+// A job touches none of the loop's state. It is given what it needs, and hands its result back with After(0, ...). A long job
+// calls Pace about every 100 µs, which is where it gives way to requests.
 package host
 
 import "time"

@@ -52,7 +52,7 @@ func (c *Comparer) Announce(v recompute.Voucher) {
 	}
 }
 
-// ReceiveVoucher takes a peer's.
+// ReceiveVoucher takes a peer's voucher.
 func (c *Comparer) ReceiveVoucher(m Voucher) {
 	if c.HasCounters() {
 		c.Counters.Vouch(recompute.Voucher(m))
@@ -72,7 +72,7 @@ func (c *Comparer) proposeCutIfDue(now time.Duration) {
 // takesCutAt is false for a replica that is catching up, whose steps should be large.
 func (c *Comparer) takesCutAt(index uint64) bool { return c.takesPartAt(index) && !c.member.Behind() }
 
-// nextSeat passes over the seats whose holders aren't serving.
+// nextSeat returns the seat whose turn is next. It passes over those whose holders aren't serving.
 func (c *Comparer) nextSeat() int {
 	own, _ := c.member.Seat()
 	state, serving := c.member.State(), slices.Collect(c.member.ServingPeers())

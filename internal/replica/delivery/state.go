@@ -1,5 +1,3 @@
-// Package delivery gets rows into the logs of shards whose replicas never held them: the rest of an event that reached
-// only some of its shards, backfills and imports. A Forwarder sends a shard's own, and an Inbox takes in those of others.
 package delivery
 
 import (

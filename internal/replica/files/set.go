@@ -1,4 +1,18 @@
 // Package files opens a replica's folders, repairs them after a fault, and reads the saved log back.
+//
+// A replica has its shard's log, and its views, which are the counts that are made from that log. An [Opener] opens both as
+// one [Set]. After a fault the replica closes its Set, names a [Repair], and the Opener carries that out before it opens the
+// next.
+//
+// # Invariants
+//
+//  1. Files are closed only once no job may be using them.
+//  2. What a process has found wrong outlasts it, as a note on the disk and in the witness. So a restart doesn't trust those
+//     files again (repair.go).
+//  3. A repair may be repeated after a failure at any step.
+//  4. Runs are used only with the log that they were counted from (opening.go).
+//  5. A log of events that a replica gives up isn't just deleted. The node keeps it until its events are known to be on a majority
+//     (kept.go).
 package files
 
 import (

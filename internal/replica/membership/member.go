@@ -1,17 +1,3 @@
-// Package membership decides who a shard's replicas are, who leads them, and whether this one may serve.
-//
-//	beat.go, peers.go       who is alive, with clock.go and lag.go
-//	others.go               what the shard can do without this replica
-//	proofs.go               up to when this replica holds every acknowledged event
-//	elections.go            who leads
-//	role.go, raftid.go      this replica's seat and Raft id
-//	disk.go                 what its files show of its own disk and its peers', with heard.go and promises.go
-//	seating.go, markers.go  replacing a replica, with handover.go
-//	resume.go, rollcall.go  restarting a shard that lost its majority, with risk.go and shortfall.go
-//	history.go, diverged.go telling two histories of a shard apart
-//	state.go, apply.go      what the log says about the seats
-//
-// All of it runs on the loop.
 package membership
 
 import (

@@ -1,4 +1,3 @@
-// Package rollout takes a shard through a change of the feature definitions, and on the control shard moves that change on.
 package rollout
 
 import (

@@ -1,5 +1,18 @@
-// Package wire encodes what passes between a coordinator and a node. The link's handshake carries its version, and
-// docs/formats/frames.md has an outline. Numbers without a size are varints.
+// Package wire encodes what passes between a caller and a node, on a link.
+//
+// A link carries one of two conversations:
+//
+//	a coordinator and a replica  Frames of rows go out, and Replies come back: SYNCED, or Figures for each key, or a Refusal
+//	a relay and a gateway        Calls go out, and one Answer comes back for each
+//
+// A [Frame] may have several replies from each replica, since its sync and its keys' values are ready at different times. A
+// reply names its sender by a [Voice], which says which holder of a seat speaks. So a coordinator can tell whether its replies
+// make a [Majority], even while a seat changes hands. A frame may also go through a door (door.go).
+//
+// Every request starts with the version of its sender's map, and a node that has a later map sends that back.
+//
+// The link's handshake carries the protocol's version, and docs/formats/frames.md has an outline. In the layouts here, a
+// number in brackets is a size in bytes, and numbers without one are varints.
 package wire
 
 import (

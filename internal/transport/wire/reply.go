@@ -68,7 +68,7 @@ func (r Refusal) After(delay time.Duration) Refusal {
 // A Reply is some of what a replica has to say of a frame. More may follow.
 type Reply struct {
 	Number uint64 // of the frame's id
-	// Refusal says that the replica has declined the frame: it holds nothing on this coordinator's word.
+	// Refusal says that the replica has declined the frame, so this request has stored nothing there.
 	Refusal Refusal
 	// Synced says that the frame is on the disk of the replica that Voice names.
 	Synced bool

@@ -11,7 +11,7 @@ import (
 // A Voice says which holder of a seat speaks, and the newest incarnation that it knows for each seat.
 type Voice struct {
 	Seat, Seats uint8
-	Known       [cluster.MaxSeats]uint64 // its own seat's is its own
+	Known       [cluster.MaxSeats]uint64 // by seat; that of its own seat is the speaker's incarnation
 }
 
 // Outdates reports that v knows the other to have been replaced.

@@ -1,4 +1,17 @@
-// Package realhost has the hosts of a real process: a Host for a caller, and a Loop for a node.
+// Package realhost has the hosts of a real process: a [Host] for a caller, and a [Loop] for a node.
+//
+// Waking a goroutine costs more than a small request does. So the request path runs on a few long-lived threads, each a
+// [Thread] that works in rounds: it reads the sockets that are ready, runs its timers and tasks, and writes what those have
+// queued. Work gathers by itself under load, since a longer round finds more input.
+//
+// A node has these threads:
+//
+//	the loop       owns the protocol state (loop.go)
+//	front threads  serve callers' connections (fronts.go)
+//	workers        count; with few cores, the loop does that itself (worker.go)
+//	jobs           do background work at a low priority, and give way to the others (queue.go, giveway.go)
+//
+// docs/architecture.md says how they share the cores.
 package realhost
 
 import (
