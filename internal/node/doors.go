@@ -14,7 +14,7 @@ const (
 	doorReply
 )
 
-// doors are the node's own, and its sessions for those of its shards' nodes.
+// doors has the node's own door, and a session for each peer's door that sends frames here.
 type doors struct {
 	*door.Door
 	node     *Node

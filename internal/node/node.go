@@ -67,8 +67,8 @@ type Config struct {
 	Memory                     int64 // for the counters
 	CloseAfter, RecomputeEvery time.Duration
 	ReplaceAfter               time.Duration // how long a node may be silent before its seats go to others
-	FoldersNeverCopied         bool          // as in a trust.Folder
-	LeavesKeys                 bool          // as in serve.Config
+	FoldersNeverCopied         bool          // the operator's word that no node ever runs from a second folder; see trust.Folder
+	LeavesKeys                 bool          // each replica may leave a third of the keys to its peers; see serve.Config
 	Doors                      door.Mode
 	Log                        *slog.Logger
 

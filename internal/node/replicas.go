@@ -33,7 +33,7 @@ type layout struct {
 	tombstones *event.Erasures
 }
 
-// erasures returns the map's. A replica's own come by its log, which may be far behind.
+// erasures returns the erasures that the map names. A replica's own come by its log, which may be far behind.
 func (l *layout) erasures(marker event.Marker) *event.Erasures {
 	l.indexed.Do(func() { l.tombstones = l.Tombstones.Erasures(marker, 0, l.Features.FieldNames()) })
 	return l.tombstones
@@ -142,8 +142,9 @@ func unknownShards(m *cluster.Map, folders []string) (unknown []cluster.ShardID)
 	return unknown
 }
 
-// createReplicas makes one for each shard that the map puts here, and for each that has a folder and so may still be needed.
-// It reports whether any had one, which is made only after the write-ahead log.
+// createReplicas makes a replica for each shard that the map puts here, and for each that has a folder and so may still be
+// needed.
+// It reports whether any had a folder. If so, the node has had a write-ahead log too, since that is made first.
 func (n *Node) createReplicas(m *cluster.Map) (hadFolder bool, _ error) {
 	dir := filepath.Join(n.config.Dir, shardsFolder)
 	if err := n.config.FS.MkdirAll(dir); err != nil {

@@ -66,7 +66,7 @@ type Config struct {
 	RecomputeEvery time.Duration
 	ReplaceAfter   time.Duration
 	DrainDelay     time.Duration
-	// FoldersNeverCopied is the operator's promise that no data folder is ever replaced by an older copy. See trust.Folder.
+	// FoldersNeverCopied is the operator's word that no node ever runs from a second folder. See trust.Folder.NeverCopied.
 	FoldersNeverCopied bool
 	// LeavesKeys lets each replica leave a third of the keys to its peers on the request path. See serve.Config.
 	LeavesKeys bool

@@ -50,7 +50,7 @@ type Meter struct {
 	calls, flushes   int // since sampledAt
 	sampledAt        time.Duration
 	rate, pace, busy float64 // moving averages of calls and flushes a second, and of the fronts' share
-	thin             bool    // by the latest sample's map. Otherwise frames fill by themselves, and waiting pays only on a busy node
+	thin             bool    // the cluster's shards are on different nodes; otherwise frames fill by themselves, and waiting pays only on a busy node
 
 	_    cpu.CacheLinePad // every answer reads the load, and every flush changes the rest
 	load atomic.Uint32

@@ -85,8 +85,9 @@ func (b *Budget) Spend(limit int) bool {
 	return true
 }
 
-// Earn follows a prompt answer.
+// Earn pays off a little of the debt, for a prompt answer.
 func (b *Budget) Earn() { b.debt = max(b.debt-1, 0) }
 
-// Refund is for a hedge that has outrun a node, or that added no load since its own node was silent.
+// Refund takes one hedge off the debt. That is for a hedge that has outrun a node, or that added no load since its own node
+// was silent.
 func (b *Budget) Refund() { b.debt = max(b.debt-AnswersPerHedge, 0) }

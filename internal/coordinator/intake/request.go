@@ -65,7 +65,8 @@ func (r *Request) dropDraft() {
 	r.draft = nil
 }
 
-// planned is a feature that belongs in the reply. With a lack, it is unavailable whatever the cluster says.
+// planned is a feature that belongs in the reply. If the request lacks something that the feature needs, it is unavailable
+// whatever the cluster says.
 type planned struct {
 	index uint16
 	lack  lack

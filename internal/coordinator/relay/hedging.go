@@ -28,7 +28,8 @@ func (r *Relay) patience(left, now time.Duration) time.Duration {
 	}
 }
 
-// leaveOutrun follows a whole answer to a send. It finds the nodes that this send has outrun, and hedges their calls.
+// leaveOutrun is called when a send has had a whole answer. It finds the nodes that this send has outrun, and hedges their
+// calls.
 func (r *Relay) leaveOutrun(won *send, now time.Duration) {
 	for _, n := range r.nodes {
 		late := won.hedge || now-n.silentSince > r.tail.Usual()

@@ -96,7 +96,8 @@ func (n *node) settle(s *send) (was send) {
 	return was
 }
 
-// avoid takes when the node's trouble began, since it then has as much to catch up on.
+// avoid has calls keep away from a node whose trouble began at since. They do so for at least as long as the trouble lasted,
+// since the node has that much to catch up on.
 func (n *node) avoid(since, now time.Duration) {
 	if well := since - n.avoidedUntil; well > relapseWithin {
 		n.avoidance = 0
@@ -154,7 +155,7 @@ func (r *Relay) node(id cluster.NodeID) *node {
 	return nil
 }
 
-// arrangeNodes follows the map, the links and the load.
+// arrangeNodes puts the nodes in order of preference again, after a change of the map, the links or the load.
 func (r *Relay) arrangeNodes() {
 	var nodes []*node
 	for _, n := range preferred(r.layout, r.config.Zone, r.seed, r.gathering.doublings()) {

@@ -75,7 +75,7 @@ func (j *Judge) Follow(set tiers.Set, through uint64) {
 	j.order(order{do: func(t *taskState) { t.follow(set, through) }})
 }
 
-// Renew says that those tiers were made again after an erasure.
+// Renew says that the published tiers were made again after an erasure.
 func (j *Judge) Renew() { j.order(order{do: (*taskState).renew}) }
 
 // Restart has the index forget all, and take in the batches that the published tiers lack. Their verdicts aren't wanted.

@@ -156,7 +156,8 @@ func (t *taskState) mayDrop() bool {
 	return b != nil && cmp.Or(b.Entry(), b.Follows+1) <= t.streamed
 }
 
-// lastFinished is for FinishedThrough. The batches before the oldest have been dropped.
+// lastFinished returns the last entry whose rows the index no longer needs, for FinishedThrough. The batches before the oldest
+// have been dropped.
 func (t *taskState) lastFinished() uint64 {
 	if b := t.index.Oldest(); b != nil {
 		return min(b.Follows, t.streamed)

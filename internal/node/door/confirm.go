@@ -51,7 +51,7 @@ func (c *confirmer) expect(j *joined, p *Part) {
 	c.owed[p.ID] = owedPart{j.debt, p.From}
 }
 
-// Confirm takes a coordinator's confirmation, and reports whether that was of a part which the door awaited it for.
+// Confirm takes a coordinator's confirmation. It reports false unless that is of a part for which the door still waits.
 func (d *Door) Confirm(id wire.FrameID, lacking []cluster.ShardID, now time.Duration) bool {
 	c := &d.confirmer
 	owed, isOwed := c.owed[id]

@@ -95,7 +95,7 @@ func New(config Config) *Door {
 	return d
 }
 
-// Totals returns those so far.
+// Totals returns what has gone through the door so far.
 func (d *Door) Totals() Totals { return d.totals }
 
 // An Origin is a coordinator's connection.
@@ -184,7 +184,8 @@ func (d *Door) frameFor(m *cluster.Map, p *Part) *joined {
 	return j
 }
 
-// isLight tells the callers that replicas would spare, while those are short of room.
+// isLight reports a part from a light caller, while the replicas are short of room. Such parts get frames of their own, which
+// the replicas spare while they decline a flood's.
 func (d *Door) isLight(p *Part) bool {
 	if p.Now >= d.crowdedUntil || p.Kind != wire.Write {
 		return false
@@ -195,7 +196,8 @@ func (d *Door) isLight(p *Part) bool {
 	return light
 }
 
-// nextID begins at a random number, since replies name only that, and some may still come for the node's last process.
+// nextID returns the id for a new frame. Numbers begin at random, since replies name only the number, and some may still come
+// for the node's last process.
 func (d *Door) nextID() wire.FrameID {
 	if h := d.config.Host; d.lastID.Coordinator == 0 {
 		d.lastID = wire.FrameID{Coordinator: h.Rand() | 1, Number: h.Rand() >> 16}
@@ -285,7 +287,7 @@ func (d *Door) startPatrol() {
 	}
 }
 
-// patrol passes back what the impatient have so far, and frees the frames that have ended.
+// patrol passes back the replies so far to the parts whose patience has run out, and frees the frames that have ended.
 func (d *Door) patrol() {
 	const mostUnused = 256
 	now := d.config.Host.Now()

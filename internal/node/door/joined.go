@@ -31,9 +31,10 @@ type terms struct {
 	// head has each replica check the rows against the map and the tombstones that their coordinators had.
 	head    wire.RequestHead
 	targets wire.Targets
-	// late keeps origins that confirm late from having the others' rows delivered.
+	// late puts the parts of coordinators that confirm late in frames of their own. Otherwise their frames would stay
+	// unconfirmed, and the others' rows would be delivered too.
 	late bool
-	// light keeps a flood from having the others' rows declined.
+	// light puts light callers' parts in frames of their own, so that they aren't declined with a flood's.
 	light bool
 }
 
@@ -133,7 +134,7 @@ func (j *joined) take(from cluster.NodeID, reply *wire.Reply, clock host.Host) {
 	}
 }
 
-// noteHead follows all of a reply but its values. It reports whether too few replicas are left to answer the frame.
+// noteHead takes all of a reply but its values. It reports whether too few replicas are left to answer the frame.
 func (j *joined) noteHead(from cluster.NodeID, reply *wire.Reply) (failed bool) {
 	if reply.Refusal != wire.NotRefused && !slices.Contains(j.declined, from) {
 		j.declined = append(j.declined, from)
@@ -151,7 +152,8 @@ func (j *joined) noteHead(from cluster.NodeID, reply *wire.Reply) (failed bool) 
 	return failed
 }
 
-// noteVoice finds a seat that has changed hands. Only the coordinators then work out which replies go together.
+// noteVoice marks the frame as unusual if its replies show that a seat has changed hands. The door then passes them all back,
+// and leaves it to the coordinators to work out which go together.
 func (j *joined) noteVoice(v wire.Voice) {
 	if !j.hasVoice {
 		j.hasVoice, j.known = true, v.Known

@@ -81,7 +81,7 @@ func (d *Door) EndRequest() {
 	d.noted = d.noted[:0]
 }
 
-// NoteRequests counts those that have come to a peer's door.
+// NoteRequests counts the requests for a shard that have come to a peer's door.
 func (d *Door) NoteRequests(shard cluster.ShardID, requests int) {
 	d.meterOf(shard).requests += requests
 }

@@ -19,7 +19,7 @@ type backlog struct {
 	vainTerms int // that have begun since the log was last level with the writes
 }
 
-// note follows the writes and the term, and reports whether that has changed.
+// note takes the present unlogged writes and term, and reports whether the term is new.
 func (b *backlog) note(writes core.Unlogged, term uint64, now time.Duration) (isNewTerm bool) {
 	oldest, waiting := writes.Oldest()
 	if !waiting || oldest != b.oldest {

@@ -41,12 +41,12 @@ type beat struct {
 	proven                 proof
 	reminders              []trust.Reminder
 	mapVersion, tombstones uint64 // of its node's map
-	recounted              uint64 // as in a Core
+	recounted              uint64 // the tombstones that its counts have been amended for
 	latestResume           uint64 // see history.go
 	history                trust.History
 
-	held                   bool // by its log, its disk is that of the seat's keeper, perhaps under an id that it has given up
-	handedOver             bool // its disk is that of the keeper before, which still votes for the seat
+	held                   bool // by its log, its disk has all that the seat has acknowledged, even if it has since taken a new Raft id
+	handedOver             bool // its disk is that of the seat's former keeper, which still votes for the seat
 	seated, serving, voter bool
 	leading                bool // and able to: its disk works
 	follows                bool // it knows who leads
@@ -146,7 +146,7 @@ func readIncarnations(r *codec.Reader) (known [cluster.MaxSeats]uint64) {
 	return known
 }
 
-// beats sends this replica's.
+// beats sends this replica's beats.
 type beats struct {
 	*self
 	peers     *peers
@@ -154,7 +154,7 @@ type beats struct {
 	sentAt    time.Duration
 }
 
-// due reports whether it is time for the next, and takes it as sent.
+// due reports whether it is time for the next beat, and if so takes it as sent.
 func (b *beats) due() bool {
 	now := b.Host.Now()
 	if now-b.sentAt <= BeatEvery-core.TickEvery/2 {
@@ -220,7 +220,8 @@ func (b *beats) announce(findUnplaced func(now time.Duration) []cluster.NodeID, 
 	}
 }
 
-// askForProofs saves waiting for the next two beats, which adds up for an export of many shards.
+// askForProofs has every peer answer at once. That saves waiting for the next two beats, which adds up in an export of many
+// shards.
 func (b *beats) askForProofs() {
 	own := b.describe()
 	own.prompt = true
@@ -229,8 +230,8 @@ func (b *beats) askForProofs() {
 	}
 }
 
-// send reminds a peer of all its node's logs, unless both serve. The beat that lets it count on this replica so also brings
-// whatever another shard knows against its folder. Those reminders go once at the start of the frame.
+// send sends a peer a beat. Unless both serve, the frame begins with reminders from all of this node's logs, and not only this
+// shard's. So the peer learns whatever is known against its folder no later than it can count on this replica.
 func (b *beats) send(own beat, to *peer) {
 	own.echo, own.proven = to.stamp, to.proof
 	now := b.Host.Now()

@@ -7,7 +7,7 @@ import (
 )
 
 // isBreak reports that a resume from a roll call may lack acknowledged events, though nothing shows that it does.
-// Any majority has them all, so it takes too few disks whose witnesses vouch for them.
+// Any majority has all those events. So it is a break only if too few disks have a witness that vouches for them.
 func (roll rollCall) isBreak() bool {
 	if roll.Node.Map().Active < version.Third || roll.isNewShard() {
 		return false

@@ -40,7 +40,7 @@ func (c *clock) agreed() int64 {
 	return wall
 }
 
-// compareWith follows a peer's beat.
+// compareWith compares this node's wall clock with the one in a peer's latest beat.
 func (c *clock) compareWith(p *peer) {
 	const century = 100 * 365 * feature.Day // keeps the skew within a Duration
 	p.skew = time.Duration(min(max(p.wall-c.Host.Wall(), -century), century)) * time.Millisecond

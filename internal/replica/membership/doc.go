@@ -17,6 +17,15 @@
 //
 // docs/membership.md walks through each case.
 //
+// # Words
+//
+//	beat      the message in which a replica describes itself to a peer, ten times a second
+//	holder    the replica that the log gives a seat
+//	keeper    the replica whose disk has what the seat has acknowledged: the holder once it has drained, and the one before until then
+//	founder   the replica that leads a resume; in a Seat, any holder that a resume has seated
+//	reminder  what a replica tells a peer of how far that peer's log once was, so that the peer notices an older disk
+//	proof     a peer's word that all it held at some moment is in the log by some index
+//
 // # The files
 //
 //	beat.go, peers.go       who is alive, with clock.go and lag.go

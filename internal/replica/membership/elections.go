@@ -18,7 +18,8 @@ const (
 	outreachFor = 200 * time.Millisecond
 	// slowWrite is how long a write may take before the disk counts as hung.
 	slowWrite = 500 * time.Millisecond
-	// An election takes about writesInElection in a row. A shard allows for those that take up to longestWrite.
+	// An election takes about writesInElection writes to the disk, one after another. A shard allows for writes that take up
+	// to longestWrite each.
 	writesInElection, longestWrite = 3, 2 * time.Second
 
 	campaignPause = 150 * time.Millisecond

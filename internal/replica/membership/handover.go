@@ -7,8 +7,10 @@ import (
 	"example.com/velocity/internal/replica/entry"
 )
 
-// handOver proposes the seat entry, and reports whether it did. The seat is then out of service until it has drained.
-// So the others must have answered just now, a running holder's successor must have too and be level, and nothing may wait for an election.
+// handOver proposes the entry that gives a seat to its next holder, and reports whether it did.
+// The seat is then out of service until it has drained, so that must be quick. The other replicas must have answered just now.
+// If the old holder is running, its successor must have too, and be level with the log. And a leader passes the lead on before
+// its own seat moves, so that nothing waits for an election.
 func (l *seating) handOver(seat int, nextHolder *peer) bool {
 	now := l.Host.Now()
 	switch {

@@ -21,7 +21,8 @@ func resumeIn(founding raft.Entry) trust.Resume {
 	return r
 }
 
-// noteResume follows the applying of its founding entry. Histories share the list, so it makes a new one.
+// noteResume adds a resume to the state's list, once its founding entry has been applied. It makes a new list, since histories
+// share the old one.
 func (s *self) noteResume(founding raft.Entry) {
 	r, state := resumeIn(founding), s.state
 	if r.Document = s.owner.DocumentVersion(); r.Index > 1 && state.votes(s.id) {
@@ -32,7 +33,7 @@ func (s *self) noteResume(founding raft.Entry) {
 	}
 }
 
-// History is empty while the files are closed.
+// History returns the resumes that the replica's log has been through. It is empty while the files are closed.
 func (s *self) History() trust.History {
 	if !s.IsOpen() {
 		return trust.History{}
@@ -95,7 +96,8 @@ func (ps *peers) isStray(p *peer, b *beat) bool {
 	return true
 }
 
-// asStray keeps what it takes to answer the peer, and so to release it. Without a Raft id it counts for nothing.
+// asStray returns only the parts of a stray's beat that it takes to answer that peer, and so to release it. Without a Raft id,
+// the peer counts toward no majority.
 func (b *beat) asStray() *beat {
 	return &beat{stamp: b.stamp, echo: b.echo, wall: b.wall, prompt: b.prompt, latestResume: b.latestResume}
 }

@@ -24,12 +24,12 @@ type lag struct {
 	peers *peers
 
 	levelAt  time.Duration
-	target   uint64        // what they had applied
-	targetAt time.Duration // no earlier than this
+	target   uint64        // what those peers had applied
+	targetAt time.Duration // a time no later than when they had
 	behind   bool
 	aside    bool // it is behind, or its counters have yet to recover from that
 	missed   bool // the others are too few to take writes
-	needed   bool // they are, without those that have stepped aside too
+	needed   bool // the others are too few, if those that have stepped aside too are left out
 }
 
 func (l *lag) update() {

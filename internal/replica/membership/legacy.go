@@ -12,7 +12,8 @@ import (
 // mostTermsSearched bounds the time that ListResumes adds to a start.
 const mostTermsSearched = 1024
 
-// ListResumes gives a state from release 0.4 those that its log still has, as far as that can be read. Each begins a term. It blocks.
+// ListResumes fills in the resumes of a state from release 0.4, which listed none. It finds those that the log still has, as
+// far as that can be read. Each resume begins a term. It blocks.
 func (s *State) ListResumes(log *shardlog.Log) {
 	first := log.First()
 	if len(s.Resumes) > 0 || s.ResumesFrom > log.State().Commit { // a borrowed state may be of other entries

@@ -34,11 +34,11 @@ type Owner interface {
 // A Condition is how a replica's files and memory are.
 type Condition struct {
 	LogSetAside   bool // it started afresh, and hasn't served since
-	LogDamaged    bool // it is about to
+	LogDamaged    bool // its log is damaged, and is about to be set aside
 	ShortOfMemory bool // it has no room for an import
 	StoresNothing bool // its disk is nearly full, hangs or fails
 	GivesNoValues bool // it may store writes, but peers can't leave keys to it
-	// Shed is the share of all writes that it has no room for, in 255ths.
+	// Shed is the share of all writes that it has no room for, in 255ths. The lowest level, 1, only warns callers.
 	Shed uint8
 }
 
@@ -110,7 +110,7 @@ func (m *Member) Join() {
 	m.announce()
 }
 
-// Leave follows the closing of the replica's files.
+// Leave stops taking part in the shard, once the replica's files have been closed.
 func (m *Member) Leave() {
 	m.resume.ballots = ballots{}
 	m.role.leaveSeat()
@@ -139,7 +139,8 @@ func (m *Member) Act() {
 	m.resume.resumeIfStuck()
 }
 
-// UpdateRole follows a change of the state, and a write of the log.
+// UpdateRole works out again whether the replica holds a seat and may serve. Call it after each change of the state, and each
+// write of the log.
 func (m *Member) UpdateRole() { m.role.update() }
 
 func (m *Member) updateLiveness() {
@@ -158,7 +159,7 @@ func (m *Member) announceServing() {
 // It must be called on each of them, and may come at any time.
 func (m *Member) AcceptRisk() error { return m.resume.acceptRisk() }
 
-// ForgetAcceptedRisk follows the loss of data that the operator counted on.
+// ForgetAcceptedRisk ends an operator's acceptance of risk, when data that the operator counted on has been lost since.
 func (m *Member) ForgetAcceptedRisk() { m.self.acceptedWith = nil }
 
 // YieldLead has a leader pass the lead to a peer that knows of no damage. Failing that it picks any at random, if told to.

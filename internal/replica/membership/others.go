@@ -52,8 +52,9 @@ func (v View) CanBeSpared(since time.Duration, applied uint64) bool {
 	})
 }
 
-// OthersAmendedMore reports that the others have recounted for more erasures, and can give values.
-// The order is strict, so replicas never all leave the values to each other.
+// OthersAmendedMore reports that the others have corrected their counts for more erasures than this replica, and can give
+// values.
+// It takes strictly more, so replicas never all leave the values to each other.
 func (v View) OthersAmendedMore(now time.Duration) bool {
 	return v.othersGiveValues(now, v.m.self.Amended+1)
 }

@@ -125,7 +125,8 @@ func (ps *peers) sentAt(stamp uint64) time.Duration {
 	return 0
 }
 
-// majorityTime returns the latest time that a majority of the seats reach. This replica reaches now.
+// majorityTime returns the latest time that a majority of the seats have reached, where timeOf gives each peer's. This replica
+// counts as having reached now. It is zero if too few peers have any time.
 func (ps *peers) majorityTime(now time.Duration, timeOf func(*peer) time.Duration) time.Duration {
 	var bySeat [cluster.MaxSeats + 1]time.Duration
 	for _, p := range ps.list {

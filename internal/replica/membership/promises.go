@@ -10,7 +10,7 @@ import (
 // A resume may go on without this replica's log ever showing it. So before it does, each replica saves the others' promises
 // in its note. It can then find out any folder that a node had left behind by then, be it for a copy or for an empty one.
 
-// promisesIn returns those of the other nodes.
+// promisesIn returns the other nodes' promises in a ballot.
 func (s *self) promisesIn(m ballot) (promises []trust.Promise) {
 	for _, id := range m.promised {
 		if core.NodeOf(id) != s.Self {
@@ -20,7 +20,7 @@ func (s *self) promisesIn(m ballot) (promises []trust.Promise) {
 	return promises
 }
 
-// notePromises keeps the latest of each of the cluster's nodes.
+// notePromises keeps a ballot's promises. It keeps only the latest promise of each of the cluster's nodes.
 func (ps *peers) notePromises(m ballot) {
 	for _, latest := range ps.promisesIn(m) {
 		ps.promises = append(slices.DeleteFunc(ps.promises, func(p trust.Promise) bool {

@@ -8,7 +8,8 @@ import (
 // caughtUpWithin is how far behind a replica that has come back may still be when it first reports ready.
 const caughtUpWithin = time.Second
 
-// A proof says that all its sender held when it heard a stamp is in the log by an index.
+// A proof answers a peer's beat, which it names by its stamp. It says that all the writes which its sender held when that beat
+// came are in the log by an index.
 type proof struct{ stamp, index uint64 }
 
 // proofs tracks up to when this replica holds every acknowledged event.

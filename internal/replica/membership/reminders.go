@@ -21,7 +21,7 @@ func AppendReminders(dst []byte, reminders []trust.Reminder) []byte {
 	return dst
 }
 
-// ReadReminders reads a list of them.
+// ReadReminders reads a list of reminders.
 func ReadReminders(r *codec.Reader) (reminders []trust.Reminder) {
 	for left := r.Uvarint(); left > 0 && r.Err() == nil; left-- {
 		reminders = append(reminders, readReminder(r))

@@ -36,7 +36,8 @@ func (roll rollCall) riskAccepted() bool {
 	})
 }
 
-// Renewed follows a document, which after an accepted risk is always an entry.Renewal.
+// Renewed says that the log has new definitions or a new map, which ends any open risk. After an accepted risk, such an entry
+// is always an entry.Renewal.
 func (m *Member) Renewed() { m.self.state.Risk, m.self.state.Shortfall.Open = 0, false }
 
 // Defined reports whether a data shard has definitions under which it may store and answer. Its node's map must have

@@ -23,7 +23,7 @@ import (
 // nearlyCaughtUp is how many entries a learner may lack when the old holder is stopped for it.
 const nearlyCaughtUp = 1024
 
-// seating is the leader's part in that.
+// seating is the leader's part in giving seats to replicas.
 type seating struct {
 	*self
 	peers     *peers

@@ -108,7 +108,7 @@ func (s *State) awaited() (nodes []cluster.NodeID) {
 	return nodes
 }
 
-// Nodes lists those that a resume waits for or whose votes count, some more than once.
+// Nodes lists the nodes that a resume waits for or whose votes count, some more than once.
 func (s *State) Nodes() []cluster.NodeID {
 	nodes := s.awaited()
 	for _, id := range s.members().Voters {

@@ -38,7 +38,8 @@ func (v View) Behind() bool { return v.m.lag.behind }
 // Lagging reports that the replica is far behind its peers, and should leave the values to them.
 func (v View) Lagging() bool { return v.m.lag.aside }
 
-// Needed reports that the others make no majority that takes writes, but for any that are Lagging. Like that, it changes only with a Tick.
+// Needed reports that the shard can't take writes without this replica, not counting peers that are Lagging. Like Lagging, it
+// changes only with a Tick or a beat.
 func (v View) Needed() bool { return v.m.lag.needed }
 
 // InMajority reports that the round trips to a serving majority, this replica counted in, last until a time.

@@ -1,8 +1,3 @@
-// Package wal is a node's write-ahead log: records are made durable in groups, one write a group.
-//
-// Groups gather in the witness, so a record outlives its process from the moment that it is appended.
-// Files are written in full before use and reused after, so that a group's sync changes no file system metadata.
-// A position counts the record bytes before it, over the log's whole life. docs/formats/wal.md has the layout.
 package wal
 
 import (
@@ -67,7 +62,7 @@ type Log struct {
 	writing, preparing bool
 	groupWanted        bool     // even without records
 	closing            *closing // nil until Close
-	holeEnd            uint64   // as in a Recovery, until it is released
+	holeEnd            uint64   // where the hole that Open found ends, or zero once that has been released
 }
 
 // Open calls replay with every readable record that wasn't released, in order, and returns the log ready for more.

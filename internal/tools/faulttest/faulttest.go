@@ -1,7 +1,7 @@
 // Package faulttest puts real processes through faults under load, and records what their callers saw.
 //
 // The parts are workload, which sends the requests; schedule and proxy, which inject the faults; record,
-// which holds the evidence; and check, which judges it by the contract as restated in rules.
+// which holds the evidence; and check, which judges it by the promises as restated in rules.
 package faulttest
 
 import (
