@@ -5,6 +5,7 @@ Figures are of the code at the time of writing, and an entry that a later one su
 [The manual](../docs/architecture.md) describes today's product. [The index of bugs](bugs/README.md) lists a note for each bug, fixed or open.
 
 Older entries use older names. A "family" is now a group, and a cluster's "life" is its incarnation.
+Where an entry speaks of a tester, a reader or a review, that was a model which had not written the code.
 
 ## Read these ten first
 
@@ -37,6 +38,7 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [one-window](one-window.md) | One admission rule: a window for each token, shard and kind of call |
 | [rations](rations.md) | Why calls of 4 ms failed within capacity, and how nodes ration an overload |
 | [deadlines](deadlines.md) | Calls are admitted by their deadlines, and what has grown is shed first |
+| [backed-up-sockets](backed-up-sockets.md) | Why a flood of HTTP calls makes them all late, and the cures that lost |
 | [one-budget](one-budget.md) | One bound on a replica's memory, with a warning to callers before it is reached |
 
 ## Ways in
@@ -75,12 +77,14 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [trading-cores](trading-cores.md) | After a collection, tied threads trade cores instead of moving |
 | [memory-limit](memory-limit.md) | How `--memory` sets the collector's limit |
 | [rare-collections](rare-collections.md) | The heap takes the room that the tables leave, and touches it before a node is ready |
+| [short-collections](short-collections.md) | Requests halt while garbage is marked on every core, and there is less to mark |
 | [less-garbage](less-garbage.md) | Held rows and received entries have one owner each, so their memory is reused |
 | [jobs-give-way](jobs-give-way.md) | Jobs run at nice 6, in short steps |
 | [cpu-quota](cpu-quota.md) | Only busy threads poll, none does under a CPU quota, and jobs rest near it |
 | [disk-scheduler](disk-scheduler.md) | Background work reaches the disk in small, paced steps |
 | [tail](tail.md) | A timeline of each frame's stages found the stalls that guessing hadn't |
 | [aged-tail](aged-tail.md) | The tail of an aged node was the collector's |
+| [stalls-of-three-minutes](stalls-of-three-minutes.md) | Long runs stalled for the generator's collections and the host's disk, and not for the nodes |
 | [burst](burst.md) | What 500,000 events a second took, change by change |
 | [long-burst](long-burst.md) | Why a minute of that was worse than twelve seconds |
 
@@ -237,7 +241,7 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | [checking-0.4](checking-0.4.md) | The records and seeds that checked 0.4 |
 | [second-readings](second-readings.md) | What a second reader found in changed tests, and in the riskiest changes |
 | [checking-0.6](checking-0.6.md) | The records of requests that checked 0.6, and what they found |
-| [the-manual-against-the-code](the-manual-against-the-code.md) | Where the manual of 0.2 promised less than the brief |
+| [the-manual-against-the-code](the-manual-against-the-code.md) | Where the manual of 0.2 promised less than was required |
 | [where-the-documents-disagreed](where-the-documents-disagreed.md) | The same for 0.4, and the rule that a promise stands whole |
 
 ## The code
@@ -245,6 +249,7 @@ Older entries use older names. A "family" is now a group, and a cluster's "life"
 | entry | what it decided or found |
 | --- | --- |
 | [splitting-the-replica](splitting-the-replica.md) | One package for each of a replica's jobs |
+| [splitting-by-data](splitting-by-data.md) | The node and the definitions are split into parts that own their data |
 | [replica-stages](replica-stages.md) | A replica has six named stages |
 | [jobs-call-back](jobs-call-back.md) | A job always calls back, and a node's long job is a lease |
 | [one-client](one-client.md) | One client for operators, and one typed way to change the map |

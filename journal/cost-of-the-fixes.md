@@ -1,4 +1,4 @@
-# What the last round's fixes cost
+# What the fixes to 0.2 cost
 
 **Question.** A dozen fixes touched the request path: longer id memories, ranked extremes, paged records, admission in the caller, and checks on disks and claims. None was timed alone.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 The simulator shares the product's code and its author's assumptions. A second check had to see only what a caller sees, run
-without root, and give the same verdict on a busy 2-core machine as on a quiet one. It was written from the contract and
+without root, and give the same verdict on a busy 2-core machine as on a quiet one. It was written from the promises and
 the design, without reading the counting, shard, node or coordinator code.
 
 ## Choices

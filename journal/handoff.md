@@ -39,7 +39,7 @@ members. Here a member that moves to a later bucket gives +1 there and −1 wher
 depend on what the batch view said. When a recompute changes a key's members, the key's newer copies are resolved again.
 
 **First copy wins live; the recompute corrects.** Making the live views exact at once would need `max` and `distinct` to be
-undone on the request path. The contract allows any one copy. It doesn't allow two, so a copy that joins two counted
+undone on the request path. The requirements allow any one copy. They don't allow two, so a copy that joins two counted
 events makes reads of that key wait for a recompute.
 
 **Replicas can disagree about members.** If A has corrected a winner and B hasn't, B may call a pending member known

@@ -55,8 +55,8 @@ The simulator's copies are durable, so its test uses a real process.
 
 ## Telling a new shard from one that lost everything
 
-Only the map can know, and a node with an empty folder makes the first map again from its flags. A flag such as "this is the first start" would settle it, but the contract
-restarts an emptied node with the same arguments. So founding needs word from others: the control shard from every node, and the rest from the control shard.
+Only the map can know, and a node with an empty folder makes the first map again from its flags. A flag such as "this is the first start" would settle it, but we must let an operator
+restart an emptied node with the same arguments. So founding needs word from others: the control shard from every node, and the rest from the control shard.
 
 - One outsider's word was tried first. Emptied outsiders report more often than good ones, so with six of nine nodes wiped, 1 seed of 8 founded again.
 - Nodes that joined later aren't in the first map, and their links are refused. Their call is still proof enough to found nothing, so founding waits 400 ms for one.

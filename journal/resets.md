@@ -6,7 +6,7 @@ a reset can come a day late, by import at any age, or be moved earlier by anothe
 | option | verdict |
 | --- | --- |
 | Zero the counter when a reset comes | It depends on the order of arrival, so replicas would differ |
-| Keep the total after the last reset in its bucket, and recount from the log when a reset falls among earlier events | The contract allows this, by flagging the value `correcting`. But the recount must deduplicate every id of a bucket that can be a day long, and a busy key with concurrent callers would need one in every recompute. Not built |
+| Keep the total after the last reset in its bucket, and recount from the log when a reset falls among earlier events | The requirements allow this, by flagging the value `correcting`. But the recount must deduplicate every id of a bucket that can be a day long, and a busy key with concurrent callers would need one in every recompute. Not built |
 | A total for every millisecond, in the key's record | Exact, and all inside one package. But an attack on one account at 1,000 a second makes a record of 7 MB an hour, which every read and merge goes through. Not built |
 | **Totals by step in the key's record, and a record for each step with its milliseconds** | Chosen |
 

@@ -5,7 +5,7 @@
 ## The problem
 
 `strict` was settle mode: the answer waited for Raft, so every request made five shards order and sync at once. Its p99 was 41 ms at 14,000 events/s
-and 98 ms at 54,000, and the contract says "about one more round trip".
+and 98 ms at 54,000, and the requirements say "about one more round trip".
 
 ## Options
 

@@ -1,6 +1,6 @@
 # The manual against the code
 
-At `fcd9a36`, the manual promised less than the brief in 23 places, and disagreed with itself in 12. Each was read again after the fixes, beside the code and the bugs' files.
+At `fcd9a36`, the manual promised less than was required in 23 places, and disagreed with itself in 12. Each was read again after the fixes, beside the code and the bugs' files.
 "Known issue" is a row of the README, with a test that is expected to fail.
 
 ## Where it promised less

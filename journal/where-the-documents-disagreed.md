@@ -1,6 +1,6 @@
 # Where the documents disagreed
 
-A reading of release 0.4's promises found eighteen places where two pages disagreed, or one promised less than the brief. Some promises had also gained conditions, or had been cut to shorten a page.
+A reading of release 0.4's promises found eighteen places where two pages disagreed, or one promised less than was required. Some promises had also gained conditions, or had been cut to shorten a page.
 The rule for settling them: a promise stands whole, and a case that breaks it is a [known issue](../docs/known-issues.md), and not a condition in the promise.
 
 | | the disagreement | how it is settled |

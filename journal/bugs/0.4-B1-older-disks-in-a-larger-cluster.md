@@ -1,6 +1,6 @@
 # Older disks passed after a reboot, though other nodes could have told
 
-**Found by** reasoning in an earlier round, and shown on real processes: `ok` 5 for 25 events. **Fixed in part.**
+**Found by** reasoning for an earlier release, and shown on real processes: `ok` 5 for 25 events. **Fixed in part.**
 
 **Cause.** Only a shard's own nodes knew how far its logs were.
 

@@ -1,6 +1,6 @@
 # `init` on emptied nodes counts from zero
 
-**Found by** an earlier round's test of operators' mistakes. **Fixed for members that are running, and [by a note](../second-init.md) for the rest.**
+**Found by** an earlier release's test of operators' mistakes. **Fixed for members that are running, and [by a note](../second-init.md) for the rest.**
 
 **Cause.** Take two histories. In one, a cluster is emptied on purpose and made again, as for a restore. In the other, the nodes in `--peers` lose their disks while later members are down.
 Those nodes have the same flags, folders and answers in both, and the first must found a cluster.

@@ -29,7 +29,7 @@ Such nodes shed writes from about 6,000 a second, and the rows swing too much to
 | 0.5 under cluster version 1, 10,000 | 20,743 | 43,869 |
 | the same, waiting 40 ms for a confirmation in place of 250 | 48,187 | 39,993 |
 
-So 0.4 sheds from the same rate, and this round's changes of admission aren't the cause. Cluster version 2 sheds more at the higher rate. We take that for the stamps, which lengthen these dated rows.
+So 0.4 sheds from the same rate, and 0.5's changes of admission aren't the cause. Cluster version 2 sheds more at the higher rate. We take that for the stamps, which lengthen these dated rows.
 
 **Cause.** A record may leave RAM only once every write of its epoch, and of all earlier ones, is in the runs. So while a dead caller's write waits for its confirmation, no later record can go, and those fill the budget.
 

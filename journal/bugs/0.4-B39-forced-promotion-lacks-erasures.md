@@ -1,6 +1,6 @@
 # A forced promotion lacked the last erasures
 
-**Found by** reasoning in an earlier round, and listed in the manual.
+**Found by** reasoning for an earlier release, and listed in the manual.
 
 **How it showed.** A standby whose restore was behind served an erased identifier after `promote --yes`, although the backup that it had just marked held the tombstone.
 

@@ -1,6 +1,6 @@
 # A new member of the definitions split a cluster of two releases
 
-**Found** by the test of this round's fixes; no release had it. After an import with one expired row, a node that went back to 0.4 was refused by its peers, as having other settings.
+**Found** by the test of 0.5's fixes; no release had it. After an import with one expired row, a node that went back to 0.4 was refused by its peers, as having other settings.
 
 **Cause.** [The fix for replays of expired events](0.4-rules-4-new-feature-counts-replay.md) gave the definitions two members. Release 0.4 drops those, and peers compare a digest of the definitions as they encode them.
 

@@ -1,6 +1,6 @@
 # An upgraded group stops at a partition that was always quiet
 
-**Found** by the test of this round's fixes to the consumer.
+**Found** by the test of 0.5's fixes to the consumer.
 
 **How it showed.** A group that 0.4 ran without lag exited 1 on 0.5, and was told that it was new or had been stopped for too long.
 

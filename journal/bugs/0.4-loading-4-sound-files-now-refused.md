@@ -1,6 +1,6 @@
 # Stricter checks refused four sound inputs
 
-**Found** by the test of this round's fixes to imports. Release 0.4 took each. All exited 1 and changed nothing.
+**Found** by the test of 0.5's fixes to imports. Release 0.4 took each. All exited 1 and changed nothing.
 
 | input | cause | fix |
 | --- | --- | --- |

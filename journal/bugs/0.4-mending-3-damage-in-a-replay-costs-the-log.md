@@ -1,6 +1,6 @@
 # Damage that a replay meets costs the whole log
 
-**Found** by the test of this round's fixes to mending; 0.4 has it too. With one peer down, a node that counted its log again met a flipped bit, and gave the log up. The shard had no majority until that peer returned. Nothing was lost.
+**Found** by the test of 0.5's fixes to mending; 0.4 has it too. With one peer down, a node that counted its log again met a flipped bit, and gave the log up. The shard had no majority until that peer returned. Nothing was lost.
 
 **Cause.** The replay's error goes to `lifecycle.fail`, and never to the mender, which works only in a running replica.
 

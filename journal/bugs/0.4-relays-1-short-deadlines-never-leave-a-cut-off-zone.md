@@ -1,6 +1,6 @@
 # Quiet clients with short deadlines never left a cut-off zone
 
-**Found** by the test of this round's fixes to relays. With nine nodes and the clients' own zone cut from the others, none of 4,455 calls with a deadline of 50 ms succeeded. With 1 s all events were stored, but only 45 of 910 reads in bursts were answered. On 0.4 every call fails.
+**Found** by the test of 0.5's fixes to relays. With nine nodes and the clients' own zone cut from the others, none of 4,455 calls with a deadline of 50 ms succeeded. With 1 s all events were stored, but only 45 of 910 reads in bursts were answered. On 0.4 every call fails.
 
 **Cause.** A relay avoided a node only once another had answered the same call in full. The link to another zone was three hedges away, and the first two used up the allowance.
 On a crowded machine there is no time for even one. And avoidance ran out every 2 s, so real calls paid to find out again.

@@ -1,6 +1,6 @@
 # A stop that outlasted its drain flagged relayed calls
 
-**Found** by the test of this round's fixes to relays; 0.4 has it too. While a stopping node served a slow export, 106 of 7,900 reads from quiet Go clients were `overloaded`, with two healthy nodes linked.
+**Found** by the test of 0.5's fixes to relays; 0.4 has it too. While a stopping node served a slow export, 106 of 7,900 reads from quiet Go clients were `overloaded`, with two healthy nodes linked.
 
 **Cause.** After 5 s the node closed its coordinators, but kept relays' links for another second, and shed each call. A relay offers few shed calls to other nodes.
 

@@ -1,6 +1,6 @@
 # A standby that retired shards stopped following
 
-**Found by** the test of this round's last fixes to regions, on real processes.
+**Found by** the test of 0.5's last fixes to regions, on real processes.
 
 **How it showed.** Its age rose a second each second, and a planned switch left no active region for 32 to 81 s. Release 0.4 has it too.
 

@@ -1,6 +1,6 @@
 # A mount that went away for a moment ended a following backup
 
-**Found by** the test of this round's last fixes to regions, on real processes.
+**Found by** the test of 0.5's last fixes to regions, on real processes.
 
 **How it showed.** The command exited 1, and left a file under the empty mount point.
 

@@ -1,6 +1,6 @@
 # One silent node kept a returning region flagged for 8 s
 
-**Found by** the test of this round's last fixes to regions, on real processes.
+**Found by** the test of 0.5's last fixes to regions, on real processes.
 
 **How it showed.** All nodes were paused for 12 s, and one stayed so. No release had it.
 

@@ -1,6 +1,6 @@
 # A standby of a standby closed a gap over events that it lacked
 
-**Found** by the test of this round's fixes to backups, with three regions. After a window was lengthened, the third said `ok` 1 for 7.
+**Found** by the test of 0.5's fixes to backups, with three regions. After a window was lengthened, the third said `ok` 1 for 7.
 
 **Cause.** The middle region loaded its old events again, and they reached its backup with their first origin. The third skipped them by that origin, and then took the middle one's word that the window was whole.
 

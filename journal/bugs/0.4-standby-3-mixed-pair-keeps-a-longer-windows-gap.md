@@ -1,6 +1,6 @@
 # A pair on two releases keeps a closed gap through a switch
 
-**Found by** the test of this round's fixes to backups, on real processes. **Open.** No value is wrong.
+**Found by** the test of 0.5's fixes to backups, on real processes. **Open.** No value is wrong.
 
 **How it shows.** One region runs 0.4. A window is lengthened, its gap is closed on the active cluster, and the regions switch. The feature is then `unavailable`, also once both are upgraded, until its history is completed again.
 If both are upgraded before the switch, the standby closes the gap within seconds. That was run once in each direction.

@@ -1,6 +1,6 @@
 # Two restores into one standby fight over a gap
 
-**Found** by the test of this round's fixes to backups, with three regions. Release 0.4 doesn't have it.
+**Found** by the test of 0.5's fixes to backups, with three regions. Release 0.4 doesn't have it.
 
 A standby restored both other regions' backups. One restore kept noting a gap that the other lowered, and hung without a word. The feature was `unavailable` after a promotion, in 3 runs of 3. In a second form the standby stopped following, and `promote` refused.
 

@@ -1,6 +1,6 @@
 # Damage beside another fault stopped the shard
 
-**Found by** the list of known bugs (K48, K49), and by a tester of this round (s1-core-3).
+**Found by** the list of known bugs (K48, K49), and by a tester (s1-core-3).
 
 **How it showed.** A replica that read a damaged run left at once to count its whole log, so with another node down every value was flagged for as long as that took.
 With a damaged log it stayed, but one retry that needed the damaged entry pinned its stream. Its memory filled, it stopped applying the log, and so could never vouch for

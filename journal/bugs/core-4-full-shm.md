@@ -1,6 +1,6 @@
 # core-4: with `/dev/shm` full, a node had no witness
 
-**Found by** a tester of this round, on real processes. A kill then counted as a reboot.
+**Found by** a tester, on real processes. A kill then counted as a reboot.
 
 **Cause.** An empty file can be made in a full tmpfs, so the first folder was chosen, and filling the file failed.
 

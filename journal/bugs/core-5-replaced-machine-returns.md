@@ -1,6 +1,6 @@
 # core-5: a machine that was given up came back, and kept putting its successor out of service
 
-**Found by** a tester of this round, on real processes: the new node failed 26 to 82% of its probes.
+**Found by** a tester, on real processes: the new node failed 26 to 82% of its probes.
 
 **Cause.** A replica keeps one record for each node. The old process hears nothing, since replies go to the new address, and each of its beats replaced the successor's.
 

@@ -1,6 +1,6 @@
 # core-6: a leader with a wrong clock stopped expiry and comparisons on the healthy replicas
 
-**Found by** a tester of this round, on real processes.
+**Found by** a tester, on real processes.
 
 **Cause.** Only the leader puts a time into the log, and only one that a majority agrees with. Nothing made it give way.
 

@@ -1,6 +1,6 @@
 # A backlog kept a shard down long after the starvation that made it
 
-**Found by** a tester of this round, on real processes: five seats, power cuts, and a minute of busy loops on the nodes' cores. The outage went on for up to 85 s after the cores were free, with 10,000 to 18,000 unlogged rows.
+**Found by** a tester, on real processes: five seats, power cuts, and a minute of busy loops on the nodes' cores. The outage went on for up to 85 s after the cores were free, with 10,000 to 18,000 unlogged rows.
 
 **Cause.** The loop's work grew with the backlog that only the loop could drain. The tester's profile had 54% of a node in the patrol that goes after late frames.
 

@@ -2,7 +2,7 @@
 
 **Fixed**, for gRPC at the second try.
 
-**Found by** a tester of this round, on real processes: one node of 256 MiB with 400 features, and callers that read slowly. It peaked at 1,343 MiB with small HTTP batches, and at 876 with unary gRPC calls.
+**Found by** a tester, on real processes: one node of 256 MiB with 400 features, and callers that read slowly. It peaked at 1,343 MiB with small HTTP batches, and at 876 with unary gRPC calls.
 We had just tried gRPC with 300 features and callers that read at once, and had seen no more than 338 MiB of 512.
 
 **Cause.** A request's charge against its caller's memory ended when its reply was made, not when that had left.

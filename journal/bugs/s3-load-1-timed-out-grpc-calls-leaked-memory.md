@@ -1,6 +1,6 @@
 # Unary gRPC calls that timed out leaked the memory for calls
 
-**Found by** a tester of this round, on real processes. It was a regression of charging [unread replies](s3-clients-2-unread-replies-passed-the-memory.md), and was never released. **Fixed** by undoing that.
+**Found by** a tester, on real processes. It was a regression of charging [unread replies](s3-clients-2-unread-replies-passed-the-memory.md), and was never released. **Fixed** by undoing that.
 
 **How it showed.** One node of 256 MiB had 50 features, and 32 goroutines on one connection called `Counts` with a deadline of 4 ms. Between loads, the idle node admitted 1,502 calls at once, then 1,391, then 1,364.
 With 150 features it admitted none after 80 s, on any connection, until the first connection was closed. Cancelling did the same.

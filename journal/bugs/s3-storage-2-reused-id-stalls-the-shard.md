@@ -1,6 +1,6 @@
 # One id that was used over and over stalled its shard
 
-**Found by** a tester of this round.
+**Found by** a tester.
 
 **How it showed.** With `id_memory: 1m`, an import of 10,000 events that all had one id and one card left other cards' writes `unknown` or `refused` for up to 34 s of 40.
 With 5,000 stored, one more such event stopped them for 2 s. No value was wrong.

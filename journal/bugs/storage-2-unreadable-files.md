@@ -1,6 +1,6 @@
 # An unreadable file was never remade, and a failed read cost a replica its proof
 
-**Found by** an earlier tester for runs (storage-2), and by a tester of this round for the shard log (s1-core-2).
+**Found by** an earlier tester for runs (storage-2), and by a tester for the shard log (s1-core-2).
 
 **How it showed.** With a bad sector in a run or in the active log file, the replica opened the same file every 10 s for ever. With one in an old log file while another node was dead,
 the leader gave up its proof, and the shard stopped until an operator accepted the risk.
