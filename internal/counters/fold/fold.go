@@ -1,6 +1,17 @@
-// Package fold works out what some rows add to the runs before them, by sorting, with no random access to a key.
+// Package fold works out what some rows add to the runs before them. The stream and the recompute are both folds.
 //
-// The result depends only on those runs and on the set of rows, and not on the rows' order, or on how many threads have helped.
+// Updating each key's record in place would cost a cache miss or a read of the disk for every key. So a [Fold] sorts instead:
+//
+//  1. It finds which rows are copies of an earlier event, and what those change (copies.go).
+//  2. It deals what each row adds to each key into ranges of keys, which are small enough to sort within a core's cache
+//     (sorter.go).
+//  3. It adds up each key's items into one record. Members come first, since a member's move changes its key's count
+//     (sums.go).
+//  4. It writes the records as a run, and the rows' ids as a tier (write.go).
+//
+// Several threads may share each step (lane.go). The result depends only on the earlier runs and on the set of rows, and not
+// on the rows' order, or on how many threads have helped. That is why replicas write the same bytes, and can vouch for each
+// other's runs.
 package fold
 
 import (
@@ -126,7 +137,7 @@ func (f *Fold) AddDoubted(index uint64, rows []byte, novelty ids.Novelty, clearO
 	f.pieces[len(f.pieces)-1].doubted = true
 }
 
-// Misjudged follows the fold's result. It reports that trusting some doubted rows might have changed that.
+// Misjudged may be called once the fold has its result. It reports that trusting some doubted rows might have changed that.
 func (f *Fold) Misjudged() bool { return f.misjudged.Load() }
 
 // AddCopy is Add for rows that its caller won't keep. It fails if the job is to end.
@@ -164,7 +175,7 @@ func (f *Fold) AddLogged(after, through uint64, mostBytes int64) (fits bool, _ e
 	return true, err
 }
 
-// Rows counts those of a fold that has its result.
+// Rows returns how many rows the fold had. It is valid once the fold has its result.
 func (f *Fold) Rows() int64 { return f.count }
 
 // eachRow visits the rows of some pieces, with each one's piece, and its number and first byte there.

@@ -46,7 +46,7 @@ const (
 	localAcceptRiskPath = localPrefix + "accept-risk"
 )
 
-// IsStatusOrInit reports whether a path is all that one of those two commands needs.
+// IsStatusOrInit reports whether a path is that of "velocity status" or "velocity init".
 func IsStatusOrInit(path string) bool { return path == statusPath || path == initPath }
 
 var pathsOfANewNode = []string{mapPath, statusPath, localStatusPath, initPath, localInitPath}

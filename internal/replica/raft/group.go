@@ -1,7 +1,18 @@
 // Package raft runs one replica of a shard log on go.etcd.io/raft, and keeps that library's types to itself.
 //
-// A Group has no election timer: its owner decides when to campaign and when to send heartbeats.
-// It runs on the loop, and so does every callback. Only appending to the log and reading old entries are jobs.
+// The library decides what to write, send and apply, and a [Group] carries that out. It differs from the library's usual use
+// in three ways:
+//
+//  1. It has no election timer. Its owner decides when to campaign and when to send heartbeats, from what the replicas' beats
+//     say (package replica/membership).
+//  2. The library reads only the end of the log, which is in memory (tail.go), so it never waits for the disk. The leader
+//     itself sends older entries to a member that lags, at a pace that leaves room for requests (catchup.go, pacer.go).
+//  3. No request waits for the log, so entries that can wait share one sync (writer.go). That leaves the disk to the
+//     write-ahead log.
+//
+// A panic of the library, at a message that contradicts the log, fails only this replica and not its node.
+//
+// A Group runs on the loop, and so does every callback. Only appending to the log and reading old entries are jobs.
 package raft
 
 import (

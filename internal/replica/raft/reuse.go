@@ -33,7 +33,7 @@ func (r *recycler) noteSent(m *raftpb.Message) {
 	}
 }
 
-// recycle takes the last entry that has left the tail.
+// recycle reuses the memory of the released entries, up to the last one that has left the tail.
 func (r *recycler) recycle(through uint64) {
 	for r.released.Len() > 0 && r.released.At(0).Index <= through {
 		if e := r.released.TakeFirst(); e.Index > r.sentThrough {

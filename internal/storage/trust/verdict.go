@@ -1,7 +1,14 @@
 // Package trust decides how far a node's data folder can be believed.
 //
-// A folder goes back in time as a whole, so there is one verdict for the node. Judge turns Evidence into a Verdict, and the
-// Folder carries that out on each replica's Disk, once it has written it into its record. docs/formats/witness.md has the record's layout.
+// A folder that was restored from an older copy looks whole, and has valid checksums. If its replicas voted or answered, they
+// would deny events that they had acknowledged. So the node compares the folder with what is known elsewhere: by its witness,
+// by its peers' reminders, and by its observers.
+//
+// A folder goes back in time as a whole, so there is one verdict for the node. [Judge] turns [Evidence] into a [Verdict]. The
+// [Folder] writes that into its record, and then carries it out on each replica's [Disk], whose [State] says how the replica
+// may join its shard.
+//
+// docs/formats/witness.md has the record's layout.
 package trust
 
 import (
