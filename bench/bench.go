@@ -150,16 +150,13 @@ func (b *bench) record(run *results.Run) error {
 	return b.results.Add(run)
 }
 
-// draw plots every ladder in the results, and the latest death at each rate.
+// draw plots every ladder in the results, and the seconds of each case's latest run at each rate.
 func (b *bench) draw() error {
-	var ladders []*results.Run
-	deaths := map[string]*results.Run{}
+	ladders := b.results.Ladders()
+	timelines := map[string]*results.Run{}
 	for _, run := range b.results.Runs {
-		switch {
-		case run.Case == results.Ladder:
-			ladders = append(ladders, run)
-		case run.HasTimeline():
-			deaths[fmt.Sprintf("%s-%s-%.0fk", run.Case, run.System, run.Offered/1000)] = run
+		if run.HasTimeline() {
+			timelines[fmt.Sprintf("%s-%s-%.0fk", run.Case, run.System, run.Offered/1000)] = run
 		}
 	}
 	var failures []error
@@ -167,7 +164,7 @@ func (b *bench) draw() error {
 		if len(ladders) > 0 {
 			failures = append(failures, chart.Ladder(ladders, filepath.Join(b.Out, "latency"+extension)))
 		}
-		for name, run := range deaths {
+		for name, run := range timelines {
 			failures = append(failures, chart.Timeline(run, filepath.Join(b.Out, name+extension)))
 		}
 	}

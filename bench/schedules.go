@@ -26,6 +26,7 @@ const (
 	// In seconds:
 	faultLasts = 7
 	faultEvery = 12
+	deathLasts = 60
 )
 
 // An outage takes a node away, and brings it back.
@@ -109,6 +110,9 @@ var schedules = map[string]func(seconds int) []spell{
 	"cut":       func(seconds int) []spell { return briefly(cutting, seconds) },
 	"slow-disk": func(seconds int) []spell { return briefly(slowing, seconds) },
 	"away":      func(seconds int) []spell { return []spell{{killing, victim, 1, 1 + seconds/2}} },
+	"returns": func(seconds int) []spell {
+		return []spell{{killing, victim, seconds / 3, seconds/3 + min(seconds/3, deathLasts)}}
+	},
 	"restarts": func(int) (spells []spell) {
 		for node := 1; node <= results.Nodes; node++ {
 			spells = append(spells, spell{stopping, node, 1, 1})

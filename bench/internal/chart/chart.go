@@ -28,30 +28,31 @@ var (
 	palette = []color.Color{
 		color.RGBA{0, 114, 178, 255}, color.RGBA{213, 94, 0, 255}, color.RGBA{0, 158, 115, 255},
 		color.RGBA{204, 121, 167, 255}, color.RGBA{230, 159, 0, 255}, color.RGBA{86, 180, 233, 255},
+		color.Black, color.Gray{Y: 150},
 	}
 	guide = draw.LineStyle{Color: color.Gray{Y: 90}, Width: 0.75, Dashes: []vg.Length{4, 3}}
 )
 
-// Ladder draws p99 against load: a dot for every run, and for each system a line through its medians.
+// Ladder draws p99 against load: a dot for every run, and for each ladder a line through its medians.
 // The path's extension picks the format, such as .svg or .png.
 func Ladder(runs []*results.Run, path string) error {
 	p := newPlot("p99 latency against load", "offered load, thousand events/s")
-	var systems []string
+	var lines []string
 	for _, run := range runs {
-		if !slices.Contains(systems, run.System) {
-			systems = append(systems, run.System)
+		if !slices.Contains(lines, run.Line()) {
+			lines = append(lines, run.Line())
 		}
 	}
-	for i, system := range systems {
+	for i, line := range lines {
 		var dots plotter.XYs
 		for _, run := range runs {
-			if run.System == system {
+			if run.Line() == line {
 				dots = append(dots, point(run.Offered/1000, run.P99))
 			}
 		}
 		ink := palette[i%len(palette)]
 		p.Add(&plotter.Scatter{XYs: dots, GlyphStyle: draw.GlyphStyle{Color: ink, Radius: 2.5, Shape: draw.CircleGlyph{}}})
-		addLine(p, system, ink, medians(dots))
+		addLine(p, line, ink, medians(dots))
 	}
 	return save(p, path)
 }
@@ -74,8 +75,8 @@ func Timeline(run *results.Run, path string) error {
 	if err != nil {
 		return err
 	}
-	p := newPlot(fmt.Sprintf("One of three nodes fails at %.0f events/s: %.4f%% of answers ok, %d wrong",
-		run.Offered, 100*run.OKShare, run.Wrong), "seconds")
+	p := newPlot(fmt.Sprintf("%s at %.0f events/s: p99 %.2f ms, %.4f%% of answers ok, %d wrong",
+		run.Line(), run.Offered, run.P99, 100*run.OKShare, run.Wrong), "seconds")
 	var p50, p99, worst plotter.XYs
 	for _, s := range series {
 		middle := float64(s.Second) - 0.5

@@ -157,6 +157,14 @@ func (r *Run) Series() ([]Second, error) {
 // HasTimeline reports whether the run is drawn second by second. Cases are, and only they have a floor.
 func (r *Run) HasTimeline() bool { return r.Case == Death || r.Case == Network || r.Floor > 0 }
 
+// Line names the ladder that the run is a step of.
+func (r *Run) Line() string {
+	if r.Case == Ladder {
+		return r.System
+	}
+	return r.System + ", " + r.Case
+}
+
 const version = 1
 
 // A File keeps every run that was made into it, the worse ones too.
@@ -183,6 +191,17 @@ func Open(path string) (*File, error) {
 		return nil, fmt.Errorf("%s has version %d, and this program reads version %d", path, f.Version, version)
 	}
 	return f, nil
+}
+
+// Ladders returns the runs of the piece ladder, and of each case that a system ran at several rates.
+func (f *File) Ladders() (steps []*Run) {
+	for _, run := range f.Runs {
+		atOtherRate := func(other *Run) bool { return other.Line() == run.Line() && other.Offered != run.Offered }
+		if run.Case == Ladder || run.Floor > 0 && slices.ContainsFunc(f.Runs, atOtherRate) {
+			steps = append(steps, run)
+		}
+	}
+	return steps
 }
 
 // Add saves a run at once, so that a later failure doesn't lose it.

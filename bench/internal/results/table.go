@@ -37,7 +37,10 @@ var curves = map[string]func(*Second) *float64{
 	"maxs": func(s *Second) *float64 { return &s.Max },
 }
 
-const indent = "  "
+const (
+	indent     = "  "
+	hostFormat = "floor %.2f, steal %.2f"
+)
 
 // Heading goes above what Run.String returns.
 func Heading() string {
@@ -62,6 +65,9 @@ func (r *Run) row() string {
 // String is a row of the table, and indented lines of detail. They hold all that the plots need.
 func (r *Run) String() string {
 	lines := []string{r.row()}
+	if r.Floor > 0 {
+		lines = append(lines, fmt.Sprintf(hostFormat, r.Floor, r.Steal))
+	}
 	if len(r.Classes) > 1 {
 		for _, name := range slices.Sorted(maps.Keys(r.Classes)) {
 			lines = append(lines, name+": "+r.Classes[name].String())
@@ -116,7 +122,7 @@ func parseTable(text string) (runs []*Run) {
 			if last = parseRow(strings.Fields(line)); last != nil {
 				runs = append(runs, last)
 			}
-		} else if last != nil && last.HasTimeline() {
+		} else if last != nil {
 			last.parseDetail(strings.TrimSpace(line))
 		}
 	}
@@ -141,7 +147,9 @@ func parseRow(words []string) *Run {
 
 func (r *Run) parseDetail(line string) {
 	first, rest, _ := strings.Cut(line, " ")
-	if mark, ok := parsePhaseMark(line); ok {
+	if first == "floor" {
+		_, _ = fmt.Sscanf(line, strings.ReplaceAll(hostFormat, ".2", ""), &r.Floor, &r.Steal) // without them, the run just isn't drawn
+	} else if mark, ok := parsePhaseMark(line); ok {
 		r.Marks = append(r.Marks, mark)
 	} else if figures, ok := parseFigures(strings.Fields(rest)); ok && curves[first] != nil {
 		series, _ := r.Series() // the first curve finds none
