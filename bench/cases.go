@@ -69,6 +69,8 @@ func (s caseRunner) parseCase(name string) (c benchCase, err error) {
 			c.atPeak = true
 		case isNumber(word):
 			c.args = append(c.args, "--callers="+word)
+		case lengthOf(word) >= shortestRun:
+			c.duration = lengthOf(word)
 		case word == "burst" && !hasRate:
 			c.rate = s.peak * burstRate / peakRate
 			fallthrough
@@ -100,6 +102,12 @@ func (s caseRunner) parseCase(name string) (c benchCase, err error) {
 func isNumber(word string) bool {
 	_, err := strconv.ParseUint(word, 10, 32)
 	return err == nil
+}
+
+// lengthOf reads a word such as 15s, and returns zero for any other.
+func lengthOf(word string) time.Duration {
+	length, _ := time.ParseDuration(word)
+	return length
 }
 
 func (s caseRunner) parseCases() (cases []benchCase, err error) {

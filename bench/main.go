@@ -71,9 +71,11 @@ type settings struct {
 	FloorNode string `hidden:"" help:"Be one of the floor's nodes, with a journal in this folder."`
 }
 
+const shortestRun = 3 * time.Second
+
 // Validate refuses runs that are too short to measure.
 func (s *settings) Validate() error {
-	if s.Duration < 3*time.Second || s.PeerTime < time.Second || s.Repeats < 1 || len(s.Rates) > 0 && slices.Min(s.Rates) < 100 {
+	if s.Duration < shortestRun || s.PeerTime < time.Second || s.Repeats < 1 || len(s.Rates) > 0 && slices.Min(s.Rates) < 100 {
 		return errors.New("--duration must be at least 3s, --peer-time 1s, --repeats 1 and --rates 100")
 	}
 	if len(strings.Fields(s.Label)) != 1 {

@@ -34,6 +34,18 @@ func TestPrintedRunsAreReadBackFromAmongOtherText(t *testing.T) {
 	}
 }
 
+func TestAPrintedCaseIsDrawnAndMakesALadderWithItsOtherRates(t *testing.T) {
+	first, other := aDeath(t), aDeath(t)
+	first.Case, first.Floor, first.Steal = "deep+returns", 1.25, 0.5
+	other.Case, other.Floor = "deep", 1
+	second := *first
+	second.Offered = 330_000
+	file := File{Runs: parseTable(first.String() + "\n" + other.String() + "\n" + second.String())}
+	if got, want := file.Ladders(), []*Run{first, &second}; !reflect.DeepEqual(got, want) {
+		t.Errorf("the steps are %v, want %v", got, want)
+	}
+}
+
 func TestMergingAddsEachRunOnce(t *testing.T) {
 	dir := t.TempDir()
 	here, err := Open(filepath.Join(dir, "here.json"))
