@@ -248,4 +248,48 @@ A second round ran on a calm host. All answers were `ok` and none was wrong. Onl
 | `1000+tls+kill` | 5.50 | 3.09 | 49 | | 0.02 | 1.05 |
 
 One client stalled after second 100 again, but that stall doesn't seem to coincide with a node's collection. So its cause is unknown, and blaming the collections for it was a guess.
-The next trial is that case with a timeline, with and without `--no-leave-keys`.
+The next section follows that up.
+
+## What stalls a long run
+
+**The host's disk has a slow spell every 35 s, and it sets the p99 of a long run.** Collections were the wrong guess.
+
+One Go client sent the peak for three minutes, with a timeline, a trace of every process's collections, and the kernel's counters on one clock.
+
+| build, on 60 million cards | p99 | median second's p99 | the worst seconds, and their p99s | CPU | steal |
+| --- | --- | --- | --- | --- | --- |
+| `cbdcaf71` | stopped at second 95 | | | | over 2 |
+| the same with `--no-leave-keys`\* | 7.36 | 3.76 | 125 to 129: up to 35; 159 to 163: up to 34 | 16.4 | 0.58 |
+| `57d8232d` | 2.75 | 1.64 | 60: 8; 94: 6; 129 and 130: 18; 160 to 163: 10 | 12.7 | 0.02 |
+| the same on 10 million, for 140 s\*, 99.82% `ok` | 5.79 | 1.69 | slow logs in 26 to 29, 66 to 69, 105 to 108 and 121 to 124 | 13.0 | 0.31 |
+
+In nearly every slow tenth of a second, the three nodes' logs were slow at the same instant. The nodes' collections marked for 23 to 33 ms, and fell in none of the worst seconds.
+The guest had under 20 MB of dirty pages then, no major faults and no compaction. On the calm host, 1.33% of rows were slow for a sync, and 0.4% for anything else.
+
+So I ran a small script with no Velocity at all. It wrote new files directly, and beside them overwrote 8 KiB with a sync, for 110 s.
+
+| new files | the syncs' p50, p99 and p99.9 | spells |
+| --- | --- | --- |
+| 150 MB/s | 0.17, 0.44, 3.77 | no sync took 8 ms |
+| 300 MB/s, which is what three nodes write at the peak | 0.47, 4.47, 6.12 | seconds 21 to 26, 54 to 60 and 89 to 95. Most of that time went to syncs of 4 to 6 ms, and the longest took 35 |
+
+A recycled file and fresh blocks fared alike, and nothing was freed. The period fits a host that writes back its page cache after 30 s, but the guest can't see that.
+Nodes with a disk each would write a third as much to it. **The stalls of 94 to 210 ms didn't come again, so this explanation of them is likely and not proven.**
+
+**The generator had a stall of its own.** Go collects every two minutes unless `GOGC` is off, which took up to 220 ms near second 117. Since `57d8232d` the generator turns it off. Earlier runs of over two minutes may include it.
+
+### Trials before the last engine
+
+These are single runs on 10 million cards, with no audit. No answer was wrong.
+
+| build | case | s | `ok`, % | p99 | median second's | worst second's | late | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `d8a4c88b` | four Go clients | 140 | 100 | 1.88 | 1.71 | 15.5 | 0.12 | 0.01 |
+| jobs that rest after a slow write, which wasn't kept | one Go client | 180 | 100 | 1.88 | 1.73 | 5.8 | 0.09 | 0.02 |
+| `57d8232d` | `burst+10ms@800000`\* | 25 | 45.3, most of the rest never sent | 17.8 | 16.1 | 20.0 | 9.98 | 0.10 |
+| shortly before `4b410e62` | `http+1000+tls@100000` | 20 | 100 | 1.61 | 1.42 | 3.7 | 0.07 | 0.01 |
+| the same | `http+1000+tls@135000` | 20 | 100 | 1.90 | 1.75 | 4.8 | 0.10 | 0.01 |
+| the same | `grpc+1000+tls` | 20 | 100 | 2.99 | 2.17 | 23.7 | 0.19 | 0.01 |
+| the same | `1000+tls+pause`\* | 20 | 100 | 92.2 | 8.34 | 257 | 79.4 | 0.17 |
+
+Eight more runs mixed variants of the Go client, of the generator or of [collections](rare-collections.md), so their whole figures describe no design. Two of those were stopped at over two cores of steal, and four more were starred.
