@@ -232,3 +232,4 @@ Every large run above had busy clients, whose calls share packets. A quiet calle
 12. Do 1,000,000 events/s hold over 300 million cards, all `ok` in three runs of three, while a node and then a zone are lost? [By arithmetic](doors.md#the-size-of-a-cluster-for-a-million) it needs 36 nodes of eight cores.
 13. Do 102 nodes of two cores serve 2.6 times what 30 do?
 14. Only if they do: do 300 nodes carry 500,000 events/s, all `ok`?
+15. Added later: on 48 nodes, 500,000 events/s through the loss of a zone did far worse after the gateways were put on different shards. Was that the change, or the other machines? It needs both builds in turn on the same 48.
