@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -11,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/velocity/internal/platform/thread"
 	"example.com/velocity/internal/server/h2"
 	"example.com/velocity/internal/transport/link"
 	"example.com/velocity/internal/transport/security"
@@ -42,7 +42,8 @@ type port struct {
 	quiet       *quietLog
 	http        *handoff
 
-	places *places
+	places     *places
+	handshakes *handshakes
 	// unsettled counts the connections that carry HTTP or gRPC, or may yet.
 	unsettled atomic.Int64
 	handlers  sync.WaitGroup
@@ -54,7 +55,8 @@ type port struct {
 func newPort(listener net.Listener, credentials *security.Credentials, places *places, serve protocols, quiet *quietLog) *port {
 	return &port{
 		listener: listener, credentials: credentials, serve: serve, quiet: quiet, places: places,
-		http: newHandoff(listener.Addr()), connections: map[*connection]struct{}{},
+		handshakes: newHandshakes(thread.Cores(), credentials.ServerTLS),
+		http:       newHandoff(listener.Addr()), connections: map[*connection]struct{}{},
 	}
 }
 
@@ -148,8 +150,8 @@ func (p *port) secure(c *connection) error {
 		_, _ = io.WriteString(c, "HTTP/1.1 400 Bad Request\r\n\r\n") // which TLS clients report as plain HTTP
 		return errors.New("this node doesn't use TLS")
 	}
-	secured := tls.Server(c.replay, p.credentials.ServerTLS())
-	if err := secured.Handshake(); err != nil {
+	secured, err := p.handshakes.shake(c)
+	if err != nil {
 		if !hungUp(err) {
 			p.quiet.warn("a TLS handshake failed", "from", c.RemoteAddr().String(), "error", err)
 		}

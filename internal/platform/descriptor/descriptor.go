@@ -47,3 +47,10 @@ func (fd Socket) IntoConn() (net.Conn, error) {
 	defer file.Close()
 	return net.FileConn(file)
 }
+
+// Poll reports whether a read would return at once, and whether the other end will send nothing more.
+func (fd Socket) Poll() (readable, hungUp bool) {
+	polled := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN | pollHangUp}}
+	_, _ = unix.Poll(polled, 0) // if it fails, there are no events
+	return polled[0].Revents != 0, polled[0].Revents&(pollHangUp|unix.POLLHUP|unix.POLLERR) != 0
+}

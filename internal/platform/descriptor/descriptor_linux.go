@@ -68,3 +68,6 @@ func (fd Socket) Delivered() bool {
 	held, err := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
 	return err != nil || held == 0
 }
+
+// pollHangUp is the event of a socket whose other end has closed, even if what it sent is unread.
+const pollHangUp = unix.POLLRDHUP

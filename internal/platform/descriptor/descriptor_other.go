@@ -41,3 +41,6 @@ func (Socket) Acknowledged(time.Duration) bool { return false }
 
 // Delivered is always true, since only Linux says.
 func (Socket) Delivered() bool { return true }
+
+// pollHangUp is the nearest that every system has to Linux's.
+const pollHangUp = unix.POLLHUP

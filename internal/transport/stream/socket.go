@@ -202,3 +202,16 @@ func (s *Socket) SetReadDeadline(t time.Time) error { return s.conn().SetReadDea
 
 // SetWriteDeadline fails while the socket is served.
 func (s *Socket) SetWriteDeadline(t time.Time) error { return s.conn().SetWriteDeadline(t) }
+
+// Poll is descriptor.Socket's, for a socket that isn't served. One that this end has closed counts as hung up.
+func (s *Socket) Poll() (readable, hungUp bool) {
+	conn, isTCP := s.conn().(syscall.Conn)
+	if !isTCP {
+		return false, false
+	}
+	raw, err := conn.SyscallConn()
+	if err == nil {
+		err = raw.Control(func(fd uintptr) { readable, hungUp = descriptor.Socket(fd).Poll() })
+	}
+	return readable, hungUp || err != nil
+}
