@@ -34,6 +34,7 @@ type places struct {
 	mu        sync.Mutex
 	callers   int
 	greeting  list.List // of *connection, oldest first
+	excused   int       // those that greet too, but wait for this node
 	strangers list.List // the callers that have yet to show a good token, likewise
 }
 
@@ -64,15 +65,31 @@ func descriptorLimit() int {
 func (p *places) arrive(c *connection) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.greeting.Len() >= p.maxGreeting {
-		oldest := p.greeting.Front().Value.(*connection)
-		if time.Since(oldest.since) < greetingGrace {
+	unusedByCallers := p.maxCallers - p.callers
+	if p.greeting.Len()+max(p.excused-unusedByCallers, 0) >= p.maxGreeting {
+		oldest := p.greeting.Front()
+		if oldest == nil || time.Since(oldest.Value.(*connection).since) < greetingGrace {
 			return false
 		}
-		p.evictLocked(oldest)
+		p.evictLocked(oldest.Value.(*connection))
 	}
 	c.since, c.greeting = time.Now(), p.greeting.PushBack(c)
 	return true
+}
+
+// excuse keeps a connection that greets from eviction while it waits for this node. Its grace begins anew at resume.
+// Meanwhile it takes a place that callers don't use, if there is one, so that the port goes on accepting.
+func (p *places) excuse(c *connection) (resume func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	unlist(&p.greeting, &c.greeting)
+	p.excused++
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.excused--
+		c.since, c.greeting = time.Now(), p.greeting.PushBack(c)
+	}
 }
 
 func (p *places) greeted(c *connection) {

@@ -43,7 +43,7 @@ type port struct {
 	http        *handoff
 
 	places     *places
-	handshakes *handshakes
+	handshakes *turns
 	// unsettled counts the connections that carry HTTP or gRPC, or may yet.
 	unsettled atomic.Int64
 	handlers  sync.WaitGroup
@@ -55,7 +55,7 @@ type port struct {
 func newPort(listener net.Listener, credentials *security.Credentials, places *places, serve protocols, quiet *quietLog) *port {
 	return &port{
 		listener: listener, credentials: credentials, serve: serve, quiet: quiet, places: places,
-		handshakes: newHandshakes(thread.Cores(), credentials.ServerTLS),
+		handshakes: newTurns(thread.Cores()),
 		http:       newHandoff(listener.Addr()), connections: map[*connection]struct{}{},
 	}
 }
@@ -150,7 +150,7 @@ func (p *port) secure(c *connection) error {
 		_, _ = io.WriteString(c, "HTTP/1.1 400 Bad Request\r\n\r\n") // which TLS clients report as plain HTTP
 		return errors.New("this node doesn't use TLS")
 	}
-	secured, err := p.handshakes.shake(c)
+	secured, err := shakeHands(c, p.credentials.ServerTLS())
 	if err != nil {
 		if !hungUp(err) {
 			p.quiet.warn("a TLS handshake failed", "from", c.RemoteAddr().String(), "error", err)
@@ -164,7 +164,7 @@ func (p *port) secure(c *connection) error {
 
 // hungUp reports that a dialer left without a complaint, as a probe does, or a client that another node has answered first.
 func hungUp(err error) bool {
-	return errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+	return errors.Is(err, errHungUp) || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
 }
 
 func (p *port) track(c *connection) error {

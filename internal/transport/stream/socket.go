@@ -205,13 +205,25 @@ func (s *Socket) SetWriteDeadline(t time.Time) error { return s.conn().SetWriteD
 
 // Poll is descriptor.Socket's, for a socket that isn't served. One that this end has closed counts as hung up.
 func (s *Socket) Poll() (readable, hungUp bool) {
+	err := s.control(func(fd descriptor.Socket) { readable, hungUp = fd.Poll() })
+	return readable, hungUp || err != nil
+}
+
+// TryWrite writes what the kernel takes at once from a socket that isn't served. A Write of the rest meets any error again.
+func (s *Socket) TryWrite(b []byte) (sent int) {
+	_ = s.control(func(fd descriptor.Socket) { sent, _ = fd.Send(b) })
+	return sent
+}
+
+// control calls use, unless the connection is closed or has no descriptor.
+func (s *Socket) control(use func(descriptor.Socket)) error {
 	conn, isTCP := s.conn().(syscall.Conn)
 	if !isTCP {
-		return false, false
+		return nil
 	}
 	raw, err := conn.SyscallConn()
-	if err == nil {
-		err = raw.Control(func(fd uintptr) { readable, hungUp = descriptor.Socket(fd).Poll() })
+	if err != nil {
+		return err
 	}
-	return readable, hungUp || err != nil
+	return raw.Control(func(fd uintptr) { use(descriptor.Socket(fd)) })
 }
