@@ -107,9 +107,9 @@ None of it stays. A scorer usually has a deadline of its own, which the node can
 It also answers after `timeout_ms` on purpose, and is a second rule beside admission by deadline.
 
 The last table has a lesson for users, which [the manual](../docs/faults.md#overload) now gives: a client that hangs up at its scorer's budget got almost nothing from either build.
+The handshakes that it causes were [bounded later](handshake-storms.md).
 
 ## Not tried
 
-- Bounding the time that TLS handshakes may take from a node that is behind. For callers who hang up, that is the first cliff.
 - Letting a caller say that it will wait for a late refusal. The gain would then be safe, but only for those who ask.
 - Reading the newest sockets first, and leaving the others unread. It makes replies late in the same way, and can't tell payments from a flood.
