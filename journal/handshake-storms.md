@@ -41,7 +41,7 @@ Dropping ML-KEM saves a quarter, and gives up the protection against quantum com
 ## What was tried
 
 The load was 4,000 calls a second from four clients, with one stall. Each figure is from one run on quiet cores: the `ok` answers in each of the three seconds after the stall's.
-The variants that take a turn before the hello is read are in the commit "Try having TLS handshakes take turns, in several orders".
+The variants that take a turn before the hello is read are in `df46a32d`.
 
 | variant | impatient dials | patient dials |
 | --- | --- | --- |
