@@ -39,6 +39,7 @@ Where an entry speaks of a tester, a reader or a review, that was a model which 
 | [rations](rations.md) | Why calls of 4 ms failed within capacity, and how nodes ration an overload |
 | [deadlines](deadlines.md) | Calls are admitted by their deadlines, and what has grown is shed first |
 | [backed-up-sockets](backed-up-sockets.md) | Why a flood of HTTP calls makes them all late, and the cures that lost |
+| [handshake-storms](handshake-storms.md) | TLS handshakes take turns, so that callers who hang up and dial again leave time for the others |
 | [one-budget](one-budget.md) | One bound on a replica's memory, with a warning to callers before it is reached |
 
 ## Ways in
