@@ -390,3 +390,168 @@ Every run without a plant is here, and all came before the fix of find 10. One m
 | 3c3a4c07 | catchup |  | 19955 | 77 | 29,223 | passed |
 
 That is 41 runs, 1,422 faults and commands, 1,620,437 requests and 38,543,596 checked values.
+
+## The fourth check: everything at once
+
+The earlier checks each left something out: revisions beside the new kinds of feature, TLS, wrong clocks or high rates. The third also missed three planted flaws.
+This one wrote the model's new parts afresh from the manual, and put all of those in one mix. It found one wrong answer, which is fixed, and no lost event or crash.
+Its author wrote none of the engine, but did write that fix.
+
+Callers use HTTP/1.1, HTTP/2, batches, unary and streamed gRPC, a proxy that resends, and Go clients that are quiet, busy, blocking or resending. A tenth of the calls have a timeout of 4 or 10 ms, a fifth choose windows, and up to a fifth of the events get revisions.
+The full set has 60 features, and 15 more come and go. Two or three faults and commands run at a time, except in `laggard`, `turns` and `peak`.
+Each run ends with reads at rest, the exported log and buckets, and `audit`. Where a mix has a **switch**, a backup is then restored into a new cluster, which is promoted and checked in the same way against the same record.
+
+### Promises
+
+| the brief or the manual promises that | checked by |
+| --- | --- |
+| an acknowledged event survives a minority's crash or partition | the final export, and every later value |
+| a cut-off node acknowledges nothing, and says no `ok` | each call to a node while it is isolated |
+| a `refused` event never counts, and an `unknown` one ends up on all its keys or on none | the export, and values from 10 s after the faults have ended |
+| a read counts all that was acknowledged before it, and a reply its own event | every kind of value. Those of keys with hundreds of events are sampled |
+| an id counts once, the earliest copy wins, and then the highest revision that has a say | the same, with `duplicate`. `outranked` must never come without a differing copy |
+| a `stale` value's age is true, also on a standby | the same, as of that age |
+| closed buckets equal a recount of the log | all but those of calendars, lifetimes, `last` and `same`, which only `audit` checks |
+| a chosen window is rounded outward, and has just its own events | its bounds and its value |
+| a prefix, a domain or a network is derived alike by every way in, and outlasts its source's erasure | values and exported rows |
+| a lifetime has every event from its `since` on, though the log has expired | values, also after a switch and after `import --complete` of an export |
+| simultaneous attempts keep their limit | bursts on new keys |
+| a wrong clock dates no event and moves no window | steps of 1.5 s to 100 days in one node or the proxy |
+| a resending Go client stores each event that it keeps, or counts it as given up | the export, against `Resends` |
+| an erased identifier stays gone, and later events keep it | values and exported rows |
+| changes of features, regroupings, reshardings, joins and the upgrade change no answer | all of the above. No old feature may say `backfilling` |
+| a planned switch loses nothing | the two clusters' logs must have the same copies |
+
+### Mixes
+
+All but `laggard`, `grow` and `smoke` draw their faults from kills, pauses, emptied or older disks, and changes of features. Those mixes also reshard, but for `peak`, and erase, but for `turns`.
+
+| mix | what it adds |
+| --- | --- |
+| `broad` | TLS, four or five nodes, cuts, reboots, joins, imports, audits, a killed proxy, and a standby that is read under load and then switched to |
+| `random` | 52 features drawn at random, all nodes killed at once, and a switch |
+| `doors` | TLS, six nodes with `--doors=always`, and coordinators that lose some of the nodes |
+| `overload` | TLS, three nodes on one core, floods of twenty times the rate, 60% short timeouts, and a switch |
+| `clocks` | TLS, wrong clocks, and a switch |
+| `life` | windows of up to 12 s, an id memory of 8 s, and a switch. Most runs stop the whole cluster for longer than the log is kept |
+| `laggard` | a replica is kept behind by a narrow link while a second one is away, and callers read each event back at once |
+| `five` | five seats on six nodes, with doors and partitions |
+| `turns` | TLS, about 5,000 calls a second, and only features that let replicas take turns |
+| `fast` | TLS, and 10,000 to 55,000 recorded calls a second. Over half failed in most runs, since the recorder or the nodes were starved |
+| `peak` | TLS, and about 100,000 more events a second from two Go clients. These aren't recorded, but each reply's count for its card is checked |
+| `upgrade` | TLS, nodes that go from 0.5 and back, `upgrade finish`, and a switch. Its features are those that 0.5 knows |
+| `grow`, `smoke` | only reshardings and pauses, to count a backup's rows; no faults, to prove the checker |
+
+A **hastened** build has 15 s in place of the log's five minutes of slack. It also has **small files**: 128 KiB for each log file in place of 32 MiB. The first `life` run lacked those.
+
+### What the checker can catch
+
+| planted flaw | result |
+| --- | --- |
+| `lifetime-expires-uncarried` | caught in two runs of three, with 2,400 and 19 wrong values |
+| `door-confirms-by-first` | caught: 89 values that lacked an event which other keys had, and three wrong buckets |
+| `stored-stays-uncounted` | missed at first. Caught, with 49 wrong values, once callers read their events back |
+| `door-keeps-window-places` | caught: 43 wrong values, and 6,044 windows that were wrongly invalid |
+| `one-refused-send-refuses` | caught: a refused copy in the log, and 218 wrong values |
+| `relayed-clock-unchecked` | caught: one event stored with a wrong clock's stamp |
+| `withdrawal-leaves-no-trace` | **missed** in one run of 25 s without faults |
+
+Each of the third check's misses needed a scene of its own:
+
+- **Carrying.** The log expires by whole files, and a run of minutes hardly fills one of 32 MiB. So next to nothing had expired. With small files, an outage that outlasts the log makes carrying late.
+- **Doors.** One coordinator must lose a shard while another, whose rows share its frames, doesn't.
+- **Replicas that only store.** The flaw lowers a value for a moment, and on a busy key the `unknown` events hide that. A quiet key that is read just after its event shows it.
+
+### Finds
+
+| | what happened | now |
+| --- | --- | --- |
+| 11 | An export was restored with `import --complete`. A lifetime `max` then read `ok` and `null`, with a `since` from before the event of 9,000 that the source still had | [fixed](lifetime.md#exports) in 67322cc0 |
+
+No value on the source showed it. The checker also asked that each lifetime value rest on some exported row, and 2 of 15,657 reads didn't. A short script then made the wrong answer on real processes.
+
+**The backup of 132,000 rows.** Someone had seen a backup grow that large for 18,500 events during a resharding. We no longer have that run, but a hastened `life` run did the same: 135,450 rows for 56,028 requests.
+A build that logged each row as the backup read it showed three causes. None changes a count, and [the manual](../docs/backup.md#what-a-backup-keeps) now names them.
+
+| cause | size |
+| --- | --- |
+| Each carried copy is a new row. A hastened cluster carries every key about twice a minute, where a real one does so once in its longest window | 13,586 of 40,503 rows in one run, and the backup kept growing after the load had stopped |
+| A retiring shard's events are logged again by their takers. With a lifetime feature, that goes for keys that return to a former shard too | without lifetimes, 5,000 events became 7,484 rows after nine reshardings. With them and three reshardings, 10,081 became 15,003 |
+| An event whose frame wasn't confirmed is read from each of its shards, and again whenever one of those retires | 13,004 of 40,656 rows for 13,531 events, on five shards with pauses |
+
+**Slow returns.** In two `overload` runs, a node that came back during a resharding wasn't ready for 96 s and for over two minutes. It had a fifth to a third of a core, and the core was full. No value was wrong.
+
+**Wrong guesses.**
+
+- The checker dated an unanswered event without a `time` by its exported row, or else by when it was sent. A paused node stamps such an event late, and in `life` its row has expired. That looked like 262 wrong values. We traced a few to such events, and the others that were printed date from the same two faults.
+- Our first answer was to excuse every value on such a key. It excused 93 values in the one run that missed the flaw in carrying. No run without a plant used the excuse. Now such calls have a `time` in `life`.
+
+**Not checked:** latency, and so the reply by its timeout; that one faulty node flags nothing, since the host was too crowded to tell; the peak rate with all features, or with several shards; a wrong clock in a Go client, other than the proxy's;
+disasters, forced promotions and leases; real power cuts, and full or failing disks, since the folders were in RAM; S3, Kafka, `explain` and the scorers' libraries; doors that open by themselves; and data older than a quarter of an hour, but for imported rows.
+
+### Runs
+
+Every run without a plant is here. The engine was frozen at 119a03a1. The later commits have the turns for TLS handshakes.
+
+| commit | mix | also | seed | faults and commands | requests | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| cbdcaf71 | smoke |  | 30481 | 0 | 6,273 | checker: it took the blank standby's refusals for mistakes |
+| cbdcaf71 | clocks |  | 8549 | 23 | 35,009 | passed |
+| cbdcaf71 | broad |  | 26763 | 27 | 51,209 | passed |
+| cbdcaf71 | life | hastened | 17556 | 52 | 107,757 | find 11 |
+| cbdcaf71 | laggard |  | 29940 | 3 | 342,321 | passed |
+| cbdcaf71 | doors |  | 22795 | 23 | 279,797 | passed |
+| cbdcaf71 | fast |  | 25783 | 20 | 885,350 | checker: it exported during a resharding, so the log went unchecked |
+| cbdcaf71 | overload |  | 18657 | 15 | 386,767 | values passed. A node wasn't ready two minutes after its return |
+| cbdcaf71 | turns |  | 22631 | 6 | 481,143 | passed |
+| cbdcaf71 | random |  | 19205 | 14 | 93,630 | checker: the same, for the buckets |
+| cbdcaf71 | five |  | 11725 | 20 | 97,168 | passed |
+| cbdcaf71 | life | hastened | 13322 | 39 | 94,633 | passed |
+| 67322cc0 | broad |  | 20352 | 21 | 34,982 | passed |
+| e8d642cc | laggard | an added log line | 13435 | 6 | 153,652 | passed |
+| 67322cc0 | overload |  | 17656 | 29 | 218,273 | passed |
+| 67322cc0 | grow | an added log line | 26734 | 8 | 13,995 | passed |
+| 67322cc0 | clocks |  | 6621 | 17 | 30,539 | passed |
+| 67322cc0 | grow | an added log line | 22815 | 24 | 20,422 | passed |
+| 67322cc0 | doors |  | 9779 | 20 | 253,466 | passed |
+| b9218559 | grow |  | 1363 | 29 | 45,541 | passed |
+| b9218559 | life | hastened, restored from an export | 15136 | 50 | 73,687 | checker: events that a paused node had stamped late |
+| b9218559 | fast |  | 28338 | 14 | 930,492 | passed |
+| b9218559 | random | small files | 13974 | 16 | 55,427 | passed |
+| b9218559 | turns | small files | 29170 | 8 | 488,449 | passed |
+| b9218559 | doors |  | 1912 | 45 | 243,506 | passed |
+| b9218559 | life | hastened, an added log line | 3436 | 46 | 19,699 | passed |
+| b9218559 | overload | small files | 2458 | 17 | 238,222 | passed |
+| b9218559 | life | hastened, a lean log, a standby follows | 2725 | 61 | 56,028 | values passed. The export lacked rows from before a `since` |
+| b9218559 | five | small files | 16112 | 24 | 109,761 | passed |
+| b9218559 | clocks | small files, random features | 7053 | 25 | 32,907 | passed |
+| cdc2504a | upgrade |  | 18661 | 25 | 54,754 | passed |
+| b9218559 | life | small files | 14893 | 150 | 80,052 | values passed. The export lacked rows, as in find 11 |
+| b9218559 | broad | small files, restored from an export | 29303 | 38 | 39,497 | passed |
+| c0adc0c5 | doors |  | 16271 | 37 | 251,913 | passed |
+| c0adc0c5 | life | hastened, restored from an export | 28070 | 68 | 62,733 | passed |
+| c0adc0c5 | broad |  | 23977 | 22 | 36,653 | passed |
+| c0adc0c5 | life | hastened, its backup begins late | 7565 | 33 | 50,943 | passed |
+| c0adc0c5 | overload |  | 26262 | 15 | 219,374 | passed |
+| c0adc0c5 | clocks |  | 23837 | 16 | 45,757 | passed |
+| c0adc0c5 | laggard | small files | 4413 | 7 | 169,921 | passed |
+| 119a03a1 | broad |  | 27959 | 20 | 48,600 | passed |
+| 119a03a1 | doors |  | 2049 | 31 | 261,582 | passed |
+| 119a03a1 | overload |  | 11991 | 19 | 306,000 | passed. A node took 96 s to be ready |
+| 119a03a1 | laggard |  | 12064 | 8 | 179,903 | passed |
+| 119a03a1 | life | hastened, restored from an export | 10391 | 67 | 56,738 | passed |
+| 119a03a1 | life | hastened, TLS, a lean log, a standby follows | 5612 | 41 | 74,945 | passed |
+| 119a03a1 | clocks |  | 23505 | 25 | 31,014 | passed |
+| 119a03a1 | five |  | 4666 | 14 | 121,464 | passed |
+| 119a03a1 | life | small files, restored from an export | 22261 | 118 | 70,568 | passed |
+| 119a03a1 | upgrade |  | 22534 | 32 | 48,858 | passed |
+| 119a03a1 | turns |  | 20802 | 8 | 443,328 | passed |
+| 119a03a1 | random | small files, TLS | 6957 | 13 | 52,378 | passed |
+| 119a03a1 | fast |  | 30710 | 10 | 833,974 | passed |
+| 119a03a1 | doors | small files, a standby follows, wrong clocks, floods | 24376 | 23 | 160,257 | passed |
+| 119a03a1 | fast |  | 18587 | 7 | 2,673,948 | passed |
+| 119a03a1 | peak | 8,631,090 more events | 4269 | 6 | 147,947 | passed |
+| 13729456 | broad |  | 19971 | 33 | 89,477 | passed |
+| 13729456 | life | hastened, TLS, restored from an export | 9547 | 35 | 76,851 | passed |
+
+That is 58 runs, 1,623 faults and commands, 12,569,534 requests and 90,320,102 checked values, without the unrecorded events of `peak`.

@@ -45,7 +45,7 @@ One that has missed events vouches for a later `since` until the shards have car
 
 ## Exports
 
-`import --complete` used to move every lifetime's `since` back to the earliest row in the files. [An outside check](checking-0.6.md) showed that this is wrong for an export, in two ways.
+`import --complete` used to move every lifetime's `since` back to the earliest row in the files. [An outside check](checking-0.6.md#the-fourth-check-everything-at-once) showed that this is wrong for an export, in two ways.
 
 - The earliest row may have been carried for another feature. So a feature that was added later, or that the source never had, claimed years for which it had nothing.
 - An export has only homes. A backfill gives a key's shard a new row that is no home, and that row is carried a longest window later. Its home may expire long before.
