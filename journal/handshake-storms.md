@@ -103,3 +103,19 @@ Leaving out the yield, or growing the goroutine's stack in one step, each won ba
 - **Patient dials can still fill every place.** After about 14,000 of them on a node with 10,000 places, probes failed for seconds, as they did before, while calls were served.
 - **A CPU quota wasn't measured.** A yield does nothing there, so the only bound is one turn for each core.
 - A dialer that is asked for a second hello has its keys exchanged without a turn. So has one that speaks TLS 1.2, for half of that work.
+
+## Showing it with the load generator
+
+The program above isn't in the repository, and checked no values. So `velocity load --via http --blocking` now calls in the same way, with patient dials, and shares the generator's encoder, decoder and checker.
+Its deadline is one and a half times the timeout, as that program's was. It has no impatient dials.
+
+The benchmark ran with `--server-cores=3 --cards=20000 --warmup=1s --duration=5s` on a crowded host, so each of three nodes had one core. The two callers took turns three times, and the attacks added 3,800 requests a second to each rate. No answer was wrong.
+
+| rate | `ok` with `http+ordinary+tls+10ms` | of all its requests, not sent | `ok` with `http+300+tls+10ms`, which keeps its connections |
+| --- | --- | --- | --- |
+| 12,000 | 46%; 66%; 54% | 11%; 5%; 11% | 98.6%; 99.6%; 98.6% |
+| 30,000 | 47%; 28%; 2% | not noted; 20%; 68% | 91%; 85%; 79% |
+
+- **At 12,000 the nodes have room, and the first connections are the overload.** This caller starts with none, while the other connects before the run. In the last measured second it got 9,000, 14,000 and 15,000 `ok` answers of 15,800.
+- **The generator is part of the storm.** It pays for its half of each handshake, and falls behind. At 30,000 that hides what the nodes do, so the known issue names the lower rate. In two runs by hand it also used up its 20,000 file descriptors.
+- **Within capacity it recovers.** In one run at 3,000 a second, a node was stopped for 200 ms. That second had 259 answers that weren't `ok`, and the next had none.

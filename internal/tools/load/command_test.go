@@ -28,7 +28,7 @@ func TestTheCommandChecksEveryWayInOnOneCluster(t *testing.T) {
 		return result, r
 	}
 	for _, way := range []string{
-		"go", "go --strict", "http", "http --batch 10", "grpc", "grpc --batch 10",
+		"go", "go --strict", "http", "http --batch 10", "http --ordinary --blocking", "grpc", "grpc --batch 10",
 		"go --callers 20", "http --callers 20", "grpc --callers 20 --strict", "grpc-stream --callers 20", "grpc-stream",
 		"http --through " + cluster.Nodes[1].Addr,
 	} {
@@ -69,6 +69,7 @@ func TestTheCommandRefusesFlagsThatMakeNoSense(t *testing.T) {
 	for _, flags := range []string{
 		"--rate=0", "--rate=NaN", "--duration=0s", "--timeout=0s", "--reads=2", "--batch=5", "--via=http --batch=5000",
 		"--scenario=flood", "--lanes=-1", "--callers=-1", "--via=http --callers=5 --batch=2", "--through=unused", "--max-in-flight=0", "--preload-devices=5",
+		"--via=grpc --blocking", "--via=http --blocking --batch=2",
 	} {
 		if result := devtest.Run(t, strings.Fields("load --addr=unused "+flags)...); result.Code != 2 {
 			t.Errorf("%s exited %d: %s", flags, result.Code, result.Stderr)

@@ -36,7 +36,7 @@ type Options struct {
 	Batch       int     // the most events in one HTTP request, or in flight on one gRPC stream; 0 or 1 sends them singly
 	Rate        float64 // about how many requests a second will come
 	Strict      bool
-	Blocking    bool // each of the Go client's requests is a goroutine that waits for its reply
+	Blocking    bool // each request is a goroutine that waits for its reply, in the Go client or in net/http's
 	Timeout     time.Duration
 	// Child, if set, prepares a process that calls RunChild with these options and so many Callers. The Go clients then run there.
 	Child func(callers int) *exec.Cmd
@@ -92,6 +92,8 @@ func newDriver(ctx context.Context, o Options, addrs []string, names names, read
 	switch {
 	case o.Via == "go":
 		return newGoDriver(ctx, o, names)
+	case o.Via == "http" && o.Blocking:
+		return newNetHTTPDriver(o, addrs, names), nil
 	case o.Via == "http" && o.Batch > 1: // batches are few, and may not fit in a socket at once
 		return newHTTPDriver(o, addrs, names, nil)
 	case o.Via == "http":

@@ -2,7 +2,6 @@ package driver
 
 import (
 	"errors"
-	"fmt"
 	"net"
 	"os"
 	"slices"
@@ -36,7 +35,7 @@ type httpTransport struct {
 
 func newHTTPDriver(o Options, addrs []string, names names, readers pollers) (Driver, error) {
 	var transports []*httpTransport
-	query := fmt.Sprintf("?timeout_ms=%d&strict=%t", o.Timeout.Milliseconds(), o.Strict)
+	query := httpQuery(&o)
 	d := newDispatcher(o, len(addrs), func(index int, finished func(error)) transport {
 		t := &httpTransport{options: &o, addrs: addrs, query: query, finished: finished, decoder: replyDecoder{names: names}}
 		if len(readers) > 0 {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -99,6 +100,38 @@ func TestBadRepliesAreErrors(t *testing.T) {
 		if _, rejected := errors.AsType[RejectedError](err); err == nil || rejected != c.rejected {
 			t.Errorf("%d %s gave %#v", c.status, c.body, err)
 		}
+	}
+}
+
+func TestABlockingCallerHangsUpOnALateReply(t *testing.T) {
+	arrived, hungUp := make(chan struct{}, 1), make(chan struct{}, 1)
+	addr := serve(t, func(_ http.ResponseWriter, r *http.Request) {
+		offer(arrived)
+		_, _ = io.Copy(io.Discard, r.Body) // only then does the server watch the connection
+		<-r.Context().Done()
+		offer(hungUp)
+	})
+	// On a busy machine, a deadline may pass before the request is sent.
+	for timeout := time.Millisecond; len(arrived) == 0; timeout *= 2 {
+		d, err := newDriver(t.Context(), Options{Via: "http", Blocking: true, Timeout: timeout}, []string{addr}, testNames, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(d.Close)
+		done := make(chan struct{})
+		x := Exchange{Done: func() { close(done) }}
+		d.Bind(&x)()
+		if <-done; !errors.Is(x.Reply.Err, context.DeadlineExceeded) {
+			t.Fatalf("the reply is %+v", x.Reply)
+		}
+	}
+	<-hungUp
+}
+
+func offer(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
 	}
 }
 

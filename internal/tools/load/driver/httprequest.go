@@ -1,27 +1,37 @@
 package driver
 
 import (
+	"fmt"
 	"strconv"
 
 	"example.com/velocity/internal/tools/load/traffic"
 )
 
+func httpQuery(o *Options) string {
+	return fmt.Sprintf("?timeout_ms=%d&strict=%t", o.Timeout.Milliseconds(), o.Strict)
+}
+
 func (t *httpTransport) encode(host string, batch []*Exchange) {
-	path := "/v1/events"
-	switch first := &batch[0].Request; {
-	case len(batch) > 1:
-		path, t.body = "/v1/events/batch", appendBatch(t.body[:0], batch)
-	case first.Class == traffic.Read:
-		path, t.body = "/v1/counts", appendFields(append(t.body[:0], '{'), first)
-	default:
-		t.body = AppendEvent(t.body[:0], first)
-	}
+	var path string
+	path, t.body = appendBody(t.body[:0], batch)
 	b := appendAll(t.request[:0], "POST ", path, t.query, " HTTP/1.1\r\nHost: ", host, "\r\nContent-Type: application/json\r\n")
 	if t.options.Token != "" {
 		b = appendAll(b, "Authorization: Bearer ", t.options.Token, "\r\n")
 	}
 	b = strconv.AppendInt(append(b, "Content-Length: "...), int64(len(t.body)), 10)
 	t.request = append(append(b, "\r\n\r\n"...), t.body...)
+}
+
+// appendBody appends the body of a batch's request, and returns the path that takes it too.
+func appendBody(dst []byte, batch []*Exchange) (path string, body []byte) {
+	switch first := &batch[0].Request; {
+	case len(batch) > 1:
+		return "/v1/events/batch", appendBatch(dst, batch)
+	case first.Class == traffic.Read:
+		return "/v1/counts", appendFields(append(dst, '{'), first)
+	default:
+		return "/v1/events", AppendEvent(dst, first)
+	}
 }
 
 func appendBatch(dst []byte, batch []*Exchange) []byte {

@@ -21,6 +21,14 @@ func (d *replyDecoder) response(input []byte, batch []*Exchange) error {
 		return fmt.Errorf("a reply is over %d bytes", maxReplySize)
 	case err != nil:
 		return err
+	default:
+		return d.decode(status, body, batch)
+	}
+}
+
+// decode fills the replies of a batch from a whole response.
+func (d *replyDecoder) decode(status int, body []byte, batch []*Exchange) error {
+	switch {
 	case status >= 400 && status < 500 && status != http.StatusTooManyRequests:
 		return RejectedError{fmt.Sprintf("HTTP %d: %s", status, bytes.TrimSpace(body))}
 	case len(batch) > 1:
