@@ -57,7 +57,7 @@ A door's pause cost less than a gateway's. **Its death cost more at p99,** and a
 ## The size of a cluster for a million
 
 This is arithmetic. On 36 nodes an event is 3.5 rows, which cost their replicas 70 to 110 µs in all. Frames and doors add about 25, and the gateways 30. That is 125 to 165 cores.
-With a zone lost, the rest would use four or five of their eight. [The steps](../bench/machines/README.md) for asking separate machines are ready.
+With a zone lost, the rest would use four or five of their eight. [The steps](../bench/machines/README.md) for asking separate machines are written down. There, [packets were the limit](scaling.md#release-06-with-quiet-callers), and doors hardly opened.
 
 ## Large machines
 

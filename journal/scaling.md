@@ -233,3 +233,121 @@ Every large run above had busy clients, whose calls share packets. A quiet calle
 13. Do 102 nodes of two cores serve 2.6 times what 30 do?
 14. Only if they do: do 300 nodes carry 500,000 events/s, all `ok`?
 15. Added later: on 48 nodes, 500,000 events/s through the loss of a zone did far worse after the gateways were put on different shards. Was that the change, or the other machines? It needs both builds in turn on the same 48.
+
+**12 and 13 were missed, so 14 wasn't asked.** No checked answer was wrong in any run. The runs took 406 core-hours.
+
+### Method
+
+The machines were as above, with TLS and three zone labels, and [the steps](../bench/machines/README.md) are written down. Unless a row says otherwise, about 1,000 quiet Go clients had a timeout of 1 s.
+The floor is a synced write to two of three machines at 2,000 a second, on the idle cluster. Its figure is the median p99 of several trios, which ranged from 2.4 to 53 ms, but for one starved generator's 10 s.
+A run's p99 is that of a generator's median second.
+
+A generator holds every answer to both bounds up to 10,000 events/s, and those of a sample of keys beyond. So every answer was checked only on 30 and 102 nodes, up to 86,000 and 156,000 a second.
+
+**These machines differ from real ones in two ways that decide the results.** A machine's tunnel is one thread, which carried about 100,000 to 150,000 packets a second, in and out together. A quiet call takes about two.
+And in every large cluster some machines lost a third to two thirds of their cores to their hosts, and then carried far fewer packets. With a zone lost, every shard needs both of its survivors.
+
+For question 11, three nodes of eight cores answered all of 120,000 events/s for 12 s, from two generators. Three of two cores answered all of 18,000, 99.5% of 36,000 and 70% of 54,000.
+A generator's polling threads starved its tunnel: at 40,000 a second it was 13 to 16 ms late at p99 with two lanes, and 1 ms with one. Later runs have one.
+
+### Gateways filled their network
+
+The first runs, of `cbdcaf71` on 36 nodes of eight cores, collapsed. They lasted 12 to 30 s on an empty cluster, and the floor was 7.7 ms.
+
+| callers | offered a second | `ok` a second |
+| --- | --- | --- |
+| quiet | 250,000; 500,000; 1,000,000 | 59,000; 58,000; 55,000 |
+| 1,000 gRPC streams | 500,000 | 48,000 |
+| 16 busy clients | 1,000,000 | 947,000 |
+
+The gateways had two idle cores, a full tunnel, and replicas that replied after seconds. Each may flush 2,000 times a second, and a flush is a packet to most of the other 35 nodes, with replies and confirmations.
+Busy clients did well because they [gather calls for a quarter of their round trip](#gathering-calls), which gateways didn't. These trials looked for a gap, in single runs of 15 s:
+
+| nodes × cores | gap | other changes | thousands `ok` of 500 | of 1,000 |
+| --- | --- | --- | --- | --- |
+| 36 × 8 | a quarter of the quickest call | more gateways from 32,000 calls each | 318 | 423 |
+| | a half | from 12,000 | | 412 |
+| | a half | the same, and `--doors=always` | | 425 |
+| | 5 ms | from 12,000, and `--cores 7` | | 371 |
+| 72 × 4 | a quarter | from 12,000, and [both changes below](#where-the-gateways-are) | 432 | |
+| | all of it | the same | 469 | 782 |
+| | all of it | every node a gateway, and `--doors=always` | | 693 |
+| | 15 ms | every node a gateway | | 555 |
+
+A gap of the whole round trip would cost a real cluster with three zones half a millisecond for nothing. So the rule adds only what a call took beyond 3 ms, which we take for queues.
+Thirty nodes of two cores then ran each rule by itself, in turn, for 12 s. The offer was 120,000 a second twice, and then 90,000, since one generator had hung.
+
+| a gateway's gap | `ok`, % | frames a second on a replica |
+| --- | --- | --- |
+| 450 µs, as it was | 46; 69; 70 | 2,400 to 3,200 |
+| a quarter of the quickest call, up to 10 ms | 76; 84; 89 | 2,000 to 2,200 |
+| **that, or all of it but 3 ms, up to 20** (`e8d642cc`) | 90; 97; 99 | 1,200 to 1,500 |
+| the same, with gateways on different shards | 88; 93; 97 | 1,100 to 1,500 |
+
+**What it costs,** by arithmetic. It applies only to clusters of over 16 nodes, and to a gateway only while its quickest call takes over 1.8 ms. A slow disk passes for a queue: with calls of 8 ms, a call waits 2.5 more on average.
+Busy clients have the new rule too, and weren't timed against the old one.
+
+### Where the gateways are
+
+With that gap, 48 nodes of six cores answered 99.6% of 500,000 a second, and all after the first two seconds. But with a zone lost, the 12 gateways that were left carried up to 146,000 packets a second, and the other nodes about 20,000.
+The gateways were also all the replicas of the first six shards. `ca8fd841` has two changes:
+
+- **Different shards.** Gateways are taken one from each shard, so that a shard can outvote one that is swamped.
+- **Wider.** A crowded gateway that flushes seldom counts as full, so its callers spread, and their spare links spread with them.
+
+| | neither | different shards | wider | both |
+| --- | --- | --- | --- | --- |
+| 21 × 6 at 360,000/s for 12 s: not `ok`, % | 4.9; 3.2; 3.6 | 0.00; 0.18; 0.00 | 2.1; 0; 0.03 | 0.04; 0.03; 0.05 |
+| the p99 of those, in ms | timeouts; 324; timeouts | 199; 239; 124 | 231; 90; 177 | 97; 120; 182 |
+| 48 × 6 at 1,000,000/s for 15 s: `ok`, % | 54 | | 65, or 46 if spare links don't spread | |
+| 48 × 6 at 500,000/s for 30 s, with a node and then a zone killed: `ok`, % | 73; 74; 77 | | | 73; 58; 63 |
+
+**So the gain isn't settled, and question 15 is still open.** On 21 nodes both helped, though the runs with different shards always came second on their cluster, and so had warm links.
+The last row went the other way. One of its generators was starved throughout, and its processes outlived each run and dialled the next cluster.
+Our guess is that a gateway in every shard hurts where any other node may be starved, since that shard then has two slow replicas. We kept both, since they won where a run could nearly pass. Repeat the last row on machines that keep their cores.
+
+### A million through the loss of a zone
+
+Forty-eight nodes of six cores had 24 generators. They loaded 300 million cards in 111 s, and in 223 s on other machines with fewer calls in flight. A node then had 4 to 7 GB on its disk.
+Each row is one run of 90 s, in which a node was killed after about 20 s, and its zone after about 40. Since each failed, none was repeated.
+
+| build | callers | offered a second | `ok`, % | in the last 30 s | p99 of those, ms | the floor's |
+| --- | --- | --- | --- | --- | --- | --- |
+| `e8d642cc` | 24 busy clients | 1,000,000 | 98.5 | 98.6 | 164 | 10 |
+| the same | quiet | 500,000 | 93.0 | 95.5 | 270 | 10 |
+| `119a03a1`, on other machines | quiet | 500,000 | 52 | 41 | timeouts | 14 |
+| the same | quiet | **1,000,000** | **23** | 18 | timeouts | 14 |
+
+The third run began straight after the load of the cards, and was failing before any kill. Both survivors of one shard then lost three or four of their six cores.
+
+The killed zone was serving again about 130 s after its restart, and 70 s on the other machines. The first time, one shard showed as unavailable until then: one replica had been killed, and another had lost half its cores and been behind since the cards were loaded.
+An audit of 48 keys then found no difference.
+
+### 30 nodes and 102
+
+The nodes had two cores, and the build was `ca8fd841`. Each cluster began empty, and took its runs one after another. The figures are of the last 30 s of 90. A star marks a run in which a starved generator left requests unsent, which count as not `ok`.
+
+| nodes | offered a second | `ok` a second | not `ok` | p99, ms | the floor's |
+| --- | --- | --- | --- | --- | --- |
+| 30 | 50,000; **60,000** | all | none | 227; 202 | 16 |
+| | 72,000 | 71,800 | 0.19% | 410 | |
+| | 86,000\*; 104,000\* | 83,800; 101,300 | 2.9%; 2.7% | 516; 455 | |
+| | 150,000 | **114,000** | 24% | timeouts | |
+| 102 | 130,000\* | 128,100 | 1.6% | 244 | 10 |
+| | 156,000\*, twice | 152,200; 153,400 | 2.5%; 1.6% | 253; 258 | |
+| | 390,000\* | 161,000 | 59% | timeouts | |
+| | **156,000**, without three starved generators | 155,600 | 0.13% | 291 | |
+| | 225,000 | **202,000** | 10% | timeouts | |
+
+The target is 156,000, all `ok`. No run on 102 nodes was all `ok`, and at saturation they served 1.8 times what 30 did.
+**An overload still lowers the rate,** by a fifth at 390,000. A replica's frames rose from 2,000 a second to 5,500, probably because full gateways send their callers on to more.
+
+### Wrong guesses, and what is left
+
+- We sized the cluster for a million by CPU, at 36 nodes. Busy clients took about three cores a node, and the limit for quiet ones was packets.
+- **Doors opened in only a few overloaded runs.** They wait for 20,000 requests a second on a shard, and these tunnels were full long before. Forcing them open cut a replica's frames by a quarter, and served hardly more.
+- We first counted TCP segments as packets. Those include the tunnel's own, and so are two to four times too many.
+- [Two counters of three](two-of-three.md) was on throughout. Survivors went back to counting all keys, as designed. We didn't time it against `--no-leave-keys`.
+- On two starved machines, a generator wrote its report and then didn't exit, while its child processes seemed to go on dialling. Nodes had been killed by then. One try on a single machine didn't reproduce that, and we haven't ruled out the Go client's `Close`.
+
+On such a network, let a few busy clients or proxies make the calls. Whether quiet callers can have a million needs machines with real network cards.
