@@ -131,3 +131,14 @@ Real nodes showed five wrong answers in the same hour. The seeds can't: they for
 
 `TestARecomputeEndsWithDamageThatCannotBeRepairedYet` once failed through its own staging. It makes every log file unreadable, a mend repairs only those that were read, and the final audit met another.
 It now holds the mend back, so the whole log is rebuilt. Without that line it still fails in the same way.
+
+## A seed that was too slow
+
+At `119a03a1`, seed 22 of `reshardrisks` failed: the loss couldn't be accepted within 45 s. It is one of the 30 that CI runs, and no value was wrong.
+With a longer wait it passed, after 62.8 s. An operator can't accept a loss while keys move, and two reshardings came in a row: the rest of one took 27 s, and the next 35. Their progress never stood still for over 3.3 s.
+
+The same run's two earlier waits, for the last steps of reshardings, took 4 and 5.5 s. It ends with 965 segments, where the other 29 seeds averaged 251, for about as many events.
+We infer that three accepted risks and the reshardings between them had multiplied its rows. We didn't count those. It is a [known issue](../docs/known-issues.md).
+
+**The product wasn't made faster. The check was changed,** since one limit covered two queued reshardings. One that is under way when the wait begins now has 45 s of its own, and the loss must then be accepted within another 45.
+A wait that begins with none under way has the limit that it had. The polling is the same, so no seed has shifted.
