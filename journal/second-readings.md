@@ -28,6 +28,9 @@ A fault test may be replaced only by one as strict. So someone who wrote none of
 | `KnownBugASmallNode…` | Such a node is now refused. The smallest that starts must plan for nine tenths of its bound, where the whole used to do. Two other tests grew with that size |
 | `FaultsMoveTheMetrics` | It wants the same load after a restart, and reads 24 cards since the replica may leave any one |
 | The fault test excuses `erasing` on a `same` | Only for a write that names the erased value in the compared field and may be old, as the manual says |
+| `PeersDigestOnly…` after the definitions were split | Its list of members is unchanged, order included |
+| The cores on which garbage is marked, and the flaw `turn-trusts-rows-in-ram` | The test states the new rule as exactly. The flaw removes the same comparison, and is caught |
+| The archives' audits want compared buckets only of whole features | That exempts one feature, in two new tests that want it `unavailable` |
 | `WhereFramesAreThin…`, and the libraries' `close idle` | The assertions are the same |
 
 ## Still unproven

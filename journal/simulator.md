@@ -142,3 +142,37 @@ We infer that three accepted risks and the reshardings between them had multipli
 
 **The product wasn't made faster. The check was changed,** since one limit covered two queued reshardings. One that is under way when the wait begins now has 45 s of its own, and the loss must then be accepted within another 45.
 A wait that begins with none under way has the limit that it had. The polling is the same, so no seed has shifted.
+
+## The search of 0.6
+
+The aim was 50,000 fresh seeds on one commit, with 500 of each costly kind. **That was missed.** At the measured costs, 500 of each of the 68 kinds take 41 core-hours, and the search had 12.
+It gave each kind the same time, since more seeds of the cheapest would have raised only the count.
+
+| commit | fresh seeds | failed |
+| --- | --- | --- |
+| several, before the engine was frozen | 8,801 | none |
+| the same, of the counters' property test | about 16,300 | One with [a wrong answer](bugs/0.5-late-copy-of-an-erased-winner.md), and five through the first fix of that |
+| `119a03a1` | 19,023: from 37 of `reshardrisks` to 1,121 of `left3`. Twelve kinds had 500 | One, below. So did [one of CI's seeds](#a-seed-that-was-too-slow) |
+| `119a03a1`, the property test | 21,823: 7,036 plain, 8,036 with left keys and 6,751 with last values | none |
+
+**What changed afterwards,** up to `f1dcdf3c`: comments in the simulated code, the limit for that slow seed, and the turns of TLS handshakes, which the simulator doesn't run. The search wasn't repeated.
+
+We tried again to make seeds cheaper. Five builds shared one core, and each ran the same ten seeds once:
+
+| build | seconds of CPU |
+| --- | --- |
+| as it is | 21.0 |
+| the simulated disk splits paths without allocating | 22.0 |
+| that, built with a profile | 22.3 |
+| that, with huge pages for the heap | 20.2 |
+| with huge pages, and three times the room for garbage | 18.9 |
+
+A tenth wasn't worth that memory, so nothing was kept.
+
+### A copy that never ended
+
+In `revisionsreshard` 2100018623, an emptied replica's copy stood at 100% until the run ended, almost a minute later. The other two served, and no value was wrong.
+There had been an election since its second peer listed its files, so it asked that one to list them again. The peer refused, since a restart had given it larger log files, by which the log was too small to lend.
+The replica asked again at once, and never stopped. Real nodes have equal file sizes, but one that serves also refuses while it knows of damage.
+
+It is [open](../docs/known-issues.md#faults). The seed passes if `takeHelp` gives up a helper that has just refused, and takes those files from the lender.
