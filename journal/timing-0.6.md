@@ -293,3 +293,69 @@ These are single runs on 10 million cards, with no audit. No answer was wrong.
 | the same | `1000+tls+pause`\* | 20 | 100 | 92.2 | 8.34 | 257 | 79.4 | 0.17 |
 
 Eight more runs mixed variants of the Go client, of the generator or of [collections](rare-collections.md), so their whole figures describe no design. Two of those were stopped at over two cores of steal, and four more were starred.
+
+## The last engine
+
+Here 0.6 is `119a03a1` and 0.5 is `8fb9d9d5`. Both were built with their `release.pgo` and ran with default settings on 60 million cards. Both took their load from 0.6's generator, so **the pairs compare nodes, and not clients.**
+The word `burst` means four busy Go clients. Rates include 3,811 attacks a second. No answer was wrong.
+
+### Three minutes
+
+The rows are in the order in which they ran. Each had a fresh cluster, and none was audited.
+
+| build | case | thousands a second | `ok`, % | p50 | p99 | p99.9 | median second | worst second | longest call | CPU | late | floor | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.6 | `burst` | 169 | 100 | 1.05 | 2.42 | 7.0 | 1.92 | 30.7 | 42 | 15.2 | 0.14 | 1.11 | 0.03 |
+| 0.5 | `burst` | 169 | 100 | 1.10 | 5.82 | 35.8 | 2.17 | 86.5 | 97 | 20.5 | 0.14 | 1.06 | 0.03 |
+| 0.6 | `http+1000+tls` | 124 | 100 | 0.84 | 1.70 | 4.9 | 1.45 | 8.0 | 28 | 27.4 | 0.07 | 1.15 | 0.01 |
+| 0.5 | `http+1000+tls` | 124 | 100 | 0.88 | 2.11 | 6.2 | 1.80 | 7.8 | 27 | 34.8 | 0.07 | 1.02 | 0.01 |
+| 0.6 | `1000+tls+kill` | 169 | 100 | 0.88 | 2.19 | 30.5 | 1.56 | 46.8 | 76 | | 0.19 | 1.05 | 0.00 |
+
+A node of 0.6 held 138 million keys in 14.6 GB, and one of 0.5 held 208 million in 23.2 to 23.7 GB. After three minutes the recompute was 13 s behind in 0.6, and 49 and 62 s in 0.5.
+The Go clients' worst seconds came about every 35 s with both builds, like [the disk's spells](#what-stalls-a-long-run).
+
+**While a node is dead, each collection on a survivor still costs a slow second.** The run with a kill had four of them after the kill, which marked for 20 to 24 ms. Their seconds had p99s of 39 to 47, and no other second passed 10.4. Nothing was refused.
+
+### Ladders
+
+![p99 latency against load, for 0.6 and 0.5, beside Redis, the first version and the floor](../docs/images/latency.svg)
+
+Each step is a single run of 12 s, on the cluster of the three-minute run before it. **So short a run mostly misses the disk's spells and the later merges, and overstates capacity.**
+A star here mostly means that the floor's two seconds were slow, just after the step before.
+
+| build | case | thousands a second | `ok`, % | p50 | p99 | p99.9 | median second | worst second | longest call | CPU | late | floor | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.6 | `burst+12s` | 54 | 100 | 0.83 | 1.45 | 2.4 | 1.44 | 1.5 | 8 | 26.6 | 0.15 | 1.32 | 0.01 |
+| 0.6 | `burst+12s`\* | 104 | 100 | 0.94 | 1.77 | 8.6 | 1.58 | 4.0 | 24 | 19.3 | 0.35 | 3.38 | 0.02 |
+| 0.6 | `burst+12s`\* | 169 | 100 | 0.99 | 1.79 | 2.7 | 1.78 | 2.2 | 4 | 12.6 | 0.13 | 2.10 | 0.01 |
+| 0.6 | `burst+12s` | 254 | 100 | 1.04 | 2.06 | 2.6 | 1.85 | 2.4 | 3 | 10.3 | 0.14 | 1.36 | 0.01 |
+| 0.6 | `burst+12s` | 334 | 100 | 1.15 | 2.93 | 4.0 | 2.78 | 3.9 | 6 | 10.1 | 0.15 | 1.47 | 0.05 |
+| 0.6 | `burst+12s`\* | 424 | 100 | 1.31 | 3.04 | 4.2 | 2.94 | 3.6 | 14 | 9.0 | 0.15 | 5.76 | 0.03 |
+| 0.5 | `burst+12s` | 104 | 100 | 0.95 | 1.71 | 4.0 | 1.67 | 2.5 | 8 | 22.7 | 0.35 | 1.32 | 0.01 |
+| 0.5 | `burst+12s`\* | 169 | 100 | 1.00 | 2.00 | 2.6 | 1.92 | 2.5 | 4 | 15.6 | 0.12 | 2.60 | 0.01 |
+| 0.5 | `burst+12s` | 254 | 100 | 1.06 | 2.17 | 2.8 | 2.16 | 2.4 | 11 | 13.4 | 0.13 | 1.39 | 0.01 |
+| 0.5 | `burst+12s`\* | 334 | 100 | 1.91 | 11.33 | 13.4 | 8.02 | 13.4 | 15 | 13.5 | 0.41 | 1.30 | 0.32 |
+| 0.5 | `burst+12s`\* | 424 | 85.6752 | 25.86 | 1003.52 | 1003.5 | 1003.52 | 1003.5 | 177 | 13.2 | 0.43 | 3.35 | 0.20 |
+| 0.6 | `http+1000+tls+12s` | 54 | 100 | 0.57 | 0.95 | 1.2 | 0.91 | 1.1 | 3 | 32.6 | 0.04 | 1.18 | 0.00 |
+| 0.6 | `http+1000+tls+12s` | 104 | 100 | 0.66 | 1.10 | 1.5 | 1.08 | 1.4 | 4 | 24.1 | 0.05 | 1.05 | 0.00 |
+| 0.6 | `http+1000+tls+12s` | 139 | 100 | 0.80 | 1.49 | 3.8 | 1.41 | 3.8 | 7 | 23.4 | 0.07 | 1.14 | 0.00 |
+| 0.6 | `http+1000+tls+12s`\* | 169 | 100 | 0.89 | 1.56 | 3.5 | 1.52 | 2.5 | 19 | 22.1 | 0.09 | 1.81 | 0.00 |
+| 0.6 | `http+1000+tls+12s`\* | 214 | 100 | 1.04 | 1.77 | 2.7 | 1.75 | 1.9 | 5 | 20.1 | 0.19 | 1.68 | 0.00 |
+| 0.5 | `http+1000+tls+12s` | 54 | 100 | 0.66 | 1.17 | 3.3 | 1.11 | 1.8 | 7 | 42.1 | 0.05 | 1.49 | 0.00 |
+| 0.5 | `http+1000+tls+12s` | 104 | 100 | 0.78 | 1.35 | 2.3 | 1.28 | 2.1 | 4 | 32.0 | 0.06 | 1.27 | 0.00 |
+| 0.5 | `http+1000+tls+12s`\* | 139 | 100 | 0.82 | 1.50 | 3.6 | 1.42 | 2.9 | 7 | 27.3 | 0.07 | 2.98 | 0.00 |
+| 0.5 | `http+1000+tls+12s`\* | 169 | 100 | 0.94 | 2.37 | 5.7 | 1.92 | 4.7 | 13 | 26.5 | 0.10 | 2.15 | 0.00 |
+
+The HTTPS ladder of 0.6 ended before it passed 2 ms. An earlier ladder of 0.5 with Go clients, of 15 s on a fresh cluster, had p99s of 1.55, 1.79 and 2.27 at 104,000, 169,000 and 254,000 a second.
+
+### The peers
+
+These are single runs of 8 s from empty, on another calm host an hour earlier. Redis is 8.8.0, synced on a majority. The first working version is `4b96473`, with its own generator.
+
+| system | thousands a second: p99 |
+| --- | --- |
+| the floor | 50: 1.19; 165: 1.18; 330: 1.26; 500: 1.29; 1,000: 1.37 |
+| Redis | 2: 9.25; 10: 13.2; 45: 24.2; 100: 74.8; 165: 4,373, since it stored only 102 |
+| the first version | 5.8: 43.0; 13.8: 165; 28.8: no `ok` answer |
+
+Neither Redis nor the first version kept 2 ms at any rate that was tried.
