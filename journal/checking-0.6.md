@@ -491,7 +491,7 @@ disasters, forced promotions and leases; real power cuts, and full or failing di
 
 ### Runs
 
-Every run without a plant is here. The engine was frozen at 119a03a1. The later commits have the turns for TLS handshakes.
+Every run without a plant is here. The engine was frozen at 119a03a1. The later commits have the turns for TLS handshakes, and f1dcdf3c is the final code.
 
 | commit | mix | also | seed | faults and commands | requests | result |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -553,5 +553,19 @@ Every run without a plant is here. The engine was frozen at 119a03a1. The later 
 | 119a03a1 | peak | 8,631,090 more events | 4269 | 6 | 147,947 | passed |
 | 13729456 | broad |  | 19971 | 33 | 89,477 | passed |
 | 13729456 | life | hastened, TLS, restored from an export | 9547 | 35 | 76,851 | passed |
+| 13729456 | peak | 3,659,098 more events | 14816 | 4 | 66,164 | passed |
+| 13729456 | clocks | random features | 21855 | 35 | 44,740 | passed |
+| 13729456 | doors |  | 21972 | 25 | 239,108 | passed |
+| f1dcdf3c | five |  | 13521 | 15 | 57,122 | passed |
+| f1dcdf3c | clocks |  | 9564 | 14 | 29,028 | passed |
+| f1dcdf3c | broad |  | 22638 | 12 | 59,058 | passed |
+| f1dcdf3c | peak | 2,337,067 more events | 22072 | 3 | 69,979 | passed |
+| f1dcdf3c | life | hastened, TLS, restored from an export | 28114 | 31 | 67,132 | passed |
+| f1dcdf3c | laggard |  | 20605 | 8 | 181,680 | passed |
+| f1dcdf3c | doors |  | 19784 | 5 | 183,121 | passed |
+| f1dcdf3c | random | small files, TLS | 14878 | 23 | 45,694 | passed |
+| f1dcdf3c | turns |  | 23 | 6 | 281,262 | passed |
+| f1dcdf3c | overload |  | 9178 | 9 | 163,553 | passed |
+| f1dcdf3c | upgrade |  | 10362 | 25 | 38,765 | passed |
 
-That is 58 runs, 1,623 faults and commands, 12,569,534 requests and 90,320,102 checked values, without the unrecorded events of `peak`.
+That is 72 runs, 1,838 faults and commands, 14,095,940 requests and 106,949,771 checked values, without the unrecorded events of `peak`.
