@@ -403,7 +403,7 @@ Each run ends with reads at rest, the exported log and buckets, and `audit`. Whe
 
 ### Promises
 
-| the requirements or the manual promise that | checked by |
+| the brief or the manual promises that | checked by |
 | --- | --- |
 | an acknowledged event survives a minority's crash or partition | the final export, and every later value |
 | a cut-off node acknowledges nothing, and says no `ok` | each call to a node while it is isolated |
@@ -479,7 +479,7 @@ A build that logged each row as the backup read it showed three causes. None cha
 | A retiring shard's events are logged again by their takers. With a lifetime feature, that goes for keys that return to a former shard too | without lifetimes, 5,000 events became 7,484 rows after nine reshardings. With them and three reshardings, 10,081 became 15,003 |
 | An event whose frame wasn't confirmed is read from each of its shards, and again whenever one of those retires | 13,004 of 40,656 rows for 13,531 events, on five shards with pauses |
 
-**Slow returns.** In two `overload` runs, a node that came back during a resharding wasn't ready for 96 s and for over two minutes. It had a fifth to a third of a core, and the core was full. No value was wrong.
+**Slow returns.** In three `overload` runs, a node that had come back wasn't ready for 80 s under load, and once not for over two minutes. It had a fifth to a third of a core, and the core was full. No value was wrong.
 
 **Wrong guesses.**
 
@@ -565,7 +565,7 @@ Every run without a plant is here. The engine was frozen at 119a03a1. The later 
 | f1dcdf3c | doors |  | 19784 | 5 | 183,121 | passed |
 | f1dcdf3c | random | small files, TLS | 14878 | 23 | 45,694 | passed |
 | f1dcdf3c | turns |  | 23 | 6 | 281,262 | passed |
-| f1dcdf3c | overload |  | 9178 | 9 | 163,553 | passed |
+| f1dcdf3c | overload |  | 9178 | 9 | 163,553 | passed. A node took 99 s to be ready |
 | f1dcdf3c | upgrade |  | 10362 | 25 | 38,765 | passed |
 
 That is 72 runs, 1,838 faults and commands, 14,095,940 requests and 106,949,771 checked values, without the unrecorded events of `peak`.
