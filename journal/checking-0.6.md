@@ -403,7 +403,7 @@ Each run ends with reads at rest, the exported log and buckets, and `audit`. Whe
 
 ### Promises
 
-| the brief or the manual promises that | checked by |
+| the requirements or the manual promise that | checked by |
 | --- | --- |
 | an acknowledged event survives a minority's crash or partition | the final export, and every later value |
 | a cut-off node acknowledges nothing, and says no `ok` | each call to a node while it is isolated |
