@@ -238,7 +238,7 @@ func (b *Borrower) completed(r *round) {
 func (b *Borrower) takeHelp(r *round, from, to int) (taken bool) {
 	switch h := &b.helper; {
 	case !b.spares(r, from) || !b.spares(r, to-1): // the helper has failed since
-	case h.mayBeOutdated(r.files) && slices.Contains(b.possibleHelpers(), h.peer):
+	case h.mayBeOutdated(r.files) && slices.Contains(b.possibleHelpers(), h.peer) && b.Host.Now() >= h.restsTo: // one that has just refused may do so for good
 		h.turnTo(h.peer)
 	case h.isAheadOf(r.files) && r.began <= h.latest.began:
 	case h.isAheadOf(r.files) && r.began-h.heardAt < b.patience(): // an amendment takes a while

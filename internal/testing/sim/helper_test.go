@@ -178,3 +178,17 @@ func TestRuleASharedCopyTakesNoFilesThatWereListedBeforeAnElection(t *testing.T)
 	mend()
 	c.mustBeSound(t)
 }
+
+// With larger log files, the helper finds the log too small to lend.
+func TestASharedCopyEndsThoughItsHelperRefusesToListAgainAfterAnElection(t *testing.T) {
+	t.Parallel()
+	c := newSharedCopy(t, Options{Seed: 2})
+	c.begin()
+	letStand := c.network.hinderKind(hindrance{from: c.helper, kind: ballotMessage})
+	kill(c.lender)()
+	c.LogFile = 1 << 20
+	kill(c.helper)()
+	c.end(t)
+	letStand()
+	c.mustBeSound(t)
+}
