@@ -2,7 +2,7 @@
 
 **Problem.** The target is a p99 of 2 ms for real callers, over three minutes, as the median of three runs. Earlier runs lasted seconds, and so left out the recompute, merges and collections.
 
-**Result.** [The second day](#the-second-day) has the latest figures. On the first, no target was met. Only three runs lasted three minutes, each of a different case, and their p99s were 2.25, 4.38 and 64 ms. None had 0.5 beside it. No answer was wrong in any run.
+**Result.** [The last engine](#the-last-engine) has the latest figures. On the first day, no target was met. Only three runs lasted three minutes, each of a different case, and their p99s were 2.25, 4.38 and 64 ms. None had 0.5 beside it. No answer was wrong in any run.
 
 ## Method
 
@@ -221,7 +221,7 @@ In the last run, each of the three worst seconds, of 74 to 128 ms, was [a collec
 
 Four more runs were stopped when the steal passed two cores. Two of them were meant to last three minutes, at `63716e22`: `http+1000+tls` and one Go client.
 
-## Not timed
+### Not timed on those two days
 
 Scarce memory, a paused node, one node with 300 million cards, five minutes of overload, and the most that each way in takes at 2 ms.
 
@@ -297,11 +297,14 @@ Eight more runs mixed variants of the Go client, of the generator or of [collect
 ## The last engine
 
 Here 0.6 is `119a03a1` and 0.5 is `8fb9d9d5`. Both were built with their `release.pgo` and ran with default settings on 60 million cards. Both took their load from 0.6's generator, so **the pairs compare nodes, and not clients.**
-The word `burst` means four busy Go clients. Rates include 3,811 attacks a second. No answer was wrong.
+The word `burst` means four busy Go clients. Rates include 3,811 attacks a second. No answer was wrong. The release has later fixes, which weren't timed.
 
 ### Three minutes
 
-The rows are in the order in which they ran. Each had a fresh cluster, and none was audited.
+**1,000 HTTPS callers kept 2 ms at 124,000 events/s,** in three runs of three. No higher rate was tried for so long. **Four Go clients were on the edge at 139,000,** in two runs, and missed it at the peak.
+Time ran out, so 0.5 has one run for each row, in place of three.
+
+The rows are in the order in which they ran, the first five on one host and the others on another. Where two like rows follow each other, the second ran on the first's cluster. All others had a fresh one, and none was audited.
 
 | build | case | thousands a second | `ok`, % | p50 | p99 | p99.9 | median second | worst second | longest call | CPU | late | floor | steal |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -310,11 +313,55 @@ The rows are in the order in which they ran. Each had a fresh cluster, and none 
 | 0.6 | `http+1000+tls` | 124 | 100 | 0.84 | 1.70 | 4.9 | 1.45 | 8.0 | 28 | 27.4 | 0.07 | 1.15 | 0.01 |
 | 0.5 | `http+1000+tls` | 124 | 100 | 0.88 | 2.11 | 6.2 | 1.80 | 7.8 | 27 | 34.8 | 0.07 | 1.02 | 0.01 |
 | 0.6 | `1000+tls+kill` | 169 | 100 | 0.88 | 2.19 | 30.5 | 1.56 | 46.8 | 76 | | 0.19 | 1.05 | 0.00 |
+| 0.6 | `http+1000+tls` | 124 | 100 | 0.82 | 1.44 | 4.0 | 1.35 | 8.8 | 26 | 26.5 | 0.06 | 1.08 | 0.00 |
+| 0.6 | `http+1000+tls` | 124 | 100 | 0.78 | 1.42 | 4.1 | 1.34 | 5.7 | 30 | 26.6 | 0.06 | 1.04 | 0.00 |
+| 0.6 | `burst` | 139 | 100 | 0.97 | 2.00 | 4.8 | 1.66 | 9.0 | 11 | 15.4 | 0.12 | 1.15 | 0.03 |
+| 0.6 | `burst` | 139 | 100 | 0.95 | 1.81 | 4.0 | 1.62 | 6.7 | 17 | 15.5 | 0.12 | 1.12 | 0.01 |
+| 0.5 | `burst` | 139 | 100 | 1.05 | 2.16 | 4.3 | 1.98 | 5.7 | 17 | 21.2 | 0.13 | 1.20 | 0.03 |
 
-A node of 0.6 held 138 million keys in 14.6 GB, and one of 0.5 held 208 million in 23.2 to 23.7 GB. After three minutes the recompute was 13 s behind in 0.6, and 49 and 62 s in 0.5.
+A node of 0.6 held 138 million keys in 14.6 GB, and one of 0.5 held 208 million in 23.2 to 23.7 GB. After three minutes the recompute was 13 s behind in 0.6, and 38 to 62 s in 0.5.
 The Go clients' worst seconds came about every 35 s with both builds, like [the disk's spells](#what-stalls-a-long-run).
 
 **While a node is dead, each collection on a survivor still costs a slow second.** The run with a kill had four of them after the kill, which marked for 20 to 24 ms. Their seconds had p99s of 39 to 47, and no other second passed 10.4. Nothing was refused.
+
+### Twelve minutes, in which a node dies and returns
+
+![Each second's latency, while a node dies and returns](../docs/images/failure.svg)
+
+| build | case | thousands a second | `ok`, % | p50 | p99 | p99.9 | median second | worst second | longest call | CPU | late | floor | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.6 | `burst+returns+12m` | 114 | 100 | 0.99 | 5.86 | 44.8 | 1.81 | 104.4 | 112 | | 0.12 | 1.24 | 0.01 |
+
+**Every answer was `ok`, but this run doesn't confirm 2 ms.** Of its 720 seconds, 250 were over. It ran below the peak because the disk had only about 80 GB free, of which it used 55.
+The leader was killed at second 240, started at 300, and ready at 352. The worst second had 36 before the kill, 30 until the node was ready, and 104 afterwards.
+
+The second of the kill didn't stand out. Most slow calls came in a few long stretches: seconds 218 to 233, before any fault, then 419 to 438, and about 600 to 613.
+They last longer than the disk's spells in shorter runs. Larger merges are a guess, since the run had no timeline. The audit found no difference, but it recounted only 12 values, from 36 events.
+
+### Other cases
+
+These are single short runs, so they meet no target. Most ran on the cluster of the three-minute runs before them. `outcomes` had 10 million cards, and its rate and CPU count requests. `quota` was young, with 3 million.
+
+| build | case | thousands a second | `ok`, % | p50 | p99 | p99.9 | median second | worst second | longest call | CPU | late | floor | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.6 | `grpc+1000+tls+20s` | 169 | 100 | 0.93 | 1.72 | 5.2 | 1.60 | 5.9 | 20 | 22.2 | 0.10 | 1.18 | 0.00 |
+| 0.6 | `1000+tls+4ms+12s`\* | 169 | 99.8556 | 0.84 | 1.49 | 4.2 | 1.47 | 1.8 | 12 | 20.9 | 0.15 | 2.27 | 0.00 |
+| 0.6 | `1000+tls+pause+21s`\* | 169 | 100 | 0.97 | 2.93 | 78.8 | 1.96 | 96.8 | 67 | | 0.44 | 1.70 | 0.01 |
+| 0.6 | `http+1000+tls+10ms+10s` | 334 | 50.7002 | 9.92 | 14.14 | 15.2 | 14.14 | 14.3 | 20 | 20.1 | 6.37 | 1.50 | 0.02 |
+| 0.6 | `ordinary+20s`\* | 169 | 100 | 1.01 | 60.67 | 139.3 | 5.76 | 146.4 | 154 | 10.6 | 4.83 | 1.95 | 0.01 |
+| 0.6 | `http+200+proxy+12s`\* | 44 | 100 | 0.64 | 1.08 | 1.3 | 1.02 | 1.2 | 2 | 21.3 | 0.04 | 1.54 | 0.00 |
+| 0.6 | `burst+20s` | 504 | 100 | 1.56 | 7.58 | 10.2 | 6.88 | 10.4 | 15 | 9.3 | 0.21 | 1.31 | 0.04 |
+| 0.5 | `ordinary+20s`\* | 169 | 99.195 | 0.98 | 191.49 | 1003.5 | 13.38 | 1003.5 | 317 | 14.0 | 107.52 | 1.57 | 0.02 |
+| 0.6 | `outcomes+20s`\* | 329 | 100 | 1.21 | 3.10 | 6.9 | 2.81 | 6.9 | 12 | 9.2 | 0.12 | 1.20 | 0.11 |
+| 0.6 | `quota+http+1000+15s`\* | 124 | 100 | 1.19 | 3.73 | 7.2 | 3.12 | 5.3 | 15 | 28.4 | 0.10 | 1.54 | 0.24 |
+
+- **An ordinary Go program is far from 2 ms at the peak.** Its generator was itself 4.8 ms late, and its median second had 5.8. We didn't trace this run.
+- **A pause cost little, and its end much.** The worst second had 3.3 while the node was paused, and 97 after it resumed.
+- **The burst** was all `ok` for 20 s, on six cores a node.
+- **At twice the peak over HTTPS,** 169,000 answers a second were `ok` within 10 ms. Few of the rest were refused: most came late or never. The generator was overloaded too.
+- Under the quota, the nodes were throttled 48 times.
+
+**Not timed on this engine:** aged and full state, so neither scarce memory nor `1000+aged+kill`; one Go client; a long burst or overload; and one node alone.
 
 ### Ladders
 
