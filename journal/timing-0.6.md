@@ -335,8 +335,8 @@ The Go clients' worst seconds came about every 35 s with both builds, like [the 
 **Every answer was `ok`, but this run doesn't confirm 2 ms.** Of its 720 seconds, 250 were over. It ran below the peak because the disk had only about 80 GB free, of which it used 55.
 The leader was killed at second 240, started at 300, and ready at 352. The worst second had 36 before the kill, 30 until the node was ready, and 104 afterwards.
 
-The second of the kill didn't stand out. Most slow calls came in a few long stretches: seconds 218 to 233, before any fault, then 419 to 438, and about 600 to 613.
-They last longer than the disk's spells in shorter runs. Larger merges are a guess, since the run had no timeline. The audit found no difference, but it recounted only 12 values, from 36 events.
+The second of the kill didn't stand out. Most slow calls came in a few long stretches: seconds 218 to 233, before any fault, then 419 to 438, and 601 to 612.
+They come about 190 s apart, and **a run of three minutes at this rate ends before the first.** They last longer than the disk's usual spells. Larger merges on the shared disk are a guess, since the run had no timeline. The audit found no difference, but it recounted only 12 values, from 36 events.
 
 ### Other cases
 
