@@ -20,6 +20,8 @@ const (
 	Second Cluster = 2
 	// Third is the version of release 0.6.
 	Third Cluster = 3
+	// Fourth is the version of release 0.7.
+	Fourth Cluster = 4
 )
 
 // Formats are what a node writes while a cluster version is active.
@@ -80,6 +82,26 @@ var spoken = []Formats{
 
 		IDFile: 1,
 	},
+	{
+		Cluster: Fourth,
+		Release: "0.7",
+
+		Link: 11,
+
+		WAL: 2,
+
+		ShardLog: 4,
+
+		LastEntry: 15,
+
+		ShardState: 6,
+		LostRecord: 1,
+
+		Run:         4,
+		RunManifest: 6,
+
+		IDFile: 1,
+	},
 }
 
 // Oldest returns the formats of the oldest cluster version that this build speaks.
@@ -90,10 +112,7 @@ func Newest() Formats { return spoken[len(spoken)-1] }
 
 // Formats returns what to write while v is active. A version that this build only opens gets the oldest formats that it speaks.
 func (v Cluster) Formats() Formats {
-	if v >= Newest().Cluster {
-		return Newest()
-	}
-	return Oldest()
+	return spoken[min(max(v, Oldest().Cluster), Newest().Cluster)-Oldest().Cluster]
 }
 
 // Retired reports that this build no longer speaks v, and only opens its folders.

@@ -36,7 +36,7 @@ func (c *Cluster) Client() *client.Client {
 
 // Define replaces the features.
 func (c *Cluster) Define(features *feature.Set) {
-	c.current.Store(&cluster.Map{Features: features, Active: version.Third})
+	c.current.Store(&cluster.Map{Features: features, Active: version.Newest().Cluster})
 }
 
 // Submit answers a call.

@@ -87,7 +87,7 @@ func Start(t testing.TB, secret string) *Cluster {
 	}
 	c.Map = &cluster.Map{
 		ID: rand.Text(), Fingerprint: c.Hasher.Fingerprint(), Nodes: nodes, Features: featurefile.Reference(), Coverage: region.NewActive(),
-		Active:  version.Third,
+		Active:  version.Newest().Cluster,
 		Control: cluster.Shard{Seats: []cluster.NodeID{3}},
 		Shards:  []cluster.Shard{{Seats: []cluster.NodeID{2, 3, 1}}, {ID: 1, Seats: []cluster.NodeID{1, 2, 3}}}, FirstShards: 2,
 	}
