@@ -10,7 +10,6 @@ import (
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/platform/prefetch"
 )
 
@@ -112,7 +111,7 @@ func (c *Client) prepareEvent(call *Call, defs *feature.Set, e *Event, now int64
 	call.stamped = intake.IsUndated(e)
 	err := call.request.Record(defs, call.cluster.Hasher(), e, now)
 	if err == nil && len(e.Windows) > 0 {
-		err = call.choose(e.Windows, now)
+		err = call.request.Choose(e.Windows, now)
 	}
 	if err == nil && !call.cluster.MayHash() {
 		call.sent.Plain, err = call.request.AppendPlain(call.sent.Plain[:0], e.ID, e.Type, e.Fields)
@@ -123,21 +122,12 @@ func (c *Client) prepareEvent(call *Call, defs *feature.Set, e *Event, now int64
 func (c *Client) prepareQuery(call *Call, defs *feature.Set, q *Query, now int64) error {
 	err := call.request.Read(defs, call.cluster.Hasher(), q)
 	if err == nil && len(q.Windows) > 0 {
-		err = call.choose(q.Windows, now)
+		err = call.request.Choose(q.Windows, now)
 	}
 	if err == nil && !call.cluster.MayHash() {
 		call.sent.Plain, err = call.request.AppendPlain(call.sent.Plain[:0], "", "", q.Fields)
 	}
 	return err
-}
-
-var errWindowsBeforeUpgrade = intake.Errorf(intake.InvalidWindow, "windows", "a call can choose windows only after `velocity upgrade finish`")
-
-func (call *Call) choose(windows []Window, now int64) error {
-	if call.sent.Map.Active < version.Third {
-		return errWindowsBeforeUpgrade
-	}
-	return call.request.Choose(windows, now)
 }
 
 func (c *Client) submit(call *Call, write bool, timeout time.Duration) {

@@ -91,14 +91,8 @@ func (c *ApplyFeatures) Apply(m *cluster.Map, now int64) (*cluster.Map, error) {
 	return next, err
 }
 
-// ErrIfVersionTooEarly refuses a condition that a seat of release 0.5 would pass over.
-var ErrIfVersionTooEarly = refuse(`release 0.5 doesn't know --if-version; run "velocity upgrade finish" first`)
-
 // CheckFileVersion refuses unless the features that were applied last have some FileVersion.
 func CheckFileVersion(m *cluster.Map, expected uint32) error {
-	if m.Active < version.Third {
-		return ErrIfVersionTooEarly
-	}
 	if present := m.LatestFeatures().FileVersion(); present != expected {
 		return refuse(`the cluster's features are at version %d, not %d; redo your edit on what "velocity features show" prints now`, present, expected)
 	}

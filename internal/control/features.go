@@ -8,7 +8,6 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/routing"
-	"example.com/velocity/internal/model/version"
 )
 
 const (
@@ -27,29 +26,17 @@ func ChangeFeatures(m *cluster.Map, wanted *feature.Set) (*cluster.Map, error) {
 	if m.LatestFeatures().Matches(wanted) {
 		return nil, nil
 	}
-	present := m.LatestFeatures()
-	if m.Active < version.Third { // FinishUpgrade does this for good
-		present = present.WithUnknownClosingsAsLosses()
-	}
-	evolved, err := present.Evolve(wanted)
+	evolved, err := m.LatestFeatures().Evolve(wanted)
 	if err == nil {
 		err = CheckDefinitions(evolved)
 	}
 	return announce(m, evolved, err)
 }
 
-// checkUnderstood refuses definitions that a node of the cluster might misread.
-func checkUnderstood(m *cluster.Map, wanted *feature.Set) error {
-	if key := feature.Novelty(wanted); key != "" && m.Active < version.Third {
-		return refuse(`the features use %s, which release 0.5 doesn't know; run "velocity upgrade finish" first`, key)
-	}
-	return nil
-}
-
 // Regroup returns the map that begins to replace some of the feature.Misfits, or nil if that isn't due.
 // A blank standby waits for its source's features, and new shards for their keys.
 func Regroup(m *cluster.Map, now int64) *cluster.Map {
-	if m.Active < version.Third || !m.Founded || len(m.Founding) > 0 || m.Coverage.IsBlank() || m.Features.AheadOfClock(now) {
+	if m.Active.Retired() || !m.Founded || len(m.Founding) > 0 || m.Coverage.IsBlank() || m.Features.AheadOfClock(now) {
 		return nil
 	}
 	replacing := feature.MisfitsOf(m.Features).Replacing(now)
@@ -78,9 +65,6 @@ func announce(m *cluster.Map, evolved *feature.Set, err error) (*cluster.Map, er
 	}
 	if err != nil {
 		return nil, refuse("%v", err)
-	}
-	if err := checkUnderstood(m, evolved); err != nil {
-		return nil, err
 	}
 	if m.LatestFeatures().Resharding() {
 		return nil, refuse("keys are moving between shards; change the features once \"velocity status\" shows that this has ended")

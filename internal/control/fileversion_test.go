@@ -1,7 +1,6 @@
 package control_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -30,14 +29,5 @@ func TestApplyingTheShownFileChangesNothing(t *testing.T) {
 		if later.FileVersion() != shown {
 			t.Errorf("%s: a fence and a resharding changed the file's version", path)
 		}
-	}
-}
-
-func TestAConditionalChangeWaitsForTheUpgrade(t *testing.T) {
-	defs := featurefile.Reference()
-	edited := defs.File() + "  - {name: added, events: [auth], by: [card], window: 2h}\n"
-	change := control.ApplyFeatures{File: []byte(edited), IfVersion: new(defs.FileVersion())}
-	if _, err := change.Apply(&cluster.Map{Active: version.Second, Features: defs}, 0); !errors.Is(err, control.ErrIfVersionTooEarly) {
-		t.Errorf("got %v", err)
 	}
 }

@@ -16,9 +16,6 @@ func FollowFeatures(m *cluster.Map, wanted *feature.Set, now int64) (*cluster.Ma
 	if m.Coverage.Standby == nil || HasFeaturesOf(m, wanted) {
 		return nil, nil
 	}
-	if err := checkUnderstood(m, wanted); err != nil {
-		return nil, err
-	}
 	change, takeStep := takeFeatures, makeRoom
 	if m.Coverage.IsBlank() {
 		change = func(m *cluster.Map, wanted *feature.Set) (*cluster.Map, error) { return adoptFeatures(m, wanted, now) }

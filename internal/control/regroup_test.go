@@ -19,18 +19,6 @@ func unplacedMap(active version.Cluster) *cluster.Map {
 	return &cluster.Map{Features: must.Get(featurefile.Parse("unplaced", []byte(text))), Active: active, Founded: true}
 }
 
-func TestPlaceByWaitsForTheUpgradeAlsoOnAStandby(t *testing.T) {
-	for active, refused := range map[version.Cluster]bool{version.Second: true, version.Third: false} {
-		standby := unplacedMap(active)
-		standby.Coverage = region.NewStandby()
-		_, applying := ChangeFeatures(unplacedMap(active), featurefile.Reference())
-		_, following := FollowFeatures(standby, featurefile.Reference(), 0)
-		if errors.Is(applying, ErrRefused) != refused || errors.Is(following, ErrRefused) != refused {
-			t.Errorf("under version %d, a change gives %v, and a standby %v", active, applying, following)
-		}
-	}
-}
-
 func TestOnlyAnIdleClusterRegroups(t *testing.T) {
 	due := must.Get(ChangeFeatures(unplacedMap(version.Third), featurefile.Reference()))
 	due.Features, due.Upcoming = due.Upcoming.Backfilled(0, 0), nil

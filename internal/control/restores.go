@@ -11,7 +11,7 @@ import (
 
 // BeginRestore has the cluster flag what a backup shows it to lack.
 type BeginRestore struct {
-	GoBack                   // a restore of release 0.5 may go back in the same step
+	GoBack
 	Source     region.Source `json:"begin"`
 	LostRounds []region.Gap  `json:"lost_rounds,omitempty"`
 }

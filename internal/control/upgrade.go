@@ -13,9 +13,7 @@ func LeaveRetiredVersion(m *cluster.Map) *cluster.Map {
 	if !m.Active.Retired() {
 		return nil
 	}
-	next := m.Next()
-	next.Active = version.Oldest().Cluster
-	return next
+	return withActive(m, version.Oldest().Cluster)
 }
 
 // FinishUpgrade returns the map in which the nodes' newest cluster version is active, or nil if it is in m.
@@ -39,13 +37,18 @@ func FinishUpgrade(m *cluster.Map, speaks map[cluster.NodeID]version.Cluster) (*
 	case newest == m.Active:
 		return nil, nil
 	}
+	return withActive(m, newest), nil
+}
+
+// withActive returns the next map, with a later cluster version and with definitions in that version's form.
+func withActive(m *cluster.Map, active version.Cluster) *cluster.Map {
 	next := m.Next()
-	next.Active = newest
+	next.Active = active
 	if m.Active < version.Third {
 		next.Features = m.Features.WithUnknownClosingsAsLosses()
 		if m.Upcoming != nil {
 			next.Upcoming = m.Upcoming.WithUnknownClosingsAsLosses()
 		}
 	}
-	return next, nil
+	return next
 }

@@ -5,16 +5,14 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/testing/must"
 )
 
 // sentRow returns the row of an event that is so old when it is sent, and its call's as_of.
-func sentRow(t *testing.T, active version.Cluster, age time.Duration) (row event.Row, asOf int64) {
+func sentRow(t *testing.T, age time.Duration) (row event.Row, asOf int64) {
 	t.Helper()
 	s := newShard(t)
-	s.call.Map.Active = active
 	s.Run(age)
 	must.Get(row.Decode(s.submit().frames[1][0].Rows))
 	return row, s.call.AsOf
@@ -22,7 +20,7 @@ func sentRow(t *testing.T, active version.Cluster, age time.Duration) (row event
 
 func TestALiveEventArrivesAtItsAsOfWheneverItIsLogged(t *testing.T) {
 	for _, age := range []time.Duration{0, 300 * time.Millisecond, 2 * time.Second} {
-		row, asOf := sentRow(t, version.Second, age)
+		row, asOf := sentRow(t, age)
 		for _, wait := range []int64{20, 3000} {
 			if arrived := entry.Arrival(&row.Event, asOf+wait); arrived != asOf {
 				t.Errorf("an event of %v before, logged after %d ms, arrived %d ms after its as_of", age, wait, arrived-asOf)
@@ -31,15 +29,8 @@ func TestALiveEventArrivesAtItsAsOfWheneverItIsLogged(t *testing.T) {
 	}
 }
 
-func TestNoCallStampsItsEventAtARetiredVersion(t *testing.T) {
-	row, _ := sentRow(t, version.First, time.Second)
-	if stamp, found := row.Event.Stamp(); found {
-		t.Errorf("release 0.4 can't read %+v", stamp)
-	}
-}
-
 func TestALiveGuestMayLackAHomeOnlyOnceItIsHandedOn(t *testing.T) {
-	row, asOf := sentRow(t, version.Second, time.Second)
+	row, asOf := sentRow(t, time.Second)
 	if row.Flags = 0; row.MayLackHome(0) {
 		t.Error("a live guest would never be pruned")
 	}

@@ -6,7 +6,6 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/platform/timeline"
 	"example.com/velocity/internal/transport/wire"
 )
@@ -26,11 +25,7 @@ func (o *outbox) filling(call *Call, p *part, kind wire.Kind, now time.Duration)
 	filling := &o.shard(p.Shard).fillingOf(call.Caller)[kind]
 	f := *filling
 	if f == nil || len(f.Rows) >= frameBytes || f.Definitions != call.version || f.AsOf/feature.Second != call.AsOf/feature.Second {
-		flags := wire.Alone
-		if call.Map.Active >= version.Third {
-			flags |= wire.Warns
-		}
-		f = o.frames.begin(wire.Frame{Kind: kind, Shard: p.Shard, Flags: flags, Definitions: call.version, AsOf: call.AsOf}, call, now)
+		f = o.frames.begin(wire.Frame{Kind: kind, Shard: p.Shard, Flags: wire.Alone | wire.Warns, Definitions: call.version, AsOf: call.AsOf}, call, now)
 		if *filling = f; !o.hasUnsent.Swap(true) {
 			o.config.Wake()
 		}

@@ -60,8 +60,7 @@ func (c *Coordinator) askPart(call *Call, p *part, now time.Duration) {
 	}
 	f.direct = f.direct || call.avoidsDoors
 	call.seats = append(call.seats, seat{f, len(f.rows)})
-	// A cluster at a retired version may still have nodes of 0.4, which can't read a stamp.
-	if kind == wire.Write && call.unstamped && !c.view.layout.Active.Retired() {
+	if kind == wire.Write && call.unstamped {
 		f.Rows = event.AppendLiveRow(f.Rows, flags, p.Groups, call.sentEvent(), call.eventTime, call.AsOf)
 	} else {
 		f.Rows = event.AppendRow(f.Rows, flags, p.Groups, call.sentEvent())

@@ -193,7 +193,7 @@ func (a *controlAgent) startPlanning() {
 	if a.controller == nil {
 		a.controller = control.NewController(cmp.Or(n.config.ReplaceAfter, control.DefaultReplaceAfter))
 	}
-	p := plan{a.controller, h.Now(), n.Map(), a.inbox, a.requests, 0, cmp.Or(a.foundAs.Load(), &control.Founding{})}
+	p := plan{a.controller, h.Now(), n.Map(), a.inbox, a.requests, 0, cmp.Or(a.foundAs.Load(), &control.Founding{}), n.config.StaysRetired}
 	if n.uptime.Doubt(n.Map()) == 0 { // or else the cluster's own outage would pass for a standby's silence
 		p.silentSince = n.uptime.Known.Until - region.SilentFor
 	}
@@ -216,8 +216,9 @@ type plan struct {
 	reports    []control.Report
 	requests   []cluster.ChangeRequest
 	// silentSince is when a standby that is to be forgotten last spoke, at the latest.
-	silentSince int64
-	founding    *control.Founding // for a cluster that has no id yet
+	silentSince  int64
+	founding     *control.Founding // for a cluster that has no id yet
+	staysRetired bool
 }
 
 // nextMap returns nil if nothing should change.
@@ -226,7 +227,7 @@ func (p plan) nextMap(h host.Host) *cluster.Map {
 		p.controller.Observe(p.now, report)
 	}
 	m := p.layout
-	if next := control.LeaveRetiredVersion(m); next != nil && !m.Provisional() {
+	if next := control.LeaveRetiredVersion(m); next != nil && !m.Provisional() && !p.staysRetired {
 		return next
 	}
 	next := cmp.Or(control.Grant(m, p.requests, h.Wall()), p.controller.Next(p.now, m), control.ForgetStandbys(m, p.silentSince),

@@ -77,6 +77,8 @@ type Config struct {
 	DoorGap time.Duration
 	LongJob *atomic.Bool
 	Sizes   replica.Sizes
+	// StaysRetired keeps a map at a retired version, so that the disks have no more record of their history than that release left.
+	StaysRetired bool
 }
 
 func (c *Config) fillDefaults() {

@@ -29,17 +29,21 @@ func (s *server) newIncoming(h *link.Hello) incoming {
 // errGreetAgain ends a link whose hello is too old to say which side of a fork its dialer is on.
 var errGreetAgain = errors.New("the dialer may have another history of the cluster")
 
-// check ends a link that the node might no longer admit, since it has learned its cluster's id, or of a fork.
+// check ends a link that the node might no longer admit, since it has learned its cluster's id or version, or of a fork.
 func (in *incoming) check() error {
 	v := in.server.view.Load()
 	switch {
 	case in.server.node.ForksMet() != in.forksMet:
 		return errGreetAgain
 	case v == in.checked:
+		return nil
 	case !v.MayBe(in.hello.ClusterID):
 		return cluster.ErrAnother
 	case in.hello.Peer && v.forksFrom(in.hello):
 		return errGreetAgain
+	}
+	if err := in.hello.CheckRelease(v.Map); err != nil {
+		return err
 	}
 	in.checked = v
 	return nil
@@ -101,12 +105,10 @@ func (in *incoming) serveCaller(conn *link.Conn, c *connection, caller security.
 	switch {
 	case in.hello.Relay:
 		conn.Limit(relay.MaxRequest)
-		thread, begin = s.frontOf(c), s.relaySession(c, in.hello, guard.granted)
+		thread, begin = s.frontOf(c), s.relaySession(c, guard.granted)
 	case !guard.granted.Role.Includes(security.Client): // it came only for the map
 		conn.Close()
 		return nil
-	case isOfLastRelease(in.hello):
-		begin = func(send func([]byte)) link.Handler { return s.node.NewSession(send).OfLastRelease() }
 	}
 	return conn.ServeOn(thread, func(send func([]byte)) link.Handler {
 		guard.Handler = begin(send)
@@ -118,15 +120,12 @@ func (in *incoming) serveCaller(conn *link.Conn, c *connection, caller security.
 // beginSession passes a coordinator's frames to the node.
 func (s *server) beginSession(send func([]byte)) link.Handler { return s.node.NewSession(send) }
 
-func (s *server) relaySession(c *connection, hello *link.Hello, who security.Caller) link.Begin {
+func (s *server) relaySession(c *connection, who security.Caller) link.Begin {
 	caller := relay.Caller{
 		MayWrite: who.Role.Includes(security.Record), MayHash: who.Role.Includes(security.Client),
 		Submit: s.pool.Load().ShareOf(who.Name).Submit, Memory: s.buffers.For(who.Name), Hurry: c.socket.Hurry, Refusal: s.refusalOfRelays,
-		Waited: c.socket.Waited,
+		Waited: c.socket.Waited, Load: s.pool.Load().Load,
 		Report: func(t wire.Totals) { s.metrics.ObserveClient(t.Calls, t.Flagged, t.Unstored, t.Rejected) },
-	}
-	if !isOfLastRelease(hello) {
-		caller.Load = s.pool.Load().Load
 	}
 	return func(send func([]byte)) link.Handler { return s.desks[c.front].NewSession(caller, send) }
 }

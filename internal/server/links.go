@@ -17,8 +17,7 @@ func (s *server) serveLink(c *connection) {
 	var later bool
 	var in incoming
 	var caller security.Caller
-	var welcome link.Welcome
-	conn, err := link.Accept(c.socket, c, c.secure, func(h *link.Hello) (_ link.Welcome, err error) {
+	conn, err := link.Accept(c.socket, c, c.secure, func(h *link.Hello) (link.Welcome, error) {
 		hello, in = h, s.newIncoming(h)
 		if err := s.refuseFork(c, h); err != nil {
 			return link.Welcome{}, err
@@ -28,8 +27,7 @@ func (s *server) serveLink(c *connection) {
 			return link.Welcome{}, nil
 		}
 		caller = s.identify(c, h.Token)
-		welcome, err = s.admit(c, h, caller)
-		return welcome, err
+		return s.admit(c, h, caller)
 	})
 	c.port.places.greeted(c)
 	if errors.Is(err, link.ErrRefused) {
@@ -45,7 +43,6 @@ func (s *server) serveLink(c *connection) {
 	case later:
 		err = in.receiveLaterMap(conn)
 	case !hello.Peer:
-		defer s.relayRule.watch(conn, hello, &welcome)()
 		err = in.serveCaller(conn, c, caller)
 	case hello.Prompt:
 		err = conn.ServeOn(s.loop, func(func([]byte)) link.Handler { return &promptPeer{in} })
@@ -89,8 +86,7 @@ func (s *server) admit(c *connection, h *link.Hello, caller security.Caller) (li
 			return link.Welcome{}, err
 		}
 	}
-	welcome := link.Welcome{MayWrite: role.Includes(security.Record), Other: h.OtherMap(v.logged)}
-	welcome.MayHash = role.Includes(security.Client) && !s.relayRule.binds(h)
+	welcome := link.Welcome{MayWrite: role.Includes(security.Record), MayHash: role.Includes(security.Client), Other: h.OtherMap(v.logged)}
 	if !s.clockWrong.Load() {
 		welcome.Clock = time.Now().UnixMilli()
 	}

@@ -96,7 +96,6 @@ type server struct {
 	operator  node.Operator
 	pool      atomic.Pointer[pool.Pool] // for relayed, HTTP and gRPC calls; nil until the node serves
 
-	relayRule  relayRule
 	clockWrong atomic.Bool
 	cpu        machine.CPUWatch
 
@@ -117,7 +116,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func newServer(config Config) *server {
-	s := &server{Config: config, addresses: newAddresses(&config), relayRule: newRelayRule()}
+	s := &server{Config: config, addresses: newAddresses(&config)}
 	s.entrance = newEntrance(config.Credentials, config.AllowedHosts, config.Memory, config.Version, config.Log)
 	s.members = func() *cluster.Map { return s.view.Load().Map }
 	return s

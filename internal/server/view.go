@@ -50,7 +50,6 @@ func (s *server) mapChanged(m *cluster.Map) {
 	}
 	next := &view{&shown, digest(names, m.Shards, m.Control, m.Features.AsInFirstVersion()), m}
 	s.view.Store(next)
-	s.relayRule.follow(m)
 	if old = cmp.Or(old, next); old.ID != m.ID {
 		s.bindWitness(m)
 	}

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -94,7 +93,6 @@ func (m *Meter) judge(layout *cluster.Map) wire.Load {
 		return wire.FullGateway
 	case m.rate > fullRate:
 		return wire.CrowdedGateway
-	case layout.Active < version.Third: // callers might gather on a node of release 0.5, which would never tell them to spread
 	case m.thin && m.rate < roomyRate && (m.busy < halfBusy || m.pace > promptFlushes):
 		return wire.RoomyGateway
 	}

@@ -87,14 +87,6 @@ func TestALargeClustersCrowdedGatewayIsFullOnceItFlushesSeldom(t *testing.T) {
 	}
 }
 
-func TestNoGatewayIsRoomyUntilTheUpgradeHasFinished(t *testing.T) {
-	f, layout := newFeeder(), layoutOf(9, 3)
-	layout.Active = version.Second
-	if f.feed(layout, 1000, 0, time.Second); f.Load() != wire.SteadyGateway {
-		t.Errorf("the load is %d", f.Load())
-	}
-}
-
 func TestABurstShowsAtOnceAndIsOverAtTheNextLoneCall(t *testing.T) {
 	f, layout := newFeeder(), layoutOf(9, 3)
 	f.feed(layout, 1000, 0, time.Second)

@@ -58,8 +58,7 @@ type Caller struct {
 	Hurry func()
 	// Waited, unless nil, returns how long ago the request that is being handled reached the machine.
 	Waited func() time.Duration
-	// Load, unless nil, returns what it is told of the node's load. Callers of release 0.5 know no such message,
-	// nor any ration.
+	// Load, unless nil, returns what it is told of the node's load.
 	Load func() wire.Load
 	// Report takes its totals.
 	Report func(wire.Totals)

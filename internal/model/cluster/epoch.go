@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/model/region"
-	"example.com/velocity/internal/model/version"
 )
 
 // A control shard that resumes from older copies of its disks issues its versions again, so a version alone can't say which
@@ -127,9 +126,7 @@ func (m *Map) IsOfFork(g region.Gap) bool {
 // forkGap returns the index of the open gap of the latest fork, or -1.
 func (m *Map) forkGap() int {
 	for i, g := range slices.Backward(m.Coverage.Gaps) {
-		l := m.Losses[g.Cluster]
-		byLastRelease := m.Active < version.Third && l.Shard == AnyShard && l.AsOf == Unproven // its leader doesn't set Forked
-		if g.Open() && (m.IsOfFork(g) || byLastRelease) {
+		if g.Open() && m.IsOfFork(g) {
 			return i
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/model/routing"
-	"example.com/velocity/internal/model/version"
 )
 
 // Seats returns how many each data shard has.
@@ -56,7 +55,7 @@ func (m *Map) BeginResharding(retiring []ShardID) {
 	m.Upcoming = m.Features.Resharded(m.Ranges(), m.Ranges().SpreadFrom(m.Features.Routing.Origins, staying))
 	if m.Features.HasLifetime() { // an origin has let go of old rows that may hide the later ones
 		m.Upcoming.Routing.ForgetOrigins()
-	} else if m.Active >= version.Third { // a taker of release 0.5 would pass on none of a returning key's earlier rows
+	} else {
 		m.Upcoming.Routing.NoteOrigins()
 	}
 }

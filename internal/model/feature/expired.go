@@ -44,7 +44,7 @@ func (d draft) waiveExpiryForClosed(now int64) {
 }
 
 // AsInFirstVersion returns the definitions without the members that release 0.5 added. Peers compare a digest of that, so it must
-// stay as release 0.5 computes it.
+// stay as the last release computes it.
 func (s *Set) AsInFirstVersion() *Set {
 	if s == nil {
 		return nil

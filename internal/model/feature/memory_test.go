@@ -56,8 +56,8 @@ func TestAShorterIDMemoryReachesAFeatureOnlyThroughANewGroup(t *testing.T) {
 			t.Errorf("a group's id memory has changed from %d to %d", had, got)
 		}
 		change := feature.Compare(before, evolved)
-		if losses := change.Losses(); !strings.Contains(losses, "shortens id_memory") || feature.Novelty(evolved) == "" {
-			t.Errorf("the losses are %q, and the novelty %q", losses, feature.Novelty(evolved))
+		if losses := change.Losses(); !strings.Contains(losses, "shortens id_memory") {
+			t.Errorf("the losses are %q", losses)
 		}
 		if caveats := strings.Join(change.Caveats(now), " "); !strings.Contains(caveats, "will keep events for 32d instead") {
 			t.Errorf("the caveats are %q", caveats)

@@ -200,23 +200,6 @@ func TestAnOperatorsChangeDoesNotWaitForARegrouping(t *testing.T) {
 	}
 }
 
-func TestTheLastReleaseMisroutesFromTheFirstPlacedGroupUntilItsEnd(t *testing.T) {
-	plain := file(t, fields, pairAuths)
-	asked := settled(t, plain, evolve(t, plain, file(t, fields, pairAuths+byCard)), 0)
-	filling := feature.MisfitsOf(asked).Replacing(now)
-	placed := settled(t, asked, filling, 0)
-	if feature.MisroutedByLastRelease(filling, asked.Version) || !feature.MisroutedByLastRelease(filling, filling.Version) {
-		t.Error("calls are misrouted from another version than the understudy's")
-	}
-	takenBack := evolve(t, placed, plain)
-	ended, _ := regrouped(t, takenBack)
-	for s, want := range map[*feature.Set]string{plain: "", asked: "place_by", takenBack: "place_by", ended: ""} {
-		if got := feature.Novelty(s); got != want {
-			t.Errorf("version %d has the novelty %q, want %q", s.Version, got, want)
-		}
-	}
-}
-
 // switching returns definitions in which pair_auths has just gone to its card's shard.
 func switching(t *testing.T, more ...string) *feature.Set {
 	t.Helper()
@@ -267,15 +250,6 @@ func TestAnAdditionSharesItsKeysGroupOnceSlotsAreScarce(t *testing.T) {
 func TestKnownBugSplitGroupsKeepSlotsThatALaterFileNeeds(t *testing.T) {
 	_, err := file(t, manyFields, pairs(1)...).Evolve(file(t, manyFields, pairs(feature.MaxGroups)...))
 	knownbug.Shows(t, "a short window's own group isn't given back when the slots run out", err, "more than 64 groups")
-}
-
-func TestLastValuesAndLifetimesWaitForTheUpgrade(t *testing.T) {
-	for keys, want := range map[string]string{"1h, last: amount": "last", "1h, same: amount, of_last: 2": "same", "lifetime, max: amount": "window: lifetime"} {
-		defs := must.Get(featurefile.Parse("test", []byte("fields: {card: key, amount: integer}\nfeatures: [{name: f, events: auth, by: card, window: "+keys+"}]")))
-		if got := feature.CountingNovelty(defs); got != want {
-			t.Errorf("%s has the novelty %q", keys, got)
-		}
-	}
 }
 
 func TestALifetimeIsCountedAfreshOnlyIfTheOperatorSaysSo(t *testing.T) {

@@ -49,7 +49,7 @@ func TestALeanLogKeepsEachTypeAndIdentifierForTheFeaturesThatReadIt(t *testing.T
 
 func TestTheRetentionIsPartOfAFile(t *testing.T) {
 	full, lean := fullFile(yearly, loginsByIP), leanFile(loginsByIP, yearly) // which number their types differently
-	if written := must.Get(featurefile.ParseWritten(lean.File())); full.Matches(lean) || !written.Matches(lean) || feature.Novelty(lean) == "" {
+	if written := must.Get(featurefile.ParseWritten(lean.File())); full.Matches(lean) || !written.Matches(lean) {
 		t.Errorf("it is written as %s", lean.File())
 	}
 	if feature.Compare(full, lean).Losses() == "" || feature.Compare(lean, full).Losses() != "" || feature.Compare(lean, leanFile(yearly, loginsByIP)).Losses() != "" {

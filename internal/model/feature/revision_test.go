@@ -62,12 +62,9 @@ func TestAClusterKeepsItsOneRevisionField(t *testing.T) {
 	}
 }
 
-func TestRevisionsSurviveTheirSpellingAndWaitForTheUpgrade(t *testing.T) {
+func TestRevisionsSurviveTheirSpelling(t *testing.T) {
 	defs, plain := parseRevised(), parseRevised("revisions: latest, ", "")
 	if again := must.Get(featurefile.ParseWritten(defs.File())); !defs.Matches(again) || !again.Feature("payments").Latest || defs.Matches(plain) {
 		t.Errorf("the file is spelled\n%s", defs.File())
-	}
-	if feature.Novelty(plain) == "" {
-		t.Error("release 0.5 would take the revision field for a plain integer")
 	}
 }

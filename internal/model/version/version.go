@@ -16,7 +16,7 @@ type Cluster uint16
 const (
 	// First is the version of release 0.4, which the clusters of earlier releases take too. This build only opens their folders.
 	First Cluster = 1
-	// Second is the version of release 0.5.
+	// Second is the version of release 0.5. This build only opens its folders too.
 	Second Cluster = 2
 	// Third is the version of release 0.6.
 	Third Cluster = 3
@@ -42,26 +42,6 @@ type Formats struct {
 
 // spoken has the one or two cluster versions that this build speaks, the older first.
 var spoken = []Formats{
-	{
-		Cluster: Second,
-		Release: "0.5",
-
-		Link: 9,
-
-		WAL: 2,
-
-		ShardLog: 4,
-
-		LastEntry: 14,
-
-		ShardState: 6,
-		LostRecord: 1,
-
-		Run:         4,
-		RunManifest: 6,
-
-		IDFile: 1,
-	},
 	{
 		Cluster: Third,
 		Release: "0.6",
@@ -117,6 +97,12 @@ func (v Cluster) Formats() Formats {
 
 // Retired reports that this build no longer speaks v, and only opens its folders.
 func (v Cluster) Retired() bool { return v < Oldest().Cluster }
+
+// ErrRetired says what to do with a cluster that is at the retired version v, and has nodes of an earlier release.
+func (v Cluster) ErrRetired() error {
+	return fmt.Errorf("the cluster is at cluster version %d, in which release %s can't run beside an earlier one: "+
+		`start every node with %[2]s, or go back to %s and run "velocity upgrade finish" first`, v, Newest().Release, Oldest().Release)
+}
 
 // Check returns an error if v is from a later release, whose formats this build can't read.
 func (v Cluster) Check() error {

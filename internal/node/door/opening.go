@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -99,7 +98,7 @@ func (d *Door) Tick(serves func(cluster.ShardID) bool) {
 	for _, m := range d.meters {
 		m.sample(now)
 		needed := m.rate > opensAt || m.open && m.rate > shutsAt
-		m.open = (needed && d.config.Mode != Never || d.config.Mode == Always) && layout.Active >= version.Third && serves(m.shard)
+		m.open = (needed && d.config.Mode != Never || d.config.Mode == Always) && serves(m.shard)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/node/observing"
 	"example.com/velocity/internal/node/peer"
 	"example.com/velocity/internal/storage/trust"
@@ -127,7 +126,7 @@ func (o *Observers) tellObserver(to cluster.NodeID, progress []trust.Word) {
 // An idle shard has nothing new to tell, so it wouldn't learn that its observer now knows more, or less.
 func (o *Observers) askToBeTold() {
 	m, self := o.config.Map(), o.config.Self
-	if !m.Founded || o.calls.Removed() || m.Active < version.Third {
+	if !m.Founded || o.calls.Removed() {
 		return
 	}
 	for _, other := range preceding(m, self, observerCount(m)) {

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/node/peer"
 	"example.com/velocity/internal/storage/smallfile"
 	"example.com/velocity/internal/storage/vfs"
@@ -103,7 +102,7 @@ func (k *Keeper) TellOfFork(to cluster.NodeID) { k.Forks.tell(to) }
 
 // tell passes the word on, since this side may have no control majority to record it.
 func (f *Forks) tell(to cluster.NodeID) {
-	if f.Silences() && f.config.Node.Map().Active >= version.Third {
+	if f.Silences() {
 		f.config.Mail.Send(to, peer.Bare(peer.ForkItem))
 	}
 }

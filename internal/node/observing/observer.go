@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/storage/smallfile"
 	"example.com/velocity/internal/storage/trust"
@@ -63,7 +62,7 @@ func (o *Observer) Take(m *cluster.Map, from cluster.NodeID, progress []trust.Wo
 		if i := slices.IndexFunc(known, func(r trust.Word) bool { return r.Shard == told.Shard }); i < 0 {
 			known = append(known, told)
 		} else if supersedes(told, known[i]) {
-			if known[i].Undercuts(told) && m.Active >= version.Third {
+			if known[i].Undercuts(told) && !m.Active.Retired() {
 				o.undercut[from] = append(o.undercut[from], known[i].HistoryOnly())
 			}
 			known[i] = told

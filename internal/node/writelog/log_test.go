@@ -11,6 +11,7 @@ import (
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/platform/host/simhost"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/entry"
@@ -128,6 +129,7 @@ func TestWritesReturnToTheirShardsAfterAPowerCut(t *testing.T) {
 
 func TestARecordOfVersion1BecomesAFrameForEachShard(t *testing.T) {
 	n := newTestNode(t)
+	n.Map().Active = version.First
 	log, _, err := wal.Open(wal.Config{
 		FS: n.FS, Background: n.FS, Dir: n.Dir, Host: n.host, Witness: n.Witness, Version: 1, FileSize: fileSize,
 		Synced: func(uint64) {}, Failed: func(err error) { t.Error(err) },

@@ -106,7 +106,7 @@ func TestAFormerClustersLogIsRefusedWithoutALabelOrMarks(t *testing.T) {
 		n.reboot(t).log.Append(appendHead(nil, 0, w), w.Rows)
 		n.removeLabel(t)
 		for attempt := range 2 { // the first mustn't leave a label that vouches for the log
-			n.Map().Active = version.Oldest().Cluster
+			n.Map().Active = version.Second
 			if idAtStart != "" {
 				n.Map().Active = version.Third
 			}

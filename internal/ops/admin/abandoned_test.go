@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -17,7 +16,6 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/model/region"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/testing/must"
 )
@@ -54,17 +52,11 @@ func (*slowSeat) Status() node.Status { return node.Status{} }
 
 func (*slowSeat) Uptime() region.Uptime { return region.Uptime{} }
 
-// onBothRoutes runs a test with the routes of the last release, and with this one's.
-func onBothRoutes(t *testing.T, test func(t *testing.T, network lateNetwork, shared *slowSeat)) {
-	for _, active := range []version.Cluster{version.Second, version.Third} {
-		t.Run(fmt.Sprint("version ", active), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				network, shared := newLateNetwork()
-				shared.m.Active = active
-				test(t, network, shared)
-			})
-		})
-	}
+func onLateNetwork(t *testing.T, test func(t *testing.T, network lateNetwork, shared *slowSeat)) {
+	synctest.Test(t, func(t *testing.T) {
+		network, shared := newLateNetwork()
+		test(t, network, shared)
+	})
 }
 
 func (*slowSeat) AgreedTime() int64 { return time.Now().UnixMilli() }
@@ -101,7 +93,7 @@ func (n lateNetwork) succeed(t *testing.T, c command) {
 }
 
 func TestAnAbandonedSeatDoesNotUndoALaterChange(t *testing.T) {
-	onBothRoutes(t, func(t *testing.T, network lateNetwork, shared *slowSeat) {
+	onLateNetwork(t, func(t *testing.T, network lateNetwork, shared *slowSeat) {
 		network.succeed(t, askShards("5"))
 		network.succeed(t, askShards(AutoShards))
 		w := network.deliver((<-network.held).WithContext(t.Context()))
@@ -131,7 +123,7 @@ func TestAChangeThatStillWaitsIsNotMadeAgainAfterAnother(t *testing.T) {
 	apply := func(name string) command {
 		return command{featuresPath + "?yes=true", "fields: {card: key}\nfeatures: [{name: " + name + ", events: auth, by: card, window: 1h}]"}
 	}
-	undrain := command{path: NodeChange{Action: Undrain, Name: "d"}.path(nodesPath)}
+	undrain := command{path: NodeChange{Action: Undrain, Name: "d"}.path()}
 	for name, c := range map[string]struct {
 		first  command
 		others []command
@@ -139,11 +131,11 @@ func TestAChangeThatStillWaitsIsNotMadeAgainAfterAnother(t *testing.T) {
 	}{
 		"shards":           {askShards("5"), []command{askShards(AutoShards)}, errReplaced.Error()},
 		"features":         {apply("one"), []command{apply("two")}, errReplaced.Error()},
-		"nodes":            {undrain, []command{{path: NodeChange{Action: Remove, Name: "d"}.path(nodesPath)}}, errReplaced.Error()},
+		"nodes":            {undrain, []command{{path: NodeChange{Action: Remove, Name: "d"}.path()}}, errReplaced.Error()},
 		"many others":      {askShards("5"), slices.Repeat([]command{askShards("4"), askShards(AutoShards)}, 50), errForgotten.Error()},
 		"an unrelated one": {askShards("5"), []command{undrain}, `"fixed_shards":5`},
 	} {
-		onBothRoutes(t, func(t *testing.T, network lateNetwork, shared *slowSeat) {
+		onLateNetwork(t, func(t *testing.T, network lateNetwork, shared *slowSeat) {
 			shared.m.NodeNamed("d").Leaving = cluster.Draining
 			var left cluster.Map
 			w := network.loseAnswer(t, c.first, func(*http.Request) {}, func() {

@@ -92,6 +92,9 @@ func (h *handler) commit(ctx context.Context, t *ticket, c control.Change, now i
 	giveUp := time.AfterFunc(commitTimeout, cancel)
 	defer giveUp.Stop()
 	return h.ChangeMap(ctx, func(m *cluster.Map) (*cluster.Map, error) {
+		if m.Active.Retired() {
+			return nil, errRetired
+		}
 		next, err := c.Apply(m, now)
 		if next == nil {
 			giveUp.Stop()

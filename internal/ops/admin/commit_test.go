@@ -94,7 +94,7 @@ func TestASlowSeatIsWaitedForAndASilentOneIsNot(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			seat := answersAfter{http.MethodPost: change, http.MethodGet: status}
 			h, began := &handler{Config: Config{Others: clientOver(seat)}}, time.Now()
-			err := h.askSeat(t.Context(), &cluster.Node{ID: 1, Addr: "127.0.0.1:1"}, localShardsPath, nil, new(cluster.Map))
+			err := h.askSeat(t.Context(), &cluster.Node{ID: 1, Addr: "127.0.0.1:1"}, changePrefix, nil, new(cluster.Map))
 			if took := time.Since(began); took != want || (err == nil) != (status == 0) {
 				t.Errorf("where a status takes %v, got %v after %v", status, err, took)
 			}

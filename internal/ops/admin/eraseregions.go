@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/version"
 )
 
 // An erasure is only safe once every region has it. A cluster that lacks it serves the identifier, and takes a replay for a new event.
@@ -37,9 +36,9 @@ func (e *eraser) awaitStandbys(ctx context.Context) error {
 		`Run both regions' backups and restores, until "velocity erase" counts it on every standby`, e.stored.Number)
 }
 
-// onStandbys counts the tombstones that every known standby has. It returns nil if there is no standby, or before cluster version 3.
+// onStandbys counts the tombstones that every known standby has. It returns nil if there is no standby.
 func onStandbys(m *cluster.Map) *int {
-	if m.Active < version.Third || m.Coverage.Standby != nil || len(m.Coverage.Own.Followed) == 0 {
+	if m.Coverage.Standby != nil || len(m.Coverage.Own.Followed) == 0 {
 		return nil
 	}
 	return new(m.Coverage.Own.ErasedByAll(m.Erased.Count))

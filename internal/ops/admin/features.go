@@ -18,7 +18,7 @@ import (
 
 const (
 	featuresPath = Prefix + "features"
-	// ifVersionPath is followed by the version. That is no query, because a node of release 0.5 would ignore one.
+	// ifVersionPath is followed by the version.
 	ifVersionPath = featuresPath + "/if-version/"
 )
 

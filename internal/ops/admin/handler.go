@@ -151,9 +151,6 @@ func NewHandler(config Config) Handler {
 	for _, kind := range control.Kinds {
 		mux.Handle("POST "+changePrefix+kind.Name, h.change(parseKind(kind)))
 	}
-	for path, parse := range legacyRoutes {
-		mux.Handle("POST "+path, h.change(parse))
-	}
 	mux.Handle("POST "+localSightPath, onReplica(h, h.localSight))
 	mux.Handle("POST "+localExplainPath, onReplica(h, h.localExplain))
 	mux.Handle("POST "+localPastPath, onReplica(h, h.localPast))

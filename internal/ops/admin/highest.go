@@ -14,7 +14,6 @@ import (
 	served "example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/replica/explain"
 	"example.com/velocity/internal/replica/inspect"
@@ -28,8 +27,6 @@ const (
 	// mostWithBuckets bounds a reply, since a key may have thousands.
 	mostWithBuckets = 50
 )
-
-var errHighestTooEarly = fmt.Errorf(`%w: release 0.5 can't rank keys by a feature; run "velocity upgrade finish" first`, errInvalid)
 
 // A HighestRequest asks for the keys with the highest values of a feature.
 type HighestRequest struct {
@@ -140,8 +137,6 @@ func (h *handler) startHighest(m *cluster.Map, name string, asOf int64) (*Highes
 		return nil, nil, intake.Errorf(intake.UnknownFeature, name, "feature %q is not declared in the feature file", intake.Clip(name))
 	case f.Compares() != 0:
 		return nil, nil, fmt.Errorf("%w: %s compares a call's own %s, so a key has no value by itself", errInvalid, f.Name, f.Of)
-	case m.Active < version.Third:
-		return nil, nil, errHighestTooEarly
 	case !f.Whole(asOf):
 		return nil, nil, fmt.Errorf("%w: %s has no value until its history is whole", errInvalid, f.Name)
 	}

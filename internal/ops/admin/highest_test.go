@@ -40,8 +40,4 @@ func TestTheHighestKeysAreNeverSilentlyPartial(t *testing.T) {
 	if _, err := client.Highest(t.Context(), request); err == nil || !strings.Contains(err.Error(), "until its history is whole") {
 		t.Errorf("a feature that isn't whole gave %v", err)
 	}
-	m.Active = version.Second
-	if _, err := client.Highest(t.Context(), request); err == nil || !strings.Contains(err.Error(), "upgrade finish") {
-		t.Errorf("a cluster that may have nodes of 0.5 gave %v", err)
-	}
 }

@@ -218,9 +218,6 @@ func (h *handler) init(r *http.Request) (*Init, error) {
 	}
 	founding := foundingIn(r)
 	founding.Active = slices.MinFunc(starts, func(a, b *start) int { return cmp.Compare(a.Speaks, b.Speaks) }).Speaks
-	if founding.AwaitsHistory && founding.Active < version.Third {
-		return nil, fmt.Errorf("%w: a cluster can await its history only if every node runs release 0.6 or later", control.ErrRefused)
-	}
 	if r.Method != http.MethodPost {
 		return &Init{New: true}, nil
 	}

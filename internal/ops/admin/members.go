@@ -51,8 +51,8 @@ type NodeChange struct {
 // Departure returns what the action makes of a member.
 func (c NodeChange) Departure() cluster.Departure { return departures[c.Action] }
 
-func (c NodeChange) path(prefix string) string {
-	return prefix + string(c.Action) + "?" + url.Values{
+func (c NodeChange) path() string {
+	return nodesPath + string(c.Action) + "?" + url.Values{
 		"name": {c.Name}, "addr": {c.Addr}, "zone": {c.Zone}, "with": {c.With}, "onward": {strconv.FormatBool(c.Onward)},
 	}.Encode()
 }
@@ -84,7 +84,7 @@ func parseNodeChange(r *http.Request) (control.Change, error) {
 
 // ChangeNode returns a map that has the change. Shards then move by themselves. A refusal wraps control.ErrRefused.
 func (c *Client) ChangeNode(ctx context.Context, change NodeChange) (*cluster.Map, error) {
-	return fetch[cluster.Map](ctx, c, http.MethodPost, change.path(nodesPath))
+	return fetch[cluster.Map](ctx, c, http.MethodPost, change.path())
 }
 
 // Presence implements control.Health.

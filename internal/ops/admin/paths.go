@@ -34,5 +34,5 @@ func IsPolled(route string) bool { return route == initPath || route == hurryPat
 func ChangesNode(route string) bool {
 	prefix, action := path.Split(route)
 	_, departs := departures[NodeAction(action)]
-	return (prefix == nodesPath || prefix == localNodesPath) && (departs || NodeAction(action) == Join)
+	return prefix == nodesPath && (departs || NodeAction(action) == Join)
 }

@@ -29,6 +29,7 @@ const (
 var (
 	errClockUnconfirmed = errors.New("no majority agrees with its clock")
 	errClockLate        = errors.New("its time took too long to arrive")
+	errRetired          = errors.New("the control shard has yet to upgrade the cluster map")
 )
 
 // A Witness is what a Prover needs of the node that it runs on. The methods are node.Operator's.
@@ -61,6 +62,9 @@ func (p Prover) View(ctx context.Context, purpose current.Purpose) (current.View
 			proofs.Go(func() error { return p.catchUp(ctx, m, s.ID) })
 		}
 		err = proofs.Wait()
+	}
+	if err == nil && p.Node.Map().Active.Retired() {
+		err = errRetired
 	}
 	if err != nil {
 		return current.View{}, p.Decline(err)

@@ -8,7 +8,6 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/ops/rpc"
 )
 
@@ -27,13 +26,8 @@ func (h *handler) askControlSeats(ctx context.Context, c control.Change) (_ *clu
 		err     error
 	}
 	m := h.Node.Map()
-	path, body := changePrefix+control.KindOf(c).Name, control.Encode(c)
-	if m.Active < version.Third {
-		if path, body, err = legacyRequest(c); err != nil {
-			return nil, err
-		}
-	}
-	path, revoke := h.issueTicket(path, m)
+	body := control.Encode(c)
+	path, revoke := h.issueTicket(changePrefix+control.KindOf(c).Name, m)
 	defer revoke()
 	seats := m.Control.Nodes()
 	first := max(slices.Index(seats, h.firstSeat()), 0)

@@ -12,15 +12,12 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/ops/transfer"
 	"example.com/velocity/internal/replica/explain"
 	"example.com/velocity/internal/replica/inspect"
 )
 
 const localWholePath = localPrefix + "whole"
-
-var errWholeTooEarly = fmt.Errorf(`%w: release 0.5 can't list events' fields; run "velocity upgrade finish" first`, errInvalid)
 
 // A wholeCopy is an inspect.WholeCopy that has been decoded.
 type wholeCopy struct {
@@ -49,9 +46,6 @@ func (h *handler) localWhole(r *http.Request, id cluster.ShardID) (wholeReply, e
 
 // gatherWhole asks every shard, since any may be a copy's home. It returns the distinct copies in order of arrival.
 func (f *fanout) gatherWhole(ctx context.Context, query inspect.WholeQuery) (copies []wholeCopy, _ error) {
-	if f.m.Active < version.Third {
-		return nil, errWholeTooEarly
-	}
 	distinct := inspect.WholeCopies{}
 	for _, reply := range eachShard(f, func(id cluster.ShardID) (reply wholeReply) {
 		_, reply.err = f.askAny(ctx, id, localWholePath, query, &reply)

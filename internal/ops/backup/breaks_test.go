@@ -8,7 +8,6 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/region"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -17,11 +16,11 @@ func (s *site) loseBackup() {
 	s.beginsAnew = true
 }
 
-// listNoBreaks takes a cluster back to version 2.
+// listNoBreaks leaves the coverage as cluster version 2 had it.
 func (s *site) listNoBreaks() {
 	s.Breaks = nil
 	s.EditMap(func(m *cluster.Map) {
-		m.Active, m.Coverage = version.Second, m.Coverage.Clone()
+		m.Coverage = m.Coverage.Clone()
 		m.Coverage.ListsBreaks, m.Coverage.Breaks, m.Coverage.UpgradedAt = false, nil, 0
 		for i := range m.Coverage.Gaps {
 			m.Coverage.Gaps[i].Replaced = false
@@ -31,7 +30,7 @@ func (s *site) listNoBreaks() {
 
 func (s *site) finishUpgrade() {
 	s.EditMap(func(m *cluster.Map) {
-		m.Active, m.Coverage = version.Third, m.Coverage.Clone()
+		m.Coverage = m.Coverage.Clone()
 		m.Coverage.BeginListingBreaks(s.Now())
 	})
 }

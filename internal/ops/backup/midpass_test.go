@@ -14,7 +14,6 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/ops/transfer"
 	"example.com/velocity/internal/testing/devtest"
-	"example.com/velocity/internal/testing/knownbug"
 )
 
 // restoreThrough runs a restore, and has something happen before one of its requests. The restore may fail.
@@ -67,43 +66,6 @@ func TestAStandbyMayGoBackInTheMiddleOfAPass(t *testing.T) {
 			}
 		})
 	}
-}
-
-// goneBackUnfinished returns two regions of cluster version 2 with three events. The standby has gone back to before the second,
-// ahead of one of the requests with which it restored the third.
-func goneBackUnfinished(t *testing.T, request int) (*regions, *site) {
-	r, source, standby := twoRegions(t, definitionsOf("", authsOfAMonth))
-	source.listNoBreaks()
-	standby.listNoBreaks()
-	r.send("auth", 0)
-	r.follow()
-	goBack := standby.Snapshot()
-	r.send("auth", 0)
-	r.follow()
-	r.send("auth", 0)
-	source.backUp()
-	restoreThrough(standby, source, request, goBack)
-	return r, standby
-}
-
-func TestBeforeItsUpgradeIsFinishedAStandbyMayGoBackBetweenPasses(t *testing.T) {
-	t.Parallel()
-	r, standby := goneBackUnfinished(t, 1)
-	r.expectAfterSwitch(standby, "auths", 3)
-}
-
-func TestLimitBeforeItsUpgradeIsFinishedAStandbyThatGoesBackInAPassKeepsAHole(t *testing.T) {
-	t.Parallel()
-	r, standby := goneBackUnfinished(t, 2)
-	standby.finishUpgrade()
-	r.demote(r.active)
-	r.exchange()
-	r.promote(standby, false)
-	var broken error
-	if events := len(idsOf(standby)); events < 3 && r.isOK(standby, "auths") {
-		broken = fmt.Errorf("it is ok with %d events of 3", events)
-	}
-	knownbug.Limit(t, "cluster version 2 lists no resumes", broken, "ok with 2 events")
 }
 
 func TestAStandbyLoadsLittleAgainAfterAPowerCut(t *testing.T) {

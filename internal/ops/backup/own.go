@@ -8,7 +8,6 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/region"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/ops/current"
 )
 
@@ -38,7 +37,7 @@ func (p *pass) noteStandby(ctx context.Context) {
 		return
 	}
 	change := &control.NoteStandby{Source: *p.source}
-	if erased := p.erasedBySource(); erased != nil && m.Active >= version.Third {
+	if erased := p.erasedBySource(); erased != nil {
 		f.Erased, change.HasErased = *erased, erased
 	}
 	ctx, cancel := context.WithTimeout(ctx, noteWithin)

@@ -9,7 +9,6 @@ import (
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/model/version"
 )
 
 // A partHead is a part's first record.
@@ -59,7 +58,6 @@ func (l *loader) translatePart(ctx context.Context, part file, visit func(transl
 		}
 		numbers.Fill(&builder, e)
 		encoded = builder.Append(encoded[:0], l.Hasher, event.Head{ID: string(e.ID()), Type: eventType, Time: e.Time, Version: defs.Version})
-		stamp.Imported = stamp.Imported && l.view.Map.Active >= version.Third
 		encoded = stamp.Append(encoded, e.Time)
 		return visit(translated{encoded, e.Time, stamp.Origin, restored})
 	})

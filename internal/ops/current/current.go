@@ -41,13 +41,18 @@ type View struct {
 	Clock Clock        `json:"now_ms"`
 }
 
-// UnmarshalJSON refuses the JSON of some other server.
+// UnmarshalJSON refuses the JSON of some other server, and that of a cluster whose version this build doesn't speak.
 func (v *View) UnmarshalJSON(text []byte) error {
 	type plain View
-	if err := json.Unmarshal(text, (*plain)(v)); err != nil || v.Map != nil && v.Map.Features != nil {
+	switch err := json.Unmarshal(text, (*plain)(v)); {
+	case err != nil:
 		return err
+	case v.Map == nil || v.Map.Features == nil:
+		return errors.New("the answer is not a Velocity node's")
+	case v.Map.Active.Retired():
+		return v.Map.Active.ErrRetired()
 	}
-	return errors.New("the answer is not a Velocity node's")
+	return nil
 }
 
 // A Clock runs on from an agreed time, whatever this machine's own says.

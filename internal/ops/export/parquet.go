@@ -8,7 +8,6 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/model/version"
 )
 
 // A row group is built in memory, so its size bounds the export's.
@@ -31,11 +30,10 @@ func (p bucketParquet) close() error { return p.writer.Close() }
 
 // eventParquet writes events in the shape of their JSON: the fields are a group of optional columns.
 type eventParquet struct {
-	out         io.Writer
-	writer      *parquet.GenericWriter[any] // nil until the first row, or the note in its place
-	layout      *cluster.Map
-	hasArrived  bool
-	hasImported bool // an earlier release would refuse the column, and its clusters mark no row
+	out        io.Writer
+	writer     *parquet.GenericWriter[any] // nil until the first row, or the note in its place
+	layout     *cluster.Map
+	hasArrived bool
 
 	id, eventType, time, arrived, imported, hashed, note int   // column numbers
 	fields                                               []int // column numbers, by field number
@@ -48,7 +46,7 @@ type eventParquet struct {
 const required, absent, present = 0, 0, 1
 
 func newEventParquet(out io.Writer, m *cluster.Map, arrived bool) encoder[eventRow] {
-	return &eventParquet{out: out, layout: m, hasArrived: arrived, hasImported: arrived && m.Active >= version.Third}
+	return &eventParquet{out: out, layout: m, hasArrived: arrived}
 }
 
 // begin makes the writer. onlyNote is for the file whose one row has no event.
@@ -83,7 +81,7 @@ func (p *eventParquet) schema(onlyNote bool) *parquet.Schema {
 	if p.hasArrived {
 		columns["arrived"] = parquet.Optional(parquet.Timestamp(parquet.Millisecond))
 	}
-	if p.hasImported {
+	if p.hasArrived {
 		columns["imported"] = parquet.Optional(parquet.Leaf(parquet.BooleanType))
 	}
 	if onlyNote {
@@ -123,7 +121,7 @@ func (p *eventParquet) setEvent(e *event.Event) {
 	if p.hasArrived {
 		p.set(p.arrived, present, parquet.Int64Value(arrivalOf(e)))
 	}
-	if p.hasImported {
+	if p.hasArrived {
 		p.set(p.imported, present, parquet.BooleanValue(isImported(e)))
 	}
 	for number, column := range p.fields {

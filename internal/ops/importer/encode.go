@@ -14,7 +14,6 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/limits"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/formats/source"
 	"example.com/velocity/internal/ops/formats/spelling"
@@ -155,7 +154,7 @@ func (e *rowEncoder) prepare(parsed *intake.Event, fingerprint string, now int64
 		return fmt.Errorf("%s is in the future", source.ArrivedName)
 	}
 	imported, flagErr := e.rows.wasImported()
-	stamp := event.Stamp{Arrived: arrived.UnixMilli(), Imported: imported && e.rows.run.cluster.Map.Active >= version.Third}
+	stamp := event.Stamp{Arrived: arrived.UnixMilli(), Imported: imported}
 	e.request.Encoded = stamp.Append(e.request.Encoded, e.request.Time)
 	return cmp.Or(err, flagErr)
 }

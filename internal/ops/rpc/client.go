@@ -7,10 +7,12 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/ops/current"
 )
 
@@ -19,6 +21,8 @@ const (
 	DefaultPatience = 10 * time.Second
 	// ClusterIDHeader carries a Client's ClusterID.
 	ClusterIDHeader = "Velocity-Cluster-Id"
+	// SpeaksHeader carries the newest cluster version that the caller speaks.
+	SpeaksHeader = "Velocity-Speaks"
 	// ConnectTimeout limits a dial, and then the handshake.
 	ConnectTimeout = 5 * time.Second
 
@@ -74,6 +78,7 @@ func (c *Client) Call(ctx context.Context, addr, method, path string, body io.Re
 	if err != nil {
 		return nil, err
 	}
+	request.Header.Set(SpeaksHeader, strconv.Itoa(int(version.Newest().Cluster)))
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
 	}

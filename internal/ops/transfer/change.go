@@ -10,7 +10,6 @@ import (
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/rpc"
 	"example.com/velocity/internal/server/httpapi"
@@ -52,11 +51,6 @@ func (s *Sender) Change(ctx context.Context, from *cluster.Map, c control.Change
 		coverage.GoBy(control.BasisOf(from))
 	}
 	route, body := control.KindOf(c).Name, control.Encode(c)
-	if from.Active < version.Third {
-		if route, body, err = LegacyRequest(c); err != nil {
-			return nil, err
-		}
-	}
 	err = s.OnAnyNode(ctx, "the change", func(node Client) error {
 		m = new(cluster.Map)
 		return node.exchange(ctx, http.MethodPost, route, body, rpc.Into(m))
@@ -64,9 +58,9 @@ func (s *Sender) Change(ctx context.Context, from *cluster.Map, c control.Change
 	return m, err
 }
 
-// NoteTopics adds some to the cluster's map. Every release serves it alike, so it needs no map.
+// NoteTopics adds some to the cluster's map.
 func (s *Sender) NoteTopics(ctx context.Context, topics cluster.Topics) error {
-	_, err := s.Change(ctx, new(cluster.Map), new(control.NoteTopics(topics)))
+	_, err := s.Change(ctx, nil, new(control.NoteTopics(topics)))
 	return err
 }
 

@@ -20,7 +20,6 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/limits"
 	"example.com/velocity/internal/model/region"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/node/ingest"
 	"example.com/velocity/internal/ops/current"
@@ -74,12 +73,12 @@ func NewHandler(self cluster.NodeID, node Node, source current.Source, peers rpc
 	h := &handler{self, node, source, peers, changer, room, semaphore.NewWeighted(room), make(chan struct{}, concurrentQuestions)}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+Prefix+"cluster", h.describe)
-	mux.HandleFunc("GET "+Prefix+"events", h.forReadersOfStamps(h.stream(h.events)))
+	mux.HandleFunc("GET "+Prefix+"events", h.stream(h.events))
 	mux.HandleFunc("GET "+Prefix+"expired", h.stream(h.expired))
 	mux.HandleFunc("GET "+Prefix+"buckets", h.stream(h.buckets))
 	mux.HandleFunc("POST "+Prefix+"buckets", h.stream(h.buckets))
 	mux.HandleFunc("POST "+Prefix+"events", h.load)
-	mux.HandleFunc("GET "+Prefix+"tail", h.forReadersOfStamps(h.fromAnyReplica(h.tail)))
+	mux.HandleFunc("GET "+Prefix+"tail", h.fromAnyReplica(h.tail))
 	mux.HandleFunc("GET "+Prefix+"log-end", h.fromAnyReplica(h.logEnd))
 	mux.HandleFunc("POST "+Prefix+"outranked", h.fromAnyReplica(h.outranked))
 	mux.HandleFunc("GET "+Prefix+"tombstones", h.tombstones)
@@ -88,7 +87,6 @@ func NewHandler(self cluster.NodeID, node Node, source current.Source, peers rpc
 			mux.HandleFunc("POST "+Prefix+kind.Name, h.change(kind.Decode))
 		}
 	}
-	mux.HandleFunc("POST "+Prefix+legacyCoverageRoute, h.change(control.DecodeLegacyCoverage))
 	mux.HandleFunc("GET "+Prefix+"uptime", h.uptime)
 	mux.HandleFunc("POST "+Prefix+"look", h.noteLook)
 	return mux
@@ -102,22 +100,13 @@ func (h *handler) describe(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// readsMarksQuery tells a node that a command can read the stamp of an imported row. Those of 0.5 can't.
+// readsMarksQuery says that a command can read the stamp of an imported row, as all can since release 0.6.
 const readsMarksQuery = "imported"
 
-// forReadersOfStamps refuses a command of 0.5 that asks for stamped events, once the cluster marks imported rows.
-// The status is 403, since that release's backup goes on trying after any other.
-func (h *handler) forReadersOfStamps(serve http.HandlerFunc) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		query := r.URL.Query()
-		stamped := r.URL.Path == Prefix+"tail" || query.Get("arrived") == "true"
-		if stamped && h.node.Map().Active >= version.Third && !query.Has(readsMarksQuery) {
-			httpapi.WriteError(w, http.StatusForbidden, "forbidden",
-				"this command is of an earlier release, and can't read what the cluster stores since its upgrade was finished; use the nodes' release")
-			return
-		}
-		serve(w, r)
-	}
+// IsReadBeforeThirdVersion reports that a command of release 0.5 or earlier asks for events.
+func IsReadBeforeThirdVersion(r *http.Request) bool {
+	readsEvents := r.Method == http.MethodGet && (r.URL.Path == Prefix+"events" || r.URL.Path == Prefix+"tail")
+	return readsEvents && !r.URL.Query().Has(readsMarksQuery)
 }
 
 // A producer emits the records of the local replica of a shard.
@@ -167,11 +156,8 @@ func (h *handler) relay(w http.ResponseWriter, r *http.Request, to *cluster.Node
 }
 
 func (h *handler) events(r *http.Request, shard cluster.ShardID, emit func([]byte) error) error {
-	if r.FormValue("arrived") == "" { // such a command looks for the tombstones in the map
-		return errors.New("this command is from before 0.4, and its export would lack the erasures; use the nodes' release")
-	}
 	prefix, guests := []byte(r.FormValue("id_prefix")), r.FormValue("guests") == "true"
-	renewedIn, _ := strconv.ParseUint(r.FormValue("renewed_in"), 10, 32) // earlier releases send none
+	renewedIn, _ := strconv.ParseUint(r.FormValue("renewed_in"), 10, 32)
 	if r.FormValue("arrived") == "true" {
 		var e event.Event
 		_, err := h.node.Tail(r.Context(), shard, inspect.TailQuery{Bytes: math.MaxInt, RenewedIn: uint32(renewedIn)}, func(stamped []byte) error {
@@ -261,7 +247,7 @@ func (h *handler) load(w http.ResponseWriter, r *http.Request) {
 		httpapi.WriteError(w, http.StatusConflict, StandbyCode, ErrStandby.Error())
 		return
 	}
-	stampImported(m, events, clock.Now())
+	stampImported(events)
 	writeStream(r.Context(), promptWriter{w}, func(func([]byte) error) error {
 		return h.node.Import(r.Context(), events)
 	})

@@ -8,7 +8,6 @@ import (
 
 	"example.com/velocity/internal/counters/recompute"
 	"example.com/velocity/internal/model/codec"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/message"
 	"example.com/velocity/internal/transport/peerpb"
@@ -60,7 +59,7 @@ func (c *Comparer) ReceiveVoucher(m Voucher) {
 }
 
 func (c *Comparer) proposeCutIfDue(now time.Duration) {
-	if !c.Raft.Leading() || now < c.turns.proposeAt || c.Seats() == 1 || c.Node.Map().Active < version.Third {
+	if !c.Raft.Leading() || now < c.turns.proposeAt || c.Seats() == 1 {
 		return
 	}
 	if c.takesCutAt(c.Applied) && c.Counters.CutDue() {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/replica/erasure"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/storage/shardlog"
@@ -39,7 +38,7 @@ func (h *helper) tick(now time.Duration) {
 		h.rest()
 	case h.from != 0:
 		h.askAgain(now)
-	case h.done || now < h.restsTo || h.Node.Map().Active < version.Third: // release 0.5 would keep a loose segment's erased identifiers
+	case h.done || now < h.restsTo:
 	case h.lender.round != nil && h.lender.round.lacksSegments():
 		if peers := h.peers(); slices.Contains(peers, h.peer) {
 			h.turnTo(h.peer)

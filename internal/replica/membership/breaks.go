@@ -2,14 +2,13 @@ package membership
 
 import (
 	"example.com/velocity/internal/model/codec"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/replica/raft"
 )
 
 // isBreak reports that a resume from a roll call may lack acknowledged events, though nothing shows that it does.
 // Any majority has all those events. So it is a break only if too few disks have a witness that vouches for them.
 func (roll rollCall) isBreak() bool {
-	if roll.Node.Map().Active < version.Third || roll.isNewShard() {
+	if roll.Node.Map().Active.Retired() || roll.isNewShard() {
 		return false
 	}
 	witnessed := roll.intactSeats() - roll.count(func(p *peer) bool { return p.unwitnessed && !p.blank })

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"example.com/velocity/internal/model/version"
 )
 
 // A replica that is far behind its peers harms the requests that it answers, and offers the leader writes that the log has
@@ -61,7 +59,7 @@ func (l *lag) holdsBacklog(now time.Duration) bool {
 // applied most, it is the last of a majority, or else the first that gives values.
 //
 // A peer gives none while it waits for this replica's notices. So that doesn't count against it once this replica is behind,
-// and could get no cover itself. Release 0.5 doesn't say whether it gives values.
+// and could get no cover itself.
 func (l *lag) reference(now time.Duration) *peer {
 	fit := slices.DeleteFunc(slices.Clone(l.peers.list), func(p *peer) bool { return !takesWrites(p) || !p.reliedOn(now) })
 	slices.SortFunc(fit, func(a, b *peer) int { return cmp.Compare(b.applied, a.applied) })
@@ -69,7 +67,7 @@ func (l *lag) reference(now time.Duration) *peer {
 		return fit[l.Majority()-1]
 	}
 	first := slices.IndexFunc(fit, func(p *peer) bool { return l.behind || givesValues(p) && !p.damaged })
-	if first < 0 || l.Node.Map().Active < version.Third {
+	if first < 0 {
 		return nil
 	}
 	return fit[first]

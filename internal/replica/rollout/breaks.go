@@ -3,7 +3,6 @@ package rollout
 import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/region"
-	"example.com/velocity/internal/model/version"
 )
 
 // A shard that resumes from disks which nothing vouches for has a region.Break. It serves at once, and its leader then logs when
@@ -43,7 +42,7 @@ func (r *Rollout) reportBreaks(m *cluster.Map) {
 
 // beginListingBreaks makes the control shard's leader do that once the cluster has come to version 3.
 func (r *Rollout) beginListingBreaks(m *cluster.Map) {
-	if r.Shard != cluster.Control || m.Provisional() || m.Active < version.Third || m.Coverage.ListsBreaks || !r.Raft.Leading() {
+	if r.Shard != cluster.Control || m.Provisional() || m.Active.Retired() || m.Coverage.ListsBreaks || !r.Raft.Leading() {
 		return
 	}
 	if now, agreed := r.Host.Now(), r.member.AgreedTime(); agreed != 0 && now-r.proposedAt >= reportEvery {

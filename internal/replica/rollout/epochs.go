@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/storage/trust"
 )
@@ -41,7 +40,7 @@ func (r *Rollout) latestResume() (latest trust.Resume) {
 // lacksEpoch reports that a map could list the latest resume, and doesn't.
 func (r *Rollout) lacksEpoch(m *cluster.Map) bool {
 	name := r.latestResume().ID
-	return m.Active >= version.Third && name != 0 && m.Epochs.Latest().Name != name
+	return !m.Active.Retired() && name != 0 && m.Epochs.Latest().Name != name
 }
 
 // epochIsDue passes over a resume that maps have followed already, as they do before cluster version 3.

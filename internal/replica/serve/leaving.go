@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/velocity/internal/counters/inline"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/replica/membership"
 	"example.com/velocity/internal/transport/wire"
 )
@@ -43,9 +42,6 @@ func (p *Path) SeatInMap() inline.Seat {
 	return inline.Seat{Number: number, Of: len(placement.Seats)}
 }
 
-// MayLeaveKeys reports that the cluster's version lets replicas do so. Release 0.5 doesn't say when it gives no values.
-func (p *Path) MayLeaveKeys() bool { return p.Node.Map().Active >= version.Third }
-
 // GivesValues reports that peers can leave keys to this replica.
 func (p *Path) GivesValues() bool {
 	return p.answering() && !p.Counters.Stuck() && !p.answers.stalled(p.Host.Now()-stalledAfter)
@@ -70,7 +66,7 @@ func (p *Path) reviewLeaving() {
 		if lasted >= takeOnAfter && p.config.Node.WALRefusal(0) != wire.DiskFailure {
 			p.Counters.TakeOn()
 		}
-	case p.Counters.Leaving(), lasted >= leaveAfter && p.MayLeaveKeys():
+	case p.Counters.Leaving(), lasted >= leaveAfter:
 		p.Counters.Leave() // in the first case, this calls off any TakeOn that is under way
 	}
 }

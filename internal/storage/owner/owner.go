@@ -12,7 +12,6 @@ import (
 	"syscall"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/storage/vfs"
 )
 
@@ -76,7 +75,7 @@ func (l Label) readFitting(files vfs.FS, dir string) (*Label, error) {
 // A node marks its own logs as soon as it starts, which is before cluster version 3 can be active. From then on,
 // such a log is taken only if its label vouches for it.
 func CheckUnmarked(m *cluster.Map, dir string, labelled bool) error {
-	if labelled || m.Active < version.Third {
+	if labelled || m.Active.Retired() || m.Provisional() {
 		return nil
 	}
 	return fmt.Errorf("%s %w: it has no label, and a release before 0.5 wrote it", dir, ErrForeign)

@@ -9,6 +9,7 @@ import (
 
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/tools/devcluster"
@@ -19,6 +20,9 @@ const pairFeatures = `
   - { name: pair_events, events: [auth, login], by: [card, email], window: 1h }
   - { name: pair_auths, events: [auth], by: [card, email], window: 7d }
 `
+
+// unsplitting is the last release that keeps them in one group.
+var unsplitting = devtest.Releases[4]
 
 func (s shop) awaitFeatures(what string, done func(*feature.Set) bool) {
 	s.t.Helper()
@@ -34,15 +38,13 @@ func TestAnUpgradedClusterSplitsAGroupAndPlacesItAnewBesideTheLastReleasesProxy(
 	plain := writeFile(t, filepath.Join(dir, "plain.yaml"), []byte(shopFeatures+pairFeatures))
 	placed := writeFile(t, filepath.Join(dir, "placed.yaml"), []byte(shopFeatures+strings.ReplaceAll(pairFeatures, " }", ", place_by: card }")))
 	backup := filepath.Join(dir, "backup")
-	s := openShop(t, devcluster.Options{Binary: last, Shards: 3, Features: plain}, false)
+	s := openShop(t, devcluster.Options{Binary: unsplitting.Binary(t), Shards: 3, Features: plain}, false)
 	s.alsoCounting = []string{"pair_events", "pair_auths"}
-	s.addProxy("the last release's proxy", last)
 	s.await("a payment", func() bool { return s.pay(s.Nodes[0], erasedCard) })
+	s.underLoad(func() { s.killAndStart(own, s.Nodes...) })
+	s.awaitVersion(version.Oldest().Cluster)
+	s.addProxy("the last release's proxy", last)
 	s.underLoad(func() {
-		s.roll(own, s.Nodes...)
-		if output, err := s.try(own, "features", "apply", placed); err == nil || !strings.Contains(string(output), "upgrade finish") {
-			t.Errorf("before the upgrade is finished, place_by gives %v: %s", err, output)
-		}
 		s.command(own, "backup", backup)
 		s.command(own, "upgrade", "finish")
 		s.killAndStart(own, s.Nodes[1])
@@ -70,15 +72,13 @@ func TestAnUpgradedClusterSplitsAGroupAndPlacesItAnewBesideTheLastReleasesProxy(
 	s.checkRestored("restore", backup)
 }
 
-// A busy client goes straight to the replicas, until it is told to relay. The generator fails on a wrong answer.
+// A busy client goes straight to the replicas. The generator fails on a wrong answer.
 func TestABusyClientOfTheLastReleaseGetsRightAnswersWhileKeysArePlacedAnew(t *testing.T) {
 	t.Parallel()
 	last, own := devtest.LastRelease.Binary(t), devtest.Binary(t)
-	s := shop{Cluster: devtest.Start(t, devcluster.Options{Binary: last, Shards: 3}), t: t}
-	for _, n := range s.Nodes {
-		n.Argv[0] = own
-	}
-	devtest.Restart(t, s.Nodes...)
+	s := shop{Cluster: devtest.Start(t, devcluster.Options{Binary: unsplitting.Binary(t), Shards: 3}), t: t}
+	s.killAndStart(own, s.Nodes...)
+	s.awaitVersion(version.Oldest().Cluster)
 	s.command(own, "upgrade", "finish")
 	load := func(duration string) error {
 		if output, err := s.try(last, "load", "--rate", "20000", "--duration", duration, "--timeout", "10s"); err != nil {

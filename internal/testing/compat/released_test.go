@@ -92,7 +92,7 @@ func TestTheLastReleaseRollsForwardAndBackBesideItsProxyAndCommands(t *testing.T
 	s.checkRestored("restore", backup)
 }
 
-// Nodes of 0.4 may still belong to such a cluster, and couldn't read what this release writes.
+// Nodes of 0.5 may still belong to such a cluster, and couldn't read what this release writes.
 func TestAClusterWhoseLastUpgradeIsUnfinishedTakesThisReleaseOnlyOnAllNodes(t *testing.T) {
 	t.Parallel()
 	beforeLast := devtest.Releases[len(devtest.Releases)-2].Binary(t)
@@ -111,7 +111,7 @@ func TestAClusterWhoseLastUpgradeIsUnfinishedTakesThisReleaseOnlyOnAllNodes(t *t
 		s.awaitPayments()
 		s.roll(beforeLast, early)
 	})
-	s.awaitVersion(version.First)
+	s.awaitVersion(version.Second)
 	s.checkCounts()
 	s.underLoad(func() { s.killAndStart(own, s.Nodes...) })
 	s.awaitVersion(version.Oldest().Cluster)

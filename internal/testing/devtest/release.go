@@ -28,6 +28,7 @@ var Releases = []*Release{
 	{Name: "0.3", commit: "16eb646b5582"},
 	{Name: "0.4", commit: "edd8ea7c2e06"},
 	{Name: "0.5", commit: "8fb9d9d5211e"},
+	{Name: "0.6", commit: "36e9d667db2e"},
 }
 
 // LastRelease is the one that can run beside this code.

@@ -3,14 +3,13 @@ package sim
 import (
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/model/version"
 )
 
 // choose has some requests also ask for parts of windows: one key's spend before and after a moment among the attempts' times,
 // and all the attempts of each key. It draws no random number, and so changes no seed's story.
 func (r *request) choose() {
 	r.Choices = nil
-	if r.group == nil || r.Map.Active < version.Third || r.keys[1] != 0 && r.attempt != nil && r.attempt.bit%2 != 0 {
+	if r.group == nil || r.keys[1] != 0 && r.attempt != nil && r.attempt.bit%2 != 0 {
 		return
 	}
 	first, features := r.group.number%keyFields*featuresPerKey, r.Map.Features.Features

@@ -8,7 +8,6 @@ import (
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -287,22 +286,6 @@ func TestRuleEveryReplicaChecksTheClockOfEachPart(t *testing.T) {
 	d.together(write(d.callers[0], tolerable), write(d.callers[1], tolerable+700*time.Millisecond))
 	if d.Run(time.Second); outcome != answer.Unknown {
 		t.Errorf("a write from a clock that only its door allows was %s", outcome)
-	}
-}
-
-func TestRuleDoorsOpenOnlyOnceTheUpgradeIsFinished(t *testing.T) {
-	t.Parallel()
-	d := newDoorway(t, Options{Nodes: 3, Shards: 1, Active: version.Second})
-	if parts, _ := d.parts(); parts > 0 {
-		t.Errorf("%d frames went through doors beside nodes that may be of release 0.5", parts)
-	}
-	d.operator.changeMap(finishUpgrade)
-	d.mustAwait("the upgrade", func() bool {
-		return d.everyMachine(func(m *machine) bool { return m.node.Map().Active == version.Third })
-	})
-	d.admit(d.callers[0])
-	if parts, _ := d.parts(); parts == 0 {
-		t.Error("no frame went through a door")
 	}
 }
 

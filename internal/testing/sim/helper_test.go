@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -83,20 +82,18 @@ func (c *sharedCopy) mustBeSound(t *testing.T) {
 	}
 }
 
-func TestAnEmptiedReplicaCopiesFromBothPeersOnceTheUpgradeIsFinished(t *testing.T) {
+func TestAnEmptiedReplicaCopiesFromBothPeers(t *testing.T) {
 	t.Parallel()
-	for _, active := range []version.Cluster{version.Second, version.Third} {
-		c := newSharedCopy(t, Options{Seed: 1, Active: active})
-		c.traffic.sendTraffic(c.Now() + time.Second)
-		c.borrower.beginSlowCopy(1)
-		if lenders, helpers := c.end(t); lenders < 2 || (helpers >= 2) != (active == version.Third) {
-			t.Errorf("under version %d, it has %d of one peer's segments and %d of the other's", active, lenders, helpers)
-		}
-		c.mustBeSound(t)
-		c.erase()
-		c.awaitOffDisk()
-		c.expectGone("after the copy")
+	c := newSharedCopy(t, Options{Seed: 1})
+	c.traffic.sendTraffic(c.Now() + time.Second)
+	c.borrower.beginSlowCopy(1)
+	if lenders, helpers := c.end(t); lenders < 2 || helpers < 2 {
+		t.Errorf("it has %d of one peer's segments and %d of the other's", lenders, helpers)
 	}
+	c.mustBeSound(t)
+	c.erase()
+	c.awaitOffDisk()
+	c.expectGone("after the copy")
 }
 
 func TestASharedCopyKeepsItsHelpersFilesThroughAFault(t *testing.T) {

@@ -1,17 +1,14 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -90,12 +87,4 @@ func TestAGroupThatCannotBeReplacedKeepsItsIDMemory(t *testing.T) {
 	g.mustAwait("the change", func() bool { return g.newestMap().Features.Shortened && g.resharded() })
 	g.payAll()
 	g.expectSpend("after replays within its id memory", payments)
-}
-
-func TestTheIDMemoryIsShortenedOnlyAfterTheUpgrade(t *testing.T) {
-	t.Parallel()
-	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Shards: 1, Active: version.Second})
-	if _, err := control.ChangeFeatures(w.newestMap(), w.operator.withIDMemory(feature.Hour)); !errors.Is(err, control.ErrRefused) {
-		t.Errorf("got %v", err)
-	}
 }

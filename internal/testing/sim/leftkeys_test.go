@@ -9,7 +9,6 @@ import (
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/testing/must"
 )
@@ -187,20 +186,6 @@ func TestRuleAReplicaWithAHungDiskTakesOnNoKeys(t *testing.T) {
 			t.Errorf("n%d takes on all keys", m.id)
 		}
 	}
-}
-
-func TestRuleNoKeyIsLeftUntilTheUpgradeIsFinished(t *testing.T) {
-	s := newKeysStage(t, Options{Seats: 3, Nodes: 3, Active: version.Second})
-	s.traffic.sendTraffic(s.Now() + 20*time.Second)
-	if s.RunUntil(func() bool { return slices.ContainsFunc(s.machines, (*machine).leavesKeys) }, 15*time.Second) {
-		t.Fatal("a replica leaves keys")
-	}
-	s.gentle = true
-	s.operator.changeMap(finishUpgrade)
-	for _, m := range s.machines {
-		s.mustAwait("the leaving", m.leavesKeys)
-	}
-	s.mustReadAll(t, answer.OK, s.followers...)
 }
 
 func TestRuleAReplicaThatStartedForAnotherSeatCountsAllKeys(t *testing.T) {

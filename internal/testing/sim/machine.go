@@ -87,7 +87,7 @@ func (m *machine) start() {
 		SendPrompt: func(to cluster.NodeID, frame []byte) { w.network.sendPrompt(m, h, to, frame) },
 		LongJob:    new(atomic.Bool), Memory: cmp.Or(w.Memory, pick[int64](w, 16<<20, 1<<20)), RecomputeEvery: pick(w, 300*time.Millisecond, 3*time.Second, time.Minute), WALFile: 16 << 10,
 		ReplaceAfter: replaceAfter, FoldersNeverCopied: w.NeverCopied, LeavesKeys: !w.KeepsAllKeys, Halt: m.halt, Hasher: w.hasher,
-		Sizes: w.someSizes(),
+		Sizes: w.someSizes(), StaysRetired: true,
 	}
 	config.Doors, config.DoorGap = w.someDoors()
 	if m.wrapDisk != nil {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/answer"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/testing/knownbug"
 )
 
@@ -46,22 +45,14 @@ func TestARetiringShardSendsNothingThatCameFromItsTaker(t *testing.T) {
 }
 
 func TestRowsDoNotDoubleWhenKeysComeAndGo(t *testing.T) {
-	t.Parallel()
-	for name, c := range map[string]struct {
-		active version.Cluster
-		rows   int
-	}{"during an upgrade": {version.Second, 4}, "after it": {version.Third, 1}} {
-		t.Run(name, func(t *testing.T) {
-			r := beginReshardingUnder(t, c.active, 1, 2, false)
-			r.finish()
-			for _, count := range []int{1, 2, 1, 2, 1} {
-				r.tour(count)
-				r.mustCountCard(1)
-			}
-			if rows := r.rowsOf(r.giver); rows != c.rows {
-				t.Errorf("after three returns, one event has %d rows", rows)
-			}
-		})
+	r := beginResharding(t, 1, 2, false)
+	r.finish()
+	for _, count := range []int{1, 2, 1, 2, 1} {
+		r.tour(count)
+		r.mustCountCard(1)
+	}
+	if rows := r.rowsOf(r.giver); rows != 1 {
+		t.Errorf("after three returns, one event has %d rows", rows)
 	}
 }
 

@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"bytes"
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/testing/needs"
@@ -53,7 +51,6 @@ func TestGroupsAreSplitAfterTheUpgradeAndThenPlacedAnewWithNoFlag(t *testing.T) 
 				t.Errorf("with seed %d, %s, the map is %s", seed, when, w.newestMap().Encode())
 			}
 		}
-		w.operator.applyFeatures(w.operator.edited(placedByOneField))
 		w.Run(2 * time.Second)
 		expect("before the upgrade", keyFields, "")
 
@@ -73,28 +70,4 @@ func TestGroupsAreSplitAfterTheUpgradeAndThenPlacedAnewWithNoFlag(t *testing.T) 
 		expect("with fewer shards", 2*keyFields, "card")
 		w.Run(10 * time.Second)
 	}
-}
-
-// Release 0.5 passes over place_by in the maps that it is sent. Here no welcome has told it to relay, as if that came late.
-func TestACallerOfTheLastReleaseGetsNoWrongValueOfAPlacedKey(t *testing.T) {
-	t.Parallel()
-	w := burdenedWorld(t, 1)
-	old := newCaller(w)
-	old.openSession = func(m *machine, send func([]byte)) session {
-		return m.node.NewSession(func(message []byte) {
-			send(bytes.ReplaceAll(message, []byte(`"place_by"`), []byte(`"not_known"`)))
-		}).OfLastRelease()
-	}
-	clear(old.connections)
-	w.operator.changeMap(finishUpgrade)
-	w.mustAwait("the split", func() bool { return w.upgraded() && w.resharded() })
-	w.traffic.mustRecord(t, old)
-
-	w.gentle, w.callers[0] = false, old
-	w.operator.applyFeatures(w.operator.edited(placedByOneField))
-	w.Run(14 * time.Second)
-	if r := w.traffic.record(old); r.Outcome == answer.Stored {
-		t.Error("its event was stored")
-	}
-	w.callers[0] = newCaller(w)
 }

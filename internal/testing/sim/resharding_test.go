@@ -13,7 +13,6 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/routing"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/replica/message"
 	"example.com/velocity/internal/storage/simfs"
@@ -33,13 +32,8 @@ type resharding struct {
 // beginResharding returns in the step Sending, with one event stored. With apart, the device is on a third shard.
 func beginResharding(t *testing.T, from, to int, apart bool) *resharding {
 	t.Helper()
-	return beginReshardingUnder(t, 0, from, to, apart)
-}
-
-func beginReshardingUnder(t *testing.T, active version.Cluster, from, to int, apart bool) *resharding {
-	t.Helper()
 	t.Parallel()
-	options := Options{Seed: 1, Seats: 3, Nodes: 3*max(from, to) + 1, Shards: from, Reshards: true, Risks: true, Active: active}
+	options := Options{Seed: 1, Seats: 3, Nodes: 3*max(from, to) + 1, Shards: from, Reshards: true, Risks: true}
 	r := &resharding{world: calmWorldOf(t, options), t: t}
 	r.gentle, r.release = false, func() {}
 	atEnd(t, func() { r.network.hindered = nil })

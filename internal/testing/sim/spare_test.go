@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/answer"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/testing/must"
@@ -16,9 +15,9 @@ const neededWithin = 400 * time.Millisecond
 
 // newLaggardStage has three nodes, of which one follower has stepped aside. It gets no entries until it is let.
 // The stage's keys are those that it counts, and the survivor too. So the victim leaves them.
-func newLaggardStage(t *testing.T, active version.Cluster, victimLeads bool) (s *stage, laggard, survivor, victim *machine, letCatchUp func()) {
+func newLaggardStage(t *testing.T, victimLeads bool) (s *stage, laggard, survivor, victim *machine, letCatchUp func()) {
 	t.Helper()
-	s = newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Active: active})
+	s = newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1})
 	laggard, survivor, victim = s.followers[0], s.leader, s.followers[1]
 	if victimLeads {
 		survivor, victim = victim, survivor
@@ -40,7 +39,7 @@ func (m *machine) touches() int64 {
 func TestAReplicaThatIsNeededWhileItCatchesUpStoresWithoutCounting(t *testing.T) {
 	t.Parallel()
 	for _, dies := range []string{"follower", "leader"} {
-		s, laggard, survivor, victim, letCatchUp := newLaggardStage(t, 0, dies == "leader")
+		s, laggard, survivor, victim, letCatchUp := newLaggardStage(t, dies == "leader")
 		before := laggard.touches()
 		bringBack := kill(victim)
 		s.Run(neededWithin)
@@ -66,7 +65,7 @@ func TestAReplicaThatIsNeededWhileItCatchesUpStoresWithoutCounting(t *testing.T)
 func TestLimitTheKeysThatASurvivorLeavesWaitWhileItsOnlyPeerCatchesUp(t *testing.T) {
 	t.Parallel()
 	for _, leaderDies := range []bool{false, true} {
-		s, laggard, survivor, victim, _ := newLaggardStage(t, 0, leaderDies)
+		s, laggard, survivor, victim, _ := newLaggardStage(t, leaderDies)
 		bringBack := kill(victim)
 		s.Run(neededWithin)
 		began := s.Now()
@@ -84,7 +83,7 @@ func TestLimitTheKeysThatASurvivorLeavesWaitWhileItsOnlyPeerCatchesUp(t *testing
 
 // The leader lacks the write, so the log doesn't bring it.
 func TestRuleWritesThatWereOnlyStoredAreCountedBeforeAnyValue(t *testing.T) {
-	s, laggard, other, _, letCatchUp := newLaggardStage(t, 0, true)
+	s, laggard, other, _, letCatchUp := newLaggardStage(t, true)
 	hear := s.network.hinderKind(hindrance{from: s.leader, to: laggard, kind: beatMessage})
 	s.Run(neededWithin)
 	s.mustBeOK(t, s.attempt(now(other), now(laggard)), promptly)
@@ -100,7 +99,7 @@ func TestRuleWritesThatWereOnlyStoredAreCountedBeforeAnyValue(t *testing.T) {
 }
 
 func TestRuleAReplicaThatOnlyStoresWaitsForItsSync(t *testing.T) {
-	s, laggard, _, other, _ := newLaggardStage(t, 0, false)
+	s, laggard, _, other, _ := newLaggardStage(t, false)
 	defer kill(other)()
 	s.Run(neededWithin)
 	release := hangDisk(laggard)
@@ -141,21 +140,10 @@ func TestRuleAReplicaThatFallsBehindAPeerWithoutValuesGoesOnCounting(t *testing.
 	}
 }
 
-// Release 0.5 doesn't say when it gives no values.
-func TestRuleANeededReplicaCountsUntilTheUpgradeIsFinished(t *testing.T) {
-	s, laggard, _, other, _ := newLaggardStage(t, version.Second, false)
-	before := laggard.touches()
-	defer kill(other)()
-	s.Run(neededWithin)
-	if s.mustBeOK(t, s.attempt(now(s.leader), now(laggard)), promptly); laggard.touches() == before {
-		t.Error("it has left the values to its peer")
-	}
-}
-
 // The first has reached the log, but stays aside until its skim ends. So the second is the last, and steps aside too.
 func TestTwoReplicasThatHaveSteppedAsideStillStore(t *testing.T) {
 	t.Parallel()
-	s, first, _, second, letCatchUp := newLaggardStage(t, 0, false)
+	s, first, _, second, letCatchUp := newLaggardStage(t, false)
 	s.Run(12 * time.Second) // enough for a skim
 	s.mustBeOK(t, s.attempt(now(s.leader), now(second)), promptly)
 	for _, priority := range []host.Priority{host.Stream, host.Pressing} {

@@ -6,18 +6,16 @@ import (
 
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/version"
-	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/testing/must"
 )
 
 // A tally counts the runs of a replica that have become exact.
 type tally struct{ vouched, recomputed int64 }
 
-func turnsWorld(t *testing.T, active version.Cluster) *world {
+func turnsWorld(t *testing.T) *world {
 	t.Helper()
 	return calmWorldOf(t, Options{
-		Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Memory: 16 << 20, LogFile: 4 << 10, RecomputeEvery: 6 * time.Second, Active: active,
+		Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Memory: 16 << 20, LogFile: 4 << 10, RecomputeEvery: 6 * time.Second,
 	})
 }
 
@@ -57,7 +55,7 @@ func (w *world) tallyWhileWriting(t *testing.T, shard cluster.ShardID) map[*mach
 
 func TestEachReplicaRecomputesAThirdOfTheSteps(t *testing.T) {
 	t.Parallel()
-	w := turnsWorld(t, 0)
+	w := turnsWorld(t)
 	for m, did := range w.tallyWhileWriting(t, 0) {
 		if did.recomputed < 4 || did.vouched < 2*(did.recomputed-1) {
 			t.Errorf("n%d: %+v", m.id, did)
@@ -67,7 +65,7 @@ func TestEachReplicaRecomputesAThirdOfTheSteps(t *testing.T) {
 
 func TestTurnsPassOverADeadSeatUntilItReturns(t *testing.T) {
 	t.Parallel()
-	w := turnsWorld(t, 0)
+	w := turnsWorld(t)
 	w.machines[0].kill()
 	w.Run(3 * time.Second)
 	for m, did := range w.tallyWhileWriting(t, 0) {
@@ -84,25 +82,6 @@ func TestTurnsPassOverADeadSeatUntilItReturns(t *testing.T) {
 	}
 }
 
-func TestNoCutIsLoggedUntilTheUpgradeIsFinished(t *testing.T) {
-	t.Parallel()
-	if version.Second.Formats().LastEntry >= entry.Cut || version.Third.Formats().LastEntry < entry.Cut {
-		t.Error("the table of formats has the entry in another version")
-	}
-	w := turnsWorld(t, version.Second)
-	for m, did := range w.tallyWhileWriting(t, 0) {
-		if did.vouched > 0 || did.recomputed == 0 {
-			t.Errorf("n%d, before: %+v", m.id, did)
-		}
-	}
-	w.operator.changeMap(finishUpgrade)
-	for m, did := range w.tallyWhileWriting(t, 0) {
-		if did.vouched <= did.recomputed {
-			t.Errorf("n%d, after: %+v", m.id, did)
-		}
-	}
-}
-
 // wantNoVouchersFrom checks that the others recompute a machine's turns, besides their own.
 func (w *world) wantNoVouchersFrom(t *testing.T, silent *machine, shard cluster.ShardID) {
 	t.Helper()
@@ -115,7 +94,7 @@ func (w *world) wantNoVouchersFrom(t *testing.T, silent *machine, shard cluster.
 
 func TestAReplicaWithCopiedRunsVouchesForNothing(t *testing.T) {
 	t.Parallel()
-	w := turnsWorld(t, 0)
+	w := turnsWorld(t)
 	w.traffic.sendTraffic(w.Now() + 3*time.Second)
 	w.Run(20 * time.Second)
 	w.traffic.mustRecord(t, w.callers[0]) // which moves the log's time, for which its segments wait
@@ -130,7 +109,7 @@ func TestAReplicaWithCopiedRunsVouchesForNothing(t *testing.T) {
 
 func TestASuspectReplicaVouchesForNothing(t *testing.T) {
 	t.Parallel()
-	w := turnsWorld(t, 0)
+	w := turnsWorld(t)
 	w.traffic.mustRecord(t, w.callers[0])
 	suspect := w.machines[0]
 	suspect.node.Replica(0).Inspector().Files.NoteDoubt()

@@ -41,7 +41,7 @@ func TestANodeTurnsAwayThoseWhoMeantAnother(t *testing.T) {
 func TestTheEndsAgreeOnTheHighestVersionThatBothSpeak(t *testing.T) {
 	addr := listen(t, false, admitAll).Addr().String()
 	for dialer, want := range map[versionRange]string{
-		{8, 9}: `"link":9`, {9, 10}: `"link":10`, {10, 11}: `"link":10`, {8, 8}: "speaks versions 9 to 10", {11, 12}: "speaks versions 9 to 10",
+		{9, 10}: `"link":10`, {10, 11}: `"link":11`, {11, 12}: `"link":11`, {8, 9}: "speaks versions 10 to 11", {12, 13}: "speaks versions 10 to 11",
 	} {
 		tcp := must.Get(net.Dial("tcp", addr))
 		must.Get(tcp.Write(appendFrame(append([]byte(Magic), byte(dialer.newest), 0, 0, 0), fmt.Appendf(nil, `{"oldest_link":%d}`, dialer.oldest))))
@@ -70,7 +70,7 @@ func TestAnUpgradedClusterTakesEarlierCallersButNoEarlierNode(t *testing.T) {
 }
 
 func TestOnlyNodesOfThisReleaseTakeUpAClusterAtARetiredVersion(t *testing.T) {
-	for active, refused := range map[version.Cluster]bool{version.First: true, version.Oldest().Cluster: false} {
+	for active, refused := range map[version.Cluster]bool{version.First: true, version.Second: true, version.Oldest().Cluster: false} {
 		m := &cluster.Map{Cluster: "blue", Fingerprint: "f1", Active: active}
 		last, own := NewHello(m, 1, 2), NewHello(m, 1, 2)
 		last.Peer, last.Speaks = true, version.Oldest().Cluster
@@ -79,6 +79,22 @@ func TestOnlyNodesOfThisReleaseTakeUpAClusterAtARetiredVersion(t *testing.T) {
 			t.Errorf("under version %d, a node of the last release gets %v", active, err)
 		}
 		must.Succeed(t, own.Check(m, 2))
+	}
+}
+
+// Such a node would take this release's formats, and might then go back to one that can't read them.
+func TestNoCallerStaysWithAnEarlierNodeWhoseClusterIsAtARetiredVersion(t *testing.T) {
+	for _, c := range []struct {
+		link    uint16
+		active  version.Cluster
+		refused bool
+	}{{spoken.oldest, version.Second, true}, {spoken.oldest, version.Third, false}, {spoken.newest, version.Second, false}} {
+		told := Welcome{Link: c.link, Map: &cluster.Map{ID: "a", Active: c.active}}
+		for _, err := range []error{told.checkRelease(0), (&Welcome{Link: c.link}).checkRelease(c.active)} {
+			if errors.Is(err, ErrRefused) != c.refused {
+				t.Errorf("%+v gives %v", c, err)
+			}
+		}
 	}
 }
 
@@ -93,7 +109,7 @@ func TestThePreambleNamesTheSender(t *testing.T) {
 	preamble := make([]byte, PreambleSize)
 	_, err = io.ReadFull(tcp, preamble)
 	must.Succeed(t, err)
-	if from, ok := Sender(preamble); string(preamble) != "\xa7VLK\x0a\x00\x02\x01" || from != 0x0102 || !ok {
+	if from, ok := Sender(preamble); string(preamble) != "\xa7VLK\x0b\x00\x02\x01" || from != 0x0102 || !ok {
 		t.Errorf("the preamble %q gave sender %d, %v", preamble, from, ok)
 	}
 }

@@ -72,7 +72,7 @@ type Frame struct {
 	// AsOf is that of its first call. The others' are in the same second, and so have the same windows.
 	AsOf int64
 	Rows []byte // see event.Row
-	// Windows are in the order of their rows. Only from version.Third on can a frame have any.
+	// Windows are in the order of their rows.
 	Windows []Window
 	// Lacking is all that a Confirm has after its id.
 	Lacking []cluster.ShardID

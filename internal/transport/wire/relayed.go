@@ -42,7 +42,7 @@ type Call struct {
 	Timeout     time.Duration
 	Groups      event.GroupMask
 	Body        []byte
-	Choices     []feature.Choice // only from version.Third on
+	Choices     []feature.Choice
 }
 
 // Append appends a call to a request.

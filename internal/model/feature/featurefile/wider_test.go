@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/testing/must"
 )
@@ -17,24 +16,21 @@ func withParts(field, keys string) []byte {
 
 const usualKeys = "by: card, window: 1h"
 
-func TestWhatThisReleaseAddsIsWrittenAsItWasReadAndWaitsForTheUpgrade(t *testing.T) {
-	for _, c := range []struct{ field, keys, novelty string }{
-		{"bin: {prefix: iin, length: 6}", usualKeys, "a prefix"},
-		{"bin: {length: 6, prefix: card}", usualKeys, "a prefix"},
-		{"domain: {domain: email}", usualKeys, "a domain"},
-		{"", "by: [card, amount], window: 1h", "an integer in by"},
-		{"", "by: card, window: year, timezone: Asia/Kathmandu", "year"},
-		{"", usualKeys + ", where: {code: {from: 0742, to: '0780'}}", "from and to"},
-		{"", usualKeys + ", reset_on: {events: b, where: {any: [{code: 41}, {amount: {ge: 5}, iin: {not: 4}}]}}", "any"},
-		{"any: label", usualKeys + ", where: {any: [{any: [x, y]}, {code: '1-2'}]}", "any"},
-		{"", usualKeys + `, description: "Say \"null\", }\n\u00e9: #1", owner: null team`, "description"},
+func TestWiderRulesAreWrittenAsTheyWereRead(t *testing.T) {
+	for _, c := range []struct{ field, keys string }{
+		{"bin: {prefix: iin, length: 6}", usualKeys},
+		{"bin: {length: 6, prefix: card}", usualKeys},
+		{"domain: {domain: email}", usualKeys},
+		{"", "by: [card, amount], window: 1h"},
+		{"", "by: card, window: year, timezone: Asia/Kathmandu"},
+		{"", usualKeys + ", where: {code: {from: 0742, to: '0780'}}"},
+		{"", usualKeys + ", reset_on: {events: b, where: {any: [{code: 41}, {amount: {ge: 5}, iin: {not: 4}}]}}"},
+		{"any: label", usualKeys + ", where: {any: [{any: [x, y]}, {code: '1-2'}]}"},
+		{"", usualKeys + `, description: "Say \"null\", }\n\u00e9: #1", owner: null team`},
 	} {
 		defs := must.Get(featurefile.Parse("f", withParts(c.field, c.keys)))
 		if again, err := featurefile.Parse("f", []byte(defs.File())); err != nil || !again.Matches(defs) {
 			t.Errorf("%+v: %v in\n%s", c, err, defs.File())
-		}
-		if got := feature.Novelty(defs); !strings.Contains(got, c.novelty) {
-			t.Errorf("%+v has the novelty %q", c, got)
 		}
 	}
 }
