@@ -12,6 +12,7 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -43,7 +44,7 @@ func (s *slowSeat) changeMap(ctx context.Context, change func(*cluster.Map) (*cl
 }
 
 func (s *slowSeat) freeShards(t *testing.T) error {
-	s.m = &cluster.Map{FixedShards: 2}
+	s.m = &cluster.Map{Active: version.Newest().Cluster, FixedShards: 2}
 	h := &handler{Config: Config{Node: s, ChangeMap: s.changeMap}}
 	_, err := h.serveAsSeat(t.Context(), ticket{id: "t"}, new(control.SetShards))
 	return err
@@ -123,7 +124,7 @@ func TestAChangeThatWasMadeIsNotProposedAgain(t *testing.T) {
 			{"the proposed map", 5, true, false, nil},
 			{"a later change", 4, true, false, errReplaced},
 		} {
-			m := &cluster.Map{FixedShards: step.shards, Shards: make([]cluster.Shard, 5)}
+			m := &cluster.Map{Active: version.Newest().Cluster, FixedShards: step.shards, Shards: make([]cluster.Shard, 5)}
 			if step.follows {
 				m.Tickets = tickets
 			}
