@@ -60,6 +60,9 @@ func (l *life) draw() auth {
 		id: len(l.sent), device: 1 + l.random.IntN(l.keys), card: l.random.IntN(l.keys + 1), amount: l.amount(), declined: l.random.IntN(3) == 0,
 		time: l.now - l.random.Int64N([]int64{1, feature.Minute, feature.Day, 900 * feature.Day}[l.random.IntN(4)]), sender: event.Sender(len(l.sent)),
 	}
+	if l.random.IntN(30) == 0 { // as databases write a date that they don't know
+		a.time = 0
+	}
 	if len(l.sent) == 0 || l.random.IntN(2) == 0 {
 		return a
 	}

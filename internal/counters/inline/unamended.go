@@ -128,15 +128,10 @@ func (r reading) eachSuspect(visit func(shape *record.Shape, key event.Hash, fea
 	}
 }
 
-// reaches returns the features whose window has a record's newest event or trace.
-func (r reading) reaches(shape *record.Shape, found []byte) uint8 {
-	return shape.Features() &^ shape.Before(record.Newest(found), r.asOf)
-}
-
 // confirms reports whether a suspect's record flags its features.
 func (r reading) confirms(shape *record.Shape, found []byte, features uint8) bool {
 	if shape.IsMember() {
-		return r.reaches(shape, found)&features != 0
+		return shape.Reaching(found, r.asOf)&features != 0
 	}
 	return record.Newest(found) > r.erased.at
 }
@@ -144,7 +139,7 @@ func (r reading) confirms(shape *record.Shape, found []byte, features uint8) boo
 // flaggedByOwn returns the features that the key's own record flags: those that are in use and have too many suspects to look for,
 // and each same that lists one.
 func (r reading) flaggedByOwn(own []byte, values *record.Values) (flagged uint8) {
-	inUse := r.reaches(r.shape, own)
+	inUse := r.shape.Reaching(own, r.asOf)
 	for m := r.shape.OfMembers(); m != 0; m &= m - 1 {
 		bit := bits.TrailingZeros8(m)
 		marks, tooMany := r.marksOf(bit)

@@ -171,14 +171,21 @@ func (s *Shape) Beating(v *Values, e *Edit) (features uint8) {
 // SurelyHolds is a quick test that Before returns none. It may also be false when that does.
 func (s *Shape) SurelyHolds(time, asOf int64) bool { return time >= asOf-s.shortest }
 
-// Before returns the features whose windows, as of some time, start after an event's. Zero, for no event, is before a lifetime too.
+// Before returns the features whose windows, as of some time, start after an event's.
 func (s *Shape) Before(time, asOf int64) (features uint8) {
-	if time == 0 {
-		return s.Features()
-	} else if s.SurelyHolds(time, asOf) {
+	if s.SurelyHolds(time, asOf) {
 		return 0
 	}
 	return s.windowsAfter(seconds(time), seconds(asOf))
+}
+
+// Reaching returns the features whose windows have a record's newest event or trace. It is for a key that has been erased, or a member.
+// Neither has an event of the time zero that counts, so that time stands for a record without any.
+func (s *Shape) Reaching(record []byte, asOf int64) (features uint8) {
+	if Newest(record) == 0 {
+		return 0
+	}
+	return s.Features() &^ s.Before(Newest(record), asOf)
 }
 
 func (s *Shape) windowsAfter(second, asOfSecond uint32) (features uint8) {
