@@ -78,6 +78,18 @@ func TestASoundStoreAgreesWithTheModel(t *testing.T) {
 	}
 }
 
+func TestAnIDWhoseHashIsZeroIsRecountedOnce(t *testing.T) {
+	r := newReplica(t, testDefs)
+	var b event.Builder
+	b.SetIdentifier(field(testDefs, "card"), identifier(1))
+	row := appendRow(nil, testDefs, &b, event.Head{ID: event.CarriedPrefix + event.Hash{}.String(), Time: now - 10*feature.Minute})
+	r.apply(row, row)
+	r.apply(row, row)
+	if got := r.check(r.recompute()); got.Differences != 0 || got.Compared["card_1h"] != 1 {
+		t.Errorf("the audit gave %+v", got)
+	}
+}
+
 func TestLastValuesAreAuditedByTheirNewestEvents(t *testing.T) {
 	defs := parse(`
   - { name: second, events: [auth], by: [device], window: 24h, bucket: 10s, last: amount, nth: 2 }

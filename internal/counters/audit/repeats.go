@@ -55,7 +55,7 @@ func (r *repeats) find(s *scope, from int) error {
 		}
 		lines.Issue()
 		for i := range rows {
-			if id := rows[i].Event.Copy.ID(); r.has(id) && met.add(id) {
+			if id := rows[i].Event.Copy.ID(); r.has(id) && met.add(id) && id != (event.Hash{}) {
 				r.note(id, r.content(&rows[i]))
 			}
 		}
@@ -91,6 +91,8 @@ func (r *repeats) roleOf(row *event.Row) role {
 	id := row.Event.Copy.ID()
 	if !r.has(id) {
 		return ignored
+	} else if id == (event.Hash{}) { // a carried copy's id may spell this hash, which no table can hold
+		return contested
 	}
 	known := r.ids.find(partOf(id), id)
 	switch {
