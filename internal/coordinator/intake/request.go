@@ -100,14 +100,14 @@ func (r *Request) Record(defs *feature.Set, hasher *event.Hasher, e *Event, now 
 	if err := r.prepareEvent(e, now, false); err != nil {
 		return err
 	}
-	return r.checkAge(now)
+	return r.checkAge(e.Type, now)
 }
 
 // checkAge refuses an event that is too old to be live.
-func (r *Request) checkAge(now int64) error {
+func (r *Request) checkAge(eventType string, now int64) error {
 	oldest := r.defs.IDMemory
 	if r.Time < now-oldest && r.Revision > 0 {
-		oldest = r.defs.RevisionAge()
+		oldest = r.defs.RevisionAge(eventType, now)
 	}
 	if r.Time >= now-oldest {
 		return nil

@@ -80,3 +80,36 @@ func TestARevisionThatChangesNothingGetsAWarning(t *testing.T) {
 		}
 	}
 }
+
+// A lifetime max goes by the lowest revision, so it must still have the event to know that a revision changes nothing.
+func TestARevisionIsRefusedOnceALifetimeMaxMayHaveForgottenItsEvent(t *testing.T) {
+	const file = `
+fields: {card: key, amount: integer, rev: revision}
+features:
+  - {name: largest, events: auth, by: card, window: lifetime, max: amount}
+  - {name: recent, events: [auth, refund], by: card, window: 3d, revisions: latest}
+`
+	filling := must.Get(mustParse(file).Evolve(mustParse(file + "  - {name: longer, events: [auth, refund], by: card, window: 30d, revisions: latest}")))
+	filled := filling.Backfilled(now-6*feature.Day, now)
+	for _, c := range []struct {
+		defs      *feature.Set
+		eventType string
+		later     int64 // than the backfill, in days
+		oldest    int64
+	}{
+		{filling, "auth", 0, 3*feature.Day + feature.Hour},
+		{filled, "auth", 0, 6 * feature.Day},
+		{filled, "auth", 10, 16 * feature.Day},
+		{filled, "auth", 40, 31 * feature.Day},
+		{filled, "refund", 0, 31 * feature.Day},
+	} {
+		at := now + c.later*feature.Day
+		send := func(age int64) error {
+			e := &intake.Event{ID: "e", Type: c.eventType, Time: time.UnixMilli(at - age), Fields: []intake.Field{text("card", "c"), integer("rev", 1)}}
+			return new(intake.Request).Record(c.defs, hasher, e, at)
+		}
+		if taken, older := send(c.oldest), send(c.oldest+1); taken != nil || older == nil {
+			t.Errorf("%d days on, a revision of a %s that is %d ms old got %v, and an older one %v", c.later, c.eventType, c.oldest, taken, older)
+		}
+	}
+}

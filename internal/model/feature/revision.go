@@ -37,15 +37,24 @@ func (r *Rules) HasLatest() bool {
 	return slices.ContainsFunc(r.Features, func(f *Feature) bool { return f.Latest })
 }
 
-// RevisionAge returns the greatest age of a live revision. Any event in the window of a Latest feature can be revised.
-func (r *Rules) RevisionAge() int64 {
-	age := r.IDMemory
-	for _, f := range r.Features {
+// RevisionAge returns the greatest age of a live revision of one type of event. Any event in the window of a Latest feature can be revised,
+// unless the log may have lost it: a lifetime max or min would then take the revision for a new event.
+func (s *Set) RevisionAge(eventType string, now int64) int64 {
+	var revised, logged int64
+	for _, f := range s.Features {
 		if f.Latest {
-			age = max(age, f.Window+f.Bucket)
+			revised = max(revised, f.Window+f.Bucket)
+		}
+		if !f.AwaitsBackfill() {
+			logged = max(logged, f.Window+f.Bucket)
 		}
 	}
-	return age
+	for _, f := range s.Features {
+		if f.IsLifetime && f.TellsCopiesApart() && slices.Contains(f.Events, eventType) {
+			revised = min(revised, logged, now-s.LogFrom, now-s.ExpiredBefore(f))
+		}
+	}
+	return max(revised, s.IDMemory)
 }
 
 // RevisionOf returns an event's revision, which is 0 if it has none.
