@@ -20,16 +20,14 @@ var publicRoutes = []string{
 
 // CheckRelease refuses a command whose release doesn't speak the cluster's active version.
 // Such a command would pass over whatever it doesn't know in the map and the logs, and so load or export wrong data.
-//
-// Commands before release 0.7 don't say what they speak. Only a public route takes their word for a person's.
 func CheckRelease(m *cluster.Map, r *http.Request) error {
 	route, isAdmin := strings.CutPrefix(r.URL.Path, Prefix)
-	route, _, _ = strings.Cut(route, "/")
-	speaks := version.Third
+	if route, _, _ = strings.Cut(route, "/"); !isAdmin || slices.Contains(publicRoutes, route) {
+		return nil
+	}
+	speaks := version.Third // commands before release 0.7 don't say
 	if said, err := strconv.ParseUint(r.Header.Get(rpc.SpeaksHeader), 10, 16); err == nil {
 		speaks = version.Cluster(said)
-	} else if !isAdmin || slices.Contains(publicRoutes, route) {
-		return nil
 	} else if transfer.IsReadBeforeThirdVersion(r) {
 		speaks = version.Second
 	}

@@ -24,7 +24,7 @@ func TestACallerMustSpeakTheActiveVersionUnlessItsRouteIsPublic(t *testing.T) {
 		{Prefix + "a-route-that-is-added-later", "", version.Fourth, true},
 		{localStatusPath, "", version.Fourth, true},
 		{statusPath, "", version.Fourth, false},
-		{statusPath, "3", version.Fourth, true},
+		{statusPath, "3", version.Fourth, false},
 		{erasePreviewPath, "", version.Fourth, false},
 		{ExplainPath, "", version.Fourth, false},
 	} {

@@ -100,7 +100,9 @@ func TestEarlierManualsCommandsRun(t *testing.T) {
 		t.Fatal("--help doesn't check the other flags")
 	}
 	for _, line := range lines {
-		if strings.HasPrefix(line, "curl") && !runsHere.MatchString(line) {
+		if strings.Contains(line, ".example:") { // it calls the reader's own balancer
+			continue
+		} else if strings.HasPrefix(line, "curl") && !runsHere.MatchString(line) {
 			t.Fatalf("%s would leave this machine", line)
 		} else if !runsHere.MatchString(line) || strings.Contains(line, "--addr") {
 			line, _, _ = strings.Cut(line, " >")
@@ -138,6 +140,9 @@ func TestEarlierManualsGoExamplesRun(t *testing.T) {
 	t.Parallel()
 	var functions strings.Builder
 	for _, example := range examples(t, goExample, "docs/go-client.md") {
+		if strings.HasPrefix(example, "Windows:") { // it is only a part of an event
+			example = "customersMidnight := time.Now()\n_ = client.Event{" + example + "}\n"
+		}
 		fmt.Fprintf(&functions, "func(ctx context.Context) error {\n%s_ = err\nreturn nil},", example)
 	}
 	addr := devtest.Start(t, devcluster.Options{Nodes: 1}).Nodes[0].Addr

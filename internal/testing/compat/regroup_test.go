@@ -77,7 +77,11 @@ func TestABusyClientOfTheLastReleaseGetsRightAnswersWhileKeysArePlacedAnew(t *te
 	t.Parallel()
 	last, own := devtest.LastRelease.Binary(t), devtest.Binary(t)
 	s := shop{Cluster: devtest.Start(t, devcluster.Options{Binary: unsplitting.Binary(t), Shards: 3}), t: t}
-	s.killAndStart(own, s.Nodes...)
+	for _, n := range s.Nodes {
+		n.Kill()
+		n.Argv[0] = own
+	}
+	devtest.Restart(t, s.Nodes...)
 	s.awaitVersion(version.Oldest().Cluster)
 	s.command(own, "upgrade", "finish")
 	load := func(duration string) error {
