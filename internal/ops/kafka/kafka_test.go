@@ -157,6 +157,20 @@ func TestBadRecordsAreSetAsideAndCanBeConsumedLater(t *testing.T) {
 	r.expect("card_auths_1h", "c", 1)
 }
 
+func TestARecordsChosenWindowsAffectNoRecord(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	var records []*kgo.Record
+	for id, window := range []string{`"card_auths_1h","from":"10m"`, `"card_auths_1h","from":"2020-01-01T00:00:00Z"`, `"undeclared","from":"10m"`} {
+		record := payment(fmt.Sprint(id), "c", 0)
+		record.Key, record.Value = []byte("c"), fmt.Appendf(record.Value[:len(record.Value)-1], `,"windows":{"w":{"feature":%s}}}`, window)
+		records = append(records, record)
+	}
+	r.produce(records...)
+	r.consumeAll(topic, "g")
+	r.expect("card_auths_1h", "c", 3)
+}
+
 func TestDeletedRecordsAreNotSkippedUnasked(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)

@@ -107,7 +107,8 @@ func (w *worker) decode(records []*kgo.Record) []*item {
 		fields := it.event.Fields[:0]
 		fields = append(fields, e.Fields...)
 		it.event = *e
-		it.event.Fields, it.event.Features = fields, nil
+		// The decoder reuses its slices. Features and windows only shape a reply, which nobody reads.
+		it.event.Fields, it.event.Features, it.event.Windows = fields, nil, nil
 		items = append(items, it)
 	}
 	return items
