@@ -2,6 +2,7 @@ package intake
 
 import (
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -86,9 +87,20 @@ func (r *Request) setInteger(number uint8, f *Field) flaw {
 	value, ok := f.whole()
 	if !ok {
 		return notInteger
+	} else if _, rest := cutDigits(f.text); rest != "" && r.identifies(number) {
+		if _, problem := digitsOf(strings.TrimSpace(f.text), notInteger); problem != sound {
+			return problem
+		}
 	}
 	r.builder.SetInteger(number, value)
 	return sound
+}
+
+// identifies reports whether some feature tells keys or members apart by a field.
+func (r *Request) identifies(field uint8) bool {
+	return slices.ContainsFunc(r.defs.Groups, func(g *feature.Group) bool {
+		return g.ByMask.Has(field) || slices.Contains(g.Operands, feature.Operand{Field: field, Member: true})
+	})
 }
 
 // setRevision refuses a bad value. Stored without it, the event would compete with its own first copy.
