@@ -30,12 +30,14 @@ var (
 		`If there is none, or an earlier release wrote it, see "velocity accept-loss"`)
 )
 
-// lastWords ends an import that has stopped. Its rows so far count as loaded, unless the cluster says that they may be lost.
-func (r *run) lastWords(ended context.Context, book *ledger, told *announcer) error {
+// lastWords ends an import that some error has stopped. Its rows so far count as loaded, unless the cluster says that they may be lost.
+func (r *run) lastWords(ended context.Context, book *ledger, told *announcer, stop error) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ended), lastWordsFor)
 	defer cancel()
-	err := r.noteGapsSoFar(ctx, book, told)
-	if lost := r.confirm(ctx, book); mayBeLost(lost) {
+	err := errors.Join(stop, r.noteGapsSoFar(ctx, book, told))
+	if mayBeLost(stop) {
+		return err
+	} else if lost := r.confirm(ctx, book); mayBeLost(lost) {
 		return errors.Join(err, lost)
 	}
 	return err

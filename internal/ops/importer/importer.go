@@ -27,7 +27,7 @@ const (
 	maxWorkers    = 64
 	retryPause    = 100 * time.Millisecond
 	reportEvery   = time.Second
-	followEvery   = 10 * time.Second
+	followEvery   = 2 * time.Second
 	// hopeless is how many rejected rows stop an import that has accepted none.
 	hopeless = 10_000
 )
@@ -166,14 +166,18 @@ func Run(ctx context.Context, o Options) (Report, error) {
 	ordered := make(chan *job, 2*workers)
 	notes := newAnnouncer(r, book)
 	stopNotes := notes.gaps.start(ctx, r)
-	go r.followNodes(ctx)
-	go r.read(ctx, book.Next, notes, workers, ordered)
-	err = r.collect(ctx, ordered, book)
+	loading, stopLoading := context.WithCancelCause(ctx)
+	defer stopLoading(nil)
+	go func() { stopLoading(r.watchCluster(loading)) }()
+	go r.read(loading, book.Next, notes, workers, ordered)
+	if err = r.collect(loading, ordered, book); err != nil && mayBeLost(context.Cause(loading)) {
+		err = context.Cause(loading)
+	}
 	book.unnoted.Add(stopNotes())
 	var refusal error
 	if err != nil {
 		cancel()
-		err = errors.Join(err, r.lastWords(ctx, book, notes))
+		err = r.lastWords(ctx, book, notes, err)
 	} else {
 		refusal, err = r.finish(ctx, book)
 	}
@@ -354,14 +358,21 @@ func (r *run) encode(ctx context.Context, j *job) ([]*transfer.Chunk, error) {
 	return chunks, err
 }
 
-// followNodes keeps up with the nodes while a pipe is idle.
-func (r *run) followNodes(ctx context.Context) {
+// watchCluster keeps up with the nodes while a pipe is idle. A pipe may never end, so it also returns once the cluster
+// may have lost rows of one. Files are confirmed at their end.
+func (r *run) watchCluster(ctx context.Context) error {
 	for {
 		select {
 		case <-time.After(followEvery):
-			_, _ = r.sender.View(ctx) // the next batch meets any error that lasts
 		case <-ctx.Done():
-			return
+			return nil
+		}
+		switch view, err := r.sender.View(ctx); {
+		case err != nil, r.DryRun, allRegular(r.inputs): // the next batch meets any error that lasts
+		case view.Map.Risks() != r.cluster.Map.Risks():
+			return transfer.ErrRiskAccepted
+		case view.Map.Coverage.Breaks.LastEnd() > r.lastBreak:
+			return errBreak
 		}
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/ops/formats/source"
 	"example.com/velocity/internal/testing/historytest"
 	"example.com/velocity/internal/testing/must"
@@ -39,6 +41,27 @@ func TestAmountsFromAPipeLoadAtOnceIfTheirUnitIsGiven(t *testing.T) {
 	p.write(write{"id,type,time,amount\na,auth,NOW,500\n", 1}, write{"b,auth,NOW,7\n", 2})
 	if stored, err := p.end(); err != nil || stored != 2 {
 		t.Errorf("%d rows were stored: %v", stored, err)
+	}
+}
+
+func TestARevisionsNumberNeedsNoUnit(t *testing.T) {
+	t.Parallel()
+	defs := must.Get(featurefile.Parse("", []byte(`{fields: {card: key, amount: integer, revision: revision},
+features: [{name: spend, events: auth, by: card, window: 1h, sum: amount, revisions: latest}]}`)))
+	for _, writes := range [][]write{
+		{{line("a", `"card":"c","amount":5`), 1}, {line("a", `"card":"c","amount":6,"revision":1`), 2}},
+		{{"id,type,time,card,amount,revision\na,auth,NOW,c,6,1\n", 1}},
+	} {
+		c := historytest.Start(t, "secret")
+		c.EditMap(func(m *cluster.Map) { m.Features = defs })
+		p := startPipeTo(t, c, Reading{Scale: map[string]int{"amount": 0}})
+		p.write(writes...)
+		if _, err := p.end(); err != nil {
+			t.Error(err)
+		}
+	}
+	if err := (&Reading{Scale: map[string]int{"revision": 2}}).resolve(defs); err == nil {
+		t.Error("the revisions' numbers can be multiplied")
 	}
 }
 
@@ -77,10 +100,15 @@ type pipedImport struct {
 
 func startPipe(t *testing.T, reading Reading, edits ...func(*Options)) *pipedImport {
 	t.Helper()
+	return startPipeTo(t, historytest.Start(t, "secret"), reading, edits...)
+}
+
+func startPipeTo(t *testing.T, c *historytest.Cluster, reading Reading, edits ...func(*Options)) *pipedImport {
+	t.Helper()
 	pipe, writer, err := os.Pipe()
 	must.Succeed(t, err)
 	t.Cleanup(func() { _ = pipe.Close() })
-	p := &pipedImport{t: t, cluster: historytest.Start(t, "secret"), writer: writer, ended: make(chan error, 1)}
+	p := &pipedImport{t: t, cluster: c, writer: writer, ended: make(chan error, 1)}
 	o := optionsFor(t, p.cluster)
 	o.Files, o.Reading, o.AwaitsEnd = []string{fmt.Sprint("/dev/fd/", pipe.Fd())}, reading, func(string) { p.waits.Store(true) }
 	for _, edit := range edits {

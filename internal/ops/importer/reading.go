@@ -51,7 +51,7 @@ func (r *Reading) resolve(defs *feature.Set) (err error) {
 		switch other, twice := r.Source.Scale[role]; {
 		case err != nil:
 			return fmt.Errorf("--scale %s: %w", name, err)
-		case !isAmount(defs, role) || places < 0 || places > maxScale:
+		case !isAmount(defs, role) || places < 0 || places > maxScale || places > 0 && !hasUnit(defs, role):
 			return fmt.Errorf("--scale %s=%d: it takes a field of type integer, and 0 to %d places", name, places, maxScale)
 		case twice && other != places:
 			return fmt.Errorf("--scale %s=%d: another --scale names the same field", name, places)
@@ -83,6 +83,11 @@ func (r *Reading) exactRoles(defs *feature.Set, option string, names []string) (
 
 func isAmount(defs *feature.Set, role source.Role) bool {
 	return role >= 0 && defs.Fields[role].Type == feature.Integer
+}
+
+// hasUnit is isAmount, but for the field that numbers revisions.
+func hasUnit(defs *feature.Set, role source.Role) bool {
+	return isAmount(defs, role) && !defs.Fields[role].Revision
 }
 
 // isExact reports whether a column's values are compared as they are spelled.

@@ -106,3 +106,22 @@ func TestACheckpointDoesNotOutliveAReturnOnSnapshots(t *testing.T) {
 		}
 	}
 }
+
+func TestAnImportFromAPipeThatNeverClosesStopsOnceRowsMayBeLost(t *testing.T) {
+	t.Parallel()
+	for phrase, lose := range map[string]func(*historytest.Cluster){
+		"load them all again": func(c *historytest.Cluster) { c.Snapshot()() },
+		"risk":                func(c *historytest.Cluster) { c.EditMap(resumes["a data shard"]) },
+	} {
+		t.Run(phrase, func(t *testing.T) {
+			t.Parallel()
+			p := startPipe(t, Reading{})
+			p.write(write{line("a", `"card":"c"`), 1})
+			lose(p.cluster)
+			p.await(func() bool { return len(p.ended) > 0 })
+			if _, err := p.end(); strings.Count(fmt.Sprint(err), phrase) != 1 || errors.Is(err, errInterrupted) {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}

@@ -74,7 +74,7 @@ func (r *run) needsSurvey(c source.Column) bool {
 
 func (r *run) lacksScale(role source.Role) bool {
 	_, scaled := r.Reading.Source.Scale[role]
-	return !scaled && isAmount(r.cluster.Map.Features, role)
+	return !scaled && hasUnit(r.cluster.Map.Features, role)
 }
 
 func (r *run) lacksAnyScale() bool {
