@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"example.com/velocity/internal/coordinator/intake"
@@ -76,6 +77,7 @@ func (h *handler) explainEvent(r *http.Request, view current.View) (*EventReport
 	defer done()
 	f := h.newFanout(view.Map)
 	copies, err := f.gatherWhole(r.Context(), inspect.WholeQuery{IDs: []event.Hash{h.Hasher.ID([]byte(sent.ID))}, Key: key.only(h.Hasher, key.Present())})
+	copies = slices.DeleteFunc(copies, func(c wholeCopy) bool { return c.event.IsCarried() }) // nobody sent those
 	if err != nil {
 		return nil, err
 	} else if len(copies) == 0 {

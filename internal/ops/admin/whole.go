@@ -127,7 +127,13 @@ func countingCopy(defs *feature.Set, f *feature.Feature, id event.Hash, listed *
 		switch fact := f.Group.Fact(e); {
 		case fact.Counts>>f.Bit&1 == 0 || fact.Revision != listed.Revision:
 		case f.Kind.Input() == feature.OfMembers && fact.Member(f).String() != listed.Member:
-		case found == nil, hasOperand && e.Integers.Has(operand) && e.Integer(operand) < found.event.Integer(operand): // the least amount counts
+		case found == nil:
+			found = &copies[i]
+		case hasOperand && e.Integers.Has(operand) && e.Integer(operand) != found.event.Integer(operand):
+			if e.Integer(operand) < found.event.Integer(operand) { // the least amount counts
+				found = &copies[i]
+			}
+		case found.event.IsCarried(): // which may lack some fields
 			found = &copies[i]
 		}
 	}

@@ -43,6 +43,7 @@ type Backtest struct {
 	step     atomic.Pointer[step]
 
 	firstArrivals []int64 // of the rows that each worker has read
+	lastCarried   []int64 // likewise, the latest time of a carried copy
 	imported      atomic.Int64
 }
 
@@ -79,8 +80,8 @@ func (b *Backtest) Run(ctx context.Context, out io.Writer) (report importer.Repo
 	}
 	hasher := event.NewHasher(nil) // hashes break some ties, and every run must break them alike
 	b.workers = min(runtime.GOMAXPROCS(0), mostWorkers)
-	var copies, repeats, touches, figures, packs sorter
-	for _, s := range []*sorter{&copies, &repeats, &touches, &figures, &packs} {
+	var copies, lifetimes, repeats, touches, figures, packs sorter
+	for _, s := range []*sorter{&copies, &lifetimes, &repeats, &touches, &figures, &packs} {
 		if err := s.open(b.TempDir, cmp.Or(b.runBytes, min(allRunsBytes/b.workers, mostRunBytes))); err != nil {
 			return report, err
 		}
@@ -96,8 +97,15 @@ func (b *Backtest) Run(ctx context.Context, out io.Writer) (report importer.Repo
 	b.rules = record.NewRules(defs, nil, hasher.Marker())
 	places := newSpread(copies.lastPlace)
 	err = b.pass(ctx, "2/6 matching ids", &copies, func() stage {
-		return &splitter{rules: b.rules, places: places, repeats: repeats.inlet(), touches: touches.inlet(), heads: figures.inlet()}
+		return &splitter{
+			rules: b.rules, places: places, lastCarried: slices.Max(b.lastCarried),
+			lifetimes: lifetimes.inlet(), repeats: repeats.inlet(), touches: touches.inlet(), heads: figures.inlet(),
+		}
 	})
+	if err != nil {
+		return report, err
+	}
+	err = b.pass(ctx, "2/6 matching carried copies", &lifetimes, func() stage { return &matcher{rules: b.rules, repeats: repeats.inlet()} })
 	if err != nil {
 		return report, err
 	}
@@ -125,6 +133,7 @@ func (b *Backtest) read(ctx context.Context, hasher *event.Hasher, copies *sorte
 	}
 	var inlets []*inlet
 	b.firstArrivals = slices.Repeat([]int64{math.MaxInt64}, b.workers)
+	b.lastCarried = make([]int64, b.workers)
 	for worker := range b.workers {
 		in := copies.inlet()
 		var body []byte
@@ -132,6 +141,9 @@ func (b *Backtest) read(ctx context.Context, hasher *event.Hasher, copies *sorte
 		inlets, scan.Takers = append(inlets, in), append(scan.Takers, func(row *importer.Scanned) error {
 			if row.Arrived < b.firstArrivals[worker] {
 				b.firstArrivals[worker] = row.Arrived
+			}
+			if row.Carried {
+				b.lastCarried[worker] = max(b.lastCarried[worker], row.Time)
 			}
 			body = append(appendKept(row.AppendServed(body[:0]), row.Kept), row.Encoded...)
 			if row.Imported {

@@ -8,11 +8,12 @@ import (
 )
 
 // A splitter takes the copies of one id after another, and splits each into its row's head and a touch for each key.
-// Those of a first copy go straight to their keys, and the others to a judge.
+// Those of a first copy go straight to their keys, and the others to a judge. Those of a carried copy first go to a matcher.
 type splitter struct {
-	rules                   *record.Rules
-	places                  spread
-	repeats, touches, heads *inlet
+	rules                              *record.Rules
+	places                             spread
+	lastCarried                        int64 // the latest time of a carried copy
+	lifetimes, repeats, touches, heads *inlet
 
 	id    event.Hash
 	first []record.Change // of the id's first copy, until a second comes
@@ -36,8 +37,13 @@ func (s *splitter) take(o order, body []byte) error {
 	}
 	s.row.Groups = 0
 	for _, group := range s.rules.Defs.Groups {
-		if group.Applies(e) && (group.IsLifetime || !e.IsCarried()) { // an export may have the event under its own id too, which hashes otherwise here
+		if group.Applies(e) && (group.IsLifetime || !e.IsCarried()) {
 			s.row.Groups |= 1 << group.Slot
+		}
+	}
+	if e.Time <= s.lastCarried {
+		if err := s.toMatcher(o); err != nil || e.IsCarried() {
+			return err
 		}
 	}
 	if id := event.ReadHash(encoded); id != o.group { // it was scattered
@@ -73,7 +79,25 @@ func (s *splitter) toJudge(id event.Hash, changes []record.Change, o order) (err
 	return err
 }
 
+func (s *splitter) toMatcher(o order) (err error) {
+	e := &s.row.Event
+	if !e.IsCarried() {
+		o.arrived = 0
+	}
+	s.changes = s.rules.AppendChanges(s.changes[:0], &s.row)
+	for i := 0; i < len(s.changes) && err == nil; i++ {
+		if c := &s.changes[i]; c.Shape.Group.IsLifetime {
+			o.group, s.body = c.Key.Combine(event.Hash{Hi: uint64(c.Time)}), appendTouch(c.Key.Append(e.Copy.ID().Append(s.body[:0])), c)
+			err = s.lifetimes.add(o, s.body)
+		}
+	}
+	return err
+}
+
 func (s *splitter) finish() error {
+	if err := s.lifetimes.flush(); err != nil {
+		return err
+	}
 	if err := s.repeats.flush(); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strconv"
 
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
@@ -39,10 +40,11 @@ func newDeduper(limit int, emit func(*event.Event) error) *deduper {
 }
 
 // A copyDigest stands for a copy's row: its id, its time and type, and the fields that erasures have left it.
+// A carried copy may share all of those with its original, whose id it has only as a hash. Neither stands for the other.
 type copyDigest [16]byte
 
 func (d *deduper) identify(e *event.Event) copyDigest {
-	d.scratch = append(e.Copy.ID().Append(d.scratch[:0]), e.Content()...)
+	d.scratch = append(strconv.AppendBool(e.Copy.ID().Append(d.scratch[:0]), e.IsCarried()), e.Content()...)
 	sum := sha256.Sum256(d.scratch)
 	return copyDigest(sum[:])
 }

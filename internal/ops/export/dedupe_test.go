@@ -1,11 +1,14 @@
 package export
 
 import (
+	"errors"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/testing/must"
 )
 
 func TestDeduperPassesEachCopyOnceWithinItsLimit(t *testing.T) {
@@ -35,6 +38,24 @@ func TestDeduperPassesEachCopyOnceWithinItsLimit(t *testing.T) {
 	for id, times := range emitted {
 		if times != 1 {
 			t.Fatalf("%x came out %d times", id, times)
+		}
+	}
+}
+
+func TestACarriedCopyDoesNotStandForItsOriginal(t *testing.T) {
+	var original, carried event.Event
+	must.Succeed(t, original.Decode(new(event.Builder).Append(nil, event.NewHasher(nil), event.Head{ID: "a", Time: 1})))
+	must.Succeed(t, carried.Decode(original.AppendCarried(nil, original.Present())))
+	for _, earliest := range []bool{false, true} {
+		var ids []string
+		d := newDeduper(copiesInMemory, func(e *event.Event) error {
+			ids = append(ids, string(e.ID()))
+			return nil
+		})
+		d.earliest = earliest
+		must.Succeed(t, errors.Join(d.add(&carried), d.add(&original), d.add(&carried), d.finish()))
+		if want := []string{string(carried.ID()), "a"}; !slices.Equal(ids, want) {
+			t.Errorf("got %q, not %q", ids, want)
 		}
 	}
 }

@@ -48,7 +48,14 @@ type Scanned struct {
 	// Imported says that an export marks the row so, or that it arrived too late for a live event, which is all that release 0.5 shows.
 	// It had no reply, and one as of its import would see the future.
 	Imported bool
+	Carried  bool          // it is a carried copy, which counts as Imported too
 	Kept     []source.Kept // for each of source.Options.Keep
+}
+
+// cameTooLate reports that an exported row can't have been a live event.
+// Exports from before imported rows were marked have no revisions, which may come live at any age.
+func (s *Scanned) cameTooLate(liveAge int64) bool {
+	return s.Revision == 0 && s.Arrived-s.Time > liveAge+limits.MaxFuture.Milliseconds()
 }
 
 var errPartOfAnExport = errors.New("the export lacks some of its rows, as when a copy is cut short; give all of it, or pass --ignore export_note to count only these")
@@ -203,10 +210,8 @@ func (s *Scan) scanBatch(ctx context.Context, r *run, e *rowEncoder, j placedJob
 			j.totals.Incomplete++
 		}
 		j.totals.Rows, scanned.Place = j.totals.Rows+1, j.place+uint64(i)
-		// Exports from before imported rows were marked have no revisions, which may come live at any age.
-		if from.Fingerprint != "" && scanned.Revision == 0 && scanned.Arrived-scanned.Time > liveAge+limits.MaxFuture.Milliseconds() {
-			scanned.Imported = true
-		}
+		_, scanned.Carried = event.HashInCarriedID(parsed.ID)
+		scanned.Imported = scanned.Imported || scanned.Carried || from.Fingerprint != "" && scanned.cameTooLate(liveAge)
 		e.rows.flat.ReadKept(&j.batch, &rows[i], scanned.Kept, s.kept.note)
 		if err := take(&scanned); err != nil {
 			return err

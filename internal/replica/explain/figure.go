@@ -146,7 +146,9 @@ func (g *Figure) winners(copies []Copy) (winners []*Copy) {
 	byTime := make([]*Copy, len(copies))
 	var text string
 	for i := range copies {
-		byTime[i], text = &copies[i], cmp.Or(text, copies[i].Text)
+		if byTime[i] = &copies[i]; text == "" || isCarried(text) {
+			text = cmp.Or(copies[i].Text, text)
+		}
 	}
 	slices.SortStableFunc(byTime, g.winnerFirst)
 	for chain := range runs(byTime, func(a, b **Copy) bool { return max((*a).Time-(*b).Time, (*b).Time-(*a).Time) <= g.Feature.IDMemory }) {

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"example.com/velocity/internal/model/event"
 )
 
 // Only an event's home shard has the text of its id, and a key's row doesn't say which shard that is. But the two were
@@ -33,10 +35,11 @@ func around(millis int64, margin time.Duration) Span {
 
 // FindIDs fills in the page's missing id texts, as far as it can. search asks every shard, and returns texts by hash.
 func (r *Report) FindIDs(search func(Search) map[string]string) {
-	for _, guess := range guesses {
+	for round, guess := range guesses {
 		var s Search
 		for _, e := range r.shownEvents() {
-			if e.ID == nil {
+			// A carried copy's original has usually expired, so it isn't worth the widest search.
+			if e.ID == nil || isCarried(*e.ID) && round < len(guesses)-1 {
 				s.IDHashes = append(s.IDHashes, e.IDHash)
 				s.Spans = append(s.Spans, guess(e.Time.UnixMilli(), cmp.Or(e.LoggedAt, e.Time).UnixMilli()))
 			}
@@ -52,6 +55,11 @@ func (r *Report) FindIDs(search func(Search) map[string]string) {
 			}
 		}
 	}
+}
+
+func isCarried(id string) bool {
+	_, carried := event.HashInCarriedID(id)
+	return carried
 }
 
 func (r *Report) shownEvents() (events []*Event) {

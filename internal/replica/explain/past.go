@@ -42,6 +42,8 @@ func At(f *feature.Feature, compared event.Hash, at, now int64, shards []Past, p
 			later[id] = true
 		}
 	}
+	// A carried copy has the arrival at its key's shard, which may be before its original's.
+	copies = slices.DeleteFunc(copies, func(c Copy) bool { return later[c.ID] && isCarried(c.Text) })
 	for _, c := range copies {
 		delete(later, c.ID)
 	}

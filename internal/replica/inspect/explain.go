@@ -116,7 +116,7 @@ func (v View) FindIDs(ctx context.Context, search explain.Search) (map[string]st
 	for _, span := range search.Spans {
 		after = v.open.LastBefore(span.From, after, v.through)
 		err := v.open.Rows(after+1, v.open.LastBefore(span.To, after, v.through), func(_ uint64, row *event.Row) error {
-			if e := &row.Event; row.Flags != 0 && wanted[e.Copy.ID()] {
+			if e := &row.Event; row.Flags != 0 && wanted[e.Copy.ID()] && !e.IsCarried() {
 				texts[e.Copy.ID().String()] = string(e.ID())
 			}
 			rows++

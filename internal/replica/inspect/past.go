@@ -85,16 +85,18 @@ func (s *pastSearch) visit(_ uint64, logged int64, row *event.Row) error {
 		return s.step()
 	}
 	fact, arrived := group.Fact(e), entry.Arrival(e, logged)
-	s.weigh(row, fact, arrived, logged)
-	if arrived == s.at && (len(s.Current) == 0 || len(s.Current) == 1 && !s.Current[0].Repeats(&fact, s.feature)) {
-		s.Current = append(s.Current, explain.Copy{Fact: fact, Text: string(e.ID())})
+	if !e.IsCarried() { // which had no call
+		s.weigh(row, fact, arrived, logged)
+		if arrived == s.at && (len(s.Current) == 0 || len(s.Current) == 1 && !s.Current[0].Repeats(&fact, s.feature)) {
+			s.Current = append(s.Current, explain.Copy{Fact: fact, Text: string(e.ID())})
+		}
 	}
 	if fact.Claimed()&s.feature.Bits() == 0 || !s.asked.Wants(&fact, s.start) {
 		return s.step()
 	}
 	if arrived <= s.at {
 		s.Copies = append(s.Copies, explain.Copy{Fact: fact, Text: string(e.ID()), LoggedAt: time.UnixMilli(logged).UTC()})
-	} else if s.start <= e.Time && e.Time <= s.at {
+	} else if s.start <= e.Time && e.Time <= s.at && !e.IsCarried() {
 		s.Later = append(s.Later, fact.ID)
 	}
 	if len(s.Copies)+len(s.Later) > maxExplained {

@@ -29,12 +29,12 @@ type WholeCopy struct {
 	Imported bool
 }
 
-// WholeCopies has the first arrival of each distinct copy, by its encoding.
+// WholeCopies has the first arrival of each distinct copy, by its encoding. A carried copy is distinct from its original.
 type WholeCopies map[string]WholeCopy
 
 // Add takes in a copy, given its decoded event.
 func (w WholeCopies) Add(e *event.Event, c WholeCopy) {
-	name := fmt.Sprintf("%v %d %d %s", e.Copy.ID(), e.Type, e.Time, e.Content())
+	name := fmt.Sprintf("%v %t %d %d %s", e.Copy.ID(), e.IsCarried(), e.Type, e.Time, e.Content())
 	if known, seen := w[name]; !seen || c.Arrived < known.Arrived {
 		w[name] = c
 	}

@@ -1,0 +1,61 @@
+package backtest
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/testing/must"
+)
+
+// The log has let its oldest events go, and has carried copies of those and of some others. Each event that is left gets the values
+// that it has in a backtest of the whole history.
+func TestNoEventSeesItsOwnCarriedCopyOrLacksAnothers(t *testing.T) {
+	t.Parallel()
+	const start, events, expired = 1_799_143_200_000, 60, 20
+	defs := must.Get(featurefile.Parse("", []byte(`{fields: {card: key, shop: key, amount: integer}, features: [
+{name: first, events: auth, by: [card, shop], window: lifetime, first_seen: true, exclude_current: true},
+{name: last, events: auth, by: card, window: lifetime, last_seen: true, exclude_current: true},
+{name: most, events: auth, by: card, window: lifetime, max: amount, exclude_current: true},
+{name: least, events: auth, by: card, window: lifetime, min: amount},
+{name: auths, events: auth, by: card, window: 1m}]}`)))
+	valuesOf := func(rows []string) (lines []string) {
+		b := prepared(t, CSV, "id,type,time,arrived,card,shop,amount\n"+strings.Join(rows, ""))
+		b.Features = defs
+		for line := range strings.Lines(outputOf(t, b)) {
+			if strings.HasPrefix(line, "kept") {
+				lines = append(lines, line)
+			} else if strings.HasPrefix(line, event.CarriedPrefix) && !strings.HasSuffix(line, ",,,,,\n") {
+				t.Errorf("a carried copy has values: %s", line)
+			}
+		}
+		return slices.Sorted(slices.Values(lines))
+	}
+	for seed := range uint64(5) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var history, export []string
+		for n := range events {
+			at, card, shop, amount := start+n/2*120_000, random.IntN(8), random.IntN(3), random.IntN(4) // two share each millisecond
+			row := func(id, shop any, arrived int) string {
+				return fmt.Sprintf("%s,auth,%d,%d,c%d,%v,%d\n", id, at, arrived, card, shop, amount)
+			}
+			arrived, name := at+10+n%2*10, map[bool]string{true: "expired", false: "kept"}[n < expired]
+			history = append(history, row(fmt.Sprint(name, n), shop, arrived))
+			if n >= expired {
+				export = append(export, history[n])
+			}
+			if n < expired || random.IntN(2) == 0 { // each key's shard carries it, with its own fields and arrival
+				id := event.CarriedPrefix + event.Hash{Hi: random.Uint64()}.String()
+				export = append(export, row(id, shop, arrived+random.IntN(5)-2), row(id, "", arrived+random.IntN(5)-2))
+			}
+		}
+		random.Shuffle(len(export), func(i, j int) { export[i], export[j] = export[j], export[i] })
+		if got, want := valuesOf(export), valuesOf(history); len(got) != events-expired || !slices.Equal(got, want) {
+			t.Errorf("seed %d gives\n%s\nand not\n%s", seed, got, want)
+		}
+	}
+}
