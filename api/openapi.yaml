@@ -17,6 +17,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/strict"
         - $ref: "#/components/parameters/timeout_ms"
+        - $ref: "#/components/parameters/stamp_age"
       requestBody:
         required: true
         description: At most 64 KiB.
@@ -44,6 +45,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/strict"
         - $ref: "#/components/parameters/timeout_ms"
+        - $ref: "#/components/parameters/stamp_age"
       requestBody:
         required: true
         description: At most 1 MiB.
@@ -239,6 +241,11 @@ components:
       in: query
       description: The reply comes by then, with whatever isn't ready flagged. No request waits more than a minute.
       schema: { type: integer, minimum: 1, default: 1000 }
+    stamp_age:
+      name: Stamp-Age-Ms
+      in: header
+      description: How long ago the event's `stamp` was taken, by the caller's monotonic clock. With it, the server refuses a stamp from a wrong clock.
+      schema: { type: integer, minimum: 0 }
 
   responses:
     Busy:

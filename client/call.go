@@ -11,6 +11,7 @@ import (
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/prefetch"
+	"example.com/velocity/internal/transport/wire"
 )
 
 // A Call carries one asynchronous request and its reply. Reusing a Call allocates nothing.
@@ -28,15 +29,19 @@ type Call struct {
 	// Reply is valid until the call is started again.
 	Reply Reply
 
-	started  time.Time
-	stamped  bool // the event came without a time, and was stamped by this machine or one before it
-	answered bool // the cluster has ended the call, and Reply has yet to be made from that
-	client   *Client
-	cluster  backend           // whose map the request was made under
-	kept     *intake.EventCopy // for the client's resender, if it has one
-	resendAs time.Time         // the failed event's time, for the resender. It is zero if that is a stamp which was found wrong
-	request  intake.Request
-	sent     coordinator.Call
+	started moment
+	// stampedAt is when this machine made or accepted the event's stamp. Only a resend's is earlier than started.
+	stampedAt moment
+	isResend  bool
+	stamped   bool // the event came without a time, and was stamped by this machine or one before it
+	answered  bool // the cluster has ended the call, and Reply has yet to be made from that
+	client    *Client
+	cluster   backend           // whose map the request was made under
+	kept      *intake.EventCopy // for the client's resender, if it has one
+	eventTime time.Time         // which Reply may lack
+	hopeless  bool              // the event was refused, and no resend could succeed
+	request   intake.Request
+	sent      coordinator.Call
 }
 
 // ownBytes is how much of a Call comes before what the coordinator keeps.
@@ -56,14 +61,20 @@ func (c *Client) StartRecord(call *Call, e *Event) error {
 	if c.resender != nil {
 		call.keep(e)
 	}
-	switch err := c.prepareEvent(call, call.sent.Map.Features, e, call.started.UnixMilli()); {
-	case err == nil:
-		c.submit(call, true, clusterTimeout(call.Timeout))
-	case intake.NeedsRecheck(err):
-		(&recheck{client: c, call: call, event: e.Clone()}).start()
-	default:
+	now, theirs := call.started.wall, intake.StampClock(e)
+	if call.isResend && intake.IsUndated(e) {
+		now = call.stampedAt.later()
+	}
+	switch err := c.prepareEvent(call, call.sent.Map.Features, e, now); {
+	case err != nil && !intake.NeedsRecheck(err):
 		c.totals.noteMistake()
 		return err
+	case theirs != 0 && !wire.StampInTime(theirs, now, call.Waited):
+		go newRecheck(call, e).refuseStamp()
+	case err != nil:
+		newRecheck(call, e).start()
+	default:
+		c.submit(call, true, clusterTimeout(call.Timeout), now)
 	}
 	return nil
 }
@@ -74,9 +85,9 @@ func (c *Client) StartCounts(call *Call, q *Query) error {
 		return ErrClosed
 	}
 	c.begin(call)
-	switch err := c.prepareQuery(call, call.sent.Map.Features, q, call.started.UnixMilli()); {
+	switch err := c.prepareQuery(call, call.sent.Map.Features, q, call.started.wall); {
 	case err == nil && (call.request.Groups != 0 || len(q.Fields) == 0):
-		c.submit(call, false, clusterTimeout(call.Timeout))
+		c.submit(call, false, clusterTimeout(call.Timeout), 0)
 	case err == nil, intake.NeedsRecheck(err):
 		(&recheck{client: c, call: call, query: q.Clone()}).start()
 	default:
@@ -96,7 +107,10 @@ func (c *Client) begin(call *Call) {
 	var lines prefetch.List
 	lines.WriteSpan(prefetch.Head(call, ownBytes+coordinator.SendingBytes))
 	lines.Issue()
-	call.client, call.cluster, call.started = c, c.connections(), time.Now()
+	call.client, call.cluster, call.started = c, c.connections(), c.clock.now()
+	if call.hopeless = false; !call.isResend {
+		call.stampedAt = call.started
+	}
 	call.sent.Map, call.sent.Plain = call.cluster.Map(), call.sent.Plain[:0]
 }
 
@@ -130,18 +144,27 @@ func (c *Client) prepareQuery(call *Call, defs *feature.Set, q *Query, now int64
 	return err
 }
 
-func (c *Client) submit(call *Call, write bool, timeout time.Duration) {
+// submit is given the present time by the clock of any stamp.
+func (c *Client) submit(call *Call, write bool, timeout time.Duration, stampClock int64) {
 	sent := &call.sent
 	if sent.Done == nil {
 		sent.Done, sent.Upgrade = call.finish, call.upgrade
 	}
 	sent.Event, sent.Groups, sent.Choices, sent.Write = call.request.Encoded, call.request.Groups, call.request.Choices, write
-	sent.Strict, sent.Undated, sent.Timeout = call.Strict, write && call.stamped, timeout
+	sent.Strict, sent.Timeout, sent.StampClock, sent.NeedsRelay = call.Strict, timeout, 0, call.isInDoubt()
+	if write && call.stamped {
+		sent.StampClock = stampClock
+	}
 	sent.Waited = max(call.Waited, 0)
 	if !sent.Awaited {
 		sent.DoneChanges = [...]prefetch.Span{prefetch.Head(call, ownBytes), prefetch.Elements(call.Reply.Features)}
 	}
 	call.cluster.Submit(sent)
+}
+
+func (call *Call) isInDoubt() bool {
+	clock := call.client.clock
+	return !clock.trusts(call.started) || call.isResend && !clock.trusts(call.stampedAt)
 }
 
 // clusterTimeout stops waiting for replicas a little early, so that the flagged reply still arrives in time.
@@ -167,11 +190,12 @@ func (call *Call) fillReply() {
 	}
 	if sent.Write {
 		reply.Outcome, reply.Duplicate, reply.Time = sent.Outcome, sent.Duplicate, time.UnixMilli(call.request.Time)
-		call.withholdWrongTime(sent)
+		call.hopeless = sent.RefusedForGood()
 		if sent.Outranked {
 			reply.Warnings = append(reply.Warnings, intake.OutrankedWarning)
 		}
 	}
+	call.learnFrom(sent)
 	for f, v := range call.request.Answers(&sent.Values, sent.AsOf) {
 		reply.Features = append(reply.Features, Feature{})
 		reply.Features[len(reply.Features)-1].set(f.Name, &v)
@@ -196,40 +220,19 @@ func (f *Feature) set(name string, v *answer.Value) {
 	f.Age = (v.Age + time.Millisecond - 1).Truncate(time.Millisecond) // rounding down would promise too much
 }
 
-// withholdWrongTime clears the Time of a failed event's reply if this machine stamped the event, and its clock may be wrong.
-// Otherwise the caller would send the event again with that wrong time.
-// A call may fail for another reason before any node disputes the clock. So this also goes by what earlier calls were told,
-// and by the nodes' clocks.
-func (call *Call) withholdWrongTime(sent *coordinator.Call) {
-	disputed := &call.client.clockDisputed
-	if call.Reply.Outcome == Stored {
-		if disputed.Load() {
-			disputed.Store(false)
-		}
-		return
+// learnFrom takes what the cluster's answer says beyond its values. Reply must be filled. A failed event's reply has no Time if
+// that is a stamp from a clock in doubt, since the caller would send the event again with it.
+func (call *Call) learnFrom(sent *coordinator.Call) {
+	clock, reply := call.client.clock, &call.Reply
+	if !sent.Unanswered() {
+		clock.noteAnswer(call.started, sent.AsOf, sent.NeedsRelay)
+	} else if sent.ClockDisputed() && clock.trusts(call.stampedAt) { // an old stamp from another setting says nothing of this one
+		clock.doubt()
 	}
-	if sent.ClockDisputed() {
-		disputed.Store(true)
+	call.eventTime = reply.Time
+	if call.stamped && reply.Outcome != Stored && !clock.trusts(call.stampedAt) {
+		reply.Time = time.Time{}
 	}
-	if call.stamped && (sent.ClockDisputed() || clockWasOff(call.cluster, call.started)) {
-		call.Reply.Time = time.Time{}
-	}
-	// If only another call found the clock disputed, the node's clock may have been the wrong one. So the resender keeps the
-	// event's time, and checks it again before it sends.
-	if call.resendAs = call.Reply.Time; call.stamped && disputed.Load() {
-		call.Reply.Time = time.Time{}
-	}
-}
-
-// A clockReader is a backend that reads the nodes' clocks, as a pool does.
-type clockReader interface {
-	ClockWasOff(showed int64, ago time.Duration) bool
-}
-
-// clockWasOff reports that the nodes' clocks, as far as they are known, contradict this machine's at some moment.
-func clockWasOff(cluster backend, at time.Time) bool {
-	clocks, hasRead := cluster.(clockReader)
-	return hasRead && clocks.ClockWasOff(at.UnixMilli(), time.Since(at))
 }
 
 func (call *Call) end() {
@@ -250,6 +253,6 @@ func (call *Call) complete() {
 	}
 	call.client.totals.noteReply(&call.Reply)
 	if observe := call.client.observe; observe != nil {
-		observe(&call.Reply, time.Since(call.started))
+		observe(&call.Reply, time.Since(call.started.time))
 	}
 }

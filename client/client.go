@@ -53,8 +53,7 @@ type Client struct {
 	stopResending context.CancelFunc
 	closed        atomic.Bool
 	dialed        Options
-	// clockDisputed says that a node has found this machine's clock wrong, and that no event has been stored since.
-	clockDisputed atomic.Bool
+	clock         *clock
 }
 
 // An Observer sees each reply and how long it took, for metrics. It must not block or keep the reply.
@@ -98,8 +97,9 @@ func DialOn(ctx context.Context, o Options, threads []host.Rounds) (_ *Client, g
 
 // Over is how a Velocity node makes a Client of the connections that it already has. Applications use [Dial].
 func Over(connections backend, observe Observer) *Client {
-	c := &Client{observe: observe, connections: func() backend { return connections }}
-	if p, isPool := connections.(*pool.Pool); isPool {
+	p, isPool := connections.(*pool.Pool)
+	c := &Client{observe: observe, connections: func() backend { return connections }, clock: newClock(!isPool || !p.DialedWithWrongClock())}
+	if isPool {
 		c.connections = func() backend { return p.Current() }
 	}
 	return c

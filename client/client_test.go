@@ -141,3 +141,15 @@ func BenchmarkStartRecord(b *testing.B) {
 		}
 	}
 }
+
+func TestARecheckThatGetsNoAnswerGivesTheOutagesAge(t *testing.T) {
+	c := (&apitest.Cluster{Answer: func(call *coordinator.Call) {
+		call.Begin(stillHost{})
+		call.FlagAll(client.NoMajority, 11*time.Second)
+		call.Done()
+	}}).Client()
+	reply, _ := c.Counts(t.Context(), client.Query{Fields: []client.Field{client.Int("card", 1), client.Int("undeclared", 1)}})
+	if f := reply.Features[0]; f.Reason != client.NoMajority || f.Age != 11*time.Second {
+		t.Errorf("the first feature is %+v", f)
+	}
+}

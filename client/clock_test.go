@@ -1,7 +1,7 @@
 package client_test
 
 import (
-	"sync/atomic"
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,6 +10,9 @@ import (
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/testing/apitest"
+	"example.com/velocity/internal/testing/devtest"
+	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/tools/devcluster"
 )
 
 func TestARefusalHandsOutNoStampOfAWrongClock(t *testing.T) {
@@ -37,36 +40,63 @@ func TestARefusalHandsOutNoStampOfAWrongClock(t *testing.T) {
 	}
 }
 
-type clusterWithClocks struct {
-	*apitest.Cluster
-	off atomic.Bool
-}
-
-func (c *clusterWithClocks) ClockWasOff(int64, time.Duration) bool { return c.off.Load() }
-
 func TestNoFailureHandsOutAStampWhileTheClockIsInDoubt(t *testing.T) {
 	var reason client.Reason
-	cluster := &clusterWithClocks{Cluster: &apitest.Cluster{Answer: func(call *coordinator.Call) {
+	var relayed bool
+	c := (&apitest.Cluster{Answer: func(call *coordinator.Call) {
 		if call.Begin(stillHost{}); reason != "" {
 			call.Refuse(reason)
 			return
 		}
-		call.Outcome = client.Stored
+		call.Outcome, relayed = client.Stored, call.NeedsRelay
+		call.NoteAnswered()
 		call.Done()
-	}}}
-	cluster.Client() // which gives it a map and a secret
-	c := client.Over(cluster, nil)
+	}}).Client()
 	for i, step := range []struct {
-		reason          client.Reason
-		off, hasNoStamp bool
-	}{{client.Timeout, true, true}, {client.Timeout, false, false}, {client.ClockSkew, false, true}, {client.Timeout, false, true}, {}, {client.Timeout, false, false}} {
+		reason  client.Reason
+		shift   time.Duration
+		inDoubt bool
+	}{
+		{client.Timeout, time.Minute, true}, {client.Timeout, -3 * time.Second, true}, {"", -3 * time.Second, true}, {"", -3 * time.Second, true},
+		{"", 0, true}, {client.Timeout, 0, false}, {client.ClockSkew, 0, true}, {client.Timeout, 0, true}, {"", 0, true}, {"", 0, false},
+	} {
 		reason = step.reason
-		cluster.off.Store(step.off)
+		c.ShiftClock(step.shift)
 		reply, _ := c.Record(t.Context(), client.Event{ID: "a", Type: "auth", Fields: []client.Field{client.Int("card", 1)}})
-		if reply.Time.IsZero() != step.hasNoStamp {
-			t.Errorf("reply %d has the time %v", i, reply.Time)
+		if reason != "" && reply.Time.IsZero() != step.inDoubt || reason == "" && relayed != step.inDoubt {
+			t.Errorf("reply %d has the time %v, and was relayed: %v", i, reply.Time, relayed)
 		}
 	}
+}
+
+// The proxy is such a client.
+func TestNodesTakeNoStampOfAWrongClockNorItsResend(t *testing.T) {
+	cluster := devtest.Start(t, devcluster.Options{})
+	c := must.Get(client.Dial(devtest.Context(t), client.Options{Addrs: cluster.Addrs(), ResendFor: time.Hour}))
+	t.Cleanup(c.Close)
+	record := func(id string, at time.Time) client.Reply {
+		reply, _ := c.Record(devtest.Context(t), client.Event{ID: id, Type: "auth", Time: at, Fields: []client.Field{client.Text("card", "c")}})
+		return reply
+	}
+	for _, shift := range []time.Duration{-3 * time.Second, 3 * time.Second, -time.Hour} {
+		if c.ShiftClock(0); record(fmt.Sprint("before", shift), time.Time{}).Outcome != client.Stored {
+			t.Errorf("an event before the shift of %v isn't stored", shift)
+		}
+		c.ShiftClock(shift)
+		if reply := record("undated", time.Time{}); reply.Outcome == client.Stored || !reply.Time.IsZero() {
+			t.Errorf("with a shift of %v, an event is %s at %v", shift, reply.Outcome, reply.Time)
+		}
+		if shift == -3*time.Second && record("dated", time.Now()).Outcome != client.Stored {
+			t.Error("an event with its own time isn't stored")
+		}
+	}
+	c.ShiftClock(0)
+	devtest.Eventually(t, func() error {
+		if got := c.Resends(); got != (client.Resends{Refused: 3}) {
+			return fmt.Errorf("the resends are %+v", got)
+		}
+		return nil
+	})
 }
 
 // A stillHost has what a call needs to begin.

@@ -10,3 +10,6 @@ func (c *Client) Resending(ctx context.Context, period time.Duration, memory int
 	c.startResending(ctx, period, memory)
 	return c
 }
+
+// ShiftClock sets the client's wall clock so far from the machine's.
+func (c *Client) ShiftClock(by time.Duration) { c.clock.shift.Store(by.Milliseconds()) }

@@ -35,14 +35,23 @@ type recheck struct {
 	sent  coordinator.Call
 }
 
+// newRecheck copies an event, and stamps it if it has no time.
+func newRecheck(call *Call, e *Event) *recheck {
+	r := &recheck{client: call.client, call: call, event: e.Clone()}
+	if e.Time.IsZero() {
+		intake.Stamp(r.event, time.UnixMilli(call.started.wall))
+	}
+	return r
+}
+
 func (r *recheck) start() {
-	r.sent = coordinator.Call{Map: r.call.sent.Map, Timeout: r.timeLeft(), Done: r.judge, Upgrade: r.prepareProbe}
+	r.sent = coordinator.Call{Map: r.call.sent.Map, Timeout: r.timeLeft(), Done: r.judge, Upgrade: r.prepareProbe, NeedsRelay: r.call.isInDoubt()}
 	r.prepareProbe()
 	r.call.cluster.Submit(&r.sent)
 }
 
 func (r *recheck) timeLeft() time.Duration {
-	return max(clusterTimeout(r.call.Timeout)-time.Since(r.call.started), 1)
+	return max(clusterTimeout(r.call.Timeout)-time.Since(r.call.started.time), 1)
 }
 
 func (r *recheck) prepareProbe() {
@@ -55,15 +64,17 @@ func (r *recheck) judge() {
 	call := r.call
 	call.sent.Map = newer(r.sent.Map, r.call.cluster.Map())
 	if r.sent.Unanswered() && !r.needsNoShard() {
-		r.refuse(r.whyUnanswered())
+		why := r.whyUnanswered()
+		call.hopeless = why.Reason == Unauthenticated
+		r.refuse(why.Reason, why.Age)
 		return
 	}
 	switch err, upcoming := r.prepare(call.sent.Map.Features), call.sent.Map.Upcoming; {
 	case err == nil:
 		if r.sent.Unanswered() && call.request.AnswerCount() == 0 {
-			call.request.Warnings = append(call.request.Warnings, intake.MayLackFeatures(r.whyUnanswered()))
+			call.request.Warnings = append(call.request.Warnings, intake.MayLackFeatures(r.whyUnanswered().Reason))
 		}
-		r.client.submit(call, r.event != nil, r.timeLeft())
+		r.client.submit(call, r.event != nil, r.timeLeft(), call.stampedAt.later())
 	case upcoming == nil || r.prepare(upcoming) != nil:
 		call.Reply = Reply{Features: call.Reply.Features[:0], Mistake: err}
 		r.client.totals.noteMistake()
@@ -71,12 +82,12 @@ func (r *recheck) judge() {
 	case r.timeLeft() > 2*probeAgainAfter:
 		time.AfterFunc(probeAgainAfter, r.start)
 	default:
-		r.refuse(answer.CatchingUp)
+		r.refuse(answer.CatchingUp, time.Since(call.started.time))
 	}
 }
 
-func (r *recheck) whyUnanswered() answer.Reason {
-	return r.sent.Values.At(r.sent.Map.Features.Features[0].Index).Reason
+func (r *recheck) whyUnanswered() answer.Value {
+	return r.sent.Values.At(r.sent.Map.Features.Features[0].Index)
 }
 
 // needsNoShard reports a sound read whose features, if it has any, are all flagged for its own fields.
@@ -98,24 +109,39 @@ func newer(a, b *cluster.Map) *cluster.Map {
 	return a
 }
 
-// refuse gives a reason for every feature that the request is known to concern.
-func (r *recheck) refuse(reason answer.Reason) {
-	call, reply := r.call, &r.call.Reply
-	*reply = Reply{AsOf: time.UnixMilli(r.sent.AsOf), Features: reply.Features[:0]}
+// refuse ends the call for what became of the probe.
+func (r *recheck) refuse(reason answer.Reason, age time.Duration) {
+	r.fillRefusal(reason, age, r.sent.AsOf)
+	r.call.learnFrom(&r.sent)
+	r.call.end()
+}
+
+// refuseStamp ends a call whose caller has another time than this machine. That needs no probe, since a refusal is no mistake.
+func (r *recheck) refuseStamp() {
+	r.fillRefusal(answer.ClockSkew, 0, r.call.started.wall)
+	r.call.Reply.Time, r.call.hopeless = time.Time{}, true
+	r.call.end()
+}
+
+// fillRefusal gives a reason for every feature that the request is known to concern.
+func (r *recheck) fillRefusal(reason answer.Reason, age time.Duration, asOf int64) {
+	reply, value := &r.call.Reply, answer.Value{Status: answer.Unavailable, Reason: reason, Age: age}
+	*reply = Reply{AsOf: time.UnixMilli(asOf), Features: reply.Features[:0]}
 	if r.event != nil {
-		reply.Outcome, reply.Time = Refused, time.UnixMilli(cmp.Or(r.event.Time, reply.AsOf).UnixMilli())
-		call.withholdWrongTime(&r.sent)
+		reply.Outcome, reply.Time = Refused, time.UnixMilli(r.event.Time.UnixMilli())
 	}
-	for _, name := range r.features(call.sent.Map.Features) {
-		reply.Features = append(reply.Features, Feature{Name: name, Status: answer.Unavailable, Reason: reason})
+	var f Feature
+	for _, name := range r.features(r.call.sent.Map.Features) {
+		f.set(name, &value)
+		reply.Features = append(reply.Features, f)
 	}
 	for _, w := range r.windows() {
-		reply.Windows = append(reply.Windows, WindowValue{Feature: Feature{Name: w.Name, Status: answer.Unavailable, Reason: reason}})
+		f.set(w.Name, &value)
+		reply.Windows = append(reply.Windows, WindowValue{Feature: f})
 	}
 	if r.query != nil && len(reply.Features) == 0 {
 		reply.Warnings = []Warning{intake.MayLackFeatures(reason)}
 	}
-	call.end()
 }
 
 func (r *recheck) windows() []Window {

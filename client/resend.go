@@ -3,8 +3,8 @@ package client
 import (
 	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,8 +18,6 @@ const (
 	defaultResendMemory = 64 << 20
 	// A round of resends takes at least resendEvery, and after a failed one the resender rests for about resendPause.
 	resendEvery, resendPause = 10 * time.Millisecond, 250 * time.Millisecond
-	// idleResends may go in a round without live calls. That is 1,000 a second.
-	idleResends = 10
 )
 
 // Resends say what a client has done with events that weren't acknowledged. See [Options.ResendFor].
@@ -28,7 +26,7 @@ type Resends struct {
 
 	Stored  int64 // by a resend
 	Expired int64 // given up after ResendFor
-	Refused int64 // given up because no resend could succeed, or because their time may be wrong
+	Refused int64 // given up because no resend could succeed, as when their stamp was found wrong
 	NoRoom  int64 // never held, for lack of memory
 }
 
@@ -42,34 +40,33 @@ func (c *Client) Resends() Resends {
 	return c.resender.counts
 }
 
-// A resender holds the events that weren't acknowledged, and sends them again in rounds.
-//
-// It can't feed an overload. While the cluster fails, it sends about four events a second. After that its rounds double,
-// up to half as many events as the live calls store, and to fewer as soon as some of those fail.
+// A resender holds the events that weren't acknowledged, and sends them again in rounds, at a [pace] that gives way to live calls.
 type resender struct {
 	quiet  *Client // of the same connections, but it has no observer, totals or resender
 	period time.Duration
 	memory int64
-	// How the live events have ended since the last round.
+	// How the live events have ended since the pace last changed.
 	liveStored, liveFailed atomic.Int64
 	arrived                chan struct{}
 
-	mu     sync.Mutex
-	held   fifo.Queue[*heldEvent]
-	counts Resends
+	mu       sync.Mutex
+	held     fifo.Queue[*heldEvent]
+	counts   Resends
+	quickest time.Duration // of all resends that were stored
 }
 
 type heldEvent struct {
 	intake.EventCopy
-	started time.Time // its first call
-	stamped bool      // with this client's time
+	// Of its first call:
+	started moment
+	timeout time.Duration
 }
 
 // startResending goes on until the context ends.
 func (c *Client) startResending(ctx context.Context, period time.Duration, memory int64) {
 	c.resender = &resender{
-		quiet: &Client{connections: c.connections}, period: period, memory: cmp.Or(memory, defaultResendMemory),
-		arrived: make(chan struct{}, 1),
+		quiet: &Client{connections: c.connections, clock: c.clock}, period: period, memory: cmp.Or(memory, defaultResendMemory),
+		arrived: make(chan struct{}, 1), quickest: MaxTimeout,
 	}
 	go c.resender.run(ctx)
 }
@@ -84,14 +81,15 @@ func (r *resender) note(call *Call) {
 		return
 	}
 	r.liveFailed.Add(1)
-	h := &heldEvent{started: call.started, stamped: call.stamped}
-	h.Set(&call.kept.Event)
-	h.Time = call.resendAs
+	h := &heldEvent{started: call.started, timeout: cmp.Or(call.Timeout, DefaultTimeout)}
+	if h.SetCompact(&call.kept.Event, call.sent.Map.Features); h.Time.IsZero() {
+		intake.Stamp(&h.Event, call.eventTime)
+	}
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch {
-	case h.Time.IsZero() || isRefusedForGood(reply):
+	case call.hopeless:
 		r.counts.Refused++
 	case r.counts.HeldBytes+h.Size() > r.memory:
 		r.counts.NoRoom++
@@ -105,57 +103,62 @@ func (r *resender) note(call *Call) {
 	}
 }
 
-// isRefusedForGood reports a refusal that lasts until an operator acts.
-func isRefusedForGood(reply *Reply) bool {
-	return reply.Mistake != nil || reply.Outcome == Refused && slices.ContainsFunc(reply.Features, func(f Feature) bool {
-		return f.Reason == Standby || f.Reason == Unauthenticated || f.Reason == Erasing
-	})
-}
-
 func (r *resender) run(ctx context.Context) {
-	for size := int64(1); ctx.Err() == nil; {
-		round, wait := r.take(size), time.After(resendEvery)
-		if len(round) == 0 {
-			select {
-			case <-r.arrived:
-			case <-ctx.Done():
-			}
-			size = r.nextSize(0)
-			continue
-		}
-		if !r.send(round) {
-			size, wait = 0, time.After(resendPause/2+rand.N(resendPause))
-		}
+	for {
 		select {
-		case <-wait:
+		case <-r.arrived:
+			r.drain(ctx)
 		case <-ctx.Done():
+			return
 		}
-		size = r.nextSize(size)
 	}
 }
 
-// nextSize returns how many events the next round may send, given how many the last one stored. Each live failure takes back
-// what eight live successes allow.
-func (r *resender) nextSize(stored int64) int64 {
-	allowed := idleResends + (r.liveStored.Swap(0)-8*r.liveFailed.Swap(0))/2
-	return max(min(2*stored, allowed), 1)
+// drain sends rounds until no event is held.
+func (r *resender) drain(ctx context.Context) {
+	pace, seen := newPace(), period{}
+	r.liveStored.Store(0)
+	r.liveFailed.Store(0)
+	for credit := 1.0; ctx.Err() == nil; {
+		began, pause := time.Now(), resendEvery
+		round, empty := r.take(int(credit))
+		if empty {
+			return
+		}
+		failed := len(round) > 0 && !r.send(round, &seen)
+		if failed {
+			pause = resendPause/2 + rand.N(resendPause)
+		}
+		select {
+		case <-time.After(pause - time.Since(began)):
+		case <-ctx.Done():
+		}
+		took := time.Since(began)
+		credit += pace.rate*min(took, resendPause).Seconds() - math.Floor(credit)
+		if seen.length += took; seen.length >= paceEvery {
+			seen.liveStored, seen.liveFailed = r.liveStored.Swap(0), r.liveFailed.Swap(0)
+			pace.update(seen)
+			seen = period{}
+		}
+		if failed {
+			pace.restart()
+			credit = 1
+		}
+	}
 }
 
 // take returns the oldest events that may still be sent, and gives up the others that it meets.
-func (r *resender) take(most int64) (round []*heldEvent) {
+func (r *resender) take(most int) (round []*heldEvent, empty bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for int64(len(round)) < most && r.held.Len() > 0 {
-		switch h := r.held.TakeFirst(); {
-		case time.Since(h.started) > r.period:
+	for len(round) < most && r.held.Len() > 0 {
+		if h := r.held.TakeFirst(); time.Since(h.started.time) > r.period {
 			r.release(h, &r.counts.Expired)
-		case h.stamped && clockWasOff(r.quiet.connections(), h.started):
-			r.release(h, &r.counts.Refused)
-		default:
+		} else {
 			round = append(round, h)
 		}
 	}
-	return round
+	return round, r.counts.Held == 0
 }
 
 // release stops holding an event, and adds one to the count for its cause. The caller must hold r.mu.
@@ -164,14 +167,18 @@ func (r *resender) release(h *heldEvent, cause *int64) {
 	*cause++
 }
 
-// send waits for the replies, and puts back the events that are worth another try. It reports whether there were none.
-func (r *resender) send(round []*heldEvent) (settled bool) {
-	calls := make([]Call, len(round))
+// send waits for the replies, and puts back the events that are worth another try. It reports whether any wasn't.
+func (r *resender) send(round []*heldEvent, seen *period) (progressed bool) {
+	calls, took, began := make([]Call, len(round)), make([]time.Duration, len(round)), time.Now()
 	var replied sync.WaitGroup
 	replied.Add(len(round))
 	r.quiet.Together(func() {
 		for i, h := range round {
-			calls[i].Done = func(*Call) { replied.Done() }
+			calls[i].isResend, calls[i].stampedAt = true, h.started
+			calls[i].Done = func(*Call) {
+				took[i] = time.Since(began)
+				replied.Done()
+			}
 			if err := r.quiet.StartRecord(&calls[i], &h.Event); err != nil {
 				calls[i].Reply.Mistake = err
 				replied.Done()
@@ -182,17 +189,24 @@ func (r *resender) send(round []*heldEvent) (settled bool) {
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	settled = true
 	for i, h := range round {
 		switch reply := &calls[i].Reply; {
 		case reply.Outcome == Stored:
 			r.release(h, &r.counts.Stored)
-		case isRefusedForGood(reply):
+			r.quickest = min(r.quickest, took[i])
+		case reply.Mistake != nil || calls[i].hopeless:
 			r.release(h, &r.counts.Refused)
 		default:
 			r.held.Add(h)
-			settled = false
+			seen.late++
+			continue
+		}
+		// Live calls are about to fail if a resend takes half of their time, unless no call is much quicker.
+		if progressed = true; took[i] > max(h.timeout/2, 2*r.quickest) {
+			seen.late++
+		} else {
+			seen.prompt++
 		}
 	}
-	return settled
+	return progressed
 }

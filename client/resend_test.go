@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -10,15 +11,18 @@ import (
 	"example.com/velocity/client"
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/testing/apitest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/transport/wire"
 )
 
-// A flakyCluster refuses events for as long as it has a reason.
+// A flakyCluster refuses events for as long as it has a reason, and otherwise judges their stamps as nodes do.
 type flakyCluster struct {
 	*client.Client
-	t      *testing.T
-	clocks *clusterWithClocks
+	t       *testing.T
+	cluster *apitest.Cluster
 
 	mu     sync.Mutex
 	refuse func(*coordinator.Call) client.Reason
@@ -31,9 +35,8 @@ func withResends(t *testing.T, memory int64, test func(*flakyCluster)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		f := &flakyCluster{t: t, stored: map[string]int{}}
-		f.clocks = &clusterWithClocks{Cluster: &apitest.Cluster{Answer: f.answer}}
-		f.clocks.Client() // which gives it a map and a secret
-		f.Client = client.Over(f.clocks, nil).Resending(t.Context(), time.Minute, memory)
+		f.cluster = &apitest.Cluster{Answer: f.answer}
+		f.Client = f.cluster.Client().Resending(t.Context(), time.Minute, memory)
 		test(f)
 	})
 }
@@ -47,6 +50,13 @@ func (f *flakyCluster) answer(call *coordinator.Call) {
 		call.Refuse(reason)
 		return
 	}
+	if call.Begin(stillHost{}); call.StampClock != 0 && !wire.StampInTime(call.StampClock, call.AsOf, 0) {
+		call.NoteWrongStamp()
+		call.Refuse(client.ClockSkew)
+		return
+	}
+	call.NoteAnswered()
+	call.Outcome = client.Stored
 	var e event.Event
 	must.Succeed(f.t, e.Decode(call.Event))
 	f.stored[fmt.Sprintf("%x at %d", e.ID(), e.Time)]++
@@ -64,7 +74,7 @@ func (f *flakyCluster) refuseAll(reason client.Reason) (calls int) {
 
 // send doesn't use Record, whose pooled channels would outlive the test's bubble. The cluster answers at once.
 func (f *flakyCluster) send(e client.Event) client.Reply {
-	call := client.Call{Done: func(*client.Call) {}}
+	call := client.Call{Timeout: 2 * time.Second, Done: func(*client.Call) {}} // a resend has 1 s
 	must.Succeed(f.t, f.StartRecord(&call, &e))
 	return call.Reply
 }
@@ -108,7 +118,7 @@ func TestResendsGiveWayWhileLiveCallsFail(t *testing.T) {
 	withResends(t, 0, func(f *flakyCluster) {
 		live := 0
 		f.refuse = func(call *coordinator.Call) client.Reason { // it has time only for resends, and for four live calls of five
-			if call.Undated {
+			if call.Timeout > time.Second {
 				if live++; live%5 == 0 {
 					return client.Overloaded
 				}
@@ -139,13 +149,21 @@ func TestAResendHasItsEventsTime(t *testing.T) {
 }
 
 func TestAnEventThatIsNotHeldKeepsItsOutcome(t *testing.T) {
-	for _, reason := range []client.Reason{client.Standby, client.ClockSkew} {
-		withResends(t, 0, func(f *flakyCluster) {
-			f.refuseAll(reason)
-			if outcomes := f.record(1, time.Millisecond); outcomes[client.Refused] != 1 || f.Resends() != (client.Resends{Refused: 1}) {
-				t.Errorf("for %s the outcomes are %v, and the resends %+v", reason, outcomes, f.Resends())
-			}
-		})
+	for why, stage := range map[string]func(*flakyCluster){
+		"a standby": func(f *flakyCluster) {
+			f.cluster.Map().Coverage.Standby = new(region.Standby)
+			f.refuseAll(client.NoMajority)
+		},
+		"a revoked token": func(f *flakyCluster) { f.refuseAll(client.Unauthenticated) },
+		"a wrong clock":   func(f *flakyCluster) { f.ShiftClock(time.Minute); f.refuseAll("") },
+	} {
+		for _, e := range []client.Event{auth, {ID: "without features", Type: "auth"}} {
+			withResends(t, 0, func(f *flakyCluster) {
+				if stage(f); f.send(e).Outcome != client.Refused || f.Resends() != (client.Resends{Refused: 1}) {
+					t.Errorf("after %s has refused %q, the resends are %+v", why, e.ID, f.Resends())
+				}
+			})
+		}
 	}
 	withResends(t, 100_000, func(f *flakyCluster) {
 		f.refuseAll(client.Overloaded)
@@ -160,26 +178,62 @@ func TestAnEventThatIsNotHeldKeepsItsOutcome(t *testing.T) {
 	})
 }
 
-func TestAStampIsNotSentAgainOnceItsClockIsFoundWrong(t *testing.T) {
+// A machine that has stood still is as one whose clock has stepped back, and no refusal precedes the resend.
+func TestAResendIsStoredIfAndOnlyIfItsStampWasRight(t *testing.T) {
+	shifts := []time.Duration{0, 0, 900 * time.Millisecond, -900 * time.Millisecond, 2 * time.Second, -2 * time.Second, time.Hour, -48 * time.Hour}
+	for seed := range uint64(10) {
+		withResends(t, 0, func(f *flakyCluster) {
+			random, want := rand.New(rand.NewPCG(seed, 0)), client.Resends{}
+			f.refuseAll(client.Timeout)
+			for i := range 50 {
+				e, shift := auth, shifts[random.IntN(len(shifts))]
+				if e.ID = fmt.Sprint(i); shift.Abs() < time.Second {
+					want.Stored++
+				} else {
+					want.Refused++
+				}
+				f.ShiftClock(shift)
+				f.send(e)
+				time.Sleep(time.Duration(random.IntN(500)) * time.Millisecond)
+			}
+			f.refuseAll("")
+			time.Sleep(10 * time.Second)
+			if got := f.Resends(); got != want {
+				t.Errorf("seed %d: the resends are %+v, and not %+v", seed, got, want)
+			}
+		})
+	}
+}
+
+func TestAnEventIsHeldWhateverItsValuesAreFlaggedFor(t *testing.T) {
 	withResends(t, 0, func(f *flakyCluster) {
+		f.refuseAll(client.Erasing) // though no shard has answered
+		if reply := f.send(auth); reply.Outcome != client.Unknown {
+			t.Errorf("the event is %s", reply.Outcome)
+		}
+	})
+}
+
+func TestAResendGivesNoRevisionAStamp(t *testing.T) {
+	withResends(t, 0, func(f *flakyCluster) {
+		define := func(fields string) {
+			f.cluster.Define(must.Get(featurefile.Parse("features.yaml", []byte("fields: {card: key"+fields+"}\nfeatures: [{name: n, events: [auth], by: [card], window: 1h}]"))))
+		}
+		define("")
 		f.refuseAll(client.NoMajority)
-		f.record(1, 100*time.Millisecond)
-		dated := auth
-		dated.Time = time.Now()
-		f.send(dated)
-		f.refuseAll(client.ClockSkew)
-		f.clocks.off.Store(true)
-		time.Sleep(time.Second)
+		f.send(client.Event{ID: "a", Type: "auth", Fields: []client.Field{client.Text("card", "c"), client.Int("rev", 1)}})
+		synctest.Wait()
+		define(", rev: revision")
 		f.refuseAll("")
 		time.Sleep(time.Second)
-		if got := f.Resends(); got != (client.Resends{Stored: 1, Refused: 100}) {
+		if got := f.Resends(); got != (client.Resends{Refused: 1}) {
 			t.Errorf("the resends are %+v", got)
 		}
 	})
 }
 
 // A node that is starved of CPU, or whose own clock is wrong, also answers clock_skew.
-func TestOneCallsClockSkewLosesNoOtherEvent(t *testing.T) {
+func TestOneNodesClockSkewLosesNoEvent(t *testing.T) {
 	withResends(t, 0, func(f *flakyCluster) {
 		f.refuseAll(client.Overloaded)
 		f.record(1, 100*time.Millisecond)
@@ -190,7 +244,7 @@ func TestOneCallsClockSkewLosesNoOtherEvent(t *testing.T) {
 		f.record(1, 100*time.Millisecond)
 		f.refuseAll("")
 		time.Sleep(2 * time.Second)
-		if got := f.Resends(); got != (client.Resends{Stored: 200, Refused: 1}) {
+		if got := f.Resends(); got != (client.Resends{Stored: 201}) {
 			t.Errorf("the resends are %+v", got)
 		}
 	})

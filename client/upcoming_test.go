@@ -13,7 +13,11 @@ import (
 )
 
 func TestANameThatTheShardsAreStillTakingInIsNoMistake(t *testing.T) {
-	cluster, probes := new(apitest.Cluster), 0
+	answer := func(call *coordinator.Call) {
+		call.AsOf = time.Now().UnixMilli()
+		call.Done()
+	}
+	cluster, probes := &apitest.Cluster{Answer: answer}, 0
 	c := cluster.Client()
 	wanted := must.Get(featurefile.Parse("next", []byte("fields: {bin: key}\nfeatures: [{name: bins, events: auth, by: bin, window: 1m}]")))
 	upcoming := must.Get(cluster.Map().Features.Evolve(wanted))
@@ -35,7 +39,7 @@ func TestANameThatTheShardsAreStillTakingInIsNoMistake(t *testing.T) {
 			cluster.Define(upcoming)
 			cluster.Map().Version++
 		}
-		call.Done()
+		answer(call)
 	}
 	must.Succeed(t, record("bin", time.Minute))
 }

@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/transport/wire"
 )
 
 // Unanswered reports that a call has ended before a majority of each of its shards had answered. If they all did answer, that
@@ -15,7 +16,21 @@ import (
 func (c *Call) Unanswered() bool { return c.unresolved > 0 }
 
 // ClockDisputed reports that a call has ended unanswered, since a node found its caller's clock outside the tolerance.
-func (c *Call) ClockDisputed() bool { return c.Unanswered() && c.HasReason(answer.ClockSkew) }
+func (c *Call) ClockDisputed() bool {
+	disputes := func(p part) bool { return !p.resolved && p.refusal == wire.ClockSkew }
+	return c.Unanswered() && (c.refusedFor == answer.ClockSkew || slices.ContainsFunc(c.parts, disputes) || c.HasReason(answer.ClockSkew))
+}
+
+// RefusedForGood reports that a write was refused, and that sending it again can't help until an operator acts. That is so on a standby,
+// without a token, with a wrong stamp, and whenever all its shards have answered, as they do to the replay of an erased event.
+func (c *Call) RefusedForGood() bool {
+	return c.Outcome == answer.Refused && (!c.Unanswered() || c.onStandby() || c.refusedFor == answer.Unauthenticated || c.wrongStamp)
+}
+
+// stampClockAt returns the call's StampClock at a later time.
+func (c *Call) stampClockAt(now time.Duration) int64 {
+	return c.StampClock + (now - c.began).Milliseconds()
+}
 
 // HasReason reports whether any of the call's values is flagged for it.
 func (c *Call) HasReason(reason answer.Reason) bool {
@@ -60,8 +75,12 @@ func (c *Call) AppendFlows(flows []*admission.Flow[*Call], gate *admission.Gate[
 // NoteAnswered says that every shard's majority has answered.
 func (c *Call) NoteAnswered() { c.unresolved = 0 }
 
+// NoteWrongStamp says that the event's stamp is proved wrong.
+func (c *Call) NoteWrongStamp() { c.wrongStamp = true }
+
 // FlagAll makes every value unavailable.
 func (c *Call) FlagAll(reason answer.Reason, age time.Duration) {
+	c.refusedFor = reason
 	for i := range c.parts {
 		c.flag(c.parts[i].Groups, answer.Value{Status: answer.Unavailable, Reason: reason, Age: age})
 	}

@@ -1,9 +1,11 @@
 package coordinator
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -51,6 +53,10 @@ func (c *Coordinator) askPart(call *Call, p *part, now time.Duration) {
 			f.Flags |= wire.Again
 		}
 		call.mayBeStored++
+		if call.StampClock != 0 && call.Map.Active >= version.Fourth {
+			clock := call.stampClockAt(now)
+			f.StampClock = min(cmp.Or(f.StampClock, clock), clock)
+		}
 	}
 	if len(call.parts) > 1 {
 		f.Flags &^= wire.Alone

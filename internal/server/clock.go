@@ -74,7 +74,7 @@ type timelyShare struct {
 func (t timelyShare) Submit(call *coordinator.Call) {
 	if t.clockWrong.Load() {
 		call.Begin(t.front)
-		call.Refuse(answer.ClockSkew)
+		pool.Refuse(answer.ClockSkew, call)
 		return
 	}
 	t.Share.Submit(call)

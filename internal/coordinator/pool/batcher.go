@@ -22,8 +22,9 @@ func (p *Pool) NewBatcher() *Batcher { return &Batcher{Pool: p} }
 // Widen lets some times the usual number of calls be in flight. When the cluster is busy, other callers wait behind them.
 func (p *Pool) Widen(times int) { p.gates.Widen(times) }
 
-// Submit is Pool.Submit.
+// Submit is Pool.Submit. A bulk sender's stamps come from its source, and say nothing of its own clock.
 func (b *Batcher) Submit(call *coordinator.Call) {
+	call.StampClock = 0
 	if call.Map.Provisional() || !b.gather(call) {
 		b.Pool.Submit(call)
 	}

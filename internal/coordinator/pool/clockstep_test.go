@@ -1,6 +1,7 @@
 package pool_test
 
 import (
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -38,19 +39,6 @@ func mustRecordAs(t *testing.T, want client.Outcome, caller *client.Client, id s
 	}
 }
 
-// The proxy is such a client.
-func TestAClientDatesNoEventAfterItsClockStepsBack(t *testing.T) {
-	c, thread := devtest.Start(t, devcluster.Options{}), startSteppingThread(t)
-	caller := client.Over(must.Get(pool.Dial(devtest.Context(t), pool.Options{Addrs: c.Addrs(), Threads: []host.Rounds{thread}})), nil)
-	t.Cleanup(caller.Close)
-	mustRecordAs(t, client.Stored, caller, "before", time.Time{})
-	thread.backMillis.Store(3000)
-	mustRecordAs(t, client.Refused, caller, "undated", time.Time{})
-	mustRecordAs(t, client.Stored, caller, "dated", time.Now())
-	thread.backMillis.Store(0)
-	mustRecordAs(t, client.Stored, caller, "after", time.Time{})
-}
-
 func TestANodeRefusesTheFirstCallAfterItsClockStepsBack(t *testing.T) {
 	c, thread := devtest.Start(t, devcluster.Options{}), startSteppingThread(t)
 	introduced := must.Get(pool.Dial(devtest.Context(t), pool.Options{Addrs: c.Addrs()}))
@@ -65,4 +53,26 @@ func TestANodeRefusesTheFirstCallAfterItsClockStepsBack(t *testing.T) {
 	mustRecordAs(t, client.Refused, caller, "dated", time.Now())
 	coordinators.NoteAgreedTime(thread.Wall()) // as if all clocks had stepped
 	mustRecordAs(t, client.Stored, caller, "agreed", time.Time{})
+}
+
+func TestARefusedCallMayStartAgainFromDoneForEver(t *testing.T) {
+	c, thread := devtest.Start(t, devcluster.Options{}), startSteppingThread(t)
+	closed := must.Get(pool.Dial(devtest.Context(t), pool.Options{Addrs: c.Addrs()}))
+	closed.Close()
+	behind := pool.New(pool.Options{Fronts: []host.Rounds{thread}, FrontsWorked: thread.TakeWorked}, closed.Map(), closed.Hasher())
+	t.Cleanup(behind.Close)
+	behind.NoteAgreedTime(thread.Wall() + 3000)
+	for _, refusing := range []*pool.Pool{closed, behind} {
+		caller, left, depth := client.Over(refusing, nil), 1000, make(chan int, 1)
+		e := client.Event{ID: "a", Type: "auth", Fields: []client.Field{client.Text("card", "c")}}
+		call := client.Call{Done: func(call *client.Call) {
+			if left--; left == 0 || caller.StartRecord(call, &e) != nil {
+				depth <- runtime.Callers(0, make([]uintptr, 1000))
+			}
+		}}
+		must.Succeed(t, caller.StartRecord(&call, &e))
+		if frames := <-depth; frames > 50 || left > 0 {
+			t.Errorf("with %d calls left, Done runs %d frames deep", left, frames)
+		}
+	}
 }

@@ -56,7 +56,6 @@ func (p *Pool) dial(ctx context.Context, id cluster.NodeID, relay bool) (*link.C
 			return nil, nil, cluster.ErrForked
 		}
 	}
-	p.noteClock(id, welcome)
 	return conn, welcome, nil
 }
 
@@ -72,7 +71,7 @@ func (p *Pool) greet(ctx context.Context, hello link.Hello) (link.Answer, error)
 }
 
 // watchLinks goes back to the addresses that the pool was given while those in its map mostly fail, as when all nodes have moved.
-// It also follows up any doubt about the pool's map, and reads the nodes' clocks.
+// It also follows up any doubt about the pool's map.
 func (l *lane) watchLinks() {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
@@ -90,7 +89,6 @@ func (l *lane) watchLinks() {
 		if l.pool.doubted.Swap(false) && l.pool.checkAbandoned(ctx) {
 			return
 		}
-		l.pool.readClockIfDue(ctx)
 		if pause = searchEvery; l.mostlyDown() && errors.Is(l.pool.search(ctx, addrs[turn%len(addrs)]), link.ErrRefused) {
 			pause = searchRefused
 		}

@@ -65,6 +65,8 @@ type succession struct {
 	current atomic.Pointer[Pool]
 	mu      sync.Mutex // is held to replace or close that
 	closed  bool
+
+	wrongClock bool // see DialedWithWrongClock
 }
 
 // Current returns the pool, or its latest successor. A call must go to the pool whose map it was made under.

@@ -190,10 +190,13 @@ func TestAReadThatComesWhileTheAlarmIsSetBringsItForward(t *testing.T) {
 
 func TestABatchEndsThoughItsLaneHasClosedSinceItWasTaken(t *testing.T) {
 	p, _ := barePool(t, kindsOfPool["a busy client"])
-	ended := false
-	taken := &batch{calls: []*coordinator.Call{newCall(p, func() { ended = true })}, lane: p.firstLane()}
+	ended := make(chan struct{})
+	taken := &batch{calls: []*coordinator.Call{newCall(p, func() { close(ended) })}, lane: p.firstLane()}
 	p.closeOwn()
-	if p.send(taken); !ended {
+	p.send(taken)
+	select {
+	case <-ended:
+	case <-time.After(time.Minute):
 		t.Error("the call is left with the lane")
 	}
 }

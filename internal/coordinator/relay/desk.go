@@ -143,7 +143,7 @@ func (d *Desk) mapMessage(m *cluster.Map) []byte {
 }
 
 func (s *Session) begin(m *cluster.Map, c *wire.Call, waited time.Duration) error {
-	encoded, refusal := s.desk.encode(m, c)
+	encoded, refusal := s.desk.encode(m, c, waited)
 	if s.caller.Refusal != nil {
 		refusal = cmp.Or(s.caller.Refusal(), refusal)
 	}
@@ -171,13 +171,13 @@ func (s *Session) begin(m *cluster.Map, c *wire.Call, waited time.Duration) erro
 }
 
 // encode returns a call's event, unless the node and the caller differ in their definitions or their clocks.
-func (d *Desk) encode(m *cluster.Map, c *wire.Call) ([]byte, wire.Refusal) {
-	switch {
+func (d *Desk) encode(m *cluster.Map, c *wire.Call, waited time.Duration) ([]byte, wire.Refusal) {
+	switch now := d.host.Wall(); {
 	case m.Provisional() || c.Definitions > m.Features.Version:
 		return nil, wire.UnknownDefinitions
 	case c.Definitions < m.Features.Version:
 		return nil, wire.OutdatedDefinitions
-	case !wire.InTime(c.Clock, d.host.Wall()):
+	case !wire.InTime(c.Clock, now), c.Flags&wire.Stamped != 0 && !wire.StampInTime(c.Clock, now, waited):
 		return nil, wire.ClockSkew
 	case c.Flags&wire.Plain == 0:
 		return c.Body, wire.NotRefused

@@ -16,8 +16,8 @@ const (
 	MaxAhead = time.Second
 	// MaxBehind is how far it may be behind. That is further, since a frame may have waited.
 	MaxBehind = 5 * time.Second
-	// RelayIfBehind is how far a coordinator's clock may be behind the cluster's. Beyond that, it has a node date its calls.
-	RelayIfBehind = time.Second
+	// StampTransit is how long a stamp may be on its way, beyond ClockTolerance. A refusal that comes back sooner proves a wrong clock.
+	StampTransit = 250 * time.Millisecond
 
 	// RememberWrites is how long a replica remembers a write after logging it, so that it doesn't log a late copy too.
 	RememberWrites = 6 * time.Second
@@ -40,7 +40,7 @@ const (
 	// A node accepts frames from any node whose clock it confirms.
 	_ = uint64(MaxAhead - ClockTolerance)
 	// A coordinator dates its own calls only while every such node would accept them.
-	_ = uint64(MaxBehind - (RelayIfBehind + ClockTolerance))
+	_ = uint64(MaxBehind - (2*ClockTolerance + StampTransit))
 	// A refusal for a wrong clock can be told from one for a long wait only if the past has more room than the future.
 	_ = uint64(MaxBehind - MaxAhead - 1)
 	// A write is remembered for as long as a node accepts frames of its time.

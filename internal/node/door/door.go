@@ -146,7 +146,7 @@ func (d *Door) canPass(m *cluster.Map, p *Part) bool {
 		return false
 	case p.Definitions != m.Features.Version: // it couldn't read the values
 		return false
-	case !wire.InTime(p.AsOf, p.Wall) || !p.hasOrderlyWindows():
+	case !wire.InTime(p.AsOf, p.Wall) || p.HasWrongStamp(p.Wall) || !p.hasOrderlyWindows():
 		return false
 	case len(p.Rows) > mostPartBytes || d.rows+p.Count > mostRows:
 		return false

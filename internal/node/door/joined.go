@@ -82,6 +82,7 @@ type row struct {
 func (j *joined) begin(shared terms, first *wire.Frame, id wire.FrameID, m *cluster.Map) {
 	head := *first
 	head.ID, head.Rows, head.Windows = id, j.Rows[:0], j.Windows[:0]
+	head.StampClock = 0 // the door has judged each part's
 	*j = joined{
 		Frame: head, terms: shared, defs: m.Features, seats: len(m.Shard(head.Shard).Seats), latestAsOf: head.AsOf,
 		parts: j.parts[:0], rows: j.rows[:0], synced: j.synced[:0], declined: j.declined[:0], stored: head.Kind != wire.Write, impatientAt: never,

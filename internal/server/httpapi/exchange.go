@@ -7,9 +7,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"example.com/velocity/client"
+	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/coordinator/jsonbody"
 	"example.com/velocity/internal/platform/prefetch"
 	"example.com/velocity/internal/server/account"
@@ -127,7 +129,9 @@ func (x *exchange) startWithCopy(payer *account.Account, route route, p paramete
 }
 
 func (x *exchange) startLater(decoder *jsonbody.Decoder, bodies [][]byte, p parameters) {
+	began := time.Now()
 	p.timeout = x.awaitMemory(len(bodies), p.timeout)
+	p.stampAge.Duration += time.Since(began)
 	x.account.Client.Together(func() { x.startItems(decoder, bodies, p) })
 }
 
@@ -143,7 +147,7 @@ func (x *exchange) startItems(decoder *jsonbody.Decoder, bodies [][]byte, p para
 		it.exchange, it.call.Strict, it.call.Timeout, it.call.Waited = x, p.strict, p.timeout, p.waited
 		x.items = append(x.items, it)
 		x.pending.Add(1)
-		if it.mistake = it.start(x.account.Client, decoder, body); it.mistake != nil {
+		if it.mistake = it.start(x.account.Client, decoder, body, p.stampAge); it.mistake != nil {
 			x.endOne()
 		}
 	}
@@ -205,7 +209,7 @@ func (x *exchange) appendResults(dst []byte) (body []byte, status int) {
 	return append(dst, "]}"...), status
 }
 
-func (it *item) start(cluster *client.Client, decoder *jsonbody.Decoder, body []byte) error {
+func (it *item) start(cluster *client.Client, decoder *jsonbody.Decoder, body []byte, age stampAge) error {
 	if it.exchange.route == countsRoute {
 		q, err := decoder.Query(body)
 		if err != nil {
@@ -217,7 +221,9 @@ func (it *item) start(cluster *client.Client, decoder *jsonbody.Decoder, body []
 	if err != nil {
 		return err
 	}
-	it.id = e.ID
+	if it.id = e.ID; age.given {
+		intake.AgeStamp(e, age.Duration)
+	}
 	return cluster.StartRecord(&it.call, e)
 }
 

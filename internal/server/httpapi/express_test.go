@@ -289,3 +289,29 @@ func TestAnOldConnectionEndsWithAReplySoThatItsCallerIsBalancedAgain(t *testing.
 	r.express.Age = func() time.Duration { return 0 }
 	r.connect(t).expectEnd()
 }
+
+func TestAStampIsJudgedByItsAge(t *testing.T) {
+	c := newRig(t, &apitest.Cluster{}, time.Minute).connect(t)
+	for range 2 { // a connection's first request goes through net/http
+		for _, step := range []struct {
+			ago    time.Duration
+			age    string
+			status int
+			part   string
+		}{
+			{time.Minute, "0", 503, `"outcome":"refused","duplicate":false,"as_of"`},
+			{-30 * time.Second, "0", 503, `"reason":"clock_skew"`},
+			{time.Minute, "90000", 503, `"reason":"clock_skew"`},
+			{time.Minute, "60900", 200, `"outcome":"stored"`},
+			{time.Minute, "", 200, `"outcome":"stored"`},
+			{time.Minute, "-1", 400, "invalid_parameter"},
+		} {
+			header := ""
+			if step.age != "" {
+				header = "stamp-age-ms: " + step.age + "\r\n"
+			}
+			c.send(post("/v1/events", header, fmt.Sprintf(`{"id":"a","type":"auth","stamp":%d,"fields":{"card":"c"}}`, time.Now().Add(-step.ago).UnixMilli())))
+			c.expect(step.status, step.part)
+		}
+	}
+}

@@ -67,6 +67,9 @@ func (h Handler) post(w http.ResponseWriter, r *http.Request, route route) {
 	defer scratch.release()
 	parameters, err := parseParameters(r.URL.RawQuery)
 	if err == nil {
+		parameters.stampAge, err = parseStampAge(r.Header.Get(stampAgeHeader))
+	}
+	if err == nil {
 		err = readBody(&scratch.request, w, r, route.maxBody())
 	}
 	if err != nil {
@@ -77,6 +80,7 @@ func (h Handler) post(w http.ResponseWriter, r *http.Request, route route) {
 	}
 	if waited, did := r.Context().Value(waitedKey{}).(time.Duration); did {
 		parameters.timeout = timeLeft(parameters.timeout, waited)
+		parameters.stampAge.Duration += waited
 	}
 	x, answered := newExchange(), make(chan struct{})
 	size := sizeOf(r)

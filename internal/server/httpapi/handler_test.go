@@ -36,7 +36,7 @@ func TestEveryShapeOfReply(t *testing.T) {
 		call.Values.Set(2, answer.Value{Status: answer.Unavailable, Age: time.Second, Reason: answer.Timeout})
 		call.Done()
 	}}
-	w := serve(cluster, http.MethodPost, "/v1/events", `{"id": "\"é\n", "type": "auth", "fields": {"card": "c", "amount": true}}`)
+	w := serve(cluster, http.MethodPost, "/v1/events", `{"id": "\"é\n", "type": "auth", "time": "`+time.Now().Format(time.RFC3339)+`", "fields": {"card": "c", "amount": true}}`)
 	got := regexp.MustCompile(`"time":"[\d-]{10}T[\d:]{8}\.\d{3}Z"`).ReplaceAllString(w.Body.String(), "TIME")
 	want := `{"id":"\"é\n","outcome":"unknown","duplicate":true,TIME,"as_of":"2027-01-05T10:00:00.005Z","features":{` +
 		`"card_auths_1m":{"status":"ok","value":null},` +

@@ -34,6 +34,9 @@ func OpenPlain(conn *h2.Conn, head *h2.Head, caller Caller, place account.Hold) 
 		return false
 	}
 	parameters, err := parseParameters(query)
+	if err == nil {
+		parameters.stampAge, err = parseStampAge(head.Get("stamp-age-ms"))
+	}
 	payer := caller.Admit(head.Authority, head.Get("authorization"), route != countsRoute)
 	if err != nil || payer == nil {
 		return false

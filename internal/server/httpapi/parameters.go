@@ -11,9 +11,10 @@ import (
 
 // parameters are those of a request's URL.
 type parameters struct {
-	strict  bool
-	timeout time.Duration
-	waited  time.Duration // not in the URL: how much of the timeout the request spent in its socket
+	strict   bool
+	timeout  time.Duration
+	waited   time.Duration // not in the URL: how much of the timeout the request spent in its socket
+	stampAge stampAge      // from a header
 }
 
 // parseParameters refuses a name that it doesn't know, since a mistyped "strict" would silently weaken the answer.
@@ -41,6 +42,26 @@ func parseParameters(query string) (p parameters, err error) {
 		}
 	}
 	return p, nil
+}
+
+// stampAgeHeader says how long ago the request's stamps were taken. It is a header because release 0.6 refuses any new key or parameter.
+const stampAgeHeader = "Stamp-Age-Ms"
+
+type stampAge struct {
+	time.Duration
+	given bool
+}
+
+// parseStampAge reads that header, which may be missing.
+func parseStampAge[T string | []byte](value T) (stampAge, error) {
+	if len(value) == 0 {
+		return stampAge{}, nil
+	}
+	millis, err := strconv.ParseUint(string(value), 10, 32)
+	if err != nil {
+		return stampAge{}, intake.Errorf(intake.InvalidParameter, stampAgeHeader, "%s must be a whole number of milliseconds", stampAgeHeader)
+	}
+	return stampAge{time.Duration(millis) * time.Millisecond, true}, nil
 }
 
 // unescape leaves a bad escape as it is, which no parameter takes.

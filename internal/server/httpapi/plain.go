@@ -30,6 +30,7 @@ func isPlain(r *http.Request) bool {
 type head struct {
 	route                      route
 	query, host, authorization []byte
+	stampAge                   []byte
 	size, bodySize             int
 	lengthLine                 int // where Content-Length begins
 }
@@ -86,6 +87,8 @@ func (h *head) parseHeader(line []byte) (ok bool) {
 		return setOnce(&h.host, value)
 	case is(name, "Authorization"):
 		return setOnce(&h.authorization, value)
+	case is(name, stampAgeHeader):
+		return setOnce(&h.stampAge, value)
 	case is(name, "Connection"):
 		return is(value, "keep-alive") || is(value, "Upgrade, HTTP2-Settings") // Java offers that each time, and no offer is taken
 	case is(name, "Content-Length"):

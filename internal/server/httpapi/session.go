@@ -119,14 +119,17 @@ func (s *session) readHead(request []byte) (head, verdict) {
 
 // keepValues copies those that have changed since the last request, and reports whether they are valid.
 func (s *session) keepValues(h *head) (valid bool) {
+	var err error
 	if string(h.query) != s.query {
-		var err error
 		s.query = string(h.query)
 		s.wire.Footprints.Reading.Add(s.query)
 		s.parameters, err = parseParameters(s.query)
 		if err != nil {
 			return false
 		}
+	}
+	if s.parameters.stampAge, err = parseStampAge(h.stampAge); err != nil {
+		return false
 	}
 	if string(h.host) != s.host || string(h.authorization) != s.authorization {
 		s.host, s.authorization = string(h.host), string(h.authorization)

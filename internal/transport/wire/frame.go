@@ -58,8 +58,9 @@ const (
 	Again
 	// Warns asks that the figures say which rows are Outranked. A coordinator of release 0.5 can't read that.
 	Warns
-	// hasWindows is set only in the encoding.
+	// These are set only in the encoding.
 	hasWindows
+	hasStampClock
 )
 
 // A Frame is some calls' rows for one shard. Each replica is sent the same, and it is never sent twice.
@@ -71,7 +72,9 @@ type Frame struct {
 	Definitions uint32 // the version of all its events
 	// AsOf is that of its first call. The others' are in the same second, and so have the same windows.
 	AsOf int64
-	Rows []byte // see event.Row
+	// StampClock is the earliest of its rows' (see [StampInTime]), or zero. Only from version.Fourth on can a frame have one.
+	StampClock int64
+	Rows       []byte // see event.Row
 	// Windows are in the order of their rows.
 	Windows []Window
 	// Lacking is all that a Confirm has after its id.
@@ -94,10 +97,13 @@ func (f *Frame) Append(dst []byte) []byte {
 		}
 		return dst
 	}
-	dst = append(dst, byte(f.Flags)|flagIf(len(f.Windows) > 0, byte(hasWindows)))
+	dst = append(dst, byte(f.Flags)|flagIf(len(f.Windows) > 0, byte(hasWindows))|flagIf(f.StampClock != 0, byte(hasStampClock)))
 	dst = codec.AppendBytes(binary.AppendVarint(binary.AppendUvarint(dst, uint64(f.Definitions)), f.AsOf), f.Rows)
 	if len(f.Windows) > 0 {
 		dst = appendWindows(dst, f.Windows)
+	}
+	if f.StampClock != 0 {
+		dst = binary.AppendVarint(dst, f.StampClock-f.AsOf)
 	}
 	return dst
 }
@@ -114,6 +120,9 @@ func (f *Frame) Read(in *codec.Reader) {
 		f.Flags, f.Definitions, f.AsOf, f.Rows = Flags(in.Byte()), uint32(in.Uvarint()), in.Varint(), in.Bytes()
 		if f.Flags&hasWindows != 0 {
 			f.Flags, f.Windows = f.Flags&^hasWindows, readWindows(in)
+		}
+		if f.Flags&hasStampClock != 0 {
+			f.Flags, f.StampClock = f.Flags&^hasStampClock, f.AsOf+in.Varint()
 		}
 	default:
 		in.Fail()

@@ -8,13 +8,7 @@ import (
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/model/limits"
 )
-
-// InTime reports whether a caller's time is near enough to a node's. Both are Unix milliseconds.
-func InTime(callers, nodes int64) bool {
-	return callers <= nodes+limits.MaxAhead.Milliseconds() && callers >= nodes-limits.MaxBehind.Milliseconds()
-}
 
 // CallFlags say what a Call asks.
 type CallFlags uint8
@@ -27,6 +21,8 @@ const (
 	Reports // it is no call: its body is Totals, and it gets no answer
 	// chooses is set only in the encoding.
 	chooses
+	// Stamped says that its event has a stamp, and that Clock is that stamp's. Release 0.6 ignores the flag.
+	Stamped
 )
 
 // LongestTimeout bounds a Call's.
@@ -38,7 +34,7 @@ type Call struct {
 	Flags       CallFlags
 	Definitions uint32
 	Marks       event.Call // which are the same in every send of the call
-	Clock       int64      // the caller's, which may have stamped the event
+	Clock       int64      // the caller's
 	Timeout     time.Duration
 	Groups      event.GroupMask
 	Body        []byte

@@ -6,7 +6,6 @@ import (
 
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/codec"
-	"example.com/velocity/internal/model/limits"
 )
 
 // What a node sends starts with one of these. A Reply follows, a cluster map in JSON, an Answer, a cluster.Difference, a Load,
@@ -54,15 +53,6 @@ func (r Refusal) Reason() answer.Reason {
 	default:
 		return answer.Timeout
 	}
-}
-
-// After returns what a refusal means if it came so long after the caller read its clock. A node that has fallen seconds behind
-// with its requests takes them for those of a slow clock.
-func (r Refusal) After(delay time.Duration) Refusal {
-	if r == ClockSkew && delay > limits.MaxBehind-limits.MaxAhead {
-		return NotServing
-	}
-	return r
 }
 
 // A Reply is some of what a replica has to say of a frame. More may follow.
