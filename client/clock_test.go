@@ -15,6 +15,8 @@ import (
 	"example.com/velocity/internal/tools/devcluster"
 )
 
+func TestMain(m *testing.M) { devtest.Main(m) }
+
 func TestARefusalHandsOutNoStampOfAWrongClock(t *testing.T) {
 	given := time.UnixMilli(time.Now().UnixMilli())
 	for _, field := range []string{"card", "undeclared"} {

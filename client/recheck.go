@@ -26,10 +26,11 @@ const (
 // clock are right. The client then checks the request again.
 // A read that needs no shard is rechecked too, since newer definitions may have features for its fields.
 type recheck struct {
-	client *Client
-	call   *Call
-	event  *Event // nil for a query
-	query  *Query
+	client   *Client
+	call     *Call
+	event    *Event // nil for a query
+	query    *Query
+	ownStamp bool // the event's time is from this machine's clock
 
 	probe intake.Request
 	sent  coordinator.Call
@@ -37,8 +38,8 @@ type recheck struct {
 
 // newRecheck copies an event, and stamps it if it has no time.
 func newRecheck(call *Call, e *Event) *recheck {
-	r := &recheck{client: call.client, call: call, event: e.Clone()}
-	if e.Time.IsZero() {
+	r := &recheck{client: call.client, call: call, event: e.Clone(), ownStamp: e.Time.IsZero()}
+	if r.ownStamp {
 		intake.Stamp(r.event, time.UnixMilli(call.started.wall))
 	}
 	return r
@@ -96,7 +97,9 @@ func (r *recheck) needsNoShard() bool {
 }
 
 func (r *recheck) prepare(defs *feature.Set) error {
-	if r.event != nil {
+	if r.ownStamp { // only nodes may find it wrong, and then it is no mistake
+		return r.client.prepareEvent(r.call, defs, r.event, r.call.started.later())
+	} else if r.event != nil {
 		return r.client.prepareEvent(r.call, defs, r.event, r.sent.AsOf)
 	}
 	return r.client.prepareQuery(r.call, defs, r.query, r.sent.AsOf)

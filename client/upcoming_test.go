@@ -13,11 +13,7 @@ import (
 )
 
 func TestANameThatTheShardsAreStillTakingInIsNoMistake(t *testing.T) {
-	answer := func(call *coordinator.Call) {
-		call.AsOf = time.Now().UnixMilli()
-		call.Done()
-	}
-	cluster, probes := &apitest.Cluster{Answer: answer}, 0
+	cluster, probes := new(apitest.Cluster), 0
 	c := cluster.Client()
 	wanted := must.Get(featurefile.Parse("next", []byte("fields: {bin: key}\nfeatures: [{name: bins, events: auth, by: bin, window: 1m}]")))
 	upcoming := must.Get(cluster.Map().Features.Evolve(wanted))
@@ -39,7 +35,7 @@ func TestANameThatTheShardsAreStillTakingInIsNoMistake(t *testing.T) {
 			cluster.Define(upcoming)
 			cluster.Map().Version++
 		}
-		answer(call)
+		call.Done()
 	}
 	must.Succeed(t, record("bin", time.Minute))
 }
