@@ -22,7 +22,7 @@ func (f Founding) Begin(next *cluster.Map, id string, now int64) {
 	if next.Coverage = region.NewActive(); f.Standby {
 		next.Coverage = region.NewStandby()
 	}
-	next.Coverage.ListsBreaks = true
+	next.Coverage.ListsBreaks = !next.Active.Retired()
 	next.Features = next.Features.WithFounding(now)
 	if defs := next.Features; f.AwaitsHistory {
 		next.Features = defs.WithGaps(missing.Gaps{Types: defs.GapsOfAll(now).Types}, now)

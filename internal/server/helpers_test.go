@@ -2,11 +2,14 @@ package server
 
 import (
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"testing"
 
+	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/ops/rpc"
 	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/tools/devcluster"
@@ -33,7 +36,7 @@ type web struct {
 func adminOf(c *devcluster.Cluster, node int) web { return bearer(c, node, c.Token) }
 
 func bearer(c *devcluster.Cluster, node int, token string) web {
-	return web{addr: c.Nodes[node].Addr, tls: c.TLS, headers: map[string]string{"Authorization": "Bearer " + token}}
+	return web{addr: c.Nodes[node].Addr, tls: c.TLS, headers: map[string]string{"Authorization": "Bearer " + token, rpc.SpeaksHeader: fmt.Sprint(version.Newest().Cluster)}}
 }
 
 // after returns the caller on a connection that another has used for some events, as through a proxy.
