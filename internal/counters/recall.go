@@ -15,7 +15,8 @@ import (
 // their keys. Those times are the command's values, as signed varints. progress is called when they have come.
 //
 // The id files list only some of an id's many copies. Once a listed one has left the log, the earliest that remains may be unlisted.
-// The id is then known to be older than the log, so the answer is the log's start.
+// The id is then known to be older than the log, so the answer is the log's start. If a lean log has only pruned the copy,
+// the answer is when it was logged.
 func (s *Store) Recall(rows []byte, progress func()) *inline.Command {
 	if s.retired {
 		return inline.Skipped()
@@ -87,11 +88,15 @@ func (r *recall) lookAmongMany(log runs.Log, id event.Hash, firstFew []ids.Copy)
 	}
 	r.note(id, later)
 	expired, err := r.tiers.ListsExpired(id, log.First())
-	if r.pruned && !expired && err == nil {
-		expired, err = r.tiers.ListsPruned(id, firstFew)
-	}
 	if expired {
 		r.earliest[id] = min(r.earliest[id], r.logStart)
+	}
+	if expired || !r.pruned || err != nil {
+		return err
+	}
+	pruned, err := r.tiers.FirstPruned(id, firstFew)
+	if pruned != 0 {
+		r.earliest[id] = min(r.earliest[id], max(log.LoggedAt(pruned), r.logStart))
 	}
 	return err
 }

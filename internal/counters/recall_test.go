@@ -81,6 +81,21 @@ func TestARecallIsNoLaterThanAnUnlistedCopyOnceALeanLogHasLostTheFirst(t *testin
 	}
 }
 
+// A guest's rows go long before its event does. An erasure from before the event mustn't take the identifier from its later copies.
+func TestARecallIsNoEarlierThanTheFirstCopyThatALeanLogHasPruned(t *testing.T) {
+	s := newStory(t, withoutOracle, func(r *replica) { r.defs().Lean = true })
+	s.play(2, 1)
+	paid := s.now
+	for later := range int64(6) {
+		s.record(auth{id: -1, device: 1, time: paid + later, flags: event.Home})
+	}
+	s.play(5, 1)
+	s.log.edit(s.Recomputed(), func(_ uint64, row *event.Row) bool { return row.Event.Time < paid || row.Event.Time > paid+5 })
+	if first := s.recall(); first != paid {
+		t.Errorf("the id was first seen %d ms before its first copy", paid-first)
+	}
+}
+
 // The log keeps all its rows here, so the recall shows what the id files list.
 func TestALeanLogsIDFilesListATypeOnlyWhileItIsKept(t *testing.T) {
 	for _, c := range []struct {

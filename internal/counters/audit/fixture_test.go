@@ -141,7 +141,9 @@ type memoryLog struct {
 	scans   atomic.Int64
 }
 
-func (*memoryLog) First() uint64               { return 1 }
+func (*memoryLog) First() uint64         { return 1 }
+func (*memoryLog) LoggedAt(uint64) int64 { return 0 }
+
 func (*memoryLog) Before(int64, uint64) uint64 { return 0 }
 
 func (l *memoryLog) Scan(from, to uint64, visit func(uint64, []byte) error) error {

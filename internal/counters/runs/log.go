@@ -20,6 +20,8 @@ type Log interface {
 	Read(indexes []uint64, visit func(index uint64, rows []byte) error) error
 	// Before returns an index, less than through, after which every entry with an event of the given time or later lies.
 	Before(time int64, through uint64) uint64
+	// LoggedAt returns the log time of an entry with rows, or zero if it can't be read.
+	LoggedAt(index uint64) int64
 }
 
 // A Search visits a range of the log, or at least those of its entries that have an identifier with one of some marks.

@@ -149,6 +149,9 @@ func (l RowLog) Read(indexes []uint64, visit func(index uint64, rows []byte) err
 	})
 }
 
+// LoggedAt implements runs.Log.
+func (l RowLog) LoggedAt(index uint64) int64 { return l.TimeAt(index, index) }
+
 // Before implements runs.Log.
 func (l RowLog) Before(time int64, through uint64) uint64 {
 	return l.LastBefore(time-ExpirySlack, 0, through-1)
