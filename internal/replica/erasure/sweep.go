@@ -96,7 +96,7 @@ func (r *Eraser) sweepIfDue() {
 		if r.Files.Space.Fits(r.Files.Log.Archive.LargestSegment(), space.Floor) { // the floor has room for any other file
 			r.rewriteLog()
 		}
-	case r.Counters.Purged() && r.Host.Now() >= s.restsUntil:
+	case r.Counters.Purged() && r.Host.Now() >= s.restsUntil && r.Raft.Forget(s.target.through):
 		r.endSweep()
 	}
 }

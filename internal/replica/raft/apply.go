@@ -55,8 +55,7 @@ func (g *Group) applyNext() bool {
 		batch := g.applyQueue[0]
 		g.applyQueue[0], g.applyQueue = nil, g.applyQueue[1:]
 		g.deliver(batch.GetResponses())
-		g.tail.trim(g.keptBytes(), g.writer.savedCommit) // only now does Raft know that it won't read them again
-		g.recycler.recycle(g.tail.before)
+		g.trim() // only now does Raft know that it won't read them again
 		deferred := g.deferred
 		g.deferred, g.deferredBytes = nil, 0
 		for _, m := range deferred {
@@ -76,6 +75,24 @@ func (g *Group) applyNext() bool {
 		return false
 	}
 	return true
+}
+
+func (g *Group) trim() {
+	g.tail.trim(g.keptBytes(), g.writer.savedCommit)
+	g.recycler.recycle(g.tail.before)
+}
+
+// Forget drops some applied entries from memory, so that a member which needs them gets them as the log now has them.
+// It reports whether they are gone, and is called again until then.
+func (g *Group) Forget(through uint64) bool {
+	g.tail.unwanted = min(through, g.tail.applied)
+	if g.writer.savedCommit < g.tail.unwanted {
+		g.Save()
+	}
+	if len(g.applyQueue) == 0 {
+		g.trim()
+	}
+	return g.tail.before >= through
 }
 
 // deliver passes on the messages that waited for a write or an apply.

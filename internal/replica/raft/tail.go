@@ -20,6 +20,7 @@ type tail struct {
 	before, beforeTerm uint64 // the entry that precedes entries[0]; never past applied
 	entries            []*raftpb.Entry
 	applied            uint64
+	unwanted           uint64 // the entries through this one go as soon as they can
 	term, vote         uint64
 	members            Members
 
@@ -82,7 +83,7 @@ func (t *tail) markApplied(e *raftpb.Entry, step int) {
 
 // trim forgets old entries, but none whose commit isn't on disk yet.
 func (t *tail) trim(keepBytes int, savedCommit uint64) {
-	for t.appliedBytes > keepBytes && t.before < savedCommit {
+	for (t.appliedBytes > keepBytes || t.before < t.unwanted) && t.before < savedCommit {
 		t.appliedBytes -= weight(t.entries[0])
 		t.before, t.beforeTerm = t.before+1, t.entries[0].GetTerm()
 		t.entries[0], t.entries = nil, t.entries[1:]

@@ -462,3 +462,22 @@ func TestOneShardTellsOfAReplayButNotOfANewEventWhileTheOtherIsDown(t *testing.T
 	send(64, answer.Value{Status: answer.OK, Value: 127}, answer.Stored)
 	x.expect("after the retry", 64, 127, 2)
 }
+
+// A leader sends a new member the end of its log from memory, where the entries are as they were proposed.
+func TestARebuiltNodeIsNotSentAnErasedIdentifier(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2) {
+		x := newErasure(calmWorldOf(t, Options{Seed: seed, Seats: 3, Nodes: 3, Shards: 1, LogTail: 1 << 20}))
+		x.erase()
+		x.awaitOffDisk()
+		x.machines[0].cutPower()
+		x.machines[0].wipe()
+		x.machines[0].debts = nil
+		x.machines[0].start()
+		for range 500 {
+			x.Run(10 * time.Millisecond)
+			x.expectGone("while a node is rebuilt")
+		}
+		x.awaitHealth("after the rebuild")
+	}
+}
