@@ -83,6 +83,8 @@ func (n *fakeNode) AgreedTime() int64 {
 	if n.wrongClock {
 		return 0
 	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	return time.Now().Add(n.ahead).UnixMilli()
 }
 

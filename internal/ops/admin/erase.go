@@ -64,13 +64,16 @@ func (h *handler) erase(r *http.Request, view current.View) (*Erasure, error) {
 		return nil, fmt.Errorf("the erasure is stored, but may still take new events, so repeat it: %w", err)
 	}
 	// The caller's next event must count, also through a node whose clock is a little behind.
-	time.Sleep(e.stored.At.Sub(e.clock.Now()) + limits.ClockTolerance)
+	if err := e.poll(r.Context(), func() bool { return e.clock.Now().After(e.stored.At.Add(limits.ClockTolerance)) }); err != nil {
+		return nil, fmt.Errorf("the erasure is stored, but may still take new events, so repeat it: %w", err)
+	}
 	return &e.stored, e.awaitOtherRegions(r.Context())
 }
 
 // An eraser is one request's erasure.
 type eraser struct {
 	*handler
+	// clock is read again at each poll, since the cluster's may step. So spans of time are taken on this machine's monotonic clock.
 	clock current.Clock
 	marks []event.Hash
 
@@ -86,8 +89,8 @@ type eraser struct {
 // store adds tombstones for the events up to now, or to a later time.
 func (e *eraser) store(ctx context.Context, through int64) error {
 	// A caller whose clock is ahead may be stamping an event with a time that is still to come.
-	e.began = e.clock.Now()
-	at := max(through, e.began.Add(limits.MaxAhead+e.lead).UnixMilli())
+	e.began = time.Now()
+	at := max(through, e.clock.Now().Add(limits.MaxAhead+e.lead).UnixMilli())
 	erasure := Erasure{At: time.UnixMilli(at).UTC()}
 	var added event.TombstoneList
 	for _, mark := range e.marks {

@@ -36,7 +36,7 @@ func (e *eraser) coverMissed(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		strays := inEffectBy.Add(strayAhead)
+		strays := e.clock.At(inEffectBy).Add(strayAhead)
 		if !first && !e.stored.At.Before(strays) {
 			return nil
 		}
@@ -57,7 +57,7 @@ func (e *eraser) coverMissed(ctx context.Context) error {
 	}
 }
 
-// poll repeats a step, under the node's latest map, until it reports true.
+// poll repeats a step, under the node's latest map and the cluster's time, until it reports true.
 func (e *eraser) poll(ctx context.Context, step func() (done bool)) error {
 	for ; ctx.Err() == nil; time.Sleep(ErasurePoll) {
 		if own := e.Node.Map(); own.Follows(e.m) {
@@ -65,6 +65,9 @@ func (e *eraser) poll(ctx context.Context, step func() (done bool)) error {
 		}
 		if e.m.Resumed != e.stored.Resumed {
 			return ErrErasuresResumed
+		}
+		if clock, err := e.prover.Clock(ctx); err == nil {
+			e.clock = clock
 		}
 		if step() {
 			return nil
@@ -76,28 +79,28 @@ func (e *eraser) poll(ctx context.Context, step func() (done bool)) error {
 // awaitOtherClusters waits until the events that other clusters acknowledged before the request have been restored.
 // Failing that, it returns the latest time that they can have, once that has come.
 func (e *eraser) awaitOtherClusters(ctx context.Context) (unseen int64, err error) {
-	requested, waitsFrom := e.began.UnixMilli(), e.clock.Now()
+	requested, waitsFrom := e.clock.At(e.began).UnixMilli(), time.Now()
 	err = e.poll(ctx, func() bool {
 		unseen = e.m.LatestLacking(requested)
 		return unseen <= e.clock.Millis()
 	})
-	e.began = e.began.Add(e.clock.Now().Sub(waitsFrom)) // the next tombstones won't take that long
+	e.began = e.began.Add(time.Since(waitsFrom)) // the next tombstones won't take that long
 	return unseen, err
 }
 
 // awaitActiveCluster waits until that has a standby's tombstones too, and the standby has the replays that it took until then.
 // It returns when they were in effect in both, or gives up after a minute, as when a backup or a restore doesn't run.
 func (e *eraser) awaitActiveCluster(ctx context.Context) (inEffectBy time.Time, arrived bool, err error) {
-	giveUpAt := e.clock.Now().Add(travelsWithin)
+	giveUpAt := time.Now().Add(travelsWithin)
 	err = e.poll(ctx, func() bool {
 		if inEffectBy.IsZero() && !e.m.Coverage.OwesErasure(e.stored.Number) {
-			inEffectBy = e.clock.Now()
+			inEffectBy = time.Now()
 		}
-		arrived = !inEffectBy.IsZero() && e.m.LatestLacking(inEffectBy.Add(strayAhead).UnixMilli()) <= e.stored.At.UnixMilli()
-		return arrived || e.clock.Now().After(giveUpAt)
+		arrived = !inEffectBy.IsZero() && e.m.LatestLacking(e.clock.At(inEffectBy).Add(strayAhead).UnixMilli()) <= e.stored.At.UnixMilli()
+		return arrived || time.Now().After(giveUpAt)
 	})
 	if err == nil && !arrived {
-		e.began = e.clock.Now() // the next tombstones won't take that long
+		e.began = time.Now() // the next tombstones won't take that long
 		return e.began, false, nil
 	}
 	return inEffectBy, arrived, err
@@ -107,13 +110,13 @@ func (e *eraser) awaitActiveCluster(ctx context.Context) (inEffectBy time.Time, 
 func (e *eraser) awaitEffect(ctx context.Context) (inEffectBy time.Time, drained bool, err error) {
 	var askedAt time.Time
 	err = e.poll(ctx, func() bool {
-		now := e.clock.Now()
+		now := time.Now()
 		progress, drainedFor := e.progress(ctx, e.m)
 		if inEffectBy.IsZero() && progress.InEffect >= e.stored.Number {
-			askedAt, inEffectBy = now, e.clock.Now()
+			askedAt, inEffectBy = now, time.Now()
 		}
 		drained = drainedFor >= e.stored.Number
-		return !inEffectBy.IsZero() && (drained || e.clock.Now().Sub(askedAt) >= drainWithin)
+		return !inEffectBy.IsZero() && (drained || time.Since(askedAt) >= drainWithin)
 	})
 	return inEffectBy, drained, err
 }

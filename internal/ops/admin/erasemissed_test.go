@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -60,6 +61,31 @@ func TestAnErasureOnAStandbyCoversWhatItHadYetToRestore(t *testing.T) {
 	}()
 	if erasure := must.Get(client.Erase(t.Context(), cardOf(n))); erasure.At.UnixMilli() < datedAt {
 		t.Errorf("the erasure ends %d ms before the event", datedAt-erasure.At.UnixMilli())
+	}
+}
+
+func TestAnErasureFollowsAStepOfTheClocks(t *testing.T) {
+	t.Parallel()
+	const step = time.Hour
+	client, fakes := startFakes(t)
+	datedAt := time.Now().Add(step)
+	for _, n := range fakes {
+		n.rows = rowsOfCardAt(datedAt.UnixMilli())
+	}
+	go func() {
+		for fakes[0].Map().Erased.Count == 0 && t.Context().Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		for _, n := range fakes {
+			n.mu.Lock()
+			n.ahead = step
+			n.mu.Unlock()
+		}
+	}()
+	ctx, cancel := context.WithTimeout(t.Context(), step/10)
+	defer cancel()
+	if erasure := must.Get(client.Erase(ctx, cardOf(fakes[0]))); erasure.At.UnixMilli() < datedAt.UnixMilli() || erasure.At.After(datedAt.Add(step/2)) {
+		t.Errorf("the erasure ends %v after the event", erasure.At.Sub(datedAt))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"example.com/velocity/internal/model/cluster"
 )
@@ -27,9 +28,9 @@ func (e *eraser) awaitOtherRegions(ctx context.Context) error {
 
 // awaitStandbys gives up after a minute, as when a backup or a restore doesn't run.
 func (e *eraser) awaitStandbys(ctx context.Context) error {
-	giveUpAt := e.clock.Now().Add(travelsWithin)
+	giveUpAt := time.Now().Add(travelsWithin)
 	have := func() bool { return onStandbys(e.m) == nil || *onStandbys(e.m) >= e.stored.Number }
-	if err := e.poll(ctx, func() bool { return have() || e.clock.Now().After(giveUpAt) }); err != nil || have() {
+	if err := e.poll(ctx, func() bool { return have() || time.Now().After(giveUpAt) }); err != nil || have() {
 		return err
 	}
 	return fmt.Errorf("erasure %d is in effect here, but a standby has yet to show that it has it, and would serve the identifiers if it were promoted. "+

@@ -62,7 +62,10 @@ type Clock struct{ agreed, at time.Time }
 func NewClock(agreed int64) Clock { return Clock{time.UnixMilli(agreed).UTC(), time.Now()} }
 
 // Now returns the cluster's time.
-func (c Clock) Now() time.Time { return c.agreed.Add(time.Since(c.at)) }
+func (c Clock) Now() time.Time { return c.At(time.Now()) }
+
+// At returns what the clock shows at a moment that time.Now gave on this machine.
+func (c Clock) At(moment time.Time) time.Time { return c.agreed.Add(moment.Sub(c.at)) }
 
 // Millis returns Now in Unix milliseconds.
 func (c Clock) Millis() int64 { return c.Now().UnixMilli() }
