@@ -129,3 +129,26 @@ func TestAnErasureTakesEventsThatAreDatedAhead(t *testing.T) {
 	pay(t, c, "new", "erased", 7)
 	expectFigures(t, c, map[string]int64{"card_auths_1h card=erased": 1, "device_events_24h device=d1": 2})
 }
+
+func TestAnErasureFromEveryFieldSparesPrefixesAndDomains(t *testing.T) {
+	t.Parallel()
+	const features = `
+fields: {card: key, email: email, account: key, merchant: key, bin: {prefix: card, length: 6}, domain: {domain: email}}
+features:
+  - {name: of_bin, events: auth, by: bin, window: 1h}
+  - {name: of_domain, events: auth, by: domain, window: 1h}
+  - {name: of_merchant, events: auth, by: merchant, window: 1h}
+`
+	file := filepath.Join(t.TempDir(), "features.yaml")
+	must.Succeed(t, os.WriteFile(file, []byte(features), 0o600))
+	for name, founder := range map[string]string{"after the upgrade": devtest.Binary(t), "before it is finished": devtest.LastRelease.Binary(t)} {
+		t.Run(name, func(t *testing.T) {
+			c := devtest.Start(t, devcluster.Options{Binary: founder, Nodes: 1, Features: file})
+			c.Nodes[0].Argv[0] = devtest.Binary(t)
+			devtest.Restart(t, c.Nodes[0])
+			sendEvent(t, c, "a", "auth", time.Now(), `"card": "4111110001", "email": "ann@example.com", "merchant": "411111"`)
+			expectOutput(t, c, "erase account=411111 merchant=example.com --every-field --yes --wait", 0)
+			expectFigures(t, c, map[string]int64{"of_bin card=4111119999": 1, "of_domain email=bob@example.com": 1, "of_merchant merchant=411111": 0})
+		})
+	}
+}

@@ -24,7 +24,7 @@ func (c *Coordinator) tombstonesOf(m *cluster.Map) *tombstones {
 	if t := c.tombstones.Load(); t != nil && t.place == m.Tombstones.Place() && slices.Equal(t.fields, fields) {
 		return t
 	}
-	return &tombstones{m.Tombstones.Place(), fields, m.Tombstones.Erasures(c.config.Marker, 0, fields)}
+	return &tombstones{m.Tombstones.Place(), fields, m.Tombstones.Erasures(c.config.Marker, 0, m.Features.ForTombstones())}
 }
 
 // A gathering fetches the tombstones that the coordinator lacks from the nodes.

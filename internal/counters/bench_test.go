@@ -61,7 +61,7 @@ var referenceRules = sync.OnceValue(func() *record.Rules {
 		}
 		defs = must.Get(featurefile.Parse(path, []byte(text)))
 	}
-	return record.NewRules(defs, event.NewErasures(hasher.Marker(), list, defs.FieldNames()), hasher.Marker())
+	return record.NewRules(defs, event.NewErasures(hasher.Marker(), list, defs.ForTombstones()), hasher.Marker())
 })
 
 // referenceFrames are the everyday mix of the reference features. One in twenty is a retry.

@@ -142,7 +142,7 @@ func (o Operator) keysOf(events []event.Event) map[event.Hash]bool {
 		return nil
 	}
 	m, keys := o.Map(), map[event.Hash]bool{}
-	erasures := m.Tombstones.Erasures(o.node.config.Hasher.Marker(), 0, m.Features.FieldNames())
+	erasures := m.Tombstones.Erasures(o.node.config.Hasher.Marker(), 0, m.Features.ForTombstones())
 	for _, e := range events {
 		e.Erasures = erasures
 		for _, group := range m.Features.Groups {

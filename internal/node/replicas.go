@@ -35,7 +35,7 @@ type layout struct {
 
 // erasures returns the erasures that the map names. A replica's own come by its log, which may be far behind.
 func (l *layout) erasures(marker event.Marker) *event.Erasures {
-	l.indexed.Do(func() { l.tombstones = l.Tombstones.Erasures(marker, 0, l.Features.FieldNames()) })
+	l.indexed.Do(func() { l.tombstones = l.Tombstones.Erasures(marker, 0, l.Features.ForTombstones()) })
 	return l.tombstones
 }
 

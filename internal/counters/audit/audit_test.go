@@ -462,7 +462,7 @@ func TestHiddenAndUnfilledFeaturesAreLeftOut(t *testing.T) {
 func TestErasedIdentifiersAreNotRecountedOrExported(t *testing.T) {
 	r := newReplica(t, testDefs)
 	list := event.TombstoneList{}.With(event.Tombstone{Mark: hasher.Marker().Mark(identifier(payment.card)), At: payment.time})
-	r.SetRules(record.NewRules(testDefs, event.NewErasures(hasher.Marker(), list, testDefs.FieldNames()), hasher.Marker()), nil, false)
+	r.SetRules(record.NewRules(testDefs, event.NewErasures(hasher.Marker(), list, testDefs.ForTombstones()), hasher.Marker()), nil, false)
 	later := auth{id: 2, card: payment.card, device: 3, time: payment.time + 1, amount: 7}
 	r.record(payment, later)
 	s := r.recompute()

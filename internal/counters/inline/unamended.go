@@ -12,7 +12,7 @@ import (
 )
 
 // mostMarks is how many members a read looks for. With more, a distinct count of a key in use is flagged.
-const mostMarks = 128
+const mostMarks = 192
 
 // Unamended has the erasures that the counts haven't been made again for. Until they have, they are wrong in two ways:
 // a distinct or a same still has an erased member, and an event that is dated after its key's erasure but was counted

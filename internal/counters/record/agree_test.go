@@ -20,7 +20,7 @@ func TestCopiesAgreeUnlessATimeAKeyOrAnOperandDiffers(t *testing.T) {
 		Kind: feature.Sum, Of: "amount", Where: []feature.Filter{{Field: "outcome", Values: []string{"approved"}}},
 	}}, feature.Day))
 	tombstones := event.Tombstone{Mark: hasher.Marker().Mark(event.Hash{Hi: erasedCard}), At: now}.Append(nil)
-	rules := NewRules(defs, event.NewErasures(hasher.Marker(), tombstones, defs.FieldNames()), hasher.Marker())
+	rules := NewRules(defs, event.NewErasures(hasher.Marker(), tombstones, defs.ForTombstones()), hasher.Marker())
 
 	type fields struct { // a zero is absent
 		late, card, amount int64

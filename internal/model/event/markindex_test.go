@@ -49,7 +49,7 @@ func BenchmarkRowsAgainstTombstones(b *testing.B) {
 	}
 	for _, count := range []int{400, 40_000, 400_000, 4_000_000} {
 		b.Run(fmt.Sprint(count), func(b *testing.B) {
-			erasures := NewErasures(hasher.Marker(), randomTombstones(random, count), []string{"a", "b", "c", "d", "e"})
+			erasures := NewErasures(hasher.Marker(), randomTombstones(random, count), Declared{Names: []string{"a", "b", "c", "d", "e"}})
 			for i := 0; b.Loop(); i++ {
 				erasures.HasAnyIn(all[i%frames])
 			}

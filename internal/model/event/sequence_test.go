@@ -69,7 +69,7 @@ func TestSequencesThatPartWaysEachKeepTheirOwnTombstones(t *testing.T) {
 		for at := from; at < list.Len(); at++ {
 			counts[list.Get(at).At]++
 		}
-		x := s.Erasures(Marker{}, from, []string{"card"})
+		x := s.Erasures(Marker{}, from, Declared{Names: []string{"card"}})
 		for n := int64(0); n < pool && x != nil; n++ {
 			if got := x.Times(0, Hash{Hi: uint64(n)}); len(got) != counts[n+1] || x.newest != list.From(from).Newest() {
 				t.Fatalf("sequence %d, from %d on, erases %d at %v", i, from, n, got)
@@ -111,7 +111,7 @@ func BenchmarkAMillionTombstones(b *testing.B) {
 		}
 	})
 	b.Run("look up", func(b *testing.B) {
-		x := s.Erasures(Marker{}, 0, []string{"card"})
+		x := s.Erasures(Marker{}, 0, Declared{Names: []string{"card"}})
 		for n := uint64(count); b.Loop(); n++ {
 			x.Times(0, Hash{Hi: n})
 		}

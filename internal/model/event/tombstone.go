@@ -15,7 +15,8 @@ const TombstoneSize = HashSize + 8
 // A Marker makes the second keyed hash, by which an erased identifier is recognised without keeping its own.
 type Marker struct{ key sipKey }
 
-// Mark returns an identifier's second hash. A tombstone with this mark erases the identifier from every field.
+// Mark returns an identifier's second hash. A tombstone with this mark erases the identifier from every field, derived ones too.
+// Only releases before 0.7 made such tombstones.
 func (m Marker) Mark(identifier Hash) Hash {
 	var encoded [HashSize]byte
 	return m.key.hash(identifier.Append(encoded[:0]))
@@ -41,7 +42,14 @@ func (m Marker) MarkIn(field string, identifier Hash) Hash {
 	return m.Mark(identifier).Plus(fieldOffset(field))
 }
 
-// fieldOffset is added to a mark, so that one keyed hash of an identifier finds both kinds of tombstone.
+// MarkInSent returns the mark that erases an identifier from every field that callers send, also from those that are declared later.
+// It spares the derived fields, whose values other people share. It needs version.Fourth.
+func (m Marker) MarkInSent(identifier Hash) Hash { return m.Mark(identifier).Plus(sentOffset) }
+
+// sentOffset leaves a mark's low bits as they are. The filter goes by those, so one look finds both kinds of mark for many fields.
+var sentOffset = Hash{Hi: 1}
+
+// fieldOffset is added to a mark, so that one keyed hash of an identifier finds every kind of tombstone.
 func fieldOffset(name string) Hash { return sipKey{}.hash([]byte(name)) }
 
 // A Tombstone is all that remains of an erased identifier.
@@ -95,9 +103,9 @@ func (s Sequence) ErasesUntil(marks []Hash, fields []string, after int64) (until
 	for _, mark := range marks {
 		ours[mark] = true
 	}
-	offsets := []Hash{{}}
+	offsets := []Hash{{}, sentOffset}
 	for _, name := range fields {
-		offsets = append(offsets, fieldOffset(name))
+		offsets = append(offsets, fieldOffset(name), fieldOffset(name).Minus(sentOffset))
 	}
 	until = after
 	for _, p := range s.pages {
@@ -112,27 +120,34 @@ func (s Sequence) ErasesUntil(marks []Hash, fields []string, after int64) (until
 	return until
 }
 
+// Declared is what tombstones need to know of the fields.
+type Declared struct {
+	Names   []string // by number
+	Derived FieldMask
+}
+
 // Erasures finds erased identifiers in events. It never changes, and nil stands for none.
 type Erasures struct {
 	marker   Marker
 	offsets  [MaxFields]Hash // by field number
+	derived  FieldMask
 	sequence Sequence
 	from     int // the first of it that counts
 	newest   int64
 }
 
 // NewErasures is Sequence.Erasures for a list.
-func NewErasures(marker Marker, list TombstoneList, fields []string) *Erasures {
+func NewErasures(marker Marker, list TombstoneList, fields Declared) *Erasures {
 	return Sequence{}.With(list).Erasures(marker, 0, fields)
 }
 
-// Erasures returns those from a position on, or nil if there are none. They are for events whose fields have these names, by number.
-func (s Sequence) Erasures(marker Marker, from int, fields []string) *Erasures {
+// Erasures returns those from a position on, or nil if there are none.
+func (s Sequence) Erasures(marker Marker, from int, fields Declared) *Erasures {
 	if from >= s.Len() {
 		return nil
 	}
-	x := &Erasures{marker: marker, sequence: s, from: from}
-	for number, name := range fields {
+	x := &Erasures{marker: marker, derived: fields.Derived, sequence: s, from: from}
+	for number, name := range fields.Names {
 		x.offsets[number] = fieldOffset(name)
 	}
 	pages := s.pages[from/PageTombstones:]
@@ -163,7 +178,7 @@ func (x *Erasures) From(position int) *Erasures {
 
 // Earlier returns those that the sequence has before these, or nil.
 func (x *Erasures) Earlier() *Erasures {
-	earlier := x.sequence.First(x.from).Erasures(x.marker, 0, nil)
+	earlier := x.sequence.First(x.from).Erasures(x.marker, 0, Declared{Derived: x.derived})
 	if earlier != nil {
 		earlier.offsets = x.offsets
 	}
@@ -175,7 +190,7 @@ func (x *Erasures) MarksIn(fields FieldMask) iter.Seq[Hash] {
 	return func(yield func(Hash) bool) {
 		for i := x.from; i < x.sequence.Len() && fields != 0; i++ {
 			mark := x.sequence.Get(i).Mark
-			if !yield(mark) {
+			if !yield(mark) || fields&^x.derived != 0 && !yield(mark.Minus(sentOffset)) {
 				return
 			}
 			for m := fields; m != 0; m &= m - 1 {
@@ -194,7 +209,11 @@ func (x *Erasures) Times(field uint8, identifier Hash) []int64 {
 
 // TimesOfMark is Times for the identifier of which Marker.Mark gives this.
 func (x *Erasures) TimesOfMark(field uint8, mark Hash) []int64 {
-	return x.appendTimes(x.appendTimes(nil, mark), mark.Plus(x.offsets[field]))
+	times := x.appendTimes(x.appendTimes(nil, mark), mark.Plus(x.offsets[field]))
+	if x.derived.Has(field) {
+		return times
+	}
+	return x.appendTimes(times, mark.Plus(sentOffset))
 }
 
 func (x *Erasures) appendTimes(times []int64, mark Hash) []int64 {

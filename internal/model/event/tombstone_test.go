@@ -26,10 +26,10 @@ func TestAnErasureTakesOnlyItsIdentifierFromOnlyOlderEvents(t *testing.T) {
 			t.Fatal(err)
 		}
 		copyID := e.Copy
-		if NewErasures(NewHasher([]byte("other")).Marker(), list, nil).Scrubbed(&e) != nil {
+		if NewErasures(NewHasher([]byte("other")).Marker(), list, Declared{}).Scrubbed(&e) != nil {
 			t.Error("a tombstone works under another secret")
 		}
-		NewErasures(hasher.Marker(), list, []string{"card", "device", "amount", "payee", "country"}).Scrub(&e)
+		NewErasures(hasher.Marker(), list, Declared{Names: []string{"card", "device", "amount", "payee", "country"}}).Scrub(&e)
 		if e.Present() != kept || e.Copy != copyID || string(e.ID()) != "order" || e.Identifier(1) != device ||
 			e.Integer(2) != -5 || string(e.Label(4)) != "NL" {
 			t.Errorf("at %d the event became %+v", time, e)
@@ -65,11 +65,11 @@ func TestATombstoneForOneFieldFollowsItsName(t *testing.T) {
 		if err := e.Decode(b.Append(nil, hasher, Head{ID: "order", Time: c.time})); err != nil {
 			t.Fatal(err)
 		}
-		if lost := NewErasures(marker, c.list, c.fields).Fields(&e); lost != c.lost {
+		if lost := NewErasures(marker, c.list, Declared{Names: c.fields}).Fields(&e); lost != c.lost {
 			t.Errorf("with %d tombstones, the fields %v at %d lose %b, want %b", c.list.Len(), c.fields, c.time, lost, c.lost)
 		}
 	}
-	x := NewErasures(marker, inAccount, []string{"merchant", "account"})
+	x := NewErasures(marker, inAccount, Declared{Names: []string{"merchant", "account"}})
 	for field, want := range []bool{false, true} {
 		if got := slices.Contains(slices.Collect(x.MarksIn(1<<uint8(field))), marker.Mark(value)); got != want {
 			t.Errorf("field %d has the identifier among its marks: %v", field, got)
@@ -99,7 +99,7 @@ func TestAnErasedIdentifierIsFoundInAnyRowOfAFrame(t *testing.T) {
 		field := 2 + row%(fields-2)
 		for name, found := range map[string]bool{names[field]: true, "another": false} {
 			erased := sequence.With(TombstoneList{}.With(Tombstone{hasher.Marker().MarkIn(name, identifier(row, field)), 100}))
-			if erased.Erasures(hasher.Marker(), 0, names).HasAnyIn(frame) != found {
+			if erased.Erasures(hasher.Marker(), 0, Declared{Names: names}).HasAnyIn(frame) != found {
 				t.Errorf("row %d's field %d was erased from %s: want found to be %v", row, field, name, found)
 			}
 		}
@@ -118,5 +118,26 @@ func TestEachMarkGivesTheMarksInOrder(t *testing.T) {
 		}
 		next := hasher.Identifier(fmt.Append(nil, n))
 		identifiers, want = next.Append(identifiers), append(want, hasher.Marker().Mark(next))
+	}
+}
+
+func TestATombstoneForTheSentFieldsSparesTheDerivedOnes(t *testing.T) {
+	hasher := NewHasher([]byte("secret"))
+	marker, value := hasher.Marker(), hasher.Identifier([]byte("411111"))
+	var b Builder
+	for field := range uint8(3) {
+		b.SetIdentifier(field, value)
+	}
+	var e Event
+	if err := e.Decode(b.Append(nil, hasher, Head{ID: "a", Time: 50})); err != nil {
+		t.Fatal(err)
+	}
+	list := Tombstone{marker.MarkInSent(value), 100}.Append(nil)
+	x := NewErasures(marker, list, Declared{Names: []string{"account", "bin", "added later"}, Derived: 0b010})
+	if lost := x.Fields(&e); lost != 0b101 || e.Decode(x.Scrubbed(&e)) != nil || x.Has(&e) {
+		t.Errorf("the event loses the fields %b", lost)
+	}
+	if !slices.Contains(slices.Collect(x.MarksIn(0b001)), marker.Mark(value)) {
+		t.Error("a search by key would miss the identifier")
 	}
 }

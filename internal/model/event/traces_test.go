@@ -29,7 +29,7 @@ func TestAScrubbedEventConfirmsNoGuessAtItsIdentifier(t *testing.T) {
 			mark(raw)
 			e := decode(t, raw)
 			list := TombstoneList{}.With(Tombstone{hasher.Marker().Mark(e.Identifier(0)), 200})
-			return NewErasures(hasher.Marker(), list, []string{"card", "amount"}).Scrubbed(e), e.AppendSlim(nil, 1<<1)
+			return NewErasures(hasher.Marker(), list, Declared{Names: []string{"card", "amount"}}).Scrubbed(e), e.AppendSlim(nil, 1<<1)
 		}
 		scrubbed, slim := remains("4242")
 		if otherScrubbed, otherSlim := remains("4243"); scrubbed == nil || !bytes.Equal(scrubbed, otherScrubbed) || !bytes.Equal(slim, otherSlim) {

@@ -11,8 +11,10 @@ import (
 
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/coordinator/jsonbody"
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/server/httpapi"
 )
@@ -90,7 +92,7 @@ func (h *handler) marksOfRequest(body []byte, view current.View) (marks []event.
 		case err != nil:
 			return nil, err
 		case everyField:
-			marks = append(marks, h.marksInEveryField(defs, identifier, field)...)
+			marks = append(marks, h.marksInEveryField(view.Map, identifier, field)...)
 		default:
 			marks = append(marks, h.Hasher.Marker().MarkIn(field.Name(), identifier))
 		}
@@ -139,17 +141,34 @@ func formerSpellings(defs *feature.Set, field feature.Field, value intake.Field)
 
 // marksInEveryField covers the identifier that a value is in its own field, and whatever each other field makes of the value.
 // A cleaned spelling stays within the field that cleans it so: the key "ABC" is the email "abc", but not the key "abc".
-func (h *handler) marksInEveryField(defs *feature.Set, identifier event.Hash, value intake.Field) []event.Hash {
-	marker := h.Hasher.Marker()
-	marks := []event.Hash{marker.Mark(identifier)}
-	for _, field := range defs.Fields {
-		other, err := h.identifier(defs, value.Renamed(field.Name))
+func (h *handler) marksInEveryField(m *cluster.Map, identifier event.Hash, value intake.Field) []event.Hash {
+	everywhere := []event.Hash{identifier}
+	var marks []event.Hash
+	for _, field := range m.Features.Fields {
+		other, err := h.identifier(m.Features, value.Renamed(field.Name))
 		switch {
-		case err != nil || slices.Contains(marks, marker.Mark(other)): // the field can't hold the value, or it is covered
+		case err != nil || slices.Contains(everywhere, other): // the field can't hold the value, or it is covered
 		case field.Type == feature.Key:
-			marks = append(marks, marker.Mark(other))
+			everywhere = append(everywhere, other)
 		default:
-			marks = append(marks, marker.MarkIn(field.Name, other))
+			marks = append(marks, h.Hasher.Marker().MarkIn(field.Name, other))
+		}
+	}
+	return append(h.marksInSent(m, everywhere), marks...)
+}
+
+// marksInSent erases identifiers from all fields but the derived ones. Until the upgrade from 0.6 is finished, that takes a mark for each field.
+func (h *handler) marksInSent(m *cluster.Map, identifiers []event.Hash) (marks []event.Hash) {
+	marker, defs := h.Hasher.Marker(), m.LatestFeatures()
+	for _, identifier := range identifiers {
+		if m.Active >= version.Fourth {
+			marks = append(marks, marker.MarkInSent(identifier))
+			continue
+		}
+		for number, field := range defs.Fields {
+			if defs.Identifiers().Has(uint8(number)) && !field.IsDerived() {
+				marks = append(marks, marker.MarkIn(field.Name, identifier))
+			}
 		}
 	}
 	return marks

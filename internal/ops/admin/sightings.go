@@ -21,7 +21,8 @@ const callsPerQuery = 1 << 15
 
 // sight adds up the answers of one replica of each shard. It asks all shards at once, as findIDs does.
 func (f *fanout) sight(ctx context.Context, q inspect.Query) (*inspect.Found, error) {
-	q.Fields = f.m.LatestFeatures().FieldNames()
+	declared := f.m.LatestFeatures().ForTombstones()
+	q.Fields, q.Derived = declared.Names, declared.Derived
 	answers := make([]inspect.Found, len(f.m.Shards))
 	asking, ctx := errgroup.WithContext(ctx)
 	for i, s := range f.m.Shards {

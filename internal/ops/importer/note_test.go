@@ -179,7 +179,7 @@ features: [{name: auths, events: [auth], by: [card], window: 1h}]`)))
 		if report, err := Run(t.Context(), o); err != nil || report.Loaded != 2 {
 			t.Fatalf("got %+v, %v, and %d tombstones", report, err, restored.Map.Tombstones.Len())
 		}
-		erasures := restored.Map.Tombstones.Erasures(restored.Hasher.Marker(), 0, restored.Map.Features.FieldNames())
+		erasures := restored.Map.Tombstones.Erasures(restored.Hasher.Marker(), 0, restored.Map.Features.ForTombstones())
 		var e event.Event
 		must.Succeed(t, e.Decode(restored.Log()[0]))
 		erasures.Scrub(&e)

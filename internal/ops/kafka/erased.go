@@ -44,7 +44,7 @@ func (o *Options) scrub(ctx context.Context, view current.View, events [][]byte)
 		}
 		o.Live.Adopt(m)
 	}
-	erasures := m.Tombstones.Erasures(o.Live.Hasher().Marker(), 0, m.Features.FieldNames())
+	erasures := m.Tombstones.Erasures(o.Live.Hasher().Marker(), 0, m.Features.ForTombstones())
 	calls, ended := map[int]*coordinator.Call{}, make(chan int, len(events))
 	var e event.Event
 	for i, encoded := range events {

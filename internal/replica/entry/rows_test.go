@@ -52,7 +52,7 @@ func FuzzRows(f *testing.F) {
 
 func TestASweepTakesAnEarlierReleasesChecksumFromAnEventThatShowsNoIdentifier(t *testing.T) {
 	hasher := event.NewHasher(nil)
-	erasures := event.NewErasures(hasher.Marker(), event.TombstoneList{}.With(event.Tombstone{At: 1}), nil)
+	erasures := event.NewErasures(hasher.Marker(), event.TombstoneList{}.With(event.Tombstone{At: 1}), event.Declared{})
 	imported := new(event.Builder).Append(nil, hasher, event.Head{})
 	called, earlier := bytes.Clone(imported), bytes.Clone(imported)
 	event.Call{Sender: 7, Variant: 9}.Mark(called)

@@ -117,7 +117,7 @@ func (r *Eraser) Adopt() {
 	if r.Shard == cluster.Control {
 		return
 	}
-	r.Erasures = r.state.sequence.Erasures(r.marker, 0, r.Defs.FieldNames())
+	r.Erasures = r.state.sequence.Erasures(r.marker, 0, r.Defs.ForTombstones())
 	if r.Erasures != nil {
 		r.Files.SetErasures(r.Erasures)
 		r.flagErasures()
@@ -126,8 +126,8 @@ func (r *Eraser) Adopt() {
 
 // flagErasures finds the tombstones that the counters haven't been amended for.
 func (r *Eraser) flagErasures() {
-	r.flagged = r.state.sequence.Erasures(r.marker, r.Amended, r.Defs.FieldNames())
-	r.Files.Amended.Store(r.state.sequence.First(r.Amended).Erasures(r.marker, 0, r.Defs.FieldNames()))
+	r.flagged = r.state.sequence.Erasures(r.marker, r.Amended, r.Defs.ForTombstones())
+	r.Files.Amended.Store(r.state.sequence.First(r.Amended).Erasures(r.marker, 0, r.Defs.ForTombstones()))
 }
 
 // Flagged returns the erasures that the counters haven't been amended for, or nil.

@@ -131,8 +131,8 @@ func (r *Eraser) endForesight() {
 
 // foresee reads the log twice, so that the loop has to watch the rows only from when it is nearly level.
 func (r *Eraser) foresee(ofMap event.Sequence) {
-	names := r.Defs.FieldNames()
-	rules, unamended := record.NewRules(r.Defs, ofMap.Erasures(r.marker, 0, names), r.marker), ofMap.Erasures(r.marker, r.Amended, names)
+	fields := r.Defs.ForTombstones()
+	rules, unamended := record.NewRules(r.Defs, ofMap.Erasures(r.marker, 0, fields), r.marker), ofMap.Erasures(r.marker, r.Amended, fields)
 	f := &foresight{sequence: ofMap, defs: r.Defs, began: r.Host.Now(), peers: map[cluster.NodeID]int{}}
 	r.finder.foresight = f
 	earlier, memory, read := r.finder.found, r.Counters.Memory()/memoryPerMemberByte, r.Saved

@@ -32,9 +32,10 @@ const loggedEarly = 70 * feature.Second
 
 // A Query asks what some tombstones' marks would erase from the events that are dated from Since on, however far ahead.
 type Query struct {
-	Marks  []event.Hash
-	Fields []string // the current map's, which the replica's node may lack
-	Since  int64
+	Marks   []event.Hash
+	Fields  []string // the current map's, which the replica's node may lack
+	Derived event.FieldMask
+	Since   int64
 	// WithGuests asks for the guests. Calls, if there are any, asks which of them are at home.
 	WithGuests bool
 	Calls      []uint64
@@ -73,7 +74,7 @@ func (q *Query) erasures(marker event.Marker) *event.Erasures {
 	for _, mark := range q.Marks {
 		list = event.Tombstone{Mark: mark, At: math.MaxInt64}.Append(list)
 	}
-	return event.NewErasures(marker, list, q.Fields)
+	return event.NewErasures(marker, list, event.Declared{Names: q.Fields, Derived: q.Derived})
 }
 
 // mostCounted bounds the calls that a search remembers, so as to count once any that was logged again soon afterwards.

@@ -142,7 +142,7 @@ func BenchmarkSegment(b *testing.B) {
 // sweep erases a card, and so writes its segment again.
 func sweep(log *shardlog.Log, card event.Hash, unpacksAll bool) {
 	mark := hasher.Marker().Mark(card)
-	erasures := event.NewErasures(hasher.Marker(), event.Tombstone{Mark: mark, At: math.MaxInt64}.Append(nil), nil)
+	erasures := event.NewErasures(hasher.Marker(), event.Tombstone{Mark: mark, At: math.MaxInt64}.Append(nil), event.Declared{})
 	r := &shardlog.Rewriting{Before: math.MaxUint64, Keys: shardlog.Keys{Key(mark)}, Edit: func(e shardlog.Entry) []byte { return entry.Scrub(erasures, e) }}
 	if unpacksAll {
 		r.Keys = nil
