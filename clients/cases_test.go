@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -38,16 +39,19 @@ const (
 //	score N COMMAND -> RESULT        is repeat for events of one card that may fail. Any ok count of them must still be right
 //	crowd N COMMAND -> RESULT        runs it N times at once
 //	eventually COMMAND -> RESULT     runs it until it gives that
+//	in LIBRARY STEP                  is a step for one library's forms alone
 //
 // Besides a driver's commands there are "front0 mode=MODE", "close idle" for idle connections, "fronts" for their
-// report, and "cluster card=CARD" for the Go client's view. $me differs for each case and driver, and $time is that of
-// the last event.
+// report, "deafen" to have 127.0.0.3 ignore dials to $port0, and "cluster card=CARD" for the Go client's view. $me differs
+// for each case and driver, and $time is that of the last event.
 func TestEveryLibraryPassesTheSharedCases(t *testing.T) {
 	drivers := startDrivers(t)
 	s := startStage(t, featureFile)
 	s.addImpostor(t)
 	s.variables["standby"] = devtest.Start(t, devcluster.Options{Nodes: 1, Seats: 1, Standby: true, Features: featureFile}).Nodes[0].Addr
 	s.variables["huge"] = strings.Repeat("x", 70_000)
+	s.variables["emoji"] = spoiledFields(strings.Repeat(`\ud83d\ude00`, 1000))
+	s.variables["controls"] = spoiledFields(strings.Repeat(`\u0001`, 1000))
 
 	for number, text := range strings.Split(string(must.Get(os.ReadFile("testdata/cases.txt"))), "\n== ")[1:] {
 		title, steps, _ := strings.Cut(text, "\n")
@@ -63,6 +67,14 @@ func TestEveryLibraryPassesTheSharedCases(t *testing.T) {
 			}
 		})
 	}
+}
+
+// spoiledFields gives one value to each of the fields that no feature needs.
+func spoiledFields(value string) (fields string) {
+	for name := 'a'; name <= 'l'; name++ {
+		fields += fmt.Sprintf(" text.%c=%s", name, value)
+	}
+	return fields
 }
 
 func performTogether(t *testing.T, s *stage, actors []*actor, step string) {
@@ -97,15 +109,19 @@ func newActor(t *testing.T, s *stage, d *driver, number int) *actor {
 	for name, server := range a.fronts.servers {
 		a.variables[name] = server.Listener.Addr().String()
 	}
+	_, a.variables["port0"], _ = strings.Cut(a.variables["front0"], ":")
 	return a
 }
 
 func (a *actor) perform(step string, halfway func()) error {
+	step = strings.TrimPrefix(step, "in "+a.driver.library+" ")
 	step, want, _ := strings.Cut(step, " -> ")
 	verb, rest, _ := strings.Cut(step, " ")
 	count, command, _ := strings.Cut(rest, " ")
 	times, _ := strconv.Atoi(count)
 	switch verb {
+	case "in":
+		return nil
 	case "eventually":
 		want, command := a.expand(want, 0), a.expand(rest, 0)
 		return retry(devtest.Context(a.t), func() error { return a.check(want, command) })
@@ -166,6 +182,8 @@ func (a *actor) run(commands []string) ([]words, error) {
 	case "close":
 		devtest.Eventually(a.t, a.fronts.closeIdle)
 		return nil, nil
+	case "deafen":
+		return nil, deafen(a.t, "127.0.0.3:"+a.variables["port0"])
 	case "cluster":
 		values, err := a.stage.read(a.t, unescape(parseWords(rest)["card"]))
 		return []words{values}, err
@@ -210,7 +228,7 @@ func (a *actor) score(got words) error {
 // retry is devtest.Eventually for a goroutine other than the test's.
 func retry(ctx context.Context, check func() error) error {
 	for {
-		if err := check(); err == nil || ctx.Err() != nil {
+		if err := check(); err == nil || errors.Is(err, errDriverGone) || ctx.Err() != nil {
 			return err
 		}
 		time.Sleep(20 * time.Millisecond)

@@ -3,6 +3,7 @@ package clients
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os/exec"
@@ -24,15 +25,24 @@ import (
 //	record id=ID [type=TYPE] [time=MS] [strict=yes]  with the words of counts
 //	counts show=NAME,... [features=NAME,...] [timeout=MS] [text.FIELD=VALUE] [int.FIELD=VALUE] [bool.FIELD=VALUE]
 //	       [window=FEATURE from=MS [to=SECONDS_AGO]]
+//	name host=NAME records=IP,...|silent             sets what a look-up gives
+//	lookups                                          gives silent=N, the look-ups that wait for an answer
+//	threads allowed=true|false                       sets whether the library can start a thread
 //	bare port=PORT request=TEXT                      writes to a socket and reads once, without the library
 //
-// A call gives mistake=CODE:FIELD, or else outcome, sends, duplicate, time, warnings, window, from, since, micros and each feature of show.
+// A call gives mistake=CODE:FIELD, or else outcome, sends, duplicate, time, warnings, window, from, since, micros, each feature of
+// show, and the age of the first. TypeScript adds json, that feature's value in JSON.stringify. Python has two more commands:
+//
+//	fork                    has a child use the client while the parent does, and gives child=raised and answered=20
+//	interrupt to=ADDRESS    closes a new client at each line of a call in turn, as a signal handler might, and gives lines=N
 type driver struct {
-	name    string
+	form
 	process *exec.Cmd
 	input   io.Writer
 	output  *bufio.Reader
 }
+
+var errDriverGone = errors.New("the driver has died or hung")
 
 // words are the KEY=VALUE words of a command or a result.
 type words map[string]string
@@ -52,7 +62,7 @@ func startDriver(tb testing.TB, f form, dir string) *driver {
 	process := exec.Command(f.argv[0], f.argv[1:]...) //nolint:noctx // it must end by itself
 	process.Dir, process.Stderr = dir, &complaints
 	input := must.Get(process.StdinPipe())
-	d := &driver{name: f.name, process: process, input: input, output: bufio.NewReader(must.Get(process.StdoutPipe()))}
+	d := &driver{form: f, process: process, input: input, output: bufio.NewReader(must.Get(process.StdoutPipe()))}
 	must.Succeed(tb, process.Start())
 	tb.Cleanup(func() {
 		defer d.killIfStuck().Stop()
@@ -73,7 +83,7 @@ func (d *driver) obey(commands ...string) (results []words, _ error) {
 	fmt.Fprintln(d.input, strings.Join(commands, "\t"))
 	line, err := d.output.ReadString('\n')
 	if err != nil {
-		return nil, fmt.Errorf("the driver has died or hung: %w", err)
+		return nil, fmt.Errorf("%w: %w", errDriverGone, err)
 	}
 	for result := range strings.SplitSeq(line, "\t") {
 		results = append(results, parseWords(result))

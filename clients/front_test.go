@@ -3,6 +3,7 @@ package clients
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -18,7 +20,8 @@ import (
 )
 
 // fronts are two HTTP servers before the proxy. They note what a library sends, and stage the faults that a real
-// server has only rarely or after minutes. They always pass on a connection's greeting.
+// server has only rarely or after minutes. They always pass on a connection's greeting,
+// and only the mode drain changes its reply.
 type fronts struct {
 	proxy   string
 	servers map[string]*httptest.Server
@@ -28,18 +31,21 @@ type fronts struct {
 	modeChanged         chan struct{}
 	connections, closed int
 	idle                map[net.Conn]bool
+	unanswered          map[string]bool // the callers' addresses of connections that have yet to get a reply
+	mostUnanswered      int
 	events              []sentEvent // since a mode was last set
 }
 
 type sentEvent struct {
 	stamp   string
+	age     string
 	timeout int
 	strict  bool
 }
 
 func startFronts(tb testing.TB, proxy string) *fronts {
 	f := &fronts{proxy: proxy, servers: map[string]*httptest.Server{}, modes: map[string]string{}, modeChanged: make(chan struct{})}
-	f.idle = map[net.Conn]bool{}
+	f.idle, f.unanswered = map[net.Conn]bool{}, map[string]bool{}
 	for _, name := range []string{"front0", "front1"} {
 		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { f.serve(name, w, r) }))
 		server.Config.ConnState = f.noteConnection
@@ -61,6 +67,8 @@ func (f *fronts) noteConnection(conn net.Conn, state http.ConnState) {
 	}
 	if state == http.StateNew {
 		f.connections++
+		f.unanswered[conn.RemoteAddr().String()] = true
+		f.mostUnanswered = max(f.mostUnanswered, len(f.unanswered))
 	}
 	if state == http.StateClosed {
 		f.closed++
@@ -81,6 +89,20 @@ func (f *fronts) closeIdle() error {
 	return nil
 }
 
+// deafen has an address ignore dials, as a dead machine does, by filling a listener's backlog.
+func deafen(tb testing.TB, addr string) error {
+	listener, err := net.Listen("tcp", addr) //nolint:noctx // it doesn't wait
+	if err != nil {
+		return err
+	}
+	tb.Cleanup(func() { _ = listener.Close() })
+	shortened := must.Get(listener.(*net.TCPListener).SyscallConn()).Control(func(fd uintptr) { err = syscall.Listen(int(fd), 0) })
+	if filler, err := net.DialTimeout("tcp", addr, time.Second); err == nil { //nolint:noctx // it has a timeout
+		tb.Cleanup(func() { _ = filler.Close() })
+	}
+	return errors.Join(shortened, err)
+}
+
 func (f *fronts) setMode(name, mode string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -90,7 +112,8 @@ func (f *fronts) setMode(name, mode string) {
 	f.modeChanged = make(chan struct{})
 }
 
-// report gives the number of connections, of events and of their different times, and the range of their timeouts.
+// report gives the number of connections, the most dials at once, the number of events and of their different times, the
+// range of their timeouts, and the last one's Stamp-Age-Ms.
 func (f *fronts) report() words {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -104,7 +127,9 @@ func (f *fronts) report() words {
 		}
 	}
 	report := fmt.Sprintf("connections=%d closed=%d events=%d strict=%d times=%d", f.connections, f.closed, len(f.events), strict, len(stamps))
+	report += fmt.Sprintf(" open=%d dials=%d", f.connections-f.closed, f.mostUnanswered)
 	if len(timeouts) > 0 {
+		report += " age=" + f.events[len(f.events)-1].age
 		report += fmt.Sprintf(" shortest=%d longest=%d", slices.Min(timeouts), slices.Max(timeouts))
 	}
 	return parseWords(report)
@@ -116,14 +141,14 @@ func (f *fronts) note(name string, r *http.Request, body []byte) (mode string, c
 		Stamp  json.RawMessage
 		Fields map[string]any
 	}
-	if json.Unmarshal(body, &request) == nil && len(request.Fields) == 0 {
-		return "pass", nil
-	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if json.Unmarshal(body, &request) == nil && len(request.Fields) == 0 && f.modes[name] != "drain" {
+		return "pass", nil
+	}
 	if query := r.URL.Query(); r.URL.Path == "/v1/events" {
 		timeout, _ := strconv.Atoi(query.Get("timeout_ms"))
-		f.events = append(f.events, sentEvent{string(request.Stamp), timeout, query.Get("strict") == "true"})
+		f.events = append(f.events, sentEvent{string(request.Stamp), r.Header.Get("Stamp-Age-Ms"), timeout, query.Get("strict") == "true"})
 	}
 	if mode = f.modes[name]; mode == "drop_once" {
 		f.modes[name] = "pass"
@@ -137,16 +162,24 @@ func (f *fronts) serve(name string, w http.ResponseWriter, r *http.Request) {
 	if mode == "hang" {
 		<-changed
 	}
+	if mode == "slow_way" {
+		time.Sleep(300 * time.Millisecond)
+	}
 	status, reply := cannedReply(mode)
 	if status == 0 {
 		status, reply = f.forward(r, body)
 	}
+	f.mu.Lock()
+	delete(f.unanswered, r.RemoteAddr)
+	f.mu.Unlock()
 	w.Header().Set("Content-Length", strconv.Itoa(len(reply)))
 	piece := len(reply)
 	switch mode {
 	case "drop_once":
 		panic(http.ErrAbortHandler)
-	case "last":
+	case "lose":
+		<-changed
+	case "last", "drain":
 		w.Header().Set("Connection", "close")
 	case "chunked":
 		w.Header().Del("Content-Length")
@@ -174,13 +207,17 @@ func (f *fronts) forward(r *http.Request, body []byte) (status int, reply string
 
 // cannedReply returns a status of 0 for the modes in which the proxy answers.
 func cannedReply(mode string) (status int, reply string) {
-	now := `"` + time.Now().UTC().Format(time.RFC3339) + `"`
+	clock := time.Now().UTC()
+	if mode == "clock_skew" {
+		clock = clock.Add(time.Hour)
+	}
+	now := `"` + clock.Format(time.RFC3339Nano) + `"`
 	refusal := `"id": "a", "outcome": "refused", "duplicate": false, "as_of": ` + now +
-		`, "features": {"auths": {"status": "unavailable", "age_ms": 0, "reason": "` + mode + `"}}`
+		`, "features": {"auths": {"status": "unavailable", "age_ms": 700, "reason": "` + mode + `"}}`
 	switch mode {
 	case "overloaded", "no_majority":
 		return http.StatusServiceUnavailable, `{"time": ` + now + `, ` + refusal + `}`
-	case "clock_skew":
+	case "clock_skew", "slow_way":
 		return http.StatusServiceUnavailable, `{` + refusal + `}`
 	case "stale":
 		return http.StatusOK, `{"as_of": ` + now + `, "features": {
@@ -191,6 +228,8 @@ func cannedReply(mode string) (status int, reply string) {
 		return http.StatusServiceUnavailable, `{"error": {"code": "overloaded", "message": "too many connections"}}`
 	case "revoked":
 		return http.StatusUnauthorized, `{"error": {"code": "unauthenticated", "message": "unknown token"}}`
+	case "mistake":
+		return http.StatusBadRequest, `{"error": {"code": "invalid_window", "field": "w", "message": "it starts too early"}}`
 	case "page":
 		return http.StatusBadGateway, "<html>Bad Gateway</html>"
 	}

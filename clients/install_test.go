@@ -42,15 +42,18 @@ type form struct {
 }
 
 var forms = []form{
-	{"java", "java", []string{"java", "-cp", "velocity-client.jar:.", "Driver"}},
+	{"java", "java", []string{"java", "-Djdk.net.hosts.file=hosts", "-cp", "velocity-client.jar:.", "Driver"}},
 	{"python", "python", []string{"python3", "driver.py", "blocking"}},
 	{"asyncio", "python", []string{"python3", "driver.py", "asyncio"}},
+	// python-loops is a Python that has uvloop and gevent.
+	{"uvloop", "python", []string{"python-loops", "driver.py", "uvloop"}},
+	{"gevent", "python", []string{"python-loops", "driver.py", "gevent"}},
 	{"node", "typescript", []string{"node", "driver.mjs"}},
 }
 
 // startDrivers installs every library outside the checkout, and starts a driver for each form.
 func startDrivers(tb testing.TB) (drivers []*driver) {
-	for _, program := range []string{"java", "javac", "mvn", "python3", "pyproject-build", "node", "npm"} {
+	for _, program := range []string{"java", "javac", "mvn", "python3", "python-loops", "pyproject-build", "node", "npm"} {
 		needs.Program(tb, program)
 	}
 	if _, err := os.Stat("/usr/share/maven-repo/org/apache/maven/plugins/maven-jar-plugin"); err != nil {

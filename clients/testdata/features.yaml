@@ -1,4 +1,5 @@
-fields: { card: key, device: key, amount: integer, status: label, online: label, rev: revision }
+fields: { card: key, device: key, amount: integer, status: label, online: label, rev: revision,
+  a: key, b: key, c: key, d: key, e: key, f: key, g: key, h: key, i: key, j: key, k: key, l: key }
 features:
   - { name: auths, events: [auth], by: [card], window: 1h }
   - { name: spend, events: [auth], by: [card], window: 1h, sum: amount, revisions: latest, where: { status: [spent] } }

@@ -1,4 +1,5 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.example.velocity.Client;
 import com.example.velocity.Event;
@@ -12,13 +13,16 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.Security;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -34,6 +38,19 @@ import java.util.regex.Pattern;
 public final class Driver {
   private static final Pattern ESCAPE = Pattern.compile("\\\\u(\\w{4})");
   private static final Duration PATIENT = Duration.ofSeconds(30);
+  private static final Path HOSTS = Path.of(System.getProperty("jdk.net.hosts.file"));
+
+  private static volatile boolean threadsAllowed = true;
+  /** Every thread inherits this, so it can fail the making of one as the system's limit would. */
+  private static final ThreadLocal<Boolean> LIMIT = new InheritableThreadLocal<>() {
+    @Override
+    protected Boolean childValue(Boolean parent) {
+      if (!threadsAllowed && Thread.currentThread().getName().equals("velocity-client")) {
+        throw new OutOfMemoryError("unable to create native thread");
+      }
+      return parent;
+    }
+  };
 
   private volatile long ahead;
   private final Clock clock = ((InstantSource) () -> Instant.now().plusMillis(ahead)).withZone(ZoneOffset.UTC);
@@ -41,6 +58,9 @@ public final class Driver {
   private Socket bareSocket;
 
   public static void main(String[] arguments) throws Exception {
+    LIMIT.set(true);
+    Security.setProperty("networkaddress.cache.ttl", "0");
+    name("localhost", "127.0.0.1");
     Driver driver = new Driver();
     ExecutorService threads = Executors.newCachedThreadPool();
     BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
@@ -61,7 +81,7 @@ public final class Driver {
     }
   }
 
-  private String obey(String command) throws IOException {
+  private String obey(String command) throws IOException, InterruptedException {
     List<String> words = List.of(command.split(" "));
     Map<String, String> args = new HashMap<>();
     for (String word : words.subList(1, words.size())) {
@@ -74,9 +94,31 @@ public final class Driver {
         ahead = Long.parseLong(args.get("ahead"));
         yield "";
       }
+      case "name" -> name(args.get("host"), args.get("records"));
+      case "lookups" -> "silent=" + Thread.getAllStackTraces().values().stream().filter(Driver::looksUp).count();
+      case "threads" -> {
+        threadsAllowed = Boolean.parseBoolean(args.get("allowed"));
+        yield "";
+      }
       case "bare" -> bare(args);
       default -> call(words.get(0), args);
     };
+  }
+
+  /** A look-up reads the hosts file, and so waits for ever if that is a pipe. */
+  private static String name(String host, String records) throws IOException, InterruptedException {
+    Path next = Path.of("next-hosts");
+    if (records.equals("silent")) {
+      new ProcessBuilder("mkfifo", next.toString()).start().waitFor();
+    } else {
+      Files.writeString(next, (records + ",").replace(",", " " + host + "\n"));
+    }
+    Files.move(next, HOSTS, ATOMIC_MOVE);
+    return "";
+  }
+
+  private static boolean looksUp(StackTraceElement[] stack) {
+    return Arrays.stream(stack).anyMatch(frame -> frame.getMethodName().equals("getAllByName"));
   }
 
   private static String unescape(String word) {
@@ -174,6 +216,9 @@ public final class Driver {
     List<String> since = new ArrayList<>();
     reply.since().forEach((name, start) -> since.add(name + ":" + start.toEpochMilli()));
     words.add("since=" + String.join(",", since));
+    if (reply.feature(names[0]) instanceof Feature.Unavailable unavailable) {
+      words.add("age=" + unavailable.age().toMillis());
+    }
     for (String name : names) {
       words.add(name + "=" + show(reply.feature(name)));
     }

@@ -2,86 +2,80 @@
 
 import asyncio
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 from time import monotonic
 
 from ._connection import Attempt
 from ._endpoint import Endpoint
 from ._messages import Request
 from ._reply import Empty, MistakeError, Ok, Reply, Stale, Unavailable
+from ._state import State, clocks_agree, withholds_time
 
 # The flags that another address may not have. "overloaded" isn't one: a second send would only add to the load.
 _LOCAL_REASONS = frozenset(
     ("timeout", "no_majority", "catching_up", "disk", "clock_skew", "unauthenticated", "standby")
 )
-
-
-class Ration:
-    """Allows a second send for one call in ten, and a burst of twenty."""
-
-    _COST = 10
-    _MOST = 20 * _COST
-
-    def __init__(self) -> None:
-        self._credit = self._MOST
-
-    def earn(self) -> None:
-        self._credit = min(self._credit + 1, self._MOST)
-
-    def spend(self) -> bool:
-        if self._credit < self._COST:
-            return False
-        self._credit -= self._COST
-        return True
+_PROMPT_SECONDS = 0.25  # what a server allows a stamp for its way
 
 
 class Call:
-    """Goes to the best address, and to another if that fails or has used half of the time."""
+    """Goes to the best address, and to another if that fails or has used half of the time.
 
-    def __init__(self, request: Request, timeout: float, done: Callable[[Reply | MistakeError], object]) -> None:
-        self._request = request
-        self._started = monotonic()
-        self._timeout = check_timeout(timeout)
+    It runs on the endpoints' event loop. Its caller waits for `done` until the deadline, and then takes the result.
+    """
+
+    def __init__(self, request: Request, timeout: float, state: State, done: Callable[[], object]) -> None:
+        self.request = request
+        self.deadline = request.made + check_timeout(timeout)
+        self.over = False  # nothing more may be sent
+        self._hedge_after = timeout / 2
+        self._state = state
         self._done = done
-        self._pending: list[Attempt] = []
-        self._answered: list[tuple[Attempt, Reply]] = []
+        self._attempts: list[Attempt] = []
 
-    def start(self, endpoints: Sequence[Endpoint], ration: Ration) -> None:
-        """Must run on the endpoints' event loop."""
+    def start(self, endpoints: Sequence[Endpoint]) -> None:
         self._untried = list(endpoints)
         self._may_repeat = len(endpoints) == 1
-        self._ration = ration
-        ration.earn()
-        self._set_timer(self._timeout / 2, self._hedge)
+        self._state.ration.earn()
+        delay = self.request.made + self._hedge_after - monotonic()
+        self._hedge = asyncio.get_running_loop().call_later(delay, self._try_next)
         self._try_next()
 
-    def _set_timer(self, since_start: float, action: Callable[[], None]) -> None:
-        self._timer = asyncio.get_running_loop().call_later(self._started + since_start - monotonic(), action)
+    def take_result(self) -> Reply | MistakeError:
+        """Ends the call. Any thread may do so: an attempt that isn't marked as sent below never will be sent."""
+        self.over = True
+        request, state = self.request, self._state
+        results = [(attempt.sent, attempt.answer) for attempt in tuple(self._attempts)]
+        answers = [answer or request.failure("timeout", "unknown" if sent else "refused") for sent, answer in results]
+        replies = [answer for answer in answers if isinstance(answer, Reply)]
+        outcomes = {reply.outcome for reply in replies}
+        for answer in answers:
+            # A mistake says that nothing was stored, which must hold of the other send too.
+            if isinstance(answer, MistakeError) and outcomes <= {"refused", None}:
+                return answer
+        best = replace(max(replies, key=_merit) if len(replies) > 1 else (replies or [request.failure("timeout")])[0])
+        best.sends = sum(sent for sent, _ in results)
+        best.missing_age_ms = state.outage.note(request, best)
+        if request.time:
+            best.outcome = "stored" if "stored" in outcomes else "refused" if outcomes <= {"refused"} else "unknown"
+            is_sure = not request.stamped or best.outcome == "stored"
+            is_sure = is_sure or (state.trust.vouches_for(request) and not any(map(withholds_time, replies)))
+            best.time = request.time if is_sure else None
+            best.duplicate = best.duplicate and best.sends == 1
+        return best
 
-    def _hedge(self) -> None:
-        self._set_timer(self._timeout, self._conclude)
-        self._try_next()
-
-    def _try_next(self) -> None:
-        sends = len(self._pending) + sum(attempt.sent for attempt, _ in self._answered)
-        now, deadline = monotonic(), self._started + self._timeout
-        if not self._untried or now >= deadline or sends > 1 or (sends == 1 and not self._ration.spend()):
+    def on_answer(self, attempt: Attempt, answer: Reply | MistakeError) -> None:
+        if self.request.stamped and isinstance(answer, Reply):
+            answer = self.request.failure("timeout") if _came_too_late(attempt, answer) else answer
+            self._state.trust.note(self.request, answer)
+        attempt.answer = answer
+        if self.over:
             return
-        endpoint = min(self._untried, key=Endpoint.rank)
-        self._untried.remove(endpoint)
-        attempt = Attempt(endpoint, self._request, self._started, now + self._timeout / 2, deadline, self._on_answer)
-        self._pending.append(attempt)
-        endpoint.submit(attempt)
-
-    def _on_answer(self, attempt: Attempt, answer: Reply | MistakeError) -> None:
-        if attempt.withdrawn:
-            return
-        self._pending.remove(attempt)
         if isinstance(answer, MistakeError):
-            self._end(answer)
-            return
-        self._answered.append((attempt, answer))
-        reasons = _reasons(answer)
-        if "overloaded" in reasons:
+            self._untried.clear()
+            if not (self.request.time and any(other.sent and not other.answer for other in self._attempts)):
+                self._end()
+        elif "overloaded" in (reasons := _reasons(answer)):
             attempt.endpoint.avoid()
             self._untried.clear()
         elif answer.missing_reason != "absent" or reasons & _LOCAL_REASONS:
@@ -90,30 +84,42 @@ class Call:
                 self._untried.append(attempt.endpoint)  # it may only have closed an idle connection
             self._try_next()
         else:
-            self._conclude()
-        if not self._pending:
-            self._conclude()
+            self._end()
+        if all(other.answer for other in self._attempts):
+            self._end()
 
-    def _conclude(self) -> None:
-        if self._timer.cancelled():
+    def _try_next(self) -> None:
+        sends = sum(attempt.sent or not attempt.answer for attempt in self._attempts)
+        now = monotonic()
+        if self.over or not self._untried or now >= self.deadline or sends > 1:
             return
-        results = self._answered + [
-            (attempt, self._request.failure("timeout", "unknown" if attempt.sent else "refused"))
-            for attempt in self._pending
-        ]
-        self._end(_merge(self._request, [reply for _, reply in results], sum(attempt.sent for attempt, _ in results)))
+        if sends == 1 and not self._state.ration.spend():
+            return
+        endpoint = min(self._untried, key=Endpoint.rank)
+        self._untried.remove(endpoint)
+        attempt = Attempt(self, endpoint, now + self._hedge_after)
+        self._attempts.append(attempt)
+        endpoint.submit(attempt)
 
-    def _end(self, result: Reply | MistakeError) -> None:
-        self._timer.cancel()
-        for attempt in self._pending:
-            attempt.endpoint.withdraw(attempt)
-        self._done(result)
+    def _end(self) -> None:
+        if not self.over:
+            self.over = True
+            self._hedge.cancel()
+            self._done()
 
 
 def check_timeout(timeout: float) -> float:
     if not 0 < timeout <= 60:
         raise ValueError("the timeout is in seconds, and must be above 0 and at most 60")
     return timeout
+
+
+def _came_too_late(attempt: Attempt, reply: Reply) -> bool:
+    """Reports that a server has refused a stamp for its slow way, and not for a wrong clock."""
+    if reply.outcome != "refused" or reply.time or not reply.as_of:
+        return False
+    now, offset = monotonic(), attempt.call.request.clock_offset()
+    return now - attempt.sent_at > _PROMPT_SECONDS and clocks_agree(reply.as_of, attempt.sent_at + offset, now + offset)
 
 
 def _reasons(reply: Reply) -> set[str]:
@@ -123,17 +129,3 @@ def _reasons(reply: Reply) -> set[str]:
 def _merit(reply: Reply) -> tuple[int, bool, bool, bool]:
     exact = sum(isinstance(feature, (Ok, Empty)) for feature in reply.features.values())
     return exact, reply.outcome == "stored", reply.as_of is not None, reply.missing_reason != "unreachable"
-
-
-def _merge(request: Request, replies: list[Reply], sends: int) -> Reply:
-    """Takes the values of the best reply, and the outcome of all together."""
-    best = replies[0] if len(replies) == 1 else max(replies, key=_merit, default=request.failure("timeout"))
-    best.sends = sends
-    if request.time:
-        outcomes = {reply.outcome for reply in replies}
-        # A retry mustn't carry a stamp that no server's clock has confirmed, or that a server has withheld.
-        doubted = sends == 0 or any(reply.as_of and not reply.time for reply in replies)
-        best.outcome = "stored" if "stored" in outcomes else "refused" if outcomes <= {"refused"} else "unknown"
-        best.time = None if request.stamped and doubted and best.outcome != "stored" else request.time
-        best.duplicate = best.duplicate and sends == 1
-    return best

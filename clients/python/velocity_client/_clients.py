@@ -1,21 +1,27 @@
 """The asyncio client, and the blocking one that runs it on a thread."""
 
 import asyncio
+import contextlib
 import os
 import re
 import ssl
 import threading
-from collections.abc import Sequence
+import time as clock
+from collections.abc import Callable, Sequence
 from datetime import datetime
-from queue import SimpleQueue
+from functools import partial
 from typing import Self
 
-from ._call import Call, Ration, check_timeout
+from ._call import Call, check_timeout
 from ._endpoint import Endpoint
+from ._loop import LoopThread
 from ._messages import Fields, Request, Windows, encode_event, encode_read
 from ._reply import MistakeError, Reply
+from ._state import State, clocks_agree
 
 _File = str | os.PathLike[str]
+
+_TIMER_SECONDS = 0.001  # an event loop rounds its waits up to this
 
 
 class AsyncClient:
@@ -25,7 +31,9 @@ class AsyncClient:
         """Use `connect`."""
         self._endpoints = endpoints
         self._timeout = timeout
-        self._ration = Ration()
+        self._state = State()
+        self._loop = asyncio.get_running_loop()
+        self._process = os.getpid()
         self._closed = False
 
     @classmethod
@@ -42,7 +50,7 @@ class AsyncClient:
         try:
             await client._make_contact()
         except BaseException:
-            client.close()
+            client._close_endpoints()
             raise
         return client
 
@@ -67,8 +75,10 @@ class AsyncClient:
 
     def close(self) -> None:
         self._closed = True
-        for endpoint in self._endpoints:
-            endpoint.close()
+        if os.getpid() == self._process:
+            # A signal handler may have interrupted the loop anywhere.
+            with contextlib.suppress(RuntimeError):  # the loop may have been closed
+                self._loop.call_soon_threadsafe(self._close_endpoints)
 
     async def __aenter__(self) -> Self:
         return self
@@ -76,39 +86,60 @@ class AsyncClient:
     async def __aexit__(self, *_: object) -> None:
         self.close()
 
-    async def _make_contact(self) -> None:
+    def _close_endpoints(self) -> None:
         for endpoint in self._endpoints:
-            endpoint.dispatch()
+            endpoint.close()
+
+    async def _make_contact(self) -> None:
+        asked = clock.time_ns() / 1e9
+        for endpoint in self._endpoints:
+            endpoint.start()
         causes = []
         for contact in asyncio.as_completed([endpoint.first_contact for endpoint in self._endpoints]):
-            cause = await contact
-            if cause is None:
-                return
-            causes.append(cause)
+            if isinstance(answer := await contact, str):
+                causes.append(answer)
+                continue
+            now = clock.time_ns() / 1e9
+            self._state.trust.offset = now - clock.monotonic() if clocks_agree(answer, asked, now) else None
+            return
         raise ConnectionError("no address answers: " + "; ".join(causes))
 
     async def _call(self, request: Request, timeout: float | None) -> Reply:
+        done: asyncio.Future[None] = self._loop.create_future()
+
+        def wake() -> None:
+            if not done.done():
+                done.set_result(None)
+
+        call = self._new_call(request, timeout, wake)
+        if asyncio.get_running_loop() is not self._loop:
+            raise RuntimeError("the client was connected in another event loop; connect in each loop")
+        call.start(self._endpoints)
+        left = call.deadline - clock.monotonic()
+        timer = self._loop.call_later(max(left - _TIMER_SECONDS, left / 2), wake)
+        try:
+            await done
+        finally:
+            call.over = True
+            timer.cancel()
+        return _unwrap(call.take_result())
+
+    def _new_call(self, request: Request, timeout: float | None, done: Callable[[], object]) -> Call:
+        if os.getpid() != self._process:
+            raise RuntimeError("the client was connected before a fork; connect in each process")
         if self._closed:
             raise RuntimeError("the client is closed")
-        future: asyncio.Future[Reply | MistakeError] = asyncio.get_running_loop().create_future()
-        timeout = self._timeout if timeout is None else timeout
-        self._start(Call(request, timeout, lambda result: None if future.cancelled() else future.set_result(result)))
-        return _unwrap(await future)
-
-    def _start(self, call: Call) -> None:
-        call.start(self._endpoints, self._ration)
+        return Call(request, self._timeout if timeout is None else timeout, self._state, done)
 
 
 class Client:
     """A blocking client, which all the threads of a process may share. Connect after any fork."""
 
-    def __init__(self, inner: AsyncClient, thread: "_LoopThread") -> None:
+    def __init__(self, inner: AsyncClient, thread: LoopThread) -> None:
         """Use `connect`."""
         self._inner = inner
         self._thread = thread
-        self._process = os.getpid()
-        self._lock = threading.Lock()  # no call may be handed to a loop that has been told to stop
-        self._closed = False
+        self._new_lock = threading.Lock  # of the thread's own kind, even if gevent patches it later
 
     @classmethod
     def connect(
@@ -119,10 +150,10 @@ class Client:
         The addresses are HOST:PORT of proxies or nodes, best first. The timeout is each call's, in seconds.
         With `ca_file`, connections use TLS and trust only that authority.
         """
-        thread = _LoopThread()
-        connecting = AsyncClient.connect(addresses, timeout=timeout, ca_file=ca_file, token=token)
+        thread = LoopThread()
+        connect = partial(AsyncClient.connect, addresses, timeout=timeout, ca_file=ca_file, token=token)
         try:
-            return cls(asyncio.run_coroutine_threadsafe(connecting, thread.loop).result(), thread)
+            return cls(thread.run(connect), thread)
         except BaseException:
             thread.stop()
             raise
@@ -153,12 +184,10 @@ class Client:
         return self._call(encode_read(fields, features, windows), timeout)
 
     def close(self) -> None:
-        """Ends the connections. Calls in flight return at once, flagged."""
-        with self._lock:
-            if not self._closed and os.getpid() == self._process:
-                self._closed = True
-                self._thread.loop.call_soon_threadsafe(self._inner.close)
-                self._thread.stop()
+        """Ends the connections. Calls in flight return at once, flagged. A signal handler may call it."""
+        if os.getpid() == self._inner._process:
+            self._inner.close()
+            self._thread.stop()
 
     def __enter__(self) -> Self:
         return self
@@ -167,33 +196,16 @@ class Client:
         self.close()
 
     def _call(self, request: Request, timeout: float | None) -> Reply:
-        if os.getpid() != self._process:
-            raise RuntimeError("the client was connected before a fork; connect in each process")
-        results: SimpleQueue[Reply | MistakeError] = SimpleQueue()
-        call = Call(request, self._inner._timeout if timeout is None else timeout, results.put)
-        with self._lock:
-            if self._closed:
-                raise RuntimeError("the client is closed")
-            self._thread.loop.call_soon_threadsafe(self._inner._start, call)
-        return _unwrap(results.get())
-
-
-class _LoopThread:
-    """An event loop on a thread of its own."""
-
-    def __init__(self) -> None:
-        self.loop = asyncio.new_event_loop()
-        self._stopping = asyncio.Event()
-        self._thread = threading.Thread(target=self._run, name="velocity-client", daemon=True)
-        self._thread.start()
-
-    def stop(self) -> None:
-        self.loop.call_soon_threadsafe(self._stopping.set)
-        self._thread.join()
-
-    def _run(self) -> None:
-        with asyncio.Runner(loop_factory=lambda: self.loop) as runner:
-            runner.run(self._stopping.wait())
+        done = self._new_lock()
+        done.acquire()
+        call = self._inner._new_call(request, timeout, done.release)
+        try:
+            self._thread.call_soon(call.start, self._inner._endpoints)
+            if not self._inner._closed:  # or the loop may have stopped just before
+                done.acquire(timeout=max(call.deadline - clock.monotonic(), 0))
+        finally:
+            call.over = True
+        return _unwrap(call.take_result())
 
 
 def _unwrap(result: Reply | MistakeError) -> Reply:

@@ -2,7 +2,8 @@
 
 import asyncio
 import math
-from collections.abc import Callable
+import os
+import socket
 from dataclasses import dataclass
 from time import monotonic
 from typing import TYPE_CHECKING, cast
@@ -12,12 +13,10 @@ from ._messages import Request, decode, encode_read
 from ._reply import MistakeError, Reply
 
 if TYPE_CHECKING:
+    from ._call import Call
     from ._endpoint import Endpoint
 
-_STALL_SECONDS = 5.0  # a connection is closed once it is this far overdue
-_CLOCK_TOLERANCE_SECONDS = 1.0
-
-# An empty read checks the token, and its as_of gives the server's clock.
+# An empty read shows that the server is well, and takes the token.
 _GREETING = encode_read({}, (), None)
 
 
@@ -25,49 +24,51 @@ _GREETING = encode_read({}, (), None)
 class Attempt:
     """A call's try at one address. Its times are monotonic."""
 
+    call: "Call"
     endpoint: "Endpoint"
-    request: Request
-    started: float  # when the call began, and so when any stamp was taken
     late_at: float
-    deadline: float
-    on_answer: Callable[["Attempt", Reply | MistakeError], None]
     sent: bool = False
-    withdrawn: bool = False
+    sent_at: float = math.inf
+    answer: Reply | MistakeError | None = None
+
+    def fail(self, reason: str) -> None:
+        self.call.on_answer(self, self.call.request.failure(reason, "unknown" if self.sent else "refused"))
 
 
 class Connection(asyncio.BufferedProtocol):
     """Outlives a call's deadline and reads the late reply, since new handshakes would add to an overload."""
 
     def __init__(self, endpoint: "Endpoint") -> None:
+        self.record: str | None = None  # the IP address, once it is chosen
+        self.is_connecting = False  # it waits for that address to accept
+        self.due = monotonic()  # infinite while idle
         self._endpoint = endpoint
-        self._loop = asyncio.get_running_loop()
+        self._socket: socket.socket | None = None
         self._transport: asyncio.Transport | None = None
         self._buffer = memoryview(bytearray(16 << 10))  # a plain Protocol allocates 256 KiB for each read
         self._received = b""
         self._attempt: Attempt | None = None
         self._is_greeting = False
-        self._greeted_at = -math.inf
-        self._clock_offset = 0.0  # the server's clock less our monotonic one
-        self._due = monotonic()  # infinite while idle
         self._closed = False
-        self._dialing = self._loop.create_task(self._dial())
-        self._watchdog = self._loop.call_later(1, self._check_for_stall)
+        self._dialing = asyncio.get_running_loop().create_task(self._dial())
 
     def is_late(self, now: float) -> bool:
         return self._attempt is not None and self._attempt.late_at < now
 
-    def take(self, attempt: Attempt) -> None:
-        """Sends an attempt, unless a fresh reading of the server's clock contradicts its stamp."""
-        self._attempt = attempt
-        if attempt.withdrawn:
-            self._finish(None)
-        elif self._accepts_time(attempt):
-            attempt.sent = True
-            self._send(attempt.request, attempt.deadline)
-        elif self._greeted_at < attempt.started:
-            self._greet()
-        else:
-            self._finish(attempt.request.failure("clock_skew"))
+    def take(self, attempt: Attempt) -> bool:
+        """Sends an attempt, unless its call is over."""
+        # The caller's thread sets `over` and then reads `sent`. So in this order one of us sees the other's mark.
+        attempt.sent = True
+        if attempt.call.over:
+            attempt.sent = False
+            return False
+        self._attempt, attempt.sent_at = attempt, monotonic()
+        self._send(attempt.call.request, attempt.call.deadline)
+        return True
+
+    def greet(self) -> None:
+        self._is_greeting = True
+        self._send(_GREETING, monotonic() + 1)
 
     def close(self, cause: str, reason: str = "unreachable") -> None:
         """Ends the connection. The cause is for people, and the reason for replies."""
@@ -75,16 +76,23 @@ class Connection(asyncio.BufferedProtocol):
             return
         self._closed = True
         self._dialing.cancel()
-        self._watchdog.cancel()
         if self._transport:
             self._transport.abort()
         self._endpoint.note_closed(self, cause, reason)
-        if attempt := self._attempt:
-            attempt.on_answer(attempt, attempt.request.failure(reason, "unknown" if attempt.sent else "refused"))
+        if self._attempt:
+            self._attempt.fail(reason)
+
+    def disown(self) -> None:
+        """Leaves the socket to the parent of a forked process, where closing it would unhook it from both loops."""
+        self._closed = True
+        if self._socket and self._socket.fileno() >= 0:
+            with socket.socket() as stand_in:
+                os.dup2(stand_in.fileno(), self._socket.fileno(), inheritable=False)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self._greet()
+        if not self._closed:
+            self._endpoint.note_connected(self)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.close(str(exc or "the server closed the connection"))
@@ -103,39 +111,57 @@ class Connection(asyncio.BufferedProtocol):
             self.close(str(error))
             return
         if response and not self._closed:
-            self._received = b""
+            self._received, self.due = b"", math.inf
             if self._is_greeting:
                 self._read_greeting(response)
-            elif self._attempt:
-                self._finish(decode(self._attempt.request, response.status, response.body), response.is_last)
+            elif attempt := self._attempt:
+                self._attempt = None
+                self._finish(response)
+                attempt.call.on_answer(attempt, decode(attempt.call.request, response.status, response.body))
             else:
                 self.close("the server spoke out of turn")
 
     async def _dial(self) -> None:
-        endpoint = self._endpoint
         try:
-            await self._loop.create_connection(lambda: self, endpoint.host, endpoint.port, ssl=endpoint.tls)
-        except (OSError, UnicodeError) as error:
-            self.close(str(error))
+            self.record = await self._endpoint.records.pick()
+            await self._open(await self._connect(self.record))
+        except Exception as error:
+            self.close(str(error) or repr(error))
 
-    def _check_for_stall(self) -> None:
-        self._watchdog = self._loop.call_later(1, self._check_for_stall)
-        if monotonic() > self._due + _STALL_SECONDS:
-            self.close("the server doesn't answer")
+    async def _connect(self, record: str) -> socket.socket:
+        family = socket.AF_INET6 if ":" in record else socket.AF_INET
+        self._socket = socket.socket(family, socket.SOCK_STREAM, socket.IPPROTO_TCP)
+        self._socket.setblocking(False)
+        self.is_connecting, self.due = True, monotonic()
+        try:
+            await asyncio.get_running_loop().sock_connect(self._socket, (record, self._endpoint.port))
+        except BaseException:
+            self._socket.close()
+            raise
+        self.is_connecting = False
+        return self._socket
 
-    def _accepts_time(self, attempt: Attempt) -> bool:
-        stamp = attempt.request.time if attempt.request.stamped else None
-        return not stamp or abs(stamp.timestamp() - attempt.started - self._clock_offset) <= _CLOCK_TOLERANCE_SECONDS
+    async def _open(self, connected: socket.socket) -> None:
+        tls, loop = self._endpoint.tls, asyncio.get_running_loop()
+        name = self._endpoint.host if tls else None
+        try:
+            await loop.create_connection(lambda: self, sock=connected, ssl=tls, server_hostname=name)
+        except BaseException:
+            if not isinstance(loop, asyncio.BaseEventLoop):
+                connected.detach()  # uvloop closes the descriptor itself, and a second close could hit another file
+            raise
 
     def _send(self, request: Request, deadline: float) -> None:
         assert self._transport
-        self._due = deadline
-        timeout_ms = max(round((deadline - monotonic()) * 1000), 1)
-        self._transport.write(format_request(f"{request.target}{timeout_ms}", self._endpoint.headers, request.body))
-
-    def _greet(self) -> None:
-        self._is_greeting = True
-        self._send(_GREETING, monotonic() + 1)
+        now, headers = monotonic(), self._endpoint.headers
+        self.due = deadline
+        if request.stamped:
+            headers += f"Stamp-Age-Ms: {int((now - request.made) * 1000)}\r\n"
+        timeout_ms = max(round((deadline - now) * 1000), 1)
+        try:
+            self._transport.write(format_request(f"{request.target}{timeout_ms}", headers, request.body))
+        except RuntimeError as error:  # uvloop's way to say that the connection is closing
+            self.close(str(error))
 
     def _read_greeting(self, response: Response) -> None:
         self._is_greeting = False
@@ -144,22 +170,12 @@ class Connection(asyncio.BufferedProtocol):
             self.close(str(answer))
         elif answer.as_of is None:
             self.close(f"status {response.status}, {answer.missing_reason}", answer.missing_reason)
-        elif response.is_last:
-            self.close("the server keeps no connection open")
         else:
-            self._greeted_at = monotonic()
-            self._clock_offset = answer.as_of.timestamp() - self._greeted_at
-            if self._attempt:
-                self.take(self._attempt)
-            else:
-                self._finish(None)
+            self._endpoint.note_greeted(self, answer.as_of, response.is_last)
+            self._finish(response)
 
-    def _finish(self, answer: Reply | MistakeError | None, is_last: bool = False) -> None:
-        attempt, self._attempt = self._attempt, None
-        self._due = math.inf
-        if is_last:
+    def _finish(self, response: Response) -> None:
+        if response.is_last:
             self.close("the server asked for a new connection")
         else:
             self._endpoint.note_idle(self)
-        if attempt and answer:
-            attempt.on_answer(attempt, answer)

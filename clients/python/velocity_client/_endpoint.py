@@ -2,21 +2,33 @@
 
 import asyncio
 import math
+import os
+import random
 import re
 import ssl
+import weakref
 from collections import deque
+from datetime import datetime
 from time import monotonic
 
 from ._connection import Attempt, Connection
+from ._records import Records
 
 _SPARE_CONNECTIONS = 2
 _MAX_CONNECTIONS = 64
-_REDIAL_SECONDS = 0.25
+_FIRST_BACKOFF_SECONDS, _LAST_BACKOFF_SECONDS = 0.05, 0.5
 _AVOID_SECONDS = 1.0  # after a failure, calls prefer other addresses for this long
+_STALL_SECONDS = 5.0  # a connection is closed once it is this far overdue
+_NEXT_RECORD_SECONDS = 1.0  # a record has this long to accept, if another is left to try
+_TRIM_SECONDS = 5.0  # connections that no call has needed for this long are closed
+_SWEEP_SECONDS = 0.5
 
 
 class Endpoint:
-    """Keeps spare connections open, so that no call has to wait for a handshake, and hands attempts to them."""
+    """Keeps spare connections open, so that no call has to wait for a handshake, and hands attempts to them.
+
+    It makes one dial at a time. If that fails it tries the host's next record, and after the last it backs off.
+    """
 
     def __init__(self, address: str, tls: ssl.SSLContext | None, token: str | None) -> None:
         parts = re.fullmatch(r"(?:\[([\w:.]+)\]|([\w.-]+)):(\d{1,5})", address, re.ASCII)
@@ -24,82 +36,165 @@ class Endpoint:
             raise ValueError(f"the address {address!r} isn't HOST:PORT")
         self.address = address
         self.host, self.port = parts[1] or parts[2], int(parts[3])
+        self.records = Records(self.host)
         self.tls = tls
         self.headers = f"Host: {address}\r\n" + (f"Authorization: Bearer {token}\r\n" if token else "")
         self._loop = asyncio.get_running_loop()
-        self._opening: set[Connection] = set()
+        self._dial: Connection | None = None
         self._open: set[Connection] = set()
         self._idle: list[Connection] = []
         self._waiting: deque[Attempt] = deque()
-        self._down_reason: str | None = None  # set from a failure to connect until the next try
+        self._failed_dials = 0  # in this round of the records
+        self._backoff = _FIRST_BACKOFF_SECONDS
+        self._resting = False  # no spare connection is opened until the backoff has passed
+        self._down_reason: str | None = None  # nor is any other, while this is set
+        self._draining = False  # the server ends each connection with its first reply
         self._avoid_until = -math.inf
+        self._least_idle, self._trim_at = 0, -math.inf
         self._dispatching = False
         self._closed = False
-        # Gives None once the first connection is open, or else why it failed.
-        self.first_contact: asyncio.Future[str | None] = self._loop.create_future()
+        # Gives the server's clock once it has answered, or else why it hasn't.
+        self.first_contact: asyncio.Future[datetime | str] = self._loop.create_future()
+        _all.add(self)
+
+    def start(self) -> None:
+        self._sweep()
 
     def rank(self) -> tuple[bool, bool, bool]:
         """Is least for the address that is likeliest to answer well."""
         now = monotonic()
-        troubled = now < self._avoid_until or any(connection.is_late(now) for connection in self._open)
-        return not self._open, troubled, not self._idle
+        troubled = self._draining or now < self._avoid_until or any(each.is_late(now) for each in self._open)
+        return not (self._open or self._draining), troubled, not self._idle
 
     def avoid(self) -> None:
         self._avoid_until = monotonic() + _AVOID_SECONDS
 
     def submit(self, attempt: Attempt) -> None:
         self._waiting.append(attempt)
-        self.dispatch()
-
-    def withdraw(self, attempt: Attempt) -> None:
-        """Makes sure that an attempt which hasn't been sent never is."""
-        attempt.withdrawn = True
-        if attempt in self._waiting:
-            self._waiting.remove(attempt)
+        self._dispatch()
 
     def close(self) -> None:
         self._closed = True
-        for connection in self._opening | self._open:
+        for connection in self._connections():
             connection.close("the client is closed")
 
-    def dispatch(self) -> None:
-        """Sends or fails the waiting attempts that it can, and opens the connections that are lacking."""
-        if self._dispatching:
-            return  # a connection has turned an attempt down, and the loop below goes on
-        self._dispatching = True
-        while self._waiting and self._idle and not self._closed:
-            self._idle.pop().take(self._waiting.popleft())
-        self._dispatching = False
-        if self._closed or self._down_reason:
-            while self._waiting and not self._open:
-                attempt = self._waiting.popleft()
-                attempt.on_answer(attempt, attempt.request.failure(self._down_reason or "unreachable"))
-            return
-        wanted = min(_SPARE_CONNECTIONS + len(self._waiting) - len(self._idle), _MAX_CONNECTIONS - len(self._open))
-        while len(self._opening) < wanted:
-            self._opening.add(Connection(self))
+    def disown(self) -> None:
+        """Is close for a forked child."""
+        self._closed = True
+        for connection in self._connections():
+            connection.disown()
+        self._open.clear()
+
+    def note_connected(self, connection: Connection) -> None:
+        while self._draining and self._waiting:  # a greeting would use the connection up
+            if connection.take(self._waiting.popleft()):
+                if connection is self._dial:
+                    self._open.add(connection)
+                    self._dial, self._failed_dials = None, 0
+                    self._dispatch()
+                return
+        connection.greet()
+
+    def note_greeted(self, connection: Connection, as_of: datetime, is_last: bool) -> None:
+        self._dial, self._failed_dials = None, 0
+        if is_last:
+            self._draining = True
+            self.records.note_failure(connection.record)
+            self._rest()
+        if not self.first_contact.done():
+            self.first_contact.set_result(as_of)
 
     def note_idle(self, connection: Connection) -> None:
-        self._opening.discard(connection)
-        self._open.add(connection)
+        if connection not in self._open:
+            self._open.add(connection)
+            self._backoff = _FIRST_BACKOFF_SECONDS
+        self._draining = False
         self._idle.append(connection)
-        if not self.first_contact.done():
-            self.first_contact.set_result(None)
-        self.dispatch()
+        self._dispatch()
 
     def note_closed(self, connection: Connection, cause: str, reason: str) -> None:
-        if connection in self._opening:
-            if not self._down_reason:
-                self._loop.call_later(_REDIAL_SECONDS, self._redial)
-            self._down_reason = reason
-            if not self.first_contact.done():
-                self.first_contact.set_result(f"{self.address}: {cause}")
-        self._opening.discard(connection)
+        if connection is self._dial:
+            self._dial = None
+            self._note_failed_dial(connection, cause, reason)
         self._open.discard(connection)
         if connection in self._idle:
             self._idle.remove(connection)
-        self.dispatch()
+            self._rest()  # a full server may have needed its place
+        self._dispatch()
 
-    def _redial(self) -> None:
-        self._down_reason = None
-        self.dispatch()
+    def _note_failed_dial(self, connection: Connection, cause: str, reason: str) -> None:
+        self.records.note_failure(connection.record)
+        if self._has_another_record() and not self._closed:
+            self._failed_dials += 1
+            return
+        self._failed_dials, self._draining, self._down_reason = 0, False, reason
+        self._rest()
+        if not self.first_contact.done():
+            self.first_contact.set_result(f"{self.address}: {cause}")
+
+    def _has_another_record(self) -> bool:
+        return self._failed_dials + 1 < len(self.records)
+
+    def _rest(self) -> None:
+        if not self._resting and not self._closed:
+            self._resting = True
+            self._loop.call_later(self._backoff * random.uniform(0.5, 1), self._wake)
+            self._backoff = min(2 * self._backoff, _LAST_BACKOFF_SECONDS)
+
+    def _wake(self) -> None:
+        self._resting, self._down_reason = False, None
+        self._dispatch()
+
+    def _connections(self) -> list[Connection]:
+        return [*self._open, self._dial] if self._dial else [*self._open]
+
+    def _dispatch(self) -> None:
+        """Sends or fails the waiting attempts that it can, and opens a connection if one is lacking."""
+        if self._dispatching:
+            return  # an attempt has just failed, and the loop below goes on
+        self._dispatching = True
+        may_dial = not self._closed and not self._down_reason
+        while self._waiting:
+            if self._waiting[0].call.over:
+                self._waiting.popleft()
+            elif self._idle and not self._closed:
+                connection = self._idle.pop()
+                if not connection.take(self._waiting.popleft()):
+                    self._idle.append(connection)
+            elif not may_dial and not self._open:
+                self._waiting.popleft().fail(self._down_reason or "unreachable")
+            else:
+                break
+        self._dispatching = False
+        self._least_idle = min(self._least_idle, len(self._idle))
+        is_lacking = self._waiting or (len(self._idle) < _SPARE_CONNECTIONS and not self._resting)
+        if is_lacking and may_dial and not self._dial and len(self._open) < _MAX_CONNECTIONS:
+            self._dial = Connection(self)
+
+    def _sweep(self) -> None:
+        """Closes the connections that have stalled, and those that are no longer needed."""
+        if self._closed:
+            return
+        self._loop.call_later(_SWEEP_SECONDS, self._sweep)
+        now = monotonic()
+        for connection in self._connections():
+            is_hurried = connection.is_connecting and self._has_another_record()
+            if now > connection.due + (_NEXT_RECORD_SECONDS if is_hurried else _STALL_SECONDS):
+                connection.close("the server doesn't answer")
+        if now >= self._trim_at:
+            for connection in self._idle[: max(self._least_idle - _SPARE_CONNECTIONS, 0)]:
+                connection.close("no call needs it")
+            self._least_idle, self._trim_at = len(self._idle), now + _TRIM_SECONDS
+        self._dispatch()
+
+
+_all: weakref.WeakSet[Endpoint] = weakref.WeakSet()
+
+
+def _disown_all() -> None:
+    for endpoint in list(_all):
+        endpoint.disown()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_disown_all)

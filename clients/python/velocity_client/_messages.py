@@ -14,7 +14,8 @@ Fields = Mapping[str, str | int | bool | None]
 _EPOCH = datetime.fromtimestamp(0, UTC)
 _MILLISECOND = timedelta(milliseconds=1)
 _MAX_BODY = 64 << 10
-_MAX_VALUE = 1024
+_MAX_VALUE = 1024  # bytes
+_TOO_LONG = "?" * (_MAX_VALUE + 1)
 
 
 @dataclass(slots=True, frozen=True)
@@ -35,8 +36,14 @@ class Request:
 
     target: str  # lacks only the number of timeout_ms
     body: bytes
+    made: float  # by the monotonic clock, when any stamp was taken
     time: datetime | None = None  # of an event; a read has none
     stamped: bool = False  # the time is from this machine's clock
+
+    def clock_offset(self) -> float:
+        """Returns the wall clock less the monotonic one, as they were at the stamp."""
+        assert self.time
+        return self.time.timestamp() - self.made
 
     def failure(self, reason: str, outcome: Outcome = "refused") -> Reply:
         """Stands in for a reply that didn't come."""
@@ -52,20 +59,21 @@ def encode_event(
     windows: Windows,
     strict: bool,
 ) -> Request:
-    stamped = time is None
+    stamped, made = time is None, clock.monotonic()
     millis = clock.time_ns() // 1_000_000 if time is None else (time - _EPOCH) // _MILLISECOND
     head = {"id": event_id, "type": event_type, "stamp" if stamped else "time": millis}
     body = _encode(head, fields, features, windows)
     target = "/v1/events?strict=true&timeout_ms=" if strict else "/v1/events?timeout_ms="
-    return Request(target, body, _EPOCH + millis * _MILLISECOND, stamped)
+    return Request(target, body, made, _EPOCH + millis * _MILLISECOND, stamped)
 
 
 def encode_read(fields: Fields, features: Sequence[str], windows: Windows) -> Request:
-    return Request("/v1/counts?timeout_ms=", _encode({}, fields, features, windows))
+    made = clock.monotonic()
+    return Request("/v1/counts?timeout_ms=", _encode({}, fields, features, windows), made)
 
 
 def _encode(message: dict[str, object], fields: Fields, features: Sequence[str], windows: Windows) -> bytes:
-    message["fields"] = {name: _field_value(name, value) for name, value in fields.items()}
+    message["fields"] = values = {name: _field_value(name, value) for name, value in fields.items()}
     message["features"] = features
     if windows:
         message["windows"] = {
@@ -73,8 +81,20 @@ def _encode(message: dict[str, object], fields: Fields, features: Sequence[str],
         }
     body = json.dumps(message).encode()
     if len(body) > _MAX_BODY:
+        _spoil_longest(values, len(body) - _MAX_BODY)
+        body = json.dumps(message).encode()
+    if len(body) > _MAX_BODY:
         raise MistakeError("too_large", None, "the body is over 64 KiB")
     return body
+
+
+def _spoil_longest(values: dict[str, object], excess: int) -> None:
+    """Makes room in a body by turning values into short bad ones, so that the event still counts by the rest."""
+    sizes = {name: len(json.dumps(value)) for name, value in values.items()}
+    for name in sorted(sizes, key=lambda name: (values[name] is _TOO_LONG, sizes[name]), reverse=True):
+        if excess > 0:
+            values[name] = []
+            excess -= sizes[name] - len("[]")
 
 
 def _bound(bound: datetime | timedelta | None) -> int | str | None:
@@ -84,11 +104,13 @@ def _bound(bound: datetime | timedelta | None) -> int | str | None:
 
 
 def _field_value(name: str, value: object) -> object:
+    # A huge value would fail the whole event. One that is just too long spoils only its field.
     if isinstance(value, str):
-        # A huge value would fail the whole event. One that is just too long spoils only its field.
-        return value if len(value) <= _MAX_VALUE else "?" * (_MAX_VALUE + 1)
-    if value is None or isinstance(value, int):
-        return value
+        return value if len(value[: _MAX_VALUE + 1].encode(errors="replace")) <= _MAX_VALUE else _TOO_LONG
+    if isinstance(value, int):
+        return value if value.bit_length() <= 4 * _MAX_VALUE else _TOO_LONG
+    if value is None:
+        return None
     raise TypeError(f"field {name!r} must be a str, an int, a bool or None")
 
 
@@ -107,7 +129,7 @@ def _decode_error(request: Request, status: int, error: Any) -> Reply | MistakeE
     code = error["code"]
     if status == 401:
         return request.failure("unauthenticated")
-    if 400 <= status < 500:
+    if 400 <= status < 500 and isinstance(code, str):
         return MistakeError(code, error.get("field"), error["message"])
     if status == 503 and code in ("overloaded", "unavailable"):
         return request.failure("busy")
@@ -145,4 +167,4 @@ def _decode_feature(feature: Any) -> Feature:
         case "stale":
             return Stale(feature["value"], feature["age_ms"], feature["reason"])
         case _:
-            return Unavailable(feature["reason"])
+            return Unavailable(feature["reason"], feature.get("age_ms", 0))

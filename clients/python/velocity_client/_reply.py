@@ -31,9 +31,10 @@ class Stale:
 
 @dataclass(slots=True)
 class Unavailable:
-    """There is no value."""
+    """There is no value. `age_ms` is how long that has been so, as far as is known."""
 
     reason: str
+    age_ms: int = field(default=0, compare=False)
 
 
 Feature = Ok | Empty | Stale | Unavailable
@@ -65,6 +66,8 @@ class Reply:
     features: Mapping[str, Feature]
     missing_reason: str
     """Why `features` lacks any other name: "absent" if it doesn't apply, or else what went wrong."""
+    missing_age_ms: int = 0
+    """For how long this client's calls have gone wrong like that."""
     windows: Mapping[str, WindowValue] = field(default_factory=dict)
     since: Mapping[str, datetime] = field(default_factory=dict)
     """For each lifetime feature that has a value, the time from which it has every event."""
@@ -80,11 +83,14 @@ class Reply:
 
     def feature(self, name: str) -> Feature:
         """Returns a feature, which is Unavailable if the reply lacks it."""
-        return self.features.get(name) or Unavailable(self.missing_reason)
+        return self.features.get(name) or self._missing()
 
     def window(self, name: str) -> Feature:
         """Returns the value of a chosen window, which is Unavailable if the reply lacks it."""
-        return self.windows[name].value if name in self.windows else Unavailable(self.missing_reason)
+        return self.windows[name].value if name in self.windows else self._missing()
+
+    def _missing(self) -> Unavailable:
+        return Unavailable(self.missing_reason, self.missing_age_ms)
 
 
 class MistakeError(Exception):

@@ -1,5 +1,6 @@
 /** Calls the installed library for the shared cases. clients/driver_test.go describes the commands. */
 
+import dns from "node:dns/promises";
 import { once } from "node:events";
 import net from "node:net";
 import { createInterface } from "node:readline";
@@ -10,6 +11,17 @@ type Arguments = Record<string, string | undefined>;
 const trueNow = Date.now.bind(Date);
 let client: Client | undefined;
 let bareSocket: net.Socket | undefined;
+const hosts = new Map<string | undefined, string | undefined>();
+let silentLookups = 0;
+
+const trueLookup = dns.lookup;
+dns.lookup = ((host: string) => {
+  const records = hosts.get(host);
+  if (records === "silent") {
+    return new Promise(() => silentLookups++);
+  }
+  return records ? Promise.resolve(records.split(",").map((address) => ({ address, family: 4 }))) : trueLookup(host, { all: true });
+}) as typeof dns.lookup;
 
 function parse(word: string): [string, string] {
   const text = word.replace(/\\u(\w{4})/g, (_, digits: string) => String.fromCharCode(parseInt(digits, 16)));
@@ -42,7 +54,11 @@ function showFeature(feature: Feature): string {
 }
 
 function show(reply: Reply, names: string[]): string {
+  const [name = ""] = names;
+  const first = reply.feature(name);
+  const json = JSON.parse(JSON.stringify(reply)) as { features: Record<string, { value?: string }> };
   return [
+    `age=${"ageMs" in first ? first.ageMs : "none"} json=${json.features[name]?.value ?? "none"}`,
     `outcome=${reply.outcome ?? "none"} sends=${reply.sends} duplicate=${reply.duplicate}`,
     `time=${reply.time?.getTime() ?? "none"} warnings=${reply.warnings.map((warning) => warning.field).join()}`,
     `window=${showFeature(reply.window("w"))} from=${reply.windows.get("w")?.from?.getTime() ?? "none"}`,
@@ -101,6 +117,13 @@ async function obey(command: string): Promise<string> {
     case "clock":
       Date.now = () => trueNow() + Number(args.ahead);
       return "";
+    case "name":
+      hosts.set(args.host, args.records);
+      return "";
+    case "lookups":
+      return `silent=${silentLookups}`;
+    case "threads":
+      return ""; // the library starts none
     case "bare":
       return bare(args);
     default:

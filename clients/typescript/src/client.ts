@@ -1,9 +1,10 @@
 import { readFile } from "node:fs/promises";
 import { createSecureContext } from "node:tls";
-import { Call, Ration } from "./call.js";
+import { Call } from "./call.js";
 import { Endpoint } from "./endpoint.js";
 import { encodeEvent, encodeRead, type Event, type Query, type Request } from "./messages.js";
 import { MistakeError, type Reply } from "./reply.js";
+import { clocksAgree, State } from "./state.js";
 
 export interface ClientOptions {
   /** HOST:PORT of proxies or nodes, best first. */
@@ -22,7 +23,7 @@ export interface CallOptions {
 
 /** One client serves a whole process, and keeps it running until it is closed. */
 export class Client {
-  private readonly ration = new Ration();
+  private readonly state = new State();
   private closed = false;
 
   private constructor(
@@ -42,7 +43,9 @@ export class Client {
     const endpoints = addresses.map((address) => new Endpoint(address, secureContext, token?.trim()));
     const client = new Client(endpoints, checkTimeout(timeoutMs));
     try {
-      await Promise.any(endpoints.map((endpoint) => endpoint.start()));
+      const asked = Date.now();
+      const asOf = await Promise.any(endpoints.map((endpoint) => endpoint.start()));
+      client.state.trust.offset = clocksAgree(asOf, asked, Date.now()) ? Date.now() - performance.now() : undefined;
     } catch (error) {
       client.close();
       const causes = (error as AggregateError).errors.map((cause: Error) => cause.message);
@@ -78,7 +81,7 @@ export class Client {
     }
     const timeoutMs = checkTimeout(options?.timeoutMs ?? this.timeoutMs);
     return new Promise((resolve, reject) => {
-      new Call(request, timeoutMs, this.endpoints, this.ration, (answer) =>
+      new Call(request, timeoutMs, this.endpoints, this.state, (answer) =>
         answer instanceof MistakeError ? reject(answer) : resolve(answer),
       ).start();
     });

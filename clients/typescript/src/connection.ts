@@ -1,72 +1,72 @@
 /** One connection, which carries one request at a time. */
 
 import type { Socket } from "node:net";
+import type { Call } from "./call.js";
 import type { Endpoint } from "./endpoint.js";
 import { formatRequest, parseResponse, type Response } from "./http.js";
 import { decode, encodeRead, failure, type Answer, type Request } from "./messages.js";
-import { MistakeError } from "./reply.js";
+import { MistakeError, type Reply } from "./reply.js";
 
-/** A connection is closed once it is this far overdue. */
-const STALL_MS = 5000;
-const CLOCK_TOLERANCE_MS = 1000;
-
-/** An empty read checks the token, and its as_of gives the server's clock. */
+/** An empty read shows that the server is well, and takes the token. */
 const GREETING = encodeRead({ fields: {} });
 
 /** A call's try at one address. Its times are those of performance.now(). */
-export interface Attempt {
-  endpoint: Endpoint;
-  request: Request;
-  /** When the call began, and so when any stamp was taken. */
-  started: number;
-  lateAt: number;
-  deadline: number;
-  onAnswer(answer: Answer): void;
-  sent: boolean;
-  withdrawn: boolean;
+export class Attempt {
+  sent = false;
+  sentAt = Infinity;
+  answer: Answer | undefined;
+
+  constructor(
+    readonly call: Call,
+    readonly endpoint: Endpoint,
+    readonly lateAt: number,
+  ) {}
+
+  /** Returns what the attempt comes to if no reply follows. */
+  failure(reason: string): Reply {
+    return failure(this.call.request, reason, this.sent ? "unknown" : "refused");
+  }
+
+  fail(reason: string): void {
+    this.call.onAnswer(this, this.failure(reason));
+  }
 }
 
 /** Outlives a call's deadline and reads the late reply, since new handshakes would add to an overload. */
 export class Connection {
+  /** The IP address, once it is chosen. */
+  record: string | undefined;
+  /** Is infinite while the connection is idle. */
+  due = performance.now();
+  private socket: Socket | undefined;
   private received: Buffer | undefined;
   private attempt: Attempt | undefined;
   private isGreeting = false;
-  private greetedAt = -Infinity;
-  /** The server's clock less performance.now(). */
-  private clockOffset = 0;
-  private due = Infinity;
   private closed = false;
-  private readonly watchdog = setInterval(() => this.checkForStall(), 1000);
 
-  /** The socket may still be connecting. It holds the greeting back until then. */
-  constructor(
-    private readonly endpoint: Endpoint,
-    private readonly socket: Socket,
-  ) {
-    socket.setNoDelay();
-    socket.on("data", (data: Buffer) => this.read(data));
-    socket.on("error", (error) => this.close(error.message));
-    socket.on("end", () => this.close("the server closed the connection"));
-    this.greet();
+  constructor(private readonly endpoint: Endpoint) {
+    this.dial().catch((error: unknown) => this.close(String(error)));
+  }
+
+  /** It waits for its record to accept. */
+  get isConnecting(): boolean {
+    return this.socket?.connecting ?? false;
   }
 
   isLate(now: number): boolean {
     return this.attempt !== undefined && this.attempt.lateAt < now;
   }
 
-  /** Sends an attempt, unless a fresh reading of the server's clock contradicts its stamp. */
   take(attempt: Attempt): void {
     this.attempt = attempt;
-    if (attempt.withdrawn) {
-      this.finish();
-    } else if (this.acceptsTime(attempt)) {
-      attempt.sent = true;
-      this.send(attempt.request, attempt.deadline);
-    } else if (this.greetedAt < attempt.started) {
-      this.greet();
-    } else {
-      this.finish(failure(attempt.request, "clock_skew"));
-    }
+    attempt.sent = true;
+    attempt.sentAt = performance.now();
+    this.send(attempt.call.request, attempt.call.deadline);
+  }
+
+  greet(): void {
+    this.isGreeting = true;
+    this.send(GREETING, performance.now() + 1000);
   }
 
   /** Ends the connection. The cause is for people, and the reason for replies. */
@@ -75,31 +75,30 @@ export class Connection {
       return;
     }
     this.closed = true;
-    clearInterval(this.watchdog);
-    this.socket.destroy();
+    this.socket?.destroy();
     this.endpoint.noteClosed(this, cause, reason);
-    this.attempt?.onAnswer(failure(this.attempt.request, reason, this.attempt.sent ? "unknown" : "refused"));
+    this.attempt?.fail(reason);
   }
 
-  private checkForStall(): void {
-    if (performance.now() > this.due + STALL_MS) {
-      this.close("the server doesn't answer");
+  private async dial(): Promise<void> {
+    this.record = await this.endpoint.records.pick();
+    if (this.closed) {
+      return;
     }
-  }
-
-  private acceptsTime({ request: { time, stamped }, started }: Attempt): boolean {
-    return !time || !stamped || Math.abs(time.getTime() - started - this.clockOffset) <= CLOCK_TOLERANCE_MS;
+    this.due = performance.now();
+    this.socket = this.endpoint.connect(this.record, () => this.endpoint.noteConnected(this));
+    this.socket.setNoDelay();
+    this.socket.on("data", (data: Buffer) => this.read(data));
+    this.socket.on("error", (error) => this.close(error.message));
+    this.socket.on("end", () => this.close("the server closed the connection"));
   }
 
   private send(request: Request, deadline: number): void {
+    const now = performance.now();
     this.due = deadline;
-    const timeoutMs = Math.max(Math.round(deadline - performance.now()), 1);
-    this.socket.write(formatRequest(`${request.target}${timeoutMs}`, this.endpoint.headers, request.body));
-  }
-
-  private greet(): void {
-    this.isGreeting = true;
-    this.send(GREETING, performance.now() + 1000);
+    const age = request.stamped ? `Stamp-Age-Ms: ${Math.floor(now - request.made)}\r\n` : "";
+    const timeoutMs = Math.max(Math.round(deadline - now), 1);
+    this.socket?.write(formatRequest(`${request.target}${timeoutMs}`, this.endpoint.headers + age, request.body));
   }
 
   private read(data: Buffer): void {
@@ -113,11 +112,14 @@ export class Connection {
     if (!response || this.closed) {
       return;
     }
-    this.received = undefined;
+    const attempt = this.attempt;
+    this.received = this.attempt = undefined;
+    this.due = Infinity;
     if (this.isGreeting) {
       this.readGreeting(response);
-    } else if (this.attempt) {
-      this.finish(decode(this.attempt.request, response.status, response.body), response.isLast);
+    } else if (attempt) {
+      this.finish(response);
+      attempt.call.onAnswer(attempt, decode(attempt.call.request, response.status, response.body));
     } else {
       this.close("the server spoke out of turn");
     }
@@ -130,30 +132,17 @@ export class Connection {
       this.close(answer.message);
     } else if (!answer.asOf) {
       this.close(`status ${response.status}, ${answer.missingReason}`, answer.missingReason);
-    } else if (response.isLast) {
-      this.close("the server keeps no connection open");
     } else {
-      this.greetedAt = performance.now();
-      this.clockOffset = answer.asOf.getTime() - this.greetedAt;
-      if (this.attempt) {
-        this.take(this.attempt);
-      } else {
-        this.finish();
-      }
+      this.endpoint.noteGreeted(this, answer.asOf, response.isLast);
+      this.finish(response);
     }
   }
 
-  private finish(answer?: Answer, isLast = false): void {
-    const attempt = this.attempt;
-    this.attempt = undefined;
-    this.due = Infinity;
-    if (isLast) {
+  private finish(response: Response): void {
+    if (response.isLast) {
       this.close("the server asked for a new connection");
     } else {
       this.endpoint.noteIdle(this);
-    }
-    if (answer) {
-      attempt?.onAnswer(answer);
     }
   }
 }

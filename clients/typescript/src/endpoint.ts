@@ -3,30 +3,51 @@
 import net from "node:net";
 import tls from "node:tls";
 import { Connection, type Attempt } from "./connection.js";
-import { failure } from "./messages.js";
+import { Records } from "./records.js";
 
 const SPARE_CONNECTIONS = 2;
 const MAX_CONNECTIONS = 64;
-const REDIAL_MS = 250;
+const FIRST_BACKOFF_MS = 50;
+const LAST_BACKOFF_MS = 500;
 /** After a failure, calls prefer other addresses for this long. */
 const AVOID_MS = 1000;
+/** A connection is closed once it is this far overdue. */
+const STALL_MS = 5000;
+/** A record has this long to accept, if another is left to try. */
+const NEXT_RECORD_MS = 1000;
+/** Connections that no call has needed for this long are closed. */
+const TRIM_MS = 5000;
+const SWEEP_MS = 500;
 
-/** Keeps spare connections open, so that no call has to wait for a handshake, and hands attempts to them. */
+/**
+ * Keeps spare connections open, so that no call has to wait for a handshake, and hands attempts to them.
+ * It makes one dial at a time. If that fails it tries the host's next record, and after the last it backs off.
+ */
 export class Endpoint {
   readonly headers: string;
+  readonly records: Records;
   private readonly host: string;
   private readonly port: number;
-  private readonly opening = new Set<Connection>();
+  private dial: Connection | undefined;
   private readonly open = new Set<Connection>();
-  private idle: Connection[] = [];
+  private readonly idle: Connection[] = [];
   private readonly waiting = new Set<Attempt>();
-  /** Set from a failure to connect until the next try. */
+  /** In this round of the records. */
+  private failedDials = 0;
+  private backoffMs = FIRST_BACKOFF_MS;
+  /** No spare connection is opened until this has fired. */
+  private resting: NodeJS.Timeout | undefined;
+  /** Nor is any other, while this is set. */
   private downReason: string | undefined;
-  private redial: NodeJS.Timeout | undefined;
+  /** The server ends each connection with its first reply. */
+  private draining = false;
   private avoidUntil = -Infinity;
+  private leastIdle = 0;
+  private trimAt = -Infinity;
+  private sweeper: NodeJS.Timeout | undefined;
   private dispatching = false;
   private closed = false;
-  private firstContact: { resolve(): void; reject(cause: Error): void } | undefined;
+  private firstContact: { resolve(asOf: Date): void; reject(cause: Error): void } | undefined;
 
   constructor(
     private readonly address: string,
@@ -40,13 +61,15 @@ export class Endpoint {
     }
     this.host = host;
     this.port = Number(port);
+    this.records = new Records(host);
     this.headers = `Host: ${address}\r\n` + (token ? `Authorization: Bearer ${token}\r\n` : "");
   }
 
-  /** Settles when the first connection has opened or failed. */
-  start(): Promise<void> {
+  /** Gives the server's clock once it has answered, and rejects if it doesn't. */
+  start(): Promise<Date> {
     return new Promise((resolve, reject) => {
       this.firstContact = { resolve, reject };
+      this.sweeper = setInterval(() => this.sweep(), SWEEP_MS);
       this.dispatch();
     });
   }
@@ -54,8 +77,8 @@ export class Endpoint {
   /** Is least for the address that is likeliest to answer well. */
   rank(): number {
     const now = performance.now();
-    const troubled = now < this.avoidUntil || [...this.open].some((connection) => connection.isLate(now));
-    return (this.open.size === 0 ? 4 : 0) + (troubled ? 2 : 0) + (this.idle.length === 0 ? 1 : 0);
+    const troubled = this.draining || now < this.avoidUntil || [...this.open].some((connection) => connection.isLate(now));
+    return (this.open.size === 0 && !this.draining ? 4 : 0) + (troubled ? 2 : 0) + (this.idle.length === 0 ? 1 : 0);
   }
 
   avoid(): void {
@@ -67,55 +90,128 @@ export class Endpoint {
     this.dispatch();
   }
 
-  /** Makes sure that an attempt which hasn't been sent never is. */
-  withdraw(attempt: Attempt): void {
-    attempt.withdrawn = true;
-    this.waiting.delete(attempt);
-  }
-
   close(): void {
     this.closed = true;
-    for (const connection of [...this.opening, ...this.open]) {
+    clearTimeout(this.resting);
+    clearInterval(this.sweeper);
+    for (const connection of this.connections()) {
       connection.close("the client is closed");
     }
-    clearTimeout(this.redial);
+  }
+
+  connect(record: string, onConnected: () => void): net.Socket {
+    const { host, port, secureContext } = this;
+    if (!secureContext) {
+      return net.connect({ host: record, port }, onConnected);
+    }
+    return tls.connect({ host: record, port, secureContext, servername: net.isIP(host) ? undefined : host }, onConnected);
+  }
+
+  noteConnected(connection: Connection): void {
+    const attempt = this.draining ? this.firstWaiting() : undefined; // a greeting would use the connection up
+    if (!attempt) {
+      connection.greet();
+      return;
+    }
+    this.endDial();
+    this.open.add(connection);
+    this.waiting.delete(attempt);
+    connection.take(attempt);
+    this.dispatch();
+  }
+
+  noteGreeted(connection: Connection, asOf: Date, isLast: boolean): void {
+    this.endDial();
+    if (isLast) {
+      this.draining = true;
+      this.records.noteFailure(connection.record);
+      this.rest();
+    }
+    this.firstContact?.resolve(asOf);
+    this.firstContact = undefined;
   }
 
   noteIdle(connection: Connection): void {
-    this.opening.delete(connection);
-    this.open.add(connection);
+    if (!this.open.has(connection)) {
+      this.open.add(connection);
+      this.backoffMs = FIRST_BACKOFF_MS;
+    }
+    this.draining = false;
     this.idle.push(connection);
-    this.firstContact?.resolve();
-    this.firstContact = undefined;
     this.dispatch();
   }
 
   noteClosed(connection: Connection, cause: string, reason: string): void {
-    if (this.opening.delete(connection)) {
-      this.downReason = reason;
-      this.redial ??= setTimeout(() => this.allowDialing(), REDIAL_MS);
-      this.firstContact?.reject(new Error(`${this.address}: ${cause}`));
-      this.firstContact = undefined;
+    if (connection === this.dial) {
+      this.noteFailedDial(connection, cause, reason);
     }
     this.open.delete(connection);
-    this.idle = this.idle.filter((other) => other !== connection);
+    if (this.idle.includes(connection)) {
+      this.idle.splice(this.idle.indexOf(connection), 1);
+      this.rest(); // a full server may have needed its place
+    }
     this.dispatch();
   }
 
-  private allowDialing(): void {
-    this.downReason = undefined;
-    this.redial = undefined;
+  private noteFailedDial(connection: Connection, cause: string, reason: string): void {
+    this.records.noteFailure(connection.record);
+    if (this.hasAnotherRecord() && !this.closed) {
+      this.dial = undefined;
+      this.failedDials++;
+      return;
+    }
+    this.endDial();
+    this.draining = false;
+    this.downReason = reason;
+    this.rest();
+    this.firstContact?.reject(new Error(`${this.address}: ${cause}`));
+    this.firstContact = undefined;
+  }
+
+  private endDial(): void {
+    this.dial = undefined;
+    this.failedDials = 0;
+  }
+
+  private hasAnotherRecord(): boolean {
+    return this.failedDials + 1 < this.records.size;
+  }
+
+  private rest(): void {
+    if (!this.resting && !this.closed) {
+      this.resting = setTimeout(() => this.wake(), (this.backoffMs * (1 + Math.random())) / 2);
+      this.backoffMs = Math.min(2 * this.backoffMs, LAST_BACKOFF_MS);
+    }
+  }
+
+  private wake(): void {
+    this.resting = this.downReason = undefined;
     this.dispatch();
   }
 
-  /** Sends or fails the waiting attempts that it can, and opens the connections that are lacking. */
+  private connections(): Connection[] {
+    return this.dial ? [...this.open, this.dial] : [...this.open];
+  }
+
+  /** Drops the attempts before it whose calls are over. */
+  private firstWaiting(): Attempt | undefined {
+    for (const attempt of this.waiting) {
+      if (!attempt.call.over) {
+        return attempt;
+      }
+      this.waiting.delete(attempt);
+    }
+    return undefined;
+  }
+
+  /** Sends or fails the waiting attempts that it can, and opens a connection if one is lacking. */
   private dispatch(): void {
     if (this.dispatching) {
-      return; // an attempt has just been turned down, and the loop below goes on
+      return; // an attempt has just failed, and the loop below goes on
     }
     this.dispatching = true;
     const mayDial = !this.closed && !this.downReason;
-    for (const attempt of this.waiting) {
+    for (let attempt = this.firstWaiting(); attempt; attempt = this.firstWaiting()) {
       const connection = this.closed ? undefined : this.idle.pop();
       if (!connection && (mayDial || this.open.size > 0)) {
         break;
@@ -124,21 +220,33 @@ export class Endpoint {
       if (connection) {
         connection.take(attempt);
       } else {
-        attempt.onAnswer(failure(attempt.request, this.downReason ?? "unreachable"));
+        attempt.fail(this.downReason ?? "unreachable");
       }
     }
     this.dispatching = false;
-    const wanted = Math.min(SPARE_CONNECTIONS + this.waiting.size - this.idle.length, MAX_CONNECTIONS - this.open.size);
-    while (mayDial && this.opening.size < wanted) {
-      this.opening.add(new Connection(this, this.dial()));
+    this.leastIdle = Math.min(this.leastIdle, this.idle.length);
+    const isLacking = this.waiting.size > 0 || (this.idle.length < SPARE_CONNECTIONS && !this.resting);
+    if (isLacking && mayDial && !this.dial && this.open.size < MAX_CONNECTIONS) {
+      this.dial = new Connection(this);
     }
   }
 
-  private dial(): net.Socket {
-    const { host, port, secureContext } = this;
-    if (!secureContext) {
-      return net.connect({ host, port });
+  /** Closes the connections that have stalled, and those that are no longer needed. */
+  private sweep(): void {
+    const now = performance.now();
+    for (const connection of this.connections()) {
+      const isHurried = connection.isConnecting && this.hasAnotherRecord();
+      if (now > connection.due + (isHurried ? NEXT_RECORD_MS : STALL_MS)) {
+        connection.close("the server doesn't answer");
+      }
     }
-    return tls.connect({ host, port, secureContext, servername: net.isIP(host) ? undefined : host });
+    if (now >= this.trimAt) {
+      for (const connection of this.idle.slice(0, Math.max(this.leastIdle - SPARE_CONNECTIONS, 0))) {
+        connection.close("no call needs it");
+      }
+      this.leastIdle = this.idle.length;
+      this.trimAt = now + TRIM_MS;
+    }
+    this.dispatch();
   }
 }

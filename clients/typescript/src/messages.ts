@@ -33,6 +33,8 @@ export interface Request {
   /** Lacks only the number of timeout_ms. */
   target: string;
   body: string;
+  /** By performance.now(), when any stamp was taken. */
+  made: number;
   /** An event's. A read has none. */
   time?: Date;
   /** The time is from this machine's clock. */
@@ -42,29 +44,52 @@ export interface Request {
 export type Answer = Reply | MistakeError;
 
 const MAX_BODY = 64 << 10;
+/** In bytes. */
 const MAX_VALUE = 1024;
+const TOO_LONG = "?".repeat(MAX_VALUE + 1);
 
 export function encodeEvent(event: Event): Request {
+  const made = performance.now();
   const time = event.time ?? new Date(Date.now());
   const stamped = time !== event.time;
   // Unlike JSON.stringify, toISOString throws for an invalid date.
   const head = { id: event.id, type: event.type, [stamped ? "stamp" : "time"]: time.toISOString() };
   const target = event.strict ? "/v1/events?strict=true&timeout_ms=" : "/v1/events?timeout_ms=";
-  return { target, body: encode(head, event), time, stamped };
+  return { target, body: encode(head, event), made, time, stamped };
 }
 
 export function encodeRead(query: Query): Request {
-  return { target: "/v1/counts?timeout_ms=", body: encode({}, query) };
+  return { target: "/v1/counts?timeout_ms=", made: performance.now(), body: encode({}, query) };
 }
 
 function encode(head: object, query: Query): string {
   const fields = Object.fromEntries(Object.entries(query.fields).map(([name, value]) => [name, fieldValue(name, value)]));
   const chosen = Object.entries(query.windows ?? {}).map(([name, w]) => [name, { ...w, from: bound(w.from), to: w.to && bound(w.to) }] as const);
-  const body = JSON.stringify({ ...head, fields, features: query.features, windows: query.windows && Object.fromEntries(chosen) });
+  const message = { ...head, fields, features: query.features, windows: query.windows && Object.fromEntries(chosen) };
+  let body = JSON.stringify(message);
+  if (Buffer.byteLength(body) > MAX_BODY) {
+    spoilLongest(fields, Buffer.byteLength(body) - MAX_BODY);
+    body = JSON.stringify(message);
+  }
   if (Buffer.byteLength(body) > MAX_BODY) {
     throw new MistakeError("too_large", undefined, "the body is over 64 KiB");
   }
   return body;
+}
+
+/** Makes room in a body by turning values into short bad ones, so that the event still counts by the rest. */
+function spoilLongest(values: Record<string, unknown>, excess: number): void {
+  const sized = Object.entries(values).map(([name, value]) => ({
+    name,
+    isBad: Number(value === TOO_LONG),
+    size: Buffer.byteLength(JSON.stringify(value ?? null)),
+  }));
+  for (const { name, size } of sized.sort((a, b) => b.isBad - a.isBad || b.size - a.size)) {
+    if (excess > 0) {
+      values[name] = [];
+      excess -= size - "[]".length;
+    }
+  }
 }
 
 /** Throws for an invalid date, which would otherwise pass for no end. */
@@ -73,12 +98,10 @@ function bound(end: Date | string): string {
 }
 
 function fieldValue(name: string, value: Fields[string]): unknown {
-  if (typeof value === "string") {
+  if (typeof value === "string" || typeof value === "bigint") {
     // A huge value would fail the whole event. One that is just too long spoils only its field.
-    return value.length <= MAX_VALUE ? value : "?".repeat(MAX_VALUE + 1);
-  }
-  if (typeof value === "bigint") {
-    return value.toString();
+    const text = value.toString();
+    return text.length <= MAX_VALUE && Buffer.byteLength(text) <= MAX_VALUE ? text : TOO_LONG;
   }
   if (value === undefined || value === null || typeof value === "boolean" || Number.isSafeInteger(value)) {
     return value;
@@ -108,7 +131,7 @@ interface ReplyMessage {
 interface FeatureMessage {
   status: string;
   value: string | null;
-  age_ms: number;
+  age_ms?: number;
   reason: string;
   since?: string;
 }
@@ -165,13 +188,13 @@ function decodeReply(request: Request, message: ReplyMessage): Reply {
   return reply;
 }
 
-function decodeFeature({ status, value, age_ms: ageMs, reason }: FeatureMessage): Feature {
+function decodeFeature({ status, value, age_ms: ageMs = 0, reason }: FeatureMessage): Feature {
   switch (status) {
     case "ok":
       return value === null ? { status: "empty" } : { status, value: BigInt(value) };
     case "stale":
       return { status, staleValue: value === null ? null : BigInt(value), ageMs, reason };
     default:
-      return { status: "unavailable", reason };
+      return { status: "unavailable", reason, ageMs };
   }
 }

@@ -9,7 +9,8 @@ export type Feature =
   | { status: "empty" }
   /** It may lack the events of the last `ageMs`. Null stands for "empty". */
   | { status: "stale"; staleValue: bigint | null; ageMs: number; reason: string }
-  | { status: "unavailable"; reason: string };
+  /** There has been no value for `ageMs`, as far as is known. */
+  | { status: "unavailable"; reason: string; ageMs: number };
 
 /** Something about a field that didn't fail the call, such as a bad value. */
 export interface FieldWarning {
@@ -34,6 +35,8 @@ export class Reply {
   since = new Map<string, Date>();
   /** Why `features` lacks any other name: "absent" if it doesn't apply, or else what went wrong. */
   missingReason: string;
+  /** For how long this client's calls have gone wrong like that. */
+  missingAgeMs = 0;
   warnings: FieldWarning[] = [];
   /** Undefined if the cluster didn't answer. */
   asOf: Date | undefined;
@@ -51,12 +54,23 @@ export class Reply {
 
   /** Returns a feature, which is unavailable if the reply lacks it. */
   feature(name: string): Feature {
-    return this.features.get(name) ?? { status: "unavailable", reason: this.missingReason };
+    return this.features.get(name) ?? this.missing();
   }
 
   /** Returns the value of a chosen window, which is unavailable if the reply lacks it. */
   window(name: string): Feature {
-    return this.windows.get(name)?.value ?? { status: "unavailable", reason: this.missingReason };
+    return this.windows.get(name)?.value ?? this.missing();
+  }
+
+  /** Has JSON.stringify write maps as objects, and values as strings, which keep all 64 bits. */
+  toJSON(): unknown {
+    const plain = (_: string, value: unknown): unknown =>
+      value instanceof Map ? Object.fromEntries(value) : typeof value === "bigint" ? value.toString() : value;
+    return JSON.parse(JSON.stringify(Object.fromEntries(Object.entries(this)), plain));
+  }
+
+  private missing(): Feature {
+    return { status: "unavailable", reason: this.missingReason, ageMs: this.missingAgeMs };
   }
 }
 

@@ -2,6 +2,7 @@ package com.example.velocity;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -26,7 +27,7 @@ final class Address {
 
   final String text;
   final String headers;
-  private final String host;
+  final String host;
   private final int port;
   private final SSLSocketFactory tls;
 
@@ -61,12 +62,14 @@ final class Address {
     }
   }
 
-  /** Connects a new socket, and returns it or its TLS layer. The timeout holds for later reads too. */
-  Socket connect(Socket socket, int timeoutMillis) throws IOException {
+  void connect(Socket socket, InetAddress record) throws IOException {
     socket.setTcpNoDelay(true);
     socket.setSendBufferSize(SEND_BUFFER);
-    socket.setSoTimeout(timeoutMillis);
-    socket.connect(new InetSocketAddress(host, port), timeoutMillis);
+    socket.connect(new InetSocketAddress(record, port));
+  }
+
+  /** Returns a connected socket's TLS layer, or itself if there is no TLS. */
+  Socket secure(Socket socket) throws IOException {
     if (tls == null) {
       return socket;
     }

@@ -6,7 +6,9 @@ final class Attempt {
   final Endpoint endpoint;
   final long lateAt;
   boolean sent;
-  boolean withdrawn;
+  long sentAt;
+  /** Null until it has come. */
+  Answer answer;
 
   Attempt(Call call, Endpoint endpoint, long lateAt) {
     this.call = call;
@@ -14,14 +16,12 @@ final class Attempt {
     this.lateAt = lateAt;
   }
 
-  void answer(Answer answer) {
-    if (!withdrawn) {
-      call.onAnswer(this, answer);
-    }
-  }
-
   /** Returns what the attempt comes to if no reply follows. */
   Reply failure(String reason) {
     return call.request.failure(reason, sent);
+  }
+
+  void fail(String reason) {
+    call.onAnswer(this, failure(reason));
   }
 }

@@ -1,7 +1,8 @@
 package com.example.velocity;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -17,60 +18,62 @@ final class Call {
   /** The flags that another address may not have. "overloaded" isn't one: a second send would only add to the load. */
   private static final Set<String> LOCAL_REASONS =
       Set.of("timeout", "no_majority", "catching_up", "disk", "clock_skew", "unauthenticated", "standby");
+  /** What a server allows a stamp for its way. */
+  private static final long PROMPT_MILLIS = 250;
 
   final Request request;
-  final long started = System.nanoTime();
   final long deadline;
+  /** Nothing more may be sent. */
+  boolean over;
   private final long hedgeAfter;
   private final List<Endpoint> untried;
   private final boolean mayRepeat;
-  private final Ration ration;
+  private final State state;
   private final Condition ended;
+  private final List<Attempt> attempts = new ArrayList<>(2);
 
-  private final List<Attempt> pending = new ArrayList<>(2);
-  private final List<Reply> replies = new ArrayList<>(2);
-  /** Counts the attempts that were sent and are no longer pending. */
-  private int sends;
-  private Answer result;
-
-  Call(Request request, Duration timeout, List<Endpoint> endpoints, Ration ration, Condition ended) {
+  Call(Request request, Duration timeout, List<Endpoint> endpoints, State state, Condition ended) {
     this.request = request;
-    this.deadline = started + timeout.toNanos();
+    this.deadline = request.made() + timeout.toNanos();
     this.hedgeAfter = timeout.toNanos() / 2;
     this.untried = new ArrayList<>(endpoints);
     this.mayRepeat = endpoints.size() == 1;
-    this.ration = ration;
+    this.state = state;
     this.ended = ended;
   }
 
   /** Releases the lock while it waits. An interrupt ends the call as its deadline would, and stays set. */
   Answer run() {
-    ration.earn();
-    tryNext();
     try {
-      if (!endsBy(started + hedgeAfter)) {
+      state.ration.earn();
+      tryNext();
+      if (!endsBy(request.made() + hedgeAfter)) {
         tryNext();
         endsBy(deadline);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    } finally {
+      over = true;
     }
-    conclude();
-    return result;
+    return result();
   }
 
   private boolean endsBy(long time) throws InterruptedException {
     long left = time - System.nanoTime();
-    while (result == null && left > 0) {
+    while (!over && left > 0) {
       left = ended.awaitNanos(left);
     }
-    return result != null;
+    return over;
   }
 
   private void tryNext() {
-    int inPlay = pending.size() + sends;
+    int sends = 0;
+    for (Attempt attempt : attempts) {
+      sends += attempt.sent || attempt.answer == null ? 1 : 0;
+    }
     long now = System.nanoTime();
-    if (untried.isEmpty() || now - deadline >= 0 || inPlay > 1 || (inPlay == 1 && !ration.spend())) {
+    if (untried.isEmpty() || now - deadline >= 0 || sends > 1 || (sends == 1 && !state.ration.spend())) {
       return;
     }
     Endpoint best = untried.get(0);
@@ -79,18 +82,35 @@ final class Call {
     }
     untried.remove(best);
     Attempt attempt = new Attempt(this, best, now + hedgeAfter);
-    pending.add(attempt);
+    attempts.add(attempt);
     best.submit(attempt);
   }
 
   void onAnswer(Attempt attempt, Answer answer) {
-    pending.remove(attempt);
-    sends += attempt.sent ? 1 : 0;
-    if (!(answer instanceof Reply reply)) {
-      end(answer);
+    attempt.answer = answer;
+    if (request.stamped() && answer instanceof Reply reply) {
+      if (cameTooLate(attempt, reply)) {
+        attempt.answer = request.failure("timeout", false);
+      } else {
+        state.trust.note(request, reply);
+      }
+    }
+    if (over) {
       return;
     }
-    replies.add(reply);
+    if (attempt.answer instanceof Reply reply) {
+      onReply(attempt, reply);
+    } else {
+      untried.clear();
+      over = !request.isEvent() || !awaitsAnswer(true);
+    }
+    over |= !awaitsAnswer(false);
+    if (over) {
+      ended.signal();
+    }
+  }
+
+  private void onReply(Attempt attempt, Reply reply) {
     List<String> reasons = reasons(reply);
     if (reasons.contains("overloaded")) {
       attempt.endpoint.avoid();
@@ -102,56 +122,63 @@ final class Call {
       }
       tryNext();
     } else {
-      conclude();
-    }
-    if (pending.isEmpty()) {
-      conclude();
+      over = true;
     }
   }
 
-  private void conclude() {
-    if (result != null) {
-      return;
+  private boolean awaitsAnswer(boolean onlyIfSent) {
+    for (Attempt attempt : attempts) {
+      if (attempt.answer == null && (attempt.sent || !onlyIfSent)) {
+        return true;
+      }
     }
-    for (Attempt attempt : pending) {
-      replies.add(attempt.failure("timeout"));
-      sends += attempt.sent ? 1 : 0;
-    }
-    if (replies.isEmpty()) {
-      replies.add(request.failure("timeout", false));
-    }
-    end(merge());
+    return false;
   }
 
-  private void end(Answer answer) {
-    result = answer;
-    for (Attempt attempt : pending) {
-      attempt.endpoint.withdraw(attempt);
+  /** Reports that a server has refused a stamp for its slow way, and not for a wrong clock. */
+  private boolean cameTooLate(Attempt attempt, Reply reply) {
+    if (reply.outcome() != Outcome.REFUSED || !ClockTrust.withholdsTime(reply)) {
+      return false;
     }
-    ended.signal();
+    long asked = NANOSECONDS.toMillis(attempt.sentAt) + request.clockOffset();
+    long answered = NANOSECONDS.toMillis(System.nanoTime()) + request.clockOffset();
+    return answered - asked > PROMPT_MILLIS && ClockTrust.clocksAgree(reply.asOf().orElseThrow(), asked, answered);
   }
 
   /** Takes the values of the best reply, and the outcome of all together. */
-  private Reply merge() {
-    Reply best = replies.get(0);
-    Outcome outcome = best.outcome();
-    // A retry mustn't carry a stamp that no server's clock has confirmed, or that a server has withheld.
-    boolean doubted = sends == 0;
-    for (Reply reply : replies) {
-      best = merit(reply) > merit(best) ? reply : best;
-      outcome = reply.outcome() == Outcome.STORED || outcome == Outcome.REFUSED ? reply.outcome() : outcome;
-      doubted |= reply.asOf().isPresent() && reply.time().isEmpty();
+  private Answer result() {
+    Reply best = null;
+    Answer mistake = null;
+    Outcome outcome = request.isEvent() ? Outcome.REFUSED : null;
+    boolean withheld = false;
+    int sends = 0;
+    for (Attempt attempt : attempts) {
+      sends += attempt.sent ? 1 : 0;
+      Answer answer = attempt.answer == null ? attempt.failure("timeout") : attempt.answer;
+      if (answer instanceof Reply reply) {
+        best = best == null || merit(reply) > merit(best) ? reply : best;
+        outcome = reply.outcome() == Outcome.STORED || outcome == Outcome.REFUSED ? reply.outcome() : outcome;
+        withheld |= ClockTrust.withholdsTime(reply);
+      } else if (mistake == null) {
+        mistake = answer;
+      }
     }
-    Instant time = request.stamped() && doubted && outcome != Outcome.STORED ? null : request.time();
+    // A mistake says that nothing was stored, which must hold of the other send too.
+    if (mistake != null && (outcome == null || outcome == Outcome.REFUSED)) {
+      return mistake;
+    }
+    best = best == null ? request.failure("timeout", false) : best;
+    boolean isSure = !request.stamped() || outcome == Outcome.STORED || (state.trust.vouchesFor(request) && !withheld);
     return new Reply(
         outcome,
         best.features(),
         best.windows(),
         best.since(),
         best.missingReason(),
+        state.outage.note(request, best),
         best.warnings(),
         best.asOf(),
-        Optional.ofNullable(time),
+        Optional.ofNullable(isSure ? request.time() : null),
         best.duplicate() && sends == 1,
         sends);
   }

@@ -23,7 +23,7 @@ public final class Client implements AutoCloseable {
   private final Condition contacted = lock.newCondition();
   private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor(Client::newThread);
   private final List<Endpoint> endpoints = new ArrayList<>();
-  private final Ration ration = new Ration();
+  private final State state = new State();
   private boolean closed;
 
   private Client(List<Address> addresses, Duration timeout, Clock clock) {
@@ -140,22 +140,31 @@ public final class Client implements AutoCloseable {
   private void makeContact() throws ConnectException {
     lock.lock();
     try {
-      endpoints.forEach(Endpoint::dispatch);
-      while (endpoints.stream().noneMatch(Endpoint::isOpen)) {
-        List<String> causes = endpoints.stream().map(Endpoint::lastFailure).toList();
+      long asked = clock.millis();
+      endpoints.forEach(Endpoint::start);
+      while (true) {
+        for (Endpoint endpoint : endpoints) {
+          if (endpoint.serverClock != null) {
+            state.trust.noteGreeting(endpoint.serverClock, asked, clock.millis());
+            return;
+          }
+        }
+        List<String> causes = endpoints.stream().map(endpoint -> endpoint.lastFailure).toList();
         if (!causes.contains(null)) {
-          close();
           throw new ConnectException("no address answers: " + String.join("; ", causes));
         }
         contacted.awaitUninterruptibly();
       }
+    } catch (ConnectException | OutOfMemoryError e) {
+      close();
+      throw e;
     } finally {
       lock.unlock();
     }
   }
 
   private Reply call(Request request, Duration timeout) {
-    Call call = new Call(request, checkTimeout(timeout), endpoints, ration, lock.newCondition());
+    Call call = new Call(request, checkTimeout(timeout), endpoints, state, lock.newCondition());
     Answer answer;
     lock.lock();
     try {

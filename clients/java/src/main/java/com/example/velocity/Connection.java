@@ -1,6 +1,5 @@
 package com.example.velocity;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -9,9 +8,9 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.InetAddress;
 import java.net.Proxy;
 import java.net.Socket;
-import java.net.SocketTimeoutException;
 
 /**
  * One connection, which carries one request at a time. It outlives a call's deadline and reads the late reply, since
@@ -20,23 +19,19 @@ import java.net.SocketTimeoutException;
  * <p>Callers write, and its own thread connects and reads. The client's lock guards its state.
  */
 final class Connection {
-  /** A connection is closed once it is this far overdue. */
-  private static final int STALL_MILLIS = 5000;
-  private static final long CLOCK_TOLERANCE_MILLIS = 1000;
-
-  /** An empty read checks the token, and its as_of gives the server's clock. */
+  /** An empty read shows that the server is well, and takes the token. */
   private static final Request GREETING = Request.of(new Query(new Fields()));
 
+  /** The IP address, once it is chosen. */
+  volatile InetAddress record;
   private final Endpoint endpoint;
   private final Socket socket = new Socket(Proxy.NO_PROXY);
   private OutputStream output;
   private Attempt attempt;
   /** The request whose response is awaited, or null. The connection's thread reads it without the lock. */
   private volatile Request asked;
-  private volatile long due;
-  private long greetedAt;
-  /** The server's clock at greetedAt, in Unix milliseconds. */
-  private long serverClock;
+  private volatile long due = System.nanoTime();
+  private volatile boolean isConnecting;
   private boolean closed;
 
   Connection(Endpoint endpoint) {
@@ -44,26 +39,36 @@ final class Connection {
   }
 
   void start() {
-    Client.newThread(this::run).start();
+    try {
+      Client.newThread(this::run).start();
+    } catch (OutOfMemoryError atLimitOfThreads) {
+      withLock(() -> close(atLimitOfThreads.toString()));
+    }
+  }
+
+  /** Reports that it waits for its record to accept. */
+  boolean isConnecting() {
+    return isConnecting;
+  }
+
+  /** Returns by how many nanoseconds the dial or the awaited response is overdue. */
+  long overdue(long now) {
+    return output == null || asked != null ? now - due : 0;
   }
 
   boolean isLate(long now) {
     return attempt != null && now - attempt.lateAt > 0;
   }
 
-  /** Sends an attempt, unless a fresh reading of the server's clock contradicts its stamp. */
   void take(Attempt taken) {
     attempt = taken;
-    if (taken.withdrawn) {
-      finish(null, false);
-    } else if (acceptsTime(taken.call)) {
-      taken.sent = true;
-      send(taken.call.request, taken.call.deadline);
-    } else if (greetedAt - taken.call.started < 0) {
-      greet();
-    } else {
-      finish(taken.failure("clock_skew"), false);
-    }
+    taken.sent = true;
+    taken.sentAt = System.nanoTime();
+    send(taken.call.request, taken.call.deadline);
+  }
+
+  void greet() {
+    send(GREETING, System.nanoTime() + SECONDS.toNanos(1));
   }
 
   void close(String cause) {
@@ -83,38 +88,41 @@ final class Connection {
     }
     endpoint.noteClosed(this, cause, reason);
     if (attempt != null) {
-      attempt.answer(attempt.failure(reason));
+      attempt.fail(reason);
     }
-  }
-
-  private boolean acceptsTime(Call call) {
-    long serverClockThen = serverClock + NANOSECONDS.toMillis(call.started - greetedAt);
-    return !call.request.stamped()
-        || Math.abs(call.request.time().toEpochMilli() - serverClockThen) <= CLOCK_TOLERANCE_MILLIS;
   }
 
   private void send(Request request, long deadline) {
     due = deadline;
     asked = request;
-    long timeoutMillis = Math.max(Math.round((deadline - System.nanoTime()) / 1e6), 1);
+    long now = System.nanoTime();
+    String headers = endpoint.address.headers;
+    if (request.stamped()) {
+      headers += "Stamp-Age-Ms: " + NANOSECONDS.toMillis(now - request.made()) + "\r\n";
+    }
+    long timeoutMillis = Math.max(Math.round((deadline - now) / 1e6), 1);
     try {
-      output.write(Http.formatRequest(request.target() + timeoutMillis, endpoint.address.headers, request.body()));
+      output.write(Http.formatRequest(request.target() + timeoutMillis, headers, request.body()));
     } catch (IOException e) {
       close(e.toString());
     }
   }
 
-  private void greet() {
-    send(GREETING, System.nanoTime() + SECONDS.toNanos(1));
-  }
-
   private void run() {
     try {
-      Socket stream = endpoint.address.connect(socket, STALL_MILLIS);
-      output = stream.getOutputStream();
-      withLock(this::greet);
+      record = endpoint.records.pick();
+      due = System.nanoTime();
+      isConnecting = true;
+      endpoint.address.connect(socket, record);
+      isConnecting = false;
+      Socket stream = endpoint.address.secure(socket);
+      OutputStream connected = stream.getOutputStream();
+      withLock(() -> {
+        output = connected;
+        endpoint.noteConnected(this);
+      });
       readResponses(stream.getInputStream());
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | InterruptedException | RuntimeException | OutOfMemoryError e) {
       withLock(() -> close(e.toString()));
     }
   }
@@ -134,7 +142,11 @@ final class Connection {
     byte[] buffer = new byte[16 << 10];
     ByteArrayOutputStream received = new ByteArrayOutputStream();
     while (true) {
-      received.write(buffer, 0, read(input, buffer));
+      int size = input.read(buffer);
+      if (size < 0) {
+        throw new EOFException("the server closed the connection");
+      }
+      received.write(buffer, 0, size);
       Http.Response response = Http.parseResponse(received.toByteArray());
       if (response == null) {
         continue;
@@ -146,28 +158,16 @@ final class Connection {
       }
       Answer answer = Decoder.decode(request, response);
       withLock(() -> {
-        if (request == GREETING) {
+        Attempt answered = attempt;
+        attempt = null;
+        asked = null;
+        if (answered == null) {
           readGreeting(answer, response);
         } else {
-          finish(answer, response.isLast());
+          finish(response);
+          answered.call.onAnswer(answered, answer);
         }
       });
-    }
-  }
-
-  private int read(InputStream input, byte[] buffer) throws IOException {
-    while (true) {
-      try {
-        int size = input.read(buffer);
-        if (size < 0) {
-          throw new EOFException("the server closed the connection");
-        }
-        return size;
-      } catch (SocketTimeoutException e) {
-        if (asked != null && System.nanoTime() - due > MILLISECONDS.toNanos(STALL_MILLIS)) {
-          throw e;
-        }
-      }
     }
   }
 
@@ -176,30 +176,17 @@ final class Connection {
       close(answer.toString());
     } else if (reply.asOf().isEmpty()) {
       close("status " + response.status() + ", " + reply.missingReason(), reply.missingReason());
-    } else if (response.isLast()) {
-      close("the server keeps no connection open");
     } else {
-      greetedAt = System.nanoTime();
-      serverClock = reply.asOf().get().toEpochMilli();
-      if (attempt != null) {
-        take(attempt);
-      } else {
-        finish(null, false);
-      }
+      endpoint.noteGreeted(this, reply.asOf().get(), response.isLast());
+      finish(response);
     }
   }
 
-  private void finish(Answer answer, boolean isLast) {
-    Attempt finished = attempt;
-    attempt = null;
-    asked = null;
-    if (isLast) {
+  private void finish(Http.Response response) {
+    if (response.isLast()) {
       close("the server asked for a new connection");
     } else {
       endpoint.noteIdle(this);
-    }
-    if (answer != null) {
-      finished.answer(answer);
     }
   }
 }

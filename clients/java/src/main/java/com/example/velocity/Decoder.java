@@ -69,6 +69,7 @@ final class Decoder {
         message.get("windows") instanceof Map<?, ?> windows ? windows(windows) : Map.of(),
         Collections.unmodifiableMap(since),
         inDoubt ? "unconfirmed" : "absent",
+        Duration.ZERO,
         List.copyOf(warnings),
         Optional.of(Instant.parse(text(message, "as_of"))),
         message.containsKey("time") ? Optional.of(request.time()) : Optional.empty(),
@@ -96,11 +97,12 @@ final class Decoder {
     if (status.equals("ok")) {
       return value == null ? new Feature.Empty() : new Feature.Ok(value);
     }
+    Duration age = feature.get("age_ms") instanceof Long millis ? Duration.ofMillis(millis) : Duration.ZERO;
     if (status.equals("stale")) {
       OptionalLong staleValue = value == null ? OptionalLong.empty() : OptionalLong.of(value);
-      return new Feature.Stale(staleValue, Duration.ofMillis((Long) feature.get("age_ms")), text(feature, "reason"));
+      return new Feature.Stale(staleValue, age, text(feature, "reason"));
     }
-    return new Feature.Unavailable(text(feature, "reason"));
+    return new Feature.Unavailable(text(feature, "reason"), age);
   }
 
   private static String text(Map<?, ?> object, String key) {

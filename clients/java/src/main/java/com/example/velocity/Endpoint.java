@@ -3,6 +3,7 @@ package com.example.velocity;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -10,61 +11,81 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
 
 /**
  * The connections to one address. It keeps spare ones open, so that no call has to wait for a handshake, and hands
  * attempts to them. The client's lock guards it.
+ *
+ * <p>It makes one dial at a time. If that fails it tries the host's next record, and after the last it backs off.
  */
 final class Endpoint {
   private static final int SPARE_CONNECTIONS = 2;
   private static final int MAX_CONNECTIONS = 64;
-  private static final long REDIAL_MILLIS = 250;
+  private static final long FIRST_BACKOFF_MILLIS = 50;
+  private static final long LAST_BACKOFF_MILLIS = 500;
   /** After a failure, calls prefer other addresses for this long. */
   private static final long AVOID_NANOS = SECONDS.toNanos(1);
+  /** A connection is closed once it is this far overdue. */
+  private static final long STALL_NANOS = SECONDS.toNanos(5);
+  /** A record has this long to accept, if another is left to try. */
+  private static final long NEXT_RECORD_NANOS = SECONDS.toNanos(1);
+  /** Connections that no call has needed for this long are closed. */
+  private static final long TRIM_NANOS = SECONDS.toNanos(5);
+  private static final long SWEEP_MILLIS = 500;
 
   final Address address;
+  final Records records;
   final Lock lock;
-  /** Is signalled when a connection has opened, or has failed to. */
+  /** The server's clock at its last greeting, or null. */
+  Instant serverClock;
+  /** Why the address last failed to answer, or null. */
+  String lastFailure;
+  /** Is signalled when either of those is set. */
   private final Condition contacted;
   private final ScheduledExecutorService scheduler;
 
-  private final Set<Connection> opening = new HashSet<>();
+  private Connection dial;
   private final Set<Connection> open = new HashSet<>();
   private final Deque<Connection> idle = new ArrayDeque<>();
   private final Deque<Attempt> waiting = new ArrayDeque<>();
-  /** Set from a failure to connect until the next try. */
+  /** In this round of the records. */
+  private int failedDials;
+  private long backoffMillis = FIRST_BACKOFF_MILLIS;
+  /** No spare connection is opened until the backoff has passed. */
+  private boolean resting;
+  /** Nor is any other, while this is set. */
   private String downReason;
-  private String lastFailure;
+  /** The server ends each connection with its first reply. */
+  private boolean draining;
   private long avoidUntil = System.nanoTime();
+  private int leastIdle;
+  private long trimAt = System.nanoTime();
   private boolean dispatching;
   private boolean closed;
 
   Endpoint(Address address, Lock lock, Condition contacted, ScheduledExecutorService scheduler) {
     this.address = address;
+    this.records = new Records(address.host);
     this.lock = lock;
     this.contacted = contacted;
     this.scheduler = scheduler;
   }
 
-  boolean isOpen() {
-    return !open.isEmpty();
-  }
-
-  /** Returns why a connection last failed to open, or null if none has. */
-  String lastFailure() {
-    return lastFailure;
+  void start() {
+    sweep();
   }
 
   /** Is least for the address that is likeliest to answer well. */
   int rank() {
     long now = System.nanoTime();
-    boolean troubled = now - avoidUntil < 0;
+    boolean troubled = draining || now - avoidUntil < 0;
     for (Connection connection : open) {
       troubled |= connection.isLate(now);
     }
-    return (open.isEmpty() ? 4 : 0) + (troubled ? 2 : 0) + (idle.isEmpty() ? 1 : 0);
+    return (open.isEmpty() && !draining ? 4 : 0) + (troubled ? 2 : 0) + (idle.isEmpty() ? 1 : 0);
   }
 
   void avoid() {
@@ -76,80 +97,168 @@ final class Endpoint {
     dispatch();
   }
 
-  /** Makes sure that an attempt which hasn't been sent never is. */
-  void withdraw(Attempt attempt) {
-    attempt.withdrawn = true;
-    waiting.remove(attempt);
-  }
-
   void close() {
     closed = true;
-    List<Connection> all = new ArrayList<>(opening);
-    all.addAll(open);
-    for (Connection connection : all) {
+    for (Connection connection : connections()) {
       connection.close("the client is closed");
     }
   }
 
-  /** Sends or fails the waiting attempts that it can, and opens the connections that are lacking. */
-  void dispatch() {
-    if (dispatching) {
-      return; // an attempt has just been turned down, and the loop below goes on
-    }
-    dispatching = true;
-    while (!waiting.isEmpty()) {
-      if (!closed && !idle.isEmpty()) {
-        idle.pop().take(waiting.remove());
-      } else if (!mayDial() && open.isEmpty()) {
-        Attempt attempt = waiting.remove();
-        attempt.answer(attempt.failure(closed ? "unreachable" : downReason));
-      } else {
-        break;
-      }
-    }
-    dispatching = false;
-    int wanted = Math.min(SPARE_CONNECTIONS + waiting.size() - idle.size(), MAX_CONNECTIONS - open.size());
-    while (mayDial() && opening.size() < wanted) {
-      Connection connection = new Connection(this);
-      opening.add(connection);
-      scheduler.execute(connection::start); // starting a thread here would hold up a call
+  void noteConnected(Connection connection) {
+    if (draining && hasWaiting()) { // a greeting would use the connection up
+      endDial();
+      open.add(connection);
+      connection.take(waiting.remove());
+      dispatch();
+    } else {
+      connection.greet();
     }
   }
 
-  void noteIdle(Connection connection) {
-    if (opening.remove(connection)) {
-      open.add(connection);
-      contacted.signalAll();
+  void noteGreeted(Connection connection, Instant asOf, boolean isLast) {
+    endDial();
+    if (isLast) {
+      draining = true;
+      records.noteFailure(connection.record);
+      rest();
     }
+    serverClock = asOf;
+    contacted.signalAll();
+  }
+
+  void noteIdle(Connection connection) {
+    if (open.add(connection)) {
+      backoffMillis = FIRST_BACKOFF_MILLIS;
+    }
+    draining = false;
     idle.push(connection);
     dispatch();
   }
 
   void noteClosed(Connection connection, String cause, String reason) {
-    if (opening.remove(connection)) {
-      if (mayDial()) {
-        scheduler.schedule(this::allowDialing, REDIAL_MILLIS, MILLISECONDS);
-      }
-      downReason = reason;
-      lastFailure = address.text + ": " + cause;
-      contacted.signalAll();
+    if (connection == dial) {
+      noteFailedDial(cause, reason);
     }
     open.remove(connection);
-    idle.remove(connection);
+    if (idle.remove(connection)) {
+      rest(); // a full server may have needed its place
+    }
     dispatch();
   }
 
-  private boolean mayDial() {
-    return !closed && downReason == null;
+  private void noteFailedDial(String cause, String reason) {
+    records.noteFailure(dial.record);
+    if (hasAnotherRecord() && !closed) {
+      dial = null;
+      failedDials++;
+      return;
+    }
+    endDial();
+    draining = false;
+    downReason = reason;
+    rest();
+    lastFailure = address.text + ": " + cause;
+    contacted.signalAll();
   }
 
-  private void allowDialing() {
-    lock.lock();
-    try {
-      downReason = null;
-      dispatch();
-    } finally {
-      lock.unlock();
+  private void endDial() {
+    dial = null;
+    failedDials = 0;
+  }
+
+  private boolean hasAnotherRecord() {
+    return failedDials + 1 < records.size();
+  }
+
+  private void rest() {
+    if (!resting && !closed) {
+      later(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis), this::wake);
+      resting = true;
+      backoffMillis = Math.min(2 * backoffMillis, LAST_BACKOFF_MILLIS);
     }
+  }
+
+  private void wake() {
+    resting = false;
+    downReason = null;
+    dispatch();
+  }
+
+  private List<Connection> connections() {
+    List<Connection> all = new ArrayList<>(open);
+    if (dial != null) {
+      all.add(dial);
+    }
+    return all;
+  }
+
+  /** First drops the attempts at the front whose calls are over. */
+  private boolean hasWaiting() {
+    while (!waiting.isEmpty() && waiting.element().call.over) {
+      waiting.remove();
+    }
+    return !waiting.isEmpty();
+  }
+
+  /** Sends or fails the waiting attempts that it can, and opens a connection if one is lacking. */
+  private void dispatch() {
+    if (dispatching) {
+      return; // an attempt has just failed, and the loop below goes on
+    }
+    dispatching = true;
+    boolean mayDial = !closed && downReason == null;
+    try {
+      while (hasWaiting()) {
+        if (!closed && !idle.isEmpty()) {
+          idle.pop().take(waiting.remove());
+        } else if (!mayDial && open.isEmpty()) {
+          waiting.remove().fail(closed ? "unreachable" : downReason);
+        } else {
+          break;
+        }
+      }
+    } finally {
+      dispatching = false;
+    }
+    leastIdle = Math.min(leastIdle, idle.size());
+    boolean isLacking = !waiting.isEmpty() || (idle.size() < SPARE_CONNECTIONS && !resting);
+    if (isLacking && mayDial && dial == null && open.size() < MAX_CONNECTIONS) {
+      dial = new Connection(this);
+      scheduler.execute(dial::start); // starting a thread here would hold up a call
+    }
+  }
+
+  /** Closes the connections that have stalled, and those that are no longer needed. */
+  private void sweep() {
+    later(SWEEP_MILLIS, this::sweep);
+    long now = System.nanoTime();
+    for (Connection connection : connections()) {
+      boolean isHurried = connection.isConnecting() && hasAnotherRecord();
+      if (connection.overdue(now) > (isHurried ? NEXT_RECORD_NANOS : STALL_NANOS)) {
+        connection.close("the server doesn't answer");
+      }
+    }
+    if (now - trimAt >= 0) {
+      while (leastIdle > SPARE_CONNECTIONS && !idle.isEmpty()) {
+        leastIdle--;
+        idle.getLast().close("no call needs it");
+      }
+      leastIdle = idle.size();
+      trimAt = now + TRIM_NANOS;
+    }
+    dispatch();
+  }
+
+  private void later(long millis, Runnable action) {
+    scheduler.schedule(() -> {
+      lock.lock();
+      try {
+        if (!closed) {
+          action.run();
+        }
+      } finally {
+        lock.unlock();
+      }
+    }, millis, MILLISECONDS);
   }
 }

@@ -14,6 +14,6 @@ public sealed interface Feature {
   /** A value that may lack the events of the last {@code age}. It has no number in place of {@link Empty}. */
   record Stale(OptionalLong staleValue, Duration age, String reason) implements Feature {}
 
-  /** There is no value. */
-  record Unavailable(String reason) implements Feature {}
+  /** There is no value. The age is how long that has been so, as far as is known. */
+  record Unavailable(String reason, Duration age) implements Feature {}
 }

@@ -20,7 +20,13 @@ final class Json {
   }
 
   /** Writes only ASCII, so that half a surrogate pair reaches the server as it is, and not as "?". */
-  static void write(StringBuilder out, Object value) {
+  static String write(Object value) {
+    StringBuilder out = new StringBuilder(256);
+    write(out, value);
+    return out.toString();
+  }
+
+  private static void write(StringBuilder out, Object value) {
     String separator = "";
     if (value instanceof Map<?, ?> map) {
       out.append('{');

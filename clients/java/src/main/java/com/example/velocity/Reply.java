@@ -1,5 +1,6 @@
 package com.example.velocity;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.Optional;
  * @param outcome null for a read
  * @param since for each lifetime feature that has a value, the time from which it has every event
  * @param missingReason why {@code features} lacks any other name: "absent" if it doesn't apply, or else what went wrong
+ * @param missingAge for how long this client's calls have gone wrong like that
  * @param asOf empty if the cluster didn't answer
  * @param time the time to give a retry or a revision. If it is empty, retry without one.
  * @param duplicate the cluster had the id before this call. It is false after two sends, since each may have met the
@@ -23,6 +25,7 @@ public record Reply(
     Map<String, WindowValue> windows,
     Map<String, Instant> since,
     String missingReason,
+    Duration missingAge,
     List<Warning> warnings,
     Optional<Instant> asOf,
     Optional<Instant> time,
@@ -39,12 +42,12 @@ public record Reply(
   /** Returns the value of a chosen window, which is unavailable if the reply lacks it. */
   public Feature window(String name) {
     WindowValue window = windows.get(name);
-    return window != null ? window.value() : new Feature.Unavailable(missingReason);
+    return window != null ? window.value() : new Feature.Unavailable(missingReason, missingAge);
   }
 
   /** Returns a feature, which is unavailable if the reply lacks it. */
   public Feature feature(String name) {
     Feature feature = features.get(name);
-    return feature != null ? feature : new Feature.Unavailable(missingReason);
+    return feature != null ? feature : new Feature.Unavailable(missingReason, missingAge);
   }
 }

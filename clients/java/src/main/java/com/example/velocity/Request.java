@@ -1,7 +1,12 @@
 package com.example.velocity;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.time.Clock;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,13 +17,15 @@ import java.util.Optional;
  *
  * @param target lacks only the number of timeout_ms
  * @param body in ASCII
+ * @param made by System.nanoTime, when any stamp was taken
  * @param time an event's, or null for a read
  * @param stamped the time is from this machine's clock
  */
-record Request(String target, String body, Instant time, boolean stamped) {
+record Request(String target, String body, long made, Instant time, boolean stamped) {
   private static final int MAX_BODY = 64 << 10;
 
   static Request of(Event event, Clock clock) {
+    long made = System.nanoTime();
     boolean stamped = event.time() == null;
     long millis = stamped ? clock.millis() : event.time().toEpochMilli();
     Map<String, Object> message = new LinkedHashMap<>();
@@ -27,12 +34,13 @@ record Request(String target, String body, Instant time, boolean stamped) {
     message.put(stamped ? "stamp" : "time", millis);
     String target = event.strict() ? "/v1/events?strict=true&timeout_ms=" : "/v1/events?timeout_ms=";
     String body = encode(message, event.fields(), event.features(), event.windows());
-    return new Request(target, body, Instant.ofEpochMilli(millis), stamped);
+    return new Request(target, body, made, Instant.ofEpochMilli(millis), stamped);
   }
 
   static Request of(Query query) {
+    long made = System.nanoTime();
     String body = encode(new LinkedHashMap<>(), query.fields(), query.features(), query.windows());
-    return new Request("/v1/counts?timeout_ms=", body, null, false);
+    return new Request("/v1/counts?timeout_ms=", body, made, null, false);
   }
 
   private static String encode(
@@ -44,12 +52,37 @@ record Request(String target, String body, Instant time, boolean stamped) {
       windows.forEach((name, window) -> chosen.put(name, window.message));
       message.put("windows", chosen);
     }
-    StringBuilder body = new StringBuilder(256);
-    Json.write(body, message);
+    String body = Json.write(message);
+    if (body.length() > MAX_BODY) {
+      message.put("fields", spoilLongest(fields.values, body.length() - MAX_BODY));
+      body = Json.write(message);
+    }
     if (body.length() > MAX_BODY) {
       throw new MistakeException("too_large", null, "the body is over 64 KiB");
     }
-    return body.toString();
+    return body;
+  }
+
+  /** Makes room in a body by turning values into short bad ones, so that the event still counts by the rest. */
+  private static Map<String, Object> spoilLongest(Map<String, Object> values, int excess) {
+    Map<String, Integer> sizes = new LinkedHashMap<>();
+    values.forEach((name, value) -> sizes.put(name, Json.write(value).length()));
+    Comparator<String> badFirst = Comparator.comparing(name -> !Fields.TOO_LONG.equals(values.get(name)));
+    List<String> names = new ArrayList<>(values.keySet());
+    names.sort(badFirst.thenComparing(name -> -sizes.get(name)));
+    Map<String, Object> spoiled = new LinkedHashMap<>(values);
+    for (String name : names) {
+      if (excess > 0) {
+        spoiled.put(name, List.of());
+        excess -= sizes.get(name) - "[]".length();
+      }
+    }
+    return spoiled;
+  }
+
+  /** Returns the wall clock less the monotonic one, in milliseconds, as they were at the stamp. */
+  long clockOffset() {
+    return time.toEpochMilli() - NANOSECONDS.toMillis(made);
   }
 
   boolean isEvent() {
@@ -60,7 +93,7 @@ record Request(String target, String body, Instant time, boolean stamped) {
   Reply failure(String reason, boolean mayBeStored) {
     Outcome failed = mayBeStored ? Outcome.UNKNOWN : Outcome.REFUSED;
     Outcome outcome = isEvent() ? failed : null;
-    return new Reply(
-        outcome, Map.of(), Map.of(), Map.of(), reason, List.of(), Optional.empty(), Optional.empty(), false, 0);
+    Optional<Instant> none = Optional.empty();
+    return new Reply(outcome, Map.of(), Map.of(), Map.of(), reason, Duration.ZERO, List.of(), none, none, false, 0);
   }
 }
