@@ -48,7 +48,7 @@ var Kinds = []Kind{
 	{Name: "depart", of: new(SetDeparture), Once: true},
 	{Name: "shards", of: new(SetShards), Once: true},
 	{Name: "features", of: new(ApplyFeatures), Once: true, Timed: true},
-	{Name: "upgrade", of: new(Upgrade)},
+	{Name: "upgrade", of: new(Upgrade), Timed: true},
 	{Name: "erase", of: new(AddTombstones)},
 
 	{Name: "note", of: new(NoteHistory), Direct: true, Timed: true},

@@ -108,8 +108,12 @@ type Upgrade struct {
 func (c *Upgrade) See(_ *cluster.Map, nodes Survey) { c.speaks = nodes.Speaks() }
 
 // Apply implements Change.
-func (c *Upgrade) Apply(m *cluster.Map, _ int64) (*cluster.Map, error) {
-	return FinishUpgrade(m, c.speaks)
+func (c *Upgrade) Apply(m *cluster.Map, now int64) (*cluster.Map, error) {
+	next, err := FinishUpgrade(m, c.speaks)
+	if next != nil && m.Active < version.Fourth && next.Active >= version.Fourth {
+		dateDoubtfulLifetimes(m, next, now)
+	}
+	return next, err
 }
 
 // AddTombstones stores one batch of an erasure.

@@ -55,7 +55,7 @@ func Rewind(m *cluster.Map, now int64) {
 	}
 	m.Coverage = m.Coverage.Clone()
 	m.Coverage.Positions.WholeFrom = nil // a name may come to mean another feature
-	if kept := m.Features.Retention(); m.Upcoming.Retention() > kept {
+	if kept := m.Features.Retention(); m.Upcoming.Retention() > kept || !m.Features.HasLifetimesOf(m.Upcoming) {
 		m.Coverage.Positions.Rewind(now - kept + feature.Hour) // its logs go on expiring until they have the change
 	}
 	if age, outlasts := feature.RetentionOf(m.Upcoming).Outlasts(feature.RetentionOf(m.Features)); outlasts {
@@ -87,7 +87,7 @@ func (c *Ceiling) forBackfill(m *cluster.Map, defs *feature.Set) map[string]int6
 	maps.Copy(times, m.Coverage.Positions.WholeFrom)
 	for _, f := range defs.Features {
 		from, known := c.WholeFrom[f.Name]
-		if earlier, noted := times[f.Name]; known && f.AwaitsBackfill() && from < m.Coverage.Positions.From && (!noted || from < earlier) {
+		if earlier, noted := times[f.Name]; known && f.AwaitsBackfill() && !f.IsLifetime && from < m.Coverage.Positions.From && (!noted || from < earlier) {
 			times[f.Name] = from
 		}
 	}

@@ -2,7 +2,6 @@ package control
 
 import (
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/missing"
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/model/version"
 )
@@ -24,7 +23,7 @@ func (f Founding) Begin(next *cluster.Map, id string, now int64) {
 	}
 	next.Coverage.ListsBreaks = !next.Active.Retired()
 	next.Features = next.Features.WithFounding(now)
-	if defs := next.Features; f.AwaitsHistory {
-		next.Features = defs.WithGaps(missing.Gaps{Types: defs.GapsOfAll(now).Types}, now)
+	if f.AwaitsHistory {
+		next.Features = next.Features.AwaitingHistory(now)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/version"
 )
 
@@ -51,4 +52,14 @@ func withActive(m *cluster.Map, active version.Cluster) *cluster.Map {
 		}
 	}
 	return next
+}
+
+// dateDoubtfulLifetimes is for the map that leaves release 0.6's version. A standby, now or later, then takes its source's Since
+// again, so it first loads the old events that it may have left out.
+func dateDoubtfulLifetimes(m, next *cluster.Map, now int64) {
+	next.Features, next.Upcoming = m.SoundDefinitions(next.Features, now), m.SoundDefinitions(next.Upcoming, now)
+	if next.LatestFeatures().HasLifetime() && m.Coverage.HasRestored() {
+		next.Coverage = next.Coverage.Clone()
+		next.Coverage.Positions.Rewind(now - m.Features.Retention() + feature.Hour)
+	}
 }

@@ -41,6 +41,7 @@ func (o Operator) readFigure(ctx context.Context, id cluster.ShardID, name strin
 	if err != nil {
 		return nil, err
 	}
+	figure.Feature = o.Map().Features.WithSince(figure.Feature)
 	return figure, nil
 }
 

@@ -1,9 +1,13 @@
 package cluster
 
 import (
+	"cmp"
 	"encoding/json"
 
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/region"
+	"example.com/velocity/internal/model/version"
 )
 
 // adoptEarlierRelease completes a map from before release 0.4. An upgrade by itself moves no key.
@@ -27,4 +31,19 @@ func (m *Map) adoptListedTombstones(members map[string]json.RawMessage) error {
 	m.SetTombstones(event.Sequence{}.With(list))
 	delete(members, name)
 	return nil
+}
+
+// SoundDefinitions returns some of the map's definitions, without any Since that release 0.6 may have overstated.
+// From version.Fourth on, the map has them so.
+func (m *Map) SoundDefinitions(defs *feature.Set, now int64) *feature.Set {
+	if defs == nil || m.Active >= version.Fourth {
+		return defs
+	}
+	var followedUntil int64
+	if t := &m.Coverage; t.Standby != nil {
+		followedUntil = now + region.DatedAhead
+	} else if t.PromotedAt != 0 {
+		followedUntil = t.PromotedAt + region.DatedAhead
+	}
+	return defs.WithDoubtfulLifetimesDated(cmp.Or(m.Coverage.UpgradedAt, now), followedUntil, now)
 }

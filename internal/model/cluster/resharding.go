@@ -12,6 +12,9 @@ func (m *Map) Seats() int { return len(m.Shards[0].Seats) }
 // IsFounding reports that a shard has been added, and has never been given a key.
 func (m *Map) IsFounding(id ShardID) bool { return findShard(m.Founding, id) != nil }
 
+// HasRetiredShards reports whether any shard has ever been retired.
+func (m *Map) HasRetiredShards() bool { return int(m.LastShard) >= len(m.Shards)+len(m.Founding) }
+
 // Slot numbers the control shard 0, and the others from 1 up to MaxShards. No two shards of a map share a number.
 func Slot(id ShardID) uint16 {
 	if id == Control {

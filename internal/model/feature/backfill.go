@@ -112,7 +112,7 @@ func (f *Feature) Whole(asOf int64) bool {
 }
 
 func (f *Feature) covers(asOf int64) bool {
-	return f.WholeFrom == 0 || f.IsLifetime && !f.AwaitsBackfill() || f.WindowStart(asOf) >= f.WholeFrom
+	return f.WholeFrom == 0 || f.VouchedFrom(asOf) >= f.WholeFrom
 }
 
 // WholeAt returns the first as_of at which a feature that no longer awaits its backfill is Whole.
@@ -128,7 +128,7 @@ func (f *Feature) WholeAt() int64 {
 func (s *Set) Percent(f *Feature, asOf int64) uint8 {
 	if f.AwaitsBackfill() {
 		return s.Progress
-	} else if f.restoring || f.AwaitsRefill(asOf) {
+	} else if f.restoring || f.IsLifetime || f.AwaitsRefill(asOf) {
 		return 0
 	}
 	return uint8(min(max(100*(asOf-f.WholeFrom)/max(f.WholeAt()-f.WholeFrom, 1), 0), 99))

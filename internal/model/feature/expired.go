@@ -8,6 +8,9 @@ import (
 // ExpiredBefore returns a time before which copies that a feature reads may have expired, in a retired shard or before they reached
 // this cluster.
 func (s *Set) ExpiredBefore(f *Feature) int64 {
+	if f.IsLifetime { // every release that has these records an expiry as such
+		return s.RecordedExpiryFor(f.reader())
+	}
 	return s.ExpiryFor(s.names(), f.reader(), s.IDMemory, s.LongestIDMemory())
 }
 

@@ -67,6 +67,8 @@ func (r *Rules) CanMakeRoom() bool {
 type Ceiling struct {
 	missing.Gaps
 	WholeFrom missing.Times `json:"whole_from"` // of each of the source's features, also if it is zero
+	// Lifetimes has what the backup holds of each such feature, by its RuleName. Only release 0.6 goes by their WholeFrom.
+	Lifetimes map[string]Holding `json:"lifetimes,omitempty"`
 }
 
 // WholeFroms returns a Ceiling's WholeFrom, of the features that have one.
@@ -74,7 +76,7 @@ func (r *Rules) WholeFroms() missing.Times {
 	times := missing.Times{}
 	for _, f := range r.Features {
 		if !f.AwaitsBackfill() && !f.restoring {
-			times[f.Name] = f.Since()
+			times[f.Name] = max(f.WholeFrom, f.CoversFrom)
 		}
 	}
 	return times
@@ -91,11 +93,14 @@ func (s *Set) Under(c Ceiling, source *Schema) *Set {
 	}
 	next.Missing = next.Capped(s.names(), c.Gaps, shared)
 	for _, f := range next.Features {
-		if from, known := c.WholeFrom[f.Name]; known && !f.AwaitsBackfill() {
+		if f.AwaitsBackfill() {
+			continue
+		}
+		if from, known := c.WholeFrom[f.Name]; known && !f.IsLifetime {
 			f.LowerGap(from)
-			if f.IsLifetime && from > f.CoversFrom { // the source's gap may have been too old for it by the time that it came
-				f.WholeFrom = from
-			}
+		}
+		if held, known := c.Lifetimes[f.RuleName()]; known {
+			f.takeHolding(held)
 		}
 	}
 	return next
@@ -103,7 +108,7 @@ func (s *Set) Under(c Ceiling, source *Schema) *Set {
 
 // LowerGap makes a feature that isn't shared yet whole from a time, at the latest.
 func (f *Feature) LowerGap(to int64) {
-	if f.CoversFrom = min(f.CoversFrom, to); to < f.WholeFrom {
+	if to < f.WholeFrom {
 		f.ClosedTo, f.WholeFrom = max(f.ClosedTo, f.WholeFrom), to
 	}
 }

@@ -126,6 +126,7 @@ func (s *Set) WithGaps(gaps missing.Gaps, now int64) *Set {
 		if from := lacks.EndFor(names, f.reader()); from > f.needsFrom(now) {
 			f.WholeFrom = max(f.WholeFrom, from)
 		}
+		f.WholeFrom = max(f.WholeFrom, f.lacksIn(gaps))
 	}
 	return next
 }
@@ -133,7 +134,9 @@ func (s *Set) WithGaps(gaps missing.Gaps, now int64) *Set {
 // ReachesInto reports whether the window of some feature that has been backfilled reaches into one of the gaps.
 func (r *Rules) ReachesInto(gaps missing.Gaps, now int64) bool {
 	end := missing.Table{}.Widened(r.names(), gaps).Ends(r.names())
-	return slices.ContainsFunc(r.Features, func(f *Feature) bool { return !f.AwaitsBackfill() && end(f.reader()) > f.needsFrom(now) })
+	return slices.ContainsFunc(r.Features, func(f *Feature) bool {
+		return !f.AwaitsBackfill() && (end(f.reader()) > f.needsFrom(now) || f.lacksIn(gaps) != 0)
+	})
 }
 
 // gapsEnd returns a function that gives the end of the gaps that hold back a feature, waived ones included.

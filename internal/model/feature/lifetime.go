@@ -1,6 +1,7 @@
 package feature
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -10,7 +11,8 @@ import (
 // A lifetime feature is an extreme with one bucket, which never expires. The log keeps no more for it than for a window as long as
 // a live event may be old: each shard carries the few events that the values rest on past the log's expiry (package counters/carry).
 //
-// It has no window that a gap could pass out of. So it answers once it is backfilled, and says since when it has every event.
+// It answers once it is backfilled, and says since when it has every event. That time is CoversFrom. A gap that ends later is in
+// WholeFrom, and flags the feature until someone closes it, since no window passes it.
 
 // LifetimeWindow is how a feature file spells such a window.
 const LifetimeWindow = "lifetime"
@@ -25,9 +27,10 @@ const (
 // A Lifetime is the part of a feature that only such a window needs.
 type Lifetime struct {
 	IsLifetime bool `json:"lifetime,omitempty"`
-	// CoversFrom is where the log began when the feature was filled, or an earlier time that an import has vouched for.
+	// CoversFrom is where the log began when the feature was filled, or a time that an import or a backup has vouched for.
 	CoversFrom int64 `json:"covers_from_ms,omitempty"`
-	// FilledAt is when its shards last got rows that were long in the log: by its backfill, or as keys moved.
+	// FilledAt is when its shards last got rows that were long in the log: by its backfill, as keys moved, or after an accepted risk.
+	// Those rows aren't their events' homes, so backups and exports have them only once they have been carried.
 	FilledAt int64 `json:"filled_at_ms,omitempty"`
 
 	// Carried is a hidden twin of a max or a min that counts only carried copies, and has the next Bit. CarriedOf leads back from that.
@@ -51,11 +54,45 @@ func (f *Feature) newCarried() *Feature {
 }
 
 // Since returns the time from which a lifetime feature has every event. It may have earlier ones too.
-func (f *Feature) Since() int64 {
-	if f.AwaitsBackfill() {
-		return f.CoversFrom
+func (f *Feature) Since() int64 { return f.CoversFrom }
+
+// WithSince returns a feature from a shard's definitions with the Since that it has in these, which are the map's.
+// An import or a restore moves that within a version, so no shard logs it.
+func (r *Rules) WithSince(logged *Feature) *Feature {
+	f := r.Feature(logged.Name)
+	if !logged.IsLifetime || f == nil || f.AwaitsBackfill() || !f.same(logged) {
+		return logged
 	}
-	return max(f.CoversFrom, f.WholeFrom)
+	dated := *logged
+	dated.CoversFrom = f.CoversFrom
+	return &dated
+}
+
+// A Holding is how much of a lifetime feature's history some copy of it has.
+type Holding struct {
+	Since int64 `json:"since_ms"`
+	// GapEnd is that of a gap which the feature's own cluster has yet to close, or zero.
+	GapEnd int64 `json:"gap_end_ms,omitempty"`
+}
+
+// Holding returns that of a lifetime feature which has been backfilled.
+func (f *Feature) Holding() Holding {
+	if f.WholeFrom <= f.CoversFrom {
+		return Holding{Since: f.CoversFrom}
+	}
+	return Holding{f.CoversFrom, f.WholeFrom}
+}
+
+// takeHolding is for a standby that has loaded all of a backup. It has its source's gap then, and whatever else it lacks can't be had.
+func (f *Feature) takeHolding(backup Holding) {
+	since, gapEnd := min(max(f.CoversFrom, f.WholeFrom), backup.Since), int64(0)
+	if backup.GapEnd > min(f.CoversFrom, backup.Since) {
+		since, gapEnd = min(f.CoversFrom, backup.Since), max(backup.GapEnd, since)
+	}
+	if gapEnd < f.WholeFrom {
+		f.ClosedTo = max(f.ClosedTo, f.WholeFrom)
+	}
+	f.CoversFrom, f.WholeFrom = since, gapEnd
 }
 
 // VouchedFrom returns the time from which a value as of some time claims to have every event.
@@ -66,12 +103,30 @@ func (f *Feature) VouchedFrom(asOf int64) int64 {
 	return f.WindowStart(asOf)
 }
 
-// needsFrom returns the time after which a gap in the log concerns the feature. A lifetime's older events have been carried.
+// needsFrom returns the time after which a gap in the log concerns the feature. A lifetime has outlasted the older ones, but see lacksIn.
 func (f *Feature) needsFrom(now int64) int64 {
 	if f.IsLifetime {
 		return max(f.CoversFrom, now-f.Window)
 	}
 	return f.WindowStart(now)
+}
+
+// lacksIn returns the end of a gap that names a lifetime feature and concerns it, or zero.
+func (f *Feature) lacksIn(gaps missing.Gaps) int64 {
+	if len(gaps.OfLifetimes) == 0 || gaps.OfLifetimes[f.RuleName()] <= f.CoversFrom {
+		return 0
+	}
+	return gaps.OfLifetimes[f.RuleName()]
+}
+
+// LifetimeFeatures returns those that are shown.
+func (r *Rules) LifetimeFeatures() []*Feature {
+	return slices.DeleteFunc(slices.Clone(r.Features), func(f *Feature) bool { return !f.IsLifetime })
+}
+
+// HasLifetimesOf reports whether these definitions have each of the lifetime features of some others.
+func (r *Rules) HasLifetimesOf(other *Set) bool {
+	return !slices.ContainsFunc(other.LifetimeFeatures(), func(f *Feature) bool { return !slices.ContainsFunc(r.Features, f.same) })
 }
 
 // HasLifetime reports whether some group is of lifetime features.
@@ -86,12 +141,13 @@ func (r *Rules) KeepsAnyAge(eventType string) bool {
 
 // dateLifetimes follows a backfill, once the features that awaited it have their WholeFrom.
 func (d draft) dateLifetimes(backfilled *Set, now int64) {
+	regained := backfilled.RenewedIn == cmp.Or(backfilled.Resumes, backfilled.Version)
 	for i, f := range d.Features {
 		awaited := backfilled.Features[i].AwaitsBackfill()
 		if f.IsLifetime && awaited {
 			f.CoversFrom, f.WholeFrom = max(f.WholeFrom, d.BeganAt, min(d.Respelled, now)), 0
 		}
-		if f.IsLifetime && (awaited || backfilled.Resharding()) {
+		if f.IsLifetime && (awaited || backfilled.Resharding() || regained) {
 			f.FilledAt = now
 		}
 	}
@@ -111,10 +167,8 @@ func (s *Set) WithLifetimesFrom(starts missing.Times) *Set {
 // Lifetimes returns a time for each lifetime feature, by its name.
 func (r *Rules) Lifetimes(timeOf func(*Feature) int64) missing.Times {
 	times := missing.Times{}
-	for _, f := range r.Features {
-		if f.IsLifetime {
-			times[f.Name] = timeOf(f)
-		}
+	for _, f := range r.LifetimeFeatures() {
+		times[f.Name] = timeOf(f)
 	}
 	return times
 }
@@ -122,6 +176,15 @@ func (r *Rules) Lifetimes(timeOf func(*Feature) int64) missing.Times {
 // EndOfGaps returns the time from which a history with some gaps has all that a feature reads.
 func (r *Rules) EndOfGaps(gaps missing.Gaps, f *Feature) int64 {
 	return max(missing.Table{}.Widened(r.names(), gaps).Ends(r.names())(f.reader()), gaps.Respelled)
+}
+
+// AwaitingHistory returns the same version of a new cluster's definitions, in which every feature waits for the events up to now.
+func (s *Set) AwaitingHistory(now int64) *Set {
+	gaps := missing.Gaps{Types: s.GapsOfAll(now).Types}
+	for _, f := range s.LifetimeFeatures() {
+		gaps.OfLifetimes.Raise(f.RuleName(), now+1) // it covers from now, and only a later gap concerns it
+	}
+	return s.WithGaps(gaps, now)
 }
 
 // WithNewLifetimes returns the same version of the definitions of a cluster that has no event yet.

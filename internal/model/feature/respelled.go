@@ -13,6 +13,9 @@ func (s *Set) EndRespelling(now int64) *Set {
 
 // ForRespelledKey returns a feature as it is for a key that the first release hashed otherwise.
 func (s *Set) ForRespelledKey(f *Feature) *Feature {
+	if f.IsLifetime { // its backfill dates it from then on
+		return f
+	}
 	shorter := *f
 	shorter.WholeFrom = max(f.WholeFrom, s.Respelled)
 	return &shorter

@@ -46,6 +46,20 @@ func (t Table) ExpiryFor(n Names, r *Reader, leastIDMemory, longestIDMemory int6
 	return max(before, start-longestIDMemory)
 }
 
+// RecordedExpiryFor is ExpiryFor without the gaps that only may be of an expiry, and with the waived ones.
+func (t Table) RecordedExpiryFor(r *Reader) int64 {
+	before := t.LogFrom
+	for _, name := range r.Events {
+		if t.Expired[name] != noneExpired {
+			before = max(before, t.Expired[name])
+		}
+		if t.Waived != nil && t.Waived.Gaps.Expired[name] != noneExpired {
+			before = max(before, t.Waived.Gaps.Expired[name])
+		}
+	}
+	return before
+}
+
 // expiredWith returns Expired for a type whose gap ends at some time, once it has more gaps. Only the later can say that none has.
 func (t Table) expiredWith(more Gaps, eventType string, end int64) int64 {
 	switch own, other := t.Expired[eventType], more.Expired[eventType]; {

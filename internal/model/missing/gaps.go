@@ -19,6 +19,9 @@ type Gaps struct {
 	Respelled int64 `json:"respelled,omitempty"`
 	// Waived has more gaps, which were closed for only some features.
 	Waived *Waiver `json:"waived,omitempty"`
+	// OfLifetimes has gaps of lifetime features, by each Reader's Rule. Such a feature outlasts the log, so an old gap in a log
+	// concerns it only if it is named here. A Table doesn't keep these.
+	OfLifetimes Times `json:"of_lifetimes,omitempty"`
 }
 
 // Times has a time for each of some names.
@@ -60,7 +63,7 @@ func (t *TimesByType) add(more TimesByType) {
 
 // Empty reports whether nothing is lacking.
 func (g *Gaps) Empty() bool {
-	return len(g.Fields)+len(g.Types)+len(g.FieldsByType)+len(g.Expired) == 0 && g.Respelled == 0 && g.Waived == nil
+	return len(g.Fields)+len(g.Types)+len(g.FieldsByType)+len(g.Expired)+len(g.OfLifetimes) == 0 && g.Respelled == 0 && g.Waived == nil
 }
 
 // End returns the time from which nothing is lacking.
@@ -88,6 +91,9 @@ func (g *Gaps) Add(more Gaps) {
 	for name, at := range more.Expired {
 		g.Expired.Raise(name, at)
 	}
+	for rule, at := range more.OfLifetimes {
+		g.OfLifetimes.Raise(rule, at)
+	}
 	g.FieldsByType.add(more.FieldsByType)
 }
 
@@ -99,7 +105,7 @@ func (g *Gaps) CutAt(end int64) Gaps {
 		}
 		return earlier
 	}
-	earlier := Gaps{Fields: cut(g.Fields), Types: cut(g.Types), Expired: cut(g.Expired), Respelled: min(g.Respelled, end)}
+	earlier := Gaps{Fields: cut(g.Fields), Types: cut(g.Types), Expired: cut(g.Expired), OfLifetimes: cut(g.OfLifetimes), Respelled: min(g.Respelled, end)}
 	for name, fields := range g.FieldsByType {
 		earlier.Add(Gaps{FieldsByType: TimesByType{name: cut(fields)}})
 	}

@@ -71,7 +71,7 @@ func (f *fanout) explainPast(ctx context.Context, request figureRequest, keysSha
 	for _, defs := range []*feature.Set{f.m.Features, f.m.LatestFeatures()} { // shards may prune by the latest already
 		keptFrom = max(keptFrom, defs.PrunedBefore(asked, request.now))
 	}
-	if keptFrom > max(asked.WindowStart(request.at), 0) {
+	if keptFrom > max(asked.VouchedFrom(request.at), 0) {
 		return nil, fmt.Errorf("%w: the log no longer covers that window, since some of its events may have expired", errInvalid)
 	}
 	query := inspect.PastQuery{Feature: request.Feature, Key: request.Key, At: request.at, HomesHaveMoved: mayHaveRelogged(f.m), WindowOnly: true}
@@ -145,8 +145,7 @@ func idsOf(shards []explain.Past) (ids []uint64) {
 
 // mayHaveRelogged reports that a shard has retired, or that a backup or an export may have been loaded.
 func mayHaveRelogged(m *cluster.Map) bool {
-	retired := int(m.LastShard) >= len(m.Shards)+len(m.Founding)
-	return retired || m.Coverage.HasRestored() || m.Features.Settled > 0 || m.Risks() != cluster.Risks{}
+	return m.HasRetiredShards() || m.Coverage.HasRestored() || m.Features.Settled > 0 || m.Risks() != cluster.Risks{}
 }
 
 func (h *handler) localPast(r *http.Request, id cluster.ShardID) (pastReply, error) {

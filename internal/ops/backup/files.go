@@ -125,9 +125,7 @@ func prefixOf(serial uint64) string {
 type edit struct {
 	manifest
 	store objects.Store
-	// keepsRoundsFrom goes with PrunedTo, and spares the parts of that round and later ones.
-	keepsRoundsFrom int64
-	mu              sync.Mutex // for Added and Parts, while parts are written
+	mu    sync.Mutex // for Added and Parts, while parts are written
 }
 
 func (e *edit) write(ctx context.Context, content []byte) (file, error) {
@@ -170,7 +168,7 @@ func (e *edit) fold(ctx context.Context, files []file) (folded []file, _ error) 
 func (e *edit) prune(ctx context.Context, files []file) (kept []file, _ error) {
 	for _, f := range files {
 		switch {
-		case f.Level == 0 && f.Latest < e.PrunedTo && f.Round < e.keepsRoundsFrom:
+		case f.Level == 0 && f.Latest < e.PrunedTo && !e.Evidence.needs(f.Round, e.PrunedTo):
 			e.Dropped, e.Pruned = append(e.Dropped, f.Name), true
 			e.LetGo = pruning{max(e.LetGo.Round, f.Round), max(e.LetGo.Latest, f.Latest)}
 		case f.Level == 0 || f.Earliest >= e.PrunedTo:

@@ -119,6 +119,6 @@ func (p *pass) setting() []any {
 	return []any{
 		m.Incarnation(), m.Coverage.Line, m.Coverage.Term, m.Coverage.Standby == nil, m.Coverage.Positions.Trusted, m.Coverage.Positions.From,
 		p.resumes, m.Features.Version, m.LatestFeatures().Version,
-		b.ID, b.Features, b.Definitions, b.mark.Mark, b.Whole.Incarnation, b.Whole.Coverage, b.Whole.Lasting, b.Whole.WholeFrom,
+		b.ID, b.Features, b.Definitions, b.mark.Mark, b.Whole.Incarnation, b.Whole.Coverage, b.Whole.Lasting, b.Whole.WholeFrom, b.Whole.Lifetimes,
 	}
 }

@@ -35,10 +35,8 @@ func (l *loader) gaps() (gaps missing.Gaps) {
 	if l.leftOut {
 		gaps.Add(expiredThrough(m.Features, l.oldest-1))
 	}
-	note := whole.Note
-	note.Gaps = l.wanted.GapsOfAll(0) // a note lists the complete types too
-	note.Add(gaps)
-	withUndeclared := note.For(m.Features, func(string) bool { return false }).Gaps
+	gaps.OfLifetimes = l.lifetimeGaps(restored, follows)
+	withUndeclared := l.withUndeclared(gaps)
 	missesSome := restored < max(l.backup.Missed.Round, l.backup.LetGo.Round)
 	switch hasNews := l.events > 0 || l.leftOut; {
 	case restored < l.lost && l.backup.Definitions == nil && l.wanted.Retention() >= l.retention: // its lacks are only assumed
@@ -64,6 +62,14 @@ func (l *loader) gaps() (gaps missing.Gaps) {
 	return missing.Gaps{}
 }
 
+// withUndeclared adds the gaps of the cluster's names that the source lacks.
+func (l *loader) withUndeclared(gaps missing.Gaps) missing.Gaps {
+	note := l.backup.Whole.Note
+	note.Gaps = l.wanted.GapsOfAll(0) // a note lists the complete types too
+	note.Add(gaps)
+	return note.For(l.view.Map.Features, func(string) bool { return false }).Gaps
+}
+
 // ceiling returns the most that a standby lacks once the pass has ended, or nil if the backup doesn't show that.
 // A standby declares names later than its source, and its log expires by itself, but it then loads all that the backup has for them.
 func (l *loader) ceiling(floor int64) *control.Ceiling {
@@ -72,12 +78,16 @@ func (l *loader) ceiling(floor int64) *control.Ceiling {
 	if !isComplete || !m.Coverage.TakesFeaturesOf(m.ID, l.source) || !m.LatestFeatures().Matches(l.wanted) {
 		return nil
 	}
-	c := &control.Ceiling{Version: m.LatestFeatures().Version, Source: l.wanted.Schema, Ceiling: feature.Ceiling{WholeFrom: missing.Times{}}}
+	c := &control.Ceiling{Version: m.LatestFeatures().Version, Source: l.wanted.Schema}
+	c.WholeFrom, c.Lifetimes = missing.Times{}, map[string]feature.Holding{}
 	floor = max(floor, whole.Coverage.GapEndOf(m.ID)) // the source can't vouch for this cluster's own last events
 	for name, from := range whole.WholeFrom {
-		if f := l.wanted.Feature(name); f == nil || !f.IsLifetime || from >= floor { // a lifetime would take the floor for a gap
+		if f := l.wanted.Feature(name); f == nil || !f.IsLifetime || from >= floor { // release 0.6 would take the floor for a lifetime's gap
 			c.WholeFrom[name] = max(from, floor)
 		}
+	}
+	for rule, held := range whole.Lifetimes {
+		c.Lifetimes[rule] = feature.Holding{Since: max(held.Since, floor), GapEnd: held.GapEnd}
 	}
 	c.Add(missing.Gaps{Types: m.Features.GapsOfAll(floor).Types})
 	c.Add(whole.Note.Gaps)
@@ -110,7 +120,7 @@ func (l *loader) followGaps(ctx context.Context) error {
 // reloadedUntil returns a time before which the source may have restored events for a second time, or zero.
 // Those keep their first origin, so a pass may have taken them for ones that this cluster has.
 func (l *loader) reloadedUntil() int64 {
-	if theirs := l.source.Table.Positions; theirs.From > l.oldest {
+	if theirs := l.source.Table.Positions; theirs.From > l.loadsFrom {
 		return theirs.From
 	}
 	return 0

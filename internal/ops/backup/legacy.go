@@ -65,3 +65,30 @@ func (m *manifest) isSigned() bool {
 	}
 	return true
 }
+
+// noEvidence stays in the MissedUntil of a manifest of release 0.6 or an earlier one.
+const noEvidence = -1
+
+// assumeEvidence is for such a manifest. It proves nothing, and its source may have overstated a Since. So it vouches for a lifetime
+// feature no further than for the longest window.
+func (m *manifest) assumeEvidence() {
+	m.Evidence.MissedUntil = m.Missed.Round
+	defs, err := m.definitions()
+	if err != nil { // a restore refuses it, and a writer replaces them
+		return
+	}
+	m.Evidence.MissedUntil = min(m.Missed.Round, max(m.Missed.End(), m.Missed.Round-defs.Reach())) // the logs reached that far back
+	for _, f := range defs.LifetimeFeatures() {
+		m.Evidence.NeededFrom = firstRound
+		if m.Whole == nil {
+			continue
+		}
+		if from, known := m.Whole.WholeFrom[f.Name]; known {
+			since := max(from, m.Whole.Note.AsOf-defs.Reach(), defs.EndOfGaps(m.Whole.Lasting, f), m.heldFrom(defs, f))
+			if m.Whole.Lifetimes == nil {
+				m.Whole.Lifetimes = map[string]feature.Holding{}
+			}
+			m.Whole.Lifetimes[f.RuleName()] = feature.Holding{Since: since}
+		}
+	}
+}

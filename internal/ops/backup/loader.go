@@ -11,6 +11,7 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/ops/transfer"
 )
@@ -85,7 +86,8 @@ func (l *loader) has(o event.Origin, firstRound, from int64) bool {
 	case from < l.had.From && l.from < l.backup.ReadAgain: // they may have been pruned when it passed their first round
 		return false
 	case o.Incarnation == l.life: // its log may have let go of some that the other cluster has kept
-		return from >= l.had.From && !l.mayHaveLost(firstRound, o.Round, from)
+		loggedSinceRewind := firstRound > l.had.From+l.retention-feature.Hour
+		return (from >= l.had.From || loggedSinceRewind) && !l.mayHaveLost(firstRound, o.Round, from)
 	}
 	return o.Round <= l.had.Of(o.Backup, l.life, l.features)
 }
@@ -105,7 +107,8 @@ func (l *loader) positions() []region.Position {
 	if l.lost != 0 && all[0].Partial == "" { // other clusters go by the events' origin
 		all = append(all, region.Position{Backup: l.backup.tag(), Through: l.backup.Round})
 	}
-	if l.had.From != 0 && l.wanted.Retention() < l.retention || l.had.Trusted && !theirs.Trusted { // they would undo a rewind
+	keepsLess := l.wanted.Retention() < l.retention || !l.wanted.HasLifetimesOf(l.view.Map.LatestFeatures())
+	if l.had.From != 0 && keepsLess || l.had.Trusted && !theirs.Trusted { // they would undo a rewind
 		return all
 	}
 	if l.backup.ClusterID == l.view.Map.ID && theirs.From < l.had.From { // its own from before one would too

@@ -81,6 +81,7 @@ func (w *Writer) checkHistory(ctx context.Context, r *round, view current.View) 
 // Nothing shows any more that the cluster has the events of the rounds up to the last.
 func (r *round) startOver(last *manifest) {
 	r.keepFormerRetention(last)
+	r.Evidence.keepForLifetimes(last.Round)
 	if r.Risks != last.Risks { // which voids the positions anyway
 		r.Rewinds = 0
 	}

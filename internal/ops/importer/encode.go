@@ -57,14 +57,6 @@ func keepsAnyAge(m *cluster.Map) func(eventType string) bool {
 	}
 }
 
-// earlierOf takes times that may be nil, and keeps no pointer to the second.
-func earlierOf(time, other *int64) *int64 {
-	if other != nil && (time == nil || *other < *time) {
-		return new(*other)
-	}
-	return time
-}
-
 // encodeBatch returns the job's events, and notes its totals and problems.
 func (e *rowEncoder) encodeBatch(ctx context.Context, j *job, path string, rows []source.Row) (chunks []*transfer.Chunk, _ error) {
 	now := e.clock.Millis()
@@ -118,7 +110,7 @@ func (e *rowEncoder) encodeBatch(ctx context.Context, j *job, path string, rows 
 			j.gaps.AddExpired(e.defs.IDMemory, parsed.Type, e.request.Time)
 		default:
 			j.totals.Loaded++
-			j.earliest = earlierOf(j.earliest, &e.request.Time)
+			j.reach.addRow(parsed.Type, e.request.Time)
 			chunk.Add(e.request.Encoded)
 			if fingerprint != "" {
 				e.derived.noteMissing(&j.gaps, parsed)
@@ -212,7 +204,7 @@ func (e *rowEncoder) takeNote(j *job, from jsonbody.Provenance) (transfer.Export
 	j.notes = append(j.notes, note)
 	j.gaps.Add(note.Gaps)
 	if exported.Total != nil {
-		raiseEach(&j.lifetimes, exported.LifetimesFor(e.defs, leftOut(&exported, e.source)))
+		j.reach.addExport(&exported, exported.LifetimesFor(e.defs, leftOut(&exported, e.source)))
 	}
 	by := provenanceBy(exported, e.clusterID)
 	j.tally.add(tallyOf(exported, e.source))

@@ -115,8 +115,11 @@ func (r *run) finish(ctx context.Context, book *ledger) (refusal, err error) {
 	case defs.LacksBackupRows(view.Clock.Millis()) && !vouches(book, defs), lacksBackup(view):
 		return errPartialRestore, nil
 	default:
-		lifetimes := defs.Lifetimes(func(f *feature.Feature) int64 { return max(*book.Earliest, book.Lifetimes[f.Name]) })
-		return refusal, r.sendNote(ctx, control.Note{Gaps: book.Gaps, Imported: true, LifetimesFrom: lifetimes}, defs.Version)
+		note := control.Note{Imported: true, LifetimesFrom: defs.Lifetimes(book.Reach.of)}
+		if note.Add(book.Gaps); book.Origin.restores() {
+			note.Add(book.Reach.gapsLeft(view.Map))
+		}
+		return refusal, r.sendNote(ctx, note, defs.Version)
 	}
 }
 

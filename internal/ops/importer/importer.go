@@ -106,18 +106,17 @@ type job struct {
 
 	turn, nextTurn chan struct{} // closed once the job before has been announced, and this one
 
-	done      chan struct{}   // closed once the fields below are set
-	schema    *feature.Schema // that its rows were encoded under
-	totals    Totals
-	earliest  *int64        // as in a checkpoint
-	lifetimes missing.Times // likewise
-	problems  []problem
-	gaps      missing.Gaps
-	newGaps   bool           // the cluster lacked some of those
-	notes     []control.Note // of exports
-	origin    origin
-	tally     tally
-	err       error
+	done     chan struct{}   // closed once the fields below are set
+	schema   *feature.Schema // that its rows were encoded under
+	totals   Totals
+	reach    reach
+	problems []problem
+	gaps     missing.Gaps
+	newGaps  bool           // the cluster lacked some of those
+	notes    []control.Note // of exports
+	origin   origin
+	tally    tally
+	err      error
 
 	firstEvent section // of the first row that is surely no header
 	suspect    suspect

@@ -15,7 +15,7 @@ import (
 
 const (
 	// checkpointVersion is part of a checkpoint's name. It must change whenever files are cut into batches or tallied differently.
-	checkpointVersion = 10
+	checkpointVersion = 11
 	maxExamples       = 5
 )
 
@@ -23,8 +23,7 @@ const (
 type checkpoint struct {
 	Next        position
 	Totals      Totals
-	Earliest    *int64        // the time of the earliest row that is loaded, if any is
-	Lifetimes   missing.Times // the time before which some export lacks events of each lifetime feature
+	Reach       reach
 	Uncounted   int64
 	RejectsSize int64
 	Gaps        missing.Gaps // that these rows leave
@@ -103,11 +102,11 @@ func (l *ledger) enter(j *job) error {
 	l.Unended = append(l.Unended, j.unended...)
 	l.Next, l.RejectsSize = position{j.at.File, j.at.Batch + 1}, l.rejects.size
 	l.Gaps.Add(j.gaps)
-	raiseEach(&l.Lifetimes, j.lifetimes)
+	l.Reach.add(j.reach)
 	l.Suspect = l.Suspect.or(j.suspect)
 	l.add(provenance{j.origin, j.tally.AsOf})
 	l.Tally.add(j.tally)
-	l.Uncounted, l.Earliest = l.Uncounted+j.uncounted, earlierOf(l.Earliest, j.earliest)
+	l.Uncounted += j.uncounted
 	l.Totals.Rows += j.totals.Rows
 	l.Totals.Loaded += j.totals.Loaded
 	l.Totals.Incomplete += j.totals.Incomplete
@@ -116,12 +115,6 @@ func (l *ledger) enter(j *job) error {
 	l.Totals.DroppedType += j.totals.DroppedType
 	l.Totals.Rejected += j.totals.Rejected
 	return nil
-}
-
-func raiseEach(times *missing.Times, to missing.Times) {
-	for name, at := range to {
-		times.Raise(name, at)
-	}
 }
 
 func (l *ledger) note(example string) {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/region"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/ops/export"
 	"example.com/velocity/internal/testing/historytest"
 	"example.com/velocity/internal/testing/must"
@@ -48,12 +50,14 @@ func TestARestoredLifetimeCoversNoMoreThanItsExport(t *testing.T) {
 		ignore          []string
 		old, added, new int64 // the log has all events for the month and its bucket, which is 31 days
 	}{
-		"once all is carried":    {func(*historytest.Cluster) {}, nil, 900, 200, 31},
-		"before any expiry":      {func(c *historytest.Cluster) { c.Expired, c.CarriedUntil = func() bool { return false }, 0 }, nil, 900, 200, 900},
-		"soon after a backfill":  {func(c *historytest.Cluster) { c.Map.Features.Feature("added").FilledAt = daysAgo(10) }, nil, 900, 31, 31},
-		"soon after a promotion": {func(c *historytest.Cluster) { c.Map.Coverage.PromotedAt = daysAgo(10) }, nil, 31, 31, 31},
-		"if carrying is late":    {func(c *historytest.Cluster) { c.CarriedUntil = daysAgo(70) }, nil, 31, 31, 31},
-		"without a field":        {func(*historytest.Cluster) {}, []string{"device"}, 900, 0, 31},
+		"once all is carried":   {func(*historytest.Cluster) {}, nil, 900, 200, 31},
+		"before any expiry":     {func(c *historytest.Cluster) { c.Expired, c.CarriedUntil = func() bool { return false }, 0 }, nil, 900, 200, 900},
+		"soon after a backfill": {func(c *historytest.Cluster) { c.Map.Features.Feature("added").FilledAt = daysAgo(10) }, nil, 900, 31, 31},
+		"soon after a promotion under release 0.6": {func(c *historytest.Cluster) {
+			c.Map.Active, c.Map.Coverage.PromotedAt = version.Third, daysAgo(10)
+		}, nil, 31, 31, 31},
+		"if carrying is late": {func(c *historytest.Cluster) { c.CarriedUntil = daysAgo(70) }, nil, 31, 31, 31},
+		"without a field":     {func(*historytest.Cluster) {}, []string{"device"}, 900, 0, 31},
 	} {
 		source := startLasting(t)
 		test.change(source)
@@ -73,4 +77,46 @@ func TestAClustersOwnExportLengthensNoLifetime(t *testing.T) {
 	o.Complete = true
 	must.Get(Run(t.Context(), o))
 	expectDaysCovered(t, "after the import", c, map[string]int64{"old": 1000, "added": 200})
+}
+
+func TestACompleteImportDatesEachLifetimeByItsOwnTypes(t *testing.T) {
+	t.Parallel()
+	c := startWith(t, `
+fields: {card: key}
+features:
+  - {name: paid, events: [auth], by: [card], window: lifetime, first_seen: true}
+  - {name: entered, events: [login], by: [card], window: lifetime, last_seen: true}
+  - {name: either, events: [auth, login], by: [card], window: lifetime, last_seen: true}
+  - {name: refunded, events: [refund], by: [card], window: lifetime, last_seen: true}
+`)
+	c.Map.Features = c.Map.Features.WithNewLifetimes(daysAgo(0)).AwaitingHistory(daysAgo(0))
+	for _, f := range c.Map.Features.Features {
+		if f.Whole(c.Now()) {
+			t.Errorf("%s is whole while the cluster awaits its history", f.Name)
+		}
+	}
+	o := optionsFor(t, c, fmt.Sprintf("id,type,time,card\na,auth,%d,41\nb,login,%d,41\nc,login,%d,41\n", daysAgo(1800), daysAgo(3), daysAgo(30)))
+	o.Complete = true
+	must.Get(Run(t.Context(), o))
+	expectDaysCovered(t, "after the import", c, map[string]int64{"paid": 1800, "entered": 30, "either": 30, "refunded": 0})
+	if f := c.Map.Features.Feature("paid"); !f.Whole(c.Now()) {
+		t.Errorf("its gap is still open: %+v", f)
+	}
+}
+
+func TestAnExportClosesALifetimesGapOnlyIfItReachesTheGapsStart(t *testing.T) {
+	t.Parallel()
+	for gapDays, closes := range map[int64]bool{10: true, 100: false} {
+		source, promoted := startLasting(t), startWith(t, sourcesLifetimes)
+		source.CarriedUntil = 0 // so its export has only the last 31 days for certain
+		promoted.Map.Features = promoted.Map.Features.WithNewLifetimes(daysAgo(1000))
+		promoted.Map.Coverage.Gaps = []region.Gap{{Cluster: source.Map.ID, AsOf: daysAgo(gapDays), Until: daysAgo(gapDays - 1)}}
+		o := optionsFor(t, promoted, exported(t, source, export.Options{}))
+		o.Complete = true
+		must.Get(Run(t.Context(), o))
+		if f := promoted.Map.Features.Feature("old"); f.Whole(promoted.Now()) != closes {
+			t.Errorf("after a gap of %d days ago, the feature is %+v", gapDays, f)
+		}
+		expectDaysCovered(t, "after the import", promoted, map[string]int64{"old": 1000, "added": 1000})
+	}
 }

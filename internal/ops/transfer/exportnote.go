@@ -108,6 +108,7 @@ func (n *ExportNote) For(defs *feature.Set, ignores func(field string) bool) con
 	}
 	maps.Copy(gaps.Types, n.Types)
 	gaps.FieldsByType, gaps.Expired, gaps.Respelled, gaps.Waived = n.FieldsByType, n.Expired, n.Respelled, n.Waived
+	gaps.OfLifetimes = n.OfLifetimes
 	if !n.Counted { // an earlier release wrote the note, and didn't say
 		gaps.Respelled = n.AsOf + region.DatedAhead
 	}

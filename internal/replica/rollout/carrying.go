@@ -7,6 +7,7 @@ import (
 	"example.com/velocity/internal/counters/carry"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/delivery"
 	"example.com/velocity/internal/replica/entry"
@@ -86,8 +87,8 @@ func (r *Rollout) carryIfDue(m *cluster.Map) {
 	until := entry.Horizon(r.member.AgreedTime()) - r.Defs.Reach()
 	if !p.busy && r.Host.Now() >= p.dueAt && until-p.until >= max(r.Defs.IDMemory/carriesInIDMemory, entry.ExpirySlack/5) {
 		p.busy = true
-		// A standby's backup has its source's carried copies. Its own would only go back there.
-		r.startCarriage(p, &carriage{after: p.through, until: until, asHomes: m.Coverage.Standby == nil, step: r.node.OfferSize(), rows: delivery.RowsByShard{}})
+		asHomes := m.Coverage.Standby == nil || m.Active >= version.Fourth // a standby of release 0.6 left them out of its backup
+		r.startCarriage(p, &carriage{after: p.through, until: until, asHomes: asHomes, step: r.node.OfferSize(), rows: delivery.RowsByShard{}})
 	}
 }
 
