@@ -6,7 +6,6 @@ import (
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/model/version"
 )
 
@@ -39,11 +38,5 @@ func (m *Map) SoundDefinitions(defs *feature.Set, now int64) *feature.Set {
 	if defs == nil || m.Active >= version.Fourth {
 		return defs
 	}
-	var followedUntil int64
-	if t := &m.Coverage; t.Standby != nil {
-		followedUntil = now + region.DatedAhead
-	} else if t.PromotedAt != 0 {
-		followedUntil = t.PromotedAt + region.DatedAhead
-	}
-	return defs.WithDoubtfulLifetimesDated(cmp.Or(m.Coverage.UpgradedAt, now), followedUntil, now)
+	return defs.WithDoubtfulLifetimesDated(cmp.Or(m.Coverage.UpgradedAt, now), m.Coverage.FollowedUntil(now), now)
 }

@@ -136,6 +136,17 @@ func (t *Table) HasRestored() bool {
 	return len(t.Gaps)+len(t.Positions.Backups) > 0 || t.LoadedAt != 0
 }
 
+// FollowedUntil returns the time before which events may have reached the cluster as a standby, or zero if it never was one.
+func (t *Table) FollowedUntil(now int64) int64 {
+	switch {
+	case t.Standby != nil:
+		return now + DatedAhead
+	case t.PromotedAt != 0:
+		return t.PromotedAt + DatedAhead
+	}
+	return 0
+}
+
 // HasUntil returns a time by which the cluster has every acknowledged event that a window with this start can hold.
 // It returns Whole if it has them all, and zero if it can't vouch for any.
 func (t *Table) HasUntil(windowStart int64) int64 {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -69,8 +70,7 @@ func (m *manifest) isSigned() bool {
 // noEvidence stays in the MissedUntil of a manifest of release 0.6 or an earlier one.
 const noEvidence = -1
 
-// assumeEvidence is for such a manifest. It proves nothing, and its source may have overstated a Since. So it vouches for a lifetime
-// feature no further than for the longest window.
+// assumeEvidence is for such a manifest. It has no proof, so it holds a lifetime's events only from the time that it has all events.
 func (m *manifest) assumeEvidence() {
 	m.Evidence.MissedUntil = m.Missed.Round
 	defs, err := m.definitions()
@@ -78,17 +78,26 @@ func (m *manifest) assumeEvidence() {
 		return
 	}
 	m.Evidence.MissedUntil = min(m.Missed.Round, max(m.Missed.End(), m.Missed.Round-defs.Reach())) // the logs reached that far back
-	for _, f := range defs.LifetimeFeatures() {
+	if defs.HasLifetime() {
 		m.Evidence.NeededFrom = firstRound
-		if m.Whole == nil {
-			continue
-		}
-		if from, known := m.Whole.WholeFrom[f.Name]; known {
-			since := max(from, m.Whole.Note.AsOf-defs.Reach(), defs.EndOfGaps(m.Whole.Lasting, f), m.heldFrom(defs, f))
-			if m.Whole.Lifetimes == nil {
-				m.Whole.Lifetimes = map[string]feature.Holding{}
-			}
-			m.Whole.Lifetimes[f.RuleName()] = feature.Holding{Since: since}
+	}
+	if m.Whole == nil {
+		return
+	}
+	m.Whole.Lifetimes = map[string]feature.Holding{}
+	for _, f := range defs.LifetimeFeatures() {
+		if since, known := m.Whole.WholeFrom[f.Name]; known {
+			expired := defs.EndOfGaps(missing.Gaps{Expired: m.Whole.Lasting.Expired}, f) // perhaps in a shard that retired unread
+			m.Whole.Lifetimes[f.RuleName()] = feature.Holding{Since: max(m.Whole.soundSince(defs, f, since), expired, m.heldFrom(defs, f))}
 		}
 	}
+}
+
+// soundSince raises a Since that release 0.6 may have overstated, as far as a backup shows that. The upgrade does the same.
+func (w *whole) soundSince(defs *feature.Set, f *feature.Feature, since int64) int64 {
+	if since == 0 {
+		since = cmp.Or(w.Coverage.UpgradedAt, w.Note.AsOf)
+	}
+	logFrom := max(w.Note.AsOf-defs.Reach(), defs.EndOfGaps(w.Lasting, f))
+	return max(since, min(w.Coverage.FollowedUntil(w.Note.AsOf), logFrom))
 }
