@@ -83,6 +83,8 @@ type Gap struct {
 	Restoring bool `json:"restoring,omitempty"`
 	// Regained is the Until that it had when that cluster's final backup closed it, here or elsewhere.
 	Regained int64 `json:"regained_ms,omitempty"`
+	// Waived says that an operator's word closed it, so its events may still arrive.
+	Waived bool `json:"waived,omitempty"`
 	// Late says that this is a loss which was found some time after it happened, so a final backup since then may lack its events.
 	Late bool `json:"late,omitempty"`
 }
@@ -189,11 +191,15 @@ func (t *Table) CloseGaps(now int64) {
 		if g.Restoring {
 			g.Until = max(g.Until, now) // as far as a standby has taken it to reach
 		}
+		waived := g.Waived || g.Open()
 		g.close()
+		g.Waived = waived
 	}
 }
 
-func (g *Gap) close() { g.AsOf, g.Restoring, g.Broken = max(g.AsOf, g.Until), false, false }
+func (g *Gap) close() {
+	g.AsOf, g.Restoring, g.Broken, g.Waived = max(g.AsOf, g.Until), false, false, false
+}
 
 // IsOfPromotion reports whether a promotion left one of the table's gaps. One that lists no breaks can't tell those from a restore's.
 func (t *Table) IsOfPromotion(g Gap) bool {

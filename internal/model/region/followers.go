@@ -16,17 +16,18 @@ const (
 type Follower struct {
 	Cluster string `json:"cluster"`
 	URL     string `json:"url"`      // of that backup
-	Follows string `json:"follows"`  // the id of the active cluster's backup in which it would leave its Mark
+	Follows string `json:"follows"`  // the id of the active cluster's backup in which it would leave its Mark; empty until it has restored one
 	AsOf    int64  `json:"as_of_ms"` // when it was still a standby
 	Since   int64  `json:"since_ms"` // when the active cluster learned of it
-	// Erased counts the active cluster's tombstones that it had restored by AsOf. It is noted from cluster version 3 on.
+	// Erased counts the active cluster's tombstones that it had restored by AsOf.
 	Erased int `json:"erased,omitempty"`
 }
 
 // AsFollower returns what a source says of itself, or nil unless it is a standby of this active cluster that is worth remembering.
 func (t *Table) AsFollower(self string, s *Source, now int64) *Follower {
 	l := s.lead()
-	if t.Standby != nil || s.Cluster == self || l.Active != self || l.term != t.Term || l.Backup.ID == "" || s.AsOf <= max(t.Own.ForgotAt, now-SilentFor) {
+	restores := l.Backup.ID != "" || t.Own.follower(s.Cluster) != nil
+	if t.Standby != nil || s.Cluster == self || l.Active != self || l.term != t.Term || !restores || s.AsOf <= max(t.Own.ForgotAt, now-SilentFor) {
 		return nil
 	}
 	return &Follower{Cluster: s.Cluster, URL: s.Backup.URL, Follows: l.Backup.ID, AsOf: min(s.AsOf, now), Since: now}

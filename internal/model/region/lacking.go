@@ -8,7 +8,7 @@ func (t *Table) LatestLacking(by int64) (latest int64) {
 		latest = by + DatedAhead
 	}
 	for _, g := range t.Gaps {
-		if g.Open() && g.AsOf < by {
+		if g.Open() && g.AsOf < by || g.Waived {
 			latest = max(latest, min(g.Until, by)+DatedAhead)
 		}
 	}

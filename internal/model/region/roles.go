@@ -108,8 +108,19 @@ func (t *Table) Promote(self string, claimed bool, now int64) {
 		t.foldLosses(self)
 		t.widenGap(s.Active, s.AsOf, now)
 	}
+	t.Own.Followed, t.Positions.Checkpoints = t.followersOncePromoted(self, claimed, now), nil
 	t.Term, t.PromotedAt, t.PromotedPast, t.Standby = t.Term+1, now, s.Backup.ID, nil
-	t.Own.Followed, t.Positions.Checkpoints = nil, nil
+}
+
+// followersOncePromoted returns the standbys that a planned promotion leaves, which could be promoted in their turn.
+func (t *Table) followersOncePromoted(self string, claimed bool, now int64) []Follower {
+	switch s := t.Standby; {
+	case claimed && s.Active == self:
+		return t.Own.Followed
+	case claimed && s.ActiveHasErased != nil: // the former active cluster restores this one's backup
+		return []Follower{{Cluster: s.Active, URL: s.Backup.URL, AsOf: now, Since: now, Erased: *s.ActiveHasErased}}
+	}
+	return nil
 }
 
 // setAside gives a gap that a final backup has left open a name of its own, so that claiming the backup doesn't close it.

@@ -91,11 +91,15 @@ func TestAnErasureFollowsAStepOfTheClocks(t *testing.T) {
 
 func TestAnErasureCoversWhatALostRegionMayHaveDatedAhead(t *testing.T) {
 	t.Parallel()
-	client, fakes := startFakes(t)
-	gap := region.Gap{Cluster: "lost", Until: time.Now().Add(-58 * time.Second).UnixMilli()}
-	fakes[0].m.Coverage.Gaps = []region.Gap{gap}
-	if erasure := must.Get(client.Erase(t.Context(), cardOf(fakes[0]))); erasure.At.UnixMilli() < gap.End() {
-		t.Errorf("the erasure ends %d ms before the gap", gap.End()-erasure.At.UnixMilli())
+	for _, accepted := range []bool{false, true} {
+		client, fakes := startFakes(t)
+		gap := region.Gap{Cluster: "lost", Until: time.Now().Add(-58 * time.Second).UnixMilli()}
+		if fakes[0].m.Coverage.Gaps = []region.Gap{gap}; accepted { // the region may return all the same
+			fakes[0].m.Coverage.CloseGaps(time.Now().UnixMilli())
+		}
+		if erasure := must.Get(client.Erase(t.Context(), cardOf(fakes[0]))); erasure.At.UnixMilli() < gap.End() {
+			t.Errorf("with the loss accepted %t, the erasure ends %d ms before the gap", accepted, gap.End()-erasure.At.UnixMilli())
+		}
 	}
 }
 

@@ -14,13 +14,18 @@ import (
 var errActiveMayLackErasure = errors.New("the erasure is in effect on this standby, but the active cluster may lack it, " +
 	"and then takes replays for new events. Repeat it on the active cluster")
 
+var errSuccessorMayLackErasure = errors.New("the erasure is in effect on this standby, but the regions are being switched, " +
+	"and the one that is promoted may lack it. Repeat it on the active cluster after the promotion")
+
 // awaitOtherRegions follows coverMissed, and fails unless the cluster's other regions are known to have the tombstones.
 func (e *eraser) awaitOtherRegions(ctx context.Context) error {
-	t := &e.m.Coverage
-	if t.Standby == nil {
+	switch t := &e.m.Coverage; {
+	case t.Standby == nil:
 		return e.awaitStandbys(ctx)
-	}
-	if hasActive := !t.IsBlank() && !t.Standby.Final; hasActive && (!e.inStep || !t.PassesOnErasures()) {
+	case t.IsBlank(), t.Standby.Final && t.Standby.Active == e.m.ID && len(t.Own.Followed) == 0: // it knows of no other region
+	case t.Standby.Final:
+		return errSuccessorMayLackErasure
+	case !e.inStep || !t.PassesOnErasures():
 		return errActiveMayLackErasure
 	}
 	return nil

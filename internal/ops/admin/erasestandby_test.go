@@ -42,7 +42,6 @@ func TestAnErasureOnAStandbyFailsUnlessTheActiveClusterHasIt(t *testing.T) {
 		fails   bool
 	}{
 		"it restores the erasure":          {region.Standby{Active: "a", AsOf: caughtUp, ActiveHasErased: new(10)}, false},
-		"it has been demoted":              {region.Standby{Active: "a", AsOf: 1, Final: true}, false},
 		"its restore has stopped":          {region.Standby{Active: "a", AsOf: caughtUp, ActiveHasErased: new(0)}, true},
 		"it never restores the standby":    {region.Standby{Active: "a", AsOf: caughtUp}, true},
 		"the standby's restore has halted": {region.Standby{Active: "a", AsOf: 1, ActiveHasErased: new(10)}, true},
@@ -53,6 +52,33 @@ func TestAnErasureOnAStandbyFailsUnlessTheActiveClusterHasIt(t *testing.T) {
 			fakes[0].m.Coverage.Standby = &c.standby
 			_, err := client.Erase(t.Context(), cardOf(fakes[0]))
 			if (err != nil) != c.fails || c.fails && err.Error() != errActiveMayLackErasure.Error() {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}
+
+// A final backup may be claimed by either region, and lacks the tombstone.
+func TestAnErasureFailsWhileTheRegionsAreBeingSwitched(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		demotedItself bool
+		standbys      int
+		fails         bool
+	}{
+		"its source has been demoted":       {false, 0, true},
+		"it has been demoted":               {true, 1, true},
+		"it has been demoted, and is alone": {true, 0, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			client, fakes := startFakes(t)
+			m := fakes[0].m
+			m.Coverage.Standby, m.Coverage.Own.Followed = &region.Standby{Active: "a", AsOf: 1, Final: true}, make([]region.Follower, c.standbys)
+			if c.demotedItself {
+				m.Coverage.Standby.Active = m.ID
+			}
+			if _, err := client.Erase(t.Context(), cardOf(fakes[0])); (err != nil) != c.fails || c.fails && err.Error() != errSuccessorMayLackErasure.Error() {
 				t.Errorf("got %v", err)
 			}
 		})

@@ -72,3 +72,31 @@ func TestAnActiveClusterLearnsWhenItsStandbyHasItsErasures(t *testing.T) {
 		t.Errorf("in the end, the standbys are %+v", own.Followed)
 	}
 }
+
+// Whichever region is promoted, the other could be promoted next. So erasures wait for it, even if its restore has stopped.
+func TestAPlannedPromotionLeavesTheOtherRegionKnownAsAStandby(t *testing.T) {
+	t.Parallel()
+	for _, calledOff := range []bool{false, true} {
+		r, other, promoted := twoRegions(t, definitionsOf("", authsOfAMonth))
+		for range 3 {
+			r.exchange()
+		}
+		r.demote(other)
+		if r.exchange(); calledOff {
+			other, promoted = promoted, other
+		}
+		r.promote(promoted, false)
+		r.eraseCard(promoted)
+		hasErasure := func() bool { return promoted.Map.Coverage.Own.ErasedByAll(1) == 1 }
+		other.backUp()
+		if r.restore(promoted, other); r.active != promoted || hasErasure() {
+			t.Errorf("with the switch called off %t, no standby is awaited", calledOff)
+		}
+		for range 3 {
+			r.exchange()
+		}
+		if !hasErasure() {
+			t.Errorf("with the switch called off %t, the standby is awaited for ever", calledOff)
+		}
+	}
+}
