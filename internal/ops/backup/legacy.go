@@ -77,7 +77,9 @@ func (m *manifest) assumeEvidence() {
 	if err != nil { // a restore refuses it, and a writer replaces them
 		return
 	}
-	m.Evidence.MissedUntil = min(m.Missed.Round, max(m.Missed.End(), m.Missed.Round-defs.Reach())) // the logs reached that far back
+	for _, logFrom := range m.Missed.Types { // the logs reached back as far as the longest window then
+		m.Evidence.MissedUntil = min(m.Evidence.MissedUntil, max(logFrom, m.Missed.Round-defs.Reach()))
+	}
 	if defs.HasLifetime() {
 		m.Evidence.NeededFrom = firstRound
 	}
