@@ -86,7 +86,7 @@ func (c *consumeCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	o.Live, o.Old = connections, importer.NewLoader(history, connections.Hasher(), connections.Map)
-	defer o.Live.Close()
+	defer connections.Close()
 	o.LiveFor = time.Duration(view.Map.Features.IDMemory) * time.Millisecond
 	if err = kafka.Run(ctx, o); errors.Is(context.Cause(ctx), errMapAbandoned) {
 		return errMapAbandoned

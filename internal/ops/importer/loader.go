@@ -20,10 +20,6 @@ import (
 // A Loader stores events of any age as an import does, for a program that runs on while the features change.
 // It is safe for concurrent use.
 type Loader struct {
-	// Scrub, if set, may replace the encoded events, of which some are nil, before they are sent.
-	// Those for which it gives a mistake are left out.
-	Scrub func(ctx context.Context, view current.View, events [][]byte) (mistakes map[int]error, _ error)
-
 	sender    *transfer.Sender
 	hasher    *event.Hasher
 	latestMap func() *cluster.Map
@@ -39,6 +35,12 @@ func NewLoader(client transfer.Client, hasher *event.Hasher, latestMap func() *c
 func (l *Loader) view(ctx context.Context) (current.View, error) {
 	l.sender.Follow(l.latestMap())
 	return l.sender.View(ctx)
+}
+
+// Clock asks for the cluster's time.
+func (l *Loader) Clock(ctx context.Context) (current.Clock, error) {
+	view, err := l.view(ctx)
+	return view.Clock, err
 }
 
 // CheckAccess returns an error if the nodes turn this caller away, and none if they are only down.
@@ -78,8 +80,11 @@ type Result struct {
 	Incomplete bool // it is stored without a field that was bad, or counts nowhere for lack of one
 }
 
-// Load returns once every key has the events. After an error some may have them, and it is safe to repeat.
-func (l *Loader) Load(ctx context.Context, events []*intake.Event) ([]Result, error) {
+// A Scrubber may replace the encoded events, of which some are nil, before they are sent. Those for which it gives a mistake are left out.
+type Scrubber func(ctx context.Context, view current.View, events [][]byte) (mistakes map[int]error, _ error)
+
+// Load returns once every key has the events. After an error some may have them, and it is safe to repeat. scrub may be nil.
+func (l *Loader) Load(ctx context.Context, events []*intake.Event, scrub Scrubber) ([]Result, error) {
 	view, err := l.view(ctx)
 	if err != nil {
 		return nil, err
@@ -104,8 +109,8 @@ func (l *Loader) Load(ctx context.Context, events []*intake.Event) ([]Result, er
 			encoded[i] = bytes.Clone(request.Encoded)
 		}
 	}
-	if l.Scrub != nil {
-		mistakes, err := l.Scrub(ctx, view, encoded)
+	if scrub != nil {
+		mistakes, err := scrub(ctx, view, encoded)
 		if err != nil {
 			return nil, err
 		}

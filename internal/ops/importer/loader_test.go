@@ -23,7 +23,7 @@ func TestALoaderOutlastsAllTheNodesThatItBeganWith(t *testing.T) {
 	c.Servers[0].Close()
 	known = c.Map
 	old := intake.Event{ID: "a", Type: "auth", Time: time.Now().Add(-48 * time.Hour), Fields: []intake.Field{intake.Text("card", "c")}}
-	if _, err := loader.Load(t.Context(), []*intake.Event{&old}); err != nil || len(c.Log()) != 1 {
+	if _, err := loader.Load(t.Context(), []*intake.Event{&old}, nil); err != nil || len(c.Log()) != 1 {
 		t.Errorf("%d events are stored; error %v", len(c.Log()), err)
 	}
 }
@@ -46,7 +46,7 @@ func TestALoaderWidensAGapOnlyAsExpiredEventsKeepComing(t *testing.T) {
 	loader := importer.NewLoader(c.Client, c.Hasher, func() *cluster.Map { return first })
 	for days := 1500; days >= 500; days -= 10 {
 		old := intake.Event{ID: "a", Type: "auth", Time: time.Now().AddDate(0, 0, -days), Fields: []intake.Field{intake.Text("card", "c")}}
-		must.Get(loader.Load(t.Context(), []*intake.Event{&old}))
+		must.Get(loader.Load(t.Context(), []*intake.Event{&old}, nil))
 		if beyond := c.Map.Features.Expired["auth"] - old.Time.UnixMilli(); beyond < 1 || days == 1500 && beyond > 1 {
 			t.Fatalf("the gap ends %d ms after an event that is %d days old", beyond, days)
 		}

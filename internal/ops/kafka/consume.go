@@ -16,8 +16,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"example.com/velocity/client"
-	"example.com/velocity/internal/coordinator/pool"
-	"example.com/velocity/internal/ops/importer"
 )
 
 const (
@@ -32,8 +30,8 @@ const (
 // Options describe one consumer.
 type Options struct {
 	Kafka
-	Live *pool.Pool
-	Old  *importer.Loader
+	Live Pool
+	Old  Loader
 	// LiveFor is the greatest age of a live event.
 	LiveFor time.Duration
 
@@ -52,7 +50,6 @@ type batch struct {
 // and returns any error that won't pass.
 func Run(ctx context.Context, o Options) error {
 	o.Live.Widen(windows)
-	o.Old.Scrub = o.scrub
 	for {
 		err := runAsMember(ctx, &o)
 		if ctx.Err() != nil && (errors.Is(err, context.Cause(ctx)) || errors.Is(err, ctx.Err())) {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -45,12 +44,12 @@ type deadLetters struct {
 	// Unless the topic keeps letters for ever, they are stamped anew, since its retention counts from their timestamps.
 	forEver bool
 	// A refusal fails all that the client has queued behind it, so only one worker sends at a time.
-	turn sync.Mutex
+	turn chan struct{}
 }
 
 // openDeadLetters makes the topic if it is missing.
 func openDeadLetters(ctx context.Context, k *connection) (*deadLetters, error) {
-	d := &deadLetters{topic: k.DeadLetters, client: k.client, forEver: true}
+	d := &deadLetters{topic: k.DeadLetters, client: k.client, forEver: true, turn: make(chan struct{}, 1)}
 	switch topics, err := k.admin.ListTopics(ctx, d.topic); {
 	case err != nil:
 		return nil, err
@@ -142,8 +141,8 @@ func (d *deadLetters) send(ctx context.Context, letters []letter) error {
 	if len(letters) == 0 {
 		return nil
 	}
-	d.turn.Lock()
-	defer d.turn.Unlock()
+	d.turn <- struct{}{}
+	defer func() { <-d.turn }()
 	results := make([]func() error, len(letters))
 	for i, l := range letters {
 		results[i] = d.produce(ctx, d.record(l, whole))

@@ -46,6 +46,8 @@ type Kafka struct {
 
 	TLS  *tls.Config    // nil for none
 	SASL sasl.Mechanism // likewise
+
+	dial func(ctx context.Context, network, address string) (net.Conn, error) // nil but in tests
 }
 
 type partition struct {
@@ -88,7 +90,7 @@ func (k *connection) clientOptions(more ...kgo.Opt) []kgo.Opt {
 	if k.SASL != nil {
 		more = append(more, kgo.SASL(k.SASL))
 	}
-	return append(more, kgo.ClientID("velocity"), kgo.DialTLSConfig(k.TLS), kgo.WithHooks(k.certificates),
+	return append(more, kgo.ClientID("velocity"), kgo.DialTLSConfig(k.TLS), kgo.Dialer(k.dial), kgo.WithHooks(k.certificates),
 		kgo.ConsumeResetOffset(kgo.NoResetOffset().AtStart()), kgo.FetchMaxBytes(fetchBytes),
 		kgo.KeepControlRecords()) // a transaction's end has an offset too
 }

@@ -223,7 +223,7 @@ func (w *worker) loadOld(ctx context.Context, items []*item) (pending []*item) {
 	for i, it := range items {
 		events[i] = &it.event
 	}
-	results, err := w.Old.Load(ctx, events)
+	results, err := w.Old.Load(ctx, events, w.scrub)
 	if err != nil {
 		w.Metrics.noteTrouble(err)
 		return items
