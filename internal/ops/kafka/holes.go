@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sort"
 	"strconv"
 	"sync"
 	"time"
@@ -16,24 +17,90 @@ import (
 // errNoLeader ends a membership. The next one polls nothing from that partition, so the others needn't wait for its holes.
 var errNoLeader = errors.New("has no leader")
 
-// unchecked has the end of each partition's last hole that may be a loss.
-type unchecked map[partition]int64
+// A hole is offsets that a poll stepped over.
+type hole struct {
+	partition
+	span
+	fetch    int // the partition's count of fetches, once that was polled
+	trail    *trail
+	furthest int64 // the trail's, then
+}
+
+// A peek is a reading of some offsets without isolation, which also has aborted transactions. What it has was there at any
+// earlier fetch. It says nothing of a later one, since compaction goes on.
+type peek struct {
+	span
+	fetch   int    // the partition's count of fetches before it began
+	deleted []span // what it lacks
+}
+
+// A fetchCounter counts a connection's fetches.
+type fetchCounter struct{ k *connection }
+
+var _ kgo.HookFetchBatchRead = fetchCounter{}
+
+func (c fetchCounter) OnFetchBatchRead(_ kgo.BrokerMetadata, topic string, number int32, _ kgo.FetchBatchMetrics) {
+	c.k.mu.Lock()
+	defer c.k.mu.Unlock()
+	c.k.fetches[partition{topic, number}]++
+}
 
 // checkHoles tells aborted transactions, which are still in their partitions, from what compaction has deleted.
-// It reads them all at once, without isolation. That takes another client.
 func (k *connection) checkHoles(ctx context.Context, holes []hole) error {
-	starts, left := assignment{}, unchecked{}
+	if err := k.peekAt(ctx, holes); err != nil {
+		return err
+	}
+	skipped := map[partition]bool{}
 	for _, h := range holes {
-		if k.SkipDeleted || h.to <= k.wholeUntil[h.partition] {
+		for _, gone := range k.peeks[h.partition].within(h.span) {
+			if gone.from < h.furthest {
+				k.warnOfReplay(h.partition, h.trail, gone.from, "consuming records again, but compaction has deleted some")
+			}
+			if gone.to <= h.furthest || skipped[h.partition] {
+				continue
+			}
+			lost := lossf("compaction has deleted offset %d of %s, which the group hadn't consumed", max(gone.from, h.furthest), h.partition)
+			if err := k.skipIfAllowed(lost); err != nil {
+				return err
+			}
+			skipped[h.partition] = true
+		}
+	}
+	return nil
+}
+
+// within returns what is deleted of some offsets.
+func (p *peek) within(s span) (deleted []span) {
+	first := sort.Search(len(p.deleted), func(i int) bool { return p.deleted[i].to > s.from })
+	for _, gone := range p.deleted[first:] {
+		if gone.from >= s.to {
+			break
+		}
+		deleted = append(deleted, span{max(gone.from, s.from), min(gone.to, s.to)})
+	}
+	return deleted
+}
+
+// unchecked has the end of each partition's last hole.
+type unchecked map[partition]int64
+
+// peekAt gives each hole's partition a peek that covers it. It reads them all at once, which takes another client.
+func (k *connection) peekAt(ctx context.Context, holes []hole) error {
+	first, left := map[partition]hole{}, unchecked{}
+	for _, h := range slices.Backward(holes) {
+		first[h.partition], left[h.partition] = h, max(left[h.partition], h.to)
+	}
+	starts := assignment{}
+	for p, h := range first {
+		if last := k.peeks[p]; last != nil && last.fetch == h.fetch && last.from <= h.from && left[p] <= last.to {
+			delete(left, p)
 			continue
 		}
-		if starts[h.topic] == nil {
-			starts[h.topic] = map[int32]kgo.Offset{}
+		if starts[p.topic] == nil {
+			starts[p.topic] = map[int32]kgo.Offset{}
 		}
-		if _, begun := left[h.partition]; !begun {
-			starts[h.topic][h.number], k.wholeUntil[h.partition] = kgo.NoResetOffset().At(h.from).WithEpoch(-1), h.from
-		}
-		left[h.partition] = h.to
+		starts[p.topic][p.number] = kgo.NoResetOffset().At(h.from).WithEpoch(-1)
+		k.peeks[p] = &peek{span: span{h.from, h.from}, fetch: h.fetch}
 	}
 	if len(left) == 0 {
 		return nil
@@ -50,7 +117,7 @@ func (k *connection) checkHoles(ctx context.Context, holes []hole) error {
 	return err
 }
 
-// readUncommitted polls once, and deletes the partitions that prove whole. It looks past their holes as far as the fetch goes.
+// readUncommitted polls once, and deletes the partitions that it has read far enough. It looks past their holes as far as the fetch goes.
 func (k *connection) readUncommitted(ctx context.Context, reader *kgo.Client, left unchecked) error {
 	asking, cancel := context.WithTimeout(ctx, watchEvery)
 	defer cancel()
@@ -68,16 +135,15 @@ func (k *connection) readUncommitted(ctx context.Context, reader *kgo.Client, le
 		return err
 	}
 	for r := range fetches.RecordsAll() {
-		p := partitionOf(r)
-		if next := k.wholeUntil[p]; r.Offset == next {
-			k.wholeUntil[p]++
-		} else if next < left[p] {
-			return lossf("compaction has deleted offset %d of %s, which the group hadn't consumed", next, p)
+		seen := k.peeks[partitionOf(r)]
+		if r.Offset > seen.to {
+			seen.deleted = append(seen.deleted, span{seen.to, r.Offset})
 		}
+		seen.to = r.Offset + 1
 	}
 	whole := map[string][]int32{}
 	for p, end := range left {
-		if k.wholeUntil[p] >= end {
+		if k.peeks[p].to >= end {
 			whole[p.topic] = append(whole[p.topic], p.number)
 			delete(left, p)
 		}

@@ -21,6 +21,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/region"
+	"example.com/velocity/internal/ops/current"
 )
 
 const (
@@ -73,15 +74,18 @@ type connection struct {
 	certificates *certificateWatch
 	reached      reachedBrokers
 
-	latestMap  func() *cluster.Map
-	breaks     region.Breaks       // the cluster's, as they were at the start
-	wholeUntil map[partition]int64 // the holes before it are aborted transactions. Only poll uses it
+	latestMap func() *cluster.Map
+	askClock  func(context.Context) (current.Clock, error)
+	breaks    region.Breaks       // the cluster's, as they were at the start
+	peeks     map[partition]*peek // the latest of each. Only poll uses them
 
 	mu         sync.Mutex
 	rebalances int
 	lostIn     map[partition]int   // the last rebalance that took each away
 	next       map[partition]int64 // the offset that should be polled next
+	fetches    map[partition]int   // rises with each fetch that has records
 	trails     map[partition]*trail
+	clock      current.Clock  // the cluster's, as it last told it
 	noted      cluster.Topics // by this member
 	noteRoom   int            // how many ids the brokers take in a note
 }
@@ -97,7 +101,7 @@ func (k *connection) clientOptions(more ...kgo.Opt) []kgo.Opt {
 
 // connect joins the group. It calls stop with any error that won't pass.
 func connect(ctx context.Context, o *Options, stop context.CancelCauseFunc) (_ *connection, err error) {
-	breaks, err := awaitBreaks(ctx, o)
+	breaks, clock, err := awaitBreaks(ctx, o)
 	if err != nil {
 		return nil, err
 	}
@@ -105,11 +109,11 @@ func connect(ctx context.Context, o *Options, stop context.CancelCauseFunc) (_ *
 	k := &connection{
 		Kafka: o.Kafka, log: o.Log, stop: stop, hangUp: hangUp, latestMap: o.Live.Map, noteRoom: usualNoteRoom,
 		certificates: &certificateWatch{seeds: len(o.Brokers), distrusted: map[int32]bool{}},
-		wholeUntil:   map[partition]int64{}, lostIn: map[partition]int{}, next: map[partition]int64{},
-		trails: map[partition]*trail{}, breaks: breaks,
+		peeks:        map[partition]*peek{}, lostIn: map[partition]int{}, next: map[partition]int64{}, fetches: map[partition]int{},
+		trails: map[partition]*trail{}, breaks: breaks, clock: clock, askClock: o.Old.Clock,
 	}
 	k.client, err = kgo.NewClient(k.clientOptions(
-		kgo.SeedBrokers(o.Brokers...), kgo.WithHooks(&k.reached),
+		kgo.SeedBrokers(o.Brokers...), kgo.WithHooks(&k.reached, fetchCounter{k}),
 		kgo.WithContext(k.withTags(connected)), kgo.MetadataMinAge(watchEvery/2), kgo.MetadataMaxAge(findPartitionsEvery),
 		kgo.FetchIsolationLevel(kgo.ReadCommitted()),
 		kgo.ConsumerGroup(o.Group), kgo.SessionTimeout(o.SessionTimeout), kgo.HeartbeatInterval(commitEvery),
@@ -136,10 +140,10 @@ func (k *connection) poll(ctx context.Context) (*batch, error) {
 	fetches := k.client.PollRecords(ctx, batchRecords)
 	k.mu.Lock()
 	b := &batch{fetches.Records(), k.rebalances, make(chan struct{})}
-	holes := k.advance(b.records)
+	holes, err := k.advance(b.records)
 	k.mu.Unlock()
 	k.client.AllowRebalance()
-	if err := k.checkFetches(ctx, fetches); err != nil {
+	if err := cmp.Or(k.checkFetches(ctx, fetches), err); err != nil {
 		return nil, err
 	}
 	return b, k.checkHoles(ctx, holes)
@@ -153,9 +157,7 @@ func (k *connection) checkFetches(ctx context.Context, fetches kgo.Fetches) erro
 		switch cut, wasCut := errors.AsType[*kgo.ErrDataLoss](e.Err); {
 		case ctx.Err() != nil:
 		case wasCut:
-			if err := k.skipIfAllowed(lossf("the brokers have lost the records of %s from offset %d on", p, cut.ResetTo)); err != nil {
-				return err
-			}
+			return endLost(p, cut.ResetTo)
 		case errors.Is(e.Err, kerr.OffsetOutOfRange):
 			return k.outOfRange(p)
 		case passes(e.Err):
@@ -228,9 +230,13 @@ func (k *connection) mark(b *batch) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for i, r := range b.records {
-		isLast := i+1 == len(b.records) || partitionOf(b.records[i+1]) != partitionOf(r)
-		if isLast && k.lostIn[partitionOf(r)] <= b.rebalances {
-			k.client.MarkCommitRecords(r)
+		p := partitionOf(r)
+		if isLast := i+1 == len(b.records) || partitionOf(b.records[i+1]) != p; isLast && k.lostIn[p] <= b.rebalances {
+			next := kgo.EpochOffset{Epoch: r.LeaderEpoch, Offset: r.Offset + 1}
+			if t := k.trails[p]; next.Offset < t.furthest {
+				next.Epoch = t.epoch
+			}
+			k.client.MarkCommitOffsets(map[string]map[int32]kgo.EpochOffset{p.topic: {p.number: next}})
 		}
 	}
 }
@@ -276,4 +282,5 @@ func (k *connection) close() {
 	_ = k.client.LeaveGroupContext(ctx) // otherwise the session times out
 	k.hangUp()
 	k.client.Close()
+	k.client.AllowRebalance() // Close polls once more, for which one of its own goroutines may be waiting
 }

@@ -6,9 +6,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/twmb/franz-go/pkg/kadm"
-
 	"example.com/velocity/internal/model/region"
+	"example.com/velocity/internal/ops/current"
 )
 
 // Kafka keeps the group's offsets, so they don't go back with the cluster's disks. A shard that may have lost events has a break,
@@ -17,16 +16,19 @@ import (
 // errBreak ends a membership. The next one goes back as it takes over its partitions.
 var errBreak = errors.New("a shard has resumed after reboots or an accepted risk, and may have lost events")
 
-// awaitBreaks asks the cluster for its breaks until every shard has answered, or the consumer is turned away.
-func awaitBreaks(ctx context.Context, o *Options) (region.Breaks, error) {
+// awaitBreaks asks the cluster for its breaks and its time until every shard has answered, or the consumer is turned away.
+func awaitBreaks(ctx context.Context, o *Options) (_ region.Breaks, clock current.Clock, _ error) {
 	for {
 		breaks, err := o.Old.Breaks(ctx)
+		if err == nil {
+			clock, err = o.Old.Clock(ctx)
+		}
 		if err == nil || ctx.Err() != nil {
-			return breaks, ctx.Err()
+			return breaks, clock, ctx.Err()
 		}
 		o.Log.Warn("waiting for every shard to say whether it may have lost events", "error", err)
 		if err := cmp.Or(o.Old.CheckAccess(ctx), pause(ctx, retryPause)); err != nil {
-			return nil, err
+			return nil, clock, err
 		}
 	}
 }
@@ -41,30 +43,53 @@ func (k *connection) watchBreaks(ctx context.Context) error {
 	return nil
 }
 
-// pickUpTrail takes over a partition's trail from its commit, and returns the offset to go on from. That is the group's next,
-// unless the cluster has had a break since.
-func (k *connection) pickUpTrail(ctx context.Context, p partition, commit kadm.OffsetResponse, next int64) (int64, error) {
-	t := k.trailIn(commit)
-	if t == nil { // the group is new here, or someone else has set the offset
-		t = &trail{}
-	} else if b, broke := k.breaks.FirstAfter(t.lastBreak); broke {
-		has, err := k.listBounds(ctx, p.topic)
-		if err != nil {
-			return 0, err
-		}
-		first, sure := t.firstInDoubt(b.From)
-		next = min(next, max(first, has[p.number].from))
-		log := k.log.With("topic", p.topic, "partition", p.number, "offset", next, "since", time.UnixMilli(b.From).UTC())
-		if sure && next <= first {
-			log.Info("consuming records again, in case the cluster has lost them")
-		} else {
-			log.Error("consuming records again, but can't go back far enough. After a power cut nothing is lost. " +
-				"If disks were lost or went back to snapshots, import the events since this time")
-		}
-	}
-	t.lastBreak = max(t.lastBreak, k.breaks.LastEnd())
+// clusterTime asks anew, since breaks are dated by the cluster's clock and this machine's may be wrong, or may have stood still.
+// Without an answer, the last one runs on.
+func (k *connection) clusterTime(ctx context.Context) int64 {
+	ctx, cancel := context.WithTimeout(ctx, commitEvery)
+	defer cancel()
+	clock, err := k.askClock(ctx)
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.trails[p] = t
-	return next, nil
+	if err == nil {
+		k.clock = clock
+	}
+	return k.clock.Millis()
+}
+
+// firstBreak returns when the cluster's earliest break began. It stands in for a time that a trail doesn't tell.
+func (k *connection) firstBreak() int64 {
+	if len(k.breaks) == 0 {
+		return region.Unproven
+	}
+	return k.breaks[0].From
+}
+
+// goBack returns the offset from which a partition has all that a break may have taken from the cluster, as far as that can be had.
+// The group's next offset is given. whole says that the partition still ends no earlier than the group has come.
+func (k *connection) goBack(p partition, t *trail, b region.Break, next int64, has span, whole bool) int64 {
+	if next >= t.furthest { // otherwise an earlier replay has yet to end
+		t.since = b.From
+	}
+	first, sure := t.firstInDoubt(b.From)
+	next = min(next, max(first, has.from))
+	if sure && whole && next <= first {
+		k.log.Info("consuming records again, in case the cluster has lost them", t.describe(p, next)...)
+	} else {
+		k.warnOfReplay(p, t, next, "consuming records again, but can't go back far enough")
+	}
+	return next
+}
+
+// warnOfReplay says once that the group can't give the cluster all that a break may have taken.
+func (k *connection) warnOfReplay(p partition, t *trail, offset int64, why string) {
+	if !t.warned {
+		t.warned = true
+		k.log.Error(why+". After a power cut nothing is lost. If disks were lost or went back to snapshots, import the events since this time",
+			t.describe(p, offset)...)
+	}
+}
+
+func (t *trail) describe(p partition, offset int64) []any {
+	return []any{"topic", p.topic, "partition", p.number, "offset", offset, "since", time.UnixMilli(t.since).UTC()}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -44,6 +43,7 @@ func (k *connection) trailIn(offset kadm.OffsetResponse) *trail {
 // withTags returns a context whose commits are tagged.
 func (k *connection) withTags(ctx context.Context) context.Context {
 	return kgo.PreCommitFnContext(ctx, func(request *kmsg.OffsetCommitRequest) error {
+		now := k.clusterTime(ctx) // which is after the commit's records were acknowledged
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		for _, topic := range request.Topics {
@@ -51,8 +51,9 @@ func (k *connection) withTags(ctx context.Context) context.Context {
 				t := k.trails[partition{topic.Topic, commit.Partition}]
 				if t == nil { // another member's, in a topic that was made again
 					t = &trail{lastBreak: k.breaks.LastEnd()}
+					t.restart(now, commit.Offset)
 				}
-				t.reach(time.Now().UnixMilli(), commit.Offset)
+				t.reach(now, commit.Offset, commit.LeaderEpoch)
 				topic.Partitions[i].Metadata = new(k.topicTag(topic.Topic) + t.String())
 			}
 		}

@@ -13,19 +13,36 @@ import (
 // since a consumer may lag. After a break, the group goes back along the trail to records that the cluster surely has.
 type trail struct {
 	lastBreak int64  // the end of the last break that the group has gone back for
-	furthest  int64  // the highest offset that it has ever committed
+	furthest  int64  // the highest offset that it has committed. The records before it are a replay
 	steps     []step // in order of their offsets
+
+	// The rest isn't in its text.
+	epoch  int32 // the leader epoch of the record before furthest, or -1. The commits of a replay have it as theirs
+	since  int64 // the cluster may lack what the group had stored from then on, until the replay has ended
+	warned bool  // that the replay lacks some records
 }
 
-// A step says that all records before an offset were acknowledged by some time.
+// A step says that all records before an offset were acknowledged by some time on the cluster's clock.
 type step struct {
 	second int64 // since 1970
 	offset int64
 }
 
+// beforeStart is the offset of a first step which says that the group had consumed records that no offset leads back to.
+const beforeStart = -1
+
+// restart forgets the past, when the group goes on from an offset although records that it had consumed are gone.
+func (t *trail) restart(now, offset int64) {
+	if t.steps = nil; offset == 0 {
+		t.steps = []step{{now/1000 + 1, beforeStart}}
+	}
+}
+
 // reach notes a commit, which may also go back.
-func (t *trail) reach(now, offset int64) {
-	t.furthest = max(t.furthest, offset)
+func (t *trail) reach(now, offset int64, epoch int32) {
+	if offset >= t.furthest {
+		t.furthest, t.epoch = offset, epoch
+	}
 	t.steps = slices.DeleteFunc(t.steps, func(s step) bool { return s.offset > offset })
 	if last := len(t.steps) - 1; last < 0 || t.steps[last].offset < offset {
 		t.steps = append(t.steps, step{now/1000 + 1, offset})
@@ -45,14 +62,14 @@ func (t *trail) thin() {
 }
 
 // firstInDoubt returns the first offset that may have been acknowledged after some time.
-// It isn't sure of that if the trail begins later, in the middle of the partition.
+// It isn't sure of that if the trail begins later, and not with the first record that the group consumed.
 func (t *trail) firstInDoubt(since int64) (offset int64, sure bool) {
 	for _, s := range slices.Backward(t.steps) {
 		if s.second*1000+region.ClocksAgree <= since {
-			return s.offset, true
+			return max(s.offset, 0), true
 		}
 	}
-	return t.steps[0].offset, t.steps[0].offset == 0
+	return max(t.steps[0].offset, 0), t.steps[0].offset == 0
 }
 
 func (t *trail) String() string {

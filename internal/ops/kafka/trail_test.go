@@ -15,7 +15,7 @@ func TestATrailLeadsBackFarEnoughAndStaysShort(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var kept trail
 	for elapsed := int64(0); elapsed < month; elapsed += 1000 {
-		kept.reach(start+elapsed, elapsed)
+		kept.reach(start+elapsed, elapsed, 0)
 		if elapsed == 0 || random.IntN(1000) > 0 {
 			continue
 		}
@@ -33,8 +33,8 @@ func TestATrailLeadsBackFarEnoughAndStaysShort(t *testing.T) {
 func TestATrailThatBeginsAfterABreakIsNotSure(t *testing.T) {
 	t.Parallel()
 	var kept trail
-	kept.reach(50_000, 7)
-	kept.reach(60_000, 9)
+	kept.reach(50_000, 7, 0)
+	kept.reach(60_000, 9, 0)
 	if first, sure := kept.firstInDoubt(40_000); first != 7 || sure {
 		t.Errorf("it leads back to %d (sure: %t)", first, sure)
 	}

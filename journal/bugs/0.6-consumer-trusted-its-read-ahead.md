@@ -1,0 +1,13 @@
+# A consumer trusted what it had read ahead, while compaction went on
+
+**Found by** reading 0.6, and shown by the seeded test of consumers. It wasn't staged on separate processes.
+
+**How it showed.** A partition had an aborted transaction, and later lost an unconsumed record to compaction. The consumer stepped over that record without a word.
+
+**Cause.** To tell an aborted transaction from a deleted record, a consumer reads the hole again without isolation. It remembered how far that reading had found every offset, and took any later hole before that point for an aborted transaction.
+
+**Fix.** Such a reading vouches only for fetches that came before it. The consumer counts each partition's fetches, and reads again for the holes of a later one.
+
+**Cost.** At most one more reading for each fetch that has a hole. The polls of one fetch still share theirs.
+
+**Test.** `kafka.NoRecordIsSteppedOverWithoutAWord`.

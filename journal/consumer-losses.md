@@ -1,0 +1,38 @@
+# A consumer accounts for every record
+
+**The problem.** Release 0.6 had five ways for a consumer to step over records in silence. Each lay where two mechanisms met: a replay and a lost end, a replay and compaction, a break and an offset from elsewhere,
+a break and a wrong clock, and a read-ahead and compaction. Each mechanism had tests of its own, with real processes, at several seconds a case. Nothing tried them together.
+
+## The test
+
+`kafka.NoRecordIsSteppedOverWithoutAWord` runs the real consumer and the real client library in simulated time, with Go's `testing/synctest`.
+
+- `kfake` runs the group and the dead letters. It can't lose a partition's end, so the test serves one topic's records itself, with epochs, transactions, retention and compaction.
+- The cluster is a table of ids and the times at which it stored them. It can be down, go back to snapshots, and differ from the consumers' clock by a minute.
+- The oracle remembers every record. In the end each is counted or set aside, or a consumer has warned of its partition after the loss. An error about a break must name a time that is early enough. A partition that lost nothing must have no warning.
+
+It doesn't cover live calls, topics that are made again, or a real broker. A seed fixes the faults and not the order of goroutines, so a failure may need `-count`.
+
+    go test -tags synctests ./internal/ops/kafka -run SteppedOver -seed 1 -seeds 5000
+
+RESULTS
+
+## Where the furthest record's epoch is kept
+
+| option | outcome |
+| --- | --- |
+| In the trail | Not built. A consumer of 0.6 can't read a longer trail, takes it for none, and then doesn't go back |
+| Only in the position from which the group goes back | Not built. It misses an end that is cut between that position and the furthest record |
+| Put into each commit just before it is sent | Not built. The library orders offsets by their epochs first, and would then ignore the marks of a replay |
+| **In the marks of a replay, so that each commit has it** | Chosen. The trail's text is unchanged |
+
+The start of the break that a replay is for has no such place. Leaving the break undealt with until the replay ends would keep it, but each rebalance would then begin the replay again. So a member that takes over names the cluster's first break.
+
+## What the first runs found
+
+Seven of 3,000 seeds failed after the fixes, and none showed a mistake of the consumer's.
+
+- In five, the oracle wanted a word for records that the brokers had cut off before the group reached them. Some had been compacted first, and some lay below an offset of an earlier epoch. No consumer can notice those, and the manual now says so.
+- In two, `kfake` kept killed members in the group. It puts off a rebalance's deadline at each join, so two living members can keep it from ever ending. The test now stops them in that case.
+
+The test also showed that closing the library's client could leave a goroutine waiting, which the consumer now releases.
