@@ -81,6 +81,10 @@ func (c *backtestCommand) Run(ctx context.Context) (err error) {
 	if rows := test.Imported(); rows > 0 {
 		fmt.Fprintf(os.Stderr, "%d got no values, as they were imported, or arrived more than id_memory after their time.\n", rows)
 	}
+	if rows := test.Unsupported(); rows > 0 {
+		fmt.Fprintf(os.Stderr, "%d got no values, as they arrived after %s, and the export may lack other events from then on.\n",
+			rows, time.UnixMilli(report.WholeUntil).UTC().Format(time.RFC3339Nano))
+	}
 	if report.Incomplete > 0 {
 		fmt.Fprintf(os.Stderr, "%d had a bad value, so the features that need it are null there. The first is %s\n", report.Incomplete, report.Examples[0])
 	}

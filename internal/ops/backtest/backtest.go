@@ -45,10 +45,14 @@ type Backtest struct {
 	firstArrivals []int64 // of the rows that each worker has read
 	lastCarried   []int64 // likewise, the latest time of a carried copy
 	imported      atomic.Int64
+	unsupported   atomic.Int64
 }
 
 // Imported returns how many rows got no values, as they were imported.
 func (b *Backtest) Imported() int64 { return b.imported.Load() }
+
+// Unsupported returns how many other rows got no values, as the export may lack events that had arrived before them.
+func (b *Backtest) Unsupported() int64 { return b.unsupported.Load() }
 
 // A step is a part of the work, and how far that has come.
 type step struct {
@@ -99,6 +103,7 @@ func (b *Backtest) Run(ctx context.Context, out io.Writer) (report importer.Repo
 	err = b.pass(ctx, "2/6 matching ids", &copies, func() stage {
 		return &splitter{
 			rules: b.rules, places: places, lastCarried: slices.Max(b.lastCarried),
+			wholeUntil: cmp.Or(report.WholeUntil, math.MaxInt64), unsupported: &b.unsupported,
 			lifetimes: lifetimes.inlet(), repeats: repeats.inlet(), touches: touches.inlet(), heads: figures.inlet(),
 		}
 	})

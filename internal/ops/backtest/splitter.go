@@ -2,6 +2,8 @@ package backtest
 
 import (
 	"encoding/binary"
+	"slices"
+	"sync/atomic"
 
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/model/event"
@@ -12,7 +14,9 @@ import (
 type splitter struct {
 	rules                              *record.Rules
 	places                             spread
-	lastCarried                        int64 // the latest time of a carried copy
+	lastCarried                        int64         // the latest time of a carried copy
+	wholeUntil                         int64         // rows that arrived later get no values
+	unsupported                        *atomic.Int64 // counts those
 	lifetimes, repeats, touches, heads *inlet
 
 	id    event.Hash
@@ -30,6 +34,10 @@ func (s *splitter) take(o order, body []byte) error {
 	forOutput, e := body[:len(body)-len(encoded)], &s.row.Event
 	if err := e.Decode(encoded); err != nil {
 		return err
+	}
+	if served := body[:servedSize(s.rules.Defs)]; o.arrived > s.wholeUntil && slices.Max(served) != 0 {
+		clear(served)
+		s.unsupported.Add(1)
 	}
 	s.body = append(append(binary.AppendVarint(binary.AppendVarint(s.body[:0], e.Time), o.arrived-e.Time), forOutput...), e.ID()...)
 	if err := s.heads.add(s.places.head(o.place), s.body); err != nil {

@@ -111,11 +111,14 @@ func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 	distinct := newDeduper(copiesInMemory, write)
 	distinct.earliest = o.Arrived
 	defer distinct.discard()
+	wholeUntil := x.summary.AsOf.UnixMilli()
 	add := inTurn(x, func(e *event.Event) error {
-		if !o.selectsTime(e.Time) {
-			return nil
+		if o.selectsTime(e.Time) {
+			return distinct.add(e)
+		} else if o.Arrived && !time.UnixMilli(e.Time).Before(o.Since) {
+			wholeUntil = min(wholeUntil, max(arrivalOf(e)-1, 1))
 		}
-		return distinct.add(e)
+		return nil
 	})
 	err = x.eachShard(ctx, func(ctx context.Context, shard cluster.ShardID) error {
 		return x.fromOneReplica(ctx, shard, func(from transfer.Replica) error {
@@ -137,6 +140,9 @@ func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 	}
 	rows.note.AddGapsOf(end.Map, end.Clock.Millis(), expired) // events have gone on expiring, and imports may have left gaps
 	rows.note.BeganAt, rows.note.Lifetimes = x.layout.Features.BeganAt, x.lifetimes(end, carriedUntil)
+	if o.isSelection() {
+		rows.note.WholeUntil = wholeUntil
+	}
 	x.summary.Blank = x.summary.Rows == 0 && x.layout.Erased.Count == 0 && o.Format != Parquet && !o.isSelection()
 	return x.summary, rows.finish()
 }
@@ -148,8 +154,8 @@ func Buckets(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
-	if !keepsFeatures(x.layout.LatestFeatures(), x.layout.Features) { // some shards count by the one, and some by the other
-		return x.summary, errFeaturesChanged
+	if err := x.checkOneSet(x.layout); err != nil { // shards may differ already
+		return x.summary, err
 	}
 	rows := newBucketLines(out)
 	if o.Format == Parquet {
@@ -177,10 +183,12 @@ func Buckets(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 			return err
 		})
 	})
-	if err == nil {
-		err = x.checkKeysStayed(ctx, o.Client)
-	}
 	if err != nil {
+		return x.summary, err
+	}
+	if end, err := x.checkOneMoment(ctx, o.Client); err != nil {
+		return x.summary, err
+	} else if err := x.checkOneSet(end.Map); err != nil {
 		return x.summary, err
 	}
 	return x.summary, rows.close()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/rpc"
@@ -27,13 +28,16 @@ func (x *exporter) checkOneMoment(ctx context.Context, client transfer.Client) (
 	return view, err
 }
 
-// checkKeysStayed is checkOneMoment for buckets, which a key's old and new shard might both have given, or neither.
-func (x *exporter) checkKeysStayed(ctx context.Context, client transfer.Client) error {
-	view, err := x.checkOneMoment(ctx, client)
-	if err == nil && view.Map.LatestFeatures().Routing.SwitchedIn > x.layout.Features.Version {
-		return errors.New("keys moved to other shards during the export; run it again")
+// checkOneSet fails if a key's old and new shard or group might both have given its buckets, or neither.
+func (x *exporter) checkOneSet(after *cluster.Map) error {
+	if !keepsFeatures(after.LatestFeatures(), x.layout.Features) {
+		return errFeaturesChanged
 	}
-	return err
+	var names []string
+	for _, f := range x.layout.Features.Features {
+		names = append(names, f.Name)
+	}
+	return current.CheckOneSet(x.layout, after, names...)
 }
 
 // keepsFeatures reports whether later definitions have the same features, and none was dropped and added again in between.

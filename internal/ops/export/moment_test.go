@@ -70,6 +70,18 @@ func TestBucketsAreNotExportedWhileShardsDifferInTheirRules(t *testing.T) {
 	}
 }
 
+// The new group was made, hidden, before the export began.
+func TestBucketsAreNotExportedAcrossTheEndOfARegrouping(t *testing.T) {
+	t.Parallel()
+	regrouped := featurefile.Reference()
+	regrouped.Version, regrouped.Features[0].Group.Since = 6, 3
+	c := startChanging(t, func(m *cluster.Map) { m.Features = regrouped })
+	c.Map.Features.Version = 5
+	if _, err := Buckets(t.Context(), io.Discard, Options{Client: c.Client}); err == nil || !strings.Contains(err.Error(), "regrouped") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestAnExportHasTheGapsThatWereNotedWhileItRan(t *testing.T) {
 	t.Parallel()
 	c := startChanging(t, func(m *cluster.Map) {

@@ -88,6 +88,8 @@ type Report struct {
 	PartialBackup string `json:"partial_backup,omitempty"`
 	// UncheckedBackup says that some export has no totals of its rows' content, so it closes no gap.
 	UncheckedBackup bool `json:"unchecked_backup,omitempty"`
+	// WholeUntil is a Scan's. Unless it is zero, the input may lack events that arrived after that time.
+	WholeUntil int64 `json:"-"`
 	// Restored says that the input has rows of another cluster's export.
 	Restored bool `json:"-"`
 	// Noted is the map once it says what the history lacks, or nil if the import had nothing to tell it.
@@ -116,6 +118,7 @@ type job struct {
 	notes    []control.Note // of exports
 	origin   origin
 	tally    tally
+	cutoff   cutoff // in a scan
 	err      error
 
 	firstEvent section // of the first row that is surely no header

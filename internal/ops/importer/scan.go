@@ -58,8 +58,6 @@ func (s *Scanned) cameTooLate(liveAge int64) bool {
 	return s.Revision == 0 && s.Arrived-s.Time > liveAge+limits.MaxFuture.Milliseconds()
 }
 
-var errPartOfAnExport = errors.New("the export lacks some of its rows, as when a copy is cut short; give all of it, or pass --ignore export_note to count only these")
-
 // Run reports the rows, and has an example if some are incomplete.
 func (s *Scan) Run(ctx context.Context) (report Report, _ error) {
 	s.kept = newKeptColumns(&s.Reading.Source, s.Features.FieldNames())
@@ -82,17 +80,17 @@ func (s *Scan) Run(ctx context.Context) (report Report, _ error) {
 	}
 	go r.deal(ctx, ordered, work) // not waited for, since a pipe may hold it up
 	var noted tally
+	var latest cutoff
 	for {
 		j, err := nextFinished(ctx, ordered)
-		switch {
-		case j == nil && err == nil && (noted.Starts > noted.Ends || report.Rows < noted.Written.Rows):
-			return report, errPartOfAnExport
-		case j == nil && err == nil && report.Rows > 0:
-			return report, s.kept.checkAllFound()
-		case j == nil:
+		if err != nil {
 			return report, err
+		} else if j == nil {
+			report.WholeUntil = latest.end()
+			return report, s.checkEnd(noted, report.Rows)
 		}
 		noted.add(j.tally)
+		latest.add(j.cutoff)
 		report.Rows, report.Incomplete = report.Rows+j.totals.Rows, report.Incomplete+j.totals.Incomplete
 		report.DroppedType += j.totals.DroppedType
 		report.NoLastLineEnd = append(report.NoLastLineEnd, j.unended...)
@@ -103,6 +101,18 @@ func (s *Scan) Run(ctx context.Context) (report Report, _ error) {
 		r.report(report.Totals, j.bytesRead)
 	}
 }
+
+// checkEnd follows the last row.
+func (s *Scan) checkEnd(noted tally, rows int64) error {
+	if rows == 0 {
+		return noted.checkAllRows(rows)
+	} else if exported := *s.fingerprint.Load() != ""; exported && !ignoresNotes(&s.Reading.Source) {
+		return cmp.Or(noted.checkAllRows(rows), s.kept.checkAllFound())
+	}
+	return s.kept.checkAllFound()
+}
+
+func ignoresNotes(o *source.Options) bool { return slices.Contains(o.Ignore, "export_note") }
 
 type placedJob struct {
 	*job
@@ -210,6 +220,7 @@ func (s *Scan) scanBatch(ctx context.Context, r *run, e *rowEncoder, j placedJob
 			j.totals.Incomplete++
 		}
 		j.totals.Rows, scanned.Place = j.totals.Rows+1, j.place+uint64(i)
+		j.cutoff.add(cutoff{latestRow: scanned.Time})
 		_, scanned.Carried = event.HashInCarriedID(parsed.ID)
 		scanned.Imported = scanned.Imported || scanned.Carried || from.Fingerprint != "" && scanned.cameTooLate(liveAge)
 		e.rows.flat.ReadKept(&j.batch, &rows[i], scanned.Kept, s.kept.note)
@@ -225,8 +236,9 @@ func (e *rowEncoder) scanNote(j *job, text string) (note transfer.ExportNote, _ 
 	if json.Unmarshal([]byte(text), &note) != nil {
 		return note, errors.New("the export's note is damaged")
 	}
-	if !slices.Contains(e.source.Ignore, "export_note") { // a request body is read whole all the same
+	if !ignoresNotes(&e.source) { // a request body is read whole all the same
 		j.tally.add(tallyOf(note, e.source))
+		j.cutoff.add(cutoffOf(&note))
 	}
 	if err := e.checkRevisionsOf(&note); err != nil {
 		return note, err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
+	"example.com/velocity/internal/ops/formats/source"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -42,7 +43,7 @@ func TestAKnownBooleanIsReadInParquetUnlessItIsAnExport(t *testing.T) {
 		parquetOf(t, row[string]{"a", "auth", stamp, "True"}):                  "true",
 		parquetOf(t, exported{"a", "auth", stamp, "True", "9d2c41e07b65f3a8"}): "True",
 	} {
-		events, _, err := scanEvents(t.Context(), countsDeclines, []string{path}, Reading{})
+		events, _, err := scanEvents(t.Context(), countsDeclines, []string{path}, Reading{Source: source.Options{Ignore: []string{"export_note"}}})
 		if must.Succeed(t, err); string(events[0].Label(0)) != want {
 			t.Errorf("got %s, want %s", events[0].Label(0), want)
 		}

@@ -112,14 +112,14 @@ func (w *world) upTo(most time.Duration) time.Duration {
 type member struct {
 	stop, kill context.CancelFunc
 	skips      bool
-	ended      chan error
+	ended      chan struct{}
 }
 
 func (w *world) start(place int, skips bool) {
 	w.note("consumer %d starts, skipping: %t", place, skips)
 	alive, kill := context.WithCancel(context.Background())
 	running, stop := context.WithCancel(alive)
-	m, link := &member{stop, kill, skips, make(chan error, 1)}, simLink{cluster: w.cluster, alive: alive}
+	m, link := &member{stop, kill, skips, make(chan struct{}, 1)}, simLink{cluster: w.cluster, alive: alive}
 	o := Options{Live: link, Old: link, LiveFor: -time.Hour, Metrics: NewMetrics(prometheus.NewRegistry())}
 	o.Log = slog.New(listener{world: w, alive: alive})
 	o.Kafka = Kafka{
@@ -143,7 +143,7 @@ func (w *world) start(place int, skips bool) {
 		} else if err != nil && running.Err() == nil {
 			w.t.Errorf("a consumer failed: %v", err)
 		}
-		m.ended <- err
+		m.ended <- struct{}{}
 	}()
 }
 

@@ -38,6 +38,8 @@ type ExportNote struct {
 	Counted   bool   `json:"counted,omitempty"`
 	Total     *Total `json:"total,omitempty"`
 	Selection bool   `json:"selection,omitempty"` // of ids or times, so it is no backup
+	// WholeUntil is in a selection's last note, from release 0.7 on. Each event that it leaves out as dated too late arrived after that.
+	WholeUntil int64 `json:"whole_until_ms,omitempty"`
 }
 
 // NewExportNote describes a log at some time, by a map that HasTombstones. expired says that it has let some events go.
