@@ -13,7 +13,7 @@ Counts remain a function of the set of logged copies. No file changes its format
 | Where the number is | In the event's head, beside `id` | An ordinary field. Logs, backups, exports, imports, Kafka and both APIs then keep their formats |
 | How to take an event back | A `void` flag that withdraws from everything | A value that fails the feature's filter. An attempt stays an attempt, and a capture and a fraud label needn't know of each other |
 | A revision that lacks a field | It restates the whole event, so it withdraws | It has no say. That makes a forgotten `status` silent, so intake warns of a revision that has a say nowhere |
-| Time against number | The highest number wins, whatever its time | The earliest time wins first. A chain's first copy then stays its winner, id files list that copy, and the log's expiry changes no winner in a window. The price is that a revision needs its event's time |
+| Time against number | The highest number wins, whatever its time | The earliest time wins first. A chain's first copy then stays its winner, id files list that copy, and the log's expiry changes no winner in a window. The price is that a revision needs its event's time. [Release 0.7 undid this](revisions-before-times.md) |
 | Extremes | Allow them | Refused. Three take-backs in a bucket make the recompute scan the log from that bucket on, which could be weeks |
 | The field as a gap | Treat it like any field that a feature reads | It is in `Group.Needs`, so slim rows keep it, and not in `Feature.Needs`. Declaring it opens no gap, since earlier events are simply revision 0. No gap can then show that it was left out, so imports and restores refuse that |
 

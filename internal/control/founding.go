@@ -23,6 +23,11 @@ func (f Founding) Begin(next *cluster.Map, id string, now int64) {
 	}
 	next.Coverage.ListsBreaks = !next.Active.Retired()
 	next.Features = next.Features.WithFounding(now)
+	if next.Active < version.Fourth {
+		next.Features = next.Features.WithTimesFirst()
+	} else {
+		next.Features = next.Features.WithRevisionsFirst(next.Features)
+	}
 	if f.AwaitsHistory {
 		next.Features = next.Features.AwaitingHistory(now)
 	}

@@ -51,6 +51,12 @@ func withActive(m *cluster.Map, active version.Cluster) *cluster.Map {
 			next.Upcoming = m.Upcoming.WithUnknownClosingsAsLosses()
 		}
 	}
+	if m.Active < version.Fourth && active >= version.Fourth {
+		next.Features = next.Features.WithRevisionsFirst(m.LatestFeatures())
+		if next.Upcoming != nil {
+			next.Upcoming = next.Upcoming.WithRevisionsFirst(m.LatestFeatures())
+		}
+	}
 	return next
 }
 

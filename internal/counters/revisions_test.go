@@ -30,3 +30,22 @@ func TestTheRecountOfAnExtremeTakesTheLowestRevision(t *testing.T) {
 	s.recompute()
 	s.want(s.readDevice(1), longSlot, maxBit, 3)
 }
+
+// The copy that gives the value is several id memories later than the earliest.
+func TestARecountTakesAnEventsValueFromALaterCopy(t *testing.T) {
+	s := newStory(t, revising, func(r *replica) { r.remember(feature.Minute) })
+	at := start - 3*feature.Hour
+	for id := 1; id <= 6; id++ {
+		s.record(auth{id: id, device: 1, time: at, amount: int64(10 * id), revision: 9})
+	}
+	for step := range int64(8) {
+		s.record(auth{id: 1, device: 1, time: at + (step+1)*feature.Minute, amount: 35 + step, revision: 8 - step})
+		s.recompute()
+	}
+	for id := 4; id <= 6; id++ {
+		s.record(auth{id: id, device: 1, time: at, amount: 0, revision: 9})
+	}
+	s.record(auth{id: 1, device: 1, time: at + 9*feature.Minute, amount: 33})
+	s.recompute()
+	s.want(s.readDevice(1), longSlot, maxBit, 33)
+}

@@ -13,7 +13,7 @@ import (
 )
 
 var leftOutOfDigest = []string{
-	"Set.Expired", "Set.FormerIDMemory", "Set.LogFrom", "Set.Completed", "Set.Waived", // by Set.AsInFirstVersion
+	"Set.Expired", "Set.FormerIDMemory", "Set.LogFrom", "Set.Completed", "Set.Waived", "Set.RevisionRule", // by Set.AsInFirstVersion
 	"Set.Resumes",                                                              // until version.Second
 	"Feature.PlaceBy", "Feature.Switching", "Group.PlaceBy", "Group.Automatic", // until version.Third
 	"Field.Revision", "Feature.Latest", "Feature.Depth", "Feature.Lifetime", // likewise

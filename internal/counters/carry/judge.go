@@ -75,21 +75,26 @@ func (j *judge) need(c *keyedCopy) {
 
 // judgeID takes the copies of one id on one key, which are those of one event unless some lie far apart.
 func (j *judge) judgeID(f *feature.Feature, copies []keyedCopy, best *candidate) {
-	j.rank(f, copies)
-	for rest := j.ranked; len(rest) > 0; {
-		n := 1
-		for n < len(rest) && rest[n].Time-rest[n-1].Time <= f.IDMemory {
-			n++
+	j.ranked = j.ranked[:0]
+	for i := range copies {
+		if c := &copies[i]; c.Features>>f.Bit&1 != 0 {
+			j.ranked = append(j.ranked, rankedCopy{c, c.Claim(f)})
 		}
-		j.judgeEvent(f, rest[:n], best)
-		j.judgeLosers(f, rest[:n])
-		rest = rest[n:]
+	}
+	slices.SortFunc(j.ranked, func(a, b rankedCopy) int { return cmp.Compare(a.row, b.row) })
+	for ranked, extent := range feature.EventsOf(f, j.ranked, func(c rankedCopy) feature.Claim { return c.claim }) {
+		j.judgeEvent(f, ranked, extent, best)
+		j.judgeLosers(f, ranked)
 	}
 }
 
 // judgeEvent has the copy that counts challenge the best, and keeps those without which another would count in its place.
-func (j *judge) judgeEvent(f *feature.Feature, ranked []rankedCopy, best *candidate) {
-	isLong := ranked[len(ranked)-1].Time-ranked[0].Time > f.IDMemory // so the copies between hold it together
+func (j *judge) judgeEvent(f *feature.Feature, ranked []rankedCopy, extent feature.Extent, best *candidate) {
+	isLong := extent.Last-extent.First > f.IDMemory // so the copies between hold it together
+	if winner := ranked[0].Time; isLong {
+		distance := func(c rankedCopy) int64 { return max(c.Time-winner, winner-c.Time) }
+		slices.SortStableFunc(ranked, func(a, b rankedCopy) int { return cmp.Compare(distance(a), distance(b)) })
+	}
 	for start := 0; start == 0 || isLong && start < len(ranked); start = equalAt(ranked, start) {
 		end := equalAt(ranked, start)
 		equal, losers := ranked[start:end], ranked[end:]
@@ -145,19 +150,6 @@ func equalAt(ranked []rankedCopy, start int) int {
 		end++
 	}
 	return end
-}
-
-// rank sorts the copies that a feature counts as it would choose among them.
-func (j *judge) rank(f *feature.Feature, copies []keyedCopy) {
-	j.ranked = j.ranked[:0]
-	for i := range copies {
-		if c := &copies[i]; c.Features>>f.Bit&1 != 0 {
-			j.ranked = append(j.ranked, rankedCopy{c, c.Claim(f)})
-		}
-	}
-	slices.SortFunc(j.ranked, func(a, b rankedCopy) int {
-		return cmp.Or(f.CompareClaims(&a.claim, &b.claim), cmp.Compare(a.row, b.row))
-	})
 }
 
 // pick returns one of some equal copies that is in the stretch, or nil, and reports whether a later one can stand for it.

@@ -36,14 +36,21 @@ type contest struct {
 	from, to int64 // this round takes the copies from one time, and before the other
 	newest   int64 // that the list had
 	entrants []entrant
-	winners  []entrant // those that the list may still have, by which their equal copies are known
+	listed   []listed // the events that the list may still have, by which their other copies are known
 }
 
-// An entrant is a copy in a shortlist's stretch.
+// An entrant is a copy in a shortlist's stretch. It brings its event in, unless that has an earlier copy.
 type entrant struct {
-	id    event.Hash
-	names ids.Names
-	claim feature.Claim
+	id     event.Hash
+	names  ids.Names
+	change record.Change
+	record.Entry
+	// mayYield says that a later copy may give the event its value.
+	mayYield bool
+}
+
+type listed struct {
+	id event.Hash
 	record.Entry
 }
 
@@ -142,16 +149,40 @@ func (r *recount) eachContested(row *event.Row, visit func(*record.Change)) {
 
 func (r *recount) enter(row *event.Row) error {
 	r.eachContested(row, func(change *record.Change) {
-		eachExtreme(change, func(x extreme) {
-			for _, c := range r.contests[change.Key] {
-				if c.holds(x) && c.from <= x.Time && x.Time < c.to && c.open(x.Entry) {
-					e := entrant{row.Event.Copy.ID(), ids.NamesNear(&row.Event, change), change.Claim(c.Feature), x.Entry}
-					c.entrants, r.waiting = append(c.entrants, e), r.waiting+1
-				}
+		for _, c := range r.contests[change.Key] {
+			f := c.Feature
+			if change.Features>>f.Bit&1 == 0 && (change.Withdraws>>f.Bit&1 == 0 || !f.RanksRevisionsFirst()) ||
+				!c.Holds(change.Time) || change.Time < c.from || change.Time >= c.to {
+				continue
 			}
-		})
+			e := entrant{row.Event.Copy.ID(), ids.NamesNear(&row.Event, change), *change, c.entryOf(*change), f.RanksRevisionsFirst() && (f.Latest || change.Revision > 0)}
+			if c.isUnranked(e) || c.open(e.Entry) {
+				c.entrants, r.waiting = append(c.entrants, e), r.waiting+1
+			}
+		}
 	})
 	return nil
+}
+
+// entryOf returns what a copy would put in the list.
+func (c *contest) entryOf(change record.Change) (entry record.Entry) {
+	change.Features = 1 << c.Feature.Bit
+	eachExtreme(&change, func(x extreme) { entry = x.Entry })
+	return entry
+}
+
+// isUnranked reports that an entrant's place in the list is known only once it has been judged.
+func (c *contest) isUnranked(e entrant) bool { return e.mayYield && !c.Feature.Kind.IsRecent() }
+
+// order puts the unranked entrants first, and then the best.
+func (c *contest) order(a, b entrant) int {
+	switch {
+	case c.isUnranked(a) == c.isUnranked(b):
+		return record.Order(c.Feature, a.Entry, b.Entry)
+	case c.isUnranked(a):
+		return -1
+	}
+	return 1
 }
 
 // open reports whether a copy could be listed. Any other is taken for one more event, which at worst costs a later recount.
@@ -170,7 +201,7 @@ func (r *recount) judgeAll() error {
 		contests = append(contests, r.contests[key]...)
 	}
 	for _, c := range contests {
-		slices.SortFunc(c.entrants, func(a, b entrant) int { return record.Order(c.Feature, a.Entry, b.Entry) })
+		slices.SortFunc(c.entrants, c.order)
 	}
 	for each := firstJudged; ; each = min(2*each, mostJudged) {
 		if contests = slices.DeleteFunc(contests, (*contest).settle); len(contests) == 0 {
@@ -185,7 +216,7 @@ func (r *recount) judgeAll() error {
 
 // settle drops the entrants if none of them can be listed.
 func (c *contest) settle() (settled bool) {
-	if settled = len(c.entrants) == 0 || !c.open(c.entrants[0].Entry); settled {
+	if settled = len(c.entrants) == 0 || !c.isUnranked(c.entrants[0]) && !c.open(c.entrants[0].Entry); settled {
 		c.entrants = nil
 	}
 	return settled
@@ -193,37 +224,71 @@ func (c *contest) settle() (settled bool) {
 
 // judge decides on the first few entrants of each contest.
 func (r *recount) judge(contests []*contest, each int) error {
-	var sought []ids.Sought
-	for _, c := range contests {
-		for _, e := range c.entrants[:min(each, len(c.entrants))] {
-			sought = append(sought, ids.SoughtNear(e.id, e.names))
-		}
-	}
-	rivals, err := r.rivals(sought)
-	if err != nil {
-		return err
-	}
-	for _, c := range contests {
-		judged := min(each, len(c.entrants))
-		for _, e := range c.entrants[:judged] {
-			if !slices.Contains(c.winners, e) && !slices.ContainsFunc(rivals[e.id], c.displaces(e)) && c.open(e.Entry) {
-				c.Add(e.Entry)
-				c.winners = slices.DeleteFunc(append(c.winners, e), func(w entrant) bool { return c.Shuts(w.Entry) })
+	var rivals map[event.Hash][]record.Change
+	for lacking := true; lacking; { // what is found may show an event to be longer
+		var sought []ids.Sought
+		for _, c := range contests {
+			for _, e := range c.first(each) {
+				sought = append(sought, ids.SoughtNear(e.id, e.names))
 			}
 		}
-		c.entrants = c.entrants[judged:]
+		var err error
+		if rivals, err = r.rivals(sought); err != nil {
+			return err
+		}
+		lacking = false
+		for _, c := range contests {
+			lacking = c.extend(c.first(each), rivals) || lacking
+		}
+	}
+	for _, c := range contests {
+		for _, e := range c.first(each) {
+			c.admit(e, rivals[e.id])
+		}
+		c.entrants = c.entrants[len(c.first(each)):]
 	}
 	return nil
 }
 
-// displaces returns a test of whether a copy comes before an entrant in the same event.
-func (c *contest) displaces(e entrant) func(rival record.Change) bool {
-	return func(rival record.Change) bool {
-		if rival.Key != c.key || rival.Claimed()>>c.Feature.Bit&1 == 0 || rival.Time < e.Time-c.Feature.IDMemory {
-			return false
+func (c *contest) first(entrants int) []entrant { return c.entrants[:min(entrants, len(c.entrants))] }
+
+// extend has the entrants that may yield seek to the end of their events, and reports whether any didn't.
+func (c *contest) extend(entrants []entrant, rivals map[event.Hash][]record.Change) (extended bool) {
+	for i, e := range entrants {
+		if !e.mayYield {
+			continue
 		}
-		claim := rival.Claim(c.Feature)
-		return c.Feature.CompareClaims(&claim, &e.claim) < 0
+		if _, last, begins := c.eventFrom(e, rivals[e.id]); begins {
+			entrants[i].names = e.names.Reaching(last)
+			extended = extended || entrants[i].names != e.names
+		}
+	}
+	return extended
+}
+
+// eventFrom returns the winner of the event that begins with an entrant, and the time of its last copy. It reports false if none does.
+func (c *contest) eventFrom(e entrant, rivals []record.Change) (winner record.Change, last int64, begins bool) {
+	f := c.Feature
+	claiming := slices.DeleteFunc(slices.Clone(rivals), func(rival record.Change) bool { return rival.Key != c.key || rival.Claimed()>>f.Bit&1 == 0 })
+	claiming = append(claiming, e.change) // the tiers may list only the copies that beat it
+	for ranked, extent := range feature.EventsOf(f, claiming, func(rival record.Change) feature.Claim { return rival.Claim(f) }) {
+		if extent.First == e.Time {
+			return ranked[0], extent.Last, true
+		}
+	}
+	return winner, 0, false
+}
+
+// admit lists an entrant's event, if that begins with it and counts.
+func (c *contest) admit(e entrant, rivals []record.Change) {
+	winner, _, begins := c.eventFrom(e, rivals)
+	if !begins || winner.Features>>c.Feature.Bit&1 == 0 {
+		return
+	}
+	winner.Time = e.Time
+	if own := (listed{e.id, c.entryOf(winner)}); (e.mayYield || own.Entry == e.Entry) && !slices.Contains(c.listed, own) && c.open(own.Entry) {
+		c.Add(own.Entry)
+		c.listed = slices.DeleteFunc(append(c.listed, own), func(w listed) bool { return c.Shuts(w.Entry) })
 	}
 }
 

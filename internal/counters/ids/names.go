@@ -68,6 +68,12 @@ func NamesNear(e *event.Event, c *record.Change) Names {
 	return stemOf(e, c).near(e.Time, e.Time)
 }
 
+// Reaching returns them, and any later ones that list copies within the id memory of a time.
+func (n Names) Reaching(time int64) Names {
+	n.last = max(n.last, n.near(time, time).last)
+	return n
+}
+
 // near returns the names within the id memory of some times.
 func (s stem) near(first, last int64) Names {
 	return Names{s, s.stretchAt(first - s.group.IDMemory), s.stretchAt(last + s.group.IDMemory)}

@@ -54,5 +54,6 @@ func (s *Set) AsInFirstVersion() *Set {
 	}
 	known := *s
 	known.Expired, known.FormerIDMemory, known.LogFrom, known.Completed, known.Waived = nil, 0, 0, false, nil
+	known.RevisionsFirstSince = 0 // nodes that await their founding have it whatever the cluster version
 	return &known
 }

@@ -41,6 +41,8 @@ type Group struct {
 
 	revision event.FieldMask // the schema's revision field, if it has one
 	replies  uint64          // a bit for each event type that some feature replies to
+	// revisionsFirst is as in a RevisionRule. misranks says that it is false, though it would be true of a new group.
+	revisionsFirst, misranks bool
 	// What follows is worked out in advance, for Route, Key and Fact.
 	placing uint8 // the number of PlaceBy
 	seed    event.Hash

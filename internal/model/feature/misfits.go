@@ -6,8 +6,8 @@ import (
 )
 
 // Misfits are the groups that arrange wouldn't make of their features today. A feature has been given another PlaceBy, or the id
-// memory has been shortened, or a short window burdens a long one's record, as release 0.5 allowed. An idle cluster replaces them
-// by itself, through understudies (regroup.go), so no value is flagged.
+// memory has been shortened, or a short window burdens a long one's record, as release 0.5 allowed, or it ranks copies
+// as release 0.6 did. An idle cluster replaces them by itself, through understudies (regroup.go), so no value is flagged.
 //
 // A backfill can take hours. So a misfit waits until its understudies are sure to be whole, and gives way to an operator's change
 // and to a new gap.
@@ -92,7 +92,7 @@ func (m Misfits) obstacle(group *Group, now int64) string {
 	return ""
 }
 
-// caveats names the features that don't get their PlaceBy or their shorter id memory at once.
+// caveats names the features that don't get their PlaceBy, their shorter id memory or today's ranking at once.
 func (m Misfits) caveats(now int64) (caveats []string) {
 	for _, group := range m.defs.Groups {
 		wish := group.unmetWish()
@@ -118,6 +118,8 @@ func (f *Group) unmetWish() string {
 			return each.Name + " stays on its present shards"
 		case f.FormerIDRule != nil:
 			return "The group of " + each.Name + " keeps its longer id memory"
+		case f.misranks && each.TellsCopiesApart():
+			return each.Name + " still goes by an event's earliest copy, whatever its revision"
 		}
 	}
 	return ""

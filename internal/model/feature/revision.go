@@ -1,14 +1,13 @@
 package feature
 
 import (
-	"cmp"
 	"math/bits"
 	"slices"
 
 	"example.com/velocity/internal/model/event"
 )
 
-// A revision is a copy of an event with the same id and time, and a number above 0 in the schema's revision field.
+// A revision is a copy of an event with the same id, and a number above 0 in the schema's revision field.
 // A Latest feature counts an event's highest revision, and any other feature its lowest.
 
 // RevisionKind is how a feature file spells the type of the revision field.
@@ -79,48 +78,38 @@ func (f *Group) Withdrawn(e *event.Event) (features uint8) {
 	return features & f.Latest & f.taking[e.Type]
 }
 
-// A Claim is what one copy of an event asks of one feature.
-type Claim struct {
-	Time, Revision int64
-	Withdraws      bool       // it asks that the event not be counted
-	Operand        event.Hash // as in a Fact, or zero if the feature takes none from it
+// RevisionRule is the part of the definitions that says which groups rank copies as release 0.6 did.
+type RevisionRule struct {
+	// RevisionsFirstSince is the first version whose groups compare revisions before times. Earlier groups, or with zero all, compare
+	// times first. Their records depend on that, so they keep it until they have been replaced, as Misfits.
+	RevisionsFirstSince uint32 `json:"revisions_first_since,omitempty"`
 }
 
-// Claim returns the claim of a copy that the feature counts, or that withdraws from it.
-func (f *Fact) Claim(on *Feature) Claim {
-	claim := Claim{Time: f.Time, Revision: f.Revision, Withdraws: f.Withdraws>>on.Bit&1 != 0}
-	if on.Of != "" && !claim.Withdraws {
-		claim.Operand = f.Operands[on.Operand]
+// WithTimesFirst returns the same version of the definitions, for a new cluster in which release 0.6 may run.
+func (s *Set) WithTimesFirst() *Set { return s.withRevisionsFirstSince(0) }
+
+// WithRevisionsFirst returns the same version of the definitions, in which the groups that follow the latest ones compare revisions first.
+// So do the present groups, if no event can have had a revision yet.
+func (s *Set) WithRevisionsFirst(latest *Set) *Set {
+	if s.RevisionsFirstSince != 0 {
+		return s
+	} else if latest.RevisionField() == nil {
+		return s.withRevisionsFirstSince(1)
 	}
-	return claim
+	return s.withRevisionsFirstSince(latest.Version + 1)
 }
 
-// Claimed has the features that count the copy, and those that it withdraws from.
-func (f *Fact) Claimed() uint8 { return f.Counts | f.Withdraws }
+func (s *Set) withRevisionsFirstSince(version uint32) *Set {
+	changed := *s
+	changed.RevisionsFirstSince = version
+	return changed.clone()
+}
 
-// CompareClaims orders the copies of an event. The feature goes by the first.
-func (f *Feature) CompareClaims(a, b *Claim) int {
-	switch {
-	case a.Time != b.Time:
-		return cmp.Compare(a.Time, b.Time)
-	case a.Revision != b.Revision && f.Latest:
-		return cmp.Compare(b.Revision, a.Revision)
-	case a.Revision != b.Revision:
-		return cmp.Compare(a.Revision, b.Revision)
-	case a.Withdraws && !b.Withdraws:
-		return 1
-	case b.Withdraws && !a.Withdraws:
-		return -1
-	case f.Kind.Input() == OfMembers:
-		return a.Operand.Compare(b.Operand)
+// linkRevisions tells a group how to rank copies. Without a revision field, both ways come to the same.
+func (d draft) linkRevisions(group *Group) {
+	group.revision = d.revisionMask()
+	group.Needs |= group.revision // so that slim rows keep it. It isn't among a feature's Needs, since an event may do without it
+	if group.revision != 0 && d.RevisionsFirstSince != 0 {
+		group.revisionsFirst, group.misranks = group.Since >= d.RevisionsFirstSince, group.Since < d.RevisionsFirstSince
 	}
-	return cmp.Compare(int64(a.Operand.Hi), int64(b.Operand.Hi))
 }
-
-// SameValue reports whether two claims ask for the same, apart from their times.
-func (c *Claim) SameValue(other *Claim) bool {
-	return c.Withdraws == other.Withdraws && c.Operand == other.Operand
-}
-
-// TellsCopiesApart reports whether it matters to the feature which of two copies with the same time wins.
-func (f *Feature) TellsCopiesApart() bool { return f.Of != "" || f.Latest }

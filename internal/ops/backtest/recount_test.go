@@ -62,13 +62,10 @@ func (e sent) withdrawsFrom(f *feature.Feature) bool {
 	return f.Latest && e.revision > 0 && slices.Contains(f.Events, e.kind) && f.Where != nil && e.outcome == "approved"
 }
 
-// rank is least for the copy that wins among those of one time, before their amounts or members are compared.
+// rank is least for the revision that wins.
 func (e sent) rank(f *feature.Feature) int64 {
-	switch {
-	case e.withdrawsFrom(f):
-		return 1 - 2*e.revision
-	case f.Latest:
-		return -2 * e.revision
+	if f.Latest {
+		return -e.revision
 	}
 	return e.revision
 }
@@ -84,7 +81,10 @@ func counted(f *feature.Feature, rows []sent) (copies []sent) {
 	}
 	for id, rest := range byID {
 		slices.SortFunc(rest, func(a, b sent) int {
-			order := cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.rank(f), b.rank(f)))
+			order := cmp.Compare(a.time, b.time)
+			if order == 0 && a.withdrawsFrom(f) != b.withdrawsFrom(f) {
+				return map[bool]int{true: 1, false: -1}[a.withdrawsFrom(f)]
+			}
 			if f.Of == "card" {
 				return cmp.Or(order, hasher.Identifier([]byte(a.card)).Compare(hasher.Identifier([]byte(b.card))))
 			}
@@ -95,10 +95,13 @@ func counted(f *feature.Feature, rows []sent) (copies []sent) {
 				n++
 			}
 			isOwn := id == own.id && rest[0].time-f.IDMemory <= own.time && own.time <= rest[n-1].time+f.IDMemory
-			switch {
-			case isOwn && f.ExcludeCurrent, rest[0].withdrawsFrom(f):
+			winner := slices.MinFunc(rest[:n], func(a, b sent) int {
+				return cmp.Or(cmp.Compare(a.rank(f), b.rank(f)), cmp.Compare(a.time, b.time))
+			})
+			switch winner.time = rest[0].time; {
+			case isOwn && f.ExcludeCurrent, winner.withdrawsFrom(f):
 			case rest[0].time >= f.WindowStart(own.arrived), isOwn && (own.countsIn(f) || f.Clears != nil):
-				copies = append(copies, rest[0])
+				copies = append(copies, winner)
 			}
 		}
 	}

@@ -141,37 +141,32 @@ func (g *Figure) recent(events []counted) []counted {
 	return events
 }
 
-// winners returns the copy that stands for each of the figure's events with one id.
+// winners returns the copy that stands for each of the figure's events with one id, at the time of the earliest.
 func (g *Figure) winners(copies []Copy) (winners []*Copy) {
-	byTime := make([]*Copy, len(copies))
+	all := make([]*Copy, len(copies))
 	var text string
 	for i := range copies {
-		if byTime[i] = &copies[i]; text == "" || isCarried(text) {
+		if all[i] = &copies[i]; text == "" || isCarried(text) {
 			text = cmp.Or(copies[i].Text, text)
 		}
 	}
-	slices.SortStableFunc(byTime, g.winnerFirst)
-	for chain := range runs(byTime, func(a, b **Copy) bool { return max((*a).Time-(*b).Time, (*b).Time-(*a).Time) <= g.Feature.IDMemory }) {
-		if g.has(chain[0], chain[len(chain)-1]) {
-			chain[0].Text, winners = text, append(winners, chain[0])
+	for ranked, extent := range feature.EventsOf(g.Feature, all, func(c *Copy) feature.Claim { return c.Claim(g.Feature) }) {
+		if winner := *ranked[0]; g.has(winner.ID, extent) {
+			winner.Time, winner.Text = extent.First, text
+			winners = append(winners, &winner)
 		}
 	}
 	return winners
 }
 
-// has takes an event's earliest and latest copies. A reply's own event needn't be in the window.
-func (g *Figure) has(first, last *Copy) bool {
+// has reports whether an event is among the figure's. A reply's own event needn't be in the window.
+func (g *Figure) has(id event.Hash, times feature.Extent) bool {
 	f, own := g.Feature, g.current
-	inWindow := first.Time >= f.WindowStart(g.AsOf)
-	if own == nil || own.ID != first.ID || own.Time < first.Time-f.IDMemory || own.Time > last.Time+f.IDMemory {
+	inWindow := times.First >= f.WindowStart(g.AsOf)
+	if own == nil || own.ID != id || own.Time < times.First-f.IDMemory || own.Time > times.Last+f.IDMemory {
 		return inWindow
 	}
 	return !f.ExcludeCurrent && (inWindow || own.Counts>>f.Bit&1 != 0)
-}
-
-func (g *Figure) winnerFirst(a, b *Copy) int {
-	x, y := a.Claim(g.Feature), b.Claim(g.Feature)
-	return g.Feature.CompareClaims(&x, &y)
 }
 
 func (g *Figure) path(c *Copy) Path {

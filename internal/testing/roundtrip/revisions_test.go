@@ -145,6 +145,27 @@ func TestAPaymentsLifeThroughEveryWayIn(t *testing.T) {
 	}
 }
 
+// The history has each payment as it was first stored, or as it ended, and its times are whole seconds.
+func TestAHistoryWithOtherTimesChangesNoValue(t *testing.T) {
+	t.Parallel()
+	file := strings.Replace(beforeRevisions, "label}", "label, rev: revision}", 1) + latestSpend + latestDevices
+	node := devtest.Start(t, devcluster.Options{Nodes: 1, Features: writeFile(t, filepath.Join(t.TempDir(), "features.yaml"), []byte(file))}).Nodes[0]
+	lives := drawLives(rand.New(rand.NewPCG(3, 4)), 200)
+	var originals, revisions, history []body
+	for i, l := range lives {
+		originals, revisions = append(originals, l[0]), append(revisions, l[1:]...)
+		row := l[i%2*(len(l)-1)]
+		row.Time -= row.Time % 1000
+		history = append(history, row)
+	}
+	velocity(t, node, "import", writeLines(t, originals))
+	record(t, node, revisions)
+	velocity(t, node, "import", writeLines(t, history))
+	want := valuesOf(lives)
+	expectValues(t, "after the import", node, want)
+	expectExplainedRevisions(t, node, lives, want)
+}
+
 func TestACopyThatDiffersInVainGetsAWarning(t *testing.T) {
 	t.Parallel()
 	send, at := overHTTP(devtest.Start(t, devcluster.Options{Nodes: 1}).Nodes[0].Addr), time.Now().Add(-time.Minute).UnixMilli()

@@ -43,8 +43,13 @@ type claim struct {
 }
 
 func (c *claim) beats(other *claim) bool {
-	order := cmp.Or(cmp.Compare(c.time, other.time), cmp.Compare(other.revision, c.revision))
+	order := cmp.Or(cmp.Compare(other.revision, c.revision), cmp.Compare(c.time, other.time))
 	return order < 0 || order == 0 && c.stands && !other.stands
+}
+
+// outranks reports that the other's sender must be warned. A copy that differs only in its time isn't.
+func (c *claim) outranks(other *claim) bool {
+	return c.beats(other) && (c.revision != other.revision || c.stands != other.stands)
 }
 
 // revise gives a copy a revision and a state, or leaves either out.
@@ -75,12 +80,12 @@ func (l *ledger) checkStanding(r *request, index int, v answer.Value) {
 			continue
 		}
 		scored := a == r.attempt && r.claim != nil && r.claim.stands // then it counts even from before the window
-		counts := func(c *claim) bool { return c.stands && (c.time >= start || scored) }
-		winners, certain := r.possibleWinners(a, cutoff, countsOwn)
-		if (certain || scored) && !slices.ContainsFunc(winners, func(c *claim) bool { return !counts(c) }) {
+		predates := func(c *claim) bool { return !c.refused && c.time < start && !scored }
+		winners, known := r.possibleWinners(a, cutoff, countsOwn)
+		if (known != nil || scored) && !slices.ContainsFunc(a.claims, predates) && !slices.ContainsFunc(winners, func(c *claim) bool { return !c.stands }) {
 			low |= 1 << a.bit
 		}
-		if slices.ContainsFunc(winners, counts) {
+		if !slices.ContainsFunc(known, predates) && slices.ContainsFunc(winners, func(c *claim) bool { return c.stands && !predates(c) }) {
 			high |= 1 << a.bit
 		}
 	}
@@ -99,9 +104,8 @@ func (l *ledger) checkStanding(r *request, index int, v answer.Value) {
 	}
 }
 
-// possibleWinners returns the claims of an attempt that a value may go by, and whether it must go by one.
-func (r *request) possibleWinners(a *attempt, cutoff time.Duration, countsOwn bool) (winners []*claim, certain bool) {
-	var known []*claim
+// possibleWinners returns the claims of an attempt that a value may go by, and those that it must have seen.
+func (r *request) possibleWinners(a *attempt, cutoff time.Duration, countsOwn bool) (winners, known []*claim) {
 	for _, c := range a.claims {
 		if c.acknowledgedAt < cutoff || c == r.claim && countsOwn {
 			known = append(known, c)
@@ -112,15 +116,17 @@ func (r *request) possibleWinners(a *attempt, cutoff time.Duration, countsOwn bo
 			winners = append(winners, c)
 		}
 	}
-	return winners, len(known) > 0
+	return winners, known
 }
 
 // checkOutranked holds the warning to the two clear cases.
 func (l *ledger) checkOutranked(r *request) {
 	var beaten, surelyBeaten bool
 	for _, c := range r.attempt.claims {
-		beaten = beaten || !c.refused && c.beats(r.claim)
-		surelyBeaten = surelyBeaten || c.acknowledgedAt < r.began && c.beats(r.claim)
+		beaten = beaten || !c.refused && c.outranks(r.claim)
+		surelyBeaten = surelyBeaten || c.acknowledgedAt < r.began && c.outranks(r.claim) && !slices.ContainsFunc(r.attempt.claims, func(twin *claim) bool {
+			return !twin.refused && twin.beats(c) && !twin.outranks(r.claim)
+		})
 	}
 	switch {
 	case r.Outranked && !beaten:

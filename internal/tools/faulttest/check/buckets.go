@@ -34,8 +34,11 @@ func recount(set *rules.Set, events []record.Event) map[bucketName]int64 {
 		latestOf := map[string]int64{} // by member
 		for _, copies := range copiesByID {
 			first := slices.MinFunc(copies, func(a, b knownCopy) int {
-				return cmp.Or(cmp.Compare(a.earliest, b.earliest), cmp.Compare(a.rank, b.rank), cmp.Compare(a.amount, b.amount), cmp.Compare(a.member, b.member))
+				return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.earliest, b.earliest), cmp.Compare(a.amount, b.amount), cmp.Compare(a.member, b.member))
 			})
+			for _, c := range copies { // the winner gives the value, and the earliest the time
+				first.earliest = min(first.earliest, c.earliest)
+			}
 			switch {
 			case first.withdraws: // no two of an id's revisions have the same number, unless they are equal
 			case name.feature.Distinct == "":
