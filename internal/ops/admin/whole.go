@@ -121,14 +121,15 @@ func countingCopy(defs *feature.Set, f *feature.Feature, id event.Hash, listed *
 	operand, hasOperand := defs.FieldNumber(f.Of)
 	for i := range copies {
 		e := &copies[i].event
-		if e.Copy.ID() != id || e.Time != listed.Time.UnixMilli() {
+		if e.Copy.ID() != id || e.Time < listed.Time.UnixMilli() { // a revision may be dated later than its event
 			continue
 		}
 		switch fact := f.Group.Fact(e); {
 		case fact.Counts>>f.Bit&1 == 0 || fact.Revision != listed.Revision:
 		case f.Kind.Input() == feature.OfMembers && fact.Member(f).String() != listed.Member:
-		case found == nil:
+		case found == nil, e.Time < found.event.Time:
 			found = &copies[i]
+		case e.Time > found.event.Time:
 		case hasOperand && e.Integers.Has(operand) && e.Integer(operand) != found.event.Integer(operand):
 			if e.Integer(operand) < found.event.Integer(operand) { // the least amount counts
 				found = &copies[i]
