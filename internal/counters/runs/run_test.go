@@ -129,6 +129,16 @@ func TestEveryKeyIsFoundAfterMergingAndReopening(t *testing.T) {
 	want.check(t, must.Get(newFolder(disk).Open()))
 }
 
+// A run's horizon is negative until its log has a time.
+func TestRunsFromBeforeTheLogHadATimeAreMergedWithoutVoids(t *testing.T) {
+	folder, keys := newFolder(simfs.New(1)), []event.Hash{{Hi: 1}}
+	set := must.Get(folder.Open())
+	for n := range uint64(3) {
+		set = append(set, must.Get(writeKeys(folder, Info{After: n, Through: n + 1, Horizon: -90_000}, keys)))
+	}
+	counts{keys[0]: 3}.check(t, Set{set[0], must.Get(set[1:].Merge(fullScan))})
+}
+
 // BenchmarkAbsentKeysInOrder asks three large runs and nine small ones, as a fold does for its members.
 func BenchmarkAbsentKeysInOrder(b *testing.B) {
 	const keys = 500_000

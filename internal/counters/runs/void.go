@@ -34,7 +34,7 @@ func (a *adder) addVoid(part []byte) {
 // addSum writes what a merge has added up.
 func (w *Writer) addSum(key event.Hash, sum *adder) error {
 	switch {
-	case sum.voidUntil > sum.horizon:
+	case sum.voidUntil > max(sum.horizon, 0): // the horizon is negative until the log has a time
 		until := sum.voidUntil
 		if sum.record != nil {
 			until = max(until, sum.until)
