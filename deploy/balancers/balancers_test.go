@@ -237,3 +237,24 @@ func TestAStreamCarriesMoreThanAMebibyte(t *testing.T) {
 		}
 	})
 }
+
+// The first node may have passed an event on before it hung, and the last can't know.
+func TestNoEventIsSaidToBeRefused(t *testing.T) {
+	t.Parallel()
+	withEachBalancer(t, func(t *testing.T, r *rig) {
+		r.Nodes[0].Kill()
+		r.Nodes[1].Kill()
+		for i := range 3 {
+			devtest.Eventually(t, func() error {
+				_, webErr := r.recordByHTTP(t.Context(), fmt.Sprint(i), "card")
+				reply, err := r.rpc.Record(r.authorize(t.Context()), payment(fmt.Sprint(i), "card"))
+				if strings.Contains(fmt.Sprint(webErr), `"refused"`) || reply.GetOutcome() == velocityv1.Outcome_OUTCOME_REFUSED {
+					t.Errorf("HTTP gave %v, and gRPC %v", webErr, reply)
+				} else if !strings.Contains(fmt.Sprint(webErr), `"unknown"`) {
+					return fmt.Errorf("HTTP gave %w", webErr)
+				}
+				return err
+			})
+		}
+	})
+}

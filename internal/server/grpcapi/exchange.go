@@ -26,11 +26,12 @@ type exchange struct {
 	owner   interface{ answered(*exchange) }
 	onDone  func()
 
-	kind    requestKind
-	tag     uint64
-	id      []byte
-	mistake error
-	call    client.Call
+	kind     requestKind
+	repeated bool
+	tag      uint64
+	id       []byte
+	mistake  error
+	call     client.Call
 }
 
 var exchanges sync.Pool
@@ -50,7 +51,7 @@ func (t *terms) start(conn *h2.Conn, r *request, owner interface{ answered(*exch
 	x.conn, x.account, x.owner, x.kind, x.tag, x.mistake = conn, t.account, owner, r.kind, r.tag, nil
 	x.id = append(x.id[:0], r.id[:min(len(r.id), intake.MaxID)]...)
 	x.call.Strict, x.call.Timeout = r.strict, cmp.Or(time.Duration(r.timeoutMS)*time.Millisecond, client.DefaultTimeout)
-	x.call.Waited = conn.Waited()
+	x.call.Waited, x.repeated = conn.Waited(), t.repeated
 	if t.deadline != 0 {
 		x.call.Timeout = min(x.call.Timeout, timeoutWithin(t.deadline-conn.Thread().Now()))
 	}
@@ -93,6 +94,7 @@ func (x *exchange) fetchReply() {
 func (x *exchange) end() {
 	x.fetchReply()
 	x.mistake = cmp.Or(x.mistake, x.call.Reply.Mistake)
+	x.call.Reply.Outcome = account.OutcomeOfAll(x.call.Reply.Outcome, x.repeated)
 	x.account.Reject(x.mistake, x.kind == recordRequest)
 	x.owner.answered(x)
 	if x.kind == countsRequest {

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/server/account"
 	"example.com/velocity/internal/server/h2"
 )
 
@@ -52,6 +53,7 @@ func (t *terms) readHeaders(head *h2.Head, clock host.Host) error {
 	default:
 		return errUnknownCodec
 	}
+	t.repeated = head.Get(account.RepeatedHeader) != ""
 	timeout := head.Get("grpc-timeout")
 	if timeout == "" {
 		return nil

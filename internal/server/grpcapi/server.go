@@ -95,6 +95,7 @@ type terms struct {
 	account  *account.Account
 	role     security.Role
 	deadline time.Duration // on the thread's clock; zero for none
+	repeated bool          // see account.RepeatedHeader
 	gzipped  bool
 	charged  account.Hold // until the call's work is done and its replies have left
 }

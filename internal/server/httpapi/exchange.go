@@ -57,6 +57,7 @@ type exchange struct {
 	held     account.Hold
 	body     []byte // a copy of the request's, if its buffer was about to be reused
 	route    route
+	repeated bool
 	mistake  error // in a batch as a whole
 	pending  atomic.Int32
 	answered func()
@@ -108,7 +109,7 @@ func (x *exchange) release() {
 // paid says that the request's memory was charged before it was read.
 func (x *exchange) start(payer *account.Account, route route, p parameters, body []byte, paid bool, answered func()) {
 	decoder := decoders.Get().(*jsonbody.Decoder)
-	x.account, x.route, x.answered = payer, route, answered
+	x.account, x.route, x.repeated, x.answered = payer, route, p.repeated, answered
 	x.pending.Store(1)
 	if route != batchRoute {
 		x.startItems(decoder, [][]byte{body}, p)
@@ -238,6 +239,7 @@ func (it *item) appendReply(dst []byte) (body []byte, status int) {
 	case it.exchange.route == countsRoute:
 		return appendQueryReply(dst, reply), http.StatusOK
 	case reply.Outcome != client.Stored:
+		reply.Outcome = account.OutcomeOfAll(reply.Outcome, it.exchange.repeated)
 		return appendEventReply(dst, it.id, reply), http.StatusServiceUnavailable
 	default:
 		return appendEventReply(dst, it.id, reply), http.StatusOK

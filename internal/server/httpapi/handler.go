@@ -82,6 +82,7 @@ func (h Handler) post(w http.ResponseWriter, r *http.Request, route route) {
 		parameters.timeout = timeLeft(parameters.timeout, waited)
 		parameters.stampAge.Duration += waited
 	}
+	parameters.repeated = r.Header.Get(account.RepeatedHeader) != ""
 	x, answered := newExchange(), make(chan struct{})
 	size := sizeOf(r)
 	paid := size < 0 || size > maxPlainBody

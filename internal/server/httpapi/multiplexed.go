@@ -37,6 +37,7 @@ func OpenPlain(conn *h2.Conn, head *h2.Head, caller Caller, place account.Hold) 
 	if err == nil {
 		parameters.stampAge, err = parseStampAge(head.Get("stamp-age-ms"))
 	}
+	parameters.repeated = head.Get(account.RepeatedHeader) != ""
 	payer := caller.Admit(head.Authority, head.Get("authorization"), route != countsRoute)
 	if err != nil || payer == nil {
 		return false

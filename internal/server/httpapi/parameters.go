@@ -11,10 +11,13 @@ import (
 
 // parameters are those of a request's URL.
 type parameters struct {
-	strict   bool
-	timeout  time.Duration
-	waited   time.Duration // not in the URL: how much of the timeout the request spent in its socket
-	stampAge stampAge      // from a header
+	strict  bool
+	timeout time.Duration
+	waited  time.Duration // not in the URL: how much of the timeout the request spent in its socket
+
+	// These come from headers.
+	stampAge stampAge
+	repeated bool // see account.RepeatedHeader
 }
 
 // parseParameters refuses a name that it doesn't know, since a mistyped "strict" would silently weaken the answer.

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"golang.org/x/net/http/httpguts"
+
+	"example.com/velocity/internal/server/account"
 )
 
 // A plain request is the only kind that Express serves: an HTTP/1.1 POST to one of the routes, with a small head,
@@ -31,6 +33,7 @@ type head struct {
 	route                      route
 	query, host, authorization []byte
 	stampAge                   []byte
+	repeated                   bool
 	size, bodySize             int
 	lengthLine                 int // where Content-Length begins
 }
@@ -89,6 +92,8 @@ func (h *head) parseHeader(line []byte) (ok bool) {
 		return setOnce(&h.authorization, value)
 	case is(name, stampAgeHeader):
 		return setOnce(&h.stampAge, value)
+	case is(name, account.RepeatedHeader):
+		h.repeated = len(value) > 0
 	case is(name, "Connection"):
 		return is(value, "keep-alive") || is(value, "Upgrade, HTTP2-Settings") // Java offers that each time, and no offer is taken
 	case is(name, "Content-Length"):

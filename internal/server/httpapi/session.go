@@ -128,6 +128,7 @@ func (s *session) keepValues(h *head) (valid bool) {
 			return false
 		}
 	}
+	s.parameters.repeated = h.repeated
 	if s.parameters.stampAge, err = parseStampAge(h.stampAge); err != nil {
 		return false
 	}
