@@ -13,8 +13,9 @@ import (
 
 // How often a pool that has lost most of its nodes asks at one of the addresses that it was given.
 const (
-	searchEvery   = time.Second
-	searchRefused = 5 * time.Second
+	searchEvery = time.Second
+	// searchAnswered follows a search that has cost a node a handshake.
+	searchAnswered = 5 * time.Second
 )
 
 // TLSNow returns the settings for a new connection.
@@ -80,18 +81,22 @@ func (l *lane) watchLinks() {
 		cancel()
 	}()
 	addrs := l.pool.options.Addrs
-	for turn, pause := 0, searchEvery; len(addrs) > 0; turn++ {
+	for turn, searchAt := 0, time.Now(); len(addrs) > 0; {
 		select {
-		case <-time.After(pause):
+		case <-time.After(searchEvery):
 		case <-ctx.Done():
 			return
 		}
 		if l.pool.doubted.Swap(false) && l.pool.checkAbandoned(ctx) {
 			return
 		}
-		if pause = searchEvery; l.mostlyDown() && errors.Is(l.pool.search(ctx, addrs[turn%len(addrs)]), link.ErrRefused) {
-			pause = searchRefused
+		if time.Now().Before(searchAt) || !l.mostlyDown() {
+			continue
 		}
+		if err := l.pool.search(ctx, addrs[turn%len(addrs)]); err == nil || errors.Is(err, link.ErrRefused) {
+			searchAt = time.Now().Add(searchAnswered - searchEvery)
+		}
+		turn++
 	}
 }
 

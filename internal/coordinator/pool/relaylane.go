@@ -59,7 +59,8 @@ func newRelayLane(p *Pool) *lane {
 	}
 	r = newRelaying(relay.Config{
 		Host: p.host, Map: p.Map(), Zone: p.options.Zone, Send: l.send, MapChanged: p.Adopt,
-		Connect: func(id cluster.NodeID) { l.connect(id) }, SetAlarm: setAlarm, Unauthenticated: p.unauthenticated.Load,
+		Connect: func(id cluster.NodeID) { l.connect(id) }, Disconnect: func(id cluster.NodeID) { go l.drop(id) },
+		SetAlarm: setAlarm, Unauthenticated: p.unauthenticated.Load,
 	})
 	l.engine = r
 	return l

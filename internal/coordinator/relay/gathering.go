@@ -24,6 +24,8 @@ type gathering struct {
 	widest    bool // every node is a gateway
 	load      wire.Load
 	changedAt time.Duration // when that, or the choice, last changed
+	// passedOver are the gateways that are down. Their links are kept, which is how the caller knows that.
+	passedOver []cluster.NodeID
 }
 
 func (g *gathering) doublings() int { return max(-g.halvings, 0) }
@@ -57,7 +59,14 @@ func (r *Relay) putGatheredFirst() {
 	if near := slices.DeleteFunc(slices.Clone(candidates), isElsewhere); r.config.Zone != "" && len(near) > 0 {
 		candidates = near
 	}
-	candidates = slices.DeleteFunc(candidates, func(n cluster.Node) bool { return r.node(n.ID).link == down })
+	g.passedOver = g.passedOver[:0]
+	candidates = slices.DeleteFunc(candidates, func(n cluster.Node) bool {
+		isDown := r.node(n.ID).link == down
+		if isDown && g.halvings > 0 {
+			g.passedOver = append(g.passedOver, n.ID)
+		}
+		return isDown
+	})
 	zones := map[string]bool{}
 	for _, n := range candidates {
 		zones[n.Zone] = true

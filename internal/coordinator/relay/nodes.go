@@ -13,6 +13,8 @@ import (
 const (
 	// keptLinks lets a call be hedged without a dial, even while one node is away.
 	keptLinks = 3
+	// keepSurplusFor saves a handshake if a link is needed again soon, as when a caller gathers on a gateway and goes back.
+	keepSurplusFor = 3 * time.Second
 	// A node that has served badly is avoided for a time that grows by relapseFactor whenever it does so again within relapseWithin.
 	leastAvoidance = 10 * time.Millisecond
 	mostAvoidance  = 2 * time.Second
@@ -27,14 +29,16 @@ const (
 	dialling
 	up
 	down
+	leaving // until LinkGone
 )
 
 // A node is the relay's side of one link.
 type node struct {
-	id   cluster.NodeID
-	zone string
-	link linkState
-	load wire.Load // as it last told this link
+	id       cluster.NodeID
+	zone     string
+	link     linkState
+	load     wire.Load // as it last told this link
+	neededAt time.Duration
 
 	ration   admission.Ration // that goes with its next answer
 	throttle admission.Throttle
@@ -172,19 +176,46 @@ func (r *Relay) arrangeNodes() {
 	r.connect()
 }
 
+// A selection picks the nodes to which a relay needs links, from those that it is offered in order of preference. Those are the first few.
+// If they share a zone it adds the first of another, since a zone that is cut from the rest still keeps its links.
+type selection struct {
+	count int
+	zones map[string]bool
+}
+
+func (s *selection) needs(n *node) bool {
+	return s.count < keptLinks || len(s.zones) == 1 && !s.zones[n.zone]
+}
+
+func (s *selection) add(n *node) { s.count, s.zones[n.zone] = s.count+1, true }
+
 // connect asks for links to the first nodes that aren't known to be down.
-// If those share a zone it adds the first of another, since a zone that is cut from the rest still keeps its links.
 func (r *Relay) connect() {
-	kept, zones := 0, map[string]bool{}
+	picked := selection{zones: map[string]bool{}}
 	for _, n := range r.nodes {
-		member := r.layout.Node(n.id)
-		if member == nil || n.link == down || kept >= keptLinks && (len(zones) > 1 || zones[member.Zone]) {
+		if r.layout.Node(n.id) == nil || n.link == down || n.link == leaving || !picked.needs(n) {
 			continue
 		}
-		kept, zones[member.Zone] = kept+1, true
-		if n.link == unwanted {
+		if picked.add(n); n.link == unwanted {
 			n.link = dialling
 			r.config.Connect(n.id)
+		}
+	}
+}
+
+// disconnect gives up the links that come after enough others which are up. An outage leaves those behind, since connect then tries every node.
+func (r *Relay) disconnect(now time.Duration) {
+	picked := selection{zones: map[string]bool{}}
+	for _, n := range r.nodes {
+		switch {
+		case n.link == unwanted || n.link == leaving || r.config.Disconnect == nil:
+		case picked.needs(n) || n.owes() || slices.Contains(r.gathering.passedOver, n.id):
+			if n.neededAt = now; n.link == up && n.flagged == 0 {
+				picked.add(n)
+			}
+		case n.link != up || now-n.neededAt >= keepSurplusFor:
+			n.link = leaving
+			r.config.Disconnect(n.id)
 		}
 	}
 }
@@ -202,7 +233,7 @@ func (r *Relay) linkChanged(id cluster.NodeID, state linkState) {
 	r.mu.Lock()
 	defer r.unlock()
 	n, now := r.node(id), r.config.Host.Now()
-	if n == nil || n.link == state {
+	if n == nil || n.link == state || n.link == leaving && state != unwanted {
 		return
 	}
 	if n.link == down {

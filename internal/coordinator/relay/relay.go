@@ -25,6 +25,8 @@ type Config struct {
 	Zone string // whose nodes are preferred
 	// Connect asks for a link to a node. LinkUp or LinkDown must follow.
 	Connect func(cluster.NodeID)
+	// Disconnect, unless nil, gives up a link. LinkGone must follow.
+	Disconnect func(cluster.NodeID)
 	// Send must copy the message. If that is lost, LinkDown must follow.
 	Send func(to cluster.NodeID, message []byte)
 	// SetAlarm asks for a call of Ring at a time, in place of any that it asked for before.
@@ -161,6 +163,7 @@ func (r *Relay) SetMap(m *cluster.Map) {
 }
 
 // AskForMap asks a node for any newer map. It does nothing while calls are being sent, since those ask too.
+// It is called regularly, and so also gives up the links that are no longer needed.
 func (r *Relay) AskForMap() {
 	r.mu.Lock()
 	defer r.unlock()
@@ -173,6 +176,7 @@ func (r *Relay) AskForMap() {
 		}
 	}
 	r.hasSent = false
+	r.disconnect(r.config.Host.Now())
 }
 
 // Report sends a node the totals that take returns. It takes none while there is no link.

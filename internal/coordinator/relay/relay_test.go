@@ -31,6 +31,7 @@ type rig struct {
 	taken    []taken // in the order in which nodes began them
 	dialled  []cluster.NodeID
 	sends    int
+	stopped  map[cluster.NodeID]bool
 }
 
 type taken struct {
@@ -51,8 +52,9 @@ func newRig(tb testing.TB, count cluster.NodeID) *rig {
 		Host: r.host, Map: m, Zone: fmt.Sprint("z", count),
 		Connect: func(id cluster.NodeID) {
 			r.dialled = append(r.dialled, id)
-			r.After(0, func() { r.LinkUp(id) })
+			r.After(0, func() { r.tellLink(id) })
 		},
+		Disconnect: func(id cluster.NodeID) { r.After(0, func() { r.LinkGone(id) }) },
 		Send: func(to cluster.NodeID, message []byte) {
 			message, r.sends = slices.Clone(message), r.sends+1
 			r.After(0, func() { must.Succeed(tb, r.sessions[to].Handle(message)) })
@@ -73,6 +75,15 @@ func newRig(tb testing.TB, count cluster.NodeID) *rig {
 	r.Open()
 	r.Run(time.Millisecond)
 	return r
+}
+
+// tellLink ends a dial.
+func (r *rig) tellLink(id cluster.NodeID) {
+	if r.stopped[id] {
+		r.LinkDown(id)
+	} else {
+		r.LinkUp(id)
+	}
 }
 
 func (r *rig) openDesk(tb testing.TB, m *cluster.Map, id cluster.NodeID) {

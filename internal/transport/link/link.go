@@ -15,7 +15,8 @@ const (
 	maxRedial   = 100 * time.Millisecond
 	spareRedial = time.Second
 	// redialShare is the pause between dials as a share of the outage so far.
-	redialShare = 50
+	redialShare                  = 50
+	clientShare, maxClientRedial = 10, 400 * time.Millisecond
 	// A node that has said no is seldom about to say yes, and each dial costs it a handshake.
 	refusedShare, maxRefusedRedial = 2, 5 * time.Second
 	// staggerDials is how long a dial may hang before another is started beside it.
@@ -33,8 +34,9 @@ type Config struct {
 	// IdleAfter, unless zero, is how long a link that nobody uses goes on. The next frame starts it again.
 	// Only a link that is up goes idle, and Changed isn't told.
 	IdleAfter time.Duration
-	// HeedRefusals makes the pauses between dials grow to seconds while the node turns them away.
-	HeedRefusals bool
+	// OfClient says that thousands of such links may dial one node. So each has one dial at a time, and backs off further than a
+	// node's link does, and for seconds while the node turns it away.
+	OfClient bool
 	// Spare, if set, reports that the owner can do without the link for now. It is then dialled about once a second.
 	Spare func() bool
 }
@@ -169,18 +171,27 @@ func (l *Link) run() {
 
 // pause returns how long to wait before the next dial.
 func (l *Link) pause(outage time.Duration, cause error) time.Duration {
-	if l.config.HeedRefusals && errors.Is(cause, ErrRefused) {
+	if l.config.OfClient && errors.Is(cause, ErrRefused) {
 		return min(max(outage/refusedShare, minRedial), maxRefusedRedial)
 	}
 	if l.config.Spare != nil && l.config.Spare() {
-		return spareRedial/2 + rand.N(spareRedial) // so that a crowd of callers doesn't return at once
+		return about(spareRedial)
 	}
-	return min(max(outage/redialShare, minRedial), maxRedial)
+	if !l.config.OfClient {
+		return min(max(outage/redialShare, minRedial), maxRedial)
+	}
+	return about(min(max(outage/clientShare, minRedial), maxClientRedial))
 }
 
-// dial returns the first result of overlapping attempts. A slow handshake thus gets all the time that it needs,
+// about varies a pause, so that a crowd of callers doesn't return at once.
+func about(pause time.Duration) time.Duration { return pause/2 + rand.N(pause) }
+
+// dial returns the first result of a node's overlapping attempts. A slow handshake thus gets all the time that it needs,
 // and one whose packets were lost doesn't delay the next after the network heals.
 func (l *Link) dial() (*Conn, error) {
+	if l.config.OfClient {
+		return l.config.Dial(l.ctx)
+	}
 	ctx, cancel := context.WithCancel(l.ctx)
 	defer cancel()
 	type result struct {

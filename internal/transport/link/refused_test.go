@@ -7,9 +7,9 @@ import (
 	"time"
 )
 
-func TestOnlyARefusalLengthensThePauseBetweenDials(t *testing.T) {
-	l, refusal := New(Config{HeedRefusals: true}), fmt.Errorf("%w: the token is revoked", ErrRefused)
-	if refused, failed := l.pause(time.Minute, refusal), l.pause(time.Minute, io.EOF); refused < time.Second || failed > maxRedial {
+func TestOnlyARefusalLengthensThePauseBetweenDialsToSeconds(t *testing.T) {
+	l, refusal := New(Config{OfClient: true}), fmt.Errorf("%w: the token is revoked", ErrRefused)
+	if refused, failed := l.pause(time.Minute, refusal), l.pause(time.Minute, io.EOF); refused < time.Second || failed > 2*maxClientRedial {
 		t.Errorf("after a minute the pause is %v for a refusal, and %v for a failure", refused, failed)
 	}
 }
