@@ -75,6 +75,20 @@ func (c *consumeCommand) Run(ctx context.Context) (err error) {
 	if o.SASL, err = c.mechanism(); err != nil {
 		return err
 	}
+	for ctx.Err() == nil {
+		if err := c.consume(ctx, o); !errors.Is(err, errMapAbandoned) {
+			return err
+		}
+		log.Warn("starting afresh", "cause", errMapAbandoned)
+	}
+	return nil
+}
+
+// errMapAbandoned needs no operator. If the cluster has lost events, its breaks take the group back.
+var errMapAbandoned = errors.New("the cluster no longer knows this consumer's map: it has had many since, or has gone back to older folders")
+
+// consume goes on for as long as the cluster's maps descend from the one that it begins with.
+func (c *consumeCommand) consume(ctx context.Context, o kafka.Options) error {
 	history, view, err := c.historyClient(ctx, current.ToRead, consumePatience)
 	if err != nil {
 		return err
@@ -93,9 +107,6 @@ func (c *consumeCommand) Run(ctx context.Context) (err error) {
 	}
 	return err
 }
-
-var errMapAbandoned = errors.New("the cluster no longer knows the map that this consumer has; start it again. " +
-	"If the cluster went back to older folders, first set the group's offsets back as far")
 
 func (f *kafkaFlags) brokersTLS() (*tls.Config, error) {
 	if !f.KafkaTLS && f.KafkaCA == "" && f.KafkaCert == "" {

@@ -11,7 +11,7 @@ import (
 	"example.com/velocity/internal/testing/must"
 )
 
-func TestAConsumerExitsIfTheClusterGoesBackPastItsMap(t *testing.T) {
+func TestAConsumerGoesOnIfTheClusterGoesBackPastItsMap(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
 	n := r.Nodes[0]
@@ -29,10 +29,11 @@ func TestAConsumerExitsIfTheClusterGoesBackPastItsMap(t *testing.T) {
 	must.Succeed(t, os.RemoveAll(n.DataDir))
 	must.Succeed(t, errors.Join(os.Rename(n.DataDir+".copy", n.DataDir), n.ForgetWitness()))
 	devtest.Restart(t, n)
-	r.await("the consumer's last words", func() bool { return strings.Contains(c.log(), "went back to older folders") })
-	if c.Wait() == nil {
-		t.Error("it exited 0")
-	}
+	r.await("the lost event", func() bool { return r.okValue("card_auths_1h", "card") == 1 })
+	r.produce(payment("b", "card", 0))
+	r.awaitCommits(topic, "g")
+	r.stop(c)
+	r.expect("card_auths_1h", "card", 2)
 }
 
 // Its offsets are committed, and the map is the same. Only the shard's break shows that events may be lost.
