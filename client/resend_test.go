@@ -42,25 +42,31 @@ func withResends(t *testing.T, memory int64, test func(*flakyCluster)) {
 }
 
 func (f *flakyCluster) answer(call *coordinator.Call) {
+	if reason := f.judge(call); reason != "" {
+		call.Refuse(reason)
+	} else {
+		call.Done()
+	}
+}
+
+func (f *flakyCluster) judge(call *coordinator.Call) (refusal client.Reason) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.calls++
+	call.Begin(stillHost{})
 	if reason := f.refuse(call); reason != "" {
-		call.Begin(stillHost{})
-		call.Refuse(reason)
-		return
+		return reason
 	}
-	if call.Begin(stillHost{}); call.StampClock != 0 && !wire.StampInTime(call.StampClock, call.AsOf, 0) {
+	if call.StampClock != 0 && !wire.StampInTime(call.StampClock, call.AsOf, 0) {
 		call.NoteWrongStamp()
-		call.Refuse(client.ClockSkew)
-		return
+		return client.ClockSkew
 	}
 	call.NoteAnswered()
 	call.Outcome = client.Stored
 	var e event.Event
 	must.Succeed(f.t, e.Decode(call.Event))
 	f.stored[fmt.Sprintf("%x at %d", e.ID(), e.Time)]++
-	call.Done()
+	return ""
 }
 
 // refuseAll ends the refusals if it is given no reason. It returns the number of calls since the last time.

@@ -32,6 +32,6 @@ func (r *Request) Probe(defs *feature.Set, hasher *event.Hasher, number int) {
 			r.setIdentifier(field, append(r.canonical[:0], value...))
 		}
 	}
-	r.plan(f, f.Group.ByMask)
+	r.Groups = 1 << f.Slot // even if the feature needs more than its key, as a same does
 	r.Encoded = r.builder.Append(r.Encoded, hasher, event.Head{Version: defs.Version})
 }

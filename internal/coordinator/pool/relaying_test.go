@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/platform/shorttimer"
 )
 
 func TestAClientGoesStraightToTheReplicasOnlyWhileItFillsFramesAndHasTheSecret(t *testing.T) {
@@ -26,5 +27,14 @@ func TestAClientGoesStraightToTheReplicasOnlyWhileItFillsFramesAndHasTheSecret(t
 			}
 		}
 		p.Close()
+	}
+}
+
+func TestAQuestionHasNoLaneWhileNoDirectOneCanBeOpened(t *testing.T) {
+	p := &Pool{timer: shorttimer.New()}
+	defer p.timer.Close()
+	p.lanes.Store(new([]*lane))
+	if p.laneFor([]*coordinator.Call{{Question: new(coordinator.Question)}}, nil, time.Second) != nil {
+		t.Error("it has a lane")
 	}
 }

@@ -2,7 +2,7 @@ package account
 
 import "example.com/velocity/client"
 
-// RepeatedHeader, with any value, says that a balancer may have given the request to another node first. A balancer can't mark
+// RepeatedHeader says, with any value, that a balancer may have given the request to another node first. A balancer can't mark
 // only its second tries, so it marks all. The name is in lower case, as HTTP/2 has it.
 const RepeatedHeader = "may-be-repeated"
 
