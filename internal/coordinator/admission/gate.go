@@ -44,7 +44,7 @@ type Gate[C any] struct {
 	ticking       bool
 	group         *Group
 	shardsPerNode int
-	timeouts      timeouts
+	timeouts      timeouts    // of all callers
 	grown         recentShare // the share of its latest calls whose kinds had grown
 	callers       []*caller[C]
 	listed        []*Flow[C] // those that may have waiting calls
@@ -53,8 +53,9 @@ type Gate[C any] struct {
 }
 
 type caller[C any] struct {
-	demand demand
-	flows  []*[2]*Flow[C] // by shard: its reads and its writes
+	demand   demand
+	timeouts timeouts
+	flows    []*[2]*Flow[C] // by shard: its reads and its writes
 }
 
 // A Group is the gates of one caller. They share its windows, and its bound on waiting calls.
@@ -86,7 +87,7 @@ func (g *Gate[C]) usualWindow() int {
 
 func (g *Gate[C]) caller(number int) *caller[C] {
 	for number >= len(g.callers) {
-		g.callers = append(g.callers, new(caller[C]))
+		g.callers = append(g.callers, &caller[C]{timeouts: timeouts{shortest: Hurry}})
 	}
 	return g.callers[number]
 }
@@ -103,16 +104,17 @@ func (g *Gate[C]) Flow(r Route) *Flow[C] {
 		flow = &(*byShard)[r.Shard][1]
 	}
 	if *flow == nil {
-		*flow = &Flow[C]{window: newWindow(g.usualWindow, &g.timeouts.shortest), gate: g, shard: r.Shard, demand: &c.demand}
+		*flow = &Flow[C]{window: newWindow(g.usualWindow, &c.timeouts.shortest, &g.timeouts.shortest), gate: g, shard: r.Shard, demand: &c.demand}
 	}
 	return *flow
 }
 
 // Offer starts a call, has it wait, or refuses it. It returns the least ration that calls like it have.
 func (g *Gate[C]) Offer(call C, t Ticket, now time.Duration) Ration {
-	d := &g.caller(t.Caller).demand
-	d.advance(now)
-	k := d.kindOf(&t, now)
+	c := g.caller(t.Caller)
+	c.demand.advance(now)
+	k := c.demand.kindOf(&t, now)
+	c.timeouts.note(t.budget(), now)
 	g.timeouts.note(t.budget(), now)
 	g.needed = g.owner.AppendFlows(g.needed[:0], call)
 	tooLate := g.isTooLate(&t, now)

@@ -7,8 +7,10 @@ import (
 
 // A gauge learns from one shard's answers how long they should take, a period at a time.
 type gauge struct {
-	timeout *time.Duration // the shortest among the calls that share the shard
-	tally                  // of this period
+	// timeout is the shortest among the caller's own calls, and anyones among all that share the shard. Others' timeouts only
+	// say how long a queue the caller may make. They never decide what passes for a queue, or which places it needs.
+	timeout, anyones *time.Duration
+	tally            // of this period
 
 	roundTrip time.Duration // the shortest seen, which creeps up so that a longer path is learned in the end
 	// base is how long answers take with no queue. Uneven syncs make that far more than the round trip.
@@ -73,7 +75,7 @@ func (g *gauge) learnBase(mayRise bool) {
 // Calls of kinds that have grown aim at half of that queue, so they give way before other callers see a late answer.
 func (g *gauge) target() time.Duration {
 	base := max(g.roundTrip, g.base)
-	spare := max(*g.timeout-base, 2*g.roundTrip)
+	spare := max(min(*g.timeout, *g.anyones)-base, 2*g.roundTrip)
 	queued := min(max(base, spare/6), spare/3, (headroom-1)*g.roundTrip+mostQueued)
 	return base + queued - time.Duration(float64(g.grown)*float64(queued/2))
 }

@@ -199,3 +199,22 @@ func TestAStallCostsShortCallsLittleMoreThanItsLength(t *testing.T) {
 		t.Fail()
 	}
 }
+
+func TestAnotherCallersTimeoutsGetNoCallRefused(t *testing.T) {
+	t.Parallel()
+	const ms = time.Millisecond
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 24 {
+		// A stall makes the caller's calls wait, as an overload would. A caller that has just begun passes for a flood.
+		m := model{
+			gates: 1 + random.IntN(6), roundTrip: ms << random.IntN(3) / 2, jitter: ms << random.IntN(4),
+			stallAt: countFrom, stallFor: time.Duration(random.IntN(2)) * 150 * ms,
+		}
+		own := &load{Ticket: Ticket{Timeout: Hurry}, rate: 6000 << random.IntN(5), from: time.Duration(random.IntN(2)) * countFrom}
+		other := &load{Ticket: Ticket{Caller: 1, Timeout: ms << random.IntN(4)}, rate: own.rate >> random.IntN(6) / 2}
+		m.loads = []*load{own, other}
+		if m.play(); own.ok != own.calls {
+			t.Errorf("in %+v, beside %d calls a second of %v, %.3f of %d a second from %v were ok", m, other.rate, other.Timeout, own.okShare(), own.rate, own.from)
+		}
+	}
+}

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// timeouts follows the shortest timeouts among a gate's calls. All its windows suit those, since calls share the shards' queues.
+// timeouts follows the shortest timeouts among some calls.
 type timeouts struct {
 	shortest time.Duration
 

@@ -50,8 +50,8 @@ type window struct {
 	probedAt       time.Duration
 }
 
-func newWindow(usual func() int, timeout *time.Duration) window {
-	return window{gauge: gauge{timeout: timeout}, size: float64(usual()), usual: usual, widest: usual()}
+func newWindow(usual func() int, timeout, anyones *time.Duration) window {
+	return window{gauge: gauge{timeout: timeout, anyones: anyones}, size: float64(usual()), usual: usual, widest: usual()}
 }
 
 // hasRoom reports whether a call may leave, if the window may be overdrawn by some factor.
@@ -147,7 +147,7 @@ func (w *window) narrow(places float64, now time.Duration) {
 }
 
 func (w *window) narrowest() float64 {
-	return max(float64(w.widest)*float64(*w.timeout)/float64(slowestWindow), fewestInFlight)
+	return max(float64(w.widest)*float64(min(*w.timeout, *w.anyones))/float64(slowestWindow), fewestInFlight)
 }
 
 // NoteCrowded takes a shard's warning, on calls that were sent at some time. Unlike a decline, it never shuts the window.

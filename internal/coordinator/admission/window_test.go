@@ -6,7 +6,7 @@ import (
 )
 
 func newTestWindow(timeout time.Duration) window {
-	return newWindow(func() int { return usualWindow }, &timeout)
+	return newWindow(func() int { return usualWindow }, &timeout, &timeout)
 }
 
 // run resizes a window for a while, at a steady rate of calls a second and a steady quickest round trip.
