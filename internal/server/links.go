@@ -64,6 +64,7 @@ func (s *server) admit(c *connection, h *link.Hello, caller security.Caller) (li
 		s.node.NoteRival()
 		return link.Welcome{}, fmt.Errorf("%s answers nothing while %q calls it a member of another cluster with this name and secret. "+
 			"If that one was given up, stop %[2]q. If not, this one was founded by mistake: export its events, and empty its folders", s.Name, h.Name)
+	case s.isPeer(c, h, v) && v.memberFor(h) == nil: // its certificate gives it no role, but it must learn why it is refused
 	case role == security.Nobody:
 		return link.Welcome{}, errors.Join(errUnauthenticated, c.notANode)
 	case !role.Includes(security.Client) && !h.Relay && !h.Introductory():
