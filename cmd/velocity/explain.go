@@ -183,7 +183,7 @@ func printWithdrawn(r *explain.Report) {
 var doubtTexts = map[explain.Doubt]string{
 	explain.Overlap:    "other events of this key may have been on their way just then",
 	explain.Redefined:  "the feature has been added, changed or regrouped since",
-	explain.Erased:     "an erasure may since have taken some of its members",
+	explain.Erased:     "an erasure may since have taken some of its events or members",
 	explain.Unrecorded: "it lacks a record of that call, or may lack other events",
 }
 

@@ -14,7 +14,7 @@ const MaxSize = 64 << 10
 
 var (
 	eventKeys  = []string{"id", "type", "time", "stamp", "fields", "features", "windows"}
-	importKeys = []string{"id", "type", "time", "fields", "features", "windows", "hashed", "export_note"}
+	importKeys = []string{"id", "type", "time", "stamp", "fields", "features", "windows", "hashed", "export_note"}
 	queryKeys  = []string{"fields", "features", "windows"}
 	batchKeys  = []string{"events"}
 )

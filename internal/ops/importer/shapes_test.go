@@ -36,6 +36,18 @@ func nestedRow(t *testing.T) string {
 	return parquetRow(t, "card", parquet.Group{"token": parquet.Optional(parquet.String()), "bin": parquet.String()}, map[string]any{"token": "c", "bin": "4"})
 }
 
+func TestALineMayHaveAnyMemberOfARequestsBody(t *testing.T) {
+	t.Parallel()
+	const features = "fields: {card: key}\nfeatures: [{name: n, events: auth, by: card, window: 1h}]"
+	const body = `{"id":"a","type":"auth","stamp":"NOW","fields":{"card":"c"},"features":["n"],"windows":{"w":{"feature":"n","from":"1m"}}`
+	for _, line := range []string{body + "}", body + `,"arrived":"NOW"}`} {
+		events, _, err := scanEvents(t.Context(), features, fileWith(t, line), Reading{})
+		if err != nil || events[0].Time != must.Get(time.Parse(time.RFC3339, stamp)).UnixMilli() {
+			t.Errorf("%s gave %v", line, err)
+		}
+	}
+}
+
 func TestFilesOfOtherShapesGiveTheSameEvents(t *testing.T) {
 	t.Parallel()
 	typed, escaped := Reading{Source: source.Options{Type: "auth"}}, Reading{Source: source.Options{Backslashes: true}}

@@ -27,7 +27,7 @@ func distrustsBroker(err error) bool {
 // A certificateWatch ends the consumer when a certificate is refused. For some requests, Kafka's client would dial again
 // for ever, and return no error.
 type certificateWatch struct {
-	seeds int // the addresses in --brokers
+	seeds int // how many addresses the client began with
 
 	mu         sync.Mutex
 	stop       context.CancelCauseFunc // nil during the first requests, which return their own errors

@@ -50,8 +50,8 @@ type batch struct {
 // and returns any error that won't pass.
 func Run(ctx context.Context, o Options) error {
 	o.Live.Widen(windows)
-	for {
-		err := runAsMember(ctx, &o)
+	for past := new(memberships); ; {
+		err := runAsMember(ctx, &o, past)
 		if ctx.Err() != nil && (errors.Is(err, context.Cause(ctx)) || errors.Is(err, ctx.Err())) {
 			return nil
 		}
@@ -78,11 +78,17 @@ func Run(ctx context.Context, o Options) error {
 	}
 }
 
+// memberships has what a consumer's earlier memberships have learned.
+type memberships struct {
+	joined  bool
+	reached reachedBrokers
+}
+
 // runAsMember returns the cause of its end, once it has finished the records that it has begun and left the group.
-func runAsMember(ctx context.Context, o *Options) error {
+func runAsMember(ctx context.Context, o *Options, past *memberships) error {
 	polling, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	k, err := connect(polling, o, stop)
+	k, err := connect(polling, o, past, stop)
 	if err != nil {
 		return err
 	}

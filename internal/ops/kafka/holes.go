@@ -4,12 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"sort"
-	"strconv"
-	"sync"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 )
@@ -152,7 +148,7 @@ func (k *connection) readUncommitted(ctx context.Context, reader *kgo.Client, le
 	return nil
 }
 
-// seedsFor returns the addresses of some partitions' leaders, if it knows any. Those of --brokers may be long gone.
+// seedsFor returns the addresses of some partitions' leaders, if it knows any.
 func (k *connection) seedsFor(partitions unchecked) (seeds []string) {
 	for p := range partitions {
 		leader, _, _ := k.client.PartitionLeader(p.topic, p.number) // or else the last one
@@ -164,17 +160,4 @@ func (k *connection) seedsFor(partitions unchecked) (seeds []string) {
 		return k.Brokers
 	}
 	return seeds
-}
-
-// reachedBrokers keeps the addresses that a client has connected to.
-type reachedBrokers struct {
-	addrs sync.Map // by the broker's id
-}
-
-var _ kgo.HookBrokerConnect = (*reachedBrokers)(nil)
-
-func (r *reachedBrokers) OnBrokerConnect(broker kgo.BrokerMetadata, _ time.Duration, _ net.Conn, err error) {
-	if err == nil {
-		r.addrs.Store(broker.NodeID, net.JoinHostPort(broker.Host, strconv.Itoa(int(broker.Port))))
-	}
 }

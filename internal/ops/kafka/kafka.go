@@ -72,7 +72,7 @@ type connection struct {
 	hangUp  context.CancelFunc      // fails the client's requests
 
 	certificates *certificateWatch
-	reached      reachedBrokers
+	reached      *reachedBrokers
 
 	latestMap func() *cluster.Map
 	askClock  func(context.Context) (current.Clock, error)
@@ -100,20 +100,21 @@ func (k *connection) clientOptions(more ...kgo.Opt) []kgo.Opt {
 }
 
 // connect joins the group. It calls stop with any error that won't pass.
-func connect(ctx context.Context, o *Options, stop context.CancelCauseFunc) (_ *connection, err error) {
+func connect(ctx context.Context, o *Options, past *memberships, stop context.CancelCauseFunc) (_ *connection, err error) {
 	breaks, clock, err := awaitBreaks(ctx, o)
 	if err != nil {
 		return nil, err
 	}
+	seeds := past.reached.after(o.Brokers)
 	connected, hangUp := context.WithCancel(context.WithoutCancel(ctx))
 	k := &connection{
 		Kafka: o.Kafka, log: o.Log, stop: stop, hangUp: hangUp, latestMap: o.Live.Map, noteRoom: usualNoteRoom,
-		certificates: &certificateWatch{seeds: len(o.Brokers), distrusted: map[int32]bool{}},
-		peeks:        map[partition]*peek{}, lostIn: map[partition]int{}, next: map[partition]int64{}, fetches: map[partition]int{},
+		certificates: &certificateWatch{seeds: len(seeds), distrusted: map[int32]bool{}}, reached: &past.reached,
+		peeks: map[partition]*peek{}, lostIn: map[partition]int{}, next: map[partition]int64{}, fetches: map[partition]int{},
 		trails: map[partition]*trail{}, breaks: breaks, clock: clock, askClock: o.Old.Clock,
 	}
 	k.client, err = kgo.NewClient(k.clientOptions(
-		kgo.SeedBrokers(o.Brokers...), kgo.WithHooks(&k.reached, fetchCounter{k}),
+		kgo.SeedBrokers(seeds...), kgo.WithHooks(k.reached, fetchCounter{k}),
 		kgo.WithContext(k.withTags(connected)), kgo.MetadataMinAge(watchEvery/2), kgo.MetadataMaxAge(findPartitionsEvery),
 		kgo.FetchIsolationLevel(kgo.ReadCommitted()),
 		kgo.ConsumerGroup(o.Group), kgo.SessionTimeout(o.SessionTimeout), kgo.HeartbeatInterval(commitEvery),
@@ -126,10 +127,17 @@ func connect(ctx context.Context, o *Options, stop context.CancelCauseFunc) (_ *
 		return nil, err
 	}
 	k.admin = kadm.NewClient(k.client)
-	if err := k.openTopics(ctx); err != nil {
+	if past.joined {
+		k.certificates.start(stop)
+		err = k.reopenTopics(ctx)
+	} else {
+		err = k.checkOptions(ctx)
+	}
+	if err != nil {
 		k.close()
 		return nil, err
 	}
+	past.joined = true
 	k.certificates.start(stop)
 	k.client.AddConsumeTopics(o.Topics...)
 	return k, nil

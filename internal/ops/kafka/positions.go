@@ -71,7 +71,9 @@ func (k *connection) settlePositions(ctx context.Context, assigned assignment) e
 
 // settleTopic heeds no offset of a former topic, and tags those that it heeds.
 // If the topic was remade, it also resets the other members' untagged offsets, since the note will no longer show them to be former.
-func (k *connection) settleTopic(ctx context.Context, topic string, positions map[int32]kgo.Offset, bounds bounds, latest kadm.OffsetResponses, remade bool) error {
+func (k *connection) settleTopic(
+	ctx context.Context, topic string, positions map[int32]kgo.Offset, bounds bounds, latest kadm.OffsetResponses, remade bool,
+) error {
 	moved := map[int32]kgo.EpochOffset{}
 	for number, has := range bounds {
 		_, own := positions[number]
@@ -79,113 +81,22 @@ func (k *connection) settleTopic(ctx context.Context, topic string, positions ma
 			moved[number] = kgo.EpochOffset{Epoch: -1, Offset: has.from}
 		}
 	}
+	starts, now := map[int32]*start{}, k.clusterTime(ctx)
 	for number, committed := range positions {
-		p, was := partition{topic, number}, committed.EpochOffset()
-		commit, found := latest.Lookup(topic, number)
-		from := start{EpochOffset: kgo.EpochOffset{Epoch: was.Epoch, Offset: max(was.Offset, 0)}, former: k.isOfFormerTopic(commit, remade)}
-		if from.former {
-			from.EpochOffset, commit.Metadata = kgo.EpochOffset{Epoch: -1}, ""
-		} else if found && commit.Err == nil && commit.At >= 0 && commit.At < from.Offset { // another member has just reset it
-			from.EpochOffset = kgo.EpochOffset{Epoch: commit.LeaderEpoch, Offset: commit.At}
-		}
-		t, next, err := k.settlePartition(ctx, p, from, k.trailIn(commit), bounds)
-		if err != nil {
-			return err
-		}
-		if moved[number] = (kgo.EpochOffset{Epoch: t.epoch, Offset: next}); moved[number] != was || from.former {
-			positions[number] = kgo.NoResetOffset().At(next).WithEpoch(t.epoch)
+		starts[number] = k.startIn(partition{topic, number}, committed.EpochOffset(), latest, remade, now)
+	}
+	if err := k.checkStarts(ctx, topic, starts, bounds, now); err != nil {
+		return err
+	}
+	for number, s := range starts {
+		if moved[number] = (kgo.EpochOffset{Epoch: s.epoch, Offset: s.next}); moved[number] != positions[number].EpochOffset() || s.former {
+			positions[number] = kgo.NoResetOffset().At(s.next).WithEpoch(s.epoch)
 		}
 		k.mu.Lock()
-		k.next[p], k.trails[p] = next, t
+		k.next[s.partition], k.trails[s.partition] = s.next, s.trail
 		k.mu.Unlock()
 	}
 	return k.commit(k.withTags(ctx), map[string]map[int32]kgo.EpochOffset{topic: moved})
-}
-
-// A start is the group's offset in a partition, before any replay or skip.
-type start struct {
-	kgo.EpochOffset
-	former bool // it had one of a former topic
-}
-
-// settlePartition returns a partition's trail, and the offset to go on from. It takes nil for a trail that the commit lacks,
-// and for bounds that it has to list if it needs them.
-func (k *connection) settlePartition(ctx context.Context, p partition, from start, t *trail, listed bounds) (_ *trail, next int64, err error) {
-	if next = from.Offset; t == nil {
-		t = k.beginTrail(ctx, p, from)
-	}
-	t.epoch, t.since = from.Epoch, k.firstBreak()
-	b, broke := k.breaks.FirstAfter(t.lastBreak)
-	t.lastBreak = max(t.lastBreak, k.breaks.LastEnd())
-	if listed == nil && broke {
-		if listed, err = k.listBounds(ctx, p.topic); err != nil {
-			return nil, 0, err
-		}
-	}
-	has, known := listed[p.number]
-	if !known && broke {
-		return nil, 0, fmt.Errorf("the brokers don't list %s", p)
-	} else if !known { // the first fetch checks the position
-		return t, next, nil
-	}
-	// A fetch checks only its own position, so it misses a lost end once the group has gone back.
-	kept, err := k.keptUntil(ctx, p, t, has)
-	if err != nil {
-		return nil, 0, err
-	}
-	whole := kept.Offset == t.furthest
-	if !whole {
-		if err := k.skipIfAllowed(endLost(p, kept.Offset)); err != nil {
-			return nil, 0, err
-		}
-	}
-	if broke {
-		next = k.goBack(p, t, b, next, has, whole)
-	}
-	if next = min(next, kept.Offset); next < has.from && k.SkipDeleted {
-		_ = k.skipIfAllowed(lossf("%s has the offsets from %d to %d, and the group's next was %d", p, has.from, has.to, next))
-		if next = has.from; next > kept.Offset {
-			kept.Epoch = -1
-		}
-	}
-	if t.furthest, t.epoch = kept.Offset, kept.Epoch; !whole {
-		t.restart(k.clusterTime(ctx), next)
-	}
-	return t, next, nil
-}
-
-// beginTrail is for a partition in which the group is new, or whose offset someone else has set.
-func (k *connection) beginTrail(ctx context.Context, p partition, from start) *trail {
-	t := &trail{lastBreak: k.breaks.LastEnd(), furthest: from.Offset, since: k.firstBreak()}
-	if from.former {
-		t.restart(k.clusterTime(ctx), from.Offset)
-	}
-	if len(k.breaks) > 0 && (from.Offset > 0 || from.former) {
-		k.warnOfReplay(p, t, from.Offset, "the group's offset doesn't say whether it has gone back since the cluster's breaks")
-	}
-	return t
-}
-
-// keptUntil returns how far a partition still has the records that the group has consumed, with a leader epoch that checks that.
-func (k *connection) keptUntil(ctx context.Context, p partition, t *trail, has span) (kgo.EpochOffset, error) {
-	kept := kgo.EpochOffset{Epoch: t.epoch, Offset: t.furthest}
-	if t.epoch >= 0 {
-		ends, err := k.admin.OffsetForLeaderEpoch(ctx, kadm.OffsetForLeaderEpochRequest{p.topic: {p.number: t.epoch}})
-		end, answered := ends[p.topic][p.number]
-		if err := cmp.Or(err, end.Err); err != nil {
-			return kept, fmt.Errorf("asking whether %s has lost its end: %w", p, err)
-		} else if answered && end.EndOffset >= 0 && end.EndOffset < kept.Offset {
-			return kgo.EpochOffset{Epoch: end.LeaderEpoch, Offset: end.EndOffset}, nil
-		}
-	}
-	if kept.Offset > has.to { // and nothing tells where the new records begin
-		kept = kgo.EpochOffset{Epoch: -1, Offset: has.from}
-	}
-	return kept, nil
-}
-
-func endLost(p partition, from int64) error {
-	return lossf("the brokers have lost the records of %s from offset %d on", p, from)
 }
 
 // A span is the offsets from one up to another, which it doesn't include.

@@ -65,20 +65,18 @@ func (k *connection) firstBreak() int64 {
 	return k.breaks[0].From
 }
 
-// goBack returns the offset from which a partition has all that a break may have taken from the cluster, as far as that can be had.
-// The group's next offset is given. whole says that the partition still ends no earlier than the group has come.
-func (k *connection) goBack(p partition, t *trail, b region.Break, next int64, has span, whole bool) int64 {
-	if next >= t.furthest { // otherwise an earlier replay has yet to end
-		t.since = b.From
+// goBack moves a start to the offset from which its partition has all that a break may have taken from the cluster, as far as that
+// can be had. whole says that the partition has lost no end that the group had consumed.
+func (k *connection) goBack(s *start, has span, whole bool) {
+	if s.next >= s.furthest { // otherwise an earlier replay has yet to end
+		s.since = s.broke.From
 	}
-	first, sure := t.firstInDoubt(b.From)
-	next = min(next, max(first, has.from))
-	if sure && whole && next <= first {
-		k.log.Info("consuming records again, in case the cluster has lost them", t.describe(p, next)...)
+	first, sure := s.firstInDoubt(s.broke.From)
+	if s.next = min(s.next, max(first, has.from)); sure && whole && s.next <= first {
+		k.log.Info("consuming records again, in case the cluster has lost them", s.describe(s.partition, s.next)...)
 	} else {
-		k.warnOfReplay(p, t, next, "consuming records again, but can't go back far enough")
+		k.warnOfReplay(s.partition, s.trail, s.next, "consuming records again, but can't go back far enough")
 	}
-	return next
 }
 
 // warnOfReplay says once that the group can't give the cluster all that a break may have taken.

@@ -4,8 +4,12 @@ import (
 	"errors"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/must"
@@ -76,5 +80,35 @@ func TestAConsumerRestoresWhatTheClusterLostByGoingBack(t *testing.T) {
 				t.Error("it went back twice for one break")
 			}
 		})
+	}
+}
+
+func TestGoingBackAsksAboutAllPartitionsAtOnceAndNeedsNoSeed(t *testing.T) {
+	t.Parallel()
+	const wide, partitions = "wide", 64
+	r := newRig(t, 1)
+	must.Succeed(t, r.brokers.CreateTopic(wide, partitions, nil))
+	c, seeds := r.start(wide, "g"), int32(len(r.brokers.ListenAddrs()))
+	_, _, err := r.brokers.AddNode(seeds, 0)
+	must.Succeed(t, errors.Join(err, r.brokers.MoveTopicPartition(wide, 0, seeds)))
+	r.transact(wide, "before", partitions, kgo.TryCommit)
+	r.awaitCommits(wide, "g")
+	for seed := range seeds {
+		must.Succeed(t, r.brokers.RemoveNode(seed))
+	}
+	var starts atomic.Int64 // how often a partition's first offset was asked for, which the reports of the lag do too
+	r.brokers.ControlKey(kmsg.ListOffsets.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		if asked := request.(*kmsg.ListOffsetsRequest).Topics[0]; asked.Topic == wide && asked.Partitions[0].Timestamp == -2 {
+			starts.Add(int64(len(asked.Partitions)))
+		}
+		return nil, nil, false
+	})
+	n := r.Nodes[0]
+	n.Kill()
+	must.Succeed(t, n.ForgetWitness())
+	devtest.Restart(t, n)
+	r.await("the replay", func() bool { return strings.Count(c.log(), "consuming records again") >= partitions })
+	if starts.Load() >= partitions*partitions/2 {
+		t.Errorf("it asked for %d first offsets", starts.Load())
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -72,6 +73,9 @@ type world struct {
 	mu      sync.Mutex
 	words   []word
 	history []string
+	// reachable ends, by cutOff, when the consumers lose the brokers.
+	reachable context.Context
+	cutOff    context.CancelFunc
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
@@ -83,6 +87,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 	w.brokers.Cluster = must.Get(kfake.NewCluster(kfake.NumBrokers(1), kfake.Ports(9092), kfake.ListenFn(w.network.Listen),
 		kfake.SeedTopics(simPartitions, simTopic), kfake.GroupMinSessionTimeout(time.Second)))
 	w.brokers.serve()
+	w.reconnect()
 	w.client = must.Get(kgo.NewClient(kgo.SeedBrokers(w.brokers.ListenAddrs()...), kgo.Dialer(w.network.DialContext)))
 	return w
 }
@@ -125,12 +130,16 @@ func (w *world) start(place int, skips bool) {
 	o.Kafka = Kafka{
 		Brokers: w.brokers.ListenAddrs(), Topics: []string{simTopic}, Group: "g", DeadLetters: "letters", SkipDeleted: skips, SessionTimeout: 3 * time.Second,
 		dial: func(ctx context.Context, network, address string) (net.Conn, error) {
-			if alive.Err() != nil {
-				return nil, net.ErrClosed
+			w.mu.Lock()
+			reachable := w.reachable
+			w.mu.Unlock()
+			if alive.Err() != nil || reachable.Err() != nil {
+				return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
 			}
 			conn, err := w.network.DialContext(ctx, network, address)
 			if err == nil {
 				context.AfterFunc(alive, func() { _ = conn.Close() })
+				context.AfterFunc(reachable, func() { _ = conn.Close() })
 			}
 			return conn, err
 		},
@@ -244,7 +253,7 @@ func (w *world) commitOf(partition int32) (commit kadm.OffsetResponse, furthest 
 
 // suffer has traffic, and some kinds of fault.
 func (w *world) suffer() {
-	faults := []func(partition int32){w.goBack, w.goBack, w.interrupt, w.restart, w.compact, w.expire, w.elect, w.truncate, w.cutPower, w.setByHand}
+	faults := []func(partition int32){w.goBack, w.goBack, w.interrupt, w.restart, w.compact, w.expire, w.elect, w.truncate, w.cutPower, w.setByHand, w.loseBrokers}
 	w.random.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
 	faults = faults[:2+w.random.IntN(5)]
 	w.start(0, false)
@@ -348,6 +357,22 @@ func (w *world) cutPower(partition int32) {
 	w.truncate(partition)
 	w.goBack(partition)
 	w.start(0, false)
+}
+
+// loseBrokers has the cluster come back from a power cut long before Kafka does.
+func (w *world) loseBrokers(partition int32) {
+	time.Sleep(10 * time.Second) // a consumer that has just started takes silent brokers for a mistake
+	w.note("the brokers are down")
+	w.cutOff()
+	w.goBack(partition)
+	time.Sleep(w.upTo(40 * time.Second))
+	w.reconnect()
+}
+
+func (w *world) reconnect() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.reachable, w.cutOff = context.WithCancel(context.Background())
 }
 
 // setByHand commits the group's offset again without its metadata. The cluster may go back while no consumer runs.

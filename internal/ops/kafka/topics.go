@@ -32,26 +32,34 @@ func (ids topicIDs) differs(others topicIDs, topic string) error {
 	return nil
 }
 
+var errNoTopic = errors.New("there is no topic")
+
 // lacks returns an error for the first of some topics that is missing.
 func (ids topicIDs) lacks(topics ...string) error {
 	for _, topic := range topics {
 		if _, exists := ids[nameSum(topic)]; !exists {
-			return fmt.Errorf("there is no topic %s", topic)
+			return fmt.Errorf("%w %s", errNoTopic, topic)
 		}
 	}
 	return nil
 }
 
-// openTopics finds a mistake at the start, and not when the first bad record comes.
-func (k *connection) openTopics(ctx context.Context) (err error) {
+// checkOptions finds a mistake at the start, and not when the first bad record comes.
+func (k *connection) checkOptions(ctx context.Context) error {
 	if slices.Contains(k.Topics, k.DeadLetters) {
 		return fmt.Errorf("the topic %s would get its own bad records again; name another with --dead-letters", k.DeadLetters)
 	}
-	ctx, cancel := context.WithTimeout(ctx, askWithin)
+	asking, cancel := context.WithTimeout(ctx, askWithin)
 	defer cancel()
-	if err := k.client.Ping(ctx); err != nil {
+	if err := k.client.Ping(asking); err != nil {
 		return fmt.Errorf("no broker answered (check --brokers, --kafka-tls and --sasl): %w", err)
 	}
+	return k.openTopics(ctx)
+}
+
+func (k *connection) openTopics(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, askWithin)
+	defer cancel()
 	if k.topics, err = k.listTopics(ctx, k.Topics...); err != nil {
 		return err
 	} else if err := k.topics.lacks(k.Topics...); err != nil {
@@ -61,6 +69,21 @@ func (k *connection) openTopics(ctx context.Context) (err error) {
 		return fmt.Errorf("the topic %s can't take bad records; make or mend it, or name another with --dead-letters: %w", k.DeadLetters, err)
 	}
 	return nil
+}
+
+// reopenTopics is for a consumer that has run before. Its options are known to be right, so it waits out an outage.
+func (k *connection) reopenTopics(ctx context.Context) error {
+	for absences := 0; ctx.Err() == nil; _ = pause(ctx, watchEvery) {
+		err := k.openTopics(ctx)
+		if absences++; !errors.Is(err, errNoTopic) {
+			absences = 0
+		}
+		if err == nil || isRefusal(err) || errors.Is(err, errCompacted) || absences == goneAfter {
+			return err
+		}
+		k.log.Warn("waiting for Kafka, to join the group again", "error", err)
+	}
+	return context.Cause(ctx)
 }
 
 // listTopics leaves out those that don't exist.

@@ -4,11 +4,16 @@ import (
 	"cmp"
 	"slices"
 
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 )
 
 // The log keeps events, and not the values that were served. It shows what a reply had only if that can't have depended on timing,
 // and nothing that the reply rested on has changed since.
+
+// CallsOverlap is how far apart two calls may be dated, and still have met on a replica. A call takes a new as_of within 4 s,
+// and the clocks of two callers may differ by 6 s.
+const CallsOverlap = 10 * feature.Second
 
 // A Doubt is a reason why a reply may have had another value than the log now gives.
 type Doubt string
@@ -19,7 +24,7 @@ const (
 	Overlap Doubt = "overlap"
 	// Redefined says that the feature was added, changed or regrouped after the event.
 	Redefined Doubt = "redefined"
-	// Erased says that an erasure may since have taken a member from a distinct count or a same.
+	// Erased says that an erasure may since have taken some of the key's events, or a member from a distinct count or a same.
 	Erased Doubt = "erased"
 	// Unrecorded says that the log doesn't show the event's own call. It was imported, restored or moved, or is from before release 0.5.
 	// A node of 0.5 can't tell, and neither can a cluster that may lack events.
@@ -68,6 +73,9 @@ func (g *Figure) scored(current, copies []Copy, shards []Past) *Scored {
 	}
 	own := current[0]
 	doubt := doubtOf(own.Fact, shards)
+	if doubt == "" && g.hasLateCarriedCopy(copies) {
+		doubt = Overlap
+	}
 	if resets := g.Feature.Resets; resets != nil { // the event clears itself whichever of its copies is a reset
 		own.Counts |= 1 << resets.Bit
 	}
@@ -77,6 +85,23 @@ func (g *Figure) scored(current, copies []Copy, shards []Past) *Scored {
 	}
 	events, _, _ := reply.unclearedEvents(copies)
 	return &Scored{ID: own.Text, Recounted: reply.valueOf(events), Doubt: doubt}
+}
+
+// hasLateCarriedCopy reports an event that the logs have only as carried copies, none of which they had by the figure's time.
+// A restore or an import has brought it. A shard can't tell that alone, since the original may be on another.
+func (g *Figure) hasLateCarriedCopy(copies []Copy) bool {
+	late := map[event.Hash]bool{}
+	for _, c := range copies {
+		if isCarried(c.Text) {
+			late[c.ID] = true
+		}
+	}
+	for _, c := range copies {
+		if !isCarried(c.Text) || c.LoggedAt.UnixMilli() < g.AsOf-CallsOverlap {
+			delete(late, c.ID)
+		}
+	}
+	return len(late) > 0
 }
 
 // doubtOf names an overlap only if there is no other doubt, since those say more about the recounted value.

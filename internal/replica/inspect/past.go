@@ -55,7 +55,9 @@ func (v View) Past(ctx context.Context, q PastQuery) (explain.Past, error) {
 		return explain.Past{}, errNotCounted
 	}
 	s := pastSearch{View: v, asked: &q, feature: f, key: f.Group.Key(&query), start: f.WindowStart(q.At), at: q.At, step: v.pacer(ctx)}
-	s.Evidence = new(explain.Evidence)
+	if s.Evidence = new(explain.Evidence); s.keyWasErased(&query) {
+		s.Evidence.Doubt = explain.Erased
+	}
 	from := s.start
 	if !q.WindowOnly {
 		from -= f.IDMemory

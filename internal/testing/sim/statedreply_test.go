@@ -33,3 +33,23 @@ func TestAReplyIsStatedUnlessAnotherCallMayHaveOverlappedIt(t *testing.T) {
 		}
 	}
 }
+
+// The same tombstone might have come from another cluster, after the reply.
+func TestNoReplyIsStatedIfAnErasureOfItsKeyReachesIntoItsWindow(t *testing.T) {
+	t.Parallel()
+	g := newGuestHouse(t, 1)
+	g.pay("erased", 1, 0)
+	device := g.device
+	g.eraseTheDevice()
+	g.operator.awaitErasures()
+	g.device = device
+	g.Run(time.Minute)
+	ofCard := g.cardsSpendNow()
+	g.pay("scored", 10, 0)
+	g.Run(time.Second)
+	ofDevice := ofCard
+	ofDevice.Feature = g.layout.Features.Features[featuresPerKey+spend].Name
+	if card, device := must.Get(g.explainAt(ofCard)), must.Get(g.explainAt(ofDevice)); card.Reply == nil || device.Scored.Doubt != explain.Erased {
+		t.Errorf("the card has %+v, and the device %+v", card.Scored, device.Scored)
+	}
+}

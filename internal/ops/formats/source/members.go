@@ -48,9 +48,13 @@ func (f *Flattener) Body(line []byte) ([]byte, error) {
 		} else if string(path) == ImportedName && isExported(line) {
 			role, known = Imported, true
 		}
-		if known {
+		switch {
+		case known:
 			f.put(role, value)
-		} else if value.Kind() != 'n' && string(path) != "features" && len(unknown.names) < 10 {
+		case string(path) == "stamp": // a body may have it in the place of a time
+			f.body = append(append(append(f.body, `"stamp":`...), value...), ',')
+		case value.Kind() == 'n', string(path) == "features", string(top) == "windows": // the last two only shape a reply
+		case len(unknown.names) < 10:
 			unknown.add(string(path), number)
 		}
 	})

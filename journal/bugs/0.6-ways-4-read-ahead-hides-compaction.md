@@ -1,8 +1,8 @@
 # A consumer trusted what it had read ahead, while compaction went on
 
-**Found by** reading 0.6, and shown by the seeded test of consumers. It wasn't staged on separate processes.
+**Found by** reading 0.6, and shown on real processes by the test of the ways in.
 
-**How it showed.** A partition had an aborted transaction, and later lost an unconsumed record to compaction. The consumer stepped over that record without a word.
+**How it showed.** A backlog had an aborted transaction at offset 30,000. While the cluster was down, compaction deleted 50 records at 60,000. The consumer stepped over them without a word, and their card read `ok` 0.
 
 **Cause.** To tell an aborted transaction from a deleted record, a consumer reads the hole again without isolation. It remembered how far that reading had found every offset, and took any later hole before that point for an aborted transaction.
 
