@@ -126,7 +126,8 @@ class Connection(asyncio.BufferedProtocol):
             self.record = await self._endpoint.records.pick()
             await self._open(await self._connect(self.record))
         except Exception as error:
-            self.close(str(error) or repr(error))
+            if not self._dialing.get_loop().is_closed():  # or this is the garbage collector
+                self.close(str(error) or repr(error))
 
     async def _connect(self, record: str) -> socket.socket:
         family = socket.AF_INET6 if ":" in record else socket.AF_INET
