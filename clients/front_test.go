@@ -20,8 +20,7 @@ import (
 )
 
 // fronts are two HTTP servers before the proxy. They note what a library sends, and stage the faults that a real
-// server has only rarely or after minutes. They always pass on a connection's greeting,
-// and only the mode drain changes its reply.
+// server has only rarely or after minutes. They answer a connection's greeting themselves, in any mode.
 type fronts struct {
 	proxy   string
 	servers map[string]*httptest.Server
@@ -143,8 +142,11 @@ func (f *fronts) note(name string, r *http.Request, body []byte) (mode string, c
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if json.Unmarshal(body, &request) == nil && len(request.Fields) == 0 && f.modes[name] != "drain" {
-		return "pass", nil
+	if json.Unmarshal(body, &request) == nil && len(request.Fields) == 0 {
+		if f.modes[name] == "drain" {
+			return "last_greeting", nil
+		}
+		return "greeting", nil
 	}
 	if query := r.URL.Query(); r.URL.Path == "/v1/events" {
 		timeout, _ := strconv.Atoi(query.Get("timeout_ms"))
@@ -179,7 +181,7 @@ func (f *fronts) serve(name string, w http.ResponseWriter, r *http.Request) {
 		panic(http.ErrAbortHandler)
 	case "lose":
 		<-changed
-	case "last", "drain":
+	case "last", "drain", "last_greeting":
 		w.Header().Set("Connection", "close")
 	case "chunked":
 		w.Header().Del("Content-Length")
@@ -215,6 +217,8 @@ func cannedReply(mode string) (status int, reply string) {
 	refusal := `"id": "a", "outcome": "refused", "duplicate": false, "as_of": ` + now +
 		`, "features": {"auths": {"status": "unavailable", "age_ms": 700, "reason": "` + mode + `"}}`
 	switch mode {
+	case "greeting", "last_greeting":
+		return http.StatusOK, `{"as_of": ` + now + `, "features": {}}`
 	case "overloaded", "no_majority":
 		return http.StatusServiceUnavailable, `{"time": ` + now + `, ` + refusal + `}`
 	case "clock_skew", "slow_way":
