@@ -30,6 +30,7 @@ func (e *entrance) startWeb(routes *http.ServeMux) {
 	e.web = &http.Server{
 		Handler:        handler,
 		ConnContext:    withConnection,
+		ConnState:      func(c net.Conn, state http.ConnState) { c.(*connection).setIdle(state == http.StateIdle) },
 		MaxHeaderBytes: maxHeaderBytes,
 		ReadTimeout:    account.ReadTimeout,
 		WriteTimeout:   account.ReplyTimeout,

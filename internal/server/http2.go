@@ -61,7 +61,7 @@ func (m multiplexer) findPlace(caller security.Caller, head *h2.Head) (place acc
 	if head.ContentLength >= 0 || head.Ended {
 		size = streamBytes + min(head.ContentLength, h2.Window)
 	}
-	share, need, lack := m.conn.port.places.byToken.For(caller.Name), min(1+size/largeStream, 2), errTokensConnections
+	share, need, lack := m.conn.port.places.byToken.For(caller.Name), min(1+size/largeStream, 2), m.conn.port.places.refusal
 	if caller.Role == security.Nobody {
 		share, need, lack = m.entrance.buffers.For(caller.Name), size, httpapi.ErrNoMemory
 	}

@@ -43,8 +43,8 @@ func posting(path, headers, body string) string {
 	return fmt.Sprintf("POST %s HTTP/1.1\r\nHost: localhost\r\n%sContent-Length: %d\r\n\r\n%s", path, headers, len(body), body)
 }
 
-// fill makes reads on new connections, which it keeps open, until one is refused.
-func fill(t *testing.T, c *devcluster.Cluster, token string) {
+// fill makes reads on new connections, which it keeps open, until one is refused. Each then begins another, so none is idle.
+func fill(t *testing.T, c *devcluster.Cluster, token string) (kept []net.Conn) {
 	for range fewDescriptors / 2 {
 		conn := connect(t, c.Nodes[0].Addr, "")
 		if c.TLS != nil {
@@ -52,12 +52,19 @@ func fill(t *testing.T, c *devcluster.Cluster, token string) {
 			config.ServerName = "localhost"
 			conn = tls.Client(conn, config)
 		}
-		must.Get(io.WriteString(conn, posting(countsPath, "Authorization: Bearer "+token+"\r\n", aQuery)))
+		must.Get(io.WriteString(conn, readWith(token)))
 		if readStatus(t, bufio.NewReader(conn)) == http.StatusServiceUnavailable {
-			return
+			return kept
 		}
+		must.Get(io.WriteString(conn, readWith(token)[:1]))
+		kept = append(kept, conn)
 	}
 	t.Fatal("one caller has half of the node's descriptors")
+	return nil
+}
+
+func readWith(token string) string {
+	return posting(countsPath, "Authorization: Bearer "+token+"\r\n", aQuery)
 }
 
 func grpcOf(t *testing.T, c *devcluster.Cluster) pb.VelocityServiceClient {

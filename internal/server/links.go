@@ -80,9 +80,7 @@ func (s *server) admit(c *connection, h *link.Hello, caller security.Caller) (li
 		return link.Welcome{}, fmt.Errorf("%s was %w", s.Name, link.ErrRemoved)
 	}
 	if fromNode := c.nodeName != "" || s.Credentials == nil && h.From != 0; !fromNode {
-		if err := c.port.places.admit(c); err != nil {
-			return link.Welcome{}, err
-		}
+		c.port.places.admit(c)
 		if err := c.port.places.charge(c, caller.Name); err != nil {
 			return link.Welcome{}, err
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -19,6 +20,10 @@ const (
 	memoryPerCaller = 128 << 10
 	// greetingGrace is how long a connection may be silent before it has to make room for a new one.
 	greetingGrace = time.Second
+	// idleGrace is the same for an HTTP/1.1 connection between requests.
+	idleGrace = time.Second
+	// idleSearch is how many connections a newcomer looks through for an idle one.
+	idleSearch = 256
 )
 
 var (
@@ -26,31 +31,57 @@ var (
 	errTokensConnections  = errors.New("this token has its share of the node's connections; reuse connections, or try another node")
 )
 
+// processStart lets a monotonic time fit in an integer.
+var processStart = time.Now()
+
 // places decide which connections a port keeps.
+//
+// A connection is a stranger until it makes a call, which charges it to its caller. There are a few more places than
+// callers can have, so a full node still answers a probe, and can tell a new caller why it is refused.
 type places struct {
 	maxCallers, maxGreeting int
+	spare                   int
 	byToken                 *quota.Quota
+	refusal                 error
 
 	mu        sync.Mutex
 	callers   int
 	greeting  list.List // of *connection, oldest first
 	excused   int       // those that greet too, but wait for this node
 	strangers list.List // the callers that have yet to show a good token, likewise
+	charged   list.List // the others, in the order in which to look for an idle one
 }
 
 // A place is what places know of one connection, under their lock.
 type place struct {
-	since              time.Time
-	greeting, stranger *list.Element
-	counted            bool
-	share              *quota.Share
+	since                       time.Time
+	greeting, stranger, charged *list.Element
+	counted                     bool
+	share                       *quota.Share
+	idleSince                   atomic.Int64 // from processStart, or 0; it needs no lock
+}
+
+// setIdle notes whether a connection of HTTP/1.1 is between requests.
+func (p *place) setIdle(idle bool) {
+	var since time.Duration
+	if idle {
+		since = time.Since(processStart)
+	}
+	p.idleSince.Store(int64(since))
 }
 
 // newPlaces leaves half of the process's descriptors to storage and to other nodes.
 func newPlaces(descriptors int, memory int64, hasTokens bool) *places {
 	greeting := max(min(maxGreeting, descriptors/8), 1)
 	callers := max(min(maxCallers, descriptors/2-greeting, int(memory/memoryPerCaller)), 1)
-	return &places{maxCallers: callers, maxGreeting: greeting, byToken: quota.New(int64(callers), hasTokens)}
+	p := &places{
+		maxCallers: callers, maxGreeting: greeting, spare: max(callers/64, 8),
+		byToken: quota.New(int64(callers), hasTokens), refusal: errTooManyConnections,
+	}
+	if hasTokens {
+		p.refusal = errTokensConnections
+	}
+	return p
 }
 
 func descriptorLimit() int {
@@ -65,7 +96,7 @@ func descriptorLimit() int {
 func (p *places) arrive(c *connection) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	unusedByCallers := p.maxCallers - p.callers
+	unusedByCallers := max(p.maxCallers-p.callers, 0)
 	if p.greeting.Len()+max(p.excused-unusedByCallers, 0) >= p.maxGreeting {
 		oldest := p.greeting.Front()
 		if oldest == nil || time.Since(oldest.Value.(*connection).since) < greetingGrace {
@@ -106,21 +137,18 @@ func unlist(from *list.List, entry **list.Element) {
 }
 
 // admit counts a connection as a caller's. If there is no room, the oldest stranger gives up its place.
-func (p *places) admit(c *connection) error {
+func (p *places) admit(c *connection) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.callers >= p.maxCallers {
-		if p.strangers.Len() == 0 {
-			return errTooManyConnections
-		}
+	if p.callers >= p.maxCallers+p.spare {
 		p.evictLocked(p.strangers.Front().Value.(*connection))
 	}
 	p.callers++
 	c.counted, c.stranger = true, p.strangers.PushBack(c)
-	return nil
 }
 
 // charge has a connection count against the first caller who shows a good token on it.
+// If that caller has its share already, one of its idle connections makes room.
 func (p *places) charge(c *connection, caller string) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -128,11 +156,28 @@ func (p *places) charge(c *connection, caller string) error {
 		return nil
 	}
 	share := p.byToken.For(caller)
-	if !share.Take(1) {
-		return errTokensConnections
+	for !share.Take(1) {
+		idle := p.findIdleLocked(share)
+		if idle == nil {
+			return p.refusal
+		}
+		p.evictLocked(idle)
 	}
-	c.share = &share
+	c.share, c.charged = &share, p.charged.PushBack(c)
 	unlist(&p.strangers, &c.stranger)
+	return nil
+}
+
+// findIdleLocked goes on from where the last search ended.
+func (p *places) findIdleLocked(of quota.Share) *connection {
+	latest := int64(time.Since(processStart) - idleGrace)
+	for range min(p.charged.Len(), idleSearch) {
+		c := p.charged.Front().Value.(*connection)
+		p.charged.MoveToBack(c.charged)
+		if since := c.idleSince.Load(); since != 0 && since <= latest && *c.share == of {
+			return c
+		}
+	}
 	return nil
 }
 
@@ -150,6 +195,7 @@ func (p *places) leave(c *connection) {
 func (p *places) leaveLocked(c *connection) {
 	unlist(&p.greeting, &c.greeting)
 	unlist(&p.strangers, &c.stranger)
+	unlist(&p.charged, &c.charged)
 	if c.counted {
 		p.callers--
 	}

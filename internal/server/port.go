@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"example.com/velocity/internal/platform/thread"
-	"example.com/velocity/internal/server/h2"
 	"example.com/velocity/internal/transport/link"
 	"example.com/velocity/internal/transport/security"
 )
@@ -96,12 +95,12 @@ func (p *port) route(c *connection) {
 	case protocol == link.Magic:
 		c.settle()
 		p.serve.link(c)
-	case !p.admit(c):
-		refuseConnection(c, protocol == http2Preface)
 	case protocol != http2Preface:
+		p.admit(c)
 		p.http.give(c)
 		return
 	case c.secure || p.credentials == nil:
+		p.admit(c)
 		if err := p.serve.http2(c); err == nil {
 			return
 		}
@@ -109,27 +108,12 @@ func (p *port) route(c *connection) {
 	_ = c.Close()
 }
 
-// refuseConnection says why, unless the caller has gone.
-func refuseConnection(c *connection, multiplexed bool) {
-	why := errTooManyConnections.Error()
-	if !multiplexed {
-		_, _ = io.WriteString(c, "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\n\r\n"+why+"\n")
-		return
-	}
-	_, _ = c.Write(h2.TurnAway(why))
-}
-
 // admit finds a place for an HTTP or gRPC connection.
-func (p *port) admit(c *connection) bool {
-	defer p.places.greeted(c)
-	if c.nodeName != "" {
-		return true
+func (p *port) admit(c *connection) {
+	if c.nodeName == "" {
+		p.places.admit(c)
 	}
-	err := p.places.admit(c)
-	if err != nil {
-		p.quiet.warn("refused a connection", "error", err, "limit", p.places.maxCallers)
-	}
-	return err == nil
+	p.places.greeted(c)
 }
 
 // greet reads far enough to tell the protocol, inside TLS if the dialer starts with that.

@@ -153,17 +153,18 @@ func TestCallersPastTheLimitAreRefusedAndLinksAreNot(t *testing.T) {
 	connect(t, addr, http2Preface)
 	first := <-multiplexed
 	must.Succeed(t, p.places.charge(first, "a caller"))
-	if status := readStatus(t, bufio.NewReader(connect(t, addr, "GET "))); status != http.StatusServiceUnavailable {
-		t.Errorf("a second caller got %d", status)
+	connect(t, addr, "GET /")
+	next, err := p.http.Accept()
+	must.Succeed(t, err)
+	if err := p.places.charge(next.(*connection), "a caller"); !errors.Is(err, errTooManyConnections) {
+		t.Errorf("a second caller got %v", err)
 	}
 	if reply, _ := io.ReadAll(connect(t, addr, link.Magic)); string(reply) != "a link" {
 		t.Errorf("a link got %q", reply)
 	}
 
 	must.Succeed(t, first.Close())
-	connect(t, addr, "GET /")
-	next, err := p.http.Accept()
-	must.Succeed(t, err)
+	must.Succeed(t, p.places.charge(next.(*connection), "a caller"))
 	if start, _ := io.ReadAll(io.LimitReader(next, 5)); string(start) != "GET /" {
 		t.Errorf("the next caller's request starts with %q", start)
 	}

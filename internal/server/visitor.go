@@ -29,6 +29,8 @@ func (v *visitor) Thread() host.Rounds { return v.entrance.frontOf(v.conn) }
 
 func (v *visitor) Socket() *stream.Socket { return v.conn.socket.Socket }
 
+func (v *visitor) SetIdle(idle bool) { v.conn.setIdle(idle) }
+
 func (v *visitor) OwnPlace() *account.OwnPlace { return &v.callPlace }
 
 // Identify is called for each request, so that open connections follow a change of the credentials.
@@ -37,16 +39,15 @@ func (v *visitor) Identify(token string) (*account.Account, security.Role, error
 		return nil, security.Nobody, errAwaitsRevocations
 	}
 	caller := v.identify(token)
+	var err error
 	if !v.hasPlace && caller.Role != security.Nobody {
-		if err := v.conn.port.places.charge(v.conn, caller.Name); err != nil {
-			return nil, caller.Role, err
-		}
-		v.hasPlace = true
+		err = v.conn.port.places.charge(v.conn, caller.Name)
+		v.hasPlace = err == nil
 	}
 	if v.account == nil || v.name != caller.Name {
 		v.name, v.account = caller.Name, v.entrance.accounts.of(accountKey{caller.Name, v.Thread()})
 	}
-	return v.account, caller.Role, nil
+	return v.account, caller.Role, err
 }
 
 // identify is the entrance's, without the digest of a token that the connection repeats.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
 	pb "example.com/velocity/api/velocity/v1"
@@ -36,6 +37,7 @@ var (
 // A Caller is the server's side of one connection.
 type Caller interface {
 	// Identify returns the account and the role of a token, or an error if it must try again later.
+	// If only a place for the connection is lacking, it returns both.
 	Identify(token string) (*account.Account, security.Role, error)
 	// OwnPlace returns the connection's place for a unary call.
 	OwnPlace() *account.OwnPlace
@@ -67,7 +69,7 @@ func (s *Server) Open(conn *h2.Conn, head *h2.Head, caller Caller) {
 func (s *Server) open(conn *h2.Conn, head *h2.Head, caller Caller) (err error) {
 	t := terms{caller: caller, token: security.BearerToken(head.Get("authorization"))}
 	t.account, t.role, err = caller.Identify(t.token)
-	if err != nil {
+	if err != nil && (t.account == nil || head.Path != healthpb.Health_Check_FullMethodName) { // a probe needs no place
 		return status.Error(codes.Unavailable, err.Error())
 	}
 	if err := t.readHeaders(head, conn.Thread()); err != nil {

@@ -1,7 +1,6 @@
 package h2
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"time"
@@ -119,14 +118,6 @@ func (c *Conn) sayGoodbye(code http2.ErrCode) {
 		c.wrote(c.framer.WriteGoAway(c.lastID, code, nil))
 		c.enter(left)
 	}
-}
-
-// TurnAway returns all that a server says on a connection that it won't serve.
-func TurnAway(why string) []byte {
-	var frames bytes.Buffer
-	framer := http2.NewFramer(&frames, nil)
-	_ = errors.Join(framer.WriteSettings(), framer.WriteGoAway(0, http2.ErrCodeRefusedStream, []byte(why))) // a buffer takes all
-	return frames.Bytes()
 }
 
 func (c *Conn) check() {

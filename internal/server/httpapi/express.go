@@ -23,6 +23,8 @@ type Caller interface {
 	Thread() host.Rounds
 	// Admit returns the account that serves a request with these headers, or nil if it may not read, or also write.
 	Admit(host, authorization string, write bool) *account.Account
+	// SetIdle says that the connection waits for a request, so that a full server may close it, or that it no longer does.
+	SetIdle(idle bool)
 	// Return gives the connection back to net/http, with the bytes that were read from it and not served.
 	// The request that they begin must be whole by readBy.
 	Return(unread []byte, readBy time.Time)

@@ -53,6 +53,8 @@ func (c *rigConn) Admit(_, authorization string, write bool) *account.Account {
 	return c.rig.caller
 }
 
+func (*rigConn) SetIdle(bool) {}
+
 func (c *rigConn) Return(unread []byte, _ time.Time) {
 	c.rig.returned.Add(int64(len(unread)))
 	c.unread = append(unread, c.unread...)

@@ -26,6 +26,7 @@ type session struct {
 	onAnswer, onSent func()
 
 	state                     sessionState
+	saidIdle                  bool
 	deadline, bornAt, lastsTo time.Duration // on the thread's clock
 	exchange                  *exchange
 	held                      account.Hold // for a reply that has yet to leave
@@ -35,6 +36,9 @@ type session struct {
 	query, host, authorization string
 	parameters                 parameters
 }
+
+// idleCheck is how often a session looks whether it is idle. It doesn't say so after each request, which would cost those time.
+const idleCheck = time.Second
 
 type sessionState uint8
 
@@ -60,6 +64,10 @@ func (s *session) begin(wire *stream.Stream) stream.Handler {
 
 func (s *session) enter(state sessionState, timeout time.Duration) {
 	s.state, s.deadline = state, s.thread.Now()+timeout
+	if s.saidIdle {
+		s.saidIdle = false
+		s.caller.SetIdle(false)
+	}
 }
 
 // checkDeadline runs often enough for any deadline that is set meanwhile, so that no request has to set a timer.
@@ -69,7 +77,11 @@ func (s *session) checkDeadline() {
 	case left <= 0:
 		s.wire.Fail(os.ErrDeadlineExceeded)
 	default:
-		s.thread.After(min(left, s.express.ReadTimeout), s.checkDeadline)
+		if s.state == idle && !s.saidIdle {
+			s.saidIdle = true
+			s.caller.SetIdle(true)
+		}
+		s.thread.After(min(left, s.express.ReadTimeout, idleCheck), s.checkDeadline)
 	}
 }
 
