@@ -6,9 +6,9 @@ import (
 	"time"
 )
 
-// The cluster here is a queue. Calls are late once it is nearly full, and those that it has no time for fail.
+// The cluster here is a queue. Calls are late once it is nearly full, and those that it has no time for fail. For a while it has little to spare.
 func TestManyBacklogsDrainWhileLiveCallsSucceed(t *testing.T) {
-	const capacity, live, outage = 40_000.0, 20_000.0, 30
+	const live, outage = 20_000.0, 30
 	step := paceEvery.Seconds()
 	for _, clients := range []int{1, 40, 1000} {
 		random := rand.New(rand.NewPCG(uint64(clients), 1))
@@ -20,7 +20,10 @@ func TestManyBacklogsDrainWhileLiveCallsSucceed(t *testing.T) {
 		var elapsed time.Duration
 		var calls, failed float64
 		for ; backlog > 0 && elapsed < time.Hour; elapsed += paceEvery {
-			load := live
+			load, capacity := live, 2*live
+			if elapsed > 10*time.Second && elapsed < 20*time.Second {
+				capacity = 1.25 * live
+			}
 			for i := range paces {
 				load += paces[i].rate
 			}

@@ -10,6 +10,7 @@ import (
 
 	"example.com/velocity/client"
 	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/model/region"
@@ -227,12 +228,15 @@ func TestAResendGivesNoRevisionAStamp(t *testing.T) {
 		}
 		define("")
 		f.refuseAll(client.NoMajority)
-		f.send(client.Event{ID: "a", Type: "auth", Fields: []client.Field{client.Text("card", "c"), client.Int("rev", 1)}})
+		e := client.Event{ID: "a", Type: "auth", Fields: []client.Field{client.Text("card", "c"), client.Int("rev", 1)}}
+		f.send(e)
+		intake.Stamp(&e, time.Now()) // as by a library
+		f.send(e)
 		synctest.Wait()
 		define(", rev: revision")
 		f.refuseAll("")
-		time.Sleep(time.Second)
-		if got := f.Resends(); got != (client.Resends{Refused: 1}) {
+		time.Sleep(2 * time.Second)
+		if got := f.Resends(); got != (client.Resends{Refused: 2}) {
 			t.Errorf("the resends are %+v", got)
 		}
 	})
