@@ -190,7 +190,8 @@ func (call *Call) fillReply() {
 	}
 	if sent.Write {
 		reply.Outcome, reply.Duplicate, reply.Time = sent.Outcome, sent.Duplicate, time.UnixMilli(call.request.Time)
-		call.hopeless = sent.RefusedForGood()
+		// The round trip counts from the stamp, since this process may have been held up just after it.
+		call.hopeless = sent.RefusedForGood() || sent.HasWrongStamp() && wire.ProvesWrongStamp(time.Since(call.started.time))
 		if sent.Outranked {
 			reply.Warnings = append(reply.Warnings, intake.OutrankedWarning)
 		}

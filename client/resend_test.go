@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,6 +31,7 @@ type flakyCluster struct {
 	calls  int
 	stored map[string]int // by id and time
 	next   int
+	stall  atomic.Int64 // before the next call begins
 }
 
 func withResends(t *testing.T, memory int64, test func(*flakyCluster)) {
@@ -43,6 +45,7 @@ func withResends(t *testing.T, memory int64, test func(*flakyCluster)) {
 }
 
 func (f *flakyCluster) answer(call *coordinator.Call) {
+	time.Sleep(time.Duration(f.stall.Swap(0)))
 	if reason := f.judge(call); reason != "" {
 		call.Refuse(reason)
 	} else {
@@ -210,6 +213,17 @@ func TestAResendIsStoredIfAndOnlyIfItsStampWasRight(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAProcessThatIsPausedJustAfterItStampsLosesNoEvent(t *testing.T) {
+	withResends(t, 0, func(f *flakyCluster) {
+		f.refuseAll("")
+		f.stall.Store(int64(3 * time.Second))
+		f.send(auth)
+		if time.Sleep(time.Second); f.Resends() != (client.Resends{Stored: 1}) {
+			t.Errorf("the resends are %+v", f.Resends())
+		}
+	})
 }
 
 func TestAnEventIsHeldWhateverItsValuesAreFlaggedFor(t *testing.T) {

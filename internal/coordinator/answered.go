@@ -22,10 +22,13 @@ func (c *Call) ClockDisputed() bool {
 }
 
 // RefusedForGood reports that a write was refused, and that sending it again can't help until an operator acts. That is so on a standby,
-// without a token, with a wrong stamp, and whenever all its shards have answered, as they do to the replay of an erased event.
+// without a token, and whenever all its shards have answered, as they do to the replay of an erased event.
 func (c *Call) RefusedForGood() bool {
-	return c.Outcome == answer.Refused && (!c.Unanswered() || c.onStandby() || c.refusedFor == answer.Unauthenticated || c.wrongStamp)
+	return c.Outcome == answer.Refused && (!c.Unanswered() || c.onStandby() || c.refusedFor == answer.Unauthenticated)
 }
+
+// HasWrongStamp reports that a write was refused, and that its StampClock is proved wrong.
+func (c *Call) HasWrongStamp() bool { return c.Outcome == answer.Refused && c.wrongStamp }
 
 // stampClockAt returns the call's StampClock at a later time.
 func (c *Call) stampClockAt(now time.Duration) int64 {

@@ -30,9 +30,9 @@ func TestRuleNodesStoreNoWrongStampAndGiveUpNoRightOne(t *testing.T) {
 		switch {
 		case !isRight && (r.Outcome == answer.Stored || !isSlow && r.Outcome != answer.Refused):
 			w.broke("a stamp that is %v off was %s", off, r.Outcome)
-		case !isRight && !isSlow && (!r.ClockDisputed() || c == relayer && !r.RefusedForGood()):
+		case !isRight && !isSlow && (!r.ClockDisputed() || c == relayer && !r.HasWrongStamp()):
 			w.broke("the caller didn't learn that its stamp is %v off", off)
-		case isRight && (r.RefusedForGood() || r.ClockDisputed() || !isSlow && r.Outcome != answer.Stored):
+		case isRight && (r.RefusedForGood() || r.HasWrongStamp() || r.ClockDisputed() || !isSlow && r.Outcome != answer.Stored):
 			w.broke("a stamp that is %v off was %s after delays of %v and %v, with %+v", off, r.Outcome, outward, back, r.Values.At(0))
 		}
 	}

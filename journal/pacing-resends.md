@@ -1,0 +1,23 @@
+# The pace of resends
+
+**The problem.** [The first pace](resends.md) gave each proxy 1,000 resends a second, less four for each live call that failed. It had never met a real overload.
+After an outage, forty proxies with 75 live calls a second each resent up to 32,000 a second, and 26% to 49% of their live calls were `ok`. A small proxy can't see enough failures to offset a fixed allowance.
+
+**The choice.** No rate is taken for granted. A client begins at four a second, and changes its rate ten times a second, much as TCP does (`client/pace.go`).
+
+- It halves the rate if over 1% of its live events have failed, or over a fifth of its resends were late. A resend is late once it has taken half of its own first call's timeout, and twice the quickest resend's time. That warns a proxy which has no live calls too.
+- Otherwise the rate grows by half, up to half of the rate that last caused trouble. From there it grows by 2%.
+- It never falls below an eighth of the live events that are stored, less those that fail. With a tight timeout a few calls always fail, and this keeps up with them. All clients together add an eighth to the load that way, however many they are.
+
+| option | outcome |
+| --- | --- |
+| Give resends their callers' timeouts, so that they fail first | Not built. An event whose timeout can't be met would never be stored |
+| Go by delay alone, against the quickest resend | Not built. Syncs vary several times over on a sound cluster, so backlogs would expire |
+| Learn the usual share of failures, and react only above it | Not built. Each proxy would take the others' harm for usual |
+| Average the live rates over a second | The outage's failures held the least rate down for 2.2 s. A busy client resent 552 events in its first 2 s, where the test wants 5,000. We use 200 ms |
+| No halving, and only an end to growth | In the test's model of a cluster that loses room for 10 s, 2.6% of live calls failed with one client, 5.7% with 40 and 7.1% with 1,000. With halving, under 1% did |
+
+**On real processes.** The forty proxies ran on a machine whose other cores were very busy, so 3% of live calls failed even before the outage.
+Afterwards 86%, 87%, 87%, 89% and 70% were `ok`, in steps of 4 s. The first step had 5,600 resends a second, and the others about 440.
+
+So the resends gave way, but their backlog of 440,000 would mostly have expired. That is the price: a client can't tell whether its resends cause the failures that it sees.
