@@ -61,16 +61,21 @@ func TestEarlierManualsFeatureFilesAreAccepted(t *testing.T) {
 
 // readersFiles makes the files that the manuals take their reader to have.
 const readersFiles = `
-printf 'id,type,time,card,amount\nh-1,auth,%s,tok_4242,5\n' "$NOW" | tee history.csv > since.csv
+printf 'id,type,time,card,amount\nh-1,auth,%s,tok_4242,5\n' "$NOW" | tee history.csv bad.csv > since.csv
+printf 'id,type,time,card,is_fraud\nh-1,auth,%s,tok_4242,0\n' "$NOW" > labelled.csv
 printf '{"id": "h-2", "type": "auth", "time": "%s", "fields": {"card": "tok_4242"}}\n' "$NOW" | gzip > more.jsonl.gz
 printf 'card\ntok_1\n' > requests.csv
-awk '1; /^fields:/ { print "  outcome: label" }' "$FEATURES" | tee features.yaml > longer-windows.yaml
+awk '1; /^fields:/ { print "  outcome: label" }
+  END { print "  - { name: card_spend_32d, events: [auth], by: [card], window: 32d, bucket: 15m, sum: amount }" }
+' "$FEATURES" | tee features.yaml new-rule.yaml > longer-windows.yaml
 touch run.jsonl
 velocity certs --dir creds --peers "$PEERS"
 touch creds/record.token
 velocity features apply features.yaml
 velocity import history.csv
+curl -s 127.0.0.1:7400/v1/events -d '{"id": "order-60", "type": "auth", "fields": {"card": "tok_60"}}'
 velocity export events -o backup.parquet
+velocity export events --arrived -o events.parquet
 `
 
 func TestEarlierManualsCommandsRun(t *testing.T) {
@@ -79,8 +84,10 @@ func TestEarlierManualsCommandsRun(t *testing.T) {
 	lines := examples(t, commandLine, "README.md", "docs/*.md")
 	addr, dir := devtest.Start(t, devcluster.Options{Nodes: 1}).Nodes[0].Addr, t.TempDir()
 	now := time.Now().UTC().Format(time.RFC3339)
+	readersOwn := strings.NewReplacer("127.0.0.1:7400", addr, "2027-01-05T14:16:39.417Z", now, "2027-01-09T05:00:00Z", now, "$peers", "$PEERS", "order-60 card=tok_4242", "order-60 card=tok_60",
+		"2841007316", `"$(curl -s `+addr+`/v1/features | grep -om1 '"version": *[0-9]*' | tr -dc 0-9)"`)
 	shell := func(script string) ([]byte, error) {
-		script = strings.NewReplacer("127.0.0.1:7400", addr, "2027-01-05T14:16:39.417Z", now).Replace(script)
+		script = readersOwn.Replace(script)
 		const programs = `velocity() { "$BINARY" "$@"; }; curl() { command curl --noproxy '*' --fail --retry 6 "$@"; }; `
 		command := exec.CommandContext(devtest.Context(t), "sh", "-ec", programs+script)
 		command.Dir, command.Env = dir, append(os.Environ(), "BINARY="+devtest.Binary(t), "VELOCITY_ADDR="+addr, "XDG_CACHE_HOME="+dir, "NOW="+now,
