@@ -29,6 +29,8 @@ type pair struct {
 	rolls    []int        // the only ones that anyWiderStep makes
 
 	hiddenLoss bool // a region has gone back, and the active one may have yet to learn what that lost
+
+	afterStep func() // a further check, if it isn't nil
 }
 
 type sentEvent struct {
@@ -88,7 +90,9 @@ func (p *pair) okFeatures() (names []string) {
 
 // do takes a step, after which no cluster may vouch for an event that it lacks.
 func (p *pair) do(what string, step func()) {
-	p.step(what, step)
+	if p.step(what, step); p.afterStep != nil {
+		p.afterStep()
+	}
 	for i, s := range p.sites {
 		has := idsOf(s)
 		for _, f := range s.Map.Features.Features {

@@ -23,7 +23,10 @@ import (
 	"example.com/velocity/internal/testing/needs"
 )
 
-var regionSeeds = flag.Int("seeds", 24, "how many histories each seeded test tries")
+var (
+	regionSeeds = flag.Int("seeds", 24, "how many histories each seeded test tries")
+	firstSeed   = flag.Uint64("first-seed", 0, "where the histories with lifetimes begin")
+)
 
 // seedCount is for the seeded tests, which -short leaves out.
 func seedCount(t *testing.T) uint64 {

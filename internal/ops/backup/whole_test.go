@@ -30,7 +30,11 @@ const (
 )
 
 func definitionsOf(moreFields string, features ...string) *feature.Set {
-	return must.Get(featurefile.Parse("test", fmt.Appendf(nil, "fields: {card: key%s}\nfeatures: [%s]", moreFields, strings.Join(features, ", "))))
+	return parsed("", moreFields, features...)
+}
+
+func parsed(header, moreFields string, features ...string) *feature.Set {
+	return must.Get(featurefile.Parse("test", fmt.Appendf(nil, "%sfields: {card: key%s}\nfeatures: [%s]", header, moreFields, strings.Join(features, ", "))))
 }
 
 // twoRegions returns a source with some definitions, and a blank standby with the reference features.

@@ -67,11 +67,9 @@ type Cluster struct {
 
 	mu     sync.Mutex
 	uptime region.Uptime
-	log    [][]byte
-	// terms has each entry's, which a signature is of. Each return on a snapshot begins another.
-	terms []uint64
-	term  uint64
-	gone  int // entries that have expired from its start
+	log    []Entry
+	term   uint64 // of the next entry
+	gone   int    // entries that have expired from its start
 }
 
 // Start runs a cluster until the test ends.
@@ -112,35 +110,20 @@ func (c *Cluster) EditMap(edit func(*cluster.Map)) {
 }
 
 // Log returns every event that was stored, repeats included.
-func (c *Cluster) Log() [][]byte {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return slices.Clone(c.log)
-}
-
-func (c *Cluster) termsOfLog() []uint64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return slices.Clone(c.terms)
-}
-
-// Expire lets the log's first events go, as far as no feature needs them.
-func (c *Cluster) Expire() {
-	now, defs := c.Now(), c.Map.Features
-	for e := new(event.Event); len(c.log) > 0 && e.Decode(c.log[0]) == nil && e.Time < now-defs.Retention(); {
-		c.terms = c.terms[1:]
-		c.log, c.gone, c.KeptFrom = c.log[1:], c.gone+1, max(c.KeptFrom, now-defs.Reach())
-		c.Expired = func() bool { return true }
+func (c *Cluster) Log() (events [][]byte) {
+	for _, e := range c.Entries() {
+		events = append(events, e.Event)
 	}
+	return events
 }
 
 // Snapshot returns a function that puts the map and the log back as they are now. The cluster then has a break.
 func (c *Cluster) Snapshot() (goBack func()) {
-	m, log, terms, from := c.Map, c.Log(), c.termsOfLog(), c.Now()
+	m, log, from := c.Map, c.Entries(), c.Now()
 	return func() {
 		time.Sleep(time.Millisecond) // no cluster returns at the time at which it stopped
 		c.mu.Lock()
-		c.terms, c.term = slices.Clone(terms), c.term+1
+		c.term++
 		c.Map, c.log, c.Breaks, c.uptime = m, slices.Clone(log), nil, region.Uptime{}
 		if m.Coverage.ListsBreaks {
 			c.Map = m.Next()
@@ -156,10 +139,10 @@ func (c *Cluster) Snapshot() (goBack func()) {
 
 // SnapshotOfShards is Snapshot without the control shard, so the map stays as it is.
 func (c *Cluster) SnapshotOfShards() (goBack func()) {
-	log, terms, from := c.Log(), c.termsOfLog(), c.Now()
+	log, from := c.Entries(), c.Now()
 	return func() {
 		c.mu.Lock()
-		c.terms, c.term = slices.Clone(terms), c.term+1
+		c.term++
 		c.log, c.Breaks = slices.Clone(log), region.Breaks{{From: from, Until: c.Now()}}
 		c.mu.Unlock()
 		c.ReportBreaks()
@@ -259,8 +242,10 @@ func (n node) Import(_ context.Context, events [][]byte) error {
 	}
 	n.shared.mu.Lock()
 	defer n.shared.mu.Unlock()
-	n.shared.log = append(n.shared.log, events...)
-	n.shared.terms = append(n.shared.terms, slices.Repeat([]uint64{n.shared.term}, len(events))...)
+	now := n.shared.Now()
+	for _, e := range events {
+		n.shared.log = append(n.shared.log, Entry{Event: e, Logged: now, Groups: math.MaxUint64, term: n.shared.term})
+	}
 	return nil
 }
 
@@ -272,12 +257,12 @@ func (n node) Outranked(context.Context, cluster.ShardID, uint64, []event.Event)
 }
 
 func (n node) Rows(_ context.Context, shard cluster.ShardID, visit func(*event.Row) error) error {
-	for _, encoded := range n.shared.Log() {
+	for _, logged := range n.shared.Entries() {
 		var row event.Row
-		if err := errors.Join(row.Event.Decode(encoded), n.shared.Fault(n.id)); err != nil {
+		if err := errors.Join(row.Event.Decode(logged.Event), n.shared.Fault(n.id)); err != nil {
 			return err
 		}
-		if n.shared.ManyHomes || n.Map().Split(nil, &row.Event)[0].Shard == shard {
+		if !logged.Guest && (n.shared.ManyHomes || n.Map().Split(nil, &row.Event)[0].Shard == shard) {
 			row.Flags = event.Home
 		}
 		if n.shared.NoHomes {
@@ -328,13 +313,12 @@ func (n node) Tail(ctx context.Context, shard cluster.ShardID, q inspect.TailQue
 	end.Through = max(end.Through, q.After)
 	end.Expired, _ = n.Expired(shard)
 	end.CarriedUntil = n.shared.CarriedUntil
-	log, gone := n.shared.Log(), uint64(n.shared.gone)
-	terms := n.shared.termsOfLog()
+	log, gone := n.shared.Entries(), uint64(n.shared.gone)
 	sign := func(index uint64) entry.Signature {
 		if index <= gone || index > gone+uint64(len(log)) {
 			return entry.Signature{}
 		}
-		return entry.Signature{From: index, Sum: terms[index-gone-1]}
+		return entry.Signature{From: index, Sum: log[index-gone-1].term}
 	}
 	end.First, end.Last, end.Began, end.Ended = gone+1, gone+uint64(len(log)), sign(q.After), sign(end.Through)
 	if end.Breaks = n.shared.Breaks; n.shared.BreaksRead != nil {
