@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -69,7 +70,12 @@ func checkpointPath(r *run) string {
 	if r.StateDir == "" || r.DryRun || !allRegular(r.inputs) {
 		return ""
 	}
-	return filepath.Join(r.StateDir, fmt.Sprintf("import-%x", r.commandName()))
+	name := sha256.New()
+	name.Write(r.commandName())
+	for _, f := range r.cluster.Map.LatestFeatures().Features { // a new one may need rows that an earlier run left out, or that have expired
+		fmt.Fprintln(name, f.RuleName())
+	}
+	return filepath.Join(r.StateDir, fmt.Sprintf("import-%x", name.Sum(nil)[:8]))
 }
 
 func (l *ledger) load() error {

@@ -3,6 +3,7 @@ package importer
 import (
 	"fmt"
 	"maps"
+	"strings"
 	"testing"
 	"time"
 
@@ -118,5 +119,22 @@ func TestAnExportClosesALifetimesGapOnlyIfItReachesTheGapsStart(t *testing.T) {
 			t.Errorf("after a gap of %d days ago, the feature is %+v", gapDays, f)
 		}
 		expectDaysCovered(t, "after the import", promoted, map[string]int64{"old": 1000, "added": 1000})
+	}
+}
+
+func TestAResumedImportStartsOverForANewLifetime(t *testing.T) {
+	t.Parallel()
+	const month = "fields: {card: key}\nfeatures:\n  - {name: month, events: [auth], by: [card], window: 30d}\n"
+	c := startWith(t, month)
+	rows := fmt.Sprintf("id,type,time,card\nold,auth,%d,41\n", daysAgo(300)) + strings.Repeat(fmt.Sprintf("new,auth,%d,41\n", daysAgo(1)), 16382)
+	o := optionsFor(t, c, rows+fmt.Sprintf("txn,kind,at,12\nlast,auth,%d,41\n", daysAgo(2))) // which stops it after one batch
+	if first, err := Run(t.Context(), o); err == nil || !first.Resumable || first.Expired != 1 {
+		t.Fatalf("got %+v, %v", first, err)
+	}
+	lasting := startWith(t, month+"  - {name: first, events: [auth], by: [card], window: lifetime, first_seen: true}\n").Map.Features
+	c.Map.Features = must.Get(c.Map.Features.Evolve(lasting)).Backfilled(0, c.Now())
+	o.Reading.OneHeader, o.Resume = true, true
+	if second := must.Get(Run(t.Context(), o)); second.Resumed != 0 || second.Expired != 0 {
+		t.Errorf("got %+v", second)
 	}
 }
