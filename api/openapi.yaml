@@ -408,7 +408,7 @@ components:
         feature: { type: string }
         as_of: { type: string, format: date-time }
         window_start: { type: string, format: date-time, description: The window has no upper end. }
-        bucket_ms: { type: integer, format: int64 }
+        bucket_ms: { type: integer, format: int64, description: Zero for a lifetime feature. }
         value: { type: [integer, "null"], format: int64, description: What the replica serves. }
         recounted: { type: [integer, "null"], format: int64, description: What the buckets come to. }
         matches: { type: boolean }

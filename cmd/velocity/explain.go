@@ -124,8 +124,11 @@ func printExplanation(r *explain.Report, withFields bool) {
 		fmt.Printf("That leaves out %s logged later. Any that a restore or a retired shard brought may have counted.\n",
 			english.Plural(r.LoggedLater, "event", ""))
 	}
-	fmt.Printf("It rests on %s. Its window starts at %s, and has buckets of %v.\n",
-		english.Plural(r.TotalEvents, "event", ""), timeText(r.WindowStart), milliseconds(r.BucketMS))
+	if events := english.Plural(r.TotalEvents, "event", ""); r.BucketMS == 0 {
+		fmt.Printf("It rests on %s, and has every event since %s.\n", events, timeText(r.WindowStart))
+	} else {
+		fmt.Printf("It rests on %s. Its window starts at %s, and has buckets of %v.\n", events, timeText(r.WindowStart), milliseconds(r.BucketMS))
+	}
 	if r.Reset != nil {
 		fmt.Printf("That is without the events up to %s, when it was reset by the id %s.\n", timeText(r.Reset.Time), idText(r.Reset))
 	}

@@ -62,6 +62,9 @@ func (g *Figure) Explain(copies []Copy, page Page) *Report {
 		Value: g.Value, Recounted: g.valueOf(events), Positions: g.Positions,
 		Buckets: g.buckets(events), TotalEvents: len(events), Events: []Event{},
 	}
+	if f.IsLifetime {
+		r.BucketMS = 0
+	}
 	if reset != nil {
 		r.Reset = new((&Figure{Feature: f.Resets, AsOf: g.AsOf, Positions: g.Positions}).describe(*reset))
 		r.Reset.Value = 0

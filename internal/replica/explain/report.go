@@ -36,7 +36,7 @@ type Report struct {
 	Feature     string    `json:"feature"`
 	AsOf        time.Time `json:"as_of"`
 	WindowStart time.Time `json:"window_start"`
-	BucketMS    int64     `json:"bucket_ms"`
+	BucketMS    int64     `json:"bucket_ms"` // zero for a lifetime
 
 	Value     *int64 `json:"value"`     // as the replica serves it
 	Recounted *int64 `json:"recounted"` // what the buckets come to

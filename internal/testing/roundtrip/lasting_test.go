@@ -184,7 +184,7 @@ func TestLastValuesAndLifetimesCountAlikeWhereverTheLogGoes(t *testing.T) {
 	for want, args := range map[int64][]string{101: {"second", "card=c1"}, 2: {"same", "card=c1", "device=d1"}, 9001: {"largest", "card=c1"}} {
 		var report explain.Report
 		must.Succeed(t, json.Unmarshal([]byte(velocity(t, node, append([]string{"explain", "--json"}, args...)...).Stdout), &report))
-		if !report.Matches || *report.Value != want {
+		if days := time.Since(report.WindowStart).Hours() / 24; !report.Matches || *report.Value != want || args[0] == "largest" && int(days) != 900 {
 			t.Errorf("explain %q has %+v", args, report)
 		}
 	}
