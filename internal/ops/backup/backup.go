@@ -152,7 +152,7 @@ func (w *Writer) step(ctx context.Context) (more bool, err error) {
 	if gaps := w.last.lostRounds(); len(gaps) > 0 {
 		w.tell(ctx, r.ended, "what it may have lost", &control.NoteLostRounds{Gaps: gaps})
 	}
-	return r.more || r.demoting || r.foundRollback, err
+	return r.more || r.demoting || r.foundRollback || len(r.Trash) > 0, err
 }
 
 func (w *Writer) replace(ctx context.Context, next manifest) error {

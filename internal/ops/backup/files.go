@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -24,8 +25,9 @@ const listSize = 64
 type file struct {
 	Name   string `json:"name"`
 	SHA256 string `json:"sha256"`
-	Level  int    `json:"level,omitempty"` // zero unless it is a list
-	Round  int64  `json:"round"`           // that added it, or the last that is in it
+	Level  int    `json:"level,omitempty"`  // zero unless it is a list
+	Round  int64  `json:"round"`            // that added it, or the last that is in it
+	Due    int64  `json:"due_ms,omitempty"` // the least Latest of a list's parts. Release 0.6 wrote none
 	span
 }
 
@@ -145,6 +147,7 @@ func (e *edit) writeList(ctx context.Context, files []file, level int) (file, er
 	content, _ := json.Marshal(files) // names and numbers always encode
 	list, err := e.write(ctx, content)
 	list.Level, list.Round, list.span = level, files[len(files)-1].Round, spanOf(files)
+	list.Due = slices.MinFunc(files, func(a, b file) int { return cmp.Compare(a.due(), b.due()) }).due()
 	return list, err
 }
 
@@ -161,56 +164,6 @@ func (e *edit) fold(ctx context.Context, files []file) (folded []file, _ error) 
 		}
 	}
 	return folded, nil
-}
-
-// prune returns the files without the parts that have no event from PrunedTo on, unless lifetime features need them.
-// It writes anew each list that had one.
-func (e *edit) prune(ctx context.Context, files []file) (kept []file, _ error) {
-	for _, f := range files {
-		switch {
-		case f.Level == 0 && f.Latest < e.PrunedTo && !e.Evidence.needs(f.Round, e.PrunedTo):
-			e.Dropped, e.Pruned = append(e.Dropped, f.Name), true
-			e.LetGo = pruning{max(e.LetGo.Round, f.Round), max(e.LetGo.Latest, f.Latest)}
-		case f.Level == 0 || f.Earliest >= e.PrunedTo:
-			kept = append(kept, f)
-		default:
-			left, err := e.pruneList(ctx, f)
-			if err != nil {
-				return nil, err
-			}
-			kept = append(kept, left...)
-		}
-	}
-	return kept, nil
-}
-
-// pruneList returns what takes a list's place: itself, a shorter one, or nothing.
-func (e *edit) pruneList(ctx context.Context, list file) ([]file, error) {
-	before, err := list.readList(ctx, e.store)
-	if err != nil {
-		return nil, err
-	}
-	after, err := e.prune(ctx, before)
-	if err != nil || slices.EqualFunc(before, after, func(a, b file) bool { return a.Name == b.Name }) {
-		return []file{list}, err
-	}
-	e.Dropped = append(e.Dropped, list.Name)
-	if len(after) == 0 {
-		return nil, nil
-	}
-	list, err = e.writeList(ctx, after, list.Level)
-	return []file{list}, err
-}
-
-// tidy deletes what the manifest's round has dropped, and what other attempts at that round have left.
-func (m *manifest) tidy(ctx context.Context, store objects.Store) error {
-	found, err := store.List(ctx, prefixOf(m.Serial))
-	for _, name := range slices.Concat(m.Dropped, found) {
-		if err == nil && !slices.Contains(m.Added, name) {
-			err = store.Delete(ctx, name)
-		}
-	}
-	return err
 }
 
 type missingError struct{ file }

@@ -101,5 +101,8 @@ func (w *whole) soundSince(defs *feature.Set, f *feature.Feature, since int64) i
 		since = cmp.Or(w.Coverage.UpgradedAt, w.Note.AsOf)
 	}
 	logFrom := max(w.Note.AsOf-defs.Reach(), defs.EndOfGaps(w.Lasting, f))
+	if len(defs.Types) > 1 { // an import may have dated it by the rows of another type
+		return max(since, logFrom)
+	}
 	return max(since, min(w.Coverage.FollowedUntil(w.Note.AsOf), logFrom))
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"example.com/velocity/internal/model/cluster"
@@ -42,8 +43,6 @@ type rounds struct {
 	From    int64 `json:"from"`
 	Through int64 `json:"through"`
 }
-
-func (r rounds) has(round int64) bool { return r.From <= round && round <= r.Through }
 
 // heldFrom returns the time from which the backup has every event that a lifetime feature reads, with its earliest copy.
 func (m *manifest) heldFrom(defs *feature.Set, f *feature.Feature) int64 {
@@ -127,10 +126,18 @@ func (e *evidence) releaseFormer(view current.View) {
 	}
 }
 
-// needs reports whether lifetime features keep a round whose events are all from before a horizon.
+// needs reports whether lifetime features keep some or all of a few rounds, even if their events are from before a horizon.
 // With any such feature, rounds go in their order, as a log's entries do. So no copy outlasts a later one that displaced it.
-func (e *evidence) needs(round, horizon int64) bool {
-	return e.Former.has(round) || e.NeededFrom != 0 && round >= min(e.NeededFrom, horizon)
+func (e *evidence) needs(asked rounds, horizon int64) (some, all bool) {
+	needed := []rounds{e.Former}
+	if e.NeededFrom != 0 {
+		needed = append(needed, rounds{min(e.NeededFrom, horizon), math.MaxInt64})
+	}
+	for _, r := range needed {
+		some = some || r.From <= asked.Through && asked.From <= r.Through
+		all = all || r.From <= asked.From && asked.Through <= r.Through
+	}
+	return some, all
 }
 
 // lifetimeGaps returns the gaps that a pass leaves in the cluster's lifetime features, which has had the rounds up to one.
