@@ -41,7 +41,7 @@ The first version passed every scenario that was written by hand. `TestALifetime
 ## Backups
 
 A backup drops a part by the times of its events, and a carried copy is old when it arrives. So with lifetime features it also keeps its parts by their rounds, from the time that every shard has carried.
-One that has missed events vouches for a later `since` until the shards have carried those.
+One that has missed events vouches for a later `since` until the shards have carried those. That reckoning had holes, and [a proof](proving-since.md) has replaced it.
 
 ## Exports
 
