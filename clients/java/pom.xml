@@ -4,7 +4,7 @@
 
   <groupId>com.example.velocity</groupId>
   <artifactId>velocity-client</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <description>A client of Velocity, the velocity counter, for scorers</description>
 
   <properties>

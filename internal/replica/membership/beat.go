@@ -67,7 +67,7 @@ type beat struct {
 	givesNoValues          bool // likewise
 	aside                  bool // that is because it has stepped aside, so it takes writes only while it finds itself needed
 	slowDisk               bool // a write of its log has lately taken long
-	retiredFlag            bool // ignored. Release 0.5 always sets it, so its bit can't be used again
+	retiredFlag            bool // ignored. The last release always sets it, so its bit can't be used again
 
 	needsReminders bool // not sent; see NeedsReminders
 }
@@ -95,7 +95,7 @@ func (b *beat) Append(dst []byte) []byte {
 	return b.appendHistory(append(dst, unused))
 }
 
-// unused fills a field that has lost its meaning. The fields are positional, so release 0.5 still expects it.
+// unused fills a field that has lost its meaning. The fields are positional, so the last release still expects it.
 const unused = 0
 
 func appendReminder(dst []byte, r trust.Reminder) []byte {

@@ -56,7 +56,7 @@ const (
 	Alone Flags = 1 << iota
 	// Again says that the events were sent before, so that the node's meters count them once.
 	Again
-	// Warns asks that the figures say which rows are Outranked. A coordinator of release 0.5 can't read that.
+	// Warns asks that the figures say which rows are Outranked.
 	Warns
 	// These are set only in the encoding.
 	hasWindows

@@ -97,7 +97,7 @@ type Answer struct {
 	AsOf      int64
 }
 
-// These share a byte of an Answer. Release 0.5 takes either for a duplicate, which an outranked event is.
+// These share a byte of an Answer.
 const (
 	answerDuplicate = 1 << iota
 	answerOutranked
