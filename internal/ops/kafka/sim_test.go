@@ -24,6 +24,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/testing/must"
@@ -171,12 +172,20 @@ func (w *world) stopAll() {
 	}
 }
 
-// emptyGroup stops the consumers, and waits until the brokers have given up on those that were killed.
+// emptyGroup stops the consumers, and removes those that were killed from the group.
 func (w *world) emptyGroup() {
 	w.stopAll()
 	for g := w.brokers.GroupInfo("g"); g != nil && len(g.Members) > 0; g = w.brokers.GroupInfo("g") {
-		time.Sleep(time.Second)
+		leave := kmsg.LeaveGroupRequest{Group: "g", Members: []kmsg.LeaveGroupRequestMember{{MemberID: g.Members[0].MemberID}}}
+		must.Get(leave.RequestWith(w.t.Context(), w.client))
 	}
+}
+
+// hasGhost reports that the group has more members than there are consumers. Unlike Kafka, kfake never gives up on a member
+// that was killed while it waited to join.
+func (w *world) hasGhost() bool {
+	running := slices.DeleteFunc(slices.Clone(w.members[:]), func(m *member) bool { return m == nil })
+	return len(w.brokers.GroupInfo("g").Members) > len(running)
 }
 
 // supervise starts each consumer that has exited again, and may let it skip.
@@ -402,11 +411,10 @@ func (w *world) settle() {
 	}
 	for waited, quiet := 0, 0; quiet < 5; waited++ {
 		if waited == 600 {
-			w.t.Fatal("the group doesn't catch up")
+			w.t.Fatalf("the group doesn't catch up: %+v", w.brokers.GroupInfo("g"))
 		}
 		time.Sleep(time.Second)
-		// kfake puts off a rebalance's deadline at each join, so members that were killed in one can hold it up for ever.
-		if waited == 200 && len(w.brokers.GroupInfo("g").Members) > len(w.members) {
+		if waited == 200 && w.hasGhost() {
 			w.emptyGroup()
 			w.start(0, true)
 		}

@@ -107,7 +107,10 @@ func (l simLink) Load(_ context.Context, events []*intake.Event, _ importer.Scru
 	results := make([]importer.Result, len(events))
 	return results, l.ask(func(c *simCluster) {
 		for i, e := range events {
-			results[i].Mistake = new(intake.Request).Record(c.defs, event.NewHasher(nil), e, c.now())
+			var request intake.Request
+			if results[i].Mistake = request.Record(c.defs, event.NewHasher(nil), e, c.now()); results[i].Mistake == nil {
+				results[i].Mistake = request.Choose(e.Windows, c.now())
+			}
 			if _, has := c.stored[e.ID]; !has && results[i].Mistake == nil {
 				c.stored[e.ID] = c.now()
 			}
