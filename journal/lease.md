@@ -52,5 +52,5 @@ Its first version failed 2 of 300, for a cause that has nothing to do with lease
 
 ## What it leaves
 
-- A standby learns of the lease by its next restore. One that is promoted before then doesn't take it.
-- A region that returns on snapshots from before the lease was turned on doesn't know of it, until `backup --lease` runs.
+- A standby that has yet to restore the lease, and can't read the backup, doesn't take it. If it can read the backup, [it does](bugs/0.6-leads-5-promotion-skips-a-lease-that-the-backup-names.md).
+- A region that returns on snapshots from before the lease was turned on doesn't know of it [until its `backup` or `restore` runs](bugs/0.6-leads-6-snapshots-turn-the-lease-off.md).

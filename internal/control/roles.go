@@ -74,10 +74,8 @@ type SetLease struct {
 // Apply implements Change.
 func (c *SetLease) Apply(m *cluster.Map, now int64) (*cluster.Map, error) {
 	return c.changeRole(m, func(t *region.Table) {
-		if c.URL == "" {
-			t.Lease = region.Lease{}
-		} else if c.URL != t.Lease.URL {
-			t.Lease = region.Lease{URL: c.URL, Since: now}
+		if c.URL == "" || c.URL != t.Lease.URL { // a lease that the cluster has forgotten can be turned off too
+			t.Lease = region.Lease{URL: c.URL, Since: max(now, t.Lease.Since+1)}
 		}
 	})
 }

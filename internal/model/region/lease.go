@@ -1,6 +1,9 @@
 package region
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// LeaseFor is how long one renewal of a lease holds. It outlasts several failed ones, and a restart of the command that renews it.
@@ -15,8 +18,20 @@ const (
 // It is off by default, since an outage of that store or of "velocity backup --follow" for 15 s then refuses all events.
 // Turn it on if callers may still reach a region that you have given up, and the store is in a third region. See journal/lease.md.
 type Lease struct {
-	URL   string `json:"url"`
-	Since int64  `json:"since_ms"` // when it was turned on
+	URL   string `json:"url"`      // empty while it is off
+	Since int64  `json:"since_ms"` // when it was turned on or off. Release 0.6 turns it off with zero
+}
+
+// Replaces reports that a lease was turned on after another, in a place of its own.
+func (l Lease) Replaces(other Lease) bool {
+	return l.URL != "" && l.URL != other.URL && l.Since > other.Since
+}
+
+// HasForgotten reports that the cluster lacks a lease which was turned on during one of its breaks, so its disks have gone back.
+func (t *Table) HasForgotten(l Lease) bool {
+	return l.Replaces(t.Lease) && slices.ContainsFunc(t.Breaks, func(b Break) bool {
+		return b.From-ClocksAgree <= l.Since && l.Since-ClocksAgree <= b.Until
+	})
 }
 
 // LeaseEnd returns a time until which no other cluster can be active, or Whole if the table needs no lease.

@@ -179,7 +179,7 @@ func (t *Table) EndRestore(self string, s *Source, now int64) {
 	if g := t.findGap(s.Cluster); g != nil && s.Cluster != self && s.Table.Term >= g.Term {
 		t.settleSourcesGap(self, s, g)
 	}
-	if t.ListsBreaks && t.TakesFeaturesOf(self, s) {
+	if t.ListsBreaks && t.TakesFeaturesOf(self, s) && !s.Table.HasForgotten(t.Lease) {
 		t.Lease = s.Table.Lease
 	}
 	if t.follows(self, l) {

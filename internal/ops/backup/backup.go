@@ -145,6 +145,7 @@ func (w *Writer) step(ctx context.Context) (more bool, err error) {
 	if w.unsure || len(w.last.Dropped) > 0 {
 		err = w.last.tidy(ctx, w.Store)
 	}
+	w.restoreLease(ctx, r.ended)
 	w.tell(ctx, r.ended, "where its backup is", &control.NoteBackup{Place: region.Place{URL: w.Store.URL(), ID: w.last.ID}})
 	if w.last.Rewinds != 0 {
 		w.tell(ctx, r.ended, "that it has gone back", &control.GoBack{Before: w.last.Rewinds})

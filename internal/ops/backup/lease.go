@@ -40,12 +40,12 @@ type leaseFile struct {
 	tag   string
 }
 
-// readLease takes a missing file for a new lease only if the cluster has none. Otherwise its place may just not be mounted.
-func readLease(ctx context.Context, store objects.Store, m *cluster.Map) (f leaseFile, _ error) {
+// readLease takes a missing file for a new lease only if none is known. Otherwise its place may just not be mounted.
+func readLease(ctx context.Context, store objects.Store, m *cluster.Map, known region.Lease) (f leaseFile, _ error) {
 	line := cmp.Or(m.Coverage.Line, m.ID)
 	data, tag, err := store.Get(ctx, leaseName)
 	switch f.store, f.tag = store, tag; {
-	case errors.Is(err, fs.ErrNotExist) && m.Coverage.Lease.URL == "":
+	case errors.Is(err, fs.ErrNotExist) && known.URL == "":
 		f.Line = line
 	case err != nil:
 		return f, fmt.Errorf("the lease at %s can't be read: %w", store.URL(), err)
@@ -145,7 +145,7 @@ func (k *LeaseKeeper) renew(ctx context.Context) error {
 
 // renewLease only reads the lease of a cluster that has been demoted or overtaken.
 func renewLease(ctx context.Context, store objects.Store, m *cluster.Map, now int64) (leaseFile, error) {
-	f, err := readLease(ctx, store, m)
+	f, err := readLease(ctx, store, m, m.Coverage.Lease)
 	switch t := &m.Coverage; {
 	case err != nil || t.Standby != nil || t.IsOvertakenBy(m.ID, f.Mark):
 		return f, err
@@ -172,14 +172,23 @@ func (w *Writer) leaseEndedBy(ctx context.Context, m *cluster.Map, at int64) (in
 type leaseTaker struct {
 	Promotion
 	store objects.Store
+	known region.Lease // to the standby, or to its source's backup
 }
 
 // ErrLease is the cause of a promotion's failure if the lease can't be had.
 var ErrLease = errors.New("the promotion needs the lease")
 
-func (p Promotion) openLease(m *cluster.Map) (l leaseTaker, err error) {
-	l.Promotion = p
-	if url := cmp.Or(p.Lease, m.Coverage.Lease.URL); url != "" && url != NoLease {
+// openLease also goes by the source's backup, which may name a lease that no restore has brought yet.
+func (p Promotion) openLease(m *cluster.Map, source sourceBackup) (l leaseTaker, err error) {
+	l.Promotion, l.known = p, m.Coverage.Lease
+	if named := source.lease(); named.URL != "" && (l.known.URL == "" || named.Replaces(l.known)) {
+		l.known = named
+	}
+	if original := source.original(m.ID); original != "" && l.known.URL != "" && p.Lease == "" {
+		return l, fmt.Errorf(`the backup at %s may be a copy, since its cluster writes to %s and knows nothing of this standby. `+
+			`For a test on a copy, add --yes --lease off. To stop that cluster and replace it, add --lease %s`, source.store.URL(), original, l.known.URL)
+	}
+	if url := cmp.Or(p.Lease, l.known.URL); url != "" && url != NoLease {
 		if l.store, err = p.OpenLease(url); err != nil {
 			return l, fmt.Errorf("%w: %w", ErrLease, err)
 		} else if !m.Coverage.ListsBreaks {
@@ -194,7 +203,7 @@ func (l leaseTaker) yieldToHolder(ctx context.Context, view current.View) (curre
 	if l.store == nil {
 		return view, nil
 	}
-	f, err := inTime(ctx, finalWithin, func(ctx context.Context) (leaseFile, error) { return readLease(ctx, l.store, view.Map) })
+	f, err := inTime(ctx, finalWithin, func(ctx context.Context) (leaseFile, error) { return readLease(ctx, l.store, view.Map, l.known) })
 	if err != nil {
 		return view, fmt.Errorf("%w: %w", ErrLease, err)
 	}
@@ -212,7 +221,7 @@ func (l leaseTaker) take(ctx context.Context, m *cluster.Map, term uint64, claim
 			return err
 		}
 		f, err := inTime(ctx, finalWithin, func(ctx context.Context) (leaseFile, error) {
-			f, err := readLease(ctx, l.store, m)
+			f, err := readLease(ctx, l.store, m, l.known)
 			switch {
 			case err != nil:
 				return f, err
@@ -244,7 +253,7 @@ func (l leaseTaker) record(ctx context.Context, m *cluster.Map) (*cluster.Map, e
 	if l.store != nil {
 		url = l.store.URL()
 	}
-	if url == m.Coverage.Lease.URL {
+	if url == m.Coverage.Lease.URL && l.Lease != NoLease {
 		return m, nil
 	}
 	return l.Cluster.Change(ctx, m, &control.SetLease{URL: url})

@@ -7,9 +7,11 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/ops/objects"
 	"example.com/velocity/internal/testing/must"
@@ -161,5 +163,100 @@ func TestAStandbyOfARegionWhoseLeaseHasEndedVouchesForNothingSince(t *testing.T)
 	r.step("follow the region that is cut off", func() { r.passOn(cutOff, third) })
 	if asOf := third.Map.Coverage.Standby.AsOf; asOf != cutOff.LeaseEnd() {
 		t.Errorf("it has every event until %d, and the lease ended at %d", asOf, cutOff.LeaseEnd())
+	}
+}
+
+// lateLease returns two regions that have met. The first has then taken its snapshots, and turned a lease on.
+func lateLease(t *testing.T) (r *regions, first, second *site, goBack func()) {
+	r, first, second = following(t)
+	r.exchange()
+	goBack = first.Snapshot()
+	r.lease = filepath.Join(t.TempDir(), "lease")
+	r.step("turn the lease on", func() { must.Succeed(t, first.renew(r.lease)); first.backUp() })
+	return r, first, second, goBack
+}
+
+func TestAPromotionTakesALeaseThatOnlyTheBackupNames(t *testing.T) {
+	r, first, second, _ := lateLease(t)
+	must.Succeed(t, os.Rename(r.lease, r.lease+".away"))
+	if _, err := r.promotion(second, true).Run(t.Context()); !errors.Is(err, ErrLease) {
+		t.Errorf("while the lease isn't mounted, got %v", err)
+	}
+	must.Succeed(t, os.Rename(r.lease+".away", r.lease))
+	if r.promote(second, true); first.takesEvents() || !second.takesEvents() || second.Map.Coverage.Lease.URL == "" {
+		r.fail("the promotion hasn't waited for the lease, or doesn't hold it")
+	}
+}
+
+func TestALeaseOutlastsAReturnOnSnapshotsUntilItIsTurnedOff(t *testing.T) {
+	ways := map[string]func(r *regions, first, second *site){
+		"by a backup": func(_ *regions, first, _ *site) { first.backUp() },
+		"by a backup, before the map has the break": func(_ *regions, first, _ *site) {
+			first.EditMap(func(m *cluster.Map) { m.Coverage.Breaks = nil })
+			first.backUp()
+		},
+		"by a restore of its own backup": func(r *regions, first, _ *site) { r.restore(first, first) },
+		"by its standby, if the backup is lost too": func(r *regions, first, second *site) {
+			first.loseBackup()
+			first.backUp()
+			r.restore(second, first)
+			second.backUp()
+			r.restore(first, second)
+		},
+	}
+	for name, regain := range ways {
+		t.Run(name, func(t *testing.T) {
+			r, first, second, goBack := lateLease(t)
+			r.exchange()
+			lease := first.Map.Coverage.Lease.URL
+			r.wait(time.Minute)
+			goBack()
+			if regain(r, first, second); first.Map.Coverage.Lease.URL != lease || second.Map.Coverage.Lease.URL != lease {
+				r.fail("a region has lost the lease")
+			}
+			off := r.promotion(first, true)
+			off.Lease = NoLease
+			must.Get(off.Run(t.Context()))
+			for range 2 {
+				if r.exchange(); first.Map.Coverage.Lease.URL != "" || second.Map.Coverage.Lease.URL != "" {
+					r.fail("the lease has outlasted the operator's word")
+				}
+			}
+		})
+	}
+}
+
+func TestALeaseThatTheLastReleaseTurnedOffStaysOff(t *testing.T) {
+	r, first, second, _ := lateLease(t)
+	r.exchange()
+	first.EditMap(func(m *cluster.Map) { m.Coverage.Lease = region.Lease{} })
+	r.wait(time.Minute)
+	first.Snapshot()() // a power cut
+	if r.exchange(); first.Map.Coverage.Lease.URL != "" || second.Map.Coverage.Lease.URL != "" {
+		r.fail("a region has the lease")
+	}
+}
+
+func TestAPromotionOnACopyOfTheBackupTakesTheLeaseOnlyIfItIsNamed(t *testing.T) {
+	t.Parallel()
+	r := newRegions(t, 3)
+	source, tests := r.sites[0], r.sites[1:]
+	r.lease = filepath.Join(t.TempDir(), "lease")
+	must.Succeed(t, source.renew(r.lease))
+	source.backUp()
+	source.backUp()
+	for i, lease := range []string{NoLease, r.lease} {
+		copied := source.elsewhere()
+		must.Succeed(t, os.CopyFS(copied.dir, os.DirFS(source.dir)))
+		r.restore(tests[i], copied)
+		promotion := r.promotion(tests[i], true)
+		if _, err := promotion.Run(t.Context()); !strings.Contains(fmt.Sprint(err), "may be a copy") {
+			t.Errorf("got %v", err)
+		}
+		promotion.Lease = lease
+		must.Get(promotion.Run(t.Context()))
+		if must.Succeed(t, source.renew("")); source.takesEvents() != (lease == NoLease) {
+			r.fail("the source is in the wrong role with the lease " + lease)
+		}
 	}
 }

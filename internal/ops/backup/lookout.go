@@ -71,6 +71,8 @@ func (l *Lookout) look(ctx context.Context) error {
 		return errors.New(`it follows another backup; see "velocity status"`)
 	case m.Coverage.IsOvertakenBy(m.ID, own.Mark):
 		return l.yield(ctx, m, own.Mark)
+	case own.Table.Lease.Replaces(m.Coverage.Lease): // only the lease may have the mark
+		return errors.New("the backup names a lease that the cluster has yet to get back")
 	}
 	for _, f := range standbys {
 		if mark := l.unmarkedPromotion(ctx, f.URL, m); mark != nil {

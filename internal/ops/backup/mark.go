@@ -73,6 +73,9 @@ func (p *pass) settleRoles(ctx context.Context) error {
 			p.warn(`the backup can't be told of this cluster's promotion, so run "velocity demote" on its source`, "error", err)
 		}
 	}
+	if err := p.restoreLease(ctx); err != nil {
+		return err
+	}
 	p.noteStandby(ctx)
 	return nil
 }

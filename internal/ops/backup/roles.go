@@ -1,10 +1,12 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"example.com/velocity/internal/control"
@@ -111,14 +113,18 @@ func (p Promotion) Run(ctx context.Context) (Promoted, error) {
 	} else if view.Map.Coverage.Standby == nil {
 		return p.stayActive(ctx, view.Map)
 	}
-	lease, err := p.openLease(view.Map)
+	source := p.readBackup(ctx, view.Map)
+	lease, err := p.openLease(view.Map, source)
 	if err != nil {
 		return Promoted{}, err
 	}
 	if view, err = lease.yieldToHolder(ctx, view); err != nil {
 		return Promoted{}, err
 	}
-	found := p.mark(ctx, view)
+	found := marking{unclaimed: source.unread} // so no mark is left in a backup that may name another lease
+	if source.unread == nil {
+		found = p.mark(ctx, view)
+	}
 	switch {
 	case p.Force:
 	case found.unsure:
@@ -139,6 +145,11 @@ func (p Promotion) Run(ctx context.Context) (Promoted, error) {
 	}
 	if err := lease.take(ctx, view.Map, term, report.Claimed); err != nil {
 		return Promoted{}, err
+	}
+	if lease.store != nil { // first, since a second run would find the cluster active and leave it without
+		if _, err := lease.record(ctx, view.Map); err != nil {
+			return Promoted{}, err
+		}
 	}
 	if report.Map, err = p.Cluster.Change(ctx, view.Map, &control.Promote{Past: found.overtaken, Claimed: report.Claimed}); err == nil {
 		report.Map, err = lease.record(ctx, report.Map)
@@ -198,12 +209,61 @@ func inTime[T any](ctx context.Context, limit time.Duration, call func(context.C
 	}
 }
 
+// patience is how long the promotion waits for its source's backup.
+func (p Promotion) patience() time.Duration {
+	if p.Force {
+		return markWithin
+	}
+	return claimWithin
+}
+
+// A sourceBackup is the backup in which a standby would leave its mark. If that can't be had, it has only the reason.
+type sourceBackup struct {
+	opened
+	store  objects.Store
+	unread error
+}
+
+func (p Promotion) readBackup(ctx context.Context, m *cluster.Map) sourceBackup {
+	place := m.Coverage.Standby.Backup
+	if place.URL == "" {
+		return sourceBackup{unread: cmp.Or(whyNotFinal(m), errors.New("this standby knows of no backup to claim"))}
+	}
+	store, err := p.Open(place.URL)
+	var b opened
+	if err == nil {
+		b, err = inTime(ctx, min(p.patience(), finalWithin), func(ctx context.Context) (opened, error) { return openBackup(ctx, store) })
+	}
+	if err == nil && b.ID != place.ID {
+		err = errors.New("it is not the backup that this cluster knows")
+	}
+	if err != nil {
+		return sourceBackup{unread: fmt.Errorf("the backup at %s can't be read: %w", place.URL, err)}
+	}
+	return sourceBackup{opened: b, store: store}
+}
+
+// original returns where the source writes this backup, if it may be a copy that a test has restored. Otherwise it returns "".
+// Machines may have different names for one place, so a standby that the source knows of is never taken for a test.
+func (s *sourceBackup) original(self string) (url string) {
+	if s.Whole == nil || s.ClusterID == self {
+		return ""
+	}
+	own := &s.Whole.Coverage.Own
+	if slices.ContainsFunc(own.Followed, func(f region.Follower) bool { return f.Cluster == self }) || own.HasBackedUpTo(s.store.URL()) {
+		return ""
+	}
+	for _, place := range own.Places {
+		if place.ID == s.ID {
+			url = place.URL
+		}
+	}
+	return url
+}
+
 // mark starts again whenever another promotion has written first.
 func (p Promotion) mark(ctx context.Context, view current.View) marking {
-	limit := claimWithin
-	if p.Force {
-		limit = markWithin
-	}
+	limit := p.patience()
 	for deadline := time.Now().Add(limit); ; time.Sleep(lookEvery) {
 		if found := p.tryMark(ctx, view, limit); !errors.Is(found.unclaimed, objects.ErrChanged) || time.Now().After(deadline) {
 			return found
@@ -213,20 +273,11 @@ func (p Promotion) mark(ctx context.Context, view current.View) marking {
 
 func (p Promotion) tryMark(ctx context.Context, view current.View, limit time.Duration) (found marking) {
 	m, standby := view.Map, view.Map.Coverage.Standby
-	if standby.Backup.URL == "" {
-		return marking{unclaimed: whyNotFinal(m)}
+	source := p.readBackup(ctx, m)
+	if source.unread != nil {
+		return marking{unclaimed: source.unread}
 	}
-	store, err := p.Open(standby.Backup.URL)
-	var b opened
-	if err == nil {
-		b, err = inTime(ctx, min(limit, finalWithin), func(ctx context.Context) (opened, error) { return openBackup(ctx, store) })
-	}
-	if err == nil && b.ID != standby.Backup.ID {
-		err = errors.New("it is not the backup that this cluster knows")
-	}
-	if err != nil {
-		return marking{unclaimed: fmt.Errorf("the backup at %s can't be read: %w", standby.Backup.URL, err)}
-	}
+	b, store := source.opened, source.store
 	ours := region.Mark{By: m.ID, Term: m.Coverage.Term + 1, At: view.Clock.Millis()}
 	found.unclaimed = whyNotFinal(m)
 	if differs := b.checkFeatures(m); differs != nil && found.unclaimed != nil {
@@ -247,7 +298,7 @@ func (p Promotion) tryMark(ctx context.Context, view current.View, limit time.Du
 		return found
 	}
 	b.mark.Past = found.overtaken
-	_, err = inTime(ctx, limit, func(ctx context.Context) (any, error) { return nil, b.mark.replace(ctx, store, ours) })
+	_, err := inTime(ctx, limit, func(ctx context.Context) (any, error) { return nil, b.mark.replace(ctx, store, ours) })
 	if err != nil && !errors.Is(err, objects.ErrChanged) {
 		stored, _ := inTime(ctx, min(limit, finalWithin), func(ctx context.Context) (markFile, error) { return readMark(ctx, store, b.ID) })
 		if stored.Mark == ours { // only the answer was lost
