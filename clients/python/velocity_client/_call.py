@@ -7,14 +7,10 @@ from time import monotonic
 
 from ._connection import Attempt
 from ._endpoint import Endpoint
-from ._messages import Request
-from ._reply import Empty, MistakeError, Ok, Reply, Stale, Unavailable
+from ._messages import FAULTS, Request, reasons_of
+from ._reply import Empty, MistakeError, Ok, Reply
 from ._state import State, clocks_agree, withholds_time
 
-# The flags that another address may not have. "overloaded" isn't one: a second send would only add to the load.
-_LOCAL_REASONS = frozenset(
-    ("timeout", "no_majority", "catching_up", "disk", "clock_skew", "unauthenticated", "standby")
-)
 _PROMPT_SECONDS = 0.25  # what a server allows a stamp for its way
 
 
@@ -75,10 +71,10 @@ class Call:
             self._untried.clear()
             if not (self.request.time and any(other.sent and not other.answer for other in self._attempts)):
                 self._end()
-        elif "overloaded" in (reasons := _reasons(answer)):
+        elif "overloaded" in (reasons := reasons_of(answer.features.values())):  # a second send would add to it
             attempt.endpoint.avoid()
             self._untried.clear()
-        elif answer.missing_reason != "absent" or reasons & _LOCAL_REASONS:
+        elif answer.missing_reason != "absent" or reasons & FAULTS:
             attempt.endpoint.avoid()
             if self._may_repeat and attempt.sent and answer.missing_reason == "unreachable":
                 self._untried.append(attempt.endpoint)  # it may only have closed an idle connection
@@ -120,10 +116,6 @@ def _came_too_late(attempt: Attempt, reply: Reply) -> bool:
         return False
     now, offset = monotonic(), attempt.call.request.clock_offset()
     return now - attempt.sent_at > _PROMPT_SECONDS and clocks_agree(reply.as_of, attempt.sent_at + offset, now + offset)
-
-
-def _reasons(reply: Reply) -> set[str]:
-    return {feature.reason for feature in reply.features.values() if isinstance(feature, (Stale, Unavailable))}
 
 
 def _merit(reply: Reply) -> tuple[int, bool, bool, bool]:

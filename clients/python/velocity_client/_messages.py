@@ -2,7 +2,7 @@
 
 import json
 import time as clock
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from typing import Any
@@ -10,6 +10,11 @@ from typing import Any
 from ._reply import Empty, Feature, FieldWarning, MistakeError, Ok, Outcome, Reply, Stale, Unavailable, WindowValue
 
 Fields = Mapping[str, str | int | bool | None]
+
+# The reasons that come of a fault, which another address may not have.
+FAULTS = frozenset(
+    ("timeout", "no_majority", "catching_up", "disk", "clock_skew", "unauthenticated", "standby", "overloaded")
+)
 
 _EPOCH = datetime.fromtimestamp(0, UTC)
 _MILLISECOND = timedelta(milliseconds=1)
@@ -140,19 +145,26 @@ def _decode_reply(request: Request, message: Any) -> Reply:
     outcome = message["outcome"] if request.time else None
     features = {name: _decode_feature(feature) for name, feature in message["features"].items()}
     warnings = [FieldWarning(warning["field"], warning["message"]) for warning in message.get("warnings", ())]
+    windows = {name: _decode_window(window) for name, window in message.get("windows", {}).items()}
     # A node that is cut off may not know every feature.
     in_doubt = outcome not in (None, "stored") or any(warning.field == "features" for warning in warnings)
+    if not outcome and reasons_of([*features.values(), *(window.value for window in windows.values())]) & FAULTS:
+        in_doubt = True
     return Reply(
         outcome=outcome,
         features=features,
         missing_reason="unconfirmed" if in_doubt else "absent",
-        windows={name: _decode_window(window) for name, window in message.get("windows", {}).items()},
+        windows=windows,
         since={name: datetime.fromisoformat(f["since"]) for name, f in message["features"].items() if "since" in f},
         warnings=warnings,
         as_of=datetime.fromisoformat(message["as_of"]),
         time=request.time if "time" in message else None,
         duplicate=message.get("duplicate", False),
     )
+
+
+def reasons_of(features: Iterable[Feature]) -> set[str]:
+    return {feature.reason for feature in features if isinstance(feature, (Stale, Unavailable))}
 
 
 def _decode_window(window: Any) -> WindowValue:

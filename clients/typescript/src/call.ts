@@ -2,12 +2,10 @@
 
 import { Attempt } from "./connection.js";
 import type { Endpoint } from "./endpoint.js";
-import { failure, type Answer, type Request } from "./messages.js";
+import { failure, FAULTS, reasonsOf, type Answer, type Request } from "./messages.js";
 import { MistakeError, Reply } from "./reply.js";
 import { clockOffset, clocksAgree, withholdsTime, type State } from "./state.js";
 
-/** The flags that another address may not have. "overloaded" isn't one: a second send would only add to the load. */
-const LOCAL_REASONS = ["timeout", "no_majority", "catching_up", "disk", "clock_skew", "unauthenticated", "standby"];
 /** What a server allows a stamp for its way. */
 const PROMPT_MS = 250;
 
@@ -67,11 +65,11 @@ export class Call {
   }
 
   private onReply(attempt: Attempt, reply: Reply): void {
-    const reasons = reasonsOf(reply);
+    const reasons = reasonsOf(reply.features.values());
     if (reasons.includes("overloaded")) {
       attempt.endpoint.avoid();
-      this.untried = [];
-    } else if (reply.missingReason !== "absent" || reasons.some((reason) => LOCAL_REASONS.includes(reason))) {
+      this.untried = []; // a second send would only add to the load
+    } else if (reply.missingReason !== "absent" || reasons.some((reason) => FAULTS.includes(reason))) {
       attempt.endpoint.avoid();
       if (this.mayRepeat && attempt.sent && reply.missingReason === "unreachable") {
         this.untried.push(attempt.endpoint); // it may only have closed an idle connection
@@ -139,13 +137,9 @@ function cameTooLate({ call, sentAt }: Attempt, { outcome, time, asOf }: Reply):
   return now - sentAt > PROMPT_MS && clocksAgree(asOf, sentAt + offset, now + offset);
 }
 
-function reasonsOf(reply: Reply): string[] {
-  return [...reply.features.values()].filter((feature) => "reason" in feature).map((feature) => feature.reason);
-}
-
 /** Goes by exact values first, and then by how much the reply tells. */
 function merit(reply: Reply): number {
-  const exact = reply.features.size - reasonsOf(reply).length;
+  const exact = reply.features.size - reasonsOf(reply.features.values()).length;
   const tells = [reply.outcome === "stored", reply.asOf, reply.missingReason !== "unreachable"].filter(Boolean).length;
   return 4 * exact + tells;
 }

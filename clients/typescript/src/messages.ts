@@ -43,6 +43,9 @@ export interface Request {
 
 export type Answer = Reply | MistakeError;
 
+/** The reasons that come of a fault, which another address may not have. */
+export const FAULTS = ["timeout", "no_majority", "catching_up", "disk", "clock_skew", "unauthenticated", "standby", "overloaded"];
+
 const MAX_BODY = 64 << 10;
 /** In bytes. */
 const MAX_VALUE = 1024;
@@ -168,9 +171,7 @@ function decodeReply(request: Request, message: ReplyMessage): Reply {
   if (Number.isNaN(asOf.getTime()) || (request.time && !outcome)) {
     throw new SyntaxError("not one of Velocity's replies");
   }
-  // A node that is cut off may not know every feature.
-  const inDoubt = (outcome && outcome !== "stored") || warnings.some((warning) => warning.field === "features");
-  const reply = new Reply(outcome, inDoubt ? "unconfirmed" : "absent");
+  const reply = new Reply(outcome, "absent");
   for (const [name, feature] of Object.entries(message.features)) {
     reply.features.set(name, decodeFeature(feature));
     if (feature.since) {
@@ -181,11 +182,21 @@ function decodeReply(request: Request, message: ReplyMessage): Reply {
     const [from, to] = [window.from, window.to].map((end) => (end ? new Date(end) : undefined));
     reply.windows.set(name, { value: decodeFeature(window), from, to });
   }
+  // A node that is cut off may not know every feature.
+  const values = [...reply.features.values(), ...[...reply.windows.values()].map((window) => window.value)];
+  const failed = outcome ? outcome !== "stored" : reasonsOf(values).some((reason) => FAULTS.includes(reason));
+  if (failed || warnings.some((warning) => warning.field === "features")) {
+    reply.missingReason = "unconfirmed";
+  }
   reply.warnings = warnings;
   reply.asOf = asOf;
   reply.time = message.time ? request.time : undefined;
   reply.duplicate = message.duplicate ?? false;
   return reply;
+}
+
+export function reasonsOf(features: Iterable<Feature>): string[] {
+  return [...features].filter((feature) => "reason" in feature).map((feature) => feature.reason);
 }
 
 function decodeFeature({ status, value, age_ms: ageMs = 0, reason }: FeatureMessage): Feature {

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.locks.Condition;
 
 /**
@@ -15,9 +14,6 @@ import java.util.concurrent.locks.Condition;
  * guards it.
  */
 final class Call {
-  /** The flags that another address may not have. "overloaded" isn't one: a second send would only add to the load. */
-  private static final Set<String> LOCAL_REASONS =
-      Set.of("timeout", "no_majority", "catching_up", "disk", "clock_skew", "unauthenticated", "standby");
   /** What a server allows a stamp for its way. */
   private static final long PROMPT_MILLIS = 250;
 
@@ -111,11 +107,11 @@ final class Call {
   }
 
   private void onReply(Attempt attempt, Reply reply) {
-    List<String> reasons = reasons(reply);
+    List<String> reasons = Decoder.reasons(reply.features().values());
     if (reasons.contains("overloaded")) {
       attempt.endpoint.avoid();
-      untried.clear();
-    } else if (!reply.missingReason().equals("absent") || !Collections.disjoint(LOCAL_REASONS, reasons)) {
+      untried.clear(); // a second send would only add to the load
+    } else if (!reply.missingReason().equals("absent") || !Collections.disjoint(Decoder.FAULTS, reasons)) {
       attempt.endpoint.avoid();
       if (mayRepeat && attempt.sent && reply.missingReason().equals("unreachable")) {
         untried.add(attempt.endpoint); // it may only have closed an idle connection
@@ -185,22 +181,10 @@ final class Call {
 
   /** Goes by exact values first, and then by how much the reply tells. */
   private static int merit(Reply reply) {
-    int exact = reply.features().size() - reasons(reply).size();
+    int exact = reply.features().size() - Decoder.reasons(reply.features().values()).size();
     return 4 * exact
         + (reply.outcome() == Outcome.STORED ? 1 : 0)
         + (reply.asOf().isPresent() ? 1 : 0)
         + (reply.missingReason().equals("unreachable") ? 0 : 1);
-  }
-
-  private static List<String> reasons(Reply reply) {
-    List<String> reasons = new ArrayList<>();
-    for (Feature feature : reply.features().values()) {
-      if (feature instanceof Feature.Stale stale) {
-        reasons.add(stale.reason());
-      } else if (feature instanceof Feature.Unavailable unavailable) {
-        reasons.add(unavailable.reason());
-      }
-    }
-    return reasons;
   }
 }

@@ -3,6 +3,7 @@ package com.example.velocity;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,10 +12,27 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /** Reads the JSON of replies and errors. */
 final class Decoder {
+  /** The reasons that come of a fault, which another address may not have. */
+  static final Set<String> FAULTS = Set.of(
+      "timeout", "no_majority", "catching_up", "disk", "clock_skew", "unauthenticated", "standby", "overloaded");
+
   private Decoder() {}
+
+  static List<String> reasons(Collection<Feature> features) {
+    List<String> reasons = new ArrayList<>();
+    for (Feature feature : features) {
+      if (feature instanceof Feature.Stale stale) {
+        reasons.add(stale.reason());
+      } else if (feature instanceof Feature.Unavailable unavailable) {
+        reasons.add(unavailable.reason());
+      }
+    }
+    return reasons;
+  }
 
   /** A response that isn't Velocity's, such as a balancer's page, leaves the outcome unknown. */
   static Answer decode(Request request, Http.Response response) {
@@ -53,8 +71,13 @@ final class Decoder {
       features.put(name, feature(feature));
       time(feature, "since").ifPresent(start -> since.put(name, start));
     }
+    Map<String, Reply.WindowValue> windows = message.get("windows") instanceof Map<?, ?> map ? windows(map) : Map.of();
+    List<Feature> values = new ArrayList<>(features.values());
+    for (Reply.WindowValue window : windows.values()) {
+      values.add(window.value());
+    }
     // A node that is cut off may not know every feature.
-    boolean inDoubt = outcome != null && outcome != Outcome.STORED;
+    boolean inDoubt = outcome == null ? !Collections.disjoint(FAULTS, reasons(values)) : outcome != Outcome.STORED;
     List<Reply.Warning> warnings = new ArrayList<>();
     if (message.get("warnings") instanceof List<?> list) {
       for (Object item : list) {
@@ -66,7 +89,7 @@ final class Decoder {
     return new Reply(
         outcome,
         Collections.unmodifiableMap(features),
-        message.get("windows") instanceof Map<?, ?> windows ? windows(windows) : Map.of(),
+        windows,
         Collections.unmodifiableMap(since),
         inDoubt ? "unconfirmed" : "absent",
         Duration.ZERO,
