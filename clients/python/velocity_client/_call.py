@@ -60,6 +60,9 @@ class Call:
             best.duplicate = best.duplicate and best.sends == 1
         return best
 
+    def awaits_reply(self) -> bool:
+        return any(attempt.sent and not attempt.answer for attempt in self._attempts)
+
     def on_answer(self, attempt: Attempt, answer: Reply | MistakeError) -> None:
         if self.request.stamped and isinstance(answer, Reply):
             answer = self.request.failure("timeout") if _came_too_late(attempt, answer) else answer
@@ -69,7 +72,7 @@ class Call:
             return
         if isinstance(answer, MistakeError):
             self._untried.clear()
-            if not (self.request.time and any(other.sent and not other.answer for other in self._attempts)):
+            if not (self.request.time and self.awaits_reply()):
                 self._end()
         elif "overloaded" in (reasons := reasons_of(answer.features.values())):  # a second send would add to it
             attempt.endpoint.avoid()

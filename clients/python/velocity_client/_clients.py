@@ -111,12 +111,19 @@ class AsyncClient:
             if not done.done():
                 done.set_result(None)
 
+        def expire() -> None:
+            """Is called early, since timers may be late. While a reply can come, it polls until the deadline."""
+            if not call.over and call.awaits_reply() and clock.monotonic() < call.deadline:
+                self._loop.call_soon(expire)
+            else:
+                wake()
+
         call = self._new_call(request, timeout, wake)
         if asyncio.get_running_loop() is not self._loop:
             raise RuntimeError("the client was connected in another event loop; connect in each loop")
         call.start(self._endpoints)
         left = call.deadline - clock.monotonic()
-        timer = self._loop.call_later(max(left - _TIMER_SECONDS, left / 2), wake)
+        timer = self._loop.call_later(max(left - _TIMER_SECONDS, left / 2), expire)
         try:
             await done
         finally:

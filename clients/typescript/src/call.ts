@@ -33,11 +33,10 @@ export class Call {
 
   start(): void {
     this.state.ration.earn();
-    // Timers count whole milliseconds, so the deadline's is rounded down.
     const left = this.deadline - performance.now();
     this.timers = [
       setTimeout(() => this.tryNext(), Math.max(Math.ceil(left - this.timeoutMs / 2), 1)),
-      setTimeout(() => this.end(), Math.max(Math.floor(left), 1)),
+      setTimeout(() => this.expire(), Math.max(Math.floor(left), 1)),
     ];
     this.tryNext();
   }
@@ -53,7 +52,7 @@ export class Call {
     }
     if (answer instanceof MistakeError) {
       this.untried = [];
-      if (!(this.request.time && this.attempts.some((other) => other.sent && !other.answer))) {
+      if (!(this.request.time && this.awaitsReply())) {
         this.end();
       }
     } else {
@@ -91,6 +90,19 @@ export class Call {
     const attempt = new Attempt(this, endpoint, now + this.timeoutMs / 2);
     this.attempts.push(attempt);
     endpoint.submit(attempt);
+  }
+
+  private awaitsReply(): boolean {
+    return this.attempts.some((attempt) => attempt.sent && !attempt.answer);
+  }
+
+  /** Is called early, since timers count whole milliseconds. While a reply can come, it polls until the deadline. */
+  private expire(): void {
+    if (!this.over && this.awaitsReply() && performance.now() < this.deadline) {
+      setImmediate(() => this.expire());
+    } else {
+      this.end();
+    }
   }
 
   private end(): void {
