@@ -26,4 +26,4 @@ The test closes a client at each of a call's lines in turn, which finds in secon
 ## What we got wrong
 
 The library makes its own socket, so that a forked child can disown it even during a dial. If uvloop's `create_connection` is cancelled, it closes the descriptor and leaves the socket object open, whose finalizer then closes some other file.
-A uvloop driver died twice in the tests before we read that in its source. The socket is now detached in that case.
+We read that in its source after a uvloop driver had died in a test. We could not repeat the death, so this is only its likely cause. The socket is now detached in that case.
