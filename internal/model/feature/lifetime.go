@@ -89,7 +89,9 @@ func (f *Feature) takeHolding(backup Holding) {
 	if backup.GapEnd > min(f.CoversFrom, backup.Since) {
 		since, gapEnd = min(f.CoversFrom, backup.Since), max(backup.GapEnd, since)
 	}
-	if gapEnd < f.WholeFrom {
+	if (Holding{since, gapEnd}) == f.Holding() {
+		return
+	} else if gapEnd < f.WholeFrom {
 		f.ClosedTo = max(f.ClosedTo, f.WholeFrom)
 	}
 	f.CoversFrom, f.WholeFrom = since, gapEnd

@@ -221,6 +221,7 @@ type lasting struct {
 	filled map[*site]map[string]bool
 	seen   map[*site]map[fact]bool // the copies that each log has had, by id and time
 
+	rules   int     // how many lifetime features it may have
 	stopped [4]bool // of allCommands
 
 	blank    *site // which tries the backups

@@ -20,9 +20,9 @@ func (l *lasting) anyFeatures() []string {
 		fmt.Sprintf("{name: auths, events: auth, by: card, window: %s}", []string{"1h", "4d", "8d"}[l.rng.IntN(3)]),
 		"{name: logins, events: login, by: card, window: 1h}",
 	}
-	for i, rule := range []string{"auth, by: card, max: amount", "auth, by: till, max: amount", "login, by: till, first_seen: true"} {
+	for i, rule := range []string{"auth, by: card, max: amount", "auth, by: till, max: amount", "login, by: till, first_seen: true"}[:l.rules] {
 		name := fmt.Sprint("ever", i)
-		if has := l.active.Map.Features.Feature(name) != nil; has && l.rng.IntN(4) != 0 || !has && l.rng.IntN(3) == 0 {
+		if has := l.active.Map.Features.Feature(name) != nil; has && l.rng.IntN(3) != 0 || !has && l.rng.IntN(2) == 0 {
 			features = append(features, fmt.Sprintf("{name: %s, window: lifetime, events: %s}", name, rule))
 		}
 	}
@@ -68,6 +68,17 @@ func (l *lasting) passAnyDays() {
 }
 
 func (l *lasting) importAny() { l.importHistory(time.Duration(20+l.rng.IntN(300)) * day) }
+
+// changeAndImport may leave the backup a part that only a new lifetime feature needs.
+func (l *lasting) changeAndImport() {
+	if l.applyAny(); l.rng.IntN(3) == 0 || !l.active.Map.Features.KeepsAnyAge("auth") {
+		l.payAny()
+		return
+	}
+	l.importAny()
+	l.backUpActive()
+	l.pay("auth", l.rng.IntN(cards), 1000, 19*day)
+}
 
 // goBackAndRestore requires that the cluster's own backup brings back the values that it had at the last round.
 func (l *lasting) goBackAndRestore(meanwhile func()) {
@@ -127,6 +138,9 @@ func (l *lasting) anyStep() {
 	switch roll := l.rolls[l.rng.IntN(len(l.rolls))]; {
 	case roll < 4:
 		l.do("apply", l.applyAny)
+		if l.rng.IntN(3) == 0 { // which leaves the standby's log to expire without the new features
+			l.do("wait without a restore", func() { l.passDays(2+l.rng.IntN(3), 1, l.backUpActive) })
+		}
 	case roll < 9:
 		i := l.rng.IntN(len(l.stopped))
 		l.stopped[i] = !l.stopped[i]
@@ -150,7 +164,7 @@ func (l *lasting) anyStep() {
 	case roll < 20:
 		l.do("accept loss", l.acceptLoss)
 	case roll < 21:
-		l.do("go back", func() { l.goBackAndRestore(func() { l.applyAny(); []func(){l.payAny, l.importAny}[l.rng.IntN(2)]() }) })
+		l.do("go back", func() { l.goBackAndRestore(l.changeAndImport) })
 	case roll < 23:
 		l.doHarmlessly("switch", l.switchOver)
 	case roll < 24:
@@ -190,7 +204,9 @@ func TestAPairOfRegionsHasEveryEventOfALifetimeSinceItsSince(t *testing.T) {
 			p := newPair(t, rand.NewPCG(seed, 9))
 			header := []string{"", dayOfIDs, dayOfIDs}[p.rng.IntN(3)] + []string{"", "", "retention: lean\n"}[p.rng.IntN(3)]
 			p.note("%q", header)
-			l := newLasting(p, header, (&lasting{pair: p}).anyFeatures()...)
+			rules := 1 + p.rng.IntN(3)
+			l := newLasting(p, header, (&lasting{pair: p, rules: rules}).anyFeatures()...)
+			l.rules = rules
 			if p.rolls = p.rng.Perm(lastingRolls)[:12]; p.rng.IntN(5) == 0 {
 				l.awaitHistory()
 			}

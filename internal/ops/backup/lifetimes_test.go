@@ -51,6 +51,7 @@ func TestABackupThatHasMissedEventsVouchesForALifetimeOnlyOnceTheyAreCarried(t *
 	r.send("auth", 800*day)
 	r.wait(30 * day)
 	source.Expire()
+	source.CarriedUntil = r.now() - 20*feature.Day // some shard lags, and the homes of its rows have expired on others
 	source.backUp()
 	if r.restore(r.sites[1], source); r.daysCovered(r.sites[1]) > 2 {
 		t.Errorf("a standby covers %d days", r.daysCovered(r.sites[1]))
@@ -199,4 +200,13 @@ func TestABackupOfTheLastReleaseLoadsWholeAndVouchesForNothingThatItHasLetGo(t *
 	}
 	l.backUpActive()
 	l.expectLargest(l.try(l.active), paid)
+}
+
+func TestABackupDoesNotTakeTheWholeLogsOfNewShardsForAWholeHistory(t *testing.T) {
+	r, source := lifetimeRegions(t)
+	source.EditMap(func(m *cluster.Map) { m.LastShard, m.Features.LogFrom = 2, r.now()-10*feature.Day }) // as a retiring shard found
+	source.backUp()
+	if r.restore(r.sites[1], source); r.daysCovered(r.sites[1]) >= 10 {
+		t.Errorf("a standby covers %d days", r.daysCovered(r.sites[1]))
+	}
 }
