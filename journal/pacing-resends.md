@@ -19,5 +19,6 @@ After an outage, forty proxies with 75 live calls a second each resent up to 32,
 
 **On real processes.** The forty proxies ran on a machine whose other cores were very busy, so 3% of live calls failed even before the outage.
 Afterwards 86%, 87%, 87%, 89% and 70% were `ok`, in steps of 4 s. The first step had 5,600 resends a second, and the others about 440.
+A later run with resends turned off had only 45% to 68% `ok`, so this machine couldn't show whether 99% is reached.
 
 So the resends gave way, but their backlog of 440,000 would mostly have expired. That is the price: a client can't tell whether its resends cause the failures that it sees.

@@ -8,6 +8,8 @@
 
 **Fix.** A client's link has one dial at a time, and its pauses grow to about 400 ms. A process has 16 dials at a time to an address, so that handshakes end one after another. A search that a node has answered isn't repeated for 5 s. Links between nodes keep their overlapping dials, since they are few.
 
+With 3,000 TLS clients in one process, all were served again 12 s after three nodes were restarted, and 21 to 30 s after nine were. Clients and nodes shared four cores of a very busy machine. The clients ended with as many sockets as before.
+
 **Cost.** After a cut that drops packets, a client waits for the kernel to repeat its SYN. That takes up to 2 s, where it took half a second.
 
 **Tests.** `link.AClientsLinkHasOneDialAtATimeAndBacksOff` and `link.DialsThatHangHoldUpOnlyThoseToTheirAddress`.
