@@ -15,7 +15,19 @@ It doesn't cover live calls, topics that are made again, or a real broker. A see
 
     go test -tags synctests ./internal/ops/kafka -run SteppedOver -seed 1 -seeds 5000
 
-The consumer of 0.6, with only its bad windows mended, fails 127 of the first 200 seeds. CI runs those 200.
+The consumer of 0.6, with only its bad windows mended, fails 127 of the first 200 seeds. CI runs those 200. Undoing one fix at a time fails this many of them:
+
+| undone | seeds |
+| --- | --- |
+| Dropping a record's windows | 200 |
+| Asking for a lost end before going back | 91 |
+| Waiting for Kafka at a rejoin | 60 |
+| The cluster's clock | 36 |
+| The error for an offset without a trail | 24 |
+| Holes in a replay | 19 |
+| Reading again for each fetch's holes | 11 |
+| A new trail after a lost end | 8 |
+| The epochs of replayed records | 3 |
 
 ## Where the furthest record's epoch is kept
 
@@ -28,11 +40,13 @@ The consumer of 0.6, with only its bad windows mended, fails 127 of the first 20
 
 The start of the break that a replay is for has no such place. Leaving the break undealt with until the replay ends would keep it, but each rebalance would then begin the replay again. So a member that takes over names the cluster's first break.
 
-## What the first runs found
+## What the long runs found
 
-Seven of 3,000 seeds failed after the fixes, and none showed a mistake of the consumer's.
+One seed in 6,000 showed [a bug of the consumer's](bugs/0.6-consumer-waits-for-a-lost-end.md). The other failures, about one in 400 at first, were the test's.
 
-- In five, the oracle wanted a word for records that the brokers had cut off before the group reached them. Some had been compacted first, and some lay below an offset of an earlier epoch. No consumer can notice those, and the manual now says so.
-- In two, `kfake` kept killed members in the group. It puts off a rebalance's deadline at each join, so two living members can keep it from ever ending. The test now stops them in that case.
+- The oracle wanted a word for records that the brokers had cut off before the group reached them. No consumer can notice those, and the manual now says so.
+- `kfake` never gives up on a member that was killed while it waited to join, since it starts the session's timer only once its reply is sent. We first blamed the rebalance's deadline, which it also puts off. The test now removes such members.
+- An old commit of a cut partition could equal the new end, so that the test stopped too early. It now compares the epoch too.
+- The simulated cluster didn't check windows at first. Only undoing that fix showed it.
 
 The test also showed that closing the library's client could leave a goroutine waiting, which the consumer now releases.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 
@@ -119,10 +120,8 @@ func (k *connection) readUncommitted(ctx context.Context, reader *kgo.Client, le
 	defer cancel()
 	fetches := reader.PollFetches(asking)
 	if ctx.Err() == nil && errors.Is(fetches.Err0(), context.DeadlineExceeded) && fetches.Empty() {
-		for p := range left {
-			if _, _, err := k.client.PartitionLeader(p.topic, p.number); err != nil {
-				return fmt.Errorf("%s %w: %w", p, errNoLeader, err)
-			}
+		if err := k.checkCanCome(ctx, left); err != nil {
+			return err
 		}
 		k.log.Warn("waiting for Kafka to show whether some records were aborted or deleted", "partitions", len(left))
 		return reader.UpdateSeedBrokers(k.seedsFor(left)...)
@@ -145,6 +144,26 @@ func (k *connection) readUncommitted(ctx context.Context, reader *kgo.Client, le
 		}
 	}
 	reader.PauseFetchPartitions(whole)
+	return nil
+}
+
+// checkCanCome fails if a peek waits in vain: a partition has no leader, or has lost the record after its hole.
+func (k *connection) checkCanCome(ctx context.Context, left unchecked) error {
+	topics := map[string]bool{}
+	for p := range left {
+		if _, _, err := k.client.PartitionLeader(p.topic, p.number); err != nil {
+			return fmt.Errorf("%s %w: %w", p, errNoLeader, err)
+		}
+		topics[p.topic] = true
+	}
+	ctx, cancel := context.WithTimeout(ctx, watchEvery)
+	defer cancel()
+	ends, _ := k.admin.ListEndOffsets(ctx, slices.Collect(maps.Keys(topics))...) // the next wait asks again
+	for p, needed := range left {
+		if end, listed := ends.Lookup(p.topic, p.number); listed && end.Err == nil && end.Offset <= needed {
+			return endLost(p, end.Offset)
+		}
+	}
 	return nil
 }
 

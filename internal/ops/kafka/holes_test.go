@@ -73,6 +73,24 @@ func TestAnAbortedTransactionHoldsNothingUp(t *testing.T) {
 			r.t.Errorf("%d fetches checked one transaction", fetches.Load())
 		}
 	})
+	shared.withOwnBrokers(t, "its partition loses its end", func(r *rig) {
+		var cut atomic.Bool
+		r.onUncommittedFetch(func(fetch *kmsg.FetchRequest) kmsg.Response {
+			cut.Store(true)
+			return fetch.ResponseKind()
+		})
+		r.brokers.ControlKey(kmsg.ListOffsets.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+			r.brokers.KeepControl()
+			reply := request.ResponseKind().(*kmsg.ListOffsetsResponse)
+			reply.Topics = []kmsg.ListOffsetsResponseTopic{{Topic: topic}}
+			for _, p := range request.(*kmsg.ListOffsetsRequest).Topics[0].Partitions {
+				reply.Topics[0].Partitions = append(reply.Topics[0].Partitions, kmsg.ListOffsetsResponseTopicPartition{Partition: p.Partition})
+			}
+			return reply, nil, cut.Load()
+		})
+		r.transact(topic, "cut", 1, kgo.TryAbort)
+		r.awaitFailure(r.start(topic, "g"), "from offset 0 on")
+	})
 	shared.withOwnBrokers(t, "its partition loses its leader", func(r *rig) {
 		r.start(topic, "g")
 		r.transact(topic, "led", 6, kgo.TryCommit)

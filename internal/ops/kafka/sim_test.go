@@ -421,7 +421,7 @@ func (w *world) settle() {
 		w.supervise(true)
 		quiet++
 		for _, last := range w.records[len(w.records)-simPartitions:] {
-			if commit, _ := w.commitOf(last.partition); commit.At != last.offset+1 {
+			if commit, _ := w.commitOf(last.partition); commit.At != last.offset+1 || commit.LeaderEpoch != last.epoch {
 				quiet = 0
 			}
 		}
