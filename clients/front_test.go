@@ -179,6 +179,8 @@ func (f *fronts) serve(name string, w http.ResponseWriter, r *http.Request) {
 	switch mode {
 	case "drop_once":
 		panic(http.ErrAbortHandler)
+	case "balanced_busy":
+		w.Header().Set("May-Be-Repeated", "1")
 	case "lose":
 		<-changed
 	case "last", "drain", "last_greeting":
@@ -228,7 +230,7 @@ func cannedReply(mode string) (status int, reply string) {
 			"auths": {"status": "stale", "value": 7, "age_ms": 1500, "reason": "catching_up"},
 			"value": {"status": "stale", "value": null, "age_ms": 1500, "reason": "catching_up"},
 			"spend": {"status": "of_a_later_version", "value": 0, "reason": "unheard_of"}}}`
-	case "busy":
+	case "busy", "balanced_busy":
 		return http.StatusServiceUnavailable, `{"error": {"code": "overloaded", "message": "too many connections"}}`
 	case "revoked":
 		return http.StatusUnauthorized, `{"error": {"code": "unauthenticated", "message": "unknown token"}}`

@@ -125,6 +125,9 @@ func (r *rig) recordByHTTP(ctx context.Context, id, card string) (int64, error) 
 		return 0, err
 	}
 	defer response.Body.Close()
+	if response.Header.Get("May-Be-Repeated") == "" {
+		return 0, fmt.Errorf("%s, without the header that a library needs", response.Status)
+	}
 	text, err := io.ReadAll(response.Body)
 	var reply struct {
 		Features map[string]struct {

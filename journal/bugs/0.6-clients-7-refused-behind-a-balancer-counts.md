@@ -8,6 +8,7 @@
 
 **Fix.** The samples add the header `May-Be-Repeated`, and a node then says `unknown` in place of `refused`. Neither balancer can add a header to only its second try: each sends the same bytes again. nginx could do so by an `error_page`, but not for streams, and we preferred one rule. Not retrying at all would turn a node's death into a 502.
 
-**Cost.** Behind the samples no event is ever `refused`. A caller's answer to both outcomes is the same: send it again with its id. A 503 with an error in place of features still speaks only of the last node.
+**Cost.** Behind the samples no event is ever `refused`. A caller's answer to both outcomes is the same: send it again with its id. A 503 with an error in place of features still speaks only of the last node. So the samples put the header on replies too, and the libraries then take such an error for `unknown`.
+A mistake from the second node is still raised, if the request turned invalid between the balancer's two tries. Calling it `unknown` would hide every true mistake.
 
 **Tests.** `balancers.NoEventIsSaidToBeRefused`.

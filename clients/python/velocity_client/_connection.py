@@ -117,7 +117,7 @@ class Connection(asyncio.BufferedProtocol):
             elif attempt := self._attempt:
                 self._attempt = None
                 self._finish(response)
-                attempt.call.on_answer(attempt, decode(attempt.call.request, response.status, response.body))
+                attempt.call.on_answer(attempt, decode(attempt.call.request, response))
             else:
                 self.close("the server spoke out of turn")
 
@@ -166,7 +166,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def _read_greeting(self, response: Response) -> None:
         self._is_greeting = False
-        answer = decode(_GREETING, response.status, response.body)
+        answer = decode(_GREETING, response)
         if isinstance(answer, MistakeError):
             self.close(str(answer))
         elif answer.as_of is None:

@@ -13,6 +13,7 @@ class Response:
     status: int
     body: bytes
     is_last: bool  # on its connection
+    may_be_repeated: bool  # a balancer may have sent the request to another node first
 
 
 def format_request(target: str, headers: str, body: bytes) -> bytes:
@@ -33,4 +34,7 @@ def parse_response(received: bytes) -> Response | None:
     lacking = head_size + int(length[1]) - len(received)
     if lacking < 0:
         raise ValueError("the response is longer than it says")
-    return None if lacking else Response(int(status[1]), received[head_size:], b"\r\nconnection: close\r\n" in head)
+    if lacking:
+        return None
+    is_last, may_be_repeated = b"\r\nconnection: close\r\n" in head, b"\r\nmay-be-repeated:" in head
+    return Response(int(status[1]), received[head_size:], is_last, may_be_repeated)

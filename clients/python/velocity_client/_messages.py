@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from typing import Any
 
+from ._http import Response
 from ._reply import Empty, Feature, FieldWarning, MistakeError, Ok, Outcome, Reply, Stale, Unavailable, WindowValue
 
 Fields = Mapping[str, str | int | bool | None]
@@ -119,25 +120,26 @@ def _field_value(name: str, value: object) -> object:
     raise TypeError(f"field {name!r} must be a str, an int, a bool or None")
 
 
-def decode(request: Request, status: int, body: bytes) -> Reply | MistakeError:
+def decode(request: Request, response: Response) -> Reply | MistakeError:
     """Reads a response. One that isn't Velocity's, such as a balancer's page, leaves the outcome unknown."""
     try:
-        message = json.loads(body)
+        message = json.loads(response.body)
         if "error" in message:
-            return _decode_error(request, status, message["error"])
+            return _decode_error(request, response, message["error"])
         return _decode_reply(request, message)
     except (ValueError, LookupError, TypeError, AttributeError):
         return request.failure("unreachable", "unknown")
 
 
-def _decode_error(request: Request, status: int, error: Any) -> Reply | MistakeError:
-    code = error["code"]
+def _decode_error(request: Request, response: Response, error: Any) -> Reply | MistakeError:
+    code, status = error["code"], response.status
+    outcome: Outcome = "unknown" if response.may_be_repeated else "refused"
     if status == 401:
-        return request.failure("unauthenticated")
+        return request.failure("unauthenticated", outcome)
     if 400 <= status < 500 and isinstance(code, str):
         return MistakeError(code, error.get("field"), error["message"])
     if status == 503 and code in ("overloaded", "unavailable"):
-        return request.failure("busy")
+        return request.failure("busy", outcome)
     raise ValueError("not one of Velocity's errors")
 
 

@@ -119,7 +119,7 @@ export class Connection {
       this.readGreeting(response);
     } else if (attempt) {
       this.finish(response);
-      attempt.call.onAnswer(attempt, decode(attempt.call.request, response.status, response.body));
+      attempt.call.onAnswer(attempt, decode(attempt.call.request, response));
     } else {
       this.close("the server spoke out of turn");
     }
@@ -127,7 +127,7 @@ export class Connection {
 
   private readGreeting(response: Response): void {
     this.isGreeting = false;
-    const answer = decode(GREETING, response.status, response.body);
+    const answer = decode(GREETING, response);
     if (answer instanceof MistakeError) {
       this.close(answer.message);
     } else if (!answer.asOf) {

@@ -9,6 +9,8 @@ export interface Response {
   body: string;
   /** It is the last on its connection. */
   isLast: boolean;
+  /** A balancer may have sent the request to another node first. */
+  mayBeRepeated: boolean;
 }
 
 export function formatRequest(target: string, headers: string, body: string): string {
@@ -38,5 +40,6 @@ export function parseResponse(received: Buffer): Response | undefined {
     return undefined;
   }
   const body = received.toString("utf8", headSize);
-  return { status: Number(status[1]), body, isLast: head.includes("\r\nconnection: close\r\n") };
+  const isLast = head.includes("\r\nconnection: close\r\n");
+  return { status: Number(status[1]), body, isLast, mayBeRepeated: head.includes("\r\nmay-be-repeated:") };
 }

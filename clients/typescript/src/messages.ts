@@ -1,5 +1,6 @@
 /** Requests and replies as JSON. */
 
+import type { Response } from "./http.js";
 import { MistakeError, Reply, type Feature, type FieldWarning, type Outcome } from "./reply.js";
 
 /** A number must be a safe integer. Give a larger one as a bigint or a string. */
@@ -143,24 +144,25 @@ interface FeatureMessage {
 const VALUE = /"value":\s*(-?\d+)/g;
 
 /** Reads a response. One that isn't Velocity's, such as a balancer's page, leaves the outcome unknown. */
-export function decode(request: Request, status: number, body: string): Answer {
+export function decode(request: Request, response: Response): Answer {
   try {
-    const message = JSON.parse(body.replace(VALUE, '"value":"$1"')) as ErrorMessage | ReplyMessage;
-    return "error" in message ? decodeError(request, status, message) : decodeReply(request, message);
+    const message = JSON.parse(response.body.replace(VALUE, '"value":"$1"')) as ErrorMessage | ReplyMessage;
+    return "error" in message ? decodeError(request, response, message) : decodeReply(request, message);
   } catch {
     return failure(request, "unreachable", "unknown");
   }
 }
 
-function decodeError(request: Request, status: number, { error }: ErrorMessage): Answer {
+function decodeError(request: Request, { status, mayBeRepeated }: Response, { error }: ErrorMessage): Answer {
+  const outcome = mayBeRepeated ? "unknown" : "refused";
   if (status === 401) {
-    return failure(request, "unauthenticated");
+    return failure(request, "unauthenticated", outcome);
   }
   if (status >= 400 && status < 500 && typeof error.code === "string") {
     return new MistakeError(error.code, error.field, error.message);
   }
   if (status === 503 && (error.code === "overloaded" || error.code === "unavailable")) {
-    return failure(request, "busy");
+    return failure(request, "busy", outcome);
   }
   throw new SyntaxError("not one of Velocity's errors");
 }

@@ -39,7 +39,7 @@ final class Decoder {
     try {
       Map<?, ?> message = (Map<?, ?>) Json.parse(response.body());
       if (message.get("error") instanceof Map<?, ?> error) {
-        return error(request, response.status(), error);
+        return error(request, response, error);
       }
       return reply(request, message);
     } catch (RuntimeException notVelocitys) {
@@ -47,16 +47,17 @@ final class Decoder {
     }
   }
 
-  private static Answer error(Request request, int status, Map<?, ?> error) {
+  private static Answer error(Request request, Http.Response response, Map<?, ?> error) {
+    int status = response.status();
     String code = text(error, "code");
     if (status == 401) {
-      return request.failure("unauthenticated", false);
+      return request.failure("unauthenticated", response.mayBeRepeated());
     }
     if (status >= 400 && status < 500) {
       return new MistakeException(code, (String) error.get("field"), text(error, "message"));
     }
     if (status == 503 && (code.equals("overloaded") || code.equals("unavailable"))) {
-      return request.failure("busy", false);
+      return request.failure("busy", response.mayBeRepeated());
     }
     throw new IllegalArgumentException("not one of Velocity's errors");
   }

@@ -14,8 +14,8 @@ final class Http {
   private static final Pattern STATUS = Pattern.compile("http/1\\.1 ([2-5]\\d\\d) ");
   private static final Pattern LENGTH = Pattern.compile("\r\ncontent-length: *(\\d{1,7})\r\n");
 
-  /** A response, which may be the last on its connection. */
-  record Response(int status, String body, boolean isLast) {}
+  /** A response, which may be the last on its connection. A balancer may have asked another node first. */
+  record Response(int status, String body, boolean isLast, boolean mayBeRepeated) {}
 
   private Http() {}
 
@@ -48,6 +48,7 @@ final class Http {
       return null;
     }
     String body = new String(received, headSize, received.length - headSize, UTF_8);
-    return new Response(Integer.parseInt(status.group(1)), body, head.contains("\r\nconnection: close\r\n"));
+    boolean isLast = head.contains("\r\nconnection: close\r\n");
+    return new Response(Integer.parseInt(status.group(1)), body, isLast, head.contains("\r\nmay-be-repeated:"));
   }
 }
