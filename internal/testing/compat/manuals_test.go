@@ -109,7 +109,8 @@ func TestEarlierManualsCommandsRun(t *testing.T) {
 	for _, line := range lines {
 		if strings.HasPrefix(line, "curl") && strings.Contains(line, "https://") { // it calls the reader's own cluster or balancer
 			continue
-		} else if strings.HasPrefix(line, "curl") && !runsHere.MatchString(line) {
+		}
+		if strings.HasPrefix(line, "curl") && !runsHere.MatchString(line) {
 			t.Fatalf("%s would leave this machine", line)
 		} else if !runsHere.MatchString(line) || strings.Contains(line, "--addr") {
 			line, _, _ = strings.Cut(line, " >")
