@@ -42,7 +42,7 @@ The start of the break that a replay is for has no such place. Leaving the break
 
 ## What the long runs found
 
-One seed in 6,000 showed [a bug of the consumer's](bugs/0.6-consumer-waits-for-a-lost-end.md). The other failures, about one in 400 at first, were the test's.
+The consumer passes the 6,000 seeds from 300,000 on, which no earlier run had used. Before that, one seed in 6,000 showed [a bug of the consumer's](bugs/0.6-consumer-waits-for-a-lost-end.md). The other failures, about one in 400 at first, were the test's.
 
 - The oracle wanted a word for records that the brokers had cut off before the group reached them. No consumer can notice those, and the manual now says so.
 - `kfake` never gives up on a member that was killed while it waited to join, since it starts the session's timer only once its reply is sent. We first blamed the rebalance's deadline, which it also puts off. The test now removes such members.
