@@ -64,4 +64,4 @@ A cluster without such a feature reads no stretch and logs no step. The carrying
 - Keys are never forgotten, and each row is logged again once in every longest window. With only lifetime features that is about daily, which will matter at hundreds of millions of keys.
 - A shard that has given keys away goes on carrying their rows.
 - Lifetime groups don't regroup, since only a key's own shard has its rows.
-- An import that lowers an old maximum can't bring back a runner-up that has expired.
+- An import that lowers an old maximum can't bring back a runner-up that has expired. Release 0.7 [flags that, and has changed the judge](late-copies-in-lifetimes.md).

@@ -92,7 +92,7 @@ func (c *explainCommand) Run(ctx context.Context) error {
 	if err := c.print(report, func() { printExplanation(report, c.Fields) }); err != nil || report.Matches {
 		return err
 	}
-	return fmt.Errorf(`the events come to %s; unless an erasure is under way, run "velocity audit"`, figureText(report.Recounted))
+	return fmt.Errorf(`the events come to %s; unless the value is flagged as erasing or correcting, run "velocity audit"`, figureText(report.Recounted))
 }
 
 // parseFields reads arguments of the form field=value.

@@ -136,3 +136,18 @@ func (c *core) scan(p host.Priority) runs.Scan {
 func (c *core) foldJob(p host.Priority, base fold.Files) fold.Job {
 	return fold.Job{Scan: c.scan(p), Base: base, Log: c.Log, Search: c.Search, Policy: c.idPolicy(), RunFolder: c.Folder, IDFolder: c.IDFolder}
 }
+
+// rescuingJob is foldJob for one that writes runs.
+func (c *core) rescuingJob(p host.Priority, base fold.Files) fold.Job {
+	job := c.foldJob(p, base)
+	if c.Rescue != nil {
+		job.Rescue = func(rows []byte) {
+			c.Host.After(0, func() {
+				if !c.jobs.closed.Load() {
+					c.Rescue(rows)
+				}
+			})
+		}
+	}
+	return job
+}

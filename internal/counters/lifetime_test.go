@@ -1,19 +1,23 @@
 package counters_test
 
 import (
+	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/counters/carry"
 	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/storage/simfs"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
-	"example.com/velocity/internal/testing/needs"
 )
 
 const lifetimeFeatures = `
@@ -37,12 +41,21 @@ type life struct {
 	sent     []auth
 	keys     int
 	amount   func() int64
+
+	late        bool         // copies of old events come too
+	everCarried [][]byte     // as backups and other regions may have them
+	moved       map[int]bool // the devices and, negated, the cards on which an import has made an event earlier
 }
 
 func newLife(t *testing.T, seed uint64) *life {
-	l := &life{random: rand.New(rand.NewPCG(seed, 0)), keys: []int{1, 3, 12}[seed%3]}
+	l := &life{random: rand.New(rand.NewPCG(seed, 0)), keys: []int{1, 3, 12}[seed%3], moved: map[int]bool{}}
 	l.story = newStory(t, func(r *replica) {
-		r.versions = []*feature.Set{must.Get(featurefile.Parse("test", []byte(lifetimeFeatures)))}
+		file := lifetimeFeatures
+		if seed%5 == 4 { // a row then expires long before a later one is carried
+			file, r.idMemory = "id_memory: 24h"+strings.Replace(file, "window: 1h", "window: 3d", 1), feature.Day
+		}
+		r.versions = []*feature.Set{must.Get(featurefile.Parse("test", []byte(file)))}
+		r.rescue = func(rows []byte) { l.logAgain(carry.Rescued(l.defs(), rows)) }
 		r.errorf = func(format string, args ...any) { t.Fatalf("seed %d: "+format, append([]any{seed}, args...)...) }
 	})
 	l.amount = []func() int64{
@@ -97,15 +110,87 @@ func (l *life) carryUpTo(through uint64) {
 			return nil
 		})
 	}))
+	l.carried = through
+	l.logAgain(must.Get(stretch.Needed()))
+}
+
+func (l *life) logAgain(rows []carry.Row) {
 	again := new(frame)
-	for _, row := range must.Get(stretch.Needed()) {
-		var e event.Event
-		must.Succeed(l.t, e.Decode(row.Encoded))
-		again.Rows = event.AppendRow(again.Rows, event.Home, row.Groups, e.AppendCarried(nil, l.defs().Needs(row.Groups)))
+	for _, row := range rows {
+		row.EachCopy(l.defs(), event.KeptPrefix, func(groups event.GroupMask, encoded []byte, _ int64) {
+			l.everCarried = append(l.everCarried, event.AppendRow(nil, event.Home, groups, encoded))
+			again.Rows = append(again.Rows, l.everCarried[len(l.everCarried)-1]...)
+		})
 	}
-	if l.carried = through; again.Rows != nil {
+	if again.Rows != nil {
 		l.apply(again)
 	}
+}
+
+// logged returns what the log's rows of an id ask of their keys.
+func (l *life) logged(id int) (changes []record.Change) {
+	rules, _ := l.rules()
+	must.Succeed(l.t, l.log.Scan(1, l.applied(), func(_ uint64, rows []byte) error {
+		return event.EachRow(rows, func(row *event.Row) error {
+			if row.Event.Copy.ID() == hasher.ID(fmt.Append(nil, id)) {
+				changes = rules.AppendChanges(changes, row)
+			}
+			return nil
+		})
+	}))
+	return changes
+}
+
+// stillHas reports whether the log has the winner of a copy's event in every lifetime feature.
+func (l *life) stillHas(a auth) bool {
+	logged := l.logged(a.id)
+	return !slices.ContainsFunc(l.defs().Features, func(f *feature.Feature) bool {
+		copies := eventOf(l.eventsOnKey(f, a), l.oracle.memory(f), a)
+		if !f.IsLifetime || copies == nil {
+			return false
+		}
+		winner := l.winnerOf(f, copies)
+		return !slices.ContainsFunc(logged, func(c record.Change) bool {
+			return c.Shape.Group == f.Group && c.Features>>f.Bit&1 != 0 &&
+				(f.Of == "" && c.Time == copies[0].time || f.Of != "" && c.Time == winner.time && c.Claim(f).Operand.Hi == uint64(winner.amount))
+		})
+	})
+}
+
+// importCopy loads a copy of an event of any age that the log still has. A copy of a forgotten one would count as a new event.
+func (l *life) importCopy() {
+	a := l.sent[l.random.IntN(len(l.sent))]
+	for tries := 0; tries < 20 && (l.erasures.cover(a, "card") || !l.stillHas(a)); tries++ {
+		a = l.sent[l.random.IntN(len(l.sent))]
+	}
+	had, shift := only(l.copies, func(c *sent) bool { return c.id == a.id }), []int64{437, feature.Hour}[l.random.IntN(2)]
+	isFar := func(c *sent) bool { return max(c.time-a.time, a.time-c.time)+shift > feature.Day }
+	if l.erasures.name(a, "card") || !l.stillHas(a) || slices.ContainsFunc(had, isFar) || a.time+shift > l.now {
+		return
+	}
+	switch l.random.IntN(5) {
+	case 0: // a last_seen keeps one runner-up
+		if !l.moved[a.device] && !l.moved[-a.card] && a.time >= shift {
+			a.time, l.moved[a.device], l.moved[-a.card] = a.time-shift, true, a.card != 0
+		}
+	case 1:
+		a.time += shift
+	case 2:
+		a.amount -= l.random.Int64N(1000)
+	case 3:
+		a.amount, a.revision = a.amount+l.random.Int64N(2000)-500, l.random.Int64N(3)
+	case 4:
+		a.amount, a.revision, a.declined = a.amount+l.random.Int64N(2000), 1, true
+	}
+	for _, c := range had {
+		if slices.ContainsFunc(had, func(other *sent) bool { return other.index <= l.carried }) {
+			l.corrected = append(l.corrected, c.auth)
+		}
+	}
+	a.sender, a.flags = event.Sender(len(l.sent)), event.Home
+	l.sent = append(l.sent, a)
+	l.apply(l.frameOf([]auth{a}))
+	l.recompute()
 }
 
 // pass lets up to twelve hours go by. Then it carries what has left the windows, and lets what is old enough expire.
@@ -166,6 +251,12 @@ func (l *life) live(seed uint64) {
 			l.sent = append(l.sent, l.draw())
 			l.record(l.sent[len(l.sent)-1])
 		}
+		for n := l.random.IntN(4); n > 0 && l.late && len(l.sent) > 0; n-- {
+			l.importCopy()
+		}
+		if l.late && len(l.everCarried) > 0 && l.random.IntN(3) == 0 {
+			l.apply(&frame{Rows: l.everCarried[l.random.IntN(len(l.everCarried))]})
+		}
 		l.pass()
 		switch l.random.IntN(12) {
 		case 0, 1:
@@ -181,41 +272,127 @@ func (l *life) live(seed uint64) {
 		}
 		l.examine()
 	}
-	for range 30 {
-		l.pass()
-	}
+	l.age()
 	l.examine()
+}
+
+// A key keeps a few rows for each feature. It also keeps the copies that differ, where the one that has lost would be its extreme.
+func (l *life) checkIdleLog() {
+	copiesOf, differing := map[int]int{}, 0
+	for _, a := range l.sent {
+		copiesOf[a.id]++
+	}
+	for id, copies := range copiesOf {
+		if copies > 1 && len(l.logged(id)) > 0 {
+			differing += copies
+		}
+	}
+	if rows, features := l.rowsInLog(), len(l.defs().Features)-1; rows > 3*features*l.keys+2*differing {
+		l.errorf("an idle log keeps %d rows of %d, for %d keys and %d copies that differ", rows, len(l.sent), l.keys, differing)
+	}
 }
 
 func TestALifetimeOutlastsTheLogAndIsCountedAfreshFromWhatIsCarried(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		l := newLife(t, seed)
 		l.live(seed)
-		if rows, features := l.rowsInLog(), len(l.defs().Features)-1; rows > 3*features*l.keys {
-			t.Errorf("seed %d: an idle log keeps %d rows of %d, for %d keys", seed, rows, len(l.sent), l.keys)
-		}
+		l.checkIdleLog()
 	})
 }
 
-// Displaced copies from before a move are carried too, and must never count.
-func TestALifetimeWhoseKeysHaveMovedKeepsOnlyTheCorrectionsFromThen(t *testing.T) {
-	needs.FullRun(t)
-	t.Parallel()
-	for seed := range uint64(12) {
+func TestALateCopyGivesALifetimeItsRightValueOrAFlag(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
 		l := newLife(t, seed)
-		movedAt := l.now + 2*feature.Day
-		for _, f := range l.defs().Features {
-			f.FilledAt = movedAt
-		}
+		l.late = true
 		l.live(seed)
-		copiesOf, displaced := map[int]int{}, 0
-		for _, a := range l.sent {
-			if copiesOf[a.id]++; copiesOf[a.id] > 1 && a.time < movedAt+feature.Day {
-				displaced++
-			}
-		}
-		if rows := l.rowsInLog(); rows > 3*(len(l.defs().Features)-1)*l.keys+2*displaced {
-			t.Errorf("seed %d: an idle log keeps %d rows for %d keys and %d displaced copies", seed, rows, l.keys, displaced)
-		}
+		l.checkIdleLog()
+	})
+}
+
+// Each tip would be the maximum, if it counted.
+func TestACardThatAlwaysTipsKeepsFewRows(t *testing.T) {
+	l := newLife(t, 0)
+	for id := range 60 {
+		paid := auth{id: id, device: 1, card: 1, time: l.now, amount: 300}
+		l.record(paid)
+		paid.amount, paid.revision = 350, 1
+		l.record(paid)
+		l.pass()
 	}
+	l.age()
+	if l.examine(); l.rowsInLog() > 8 {
+		t.Errorf("an idle log keeps %d rows", l.rowsInLog())
+	}
+}
+
+// age lets days pass, in which rows are carried and the others expire.
+func (l *life) age() { l.passUntil(l.now + 4*l.defs().Retention()) }
+
+func (l *life) passUntil(time int64) {
+	for l.now < time {
+		l.pass()
+	}
+}
+
+// firstComplaint runs some steps, and returns what the oracle or the audit objects to.
+func (l *life) firstComplaint(steps func()) (err error) {
+	l.errorf = func(format string, args ...any) { err = cmp.Or(err, fmt.Errorf(format, args...)) }
+	steps()
+	return err
+}
+
+func TestTheLogMayExpireBetweenAPaymentAndItsTip(t *testing.T) {
+	l := newLife(t, 0)
+	l.record(auth{id: 1, device: 1, time: start - feature.Hour, amount: 110}, auth{id: 2, device: 1, time: start + 1}, auth{id: 3, device: 1, time: start + 2})
+	l.record(auth{id: 4, device: 1, time: start - 1, amount: 100})
+	paid := l.applied()
+	l.record(auth{id: 4, device: 1, time: start - 1, amount: 120, revision: 1})
+	l.now += 2 * feature.Day
+	l.recompute()
+	l.carryUpTo(l.applied())
+	l.recompute()
+	l.expired = l.log.expire(paid, l.now)
+	l.examine()
+}
+
+// The first payment has left the log when the second, which has yet to be carried, is corrected.
+func TestAMaximumIsNotLetGoForOneThatHasYetToBeCarried(t *testing.T) {
+	l := newLife(t, 4)
+	l.record(auth{id: 1, device: 1, time: start - 2*feature.Day}, auth{id: 2, device: 1, time: start - feature.Day, amount: 100})
+	l.passUntil(start + 58*feature.Hour)
+	mistake := auth{id: 3, device: 1, time: l.now, amount: 200}
+	l.record(mistake)
+	l.passUntil(start + 110*feature.Hour)
+	mistake.amount = 5
+	l.apply(l.frameOf([]auth{mistake}))
+	l.recompute()
+	l.examine()
+}
+
+func TestKnownBugALastSeenLacksItsThirdEventAfterTwoCorrections(t *testing.T) {
+	l := newLife(t, 0)
+	at := func(id int, ago int64) auth { return auth{id: id, device: 1, time: start - ago*feature.Minute} }
+	l.record(at(1, 1), at(2, 2), at(3, 3), at(4, 60))
+	l.age()
+	l.apply(l.frameOf([]auth{at(1, 10)}))
+	l.recompute()
+	l.examine()
+	l.apply(l.frameOf([]auth{at(2, 10)}))
+	l.recompute()
+	knownbug.Shows(t, "a last_seen lacks its third event", l.firstComplaint(l.examine), "feature 1 of slot 0 is")
+}
+
+func TestKnownBugTwoAmountsThatEqualACorrectedMaximumBothExpire(t *testing.T) {
+	l := newLife(t, 0)
+	mistake := auth{id: 1, device: 1, time: start, amount: 900}
+	l.record(mistake, auth{id: 2, device: 1, time: start - 1})
+	l.age()
+	l.corrected, mistake.amount = []auth{mistake}, 9
+	l.apply(l.frameOf([]auth{mistake}))
+	l.recompute()
+	l.record(auth{id: 3, device: 1, time: l.now, amount: 900}, auth{id: 4, device: 1, time: l.now, amount: 900})
+	l.record(auth{id: 5, device: 1, time: l.now + 1}, auth{id: 6, device: 1, time: l.now + 2})
+	l.examine()
+	l.age()
+	knownbug.Shows(t, "amounts that equal a corrected maximum", l.firstComplaint(l.examine), "Feature:largest .* Stored:900 Recounted:9 ")
 }

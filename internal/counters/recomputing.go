@@ -249,7 +249,7 @@ func (r *recomputer) recompute(base, others fold.Files, work func(*recompute.Job
 }
 
 func (r *recomputer) newJob(base, others fold.Files) *recompute.Job {
-	job := &recompute.Job{Job: r.foldJob(host.Batch, base), LogTime: r.durableTime, StepBytes: r.budget().step}
+	job := &recompute.Job{Job: r.rescuingJob(host.Batch, base), LogTime: r.durableTime, StepBytes: r.budget().step}
 	job.Pace = r.jobs.keepUp
 	job.Policy.Room = max(job.Policy.Room-r.IDFolder.Memory(), r.Memory()/8) // for the tiers that it has yet to publish
 	if behind := r.amendment != nil || len(r.catalog.current.Provisional()) > mostProvisional; behind && !r.Host.Busy() {

@@ -49,6 +49,8 @@ type Config struct {
 	Progress func()
 	// Announce sends a voucher to the replica's peers. It is called at most once for each Cut.
 	Announce func(recompute.Voucher)
+	// Rescue must log some old rows again as carried copies, since a lifetime feature has come to need them. They may repeat. It may be nil.
+	Rescue func(rows []byte)
 	// Failed reports damage or a disk error, after which some work never ends, so the store must be closed in time.
 	Failed func(error)
 	Logger *slog.Logger // may be nil

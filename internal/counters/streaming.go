@@ -157,7 +157,7 @@ func (st *streamer) isTime(next *cut, lag stream.Lag) bool {
 
 // job returns the job for a step, and its priority. A step is heavy if one thread alone would be busy for over half the time.
 func (st *streamer) job(pressed, heavy bool) (fold.Job, host.Priority) {
-	job, priority := st.foldJob(host.Stream, st.catalog.files()), host.Stream
+	job, priority := st.rescuingJob(host.Stream, st.catalog.files()), host.Stream
 	if pressed { // the disk's scheduler sees only this step's writes, and not that another step waits
 		job.Priority, priority = host.Urgent, host.Pressing
 	}

@@ -34,6 +34,7 @@ func (s *Store) LoggedValue(f *feature.Feature, of *event.Event, asOf int64, don
 		shape.Group.Count(&own.Operands, of)
 		editor.Compare(&own)
 		editor.Read(&values, found.Records[key], shape, asOf, new(record.Edit))
+		values.DoubtForgotten(shape)
 		if reset, cleared := values.LastReset(f, asOf); cleared {
 			step := shape.Members[f.Bit].StepKey(key, reset)
 			only.members[step] = key

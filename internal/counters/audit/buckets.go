@@ -21,7 +21,7 @@ type Bucket struct {
 	Key      []string // each field of the feature's key: an identifier's hash in hexadecimal, or a label
 	Start    int64
 	Value    int64 // for first_seen and last_seen, an event time
-	Overflow bool  // the sum needs more than 64 bits, and Value is zero
+	Overflow bool  // the sum needs more than 64 bits, or a lifetime is in doubt. Value is then zero
 }
 
 // Buckets visits the exact runs' closed buckets that are still in their window, in no order. With nil for keys, it
@@ -66,6 +66,7 @@ type export struct {
 	visit  func(Bucket) error
 	wanted func(route event.Hash) bool
 	reader bucketReader
+	editor record.Editor
 	steps  *runs.Reader
 
 	gathered  table[gathered]
@@ -158,10 +159,19 @@ func (x *export) meet(c *record.Change, e *event.Event) error {
 		return nil
 	}
 	text := group.KeyText(e)
+	var doubted record.Values
+	if c.Shape.Bounded != 0 {
+		x.editor.Read(&doubted, stored, c.Shape, x.Horizon, new(record.Edit))
+		doubted.DoubtForgotten(c.Shape)
+	}
 	for _, b := range x.reader.covered(x.scope, stored, c.Shape) {
 		if b.Feature.ResetOn != nil || b.Feature.Clears != nil {
 			continue
-		} else if err := x.visit(Bucket{b.Feature.Name, text, b.Start, b.Value, b.Overflow}); err != nil {
+		}
+		if doubted.Unsure>>b.Feature.Bit&1 != 0 {
+			b.Value, b.Overflow = 0, true
+		}
+		if err := x.visit(Bucket{b.Feature.Name, text, b.Start, b.Value, b.Overflow}); err != nil {
 			return err
 		}
 	}

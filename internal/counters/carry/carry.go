@@ -2,7 +2,7 @@
 // before the stretch expires. The log then always has what it takes to count those features afresh.
 //
 // A copy is needed if it may be its key's extreme, now or once live copies have displaced later events, or if it hides a copy of its
-// id that is logged later, or that another shard may still have. journal/lifetime.md has the reasons.
+// id that is logged later, or that another shard or region may still have. journal/lifetime.md has the reasons.
 package carry
 
 import (
@@ -15,6 +15,7 @@ import (
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/tiers"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 )
 
 const (
@@ -27,8 +28,7 @@ const (
 // A Stretch is some consecutive entries that the exact runs of a snapshot have. No live copy may still displace one of their events.
 type Stretch struct {
 	*counters.Snapshot
-	groups  event.GroupMask // those of lifetime features
-	first   uint64          // of the entries that have rows
+	first   uint64 // of the entries that have rows
 	through uint64
 	rows    []Row
 	copies  []keyedCopy
@@ -41,6 +41,37 @@ type Row struct {
 	Encoded []byte          // its event
 	Arrived int64           // as it was given to Add
 	Groups  event.GroupMask // that need it
+	// Corrected has those of them in which it must be logged with event.KeptPrefix, so that the bound of an earlier copy stands.
+	Corrected event.GroupMask
+
+	id event.Hash
+}
+
+// EachCopy visits the one or two carried copies that take the row's place. Their version is that of some definitions.
+// A cluster whose nodes may not know event.KeptPrefix gives event.CarriedPrefix for keptAs.
+func (r *Row) EachCopy(defs *feature.Set, keptAs string, visit func(groups event.GroupMask, encoded []byte, time int64)) {
+	var e event.Event
+	_ = e.Decode(r.Encoded) // it has been decoded before
+	e.Version = defs.Version
+	if groups := r.Groups &^ r.Corrected; groups != 0 {
+		visit(groups, e.AppendCarried(nil, defs.Needs(groups), event.CarriedPrefix), e.Time)
+	}
+	if groups := r.Groups & r.Corrected; groups != 0 {
+		visit(groups, e.AppendCarried(nil, defs.Needs(groups), keptAs), e.Time)
+	}
+}
+
+// Rescued returns the rows that counters.Config.Rescue is given, for those of their groups that some definitions still have.
+// The judge has yet to say whether they bound anything.
+func Rescued(defs *feature.Set, rows []byte) (rescued []Row) {
+	_ = event.EachRow(rows, func(row *event.Row) error { // a fold has encoded them
+		if e := &row.Event; defs.CountedOn(row.Groups.First(), e) != nil {
+			stamp, _ := e.Stamp()
+			rescued = append(rescued, Row{Encoded: e.Bytes(), Arrived: cmp.Or(stamp.Arrived, e.Time), Groups: row.Groups, Corrected: row.Groups})
+		}
+		return nil
+	})
+	return rescued
 }
 
 // A keyedCopy is what a row asks of one key.
@@ -50,18 +81,11 @@ type keyedCopy struct {
 	row     int    // among the stretch's
 	index   uint64 // of its entry
 	carried bool
+	bounds  bool // it has event.CarriedPrefix
 }
 
 // New returns an empty stretch.
-func New(snapshot *counters.Snapshot) *Stretch {
-	s := &Stretch{Snapshot: snapshot}
-	for _, group := range snapshot.Rules.Defs.Groups {
-		if group.IsLifetime {
-			s.groups |= 1 << group.Slot
-		}
-	}
-	return s
-}
+func New(snapshot *counters.Snapshot) *Stretch { return &Stretch{Snapshot: snapshot} }
 
 // Add takes the next row.
 func (s *Stretch) Add(index uint64, row *event.Row, arrived int64) {
@@ -73,23 +97,24 @@ func (s *Stretch) Add(index uint64, row *event.Row, arrived int64) {
 func (s *Stretch) Bytes() int64 { return s.bytes }
 
 func (s *Stretch) add(index uint64, row *event.Row, arrived int64) {
-	if row.Groups&s.groups == 0 {
+	if row.Groups&s.Rules.Lifetimes == 0 {
 		return
 	}
 	before := len(s.copies)
-	s.changes = s.Rules.AppendChanges(s.changes[:0], &event.Row{Groups: row.Groups & s.groups, Event: row.Event})
+	s.changes = s.Rules.AppendChanges(s.changes[:0], &event.Row{Groups: row.Groups & s.Rules.Lifetimes, Event: row.Event})
 	for _, c := range s.changes {
 		if c.Features != 0 {
-			s.copies = append(s.copies, keyedCopy{c, row.Event.Copy.ID(), len(s.rows), index, row.Event.IsCarried()})
+			s.copies = append(s.copies, keyedCopy{c, row.Event.Copy.ID(), len(s.rows), index, row.Event.IsCarried(), row.Event.CarriedAs() == event.CarriedPrefix})
 		}
 	}
 	if len(s.copies) > before {
-		s.rows = append(s.rows, Row{Encoded: bytes.Clone(row.Event.Bytes()), Arrived: arrived})
+		s.rows = append(s.rows, Row{Encoded: bytes.Clone(row.Event.Bytes()), Arrived: arrived, id: row.Event.Copy.ID()})
 		s.bytes += int64(len(row.Event.Bytes()) + (len(s.copies)-before)*bytesPerCopy)
 	}
 }
 
-// Needed returns the rows that must be carried, of which a few may be from outside the stretch. It blocks, and may be called once.
+// Needed returns the rows that must be carried, of which a few may be from outside the stretch. An id's are together, so that
+// they expire together. It blocks, and may be called once.
 func (s *Stretch) Needed() ([]Row, error) {
 	named, err := s.addOtherCopies()
 	if err != nil {
@@ -108,7 +133,9 @@ func (s *Stretch) Needed() ([]Row, error) {
 			}
 		}
 	}
-	return slices.DeleteFunc(s.rows, func(r Row) bool { return r.Groups == 0 }), nil
+	needed := slices.DeleteFunc(s.rows, func(r Row) bool { return r.Groups == 0 })
+	slices.SortStableFunc(needed, func(a, b Row) int { return a.id.Compare(b.id) })
+	return needed, nil
 }
 
 // leading returns the first of some sorted copies, and those that have the same hash.

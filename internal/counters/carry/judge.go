@@ -16,12 +16,13 @@ const giverLags = feature.Hour
 // A judge decides on one key after another.
 type judge struct {
 	*Stretch
-	named     map[event.Hash]bool
-	records   *runs.Reader
-	stored    *record.Paged // the key's record
-	editor    record.Editor
-	ranked    []rankedCopy // scratch
-	needsMore bool         // than it did when this was last cleared
+	named      map[event.Hash]bool
+	records    *runs.Reader
+	stored     *record.Paged // the key's record
+	editor     record.Editor
+	ranked     []rankedCopy // scratch
+	candidates []candidate  // likewise
+	needsMore  bool         // than it did when this was last cleared
 }
 
 type rankedCopy struct {
@@ -43,27 +44,92 @@ func (j *judge) judgeKey(copies []keyedCopy) error {
 		return err
 	}
 	j.stored = j.editor.Page(stored, copies[0].Shape, j.Horizon)
+	eachID(copies, j.noteCorrection)
 	for j.needsMore = true; j.needsMore; { // what one feature needs may have to be hidden from another
 		j.needsMore = false
 		for _, f := range copies[0].Shape.Group.Features {
-			if f.CarriedOf == nil {
-				j.judgeFeature(f, copies)
-			}
+			j.judgeFeature(f, copies)
 		}
 	}
 	return nil
 }
 
+func eachID(copies []keyedCopy, visit func([]keyedCopy)) {
+	for len(copies) > 0 {
+		ofID := leading(copies, func(c *keyedCopy) event.Hash { return c.id })
+		visit(ofID)
+		copies = copies[len(ofID):]
+	}
+}
+
+// eachEvent takes the copies of one id on one key, which are those of one event unless some lie far apart.
+func (j *judge) eachEvent(f *feature.Feature, copies []keyedCopy, visit func([]rankedCopy, feature.Extent)) {
+	j.ranked = j.ranked[:0]
+	for i := range copies {
+		if c := &copies[i]; c.Features>>f.Bit&1 != 0 {
+			j.ranked = append(j.ranked, rankedCopy{c, c.Claim(f)})
+		}
+	}
+	slices.SortFunc(j.ranked, func(a, b rankedCopy) int { return cmp.Compare(a.row, b.row) })
+	for ranked, extent := range feature.EventsOf(f, j.ranked, func(c rankedCopy) feature.Claim { return c.claim }) {
+		visit(ranked, extent)
+	}
+}
+
+// noteCorrection finds out whether an id has a copy that bounded a max or a min, and that a less extreme one has displaced since.
+// Other events may have been let go for the first. So it must go on bounding them, and no other copy of the id may take its place in that.
+func (j *judge) noteCorrection(copies []keyedCopy) {
+	corrected, group := false, copies[0].Shape.Group
+	for i := 0; i < len(group.Features) && len(copies) > 1; i++ {
+		if f := group.Features[i]; f.Carried != nil {
+			j.eachEvent(f, copies, func(ranked []rankedCopy, _ feature.Extent) {
+				bound := slices.IndexFunc(ranked, func(c rankedCopy) bool { return c.bounds })
+				corrected = corrected || bound > 0 && record.Order(f, entryOf(f, ranked[bound].keyedCopy), entryOf(f, ranked[0].keyedCopy)) < 0
+			})
+		}
+	}
+	for _, c := range copies {
+		if corrected && !c.bounds {
+			j.rows[c.row].Corrected |= 1 << group.Slot
+		}
+	}
+}
+
+func (j *judge) isCorrected(c *keyedCopy) bool {
+	return j.rows[c.row].Corrected&(1<<c.Shape.Group.Slot) != 0
+}
+
+// judgeFeature keeps the best of the stretch's events, and the next for as long as a correction could make that the best unnoticed.
 func (j *judge) judgeFeature(f *feature.Feature, copies []keyedCopy) {
-	var best candidate
-	for rest := copies; len(rest) > 0; {
-		ofID := leading(rest, func(c *keyedCopy) event.Hash { return c.id })
-		j.judgeID(f, ofID, &best)
-		rest = rest[len(ofID):]
+	j.candidates = j.candidates[:0]
+	eachID(copies, func(ofID []keyedCopy) {
+		j.eachEvent(f, ofID, func(ranked []rankedCopy, extent feature.Extent) {
+			j.judgeEvent(f, ranked, extent)
+			j.judgeLosers(f, ranked)
+		})
+	})
+	slices.SortStableFunc(j.candidates, func(a, b candidate) int {
+		return cmp.Or(record.Order(f, a.entry, b.entry), compareBools(b.bounds, a.bounds))
+	})
+	for i, c := range j.candidates {
+		if j.isOutdone(f, c.keyedCopy) {
+			return
+		} else if !c.loggedAgain {
+			j.need(c.keyedCopy)
+		}
+		if (f.Kind != feature.LastSeen || i > 0) && (f.Carried == nil || !j.isCorrected(c.keyedCopy)) {
+			return
+		}
 	}
-	if best.keyedCopy != nil && !best.loggedAgain && !j.isOutdone(f, &best) {
-		j.need(best.keyedCopy)
+}
+
+func compareBools(a, b bool) int {
+	if a == b {
+		return 0
+	} else if a {
+		return 1
 	}
+	return -1
 }
 
 func (j *judge) isNeeded(c *keyedCopy) bool { return j.rows[c.row].Groups&(1<<c.Shape.Group.Slot) != 0 }
@@ -73,23 +139,8 @@ func (j *judge) need(c *keyedCopy) {
 	j.rows[c.row].Groups |= 1 << c.Shape.Group.Slot
 }
 
-// judgeID takes the copies of one id on one key, which are those of one event unless some lie far apart.
-func (j *judge) judgeID(f *feature.Feature, copies []keyedCopy, best *candidate) {
-	j.ranked = j.ranked[:0]
-	for i := range copies {
-		if c := &copies[i]; c.Features>>f.Bit&1 != 0 {
-			j.ranked = append(j.ranked, rankedCopy{c, c.Claim(f)})
-		}
-	}
-	slices.SortFunc(j.ranked, func(a, b rankedCopy) int { return cmp.Compare(a.row, b.row) })
-	for ranked, extent := range feature.EventsOf(f, j.ranked, func(c rankedCopy) feature.Claim { return c.claim }) {
-		j.judgeEvent(f, ranked, extent, best)
-		j.judgeLosers(f, ranked)
-	}
-}
-
-// judgeEvent has the copy that counts challenge the best, and keeps those without which another would count in its place.
-func (j *judge) judgeEvent(f *feature.Feature, ranked []rankedCopy, extent feature.Extent, best *candidate) {
+// judgeEvent makes the copy that counts a candidate, and keeps those without which another would count in its place.
+func (j *judge) judgeEvent(f *feature.Feature, ranked []rankedCopy, extent feature.Extent) {
 	isLong := extent.Last-extent.First > f.IDMemory // so the copies between hold it together
 	if winner := ranked[0].Time; isLong {
 		distance := func(c rankedCopy) int64 { return max(c.Time-winner, winner-c.Time) }
@@ -98,41 +149,34 @@ func (j *judge) judgeEvent(f *feature.Feature, ranked []rankedCopy, extent featu
 	for start := 0; start == 0 || isLong && start < len(ranked); start = equalAt(ranked, start) {
 		end := equalAt(ranked, start)
 		equal, losers := ranked[start:end], ranked[end:]
-		own, loggedAgain := j.pick(equal)
+		own, loggedAgain := j.pick(f, equal)
 		if own != nil && start == 0 {
-			challenge(f, best, own, loggedAgain)
+			j.candidates = append(j.candidates, candidate{own, entryOf(f, own), loggedAgain})
 		}
-		if j.mustFollow(equal, losers) {
+		isNeeded := func(c rankedCopy) bool { return j.isNeeded(c.keyedCopy) }
+		if !slices.ContainsFunc(equal, isNeeded) && slices.ContainsFunc(losers, isNeeded) { // as one may be for another feature
 			j.need(cmp.Or(own, equal[0].keyedCopy))
 		} else if own != nil && !loggedAgain && (lastIndex(losers) > lastIndex(equal) || j.named[own.id] && !own.carried) {
-			j.need(own) // the tiers list only some copies of an id that has names
+			j.need(own) // of an id that has names, the tiers of release 0.6 may not list the last copy
 		}
 	}
 }
 
 // judgeLosers keeps those of an event's displaced copies that would be the key's extreme, so that the winner follows them for good.
-// A shard that had the key before may not have heard of the winner. It goes on carrying such a copy, also into backups, and may get the key back.
+// That is only for a copy that may come back without its winner, from a backup, a standby that lags, or a shard that had the key before.
+// So it has been carried, or was the winner for a while. A tip is neither, and a card that always tips keeps no more rows for that.
 func (j *judge) judgeLosers(f *feature.Feature, ranked []rankedCopy) {
-	for start := equalAt(ranked, 0); start < len(ranked); start = equalAt(ranked, start) {
-		own, loggedAgain := j.pick(ranked[start:equalAt(ranked, start)])
-		if own == nil || loggedAgain || own.Time > f.FilledAt+giverLags {
+	winners := ranked[:equalAt(ranked, 0)]
+	wonIn := slices.MinFunc(winners, func(a, b rankedCopy) int { return cmp.Compare(a.index, b.index) }).index
+	for start := len(winners); start < len(ranked) && f.CarriedOf == nil; start = equalAt(ranked, start) {
+		own, loggedAgain := j.pick(f, ranked[start:equalAt(ranked, start)])
+		if own == nil || loggedAgain || !own.carried && own.index >= wonIn && own.Time > f.FilledAt+giverLags {
 			continue
 		}
-		var best candidate
-		challenge(f, &best, ranked[0].keyedCopy, false)
-		if challenge(f, &best, own, false); best.keyedCopy == own && !j.isOutdone(f, &best) {
+		if record.Order(f, entryOf(f, own), entryOf(f, ranked[0].keyedCopy)) < 0 && !j.isOutdone(f, own) {
 			j.need(own)
 		}
 	}
-}
-
-// mustFollow reports whether some equal copies beat one that is being carried, as it may be for another feature.
-// So they must if it has been carried and they haven't, since the feature's Carried counts it until then.
-func (j *judge) mustFollow(equal, losers []rankedCopy) bool {
-	isNeeded := func(c rankedCopy) bool { return j.isNeeded(c.keyedCopy) }
-	isCarried := func(c rankedCopy) bool { return c.carried }
-	return !slices.ContainsFunc(equal, isNeeded) &&
-		(slices.ContainsFunc(losers, isNeeded) || slices.ContainsFunc(losers, isCarried) && !slices.ContainsFunc(equal, isCarried))
 }
 
 // lastIndex returns the entry of the last of some copies to expire.
@@ -153,43 +197,44 @@ func equalAt(ranked []rankedCopy, start int) int {
 }
 
 // pick returns one of some equal copies that is in the stretch, or nil, and reports whether a later one can stand for it.
-// A carried copy is worth more than another, since the feature's Carried counts it.
-func (j *judge) pick(equal []rankedCopy) (own *keyedCopy, loggedAgain bool) {
+// In a max or a min that one must bound as much, since the stretch's other events are let go for it.
+func (j *judge) pick(f *feature.Feature, equal []rankedCopy) (own *keyedCopy, loggedAgain bool) {
 	for _, c := range equal {
-		if j.has(c.index) && (own == nil || c.carried && !own.carried) {
+		if j.has(c.index) && (own == nil || c.bounds && !own.bounds || c.carried && !own.carried) {
 			own = c.keyedCopy
 		}
 	}
-	return own, own != nil && slices.ContainsFunc(equal, func(c rankedCopy) bool { return c.index > j.through && (c.carried || !own.carried) })
-}
-
-func challenge(f *feature.Feature, best *candidate, c *keyedCopy, loggedAgain bool) {
-	var e record.Edit
-	e.Set(&c.Change)
-	e.Features = 1 << f.Bit
-	c.Shape.EachEntry(&e, func(_ uint8, entry record.Entry) {
-		if order := record.Order(f, entry, best.entry); best.keyedCopy == nil || order < 0 || order == 0 && c.carried && !best.carried {
-			*best = candidate{c, entry, loggedAgain}
-		}
+	return own, own != nil && slices.ContainsFunc(equal, func(c rankedCopy) bool {
+		return c.index > j.through && (c.bounds || f.Carried == nil && f.CarriedOf == nil || j.isCorrected(own))
 	})
 }
 
-// isOutdone reports that the log has another event which will always do in a candidate's place.
-func (j *judge) isOutdone(f *feature.Feature, c *candidate) bool {
-	all := j.editor.Shortlist(j.stored, f.Bit, c.Time, j.Horizon).Best()
-	beats := func(entries []record.Entry, n int) bool {
-		return n < len(entries) && record.Order(f, entries[n], c.entry) < 0
+func entryOf(f *feature.Feature, c *keyedCopy) (entry record.Entry) {
+	var e record.Edit
+	e.Set(&c.Change)
+	e.Features = 1 << f.Bit
+	c.Shape.EachEntry(&e, func(_ uint8, own record.Entry) { entry = own })
+	return entry
+}
+
+// isOutdone reports that the log has other events which will always do in a copy's place.
+func (j *judge) isOutdone(f *feature.Feature, c *keyedCopy) bool {
+	entry, all := entryOf(f, c), j.editor.Shortlist(j.stored, f.Bit, c.Time, j.Horizon).Best()
+	order := func(entries []record.Entry, n int) int { // of the nth best against the copy
+		if n >= len(entries) {
+			return 1
+		}
+		return record.Order(f, entries[n], entry)
 	}
 	switch {
-	case f.Kind == feature.LastSeen && f.ExcludeCurrent: // the reply to the last event needs the one before, while it can be sent again
-		return beats(all, 1) || beats(all, 0) && all[0].Value < j.Horizon-j.Rules.Defs.Reach()
-	case f.Carried == nil: // a live copy may make a later event earlier, but never as early as this one
-		return beats(all, 0)
+	case f.Kind == feature.LastSeen:
+		// A copy can move the last event back by an id memory. And the reply to it needs the one before, while it can be sent again.
+		return order(all, 1) < 0 || order(all, 0) < 0 && all[0].Value-entry.Value > f.IDMemory &&
+			(!f.ExcludeCurrent || all[0].Value < j.Horizon-j.Rules.Defs.Reach())
+	case f.Carried == nil:
+		return order(all, 0) < 0
 	}
-	// A live copy may lower any later amount, so only one that has been carried is sure to stay.
-	carried := j.editor.Shortlist(j.stored, f.Carried.Bit, c.Time, j.Horizon).Best()
-	if len(carried) == 0 || len(all) == 0 || record.Order(f, carried[0], all[0]) < 0 { // an import has displaced that one
-		return false
-	}
-	return beats(carried, 0) || carried[0].Value == c.entry.Value && !c.carried
+	// Any later amount may be lowered, but the value is flagged if it then falls below the bound.
+	bound := order(j.editor.Shortlist(j.stored, f.Carried.Bit, c.Time, j.Horizon).Best(), 0)
+	return bound < 0 && order(all, 0) < 0 || bound <= 0 && !c.carried && order(all, 1) <= 0
 }

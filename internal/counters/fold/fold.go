@@ -55,6 +55,8 @@ type Job struct {
 	RunFolder *runs.Folder
 	IDFolder  *tiers.Folder
 	Helpers   Helpers
+	// Rescue, unless it is nil, is given old rows that a lifetime feature has come to need (rescue.go). Any thread may call it.
+	Rescue func(rows []byte)
 }
 
 // ForTiers returns the job as package tiers takes it.
@@ -73,6 +75,8 @@ type Fold struct {
 	byListing, byMember, byKey *sorter
 	longEntries                int64            // of its tier
 	departures                 tiers.Departures // likewise
+
+	judged uint64 // as by lastJudged, if there are copies
 
 	losses
 	restated map[event.Hash][]*restated // the shortlists of the displaced copies

@@ -50,7 +50,8 @@ type entrant struct {
 }
 
 type listed struct {
-	id event.Hash
+	id    event.Hash
+	names ids.Names
 	record.Entry
 }
 
@@ -66,7 +67,11 @@ func (f *Fold) recountUnsure(through uint64) error {
 	if err != nil {
 		return err
 	}
-	return r.run(through)
+	contests := r.undecided()
+	if err := r.run(through); err != nil || f.judged == 0 {
+		return err
+	}
+	return r.rescueBest(contests)
 }
 
 // newRecount empties the restated shortlists that are wanted.
@@ -194,12 +199,16 @@ func (c *contest) open(e record.Entry) bool {
 	return false
 }
 
-// judgeAll decides on the entrants that wait, best first, until the rest are shut out.
-func (r *recount) judgeAll() error {
-	var contests []*contest
+func (r *recount) undecided() (contests []*contest) {
 	for _, key := range slices.SortedFunc(maps.Keys(r.contests), event.Hash.Compare) {
 		contests = append(contests, r.contests[key]...)
 	}
+	return contests
+}
+
+// judgeAll decides on the entrants that wait, best first, until the rest are shut out.
+func (r *recount) judgeAll() error {
+	contests := r.undecided()
 	for _, c := range contests {
 		slices.SortFunc(c.entrants, c.order)
 	}
@@ -286,10 +295,19 @@ func (c *contest) admit(e entrant, rivals []record.Change) {
 		return
 	}
 	winner.Time = e.Time
-	if own := (listed{e.id, c.entryOf(winner)}); (e.mayYield || own.Entry == e.Entry) && !slices.Contains(c.listed, own) && c.open(own.Entry) {
+	own := listed{e.id, e.names, c.entryOf(winner)}
+	isListed := slices.ContainsFunc(c.listed, func(other listed) bool { return other.id == own.id && other.Entry == own.Entry })
+	if (e.mayYield || own.Entry == e.Entry) && !isListed && c.open(own.Entry) {
 		c.Add(own.Entry)
-		c.listed = slices.DeleteFunc(append(c.listed, own), func(w listed) bool { return c.Shuts(w.Entry) })
+		c.listed = slices.DeleteFunc(append(c.listed, own), func(w listed) bool { return c.Shuts(w.Entry) && !c.isBest(w) })
 	}
+}
+
+func (c *contest) isBest(w listed) bool { return c.Feature.IsLifetime && w.Value == c.Best()[0].Value }
+
+// best returns the events that give a lifetime feature its value.
+func (c *contest) best() []listed {
+	return slices.DeleteFunc(slices.Clone(c.listed), func(w listed) bool { return !c.isBest(w) })
 }
 
 // rivals returns, by id, at least the copies that decide which of each count.

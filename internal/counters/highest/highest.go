@@ -93,6 +93,7 @@ func (s *Search) Page(least int64, after *Key, size int) (page Page, _ error) {
 		} else if _, err := s.read(hash, stored, least); err != nil {
 			return err
 		}
+		s.values.DoubtForgotten(s.shape)
 		key := Key{hash, kind.Served(s.values.Numbers[s.feature.Bit], s.asOf), record.Newest(stored)}
 		switch {
 		case (s.values.Unsure|s.values.Overflow)&bit != 0:

@@ -25,6 +25,18 @@ func (v *Values) Take(other *Values, features uint8) {
 	v.Unsure = v.Unsure&^features | other.Unsure&features
 }
 
+// DoubtForgotten marks as Unsure each lifetime max or min that an event which the log has forgotten may beat.
+// That is so once a correction has taken it below the bound of those events. It follows all other changes to the values.
+func (v *Values) DoubtForgotten(shape *Shape) {
+	for m := shape.Bounded &^ (v.Empty >> 1); m != 0; m &= m - 1 {
+		bit := bits.TrailingZeros8(m)
+		f := shape.Group.Features[bit]
+		if (v.Empty|v.Unsure>>1)>>bit&1 != 0 || Order(f, Entry{Value: v.Numbers[f.Carried.Bit]}, Entry{Value: v.Numbers[bit]}) < 0 {
+			v.Numbers[bit], v.Empty, v.Unsure = 0, v.Empty&^(1<<bit), v.Unsure|1<<bit
+		}
+	}
+}
+
 // Read works out a key's figures. The features of unseen also count that event, a distinct one as one more member.
 // With its Undo set, they leave out an event that they count.
 func (x *Editor) Read(v *Values, record []byte, shape *Shape, asOf int64, unseen *Edit) {

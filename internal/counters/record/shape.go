@@ -20,6 +20,8 @@ type Shape struct {
 	Distinct, Extremes, Resettable, Recents, Same uint8
 	// Excluding has the features that leave an event out of its own reply.
 	Excluding uint8
+	// Bounded has the features that have a Carried.
+	Bounded uint8
 	// OfAmount has the features that read each operand as an amount.
 	OfAmount [feature.MaxOperands]uint8
 
@@ -58,6 +60,9 @@ func newShape(group *feature.Group) *Shape {
 		}
 		if f.ExcludeCurrent {
 			s.Excluding |= 1 << f.Bit
+		}
+		if f.Carried != nil {
+			s.Bounded |= 1 << f.Bit
 		}
 		if f.Kind.Input() == feature.OfAmounts {
 			s.OfAmount[f.Operand] |= 1 << f.Bit

@@ -41,9 +41,7 @@ type Shortlist struct {
 	ranking Ranking
 	recents []byte
 	newest  int64 // of the record that it came from
-	// The log may have let a lifetime's spare events go, if a better one was before carriedBefore. lostCarried says that such a one is gone.
-	carriedBefore int64
-	lostCarried   bool
+	lost    bool  // some event has been taken back
 }
 
 // Shortlist returns a copy of the one that holds a time, in one of a record's features.
@@ -51,9 +49,6 @@ func (x *Editor) Shortlist(p *Paged, bit uint8, time, horizon int64) *Shortlist 
 	at, f := p.shape.firstSeries(bit), p.shape.Group.Features[bit]
 	s := &p.shape.series[at]
 	l := &Shortlist{Feature: f, Start: f.BucketStart(time), shape: p.shape, series: s, newest: p.newest}
-	if f.IsLifetime {
-		l.carriedBefore = horizon - f.Window
-	}
 	if l.isRecent() {
 		l.Start = f.WindowStart(horizon)
 		l.recents = s.appendRecents(nil, recentsIn(p.recents[bit]), recents{}, l.Start)
@@ -100,7 +95,7 @@ func (l *Shortlist) Add(e Entry) { l.edit(e, false) }
 
 // Remove takes back an event that was added.
 func (l *Shortlist) Remove(e Entry) {
-	l.lostCarried = l.lostCarried || e.Time < l.carriedBefore
+	l.lost = true
 	l.edit(e, true)
 }
 
@@ -131,7 +126,10 @@ func (l *Shortlist) FallsShort() bool {
 	if l.isRecent() {
 		return l.HasMore() && len(recentsIn(l.recents).counted()) < neededBy(l.Feature)*entrySize
 	}
-	return l.lostCarried || l.ranking.Unsure() || l.Feature.ExcludeCurrent && l.ranking.NearlyUnsure() // a reply may leave that one out
+	if l.Feature.IsLifetime && l.lost { // the log may have let its spare events go
+		return true
+	}
+	return l.ranking.Unsure() || l.Feature.ExcludeCurrent && l.ranking.NearlyUnsure() // a reply may leave that one out
 }
 
 // Clear empties it.

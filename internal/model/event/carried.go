@@ -11,31 +11,52 @@ import (
 // The shard may know the event's id only by its hash, so the copy's id spells that hash, and hashes to it.
 // That way it is the same event to every reader, also after a backup or an export.
 
-// CarriedPrefix begins the id of a carried copy.
-const CarriedPrefix = "velocity:carried:"
+// These begin the id of a carried copy.
+const (
+	// CarriedPrefix marks a copy that also bounds a lifetime max or min: no event that its key has forgotten is more extreme.
+	CarriedPrefix = "velocity:carried:"
+	// KeptPrefix marks one that says nothing of other events. Only version.Fourth may store it.
+	KeptPrefix = "velocity:kept:"
+)
 
-const carriedIDSize = len(CarriedPrefix) + 2*HashSize
+// splitCarriedID returns an id's prefix and the hash that it spells. The prefix is empty unless the id is that of a carried copy.
+func splitCarriedID[Text string | []byte](id Text) (prefix string, _ Hash) {
+	switch len(id) - 2*HashSize {
+	case len(CarriedPrefix):
+		prefix = CarriedPrefix
+	case len(KeptPrefix):
+		prefix = KeptPrefix
+	}
+	if prefix == "" || string(id[:len(prefix)]) != prefix {
+		return "", Hash{}
+	}
+	hash, err := ParseHash(string(id[len(prefix):]))
+	if err != nil {
+		return "", Hash{}
+	}
+	return prefix, hash
+}
 
 // HashInCarriedID returns the hash that an id spells, if it is that of a carried copy.
 func HashInCarriedID[Text string | []byte](id Text) (_ Hash, isCarried bool) {
-	if len(id) != carriedIDSize || string(id[:len(CarriedPrefix)]) != CarriedPrefix {
-		return Hash{}, false
-	}
-	hash, err := ParseHash(string(id[len(CarriedPrefix):]))
-	return hash, err == nil
+	prefix, hash := splitCarriedID(id)
+	return hash, prefix != ""
+}
+
+// CarriedAs returns the prefix of a carried copy that has its id, and "" for any other event.
+func (e *Event) CarriedAs() string {
+	prefix, _ := splitCarriedID(e.ID())
+	return prefix
 }
 
 // IsCarried reports whether the event is a carried copy that has its id.
-func (e *Event) IsCarried() bool {
-	_, isCarried := HashInCarriedID(e.ID())
-	return isCarried
-}
+func (e *Event) IsCarried() bool { return e.CarriedAs() != "" }
 
 // AppendCarried appends a carried copy of the event, with only some fields, and without a stamp or its call's marks.
-func (e *Event) AppendCarried(dst []byte, keep FieldMask) []byte {
+func (e *Event) AppendCarried(dst []byte, keep FieldMask, prefix string) []byte {
 	start := len(dst)
 	dst = e.AppendSlim(dst, keep)
 	binary.LittleEndian.PutUint64(dst[start+variantAt:], 0)
-	id := hex.AppendEncode([]byte(CarriedPrefix), e.Copy.ID().Append(nil))
+	id := hex.AppendEncode([]byte(prefix), e.Copy.ID().Append(nil))
 	return codec.AppendBytes(dst[:len(dst)-1], id) // in the place of an empty one
 }

@@ -200,7 +200,7 @@ func (f *Group) Count(operands *[MaxOperands]event.Hash, e *event.Event) (counts
 	if e.Type < MaxTypes {
 		counts = f.taking[e.Type]
 	}
-	if counts&f.carried != 0 && !e.IsCarried() {
+	if counts&f.carried != 0 && e.CarriedAs() != event.CarriedPrefix {
 		counts &^= f.carried
 	}
 	for _, t := range f.tests {

@@ -177,7 +177,7 @@ func (s *site) carry() {
 		if e := decoded(log[i]); groups != 0 {
 			e.Version = defs.Version
 			asGuest := s.Map.Coverage.Standby != nil && s.Map.Active <= version.Third
-			s.Append(historytest.Entry{Event: e.AppendCarried(nil, defs.Needs(groups)), Guest: asGuest, Groups: groups})
+			s.Append(historytest.Entry{Event: e.AppendCarried(nil, defs.Needs(groups), event.CarriedPrefix), Guest: asGuest, Groups: groups})
 		}
 	}
 	s.CarriedUntil = until

@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"strconv"
 
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
@@ -44,7 +43,7 @@ func newDeduper(limit int, emit func(*event.Event) error) *deduper {
 type copyDigest [16]byte
 
 func (d *deduper) identify(e *event.Event) copyDigest {
-	d.scratch = append(strconv.AppendBool(e.Copy.ID().Append(d.scratch[:0]), e.IsCarried()), e.Content()...)
+	d.scratch = append(append(e.Copy.ID().Append(d.scratch[:0]), byte(len(e.CarriedAs()))), e.Content()...)
 	sum := sha256.Sum256(d.scratch)
 	return copyDigest(sum[:])
 }

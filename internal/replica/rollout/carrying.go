@@ -7,6 +7,7 @@ import (
 	"example.com/velocity/internal/counters/carry"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/delivery"
@@ -69,7 +70,7 @@ type carrier struct {
 type carriage struct {
 	after, through uint64
 	until          int64
-	asHomes        bool
+	form           carriedForm
 	mostBytes      int64
 	step           int
 	rows           delivery.RowsByShard
@@ -87,8 +88,7 @@ func (r *Rollout) carryIfDue(m *cluster.Map) {
 	until := entry.Horizon(r.member.AgreedTime()) - r.Defs.Reach()
 	if !p.busy && r.Host.Now() >= p.dueAt && until-p.until >= max(r.Defs.IDMemory/carriesInIDMemory, entry.ExpirySlack/5) {
 		p.busy = true
-		asHomes := m.Coverage.Standby == nil || m.Active >= version.Fourth // a standby of release 0.6 left them out of its backup
-		r.startCarriage(p, &carriage{after: p.through, until: until, asHomes: asHomes, step: r.node.OfferSize(), rows: delivery.RowsByShard{}})
+		r.startCarriage(p, &carriage{after: p.through, until: until, form: formFor(m), step: r.node.OfferSize(), rows: delivery.RowsByShard{}})
 	}
 }
 
@@ -129,24 +129,48 @@ func (c *carriage) gather(log *entry.Reader, stretch *carry.Stretch, shard clust
 		return err
 	}
 	needed, err := stretch.Needed()
-	for _, row := range needed {
-		flags, encoded := c.copyOf(row, stretch)
-		c.rows.Add(shard, flags, row.Groups, encoded, c.step, 0)
-	}
+	c.form.addCopies(c.rows, shard, needed, stretch.Rules.Defs, c.step)
 	return err
 }
 
-// copyOf returns a row as it is logged again. As a home, it goes into backups and exports.
-func (c *carriage) copyOf(row carry.Row, stretch *carry.Stretch) (event.RowFlags, []byte) {
-	var e event.Event
-	_ = e.Decode(row.Encoded) // it has been decoded before
-	defs := stretch.Rules.Defs
-	e.Version = defs.Version
-	encoded := e.AppendCarried(nil, defs.Needs(row.Groups))
-	if !c.asHomes {
-		return 0, encoded
+// A carriedForm says how rows are logged again.
+type carriedForm struct {
+	asHomes bool // so that they go into backups and exports
+	keptAs  string
+}
+
+func formFor(m *cluster.Map) carriedForm {
+	if m.Active < version.Fourth { // a standby of release 0.6 left them out of its backup
+		return carriedForm{m.Coverage.Standby == nil, event.CarriedPrefix}
 	}
-	return event.Home, event.Stamp{Arrived: row.Arrived, Imported: true}.Append(encoded, e.Time)
+	return carriedForm{true, event.KeptPrefix}
+}
+
+func (f carriedForm) addCopies(to delivery.RowsByShard, shard cluster.ShardID, rows []carry.Row, defs *feature.Set, step int) {
+	for _, row := range rows {
+		row.EachCopy(defs, f.keptAs, func(groups event.GroupMask, encoded []byte, time int64) {
+			if f.asHomes {
+				to.Add(shard, event.Home, groups, event.Stamp{Arrived: row.Arrived, Imported: true}.Append(encoded, time), step, 0)
+			} else {
+				to.Add(shard, 0, groups, encoded, step, 0)
+			}
+		})
+	}
+}
+
+// Rescue logs some old rows again, as counters.Config asks. Any replica may, and it goes on until the shard has taken them.
+func (r *Rollout) Rescue(rows []byte) {
+	lists, open, defs := delivery.RowsByShard{}, r.Files, r.Defs
+	formFor(r.Node.Map()).addCopies(lists, r.Shard, carry.Rescued(defs, rows), defs, r.node.OfferSize())
+	wanted, refused := func() bool { return r.Files == open }, false
+	for _, list := range lists[r.Shard] { // as deliveries, of which the leader logs only those that it hasn't just had from a peer
+		r.node.Offer(r.Shard, delivery.Offer{Definitions: defs.Version, Kind: delivery.Delivery, Rows: list}, wanted, func(taken bool) {
+			if !taken && !refused && wanted() {
+				refused = true
+				r.Host.After(recordEvery, r.WhileRunning(func() { r.Rescue(rows) }))
+			}
+		})
+	}
 }
 
 func (r *Rollout) offerCarriage(p *carrier, next *carriage) {

@@ -57,19 +57,20 @@ func TestALifetimeOutlastsTheLogsAndFollowsItsKeys(t *testing.T) {
 		t.Errorf("only %d payments are left, although what was carried of them has yet to settle", homes)
 	}
 	age()
-	g.expectExtremes("after ten days", paid, 6, ok(198), ok(100))
+	// The logs also keep both copies of payment 99, since the one that lost was the largest.
+	g.expectExtremes("after ten days", paid, 8, ok(198), ok(100))
 	g.operator.fixShards(5)
 	g.mustAwait("a resharding", func() bool { return len(g.newestMap().Shards) == 5 && g.resharded() })
 	g.awaitHealth("after a resharding")
 	g.layout = g.newestMap() // which new callers start from
 	age()
-	g.expectExtremes("after a resharding", paid, 12, ok(198), ok(100))
+	g.expectExtremes("after a resharding", paid, 16, ok(198), ok(100))
 	device := g.device
 	g.eraseTheDevice()
 	g.operator.awaitErasures()
 	g.device = device
 	age()
-	g.expectExtremes("after an erasure", paid, 6, ok(198), answer.Value{Status: answer.OK, Empty: true})
+	g.expectExtremes("after an erasure", paid, 12, ok(198), answer.Value{Status: answer.OK, Empty: true})
 }
 
 func TestALongWindowBecomesALifetimeWithAllItsEvents(t *testing.T) {
@@ -145,7 +146,7 @@ func TestALifetimesCorrectionHoldsWhenItsKeyReturns(t *testing.T) {
 	g.expectLargest(50)
 }
 
-// The first shard has passed over the copy that counts, since it knew of no other.
+// The first shard has let the copy that counts expire, since it knew of no other.
 func TestALifetimesReplayStaysHiddenWhenItsKeyReturns(t *testing.T) {
 	t.Parallel()
 	g := guestHouseOf(t, 1, lifetimesOnly(false))
@@ -154,13 +155,52 @@ func TestALifetimesReplayStaysHiddenWhenItsKeyReturns(t *testing.T) {
 		g.pay(fmt.Sprint("usual ", n), 50, 0)
 		g.pay(fmt.Sprint("small ", n), 9, 0)
 	})
-	g.wait(20 * time.Hour)
+	g.wait(23 * time.Hour)
+	g.wait(22 * time.Hour)
 	g.reshard(2)
-	g.onEachCard(func(n int) { g.pay(fmt.Sprint("small ", n), 900, 0) })
-	g.wait(20 * time.Hour)
+	g.onEachCard(func(n int) { g.pay(fmt.Sprint("small ", n), 900, 23*feature.Hour) })
+	g.wait(11 * time.Hour)
+	g.wait(11 * time.Hour)
 	g.reshard(1)
 	for range 24 {
 		g.wait(10 * time.Hour)
 	}
 	g.expectLargest(50)
+}
+
+func (g *guestHouse) importAmount(id string, amount, time int64) {
+	encoded, imported := g.payment(amount).Append(nil, g.hasher, event.Head{ID: id, Time: time, Version: g.newestMap().Features.Version}), false
+	g.traffic.importThen(g.machines[0], [][]byte{encoded}, func(err error) { imported = err == nil })
+	g.mustAwait("an import", func() bool { return imported })
+}
+
+// Both imports come when the shards have carried the largest payment, and still have the others.
+func TestALateCopyLeavesALifetimeRightOrFlaggedForGood(t *testing.T) {
+	t.Parallel()
+	g := guestHouseOf(t, 1, lifetimesOnly(false))
+	paid := g.Wall()
+	g.onEachCard(func(n int) {
+		g.importAmount(fmt.Sprint("hotel ", n), 110, paid)
+		g.importAmount(fmt.Sprint("meal ", n), 100, paid)
+	})
+	g.wait(30 * time.Hour)
+	g.onEachCard(func(n int) { g.importAmount(fmt.Sprint("meal ", n), 120, paid) })
+	g.importAmount("hotel 7", 11, paid)
+	g.Run(time.Minute)
+	for range 8 {
+		g.wait(20 * time.Hour)
+	}
+	for _, then := range []func(){g.replaceAll, func() {}} {
+		g.onEachCard(func(n int) {
+			if got := g.value(0); n < 7 && got != (answer.Value{Status: answer.OK, Value: 110}) || n == 7 && got.Reason != answer.Correcting {
+				t.Errorf("card %d has %+v", n, got)
+			}
+		})
+		must.Succeed(t, g.examiner.audit())
+		then()
+	}
+	g.pay("as large as the mistake", 110, 0)
+	if got := g.value(0); got != (answer.Value{Status: answer.OK, Value: 110}) {
+		t.Errorf("the corrected card then has %+v", got)
+	}
 }
