@@ -157,13 +157,13 @@ func (h *handler) marksInEveryField(m *cluster.Map, identifier event.Hash, value
 	return append(h.marksInSent(m, everywhere), marks...)
 }
 
-// marksInSent erases identifiers from all fields but the derived ones. Until the upgrade from 0.6 is finished, that takes a mark for each field.
+// marksInSent erases identifiers from all fields but the derived ones.
+// Each present field gets a mark of its own, since clients and standbys of release 0.6 can match no other.
 func (h *handler) marksInSent(m *cluster.Map, identifiers []event.Hash) (marks []event.Hash) {
 	marker, defs := h.Hasher.Marker(), m.LatestFeatures()
 	for _, identifier := range identifiers {
 		if m.Active >= version.Fourth {
-			marks = append(marks, marker.MarkInSent(identifier))
-			continue
+			marks = append(marks, marker.MarkInSent(identifier)) // for the fields that come later
 		}
 		for number, field := range defs.Fields {
 			if defs.Identifiers().Has(uint8(number)) && !field.IsDerived() {
