@@ -46,7 +46,8 @@ On a standby nobody can close a gap. Once it has loaded a whole backup, what it 
 | route | what stops it |
 | --- | --- |
 | The backup drops the winner's part first, since its events are older | With lifetime features, rounds go in their order, as a log's entries do. If parts went by their events' times before the first such feature, the logs are read again |
-| A standby that lags carries the loser, and the active region loads it | Nothing did, once standbys carried homes. The judge now keeps any loser that would be the key's extreme, with its winner, for good. It used to do so only for losers from before a move of keys |
+| A standby that lags carries the loser, and the active region loads it | Nothing did, once standbys carried homes. A loser that would be the key's extreme is now carried with its winner for good, if it was logged before that winner or has been carried. The judge used to do so only for losers from before a move of keys |
+| A standby loads the winner, is away until it has forgotten that, and then loads the loser. A move of keys has kept the source from carrying the winner meanwhile | A restore that has been away for a longest window loads an id memory of rounds again. The seeded test found this, in one of 400 seeds, once its judge kept no more losers than the real one |
 | The winner had expired before the feature was added, in the log or in a backup | Nothing. Such a loser is dated before `since`, which is an id memory after the last copy that is lacking. The source's own backfill has the same edge |
 
 ## Data of 0.6

@@ -151,7 +151,32 @@ func (r *regions) moveKeys(s *site) {
 	r.endBackfill(s)
 }
 
-// carry logs again the rows that have left the longest window, of every event that has a copy which would be its key's value.
+// neededRows judges as package carry does. It keeps a copy that would be its key's value, but a loser only if that has been carried,
+// or came before its winner. It also keeps the winner over a loser that is kept, or that is logged later.
+func (s *site) neededRows(f *feature.Feature, log []historytest.Entry, settledBefore int64) (needed []int) {
+	first, last := map[fact]int{}, map[fact]int{}
+	for i, entry := range log {
+		if c, counts := s.countedFact(f, entry); counts {
+			if _, seen := first[c]; !seen {
+				first[c] = i
+			}
+			last[c] = i
+		}
+	}
+	settled, winners := s.values(f, settledBefore), s.winners(f)
+	for c, i := range last {
+		best, found := settled[c.key]
+		winner, mayBeValue := winners[c.id], !found || c.score >= best.score
+		if mayBeValue && (c == winner || decoded(log[i]).IsCarried() || first[c] < first[winner]) {
+			needed = append(needed, i, last[winner])
+		} else if i > last[winner] {
+			needed = append(needed, last[winner])
+		}
+	}
+	return needed
+}
+
+// carry logs the needed rows again that have left the longest window.
 func (s *site) carry() {
 	defs, log := s.Map.Features, s.Entries()
 	until := s.Now() - 5*feature.Minute - defs.Reach()
@@ -160,15 +185,8 @@ func (s *site) carry() {
 	}
 	needs := make([]event.GroupMask, len(log))
 	for _, f := range lifetimesOf(defs) {
-		settled, needed, last := s.values(f, until), map[event.Hash]bool{}, map[fact]int{}
-		for i, entry := range log {
-			if c, counts := s.countedFact(f, entry); counts {
-				best, found := settled[c.key]
-				needed[c.id], last[c] = needed[c.id] || !found || c.score >= best.score, i
-			}
-		}
-		for c, i := range last {
-			if needed[c.id] && s.CarriedUntil <= log[i].Logged && log[i].Logged < until {
+		for _, i := range s.neededRows(f, log, until) {
+			if s.CarriedUntil <= log[i].Logged && log[i].Logged < until {
 				needs[i] |= 1 << f.Slot
 			}
 		}

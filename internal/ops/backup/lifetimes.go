@@ -169,3 +169,20 @@ func (l *loader) lifetimeGaps(restored int64, follows bool) (gaps missing.Times)
 	}
 	return gaps
 }
+
+// firstRepeated is for a cluster that goes on after so long that its shards may have let its last events go. The next rounds may have
+// copies that lost to those, and a lifetime feature would count them for good. So it first loads an id memory of rounds again.
+func (l *loader) firstRepeated() int64 {
+	m, last := l.view.Map, max(l.from, l.rewound)
+	isLate := last != 0 && last < min(l.backup.Round, l.view.Clock.Millis()-m.Features.Reach())
+	if !isLate || !m.Features.HasLifetime() || m.Coverage.HasUntil(0) == region.Whole {
+		return 0
+	}
+	var idMemory int64
+	for _, f := range m.Features.LifetimeFeatures() {
+		idMemory = max(idMemory, f.IDMemory)
+	}
+	return last - idMemory - pruneEvery
+}
+
+func (l *loader) repeats(round int64) bool { return l.repeatsFrom != 0 && round >= l.repeatsFrom }

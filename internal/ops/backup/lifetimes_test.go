@@ -210,3 +210,17 @@ func TestABackupDoesNotTakeTheWholeLogsOfNewShardsForAWholeHistory(t *testing.T)
 		t.Errorf("a standby covers %d days", r.daysCovered(r.sites[1]))
 	}
 }
+
+func TestAStandbyThatWasAwayGetsNoLoserWithoutItsWinner(t *testing.T) {
+	l := startLasting(t, dayOfIDs, authsOfAWeek, largest)
+	paid := l.pay("auth", 0, 50, 0)
+	retried := *l.pay("auth", 0, 5, 0)
+	l.exchange()
+	retried.time, retried.amount = retried.time+feature.Second, 900
+	l.acknowledge(&retried)
+	l.passDays(6, 3, l.backUpActive)
+	l.moveKeys(l.active) // so it has yet to carry the winner, which the standby forgets
+	l.passDays(4, 1, l.backUpActive)
+	l.restoreStandby()
+	l.expectLargest(l.standby(), paid)
+}

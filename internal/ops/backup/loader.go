@@ -27,19 +27,20 @@ const (
 type loader struct {
 	*pass
 	// earlier is a pass that was still under way when this one began, or nil. Until it has ended, this one may only load events.
-	earlier   *outcome
-	features  string           // the digest of the cluster's feature file
-	had       region.Positions // as the pass began
-	tag       uint64           // that stands for this backup in those
-	rewound   int64            // the last round of which it lacks only the events before the positions' From
-	retention int64
-	recorded  int64         // its position there
-	from      int64         // the last round that the pass needn't load
-	lost      int64         // the last round of the cluster's own backup that it may lack, or zero
-	breaks    region.Breaks // from within which it loads its own events
-	oldest    int64         // the time of the earliest event that can still count
-	loadsFrom int64         // oldest, or zero if lifetime features take events of any age
-	leftOut   bool          // the source may have earlier ones, which the cluster never gets
+	earlier     *outcome
+	features    string           // the digest of the cluster's feature file
+	had         region.Positions // as the pass began
+	tag         uint64           // that stands for this backup in those
+	rewound     int64            // the last round of which it lacks only the events before the positions' From
+	retention   int64
+	recorded    int64         // its position there
+	from        int64         // the last round that the pass needn't load
+	repeatsFrom int64         // the first round that it loads all the same, or zero
+	lost        int64         // the last round of the cluster's own backup that it may lack, or zero
+	breaks      region.Breaks // from within which it loads its own events
+	oldest      int64         // the time of the earliest event that can still count
+	loadsFrom   int64         // oldest, or zero if lifetime features take events of any age
+	leftOut     bool          // the source may have earlier ones, which the cluster never gets
 	// onlyRestored has it load the events that the source has restored, whatever the positions say.
 	onlyRestored bool
 
@@ -68,6 +69,7 @@ func newLoader(ctx context.Context, p *pass, earlier *outcome) (l *loader, err e
 	} else if reflect.DeepEqual(p.reached, l.progress(p.reached.Through)) {
 		l.from = p.reached.Through
 	}
+	l.repeatsFrom = l.firstRepeated()
 	return l, err
 }
 
@@ -83,6 +85,8 @@ func (l *loader) has(o event.Origin, firstRound, from int64) bool {
 		return l.lost == 0
 	case l.onlyRestored:
 		return from >= l.had.From || o.Incarnation == l.life
+	case l.repeats(o.Round):
+		return false
 	case from < l.had.From && l.from < l.backup.ReadAgain: // they may have been pruned when it passed their first round
 		return false
 	case o.Incarnation == l.life: // its log may have let go of some that the other cluster has kept
@@ -133,10 +137,10 @@ func (l *loader) loadEvents(ctx context.Context) error {
 func (l *loader) each(ctx context.Context, files []file, visit func(context.Context, file) error) (err error) {
 	for i := 0; i < len(files) && err == nil; i++ {
 		f := files[i]
-		switch {
+		switch once := f.Events == 0 || !l.repeats(f.Round); {
 		case l.lost != 0 && f.Round > l.lost && f.Level == 0:
-		case f.Round <= l.rewound && (f.Events == 0 || f.Earliest >= l.had.From):
-		case f.Round <= l.from || f.Events > 0 && !l.lacksAnOriginOf(f):
+		case once && f.Round <= l.rewound && (f.Events == 0 || f.Earliest >= l.had.From):
+		case once && f.Round <= l.from || f.Events > 0 && !l.lacksAnOriginOf(f):
 		case f.Events > 0 && f.Latest < l.loadsFrom:
 			l.leftOut = true
 		case f.Level == 0:
