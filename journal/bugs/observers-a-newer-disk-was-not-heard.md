@@ -12,6 +12,6 @@
 | Let the observer keep such a word until the log has recorded the loss | Not built. Sometimes only the map records it, and the observer would then never learn of later progress |
 | **The observer replaces the word, and adds it to all its later answers** | Chosen. A node repeats its progress until an answer has it, so it gets the word too. This waits for cluster version 3 |
 
-**Left.** Those words are only in memory. They are lost if the observer saves the new ones, and stops again before any of its answers arrives.
+**Left.** Those words are only in memory. They are lost if the observer saves the new ones, and stops again before any of its answers arrives. [They are saved now](0.6-leads-7-observer-forgets-its-proof.md).
 
 **Test.** `sim.AnObserverThatReturnsOnANewerDiskHasTheLossFlagged`.

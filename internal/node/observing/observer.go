@@ -24,23 +24,21 @@ const (
 
 // An Observer remembers what other nodes have told of their logs.
 type Observer struct {
+	// known has each log's latest word, and after that any proofs: the histories of replaced words that show a resume to be short.
+	// A node that had its answer from an older disk of this observer doesn't ask again before it tells, so they go with every answer.
 	known map[cluster.NodeID][]trust.Word
 	file  smallfile.Value[string]
 	heard map[cluster.NodeID]bool // since this process started
 
-	// undercut has the replaced words that show a resume to be short. A node that had its answer from an older disk of this
-	// observer doesn't ask again before it tells, so they go with every answer.
-	undercut map[cluster.NodeID][]trust.Word
-
-	judged  map[logOf]trust.Word // see passing.go
+	judged  map[cluster.NodeID][]trust.Word // see passing.go
 	changed bool
 	savedAt time.Duration
 }
 
 // OpenObserver reads what an earlier process has saved. It blocks.
 func OpenObserver(loop host.Loop, files vfs.FS, dir string, logger *slog.Logger) (*Observer, error) {
-	o, path := &Observer{known: map[cluster.NodeID][]trust.Word{}, judged: map[logOf]trust.Word{}}, filepath.Join(dir, File)
-	o.undercut, o.heard = map[cluster.NodeID][]trust.Word{}, map[cluster.NodeID]bool{}
+	o, path := &Observer{known: map[cluster.NodeID][]trust.Word{}, judged: map[cluster.NodeID][]trust.Word{}}, filepath.Join(dir, File)
+	o.heard = map[cluster.NodeID]bool{}
 	o.file = smallfile.Value[string]{
 		Host: loop, Logger: logger, What: "how far other nodes' logs are",
 		Write: func(text string) error { return smallfile.Write(files, path, []byte(text)) },
@@ -59,21 +57,23 @@ func (o *Observer) Take(m *cluster.Map, from cluster.NodeID, progress []trust.Wo
 	o.heard[from] = true
 	known := slices.Clone(o.known[from])
 	for _, told := range progress {
-		if i := slices.IndexFunc(known, func(r trust.Word) bool { return r.Shard == told.Shard }); i < 0 {
+		if i := slices.IndexFunc(known, func(r trust.Word) bool { return r.Shard == told.Shard && !isProof(r) }); i < 0 {
 			known = append(known, told)
 		} else if supersedes(told, known[i]) {
 			if known[i].Undercuts(told) && !m.Active.Retired() {
-				o.undercut[from] = append(o.undercut[from], known[i].HistoryOnly())
+				known = append(known, known[i].HistoryOnly())
 			}
 			known[i] = told
 		}
 	}
 	if !slices.EqualFunc(known, o.known[from], trust.Word.Equal) {
-		known = slices.DeleteFunc(known, func(r trust.Word) bool { return m.Shard(r.Shard) == nil })
+		known = slices.DeleteFunc(known, func(r trust.Word) bool { return m.Shard(r.Shard) == nil && !isProof(r) })
 		o.known[from], o.changed = known, true
 	}
-	return slices.Concat(known, o.undercut[from])
+	return known
 }
+
+func isProof(w trust.Word) bool { return w.Equal(w.HistoryOnly()) }
 
 // HasHeard reports whether a node has told this process anything.
 func (o *Observer) HasHeard(node cluster.NodeID) bool { return o.heard[node] }

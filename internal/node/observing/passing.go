@@ -16,27 +16,24 @@ func (o *Observer) ToPassOn(m *cluster.Map) (words []trust.Word) {
 		before := len(words)
 		for _, w := range o.known[node] {
 			shard := m.Shard(w.Shard)
-			if w.Shard != cluster.Control && shard != nil && !slices.Contains(shard.Nodes(), node) && !w.Equal(o.judged[logOf{node, w.Shard}]) {
+			if w.Shard != cluster.Control && shard != nil && !slices.Contains(shard.Nodes(), node) && !slices.ContainsFunc(o.judged[node], w.Equal) {
 				words = append(words, w)
 			}
 		}
 		if len(words) == before && m.Node(node) == nil {
 			delete(o.known, node)
-			maps.DeleteFunc(o.judged, func(log logOf, _ trust.Word) bool { return log.node == node })
+			delete(o.judged, node)
 			o.changed = true
 		}
 	}
 	return words
 }
 
-type logOf struct {
-	node  cluster.NodeID
-	shard cluster.ShardID
-}
-
 // NoteJudged takes words that show a seat no loss, or none that is still to be recorded.
 func (o *Observer) NoteJudged(words []trust.Word) {
 	for _, w := range words {
-		o.judged[logOf{w.History.Of, w.Shard}] = w
+		if node := w.History.Of; !slices.ContainsFunc(o.judged[node], w.Equal) {
+			o.judged[node] = append(o.judged[node], w)
+		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func TestARemovedNodesWordIsKeptUntilASeatHasJudgedIt(t *testing.T) {
-	o := &Observer{known: map[cluster.NodeID][]trust.Word{}, judged: map[logOf]trust.Word{}, heard: map[cluster.NodeID]bool{}}
+	o := &Observer{known: map[cluster.NodeID][]trust.Word{}, judged: map[cluster.NodeID][]trust.Word{}, heard: map[cluster.NodeID]bool{}}
 	m := &cluster.Map{Nodes: []cluster.Node{{ID: 2}}, Shards: []cluster.Shard{{Seats: []cluster.NodeID{2}}}}
 	for _, node := range []cluster.NodeID{1, 2} {
 		o.Take(m, node, []trust.Word{{History: trust.History{Of: node, Applied: 9}}})

@@ -181,3 +181,34 @@ func TestRuleAnIdleShardTellsARestartedObserverAtOnce(t *testing.T) {
 		t.Error("the observer has saved nothing")
 	}
 }
+
+func TestAnObserversProofOutlastsItsRestart(t *testing.T) {
+	t.Parallel()
+	s := newStageOfFour(t, version.Third)
+	s.rollBackUnseen(t)
+	newer := s.spare.disk.Clone()
+	s.forgetObserved(s.spare)
+	s.spare.start()
+	s.ledger.forfeitFrom(0)
+	s.Run(longestRequest)
+	s.startHolders()
+	s.mustAwait("the resume", s.leader.serves)
+	s.Run(5 * time.Second)
+	s.spare.cutPower()
+	s.spare.disk = newer
+	reconnect := cutLinks(s.spare, "unheard", true, false, s.machines)
+	s.spare.start()
+	if s.Run(2 * time.Minute); len(s.newestMap().Losses) > 0 { // an idle node repeats its word once a minute
+		t.Fatal("the observer was heard")
+	}
+	s.spare.cutPower()
+	reconnect()
+	s.spare.start()
+	s.mustAwait("the loss", func() bool { return len(s.newestMap().Losses) > 0 })
+	s.Run(5 * time.Second)
+	s.operator.acceptLoss()
+	s.reboot(s.machines)
+	if s.Run(10 * time.Second); len(s.newestMap().Losses) != 1 {
+		t.Errorf("the proof has left the losses %+v", s.newestMap().Losses)
+	}
+}
