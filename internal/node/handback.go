@@ -8,7 +8,9 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/region"
+	"example.com/velocity/internal/node/maps"
 	"example.com/velocity/internal/node/writelog"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
@@ -116,6 +118,10 @@ func (b *handBack) open() {
 		b.goOn(0)
 		return
 	}
+	if n.maps.Saved().LatestFeatures().LastReissue() != m.LatestFeatures().LastReissue() { // that saves the undone definitions
+		b.end(errStartAgain)
+		return
+	}
 	var first uint64
 	var unflagged *cluster.Account
 	b.inJob(func() (err error) {
@@ -135,14 +141,16 @@ func (b *handBack) open() {
 		}
 		first = b.remains.FirstFrom(since - entry.ExpirySlack)
 		if b.diverged || b.remains.LastDefs() != nil { // or else it may be a log of the present history, which is only damaged
-			unflagged, err = lossBeyondGaps(m, b.shard, b.remains)
+			unflagged, err = lossBeyondGaps(m, b.shard, b.remains, since)
 		}
 		return err
 	}, func() {
 		lost := cluster.ChangeRequest{Tombstones: b.remains.Tombstones.Without(n.Map().Tombstones)}
 		mayDeclare := m.Coverage.Standby == nil // a standby has its source's names
-		if logged := b.remains.Defs; first != 0 && mayDeclare && logged != nil && m.Features.Lacking(&logged.Schema) != nil {
-			lost.Names = &logged.Schema
+		for _, logged := range []*feature.Set{b.remains.Defs, b.remains.Later} {
+			if first != 0 && mayDeclare && logged != nil && m.Features.Lacking(&logged.Schema) != nil {
+				lost.Names = &logged.Schema
+			}
 		}
 		if unflagged != nil {
 			lost.Account, lost.Version = unflagged, m.Features.Version
@@ -170,7 +178,9 @@ func (b *handBack) openRemains() error {
 	if b.remains.AddUnlogged(files.RowsAfter(writes[b.shard], nil)); damaged {
 		b.remains.Damaged++
 	}
-	return nil
+	undone, err := maps.Undone(n.disk.For(host.Stream), n.config.Dir)
+	b.remains.FindLater(undone, n.Map().Features)
+	return err
 }
 
 // goOn follows the cluster's having all the entries before an index, or with zero all.

@@ -10,6 +10,7 @@ import (
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/entry/columns"
@@ -24,6 +25,8 @@ import (
 type Remains struct {
 	// Defs are the last definitions that can be read, or nil. They name the fields and types of the log's events.
 	Defs *feature.Set
+	// Later are definitions from the node's map, which name those of events that the log has lost its own for. They may be nil.
+	Later *feature.Set
 	// mayHideDefs says that a damaged entry may have had later ones.
 	mayHideDefs bool
 	// Tombstones are those of the log that can still be read.
@@ -35,6 +38,8 @@ type Remains struct {
 
 	reader   entry.Reader
 	unlogged []byte
+	breaks   region.Breaks // of its history
+	salvaged *feature.Set  // the definitions of its node's map then, or nil
 }
 
 // OpenRemains blocks.
@@ -52,10 +57,15 @@ func OpenRemains(dir string, scheduled func(host.Priority) vfs.FS, hasher *event
 	if err != nil {
 		return nil, err
 	}
+	r.salvaged = note.Defs
 	s, err := decodeState(log.State().Meta)
 	if err != nil || json.Unmarshal(s.JSON, &r.Defs) != nil {
 		r.Defs = note.Defs
+		if log.Last() > 0 {
+			s.Backfill.Breaks = region.Breaks{{From: region.Unproven, Until: region.Whole}}
+		}
 	}
+	r.breaks = s.Backfill.Breaks
 	file := files.TombstonesOfLog(scheduled(host.Stream), dir)
 	if err := s.Tombstones.Load(&file); smallfile.Gone(err) {
 		s.Index = 0 // the entries may still have them
@@ -77,6 +87,14 @@ func (r *Remains) LastDefs() *feature.Set {
 		return nil
 	}
 	return r.Defs
+}
+
+// FirstBreak returns a time before which the log's history has had none, or region.Whole.
+func (r *Remains) FirstBreak() int64 {
+	if len(r.breaks) == 0 {
+		return region.Whole
+	}
+	return r.breaks[0].From
 }
 
 // addEntries takes the tombstones of the sound entries that the state lacks. If the state is lost, it also takes their newest definitions.
@@ -122,25 +140,51 @@ func (r *Remains) FirstFrom(logTime int64) uint64 {
 	return r.reader.LastBefore(logTime, log.First()-1, log.Last()) + 1
 }
 
-// RunsPast returns the time of the log's end if it has rows that were logged after some time, or else zero.
-func (r *Remains) RunsPast(logTime int64, defs *feature.Set) (end int64, _ error) {
+// SpanAfter returns when the first row after some time was logged, and the time of the log's end. Without such a row, both are zero.
+func (r *Remains) SpanAfter(logTime int64, defs *feature.Set) (first, end int64, _ error) {
 	damaged := r.Damaged
 	defer func() { r.Damaged = damaged }() // the import meets them again
 	_, err := r.Read(r.FirstFrom(logTime), math.MaxInt, cmp.Or(r.Defs, defs), func(_ uint64, logged int64, _ *event.Row) error {
 		if logged <= logTime {
 			return nil
 		}
-		end = max(logged, r.reader.Log.State().Time)
+		first, end = logged, max(logged, r.reader.Log.State().Time)
 		return entry.ErrEnough
 	})
 	if end != 0 {
-		return end, nil
+		return first, end, nil
 	}
-	return 0, err
+	return 0, 0, err
 }
 
 // AddUnlogged adds rows that the log may lack.
 func (r *Remains) AddUnlogged(rows []byte) { r.unlogged = append(r.unlogged, rows...) }
+
+// FindLater follows AddUnlogged. It takes the definitions that a risk has undone in the node's map, if any, and the cluster's.
+// Unlogged rows that none of them names count as damage.
+func (r *Remains) FindLater(undone, current *feature.Set) {
+	var unnamed uint32
+	_ = event.EachRow(r.unlogged, func(row *event.Row) error { // Read meets any error again
+		if !hasVersion(r.Defs, row.Event.Version) {
+			unnamed = max(unnamed, row.Event.Version)
+		}
+		return nil
+	})
+	switch {
+	case unnamed != 0 && hasVersion(r.salvaged, unnamed):
+		r.Later = r.salvaged
+	case unnamed != 0 && hasVersion(undone, unnamed):
+		r.Later = undone
+	case unnamed != 0 && !hasVersion(current, unnamed):
+		r.Damaged++
+	case r.LastDefs() == nil:
+		r.Later = undone
+	}
+}
+
+func hasVersion(defs *feature.Set, version uint32) bool {
+	return defs != nil && defs.DescendsFrom(version)
+}
 
 // UnloggedIfAtRisk returns the index from which Read visits only the unlogged rows, or zero if no risk can have lost any.
 func (r *Remains) UnloggedIfAtRisk(defs *feature.Set) uint64 {
@@ -154,10 +198,7 @@ func (r *Remains) UnloggedIfAtRisk(defs *feature.Set) uint64 {
 // It returns where to go on, or zero at the end. Entries that the replica never saw committed may have been, so it takes those too,
 // and last the rows that it never logged.
 func (r *Remains) Read(from uint64, rows int, defs *feature.Set, visit entry.DatedVisitor) (next uint64, _ error) {
-	if logged := r.Defs; logged != nil && (r.Diverged || !defs.DescendsFrom(logged.Version)) {
-		defs, visit = logged, r.translating(defs, visit)
-	}
-	r.reader.SetDefinitions(defs)
+	visit = r.translating(defs, visit)
 	for last := r.reader.Log.Last(); from <= last; from++ {
 		if rows <= 0 {
 			return from, nil
@@ -179,19 +220,27 @@ func (r *Remains) Read(from uint64, rows int, defs *feature.Set, visit entry.Dat
 		}
 		r.Damaged, rows = r.Damaged+1, rows-1
 	}
-	return 0, event.EachRow(r.unlogged, func(row *event.Row) error {
-		if !defs.Inherit(&row.Event) {
-			return nil
-		}
-		return visit(0, row.Event.Time, row)
-	})
+	return 0, event.EachRow(r.unlogged, func(row *event.Row) error { return visit(0, row.Event.Time, row) })
 }
 
+// translating has each row fit the cluster's definitions, or leaves it out if they lack its type.
 func (r *Remains) translating(defs *feature.Set, visit entry.DatedVisitor) entry.DatedVisitor {
-	translation := defs.TranslationFrom(r.Defs)
+	lineage := defs
+	var fromLogged, fromLater *feature.Translation
+	if r.Defs != nil && (r.Diverged || !defs.DescendsFrom(r.Defs.Version)) {
+		lineage, fromLogged = r.Defs, defs.TranslationFrom(r.Defs)
+	}
+	if r.Later != nil {
+		fromLater = defs.TranslationFrom(r.Later)
+	}
 	return func(index uint64, logged int64, stored *event.Row) error {
-		row := *stored
-		if shared := !r.Diverged && defs.DescendsFrom(row.Event.Version); !shared && !translation.Apply(&row) {
+		row, version, translation := *stored, stored.Event.Version, fromLogged
+		if !hasVersion(r.Defs, version) && hasVersion(r.Later, version) {
+			translation = fromLater
+		} else if !lineage.Inherit(&row.Event) {
+			return nil
+		}
+		if shared := !r.Diverged && defs.DescendsFrom(version); translation != nil && !shared && !translation.Apply(&row) {
 			return nil
 		}
 		return visit(index, logged, &row)

@@ -10,6 +10,6 @@ Its events were then read by the cluster's. If an accepted risk had undone a fie
 The first fix took none if an entry was damaged too, since newer definitions could be hidden there, and older ones would pass for proof that the cluster has the earlier events.
 But those are two uses. The newest that can be read now name the fields, and prove nothing. The scan also goes on past damage, where it used to miss any later tombstones.
 
-**Left.** If the entry with the definitions is itself damaged or has expired, the log no longer has the field's name. That is a [limit](../../docs/limits.md#every-copy-of-a-fields-name-is-lost).
+**Left.** If the entry with the definitions is itself damaged or has expired, the log no longer has the field's name. The node's map [now supplies it](0.6-leads-20-last-writes-lose-a-field-with-the-logs-end.md). Without that too, it is a [limit](../../docs/limits.md#every-copy-of-a-fields-name-is-lost).
 
 **Tests.** `sim.LastWritesKeepAFieldThatWasDeclaredInAnEarlierFileOfADamagedLog` and `sim.ALogWithADamagedManifestAndEntryKeepsAnUndoneField`.

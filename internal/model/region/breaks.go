@@ -121,6 +121,14 @@ func (t *Table) HasBrokenSince(at int64) bool {
 	return broke
 }
 
+// FirstBreak returns a time before which the cluster has had none, or Whole.
+func (t *Table) FirstBreak() int64 {
+	if span, broke := t.brokeAfter(0); broke {
+		return span.From
+	}
+	return Whole
+}
+
 // unbrokenUntil returns a time by which an active cluster surely has the events of its own term.
 func (t *Table) unbrokenUntil() int64 {
 	if span, broke := t.brokeAfter(t.PromotedAt); broke {

@@ -17,7 +17,7 @@ const mapFile = "map"
 // Files returns the names of all that a Keeper writes in its folder. The map comes first, so that if they are removed in this order,
 // none outlasts the tombstones that it names.
 func Files() []string {
-	return append(smallfile.Copies(mapFile), tombstonesHeadFile, tombstonesFile, forkFile)
+	return append(smallfile.Copies(mapFile), tombstonesHeadFile, tombstonesFile, forkFile, undoneFile)
 }
 
 // Saved returns the map that a restart would find.
@@ -26,7 +26,10 @@ func (k *Keeper) Saved() *cluster.Map { return k.file.Stored }
 // Unsaved returns why that is out of date, or nil.
 func (k *Keeper) Unsaved() error { return k.file.Err() }
 
-func (k *Keeper) writeMap(m *cluster.Map) error {
+func (k *Keeper) writeMap(stored, m *cluster.Map) error {
+	if err := k.saveUndone(stored, m); err != nil {
+		return err
+	}
 	if err := k.tombstones.save(&k.config, m); err != nil {
 		return err
 	}
@@ -55,13 +58,14 @@ func (k *Keeper) openMap(given *cluster.Map) (*cluster.Map, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = k.writeMap(newest); err == nil { // which also mends a damaged copy
+	if err = k.writeMap(stored, newest); err == nil { // which also mends a damaged copy
 		stored = newest
 	} else if stored == nil || stored.ID != newest.ID {
 		return nil, err
 	}
 	k.file = smallfile.Value[*cluster.Map]{
-		Host: k.config.Host, Logger: k.config.Log, What: "the cluster map", Write: k.writeMap, Stored: stored,
+		Host: k.config.Host, Logger: k.config.Log, What: "the cluster map", Stored: stored,
+		Write: func(m *cluster.Map) error { return k.writeMap(k.Saved(), m) }, // which changes only once this has returned
 		Saved: func() {
 			if !k.config.Node.Closed() {
 				k.config.Node.Arrange(k.current())

@@ -69,7 +69,8 @@ func (o *Orderer) push() {
 	}
 	m := Push{applied: o.Applied, urgent: q.first < o.urgentThrough}
 	for _, w := range q.from(o.handed) {
-		if len(m.frames) >= mostPushBytes || !w.logged && now < o.overdueAt(w, o.handed) {
+		unnamed := w.Definitions > o.Defs.Version // the entries to come may undo its fields
+		if len(m.frames) >= mostPushBytes || !w.logged && (unnamed || now < o.overdueAt(w, o.handed)) {
 			break
 		}
 		if o.handed++; !w.logged {

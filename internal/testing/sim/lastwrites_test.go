@@ -14,6 +14,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/inspect"
+	"example.com/velocity/internal/storage/simfs"
 	"example.com/velocity/internal/storage/smallfile"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/testing/knownbug"
@@ -266,8 +267,78 @@ func TestALogWithADamagedManifestAndEntryKeepsAnUndoneField(t *testing.T) {
 	must.Succeed(t, l.returnWithTheField())
 }
 
+func TestLastWritesKeepAnUndoneFieldIfTheirLogHasLostItsEnd(t *testing.T) {
+	t.Parallel()
+	for _, way := range []string{"started", "given the map first", "cut off at first", "far behind", "salvaged"} {
+		t.Run(way, func(t *testing.T) {
+			t.Parallel()
+			var before *simfs.FS
+			l := loseLastWrites(t, 3, 1, func(l lastWrites) {
+				before = l.absent.disk.Clone()
+				l.declareLabels("lost")
+			})
+			l.declareLabels("other") // which takes the lost field's number
+			l.absent.takeLogOf(t, before)
+			switch way {
+			case "given the map first":
+				l.absent.start()
+				l.absent.receiveMap(l.newestMap())
+				l.Run(time.Millisecond)
+				l.absent.kill()
+			case "cut off at first":
+				reconnect := isolate(l.absent)
+				l.absent.start()
+				l.Run(3 * time.Second)
+				reconnect()
+			case "far behind":
+				l.traffic.sendTraffic(l.Now() + 10*time.Second)
+				l.Run(10*time.Second + longestRequest)
+			case "salvaged":
+				l.absent.salvage()
+			}
+			if !l.absent.up() {
+				l.absent.start()
+			}
+			l.mustBeBack()
+			for id, got := range l.labels() {
+				if got != "lost=lost " {
+					t.Errorf("event %s has the labels %q", id, got)
+				}
+			}
+		})
+	}
+}
+
+// takeLogOf replaces the first shard's folder by that of another disk.
+func (m *machine) takeLogOf(t *testing.T, other *simfs.FS) {
+	t.Helper()
+	const folder = dataDir + "/shards/0"
+	must.Succeed(t, m.disk.RemoveAll(folder))
+	for _, path := range other.Files(folder + "/log") {
+		must.Succeed(t, m.disk.MkdirAll(filepath.Dir(path)))
+		must.Succeed(t, vfs.With(other, path, func(from vfs.File) error {
+			return vfs.Publish(m.disk, path, func(to vfs.File) error {
+				_, err := to.WriteAt(must.Get(vfs.ReadAll(from)), 0)
+				return err
+			})
+		}))
+	}
+}
+
+func TestALogWithoutASoundEntryKeepsAnUndoneFieldThatItsMapNames(t *testing.T) {
+	t.Parallel()
+	must.Succeed(t, loseAFieldAndItsWholeLog(t).returnWithTheField())
+}
+
 func TestLimitAFieldIsLostWithEveryCopyOfItsName(t *testing.T) {
 	t.Parallel()
+	l := loseAFieldAndItsWholeLog(t)
+	l.saveNewestMap()
+	knownbug.Limit(t, "a node that has lost an undone field's name hands back its events without it", l.returnWithTheField(), `has the labels ""`)
+}
+
+func loseAFieldAndItsWholeLog(t *testing.T) lastWrites {
+	t.Helper()
 	l := loseAFieldAndTheLogsState(t)
 	for _, path := range l.absent.disk.Files(dataDir + "/shards/0/log") {
 		file := must.Get(l.absent.disk.Open(path))
@@ -277,7 +348,7 @@ func TestLimitAFieldIsLostWithEveryCopyOfItsName(t *testing.T) {
 			must.Succeed(t, l.absent.disk.FlipByte(path, int64(at)))
 		}
 	}
-	knownbug.Limit(t, "a log that has lost an undone field's name hands back its events without it", l.returnWithTheField(), `has the labels ""`)
+	return l
 }
 
 func TestLastWritesKeepAnUndoneFieldIfTheirNodeStopsBeforeItSetsTheLogAside(t *testing.T) {

@@ -263,3 +263,44 @@ func TestADiskWhoseLogRunsPastTheGapWidensItBeforeItHandsBack(t *testing.T) {
 		w.awaitHandBacks()
 	}
 }
+
+func TestASalvagedLogFromBeforeAnotherGapIsFlaggedBeforeItIsHandedBack(t *testing.T) {
+	t.Parallel()
+	w := oneShard(t, 3)
+	w.Run(longestRequest)
+	older := map[*machine]*simfs.FS{}
+	for _, m := range w.machines {
+		older[m] = m.disk.Clone()
+	}
+	w.traffic.sendTraffic(w.Now() + 2*time.Second)
+	w.Run(2*time.Second + longestRequest)
+	survivor, salvaged, lostBy := w.machines[0], w.machines[2], w.Wall()
+	newer := salvaged.disk.Clone()
+	w.ledger.forfeitFrom(0)
+	for _, m := range w.machines { // which nothing can notice
+		m.cutPower()
+		m.disk, m.debts = older[m], nil
+		m.disk.Crash()
+	}
+	w.startAndAwait(w.machines)
+	w.Run(time.Minute)
+	w.traffic.sendTraffic(w.Now() + time.Second)
+	w.Run(time.Second + longestRequest)
+	w.operator.accept(survivor, w.machines[1:]...)
+	w.bringAllBack()
+	w.operator.acceptLoss()
+	for _, loss := range w.newestMap().Losses {
+		if loss.AsOf < lostBy {
+			t.Fatalf("the later loss reaches back to the first: %+v", loss)
+		}
+	}
+	salvaged.cutPower()
+	salvaged.disk = newer
+	salvaged.salvage()
+	salvaged.start()
+	if !w.RunUntil(func() bool { return w.newestMap().HasOpenLoss() }, time.Minute) || !salvaged.keepsEvents() {
+		t.Fatal("no gap was opened before the hand-back")
+	}
+	w.bringAllBack()
+	w.awaitHandBacks()
+}
