@@ -72,6 +72,8 @@ That rule is worth more than the garbage, so the change was dropped.
 
 ## From both peers, at a steady pace
 
+The second peer [has since been removed](bugs/0.6-K9-a-copy-from-two-peers.md). The steady pace stays.
+
 **Wrong guess:** that a copy beside requests ran at 90 MB/s. A lender read in the stream's lane of [the scheduler](disk-scheduler.md), which starts at 32 MB/s and speeds up for as long as it has work.
 We saw 33 MB/s in the first seconds, and 105 in the ninth. So the figure was the mean of a short ramp. A copy of hours would have gone on until the lender's disk was full, beside the syncs of the only two replicas left.
 

@@ -175,4 +175,4 @@ In `revisionsreshard` 2100018623, an emptied replica's copy stood at 100% until 
 There had been an election since its second peer listed its files, so it asked that one to list them again. The peer refused, since a restart had given it larger log files, by which the log was too small to lend.
 The replica asked again at once, and never stopped. Real nodes have equal file sizes, but one that serves also refuses while it knows of damage.
 
-It now gives up a helper that has just refused, and takes those files from the lender. The seed passes since, as does `sim.ASharedCopyEndsThoughItsHelperRefusesToListAgainAfterAnElection`, which failed before. That came after the search.
+It now gives up a helper that has just refused, and takes those files from the lender. The seed passes since, as does a scenario that went with the second peer, which failed before. That came after the search.

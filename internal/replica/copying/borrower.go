@@ -9,7 +9,6 @@ import (
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/replica/membership"
-	"example.com/velocity/internal/storage/space"
 )
 
 const (
@@ -27,10 +26,21 @@ const (
 
 // A Borrower copies a peer's files for a replica that doesn't serve. Each opening of the files has a new one.
 type Borrower struct {
-	source // the lender
-	helper helper
+	*core.Core
+	open   *files.Set
 	member membership.View
 	owner  Owner
+
+	from    cluster.NodeID // the lender, or zero while it rests
+	asked   head           // for the latest loan
+	askedAt time.Duration
+	heardAt time.Duration // of the lender's last answer
+	loans   uint64        // the number of the latest, which starts from the time
+
+	gathered int64       // bytes, as far as it knows
+	round    *round      // nil while it asks for a loan
+	offered  *files.Copy // while the jobs of the round before are ending
+	jobs     int         // that use its folder, of any round
 
 	failed    []cluster.NodeID // the peers that it has given up since it last rested
 	restsTo   time.Duration
@@ -42,11 +52,10 @@ type Borrower struct {
 
 // NewBorrower takes what files.Set.Gathered has found.
 func NewBorrower(c *core.Core, member membership.View, owner Owner, from cluster.NodeID, hasFolder bool) *Borrower {
-	b := &Borrower{member: member, owner: owner, hasFolder: hasFolder}
-	b.init(c, b)
-	b.helper.init(c, &b.helper)
-	b.from, b.helper.lender, b.helper.peers = from, &b.source, b.possibleHelpers
-	return b
+	return &Borrower{
+		Core: c, open: c.Files, member: member, owner: owner,
+		from: from, hasFolder: hasFolder, heardAt: c.Host.Now(), loans: uint64(c.Host.Wall()) << 10,
+	}
 }
 
 // Copying reports that a copy is under way, so that the leader's entries would be of no use. An empty log first awaits the peer's answer.
@@ -70,7 +79,7 @@ func (b *Borrower) Progress() (from cluster.NodeID, percent int64) {
 	if b == nil || b.round == nil {
 		return 0, 0
 	}
-	return b.from, min(100*(b.gathered+b.helped())/max(b.round.total, 1), 100)
+	return b.from, min(100*b.gathered/max(b.round.total, 1), 100)
 }
 
 // Tick does whatever is due.
@@ -82,20 +91,15 @@ func (b *Borrower) Tick() {
 		b.stop()
 	case b.from == 0:
 		b.chooseLender(now)
-	case b.round != nil && b.round.isComplete():
-		b.heardAt = now
-		b.helper.tick(now)
-		b.completed(b.round)
 	case now-b.heardAt > b.patience() && b.jobs == 0:
 		b.giveUp()
 	default:
 		b.askAgain(now)
-		b.helper.tick(now)
 	}
 }
 
 func (b *Borrower) patience() time.Duration {
-	return min(leastPatience+time.Duration((b.gathered+b.helped())/slowRate)*time.Second, mostPatience)
+	return min(leastPatience+time.Duration(b.gathered/slowRate)*time.Second, mostPatience)
 }
 
 // chooseLender prefers the leader, since that need not serve. It waits for one to be known, which has then checked this replica's history.
@@ -119,74 +123,24 @@ func (b *Borrower) chooseLender(now time.Duration) {
 // giveUp turns to another peer.
 func (b *Borrower) giveUp() {
 	b.failed = append(b.failed, b.from)
-	b.leave()
+	b.leaveLender()
 	b.chooseLender(b.Host.Now())
 }
 
 // stop leaves the replica to follow the log, and removes what has been gathered.
 func (b *Borrower) stop() {
-	b.leave()
+	b.leaveLender()
 	b.failed, b.restsTo = nil, b.Host.Now()+restFor
-	if b.hasFolder && b.jobs+b.helper.jobs == 0 {
+	if b.hasFolder && b.jobs == 0 {
 		b.run(b.open.RemoveCopy, func(err error) { b.hasFolder = err != nil })
 	}
-}
-
-func (b *Borrower) leave() {
-	b.leaveLender()
-	b.helper.forget()
 }
 
 // Closed follows the closing of the files.
 func (b *Borrower) Closed() {
 	if b != nil {
 		b.endRound()
-		b.helper.endRound()
 	}
-}
-
-// Receive takes a peer's message, and passes over a borrower's.
-func (b *Borrower) Receive(from cluster.NodeID, m Message) {
-	b.receive(from, m)
-	b.helper.receive(from, m)
-}
-
-// possibleHelpers returns the other peers that serve.
-func (b *Borrower) possibleHelpers() []cluster.NodeID {
-	return slices.DeleteFunc(slices.Collect(b.member.ServingPeers()), func(node cluster.NodeID) bool {
-		return node == b.from || slices.Contains(b.failed, node)
-	})
-}
-
-// plan takes the newest segment first.
-func (b *Borrower) plan(c *files.Copy) (order []int) {
-	c.Dir, b.hasFolder = b.open.CopyDir(b.from), true
-	for i := range c.Len() {
-		order = append(order, i)
-	}
-	slices.Reverse(order[:c.Log.Segments()])
-	return order
-}
-
-func (b *Borrower) started(r *round) bool {
-	if !b.open.Space.Fits(r.lacked-r.helpers, space.Floor) {
-		b.stop()
-		return false
-	}
-	b.helper.tick(b.Host.Now())
-	return true
-}
-
-// helped returns the bytes that the helper has gathered.
-func (b *Borrower) helped() int64 {
-	if b.helper.reach == 0 {
-		return 0
-	}
-	return b.helper.gathered
-}
-
-func (b *Borrower) spares(r *round, file int) bool {
-	return file < r.segments && b.helper.covers(r.files.Log.Span(file))
 }
 
 func (b *Borrower) refused(why reason) {
@@ -197,22 +151,9 @@ func (b *Borrower) refused(why reason) {
 	}
 }
 
-func (b *Borrower) failedFile(damage bool) {
-	if damage {
-		b.giveUp()
-	} else {
-		b.stop()
-	}
-}
-
-// completed is called again at each tick, for as long as it leaves the round as it is. Copying gains on the log faster than
+// completed follows a round that has every file. Copying gains on the log faster than
 // following it does, so a long round is followed by another, while those get shorter.
 func (b *Borrower) completed(r *round) {
-	from, to := r.unfinishedFiles()
-	helped := from < to
-	if helped && b.helper.from != 0 {
-		return
-	}
 	position, state := b.Raft.Position(), r.files.Log.State()
 	lastTerm, _ := r.files.Log.Term(state.Commit)
 	// The leader's log has every entry of its term, and all before.
@@ -227,29 +168,9 @@ func (b *Borrower) completed(r *round) {
 		b.renewSoon()
 	case gaining && b.Host.Now()-r.began > freshFor:
 		b.renew()
-	case !helped || b.takeHelp(r, from, to):
-		b.Log.Info("copied a peer's files, and follows the log from there", "node", b.from, "bytes", r.total, "from_another", b.helped(), "entry", state.Commit)
-		b.leave()
+	default:
+		b.Log.Info("copied a peer's files, and follows the log from there", "node", b.from, "bytes", r.total, "entry", state.Commit)
+		b.leaveLender()
 		b.owner.Install(r.files)
 	}
-}
-
-// takeHelp puts the helper's files in the place of those that a round was spared. If they don't go with that loan, it asks for another.
-func (b *Borrower) takeHelp(r *round, from, to int) (taken bool) {
-	switch h := &b.helper; {
-	case !b.spares(r, from) || !b.spares(r, to-1): // the helper has failed since
-	case h.mayBeOutdated(r.files) && slices.Contains(b.possibleHelpers(), h.peer) && b.Host.Now() >= h.restsTo: // one that has just refused may do so for good
-		h.turnTo(h.peer)
-	case h.isAheadOf(r.files) && r.began <= h.latest.began:
-	case h.isAheadOf(r.files) && r.began-h.heardAt < b.patience(): // an amendment takes a while
-		b.renewSoon()
-		return false
-	case !h.mayBeOutdated(r.files) && !h.isAheadOf(r.files) && h.splice(r.files, from, to):
-		return true
-	default:
-		h.forget()
-		h.done = true
-	}
-	b.renew()
-	return false
 }

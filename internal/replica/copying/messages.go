@@ -5,7 +5,6 @@
 // until it has all of a recent one. It then opens its files again with those, and follows the log from there.
 // Nothing that it has gathered counts until then, so any fault costs only the files under way. journal/rebuilding-by-copy.md has more.
 //
-// A second peer sends the older segments meanwhile, in helper.go.
 // A replica that lacks only the entries of a damaged file gets those alone, in mender.go.
 package copying
 

@@ -180,9 +180,3 @@ func (r *Eraser) SweptRecord() []byte {
 	}
 	return r.sweep.done.encode()
 }
-
-// LesserRecord returns the SweptRecord of a log that has files of two replicas.
-func LesserRecord(a, b []byte) []byte {
-	x, y := decodeSwept(a), decodeSwept(b)
-	return Swept{min(x.tombstones, y.tombstones), min(x.through, y.through)}.encode()
-}

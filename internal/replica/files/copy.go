@@ -7,8 +7,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/counters/runs"
@@ -33,7 +31,6 @@ type Copy struct {
 	Swept []byte
 
 	logFiles []vfs.Listed
-	spliced  []string // unless nil, has the paths of the log's files
 	// Dir is where the files are gathered.
 	Dir string
 }
@@ -91,40 +88,8 @@ func (c *Copy) File(i int) (vfs.Listed, Fault) {
 
 // PathOf returns where a whole, checked and durable copy of a file lies.
 func (c *Copy) PathOf(i int) string {
-	if i < len(c.spliced) {
-		return c.spliced[i]
-	}
 	f, _ := c.File(i)
 	return filepath.Join(c.Dir, fmt.Sprintf("%s-%x-%x", f.Name, f.ID, f.Size))
-}
-
-// GatheredIn returns about the bytes of the whole files in a copy's Dir, by their names. It blocks.
-func GatheredIn(disk vfs.FS, dir string) (bytes int64) {
-	names, _ := disk.List(dir) // there may be no such folder
-	for _, name := range names {
-		size, _ := strconv.ParseInt(name[strings.LastIndexByte(name, '-')+1:], 16, 64)
-		bytes += size
-	}
-	return bytes
-}
-
-// Splice takes the files of another peer's copy in place of the log's from i to before j, if they have the same entries.
-// That changes the files' numbers.
-func (c *Copy) Splice(i, j int, other *Copy) (done bool) {
-	log, from, to := c.Log.Spliced(i, j, other.Log)
-	if log == nil {
-		return false
-	}
-	c.Log, c.spliced = log, slices.Concat(c.paths(0, i), other.paths(from, to), c.paths(j, len(c.logFiles)))
-	c.Numbered()
-	return true
-}
-
-func (c *Copy) paths(from, to int) (paths []string) {
-	for i := from; i < to; i++ {
-		paths = append(paths, c.PathOf(i))
-	}
-	return paths
 }
 
 // LentPath returns where the lender has a file.
@@ -163,7 +128,10 @@ func (s *Set) install(c *Copy, m *cluster.Map) error {
 	if _, err := s.label(m); err != nil {
 		return err
 	}
-	copies := c.paths(0, len(c.logFiles))
+	copies := make([]string, len(c.logFiles))
+	for i := range copies {
+		copies[i] = c.PathOf(i)
+	}
 	var err error
 	if c.Tombstones.Size > 0 {
 		if err = s.FS.Rename(c.PathOf(len(copies)), s.Tombstones.Path); err == nil {

@@ -30,9 +30,18 @@ func (h *harness) copyFrom(lender *harness, files []vfs.Listed) (paths []string)
 	return paths
 }
 
-// adoptSpliced returns a new log that has some of a's files replaced by b's.
+// adoptSpliced returns a log as release 0.6 copied it from two peers, with a's files from i to before j replaced by b's.
+// Replicas end their files at different entries, so those at the seams may have more than they need, and are then loose.
 func adoptSpliced(a, b *harness, own, other *Loan, i, j int) *harness {
-	spliced, from, to := own.Spliced(i, j, other)
+	first, last := own.full[i].first, own.end(j-1)-1
+	from, to := other.locate(first), other.locate(last)+1
+	taken := slices.Clone(other.full[from:to])
+	head, tail := &taken[0], &taken[len(taken)-1]
+	head.loose, head.first = head.loose || head.first < first, first
+	tail.loose, tail.time = tail.loose || other.end(to-1) > last+1, min(tail.time, own.full[j-1].time)
+	spliced := &Loan{own.view}
+	spliced.full = slices.Concat(own.full[:i], taken, own.full[j:])
+	spliced.survey()
 	h := newHarness(a.t, 2)
 	h.openWhole()
 	h.must(h.log.Adopt(spliced, slices.Concat(h.copyFrom(a, own.Files()[:i]), h.copyFrom(b, other.Files()[from:to]), h.copyFrom(a, own.Files()[j:]))))
@@ -52,30 +61,6 @@ func TestASplicedLogHasEachEntryOnceAndKeepsNoneThatIsErased(t *testing.T) {
 			if holds(h.disk, []byte("secret")) {
 				t.Fatalf("with the files from %d to %d replaced, a secret is left", i, j)
 			}
-		}
-	}
-}
-
-func TestAFileWithoutEntriesIsReplacedByNone(t *testing.T) {
-	_, own := lendPacked(t, 52<<10)
-	_, other := lendPacked(t, 84<<10)
-	own.full = slices.Insert(slices.Clone(own.full), 1, own.full[1])
-	if spliced, from, to := own.Spliced(1, 2, other); from != to || len(spliced.full) != len(own.full)-1 {
-		t.Errorf("it has taken the files from %d to %d", from, to)
-	}
-}
-
-func TestNoLogIsSplicedWithOtherEntriesOrTooFew(t *testing.T) {
-	_, own := lendPacked(t, 52<<10)
-	for name, spoil := range map[string]func(*Loan){
-		"another term": func(n *Loan) { n.terms = append(slices.Clip(n.terms), termRun{5, 7}) },
-		"expired":      func(n *Loan) { n.full = n.full[1:] },
-		"short":        func(n *Loan) { n.last = 5 },
-	} {
-		_, other := lendPacked(t, 84<<10)
-		spoil(other)
-		if spliced, _, _ := own.Spliced(0, 2, other); spliced != nil {
-			t.Errorf("%s: it was spliced", name)
 		}
 	}
 }
