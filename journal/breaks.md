@@ -76,7 +76,7 @@ Going back between two passes does no harm. We weighed three fixes, and built no
 | Have `restore` compare each shard's Raft term before and after a pass | The standby can still go back between that look and the change that records the position. Every election would also cost a pass |
 | Tie a pass to one process of one node, which no rollback outlives | Nodes of 0.5 can't check it, and a restore could no longer move on when a node fails |
 
-Each would be a second mechanism for a state that `upgrade finish` ends, and none covers that whole state. So it stays a [limit](../docs/limits.md#disks-go-back-before-an-upgrade-from-05-is-finished), as it was in 0.5.
+Each would be a second mechanism for a state that `upgrade finish` ends, and none covers that whole state. So it stayed a limit, as it was in 0.5, until [a fourth fix](bugs/0.6-leads-4-standby-keeps-a-hole-from-before-the-finish.md) mended the hole afterwards.
 
 ## Checks
 
@@ -88,6 +88,6 @@ Each would be a second mechanism for a state that `upgrade finish` ends, and non
 ## What it leaves
 
 - A cluster that goes back when nothing knows better says `ok`. That includes a backup that went back with it, unless the cluster has been replaced.
-- Before `upgrade finish` there are no breaks or epochs, so a standby that goes back in the middle of a pass still keeps a hole.
+- Before `upgrade finish` there are no breaks or epochs, so a standby that goes back in the middle of a pass has a hole, until release 0.7 loads its backup again.
 - A caller whose events were acknowledged does not notice a rollback. [An import and a consumer do](bugs/snapshots-imports-and-consumers-outlasted-a-rollback.md).
 - Snapshots that include the machines' memory restore the witnesses too, so they make no break.

@@ -2,13 +2,17 @@ package backup
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 
+	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/model/missing"
+	"example.com/velocity/internal/model/region"
+	"example.com/velocity/internal/ops/current"
 )
 
 // A manifest without Definitions is of release 0.4. It says less of its backup, so its reader assumes the rest.
@@ -105,4 +109,25 @@ func (w *whole) soundSince(defs *feature.Set, f *feature.Feature, since int64) i
 		return max(since, logFrom)
 	}
 	return max(since, min(w.Coverage.FollowedUntil(w.Note.AsOf), logFrom))
+}
+
+// reloadUnproven returns the change that has a cluster load again what it may have restored at cluster version 2, or one that does
+// nothing. That version listed no breaks, so a standby that went back to snapshots in the middle of a pass kept a hole.
+func reloadUnproven(view current.View) control.GoBack {
+	m, now := view.Map, view.Clock.Millis()
+	t := &m.Coverage
+	before := t.UpgradedAt + region.DatedAhead + 2*region.ClocksAgree // later than any rewind from before the upgrade
+	hasExpired := before < now-retentionOf(m) && !m.LatestFeatures().HasLifetime()
+	if neverFollowed := t.Line == "" && t.Term == 0; t.UpgradedAt == 0 || neverFollowed || hasExpired || before <= t.Positions.From {
+		return control.GoBack{}
+	}
+	return control.GoBack{Before: before}
+}
+
+// disclaimUnproven keeps a standby that has yet to load that again from being promoted as if it had it.
+func (p Promotion) disclaimUnproven(ctx context.Context, view current.View) (_ current.View, err error) {
+	if change := reloadUnproven(view); change.Before != 0 && view.Map.Coverage.Standby != nil {
+		view.Map, err = p.Cluster.Change(ctx, view.Map, &change)
+	}
+	return view, err
 }

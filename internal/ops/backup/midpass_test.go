@@ -11,9 +11,12 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/ops/transfer"
 	"example.com/velocity/internal/testing/devtest"
+	"example.com/velocity/internal/testing/must"
 )
 
 // restoreThrough runs a restore, and has something happen before one of its requests. The restore may fail.
@@ -101,4 +104,48 @@ func TestABackupFlagsALostRoundWhileItWaitsForAnotherShard(t *testing.T) {
 			})
 		})
 	}
+}
+
+// withHole returns a standby that went back in a pass at cluster version 2, and has been upgraded since.
+func withHole(t *testing.T) (r *regions, source, standby *site) {
+	r, source, standby = following(t)
+	standby.listNoBreaks()
+	goBack := standby.Snapshot()
+	r.step("follow", func() { r.record(); r.passOn(source, standby) })
+	claimed := standby.Map
+	goBack()
+	standby.Map = claimed // as the late request left it
+	r.wait(time.Minute)
+	standby.finishUpgrade()
+	r.wait(time.Hour)
+	if len(idsOf(standby)) == len(r.acked) {
+		t.Fatal("it has no hole")
+	}
+	return r, source, standby
+}
+
+func TestAStandbyThatHasRunAtClusterVersion2LoadsItsBackupAgainOnce(t *testing.T) {
+	r, source, standby := withHole(t)
+	r.step("restore", func() { r.passOn(source, standby) })
+	if events := r.restore(standby, source); events != 0 {
+		t.Errorf("it has loaded %d events a third time", events)
+	}
+	r.step("switch", func() { r.demote(source); r.passOn(source, standby); r.promote(standby, false) })
+	if r.active != standby || standby.Map.Coverage.HasUntil(0) != region.Whole {
+		r.fail("the switch was refused, or has left a gap")
+	}
+}
+
+func TestAStandbyThatHasYetToLoadItsBackupAgainIsFlaggedIfItIsPromoted(t *testing.T) {
+	r, _, standby := withHole(t)
+	r.step("force", func() { r.promote(standby, true) })
+}
+
+func TestARegionThatWasPromotedWithAHoleFillsItFromTheOthersBackup(t *testing.T) {
+	r, source, standby := withHole(t)
+	r.demote(source)
+	source.backUp()
+	must.Get(standby.options(standby.Cluster).Cluster.Change(t.Context(), standby.Map, &control.Promote{Claimed: true})) // as release 0.6 did
+	r.active = standby
+	r.step("restore", func() { r.restore(standby, source) })
 }

@@ -105,6 +105,9 @@ var ErrUnerased = errors.New("this standby has yet to restore the backup's last 
 // Run leaves its mark and takes any lease before it changes the cluster. If it is killed in between, it can be run again.
 func (p Promotion) Run(ctx context.Context) (Promoted, error) {
 	view, err := p.Cluster.View(ctx)
+	if err == nil {
+		view, err = p.disclaimUnproven(ctx, view)
+	}
 	if err == nil && !p.Force {
 		view, err = p.awaitFinal(ctx, view)
 	}
