@@ -7,6 +7,7 @@ import (
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/objects"
+	"example.com/velocity/internal/ops/rpc"
 )
 
 func (l *loader) erase(ctx context.Context, f file) error {
@@ -34,5 +35,18 @@ func (p Promotion) takeErasures(ctx context.Context, view current.View, store ob
 	had := view.Map.Coverage.Positions.Find(b.tag(), view.Map.Incarnation())
 	l := &loader{pass: &pass{Restore: &Restore{Options: o, command: &command{Options: o}}}, from: had.Through, rewound: had.Rewound}
 	_, err := inTime(ctx, finalWithin, func(ctx context.Context) (any, error) { return nil, l.each(ctx, b.Tombstones, l.erase) })
+	return err
+}
+
+// returnErasures gives the backup's tombstones to a cluster that has lost some. It comes before the round that notes the
+// cluster's own count, since nothing shows the loss after that.
+func (w *Writer) returnErasures(ctx context.Context) error {
+	w.Log.Warn("the cluster has lost erasures that the backup has, so they are repeated")
+	l := &loader{pass: &pass{Restore: &Restore{Options: w.Options, command: &w.command}}}
+	err := l.each(ctx, w.last.Tombstones, l.erase)
+	if rpc.ClassOf(err) == rpc.Damaged { // which mustn't stop the backup for good
+		w.Log.Warn("some of them can't be read", "error", err)
+		return nil
+	}
 	return err
 }

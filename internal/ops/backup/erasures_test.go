@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -97,6 +99,26 @@ func TestAPlannedPromotionLeavesTheOtherRegionKnownAsAStandby(t *testing.T) {
 		}
 		if !hasErasure() {
 			t.Errorf("with the switch called off %t, the standby is awaited for ever", calledOff)
+		}
+	}
+}
+
+func TestABackupGivesItsClusterBackTheErasuresThatItHasLost(t *testing.T) {
+	s := newSite(t)
+	erase := func(mark uint64) {
+		s.EditMap(func(m *cluster.Map) {
+			m.SetTombstones(m.Tombstones.With(event.Tombstone{Mark: event.Hash{Hi: mark}, At: s.Now()}.Append(nil)))
+		})
+	}
+	erase(1)
+	goBack := s.Snapshot()
+	erase(2)
+	s.backUp()
+	goBack()
+	erase(3)
+	for range 2 {
+		if s.backUp(); s.Map.Erased.Count != 3 {
+			t.Errorf("the cluster has %d tombstones", s.Map.Erased.Count)
 		}
 	}
 }
