@@ -60,6 +60,8 @@ Nothing shows which `since` was overstated, so finishing the upgrade raises each
 | was promoted | the earlier of that promotion and the start of its log |
 | has 1970, or has several event types and has closed a gap | its founding, or for an added feature the earlier of its last filling and the start of its log |
 
+Until then a gap moves `since`, as in 0.6, and finishing keeps that time. We first flagged such features at once, and took that for a step in the changelog. [It was an outage](bugs/0.6-upgrade-3-upgrade-flags-a-whole-lifetime.md).
+
 A backup that this release writes goes by those rules before the upgrade is finished too, or a standby that had finished first would take the wrong time back.
 A backup that 0.6 wrote has no proof. The archived one began late, and now gives 6 days where it gave 20.
 

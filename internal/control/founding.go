@@ -24,9 +24,9 @@ func (f Founding) Begin(next *cluster.Map, id string, now int64) {
 	next.Coverage.ListsBreaks = !next.Active.Retired()
 	next.Features = next.Features.WithFounding(now)
 	if next.Active < version.Fourth {
-		next.Features = next.Features.WithTimesFirst()
+		next.Features = next.Features.WithTimesFirst().WithGapsAsSince()
 	} else {
-		next.Features = next.Features.WithRevisionsFirst(next.Features)
+		next.Features = next.Features.WithRevisionsFirst(next.Features).WithGapsFlagging()
 	}
 	if f.AwaitsHistory {
 		next.Features = next.Features.AwaitingHistory(now)

@@ -84,3 +84,18 @@ func TestTheUpgradeRaisesEachSinceThatTheLastReleaseMayHaveOverstated(t *testing
 		}
 	}
 }
+
+func TestTheUpgradeFlagsNoLifetimeWhoseSinceAGapHadMoved(t *testing.T) {
+	m := foundedWith(oneLifetime, Founding{Active: version.Third}, daysBefore(100))
+	m.Features = m.Features.WithoutEventsBefore(daysBefore(40), daysBefore(40))
+	upgrade := Upgrade{speaks: map[cluster.NodeID]version.Cluster{1: version.Fourth}}
+	finished := must.Get(upgrade.Apply(m, lifetimesNow)).Features
+	for when, defs := range map[string]*feature.Set{"before": m.Features, "after": finished, "with a loss accepted after": finished.WithLossAccepted(lifetimesNow)} {
+		if f := defs.Feature("first"); !f.Whole(lifetimesNow) || f.Since() != daysBefore(40) {
+			t.Errorf("%s the finish, it is %+v", when, f)
+		}
+	}
+	if finished.WithoutEventsBefore(lifetimesNow, lifetimesNow).Feature("first").Whole(lifetimesNow) {
+		t.Error("a later gap doesn't flag it")
+	}
+}

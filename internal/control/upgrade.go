@@ -52,9 +52,9 @@ func withActive(m *cluster.Map, active version.Cluster) *cluster.Map {
 		}
 	}
 	if m.Active < version.Fourth && active >= version.Fourth {
-		next.Features = next.Features.WithRevisionsFirst(m.LatestFeatures())
+		next.Features = next.Features.WithRevisionsFirst(m.LatestFeatures()).WithGapsFlagging()
 		if next.Upcoming != nil {
-			next.Upcoming = next.Upcoming.WithRevisionsFirst(m.LatestFeatures())
+			next.Upcoming = next.Upcoming.WithRevisionsFirst(m.LatestFeatures()).WithGapsFlagging()
 		}
 	}
 	return next

@@ -8,6 +8,6 @@
 
 **Fix.** `since` and the gap are two times. A gap that ends after `since` flags the value, and moves nothing. A cluster that awaits its history gives each lifetime such a gap.
 
-**Cost.** A cluster of 0.6 that has such a gap begins to flag the feature as soon as its nodes are upgraded.
+**Cost.** It waits for cluster version 4. A gap from before that stays a later `since`.
 
 **Test.** `control.AGapFlagsALifetimeAndLeavesItsSince`, and `importer.ACompleteImportDatesEachLifetimeByItsOwnTypes` for the founding.

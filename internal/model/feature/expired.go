@@ -54,6 +54,6 @@ func (s *Set) AsInFirstVersion() *Set {
 	}
 	known := *s
 	known.Expired, known.FormerIDMemory, known.LogFrom, known.Completed, known.Waived = nil, 0, 0, false, nil
-	known.RevisionsFirstSince = 0 // nodes that await their founding have it whatever the cluster version
+	known.RevisionsFirstSince, known.GapsFlagLifetimes = 0, false // nodes that await their founding have these whatever the cluster version
 	return &known
 }

@@ -36,6 +36,8 @@ type Lifetime struct {
 	// Carried is a hidden twin of a max or a min that counts only copies with event.CarriedPrefix, and has the next Bit.
 	// Its value bounds the events that the key has forgotten. CarriedOf leads back from it.
 	Carried, CarriedOf *Feature `json:"-"`
+
+	gapIsSince bool // unless its definitions have GapsFlagLifetimes
 }
 
 // UseLifetime gives a feature that window. Its Window is then only how long the log must keep every event for it.
@@ -55,7 +57,12 @@ func (f *Feature) newCarried() *Feature {
 }
 
 // Since returns the time from which a lifetime feature has every event. It may have earlier ones too.
-func (f *Feature) Since() int64 { return f.CoversFrom }
+func (f *Feature) Since() int64 {
+	if f.gapIsSince && !f.AwaitsBackfill() {
+		return max(f.CoversFrom, f.WholeFrom)
+	}
+	return f.CoversFrom
+}
 
 // WithSince returns a feature from a shard's definitions with the Since that it has in these, which are the map's.
 // An import or a restore moves that within a version, so no shard logs it.
@@ -65,7 +72,7 @@ func (r *Rules) WithSince(logged *Feature) *Feature {
 		return logged
 	}
 	dated := *logged
-	dated.CoversFrom = f.CoversFrom
+	dated.CoversFrom, dated.WholeFrom = f.Since(), 0
 	return &dated
 }
 
@@ -78,8 +85,8 @@ type Holding struct {
 
 // Holding returns that of a lifetime feature which has been backfilled.
 func (f *Feature) Holding() Holding {
-	if f.WholeFrom <= f.CoversFrom {
-		return Holding{Since: f.CoversFrom}
+	if f.WholeFrom <= f.Since() {
+		return Holding{Since: f.Since()}
 	}
 	return Holding{f.CoversFrom, f.WholeFrom}
 }

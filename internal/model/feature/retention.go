@@ -30,6 +30,8 @@ type LogRule struct {
 	FoundedAt int64 `json:"founded_at_ms,omitempty"`
 	// BeganAt is when any cluster was founded, or zero if release 0.5 or an earlier one founded it.
 	BeganAt int64 `json:"began_at_ms,omitempty"`
+	// GapsFlagLifetimes is true from cluster version 4 on. Before that, such a gap only makes the feature's Since later (legacy.go).
+	GapsFlagLifetimes bool `json:"gaps_flag_lifetimes,omitempty"`
 	// LeanerAt is when the log last began to keep less of something. Segments that were pruned before then are pruned again.
 	LeanerAt int64 `json:"leaner_at_ms,omitempty"`
 	// FormerAges are the least that the log was pruned at, under the definitions before a backfill that has yet to end.

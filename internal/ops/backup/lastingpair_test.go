@@ -212,7 +212,9 @@ func TestAPairOfRegionsHasEveryEventOfALifetimeSinceItsSince(t *testing.T) {
 			}
 			if p.rng.IntN(4) == 0 {
 				p.note("at the last release's version")
-				l.active.Map.Active, l.standby().Map.Active = version.Third, version.Third
+				for _, s := range l.sites {
+					s.Map.Active, s.Map.Features = version.Third, s.Map.Features.WithGapsAsSince()
+				}
 			}
 			for range 24 {
 				l.do("pay", func() { l.payAny(); l.payAny(); l.payAny() })
