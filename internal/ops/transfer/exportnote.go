@@ -33,6 +33,8 @@ type ExportNote struct {
 	// Lifetimes has the Since of each lifetime feature whose carried copies are all in the export, by its RuleName.
 	BeganAt   int64         `json:"began_at_ms,omitempty"`
 	Lifetimes missing.Times `json:"lifetimes,omitempty"`
+	// DatedByType goes with Lifetimes from release 0.7 on. An import of 0.6 may have dated a feature by the rows of another type.
+	DatedByType bool `json:"dated_by_type,omitempty"`
 
 	// Counted promises a Total on the last row. Older exports have neither.
 	Counted   bool   `json:"counted,omitempty"`
