@@ -27,10 +27,9 @@ type Desk struct {
 	layout func() *cluster.Map
 	done   *host.Mailbox[*job]
 
-	plain      intake.PlainReader
-	message    []byte
-	encodedMap []byte // a MapMessage
-	mapVersion uint64 // of that
+	plain   intake.PlainReader
+	message []byte
+	maps    wire.MapEncoder
 }
 
 // A Thread is where a Desk runs.
@@ -111,7 +110,7 @@ func (s *Session) Handle(request []byte) error {
 	in, m := codec.NewReader(request), s.desk.layout()
 	if in.Uvarint() < m.Version && s.mapSent < m.Version {
 		s.mapSent = m.Version
-		s.send(s.desk.mapMessage(m))
+		s.send(s.desk.maps.Message(m))
 	}
 	var waited time.Duration
 	if s.caller.Waited != nil {
@@ -133,13 +132,6 @@ func (s *Session) Handle(request []byte) error {
 		}
 	}
 	return in.Err()
-}
-
-func (d *Desk) mapMessage(m *cluster.Map) []byte {
-	if d.mapVersion != m.Version {
-		d.encodedMap, d.mapVersion = append([]byte{wire.MapMessage}, m.Encode()...), m.Version
-	}
-	return d.encodedMap
 }
 
 func (s *Session) begin(m *cluster.Map, c *wire.Call, waited time.Duration) error {

@@ -11,6 +11,7 @@ import (
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/storage/smallfile"
 	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/transport/wire"
 )
 
 const sendMapEvery = 200 * time.Millisecond
@@ -50,6 +51,7 @@ type Config struct {
 type Keeper struct {
 	Founding Founding
 	Forks    Forks
+	Encoder  wire.MapEncoder
 
 	config Config
 	sentAt map[cluster.NodeID]time.Duration
@@ -178,5 +180,6 @@ func (k *Keeper) Share(to cluster.NodeID) {
 }
 
 func (k *Keeper) sendMap(to cluster.NodeID, m *cluster.Map) {
-	k.config.Mail.Send(to, func(dst []byte) []byte { return append(append(dst, peer.MapItem), m.Encode()...) })
+	encoded := k.Encoder.Encode(m)
+	k.config.Mail.Send(to, func(dst []byte) []byte { return append(append(dst, peer.MapItem), encoded...) })
 }
