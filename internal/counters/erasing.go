@@ -46,7 +46,7 @@ func (c *corrector) correctTail(from int) {
 			c.correctingTail, c.streamer.holds = false, c.streamer.holds-1
 		}
 	}
-	job := c.foldJob(host.Pressing, c.catalog.files())
+	job, atStake := c.foldJob(host.Pressing, c.catalog.files()), c.atStake(added)
 	startJob(&c.jobs, host.Pressing, job.Base, func() (none fold.Files, _ error) {
 		for _, rows := range stream.Rows(tail...) {
 			notice(rows)
@@ -54,16 +54,45 @@ func (c *corrector) correctTail(from int) {
 				return none, err
 			}
 		}
-		return none, eachRival(job, tail, notice)
+		return none, eachRival(job, tail, atStake, notice)
 	}, func(fold.Files) {
+		if len(erased.keys) == 0 && erased.filter == nil {
+			ended()
+			return
+		}
 		// A step that is under way goes by the former rules, so its rows must stay as they were counted.
 		c.streamer.afterStep(func() { c.prepareBatching(erased, func(g *batching) { g.correct(ended) }) })
 	})
 }
 
-// eachRival visits the copies in a job's base that compete with some row of the tail in a distinct count or a same.
+// atStake returns a test that passes at least the rows on the keys from which some erasures take a member, or nil if there are none.
+// Any thread may call that.
+func (c *corrector) atStake(added *event.Erasures) func(*event.Row) bool {
+	found, rules := c.erasedMembers, c.setting.Rules.Unerased()
+	switch {
+	case found.Through < added.Through():
+		return func(*event.Row) bool { return true }
+	case found.IsEmpty():
+		return nil
+	}
+	return func(row *event.Row) bool {
+		for m := row.Groups; m != 0; m &= m - 1 {
+			if shape := rules.InSlot(m.First()); shape != nil && shape.OfMembers() != 0 {
+				if _, key := rules.Key(m.First(), &row.Event); found.Has(key) { // it lists a key under each hash that it has had
+					return true
+				}
+			}
+		}
+		return false
+	}
+}
+
+// eachRival visits the copies in a job's base that compete with some of the tail's rows in a distinct count or a same.
 // If one of those loses its member, the row may count in its place, though it has no erased identifier itself. It blocks.
-func eachRival(job fold.Job, tail []*stream.Piece, visit func(rows []byte)) error {
+func eachRival(job fold.Job, tail []*stream.Piece, atStake func(*event.Row) bool, visit func(rows []byte)) error {
+	if atStake == nil {
+		return nil
+	}
 	var sought []ids.Sought
 	var changes []record.Change
 	lookUp := func() error {
@@ -77,6 +106,9 @@ func eachRival(job fold.Job, tail []*stream.Piece, visit func(rows []byte)) erro
 		return cmp.Or(err, job.Pace())
 	}
 	take := func(row *event.Row) error {
+		if !atStake(row) {
+			return nil
+		}
 		var names []ids.Names
 		changes = job.Rules.Unerased().AppendChanges(changes[:0], row) // an erasure alters no name
 		for i := range changes {
@@ -92,8 +124,9 @@ func eachRival(job fold.Job, tail []*stream.Piece, visit func(rows []byte)) erro
 		}
 		return lookUp()
 	}
+	pace := host.InSteps(job.Pace)
 	for _, rows := range stream.Rows(tail...) {
-		if err := event.EachRow(rows, take); err != nil {
+		if err := cmp.Or(event.EachRow(rows, take), pace(rows)); err != nil {
 			return err
 		}
 	}

@@ -143,6 +143,11 @@ func TestAResetCorrectsTheMemberOfACopyThatAnErasureLetsCount(t *testing.T) {
 func TestACopyThatAnErasureLetsCountIsInItsKeyOnceTheErasedMemberIsEvicted(t *testing.T) {
 	s := newStory(t, func(r *replica) { r.memory = 400 << 10 })
 	s.displaceByErasure()
+	s.evictMembersOfDevice()
+	s.readDevice(1)
+}
+
+func (s *story) evictMembersOfDevice() {
 	for round := range 40 {
 		var fresh []auth
 		for n := 100 * round; n < 100*(round+1); n++ {
@@ -152,7 +157,6 @@ func TestACopyThatAnErasureLetsCountIsInItsKeyOnceTheErasedMemberIsEvicted(t *te
 		s.streamAtOnce()
 		s.apply(s.frameOf([]auth{{id: -1 - round, device: 1, time: s.now}})) // which keeps the key resident
 	}
-	s.readDevice(1)
 }
 
 // The id files list only a few of an id's many copies. Until an amendment, those needn't have the one that takes the place of an erased one.

@@ -79,10 +79,14 @@ func (x *suspects) noteDisplaced(set runs.Set) {
 func (x *suspects) noteErased(rules *record.Rules, unamended *event.Erasures, horizon int64) func(rows []byte) {
 	_, membersLast := rules.Defs.ErasableMembers()
 	return func(rows []byte) {
+		anyErased := unamended.HasAnyIn(rows)
+		if !anyErased && len(x.named) == 0 && x.settled == nil {
+			return
+		}
 		_ = event.EachRow(rows, func(row *event.Row) error { // whoever counts them finds any that are malformed
 			e := &row.Event
 			x.noteCopy(rules, row)
-			if !unamended.Has(e) {
+			if !anyErased || !unamended.Has(e) {
 				return nil
 			}
 			lost := unamended.Fields(e)

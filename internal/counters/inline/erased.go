@@ -38,6 +38,12 @@ func (m ErasedMembers) of(key event.Hash) []erasedMember {
 	return append(membersOf(key, m.list), membersOf(key, m.late)...)
 }
 
+// Has reports whether a key has any.
+func (m ErasedMembers) Has(key event.Hash) bool { return len(m.of(key)) > 0 }
+
+// IsEmpty reports that no key has any.
+func (m ErasedMembers) IsEmpty() bool { return len(m.list)+len(m.late) == 0 }
+
 func (m ErasedMembers) wordOf(key event.Hash) *uint64 {
 	return &m.listed[uint64(key.Lo)*uint64(len(m.listed))>>32]
 }
@@ -57,8 +63,7 @@ func membersOf(key event.Hash, list []erasedMember) []erasedMember {
 
 // With returns them together with what a short search for the same tombstones has found so far, and reports whether that has missed nothing.
 func (m ErasedMembers) With(late *MemberSearch) (_ ErasedMembers, whole bool) {
-	late.compact()
-	m.late = slices.Clone(late.list)
+	m.late = sorted(slices.Concat(m.late, late.list))
 	return m, !late.outgrown
 }
 
@@ -84,6 +89,9 @@ func (m ErasedMembers) Search(rules *record.Rules, unamended *event.Erasures, me
 
 // Note takes rows as the log has them.
 func (s *MemberSearch) Note(rows []byte) error {
+	if !s.outgrown && !s.sought.HasAnyIn(rows) {
+		return nil
+	}
 	return event.EachRow(rows, func(row *event.Row) error {
 		if !s.outgrown && s.sought.TimesIn(&row.Event, s.members) != nil {
 			s.noteRow(row)
@@ -117,9 +125,14 @@ func (s *MemberSearch) noteRow(row *event.Row) {
 }
 
 func (s *MemberSearch) compact() int {
-	slices.SortFunc(s.list, erasedMember.compare)
-	s.list = slices.Compact(s.list)
+	s.list = sorted(s.list)
 	return len(s.list)
+}
+
+// sorted also drops those that are repeated.
+func sorted(list []erasedMember) []erasedMember {
+	slices.SortFunc(list, erasedMember.compare)
+	return slices.Compact(list)
 }
 
 // Found ends the search.

@@ -46,7 +46,7 @@ func NewUnamended(erasures *event.Erasures, found ErasedMembers, stale map[event
 // concern reports whether they may flag a key that hasn't been erased itself.
 func (d *Unamended) concern(shape *record.Shape, key event.Hash) bool {
 	_, stale := d.stale[key]
-	return stale || shape.OfMembers() != 0 && (d.anyMarks || len(d.found.of(key)) > 0)
+	return stale || shape.OfMembers() != 0 && (d.anyMarks || d.found.Has(key))
 }
 
 // firstMarks stops at one more than a read looks for.

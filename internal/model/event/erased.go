@@ -33,6 +33,9 @@ func (x *Erasures) HasAnyIn(rows []byte) bool {
 	return search.finish()
 }
 
+// EncodedIdentifiers returns the hashes of all an event's identifiers, as Marker.EachMark takes them.
+func (e *Event) EncodedIdentifiers() []byte { return e.raw[e.identifiersAt:e.integersAt] }
+
 // An erasedSearch seeks identifiers among the tombstones. It gathers a batch at a time, whose marks cost little more than one.
 type erasedSearch struct {
 	erasures    *Erasures
@@ -43,7 +46,7 @@ type erasedSearch struct {
 }
 
 func (s *erasedSearch) add(e *Event) {
-	for m, encoded := e.Identifiers, e.raw[e.identifiersAt:e.integersAt]; m != 0; {
+	for m, encoded := e.Identifiers, e.EncodedIdentifiers(); m != 0; {
 		copied := copy(s.identifiers[s.count*HashSize:], encoded)
 		encoded = encoded[copied:]
 		for ; copied > 0; copied, m = copied-HashSize, m&(m-1) {

@@ -51,6 +51,7 @@ type fakeNode struct {
 	rowsAfterLag map[cluster.ShardID][]byte
 	asOf         int64
 	reported     int64
+	statuses     int // that it has given
 	// A replica that awaits a mend takes an acceptance only as leave to give up its log. It then opens for so many reports.
 	awaitsMend bool
 	opensFor   int
@@ -91,6 +92,7 @@ func (n *fakeNode) AgreedTime() int64 {
 func (n *fakeNode) Status() node.Status {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	n.statuses++
 	logged := erasure.Status{Logged: math.MaxInt, Drained: math.MaxInt}
 	if n.holdsOldWrite {
 		logged.Drained = 0

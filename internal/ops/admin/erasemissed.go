@@ -111,7 +111,7 @@ func (e *eraser) awaitEffect(ctx context.Context) (inEffectBy time.Time, drained
 	var askedAt time.Time
 	err = e.poll(ctx, func() bool {
 		now := time.Now()
-		progress, drainedFor := e.progress(ctx, e.m)
+		progress, drainedFor := e.sharedProgress(ctx, e.m)
 		if inEffectBy.IsZero() && progress.InEffect >= e.stored.Number {
 			askedAt, inEffectBy = now, time.Now()
 		}

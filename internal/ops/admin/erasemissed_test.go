@@ -2,8 +2,11 @@ package admin
 
 import (
 	"context"
+	"strconv"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
@@ -35,6 +38,27 @@ func TestAnErasureCoversAReplayThatNoSearchCanFind(t *testing.T) {
 				t.Errorf("the erasure ends %v before the replay", replayedAt.Sub(erasure.At))
 			}
 		})
+	}
+}
+
+func TestErasuresThatAreUnderWayTogetherShareTheirPolls(t *testing.T) {
+	t.Parallel()
+	client, fakes := startFakes(t)
+	fakes[1].lagsFor, fakes[2].lagsFor = 5, 5
+	began := time.Now()
+	var erasing errgroup.Group
+	for i := range 50 {
+		erasing.Go(func() error {
+			_, err := client.Erase(t.Context(), EraseRequest{Fields: Fields{"card": strconv.Itoa(i)}})
+			return err
+		})
+		for fakes[0].Map().Erased.Count <= i { // a fake takes one change at a time
+			time.Sleep(time.Millisecond)
+		}
+	}
+	must.Succeed(t, erasing.Wait())
+	if polls := int(time.Since(began)/ErasurePoll) + 1; fakes[1].statuses > polls {
+		t.Errorf("a node was asked %d times, in the time of %d polls", fakes[1].statuses, polls)
 	}
 }
 

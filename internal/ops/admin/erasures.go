@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
@@ -67,6 +68,27 @@ func (h *handler) progress(ctx context.Context, m *cluster.Map) (e *Erasures, dr
 		e.InEffect, drained = min(e.InEffect, s.inEffect()), min(drained, s.drained(m.Shard(s.ID).Nodes()))
 	}
 	return e, drained
+}
+
+// polledProgress is the last answer to any erasure's poll.
+type polledProgress struct {
+	mu       sync.Mutex
+	erasures *Erasures
+	drained  int
+	at       time.Time
+}
+
+// sharedProgress is progress for the erasures that are under way on this node. However many they are, the nodes are asked once in a poll.
+// An answer that is a moment old only counts fewer.
+func (h *handler) sharedProgress(ctx context.Context, m *cluster.Map) (*Erasures, int) {
+	p := &h.polled
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.erasures == nil || p.erasures.MapResumed != m.Resumed || time.Since(p.at) >= ErasurePoll {
+		p.erasures, p.drained = h.progress(context.WithoutCancel(ctx), m)
+		p.at = time.Now()
+	}
+	return p.erasures, p.drained
 }
 
 // drained counts the tombstones for which the replicas on some nodes have all drained.

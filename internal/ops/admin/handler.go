@@ -101,6 +101,7 @@ type handler struct {
 	tickets    sync.Map      // has the ids of those that hold
 	gathering  *inspect.Room // for the copies that shards send
 	sampling   sync.Mutex    // held while the cluster is asked for its busiest keys
+	polled     polledProgress
 }
 
 // A Handler also finds the busiest keys for callers that don't use HTTP, and changes the map for the routes of package transfer.

@@ -4,7 +4,7 @@
 // drops the erased identifiers from every older event that it admits, applies or reads back, and stores their keys under
 // new hashes, so they read zero at once. Three steps follow, while it serves:
 //
-//	members.go  finds the keys that had an erased member, so that only those are flagged. foresee.go does so beforehand
+//	members.go  finds the keys that had an erased member, so that only those are flagged. foresee.go has the leader wait for that
 //	amend.go    corrects the counters, which ends the flags
 //	sweep.go    takes what is left off the disk
 package erasure
@@ -35,9 +35,10 @@ type Eraser struct {
 	drain       drain
 
 	// Each opening of the files has new ones.
-	finder  *finder
-	amender *amender
-	sweep   *sweeper
+	finder    *finder
+	foresight foresight
+	amender   *amender
+	sweep     *sweeper
 }
 
 // New returns an Eraser. Its owner loads and saves the state, and only the Eraser changes it.
@@ -49,6 +50,7 @@ func New(c *core.Core, state *State, marker event.Marker, member membership.View
 // Opened follows an opening of the files, which have some runs. Adopt must come next.
 func (r *Eraser) Opened(last Swept, found runs.Set) {
 	r.finder, r.amender, r.sweep = new(finder), &amender{inherits: r.Files.Log.Last() == 0}, &sweeper{done: last}
+	r.foresight = foresight{peers: map[cluster.NodeID]int{}, waitsSince: r.Host.Now()}
 	r.logged, r.flagged, r.Amended = 0, nil, 0
 	switch {
 	case r.Shard == cluster.Control:
@@ -65,11 +67,12 @@ func (r *Eraser) Tick(logDamaged, countsInDoubt bool) {
 		if r.Counters.Stuck() {
 			r.amender.giveUpTurn()
 		}
+		r.Files.TrimRecentKeys(r.Counters.Memory() / memoryPerMemberByte)
+		r.findMembersIfDue()
 		r.foreseeIfDue()
 	}
 	r.followDrain()
 	r.publishTombstones()
-	r.findMembersIfDue()
 	if !logDamaged && r.Defs != nil && r.Saved >= r.state.Index {
 		r.amendIfDue()
 		if !countsInDoubt {
@@ -105,9 +108,12 @@ func (r *Eraser) Apply(index uint64, body *codec.Reader) (changed bool) {
 	added := list.From(t.sequence.Len() - int(first))
 	if added.Len() > 0 {
 		next := t.sequence.With(added)
-		r.handOverForesight(next)
+		if r.keepFound(next) {
+			r.Counters.Foreseen(r.finder.found)
+			r.finder.handedOn = true
+		}
 		t.Set(next)
-		t.Index, r.publishedAt = index, 0
+		t.Index, r.publishedAt, r.foresight.waitsSince = index, 0, r.Host.Now()
 	}
 	return added.Len() > 0
 }

@@ -131,6 +131,7 @@ type Set struct {
 	// WasLabelled says that the log's folder named its cluster before this opening.
 	WasLabelled bool
 
+	recent         recentKeys
 	opened, closed bool
 	labelledFor    string // the cluster id that the folders were last checked against
 }

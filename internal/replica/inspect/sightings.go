@@ -7,6 +7,7 @@ import (
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/storage/shardlog"
 )
 
@@ -136,7 +137,7 @@ func (v View) Sight(ctx context.Context, marker event.Marker, q *Query) (*Found,
 		return found, nil
 	}
 	within := shardlog.Span{From: v.open.LastBefore(q.Since-loggedEarly, 0, v.through) + 1, To: v.through}
-	some, err := v.find(ctx, q.erasures(marker).MarksIn(1<<len(q.Fields)-1), within)
+	some, err := v.open.Find(host.Stream, q.erasures(marker).MarksIn(1<<len(q.Fields)-1), within, func() error { return v.pace(ctx) })
 	for recent := v.anyDatedFrom(ctx, q.Since); len(some) > 0 && err == nil; some = some[1:] {
 		err = v.open.RowsIf(recent, some[0].From, some[0].To, func(_ uint64, row *event.Row) error {
 			note(row)

@@ -48,6 +48,19 @@ func (l *Log) Find(keys Keys, within Span, step func() error) ([]Span, error) {
 	return f.found, nil
 }
 
+// Unindexed returns the committed entries after the last that any index of keys is for.
+func (l *Log) Unindexed() Span {
+	d, v := l.Archive.newestDraft(), l.view.Load()
+	rest := Span{From: v.first(), To: v.state.Commit}
+	if v.packed > 0 {
+		rest.From = v.end(v.packed - 1)
+	}
+	if d != nil && d.files(v) != nil {
+		rest.From = max(rest.From, v.end(v.position(d.last+1)-1))
+	}
+	return rest
+}
+
 func sizeOf(files []file) (size int64) {
 	for i := range files {
 		size += files[i].size

@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
+)
+
+// A trickle is erasures that come one at a time, while a caller reads a device that none of them concerns.
+type trickle struct {
+	*erasure
+	other    *event.Builder
+	list     event.TombstoneList
+	cameAt   []time.Duration
+	inEffect int
+	slowest  time.Duration // from the map to the logs
+	rounds   int           // in which some took effect
+}
+
+// newTrickle holds the amendments back, as on a large log, and gives each step of a search some time.
+func newTrickle(t *testing.T) *trickle {
+	t.Helper()
+	x := &trickle{erasure: newErasure(calmWorld(t, 3, 1))}
+	x.gentle = false
+	other, head := x.payment(x.bystander, 64)
+	other.SetIdentifier(1, x.hash("another device"))
+	x.other = other
+	x.traffic.exchange(other, head)
+	x.holdSweeps(true)
+	for i, m := range x.machines {
+		m.host.Delay(host.Batch, time.Duration(1+i)*searchStep/2)
+	}
+	return x
+}
+
+// run erases nothing if every is zero.
+func (x *trickle) run(t *testing.T, lasts, every time.Duration) {
+	t.Helper()
+	for end, next := x.Now()+lasts, x.Now(); x.Now() < end; x.Run(50 * time.Millisecond) {
+		if every != 0 && x.Now() >= next {
+			x.list, next = slices.Concat(x.list, x.strangers(1)), next+every
+			x.eraseABatchOf(x.list)
+		}
+		if got := x.traffic.exchange(x.other, event.Head{})[featuresPerKey+members]; got != (answer.Value{Status: answer.OK, Value: 1}) {
+			t.Fatalf("with %d tombstones in effect, the other device's members are %+v", x.inEffect, got)
+		}
+		x.follow()
+	}
+}
+
+func (x *trickle) follow() {
+	for len(x.cameAt) < x.newestMap().Erased.Count {
+		x.cameAt = append(x.cameAt, x.Now())
+	}
+	if logged := x.someReplica(0).Erasures().Logged; logged > x.inEffect {
+		x.slowest, x.inEffect, x.rounds = max(x.slowest, x.Now()-x.cameAt[x.inEffect]), logged, x.rounds+1
+	}
+}
+
+func (x *trickle) end() {
+	x.holdSweeps(false)
+	x.awaitOffDisk()
+}
+
+// Each round has the replicas go through the rows that their runs lack.
+func TestRuleTenErasuresASecondTakeEffectInARoundASecond(t *testing.T) {
+	t.Parallel()
+	const seconds = 20
+	x := newTrickle(t)
+	x.run(t, seconds*time.Second, time.Second/10)
+	x.run(t, 5*time.Second, 0)
+	if x.inEffect < 10*seconds || x.slowest > 5*time.Second || x.rounds > seconds+1 {
+		t.Errorf("%d took effect in %d rounds, the slowest after %v", x.inEffect, x.rounds, x.slowest)
+	}
+	x.end()
+}
+
+// Each read of a distinct count looks for the members of every tombstone that is in effect and hasn't been searched for.
+func TestRuleOnlyAFewErasuresTakeEffectWithoutASearch(t *testing.T) {
+	t.Parallel()
+	x := newTrickle(t)
+	for _, m := range x.machines {
+		m.host.Hold(host.Batch)
+	}
+	x.run(t, 30*time.Second, 3*time.Second)
+	if x.inEffect != 4 || x.slowest > 3*time.Second {
+		t.Errorf("%d took effect, the slowest after %v", x.inEffect, x.slowest)
+	}
+	for _, m := range x.machines {
+		m.host.Release(host.Batch)
+	}
+	if x.run(t, 5*time.Second, 0); x.inEffect != x.list.Len() {
+		t.Errorf("after the searches, %d of %d are in effect", x.inEffect, x.list.Len())
+	}
+	x.end()
+}
