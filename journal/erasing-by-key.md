@@ -49,6 +49,8 @@ The first run had the third change already. The first two weren't measured apart
 
 ## Flagging no other key
 
+Since 0.7, [every erasure is searched for in this way](erasures-in-rounds.md).
+
 A read looks for at most 128 members, and a search of the log narrows that to its own key's. The design had a few tombstones take effect at a time. By arithmetic 100,000 would take 1,500 rounds and an hour,
 with 128 more look-ups in every read meanwhile. So the order is reversed instead: the replicas search while the list is only in the map, and the leader logs it once they have.
 The loop watches the rows that it counts from the search's last moments until then. The list above took 7.6 s to come into effect. A replica that restarts before its amendment still flags everything until it has searched again.

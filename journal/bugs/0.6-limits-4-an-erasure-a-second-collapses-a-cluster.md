@@ -1,0 +1,18 @@
+# One erasure a second got most of a moderate load refused
+
+**Found by** the test of the limits. Three nodes of one core took half of their capacity, and one unknown card was erased each second. `ok` fell to 11 to 31%. At ten a second, every answer also had a value flagged `erasing`, and only 134 of 339 erasures were in effect after 20 s.
+
+**Causes.** None of these went by what an erasure changes.
+
+1. Until a search or the amendment had ended, each read of a distinct count looked for the members of every pending tombstone. The search began only past 16.
+2. Each log entry of tombstones held the stream while the older copies of all recent rows were sought, and the next entry extended the hold.
+3. Each search read all of the log that wasn't packed yet, also the one that each command makes for missed events.
+4. Each waiting command asked every node for its status five times a second.
+
+**Fix.** Replicas search for every tombstone before it is logged, in rounds a second apart. Older copies are sought only on the keys that the search has found. The latest entries get an index in RAM, and a node's commands share their polls.
+[The options and numbers](../erasures-in-rounds.md) have a page of their own.
+
+**Cost.** An erasure takes effect up to about two seconds later. On a large log, more than four at once wait for the search.
+
+**Tests.** `sim.RuleTenErasuresASecondTakeEffectInARoundASecond`, `sim.RuleOnlyAFewErasuresTakeEffectWithoutASearch`, `counters.AnErasureSeeksTheOlderCopiesOfOnlyTheKeysThatItChanges`, `files.ASearchReadsOnlyTheEntriesThatAreNewOrMayHaveItsKeys` and `admin.ErasuresThatAreUnderWayTogetherShareTheirPolls`.
+No property test had searched ahead of an erasure, so `counters.EveryReadAgreesWithARecountWhenErasuresAreForeseen` now does.

@@ -1,0 +1,51 @@
+# Erasures in rounds
+
+## The problem
+
+[One erasure a second](bugs/0.6-limits-4-an-erasure-a-second-collapses-a-cluster.md), of cards that had no events, got most of a moderate load refused. The rule that we wanted: an erasure costs in proportion to the events that it changes.
+
+All runs here are three nodes of one core and 512 MiB, with the reference features and ten erasures a second for 30 s. The machine was shared, with a load average of 60 to 140 on 32 cores. So only the shares count.
+
+A profile of one node, at 20,000 events a second, of which 15% were answered `ok`:
+
+| share of the core | work | grew with |
+| --- | --- | --- |
+| 35% | Reads of a distinct count looked for three members for each tombstone that hadn't been searched for | requests × tombstones |
+| 10% | The correction of the tail sought the older copies of every recent row, and held the stream meanwhile | the tail × log entries of tombstones |
+| 4% | Searches read all of the log that wasn't packed | that part × searches |
+
+## What was built, step by step
+
+| build | events a second | `ok` | of 300 erasures |
+| --- | --- | --- | --- |
+| before | 20,000 | 15% | 131 calls returned, after up to 28 s |
+| one search before every erasure, and older copies only on the keys that it found | 15,000 | 98.2% | 39 came into effect |
+| with an index of the latest entries, and shared polls | 15,000 | 100% | all, after 1.7 s at the median |
+
+The two changes in each row weren't timed apart.
+
+**One search.** There were two: one after the tombstones were logged, if more than 16 were pending, and one before, for more than 16 at once. Ten a second fell between them. Now a replica searches as soon as the map has a tombstone, and at most once a second.
+Each round adds to the last, and the loop watches new rows in between, so what has been found can be handed to the counters at any moment. The leader picks what its own last round covered, and logs that once its peers have come as far.
+
+| option | outcome |
+| --- | --- |
+| Keep both searches, and lower the threshold to 0 | Not built. Replicas begin at different moments, so each has another count. One that had ended couldn't begin again until its whole count was logged, so they leapfrogged, with three log entries to a round |
+| The leader tells its peers what to search for | Not built. It needs a new message, and a second way beside 0.6 |
+| The control shard gathers erasures into one map a second | Not built. It would also spare the maps, which take about 3% of a core at ten a second |
+| **Each replica's rounds add up, and it reports how far it has come** | Chosen. The message is the one that 0.6 has |
+
+**The wrong guess** was that a search is cheap since the log has an index. That index comes with packing, which follows the recompute, so the last half minute or more was read whole: about 0.4 s each time, by the search, by the amendment, and by each command's search for missed events.
+A slow search made the leader wait twenty times as long for its peers, and the commands that waited each polled every node five times a second, which slowed the searches further. That is the second row.
+Now the first search to read an entry notes its identifiers' fingerprints in RAM, four bytes each, and they go when the entry is packed. A cluster without erasures keeps none, unless it recounts an extreme.
+
+## What it costs
+
+- An erasure waits for a search. Up to four wait no more than 2 s, and reads then look for their members as before. A fifth waits for the search, which at full size is about a minute by arithmetic. That threshold was 16.
+- A search gives way to requests as the stream does, and no longer as a long job does.
+
+## What is still not in proportion
+
+- Each round hashes the tail's identifiers twice, which took 3% of the core.
+- While erasures keep coming, amendments follow each other, and each replica counts every row again where it would have taken a peer's voucher. That took 4%.
+- A sweep writes all the runs again, whatever was erased. Under this load none ended within the 30 s.
+- Audits and comparisons wait for a moment with no unamended erasure.
