@@ -7,6 +7,7 @@ import (
 
 	"example.com/velocity/internal/coordinator/relay"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/transport/link"
 	"example.com/velocity/internal/transport/security"
@@ -101,11 +102,12 @@ func (in *incoming) serveCaller(conn *link.Conn, c *connection, caller security.
 		defer close(ended)
 		go guard.closeOnNewRole(conn, ended)
 	}
-	thread, begin := host.Rounds(s.loop), s.beginSession
+	unpacks := in.hello.Speaks >= version.Fourth
+	thread, begin := host.Rounds(s.loop), s.coordinatorSession(unpacks)
 	switch {
 	case in.hello.Relay:
 		conn.Limit(relay.MaxRequest)
-		thread, begin = s.frontOf(c), s.relaySession(c, guard.granted)
+		thread, begin = s.frontOf(c), s.relaySession(c, guard.granted, unpacks)
 	case !guard.granted.Role.Includes(security.Client): // it came only for the map
 		conn.Close()
 		return nil
@@ -117,14 +119,20 @@ func (in *incoming) serveCaller(conn *link.Conn, c *connection, caller security.
 	})
 }
 
-// beginSession passes a coordinator's frames to the node.
-func (s *server) beginSession(send func([]byte)) link.Handler { return s.node.NewSession(send) }
+// coordinatorSession passes a coordinator's frames to the node.
+func (s *server) coordinatorSession(unpacks bool) link.Begin {
+	return func(send func([]byte)) link.Handler {
+		session := s.node.NewSession(send)
+		session.Unpacks = unpacks
+		return session
+	}
+}
 
-func (s *server) relaySession(c *connection, who security.Caller) link.Begin {
+func (s *server) relaySession(c *connection, who security.Caller, unpacks bool) link.Begin {
 	caller := relay.Caller{
 		MayWrite: who.Role.Includes(security.Record), MayHash: who.Role.Includes(security.Client),
 		Submit: s.pool.Load().ShareOf(who.Name).Submit, Memory: s.buffers.For(who.Name), Hurry: c.socket.Hurry, Refusal: s.refusalOfRelays,
-		Waited: c.socket.Waited, Load: s.pool.Load().Load,
+		Waited: c.socket.Waited, Load: s.pool.Load().Load, Unpacks: unpacks,
 		Report: func(t wire.Totals) { s.metrics.ObserveClient(t.Calls, t.Flagged, t.Unstored, t.Rejected) },
 	}
 	return func(send func([]byte)) link.Handler { return s.desks[c.front].NewSession(caller, send) }

@@ -275,7 +275,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) {
 	// Requests go through the cluster, like any caller's, so they don't depend on this node's replicas.
 	ownMap := func() *cluster.Map { return s.view.Load().Map }
 	coordinators := pool.New(pool.Options{
-		Own: ownMap, DialOwn: s.dialMember, From: s.id, Fronts: s.fronts.All(), Loop: s.loop, Serve: s.beginSession,
+		Own: ownMap, DialOwn: s.dialMember, From: s.id, Fronts: s.fronts.All(), Loop: s.loop, Serve: s.coordinatorSession(false),
 		FrontsWorked: s.fronts.TakeWorked, Zone: cmp.Or(ownMap().Node(s.id), new(cluster.Node)).Zone,
 	}, ownMap(), event.NewHasher(s.Secret))
 	s.pool.Store(coordinators)

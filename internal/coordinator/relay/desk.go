@@ -49,6 +49,8 @@ func NewDesk(thread Thread, hasher *event.Hasher, layout func() *cluster.Map) *D
 type Caller struct {
 	// MayHash says that it is trusted to check and hash its own events.
 	MayWrite, MayHash bool
+	// Unpacks says that it takes a wire.PackedMapMessage.
+	Unpacks bool
 	// Submit has a call coordinated.
 	Submit func(*coordinator.Call)
 	// Refusal, unless nil, says whether the node turns every call away for now, and why.
@@ -110,7 +112,7 @@ func (s *Session) Handle(request []byte) error {
 	in, m := codec.NewReader(request), s.desk.layout()
 	if in.Uvarint() < m.Version && s.mapSent < m.Version {
 		s.mapSent = m.Version
-		s.send(s.desk.maps.Message(m))
+		s.send(s.desk.maps.Message(m, s.caller.Unpacks))
 	}
 	var waited time.Duration
 	if s.caller.Waited != nil {

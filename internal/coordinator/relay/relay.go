@@ -141,8 +141,8 @@ func (r *Relay) Receive(from cluster.NodeID, message []byte) error {
 			n.ration = ration
 		}
 		return in.Err()
-	case wire.MapMessage:
-		m, err := cluster.DecodeMap(in.Rest())
+	case wire.MapMessage, wire.PackedMapMessage:
+		m, err := wire.DecodeMap(message)
 		if err == nil {
 			r.SetMap(m)
 			r.config.MapChanged(m)

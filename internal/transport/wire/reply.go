@@ -10,7 +10,7 @@ import (
 
 // What a node sends starts with one of these. A Reply follows, a cluster map in JSON, an Answer, a cluster.Difference, a Load,
 // replies that a door passes back, a DoorState,
-// or the shard and the share of the ration for calls like the one whose answer comes next.
+// the shard and the share of the ration for calls like the one whose answer comes next, or a cluster map that is compressed.
 const (
 	ReplyMessage byte = iota + 1
 	MapMessage
@@ -20,6 +20,7 @@ const (
 	PassedBackMessage
 	DoorStateMessage
 	RationMessage
+	PackedMapMessage
 )
 
 // A Refusal says why a replica declined a frame.
