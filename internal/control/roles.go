@@ -74,8 +74,10 @@ type SetLease struct {
 // Apply implements Change.
 func (c *SetLease) Apply(m *cluster.Map, now int64) (*cluster.Map, error) {
 	return c.changeRole(m, func(t *region.Table) {
-		if c.URL == "" || c.URL != t.Lease.URL { // a lease that the cluster has forgotten can be turned off too
+		if c.URL != t.Lease.URL {
 			t.Lease = region.Lease{URL: c.URL, Since: max(now, t.Lease.Since+1)}
+		} else if resumed := t.Breaks.LastEnd(); c.URL == "" && t.Lease.Since <= resumed { // it may have forgotten one, which is off too
+			t.Lease.Since = max(now, resumed+1)
 		}
 	})
 }

@@ -16,6 +16,8 @@
 
 Only a lease that is on is kept. A cluster that returns with a lease that was since turned off has it again, and so does its standby. That can refuse events, and gives no wrong answer.
 
+**A bug on the way.** Turning a lease off at first always set its time. A seat applies a change until that changes nothing, so `promote --lease off` never ended. The stand-in cluster of the seeded tests applies each change once, and only the test on real processes showed it. `backup.AForgottenLeaseIsTurnedOffByOneChange` checks it now.
+
 **Left.** Between its return and its first `backup` or `restore`, the region knows of no lease.
 
 **Tests.** `backup.ALeaseOutlastsAReturnOnSnapshotsUntilItIsTurnedOff` and `backup.ALeaseThatTheLastReleaseTurnedOffStaysOff`.

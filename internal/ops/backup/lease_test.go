@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/ops/objects"
@@ -258,5 +259,20 @@ func TestAPromotionOnACopyOfTheBackupTakesTheLeaseOnlyIfItIsNamed(t *testing.T) 
 		if must.Succeed(t, source.renew("")); source.takesEvents() != (lease == NoLease) {
 			r.fail("the source is in the wrong role with the lease " + lease)
 		}
+	}
+}
+
+// A seat applies a change until that changes nothing.
+func TestAForgottenLeaseIsTurnedOffByOneChange(t *testing.T) {
+	r, first, second, goBack := lateLease(t)
+	r.exchange()
+	goBack()
+	off := &control.SetLease{}
+	must.Get(first.options(first.Cluster).Cluster.Change(t.Context(), first.Map, off))
+	if again := must.Get(off.Apply(first.Map, first.Now()+1)); again != nil {
+		t.Error("it changes the map again")
+	}
+	if r.exchange(); first.Map.Coverage.Lease.URL != "" || second.Map.Coverage.Lease.URL != "" {
+		r.fail("a region has the lease")
 	}
 }
