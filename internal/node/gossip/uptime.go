@@ -93,7 +93,7 @@ func (u *Uptime) Problem() string {
 	}
 	commands := fmt.Sprintf("`velocity restore %s`", unchecked[0].URL)
 	for _, place := range t.Own.Places {
-		if place.ID == unchecked[0].Follows {
+		if place.ID == unchecked[0].Follows || unchecked[0].Follows == "" {
 			commands = fmt.Sprintf("`velocity backup %s` or %s", place.URL, commands)
 		}
 	}

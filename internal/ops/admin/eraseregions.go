@@ -22,7 +22,7 @@ func (e *eraser) awaitOtherRegions(ctx context.Context) error {
 	switch t := &e.m.Coverage; {
 	case t.Standby == nil:
 		return e.awaitStandbys(ctx)
-	case t.IsBlank(), t.Standby.Final && t.Standby.Active == e.m.ID && len(t.Own.Followed) == 0: // it knows of no other region
+	case t.IsBlank():
 	case t.Standby.Final:
 		return errSuccessorMayLackErasure
 	case !e.inStep || !t.PassesOnErasures():

@@ -61,27 +61,15 @@ func TestAnErasureOnAStandbyFailsUnlessTheActiveClusterHasIt(t *testing.T) {
 // A final backup may be claimed by either region, and lacks the tombstone.
 func TestAnErasureFailsWhileTheRegionsAreBeingSwitched(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		demotedItself bool
-		standbys      int
-		fails         bool
-	}{
-		"its source has been demoted":       {false, 0, true},
-		"it has been demoted":               {true, 1, true},
-		"it has been demoted, and is alone": {true, 0, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			client, fakes := startFakes(t)
-			m := fakes[0].m
-			m.Coverage.Standby, m.Coverage.Own.Followed = &region.Standby{Active: "a", AsOf: 1, Final: true}, make([]region.Follower, c.standbys)
-			if c.demotedItself {
-				m.Coverage.Standby.Active = m.ID
-			}
-			if _, err := client.Erase(t.Context(), cardOf(fakes[0])); (err != nil) != c.fails || c.fails && err.Error() != errSuccessorMayLackErasure.Error() {
-				t.Errorf("got %v", err)
-			}
-		})
+	for _, demotedItself := range []bool{false, true} {
+		client, fakes := startFakes(t)
+		m := fakes[0].m
+		if m.Coverage.Standby = (&region.Standby{Active: "a", AsOf: 1, Final: true}); demotedItself {
+			m.Coverage.Standby.Active = m.ID
+		}
+		if _, err := client.Erase(t.Context(), cardOf(fakes[0])); err == nil || err.Error() != errSuccessorMayLackErasure.Error() {
+			t.Errorf("having demoted itself %t, it gives %v", demotedItself, err)
+		}
 	}
 }
 

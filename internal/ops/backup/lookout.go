@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,7 +66,8 @@ func (l *Lookout) look(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("the backup can't be read: %w", err)
 	}
-	standbys = slices.DeleteFunc(standbys, func(f region.Follower) bool { return f.Follows != own.Backup.ID })
+	followsNone := func(f region.Follower) bool { return f.Follows == "" } // so its promotion would show only in its own backup
+	standbys = slices.DeleteFunc(standbys, func(f region.Follower) bool { return f.Follows != own.Backup.ID && !followsNone(f) })
 	switch {
 	case len(standbys) == 0:
 		return errors.New(`it follows another backup; see "velocity status"`)
@@ -79,7 +81,10 @@ func (l *Lookout) look(ctx context.Context) error {
 			return l.yield(ctx, m, *mark)
 		}
 	}
-	return l.Cluster.NoteLook(ctx, uptime, own.Backup.ID)
+	if slices.ContainsFunc(standbys, followsNone) {
+		err = l.Cluster.NoteLook(ctx, uptime, "")
+	}
+	return cmp.Or(err, l.Cluster.NoteLook(ctx, uptime, own.Backup.ID))
 }
 
 func (l *Lookout) yield(ctx context.Context, m *cluster.Map, to region.Mark) error {

@@ -235,3 +235,17 @@ func TestFollowingOutlastsAClusterThatIsHalfBack(t *testing.T) {
 		t.Errorf("it ended with %+v", got)
 	}
 }
+
+func TestABackupClearsTheDoubtAboutAFormerRegionThatWasShutDown(t *testing.T) {
+	first, second := quietRegions(t, 3)
+	first.run("restore " + second.url)
+	first.run("demote")
+	first.run("backup " + first.url)
+	second.run("restore " + first.url)
+	second.run("promote")
+	second.run("backup " + second.url)
+	nodes := second.bringBack(must.Get(second.Admin.Map(t.Context())).Shards[0])
+	second.expectDoubt(nodes...)
+	second.run("backup " + second.url)
+	second.await("stored ok")
+}
