@@ -8,8 +8,10 @@ import (
 
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/coordinator/intake"
+	"example.com/velocity/internal/coordinator/pool"
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/platform/prefetch"
 	"example.com/velocity/internal/transport/wire"
 )
@@ -69,14 +71,23 @@ func (c *Client) StartRecord(call *Call, e *Event) error {
 	case err != nil && !intake.NeedsRecheck(err):
 		c.totals.noteMistake()
 		return err
-	case theirs != 0 && !wire.StampInTime(theirs, now, call.Waited):
+	case theirs != 0 && !wire.StampInTime(theirs, now, call.Waited) && !wire.StampInTime(theirs, now, c.longestStall()):
 		go newRecheck(call, e).refuseStamp()
-	case err != nil:
+	case err != nil, call.mustJudgeStamp():
 		newRecheck(call, e).start()
 	default:
 		c.submit(call, true, clusterTimeout(call.Timeout), now)
 	}
 	return nil
+}
+
+// longestStall is how long a request may have waited for this process. A call's Waited is only the least that it has.
+// It is zero for a client that keeps no events, since nobody counts on that one to store what it has refused.
+func (c *Client) longestStall() time.Duration {
+	if c.resender == nil {
+		return 0
+	}
+	return c.resender.stalls.beat(time.Now())
 }
 
 // StartCounts is [Client.Counts] without the wait, in the manner of [Client.StartRecord].
@@ -165,6 +176,16 @@ func (c *Client) submit(call *Call, write bool, timeout time.Duration, stampCloc
 func (call *Call) isInDoubt() bool {
 	clock := call.client.clock
 	return !clock.trusts(call.started) || call.isResend && !clock.trusts(call.stampedAt)
+}
+
+// mustJudgeStamp reports a stamp from a clock in doubt, which might reach a node of release 0.6. Those judge none.
+// A bulk sender's stamps don't come from its clock.
+func (call *Call) mustJudgeStamp() bool {
+	if call.sent.Map.Active >= version.Fourth || !call.stamped {
+		return false
+	}
+	_, isBulk := call.cluster.(*pool.Batcher)
+	return !isBulk && call.isInDoubt()
 }
 
 // clusterTimeout stops waiting for replicas a little early, so that the flagged reply still arrives in time.

@@ -11,6 +11,7 @@ import (
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/transport/wire"
 )
 
 const (
@@ -25,6 +26,7 @@ const (
 // So the client first sends a probe, which reads a made-up key. Replicas answer that only if the client's definitions and
 // clock are right. The client then checks the request again.
 // A read that needs no shard is rechecked too, since newer definitions may have features for its fields.
+// So is a stamp that the nodes may not judge, since the probe's answer has their time.
 type recheck struct {
 	client   *Client
 	call     *Call
@@ -32,8 +34,9 @@ type recheck struct {
 	query    *Query
 	ownStamp bool // the event's time is from this machine's clock
 
-	probe intake.Request
-	sent  coordinator.Call
+	probe      intake.Request
+	sent       coordinator.Call
+	stampClock int64 // when the probe left
 }
 
 // newRecheck copies an event, and stamps it if it has no time.
@@ -47,6 +50,7 @@ func newRecheck(call *Call, e *Event) *recheck {
 
 func (r *recheck) start() {
 	r.sent = coordinator.Call{Map: r.call.sent.Map, Timeout: r.timeLeft(), Done: r.judge, Upgrade: r.prepareProbe, NeedsRelay: r.call.isInDoubt()}
+	r.stampClock = r.call.stampedAt.later()
 	r.prepareProbe()
 	r.call.cluster.Submit(&r.sent)
 }
@@ -68,6 +72,11 @@ func (r *recheck) judge() {
 		why := r.whyUnanswered()
 		call.hopeless = why.Reason == Unauthenticated
 		r.refuse(why.Reason, why.Age)
+		return
+	}
+	if r.event != nil && call.mustJudgeStamp() && !wire.StampInTime(r.stampClock, r.sent.AsOf, 0) {
+		call.hopeless = wire.ProvesWrongStamp(time.Since(call.started.time))
+		r.refuse(answer.ClockSkew, 0)
 		return
 	}
 	switch err, upcoming := r.prepare(call.sent.Map.Features), call.sent.Map.Upcoming; {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,8 @@ const (
 	defaultResendMemory = 64 << 20
 	// A round of resends takes at least resendEvery, and after a failed one the resender rests for about resendPause.
 	resendEvery, resendPause = 10 * time.Millisecond, 250 * time.Millisecond
+	// downAfter is how long every resend must fail before the cluster counts as down, and not just some of its shards.
+	downAfter = 2 * time.Second
 )
 
 // Resends say what a client has done with events that weren't acknowledged. See [Options.ResendFor].
@@ -48,11 +51,12 @@ type resender struct {
 	// How the live events have ended since the pace last changed.
 	liveStored, liveFailed atomic.Int64
 	arrived                chan struct{}
+	stalls                 *stallWatch
 
 	mu       sync.Mutex
 	held     fifo.Queue[*heldEvent]
 	counts   Resends
-	quickest time.Duration // of all resends that were stored
+	quickest time.Duration // of all resends that were stored, or zero
 }
 
 type heldEvent struct {
@@ -66,7 +70,7 @@ type heldEvent struct {
 func (c *Client) startResending(ctx context.Context, period time.Duration, memory int64) {
 	c.resender = &resender{
 		quiet: &Client{connections: c.connections, clock: c.clock}, period: period, memory: cmp.Or(memory, defaultResendMemory),
-		arrived: make(chan struct{}, 1), quickest: MaxTimeout,
+		arrived: make(chan struct{}, 1), stalls: watchStalls(ctx),
 	}
 	go c.resender.run(ctx)
 }
@@ -80,7 +84,6 @@ func (r *resender) note(call *Call) {
 	if reply.Outcome != Unknown && reply.Outcome != Refused {
 		return
 	}
-	r.liveFailed.Add(1)
 	h := &heldEvent{started: call.started, timeout: cmp.Or(call.Timeout, DefaultTimeout)}
 	if h.SetCompact(&call.kept.Event, call.sent.Map.Features); h.Time.IsZero() {
 		intake.Stamp(&h.Event, call.eventTime)
@@ -88,6 +91,10 @@ func (r *resender) note(call *Call) {
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	// Load explains no failure of a call whose timeout is too short even for an idle cluster.
+	if h.timeout >= 2*r.quickest && (reply.hasReason(Overloaded) || reply.hasReason(Timeout)) {
+		r.liveFailed.Add(1)
+	}
 	switch {
 	case call.hopeless:
 		r.counts.Refused++
@@ -103,6 +110,10 @@ func (r *resender) note(call *Call) {
 	}
 }
 
+func (r *Reply) hasReason(reason Reason) bool {
+	return slices.ContainsFunc(r.Features, func(f Feature) bool { return f.Reason == reason })
+}
+
 func (r *resender) run(ctx context.Context) {
 	for {
 		select {
@@ -116,31 +127,34 @@ func (r *resender) run(ctx context.Context) {
 
 // drain sends rounds until no event is held.
 func (r *resender) drain(ctx context.Context) {
-	pace, seen := newPace(), period{}
+	pace, seen := newPace(r.period), period{}
+	var progressedAt time.Time
 	r.liveStored.Store(0)
 	r.liveFailed.Store(0)
 	for credit := 1.0; ctx.Err() == nil; {
 		began, pause := time.Now(), resendEvery
-		round, empty := r.take(int(credit))
-		if empty {
+		round, held := r.take(int(credit))
+		if held == 0 {
 			return
 		}
-		failed := len(round) > 0 && !r.send(round, &seen)
+		failed := len(round) > 0 && !r.send(round, &pace, &seen)
 		if failed {
 			pause = resendPause/2 + rand.N(resendPause)
+		} else if len(round) > 0 {
+			progressedAt = time.Now()
 		}
 		select {
 		case <-time.After(pause - time.Since(began)):
 		case <-ctx.Done():
 		}
 		took := time.Since(began)
-		credit += pace.rate*min(took, resendPause).Seconds() - math.Floor(credit)
+		credit += pace.allows(took) - math.Floor(credit)
 		if seen.length += took; seen.length >= paceEvery {
-			seen.liveStored, seen.liveFailed = r.liveStored.Swap(0), r.liveFailed.Swap(0)
+			seen.held, seen.liveStored, seen.liveFailed = held, r.liveStored.Swap(0), r.liveFailed.Swap(0)
 			pace.update(seen)
 			seen = period{}
 		}
-		if failed {
+		if failed && time.Since(progressedAt) > downAfter {
 			pace.restart()
 			credit = 1
 		}
@@ -148,7 +162,7 @@ func (r *resender) drain(ctx context.Context) {
 }
 
 // take returns the oldest events that may still be sent, and gives up the others that it meets.
-func (r *resender) take(most int) (round []*heldEvent, empty bool) {
+func (r *resender) take(most int) (round []*heldEvent, held int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for len(round) < most && r.held.Len() > 0 {
@@ -158,7 +172,7 @@ func (r *resender) take(most int) (round []*heldEvent, empty bool) {
 			round = append(round, h)
 		}
 	}
-	return round, r.counts.Held == 0
+	return round, r.counts.Held
 }
 
 // release stops holding an event, and adds one to the count for its cause. The caller must hold r.mu.
@@ -168,7 +182,7 @@ func (r *resender) release(h *heldEvent, cause *int64) {
 }
 
 // send waits for the replies, and puts back the events that are worth another try. It reports whether any wasn't.
-func (r *resender) send(round []*heldEvent, seen *period) (progressed bool) {
+func (r *resender) send(round []*heldEvent, pace *pace, seen *period) (progressed bool) {
 	calls, took, began := make([]Call, len(round)), make([]time.Duration, len(round)), time.Now()
 	var replied sync.WaitGroup
 	replied.Add(len(round))
@@ -193,19 +207,18 @@ func (r *resender) send(round []*heldEvent, seen *period) (progressed bool) {
 		switch reply := &calls[i].Reply; {
 		case reply.Outcome == Stored:
 			r.release(h, &r.counts.Stored)
-			r.quickest = min(r.quickest, took[i])
+			progressed, r.quickest = true, min(cmp.Or(r.quickest, took[i]), took[i])
+			pace.noteEnded(seen, took[i], h.timeout)
 		case reply.Mistake != nil || calls[i].hopeless:
 			r.release(h, &r.counts.Refused)
+			progressed = true
+			pace.noteEnded(seen, took[i], h.timeout)
+		case reply.hasReason(Overloaded):
+			r.held.Add(h)
+			seen.shed++
 		default:
 			r.held.Add(h)
-			seen.late++
-			continue
-		}
-		// Live calls are about to fail if a resend takes half of their time, unless no call is much quicker.
-		if progressed = true; took[i] > max(h.timeout/2, 2*r.quickest) {
-			seen.late++
-		} else {
-			seen.prompt++
+			seen.failed++
 		}
 	}
 	return progressed

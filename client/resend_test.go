@@ -15,6 +15,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/model/region"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/testing/apitest"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/transport/wire"
@@ -270,6 +271,86 @@ func TestOneNodesClockSkewLosesNoEvent(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		if got := f.Resends(); got != (client.Resends{Stored: 201}) {
 			t.Errorf("the resends are %+v", got)
+		}
+	})
+}
+
+func TestNoKeptEventExpiresBesideFailuresThatHaveOtherCauses(t *testing.T) {
+	for why, failure := range map[string]struct {
+		reason     client.Reason
+		hitsResend bool
+	}{"a wrong clock": {client.ClockSkew, false}, "a tight timeout": {client.Timeout, false}, "a shard that is down": {client.NoMajority, true}} {
+		withResends(t, 0, func(f *flakyCluster) {
+			f.refuseAll(client.NoMajority)
+			f.record(1, 3*time.Second)
+			random := rand.New(rand.NewPCG(1, 1))
+			f.mu.Lock()
+			f.refuse = func(call *coordinator.Call) client.Reason {
+				if (failure.hitsResend || call.Timeout > time.Second) && random.IntN(4) == 0 {
+					return failure.reason
+				}
+				return ""
+			}
+			f.mu.Unlock()
+			for range 3500 {
+				f.record(1, time.Millisecond)
+				time.Sleep(19 * time.Millisecond)
+			}
+			if got := f.Resends(); got.Expired > 0 || got.Stored < 3000 {
+				t.Errorf("beside %s, the resends are %+v", why, got)
+			}
+		})
+	}
+}
+
+func TestAStampIsAllowedTheTimeForWhichTheProcessStalled(t *testing.T) {
+	withResends(t, 0, func(f *flakyCluster) {
+		f.refuseAll("")
+		expect := func(waited time.Duration, want client.Outcome) {
+			e := auth
+			intake.Stamp(&e, time.Now().Add(-waited))
+			intake.AgeStamp(&e, 0)
+			replied := make(chan struct{})
+			call := client.Call{Done: func(*client.Call) { close(replied) }}
+			must.Succeed(t, f.StartRecord(&call, &e))
+			if <-replied; call.Reply.Outcome != want {
+				t.Errorf("a stamp of %v ago is %s", waited, call.Reply.Outcome)
+			}
+		}
+		time.Sleep(10 * time.Second)
+		expect(3*time.Second, client.Refused)
+		f.FakeStall(3 * time.Second)
+		expect(3*time.Second, client.Stored)
+		expect(5*time.Second, client.Refused)
+		time.Sleep(500 * time.Millisecond)
+		expect(3500*time.Millisecond, client.Stored)
+		time.Sleep(time.Second)
+		expect(3*time.Second, client.Refused)
+	})
+}
+
+func TestAClientInDoubtJudgesItsOwnStampsBesideNodesThatJudgeNone(t *testing.T) {
+	withResends(t, 0, func(f *flakyCluster) {
+		f.cluster.Map().Active = version.Third
+		refuseAll := func(reason client.Reason) {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			f.refuse = func(call *coordinator.Call) client.Reason { call.StampClock = 0; return reason }
+		}
+		refuseAll("")
+		for _, shift := range []time.Duration{-4 * time.Second, 800 * time.Millisecond, -2 * time.Second} {
+			f.ShiftClock(shift)
+			if reply := f.send(auth); (reply.Outcome == client.Stored) != (shift > 0) || reply.Time.IsZero() != (shift < 0) {
+				t.Errorf("with a shift of %v, an event is %s at %v", shift, reply.Outcome, reply.Time)
+			}
+		}
+		refuseAll(client.Timeout)
+		f.send(auth)
+		f.ShiftClock(0)
+		f.send(auth)
+		refuseAll("")
+		if time.Sleep(5 * time.Second); f.Resends() != (client.Resends{Stored: 1, Refused: 3}) {
+			t.Errorf("the resends are %+v", f.Resends())
 		}
 	})
 }

@@ -22,3 +22,22 @@ Afterwards 86%, 87%, 87%, 89% and 70% were `ok`, in steps of 4 s. The first step
 A later run with resends turned off had only 45% to 68% `ok`, so this machine couldn't show whether 99% is reached.
 
 So the resends gave way, but their backlog of 440,000 would mostly have expired. That is the price: a client can't tell whether its resends cause the failures that it sees.
+
+## Giving way only where that helps
+
+That price was too high. A test lost nine tenths of a backlog beside an idle cluster, once to jitter under a 4 ms timeout and once to a neighbour with a wrong clock. Three things changed, and replace what is said above of lateness and failures.
+
+- **A floor from the backlog.** The rate is at least the largest backlog so far, divided by a third of the time for which events are kept. No event then waits longer than that third, or than the outage lasted. The floor is at most three times the client's own traffic, so a thousand small proxies add no more than one large one. It yields only when the nodes shed the resends themselves.
+- **Only load counts.** A live failure counts if it is `overloaded` or `timeout`, and its timeout is at least twice the quickest resend.
+- **Slow means unusual.** A resend is slow beyond half its timeout and four times the usual time. That is the least that a mean over fifty periods has been.
+
+The model for this has a cluster with room for anything, round trips with a log-normal spread of up to 1.1, timeouts from 1 ms, and up to 90% of live calls failing. We counted the seeds in which a backlog took over four times its outage, though no live call failed.
+
+| option | outcome |
+| --- | --- |
+| Divide the backlog by the oldest event's time left | Not built. It is unbounded after an outage of nearly ten minutes, which is the worst moment for a storm |
+| Divide the present backlog, and not the largest | Not built. The rate falls with the backlog, so the last events never go |
+| Raise the bar whenever resends are slow at the least rate | 9 of 300 seeds were slow, or 2 with a steeper rise. But 1,000 clients then took each other's queue for usual, and 3.9% of live calls failed |
+| Three times the least mean | 6 of 300 were slow. One unlucky period had set the limit of quick growth, and 2% a period never outran the jitter |
+| Also raise that limit when a rate near the floor meets trouble | 37 of 3,000 |
+| **The same, with four times the mean** | 5 of 3,000, and 0.03% to 0.05% of live calls failed with 1 to 1,000 clients. The test allows for these five, by the spread |
