@@ -35,6 +35,7 @@ type Call struct {
 	// stampedAt is when this machine made or accepted the event's stamp. Only a resend's is earlier than started.
 	stampedAt moment
 	isResend  bool
+	vouched   bool // a resend whose stamp needs no more judging
 	stamped   bool // the event came without a time, and was stamped by this machine or one before it
 	answered  bool // the cluster has ended the call, and Reply has yet to be made from that
 	client    *Client
@@ -71,7 +72,7 @@ func (c *Client) StartRecord(call *Call, e *Event) error {
 	case err != nil && !intake.NeedsRecheck(err):
 		c.totals.noteMistake()
 		return err
-	case theirs != 0 && !wire.StampInTime(theirs, now, call.Waited) && !wire.StampInTime(theirs, now, c.longestStall()):
+	case theirs != 0 && !wire.StampInTime(theirs, now, max(call.Waited, intake.QueuedFor(e))) && !wire.StampInTime(theirs, now, c.longestStall()+intake.QueuedFor(e)):
 		go newRecheck(call, e).refuseStamp()
 	case err != nil, call.mustJudgeStamp():
 		newRecheck(call, e).start()
@@ -163,7 +164,7 @@ func (c *Client) submit(call *Call, write bool, timeout time.Duration, stampCloc
 	}
 	sent.Event, sent.Groups, sent.Choices, sent.Write = call.request.Encoded, call.request.Groups, call.request.Choices, write
 	sent.Strict, sent.Timeout, sent.StampClock, sent.NeedsRelay = call.Strict, timeout, 0, call.isInDoubt()
-	if write && call.stamped {
+	if write && call.stamped && !call.vouched {
 		sent.StampClock = stampClock
 	}
 	sent.Waited = max(call.Waited, 0)

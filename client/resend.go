@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/coordinator/intake"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/platform/fifo"
 )
 
@@ -52,6 +53,7 @@ type resender struct {
 	liveStored, liveFailed atomic.Int64
 	arrived                chan struct{}
 	stalls                 *stallWatch
+	vouchers               vouchers // only for the goroutine that resends
 
 	mu       sync.Mutex
 	held     fifo.Queue[*heldEvent]
@@ -64,6 +66,8 @@ type heldEvent struct {
 	// Of its first call:
 	started moment
 	timeout time.Duration
+
+	vouched bool // its stamp is known to be right, though nodes would now refuse it
 }
 
 // startResending goes on until the context ends.
@@ -129,6 +133,7 @@ func (r *resender) run(ctx context.Context) {
 func (r *resender) drain(ctx context.Context) {
 	pace, seen := newPace(r.period), period{}
 	var progressedAt time.Time
+	r.vouchers = vouchers{}
 	r.liveStored.Store(0)
 	r.liveFailed.Store(0)
 	for credit := 1.0; ctx.Err() == nil; {
@@ -188,7 +193,7 @@ func (r *resender) send(round []*heldEvent, pace *pace, seen *period) (progresse
 	replied.Add(len(round))
 	r.quiet.Together(func() {
 		for i, h := range round {
-			calls[i].isResend, calls[i].stampedAt = true, h.started
+			calls[i].isResend, calls[i].stampedAt, calls[i].vouched = true, h.started, h.vouched
 			calls[i].Done = func(*Call) {
 				took[i] = time.Since(began)
 				replied.Done()
@@ -204,10 +209,17 @@ func (r *resender) send(round []*heldEvent, pace *pace, seen *period) (progresse
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for i, h := range round {
-		switch reply := &calls[i].Reply; {
+		switch reply, setting := &calls[i].Reply, r.quiet.clock.setting(h.started); {
 		case reply.Outcome == Stored:
+			if sent := &calls[i].sent; sent.StampClock != 0 && sent.Map.Active >= version.Fourth {
+				r.vouchers[setting] = began
+			}
 			r.release(h, &r.counts.Stored)
 			progressed, r.quickest = true, min(cmp.Or(r.quickest, took[i]), took[i])
+			pace.noteEnded(seen, took[i], h.timeout)
+		case calls[i].hopeless && !h.vouched && r.vouchers.cover(setting, h.started.time):
+			progressed, h.vouched = true, true
+			r.held.Add(h)
 			pace.noteEnded(seen, took[i], h.timeout)
 		case reply.Mistake != nil || calls[i].hopeless:
 			r.release(h, &r.counts.Refused)

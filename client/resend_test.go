@@ -17,6 +17,7 @@ import (
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/testing/apitest"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/transport/wire"
 )
@@ -33,6 +34,7 @@ type flakyCluster struct {
 	stored map[string]int // by id and time
 	next   int
 	stall  atomic.Int64 // before the next call begins
+	stood  atomic.Int64 // the milliseconds for which the client's machine has stood still, with its clocks
 }
 
 func withResends(t *testing.T, memory int64, test func(*flakyCluster)) {
@@ -62,7 +64,7 @@ func (f *flakyCluster) judge(call *coordinator.Call) (refusal client.Reason) {
 	if reason := f.refuse(call); reason != "" {
 		return reason
 	}
-	if call.StampClock != 0 && !wire.StampInTime(call.StampClock, call.AsOf, 0) {
+	if call.StampClock != 0 && !wire.StampInTime(call.StampClock, call.AsOf+f.stood.Load(), 0) {
 		call.NoteWrongStamp()
 		return client.ClockSkew
 	}
@@ -309,7 +311,7 @@ func TestAStampIsAllowedTheTimeForWhichTheProcessStalled(t *testing.T) {
 		expect := func(waited time.Duration, want client.Outcome) {
 			e := auth
 			intake.Stamp(&e, time.Now().Add(-waited))
-			intake.AgeStamp(&e, 0)
+			intake.AgeStamp(&e, 0, 0)
 			replied := make(chan struct{})
 			call := client.Call{Done: func(*client.Call) { close(replied) }}
 			must.Succeed(t, f.StartRecord(&call, &e))
@@ -352,5 +354,40 @@ func TestAClientInDoubtJudgesItsOwnStampsBesideNodesThatJudgeNone(t *testing.T) 
 		if time.Sleep(5 * time.Second); f.Resends() != (client.Resends{Stored: 1, Refused: 3}) {
 			t.Errorf("the resends are %+v", f.Resends())
 		}
+	})
+}
+
+func TestAStandstillLosesNoStampThatANodeHasVouchedFor(t *testing.T) {
+	withResends(t, 0, func(f *flakyCluster) {
+		f.refuseAll(client.Timeout)
+		f.record(1, time.Second)
+		f.refuseAll("")
+		time.Sleep(time.Second)
+		if got := f.Resends(); got.Stored == 0 || got.Held == 0 {
+			t.Fatalf("before the standstill, the resends are %+v", got)
+		}
+		f.refuseAll(client.Timeout)
+		f.stood.Store(3000)
+		f.record(1, 10*time.Millisecond) // with wrong stamps
+		f.refuseAll("")
+		if time.Sleep(30 * time.Second); f.Resends() != (client.Resends{Stored: 1000, Refused: 10}) {
+			t.Errorf("the resends are %+v", f.Resends())
+		}
+	})
+}
+
+// The client sees just what it would if the standstill had come before the stamps.
+func TestLimitAStandstillDuringAnOutageDropsTheKeptStamps(t *testing.T) {
+	withResends(t, 0, func(f *flakyCluster) {
+		f.refuseAll(client.Timeout)
+		f.record(1, 10*time.Millisecond)
+		f.stood.Store(3000)
+		f.refuseAll("")
+		time.Sleep(10 * time.Second)
+		var lost error
+		if got := f.Resends(); got.Stored != 10 {
+			lost = fmt.Errorf("%d are given up", got.Refused)
+		}
+		knownbug.Limit(t, "a standstill during an outage", lost, "^10 are given up")
 	})
 }

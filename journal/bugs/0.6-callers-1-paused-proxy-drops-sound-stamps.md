@@ -9,6 +9,8 @@
 **Fix.** A client that keeps events has a heartbeat, eight times a second. A gap of over 250 ms is a stall. For a second afterwards, a stamp may be behind by the time since the stall began, whichever way it came.
 Turning the kernel's stamps on sooner would have mended only the first of the three cases.
 
+A request of HTTP/1.1 also waits behind earlier ones on its connection, with no stall. So a stream notes when input first arrived during a pause, and a stamp is allowed that time too. A pipeline that stays with net/http, because each of its requests is chunked or large, still lacks this.
+
 **Cost.** In that second the proxy also takes a stamp from a clock that is behind by less than the stall. The two look alike. The watch is asked only about a stamp that would be refused, so a usual request pays nothing.
 
-**Test.** `client.AStampIsAllowedTheTimeForWhichTheProcessStalled`.
+**Tests.** `client.AStampIsAllowedTheTimeForWhichTheProcessStalled` and `httpapi.APipelinedStampIsAllowedItsWaitBehindOthers`.

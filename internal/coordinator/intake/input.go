@@ -27,22 +27,27 @@ type Event struct {
 	Features []string // the only ones wanted in the reply; none means all that apply
 	Windows  []Window
 
-	stamped    bool  // its sender gave no Time
-	stampClock int64 // see StampClock
+	stamped    bool          // its sender gave no Time
+	stampClock int64         // see StampClock
+	queuedFor  time.Duration // see QueuedFor
 }
 
 // Stamp gives a time to an event whose sender gave none. The event can't then be a revision.
 func Stamp(e *Event, at time.Time) { e.Time, e.stamped = at, true }
 
 // AgeStamp says how long ago an event's stamp was taken, by its sender's monotonic clock. It does nothing to any other event.
-func AgeStamp(e *Event, age time.Duration) {
+// The request may since have waited for up to queuedFor, behind others on its connection.
+func AgeStamp(e *Event, age, queuedFor time.Duration) {
 	if e.stamped {
-		e.stampClock = e.Time.Add(age).UnixMilli()
+		e.stampClock, e.queuedFor = e.Time.Add(age).UnixMilli(), queuedFor
 	}
 }
 
 // StampClock returns an event's stamp plus its age, in Unix milliseconds. It is zero unless the event has both.
 func StampClock(e *Event) int64 { return e.stampClock }
+
+// QueuedFor returns what [AgeStamp] was told.
+func QueuedFor(e *Event) time.Duration { return e.queuedFor }
 
 // IsUndated reports that an event has no time of its own, though it may have been stamped.
 func IsUndated(e *Event) bool { return e.Time.IsZero() || e.stamped }

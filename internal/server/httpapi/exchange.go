@@ -223,7 +223,7 @@ func (it *item) start(cluster *client.Client, decoder *jsonbody.Decoder, body []
 		return err
 	}
 	if it.id = e.ID; age.given {
-		intake.AgeStamp(e, age.Duration)
+		intake.AgeStamp(e, age.Duration, age.queuedFor)
 	}
 	return cluster.StartRecord(&it.call, e)
 }

@@ -77,8 +77,8 @@ func (e *Express) Shutdown(ctx context.Context) {
 	e.open.Wait()
 }
 
-// takeOver takes a connection from net/http, after a whole reply has been written to w.
-func (e *Express) takeOver(w http.ResponseWriter) {
+// takeOver takes a connection from net/http, after a whole reply has been written to w. That request took some time.
+func (e *Express) takeOver(w http.ResponseWriter, took time.Duration) {
 	control := http.NewResponseController(w)
 	if e.draining.Load() || control.Flush() != nil {
 		return
@@ -88,12 +88,12 @@ func (e *Express) takeOver(w http.ResponseWriter) {
 		return
 	}
 	unread, _ := buffered.Peek(buffered.Reader.Buffered()) // they are there
-	if err := e.serve(conn, unread); err != nil {
+	if err := e.serve(conn, unread, took); err != nil {
 		_ = conn.Close()
 	}
 }
 
-func (e *Express) serve(conn net.Conn, unread []byte) error {
+func (e *Express) serve(conn net.Conn, unread []byte, held time.Duration) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.closing.Load() {
@@ -101,7 +101,11 @@ func (e *Express) serve(conn net.Conn, unread []byte) error {
 	}
 	caller := e.Caller(conn)
 	s := &session{express: e, conn: conn, caller: caller, thread: caller.Thread()}
-	if err := s.caller.Socket().Serve(s.thread, conn, unread, s.begin); err != nil {
+	begin := func(wire *stream.Stream) stream.Handler {
+		wire.NoteHeld(held)
+		return s.begin(wire)
+	}
+	if err := s.caller.Socket().Serve(s.thread, conn, unread, begin); err != nil {
 		return err
 	}
 	e.sessions[s] = struct{}{}

@@ -317,3 +317,37 @@ func TestAStampIsJudgedByItsAge(t *testing.T) {
 		}
 	}
 }
+
+func TestAPipelinedStampIsAllowedItsWaitBehindOthers(t *testing.T) {
+	const wait = 1500 * time.Millisecond
+	stamped := func(ago time.Duration) string {
+		return post("/v1/events", "stamp-age-ms: 0\r\n", fmt.Sprintf(`{"id":"a","type":"auth","stamp":%d,"fields":{"card":"c"}}`, time.Now().Add(-ago).UnixMilli()))
+	}
+	for name, before := range map[string]string{"behind an express request": "", "behind one of net/http": post("/v1/nothing", "", "")} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			slow := make(chan func(), 1)
+			c := newRig(t, &apitest.Cluster{Answer: func(call *coordinator.Call) {
+				if call.Strict {
+					slow <- call.Done
+				} else {
+					call.Done()
+				}
+			}}, time.Minute).connect(t)
+			c.send(before + post("/v1/events?strict=true", "", auth))
+			if before != "" {
+				c.expect(http.StatusNotFound, "")
+			}
+			answer := <-slow
+			c.send(stamped(0))
+			time.Sleep(wait)
+			c.send(stamped(0))
+			answer()
+			for range 3 {
+				c.expect(http.StatusOK, `"outcome":"stored"`)
+			}
+			c.send(stamped(wait))
+			c.expect(http.StatusServiceUnavailable, "clock_skew")
+		})
+	}
+}

@@ -63,7 +63,7 @@ func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // post takes any content type, since curl labels JSON as a form unless told otherwise.
 func (h Handler) post(w http.ResponseWriter, r *http.Request, route route) {
-	payer, scratch := h.accountOf(r), newScratch()
+	payer, scratch, began := h.accountOf(r), newScratch(), time.Now()
 	defer scratch.release()
 	parameters, err := parseParameters(r.URL.RawQuery)
 	if err == nil {
@@ -93,7 +93,7 @@ func (h Handler) post(w http.ResponseWriter, r *http.Request, route route) {
 	writeJSON(w, status, body)
 	held.End()
 	if h.express != nil && isPlain(r) {
-		h.express.takeOver(w)
+		h.express.takeOver(w, time.Since(began))
 	}
 }
 

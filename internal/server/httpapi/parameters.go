@@ -53,6 +53,8 @@ const stampAgeHeader = "Stamp-Age-Ms"
 type stampAge struct {
 	time.Duration
 	given bool
+	// queuedFor is the longest that a pipelined request can have waited behind others.
+	queuedFor time.Duration
 }
 
 // parseStampAge reads that header, which may be missing.
@@ -64,7 +66,7 @@ func parseStampAge[T string | []byte](value T) (stampAge, error) {
 	if err != nil {
 		return stampAge{}, intake.Errorf(intake.InvalidParameter, stampAgeHeader, "%s must be a whole number of milliseconds", stampAgeHeader)
 	}
-	return stampAge{time.Duration(millis) * time.Millisecond, true}, nil
+	return stampAge{Duration: time.Duration(millis) * time.Millisecond, given: true}, nil
 }
 
 // unescape leaves a bad escape as it is, which no parameter takes.

@@ -97,6 +97,7 @@ func (s *session) Receive(input []byte) (used int, _ error) {
 		s.enter(answering, account.ReplyTimeout)
 		s.wire.Pause()
 		s.exchange, s.parameters.waited = newExchange(), s.wire.Waited()
+		s.parameters.stampAge.queuedFor = s.wire.HeldFor()
 		s.exchange.startWithCopy(payer, h.route, s.parameters, request[h.size:size], s.onAnswer)
 		return used + size, nil
 	}

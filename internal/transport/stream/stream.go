@@ -5,6 +5,7 @@
 package stream
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -64,15 +65,17 @@ type Stream struct {
 	inLine  bool
 	parcel  parcel
 
-	input    []byte // what the handler has left
-	output   []byte
-	lent     *[]byte // where output goes back to
-	kept     int     // bytes that the kernel has refused so far; nothing is read while there are any
-	awaits   interest
-	paused   bool
-	drained  bool // TLS holds no whole record
-	progress Progress
-	whenSent func()
+	input   []byte // what the handler has left
+	output  []byte
+	lent    *[]byte // where output goes back to
+	kept    int     // bytes that the kernel has refused so far; nothing is read while there are any
+	awaits  interest
+	paused  bool
+	drained bool // TLS holds no whole record
+	// When input that a pause has held back began to arrive, or zero: what the kernel has, and what has been read.
+	unreadSince, inputSince time.Duration
+	progress                Progress
+	whenSent                func()
 
 	err    error
 	ending func() // ends the stream
@@ -156,6 +159,22 @@ func (s *Stream) Behind() bool { return s.kept > 0 }
 // Waited is its socket's.
 func (s *Stream) Waited() time.Duration { return s.socket.Waited() }
 
+// HeldFor returns the longest that pauses can have held back the input which Receive is given.
+func (s *Stream) HeldFor() time.Duration {
+	if s.inputSince == 0 {
+		return 0
+	}
+	return s.thread.Now() - s.inputSince
+}
+
+// NoteHeld says that nobody was reading for some time before the stream began.
+func (s *Stream) NoteHeld(length time.Duration) {
+	s.inputSince = s.thread.Now() - length
+	if readable, _ := s.socket.fd.Poll(); readable {
+		s.unreadSince = s.inputSince
+	}
+}
+
 // Progress returns the counts so far.
 func (s *Stream) Progress() Progress { return s.progress }
 
@@ -236,6 +255,7 @@ func (s *Stream) ready() {
 	case s.Behind():
 		s.flush.Wake()
 	case s.paused:
+		s.unreadSince = cmp.Or(s.unreadSince, s.thread.Now())
 		s.await(nothing)
 	default:
 		s.socket.readable = true
@@ -255,8 +275,10 @@ func (s *Stream) read() {
 			s.input = slices.Grow(s.input, min(len(s.input)+leastRead, ReadStep)) // only by what has arrived
 			input = s.input
 		}
-		n, err := s.text.Read(input[len(input):min(cap(input), len(input)+s.MostRead)])
+		room := input[len(input):min(cap(input), len(input)+s.MostRead)]
+		n, err := s.text.Read(room)
 		if n > 0 {
+			s.noteRead(n < len(room))
 			s.progress.Heard++
 			s.deliver(input[:len(input)+n])
 		}
@@ -270,6 +292,16 @@ func (s *Stream) read() {
 	}
 }
 
+// noteRead comes before new input is delivered. A short read is taken to have left nothing waiting.
+func (s *Stream) noteRead(short bool) {
+	if len(s.input) == 0 || s.inputSince == 0 {
+		s.inputSince = s.unreadSince
+	}
+	if short {
+		s.unreadSince = 0
+	}
+}
+
 // deliver is given all the unused input, in the stream's own buffer unless that was empty. During a pause it only keeps that.
 func (s *Stream) deliver(input []byte) {
 	var used int
@@ -277,6 +309,9 @@ func (s *Stream) deliver(input []byte) {
 		var err error
 		used, err = s.handler.Receive(input)
 		s.Fail(err)
+	}
+	if s.paused && used < len(input) && s.inputSince == 0 {
+		s.inputSince = s.thread.Now()
 	}
 	switch rest := input[used:]; {
 	case cap(s.input) > keptBuffer && len(rest) < ReadStep:
