@@ -139,7 +139,11 @@ func (s *Session) Handle(request []byte) error {
 func (s *Session) begin(m *cluster.Map, c *wire.Call, waited time.Duration) error {
 	encoded, refusal := s.desk.encode(m, c, waited)
 	if s.caller.Refusal != nil {
-		refusal = cmp.Or(s.caller.Refusal(), refusal)
+		own := s.caller.Refusal()
+		if own == wire.ClockSkew && c.Flags&wire.Stamped != 0 { // the caller would take that for a verdict on its stamp
+			own = wire.NotServing
+		}
+		refusal = cmp.Or(own, refusal)
 	}
 	if refusal != wire.NotRefused {
 		s.refuse(c, refusal)
