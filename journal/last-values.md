@@ -39,4 +39,4 @@ The node had that one feature, took 400,000 events from the Go client, and was t
 ## Left
 
 - A backtest has no hashing secret, so it may break a tie of one millisecond the other way.
-- Features with different `place_by` are on different shards, which may see a simultaneous event at different moments.
+- Features with different `place_by` are on different shards, which may see a simultaneous event at different moments. Release 0.7 [places them alike](bugs/0.6-leads-21-last-values-of-two-events.md).

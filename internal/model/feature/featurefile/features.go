@@ -41,7 +41,7 @@ func readFeatures(list *yaml.Node, fields declared, idMemory int64) (*feature.Se
 		if i := slices.IndexFunc(features, func(other feature.Feature) bool { return other.Name == f.Name }); i >= 0 {
 			return nil, mistake(node, "duplicate feature name %s; the first is on line %d", f.Name, list.Content[i].Line)
 		}
-		features = append(features, f)
+		features = append(features, placedLikeOtherLasts(f, features))
 	}
 	set, err := group(fields, features, idMemory)
 	if err != nil {
@@ -52,6 +52,16 @@ func readFeatures(list *yaml.Node, fields declared, idMemory int64) (*feature.Se
 		return nil, mistake(list.Content[firstTooMany], "%v", err)
 	}
 	return set, nil
+}
+
+// placedLikeOtherLasts puts all of a key's last values on one shard. Two shards see simultaneous events at different moments,
+// so a reply could have one event's latitude and another's longitude.
+func placedLikeOtherLasts(f feature.Feature, earlier []feature.Feature) feature.Feature {
+	first := slices.IndexFunc(earlier, func(other feature.Feature) bool { return other.Kind == feature.Last && slices.Equal(other.By, f.By) })
+	if f.Kind == feature.Last && first >= 0 {
+		f.PlaceBy = earlier[first].PlaceBy
+	}
+	return f
 }
 
 // group builds a set from copies of the features, since feature.New keeps and changes what it is given.
