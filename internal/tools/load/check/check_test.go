@@ -32,7 +32,7 @@ type attempt struct {
 func schemaOf(t *testing.T, features string) *traffic.Schema {
 	t.Helper()
 	definitions, err := featurefile.Parse("test", []byte(
-		"fields: {card: key, device: key, amount: integer, country: label, colour: label}\nfeatures: ["+features+"]"))
+		"fields: {card: key, device: key, amount: integer, country: label, colour: label, outcome: label, rev: revision}\nfeatures: ["+features+"]"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -199,5 +199,21 @@ func TestFeaturesThatCannotBeWorkedOutAreNamed(t *testing.T) {
 		{name: coloured, events: [auth], by: [card], window: 1m, where: {colour: [red]}}`), 0, 0)
 	if !slices.Equal(checker.Skipped, []string{"coloured"}) {
 		t.Errorf("skipped %v", checker.Skipped)
+	}
+}
+
+// The feature goes on counting the declined copy. But only such a copy's own reply has an event from before the window.
+func TestARevisionThatAFeatureIgnoresNeedNotBringItsEventIntoTheWindow(t *testing.T) {
+	for age, want := range map[int64]bool{0: false, 10 * feature.Minute: true} {
+		s := newStory(t, "by: [device], window: 1m, where: {outcome: [declined]}")
+		declined := auth(1, start-age)
+		declined.Present, declined.Values[traffic.Outcome] = declined.Present|1<<traffic.Outcome, 1
+		for declined.Revision().Values[traffic.Outcome] == 1 {
+			declined.ID++
+		}
+		revision := s.sendCopy(declined.Revision(), s.ack(s.send(declined)).event)
+		if err := s.end(revision, answer.Stored, answer.Value{Status: answer.OK}); (err == nil) != want {
+			t.Errorf("for an event %d ms old, a value of 0 got the verdict %v", age, err)
+		}
 	}
 }

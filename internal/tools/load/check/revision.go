@@ -36,6 +36,8 @@ func (r *rule) weight(q *traffic.Request) int64 {
 func (j *judgement) leastOwn(r *rule) int64 {
 	if !j.event.isRevised() {
 		return r.weight(j.request)
+	} else if r.ownWeight(j.request) == 0 && r.bucketOf(j.event.all.earliest) < r.firstBucket(j.reply.AsOf) {
+		return 0 // only a copy that the feature counts brings its event in from before the window
 	}
 	return min(r.weights(j.request))
 }
