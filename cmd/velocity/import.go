@@ -220,7 +220,7 @@ func (c *importCommand) printReport(r importer.Report, rejects string, took time
 		printCount(r.DroppedType, "left out by --ignore-type")
 		printCount(r.Incomplete, "loaded without a field that was bad")
 		printCount(r.Uncounted, "loaded, but counted by no feature, as they lack a key or another field that it needs")
-		printCount(r.Outranked, "corrections without effect, as an earlier copy has a lesser amount or member")
+		printCount(r.Outranked, "corrections without effect, as a copy that the cluster had goes on counting")
 		printCount(r.Rejected, "rejected")
 		if rejects != "" && c.RawRejects {
 			fmt.Printf("The rows and reasons are in %s. It holds raw identifiers, so delete it when you are done.\n", rejects)

@@ -3,6 +3,8 @@ package importer
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -16,7 +18,7 @@ import (
 	"example.com/velocity/internal/ops/transfer"
 )
 
-var errOutranked = errors.New("the cluster has this id and time with a lesser amount or member, or with another revision, which goes on counting in its place")
+var errOutranked = errors.New("the cluster has this event with an earlier time, a lesser amount or member, or another revision, and that copy goes on counting in its place")
 
 // earlierCopies stands for what the cluster held before the import, so that the import's own rows don't outrank each other.
 type earlierCopies struct {
@@ -25,18 +27,43 @@ type earlierCopies struct {
 	valued  []*feature.Feature                 // those that tell copies apart
 	logEnds []uint64                           // by shard id
 	turns   map[cluster.ShardID]*atomic.Uint32 // they move on from a replica that fails
+	heirs   atomic.Pointer[earlierCopies]      // nil until a shard has retired
+}
+
+func newEarlierCopies(m *cluster.Map, sender *transfer.Sender) *earlierCopies {
+	c := &earlierCopies{layout: m, sender: sender, turns: map[cluster.ShardID]*atomic.Uint32{}}
+	for _, s := range m.Shards {
+		c.turns[s.ID] = new(atomic.Uint32)
+	}
+	c.valued = slices.DeleteFunc(slices.Clone(m.Features.Features), func(f *feature.Feature) bool { return !f.TellsCopiesApart() })
+	return c
+}
+
+// heirsOf returns what stands for a shard that has retired. Its heirs have logged its copies among the import's own,
+// so their whole logs count.
+func (c *earlierCopies) heirsOf(ctx context.Context, retired cluster.ShardID) (*earlierCopies, error) {
+	if known := c.heirs.Load(); known != nil && known.layout.Shard(retired) == nil {
+		return known, nil
+	}
+	view, err := c.sender.View(ctx)
+	if err != nil {
+		return nil, err
+	}
+	m := view.Map
+	if m.Shard(retired) != nil {
+		return nil, fmt.Errorf("shard %d is said to have retired, but the cluster still has it", retired)
+	}
+	heirs := newEarlierCopies(m, c.sender)
+	heirs.logEnds = slices.Repeat([]uint64{math.MaxUint64}, int(m.Shards[len(m.Shards)-1].ID)+1)
+	c.heirs.Store(heirs)
+	return heirs, nil
 }
 
 // findEarlierCopies asks where the logs end, unless an interrupted run has.
 func findEarlierCopies(ctx context.Context, r *run, logEnds []uint64) (*earlierCopies, error) {
 	m := r.cluster.Map
-	c := &earlierCopies{layout: m, sender: r.sender, logEnds: logEnds, turns: map[cluster.ShardID]*atomic.Uint32{}}
-	for _, s := range m.Shards {
-		c.turns[s.ID] = new(atomic.Uint32)
-	}
-	ids := int(m.Shards[len(m.Shards)-1].ID) + 1
-	c.valued = slices.DeleteFunc(slices.Clone(m.Features.Features), func(f *feature.Feature) bool { return !f.TellsCopiesApart() })
-	if len(c.valued) == 0 || len(logEnds) == ids {
+	c, ids := newEarlierCopies(m, r.sender), int(m.Shards[len(m.Shards)-1].ID)+1
+	if c.logEnds = logEnds; len(c.valued) == 0 || len(logEnds) == ids {
 		return c, nil
 	}
 	c.logEnds = make([]uint64, ids)
@@ -118,8 +145,9 @@ func (q *inquiry) outranked(ctx context.Context) (rows []int, _ error) {
 				return err
 			})
 			if rpc.AnswerIn(err).Status == http.StatusGone {
-				break // the shard has retired, and on its heirs nothing tells its copies from the import's own
-			} else if err != nil {
+				positions, err = q.askHeirs(ctx, shard, question)
+			}
+			if err != nil {
 				return nil, err
 			}
 			for _, position := range positions {
@@ -129,4 +157,22 @@ func (q *inquiry) outranked(ctx context.Context) (rows []int, _ error) {
 	}
 	slices.Sort(rows)
 	return slices.Compact(rows), nil
+}
+
+// askHeirs puts a question to the shards that have a retired one's keys.
+func (q *inquiry) askHeirs(ctx context.Context, retired cluster.ShardID, asked question) (positions []uint64, _ error) {
+	heirs, err := q.heirsOf(ctx, retired)
+	if err != nil {
+		return nil, err
+	}
+	again, position := heirs.newInquiry(), 0
+	for encoded := range asked.events.Events() {
+		again.add(position, encoded)
+		position++
+	}
+	losers, err := again.outranked(ctx)
+	for _, loser := range losers {
+		positions = append(positions, uint64(loser))
+	}
+	return positions, err
 }

@@ -19,6 +19,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/model/routing"
 	"example.com/velocity/internal/ops/transfer"
 	"example.com/velocity/internal/testing/historytest"
 	"example.com/velocity/internal/testing/must"
@@ -68,7 +69,11 @@ func TestAnOpenPipeOutlastsAShard(t *testing.T) {
 	t.Parallel()
 	p := startPipe(t, Reading{Scale: map[string]int{"amount": 0}})
 	p.write(write{line("first", `"card":"c"`), 1})
-	p.cluster.EditMap(func(m *cluster.Map) { m.Shards, m.LastShard = m.Shards[:1], 1 })
+	p.cluster.EditMap(func(m *cluster.Map) {
+		defs := *m.Features
+		defs.Routing.Ranges = routing.Table{{Shard: m.Shards[0].ID}}
+		m.Features, m.Shards, m.LastShard = &defs, m.Shards[:1], 1
+	})
 	for i := range 20 {
 		p.write(write{line(fmt.Sprint(i), fmt.Sprintf(`"card":"%d","amount":1`, i)), 1})
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/model/cluster"
@@ -29,6 +30,17 @@ func NewChunk(events int) *Chunk {
 
 // Add appends a copy of an encoded event.
 func (c *Chunk) Add(encoded []byte) { c.frame = codec.AppendBytes(c.frame, encoded) }
+
+// Events yields those that have been added.
+func (c *Chunk) Events() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for in := codec.NewReader(c.frame[frameHeaderSize:]); in.Len() > 0; {
+			if !yield(in.Bytes()) {
+				return
+			}
+		}
+	}
+}
 
 // Size returns the number of bytes, to compare with MaxChunk.
 func (c *Chunk) Size() int { return len(c.frame) - frameHeaderSize }

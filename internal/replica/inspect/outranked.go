@@ -20,7 +20,7 @@ import (
 func (v View) LogEnd() uint64 { return v.through }
 
 // Outranked returns the positions, in order, of the events that bring some feature a new amount, member or revision in vain:
-// the log up to an entry has a copy with their id and time on that counter, which outranks them.
+// the log up to an entry has a copy of their event on that counter, which outranks them.
 // Like an import, it passes over the counters that an event is too old for at the agreed time, unless that is zero.
 func (v View) Outranked(ctx context.Context, through uint64, agreed int64, events []event.Event) (positions []int, _ error) {
 	const bytesPerEvent, least = 4 << 10, 256 // in a contest, with its earlier copy
@@ -45,7 +45,7 @@ func (v View) Outranked(ctx context.Context, through uint64, agreed int64, event
 	return positions, nil
 }
 
-// mayBeLogged returns the positions of the events whose id and time the log may have, up to an entry.
+// mayBeLogged returns the positions of the events of which the log may have a copy, up to an entry.
 // The tiers' filters clear nearly all others, once the stream has passed that entry's rows.
 func (v View) mayBeLogged(through uint64, events []event.Event) (positions []int, _ error) {
 	err := v.open.Rows(v.snapshot.Runs.Covering(through).Through()+1, through, func(uint64, *event.Row) error { return entry.ErrEnough })
@@ -53,10 +53,10 @@ func (v View) mayBeLogged(through uint64, events []event.Event) (positions []int
 	if err != nil && !unstreamed {
 		return nil, err
 	}
-	probes := make([]ids.Probe, len(events))
+	probes, memory := make([]ids.Probe, len(events)), v.snapshot.Rules.Defs.LongestIDMemory()
 	for i := range events {
 		e := &events[i]
-		probes[i] = ids.Probe{ID: ids.Key(e.Copy.ID()), Need: ids.Need{First: e.Time, Last: e.Time}}
+		probes[i] = ids.Probe{ID: ids.Key(e.Copy.ID()), Need: ids.Need{First: e.Time - memory, Last: e.Time + memory}}
 	}
 	var prober tiers.Prober
 	prober.Use(v.snapshot.IDs.Covering(through))
@@ -98,7 +98,7 @@ func (v View) outranked(ctx context.Context, through uint64, horizon int64, even
 	earliest := int64(math.MaxInt64)
 	for _, i := range c.losers() {
 		if hasNames[events[i].Copy.ID()] {
-			earliest = min(earliest, events[i].Time)
+			earliest = min(earliest, events[i].Time-v.snapshot.Rules.Defs.LongestIDMemory())
 		}
 	}
 	if earliest != math.MaxInt64 {
@@ -107,10 +107,9 @@ func (v View) outranked(ctx context.Context, through uint64, horizon int64, even
 	return c.losers(), err
 }
 
-// A tie is one counter's copies of an id with one time, of which one counts.
+// A tie is one counter's copies of an id.
 type tie struct {
 	id, key event.Hash
-	time    int64
 	feature *feature.Feature
 }
 
@@ -126,14 +125,13 @@ type contest struct {
 	bids  [][]bid                    // by event
 	names map[event.Hash][]ids.Names // by id: those under which the tiers may list its copies
 
-	best map[tie]feature.Claim // of the copies met
-	met  map[bid]bool
+	met map[tie][]feature.Claim
 
 	changes []record.Change
 }
 
 func newContest(rules *record.Rules, shard routing.ShardID, horizon int64, events []event.Event) *contest {
-	c := &contest{rules: rules, names: map[event.Hash][]ids.Names{}, best: map[tie]feature.Claim{}, met: map[bid]bool{}}
+	c := &contest{rules: rules, names: map[event.Hash][]ids.Names{}, met: map[tie][]feature.Claim{}}
 	for _, e := range events {
 		row, id := event.Row{Groups: rules.Defs.Affected(&e, horizon) &^ elsewhere(rules.Defs, shard, &e), Event: e}, e.Copy.ID()
 		row.Event.Version = rules.Defs.Version
@@ -175,7 +173,7 @@ func (c *contest) bidsOf(row *event.Row) (bids []bid) {
 		for m := change.Claimed(); m != 0; m &= m - 1 {
 			f := change.Shape.Group.Features[bits.TrailingZeros8(m)]
 			if f.TellsCopiesApart() && !f.Hidden {
-				bids = append(bids, bid{tie{row.Event.Copy.ID(), change.Key, change.Time, f}, change.Claim(f)})
+				bids = append(bids, bid{tie{row.Event.Copy.ID(), change.Key, f}, change.Claim(f)})
 			}
 		}
 	}
@@ -187,20 +185,34 @@ func (c *contest) meet(row *event.Row) {
 		return
 	}
 	for _, b := range c.bidsOf(row) {
-		if best, found := c.best[b.tie]; !found || b.feature.CompareClaims(&b.claim, &best) < 0 {
-			c.best[b.tie] = b.claim
-		}
-		c.met[b] = true
+		c.met[b.tie] = append(c.met[b.tie], b.claim)
 	}
 }
 
-func (c *contest) losers() (positions []int) {
-	loses := func(b bid) bool {
-		best, found := c.best[b.tie]
-		return found && c.rules.Outranks(b.feature, &best, &b.claim) && !c.met[b]
+// loses reports whether a bid is outranked, and is more than another time for a copy that has been met.
+func (c *contest) loses(b bid) bool {
+	own, met := &b.claim, c.met[b.tie]
+	if len(met) == 0 {
+		return false
 	}
+	claims := []*feature.Claim{own}
+	for i := range met {
+		claims = append(claims, &met[i])
+	}
+	repeats := func(other *feature.Claim) bool {
+		return other != own && other.Revision == own.Revision && other.SameValue(own)
+	}
+	for ranked := range feature.EventsOf(b.feature, claims, func(claim *feature.Claim) feature.Claim { return *claim }) {
+		if slices.Contains(ranked, own) {
+			return c.rules.Outranks(b.feature, ranked[0], own) && !slices.ContainsFunc(ranked, repeats)
+		}
+	}
+	return false
+}
+
+func (c *contest) losers() (positions []int) {
 	for i, bids := range c.bids {
-		if slices.ContainsFunc(bids, loses) {
+		if slices.ContainsFunc(bids, c.loses) {
 			positions = append(positions, i)
 		}
 	}

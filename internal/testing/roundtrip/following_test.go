@@ -40,7 +40,7 @@ func TestABackupFollowsAClusterThroughChangesAndKills(t *testing.T) {
 		record(t, node, traffic(seed, 300, liveAges...))
 	}
 	follower := follow()
-	velocity(t, node, "import", writeLines(t, traffic(100, 3000, 20*24*time.Hour)))
+	importTraffic(t, node, traffic(100, 3000, 20*24*time.Hour))
 	awaitBackup(t, place)
 	for _, command := range []string{"shards 3", "erase --yes device=device1", "features apply " + after, "shards 1", "erase --wait"} {
 		var sending sync.WaitGroup

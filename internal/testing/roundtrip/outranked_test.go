@@ -3,13 +3,15 @@ package roundtrip
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/testing/devtest"
-	"example.com/velocity/internal/testing/knownbug"
+	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/tools/devcluster"
 )
 
@@ -50,7 +52,8 @@ features:
 		expect(0, first)
 		settle()
 		expect(0, first)
-		expect(0, row("a#,NOW,c,,19,declined twice#,NOW,c,,2,declined bare#,NOW,c,,7, a#,NOW,e,,20, a#,LATER,c,,20,"))
+		expect(0, row("a#,NOW,c,,19,declined twice#,NOW,c,,2,declined bare#,NOW,c,,7, a#,NOW,e,,20, a#,LATER,c,,19,"))
+		expect(1, row("a#,LATER,c,,20,"))
 		settle()
 		expect(1, row("m#,NOW,d,x,, n#,NOW,c,x,,")) // whichever card has the greater hash
 		corrected := row("a#,NOW,c,,1999, new#,NOW,c,,3, b#,NOW,d,,5, bare#,NOW,c,,6,")
@@ -115,16 +118,53 @@ features:
 	}
 }
 
-func TestKnownBugACorrectionWithALaterTimeGoesUnreported(t *testing.T) {
+func TestACorrectionWithALaterTimeIsReportedOnceAndARetryIsNot(t *testing.T) {
 	t.Parallel()
 	node, path := devtest.Start(t, devcluster.Options{Nodes: 1}).Nodes[0], filepath.Join(t.TempDir(), "rows.csv")
-	withRow := func(age time.Duration, amount int) string {
-		return writeFile(t, path, fmt.Appendf(nil, "id,type,time,card,amount\na,auth,%d,c,%d\n", time.Now().Add(-age).UnixMilli(), amount))
+	for i, step := range []struct {
+		minutes, amount, code int
+	}{{10, 5, 0}, {9, 5, 0}, {9, 4, 1}, {8, 4, 0}, {7, 6, 1}, {11, 7, 0}} {
+		writeFile(t, path, fmt.Appendf(nil, "id,type,time,card,amount\na,auth,%d,c,%d\n", time.Now().Add(-time.Duration(step.minutes)*time.Minute).UnixMilli(), step.amount))
+		result := devtest.Run(t, "import", "--addr", node.Addr, "--rejects", path+".rejected", path)
+		if result.Code != step.code || strings.Contains(result.Stdout, "without effect") != (step.code == 1) {
+			t.Errorf("import %d exited with %d: %s%s", i+1, result.Code, result.Stdout, result.Stderr)
+		}
+		velocity(t, node, "recompute")
 	}
-	velocity(t, node, "import", withRow(10*time.Minute, 5))
-	var unreported error
-	if result := devtest.Run(t, "import", "--addr", node.Addr, "--rejects", path+".rejected", withRow(9*time.Minute, 4)); !strings.Contains(result.Stdout, "without effect") {
-		unreported = fmt.Errorf("the import exited with %d: %s%s", result.Code, result.Stdout, result.Stderr)
+}
+
+// The import reads a pipe, so that the shards retire between its first question and its rows.
+func TestACorrectionIsReportedThoughItsShardRetiresDuringTheImport(t *testing.T) {
+	t.Parallel()
+	const ids = 64
+	dir, at := t.TempDir(), time.Now().Add(-time.Minute).UnixMilli()
+	node := devtest.Start(t, devcluster.Options{Nodes: 1, Shards: 4}).Nodes[0]
+	rows := func(prefix string, count, amount int) (text []byte) {
+		for i := range count {
+			text = fmt.Appendf(text, `{"id":"%s%d","type":"auth","time":%d,"fields":{"card":"%[1]s%[2]d","amount":%[4]d}}`+"\n", prefix, i, at, amount)
+		}
+		return text
 	}
-	knownbug.Shows(t, "a correction with a later time goes unreported", unreported, "exited with 0: Loaded 1 of 1")
+	velocity(t, node, "import", writeFile(t, filepath.Join(dir, "first.jsonl"), rows("e", ids, 1)))
+	pipe := filepath.Join(dir, "pipe.jsonl")
+	must.Succeed(t, syscall.Mkfifo(pipe, 0o600))
+	ended := make(chan devtest.Result)
+	go func() {
+		ended <- devtest.Run(t, "import", "--json", "--scale", "amount=0", "--addr", node.Addr, "--rejects", filepath.Join(dir, "rejects.csv"), pipe)
+	}()
+	in := must.Get(os.OpenFile(pipe, os.O_WRONLY, 0))
+	must.Get(in.Write(rows("other", 100, 1)))
+	devtest.Eventually(t, func() error {
+		if spend := read(t, node, "card_spend_24h", "card", "other0"); spend != "1" {
+			return fmt.Errorf("the import's first card has spent %s", spend)
+		}
+		return nil
+	})
+	velocity(t, node, "shards", "1")
+	must.Get(in.Write(rows("e", ids, 2)))
+	must.Succeed(t, in.Close())
+	var report struct{ Outranked int64 }
+	if result := <-ended; json.Unmarshal([]byte(result.Stdout), &report) != nil || report.Outranked != ids {
+		t.Errorf("%d rows should be outranked: %s%s", ids, result.Stdout, result.Stderr)
+	}
 }

@@ -28,7 +28,7 @@ func TestDuckDBRecountsTheExportedBuckets(t *testing.T) {
 	kill.Stop()
 	n2.Kill()
 	velocity(t, n1, "erase", "card=card1", "account=account2", "--yes")
-	velocity(t, n1, "import", writeLines(t, append(traffic(2, 3000, historyAges...), live[:300]...)))
+	importTraffic(t, n1, append(traffic(2, 3000, historyAges...), live[:300]...))
 	devtest.Restart(t, n2)
 	record(t, n2, live[1500:])
 	n1.Kill()

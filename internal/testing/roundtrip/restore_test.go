@@ -75,7 +75,7 @@ func TestBackupAndRestore(t *testing.T) {
 	from := original.Nodes[0]
 	live, past := traffic(3, 1000, liveAges...), traffic(4, 5000, 20*24*time.Hour)
 	record(t, from, live)
-	velocity(t, from, "import", writeLines(t, past))
+	importTraffic(t, from, past)
 	wantCounts, wantEvents := counts(t, from), exportedEvents(t, from)
 	check := func(when string, node *devcluster.Node) {
 		t.Helper()

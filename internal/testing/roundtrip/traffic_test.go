@@ -58,6 +58,16 @@ var (
 	historyAges = []time.Duration{10 * time.Minute, 3 * 24 * time.Hour, 30 * 24 * time.Hour}
 )
 
+// importTraffic loads bodies whose ids the cluster may have with other amounts. The import must report nothing but those.
+func importTraffic(t *testing.T, node *devcluster.Node, bodies []body) {
+	t.Helper()
+	result := devtest.Run(t, "import", "--json", "--addr", node.Addr, "--rejects", filepath.Join(t.TempDir(), "rejects.csv"), writeLines(t, bodies))
+	var report struct{ Loaded, Incomplete, Outranked int }
+	if json.Unmarshal([]byte(result.Stdout), &report) != nil || report.Loaded != len(bodies) || report.Incomplete > 0 || result.Code != min(report.Outranked, 1) {
+		t.Fatalf("the import exited with %d: %s%.500s", result.Code, result.Stderr, result.Stdout)
+	}
+}
+
 // record sends each body over HTTP until it is stored.
 func record(t *testing.T, node *devcluster.Node, bodies []body) {
 	t.Helper()
