@@ -98,7 +98,7 @@ func (c *exportCommand) printSummary(summary export.Summary) error {
 		fmt.Fprintln(os.Stderr, "The output is empty. To restore it, pass --empty backup to import.")
 	}
 	if len(summary.Partial) > 0 {
-		fmt.Fprintf(os.Stderr, "Still backfilling, so the export may lack part of their windows: %s.\n", strings.Join(summary.Partial, ", "))
+		fmt.Fprintf(os.Stderr, "These features are flagged, so the export may lack part of their windows: %s. \"velocity status\" says why.\n", strings.Join(summary.Partial, ", "))
 	}
 	return nil
 }

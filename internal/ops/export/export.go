@@ -239,7 +239,7 @@ func start(ctx context.Context, o Options) (*exporter, error) {
 		return nil, err
 	}
 	summary := Summary{AsOf: view.Clock.Now().Truncate(time.Millisecond)}
-	replaced := mayBeReplaced(ctx, o, view.Map)
+	replaced := mayBeReplaced(ctx, o, view.Map, summary.AsOf.UnixMilli())
 	for _, f := range view.Map.Features.Features {
 		if asOf := summary.AsOf.UnixMilli(); replaced || !f.Whole(asOf) || view.Map.Coverage.HasUntil(f.VouchedFrom(asOf)) != region.Whole {
 			summary.Partial = append(summary.Partial, f.Name)
@@ -257,13 +257,13 @@ func start(ctx context.Context, o Options) (*exporter, error) {
 	return x, nil
 }
 
-// mayBeReplaced reports that a standby may have been promoted while the cluster was down.
-func mayBeReplaced(ctx context.Context, o Options, m *cluster.Map) bool {
-	if !m.Coverage.MayBeReplaced() {
+// mayBeReplaced reports that a standby may have been promoted while the cluster was down, or since its lease ended.
+func mayBeReplaced(ctx context.Context, o Options, m *cluster.Map, asOf int64) bool {
+	if !m.Coverage.MayBeReplaced() && m.Coverage.Lease.URL == "" {
 		return false
 	}
 	uptime, err := transfer.NewSender(o.Client, m, m.Fingerprint, time.Second).Uptime(ctx)
-	return err != nil || len(uptime.Unchecked(&m.Coverage)) > 0
+	return err != nil || len(uptime.Unchecked(&m.Coverage)) > 0 || uptime.LeaseEnd(&m.Coverage) <= asOf
 }
 
 // eachShard stops at the first error.
