@@ -116,8 +116,9 @@ func (c *eraseCommand) erase(ctx context.Context, client *admin.Client) (*admin.
 	warnOfOtherSpellings(ctx, client, list.requests)
 	if c.Yes {
 		defer time.AfterFunc(erasureNoteEvery, func() {
-			fmt.Fprintln(os.Stderr, "Waiting for every shard; \"velocity status\" names any that is down. "+
-				"With two regions, or just after a forced promotion or an accepted risk, this can take a minute. If you stop this command, run it again.")
+			fmt.Fprintln(os.Stderr, "Still erasing. This can take a minute if one of the events is dated ahead, since the erasure waits for that time. "+
+				"It can also take that long with two regions, or just after a forced promotion or an accepted risk. "+
+				"If it takes longer, see whether \"velocity status\" names a shard that is down. If you stop this command, run it again.")
 		}).Stop()
 		erasure, err := client.Erase(ctx, list.requests...)
 		return erasure, list.locate(err)

@@ -271,7 +271,8 @@ func (e *rowEncoder) lackOf(parsed *intake.Event, exported bool) error {
 		e.derived.noteMissing(&gaps, parsed)
 	}
 	if !gaps.Empty() {
-		return errors.New("the exported row has an identifier without its network, prefix or domain, which its source declared later")
+		return errors.New("the exported row has an identifier without its network, prefix or domain; " +
+			"its source declared that field later, or has pruned it from a lean log")
 	}
 	return nil
 }
