@@ -39,6 +39,18 @@ func (t Table) Closed(n Names, windows []Window) Table {
 	return next
 }
 
+// NeverLogged returns the gaps of the event types whose whole earlier history is missing: the cluster was founded without it,
+// at some time, or declared the type later.
+func (g *Gaps) NeverLogged(foundedAt int64, among func(eventType string) bool) (never Gaps) {
+	for name, end := range g.Types {
+		if among(name) && (end == foundedAt || g.Expired[name] == noneExpired) {
+			never.Types.Raise(name, end)
+			never.Expired.Raise(name, g.Expired[name])
+		}
+	}
+	return never
+}
+
 // readFrom returns the earliest start of a window that reads some fields of an event type, or the end of time.
 func readFrom(windows []Window, eventType int, fields event.FieldMask) int64 {
 	from := int64(math.MaxInt64)

@@ -118,6 +118,8 @@ func (r *run) finish(ctx context.Context, book *ledger) (refusal, err error) {
 		note := control.Note{Imported: true, LifetimesFrom: defs.Lifetimes(book.Reach.of)}
 		if note.Add(book.Gaps); book.Origin.restores() {
 			note.Add(book.Reach.gapsLeft(view.Map))
+		} else if book.Origin == ownRecords {
+			note.Add(book.Reach.otherTables(defs, view.Clock.Millis()))
 		}
 		return refusal, r.sendNote(ctx, note, defs.Version)
 	}

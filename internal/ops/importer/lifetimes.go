@@ -83,3 +83,13 @@ func (r *reach) gapsLeft(m *cluster.Map) (gaps missing.Gaps) {
 	}
 	return gaps
 }
+
+// otherTables returns the gaps of the types that have no row here, and no earlier history in the cluster. Their tables may need
+// other options, and so another command.
+func (r *reach) otherTables(defs *feature.Set, now int64) missing.Gaps {
+	gaps := defs.Gaps(now, false)
+	return gaps.NeverLogged(defs.BeganAt, func(eventType string) bool {
+		_, seen := r.Earliest[eventType]
+		return !seen
+	})
+}
