@@ -49,7 +49,7 @@ func Regroup(m *cluster.Map, now int64) *cluster.Map {
 
 // takeFeatures is ChangeFeatures for a standby, which makes in one step what its source may have made in several.
 func takeFeatures(m *cluster.Map, wanted *feature.Set) (*cluster.Map, error) {
-	evolved, err := m.LatestFeatures().Evolve(wanted)
+	evolved, err := m.LatestFeatures().Follow(wanted)
 	return announce(m, evolved, err)
 }
 

@@ -15,11 +15,13 @@ import (
 //
 // Whatever is stored keeps its meaning: fields and event types keep their numbers and are never removed, features that count
 // as before keep their counts, and the others get new groups.
-func (s *Set) Evolve(wanted *Set) (*Set, error) { return s.evolve(wanted, draft.regroup) }
+func (s *Set) Evolve(wanted *Set) (*Set, error) {
+	return s.evolve(wanted, draft.takeIDRule, draft.regroup)
+}
 
-func (s *Set) evolve(wanted *Set, regroup func(draft)) (*Set, error) {
+func (s *Set) evolve(wanted *Set, takeIDRule func(draft, *Set) error, regroup func(draft)) (*Set, error) {
 	next := s.Fencing()
-	if err := next.draft().takeIDRule(&wanted.IDRule); err != nil {
+	if err := takeIDRule(next.draft(), wanted); err != nil {
 		return nil, err
 	}
 	next.Lean = wanted.Lean

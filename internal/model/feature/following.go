@@ -30,6 +30,11 @@ func (s *Set) Adopt(wanted *Set) (*Set, error) {
 	return next.clone(), nil
 }
 
+// Follow is Evolve for a standby, which can also go back to a longer id memory.
+func (s *Set) Follow(wanted *Set) (*Set, error) {
+	return s.evolve(wanted, draft.retakeIDRule, draft.regroup)
+}
+
 // WithCalendarsOf returns s, but with other's rules for the zones of the features that differ in nothing else.
 func (s *Set) WithCalendarsOf(other *Set) *Set {
 	for i, f := range s.Features {
@@ -46,7 +51,11 @@ func (s *Set) WithCalendarsOf(other *Set) *Set {
 func (s *Set) StepTowards(wanted *Set) *Set {
 	step := wanted.clone()
 	keeps := &s.Rules
-	if !slices.ContainsFunc(wanted.Features, func(f *Feature) bool { return slices.ContainsFunc(s.Features, f.same) }) {
+	// A longer id memory needs new groups for all windows, so it comes with the rest.
+	if wanted.outlasts(&s.IDRule) && s.clone().draft().retakeIDRule(wanted) == nil {
+		step.IDRule, keeps = s.IDRule, &Rules{Features: s.LifetimeFeatures()}
+	}
+	if !slices.ContainsFunc(wanted.Features, func(f *Feature) bool { return slices.ContainsFunc(keeps.Features, f.same) }) {
 		keeps = &Rules{Features: wanted.Features[:min(len(wanted.Features), 1)]}
 	}
 	step.Features = step.draft().dropAllBut(keeps)
@@ -55,7 +64,7 @@ func (s *Set) StepTowards(wanted *Set) *Set {
 
 // MakeRoom is Evolve for such a step. It regroups nothing, and gives up the groups that have only understudies.
 func (s *Set) MakeRoom(step *Set) (*Set, error) {
-	return s.evolve(step, func(d draft) { d.giveUpUnderstudies(d.isSpare) })
+	return s.evolve(step, draft.takeIDRule, func(d draft) { d.giveUpUnderstudies(d.isSpare) })
 }
 
 // CanMakeRoom reports that MakeRoom would free a slot even if it dropped no feature.

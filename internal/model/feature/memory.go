@@ -53,22 +53,52 @@ func (r *IDRule) SetsIgnorableIDMemory() bool {
 
 // takeIDRule gives a shorter id memory to the groups that are made from now on. A group's records and id files depend on which copies
 // were one event, so those that exist keep their rule until they have been replaced, as Misfits.
-func (d draft) takeIDRule(wanted *IDRule) error {
+func (d draft) takeIDRule(wanted *Set) error {
 	switch {
 	case wanted.spellIDMemory() == d.spellIDMemory():
 		return nil
-	case wanted.HasDefaultIDMemory() || wanted.IDMemory > d.IDMemory:
+	case wanted.outlasts(&d.IDRule):
 		return fmt.Errorf("id_memory can't change from %s to %s, because the log may lack the copies that a longer one would recognize; it can be at most %s",
 			d.spellIDMemory(), wanted.spellIDMemory(), FormatDuration(d.IDMemory))
 	case d.Refilling:
 		return errors.New("id_memory can't change until the shards have recounted the events of release 0.2 or earlier; try again later")
 	}
+	d.setIDRule(IDRule{IDMemory: wanted.IDMemory, SetsIDMemory: true, Shortened: true})
+	return nil
+}
+
+// retakeIDRule is takeIDRule for a standby, which may take a longer id memory too, since it can load its source's events again.
+// It then drops its windows, so that they are added anew. A lifetime feature can't be, and must have counted by that rule all along.
+func (d draft) retakeIDRule(wanted *Set) error {
+	if !wanted.outlasts(&d.IDRule) {
+		return d.takeIDRule(wanted)
+	}
+	d.setIDRule(wanted.IDRule)
+	d.Features = d.dropAllBut(&Rules{Features: wanted.LifetimeFeatures()})
+	for _, f := range d.Features {
+		if f.Group.FormerIDRule.spellIDMemory() != wanted.spellIDMemory() {
+			return fmt.Errorf("id_memory can't change to %s, because the lifetime feature %s has counted by %s",
+				wanted.spellIDMemory(), f.Name, f.Group.FormerIDRule.spellIDMemory())
+		}
+	}
+	for _, f := range d.Features {
+		f.Group.FormerIDRule = nil
+	}
+	return nil
+}
+
+// setIDRule leaves the groups that exist with the rule that they have.
+func (d draft) setIDRule(rule IDRule) {
 	former := d.IDRule
 	for _, group := range d.Groups {
 		group.FormerIDRule = cmp.Or(group.FormerIDRule, &former)
 	}
-	d.IDRule = IDRule{IDMemory: wanted.IDMemory, SetsIDMemory: true, Shortened: true}
-	return nil
+	d.IDRule = rule
+}
+
+// outlasts reports that a rule may recognize a copy that another doesn't.
+func (r *IDRule) outlasts(other *IDRule) bool {
+	return r.IDMemory > other.IDMemory || r.HasDefaultIDMemory() && !other.HasDefaultIDMemory()
 }
 
 func (r *IDRule) spellIDMemory() string {
