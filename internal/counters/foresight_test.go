@@ -1,6 +1,7 @@
 package counters_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,8 @@ import (
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/testing/must"
 )
 
 // foresee searches for an erasure's members as a replica does while only the map has it. erase then logs it, and reports
@@ -93,4 +96,36 @@ func TestAForeseenErasureStillCorrectsACopyThatItLetsCount(t *testing.T) {
 	s.sim.Run(time.Second)
 	s.evictMembersOfDevice()
 	s.readDevice(1)
+}
+
+// Only the first device has an event from before the erasure. The others keep their card, so there is nothing to correct.
+func TestAKeyWithOnlyNewEventsOfAnErasedMemberIsNotFlagged(t *testing.T) {
+	const file = `
+fields: {card: key, device: key, amount: integer, outcome: label}
+features:
+- {name: same, events: auth, by: device, window: 1h, same: card, of_last: 5}
+- {name: cards, events: auth, by: device, window: 1h, distinct: card}`
+	defs := must.Get(featurefile.Parse("test", []byte(file)))
+	s := newStory(t, func(r *replica) { r.versions = []*feature.Set{defs} })
+	flagged := func(device int, name string) bool {
+		f := defs.Feature(name)
+		x := s.answer(s.read(s.frameOf([]auth{{device: device, card: 2}}), inline.KeyValues, s.now))
+		return x.got[place{0, f.Slot}].Erasing>>f.Bit&1 != 0
+	}
+	erasedAt := s.now
+	s.record(auth{id: 1, device: 1, card: 1, time: erasedAt})
+	s.recompute()
+	s.now++
+	s.record(auth{id: 2, device: 2, card: 1, time: s.now}) // before the log has the tombstone
+	s.erase(erasure{"card", 1, erasedAt})
+	s.record(auth{id: 3, device: 3, card: 1, time: s.now})
+	s.sim.Run(time.Second)
+	for _, names := range [][]string{{"same"}, {"same", "cards"}} { // a member's record doesn't say when its first event was
+		for _, name := range names {
+			if got := []bool{flagged(1, name), flagged(2, name), flagged(3, name)}; !slices.Equal(got, []bool{true, false, false}) {
+				t.Errorf("with %d tombstones searched for, the devices' %s are flagged: %v", s.members.Through, name, got)
+			}
+		}
+		s.findMembers()
+	}
 }

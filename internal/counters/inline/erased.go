@@ -12,7 +12,7 @@ import (
 	"example.com/velocity/internal/model/event"
 )
 
-// ErasedMembers says which keys have had the identifiers of some tombstones as distinct members. A read then looks only for its own key's.
+// ErasedMembers says which keys have events that lose a distinct member to some tombstones. A read then looks only for its own key's.
 // It never changes, and the zero value knows of no tombstone.
 type ErasedMembers struct {
 	// Through is how many of the sequence's tombstones it is for.
@@ -93,8 +93,8 @@ func (s *MemberSearch) Note(rows []byte) error {
 		return nil
 	}
 	return event.EachRow(rows, func(row *event.Row) error {
-		if !s.outgrown && s.sought.TimesIn(&row.Event, s.members) != nil {
-			s.noteRow(row)
+		if lost := s.sought.Fields(&row.Event) & s.members; !s.outgrown && lost != 0 {
+			s.noteRow(row, lost)
 			s.outgrown = len(s.list) > s.most && s.compact() > s.most/2
 		}
 		if s.outgrown {
@@ -104,7 +104,7 @@ func (s *MemberSearch) Note(rows []byte) error {
 	})
 }
 
-func (s *MemberSearch) noteRow(row *event.Row) {
+func (s *MemberSearch) noteRow(row *event.Row, lost event.FieldMask) {
 	e := &row.Event
 	for slots := row.Groups; slots != 0; slots &= slots - 1 {
 		shape, _ := s.rules.Key(slots.First(), e)
@@ -114,7 +114,7 @@ func (s *MemberSearch) noteRow(row *event.Row) {
 		for m := shape.OfMembers(); m != 0; m &= m - 1 {
 			bit := bits.TrailingZeros8(m)
 			field := memberField(shape.Group, bit)
-			if s.sought.TimesIn(e, 1<<field) == nil {
+			if !lost.Has(field) {
 				continue
 			}
 			for _, at := range append(s.rules.Erasures.TimesIn(e, shape.Group.ByMask), 0) { // the key's own erasures may have yet to come

@@ -143,7 +143,10 @@ func (r reading) flaggedByOwn(own []byte, values *record.Values) (flagged uint8)
 	for m := r.shape.OfMembers(); m != 0; m &= m - 1 {
 		bit := bits.TrailingZeros8(m)
 		marks, tooMany := r.marksOf(bit)
-		if tooMany && (inUse>>bit&1 != 0 || values.Numbers[bit] != 0) || r.shape.Same>>bit&1 != 0 && r.shape.HasMember(own, uint8(bit), marks, r.asOf) {
+		isOld := func(mark event.Hash, time int64) bool { // a later event keeps its member
+			return slices.ContainsFunc(r.Erasures.TimesOfMark(memberField(r.shape.Group, bit), mark), func(at int64) bool { return time <= at })
+		}
+		if tooMany && (inUse>>bit&1 != 0 || values.Numbers[bit] != 0) || r.shape.Same>>bit&1 != 0 && r.shape.HasMember(own, uint8(bit), marks, r.asOf, isOld) {
 			flagged |= 1 << bit
 		}
 	}

@@ -227,7 +227,8 @@ func (x *Editor) setRecent(v *Values, s *series, list recents, from int64, left 
 }
 
 // HasMember reports whether a same's list has a member with one of some marks, in its window as of some time.
-func (s *Shape) HasMember(record []byte, bit uint8, marks []event.Hash, asOf int64) bool {
+// It counts only the events that are wanted, by their marks and times.
+func (s *Shape) HasMember(record []byte, bit uint8, marks []event.Hash, asOf int64, wanted func(mark event.Hash, time int64) bool) bool {
 	at := s.firstSeries(bit)
 	_, rest, _ := split(record)
 	var body []byte
@@ -236,7 +237,7 @@ func (s *Shape) HasMember(record []byte, bit uint8, marks []event.Hash, asOf int
 	}
 	from := s.Group.Features[bit].WindowStart(asOf)
 	for rest = recentsIn(body).counted(); len(rest) > 0 && entryTime(rest) >= from; rest = rest[entrySize:] {
-		if slices.ContainsFunc(marks, func(mark event.Hash) bool { return int64(mark.Hi) == entryValue(rest) }) {
+		if slices.ContainsFunc(marks, func(mark event.Hash) bool { return int64(mark.Hi) == entryValue(rest) && wanted(mark, entryTime(rest)) }) {
 			return true
 		}
 	}
