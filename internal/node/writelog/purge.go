@@ -10,8 +10,8 @@ import (
 type purge struct {
 	done   *cluster.Map // whose tombstones are covered
 	log    *wal.Log     // nil unless a purge is under way
-	target *cluster.Map
-	asked  bool // by a replica, whatever the tombstones
+	target *cluster.Map // of that purge, or of the one that waits for the replicas; or nil
+	asked  bool         // by a replica, whatever the tombstones
 }
 
 // Purge starts one for writes that a restart mustn't restore.
@@ -25,20 +25,24 @@ func (j *Log) Purged(m *cluster.Map) int {
 	return 0
 }
 
-// purgeIfDue starts once every replica has the map's tombstones, after which none adds their identifiers to the log.
+// purgeIfDue starts once every replica has a map's tombstones, after which none adds their identifiers to the log.
+// It keeps to that map while it waits, since the replicas never have the newest one's while erasures keep coming.
 func (j *Log) purgeIfDue() {
 	p, m := &j.purge, j.Map()
-	switch wanted := m.Tombstones.Len(); {
-	case j.Purged(m) >= wanted && !p.asked:
+	switch {
+	case j.Purged(m) >= m.Tombstones.Len() && !p.asked:
 	case p.log != j.log:
+		if p.target == nil || p.target.Resumed != m.Resumed || !m.Tombstones.Reaches(p.target.Tombstones.Place()) {
+			p.target = m
+		}
 		for _, r := range j.holders() {
-			if r.Shard() != cluster.Control && r.Erasures().Logged < wanted {
+			if r.Shard() != cluster.Control && r.Erasures().Logged < p.target.Tombstones.Len() {
 				return
 			}
 		}
-		p.log, p.target = j.log, m
+		p.log = j.log
 		j.log.Purge()
 	case j.log.Purged():
-		p.log, p.done, p.asked = nil, p.target, false
+		p.log, p.done, p.target, p.asked = nil, p.target, nil, false
 	}
 }

@@ -98,3 +98,16 @@ func TestRuleOnlyAFewErasuresTakeEffectWithoutASearch(t *testing.T) {
 	}
 	x.end()
 }
+
+func TestErasuresLeaveTheDisksWhileMoreKeepComing(t *testing.T) {
+	t.Parallel()
+	x := newTrickle(t)
+	x.holdSweeps(false)
+	x.run(t, 30*time.Second, time.Second/10)
+	for _, m := range x.machines {
+		if status := m.node.Status(); status.ErasuresOffDisk() == 0 {
+			t.Errorf("n%d has purged its write-ahead log of %d, and its replica has %+v", m.id, status.WALErasures, status.Shards[0].Erasures)
+		}
+	}
+	x.end()
+}
