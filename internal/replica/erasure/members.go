@@ -82,6 +82,9 @@ func (r *Eraser) findMembersIfDue() {
 	f.inMap = ofMap.Len()
 	if s := f.search; s != nil {
 		isLogged := logged.Reaches(s.sequence.Place())
+		if s.defs != r.Defs { // the peers begin again too
+			clear(r.foresight.peers)
+		}
 		if !r.holdsFor(s, logged) || isLogged && !s.running || !isLogged && !ofMap.Reaches(s.sequence.Place()) {
 			r.endSearch()
 		}
