@@ -38,6 +38,9 @@ Each round adds to the last, and the loop watches new rows in between, so what h
 A slow search made the leader wait twenty times as long for its peers, and the commands that waited each polled every node five times a second, which slowed the searches further. That is the second row.
 Now the first search to read an entry notes its identifiers' fingerprints in RAM, four bytes each, and they go when the entry is packed. A cluster without erasures keeps none, unless it recounts an extreme.
 
+**Rounds broke the purge of the write-ahead log.** That waited until the replicas had all of the map's tombstones, which they now never do while more keep coming. A run ended with 400 erasures in effect and none off the disks.
+It now keeps to the map that it began to wait for, and `sim.ErasuresLeaveTheDisksWhileMoreKeepComing` shows that.
+
 ## What it costs
 
 - An erasure waits for a search. Up to four wait no more than 2 s, and reads then look for their members as before. A fifth waits for the search, which at full size is about a minute by arithmetic. That threshold was 16.
@@ -47,5 +50,5 @@ Now the first search to read an entry notes its identifiers' fingerprints in RAM
 
 - Each round hashes the tail's identifiers twice, which took 3% of the core.
 - While erasures keep coming, amendments follow each other, and each replica counts every row again where it would have taken a peer's voucher. That took 4%.
-- A sweep writes all the runs again, whatever was erased. Under this load none ended within the 30 s.
-- Audits and comparisons wait for a moment with no unamended erasure.
+- A sweep writes all the runs again, whatever was erased.
+- Audits, comparisons and the new shards of a resharding wait for a moment with no unamended erasure, which a steady stream may never give them.
