@@ -24,6 +24,15 @@ A profile of one node, at 20,000 events a second, of which 15% were answered `ok
 
 The two changes in each row weren't timed apart.
 
+Then the two builds ran in turn at 12,000 events a second, and each erased card had an event just before:
+
+| build | `ok` while erasures came | calls that returned | in effect after, median and most |
+| --- | --- | --- | --- |
+| before | 28.6% | 83 of 300 | 5.7 and 17.2 s, of those |
+| after | 100% | 300 | 1.6 and 3.0 s |
+
+Other runs of the new build were worse. At 15,000 the slowest erasure took 5.4 and 5.5 s, and in one of those the generator was starved and sent only 88% of its events. At 6,000, one run had 0.6% `overloaded`, all within four seconds, and that wasn't traced.
+
 **One search.** There were two: one after the tombstones were logged, if more than 16 were pending, and one before, for more than 16 at once. Ten a second fell between them. Now a replica searches as soon as the map has a tombstone, and at most once a second.
 Each round adds to the last, and the loop watches new rows in between, so what has been found can be handed to the counters at any moment. The leader picks what its own last round covered, and logs that once its peers have come as far.
 
