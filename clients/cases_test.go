@@ -17,7 +17,9 @@ import (
 	"time"
 
 	"example.com/velocity/internal/testing/devtest"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 	"example.com/velocity/internal/tools/devcluster"
 )
 
@@ -39,6 +41,7 @@ const (
 //	score N COMMAND -> RESULT        is repeat for events of one card that may fail. Any ok count of them must still be right
 //	crowd N COMMAND -> RESULT        runs it N times at once
 //	eventually COMMAND -> RESULT     runs it until it gives that
+//	quiet SECONDS                    makes no call for that long
 //	in LIBRARY STEP                  is a step for one library's forms alone
 //
 // Besides a driver's commands there are "front0 mode=MODE", "close idle" for idle connections, "fronts" for their
@@ -67,6 +70,19 @@ func TestEveryLibraryPassesTheSharedCases(t *testing.T) {
 			}
 		})
 	}
+}
+
+// All the libraries read a mistake alike, so this takes the one that needs no build.
+func TestKnownBugABalancersSecondTryRaisesAMistakeForAStoredEvent(t *testing.T) {
+	needs.Program(t, "python3")
+	s := startStage(t, featureFile)
+	python := form{"python", "python", []string{"env", "PYTHONPATH=.", "python3", "-B", "driver/driver.py", "blocking"}}
+	a := newActor(t, s, startDriver(t, python, "python"), 0)
+	must.Succeed(t, a.perform("connect to=$front0 -> connected=true", nil))
+	must.Succeed(t, a.perform("front0 mode=balanced_mistake", nil))
+	raised := a.perform("record id=$me text.card=$me -> outcome=stored|unknown", nil)
+	must.Succeed(t, a.perform("eventually cluster card=$me -> auths=1", nil))
+	knownbug.Shows(t, "a mistake for a stored event", raised, "mistake:invalid_window")
 }
 
 // spoiledFields gives one value to each of the fields that no feature needs.
@@ -121,6 +137,9 @@ func (a *actor) perform(step string, halfway func()) error {
 	times, _ := strconv.Atoi(count)
 	switch verb {
 	case "in":
+		return nil
+	case "quiet":
+		time.Sleep(time.Duration(times) * time.Second)
 		return nil
 	case "eventually":
 		want, command := a.expand(want, 0), a.expand(rest, 0)

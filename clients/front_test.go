@@ -20,7 +20,7 @@ import (
 )
 
 // fronts are two HTTP servers before the proxy. They note what a library sends, and stage the faults that a real
-// server has only rarely or after minutes. They answer a connection's greeting themselves, in any mode.
+// server has only rarely or after minutes. They answer a connection's greeting themselves.
 type fronts struct {
 	proxy   string
 	servers map[string]*httptest.Server
@@ -32,8 +32,12 @@ type fronts struct {
 	idle                map[net.Conn]bool
 	unanswered          map[string]bool // the callers' addresses of connections that have yet to get a reply
 	mostUnanswered      int
-	events              []sentEvent // since a mode was last set
+	events              []sentEvent   // since a mode was last set
+	crowded             chan struct{} // is closed once a crowd of dials is in flight
 }
+
+// crowdOfDials is more than a library has in flight to an address that is stalled.
+const crowdOfDials = 12
 
 type sentEvent struct {
 	stamp   string
@@ -44,7 +48,7 @@ type sentEvent struct {
 
 func startFronts(tb testing.TB, proxy string) *fronts {
 	f := &fronts{proxy: proxy, servers: map[string]*httptest.Server{}, modes: map[string]string{}, modeChanged: make(chan struct{})}
-	f.idle, f.unanswered = map[net.Conn]bool{}, map[string]bool{}
+	f.idle, f.unanswered, f.crowded = map[net.Conn]bool{}, map[string]bool{}, make(chan struct{})
 	for _, name := range []string{"front0", "front1"} {
 		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { f.serve(name, w, r) }))
 		server.Config.ConnState = f.noteConnection
@@ -67,6 +71,9 @@ func (f *fronts) noteConnection(conn net.Conn, state http.ConnState) {
 	if state == http.StateNew {
 		f.connections++
 		f.unanswered[conn.RemoteAddr().String()] = true
+		if len(f.unanswered) == crowdOfDials && f.mostUnanswered < crowdOfDials {
+			close(f.crowded)
+		}
 		f.mostUnanswered = max(f.mostUnanswered, len(f.unanswered))
 	}
 	if state == http.StateClosed {
@@ -126,7 +133,7 @@ func (f *fronts) report() words {
 		}
 	}
 	report := fmt.Sprintf("connections=%d closed=%d events=%d strict=%d times=%d", f.connections, f.closed, len(f.events), strict, len(stamps))
-	report += fmt.Sprintf(" open=%d dials=%d", f.connections-f.closed, f.mostUnanswered)
+	report += fmt.Sprintf(" open=%d idle=%d dials=%d", f.connections-f.closed, len(f.idle), f.mostUnanswered)
 	if len(timeouts) > 0 {
 		report += " age=" + f.events[len(f.events)-1].age
 		report += fmt.Sprintf(" shortest=%d longest=%d", slices.Min(timeouts), slices.Max(timeouts))
@@ -143,8 +150,14 @@ func (f *fronts) note(name string, r *http.Request, body []byte) (mode string, c
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if json.Unmarshal(body, &request) == nil && len(request.Fields) == 0 {
-		if f.modes[name] == "drain" {
+		switch f.modes[name] {
+		case "drain":
 			return "last_greeting", nil
+		case "hang_one_greeting":
+			f.modes[name] = "pass"
+			return "hang", f.modeChanged
+		case "stall", "await_dials":
+			return f.modes[name], f.modeChanged
 		}
 		return "greeting", nil
 	}
@@ -161,15 +174,23 @@ func (f *fronts) note(name string, r *http.Request, body []byte) (mode string, c
 func (f *fronts) serve(name string, w http.ResponseWriter, r *http.Request) {
 	body, _ := io.ReadAll(r.Body)
 	mode, changed := f.note(name, r, body)
-	if mode == "hang" {
+	switch mode {
+	case "hang", "stall": // the second holds greetings too
 		<-changed
-	}
-	if mode == "slow_way" {
+	case "await_dials":
+		select {
+		case <-f.crowded:
+		case <-changed:
+		}
+	case "slow_way":
 		time.Sleep(300 * time.Millisecond)
 	}
 	status, reply := cannedReply(mode)
 	if status == 0 {
 		status, reply = f.forward(r, body)
+	}
+	if mode == "balanced_mistake" { // a balancer's first try was served, and its second came too late for the window
+		status, reply = cannedReply("mistake")
 	}
 	f.mu.Lock()
 	delete(f.unanswered, r.RemoteAddr)
@@ -179,7 +200,7 @@ func (f *fronts) serve(name string, w http.ResponseWriter, r *http.Request) {
 	switch mode {
 	case "drop_once":
 		panic(http.ErrAbortHandler)
-	case "balanced_busy":
+	case "balanced_busy", "balanced_mistake":
 		w.Header().Set("May-Be-Repeated", "1")
 	case "lose":
 		<-changed

@@ -4,15 +4,20 @@
 
 Seven bugs of 0.6 were in how the libraries dial, and in what Python's thread shares with its caller. Their files in `bugs/` begin with `0.6-clients` and `0.6-field`. This page has the choices that they share.
 
-## One dial at a time
+## One dial at a time, but only in trouble
 
-An endpoint used to open as many connections at once as calls were waiting. In the test, 30 calls made 26 to 30 dials at once, just when the server had stalled. Now there is one, which makes "the next record" and "back off" simple to state.
-The price is that a burst gets its connections one after another. We didn't time that.
+An endpoint used to open as many connections at once as calls were waiting. In the test, 30 calls made 26 to 30 dials at once, just when the server had stalled. We first made it one, which makes "the next record" and "back off" simple to state.
+The price was that a burst got its connections one after another. We didn't time that, and it [failed most of a burst](bugs/0.6-callers-6-bursts-outrun-a-librarys-dials.md).
+
+So an endpoint dials for all waiting calls again, unless its last dial failed or took over a second, or a reply has become late since the last one came.
+Dials that overlap count as one failure. Otherwise twenty dials to one dead record would use up the turns of the name's other records.
 
 - **Each record as an endpoint of its own** would let a hedge hide a paused node behind a name. We didn't build it, since it multiplies the spare connections. Such a node costs its callers five seconds, unless they have a second address.
 - **Giving a whole dial one second** before the next record was our first plan. But `localhost` often has one record that refuses, and a cold JVM can need that second for TLS. So the second covers only the TCP handshake.
 - **Dialling old records without waiting** for the look-up would send a client to the old region for five more minutes after a change of DNS. A dial waits 250 ms for it.
-- **Closing each connection after five idle seconds** would close and reopen the spare ones for ever. An endpoint instead notes the fewest that were idle in five seconds, and closes that many less two.
+- **Closing each connection after five idle seconds** would close and reopen the spare ones for ever. So an endpoint noted the fewest that were idle in five seconds, and closed that many less two. That is deleted too.
+  Even with dials at once, a cold call needs three round trips, or four with TLS, where a warm one needs one. Any period below the server's two minutes is therefore worse than 0.6 for some scorer. A full server takes idle connections back by itself, and only it knows when it is full.
+- **Closing spare connections only after a stall** was considered, and not built. A cold burst with a short timeout looks like a stall, so it would keep itself cold.
 
 ## Python under gevent
 

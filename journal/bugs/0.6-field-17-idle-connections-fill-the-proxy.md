@@ -8,7 +8,7 @@
 
 **Fix.** There are three parts.
 
-- A library closes the connections that no call has needed for five seconds, apart from its two spare ones.
+- A library reopens only its two spare connections when the server closes idle ones, and backs off first. At first it also closed idle ones itself, which [failed bursts](0.6-callers-6-bursts-outrun-a-librarys-dials.md).
 - A port has a few more places than callers can take, so it reads every new connection. A probe is answered, and a call gets the usual `overloaded` error. That was already so under TLS, and the port's own two refusals are deleted.
 - If a caller has its share, one of its own idle HTTP/1.1 connections makes room. Taking another token's would let a flood close everyone's spare connections.
 
@@ -18,4 +18,4 @@ A session doesn't note the time of each request. It looks once a second whether 
 A request that meets the closing of its connection is `unknown`, as at the idle timeout. Idle connections of HTTP/2 and of Go clients keep their places.
 
 **Test.** `server.AFullNodeAnswersProbesAndTellsCallersWhy`, `server.IdleConnectionsKeepNoNewCallerOut` and `server.OnlyACallersOwnConnectionThatHasIdledForAWhileMakesRoom`.
-The libraries' part is `clients.EveryLibraryPassesTheSharedCases`, in the case "Connections that no call needs are closed".
+The libraries' part is `clients.EveryLibraryPassesTheSharedCases`, in the case "A burst opens its connections at once, and the next one finds them open".

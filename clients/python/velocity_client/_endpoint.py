@@ -20,14 +20,16 @@ _FIRST_BACKOFF_SECONDS, _LAST_BACKOFF_SECONDS = 0.05, 0.5
 _AVOID_SECONDS = 1.0  # after a failure, calls prefer other addresses for this long
 _STALL_SECONDS = 5.0  # a connection is closed once it is this far overdue
 _NEXT_RECORD_SECONDS = 1.0  # a record has this long to accept, if another is left to try
-_TRIM_SECONDS = 5.0  # connections that no call has needed for this long are closed
+_NEXT_DIAL_SECONDS = 1.0  # a dial that has taken this long holds up no other
 _SWEEP_SECONDS = 0.5
 
 
 class Endpoint:
     """Keeps spare connections open, so that no call has to wait for a handshake, and hands attempts to them.
 
-    It makes one dial at a time. If that fails it tries the host's next record, and after the last it backs off.
+    It dials for all waiting attempts at once, but makes one dial at a time while the address is failing or stalled.
+    If a dial fails it tries the host's next record, and after the last it backs off.
+    It leaves it to the server to close idle connections, since the next burst may need them.
     """
 
     def __init__(self, address: str, tls: ssl.SSLContext | None, token: str | None) -> None:
@@ -40,7 +42,11 @@ class Endpoint:
         self.tls = tls
         self.headers = f"Host: {address}\r\n" + (f"Authorization: Bearer {token}\r\n" if token else "")
         self._loop = asyncio.get_running_loop()
-        self._dial: Connection | None = None
+        self._dials: dict[Connection, float] = {}  # with when each began
+        self._awaited: set[Connection] = set()  # the dials that are still expected to succeed
+        self._dials_work = False
+        self._judged_at = -math.inf  # when a dial's end last showed whether they do
+        self._answered_at = -math.inf
         self._open: set[Connection] = set()
         self._idle: list[Connection] = []
         self._waiting: deque[Attempt] = deque()
@@ -50,7 +56,6 @@ class Endpoint:
         self._down_reason: str | None = None  # nor is any other, while this is set
         self._draining = False  # the server ends each connection with its first reply
         self._avoid_until = -math.inf
-        self._least_idle, self._trim_at = 0, -math.inf
         self._dispatching = False
         self._closed = False
         # Gives the server's clock once it has answered, or else why it hasn't.
@@ -88,15 +93,15 @@ class Endpoint:
     def note_connected(self, connection: Connection) -> None:
         while self._draining and self._waiting:  # a greeting would use the connection up
             if connection.take(self._waiting.popleft()):
-                if connection is self._dial:
+                if connection in self._dials:
                     self._open.add(connection)
-                    self._dial, self._failed_dials = None, 0
+                    self._note_good_dial(connection)
                     self._dispatch()
                 return
         connection.greet()
 
     def note_greeted(self, connection: Connection, as_of: datetime, is_last: bool) -> None:
-        self._dial, self._failed_dials = None, 0
+        self._note_good_dial(connection)
         if is_last:
             self._draining = True
             self.records.note_failure(connection.record)
@@ -108,13 +113,12 @@ class Endpoint:
         if connection not in self._open:
             self._open.add(connection)
             self._backoff = _FIRST_BACKOFF_SECONDS
-        self._draining = False
+        self._draining, self._answered_at = False, monotonic()
         self._idle.append(connection)
         self._dispatch()
 
     def note_closed(self, connection: Connection, cause: str, reason: str) -> None:
-        if connection is self._dial:
-            self._dial = None
+        if connection in self._dials:
             self._note_failed_dial(connection, cause, reason)
         self._open.discard(connection)
         if connection in self._idle:
@@ -122,8 +126,18 @@ class Endpoint:
             self._rest()  # a full server may have needed its place
         self._dispatch()
 
+    def _note_good_dial(self, connection: Connection) -> None:
+        del self._dials[connection]
+        self._awaited.discard(connection)
+        self._dials_work, self._judged_at, self._failed_dials = True, monotonic(), 0
+
     def _note_failed_dial(self, connection: Connection, cause: str, reason: str) -> None:
         self.records.note_failure(connection.record)
+        self._awaited.discard(connection)
+        if self._dials.pop(connection) < self._judged_at:
+            return  # dials that overlap count once
+        self._dials_work, self._judged_at = False, monotonic()
+        self._awaited.clear()
         if self._has_another_record() and not self._closed:
             self._failed_dials += 1
             return
@@ -146,10 +160,10 @@ class Endpoint:
         self._dispatch()
 
     def _connections(self) -> list[Connection]:
-        return [*self._open, self._dial] if self._dial else [*self._open]
+        return [*self._open, *self._dials]
 
     def _dispatch(self) -> None:
-        """Sends or fails the waiting attempts that it can, and opens a connection if one is lacking."""
+        """Sends or fails the waiting attempts that it can, and opens the connections that are lacking."""
         if self._dispatching:
             return  # an attempt has just failed, and the loop below goes on
         self._dispatching = True
@@ -166,13 +180,26 @@ class Endpoint:
             else:
                 break
         self._dispatching = False
-        self._least_idle = min(self._least_idle, len(self._idle))
-        is_lacking = self._waiting or (len(self._idle) < _SPARE_CONNECTIONS and not self._resting)
-        if is_lacking and may_dial and not self._dial and len(self._open) < _MAX_CONNECTIONS:
-            self._dial = Connection(self)
+        if may_dial:
+            self._dial()
+
+    def _dial(self) -> None:
+        lacking = len(self._waiting) + (0 if self._resting else _SPARE_CONNECTIONS) - len(self._idle)
+        room = _MAX_CONNECTIONS - len(self._open) - len(self._dials)
+        if room > 0 and lacking > len(self._awaited) and (not self._dials_work or self._is_stalled()):
+            lacking = 1
+        for _ in range(min(lacking - len(self._awaited), room)):
+            connection = Connection(self)
+            self._dials[connection] = monotonic()
+            self._awaited.add(connection)
+
+    def _is_stalled(self) -> bool:
+        """Reports that a reply has become late since the last one came."""
+        now = monotonic()
+        return any(each.is_late(now) and not each.is_late(self._answered_at) for each in self._open)
 
     def _sweep(self) -> None:
-        """Closes the connections that have stalled, and those that are no longer needed."""
+        """Closes the connections that have stalled, and stops waiting for slow dials."""
         if self._closed:
             return
         self._loop.call_later(_SWEEP_SECONDS, self._sweep)
@@ -181,10 +208,11 @@ class Endpoint:
             is_hurried = connection.is_connecting and self._has_another_record()
             if now > connection.due + (_NEXT_RECORD_SECONDS if is_hurried else _STALL_SECONDS):
                 connection.close("the server doesn't answer")
-        if now >= self._trim_at:
-            for connection in self._idle[: max(self._least_idle - _SPARE_CONNECTIONS, 0)]:
-                connection.close("no call needs it")
-            self._least_idle, self._trim_at = len(self._idle), now + _TRIM_SECONDS
+        for connection, began in self._dials.items():
+            if connection in self._awaited and now > began + _NEXT_DIAL_SECONDS:
+                self._awaited.remove(connection)
+                self.records.note_failure(connection.record)
+                self._dials_work &= began < self._judged_at
         self._dispatch()
 
 

@@ -15,20 +15,29 @@ const AVOID_MS = 1000;
 const STALL_MS = 5000;
 /** A record has this long to accept, if another is left to try. */
 const NEXT_RECORD_MS = 1000;
-/** Connections that no call has needed for this long are closed. */
-const TRIM_MS = 5000;
+/** A dial that has taken this long holds up no other. */
+const NEXT_DIAL_MS = 1000;
 const SWEEP_MS = 500;
 
 /**
  * Keeps spare connections open, so that no call has to wait for a handshake, and hands attempts to them.
- * It makes one dial at a time. If that fails it tries the host's next record, and after the last it backs off.
+ * It dials for all waiting attempts at once, but makes one dial at a time while the address is failing or stalled.
+ * If a dial fails it tries the host's next record, and after the last it backs off.
+ * It leaves it to the server to close idle connections, since the next burst may need them.
  */
 export class Endpoint {
   readonly headers: string;
   readonly records: Records;
   private readonly host: string;
   private readonly port: number;
-  private dial: Connection | undefined;
+  /** With when each began. */
+  private readonly dials = new Map<Connection, number>();
+  /** The dials that are still expected to succeed. */
+  private readonly awaited = new Set<Connection>();
+  private dialsWork = false;
+  /** When a dial's end last showed whether they do. */
+  private judgedAt = -Infinity;
+  private answeredAt = -Infinity;
   private readonly open = new Set<Connection>();
   private readonly idle: Connection[] = [];
   private readonly waiting = new Set<Attempt>();
@@ -42,8 +51,6 @@ export class Endpoint {
   /** The server ends each connection with its first reply. */
   private draining = false;
   private avoidUntil = -Infinity;
-  private leastIdle = 0;
-  private trimAt = -Infinity;
   private sweeper: NodeJS.Timeout | undefined;
   private dispatching = false;
   private closed = false;
@@ -113,7 +120,7 @@ export class Endpoint {
       connection.greet();
       return;
     }
-    this.endDial();
+    this.noteGoodDial(connection);
     this.open.add(connection);
     this.waiting.delete(attempt);
     connection.take(attempt);
@@ -121,7 +128,7 @@ export class Endpoint {
   }
 
   noteGreeted(connection: Connection, asOf: Date, isLast: boolean): void {
-    this.endDial();
+    this.noteGoodDial(connection);
     if (isLast) {
       this.draining = true;
       this.records.noteFailure(connection.record);
@@ -137,12 +144,13 @@ export class Endpoint {
       this.backoffMs = FIRST_BACKOFF_MS;
     }
     this.draining = false;
+    this.answeredAt = performance.now();
     this.idle.push(connection);
     this.dispatch();
   }
 
   noteClosed(connection: Connection, cause: string, reason: string): void {
-    if (connection === this.dial) {
+    if (this.dials.has(connection)) {
       this.noteFailedDial(connection, cause, reason);
     }
     this.open.delete(connection);
@@ -153,24 +161,35 @@ export class Endpoint {
     this.dispatch();
   }
 
+  private noteGoodDial(connection: Connection): void {
+    this.dials.delete(connection);
+    this.awaited.delete(connection);
+    this.dialsWork = true;
+    this.judgedAt = performance.now();
+    this.failedDials = 0;
+  }
+
   private noteFailedDial(connection: Connection, cause: string, reason: string): void {
+    const began = this.dials.get(connection) ?? -Infinity;
     this.records.noteFailure(connection.record);
+    this.dials.delete(connection);
+    this.awaited.delete(connection);
+    if (began < this.judgedAt) {
+      return; // dials that overlap count once
+    }
+    this.dialsWork = false;
+    this.judgedAt = performance.now();
+    this.awaited.clear();
     if (this.hasAnotherRecord() && !this.closed) {
-      this.dial = undefined;
       this.failedDials++;
       return;
     }
-    this.endDial();
+    this.failedDials = 0;
     this.draining = false;
     this.downReason = reason;
     this.rest();
     this.firstContact?.reject(new Error(`${this.address}: ${cause}`));
     this.firstContact = undefined;
-  }
-
-  private endDial(): void {
-    this.dial = undefined;
-    this.failedDials = 0;
   }
 
   private hasAnotherRecord(): boolean {
@@ -190,7 +209,7 @@ export class Endpoint {
   }
 
   private connections(): Connection[] {
-    return this.dial ? [...this.open, this.dial] : [...this.open];
+    return [...this.open, ...this.dials.keys()];
   }
 
   /** Drops the attempts before it whose calls are over. */
@@ -204,7 +223,7 @@ export class Endpoint {
     return undefined;
   }
 
-  /** Sends or fails the waiting attempts that it can, and opens a connection if one is lacking. */
+  /** Sends or fails the waiting attempts that it can, and opens the connections that are lacking. */
   private dispatch(): void {
     if (this.dispatching) {
       return; // an attempt has just failed, and the loop below goes on
@@ -224,14 +243,31 @@ export class Endpoint {
       }
     }
     this.dispatching = false;
-    this.leastIdle = Math.min(this.leastIdle, this.idle.length);
-    const isLacking = this.waiting.size > 0 || (this.idle.length < SPARE_CONNECTIONS && !this.resting);
-    if (isLacking && mayDial && !this.dial && this.open.size < MAX_CONNECTIONS) {
-      this.dial = new Connection(this);
+    if (mayDial) {
+      this.dial();
     }
   }
 
-  /** Closes the connections that have stalled, and those that are no longer needed. */
+  private dial(): void {
+    let lacking = this.waiting.size + (this.resting ? 0 : SPARE_CONNECTIONS) - this.idle.length;
+    let room = MAX_CONNECTIONS - this.open.size - this.dials.size;
+    if (room > 0 && lacking > this.awaited.size && (!this.dialsWork || this.isStalled())) {
+      lacking = 1;
+    }
+    for (; room > 0 && lacking > this.awaited.size; room--) {
+      const connection = new Connection(this);
+      this.dials.set(connection, performance.now());
+      this.awaited.add(connection);
+    }
+  }
+
+  /** Reports that a reply has become late since the last one came. */
+  private isStalled(): boolean {
+    const now = performance.now();
+    return [...this.open].some((connection) => connection.isLate(now) && !connection.isLate(this.answeredAt));
+  }
+
+  /** Closes the connections that have stalled, and stops waiting for slow dials. */
   private sweep(): void {
     const now = performance.now();
     for (const connection of this.connections()) {
@@ -240,12 +276,11 @@ export class Endpoint {
         connection.close("the server doesn't answer");
       }
     }
-    if (now >= this.trimAt) {
-      for (const connection of this.idle.slice(0, Math.max(this.leastIdle - SPARE_CONNECTIONS, 0))) {
-        connection.close("no call needs it");
+    for (const [connection, began] of this.dials) {
+      if (now > began + NEXT_DIAL_MS && this.awaited.delete(connection)) {
+        this.records.noteFailure(connection.record);
+        this.dialsWork &&= began < this.judgedAt;
       }
-      this.leastIdle = this.idle.length;
-      this.trimAt = now + TRIM_MS;
     }
     this.dispatch();
   }

@@ -7,8 +7,10 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
@@ -19,7 +21,9 @@ import java.util.concurrent.locks.Lock;
  * The connections to one address. It keeps spare ones open, so that no call has to wait for a handshake, and hands
  * attempts to them. The client's lock guards it.
  *
- * <p>It makes one dial at a time. If that fails it tries the host's next record, and after the last it backs off.
+ * <p>It dials for all waiting attempts at once, but makes one dial at a time while the address is failing or stalled.
+ * If a dial fails it tries the host's next record, and after the last it backs off.
+ * It leaves it to the server to close idle connections, since the next burst may need them.
  */
 final class Endpoint {
   private static final int SPARE_CONNECTIONS = 2;
@@ -32,8 +36,8 @@ final class Endpoint {
   private static final long STALL_NANOS = SECONDS.toNanos(5);
   /** A record has this long to accept, if another is left to try. */
   private static final long NEXT_RECORD_NANOS = SECONDS.toNanos(1);
-  /** Connections that no call has needed for this long are closed. */
-  private static final long TRIM_NANOS = SECONDS.toNanos(5);
+  /** A dial that has taken this long holds up no other. */
+  private static final long NEXT_DIAL_NANOS = SECONDS.toNanos(1);
   private static final long SWEEP_MILLIS = 500;
 
   final Address address;
@@ -47,7 +51,14 @@ final class Endpoint {
   private final Condition contacted;
   private final ScheduledExecutorService scheduler;
 
-  private Connection dial;
+  /** With when each began. */
+  private final Map<Connection, Long> dials = new HashMap<>();
+  /** The dials that are still expected to succeed. */
+  private final Set<Connection> awaited = new HashSet<>();
+  private boolean dialsWork;
+  /** When a dial's end last showed whether they do. */
+  private long judgedAt = System.nanoTime();
+  private long answeredAt = System.nanoTime();
   private final Set<Connection> open = new HashSet<>();
   private final Deque<Connection> idle = new ArrayDeque<>();
   private final Deque<Attempt> waiting = new ArrayDeque<>();
@@ -61,8 +72,6 @@ final class Endpoint {
   /** The server ends each connection with its first reply. */
   private boolean draining;
   private long avoidUntil = System.nanoTime();
-  private int leastIdle;
-  private long trimAt = System.nanoTime();
   private boolean dispatching;
   private boolean closed;
 
@@ -106,7 +115,7 @@ final class Endpoint {
 
   void noteConnected(Connection connection) {
     if (draining && hasWaiting()) { // a greeting would use the connection up
-      endDial();
+      noteGoodDial(connection);
       open.add(connection);
       connection.take(waiting.remove());
       dispatch();
@@ -116,7 +125,7 @@ final class Endpoint {
   }
 
   void noteGreeted(Connection connection, Instant asOf, boolean isLast) {
-    endDial();
+    noteGoodDial(connection);
     if (isLast) {
       draining = true;
       records.noteFailure(connection.record);
@@ -131,13 +140,14 @@ final class Endpoint {
       backoffMillis = FIRST_BACKOFF_MILLIS;
     }
     draining = false;
+    answeredAt = System.nanoTime();
     idle.push(connection);
     dispatch();
   }
 
   void noteClosed(Connection connection, String cause, String reason) {
-    if (connection == dial) {
-      noteFailedDial(cause, reason);
+    if (dials.containsKey(connection)) {
+      noteFailedDial(connection, cause, reason);
     }
     open.remove(connection);
     if (idle.remove(connection)) {
@@ -146,24 +156,33 @@ final class Endpoint {
     dispatch();
   }
 
-  private void noteFailedDial(String cause, String reason) {
-    records.noteFailure(dial.record);
+  private void noteGoodDial(Connection connection) {
+    dials.remove(connection);
+    awaited.remove(connection);
+    dialsWork = true;
+    judgedAt = System.nanoTime();
+    failedDials = 0;
+  }
+
+  private void noteFailedDial(Connection connection, String cause, String reason) {
+    records.noteFailure(connection.record);
+    awaited.remove(connection);
+    if (dials.remove(connection) - judgedAt < 0) {
+      return; // dials that overlap count once
+    }
+    dialsWork = false;
+    judgedAt = System.nanoTime();
+    awaited.clear();
     if (hasAnotherRecord() && !closed) {
-      dial = null;
       failedDials++;
       return;
     }
-    endDial();
+    failedDials = 0;
     draining = false;
     downReason = reason;
     rest();
     lastFailure = address.text + ": " + cause;
     contacted.signalAll();
-  }
-
-  private void endDial() {
-    dial = null;
-    failedDials = 0;
   }
 
   private boolean hasAnotherRecord() {
@@ -186,9 +205,7 @@ final class Endpoint {
 
   private List<Connection> connections() {
     List<Connection> all = new ArrayList<>(open);
-    if (dial != null) {
-      all.add(dial);
-    }
+    all.addAll(dials.keySet());
     return all;
   }
 
@@ -200,7 +217,7 @@ final class Endpoint {
     return !waiting.isEmpty();
   }
 
-  /** Sends or fails the waiting attempts that it can, and opens a connection if one is lacking. */
+  /** Sends or fails the waiting attempts that it can, and opens the connections that are lacking. */
   private void dispatch() {
     if (dispatching) {
       return; // an attempt has just failed, and the loop below goes on
@@ -220,15 +237,37 @@ final class Endpoint {
     } finally {
       dispatching = false;
     }
-    leastIdle = Math.min(leastIdle, idle.size());
-    boolean isLacking = !waiting.isEmpty() || (idle.size() < SPARE_CONNECTIONS && !resting);
-    if (isLacking && mayDial && dial == null && open.size() < MAX_CONNECTIONS) {
-      dial = new Connection(this);
-      scheduler.execute(dial::start); // starting a thread here would hold up a call
+    if (mayDial) {
+      dial();
     }
   }
 
-  /** Closes the connections that have stalled, and those that are no longer needed. */
+  private void dial() {
+    int lacking = waiting.size() + (resting ? 0 : SPARE_CONNECTIONS) - idle.size();
+    int room = MAX_CONNECTIONS - open.size() - dials.size();
+    if (room > 0 && lacking > awaited.size() && (!dialsWork || isStalled())) {
+      lacking = 1;
+    }
+    for (; room > 0 && lacking > awaited.size(); room--) {
+      Connection connection = new Connection(this);
+      dials.put(connection, System.nanoTime());
+      awaited.add(connection);
+      scheduler.execute(connection::start); // starting a thread here would hold up a call
+    }
+  }
+
+  /** Reports that a reply has become late since the last one came. */
+  private boolean isStalled() {
+    long now = System.nanoTime();
+    for (Connection connection : open) {
+      if (connection.isLate(now) && !connection.isLate(answeredAt)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Closes the connections that have stalled, and stops waiting for slow dials. */
   private void sweep() {
     later(SWEEP_MILLIS, this::sweep);
     long now = System.nanoTime();
@@ -238,14 +277,12 @@ final class Endpoint {
         connection.close("the server doesn't answer");
       }
     }
-    if (now - trimAt >= 0) {
-      while (leastIdle > SPARE_CONNECTIONS && !idle.isEmpty()) {
-        leastIdle--;
-        idle.getLast().close("no call needs it");
+    dials.forEach((connection, began) -> {
+      if (now - began > NEXT_DIAL_NANOS && awaited.remove(connection)) {
+        records.noteFailure(connection.record);
+        dialsWork &= began - judgedAt < 0;
       }
-      leastIdle = idle.size();
-      trimAt = now + TRIM_NANOS;
-    }
+    });
     dispatch();
   }
 
