@@ -32,6 +32,8 @@ func (k *connection) startIn(p partition, assigned kgo.EpochOffset, latest kadm.
 	}
 	if s.trail = k.trailIn(commit); s.trail == nil {
 		k.beginTrail(s, now)
+	} else if s.lacksEpoch {
+		epoch = -1
 	}
 	if b, broke := k.breaks.FirstAfter(s.lastBreak); broke {
 		s.broke, s.lastBreak = &b, k.breaks.LastEnd()

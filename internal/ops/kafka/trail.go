@@ -15,6 +15,8 @@ type trail struct {
 	lastBreak int64  // the end of the last break that the group has gone back for
 	furthest  int64  // the highest offset that it has committed. The records before it are a replay
 	steps     []step // in order of their offsets
+	// lacksEpoch says that release 0.6 committed it during a replay, and so with the epoch of the last record that was replayed.
+	lacksEpoch bool
 
 	// The rest isn't in its text.
 	epoch  int32 // the leader epoch of the record before furthest, or -1. The commits of a replay have it as theirs
@@ -30,6 +32,14 @@ type step struct {
 
 // beforeStart is the offset of a first step which says that the group had consumed records that no offset leads back to.
 const beforeStart = -1
+
+// never is the second of a last step, at furthest, which marks the text of a replay whose commit has the trail's epoch.
+// Release 0.6 never goes back to that step, and drops it from its own commits like any other that is beyond their offset.
+const never = 1 << 34
+
+func (t *trail) isInReplay() bool {
+	return len(t.steps) > 0 && t.steps[len(t.steps)-1].offset < t.furthest
+}
 
 // restart forgets the past, when the group goes on from an offset although records that it had consumed are gone.
 func (t *trail) restart(now, offset int64) {
@@ -74,8 +84,12 @@ func (t *trail) firstInDoubt(since int64) (offset int64, sure bool) {
 
 func (t *trail) String() string {
 	data := binary.AppendVarint(binary.AppendVarint(nil, t.lastBreak), t.furthest)
+	steps := t.steps
+	if t.isInReplay() {
+		steps = append(slices.Clip(steps), step{never, t.furthest})
+	}
 	var before step
-	for _, s := range t.steps {
+	for _, s := range steps {
 		data, before = binary.AppendVarint(binary.AppendVarint(data, s.second-before.second), s.offset-before.offset), s
 	}
 	return base64.RawStdEncoding.EncodeToString(data)
@@ -90,6 +104,8 @@ func parseTrail(text string) *trail {
 		s = step{s.second + r.Varint(), s.offset + r.Varint()}
 		t.steps = append(t.steps, s)
 	}
+	t.lacksEpoch = t.isInReplay()
+	t.steps = slices.DeleteFunc(t.steps, func(s step) bool { return s.second == never })
 	if err != nil || r.Err() != nil || len(t.steps) == 0 {
 		return nil
 	}
