@@ -205,6 +205,11 @@ func prepare(ctx context.Context, o Options) (*run, error) {
 	}
 	if !r.DryRun {
 		breaks, err := r.sender.Breaks(ctx, view.Map)
+		if hasRetired(err) {
+			if view, err = r.sender.View(ctx); err == nil {
+				breaks, err = r.sender.Breaks(ctx, view.Map)
+			}
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -70,14 +70,20 @@ func findEarlierCopies(ctx context.Context, r *run, logEnds []uint64) (*earlierC
 	group, ctx := errgroup.WithContext(ctx)
 	for _, s := range m.Shards {
 		group.Go(func() error {
-			return c.ask(ctx, s.ID, func(node transfer.Client, from transfer.AnyReplica) (err error) {
+			err := c.ask(ctx, s.ID, func(node transfer.Client, from transfer.AnyReplica) (err error) {
 				c.logEnds[s.ID], err = node.LogEnd(ctx, from)
 				return err
 			})
+			if hasRetired(err) { // its heirs will be asked instead
+				return nil
+			}
+			return err
 		})
 	}
 	return c, group.Wait()
 }
+
+func hasRetired(err error) bool { return rpc.AnswerIn(err).Status == http.StatusGone }
 
 func (c *earlierCopies) ask(ctx context.Context, shard cluster.ShardID, ask func(transfer.Client, transfer.AnyReplica) error) error {
 	return c.sender.OnAnyNode(ctx, "the question about earlier copies", func(node transfer.Client) error {
@@ -144,7 +150,7 @@ func (q *inquiry) outranked(ctx context.Context) (rows []int, _ error) {
 				positions, err = node.Outranked(ctx, from, q.logEnds[shard], question.events)
 				return err
 			})
-			if rpc.AnswerIn(err).Status == http.StatusGone {
+			if hasRetired(err) {
 				positions, err = q.askHeirs(ctx, shard, question)
 			}
 			if err != nil {
