@@ -64,13 +64,31 @@ Until then a gap moves `since`, as in 0.6, and finishing keeps that time. We fir
 
 A backup that this release writes goes by those rules before the upgrade is finished too, or a standby that had finished first would take the wrong time back.
 A backup that 0.6 wrote has no proof. The archived one began late, and now gives 6 days where it gave 20.
+The proposal had an export of 0.6 keep its note's `since`. [That brought wrong ones into new clusters](bugs/0.6-copies-1-export-of-0.6-brings-an-overstated-since.md), so it too vouches only for the time that it has whole.
 
 ## The seeded test
 
 `backup.APairOfRegionsHasEveryEventOfALifetimeSinceItsSince` runs the real commands against nodes in memory. The test plays the shards: it backfills and moves keys with rows that are no homes, carries, prunes a lean log, and expires by log time.
 An oracle remembers every copy. After each step it checks both regions, and a blank standby that has restored one of their backups. At the end every copy must have the source's `since`, and no backup may keep old rounds.
 
-It doesn't run the real judge, and has one log for all shards. So it can't show a shard that lags behind another in its carrying.
+On 0.6 it fails 71 of 100 seeds: 53 by a value that lacks an event, 14 by an unflagged wait for history, and 4 by a loss after a rollback.
+
+Its first form drew one step at a time, with few cards. That failed only 27 seeds on 0.6, and hardly noticed flaws that we planted in the new code. Now time passes and payments come in every step, and a command stays stopped until it is drawn again.
+
+| planted flaw | failures in 100 seeds of the first form | in 80 of the second |
+| --- | --- | --- |
+| the proof ignores the last filling | 1 | 16 |
+| a restore names no lifetime in its gaps | 1 | 5 |
+| a backup without a proof states the source's `since` | 0 | 4 |
+| a missed log leaves the proofs | 0 | 1 |
+| a new lifetime rewinds nothing | 0 | 0, and 1 with a step that we added for it |
+| a rollback keeps no rounds | 0 | 0. We added a step for it too, and didn't measure that |
+
+So the rare cases rest on the tests in `lifetimes_test.go`, which stage each one.
+
+On real processes, two regions of 0.6 were upgraded and then ran for 24 days of leaping clocks, with two switches. With 101 cards, each backup settled between 104 and 306 rows, and both restored every value with the source's `since`.
+
+The seeded test doesn't run the real judge, and has one log for all shards. So it can't show a shard that lags behind another in its carrying.
 
 ## Left
 

@@ -6,8 +6,10 @@
 
 **Cause.** An import took the word of any export's note, and a note didn't say which release had dated it.
 
-**Fix.** A note now says that its features were dated by their own types. Without that, a feature goes back no further than the first row of its types.
+**Fix.** A note of this release says that its times are sound. Any other vouches only for the time from which the export has every event.
 
-**Cost.** An export of 0.6 may give a later `since` than it could. If its source had overstated one as a standby, nothing in the export shows that.
+Our first fix only bounded such a time by the first row of the feature's own type. The same test then brought in the `since` of [a standby that had been behind](0.6-operator-4-lagging-standby-takes-a-since-it-lacks.md), whose export had old rows for another feature. Nothing in an export shows that its source was a standby.
 
-**Test.** `importer.AnExportOfTheLastReleaseDatesALifetimeOnlyByItsOwnTypes`.
+**Cost.** An export of 0.6 loads whole, but mostly gives a `since` of one longest window before it. Upgrading the source first keeps what can be kept.
+
+**Test.** `importer.AnExportOfTheLastReleaseVouchesOnlyForTheTimeThatItHasWhole`.

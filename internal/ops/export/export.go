@@ -140,7 +140,7 @@ func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 	}
 	rows.note.AddGapsOf(end.Map, end.Clock.Millis(), expired) // events have gone on expiring, and imports may have left gaps
 	rows.note.BeganAt, rows.note.Lifetimes = x.layout.Features.BeganAt, x.lifetimes(end, carriedUntil)
-	rows.note.DatedByType = len(rows.note.Lifetimes) > 0
+	rows.note.SoundLifetimes = len(rows.note.Lifetimes) > 0
 	if o.isSelection() {
 		rows.note.WholeUntil = wholeUntil
 	}

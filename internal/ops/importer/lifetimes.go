@@ -16,8 +16,6 @@ type reach struct {
 	Earliest map[string]int64 // the time of the earliest loaded row of each event type
 	Exported missing.Times    // the time from which every export has all that each feature needs, by its name
 	Lacking  missing.Times    // likewise, where an export's source had been taking events before that time
-	// Doubtful says that some export's word for its lifetime features doesn't hold for every type.
-	Doubtful bool
 }
 
 func (r *reach) addRow(eventType string, time int64) {
@@ -31,7 +29,6 @@ func (r *reach) addRow(eventType string, time int64) {
 
 // addExport takes an export's last note, and what it holds of each feature.
 func (r *reach) addExport(note *transfer.ExportNote, holds missing.Times) {
-	r.Doubtful = r.Doubtful || len(note.Lifetimes) > 0 && !note.DatedByType
 	for name, from := range holds {
 		if r.Exported.Raise(name, from); from > note.BeganAt {
 			r.Lacking.Raise(name, from)
@@ -40,7 +37,6 @@ func (r *reach) addExport(note *transfer.ExportNote, holds missing.Times) {
 }
 
 func (r *reach) add(more reach) {
-	r.Doubtful = r.Doubtful || more.Doubtful
 	for eventType, time := range more.Earliest {
 		r.addRow(eventType, time)
 	}
@@ -56,7 +52,7 @@ func (r *reach) add(more reach) {
 // by their rows of the feature's own types, so without any of some type they vouch for nothing.
 func (r *reach) of(f *feature.Feature) int64 {
 	from, exported := r.Exported[f.Name]
-	if exported && !r.Doubtful {
+	if exported {
 		earliest := int64(math.MaxInt64)
 		for time := range maps.Values(r.Earliest) {
 			earliest = min(earliest, time)

@@ -139,21 +139,12 @@ func TestAResumedImportStartsOverForANewLifetime(t *testing.T) {
 	}
 }
 
-func TestAnExportOfTheLastReleaseDatesALifetimeOnlyByItsOwnTypes(t *testing.T) {
+func TestAnExportOfTheLastReleaseVouchesOnlyForTheTimeThatItHasWhole(t *testing.T) {
 	t.Parallel()
-	const file = "fields: {card: key}\nfeatures:\n  - {name: month, events: [auth], by: [card], window: 30d}\n" +
-		"  - {name: entered, events: [login], by: [card], window: lifetime, last_seen: true}\n" +
-		"  - {name: paid, events: [auth], by: [card], window: lifetime, first_seen: true}\n"
-	source := startWith(t, file)
-	must.Get(Run(t.Context(), optionsFor(t, source, fmt.Sprintf("id,type,time,card\na,auth,%d,41\nb,login,%d,41\n", daysAgo(900), daysAgo(30)))))
-	source.Map.Features = source.Map.Features.WithNewLifetimes(daysAgo(900))
-	rows := exported(t, source, export.Options{})
-	for days, rows := range map[int64]string{900: rows, 30: strings.Replace(rows, "dated_by_type", "unknown", 1)} {
-		restored := startWith(t, file)
-		restored.Map.Features = restored.Map.Features.WithNewLifetimes(daysAgo(0))
-		o := optionsFor(t, restored, rows)
-		o.Complete = true
-		must.Get(Run(t.Context(), o))
-		expectDaysCovered(t, "after the import", restored, map[string]int64{"paid": 900, "entered": days})
-	}
+	restored := startWith(t, sourcesLifetimes)
+	restored.Map.Features = restored.Map.Features.WithNewLifetimes(daysAgo(0))
+	o := optionsFor(t, restored, strings.Replace(exported(t, startLasting(t), export.Options{}), "sound_lifetimes", "unknown", 1))
+	o.Complete = true
+	must.Get(Run(t.Context(), o))
+	expectDaysCovered(t, "after the import", restored, map[string]int64{"old": 31, "added": 31})
 }

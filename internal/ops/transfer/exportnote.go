@@ -33,8 +33,8 @@ type ExportNote struct {
 	// Lifetimes has the Since of each lifetime feature whose carried copies are all in the export, by its RuleName.
 	BeganAt   int64         `json:"began_at_ms,omitempty"`
 	Lifetimes missing.Times `json:"lifetimes,omitempty"`
-	// DatedByType goes with Lifetimes from release 0.7 on. An import of 0.6 may have dated a feature by the rows of another type.
-	DatedByType bool `json:"dated_by_type,omitempty"`
+	// SoundLifetimes goes with Lifetimes from release 0.7 on. Release 0.6 could overstate a Since, so its word isn't taken.
+	SoundLifetimes bool `json:"sound_lifetimes,omitempty"`
 
 	// Counted promises a Total on the last row. Older exports have neither.
 	Counted   bool   `json:"counted,omitempty"`
@@ -131,7 +131,7 @@ func (n *ExportNote) LifetimesFor(defs *feature.Set, ignores func(field string) 
 	}
 	all, ofNames := n.For(defs, ignores).Gaps, gapless.For(defs, ignores).Gaps
 	return defs.Lifetimes(func(f *feature.Feature) int64 {
-		if since, carried := n.Lifetimes[f.RuleName()]; carried {
+		if since, carried := n.Lifetimes[f.RuleName()]; carried && n.SoundLifetimes {
 			return max(since, defs.EndOfGaps(ofNames, f))
 		}
 		return max(n.BeganAt, defs.EndOfGaps(all, f))

@@ -64,8 +64,8 @@ func (o output) checkRulesLoad(t *testing.T, name string, end time.Duration) {
 	c.importEvents(loaded.Log()...)
 	c.checkRules("once it is loaded")
 	since := time.UnixMilli(loaded.Map.Features.Feature("largest").Since())
-	if strings.HasSuffix(string(o), "0.6") && name == "backup" { // it began late and has no proof, so it vouches for the time that it has whole
-		if whole := o.time().Sub(since); whole < 0 || whole > time.Duration(loaded.Map.Features.Reach())*time.Millisecond {
+	if strings.HasSuffix(string(o), "0.6") { // that release could overstate a since, so its copies vouch only for the time that they have whole
+		if whole := o.time().Sub(since); whole < 0 || whole > time.Duration(loaded.Map.Features.Reach())*time.Millisecond+time.Minute {
 			t.Errorf("the lifetime has every event for %v", whole)
 		}
 	} else if after := since.Sub(wallAt(end - rulesTake)); after < 0 || after > time.Minute {
