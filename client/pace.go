@@ -89,11 +89,11 @@ func (p *pace) update(seen period) {
 	if 4*seen.shed <= seen.prompt+seen.slow {
 		floor = max(floor, min(p.needed, p.rate*quickGrowth))
 	}
-	switch {
-	case 100*seen.liveFailed > seen.liveStored || 4*(seen.slow+seen.shed+seen.failed) > seen.prompt:
-		if p.rate > 4*floor {
+	switch harmful := 100*seen.liveFailed > seen.liveStored || 4*(seen.shed+seen.failed) > seen.prompt; {
+	case harmful || 4*seen.slow > seen.prompt:
+		if p.rate > 4*floor || harmful && p.rate > 4*p.least() { // a lesser rate is hardly to blame
 			p.known = p.rate / 2
-		} else { // such a rate is hardly to blame, so the earlier one may not have been either
+		} else if !harmful { // this is jitter, and so the earlier trouble may have been
 			p.known *= quickGrowth
 		}
 		p.rate /= 2

@@ -41,3 +41,8 @@ The model for this has a cluster with room for anything, round trips with a log-
 | Three times the least mean | 6 of 300 were slow. One unlucky period had set the limit of quick growth, and 2% a period never outran the jitter |
 | Also raise that limit when a rate near the floor meets trouble | 37 of 3,000 |
 | **The same, with four times the mean** | 5 of 3,000, and 0.03% to 0.05% of live calls failed with 1 to 1,000 clients. The test allows for these five, by the spread |
+
+Only slow resends raise that limit, and failures never do. At first they did, and forty real proxies then settled at just four times their floors while live calls failed.
+
+**On real processes,** the backlog with a 4 ms timeout cleared in 4 to 5 s. The machine was too busy for the forty proxies' timeout of 10 ms, so we gave them 50 ms. That showed nothing either way.
+Release 0.6 then had 74% to 97% of live calls `ok`, the pace before this change 47% to 98%, and two forms of the new one 39% to 92%. The test still wants a quiet machine.
