@@ -42,7 +42,9 @@ The model for this has a cluster with room for anything, round trips with a log-
 | Also raise that limit when a rate near the floor meets trouble | 37 of 3,000 |
 | **The same, with four times the mean** | 5 of 3,000, and 0.03% to 0.05% of live calls failed with 1 to 1,000 clients. The test allows for these five, by the spread |
 
-Only slow resends raise that limit, and failures never do. At first they did, and forty real proxies then settled at just four times their floors while live calls failed.
+Only slow resends raise that limit, and failures never do. At first they did. We suspected that of holding forty real proxies at four times their floors, but the runs below were too noisy to confirm it.
 
 **On real processes,** the backlog with a 4 ms timeout cleared in 4 to 5 s. The machine was too busy for the forty proxies' timeout of 10 ms, so we gave them 50 ms. That showed nothing either way.
 Release 0.6 then had 74% to 97% of live calls `ok`, the pace before this change 47% to 98%, and two forms of the new one 39% to 92%. The test still wants a quiet machine.
+
+With the final pace and 20 ms, 64% to 83% were `ok`, beside 4,000 to 8,400 resends a second. By the proxies' own counts, 0.3% to 3.4% of live events failed. Most of the rest were late or unsent in the load generator, which shared its cores with the proxies.
