@@ -9,7 +9,7 @@ The nodes are right: the event is outside the window, and a reply brings its eve
 We passed over changing the nodes. A copy that a feature ignores would then have had to read its event's counted copy, also on the short way of agreeing copies.
 
 **The second.** Under overload a first copy was refused, and a retry with a later time was stored. The revision had the first time, so it took the event's place even in a feature that keeps the first amount.
-There the nodes were wrong, by [the rule that times win first](0.6-field-10-history-in-whole-seconds-undoes-revisions.md). The new ranking ends it.
+There the nodes were wrong, by [the rule that times win first](0.6-field-10-history-in-whole-seconds-undoes-revisions.md). The new ranking should end it. We couldn't repeat this case in one overloaded run of either release, so that rests on reading.
 
 **Cost.** None.
 

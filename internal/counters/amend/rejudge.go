@@ -112,6 +112,9 @@ func (r *retrial) judge(id *ids.Found) {
 		case fresh[c.Key] || c.Shape.Distinct&c.Features != 0:
 			net.add(c)
 		}
+		if c.Undo && fresh[c.Key] { // the tally leaves nothing of that copy, but a later erasure goes by the key's newest time
+			r.differences = append(r.differences, record.Change{Shape: c.Shape, Key: c.Key, ID: c.ID, Time: c.Time, Trace: true})
+		}
 	})
 	r.differences = net.appendTo(r.differences)
 }
