@@ -296,3 +296,19 @@ Where an entry speaks of a tester, a reader or a review, that was a model which 
 | [first-engine-performance](first-engine-performance.md) | Its page on performance |
 | [first-engine-sizing](first-engine-sizing.md) | Its page on sizing |
 | [first-engine-scaling](first-engine-scaling.md) | Its page on scaling |
+
+## The fixes to release 0.6
+
+| entry | what it decided or found |
+| --- | --- |
+| [proving-since](proving-since.md) | How a backup proves a lifetime's `since`, which gaps flag it, and what the upgrade corrects |
+| [late-copies-in-lifetimes](late-copies-in-lifetimes.md) | What an old copy of an event does to a lifetime |
+| [revisions-before-times](revisions-before-times.md) | A revision's number decides an event's value, and its earliest copy the time |
+| [erasures-in-rounds](erasures-in-rounds.md) | Replicas search for every erasure before it takes effect, and index their latest entries |
+| [consumer-losses](consumer-losses.md) | How a consumer accounts for every record |
+| [judging-stamps](judging-stamps.md) | Nodes judge a stamp by its age, and clients no longer guess |
+| [pacing-resends](pacing-resends.md) | Resends slow down at signs of load, but never so far that they expire |
+| [libraries-connections-and-threads](libraries-connections-and-threads.md) | When the libraries dial one at a time, and how Python's client does without a lock |
+| [earlier-programs](earlier-programs.md) | One check refuses an earlier release's commands, and 0.5 is retired |
+| [assumptions-again](assumptions-again.md) | Each limit was read once more, and two gave way in part |
+| [cost-of-the-fixes-to-0.6](cost-of-the-fixes-to-0.6.md) | The request path, timed in turn with 0.6 |

@@ -1,0 +1,21 @@
+# What the fixes to 0.6 cost
+
+Several fixes touch the request path: stamps that travel with their age, the header of a balancer's retry, a table of timeouts for each token, the check of rounded integers, idle connections that make room, and erasures in rounds.
+We timed them together, as b6dd5333 in turn with release 0.6, three times each, on a machine of 32 cores that ran nothing else. None was timed by itself.
+
+    go run -C bench . cases --cases go,http+1000@100000 --duration 15s --cards 3000000
+
+The state was young, and had no erasures. Every answer was `ok` and right. CPU is in microseconds for an event, and steal in cores.
+
+| case | build | a node's CPU | the generator's CPU | p99 in ms | steal |
+| --- | --- | --- | --- | --- | --- |
+| one Go client, 169,000/s | 0.6 | 10.6, 9.8, 8.1 | 30.1, 31.1, 27.3 | 1.77, 1.69, 1.40 | 0.02, 0.01, 0.00 |
+| | fixed | 10.7, 11.1, 10.0 | 31.8, 31.8, 31.5 | 2.50, 8.13, 1.77 | 0.15, 1.90, 0.01 |
+| 1,000 HTTP callers, 104,000/s | 0.6 | 27.6, 27.8, 26.7 | 32.5, 33.9, 30.7 | 3.20, 3.29, 3.63 | 0.08, 0.23, 0.16 |
+| | fixed | 28.0, 27.9, 27.6 | 35.8, 36.5, 35.9 | 3.44, 40.45, 4.45 | 0.24, 3.35, 0.45 |
+
+The fixed build's medians are worse in every column. A node's CPU is 0.9 µs higher with the Go client, which is within the spread of 0.6's own runs, and 0.3 µs higher over HTTP.
+The generator's is 1.7 and 3.4 µs higher, and outside that spread.
+
+The host withheld more CPU from five of the fixed build's six runs than from their partners, so these p99s settle nothing. In the one run without steal, its p99 equals 0.6's worst.
+Whoever next works on speed should time the two again, and begin with the callers' CPU.
