@@ -54,18 +54,18 @@ func from(spans []keyedSpan, index uint64) []keyedSpan {
 	return spans[sort.Search(len(spans), func(i int) bool { return spans[i].To >= index }):]
 }
 
-// add takes spans that a job has read. If another job has been quicker, it keeps only those that go further.
+// add takes spans that a job has read, but for those that another job has been quicker with.
 func (r *recentKeys) add(read []keyedSpan) {
 	for len(read) > 0 {
-		former, kept := r.spans.Load(), r.load()
-		if len(kept) > 0 {
-			end := kept[len(kept)-1].To
-			if read = from(read, end+1); len(read) == 0 {
-				return
-			}
-			read[0].From = max(read[0].From, end+1)
-		}
-		if next := slices.Concat(kept, read); r.spans.CompareAndSwap(former, &next) {
+		former := r.spans.Load()
+		kept := r.load()
+		read = slices.DeleteFunc(read, func(s keyedSpan) bool {
+			later := from(kept, s.From)
+			return len(later) > 0 && later[0].From <= s.To
+		})
+		next := slices.Concat(kept, read)
+		slices.SortFunc(next, func(a, b keyedSpan) int { return cmp.Compare(a.From, b.From) })
+		if r.spans.CompareAndSwap(former, &next) {
 			return
 		}
 	}
@@ -82,12 +82,21 @@ func (s *Set) TrimRecentKeys(memory int64) {
 	}
 }
 
-// indexRecent adds the entries of a span that come after all that either index has, as far as there is memory. It blocks.
+// indexRecent adds the entries of a span that neither index has, as far as there is memory. It blocks.
+// Those aren't always the last, since a sweep drops the segment that is under way.
 func (s *Set) indexRecent(p host.Priority, within shardlog.Span, step func() error) error {
-	unindexed, room := s.Log.Unindexed(), s.recent.memory.Load()
-	next := shardlog.Span{From: max(within.From, unindexed.From)}
+	unindexed := s.Log.Unindexed()
+	gaps, err := s.recent.narrow([]shardlog.Span{{From: max(within.From, unindexed.From), To: min(within.To, unindexed.To)}}, nil, step)
+	for ; len(gaps) > 0 && err == nil; gaps = gaps[1:] {
+		err = s.indexGap(p, gaps[0], step)
+	}
+	return err
+}
+
+func (s *Set) indexGap(p host.Priority, gap shardlog.Span, step func() error) error {
+	next, room := shardlog.Span{From: gap.From}, s.recent.memory.Load()
 	for _, span := range s.recent.load() {
-		next.From, room = max(next.From, span.To+1), room-int64(len(span.fingerprints))*fingerprintBytes
+		room -= int64(len(span.fingerprints)) * fingerprintBytes
 	}
 	var read []keyedSpan
 	var identifiers []byte
@@ -100,7 +109,7 @@ func (s *Set) indexRecent(p host.Priority, within shardlog.Span, step func() err
 		next, identifiers = shardlog.Span{From: next.To + 1}, identifiers[:0]
 	}
 	pace := host.InSteps(step)
-	err := s.RowLog().ScanAs(p, next.From, min(within.To, unindexed.To), func(index uint64, rows []byte) error {
+	err := s.RowLog().ScanAs(p, gap.From, gap.To, func(index uint64, rows []byte) error {
 		if index != next.To && len(identifiers) >= keysPerSpan*event.HashSize {
 			endSpan()
 		}

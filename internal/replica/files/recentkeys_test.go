@@ -122,3 +122,14 @@ func TestASearchMissesNoEntryWhateverHasBeenIndexed(t *testing.T) {
 		}
 	}
 }
+
+// As when a sweep has dropped the segment that was under way, and with it the log's own index of some earlier entries.
+func TestASearchIndexesEarlierEntriesToo(t *testing.T) {
+	l := newCardLog(t, 1<<20)
+	l.grow(200)
+	l.search(150, l.entries, 1<<40)
+	l.search(1, l.entries, 1<<41)
+	if visited := l.search(1, l.entries, 77*rowsPerEntry); !slices.Contains(visited, 78) || len(visited) > 10 {
+		t.Errorf("it visited %d entries", len(visited))
+	}
+}
