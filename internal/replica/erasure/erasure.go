@@ -67,7 +67,7 @@ func (r *Eraser) Tick(logDamaged, countsInDoubt bool) {
 		if r.Counters.Stuck() {
 			r.amender.giveUpTurn()
 		}
-		r.Files.TrimRecentKeys(r.Counters.Memory() / memoryPerMemberByte)
+		r.Files.TrimRecentKeys(r.Counters.Memory() / memoryPerIndexByte)
 		r.findMembersIfDue()
 		r.foreseeIfDue()
 	}

@@ -18,8 +18,10 @@ import (
 // as the map has the tombstones.
 
 const (
-	// The keys that have an erased member may take this share of the memory, and so may the index of the log's latest entries.
+	// The keys that have an erased member may take this share of the memory.
 	memoryPerMemberByte = 32
+	// The index of the entries that await packing may take this share. It needs 4 bytes for an identifier.
+	memoryPerIndexByte = 8
 	// Searches begin searchGap apart, and the tombstones that come meanwhile share the next.
 	// The batches of one list reach the map within that time of each other.
 	searchGap = time.Second
