@@ -50,9 +50,30 @@ Now the first search to read an entry notes its identifiers' fingerprints in RAM
 **Rounds broke the purge of the write-ahead log.** That waited until the replicas had all of the map's tombstones, which they now never do while more keep coming. A run ended with 400 erasures in effect and none off the disks.
 It now keeps to the map that it began to wait for, and `sim.ErasuresLeaveTheDisksWhileMoreKeepComing` shows that.
 
+## Longer runs
+
+These had 12,000 events and ten erasures a second, for 54 s or more. The searches grew dearer as the log grew, for two reasons. A sweep drops the segment that is under way, and with it the index of entries that the one in RAM had let go. And amendments fell 30 to 40 s behind, so packing did too, and the index outgrew its memory.
+
+| build | `ok` | in effect after, median and most |
+| --- | --- | --- |
+| the index has 1/32 of the memory, and only grows at its end | 100%; 100% | 2.3 and 12.3 s; 2.4 and 8.3 s |
+| it fills gaps too | 99.97% | 2.6 and 6.5 s |
+| with 1/4 of the memory, as a trial | 100% | 2.3 and 3.7 s |
+| **with 1/8** | 99.0%; 99.9% | 6.0 and 13.3 s; 12.8 and 27.6 s |
+
+The times are of the calls that returned before the run ended. That was all of them in the trial, and 55 to 85% in the others.
+In the last two runs other work took the cores, and the generator too was late by half a second or more. So they don't show what 1/8 does on cores of its own, but they do show that erasures take long on starved ones: a leader waits for its slowest peer's search.
+**So "each in effect within 5 s" was met only in some runs.** None of these erasures had left the disks when its run ended. The simulator's do, and we didn't trace why these were slower.
+
+## Long lists beside a regrouping
+
+The simulator's gentle runs with regroupings erase no long lists, since those flagged other keys. With the lists back in, the former build failed one of the seeds 20 to 59 of `revisionsregroup`, and this one none. But it failed seed 14, the only one of about 400 runs of the kinds with erasures. So the lists stay out.
+We didn't read that run's story. A change of definitions just before the tombstones' entry would do it, since that ends every replica's search.
+
 ## What it costs
 
 - An erasure waits for a search. Up to four wait no more than 2 s, and reads then look for their members as before. A fifth waits for the search, which at full size is about a minute by arithmetic. That threshold was 16.
+- The index in RAM can take an eighth of the counters' memory, which no budget counts.
 - A search gives way to requests as the stream does, and no longer as a long job does.
 
 ## What is still not in proportion
