@@ -22,7 +22,7 @@ func TestAPromotionThatLacksOnlyErasuresAdvisesARestore(t *testing.T) {
 	expectOutput(t, source, "demote", 0)
 	expectOutput(t, source, "backup "+place, 0)
 	expectOutput(t, standby, "restore "+place, 0)
-	expectOutput(t, source, "erase card=c --yes", 0)
+	expectOutput(t, source, "erase card=c --yes", 1, "in effect on this standby")
 	expectOutput(t, source, "backup "+place, 0)
 
 	files := filepath.Join(place, "files")
