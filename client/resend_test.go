@@ -377,7 +377,7 @@ func TestAStandstillLosesNoStampThatANodeHasVouchedFor(t *testing.T) {
 }
 
 // The client sees just what it would if the standstill had come before the stamps.
-func TestLimitAStandstillDuringAnOutageDropsTheKeptStamps(t *testing.T) {
+func TestKnownBugAStandstillDuringAnOutageDropsTheKeptStamps(t *testing.T) {
 	withResends(t, 0, func(f *flakyCluster) {
 		f.refuseAll(client.Timeout)
 		f.record(1, 10*time.Millisecond)
@@ -388,6 +388,6 @@ func TestLimitAStandstillDuringAnOutageDropsTheKeptStamps(t *testing.T) {
 		if got := f.Resends(); got.Stored != 10 {
 			lost = fmt.Errorf("%d are given up", got.Refused)
 		}
-		knownbug.Limit(t, "a standstill during an outage", lost, "^10 are given up")
+		knownbug.Shows(t, "a standstill during an outage drops the kept stamps", lost, "^10 are given up")
 	})
 }

@@ -19,4 +19,4 @@ Guessing by how long before the correction the stamp was made fails too, since t
 
 **Cost.** Each event that is saved is sent once more.
 
-**Tests.** `client.AStandstillLosesNoStampThatANodeHasVouchedFor`, and `client.LimitAStandstillDuringAnOutageDropsTheKeptStamps` for what is left.
+**Tests.** `client.AStandstillLosesNoStampThatANodeHasVouchedFor`, and `client.KnownBugAStandstillDuringAnOutageDropsTheKeptStamps` for what is left. That was first listed as a limit. It is an open bug, since release 0.6 kept these events, and the counts are `ok` without them.

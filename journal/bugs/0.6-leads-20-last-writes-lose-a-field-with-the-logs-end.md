@@ -20,6 +20,11 @@ The control shard's kept log also has the name, but only nodes with a control se
 
 **Cost.** One small file, from cluster version 4. It also narrows the limit of a field whose name is lost: the map must be lost too.
 
-**Left.** If the risk is accepted on the very disk that lost its end, its replica leads and logs the writes as they are.
+**Left.** If the risk is accepted on the very disk that lost its end, its replica leads and logs the writes as they are. `sim.KnownBugLastWritesLoseAnUndoneFieldIfTheirOwnDiskResumesTheShard` shows it. Staging it taught two things:
+
+- The control shard must resume on another disk, which lacks the declaration. With three nodes the field stayed declared, and the events kept it, even when the control shard's log had lost its end too.
+- The lost end isn't needed. With a whole log the events lost the field as well, as all stored events do when a risk undoes it. Only a kept log is read by its own definitions, and the log that a shard resumes from isn't kept.
+
+Values are flagged until the loss is accepted. A fix would hand these writes back by the file `undone`. It wasn't tried.
 
 **Tests.** `sim.LastWritesKeepAnUndoneFieldIfTheirLogHasLostItsEnd` and `sim.ALogWithoutASoundEntryKeepsAnUndoneFieldThatItsMapNames`.

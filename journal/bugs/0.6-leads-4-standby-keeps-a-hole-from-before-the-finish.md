@@ -16,6 +16,8 @@ The positions' `from_ms` shows that it has been done, so no format changes. It t
 
 **Cost.** One more load of the events from before that upgrade, also in a region that had no hole. None once they have left every window, unless there is a lifetime feature.
 
-**Left.** The values of a region that 0.6 promoted with a hole aren't flagged until it is filled. To flag them would flag every region that had such a switch. A third region that 0.6 filled from such a standby's backup has that one's positions, and so its hole.
+**Left.** The values of a region that 0.6 promoted with a hole aren't flagged until it is filled. To flag them would flag every region that had such a switch. A third region that was filled from such a standby's backup has that one's positions, and so its hole. It never ran at version 2, so it asks for no rewind. That isn't only 0.6's doing: this release does the same with a backup from before that standby's first restore. The hole stayed after the third region had followed the source itself, and it was `ok` after a planned switch.
+
+`backup.KnownBugARegionThatWasPromotedWithAHoleIsOKUntilItRestores` and `backup.KnownBugAThirdRegionKeepsTheHoleOfTheStandbyThatFilledIt` show the two. Both plant the hole in the map, since this release can't make one.
 
 **Tests.** `backup.AStandbyThatHasRunAtClusterVersion2LoadsItsBackupAgainOnce`, `backup.AStandbyThatHasYetToLoadItsBackupAgainIsFlaggedIfItIsPromoted` and `backup.ARegionThatWasPromotedWithAHoleFillsItFromTheOthersBackup`.

@@ -8,7 +8,7 @@
 
 **Fix.** A standby takes the longer id memory (`Set.Follow`). It drops all its windows and adds them anew, since a group's records depend on which copies were one event. The rest existed already, for a source that adds a longer window: the standby notes what may have expired, rewinds, and loads the older events again. If it has no room for both sets of groups, it first drops the old ones. A lifetime feature keeps its group, which was never shortened.
 
-**What was left.** A lifetime feature that was made under the shorter id memory can't be counted again from a log. If the successor has that same feature with the longer one, the standby still refuses, and names the feature. That takes adding the same feature in both regions, after their histories have parted.
+**What was left.** A lifetime feature that was made under the shorter id memory can't be counted again from a log. If the successor has that same feature with the longer one, the standby still refuses. That takes adding the same feature in both regions, after their histories have parted. `Set.Follow` names the feature, but a restore then tries a smaller step, and reports that one's refusal, which names only `id_memory`. `backup.KnownBugALifetimeFeatureOfBothRegionsBarsALongerIDMemory` shows it. If the successor defines the feature differently, the standby follows.
 
 **Cost.** The standby's windows are `unavailable` until the backfill has ended. No format changed.
 

@@ -2,10 +2,12 @@ package backup
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -75,4 +77,26 @@ func TestOnlyAStandbyTakesALongerIDMemory(t *testing.T) {
 	if _, err := parsed("id_memory: 2h\n", "", first).Follow(parsed(dayOfIDs, "", first)); err == nil {
 		t.Error("a lifetime feature was replaced, though no log has all its events")
 	}
+}
+
+func TestKnownBugALifetimeFeatureOfBothRegionsBarsALongerIDMemory(t *testing.T) {
+	t.Parallel()
+	const first = "{name: first, events: auth, by: card, window: lifetime, first_seen: true}"
+	follow := func(successors ...string) error {
+		r, lost, promoted := twoRegions(t, parsed(dayOfIDs, "", authsOfAMonth))
+		r.send("auth", 0)
+		r.exchange()
+		r.shorten(lost, parsed("id_memory: 2h\n", "", authsOfAMonth), true)
+		r.apply(lost, parsed("id_memory: 2h\n", "", authsOfAMonth, first))
+		r.promote(promoted, true)
+		r.apply(promoted, parsed(dayOfIDs, "", successors...))
+		promoted.backUp()
+		if lost.backUp(); lost.Map.Coverage.Standby == nil {
+			t.Fatal("the returning region is no standby")
+		}
+		_, err := promoted.restore(lost.Cluster)
+		return err
+	}
+	must.Succeed(t, follow(authsOfAMonth, strings.Replace(first, "first_seen", "last_seen", 1)))
+	knownbug.Shows(t, "a standby refuses its source's features", follow(authsOfAMonth, first), "can't take its source's features.*id_memory can't change")
 }

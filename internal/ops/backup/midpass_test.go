@@ -16,6 +16,7 @@ import (
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/ops/transfer"
 	"example.com/velocity/internal/testing/devtest"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -141,11 +142,54 @@ func TestAStandbyThatHasYetToLoadItsBackupAgainIsFlaggedIfItIsPromoted(t *testin
 	r.step("force", func() { r.promote(standby, true) })
 }
 
+// promotedWithHole makes a planned switch to such a standby as release 0.6 did, which loaded nothing again.
+func promotedWithHole(t *testing.T) (r *regions, former, promoted *site) {
+	r, former, promoted = withHole(t)
+	r.demote(former)
+	former.backUp()
+	must.Get(promoted.options(promoted.Cluster).Cluster.Change(t.Context(), promoted.Map, &control.Promote{Claimed: true}))
+	r.active = promoted
+	return r, former, promoted
+}
+
 func TestARegionThatWasPromotedWithAHoleFillsItFromTheOthersBackup(t *testing.T) {
+	r, former, promoted := promotedWithHole(t)
+	r.step("restore", func() { r.restore(promoted, former) })
+}
+
+// vouchesForAHole returns an error if a cluster lacks events, and has no gap.
+func (r *regions) vouchesForAHole(s *site) error {
+	if has := len(idsOf(s)); has < len(r.acked) && s.Map.Coverage.HasUntil(0) == region.Whole {
+		return fmt.Errorf("it is ok with %d events of %d", has, len(r.acked))
+	}
+	return nil
+}
+
+func TestKnownBugARegionThatWasPromotedWithAHoleIsOKUntilItRestores(t *testing.T) {
+	r, _, promoted := promotedWithHole(t)
+	promoted.backUp()
+	knownbug.Shows(t, "a region that release 0.6 promoted with a hole is ok", r.vouchesForAHole(promoted), "ok with 1 events of 2")
+}
+
+func TestKnownBugAThirdRegionKeepsTheHoleOfTheStandbyThatFilledIt(t *testing.T) {
 	r, source, standby := withHole(t)
+	third := newRegions(t, 3).sites[2]
+	third.Ahead = standby.Ahead
+	standby.backUp()
+	r.restore(third, standby)
+	r.sites = append(r.sites, third)
+	for range 3 { // unchecked, since a step would fail at the hole
+		r.wait(time.Minute)
+		r.passOn(source, standby)
+		r.passOn(source, third)
+	}
+	if len(idsOf(standby)) != len(r.acked) {
+		t.Fatal("the first standby hasn't filled its hole")
+	}
 	r.demote(source)
-	source.backUp()
-	must.Get(standby.options(standby.Cluster).Cluster.Change(t.Context(), standby.Map, &control.Promote{Claimed: true})) // as release 0.6 did
-	r.active = standby
-	r.step("restore", func() { r.restore(standby, source) })
+	r.passOn(source, third)
+	if r.promote(third, false); r.active != third {
+		t.Fatal("the switch was refused")
+	}
+	knownbug.Shows(t, "a third region keeps a standby's hole", r.vouchesForAHole(third), "ok with 1 events of 2")
 }

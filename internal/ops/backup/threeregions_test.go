@@ -2,13 +2,17 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"example.com/velocity/internal/ops/transfer"
+	"example.com/velocity/internal/testing/knownbug"
+	"example.com/velocity/internal/testing/must"
 )
 
 // withClosedGap returns two standbys whose source has closed a gap. The second's backup still has it, and the first has yet to hear.
@@ -63,4 +67,41 @@ func TestARestoreDoesNotNoteAGapThatAnotherHasJustClosed(t *testing.T) {
 	if err != nil || !dublin.Map.Features.Feature("shops").Whole(r.now()) {
 		t.Errorf("the gap is back, or %v", err)
 	}
+}
+
+func TestKnownBugAStandbysBackupGivesAGapThatNeitherRegionHas(t *testing.T) {
+	t.Parallel()
+	restoreAfterTwoPromotions := func(hasPowerCut bool) error {
+		r := newRegions(t, 2)
+		london, dublin := r.sites[0], r.sites[1]
+		r.step("record", r.record)
+		if r.exchange(); hasPowerCut {
+			r.cutPower(dublin)
+		}
+		for _, heir := range []*site{dublin, london} {
+			r.wait(time.Minute)
+			r.exchange()
+			r.step("force", func() { r.promote(heir, true) })
+			for range 3 {
+				r.exchange()
+			}
+		}
+		if london.Map.Coverage.GapsEnd()+dublin.Map.Coverage.GapsEnd() != 0 {
+			r.fail("a gap stays open")
+		}
+		third := newRegions(t, 3).sites[2]
+		third.Ahead = dublin.Ahead
+		for range 2 {
+			r.restore(third, dublin)
+		}
+		if g := third.Map.Coverage.GapOf(dublin.Map.ID); g.Open() {
+			if r.restore(third, london); third.Map.Coverage.GapsEnd() != 0 {
+				t.Error("the active region's backup doesn't close the gap")
+			}
+			return fmt.Errorf("the new cluster has the gap %+v", g)
+		}
+		return nil
+	}
+	must.Succeed(t, restoreAfterTwoPromotions(false))
+	knownbug.Shows(t, "a standby's backup gives a needless gap", restoreAfterTwoPromotions(true), "AsOf:0 .*Broken:true")
 }

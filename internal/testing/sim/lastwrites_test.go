@@ -309,6 +309,44 @@ func TestLastWritesKeepAnUndoneFieldIfTheirLogHasLostItsEnd(t *testing.T) {
 	}
 }
 
+// The control shard is apart, since the field would stay declared if that resumed on the same disk.
+func TestKnownBugLastWritesLoseAnUndoneFieldIfTheirOwnDiskResumesTheShard(t *testing.T) {
+	t.Parallel()
+	w := settledWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 6, Shards: 1, Risks: true})
+	w.operator.moveControl(4, 5, 6)
+	h, survivor, behind := &twoHistories{world: w, t: t, first: w.newestMap().Features}, w.machines[0], w.machines[5]
+	behind.kill()
+	w.Run(3 * time.Second)
+	before := survivor.disk.Clone()
+	h.declareLabels("lost")
+	w.Run(3 * time.Second)
+	undo := w.network.hinderKind(hindrance{kind: raftMessage})
+	h.store("0", "lost")
+	for _, m := range w.machines {
+		m.kill()
+	}
+	undo()
+	survivor.takeLogOf(t, before)
+	w.operator.resumeFrom(behind, w.machines[3:5]...)
+	survivor.start()
+	w.operator.accept(survivor, w.machines[1:3]...)
+	if m := w.newestMap(); len(m.Features.Fields) != len(h.first.Fields) || !m.HasOpenLoss() {
+		t.Fatalf("the field wasn't undone, or no loss is flagged: %s", m.Encode())
+	}
+	w.mustAwait("the backfill", w.resharded)
+	w.bringAllBack()
+	w.awaitHandBacks()
+	h.declareLabels("lost")
+	var lost error
+	switch got, isBack := h.labels()["0"]; {
+	case !isBack:
+		t.Fatal("the event is gone")
+	case got != "lost=lost ":
+		lost = fmt.Errorf("the event has the labels %q", got)
+	}
+	knownbug.Shows(t, "the disk that resumes a shard logs its last writes without an undone field", lost, `has the labels ""`)
+}
+
 // takeLogOf replaces the first shard's folder by that of another disk.
 func (m *machine) takeLogOf(t *testing.T, other *simfs.FS) {
 	t.Helper()
