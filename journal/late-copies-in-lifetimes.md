@@ -64,6 +64,7 @@ Now that holds only for a loser that has been carried, was once the winner, or p
 
 - **Ties with a corrected bound.** An amount that equals the bound is let go if the record has two such amounts, since one is normally the carried row. If that row has been corrected, two new ones each let the other go.
   The record can't show this. Carrying all ties would keep a row for each stretch of every subscription. The value stays right until a rebuild, and is flagged after it.
+  The test meets this in seed 4000469, the only failure in a search of up to 700 fresh seeds, of which a quarter have only the amounts 0 to 2.
 - **A `last_seen` keeps one runner-up.** Two corrections can uncover a third event that has expired.
 - A key with one event is flagged by a correction too, since the log doesn't say that nothing was forgotten.
 - A replica that counts a late copy in the seconds in which its log drops the winner may disagree with its own runs, until the key is loaded again or a peer's rescue arrives.
