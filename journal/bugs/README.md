@@ -16,11 +16,26 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A dead caller may get others' writes refused](0.4-B35-dead-caller-on-small-nodes.md)
 - [Dropping the longest feature didn't shorten the log](0.4-daily-2-dropped-feature-keeps-the-long-log.md)
 - [Under lasting overload, small nodes seemed to serve almost nothing](0.4-field-6-overload-with-little-memory-serves-almost-nothing.md)
-- [A correction with a later time goes unreported](0.4-pipes-12-later-correction-goes-unreported.md)
 - [With many shards, slightly slow syncs stalled everything but requests](0.4-slow-syncs-took-turns.md)
 - [Events that are loaded again and again grow dearer](0.4-stall-2-events-that-are-loaded-again-grow-dearer.md)
 - [An accepted loss holds back later features though its events have returned](0.4-waiver-2-waiver-outlasts-its-events-return.md)
 - [A drop's rounds can end early](0.4-waiver-4-a-drops-rounds-end-early.md)
+- [A proxy whose machine stood still gave up its whole backlog](0.6-callers-5-standstill-drops-an-earlier-backlog.md)
+- [A cluster that is restored from a standby's backup gets a gap that neither region has](0.6-copies-5-restore-of-a-standbys-backup-opens-a-closed-gap.md)
+- [After a change of features, a replica that is needed while it catches up stores nothing (open)](0.6-core-1-feature-change-stops-a-needed-replica.md)
+- [With one node down, a full disk and a restart leave the shard down (open)](0.6-core-2-full-disk-and-a-restart-leave-the-shard-down.md)
+- [A joined node that loses its disk never comes back, once the nodes in its `--join` have left (open)](0.6-core-3-emptied-joiner-never-finds-its-cluster.md)
+- [If a node fails while a rebooted one catches up, the shard stays down (open)](0.6-core-5-rebooted-replica-does-not-store-while-it-catches-up.md)
+- [After all clocks step back, every call is refused for about the length of the step (open)](0.6-leads-10-clocks-step-back-and-all-is-refused.md)
+- [A fork that is met while one shard is down stops the healthy shards (open)](0.6-leads-14-fork-in-an-outage-stops-healthy-shards.md)
+- [Last writes came back without their field if their log had lost its end](0.6-leads-20-last-writes-lose-a-field-with-the-logs-end.md)
+- [A lost history's map makes other nodes exit (open)](0.6-leads-22-nodes-exit-on-a-lost-map.md)
+- [A standby kept a hole from before its upgrade to 0.6 was finished](0.6-leads-4-standby-keeps-a-hole-from-before-the-finish.md)
+- [Behind a balancer that retries, a library raises a mistake for a stored event](0.6-libraries-mistake-behind-a-balancer.md)
+- [A leader that is short of CPU keeps the lead, and its healthy peers refuse events (open)](0.6-limits-6-starved-leader-gets-healthy-nodes-to-refuse.md)
+- [Above 16 nodes, a cut between two zones fails many of one zone's calls (open)](0.6-machines-1-replica-stays-aside-in-a-large-cluster.md)
+- [After a plain partition, a node logs that disks went back (open)](0.6-machines-3-cut-off-leader-claims-a-loss.md)
+- [A region that had just shortened `id_memory` could never be the standby again](0.6-tools-2-shortened-id-memory-bars-the-returning-region.md)
 - [Earlier retries use up an extreme's ranking (open)](extremes-earlier-retries-use-up-a-ranking.md)
 
 ## admin
@@ -37,6 +52,12 @@ A file whose name begins with a release was found in that release, or in the fix
 - [shards-7: while a shard retired, an erasure's preview counted its events twice](0.4-shards-7-erase-preview-doubles-in-a-shrink.md)
 - [One hung disk delayed every change of the map by 10 s](0.4-slow-2-one-hung-disk-delays-every-change.md)
 - [Nodes panicked once shard 0 had retired](0.4-tools-4-nodes-panic-once-shard-0-retires.md)
+- [`explain` said that a key had no events while its feature moved](0.6-data-5-explain-says-0-while-a-feature-moves.md)
+- [`explain --at` read the wrong operand while a feature was added](0.6-data-7-explain-at-mixes-up-features-as-one-is-added.md)
+- [`erase` slept through a step of the clocks](0.6-leads-13-erase-sleeps-through-a-step-of-the-clocks.md)
+- [Between `demote` and `promote`, `erase` exited 0 in the region that wasn't promoted](0.6-tools-3-erase-exits-0-beside-a-planned-switch.md)
+- [After `accept-loss`, an erasure missed the lost region's events that were dated ahead](0.6-tools-5-erasure-after-accept-loss-misses-events-dated-ahead.md)
+- [Programs of 0.6 couldn't match the new mark of `--every-field`](0.6-upgrade-1-old-proxy-brings-an-erased-card-back.md)
 - [A repeated `erase` returned while the first one's tombstone still took new events](erasure-a-repeated-erase-returned-early.md)
 - [Tools trusted one clock (operator-8, -9, -10, -11)](operator-8-to-11-tools-trusted-one-clock.md)
 - [Events that the cluster counted were in no export (s1-operator-2)](s1-operator-2-counted-events-in-no-export.md)
@@ -44,9 +65,20 @@ A file whose name begins with a release was found in that release, or in the fix
 - [s3-operator-1: replays during a slow erasure kept the identifier](s3-operator-1-replay-during-a-slow-erasure.md)
 - [s4-erase-4: the last erasure may lack room for its second tombstone (open, with the limit)](s4-erase-4-half-erased-at-the-limit.md)
 
+## admission
+
+- [One token's short timeouts got another token's events refused](0.6-history-1-short-timeouts-refuse-another-tokens-events.md)
+
+## audit
+
+- [An imported id of zeros failed every audit](0.6-guards-5-an-imported-id-of-zeros-fails-every-audit.md)
+
 ## backtest
 
 - [rules-1: a backtest's calendar windows ignored summer time before 2024](0.4-rules-1-calendar-before-2024.md)
+- [A backtest took the middle of an export for all of it](0.6-K14-part-of-an-export-without-notes.md)
+- [A backtest of an export with `--until` gave late events low values](0.6-data-4-backtest-of-an-export-until-counts-low.md)
+- [A backtest and `explain` let an event see its own carried copy](0.6-rules-3-backtest-sees-an-events-own-carried-copy.md)
 
 ## backup
 
@@ -127,10 +159,27 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A region on snapshots closed a real gap](0.4-vault-7-region-back-on-snapshots-closes-a-real-gap.md)
 - [An upgraded standby changed its calendar](0.4-vault-8-upgraded-standby-changes-its-calendar.md)
 - [A standby's `accept-loss` extended to later features](0.4-waiver-1-standby-drops-its-waiver.md)
+- [A returning region closed a lifetime's gap without its events](0.6-leads-1-returning-region-closes-a-lifetimes-gap.md)
+- [`promote --yes` skipped a lease that the backup named](0.6-leads-5-promotion-skips-a-lease-that-the-backup-names.md)
+- [A return on snapshots turned the lease off in both regions](0.6-leads-6-snapshots-turn-the-lease-off.md)
+- [A lifetime that was added later was wrong after a switch](0.6-operator-1-added-lifetime-is-wrong-after-a-switch.md)
+- [After a drill, a backup lacked its lifetimes' events](0.6-operator-2-backup-loses-lifetimes-after-a-drill.md)
+- [A standby that was behind took a `since` that its log didn't reach](0.6-operator-4-lagging-standby-takes-a-since-it-lacks.md)
+- [After a return to snapshots, the backup deleted a lifetime's history](0.6-operator-6-rollback-prunes-a-lifetimes-history.md)
+- [Adding a shard made the backup drop a lifetime's events](0.6-operator-7-resharding-drops-a-lifetime-from-the-backup.md)
+- [After a planned switch, `erase` didn't wait for the former region](0.6-operator-8-erasure-after-a-switch-skips-the-former-region.md)
+- [A round that began before the first lifetime dropped its history](0.6-record-1-round-prunes-a-new-lifetimes-history.md)
+- [Every hour, a backup stood still while it deleted files](0.6-tools-4-backup-stands-still-while-it-prunes.md)
+- [A rehearsal on a copy of the backup took the real cluster's lease](0.6-tools-8-rehearsal-on-a-copy-takes-the-real-lease.md)
+
+## balancers
+
+- [Behind nginx, a `refused` event was counted](0.6-clients-7-refused-behind-a-balancer-counts.md)
 
 ## check
 
 - [The fault test's checker excused too much](0.4-the-checker-excused-too-much.md)
+- [The load generator and the nodes disagreed on revisions](0.6-limits-5-load-and-nodes-disagree-on-revisions.md)
 
 ## client
 
@@ -139,7 +188,37 @@ A file whose name begins with a release was found in that release, or in the fix
 - [leads-5: a `clock_skew` refusal handed out the wrong clock's time](0.4-leads-5-clock-skew-reply-has-the-wrong-time.md)
 - [A wrong clock's stamp was still handed back with other failures](0.4-promises-2-wrong-clocks-stamp-still-handed-back.md)
 - [A cut-off node answered a read with no feature, and no flag](0.4-spare-1-cut-off-node-returns-no-feature.md)
+- [A proxy that had been paused gave up events whose stamps were right](0.6-callers-1-paused-proxy-drops-sound-stamps.md)
+- [A backlog of events with a 4 ms timeout expired on an idle cluster](0.6-callers-2-short-timeouts-stall-the-resends.md)
+- [A backlog expired while some live calls failed for a cause of their own](0.6-callers-3-failing-scorer-starves-the-resends.md)
+- [A new proxy stored the stamps of a wrong clock on nodes of 0.6](0.6-callers-4-new-proxy-on-old-nodes-stores-wrong-stamps.md)
+- [A resend gave a revision a stamp](0.6-clients-11-resend-stamps-a-revision.md)
+- [The proxy kept an event without features that a standby had refused](0.6-clients-14-proxy-keeps-what-a-standby-refused.md)
+- [The proxy gave up events that had a value flagged `erasing`](0.6-history-2-proxy-gives-up-events-that-touch-an-erasure.md)
+- [In an outage, a request with an undeclared name had the age 0](0.6-leads-16-recheck-gives-an-age-of-zero.md)
+- [A proxy whose machine had stood still resent events with too early a time](0.6-leads-8-frozen-proxy-resends-with-an-early-time.md)
+- [After all clocks stepped forward, a proxy kept no events](0.6-leads-9-proxy-drops-events-after-clocks-step-forward.md)
+- [The resends of forty proxies made most live calls fail](0.6-limits-2-resends-crowd-out-live-calls.md)
 - [s2-clients-3: after `features apply --no-wait`, a new field was called undeclared](s2-clients-3-announced-field-called-a-mistake.md)
+
+## clients
+
+- [A library failed most of each burst that followed ten quiet seconds](0.6-callers-6-bursts-outrun-a-librarys-dials.md)
+- [After a fork, Python's asyncio client gave one worker another's reply](0.6-clients-1-forked-asyncio-client-swaps-replies.md)
+- [A library raised a mistake for an event that it had stored](0.6-clients-13-mistake-for-a-stored-event.md)
+- [A library refused every call while its proxy drained](0.6-clients-15-libraries-shun-a-draining-server.md)
+- [Python's `close` could hang in a signal handler or a forked child](0.6-clients-2-python-close-deadlocks.md)
+- [Spoiled fields could keep an event from counting](0.6-clients-3-python-escapes-let-an-event-go-uncounted.md)
+- [After a scorer's machine had stood still, its events were dated in the past](0.6-clients-4-frozen-scorer-stamps-in-the-past.md)
+- [A library told its caller to retry with a wrong time](0.6-clients-5-late-reply-keeps-a-wrong-stamp.md)
+- [After a moment at its limit of threads, Java never connected again](0.6-clients-9-java-never-dials-again.md)
+- [Under gevent, Python's first call never returned](0.6-field-1-python-call-hangs-under-gevent.md)
+- [One silent name cost the TypeScript library its other address](0.6-field-6-one-silent-name-stops-the-typescript-library.md)
+- [Java tried only the first record of a name](0.6-field-8-java-tries-only-a-names-first-address.md)
+- [One hung greeting kept a library from an address for six seconds](0.6-libraries-hung-greeting-blocks-dials.md)
+- [`JSON.stringify` of a TypeScript reply dropped all its values](0.6-libraries-json-drops-values.md)
+- [The libraries left out the age of an `unavailable` value](0.6-libraries-unavailable-has-no-age.md)
+- [A read through a cut-off node said that a new feature was `absent`](0.6-ways-10-cut-off-read-says-absent.md)
 
 ## cluster
 
@@ -155,6 +234,7 @@ A file whose name begins with a release was found in that release, or in the fix
 
 ## compat
 
+- [One `features apply` stopped every proxy of the release before](0.6-operator-5-new-features-stop-old-proxies.md)
 - [Copies that were imported before the upgrade hide nothing in shorter windows (s1-counting-2)](s1-counting-2-upgrade-misses-imported-copies.md)
 
 ## consume
@@ -175,6 +255,10 @@ A file whose name begins with a release was found in that release, or in the fix
 
 ## control
 
+- [A cluster of an earlier release claimed every event since 1970](0.6-K3-a-lifetime-since-1970.md)
+- [`explain --event` blamed an expiry in a new cluster](0.6-field-12-explain-fails-for-lifetimes-after-a-move.md)
+- [A lifetime was `ok` across an open gap](0.6-rules-1-lifetime-is-ok-across-an-open-gap.md)
+- [The upgrade made a sound lifetime `unavailable`](0.6-upgrade-3-upgrade-flags-a-whole-lifetime.md)
 - [tools-2: shards waited for a node that "can be stopped"](tools-2-drained-node-still-needed.md)
 
 ## coordinator
@@ -193,6 +277,13 @@ A file whose name begins with a release was found in that release, or in the fix
 - [rules-3: with `exclude_current`, a value stayed `correcting` through every recompute](0.4-rules-3-correcting-outlasts-recompute.md)
 - [On crowded cores, an erasure held the stream until writes were refused](0.4-stall-1-an-erasure-holds-the-stream-on-crowded-cores.md)
 - [A late copy's reply went by the wrong copy while an erasure was corrected](0.5-late-copy-of-an-erased-winner.md)
+- [A second erasure didn't flag a key whose later copy was displaced](0.6-K12-second-erasure-misses-a-displaced-copy.md)
+- [The reply to a very old copy can have that copy's own amount](0.6-K4-reply-to-an-expired-event.md)
+- [A corrected lifetime max lacked its runner-up](0.6-leads-2-corrected-lifetime-max-lacks-its-runner-up.md)
+- [A key with only new events of an erased member was flagged](0.6-new-events-of-an-erased-member-were-flagged.md)
+- [An imported revision later changed a lifetime max](0.6-rules-4-imported-revision-later-changes-a-lifetime-max.md)
+- [A lifetime missed an event that is dated exactly 1970](0.6-rules-6-event-dated-1970-is-missed-by-a-lifetime.md)
+- [On a lean log, a reversal lost its card because that card had once been erased](0.6-rules-7-lean-log-drops-a-reversal-on-a-once-erased-card.md)
 - [K18 and storage-1: an extreme keeps a displaced copy, and its recount fills the RAM](K18-storage-1-displaced-extremes.md)
 - [K19: a replay after a day counts twice](K19-an-id-counts-twice.md)
 - [K28: nothing bounded the provisional runs](K28-provisional-runs-pile-up.md)
@@ -231,6 +322,9 @@ A file whose name begins with a release was found in that release, or in the fix
 
 ## export
 
+- [`export buckets` lost some keys and repeated others as a feature moved](0.6-data-6-bucket-export-loses-keys-as-a-feature-moves.md)
+- [An export gave no warning once the lease had ended](0.6-export-is-silent-after-the-lease.md)
+- [An export left out an event for its carried copy](0.6-rules-2-export-drops-an-event-for-its-carried-copy.md)
 - [An export that overlapped an erasure was half erased (operator-12)](operator-12-export-overlapped-an-erasure.md)
 - [A long export of buckets left rows out (operator-3)](operator-3-long-bucket-export.md)
 
@@ -259,6 +353,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [`outcome: != approved` counted the approvals](0.4-edges-1-negated-filter-counts-the-opposite.md)
 - [Lines that YAML joins made a filter that matches nothing](0.4-files-5-joined-filter-lines-match-nothing.md)
 - [A backup's feature file didn't parse if a name was `null`](0.4-keeper-2-backups-feature-file-does-not-parse.md)
+- [Two last values described different events](0.6-leads-21-last-values-of-two-events.md)
 
 ## files
 
@@ -271,6 +366,9 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Tests that asked less than they had](0.4-W6-W7-weakened-tests.md)
 - [A new member of the definitions split a cluster of two releases](0.4-again-1-expired-member-splits-a-mixed-cluster.md)
 - [A rollback test sometimes missed its bug](0.4-steady-1-rollback-test-missed-its-bug.md)
+- [An earlier release's export left out a lean log's gaps](0.6-leads-17-old-export-omits-a-lean-logs-gaps.md)
+- [An earlier release's consumer left derived fields out of late events](0.6-leads-18-old-consumer-skips-derived-fields.md)
+- [An earlier release's import left derived fields out](0.6-operator-3-old-import-skips-derived-fields.md)
 - [K12: a former cluster's write-ahead log was counted](K12-former-write-ahead-log.md)
 - [The control shard was slow to confirm a change](control-shard-slow-to-confirm.md)
 - [Tests that failed now and then](flaky-tests.md)
@@ -299,6 +397,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A promotion that a look had seen died with its command](0.4-a-seen-promotion-dies-with-its-command.md)
 - [`--follow` exited if it began in an outage](0.4-backup-8-follow-exits-in-an-outage.md)
 - [Retiring a shard extended an accepted loss to later features](0.4-daily-4-retirement-extends-an-accepted-loss.md)
+- [A correction with a later time goes unreported](0.4-pipes-12-later-correction-goes-unreported.md)
 - [After a power cut, one missing control node stopped every shard](0.4-regions-1-one-missing-node-stops-every-shard.md)
 - [With a backup of 0.4 still running, a restart stopped the region for good](0.4-regions-2-old-backup-never-ends-the-wait.md)
 - [Healthy shards waited while the backup retried a lost one](0.4-regions-3-look-waits-behind-a-lost-shard.md)
@@ -346,6 +445,14 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A backtest of half an export exited 0](0.4-tickets-4-backtest-of-a-part-of-an-export.md)
 - [upgrade-2: a restore that an earlier release began never ended](0.4-upgrade-2-interrupted-restore-never-ends.md)
 - [upgrade-3: a killed restore never ended from a copy of its file](0.4-upgrade-3-refetched-old-export-never-ends.md)
+- [An export of 0.6 brought an overstated `since` into a new cluster](0.6-copies-1-export-of-0.6-brings-an-overstated-since.md)
+- [An import from a pipe took a revision's number for an amount](0.6-data-11-pipe-takes-a-revision-for-an-amount.md)
+- [An import from an open pipe never noticed a break](0.6-data-8-open-pipe-never-notices-a-break.md)
+- [Old payments backdated a lifetime on logins](0.6-field-14-old-payments-backdate-a-login-lifetime.md)
+- [The first of several tables completed the history of all](0.6-first-table-completes-the-others.md)
+- [An import failed if a shard retired as it started](0.6-import-fails-if-a-shard-retires-at-its-start.md)
+- [A resumed import vouched for rows that it had left out](0.6-ways-7-resumed-import-vouches-for-rows-it-left-out.md)
+- [An import rejected a request's body that had a stamp](0.6-ways-9-import-rejects-a-body-with-a-stamp.md)
 - [A restore's gap began too late, ended too early, and was closed by a broken pipe (K13, K14, K15)](K13-K14-K15-the-gap-of-a-restore.md)
 - [An erased identifier returned with a restore (K37)](K37-erased-identifier-returns.md)
 - [K63: `import -` doesn't load rows as they arrive](K63-import-waits-for-its-pipe.md)
@@ -388,10 +495,15 @@ A file whose name begins with a release was found in that release, or in the fix
 
 ## inspect
 
+- [`explain` stated a reply that was never served, after earlier events were restored](0.6-tools-1-explain-states-a-reply-behind-restored-events.md)
 - [An old correction was outranked in every import (s2-operator-1)](s2-operator-1-old-correction-outranked-for-ever.md)
 
 ## intake
 
+- [An integer in a key took a rounded number](0.6-leads-15-rounded-integer-keys-share-a-counter.md)
+- [A longer feature let a live revision change a lifetime max](0.6-rules-8-longer-feature-lets-a-revision-change-a-lifetime-max.md)
+- [With a `same` first in the file, unconfirmed mistakes were reported](0.6-ways-1-same-first-skips-the-recheck.md)
+- [Oversized values filled the proxy's memory for resends](0.6-ways-6-oversized-values-crowd-out-resends.md)
 - [The upgrade stranded some emails and networks (K21)](K21-upgrade-stranded-keys.md)
 - [A read that crossed a change of features kept its old list (members-9)](members-9-upgraded-read-kept-its-list.md)
 - [s2-clients-4: the two cases of a Cherokee letter made two email keys](s2-clients-4-cherokee-emails.md)
@@ -405,16 +517,32 @@ A file whose name begins with a release was found in that release, or in the fix
 
 - [A partition that a remade topic gains goes by its former offset](0.4-pipes-14-gained-partition-keeps-a-former-offset.md)
 - [A slower consumer rewound the others' offsets](0.4-spark-1-slower-member-rewinds-offsets.md)
+- [A consumer waited for records that Kafka had lost](0.6-consumer-waits-for-a-lost-end.md)
+- [A consumer took a replay that 0.6 had begun for a lost end](0.6-copies-3-consumer-takes-a-replay-of-0.6-for-a-lost-end.md)
+- [One Kafka record's chosen window had the others set aside](0.6-data-1-one-records-window-sets-others-aside.md)
+- [A slow clock kept a group from going back](0.6-data-10-slow-clock-keeps-a-group-from-going-back.md)
+- [An offset without a trail hid a break](0.6-data-13-offset-without-a-trail-hides-a-break.md)
+- [A consumer that had missed 33 maps exited](0.6-data-2-consumer-exits-after-33-missed-maps.md)
+- [A consumer that went back missed that Kafka had lost a partition's end](0.6-data-9-going-back-skips-records-after-kafka-lost-its-end.md)
+- [A replay stepped over compacted records without a word](0.6-leads-3-replay-steps-over-compacted-records.md)
+- [A consumer exited if the cluster came back before Kafka](0.6-ways-3-consumer-exits-when-it-rejoins.md)
+- [A consumer trusted what it had read ahead, while compaction went on](0.6-ways-4-read-ahead-hides-compaction.md)
+- [After a break, a consumer of many partitions stalled](0.6-ways-8-consumer-stalls-after-a-break.md)
 
 ## link
 
 - [Two tests of links stalled their own links](0.4-link-tests-stalled-their-own-links.md)
+- [Starved clients dialled for ever, and `velocity load` never exited](0.6-clients-12-load-hangs-in-a-storm-of-dials.md)
 - [K71: the links' watch closed healthy connections on starved cores](K71-slow-links-were-closed.md)
 - [s4-clients-1: links stayed with a machine that was given up, after its name was repointed](s4-clients-1-repointed-name.md)
 
 ## machine
 
 - [K34: the default bound missed limits, and the collector's limit missed stacks](K34-limits-of-the-process.md)
+
+## main
+
+- [`erase --every-field` took a prefix or a domain from everybody's events](0.6-rules-5-every-field-erases-a-shared-prefix.md)
 
 ## membership
 
@@ -425,6 +553,7 @@ A file whose name begins with a release was found in that release, or in the fix
 
 - [On starved cores, an import still got requests refused](0.4-press-2-import-still-fails-requests.md)
 - [With a standby, a minority gave no stale values after 10 s](0.4-regions-5-minority-loses-stale-values.md)
+- [Each new map stopped a node's answers for half a second](0.6-growth-4-each-new-map-stalls-the-nodes.md)
 - [s3-moves-6: on full cores, a restart during an import flags answers (mostly fixed)](s3-moves-6-restart-on-full-cores.md)
 
 ## objects
@@ -446,6 +575,9 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A pool recovered from an abandoned map only if its owner saw to it](0.4-pool-never-replaced-itself.md)
 - [One node's lower role outlasted that node](0.4-role-of-the-last-welcome.md)
 - [A busy proxy turned read-only after a network fault](0.4-spare-2-proxy-turns-read-only.md)
+- [A call that was started from `Done` overflowed the stack](0.6-clients-6-restart-from-done-overflows-the-stack.md)
+- [The same overflow came when a client replaced its pool](0.6-leads-12-replaced-pool-overflows-the-stack.md)
+- [A consumer without a spare descriptor panicked](0.6-ways-5-consumer-panics-without-descriptors.md)
 - [clients-2, K62: a Go client kept an old map, old addresses and removed nodes](clients-2-K62-client-kept-old-news.md)
 - [clients-3: closing a Go client killed the caller's process](clients-3-close-overflowed-the-stack.md)
 - [clients-4: one goroutine's `Together` held every other call](clients-4-together-held-other-calls.md)
@@ -466,6 +598,8 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Offering shed events to every node fed an overload](0.4-relays-3-overload-stores-less-and-leaves-events-unknown.md)
 - [Where answers were slow, silent nodes still failed part of a burst](0.4-slow-4-two-silent-nodes-still-fail-part-of-a-batch.md)
 - [Quiet clients whose links all led to a cut-off zone stored nothing](0.4-threads-1-quiet-clients-stuck-on-one-zone.md)
+- [After an outage, quiet clients kept a link to every node](0.6-machines-2-clients-keep-a-link-to-every-node.md)
+- [Two nodes with wrong clocks made a proxy give up right stamps](0.6-nodes-with-wrong-clocks-dispute-stamps.md)
 
 ## rollout
 
@@ -475,10 +609,15 @@ A file whose name begins with a release was found in that release, or in the fix
 
 ## roundtrip
 
+- [An import didn't report some corrections without effect](0.6-K13-import-misses-corrections-without-effect.md)
+- [A history in whole seconds undid live revisions](0.6-field-10-history-in-whole-seconds-undoes-revisions.md)
+- [`explain` misdated a lifetime](0.6-field-13-explain-misdates-a-lifetime.md)
+- [After a planned switch and a restart, no backup could clear the new region's doubt](0.6-upgrade-5-promoted-region-stays-stale-after-a-restart.md)
 - [After a resharding, a row was outranked in every import](import-a-moved-key-stayed-outranked.md)
 
 ## runs
 
+- [A merge before the log had a time voided the earlier runs](0.6-merge-before-the-first-log-time-voids-keys.md)
 - [A damaged filter hid keys, and an unreadable one ended the node](K22-damaged-mapped-filters.md)
 - [A closed store still held the files that it was freeing](counters-a-closed-store-still-held-its-strays.md)
 - [Removing a file emptied its hard links](lead-removal-emptied-hard-links.md)
@@ -511,6 +650,8 @@ A file whose name begins with a release was found in that release, or in the fix
 - [`explain --at` refused a window of five events](0.4-slow-1-explain-at-refuses-a-window-of-five-events.md)
 - [A stopping proxy answered 500](0.4-stopping-proxy-answered-500.md)
 - [A cut-off node said that no key was busy, and the Go client asked it](0.4-top-through-a-cut-off-node.md)
+- [Idle connections kept new scorers and probes out of a proxy](0.6-field-17-idle-connections-fill-the-proxy.md)
+- [With TLS, nodes that an accepted risk had left out never learned it](0.6-record-2-tls-hides-that-a-shard-runs-twice.md)
 - [K23, K39: callers could take any amount of memory, and one token all of it](K23-K39-callers-memory.md)
 - [K24, clients-7: callers' connections shut out storage and other nodes](K24-clients-7-connections.md)
 - [Probes hung on a frozen file system (K32)](K32-probes-hung-on-a-frozen-disk.md)
@@ -623,6 +764,13 @@ A file whose name begins with a release was found in that release, or in the fix
 - [`explain --at` counted the replays of expired events](0.4-tools-2-explain-at-counts-replays-of-expired-events.md)
 - [Older copies still cast out intact nodes](0.4-twig-3-old-copies-still-cast-out-the-intact-majority.md)
 - [A node joined a resume that it knew to be short](0.5-histories-a-node-joined-a-resume-that-it-knew-to-be-short.md)
+- [A copy from two peers could join files of two histories](0.6-K9-a-copy-from-two-peers.md)
+- [A slow network made the proxy drop all that it had kept](0.6-clients-8-slow-welcome-drops-kept-events.md)
+- [A rebuilt node wrote an erased hash to its disk again](0.6-data-12-erased-hash-returns-from-the-leaders-memory.md)
+- [After an unrelated gap, a salvaged log opened none](0.6-leads-19-closed-gap-hides-a-salvaged-loss.md)
+- [An observer that restarted forgot its proof of a rollback](0.6-leads-7-observer-forgets-its-proof.md)
+- [One erasure a second got most of a moderate load refused](0.6-limits-4-an-erasure-a-second-collapses-a-cluster.md)
+- [`explain` stated a reply that was never served, after a late erasure](0.6-tools-7-explain-states-a-reply-behind-a-late-erasure.md)
 - [K1: a majority's disks go back to older copies, and their machines reboot](K1-older-disks-after-a-reboot.md)
 - [A restart forgot that the counters were in doubt](K10-doubt-forgotten.md)
 - [A coordinator that hadn't heard of a gap answered `ok` (K16)](K16-coordinator-missed-a-gap.md)
@@ -779,6 +927,10 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A test's server could lose its port](0.4-test-servers-lost-their-ports.md)
 - [0.3's export of an upgraded cluster had no erasures](0.4-upgrade-1-old-export-command-drops-erasures.md)
 - [Restoring a cluster's own backup left a hole without a gap](0.4-vault-1-own-restore-leaves-a-hole-without-a-gap.md)
+- [The libraries passed their deadline during a pause](0.6-K50-libraries-pass-their-deadline.md)
+- [Leads that didn't show](0.6-leads-that-did-not-show.md)
+- [Two messages blamed the wrong cause](0.6-two-messages-blamed-the-wrong-cause.md)
+- [A balancer's retry gave an event a second stamp, and its revisions had no effect](0.6-ways-2-balancer-retry-voids-revisions.md)
 - [A corrected import changed nothing, and exited 0 (K17)](K17-corrections-without-effect.md)
 - [K30 and K43 to K45: slow recovery from faults under load](K30-K43-K44-K45-faults-under-load.md)
 - [Different keys shared a counter (clients-1, user-2)](clients-1-keys-merge.md)
