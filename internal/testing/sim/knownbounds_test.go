@@ -1,0 +1,244 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/files"
+	"example.com/velocity/internal/replica/inspect"
+	"example.com/velocity/internal/storage/simfs"
+	"example.com/velocity/internal/storage/space"
+	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/testing/knownbug"
+	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
+)
+
+func TestKnownBugFailedWritesFillANearlyFullDiskWhileANodeIsDown(t *testing.T) {
+	t.Parallel()
+	w := busyWorld(t, 3, 1)
+	dead, full := w.machines[0], w.machines[1]
+	dead.kill()
+	defer dead.start()
+	defer w.leaveFree(simfs.Plenty, full)
+	w.leaveFree(space.Reserve-1, full)
+	w.Run(5 * time.Second)
+
+	before := rowsKept(t, full)
+	for range 10 {
+		w.traffic.record(w.callers[0])
+		w.Run(300 * time.Millisecond)
+	}
+	w.Run(5 * time.Second)
+	var broken error
+	if after := rowsKept(t, full); after > before {
+		broken = fmt.Errorf("a nearly full node's log grew from %d rows to %d", before, after)
+	}
+	knownbug.Shows(t, "failed writes fill a nearly full disk while a node is down", broken, "log grew")
+}
+
+func TestKnownBugANearlyFullNodeNeverHandsBackItsKeptLog(t *testing.T) {
+	t.Parallel()
+	w := settledWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Risks: true})
+	salvaged, _ := w.loseOnlyCopy()
+	salvaged.salvage()
+	salvaged.disk.SetFree(space.Reserve - 1) // as a new copy beside the kept log leaves it
+	salvaged.start()
+	w.mustAwait("the keeping of the log", salvaged.keepsEvents)
+
+	var broken error
+	if !w.await(func() bool { return !salvaged.keepsEvents() }) {
+		broken = errors.New("the log is still kept")
+	}
+	w.leaveFree(simfs.Plenty, salvaged)
+	w.bringAllBack()
+	w.awaitHandBacks() // so only room was lacking
+	knownbug.Shows(t, "a nearly full node never hands back its kept log", broken, "still kept")
+}
+
+func TestKnownBugABackfillLogsEveryEventAgainOnTheShardThatHasIt(t *testing.T) {
+	t.Parallel()
+	w := busyWorld(t, 3, 1)
+	w.Run(longestRequest)
+	before := rowsKept(t, w.machines[0])
+	w.operator.applyFeatures(w.operator.edited(func(f *feature.Feature) { f.By = slices.Repeat(f.By, 2) }))
+	w.mustAwait("the backfill", func() bool { return w.newestMap().Features.Backfilling })
+	w.operator.awaitRollout()
+
+	var broken error
+	if after := rowsKept(t, w.machines[0]); after > before*3/2 {
+		broken = fmt.Errorf("with no new event, the only shard's log grew from %d rows to %d", before, after)
+	}
+	knownbug.Shows(t, "a new feature adds a row to the log for every event", broken, "log grew")
+}
+
+func (w *world) importAll(t *testing.T, events [][]byte) {
+	t.Helper()
+	imported := false
+	w.traffic.importThen(w.machines[0], events, func(err error) { must.Succeed(t, err); imported = true })
+	w.mustAwait("the import", func() bool { return imported })
+	w.Run(3 * time.Second)
+}
+
+func TestKnownBugARetiringShardsEventsAreKeptForAWholeNewRetention(t *testing.T) {
+	t.Parallel()
+	expires := func(shards int) error {
+		g := newGuestHouse(t, 1) // which keeps its log for about 20 days
+		events, _ := g.plainEvents(100)
+		g.importAll(t, events)
+		g.pass(24 * time.Hour)
+		g.pass(17 * 24 * time.Hour)
+		g.operator.fixShards(shards)
+		g.mustAwait("the shard count", func() bool { return len(g.newestMap().Shards) == shards && g.resharded() })
+		for range 3 {
+			g.pass(5 * 24 * time.Hour)
+		}
+		left := 0
+		g.inspect(g.someReplica(0), func(v inspect.View) error {
+			return v.Rows(func(row *event.Row) error {
+				if strings.HasPrefix(string(row.Event.ID()), "bulk") {
+					left++
+				}
+				return nil
+			})
+		})
+		if left > 0 {
+			return fmt.Errorf("%d of the events are still in the log on day 33", left)
+		}
+		return nil
+	}
+	must.Succeed(t, expires(2))
+	knownbug.Shows(t, "retiring a shard restarts its events' retention", expires(1), "still in the log")
+}
+
+const (
+	wideMemory = 2 << 20
+	wideCopies = 100
+)
+
+// wideWorld returns one shard, on nodes of wideMemory. It has copies of the event "wide" that take twice that in all.
+func wideWorld(t *testing.T) *world {
+	needs.FullRun(t)
+	const labels = 45
+	usual := usualFeatures()
+	fields := slices.Clone(usual.Fields)
+	for i := range labels {
+		fields = append(fields, feature.Field{Name: fmt.Sprint("wide", i), Type: feature.Label})
+	}
+	defs := must.Get(feature.New(fields, unlinked(usual.Features), feature.DefaultIDMemory))
+	w := calm(t, newWorld(told(Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Memory: wideMemory, Risks: true}), defs))
+	w.gentle = false
+	var events [][]byte
+	for n := range wideCopies {
+		b := new(event.Builder)
+		b.SetIdentifier(0, w.hash("wide"))
+		for i := range labels {
+			label := make([]byte, 1000)
+			for at := range label {
+				label[at] = byte('a' + w.rng.IntN(26))
+			}
+			b.SetLabel(uint8(len(usual.Fields)+i), string(label))
+		}
+		events = append(events, b.Append(nil, w.hasher, event.Head{ID: "wide", Time: w.Wall() - int64(n), Version: defs.Version}))
+	}
+	w.importAll(t, events)
+	return w
+}
+
+func overWideMemory(bytes int) error {
+	if bytes > wideMemory {
+		return fmt.Errorf("it holds %d KiB of events at once, on a node of %d", bytes>>10, wideMemory>>10)
+	}
+	return nil
+}
+
+func TestKnownBugAnEventsExplanationHoldsAllItsCopiesWhateverTheirSize(t *testing.T) {
+	t.Parallel()
+	w := wideWorld(t)
+	query := inspect.WholeQuery{IDs: []event.Hash{w.hasher.ID([]byte("wide"))}, Key: new(event.Builder).Append(nil, w.hasher, event.Head{})}
+	held := 0
+	must.Succeed(t, withView(w.someReplica(0), func(v inspect.View) error {
+		copies, err := v.Whole(t.Context(), query)
+		for _, c := range copies {
+			held += len(c.Encoded)
+		}
+		return err
+	}))
+	knownbug.Shows(t, "explain --event passes the bound on memory", overWideMemory(held), "at once")
+}
+
+func TestKnownBugAStepOfAHandBackHoldsItsRowsWhateverTheirSize(t *testing.T) {
+	t.Parallel()
+	const stepRows = 4096 // as in package node
+	w := wideWorld(t)
+	m := w.machines[2]
+	m.salvage()
+	defer w.awaitHandBacks()
+	defer m.start()
+	kept := dataDir + "/shards/kept/"
+	names := slices.DeleteFunc(must.Get(m.disk.List(kept)), files.OfControlShard)
+	disk := m.disk.Clone()
+	remains := must.Get(replica.OpenRemains(kept+names[0], func(host.Priority) vfs.FS { return disk }, w.hasher))
+	held := 0
+	must.Get(remains.Read(1, stepRows, w.newestMap().Features, func(_ uint64, _ int64, row *event.Row) error {
+		held += len(row.Event.Bytes())
+		return nil
+	}))
+	knownbug.Shows(t, "handing back large events passes the bound on memory", overWideMemory(held), "at once")
+}
+
+// shardBytes returns the size of the files of a machine's shards, kept logs included.
+func (m *machine) shardBytes() (bytes int64) {
+	for _, path := range m.disk.Files(dataDir + "/shards") {
+		file := must.Get(m.disk.Open(path))
+		bytes += must.Get(file.Size())
+		_ = file.Close() // it was only measured
+	}
+	return bytes
+}
+
+func TestKnownBugAKeptLogLeavesNoRoomForItsShardsResume(t *testing.T) {
+	t.Parallel()
+	resumes := func(diskInLogs float64) error {
+		w := wideWorld(t)
+		dead, whole, damaged := w.machines[0], w.machines[1], w.machines[2]
+		dead.kill()
+		damaged.kill()
+		w.Run(3 * time.Second)
+		capacity := int64(diskInLogs * float64(damaged.shardBytes()))
+		must.Succeed(t, damaged.disk.FlipByte(dataDir+"/shards/0/log/MANIFEST", 20))
+		damaged.start()
+		w.mustAwait("the keeping of the log", damaged.keepsEvents)
+		for _, m := range w.machines {
+			m.debts = nil
+		}
+		stop, measuredAt := w.operator.keepAccepting(), 0
+		resumed := w.RunUntil(func() bool {
+			if damaged.disk.Ops() != measuredAt {
+				damaged.disk.SetFull(damaged.shardBytes() > capacity)
+				measuredAt = damaged.disk.Ops()
+			}
+			return whole.serves() && damaged.serves()
+		}, 20*time.Second)
+		var broken error
+		if !resumed {
+			broken = fmt.Errorf("the shard is down, and the log is still kept: %t", damaged.keepsEvents())
+		}
+		damaged.disk.SetFull(false)
+		w.mustAwait("the resume", whole.serves)
+		stop()
+		dead.start()
+		w.awaitHandBacks()
+		return broken
+	}
+	must.Succeed(t, resumes(4))
+	knownbug.Shows(t, "a kept log leaves no room for its shard's resume", resumes(1.5), "still kept: true")
+}
