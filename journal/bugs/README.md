@@ -25,13 +25,32 @@ A file whose name begins with a release was found in that release, or in the fix
 - [After a change of features, a replica that is needed while it catches up stores nothing (open)](0.6-core-1-feature-change-stops-a-needed-replica.md)
 - [With one node down, a full disk and a restart leave the shard down (open)](0.6-core-2-full-disk-and-a-restart-leave-the-shard-down.md)
 - [A joined node that loses its disk never comes back, once the nodes in its `--join` have left (open)](0.6-core-3-emptied-joiner-never-finds-its-cluster.md)
+- [A salvaged node whose disk is over half full may never hand its events back](0.6-core-4-salvage-fills-the-disk-and-never-hands-back.md)
 - [If a node fails while a rebooted one catches up, the shard stays down (open)](0.6-core-5-rebooted-replica-does-not-store-while-it-catches-up.md)
+- [Handing back a kept log of large events takes a node past its `--memory`](0.6-core-6-hand-back-of-wide-events-passes-the-memory-bound.md)
+- [`features apply` can refuse what `features show` prints](0.6-data-3-shown-features-cannot-be-applied.md)
+- [No alert pages when every node is down](0.6-field-3-no-page-when-every-node-is-down.md)
+- [A few bad values can page the operator of a healthy cluster](0.6-field-4-a-few-bad-values-page-through-a-proxy.md)
+- [Repeated recoveries multiply the log and the backup](0.6-growth-1-risk-and-restore-multiply-rows.md)
+- [Retiring a shard restarts its events' retention](0.6-growth-2-rotating-nodes-keeps-events-for-ever.md)
+- [With lifetime features, a busy shard's log may never expire](0.6-growth-3-carrying-falls-behind.md)
+- [A new feature with a long window makes the log much larger](0.6-growth-5-one-new-feature-adds-half-the-log.md)
+- [Very many shards take a small node past its `--memory`](0.6-growth-6-many-shards-pass-the-memory-bound.md)
+- [A small feature file with nested aliases can exhaust the nodes' memory](0.6-guards-1-small-feature-file-exhausts-the-nodes-memory.md)
+- [`features show` prints a file that `features apply` refuses](0.6-guards-2-features-show-prints-a-file-that-apply-refuses.md)
+- [With many features, large batches take a small node past its `--memory`](0.6-guards-3-batches-of-three-tokens-pass-the-memory-bound.md)
+- [`explain --event` on an id with many large copies takes a node past its `--memory`](0.6-guards-4-explain-event-passes-the-memory-bound.md)
+- [`features apply --if-version` is logged without its path](0.6-guards-6-apply-if-version-is-logged-as-unknown.md)
+- [gRPC streams of large events take a node past its `--memory`](0.6-guards-7-grpc-streams-of-large-events-pass-the-memory-bound.md)
 - [After all clocks step back, every call is refused for about the length of the step (open)](0.6-leads-10-clocks-step-back-and-all-is-refused.md)
+- [A damaged log can leave no room for its shard to resume](0.6-leads-11-kept-log-leaves-no-room-for-the-resume.md)
 - [A fork that is met while one shard is down stops the healthy shards (open)](0.6-leads-14-fork-in-an-outage-stops-healthy-shards.md)
 - [Last writes came back without their field if their log had lost its end](0.6-leads-20-last-writes-lose-a-field-with-the-logs-end.md)
 - [A lost history's map makes other nodes exit (open)](0.6-leads-22-nodes-exit-on-a-lost-map.md)
 - [A standby kept a hole from before its upgrade to 0.6 was finished](0.6-leads-4-standby-keeps-a-hole-from-before-the-finish.md)
 - [Behind a balancer that retries, a library raises a mistake for a stored event](0.6-libraries-mistake-behind-a-balancer.md)
+- [While one node is down, failed writes fill another's nearly full disk](0.6-limits-1-nearly-full-disk-is-filled.md)
+- [With many groups, a node that returns can take four times its `--memory`](0.6-limits-3-returning-node-passes-its-memory.md)
 - [A leader that is short of CPU keeps the lead, and its healthy peers refuse events (open)](0.6-limits-6-starved-leader-gets-healthy-nodes-to-refuse.md)
 - [Above 16 nodes, a cut between two zones fails many of one zone's calls (open)](0.6-machines-1-replica-stays-aside-in-a-large-cluster.md)
 - [After a plain partition, a node logs that disks went back (open)](0.6-machines-3-cut-off-leader-claims-a-loss.md)
