@@ -31,6 +31,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [`features apply` can refuse what `features show` prints](0.6-data-3-shown-features-cannot-be-applied.md)
 - [No alert pages when every node is down](0.6-field-3-no-page-when-every-node-is-down.md)
 - [A few bad values can page the operator of a healthy cluster](0.6-field-4-a-few-bad-values-page-through-a-proxy.md)
+- [`last` features whose `by` is in another order describe different events (open)](0.6-final-2-last-values-with-by-in-another-order.md)
 - [Repeated recoveries multiply the log and the backup](0.6-growth-1-risk-and-restore-multiply-rows.md)
 - [Retiring a shard restarts its events' retention](0.6-growth-2-rotating-nodes-keeps-events-for-ever.md)
 - [With lifetime features, a busy shard's log may never expire](0.6-growth-3-carrying-falls-behind.md)
@@ -786,6 +787,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A copy from two peers could join files of two histories](0.6-K9-a-copy-from-two-peers.md)
 - [A slow network made the proxy drop all that it had kept](0.6-clients-8-slow-welcome-drops-kept-events.md)
 - [A rebuilt node wrote an erased hash to its disk again](0.6-data-12-erased-hash-returns-from-the-leaders-memory.md)
+- [While erasures kept coming, adding a shard never ended](0.6-final-1-steady-erasures-stop-a-resharding.md)
 - [After an unrelated gap, a salvaged log opened none](0.6-leads-19-closed-gap-hides-a-salvaged-loss.md)
 - [An observer that restarted forgot its proof of a rollback](0.6-leads-7-observer-forgets-its-proof.md)
 - [One erasure a second got most of a moderate load refused](0.6-limits-4-an-erasure-a-second-collapses-a-cluster.md)
@@ -948,6 +950,8 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Restoring a cluster's own backup left a hole without a gap](0.4-vault-1-own-restore-leaves-a-hole-without-a-gap.md)
 - [The libraries passed their deadline during a pause](0.6-K50-libraries-pass-their-deadline.md)
 - [Leads that didn't show](0.6-leads-that-did-not-show.md)
+- [With TLS, a node that was removed while paused stayed ready](0.6-record-3-removed-node-stays-ready-with-tls.md)
+- [A slow round of a backup pruned a new lifetime's imported history](0.6-tools-6-backup-round-prunes-a-lifetimes-imported-history.md)
 - [Two messages blamed the wrong cause](0.6-two-messages-blamed-the-wrong-cause.md)
 - [A balancer's retry gave an event a second stamp, and its revisions had no effect](0.6-ways-2-balancer-retry-voids-revisions.md)
 - [A corrected import changed nothing, and exited 0 (K17)](K17-corrections-without-effect.md)

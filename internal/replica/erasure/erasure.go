@@ -33,6 +33,7 @@ type Eraser struct {
 	publishedAt time.Duration
 	flagged     *event.Erasures // those that the counters haven't been amended for, or nil
 	drain       drain
+	awaited     *event.Sequence // by CaughtUp
 
 	// Each opening of the files has new ones.
 	finder    *finder
@@ -152,6 +153,17 @@ func (r *Eraser) NoteErased(index uint64) (changed bool) {
 func (r *Eraser) Finished() bool {
 	m := r.Node.Map()
 	return r.flagged == nil && m.HasTombstones() && m.Tombstones.Within(r.state.sequence)
+}
+
+// CaughtUp is Finished for the tombstones that the map had when it was first called, since more may never stop coming.
+func (r *Eraser) CaughtUp() bool {
+	m := r.Node.Map()
+	if !m.HasTombstones() {
+		return false
+	} else if r.awaited == nil || !m.Tombstones.Reaches(r.awaited.Place()) {
+		r.awaited = new(m.Tombstones)
+	}
+	return r.awaited.Within(r.state.sequence.First(r.Amended))
 }
 
 // Status counts the map's tombstones, from the oldest, that have reached each stage on a replica.

@@ -109,7 +109,7 @@ func (r *Rollout) mayEndStep() bool {
 	if r.pursues() && !r.replayerOf(replayedStep).pursuit.level {
 		return false
 	}
-	return r.replica.DeliveredThrough(r.backfill.End) && (!r.isNew() || r.replica.ErasuresFinished() && !r.Counters.Skimming())
+	return r.replica.DeliveredThrough(r.backfill.End) && (!r.isNew() || r.replica.ErasuresCaughtUp() && !r.Counters.Skimming())
 }
 
 // isNew reports that the shard is being sent its first keys, and that no call knows of it yet.

@@ -71,7 +71,7 @@ type Leader interface {
 type Replica interface {
 	// DeliveredThrough reports to a leader that every other shard has its share of the rows up to an entry.
 	DeliveredThrough(index uint64) bool
-	ErasuresFinished() bool
+	ErasuresCaughtUp() bool
 }
 
 // New returns a Rollout. Its owner loads and saves the document and the backfill, and only the Rollout changes them.

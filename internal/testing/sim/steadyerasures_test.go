@@ -111,3 +111,21 @@ func TestErasuresLeaveTheDisksWhileMoreKeepComing(t *testing.T) {
 	}
 	x.end()
 }
+
+func TestAShardIsAddedWhileErasuresKeepComing(t *testing.T) {
+	t.Parallel()
+	x := &trickle{erasure: newErasure(calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Reshards: true}))}
+	x.gentle = false
+	added := func() bool { return len(x.newestMap().Shards) == 2 && x.resharded() }
+	for end, asked := x.Now()+time.Minute, false; !added() && x.Now() < end; x.Run(time.Second / 10) {
+		x.list = slices.Concat(x.list, x.strangers(1))
+		if x.eraseABatchOf(x.list); !asked {
+			x.operator.fixShards(2)
+			asked = true
+		}
+	}
+	if !added() {
+		t.Errorf("after %d erasures, the map is %s", x.list.Len(), x.newestMap().Encode())
+	}
+	x.end()
+}
