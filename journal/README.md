@@ -312,3 +312,4 @@ Where an entry speaks of a tester, a reader or a review, that was a model which 
 | [earlier-programs](earlier-programs.md) | One check refuses an earlier release's commands, and 0.5 is retired |
 | [assumptions-again](assumptions-again.md) | Each limit was read once more, and two gave way in part |
 | [cost-of-the-fixes-to-0.6](cost-of-the-fixes-to-0.6.md) | The request path, timed in turn with 0.6 |
+| [second-readings-0.7](second-readings-0.7.md) | What a second reader found in the tests that 0.7 changed |
