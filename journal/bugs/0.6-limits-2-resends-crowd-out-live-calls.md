@@ -8,6 +8,8 @@
 
 **Fix.** [A pace that begins slowly and halves](../pacing-resends.md).
 
+**After the fix,** the script saw 94% to 100% of live calls `ok`, on 32 cores with a load average near 60. At a load near 150 it still reported the bug. We haven't run it on a quiet machine.
+
 **Cost.** A backlog drains more slowly while over 1% of live calls fail for any reason.
 
 **Tests.** `client.ManyBacklogsDrainWhileLiveCallsSucceed` and `client.ResendsKeepUpWithAFewSteadyFailures`.

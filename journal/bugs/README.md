@@ -32,6 +32,8 @@ A file whose name begins with a release was found in that release, or in the fix
 - [No alert pages when every node is down](0.6-field-3-no-page-when-every-node-is-down.md)
 - [A few bad values can page the operator of a healthy cluster](0.6-field-4-a-few-bad-values-page-through-a-proxy.md)
 - [`last` features whose `by` is in another order describe different events (open)](0.6-final-2-last-values-with-by-in-another-order.md)
+- [While erasures keep coming, no erased hash leaves the disks](0.6-final-4-steady-erasures-starve-the-sweep.md)
+- [While erasures keep coming, one shard's corrections keep the others waiting](0.6-final-5-steady-erasures-starve-the-other-shards.md)
 - [Repeated recoveries multiply the log and the backup](0.6-growth-1-risk-and-restore-multiply-rows.md)
 - [Retiring a shard restarts its events' retention](0.6-growth-2-rotating-nodes-keeps-events-for-ever.md)
 - [With lifetime features, a busy shard's log may never expire](0.6-growth-3-carrying-falls-behind.md)
@@ -788,6 +790,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A slow network made the proxy drop all that it had kept](0.6-clients-8-slow-welcome-drops-kept-events.md)
 - [A rebuilt node wrote an erased hash to its disk again](0.6-data-12-erased-hash-returns-from-the-leaders-memory.md)
 - [While erasures kept coming, adding a shard never ended](0.6-final-1-steady-erasures-stop-a-resharding.md)
+- [A node that had lost its disk was never ready while erasures kept coming](0.6-final-3-emptied-node-is-never-ready-beside-erasures.md)
 - [After an unrelated gap, a salvaged log opened none](0.6-leads-19-closed-gap-hides-a-salvaged-loss.md)
 - [An observer that restarted forgot its proof of a rollback](0.6-leads-7-observer-forgets-its-proof.md)
 - [One erasure a second got most of a moderate load refused](0.6-limits-4-an-erasure-a-second-collapses-a-cluster.md)
@@ -949,6 +952,8 @@ A file whose name begins with a release was found in that release, or in the fix
 - [0.3's export of an upgraded cluster had no erasures](0.4-upgrade-1-old-export-command-drops-erasures.md)
 - [Restoring a cluster's own backup left a hole without a gap](0.4-vault-1-own-restore-leaves-a-hole-without-a-gap.md)
 - [The libraries passed their deadline during a pause](0.6-K50-libraries-pass-their-deadline.md)
+- [The upgrade flagged a lifetime whose gap the windows had passed](0.6-copies-2-upgrade-makes-an-ok-lifetime-unavailable.md)
+- [An export of a promoted standby of 0.6 brought its overstated `since` along](0.6-copies-4-export-of-0.6-keeps-a-promoted-standbys-since.md)
 - [Leads that didn't show](0.6-leads-that-did-not-show.md)
 - [With TLS, a node that was removed while paused stayed ready](0.6-record-3-removed-node-stays-ready-with-tls.md)
 - [A slow round of a backup pruned a new lifetime's imported history](0.6-tools-6-backup-round-prunes-a-lifetimes-imported-history.md)

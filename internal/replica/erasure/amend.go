@@ -1,13 +1,18 @@
 package erasure
 
-import "example.com/velocity/internal/storage/space"
+import (
+	"cmp"
+
+	"example.com/velocity/internal/storage/space"
+)
 
 // An amender has the counters corrected for new tombstones. One of a node's replicas does so at a time.
 type amender struct {
 	busy    bool
 	release func() // gives back its last lease on the node's long job
-	// inherits is set from an empty log until the replica serves with every tombstone amended. It then waits for no turn.
-	inherits bool
+	// inherits is set from an empty log until the replica has amended for the inherited tombstones. It then waits for no turn.
+	inherits  bool
+	inherited int // so many did it have when it began to serve
 }
 
 // giveUpTurn lets another of the node's replicas begin. It may be repeated.
@@ -20,7 +25,10 @@ func (a *amender) giveUpTurn() {
 // amendIfDue takes all the tombstones that are waiting.
 func (r *Eraser) amendIfDue() {
 	a, open := r.amender, r.Files
-	a.inherits = a.inherits && (r.flagged != nil || !r.member.Serving())
+	if a.inherits && r.member.Serving() {
+		a.inherited = cmp.Or(a.inherited, r.state.sequence.Len())
+		a.inherits = r.flagged != nil && r.Amended < a.inherited
+	}
 	if r.flagged == nil || a.busy || r.Applied < r.state.Index {
 		return
 	}

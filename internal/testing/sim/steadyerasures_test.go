@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/testing/knownbug"
 )
 
 // A trickle is erasures that come one at a time, while a caller reads a device that none of them concerns.
@@ -128,4 +130,63 @@ func TestAShardIsAddedWhileErasuresKeepComing(t *testing.T) {
 		t.Errorf("after %d erasures, the map is %s", x.list.Len(), x.newestMap().Encode())
 	}
 	x.end()
+}
+
+// eraseUntil has erasures come faster than they are amended for, until done holds or two minutes have passed.
+func (x *trickle) eraseUntil(done func() bool) bool {
+	x.gentle = false
+	for _, m := range x.machines {
+		m.host.Delay(host.Stream, 2*time.Second)
+	}
+	for end := x.Now() + 2*time.Minute; !done() && x.Now() < end; x.Run(time.Second / 4) {
+		x.list = slices.Concat(x.list, x.strangers(1))
+		x.eraseABatchOf(x.list)
+	}
+	return done()
+}
+
+// hurry takes back the delay of eraseUntil, and waits for the sweeps.
+func (x *trickle) hurry() {
+	for _, m := range x.machines {
+		m.host.Delay(host.Stream, 0)
+	}
+	x.awaitOffDisk()
+}
+
+func TestAnEmptiedNodeGetsReadyWhileErasuresKeepComing(t *testing.T) {
+	t.Parallel()
+	x := &trickle{erasure: newErasure(calmWorld(t, 3, 1))}
+	x.eraseUntil(func() bool { return x.someReplica(0).Erasures().Logged > 10 })
+	emptied := x.machines[0]
+	emptied.loseDisk()
+	if !x.eraseUntil(func() bool { r := emptied.node.Replica(0); return r != nil && r.Ready() }) {
+		t.Errorf("after %d erasures, its status is %+v", x.list.Len(), emptied.status())
+	}
+	x.hurry()
+}
+
+func TestKnownBugAmendmentsThatFollowEachOtherKeepTheSweepWaiting(t *testing.T) {
+	t.Parallel()
+	x := &trickle{erasure: newErasure(calmWorld(t, 3, 1))}
+	status := x.someReplica(0).Erasures
+	var broken error
+	if !x.eraseUntil(func() bool { return status().Swept > 0 }) {
+		broken = fmt.Errorf("%d are in effect, and none is swept", status().Logged)
+	}
+	knownbug.Shows(t, "steady erasures starve the sweep", broken, `^\d\d+ are in effect`)
+	x.hurry()
+}
+
+func TestKnownBugAmendmentsThatFollowEachOtherKeepAnotherShardWaiting(t *testing.T) {
+	t.Parallel()
+	x := &trickle{erasure: newErasure(calmWorld(t, 3, 2))}
+	x.eraseUntil(func() bool { return false })
+	node := x.machines[0].node
+	one, other := node.Replica(0).Status().Counts.Recomputes, node.Replica(1).Status().Counts.Recomputes
+	var broken error
+	if few, many := min(one, other), max(one, other); many > 3*few {
+		broken = fmt.Errorf("one shard has recounted %d times, and the other only %d", many, few)
+	}
+	knownbug.Shows(t, "steady erasures starve the other shards", broken, "the other only")
+	x.hurry()
 }
