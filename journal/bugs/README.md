@@ -191,6 +191,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Adding a shard made the backup drop a lifetime's events](0.6-operator-7-resharding-drops-a-lifetime-from-the-backup.md)
 - [After a planned switch, `erase` didn't wait for the former region](0.6-operator-8-erasure-after-a-switch-skips-the-former-region.md)
 - [A round that began before the first lifetime dropped its history](0.6-record-1-round-prunes-a-new-lifetimes-history.md)
+- [A region that stepped down with an open gap kept too early a `since`](0.6-seeds-1-region-steps-down-with-an-open-gap.md)
 - [Every hour, a backup stood still while it deleted files](0.6-tools-4-backup-stands-still-while-it-prunes.md)
 - [A rehearsal on a copy of the backup took the real cluster's lease](0.6-tools-8-rehearsal-on-a-copy-takes-the-real-lease.md)
 

@@ -86,6 +86,18 @@ func (t *Table) ReliesUntil(self string, s *Source) int64 {
 	return t.GapsEnd()
 }
 
+// ReliesFrom returns the time from which a standby relies on the source that it follows. That includes the gaps which only the
+// standby has, since the source's backup may close them.
+func (t *Table) ReliesFrom(s *Source) int64 {
+	from := t.Standby.AsOf
+	for _, g := range t.Gaps {
+		if g.Open() && t.IsOfPromotion(g) && !s.Table.GapOf(g.Cluster).Open() {
+			from = min(from, g.AsOf)
+		}
+	}
+	return from
+}
+
 // GapEndOf returns the End of another cluster's gap, or zero unless that is open.
 func (t *Table) GapEndOf(cluster string) int64 {
 	if g := t.findGap(cluster); g != nil && g.Open() {

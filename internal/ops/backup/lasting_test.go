@@ -154,22 +154,27 @@ func (r *regions) moveKeys(s *site) {
 // neededRows judges as package carry does. It keeps a copy that would be its key's value, but a loser only if that has been carried,
 // or came before its winner. It also keeps the winner over a loser that is kept, or that is logged later.
 func (s *site) neededRows(f *feature.Feature, log []historytest.Entry, settledBefore int64) (needed []int) {
-	first, last := map[fact]int{}, map[fact]int{}
+	first, last, lastCarried := map[fact]int{}, map[fact]int{}, map[fact]int{}
 	for i, entry := range log {
 		if c, counts := s.countedFact(f, entry); counts {
 			if _, seen := first[c]; !seen {
 				first[c] = i
 			}
-			last[c] = i
+			if last[c] = i; decoded(entry).IsCarried() {
+				lastCarried[c] = i
+			}
 		}
 	}
 	settled, winners := s.values(f, settledBefore), s.winners(f)
 	for c, i := range last {
 		best, found := settled[c.key]
 		winner, mayBeValue := winners[c.id], !found || c.score >= best.score
-		if mayBeValue && (c == winner || decoded(log[i]).IsCarried() || first[c] < first[winner]) {
+		switch carried, wasCarried := lastCarried[c]; {
+		case mayBeValue && (c == winner || first[c] < first[winner]):
 			needed = append(needed, i, last[winner])
-		} else if i > last[winner] {
+		case mayBeValue && wasCarried: // a later row that wasn't carried can't stand for that one
+			needed = append(needed, carried, last[winner])
+		case i > last[winner]:
 			needed = append(needed, last[winner])
 		}
 	}
@@ -239,6 +244,8 @@ type lasting struct {
 	filled map[*site]map[string]bool
 	seen   map[*site]map[fact]bool // the copies that each log has had, by id and time
 
+	corrected map[fact]bool // copies that lost after they were carried
+
 	rules   int     // how many lifetime features it may have
 	stopped [4]bool // of allCommands
 
@@ -248,6 +255,7 @@ type lasting struct {
 
 func newLasting(p *pair, header string, features ...string) *lasting {
 	l := &lasting{pair: p, header: header, blank: newRegions(p.t, 2).sites[1], filled: map[*site]map[string]bool{}, seen: map[*site]map[fact]bool{}}
+	l.corrected = map[fact]bool{}
 	l.blank.Map.ID, l.blankMap = "blank", l.blank.Map
 	p.active.Map.Features, p.afterStep = l.definitions(features...).WithFounding(p.now()), l.check
 	return l
@@ -317,6 +325,7 @@ func (l *lasting) erase(card int) {
 }
 
 // acceptLoss excuses the copies that the active region never had, or has let go without counting them.
+// It also excuses those within a feature's gap that came back without a field which the feature reads.
 func (l *lasting) acceptLoss() {
 	l.runShards(l.active)
 	for _, c := range l.copies {
@@ -328,8 +337,26 @@ func (l *lasting) acceptLoss() {
 		for _, c := range l.lackedBy(l.active, f, math.MaxInt64) {
 			c.lostAt = l.now()
 		}
+		for _, c := range l.copies {
+			if c.time < f.WholeFrom && l.hasOnlyWithoutFields(f, c) {
+				c.lostAt = l.now()
+			}
+		}
 	}
 	l.acceptAndForgetLoss()
+}
+
+// hasOnlyWithoutFields reports that the active region has rows of a copy, and that each lacks a field which a feature reads.
+func (l *lasting) hasOnlyWithoutFields(f *feature.Feature, c *sentCopy) (has bool) {
+	id := l.idOf(c)
+	for _, entry := range l.active.Entries() {
+		if e := decoded(entry); e.Time == c.time && e.Copy.ID() == id && f.Takes(e.Type) {
+			if has = true; f.Lacks(e) == 0 {
+				return false
+			}
+		}
+	}
+	return has
 }
 
 func (l *lasting) idOf(c *sentCopy) event.Hash {
@@ -383,6 +410,24 @@ func (l *lasting) lackedBy(s *site, f *feature.Feature, hasUntil int64) (lacked 
 	return lacked
 }
 
+// isCorrecting reports that a real shard would flag a key: it may have forgotten a score for a carried copy, which has lost since.
+// A loser that was only ever carried with its winner flags nothing.
+func (l *lasting) isCorrecting(s *site, f *feature.Feature, key event.Hash, forgotten int64) bool {
+	carried := map[fact]bool{}
+	for _, entry := range s.Entries() {
+		if c, counts := s.countedFact(f, entry); counts && c.key == key && decoded(entry).IsCarried() {
+			carried[c] = true
+		}
+	}
+	winners := s.winners(f)
+	for c := range carried {
+		if l.corrected[c] = l.corrected[c] || !carried[winners[c.id]]; l.corrected[c] && c != winners[c.id] && c.score >= forgotten {
+			return f.Carried != nil
+		}
+	}
+	return false
+}
+
 func (l *lasting) check() {
 	for _, s := range l.sites {
 		if s == l.active || s.Map.Coverage.Standby != nil {
@@ -400,7 +445,9 @@ func (l *lasting) checkValues(s *site) {
 		}
 		hasUntil := s.Map.Coverage.HasUntil(f.Since())
 		for _, c := range l.lackedBy(s, f, hasUntil) {
-			l.fail(fmt.Sprintf("at %d, %s of %s has every event since %d, but lacks %+v", l.now(), f.Name, s.Map.ID, f.Since(), *c))
+			if !l.isCorrecting(s, f, l.identifier(keyFieldOf(f), c), c.amount) {
+				l.fail(fmt.Sprintf("at %d, %s of %s has every event since %d, but lacks %+v", l.now(), f.Name, s.Map.ID, f.Since(), *c))
+			}
 		}
 		values := s.values(f, math.MaxInt64)
 		for _, copies := range l.events(f) {

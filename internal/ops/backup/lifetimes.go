@@ -145,7 +145,7 @@ func (l *loader) lifetimeGaps(restored int64, follows bool) (gaps missing.Times)
 	m, b := l.view.Map, &l.backup
 	hasUntil := m.Coverage.HasUntil(0) // it relies on the backup only for what was stored later
 	if follows {
-		hasUntil = m.Coverage.Standby.AsOf
+		hasUntil = m.Coverage.ReliesFrom(l.source)
 	}
 	lackedUntil := max(b.Evidence.MissedUntil, b.LetGo.Round)
 	missesRounds := restored < lackedUntil && hasUntil < lackedUntil+pruneEvery

@@ -158,6 +158,26 @@ func TestAFinalBackupWithoutTheLostEventsLeavesALifetimeFlagged(t *testing.T) {
 	}
 }
 
+func TestARegionThatStepsDownWithAnOpenGapGivesUpTheTimeThatItsSourceLacks(t *testing.T) {
+	const authsOfADay = "{name: auths, events: auth, by: card, window: 1d}"
+	l := startLasting(t, dayOfIDs, authsOfADay)
+	l.exchange()
+	paid := l.pay("auth", 0, 900, 0)
+	l.promote(l.standby(), true)
+	l.apply(l.active, l.definitions(authsOfADay, largest))
+	l.passDays(5, 1) // in which the lost region's log lets the payment go
+	l.backUpStandby()
+	l.backUpActive()
+	l.restoreStandby()
+	l.switchOver()
+	l.exchange()
+	for _, s := range l.sites {
+		if f := s.Map.Features.Feature("largest"); !f.Whole(l.now()) || f.Since() <= paid.time {
+			t.Errorf("%s lacks a payment at %d, and has %+v", s.Map.ID, paid.time, f)
+		}
+	}
+}
+
 func TestARoundThatBeganBeforeAFirstLifetimeDropsNoneOfItsEvents(t *testing.T) {
 	l := startLasting(t, "", authsOfAWeek)
 	l.backUpActive()
