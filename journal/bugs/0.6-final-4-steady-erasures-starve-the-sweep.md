@@ -8,6 +8,6 @@
 
 **What to try.** A queue for the lease, first come first served, which also mends [final-5](0.6-final-5-steady-erasures-starve-the-other-shards.md). None has been tried. A rest after each correction wouldn't do, since two shards would take turns and still starve both sweeps. A sweep takes the lease for each step, so it may need to keep its turn across steps.
 
-**A lead.** With every `Pressing` job delayed by 3 s in the simulator, and a round of erasures each second, the first correction didn't end in two minutes. We haven't traced that, or seen it on real nodes.
+**Leads.** The same tester saw one erasure take 124 s during a resharding with faults, and "too many keys have an erased member" in the log with under 20,000 rows. With every `Pressing` job delayed by 3 s in the simulator, and a round of erasures each second, the first correction didn't end in two minutes. We have traced none of the three.
 
 **Test.** `sim.KnownBugAmendmentsThatFollowEachOtherKeepTheSweepWaiting`.
