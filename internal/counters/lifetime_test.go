@@ -369,6 +369,33 @@ func TestAMaximumIsNotLetGoForOneThatHasYetToBeCarried(t *testing.T) {
 	l.examine()
 }
 
+// A restore brings the loser again, as a row that wasn't carried. It may do so once more, long afterwards.
+func TestACarriedLoserIsKeptThoughItIsLoadedAgain(t *testing.T) {
+	l := newLife(t, 0)
+	at := func(id int, ago, amount int64) auth {
+		return auth{id: id, device: 1, time: start - ago*feature.Minute, amount: amount}
+	}
+	carryLater := func(through uint64) {
+		l.now += 2 * feature.Day
+		l.recompute()
+		l.carryUpTo(through)
+		l.recompute()
+	}
+	loser := at(1, 1, 5)
+	l.record(loser)
+	l.record(at(1, 10, 5), at(2, 2, 9), at(3, 3, 8), at(4, 60, 20))
+	carryLater(l.applied())
+	carried := l.applied()
+	l.apply(l.frameOf([]auth{loser}))
+	loaded := l.applied()
+	carryLater(carried)
+	carryLater(loaded)
+	l.age()
+	l.apply(l.frameOf([]auth{loser}))
+	l.recompute()
+	l.examine()
+}
+
 func TestKnownBugALastSeenLacksItsThirdEventAfterTwoCorrections(t *testing.T) {
 	l := newLife(t, 0)
 	at := func(id int, ago int64) auth { return auth{id: id, device: 1, time: start - ago*feature.Minute} }

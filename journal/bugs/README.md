@@ -307,6 +307,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [An imported revision later changed a lifetime max](0.6-rules-4-imported-revision-later-changes-a-lifetime-max.md)
 - [A lifetime missed an event that is dated exactly 1970](0.6-rules-6-event-dated-1970-is-missed-by-a-lifetime.md)
 - [On a lean log, a reversal lost its card because that card had once been erased](0.6-rules-7-lean-log-drops-a-reversal-on-a-once-erased-card.md)
+- [A carried loser was let go once it had been loaded again](0.6-seeds-2-carried-loser-is-let-go-once-loaded-again.md)
 - [K18 and storage-1: an extreme keeps a displaced copy, and its recount fills the RAM](K18-storage-1-displaced-extremes.md)
 - [K19: a replay after a day counts twice](K19-an-id-counts-twice.md)
 - [K28: nothing bounded the provisional runs](K28-provisional-runs-pile-up.md)

@@ -169,7 +169,11 @@ func (j *judge) judgeLosers(f *feature.Feature, ranked []rankedCopy) {
 	winners := ranked[:equalAt(ranked, 0)]
 	wonIn := slices.MinFunc(winners, func(a, b rankedCopy) int { return cmp.Compare(a.index, b.index) }).index
 	for start := len(winners); start < len(ranked) && f.CarriedOf == nil; start = equalAt(ranked, start) {
-		own, loggedAgain := j.pick(f, ranked[start:equalAt(ranked, start)])
+		equal := ranked[start:equalAt(ranked, start)]
+		own, loggedAgain := j.pick(f, equal)
+		if loggedAgain && own.carried { // a later copy that wasn't carried would pass for a tip
+			loggedAgain = slices.ContainsFunc(equal, func(c rankedCopy) bool { return c.index > j.through && c.carried })
+		}
 		if own == nil || loggedAgain || !own.carried && own.index >= wonIn && own.Time > f.FilledAt+giverLags {
 			continue
 		}
