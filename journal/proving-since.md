@@ -92,14 +92,14 @@ The seeded test doesn't run the real judge, and has one log for all shards. So i
 
 ### Seven fresh seeds
 
-Of about 4,870 seeds from 300000 on, seven failed. We first sorted them by how they failed, and expected two causes. There were four, and three were the test's.
+Of about 4,870 seeds from 300000 on, seven failed. We first sorted them by how they failed, and expected two causes. There were four, and two were the test's.
 
 | seeds | what happened | what was wrong |
 | --- | --- | --- |
 | 301390, 302106, 303911 | A region stepped down with an open gap, which its source's backup closed without the events | [The restore](bugs/0.6-seeds-1-region-steps-down-with-an-open-gap.md) |
-| 300759 | A carried maximum of 906 lost to a copy of 446, which a lost region brought back. The key had forgotten 690 | The oracle. A real shard flags that key as `correcting`. The oracle now allows for that, but only for a copy that was carried without its winner, and only up to its amount |
+| 300759 | A carried maximum of 906 lost to a copy of 446, which a lost region brought back. The key had forgotten 690 | We blamed the oracle, since a real shard flags that key as `correcting`. The second reader rejected our excuse, and the test now plays the hidden twin. **This seed still fails**, and rightly: its region hasn't finished the upgrade, so [carrying the correction ends the flag](bugs/0.6-last-1-returning-region-lifts-a-corrected-maximums-flag.md) |
 | 301956 | A standby's backup brought a second row of a carried loser. The played judge went by that row alone, and let the event go. The loser then came back once more | The played judge. For a `max`, the real one already let only a carried row stand for a carried one |
-| 302818, 304934 | A lost region had carried the winner for other features, without a field that a new one reads. The new feature counted the loser, and was flagged until `accept-loss` | The oracle. It excused only copies of which no row had come back. It now also excuses one within the gap whose rows all lack such a field |
+| 302818, 304934 | A lost region had carried the winner for other features, without a field that a new one reads. The new feature counted the loser, and was flagged until `accept-loss` | The oracle. It excused only copies of which no row had come back. It now also excuses one within the gap whose rows all lack such a field, for that feature alone |
 
 We read what the real shards do in `judge.pick` and in `record/read.go`, and didn't replay these histories on them.
 That reading showed that the real judge had [the played one's mistake](bugs/0.6-seeds-2-carried-loser-is-let-go-once-loaded-again.md) for a `last_seen`, which the seeded test doesn't have.

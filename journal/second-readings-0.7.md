@@ -64,3 +64,8 @@ We found none that asserts nothing. These use the real clock, and passed each re
 
 Three more were only read. The libraries' case "A stalled address gets one dial at a time" allows 11 dials, and a library adds one each second, so a long stall could fail it. Their case of a burst waits 11 s.
 In `kafka.NoRecordIsSteppedOverWithoutAWord` a seed doesn't fix the order of goroutines, so a failure may not repeat.
+
+## The last changes
+
+Another reader checked the [three mends](proving-since.md#seven-fresh-seeds) of the seeded test of lifetimes in two regions. It accepted the played judge, and narrowed the excuse at `accept-loss` to one feature.
+It rejected the excuse for `correcting`, which hid [a wrong value](bugs/0.6-last-1-returning-region-lifts-a-corrected-maximums-flag.md). We took its stricter forms of both. It also read the tests of steady erasures, and accepted them.

@@ -409,6 +409,26 @@ func TestKnownBugALastSeenLacksItsThirdEventAfterTwoCorrections(t *testing.T) {
 	knownbug.Shows(t, "a last_seen lacks its third event", l.firstComplaint(l.examine), "feature 1 of slot 0 is")
 }
 
+// The other region never had the mistake, so it carries the right amount as a bound.
+func TestKnownBugAnotherRegionsCarriedCopyLiftsACorrectedMaximumsFlag(t *testing.T) {
+	l, other := newLife(t, 0), newLife(t, 0)
+	right := auth{id: 1, device: 1, time: start - 1, amount: 446}
+	other.record(right)
+	other.age()
+	mistake := auth{id: 1, device: 1, time: start, amount: 906, version: 1}
+	l.record(mistake, auth{id: 2, device: 1, time: start - 2, amount: 690})
+	for id, after := range []int64{-4, -3, 1, 2} { // the first and the last, which other features keep
+		l.record(auth{id: 3 + id, device: 1, time: start + after})
+	}
+	l.age()
+	l.corrected = []auth{mistake}
+	restored := l.frameOf([]auth{right})
+	restored.Rows = other.everCarried[0]
+	l.apply(restored)
+	l.recompute()
+	knownbug.Shows(t, "a carried copy lifts a flag", l.firstComplaint(l.examine), "is .number:446 .*want .number:690 ")
+}
+
 func TestKnownBugTwoAmountsThatEqualACorrectedMaximumBothExpire(t *testing.T) {
 	l := newLife(t, 0)
 	mistake := auth{id: 1, device: 1, time: start, amount: 900}

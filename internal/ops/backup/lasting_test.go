@@ -188,19 +188,25 @@ func (s *site) carry() {
 	if !defs.HasLifetime() || defs.Backfilling || until <= s.CarriedUntil {
 		return
 	}
-	needs := make([]event.GroupMask, len(log))
+	needs, kept := make([]event.GroupMask, len(log)), make([]event.GroupMask, len(log))
 	for _, f := range lifetimesOf(defs) {
+		bounds, winners := s.bounds(f), s.winners(f)
 		for _, i := range s.neededRows(f, log, until) {
 			if s.CarriedUntil <= log[i].Logged && log[i].Logged < until {
-				needs[i] |= 1 << f.Slot
+				c, _ := s.countedFact(f, log[i])
+				if b, found := bounds[c.id]; found && f.Carried != nil && b.score > winners[c.id].score && decoded(log[i]).CarriedAs() != event.CarriedPrefix && s.Map.Active > version.Third {
+					kept[i] |= 1 << f.Slot
+				} else {
+					needs[i] |= 1 << f.Slot
+				}
 			}
 		}
 	}
-	for i, groups := range needs {
-		if e := decoded(log[i]); groups != 0 {
+	for n, groups := range slices.Concat(needs, kept) {
+		if e := decoded(log[n%len(log)]); groups != 0 {
 			e.Version = defs.Version
 			asGuest := s.Map.Coverage.Standby != nil && s.Map.Active <= version.Third
-			s.Append(historytest.Entry{Event: e.AppendCarried(nil, defs.Needs(groups), event.CarriedPrefix), Guest: asGuest, Groups: groups})
+			s.Append(historytest.Entry{Event: e.AppendCarried(nil, defs.Needs(groups), []string{event.CarriedPrefix, event.KeptPrefix}[n/len(log)]), Guest: asGuest, Groups: groups})
 		}
 	}
 	s.CarriedUntil = until
@@ -233,7 +239,8 @@ type sentCopy struct {
 	time, amount     int64
 	revision         int64
 	ackedAt          int64
-	erasedAt, lostAt int64 // its card; or when its loss was accepted
+	lostTo           []string // the features that do without it
+	erasedAt, lostAt int64    // its card; or when its loss was accepted
 }
 
 // lasting is a pair of regions with lifetime features, and an oracle that remembers every copy.
@@ -244,8 +251,6 @@ type lasting struct {
 	filled map[*site]map[string]bool
 	seen   map[*site]map[fact]bool // the copies that each log has had, by id and time
 
-	corrected map[fact]bool // copies that lost after they were carried
-
 	rules   int     // how many lifetime features it may have
 	stopped [4]bool // of allCommands
 
@@ -255,7 +260,6 @@ type lasting struct {
 
 func newLasting(p *pair, header string, features ...string) *lasting {
 	l := &lasting{pair: p, header: header, blank: newRegions(p.t, 2).sites[1], filled: map[*site]map[string]bool{}, seen: map[*site]map[fact]bool{}}
-	l.corrected = map[fact]bool{}
 	l.blank.Map.ID, l.blankMap = "blank", l.blank.Map
 	p.active.Map.Features, p.afterStep = l.definitions(features...).WithFounding(p.now()), l.check
 	return l
@@ -339,7 +343,7 @@ func (l *lasting) acceptLoss() {
 		}
 		for _, c := range l.copies {
 			if c.time < f.WholeFrom && l.hasOnlyWithoutFields(f, c) {
-				c.lostAt = l.now()
+				c.lostTo = append(c.lostTo, f.RuleName())
 			}
 		}
 	}
@@ -394,7 +398,9 @@ func (l *lasting) events(f *feature.Feature) map[string][]*sentCopy {
 
 // owes reports that a cluster with every event up to some moment must count an event by its winner.
 func owes(f *feature.Feature, copies []*sentCopy, hasUntil int64) bool {
-	return copies[0].time >= f.Since() && !slices.ContainsFunc(copies, func(c *sentCopy) bool { return c.ackedAt > hasUntil || c.lostAt != 0 })
+	return copies[0].time >= f.Since() && !slices.ContainsFunc(copies, func(c *sentCopy) bool {
+		return c.ackedAt > hasUntil || c.lostAt != 0 || slices.Contains(c.lostTo, f.RuleName())
+	})
 }
 
 // lackedBy returns the winners that would beat a cluster's values.
@@ -410,18 +416,22 @@ func (l *lasting) lackedBy(s *site, f *feature.Feature, hasUntil int64) (lacked 
 	return lacked
 }
 
-// isCorrecting reports that a real shard would flag a key: it may have forgotten a score for a carried copy, which has lost since.
-// A loser that was only ever carried with its winner flags nothing.
-func (l *lasting) isCorrecting(s *site, f *feature.Feature, key event.Hash, forgotten int64) bool {
-	carried := map[fact]bool{}
+// bounds returns what a feature's hidden twin counts: the earliest copy of each event among those with event.CarriedPrefix.
+func (s *site) bounds(f *feature.Feature) map[event.Hash]fact {
+	bounds := map[event.Hash]fact{}
 	for _, entry := range s.Entries() {
-		if c, counts := s.countedFact(f, entry); counts && c.key == key && decoded(entry).IsCarried() {
-			carried[c] = true
+		c, counts := s.countedFact(f, entry)
+		if counts && decoded(entry).CarriedAs() == event.CarriedPrefix && (bounds[c.id] == fact{} || c.time < bounds[c.id].time) {
+			bounds[c.id] = c
 		}
 	}
-	winners := s.winners(f)
-	for c := range carried {
-		if l.corrected[c] = l.corrected[c] || !carried[winners[c.id]]; l.corrected[c] && c != winners[c.id] && c.score >= forgotten {
+	return bounds
+}
+
+// isCorrecting reports that a real shard would flag a key, since its twin is at least a score that it has forgotten.
+func (l *lasting) isCorrecting(s *site, f *feature.Feature, key event.Hash, forgotten int64) bool {
+	for _, c := range s.bounds(f) {
+		if c.key == key && c.score >= forgotten {
 			return f.Carried != nil
 		}
 	}
