@@ -50,6 +50,7 @@ func (r *run) describe(stalls int) string {
 		fmt.Fprintf(&text, " %s %v", name, s)
 	}
 	fmt.Fprintf(&text, "\nslow rows:%s\n", r.blame(r.trips, usual))
+	text.WriteString(describeWaits(r.trips))
 	for kind := timeline.WALWrite; kind <= timeline.CallerTurn; kind++ {
 		text.WriteString(r.describeKind(kind))
 	}

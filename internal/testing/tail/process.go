@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sort"
 	"time"
 	"unsafe"
 
@@ -19,10 +20,14 @@ type passage [timeline.Answered + 1]time.Duration
 type process struct {
 	frames map[uint64]*passage
 	sent   []timeline.Mark
+	writes []timeline.Mark // of the write-ahead log
 	others []timeline.Mark // those of no frame
 }
 
 func (p *process) add(m timeline.Mark) {
+	if m.Kind == timeline.WALWrite {
+		p.writes = append(p.writes, m)
+	}
 	if m.Kind > timeline.Answered {
 		p.others = append(p.others, m)
 		return
@@ -36,6 +41,14 @@ func (p *process) add(m timeline.Mark) {
 		p.frames[m.Subject] = times
 	}
 	times[m.Kind] = cmp.Or(times[m.Kind], m.At)
+}
+
+// writeBegan returns the start of the log's last write that had ended by some time, or zero.
+func (p *process) writeBegan(synced time.Duration) time.Duration {
+	if ended := sort.Search(len(p.writes), func(i int) bool { return p.writes[i].At > synced }); ended > 0 {
+		return began(p.writes[ended-1])
+	}
+	return 0
 }
 
 // during returns the marks of a kind that overlap a stretch of time.
@@ -56,7 +69,7 @@ func readFolder(folder string) (nodes, callers []*process, _ error) {
 		if err != nil {
 			return nil, nil, err
 		}
-		if slices.ContainsFunc(p.others, func(m timeline.Mark) bool { return m.Kind == timeline.WALWrite }) {
+		if len(p.writes) > 0 {
 			nodes = append(nodes, p)
 		}
 		if len(p.sent) > 0 {

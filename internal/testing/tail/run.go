@@ -25,6 +25,7 @@ var stageNames = [stages]string{"queue", "in", "count", "sync", "cover", "out"}
 type trip struct {
 	sent, took time.Duration
 	rows       int
+	priorWrite time.Duration // the part of syncing for which the log's previous write was still under way
 	stages     [stages]time.Duration
 }
 
@@ -39,43 +40,31 @@ type run struct {
 func newRun(caller *process, nodes []*process, warmup, slow time.Duration) *run {
 	r := &run{caller: caller, nodes: nodes, from: caller.sent[0].At + warmup, slow: slow}
 	for _, m := range caller.sent {
-		at, replied := deciding(nodes, m.Subject)
 		ended := caller.frames[m.Subject][timeline.Ended]
-		if m.At < r.from || at == nil || ended == 0 {
+		node, at := deciding(nodes, m.Subject, ended)
+		if m.At < r.from || at == nil {
 			continue
 		}
-		until := func(kind timeline.Kind) time.Duration {
-			if at[kind] > replied {
-				return 0
-			}
-			return max(at[kind]-at[timeline.Accepted], 0)
-		}
-		r.to, r.trips = m.At, append(r.trips, trip{m.At, ended - m.At + m.Took, int(m.Size), [stages]time.Duration{
-			queueing: m.Took, inbound: at[timeline.Accepted] - m.At, outbound: ended - replied,
+		until := func(kind timeline.Kind) time.Duration { return max(at[kind]-at[timeline.Accepted], 0) }
+		priorWrite := max(node.writeBegan(at[timeline.Synced])-at[timeline.Accepted], 0)
+		r.to, r.trips = m.At, append(r.trips, trip{m.At, ended - m.At + m.Took, int(m.Size), priorWrite, [stages]time.Duration{
+			queueing: m.Took, inbound: at[timeline.Accepted] - m.At, outbound: ended - at[timeline.Answered],
 			counting: until(timeline.Counted), syncing: until(timeline.Synced), covering: until(timeline.Covered),
 		}})
 	}
 	return r
 }
 
-// deciding returns the replica whose reply completed a frame, and when that left. A frame needs a majority's syncs and one's values.
-func deciding(nodes []*process, frame uint64) (at *passage, replied time.Duration) {
-	var replicas []*passage
-	for _, n := range nodes {
-		if p := n.frames[frame]; p != nil && p[timeline.Answered] != 0 {
-			replicas = append(replicas, p)
+// deciding returns the replica whose reply completed a frame, and its way through that one. Each replica leaves some keys to
+// its peers, so a frame needs a majority's values as well as their syncs. If it ended sooner, the last that had answered decided it.
+func deciding(nodes []*process, frame uint64, ended time.Duration) (*process, *passage) {
+	answered := func(n *process) time.Duration { return n.frames[frame][timeline.Answered] }
+	replicas := slices.DeleteFunc(slices.Clone(nodes), func(n *process) bool { return n.frames[frame] == nil || answered(n) == 0 })
+	slices.SortFunc(replicas, func(a, b *process) int { return cmp.Compare(answered(a), answered(b)) })
+	for _, n := range slices.Backward(replicas[:min(len(replicas)/2+1, len(replicas))]) {
+		if answered(n) <= ended {
+			return n, n.frames[frame]
 		}
 	}
-	if len(replicas) == 0 {
-		return nil, 0
-	}
-	by := func(kind timeline.Kind) func(a, b *passage) int {
-		return func(a, b *passage) int { return cmp.Compare(a[kind], b[kind]) }
-	}
-	slices.SortFunc(replicas, by(timeline.Synced))
-	stored, answered := replicas[len(replicas)/2], slices.MinFunc(replicas, by(timeline.Answered))
-	if stored[timeline.Synced] > answered[timeline.Answered] {
-		return stored, stored[timeline.Synced]
-	}
-	return answered, answered[timeline.Answered]
+	return nil, nil
 }
