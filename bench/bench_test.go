@@ -63,7 +63,7 @@ func TestAShortBenchmarkRecordsDrawsAndCleansUp(t *testing.T) {
 }
 
 func TestCasesRunOnTheirSetUpsAndAreSummedUpLast(t *testing.T) {
-	cases := []string{"go+reads", "http+tls+kill", "http+tls+proxy", "grpc-stream+tls+pause", "aged", "aged+tls", "deep+outcomes", "deep+outcomes-same-id+ordinary"}
+	cases := []string{"go+reads", "http+tls+kill", "http+tls+proxy", "grpc-stream+tls+pause", "aged", "aged+tls", "deep+lap+own-disks", "deep+outcomes", "deep+outcomes-same-id+ordinary"}
 	out := t.TempDir()
 	bench := exec.CommandContext(t.Context(), "go", "run", ".", "cases", "--cases", strings.Join(cases, ","), "--dir", t.TempDir(), "--out", out,
 		"--port=0", "--keep-free-gb=0", "--cards=2000", "--dev-arg=--memory=256MiB",

@@ -49,8 +49,13 @@ func (s caseRunner) parseCase(name string) (c benchCase, err error) {
 	if err != nil || c.rate < 1 {
 		return c, fmt.Errorf("the case %q must have a number of events a second after its @", name)
 	}
+	laps := false
 	for word := range strings.SplitSeq(words, "+") {
 		switch {
+		case word == "lap":
+			laps = true
+		case word == "own-disks":
+			c.setup.ownDisks = true
 		case loadWords[word] != "":
 			c.args = append(c.args, strings.Fields(loadWords[word])...)
 		case scenarioWords[word] != 0:
@@ -89,6 +94,12 @@ func (s caseRunner) parseCase(name string) (c benchCase, err error) {
 		default:
 			return c, fmt.Errorf("the case %q has the unknown word %q; README.md lists them", name, word)
 		}
+	}
+	if laps {
+		c.setup.lapAfter = c.duration / 2
+	}
+	if (laps || c.setup.ownDisks) && c.setup.state != deep {
+		return c, fmt.Errorf("the case %q can have lap and own-disks only with deep", name)
 	}
 	if c.schedule != nil && (c.setup.alone || c.thenPeak) {
 		return c, fmt.Errorf("the case %q can't have faults with alone or then-peak", name)

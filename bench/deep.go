@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -20,6 +21,8 @@ const (
 	// deepBoundPerCard is the memory bound, in bytes for each card, at which a node loads all of the base's keys.
 	deepBoundPerCard = 900
 	leastDeepBound   = 512 << 20
+	// loadingPerCard is more time than the nodes take to be ready, for each card. A run with a lap starts only after that.
+	loadingPerCard = time.Microsecond
 )
 
 // A deepener gives a new cluster the deep state, and audits it. journal/deep-state.md has the method.
@@ -48,21 +51,49 @@ func (s deepener) deepen(ctx context.Context) error {
 		return err
 	}
 	var written time.Time
+	loading := time.Duration(s.deepCards) * loadingPerCard
 	err = s.cluster.WhileStopped(ctx, func(dir string) error {
 		args := []string{"write", "--dir", dir, "--base", s.base, "--cards", strconv.Itoa(s.deepCards)}
 		if features := s.featuresOf(s.setup); features != "" {
 			args = append(args, "--features", features)
 		}
+		if s.setup.lapAfter > 0 {
+			args = append(args, "--first-lap", (loading + s.setup.lapAfter).String())
+		}
 		write := slices.Concat(s.machine.Servers, s.machine.Generator).Command(ctx, program, args...)
 		write.Stdout, write.Stderr = os.Stdout, os.Stderr
 		err := write.Run()
-		written = time.Now()
+		if written = time.Now(); err == nil && s.setup.ownDisks {
+			err = s.moveShardsOffDisk(ctx)
+		}
 		return err
 	})
 	if err != nil {
 		return fmt.Errorf("writing the base: %w", errors.Join(err, context.Cause(ctx)))
 	}
-	return describeLoaded(ctx, s.cluster, time.Since(written))
+	if err := describeLoaded(ctx, s.cluster, time.Since(written)); err != nil || s.setup.lapAfter == 0 {
+		return err
+	}
+	select {
+	case <-time.After(time.Until(written.Add(loading))):
+	case <-ctx.Done():
+	}
+	return context.Cause(ctx)
+}
+
+// moveShardsOffDisk puts the shards of all nodes but the first beside the base. Their write-ahead logs stay.
+// The first node's background work then meets no other's, as if each had its own disk.
+func (s deepener) moveShardsOffDisk(ctx context.Context) error {
+	for _, node := range s.cluster.Nodes[1:] {
+		from, to := filepath.Join(node.DataDir, "shards"), filepath.Join(s.base, node.Name)
+		if out, err := exec.CommandContext(ctx, "mv", from, to).CombinedOutput(); err != nil { // which copies between file systems
+			return fmt.Errorf("%w: %s", err, out)
+		}
+		if err := os.Symlink(to, from); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func describeLoaded(ctx context.Context, cluster *velocity.Cluster, took time.Duration) error {

@@ -38,6 +38,9 @@ type setup struct {
 	alone    bool // one node has all the servers' cores
 	outcomes bool // some features count them
 	quota    bool // each node may use only quotaCores' worth of its cores
+	// These are for the deep state:
+	lapAfter time.Duration // unless zero, a lap falls due so long after the cluster is ready
+	ownDisks bool          // only the first node has its shards on the disk
 }
 
 // prepare provides a cluster of that kind, with room for that many more events.
@@ -46,7 +49,7 @@ func (s *subject) prepare(ctx context.Context, wanted setup, events float64) err
 	if err != nil {
 		return err
 	}
-	if s.cluster == nil || s.setup != wanted || float64(free-s.KeepFreeGB*1e9) < events*diskPerEvent {
+	if s.cluster == nil || s.setup != wanted || wanted.lapAfter > 0 || float64(free-s.KeepFreeGB*1e9) < events*diskPerEvent {
 		if err := s.replaceCluster(ctx, wanted); err != nil {
 			return err
 		}

@@ -54,6 +54,21 @@ func Stolen() time.Duration {
 	return 0
 }
 
+// WrittenToDisk returns the bytes that all processes have ever written to a folder's disk, by the device's own count.
+// It is zero for a folder that is on no device.
+func WrittenToDisk(dir string) int64 {
+	const sectorsColumn, sectorSize = 6, 512
+	var folder unix.Stat_t
+	if unix.Stat(dir, &folder) != nil {
+		return 0
+	}
+	stat, _ := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(folder.Dev), unix.Minor(folder.Dev)))
+	if columns := strings.Fields(string(stat)); len(columns) > sectorsColumn {
+		return number(columns[sectorsColumn]) * sectorSize
+	}
+	return 0
+}
+
 // field returns the value on the first "name: value" line of a file in /proc.
 func field(text, name string) string {
 	for line := range strings.Lines(text) {

@@ -128,6 +128,7 @@ type Run struct {
 	Threads   Threads         `json:"threads,omitempty"`
 	Floor     float64         `json:"floor_p99_ms,omitempty"` // just before the run
 	Steal     float64         `json:"stolen_cores,omitempty"`
+	DiskRate  float64         `json:"disk_bytes_per_s,omitempty"`  // written by all nodes together
 	Throttled int64           `json:"throttled_periods,omitempty"` // under a CPU quota, on all nodes together
 	Cost      Cost            `json:"cost,omitzero"`
 	State     *State          `json:"state,omitempty"`

@@ -34,6 +34,7 @@ var summaryColumns = []struct {
 	{"caller", 1, func(r *Run) float64 { return r.CallerCPU }},
 	{"loads%", 1, func(r *Run) float64 { return 100 * r.Cost.KeyLoads }},
 	{"runs", 0, func(r *Run) float64 { return r.Cost.Runs }},
+	{"disk", 0, func(r *Run) float64 { return r.DiskRate / max(r.EventsPerSecond, 1) / float64(r.Nodes) }},
 	{"floor", 2, func(r *Run) float64 { return r.Floor }},
 	{"steal", 2, func(r *Run) float64 { return r.Steal }},
 }

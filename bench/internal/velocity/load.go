@@ -60,9 +60,10 @@ func (c *Cluster) Load(ctx context.Context, l Load) (*results.Run, error) {
 			return err
 		})
 	}
-	stolen := machine.Stolen()
+	stolen, written := machine.Stolen(), machine.WrittenToDisk(c.dir)
 	lastLine := w.follow(ctx, io.TeeReader(progress, l.Progress))
 	run.Steal = (machine.Stolen() - stolen).Seconds() / time.Since(began).Seconds()
+	run.DiskRate = float64(machine.WrittenToDisk(c.dir)-written) / time.Since(began).Seconds()
 	stopSampling()
 	w.err = errors.Join(w.err, sampler.Wait())
 	for i := range run.Lags {

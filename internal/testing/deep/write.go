@@ -30,6 +30,8 @@ type writeCommand struct {
 	Base     string `required:"" type:"existingdir" help:"An empty folder for the base's files, which must stay while the cluster does."`
 	Features string `type:"existingfile" help:"The feature file that it was made with, unless that is the reference."`
 	Cards    uint64 `required:"" help:"So many cards, and the same share of the other keys."`
+
+	FirstLap time.Duration `default:"24h" help:"A lap falls due this long after the base is written, if not sooner. It is a day at most."`
 }
 
 func (c *writeCommand) Run(ctx context.Context) error {
@@ -54,8 +56,9 @@ func (c *writeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	lastLap := time.Now().Add(c.FirstLap).UnixMilli() - feature.Day // a lap is due daily
 	for i, replica := range replicas {
-		if err := install(i, newFolder(replica), source, written); err != nil {
+		if err := install(i, newFolder(replica), source, written, lastLap); err != nil {
 			return fmt.Errorf("%s: %w", replica, err)
 		}
 	}
@@ -82,7 +85,7 @@ func newFolder(dir string) *runs.Folder {
 }
 
 // install puts links to a base in place of a replica's runs, so the replicas share its files.
-func install(number int, replica, source *runs.Folder, base runs.Set) error {
+func install(number int, replica, source *runs.Folder, base runs.Set, lastLap int64) error {
 	former, err := replica.Open()
 	if err != nil {
 		return err
@@ -91,7 +94,7 @@ func install(number int, replica, source *runs.Folder, base runs.Set) error {
 		return errors.New("the replica must have recomputed all of its log")
 	}
 	last := former[len(former)-1]
-	rest := runs.Info{After: baseThrough, Through: last.Through, Exact: true, Made: time.Now().UnixMilli(), Horizon: last.Horizon}
+	rest := runs.Info{After: baseThrough, Through: last.Through, Exact: true, Made: lastLap, Horizon: last.Horizon}
 	w := source.NewWriter(host.Batch, rest, 0)
 	w.Begin(runs.Members, 0)
 	w.Begin(runs.Keys, 0)
