@@ -112,6 +112,7 @@ type Node struct {
 	traffic      traffic.Totals
 	prompt       []byte // scratch
 	pacer        *raft.Pacer
+	neededUntil  atomic.Int64 // by the host's Now; see Operator.Turn
 
 	// These parts are packages of their own, and know nothing of a Node.
 	mail      peer.Mail
@@ -196,6 +197,7 @@ func (n *Node) tick() {
 		}
 	}
 	n.extendUptime()
+	n.noteNeed()
 	if n.controlAgent.tick() {
 		n.maps.Review()
 		n.observers.Review()

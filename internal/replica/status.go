@@ -114,6 +114,13 @@ func (r *Replica) ServesInMajority() bool {
 // OthersTakeWrites reports that the shard stores writes without this replica.
 func (r *Replica) OthersTakeWrites() bool { return r.member.View().OthersTakeWrites() }
 
+// LacksSpare reports that the shard has other seats, and that its requests would still wait if this replica halted.
+func (r *Replica) LacksSpare() bool {
+	member := r.member.View()
+	return r.ServesInMajority() && len(r.core.Placement().Seats) > 1 &&
+		!(member.OthersTakeWrites() && member.OthersGiveValues(r.core.Host.Now()))
+}
+
 // Released reports that the map has no place for this replica, and that a serving one has said that the shard is whole without it.
 func (r *Replica) Released() bool { return r.member.View().Released() }
 

@@ -294,6 +294,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) {
 	}.run(ctx)()
 	defer s.watchPeers(ctx)()
 	defer s.logTroubles(ctx)()
+	defer machine.TakeTurns(s.operator.Turn)()
 	go s.cpu.Run(ctx)
 	s.metrics.WatchLog(s.DroppedLines)
 	s.open(listener, s.routes(others), s.routable, s.serveLinkOrDefer)

@@ -1,0 +1,126 @@
+package machine
+
+import (
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+
+	"example.com/velocity/internal/platform/thread"
+)
+
+const (
+	// The process starts a collection a share of the room ahead of Go, or else after longestGap. It leaves those to Go that come
+	// within shortestGap, since it would often start a second beside Go's.
+	aheadShare              = 8
+	shortestGap, longestGap = 3 * time.Second, 115 * time.Second
+	// It makes at most mostPerLook bytes of garbage in lookEvery.
+	lookEvery, mostPerLook = 250 * time.Millisecond, 64 << 20
+	// A collection starts in the first startWithin of a turn. The rest is for the halt, its backlog, and clocks that differ.
+	turnLength, startWithin = 200 * time.Millisecond, 40 * time.Millisecond
+)
+
+// A Turn says when the process should halt for a collection. The zero one allows any time. See journal/collecting-in-turn.md.
+type Turn struct {
+	// Turns follow the wall clock, and the process has one in each round. Its peers must have other numbers.
+	Number, Of int
+	// Needed says that callers would wait for the halt now, and may not later.
+	Needed bool
+}
+
+var askTurn atomic.Pointer[func() Turn]
+
+// TakeTurns has the process ask for its turn while a collection is due, until stop.
+func TakeTurns(ask func() Turn) (stop func()) {
+	askTurn.Store(&ask)
+	return func() { askTurn.CompareAndSwap(&ask, nil) }
+}
+
+func currentTurn() Turn {
+	if ask := askTurn.Load(); ask != nil {
+		return (*ask)()
+	}
+	return Turn{}
+}
+
+// until returns zero if a collection may start now.
+func (t Turn) until(now time.Time) time.Duration {
+	if t.Of < 2 {
+		return 0
+	}
+	round := time.Duration(t.Of) * turnLength
+	into := (time.Duration(now.UnixNano())%round - time.Duration(t.Number)*turnLength + 2*round) % round
+	if into < startWithin {
+		return 0
+	}
+	return round - into
+}
+
+// A cycle is the time from one collection to the next.
+type cycle struct {
+	began           time.Time
+	allocatedBefore int64
+	live            int64 // with the ballast
+	spare           int64 // the room for garbage
+	quiet           int64 // a process that makes less garbage has no load that a collection would disturb
+}
+
+func (c cycle) garbage() int64 { return allocated() - c.allocatedBefore }
+
+// allow has Go collect by itself at so much garbage.
+func (c cycle) allow(garbage int64) { debug.SetGCPercent(int(100 * garbage / c.live)) }
+
+// await returns after the next collection. It starts that shortly before Go would, which gives no warning and knows no turns.
+// Meanwhile the heap may grow to what most returns.
+func (c cycle) await(collected <-chan struct{}, most func() int64) {
+	ends := func(wait time.Duration) bool {
+		select {
+		case <-collected:
+			return true
+		case <-time.After(wait):
+			return false
+		}
+	}
+	untilDue := func() time.Duration { return nextLook(c.spare-c.spare/aheadShare-c.garbage(), time.Since(c.began)) }
+	untilTurn := func() time.Duration {
+		turn := currentTurn() // first, since that may take a while
+		return c.putOff(turn, c.garbage(), most()-c.live, time.Now())
+	}
+	for wait := untilDue(); wait > 0; wait = untilDue() {
+		if ends(wait) {
+			return
+		}
+	}
+	for wait := untilTurn(); wait > 0; wait = untilTurn() {
+		debug.SetGCPercent(-1) // which leaves Go only its limit, and no collection every two minutes
+		if ends(wait) {
+			return
+		}
+	}
+	// Go keeps as large a share of the next goal as was used of this one, and gives the rest back to the system.
+	c.allow(max(c.spare, c.garbage()/(aheadShare-1)*aheadShare))
+	thread.Collect()
+	ends(longestGap)
+}
+
+// nextLook takes the bytes that are left until a collection is due, and the time since the last. It returns zero once one is due.
+func nextLook(left int64, since time.Duration) time.Duration {
+	switch {
+	case since < shortestGap:
+		return shortestGap - since
+	case left <= 0 || since >= longestGap:
+		return 0
+	}
+	return min(time.Duration(1+min(left, mostGarbage)/mostPerLook)*lookEvery, longestGap-since)
+}
+
+// putOff returns how long a collection that is due should wait before the next look, or zero if it should start.
+// It takes the garbage so far, and the most that the bound has room for.
+func (c cycle) putOff(turn Turn, garbage, most int64, now time.Time) time.Duration {
+	switch most = max(most, c.spare); {
+	case garbage >= most:
+		return 0
+	case turn.Needed && garbage >= c.quiet && garbage < most-most/aheadShare:
+		return lookEvery
+	}
+	return min(turn.until(now), lookEvery)
+}

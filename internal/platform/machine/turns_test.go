@@ -1,0 +1,74 @@
+package machine
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"testing"
+	"time"
+)
+
+// collectsAt follows a collection that is due, at a steady rate of garbage.
+func collectsAt(c cycle, turn Turn, most, perSecond int64, due time.Time) (at time.Time, garbage int64) {
+	for at = due; ; {
+		garbage = c.spare - c.spare/aheadShare + perSecond*at.Sub(due).Milliseconds()/1000
+		wait := c.putOff(turn, garbage, most, at)
+		if wait == 0 {
+			return at, garbage
+		}
+		at = at.Add(wait + time.Millisecond)
+	}
+}
+
+func TestReplicasNeverCollectTogetherAndKeepToTheirBound(t *testing.T) {
+	const perSecond = 60 << 20
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 1000 {
+		c := cycle{spare: 500<<20 + random.Int64N(4<<30), quiet: 64 << 20}
+		most, needed := c.spare*(1+random.Int64N(4)), random.IntN(2) == 0
+		due := time.Unix(1_800_000_000, random.Int64N(1e10))
+		var starts []time.Time
+		for number := range 3 {
+			at, garbage := collectsAt(c, Turn{Number: number, Of: 3, Needed: needed}, most, perSecond, due)
+			if starts = append(starts, at); garbage > most || needed && garbage < most-most/aheadShare || !needed && at.Sub(due) > time.Second {
+				t.Fatalf("needed: %v; it waited %v, for %d MiB of %d", needed, at.Sub(due), garbage>>20, most>>20)
+			}
+		}
+		slices.SortFunc(starts, time.Time.Compare)
+		if gap := min(starts[1].Sub(starts[0]), starts[2].Sub(starts[1])); gap < turnLength-startWithin {
+			t.Fatalf("two collections are %v apart", gap)
+		}
+	}
+}
+
+func TestACollectionWaitsForNoTurnPastTheBound(t *testing.T) {
+	c := cycle{spare: 100 << 20}
+	turn := Turn{Number: 99, Of: 100, Needed: true}
+	if _, garbage := collectsAt(c, turn, 200<<20, 60<<20, time.Unix(0, 0)); garbage > 220<<20 {
+		t.Errorf("it collected at %d MiB", garbage>>20)
+	}
+}
+
+func TestAQuietProcessCollectsThoughItIsNeeded(t *testing.T) {
+	c := cycle{spare: 1 << 30, quiet: 64 << 20}
+	if wait := c.putOff(Turn{Needed: true}, 1<<20, 4<<30, time.Unix(0, 0)); wait != 0 {
+		t.Errorf("it waits for %v", wait)
+	}
+}
+
+func TestGoCollectsNothingWhileTheProcessIsNeeded(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	var percents []int
+	defer TakeTurns(func() Turn {
+		percents = append(percents, debug.SetGCPercent(-1))
+		return Turn{Needed: len(percents) < 2}
+	})()
+	collected := make(chan struct{}, 1)
+	runtime.GC()
+	runtime.AddCleanup(new(*byte), func(struct{}) { collected <- struct{}{} }, struct{}{})
+	cycle{began: time.Now().Add(-longestGap), allocatedBefore: allocated(), live: 1 << 30, spare: 2 << 30}.await(collected, func() int64 { return 8 << 30 })
+	if after := debug.SetGCPercent(100); len(percents) != 2 || after != 200 {
+		t.Errorf("it asked with the percentages %v, and left %d", percents, after)
+	}
+}
