@@ -1,7 +1,6 @@
 package machine
 
 import (
-	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -57,6 +56,9 @@ func (t Turn) until(now time.Time) time.Duration {
 
 // A cycle is the time from one collection to the next.
 type cycle struct {
+	turn       func() Turn
+	setPercent func(int) int // debug.SetGCPercent
+
 	began           time.Time
 	allocatedBefore int64
 	live            int64 // with the ballast
@@ -67,7 +69,7 @@ type cycle struct {
 func (c cycle) garbage() int64 { return allocated() - c.allocatedBefore }
 
 // allow has Go collect by itself at so much garbage.
-func (c cycle) allow(garbage int64) { debug.SetGCPercent(int(100 * garbage / c.live)) }
+func (c cycle) allow(garbage int64) { c.setPercent(int(100 * garbage / c.live)) }
 
 // await returns after the next collection. It starts that shortly before Go would, which gives no warning and knows no turns.
 // Meanwhile the heap may grow to what most returns.
@@ -82,8 +84,7 @@ func (c cycle) await(collected <-chan struct{}, most func() int64) {
 	}
 	untilDue := func() time.Duration { return nextLook(c.spare-c.spare/aheadShare-c.garbage(), time.Since(c.began)) }
 	untilTurn := func() time.Duration {
-		turn := currentTurn() // first, since that may take a while
-		return c.putOff(turn, c.garbage(), most()-c.live, time.Now())
+		return c.putOff(c.turn(), c.garbage(), most()-c.live, time.Now())
 	}
 	for wait := untilDue(); wait > 0; wait = untilDue() {
 		if ends(wait) {
@@ -91,7 +92,7 @@ func (c cycle) await(collected <-chan struct{}, most func() int64) {
 		}
 	}
 	for wait := untilTurn(); wait > 0; wait = untilTurn() {
-		debug.SetGCPercent(-1) // which leaves Go only its limit, and no collection every two minutes
+		c.setPercent(-1) // which leaves Go only its limit, and no collection every two minutes
 		if ends(wait) {
 			return
 		}

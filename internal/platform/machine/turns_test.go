@@ -2,8 +2,6 @@ package machine
 
 import (
 	"math/rand/v2"
-	"runtime"
-	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -57,18 +55,18 @@ func TestAQuietProcessCollectsThoughItIsNeeded(t *testing.T) {
 	}
 }
 
-func TestGoCollectsNothingWhileTheProcessIsNeeded(t *testing.T) {
-	defer debug.SetGCPercent(debug.SetGCPercent(100))
+func TestGoCollectsNothingByItselfWhileTheProcessIsNeeded(t *testing.T) {
 	var percents []int
-	defer TakeTurns(func() Turn {
-		percents = append(percents, debug.SetGCPercent(-1))
-		return Turn{Needed: len(percents) < 2}
-	})()
-	collected := make(chan struct{}, 1)
-	runtime.GC()
-	runtime.AddCleanup(new(*byte), func(struct{}) { collected <- struct{}{} }, struct{}{})
-	cycle{began: time.Now().Add(-longestGap), allocatedBefore: allocated(), live: 1 << 30, spare: 2 << 30}.await(collected, func() int64 { return 8 << 30 })
-	if after := debug.SetGCPercent(100); len(percents) != 2 || after != 200 {
-		t.Errorf("it asked with the percentages %v, and left %d", percents, after)
+	collected := make(chan struct{})
+	c := cycle{began: time.Now().Add(-longestGap), allocatedBefore: allocated(), live: 1 << 30, spare: 2 << 30}
+	c.turn = func() Turn { return Turn{Needed: len(percents) == 0} }
+	c.setPercent = func(percent int) int {
+		if percents = append(percents, percent); percent > 0 {
+			close(collected)
+		}
+		return 0
+	}
+	if c.await(collected, func() int64 { return 8 << 30 }); !slices.Equal(percents, []int{-1, 200}) {
+		t.Errorf("it gave Go the percentages %v", percents)
 	}
 }

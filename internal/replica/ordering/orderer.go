@@ -257,7 +257,7 @@ func (o *Orderer) propose() (more bool) {
 	for _, w := range writes {
 		o.entry = w.Append(o.entry)
 	}
-	_, proposed := o.Raft.Propose(o.entry)
+	proposed := o.Raft.ProposeReusable(o.entry)
 	clear(o.entry) // its rows may be erased later
 	if !proposed {
 		return false

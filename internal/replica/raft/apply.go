@@ -59,7 +59,7 @@ func (g *Group) applyNext() bool {
 		deferred := g.deferred
 		g.deferred, g.deferredBytes = nil, 0
 		for _, m := range deferred {
-			g.Step(Message{m})
+			g.Step(Message{decoded: m})
 		}
 		return true
 	}

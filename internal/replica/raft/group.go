@@ -97,6 +97,7 @@ type Group struct {
 	deferredBytes int
 	writer        writer
 	recycler      recycler
+	unweighed     unweighed
 	laggards      map[uint64]*laggard
 }
 
@@ -118,7 +119,7 @@ func (g *Group) Restart(id uint64, members Members) {
 		g.writer.dirty = true
 	}
 	g.id, g.applyQueue, g.deferred, g.laggards = id, nil, nil, map[uint64]*laggard{}
-	g.writer.responses, g.deferredBytes = nil, 0
+	g.writer.responses, g.deferredBytes, g.unweighed = nil, 0, unweighed{}
 	g.tail.members = members
 	node, err := etcd.NewRawNode(&etcd.Config{
 		ID: id, Storage: g.tail, Applied: g.tail.applied, Logger: quietLogger{},
@@ -265,8 +266,7 @@ func (g *Group) contain(call func()) {
 }
 
 func (g *Group) send(m *raftpb.Message) {
-	g.recycler.noteSent(m)
-	g.Machine.SendRaft(m.GetTo(), Message{m})
+	g.Machine.SendRaft(m.GetTo(), Message{m, g.recycler.noteSent(m)})
 }
 
 // takeReady hands Raft's output to the network, the writer and the applier.
@@ -274,7 +274,11 @@ func (g *Group) takeReady() {
 	if g.stopped || !g.raft.HasReady() {
 		return
 	}
-	for _, m := range joinAppends(g.raft.Ready().Messages) {
+	g.dispatch(g.raft.Ready().Messages)
+}
+
+func (g *Group) dispatch(ready []*raftpb.Message) {
+	for _, m := range joinAppends(ready) {
 		switch m.GetTo() {
 		case etcd.LocalAppendThread:
 			g.queueWrite(m)

@@ -18,7 +18,17 @@ const (
 )
 
 // A Message passes between members. Any thread may encode or decode it.
-type Message struct{ decoded *raftpb.Message }
+type Message struct {
+	decoded *raftpb.Message
+	sending *sending // nil unless it takes entries away
+}
+
+// Release says that nothing will encode the message again, so that its entries' memory may be reused.
+func (m Message) Release() {
+	if m.sending != nil {
+		m.sending.released.Store(true)
+	}
+}
 
 // Append appends the message's encoding.
 func (m Message) Append(dst []byte) []byte {
@@ -43,7 +53,7 @@ func Decode(data []byte) (Message, error) {
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp,
 		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
-		return Message{m}, nil
+		return Message{decoded: m}, nil
 	default:
 		return Message{}, fmt.Errorf("unexpected Raft message %s", m.GetType())
 	}

@@ -37,7 +37,7 @@ func TestJoinedAppendsFitALinksFrame(t *testing.T) {
 		messages = append(messages, &raftpb.Message{Type: raftpb.MsgApp.Enum(), Index: &after, Entries: []*raftpb.Entry{{Data: data}}})
 	}
 	for _, m := range joinAppends(messages) {
-		if size := len(Message{m}.Append(nil)); size > link.MaxFrame {
+		if size := len(Message{decoded: m}.Append(nil)); size > link.MaxFrame {
 			t.Fatalf("a message has %d bytes", size)
 		}
 	}

@@ -1,6 +1,10 @@
 package raft
 
 import (
+	"math"
+	"slices"
+	"sync/atomic"
+
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -9,34 +13,65 @@ import (
 	"example.com/velocity/internal/platform/fifo"
 )
 
-// A follower reuses the memory of the entries that it receives, which the Group owns. An entry's data is read by:
+// A replica reuses the memory of the entries that it receives or proposes, which the Group owns. An entry's data is read by:
 //
 //  1. the machine, until it calls Release;
 //  2. the writer's job and Raft's library, until the entry has left the tail;
-//  3. the threads that encode messages, for an unknown time. So an entry that has been sent is left to the collector.
+//  3. the threads that encode messages, until they release those. An entry that leaves the tail before that is left to the collector.
 
 // The numbers of Message.Entries and Entry.Data.
 const entriesField, dataField = 7, 4
 
 // A recycler has the entries that the machine has released, and that are still in the tail.
 type recycler struct {
-	released    fifo.Queue[Entry]
-	sentThrough uint64
+	released fifo.Queue[Entry]
+	sendings []*sending // those that weren't released at the last look, and the later ones
+	// lostThrough is the last entry of any message that was given up on.
+	lostThrough uint64
 }
+
+// A sending is a message with entries, on its way to be encoded.
+type sending struct {
+	first, last uint64
+	released    atomic.Bool
+}
+
+// mostSendings bounds the list while the tail stands still, or messages are dropped.
+const mostSendings = 1 << 10
 
 // Release says that the machine keeps no part of the entry that it is applying, and won't turn it down.
 func (g *Group) Release(e Entry) { g.recycler.released.Add(e) }
 
-func (r *recycler) noteSent(m *raftpb.Message) {
-	if entries := m.GetEntries(); len(entries) > 0 {
-		r.sentThrough = max(r.sentThrough, entries[len(entries)-1].GetIndex())
+// noteSent returns nil for a message without entries.
+func (r *recycler) noteSent(m *raftpb.Message) *sending {
+	entries := m.GetEntries()
+	if len(entries) == 0 {
+		return nil
 	}
+	if len(r.sendings) >= mostSendings {
+		r.endSendings(math.MaxUint64)
+	}
+	s := &sending{first: entries[0].GetIndex(), last: entries[len(entries)-1].GetIndex()}
+	r.sendings = append(r.sendings, s)
+	return s
+}
+
+// endSendings forgets those that are released, and gives up on the others that have an entry up to some.
+func (r *recycler) endSendings(through uint64) {
+	r.sendings = slices.DeleteFunc(r.sendings, func(s *sending) bool {
+		released := s.released.Load()
+		if !released && s.first <= through {
+			r.lostThrough = max(r.lostThrough, s.last)
+		}
+		return released || s.first <= through
+	})
 }
 
 // recycle reuses the memory of the released entries, up to the last one that has left the tail.
 func (r *recycler) recycle(through uint64) {
+	r.endSendings(through)
 	for r.released.Len() > 0 && r.released.At(0).Index <= through {
-		if e := r.released.TakeFirst(); e.Index > r.sentThrough {
+		if e := r.released.TakeFirst(); e.Index > r.lostThrough {
 			buffers.Put(e.Data)
 		}
 	}

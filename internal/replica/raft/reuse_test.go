@@ -9,7 +9,7 @@ import (
 )
 
 func FuzzUnmarshalAgreesWithTheLibrary(f *testing.F) {
-	whole := Message{&raftpb.Message{
+	whole := Message{decoded: &raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), To: new(uint64(2)), Term: new(uint64(3)), Commit: new(uint64(9)), Context: []byte("after the entries"),
 		Entries: []*raftpb.Entry{
 			{Index: new(uint64(1)), Data: []byte("rows")}, {Index: new(uint64(2))}, {Data: []byte{}},
@@ -28,17 +28,23 @@ func FuzzUnmarshalAgreesWithTheLibrary(f *testing.F) {
 	})
 }
 
-func TestAnEntryIsReusedOnlyOnceItHasLeftTheTailAndIfItWasNeverSent(t *testing.T) {
-	const sent, left, inTail = 1, 2, 3
+func TestAnEntryIsReusedOnlyOnceItHasLeftTheTailAndNoMessageHasIt(t *testing.T) {
+	const beingSent, sent, left, inTail = 1, 2, 3, 4
 	g, data := new(Group), map[uint64][]byte{}
-	for index := uint64(sent); index <= inTail; index++ {
+	for index := uint64(beingSent); index <= inTail; index++ {
 		data[index] = []byte("rows")
 		g.Release(Entry{Index: index, Data: data[index]})
 	}
-	g.recycler.noteSent(&raftpb.Message{Entries: []*raftpb.Entry{{Index: new(uint64(sent))}}})
+	send := func(index uint64) Message {
+		return Message{sending: g.recycler.noteSent(&raftpb.Message{Entries: []*raftpb.Entry{{Index: new(index)}}})}
+	}
+	send(beingSent).Release()
+	send(beingSent) // to another member
+	send(sent).Release()
+	send(inTail)
 	g.recycler.recycle(left)
-	for index := uint64(sent); index <= inTail; index++ {
-		if reused := string(data[index]) != "rows"; reused != (index == left) {
+	for index := uint64(beingSent); index <= inTail; index++ {
+		if reused := string(data[index]) != "rows"; reused != (index == sent || index == left) {
 			t.Errorf("for entry %d, reused is %v", index, reused)
 		}
 	}
