@@ -118,7 +118,7 @@ func (r *Replica) OthersTakeWrites() bool { return r.member.View().OthersTakeWri
 func (r *Replica) LacksSpare() bool {
 	member := r.member.View()
 	return r.ServesInMajority() && len(r.core.Placement().Seats) > 1 &&
-		!(member.OthersTakeWrites() && member.OthersGiveValues(r.core.Host.Now()))
+		(!member.OthersTakeWrites() || !member.OthersGiveValues(r.core.Host.Now()))
 }
 
 // Released reports that the map has no place for this replica, and that a serving one has said that the shard is whole without it.
