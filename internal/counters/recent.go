@@ -6,12 +6,13 @@ import (
 
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/platform/fifo"
 )
 
 // recent is the batches that have been counted, as far as the log or the runs lack them.
 type recent struct {
-	batches  []*Batch // from the oldest that the log lacks to the newest, in the order in which they were counted
-	epochs   []*epoch // those with a batch that the runs lack
+	batches  fifo.Queue[*Batch] // from the oldest that the log lacks to the newest, in the order in which they were counted
+	epochs   []*epoch           // those with a batch that the runs lack
 	counting []counting
 
 	// Of the logged batches that the runs lack: their ids' histories, and all that the offered ones take.
@@ -33,7 +34,8 @@ func (r *recent) add(b *Batch, s *inline.Setting) {
 	if len(r.epochs) == 0 || r.epochs[len(r.epochs)-1].number != s.Epoch {
 		r.epochs = append(r.epochs, &epoch{number: s.Epoch})
 	}
-	b.epoch, r.batches = r.epochs[len(r.epochs)-1], append(r.batches, b)
+	r.batches.Add(b)
+	b.epoch = r.epochs[len(r.epochs)-1]
 	b.epoch.unlogged++
 }
 
@@ -42,11 +44,11 @@ func (r *recent) logged(b *Batch, index uint64) {
 	b.epoch.unlogged, b.epoch.lastIndex = b.epoch.unlogged-1, index
 	r.extra.add(index, b.Charged)
 	// Otherwise one write that waits would keep all the rows of a catch-up.
-	for last := len(r.batches) - 1; last >= 0 && r.batches[last].Index != 0; last-- {
-		r.batches[last], r.batches = nil, r.batches[:last]
+	for r.batches.Len() > 0 && (*r.batches.At(r.batches.Len() - 1)).Index != 0 {
+		r.batches.TakeLast()
 	}
-	for len(r.batches) > 0 && r.batches[0].Index != 0 {
-		r.batches[0], r.batches = nil, r.batches[1:]
+	for r.batches.Len() > 0 && (*r.batches.At(0)).Index != 0 {
+		r.batches.TakeFirst()
 	}
 }
 
@@ -88,7 +90,7 @@ func (r *recent) countedThrough() uint64 {
 
 // unlogged returns the batches that the log lacks.
 func (r *recent) unlogged() (batches []*Batch) {
-	for _, b := range r.batches {
+	for _, b := range r.batches.From(0) {
 		if b.Index == 0 {
 			batches = append(batches, b)
 		}

@@ -80,6 +80,7 @@ type Command struct {
 	workersLeft atomic.Int32
 	held        atomic.Bool // it awaits its Verdicts
 	passed      bool
+	lent        bool // its Verdicts' room is the pool's
 }
 
 // Passed reports that every worker has done the command, but for any touches that wait in their keys' queues.
@@ -87,6 +88,9 @@ func (c *Command) Passed() bool { return c.passed }
 
 // Complete reports that nothing of the command is left to do.
 func (c *Command) Complete() bool { return c.passed && c.queued.Load() == 0 }
+
+// A pool keeps the room of mostSpare commands, each for up to mostSpareVerdicts.
+const mostSpare, mostSpareVerdicts = 1 << 10, 16
 
 // A WorkerPool is a replica's workers, as the loop sees them. Only the loop may call it, but for Release and Wake.
 type WorkerPool struct {
@@ -96,10 +100,11 @@ type WorkerPool struct {
 	stopping atomic.Bool
 	taken    atomic.Uint64 // the number of the last command whose values have been copied from the workers
 
-	oldest, newest *Command   // the last that has been passed, and the last issued
-	unfinished     int        // the bytes of the rows whose commands aren't complete
-	unpassed       int        // and of those that aren't passed
-	spareSections  [][][]byte // of the commands that have been passed
+	oldest, newest *Command        // the last that has been passed, and the last issued
+	unfinished     int             // the bytes of the rows whose commands aren't complete
+	unpassed       int             // and of those that aren't passed
+	spareSections  [][][]byte      // of the commands that have been passed
+	spareVerdicts  [][]ids.Verdict // of those that are complete
 }
 
 // NewWorkerPool starts the workers. Every key is absent. failed is called on the loop if a record can't be read from the runs.
@@ -123,7 +128,12 @@ func (c *WorkerPool) Issue(cmd *Command) {
 }
 
 // IssueHeld gives a command its place. The workers take neither it nor any later one until its Release.
+// Its Verdicts get room to append to, which is reused once the command is complete.
 func (c *WorkerPool) IssueHeld(cmd *Command) {
+	if last := len(c.spareVerdicts) - 1; last >= 0 {
+		cmd.Verdicts, c.spareVerdicts = c.spareVerdicts[last], c.spareVerdicts[:last]
+	}
+	cmd.lent = true
 	cmd.held.Store(true)
 	c.append(cmd)
 }
@@ -249,7 +259,6 @@ func (c *WorkerPool) takeResults() {
 
 // join appends a command's sections to its Values, which may have some that came late and yet first. It takes the sections back.
 func (c *WorkerPool) join(cmd *Command) {
-	const mostSpare = 1 << 10
 	size := 0
 	for _, section := range cmd.sections {
 		size += len(section)
@@ -268,6 +277,10 @@ func (c *WorkerPool) join(cmd *Command) {
 func (c *WorkerPool) report(cmd *Command) {
 	progress := cmd.Progress
 	if cmd.Complete() {
+		if room := cap(cmd.Verdicts); cmd.lent && room > 0 && room <= mostSpareVerdicts && len(c.spareVerdicts) < mostSpare {
+			clear(cmd.Verdicts)
+			c.spareVerdicts = append(c.spareVerdicts, cmd.Verdicts[:0])
+		}
 		c.unfinished, cmd.Progress, cmd.Verdicts = c.unfinished-len(cmd.Rows), nil, nil
 	}
 	if cmd.passed && progress != nil {

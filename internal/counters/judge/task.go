@@ -95,10 +95,10 @@ func (t *taskState) judge(cmd *inline.Command, b *ids.Batch) {
 		t.index.Unamended = cmd.Unamended.Erasures
 	}
 	if !cmd.Counts {
-		cmd.Verdicts = t.index.Check(nil, b, cmd.Rules, cmd.AsOf)
+		cmd.Verdicts = t.index.Check(cmd.Verdicts, b, cmd.Rules, cmd.AsOf)
 		return
 	}
-	cmd.Verdicts = t.index.Add(nil, b, cmd.Rules, cmd.AsOf)
+	cmd.Verdicts = t.index.Add(cmd.Verdicts, b, cmd.Rules, cmd.AsOf)
 	for i := range cmd.Verdicts {
 		t.noteDisplaced(&cmd.Verdicts[i])
 	}

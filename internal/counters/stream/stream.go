@@ -146,11 +146,7 @@ func (s *Stream) Next(through uint64, mostBytes int64) Step {
 func (step Step) Run(job fold.Job, logTime int64) (fold.Files, error) {
 	f := fold.New(job)
 	defer f.Free()
-	frames := 0
-	for _, p := range step.pieces {
-		frames += len(p.frames)
-	}
-	f.Expect(frames)
+	f.Expect(frames(step.pieces))
 	for _, p := range step.pieces {
 		for frame := range p.frames {
 			novelty, clearOf := p.found(frame)
@@ -158,6 +154,13 @@ func (step Step) Run(job fold.Job, logTime int64) (fold.Files, error) {
 		}
 	}
 	return f.Write(step.Info(logTime))
+}
+
+func frames(pieces []*Piece) (count int) {
+	for _, p := range pieces {
+		count += len(p.frames)
+	}
+	return count
 }
 
 // Info returns that of the step's run.
@@ -170,6 +173,7 @@ type Comparison struct {
 	left    []*Piece
 	frame   int // the next, in the first of those
 	differs bool
+	begun   bool
 }
 
 // Compare starts one.
@@ -177,6 +181,10 @@ func (step Step) Compare() *Comparison { return &Comparison{left: step.pieces} }
 
 // Add takes the next frame. Where the stream has the same bytes, the fold gets those, which spares a copy and its memory.
 func (c *Comparison) Add(f *fold.Fold, index uint64, rows []byte) error {
+	if !c.begun {
+		f.Expect(frames(c.left))
+		c.begun = true
+	}
 	for len(c.left) > 0 && c.left[0].Index < index {
 		c.left, c.frame, c.differs = c.left[1:], 0, true
 	}

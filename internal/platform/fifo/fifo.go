@@ -1,13 +1,19 @@
 // Package fifo has a queue that never copies its items in order to grow, so that a long one holds nobody up.
 package fifo
 
-// chunkItems is how many items are allocated at once.
-const chunkItems = 128
+import "iter"
+
+const (
+	// chunkItems is how many items are allocated at once.
+	chunkItems = 128
+	// A queue keeps leastSpare empty chunks, and a share of those in use besides.
+	leastSpare, spareShare = 16, 8
+)
 
 // A Queue is empty while it is zero.
 type Queue[T any] struct {
 	chunks      []*[chunkItems]T
-	spare       *[chunkItems]T
+	spare       []*[chunkItems]T
 	first, size int // first is the front's place in chunks[0]
 }
 
@@ -20,13 +26,21 @@ func (q *Queue[T]) At(i int) *T {
 	return &q.chunks[at/chunkItems][at%chunkItems]
 }
 
+// From yields the items that have at least so many before them, numbered from zero. The queue must not change meanwhile.
+func (q *Queue[T]) From(first int) iter.Seq2[int, T] {
+	return func(yield func(int, T) bool) {
+		for i := first; i < q.size; i++ {
+			if !yield(i-first, *q.At(i)) {
+				return
+			}
+		}
+	}
+}
+
 // Add puts an item at the back.
 func (q *Queue[T]) Add(item T) {
 	if q.first+q.size == len(q.chunks)*chunkItems {
-		if q.spare == nil {
-			q.spare = new([chunkItems]T)
-		}
-		q.chunks, q.spare = append(q.chunks, q.spare), nil
+		q.chunks = append(q.chunks, q.takeSpare())
 	}
 	*q.At(q.size) = item
 	q.size++
@@ -41,8 +55,8 @@ func (q *Queue[T]) TakeFirst() (item T) {
 	case q.size == 0:
 		q.first = 0
 	case q.first == chunkItems:
-		q.spare, q.chunks[0] = q.chunks[0], nil
-		q.chunks, q.first = q.chunks[1:], 0
+		q.keepSpare(q.chunks[0])
+		q.chunks[0], q.chunks, q.first = nil, q.chunks[1:], 0
 	}
 	return item
 }
@@ -53,8 +67,25 @@ func (q *Queue[T]) TakeLast() (item T) {
 	back := q.At(q.size)
 	item, *back = *back, item
 	if last := len(q.chunks) - 1; last > 0 && q.first+q.size == last*chunkItems {
-		q.spare, q.chunks[last] = q.chunks[last], nil
-		q.chunks = q.chunks[:last]
+		q.keepSpare(q.chunks[last])
+		q.chunks[last], q.chunks = nil, q.chunks[:last]
 	}
 	return item
+}
+
+func (q *Queue[T]) takeSpare() (chunk *[chunkItems]T) {
+	last := len(q.spare) - 1
+	if last < 0 {
+		return new([chunkItems]T)
+	}
+	chunk, q.spare[last], q.spare = q.spare[last], nil, q.spare[:last]
+	return chunk
+}
+
+// keepSpare takes a chunk that is about to leave the queue. Items often come and go in bursts, which would otherwise be garbage.
+func (q *Queue[T]) keepSpare(chunk *[chunkItems]T) {
+	q.spare = append(q.spare, chunk)
+	for len(q.spare) > leastSpare+len(q.chunks)/spareShare {
+		q.takeSpare()
+	}
 }

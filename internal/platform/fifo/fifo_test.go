@@ -31,3 +31,21 @@ func TestAQueueActsAsASliceAndKeepsFewChunks(t *testing.T) {
 		}
 	}
 }
+
+func TestBurstsMakeNoGarbageAndAnEmptiedQueueKeepsLittle(t *testing.T) {
+	var q Queue[int]
+	burst := func(items int) {
+		for range items {
+			q.Add(0)
+		}
+		for range items {
+			q.TakeFirst()
+		}
+	}
+	if burst(1000 * chunkItems); len(q.spare) > leastSpare {
+		t.Errorf("it keeps %d chunks", len(q.spare))
+	}
+	if allocations := testing.AllocsPerRun(100, func() { burst(leastSpare * chunkItems) }); allocations > leastSpare/2 { // for the list of chunks
+		t.Errorf("a burst allocates %v times", allocations)
+	}
+}

@@ -137,7 +137,7 @@ func (t *Tracker[T]) followFirst(s *incoming, now time.Duration) bool {
 		}
 		f, isNew := t.get(s.frames[0].id)
 		if isNew {
-			t.reads.Add(remembered[T]{f, now})
+			remember(&t.reads, f, now)
 		} else if f.write {
 			s.latest = max(s.latest, f.Position)
 		}

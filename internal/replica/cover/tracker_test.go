@@ -350,3 +350,30 @@ func FuzzMessage(f *testing.F) {
 		own.expectCover(t, frame, true)
 	})
 }
+
+func TestAFrameIsReusedOnlyOnceNobodyHasIt(t *testing.T) {
+	own, peer := newPair()
+	forgetAfter := func(wait time.Duration) {
+		for *own.now += wait; own.Forget(*own.now); {
+		}
+	}
+	peer.write(1)
+	peer.read(2)
+	unlogged := own.write(1)
+	own.receive(peer, peer.take())
+	listedFirst, kept, waitedFor, plain := own.write(2), own.write(3), own.write(4), own.write(5)
+	kept.Keep()
+	waitedFor.Waiter = func() {}
+	for _, f := range []*Frame[int]{listedFirst, kept, waitedFor, plain} {
+		own.Logged(f, 2, *own.now)
+	}
+	if forgetAfter(2 * putAwayAfter); !slices.Equal(own.spare, []*Frame[int]{plain}) {
+		t.Errorf("%d frames are spare once the writes are put away", len(own.spare))
+	}
+	if forgetAfter(rememberReads); !slices.Equal(own.spare, []*Frame[int]{plain, listedFirst}) || unlogged.ID != id(1) {
+		t.Errorf("%d frames are spare once the reads are forgotten", len(own.spare))
+	}
+	if again := own.write(6); again != listedFirst || again.Index != 0 || len(again.covers) != 0 {
+		t.Errorf("the next frame is %+v", again)
+	}
+}

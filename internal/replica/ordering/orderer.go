@@ -40,7 +40,8 @@ type Orderer struct {
 	urgentThrough uint64 // somebody waits for the writes before this place
 	timerAt       time.Duration
 	pushing       pushing
-	entry         []byte // scratch
+	entry         []byte   // scratch
+	chosen        []*Write // likewise
 }
 
 // New returns an Orderer with no writes.
@@ -94,9 +95,12 @@ func (o *Orderer) DropThrough(ids []wire.FrameID) (found bool) {
 func (o *Orderer) NewestID() wire.FrameID { return o.queue.newestID }
 
 // Unsaved returns the writes that a restart might not find in the log: the unlogged ones, and those that were applied just now.
-func (o *Orderer) Unsaved() []*Write {
+func (o *Orderer) Unsaved() (writes []*Write) {
 	o.queue.forget(o.Saved)
-	return slices.AppendSeq(slices.Clone(o.queue.unsaved), o.Writes())
+	for _, w := range o.queue.unsaved.From(0) {
+		writes = append(writes, w)
+	}
+	return slices.AppendSeq(writes, o.Writes())
 }
 
 // Advance ends the waits for the writes that are logged now.
@@ -109,7 +113,7 @@ func (o *Orderer) Advance() {
 // Writes yields the unlogged writes, oldest first.
 func (o *Orderer) Writes() iter.Seq[*Write] {
 	return func(yield func(*Write) bool) {
-		for _, w := range o.queue.writes {
+		for _, w := range o.queue.writes.From(0) {
 			if !w.logged && !yield(w) {
 				return
 			}
@@ -137,10 +141,10 @@ func (o *Orderer) Scrub() {
 
 // Oldest implements core.Unlogged.
 func (o *Orderer) Oldest() (arrived time.Duration, exists bool) {
-	if len(o.queue.writes) == 0 {
+	if o.queue.writes.Len() == 0 {
 		return 0, false
 	}
-	return o.queue.writes[0].Arrived, true
+	return o.queue.oldest().Arrived, true
 }
 
 // Late reports that the oldest write has waited longer than a shard that keeps up takes to log one.
@@ -155,7 +159,7 @@ func (o *Orderer) Newest() time.Duration { return o.queue.newest }
 
 // WhenApplied implements core.Unlogged.
 func (o *Orderer) WhenApplied(urgent bool, expires time.Duration, then func()) {
-	if len(o.queue.writes) == 0 {
+	if o.queue.writes.Len() == 0 {
 		then()
 		return
 	}
@@ -198,7 +202,7 @@ func (o *Orderer) hand() {
 		o.queue.forgetProposals()
 	}
 	switch {
-	case len(o.queue.writes) == 0 || o.Defs == nil || o.leader == 0:
+	case o.queue.writes.Len() == 0 || o.Defs == nil || o.leader == 0:
 	case o.leader != o.member.ID():
 		o.gathered = 0
 		o.push()
@@ -232,17 +236,19 @@ func (o *Orderer) ready(now time.Duration) (writes []*Write, size int) {
 			break
 		}
 		if !w.logged && !w.proposed && o.readyAt(w, o.handed+uint64(i)) <= now {
-			writes, size = append(writes, w), size+len(w.Rows)+frameRoom
+			o.chosen, size = append(o.chosen, w), size+len(w.Rows)+frameRoom
 		}
 	}
-	return writes, size
+	return o.chosen, size
 }
 
 // propose makes one entry, if one is due, and reports whether another may be.
 func (o *Orderer) propose() (more bool) {
 	o.handed = o.queue.firstUnproposed(o.handed)
 	now := o.Host.Now()
+	o.chosen = o.chosen[:0]
 	writes, size := o.ready(now)
+	defer clear(writes)
 	oldest := now
 	for _, w := range writes {
 		oldest = min(oldest, w.Arrived)

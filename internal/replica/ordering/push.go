@@ -52,7 +52,7 @@ func (o *Orderer) overdueAt(w *Write, place uint64) time.Duration {
 
 func (o *Orderer) push() {
 	p, q, now, leader := &o.pushing, &o.queue, o.Host.Now(), core.NodeOf(o.leader)
-	if due := o.overdueAt(q.writes[0], q.first); now < due {
+	if due := o.overdueAt(q.oldest(), q.first); now < due {
 		if q.first < o.urgentThrough {
 			o.wakeBy(due)
 		}

@@ -5,10 +5,12 @@
 package ordering
 
 import (
+	"iter"
 	"slices"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/platform/fifo"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/transport/wire"
 )
@@ -29,13 +31,13 @@ type Write struct {
 
 // A queue is the writes in order of arrival. Those that are logged leave it from the front. Places count up for good.
 type queue struct {
-	writes      []*Write
-	first       uint64 // the place of writes[0]
+	writes      fifo.Queue[*Write]
+	first       uint64 // the place of the oldest
 	rows, bytes int    // of the writes that aren't logged
 	newest      time.Duration
 	newestID    wire.FrameID
 	barriers    []barrier
-	unsaved     []*Write // logged, in entries that a restart might not find applied
+	unsaved     fifo.Queue[*Write] // logged, in entries that a restart might not find applied
 }
 
 // A barrier waits until every write before a place is logged.
@@ -45,43 +47,50 @@ type barrier struct {
 	then    func()
 }
 
-func (q *queue) end() uint64 { return q.first + uint64(len(q.writes)) }
+func (q *queue) end() uint64 { return q.first + uint64(q.writes.Len()) }
 
-// from returns the writes from a place on.
-func (q *queue) from(place uint64) []*Write { return q.writes[max(place, q.first)-q.first:] }
+// oldest needs a write.
+func (q *queue) oldest() *Write { return *q.writes.At(0) }
+
+// from yields the writes from a place on.
+func (q *queue) from(place uint64) iter.Seq2[int, *Write] {
+	return q.writes.From(int(max(place, q.first) - q.first))
+}
 
 // firstUnproposed returns the first place, from one on, whose write is neither proposed nor logged.
 func (q *queue) firstUnproposed(place uint64) uint64 {
-	if i := slices.IndexFunc(q.from(place), func(w *Write) bool { return !w.proposed && !w.logged }); i >= 0 {
-		return max(place, q.first) + uint64(i)
+	for i, w := range q.from(place) {
+		if !w.proposed && !w.logged {
+			return max(place, q.first) + uint64(i)
+		}
 	}
 	return q.end()
 }
 
 func (q *queue) forgetProposals() {
-	for _, w := range q.writes {
+	for _, w := range q.writes.From(0) {
 		w.proposed = false
 	}
 }
 
 func (q *queue) add(w *Write) {
-	q.writes, q.bytes, q.rows, q.newest = append(q.writes, w), q.bytes+len(w.Rows), q.rows+w.Count, w.Arrived
-	q.newestID = w.ID
+	q.writes.Add(w)
+	q.bytes, q.rows, q.newest, q.newestID = q.bytes+len(w.Rows), q.rows+w.Count, w.Arrived, w.ID
 }
 
 func (q *queue) markLogged(w *Write, index uint64) {
 	q.bytes, q.rows = q.bytes-len(w.Rows), q.rows-w.Count
-	w.logged, w.index, q.unsaved = true, index, append(q.unsaved, w)
-	for len(q.writes) > 0 && q.writes[0].logged {
-		q.writes[0], q.writes, q.first = nil, q.writes[1:], q.first+1
+	w.logged, w.index = true, index
+	q.unsaved.Add(w)
+	for ; q.writes.Len() > 0 && q.oldest().logged; q.first++ {
+		q.writes.TakeFirst()
 	}
 }
 
 // forget drops the rows of the writes that are logged up to an index.
 func (q *queue) forget(through uint64) {
-	for len(q.unsaved) > 0 && q.unsaved[0].index <= through {
-		q.unsaved[0].Rows = nil
-		q.unsaved[0], q.unsaved = nil, q.unsaved[1:]
+	for q.unsaved.Len() > 0 && (*q.unsaved.At(0)).index <= through {
+		q.unsaved.TakeFirst().Rows = nil
 	}
 }
 

@@ -27,7 +27,8 @@ func TestAnAnswerIsReusedOnlyIfNothingCanStillAdvanceIt(t *testing.T) {
 		for range 2 { // one of two may be discarded
 			a := p.answers.takeSpare()
 			a.path, a.to, a.command = p, nobody{}, inline.Skipped()
-			p.answers.recent, ended = append(p.answers.recent, a), append(ended, a)
+			p.answers.recent.Add(a)
+			ended = append(ended, a)
 			hold(a)
 			a.end()
 		}
@@ -57,11 +58,12 @@ func TestAnAnswerTakesBackOnlyTheRoomOfACompleteCommand(t *testing.T) {
 func TestTheOldestOpenAnswerIsFoundAmongTheLateOnesFirst(t *testing.T) {
 	var owed answers
 	late, recent := new(answer), new(answer)
-	owed.recent = []*answer{{done: true}}
+	owed.recent.Add(&answer{done: true})
 	if owed.oldest() != nil {
 		t.Error("it found one that is done")
 	}
-	if owed.recent = append(owed.recent, recent, new(answer)); owed.oldest() != recent {
+	owed.recent.Add(recent)
+	if owed.recent.Add(new(answer)); owed.oldest() != recent {
 		t.Error("it missed the first recent one that is open")
 	}
 	if owed.late.PushBack(late); owed.oldest() != late {
