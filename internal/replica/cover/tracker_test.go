@@ -354,8 +354,8 @@ func FuzzMessage(f *testing.F) {
 func TestAFrameIsReusedOnlyOnceNobodyHasIt(t *testing.T) {
 	own, peer := newPair()
 	forgetAfter := func(wait time.Duration) {
-		for *own.now += wait; own.Forget(*own.now); {
-		}
+		*own.now += wait
+		own.Forget(*own.now)
 	}
 	peer.write(1)
 	peer.read(2)
