@@ -79,6 +79,9 @@ func fitHeap(limit int64) {
 	debug.SetMemoryLimit(max(limit-offheap.Resident(), liveHeap()/100*limitPercent+leastGarbage+overhead()))
 }
 
+// heapCeiling returns how far the heap can fill before the limit has Go collect, which it does at up to 7% short of it.
+func heapCeiling() int64 { return (debug.SetMemoryLimit(-1) - overhead()) / 100 * 92 }
+
 // afterEachCollection also calls f now.
 func afterEachCollection(f func()) {
 	f()

@@ -58,6 +58,8 @@ func (t Turn) until(now time.Time) time.Duration {
 type cycle struct {
 	turn       func() Turn
 	setPercent func(int) int // debug.SetGCPercent
+	// The heap should keep to most. Past ceiling, Go's limit is about to start a collection. Both fall as the tables grow.
+	most, ceiling func() int64
 
 	began           time.Time
 	allocatedBefore int64
@@ -72,8 +74,7 @@ func (c cycle) garbage() int64 { return allocated() - c.allocatedBefore }
 func (c cycle) allow(garbage int64) { c.setPercent(int(100 * garbage / c.live)) }
 
 // await returns after the next collection. It starts that shortly before Go would, which gives no warning and knows no turns.
-// Meanwhile the heap may grow to what most returns.
-func (c cycle) await(collected <-chan struct{}, most func() int64) {
+func (c cycle) await(collected <-chan struct{}) {
 	ends := func(wait time.Duration) bool {
 		select {
 		case <-collected:
@@ -82,9 +83,13 @@ func (c cycle) await(collected <-chan struct{}, most func() int64) {
 			return false
 		}
 	}
-	untilDue := func() time.Duration { return nextLook(c.spare-c.spare/aheadShare-c.garbage(), time.Since(c.began)) }
+	untilDue := func() time.Duration {
+		spare := min(c.spare, c.ceiling()-c.live)
+		return nextLook(spare-spare/aheadShare-c.garbage(), time.Since(c.began))
+	}
 	untilTurn := func() time.Duration {
-		return c.putOff(c.turn(), c.garbage(), most()-c.live, time.Now())
+		most := min(max(c.spare, c.most()-c.live), c.ceiling()-c.live)
+		return c.putOff(c.turn(), c.garbage(), most, time.Now())
 	}
 	for wait := untilDue(); wait > 0; wait = untilDue() {
 		if ends(wait) {
@@ -117,7 +122,7 @@ func nextLook(left int64, since time.Duration) time.Duration {
 // putOff returns how long a collection that is due should wait before the next look, or zero if it should start.
 // It takes the garbage so far, and the most that the bound has room for.
 func (c cycle) putOff(turn Turn, garbage, most int64, now time.Time) time.Duration {
-	switch most = max(most, c.spare); {
+	switch {
 	case garbage >= most:
 		return 0
 	case turn.Needed && garbage >= c.quiet && garbage < most-most/aheadShare:

@@ -66,7 +66,29 @@ func TestGoCollectsNothingByItselfWhileTheProcessIsNeeded(t *testing.T) {
 		}
 		return 0
 	}
-	if c.await(collected, func() int64 { return 8 << 30 }); !slices.Equal(percents, []int{-1, 200}) {
+	c.most = func() int64 { return 8 << 30 }
+	c.ceiling = c.most
+	if c.await(collected); !slices.Equal(percents, []int{-1, 200}) {
+		t.Errorf("it gave Go the percentages %v", percents)
+	}
+}
+
+func TestACollectionComesBeforeGosOwnOnceTheTablesHaveTakenTheRoom(t *testing.T) {
+	const live, garbage = 200 << 20, 300 << 20
+	var percents []int
+	collected := make(chan struct{})
+	c := cycle{began: time.Now().Add(-shortestGap), allocatedBefore: allocated() - garbage, live: live, spare: 2 * garbage}
+	c.turn = func() Turn { return Turn{Needed: true} }
+	c.most = func() int64 { return live + garbage }
+	c.ceiling = c.most
+	c.setPercent = func(percent int) int {
+		percents = append(percents, percent)
+		close(collected)
+		return 0
+	}
+	watchdog := time.AfterFunc(longestGap/2, func() { panic("it waits for room that has gone") })
+	defer watchdog.Stop()
+	if c.await(collected); len(percents) != 1 || percents[0] < 0 {
 		t.Errorf("it gave Go the percentages %v", percents)
 	}
 }
