@@ -239,7 +239,10 @@ func (r *Relay) linkChanged(id cluster.NodeID, state linkState) {
 	if n.link == down {
 		n.avoid(now-mostAvoidance, now)
 	}
-	n.link, n.outrun, n.load, n.ration = state, false, wire.SteadyGateway, admission.Ration{}
+	if state != up { // a link that wakes may have told it already
+		n.load = wire.SteadyGateway
+	}
+	n.link, n.outrun, n.ration = state, false, admission.Ration{}
 	for n.owes() {
 		n.settle(&n.sends[n.head])
 	}

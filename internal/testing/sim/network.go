@@ -163,9 +163,14 @@ type connection struct {
 	sentAt, returnAt time.Duration // when the latest frame each way arrives
 	forksMet         uint64        // by the node, before it admitted the caller
 	jammed           bool          // a frame was lost, so none behind it can arrive
+	pausedFor        time.Duration // its node, so far
 }
 
-const checkLinksEvery = 20 * time.Millisecond
+const (
+	checkLinksEvery = 20 * time.Millisecond
+	// A connection to a node that has been paused so long is dormant. It is kept, and the caller is told that it is down.
+	dormantAfter = 5 * time.Second
+)
 
 func newCaller(w *world) *caller {
 	c := placeCaller(w)
@@ -217,6 +222,15 @@ func (c *caller) checkLinks() {
 		case conn == nil && !m.host.Paused():
 			c.connections[i] = c.connect(i)
 			c.end.LinkUp(m.id)
+		case conn != nil && conn.process.Paused():
+			if conn.pausedFor += checkLinksEvery; conn.pausedFor >= dormantAfter {
+				c.end.LinkDown(m.id)
+			}
+		case conn != nil && !conn.process.Killed():
+			if conn.pausedFor >= dormantAfter {
+				c.end.LinkUp(m.id)
+			}
+			conn.pausedFor = 0
 		}
 	}
 	c.host.After(checkLinksEvery, c.checkLinks)

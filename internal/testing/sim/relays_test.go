@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -38,6 +39,31 @@ func TestARelayedCallOutrunsAPausedOrKilledNode(t *testing.T) {
 func (c *caller) delayAnswers(by time.Duration) {
 	for _, conn := range c.connections {
 		conn.returnAt = c.w.Now() + by
+	}
+}
+
+func TestRuleAnAnswerFromBeforeAPauseEndsNoLaterCall(t *testing.T) {
+	w, c := calmRelayer(t)
+	kept := slices.Clone(c.connections)
+	for range 10 {
+		c.delayAnswers(dormantAfter + 5*time.Second)
+		w.After(100*time.Millisecond, func() {
+			for _, m := range w.machines {
+				m.host.Pause()
+			}
+		})
+		w.After(dormantAfter+time.Second, func() {
+			for _, m := range w.machines {
+				m.host.Resume()
+			}
+		})
+		for until := w.Now() + dormantAfter + 8*time.Second; w.Now() < until; w.Run(100 * time.Millisecond) {
+			w.traffic.record(c) // the ledger checks its answer
+		}
+		w.awaitHealth("a pause")
+	}
+	if r := w.traffic.record(c); r.Outcome != answer.Stored || !slices.Equal(kept, c.connections) {
+		w.broke("after the pauses a write was %s, or the caller had dialled again", r.Outcome)
 	}
 }
 

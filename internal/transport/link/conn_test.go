@@ -125,7 +125,7 @@ func TestWhenAKeepAliveIsDue(t *testing.T) {
 	} {
 		var w watch
 		checks := 0
-		for due := false; !due; checks++ {
+		for due := 0; due == 0; checks++ {
 			due, _ = w.observe(c.activity)
 		}
 		if checks != c.checks {

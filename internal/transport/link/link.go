@@ -25,7 +25,7 @@ const (
 	maxWaiting = 4 << 20
 )
 
-// Config says how a Link connects and whom it tells. Receive and Changed are never called at the same time.
+// Config says how a Link connects and whom it tells. Without Knock, Receive and Changed are never called at the same time.
 type Config struct {
 	Dial    func(ctx context.Context) (*Conn, error)
 	Receive func(frame []byte) error
@@ -39,6 +39,9 @@ type Config struct {
 	OfClient bool
 	// Spare, if set, reports that the owner can do without the link for now. It is then dialled about once a second.
 	Spare func() bool
+	// Knock, if set, has the link keep its connection through a pause of the node (dormant.go). It is the function Knock for
+	// the addresses that Dial would try. Replies to earlier frames may then come after Changed has said that the link is down.
+	Knock func(ctx context.Context) (answered bool)
 }
 
 // A Link keeps a connection to one node. It dials at the first frame, and again whenever the connection fails.
@@ -55,6 +58,7 @@ type Link struct {
 	mu      sync.Mutex
 	running bool
 	conn    *Conn
+	dormant bool // the owner has been told that conn is down
 	waiting backlog
 }
 
@@ -108,7 +112,7 @@ func (l *Link) Connect() (up bool) {
 	defer l.mu.Unlock()
 	l.hurryLocked()
 	l.startLocked()
-	return l.conn != nil
+	return l.conn != nil && !l.dormant
 }
 
 func (l *Link) hurryLocked() {
@@ -231,7 +235,14 @@ func (l *Link) serve(conn *Conn) error {
 	if l.config.IdleAfter > 0 {
 		l.done.Go(func() { l.closeWhenIdle(ctx, conn) })
 	}
+	var sitting sync.WaitGroup
+	if l.config.Knock != nil {
+		spells := conn.allowDormancy(ctx)
+		sitting.Go(func() { l.sitOutPauses(ctx, conn, spells) })
+	}
 	err := l.receive(conn)
+	cancel()
+	sitting.Wait()
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -255,7 +266,7 @@ func (l *Link) use(conn *Conn) {
 		}
 		conn.Flush()
 	}
-	l.conn, l.waiting = conn, backlog{}
+	l.conn, l.dormant, l.waiting = conn, false, backlog{}
 }
 
 func (l *Link) closeWhenIdle(ctx context.Context, conn *Conn) {
@@ -267,7 +278,7 @@ func (l *Link) closeWhenIdle(ctx context.Context, conn *Conn) {
 		}
 		l.mu.Lock()
 		used := l.used.Swap(false)
-		if !used && l.conn == conn {
+		if !used && l.conn == conn && !l.dormant {
 			l.conn = nil
 			conn.Close()
 		}

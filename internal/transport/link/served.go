@@ -26,7 +26,7 @@ func (c *Conn) ServeOn(loop host.Rounds, begin Begin) error {
 	unread := c.reader.buffer[c.reader.start:c.reader.end]
 	c.reader = frameReader{}
 	err := c.socket.Serve(loop, c.stream, unread, func(served *stream.Stream) stream.Handler {
-		s := &servedConn{loop: loop, stream: served, limit: c.limit, ended: ended, watch: watch{phase: c.watch.phase}}
+		s := &servedConn{loop: loop, stream: served, limit: c.limit, ended: ended, watch: watch{phase: c.watch.phase, dormancy: c.watch.dormancy}}
 		send := s.send
 		s.handler = begin(send)
 		served.Footprints.Reading.Add(send, s.handler)
@@ -73,9 +73,9 @@ func (s *servedConn) check() {
 	}
 	moved := s.stream.Progress()
 	alwaysListening := 2*moved.Heard + 1
-	keepAlive, err := s.watch.observe(activity{alwaysListening, moved.Wrote, s.stream.Behind(), s.awaiting, s.owing, s.stream.Acknowledged})
+	keepAlives, err := s.watch.observe(activity{alwaysListening, moved.Wrote, s.stream.Behind(), s.awaiting, s.owing, s.stream.Acknowledged})
 	s.stream.Fail(err)
-	if keepAlive {
+	for range keepAlives {
 		s.send(nil)
 	}
 	s.loop.After(s.watch.untilNextCheck(), s.check)
