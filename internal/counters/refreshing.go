@@ -3,7 +3,6 @@ package counters
 import (
 	"math"
 
-	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/platform/host"
@@ -98,19 +97,18 @@ func (r *refresher) add(newer runs.Set, keys keyRange, next func(goOn bool)) {
 		next(false)
 		return
 	}
-	var found *copiedRecords
 	scan := r.scan(host.Stream)
 	scan.From = keys.from
 	runJob(&r.jobs, host.Urgent, newer, func() (_ runs.Set, err error) { // it gives way, but takes no thread from the stream
-		found = roomForRecords(newer, keys)
-		if err = newer.EachRecordUpTo(keys.last, &scan, runs.Keys, found.add); err == nil {
-			err = newer.EachRecordUpTo(keys.last, &scan, runs.Members, found.add)
+		if err = newer.EachRecordUpTo(keys.last, &scan, runs.Keys, keys.records.AddKey); err == nil {
+			err = newer.EachRecordUpTo(keys.last, &scan, runs.Members, keys.records.AddMember)
 		}
 		return nil, err
 	}, func(_ runs.Set, err error) {
 		if err != nil { // whatever needs those runs will meet that again
 			r.stage = givenUp
 		}
-		handOver(found.list, r.goesOn, func(some []inline.Stored, done func()) { r.workers.Add(r.setting, some, done) }, func() { next(true) })
+		give := func(upTo int, done func()) { r.workers.Add(r.setting, keys.records, upTo, done) }
+		r.handOver(keys.records, r.goesOn, give, func() { next(true) })
 	})
 }

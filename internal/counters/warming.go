@@ -1,9 +1,7 @@
 package counters
 
 import (
-	"cmp"
 	"math"
-	"slices"
 
 	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/counters/record"
@@ -15,8 +13,8 @@ import (
 const (
 	// mostPerWarmStep bytes of runs are scanned at once.
 	mostPerWarmStep = 32 << 20
-	// warmedAtOnce records hold the workers up for about 100 µs.
-	warmedAtOnce = 512
+	// handedAtOnce bytes of each share's records hold the workers up for under 100 µs. With no requests, they get more.
+	handedAtOnce, idleHandedAtOnce = 8 << 10, 256 << 10
 )
 
 // A warmer loads the regular keys of a store that has just started, in one pass over its runs. Otherwise each would cost
@@ -55,18 +53,16 @@ func (w *warmer) warm(from func() runs.Set, wanted func() bool, done func()) {
 			return
 		}
 		scan.From = keys.from
-		var regulars []inline.Stored
-		runJob(&w.jobs, host.Urgent, set, func() (_ runs.Set, err error) { // it gives way, but takes no thread from the stream
-			regulars, err = findRegulars(set, &scan, keys, then.Memory*3/4/keys.of)
-			return nil, err
+		runJob(&w.jobs, host.Urgent, set, func() (runs.Set, error) { // it gives way, but takes no thread from the stream
+			return nil, findRegulars(set, &scan, keys, then.Memory*3/4/keys.of)
 		}, func(_ runs.Set, err error) {
 			if err != nil {
 				w.jobs.fail(err)
 				next(false)
 				return
 			}
-			offer := func(some []inline.Stored, done func()) { w.workers.Offer(w.setting, some, set.Through(), done) }
-			handOver(regulars, canWarm, offer, func() { next(true) })
+			offer := func(upTo int, done func()) { w.workers.Offer(w.setting, keys.records, upTo, set.Through(), done) }
+			w.handOver(keys.records, canWarm, offer, func() { next(true) })
 		})
 	}, func() {
 		w.running = false
@@ -76,9 +72,10 @@ func (w *warmer) warm(from func() runs.Set, wanted func() bool, done func()) {
 
 // A keyRange is one of several equal ranges of keys. last is the high 64 bits of its last key, and of is the number of ranges.
 type keyRange struct {
-	from event.Hash
-	last uint64
-	of   int64
+	from    event.Hash
+	last    uint64
+	of      int64
+	records *inline.Shipment // is empty, and the range's own until it has been done
 }
 
 // inParts divides the keys into ranges whose share of some runs fits in memory, and has several under way at once.
@@ -88,9 +85,11 @@ func (c *core) inParts(set runs.Set, each func(keys keyRange, next func(goOn boo
 	steps := uint64(set.Sizes().Disk/max(min(c.Memory()/32, mostPerWarmStep), leastJobMemory)) + 1
 	parts, running := lanes*steps, lanes
 	width := math.MaxUint64 / parts
+	shipments := make([]inline.Shipment, lanes)
 	var take func(part uint64)
 	take = func(part uint64) {
-		keys := keyRange{from: event.Hash{Hi: part * width}, last: math.MaxUint64, of: int64(parts)}
+		keys := keyRange{from: event.Hash{Hi: part * width}, last: math.MaxUint64, of: int64(parts), records: &shipments[part/steps]}
+		keys.records.Begin(c.setting, c.Host.Workers(), keys.of)
 		if part+1 < parts {
 			keys.last = (part+1)*width - 1
 		}
@@ -107,51 +106,33 @@ func (c *core) inParts(set runs.Set, each func(keys keyRange, next func(goOn boo
 	}
 }
 
-// handOver gives the workers a few records at a time, for as long as they are wanted.
-func handOver(records []inline.Stored, wanted func() bool, give func(some []inline.Stored, done func()), done func()) {
-	if len(records) == 0 || !wanted() {
-		done()
-		return
+// handOver has the workers go through a shipment a few records at a time, for as long as those are wanted.
+func (c *core) handOver(records *inline.Shipment, wanted func() bool, give func(upTo int, done func()), done func()) {
+	upTo := 0
+	var next func()
+	next = func() {
+		switch {
+		case upTo >= records.Longest() || !wanted():
+			done()
+			return
+		case c.Idle():
+			upTo += idleHandedAtOnce
+		default:
+			upTo += handedAtOnce
+		}
+		give(upTo, next)
 	}
-	some := records[:min(len(records), warmedAtOnce)]
-	give(some, func() { handOver(records[len(some):], wanted, give, done) })
+	next()
 }
 
-// copiedRecords outlast the scan that found them.
-type copiedRecords struct {
-	list []inline.Stored
-	room []byte
-}
-
-func roomForRecords(set runs.Set, keys keyRange) *copiedRecords {
-	return &copiedRecords{list: make([]inline.Stored, 0, set.Sizes().Records/keys.of*17/16)}
-}
-
-// add is a runs.Visitor.
-func (c *copiedRecords) add(key event.Hash, _ *record.Shape, sum []byte) error {
-	if cap(c.room)-len(c.room) < len(sum) {
-		c.room = make([]byte, 0, leastJobMemory)
-	}
-	c.room = append(c.room[len(c.room):], sum...)
-	c.list = append(c.list, inline.Stored{Key: key, Record: c.room})
-	return nil
-}
-
-// findRegulars returns those among a range of keys that fit in some room. It blocks.
-func findRegulars(set runs.Set, scan *runs.Scan, keys keyRange, room int64) (found []inline.Stored, err error) {
-	regulars := roomForRecords(set, keys)
-	err = set.EachRecordUpTo(keys.last, scan, runs.Keys, func(key event.Hash, shape *record.Shape, sum []byte) error {
+// findRegulars ships those among a range of keys that fit in some room. It blocks.
+func findRegulars(set runs.Set, scan *runs.Scan, keys keyRange, room int64) error {
+	err := set.EachRecordUpTo(keys.last, scan, runs.Keys, func(key event.Hash, shape *record.Shape, sum []byte) error {
 		if record.IsSingle(sum) {
 			return nil
 		}
-		room -= inline.RoomFor(sum)
-		return regulars.add(key, shape, sum)
+		return keys.records.AddKey(key, shape, sum)
 	})
-	if found = regulars.list; room < 0 {
-		slices.SortFunc(found, func(a, b inline.Stored) int { return cmp.Compare(record.Newest(b.Record), record.Newest(a.Record)) })
-	}
-	for ; room < 0; found = found[:len(found)-1] {
-		room += inline.RoomFor(found[len(found)-1].Record)
-	}
-	return found, err
+	keys.records.KeepLatest(room)
+	return err
 }

@@ -26,6 +26,15 @@ func (t *table) fetchSlot(key event.Hash) {
 	}
 }
 
+// fetchEntry follows fetchSlot, for a key without a target.
+func (t *table) fetchEntry(key event.Hash) {
+	if p, tag := t.partOf(key), tagOf(key); len(p.slots) > 0 {
+		if s := p.slots[p.seek(p.home(tag), tag)]; s != 0 {
+			t.fetched += t.heap.at(s.ref())[0]
+		}
+	}
+}
+
 // seek gives a target its hint. It goes by the tag, so the entry that it finds may be another key's.
 func (t *table) seek(x *target) {
 	if p, tag := t.partOf(x.key), tagOf(x.key); len(p.slots) > 0 {
