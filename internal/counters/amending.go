@@ -75,6 +75,7 @@ func (m *amender) amendIfDue() {
 		if !m.recomputer.running && !m.tierKeeper.editsExact {
 			m.beginAmendment(a)
 		}
+	case m.isUnsaved(a.after): // the manifest must list all that it rests on
 	case a.holding && (m.streamer.running || m.streamer.holds > 1):
 	case a.holding && a.through == m.stream.Position():
 		a.running = true
@@ -147,7 +148,7 @@ func (m *amender) endPass(a *amendment, made fold.Files, through uint64) {
 	a.made, a.through, a.running = a.made.Then(made), through, false
 	// The stream waits once little is left, as its next run would rest on the old ones.
 	left := slices.DeleteFunc(slices.Clone(m.catalog.current), func(r *runs.Run) bool { return r.Through <= through })
-	if !a.holding && left.Sizes().Disk <= m.budget().step {
+	if !a.holding && left.Sizes().Disk <= m.budget().step && !m.isUnsaved(a.after) {
 		a.holding, m.streamer.holds = true, m.streamer.holds+1
 	}
 	m.schedule()

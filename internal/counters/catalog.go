@@ -7,15 +7,18 @@ import (
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/counters/tiers"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/invariant"
 )
 
-// A catalog is the published runs and tiers of ids. It changes them one durable step at a time.
+// A catalog is the published runs and tiers of ids. It changes them one step at a time.
+// Each step is durable, but for what it changes from the first held run on.
 type catalog struct {
 	folder  *runs.Folder
 	jobs    *jobs
-	current runs.Set  // retained once
-	ids     tiers.Set // likewise
-	amended int       // the tombstones that the exact runs are counted with
+	current runs.Set   // retained once
+	ids     tiers.Set  // likewise
+	saved   fold.Files // the first of both, which the manifest lists
+	amended int        // the tombstones that the exact runs are counted with
 	// changed is called after each step, and takes over the former runs.
 	changed func(former runs.Set, first func())
 
@@ -42,6 +45,9 @@ func (e *edit) release() {
 }
 
 func (c *catalog) files() fold.Files { return fold.Files{Runs: c.current, IDs: c.ids} }
+
+// unsaved returns the exact runs that the manifest lacks. The first is held.
+func (c *catalog) unsaved() runs.Set { return c.current[len(c.saved.Runs):].Exact() }
 
 // replace publishes runs in the place of others, unless any of those has gone meanwhile.
 func (c *catalog) replace(replaced, made runs.Set, done func()) {
@@ -80,14 +86,20 @@ func (c *catalog) publishFirst() {
 	if next != nil && e.nextIDs != nil {
 		nextIDs = e.nextIDs(formerIDs)
 	}
-	startJob(c.jobs, host.Pressing, fold.Files{Runs: next, IDs: nextIDs}, func() (none fold.Files, _ error) {
-		if next == nil {
+	files := fold.Files{Runs: next, IDs: nextIDs}
+	was, saved := c.saved, files.Saved()
+	same := slices.Equal(was.Runs, saved.Runs) && slices.Equal(was.IDs, saved.IDs) && amended == c.amended
+	if next != nil {
+		checkSaved(files, saved, e.amended != 0)
+	}
+	startJob(c.jobs, host.Pressing, files, func() (none fold.Files, _ error) {
+		if next == nil || same {
 			return none, nil
 		}
-		return none, tiers.Publish(formerIDs, nextIDs, func(ids []byte) error { return c.folder.Publish(former, next, amended, ids) })
+		return none, tiers.Publish(was.IDs, saved.IDs, func(ids []byte) error { return c.folder.Publish(was.Runs, saved.Runs, amended, ids) })
 	}, func(fold.Files) {
 		if next != nil {
-			c.current, c.ids, c.amended = next.Retain(), nextIDs.Retain(), amended
+			c.current, c.ids, c.saved, c.amended = next.Retain(), nextIDs.Retain(), saved, amended
 			c.changed(former, e.first)
 			formerIDs.Release()
 		}
@@ -97,6 +109,17 @@ func (c *catalog) publishFirst() {
 			c.publishFirst()
 		}
 	})
+}
+
+// checkSaved makes sure that a restart could go on from the saved part of some files.
+func checkSaved(all, saved fold.Files, amends bool) {
+	if len(saved.Runs) == len(all.Runs) {
+		return
+	}
+	through := saved.Runs.Through()
+	lap, _, _ := all.Runs.Lap()
+	crosses := slices.ContainsFunc(saved.IDs, func(t *tiers.Tier) bool { return t.Through > through })
+	invariant.Check(!crosses && lap <= through && !amends, "the manifest would rest on a run that is only in RAM")
 }
 
 // abandon lets go of the runs that were never published.

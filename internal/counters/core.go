@@ -51,6 +51,7 @@ func newCore(cfg Config, start Start) *core {
 	c.jobs.host, c.jobs.failed = cfg.Host, cfg.Failed
 	c.jobs.keepsUpAs.Store(uint32(host.Batch))
 	c.catalog = catalog{folder: cfg.Folder, jobs: &c.jobs, current: start.Runs, ids: start.IDs, amended: start.Amended}
+	c.catalog.saved = c.catalog.files()
 	c.setting = &inline.Setting{
 		Rules: start.Rules, Unamended: inline.NewUnamended(start.Unamended, inline.ErasedMembers{}, nil, start.Rules.Defs), Horizon: start.LogTime - readSlack,
 		Runs: start.Runs, Epoch: 1, Seat: start.Seat, Leaving: start.Leaving && start.Seat.LeavesAny(),

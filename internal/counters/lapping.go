@@ -18,6 +18,8 @@ type lapper struct {
 	purging    purging
 
 	nextLap uint64 // the entry through which a lap is about to begin
+	// waits says that the exact runs have come as far, and that the lap begins once they are saved.
+	waits   bool
 	writing bool
 	watcher *LapWatcher
 	count   int64
@@ -63,7 +65,10 @@ func (l *lapper) Lap(watch func(*Snapshot) *LapWatcher) {
 }
 
 func (l *lapper) beginLap(through uint64, watcher *LapWatcher) {
-	l.nextLap, l.watcher = through, watcher
+	l.nextLap, l.watcher, l.waits = through, watcher, l.isUnsaved(through)
+	if l.waits {
+		return
+	}
 	l.catalog.edit(edit{next: func(current runs.Set) runs.Set { return current.BeginLap(through, l.policy()) }, done: func() {
 		l.nextLap = 0
 		l.schedule()
@@ -73,6 +78,9 @@ func (l *lapper) beginLap(through uint64, watcher *LapWatcher) {
 // lapIfDue writes a lap's next slice.
 func (l *lapper) lapIfDue() {
 	set := l.catalog.current
+	if l.waits {
+		l.beginLap(l.nextLap, l.watcher)
+	}
 	if l.writing || l.merger.isPutOff() {
 		return
 	}

@@ -10,7 +10,7 @@ import (
 	"example.com/velocity/internal/storage/vfs"
 )
 
-// A Loan is the published runs and id files of one moment, for another replica to copy. They stay until Release.
+// A Loan is the saved runs and id files of one moment, for another replica to copy. They stay until Release.
 type Loan struct {
 	Manifest runs.Manifest
 	Files    []vfs.Listed
@@ -19,7 +19,7 @@ type Loan struct {
 
 // Lend returns a loan of what a restart would find now.
 func (s *Store) Lend() *Loan {
-	f := s.catalog.files().Retain()
+	f := s.catalog.saved.Retain()
 	return &Loan{runs.ManifestOf(f.Runs, s.catalog.amended, f.IDs.Encode()), slices.Concat(f.IDs.Listed(), f.Runs.Listed()), f}
 }
 

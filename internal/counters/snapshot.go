@@ -36,7 +36,7 @@ type Snapshot struct {
 func (s *Store) Snapshot() *Snapshot {
 	s.nextEpoch()
 	return &Snapshot{
-		Scan: s.scan(host.Batch), Runs: s.catalog.current.Retain(), IDs: s.catalog.ids.Retain(), Position: s.Recomputed(), Log: s.Log,
+		Scan: s.scan(host.Batch), Runs: s.catalog.current.Retain(), IDs: s.catalog.ids.Retain(), Position: s.recomputer.position, Log: s.Log,
 		Memory: max(s.Memory()/8, leastJobMemory), Scratch: s.Folder.Scratch, store: s, streamed: s.setting.Streamed,
 	}
 }
@@ -111,7 +111,8 @@ func (s *Store) Stats() Stats {
 	stats.IDFiles, stats.DiskBytes = idFiles, stats.DiskBytes+idBytes
 	stats.IDTiers, stats.IDFilterBytes, stats.IDReads = len(s.catalog.ids), s.IDFolder.Memory(), s.IDFolder.Reads()
 	stats.IDLookups = s.judge.LookedUp()
-	stats.MemoryBytes = stats.ResidentBytes + sizes.Memory + stats.IDFilterBytes + s.judge.Bytes()
+	held, _ := s.Folder.Held()
+	stats.MemoryBytes = stats.ResidentBytes + held + sizes.Memory + stats.IDFilterBytes + s.judge.Bytes()
 	stats.Loads, stats.LoadReads, stats.Evictions = s.workers.Loads()
 	_, written, slices := s.catalog.current.Lap()
 	stats.Laps, stats.SlicesLeft = s.lapper.count, slices-written

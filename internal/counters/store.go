@@ -45,6 +45,8 @@ type Config struct {
 	RecomputeEvery time.Duration
 	// StartsCold leaves every key absent until it is asked for. It is for tests of cold keys.
 	StartsCold bool
+	// LeastHeld, unless it is zero, is the bytes from which a run may be held in RAM. It is for tests with few rows.
+	LeastHeld int64
 	// Progress is called when TakesBulk may have turned true, or QueuedBulk has fallen.
 	Progress func()
 	// Announce sends a voucher to the replica's peers. It is called at most once for each Cut.
@@ -60,6 +62,7 @@ type Config struct {
 type Store struct {
 	*core
 	merger     merger
+	saver      saver
 	streamer   streamer
 	tierKeeper tierKeeper
 	warmer     warmer
@@ -102,6 +105,7 @@ func New(cfg Config, start Start) *Store {
 	s.skimmer, s.level = skimmer{core: s.core, warmer: &s.warmer, endedAt: cfg.Host.Now(), wanted: start.Replays}, s.levelNow
 	s.recovering, s.lastMergeable = s.isRecovering, func() uint64 { return s.refresher.lastMergeable() }
 	s.merger = merger{core: s.core}
+	s.saver = saver{core: s.core, merger: &s.merger, recomputer: &s.recomputer}
 	s.tierKeeper = tierKeeper{core: s.core, starting: len(start.IDs) > 0}
 	s.streamer = streamer{core: s.core, recomputer: &s.recomputer, skimmer: &s.skimmer, logTime: start.LogTime}
 	s.corrector = corrector{core: s.core, streamer: &s.streamer, suspects: newSuspects(s.budget().suspects)}
@@ -303,6 +307,7 @@ func (s *Store) startWhatIsDue() {
 		s.amendIfDue()
 		s.mergeWaitingIfDue()
 		s.lapIfDue()
+		s.saver.saveIfDue(s.nextLap)
 		s.merger.mergeIfDue(s.nextLap)
 		s.tierKeeper.tend()
 	}

@@ -77,6 +77,7 @@ func (st *streamer) stepIfDue() {
 	}
 	job, priority := st.job(st.skimming || st.flushing || st.gauge.pressed(now), large && 2*st.work > gathered || st.Idle() && lag.Bytes > mostUnfinished)
 	job.Horizon = st.horizonOfStep(step.Through, job.Horizon)
+	job.Holding = st.holding()
 	logTime := st.durableTime
 	st.presses = priority == host.Pressing
 	var turn recompute.Turn

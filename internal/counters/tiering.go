@@ -34,7 +34,15 @@ func (t *tierKeeper) tend() {
 		t.editsExact = true
 		t.edit(&t.editsExact, nil, func(current tiers.Set) tiers.Set { return current.Unexpired(first) })
 	}
-	t.mergeIfDue(&t.editsExact, &policy, exact, t.jobs.thriftyPriority(), tiers.Job{Priority: host.Batch, Pace: t.jobs.thriftyPace})
+	job := tiers.Job{Priority: host.Batch, Pace: t.jobs.thriftyPace}
+	for _, run := range t.catalog.unsaved() {
+		if run.IsHeld() { // the manifest may come to end before it, so no tier may cross that
+			before := exact.Covering(run.After)
+			t.mergeIfDue(&t.editsExact, &policy, before, t.jobs.thriftyPriority(), job)
+			exact = exact[len(before):]
+		}
+	}
+	t.mergeIfDue(&t.editsExact, &policy, exact, t.jobs.thriftyPriority(), job)
 	provisional := files.Runs.Provisional()
 	for i := range provisional { // those of runs that have been merged while they wait for the recompute
 		t.mergeIfDue(&t.editsProvisional, &policy, files.Part(provisional[i:i+1]).IDs, host.Pressing, tiers.Job{Priority: host.Stream, Pace: t.jobs.pace(host.Pressing)})

@@ -32,6 +32,12 @@ func (f Files) Part(some runs.Set) Files {
 	return Files{some, f.IDs.Within(some[0].After, some.Through())}
 }
 
+// Saved returns those before the first run that is held. No tier crosses the start of such a run.
+func (f Files) Saved() Files {
+	saved := f.Runs.Saved()
+	return Files{saved, f.IDs.Covering(saved.Through())}
+}
+
 // Exact returns those of the recompute.
 func (f Files) Exact() Files {
 	exact := f.Runs.Exact()

@@ -54,6 +54,7 @@ type Job struct {
 	// These take what it writes.
 	RunFolder *runs.Folder
 	IDFolder  *tiers.Folder
+	Holding   runs.Holding
 	Helpers   Helpers
 	// Rescue, unless it is nil, is given old rows that a lifetime feature has come to need (rescue.go). Any thread may call it.
 	Rescue func(rows []byte)

@@ -39,7 +39,7 @@ func (f *Fold) Write(info runs.Info) (Files, error) {
 }
 
 func (f *Fold) writeRun(info runs.Info) (*runs.Run, error) {
-	w := f.RunFolder.NewWriter(f.Priority, info, (f.byMember.items+f.byKey.items)*usualEntry)
+	w := f.RunFolder.NewHoldingWriter(f.Priority, info, (f.byMember.items+f.byKey.items)*usualEntry, f.Holding)
 	return w.Finish(f.fill(w))
 }
 

@@ -120,15 +120,19 @@ func (j *Job) Write(after, through uint64) (fold.Files, error) {
 	return made, nil
 }
 
-func (j *Job) step(made *fold.Files, after, through uint64) (err error) {
+func (j *Job) step(made *fold.Files, after, through uint64) error {
 	job := j.Job
 	job.Base = j.Base.Then(*made)
 	f := fold.New(job)
 	defer f.Free()
-	if through, err = j.read(f, after, through); err != nil {
+	reached, err := j.read(f, after, through)
+	if err != nil {
 		return err
 	}
-	next, err := f.Write(runs.Info{After: after, Through: through, Exact: !j.Provisional, Made: j.LogTime})
+	if reached < through || len(made.Runs) > 0 { // its tier may be merged with the job's others
+		f.Holding = runs.Holding{}
+	}
+	next, err := f.Write(runs.Info{After: after, Through: reached, Exact: !j.Provisional, Made: j.LogTime})
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/invariant"
 	"example.com/velocity/internal/storage/space"
 	"example.com/velocity/internal/storage/vfs"
 )
@@ -50,6 +51,7 @@ type Folder struct {
 	lastNumber atomic.Uint64
 	open       atomic.Int64
 	spares     spares
+	held       heldBytes
 	leftovers  leftovers
 }
 
@@ -130,12 +132,19 @@ func (f *Folder) openNamed(in *codec.Reader, stretch uint64) (*Run, error) {
 }
 
 func (r *Run) open() (err error) {
-	if r.file, err = r.folder.FS.Open(r.path()); err == nil {
+	if r.file, err = r.openOn(r.folder.FS); err == nil {
 		r.file.ExpectRandomReads()
 		r.users.Store(1)
 		r.folder.open.Add(1)
 	}
 	return err
+}
+
+func (r *Run) openOn(files vfs.FS) (vfs.File, error) {
+	if r.IsHeld() {
+		return r.held, nil
+	}
+	return files.Open(r.path())
 }
 
 // list returns what a manifest has after its mark.
@@ -148,10 +157,12 @@ func (s Set) list(amended int, ids []byte) []byte {
 	return list
 }
 
-// Publish makes next the runs that Open returns, with its Amended and IDs, in one step. The other runs go once nothing retains them. It blocks.
+// Publish makes next the runs that Open returns, with its Amended and IDs, in one step. None may be held.
+// The other runs go once nothing retains them. It blocks.
 func (f *Folder) Publish(former, next Set, amended int, ids []byte) error {
 	list, kept := next.list(amended, ids), map[*contents]bool{}
 	for _, r := range next.files() {
+		invariant.Check(!r.IsHeld(), "a manifest names a run that is only in RAM")
 		r.listed.Store(true) // a failure may leave either manifest
 		kept[r.contents] = true
 	}
@@ -185,7 +196,9 @@ func (f *Folder) retire(r *Run) {
 		r.freeFilters()
 		linked := r.file.HasMoreNamesThan(1) // such as a backup's, which a new run mustn't overwrite
 		_ = r.file.Close()                   // it was only read
-		if !r.listed.Load() {
+		if r.IsHeld() {
+			r.held.free()
+		} else if !r.listed.Load() {
 			f.Recycle(r.path(), r.size, linked)
 		}
 		f.open.Add(-1)

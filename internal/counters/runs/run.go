@@ -58,6 +58,7 @@ type contents struct {
 	size     int64
 	wanted   int64 // of the folder's FilterRoom
 	file     vfs.File
+	held     *heldFile // that file, if it is in RAM only
 	users    atomic.Int32
 	listed   atomic.Bool // the manifest names it
 	unfilled atomic.Bool // its filters have yet to be read

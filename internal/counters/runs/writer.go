@@ -51,9 +51,19 @@ type Writer struct {
 
 // NewWriter starts a run of about some size. Its Info may be changed until Finish.
 func (f *Folder) NewWriter(p host.Priority, info Info, size int64) *Writer {
+	return f.NewHoldingWriter(p, info, size, Holding{})
+}
+
+// NewHoldingWriter is NewWriter for a run that may be held.
+func (f *Folder) NewHoldingWriter(p host.Priority, info Info, size int64, holding Holding) *Writer {
 	w := NewTrial(info)
 	w.run.folder, w.run.number = f, f.lastNumber.Add(1)
 	w.fs, w.buffer = f.Paced(p), stepBuffers.Get().(*[stepSize]byte)[:0]
+	if held, _ := f.Held(); holding.takes(size, held) {
+		w.run.held = f.newHeldFile(size)
+		w.file = w.run.held
+		return w
+	}
 	w.file, w.filled, w.err = f.Create(w.fs, w.run.path(), size)
 	if paced, ok := w.file.(interface{ KeepCached() }); ok { // or every cold key would go to the disk after each merge
 		paced.KeepCached()
@@ -159,7 +169,7 @@ func (w *Writer) flush() {
 // Err returns the first error.
 func (w *Writer) Err() error { return w.err }
 
-// Finish makes the run durable, and returns it retained once. With an error of the caller's, it removes the file instead.
+// Finish makes the run durable unless it is held, and returns it retained once. With an error of the caller's, it removes the file instead.
 func (w *Writer) Finish(cause error) (*Run, error) {
 	r := w.run
 	if w.err == nil && cause == nil {
@@ -182,12 +192,15 @@ func (w *Writer) Finish(cause error) (*Run, error) {
 	if err == nil {
 		r.size, err = w.written, r.open()
 	}
-	if err != nil {
-		r.freeFilters()
-		r.folder.discard(w.fs, r.path())
-		return nil, err
+	if err == nil {
+		return r, nil
 	}
-	return r, nil
+	if r.freeFilters(); r.IsHeld() {
+		r.held.free()
+	} else {
+		r.folder.discard(w.fs, r.path())
+	}
+	return nil, err
 }
 
 // writeFooter pads the file to whole blocks, so that writing over a spare reads nothing.

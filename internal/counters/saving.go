@@ -1,0 +1,88 @@
+package counters
+
+import (
+	"cmp"
+	"time"
+
+	"example.com/velocity/internal/counters/runs"
+	"example.com/velocity/internal/platform/host"
+)
+
+const (
+	// A run under leastHeld bytes costs the disk too little to be worth a longer restart.
+	leastHeld = 1 << 20
+	// Held runs wait for the rest of their merge for at most heldPeriods times RecomputeEvery, and not once the rows have
+	// stopped for RecomputeEvery / streamsPerRecompute.
+	heldPeriods = 2
+)
+
+// holding says whether the stream's next run may stay in RAM. It doesn't if its merge is likely to be late.
+func (c *core) holding() runs.Holding {
+	late := c.recovering() || c.gauge.pressed(c.Host.Now()) || len(c.catalog.current.Provisional()) >= mostProvisional
+	if late || c.setting.Unamended != nil || c.amendment != nil || !c.Folder.Space.Ample() {
+		return runs.Holding{}
+	}
+	return runs.Holding{Least: cmp.Or(c.LeastHeld, leastHeld), Room: c.budget().held}
+}
+
+// A saver takes held runs to the disk, by merging them. Until then a restart would count their rows again from the log.
+type saver struct {
+	*core
+	merger     *merger
+	recomputer *recomputer
+
+	underWay []runs.Set // at most one
+	// unsavedAt is when the stream was first seen to be ahead of the saved runs, or when the last save began. It is zero while it isn't.
+	unsavedAt time.Duration
+	streamed  uint64
+	steppedAt time.Duration // when the stream came that far
+}
+
+// isUnsaved reports that an exact run up to some entry is held, or follows one that is.
+func (c *core) isUnsaved(through uint64) bool {
+	return len(c.catalog.unsaved().Covering(through)) > 0
+}
+
+// saveIfDue starts a merge of the exact runs that the manifest lacks. nextLap is as for mergeIfDue.
+func (s *saver) saveIfDue(nextLap uint64) {
+	now, some := s.Host.Now(), s.catalog.unsaved()
+	if position := s.stream.Position(); position != s.streamed {
+		s.streamed, s.steppedAt = position, now
+	}
+	if len(s.catalog.saved.Runs) == len(s.catalog.current) {
+		s.unsavedAt = 0
+		return
+	}
+	s.unsavedAt = cmp.Or(s.unsavedAt, now)
+	if len(some) == 0 || len(s.underWay) > 0 || s.merger.isPutOff() {
+		return
+	}
+	switch {
+	case s.isUnsaved(nextLap) && nextLap <= some.Through(): // no merge may cross that
+		some = some.Covering(nextLap)
+	case !s.cannotWait(some, now):
+		some = s.throughOwnTurn(some).FirstMerge()
+	}
+	if some = some.AtOnce(); len(some) > 0 {
+		scan := s.scan(host.Batch)
+		s.unsavedAt, scan.Pace = now, s.jobs.thriftyPace
+		s.merger.merge(s.jobs.thriftyPriority(), some, scan, &s.underWay, s.schedule)
+	}
+}
+
+func (s *saver) cannotWait(some runs.Set, now time.Duration) bool {
+	asked := s.isUnsaved(s.recomputer.asked) && s.recomputer.asked <= some.Through()
+	stopped := s.stream.Lag(now).Rows == 0 && now-s.steppedAt >= s.RecomputeEvery/streamsPerRecompute
+	return asked || stopped || now-s.unsavedAt >= heldPeriods*s.RecomputeEvery || s.amendment != nil || s.recovering() || s.gauge.pressed(now)
+}
+
+// throughOwnTurn returns some runs up to the last that doesn't end at a peer's turn. Merges that end there begin at
+// another step on each replica.
+func (s *saver) throughOwnTurn(some runs.Set) runs.Set {
+	for ; len(some) > 0; some = some[:len(some)-1] {
+		if c := s.cuts.at(some.Through()); c == nil || c.ownTurn {
+			break
+		}
+	}
+	return some
+}
