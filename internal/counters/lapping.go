@@ -93,9 +93,10 @@ func (l *lapper) lapIfDue() {
 
 func (l *lapper) writeSlice(set runs.Set, through uint64) {
 	scan, taken := l.scan(host.Batch), set.Covering(through)
-	if !l.Folder.Space.Fits(taken.SliceSize(), l.lapLeaves()) {
+	if !l.Folder.Space.Fits(taken.SliceSize(), l.lapLeaves()) || l.merger.rests() && !l.policy().LapIsLate(set, l.durableTime) {
 		return
 	}
+	began := l.Host.Now()
 	var see runs.Visitor
 	watcher := l.watcher
 	if watcher != nil {
@@ -107,6 +108,7 @@ func (l *lapper) writeSlice(set runs.Set, through uint64) {
 			l.writing = false
 			return
 		}
+		l.merger.allowance.spend(made.Sizes().Disk, began)
 		var next runs.Set
 		l.catalog.edit(edit{made: made, next: func(current runs.Set) runs.Set {
 			next = current.WithSlice(taken, made[0])

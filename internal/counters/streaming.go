@@ -23,6 +23,7 @@ type streamer struct {
 	*core
 	recomputer *recomputer
 	skimmer    *skimmer
+	allowance  *allowance
 
 	running    bool
 	presses    bool          // its last step doesn't give way
@@ -92,6 +93,7 @@ func (st *streamer) stepIfDue() {
 		if isTurn {
 			st.recomputer.endTurn(turn)
 		}
+		st.allowance.noteStep(made.Runs.Sizes().Disk, gathered)
 		st.took = st.Host.Now() - now
 		st.work = st.took * time.Duration(1+job.Helpers.Count)
 		st.catalog.replaceFiles(nil, made, func() {
