@@ -99,7 +99,9 @@ func (m *machine) start() {
 	if w.Cramped {
 		config.Memory, config.Sizes.Unlogged = pick[int64](w, 32<<10, 128<<10, config.Memory), pick(w, 600, 3000, 0)
 	}
-	config.Sizes.LeastHeld = 1
+	if w.HoldsRuns {
+		config.Sizes.LeastHeld = 1
+	}
 	config.Sizes.StartsCold = w.Seed%2 == 1 // as the scenarios' is
 	config.Sizes.Unlogged = cmp.Or(w.Unlogged, config.Sizes.Unlogged)
 	config.Sizes.LogFile = cmp.Or(w.LogFile, config.Sizes.LogFile)

@@ -125,7 +125,7 @@ func TestSeeds(t *testing.T) {
 				workers.Go(func() {
 					for n := next.Add(1) - 1; n < count && failures.Load() < 10; n = next.Add(1) - 1 {
 						cores <- struct{}{}
-						report := runSeed(t, *first+n, mostlyLeavingKeys(name, *first+n, halfWithDoors(*first+n, options)))
+						report := runSeed(t, *first+n, mostlyHoldingRuns(*first+n, mostlyLeavingKeys(name, *first+n, halfWithDoors(*first+n, options))))
 						<-cores
 						failures.Add(uint64(min(len(report.Broken), 1)))
 						mu.Lock()
@@ -158,6 +158,12 @@ func TestSeeds(t *testing.T) {
 // halfWithDoors gives doors to seeds that are odd and to seeds that are even, since machines go by that.
 func halfWithDoors(seed uint64, options Options) Options {
 	options.Doors = seed%4 < 2
+	return options
+}
+
+// mostlyHoldingRuns has three seeds of five treat their small runs as a busy shard does its large ones.
+func mostlyHoldingRuns(seed uint64, options Options) Options {
+	options.HoldsRuns = seed%5 < 3
 	return options
 }
 

@@ -73,6 +73,8 @@ type Options struct {
 	Active version.Cluster
 	// Upgrade raises that to the newest during the faults.
 	Upgrade bool
+	// HoldsRuns keeps young runs in RAM however small they are.
+	HoldsRuns bool
 	// Nodes and Shards, unless zero, fix the cluster's size.
 	Nodes, Shards int
 	// Memory and Unlogged, unless zero, fix each node's memory and its bound on unlogged rows.
