@@ -14,6 +14,7 @@ const (
 // An allowance spreads laps and the merges of merged runs: together they write no faster than the stream makes runs.
 // All replicas have such work at the same time, so no majority would hide a burst of it.
 type allowance struct {
+	least          float64 // bytes a second
 	bytes, seconds float64 // of the stream's latest steps
 	spentUntil     time.Duration
 }
@@ -28,7 +29,7 @@ func (a *allowance) isSpent(now time.Duration) bool { return a.spentUntil > now+
 
 // spend takes what some work has written since it began. Work that couldn't wait leaves no debt but its own.
 func (a *allowance) spend(bytes int64, began time.Duration) {
-	rate := max(a.bytes/max(a.seconds, 1), leastAllowed)
+	rate := max(a.bytes/max(a.seconds, 1), a.least)
 	if a.isSpent(began) {
 		a.spentUntil = min(a.spentUntil, began+2*allowedAhead)
 	}

@@ -1,6 +1,7 @@
 package runs
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -13,6 +14,8 @@ import (
 type season struct {
 	eventsPerSecond, bytesPerSecond int64 // outside bursts; what a merge or a lap gets through
 	fullBase                        int64 // from this size on, as much expires as is added
+	memory                          int64
+	calm                            bool // it has no bursts
 
 	policy   Policy
 	folder   Folder
@@ -41,7 +44,7 @@ func (s *season) run(info Info, size int64) *Run {
 // tick adds a run. A burst leaves merges and laps a quarter of their speed.
 func (s *season) tick(random *rand.Rand) {
 	rate, work := s.eventsPerSecond, s.bytesPerSecond*secondsPerRun
-	if s.second%secondsPerDay < burstSeconds {
+	if s.second%secondsPerDay < burstSeconds && !s.calm {
 		rate, work = burstRate, work/4
 	}
 	size := rate * secondsPerRun * bytesPerEvent * (75 + random.Int64N(50)) / 100
@@ -89,7 +92,7 @@ func (s *season) lap(work int64) {
 }
 
 func (s *season) play(days int64) {
-	s.policy = Policy{Retention: 62 * feature.Day, Memory: 128 << 30}
+	s.policy = Policy{Retention: 62 * feature.Day, Memory: cmp.Or(s.memory, 128<<30)}
 	random, inDebt := rand.New(rand.NewPCG(1, 1)), false
 	for s.second < days*secondsPerDay {
 		s.tick(random)
@@ -126,5 +129,36 @@ func TestRunsStayFewThroughAHundredDaysWithADailyBurst(t *testing.T) {
 		if s.largestSlice > mostPerSlice {
 			t.Errorf("a slice takes %d bytes", s.largestSlice)
 		}
+	}
+}
+
+// Where the base fits in memory, a byte of the stream's is written by its first merge and by laps, and by nothing else.
+func TestAmpleMemorySparesTheSecondLevelOfMerges(t *testing.T) {
+	t.Parallel()
+	for memory, most := range map[int64]float64{32 << 30: 1.5, 3 << 30: 2.5} {
+		s := &season{eventsPerSecond: 165_000, bytesPerSecond: 100 << 20, fullBase: 11 << 30, memory: memory, calm: true}
+		s.play(1)
+		times := float64(s.written) / float64(s.added)
+		t.Logf("%d GiB: %d laps, each byte is written %.2f times more; %d runs on average, and %d at most", memory>>30, s.laps, times, s.runSeconds/s.second, s.mostRuns)
+		if times > most || s.mostRuns > usualRuns*3/2 {
+			t.Error("that is too many")
+		}
+	}
+}
+
+func TestALapIsLateOnceItFallsBehindTheRunsThatFollowIt(t *testing.T) {
+	s := &season{policy: Policy{Retention: 62 * feature.Day, Memory: 4 << 30}}
+	const size = 1 << 30 // at which a lap is due
+	first := s.run(Info{Through: 1, Exact: true}, size)
+	set := Set{first}.BeginLap(1, s.policy)
+	_, _, count := set.Lap()
+	for written := range count {
+		for share, late := range map[float64]bool{0.6: false, 0.7: true} {
+			since := s.run(Info{After: 1, Through: 2, Exact: true}, int64(share*size*float64(written+1)/float64(count)))
+			if s.policy.LapIsLate(append(slices.Clip(set), since), 0) != late {
+				t.Errorf("after %d of %d slices, with %d bytes since, it should be late: %v", written, count, since.size, late)
+			}
+		}
+		set = set.WithSlice(set, s.run(Info{Through: 1}, 1))
 	}
 }
