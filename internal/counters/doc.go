@@ -32,7 +32,8 @@
 // and [Store.Tick] starts the background work that is due.
 //
 // A Store belongs to the loop, and does no heavy work there. Workers own the resident records, and jobs write the files.
-// A job's files take effect when the catalog publishes them, one durable step at a time (catalog.go).
+// A job's files take effect when the catalog publishes them, one step at a time (catalog.go). The youngest runs may be held
+// in RAM until their first merge (saving.go), and a restart then counts their rows again.
 //
 // # The packages below this one
 //

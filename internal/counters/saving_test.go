@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"example.com/velocity/internal/platform/host"
 )
 
 const holdingPeriod = 30 * time.Second
@@ -109,6 +111,9 @@ func TestALapOrAnErasureThatFindsHeldRunsOutlastsAPowerCut(t *testing.T) {
 		s, peer := newHolder(t), newHolder(t)
 		s.vouchedStep(peer, false)
 		s.vouchedStep(peer, true)
+		s.process.Delay(host.Batch, 5*time.Second) // the merge that saves them
+		s.recompute()
+		s.process.Delay(host.Batch, 0)
 		happen(s)
 		if s.restart(); s.Stats().Stream != s.applied() {
 			t.Errorf("after the %s, a restart finds %+v", name, s.Stats())

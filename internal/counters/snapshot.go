@@ -36,7 +36,7 @@ type Snapshot struct {
 func (s *Store) Snapshot() *Snapshot {
 	s.nextEpoch()
 	return &Snapshot{
-		Scan: s.scan(host.Batch), Runs: s.catalog.current.Retain(), IDs: s.catalog.ids.Retain(), Position: s.recomputer.position, Log: s.Log,
+		Scan: s.scan(host.Batch), Runs: s.catalog.current.Retain(), IDs: s.catalog.ids.Retain(), Position: s.position, Log: s.Log,
 		Memory: max(s.Memory()/8, leastJobMemory), Scratch: s.Folder.Scratch, store: s, streamed: s.setting.Streamed,
 	}
 }
