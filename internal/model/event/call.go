@@ -41,9 +41,10 @@ func Unmark(rows []byte) (changed bool) {
 }
 
 // HasChecksum reports that an earlier release made the variant from the fields. It would confirm a guess at an erased one.
-func (e *Event) HasChecksum() bool {
-	return e.Copy.Variant != 0 && binary.LittleEndian.Uint32(e.raw[senderAt:])&randomVariant == 0
-}
+func (e *Event) HasChecksum() bool { return IsChecksum(binary.LittleEndian.Uint64(e.raw[variantAt:])) }
+
+// IsChecksum is HasChecksum for the Call of an event's Parts.
+func IsChecksum(call uint64) bool { return uint32(call) != 0 && call>>32&randomVariant == 0 }
 
 // WithoutChecksum returns the encoding of an event that HasChecksum, with a variant of zero.
 func (e *Event) WithoutChecksum() []byte {

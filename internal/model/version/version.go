@@ -70,7 +70,7 @@ var spoken = []Formats{
 
 		WAL: 2,
 
-		ShardLog: 4,
+		ShardLog: 5,
 
 		LastEntry: 15,
 

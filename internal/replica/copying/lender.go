@@ -211,7 +211,7 @@ func (n *loan) read(open *files.Set, p part, read readFunc) ([]byte, error) {
 		copy(data, list[p.offset-first*event.TombstoneSize:])
 		return data, nil
 	}
-	return data, vfs.With(open.FS, open.LentPath(n.files, p.file), func(file vfs.File) error { return read(file, data, p.offset) })
+	return data, vfs.With(open.LentThrough(n.files, p.file), open.LentPath(n.files, p.file), func(file vfs.File) error { return read(file, data, p.offset) })
 }
 
 // check finds out whether the damage that a borrower has met is in the lender's own file.

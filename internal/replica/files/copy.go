@@ -101,6 +101,14 @@ func (s *Set) LentPath(c *Copy, i int) string {
 	return filepath.Join(s.Path(LogFolder), f.Name)
 }
 
+// LentThrough returns a file system in which a file's LentPath opens all of it.
+func (s *Set) LentThrough(c *Copy, i int) vfs.FS {
+	if i < len(c.logFiles) {
+		return c.Log.Through(s.FS, i)
+	}
+	return s.FS
+}
+
 // Check reads a file of a copy, at some path, and returns vfs.ErrDamaged if it has a wrong checksum. It blocks.
 func (s *Set) Check(c *Copy, i int, path string) error {
 	files, pace := s.Scheduled(host.Stream), func() { s.Host.Pace(host.Stream) }

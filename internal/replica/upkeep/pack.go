@@ -101,7 +101,7 @@ func (p *Packer) packing() shardlog.Packing {
 	return shardlog.Packing{
 		Before: p.Counters.Recomputed() + 1, Since: entry.Horizon(p.Time) - retention + 2*span,
 		Size: p.SegmentSize(), Span: time.Duration(span) * time.Millisecond,
-		Edit: packingEdit(p.Files), EditedAge: cmp.Or(p.MarkedFor, markedFor),
+		Scrub: scrubOf(p.Files), Edit: entry.NewUnmarker(), EditedAge: cmp.Or(p.MarkedFor, markedFor),
 	}
 }
 
@@ -121,19 +121,13 @@ func (p *Packer) run(step func() error) {
 	})
 }
 
-// packingEdit takes out calls' marks and erased identifiers. So a sweep needn't search later segments for earlier erasures.
-func packingEdit(open *files.Set) shardlog.Edit {
-	unmark := entry.NewUnmarker()
-	return func(e shardlog.Entry) (edited []byte) {
-		if erasures := open.Amended.Load(); erasures != nil {
-			edited = entry.Scrub(erasures, e)
+// scrubOf takes out erased identifiers. So a sweep needn't search later segments for earlier erasures.
+func scrubOf(open *files.Set) func() shardlog.Edit {
+	return func() shardlog.Edit {
+		erasures := open.Amended.Load()
+		if erasures == nil {
+			return nil
 		}
-		if edited != nil {
-			e.Data = edited
-		}
-		if unmarked := unmark(e); unmarked != nil {
-			return unmarked
-		}
-		return edited
+		return func(e shardlog.Entry) []byte { return entry.Scrub(erasures, e) }
 	}
 }

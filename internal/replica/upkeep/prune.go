@@ -28,6 +28,7 @@ func (p *Packer) prune() time.Duration {
 		Before: min(packing.Before, p.Needed()), Now: horizon, Since: packing.Since, Ages: ages,
 		Edit: entry.NewPruner(defs, horizon), EditChangedAt: defs.LeanerAt,
 	}
+	pruning.Edit = pruning.Edit.Then(packing.Edit) // a joined segment still has its calls' marks
 	steps, room := log.Archive.Prunable(pruning)
 	if steps == 0 || !p.Files.Space.AmpleAfter(room) {
 		return longestRest

@@ -44,6 +44,9 @@ func New(c *core.Core, member membership.View, needed func() uint64) *Upkeep {
 
 // Tick does whatever is due.
 func (u *Upkeep) Tick() {
+	if u.Shard != cluster.Control { // whose documents would gain nothing from columns
+		u.Files.Log.AllowVersion(u.Node.Map().Active.Formats().ShardLog)
+	}
 	now := u.Host.Now()
 	streamWaits := u.Counters != nil && u.Counters.NearlyFull() // and no rows in bulk come until it has made room
 	unsaved := u.Saved < u.Applied || u.member.HeardMore() && !u.Files.Space.NearlyFull()

@@ -16,6 +16,12 @@ func (l *Log) Append(entries []Entry, s State) error {
 		if err := v.admit(entries, s); err != nil {
 			return err
 		}
+		if !v.columns && l.allowed.Load() >= versionWithColumns && l.options.Codec != nil {
+			v.columns = true
+			if err := l.commit(v); err != nil { // so that an earlier release refuses the log, and doesn't take it for damaged
+				return err
+			}
+		}
 		if max(v.active.size, v.unpacked) >= l.options.FileSize ||
 			v.active.size > 0 && s.Time-v.opened >= l.options.FileSpan.Milliseconds() {
 			if err := l.roll(v); err != nil {
@@ -64,12 +70,12 @@ func (v *view) continuedBy(entries []Entry) bool {
 func (l *Log) write(v *view, b *batch) error {
 	out := newFrameSpool(l.active, v.active.size)
 	defer out.release()
-	p := newPieceWriter(out)
+	p := l.newPieceWriter(v, out, thread.Yield)
 	defer p.release()
 	out.add(b.head())
 	for _, e := range b.entries {
 		if p.add(e) {
-			thread.Yield() // a busy shard's append computes for 5 ms, and whoever waits for the core would wait for the kernel's tick
+			thread.Yield() // a busy shard's append computes for 10 ms, and whoever waits for the core would wait for the kernel's tick
 		}
 	}
 	p.flush()
@@ -93,19 +99,13 @@ func (l *Log) roll(v view) error {
 	}
 	full := v.active
 	full.indexOffset, full.size = full.size, full.size+int64(len(index))
-	full.time, full.loose = undated, full.loose || v.mostlyWaste()
+	full.time, full.loose = undated, full.loose || v.mostlyWaste() && !l.options.KeepsWaste
 	v.full = append(v.full, full)
 	return l.startFile(v)
 }
 
 // mostlyWaste reports whether padding and states are over half of the active file.
-func (v *view) mostlyWaste() bool {
-	var pieces int64
-	for _, m := range v.marks {
-		pieces += m.size
-	}
-	return 2*pieces < v.active.size
-}
+func (v *view) mostlyWaste() bool { return 2*sizeOfMarks(v.marks) < v.active.size }
 
 // startFile commits a view with a new, empty active file.
 func (l *Log) startFile(v view) error {

@@ -43,7 +43,14 @@ func (b *batch) decode(body []byte, offset int64, buf *[]byte) (err error) {
 	for r.Len() > 0 {
 		index, piece := first+uint64(len(b.entries)), r.Bytes()
 		b.marks = append(b.marks, markPiece(index, offset+size-int64(r.Len()+len(piece)), piece))
-		if *buf, err = decompress(*buf, piece); err != nil {
+		if p, ok := readColumnPiece(piece); ok {
+			for i := range p.count {
+				b.entries = append(b.entries, Entry{Index: index + i, Term: p.term})
+			}
+			b.unpacked += int64(p.size)
+			continue
+		}
+		if *buf, err = decompress(*buf, piece, nil); err != nil {
 			return err
 		}
 		if err := b.list(index, *buf); err != nil {

@@ -61,9 +61,9 @@ func (l *Log) drop(isOld func(*file) bool, keepFrom uint64) error {
 
 // remove frees files that the manifest no longer lists.
 func (l *Log) remove(p host.Priority, pace func(), obsolete ...file) error {
-	names := make([]string, len(obsolete))
+	var names []string
 	for i := range obsolete {
-		names[i] = obsolete[i].name()
+		names = append(names, obsolete[i].names()...)
 	}
 	return l.unlink(p, pace, names...)
 }

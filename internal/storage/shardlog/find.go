@@ -89,19 +89,19 @@ func inOrder(spans []Span) []Span {
 type indexedSegment struct {
 	*file
 	Span
-	suffix string // of its name
+	storedAs string
 }
 
 // indexed returns those that may have some of a span, in order.
 func (v *view) indexed(waiting []*draft, within Span) (all []indexedSegment) {
 	for i := v.locate(within.From); i < v.packed && v.full[i].first <= within.To; i++ {
 		if v.full[i].segment {
-			all = append(all, indexedSegment{&v.full[i], Span{From: v.full[i].first, To: v.end(i) - 1}, ""})
+			all = append(all, indexedSegment{&v.full[i], Span{From: v.full[i].first, To: v.end(i) - 1}, v.full[i].name()})
 		}
 	}
 	for _, d := range waiting {
 		if d.files(v) != nil {
-			all = append(all, indexedSegment{&d.file, Span{From: d.file.first, To: d.next - 1}, vfs.TempSuffix})
+			all = append(all, indexedSegment{&d.file, Span{From: d.file.first, To: d.next - 1}, d.file.tempName()})
 		}
 	}
 	return all
@@ -112,9 +112,9 @@ const segmentsAhead = 8
 
 // beginSearch has the disk start on the pages that a search will need, which will meet any error again.
 func (l *Log) beginSearch(segment indexedSegment, key uint64) {
-	_ = vfs.With(l.plain, l.path(segment.name()+segment.suffix), func(handle vfs.File) error {
+	_ = l.withFile(l.plain, segment.file, segment.storedAs, func(handle vfs.File) error {
 		offset, size := keyindex.Stored{Pages: segment.keyPages, Salt: segment.salt}.Near(key)
-		vfs.ReadAhead(handle, segment.keysOffset+offset, size)
+		readAhead(handle, segment.keysOffset+offset, size)
 		return nil
 	})
 }
@@ -124,7 +124,7 @@ func (l *Log) search(segment indexedSegment, keys Keys, step func() error) (all 
 	if !keys.worthSeekingIn(segment.size) {
 		return []Span{segment.Span}, nil
 	}
-	err := vfs.With(l.plain, l.path(segment.name()+segment.suffix), func(handle vfs.File) error {
+	err := l.withFile(l.plain, segment.file, segment.storedAs, func(handle vfs.File) error {
 		handle.ExpectRandomReads()
 		section := io.NewSectionReader(handle, segment.keysOffset, segment.indexOffset-segment.keysOffset)
 		for _, key := range keys {
@@ -136,7 +136,7 @@ func (l *Log) search(segment indexedSegment, keys Keys, step func() error) (all 
 		}
 		return nil
 	})
-	if errors.Is(err, vfs.ErrDamaged) && segment.suffix == "" {
+	if errors.Is(err, vfs.ErrDamaged) && segment.storedAs == segment.name() {
 		l.damagedKeys.Store(segment.file)
 	}
 	if errors.Is(err, vfs.ErrDamaged) || errors.Is(err, fs.ErrNotExist) { // the entries can do without their index

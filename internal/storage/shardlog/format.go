@@ -15,6 +15,7 @@ const (
 	kindPieceIndex = 4 // count | marks of pieces
 	kindBatch      = 5 // seq | state | first index | pieces
 	kindColumns    = 6 // first index | checksum of the entries | what a Codec made of them
+	kindParts      = 7 // the size of each part of a joined segment
 )
 
 const (
@@ -82,7 +83,7 @@ func entriesOf(body []byte, c Codec, buf *[]byte) (first uint64, entries []byte,
 		return first, *buf, err
 	case kindColumns:
 		first = r.Uvarint()
-		*buf, err = unpackColumns(*buf, c, r.Uint32(), r.Rest())
+		*buf, err = unpackColumns(*buf, c, r.Rest())
 		return first, *buf, err
 	default:
 		return 0, nil, codec.ErrMalformed

@@ -50,14 +50,30 @@ type harness struct {
 	expired uint64 // no index from here on was allowed to go
 
 	largeOneIn int // of so many entries, one is up to 1.5 MB; 1 means none
+
+	version    byte // that the log is allowed
+	keepsWaste bool
 }
 
 func newHarness(t *testing.T, seed uint64) *harness {
 	return &harness{t: t, disk: simfs.New(seed), rand: rand.New(rand.NewPCG(seed, 2)), history: []model{{}}, largeOneIn: 1}
 }
 
+// anyHarness has the log in columns on half the seeds, and joins nearly all files on half of those.
+func anyHarness(t *testing.T, seed uint64) *harness {
+	h := newHarness(t, seed)
+	if seed%2 == 1 {
+		h.version, h.keepsWaste = versionWithColumns, seed%4 == 1
+	}
+	return h
+}
+
 func (h *harness) open() (err error) {
-	h.log, err = Open(h.disk, testDir, testOptions)
+	options := testOptions
+	options.KeepsWaste = h.keepsWaste
+	if h.log, err = Open(h.disk, testDir, options); err == nil {
+		h.log.AllowVersion(h.version)
+	}
 	return err
 }
 

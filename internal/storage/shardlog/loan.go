@@ -69,13 +69,35 @@ func (f *file) listed() vfs.Listed { return vfs.Listed{Name: f.name(), ID: f.sal
 // Segments returns how many of the Files there are up to the last segment. The others will soon be replaced.
 func (n *Loan) Segments() int { return n.packed }
 
+// Through returns a file system in which the lender's path of one of the Files opens all of it, also if it is in parts.
+func (n *Loan) Through(files vfs.FS, i int) vfs.FS { return joining{files, &n.full[i]} }
+
+type joining struct {
+	vfs.FS
+	lent *file
+}
+
+func (j joining) Open(path string) (vfs.File, error) {
+	if dir, name := filepath.Split(path); name == j.lent.name() {
+		return openFile(j.FS, dir, j.lent, name)
+	}
+	return j.FS.Open(path)
+}
+
+// copied returns what a copy of a file is, which has no parts.
+func (f *file) copied() file {
+	whole := *f
+	whole.parts, whole.partsSize = 0, 0
+	return whole
+}
+
 // Check reads one of the Files, or a copy of it, and returns vfs.ErrDamaged unless all its entries are intact. It blocks.
 func (n *Loan) Check(files vfs.FS, path string, i int, c Codec, pace func()) error {
-	v := view{last: n.end(i) - 1, full: n.full[i : i+1], active: file{number: n.full[i].number + 1, first: n.end(i)}}
+	v := view{last: n.end(i) - 1, full: []file{n.full[i].copied()}, active: file{number: n.full[i].number + 1, first: n.end(i)}}
 	l := &Log{dir: filepath.Dir(path), options: Options{Codec: c}}
 	l.view.Store(&v)
 	s := scanner{
-		log: l, fs: renamed{files, path}, next: v.first(), paceBlocks: pace,
+		log: l, fs: renamed{n.Through(files, i), path}, next: v.first(), paceBlocks: pace,
 		sought: []byte("nothing, so that no block is unpacked"), visit: func(Entry) error { return nil },
 	}
 	return s.run(v.last)
@@ -113,6 +135,7 @@ func (l *Log) Adopt(n *Loan, copies []string) error {
 		}
 		obsolete = append([]file{v.active}, v.full...)
 		v.seq, v.last, v.terms, v.full = v.seq+1, n.last, n.terms, slices.Clone(n.full)
+		v.columns = v.columns || n.columns
 		v.state.Commit, v.state.Time, v.state.Meta = n.last, n.state.Time, n.state.Meta
 		if term, _ := n.term(n.last); term > v.state.Term {
 			v.state.Term, v.state.Vote = term, 0
@@ -120,6 +143,7 @@ func (l *Log) Adopt(n *Loan, copies []string) error {
 		var err error
 		for i := range v.full {
 			v.active.number++
+			v.full[i] = v.full[i].copied()
 			v.full[i].number = v.active.number
 			err = errors.Join(err, l.plain.Rename(copies[i], l.path(v.full[i].name())))
 		}

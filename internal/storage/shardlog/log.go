@@ -51,12 +51,14 @@ type Options struct {
 	SealAfter time.Duration
 	// Scheduled gives the log's file system at a priority, as scheduler.Scheduler.For does. The default is no scheduling.
 	Scheduled func(host.Priority) vfs.FS
-	// Codec is needed to write and read segments.
+	// Codec is needed to write and read columns, as in segments.
 	Codec Codec
 	// Share, unless it is nil, does some tasks on any threads that are free. A long scan unpacks its blocks with it.
 	Share func(tasks int, do func(task int))
 	// FreeLater leaves the room of up to two segments that have been removed for the owner to Free.
 	FreeLater bool
+	// KeepsWaste has no file written again for its padding. It is for tests, whose small appends then stand for a busy log's.
+	KeepsWaste bool
 }
 
 // A Log is safe for concurrent use. After a failed write or sync every change fails, until the log is opened again.
@@ -72,7 +74,8 @@ type Log struct {
 	indexes, chapters indexCache
 	damagedKeys       atomic.Pointer[file] // a segment, until TakeDamage
 
-	expiring atomic.Int32 // calls of Expire whose files are off the manifest, and may still be on disk
+	allowed  atomic.Uint32 // the newest version of the format that may be written
+	expiring atomic.Int32  // calls of Expire whose files are off the manifest, and may still be on disk
 
 	mu     sync.Mutex // held for the whole of a change
 	active vfs.File
@@ -99,6 +102,9 @@ func (l *Log) Size() int64 {
 	v := l.view.Load()
 	return v.active.size + sizeOf(v.full)
 }
+
+// AllowVersion lets the log move to a version of the format with its next Append. It never goes back.
+func (l *Log) AllowVersion(version byte) { l.allowed.Store(uint32(version)) }
 
 // Close waits for a change that is under way, and refuses later ones.
 func (l *Log) Close() error {
@@ -139,6 +145,7 @@ type scratch struct {
 	piece, entries  []byte
 	marks, chapters []mark
 	blocks          []unpackedBlock
+	packer          columnPacker
 }
 
 var scratchPool = sync.Pool{New: func() any { return new(scratch) }}

@@ -14,7 +14,7 @@ import (
 
 func TestRandomChangesMatchTheModel(t *testing.T) {
 	for seed := range uint64(40) {
-		h := newHarness(t, seed)
+		h := anyHarness(t, seed)
 		h.openWhole()
 		for step := range 150 {
 			h.must(h.work(1))
@@ -129,7 +129,7 @@ func TestSealingWaitsAndThenFreesSpace(t *testing.T) {
 
 func TestChangesDuringASeal(t *testing.T) {
 	for seed := range uint64(100) {
-		h := newHarness(t, seed)
+		h := anyHarness(t, seed)
 		h.openWhole()
 		for !h.log.Archive.Sealable() {
 			h.must(h.append())

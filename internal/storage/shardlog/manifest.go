@@ -16,6 +16,18 @@ const manifestName = "MANIFEST"
 
 var formatVersion = uint64(version.Newest().ShardLog)
 
+const (
+	versionWithSegments = 4
+	versionWithColumns  = 5
+)
+
+func (v *view) version() uint64 {
+	if v.columns {
+		return versionWithColumns
+	}
+	return versionWithSegments
+}
+
 var errVersion = errors.New("written in a format that this version doesn't read")
 
 func (l *Log) path(name string) string { return filepath.Join(l.dir, name) }
@@ -31,7 +43,7 @@ func (l *Log) commit(v view) error {
 }
 
 func encodeManifest(v *view) []byte {
-	buf := appendState(codec.AppendUvarints(nil, formatVersion, v.seq, v.last), v.state)
+	buf := appendState(codec.AppendUvarints(nil, v.version(), v.seq, v.last), v.state)
 	buf = binary.AppendUvarint(buf, uint64(len(v.terms)))
 	for _, run := range v.terms {
 		buf = codec.AppendUvarints(buf, run.first, run.term)
@@ -46,6 +58,9 @@ func encodeManifest(v *view) []byte {
 		if f.segment {
 			buf = codec.AppendUvarints(buf, uint64(f.keysOffset), uint64(f.keyPages), uint64(f.prunedAtAge))
 		}
+		if f.segment && v.columns {
+			buf = codec.AppendUvarints(buf, uint64(f.parts), uint64(f.partsSize))
+		}
 	}
 	return buf
 }
@@ -56,7 +71,7 @@ func decodeManifest(data []byte) (v view, version uint64, _ error) {
 	if version = r.Uvarint(); version < 1 || version > formatVersion {
 		return view{}, version, fmt.Errorf("%w (%d)", errVersion, version)
 	}
-	v = view{seq: r.Uvarint(), last: r.Uvarint(), state: readState(&r)}
+	v = view{seq: r.Uvarint(), last: r.Uvarint(), state: readState(&r), columns: version >= versionWithColumns}
 	for range r.Count() {
 		v.terms = append(v.terms, termRun{first: r.Uvarint(), term: r.Uvarint()})
 	}
@@ -84,9 +99,12 @@ func readFile(r *codec.Reader, version uint64) file {
 	} else {
 		f.loose = r.Bool()
 	}
-	f.segment = version >= 4 && r.Bool()
+	f.segment = version >= versionWithSegments && r.Bool()
 	if f.segment {
 		f.keysOffset, f.keyPages, f.prunedAtAge = int64(r.Uvarint()), int64(r.Uvarint()), int64(r.Uvarint())
+	}
+	if f.segment && version >= versionWithColumns {
+		f.parts, f.partsSize = int(r.Uvarint()), int64(r.Uvarint())
 	}
 	return f
 }
@@ -100,7 +118,8 @@ func (f *file) rewritings() uint64 {
 }
 
 func (f *file) consistent() bool {
-	return 0 <= f.keysOffset && f.keysOffset <= f.indexOffset && f.indexOffset <= f.size &&
+	return 0 <= f.parts && f.parts <= mostParts && (f.parts == 0) == (f.partsSize == 0) &&
+		0 <= f.partsSize && f.partsSize <= f.keysOffset && f.keysOffset <= f.indexOffset && f.indexOffset <= f.size &&
 		0 <= f.keyPages && f.keyPages <= (f.indexOffset-f.keysOffset)/keyindex.PageSize
 }
 

@@ -65,7 +65,7 @@ func (a *Archive) Had(d FileError, entries []Entry, pace func()) bool {
 		for ; len(entries) > 0 && entries[0].Index < end; entries = entries[1:] {
 			encoded = appendEntry(encoded, entries[0])
 		}
-		same = same && s.file.id() == d.file.id() && (encoded == nil || m.held(encoded, data))
+		same = same && s.file.id() == d.file.id() && (encoded == nil || m.held(encoded, data, a.log.options.Codec))
 		return true
 	}
 	if len(entries) == 0 {
@@ -76,9 +76,10 @@ func (a *Archive) Had(d FileError, entries []Entry, pace func()) bool {
 }
 
 // held compares encoded entries with the checksum of a piece, or with that in a block's damaged data.
-func (m mark) held(encoded, data []byte) bool {
+func (m mark) held(encoded, data []byte, c Codec) bool {
 	if m.piece {
-		return vfs.Checksum(0, compress(nil, encoded)) == m.checksum
+		return vfs.Checksum(0, compress(nil, encoded)) == m.checksum ||
+			c != nil && vfs.Checksum(0, new(columnPacker).piece(nil, encoded, c)) == m.checksum
 	}
 	r := codec.NewReader(data)
 	r.Take(frame.HeaderSize)

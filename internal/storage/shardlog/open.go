@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -63,10 +65,10 @@ func (l *Log) load() error {
 	if err != nil {
 		return vfs.Damaged(l.path(manifestName), "%v", err)
 	}
-	if v.packed > 0 && l.options.Codec == nil {
+	if (v.packed > 0 || v.columns) && l.options.Codec == nil {
 		return errNoCodec
 	}
-	if err := l.resume(v, names); err != nil || version == formatVersion {
+	if err := l.resume(v, names); err != nil || version >= versionWithSegments {
 		return err
 	}
 	return l.roll(*l.view.Load()) // so that no file has batches of two versions
@@ -84,7 +86,7 @@ func (l *Log) create(names []string) error {
 }
 
 func isLogFile(name string) bool {
-	return strings.HasSuffix(name, plainSuffix) || strings.HasSuffix(name, sealedSuffix) || strings.HasSuffix(name, segmentSuffix)
+	return slices.Contains([]string{plainSuffix, sealedSuffix, segmentSuffix, joinedSuffix}, filepath.Ext(name))
 }
 
 func (l *Log) resume(v view, names []string) (err error) {
@@ -116,10 +118,12 @@ func (l *Log) checkFiles(v *view, names []string) (strays []string, err error) {
 	}
 	for i := range len(v.full) + 1 {
 		f := v.file(i)
-		if !unlisted[f.name()] {
-			return nil, vfs.Damaged(l.path(f.name()), "missing")
+		for _, name := range f.names() {
+			if !unlisted[name] {
+				return nil, vfs.Damaged(l.path(name), "missing")
+			}
+			delete(unlisted, name)
 		}
-		delete(unlisted, f.name())
 		// A backup may have copied an unsealed file while it grew, or one of the oldest while it was expired.
 		if i < len(v.full) && (!f.sealed || i < oldestChecked) {
 			if err := l.checkSize(f); err != nil {
@@ -136,7 +140,7 @@ func (l *Log) checkFiles(v *view, names []string) (strays []string, err error) {
 }
 
 func (l *Log) checkSize(f *file) error {
-	return vfs.With(l.fs, l.path(f.name()), func(handle vfs.File) error {
+	return l.withFile(l.fs, f, f.name(), func(handle vfs.File) error {
 		size, err := handle.Size()
 		if err == nil && size != f.size {
 			return vfs.Damaged(l.path(f.name()), "has %d bytes, not %d", size, f.size)

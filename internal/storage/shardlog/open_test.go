@@ -20,7 +20,7 @@ func TestCrashAtEveryOperation(t *testing.T) {
 	segments := 0
 	for seed := range uint64(6) {
 		for ops, crashed := 0, true; crashed; ops++ {
-			h := newHarness(t, seed)
+			h := anyHarness(t, seed)
 			h.disk = simfs.New(seed<<32 + uint64(ops))
 			h.disk.CrashAfter(ops)
 			err := h.open()
@@ -55,7 +55,7 @@ func TestDiskErrorsStopTheLogAndLoseNothing(t *testing.T) {
 	faults := map[error]func(*simfs.FS, bool){syscall.ENOSPC: (*simfs.FS).SetFull, syscall.EIO: (*simfs.FS).FailSyncs}
 	for want, setFault := range faults {
 		for seed := range uint64(50) {
-			h := newHarness(t, seed)
+			h := anyHarness(t, seed)
 			h.openWhole()
 			h.must(h.work(int(seed)))
 			setFault(h.disk, true)
@@ -88,7 +88,7 @@ func (h *harness) openSuspect() (damaged bool) {
 
 func TestEveryFlippedByteIsHarmlessOrReported(t *testing.T) {
 	for seed := range uint64(10) {
-		h := newHarness(t, seed)
+		h := anyHarness(t, seed)
 		h.openWhole()
 		h.must(h.work(60))
 		pristine, reported := h.disk, 0
@@ -130,7 +130,7 @@ func TestEveryMissingOrShortFileIsReportedByOpen(t *testing.T) {
 func TestACopyOfARunningLogIsAnOlderLogOrDamaged(t *testing.T) {
 	usable := 0
 	for seed := range uint64(400) {
-		h := newHarness(t, seed)
+		h := anyHarness(t, seed)
 		h.openWhole()
 		h.must(h.work(20))
 		h.disk = h.disk.SlowCopy(testDir, func() { h.must(h.work(h.rand.IntN(2))) })
@@ -178,7 +178,7 @@ func FuzzDecoders(f *testing.F) {
 		if _, entries, _ := entriesOf(body, nil, &buf); len(entries) > max(len(body), maxUnpacked) {
 			t.Errorf("unpacked %d bytes", len(entries))
 		}
-		if entries, _ := decompress(nil, body); len(entries) > maxUnpacked {
+		if entries, _ := decompress(nil, body, testCodec{}); len(entries) > maxUnpacked {
 			t.Errorf("decompressed %d bytes", len(entries))
 		}
 		marks, _ := decodeIndex(nil, body, 100)

@@ -17,10 +17,19 @@ type Packing struct {
 	Size int64
 	// Span bounds the log time from the end of a segment's first file to the end of its last.
 	Span time.Duration
-	// Edit, unless nil, takes from entries what they need only until they are EditedAge old.
-	// So a segment that it has changed waits for that age, beside its files.
+	// Scrub returns an edit that takes out what no segment may have, or nil. It may be nil itself.
+	Scrub func() Edit
+	// Edit, unless nil, takes from the entries that are copied what they need only until they are EditedAge old.
+	// So a segment that either edit has changed waits for that age, beside its files.
 	Edit      Edit
 	EditedAge time.Duration
+}
+
+func (p *Packing) scrub() Edit {
+	if p.Scrub == nil {
+		return nil
+	}
+	return p.Scrub()
 }
 
 // A draft is a segment under way. Its files stay in the log until it is finished, so a restart only has to begin it again.
@@ -28,9 +37,12 @@ type draft struct {
 	*segmentWriter
 	last  uint64 // the number of the last file that it has
 	began int64  // the time of the first
+	joins bool   // its files become its parts, and aren't copied
 
 	replacesAt int64 // the log time from which it may take their place
 }
+
+func (d *draft) isJoined() bool { return d != nil && d.joins }
 
 // Packable returns about how many calls of Pack have something to do.
 func (a *packer) Packable(p Packing) int {
@@ -56,13 +68,17 @@ func (v *view) packable(d *draft, p Packing) (from, to int) {
 	})
 }
 
-// files returns those that the draft has, or nil if the log has dropped any. Some may have been sealed since.
+// files returns those that the draft has, or nil if the log has dropped any. Some may have been sealed since, unless they are its parts.
 func (d *draft) files(v *view) []file {
 	from := v.position(d.file.number)
 	if v.file(from).number != d.file.number {
 		return nil
 	}
-	return v.full[from:v.position(d.last+1)]
+	files := v.full[from:v.position(d.last+1)]
+	if d.joins && slices.ContainsFunc(files, func(f file) bool { return f.sealed || f.loose }) {
+		return nil
+	}
+	return files
 }
 
 // due reports that the next file is too late for the draft.
@@ -90,12 +106,20 @@ func (a *packer) Pack(p Packing, pace func()) error {
 		if i == end {
 			return nil
 		}
-		if d == nil {
+		joins, err := a.joins(d, v, i, p, pace)
+		switch {
+		case overtaken(err):
+			return nil
+		case err != nil:
+			return err
+		case d != nil && d.joins != joins:
+			return a.finishDraft(pace)
+		case d == nil:
 			w, err := a.newSegmentWriter(&v.full[i])
 			if err != nil {
 				return err
 			}
-			d = &draft{segmentWriter: w, began: v.full[i].time}
+			d = &draft{segmentWriter: w, began: v.full[i].time, joins: joins}
 		}
 		if err := a.addToDraft(*d, v, i, p, pace); err != nil {
 			return a.dropDraft(err, pace)
@@ -111,10 +135,12 @@ func (a *packer) Pack(p Packing, pace func()) error {
 func (a *packer) addToDraft(d draft, v *view, i int, p Packing, pace func()) error {
 	defer a.draft.Store(&d)
 	d.last = v.full[i].number
-	return d.copy(v.end(i), func(e Entry) (edited []byte) {
-		if p.Edit != nil {
-			edited = p.Edit(e)
-		}
+	if d.joins {
+		return d.join(&v.full[i], v.end(i), pace)
+	}
+	edit := p.scrub().Then(p.Edit)
+	return d.copy(v.end(i), func(e Entry) []byte {
+		edited := edit(e)
 		if edited != nil {
 			d.replacesAt = v.full[i].time + p.EditedAge.Milliseconds()
 		}

@@ -23,12 +23,12 @@ import (
 // A testCodec gives each entry one key. It garbles entries of type 2, as a real one may with malformed ones.
 type testCodec struct{}
 
-func (testCodec) Pack(dst []byte, keys []uint64, entries []Entry) ([]byte, []uint64) {
+func (testCodec) Pack(dst []byte, entries []Entry) []byte {
 	for _, e := range entries {
 		e.Type %= 2
-		dst, keys = appendEntry(dst, e), append(keys, xxhash.Sum64(e.Data))
+		dst = appendEntry(dst, e)
 	}
-	return dst, keys
+	return dst
 }
 
 func (c testCodec) Paced(func()) Codec { return c }
@@ -115,7 +115,11 @@ func (h *harness) packAll(p Packing) error {
 
 func (h *harness) mustHaveOnlyListedFiles() {
 	h.t.Helper()
-	if files, listed := h.disk.Files(testDir), len(h.log.view.Load().full); len(files) != listed+2 {
+	listed := 0
+	for _, f := range h.log.view.Load().full {
+		listed += len(f.names())
+	}
+	if files := h.disk.Files(testDir); len(files) != listed+2 {
 		h.t.Fatalf("the log lists %d full files, and the folder has %v", listed, files)
 	}
 }

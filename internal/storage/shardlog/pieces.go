@@ -16,27 +16,34 @@ type sink interface {
 type pieceWriter struct {
 	*scratch
 	out      sink
+	codec    Codec  // nil unless the log has columns
 	first    uint64 // of the entries collected for the next piece
+	term     uint64 // of the last of them
 	unpacked int64  // the bytes of entries written so far
 }
 
-func newPieceWriter(out sink) pieceWriter {
+// newPieceWriter calls pace between the steps of putting a piece into columns.
+func (l *Log) newPieceWriter(v *view, out sink, pace func()) pieceWriter {
 	s := scratchPool.Get().(*scratch)
 	s.entries, s.marks = s.entries[:0], s.marks[:0]
-	return pieceWriter{scratch: s, out: out}
+	p := pieceWriter{scratch: s, out: out}
+	if v.columns {
+		p.codec = l.options.Codec.Paced(pace)
+	}
+	return p
 }
 
 func (p *pieceWriter) release() { scratchPool.Put(p.scratch) }
 
 // add reports whether it wrote a piece.
 func (p *pieceWriter) add(e Entry) (wrote bool) {
-	if wrote = len(p.entries) > 0 && len(p.entries)+len(e.Data) > pieceSize; wrote {
+	if wrote = len(p.entries) > 0 && (len(p.entries)+len(e.Data) > pieceSize || p.codec != nil && e.Term != p.term); wrote {
 		p.flush()
 	}
 	if len(p.entries) == 0 {
 		p.first = e.Index
 	}
-	p.entries = appendEntry(p.entries, e)
+	p.entries, p.term = appendEntry(p.entries, e), e.Term
 	return wrote
 }
 
@@ -44,7 +51,11 @@ func (p *pieceWriter) flush() {
 	if len(p.entries) == 0 {
 		return
 	}
-	p.piece = compress(p.piece, p.entries)
+	if p.codec != nil {
+		p.piece = p.packer.piece(p.piece, p.entries, p.codec)
+	} else {
+		p.piece = compress(p.piece, p.entries)
+	}
 	p.unpacked += int64(len(p.entries))
 	p.entries = binary.AppendUvarint(p.entries[:0], uint64(len(p.piece)))
 	p.out.add(p.entries)

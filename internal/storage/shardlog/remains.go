@@ -47,8 +47,10 @@ func (l *Log) RemoveRemains(before uint64) error {
 	v := *l.view.Load()
 	defer l.view.Store(&v)
 	for ; len(v.full) > 0 && v.end(0) <= before; v.full = v.full[1:] {
-		if err := l.fs.Remove(l.path(v.full[0].name())); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
+		for _, name := range v.full[0].names() {
+			if err := l.fs.Remove(l.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
 		}
 	}
 	return nil
@@ -66,6 +68,7 @@ func (l *Log) listRemains(names []string) (view, error) {
 }
 
 // listByIndexes does without the manifest. Each frame has its file's salt, and a full file's index has its first entry.
+// It reads a joined segment's parts as the full files that they were.
 func (l *Log) listByIndexes(names []string) (view, error) {
 	v := view{terms: []termRun{{}}}
 	var lastMark uint64

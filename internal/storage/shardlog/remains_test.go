@@ -32,7 +32,7 @@ func (h *harness) readRemains() (unread int) {
 
 func TestTheRemainsOfALogWithoutAManifestHaveEveryEntry(t *testing.T) {
 	for seed := range uint64(40) {
-		h := newHarness(t, seed)
+		h := anyHarness(t, seed)
 		h.openWhole()
 		h.must(h.work(60))
 		h.must(h.disk.FlipByte(filepath.Join(testDir, manifestName), 9))

@@ -10,6 +10,21 @@ import (
 // An Edit returns the data that replaces an entry's, or nil to keep it.
 type Edit func(Entry) []byte
 
+// Then returns an edit that makes this one's changes, and then another's. Either may be nil.
+func (first Edit) Then(second Edit) Edit {
+	return func(e Entry) (data []byte) {
+		for _, edit := range [...]Edit{first, second} {
+			if edit == nil {
+				continue
+			}
+			if edited := edit(e); edited != nil {
+				data, e.Data = edited, edited
+			}
+		}
+		return data
+	}
+}
+
 func unedited(Entry) []byte { return nil }
 
 // Roll ends the active file, and returns the number of the new one. All that was written so far is in earlier files.
@@ -121,7 +136,7 @@ func (a *Archive) rewriteFile(v *view, i int, r *Rewriting, left *int64, pace fu
 
 var errEdited = errors.New("the edit changes an entry")
 
-func (a *Archive) staysAsItIs(spans []Span, edit Edit, left *int64, pace func()) (_ bool, err error) {
+func (a *replacer) staysAsItIs(spans []Span, edit Edit, left *int64, pace func()) (_ bool, err error) {
 	unpaced := 0
 	for ; len(spans) > 0 && err == nil; spans = spans[1:] {
 		err = a.log.ScanAs(host.Batch, spans[0].From, spans[0].To, func(e Entry) error {

@@ -101,7 +101,7 @@ type scanner struct {
 // scanFile visits what file i holds, up to an index.
 func (s *scanner) scanFile(i int, to uint64) (err error) {
 	s.file = s.view.file(i)
-	s.handle, err = s.fs.Open(s.log.path(s.file.name()))
+	s.handle, err = openFile(s.fs, s.log.dir, s.file, s.file.name())
 	if errors.Is(err, fs.ErrNotExist) {
 		return s.damaged("missing")
 	}
@@ -208,7 +208,7 @@ func (s *scanner) scanMarks(marks []mark, end uint64) (err error) {
 		}
 		m := marks[i]
 		if s.ahead {
-			vfs.ReadAhead(s.handle, m.offset, windowEnd(marks[i:], math.MaxInt64)-m.offset)
+			readAhead(s.handle, m.offset, windowEnd(marks[i:], math.MaxInt64)-m.offset)
 			s.next = end
 			break
 		}
@@ -244,7 +244,7 @@ func windowEnd(marks []mark, limit int64) int64 {
 }
 
 func (s *scanner) scanMark(data []byte, m mark, end uint64) error {
-	if s.lacksSought(data) || s.takeBlock != nil && s.next == m.first && s.takeBlock(m, end, data) {
+	if s.lacksSought(data, m) || s.takeBlock != nil && s.next == m.first && s.takeBlock(m, end, data) {
 		s.next = end
 		return nil
 	}
@@ -272,12 +272,23 @@ func (s *scanner) scanMark(data []byte, m mark, end uint64) error {
 }
 
 // lacksSought reports an intact block of columns that ScanFor can pass over.
-func (s *scanner) lacksSought(data []byte) bool {
-	if !s.file.segment || bytes.Contains(data, s.sought) {
-		return false
+func (s *scanner) lacksSought(data []byte, m mark) bool {
+	return !bytes.Contains(data, s.sought) && m.columns(data, s.file.salt) != nil
+}
+
+// columns returns those that a mark's bytes have, if they have any and are intact.
+func (m mark) columns(data []byte, salt uint64) columns {
+	if m.piece {
+		if p, ok := readColumnPiece(data); ok && vfs.Checksum(0, data) == m.checksum {
+			return p.columns
+		}
+		return nil
 	}
-	body, _ := frame.Body(data, s.file.salt)
-	return len(body) > 0 && body[0] == kindColumns
+	body, _ := frame.Body(data, salt)
+	if r := codec.NewReader(body); r.Byte() == kindColumns && r.Uvarint() == m.first {
+		return r.Rest()
+	}
+	return nil
 }
 
 // unwrap checks the bytes that a mark locates, and returns their encoded entries.
@@ -296,7 +307,7 @@ func (s *scanner) unwrapInto(buf *[]byte, data []byte, m mark) (entries []byte, 
 			return nil, false
 		}
 		var err error
-		*buf, err = decompress(*buf, data)
+		*buf, err = decompress(*buf, data, s.log.options.Codec)
 		return *buf, err == nil
 	}
 	body, _ := frame.Body(data, s.file.salt) // no body is a malformed one
@@ -323,6 +334,8 @@ func (s *scanner) read(from, to int64) ([]byte, error) {
 		return s.window, nil
 	case errors.Is(err, io.EOF):
 		return nil, s.damaged("ends before offset %d", to)
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, s.damaged("a part is missing: %v", err)
 	default:
 		return nil, s.locate(err)
 	}

@@ -54,7 +54,7 @@ func (a *replacer) writeAgain(v *view, i int, edit Edit, pace func()) (replaced 
 	}
 	sealed := old
 	sealed.loose, sealed.sealed, sealed.revision = false, true, old.rewritings()
-	if err = a.writeSealed(&sealed, v.end(i), edit, pace); overtaken(err) {
+	if err = a.writeSealed(v, &sealed, v.end(i), edit, pace); overtaken(err) {
 		return false, nil
 	} else if err != nil {
 		return false, err
@@ -69,21 +69,21 @@ func overtaken(err error) bool { return errors.Is(err, ErrExpired) || errors.Is(
 func (a *replacer) createTemp(f *file) (handle vfs.File, _ error) {
 	var createErr error
 	err := a.log.change(func(view) error { // after Close, the folder may belong to another Log
-		handle, createErr = a.log.options.Scheduled(host.Batch).Create(a.log.path(f.name() + vfs.TempSuffix))
+		handle, createErr = a.log.options.Scheduled(host.Batch).Create(a.log.path(f.tempName()))
 		return nil
 	})
 	return handle, errors.Join(err, createErr)
 }
 
 // writeSealed writes a sealed file under its temporary name, and sets its sizes.
-func (a *replacer) writeSealed(f *file, end uint64, edit Edit, pace func()) error {
+func (a *replacer) writeSealed(v *view, f *file, end uint64, edit Edit, pace func()) error {
 	handle, err := a.createTemp(f)
 	if err != nil {
 		return err
 	}
 	out := newSpool(handle, 0)
 	defer out.release()
-	p := newPieceWriter(out)
+	p := a.log.newPieceWriter(v, out, pace)
 	defer p.release()
 	err = a.log.ScanAs(host.Batch, f.first, end-1, func(e Entry) error {
 		if edited := edit(e); edited != nil {
@@ -103,20 +103,20 @@ func (a *replacer) writeSealed(f *file, end uint64, edit Edit, pace func()) erro
 		err = out.sync()
 	}
 	if err = errors.Join(err, handle.Close()); err != nil {
-		_ = a.log.unlink(host.Batch, pace, f.name()+vfs.TempSuffix) // if this fails too, the next Open removes it
+		_ = a.log.unlink(host.Batch, pace, f.tempName()) // if this fails too, the next Open removes it
 	}
 	return err
 }
 
 // replace puts a file that has its temporary name in the place of consecutive ones, if those are still part of the log.
 func (a *replacer) replace(old []file, sealed file, pace func()) (replaced bool, _ error) {
-	path := a.log.path(sealed.name())
+	path, temp := a.log.path(sealed.name()), sealed.tempName()
 	err := a.log.change(func(v view) error {
 		i := v.position(old[0].number)
 		if !slices.Equal(v.full[i:min(i+len(old), len(v.full))], old) {
 			return nil
 		}
-		if err := a.log.fs.Rename(path+vfs.TempSuffix, path); err != nil {
+		if err := a.log.fs.Rename(a.log.path(temp), path); err != nil {
 			return err
 		}
 		if err := a.log.fs.SyncDir(a.log.dir); err != nil {
@@ -129,7 +129,9 @@ func (a *replacer) replace(old []file, sealed file, pace func()) (replaced bool,
 	case err != nil:
 		return false, err
 	case !replaced:
-		return false, a.log.unlink(host.Batch, pace, sealed.name()+vfs.TempSuffix)
+		return false, a.log.unlink(host.Batch, pace, temp)
+	case sealed.parts > 0:
+		return true, nil
 	}
 	return true, a.log.remove(host.Batch, pace, old...)
 }

@@ -20,10 +20,11 @@ func lendPacked(t *testing.T, size int64) (*harness, *Loan) {
 	return h, must.Get(h.log.Lend())
 }
 
-func (h *harness) copyFrom(lender *harness, files []vfs.Listed) (paths []string) {
-	for _, f := range files {
+func (h *harness) copyFrom(lender *harness, loan *Loan, from, to int) (paths []string) {
+	for i := from; i < to; i++ {
+		f := loan.Files()[i]
 		path := fmt.Sprintf("%s/%p-%s", testDir, lender, f.Name)
-		data := must.Get(vfs.ReadAll(must.Get(lender.disk.Open(lender.log.path(f.Name)))))
+		data := must.Get(vfs.ReadAll(must.Get(loan.Through(lender.disk, i).Open(lender.log.path(f.Name)))))
 		h.must(vfs.WriteSynced(must.Get(h.disk.Create(path)), data, 0))
 		paths = append(paths, path)
 	}
@@ -44,7 +45,7 @@ func adoptSpliced(a, b *harness, own, other *Loan, i, j int) *harness {
 	spliced.survey()
 	h := newHarness(a.t, 2)
 	h.openWhole()
-	h.must(h.log.Adopt(spliced, slices.Concat(h.copyFrom(a, own.Files()[:i]), h.copyFrom(b, other.Files()[from:to]), h.copyFrom(a, own.Files()[j:]))))
+	h.must(h.log.Adopt(spliced, slices.Concat(h.copyFrom(a, own, 0, i), h.copyFrom(b, other, from, to), h.copyFrom(a, own, j, len(own.full)))))
 	return h
 }
 

@@ -1,24 +1,20 @@
 package shardlog
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
 
-	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/storage/frame"
 	"example.com/velocity/internal/storage/keyindex"
-	"example.com/velocity/internal/storage/vfs"
 )
 
 // A Codec knows what entries hold, so it can store them in fewer bytes and name their keys. It is safe for concurrent use.
 type Codec interface {
-	// Pack appends entries to dst as one block, and to keys those by which Find is to know them.
-	// The log uses a block only once Unpack has given back the same bytes.
-	Pack(dst []byte, keys []uint64, entries []Entry) ([]byte, []uint64)
-	// Keys appends those of a block that no Rewriting has sought, as Pack would.
+	// Pack appends entries to dst as one block. The log uses a block only once Unpack has given back the same bytes.
+	Pack(dst []byte, entries []Entry) []byte
+	// Keys appends those by which Find is to know a block's entries.
 	Keys(keys []uint64, block []byte) ([]uint64, error)
 	// Unpack visits a block's entries, without their indexes.
 	Unpack(block []byte, visit func(Entry)) error
@@ -48,18 +44,21 @@ type segmentWriter struct {
 	chapters []mark // each locates an index of blocks
 	blocks   []mark // of the chapter under way
 
+	parts  []file // of a joined segment
+	joined []mark // their pieces
+
 	spanKeys []uint64 // of the span under way
 	spanEnd  int64    // the value of unpacked at which it is full
 
-	first          uint64 // of the block under way
-	encoded        []byte // its entries
-	entries        []Entry
-	block, checked []byte
+	first   uint64 // of the block under way
+	encoded []byte // its entries
+	block   []byte
+	packer  columnPacker
 }
 
 // newSegmentWriter starts a segment that is to take the number and the place of a file.
 func (a *replacer) newSegmentWriter(old *file) (*segmentWriter, error) {
-	f := *old
+	f := old.copied()
 	f.loose, f.sealed, f.segment, f.revision = false, true, true, old.rewritings()
 	handle, err := a.createTemp(&f)
 	if err != nil {
@@ -104,7 +103,7 @@ func (w *segmentWriter) endBlock(pace func()) {
 		return
 	}
 	w.encodeBlock(pace)
-	w.addBlock(w.block, int64(len(w.encoded)), pace)
+	w.addBlock(int64(len(w.encoded)), pace)
 }
 
 // takeOver adds a block without unpacking it, if it is intact and has no entry to edit. That is about four times as quick.
@@ -112,28 +111,40 @@ func (w *segmentWriter) takeOver(m mark, end uint64, data []byte, pace func()) (
 	for len(w.edited) > 0 && w.edited[0].To < m.first {
 		w.edited = w.edited[1:]
 	}
-	body, _ := frame.Body(data, w.file.salt)
-	r := codec.NewReader(body)
-	if len(w.edited) > 0 && w.edited[0].From < end || r.Byte() != kindColumns || r.Uvarint() != m.first {
+	packed := m.columns(data, w.file.salt)
+	if len(w.edited) > 0 && w.edited[0].From < end || packed == nil {
 		return false
 	}
-	w.endBlock(pace)
-	r.Uint32()
-	keys, err := w.log.options.Codec.Keys(w.spanKeys, r.Rest())
-	if err != nil {
+	if w.endBlock(pace); !w.addKeys(packed) {
 		return false
 	}
-	w.spanKeys, w.next = keys, end
-	w.addBlock(data, int64(len(data))*4/3, pace) // a little less than it would be unpacked, so that the spans suffice
+	w.beginBlock(kindColumns)
+	w.block, w.next = append(w.block, packed...), end
+	w.addBlock(int64(len(data))*4/3, pace) // a little less than it would be unpacked, so that the spans suffice
 	return true
 }
 
-func (w *segmentWriter) addBlock(finished []byte, unpacked int64, pace func()) {
-	w.blocks = append(w.blocks, w.write(w.first, finished))
-	w.first, w.unpacked, w.encoded = w.next, w.unpacked+unpacked, w.encoded[:0]
-	if len(w.blocks) == chapterBlocks {
+// addKeys adds a block's to the span, and reports whether it could read them.
+func (w *segmentWriter) addKeys(packed columns) bool {
+	keys, err := w.log.options.Codec.Keys(w.spanKeys, packed.block())
+	if err == nil {
+		w.spanKeys = keys
+	}
+	return err == nil
+}
+
+// addBlock writes the block under way.
+func (w *segmentWriter) addBlock(unpacked int64, pace func()) {
+	frame.Finish(w.block, w.file.salt)
+	if w.blocks = append(w.blocks, w.write(w.first, w.block)); len(w.blocks) == chapterBlocks {
 		w.endChapter()
 	}
+	w.noteBlock(unpacked, pace)
+}
+
+// noteBlock begins the next, and the next span if that is due.
+func (w *segmentWriter) noteBlock(unpacked int64, pace func()) {
+	w.first, w.unpacked, w.encoded = w.next, w.unpacked+unpacked, w.encoded[:0]
 	if w.unpacked >= w.spanEnd {
 		w.endSpan(pace)
 	}
@@ -142,21 +153,18 @@ func (w *segmentWriter) addBlock(finished []byte, unpacked int64, pace func()) {
 
 // encodeBlock makes a frame of the entries: in columns if those read back the same, and otherwise compressed.
 func (w *segmentWriter) encodeBlock(pace func()) {
-	w.entries = w.entries[:0]
-	for r := codec.NewReader(w.encoded); r.Len() > 0; {
-		w.entries = append(w.entries, readEntry(&r, w.first+uint64(len(w.entries))))
-	}
 	paced := w.log.options.Codec.Paced(pace)
 	w.beginBlock(kindColumns)
-	w.block = binary.LittleEndian.AppendUint32(w.block, vfs.Checksum(0, w.encoded))
-	w.block, w.spanKeys = paced.Pack(w.block, w.spanKeys, w.entries)
-	pace()
-	_, again, err := entriesOf(w.block[frame.HeaderSize:], paced, &w.checked)
-	if err != nil || !bytes.Equal(again, w.encoded) {
+	head := len(w.block)
+	w.packer.split(w.encoded)
+	w.block = w.packer.append(w.block, w.encoded, paced)
+	if !w.addKeys(w.block[head:]) {
+		w.out.err = cmp.Or(w.out.err, errors.New("the codec can't read the keys of its own block"))
+	}
+	if pace(); !w.packer.givesBack(w.block[head:], w.encoded, paced) {
 		w.beginBlock(kindCompressed)
 		w.block = appendS2(w.block, w.encoded)
 	}
-	frame.Finish(w.block, w.file.salt)
 }
 
 func (w *segmentWriter) beginBlock(kind byte) {
@@ -176,20 +184,26 @@ func (w *segmentWriter) endChapter() {
 }
 
 func (w *segmentWriter) write(first uint64, finished []byte) mark {
-	m := mark{first: first, offset: w.out.end(), size: int64(len(finished))}
+	m := mark{first: first, offset: w.end(), size: int64(len(finished))}
 	w.out.add(finished)
 	return m
 }
 
+// end returns the offset of the next byte.
+func (w *segmentWriter) end() int64 { return w.file.partsSize + w.out.end() }
+
 // finish writes the index of keys and the list of chapters, and makes the file durable. Unless it fails, it closes that.
 func (w *segmentWriter) finish(pace func()) error {
+	if len(w.parts) > 0 {
+		w.writeParts()
+	}
 	w.endChapter()
 	w.out.pad()
-	w.file.keysOffset = w.out.end()
+	w.file.keysOffset = w.end()
 	w.file.keyPages = w.keys.Write(w.out.add, pace)
-	w.file.indexOffset = w.out.end()
+	w.file.indexOffset = w.end()
 	w.out.add(encodeIndex(w.chapters, w.file.salt))
-	w.file.size = w.out.end()
+	w.file.size = w.end()
 	if err := w.out.sync(); err != nil {
 		return err
 	}
@@ -214,7 +228,7 @@ func (w *segmentWriter) discard(cause error, pace func()) error {
 	if overtaken(cause) {
 		cause = nil
 	}
-	unremoved := w.log.unlink(host.Batch, pace, w.file.name()+vfs.TempSuffix)
+	unremoved := w.log.unlink(host.Batch, pace, w.file.tempName())
 	return cmp.Or(cause, unremoved)
 }
 
@@ -232,19 +246,4 @@ func (a *replacer) rewriteSegment(old file, end uint64, edit Edit, edited []Span
 		return false, w.discard(err, pace)
 	}
 	return a.replace([]file{old}, w.file, pace)
-}
-
-var errNoCodec = errors.New("the log has segments, and was opened without their codec")
-
-// unpackColumns returns a block's encoded entries, in buf if they fit.
-func unpackColumns(buf []byte, c Codec, checksum uint32, block []byte) ([]byte, error) {
-	buf = buf[:0]
-	if c == nil {
-		return buf, errNoCodec
-	}
-	err := c.Unpack(block, func(e Entry) { buf = appendEntry(buf, e) })
-	if err == nil && vfs.Checksum(0, buf) != checksum {
-		err = codec.ErrMalformed
-	}
-	return buf, err
 }

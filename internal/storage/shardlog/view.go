@@ -8,19 +8,21 @@ import (
 	"sort"
 
 	"example.com/velocity/internal/platform/invariant"
+	"example.com/velocity/internal/storage/vfs"
 )
 
 // A view is the log at one moment. Once published it never changes: later views may append to its slices,
 // which it doesn't see, and copy them before any other change.
 type view struct {
-	seq    uint64
-	state  State
-	last   uint64
-	terms  []termRun // the first starts at or before first()-1
-	full   []file    // oldest first
-	active file
-	marks  []mark // of the active file
-	opened int64  // the log time of the active file's first frame
+	seq     uint64
+	state   State
+	last    uint64
+	terms   []termRun // the first starts at or before first()-1
+	full    []file    // oldest first
+	active  file
+	marks   []mark // of the active file
+	columns bool   // its pieces may be in columns, and its segments joined
+	opened  int64  // the log time of the active file's first frame
 
 	unpacked  int64 // the bytes of the entries written to the active file
 	nextLoose int   // the oldest loose file among the full ones, or -1
@@ -44,6 +46,10 @@ type file struct {
 	segment              bool  // it is sealed too. Its marks locate chapters, which are the marks of its blocks
 	keysOffset, keyPages int64 // a segment's index of keys, which ends at indexOffset
 	prunedAtAge          int64 // how long after its time a segment was last pruned
+
+	// A joined segment's blocks are in so many full files, whose numbers count up from its own. Its offsets run through those first.
+	parts     int
+	partsSize int64
 }
 
 // A mark locates the entries from first up to the next mark's first, as for a file. They are in a piece,
@@ -59,6 +65,7 @@ const (
 	plainSuffix   = ".log"
 	sealedSuffix  = ".sealed"
 	segmentSuffix = ".segment"
+	joinedSuffix  = ".joined"
 )
 
 // A fileID tells a file from any that takes its place.
@@ -71,15 +78,24 @@ func (f *file) id() fileID { return fileID{f.number, f.salt, f.revision, f.seale
 
 func (f *file) name() string {
 	suffix := plainSuffix
-	if f.segment {
+	switch {
+	case f.partsSize > 0:
+		suffix = joinedSuffix
+	case f.segment:
 		suffix = segmentSuffix
-	} else if f.sealed {
+	case f.sealed:
 		suffix = sealedSuffix
 	}
 	if f.revision > 0 {
 		return fmt.Sprintf("%016x-%d%s", f.number, f.revision, suffix)
 	}
 	return fmt.Sprintf("%016x%s", f.number, suffix)
+}
+
+// tempName is the name until the manifest is about to list the file. A segment has it before it is known to be joined.
+func (f *file) tempName() string {
+	whole := f.copied()
+	return whole.name() + vfs.TempSuffix
 }
 
 // file numbers the full files from 0, with the active one after them.
@@ -195,7 +211,7 @@ func (v *view) cut(index uint64) {
 func (v *view) checkInvariants() {
 	for i := range v.full {
 		f, next := v.file(i), v.file(i+1)
-		invariant.Check(f.number < next.number && f.first <= next.first, "log file %x is out of order", f.number)
+		invariant.Check(f.number+uint64(max(f.parts, 1)) <= next.number && f.first <= next.first, "log file %x is out of order", f.number)
 		invariant.Check(f.sealed || !f.segment, "segment %x isn't sealed", f.number)
 	}
 	invariant.Check(v.active.first <= v.last+1, "the active file starts at %d, and the log ends at %d", v.active.first, v.last)

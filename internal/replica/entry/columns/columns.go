@@ -87,7 +87,7 @@ var (
 )
 
 // Pack implements shardlog.Codec.
-func (c Codec) Pack(dst []byte, keys []uint64, entries []shardlog.Entry) ([]byte, []uint64) {
+func (c Codec) Pack(dst []byte, entries []shardlog.Entry) []byte {
 	p := packers.Get().(*packer)
 	defer packers.Put(p)
 	p.reset()
@@ -95,33 +95,36 @@ func (c Codec) Pack(dst []byte, keys []uint64, entries []shardlog.Entry) ([]byte
 	for _, e := range entries {
 		p.addEntry(e)
 	}
-	keys = c.appendKeys(keys, p.columns[identifierColumn])
-	if p.hasChecksum {
-		keys = append(keys, ChecksumKey)
-	}
 	for number, column := range p.columns {
 		if len(column) > 0 {
 			dst = appendColumn(dst, number, column, &p.huffman)
 		}
 	}
-	return dst, keys
+	return dst
 }
 
-func (c Codec) appendKeys(keys []uint64, hashes []byte) []uint64 {
-	c.hasher.Marker().EachMark(hashes, func(mark event.Hash) { keys = append(keys, Key(mark)) })
-	return keys
-}
-
-// Keys implements shardlog.Codec. It leaves out the ChecksumKey, which every sweep seeks.
+// Keys implements shardlog.Codec. The columns that it reads are stored as they are.
 func (c Codec) Keys(keys []uint64, block []byte) ([]uint64, error) {
 	r := codec.NewReader(block)
 	for r.Len() > 0 {
 		number, _, _, stored := r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Bytes()
-		if number == identifierColumn { // which is stored as it is
-			keys = c.appendKeys(keys, stored)
+		switch {
+		case number == identifierColumn:
+			c.hasher.Marker().EachMark(stored, func(mark event.Hash) { keys = append(keys, Key(mark)) })
+		case number == callColumn && hasChecksum(stored):
+			keys = append(keys, ChecksumKey)
 		}
 	}
 	return keys, r.Err()
+}
+
+func hasChecksum(calls []byte) bool {
+	for r := codec.NewReader(calls); r.Len() > 0; {
+		if event.IsChecksum(r.Uint64()) {
+			return true
+		}
+	}
+	return false
 }
 
 // Unpack implements shardlog.Codec.

@@ -99,7 +99,8 @@ func equal(a, b shardlog.Entry) bool {
 func TestABlockGivesBackItsEntriesAndNamesEveryIdentifier(t *testing.T) {
 	for seed := range uint64(500) {
 		entries := anyEntries(seed)
-		block, keys := New(hasher).Pack(nil, nil, entries)
+		block := New(hasher).Pack(nil, entries)
+		keys := must.Get(New(hasher).Keys(nil, block))
 		if got, err := unpack(block); err != nil || !slices.EqualFunc(got, entries, equal) {
 			t.Fatalf("seed %d: other entries came back, and %v", seed, err)
 		}
@@ -132,7 +133,7 @@ func TestAnEntryOfAnySizeComesBack(t *testing.T) {
 		data = append(data, anyRows(r, 62)...)
 	}
 	entries := []shardlog.Entry{{Data: data}}
-	block, _ := New(hasher).Pack(nil, nil, entries)
+	block := New(hasher).Pack(nil, entries)
 	if got, err := unpack(block); err != nil || !slices.EqualFunc(got, entries, equal) {
 		t.Error("another entry came back, and", err)
 	}
@@ -143,15 +144,15 @@ func FuzzCodec(f *testing.F) {
 	sound := anyEntries(1)
 	for seed := range uint64(8) {
 		entries := anyEntries(seed)
-		block, _ := New(hasher).Pack(nil, nil, entries)
+		block := New(hasher).Pack(nil, entries)
 		f.Add(block)
 		f.Add(entries[0].Data)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = unpack(data)
-		block, _ := New(hasher).Pack(nil, nil, []shardlog.Entry{{Data: data}})
+		block := New(hasher).Pack(nil, []shardlog.Entry{{Data: data}})
 		_, _ = unpack(block)
-		block, _ = New(hasher).Pack(nil, nil, sound)
+		block = New(hasher).Pack(nil, sound)
 		if got, err := unpack(block); err != nil || !slices.EqualFunc(got, sound, equal) {
 			t.Error("other entries came back, and", err)
 		}
@@ -162,7 +163,7 @@ func TestAPacedCodecGoesThroughOneLargeEntryInSteps(t *testing.T) {
 	s, paces := newSender(false), 0
 	entries := []shardlog.Entry{{Data: s.entry()}}
 	paced := New(hasher).Paced(func() { paces++ })
-	block, _ := paced.Pack(nil, nil, entries)
+	block := paced.Pack(nil, entries)
 	must.Succeed(t, paced.Unpack(block, func(shardlog.Entry) {}))
 	if want := 2 * (s.sent / rowsPerStep); paces != want || want == 0 {
 		t.Errorf("packing and unpacking %d rows had %d pauses, want %d", s.sent, paces, want)

@@ -30,7 +30,6 @@ type packer struct {
 	sinceRepeat  uint64
 	time         int64
 	id           []byte
-	hasChecksum  bool
 }
 
 func (p *packer) reset() {
@@ -41,7 +40,7 @@ func (p *packer) reset() {
 	p.shapes.reset()
 	p.labels.reset()
 	clear(p.identifiers[:])
-	p.frameNumbers, p.sinceRepeat, p.time, p.id, p.hasChecksum = p.frameNumbers[:0], 0, 0, nil, false
+	p.frameNumbers, p.sinceRepeat, p.time, p.id = p.frameNumbers[:0], 0, 0, nil
 }
 
 func (p *packer) put(column int, data []byte) { p.columns[column] = append(p.columns[column], data...) }
@@ -103,7 +102,6 @@ func (p *packer) addRows(rows []byte) {
 func (p *packer) addRow(row *event.Row) {
 	var parts event.Parts
 	row.Event.Split(&parts)
-	p.hasChecksum = p.hasChecksum || row.Event.HasChecksum()
 	s := shape{parts.Form, row.Groups, row.Flags, p.addID(&parts), parts.Call != 0}
 	number := p.shapes.number(s, s.hash(), func(listed *shape) bool { return *listed == s })
 	p.putUvarint(shapeColumn, number)
