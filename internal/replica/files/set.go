@@ -68,6 +68,8 @@ type Config struct {
 	LogFile   int64        // the size of one of the log's files
 	LongJob   *atomic.Bool // the node's, which is set while a lease of LeaseLongJob is out
 	Logger    *slog.Logger
+	// KeepsWaste is that of the log's options.
+	KeepsWaste bool
 	// Findings, in the node's witness, stand in for notes that the disk hasn't taken.
 	Findings witness.Findings
 	// Failed reports, on the loop, a fault that a job has met in the files that are open.

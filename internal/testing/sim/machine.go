@@ -141,15 +141,20 @@ func (m *machine) logger() *slog.Logger {
 // segments counts those on all disks.
 func (w *world) segments() (count int) {
 	for _, m := range w.machines {
-		count += len(slices.DeleteFunc(m.disk.Files(dataDir), func(path string) bool { return filepath.Ext(path) != ".segment" }))
+		count += len(slices.DeleteFunc(m.disk.Files(dataDir), func(path string) bool { return !isSegment(path) }))
 	}
 	return count
+}
+
+func isSegment(path string) bool {
+	return filepath.Ext(path) == ".segment" || filepath.Ext(path) == ".joined"
 }
 
 // someSizes are often tiny, so that a short run takes the paths that only a large one would.
 func (w *world) someSizes() replica.Sizes {
 	return replica.Sizes{
 		PassRows: pick(w, 100, 0), LogFile: pick[int64](w, 16<<10, 1<<20), Segment: 18 << 10, LogTail: pick(w, 1, 1<<20), MarkedFor: markedFor,
+		KeepsWaste: w.Seed%3 == 2 || w.Joins,
 	}
 }
 

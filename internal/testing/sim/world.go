@@ -80,6 +80,8 @@ type Options struct {
 	// Memory and Unlogged, unless zero, fix each node's memory and its bound on unlogged rows.
 	Memory   int64
 	Unlogged int
+	// Joins has the logs' files joined into segments, as a busy shard's are. A third of all seeds have that anyway.
+	Joins bool
 	// LogFile, Segment, LogTail and RecomputeEvery, unless zero, are those of every node.
 	LogFile, Segment int64
 	LogTail          int
