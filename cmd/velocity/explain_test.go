@@ -12,6 +12,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/replica/entry/columns"
 	"example.com/velocity/internal/storage/shardlog"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/testing/devtest"
@@ -69,7 +70,7 @@ func TestAnAuditOfASampleComparesTheValuesOfSoManyKeys(t *testing.T) {
 	odd := c.Nodes[2]
 	for changed := false; !changed; {
 		odd.Kill()
-		changed = turnAuthsIntoLogins(t, odd)
+		changed = turnAuthsIntoLogins(t, c, odd)
 		must.Succeed(t, odd.Start())
 		devtest.Eventually(t, func() error { return c.Admin.Ready(devtest.Context(t), odd.Addr) })
 	}
@@ -88,9 +89,9 @@ func TestAnAuditOfASampleFindsTheOneKeyOfAQuietShard(t *testing.T) {
 }
 
 // turnAuthsIntoLogins changes a stopped node's log, and not its views. It can't if the last entry isn't known to be committed.
-func turnAuthsIntoLogins(t *testing.T, n *devcluster.Node) (changed bool) {
+func turnAuthsIntoLogins(t *testing.T, c *devcluster.Cluster, n *devcluster.Node) (changed bool) {
 	t.Helper()
-	log := must.Get(shardlog.Open(vfs.OS, filepath.Join(n.DataDir, "shards", "0", "log"), shardlog.Options{}))
+	log := must.Get(shardlog.Open(vfs.OS, filepath.Join(n.DataDir, "shards", "0", "log"), shardlog.Options{Codec: columns.New(hasherOf(c))}))
 	defer log.Close()
 	if log.State().Commit < log.Last() {
 		return false

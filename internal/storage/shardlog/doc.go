@@ -20,6 +20,7 @@
 //	full     Once it is large or old enough, it gets an index of its pieces, and the next file begins.
 //	sealed   A file with much padding, or with entries that a new leader overwrote, is written again without them (seal.go).
 //	segment  Old files are packed into segments, which are smaller, far fewer, and can be searched by key (pack.go, find.go).
+//	         A busy log's files are small enough as they are, and only get an index of keys (join.go, parts.go).
 //	gone     [Log.Expire] drops the oldest files whole (drop.go).
 //
 // [Open] reads the manifest and the active file, and none of the older entries. The [Archive] does the work on full files.

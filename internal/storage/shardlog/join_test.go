@@ -15,13 +15,14 @@ import (
 	"example.com/velocity/internal/testing/must"
 )
 
-// joinedLog is a busyLog in columns, whose files have little padding. All are packed, two in each segment.
-func joinedLog(t *testing.T, seed uint64, count int) *harness {
-	h := denseLog(t, seed, count)
+// joinedLog has two joined segments of two parts each, and a third under way.
+func joinedLog(t *testing.T, seed uint64) *harness {
+	h := denseLog(t, seed, 96)
 	h.must(h.packAll(testPacking))
 	return h
 }
 
+// denseLog is a busyLog in columns, whose files have little padding.
 func denseLog(t *testing.T, seed uint64, count int) *harness {
 	h := newHarness(t, seed)
 	h.version = versionWithColumns
@@ -48,7 +49,7 @@ func (h *harness) mustHaveLayout(want string) {
 }
 
 func TestABusyLogsEntriesAreWrittenOnce(t *testing.T) {
-	h := joinedLog(t, 1, 96)
+	h := joinedLog(t, 1)
 	h.mustHaveLayout("1.joined 3.joined 5.log")
 	h.must(h.verify())
 	for _, e := range h.history[h.acked].entries {
@@ -151,7 +152,7 @@ func TestADraftWhosePartIsWrittenAgainIsBegunAgain(t *testing.T) {
 
 func TestAnErasureLeavesNoPartOfItsSegment(t *testing.T) {
 	for ops, done := 0, false; !done; ops++ {
-		h := joinedLog(t, uint64(ops), 96)
+		h := joinedLog(t, uint64(ops))
 		m := &h.history[h.acked]
 		secret, shown := m.at(20).Data, 0
 		erase := func() (done bool, err error) {
@@ -188,7 +189,7 @@ func TestADamagedOrShortPartIsMended(t *testing.T) {
 		"short":   func(h *harness, path string) error { return must.Get(h.disk.Open(path)).Truncate(9000) },
 		"missing": func(h *harness, path string) error { return h.disk.Remove(path) },
 	} {
-		h := joinedLog(t, 1, 96)
+		h := joinedLog(t, 1)
 		h.must(harm(h, h.log.path(h.log.view.Load().full[0].partName(1))))
 		damage, isInFile := errors.AsType[FileError](h.verify())
 		if !isInFile {
@@ -211,7 +212,7 @@ func TestADamagedOrShortPartIsMended(t *testing.T) {
 }
 
 func TestAJoinedSegmentIsLentAsOneFile(t *testing.T) {
-	lender, h := joinedLog(t, 1, 96), newHarness(t, 2)
+	lender, h := joinedLog(t, 1), newHarness(t, 2)
 	loan := must.Get(DecodeLoan(must.Get(lender.log.Lend()).Encode()))
 	h.openWhole()
 	copies := h.copyFrom(lender, loan, 0, len(loan.Files()))

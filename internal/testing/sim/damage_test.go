@@ -14,6 +14,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/storage/frame"
+	"example.com/velocity/internal/storage/shardlog"
 	"example.com/velocity/internal/storage/space"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/testing/must"
@@ -45,14 +46,20 @@ func (m *machine) readLog() error {
 	return withView(m.node.Replica(0), func(v inspect.View) error { return v.Rows(func(*event.Row) error { return nil }) })
 }
 
-// damageLog flips a byte in an early entry of shard 0's log, where it lies unnoticed.
+// damageLog flips a byte in the first entry of shard 0's log, where it lies unnoticed.
 func (m *machine) damageLog(t *testing.T) {
 	t.Helper()
-	if first := m.disk.Files(dataDir + "/shards/0/log")[0]; filepath.Ext(first) == ".segment" { // its text can't be searched
-		must.Succeed(t, m.disk.FlipByte(first, frame.HeaderSize))
-		return
+	trial := m.disk.Clone() // since an entry's text can't be searched for
+	log := must.Get(m.w.openLog(trial, dataDir+"/shards/0/log"))
+	for _, path := range trial.Files(dataDir + "/shards/0/log") {
+		for at := int64(frame.HeaderSize); filepath.Ext(path) != ".joined" && trial.FlipByte(path, at) == nil; at += 16 {
+			if log.Scan(log.First(), log.First(), func(shardlog.Entry) error { return nil }) != nil {
+				must.Succeed(t, m.disk.FlipByte(path, at))
+				return
+			}
+		}
 	}
-	m.damageLogAt(t, []byte("declined"))
+	t.Fatal("there is no entry to damage")
 }
 
 // damageLogAt flips the first of some bytes, where they first stand.

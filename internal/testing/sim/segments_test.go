@@ -2,6 +2,8 @@ package sim
 
 import (
 	"fmt"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -19,7 +21,11 @@ func (w *world) openLog(disk vfs.FS, dir string) (*shardlog.Log, error) {
 
 // packedWorld has a hundred cards with three payments each, in logs that are mostly segments.
 func packedWorld(t *testing.T) (w *world, payment func(n int) (*event.Builder, event.Head)) {
-	w = calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, RecomputeEvery: 300 * time.Millisecond, LogFile: 16 << 10})
+	return packedWorldOf(t, false)
+}
+
+func packedWorldOf(t *testing.T, joins bool) (w *world, payment func(n int) (*event.Builder, event.Head)) {
+	w = calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, RecomputeEvery: 300 * time.Millisecond, LogFile: 16 << 10, Joins: joins})
 	began := w.Wall()
 	payment = func(n int) (*event.Builder, event.Head) {
 		b := new(event.Builder)
@@ -37,15 +43,25 @@ func packedWorld(t *testing.T) (w *world, payment func(n int) (*event.Builder, e
 	later.SetIdentifier(0, w.hash("another card"))
 	w.traffic.exchange(&later, event.Head{ID: "later", Time: w.Wall(), Version: 1})
 	w.Run(3 * time.Second)
-	if w.segments() < 5*len(w.machines) {
-		t.Fatalf("only %d segments", w.segments())
+	hasJoined := slices.ContainsFunc(w.machines[0].disk.Files(dataDir), func(path string) bool { return filepath.Ext(path) == ".joined" })
+	if w.segments() < 5*len(w.machines) || hasJoined != joins {
+		t.Fatalf("%d segments, and some joined: %v", w.segments(), hasJoined)
 	}
 	return w, payment
 }
 
 func TestPackedLogsKnowTheirIDsAndRebuildAnEmptiedNode(t *testing.T) {
 	t.Parallel()
-	w, payment := packedWorld(t)
+	mustKnowIDsAndRebuild(t, false)
+}
+
+func TestJoinedLogsKnowTheirIDsAndRebuildAnEmptiedNode(t *testing.T) {
+	t.Parallel()
+	mustKnowIDsAndRebuild(t, true)
+}
+
+func mustKnowIDsAndRebuild(t *testing.T, joins bool) {
+	w, payment := packedWorldOf(t, joins)
 	w.gentle = false
 	for _, m := range w.machines { // in the end, every log has come from segments
 		m.kill()
@@ -63,7 +79,16 @@ func TestPackedLogsKnowTheirIDsAndRebuildAnEmptiedNode(t *testing.T) {
 
 func TestTheIndexLeadsToEveryEventOfAKey(t *testing.T) {
 	t.Parallel()
-	w, payment := packedWorld(t)
+	mustFindEveryEvent(t, false)
+}
+
+func TestTheIndexOfAJoinedSegmentLeadsToEveryEventOfAKey(t *testing.T) {
+	t.Parallel()
+	mustFindEveryEvent(t, true)
+}
+
+func mustFindEveryEvent(t *testing.T, joins bool) {
+	w, payment := packedWorldOf(t, joins)
 	fields := w.layout.Features.FieldNames()
 	for n := range 100 {
 		b, _ := payment(n)
