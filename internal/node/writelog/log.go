@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/entry/columns"
 	"example.com/velocity/internal/replica/ordering"
 	"example.com/velocity/internal/storage/space"
 	"example.com/velocity/internal/storage/trust"
@@ -57,9 +59,11 @@ type Log struct {
 	Config
 	log    *wal.Log
 	synced uint64
-	head   []byte // scratch
-	mark   []byte // ends each new record
+	ending []byte // of a new record with short rows. Others have only its mark
 	origin origin // of the records that were read
+
+	head, short []byte // scratch
+	shortener   columns.Shortener
 
 	restored  bool
 	checking  bool
@@ -104,11 +108,19 @@ func (j *Log) noteFailure(err error) {
 
 // Append adds a write, and returns the position that the log must be synced to.
 func (j *Log) Append(shard cluster.ShardID, w *ordering.Write) (end uint64) {
-	j.head = appendHead(j.head[:0], shard, w)
-	if j.mark == nil && !j.Map().Provisional() {
-		j.mark = binary.LittleEndian.AppendUint32(nil, markOf(j.Map()))
+	m := j.Map()
+	if j.ending == nil && !m.Provisional() {
+		j.ending = append(binary.LittleEndian.AppendUint32(nil, markOf(m)), hasShortRows)
 	}
-	return j.log.Append(j.head, w.Rows, j.mark)
+	stored, ending := w.Frame, j.ending[:min(len(j.ending), markSize)]
+	if j.ending != nil && m.Active >= version.Fourth {
+		var ok bool
+		if j.short, ok = j.shortener.Append(j.short[:0], w.Rows); ok && len(j.short) < len(w.Rows) {
+			stored.Rows, ending = j.short, j.ending
+		}
+	}
+	j.head = appendHead(j.head[:0], shard, w.After, &stored)
+	return j.log.Append(j.head, stored.Rows, ending)
 }
 
 // Refusal says why a write of some size can't be appended now, if it can't.

@@ -199,7 +199,7 @@ func TestWritesThatNoReplicaWaitsForAreReleased(t *testing.T) {
 // FuzzRecord requires that whatever a record of either version restores is well formed, and survives being appended again.
 func FuzzRecord(f *testing.F) {
 	w := writeOf(1, 5)
-	f.Add(false, append(appendHead(nil, 1, w), w.Rows...))
+	f.Add(false, append(appendHead(nil, 1, w.After, &w.Frame), w.Rows...))
 	f.Add(true, appendVersion1(nil, eventOf("a", 1), [4]byte{0, byte(event.Home), 3, 100}, [4]byte{1, 0, 4, 7}))
 	f.Fuzz(func(t *testing.T, old bool, record []byte) {
 		first, again, version := newTestNode(t), newTestNode(t), recordVersion
@@ -209,7 +209,7 @@ func FuzzRecord(f *testing.F) {
 		_ = (&Log{Config: first.Config}).restore(version, record)
 		for id := range movedAway {
 			for _, w := range first.unlogged(id) {
-				if err := (&Log{Config: again.Config}).restore(recordVersion, append(appendHead(nil, id, w), w.Rows...)); err != nil {
+				if err := (&Log{Config: again.Config}).restore(recordVersion, append(appendHead(nil, id, w.After, &w.Frame), w.Rows...)); err != nil {
 					t.Fatalf("%+v: %v", w, err)
 				}
 			}

@@ -103,7 +103,7 @@ func (n *testNode) openAs(clusterID string) (*Log, error) {
 func TestAFormerClustersLogIsRefusedWithoutALabelOrMarks(t *testing.T) {
 	for _, idAtStart := range []string{"another", ""} {
 		n, w := newTestNode(t), writeOf(1, 5)
-		n.reboot(t).log.Append(appendHead(nil, 0, w), w.Rows)
+		n.reboot(t).log.Append(appendHead(nil, 0, w.After, &w.Frame), w.Rows)
 		n.removeLabel(t)
 		for attempt := range 2 { // the first mustn't leave a label that vouches for the log
 			n.Map().Active = version.Second
@@ -126,7 +126,7 @@ func TestAFormerClustersLogIsRefusedWithoutALabelOrMarks(t *testing.T) {
 
 func TestANodesOwnUnmarkedLogOpensAndIsPurged(t *testing.T) {
 	n, w := newTestNode(t), writeOf(1, 5)
-	n.reboot(t).log.Append(appendHead(nil, 0, w), w.Rows)
+	n.reboot(t).log.Append(appendHead(nil, 0, w.After, &w.Frame), w.Rows)
 	n.removeLabel(t)
 	for _, active := range []version.Cluster{version.First, version.Third} { // by the second time it has a label
 		n.Map().Active = active
@@ -136,7 +136,7 @@ func TestANodesOwnUnmarkedLogOpensAndIsPurged(t *testing.T) {
 	}
 
 	n = newTestNode(t)
-	n.reboot(t).log.Append(appendHead(nil, 0, w), w.Rows)
+	n.reboot(t).log.Append(appendHead(nil, 0, w.After, &w.Frame), w.Rows)
 	j := n.reboot(t)
 	n.replicas = nil // so that none holds the record back
 	n.tickFor(j, 10*time.Second)
@@ -148,7 +148,7 @@ func TestANodesOwnUnmarkedLogOpensAndIsPurged(t *testing.T) {
 func TestACopyWithAnotherClustersLabelIsRefusedThoughItHasNoMarks(t *testing.T) {
 	n, w := newTestNode(t), writeOf(1, 5)
 	j := n.reboot(t)
-	j.log.Append(appendHead(nil, 0, w), w.Rows)
+	j.log.Append(appendHead(nil, 0, w.After, &w.Frame), w.Rows)
 	n.Run(time.Second)
 	if writes, _, err := Read(n.disk, "/wal", n.Map()); err != nil || len(writes[0]) == 0 {
 		t.Fatalf("its own cluster read %d writes, %v", len(writes[0]), err)

@@ -7,20 +7,23 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/replica/entry"
-	"example.com/velocity/internal/replica/ordering"
+	"example.com/velocity/internal/replica/entry/columns"
 	"example.com/velocity/internal/transport/wire"
 )
 
 // A record is one write: its shard, an index that the shard had applied when it came, the frame, and its cluster's mark.
-// Releases before 0.5 wrote no mark.
+// Releases before 0.5 wrote no mark. From version.Fourth, one more byte may say that the frame's rows are short.
 const (
 	recordVersion = 2
 	// mostHead is enough for all of a record but its rows.
 	mostHead = 64
+
+	markSize     = 4
+	hasShortRows = 1
 )
 
-func appendHead(dst []byte, shard cluster.ShardID, w *ordering.Write) []byte {
-	return w.AppendHead(codec.AppendUvarints(dst, uint64(shard), w.After))
+func appendHead(dst []byte, shard cluster.ShardID, after uint64, f *entry.Frame) []byte {
+	return f.AppendHead(codec.AppendUvarints(dst, uint64(shard), after))
 }
 
 // A restored is a write that was read back.
@@ -60,8 +63,15 @@ func (o *origin) eachWrite(m *cluster.Map, version int, record []byte, visit fun
 	if err := o.check(m); err != nil {
 		return err
 	}
+	short := in.Len() > 0 && in.Byte() == hasShortRows
 	for _, shard := range slices.Sorted(maps.Keys(writes)) {
 		w := writes[shard]
+		if short {
+			var err error
+			if w.Rows, err = columns.Lengthen(w.Rows); err != nil {
+				return err
+			}
+		}
 		if in.Err() != nil || entry.CountRows(w.Rows) == 0 {
 			return codec.ErrMalformed
 		}

@@ -1,6 +1,9 @@
 package columns
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 // An idForm says how a row's id is stored.
 type idForm uint8
@@ -66,6 +69,19 @@ func formOf(id []byte, uuid *[uuidSize]byte) idForm {
 		return upperUUID
 	}
 	return anyText
+}
+
+// sharedLength returns how many bytes two ids begin with alike.
+func sharedLength(a, b []byte) (n int) {
+	for ; n+8 <= min(len(a), len(b)); n += 8 {
+		if differing := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); differing != 0 {
+			return n + bits.TrailingZeros64(differing)/8
+		}
+	}
+	for n < min(len(a), len(b)) && a[n] == b[n] {
+		n++
+	}
+	return n
 }
 
 // spellings has each byte's two digits, in lower case and in upper.

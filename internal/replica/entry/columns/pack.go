@@ -130,10 +130,7 @@ func (p *packer) addID(parts *event.Parts) idForm {
 	case noText:
 		p.columns[idBytesColumn] = parts.IDHash.Append(p.columns[idBytesColumn])
 	case anyText:
-		id, shared := parts.ID, 0
-		for shared < min(len(id), len(p.id)) && id[shared] == p.id[shared] {
-			shared++
-		}
+		id, shared := parts.ID, sharedLength(parts.ID, p.id)
 		p.putUvarint(idSizeColumn, uint64(shared))
 		p.putUvarint(idSizeColumn, uint64(len(id)))
 		p.put(idTextColumn, id[shared:])
