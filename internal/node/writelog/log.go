@@ -63,7 +63,6 @@ type Log struct {
 	origin origin // of the records that were read
 
 	head, short []byte // scratch
-	shortener   columns.Shortener
 
 	restored  bool
 	checking  bool
@@ -115,7 +114,7 @@ func (j *Log) Append(shard cluster.ShardID, w *ordering.Write) (end uint64) {
 	stored, ending := w.Frame, j.ending[:min(len(j.ending), markSize)]
 	if j.ending != nil && m.Active >= version.Fourth {
 		var ok bool
-		if j.short, ok = j.shortener.Append(j.short[:0], w.Rows); ok && len(j.short) < len(w.Rows) {
+		if j.short, ok = columns.Shorten(j.short[:0], w.Rows); ok && len(j.short) < len(w.Rows) {
 			stored.Rows, ending = j.short, j.ending
 		}
 	}

@@ -20,9 +20,6 @@ const (
 	uuidTextSize = 36
 )
 
-// uuidDigits is where each byte's two digits are in a UUID's text.
-var uuidDigits = [uuidSize]uint8{0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34}
-
 // gather swaps the digits of a UUID's version and variant, which vary little, with its last two. It is its own inverse.
 func gather(uuid *[uuidSize]byte) {
 	const version, variant, last = 6, 8, uuidSize - 1
@@ -32,22 +29,7 @@ func gather(uuid *[uuidSize]byte) {
 const (
 	lowerDigits = "0123456789abcdef"
 	upperDigits = "0123456789ABCDEF"
-
-	notLower = 1 << 4
-	notUpper = 1 << 5
 )
-
-// digitValues has each character's value as a digit, and flags for the cases in which it is none.
-var digitValues = func() (values [256]uint8) {
-	for c := range values {
-		values[c] = notLower | notUpper
-	}
-	for v := range uint8(len(lowerDigits)) {
-		values[lowerDigits[v]] = values[lowerDigits[v]]&^notLower | v
-		values[upperDigits[v]] = values[upperDigits[v]]&^notUpper | v
-	}
-	return values
-}()
 
 // formOf returns an id's form, and fills uuid if it is one.
 func formOf(id []byte, uuid *[uuidSize]byte) idForm {
@@ -57,15 +39,25 @@ func formOf(id []byte, uuid *[uuidSize]byte) idForm {
 	if len(id) != uuidTextSize || id[8] != '-' || id[13] != '-' || id[18] != '-' || id[23] != '-' {
 		return anyText
 	}
-	var seen uint8
-	for i, at := range &uuidDigits {
-		high, low := digitValues[id[at]], digitValues[id[at+1]]
-		uuid[i], seen = high<<4|low&0xf, seen|high|low
+	le := binary.LittleEndian
+	var notLower, notUpper uint64
+	for i, text := range [...]uint64{
+		le.Uint64(id), uint64(le.Uint32(id[9:])) | uint64(le.Uint32(id[14:]))<<32, uint64(le.Uint32(id[19:])) | uint64(le.Uint32(id[24:]))<<32, le.Uint64(id[28:]),
+	} {
+		// Eight characters at a time are taken for digits, and spelled again to see whether they were.
+		const each = 0x0101010101010101
+		digits := (text&(0xf*each) + 9*(text>>6&each)) & (0xf * each)
+		letters := (digits + 6*each) >> 4 & each
+		upper := digits + '0'*each + ('A'-'9'-1)*letters
+		notLower, notUpper = notLower|(text^(upper+('a'-'A')*letters)), notUpper|(text^upper)
+		pairs := (digits<<4 | digits>>8) & 0x00ff00ff00ff00ff
+		pairs = (pairs | pairs>>8) & 0x0000ffff0000ffff
+		le.PutUint32(uuid[4*i:], uint32(pairs|pairs>>16))
 	}
 	switch {
-	case seen&notLower == 0:
+	case notLower == 0:
 		return lowerUUID
-	case seen&notUpper == 0:
+	case notUpper == 0:
 		return upperUUID
 	}
 	return anyText

@@ -1,102 +1,71 @@
 package columns
 
 import (
-	"bytes"
 	"encoding/binary"
-	"slices"
 
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
 )
 
 // Short rows are for the write-ahead log, where a request waits for them. They take one quick pass, and no secret.
-// Each leaves out what it shares with earlier ones, and its other bytes are moved as they are. docs/formats/wal.md has the layout.
+// Only a row's time and its id are shortened. Its other bytes are moved as they are, so it comes back however oddly it is encoded.
+// docs/formats/entries.md has the layout.
 
-const (
-	// mostHeads is how many a Shortener remembers. The everyday mix has about a dozen.
-	mostHeads = 16
-	formBits  = 2
-)
+// mostShared is how much of an id may come from the one before. One or two more stand for a UUID in lower or upper case.
+const mostShared = 253
 
-// A Shortener holds the memory for shortening rows.
-type Shortener struct {
-	heads [mostHeads][]byte // where each stands in the result
-	head  []byte
-}
-
-// Append appends the short form of some rows. It reports false if Lengthen wouldn't give back the same bytes.
-func (s *Shortener) Append(dst, rows []byte) (_ []byte, ok bool) {
+// Shorten appends the short form of some rows, unless one is malformed.
+func Shorten(dst, rows []byte) (_ []byte, ok bool) {
 	var row event.Row
-	var cut event.Cut
 	var time int64
-	var id []byte
-	for listed := 0; len(rows) > 0; {
+	var before []byte // the last id that was no UUID, with its stamp
+	for len(rows) > 0 {
 		size, err := row.Decode(rows)
-		if err != nil || !row.Cut(rows[:size], &cut) {
+		if err != nil {
 			return dst, false
 		}
-		s.head = append(codec.AppendBytes(codec.AppendBytes(s.head[:0], cut.FlagsAndGroups), cut.Version), cut.TypeAndMasks...)
-		number := slices.IndexFunc(s.heads[:min(listed, mostHeads)], func(head []byte) bool { return bytes.Equal(head, s.head) }) + 1
-		if dst = append(dst, byte(number)); number == 0 {
-			dst = codec.AppendBytes(dst, s.head)
-			s.heads[listed%mostHeads] = dst[len(dst)-len(s.head):]
-			listed++
-		}
-		dst = codec.AppendBytes(binary.AppendVarint(append(dst, cut.Prefix...), row.Event.Time-time), cut.Values)
-
+		timeAt, _ := event.PeekTime(rows)
+		end, idSize := row.Event.IDAndStamp()
+		dst = binary.AppendVarint(append(dst, rows[:timeAt]...), row.Event.Time-time)
+		dst = codec.AppendBytes(dst, rows[timeAt+event.TimeSize:size-len(end)])
 		var uuid [uuidSize]byte
-		form := formOf(cut.ID, &uuid)
-		dst = append(binary.AppendUvarint(dst, uint64(len(cut.Stamp))<<formBits|uint64(form)), cut.Stamp...)
-		switch form {
-		case noText:
-		case anyText:
-			shared := sharedLength(cut.ID, id)
-			dst, id = codec.AppendBytes(binary.AppendUvarint(dst, uint64(shared)), cut.ID[shared:]), cut.ID
-		default:
-			dst = append(dst, uuid[:]...)
+		if form := formOf(end[:idSize], &uuid); form > anyText {
+			dst = append(append(append(dst, mostShared+byte(form-anyText)), uuid[:]...), end[idSize:]...)
+		} else {
+			shared := min(sharedLength(end, before), mostShared)
+			dst, before = append(append(dst, byte(shared)), end[shared:]...), end
 		}
 		rows, time = rows[size:], row.Event.Time
 	}
 	return dst, true
 }
 
-// Lengthen returns the rows that a Shortener was given.
+// Lengthen returns the rows that Shorten was given.
 func Lengthen(short []byte) (rows []byte, _ error) {
-	var heads [mostHeads][]byte
 	var time int64
-	var id []byte
-	var text [uuidTextSize]byte
-	r := codec.NewReader(short)
-	for listed := 0; r.Len() > 0; {
-		number := int(r.Byte()) - 1
-		if number < 0 {
-			number = listed % mostHeads
-			heads[number] = r.Bytes()
-			listed++
-		} else if number >= min(listed, mostHeads) {
-			return nil, codec.ErrMalformed
-		}
-		head := codec.NewReader(heads[number])
-		cut := event.Cut{FlagsAndGroups: head.Bytes(), Version: head.Bytes(), TypeAndMasks: head.Rest(), Prefix: r.Take(event.PrefixSize)}
+	var before []byte
+	for len(short) > 0 {
+		timeAt, size := event.PeekTime(short)
+		r, start := codec.NewReader(short), len(rows)
+		rows = append(rows, r.Take(timeAt)...)
 		time += r.Varint()
-		cut.Values = r.Bytes()
-		stampAndForm := r.Uvarint()
-		cut.Stamp = r.Take(int(stampAndForm >> formBits))
-		switch form := idForm(stampAndForm % (1 << formBits)); form {
-		case noText:
-		case anyText:
-			id = append(id[:min(r.Uvarint(), uint64(len(id)))], r.Bytes()...)
-			cut.ID = id
-		default:
+		rows = append(binary.LittleEndian.AppendUint64(rows, uint64(time)), r.Bytes()...)
+		idAt, shared := len(rows), int(r.Byte())
+		if shared > mostShared {
 			var uuid [uuidSize]byte
+			var text [uuidTextSize]byte
 			copy(uuid[:], r.Take(uuidSize))
-			spell(&text, &uuid, form)
-			cut.ID = text[:]
+			spell(&text, &uuid, anyText+idForm(shared-mostShared))
+			rows = append(rows, text[:]...)
+		} else {
+			rows = append(rows, before[:min(shared, len(before))]...)
 		}
-		if head.Err() != nil {
-			return nil, codec.ErrMalformed
+		if rows = append(rows, r.Take(int(size)-(len(rows)-start))...); r.Err() != nil {
+			return nil, r.Err()
 		}
-		rows = cut.AppendRow(rows, time)
+		if short = r.Rest(); shared <= mostShared {
+			before = rows[idAt:]
+		}
 	}
-	return rows, r.Err()
+	return rows, nil
 }
