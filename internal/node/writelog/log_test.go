@@ -2,6 +2,7 @@ package writelog
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
 	"slices"
 	"testing"
@@ -262,4 +263,20 @@ func TestAStuckReplicaMayHoldMoreThanTheLogTakesAtOnce(t *testing.T) {
 	n.FileSize = 1 << 20
 	j := n.reboot(t)
 	n.mustKeepOnlyTheStuck(t, j, writes, n.stick(j, writes, witness.BufferSize/16/len(writeOf(0, 0).Rows)))
+}
+
+func TestRowsAreShortOnlyFromTheirClusterVersionAndComeBackWhole(t *testing.T) {
+	for active, wantShort := range map[version.Cluster]bool{version.Third: false, version.Fourth: true} {
+		n, w := newTestNode(t), writeOf(1, 0)
+		n.Map().Active = active
+		for i := range 20 {
+			w.Rows = event.AppendRow(w.Rows, event.Home, 1, eventOf(fmt.Sprint("payment-", i), 1))
+		}
+		if size := n.reboot(t).Append(0, w); size < uint64(len(w.Rows)) != wantShort {
+			t.Errorf("under version %d, %d bytes of rows took %d", active, len(w.Rows), size)
+		}
+		if n.reboot(t); !sameWrites(n.unlogged(0), w) {
+			t.Errorf("under version %d, got %+v", active, n.unlogged(0))
+		}
+	}
 }

@@ -21,6 +21,7 @@ type writer struct {
 	entries   []shardlog.Entry
 	responses []*raftpb.Message // to deliver after the next write
 	dirty     bool              // the next write is needed at once, even without entries
+	awaited   int               // the bytes of the entries that can't wait, less those of the others
 
 	task        host.Task // starts the next write, between two entries and once the loop's other work has added to it
 	running     bool
@@ -36,10 +37,9 @@ func (g *Group) queueWrite(m *raftpb.Message) {
 	if m.Term != nil && (m.GetTerm() != g.tail.term || m.GetVote() != g.tail.vote) {
 		g.tail.term, g.tail.vote, g.writer.dirty = m.GetTerm(), m.GetVote(), true
 	}
-	if entries := m.GetEntries(); len(entries) > 0 && entries[0].GetIndex() <= m.GetCommit() {
-		g.writer.dirty = true // it is catching up, and gets no more until it has answered
-	}
-	g.queueEntries(m.GetEntries())
+	entries := m.GetEntries()
+	catchesUp := len(entries) > 0 && entries[0].GetIndex() <= m.GetCommit() // it then gets no more until it has answered
+	g.queueEntries(entries, catchesUp)
 	if w := &g.writer; w.running || w.dirty || len(w.entries) > 0 {
 		w.responses = append(w.responses, m.GetResponses()...)
 		g.startWriter()
@@ -48,7 +48,7 @@ func (g *Group) queueWrite(m *raftpb.Message) {
 	}
 }
 
-func (g *Group) queueEntries(entries []*raftpb.Entry) {
+func (g *Group) queueEntries(entries []*raftpb.Entry, awaited bool) {
 	if len(entries) == 0 {
 		return
 	}
@@ -59,7 +59,11 @@ func (g *Group) queueEntries(entries []*raftpb.Entry) {
 	}
 	for _, e := range entries {
 		w.entries = append(w.entries, toDisk(e))
-		w.dirty = w.dirty || e.GetType() != raftpb.EntryNormal || !g.Machine.CanWait(e.GetData())
+		if size := len(e.GetData()); awaited || e.GetType() != raftpb.EntryNormal || !g.Machine.CanWait(e.GetData()) {
+			w.dirty, w.awaited = true, w.awaited+size
+		} else {
+			w.awaited -= size
+		}
 	}
 }
 
@@ -75,7 +79,7 @@ func (g *Group) Promise(term uint64, founding []byte) {
 	g.takeReady()
 	g.tail.term, g.tail.vote, g.writer.dirty = term, 0, true
 	if founding != nil {
-		g.queueEntries([]*raftpb.Entry{{Index: new(g.tail.last() + 1), Term: new(term), Data: founding}})
+		g.queueEntries([]*raftpb.Entry{{Index: new(g.tail.last() + 1), Term: new(term), Data: founding}}, true)
 	}
 }
 
@@ -131,14 +135,18 @@ func (g *Group) write() {
 	entries := w.entries
 	state := shardlog.State{RaftID: g.id, Term: g.tail.term, Vote: g.tail.vote, Commit: g.tail.applied}
 	first := g.Machine.Checkpoint(&state)
-	w.entries, w.dirty, w.startedAt = nil, false, g.Host.Now()
+	store := g.Log.Append
+	if w.awaited > 0 {
+		store = g.Log.AppendInHaste
+	}
+	w.entries, w.dirty, w.awaited, w.startedAt = nil, false, 0, g.Host.Now()
 	g.Host.Go(host.Urgent, func() {
 		var err error
 		if first != nil {
 			err = first()
 		}
 		if err == nil {
-			err = g.Log.Append(entries, state)
+			err = store(entries, state)
 		}
 		g.Host.Pace(host.Urgent)
 		g.Host.After(0, func() {

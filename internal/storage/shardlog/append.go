@@ -11,7 +11,12 @@ import (
 
 // Append stores entries and a state in one atomic, durable step. The entries are consecutive, and may be none.
 // They follow the log's last entry, or replace it from an index above the stored Commit.
-func (l *Log) Append(entries []Entry, s State) error {
+func (l *Log) Append(entries []Entry, s State) error { return l.append(entries, s, false) }
+
+// AppendInHaste is Append in a fifth of the processor time, and a third more bytes. Many such entries are written again when they are packed.
+func (l *Log) AppendInHaste(entries []Entry, s State) error { return l.append(entries, s, true) }
+
+func (l *Log) append(entries []Entry, s State, haste bool) error {
 	return l.change(func(v view) error {
 		if err := v.admit(entries, s); err != nil {
 			return err
@@ -29,7 +34,7 @@ func (l *Log) Append(entries []Entry, s State) error {
 			}
 			v = *l.view.Load()
 		}
-		return l.write(&v, &batch{seq: v.seq + 1, state: s, entries: entries})
+		return l.write(&v, &batch{seq: v.seq + 1, state: s, entries: entries}, haste)
 	})
 }
 
@@ -67,10 +72,10 @@ func (v *view) continuedBy(entries []Entry) bool {
 }
 
 // write stores a batch as one frame, however many writes that takes.
-func (l *Log) write(v *view, b *batch) error {
+func (l *Log) write(v *view, b *batch, haste bool) error {
 	out := newFrameSpool(l.active, v.active.size)
 	defer out.release()
-	p := l.newPieceWriter(v, out, thread.Yield)
+	p := l.newPieceWriter(out, v.columns && !haste, thread.Yield)
 	defer p.release()
 	out.add(b.head())
 	for _, e := range b.entries {

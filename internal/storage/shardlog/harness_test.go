@@ -53,6 +53,7 @@ type harness struct {
 
 	version    byte // that the log is allowed
 	keepsWaste bool
+	haste      bool // in appendEight
 }
 
 func newHarness(t *testing.T, seed uint64) *harness {
@@ -211,7 +212,7 @@ func (h *harness) append() error {
 	if h.rand.IntN(3) == 0 {
 		m.state.Commit += h.rand.Uint64N(m.last() - m.state.Commit + 1)
 	}
-	return h.store(m, func(s State) error { return h.log.Append(entries, s) })
+	return h.store(m, func(s State) error { return h.log.append(entries, s, m.seq%5 == 0) })
 }
 
 func (h *harness) reset() error {

@@ -1,7 +1,6 @@
 package shardlog
 
 import (
-	"errors"
 	"math"
 	"slices"
 
@@ -17,21 +16,28 @@ const (
 	wasteToBegin, wasteToGoOn = 32, 8
 	// filesToBegin must be neither loose nor sealed, as far as the log has them yet.
 	filesToBegin = 4
-	mostParts    = 1 << 10
+	// A copied segment has leastCopied files before a joined one may follow, so that an uneven load makes few small ones.
+	leastCopied = 8
+	mostParts   = 1 << 10
 )
 
 // joins reports whether file i is to be the next part of a draft that has some, or else the first of a new one.
 func (a *packer) joins(d *draft, v *view, i int, p Packing, pace func()) (bool, error) {
 	f, oneIn, ahead := &v.full[i], int64(wasteToBegin), filesToBegin
-	if d.isJoined() {
+	switch {
+	case !v.columns:
+		return false, nil
+	case d == nil:
+	case d.joins && f.number == d.last+1 && len(d.parts) < mostParts:
 		oneIn, ahead = wasteToGoOn, 1
-	}
-	if !v.columns || d.isJoined() && (f.number != d.last+1 || len(d.parts) == mostParts) ||
-		slices.ContainsFunc(v.full[i:min(i+ahead, len(v.full))], func(f file) bool { return f.loose || f.sealed }) {
+	case d.joins || f.number-d.file.number < leastCopied:
 		return false, nil
 	}
-	packed, err := a.log.columnBytes(f, v.end(i))
-	if err != nil || packed == 0 || (f.indexOffset-packed)*oneIn > f.indexOffset && !a.log.options.KeepsWaste {
+	if slices.ContainsFunc(v.full[i:min(i+ahead, len(v.full))], func(f file) bool { return f.loose || f.sealed }) {
+		return false, nil
+	}
+	waste, err := a.log.waste(f, v.end(i), pace)
+	if err != nil || waste == f.indexOffset || waste*oneIn > f.indexOffset && !a.log.options.KeepsWaste {
 		return false, err
 	}
 	if scrub := p.scrub(); scrub != nil {
@@ -40,22 +46,22 @@ func (a *packer) joins(d *draft, v *view, i int, p Packing, pace func()) (bool, 
 	return true, nil
 }
 
-// columnBytes returns the size of a full file's pieces, or 0 if the file was begun before the log had columns.
-func (l *Log) columnBytes(f *file, end uint64) (size int64, _ error) {
-	s := scanner{log: l, fs: l.options.Scheduled(host.Batch), next: f.first, visit: func(Entry) error { return errEnough }}
+// waste returns about how much smaller a copy of a full file would be.
+func (l *Log) waste(f *file, end uint64, pace func()) (int64, error) {
+	waste := f.indexOffset
+	s := scanner{log: l, fs: l.options.Scheduled(host.Batch), next: f.first, paceBlocks: pace}
 	s.takeBlock = func(m mark, _ uint64, data []byte) bool {
-		if _, ok := readColumnPiece(data); ok && m.piece {
-			size = sizeOfMarks(s.marks)
+		if _, inColumns := readColumnPiece(data); inColumns {
+			waste -= m.size
+		} else {
+			waste -= m.size * 2 / 3
 		}
-		return false
+		return true
 	}
-	if err := s.run(min(f.first, end-1)); !errors.Is(err, errEnough) {
-		return 0, err
-	}
-	return size, nil
+	s.visit = func(Entry) error { return nil } // every piece is taken
+	err := s.run(end - 1)
+	return waste, err
 }
-
-var errEnough = errors.New("the scan has found what it was for")
 
 func sizeOfMarks(marks []mark) (size int64) {
 	for _, m := range marks {

@@ -85,7 +85,8 @@ func TestALogHasColumnsOnlyOnceItsVersionIsAllowedAndThenForGood(t *testing.T) {
 		h.appendEight()
 	}
 	h.must(h.packAll(testPacking))
-	h.mustHaveLayout("1.segment 3.segment 4.joined")
+	h.must(h.log.Archive.StopPacking(true, func() {}))
+	h.mustHaveLayout("1.segment 3.segment 5.joined")
 	h.must(h.verify())
 }
 
@@ -94,12 +95,27 @@ func TestWastefulFilesAreCopiedAndEndAJoinedSegment(t *testing.T) {
 	for range 3 {
 		h.must(h.store(h.history[h.acked], func(s State) error { return h.log.Append(nil, s) }))
 	}
-	for range 12 {
+	for range 24 {
 		h.appendEight()
 	}
 	h.must(h.packAll(Packing{Before: math.MaxUint64, Size: 1 << 30, Span: time.Hour}))
 	h.must(h.log.Archive.StopPacking(true, func() {}))
-	h.mustHaveLayout("1.joined 6.segment 7.joined")
+	h.mustHaveLayout("1.joined 6.segment e.joined")
+	h.must(h.verify())
+}
+
+func TestFilesThatWereWrittenInHasteAreCopied(t *testing.T) {
+	h := denseLog(t, 1, 32)
+	h.haste = true
+	for range 4 {
+		h.appendEight()
+	}
+	h.haste = false
+	for range 6 {
+		h.appendEight()
+	}
+	h.must(h.packAll(testPacking))
+	h.mustHaveLayout("1.joined 3.segment 5.joined")
 	h.must(h.verify())
 }
 
@@ -115,7 +131,7 @@ func TestAFileWithSomethingToScrubIsNeverAPart(t *testing.T) {
 		}
 	}
 	h.must(h.packAll(p))
-	h.mustHaveLayout("1.joined 2.segment 3.joined 5.log")
+	h.mustHaveLayout("1.joined 2.segment 4.joined")
 	if holds(h.disk, secret) {
 		t.Error("the secret is left")
 	}
@@ -147,7 +163,7 @@ func TestADraftWhosePartIsWrittenAgainIsBegunAgain(t *testing.T) {
 	must.Get(h.log.Archive.writeAgain(h.log.view.Load(), 0, unedited, func() {}))
 	h.must(h.packAll(testPacking))
 	h.must(h.verify())
-	h.mustHaveLayout("1-1.segment 2.joined 4.joined")
+	h.mustHaveLayout("1-1.segment 3.joined 5.log")
 }
 
 func TestAnErasureLeavesNoPartOfItsSegment(t *testing.T) {

@@ -42,8 +42,6 @@ type draft struct {
 	replacesAt int64 // the log time from which it may take their place
 }
 
-func (d *draft) isJoined() bool { return d != nil && d.joins }
-
 // Packable returns about how many calls of Pack have something to do.
 func (a *packer) Packable(p Packing) int {
 	v, d := a.log.view.Load(), a.draft.Load()

@@ -101,7 +101,7 @@ func (h *harness) appendEight() {
 	}
 	m.entries = slices.Concat(m.entries, entries)
 	m.state.Commit = m.last()
-	h.must(h.store(m, func(s State) error { return h.log.Append(entries, s) }))
+	h.must(h.store(m, func(s State) error { return h.log.append(entries, s, h.haste) }))
 }
 
 func (h *harness) packAll(p Packing) error {

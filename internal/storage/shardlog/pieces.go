@@ -16,18 +16,18 @@ type sink interface {
 type pieceWriter struct {
 	*scratch
 	out      sink
-	codec    Codec  // nil unless the log has columns
+	codec    Codec  // nil unless the pieces are to be in columns
 	first    uint64 // of the entries collected for the next piece
 	term     uint64 // of the last of them
 	unpacked int64  // the bytes of entries written so far
 }
 
 // newPieceWriter calls pace between the steps of putting a piece into columns.
-func (l *Log) newPieceWriter(v *view, out sink, pace func()) pieceWriter {
+func (l *Log) newPieceWriter(out sink, inColumns bool, pace func()) pieceWriter {
 	s := scratchPool.Get().(*scratch)
 	s.entries, s.marks = s.entries[:0], s.marks[:0]
 	p := pieceWriter{scratch: s, out: out}
-	if v.columns {
+	if inColumns {
 		p.codec = l.options.Codec.Paced(pace)
 	}
 	return p

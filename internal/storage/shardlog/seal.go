@@ -83,7 +83,7 @@ func (a *replacer) writeSealed(v *view, f *file, end uint64, edit Edit, pace fun
 	}
 	out := newSpool(handle, 0)
 	defer out.release()
-	p := a.log.newPieceWriter(v, out, pace)
+	p := a.log.newPieceWriter(out, v.columns, pace)
 	defer p.release()
 	err = a.log.ScanAs(host.Batch, f.first, end-1, func(e Entry) error {
 		if edited := edit(e); edited != nil {
