@@ -23,7 +23,7 @@ Every figure is from one run of `e1967397`, in a release build. It all took 86 c
 - **State.** Each of 300 million cards had one auth. [The deep state](deep-state.md) can only be written for one shard, so records were smaller than the customer's. Nodes had TLS and `--memory 12GiB`.
 - **Load.** A minute at 500,000 events/s brought the next lap nearer. Then four busy Go clients sent 165,000 a second and attacks, for 660 s. A shard's leader was killed at second 129, and started again at 189.
 - **Checks.** Every answer had to count its own event. The generator can't track every key at this rate, so 40 million answers were held to both bounds. Two audits of 48 keys found no difference, and nor did the replicas' own comparisons of digests. An audit of 120 keys was stopped after 90 s, beside a lap. A whole audit wasn't tried.
-- **Samples.** Each machine's `/proc`, metrics and files were read every second. One replica of each shard was profiled for 15 s in some phases.
+- **Samples.** Each machine's `/proc`, metrics and files were read every second. One replica of each shard was profiled for 15 s in some phases. We told leaders by their larger heaps, and didn't ask the nodes.
 
 ## A call
 
@@ -125,7 +125,7 @@ The preload ran at 1,230,000 events/s, or 370,000 rows a second on each shard. A
 | --- | --- | --- | --- |
 | 66 to 74 | under 0.25 million | about 600 | nothing |
 | 77 to 90 | grew to 5 million | 10 to 160 | nothing yet |
-| 95 to 205 | 5 to 9 million | 150 to 480 | Replies took up to 6 s, and writes were shed |
+| 95 to 205 | 5 to 9 million | 140 to 480 | Replies took up to 6 s, and writes were shed |
 
 The whole cluster's rate then swung between 84,000 and 1,030,000 a second until the end, and 83 million calls were sent again. Each of the shard's replicas stepped aside several times. Nothing was lost, and the shard recovered once the load had ended.
 
@@ -146,4 +146,4 @@ At the peak a shard of this cluster has under a quarter of that load. But the on
 - **2 ms can't be shown on these machines.** Their floor has a p99 of 4.9 ms at a light load.
 - **A shard without a spare feels every stall** of either survivor: its disk, and probably its collector.
 - **A return and a lap each use a small part of a machine.** The first waits for a paced log, and the second for one thread.
-- **The backlog above** is the only thing that cost availability without an overload of the whole cluster.
+- **One slow replica can cost a busy shard its answers,** though the other two are sound. The backlog and the second try both show it, and neither was traced.
