@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"example.com/velocity/internal/coordinator/intake"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/platform/fifo"
 )
 
@@ -53,9 +52,10 @@ type resender struct {
 	liveStored, liveFailed atomic.Int64
 	arrived                chan struct{}
 	stalls                 *stallWatch
-	vouchers               vouchers // only for the goroutine that resends
+	wantsVoucher           atomic.Bool // so that only one live call in each round takes the lock for that
 
 	mu       sync.Mutex
+	vouchers vouchers
 	held     fifo.Queue[*heldEvent]
 	counts   Resends
 	quickest time.Duration // of all resends that were stored, or zero
@@ -74,7 +74,7 @@ type heldEvent struct {
 func (c *Client) startResending(ctx context.Context, period time.Duration, memory int64) {
 	c.resender = &resender{
 		quiet: &Client{connections: c.connections, clock: c.clock}, period: period, memory: cmp.Or(memory, defaultResendMemory),
-		arrived: make(chan struct{}, 1), stalls: watchStalls(ctx),
+		arrived: make(chan struct{}, 1), stalls: watchStalls(ctx), vouchers: vouchers{},
 	}
 	go c.resender.run(ctx)
 }
@@ -84,6 +84,11 @@ func (r *resender) note(call *Call) {
 	reply := &call.Reply
 	if reply.Outcome == Stored {
 		r.liveStored.Add(1)
+		if r.wantsVoucher.Load() && call.hadStampJudged() && r.wantsVoucher.Swap(false) {
+			r.mu.Lock()
+			r.vouchers.note(r.quiet.clock.setting(call.started), call.started.time)
+			r.mu.Unlock()
+		}
 	}
 	if reply.Outcome != Unknown && reply.Outcome != Refused {
 		return
@@ -133,7 +138,6 @@ func (r *resender) run(ctx context.Context) {
 func (r *resender) drain(ctx context.Context) {
 	pace, seen := newPace(r.period), period{}
 	var progressedAt time.Time
-	r.vouchers = vouchers{}
 	r.liveStored.Store(0)
 	r.liveFailed.Store(0)
 	for credit := 1.0; ctx.Err() == nil; {
@@ -177,6 +181,10 @@ func (r *resender) take(most int) (round []*heldEvent, held int64) {
 			round = append(round, h)
 		}
 	}
+	if r.counts.Held == 0 {
+		clear(r.vouchers)
+	}
+	r.wantsVoucher.Store(r.counts.Held > 0)
 	return round, r.counts.Held
 }
 
@@ -211,8 +219,8 @@ func (r *resender) send(round []*heldEvent, pace *pace, seen *period) (progresse
 	for i, h := range round {
 		switch reply, setting := &calls[i].Reply, r.quiet.clock.setting(h.started); {
 		case reply.Outcome == Stored:
-			if sent := &calls[i].sent; sent.StampClock != 0 && sent.Map.Active >= version.Fourth {
-				r.vouchers[setting] = began
+			if calls[i].hadStampJudged() {
+				r.vouchers.note(setting, began)
 			}
 			r.release(h, &r.counts.Stored)
 			progressed, r.quickest = true, min(cmp.Or(r.quickest, took[i]), took[i])

@@ -376,6 +376,30 @@ func TestAStandstillLosesNoStampThatANodeHasVouchedFor(t *testing.T) {
 	})
 }
 
+// One shard is down, so no resend is stored, but live events are.
+func TestAStandstillLosesNoStampThatPrecedesAStoredLiveEvent(t *testing.T) {
+	withResends(t, 0, func(f *flakyCluster) {
+		f.refuseAll(client.NoMajority)
+		f.record(1, 100*time.Millisecond)
+		f.mu.Lock()
+		f.refuse = func(call *coordinator.Call) client.Reason {
+			if call.Timeout > time.Second {
+				return ""
+			}
+			return client.NoMajority
+		}
+		f.mu.Unlock()
+		f.record(1, time.Second)
+		f.refuseAll(client.Timeout)
+		f.stood.Store(3000)
+		f.record(1, 10*time.Millisecond) // with wrong stamps
+		f.refuseAll("")
+		if time.Sleep(30 * time.Second); f.Resends() != (client.Resends{Stored: 100, Refused: 10}) {
+			t.Errorf("the resends are %+v", f.Resends())
+		}
+	})
+}
+
 // The client sees just what it would if the standstill had come before the stamps.
 func TestKnownBugAStandstillDuringAnOutageDropsTheKeptStamps(t *testing.T) {
 	withResends(t, 0, func(f *flakyCluster) {
