@@ -15,6 +15,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/storage/simfs"
 	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
@@ -41,21 +42,23 @@ type life struct {
 	sent     []auth
 	keys     int
 	amount   func() int64
+	active   version.Cluster
 
 	late        bool         // copies of old events come too
+	foreign     bool         // and some are another region's
 	everCarried [][]byte     // as backups and other regions may have them
 	moved       map[int]bool // the devices and, negated, the cards on which an import has made an event earlier
 }
 
 func newLife(t *testing.T, seed uint64) *life {
-	l := &life{random: rand.New(rand.NewPCG(seed, 0)), keys: []int{1, 3, 12}[seed%3], moved: map[int]bool{}}
+	l := &life{random: rand.New(rand.NewPCG(seed, 0)), keys: []int{1, 3, 12}[seed%3], moved: map[int]bool{}, active: version.Fourth}
 	l.story = newStory(t, func(r *replica) {
 		file := lifetimeFeatures
 		if seed%5 == 4 { // a row then expires long before a later one is carried
 			file, r.idMemory = "id_memory: 24h"+strings.Replace(file, "window: 1h", "window: 3d", 1), feature.Day
 		}
 		r.versions = []*feature.Set{must.Get(featurefile.Parse("test", []byte(file)))}
-		r.rescue = func(rows []byte) { l.logAgain(carry.Rescued(l.defs(), rows)) }
+		r.rescue = l.rescueRows
 		r.errorf = func(format string, args ...any) { t.Fatalf("seed %d: "+format, append([]any{seed}, args...)...) }
 	})
 	l.amount = []func() int64{
@@ -98,26 +101,45 @@ func (l *life) draw() auth {
 	return earlier
 }
 
-// carryUpTo logs again what the next stretch has that is still needed.
-func (l *life) carryUpTo(through uint64) {
+func (l *life) rescueRows(rows []byte) {
+	must.Succeed(l.t, event.EachRow(rows, func(row *event.Row) error {
+		for _, c := range l.copies { // before the end of an upgrade, a rescued row becomes a bound
+			if l.active < version.Fourth && hasher.ID(fmt.Append(nil, c.id)) == row.Event.Copy.ID() {
+				l.corrected = append(l.corrected, c.auth)
+			}
+		}
+		return nil
+	}))
+	l.logAgain(slices.DeleteFunc(carry.Rescued(l.defs(), rows), l.mustWait))
+}
+
+func (l *life) mustWait(row carry.Row) bool { return row.MustWait(l.active) }
+
+// carryUpTo logs again what the next stretch has that is still needed, unless that must wait for the end of an upgrade.
+func (l *life) carryUpTo(through uint64) (carried bool) {
 	snapshot := l.Snapshot()
 	defer snapshot.Release()
 	snapshot.Pace = func() error { return nil } // this is the loop
-	stretch := carry.New(snapshot)
+	stretch := carry.New(snapshot, 0)
 	must.Succeed(l.t, l.log.Scan(l.carried+1, through, func(index uint64, rows []byte) error {
 		return event.EachRow(rows, func(row *event.Row) error {
 			stretch.Add(index, row, 0)
 			return nil
 		})
 	}))
+	needed := must.Get(stretch.Needed())
+	if slices.ContainsFunc(needed, l.mustWait) {
+		return false
+	}
 	l.carried = through
-	l.logAgain(must.Get(stretch.Needed()))
+	l.logAgain(needed)
+	return true
 }
 
 func (l *life) logAgain(rows []carry.Row) {
 	again := new(frame)
 	for _, row := range rows {
-		row.EachCopy(l.defs(), event.KeptPrefix, func(groups event.GroupMask, encoded []byte, _ int64) {
+		row.EachCopy(l.defs(), l.active, func(groups event.GroupMask, encoded []byte, _ int64) {
 			l.everCarried = append(l.everCarried, event.AppendRow(nil, event.Home, groups, encoded))
 			again.Rows = append(again.Rows, l.everCarried[len(l.everCarried)-1]...)
 		})
@@ -189,8 +211,21 @@ func (l *life) importCopy() {
 	}
 	a.sender, a.flags = event.Sender(len(l.sent)), event.Home
 	l.sent = append(l.sent, a)
-	l.apply(l.frameOf([]auth{a}))
+	l.apply(l.frameFromAnywhere(a))
 	l.recompute()
+}
+
+// frameFromAnywhere may bring a copy as a firm bound, as a region does that has never had the id's other copies.
+func (l *life) frameFromAnywhere(a auth) *frame {
+	f := l.frameOf([]auth{a})
+	if !l.foreign || l.random.IntN(3) != 0 {
+		return f
+	}
+	var row event.Row
+	must.Get(row.Decode(f.Rows))
+	f.Rows = event.AppendRow(nil, row.Flags, row.Groups, row.Event.AppendCarried(nil, row.Event.Present(), event.BoundPrefix))
+	l.corrected = append(l.corrected, f.copies[0].auth)
+	return f
 }
 
 // pass lets up to twelve hours go by. Then it carries what has left the windows, and lets what is old enough expire.
@@ -205,7 +240,9 @@ func (l *life) pass() {
 	}
 	l.expired = l.log.expire(min(l.carried, before(l.defs().Retention())), l.now+feature.Day)
 	for due := before(l.defs().Reach()); l.carried < due; {
-		l.carryUpTo(min(l.carried+1+l.random.Uint64N(8), due))
+		if !l.carryUpTo(min(l.carried+1+l.random.Uint64N(8), due)) {
+			break
+		}
 	}
 	l.recompute()
 }
@@ -246,7 +283,10 @@ func (l *life) rowsInLog() (rows int) {
 
 // live has events, faults and erasures for about ten days, and then none for a week.
 func (l *life) live(seed uint64) {
-	for range 40 {
+	for step := range 40 {
+		if step == 30 {
+			l.active = version.Fourth
+		}
 		for range l.random.IntN(10) {
 			l.sent = append(l.sent, l.draw())
 			l.record(l.sent[len(l.sent)-1])
@@ -304,6 +344,20 @@ func TestALateCopyGivesALifetimeItsRightValueOrAFlag(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		l := newLife(t, seed)
 		l.late = true
+		l.live(seed)
+		l.checkIdleLog()
+	})
+}
+
+func TestABoundOutlastsAnUpgradeAndTheCopiesOfOtherRegions(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		l := newLife(t, seed)
+		if l.late, l.foreign = true, seed%7 >= 2; !l.foreign {
+			l.active = version.Third
+		}
+		if seed%4 == 1 { // many ties would meet TestKnownBugTwoAmountsThatEqualACorrectedMaximumBothExpire
+			l.amount = func() int64 { return l.random.Int64N(1_000_000) }
+		}
 		l.live(seed)
 		l.checkIdleLog()
 	})
@@ -409,24 +463,80 @@ func TestKnownBugALastSeenLacksItsThirdEventAfterTwoCorrections(t *testing.T) {
 	knownbug.Shows(t, "a last_seen lacks its third event", l.firstComplaint(l.examine), "feature 1 of slot 0 is")
 }
 
-// The other region never had the mistake, so it carries the right amount as a bound.
-func TestKnownBugAnotherRegionsCarriedCopyLiftsACorrectedMaximumsFlag(t *testing.T) {
-	l, other := newLife(t, 0), newLife(t, 0)
-	right := auth{id: 1, device: 1, time: start - 1, amount: 446}
-	other.record(right)
+// twoRegions returns one region that has carried a mistaken maximum and forgotten its runner-up, and one that has only the right copy.
+func twoRegions(t *testing.T, active version.Cluster) (mistaken, other *life) {
+	mistaken, other = newLife(t, 0), newLife(t, 0)
+	mistaken.active, other.active = active, active
+	other.record(auth{id: 1, device: 1, time: start - 1, amount: 446})
 	other.age()
-	mistake := auth{id: 1, device: 1, time: start, amount: 906, version: 1}
-	l.record(mistake, auth{id: 2, device: 1, time: start - 2, amount: 690})
+	mistaken.record(auth{id: 1, device: 1, time: start, amount: 906, version: 1}, auth{id: 2, device: 1, time: start - 2, amount: 690})
 	for id, after := range []int64{-4, -3, 1, 2} { // the first and the last, which other features keep
-		l.record(auth{id: 3 + id, device: 1, time: start + after})
+		mistaken.record(auth{id: 3 + id, device: 1, time: start + after})
 	}
-	l.age()
-	l.corrected = []auth{mistake}
-	restored := l.frameOf([]auth{right})
+	mistaken.age()
+	mistaken.corrected = []auth{mistaken.copies[0].auth}
+	return mistaken, other
+}
+
+// restoreFirst loads the carried copy of another region's first event.
+func (l *life) restoreFirst(other *life) {
+	restored := l.frameOf([]auth{other.copies[0].auth})
 	restored.Rows = other.everCarried[0]
 	l.apply(restored)
 	l.recompute()
+}
+
+func TestAnotherRegionsCarriedCopyLeavesACorrectedMaximumFlagged(t *testing.T) {
+	l, other := twoRegions(t, version.Fourth)
+	l.restoreFirst(other)
+	l.examine()
+	l.age()
+	l.examine()
+}
+
+// A restore or a backfill counts a carried row in every feature whose filter it passes, and the tip loses in those without one.
+func TestATipThatOnlyAFilterMakesTheWinnerIsNoFirmBound(t *testing.T) {
+	l := newLife(t, 0)
+	l.versions[0] = must.Get(featurefile.Parse("test", []byte(`
+fields: {card: key, device: key, amount: integer, outcome: label, revision: revision}
+features: [{name: largest_declined, events: auth, by: device, window: lifetime, max: amount, where: {outcome: [declined]}}]`)))
+	l.cutPower()
+	must.Succeed(t, l.boot())
+	l.record(auth{id: 1, device: 1, time: start, amount: 100})
+	l.record(auth{id: 1, device: 1, time: start, amount: 120, revision: 1, declined: true})
+	l.age()
+	must.Succeed(t, event.EachRow(slices.Concat(l.everCarried...), func(row *event.Row) error {
+		if row.Event.CarriedAs() != event.CarriedPrefix {
+			t.Errorf("the tip is carried as %s", row.Event.CarriedAs())
+		}
+		return nil
+	}))
+	if len(l.everCarried) == 0 {
+		t.Error("nothing is carried")
+	}
+}
+
+// The two rows are just like those of a payment and its tip, which release 0.6 may carry together.
+func TestKnownBugARegionsCopyLiftsTheFlagOfAMaximumThatWasCarriedBeforeTheUpgrade(t *testing.T) {
+	l, other := twoRegions(t, version.Third)
+	l.active = version.Fourth
+	l.restoreFirst(other)
 	knownbug.Shows(t, "a carried copy lifts a flag", l.firstComplaint(l.examine), "is .number:446 .*want .number:690 ")
+}
+
+func TestACorrectionBeforeTheEndOfAnUpgradeKeepsItsFlag(t *testing.T) {
+	l, other := twoRegions(t, version.Third)
+	l.apply(l.frameOf([]auth{other.copies[0].auth}))
+	l.age()
+	l.examine()
+	l.apply(l.frameOf(l.corrected)) // which has the correction rescued
+	l.recompute()
+	l.examine()
+	l.active = version.Fourth
+	l.age()
+	if l.examine(); l.rowsInLog() > 20 {
+		t.Errorf("an idle log keeps %d rows", l.rowsInLog())
+	}
 }
 
 func TestKnownBugTwoAmountsThatEqualACorrectedMaximumBothExpire(t *testing.T) {

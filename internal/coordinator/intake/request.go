@@ -95,7 +95,8 @@ func (r *Request) Record(defs *feature.Set, hasher *event.Hasher, e *Event, now 
 		r.Time = e.Time.UnixMilli()
 	}
 	if _, isCarried := event.HashInCarriedID(e.ID); isCarried {
-		return Errorf(InvalidID, "id", "ids that start with %s or %s are the cluster's own, and can only be imported", event.CarriedPrefix, event.KeptPrefix)
+		return Errorf(InvalidID, "id", "ids that start with %s, %s or %s are the cluster's own, and can only be imported",
+			event.CarriedPrefix, event.BoundPrefix, event.KeptPrefix)
 	}
 	if err := r.prepareEvent(e, now, false); err != nil {
 		return err

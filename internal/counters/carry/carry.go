@@ -16,11 +16,15 @@ import (
 	"example.com/velocity/internal/counters/tiers"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/routing"
+	"example.com/velocity/internal/model/version"
 )
 
 const (
 	// bytesPerCopy is about the memory that a row takes on each of its keys, besides its own bytes.
 	bytesPerCopy = 256
+	// bytesPerRevision is the same for an id in Stretch.lowest.
+	bytesPerRevision = 48
 	// idsPerStep take about a millisecond to look up.
 	idsPerStep = 64
 )
@@ -28,10 +32,12 @@ const (
 // A Stretch is some consecutive entries that the exact runs of a snapshot have. No live copy may still displace one of their events.
 type Stretch struct {
 	*counters.Snapshot
+	shard   routing.ShardID
 	first   uint64 // of the entries that have rows
 	through uint64
 	rows    []Row
 	copies  []keyedCopy
+	lowest  map[event.Hash]int64 // each id's revision, among the copies that some key doesn't count. It is nil without revisions
 	bytes   int64
 	changes []record.Change // scratch
 }
@@ -41,22 +47,35 @@ type Row struct {
 	Encoded []byte          // its event
 	Arrived int64           // as it was given to Add
 	Groups  event.GroupMask // that need it
-	// Corrected has those of them in which it must be logged with event.KeptPrefix, so that the bound of an earlier copy stands.
-	Corrected event.GroupMask
 
 	id event.Hash
+	// kept has the groups in which it is to bound nothing. It is a correction in those, unless it has been rescued.
+	kept     event.GroupMask
+	corrects bool // so that the bound of an earlier copy stands
+	firm     bool // it may become a firm bound
+}
+
+// MustWait reports that the row can't be logged again while some cluster version is active, since it would lower a bound.
+func (r *Row) MustWait(active version.Cluster) bool {
+	return active < version.Fourth && r.corrects && r.Groups&r.kept != 0
 }
 
 // EachCopy visits the one or two carried copies that take the row's place. Their version is that of some definitions.
-// A cluster whose nodes may not know event.KeptPrefix gives event.CarriedPrefix for keptAs.
-func (r *Row) EachCopy(defs *feature.Set, keptAs string, visit func(groups event.GroupMask, encoded []byte, time int64)) {
+func (r *Row) EachCopy(defs *feature.Set, active version.Cluster, visit func(groups event.GroupMask, encoded []byte, time int64)) {
 	var e event.Event
 	_ = e.Decode(r.Encoded) // it has been decoded before
 	e.Version = defs.Version
-	if groups := r.Groups &^ r.Corrected; groups != 0 {
-		visit(groups, e.AppendCarried(nil, defs.Needs(groups), event.CarriedPrefix), e.Time)
+	boundAs, keptAs := event.CarriedPrefix, event.KeptPrefix
+	if active < version.Fourth {
+		keptAs = event.CarriedPrefix
 	}
-	if groups := r.Groups & r.Corrected; groups != 0 {
+	if e.CarriedAs() == event.BoundPrefix || r.firm && active >= version.Fourth {
+		boundAs = event.BoundPrefix
+	}
+	if groups := r.Groups &^ r.kept; groups != 0 {
+		visit(groups, e.AppendCarried(nil, defs.Needs(groups), boundAs), e.Time)
+	}
+	if groups := r.Groups & r.kept; groups != 0 {
 		visit(groups, e.AppendCarried(nil, defs.Needs(groups), keptAs), e.Time)
 	}
 }
@@ -67,7 +86,9 @@ func Rescued(defs *feature.Set, rows []byte) (rescued []Row) {
 	_ = event.EachRow(rows, func(row *event.Row) error { // a fold has encoded them
 		if e := &row.Event; defs.CountedOn(row.Groups.First(), e) != nil {
 			stamp, _ := e.Stamp()
-			rescued = append(rescued, Row{Encoded: e.Bytes(), Arrived: cmp.Or(stamp.Arrived, e.Time), Groups: row.Groups, Corrected: row.Groups})
+			rescued = append(rescued, Row{
+				Encoded: e.Bytes(), Arrived: cmp.Or(stamp.Arrived, e.Time), Groups: row.Groups, kept: row.Groups, corrects: e.CarriedAs() == event.KeptPrefix,
+			})
 		}
 		return nil
 	})
@@ -81,11 +102,17 @@ type keyedCopy struct {
 	row     int    // among the stretch's
 	index   uint64 // of its entry
 	carried bool
-	bounds  bool // it has event.CarriedPrefix
+	bounds  bool // as in event.Bounds
 }
 
-// New returns an empty stretch.
-func New(snapshot *counters.Snapshot) *Stretch { return &Stretch{Snapshot: snapshot} }
+// New returns an empty stretch of a shard's log.
+func New(snapshot *counters.Snapshot, shard routing.ShardID) *Stretch {
+	s := &Stretch{Snapshot: snapshot, shard: shard}
+	if snapshot.Rules.Defs.RevisionField() != nil {
+		s.lowest = map[event.Hash]int64{}
+	}
+	return s
+}
 
 // Add takes the next row.
 func (s *Stretch) Add(index uint64, row *event.Row, arrived int64) {
@@ -100,17 +127,26 @@ func (s *Stretch) add(index uint64, row *event.Row, arrived int64) {
 	if row.Groups&s.Rules.Lifetimes == 0 {
 		return
 	}
-	before := len(s.copies)
+	e, before, bounded, given := &row.Event, len(s.copies), false, false
 	s.changes = s.Rules.AppendChanges(s.changes[:0], &event.Row{Groups: row.Groups & s.Rules.Lifetimes, Event: row.Event})
 	for _, c := range s.changes {
 		if c.Features != 0 {
-			s.copies = append(s.copies, keyedCopy{c, row.Event.Copy.ID(), len(s.rows), index, row.Event.IsCarried(), row.Event.CarriedAs() == event.CarriedPrefix})
+			s.copies = append(s.copies, keyedCopy{c, e.Copy.ID(), len(s.rows), index, e.IsCarried(), e.Bounds()})
+			bounded, given = bounded || c.Features&c.Shape.Bounded != 0, given || s.hasGiven(c.Shape.Group, e)
+		} else if lowest, found := s.lowest[e.Copy.ID()]; s.lowest != nil && c.Shape.Bounded != 0 && (!found || c.Revision < lowest) {
+			s.lowest[e.Copy.ID()], s.bytes = c.Revision, s.bytes+bytesPerRevision
 		}
 	}
 	if len(s.copies) > before {
-		s.rows = append(s.rows, Row{Encoded: bytes.Clone(row.Event.Bytes()), Arrived: arrived, id: row.Event.Copy.ID()})
-		s.bytes += int64(len(row.Event.Bytes()) + (len(s.copies)-before)*bytesPerCopy)
+		s.rows = append(s.rows, Row{Encoded: bytes.Clone(e.Bytes()), Arrived: arrived, id: e.Copy.ID(), firm: bounded && !given && !e.Bounds()})
+		s.bytes += int64(len(e.Bytes()) + (len(s.copies)-before)*bytesPerCopy)
 	}
+}
+
+// hasGiven reports that an event's key has moved to another shard, which may have copies that this one lacks.
+func (s *Stretch) hasGiven(group *feature.Group, e *event.Event) bool {
+	ranges := s.Rules.Defs.Routing.Ranges
+	return ranges != nil && ranges.ShardOf(group.Route(e).Hi) != s.shard
 }
 
 // Needed returns the rows that must be carried, of which a few may be from outside the stretch. An id's are together, so that

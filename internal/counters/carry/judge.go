@@ -36,6 +36,7 @@ type candidate struct {
 	entry record.Entry
 	// loggedAgain says that an equal copy follows the stretch, and will be judged in its place.
 	loggedAgain bool
+	willBound   bool // in a max or a min, so that worse events may be let go for it
 }
 
 func (j *judge) judgeKey(copies []keyedCopy) error {
@@ -44,7 +45,7 @@ func (j *judge) judgeKey(copies []keyedCopy) error {
 		return err
 	}
 	j.stored = j.editor.Page(stored, copies[0].Shape, j.Horizon)
-	eachID(copies, j.noteCorrection)
+	eachID(copies, j.noteBounds)
 	for j.needsMore = true; j.needsMore; { // what one feature needs may have to be hidden from another
 		j.needsMore = false
 		for _, f := range copies[0].Shape.Group.Features {
@@ -76,29 +77,6 @@ func (j *judge) eachEvent(f *feature.Feature, copies []keyedCopy, visit func([]r
 	}
 }
 
-// noteCorrection finds out whether an id has a copy that bounded a max or a min, and that a less extreme one has displaced since.
-// Other events may have been let go for the first. So it must go on bounding them, and no other copy of the id may take its place in that.
-func (j *judge) noteCorrection(copies []keyedCopy) {
-	corrected, group := false, copies[0].Shape.Group
-	for i := 0; i < len(group.Features) && len(copies) > 1; i++ {
-		if f := group.Features[i]; f.Carried != nil {
-			j.eachEvent(f, copies, func(ranked []rankedCopy, _ feature.Extent) {
-				bound := slices.IndexFunc(ranked, func(c rankedCopy) bool { return c.bounds })
-				corrected = corrected || bound > 0 && record.Order(f, entryOf(f, ranked[bound].keyedCopy), entryOf(f, ranked[0].keyedCopy)) < 0
-			})
-		}
-	}
-	for _, c := range copies {
-		if corrected && !c.bounds {
-			j.rows[c.row].Corrected |= 1 << group.Slot
-		}
-	}
-}
-
-func (j *judge) isCorrected(c *keyedCopy) bool {
-	return j.rows[c.row].Corrected&(1<<c.Shape.Group.Slot) != 0
-}
-
 // judgeFeature keeps the best of the stretch's events, and the next for as long as a correction could make that the best unnoticed.
 func (j *judge) judgeFeature(f *feature.Feature, copies []keyedCopy) {
 	j.candidates = j.candidates[:0]
@@ -117,7 +95,7 @@ func (j *judge) judgeFeature(f *feature.Feature, copies []keyedCopy) {
 		} else if !c.loggedAgain {
 			j.need(c.keyedCopy)
 		}
-		if (f.Kind != feature.LastSeen || i > 0) && (f.Carried == nil || !j.isCorrected(c.keyedCopy)) {
+		if (f.Kind != feature.LastSeen || i > 0) && (f.Carried == nil || c.willBound) {
 			return
 		}
 	}
@@ -151,7 +129,7 @@ func (j *judge) judgeEvent(f *feature.Feature, ranked []rankedCopy, extent featu
 		equal, losers := ranked[start:end], ranked[end:]
 		own, loggedAgain := j.pick(f, equal)
 		if own != nil && start == 0 {
-			j.candidates = append(j.candidates, candidate{own, entryOf(f, own), loggedAgain})
+			j.candidates = append(j.candidates, candidate{own, entryOf(f, own), loggedAgain, j.willBound(own, equal, losers)})
 		}
 		isNeeded := func(c rankedCopy) bool { return j.isNeeded(c.keyedCopy) }
 		if !slices.ContainsFunc(equal, isNeeded) && slices.ContainsFunc(losers, isNeeded) { // as one may be for another feature
@@ -204,7 +182,7 @@ func equalAt(ranked []rankedCopy, start int) int {
 // In a max or a min that one must bound as much, since the stretch's other events are let go for it.
 func (j *judge) pick(f *feature.Feature, equal []rankedCopy) (own *keyedCopy, loggedAgain bool) {
 	for _, c := range equal {
-		if j.has(c.index) && (own == nil || c.bounds && !own.bounds || c.carried && !own.carried) {
+		if j.has(c.index) && (own == nil || c.Firm && !own.Firm || c.bounds && !own.bounds || c.carried && !own.carried) {
 			own = c.keyedCopy
 		}
 	}

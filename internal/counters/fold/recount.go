@@ -160,7 +160,8 @@ func (r *recount) enter(row *event.Row) error {
 				!c.Holds(change.Time) || change.Time < c.from || change.Time >= c.to {
 				continue
 			}
-			e := entrant{row.Event.Copy.ID(), ids.NamesNear(&row.Event, change), *change, c.entryOf(*change), f.RanksRevisionsFirst() && (f.Latest || change.Revision > 0)}
+			mayYield := f.CarriedOf != nil || f.RanksRevisionsFirst() && (f.Latest || change.Revision > 0)
+			e := entrant{row.Event.Copy.ID(), ids.NamesNear(&row.Event, change), *change, c.entryOf(*change), mayYield}
 			if c.isUnranked(e) || c.open(e.Entry) {
 				c.entrants, r.waiting = append(c.entrants, e), r.waiting+1
 			}

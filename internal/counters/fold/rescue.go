@@ -57,22 +57,45 @@ func (r *rescue) endID(wanted func(*feature.Feature, lifetimeCopy) bool) {
 			n++
 		}
 		var needed []lifetimeCopy
+		corrected := false
 		for _, f := range rest[0].Shape.Group.Features {
 			counted := slices.DeleteFunc(slices.Clone(rest[:n]), func(c lifetimeCopy) bool { return c.Features>>f.Bit&1 == 0 || f.CarriedOf != nil })
 			for ranked, extent := range feature.EventsOf(f, counted, func(c lifetimeCopy) feature.Claim { return c.Claim(f) }) {
 				if slices.ContainsFunc(ranked, func(c lifetimeCopy) bool { return wanted(f, c) }) {
 					needed = r.appendJudged(needed, f, ranked, extent.Last-extent.First > f.IDMemory)
+					corrected = corrected || correctsBound(f, ranked)
 				}
 			}
 		}
 		for _, c := range needed {
 			var row event.Row
 			_, _ = row.Decode(c.Row) // it has been decoded before
-			r.rows = event.AppendRow(r.rows, 0, 1<<c.Shape.Group.Slot, row.Event.Bytes())
+			r.rows = event.AppendRow(r.rows, 0, 1<<c.Shape.Group.Slot, rescued(&row.Event, corrected))
 		}
 		rest = rest[n:]
 	}
 	r.copies = r.copies[:0]
+}
+
+// rescued returns a copy to be logged again. If its event corrects a bound, it has event.KeptPrefix already.
+func rescued(e *event.Event, corrects bool) []byte {
+	if !corrects || e.Bounds() {
+		return e.Bytes()
+	}
+	kept := e.AppendCarried(nil, e.Present(), event.KeptPrefix)
+	if stamp, found := e.Stamp(); found {
+		return stamp.Append(kept, e.Time)
+	}
+	return kept
+}
+
+// correctsBound reports that an event's winner was logged after a more extreme copy had come to bound a max or a min.
+func correctsBound(f *feature.Feature, ranked []lifetimeCopy) bool {
+	if f.Carried == nil {
+		return false
+	}
+	bound := slices.IndexFunc(ranked, func(c lifetimeCopy) bool { return c.Bounds(f) })
+	return bound > 0 && ranked[bound].Index < ranked[0].Index && ranked[bound].Exceeds(f, &ranked[0].Change)
 }
 
 // appendJudged appends an event's winner, or all its copies, unless an equal one is appended already or has yet to be judged.

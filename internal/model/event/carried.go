@@ -14,8 +14,11 @@ import (
 // These begin the id of a carried copy.
 const (
 	// CarriedPrefix marks a copy that also bounds a lifetime max or min: no event that its key has forgotten is more extreme.
+	// The bound is lost if a copy that outranks this one is carried too.
 	CarriedPrefix = "velocity:carried:"
-	// KeptPrefix marks one that says nothing of other events. Only version.Fourth may store it.
+	// BoundPrefix marks a firm bound, which stands whatever other copies come. Only version.Fourth logs it.
+	BoundPrefix = "velocity:bound:"
+	// KeptPrefix marks one that says nothing of other events. Only version.Fourth logs it.
 	KeptPrefix = "velocity:kept:"
 )
 
@@ -24,6 +27,8 @@ func splitCarriedID[Text string | []byte](id Text) (prefix string, _ Hash) {
 	switch len(id) - 2*HashSize {
 	case len(CarriedPrefix):
 		prefix = CarriedPrefix
+	case len(BoundPrefix):
+		prefix = BoundPrefix
 	case len(KeptPrefix):
 		prefix = KeptPrefix
 	}
@@ -51,6 +56,12 @@ func (e *Event) CarriedAs() string {
 
 // IsCarried reports whether the event is a carried copy that has its id.
 func (e *Event) IsCarried() bool { return e.CarriedAs() != "" }
+
+// Bounds reports whether the event is a carried copy that bounds a lifetime max or min.
+func (e *Event) Bounds() bool {
+	prefix := e.CarriedAs()
+	return prefix == CarriedPrefix || prefix == BoundPrefix
+}
 
 // AppendCarried appends a carried copy of the event, with only some fields, and without a stamp or its call's marks.
 func (e *Event) AppendCarried(dst []byte, keep FieldMask, prefix string) []byte {

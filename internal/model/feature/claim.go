@@ -17,6 +17,10 @@ type Claim struct {
 	Operand        event.Hash // as in a Fact, or zero if the feature takes none from it
 }
 
+// FirmBound is the Revision of a claim that a copy with event.BoundPrefix makes on a feature's Carried.
+// It outranks any other claim there, and among such claims the most extreme amount wins.
+const FirmBound = -1
+
 // Claim returns the claim of a copy that the feature counts, or that withdraws from it.
 func (f *Fact) Claim(on *Feature) Claim {
 	claim := Claim{Time: f.Time, Revision: f.Revision, Withdraws: f.Withdraws>>on.Bit&1 != 0}
@@ -43,6 +47,12 @@ func (f *Feature) RanksRevisionsFirst() bool { return f.Group.revisionsFirst && 
 // CompareClaims ranks the copies of an event.
 func (f *Feature) CompareClaims(a, b *Claim) int {
 	switch {
+	case a.Revision == FirmBound && b.Revision == FirmBound && a.Operand != b.Operand:
+		if f.Kind == Max {
+			a, b = b, a
+		}
+	case a.Revision != b.Revision && min(a.Revision, b.Revision) == FirmBound:
+		return cmp.Compare(a.Revision, b.Revision)
 	case a.Time != b.Time && (a.Revision == b.Revision || !f.RanksRevisionsFirst()):
 		return cmp.Compare(a.Time, b.Time)
 	case a.Revision != b.Revision && f.Latest:

@@ -200,7 +200,7 @@ func (f *Group) Count(operands *[MaxOperands]event.Hash, e *event.Event) (counts
 	if e.Type < MaxTypes {
 		counts = f.taking[e.Type]
 	}
-	if counts&f.carried != 0 && e.CarriedAs() != event.CarriedPrefix {
+	if counts&f.carried != 0 && !e.Bounds() {
 		counts &^= f.carried
 	}
 	for _, t := range f.tests {

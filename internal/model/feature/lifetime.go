@@ -33,7 +33,7 @@ type Lifetime struct {
 	// Those rows aren't their events' homes, so backups and exports have them only once they have been carried.
 	FilledAt int64 `json:"filled_at_ms,omitempty"`
 
-	// Carried is a hidden twin of a max or a min that counts only copies with event.CarriedPrefix, and has the next Bit.
+	// Carried is a hidden twin of a max or a min that counts only copies of which event.Bounds is true, and has the next Bit.
 	// Its value bounds the events that the key has forgotten. CarriedOf leads back from it.
 	Carried, CarriedOf *Feature `json:"-"`
 

@@ -188,13 +188,17 @@ func (s *site) carry() {
 	if !defs.HasLifetime() || defs.Backfilling || until <= s.CarriedUntil {
 		return
 	}
-	needs, kept := make([]event.GroupMask, len(log)), make([]event.GroupMask, len(log))
+	needs, kept, loses := make([]event.GroupMask, len(log)), make([]event.GroupMask, len(log)), make([]bool, len(log))
 	for _, f := range lifetimesOf(defs) {
 		bounds, winners := s.bounds(f), s.winners(f)
 		for _, i := range s.neededRows(f, log, until) {
 			if s.CarriedUntil <= log[i].Logged && log[i].Logged < until {
 				c, _ := s.countedFact(f, log[i])
-				if b, found := bounds[c.id]; found && f.Carried != nil && b.score > winners[c.id].score && decoded(log[i]).CarriedAs() != event.CarriedPrefix && s.Map.Active > version.Third {
+				loses[i] = loses[i] || c != winners[c.id]
+				if b, found := bounds[c.id]; found && f.Carried != nil && b.score > winners[c.id].score && !decoded(log[i]).Bounds() {
+					if s.Map.Active <= version.Third {
+						return
+					}
 					kept[i] |= 1 << f.Slot
 				} else {
 					needs[i] |= 1 << f.Slot
@@ -206,7 +210,13 @@ func (s *site) carry() {
 		if e := decoded(log[n%len(log)]); groups != 0 {
 			e.Version = defs.Version
 			asGuest := s.Map.Coverage.Standby != nil && s.Map.Active <= version.Third
-			s.Append(historytest.Entry{Event: e.AppendCarried(nil, defs.Needs(groups), []string{event.CarriedPrefix, event.KeptPrefix}[n/len(log)]), Guest: asGuest, Groups: groups})
+			prefix := event.CarriedPrefix
+			if n >= len(log) {
+				prefix = event.KeptPrefix
+			} else if e.CarriedAs() == event.BoundPrefix || !e.Bounds() && !loses[n] && s.Map.Active > version.Third {
+				prefix = event.BoundPrefix
+			}
+			s.Append(historytest.Entry{Event: e.AppendCarried(nil, defs.Needs(groups), prefix), Guest: asGuest, Groups: groups})
 		}
 	}
 	s.CarriedUntil = until
@@ -416,15 +426,19 @@ func (l *lasting) lackedBy(s *site, f *feature.Feature, hasUntil int64) (lacked 
 	return lacked
 }
 
-// bounds returns what a feature's hidden twin counts: the earliest copy of each event among those with event.CarriedPrefix.
+// bounds returns what a feature's hidden twin counts of each event: its highest firm bound, or else its earliest copy with event.CarriedPrefix.
 func (s *site) bounds(f *feature.Feature) map[event.Hash]fact {
-	bounds := map[event.Hash]fact{}
+	bounds, firm := map[event.Hash]fact{}, map[event.Hash]fact{}
 	for _, entry := range s.Entries() {
-		c, counts := s.countedFact(f, entry)
-		if counts && decoded(entry).CarriedAs() == event.CarriedPrefix && (bounds[c.id] == fact{} || c.time < bounds[c.id].time) {
+		switch c, counts := s.countedFact(f, entry); {
+		case !counts:
+		case decoded(entry).CarriedAs() == event.CarriedPrefix && (bounds[c.id] == fact{} || c.time < bounds[c.id].time):
 			bounds[c.id] = c
+		case decoded(entry).CarriedAs() == event.BoundPrefix && (firm[c.id] == fact{} || c.score > firm[c.id].score):
+			firm[c.id] = c
 		}
 	}
+	maps.Copy(bounds, firm)
 	return bounds
 }
 

@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/velocity/internal/counters/carry"
@@ -17,6 +18,7 @@ import (
 // Lifetime features outlast the log. So the leader reads each stretch of it once more when that has left the longest window,
 // offers its own shard the rows that those features still need, and logs how far it has come. Only that much of the log may expire.
 // It waits while the definitions change, since a backfill or a move of keys reads the log only up to some entry.
+// It also waits for the end of an upgrade once it has met a correction, which release 0.6 has no way to carry.
 
 // carriesInIDMemory is how many stretches a quiet shard cuts its id memory into.
 const carriesInIDMemory = 16
@@ -64,6 +66,7 @@ type carrier struct {
 	through uint64 // this and until have been proposed
 	until   int64
 	dueAt   time.Duration
+	heldIn  version.Cluster // in which some row of the next stretch must wait, or zero
 }
 
 // A carriage is the rows of one stretch.
@@ -74,6 +77,7 @@ type carriage struct {
 	mostBytes      int64
 	step           int
 	rows           delivery.RowsByShard
+	held           bool
 }
 
 func (r *Rollout) carryIfDue(m *cluster.Map) {
@@ -86,7 +90,7 @@ func (r *Rollout) carryIfDue(m *cluster.Map) {
 	p, logged := r.carrier, &r.backfill.Carrying
 	p.through, p.until = max(p.through, logged.Through), max(p.until, logged.Until)
 	until := entry.Horizon(r.member.AgreedTime()) - r.Defs.Reach()
-	if !p.busy && r.Host.Now() >= p.dueAt && until-p.until >= max(r.Defs.IDMemory/carriesInIDMemory, entry.ExpirySlack/5) {
+	if !p.busy && p.heldIn != m.Active && r.Host.Now() >= p.dueAt && until-p.until >= max(r.Defs.IDMemory/carriesInIDMemory, entry.ExpirySlack/5) {
 		p.busy = true
 		r.startCarriage(p, &carriage{after: p.through, until: until, form: formFor(m), step: r.node.OfferSize(), rows: delivery.RowsByShard{}})
 	}
@@ -97,9 +101,13 @@ func (r *Rollout) startCarriage(p *carrier, next *carriage) {
 	next.mostBytes = min(snapshot.Memory/2, int64(r.window())*4) // few of those bytes are rows that are offered
 	open.Jobs.Run(host.Batch, func() error {
 		defer snapshot.Release()
-		return next.gather(&open.Reader, carry.New(snapshot), r.Shard)
+		return next.gather(&open.Reader, carry.New(snapshot, r.Shard), r.Shard)
 	}, func(err error) {
-		if err != nil || r.Files != open || r.Raft == nil {
+		if next.held {
+			p.heldIn = next.form.active
+			r.Log.Warn("the log won't expire until the upgrade is finished, since an old amount of a lifetime max or min has been corrected")
+		}
+		if err != nil || next.held || r.Files != open || r.Raft == nil {
 			p.busy, p.dueAt = false, r.Host.Now()+recordEvery
 			return
 		}
@@ -129,6 +137,7 @@ func (c *carriage) gather(log *entry.Reader, stretch *carry.Stretch, shard clust
 		return err
 	}
 	needed, err := stretch.Needed()
+	c.held = slices.ContainsFunc(needed, c.form.mustWait)
 	c.form.addCopies(c.rows, shard, needed, stretch.Rules.Defs, c.step)
 	return err
 }
@@ -136,19 +145,19 @@ func (c *carriage) gather(log *entry.Reader, stretch *carry.Stretch, shard clust
 // A carriedForm says how rows are logged again.
 type carriedForm struct {
 	asHomes bool // so that they go into backups and exports
-	keptAs  string
+	active  version.Cluster
 }
 
 func formFor(m *cluster.Map) carriedForm {
-	if m.Active < version.Fourth { // a standby of release 0.6 left them out of its backup
-		return carriedForm{m.Coverage.Standby == nil, event.CarriedPrefix}
-	}
-	return carriedForm{true, event.KeptPrefix}
+	// A standby of release 0.6 left them out of its backup.
+	return carriedForm{m.Active >= version.Fourth || m.Coverage.Standby == nil, m.Active}
 }
+
+func (f carriedForm) mustWait(row carry.Row) bool { return row.MustWait(f.active) }
 
 func (f carriedForm) addCopies(to delivery.RowsByShard, shard cluster.ShardID, rows []carry.Row, defs *feature.Set, step int) {
 	for _, row := range rows {
-		row.EachCopy(defs, f.keptAs, func(groups event.GroupMask, encoded []byte, time int64) {
+		row.EachCopy(defs, f.active, func(groups event.GroupMask, encoded []byte, time int64) {
 			if f.asHomes {
 				to.Add(shard, event.Home, groups, event.Stamp{Arrived: row.Arrived, Imported: true}.Append(encoded, time), step, 0)
 			} else {
@@ -161,7 +170,9 @@ func (f carriedForm) addCopies(to delivery.RowsByShard, shard cluster.ShardID, r
 // Rescue logs some old rows again, as counters.Config asks. Any replica may, and it goes on until the shard has taken them.
 func (r *Rollout) Rescue(rows []byte) {
 	lists, open, defs := delivery.RowsByShard{}, r.Files, r.Defs
-	formFor(r.Node.Map()).addCopies(lists, r.Shard, carry.Rescued(defs, rows), defs, r.node.OfferSize())
+	form := formFor(r.Node.Map())
+	needed := slices.DeleteFunc(carry.Rescued(defs, rows), form.mustWait) // the carrying waits for such a row, so the log keeps it
+	form.addCopies(lists, r.Shard, needed, defs, r.node.OfferSize())
 	wanted, refused := func() bool { return r.Files == open }, false
 	for _, list := range lists[r.Shard] { // as deliveries, of which the leader logs only those that it hasn't just had from a peer
 		r.node.Offer(r.Shard, delivery.Offer{Definitions: defs.Version, Kind: delivery.Delivery, Rows: list}, wanted, func(taken bool) {

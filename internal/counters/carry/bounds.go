@@ -1,0 +1,55 @@
+package carry
+
+import (
+	"slices"
+
+	"example.com/velocity/internal/model/feature"
+)
+
+// A max or a min forgets events for a carried copy that is more extreme, and its twin keeps that copy's amount as their bound.
+// The id of a carried copy says what it means to the twin:
+//
+//   - event.BoundPrefix is for a copy that is not known to lose anywhere. Its bound stands whatever comes later, from any region.
+//   - event.CarriedPrefix is for one that may be carried beside its winner, as a tip is. Such copies rank as usual, below the firm ones.
+//   - event.KeptPrefix is for a correction, which must not displace one of those.
+
+// noteBounds chooses among those for the copies of one id on one key.
+func (j *judge) noteBounds(copies []keyedCopy) {
+	corrected, group := false, copies[0].Shape.Group
+	for i := 0; i < len(group.Features) && len(copies) > 1; i++ {
+		if f := group.Features[i]; f.Carried != nil {
+			j.eachEvent(f, copies, func(ranked []rankedCopy, _ feature.Extent) {
+				bound := slices.IndexFunc(ranked, func(c rankedCopy) bool { return c.bounds })
+				corrected = corrected || bound > 0 && ranked[bound].Exceeds(f, &ranked[0].Change)
+				for _, c := range ranked[1:] {
+					j.rows[c.row].firm = j.rows[c.row].firm && c.claim.SameValue(&ranked[0].claim)
+				}
+			})
+		}
+	}
+	for _, c := range copies {
+		row := &j.rows[c.row]
+		if j.followsLowerRevision(&c, copies) {
+			row.firm = false
+		}
+		if corrected && !c.bounds {
+			row.kept, row.corrects = row.kept|1<<group.Slot, true
+		}
+	}
+}
+
+// followsLowerRevision reports that a copy may lose in a feature with other filters, where a restore or a backfill may put it.
+func (j *judge) followsLowerRevision(c *keyedCopy, copies []keyedCopy) bool {
+	lowest, found := j.lowest[c.id]
+	return found && lowest < c.Revision || slices.ContainsFunc(copies, func(other keyedCopy) bool { return other.Revision < c.Revision })
+}
+
+func (j *judge) isCorrected(c *keyedCopy) bool {
+	return j.rows[c.row].kept&(1<<c.Shape.Group.Slot) != 0
+}
+
+// willBound reports that the twin will have the amount of an event's winner. It is sure of that only if no loser is firm, or a winner is.
+func (j *judge) willBound(winner *keyedCopy, equal, losers []rankedCopy) bool {
+	isFirm := func(c rankedCopy) bool { return c.Firm }
+	return !j.isCorrected(winner) && (slices.ContainsFunc(equal, isFirm) || !slices.ContainsFunc(losers, isFirm))
+}
