@@ -11,6 +11,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/ordering"
 	"example.com/velocity/internal/transport/wire"
@@ -212,6 +213,7 @@ func (n *Node) AcceptRisk(id cluster.ShardID) error {
 type shardHost struct{ *Node }
 
 func (n shardHost) DiskHealthy() bool                { return n.wal.Healthy() }
+func (n shardHost) UndoneDefinitions() *feature.Set  { return n.maps.Undone() }
 func (n shardHost) PurgeWAL()                        { n.wal.Purge() }
 func (n shardHost) WALRefusal(size int) wire.Refusal { return n.wal.Refusal(size) }
 

@@ -2,11 +2,13 @@ package maps
 
 import (
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/node/peer"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/storage/smallfile"
@@ -59,6 +61,7 @@ type Keeper struct {
 	// settling is the first map with the cluster's id, from when the folder is checked against it.
 	settling *cluster.Map
 
+	undone     atomic.Pointer[feature.Set] // as in undoneFile
 	tombstones savedTombstones
 	exchange   tombstoneExchange
 }

@@ -58,6 +58,7 @@ func (k *Keeper) openMap(given *cluster.Map) (*cluster.Map, error) {
 	if err != nil {
 		return nil, err
 	}
+	k.loadUndone()
 	if err = k.writeMap(stored, newest); err == nil { // which also mends a damaged copy
 		stored = newest
 	} else if stored == nil || stored.ID != newest.ID {

@@ -39,6 +39,8 @@ type Node interface {
 	Send(to cluster.NodeID, shard cluster.ShardID, m message.Message)
 	// RequestChange sends a request to the control shard. It may be lost.
 	RequestChange(cluster.ChangeRequest)
+	// UndoneDefinitions returns the last that an accepted risk has taken from the node's map, or nil.
+	UndoneDefinitions() *feature.Set
 }
 
 // Unlogged are the writes that a replica has accepted, and has yet to apply from its log. They outlast its files.

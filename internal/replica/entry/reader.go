@@ -31,11 +31,11 @@ type Reader struct {
 	Closed chan struct{}
 
 	erasures atomic.Pointer[event.Erasures]
-	defs     atomic.Pointer[feature.Set]
+	defs     atomic.Pointer[feature.Heritage]
 }
 
-// SetDefinitions has Rows leave out the fields and event types that only abandoned definitions had.
-func (l *Reader) SetDefinitions(defs *feature.Set) { l.defs.Store(defs) }
+// SetDefinitions has Rows leave out the fields and event types that only abandoned definitions have.
+func (l *Reader) SetDefinitions(defs *feature.Heritage) { l.defs.Store(defs) }
 
 // SetErasures names the identifiers that Rows leaves out.
 func (l *Reader) SetErasures(erasures *event.Erasures) { l.erasures.Store(erasures) }

@@ -10,6 +10,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/host/simhost"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/entry"
@@ -91,6 +92,7 @@ type savedState struct {
 	Index uint64
 }
 
+func (*testNode) UndoneDefinitions() *feature.Set     { return nil }
 func (*testNode) RequestChange(cluster.ChangeRequest) {}
 
 func (n *testNode) start() {

@@ -106,6 +106,7 @@ func (r *replica) Apply(e raft.Entry) bool {
 type node struct{ r *replica }
 
 func (node) Map() *cluster.Map                   { return new(cluster.Map) }
+func (node) UndoneDefinitions() *feature.Set     { return nil }
 func (node) RequestChange(cluster.ChangeRequest) {}
 
 func (n node) Send(_ cluster.NodeID, _ cluster.ShardID, m message.Message) {

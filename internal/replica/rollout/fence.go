@@ -32,6 +32,7 @@ const (
 	completeStep            // a time, as in a Completeness
 	breakEndStep            // a time after the latest resume; see breaks.go
 	carriedStep             // index, the log time before which all is carried, the leader's time, its id memory; see carrying.go
+	undoneStep              // the JSON of a feature.Undone
 )
 
 const (
@@ -57,6 +58,7 @@ type Backfill struct {
 	Complete Completeness     `json:"complete,omitzero"`
 	Breaks   region.Breaks    `json:"breaks,omitempty"`
 	Carrying Carrying         `json:"carrying,omitzero"`
+	Undone   []feature.Undone `json:"undone,omitempty"`
 }
 
 func (b *Backfill) done() bool { return b.End != 0 && b.Through >= b.End }
@@ -107,6 +109,8 @@ func (r *Rollout) ApplyBackfill(index uint64, body *codec.Reader) {
 		b.Breaks = b.Breaks.Dated(int64(body.Uvarint()))
 	case carriedStep:
 		b.Carrying.apply(index, body.Uvarint(), int64(body.Uvarint()), int64(body.Uvarint()), int64(body.Uvarint()))
+	case undoneStep:
+		b.keepUndone(body.Rest())
 	}
 }
 

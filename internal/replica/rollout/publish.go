@@ -48,6 +48,9 @@ func (r *Rollout) publishDefinitions(m *cluster.Map, risk uint64) {
 			r.requestChangeIfDue(request)
 			return
 		}
+		if r.logUndone(m) {
+			return
+		}
 		kind = entry.Renewal
 	}
 	document, _ := json.Marshal(defs) // they were decoded from JSON, or built of the same types

@@ -106,7 +106,7 @@ func (r *Rollout) Adopted(former *feature.Set, index uint64) {
 	}
 	b, before := r.backfill, *r.backfill
 	// An accepted risk may have lost the entry that logged the document's fence.
-	*b = Backfill{Fence: max(b.Fence, r.Defs.Fence()), KeptFrom: b.KeptFrom, Refill: b.Refill, Arrivals: b.Arrivals, Complete: b.Complete, Breaks: b.Breaks, Carrying: b.Carrying}
+	*b = Backfill{Fence: max(b.Fence, r.Defs.Fence()), KeptFrom: b.KeptFrom, Refill: b.Refill, Arrivals: b.Arrivals, Complete: b.Complete, Breaks: b.Breaks, Carrying: b.Carrying, Undone: b.Undone}
 	if !r.Defs.DescendsFrom(b.Complete.LossIn) { // these have recorded it again
 		b.Complete.LossIn = r.Defs.Version
 	}

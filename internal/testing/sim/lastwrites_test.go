@@ -309,9 +309,32 @@ func TestLastWritesKeepAnUndoneFieldIfTheirLogHasLostItsEnd(t *testing.T) {
 	}
 }
 
-// The control shard is apart, since the field would stay declared if that resumed on the same disk.
-func TestKnownBugLastWritesLoseAnUndoneFieldIfTheirOwnDiskResumesTheShard(t *testing.T) {
+func TestStoredEventsHaveAnUndoneFieldOnceItIsDeclaredAgain(t *testing.T) {
 	t.Parallel()
+	for _, way := range []string{"whole log", "lost end", "lost end and a restart"} {
+		for _, declared := range [][]string{{"lost"}, {"other", "lost"}} {
+			t.Run(fmt.Sprint(way, declared), func(t *testing.T) {
+				t.Parallel()
+				h := resumeFromDiskWithUndoneField(t, way)
+				h.declareLabels(declared[0])
+				if got := h.labels()["0"]; declared[0] != "lost" && got != "" {
+					t.Errorf("before its field is declared, the event has the labels %q", got)
+				}
+				h.declareLabels(declared...)
+				for _, m := range h.machines {
+					m.kill()
+				}
+				if h.bringAllBack(); h.labels()["0"] != "lost=lost " {
+					t.Errorf("the events have the labels %q", h.labels())
+				}
+			})
+		}
+	}
+}
+
+// The control shard is apart, since the field would stay declared if that resumed on the same disk.
+func resumeFromDiskWithUndoneField(t *testing.T, way string) *twoHistories {
+	t.Helper()
 	w := settledWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 6, Shards: 1, Risks: true})
 	w.operator.moveControl(4, 5, 6)
 	h, survivor, behind := &twoHistories{world: w, t: t, first: w.newestMap().Features}, w.machines[0], w.machines[5]
@@ -326,9 +349,17 @@ func TestKnownBugLastWritesLoseAnUndoneFieldIfTheirOwnDiskResumesTheShard(t *tes
 		m.kill()
 	}
 	undo()
-	survivor.takeLogOf(t, before)
+	if way != "whole log" {
+		survivor.takeLogOf(t, before)
+	}
 	w.operator.resumeFrom(behind, w.machines[3:5]...)
 	survivor.start()
+	if way == "lost end and a restart" {
+		survivor.receiveMap(w.newestMap())
+		w.Run(3 * time.Second)
+		survivor.kill()
+		survivor.start()
+	}
 	w.operator.accept(survivor, w.machines[1:3]...)
 	if m := w.newestMap(); len(m.Features.Fields) != len(h.first.Fields) || !m.HasOpenLoss() {
 		t.Fatalf("the field wasn't undone, or no loss is flagged: %s", m.Encode())
@@ -336,15 +367,7 @@ func TestKnownBugLastWritesLoseAnUndoneFieldIfTheirOwnDiskResumesTheShard(t *tes
 	w.mustAwait("the backfill", w.resharded)
 	w.bringAllBack()
 	w.awaitHandBacks()
-	h.declareLabels("lost")
-	var lost error
-	switch got, isBack := h.labels()["0"]; {
-	case !isBack:
-		t.Fatal("the event is gone")
-	case got != "lost=lost ":
-		lost = fmt.Errorf("the event has the labels %q", got)
-	}
-	knownbug.Shows(t, "the disk that resumes a shard logs its last writes without an undone field", lost, `has the labels ""`)
+	return h
 }
 
 // takeLogOf replaces the first shard's folder by that of another disk.

@@ -1,0 +1,47 @@
+package rollout
+
+import (
+	"encoding/json"
+	"slices"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/version"
+)
+
+// An accepted risk can undo the declaration of fields that stored events have. Before a leader logs the definitions that lack them,
+// it logs their names. The events then have those fields again once they are declared again (feature.Heritage).
+
+// logUndone reports whether the log has yet to get some such names.
+func (r *Rollout) logUndone(m *cluster.Map) (lacking bool) {
+	if r.Defs == nil || m.Active < version.Fourth {
+		return false
+	}
+	for _, undone := range abandonedNames(m.LatestFeatures(), r.Defs, r.Node.UndoneDefinitions()) {
+		if !undone.IsIn(r.backfill.Undone) {
+			text, _ := json.Marshal(undone) // strings and numbers always encode
+			r.leader.ProposeInTurn(append(r.stepEntry(undoneStep), text...))
+			return true
+		}
+	}
+	return false
+}
+
+// abandonedNames takes the definitions of the map, of the log, and those that the node's map has lost.
+// A log that has lost its end lacks the last of them, though the node's unlogged writes may have their fields.
+func abandonedNames(defs, logged, lost *feature.Set) (names []feature.Undone) {
+	if defs.Skipped(logged.Version) != nil {
+		names = append(names, logged.UndoneAfter(0))
+	}
+	if lost != nil && lost.Version > logged.Version && lost.DescendsFrom(logged.Version) && defs.Skipped(lost.Version) != nil {
+		names = append(names, lost.UndoneAfter(logged.Version))
+	}
+	return names
+}
+
+func (b *Backfill) keepUndone(text []byte) {
+	var undone feature.Undone
+	if json.Unmarshal(text, &undone) == nil && !undone.IsIn(b.Undone) {
+		b.Undone = append(slices.Clip(b.Undone), undone) // readers have the list
+	}
+}
