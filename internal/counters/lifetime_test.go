@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/counters/carry"
@@ -120,7 +121,7 @@ func (l *life) carryUpTo(through uint64) (carried bool) {
 	snapshot := l.Snapshot()
 	defer snapshot.Release()
 	snapshot.Pace = func() error { return nil } // this is the loop
-	stretch := carry.New(snapshot, 0)
+	stretch := carry.New(snapshot, 0, l.log.search)
 	must.Succeed(l.t, l.log.Scan(l.carried+1, through, func(index uint64, rows []byte) error {
 		return event.EachRow(rows, func(row *event.Row) error {
 			stretch.Add(index, row, 0)
@@ -297,7 +298,9 @@ func (l *life) live(seed uint64) {
 		if l.late && len(l.everCarried) > 0 && l.random.IntN(3) == 0 {
 			l.apply(&frame{Rows: l.everCarried[l.random.IntN(len(l.everCarried))]})
 		}
-		l.pass()
+		if l.pass(); l.foreign { // rows leave RAM by the host's clock, and must do so before they leave the log
+			l.sim.RunUntil(func() bool { return false }, 8*time.Second)
+		}
 		switch l.random.IntN(12) {
 		case 0, 1:
 			l.cutPower()
@@ -354,9 +357,6 @@ func TestABoundOutlastsAnUpgradeAndTheCopiesOfOtherRegions(t *testing.T) {
 		l := newLife(t, seed)
 		if l.late, l.foreign = true, seed%7 >= 2; !l.foreign {
 			l.active = version.Third
-		}
-		if seed%4 == 1 { // many ties would meet TestKnownBugTwoAmountsThatEqualACorrectedMaximumBothExpire
-			l.amount = func() int64 { return l.random.Int64N(1_000_000) }
 		}
 		l.live(seed)
 		l.checkIdleLog()
@@ -539,7 +539,7 @@ func TestACorrectionBeforeTheEndOfAnUpgradeKeepsItsFlag(t *testing.T) {
 	}
 }
 
-func TestKnownBugTwoAmountsThatEqualACorrectedMaximumBothExpire(t *testing.T) {
+func TestOneOfTheAmountsThatEqualACorrectedMaximumIsCarried(t *testing.T) {
 	l := newLife(t, 0)
 	mistake := auth{id: 1, device: 1, time: start, amount: 900}
 	l.record(mistake, auth{id: 2, device: 1, time: start - 1})
@@ -551,5 +551,7 @@ func TestKnownBugTwoAmountsThatEqualACorrectedMaximumBothExpire(t *testing.T) {
 	l.record(auth{id: 5, device: 1, time: l.now + 1}, auth{id: 6, device: 1, time: l.now + 2})
 	l.examine()
 	l.age()
-	knownbug.Shows(t, "amounts that equal a corrected maximum", l.firstComplaint(l.examine), "Feature:largest .* Stored:900 Recounted:9 ")
+	if l.examine(); l.rowsInLog() > 20 {
+		t.Errorf("an idle log keeps %d rows", l.rowsInLog())
+	}
 }

@@ -21,6 +21,7 @@ func (j *judge) noteBounds(copies []keyedCopy) {
 			j.eachEvent(f, copies, func(ranked []rankedCopy, _ feature.Extent) {
 				bound := slices.IndexFunc(ranked, func(c rankedCopy) bool { return c.bounds })
 				corrected = corrected || bound > 0 && ranked[bound].Exceeds(f, &ranked[0].Change)
+				j.noteTies(f, ranked)
 				for _, c := range ranked[1:] {
 					j.rows[c.row].firm = j.rows[c.row].firm && c.claim.SameValue(&ranked[0].claim)
 				}

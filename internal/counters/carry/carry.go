@@ -13,6 +13,7 @@ import (
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/counters/tiers"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
@@ -33,7 +34,8 @@ const (
 type Stretch struct {
 	*counters.Snapshot
 	shard   routing.ShardID
-	first   uint64 // of the entries that have rows
+	search  runs.Search // in its log
+	first   uint64      // of the entries that have rows
 	through uint64
 	rows    []Row
 	copies  []keyedCopy
@@ -106,8 +108,8 @@ type keyedCopy struct {
 }
 
 // New returns an empty stretch of a shard's log.
-func New(snapshot *counters.Snapshot, shard routing.ShardID) *Stretch {
-	s := &Stretch{Snapshot: snapshot, shard: shard}
+func New(snapshot *counters.Snapshot, shard routing.ShardID, search runs.Search) *Stretch {
+	s := &Stretch{Snapshot: snapshot, shard: shard, search: search}
 	if snapshot.Rules.Defs.RevisionField() != nil {
 		s.lowest = map[event.Hash]int64{}
 	}
@@ -156,7 +158,7 @@ func (s *Stretch) Needed() ([]Row, error) {
 	if err != nil {
 		return nil, err
 	}
-	slices.SortFunc(s.copies, func(a, b keyedCopy) int { return cmp.Or(a.Key.Compare(b.Key), a.id.Compare(b.id)) })
+	s.sortByKey()
 	j := judge{Stretch: s, named: named, records: s.Runs.Exact().NewReader(s.Rules, s.Horizon)}
 	for rest, keys := s.copies, 0; len(rest) > 0; keys++ {
 		onKey := leading(rest, func(c *keyedCopy) event.Hash { return c.Key })
@@ -169,9 +171,14 @@ func (s *Stretch) Needed() ([]Row, error) {
 			}
 		}
 	}
-	needed := slices.DeleteFunc(s.rows, func(r Row) bool { return r.Groups == 0 })
+	tied, err := j.tiedRows()
+	needed := append(slices.DeleteFunc(s.rows, func(r Row) bool { return r.Groups == 0 }), tied...)
 	slices.SortStableFunc(needed, func(a, b Row) int { return a.id.Compare(b.id) })
-	return needed, nil
+	return needed, err
+}
+
+func (s *Stretch) sortByKey() {
+	slices.SortFunc(s.copies, func(a, b keyedCopy) int { return cmp.Or(a.Key.Compare(b.Key), a.id.Compare(b.id)) })
 }
 
 // leading returns the first of some sorted copies, and those that have the same hash.

@@ -22,7 +22,8 @@ type judge struct {
 	editor     record.Editor
 	ranked     []rankedCopy // scratch
 	candidates []candidate  // likewise
-	needsMore  bool         // than it did when this was last cleared
+	ties       []tie
+	needsMore  bool // than it did when this was last cleared
 }
 
 type rankedCopy struct {

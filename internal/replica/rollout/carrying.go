@@ -101,7 +101,7 @@ func (r *Rollout) startCarriage(p *carrier, next *carriage) {
 	next.mostBytes = min(snapshot.Memory/2, int64(r.window())*4) // few of those bytes are rows that are offered
 	open.Jobs.Run(host.Batch, func() error {
 		defer snapshot.Release()
-		return next.gather(&open.Reader, carry.New(snapshot, r.Shard), r.Shard)
+		return next.gather(&open.Reader, carry.New(snapshot, r.Shard, open.Search), r.Shard)
 	}, func(err error) {
 		if next.held {
 			p.heldIn = next.form.active
