@@ -463,6 +463,16 @@ func TestKnownBugALastSeenLacksItsThirdEventAfterTwoCorrections(t *testing.T) {
 	knownbug.Shows(t, "a last_seen lacks its third event", l.firstComplaint(l.examine), "feature 1 of slot 0 is")
 }
 
+func TestADormantKeyKeepsFewRows(t *testing.T) {
+	l := newLife(t, 0)
+	for id := range 1000 {
+		l.record(auth{id: id, device: 1, time: start - int64(id)*feature.Minute, amount: int64(id)})
+	}
+	if l.age(); l.rowsInLog() > 20 {
+		t.Errorf("an idle log keeps %d rows", l.rowsInLog())
+	}
+}
+
 // twoRegions returns one region that has carried a mistaken maximum and forgotten its runner-up, and one that has only the right copy.
 func twoRegions(t *testing.T, active version.Cluster) (mistaken, other *life) {
 	mistaken, other = newLife(t, 0), newLife(t, 0)
