@@ -90,13 +90,13 @@ func (j *judge) judgeFeature(f *feature.Feature, copies []keyedCopy) {
 	slices.SortStableFunc(j.candidates, func(a, b candidate) int {
 		return cmp.Or(record.Order(f, a.entry, b.entry), compareBools(b.bounds, a.bounds))
 	})
-	for _, c := range j.candidates {
+	for i, c := range j.candidates {
 		if j.isOutdone(f, c.keyedCopy) {
 			return
 		} else if !c.loggedAgain {
 			j.need(c.keyedCopy)
 		}
-		if f.Kind != feature.LastSeen && (f.Carried == nil || c.willBound) {
+		if (f.Kind != feature.LastSeen || i > 0) && (f.Carried == nil || c.willBound) {
 			return
 		}
 	}
@@ -212,7 +212,7 @@ func (j *judge) isOutdone(f *feature.Feature, c *keyedCopy) bool {
 	switch {
 	case f.Kind == feature.LastSeen:
 		// A copy can move the last event back by an id memory. And the reply to it needs the one before, while it can be sent again.
-		return order(all, 0) < 0 && all[0].Value-entry.Value > f.IDMemory &&
+		return order(all, 1) < 0 || order(all, 0) < 0 && all[0].Value-entry.Value > f.IDMemory &&
 			(!f.ExcludeCurrent || all[0].Value < j.Horizon-j.Rules.Defs.Reach())
 	case f.Carried == nil:
 		return order(all, 0) < 0
