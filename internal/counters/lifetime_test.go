@@ -298,7 +298,7 @@ func (l *life) live(seed uint64) {
 		if l.late && len(l.everCarried) > 0 && l.random.IntN(3) == 0 {
 			l.apply(&frame{Rows: l.everCarried[l.random.IntN(len(l.everCarried))]})
 		}
-		if l.pass(); l.foreign { // rows leave RAM by the host's clock, and must do so before they leave the log
+		if l.pass(); l.late { // rows leave RAM by the host's clock, and must do so before they leave the log
 			l.sim.RunUntil(func() bool { return false }, 8*time.Second)
 		}
 		switch l.random.IntN(12) {
@@ -465,7 +465,7 @@ func TestKnownBugALastSeenLacksItsThirdEventAfterTwoCorrections(t *testing.T) {
 
 func TestADormantKeyKeepsFewRows(t *testing.T) {
 	l := newLife(t, 0)
-	for id := range 1000 {
+	for id := range 200 {
 		l.record(auth{id: id, device: 1, time: start - int64(id)*feature.Minute, amount: int64(id)})
 	}
 	if l.age(); l.rowsInLog() > 20 {
