@@ -62,10 +62,21 @@ Now that holds only for a loser that has been carried, was once the winner, or p
 
 ## Left
 
-- **Ties with a corrected bound.** An amount that equals the bound is let go if the record has two such amounts, since one is normally the carried row. If that row has been corrected, two new ones each let the other go.
-  The record can't show this. Carrying all ties would keep a row for each stretch of every subscription. The value stays right until a rebuild, and is flagged after it.
-  The test meets this in seed 4000469, the only failure in a search of up to 700 fresh seeds, of which a quarter have only the amounts 0 to 2.
-- **A `last_seen` keeps one runner-up.** Two corrections can uncover a third event that has expired.
+- **A `last_seen` keeps one runner-up.** Two corrections can uncover a third event that has expired. See [below](#the-third-event-of-a-last_seen).
 - A key with one event is flagged by a correction too, since the log doesn't say that nothing was forgotten.
 - A replica that counts a late copy in the seconds in which its log drops the winner may disagree with its own runs, until the key is loaded again or a peer's rescue arrives.
-- Until `upgrade finish`, a correction is carried as in 0.6, which ends its flag. A maximum that 0.6 has corrected can't be recognized.
+- A maximum that 0.6 has corrected can't be recognized.
+
+Two more were left at first, and have been fixed since: [ties with a corrected bound](bugs/0.6-ties-with-a-corrected-bound-expire.md), and [corrections from another region, or before `upgrade finish`](bugs/0.6-last-1-returning-region-lifts-a-corrected-maximums-flag.md).
+
+## The third event of a `last_seen`
+
+No bounded number of rows gives the right value. If a key keeps its last k events, an import can move those k back past the next.
+
+| option | outcome |
+| --- | --- |
+| Keep every event within an id memory of the last | Built, and reverted in the commit "Revert the keeping of every event near a last_seen". The known bug's test no longer showed it. But a dormant key with 1,000 events in its last day had 2,000 rows in an idle log, against under 20. A key that lives less than a day, as many devices and addresses do, would keep all its events, and log them again daily |
+| Keep the third event under an id of its own | Not built. No copy could move it, so the value would be too late instead, and importing the whole history would no longer mend it |
+| Flag it, by a twin that counts the runner-up | Not built, and the one left to try. A stored group has no place for a twin, and lifetime groups can't regroup, so it would help only new features. A row's prefix also holds for its whole group, so a `last_seen` would need a group apart from any `max` |
+
+`counters.ADormantKeyKeepsFewRows` holds on to what the first would cost.

@@ -1,15 +1,48 @@
-# A returning region's carried copy makes a lifetime `max` `ok` and too low
+# A returning region's carried copy made a lifetime `max` `ok` and too low
 
-**Open.** Found by the second reader of a changed oracle, on real processes, in four runs. The controls passed. Release 0.6 wasn't tried.
+**Found by** the second reader of a changed oracle, on real processes, in four runs. The controls passed. Release 0.6 wasn't tried. This is fixed for rows that cluster version 4 carries.
 
-**How it shows.** London stores a payment of 446 after its last backup, and is lost. Dublin is promoted, and gets a differing copy of it with 906, and another payment of 690.
-Six days later, with a longest window of a day, London returns and Dublin restores its backup. London's copy wins, and Dublin's maximum is `ok` at 446. It should be 690, or `correcting`. The audit passes.
+**How it showed.** London stores a payment of 446 after its last backup, and is lost. Dublin is promoted, and gets a differing copy of it with 906, and another payment of 690.
+Six days later, with a longest window of a day, London returns and Dublin restores its backup. London's copy wins, and Dublin's maximum was `ok` at 446. It should be 690, or `correcting`. The audit passed.
 
-**Cause.** Dublin carries 906 and forgets 690. Only the feature's hidden twin remembers that bound, and it ranks an id's carried copies as usual. So the flag lasts only if the winner is logged as `velocity:kept:`.
-London never saw the loser, and logs its winner as `velocity:carried:`. In Dublin that displaces 906 in the twin too. A cluster that hasn't finished its upgrade carries its own corrections in the same way, with the same result.
+**Cause.** Dublin carries 906 and forgets 690. Only the feature's hidden twin remembers that bound, and it ranked an id's carried copies as usual. So the flag lasted only if the winner was logged as `velocity:kept:`.
+London never saw the loser, and logged its winner as `velocity:carried:`. In Dublin that displaced 906 in the twin too. A cluster that hadn't finished its upgrade carried its own corrections in the same way, with the same result.
 
-**A wrong guess.** Seed 300759 of `backup.APairOfRegionsHasEveryEventOfALifetimeSinceItsSince` shows the second form. We took it for a mistake of the oracle, and excused it. That excuse is gone, and the seed fails again.
+**A wrong guess.** Seed 300759 of `backup.APairOfRegionsHasEveryEventOfALifetimeSinceItsSince` shows the second form. We first took it for a mistake of the oracle, and excused it.
 
-**What to try.** No fix has been tried. Let the twin count every carried copy, without ranking those of one id, and have the judge keep the most extreme. Or let a restore log a carried copy as `velocity:kept:` if the cluster has a more extreme one of its id.
+**Fix.** A row that is carried as a winner gets the prefix `velocity:bound:`. In the twin it outranks the other prefix, and of two such copies the more extreme counts. So no copy from anywhere can lower it.
+Before `upgrade finish`, a shard that meets a correction stops carrying until the upgrade ends, and rescues no such row meanwhile.
 
-**Test.** `counters.KnownBugAnotherRegionsCarriedCopyLiftsACorrectedMaximumsFlag`.
+| passed over | why |
+| --- | --- |
+| The twin ranks no carried copies | Release 0.6 carries a tip beside its payment after any backfill or move. Each such key would be flagged for good, also in a restored backup. And stored runs would no longer match their log |
+| A restore logs the winner as `velocity:kept:` | It mends only Dublin. London has the winner first, and takes Dublin's word that it lacks nothing |
+| The bound is a row with an id of its own | It doubles the rows of every `max` and `min` |
+| Log `velocity:kept:` before the upgrade is finished | An import of 0.6 would take that id for another event, and count the mistaken amount |
+
+**What the first version got wrong.** It made every winner firm.
+
+- A shard that has given a key away goes on carrying its rows, and misses their corrections. When the key returned, its firm loser flagged a value that had been right. `sim.ALifetimesCorrectionHoldsWhenItsKeyReturns` found that.
+- By reading, a tip can win in a feature whose filter leaves out its payment. A restore then counts that row in a feature without the filter, where it loses.
+
+Both keep the old prefix.
+
+**Cost.** A standby that carries a mistaken amount before it has the correction now flags the key in the active region too. A log doesn't expire between a correction's turn and `upgrade finish`.
+Describing a row takes one more test of a mask.
+
+## Left
+
+A bound with the old prefix can still be displaced by another region's carried copy. That is so for amounts that were carried before `upgrade finish`, and for the two cases above.
+
+No reading of 0.6's rows can mend that. Take two logs:
+
+1. A payment of 446 and its tip to 906, which 0.6 carried together after a backfill. The maximum is 446.
+2. A copy of 906 that one region carried, and the payment of 446 that the other did. The maximum is a forgotten 690.
+
+Both hold the same two rows, and a restore or an import may bring them in any order. A rule that flags the second flags the first, for good, and the first is plain use.
+
+**Tests.** `counters.AnotherRegionsCarriedCopyLeavesACorrectedMaximumFlagged`, `counters.ACorrectionBeforeTheEndOfAnUpgradeKeepsItsFlag`, `counters.ATipThatOnlyAFilterMakesTheWinnerIsNoFirmBound` and the seeded `counters.ABoundOutlastsAnUpgradeAndTheCopiesOfOtherRegions`.
+`counters.KnownBugARegionsCopyLiftsTheFlagOfAMaximumThatWasCarriedBeforeTheUpgrade` shows what is left.
+
+**A mistake of the test.** Three seeds failed an audit of the resident records. Days passed for their events, and almost no time for the host. So the id index still had a row in RAM that the log had lost, and took its return for a retry.
+Real rows leave RAM after 15 s. The tests with late copies now let the host's clock run too.

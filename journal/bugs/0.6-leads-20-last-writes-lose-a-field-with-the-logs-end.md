@@ -20,11 +20,23 @@ The control shard's kept log also has the name, but only nodes with a control se
 
 **Cost.** One small file, from cluster version 4. It also narrows the limit of a field whose name is lost: the map must be lost too.
 
-**Left.** If the risk is accepted on the very disk that lost its end, its replica leads and logs the writes as they are. `sim.KnownBugLastWritesLoseAnUndoneFieldIfTheirOwnDiskResumesTheShard` shows it. Staging it taught two things:
+**A second way.** If the risk was accepted on the very disk that lost its end, its replica led, and logged the writes as they were. Staging that taught two things:
 
 - The control shard must resume on another disk, which lacks the declaration. With three nodes the field stayed declared, and the events kept it, even when the control shard's log had lost its end too.
-- The lost end isn't needed. With a whole log the events lost the field as well, as all stored events do when a risk undoes it. Only a kept log is read by its own definitions, and the log that a shard resumes from isn't kept.
+- The lost end isn't needed. With a whole log the events lost the field as well, as all stored events did when a risk undid it. Only a kept log was read by its own definitions, and the log that a shard resumes from isn't kept.
 
-Values are flagged until the loss is accepted. A fix would hand these writes back by the file `undone`. It wasn't tried.
+So the fix is for all stored events. The rows still have the field, and only its name is gone. Before a leader logs definitions that abandon its log's, it now logs the abandoned names, and any later ones from its node's `undone`.
+Readers renumber such rows by name, so the events have the field once it is declared again, under any number. A renumbered row takes the last shared version, or a second shard would renumber it again.
 
-**Tests.** `sim.LastWritesKeepAnUndoneFieldIfTheirLogHasLostItsEnd` and `sim.ALogWithoutASoundEntryKeepsAnUndoneFieldThatItsMapNames`.
+| passed over | why |
+| --- | --- |
+| Hand the rows back, as from a kept log | The log is in service, so they would first be copied out, and there may be hours of them. Each would then be logged twice |
+| Have the map declare the lost names at once | It spends field numbers that nobody may want, and adds a backfill to every such recovery |
+| Keep the names in the map | It changes the request and the definitions. And rows of an abandoned version lie only where they were logged |
+| Log the node's undone definitions themselves | They would vouch for backfills that the log has lost |
+
+That costs one list of names in the shard's state for each such risk, from cluster version 4.
+
+**Left.** By reading, a backup or a standby that read those events before the field was declared again keeps them without it. Their values are flagged until the loss is accepted. Nothing is regained before `upgrade finish`.
+
+**Tests.** `sim.StoredEventsHaveAnUndoneFieldOnceItIsDeclaredAgain`, `sim.LastWritesKeepAnUndoneFieldIfTheirLogHasLostItsEnd` and `sim.ALogWithoutASoundEntryKeepsAnUndoneFieldThatItsMapNames`.
