@@ -210,16 +210,20 @@ func (s *site) carry() {
 		if e := decoded(log[n%len(log)]); groups != 0 {
 			e.Version = defs.Version
 			asGuest := s.Map.Coverage.Standby != nil && s.Map.Active <= version.Third
-			prefix := event.CarriedPrefix
-			if n >= len(log) {
-				prefix = event.KeptPrefix
-			} else if e.CarriedAs() == event.BoundPrefix || !e.Bounds() && !loses[n] && s.Map.Active > version.Third {
-				prefix = event.BoundPrefix
-			}
+			prefix := s.prefixFor(e, n >= len(log), loses[n%len(log)])
 			s.Append(historytest.Entry{Event: e.AppendCarried(nil, defs.Needs(groups), prefix), Guest: asGuest, Groups: groups})
 		}
 	}
 	s.CarriedUntil = until
+}
+
+func (s *site) prefixFor(e *event.Event, corrects, loses bool) string {
+	if corrects {
+		return event.KeptPrefix
+	} else if e.CarriedAs() == event.BoundPrefix || !e.Bounds() && !loses && s.Map.Active > version.Third {
+		return event.BoundPrefix
+	}
+	return event.CarriedPrefix
 }
 
 // expire lets entries go by their log times, and prunes those of a lean log.
