@@ -54,7 +54,7 @@ func (*Host) Go(_ host.Priority, f func()) { go f() }
 // Pace implements host.Host. It costs one system call, which returns at once unless another thread wants the core.
 func (*Host) Pace(p host.Priority) {
 	if p != host.Urgent {
-		thread.JobAwaitsCollection()
+		thread.AwaitCollection()
 		thread.Yield()
 	}
 }
