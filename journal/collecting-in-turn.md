@@ -13,6 +13,7 @@ With a node dead, each collection on a survivor made a second with a p99 of 40 m
 | **Turns by the wall clock, numbered so that nodes which share a shard differ** | Every node works the numbers out from the map, greedily. Three nodes have three, and 100 with 100 random shards have at most eight |
 
 A turn is 200 ms, and a collection starts in its first 40. So clocks may differ by about 100 ms. A node whose clock or map is further off only risks halting together with a peer, as any node did before.
+While its heap has room, a node lets whole rounds pass, so that three nodes are 1.4 s apart. Nodes that started together are due together, and three halts in one second would slow three times as many of its calls.
 A node that has filled its heap to the bound waits for no turn. Collections that come under 3 s apart are still Go's own, and take no turns.
 
 ## Putting it off
@@ -26,3 +27,39 @@ Go collects every two minutes unless its percentage is off, so that is off meanw
 - **No early collections,** to have the whole room free when a node dies. A gateway's callers feel its halt even with a spare, and the room is a quarter of the most on a large node.
 - **A trap.** Go keeps as large a share of the next goal as was used of the last one. With the percentage off the goal is the limit, so Go would give most of the room back, and requests would fault it in again. So the percentage is set to fit just before the collection. That was found by reading.
 - **A quiet node** still collects every two minutes, and so gives memory back.
+
+## Go came first when memory was short
+
+Three nodes of six cores and 2 GiB took the peak from 1,000 TLS callers, with 5 million cards and their files in RAM. The leader was killed after 10 s. This was one run, with the timeline on.
+
+The survivors' tables then grew, and Go's limit fell with them. But a node worked out when its collection was due only at the start of each cycle. So from the 27th second on Go came first, with no halt.
+
+| collection | marking | what callers saw |
+| --- | --- | --- |
+| the node's own, with a halt | 11 to 18 ms | one second with a p99 of up to 70 ms |
+| Go's, beside requests | 58 to 157 ms | refusals for up to five seconds each; 7% of the run's calls |
+
+The release has the same mistake, by reading. A node now compares its garbage with the limit at each look.
+
+## What a halt costs
+
+In another run, nodes of 8 GiB were made to collect once a second, and four ways took turns. The leader was killed after 12 s of that. `TRIAL` has the trial. Each figure is the p99 in ms of one such second.
+
+| way | with three nodes | with one dead |
+| --- | --- | --- |
+| **one node at a time** | 2.9, 3.8, 4.5 | 12 to 41; median 22 |
+| two nodes at once | 34, 36, 36 | 21 to 68; median 46 |
+| one, whose halted goroutines keep their slots, so that only six threads mark | 5.6, 14, 29 | 19 to 35; median 27 |
+| the same, and its jobs wait 100 ms more | 1.9, 2.5, 3.8 | 18 to 34; median 23 |
+
+No call was refused. The last way has too few samples with three nodes to count as a gain.
+
+**Wrong guess.** That two survivors should collect together, since either one's halt stops the shard anyway, and so there would be half as many stalls. Each stall was twice as bad.
+
+**Wrong guess.** That 13 marking threads on six cores make the marking slow. With six it took as long. A CPU profile of 30 collections had 35 ms of marking in each, of which 8 went to stacks, for about 200,000 objects. No holder had a tenth of those.
+
+## What stands in the way with little memory
+
+With a node dead, a survivor's workers and front threads are each about 60% busy. A timeline showed a halt of 15 ms, then 45 ms until the workers had caught up, and 100 more until the front threads had.
+A node of 2 GiB has about 250 MB of room beside its rows, and makes 28 MB of garbage a second. So each survivor halts every 7 to 15 s, and by arithmetic 1 to 3% of calls are late.
+A p99 of 3 ms needs about a fifth of that garbage. [What is left](less-garbage.md#a-second-pass) is spread over a dozen sources.

@@ -27,7 +27,7 @@ The last change gains only about 10 bytes, of the 25 to 30 that values took. Sta
 Protocol Buffers copies each entry out of its message. A follower now takes that field out itself, and copies it into a reused buffer.
 The Raft group owns the buffer. It reuses one if the machine has released it, it has left the tail, and it was never sent. A replica releases an entry only if it held all its frames already.
 
-**The leader's copy stays,** at about 140 bytes. Raft's library clones each proposal, and other threads encode the clone for an unknown time.
+**The leader's copy stayed** until [a second pass](#a-second-pass), at about 140 bytes. Raft's library clones each proposal, and other threads encode the clone for an unknown time.
 Proposing an empty entry and filling it afterwards would avoid the clone, but the library's flow control counts the bytes at once. That wasn't tried.
 
 **Cost.** Buffers have sizes that are powers of two. An entry that the counters keep, as in a catch-up, may so take up to twice its size.
@@ -75,3 +75,25 @@ The rows have no pointers, so what a collection follows is probably those same o
 
 **A node with free memory may collect as often as before.** Its room is sized for 40 s of garbage, so less garbage gives it a smaller room.
 Only a node whose bound limits the room, or whose first room was larger, collects more seldom. A longer time would now cost no more memory than before, and wasn't tried.
+
+## A second pass
+
+With 1,000 TLS callers at the peak, frames have about 11 rows. An allocation profile of 24 s there gave a follower's bytes for each event. It is sampled, and the leader's entries were already reused.
+
+| source | bytes | now |
+| --- | --- | --- |
+| the leader's copy of each entry | about 145, in a run at a fifth of that rate | reused; see below |
+| the tracker's frames | 14 | reused once no queue and no answer has them |
+| chunks of queues, which come and go in bursts | 13 | a queue keeps 16 spare chunks and an eighth more, in place of one |
+| lists of verdicts | 10 | the workers' pool lends them until the command is complete |
+| the recompute's list of frames, as it grew | 8 | sized at once |
+| slices that were cut at the front and grew at the back | 7 | queues |
+| Go's TLS, which allocates 24 bytes in each read | 24 | left. Avoiding it needs the library's private fields, or a parser of its records |
+| commands, batches and held writes | 40 | left. Each has five or more holders on three kinds of thread |
+| retries' chains and changes | 22 | left |
+| all else | 63 | left |
+
+**The leader's copy.** The leader proposes a hollow entry, and puts the data into the library's clone before anything reads it. The library then counts no bytes for it in a member's flow control.
+So the leader counts those, and lets the library clone again while they pass a quarter of what a member may have unanswered. A message now says when it has been encoded, so an entry that was sent can be reused too.
+
+The leader made 464 bytes an event against its followers' 320 before that, at 31,000 events/s. Afterwards it made 219 against 201 and 236, at the peak.

@@ -16,6 +16,8 @@ const (
 	lookEvery, mostPerLook = 250 * time.Millisecond, 64 << 20
 	// A collection starts in the first startWithin of a turn. The rest is for the halt, its backlog, and clocks that differ.
 	turnLength, startWithin = 200 * time.Millisecond, 40 * time.Millisecond
+	// Each halt slows the calls that come through the node. So while there is room to wait, peers keep at least this many turns apart.
+	leastApart = 6
 )
 
 // A Turn says when the process should halt for a collection. The zero one allows any time. See journal/collecting-in-turn.md.
@@ -41,13 +43,14 @@ func currentTurn() Turn {
 	return Turn{}
 }
 
-// until returns zero if a collection may start now.
-func (t Turn) until(now time.Time) time.Duration {
+// until returns zero if a collection may start now. Every node passes over so many rounds after the one before it.
+func (t Turn) until(now time.Time, skipped int) time.Duration {
 	if t.Of < 2 {
 		return 0
 	}
-	round := time.Duration(t.Of) * turnLength
-	into := (time.Duration(now.UnixNano())%round - time.Duration(t.Number)*turnLength + 2*round) % round
+	apart := time.Duration(1+skipped*t.Of) * turnLength
+	round := time.Duration(t.Of) * apart
+	into := (time.Duration(now.UnixNano())%round - time.Duration(t.Number)*apart + 2*round) % round
 	if into < startWithin {
 		return 0
 	}
@@ -125,8 +128,10 @@ func (c cycle) putOff(turn Turn, garbage, most int64, now time.Time) time.Durati
 	switch {
 	case garbage >= most:
 		return 0
-	case turn.Needed && garbage >= c.quiet && garbage < most-most/aheadShare:
+	case garbage >= most-most/aheadShare:
+		return min(turn.until(now, 0), lookEvery)
+	case turn.Needed && garbage >= c.quiet:
 		return lookEvery
 	}
-	return min(turn.until(now), lookEvery)
+	return min(turn.until(now, 1+(leastApart-2)/max(turn.Of, 1)), lookEvery)
 }

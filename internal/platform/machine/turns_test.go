@@ -29,13 +29,29 @@ func TestReplicasNeverCollectTogetherAndKeepToTheirBound(t *testing.T) {
 		var starts []time.Time
 		for number := range 3 {
 			at, garbage := collectsAt(c, Turn{Number: number, Of: 3, Needed: needed}, most, perSecond, due)
-			if starts = append(starts, at); garbage > most || needed && garbage < most-most/aheadShare || !needed && at.Sub(due) > time.Second {
+			if starts = append(starts, at); garbage > most || needed && garbage < most-most/aheadShare || !needed && at.Sub(due) > 5*time.Second {
 				t.Fatalf("needed: %v; it waited %v, for %d MiB of %d", needed, at.Sub(due), garbage>>20, most>>20)
 			}
 		}
 		slices.SortFunc(starts, time.Time.Compare)
-		if gap := min(starts[1].Sub(starts[0]), starts[2].Sub(starts[1])); gap < turnLength-startWithin {
+		least := turnLength - startWithin
+		if !needed && most > c.spare {
+			least = time.Second
+		}
+		if gap := min(starts[1].Sub(starts[0]), starts[2].Sub(starts[1])); gap < least {
 			t.Fatalf("two collections are %v apart", gap)
+		}
+	}
+}
+
+func TestANodeThatHasRoomToWaitStillKeepsToItsOwnTurns(t *testing.T) {
+	c := cycle{spare: 1 << 30}
+	for of := 2; of < 12; of++ {
+		for number := range of {
+			turn := Turn{Number: number, Of: of}
+			if at, _ := collectsAt(c, turn, 4<<30, 0, time.Unix(1_800_000_001, 0)); turn.until(at, 0) != 0 {
+				t.Errorf("%+v collects in another's turn", turn)
+			}
 		}
 	}
 }
