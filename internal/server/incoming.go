@@ -111,6 +111,8 @@ func (in *incoming) serveCaller(conn *link.Conn, c *connection, caller security.
 	case !guard.granted.Role.Includes(security.Client): // it came only for the map
 		conn.Close()
 		return nil
+	default:
+		c.socket.WaitIn(s.loopLine)
 	}
 	return conn.ServeOn(thread, func(send func([]byte)) link.Handler {
 		guard.Handler = begin(send)

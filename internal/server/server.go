@@ -29,6 +29,7 @@ import (
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/storage/witness"
 	"example.com/velocity/internal/transport/security"
+	"example.com/velocity/internal/transport/stream"
 )
 
 const (
@@ -90,6 +91,7 @@ type server struct {
 	peers     *peers
 	addresses *addresses
 	loop      *realhost.Loop
+	loopLine  *stream.Line                // in which its replies to coordinators wait
 	desks     map[host.Rounds]*relay.Desk // by front thread
 	witness   *witness.Witness
 	node      *node.Node // the loop's
@@ -166,6 +168,8 @@ func (s *server) run(ctx context.Context) error {
 		return err
 	}
 	defer s.loop.Close()
+	s.loopLine = stream.NewLine(s.loop)
+	defer s.loopLine.Close()
 	if s.fronts, err = realhost.StartFronts(); err != nil {
 		return err
 	}

@@ -18,7 +18,7 @@ const (
 // A Line spreads the writes of a thread's streams over several rounds. One sync ends dozens of calls, each reply is a system call,
 // and a read that came meanwhile would otherwise wait for them all. See journal/reads-among-writes.md.
 //
-// Those system calls are half of a front thread's work, so any thread that has nothing to do but poll makes some. See journal/shared-writes.md.
+// Those system calls are half of a front thread's work and a third of the loop's, so any thread that has nothing to do but poll makes some. See journal/shared-writes.md.
 type Line struct {
 	waiting  fifo.Queue[*Stream]
 	packed   fifo.Queue[*Stream] // those on the shelf, in its order
