@@ -271,3 +271,18 @@ func BenchmarkSubmit(b *testing.B) {
 		})
 	}
 }
+
+func TestWritesThatComeWhileALaneWakesJoinItsBatch(t *testing.T) {
+	p, _ := barePool(t, quietLanes)
+	calls := []*coordinator.Call{newCall(p, nil), newCall(p, nil), newCall(p, nil), newCall(p, func() {}), newCall(p, func() {})}
+	calls[3].NeedsRelay = true
+	for _, call := range calls[1:] {
+		p.queue.add(call)
+	}
+	if batch := p.addLatecomers(calls[:1:1]); !slices.Equal(batch, calls[:3]) {
+		t.Errorf("the batch has %d calls, want the three before the one that needs a relay", len(batch))
+	}
+	if p.queue.len() != 2 || p.queue.alarmAt.get() == never {
+		t.Errorf("%d calls are left, with the alarm at %v", p.queue.len(), p.queue.alarmAt.get())
+	}
+}
