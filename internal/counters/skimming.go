@@ -18,9 +18,12 @@ const (
 	// One that has yet to load its regular keys has none to lose.
 	skimFrom, skimColdFrom = 10 * time.Second, time.Second
 	perResident            = 200 * time.Nanosecond
-	// It takes the rows of one step while it sorts those of another.
-	skimStep   = 32 << 20
-	mostRounds = 10
+	// It takes the rows of one step while it sorts those of another. Steps are as large as the memory allows, since each leaves
+	// a run that every later one must ask. Only those near its end may have under smallSkimStep bytes.
+	smallSkimStep = 32 << 20
+	// Up to unmergedRuns cost the steps less than a merge would.
+	unmergedRuns = 16
+	mostRounds   = 10
 	// The request path soon makes up for a lag of slightLag.
 	slightLag = 2 * time.Second
 	// A replica that has gone steadyAfter without skimming, and is level, has caught up for good.
@@ -109,9 +112,21 @@ func (k *skimmer) isUndisturbed() bool {
 // It leaves half of the budget to the writes that its replica may have to store meanwhile.
 func (k *skimmer) takesRows() bool {
 	if k.skimming {
-		return k.maySkim() && k.stream.Lag(0).Bytes < min(2*skimStep, k.gauge.budget()/2)
+		return k.maySkim() && k.stream.Lag(0).Bytes < k.mostBacklog()
 	}
 	return !k.maySkim() || k.workers.Unfinished() == 0
+}
+
+func (k *skimmer) mostBacklog() int64 {
+	return min(2*max(k.budget().step, smallSkimStep), k.gauge.budget()/2)
+}
+
+// mergeableThrough returns the last entry of the provisional runs that may be merged.
+func (k *skimmer) mergeableThrough() uint64 {
+	if k.skimming && len(k.catalog.current.Provisional()) < unmergedRuns && k.budget().step > smallSkimStep {
+		return 0
+	}
+	return k.refresher.lastMergeable()
 }
 
 // skim gives a logged batch to the stream alone, or reports false if the request path must count it. A skim begins only once
@@ -131,12 +146,21 @@ func (k *skimmer) skim(b *Batch, index uint64) bool {
 
 // wantsStep reports that the stream should take a step now.
 func (k *skimmer) wantsStep() bool {
-	return k.skimming && (k.isEnding() || !k.maySkim() || k.stream.Lag(0).Bytes >= skimStep/2)
+	if !k.skimming {
+		return false
+	}
+	// Steps grow with the skim, so a short one starts at once, and a long one leaves few runs.
+	skimmed := k.catalog.current.Since(k.from).Sizes().Disk
+	least := max(min(skimmed/2, k.mostBacklog()/2), smallSkimStep/2)
+	if k.closing { // little should be left once the regular keys have been loaded
+		least = min(least, 2*smallSkimStep)
+	}
+	return k.isEnding() || !k.maySkim() || k.stream.Lag(0).Bytes >= least
 }
 
 // noteStep is called as a step starts. Near the end of a skim, it stops the skim once a step no longer halves the backlog.
 func (k *skimmer) noteStep(backlog int64) {
-	if k.skimming && k.isEnding() && backlog < skimStep {
+	if k.skimming && k.isEnding() && backlog < smallSkimStep {
 		k.wanted, k.backlog = k.wanted && backlog < k.backlog/2, backlog
 	}
 }

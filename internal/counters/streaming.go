@@ -59,9 +59,6 @@ func (st *streamer) stepIfDue() {
 		return
 	}
 	through := st.endOfStep(wanted, next, lag)
-	if st.skimming {
-		most = min(most, skimStep)
-	}
 	step := st.stream.Next(through, most)
 	if step.Through <= position {
 		return
