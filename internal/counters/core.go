@@ -32,8 +32,8 @@ type core struct {
 	level func()
 	// recovering reports that a catch-up needs the cores.
 	recovering func() bool
-	// lastMergeable returns the last entry of the provisional runs that may be merged during a catch-up.
-	lastMergeable func() uint64
+	// mergeable returns those of some provisional runs that should be merged now, which a catch-up has a say in.
+	mergeable func(waiting runs.Set) runs.Set
 
 	applied     uint64
 	durable     uint64 // the last entry that a restart would find applied

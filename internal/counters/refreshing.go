@@ -11,7 +11,7 @@ import (
 // Loading the regular keys can take minutes, and the request path couldn't make up for that time. So a skim goes on meanwhile.
 // Records add up, so those that were loaded are then brought up to date from the newer runs alone. See journal/keeping-a-spare.md.
 
-// A refresher readies the resident records for the end of a skim, once that has reached the log. It has a pass under way at most.
+// A refresher readies the resident records for the end of a skim, once that is near the log. It has a pass under way at most.
 type refresher struct {
 	*core
 	warmer *warmer
@@ -19,7 +19,8 @@ type refresher struct {
 	// Unless a pass is under way, each resident record is the sum of the runs up to through. The pass takes them to target.
 	through, target uint64
 	busy            bool
-	passes          int // of newer runs, that have ended
+	keysOnly        bool // no member is resident
+	passes          int  // of newer runs, that have ended
 	// It gives up once the core has other rules or corrections than these.
 	rules       *record.Rules
 	corrections int
@@ -45,10 +46,12 @@ func (r *refresher) isLevel() bool {
 }
 
 // keepsUp reports that a pass has only the last few steps to add.
-func (r *refresher) keepsUp() bool { return r.passes > 0 || r.isLevel() }
+func (r *refresher) keepsUp() bool {
+	return r.passes > 0 && r.catalog.current.Since(r.through).Sizes().Disk < 4*smallSkimStep || r.isLevel()
+}
 
-// lastMergeable returns the last entry of the runs that may be merged, since a pass must begin where a run does.
-func (r *refresher) lastMergeable() uint64 {
+// nextPassAfter returns an entry that no merge may cross, since a pass must begin where a run does.
+func (r *refresher) nextPassAfter() uint64 {
 	if !r.goesOn() {
 		return math.MaxUint64
 	}
@@ -100,7 +103,7 @@ func (r *refresher) add(newer runs.Set, keys keyRange, next func(goOn bool)) {
 	scan := r.scan(host.Stream)
 	scan.From = keys.from
 	runJob(&r.jobs, host.Urgent, newer, func() (_ runs.Set, err error) { // it gives way, but takes no thread from the stream
-		if err = newer.EachRecordUpTo(keys.last, &scan, runs.Keys, keys.records.AddKey); err == nil {
+		if err = newer.EachRecordUpTo(keys.last, &scan, runs.Keys, keys.records.AddKey); err == nil && !r.keysOnly {
 			err = newer.EachRecordUpTo(keys.last, &scan, runs.Members, keys.records.AddMember)
 		}
 		return nil, err

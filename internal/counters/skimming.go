@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/counters/fold"
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/counters/stream"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
@@ -18,6 +19,9 @@ const (
 	// One that has yet to load its regular keys has none to lose.
 	skimFrom, skimColdFrom = 10 * time.Second, time.Second
 	perResident            = 200 * time.Nanosecond
+	// The regular keys are loaded beside a skim from when it is nearPerRecord behind for each record in the runs.
+	// Few keys become regular in what is left of it, and those are loaded when a request needs them.
+	nearPerRecord = time.Microsecond
 	// It takes the rows of one step while it sorts those of another. Steps are as large as the memory allows, since each leaves
 	// a run that every later one must ask. Only those near its end may have under smallSkimStep bytes.
 	smallSkimStep = 32 << 20
@@ -35,9 +39,10 @@ const (
 type skimmer struct {
 	*core
 	warmer    *warmer
-	refresher *refresher // nil until the skim has reached the log
+	refresher *refresher // nil until the skim is near the log
 	wanted    bool
 	behind    bool
+	near      bool // to the log, by nearPerRecord
 	// closing says that the log has been reached. Once the refresher keeps up, the steps follow each other for as long as each halves the backlog.
 	closing bool
 	backlog int64 // at the last of those
@@ -63,6 +68,7 @@ func (k *skimmer) Behind(by time.Duration) {
 	if k.behind = by > 0; k.behind || !k.closing {
 		k.closing, k.backlog = by == 0, math.MaxInt64
 	}
+	k.near = by <= time.Duration(k.catalog.current.Sizes().Records)*nearPerRecord && by > 0
 	if by == 0 && k.Host.Now()-k.endedAt > steadyAfter {
 		k.rounds = 0
 	}
@@ -121,12 +127,16 @@ func (k *skimmer) mostBacklog() int64 {
 	return min(2*max(k.budget().step, smallSkimStep), k.gauge.budget()/2)
 }
 
-// mergeableThrough returns the last entry of the provisional runs that may be merged.
-func (k *skimmer) mergeableThrough() uint64 {
+// toMerge returns those of some provisional runs that should be merged now, or nil.
+func (k *skimmer) toMerge(waiting runs.Set) runs.Set {
 	if k.skimming && len(k.catalog.current.Provisional()) < unmergedRuns && k.budget().step > smallSkimStep {
-		return 0
+		return nil
 	}
-	return k.refresher.lastMergeable()
+	before := waiting.Covering(k.refresher.nextPassAfter())
+	if some := before.Mergeable(); some != nil {
+		return some
+	}
+	return waiting[len(before):].Mergeable()
 }
 
 // skim gives a logged batch to the stream alone, or reports false if the request path must count it. A skim begins only once
@@ -166,7 +176,7 @@ func (k *skimmer) noteStep(backlog int64) {
 }
 
 func (k *skimmer) levelIfDue() {
-	if k.skimming && k.closing && k.refresher == nil && k.maySkim() && !k.warmer.running {
+	if k.skimming && (k.closing || k.near && k.warmer.due) && k.refresher == nil && k.maySkim() && !k.warmer.running {
 		k.beginRefresh()
 	}
 	k.refresher.addIfDue()
@@ -179,7 +189,8 @@ func (k *skimmer) levelIfDue() {
 	}
 }
 
-// beginRefresh drops the records that the runs so far have put out of date.
+// beginRefresh drops the records that the runs so far have put out of date. If the regular keys are to be loaded in any case,
+// it drops all, so that no member is left to keep up to date.
 func (k *skimmer) beginRefresh() {
 	set := k.catalog.current.Retain()
 	r := &refresher{core: k.core, warmer: k.warmer, through: set.Through(), target: set.Through(), rules: k.setting.Rules, corrections: k.corrections}
@@ -189,7 +200,9 @@ func (k *skimmer) beginRefresh() {
 		}
 		set.Release()
 	})
-	k.refresher = r
+	if k.refresher, r.keysOnly = r, k.warmer.due; r.keysOnly {
+		afresh.Drops = func(event.Hash) bool { return true }
+	}
 	give(afresh)
 }
 

@@ -103,7 +103,7 @@ func New(cfg Config, start Start) *Store {
 	s := &Store{core: newCore(cfg, start)}
 	s.schedule, s.tick, s.catalog.changed = s.startWhatIsDue, s.Tick, s.runsChanged
 	s.skimmer, s.level = skimmer{core: s.core, warmer: &s.warmer, endedAt: cfg.Host.Now(), wanted: start.Replays}, s.levelNow
-	s.recovering, s.lastMergeable = s.isRecovering, s.mergeableThrough
+	s.recovering, s.mergeable = s.isRecovering, s.toMerge
 	s.merger = merger{core: s.core, allowance: allowance{least: leastAllowed}, hurries: func() bool { return !s.Purged() }}
 	s.saver = saver{core: s.core, merger: &s.merger, recomputer: &s.recomputer}
 	s.tierKeeper = tierKeeper{core: s.core, starting: len(start.IDs) > 0}

@@ -144,3 +144,29 @@ func TestACorrectionAtTheEndOfASkimCountsNoRowTwice(t *testing.T) {
 	s.endSkim()
 	s.want(s.readDevice(1), longSlot, countBit, 2)
 }
+
+func TestNearTheLogTheRegularKeysAreLoadedBesideASkim(t *testing.T) {
+	s := newStory(t)
+	s.record(auth{id: 1, device: 1, card: 1, time: s.now}, auth{id: 2, device: 1, card: 1, time: s.now})
+	s.recompute()
+	s.warms = true
+	s.restart()
+	s.process.Hold(host.Urgent)
+	s.record(auth{id: 3, device: 1, card: 1, time: s.now}) // which makes its member resident
+	s.streamAtOnce()
+	s.Behind(time.Minute)
+	s.await("room for rows", s.TakesBulk)
+	s.apply(s.frameOf([]auth{{id: -1, device: bystander, time: s.now}}))
+	s.process.Release(host.Urgent)
+	s.Behind(time.Nanosecond)
+	s.sim.Run(time.Second)
+	if !s.Skimming() || s.Stats().LiveKeys == 0 {
+		t.Fatalf("no key was loaded while it was still behind: %+v", s.Stats())
+	}
+	s.now += 20 * feature.Hour
+	s.apply(s.frameOf([]auth{{id: 4, device: 1, card: 1, time: s.now}}))
+	s.endSkim()
+	s.record(auth{id: 5, device: 1, card: 1, time: s.now})
+	s.now += 10 * feature.Hour
+	s.want(s.readDevice(1), longSlot, distinctBit, 1)
+}
