@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sort"
@@ -27,12 +28,16 @@ const (
 // waiting for the member's disk.
 const receiptContext = "receipt"
 
+// echoContext marks the heartbeat that goes ahead of them, and so measures the round trip.
+const echoContext = "echo"
+
 var errMessageFull = errors.New("message is full")
 
 // A laggard is a member that needs entries older than the tail. The leader sends it the appends that Raft itself would
 // have sent, had it been able to wait for the disk. One is on the network at a time, while the member writes those before it.
 type laggard struct {
 	heardAt, sentAt time.Duration
+	roundTrip       time.Duration // the shortest so far, or zero
 	sentFrom        uint64
 	unanswered      []sentAppend // each continues the one before
 	accepts         bool         // its last answer was no rejection
@@ -61,12 +66,27 @@ func (l *laggard) endTurn() {
 	}
 }
 
-// noteReceipt ends a turn, and reports whether the message was a receipt, which Raft must not see.
+// noteEcho may take an earlier turn's for this one's, which only makes the rests longer.
+func (l *laggard) noteEcho(now time.Duration) {
+	if l != nil && l.turn != nil && l.turn.sent {
+		took := now - l.turn.sentAt
+		l.roundTrip = min(cmp.Or(l.roundTrip, took), took)
+		l.turn.roundTrip = l.roundTrip
+	}
+}
+
+// noteReceipt reports whether a message was an echo or a receipt, which Raft must not see. A receipt ends a turn.
 func (g *Group) noteReceipt(m *raftpb.Message) bool {
-	if m.GetType() != raftpb.MsgHeartbeatResp || string(m.GetContext()) != receiptContext {
+	switch l := g.laggards[m.GetFrom()]; {
+	case m.GetType() != raftpb.MsgHeartbeatResp:
+		return false
+	case string(m.GetContext()) == echoContext:
+		l.noteEcho(g.Host.Now())
+	case string(m.GetContext()) == receiptContext:
+		l.endTurn()
+	default:
 		return false
 	}
-	g.laggards[m.GetFrom()].endTurn()
 	return true
 }
 
@@ -210,10 +230,14 @@ func (g *Group) sendRead(l *laggard, m *raftpb.Message, next uint64, err error) 
 		if from > next {
 			g.Machine.SendRebase(m.GetTo(), m.GetIndex(), m.GetLogTerm())
 		}
+		beat := func(context string) {
+			g.send(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: m.From, To: m.To, Term: m.Term, Context: []byte(context)})
+		}
+		beat(echoContext)
 		g.send(m)
 		through := m.GetIndex() + uint64(len(m.GetEntries()))
 		l.unanswered, l.nearlyLevel = append(l.unanswered, sentAppend{through, dataBytes(m)}), through >= m.GetCommit()
-		g.send(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: m.From, To: m.To, Term: m.Term, Context: []byte(receiptContext)})
+		beat(receiptContext)
 		if l.accepts {
 			g.queueTurn(m.GetTo(), l)
 		}

@@ -181,3 +181,16 @@ func TestALeaderDoesNotGiveWayWhileItReadsWhatTheLogHasGrownBy(t *testing.T) {
 		t.Errorf("it gave way %d times in %d bytes", crowded.gaveWay, l.unansweredBytes())
 	}
 }
+
+func TestARoundTripOfMillisecondsLeavesAppendsLargeAndEarnsNoRest(t *testing.T) {
+	m := leftBehind(t)
+	m.shard.distance = 3 * time.Millisecond
+	began := m.shard.Now()
+	for m.applied < missedEntries && m.shard.Now()-began < time.Minute {
+		m.shard.beatFor(50 * time.Millisecond)
+	}
+	const fewestTrips = missedEntries * entrySize / mostSize
+	if took := m.shard.Now() - began; took > 3*fewestTrips*m.shard.distance {
+		t.Errorf("it took %v", took)
+	}
+}

@@ -9,14 +9,14 @@ import (
 const (
 	longestTurn = 200 * time.Millisecond
 	longestRest = 100 * time.Millisecond
-	// Messages grow from leastSize to mostSize while they arrive within quickTurn.
+	// Messages grow from leastSize to mostSize while they arrive within quickTurn, besides the round trip.
 	quickTurn           = 2 * time.Millisecond
 	leastSize, mostSize = 256 << 10, 1 << 20
 )
 
 // A Pacer lets a node's groups send old entries one message at a time, and rests after each for as long as it took to
 // arrive. So catching up adds at most one message to any queue, and takes less of a network the busier it is.
-// The network also rests while a message is read, so that time is taken off.
+// The network also rests while a message is read, so that time is taken off. So is the round trip, which isn't a load on it.
 type Pacer struct {
 	Host host.Host
 
@@ -29,6 +29,7 @@ type Pacer struct {
 type turn struct {
 	pacer           *Pacer
 	beganAt, sentAt time.Duration
+	roundTrip       time.Duration // to its receiver, or zero
 	sent, ended     bool
 }
 
@@ -75,8 +76,8 @@ func (t *turn) end() {
 		t.ended = true
 		var rest time.Duration
 		if t.sent {
-			reading, sending := t.sentAt-t.beganAt, h.Now()-t.sentAt
-			rest = max(min(sending, longestRest)-reading, 0)
+			rested, sending := t.sentAt-t.beganAt+t.roundTrip, h.Now()-t.sentAt-t.roundTrip
+			rest = max(min(sending, longestRest)-rested, 0)
 			t.pacer.resize(sending)
 		}
 		h.After(rest, t.pacer.next)
