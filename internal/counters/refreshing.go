@@ -100,10 +100,10 @@ func (r *refresher) add(newer runs.Set, keys keyRange, next func(goOn bool)) {
 		next(false)
 		return
 	}
-	scan := r.scan(host.Stream)
-	scan.From = keys.from
+	scan := r.scanOfKeys(keys)
 	runJob(&r.jobs, host.Urgent, newer, func() (_ runs.Set, err error) { // it gives way, but takes no thread from the stream
 		if err = newer.EachRecordUpTo(keys.last, &scan, runs.Keys, keys.records.AddKey); err == nil && !r.keysOnly {
+			scan.Skips = nil // a member's hash doesn't say whose it is
 			err = newer.EachRecordUpTo(keys.last, &scan, runs.Members, keys.records.AddMember)
 		}
 		return nil, err

@@ -25,7 +25,7 @@ const (
 	// It takes the rows of one step while it sorts those of another. Steps are as large as the memory allows, since each leaves
 	// a run that every later one must ask. Only those near its end may have under smallSkimStep bytes.
 	smallSkimStep = 32 << 20
-	// Up to unmergedRuns cost the steps less than a merge would.
+	// Up to unmergedRuns of its own cost the steps less than a merge would.
 	unmergedRuns = 16
 	mostRounds   = 10
 	// The request path soon makes up for a lag of slightLag.
@@ -129,7 +129,7 @@ func (k *skimmer) mostBacklog() int64 {
 
 // toMerge returns those of some provisional runs that should be merged now, or nil.
 func (k *skimmer) toMerge(waiting runs.Set) runs.Set {
-	if k.skimming && len(k.catalog.current.Provisional()) < unmergedRuns && k.budget().step > smallSkimStep {
+	if k.skimming && len(k.catalog.current.Since(k.from)) < unmergedRuns && k.budget().step > smallSkimStep {
 		return nil
 	}
 	before := waiting.Covering(k.refresher.nextPassAfter())

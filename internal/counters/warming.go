@@ -43,7 +43,7 @@ func (w *warmer) warmIfDue() {
 func (w *warmer) warm(from func() runs.Set, wanted func() bool, done func()) {
 	w.due, w.running = false, true
 	w.inParts(from(), func(keys keyRange, next func(goOn bool)) {
-		then, set, scan := w.setting, from(), w.scan(host.Stream)
+		then, set, scan := w.setting, from(), w.scanOfKeys(keys)
 		canWarm := func() bool {
 			w.due = w.due || !wanted()
 			return wanted() && w.setting.Rules == then.Rules && w.setting.Unamended == nil && w.amendment == nil && !w.retired && !w.jobs.closed.Load()
@@ -52,7 +52,6 @@ func (w *warmer) warm(from func() runs.Set, wanted func() bool, done func()) {
 			next(false)
 			return
 		}
-		scan.From = keys.from
 		runJob(&w.jobs, host.Urgent, set, func() (runs.Set, error) { // it gives way, but takes no thread from the stream
 			return nil, findRegulars(set, &scan, keys, then.Memory*3/4/keys.of)
 		}, func(_ runs.Set, err error) {
@@ -76,6 +75,15 @@ type keyRange struct {
 	last    uint64
 	of      int64
 	records *inline.Shipment // is empty, and the range's own until it has been done
+}
+
+// scanOfKeys returns a scan of those keys in a range that the workers count.
+func (c *core) scanOfKeys(keys keyRange) runs.Scan {
+	scan := c.scan(host.Stream)
+	if scan.From = keys.from; c.setting.Leaving {
+		scan.Skips = c.setting.Seat.Leaves
+	}
+	return scan
 }
 
 // inParts divides the keys into ranges whose share of some runs fits in memory, and has several under way at once.
