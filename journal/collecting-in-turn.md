@@ -43,7 +43,7 @@ The release has the same mistake, by reading. A node now compares its garbage wi
 
 ## What a halt costs
 
-In another run, nodes of 8 GiB were made to collect once a second, and four ways took turns. The leader was killed after 12 s of that. `TRIAL` has the trial. Each figure is the p99 in ms of one such second.
+In another run, nodes of 8 GiB were made to collect once a second, and four ways took turns. The leader was killed after 12 s of that. `73d4c88e` has the trial. Each figure is the p99 in ms of one such second.
 
 | way | with three nodes | with one dead |
 | --- | --- | --- |
