@@ -77,8 +77,8 @@ func TestTheHeapsRoomStaysUntilLiveDataFillsHalf(t *testing.T) {
 	if added := r.resize(10<<20, 200<<20, time.Second); added <= 0 || r.bytes != r.most {
 		t.Errorf("one that fills its room every second touched %d bytes of %d", added, r.bytes)
 	}
-	if added := r.resize(10<<20, r.bytes/4*3, 2*time.Minute); added != 0 || r.bytes != r.most {
-		t.Errorf("one that had used most of its room by Go's own collection touched %d bytes of %d", added, r.bytes)
+	if added := r.resize(10<<20, r.bytes/4, 2*time.Minute); added != 0 || r.bytes != r.most {
+		t.Errorf("one that had used a quarter of its room by Go's own collection touched %d bytes of %d", added, r.bytes)
 	}
 	if r.resize(1<<20, 0, 2*quietAfter); r.bytes != r.least {
 		t.Errorf("a quiet process keeps %d bytes", r.bytes)

@@ -105,8 +105,8 @@ func (c cycle) await(collected <-chan struct{}) {
 			return
 		}
 	}
-	// Go keeps as large a share of the next goal as was used of this one, and gives the rest back to the system.
-	c.allow(max(c.spare, c.garbage()/(aheadShare-1)*aheadShare))
+	// Go keeps as large a share of the next goal as was used of this one, and gives the rest back to the system. So the goal must fit.
+	c.allow(max(c.garbage()/(aheadShare-1)*aheadShare, c.spare/quietShare))
 	thread.Collect()
 	ends(longestGap)
 }

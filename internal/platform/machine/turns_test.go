@@ -74,7 +74,7 @@ func TestAQuietProcessCollectsThoughItIsNeeded(t *testing.T) {
 func TestGoCollectsNothingByItselfWhileTheProcessIsNeeded(t *testing.T) {
 	var percents []int
 	collected := make(chan struct{})
-	c := cycle{began: time.Now().Add(-longestGap), allocatedBefore: allocated(), live: 1 << 30, spare: 2 << 30}
+	c := cycle{began: time.Now().Add(-longestGap), allocatedBefore: allocated() - 700<<20, live: 1 << 30, spare: 2 << 30}
 	c.turn = func() Turn { return Turn{Needed: len(percents) == 0} }
 	c.setPercent = func(percent int) int {
 		if percents = append(percents, percent); percent > 0 {
@@ -84,7 +84,7 @@ func TestGoCollectsNothingByItselfWhileTheProcessIsNeeded(t *testing.T) {
 	}
 	c.most = func() int64 { return 8 << 30 }
 	c.ceiling = c.most
-	if c.await(collected); !slices.Equal(percents, []int{-1, 200}) {
+	if c.await(collected); len(percents) != 2 || percents[0] != -1 || percents[1]/10 != 7 { // for 800 MiB
 		t.Errorf("it gave Go the percentages %v", percents)
 	}
 }
