@@ -55,6 +55,7 @@ func LimitMemory(bytes, firstRoom int64) (warm <-chan struct{}) {
 }
 
 func liveHeap() int64  { return readMetric("/gc/heap/live:bytes") }
+func heapSize() int64  { return readMetric("/memory/classes/heap/objects:bytes") }
 func allocated() int64 { return readMetric("/gc/heap/allocs:bytes") }
 
 func readMetric(name string) int64 {

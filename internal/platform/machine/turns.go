@@ -61,17 +61,17 @@ func (t Turn) until(now time.Time, skipped int) time.Duration {
 type cycle struct {
 	turn       func() Turn
 	setPercent func(int) int // debug.SetGCPercent
-	// The heap should keep to most. Past ceiling, Go's limit is about to start a collection. Both fall as the tables grow.
-	most, ceiling func() int64
+	// The heap has size, and should keep to most. Past ceiling, Go's limit is about to start a collection. Both fall as the tables grow.
+	size, most, ceiling func() int64
 
-	began           time.Time
-	allocatedBefore int64
-	live            int64 // with the ballast
-	spare           int64 // the room for garbage
-	quiet           int64 // a process that makes less garbage has no load that a collection would disturb
+	began time.Time
+	live  int64 // with the ballast
+	spare int64 // the room for garbage
+	quiet int64 // a process that makes less garbage has no load that a collection would disturb
 }
 
-func (c cycle) garbage() int64 { return allocated() - c.allocatedBefore }
+// garbage doesn't count from when the cycle began, since word of a collection follows its sweep, which on busy cores takes seconds.
+func (c cycle) garbage() int64 { return max(c.size()-c.live, 0) }
 
 // allow has Go collect by itself at so much garbage.
 func (c cycle) allow(garbage int64) { c.setPercent(int(100 * garbage / c.live)) }

@@ -74,7 +74,7 @@ func TestAQuietProcessCollectsThoughItIsNeeded(t *testing.T) {
 func TestGoCollectsNothingByItselfWhileTheProcessIsNeeded(t *testing.T) {
 	var percents []int
 	collected := make(chan struct{})
-	c := cycle{began: time.Now().Add(-longestGap), allocatedBefore: allocated() - 700<<20, live: 1 << 30, spare: 2 << 30}
+	c := cycle{began: time.Now().Add(-longestGap), size: func() int64 { return 1<<30 + 700<<20 }, live: 1 << 30, spare: 2 << 30}
 	c.turn = func() Turn { return Turn{Needed: len(percents) == 0} }
 	c.setPercent = func(percent int) int {
 		if percents = append(percents, percent); percent > 0 {
@@ -93,7 +93,7 @@ func TestACollectionComesBeforeGosOwnOnceTheTablesHaveTakenTheRoom(t *testing.T)
 	const live, garbage = 200 << 20, 300 << 20
 	var percents []int
 	collected := make(chan struct{})
-	c := cycle{began: time.Now().Add(-shortestGap), allocatedBefore: allocated() - garbage, live: live, spare: 2 * garbage}
+	c := cycle{began: time.Now().Add(-shortestGap), size: func() int64 { return live + garbage }, live: live, spare: 2 * garbage}
 	c.turn = func() Turn { return Turn{Needed: true} }
 	c.most = func() int64 { return live + garbage }
 	c.ceiling = c.most
