@@ -12,6 +12,8 @@ const (
 	// within shortestGap, since it would often start a second beside Go's.
 	aheadShare              = 8
 	shortestGap, longestGap = 3 * time.Second, 115 * time.Second
+	// After shortestGap, Go waits for this share of the room more, or a job's burst between two looks would start one.
+	burstShare = 4
 	// It makes at most mostPerLook bytes of garbage in lookEvery.
 	lookEvery, mostPerLook = 250 * time.Millisecond, 64 << 20
 	// A collection starts in the first startWithin of a turn. The rest is for the halt, its backlog, and clocks that differ.
@@ -94,6 +96,10 @@ func (c cycle) await(collected <-chan struct{}) {
 		most := min(max(c.spare, c.most()-c.live), c.ceiling()-c.live)
 		return c.putOff(c.turn(), c.garbage(), most, time.Now())
 	}
+	if ends(shortestGap - time.Since(c.began)) {
+		return
+	}
+	c.allow(c.spare + c.spare/burstShare)
 	for wait := untilDue(); wait > 0; wait = untilDue() {
 		if ends(wait) {
 			return
@@ -113,10 +119,7 @@ func (c cycle) await(collected <-chan struct{}) {
 
 // nextLook takes the bytes that are left until a collection is due, and the time since the last. It returns zero once one is due.
 func nextLook(left int64, since time.Duration) time.Duration {
-	switch {
-	case since < shortestGap:
-		return shortestGap - since
-	case left <= 0 || since >= longestGap:
+	if left <= 0 || since >= longestGap {
 		return 0
 	}
 	return min(time.Duration(1+min(left, mostGarbage)/mostPerLook)*lookEvery, longestGap-since)

@@ -75,16 +75,16 @@ func TestGoCollectsNothingByItselfWhileTheProcessIsNeeded(t *testing.T) {
 	var percents []int
 	collected := make(chan struct{})
 	c := cycle{began: time.Now().Add(-longestGap), size: func() int64 { return 1<<30 + 700<<20 }, live: 1 << 30, spare: 2 << 30}
-	c.turn = func() Turn { return Turn{Needed: len(percents) == 0} }
+	c.turn = func() Turn { return Turn{Needed: len(percents) == 1} }
 	c.setPercent = func(percent int) int {
-		if percents = append(percents, percent); percent > 0 {
+		if percents = append(percents, percent); len(percents) == 3 {
 			close(collected)
 		}
 		return 0
 	}
 	c.most = func() int64 { return 8 << 30 }
 	c.ceiling = c.most
-	if c.await(collected); len(percents) != 2 || percents[0] != -1 || percents[1]/10 != 7 { // for 800 MiB
+	if c.await(collected); percents[0] != 250 || percents[1] != -1 || percents[2]/10 != 7 { // for 800 MiB
 		t.Errorf("it gave Go the percentages %v", percents)
 	}
 }
@@ -98,13 +98,14 @@ func TestACollectionComesBeforeGosOwnOnceTheTablesHaveTakenTheRoom(t *testing.T)
 	c.most = func() int64 { return live + garbage }
 	c.ceiling = c.most
 	c.setPercent = func(percent int) int {
-		percents = append(percents, percent)
-		close(collected)
+		if percents = append(percents, percent); len(percents) == 2 {
+			close(collected)
+		}
 		return 0
 	}
 	watchdog := time.AfterFunc(longestGap/2, func() { panic("it waits for room that has gone") })
 	defer watchdog.Stop()
-	if c.await(collected); len(percents) != 1 || percents[0] < 0 {
+	if c.await(collected); percents[1] < 0 {
 		t.Errorf("it gave Go the percentages %v", percents)
 	}
 }
