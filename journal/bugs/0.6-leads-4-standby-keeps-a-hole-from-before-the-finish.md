@@ -16,8 +16,17 @@ The positions' `from_ms` shows that it has been done, so no format changes. It t
 
 **Cost.** One more load of the events from before that upgrade, also in a region that had no hole. None once they have left every window, unless there is a lifetime feature.
 
-**Left.** The values of a region that 0.6 promoted with a hole aren't flagged until it is filled. To flag them would flag every region that had such a switch. A third region that was filled from such a standby's backup has that one's positions, and so its hole. It never ran at version 2, so it asks for no rewind. That isn't only 0.6's doing: this release does the same with a backup from before that standby's first restore. The hole stayed after the third region had followed the source itself, and it was `ok` after a planned switch.
+**A third region.** One that was filled from such a standby's backup took that one's positions, and so its hole. It never ran at version 2, so it asked for no rewind, and following the source didn't bring the events. Two rules mend that:
 
-`backup.KnownBugARegionThatWasPromotedWithAHoleIsOKUntilItRestores` and `backup.KnownBugAThirdRegionKeepsTheHoleOfTheStandbyThatFilledIt` show the two. Both plant the hole in the map, since this release can't make one.
+- A restore takes no positions from a source that has yet to make its own rewind.
+- Release 0.6 has taken them already. So a standby loads everything again once if its source has run at version 2, and it hasn't itself. It can't stop at the source's upgrade, since the other standby may have finished later. A blank standby is rewound at once, which costs nothing.
 
-**Tests.** `backup.AStandbyThatHasRunAtClusterVersion2LoadsItsBackupAgainOnce`, `backup.AStandbyThatHasYetToLoadItsBackupAgainIsFlaggedIfItIsPromoted` and `backup.ARegionThatWasPromotedWithAHoleFillsItFromTheOthersBackup`.
+That costs such a standby one more load, during which it is `unavailable`. It applies only while events from the source's upgrade are still needed.
+
+**Left.** The values of a region that 0.6 promoted with a hole aren't flagged until it is filled. Neither are those of a cluster that is restored from such a standby's backup, and follows no other.
+Its map is the same with a hole and without one, since version 2 listed no breaks. So a flag would make every region that has had such a switch `unavailable` in all its long windows, on upgrading. We didn't build that.
+The shards' own lists of resumes might narrow it to regions whose machines had all rebooted. That hasn't been tried.
+
+`backup.KnownBugARegionThatWasPromotedWithAHoleIsOKUntilItRestores` shows it. It plants the hole in the map, since this release can't make one.
+
+**Tests.** `backup.AThirdRegionFillsTheHoleOfTheStandbyThatFilledIt`, `backup.AStandbyThatHasRunAtClusterVersion2LoadsItsBackupAgainOnce`, `backup.AStandbyThatHasYetToLoadItsBackupAgainIsFlaggedIfItIsPromoted` and `backup.ARegionThatWasPromotedWithAHoleFillsItFromTheOthersBackup`.

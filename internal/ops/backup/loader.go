@@ -118,6 +118,9 @@ func (l *loader) positions() []region.Position {
 	if l.backup.ClusterID == l.view.Map.ID && theirs.From < l.had.From { // its own from before one would too
 		return all
 	}
+	if mayHaveHole(l.view, &l.source.Table) {
+		return all
+	}
 	for _, p := range theirs.Backups {
 		if all[0].Partial == "" && p.Partial == "" && theirs.Incarnation == l.backup.Whole.Incarnation {
 			all = append(all, region.Position{Backup: p.Backup, Through: p.Through})

@@ -171,25 +171,37 @@ func TestKnownBugARegionThatWasPromotedWithAHoleIsOKUntilItRestores(t *testing.T
 	knownbug.Shows(t, "a region that release 0.6 promoted with a hole is ok", r.vouchesForAHole(promoted), "ok with 1 events of 2")
 }
 
-func TestKnownBugAThirdRegionKeepsTheHoleOfTheStandbyThatFilledIt(t *testing.T) {
-	r, source, standby := withHole(t)
-	third := newRegions(t, 3).sites[2]
-	third.Ahead = standby.Ahead
-	standby.backUp()
-	r.restore(third, standby)
-	r.sites = append(r.sites, third)
-	for range 3 { // unchecked, since a step would fail at the hole
-		r.wait(time.Minute)
-		r.passOn(source, standby)
-		r.passOn(source, third)
+func TestAThirdRegionFillsTheHoleOfTheStandbyThatFilledIt(t *testing.T) {
+	for _, release := range []string{"0.6", "0.7"} {
+		t.Run("filled by "+release, func(t *testing.T) {
+			r, source, standby := withHole(t)
+			third := newRegions(t, 3).sites[2]
+			third.Ahead = standby.Ahead
+			standby.backUp()
+			if r.restore(third, standby); release == "0.6" { // which took the standby's positions, and rewound nothing
+				third.EditMap(func(m *cluster.Map) {
+					for _, p := range standby.Map.Coverage.Positions.Backups {
+						m.Coverage.Positions.Advance(m.Incarnation(), p)
+					}
+					m.Coverage.Positions.From = 0
+				})
+				upgradedAt := standby.Map.Coverage.UpgradedAt - (10 * time.Minute).Milliseconds() // before the hole
+				source.EditMap(func(m *cluster.Map) { m.Coverage.UpgradedAt = upgradedAt })
+			}
+			r.sites = append(r.sites, third)
+			for range 3 { // unchecked, since a step would fail at the hole
+				r.wait(time.Minute)
+				r.passOn(source, standby)
+				r.passOn(source, third)
+			}
+			if events := r.restore(third, source); events != 0 {
+				t.Errorf("it has loaded %d events once more", events)
+			}
+			r.demote(source)
+			r.passOn(source, third)
+			if r.promote(third, false); r.active != third || len(idsOf(third)) != len(r.acked) {
+				t.Errorf("the switch was refused, or it has %d events of %d", len(idsOf(third)), len(r.acked))
+			}
+		})
 	}
-	if len(idsOf(standby)) != len(r.acked) {
-		t.Fatal("the first standby hasn't filled its hole")
-	}
-	r.demote(source)
-	r.passOn(source, third)
-	if r.promote(third, false); r.active != third {
-		t.Fatal("the switch was refused")
-	}
-	knownbug.Shows(t, "a third region keeps a standby's hole", r.vouchesForAHole(third), "ok with 1 events of 2")
 }

@@ -176,7 +176,7 @@ func (p *pass) begin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	changed, err := p.change(ctx, &control.BeginRestore{GoBack: reloadUnproven(p.view), Source: *p.source, LostRounds: lost})
+	changed, err := p.change(ctx, &control.BeginRestore{GoBack: p.reloadUnproven(), Source: *p.source, LostRounds: lost})
 	if t := &p.view.Map.Coverage; err == nil && t.Fence.Wanted && (changed || t.IsRestoring() || t.HasUntil(0) == 0) {
 		p.view, err = p.await(ctx, "the shards to flag what the cluster lacks, which follows any backfill or move of keys", isFenced)
 	}
