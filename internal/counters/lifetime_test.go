@@ -111,10 +111,8 @@ func (l *life) rescueRows(rows []byte) {
 		}
 		return nil
 	}))
-	l.logAgain(slices.DeleteFunc(carry.Rescued(l.defs(), rows), l.mustWait))
+	l.logAgain(carry.Rescued(l.defs(), l.active, rows))
 }
-
-func (l *life) mustWait(row carry.Row) bool { return row.MustWait(l.active) }
 
 // carryUpTo logs again what the next stretch has that is still needed, unless that must wait for the end of an upgrade.
 func (l *life) carryUpTo(through uint64) (carried bool) {
@@ -129,7 +127,7 @@ func (l *life) carryUpTo(through uint64) (carried bool) {
 		})
 	}))
 	needed := must.Get(stretch.Needed())
-	if slices.ContainsFunc(needed, l.mustWait) {
+	if stretch.MustWait(l.active) {
 		return false
 	}
 	l.carried = through

@@ -27,12 +27,14 @@ Before `upgrade finish`, a shard that meets a correction stops carrying until th
 
 Both keep the old prefix.
 
+The first wait was only for a correction that had to be carried. In seed 7502048 of the seeded test, a backup brought the bound again, so its first row could expire unjudged, and the correction was then rescued. Now any copy of a corrected event holds up its stretch.
+
 **Cost.** A standby that carries a mistaken amount before it has the correction now flags the key in the active region too. A log doesn't expire between a correction's turn and `upgrade finish`.
 Describing a row takes one more test of a mask.
 
 ## Left
 
-A bound with the old prefix can still be displaced by another region's carried copy. That is so for amounts that were carried before `upgrade finish`, and for the two cases above.
+A bound with the old prefix can still be displaced by another region's carried copy. That is so for amounts that were carried before `upgrade finish`, and for the two cases above. Seed 7500930 of the seeded test meets the second.
 
 No reading of 0.6's rows can mend that. Take two logs:
 

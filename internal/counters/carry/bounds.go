@@ -34,7 +34,7 @@ func (j *judge) noteBounds(copies []keyedCopy) {
 			row.firm = false
 		}
 		if corrected && !c.bounds {
-			row.kept, row.corrects = row.kept|1<<group.Slot, true
+			row.kept, j.corrects = row.kept|1<<group.Slot, true
 		}
 	}
 }

@@ -33,15 +33,16 @@ const (
 // A Stretch is some consecutive entries that the exact runs of a snapshot have. No live copy may still displace one of their events.
 type Stretch struct {
 	*counters.Snapshot
-	shard   routing.ShardID
-	search  runs.Search // in its log
-	first   uint64      // of the entries that have rows
-	through uint64
-	rows    []Row
-	copies  []keyedCopy
-	lowest  map[event.Hash]int64 // each id's revision, among the copies that some key doesn't count. It is nil without revisions
-	bytes   int64
-	changes []record.Change // scratch
+	shard    routing.ShardID
+	search   runs.Search // in its log
+	first    uint64      // of the entries that have rows
+	through  uint64
+	rows     []Row
+	copies   []keyedCopy
+	lowest   map[event.Hash]int64 // each id's revision, among the copies that some key doesn't count. It is nil without revisions
+	bytes    int64
+	corrects bool            // some row is a copy of an event whose bound has been corrected
+	changes  []record.Change // scratch
 }
 
 // A Row is one that has a lifetime feature's key.
@@ -52,14 +53,8 @@ type Row struct {
 
 	id event.Hash
 	// kept has the groups in which it is to bound nothing. It is a correction in those, unless it has been rescued.
-	kept     event.GroupMask
-	corrects bool // so that the bound of an earlier copy stands
-	firm     bool // it may become a firm bound
-}
-
-// MustWait reports that the row can't be logged again while some cluster version is active, since it would lower a bound.
-func (r *Row) MustWait(active version.Cluster) bool {
-	return active < version.Fourth && r.corrects && r.Groups&r.kept != 0
+	kept event.GroupMask
+	firm bool // it may become a firm bound
 }
 
 // EachCopy visits the one or two carried copies that take the row's place. Their version is that of some definitions.
@@ -84,13 +79,12 @@ func (r *Row) EachCopy(defs *feature.Set, active version.Cluster, visit func(gro
 
 // Rescued returns the rows that counters.Config.Rescue is given, for those of their groups that some definitions still have.
 // The judge has yet to say whether they bound anything.
-func Rescued(defs *feature.Set, rows []byte) (rescued []Row) {
+// It leaves out a correction that would lower its bound. The log keeps that, since the carrying MustWait.
+func Rescued(defs *feature.Set, active version.Cluster, rows []byte) (rescued []Row) {
 	_ = event.EachRow(rows, func(row *event.Row) error { // a fold has encoded them
-		if e := &row.Event; defs.CountedOn(row.Groups.First(), e) != nil {
+		if e := &row.Event; defs.CountedOn(row.Groups.First(), e) != nil && (active >= version.Fourth || e.CarriedAs() != event.KeptPrefix) {
 			stamp, _ := e.Stamp()
-			rescued = append(rescued, Row{
-				Encoded: e.Bytes(), Arrived: cmp.Or(stamp.Arrived, e.Time), Groups: row.Groups, kept: row.Groups, corrects: e.CarriedAs() == event.KeptPrefix,
-			})
+			rescued = append(rescued, Row{Encoded: e.Bytes(), Arrived: cmp.Or(stamp.Arrived, e.Time), Groups: row.Groups, kept: row.Groups})
 		}
 		return nil
 	})
@@ -176,6 +170,10 @@ func (s *Stretch) Needed() ([]Row, error) {
 	slices.SortStableFunc(needed, func(a, b Row) int { return a.id.Compare(b.id) })
 	return needed, err
 }
+
+// MustWait follows Needed. It reports that the stretch can't be carried while some cluster version is active,
+// since that has no way to log a correction without lowering its bound.
+func (s *Stretch) MustWait(active version.Cluster) bool { return s.corrects && active < version.Fourth }
 
 func (s *Stretch) sortByKey() {
 	slices.SortFunc(s.copies, func(a, b keyedCopy) int { return cmp.Or(a.Key.Compare(b.Key), a.id.Compare(b.id)) })

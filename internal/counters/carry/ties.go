@@ -57,7 +57,7 @@ func (j *judge) tiedRows() (rows []Row, _ error) {
 	for _, t := range j.ties {
 		if c := found.uncarriedWinner(&t, j.first); c != nil {
 			row := found.rows[c.row]
-			row.Groups, row.kept, row.corrects = 1<<c.Shape.Group.Slot, 1<<c.Shape.Group.Slot, true
+			row.Groups, row.kept = 1<<c.Shape.Group.Slot, 1<<c.Shape.Group.Slot
 			rows = append(rows, row)
 		}
 	}

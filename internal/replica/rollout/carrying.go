@@ -2,7 +2,6 @@ package rollout
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"example.com/velocity/internal/counters/carry"
@@ -137,7 +136,7 @@ func (c *carriage) gather(log *entry.Reader, stretch *carry.Stretch, shard clust
 		return err
 	}
 	needed, err := stretch.Needed()
-	c.held = slices.ContainsFunc(needed, c.form.mustWait)
+	c.held = stretch.MustWait(c.form.active)
 	c.form.addCopies(c.rows, shard, needed, stretch.Rules.Defs, c.step)
 	return err
 }
@@ -152,8 +151,6 @@ func formFor(m *cluster.Map) carriedForm {
 	// A standby of release 0.6 left them out of its backup.
 	return carriedForm{m.Active >= version.Fourth || m.Coverage.Standby == nil, m.Active}
 }
-
-func (f carriedForm) mustWait(row carry.Row) bool { return row.MustWait(f.active) }
 
 func (f carriedForm) addCopies(to delivery.RowsByShard, shard cluster.ShardID, rows []carry.Row, defs *feature.Set, step int) {
 	for _, row := range rows {
@@ -171,8 +168,7 @@ func (f carriedForm) addCopies(to delivery.RowsByShard, shard cluster.ShardID, r
 func (r *Rollout) Rescue(rows []byte) {
 	lists, open, defs := delivery.RowsByShard{}, r.Files, r.Defs
 	form := formFor(r.Node.Map())
-	needed := slices.DeleteFunc(carry.Rescued(defs, rows), form.mustWait) // the carrying waits for such a row, so the log keeps it
-	form.addCopies(lists, r.Shard, needed, defs, r.node.OfferSize())
+	form.addCopies(lists, r.Shard, carry.Rescued(defs, form.active, rows), defs, r.node.OfferSize())
 	wanted, refused := func() bool { return r.Files == open }, false
 	for _, list := range lists[r.Shard] { // as deliveries, of which the leader logs only those that it hasn't just had from a peer
 		r.node.Offer(r.Shard, delivery.Offer{Definitions: defs.Version, Kind: delivery.Delivery, Rows: list}, wanted, func(taken bool) {
