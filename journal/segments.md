@@ -1,5 +1,7 @@
 # Packing the log into segments
 
+**Partly superseded:** a busy log is now [written once](writing-once.md).
+
 ## The problem
 
 At 55,000 events/s the log holds 295 billion events. With UUIDs as ids, a row took 132 bytes after S2, since hashes and hex digits don't compress.

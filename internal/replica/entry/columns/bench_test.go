@@ -10,6 +10,7 @@ import (
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/storage/shardlog"
 	"example.com/velocity/internal/storage/vfs"
@@ -18,7 +19,10 @@ import (
 	"example.com/velocity/internal/transport/wire"
 )
 
-var events = flag.Int("events", 1_000_000, "how many events BenchmarkSegment packs")
+var (
+	events = flag.Int("events", 1_000_000, "how many events BenchmarkSegment packs")
+	format = flag.Int("format", int(version.Newest().ShardLog), "the version of the benchmarks' logs")
+)
 
 var reference = featurefile.Reference()
 
@@ -88,16 +92,23 @@ func (s *sender) entry() []byte {
 	return data
 }
 
-func (s *sender) fill(b *testing.B, log *shardlog.Log) {
+// fill returns the processor time of the appends.
+func (s *sender) fill(b *testing.B, log *shardlog.Log) (cpu float64) {
+	log.AllowVersion(byte(*format))
+	store := log.AppendInHaste
+	if s.live {
+		store = log.Append
+	}
 	for s.sent < *events {
 		var entries []shardlog.Entry
 		for i := range uint64(16) {
 			entries = append(entries, shardlog.Entry{Index: log.Last() + 1 + i, Term: 1, Data: s.entry()})
 		}
-		must.Succeed(b, log.Append(entries, shardlog.State{Commit: log.Last() + 16, Time: s.now()}))
+		cpu += cpuOf(func() { must.Succeed(b, store(entries, shardlog.State{Commit: log.Last() + 16, Time: s.now()})) })
 	}
 	must.Get(log.Roll())
 	must.Succeed(b, log.Append(nil, shardlog.State{Commit: log.Last(), Time: s.now() + 1}))
+	return cpu
 }
 
 func packAll(b *testing.B, log *shardlog.Log) {
@@ -124,7 +135,8 @@ func BenchmarkSegment(b *testing.B) {
 			s := newSender(name == "live")
 			log := must.Get(shardlog.Open(vfs.OS, b.TempDir(), shardlog.Options{Codec: New(hasher)}))
 			defer log.Close()
-			s.fill(b, log)
+			appending := s.fill(b, log)
+			b.ReportMetric(appending/float64(s.sent), "append-ns/event")
 			measureReads(b, log, s.sent, "before")
 			b.ReportMetric(cpuOf(func() { packAll(b, log) })/float64(s.sent), "pack-ns/event")
 			measureReads(b, log, s.sent, "packed")

@@ -42,9 +42,13 @@ func BenchmarkRetention(b *testing.B) {
 	lean := *reference
 	lean.Lean = true
 	for _, shards := range []int{1, 3, 10} {
-		b.Run(fmt.Sprint(shards), func(b *testing.B) { weighLog(b, reference, shards, 51*feature.Hour, 339*feature.Hour) })
+		var guestAges []int64
+		if shards > 1 {
+			guestAges = []int64{51 * feature.Hour, 339 * feature.Hour}
+		}
+		b.Run(fmt.Sprint(shards), func(b *testing.B) { weighLog(b, reference, shards, guestAges...) })
 		b.Run(fmt.Sprint(shards, "-lean"), func(b *testing.B) {
-			weighLog(b, &lean, shards, 51*feature.Hour, 339*feature.Hour, 32*feature.Day+entry.ExpirySlack)
+			weighLog(b, &lean, shards, append(guestAges, 32*feature.Day+entry.ExpirySlack)...)
 		})
 	}
 }
@@ -60,7 +64,7 @@ func weighLog(b *testing.B, defs *feature.Set, shards int, pruningAges ...int64)
 	for _, next := range append(pruningAges, defs.Retention()) {
 		byteDays, age = byteDays+log.Size()*(next-age)/feature.Day, next
 		p := shardlog.Pruning{Before: math.MaxUint64, Now: s.now() + 1 + age, Ages: []int64{age}}
-		p.Edit = entry.NewPruner(defs, p.Now)
+		p.Edit = entry.NewPruner(defs, p.Now).Then(entry.NewUnmarker())
 		if age < defs.Retention() {
 			for steps, _ := log.Archive.Prunable(p); steps > 0; steps, _ = log.Archive.Prunable(p) {
 				must.Succeed(b, log.Archive.Prune(p, func() {}))
