@@ -18,12 +18,18 @@ const (
 
 // holding says whether the stream's next run may stay in RAM. It doesn't if its merge is likely to be late.
 func (c *core) holding() runs.Holding {
-	late := c.recovering() || c.gauge.pressed(c.Host.Now()) || len(c.catalog.current.Provisional()) >= mostProvisional
+	late := c.recovering() || c.isOverrun() || len(c.catalog.current.Provisional()) >= mostProvisional
 	if late || c.setting.Unamended != nil || c.amendment != nil || !c.Folder.Space.Ample() {
 		return runs.Holding{}
 	}
 	return runs.Holding{Least: cmp.Or(c.LeastHeld, leastHeld), Room: c.budget().held}
 }
+
+// streamIsBehind reports that over two steps' rows wait.
+func (c *core) streamIsBehind() bool { return c.stream.Lag(0).Bytes > 2*c.budget().step }
+
+// isOverrun reports that the stream is behind though it doesn't give way, so that it has no time to spare for merges.
+func (c *core) isOverrun() bool { return c.gauge.pressed(c.Host.Now()) && c.streamIsBehind() }
 
 // A saver takes held runs to the disk, by merging them. Until then a restart would count their rows again from the log.
 type saver struct {
@@ -63,6 +69,9 @@ func (s *saver) saveIfDue(nextLap uint64) {
 	case !s.cannotWait(some, now):
 		some = s.throughOwnTurn(some).FirstMerge()
 	}
+	for len(some) > 0 && !some[len(some)-1].IsHeld() { // those can wait
+		some = some[:len(some)-1]
+	}
 	if some = some.AtOnce(); len(some) > 0 {
 		scan := s.scan(host.Batch)
 		s.unsavedAt, scan.Pace = now, s.jobs.thriftyPace
@@ -73,7 +82,7 @@ func (s *saver) saveIfDue(nextLap uint64) {
 func (s *saver) cannotWait(some runs.Set, now time.Duration) bool {
 	asked := s.isUnsaved(s.recomputer.asked) && s.recomputer.asked <= some.Through()
 	stopped := s.stream.Lag(now).Rows == 0 && now-s.steppedAt >= s.RecomputeEvery/streamsPerRecompute
-	return asked || stopped || now-s.unsavedAt >= heldPeriods*s.RecomputeEvery || s.amendment != nil || s.recovering() || s.gauge.pressed(now)
+	return asked || stopped || now-s.unsavedAt >= heldPeriods*s.RecomputeEvery || s.amendment != nil || s.recovering() || s.isOverrun()
 }
 
 // throughOwnTurn returns some runs up to the last that doesn't end at a peer's turn. Merges that end there begin at

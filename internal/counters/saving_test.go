@@ -142,3 +142,15 @@ func distinctAuths(count int) (all []auth) {
 	}
 	return all
 }
+
+func TestAPressedStreamHoldsItsRunsOnceItHasCaughtUp(t *testing.T) {
+	s := newHolder(t, withoutOracle, func(r *replica) { r.memory = 1 << 20 })
+	s.fillByLog(false)
+	s.recompute()
+	s.sim.Run(time.Second)
+	s.record(auth{id: -1, device: 1, time: s.now})
+	s.streamAtOnce()
+	if held, _ := s.Folder.Held(); held == 0 {
+		t.Errorf("it holds nothing: %+v", s.Stats())
+	}
+}

@@ -69,7 +69,7 @@ func (st *streamer) stepIfDue() {
 	if bytes := lag.Bytes - st.stream.LagAfter(step.Through, now).Bytes; next != nil && bytes >= st.bytesPerCut() { // it was cut for its size
 		large, most = true, bytes
 	}
-	gathered := lag.TimeToGather(most)
+	gathered := st.stream.TimeToGather(most, now)
 	if large && 2*st.recent.offered.bytes < lag.Bytes { // an import can wait
 		st.gauge.pressIfSlow(now, st.took, gathered)
 	}

@@ -78,12 +78,11 @@ type Lag struct {
 	Age         time.Duration // of the oldest row
 }
 
-// TimeToGather returns about how long so many of its bytes took to come. A step of that size must be quicker, or the lag grows.
-func (l Lag) TimeToGather(size int64) time.Duration {
-	if l.Bytes <= size {
-		return l.Age
-	}
-	return time.Duration(float64(l.Age) * float64(size) / float64(l.Bytes))
+// TimeToGather returns how long the newest rows, up to so many bytes, took to come. A step of that size must be quicker, or the
+// lag grows. The older rows may be a burst's, and say nothing of that.
+func (s *Stream) TimeToGather(size int64, now time.Duration) time.Duration {
+	first := sort.Search(len(s.pieces), func(i int) bool { return s.total.bytes-s.pieces[i].before.bytes < size })
+	return s.lagOf(s.pieces[max(first-1, 0):], now).Age
 }
 
 // Lag returns how far the stream is behind the log.

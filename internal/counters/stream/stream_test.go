@@ -15,9 +15,21 @@ func TestABacklogGivesAStepNoMoreTime(t *testing.T) {
 	for second := range 30 {
 		s.Add(1+uint64(second), make([]byte, perSecond), 1, time.Duration(second)*time.Second, nil)
 		now := time.Duration(second+1) * time.Second
-		if got := s.Lag(now).TimeToGather(step); got != min(now, step/perSecond*time.Second) {
+		if got := s.TimeToGather(step, now); got != min(now, step/perSecond*time.Second) {
 			t.Fatalf("%v behind, a step's rows seem to have taken %v", now, got)
 		}
+	}
+}
+
+func TestABurstThatHasEndedTakesNoTimeFromAStep(t *testing.T) {
+	const perSecond, step, seconds = 1000, 4000, 10
+	s := stream.New(0)
+	s.Add(1, make([]byte, 100*step), 1, 0, nil)
+	for second := range seconds {
+		s.Add(2+uint64(second), make([]byte, perSecond), 1, time.Duration(second)*time.Second, nil)
+	}
+	if got := s.TimeToGather(step, seconds*time.Second); got != step/perSecond*time.Second {
+		t.Errorf("a step's rows seem to have taken %v", got)
 	}
 }
 
