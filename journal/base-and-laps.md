@@ -13,7 +13,7 @@ so in a simulation the number of runs settled above 400. A real node with 344 an
 | How are they cut? | In *n* equal ranges, with *n* chosen for each lap | Hashes are even, so a key's slice is one multiplication, and the low half of the product is its place in the slice's filter. Cutting by size would need a search, and the cut must be known before the first of the two tables is written |
 | What if the process dies? | The manifest has the lap's position and its slices so far | No other state is needed. A lap that has restarted gives no digest |
 | When do old runs go? | Only through laps | Dropping them by the log's age was a second mechanism. A lap comes at least daily, which removes expired hashes sooner than before |
-| When is a lap due? | At half the base's size, or after a day | By arithmetic, a growing base is then written three times over, and at its whole size twice. Half keeps more cold keys in one file |
+| When is a lap due? | At half the base's size, or after a day | By arithmetic, a growing base is then written three times over, and at its whole size twice. Half keeps more cold keys in one file. With ample memory it now [comes later](held-runs.md) |
 
 ## The policy, at full size
 
