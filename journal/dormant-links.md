@@ -28,7 +28,7 @@ A resumed node owes nothing on a link that was quiet, and might have said nothin
 - Each client knocks for itself every 4 s. Sharing knocks within a process would only have flattered the benchmark, whose callers share a few.
 - Nodes still close their links to each other, which are few.
 
-**Measured.** With real processes, 1,000 TLS callers and a pause of 20 s, all 1,000 connections to the paused node were still the same afterwards. No answer was wrong. The cores were crowded, so that run says nothing of latency.
+**Measured.** With real processes, 1,000 TLS callers and a pause of 20 s, all 1,000 connections to the paused node were still the same afterwards, and none was before this change. No answer was wrong. The cores were overloaded, so only 72% and 80% were `ok`, and those runs say nothing of latency.
 
 **The aim of 5 ms isn't shown.** One run at the peak, with a pause of 7 s, had a p99 of 29 ms in the second of the return. But its host withheld half a core, and a second before the fault had 49.
 The generator's handshakes weren't moved, since a pause no longer causes any. A restart still does, and wasn't timed.
