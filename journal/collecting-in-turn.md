@@ -37,9 +37,20 @@ The survivors' tables then grew, and Go's limit fell with them. But a node worke
 | collection | marking | what callers saw |
 | --- | --- | --- |
 | the node's own, with a halt | 11 to 18 ms | one second with a p99 of up to 70 ms |
-| Go's, beside requests | 58 to 157 ms | refusals for up to five seconds each; 7% of the run's calls |
+| Go's, beside requests | 58 to 157 ms | refusals for up to five seconds, 7% of the run's calls. [Those had another cause too](#what-stands-in-the-way-with-little-memory) |
 
 The release has the same mistake, by reading. A node now compares its garbage with the limit at each look.
+
+Go still came first at times, just 4 MB short of its goal. An eighth of a small room is less than a job's burst, or than the spans that Go counts as used and its metrics don't yet.
+So once a cycle has lasted 3 s, Go's goal is a quarter of the room higher. **Wrong guess:** that word of the last collection came late, so that garbage went uncounted. Measuring the heap itself changed nothing.
+
+## Giving the room back
+
+On separate machines, a survivor's worst seconds came while its memory fell by 2 GB, after a collection that the clock had started. Go gives back whatever part of the room the cycle didn't use, and with less garbage that is more.
+The goal is now made to fit before every collection, and a node counts as quiet only if it has used under an eighth of its room, in place of half.
+
+At 18,000 events/s, a node's memory had fallen from 2,847 MiB to 1,808 at its collection, and now went from 2,913 to 2,902. The three nodes collected 1.4 s apart. That was one run of each, on a crowded machine, so **it isn't shown that giving back had caused those seconds.**
+A heap that has grown in an outage is still given back afterwards.
 
 ## What a halt costs
 
@@ -60,6 +71,11 @@ No call was refused. The last way has too few samples with three nodes to count 
 
 ## What stands in the way with little memory
 
-With a node dead, a survivor's workers and front threads are each about 60% busy. A timeline showed a halt of 15 ms, then 45 ms until the workers had caught up, and 100 more until the front threads had.
+**Calls are still refused.** A second run like the first, with the leader killed after 2 s and nearly every collection halted, refused 6.6% of its 38 s. Until the 22nd second, those without a collection or the death had p99s of 1.2 to 5.3, but for two early ones of 14 and 27.
+The trouble then began two seconds before any collection, at about the time that the tables were full. About every five seconds, both survivors took frames for 300 ms and counted none, while no thread had a long turn.
+That fits replicas that decline because their budget is full, with rows that wait for the stream and records that can't be evicted before it. **It is an inference, and nothing was changed for it.**
+Before each such stop the gateways sent ten times as many frames, of a few rows each, which took the loop from half a core to 0.8.
+
+**The halts alone would miss the target too.** With a node dead, a survivor's workers and front threads are each about 60% busy. A timeline showed a halt of 15 ms, then 45 ms until the workers had caught up, and 100 more until the front threads had.
 A node of 2 GiB has about 250 MB of room beside its rows, and makes 28 MB of garbage a second. So each survivor halts every 7 to 15 s, and by arithmetic 1 to 3% of calls are late.
 A p99 of 3 ms needs about a fifth of that garbage. [What is left](less-garbage.md#a-second-pass) is spread over a dozen sources.

@@ -97,3 +97,4 @@ With 1,000 TLS callers at the peak, frames have about 11 rows. An allocation pro
 So the leader counts those, and lets the library clone again while they pass a quarter of what a member may have unanswered. A message now says when it has been encoded, so an entry that was sent can be reused too.
 
 The leader made 464 bytes an event against its followers' 320 before that, at 31,000 events/s. Afterwards it made 219 against 201 and 236, at the peak.
+With all these changes and a node dead, the survivors made 173 to 186 in two runs at the peak, stalls included. No run compares the other changes alone.
