@@ -41,8 +41,8 @@ The survivors' tables then grew, and Go's limit fell with them. But a node worke
 
 The release has the same mistake, by reading. A node now compares its garbage with the limit at each look.
 
-Go still came first at times, just 4 MB short of its goal. An eighth of a small room is less than a job's burst, or than the spans that Go counts as used and its metrics don't yet.
-So once a cycle has lasted 3 s, Go's goal is a quarter of the room higher. **Wrong guess:** that word of the last collection came late, so that garbage went uncounted. Measuring the heap itself changed nothing.
+Go still came first at times, just 4 MB short of its goal. By its log, Go counts 7 to 12% more garbage than its metrics show, which took most of the node's lead of an eighth.
+The node now adds a tenth. And once a cycle has lasted 3 s, Go's goal is a quarter of the room higher. **Wrong guess:** that word of the last collection came late, so that garbage went uncounted. Measuring the heap itself changed nothing.
 
 ## Giving the room back
 

@@ -72,8 +72,8 @@ type cycle struct {
 	quiet int64 // a process that makes less garbage has no load that a collection would disturb
 }
 
-// garbage doesn't count from when the cycle began, since word of a collection follows its sweep, which on busy cores takes seconds.
-func (c cycle) garbage() int64 { return max(c.size()-c.live, 0) }
+// garbage is as Go counts it toward its goal, which is about a tenth more than its objects' sizes.
+func (c cycle) garbage() int64 { return max(c.size()-c.live, 0) / 10 * 11 }
 
 // allow has Go collect by itself at so much garbage.
 func (c cycle) allow(garbage int64) { c.setPercent(int(100 * garbage / c.live)) }

@@ -84,7 +84,7 @@ func TestGoCollectsNothingByItselfWhileTheProcessIsNeeded(t *testing.T) {
 	}
 	c.most = func() int64 { return 8 << 30 }
 	c.ceiling = c.most
-	if c.await(collected); percents[0] != 250 || percents[1] != -1 || percents[2]/10 != 7 { // for 800 MiB
+	if c.await(collected); percents[0] != 250 || percents[1] != -1 || percents[2]/10 != 8 { // for 880 MiB
 		t.Errorf("it gave Go the percentages %v", percents)
 	}
 }
