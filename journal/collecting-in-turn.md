@@ -43,6 +43,7 @@ The release has the same mistake, by reading. A node now compares its garbage wi
 
 Go still came first at times, just 4 MB short of its goal. By its log, Go counts 7 to 12% more garbage than its metrics show, which took most of the node's lead of an eighth.
 The node now adds a tenth. And once a cycle has lasted 3 s, Go's goal is a quarter of the room higher. **Wrong guess:** that word of the last collection came late, so that garbage went uncounted. Measuring the heap itself changed nothing.
+Overloaded survivors of 768 MiB then started 9 of 10 collections themselves, against 2 of 10, in one run of each. The tenth was Go's, at its limit.
 
 ## Giving the room back
 
