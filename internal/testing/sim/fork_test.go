@@ -235,8 +235,15 @@ func TestTwoResumesFromOneLogShareNoTerm(t *testing.T) {
 	}
 }
 
-// The abandoned definitions and the live ones each give the next field number to a field of their own.
+// The abandoned definitions and the live ones each give the next field number to a field of their own,
+// unless a node returns with a log to hand back, which declares the abandoned field first.
 func TestAnAbandonedFieldIsNotTakenForALaterOne(t *testing.T) {
+	for _, logReturns := range []bool{false, true} {
+		t.Run(fmt.Sprint("a log returns: ", logReturns), func(t *testing.T) { declareAfterAnAbandonedField(t, logReturns) })
+	}
+}
+
+func declareAfterAnAbandonedField(t *testing.T, logReturns bool) {
 	w := fork(t, 6)
 	seats, base := w.controlSeats(), w.newestMap().Features
 	declare := func(name string) {
@@ -254,9 +261,17 @@ func TestAnAbandonedFieldIsNotTakenForALaterOne(t *testing.T) {
 		w.traffic.exchange(b, event.Head{ID: fmt.Sprint(i), Time: w.Wall()})
 	}
 	w.Run(time.Second)
-	w.operator.resumeFrom(seats[2], seats[1])
+	if logReturns {
+		w.operator.resumeFrom(seats[2], seats[1])
+	} else {
+		w.operator.resumeFrom(seats[2], seats[:2]...)
+	}
 	w.bringAllBack()
 	declare("later")
+	later, _ := w.newestMap().Features.FieldNumber("later")
+	if !logReturns && int(later) != len(base.Fields) {
+		t.Fatalf("the later field has the number %d, which the abandoned one didn't", later)
+	}
 	events := 0
 	for _, m := range w.apart() {
 		for _, s := range m.node.Status().Shards {
@@ -265,7 +280,7 @@ func TestAnAbandonedFieldIsNotTakenForALaterOne(t *testing.T) {
 					if row.Event.Time >= began && row.Flags&event.Home != 0 {
 						events++
 					}
-					if row.Event.Present().Has(uint8(len(base.Fields))) {
+					if row.Event.Present().Has(later) {
 						t.Errorf("event %s has a field that was declared after it", row.Event.ID())
 					}
 					return nil
