@@ -13,7 +13,7 @@ import (
 )
 
 func TestRandomChangesMatchTheModel(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(80) {
 		h := anyHarness(t, seed)
 		h.openWhole()
 		for step := range 150 {
@@ -128,7 +128,7 @@ func TestSealingWaitsAndThenFreesSpace(t *testing.T) {
 }
 
 func TestChangesDuringASeal(t *testing.T) {
-	for seed := range uint64(100) {
+	for seed := range uint64(200) {
 		h := anyHarness(t, seed)
 		h.openWhole()
 		for !h.log.Archive.Sealable() {

@@ -18,7 +18,7 @@ import (
 func TestCrashAtEveryOperation(t *testing.T) {
 	needs.FullRun(t)
 	segments := 0
-	for seed := range uint64(6) {
+	for seed := range uint64(12) {
 		for ops, crashed := 0, true; crashed; ops++ {
 			h := anyHarness(t, seed)
 			h.disk = simfs.New(seed<<32 + uint64(ops))
@@ -54,7 +54,7 @@ func TestCrashAtEveryOperation(t *testing.T) {
 func TestDiskErrorsStopTheLogAndLoseNothing(t *testing.T) {
 	faults := map[error]func(*simfs.FS, bool){syscall.ENOSPC: (*simfs.FS).SetFull, syscall.EIO: (*simfs.FS).FailSyncs}
 	for want, setFault := range faults {
-		for seed := range uint64(50) {
+		for seed := range uint64(100) {
 			h := anyHarness(t, seed)
 			h.openWhole()
 			h.must(h.work(int(seed)))
@@ -87,7 +87,7 @@ func (h *harness) openSuspect() (damaged bool) {
 }
 
 func TestEveryFlippedByteIsHarmlessOrReported(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range uint64(20) {
 		h := anyHarness(t, seed)
 		h.openWhole()
 		h.must(h.work(60))
@@ -129,7 +129,7 @@ func TestEveryMissingOrShortFileIsReportedByOpen(t *testing.T) {
 
 func TestACopyOfARunningLogIsAnOlderLogOrDamaged(t *testing.T) {
 	usable := 0
-	for seed := range uint64(400) {
+	for seed := range uint64(800) {
 		h := anyHarness(t, seed)
 		h.openWhole()
 		h.must(h.work(20))

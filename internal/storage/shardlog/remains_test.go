@@ -31,7 +31,7 @@ func (h *harness) readRemains() (unread int) {
 }
 
 func TestTheRemainsOfALogWithoutAManifestHaveEveryEntry(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(80) {
 		h := anyHarness(t, seed)
 		h.openWhole()
 		h.must(h.work(60))
