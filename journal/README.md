@@ -86,6 +86,9 @@ Where an entry speaks of a tester, a reader or a review, that was a model which 
 | [tail](tail.md) | A timeline of each frame's stages found the stalls that guessing hadn't |
 | [aged-tail](aged-tail.md) | The tail of an aged node was the collector's |
 | [stalls-of-three-minutes](stalls-of-three-minutes.md) | Long runs stalled for the generator's collections and the host's disk, and not for the nodes |
+| [even-loops](even-loops.md) | Replicas applied their entries in bursts, all at once, and now spread them |
+| [collecting-in-turn](collecting-in-turn.md) | Replicas take turns by the clock to collect garbage, and a survivor puts it off |
+| [dormant-links](dormant-links.md) | A client keeps its link through a node's pause |
 | [burst](burst.md) | What 500,000 events a second took, change by change |
 | [long-burst](long-burst.md) | Why a minute of that was worse than twelve seconds |
 
@@ -111,6 +114,8 @@ Where an entry speaks of a tester, a reader or a review, that was a model which 
 | [keeping-up](keeping-up.md) | Why nodes with full memory fell behind |
 | [skimming](skimming.md) | A replica that is far behind catches up by the stream alone |
 | [keeping-a-spare](keeping-a-spare.md) | A replica that catches up has a guaranteed share, and stores events as soon as it is needed |
+| [ready-sooner](ready-sooner.md) | Where a returning node's time goes |
+| [held-runs](held-runs.md) | Young runs stay in RAM, laps come later, and large merges are spread |
 | [audit-speed](audit-speed.md) | An audit takes a few passes over the log, in bounded memory |
 | [bad-ram](bad-ram.md) | Resident records have a parity bit, and a mismatch stops the node |
 
@@ -138,6 +143,7 @@ Where an entry speaks of a tester, a reader or a review, that was a model which 
 | [write-ahead-log](write-ahead-log.md) | How the one sync that every answer waits for is kept short |
 | [shard-log](shard-log.md) | The layout of a shard's log |
 | [segments](segments.md) | The log is packed into columns, in blocks of 64 KiB |
+| [writing-once](writing-once.md) | A busy log is appended in columns and never copied, and the write-ahead log's rows are shorter |
 | [pruning](pruning.md) | A shard keeps a row only while one of its features needs it |
 | [retention](retention.md) | Why the log keeps twice the window, how a lean log keeps less, and a shorter id memory |
 | [small-files](small-files.md) | Three rules for small files on a bad disk |
@@ -266,6 +272,8 @@ Where an entry speaks of a tester, a reader or a review, that was a model which 
 | [figures-of-0.3](figures-of-0.3.md) | The figures of 0.2 and 0.3 |
 | [timing-0.4](timing-0.4.md) | Every run behind the figures of 0.4 |
 | [timing-0.6](timing-0.6.md) | Every run of 0.6 on a quiet machine so far, the starved ones too |
+| [where-the-time-goes](where-the-time-goes.md) | The main job against its limit, before and after the work on speed for 0.7, and what stands in the way |
+| [time-at-full-size](time-at-full-size.md) | The same with 300 million cards on 18 machines, and a backlog that lasted |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes to 0.2 cost |
 | [cost-of-the-fixes-to-0.4](cost-of-the-fixes-to-0.4.md) | What the fixes to 0.4 cost |
 
