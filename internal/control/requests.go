@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/region"
+	"example.com/velocity/internal/model/routing"
 )
 
 // Grant returns the map that has the requests' tombstones, and announces that their groups are backfilled again. It returns nil if
@@ -68,9 +69,10 @@ func noteBreaks(m *cluster.Map, requests []cluster.ChangeRequest) *cluster.Map {
 }
 
 // declareNames returns the map that announces the names which a request asks for, or nil.
+// The first step of a resharding begins again with them, since a retiring shard waits for its undone names there.
 func declareNames(m *cluster.Map, requests []cluster.ChangeRequest, now int64) *cluster.Map {
 	i := slices.IndexFunc(requests, func(p cluster.ChangeRequest) bool { return p.Names != nil && m.Features.Lacking(p.Names) != nil })
-	if i < 0 || m.Upcoming != nil || m.Features.Backfilling {
+	if i < 0 || m.Upcoming != nil || m.Features.Backfilling && m.Features.Routing.Step != routing.Sending {
 		return nil
 	}
 	declared, err := m.Features.Declaring(m.Features.Lacking(requests[i].Names))

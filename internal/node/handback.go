@@ -8,7 +8,6 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/node/maps"
 	"example.com/velocity/internal/node/writelog"
@@ -147,9 +146,9 @@ func (b *handBack) open() {
 	}, func() {
 		lost := cluster.ChangeRequest{Tombstones: b.remains.Tombstones.Without(n.Map().Tombstones)}
 		mayDeclare := m.Coverage.Standby == nil // a standby has its source's names
-		for _, logged := range []*feature.Set{b.remains.Defs, b.remains.Later} {
-			if first != 0 && mayDeclare && logged != nil && m.Features.Lacking(&logged.Schema) != nil {
-				lost.Names = &logged.Schema
+		for _, names := range b.remains.Names() {
+			if first != 0 && mayDeclare && m.Features.Lacking(names) != nil {
+				lost.Names = names
 			}
 		}
 		if unflagged != nil {

@@ -38,8 +38,9 @@ type Remains struct {
 
 	reader   entry.Reader
 	unlogged []byte
-	breaks   region.Breaks // of its history
-	salvaged *feature.Set  // the definitions of its node's map then, or nil
+	breaks   region.Breaks    // of its history
+	salvaged *feature.Set     // the definitions of its node's map then, or nil
+	undone   []feature.Undone // of its history
 }
 
 // OpenRemains blocks.
@@ -65,7 +66,9 @@ func OpenRemains(dir string, scheduled func(host.Priority) vfs.FS, hasher *event
 			s.Backfill.Breaks = region.Breaks{{From: region.Unproven, Until: region.Whole}}
 		}
 	}
-	r.breaks = s.Backfill.Breaks
+	if r.breaks = s.Backfill.Breaks; r.Defs != nil {
+		r.undone = s.Backfill.Undone
+	}
 	file := files.TombstonesOfLog(scheduled(host.Stream), dir)
 	if err := s.Tombstones.Load(&file); smallfile.Gone(err) {
 		s.Index = 0 // the entries may still have them
@@ -87,6 +90,19 @@ func (r *Remains) LastDefs() *feature.Set {
 		return nil
 	}
 	return r.Defs
+}
+
+// Names returns all that the log's events may have been stored under, oldest first.
+func (r *Remains) Names() (all []*feature.Schema) {
+	for i := range r.undone {
+		all = append(all, &r.undone[i].Schema)
+	}
+	for _, defs := range []*feature.Set{r.Defs, r.Later} {
+		if defs != nil {
+			all = append(all, &defs.Schema)
+		}
+	}
+	return all
 }
 
 // FirstBreak returns a time before which the log's history has had none, or region.Whole.
@@ -233,10 +249,16 @@ func (r *Remains) translating(defs *feature.Set, visit entry.DatedVisitor) entry
 	if r.Later != nil {
 		fromLater = defs.TranslationFrom(r.Later)
 	}
+	var fromUndone []*feature.Translation
+	for i := range r.undone {
+		fromUndone = append(fromUndone, defs.TranslationOfUndone(r.Defs, &r.undone[i]))
+	}
 	return func(index uint64, logged int64, stored *event.Row) error {
 		row, version, translation := *stored, stored.Event.Version, fromLogged
 		if !hasVersion(r.Defs, version) && hasVersion(r.Later, version) {
 			translation = fromLater
+		} else if i := feature.UndoneWith(r.undone, version); i >= 0 && r.Defs.Skipped(version) != nil {
+			translation = fromUndone[i]
 		} else if !lineage.Inherit(&row.Event) {
 			return nil
 		}

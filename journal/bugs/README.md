@@ -45,11 +45,10 @@ A file whose name begins with a release was found in that release, or in the fix
 - [`explain --event` on an id with many large copies takes a node past its `--memory`](0.6-guards-4-explain-event-passes-the-memory-bound.md)
 - [`features apply --if-version` is logged without its path](0.6-guards-6-apply-if-version-is-logged-as-unknown.md)
 - [gRPC streams of large events take a node past its `--memory`](0.6-guards-7-grpc-streams-of-large-events-pass-the-memory-bound.md)
-- [A returning region's carried copy makes a lifetime `max` `ok` and too low](0.6-last-1-returning-region-lifts-a-corrected-maximums-flag.md)
+- [A returning region's carried copy made a lifetime `max` `ok` and too low](0.6-last-1-returning-region-lifts-a-corrected-maximums-flag.md)
 - [After all clocks step back, every call is refused for about the length of the step (open)](0.6-leads-10-clocks-step-back-and-all-is-refused.md)
 - [A damaged log can leave no room for its shard to resume](0.6-leads-11-kept-log-leaves-no-room-for-the-resume.md)
 - [A fork that is met while one shard is down stops the healthy shards (open)](0.6-leads-14-fork-in-an-outage-stops-healthy-shards.md)
-- [Last writes came back without their field if their log had lost its end](0.6-leads-20-last-writes-lose-a-field-with-the-logs-end.md)
 - [A lost history's map makes other nodes exit (open)](0.6-leads-22-nodes-exit-on-a-lost-map.md)
 - [A standby kept a hole from before its upgrade to 0.6 was finished](0.6-leads-4-standby-keeps-a-hole-from-before-the-finish.md)
 - [Behind a balancer that retries, a library raises a mistake for a stored event](0.6-libraries-mistake-behind-a-balancer.md)
@@ -309,6 +308,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A lifetime missed an event that is dated exactly 1970](0.6-rules-6-event-dated-1970-is-missed-by-a-lifetime.md)
 - [On a lean log, a reversal lost its card because that card had once been erased](0.6-rules-7-lean-log-drops-a-reversal-on-a-once-erased-card.md)
 - [A carried loser was let go once it had been loaded again](0.6-seeds-2-carried-loser-is-let-go-once-loaded-again.md)
+- [Amounts that tied within a corrected bound all expired](0.6-ties-with-a-corrected-bound-expire.md)
 - [K18 and storage-1: an extreme keeps a displaced copy, and its recount fills the RAM](K18-storage-1-displaced-extremes.md)
 - [K19: a replay after a day counts twice](K19-an-id-counts-twice.md)
 - [K28: nothing bounded the provisional runs](K28-provisional-runs-pile-up.md)
@@ -563,6 +563,8 @@ A file whose name begins with a release was found in that release, or in the fix
 
 ## machine
 
+- [With a node dead, each collection of garbage made a slow second](0.6-K71-survivors-halt-to-collect.md)
+- [A survivor that was short of memory collected garbage without halting](0.6-K73-go-collected-first-when-memory-was-short.md)
 - [K34: the default bound missed limits, and the collector's limit missed stacks](K34-limits-of-the-process.md)
 
 ## main
@@ -795,8 +797,11 @@ A file whose name begins with a release was found in that release, or in the fix
 - [While erasures kept coming, adding a shard never ended](0.6-final-1-steady-erasures-stop-a-resharding.md)
 - [A node that had lost its disk was never ready while erasures kept coming](0.6-final-3-emptied-node-is-never-ready-beside-erasures.md)
 - [After an unrelated gap, a salvaged log opened none](0.6-leads-19-closed-gap-hides-a-salvaged-loss.md)
+- [Last writes came back without their field if their log had lost its end](0.6-leads-20-last-writes-lose-a-field-with-the-logs-end.md)
 - [An observer that restarted forgot its proof of a rollback](0.6-leads-7-observer-forgets-its-proof.md)
 - [One erasure a second got most of a moderate load refused](0.6-limits-4-an-erasure-a-second-collapses-a-cluster.md)
+- [A retiring shard dropped its undone fields, and whole events of an undone type](0.6-return-1-fewer-shards-drop-undone-fields.md)
+- [An erased hash stayed in rows of an undone version](0.6-return-2-erased-hash-stays-in-undone-rows.md)
 - [`explain` stated a reply that was never served, after a late erasure](0.6-tools-7-explain-states-a-reply-behind-a-late-erasure.md)
 - [K1: a majority's disks go back to older copies, and their machines reboot](K1-older-disks-after-a-reboot.md)
 - [A restart forgot that the counters were in doubt](K10-doubt-forgotten.md)

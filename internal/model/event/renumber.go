@@ -13,6 +13,16 @@ func (r *Renumbering) Type(e *Event) (_ uint8, found bool) {
 	return uint8(r.Types[e.Type]), true
 }
 
+// Sources returns the fields that get some numbers.
+func (r *Renumbering) Sources(numbers FieldMask) (fields FieldMask) {
+	for from, to := range r.Fields {
+		if to >= 0 && numbers.Has(uint8(to)) {
+			fields |= 1 << from
+		}
+	}
+	return fields
+}
+
 // Fill replaces a builder's fields by those of an event.
 func (r *Renumbering) Fill(b *Builder, e *Event) {
 	b.Reset()

@@ -124,6 +124,8 @@ func (s Sequence) ErasesUntil(marks []Hash, fields []string, after int64) (until
 type Declared struct {
 	Names   []string // by number
 	Derived FieldMask
+	// Abandoned is for a shard that scrubs the rows in its log. The first that has an event's version counts.
+	Abandoned []Abandoned
 }
 
 // Erasures finds erased identifiers in events. It never changes, and nil stands for none.
@@ -134,6 +136,9 @@ type Erasures struct {
 	sequence Sequence
 	from     int // the first of it that counts
 	newest   int64
+
+	abandoned  []abandonedRun
+	undeclared []Hash // the offsets that only those have
 }
 
 // NewErasures is Sequence.Erasures for a list.
@@ -149,6 +154,9 @@ func (s Sequence) Erasures(marker Marker, from int, fields Declared) *Erasures {
 	x := &Erasures{marker: marker, derived: fields.Derived, sequence: s, from: from}
 	for number, name := range fields.Names {
 		x.offsets[number] = fieldOffset(name)
+	}
+	for _, run := range fields.Abandoned {
+		x.addAbandoned(run)
 	}
 	pages := s.pages[from/PageTombstones:]
 	x.newest = pages[0].list.From(from % PageTombstones).Newest()
@@ -180,7 +188,7 @@ func (x *Erasures) From(position int) *Erasures {
 func (x *Erasures) Earlier() *Erasures {
 	earlier := x.sequence.First(x.from).Erasures(x.marker, 0, Declared{Derived: x.derived})
 	if earlier != nil {
-		earlier.offsets = x.offsets
+		earlier.offsets, earlier.abandoned, earlier.undeclared = x.offsets, x.abandoned, x.undeclared
 	}
 	return earlier
 }
@@ -198,6 +206,11 @@ func (x *Erasures) MarksIn(fields FieldMask) iter.Seq[Hash] {
 					return
 				}
 			}
+			for _, offset := range x.undeclared {
+				if !yield(mark.Minus(offset)) {
+					return
+				}
+			}
 		}
 	}
 }
@@ -209,8 +222,12 @@ func (x *Erasures) Times(field uint8, identifier Hash) []int64 {
 
 // TimesOfMark is Times for the identifier of which Marker.Mark gives this.
 func (x *Erasures) TimesOfMark(field uint8, mark Hash) []int64 {
-	times := x.appendTimes(x.appendTimes(nil, mark), mark.Plus(x.offsets[field]))
-	if x.derived.Has(field) {
+	return x.timesBy(mark, x.offsets[field], x.derived.Has(field))
+}
+
+func (x *Erasures) timesBy(mark, offset Hash, derived bool) []int64 {
+	times := x.appendTimes(x.appendTimes(nil, mark), mark.Plus(offset))
+	if derived {
 		return times
 	}
 	return x.appendTimes(times, mark.Plus(sentOffset))
@@ -279,7 +296,7 @@ func (x *Erasures) LostIfSeenAt(e *Event, firstSeen int64) FieldMask {
 
 // Scrubbed returns e's encoding without the fields that it must lose, or nil if there are none.
 func (x *Erasures) Scrubbed(e *Event) []byte {
-	if erased := x.Fields(e); erased != 0 {
+	if erased := x.storedFields(e); erased != 0 {
 		return e.without(erased)
 	}
 	return nil

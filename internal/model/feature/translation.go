@@ -78,6 +78,13 @@ func (s *Set) TranslationFrom(other *Set) *Translation {
 	return t
 }
 
+// TranslationOfUndone is TranslationFrom for the rows that the other history has under names which it had itself abandoned.
+func (s *Set) TranslationOfUndone(other *Set, undone *Undone) *Translation {
+	t := s.TranslationFrom(other)
+	t.numbers = s.RenumberingFrom(&undone.Schema)
+	return t
+}
+
 // Apply drops the fields and groups that the set lacks. It reports false if that lacks the event's type.
 func (t *Translation) Apply(row *event.Row) bool {
 	row.Groups, row.Event.Version = row.Groups&t.shared, min(row.Event.Version, t.version)

@@ -81,8 +81,9 @@ type Core struct {
 	// Time is the latest wall clock that a majority confirmed. Expiry follows it.
 	Time int64
 
-	Defs     *feature.Set    // nil until the log has named them
-	Erasures *event.Erasures // nil while it has no tombstones
+	Defs     *feature.Set      // nil until the log has named them
+	Heritage *feature.Heritage // reads the stored rows by those; nil likewise
+	Erasures *event.Erasures   // nil while it has no tombstones
 	// Amended is how many of those the counters have been corrected for. The others flag some values.
 	Amended int
 

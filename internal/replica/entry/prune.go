@@ -33,7 +33,8 @@ func NewUnmarker() shardlog.Edit {
 //
 // A guest is a row whose event is known to have its home on another shard. It goes once its own shard is done with it, and until then
 // keeps only the fields that count it there. Other rows follow the feature.Retention.
-func NewPruner(defs *feature.Set, horizon int64) shardlog.Edit {
+func NewPruner(heritage *feature.Heritage, horizon int64) shardlog.Edit {
+	defs := heritage.Definitions()
 	retention := feature.RetentionOf(defs)
 	return func(stored shardlog.Entry) []byte {
 		logged := timeOf(stored)
@@ -43,7 +44,7 @@ func NewPruner(defs *feature.Set, horizon int64) shardlog.Edit {
 				e := &row.Event
 				isGuest := f.Delivered && row.Flags == 0 && !e.IsCarried() && !row.MayLackHome(defs.RenewedIn)
 				switch age := horizon - max(e.Time, logged); { // an imported event is as young as its entry, so that backups have time to read it
-				case isGuest && e.Time+defs.NeededFor(row) < horizon, !retention.Prune(e, age):
+				case isGuest && e.Time+defs.NeededFor(row) < horizon, !heritage.Prune(retention, e, age):
 				case isGuest:
 					kept = event.AppendSlimRow(kept, row.Groups, e, defs.Needs(row.Groups))
 				default:

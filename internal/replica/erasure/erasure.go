@@ -119,12 +119,12 @@ func (r *Eraser) Apply(index uint64, body *codec.Reader) (changed bool) {
 	return added.Len() > 0
 }
 
-// Adopt makes the state's tombstones the core's Erasures. They depend on the fields' names.
+// Adopt makes the state's tombstones the core's Erasures. They depend on the fields' names, abandoned ones too.
 func (r *Eraser) Adopt() {
 	if r.Shard == cluster.Control {
 		return
 	}
-	r.Erasures = r.state.sequence.Erasures(r.marker, 0, r.Defs.ForTombstones())
+	r.Erasures = r.state.sequence.Erasures(r.marker, 0, r.Heritage.ForTombstones())
 	if r.Erasures != nil {
 		r.Files.SetErasures(r.Erasures)
 		r.flagErasures()
@@ -133,8 +133,8 @@ func (r *Eraser) Adopt() {
 
 // flagErasures finds the tombstones that the counters haven't been amended for.
 func (r *Eraser) flagErasures() {
-	r.flagged = r.state.sequence.Erasures(r.marker, r.Amended, r.Defs.ForTombstones())
-	r.Files.Amended.Store(r.state.sequence.First(r.Amended).Erasures(r.marker, 0, r.Defs.ForTombstones()))
+	r.flagged = r.state.sequence.Erasures(r.marker, r.Amended, r.Heritage.ForTombstones())
+	r.Files.Amended.Store(r.state.sequence.First(r.Amended).Erasures(r.marker, 0, r.Heritage.ForTombstones()))
 }
 
 // Flagged returns the erasures that the counters haven't been amended for, or nil.

@@ -136,6 +136,8 @@ func (r *Rollout) Tick() {
 	}
 	switch {
 	case r.Defs == nil || r.Defs.Version != m.Features.Version:
+	case b.End != 0 && r.namesToPassOn(m) != nil:
+		r.requestNames(r.namesToPassOn(m))
 	case r.pursues():
 		r.pursue()
 	case !r.backfilling():

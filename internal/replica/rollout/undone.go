@@ -6,6 +6,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/routing"
 	"example.com/velocity/internal/model/version"
 )
 
@@ -37,6 +38,27 @@ func abandonedNames(defs, logged, lost *feature.Set) (names []feature.Undone) {
 		names = append(names, lost.UndoneAfter(logged.Version))
 	}
 	return names
+}
+
+// namesToPassOn returns undone names that must be declared before this shard retires, or nil. Its rows would go to their takers
+// without them, and its log is then deleted. A standby has its source's names.
+func (r *Rollout) namesToPassOn(m *cluster.Map) *feature.Schema {
+	if routes := &r.Defs.Routing; routes.Step != routing.Sending || !routes.Retires(r.Shard) || m.Coverage.Standby != nil {
+		return nil
+	}
+	for i := range r.backfill.Undone {
+		if names := &r.backfill.Undone[i].Schema; r.Defs.Lacking(names) != nil {
+			return names
+		}
+	}
+	return nil
+}
+
+func (r *Rollout) requestNames(names *feature.Schema) {
+	if now := r.Host.Now(); r.Raft.Leading() && now-r.requestedAt >= reportEvery {
+		r.requestedAt = now
+		r.Node.RequestChange(cluster.ChangeRequest{Names: names})
+	}
 }
 
 func (b *Backfill) keepUndone(text []byte) {

@@ -26,7 +26,7 @@ func (p *Packer) prune() time.Duration {
 	packing := p.packing()
 	pruning := shardlog.Pruning{
 		Before: min(packing.Before, p.Needed()), Now: horizon, Since: packing.Since, Ages: ages,
-		Edit: entry.NewPruner(defs, horizon), EditChangedAt: defs.LeanerAt,
+		Edit: entry.NewPruner(p.Heritage, horizon), EditChangedAt: defs.LeanerAt,
 	}
 	pruning.Edit = pruning.Edit.Then(packing.Edit) // a joined segment still has its calls' marks
 	steps, room := log.Archive.Prunable(pruning)

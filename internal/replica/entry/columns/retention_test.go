@@ -64,7 +64,7 @@ func weighLog(b *testing.B, defs *feature.Set, shards int, pruningAges ...int64)
 	for _, next := range append(pruningAges, defs.Retention()) {
 		byteDays, age = byteDays+log.Size()*(next-age)/feature.Day, next
 		p := shardlog.Pruning{Before: math.MaxUint64, Now: s.now() + 1 + age, Ages: []int64{age}}
-		p.Edit = entry.NewPruner(defs, p.Now).Then(entry.NewUnmarker())
+		p.Edit = entry.NewPruner(defs.Heritage(nil), p.Now).Then(entry.NewUnmarker())
 		if age < defs.Retention() {
 			for steps, _ := log.Archive.Prunable(p); steps > 0; steps, _ = log.Archive.Prunable(p) {
 				must.Succeed(b, log.Archive.Prune(p, func() {}))
@@ -102,13 +102,13 @@ func TestAGuestThatOutlastsAPruningIsSlimAndCountsAsBefore(t *testing.T) {
 		return changes, homes, wholeGuests
 	}
 	logged := s.entry()
-	pruned := entry.NewPruner(reference, horizon)(shardlog.Entry{Data: logged})
+	pruned := entry.NewPruner(reference.Heritage(nil), horizon)(shardlog.Entry{Data: logged})
 	before, homesBefore, _ := needed(logged)
 	after, homes, wholeGuests := needed(pruned)
 	if !slices.Equal(after, before) || homes != homesBefore || wholeGuests > 0 {
 		t.Errorf("%d changes of %d, %d whole homes of %d, and %d whole guests", len(after), len(before), homes, homesBefore, wholeGuests)
 	}
-	if entry.NewPruner(reference, horizon)(shardlog.Entry{Data: pruned}) != nil {
+	if entry.NewPruner(reference.Heritage(nil), horizon)(shardlog.Entry{Data: pruned}) != nil {
 		t.Error("a second pruning changes it again")
 	}
 }
