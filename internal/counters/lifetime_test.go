@@ -51,10 +51,24 @@ type life struct {
 	moved       map[int]bool // the devices and, negated, the cards on which an import has made an event earlier
 }
 
-func newLife(t *testing.T, seed uint64) *life {
+// overlappingFeatures have groups whose carried copies have the keys of others, and whose filters let a tip win.
+const overlappingFeatures = `
+fields: {card: key, device: key, amount: integer, outcome: label, revision: revision}
+features:
+  - {name: largest, events: auth, by: device, window: lifetime, max: amount}
+  - {name: last, events: auth, by: device, window: lifetime, last_seen: true}
+  - {name: least, events: auth, by: card, window: lifetime, min: amount}
+  - {name: pair_largest, events: auth, by: [card, device], window: lifetime, max: amount, where: {outcome: [declined]}}
+  - {name: pair_last, events: auth, by: [card, device], window: lifetime, last_seen: true, where: {outcome: [declined]}}
+  - {name: total, events: auth, by: device, window: 1h, sum: amount, revisions: latest}
+`
+
+func newLife(t *testing.T, seed uint64) *life { return newLifeOf(t, seed, lifetimeFeatures) }
+
+func newLifeOf(t *testing.T, seed uint64, features string) *life {
 	l := &life{random: rand.New(rand.NewPCG(seed, 0)), keys: []int{1, 3, 12}[seed%3], moved: map[int]bool{}, active: version.Fourth}
 	l.story = newStory(t, func(r *replica) {
-		file := lifetimeFeatures
+		file := features
 		if seed%5 == 4 { // a row then expires long before a later one is carried
 			file, r.idMemory = "id_memory: 24h"+strings.Replace(file, "window: 1h", "window: 3d", 1), feature.Day
 		}
@@ -222,7 +236,7 @@ func (l *life) frameFromAnywhere(a auth) *frame {
 	}
 	var row event.Row
 	must.Get(row.Decode(f.Rows))
-	f.Rows = event.AppendRow(nil, row.Flags, row.Groups, row.Event.AppendCarried(nil, row.Event.Present(), event.BoundPrefix))
+	f.Rows = event.AppendRow(nil, row.Flags, row.Groups, row.Event.AppendCarried(nil, row.Event.Present(), event.BoundPrefix, nil))
 	l.corrected = append(l.corrected, f.copies[0].auth)
 	return f
 }
@@ -359,6 +373,56 @@ func TestABoundOutlastsAnUpgradeAndTheCopiesOfOtherRegions(t *testing.T) {
 		l.live(seed)
 		l.checkIdleLog()
 	})
+}
+
+// restoreLog loads the log's carried copies into every group, as a restore does. On most shards they arrive slim.
+func (l *life) restoreLog(slim bool) {
+	var groups event.GroupMask
+	for _, group := range l.defs().Groups {
+		if group.IsLifetime {
+			groups |= 1 << group.Slot
+		}
+	}
+	restored := new(frame)
+	must.Succeed(l.t, l.log.Scan(1, l.applied(), func(_ uint64, rows []byte) error {
+		return event.EachRow(rows, func(row *event.Row) error {
+			if e := &row.Event; e.IsCarried() && slim {
+				restored.Rows = event.AppendSlimRow(restored.Rows, groups, e, e.Present())
+			} else if e.IsCarried() {
+				restored.Rows = event.AppendRow(restored.Rows, event.Home, groups, e.Bytes())
+			}
+			return nil
+		})
+	}))
+	l.apply(restored)
+	l.recompute()
+}
+
+func TestRestoredCarriedCopiesChangeNoLifetime(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		l := newLifeOf(t, seed, overlappingFeatures)
+		l.live(seed)
+		for round := range uint64(2) {
+			l.restoreLog((seed+round)%2 == 0)
+			l.examine()
+			l.age()
+			l.examine()
+		}
+	})
+}
+
+func TestATipThatIsCarriedForOneGroupCountsInNoOther(t *testing.T) {
+	for _, slim := range []bool{false, true} {
+		l := newLifeOf(t, 0, overlappingFeatures)
+		l.record(auth{id: 1, device: 1, card: 1, time: start, amount: 100})
+		l.record(auth{id: 1, device: 1, card: 1, time: start, amount: 120, revision: 1, declined: true})
+		for id, amount := range []int64{110, 1, 2} {
+			l.record(auth{id: 2 + id, device: 1, card: 1, time: start + 1 + int64(id), amount: amount})
+		}
+		l.age()
+		l.restoreLog(slim)
+		l.examine()
+	}
 }
 
 // Each tip would be the maximum, if it counted.

@@ -94,7 +94,7 @@ func (r *Request) Record(defs *feature.Set, hasher *event.Hasher, e *Event, now 
 	if !e.Time.IsZero() {
 		r.Time = e.Time.UnixMilli()
 	}
-	if _, isCarried := event.HashInCarriedID(e.ID); isCarried {
+	if isCarried(e.ID) {
 		return Errorf(InvalidID, "id", "ids that start with %s, %s or %s are the cluster's own, and can only be imported",
 			event.CarriedPrefix, event.BoundPrefix, event.KeptPrefix)
 	}
@@ -251,8 +251,13 @@ func (r *Request) reset(defs *feature.Set, hasher *event.Hasher) {
 	r.takeDraft()
 }
 
+func isCarried(id string) bool {
+	_, carried := event.HashInCarriedID(id)
+	return carried
+}
+
 func (r *Request) encodeEvent(e *Event, now int64, hashed bool) (eventType uint8, err error) {
-	if e.ID == "" || len(e.ID) > MaxID || !utf8.ValidString(e.ID) {
+	if e.ID == "" || len(e.ID) > MaxID && !isCarried(e.ID) || !utf8.ValidString(e.ID) {
 		return 0, ErrID
 	}
 	if r.Time > now+limits.MaxFuture.Milliseconds() {

@@ -69,12 +69,15 @@ func (r *Row) EachCopy(defs *feature.Set, active version.Cluster, visit func(gro
 	if e.CarriedAs() == event.BoundPrefix || r.firm && active >= version.Fourth {
 		boundAs = event.BoundPrefix
 	}
-	if groups := r.Groups &^ r.kept; groups != 0 {
-		visit(groups, e.AppendCarried(nil, defs.Needs(groups), boundAs), e.Time)
+	carry := func(groups event.GroupMask, prefix string) {
+		if groups != 0 && active < version.Fourth {
+			visit(groups, e.AppendCarried(nil, defs.Needs(groups), prefix, e.LeftOutOf()), e.Time)
+		} else if groups != 0 {
+			visit(groups, defs.AppendCarried(nil, &e, groups, prefix), e.Time)
+		}
 	}
-	if groups := r.Groups & r.kept; groups != 0 {
-		visit(groups, e.AppendCarried(nil, defs.Needs(groups), keptAs), e.Time)
-	}
+	carry(r.Groups&^r.kept, boundAs)
+	carry(r.Groups&r.kept, keptAs)
 }
 
 // Rescued returns the rows that counters.Config.Rescue is given, for those of their groups that some definitions still have.

@@ -1,6 +1,7 @@
 package event
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/hex"
 
@@ -22,24 +23,52 @@ const (
 	KeptPrefix = "velocity:kept:"
 )
 
+// A copy is carried for some features only, and may have lost in others to a copy that is forgotten. A backup or an export keeps no groups,
+// so the id ends with a tag for each other feature that would count the copy: a dash, and eight hex digits that stand for its rule.
+const (
+	tagSize = 9
+	// MaxCarriedID has room for a tag for every feature that there can be.
+	MaxCarriedID = len(CarriedPrefix) + 2*HashSize + 512*tagSize
+)
+
+// Tag returns that of a rule, given its checksum.
+func Tag(checksum uint32) []byte {
+	return hex.AppendEncode([]byte{'-'}, binary.BigEndian.AppendUint32(nil, checksum))
+}
+
 // splitCarriedID returns an id's prefix and the hash that it spells. The prefix is empty unless the id is that of a carried copy.
 func splitCarriedID[Text string | []byte](id Text) (prefix string, _ Hash) {
-	switch len(id) - 2*HashSize {
-	case len(CarriedPrefix):
-		prefix = CarriedPrefix
-	case len(BoundPrefix):
-		prefix = BoundPrefix
-	case len(KeptPrefix):
-		prefix = KeptPrefix
-	}
-	if prefix == "" || string(id[:len(prefix)]) != prefix {
+	const shared = len("velocity:")
+	if len(id) < len(KeptPrefix)+2*HashSize || len(id) > MaxCarriedID || id[shared-1] != ':' {
 		return "", Hash{}
 	}
-	hash, err := ParseHash(string(id[len(prefix):]))
+	switch id[shared] {
+	case CarriedPrefix[shared]:
+		prefix = CarriedPrefix
+	case BoundPrefix[shared]:
+		prefix = BoundPrefix
+	default:
+		prefix = KeptPrefix
+	}
+	end := len(prefix) + 2*HashSize
+	if len(id) < end || string(id[:len(prefix)]) != prefix || !areTags(id[end:]) {
+		return "", Hash{}
+	}
+	hash, err := ParseHash(string(id[len(prefix):end]))
 	if err != nil {
 		return "", Hash{}
 	}
 	return prefix, hash
+}
+
+func areTags[Text string | []byte](text Text) bool {
+	for i := range len(text) {
+		c := text[i]
+		if isDigit := '0' <= c && c <= '9' || 'a' <= c && c <= 'f'; i%tagSize == 0 && c != '-' || i%tagSize != 0 && !isDigit {
+			return false
+		}
+	}
+	return len(text)%tagSize == 0
 }
 
 // HashInCarriedID returns the hash that an id spells, if it is that of a carried copy.
@@ -63,11 +92,29 @@ func (e *Event) Bounds() bool {
 	return prefix == CarriedPrefix || prefix == BoundPrefix
 }
 
+// LeftOutOf returns the tags of the features that must not count a carried copy.
+func (e *Event) LeftOutOf() []byte {
+	id := e.ID()
+	if prefix, _ := splitCarriedID(id); prefix != "" {
+		return id[len(prefix)+2*HashSize:]
+	}
+	return nil
+}
+
+// IsCarriedLike reports that two events have the same prefix and tags, or that neither is a carried copy.
+func (e *Event) IsCarriedLike(other *Event) bool {
+	return e.CarriedAs() == other.CarriedAs() && bytes.Equal(e.LeftOutOf(), other.LeftOutOf())
+}
+
 // AppendCarried appends a carried copy of the event, with only some fields, and without a stamp or its call's marks.
-func (e *Event) AppendCarried(dst []byte, keep FieldMask, prefix string) []byte {
+func (e *Event) AppendCarried(dst []byte, keep FieldMask, prefix string, leftOutOf []byte) []byte {
 	start := len(dst)
-	dst = e.AppendSlim(dst, keep)
+	dst = e.appendUpToID(dst, keep)
 	binary.LittleEndian.PutUint64(dst[start+variantAt:], 0)
+	return e.appendCarriedID(dst, prefix, leftOutOf)
+}
+
+func (e *Event) appendCarriedID(dst []byte, prefix string, leftOutOf []byte) []byte {
 	id := hex.AppendEncode([]byte(prefix), e.Copy.ID().Append(nil))
-	return codec.AppendBytes(dst[:len(dst)-1], id) // in the place of an empty one
+	return codec.AppendBytes(dst, append(id, leftOutOf...))
 }

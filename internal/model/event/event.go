@@ -137,7 +137,7 @@ func (e *Event) Content() []byte {
 // Present returns the fields that the event has.
 func (e *Event) Present() FieldMask { return e.Identifiers | e.Integers | e.Labels }
 
-// ID returns the id as it was sent. It is empty in a slim event and in a read.
+// ID returns the id as it was sent. It is empty in a read, and as a rule in a slim event.
 func (e *Event) ID() []byte {
 	r := codec.NewReader(e.raw[e.idAt:])
 	return r.Bytes()
@@ -184,7 +184,16 @@ func (e *Event) digestValue(field uint8) Hash {
 }
 
 // AppendSlim appends the event with only the fields in keep, and without a checksum of the others.
+// It has no id, except that a carried copy keeps its tags, under a prefix that bounds nothing.
 func (e *Event) AppendSlim(dst []byte, keep FieldMask) []byte {
+	dst = e.appendUpToID(dst, keep)
+	if tags := e.LeftOutOf(); len(tags) > 0 {
+		return e.appendCarriedID(dst, KeptPrefix, tags)
+	}
+	return append(dst, 0)
+}
+
+func (e *Event) appendUpToID(dst []byte, keep FieldMask) []byte {
 	dst = binary.AppendUvarint(e.appendPrefix(dst), uint64(e.Version))
 	dst = appendHead(dst, e.Time, e.Type, e.Identifiers&keep, e.Integers&keep, e.Labels&keep)
 	for m := e.Identifiers & keep; m != 0; m &= m - 1 {
@@ -196,7 +205,7 @@ func (e *Event) AppendSlim(dst []byte, keep FieldMask) []byte {
 	for m := e.Labels & keep; m != 0; m &= m - 1 {
 		dst = codec.AppendBytes(dst, e.Label(m.first()))
 	}
-	return append(dst, 0)
+	return dst
 }
 
 func appendHead(dst []byte, time int64, eventType uint8, identifiers, integers, labels FieldMask) []byte {

@@ -303,8 +303,7 @@ func (x *Erasures) Scrubbed(e *Event) []byte {
 }
 
 func (e *Event) without(fields FieldMask) []byte {
-	slim := e.AppendSlim(make([]byte, 0, len(e.raw)), ^fields)
-	return append(slim[:len(slim)-1], e.raw[e.idAt:]...) // the id takes the place of an empty one
+	return append(e.appendUpToID(make([]byte, 0, len(e.raw)), ^fields), e.raw[e.idAt:]...)
 }
 
 // Scrub points e at a copy without the fields that it must lose, if there are any, and has its keys follow the erasures.

@@ -78,6 +78,9 @@ func (f *Group) join(feature *Feature) {
 	if f.IsLifetime = feature.IsLifetime; feature.CarriedOf != nil {
 		f.carried |= bit
 	}
+	if f.IsLifetime {
+		feature.tag = feature.newTag()
+	}
 	if feature.Latest {
 		f.Latest |= bit
 	}
@@ -202,6 +205,9 @@ func (f *Group) Count(operands *[MaxOperands]event.Hash, e *event.Event) (counts
 	}
 	if counts&f.carried != 0 && !e.Bounds() {
 		counts &^= f.carried
+	}
+	if f.IsLifetime {
+		counts &^= f.tagged(e.LeftOutOf())
 	}
 	for _, t := range f.tests {
 		if counts&t.features != 0 && !t.passes(e) {

@@ -32,7 +32,11 @@ func (f *Feature) reader() *missing.Reader {
 
 // RuleName is the feature's name with a checksum of its rule, by which another cluster can recognise it.
 func (f *Feature) RuleName() string {
-	return fmt.Sprintf("%s/%08x", f.Name, crc32.Checksum([]byte(f.countingRule()), crc32.MakeTable(crc32.Castagnoli)))
+	return fmt.Sprintf("%s/%08x", f.Name, f.ruleChecksum())
+}
+
+func (f *Feature) ruleChecksum() uint32 {
+	return crc32.Checksum([]byte(f.countingRule()), crc32.MakeTable(crc32.Castagnoli))
 }
 
 func readersOf(features []*Feature) (readers []*missing.Reader) {

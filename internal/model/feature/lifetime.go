@@ -37,7 +37,8 @@ type Lifetime struct {
 	// Its value bounds the events that the key has forgotten. CarriedOf leads back from it.
 	Carried, CarriedOf *Feature `json:"-"`
 
-	gapIsSince bool // unless its definitions have GapsFlagLifetimes
+	gapIsSince bool   // unless its definitions have GapsFlagLifetimes
+	tag        []byte // as in event.LeftOutOf
 }
 
 // UseLifetime gives a feature that window. Its Window is then only how long the log must keep every event for it.

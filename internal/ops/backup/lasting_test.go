@@ -63,7 +63,7 @@ func (s *site) hasErased(key event.Hash, time int64) bool {
 }
 
 func (s *site) factOf(f *feature.Feature, e *event.Event) (_ fact, counts bool) {
-	if !f.Takes(e.Type) || f.Lacks(e) != 0 || s.hasErased(e.Identifier(keyFieldOf(f)), e.Time) {
+	if f.Lacks(e) != 0 || f.Group.Fact(e).Counts>>f.Bit&1 == 0 || s.hasErased(e.Identifier(keyFieldOf(f)), e.Time) {
 		return fact{}, false
 	}
 	var amount int64
@@ -211,7 +211,11 @@ func (s *site) carry() {
 			e.Version = defs.Version
 			asGuest := s.Map.Coverage.Standby != nil && s.Map.Active <= version.Third
 			prefix := s.prefixFor(e, n >= len(log), loses[n%len(log)])
-			s.Append(historytest.Entry{Event: e.AppendCarried(nil, defs.Needs(groups), prefix), Guest: asGuest, Groups: groups})
+			encoded := defs.AppendCarried(nil, e, groups, prefix)
+			if s.Map.Active <= version.Third {
+				encoded = e.AppendCarried(nil, defs.Needs(groups), prefix, e.LeftOutOf())
+			}
+			s.Append(historytest.Entry{Event: encoded, Guest: asGuest, Groups: groups})
 		}
 	}
 	s.CarriedUntil = until
@@ -403,11 +407,15 @@ func (l *lasting) snapshot(s *site) (goBack func()) {
 func (l *lasting) events(f *feature.Feature) map[string][]*sentCopy {
 	events := map[string][]*sentCopy{}
 	for _, c := range slices.SortedStableFunc(slices.Values(l.copies), func(a, b *sentCopy) int { return cmp.Compare(a.time, b.time) }) {
-		if slices.Contains(f.Events, c.eventType) {
+		if slices.Contains(f.Events, c.eventType) && l.passes(f, c) {
 			events[c.id] = append(events[c.id], c)
 		}
 	}
 	return events
+}
+
+func (l *lasting) passes(f *feature.Feature, c *sentCopy) bool {
+	return len(f.Where) == 0 || f.FilterStopping(decoded(historytest.Entry{Event: l.encode(c, l.active.Map.Features)})) == nil
 }
 
 // owes reports that a cluster with every event up to some moment must count an event by its winner.

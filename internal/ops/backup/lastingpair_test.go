@@ -226,6 +226,30 @@ func TestAPairOfRegionsHasEveryEventOfALifetimeSinceItsSince(t *testing.T) {
 	}
 }
 
+// A copy that has lost in one group may win in another, whose filter leaves out the winner.
+func TestACopyThatIsCarriedForOneGroupIsRestoredIntoNoOther(t *testing.T) {
+	for seed := range seedCount(t) {
+		seed += *firstSeed
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			l := newLasting(newPair(t, rand.NewPCG(seed, 10)), dayOfIDs,
+				"{name: largest, window: lifetime, events: auth, by: card, max: amount}",
+				"{name: largest_at_till, window: lifetime, events: auth, by: [card, till], max: amount, where: {amount: {ge: 500}}}")
+			for range 6 {
+				for range 8 {
+					second := *l.pay("auth", l.rng.IntN(cards/8), l.rng.Int64N(500), 0)
+					second.time, second.revision, second.amount = second.time+1, second.revision+1, 400+l.rng.Int64N(600)
+					l.acknowledge(&second)
+				}
+				if l.rng.IntN(3) == 0 {
+					l.do("move keys", func() { l.moveKeys(l.sites[l.rng.IntN(2)]) })
+				}
+				l.do("wait", l.passAnyDays)
+			}
+		})
+	}
+}
+
 // awaitHistory founds the active region after an event that it has yet to be given.
 func (l *lasting) awaitHistory() {
 	l.note("awaiting history")

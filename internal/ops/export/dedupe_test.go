@@ -45,7 +45,7 @@ func TestDeduperPassesEachCopyOnceWithinItsLimit(t *testing.T) {
 func TestACarriedCopyDoesNotStandForItsOriginal(t *testing.T) {
 	var original, carried event.Event
 	must.Succeed(t, original.Decode(new(event.Builder).Append(nil, event.NewHasher(nil), event.Head{ID: "a", Time: 1})))
-	must.Succeed(t, carried.Decode(original.AppendCarried(nil, original.Present(), event.CarriedPrefix)))
+	must.Succeed(t, carried.Decode(original.AppendCarried(nil, original.Present(), event.CarriedPrefix, nil)))
 	for _, earliest := range []bool{false, true} {
 		var ids []string
 		d := newDeduper(copiesInMemory, func(e *event.Event) error {
