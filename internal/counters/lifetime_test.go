@@ -411,18 +411,47 @@ func TestRestoredCarriedCopiesChangeNoLifetime(t *testing.T) {
 	})
 }
 
+// withCarriedTip has forgotten a payment, and carried its tip for a feature whose filter leaves out the payment. Its upgrade isn't finished.
+func withCarriedTip(t *testing.T) *life {
+	l := newLifeOf(t, 0, overlappingFeatures)
+	l.active = version.Third
+	l.record(auth{id: 1, device: 1, card: 1, time: start, amount: 100})
+	l.record(auth{id: 1, device: 1, card: 1, time: start, amount: 120, revision: 1, declined: true})
+	for id, amount := range []int64{110, 1, 2} {
+		l.record(auth{id: 2 + id, device: 1, card: 1, time: start + 1 + int64(id), amount: amount})
+	}
+	l.age()
+	return l
+}
+
 func TestATipThatIsCarriedForOneGroupCountsInNoOther(t *testing.T) {
 	for _, slim := range []bool{false, true} {
-		l := newLifeOf(t, 0, overlappingFeatures)
-		l.record(auth{id: 1, device: 1, card: 1, time: start, amount: 100})
-		l.record(auth{id: 1, device: 1, card: 1, time: start, amount: 120, revision: 1, declined: true})
-		for id, amount := range []int64{110, 1, 2} {
-			l.record(auth{id: 2 + id, device: 1, card: 1, time: start + 1 + int64(id), amount: amount})
-		}
+		l := withCarriedTip(t)
+		l.active = version.Fourth
 		l.age()
 		l.restoreLog(slim)
 		l.examine()
 	}
+}
+
+func TestKnownBugACopyThatWasCarriedBeforeTheUpgradeIsRestoredIntoEveryGroup(t *testing.T) {
+	l := withCarriedTip(t)
+	l.restoreLog(false)
+	knownbug.Shows(t, "a restored copy counts where it had lost", l.firstComplaint(l.examine), "Feature:largest .*Recounted:120 ")
+}
+
+// The pair's shard has only the tip, since the payment has no card.
+func TestABoundThatIsCarriedForOneGroupFlagsNoOther(t *testing.T) {
+	l := newLifeOf(t, 0, overlappingFeatures)
+	tip := auth{id: 1, device: 1, card: 1, time: start, amount: 120, revision: 1, declined: true}
+	l.record(auth{id: 1, device: 1, time: start, amount: 100}, tip)
+	l.age()
+	var row event.Row
+	must.Get(row.Decode(l.frameOf([]auth{tip}).Rows))
+	pair := event.GroupMask(1) << l.defs().Feature("pair_largest").Slot
+	l.apply(&frame{Rows: event.AppendRow(nil, event.Home, pair, l.defs().AppendCarried(nil, &row.Event, pair, event.BoundPrefix))})
+	l.restoreLog(false)
+	l.examine()
 }
 
 // Each tip would be the maximum, if it counted.

@@ -347,7 +347,7 @@ func (l *lasting) erase(card int) {
 }
 
 // acceptLoss excuses the copies that the active region never had, or has let go without counting them.
-// It also excuses those within a feature's gap that came back without a field which the feature reads.
+// It also excuses those within a feature's gap that came back without a field which the feature reads, or of which only a loser did.
 func (l *lasting) acceptLoss() {
 	l.runShards(l.active)
 	for _, c := range l.copies {
@@ -359,8 +359,9 @@ func (l *lasting) acceptLoss() {
 		for _, c := range l.lackedBy(l.active, f, math.MaxInt64) {
 			c.lostAt = l.now()
 		}
+		passedOver := l.passedOver(l.active, f, math.MaxInt64)
 		for _, c := range l.copies {
-			if c.time < f.WholeFrom && l.hasOnlyWithoutFields(f, c) {
+			if c.time < f.WholeFrom && (l.hasOnlyWithoutFields(f, c) || slices.Contains(passedOver, c)) {
 				c.lostTo = append(c.lostTo, f.RuleName())
 			}
 		}
@@ -485,15 +486,23 @@ func (l *lasting) checkValues(s *site) {
 				l.fail(fmt.Sprintf("at %d, %s of %s has every event since %d, but lacks %+v", l.now(), f.Name, s.Map.ID, f.Since(), *c))
 			}
 		}
-		values := s.values(f, math.MaxInt64)
-		for _, copies := range l.events(f) {
-			winner := copies[0]
-			value := values[l.identifier(keyFieldOf(f), winner)]
-			if value.id == l.idOf(winner) && value.time != winner.time && owes(f, copies, hasUntil) {
-				l.fail(fmt.Sprintf("at %d, %s of %s counts a copy that has lost to %+v", l.now(), f.Name, s.Map.ID, *winner))
-			}
+		for _, winner := range l.passedOver(s, f, hasUntil) {
+			l.fail(fmt.Sprintf("at %d, %s of %s counts a copy that has lost to %+v", l.now(), f.Name, s.Map.ID, *winner))
 		}
 	}
+}
+
+// passedOver returns the winners over the copies that give a cluster's values.
+func (l *lasting) passedOver(s *site, f *feature.Feature, hasUntil int64) (winners []*sentCopy) {
+	values := s.values(f, math.MaxInt64)
+	for _, copies := range l.events(f) {
+		winner := copies[0]
+		value := values[l.identifier(keyFieldOf(f), winner)]
+		if value.id == l.idOf(winner) && value.time != winner.time && owes(f, copies, hasUntil) {
+			winners = append(winners, winner)
+		}
+	}
+	return winners
 }
 
 // try restores a region's backup into a blank standby, which it checks and returns.

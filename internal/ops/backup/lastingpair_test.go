@@ -13,6 +13,7 @@ import (
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 func (l *lasting) anyFeatures() []string {
@@ -199,31 +200,39 @@ func (l *lasting) settle() {
 func TestAPairOfRegionsHasEveryEventOfALifetimeSinceItsSince(t *testing.T) {
 	for seed := range seedCount(t) {
 		seed += *firstSeed
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			p := newPair(t, rand.NewPCG(seed, 9))
-			header := []string{"", dayOfIDs, dayOfIDs}[p.rng.IntN(3)] + []string{"", "", "retention: lean\n"}[p.rng.IntN(3)]
-			p.note("%q", header)
-			rules := 1 + p.rng.IntN(3)
-			l := newLasting(p, header, (&lasting{pair: p, rules: rules}).anyFeatures()...)
-			l.rules = rules
-			if p.rolls = p.rng.Perm(lastingRolls)[:12]; p.rng.IntN(5) == 0 {
-				l.awaitHistory()
-			}
-			if p.rng.IntN(4) == 0 {
-				p.note("at the last release's version")
-				for _, s := range l.sites {
-					s.Map.Active, s.Map.Features = version.Third, s.Map.Features.WithGapsAsSince()
-				}
-			}
-			for range 24 {
-				l.do("pay", func() { l.payAny(); l.payAny(); l.payAny() })
-				l.anyStep()
-				l.do("wait", l.passAnyDays)
-			}
-			l.settle()
-		})
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { tryLastingPair(t, seed) })
 	}
+}
+
+// In this history a region lets a winner go before it has the feature, and is flagged until the loss is accepted.
+func TestALifetimeMayCountALoserOnceTheLossOfItsWinnerIsAccepted(t *testing.T) {
+	needs.FullRun(t)
+	tryLastingPair(t, 7600626)
+}
+
+func tryLastingPair(t *testing.T, seed uint64) {
+	t.Parallel()
+	p := newPair(t, rand.NewPCG(seed, 9))
+	header := []string{"", dayOfIDs, dayOfIDs}[p.rng.IntN(3)] + []string{"", "", "retention: lean\n"}[p.rng.IntN(3)]
+	p.note("%q", header)
+	rules := 1 + p.rng.IntN(3)
+	l := newLasting(p, header, (&lasting{pair: p, rules: rules}).anyFeatures()...)
+	l.rules = rules
+	if p.rolls = p.rng.Perm(lastingRolls)[:12]; p.rng.IntN(5) == 0 {
+		l.awaitHistory()
+	}
+	if p.rng.IntN(4) == 0 {
+		p.note("at the last release's version")
+		for _, s := range l.sites {
+			s.Map.Active, s.Map.Features = version.Third, s.Map.Features.WithGapsAsSince()
+		}
+	}
+	for range 24 {
+		l.do("pay", func() { l.payAny(); l.payAny(); l.payAny() })
+		l.anyStep()
+		l.do("wait", l.passAnyDays)
+	}
+	l.settle()
 }
 
 // A copy that has lost in one group may win in another, whose filter leaves out the winner.
