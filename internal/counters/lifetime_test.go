@@ -117,15 +117,18 @@ func (l *life) draw() auth {
 }
 
 func (l *life) rescueRows(rows []byte) {
-	must.Succeed(l.t, event.EachRow(rows, func(row *event.Row) error {
-		for _, c := range l.copies { // before the end of an upgrade, a rescued row becomes a bound
-			if l.active < version.Fourth && hasher.ID(fmt.Append(nil, c.id)) == row.Event.Copy.ID() {
+	rescued := carry.Rescued(l.defs(), l.active, rows)
+	amountField, _ := l.defs().FieldNumber("amount")
+	for i := 0; i < len(rescued) && l.active < version.Fourth; i++ { // such a row becomes a bound, which another copy may correct
+		var e event.Event
+		must.Succeed(l.t, e.Decode(rescued[i].Encoded))
+		for _, c := range l.copies {
+			if hasher.ID(fmt.Append(nil, c.id)) == e.Copy.ID() && c.time == e.Time && e.Integers.Has(amountField) && c.amount == e.Integer(amountField) {
 				l.corrected = append(l.corrected, c.auth)
 			}
 		}
-		return nil
-	}))
-	l.logAgain(carry.Rescued(l.defs(), l.active, rows))
+	}
+	l.logAgain(rescued)
 }
 
 // carryUpTo logs again what the next stretch has that is still needed, unless that must wait for the end of an upgrade.
