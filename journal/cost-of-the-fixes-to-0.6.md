@@ -18,4 +18,4 @@ The fixed build's medians are worse in every column. A node's CPU is 0.9 µs hig
 The generator's is 1.7 and 3.4 µs higher, and outside that spread.
 
 The host withheld more CPU from five of the fixed build's six runs than from their partners, so these p99s settle nothing. In the one run without steal, its p99 equals 0.6's worst.
-Whoever next works on speed should time the two again, and begin with the callers' CPU.
+They weren't timed again by themselves. [The work on speed](where-the-time-goes.md) starts from the fixed build.

@@ -56,3 +56,84 @@ The rest had met [a busy loop](even-loops.md).
 | **all, by the device's count** | **637** |
 
 The run had no lap, and only one node had done its large merge. With both, arithmetic gives about 880.
+
+## After
+
+Since then: [the logs are written once](writing-once.md), [young runs stay in RAM](held-runs.md), [the loops are evened](even-loops.md), [collections take turns](collecting-in-turn.md), [links outlast a pause](dormant-links.md) and [a node returns sooner](ready-sooner.md).
+
+This is one run of `f1074fb0` on the same machine, as `deep+burst+lap+260s@165000`. The lap began at second 130, and was still under way at the end. The host withheld 0.11 cores, so it was calmer than before. Every answer was `ok` and right.
+The generator's p50 was 0.75 and its p99 **3.44**. Its median second had 1.66, and the worst 43.
+
+This table is from `internal/testing/tail`, which times a frame from its oldest call. So its first row is about twice a mean call's, which the first table has.
+
+| stage | typical | slowest 1% | the limit: typical; p99 |
+| --- | --- | --- | --- |
+| waiting in the client for its frame to leave | 0.29 | 0.55 | 0; 0 |
+| sending, until the loop accepts it | 0.05 | 0.28 | 0.05; 0.05 |
+| waiting for the log's previous write | 0.10 | 1.45 | 0.11; 0.46 |
+| its own write, until the loop sees its end | 0.25 | 1.36 | 0.21; 0.46 |
+| counting, beyond the sync | 0.00 | 1.84 | 0; 0 |
+| waiting for cover, beyond the sync | 0.00 | 0.05 | 0; 0 |
+| the reply, until the call ends | 0.08 | 0.69 | 0.05; 0.05 |
+| **the percentile itself** | **0.78** | **2.71** | **0.42; 1.0** |
+
+| a node's six cores | cores |
+| --- | --- |
+| the loop, at most | 0.66 |
+| the workers and the judge, at most | 1.01 |
+| jobs: the stream, the recompute, merges and the lap | 0.76 |
+| polling, the log's appends, and all else | 1.63 |
+| idle | 1.94 |
+
+A node wrote **435 bytes** for an event, by the device's count. The disk was quicker, so each write-ahead log made 4,200 writes a second in place of 2,650, and padding took more of that.
+
+**Why the last were last.** 2.6% of the rows took over 1.8 ms. Three fifths of those waited for a sync, and a sixth for counting.
+The worst second was the lap's first, which all three replicas begin at one entry. One loop then lost its core for 36 ms. That wasn't traced further.
+
+## The other cases
+
+Unless a row says otherwise, these ran on other quiet machines of 32 cores, with release builds. The builds took turns, and each sent its own load. "Before" is `e1967397`. A star marks over a tenth of a core of steal. No checked answer was wrong in any run.
+
+**A minute at 500,000 a second, and then a minute at the peak.** "After" is `2826ac11`.
+
+| | before | after |
+| --- | --- | --- |
+| `ok` in the burst, % | 99.3\*, 93.8\*, 98.5 | 97.9\*, 98.9, 90.4\* |
+| its p50 | 2.5, 11.3, 1.8 | 13.6, 1.6, 15.2 |
+| a node's µs for an event | 10.5, 9.9, 9.4 | 11.2, 10.0, 12.1 |
+| bytes for an event | 310, 343, 358 | 262, 266, 290 |
+| the next minute's p99 | 13.9, 21.3, 12.2 | 7.8, 8.3, 8.8 |
+| its worst second | 93, 92, 60 | 34, 38, 37 |
+
+So the minute after a burst is better, and **the burst itself may be worse:** an event took more CPU in all three pairs. Columns add about 0.5 µs to appending and 0.3 to the recompute, and the packing that they save was put off in a burst anyway.
+
+These are single runs of `9ad05460`, which has the changes to the logs, the runs, the loops and the links, and only the first ones to collections and returns. Every answer was `ok`.
+
+| case | p50 | p99 | worst second | besides |
+| --- | --- | --- | --- | --- |
+| 334,000 a second for five minutes | 1.19 | 9.66 | 68 | 350 bytes an event. The recompute's lag grew by the minute: 20, 29, 42, 102 and 162 s |
+| 1,000 TLS callers for three minutes, with a node dead in the second | 1.10 | 9.60 | 33 before the kill, and 46 after | The node was ready 83 s after its start, and 23 s after the load had ended |
+| the same callers, with a pause of 7 s | 1.44\* | 9.79 | 9.7 before it, 22 during it, and 58 after | |
+
+**Wrong guess:** that those seconds of 5 to 30 ms before any fault were a regression, since release 0.6 had once kept 2.19. A trial, `03915882`, ran 1,000 TLS callers for 48 s on 15 million cards.
+
+| build | p99 | steal, cores |
+| --- | --- | --- |
+| before | 6.88; 3.82 | 0.34; 0.09 |
+| after | 6.14 | 0.37 |
+| after, without held runs | 6.27 | 0.20 |
+| after, with the timeline | 6.72 | 0.11 |
+
+Switching off columns, the loop's line and spreading in turns of a second made no difference that showed. By the timeline, nearly every slow frame waited for a sync. All three logs stalled together for 3 to 13 ms, while the nodes wrote only 125 MB/s.
+
+**A disk for each node wasn't measured.** The one run of `own-disks`, on the first machine, lost 0.89 cores to its host. It had a p50 of 0.84 and a p99 of 10.1.
+
+## What stands in the way
+
+- **The shared virtual disk stalls whatever we write.** It did so when idle, and at 125 MB/s. All three replicas wait at once, so no majority hides it. A whole run's p99 therefore follows the host, and a machine with three real drives is the next measurement.
+- **A burst is bound by the CPU.** At 10 to 12 µs, 500,000 events take five or six of a node's six cores. The stream falls behind, memory for rows fills after 25 to 50 s, and writes are shed. At 334,000 the stream keeps up, but it always presses, and the recompute waits for it.
+- **A return needs at least 19 s** [on these cores](ready-sooner.md#measuring).
+- **With little memory, a survivor [still halts](collecting-in-turn.md#what-stands-in-the-way-with-little-memory) every 7 to 15 s.**
+- **At the customer's size, merges and laps [still write about 470 bytes](held-runs.md#what-was-measured),** by the policy's model.
+
+Not tried, in the order that we would: appending with S2 while a burst presses the stream; starting each replica's lap at another moment; renewing the release's profile, which is older than the columns; and storing what a caller's marks have in common once.
