@@ -17,6 +17,7 @@ func (l *lane) runOn(thread host.Rounds) {
 		l.taken = l.takeHanded(l.taken[:0])
 		if l.guest != nil && len(l.taken) > 0 {
 			l.guest.SetParking(l.taken[0].Awaited)
+			l.taken = l.pool.addLatecomers(l.taken)
 		}
 		l.flush(l.taken)
 		clear(l.taken)
