@@ -63,6 +63,9 @@ func (g *Group) applyNext() bool {
 		}
 		return true
 	}
+	if g.spreader.rests(g.Host.Now()) && g.hasRoomToWait() {
+		return false
+	}
 	entry, err := DecodeEntry(toDisk(stored))
 	if err != nil {
 		g.fail(err)
@@ -74,8 +77,14 @@ func (g *Group) applyNext() bool {
 		g.tail.markApplied(stored, -1)
 		return false
 	}
+	if rest := g.spreader.applied(stored, g.Host.Now()); rest > 0 {
+		g.Host.After(rest, g.Resume)
+	}
 	return true
 }
+
+// hasRoomToWait reports that entries which wait won't keep further ones out.
+func (g *Group) hasRoomToWait() bool { return g.tail.unappliedBytes < g.maxUnappliedBytes()/4 }
 
 func (g *Group) trim() {
 	g.tail.trim(g.keptBytes(), g.writer.savedCommit)

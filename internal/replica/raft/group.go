@@ -96,6 +96,7 @@ type Group struct {
 
 	deferredBytes int
 	writer        writer
+	spreader      spreader
 	recycler      recycler
 	unweighed     unweighed
 	laggards      map[uint64]*laggard
@@ -119,7 +120,7 @@ func (g *Group) Restart(id uint64, members Members) {
 		g.writer.dirty = true
 	}
 	g.id, g.applyQueue, g.deferred, g.laggards = id, nil, nil, map[uint64]*laggard{}
-	g.writer.responses, g.deferredBytes, g.unweighed = nil, 0, unweighed{}
+	g.writer.responses, g.deferredBytes, g.unweighed, g.spreader = nil, 0, unweighed{}, spreader{}
 	g.tail.members = members
 	node, err := etcd.NewRawNode(&etcd.Config{
 		ID: id, Storage: g.tail, Applied: g.tail.applied, Logger: quietLogger{},
@@ -284,6 +285,7 @@ func (g *Group) dispatch(ready []*raftpb.Message) {
 			g.queueWrite(m)
 		case etcd.LocalApplyThread:
 			g.applyQueue = append(g.applyQueue, m)
+			g.spreader.committed(m.GetEntries(), g.Machine.CanWait, g.Host.Now())
 		default:
 			g.send(m)
 		}
