@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"io"
+	"sync"
 	"time"
 
 	"example.com/velocity/internal/coordinator/relay"
@@ -11,6 +12,7 @@ import (
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/transport/link"
 	"example.com/velocity/internal/transport/security"
+	"example.com/velocity/internal/transport/stream"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -111,6 +113,9 @@ func (in *incoming) serveCaller(conn *link.Conn, c *connection, caller security.
 	case !guard.granted.Role.Includes(security.Client): // it came only for the map
 		conn.Close()
 		return nil
+	default:
+		lineOnce.Do(func() { loopLine = stream.NewLine(s.loop); loopLine.Trial = true })
+		c.socket.WaitIn(loopLine)
 	}
 	return conn.ServeOn(thread, func(send func([]byte)) link.Handler {
 		guard.Handler = begin(send)
@@ -204,3 +209,8 @@ func (g *roleGuard) Handle(frame []byte) error {
 	}
 	return g.Handler.Handle(frame)
 }
+
+var (
+	lineOnce sync.Once
+	loopLine *stream.Line
+)
