@@ -6,6 +6,7 @@ import (
 
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/timeline"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 // holding says whether the stream's next run may stay in RAM. It doesn't if its merge is likely to be late.
 func (c *core) holding() runs.Holding {
 	late := c.recovering() || c.isOverrun() || len(c.catalog.current.Provisional()) >= mostProvisional
-	if late || c.setting.Unamended != nil || c.amendment != nil || !c.Folder.Space.Ample() {
+	if timeline.NoHolding || late || c.setting.Unamended != nil || c.amendment != nil || !c.Folder.Space.Ample() {
 		return runs.Holding{}
 	}
 	return runs.Holding{Least: cmp.Or(c.LeastHeld, leastHeld), Room: c.budget().held}

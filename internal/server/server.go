@@ -169,6 +169,7 @@ func (s *server) run(ctx context.Context) error {
 	}
 	defer s.loop.Close()
 	s.loopLine = stream.NewLine(s.loop)
+	s.loopLine.Trial = true
 	defer s.loopLine.Close()
 	if s.fronts, err = realhost.StartFronts(); err != nil {
 		return err

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/velocity/internal/platform/timeline"
 )
 
 // Entries that share a sync are committed together, on all replicas at once. Applied back to back, they would fill all those
@@ -38,7 +40,7 @@ func (s *spreader) rests(now time.Duration) bool { return now < s.restsUntil }
 // applied returns how long to rest after an entry, which may be zero.
 func (s *spreader) applied(e *raftpb.Entry, now time.Duration) (rest time.Duration) {
 	index := e.GetIndex()
-	if s.bytes += len(e.GetData()); s.bytes < restAfterBytes || index < s.hurried || index >= s.last {
+	if s.bytes += len(e.GetData()); timeline.Variant() == 3 || s.bytes < restAfterBytes || index < s.hurried || index >= s.last {
 		return 0
 	}
 	rest = max(s.endsAt-now, 0) / time.Duration(s.last-index+1)

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/timeline"
 	"example.com/velocity/internal/storage/shardlog"
 )
 
@@ -136,7 +137,7 @@ func (g *Group) write() {
 	state := shardlog.State{RaftID: g.id, Term: g.tail.term, Vote: g.tail.vote, Commit: g.tail.applied}
 	first := g.Machine.Checkpoint(&state)
 	store := g.Log.Append
-	if w.awaited > 0 {
+	if w.awaited > 0 || timeline.Variant()%2 == 1 {
 		store = g.Log.AppendInHaste
 	}
 	w.entries, w.dirty, w.awaited, w.startedAt = nil, false, 0, g.Host.Now()

@@ -91,7 +91,8 @@ func Run(ctx context.Context, d driver.Driver, schema *traffic.Schema, config Co
 		defer thread.Reserve(-len(lanes))
 		defer putOffCollections()()
 	}
-	r.clock = clock{time.Now().Add(config.Warmup)}
+	n := time.Now()
+	r.clock = clock{n.Add(n.Add(config.Warmup).Truncate(time.Second).Add(time.Second).Sub(n))}
 	var pacers sync.WaitGroup
 	for _, l := range lanes {
 		pacers.Go(func() { l.pace(ctx) })

@@ -6,6 +6,7 @@ import (
 	"example.com/velocity/internal/platform/fifo"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/thread"
+	"example.com/velocity/internal/platform/timeline"
 )
 
 const (
@@ -20,6 +21,7 @@ const (
 //
 // Those system calls are half of a front thread's work and a third of the loop's, so any thread that has nothing to do but poll makes some. See journal/shared-writes.md.
 type Line struct {
+	Trial    bool
 	waiting  fifo.Queue[*Stream]
 	packed   fifo.Queue[*Stream] // those on the shelf, in its order
 	leaving  []*Stream           // those that have been taken from it, until their parcels are sent
@@ -55,7 +57,7 @@ func (s *Stream) Hurry() {
 
 func (s *Stream) flushInTurn() {
 	switch {
-	case s.line == nil:
+	case s.line == nil, s.line.Trial && !s.inLine && timeline.Variant() >= 2:
 		s.flush.Wake()
 	case !s.inLine:
 		s.inLine = true
