@@ -147,3 +147,7 @@ At the peak a shard of this cluster has under a quarter of that load. But the on
 - **A shard without a spare feels every stall** of either survivor: its disk, and probably its collector.
 - **A return and a lap each use a small part of a machine.** The first waits for a paced log, and the second for one thread.
 - **One slow replica can cost a busy shard its answers,** though the other two are sound. The backlog and the second try both show it, and neither was traced.
+
+## After the changes
+
+This question was written before the machines were borrowed again: **what do the logs that are written once, the runs held in RAM, the later and spread laps, the collections in turns and the faster return change at full size?**
