@@ -151,3 +151,66 @@ At the peak a shard of this cluster has under a quarter of that load. But the on
 ## After the changes
 
 This question was written before the machines were borrowed again: **what do the logs that are written once, the runs held in RAM, the later and spread laps, the collections in turns and the faster return change at full size?**
+
+**A node writes 37% less, and returns in 27 s in place of 37. No checked answer was wrong, and the backlog didn't come again. But calls were slower, and the survivors of a dead node still halted.**
+
+This is one run of `2826ac11`, with the same sizes and checks. It took 73 core-hours. An audit of 48 keys and the digests found no difference. Two things differed:
+
+- **These machines were much worse.** Hosts withheld 1.2 cores of a node on average, in place of 0.2, and 2 to 3.2 from four nodes. The floor doubled. So the run can't say what the changes do to latency or CPU time.
+- **The burst lasted 85 s,** since laps now come later. The lap then began at second 354.
+
+Each cell has the old figure, and then the new one.
+
+| a call, in ms | typical | p99 | worst second's p99 | not `ok` |
+| --- | --- | --- | --- | --- |
+| **the limit:** the floor at 2,000 a second | 2.7 → 9.9 | 4.9 → 32 | | |
+| the floor at the peak's rate | 5.9 → 12 | 16 → 29 | | |
+| **the whole run** | **7.5 to 8.3 → 8.6 to 12.5** | **17 to 21 → 40 to 52** | 110 → refusals | none → 4,171 of 111 million |
+| calm, seconds 20 to 125 | 8.4 → 10.4 | 16 → 28 | 70 → refusals | none → those 4,171 |
+| a node is dead | 7.8 → 8.8 | 15 → 21 | 110 → 193 | none |
+| it catches up | 7.5 → 8.7 | 14 → 19 | 52 → 81 | none |
+| the lap | 7.7 → 11.8 | 14 → 30 | 46 → 152 | none |
+| a replica's own time to answer, on the median node | 1.1 → 1.7 | 6.1 → 26 | | |
+| a sync of its write-ahead log | 0.30 → 0.19 | 1.5 → 2.7 | | |
+| 1,000 quiet callers | 23 to 28 → 42 to 47 | 83 to 175 → 242 to 258 | 557 → refusals | 189 → 10,430 of 10 million |
+| the burst | 13 to 24 → 16 to 34 | 80 to 184 → refusals | refusals | 0.3% → 9.6% |
+
+The 4,171 were all one generator's, in three seconds when its host withheld up to 4.6 cores. In the burst, one shard's leader lacked 3.4 cores, and another of its replicas lacked 4.3 and had stepped aside. We didn't trace the refusals to that shard.
+
+| phase, in seconds | half | 90% | last | why the last were last |
+| --- | --- | --- | --- | --- |
+| preload: the 12 senders | 381 → 250 | 404 → 335 | 404 → 335 | Their generator's host withheld the most |
+| preload: the nodes' recompute | 408 → 342 | over 443 → 344 | unfinished in both | One node lacked 3.5 cores |
+| a large merge of 0.6 GB | 20 → none | 27 → none | 38 → none | The largest was 0.4 GB, on that node. Elsewhere it was 0.2 |
+| a lap of about 3.2 GB | 148 → 208 | 185 → 304 | 191 → unfinished | It is spread, so most took about 195 s. The four slowest lacked about 2.5 cores or more |
+| the return of one node | | | 37 → 27 | It waited for the log throughout, and loaded its keys meanwhile |
+
+The returning node applied about 940 entries a second in place of 800, on about two cores once its keys were loaded. **So most of its gain is the early loading, and what limits the log is still open.**
+
+| a node's cores | preload | calm | lap |
+| --- | --- | --- | --- |
+| computing | 2.15 → 2.17 | 1.30 → 1.74 | 1.89 → 1.66 |
+| sending | 1.14 → 0.97 | 1.37 → 1.10 | 1.43 → 0.98 |
+| waiting for the disk | 0.16 → 0.12 | 0.14 → 0.11 | 0.20 → 0.14 |
+| polling | 0.57 → 0.57 | 0.77 → 0.68 | 0.80 → 0.60 |
+| withheld by the host | 0.30 → 1.27 | 0.31 → 1.20 | 0.19 → 1.35 |
+| idle | 3.64 → 2.82 | 4.05 → 3.08 | 3.46 → 3.20 |
+| MB written a second | 74 → 54 | 42 → 31 | 71 → 43 |
+
+This time, several shards scanned their runs for a comparison during the calm seconds.
+
+| bytes for one copy of an event | the whole run | calm | during the lap |
+| --- | --- | --- | --- |
+| the write-ahead log, and all else | 604 → 482 | 601 → 480 | 598 → 459 |
+| the shard's log | 300 → 226 | 297 → 226 | 297 → 222 |
+| the stream's runs and ids | 178 → 40 | 178 → 45 | 176 → 37 |
+| packing, merges and laps | 819 → 456 | 429 → 361 | 1,443 → 794 |
+| **all** | **1,901 → 1,204** | **1,505 → 1,112** | **2,514 → 1,512** |
+
+Each run had one lap, so these figures don't include what later laps save. The largest process had 9.9 GiB of its 12.
+
+**The survivors collected garbage six times in the minute without a spare,** against once before. Two to three seconds after four of those, by the generators' count, callers had a p99 of 110 to 190 ms.
+The two never collected in the same second then. But both were busy with a background job that began as their comparison ended, and that added about 3 GB to each process. Before the kill, each had collected in eight or nine of its first 12 seconds, mostly the same ones.
+By reading, that job is the check of resident records, `audit.Residents`, but we have no profile of it. **So [putting collections off](collecting-in-turn.md#putting-it-off) doesn't last a minute beside it.**
+
+**The backlog stayed under 0.6 million rows,** against 9 million, and 25,000 calls were sent again, against 83 million. Its cause was never found, so one run doesn't show that it is gone.
