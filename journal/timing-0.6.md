@@ -296,8 +296,6 @@ Eight more runs mixed variants of the Go client, of the generator or of [collect
 
 ## The last engine
 
-![Each second's p99 while a node dies and returns, in a run of twelve minutes](images/failure-0.6.svg)
-
 Here 0.6 is `119a03a1` and 0.5 is `8fb9d9d5`. Both were built with their `release.pgo` and ran with default settings on 60 million cards. Both took their load from 0.6's generator, so **the pairs compare nodes, and not clients.**
 The word `burst` means four busy Go clients. Rates include 3,811 attacks a second. No answer was wrong. The release has later fixes, which weren't timed.
 
@@ -328,7 +326,7 @@ The Go clients' worst seconds came about every 35 s with both builds, like [the 
 
 ### Twelve minutes, in which a node dies and returns
 
-![Each second's latency, while a node dies and returns](../docs/images/failure.svg)
+![Each second's latency, while a node dies and returns](images/failure-0.6.svg)
 
 | build | case | thousands a second | `ok`, % | p50 | p99 | p99.9 | median second | worst second | longest call | CPU | late | floor | steal |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
