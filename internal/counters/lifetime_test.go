@@ -379,7 +379,9 @@ func TestABoundOutlastsAnUpgradeAndTheCopiesOfOtherRegions(t *testing.T) {
 }
 
 // restoreLog loads the log's carried copies into every group, as a restore does. On most shards they arrive slim.
-func (l *life) restoreLog(slim bool) {
+func (l *life) restoreLog(slim bool) { l.loadLogOf(l, slim) }
+
+func (l *life) loadLogOf(source *life, slim bool) {
 	var groups event.GroupMask
 	for _, group := range l.defs().Groups {
 		if group.IsLifetime {
@@ -387,7 +389,7 @@ func (l *life) restoreLog(slim bool) {
 		}
 	}
 	restored := new(frame)
-	must.Succeed(l.t, l.log.Scan(1, l.applied(), func(_ uint64, rows []byte) error {
+	must.Succeed(l.t, source.log.Scan(1, source.applied(), func(_ uint64, rows []byte) error {
 		return event.EachRow(rows, func(row *event.Row) error {
 			if e := &row.Event; e.IsCarried() && slim {
 				restored.Rows = event.AppendSlimRow(restored.Rows, groups, e, e.Present())
@@ -415,9 +417,11 @@ func TestRestoredCarriedCopiesChangeNoLifetime(t *testing.T) {
 }
 
 // withCarriedTip has forgotten a payment, and carried its tip for a feature whose filter leaves out the payment. Its upgrade isn't finished.
-func withCarriedTip(t *testing.T) *life {
-	l := newLifeOf(t, 0, overlappingFeatures)
-	l.active = version.Third
+func withCarriedTip(t *testing.T) *life { return carryTip(t, overlappingFeatures, version.Third) }
+
+func carryTip(t *testing.T, features string, active version.Cluster) *life {
+	l := newLifeOf(t, 0, features)
+	l.active = active
 	l.record(auth{id: 1, device: 1, card: 1, time: start, amount: 100})
 	l.record(auth{id: 1, device: 1, card: 1, time: start, amount: 120, revision: 1, declined: true})
 	for id, amount := range []int64{110, 1, 2} {
@@ -441,6 +445,14 @@ func TestKnownBugACopyThatWasCarriedBeforeTheUpgradeIsRestoredIntoEveryGroup(t *
 	l := withCarriedTip(t)
 	l.restoreLog(false)
 	knownbug.Shows(t, "a restored copy counts where it had lost", l.firstComplaint(l.examine), "Feature:largest .*Recounted:120 ")
+}
+
+// A backfill gives a new feature the carried copies, which have no tag for it.
+func TestKnownBugAFeatureThatIsAddedLaterCountsACarriedCopyThatHadLost(t *testing.T) {
+	withoutLargest := strings.Replace(overlappingFeatures, "by: device, window: lifetime, max: amount", "by: device, window: lifetime, first_seen: true", 1)
+	l := carryTip(t, overlappingFeatures, version.Fourth)
+	l.loadLogOf(carryTip(t, withoutLargest, version.Fourth), false)
+	knownbug.Shows(t, "a later feature counts a copy that had lost", l.firstComplaint(l.examine), "Feature:largest .*Recounted:120 ")
 }
 
 // The pair's shard has only the tip, since the payment has no card.

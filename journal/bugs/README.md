@@ -46,6 +46,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [`features apply --if-version` is logged without its path](0.6-guards-6-apply-if-version-is-logged-as-unknown.md)
 - [gRPC streams of large events take a node past its `--memory`](0.6-guards-7-grpc-streams-of-large-events-pass-the-memory-bound.md)
 - [A returning region's carried copy made a lifetime `max` `ok` and too low](0.6-last-1-returning-region-lifts-a-corrected-maximums-flag.md)
+- [A lifetime `max` that is added later counts a carried capture that had lost](0.6-late-1-added-lifetime-counts-a-carried-capture.md)
 - [After all clocks step back, every call is refused for about the length of the step (open)](0.6-leads-10-clocks-step-back-and-all-is-refused.md)
 - [A damaged log can leave no room for its shard to resume](0.6-leads-11-kept-log-leaves-no-room-for-the-resume.md)
 - [A fork that is met while one shard is down stops the healthy shards (open)](0.6-leads-14-fork-in-an-outage-stops-healthy-shards.md)
@@ -369,6 +370,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [rules-4: a longer feature counted the replay of an event that had expired](0.4-rules-4-new-feature-counts-replay.md)
 - [Going back to 0.4 forgot a retired shard's expiry](0.4-vault-9-going-back-forgets-a-retired-shards-expiry.md)
 - [Release 0.4 drops a waiver](0.4-waiver-3-the-last-release-drops-a-waiver.md)
+- [With exactly 64 fields, a retiring shard dropped its undone derived fields](0.6-late-2-full-schema-drops-undone-derived-fields.md)
 - [K54: a cluster takes 64 fields in its life (open)](K54-64-fields-for-life.md)
 - [K7: repeated resumes used a number twice](K7-numbers-used-twice.md)
 - [`--complete` and `accept-loss` vouched for windows that came later (operator-1, members-1)](operator-1-complete-vouched-too-far.md)

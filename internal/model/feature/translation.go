@@ -24,9 +24,11 @@ func (s *Schema) Lacking(other *Schema) *Schema {
 			more.Types = append(more.Types, name)
 		}
 	}
-	if len(s.Fields)+len(more.Fields) == event.MaxFields { // a derived field's source may not have fitted
-		more.Fields = slices.DeleteFunc(more.Fields, Field.IsDerived)
-	}
+	all := Schema{Fields: slices.Concat(s.Fields, more.Fields)}
+	more.Fields = slices.DeleteFunc(more.Fields, func(field Field) bool { // a derived field's source may not have fitted
+		_, hasSource := all.FieldNumber(field.From)
+		return field.IsDerived() && !hasSource
+	})
 	if len(more.Fields)+len(more.Types) == 0 {
 		return nil
 	}

@@ -2,6 +2,7 @@ package feature
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 
 	"example.com/velocity/internal/model/event"
@@ -34,6 +35,16 @@ func TestATranslatedRowKeepsItsNamesAndItsCall(t *testing.T) {
 		got, _ := e.Stamp()
 		if kept && (e.Type != 1 || e.Present() != 1 || e.Integer(0) != 7 || e.Version != 3 || e.Copy != before || string(e.ID()) != "a" || got != stamp) {
 			t.Errorf("it became %+v", e)
+		}
+	}
+}
+
+func TestADerivedFieldIsLackingUnlessItsSourceHasNoRoom(t *testing.T) {
+	other := Schema{Fields: []Field{{Name: "net", Type: Network, From: "address"}, {Name: "address", Type: IP}}}
+	for room, want := range []*Schema{1: nil, 2: &other, 3: &other} {
+		own := Schema{Fields: slices.Repeat([]Field{{Name: "card"}}, event.MaxFields-room)}
+		if got := own.Lacking(&other); !reflect.DeepEqual(got, want) {
+			t.Errorf("with room for %d fields: got %+v, want %+v", room, got, want)
 		}
 	}
 }
