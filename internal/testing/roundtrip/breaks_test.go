@@ -15,6 +15,7 @@ func (r *region) reboot() {
 		must.Succeed(r.t, n.ForgetWitness())
 	}
 	devtest.Restart(r.t, r.Nodes...)
+	r.rebooted = true
 }
 
 func (r *region) awaitStatus(phrase string) {

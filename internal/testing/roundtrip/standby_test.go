@@ -23,6 +23,7 @@ import (
 
 // A region is a cluster, its backup, and the two commands that run beside it.
 type region struct {
+	rebooted bool
 	*devcluster.Cluster
 	t               *testing.T
 	url             string
@@ -138,6 +139,12 @@ func (r *region) expectSameEvents() {
 	for _, each := range []*region{r.other, r} {
 		each.killCommands()
 		each.run("backup " + each.url)
+	}
+	if r.rebooted { // it loads its own events of that time once more, which its killed restore may not have finished
+		for _, each := range []*region{r, r.other} {
+			each.run("restore " + each.other.url)
+			each.run("backup " + each.url)
+		}
 	}
 	for _, each := range []*region{r.other, r} {
 		if report := each.run("restore "+each.other.url) + each.run("backup "+each.url); !strings.Contains(report, "Loaded 0 ") || !strings.Contains(report, "Added 0 ") {
