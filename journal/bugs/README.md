@@ -643,6 +643,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [An import didn't report some corrections without effect](0.6-K13-import-misses-corrections-without-effect.md)
 - [A history in whole seconds undid live revisions](0.6-field-10-history-in-whole-seconds-undoes-revisions.md)
 - [`explain` misdated a lifetime](0.6-field-13-explain-misdates-a-lifetime.md)
+- [The test of reboots took a reload for an echo](0.6-test-of-reboots-took-a-reload-for-an-echo.md)
 - [After a planned switch and a restart, no backup could clear the new region's doubt](0.6-upgrade-5-promoted-region-stays-stale-after-a-restart.md)
 - [After a resharding, a row was outranked in every import](import-a-moved-key-stayed-outranked.md)
 
