@@ -94,6 +94,20 @@ The worst second was the lap's first, which all three replicas begin at one entr
 
 Unless a row says otherwise, these ran on other quiet machines of 32 cores, with release builds. The builds took turns, and each sent its own load. "Before" is `e1967397`. A star marks over a tenth of a core of steal. No checked answer was wrong in any run.
 
+**The peak from four Go clients, for 260 s with a forced lap.** "After" is `652756e8`. Every answer was `ok`, and the sampled audits were clean.
+
+| | before | after |
+| --- | --- | --- |
+| p99 | 12.5\*, 8.96, 10.9 | **1.57, 1.44,** 5.79\* |
+| p50 | 1.41, 1.24, 1.09 | 0.92, 0.83, 1.00 |
+| the median second's p99 | 4.3, 2.6, 1.9 | 1.5, 1.4, 3.2 |
+| the worst second's | 104, 39, 159 | 6.1, 4.1, 21 |
+| bytes for an event | 737, 813, 802 | 427, 432, 422 |
+| a node's µs for an event | 18.8, 14.8, 14.3 | 17.0, 15.2, 16.6 |
+| steal, cores | 0.62, 0.04, 0.01 | 0.02, 0.01, 0.84 |
+
+The calm runs are at 1.5 times the limit. The new build has no large merge, and writes its lap more slowly, so **no run saw a lap to its end.** Half of each run had one under way.
+
 **A minute at 500,000 a second, and then a minute at the peak.** "After" is `2826ac11`.
 
 | | before | after |
