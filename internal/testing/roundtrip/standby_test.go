@@ -141,10 +141,8 @@ func (r *region) expectSameEvents() {
 		each.run("backup " + each.url)
 	}
 	if r.rebooted { // it loads its own events of that time once more, which its killed restore may not have finished
-		for _, each := range []*region{r, r.other} {
-			each.run("restore " + each.other.url)
-			each.run("backup " + each.url)
-		}
+		r.run("restore " + r.other.url)
+		r.run("backup " + r.url)
 	}
 	for _, each := range []*region{r.other, r} {
 		if report := each.run("restore "+each.other.url) + each.run("backup "+each.url); !strings.Contains(report, "Loaded 0 ") || !strings.Contains(report, "Added 0 ") {
