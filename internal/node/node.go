@@ -72,10 +72,10 @@ type Config struct {
 	Doors                      door.Mode
 	Log                        *slog.Logger
 
-	// The rest are for tests. LongJob is set while a replica reads its whole log, which one does at a time.
+	// The rest are for tests. LongJob lets one replica at a time read its whole log.
 	WALFile int64
 	DoorGap time.Duration
-	LongJob *atomic.Bool
+	LongJob *files.Lease
 	Sizes   replica.Sizes
 	// StaysRetired keeps a map at a retired version, so that the disks have no more record of their history than that release left.
 	StaysRetired bool
@@ -84,7 +84,7 @@ type Config struct {
 func (c *Config) fillDefaults() {
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	c.RecomputeEvery = cmp.Or(c.RecomputeEvery, defaultRecomputeEvery)
-	c.LongJob = cmp.Or(c.LongJob, new(atomic.Bool))
+	c.LongJob = cmp.Or(c.LongJob, new(files.Lease))
 	c.Memory = cmp.Or(c.Memory, defaultMemory)
 	logTail := min(c.Memory/memoryPerTailByte, mostLogTail)
 	c.Sizes.LogTail = cmp.Or(c.Sizes.LogTail, int(logTail))

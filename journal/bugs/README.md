@@ -32,8 +32,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [No alert pages when every node is down](0.6-field-3-no-page-when-every-node-is-down.md)
 - [A few bad values can page the operator of a healthy cluster](0.6-field-4-a-few-bad-values-page-through-a-proxy.md)
 - [`last` features whose `by` is in another order describe different events (open)](0.6-final-2-last-values-with-by-in-another-order.md)
-- [While erasures keep coming, no erased hash leaves the disks](0.6-final-4-steady-erasures-starve-the-sweep.md)
-- [While erasures keep coming, one shard's corrections keep the others waiting](0.6-final-5-steady-erasures-starve-the-other-shards.md)
 - [Repeated recoveries multiply the log and the backup](0.6-growth-1-risk-and-restore-multiply-rows.md)
 - [Retiring a shard restarts its events' retention](0.6-growth-2-rotating-nodes-keeps-events-for-ever.md)
 - [With lifetime features, a busy shard's log may never expire](0.6-growth-3-carrying-falls-behind.md)
@@ -801,6 +799,8 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A rebuilt node wrote an erased hash to its disk again](0.6-data-12-erased-hash-returns-from-the-leaders-memory.md)
 - [While erasures kept coming, adding a shard never ended](0.6-final-1-steady-erasures-stop-a-resharding.md)
 - [A node that had lost its disk was never ready while erasures kept coming](0.6-final-3-emptied-node-is-never-ready-beside-erasures.md)
+- [While erasures kept coming, no erased hash left the disks](0.6-final-4-steady-erasures-starve-the-sweep.md)
+- [While erasures kept coming, one shard's corrections kept the others waiting](0.6-final-5-steady-erasures-starve-the-other-shards.md)
 - [After an unrelated gap, a salvaged log opened none](0.6-leads-19-closed-gap-hides-a-salvaged-loss.md)
 - [Last writes came back without their field if their log had lost its end](0.6-leads-20-last-writes-lose-a-field-with-the-logs-end.md)
 - [An observer that restarted forgot its proof of a rollback](0.6-leads-7-observer-forgets-its-proof.md)

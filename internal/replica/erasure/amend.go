@@ -3,12 +3,14 @@ package erasure
 import (
 	"cmp"
 
+	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/storage/space"
 )
 
 // An amender has the counters corrected for new tombstones. One of a node's replicas does so at a time.
 type amender struct {
 	busy    bool
+	claim   files.Claim
 	release func() // gives back its last lease on the node's long job
 	// inherits is set from an empty log until the replica has amended for the inherited tombstones. It then waits for no turn.
 	inherits  bool
@@ -36,7 +38,7 @@ func (r *Eraser) amendIfDue() {
 		return
 	}
 	if !a.inherits {
-		release, ok := open.LeaseLongJob()
+		release, ok := open.LongJob.Take(r.Host, &a.claim)
 		if !ok {
 			return
 		}

@@ -47,6 +47,7 @@ type sweeper struct {
 	done, target Swept
 	step         sweepStep
 	busy         bool
+	claim        files.Claim
 	restsUntil   time.Duration
 	beganAt      time.Duration
 	hurriedFor   int
@@ -108,7 +109,7 @@ func (r *Eraser) beginSweep() {
 	s.target = target
 	marks := erasures.From(s.done.tombstones).MarksIn(r.Defs.Identifiers())
 	rewriting := &shardlog.Rewriting{Edit: func(e shardlog.Entry) []byte { return entry.Scrub(erasures, e) }}
-	s.busy = open.RunLong(files.LogFault, func() (err error) {
+	s.busy = open.RunLong(&s.claim, files.LogFault, func() (err error) {
 		rewriting.Keys = files.KeysOf(marks)
 		if rewriting.Keys != nil {
 			rewriting.Keys = append(rewriting.Keys, columns.ChecksumKey)
@@ -129,7 +130,7 @@ func (r *Eraser) beginSweep() {
 
 func (r *Eraser) rewriteLog() {
 	s, open, rewritten := r.sweep, r.Files, false
-	s.busy = open.RunLong(files.LogFault, func() (err error) {
+	s.busy = open.RunLong(&s.claim, files.LogFault, func() (err error) {
 		rewritten, err = open.Log.Archive.Rewrite(s.rewriting, func() { open.Host.Pace(host.Batch) })
 		return err
 	}, func(ok bool) {
@@ -144,7 +145,7 @@ func (r *Eraser) endSweep() {
 	s, open, target := r.sweep, r.Files, r.sweep.target
 	next := s.beganAt + min(time.Duration(open.Log.Size()/restRate)*time.Second, longestRest)
 	recorded := false
-	s.busy = open.RunLong(files.LogFault, func() (err error) {
+	s.busy = open.RunLong(&s.claim, files.LogFault, func() (err error) {
 		recorded, err = recordSweep(open, target)
 		return err
 	}, func(ok bool) {

@@ -18,7 +18,6 @@ package files
 import (
 	"log/slog"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 
 	"example.com/velocity/internal/counters/runs"
@@ -65,8 +64,8 @@ type Config struct {
 	Hasher    *event.Hasher
 	Kept      *Kept // the node's
 	Space     *space.Gauge
-	LogFile   int64        // the size of one of the log's files
-	LongJob   *atomic.Bool // the node's, which is set while a lease of LeaseLongJob is out
+	LogFile   int64  // the size of one of the log's files
+	LongJob   *Lease // the node's
 	Logger    *slog.Logger
 	// KeepsWaste is that of the log's options.
 	KeepsWaste bool
@@ -148,19 +147,10 @@ func (s *Set) FailNow(kind Fault, err error) {
 	}
 }
 
-// LeaseLongJob takes the node's one lease on reading much of a log, unless another replica has it.
-// Only the first call of release gives it back, so a late one can't end another replica's lease.
-func (s *Set) LeaseLongJob() (release func(), ok bool) {
-	if !s.LongJob.CompareAndSwap(false, true) {
-		return nil, false
-	}
-	return sync.OnceFunc(func() { s.LongJob.Store(false) }), true
-}
-
-// RunLong runs work that reads much of the log, unless another of the node's replicas is doing such work.
+// RunLong runs work that reads much of the log, if the claim gets the node's lease.
 // Its error is a fault of the given kind.
-func (s *Set) RunLong(kind Fault, work func() error, ended func(ok bool)) (started bool) {
-	release, ok := s.LeaseLongJob()
+func (s *Set) RunLong(claim *Claim, kind Fault, work func() error, ended func(ok bool)) (started bool) {
+	release, ok := s.LongJob.Take(s.Host, claim)
 	if !ok {
 		return false
 	}

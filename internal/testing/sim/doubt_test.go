@@ -44,7 +44,7 @@ func restartInDoubt(t *testing.T, w *world, beforeRestart func()) {
 	odd, sound := w.machines[0], w.machines[1]
 	w.machines[2].kill()
 	id := odd.falsifyViews(t)
-	odd.config.LongJob.Store(true) // so that its audit waits
+	odd.config.LongJob.Held = true // so that its audit waits
 	odd.awaitDifferences(t, id, 1)
 	w.Run(100 * time.Millisecond)
 	beforeRestart()

@@ -99,7 +99,7 @@ func (x *erasure) expectSpends(when string, cardSpend, deviceSpend, deviceMember
 
 func (w *world) holdSweeps(held bool) {
 	for _, m := range w.machines {
-		m.config.LongJob.Store(held)
+		m.config.LongJob.Held = held
 	}
 }
 

@@ -19,13 +19,13 @@ func TestAReplicaPassesAnAuditThatOutlastsItsEvents(t *testing.T) {
 	m.kill()
 	must.Succeed(t, smallfile.Mark(m.disk, dataDir+"/shards/0/views/doubted"))
 	m.start()
-	m.config.LongJob.Store(true) // so that its audit waits
+	m.config.LongJob.Held = true // so that its audit waits
 	w.Run(15 * time.Second)
 
 	const auditTakes = 10 * time.Minute
 	m.host.Delay(host.Batch, auditTakes)
-	m.config.LongJob.Store(false)
-	w.mustAwait("the audit's start", m.config.LongJob.Load)
+	m.config.LongJob.Held = false
+	w.mustAwait("the audit's start", func() bool { return m.config.LongJob.Held })
 	m.host.Delay(host.Batch, 0)
 	w.saboteur.leap(365 * 24 * time.Hour)
 	w.Run(auditTakes - time.Minute)

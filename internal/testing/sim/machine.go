@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/control"
@@ -15,6 +14,7 @@ import (
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/platform/host/simhost"
 	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/storage/simfs"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/storage/witness"
@@ -85,7 +85,7 @@ func (m *machine) start() {
 		ID: m.id, Host: h, FS: m.view, Dir: dataDir, Witness: m.witness, Map: w.layout, Log: m.logger(),
 		Send:       func(to cluster.NodeID, parcel node.Parcel) { w.network.sendToPeer(m, h, to, parcel) },
 		SendPrompt: func(to cluster.NodeID, frame []byte) { w.network.sendPrompt(m, h, to, frame) },
-		LongJob:    new(atomic.Bool), Memory: cmp.Or(w.Memory, pick[int64](w, 16<<20, 1<<20)), RecomputeEvery: pick(w, 300*time.Millisecond, 3*time.Second, time.Minute), WALFile: 16 << 10,
+		LongJob:    new(files.Lease), Memory: cmp.Or(w.Memory, pick[int64](w, 16<<20, 1<<20)), RecomputeEvery: pick(w, 300*time.Millisecond, 3*time.Second, time.Minute), WALFile: 16 << 10,
 		ReplaceAfter: replaceAfter, FoldersNeverCopied: w.NeverCopied, LeavesKeys: !w.KeepsAllKeys, Halt: m.halt, Hasher: w.hasher,
 		Sizes: w.someSizes(), StaysRetired: true,
 	}

@@ -37,13 +37,13 @@ func TestAMendTakesNoEntryThatItsGiverGotScrubbed(t *testing.T) {
 	t.Parallel()
 	x, holders, bringBack := beforeAMend(t, 3)
 	leader, damaged, giver := holders[0], holders[1], holders[2]
-	damaged.config.LongJob.Store(true)
+	damaged.config.LongJob.Held = true
 	x.erase()
 	x.mustAwait("the leader's sweep", func() bool { return leader.node.Replica(0).Erasures().Swept == 1 })
 	kill(leader)() // so that it has no old entry in memory
 	x.mustAwait("the leader's return", leader.serves)
 	bringBack()
-	giver.config.LongJob.Store(true)
+	giver.config.LongJob.Held = true
 	x.mustAwait("the giver's return", giver.serves)
 	damaged.damageLogAt(t, x.card.Append(nil))
 	damaged.findDamage(t)
@@ -70,7 +70,7 @@ func TestAMendTakesNoEntryThatWasScrubbedForATombstoneItHasYetToHearOf(t *testin
 	x.mustAwait("the leader's sweep", func() bool { return leader.node.Replica(0).Erasures().Swept == 1 })
 	x.Run(3 * time.Second)
 	bringBack()
-	giver.config.LongJob.Store(true)
+	giver.config.LongJob.Held = true
 	x.mustAwait("the giver's return", giver.serves)
 	damaged.damageLogAt(t, x.card.Append(nil))
 	damaged.findDamage(t)

@@ -53,12 +53,12 @@ func TestDamageThatAnErasureFindsIsMendedInPlace(t *testing.T) {
 			x.holdSweeps(true)
 			x.erase()
 			if strings.HasSuffix(name, "swept") {
-				giver.config.LongJob.Store(false)
-				holders[2].config.LongJob.Store(false)
+				giver.config.LongJob.Held = false
+				holders[2].config.LongJob.Held = false
 				x.mustAwait("the giver's sweep", func() bool { return giver.node.Replica(0).Erasures().Swept == 1 })
 			}
 			x.Run(time.Second)
-			damaged.config.LongJob.Store(false)
+			damaged.config.LongJob.Held = false
 			x.Run(2 * time.Second)
 			x.holdSweeps(false)
 			if x.RunUntil(func() bool { return !damaged.serves() && !holders[2].up() }, 10*time.Second) {
@@ -82,7 +82,7 @@ func TestAnAmendmentThatMeetsDamageGivesUpTheNodesTurn(t *testing.T) {
 	damaged.damageLogAt(t, x.card.Append(nil))
 	x.erase()
 	x.mustAwait("the damage", func() bool { return damaged.foundDamage })
-	if x.Run(time.Second); damaged.config.LongJob.Load() {
+	if x.Run(time.Second); damaged.config.LongJob.Held {
 		t.Error("the node's other shards can neither amend nor sweep")
 	}
 	letMend()

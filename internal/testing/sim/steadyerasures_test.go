@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
-	"example.com/velocity/internal/testing/knownbug"
 )
 
 // A trickle is erasures that come one at a time, while a caller reads a device that none of them concerns.
@@ -165,28 +163,24 @@ func TestAnEmptiedNodeGetsReadyWhileErasuresKeepComing(t *testing.T) {
 	x.hurry()
 }
 
-func TestKnownBugAmendmentsThatFollowEachOtherKeepTheSweepWaiting(t *testing.T) {
+func TestAmendmentsThatFollowEachOtherLeaveTheSweepItsTurn(t *testing.T) {
 	t.Parallel()
 	x := &trickle{erasure: newErasure(calmWorld(t, 3, 1))}
 	status := x.someReplica(0).Erasures
-	var broken error
 	if !x.eraseUntil(func() bool { return status().Swept > 0 }) {
-		broken = fmt.Errorf("%d are in effect, and none is swept", status().Logged)
+		t.Errorf("%d are in effect, and none is swept", status().Logged)
 	}
-	knownbug.Shows(t, "steady erasures starve the sweep", broken, `^\d\d+ are in effect`)
 	x.hurry()
 }
 
-func TestKnownBugAmendmentsThatFollowEachOtherKeepAnotherShardWaiting(t *testing.T) {
+func TestAmendmentsThatFollowEachOtherLeaveAnotherShardItsTurn(t *testing.T) {
 	t.Parallel()
 	x := &trickle{erasure: newErasure(calmWorld(t, 3, 2))}
 	x.eraseUntil(func() bool { return false })
 	node := x.machines[0].node
 	one, other := node.Replica(0).Status().Counts.Recomputes, node.Replica(1).Status().Counts.Recomputes
-	var broken error
 	if few, many := min(one, other), max(one, other); many > 3*few {
-		broken = fmt.Errorf("one shard has recounted %d times, and the other only %d", many, few)
+		t.Errorf("one shard has recounted %d times, and the other only %d", many, few)
 	}
-	knownbug.Shows(t, "steady erasures starve the other shards", broken, "the other only")
 	x.hurry()
 }

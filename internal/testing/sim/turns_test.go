@@ -115,10 +115,10 @@ func TestASuspectReplicaVouchesForNothing(t *testing.T) {
 	suspect.node.Replica(0).Inspector().Files.NoteDoubt()
 	w.Run(time.Second)
 	kill(suspect)()
-	suspect.config.LongJob.Store(true) // so that its audit waits
+	suspect.config.LongJob.Held = true // so that its audit waits
 	w.Run(3 * time.Second)
 	w.wantNoVouchersFrom(t, suspect, 0)
-	suspect.config.LongJob.Store(false)
+	suspect.config.LongJob.Held = false
 	w.awaitHealth("after its audit")
 	must.Succeed(t, w.examiner.audit())
 }

@@ -42,7 +42,7 @@ func TestAnErasureWaitsForADeletionThatIsUnderWay(t *testing.T) {
 	t.Parallel()
 	w := calmWorld(t, 4, 1)
 	x, former := newErasure(w), w.machines[w.layout.Shards[0].Seats[0]-1]
-	former.config.LongJob.Store(true) // it sweeps nothing
+	former.config.LongJob.Held = true // it sweeps nothing
 	x.erase()
 	w.mustAwait("the purge", func() bool { return former.node.Status().WALErasures == 1 })
 	w.moveAway(former)
@@ -51,7 +51,7 @@ func TestAnErasureWaitsForADeletionThatIsUnderWay(t *testing.T) {
 		t.Errorf("%d erasures are off a disk that has %v", status.ErasuresOffDisk(), former.disk.Files(firstLog))
 	}
 	former.host.Release(host.Stream)
-	former.config.LongJob.Store(false)
+	former.config.LongJob.Held = false
 	x.awaitOffDisk()
 	x.expectGone("after the deletion")
 }

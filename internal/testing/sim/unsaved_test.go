@@ -97,7 +97,7 @@ func TestADoubtIsSavedOnceThereIsRoom(t *testing.T) {
 	odd.refuseFiles(&refused)
 	w.machines[2].kill()
 	id := odd.falsifyViews(t)
-	odd.config.LongJob.Store(true) // so that its audit waits
+	odd.config.LongJob.Held = true // so that its audit waits
 	odd.awaitDifferences(t, id, 1)
 	w.Run(100 * time.Millisecond)
 	refused = ""

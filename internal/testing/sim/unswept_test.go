@@ -40,7 +40,7 @@ func (x *erasure) sweepAllBut(unswept *machine) {
 	x.eraseWithoutSweeping()
 	x.expect("before any sweep", 0, 63, erasing)
 	for _, m := range x.machines {
-		m.config.LongJob.Store(m == unswept)
+		m.config.LongJob.Held = m == unswept
 	}
 	x.Run(5 * time.Second)
 }
