@@ -70,7 +70,7 @@ func (c *Client) StartRecord(call *Call, e *Event) error {
 	}
 	switch err := c.prepareEvent(call, call.sent.Map.Features, e, now); {
 	case err != nil && !intake.NeedsRecheck(err):
-		c.totals.noteMistake()
+		c.totals.noteRejectedEvent()
 		return err
 	case theirs != 0 && !wire.StampInTime(theirs, now, max(call.Waited, intake.QueuedFor(e))) && !wire.StampInTime(theirs, now, c.longestStall()+intake.QueuedFor(e)):
 		go newRecheck(call, e).refuseStamp()
@@ -103,7 +103,6 @@ func (c *Client) StartCounts(call *Call, q *Query) error {
 	case err == nil, intake.NeedsRecheck(err):
 		(&recheck{client: c, call: call, query: q.Clone()}).start()
 	default:
-		c.totals.noteMistake()
 		return err
 	}
 	return nil

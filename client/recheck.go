@@ -87,7 +87,9 @@ func (r *recheck) judge() {
 		r.client.submit(call, r.event != nil, r.timeLeft(), call.stampedAt.later())
 	case upcoming == nil || r.prepare(upcoming) != nil:
 		call.Reply = Reply{Features: call.Reply.Features[:0], Mistake: err}
-		r.client.totals.noteMistake()
+		if r.event != nil {
+			r.client.totals.noteRejectedEvent()
+		}
 		call.Done(call)
 	case r.timeLeft() > 2*probeAgainAfter:
 		time.AfterFunc(probeAgainAfter, r.start)

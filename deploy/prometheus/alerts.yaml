@@ -2,6 +2,15 @@
 groups:
   - name: velocity-answers
     rules:
+      - alert: VelocityClusterDown
+        # The other pages read the nodes' own metrics, and so end when the last node does.
+        expr: absent(up{job="velocity"} == 1)
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: No node answers Prometheus
+          action: >-
+            Start the nodes with their disks. If they are running, check the network, and the token and certificate that Prometheus uses.
       - alert: VelocityShardsUnavailable
         expr: velocity_shards_without_majority > 0
         for: 30s
@@ -13,7 +22,7 @@ groups:
             waits for. Bring those nodes back with their disks. Use `velocity accept-risk` only if they are gone for good.
       - alert: VelocityFlaggedAnswers
         expr: >-
-          sum(rate(velocity_values_total{status!="ok", reason!~"invalid_field|missing_field|backfilling|erasing|correcting"}[2m]))
+          sum(rate(velocity_values_total{status!="ok", reason!~"invalid_field|missing_field|invalid_window|overflow|backfilling|erasing|correcting"}[2m]))
           / sum(rate(velocity_values_total[2m])) > 0.001
         for: 2m
         labels: { severity: page }
@@ -22,6 +31,16 @@ groups:
           action: >-
             Graph the values by reason. For timeout or overloaded, look at sync time, CPU and callers' timeout_ms.
             For no_majority or catching_up, run `velocity status`. For clock_skew or disk, see those alerts.
+      - alert: VelocityNotStoring
+        expr: >-
+          sum(rate(velocity_request_duration_seconds_count{outcome=~"unknown|refused"}[5m]))
+          / sum(rate(velocity_request_duration_seconds_count[5m])) > 0.001
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of HTTP and gRPC requests were events that weren't acknowledged"
+          action: >-
+            Counts lack these events unless their callers send them again.
+            Run `velocity status`. If the cluster is well, look at sync time, CPU and callers' timeout_ms.
       - alert: VelocityClientsFlagged
         expr: sum(rate(velocity_client_flagged_total[2m])) / sum(rate(velocity_client_calls_total[2m])) > 0.001
         for: 2m
@@ -48,10 +67,13 @@ groups:
         annotations:
           summary: "{{ $value | humanize }} events were turned down as mistakes in 10 minutes"
           action: >-
-            They count nowhere. The nodes' logs name the caller and the field; a Go client gets the error itself.
+            They count nowhere. The nodes' logs name the caller, and the caller gets the whole error.
             Fix the caller, or declare what it sends, and then send or import those events again.
       - alert: VelocitySlowRequests
-        expr: histogram_quantile(0.99, sum by (le) (rate(velocity_request_duration_seconds_bucket[5m]))) > 0.01
+        # Go clients report no times. The middle node's replicas stand for them, since a call waits for no slow minority.
+        expr: >-
+          histogram_quantile(0.99, sum by (le) (rate(velocity_request_duration_seconds_bucket[5m]))) > 0.01
+          or quantile(0.5, histogram_quantile(0.99, rate(velocity_replica_reply_duration_seconds_bucket[5m])) > 0) > 0.01
         for: 10m
         labels: { severity: ticket }
         annotations:
@@ -63,15 +85,18 @@ groups:
         expr: >-
           sum by (field) (rate(velocity_invalid_fields_total[10m]))
           / scalar(sum(rate(velocity_request_duration_seconds_count[10m]))) > 0.01
+          or sum(rate(velocity_client_invalid_fields_total[10m])) / sum(rate(velocity_client_calls_total[10m])) > 0.01
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $value | humanizePercentage }} of requests have a bad {{ $labels.field }}"
+          summary: "{{ $value | humanizePercentage }} of requests have a bad {{ or $labels.field `value` }}"
           action: >-
             These events are stored without the field, so its features miss them. Read the warnings in the replies:
             a caller has changed its format, or someone is trying to escape counting.
       - alert: VelocityUncountedEvents
-        expr: sum(rate(velocity_uncounted_events_total{cause="missing_field"}[10m])) > 0.1
+        expr: >-
+          sum(rate(velocity_uncounted_events_total{cause="missing_field"}[10m])) > 0.1
+          or sum(rate(velocity_client_uncounted_total[10m])) > 0.1
         for: 10m
         labels: { severity: ticket }
         annotations:

@@ -4,6 +4,7 @@ tests:
   - name: a caller's events are all rejected between two scrapes, on a busy node
     interval: 1m
     input_series:
+      - { series: 'up{job="velocity"}', values: "1x45" }
       - { series: 'velocity_rejected_total{kind="event", code="invalid_time"}', values: "_x15 1669+0x30" }
       - { series: 'velocity_rejected_total{kind="read", code="unknown_field"}', values: "0+5x45" }
     promql_expr_test:
@@ -14,6 +15,7 @@ tests:
   - name: a caller's events go on being rejected
     interval: 1m
     input_series:
+      - { series: 'up{job="velocity"}', values: "1x45" }
       - { series: 'velocity_rejected_total{kind="event", code="unknown_field"}', values: "0+1x45" }
       - { series: velocity_client_rejected_total, values: "0+1x45" }
     promql_expr_test:
@@ -23,6 +25,7 @@ tests:
   - name: Go clients' calls are first flagged, and later not stored
     interval: 1m
     input_series:
+      - { series: 'up{job="velocity"}', values: "1x45" }
       - { series: velocity_client_calls_total, values: "0+10000x45" }
       - { series: velocity_client_flagged_total, values: "0+1x10 100+100x10 1100+0x25" }
       - { series: velocity_client_unstored_total, values: "0+0x30 100+100x15" }
@@ -37,6 +40,7 @@ tests:
   - name: a standby stops following, beside an active cluster
     interval: 1m
     input_series:
+      - { series: 'up{job="velocity"}', values: "1x45" }
       - { series: 'velocity_standby{instance="a"}', values: "0+0x30" }
       - { series: 'velocity_standby_as_of_timestamp_seconds{instance="a"}', values: "0+0x30" }
       - { series: 'velocity_standby{instance="b"}', values: "1+0x30" }

@@ -48,7 +48,7 @@ func (s *server) logAction(handler http.Handler, r *http.Request) {
 	}
 }
 
-// routeOf returns a request's path, if that is one which the handler serves.
+// routeOf returns a request's path, if that is one which the handler serves. A part that the caller chose is left as its {name}.
 func routeOf(handler http.Handler, r *http.Request) string {
 	path, pattern := r.URL.Path, r.Pattern
 	if mux, ok := handler.(interface {
@@ -59,6 +59,8 @@ func routeOf(handler http.Handler, r *http.Request) string {
 	profile, isProfile := strings.CutPrefix(path, profilesPath)
 	if slices.Contains(strings.Fields(pattern), path) || admin.ChangesNode(path) || isProfile && pprof.Lookup(profile) != nil {
 		return path
+	} else if _, route, _ := strings.Cut(pattern, "/"); strings.Contains(route, "{") {
+		return "/" + route
 	}
 	return unknownRoute
 }

@@ -44,7 +44,10 @@ func loggedFor(t *testing.T, requests ...string) string {
 	var log strings.Builder
 	s := unstarted(Config{Log: slog.New(slog.NewTextHandler(&log, nil))})
 	routes := http.NewServeMux()
-	for _, pattern := range []string{"POST /v1/admin/erase", "POST /v1/explain", "POST /v1/admin/init", "POST /v1/admin/nodes/{action}", "GET /v1/admin/history/tail"} {
+	for _, pattern := range []string{
+		"POST /v1/admin/erase", "POST /v1/explain", "POST /v1/admin/init", "POST /v1/admin/nodes/{action}", "GET /v1/admin/history/tail",
+		"POST /v1/admin/features/if-version/{version}",
+	} {
 		routes.Handle(pattern, http.NotFoundHandler())
 	}
 	for _, request := range requests {
@@ -61,10 +64,17 @@ func TestNoPartOfAMistakenRequestBringsAnIdentifierIntoTheLog(t *testing.T) {
 	for _, request := range []string{
 		"POST /v1/admin/erase?card=%", "POST /v1/admin/erase?%", "POST /v1/admin/erase?name=%", "POST /v1/admin/erase?count=%",
 		"POST /v1/admin/erase/%", "GET /v1/explain?card=%", "POST /v1/admin/nodes/%", "% /v1/admin/erase", "GET /debug/pprof/%",
+		"POST /v1/admin/features/if-version/%",
 	} {
 		if log := loggedFor(t, "192.0.2.1:1 "+strings.ReplaceAll(request, "%", card)); strings.Contains(log, card) || !strings.Contains(log, "192.0.2.1") {
 			t.Errorf("%s is logged as %q", request, log)
 		}
+	}
+}
+
+func TestAnActionWhosePathHasAVariablePartIsLoggedByItsRoute(t *testing.T) {
+	if log := loggedFor(t, "192.0.2.1:1 POST /v1/admin/features/if-version/7"); !strings.Contains(log, "/v1/admin/features/if-version/") {
+		t.Errorf("the log has %q", log)
 	}
 }
 

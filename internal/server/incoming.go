@@ -135,7 +135,7 @@ func (s *server) relaySession(c *connection, who security.Caller, unpacks bool) 
 		MayWrite: who.Role.Includes(security.Record), MayHash: who.Role.Includes(security.Client),
 		Submit: s.pool.Load().ShareOf(who.Name).Submit, Memory: s.buffers.For(who.Name), Hurry: c.socket.Hurry, Refusal: s.refusalOfRelays,
 		Waited: c.socket.Waited, Load: s.pool.Load().Load, Unpacks: unpacks,
-		Report: func(t wire.Totals) { s.metrics.ObserveClient(t.Calls, t.Flagged, t.Unstored, t.Rejected) },
+		Report: s.metrics.ObserveClient,
 	}
 	return func(send func([]byte)) link.Handler { return s.desks[c.front].NewSession(caller, send) }
 }

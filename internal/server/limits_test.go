@@ -259,6 +259,6 @@ func TestWhatCallersAndProxiesSend(t *testing.T) {
 		if status.Code(err) != codes.InvalidArgument || !strings.Contains(metrics, `velocity_rejected_total{code="unknown_field",kind="event"} 4`) {
 			t.Errorf("gRPC gave %v, and the metrics don't count four rejected events", err)
 		}
-		expectLog(t, c.Nodes[0], "code=unknown_field field=novel")
+		expectLog(t, c.Nodes[0], "code=unknown_field field=...")
 	})
 }

@@ -19,5 +19,5 @@ func (e *entrance) noteRejected(caller string, err error, write bool) {
 	}
 	e.metrics.ObserveRejection(kind, string(mistake.Code))
 	e.quiet.logOnce("rejected "+caller+kind+string(mistake.Code), slog.LevelWarn, "rejected a caller's "+kind,
-		"caller", caller, "code", mistake.Code, "field", intake.Mention(mistake.Field))
+		"caller", caller, "code", mistake.Code, "field", mistake.KnownField())
 }

@@ -29,8 +29,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [If a node fails while a rebooted one catches up, the shard stays down (open)](0.6-core-5-rebooted-replica-does-not-store-while-it-catches-up.md)
 - [Handing back a kept log of large events takes a node past its `--memory`](0.6-core-6-hand-back-of-wide-events-passes-the-memory-bound.md)
 - [`features apply` can refuse what `features show` prints](0.6-data-3-shown-features-cannot-be-applied.md)
-- [No alert pages when every node is down](0.6-field-3-no-page-when-every-node-is-down.md)
-- [A few bad values can page the operator of a healthy cluster](0.6-field-4-a-few-bad-values-page-through-a-proxy.md)
 - [`last` features whose `by` is in another order describe different events (open)](0.6-final-2-last-values-with-by-in-another-order.md)
 - [Repeated recoveries multiply the log and the backup](0.6-growth-1-risk-and-restore-multiply-rows.md)
 - [Retiring a shard restarts its events' retention](0.6-growth-2-rotating-nodes-keeps-events-for-ever.md)
@@ -41,7 +39,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [`features show` prints a file that `features apply` refuses](0.6-guards-2-features-show-prints-a-file-that-apply-refuses.md)
 - [With many features, large batches take a small node past its `--memory`](0.6-guards-3-batches-of-three-tokens-pass-the-memory-bound.md)
 - [`explain --event` on an id with many large copies takes a node past its `--memory`](0.6-guards-4-explain-event-passes-the-memory-bound.md)
-- [`features apply --if-version` is logged without its path](0.6-guards-6-apply-if-version-is-logged-as-unknown.md)
 - [gRPC streams of large events take a node past its `--memory`](0.6-guards-7-grpc-streams-of-large-events-pass-the-memory-bound.md)
 - [A returning region's carried copy made a lifetime `max` `ok` and too low](0.6-last-1-returning-region-lifts-a-corrected-maximums-flag.md)
 - [A lifetime `max` that is added later counts a carried capture that had lost](0.6-late-1-added-lifetime-counts-a-carried-capture.md)
@@ -527,6 +524,7 @@ A file whose name begins with a release was found in that release, or in the fix
 
 ## intake
 
+- [A name that a caller made up could reach the log](0.6-K62-undeclared-names-were-logged.md)
 - [An integer in a key took a rounded number](0.6-leads-15-rounded-integer-keys-share-a-counter.md)
 - [A longer feature let a live revision change a lifetime max](0.6-rules-8-longer-feature-lets-a-revision-change-a-lifetime-max.md)
 - [With a `same` first in the file, unconfirmed mistakes were reported](0.6-ways-1-same-first-skips-the-recheck.md)
@@ -615,6 +613,11 @@ A file whose name begins with a release was found in that release, or in the fix
 - [s1-clients-1: a Go client kept its token's first role](s1-clients-1-client-kept-its-first-role.md)
 - [s3-core-1 to 5: a change of address left callers and nodes behind](s3-core-1-to-5-changes-of-address.md)
 
+## prometheus
+
+- [No alert paged when every node was down](0.6-field-3-no-page-when-every-node-is-down.md)
+- [A few bad values paged the operator of a healthy cluster](0.6-field-4-a-few-bad-values-page-through-a-proxy.md)
+
 ## realhost
 
 - [K69: on busy cores, a cluster stayed unready for minutes after its faults](K69-starved-threads-stopped-the-node.md)
@@ -681,6 +684,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A stopping proxy answered 500](0.4-stopping-proxy-answered-500.md)
 - [A cut-off node said that no key was busy, and the Go client asked it](0.4-top-through-a-cut-off-node.md)
 - [Idle connections kept new scorers and probes out of a proxy](0.6-field-17-idle-connections-fill-the-proxy.md)
+- [`features apply --if-version` was logged without its path](0.6-guards-6-apply-if-version-is-logged-as-unknown.md)
 - [With TLS, nodes that an accepted risk had left out never learned it](0.6-record-2-tls-hides-that-a-shard-runs-twice.md)
 - [K23, K39: callers could take any amount of memory, and one token all of it](K23-K39-callers-memory.md)
 - [K24, clients-7: callers' connections shut out storage and other nodes](K24-clients-7-connections.md)

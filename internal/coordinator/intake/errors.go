@@ -3,6 +3,7 @@ package intake
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"example.com/velocity/internal/model/answer"
@@ -30,6 +31,8 @@ type Error struct {
 	Code    Code
 	Field   string // the part of the request that is wrong, if it is one part
 	Message string // names that part too
+
+	declared bool // Field is in the feature file
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -37,6 +40,22 @@ func (e *Error) Error() string { return e.Message }
 // Errorf returns an *Error.
 func Errorf(code Code, field, format string, args ...any) error {
 	return &Error{Code: code, Field: Clip(field), Message: fmt.Sprintf(format, args...)}
+}
+
+// fieldErrorf returns a mistake in a field that the feature file declares.
+func fieldErrorf(name, format string, args ...any) error {
+	return &Error{Code: InvalidRequest, Field: name, Message: fmt.Sprintf("field %q "+format, append([]any{name}, args...)...), declared: true}
+}
+
+// requestParts are the names that the API itself gives to the parts of a request.
+var requestParts = []string{"", "id", "type", "time", "stamp", "fields", "features", "windows", "hashed", "events", "request", "strict", "timeout_ms"}
+
+// KnownField returns Field, or "..." if the caller made that name up, since it may then be an identifier.
+func (e *Error) KnownField() string {
+	if e.declared || slices.Contains(requestParts, e.Field) {
+		return e.Field
+	}
+	return "..."
 }
 
 // The mistakes that both a decoder and a Request can find.

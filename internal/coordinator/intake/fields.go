@@ -39,7 +39,7 @@ func (r *Request) setFields(fields []Field, hashed bool) error {
 			return Errorf(UnknownField, f.name, "field %q is not declared in the feature file", Clip(f.name))
 		}
 		if seen.Has(number) {
-			return Errorf(InvalidRequest, f.name, "field %q is given twice", f.name)
+			return fieldErrorf(f.name, "is given twice")
 		}
 		seen |= 1 << number
 		if err := r.setField(number, f, hashed); err != nil {
@@ -55,7 +55,7 @@ func (r *Request) setField(number uint8, f *Field, hashed bool) error {
 	switch declared := &r.defs.Fields[number]; {
 	case f.form == textForm && f.text == "":
 	case declared.IsDerived() && !hashed:
-		return Errorf(InvalidRequest, f.name, "field %q is derived from %q, and can't be sent", f.name, declared.From)
+		return fieldErrorf(f.name, "is derived from %q, and can't be sent", declared.From)
 	case declared.Revision:
 		return r.setRevision(number, f)
 	case declared.Type == feature.Integer:
@@ -107,7 +107,7 @@ func (r *Request) identifies(field uint8) bool {
 func (r *Request) setRevision(number uint8, f *Field) error {
 	value, ok := f.whole()
 	if !ok || value < 0 {
-		return Errorf(InvalidRequest, f.name, "field %q numbers revisions, so it must be a whole number from 0 up that fits in 64 bits", f.name)
+		return fieldErrorf(f.name, "numbers revisions, so it must be a whole number from 0 up that fits in 64 bits")
 	}
 	r.builder.SetInteger(number, value)
 	r.Revision = value
@@ -174,7 +174,7 @@ func digitsOf(number string, notWhole flaw) (string, flaw) {
 func (r *Request) setHashed(number uint8, f *Field) error {
 	hash, err := event.ParseHash(f.text)
 	if err != nil {
-		return Errorf(InvalidRequest, f.name, "field %q is marked as hashed, but %v", f.name, err)
+		return fieldErrorf(f.name, "is marked as hashed, but %v", err)
 	}
 	r.builder.SetIdentifier(number, hash)
 	return nil

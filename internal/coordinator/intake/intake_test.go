@@ -239,6 +239,20 @@ func TestMistakesAndTheirEdges(t *testing.T) {
 	}
 }
 
+func TestAMistakeNamesToTheLogOnlyWhatIsDeclared(t *testing.T) {
+	for e, want := range map[*intake.Event]string{
+		auth(text("tok_alice", "")):                              "...",
+		auth(text("card", "a"), text("card", "b")):               "card",
+		{Type: "auth"}:                                           "id",
+		{ID: "e", Type: "auth", Features: []string{"tok_alice"}}: "...",
+	} {
+		mistake, _ := errors.AsType[*intake.Error](new(intake.Request).Record(defs, hasher, e, now))
+		if got := mistake.KnownField(); got != want {
+			t.Errorf("%v is logged with the field %q", mistake, got)
+		}
+	}
+}
+
 func TestAnUnknownTypeIsRepeatedOnlyIfItLooksLikeAName(t *testing.T) {
 	for sent, repeated := range map[string]bool{
 		"refund": true, "auth.v2": true, "4242424242424242": false, "tok 4242-4242": false, "a@example.com": false, "10.0.0.1": false,

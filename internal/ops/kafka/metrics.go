@@ -65,6 +65,7 @@ func (m *Metrics) noteTrouble(err error) { m.trouble.Store(&err) }
 
 // report asks the brokers for the lag, since fetches tell nothing while the cluster holds them up.
 func (m *Metrics) report(ctx context.Context, k *connection, log *slog.Logger) {
+	defer m.lag.Reset() // nobody keeps it true until the consumer has joined its group again
 	for pause(ctx, reportEvery) == nil {
 		if err := m.trouble.Swap(nil); err != nil {
 			log.Warn("events weren't acknowledged, and are sent again", "error", *err)

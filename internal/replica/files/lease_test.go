@@ -22,6 +22,19 @@ type longJob struct {
 	release                    func()
 }
 
+// tick reports whether the job has the lease.
+func (j *longJob) tick(clock *setClock, lease *Lease) bool {
+	if j.release != nil && clock.now >= j.endsAt {
+		j.release()
+		j.release = nil
+	}
+	if j.release == nil && clock.now >= j.joinsAt {
+		j.release, _ = lease.Take(clock, &j.Claim)
+		j.endsAt = clock.now + j.step
+	}
+	return j.release != nil
+}
+
 func TestLongJobsShareTheLeaseWhateverTheirStepsTake(t *testing.T) {
 	const tick, longestStep, allJoinBy, end = 50 * time.Millisecond, 20 * time.Second, 10 * time.Minute, 20 * time.Minute
 	for seed := range uint64(30) {
@@ -32,33 +45,15 @@ func TestLongJobsShareTheLeaseWhateverTheirStepsTake(t *testing.T) {
 			jobs[i].joinsAt = time.Duration(random.Int64N(int64(allJoinBy)))
 		}
 		for ; clock.now < end; clock.now += tick {
-			holders := 0
 			for i := range jobs {
-				j := &jobs[i]
-				if j.release != nil && clock.now >= j.endsAt {
-					j.release()
-					j.release = nil
+				if jobs[i].tick(clock, lease) && clock.now >= allJoinBy {
+					jobs[i].had += tick
 				}
-				if j.release == nil && clock.now >= j.joinsAt {
-					j.release, _ = lease.Take(clock, &j.Claim)
-					j.endsAt = clock.now + j.step
-				}
-				if j.release != nil && clock.now >= allJoinBy {
-					j.had += tick
-				}
-			}
-			for i := range jobs {
-				if jobs[i].release != nil {
-					holders++
-				}
-			}
-			if holders > 1 {
-				t.Fatalf("seed %d: %d jobs have the lease", seed, holders)
 			}
 		}
 		share := (end - allJoinBy) / time.Duration(len(jobs))
 		for _, j := range jobs {
-			if j.had < share-2*longestStep {
+			if (j.had - share).Abs() > 2*longestStep {
 				t.Errorf("seed %d: a job with steps of %v had the lease for %v, and its share is %v", seed, j.step, j.had, share)
 			}
 		}

@@ -68,20 +68,23 @@ func (c *Call) Read(in *codec.Reader) {
 // Totals count what a client has told its caller since its last report.
 type Totals struct {
 	Calls    uint64
-	Flagged  uint64 // replies with a value that isn't OK
+	Flagged  uint64 // replies with a value that a fault or a delay has flagged
 	Unstored uint64 // events that weren't acknowledged
-	Rejected uint64 // mistakes, which aren't among the calls
+	Rejected uint64 // events that were mistakes, which aren't among the calls
+	// A client of release 0.6 sends neither of these, and a node of 0.6 ignores them.
+	Invalid   uint64 // bad values
+	Uncounted uint64 // events that lacked a field, and so count nowhere
 }
 
 // Append appends the totals.
 func (t Totals) Append(dst []byte) []byte {
-	return codec.AppendUvarints(dst, t.Calls, t.Flagged, t.Unstored, t.Rejected)
+	return codec.AppendUvarints(dst, t.Calls, t.Flagged, t.Unstored, t.Rejected, t.Invalid, t.Uncounted)
 }
 
 // ReadTotals is the inverse of Append. Those that are cut off are zero.
 func ReadTotals(body []byte) Totals {
 	in := codec.NewReader(body)
-	return Totals{in.Uvarint(), in.Uvarint(), in.Uvarint(), in.Uvarint()}
+	return Totals{in.Uvarint(), in.Uvarint(), in.Uvarint(), in.Uvarint(), in.Uvarint(), in.Uvarint()}
 }
 
 // An Answer is all that a node says of a Call.
