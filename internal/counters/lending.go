@@ -30,9 +30,9 @@ func (n *Loan) Release() {
 }
 
 // CheckFile reads one of a loan's files, or a copy of it, and returns vfs.ErrDamaged if it finds a wrong checksum. It blocks.
-func CheckFile(file vfs.File, listed vfs.Listed, pace func()) error {
+func CheckFile(file vfs.File, listed vfs.Listed, of runs.Manifest, pace func()) error {
 	if filepath.Ext(listed.Name) == runs.IDFileSuffix {
-		return tiers.Check(file, listed, pace)
+		return tiers.Check(file, listed.Name, of.IDs(), pace)
 	}
 	return runs.Check(file, listed, pace)
 }

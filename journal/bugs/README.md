@@ -799,6 +799,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Older copies still cast out intact nodes](0.4-twig-3-old-copies-still-cast-out-the-intact-majority.md)
 - [A node joined a resume that it knew to be short](0.5-histories-a-node-joined-a-resume-that-it-knew-to-be-short.md)
 - [A copy from two peers could join files of two histories](0.6-K9-a-copy-from-two-peers.md)
+- [A rebuild copied a file whose filter was damaged](0.6-T9-a-copy-took-a-damaged-filter.md)
 - [A slow network made the proxy drop all that it had kept](0.6-clients-8-slow-welcome-drops-kept-events.md)
 - [A rebuilt node wrote an erased hash to its disk again](0.6-data-12-erased-hash-returns-from-the-leaders-memory.md)
 - [While erasures kept coming, adding a shard never ended](0.6-final-1-steady-erasures-stop-a-resharding.md)

@@ -68,6 +68,14 @@ func New(shape Shape, planes int) *Filter {
 
 func bandsFor(planes int) int { return (planes + planesPerBand - 1) / planesPerBand }
 
+// BandBytes returns the size of each of a whole filter's bands.
+func (s Shape) BandBytes() (sizes []int64) {
+	for planes := s.Planes; planes > 0; planes -= planesPerBand {
+		sizes = append(sizes, s.PlaneBytes()*int64(min(planes, planesPerBand)))
+	}
+	return sizes
+}
+
 // stride returns the bytes of one block in a band.
 func (f *Filter) stride(band int) int {
 	return wordSize * min(f.Planes-band*planesPerBand, planesPerBand)

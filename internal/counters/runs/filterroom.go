@@ -102,22 +102,29 @@ func (s Set) FillFilters(pace func() error) (all bool, _ error) {
 }
 
 func (r *Run) loadFilters(f vfs.File) error {
+	for i := range r.tables {
+		if err := r.readFilter(f, &r.tables[i], r.tables[i].filter.take); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readFilter visits a table's stored filter in parts, and checks it at the end.
+func (r *Run) readFilter(f vfs.File, t *table, visit func(part []byte, offset int64)) error {
 	buffer := stepBuffers.Get().(*[stepSize]byte)
 	defer stepBuffers.Put(buffer)
-	for i := range r.tables {
-		var sum uint32
-		t := &r.tables[i]
-		for at := int64(0); at < t.filterSize; at += stepSize {
-			part := buffer[:min(stepSize, t.filterSize-at)]
-			if err := r.read(f, part, t.filterAt()+at); err != nil {
-				return err
-			}
-			sum = vfs.Checksum(sum, part)
-			t.filter.take(part, at)
+	var sum uint32
+	for at := int64(0); at < t.filterSize; at += stepSize {
+		part := buffer[:min(stepSize, t.filterSize-at)]
+		if err := r.read(f, part, t.filterAt()+at); err != nil {
+			return err
 		}
-		if sum != t.filterSum {
-			return r.damaged("wrong checksum at offset %d", t.filterAt())
-		}
+		sum = vfs.Checksum(sum, part)
+		visit(part, at)
+	}
+	if sum != t.filterSum {
+		return r.damaged("wrong checksum at offset %d", t.filterAt())
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/storage/vfs"
 )
@@ -29,6 +30,13 @@ func (m Manifest) Amended() uint64 {
 	return amended
 }
 
+// IDs returns what it says of the id files.
+func (m Manifest) IDs() []byte {
+	in := codec.NewReader(m.List)
+	in.Uvarint()
+	return in.Bytes()
+}
+
 func markOf(list []byte) uint64 {
 	hash := sha256.Sum256(list)
 	return binary.LittleEndian.Uint64(hash[:])
@@ -47,7 +55,7 @@ func (s Set) Listed() (listed []vfs.Listed) {
 	return listed
 }
 
-// Check reads a run's file, or a copy of it, and returns vfs.ErrDamaged unless its footer and blocks are intact. Open checks its filters. It blocks.
+// Check reads a run's file, or a copy of it, and returns vfs.ErrDamaged unless all of it is intact. It blocks.
 func Check(file vfs.File, listed vfs.Listed, pace func()) error {
 	r := &Run{contents: &contents{folder: new(Folder), stretch: 1, checksum: uint32(listed.ID)}}
 	_, _ = fmt.Sscan(strings.TrimLeft(strings.TrimSuffix(listed.Name, filepath.Ext(listed.Name)), "0"), &r.number) // for errors
@@ -59,6 +67,9 @@ func Check(file vfs.File, listed vfs.Listed, pace func()) error {
 			if block%(stepSize/blockSize) == 0 {
 				pace()
 			}
+		}
+		if err == nil {
+			err = r.readFilter(file, c.table, func([]byte, int64) { pace() })
 		}
 	}
 	return err

@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"runtime"
-	"slices"
 	"sync/atomic"
 
 	"example.com/velocity/internal/counters/ribbon"
@@ -136,7 +135,8 @@ func (f *file) loadFilter(job Job, planes int) error {
 	}
 	defer handle.Close() // it is only read
 	filter := ribbon.New(f.shape, planes)
-	if err := f.readBands(job, handle, filter.Bands()); err != nil {
+	bands := filter.Bands()
+	if err := f.readBands(job, handle, len(bands), func(band int, offset int64) []byte { return bands[band][offset:] }); err != nil {
 		filter.Free()
 		return err
 	}
@@ -145,11 +145,13 @@ func (f *file) loadFilter(job Job, planes int) error {
 	return nil
 }
 
-func (f *file) readBands(job Job, handle vfs.File, bands [][]byte) error {
+// readBands reads and checks the filter's first bands. room says where the part at some offset of a band goes.
+func (f *file) readBands(job Job, handle vfs.File, bands int, room func(band int, offset int64) []byte) error {
 	at := f.filterAt()
-	for i, band := range bands {
+	for i, size := range f.shape.BandBytes()[:bands] {
 		var sum uint32
-		for part := range slices.Chunk(band, stepSize) {
+		for offset := int64(0); offset < size; offset += stepSize {
+			part := room(i, offset)[:min(stepSize, size-offset)]
 			_, err := handle.ReadAt(part, at)
 			if err = errors.Join(f.readError(err), job.Pace()); err != nil {
 				return err

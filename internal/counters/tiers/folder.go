@@ -26,7 +26,7 @@ type Folder struct {
 // It reads no filter: see Set.Fit. It blocks.
 func Open(disk *runs.Folder) (*Folder, Set, error) {
 	f := &Folder{disk: disk}
-	set, err := f.decode(disk.IDs)
+	set, err := f.decode(disk.IDs, (*file).open)
 	if err == nil {
 		err = f.removeAllBut(set)
 	}
@@ -88,8 +88,8 @@ func (s Set) Encode() (dst []byte) {
 	return dst
 }
 
-// decode opens the files too. With an error, it returns the tiers that have any open.
-func (f *Folder) decode(manifest []byte) (set Set, err error) {
+// decode calls open for each file. With an error, it returns the tiers that have any open.
+func (f *Folder) decode(manifest []byte, open func(*file) error) (set Set, err error) {
 	for in := codec.NewReader(manifest); in.Len() > 0 && err == nil; {
 		t := new(Tier)
 		t.After, t.Through, t.First, t.Last = in.Uvarint(), in.Uvarint(), int64(in.Uvarint()), int64(in.Uvarint())
@@ -105,7 +105,7 @@ func (f *Folder) decode(manifest []byte) (set Set, err error) {
 			next := &file{folder: f, number: in.Uvarint(), pages: t.pages + in.Uvarint(), checksum: in.Uint32(), shape: t.filter}
 			next.listed.Store(true)
 			f.lastNumber.Store(max(f.lastNumber.Load(), next.number))
-			if err = next.open(); err != nil {
+			if err = open(next); err != nil {
 				break
 			}
 			t.files = append(t.files, next)

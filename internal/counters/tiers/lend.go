@@ -1,10 +1,9 @@
 package tiers
 
 import (
+	"cmp"
 	"encoding/binary"
 	"path/filepath"
-	"strconv"
-	"strings"
 
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/storage/vfs"
@@ -20,19 +19,40 @@ func (s Set) Listed() (listed []vfs.Listed) {
 	return listed
 }
 
-// Check reads an id file, or a copy of it, and returns vfs.ErrDamaged unless its pages are intact. Open and Fit check the rest. It blocks.
-func Check(file vfs.File, listed vfs.Listed, pace func()) error {
-	number, err := strconv.ParseUint(strings.TrimSuffix(listed.Name, runs.IDFileSuffix), 10, 64)
+// Check reads an id file of a manifest, or a copy of it, and returns vfs.ErrDamaged unless all of it is intact. It blocks.
+func Check(handle vfs.File, name string, manifest []byte, pace func()) error {
+	var named *file
+	_, err := (&Folder{disk: new(runs.Folder)}).decode(manifest, func(f *file) error {
+		if f.path() == name {
+			named = f
+		}
+		return nil
+	})
+	if named == nil {
+		return cmp.Or(err, vfs.Damaged(name, "the manifest doesn't list it"))
+	}
+	named.handle = handle
+	return named.check(Job{Pace: func() error {
+		pace()
+		return nil
+	}})
+}
+
+func (f *file) check(job Job) error {
 	buffer := buffers.Get().(*[stepSize]byte)
 	defer buffers.Put(buffer)
-	for at, pages := uint64(0), listed.ID>>32; at < pages && err == nil; pace() {
-		read := buffer[:min(stepSize, (pages-at)*pageSize)]
-		_, err = file.ReadAt(read, int64(at)*pageSize)
-		for ; len(read) > 0 && err == nil; read, at = read[pageSize:], at+1 {
-			if p := (*page)(read); p.sum(number, at) != binary.LittleEndian.Uint32(p[checksumAt:]) {
-				err = vfs.Damaged(listed.Name, "wrong checksum at offset %d", at*pageSize)
+	err := f.readTrailer()
+	for at := uint64(0); at < f.pages && err == nil; {
+		read := buffer[:min(stepSize, (f.pages-at)*pageSize)]
+		_, err = f.handle.ReadAt(read, int64(at)*pageSize)
+		for err = cmp.Or(err, job.Pace()); len(read) > 0 && err == nil; read, at = read[pageSize:], at+1 {
+			if p := (*page)(read); p.sum(f.number, at) != binary.LittleEndian.Uint32(p[checksumAt:]) {
+				err = vfs.Damaged(f.path(), "wrong checksum at offset %d", at*pageSize)
 			}
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return f.readBands(job, f.handle, len(f.shape.BandBytes()), func(int, int64) []byte { return buffer[:] })
 }

@@ -114,7 +114,7 @@ func (s *Set) Check(c *Copy, i int, path string) error {
 	files, pace := s.Scheduled(host.Stream), func() { s.Host.Pace(host.Stream) }
 	switch f, kind := c.File(i); {
 	case kind == ViewsFault:
-		return vfs.With(files, path, func(file vfs.File) error { return counters.CheckFile(file, f, pace) })
+		return vfs.With(files, path, func(file vfs.File) error { return counters.CheckFile(file, f, c.Runs, pace) })
 	case c.IsTombstones(i):
 		file := tombstones.File{FS: files, Path: path}
 		_, err := file.Load(tombstones.Head{Filed: event.Place{Count: int(f.Size / event.TombstoneSize), Digest: f.ID}})

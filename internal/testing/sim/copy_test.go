@@ -182,17 +182,20 @@ func (m *machine) largestFile(t *testing.T, suffix string) (largest string) {
 
 func TestACopyTakesNoDamagedFile(t *testing.T) {
 	t.Parallel()
-	for _, suffix := range []string{".segment", ".run", ".ids"} {
-		w := copyingWorld(t, 1, 3)
+	for _, damage := range []struct {
+		suffix string
+		offset int64
+	}{{".segment", 20}, {".run", 20}, {".ids", 20}, {".segment", 4100}, {".run", 4100}, {".ids", 4100}} {
+		w, suffix := copyingWorld(t, 1, 3), damage.suffix
 		must.Succeed(t, w.examiner.audit())
 		w.gentle = false
 		leader := w.machines[w.someReplica(0).Leader()-1]
 		m := w.machines[leader.id%3]
-		must.Succeed(t, leader.disk.FlipByte(leader.largestFile(t, suffix), 20)) // in a run without records, that would be a filter
+		must.Succeed(t, leader.disk.FlipByte(leader.largestFile(t, suffix), damage.offset))
 		m.loseDisk()
 		w.mustAwait("the end of the copy", m.serves)
 		if !m.hasCopied() || !leader.foundDamage {
-			t.Errorf("with a damaged %s file: copied is %v, and the lender's knowing of it %v", suffix, m.hasCopied(), leader.foundDamage)
+			t.Errorf("with damage at %v: copied is %v, and the lender's knowing of it %v", damage, m.hasCopied(), leader.foundDamage)
 		}
 		must.Succeed(t, m.readLog())
 		must.Get(w.examiner.auditReplica(m.node.Replica(0), w.Wall()))

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -138,9 +139,9 @@ func TestIntroducePrefersANodeThatHasFoundItsCluster(t *testing.T) {
 	}
 }
 
-// FuzzAccept checks that only a well-formed hello of this version gets as far as being admitted.
+// FuzzAccept checks that only a well-formed hello with a version that this build speaks gets as far as being admitted.
 func FuzzAccept(f *testing.F) {
-	const preamble = Magic + "\x05\x00\x03\x00"
+	preamble := string(binary.LittleEndian.AppendUint16([]byte(Magic), spoken.newest)) + "\x03\x00"
 	f.Add(appendFrame([]byte(preamble), []byte(`{"peer":true,"to":1}`)))
 	f.Add([]byte(preamble + "\xff\xff\xff\x00"))
 	f.Add([]byte("GET / HTTP/1.1\r\n\r\n"))
@@ -152,7 +153,8 @@ func FuzzAccept(f *testing.F) {
 		conn, err := Accept(socket, scripted{socket, strings.NewReader(string(input))}, false, admitAll)
 		if err == nil {
 			conn.Close()
-			if !strings.HasPrefix(string(input), preamble[:SenderOffset]) || len(input) <= PreambleSize+headerSize {
+			if !strings.HasPrefix(string(input), Magic) || len(input) <= PreambleSize+headerSize ||
+				binary.LittleEndian.Uint16(input[len(Magic):]) < spoken.oldest {
 				t.Errorf("admitted %q", input)
 			}
 		}
