@@ -469,11 +469,20 @@ components:
               value: { type: integer, format: int64, description: A distinct member is 1 on its newest event and 0 on others. }
               member: { type: string, description: The hash of a distinct member. }
               log_index: { type: integer, format: int64 }
+              revision: { type: integer, format: int64 }
+              fields: { type: object, additionalProperties: true, description: "The event's fields, if an admin asked for them." }
               logged_at: { type: string, format: date-time }
         next: { type: string, description: Absent on the last page. }
+        withdrawn:
+          type: array
+          description: The newest of the revisions that have taken an event of this page's time out of the value.
+          items: { $ref: "#/components/schemas/Explanation/properties/events/items" }
+        total_withdrawn: { type: integer }
     Warnings:
       type: array
-      description: Fields whose values were bad, and were left out, or the one because of which no feature counts the event.
+      description: >-
+        Fields whose values were bad, and were left out, or the one because of which no feature counts the event.
+        The field `id` says that another copy of the id outranks this one, and `features` that the reply may lack new features.
       items:
         type: object
         required: [field, message]

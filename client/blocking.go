@@ -17,6 +17,7 @@ type Option func(*Call)
 func Strict() Option { return func(call *Call) { call.Strict = true } }
 
 // Record stores an event and returns the features that apply to it, which include the event exactly once.
+// docs/counting.md has the exceptions, such as exclude_current.
 // The reply comes by the context's deadline, or else within [DefaultTimeout], with whatever isn't ready flagged.
 //
 // With [ErrUnknown] or [ErrRefused] the reply is filled too, so its OK features can be used. A mistake in the event

@@ -273,6 +273,7 @@ Where an entry speaks of a tester, a reader or a review, that was a model which 
 | [timing-0.4](timing-0.4.md) | Every run behind the figures of 0.4 |
 | [timing-0.6](timing-0.6.md) | Every run of 0.6 on a quiet machine so far, the starved ones too |
 | [where-the-time-goes](where-the-time-goes.md) | The main job against its limit, before and after the work on speed for 0.7, and what stands in the way |
+| [where-the-documents-disagreed](where-the-documents-disagreed.md) | The 31 places where the brief, the contract and the manual of 0.6 disagreed, and what became of each |
 | [time-at-full-size](time-at-full-size.md) | The same with 300 million cards on 18 machines, and a backlog that lasted |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes to 0.2 cost |
 | [cost-of-the-fixes-to-0.4](cost-of-the-fixes-to-0.4.md) | What the fixes to 0.4 cost |

@@ -1,6 +1,6 @@
 # Without TLS, one caller's flood gets others refused
 
-**Found** in the list of known bugs, and now shown for connections. **Open.**
+**Found** in the list of known bugs, and now shown for connections. **It was left open.**
 
 **Cause.** Connections, memory and windows are shared out by token. Without TLS there are none, so all callers are one.
 
@@ -8,3 +8,5 @@
 Unchecked names in place of tokens would work for callers that send them, and are a new feature.
 
 **Test.** `server.LimitWithoutTLSOneCallerCrowdsOutTheRest`.
+
+**Since then** it is listed as a [limit](../../docs/limits.md).

@@ -1,6 +1,6 @@
 # A figure that bad RAM or a bug spoils is served until the next comparison
 
-**Found** in the list of known bugs. **Open, and no fix can end it.** `counters.LimitAWrongFigureIsServedUntilItIsCompared` shows it.
+**Found** in the list of known bugs. **No fix can end it.** `counters.LimitAWrongFigureIsServedUntilItIsCompared` shows it.
 
 **Why not.** Take two runs. In one, a caller sends the amount 6. In the other it sends 7, and a bit flips in the node that has just read the request. From then on every node's memory, disk and messages are the same in both,
 so whatever gives `ok` 6 in the first gives it in the second. A flip in the reply's buffer, after the last check, is the same case at the other end. And a bug in the counting is in every replica, so they agree.
@@ -17,3 +17,5 @@ The promises are for machines that crash or are cut off, and not for those that 
 
 So each ends at a comparison. Parity for pages, filters and the index would make those rarer and not end any, at a cost in every event. We didn't build it, since memory with error correction covers them all, and also the two cases above.
 [Comparing two replicas' values in each call](../what-no-node-can-tell.md#bad-ram) would find a wrong figure sooner, but would still serve it once.
+
+**Since then** it is listed as a [limit](../../docs/limits.md).

@@ -1,4 +1,4 @@
-# Removed nodes on old snapshots run beside their cluster (open)
+# Removed nodes on old snapshots run beside their cluster
 
 **Found by** the test of [the fixes for late observers](../short-resumes.md), on real processes. Release 0.4 has it too.
 
@@ -18,3 +18,5 @@ Any rule that stops them stops that cluster too, and so every cluster of three a
 - It would still miss copies that start elsewhere, or behind a cut.
 
 **Test.** `sim.LimitRemovedNodesOnOlderCopiesRunBesideTheirCluster`.
+
+**Since then** it is listed as a [limit](../../docs/limits.md).

@@ -1,4 +1,4 @@
-# A snapshot from after the last round closes a real gap (open)
+# A snapshot from after the last round closes a real gap
 
 **Found by** the test of the fixes for snapshots, on real processes. Release 0.4 has it too.
 
@@ -20,3 +20,5 @@ Nothing outside London changed after S, and the copies undo all that changed ins
 Only the operator who restored the copies knows more, and the manual has them import those events.
 
 **Test.** `backup.KnownBugASnapshotFromAfterTheLastRoundClosesAGap`.
+
+**Since fixed.** With [breaks](../breaks.md), the gap stays open in both histories until the operator closes it. `backup.ASnapshotFromAfterTheLastRoundClosesNoGap` has replaced that test.

@@ -1,6 +1,6 @@
 # A pair on two releases keeps a closed gap through a switch
 
-**Found by** the test of 0.5's fixes to backups, on real processes. **Open.** No value is wrong.
+**Found by** the test of 0.5's fixes to backups, on real processes. **It was left open.** No value is wrong.
 
 **How it shows.** One region runs 0.4. A window is lengthened, its gap is closed on the active cluster, and the regions switch. The feature is then `unavailable`, also once both are upgraded, until its history is completed again.
 If both are upgraded before the switch, the standby closes the gap within seconds. That was run once in each direction.
@@ -18,3 +18,5 @@ We built the first option, for gaps that end after the pruned events and after e
 **Left to try.** The last option, limited to the gaps that a cluster had when it was promoted. The upgraded side would have to record those, at its demotion or at its promotion.
 
 **Test.** `backup.KnownBugAGapThatAMixedPairKeptThroughASwitchClosesOnceBothAreUpgraded`.
+
+**Since then** its test is gone, as no release that is still supported runs beside 0.4.

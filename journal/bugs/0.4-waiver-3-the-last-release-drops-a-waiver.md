@@ -6,7 +6,7 @@
 
 **Cause.** Release 0.4 doesn't know the member `waived`, and writes definitions and notes without it.
 
-**Open.** Leaving the gap where 0.4 reads it would survive both. But 0.4 would then flag the features whose loss was accepted, at its next note, and it writes the same definitions for a loss as for an import that filled the gap.
+**It was left open.** Leaving the gap where 0.4 reads it would survive both. But 0.4 would then flag the features whose loss was accepted, at its next note, and it writes the same definitions for a loss as for an import that filled the gap.
 
 **Test.** `feature.KnownBugALossThatTheLastReleaseAcceptedExtendsToLaterFeatures`.
 

@@ -15,7 +15,7 @@ So every cluster from before this release is treated alike. That is right anyway
 
 **A second step.** The composed spelling of an accented email read `ok` 0 beside events that were stored decomposed. Plain use gives both, as keyboards differ. So every email beyond ASCII is now flagged in the same way.
 
-**Still open.** An ASCII email may have been stored with an invisible or full-width character, and an IPv4 network's host behind a translator. Such a request reads `ok` without those events, and an erasure misses any spelling that it isn't given.
+**It was left open.** An ASCII email may have been stored with an invisible or full-width character, and an IPv4 network's host behind a translator. Such a request reads `ok` without those events, and an erasure misses any spelling that it isn't given.
 A read of a `distinct` count can't tell that it holds one email under two hashes.
 
 The value can't be made right. The log has a keyed hash that nothing ties to the plain spelling, and it looks the same if that login was a stranger's. So a rule that flags this value must flag every email.
@@ -26,3 +26,5 @@ That outage is certain, and the events that it would cover were acknowledged und
 `velocity.AnASCIIEmailFindsItsOtherSpellingsFromTheFirstRelease` shows what is open.
 
 **Since fixed.** [Such an email is now `stale`](upgrades-ascii-emails-were-ok-without-other-spellings.md), and that test has become an ordinary one.
+
+**Since then** it is listed as a [limit](../../docs/limits.md).

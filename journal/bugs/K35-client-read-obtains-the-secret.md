@@ -1,4 +1,4 @@
-# K35: a `client-read` token obtains the hashing secret (open)
+# K35: a `client-read` token obtains the hashing secret
 
 **Found** in the list of known bugs. The welcome that answers such a token's first hello holds the secret.
 
@@ -20,4 +20,6 @@ We built none of these:
 
 The role `read` already is the second option without the Go client: it reads over HTTP or gRPC, and never gets the secret.
 
-**Test.** `server.AClientThatOnlyReadsIsNotGivenTheSecret` is expected to fail.
+**Test.** `server.AClientThatOnlyReadsIsNotGivenTheSecret` showed it.
+
+**Since fixed.** That role no longer gets the secret, and the test passes.

@@ -162,7 +162,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Events went round a pair for ever](0.4-snap-3-events-go-round-the-pair-for-ever.md)
 - [A standby vouched for what a backup of 0.4 had pruned](0.4-snap-4-standby-vouches-for-what-0.4-pruned.md)
 - [An own backup of 0.4 reopened a closed gap](0.4-snap-5-own-restore-reopens-a-closed-gap.md)
-- [A snapshot from after the last round closes a real gap (open)](0.4-snap-6-snapshot-after-the-last-round-closes-a-real-gap.md)
+- [A snapshot from after the last round closes a real gap](0.4-snap-6-snapshot-after-the-last-round-closes-a-real-gap.md)
 - [A backup after a rollback forgot what it had pruned](0.4-snap-7-backup-after-a-rollback-forgets-what-it-pruned.md)
 - [A standby of a standby closed a gap over events that it lacked](0.4-standby-1-chained-standby-skips-reloaded-events.md)
 - [An upgraded backup made a standby of 0.4 close a real gap](0.4-standby-2-closed-gaps-unflags-a-third-region-on-0.4.md)
@@ -354,7 +354,7 @@ A file whose name begins with a release was found in that release, or in the fix
 ## feature
 
 - [B15: a calendar feature kept its zone's old rules, and `features diff` showed nothing](0.4-B15-stored-zone-rules.md)
-- [B45: a cluster takes 64 fields in its life (open)](0.4-B45-64-fields-for-life.md)
+- [B45: a cluster takes 64 fields in its life](0.4-B45-64-fields-for-life.md)
 - [An addition that is undone keeps the log long](0.4-aged-3-undone-addition-keeps-the-long-log.md)
 - [A longer feature reopened another's closed gap](0.4-daily-1-longer-feature-reopens-a-completed-gap.md)
 - [`features diff` didn't warn of a month without a feature](0.4-daily-3-diff-misses-a-month-of-unavailable.md)
@@ -366,7 +366,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Going back to 0.4 forgot a retired shard's expiry](0.4-vault-9-going-back-forgets-a-retired-shards-expiry.md)
 - [Release 0.4 drops a waiver](0.4-waiver-3-the-last-release-drops-a-waiver.md)
 - [With exactly 64 fields, a retiring shard dropped its undone derived fields](0.6-late-2-full-schema-drops-undone-derived-fields.md)
-- [K54: a cluster takes 64 fields in its life (open)](K54-64-fields-for-life.md)
+- [K54: a cluster takes 64 fields in its life](K54-64-fields-for-life.md)
 - [K7: repeated resumes used a number twice](K7-numbers-used-twice.md)
 - [`--complete` and `accept-loss` vouched for windows that came later (operator-1, members-1)](operator-1-complete-vouched-too-far.md)
 - [s1-backup-1: after a restore, `--complete` vouched for fields that no feature read](s1-backup-1-complete-vouched-for-unread-field.md)
@@ -507,7 +507,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [s4-import-1: a note without totals spoke for any rows](s4-import-1-notes-without-totals.md)
 - [s4-operator-1: an own export hid an empty backup without a note](s4-operator-1-own-export-hid-an-empty-backup.md)
 - [s4-operator-3: `--ignore hashed` had a backup's hashes hashed again](s4-operator-3-ignore-hashed.md)
-- [s4-operator-4: a split own export blocks `--complete` for the backup beside it (open)](s4-operator-4-split-own-export-blocks-complete.md)
+- [s4-operator-4: a split own export blocks `--complete` for the backup beside it](s4-operator-4-split-own-export-blocks-complete.md)
 - [s4-operator-5: an own export hid rows whose fingerprint is in their folder](s4-operator-5-fingerprint-in-a-folder.md)
 - [An import or a consumer outlasted a return on snapshots](snapshots-imports-and-consumers-outlasted-a-rollback.md)
 - [tools-4: two needless refusals, and a removed node's status](tools-4-three-needless-refusals.md)
@@ -689,7 +689,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [K23, K39: callers could take any amount of memory, and one token all of it](K23-K39-callers-memory.md)
 - [K24, clients-7: callers' connections shut out storage and other nodes](K24-clients-7-connections.md)
 - [Probes hung on a frozen file system (K32)](K32-probes-hung-on-a-frozen-disk.md)
-- [K35: a `client-read` token obtains the hashing secret (open)](K35-client-read-obtains-the-secret.md)
+- [K35: a `client-read` token obtains the hashing secret](K35-client-read-obtains-the-secret.md)
 - [K52: a graceful stop lost requests](K52-stop-lost-requests.md)
 - [K58: rejected events moved no metric and left no log line](K58-rejected-events-unseen.md)
 - [K60: what proxies send, and two limits that weren't the documented ones](K60-proxies-and-limits.md)
@@ -790,7 +790,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A former cluster's tombstones erased keys of a new one](0.4-short-2-former-clusters-tombstones.md)
 - [Copies from before `upgrade finish` never ask a late observer](0.4-short-3-snapshots-from-before-finish.md)
 - [A newer disk's log was deleted unread](0.4-short-4-diverged-log-deleted-unread.md)
-- [Removed nodes on old snapshots run beside their cluster (open)](0.4-short-6-removed-nodes-run-beside-the-cluster.md)
+- [Removed nodes on old snapshots run beside their cluster](0.4-short-6-removed-nodes-run-beside-the-cluster.md)
 - [An emptied peer made a replay give up a log that the third node could mend](0.4-slow-3-an-emptied-peer-makes-a-replay-give-up-its-log.md)
 - [After a long outage, a needless ballot unseated a replica](0.4-stall-3-a-needless-ballot-unseats-a-replica.md)
 - [With a node down, work that had met damage never went on](0.4-storage-2-erasure-blocks-mending.md)
@@ -836,6 +836,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [core-1: beside a vacant seat, a rebooted node never got its vote back](core-1-no-vote-beside-a-vacancy.md)
 - [A deposed leader had every feature backfilled](deposed-leader-renewed-the-features.md)
 - [An erased event returned when it was sent again without its time](erased-event-returned-without-its-time.md)
+- [Folders that were left behind passed for current](folders-left-behind.md)
 - [A founder whose disk hung was taken for an older disk](founder-condemned-by-its-own-term.md)
 - [Nodes that were all nearly full couldn't be replaced](full-nodes-could-not-be-replaced.md)
 - [A hand-back lost a field if the kept log's manifest was damaged](hand-back-lost-a-field-with-the-manifest.md)
@@ -980,7 +981,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A corrected import changed nothing, and exited 0 (K17)](K17-corrections-without-effect.md)
 - [K30 and K43 to K45: slow recovery from faults under load](K30-K43-K44-K45-faults-under-load.md)
 - [Different keys shared a counter (clients-1, user-2)](clients-1-keys-merge.md)
-- [Folders that were left behind passed for current](folders-left-behind.md)
 - [Joined appends could outgrow a link's frame](lead-joined-appends-too-large.md)
 - [Scenarios that passed only by the luck of their seed](lucky-scenarios.md)
 - [A node that returned during an accepted resume kept the shard down for good](node-returns-during-an-accepted-resume.md)

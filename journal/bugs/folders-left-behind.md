@@ -61,3 +61,5 @@ The last two now mend the cut link if the copy hasn't served in 3 s, since it ri
 
 The kinds `left3` and `left5` search for more. Their first version moved folders at random times, and gave no wrong value even without the fix, since the third replica soon hears a busy copy to be further.
 Aimed at the moment when the copies begin to serve, `left3` broke 5 of 60 seeds without the fix.
+
+**Since fixed.** A moved folder serves only once its peers have noted its home. `sim.RuleAFolderLeftBeforeItRejoinedARunningShardIsFoundOut` shows the case that was open.

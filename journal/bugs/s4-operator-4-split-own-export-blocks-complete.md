@@ -1,4 +1,4 @@
-# s4-operator-4: a split own export blocks `--complete` for the backup beside it (open)
+# s4-operator-4: a split own export blocks `--complete` for the backup beside it
 
 **Found by** the tester of the operator's tools.
 
@@ -15,4 +15,6 @@ The note then shows those rows to be the cluster's own, but the backup is now to
 | Keep the time for each run, as the mark of undated rows is | It changes the map's format |
 | Have the survey find each file's notes first | It should work, but every restore would read its whole backup twice. We didn't try it |
 
-**Test.** `importer.KnownBugASplitOwnExportOutdatesTheBackupBesideIt` is expected to fail.
+**Test.** `importer.KnownBugASplitOwnExportOutdatesTheBackupBesideIt` showed it.
+
+**Since fixed.** `importer.ASplitOwnExportDoesNotOutdateTheBackupBesideIt` has replaced that test.

@@ -251,6 +251,7 @@ type RecordResponse struct {
 	// The moment from which windows were measured.
 	AsOfMs int64 `protobuf:"varint,5,opt,name=as_of_ms,json=asOfMs,proto3" json:"as_of_ms,omitempty"`
 	// In the order of the feature file. Each that counts the event includes it exactly once.
+	// docs/counting.md has the exceptions, such as exclude_current.
 	Features []*Feature `protobuf:"bytes,6,rep,name=features,proto3" json:"features,omitempty"`
 	Warnings []*Warning `protobuf:"bytes,7,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// In the order of the request.
@@ -998,6 +999,7 @@ func (x *Feature) GetSinceMs() int64 {
 }
 
 // A field whose value was bad, and was left out, or the one because of which no feature counts an event.
+// The field "id" says that another copy of the id outranks this one, and "features" that the reply may lack new features.
 type Warning struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Field         string                 `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
