@@ -1,13 +1,14 @@
 # A small feature file with nested aliases can exhaust the nodes' memory
 
-**Still open.** No fix was tried, since lost data and wrong answers came first.
-
 **Found by** the test of guards, in release 0.6.
 
 **How it showed.** A file of 19 KiB shared a list, an item of `any` and a `where` through aliases. It was posted to `/v1/admin/features`, and wasn't refused in 47 s. Two of three nodes passed 1 GiB.
 
 **Cause.** Nothing counts the size while aliases are spelled out. The limit on stored definitions is checked after the whole set has been encoded, and a late seat passes the request to the next.
 
-**Left to try.** Count the bytes of values while the file is read, and stop at the limit.
+**Fix.** Before anything is read, one walk of the YAML tree adds up what the aliases stand for. It remembers each anchor's size, so it never follows an alias. Past 768 KiB the file is refused, with the line.
+That is twice the limit on stored definitions, so no file that a cluster could take is refused. Counting inside the readers was the first idea, but it would have had to be passed through a dozen functions, and a new reader could forget it.
 
-**Test.** `featurefile.KnownBugAliasesAreSpelledOutBeforeAnyLimitOnTheirSize`, which is expected to fail. It uses a smaller file, and counts what reading it allocates.
+**Cost.** One walk of the tree.
+
+**Tests.** `featurefile.AFileIsRefusedBeforeItsAliasesAreSpelledOut`, `featurefile.AliasesMayFillTheStoredDefinitions` and `featurefile.AnAliasInsideItsOwnAnchorIsRefused`.

@@ -35,7 +35,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [With lifetime features, a busy shard's log may never expire](0.6-growth-3-carrying-falls-behind.md)
 - [A new feature with a long window makes the log much larger](0.6-growth-5-one-new-feature-adds-half-the-log.md)
 - [Very many shards take a small node past its `--memory`](0.6-growth-6-many-shards-pass-the-memory-bound.md)
-- [A small feature file with nested aliases can exhaust the nodes' memory](0.6-guards-1-small-feature-file-exhausts-the-nodes-memory.md)
 - [`features show` prints a file that `features apply` refuses](0.6-guards-2-features-show-prints-a-file-that-apply-refuses.md)
 - [With many features, large batches take a small node past its `--memory`](0.6-guards-3-batches-of-three-tokens-pass-the-memory-bound.md)
 - [`explain --event` on an id with many large copies takes a node past its `--memory`](0.6-guards-4-explain-event-passes-the-memory-bound.md)
@@ -377,6 +376,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [`outcome: != approved` counted the approvals](0.4-edges-1-negated-filter-counts-the-opposite.md)
 - [Lines that YAML joins made a filter that matches nothing](0.4-files-5-joined-filter-lines-match-nothing.md)
 - [A backup's feature file didn't parse if a name was `null`](0.4-keeper-2-backups-feature-file-does-not-parse.md)
+- [A small feature file with nested aliases can exhaust the nodes' memory](0.6-guards-1-small-feature-file-exhausts-the-nodes-memory.md)
 - [Two last values described different events](0.6-leads-21-last-values-of-two-events.md)
 
 ## files

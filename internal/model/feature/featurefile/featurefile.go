@@ -70,6 +70,9 @@ func parse(data []byte) (*feature.Set, error) {
 	if err := linesOf(string(text)).check(root); err != nil {
 		return nil, err
 	}
+	if err := checkAliases(root); err != nil {
+		return nil, err
+	}
 	top, err := readMapping(root, "the file", "fields", "features", "id_memory", "retention")
 	if err != nil {
 		return nil, err

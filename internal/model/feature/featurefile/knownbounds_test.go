@@ -3,7 +3,6 @@ package featurefile_test
 import (
 	"encoding/json"
 	"fmt"
-	"runtime"
 	"strings"
 	"testing"
 
@@ -38,18 +37,4 @@ func TestKnownBugAShownFileWithASharedListIsRefused(t *testing.T) {
 	}
 	_, err := featurefile.Parse("shown.yaml", []byte(defs.File()))
 	knownbug.Shows(t, "features apply refuses what features show prints", err, "a feature file can be at most")
-}
-
-func TestKnownBugAliasesAreSpelledOutBeforeAnyLimitOnTheirSize(t *testing.T) {
-	item := "&item {l0: &list [" + series(`"%01000d"`, 16) + "], l1: *list, l2: *list, l3: *list}"
-	file := []byte(sharingWhere(4, 6, "{any: ["+item+strings.Repeat(", *item", 15)+"]}"))
-
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	_, err := featurefile.Parse("aliases.yaml", file)
-	runtime.ReadMemStats(&after)
-	if taken := after.TotalAlloc - before.TotalAlloc; taken > 40*storedLimit && err == nil {
-		err = fmt.Errorf("a file of %d KiB wasn't refused, and reading it allocated %d MiB", len(file)>>10, taken>>20)
-	}
-	knownbug.Shows(t, "a small feature file can exhaust a node's memory", err, "wasn't refused, and reading it allocated")
 }
