@@ -36,9 +36,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A new feature with a long window makes the log much larger](0.6-growth-5-one-new-feature-adds-half-the-log.md)
 - [Very many shards take a small node past its `--memory`](0.6-growth-6-many-shards-pass-the-memory-bound.md)
 - [`features show` prints a file that `features apply` refuses](0.6-guards-2-features-show-prints-a-file-that-apply-refuses.md)
-- [With many features, large batches take a small node past its `--memory`](0.6-guards-3-batches-of-three-tokens-pass-the-memory-bound.md)
 - [`explain --event` on an id with many large copies takes a node past its `--memory`](0.6-guards-4-explain-event-passes-the-memory-bound.md)
-- [gRPC streams of large events take a node past its `--memory`](0.6-guards-7-grpc-streams-of-large-events-pass-the-memory-bound.md)
 - [A returning region's carried copy made a lifetime `max` `ok` and too low](0.6-last-1-returning-region-lifts-a-corrected-maximums-flag.md)
 - [A lifetime `max` that is added later counts a carried capture that had lost](0.6-late-1-added-lifetime-counts-a-carried-capture.md)
 - [After all clocks step back, every call is refused for about the length of the step (open)](0.6-leads-10-clocks-step-back-and-all-is-refused.md)
@@ -404,6 +402,7 @@ A file whose name begins with a release was found in that release, or in the fix
 ## grpcapi
 
 - [Three edges of gRPC](0.4-O22-edges-of-grpc.md)
+- [gRPC streams of large events take a node past its `--memory`](0.6-guards-7-grpc-streams-of-large-events-pass-the-memory-bound.md)
 - [K42: a short gRPC deadline gave an error in place of the flagged reply](K42-short-grpc-deadline.md)
 - [Unary gRPC calls that timed out leaked the memory for calls](s3-load-1-timed-out-grpc-calls-leaked-memory.md)
 - [Large or cancelled gRPC calls took a node to several times its memory](s4-clients-2-large-and-cancelled-grpc-calls.md)
@@ -433,6 +432,7 @@ A file whose name begins with a release was found in that release, or in the fix
 ## httpapi
 
 - [A chunked event waited far past its timeout](0.4-clients-3-timeout-ignored-while-waiting-for-memory.md)
+- [With many features, large batches take a small node past its `--memory`](0.6-guards-3-batches-of-three-tokens-pass-the-memory-bound.md)
 - [s2-clients-1, s2-clients-2: batches took a node to three times `--memory`](s2-clients-1-2-batches-passed-the-memory.md)
 
 ## ids

@@ -12,17 +12,16 @@ type Quota struct {
 	size int64
 	fair bool
 
-	mu        spin.Mutex // front threads take it
-	free      int64
-	held      map[string]int64
-	oversized map[string]bool          // whether a caller holds such an amount
-	turns     map[string]chan struct{} // held by the first of a caller's that wait
-	freed     chan struct{}            // closed at the next Return; nil unless someone waits
+	mu    spin.Mutex // front threads take it
+	free  int64
+	held  map[string]int64
+	turns map[string]chan struct{} // held by the first of a caller's that wait
+	freed chan struct{}            // closed at the next Return; nil unless someone waits
 }
 
 // New returns a quota. Of a fair one, nobody gets more than is left for the others: a lone caller half, and each of two a third.
 func New(size int64, fair bool) *Quota {
-	return &Quota{size: size, fair: fair, free: size, held: map[string]int64{}, oversized: map[string]bool{}, turns: map[string]chan struct{}{}}
+	return &Quota{size: size, fair: fair, free: size, held: map[string]int64{}, turns: map[string]chan struct{}{}}
 }
 
 // A Share is one caller's use of a quota.
@@ -43,23 +42,17 @@ func (s Share) Take(amount int64) bool {
 
 func (s Share) takeLocked(amount int64) bool {
 	q := s.quota
-	amount, oversized := q.counted(amount)
 	left := q.free - amount
-	if left < 0 || oversized && q.oversized[s.caller] || q.fair && q.held[s.caller]+amount > left {
+	if left < 0 || q.fair && q.held[s.caller]+amount > left {
 		return false
 	}
 	q.free = left
-	if q.held[s.caller] += amount; oversized {
-		q.oversized[s.caller] = true
-	}
+	q.held[s.caller] += amount
 	return true
 }
 
-// counted cuts an amount to a quarter of the quota, since more might never be free. A caller gets one such amount at a time.
-func (q *Quota) counted(amount int64) (_ int64, oversized bool) {
-	most := max(q.size/4, 1)
-	return min(amount, most), amount > most
-}
+// Most returns the largest amount to ask for at once. More might never be free, so larger work must go in parts.
+func (s Share) Most() int64 { return s.quota.size / 4 }
 
 // TakeSpare is Take for what the caller can do without. It leaves most of the quota for what callers need.
 func (s Share) TakeSpare(amount int64) bool {
@@ -111,10 +104,7 @@ func (s Share) Return(amount int64) {
 	q := s.quota
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	amount, oversized := q.counted(amount)
-	if q.free += amount; oversized {
-		delete(q.oversized, s.caller)
-	}
+	q.free += amount
 	if q.held[s.caller] -= amount; q.held[s.caller] == 0 {
 		delete(q.held, s.caller)
 	}

@@ -3,6 +3,7 @@
 package account
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -44,4 +45,12 @@ func (a *Account) BytesFor(events int) int64 {
 		return 0
 	}
 	return int64(events) * a.EventBytes()
+}
+
+// MostBytes returns the most that one request may be charged.
+func (a *Account) MostBytes() int64 {
+	if a.Memory == nil {
+		return math.MaxInt64
+	}
+	return a.Memory.Most()
 }

@@ -18,10 +18,10 @@ import (
 	"example.com/velocity/internal/testing/must"
 )
 
-// requestBytes is more than a quota gives a caller twice.
+// requestBytes is all the memory for requests.
 const requestBytes = 1 << 30
 
-// A slowCaller is sent no data until it opens a stream's window. Its server has memory for one call at a time.
+// A slowCaller is sent no data until it opens a stream's window.
 type slowCaller struct {
 	t      *testing.T
 	conn   net.Conn
@@ -31,7 +31,7 @@ type slowCaller struct {
 
 func newSlowCaller(t *testing.T, cluster *apitest.Cluster) slowCaller {
 	memory := quota.New(requestBytes, false)
-	conn := must.Get(net.Dial("tcp", serve(t, cluster, node{memory: new(memory.For("")), eventBytes: requestBytes})))
+	conn := must.Get(net.Dial("tcp", serve(t, cluster, node{memory: new(memory.For("")), eventBytes: requestBytes / 32})))
 	t.Cleanup(func() { _ = conn.Close() })
 	must.Get(io.WriteString(conn, http2.ClientPreface))
 	c := slowCaller{t, conn, http2.NewFramer(conn, conn), memory}
@@ -58,7 +58,7 @@ func (c slowCaller) call(id uint32, method, timeout string) {
 	}
 }
 
-// hasMemory reports whether there comes to be room for a call within a time.
+// hasMemory reports whether all of it is free within a time.
 func (c slowCaller) hasMemory(within time.Duration) bool {
 	ctx, cancel := context.WithTimeout(c.t.Context(), within)
 	defer cancel()

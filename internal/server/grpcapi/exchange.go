@@ -25,6 +25,7 @@ type exchange struct {
 	account *account.Account
 	owner   interface{ answered(*exchange) }
 	onDone  func()
+	cost    int64 // of a stream's credit
 
 	kind     requestKind
 	repeated bool
@@ -46,8 +47,9 @@ func newExchange() *exchange {
 }
 
 // start has finished with the request when it returns. The connection's thread gives owner the exchange, perhaps before then.
-func (t *terms) start(conn *h2.Conn, r *request, owner interface{ answered(*exchange) }) {
+func (t *terms) start(conn *h2.Conn, r *request, owner interface{ answered(*exchange) }, cost int64) {
 	x := newExchange()
+	x.cost = cost
 	x.conn, x.account, x.owner, x.kind, x.tag, x.mistake = conn, t.account, owner, r.kind, r.tag, nil
 	x.id = append(x.id[:0], r.id[:min(len(r.id), intake.MaxID)]...)
 	x.call.Strict, x.call.Timeout = r.strict, cmp.Or(time.Duration(r.timeoutMS)*time.Millisecond, client.DefaultTimeout)

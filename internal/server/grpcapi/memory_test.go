@@ -97,7 +97,6 @@ func TestAConnectionHasRoomForOneSmallCallWhenItsCallersMemoryIsFull(t *testing.
 }
 
 func TestACancelledCallIsChargedUntilItsWorkIsDone(t *testing.T) {
-	const requestBytes = 1 << 30 // more than a quota gives a caller twice
 	for name, call := range map[string]func(context.Context, pb.VelocityServiceClient) error{
 		"unary": func(ctx context.Context, service pb.VelocityServiceClient) error {
 			_, err := service.Record(ctx, auth)
@@ -112,13 +111,14 @@ func TestACancelledCallIsChargedUntilItsWorkIsDone(t *testing.T) {
 		conn := connect(t, &apitest.Cluster{Answer: func(call *coordinator.Call) {
 			started <- call
 			cancel()
-		}}, node{memory: &share, eventBytes: requestBytes})
+		}}, node{memory: &share, eventBytes: requestBytes / 32})
 		if err := call(ctx, pb.NewVelocityServiceClient(conn)); status.Code(err) != codes.Canceled {
 			t.Fatalf("%s: got %v", name, err)
 		}
 		for range 10 {
-			if _, err := healthpb.NewHealthClient(conn).Check(t.Context(), new(healthpb.HealthCheckRequest)); status.Code(err) != codes.Unavailable {
-				t.Errorf("%s: beside the cancelled call's work, another got %v", name, err)
+			_, _ = healthpb.NewHealthClient(conn).Check(t.Context(), new(healthpb.HealthCheckRequest)) // it follows the cancellation
+			if share.Take(requestBytes - requestBytes/32 + 1) {
+				t.Fatalf("%s: the cancelled call's work is charged to nobody", name)
 			}
 		}
 		(<-started).Done()

@@ -9,10 +9,11 @@ import (
 	"example.com/velocity/internal/server/h2"
 )
 
-// A stream has a slot for each request in flight. Without a free one the server stops reading, and flow control holds the caller.
-// It starts with slotsAtOnce, and gets as many more whenever it runs out and the node has memory to spare.
+// A stream pays for its requests in flight from a credit of bytes. When that is used up the server stops reading, and flow control
+// holds the caller. The credit starts with room for usualAtOnce requests, and grows while the node has memory to spare.
 const (
-	slotsAtOnce   = 16
+	usualAtOnce   = 16
+	usualMessage  = 512 // which an account's EventBytes covers. Any more counts twice, as in a unary call
 	maxUnanswered = 1024
 )
 
@@ -21,12 +22,13 @@ var errStopping = status.Error(codes.Unavailable, "this node is stopping; reques
 // A stream answers each request as soon as it can, so a slow key holds up no other.
 type stream struct {
 	terms
-	wire       h2.Stream
-	moreSlots  []account.Hold
-	unanswered int
+	wire         h2.Stream
+	credit, used int64
+	moreCredit   []account.Hold
+	unanswered   int
 
 	replied bool
-	stalled bool  // a request waits for a slot
+	stalled bool  // a request waits for credit
 	ending  bool  // it takes no more requests
 	verdict error // with which it ends
 	closed  bool
@@ -39,10 +41,11 @@ func openStream(conn *h2.Conn, t *terms) error {
 	if conn.Stopping() {
 		return errStopping
 	}
-	if err := t.charge(streamBytes + t.account.BytesFor(slotsAtOnce)); err != nil {
+	credit := t.account.BytesFor(usualAtOnce)
+	if err := t.charge(streamBytes + credit); err != nil {
 		return err
 	}
-	s := &stream{terms: *t}
+	s := &stream{terms: *t, credit: credit}
 	conn.Accept(&s.wire, s)
 	conn.Footprint().Add(s, s.token)
 	return nil
@@ -69,30 +72,34 @@ func (s *stream) takeRequests(body []byte, ended bool) (used int, err error) {
 		if size == 0 || failure != nil {
 			return used, failure
 		}
-		s.stalled = !s.findSlot()
+		cost := s.account.BytesFor(1) + 2*int64(max(len(message)-usualMessage, 0))
+		s.stalled = !s.findCredit(cost)
 		if s.stalled {
 			break
 		}
 		used += size
-		err = s.take(message)
+		err = s.take(message, cost)
 	}
 	return used, err
 }
 
-func (s *stream) findSlot() bool {
-	slots := (1 + len(s.moreSlots)) * slotsAtOnce
-	if s.unanswered < slots {
+// findCredit always lets a lone request through, since nothing else would wake the stream.
+func (s *stream) findCredit(cost int64) bool {
+	if s.unanswered == maxUnanswered {
+		return false
+	} else if s.used+cost <= s.credit || s.unanswered == 0 {
 		return true
 	}
 	var more account.Hold
-	granted := slots < maxUnanswered && more.Take(s.account.Memory, s.account.BytesFor(slotsAtOnce), quota.Share.TakeSpare)
+	amount := max(s.account.BytesFor(usualAtOnce), s.used+cost-s.credit)
+	granted := more.Take(s.account.Memory, amount, quota.Share.TakeSpare)
 	if granted {
-		s.moreSlots = append(s.moreSlots, more)
+		s.moreCredit, s.credit = append(s.moreCredit, more), s.credit+amount
 	}
 	return granted
 }
 
-func (s *stream) take(message []byte) error {
+func (s *stream) take(message []byte, cost int64) error {
 	r := decodeRequest(noRequest, message)
 	defer r.release()
 	if r.malformed {
@@ -102,12 +109,14 @@ func (s *stream) take(message []byte) error {
 		return err
 	}
 	s.unanswered++
-	s.start(s.wire.Conn(), r, s)
+	s.used += cost
+	s.start(s.wire.Conn(), r, s, cost)
 	return nil
 }
 
 func (s *stream) answered(x *exchange) {
 	s.unanswered--
+	s.used -= x.cost
 	if !s.replied {
 		s.replied = true
 		s.wire.WriteHeaders(replyHeaders)
@@ -131,8 +140,8 @@ func (s *stream) endIfAnswered() {
 	case s.unanswered > 0:
 	case s.closed:
 		s.charged.End()
-		for i := range s.moreSlots {
-			s.moreSlots[i].End()
+		for i := range s.moreCredit {
+			s.moreCredit[i].End()
 		}
 	case s.ending && s.replied:
 		s.wire.End(nil, trailersOf(s.verdict))

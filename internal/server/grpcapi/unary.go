@@ -79,7 +79,7 @@ func (u *unary) take(message []byte) error {
 		return errMalformed
 	}
 	u.working = true
-	u.start(u.stream.Conn(), r, u)
+	u.start(u.stream.Conn(), r, u, 0)
 	return nil
 }
 

@@ -20,6 +20,8 @@ import (
 const (
 	maxBatchEvents = 1000
 	maxBatchBody   = 1 << 20
+
+	resultsStart, resultsEnd = `{"results":[`, "]}"
 )
 
 // A route is one of the calls that go to the cluster.
@@ -108,9 +110,7 @@ func (x *exchange) release() {
 // body must not change until then.
 // paid says that the request's memory was charged before it was read.
 func (x *exchange) start(payer *account.Account, route route, p parameters, body []byte, paid bool, answered func()) {
-	decoder := decoders.Get().(*jsonbody.Decoder)
-	x.account, x.route, x.repeated, x.answered = payer, route, p.repeated, answered
-	x.pending.Store(1)
+	decoder := x.begin(payer, route, p, answered)
 	if route != batchRoute {
 		x.startItems(decoder, [][]byte{body}, p)
 		return
@@ -121,6 +121,13 @@ func (x *exchange) start(payer *account.Account, route route, p parameters, body
 		return
 	}
 	go x.startLater(decoder, bodies, p)
+}
+
+// begin returns the decoder for startItems, which must follow.
+func (x *exchange) begin(payer *account.Account, route route, p parameters, answered func()) *jsonbody.Decoder {
+	x.account, x.route, x.repeated, x.answered = payer, route, p.repeated, answered
+	x.pending.Store(1)
+	return decoders.Get().(*jsonbody.Decoder)
 }
 
 // startWithCopy is start for a small body that is about to be overwritten.
@@ -197,7 +204,7 @@ func (x *exchange) fetchReply() {
 
 // appendResults answers a batch, whose events are each stored or turned down on their own.
 func (x *exchange) appendResults(dst []byte) (body []byte, status int) {
-	dst, status = append(dst, `{"results":[`...), http.StatusOK
+	dst, status = append(dst, resultsStart...), http.StatusOK
 	for i, it := range x.items {
 		if i == 1 { // the rest are much like the first, and growing by steps would leave four times their size in garbage
 			dst = slices.Grow(dst, len(x.items)*len(dst)*9/8)
@@ -207,7 +214,7 @@ func (x *exchange) appendResults(dst []byte) (body []byte, status int) {
 			status = http.StatusMultiStatus
 		}
 	}
-	return append(dst, "]}"...), status
+	return append(dst, resultsEnd...), status
 }
 
 func (it *item) start(cluster *client.Client, decoder *jsonbody.Decoder, body []byte, age stampAge) error {

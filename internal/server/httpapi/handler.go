@@ -83,16 +83,22 @@ func (h Handler) post(w http.ResponseWriter, r *http.Request, route route) {
 		parameters.stampAge.Duration += waited
 	}
 	parameters.repeated = r.Header.Get(account.RepeatedHeader) != ""
-	x, answered := newExchange(), make(chan struct{})
 	size := sizeOf(r)
-	paid := size < 0 || size > maxPlainBody
+	paid, wide := size < 0 || size > maxPlainBody, mayNeedParts(payer, route, int64(scratch.request.Len()))
+	if wide {
+		if parts := partsOf(payer, scratch.request.Bytes()); parts != nil {
+			serveParts(w, payer, parameters, parts, paid)
+			return
+		}
+	}
+	x, answered := newExchange(), make(chan struct{})
 	payer.Client.Together(func() { x.start(payer, route, parameters, scratch.request.Bytes(), paid, func() { close(answered) }) })
 	<-answered
 	body, status, held := x.finish(scratch.body[:0])
 	scratch.body = body
 	writeJSON(w, status, body)
 	held.End()
-	if h.express != nil && isPlain(r) {
+	if h.express != nil && isPlain(r) && !wide {
 		h.express.takeOver(w, time.Since(began))
 	}
 }
@@ -131,8 +137,12 @@ func appendMistake(dst []byte, err error) (body []byte, status int) {
 var jsonType = []string{"application/json"}
 
 func writeJSON(w http.ResponseWriter, status int, body []byte) {
-	header := w.Header()
-	header["Content-Type"], header["Content-Length"] = jsonType, []string{strconv.Itoa(len(body))}
-	w.WriteHeader(status)
+	writeJSONHead(w, status, len(body))
 	_, _ = w.Write(body) // a caller who has gone needs no answer
+}
+
+func writeJSONHead(w http.ResponseWriter, status, size int) {
+	header := w.Header()
+	header["Content-Type"], header["Content-Length"] = jsonType, []string{strconv.Itoa(size)}
+	w.WriteHeader(status)
 }

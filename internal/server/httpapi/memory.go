@@ -65,7 +65,6 @@ func withKnownLength(r *http.Request) *http.Request {
 // memoryFor returns what to charge for a request before it is read. That is zero if it will be refused unread, or if its
 // body is small. Such a batch is charged once its events have been counted.
 func memoryFor(a *account.Account, r *http.Request) int64 {
-	const leastEvent = 32
 	route, size := routeOf(r.URL.Path), sizeOf(r)
 	switch {
 	case size < 0:
@@ -76,12 +75,28 @@ func memoryFor(a *account.Account, r *http.Request) int64 {
 	if route != batchRoute {
 		return 2 * size
 	}
-	return 2*size + min(size/leastEvent, maxBatchEvents)*a.EventBytes()
+	return chargeFor(a, size, mostEventsIn(size))
+}
+
+// mostEventsIn returns how many events with values a batch of some bytes can have.
+func mostEventsIn(size int64) int {
+	const leastEvent = 32
+	return int(min(size/leastEvent, maxBatchEvents))
+}
+
+// memoryOfBatch returns what a batch takes if all its events are in flight at once.
+func memoryOfBatch(a *account.Account, size int64, events int) int64 {
+	return 2*size + a.BytesFor(events)
+}
+
+// chargeFor returns what to charge for a batch. One that would take more goes in parts.
+func chargeFor(a *account.Account, size int64, events int) int64 {
+	return min(memoryOfBatch(a, size, events), a.MostBytes())
 }
 
 // charge takes the memory for a small batch's events, if its caller has that now.
 func (x *exchange) charge(events int) (ok bool) {
-	need := x.account.BytesFor(events)
+	need := chargeFor(x.account, 0, events)
 	return need <= account.FreeBytes || x.held.Take(x.account.Memory, need, quota.Share.Take)
 }
 
@@ -102,7 +117,7 @@ func (x *exchange) awaitMemory(events int, timeout time.Duration) (left time.Dur
 	ctx, cancel := context.WithTimeout(context.Background(), patienceWithin(timeout))
 	defer cancel()
 	await := func(share quota.Share, amount int64) bool { return share.Await(ctx, amount) }
-	granted := x.held.Take(x.account.Memory, x.account.BytesFor(events), await)
+	granted := x.held.Take(x.account.Memory, chargeFor(x.account, 0, events), await)
 	if !granted {
 		x.mistake = ErrNoMemory
 	}

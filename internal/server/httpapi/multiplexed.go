@@ -39,7 +39,7 @@ func OpenPlain(conn *h2.Conn, head *h2.Head, caller Caller, place account.Hold) 
 	}
 	parameters.repeated = head.Get(account.RepeatedHeader) != ""
 	payer := caller.Admit(head.Authority, head.Get("authorization"), route != countsRoute)
-	if err != nil || payer == nil {
+	if err != nil || payer == nil || mayNeedParts(payer, route, head.ContentLength) {
 		return false
 	}
 	m := &multiplexed{account: payer, route: route, parameters: parameters, place: place}

@@ -93,6 +93,9 @@ func (s *session) Receive(input []byte) (used int, _ error) {
 	if verdict == plain {
 		payer = s.caller.Admit(s.host, s.authorization, h.route != countsRoute)
 	}
+	if payer != nil && mayNeedParts(payer, h.route, int64(h.bodySize)) {
+		payer = nil
+	}
 	if size := h.size + h.bodySize; payer != nil && len(request) >= size {
 		s.enter(answering, account.ReplyTimeout)
 		s.wire.Pause()

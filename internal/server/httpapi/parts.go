@@ -1,0 +1,113 @@
+package httpapi
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"example.com/velocity/client"
+	"example.com/velocity/internal/coordinator/jsonbody"
+	"example.com/velocity/internal/server/account"
+)
+
+// With many features, a batch's values and reply can take more than a request may be charged. Its events then go to the cluster
+// in parts, one after another. The status depends on all of them, so the reply is kept until the end, compressed.
+
+// mayNeedParts judges a request by the size of its body. Only Handler serves such a one.
+func mayNeedParts(a *account.Account, route route, size int64) bool {
+	return route == batchRoute && memoryOfBatch(a, size, mostEventsIn(size)) > a.MostBytes()
+}
+
+// partsOf returns a batch's events in parts, or nil if it is to be served whole, or is a mistake.
+func partsOf(a *account.Account, body []byte) [][][]byte {
+	events, err := new(jsonbody.Decoder).Batch(body, maxBatchEvents)
+	if err != nil || len(events) == 0 || memoryOfBatch(a, int64(len(body)), len(events)) <= a.MostBytes() {
+		return nil
+	}
+	atOnce := a.MostBytes() / 2 / a.BytesFor(1) // the other half is for the body, and for the reply so far
+	return slices.Collect(slices.Chunk(events, max(int(atOnce), 1)))
+}
+
+// serveParts answers a batch. paid says that its memory was charged before it was read.
+func serveParts(w http.ResponseWriter, payer *account.Account, p parameters, parts [][][]byte, paid bool) {
+	began, timed := time.Now(), p.timeout != 0
+	if !paid {
+		waiter := exchange{account: payer}
+		waiter.awaitMemory(maxBatchEvents, p.timeout)
+		defer waiter.held.End()
+		if waiter.mistake != nil {
+			WriteError(w, http.StatusServiceUnavailable, "overloaded", ErrNoMemory.Error())
+			return
+		}
+	}
+	reply, status := newPackedReply(), http.StatusOK
+	var results []byte
+	for i, part := range parts {
+		own, partBegan := p, time.Now()
+		own.stampAge.Duration += partBegan.Sub(began)
+		if timed {
+			own.timeout = timeLeft(p.timeout, partBegan.Sub(began))
+		}
+		var ownStatus int
+		results, ownStatus = servePart(results[:0], payer, own, part)
+		// If the batch states no timeout, each part has the default, until one has needed all of that.
+		timed = timed || time.Since(partBegan) >= client.DefaultTimeout
+		status = max(status, ownStatus)
+		reply.write(joinable(results, i == 0, i == len(parts)-1))
+	}
+	reply.send(w, status)
+}
+
+// servePart appends the reply that some events get as a batch of their own.
+func servePart(dst []byte, payer *account.Account, p parameters, events [][]byte) (reply []byte, status int) {
+	x, answered := newExchange(), make(chan struct{})
+	decoder := x.begin(payer, batchRoute, p, func() { close(answered) })
+	payer.Client.Together(func() { x.startItems(decoder, events, p) })
+	<-answered
+	reply, status, _ = x.finish(dst)
+	return reply, status
+}
+
+// joinable edits a part's reply, so that those of all parts make one list.
+func joinable(reply []byte, first, last bool) []byte {
+	if !first {
+		reply = reply[len(resultsStart):]
+	}
+	if !last {
+		reply = append(bytes.TrimSuffix(reply, []byte(resultsEnd+"\n")), ',')
+	}
+	return reply
+}
+
+// A packedReply keeps a reply in little more than the bytes of its values, since each result repeats the names of the one before.
+// Its encoder and decoder have valid options, and use only memory, so neither can fail.
+type packedReply struct {
+	packed  bytes.Buffer
+	encoder *zstd.Encoder
+	size    int
+}
+
+func newPackedReply() *packedReply {
+	const window = 256 << 10 // holds several results with the most features
+	r := new(packedReply)
+	r.encoder, _ = zstd.NewWriter(&r.packed, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(window),
+		zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true))
+	return r
+}
+
+func (r *packedReply) write(text []byte) {
+	_, _ = r.encoder.Write(text)
+	r.size += len(text)
+}
+
+func (r *packedReply) send(w http.ResponseWriter, status int) {
+	_ = r.encoder.Close()
+	text, _ := zstd.NewReader(bytes.NewReader(r.packed.Bytes()), zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(true))
+	defer text.Close()
+	writeJSONHead(w, status, r.size)
+	_, _ = io.Copy(w, text) // a caller who has gone needs no answer
+}
