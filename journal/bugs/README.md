@@ -47,7 +47,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Behind a balancer that retries, a library raises a mistake for a stored event](0.6-libraries-mistake-behind-a-balancer.md)
 - [While one node is down, failed writes fill another's nearly full disk](0.6-limits-1-nearly-full-disk-is-filled.md)
 - [With many groups, a node that returns can take four times its `--memory`](0.6-limits-3-returning-node-passes-its-memory.md)
-- [A leader that is short of CPU keeps the lead, and its healthy peers refuse events (open)](0.6-limits-6-starved-leader-gets-healthy-nodes-to-refuse.md)
 - [Above 16 nodes, a cut between two zones fails many of one zone's calls (open)](0.6-machines-1-replica-stays-aside-in-a-large-cluster.md)
 - [After a plain partition, a node logs that disks went back (open)](0.6-machines-3-cut-off-leader-claims-a-loss.md)
 - [A restored cluster counted a carried capture in a lifetime `max` that had ignored it](0.6-return-4-carried-capture-raises-a-restored-maximum.md)
@@ -800,6 +799,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A node joined a resume that it knew to be short](0.5-histories-a-node-joined-a-resume-that-it-knew-to-be-short.md)
 - [A copy from two peers could join files of two histories](0.6-K9-a-copy-from-two-peers.md)
 - [A rebuild copied a file whose filter was damaged](0.6-T9-a-copy-took-a-damaged-filter.md)
+- [A log that had fallen far behind stayed behind](0.6-a-backlog-kept-itself-going.md)
 - [A slow network made the proxy drop all that it had kept](0.6-clients-8-slow-welcome-drops-kept-events.md)
 - [A rebuilt node wrote an erased hash to its disk again](0.6-data-12-erased-hash-returns-from-the-leaders-memory.md)
 - [While erasures kept coming, adding a shard never ended](0.6-final-1-steady-erasures-stop-a-resharding.md)
@@ -810,6 +810,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Last writes came back without their field if their log had lost its end](0.6-leads-20-last-writes-lose-a-field-with-the-logs-end.md)
 - [An observer that restarted forgot its proof of a rollback](0.6-leads-7-observer-forgets-its-proof.md)
 - [One erasure a second got most of a moderate load refused](0.6-limits-4-an-erasure-a-second-collapses-a-cluster.md)
+- [A leader that was short of CPU kept the lead, and its healthy peers refused events](0.6-limits-6-starved-leader-gets-healthy-nodes-to-refuse.md)
 - [A retiring shard dropped its undone fields, and whole events of an undone type](0.6-return-1-fewer-shards-drop-undone-fields.md)
 - [An erased hash stayed in rows of an undone version](0.6-return-2-erased-hash-stays-in-undone-rows.md)
 - [`explain` stated a reply that was never served, after a late erasure](0.6-tools-7-explain-states-a-reply-behind-a-late-erasure.md)

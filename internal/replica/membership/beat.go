@@ -67,6 +67,7 @@ type beat struct {
 	givesNoValues          bool // likewise
 	aside                  bool // that is because it has stepped aside, so it takes writes only while it finds itself needed
 	slowDisk               bool // a write of its log has lately taken long
+	keepsUp                bool // nothing of its own holds its log back. Release 0.6 neither sets nor reads it
 	retiredFlag            bool // ignored. The last release always sets it, so its bit can't be used again
 
 	needsReminders bool // not sent; see NeedsReminders
@@ -76,7 +77,7 @@ func (b *beat) flags() []*bool {
 	return []*bool{
 		&b.held, &b.seated, &b.serving, &b.voter, &b.leading, &b.follows, &b.led, &b.blank, &b.damaged, &b.releases, &b.prompt,
 		&b.shortOfMemory, &b.asksForReplica, &b.handedOver, &b.accepted, &b.unconfirmed, &b.timely, &b.storesNothing, &b.unobserved,
-		&b.slowDisk, &b.retiredFlag, &b.unwitnessed, &b.missesObservers, &b.givesNoValues, &b.aside,
+		&b.slowDisk, &b.retiredFlag, &b.unwitnessed, &b.missesObservers, &b.givesNoValues, &b.aside, &b.keepsUp,
 	}
 }
 
@@ -197,6 +198,7 @@ func (b *beats) describe() beat {
 		missesObservers: b.disk.MayBeOlder() && len(b.owner.MissingObservers()) > 0,
 		givesNoValues:   condition.GivesNoValues,
 		aside:           condition.GivesNoValues && b.elections.lag.aside,
+		keepsUp:         b.elections.keepsUp(condition),
 	}
 }
 

@@ -34,6 +34,7 @@ type elections struct {
 	clock *clock
 
 	backlog backlog
+	trouble trouble
 
 	ledAt    time.Duration // when a working leader was last seen
 	nextAt   time.Duration // no campaign before this
@@ -101,8 +102,9 @@ func (e *elections) noteLeader(p *peer) {
 }
 
 func (e *elections) checkLeader() {
-	now := e.Host.Now()
-	if isNewTerm := e.backlog.note(e.Unlogged, e.Raft.Term(), now); isNewTerm {
+	now, condition := e.Host.Now(), e.owner.Condition()
+	isNewTerm := e.backlog.note(e.Unlogged, e.Raft.Term(), now)
+	if e.trouble.note(condition.LogIsLate || condition.Overworked, isNewTerm, now); isNewTerm {
 		if e.termAt = now; e.backlog.hesitation() > 0 {
 			e.nextAt = 0
 		}
@@ -117,10 +119,13 @@ func (e *elections) checkLeader() {
 		if e.canCommit() {
 			e.ledAt, e.failures = now, 0
 		}
-		if e.clock.disputed { // the log's time would stand still, and with it expiry and comparisons
+		switch {
+		case e.clock.disputed: // the log's time would stand still, and with it expiry and comparisons
 			e.yieldLeadTo(func(p *peer) bool { return p.timely })
-		} else if e.owner.Condition().StoresNothing && e.peers.othersCan(now, takesWrites) { // it holds no frames to propose
+		case condition.StoresNothing && e.peers.othersCan(now, takesWrites): // it holds no frames to propose
 			e.yieldLeadTo(func(p *peer) bool { return p.timely && !p.damaged && !p.storesNothing })
+		default:
+			e.yieldIfSlow(now)
 		}
 		if e.followerLags(now) || now < e.yieldUntil {
 			e.Raft.Heartbeat()

@@ -38,6 +38,8 @@ type Condition struct {
 	ShortOfMemory bool // it has no room for an import
 	StoresNothing bool // its disk is nearly full, hangs or fails
 	GivesNoValues bool // it may store writes, but peers can't leave keys to it
+	LogIsLate     bool // its oldest write has waited longer than a shard that keeps up takes to log one
+	Overworked    bool // its loop or its workers are far behind
 	// Shed is the share of all writes that it has no room for, in 255ths. The lowest level, 1, only warns callers.
 	Shed uint8
 }

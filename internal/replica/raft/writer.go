@@ -29,7 +29,7 @@ type writer struct {
 	timerSet    bool
 	savedCommit uint64
 
-	slowest, slowestAt time.Duration
+	latest, slowest, slowestAt time.Duration
 }
 
 // queueWrite takes a MsgStorageAppend. A new commit index alone isn't worth a sync: it is saved with the next write.
@@ -91,6 +91,9 @@ func (g *Group) WriteAge() time.Duration {
 	return g.Host.Now() - g.writer.startedAt
 }
 
+// LatestWrite returns how long the last write took, or the current one if that has taken longer.
+func (g *Group) LatestWrite() time.Duration { return max(g.writer.latest, g.WriteAge()) }
+
 // SlowestWrite returns about the longest that a write has taken, of those that have ended lately.
 func (g *Group) SlowestWrite() time.Duration {
 	if g.Host.Now()-g.writer.slowestAt > slowestFor {
@@ -100,8 +103,8 @@ func (g *Group) SlowestWrite() time.Duration {
 }
 
 func (w *writer) noteEnd(now time.Duration) {
-	if took := now - w.startedAt; took >= w.slowest || now-w.slowestAt > slowestFor/2 {
-		w.slowest, w.slowestAt = took, now
+	if w.latest = now - w.startedAt; w.latest >= w.slowest || now-w.slowestAt > slowestFor/2 {
+		w.slowest, w.slowestAt = w.latest, now
 	}
 }
 

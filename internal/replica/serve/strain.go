@@ -29,6 +29,9 @@ func (s *strain) tick(now time.Duration, logIsLate bool) {
 // Strained reports that the replica warns its callers because its log and its loop are both late.
 func (p *Path) Strained() bool { return p.strain.warns && p.IsRunning() }
 
+// Overworked reports that the replica's loop or its workers are far behind.
+func (p *Path) Overworked() bool { return p.strain.delay > lateLoop || p.HasCounters() && p.busy() }
+
 func (p *Path) reviewStrain() {
 	if p.orderer.Rows() == 0 { // its ticks may be rarer
 		p.strain = strain{}
