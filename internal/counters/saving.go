@@ -6,6 +6,7 @@ import (
 
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/space"
 )
 
 const (
@@ -19,10 +20,16 @@ const (
 // holding says whether the stream's next run may stay in RAM. It doesn't if its merge is likely to be late.
 func (c *core) holding() runs.Holding {
 	late := c.recovering() || c.isOverrun() || len(c.catalog.current.Provisional()) >= mostProvisional
-	if late || c.setting.Unamended != nil || c.amendment != nil || !c.Folder.Space.Ample() {
+	if late || c.setting.Unamended != nil || c.amendment != nil || !c.hasRoomForHeld() {
 		return runs.Holding{}
 	}
 	return runs.Holding{Least: cmp.Or(c.LeastHeld, leastHeld), Room: c.budget().held}
+}
+
+// hasRoomForHeld reports that the disk would have ample room even with the held runs on it.
+func (c *core) hasRoomForHeld() bool {
+	held, _ := c.Folder.Held()
+	return c.Folder.Space.AmpleAfter(held)
 }
 
 // streamIsBehind reports that over two steps' rows wait.
@@ -72,7 +79,7 @@ func (s *saver) saveIfDue(nextLap uint64) {
 	for len(some) > 0 && !some[len(some)-1].IsHeld() { // those can wait
 		some = some[:len(some)-1]
 	}
-	if some = some.AtOnce(); len(some) > 0 {
+	if some = some.AtOnce(); len(some) > 0 && s.Folder.Space.Fits(some.Sizes().Disk, space.Floor) {
 		scan := s.scan(host.Batch)
 		s.unsavedAt, scan.Pace = now, s.jobs.thriftyPace
 		s.merger.merge(s.jobs.thriftyPriority(), some, scan, &s.underWay, s.schedule)
@@ -82,7 +89,8 @@ func (s *saver) saveIfDue(nextLap uint64) {
 func (s *saver) cannotWait(some runs.Set, now time.Duration) bool {
 	asked := s.isUnsaved(s.recomputer.asked) && s.recomputer.asked <= some.Through()
 	stopped := s.stream.Lag(now).Rows == 0 && now-s.steppedAt >= s.RecomputeEvery/streamsPerRecompute
-	return asked || stopped || now-s.unsavedAt >= heldPeriods*s.RecomputeEvery || s.amendment != nil || s.recovering() || s.isOverrun()
+	return asked || stopped || now-s.unsavedAt >= heldPeriods*s.RecomputeEvery || s.amendment != nil || s.recovering() || s.isOverrun() ||
+		!s.hasRoomForHeld()
 }
 
 // throughOwnTurn returns some runs up to the last that doesn't end at a peer's turn. Merges that end there begin at

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/space"
 )
 
 const holdingPeriod = 30 * time.Second
@@ -92,6 +93,23 @@ func TestHeldRunsAreSavedOnceTheRowsStopOrHaveWaitedLong(t *testing.T) {
 		if s.Recomputed() < first {
 			t.Errorf("the rows stop: %v; after %v the run is still only in RAM", stops, longest)
 		}
+	}
+}
+
+func TestHeldRunsAreSavedBeforeTheDiskIsNearlyFullAndWaitOnceItIs(t *testing.T) {
+	for free, want := range map[int64]int{4 * space.Reserve: 0, 2 * space.Reserve: 1, space.Floor: 0} {
+		s, peer := newHolder(t), newHolder(t)
+		s.vouchedStep(peer, false)
+		onDisk := s.Stats().DiskBytes
+		s.leaveFree(free)
+		if s.sim.Run(time.Second); free == space.Floor {
+			s.sim.Run(3 * holdingPeriod)
+		}
+		if got := s.runsOnDisk(); got != want || (s.Stats().DiskBytes > onDisk) != (want > 0) {
+			t.Errorf("with %d MiB free, %d runs are saved, and it says that the disk has %d bytes, after %d", free>>20, got, s.Stats().DiskBytes, onDisk)
+		}
+		s.leaveFree(4 * space.Reserve)
+		s.await("the save", func() bool { return s.runsOnDisk() == 1 })
 	}
 }
 

@@ -101,7 +101,7 @@ func (s *Store) Stats() Stats {
 		Applied: s.applied, Stream: s.stream.Position(), Batch: r.position, StreamBehind: lag.Rows, StreamLag: lag.Age, RecomputeLag: lag.Age,
 		Recomputes: r.count, RecomputedCopies: r.rows, RewrittenRuns: r.rewritten, RecomputedRuns: r.recomputedRuns + r.turns.taken, VouchedRuns: r.vouchedRuns,
 		LastRecompute: r.endedAt, LastRecomputeTook: r.took,
-		ColdKeys: sizes.Records, DiskBytes: sizes.Disk, Runs: len(s.catalog.current), LeavesKeys: s.Leaving(),
+		ColdKeys: sizes.Records, DiskBytes: sizes.Disk - sizes.Held, Runs: len(s.catalog.current), LeavesKeys: s.Leaving(),
 	}
 	if len(r.owed) > 0 {
 		stats.RecomputeLag = r.lag()

@@ -1,6 +1,4 @@
-# `features show` prints a file that `features apply` refuses
-
-**Still open.** No fix was tried, since lost data and wrong answers came first.
+# `features show` printed a file that `features apply` refused
 
 **Found by** the test of guards, in release 0.6.
 
@@ -8,6 +6,6 @@
 
 **Cause.** It is [the same bug](0.6-data-3-shown-features-cannot-be-applied.md) that the test of data found.
 
-**Left to try.** See that note.
+**Fix.** See that note.
 
-**Test.** `featurefile.KnownBugAShownFileWithASharedListIsRefused`, which is expected to fail.
+**Test.** `featurefile.TheLargestDefinitionsThatAClusterTakesCanBeShownAndApplied`.

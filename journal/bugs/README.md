@@ -28,14 +28,12 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A salvaged node whose disk is over half full may never hand its events back](0.6-core-4-salvage-fills-the-disk-and-never-hands-back.md)
 - [If a node fails while a rebooted one catches up, the shard stays down (open)](0.6-core-5-rebooted-replica-does-not-store-while-it-catches-up.md)
 - [Handing back a kept log of large events takes a node past its `--memory`](0.6-core-6-hand-back-of-wide-events-passes-the-memory-bound.md)
-- [`features apply` can refuse what `features show` prints](0.6-data-3-shown-features-cannot-be-applied.md)
 - [`last` features whose `by` is in another order describe different events (open)](0.6-final-2-last-values-with-by-in-another-order.md)
 - [Repeated recoveries multiply the log and the backup](0.6-growth-1-risk-and-restore-multiply-rows.md)
 - [Retiring a shard restarts its events' retention](0.6-growth-2-rotating-nodes-keeps-events-for-ever.md)
 - [With lifetime features, a busy shard's log may never expire](0.6-growth-3-carrying-falls-behind.md)
 - [A new feature with a long window makes the log much larger](0.6-growth-5-one-new-feature-adds-half-the-log.md)
 - [Very many shards take a small node past its `--memory`](0.6-growth-6-many-shards-pass-the-memory-bound.md)
-- [`features show` prints a file that `features apply` refuses](0.6-guards-2-features-show-prints-a-file-that-apply-refuses.md)
 - [`explain --event` on an id with many large copies takes a node past its `--memory`](0.6-guards-4-explain-event-passes-the-memory-bound.md)
 - [A returning region's carried copy made a lifetime `max` `ok` and too low](0.6-last-1-returning-region-lifts-a-corrected-maximums-flag.md)
 - [A lifetime `max` that is added later counts a carried capture that had lost](0.6-late-1-added-lifetime-counts-a-carried-capture.md)
@@ -295,6 +293,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A late copy's reply went by the wrong copy while an erasure was corrected](0.5-late-copy-of-an-erased-winner.md)
 - [A second erasure didn't flag a key whose later copy was displaced](0.6-K12-second-erasure-misses-a-displaced-copy.md)
 - [The reply to a very old copy can have that copy's own amount](0.6-K4-reply-to-an-expired-event.md)
+- [Saving the held runs filled a nearly full disk again and again](0.6-disks-1-held-runs-fill-a-nearly-full-disk.md)
 - [A corrected lifetime max lacked its runner-up](0.6-leads-2-corrected-lifetime-max-lacks-its-runner-up.md)
 - [A key with only new events of an erased member was flagged](0.6-new-events-of-an-erased-member-were-flagged.md)
 - [A capture that was carried as a firm bound flagged a standby's lifetime `max` for good](0.6-return-3-firm-capture-flags-a-standbys-maximum.md)
@@ -373,7 +372,9 @@ A file whose name begins with a release was found in that release, or in the fix
 - [`outcome: != approved` counted the approvals](0.4-edges-1-negated-filter-counts-the-opposite.md)
 - [Lines that YAML joins made a filter that matches nothing](0.4-files-5-joined-filter-lines-match-nothing.md)
 - [A backup's feature file didn't parse if a name was `null`](0.4-keeper-2-backups-feature-file-does-not-parse.md)
+- [`features apply` could refuse what `features show` prints](0.6-data-3-shown-features-cannot-be-applied.md)
 - [A small feature file with nested aliases can exhaust the nodes' memory](0.6-guards-1-small-feature-file-exhausts-the-nodes-memory.md)
+- [`features show` printed a file that `features apply` refused](0.6-guards-2-features-show-prints-a-file-that-apply-refuses.md)
 - [Two last values described different events](0.6-leads-21-last-values-of-two-events.md)
 
 ## files

@@ -96,6 +96,7 @@ type Sizes struct {
 	Disk, Memory int64 // bytes
 	Records      int64 // of keys and members; one that is in several runs counts in each
 	Files        int
+	Held         int64 // the part of Disk that is still in RAM
 }
 
 // Sizes adds up the runs.
@@ -106,6 +107,9 @@ func (s Set) Sizes() (total Sizes) {
 			continue
 		}
 		total.Disk, total.Files = total.Disk+r.size, total.Files+1
+		if r.IsHeld() {
+			total.Held += r.size
+		}
 		total.Records += r.tables[Keys].count + r.tables[Members].count
 		for i := range r.tables {
 			t := &r.tables[i]

@@ -18,7 +18,8 @@ import (
 
 // The limits of a feature file, beyond those of package feature.
 const (
-	MaxFileSize = 256 << 10
+	// MaxFileSize has room for the largest stored definitions as features show prints them, which takes up to a quarter more.
+	MaxFileSize = 512 << 10
 
 	maxName         = 64
 	maxNote         = 500
