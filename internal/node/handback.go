@@ -25,6 +25,8 @@ import (
 //  3. imports what was logged since the earliest of those losses that the log has missed, or all if it has diverged, as far as the shards lack it;
 //  4. deletes the log, file by file as it goes, so that it needs little room for what it imports.
 //
+// Before and between those steps, a node that is short of room deletes the files whose entries its own replica has again.
+//
 // It starts again after any failure, or if another risk is accepted meanwhile. Shards take erased identifiers out of an import,
 // so an erasure need only wait for this.
 
@@ -63,6 +65,9 @@ type handBack struct {
 	remains *replica.Remains
 	// diverged says that no loss in the map dates the log's, as after a resume from older copies.
 	diverged bool
+	// probed follows the first step, once the shards have answered. It waits while a job has the log.
+	probed func()
+	idle   bool
 }
 
 func (b *handBack) begin() {
@@ -78,14 +83,49 @@ func (b *handBack) begin() {
 	for _, id := range asked {
 		n.importer.Probe(id, definitions, wanted, func(taken bool, mapVersion uint64) {
 			allTaken, newestMap = allTaken && taken, max(newestMap, mapVersion)
-			switch waiting--; {
-			case waiting > 0:
-			case allTaken && newestMap <= n.Map().Version && slices.Equal(asked, b.heirs()):
-				b.inJob(b.readNote, b.open)
-			default:
-				b.end(errStartAgain)
+			if waiting--; waiting > 0 {
+				return
+			}
+			b.probed = func() { b.end(errStartAgain) }
+			if allTaken && newestMap <= n.Map().Version && slices.Equal(asked, b.heirs()) {
+				b.probed = func() { b.inJob(b.readNote, b.open) }
+			}
+			if b.idle {
+				b.probed()
 			}
 		})
+	}
+	var overlap *replica.Overlap
+	n.config.Host.Go(host.Stream, func() {
+		if opened, err := replica.OpenOverlap(b.path, n.disk.For, n.config.Hasher); err == nil { // a later step meets any error again
+			overlap = opened
+		}
+		n.config.Host.After(0, func() { b.makeRoomUntilProbed(overlap) })
+	})
+}
+
+// makeRoomUntilProbed keeps up with the node's replica, which the shard may need before it can answer.
+func (b *handBack) makeRoomUntilProbed(overlap *replica.Overlap) {
+	b.makeRoom(overlap, func(error) { // the next turn tries again
+		if b.probed != nil {
+			b.probed()
+			return
+		}
+		b.idle = true
+		b.node.config.Host.After(replica.TickEvery, func() {
+			if b.probed == nil && !b.node.closed {
+				b.idle = false
+				b.makeRoomUntilProbed(overlap)
+			}
+		})
+	})
+}
+
+func (b *handBack) makeRoom(overlap *replica.Overlap, done func(error)) {
+	if r := b.node.Replica(b.shard); r != nil && overlap != nil {
+		r.RemoveOverlap(overlap, done)
+	} else {
+		done(nil)
 	}
 }
 
@@ -203,13 +243,20 @@ func (b *handBack) goOn(from uint64) {
 		})
 		n.config.Host.Pace(host.Stream)
 		return err
-	}, func() {
-		if n.wal.NearlyFull() {
-			b.end(writelog.ErrNearlyFull)
-			return
-		}
-		n.importer.DeliverLacking(split, b.unlessFailed(func() { b.goOn(from) }))
+	}, func() { // also on a nearly full disk, since nothing else frees it
+		n.importer.DeliverLacking(split, b.unlessFailed(func() { b.skipOverlap(from) }))
 	})
+}
+
+// skipOverlap is goOn after making room.
+func (b *handBack) skipOverlap(from uint64) {
+	overlap := b.remains.Overlap
+	b.makeRoom(overlap, b.unlessFailed(func() {
+		if from != 0 {
+			from = max(from, overlap.Shared())
+		}
+		b.goOn(from)
+	}))
 }
 
 func (b *handBack) inJob(work func() error, then func()) {

@@ -2,16 +2,21 @@ package node
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/node/ingest"
 	"example.com/velocity/internal/node/writelog"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/delivery"
 )
 
-var errNoLease = errors.New("the cluster's lease has ended, so it stores no events; see \"velocity status\"")
+var (
+	errNoLease     = errors.New("the cluster's lease has ended, so it stores no events; see \"velocity status\"")
+	errTooFewStore = errors.New("a node that a shard needs has a nearly full or failing disk; see \"velocity status\"")
+)
 
 func (n *Node) newImporter() *ingest.Importer {
 	return ingest.New(ingest.Config{
@@ -27,6 +32,8 @@ func (n *Node) importRefusal() error {
 	switch m := n.Map(); {
 	case n.wal.NearlyFull():
 		return writelog.ErrNearlyFull
+	case slices.ContainsFunc(n.replicas(), func(r *replica.Replica) bool { return r.Shard() != cluster.Control && r.TooFewStore() }):
+		return errTooFewStore
 	case m.Coverage.Standby == nil && n.uptime.LacksLease(m, n.config.Host.Wall()):
 		return errNoLease
 	}

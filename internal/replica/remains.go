@@ -13,7 +13,6 @@ import (
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/entry"
-	"example.com/velocity/internal/replica/entry/columns"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/replica/raft"
 	"example.com/velocity/internal/storage/shardlog"
@@ -35,6 +34,7 @@ type Remains struct {
 	Damaged int
 	// Diverged says that the cluster may have given the versions of Defs to other definitions.
 	Diverged bool
+	Overlap  *Overlap
 
 	reader   entry.Reader
 	unlogged []byte
@@ -45,12 +45,12 @@ type Remains struct {
 
 // OpenRemains blocks.
 func OpenRemains(dir string, scheduled func(host.Priority) vfs.FS, hasher *event.Hasher) (*Remains, error) {
-	inBackground := func(host.Priority) vfs.FS { return scheduled(host.Stream) }
-	log, err := shardlog.OpenRemains(dir, shardlog.Options{Scheduled: inBackground, Codec: columns.New(hasher)})
+	overlap, err := OpenOverlap(dir, scheduled, hasher)
 	if err != nil {
 		return nil, err
 	}
-	r := &Remains{reader: entry.Reader{Log: log, Failed: func(error) {}}}
+	log := overlap.kept
+	r := &Remains{Overlap: overlap, reader: entry.Reader{Log: log, Failed: func(error) {}}}
 	if r.unlogged, err = vfs.ReadChecked(scheduled(host.Stream), filepath.Join(dir, files.UnloggedFile)); err != nil && !smallfile.Gone(err) {
 		return nil, err
 	}

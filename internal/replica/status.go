@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"time"
 
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/model/cluster"
@@ -78,6 +79,9 @@ func (r *Replica) phase() (phase membership.Phase, waitingFor string) {
 		return membership.Draining, "the control shard to take note of the accepted risk"
 	case r.member.View().AwaitsOtherShards():
 		return membership.Draining, "every other shard to take note of the control shard's accepted risk"
+	case r.isAheadOfClocks():
+		return membership.Minority, fmt.Sprintf("the clocks to reach %s again: they have all been set back, and it has forgotten what windows had before then",
+			time.UnixMilli(r.core.Counters.Horizon()).UTC().Format(time.RFC3339))
 	case r.comparer.Suspect():
 		return membership.Joining, "a recount of its log, since its buckets differ from another replica's"
 	case r.lifecycle.damage.inTheWay:
@@ -90,6 +94,12 @@ func (r *Replica) phase() (phase membership.Phase, waitingFor string) {
 		waitingFor = "its regular keys to be loaded"
 	}
 	return phase, waitingFor
+}
+
+// isAheadOfClocks reports that the counters can't be read as of the time on which a majority agrees, so that every call is refused.
+func (r *Replica) isAheadOfClocks() bool {
+	agreed := r.AgreedTime()
+	return agreed != 0 && r.core.HasCounters() && agreed < r.core.Counters.Horizon()
 }
 
 func (r *Replica) isWarming() bool { return r.core.HasCounters() && r.core.Counters.Warming() }
@@ -113,6 +123,9 @@ func (r *Replica) ServesInMajority() bool {
 
 // OthersTakeWrites reports that the shard stores writes without this replica.
 func (r *Replica) OthersTakeWrites() bool { return r.member.View().OthersTakeWrites() }
+
+// TooFewStore reports that the shard can't store without a peer whose disk takes no writes.
+func (r *Replica) TooFewStore() bool { return r.member.View().TooFewStore(r.core.Host.Now()) }
 
 // LacksSpare reports that the shard has other seats, and that its requests would still wait if this replica halted.
 func (r *Replica) LacksSpare() bool {

@@ -235,12 +235,19 @@ func (q *Inbox) mayTake(m queuedOffer, taken int) bool {
 		return false
 	case m.Kind == Delivery: // one slow peer mustn't keep events from their keys
 		return q.logShowsWhatIsHeld(m.arrived) && !q.member.MajorityShortOfMemory()
+	case m.Kind == ImportHome && q.needsFullDisk(): // which the log would fill
+		return false
 	case m.Kind == Backfill:
 		ripe := taken > 0 || q.Host.Now()-q.backfillSince >= backfillPatience || q.backfillsFillAnOffer()
 		return ripe && q.Raft.Unapplied() < q.idleUnapplied() && q.Host.Now() >= q.restsUntil && !q.member.PeerShortOfMemory()
 	}
 	ahead := q.Raft.Unapplied()
 	return (ahead < ImportStep || ahead < q.idleUnapplied() && q.Counters.Idle()) && !q.member.PeerShortOfMemory()
+}
+
+// needsFullDisk reports that the shard has no majority without a disk that takes no writes, which may be this leader's.
+func (q *Inbox) needsFullDisk() bool {
+	return q.member.TooFewStore(q.Host.Now()) || q.Files.Space.NearlyFull() && !q.member.OthersTakeWrites()
 }
 
 // holdsUpRestore reports that a standby's restore has waited long enough. Nothing paces a Backfill there, so it would keep the log full.

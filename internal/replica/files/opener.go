@@ -108,7 +108,7 @@ func (s *Set) openLog(m *cluster.Map, repair Repair) (setAside bool, _ Fault, _ 
 	}
 	s.Log, err = shardlog.Open(s.FS, s.Path(LogFolder), shardlog.Options{
 		FileSize: s.LogFile, SealAfter: sealAfter, Scheduled: s.Scheduled, Codec: columns.New(s.Hasher), Share: s.share, FreeLater: true,
-		KeepsWaste: s.KeepsWaste,
+		KeepsWaste: s.KeepsWaste, ShortOfRoom: func() bool { return !s.Space.Ample() },
 	})
 	s.Tombstones = TombstonesOfLog(s.FS, s.Path(LogFolder))
 	if err == nil && repair.Rebase != nil {

@@ -81,15 +81,11 @@ func (v View) PeersCountLeftKeys(now time.Duration) bool {
 // HasSoundPeer reports that a live peer takes writes, and knows of no damage in its files.
 func (v View) HasSoundPeer() bool { return v.m.peers.anyAlive(isSound) }
 
-// TooFewStore reports that so many peers' disks take no writes that the rest are no majority.
+// TooFewStore reports that a peer's disk takes no writes, and that this replica makes no majority with the peers whose disks do.
 func (v View) TooFewStore(now time.Duration) bool {
-	refusing := 0
-	for _, p := range v.m.peers.list {
-		if p.storesNothing && p.serving && p.alive(now) {
-			refusing++
-		}
-	}
-	return refusing > 0 && v.m.self.Seats()-refusing < v.m.self.Majority()
+	peers := &v.m.peers
+	return slices.ContainsFunc(peers.list, func(p *peer) bool { return p.storesNothing && p.serving && p.alive(now) }) &&
+		peers.majorityTime(now, func(p *peer) time.Duration { return onlyIf(!p.storesNothing && p.serving && p.alive(now), now) }) == 0
 }
 
 // An IntactSeat is a peer's word that it has a seat's disk, which isn't known to have lost data.

@@ -16,7 +16,7 @@ const (
 	Waiting  Phase = "waiting"  // the shard has too few proven replicas to go on
 	Joining  Phase = "joining"  // copying the log
 	Draining Phase = "draining" // it has its seat, and waits for the others' markers
-	Minority Phase = "minority" // it has caught up, but can't reach a serving majority, or its clock isn't confirmed
+	Minority Phase = "minority" // it has caught up, but can't reach a serving majority, or its clock isn't confirmed or is behind its log
 	Serving  Phase = "serving"
 )
 

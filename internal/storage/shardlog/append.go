@@ -14,7 +14,9 @@ import (
 func (l *Log) Append(entries []Entry, s State) error { return l.append(entries, s, false) }
 
 // AppendInHaste is Append in a fifth of the processor time, and a third more bytes. Many such entries are written again when they are packed.
-func (l *Log) AppendInHaste(entries []Entry, s State) error { return l.append(entries, s, true) }
+func (l *Log) AppendInHaste(entries []Entry, s State) error {
+	return l.append(entries, s, l.options.ShortOfRoom == nil || !l.options.ShortOfRoom())
+}
 
 func (l *Log) append(entries []Entry, s State, haste bool) error {
 	return l.change(func(v view) error {

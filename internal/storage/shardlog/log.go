@@ -57,6 +57,8 @@ type Options struct {
 	Share func(tasks int, do func(task int))
 	// FreeLater leaves the room of up to two segments that have been removed for the owner to Free.
 	FreeLater bool
+	// ShortOfRoom, unless it is nil, reports that nothing is being packed for lack of room. No append is then in haste.
+	ShortOfRoom func() bool
 	// KeepsWaste has no file written again for its padding. It is for tests, whose small appends then stand for a busy log's.
 	KeepsWaste bool
 }

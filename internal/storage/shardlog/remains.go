@@ -42,6 +42,15 @@ func OpenRemains(dir string, options Options) (*Log, error) {
 	return l, nil
 }
 
+// EndOfFile returns the index after the last entry of the first full file that reaches an index, or the largest index if none does.
+func (l *Log) EndOfFile(index uint64) uint64 {
+	v := l.view.Load()
+	if i := v.locate(index); i < len(v.full) {
+		return v.end(i)
+	}
+	return math.MaxUint64
+}
+
 // RemoveRemains removes the files that have no entry from an index on.
 func (l *Log) RemoveRemains(before uint64) error {
 	v := *l.view.Load()

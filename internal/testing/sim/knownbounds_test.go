@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,55 +13,11 @@ import (
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/replica/inspect"
-	"example.com/velocity/internal/storage/simfs"
-	"example.com/velocity/internal/storage/space"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/testing/needs"
 )
-
-func TestKnownBugFailedWritesFillANearlyFullDiskWhileANodeIsDown(t *testing.T) {
-	t.Parallel()
-	w := busyWorld(t, 3, 1)
-	dead, full := w.machines[0], w.machines[1]
-	dead.kill()
-	defer dead.start()
-	defer w.leaveFree(simfs.Plenty, full)
-	w.leaveFree(space.Reserve-1, full)
-	w.Run(5 * time.Second)
-
-	before := rowsKept(t, full)
-	for range 10 {
-		w.traffic.record(w.callers[0])
-		w.Run(300 * time.Millisecond)
-	}
-	w.Run(5 * time.Second)
-	var broken error
-	if after := rowsKept(t, full); after > before {
-		broken = fmt.Errorf("a nearly full node's log grew from %d rows to %d", before, after)
-	}
-	knownbug.Shows(t, "failed writes fill a nearly full disk while a node is down", broken, "log grew")
-}
-
-func TestKnownBugANearlyFullNodeNeverHandsBackItsKeptLog(t *testing.T) {
-	t.Parallel()
-	w := settledWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Risks: true})
-	salvaged, _ := w.loseOnlyCopy()
-	salvaged.salvage()
-	salvaged.disk.SetFree(space.Reserve - 1) // as a new copy beside the kept log leaves it
-	salvaged.start()
-	w.mustAwait("the keeping of the log", salvaged.keepsEvents)
-
-	var broken error
-	if !w.await(func() bool { return !salvaged.keepsEvents() }) {
-		broken = errors.New("the log is still kept")
-	}
-	w.leaveFree(simfs.Plenty, salvaged)
-	w.bringAllBack()
-	w.awaitHandBacks() // so only room was lacking
-	knownbug.Shows(t, "a nearly full node never hands back its kept log", broken, "still kept")
-}
 
 func TestKnownBugABackfillLogsEveryEventAgainOnTheShardThatHasIt(t *testing.T) {
 	t.Parallel()
@@ -193,52 +148,4 @@ func TestKnownBugAStepOfAHandBackHoldsItsRowsWhateverTheirSize(t *testing.T) {
 		return nil
 	}))
 	knownbug.Shows(t, "handing back large events passes the bound on memory", overWideMemory(held), "at once")
-}
-
-// shardBytes returns the size of the files of a machine's shards, kept logs included.
-func (m *machine) shardBytes() (bytes int64) {
-	for _, path := range m.disk.Files(dataDir + "/shards") {
-		file := must.Get(m.disk.Open(path))
-		bytes += must.Get(file.Size())
-		_ = file.Close() // it was only measured
-	}
-	return bytes
-}
-
-func TestKnownBugAKeptLogLeavesNoRoomForItsShardsResume(t *testing.T) {
-	t.Parallel()
-	resumes := func(diskInLogs float64) error {
-		w := wideWorld(t)
-		dead, whole, damaged := w.machines[0], w.machines[1], w.machines[2]
-		dead.kill()
-		damaged.kill()
-		w.Run(3 * time.Second)
-		capacity := int64(diskInLogs * float64(damaged.shardBytes()))
-		must.Succeed(t, damaged.disk.FlipByte(dataDir+"/shards/0/log/MANIFEST", 20))
-		damaged.start()
-		w.mustAwait("the keeping of the log", damaged.keepsEvents)
-		for _, m := range w.machines {
-			m.debts = nil
-		}
-		stop, measuredAt := w.operator.keepAccepting(), 0
-		resumed := w.RunUntil(func() bool {
-			if damaged.disk.Ops() != measuredAt {
-				damaged.disk.SetFull(damaged.shardBytes() > capacity)
-				measuredAt = damaged.disk.Ops()
-			}
-			return whole.serves() && damaged.serves()
-		}, 20*time.Second)
-		var broken error
-		if !resumed {
-			broken = fmt.Errorf("the shard is down, and the log is still kept: %t", damaged.keepsEvents())
-		}
-		damaged.disk.SetFull(false)
-		w.mustAwait("the resume", whole.serves)
-		stop()
-		dead.start()
-		w.awaitHandBacks()
-		return broken
-	}
-	must.Succeed(t, resumes(4))
-	knownbug.Shows(t, "a kept log leaves no room for its shard's resume", resumes(1.5), "still kept: true")
 }

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/replica/delivery"
 	"example.com/velocity/internal/storage/simfs"
 	"example.com/velocity/internal/storage/space"
 )
@@ -55,6 +57,50 @@ func TestANearlyFullMajorityStaysReadyAndItsLogsDoNotGrow(t *testing.T) {
 		}
 		if after := rowsKept(t, w.machines[1]); after != rows {
 			t.Errorf("a nearly full node's log went from %d rows to %d", rows, after)
+		}
+	}
+}
+
+func TestANearlyFullNodeThatItsShardNeedsKeepsItsReserve(t *testing.T) {
+	t.Parallel()
+	for _, seats := range []int{3, 5} {
+		w := calmWorldOf(t, Options{Seed: 1, Seats: seats, Nodes: seats + 1, Shards: 1})
+		w.gentle = false
+		var holders []*machine
+		for _, id := range w.newestMap().Shards[0].Seats {
+			holders = append(holders, w.machines[id-1])
+		}
+		seatless := w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return !slices.Contains(holders, m) })]
+		dead, full, sound := holders[:seats/2], holders[seats/2], holders[seats-1]
+		for _, m := range dead {
+			m.kill()
+		}
+		w.leaveFree(space.Reserve-1, full)
+
+		rows := rowsKept(t, full)
+		for range 10 {
+			if r := w.traffic.record(w.callers[0]); r.Outcome == answer.Stored {
+				t.Errorf("of %d seats, an event was stored", seats)
+			}
+			w.Run(300 * time.Millisecond)
+		}
+		failed := 0
+		for _, through := range []*machine{sound, seatless} {
+			events, _ := w.plainEvents(10)
+			w.traffic.importThen(through, events, func(err error) {
+				if failed++; err == nil || through == sound && !strings.Contains(err.Error(), "nearly full") {
+					t.Errorf("of %d seats, an import through n%d gave %v", seats, through.id, err)
+				}
+			})
+		}
+		w.RunUntil(func() bool { return failed == 2 }, 2*delivery.LongestOffer)
+		if after := rowsKept(t, full); after != rows || failed != 2 {
+			t.Errorf("of %d seats, a nearly full node's log went from %d rows to %d, and %d imports ended", seats, rows, after, failed)
+		}
+		w.leaveFree(simfs.Plenty, full)
+		w.traffic.mustRecord(t, w.callers[0])
+		for _, m := range dead {
+			m.start()
 		}
 	}
 }
