@@ -17,19 +17,24 @@ func Reserve(files vfs.FS, path string) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		spare, err = files.Create(path + SpareSuffix)
 	}
-	if err != nil {
+	if errors.Is(err, fs.ErrExist) { // another job has just made it
+		return nil
+	} else if err != nil {
 		return err
 	}
 	return spare.Close()
 }
 
-// Mark durably puts an empty file at a path, in place of any other. It blocks.
+// Mark durably puts an empty file at a path, in place of any other. Several jobs may mark one path at once. It blocks.
 func Mark(files vfs.FS, path string) error {
-	if err := Reserve(files, path); err != nil {
-		return err
+	for {
+		if err := Reserve(files, path); err != nil {
+			return err
+		}
+		if err := files.Rename(path+SpareSuffix, path); err == nil {
+			return files.SyncDir(filepath.Dir(path))
+		} else if !errors.Is(err, fs.ErrNotExist) { // or else another job has taken the spare
+			return err
+		}
 	}
-	if err := files.Rename(path+SpareSuffix, path); err != nil {
-		return err
-	}
-	return files.SyncDir(filepath.Dir(path))
 }
