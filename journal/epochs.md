@@ -35,7 +35,7 @@ Events, tombstones and field names come back by union, through `velocity salvage
 So the leader logs the epoch again, on the map that the nodes have, with a gap. Any node that took the first one is forked, and is salvaged.
 
 **Recording a fork takes the numbers past the other side's,** as an accepted risk does. A shard's leader may have logged the lost definitions before the maps parted, and that shard would then never take another change.
-The price is that a side stores nothing until all its shards have logged the new definitions. So a fork that is met while a whole shard is down stops the other shards too. We chose that over fields that are misread.
+At first a side then stored nothing until all its shards had logged the new definitions. [It needn't wait](bugs/0.6-leads-14-fork-in-an-outage-stops-healthy-shards.md).
 
 **A side that can't record the gap stays silent.** It may hold whole shards and no control seat. So the word goes from node to node, and each saves it until its map has the gap.
 
@@ -90,4 +90,3 @@ It removed 438 lines of the product and added 631. The design had hoped for fewe
 ## Left
 
 - Until two sides meet, each says `ok`. Nothing can tell either from a cluster after a power cut.
-- A node's own coordinators can take a lost map in the moment before the node has its epoch. The node then exits, and must be started again. No test stages that.

@@ -1,4 +1,4 @@
-# With one node down, a full disk and a restart leave the shard down (open)
+# With one node down, a full disk and a restart left the shard down
 
 **Found by** the test of the core under faults.
 
@@ -6,6 +6,11 @@
 
 **Cause.** By reading, the full node opens its log again at its saved commit index, which is below what it had applied. So it may not serve until a leader has committed those entries again, and that needs the restarted node's vote. But `role.confirm` lets the restarted node vote only on the word of a peer that serves. Each waits for the other.
 
-**Not fixed.** Lost data and wrong answers came first, and no fix has been tried. The word of a peer whose own confirmation has lasted might count, though it doesn't serve yet.
+**Fix.** A restarted replica also takes the word of a peer that has kept its seat and has been confirmed itself, though that peer doesn't serve just now.
 
-**Test.** `sim.KnownBugAFullDiskAndARestartLeaveAShardDown`. The same scene serves if no node is restarted.
+**Why that is safe.** The word is only that the replica's seat hasn't gone on elsewhere. That would have taken markers from a majority, and a peer saves the new incarnation before it writes its marker. So it still knows of it after opening its log again.
+A peer whose own folder may have been left behind is unconfirmed, and still doesn't count. One that has lost its proof comes back under a new Raft id, and doesn't count either.
+
+**Cost.** None. The beats had both facts already.
+
+**Tests.** `sim.AShardServesOnceAFullDiskHasRoomThoughItsPeersRestarted`, with three seats and five. `sim.RuleFoldersThatWereLeftBehindMakeNoMajority` guards the other side.

@@ -1,4 +1,4 @@
-# A fork that is met while one shard is down stops the healthy shards (open)
+# A fork that was met while one shard was down stopped the healthy shards
 
 **Found by** the test that followed up earlier leads.
 
@@ -6,6 +6,11 @@
 
 **Cause.** [Recording a fork](../epochs.md) renumbers the definitions, and no shard serves until all have logged the new ones. One shard without a majority is enough. It needn't be wholly down, as the known issues had said.
 
-**Not fixed.** Lost data and wrong answers came first, and no fix has been tried. A shard would need a safe way to serve flagged values before the others have confirmed the new numbers.
+**Fix.** If a fork's record is the only reason for the new numbers, a shard goes on serving under the definitions that are in use. The numbers still skip, so no shard misreads a field.
 
-**Test.** `sim.KnownBugAForkDuringAnOutageStopsTheHealthyShards`. In the same scene the shard goes on serving if the other is up.
+**Why that is safe.** The wait is there for an accepted risk on the control shard. A shard that is cut off may then still serve under lost definitions, and nothing flags either side.
+After a fork every value on this side is flagged, and whoever has the lost definitions is on the other side, which may store events anyway. A shard of this side that has logged them refuses or replaces them as before.
+
+**Left.** Shards still wait if keys are moving, since the new definitions forget where keys came from. They also wait if a second fork is recorded during the same outage, which takes an `accept-loss` in between.
+
+**Test.** `sim.AForkThatIsMetDuringAnOutageOnlyFlagsTheHealthyShards`. `sim.RuleAResumedSideStoresNothingWhileAShardServesUnderLostDefinitions` guards the wait that remains.

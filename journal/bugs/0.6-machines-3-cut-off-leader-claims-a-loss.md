@@ -1,4 +1,4 @@
-# After a plain partition, a node logs that disks went back (open)
+# After a plain partition, a node logged that disks had gone back
 
 **Found by** the test on many machines.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The node hears of the newer map before its replica hears of the newer term. `Rollout.publishMap` then finds a map that isn't in its log, warns, and proposes a gap on all keys. Only its old term keeps that from being committed.
 
-**Not fixed.** Lost data and wrong answers came first, and no fix has been tried. `publishMap` could first commit an entry, as `requestChangeIfDue` does to rule out a replaced leader.
+**Fix.** A leader whose node has a map that its log lacks first commits an empty entry. A replaced leader can't, and learns of its successor instead. Data shards did that already, and both now share the code.
 
-**Test.** `sim.KnownBugAReplacedLeaderLogsALossAfterAPartition`. It also requires that no loss is recorded. The same scene logs nothing if the map doesn't change.
+**Cost.** A real loss is recorded one commit later.
+
+**Test.** `sim.AReplacedLeaderClaimsNoLossAfterAPartition`.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/region"
 )
 
@@ -159,4 +160,12 @@ func (m *Map) WithFork(now int64) *Map {
 	next := m.ResumeWithGap(now)
 	next.Forked = next.Version
 	return next
+}
+
+// RenumbersOnlyForFork reports that the record of a fork is the only reason why some definitions have skipped past those in use.
+// Shards may then go on serving under the latter. Whoever still has the lost ones is on the other side, which the gap stands for.
+// Keys that are moving must wait, since the new definitions may move them differently.
+func (m *Map) RenumbersOnlyForFork(defs *feature.Set) bool {
+	return m.Forked == m.Resumed && m.Forked != 0 && defs.LastReissue() == m.LatestFeatures().LastReissue() &&
+		len(defs.Skips) == len(m.Features.Skips)+1 && !defs.Resharding() && !m.Features.Resharding()
 }

@@ -58,5 +58,6 @@ func (v View) LossesRecorded() bool {
 // One that is cut off may still serve under the lost ones, so that each side's features would miss the other's events.
 func (v View) AwaitsOtherShards() bool {
 	s := &v.m.self
-	return s.Defs != nil && s.Defs.LastReissue() > s.Node.Map().Features.Version
+	m := s.Node.Map()
+	return s.Defs != nil && s.Defs.LastReissue() > m.Features.Version && !m.RenumbersOnlyForFork(s.Defs)
 }

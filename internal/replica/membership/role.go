@@ -44,8 +44,9 @@ func (r *role) join() {
 }
 
 // confirm lets a restarted replica vote and serve, once it knows that its seat hasn't gone on from a copy of its folder elsewhere.
-// That takes markers from a majority, or a resume with all seats. So one of any serving peers that make a majority with this
-// replica would know of it. Without those it needs every holder's word, as a resume would.
+// That takes markers from a majority, or a resume with all seats. So one of any confirmed peers that make a majority with this
+// replica would know of it: a peer saves a new incarnation before it writes the marker. That holds while such a peer doesn't serve,
+// as when it has had to open its log again. Without those the replica needs every holder's word, as a resume would.
 func (r *role) confirm() {
 	if !r.unconfirmed() {
 		return
@@ -59,7 +60,7 @@ func (r *role) confirm() {
 		return
 	}
 	current := func(p *peer) time.Duration {
-		counts := p.serving || r.disk.Folder().NeverCopied && p.keptSeat(r.state)
+		counts := p.serving || p.keptSeat(r.state) && (!p.unconfirmed || r.disk.Folder().NeverCopied)
 		return onlyIf(counts && p.alive(now) && p.known[p.seat] >= known[p.seat], now)
 	}
 	if r.peers.majorityTime(now, current) != 0 || r.peers.holdersPresent(now) {

@@ -71,6 +71,8 @@ func (r *Rollout) publishMap(m *cluster.Map, risk uint64) {
 		next = m.Resume(now)
 	case !isLogged && !slices.Contains(m.Control.Nodes(), r.Self): // these are former seats, on older copies
 		return
+	case !isLogged && !r.hasLedSince(m.Version):
+		return
 	case !isLogged:
 		r.Log.Warn("the control shard has resumed from older copies of its disks, so no value is ok until `velocity accept-loss`")
 		next = m.ResumeWithGap(now)

@@ -73,16 +73,21 @@ func (r *Rollout) publish(kind byte, number uint64, document []byte) {
 	r.leader.ProposeInTurn(append(entry.Encode(kind, number), document...))
 }
 
-// requestChangeIfDue first commits an entry. A leader that has been replaced, and doesn't know it, would otherwise go by an outdated log.
-func (r *Rollout) requestChangeIfDue(request cluster.ChangeRequest) {
-	if r.checkedFor != request.Version {
-		proposed := r.leader.ProposeInTurn(nil)
-		if proposed {
-			r.checkedFor = request.Version
-		}
-		return
+// hasLedSince reports that the replica has committed an entry since it first saw a version of the document, and otherwise proposes one.
+// A leader that has been replaced, and doesn't know it, would take its outdated log for one that has lost something.
+// It must not be called while the leader is Changing.
+func (r *Rollout) hasLedSince(version uint64) bool {
+	if r.checkedFor == version {
+		return true
 	}
-	if now := r.Host.Now(); now-r.requestedAt >= reportEvery {
+	if r.leader.ProposeInTurn(nil) {
+		r.checkedFor = version
+	}
+	return false
+}
+
+func (r *Rollout) requestChangeIfDue(request cluster.ChangeRequest) {
+	if now := r.Host.Now(); r.hasLedSince(uint64(request.Version)) && now-r.requestedAt >= reportEvery {
 		r.requestedAt = now
 		r.Node.RequestChange(request)
 	}

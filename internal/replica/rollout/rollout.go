@@ -44,7 +44,7 @@ type Rollout struct {
 	markedAt         time.Duration
 	breaksReportedAt time.Duration
 
-	checkedFor uint32 // the latest definitions for which it has proposed an empty entry, to see that it still leads
+	checkedFor uint64 // see hasLedSince
 
 	// Its reports:
 	version     uint32 // of the definitions that it reports

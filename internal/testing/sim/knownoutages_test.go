@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -73,115 +72,12 @@ func TestKnownBugCallsAreRefusedLongAfterAllClocksAreSetRight(t *testing.T) {
 		if far {
 			step = 2 * time.Minute
 		}
-		w.Run(longestRequest)
-		w.saboteur.leap(step)
-		w.Run(3 * time.Second)
-		w.callers[0].setClock()
-		w.traffic.plainCall(w.callers[0], 0, true, ignore) // which takes the wrong time into the log
-		w.Run(10 * time.Second)
-		w.saboteur.leap(-step)
-		w.Run(30 * time.Second)
+		w.leapAndReturn(step)
 		err := notStored(w.traffic.record(newCaller(w)))
-		if !w.everyMachine(func(m *machine) bool { return m.node.Ready() }) {
-			t.Error("a node isn't ready")
-		}
 		w.Run(step) // which ends the outage
 		return err
 	})
 	knownbug.Shows(t, "calls are refused long after all clocks are set right", broken, "refused.*Reason:clock_skew")
-}
-
-func TestKnownBugAFullDiskAndARestartLeaveAShardDown(t *testing.T) {
-	t.Parallel()
-	broken := withAndWithout(t, func(restarted bool) error {
-		w := busyWorld(t, 3, 1)
-		third, full := w.machines[0], w.machines[1]
-		defer kill(w.machines[2])()
-		w.Run(2 * time.Second)
-		w.traffic.sendTraffic(w.Now() + 2*time.Second)
-		w.Run(time.Second)
-		process, makeRoom := full.host, fillDisk(full)
-		w.mustAwait("a failed write of the log", func() bool { return !full.serves() })
-		if w.Run(2 * time.Second); restarted {
-			kill(third)()
-		}
-		w.Run(2 * time.Second)
-		makeRoom()
-		if w.Run(time.Minute); full.host != process {
-			t.Fatal("the full node has been restarted")
-		} else if !third.serves() || !full.serves() {
-			return fmt.Errorf("a minute after there is room, the two wait for %q and %q", third.status().WaitingFor, full.status().WaitingFor)
-		}
-		return nil
-	})
-	knownbug.Shows(t, "a full disk and a restart leave a shard down", broken, "accept-risk.*accept-risk")
-}
-
-func TestKnownBugAForkDuringAnOutageStopsTheHealthyShards(t *testing.T) {
-	t.Parallel()
-	broken := withAndWithout(t, func(outage bool) (err error) {
-		w := settledWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 7, Shards: 2, Risks: true})
-		healthy, newer := w.controlSeats()[0], w.machines[6]
-		copies := w.snapshots()
-		w.reboot(w.machines)
-		w.makeMaps(1)
-		spare := w.swapDisks(w.machines, copies)
-		w.replaceCallers()
-		w.awaitHealth("on the copies")
-		w.makeMaps(1)
-		if outage {
-			for _, m := range w.apart()[:2] {
-				m.kill()
-			}
-		}
-		w.Run(2 * time.Second)
-		if !healthy.serves() {
-			t.Fatal("the shard is down before the fork is met")
-		}
-		w.swapDisks([]*machine{newer}, spare)
-		w.mustAwait("the meeting", w.ledger.hasMetFork)
-		w.Run(2 * time.Second)
-		newer.kill()
-		if w.Run(40 * time.Second); !healthy.serves() {
-			err = fmt.Errorf("the healthy shard waits for %s", healthy.status().WaitingFor)
-		}
-		for _, m := range w.apart()[:2] {
-			m.start()
-		}
-		w.operator.endFork([]*machine{newer}, nil)
-		w.operator.acceptLoss()
-		return err
-	})
-	knownbug.Shows(t, "a fork during an outage stops the healthy shards", broken, "waits for every other shard")
-}
-
-func TestKnownBugAReplacedLeaderLogsALossAfterAPartition(t *testing.T) {
-	t.Parallel()
-	broken := withAndWithout(t, func(mapChanges bool) error {
-		var logged strings.Builder
-		w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Story: &logged})
-		w.gentle = false
-		former := w.controlLeader()
-		mend := isolate(former)
-		if w.Run(3 * time.Second); mapChanges && !w.machines[former.id%3].commitsAMap(5*time.Second) {
-			t.Fatal("the others can't change the map")
-		}
-		// The maps outrun the control shard's own messages.
-		release := w.network.hinderKind(hindrance{to: former, kind: raftMessage})
-		mend()
-		w.Run(time.Second)
-		release()
-		if w.Run(5 * time.Second); len(w.newestMap().Losses) > 0 {
-			t.Fatal("a loss is on record")
-		}
-		for line := range strings.Lines(logged.String()) {
-			if strings.Contains(line, "accept-loss") {
-				return fmt.Errorf("a node logs: %s", line)
-			}
-		}
-		return nil
-	})
-	knownbug.Shows(t, "a replaced leader logs a loss after a partition", broken, "WARN.*resumed from older copies")
 }
 
 // zonesByLeader gives each of three zones one seat of every shard. The first zone has the leaders.
