@@ -26,6 +26,8 @@ type Config struct {
 	// Wake asks for a call of Flush. Calls submitted until then share their frames.
 	Wake       func()
 	MapChanged func(*cluster.Map)
+	// MapHeard, if set, is given the maps that nodes send. The coordinator then takes a later one only by SetMap.
+	MapHeard func(from cluster.NodeID, m *cluster.Map)
 	// Group, unless nil, is shared by the coordinators of one caller.
 	Group *admission.Group
 	// Zone is the caller's, if it is known. Its doors are preferred.

@@ -55,6 +55,11 @@ func (o Operator) HasBelonged() (bool, error) {
 	return hasBelonged(o.node.config.FS, o.node.config.Dir)
 }
 
+// HearMap takes a map that a node has sent to this one's coordinators, as if it had come from a peer. Any thread may call it.
+func (n *Node) HearMap(from cluster.NodeID, m *cluster.Map) {
+	n.config.Host.After(0, func() { n.maps.ReceiveMap(from, m) })
+}
+
 // NoteMapVersion says that another node of the cluster has this version, so that this one founds nothing on an older map.
 func (n *Node) NoteMapVersion(version uint64) { n.maps.Founding.NoteMapVersion(version) }
 

@@ -28,7 +28,7 @@ func (o Options) TLSNow() *tls.Config {
 	return o.TLS
 }
 
-// dial connects to a node, and takes any newer map that it offers.
+// dial connects to a node. A client takes any newer map that it offers.
 func (p *Pool) dial(ctx context.Context, id cluster.NodeID, relay bool) (*link.Conn, *link.Welcome, error) {
 	m := p.Map()
 	hello := link.NewHello(m, p.options.From, id)
@@ -48,7 +48,9 @@ func (p *Pool) dial(ctx context.Context, id cluster.NodeID, relay bool) (*link.C
 		conn.ExpectGaps()
 	}
 	if welcome.Map != nil {
-		p.Adopt(welcome.Map)
+		if p.options.Heard == nil { // or else the first request has the map sent again
+			p.Adopt(welcome.Map)
+		}
 		if !p.Map().MayBe(welcome.Map.ID) { // the pool has just learned its cluster from another node
 			conn.Close()
 			return nil, nil, cluster.ErrAnother

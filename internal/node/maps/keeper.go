@@ -117,7 +117,7 @@ func (k *Keeper) TakeFrame(frame peer.Frame) {
 
 func (k *Keeper) decodeMap(from peer.Sender, item codec.Reader) (take func(), _ error) {
 	m, err := cluster.DecodeMap(item.Rest())
-	return func() { k.receiveMap(from.ID, m) }, err
+	return func() { k.ReceiveMap(from.ID, m) }, err
 }
 
 // TakeCommitted takes a map from the node's own replica of the control shard.
@@ -127,13 +127,13 @@ func (k *Keeper) TakeCommitted(encoded []byte, tombstones event.Sequence) {
 		if m, err := cluster.DecodeMap(encoded); err != nil {
 			k.config.Log.Error("ignoring a cluster map", "error", err)
 		} else {
-			h.After(0, func() { k.receiveMap(k.config.Self, m.CompletedFrom(tombstones)) })
+			h.After(0, func() { k.ReceiveMap(k.config.Self, m.CompletedFrom(tombstones)) })
 		}
 	})
 }
 
-// receiveMap takes a map from a peer, or from the node's own control log. It may have forked since the link's handshake.
-func (k *Keeper) receiveMap(from cluster.NodeID, m *cluster.Map) {
+// ReceiveMap takes a map from a peer, or from the node's own control log. It may have forked since the link's handshake.
+func (k *Keeper) ReceiveMap(from cluster.NodeID, m *cluster.Map) {
 	switch sender := m.Node(from); {
 	case !m.Forks(k.current()):
 		k.adoptMap(m)
