@@ -115,6 +115,7 @@ We found nothing beyond [the earlier attempts](what-no-node-can-tell.md#bad-ram)
 
 We first thought that wrong. A certificate makes an admin only while the map has a node of its name, so with one key for each machine, removing the node should end the break-in.
 But a removed node's key can still call as a peer, and claim another history or another cluster, which flags or stops this one. So the remedy is a new authority either way, and the manual now says so. **Holds.**
+[That has since been fixed](bugs/0.6-K61-a-removed-nodes-key-stops-the-cluster.md), so separate keys would now add something.
 
 No refusal or flag applies. A Secret for each pod needs a StatefulSet for each, and a migration of installed releases.
 

@@ -40,6 +40,8 @@ func (in *incoming) check() error {
 		return nil
 	case !v.MayBe(in.hello.ClusterID):
 		return cluster.ErrAnother
+	case in.hello.Peer && in.server.Credentials != nil && v.isRevoked(in.hello.Name):
+		return link.ErrRemoved
 	case in.hello.Peer && v.forksFrom(in.hello):
 		return errGreetAgain
 	}
@@ -155,17 +157,8 @@ func (s *server) refusalOfRelays() wire.Refusal {
 func (s *server) openDesks() {
 	s.desks = map[host.Rounds]*relay.Desk{}
 	for _, thread := range s.fronts.All() {
-		s.desks[thread] = relay.NewDesk(thread, s.pool.Load().Hasher(), s.newestMap)
+		s.desks[thread] = relay.NewDesk(thread, s.pool.Load().Hasher(), func() *cluster.Map { return s.view.Load().logged })
 	}
-}
-
-// newestMap returns the node's logged map, or a later one that a replica has given its coordinators.
-func (s *server) newestMap() *cluster.Map {
-	heard, own := s.pool.Load().Map(), s.view.Load().logged
-	if heard.Version > own.Version {
-		return heard
-	}
-	return own
 }
 
 // A roleGuard passes requests on for as long as the caller keeps the role that it came with.

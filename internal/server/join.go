@@ -30,6 +30,11 @@ func (s *server) join(ctx context.Context) (*cluster.Map, error) {
 	if err := node.CheckNotSalvaging(vfs.OS, s.DataDir); err != nil {
 		return nil, err
 	}
+	if s.joinedAnew != nil { // which empties the folder, and loses nothing
+		if _, err := node.Salvage(vfs.OS, s.DataDir, s.joinedAnew); err != nil {
+			return nil, err
+		}
+	}
 	first := s.Map
 	stored, err := node.StoredMap(vfs.OS, s.DataDir)
 	switch {

@@ -109,6 +109,8 @@ func (s *server) refuseFork(c *connection, h *link.Hello) error {
 	switch {
 	case h.From == 0 || !v.forksFrom(h):
 		return nil
+	case s.isPeer(c, h, v) && v.isRevoked(c.nodeName):
+		s.warnOfRemovedFork(h)
 	case s.isPeer(c, h, v):
 		s.node.NoteFork(h.Name)
 	case h.Peer:
@@ -127,9 +129,9 @@ func (s *server) isPeer(c *connection, h *link.Hello, v *view) bool {
 	return h.Peer && genuine && h.Cluster == v.Cluster && h.Fingerprint == v.Fingerprint
 }
 
-// isFromNode reports that such a node means to reach this one.
+// isFromNode reports that such a node means to reach this one, and isn't known to have been removed.
 func (s *server) isFromNode(c *connection, h *link.Hello, v *view) bool {
-	return s.isPeer(c, h, v) && h.ToName == s.Name
+	return s.isPeer(c, h, v) && h.ToName == s.Name && !v.isRevoked(c.nodeName)
 }
 
 // isLaterMember reports that a member with a later map is calling, and that this node's own can't place the two of them.

@@ -188,6 +188,9 @@ func (s *server) dialPeer(ctx context.Context, id cluster.NodeID, prompt bool) (
 	}
 	hello := link.NewHello(v.Map, s.id, id)
 	hello.Peer, hello.Prompt, hello.Name, hello.ToName, hello.MapDigest = true, prompt, s.Name, peer.Name, v.digest
+	if self := v.Node(s.id); self != nil {
+		hello.Listens = self.Addr
+	}
 	if len(s.Join) == 0 {
 		hello.Addr = s.Map.NodeNamed(s.Name).Addr
 	}

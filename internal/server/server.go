@@ -98,6 +98,11 @@ type server struct {
 	operator  node.Operator
 	pool      atomic.Pointer[pool.Pool] // for relayed, HTTP and gRPC calls; nil until the node serves
 
+	// onOneWord says that the node has taken its id from a member's map, which the control shard has yet to confirm.
+	onOneWord bool
+	// joinedAnew is the cluster's map, if an earlier run has found that the node had been removed since that member's.
+	joinedAnew *cluster.Map
+
 	clockWrong atomic.Bool
 	cpu        machine.CPUWatch
 
@@ -108,12 +113,19 @@ type server struct {
 func Run(ctx context.Context, config Config) error {
 	for s := newServer(config); ; {
 		var guess *maps.WrongGuessError
-		if err := s.run(ctx); !errors.As(err, &guess) {
+		var former *formerIDError
+		switch err := s.run(ctx); {
+		case errors.As(err, &guess):
+			config.Log.Info("found the cluster, and starting over from its map", "why", guess)
+			s = newServer(config)
+			s.found = guess.Map
+		case errors.As(err, &former):
+			config.Log.Info("joined the cluster anew, and starting over", "why", former)
+			s = newServer(config)
+			s.joinedAnew, s.Join = former.joined, append([]string{former.through}, config.Join...)
+		default:
 			return err
 		}
-		config.Log.Info("found the cluster, and starting over from its map", "why", guess)
-		s = newServer(config)
-		s.found = guess.Map
 	}
 }
 
@@ -128,7 +140,7 @@ func (s *server) run(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	if s.Credentials != nil {
-		s.peerTLS = s.Credentials.PeerTLS()
+		s.peerTLS = s.refusingRemoved(s.Credentials.PeerTLS())
 		s.metrics.WatchCertificate(s.Credentials.Expiry)
 	}
 	if err := vfs.OS.MkdirAll(s.DataDir); err != nil { // durably, or a power cut could take the whole folder
@@ -189,6 +201,9 @@ func (s *server) run(ctx context.Context) error {
 	if !knowsRevocations {
 		go s.learnRevocationsLater(ctx)
 	}
+	if s.onOneWord {
+		go s.confirmID(ctx, func(err error) { s.loop.After(0, func() { halt(err) }) })
+	}
 	s.serve(ctx, listener)
 	if err := s.operator.Close(); err != nil {
 		return err
@@ -234,19 +249,12 @@ func (s *server) openWitness(first *cluster.Map) error {
 	return nil
 }
 
-// errCoordinatorsForked stops a node whose coordinators have taken a map of another history of the cluster. Such a map can
-// reach them in the moment before the node has its new epoch.
-var errCoordinatorsForked = errors.New("this node's coordinators have taken a map of another history of the cluster: start it again")
-
 func (s *server) openNode(first *cluster.Map, parcels sender, halt func(error)) error {
 	s.mapChanged(first)
 	mapChanged := func(m *cluster.Map) {
 		s.mapChanged(m)
 		if err := s.checkMove(m); err != nil { // an empty node may have started before its peers
 			s.loop.After(0, func() { halt(err) })
-		}
-		if coordinators := s.pool.Load(); coordinators != nil && coordinators.Map().Forks(m) {
-			s.loop.After(0, func() { halt(errCoordinatorsForked) })
 		}
 	}
 	config := node.Config{
@@ -279,7 +287,8 @@ func (s *server) serve(ctx context.Context, listener net.Listener) {
 	// Requests go through the cluster, like any caller's, so they don't depend on this node's replicas.
 	ownMap := func() *cluster.Map { return s.view.Load().Map }
 	coordinators := pool.New(pool.Options{
-		Own: ownMap, DialOwn: s.dialMember, From: s.id, Fronts: s.fronts.All(), Loop: s.loop, Serve: s.coordinatorSession(false),
+		Own: ownMap, DialOwn: s.dialMember, Heard: s.node.HearMap, From: s.id,
+		Fronts: s.fronts.All(), Loop: s.loop, Serve: s.coordinatorSession(false),
 		FrontsWorked: s.fronts.TakeWorked, Zone: cmp.Or(ownMap().Node(s.id), new(cluster.Node)).Zone,
 	}, ownMap(), event.NewHasher(s.Secret))
 	s.pool.Store(coordinators)

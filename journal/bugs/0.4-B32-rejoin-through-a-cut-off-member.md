@@ -10,5 +10,9 @@
 
 **Tests.** `server.ARemovedNodeRejoinsThoughItsFirstMemberIsCutOff` failed before.
 
-**Left.** If all the members that it reaches are cut off, they look like a cluster that needs this node for its control majority: `server.KnownBugARemovedNodeThatReachesOnlyCutOffMembersStaysOut`.
-It could note that its id is unconfirmed, and start over once it hears of the removal. That would have a node empty its own folder, and wasn't built.
+**If all the members that it reaches are cut off,** they look like a cluster that needs this node for its control majority. So it must start under the id that they know.
+It now goes on asking the map's members to add it, until the control shard answers. That changes nothing for a member. A removed node gets a new id, salvages its own folder, and starts over within the process.
+We had held back from having a node empty its folder, and a salvage deletes no log. Starting over at any word of a removal would have been wrong, since a node that an operator removes later must stay out.
+`server.ARemovedNodeThatReachesOnlyCutOffMembersJoinsAnew` shows it.
+
+**Left.** Only the process knows that its id is unconfirmed. If it is restarted before the control shard has answered, it says that it was removed, and needs an empty folder again.

@@ -1,4 +1,4 @@
-# A joined node that loses its disk never comes back, once the nodes in its `--join` have left (open)
+# A joined node that lost its disk never came back, once the nodes in its `--join` had left
 
 **Found by** the test of the core under faults.
 
@@ -6,6 +6,11 @@
 
 **Cause.** `server.enroll` tries only the `--join` addresses, and the node listens only after that has succeeded. The members call a node that has lost its folder, but their calls can't reach it.
 
-**Not fixed.** Lost data and wrong answers came first, and no fix has been tried. The node could listen while it enrolls, and join through a member that calls. A node that still has its folder could also warn that none of its `--join` addresses is a member's.
+**Fix.** Once every `--join` address has failed, the node opens its port and reads the hellos of those who call. A hello now says where its dialer listens. The node asks that member for its map, and starts if the map lists it.
+It hangs up on all callers meanwhile, and never sends the join token to an address that only a caller has named.
 
-**Test.** `server.KnownBugAnEmptiedNodeTakesNoCallsUntilAJoinAddressAnswers` shows the cause: the node's port is closed while it asks. It starts no cluster.
+We passed over taking the map from the call itself, since that needs a running node to decode the frames.
+
+**Cost.** One optional member in a hello, which release 0.6 ignores and doesn't send. So a member of this release must be the one to call.
+
+**Test.** `server.AnEmptiedNodeFindsItsClusterThoughNoJoinAddressAnswers`, with and without TLS.

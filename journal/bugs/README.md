@@ -11,7 +11,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [With many shards on starved cores, overload ended in serving nothing (partly open)](0.4-B22-many-shards-on-starved-cores.md)
 - [A long erasure delays other keys (partly open)](0.4-B23-a-long-erasure-and-other-keys.md)
 - [A cut-off node keeps its callers](0.4-B29-cut-off-node-passes-routez.md)
-- [A removed node took its former id from a member that was cut off](0.4-B32-rejoin-through-a-cut-off-member.md)
 - [B34: a once-erased identifier is refused while any shard is down (open)](0.4-B34-an-erased-identifier-needs-every-shard.md)
 - [A dead caller may get others' writes refused](0.4-B35-dead-caller-on-small-nodes.md)
 - [Dropping the longest feature didn't shorten the log](0.4-daily-2-dropped-feature-keeps-the-long-log.md)
@@ -23,9 +22,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A proxy whose machine stood still gave up its whole backlog](0.6-callers-5-standstill-drops-an-earlier-backlog.md)
 - [A cluster that is restored from a standby's backup gets a gap that neither region has](0.6-copies-5-restore-of-a-standbys-backup-opens-a-closed-gap.md)
 - [After a change of features, a replica that is needed while it catches up stores nothing (open)](0.6-core-1-feature-change-stops-a-needed-replica.md)
-- [With one node down, a full disk and a restart leave the shard down (open)](0.6-core-2-full-disk-and-a-restart-leave-the-shard-down.md)
-- [A joined node that loses its disk never comes back, once the nodes in its `--join` have left (open)](0.6-core-3-emptied-joiner-never-finds-its-cluster.md)
-- [A salvaged node whose disk is over half full may never hand its events back](0.6-core-4-salvage-fills-the-disk-and-never-hands-back.md)
 - [If a node fails while a rebooted one catches up, the shard stays down (open)](0.6-core-5-rebooted-replica-does-not-store-while-it-catches-up.md)
 - [Handing back a kept log of large events takes a node past its `--memory`](0.6-core-6-hand-back-of-wide-events-passes-the-memory-bound.md)
 - [`last` features whose `by` is in another order describe different events (open)](0.6-final-2-last-values-with-by-in-another-order.md)
@@ -38,15 +34,10 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A returning region's carried copy made a lifetime `max` `ok` and too low](0.6-last-1-returning-region-lifts-a-corrected-maximums-flag.md)
 - [A lifetime `max` that is added later counts a carried capture that had lost](0.6-late-1-added-lifetime-counts-a-carried-capture.md)
 - [After all clocks step back, every call is refused for about the length of the step (open)](0.6-leads-10-clocks-step-back-and-all-is-refused.md)
-- [A damaged log can leave no room for its shard to resume](0.6-leads-11-kept-log-leaves-no-room-for-the-resume.md)
-- [A fork that is met while one shard is down stops the healthy shards (open)](0.6-leads-14-fork-in-an-outage-stops-healthy-shards.md)
-- [A lost history's map makes other nodes exit (open)](0.6-leads-22-nodes-exit-on-a-lost-map.md)
 - [A standby kept a hole from before its upgrade to 0.6 was finished](0.6-leads-4-standby-keeps-a-hole-from-before-the-finish.md)
 - [Behind a balancer that retries, a library raises a mistake for a stored event](0.6-libraries-mistake-behind-a-balancer.md)
-- [While one node is down, failed writes fill another's nearly full disk](0.6-limits-1-nearly-full-disk-is-filled.md)
 - [With many groups, a node that returns can take four times its `--memory`](0.6-limits-3-returning-node-passes-its-memory.md)
 - [Above 16 nodes, a cut between two zones fails many of one zone's calls (open)](0.6-machines-1-replica-stays-aside-in-a-large-cluster.md)
-- [After a plain partition, a node logs that disks went back (open)](0.6-machines-3-cut-off-leader-claims-a-loss.md)
 - [A restored cluster counted a carried capture in a lifetime `max` that had ignored it](0.6-return-4-carried-capture-raises-a-restored-maximum.md)
 - [A region that had just shortened `id_memory` could never be the standby again](0.6-tools-2-shortened-id-memory-bars-the-returning-region.md)
 - [Earlier retries use up an extreme's ranking (open)](extremes-earlier-retries-use-up-a-ranking.md)
@@ -667,6 +658,7 @@ A file whose name begins with a release was found in that release, or in the fix
 
 - [A frozen file system hung a node's admin calls](0.4-B30-frozen-file-system-hung-admin-calls.md)
 - [A node can pass `--memory`](0.4-B31-memory-past-the-bound.md)
+- [A removed node took its former id from a member that was cut off](0.4-B32-rejoin-through-a-cut-off-member.md)
 - [A graceful stop can drop a request](0.4-B33-stop-drops-a-request.md)
 - [B40: a revoked token worked again on an emptied node](0.4-B40-emptied-node-revived-tokens.md)
 - [Without TLS, one caller's flood gets others refused](0.4-B44-flood-without-tls.md)
@@ -683,8 +675,11 @@ A file whose name begins with a release was found in that release, or in the fix
 - [`explain --at` refused a window of five events](0.4-slow-1-explain-at-refuses-a-window-of-five-events.md)
 - [A stopping proxy answered 500](0.4-stopping-proxy-answered-500.md)
 - [A cut-off node said that no key was busy, and the Go client asked it](0.4-top-through-a-cut-off-node.md)
+- [A removed node's key could flag or stop the cluster](0.6-K61-a-removed-nodes-key-stops-the-cluster.md)
+- [A joined node that lost its disk never came back, once the nodes in its `--join` had left](0.6-core-3-emptied-joiner-never-finds-its-cluster.md)
 - [Idle connections kept new scorers and probes out of a proxy](0.6-field-17-idle-connections-fill-the-proxy.md)
 - [`features apply --if-version` was logged without its path](0.6-guards-6-apply-if-version-is-logged-as-unknown.md)
+- [A lost history's map made other nodes exit](0.6-leads-22-nodes-exit-on-a-lost-map.md)
 - [With TLS, nodes that an accepted risk had left out never learned it](0.6-record-2-tls-hides-that-a-shard-runs-twice.md)
 - [K23, K39: callers could take any amount of memory, and one token all of it](K23-K39-callers-memory.md)
 - [K24, clients-7: callers' connections shut out storage and other nodes](K24-clients-7-connections.md)
@@ -802,16 +797,22 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A rebuild copied a file whose filter was damaged](0.6-T9-a-copy-took-a-damaged-filter.md)
 - [A log that had fallen far behind stayed behind](0.6-a-backlog-kept-itself-going.md)
 - [A slow network made the proxy drop all that it had kept](0.6-clients-8-slow-welcome-drops-kept-events.md)
+- [With one node down, a full disk and a restart left the shard down](0.6-core-2-full-disk-and-a-restart-leave-the-shard-down.md)
+- [A salvaged node whose disk was over half full never handed its events back](0.6-core-4-salvage-fills-the-disk-and-never-hands-back.md)
 - [A rebuilt node wrote an erased hash to its disk again](0.6-data-12-erased-hash-returns-from-the-leaders-memory.md)
 - [While erasures kept coming, adding a shard never ended](0.6-final-1-steady-erasures-stop-a-resharding.md)
 - [A node that had lost its disk was never ready while erasures kept coming](0.6-final-3-emptied-node-is-never-ready-beside-erasures.md)
 - [While erasures kept coming, no erased hash left the disks](0.6-final-4-steady-erasures-starve-the-sweep.md)
 - [While erasures kept coming, one shard's corrections kept the others waiting](0.6-final-5-steady-erasures-starve-the-other-shards.md)
+- [A damaged log left no room for its shard to resume](0.6-leads-11-kept-log-leaves-no-room-for-the-resume.md)
+- [A fork that was met while one shard was down stopped the healthy shards](0.6-leads-14-fork-in-an-outage-stops-healthy-shards.md)
 - [After an unrelated gap, a salvaged log opened none](0.6-leads-19-closed-gap-hides-a-salvaged-loss.md)
 - [Last writes came back without their field if their log had lost its end](0.6-leads-20-last-writes-lose-a-field-with-the-logs-end.md)
 - [An observer that restarted forgot its proof of a rollback](0.6-leads-7-observer-forgets-its-proof.md)
+- [While one node was down, failed writes filled another's nearly full disk](0.6-limits-1-nearly-full-disk-is-filled.md)
 - [One erasure a second got most of a moderate load refused](0.6-limits-4-an-erasure-a-second-collapses-a-cluster.md)
 - [A leader that was short of CPU kept the lead, and its healthy peers refused events](0.6-limits-6-starved-leader-gets-healthy-nodes-to-refuse.md)
+- [After a plain partition, a node logged that disks had gone back](0.6-machines-3-cut-off-leader-claims-a-loss.md)
 - [A retiring shard dropped its undone fields, and whole events of an undone type](0.6-return-1-fewer-shards-drop-undone-fields.md)
 - [An erased hash stayed in rows of an undone version](0.6-return-2-erased-hash-stays-in-undone-rows.md)
 - [`explain` stated a reply that was never served, after a late erasure](0.6-tools-7-explain-states-a-reply-behind-a-late-erasure.md)
@@ -871,6 +872,10 @@ A file whose name begins with a release was found in that release, or in the fix
 - [stress-2 and K20: with several shards, a burst caused an outage that didn't end](stress-2-K20-overload-feeds-itself.md)
 - [tools-3: a repeated import fed its own overload](tools-3-repeated-import-fed-itself.md)
 - [trust-3: a returning node stopped a shard whose risk had been accepted](trust-3-reminder-from-an-abandoned-history.md)
+
+## smallfile
+
+- [Two jobs raced for the spare file of one mark](0.6-two-jobs-race-for-a-mark.md)
 
 ## source
 
