@@ -59,6 +59,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [`explain` said that a key had no events while its feature moved](0.6-data-5-explain-says-0-while-a-feature-moves.md)
 - [`explain --at` read the wrong operand while a feature was added](0.6-data-7-explain-at-mixes-up-features-as-one-is-added.md)
 - [`erase` slept through a step of the clocks](0.6-leads-13-erase-sleeps-through-a-step-of-the-clocks.md)
+- [`node replace` moved seats to a disk that couldn't hold them](0.6-replacement-onto-too-small-a-disk.md)
 - [Between `demote` and `promote`, `erase` exited 0 in the region that wasn't promoted](0.6-tools-3-erase-exits-0-beside-a-planned-switch.md)
 - [After `accept-loss`, an erasure missed the lost region's events that were dated ahead](0.6-tools-5-erasure-after-accept-loss-misses-events-dated-ahead.md)
 - [Programs of 0.6 couldn't match the new mark of `--every-field`](0.6-upgrade-1-old-proxy-brings-an-erased-card-back.md)
