@@ -10,5 +10,6 @@
 
 **Left.** The check is the command's, and not the API's. It is left out if the new node is in another zone or has kept logs.
 `node drain`, `node remove` and `shards` have none, since placement chooses their targets step by step, and the number of shards may change meanwhile.
+Nodes could report their free space and their shards' sizes, so that no move begins which doesn't fit. `sim.KnownBugADrainMovesASeatToADiskWithoutRoomForIt` shows that this is missing.
 
 **Test.** `admin.AReplacementIsRefusedOnlyIfItSurelyLacksRoom`. The same scene on real processes is now refused.

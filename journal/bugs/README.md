@@ -38,6 +38,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Behind a balancer that retries, a library raises a mistake for a stored event](0.6-libraries-mistake-behind-a-balancer.md)
 - [With many groups, a node that returns can take four times its `--memory`](0.6-limits-3-returning-node-passes-its-memory.md)
 - [Above 16 nodes, a cut between two zones fails many of one zone's calls (open)](0.6-machines-1-replica-stays-aside-in-a-large-cluster.md)
+- [`node replace` moved seats to a disk that couldn't hold them](0.6-replacement-onto-too-small-a-disk.md)
 - [A restored cluster counted a carried capture in a lifetime `max` that had ignored it](0.6-return-4-carried-capture-raises-a-restored-maximum.md)
 - [A region that had just shortened `id_memory` could never be the standby again](0.6-tools-2-shortened-id-memory-bars-the-returning-region.md)
 - [Earlier retries use up an extreme's ranking (open)](extremes-earlier-retries-use-up-a-ranking.md)
@@ -59,7 +60,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [`explain` said that a key had no events while its feature moved](0.6-data-5-explain-says-0-while-a-feature-moves.md)
 - [`explain --at` read the wrong operand while a feature was added](0.6-data-7-explain-at-mixes-up-features-as-one-is-added.md)
 - [`erase` slept through a step of the clocks](0.6-leads-13-erase-sleeps-through-a-step-of-the-clocks.md)
-- [`node replace` moved seats to a disk that couldn't hold them](0.6-replacement-onto-too-small-a-disk.md)
 - [Between `demote` and `promote`, `erase` exited 0 in the region that wasn't promoted](0.6-tools-3-erase-exits-0-beside-a-planned-switch.md)
 - [After `accept-loss`, an erasure missed the lost region's events that were dated ahead](0.6-tools-5-erasure-after-accept-loss-misses-events-dated-ahead.md)
 - [Programs of 0.6 couldn't match the new mark of `--every-field`](0.6-upgrade-1-old-proxy-brings-an-erased-card-back.md)
