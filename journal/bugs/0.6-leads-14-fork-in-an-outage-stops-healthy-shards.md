@@ -11,6 +11,6 @@
 **Why that is safe.** The wait is there for an accepted risk on the control shard. A shard that is cut off may then still serve under lost definitions, and nothing flags either side.
 After a fork every value on this side is flagged, and whoever has the lost definitions is on the other side, which may store events anyway. A shard of this side that has logged them refuses or replaces them as before.
 
-**Left.** Shards still wait if keys are moving, since the new definitions forget where keys came from. They also wait if a second fork is recorded during the same outage, which takes an `accept-loss` in between.
+**Left.** Shards still wait if keys are moving, since the new definitions forget where keys came from: `sim.KnownBugAForkDuringAnOutageStopsShardsWhoseKeysAreMoving`. They also wait if a second fork is recorded during the same outage, which takes an `accept-loss` in between.
 
 **Test.** `sim.AForkThatIsMetDuringAnOutageOnlyFlagsTheHealthyShards`. `sim.RuleAResumedSideStoresNothingWhileAShardServesUnderLostDefinitions` guards the wait that remains.

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/testing/knownbug"
 )
 
 // An outage ends when its cause does, and stops no more than it has to.
@@ -41,27 +43,58 @@ func TestAShardServesOnceAFullDiskHasRoomThoughItsPeersRestarted(t *testing.T) {
 	}
 }
 
+// meetForkInOutage has two histories meet while some nodes of shard 1 are down. end brings those back, and ends the fork.
+func meetForkInOutage(t *testing.T, down int, beforeOutage func(*world)) (w *world, healthy *machine, end func()) {
+	w = settledWorldOf(t, Options{Seed: uint64(down - 1), Seats: 3, Nodes: 7, Shards: 2, Risks: true})
+	healthy, newer, apart := w.controlSeats()[0], w.machines[6], w.apart()[:down]
+	copies := w.snapshots()
+	w.reboot(w.machines)
+	w.makeMaps(1)
+	spare := w.swapDisks(w.machines, copies)
+	w.replaceCallers()
+	w.awaitHealth("on the copies")
+	w.makeMaps(1)
+	beforeOutage(w)
+	for _, m := range apart {
+		m.kill()
+	}
+	w.Run(2 * time.Second)
+	if !healthy.serves() {
+		t.Fatal("the shard is down before the fork is met")
+	}
+	w.swapDisks([]*machine{newer}, spare)
+	w.mustAwait("the meeting", w.ledger.hasMetFork)
+	w.Run(2 * time.Second)
+	newer.kill()
+	w.Run(10 * time.Second)
+	return w, healthy, func() {
+		for _, m := range apart {
+			m.start()
+		}
+		w.operator.endFork([]*machine{newer}, nil)
+		w.operator.acceptLoss()
+	}
+}
+
+func TestKnownBugAForkDuringAnOutageStopsShardsWhoseKeysAreMoving(t *testing.T) {
+	t.Parallel()
+	_, healthy, end := meetForkInOutage(t, 2, func(w *world) {
+		w.operator.fixShards(1)
+		w.mustAwait("the resharding", func() bool { return w.newestMap().Features.Resharding() })
+	})
+	var broken error
+	if !healthy.serves() {
+		broken = errors.New("the healthy shard waits for " + healthy.status().WaitingFor)
+	}
+	end()
+	knownbug.Shows(t, "a fork during an outage stops the healthy shards while keys move", broken, "every other shard")
+}
+
 func TestAForkThatIsMetDuringAnOutageOnlyFlagsTheHealthyShards(t *testing.T) {
 	t.Parallel()
 	for down := 2; down <= 3; down++ {
-		w := settledWorldOf(t, Options{Seed: uint64(down - 1), Seats: 3, Nodes: 7, Shards: 2, Risks: true})
-		healthy, newer, apart := w.controlSeats()[0], w.machines[6], w.apart()[:down]
-		copies := w.snapshots()
-		w.reboot(w.machines)
-		w.makeMaps(1)
-		spare := w.swapDisks(w.machines, copies)
-		w.replaceCallers()
-		w.awaitHealth("on the copies")
-		w.makeMaps(1)
-		for _, m := range apart {
-			m.kill()
-		}
-		w.Run(2 * time.Second)
-		w.swapDisks([]*machine{newer}, spare)
-		w.mustAwait("the meeting", w.ledger.hasMetFork)
-		w.Run(2 * time.Second)
-		newer.kill()
-		if w.Run(10 * time.Second); !healthy.serves() {
+		w, healthy, end := meetForkInOutage(t, down, func(*world) {})
+		if !healthy.serves() {
 			t.Errorf("the healthy shard waits for %s", healthy.status().WaitingFor)
 		}
 
@@ -76,11 +109,7 @@ func TestAForkThatIsMetDuringAnOutageOnlyFlagsTheHealthyShards(t *testing.T) {
 				}
 			}
 		}
-		for _, m := range apart {
-			m.start()
-		}
-		w.operator.endFork([]*machine{newer}, nil)
-		w.operator.acceptLoss()
+		end()
 	}
 }
 
