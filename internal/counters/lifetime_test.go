@@ -391,7 +391,11 @@ func (l *life) loadLogOf(source *life, slim bool) {
 	restored := new(frame)
 	must.Succeed(l.t, source.log.Scan(1, source.applied(), func(_ uint64, rows []byte) error {
 		return event.EachRow(rows, func(row *event.Row) error {
-			if e := &row.Event; e.IsCarried() && slim {
+			e := &row.Event
+			if tags := source.defs().TagsInDoubt(e); tags != nil {
+				must.Succeed(l.t, e.Decode(e.AppendCarried(nil, e.Present(), e.CarriedAs(), tags)))
+			}
+			if e.IsCarried() && slim {
 				restored.Rows = event.AppendSlimRow(restored.Rows, groups, e, e.Present())
 			} else if e.IsCarried() {
 				restored.Rows = event.AppendRow(restored.Rows, event.Home, groups, e.Bytes())
@@ -427,7 +431,10 @@ func carryTip(t *testing.T, features string, active version.Cluster) *life {
 	for id, amount := range []int64{110, 1, 2} {
 		l.record(auth{id: 2 + id, device: 1, card: 1, time: start + 1 + int64(id), amount: amount})
 	}
-	l.age()
+	for range 2 { // the payment leaves RAM by the host's clock
+		l.age()
+		l.sim.RunUntil(func() bool { return false }, 20*time.Second)
+	}
 	return l
 }
 
@@ -441,18 +448,30 @@ func TestATipThatIsCarriedForOneGroupCountsInNoOther(t *testing.T) {
 	}
 }
 
-func TestKnownBugACopyThatWasCarriedBeforeTheUpgradeIsRestoredIntoEveryGroup(t *testing.T) {
-	l := withCarriedTip(t)
-	l.restoreLog(false)
-	knownbug.Shows(t, "a restored copy counts where it had lost", l.firstComplaint(l.examine), "Feature:largest .*Recounted:120 ")
+// The tip may also have been the only copy, and then it would be the maximum.
+func TestATipThatWasCarriedBeforeTheUpgradeOnlyFlagsAMaximumThatItWouldRaise(t *testing.T) {
+	for _, slim := range []bool{false, true} {
+		l := withCarriedTip(t)
+		l.active, l.corrected = version.Fourth, []auth{l.copies[1].auth}
+		l.restoreLog(slim)
+		for range 2 {
+			l.examine()
+			f := l.defs().Feature("largest")
+			if v := l.readDevice(1).got[place{0, f.Slot}]; v.Unsure>>f.Bit&1 == 0 {
+				t.Errorf("the maximum is %+v", v)
+			}
+			l.age()
+		}
+		l.record(auth{id: 9, device: 1, time: l.now, amount: 120})
+		l.want(l.readDevice(1), l.defs().Feature("largest").Slot, 0, 120)
+	}
 }
 
-// A backfill gives a new feature the carried copies, which have no tag for it.
-func TestKnownBugAFeatureThatIsAddedLaterCountsACarriedCopyThatHadLost(t *testing.T) {
+func TestAFeatureThatIsAddedLaterCountsNoCarriedCopyThatHadLost(t *testing.T) {
 	withoutLargest := strings.Replace(overlappingFeatures, "by: device, window: lifetime, max: amount", "by: device, window: lifetime, first_seen: true", 1)
 	l := carryTip(t, overlappingFeatures, version.Fourth)
 	l.loadLogOf(carryTip(t, withoutLargest, version.Fourth), false)
-	knownbug.Shows(t, "a later feature counts a copy that had lost", l.firstComplaint(l.examine), "Feature:largest .*Recounted:120 ")
+	l.examine()
 }
 
 // The pair's shard has only the tip, since the payment has no card.
@@ -610,26 +629,30 @@ func TestAnotherRegionsCarriedCopyLeavesACorrectedMaximumFlagged(t *testing.T) {
 	l.examine()
 }
 
-// A restore or a backfill counts a carried row in every feature whose filter it passes, and the tip loses in those without one.
-func TestATipThatOnlyAFilterMakesTheWinnerIsNoFirmBound(t *testing.T) {
-	l := newLife(t, 0)
-	l.versions[0] = must.Get(featurefile.Parse("test", []byte(`
+// Each region has the payment, which the filter leaves out, and one of its two revisions.
+func TestATipThatAFilterMakesTheWinnerStaysABound(t *testing.T) {
+	const features = `
 fields: {card: key, device: key, amount: integer, outcome: label, revision: revision}
-features: [{name: largest_declined, events: auth, by: device, window: lifetime, max: amount, where: {outcome: [declined]}}]`)))
-	l.cutPower()
-	must.Succeed(t, l.boot())
-	l.record(auth{id: 1, device: 1, time: start, amount: 100})
-	l.record(auth{id: 1, device: 1, time: start, amount: 120, revision: 1, declined: true})
+features: [{name: largest_declined, events: auth, by: device, window: lifetime, max: amount, where: {outcome: [declined]}}]`
+	l, other := newLifeOf(t, 0, features), newLifeOf(t, 0, features)
+	mistake := auth{id: 1, device: 1, time: start, amount: 906, revision: 2, declined: true, version: 1}
+	other.record(auth{id: 1, device: 1, time: start, amount: 100})
+	other.record(auth{id: 1, device: 1, time: start, amount: 446, revision: 1, declined: true})
+	other.age()
+	other.copies = other.copies[1:]
+	l.record(auth{id: 1, device: 1, time: start, amount: 100}, mistake, auth{id: 2, device: 1, time: start, amount: 690, declined: true})
 	l.age()
-	must.Succeed(t, event.EachRow(slices.Concat(l.everCarried...), func(row *event.Row) error {
-		if row.Event.CarriedAs() != event.CarriedPrefix {
-			t.Errorf("the tip is carried as %s", row.Event.CarriedAs())
-		}
-		return nil
-	}))
-	if len(l.everCarried) == 0 {
-		t.Error("nothing is carried")
-	}
+	l.corrected = []auth{mistake}
+	l.restoreFirst(other)
+	l.examine()
+}
+
+func TestABoundFromBeforeTheUpgradeIsFirmOnceItIsCarriedAgain(t *testing.T) {
+	l, other := twoRegions(t, version.Third)
+	l.active = version.Fourth
+	l.age()
+	l.restoreFirst(other)
+	l.examine()
 }
 
 // The two rows are just like those of a payment and its tip, which release 0.6 may carry together.

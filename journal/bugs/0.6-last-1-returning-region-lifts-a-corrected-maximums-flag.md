@@ -25,7 +25,7 @@ Before `upgrade finish`, a shard that meets a correction stops carrying until th
 - A shard that has given a key away goes on carrying its rows, and misses their corrections. When the key returned, its firm loser flagged a value that had been right. `sim.ALifetimesCorrectionHoldsWhenItsKeyReturns` found that.
 - By reading, a tip can win in a feature whose filter leaves out its payment. A restore then counts that row in a feature without the filter, where it loses.
 
-Both keep the old prefix.
+The first keeps the old prefix. So did the second, until [tags](0.6-late-1-added-lifetime-counts-a-carried-capture.md) kept every copy out of other features.
 
 The first wait was only for a correction that had to be carried. In seed 7502048 of the seeded test, a backup brought the bound again, so its first row could expire unjudged, and the correction was then rescued. Now any copy of a corrected event holds up its stretch.
 
@@ -34,7 +34,8 @@ Describing a row takes one more test of a mask.
 
 ## Left
 
-A bound with the old prefix can still be displaced by another region's carried copy. That is so for amounts that were carried before `upgrade finish`, and for the two cases above. Seed 7500930 of the seeded test meets the second.
+A bound with the old prefix can still be displaced by another region's carried copy. That is so for an amount that was carried before `upgrade finish`, until it is carried again and becomes firm, which takes one longest window.
+It is also so for a giver's rows, and for a copy that loses in another feature of its own group, since one prefix holds for the whole group.
 
 No reading of 0.6's rows can mend that. Take two logs:
 
@@ -43,7 +44,7 @@ No reading of 0.6's rows can mend that. Take two logs:
 
 Both hold the same two rows, and a restore or an import may bring them in any order. A rule that flags the second flags the first, for good, and the first is plain use.
 
-**Tests.** `counters.AnotherRegionsCarriedCopyLeavesACorrectedMaximumFlagged`, `counters.ACorrectionBeforeTheEndOfAnUpgradeKeepsItsFlag`, `counters.ATipThatOnlyAFilterMakesTheWinnerIsNoFirmBound` and the seeded `counters.ABoundOutlastsAnUpgradeAndTheCopiesOfOtherRegions`.
+**Tests.** `counters.AnotherRegionsCarriedCopyLeavesACorrectedMaximumFlagged`, `counters.ACorrectionBeforeTheEndOfAnUpgradeKeepsItsFlag`, `counters.ATipThatAFilterMakesTheWinnerStaysABound`, `counters.ABoundFromBeforeTheUpgradeIsFirmOnceItIsCarriedAgain` and the seeded `counters.ABoundOutlastsAnUpgradeAndTheCopiesOfOtherRegions`.
 `counters.KnownBugARegionsCopyLiftsTheFlagOfAMaximumThatWasCarriedBeforeTheUpgrade` shows what is left.
 
 **A mistake of the test.** Three seeds failed an audit of the resident records. Days passed for their events, and almost no time for the host. So the id index still had a row in RAM that the log had lost, and took its return for a retry.

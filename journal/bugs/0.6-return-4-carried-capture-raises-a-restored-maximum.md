@@ -1,6 +1,6 @@
 # A restored cluster counted a carried capture in a lifetime `max` that had ignored it
 
-**Found by** the test of returning regions, on real processes, in five runs of five. Release 0.6 wasn't tried, but it carries rows in the same way. This is fixed for rows that cluster version 4 carries.
+**Found by** the test of returning regions, on real processes, in five runs of five. Release 0.6 wasn't tried, but it carries rows in the same way. This is fixed in clusters at version 4.
 
 **How it showed.** `card_max` is by card, and `pair_max` is by card and merchant and counts only captures. A card pays 100, which is captured as 120, and then pays 110.
 A week later the source has 110. A restored cluster was `ok` at 120, and its audit passed. A standby that had followed all along was `correcting` for good.
@@ -10,6 +10,7 @@ But a backup or an export keeps no groups, so the row then counted in every feat
 
 **Fix.** The id of a carried copy ends with a tag for each other lifetime feature that would count it, and `Group.Count` leaves those out. So everywhere, a feature counts only what was carried for it.
 A slim row keeps the tags too, since a feature that was added later has a group of its own in the source, and may share one in a new cluster.
+The tags have since been [turned round](0.6-late-1-added-lifetime-counts-a-carried-capture.md), and name the features that count the copy.
 
 | passed over | why |
 | --- | --- |
@@ -21,11 +22,17 @@ A slim row keeps the tags too, since a feature that was added later has a group 
 **Cost.** A row takes nine more bytes for each such feature, and a tagged slim row keeps its id. Counting an event in a lifetime group reads the length of its id once more.
 A restore or an import of release 0.6 takes a tagged id for that of another event, as it does one with a new prefix.
 
-**Left.** A copy that was carried before `upgrade finish` has no tags until it is carried again, a longest window later. A cluster that has restored one still counts it.
-A feature that is added later also counts the copies that were carried before it, though these are from before its `since`.
+**Copies without tags.** Backups and exports of 0.6 have those for good. Such a capture may have lost, or may have been its event's only copy, and no row says which. So the right maximum can't be had.
+A restore or an import now tags it for the twin alone, which flags the key unless it has as large an amount anyway. That is done only for a revision whose fields are all those of other groups, of which one has a filter.
+Doubting every revision would have flagged all keys of a caller whose revisions begin at 1.
+
+**Left.** A cluster whose upgrade is unfinished can't store tags, and counts such a copy as 0.6 does. We didn't refuse its restores, since that would stop a standby for as long as the way back is kept open.
+An import goes by its own cluster's groups, since an export doesn't have its source's. A `first_seen` or `last_seen` has no twin, and counts the copy, whose time is its event's.
 
 **Tests.** `counters.ATipThatIsCarriedForOneGroupCountsInNoOther`, and the seeded `counters.RestoredCarriedCopiesChangeNoLifetime` and `backup.ACopyThatIsCarriedForOneGroupIsRestoredIntoNoOther`.
-The earlier seeded tests had no group whose rows have another's key and a filter. `counters.KnownBugACopyThatWasCarriedBeforeTheUpgradeIsRestoredIntoEveryGroup` shows what is left.
+The earlier seeded tests had no group whose rows have another's key and a filter.
+For copies without tags: `counters.ATipThatWasCarriedBeforeTheUpgradeOnlyFlagsAMaximumThatItWouldRaise`, `backup.ACaptureThatWasCarriedBeforeTheUpgradeIsRestoredOnlyAsABound` and `importer.ACaptureThatRelease06CarriedIsImportedOnlyAsABound`.
+`backup.KnownBugAClusterWhoseUpgradeIsUnfinishedRestoresACarriedCopyIntoEveryGroup` shows what is left.
 
 **A mistake of the test.** Seed 7600626 of `backup.APairOfRegionsHasEveryEventOfALifetimeSinceItsSince` seemed to be this bug, and isn't. A lost region had an event's winner, and let it go before it had the feature.
 Both regions flagged that gap. Once the loss was accepted, the oracle excused a lost winner only if it would have raised the value. Now it also excuses one within the gap whose loser is the value.

@@ -32,7 +32,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Very many shards take a small node past its `--memory`](0.6-growth-6-many-shards-pass-the-memory-bound.md)
 - [`explain --event` on an id with many large copies takes a node past its `--memory`](0.6-guards-4-explain-event-passes-the-memory-bound.md)
 - [A returning region's carried copy made a lifetime `max` `ok` and too low](0.6-last-1-returning-region-lifts-a-corrected-maximums-flag.md)
-- [A lifetime `max` that is added later counts a carried capture that had lost](0.6-late-1-added-lifetime-counts-a-carried-capture.md)
 - [After all clocks step back, every call is refused for about the length of the step (open)](0.6-leads-10-clocks-step-back-and-all-is-refused.md)
 - [A fork that was met while one shard was down stopped the healthy shards](0.6-leads-14-fork-in-an-outage-stops-healthy-shards.md)
 - [A standby kept a hole from before its upgrade to 0.6 was finished](0.6-leads-4-standby-keeps-a-hole-from-before-the-finish.md)
@@ -353,6 +352,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [rules-4: a longer feature counted the replay of an event that had expired](0.4-rules-4-new-feature-counts-replay.md)
 - [Going back to 0.4 forgot a retired shard's expiry](0.4-vault-9-going-back-forgets-a-retired-shards-expiry.md)
 - [Release 0.4 drops a waiver](0.4-waiver-3-the-last-release-drops-a-waiver.md)
+- [A lifetime `max` that was added later counted a capture that had lost](0.6-late-1-added-lifetime-counts-a-carried-capture.md)
 - [With exactly 64 fields, a retiring shard dropped its undone derived fields](0.6-late-2-full-schema-drops-undone-derived-fields.md)
 - [K54: a cluster takes 64 fields in its life](K54-64-fields-for-life.md)
 - [K7: repeated resumes used a number twice](K7-numbers-used-twice.md)
@@ -798,6 +798,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A copy from two peers could join files of two histories](0.6-K9-a-copy-from-two-peers.md)
 - [A rebuild copied a file whose filter was damaged](0.6-T9-a-copy-took-a-damaged-filter.md)
 - [A log that had fallen far behind stayed behind](0.6-a-backlog-kept-itself-going.md)
+- [A corrected lifetime `max` lost its flag when its key moved](0.6-a-moved-key-loses-its-bound.md)
 - [A slow network made the proxy drop all that it had kept](0.6-clients-8-slow-welcome-drops-kept-events.md)
 - [With one node down, a full disk and a restart left the shard down](0.6-core-2-full-disk-and-a-restart-leave-the-shard-down.md)
 - [A salvaged node whose disk was over half full never handed its events back](0.6-core-4-salvage-fills-the-disk-and-never-hands-back.md)

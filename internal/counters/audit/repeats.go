@@ -34,7 +34,7 @@ const (
 )
 
 func (r *repeats) content(row *event.Row) uint64 {
-	header := [3]uint64{uint64(row.Groups), uint64(row.Event.Version), maphash.Bytes(r.seed, row.Event.LeftOutOf())}
+	header := [3]uint64{uint64(row.Groups), uint64(row.Event.Version), maphash.Bytes(r.seed, row.Event.Tags())}
 	return max(maphash.Bytes(r.seed, row.Event.Content())^maphash.Comparable(r.seed, header), differing+1)
 }
 

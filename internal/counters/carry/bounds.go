@@ -29,20 +29,10 @@ func (j *judge) noteBounds(copies []keyedCopy) {
 		}
 	}
 	for _, c := range copies {
-		row := &j.rows[c.row]
-		if j.followsLowerRevision(&c, copies) {
-			row.firm = false
-		}
-		if corrected && !c.bounds {
+		if row := &j.rows[c.row]; corrected && !c.bounds {
 			row.kept, j.corrects = row.kept|1<<group.Slot, true
 		}
 	}
-}
-
-// followsLowerRevision reports that a copy may lose in a feature with other filters, where a restore or a backfill may put it.
-func (j *judge) followsLowerRevision(c *keyedCopy, copies []keyedCopy) bool {
-	lowest, found := j.lowest[c.id]
-	return found && lowest < c.Revision || slices.ContainsFunc(copies, func(other keyedCopy) bool { return other.Revision < c.Revision })
 }
 
 func (j *judge) isCorrected(c *keyedCopy) bool {

@@ -24,8 +24,6 @@ import (
 const (
 	// bytesPerCopy is about the memory that a row takes on each of its keys, besides its own bytes.
 	bytesPerCopy = 256
-	// bytesPerRevision is the same for an id in Stretch.lowest.
-	bytesPerRevision = 48
 	// idsPerStep take about a millisecond to look up.
 	idsPerStep = 64
 )
@@ -39,7 +37,6 @@ type Stretch struct {
 	through  uint64
 	rows     []Row
 	copies   []keyedCopy
-	lowest   map[event.Hash]int64 // each id's revision, among the copies that some key doesn't count. It is nil without revisions
 	bytes    int64
 	corrects bool            // some row is a copy of an event whose bound has been corrected
 	changes  []record.Change // scratch
@@ -71,7 +68,7 @@ func (r *Row) EachCopy(defs *feature.Set, active version.Cluster, visit func(gro
 	}
 	carry := func(groups event.GroupMask, prefix string) {
 		if groups != 0 && active < version.Fourth {
-			visit(groups, e.AppendCarried(nil, defs.Needs(groups), prefix, e.LeftOutOf()), e.Time)
+			visit(groups, e.AppendCarried(nil, defs.Needs(groups), prefix, e.Tags()), e.Time)
 		} else if groups != 0 {
 			visit(groups, defs.AppendCarried(nil, &e, groups, prefix), e.Time)
 		}
@@ -106,11 +103,7 @@ type keyedCopy struct {
 
 // New returns an empty stretch of a shard's log.
 func New(snapshot *counters.Snapshot, shard routing.ShardID, search runs.Search) *Stretch {
-	s := &Stretch{Snapshot: snapshot, shard: shard, search: search}
-	if snapshot.Rules.Defs.RevisionField() != nil {
-		s.lowest = map[event.Hash]int64{}
-	}
-	return s
+	return &Stretch{Snapshot: snapshot, shard: shard, search: search}
 }
 
 // Add takes the next row.
@@ -132,12 +125,10 @@ func (s *Stretch) add(index uint64, row *event.Row, arrived int64) {
 		if c.Features != 0 {
 			s.copies = append(s.copies, keyedCopy{c, e.Copy.ID(), len(s.rows), index, e.IsCarried(), e.Bounds()})
 			bounded, given = bounded || c.Features&c.Shape.Bounded != 0, given || s.hasGiven(c.Shape.Group, e)
-		} else if lowest, found := s.lowest[e.Copy.ID()]; s.lowest != nil && c.Shape.Bounded != 0 && (!found || c.Revision < lowest) {
-			s.lowest[e.Copy.ID()], s.bytes = c.Revision, s.bytes+bytesPerRevision
 		}
 	}
 	if len(s.copies) > before {
-		s.rows = append(s.rows, Row{Encoded: bytes.Clone(e.Bytes()), Arrived: arrived, id: e.Copy.ID(), firm: bounded && !given && !e.Bounds()})
+		s.rows = append(s.rows, Row{Encoded: bytes.Clone(e.Bytes()), Arrived: arrived, id: e.Copy.ID(), firm: bounded && !given && (!e.Bounds() || len(e.Tags()) == 0)})
 		s.bytes += int64(len(e.Bytes()) + (len(s.copies)-before)*bytesPerCopy)
 	}
 }

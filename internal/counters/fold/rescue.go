@@ -82,7 +82,7 @@ func rescued(e *event.Event, corrects bool) []byte {
 	if !corrects || e.Bounds() {
 		return e.Bytes()
 	}
-	kept := e.AppendCarried(nil, e.Present(), event.KeptPrefix, e.LeftOutOf())
+	kept := e.AppendCarried(nil, e.Present(), event.KeptPrefix, e.Tags())
 	if stamp, found := e.Stamp(); found {
 		return stamp.Append(kept, e.Time)
 	}

@@ -24,7 +24,7 @@ const (
 )
 
 // A copy is carried for some features only, and may have lost in others to a copy that is forgotten. A backup or an export keeps no groups,
-// so the id ends with a tag for each other feature that would count the copy: a dash, and eight hex digits that stand for its rule.
+// so the id ends with a tag for each feature that counts the copy: a dash, and eight hex digits that stand for its rule.
 const (
 	tagSize = 9
 	// MaxCarriedID has room for a tag for every feature that there can be.
@@ -92,8 +92,8 @@ func (e *Event) Bounds() bool {
 	return prefix == CarriedPrefix || prefix == BoundPrefix
 }
 
-// LeftOutOf returns the tags of the features that must not count a carried copy.
-func (e *Event) LeftOutOf() []byte {
+// Tags returns those of the features that count a carried copy. One without any counts in every feature.
+func (e *Event) Tags() []byte {
 	id := e.ID()
 	if prefix, _ := splitCarriedID(id); prefix != "" {
 		return id[len(prefix)+2*HashSize:]
@@ -103,18 +103,14 @@ func (e *Event) LeftOutOf() []byte {
 
 // IsCarriedLike reports that two events have the same prefix and tags, or that neither is a carried copy.
 func (e *Event) IsCarriedLike(other *Event) bool {
-	return e.CarriedAs() == other.CarriedAs() && bytes.Equal(e.LeftOutOf(), other.LeftOutOf())
+	return e.CarriedAs() == other.CarriedAs() && bytes.Equal(e.Tags(), other.Tags())
 }
 
 // AppendCarried appends a carried copy of the event, with only some fields, and without a stamp or its call's marks.
-func (e *Event) AppendCarried(dst []byte, keep FieldMask, prefix string, leftOutOf []byte) []byte {
+func (e *Event) AppendCarried(dst []byte, keep FieldMask, prefix string, tags []byte) []byte {
 	start := len(dst)
 	dst = e.appendUpToID(dst, keep)
 	binary.LittleEndian.PutUint64(dst[start+variantAt:], 0)
-	return e.appendCarriedID(dst, prefix, leftOutOf)
-}
-
-func (e *Event) appendCarriedID(dst []byte, prefix string, leftOutOf []byte) []byte {
 	id := hex.AppendEncode([]byte(prefix), e.Copy.ID().Append(nil))
-	return codec.AppendBytes(dst, append(id, leftOutOf...))
+	return codec.AppendBytes(dst, append(id, tags...))
 }

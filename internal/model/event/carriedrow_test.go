@@ -25,7 +25,7 @@ func TestACarriedCopyKeepsItsTagsAndItsHash(t *testing.T) {
 	must.Succeed(t, untagged.Decode(original.AppendCarried(nil, 0, event.BoundPrefix, nil)))
 	must.Succeed(t, slim.Decode(tagged.AppendSlim(nil, 0)))
 	for _, e := range []*event.Event{&tagged, &slim} {
-		if hasher.ID(e.ID()) != original.Copy.ID() || !bytes.Equal(e.LeftOutOf(), tags) || e.IsCarriedLike(&untagged) || e.Bounds() != (e == &tagged) {
+		if hasher.ID(e.ID()) != original.Copy.ID() || !bytes.Equal(e.Tags(), tags) || e.IsCarriedLike(&untagged) || e.CarriedAs() != event.BoundPrefix {
 			t.Errorf("a copy has the id %s", e.ID())
 		}
 	}

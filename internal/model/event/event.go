@@ -184,11 +184,11 @@ func (e *Event) digestValue(field uint8) Hash {
 }
 
 // AppendSlim appends the event with only the fields in keep, and without a checksum of the others.
-// It has no id, except that a carried copy keeps its tags, under a prefix that bounds nothing.
+// It has no id, unless it is a carried copy with tags.
 func (e *Event) AppendSlim(dst []byte, keep FieldMask) []byte {
 	dst = e.appendUpToID(dst, keep)
-	if tags := e.LeftOutOf(); len(tags) > 0 {
-		return e.appendCarriedID(dst, KeptPrefix, tags)
+	if len(e.Tags()) > 0 {
+		return codec.AppendBytes(dst, e.ID())
 	}
 	return append(dst, 0)
 }

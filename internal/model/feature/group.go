@@ -207,7 +207,7 @@ func (f *Group) Count(operands *[MaxOperands]event.Hash, e *event.Event) (counts
 		counts &^= f.carried
 	}
 	if f.IsLifetime {
-		counts &^= f.tagged(e.LeftOutOf())
+		counts &= f.admitting(e.Tags())
 	}
 	for _, t := range f.tests {
 		if counts&t.features != 0 && !t.passes(e) {

@@ -38,7 +38,7 @@ type Lifetime struct {
 	Carried, CarriedOf *Feature `json:"-"`
 
 	gapIsSince bool   // unless its definitions have GapsFlagLifetimes
-	tag        []byte // as in event.LeftOutOf
+	tag        []byte // as in event.Tags
 }
 
 // UseLifetime gives a feature that window. Its Window is then only how long the log must keep every event for it.

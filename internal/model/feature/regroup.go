@@ -150,8 +150,11 @@ func (f *Feature) changePlaces(understudy *Feature) {
 func (f *Feature) standDown() { f.Understudy, f.ReplyTo = false, nil }
 
 // Backfills reports whether a backfill must bring the group an event. To take an older one's place, it needs even those that
-// it doesn't count, since they make their retries duplicates.
+// it doesn't count, since they make their retries duplicates. A carried copy without tags was not carried for a new lifetime.
 func (f *Group) Backfills(e *event.Event) bool {
+	if f.IsLifetime && e.IsCarried() && len(e.Tags()) == 0 {
+		return false
+	}
 	return f.Applies(e) && (f.Fact(e).Counts|f.Withdrawn(e) != 0 || slices.ContainsFunc(f.Features, func(each *Feature) bool {
 		return each.Understudy && each.RepliesTo(e.Type) || each.Clears != nil && each.Clears.Understudy && each.Takes(e.Type)
 	}))

@@ -123,7 +123,7 @@ func (s *site) backfill(filled map[string]bool) {
 		filled[name] = true
 		for _, entry := range s.Entries() {
 			e := decoded(entry)
-			if _, counts := s.factOf(f, e); counts && !entry.Guest && e.Version < f.Group.Since {
+			if _, counts := s.factOf(f, e); counts && f.Group.Backfills(e) && !entry.Guest && e.Version < f.Group.Since {
 				s.logGuest(e, 1<<f.Slot)
 			}
 		}
@@ -213,7 +213,7 @@ func (s *site) carry() {
 			prefix := s.prefixFor(e, n >= len(log), loses[n%len(log)])
 			encoded := defs.AppendCarried(nil, e, groups, prefix)
 			if s.Map.Active <= version.Third {
-				encoded = e.AppendCarried(nil, defs.Needs(groups), prefix, e.LeftOutOf())
+				encoded = e.AppendCarried(nil, defs.Needs(groups), prefix, e.Tags())
 			}
 			s.Append(historytest.Entry{Event: encoded, Guest: asGuest, Groups: groups})
 		}

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/testing/needs"
 )
@@ -235,15 +237,18 @@ func tryLastingPair(t *testing.T, seed uint64) {
 	l.settle()
 }
 
+const (
+	onCard = "{name: largest, window: lifetime, events: auth, by: card, max: amount}"
+	atTill = "{name: largest_at_till, window: lifetime, events: auth, by: [card, till], max: amount, where: {amount: {ge: 500}}}"
+)
+
 // A copy that has lost in one group may win in another, whose filter leaves out the winner.
 func TestACopyThatIsCarriedForOneGroupIsRestoredIntoNoOther(t *testing.T) {
 	for seed := range seedCount(t) {
 		seed += *firstSeed
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			l := newLasting(newPair(t, rand.NewPCG(seed, 10)), dayOfIDs,
-				"{name: largest, window: lifetime, events: auth, by: card, max: amount}",
-				"{name: largest_at_till, window: lifetime, events: auth, by: [card, till], max: amount, where: {amount: {ge: 500}}}")
+			l := newLasting(newPair(t, rand.NewPCG(seed, 10)), dayOfIDs, onCard, atTill)
 			for range 6 {
 				for range 8 {
 					second := *l.pay("auth", l.rng.IntN(cards/8), l.rng.Int64N(500), 0)
@@ -256,6 +261,85 @@ func TestACopyThatIsCarriedForOneGroupIsRestoredIntoNoOther(t *testing.T) {
 				l.do("wait", l.passAnyDays)
 			}
 		})
+	}
+}
+
+// The source adds its second feature at any time, and may have finished its upgrade only just before.
+func TestALaterLifetimeCountsNoCarriedLoserInAnyCopy(t *testing.T) {
+	for seed := range seedCount(t) {
+		seed += *firstSeed
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			l := newLasting(newPair(t, rand.NewPCG(seed, 11)), dayOfIDs, atTill)
+			if l.rng.IntN(2) == 0 {
+				l.active.Map.Active, l.active.Map.Features = version.Third, l.active.Map.Features.WithGapsAsSince()
+			}
+			addedIn := l.rng.IntN(6)
+			finishedIn := l.rng.IntN(addedIn + 1)
+			for step := range 7 {
+				for range 8 {
+					second := *l.pay("auth", l.rng.IntN(cards/8), l.rng.Int64N(500), 0)
+					second.time, second.revision, second.amount = second.time+1, second.revision+1, 500+l.rng.Int64N(500)
+					l.acknowledge(&second)
+				}
+				if step == finishedIn {
+					l.do("finish the upgrade", func() { l.finishUpgrade(l.active) })
+				}
+				if step == addedIn {
+					l.apply(l.active, l.definitions(atTill, onCard))
+				}
+				l.do("wait", l.passAnyDays)
+				for _, s := range []*site{l.active, l.standby(), l.blank} {
+					l.expectNoneReaches(s, "largest", 500)
+				}
+			}
+		})
+	}
+}
+
+// restoreUntaggedCapture returns a standby at some version, which has loaded a capture of 620 that was carried without its payment.
+func restoreUntaggedCapture(t *testing.T, active version.Cluster) (*lasting, *site) {
+	l := startLasting(t, dayOfIDs, onCard, atTill)
+	l.active.Map.Active, l.active.Map.Features = version.Third, l.active.Map.Features.WithGapsAsSince()
+	capture := *l.pay("auth", 1, 100, 0)
+	capture.time, capture.revision, capture.amount = capture.time+1, capture.revision+1, 620
+	l.acknowledge(&capture)
+	l.pay("auth", 1, 110, 0)
+	l.passDays(12, 1, l.backUpActive)
+	l.afterStep, l.standby().Map.Active = func() {}, active
+	l.restoreStandby()
+	return l, l.standby()
+}
+
+func TestACaptureThatWasCarriedBeforeTheUpgradeIsRestoredOnlyAsABound(t *testing.T) {
+	l, s := restoreUntaggedCapture(t, version.Fourth)
+	l.expectNoneReaches(s, "largest", 500)
+	for name, f := range map[string]*feature.Feature{"bound": s.Map.Features.Feature("largest").Carried, "pair": s.Map.Features.Feature("largest_at_till")} {
+		if !slices.ContainsFunc(slices.Collect(maps.Values(s.values(f, math.MaxInt64))), func(c fact) bool { return c.score == 620 }) {
+			t.Errorf("the %s lacks the capture", name)
+		}
+	}
+}
+
+func TestKnownBugAClusterWhoseUpgradeIsUnfinishedRestoresACarriedCopyIntoEveryGroup(t *testing.T) {
+	_, s := restoreUntaggedCapture(t, version.Third)
+	var err error
+	for _, value := range s.values(s.Map.Features.Feature("largest"), math.MaxInt64) {
+		if value.score != 110 {
+			err = fmt.Errorf("the maximum is %d", value.score)
+		}
+	}
+	knownbug.Shows(t, "a restored copy counts where it had lost", err, "is 620")
+}
+
+// expectNoneReaches takes an amount that only losers have, of any age.
+func (l *lasting) expectNoneReaches(s *site, name string, amount int64) {
+	if f := s.Map.Features.Feature(name); f != nil {
+		for _, value := range s.values(f, math.MaxInt64) {
+			if value.score >= amount {
+				l.fail(fmt.Sprintf("%s of %s counts a loser: %+v", name, s.Map.ID, value))
+			}
+		}
 	}
 }
 

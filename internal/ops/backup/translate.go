@@ -9,6 +9,7 @@ import (
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/version"
 )
 
 // A partHead is a part's first record.
@@ -57,10 +58,22 @@ func (l *loader) translatePart(ctx context.Context, part file, visit func(transl
 			return nil
 		}
 		numbers.Fill(&builder, e)
-		encoded = builder.Append(encoded[:0], l.Hasher, event.Head{ID: string(e.ID()), Type: eventType, Time: e.Time, Version: defs.Version})
+		encoded = builder.Append(encoded[:0], l.Hasher, event.Head{ID: string(e.ID()) + l.tagsInDoubt(e, &head), Type: eventType, Time: e.Time, Version: defs.Version})
 		encoded = stamp.Append(encoded, e.Time)
 		return visit(translated{encoded, e.Time, stamp.Origin, restored})
 	})
+}
+
+// tagsInDoubt returns what to add to the id of a copy that was carried before its cluster's upgrade was finished.
+func (l *loader) tagsInDoubt(e *event.Event, head *partHead) string {
+	if l.view.Map.Active < version.Fourth || !e.IsCarried() || len(e.Tags()) > 0 {
+		return ""
+	}
+	renumbered, numbers := *e, l.wanted.RenumberingFrom(&head.Schema)
+	if !numbers.Apply(&renumbered) {
+		return ""
+	}
+	return string(l.wanted.TagsInDoubt(&renumbered))
 }
 
 // cutHead returns a part's first record, and the others.

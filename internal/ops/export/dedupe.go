@@ -44,7 +44,7 @@ type copyDigest [16]byte
 
 func (d *deduper) identify(e *event.Event) copyDigest {
 	d.scratch = append(e.Copy.ID().Append(d.scratch[:0]), byte(len(e.CarriedAs())))
-	d.scratch = append(codec.AppendBytes(d.scratch, e.LeftOutOf()), e.Content()...)
+	d.scratch = append(codec.AppendBytes(d.scratch, e.Tags()), e.Content()...)
 	sum := sha256.Sum256(d.scratch)
 	return copyDigest(sum[:])
 }

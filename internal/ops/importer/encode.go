@@ -14,6 +14,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/limits"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/formats/source"
 	"example.com/velocity/internal/ops/formats/spelling"
@@ -31,6 +32,7 @@ type rowEncoder struct {
 	derived     derivedFields
 	keepsAnyAge func(eventType string) bool
 	keepRows    bool
+	takesTags   bool // the cluster does, in the ids of carried copies
 	earlier     *earlierCopies
 
 	rows    *rowReader
@@ -41,7 +43,7 @@ func newRowEncoder(r *run) *rowEncoder {
 	return &rowEncoder{
 		clusterID: r.cluster.Map.ID, defs: r.cluster.Map.Features, hasher: r.Hasher, clock: r.cluster.Clock,
 		source: r.Reading.Source, rows: newRowReader(r), retention: retentionOf(r.cluster.Map), keepsAnyAge: keepsAnyAge(r.cluster.Map),
-		derived: findDerived(r.cluster.Map.Features), keepRows: r.RawRejects, earlier: r.earlier,
+		derived: findDerived(r.cluster.Map.Features), keepRows: r.RawRejects, earlier: r.earlier, takesTags: r.cluster.Map.Active >= version.Fourth,
 	}
 }
 
@@ -138,8 +140,15 @@ func (e *rowEncoder) encodeBatch(ctx context.Context, j *job, path string, rows 
 
 // prepare fills the request, and stamps its event if an export says when it arrived.
 func (e *rowEncoder) prepare(parsed *intake.Event, fingerprint string, now int64) error {
-	if err := e.request.Import(e.defs, e.hasher, parsed, fingerprint, now); err != nil || fingerprint == "" || e.rows.arrived == "" {
+	if err := e.request.Import(e.defs, e.hasher, parsed, fingerprint, now); err != nil || fingerprint == "" {
 		return err
+	}
+	if tags := e.tagsInDoubt(parsed.ID); tags != "" {
+		tagged := *parsed
+		tagged.ID += tags
+		return e.prepare(&tagged, fingerprint, now)
+	} else if e.rows.arrived == "" {
+		return nil
 	}
 	arrived, err := e.rows.arrival()
 	if err == nil && arrived.UnixMilli() > now+limits.MaxFuture.Milliseconds() {
@@ -149,6 +158,15 @@ func (e *rowEncoder) prepare(parsed *intake.Event, fingerprint string, now int64
 	stamp := event.Stamp{Arrived: arrived.UnixMilli(), Imported: imported}
 	e.request.Encoded = stamp.Append(e.request.Encoded, e.request.Time)
 	return cmp.Or(err, flagErr)
+}
+
+// tagsInDoubt returns what to add to the id of the request's event, if that is a copy which was carried without tags.
+func (e *rowEncoder) tagsInDoubt(id string) string {
+	var encoded event.Event
+	if _, carried := event.HashInCarriedID(id); !carried || !e.takesTags || encoded.Decode(e.request.Encoded) != nil {
+		return ""
+	}
+	return string(e.defs.TagsInDoubt(&encoded))
 }
 
 func (j *job) noteIfUncounted(r *intake.Request) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/model/version"
@@ -147,4 +148,24 @@ func TestAnExportOfTheLastReleaseVouchesOnlyForTheTimeThatItHasWhole(t *testing.
 	o.Complete = true
 	must.Get(Run(t.Context(), o))
 	expectDaysCovered(t, "after the import", restored, map[string]int64{"old": 31, "added": 31})
+}
+
+func TestACaptureThatRelease06CarriedIsImportedOnlyAsABound(t *testing.T) {
+	t.Parallel()
+	const features = `
+fields: {card: key, shop: key, amount: integer, status: label, rev: revision}
+features:
+  - {name: largest, events: auth, by: card, window: lifetime, max: amount}
+  - {name: captured, events: auth, by: [card, shop], window: lifetime, max: amount, where: {status: [captured]}}
+`
+	source, target := startWith(t, features), startWith(t, features)
+	id := event.CarriedPrefix + strings.Repeat("ab", event.HashSize)
+	must.Get(Run(t.Context(), optionsFor(t, source, fmt.Sprintf("id,type,time,card,shop,amount,status,rev\n%s,auth,%d,41,7,120,captured,1\n", id, daysAgo(90)))))
+	must.Get(Run(t.Context(), optionsFor(t, target, exported(t, source, export.Options{}))))
+	var e event.Event
+	must.Succeed(t, e.Decode(target.Entries()[0].Event))
+	largest, captured := target.Map.Features.Feature("largest"), target.Map.Features.Feature("captured")
+	if got := [2]uint8{largest.Group.Fact(&e).Counts, captured.Group.Fact(&e).Counts}; got != [2]uint8{1 << largest.Carried.Bit, captured.Bits()} {
+		t.Errorf("%s counts in the features %b", e.ID(), got)
+	}
 }

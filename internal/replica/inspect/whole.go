@@ -34,7 +34,7 @@ type WholeCopies map[string]WholeCopy
 
 // Add takes in a copy, given its decoded event.
 func (w WholeCopies) Add(e *event.Event, c WholeCopy) {
-	name := fmt.Sprintf("%v %s%s %d %d %s", e.Copy.ID(), e.CarriedAs(), e.LeftOutOf(), e.Type, e.Time, e.Content())
+	name := fmt.Sprintf("%v %s%s %d %d %s", e.Copy.ID(), e.CarriedAs(), e.Tags(), e.Type, e.Time, e.Content())
 	if known, seen := w[name]; !seen || c.Arrived < known.Arrived {
 		w[name] = c
 	}

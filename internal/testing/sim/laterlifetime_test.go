@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
+)
+
+// leastCapture is more than any payment.
+const leastCapture = 1000
+
+// capturedAndLater has a device's largest capture for each card, and its largest payment. The card's largest payment may come before those.
+func capturedAndLater(later bool) *feature.Set {
+	captures := []feature.Filter{{Field: "amount", Within: &feature.Range{Least: leastCapture, Most: 2 * leastCapture}}}
+	all := []*feature.Feature{
+		{Name: "largest", By: []string{"card"}}, {Name: "largest_capture", By: []string{"card", "device"}, Where: captures}, {Name: "on_device", By: []string{"device"}},
+	}
+	for _, f := range all {
+		f.Events, f.Kind, f.Of = []string{"auth"}, feature.Max, "amount"
+		f.UseLifetime()
+	}
+	if !later {
+		all = all[1:]
+	}
+	fields := append(slices.Clone(usualFeatures().Fields), feature.Field{Name: "revision", Type: feature.Integer, Revision: true})
+	return must.Get(feature.New(fields, all, feature.DefaultIDMemory))
+}
+
+// Each payment is captured hours later. So the log has captures that are carried, and others whose payments have just expired.
+func TestALifetimeThatIsAddedLaterCountsNoCopyThatHadLost(t *testing.T) {
+	needs.FullRun(t)
+	t.Parallel()
+	for seed := *first; seed < *first+max(*seeds/10, 2); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			g := guestHouseOf(t, seed, capturedAndLater(false))
+			revision, _ := g.layout.Features.FieldNumber("revision")
+			largest := map[int]map[int64]int64{} // of each card, by time
+			addedIn, movedIn := 6+g.rng.IntN(4), g.rng.IntN(16)
+			for round := range 14 {
+				paid := g.Wall()
+				send := func(n int, amount, number int64) {
+					b := g.payment(amount)
+					b.SetInteger(revision, number)
+					g.traffic.exchange(b, event.Head{ID: fmt.Sprint(round, "-", n), Time: paid})
+				}
+				g.onEachCard(func(n int) {
+					if largest[n] == nil {
+						largest[n] = map[int64]int64{}
+					}
+					largest[n][paid] = 1 + g.rng.Int64N(leastCapture-1)
+					send(n, largest[n][paid], 0)
+				})
+				g.wait(time.Duration(10+g.rng.IntN(10)) * time.Hour)
+				g.onEachCard(func(n int) { send(n, leastCapture+g.rng.Int64N(leastCapture), 1) })
+				if round == movedIn {
+					g.reshard(3)
+				}
+				if round == addedIn {
+					g.apply(capturedAndLater(true))
+					g.layout = g.newestMap()
+				}
+				if round >= addedIn {
+					g.expectAPayment(largest)
+				}
+			}
+			must.Succeed(t, g.examiner.audit())
+		})
+	}
+}
+
+// expectAPayment wants each card's value to be one of its amounts, and no less than any since the feature's Since.
+func (g *guestHouse) expectAPayment(amounts map[int]map[int64]int64) {
+	g.t.Helper()
+	since := g.newestMap().Features.Feature("largest").Since()
+	g.onEachCard(func(n int) {
+		got, isAPayment, lacksOne := g.value(0), false, false
+		for paid, amount := range amounts[n] {
+			isAPayment, lacksOne = isAPayment || amount == got.Value, lacksOne || paid >= since && amount > got.Value
+		}
+		if got.Status != answer.OK || !isAPayment || lacksOne {
+			g.t.Fatalf("card %d has %+v since %d, and paid %v", n, got, since, amounts[n])
+		}
+	})
+}
+
+// A key's rows travel slim, and must still bound what it has forgotten.
+func TestACorrectedMaximumStaysFlaggedWhenItsKeyMoves(t *testing.T) {
+	t.Parallel()
+	g := guestHouseOf(t, 1, lifetimesOnly(false))
+	g.reshard(1)
+	paid := g.Wall()
+	g.onEachCard(func(n int) {
+		for i, amount := range []int64{900, 690, 1} {
+			g.importAmount(fmt.Sprint(n, "-", i), amount, paid)
+		}
+	})
+	for range 5 {
+		g.wait(30 * time.Hour)
+	}
+	g.onEachCard(func(n int) { g.importAmount(fmt.Sprint(n, "-", 0), 9, paid) })
+	g.Run(time.Minute)
+	g.reshard(3)
+	g.onEachCard(func(n int) {
+		if got := g.value(0); got.Reason != answer.Correcting {
+			t.Errorf("card %d has %+v, and has forgotten 690", n, got)
+		}
+	})
+}
