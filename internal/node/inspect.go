@@ -31,8 +31,13 @@ func (o Operator) patiently(ctx context.Context, id cluster.ShardID, start func(
 
 // complete returns once the replica's log holds every event that was acknowledged before the call.
 func (o Operator) complete(ctx context.Context, id cluster.ShardID) error {
+	return o.completeThrough(ctx, id, 0)
+}
+
+// completeThrough also waits for the entry at an index, if the shard has committed one.
+func (o Operator) completeThrough(ctx context.Context, id cluster.ShardID, index uint64) error {
 	return o.patiently(ctx, id, func(r *replica.Replica, done func(error)) {
-		if err := r.WhenComplete(completePatience, func() { done(nil) }); err != nil {
+		if err := r.WhenCompleteThrough(index, completePatience, func() { done(nil) }); err != nil {
 			done(err)
 		}
 	})

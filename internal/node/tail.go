@@ -9,7 +9,10 @@ import (
 
 // Tail emits the later events of the local replica's log, which by then holds every acknowledged one.
 func (o Operator) Tail(ctx context.Context, id cluster.ShardID, q inspect.TailQuery, emit func([]byte) error) (end inspect.TailEnd, err error) {
-	err = o.readLog(ctx, id, func(v inspect.View) (err error) {
+	if err := o.completeThrough(ctx, id, q.After); err != nil {
+		return end, err
+	}
+	err = o.read(ctx, id, false, func(v inspect.View) (err error) {
 		v.ReleaseRuns()
 		end, err = v.Tail(ctx, q, emit)
 		return err

@@ -165,3 +165,11 @@ func (v View) LacksErasures(now time.Duration) bool {
 	}
 	return !own.HasTombstones()
 }
+
+// AnyLogReaches reports that this replica or a serving peer has an entry at an index, committed or not.
+func (v View) AnyLogReaches(index uint64) bool {
+	s := &v.m.self
+	now := s.Host.Now()
+	return s.Raft.Position().Last >= index ||
+		slices.ContainsFunc(v.m.peers.list, func(p *peer) bool { return p.serving && p.alive(now) && p.end.index >= index })
+}
