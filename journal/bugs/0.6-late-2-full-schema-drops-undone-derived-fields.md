@@ -6,6 +6,6 @@
 
 **Cause.** `Schema.Lacking` left out every derived field once the fields reached their limit, in case a source hadn't fitted.
 
-**Fix.** It leaves out only those whose source is missing. That costs nothing.
+**Fix.** If not all fit, the fields that callers send get the room first. Our first fix left out each derived field whose source was missing. The check of the promises then saw that such a field could take the last place from its own source, so that both were lost.
 
-**Test.** `feature.ADerivedFieldIsLackingUnlessItsSourceHasNoRoom`.
+**Test.** `feature.ADerivedFieldLeavesTheLastRoomToItsSource`.

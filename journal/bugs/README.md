@@ -815,6 +815,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [One erasure a second got most of a moderate load refused](0.6-limits-4-an-erasure-a-second-collapses-a-cluster.md)
 - [A leader that was short of CPU kept the lead, and its healthy peers refused events](0.6-limits-6-starved-leader-gets-healthy-nodes-to-refuse.md)
 - [After a plain partition, a node logged that disks had gone back](0.6-machines-3-cut-off-leader-claims-a-loss.md)
+- [A backup took a lagging replica for a cluster that had gone back](0.6-record-4-a-lagging-replica-passed-for-a-rollback.md)
 - [A retiring shard dropped its undone fields, and whole events of an undone type](0.6-return-1-fewer-shards-drop-undone-fields.md)
 - [An erased hash stayed in rows of an undone version](0.6-return-2-erased-hash-stays-in-undone-rows.md)
 - [`explain` stated a reply that was never served, after a late erasure](0.6-tools-7-explain-states-a-reply-behind-a-late-erasure.md)

@@ -15,20 +15,20 @@ func (s *Schema) RenumberingFrom(other *Schema) event.Renumbering {
 func (s *Schema) Lacking(other *Schema) *Schema {
 	var more Schema
 	for _, field := range other.Fields {
-		if _, known := s.FieldNumber(field.Name); !known && len(s.Fields)+len(more.Fields) < event.MaxFields && s.canDeclare(field, other) {
+		if _, known := s.FieldNumber(field.Name); !known && s.canDeclare(field, other) {
 			more.Fields = append(more.Fields, field)
 		}
+	}
+	if room := event.MaxFields - len(s.Fields); len(more.Fields) > room { // derived fields are left out first, since they need their sources
+		sent := slices.DeleteFunc(slices.Clone(more.Fields), func(field Field) bool { return field.IsDerived() })
+		derived := slices.DeleteFunc(more.Fields, func(field Field) bool { return !field.IsDerived() })
+		more.Fields = append(sent, derived...)[:room]
 	}
 	for _, name := range other.Types {
 		if !slices.Contains(s.Types, name) && len(s.Types)+len(more.Types) < MaxTypes {
 			more.Types = append(more.Types, name)
 		}
 	}
-	all := Schema{Fields: slices.Concat(s.Fields, more.Fields)}
-	more.Fields = slices.DeleteFunc(more.Fields, func(field Field) bool { // a derived field's source may not have fitted
-		_, hasSource := all.FieldNumber(field.From)
-		return field.IsDerived() && !hasSource
-	})
 	if len(more.Fields)+len(more.Types) == 0 {
 		return nil
 	}

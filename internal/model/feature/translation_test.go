@@ -39,9 +39,9 @@ func TestATranslatedRowKeepsItsNamesAndItsCall(t *testing.T) {
 	}
 }
 
-func TestADerivedFieldIsLackingUnlessItsSourceHasNoRoom(t *testing.T) {
+func TestADerivedFieldLeavesTheLastRoomToItsSource(t *testing.T) {
 	other := Schema{Fields: []Field{{Name: "net", Type: Network, From: "address"}, {Name: "address", Type: IP}}}
-	for room, want := range []*Schema{1: nil, 2: &other, 3: &other} {
+	for room, want := range []*Schema{1: {Fields: other.Fields[1:]}, 2: &other, 3: &other} {
 		own := Schema{Fields: slices.Repeat([]Field{{Name: "card"}}, event.MaxFields-room)}
 		if got := own.Lacking(&other); !reflect.DeepEqual(got, want) {
 			t.Errorf("with room for %d fields: got %+v, want %+v", room, got, want)
