@@ -17,7 +17,7 @@ A retiring shard's keys used to go to whichever shard had least. They now go bac
 
 Each has a planted flaw.
 
-- **The taker must pass the old rows on next time.** A shard offers nothing from before a key's last arrival, or rows would double with each return. A return is therefore no arrival.
+- **The taker must pass the old rows on next time.** A shard offers nothing from before a key's last arrival, or rows would double with each return. A return is therefore no arrival. (Since [the sieve](logging-once.md), that holds only for lifetimes.)
   A taker of release 0.5 wouldn't know that, so this waits for version 3.
 - **Only the last giver is spared.** An earlier one lacks what came in between.
 - **A loss ends it,** also in the middle of a move. The origins are noted when a move begins and not when it ends, so a risk during the move is covered too.

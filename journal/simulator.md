@@ -138,10 +138,9 @@ At `119a03a1`, seed 22 of `reshardrisks` failed: the loss couldn't be accepted w
 With a longer wait it passed, after 62.8 s. An operator can't accept a loss while keys move, and two reshardings came in a row: the rest of one took 27 s, and the next 35. Their progress never stood still for over 3.3 s.
 
 The same run's two earlier waits, for the last steps of reshardings, took 4 and 5.5 s. It ends with 965 segments, where the other 29 seeds averaged 251, for about as many events.
-We infer that three accepted risks and the reshardings between them had multiplied its rows. We didn't count those. It is a [known issue](../docs/known-issues.md).
+We infer that three accepted risks and the reshardings between them had multiplied its rows. We didn't count those.
 
-**The product wasn't made faster. The check was changed,** since one limit covered two queued reshardings. One that is under way when the wait begins now has 45 s of its own, and the loss must then be accepted within another 45.
-A wait that begins with none under way has the limit that it had. The polling is the same, so no seed has shifted.
+The check's limit was doubled at first, which hid the cause. The rows had indeed multiplied. That is [fixed](logging-once.md), and the limit is 45 s again.
 
 ## The search of 0.6
 

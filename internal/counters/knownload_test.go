@@ -64,26 +64,3 @@ func TestKnownBugASlowStreamCompetesWithTheLogThoughItHasRoomToWait(t *testing.T
 	must.Succeed(t, givesWay(0))
 	knownbug.Shows(t, "on a slow disk the stream crowds out the log", givesWay(time.Second), "in the log's lane")
 }
-
-// An import or a restore that was stopped sends its events again, and each copy is logged.
-func TestKnownBugAnEventCostsMoreOnceItHasBeenLoadedManyTimes(t *testing.T) {
-	t.Parallel()
-	s, copies := newStory(t, withoutOracle), make([]auth, 500)
-	for id := range copies {
-		copies[id] = auth{id: id, device: 1, time: start}
-	}
-	var pages [8]int64
-	for load := range pages {
-		before := s.Stats().IDReads
-		s.load(copies)
-		s.recompute()
-		pages[load] = s.Stats().IDReads - before
-		s.restart()
-	}
-	s.want(s.readDevice(1), longSlot, countBit, int64(len(copies)))
-	var grows error
-	if second, eighth := pages[1], pages[7]; eighth > 4*second {
-		grows = fmt.Errorf("the second load read %d pages of ids, and the eighth %d", second, eighth)
-	}
-	knownbug.Shows(t, "an id with many equal copies is listed and sought by name", grows, "pages of ids")
-}

@@ -12,6 +12,6 @@
 **Cause.** A restore records its position only after four million events or 1,024 files, and then only as far as a whole round. So one that was killed sends the events again, and each copy is logged.
 The request path, the stream and the recompute each look up its earlier copies. Past four, an id is [listed by name](../id-tiers.md), and each look-up asks the tiers for several names too.
 
-**Open.** No fix was tried. `counters.Sieve` could leave out the rows that the log has, as it does for deliveries. But a home row also drives the delivery to other shards, and backups, so a mistake there would lose events.
+**Fix.** The leader [leaves out the rows that its log has](../logging-once.md), so a repeated event costs one look-up on one replica. An event that a lifetime feature takes is still logged again, unless its last copy is very recent.
 
-**Test.** `counters.KnownBugAnEventCostsMoreOnceItHasBeenLoadedManyTimes`. The second load reads 807 pages of ids, and the eighth 8,464.
+**Test.** `sim.EventsThatAreLoadedAgainAreNotLoggedAgain`.

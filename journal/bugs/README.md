@@ -16,7 +16,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Dropping the longest feature didn't shorten the log](0.4-daily-2-dropped-feature-keeps-the-long-log.md)
 - [Under lasting overload, small nodes seemed to serve almost nothing](0.4-field-6-overload-with-little-memory-serves-almost-nothing.md)
 - [With many shards, slightly slow syncs stalled everything but requests](0.4-slow-syncs-took-turns.md)
-- [Events that are loaded again and again grow dearer](0.4-stall-2-events-that-are-loaded-again-grow-dearer.md)
 - [An accepted loss holds back later features though its events have returned](0.4-waiver-2-waiver-outlasts-its-events-return.md)
 - [A drop's rounds can end early](0.4-waiver-4-a-drops-rounds-end-early.md)
 - [A proxy whose machine stood still gave up its whole backlog](0.6-callers-5-standstill-drops-an-earlier-backlog.md)
@@ -25,7 +24,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [If a node fails while a rebooted one catches up, the shard stays down (open)](0.6-core-5-rebooted-replica-does-not-store-while-it-catches-up.md)
 - [Handing back a kept log of large events takes a node past its `--memory`](0.6-core-6-hand-back-of-wide-events-passes-the-memory-bound.md)
 - [`last` features whose `by` is in another order describe different events (open)](0.6-final-2-last-values-with-by-in-another-order.md)
-- [Repeated recoveries multiply the log and the backup](0.6-growth-1-risk-and-restore-multiply-rows.md)
 - [Retiring a shard restarts its events' retention](0.6-growth-2-rotating-nodes-keeps-events-for-ever.md)
 - [With lifetime features, a busy shard's log may never expire](0.6-growth-3-carrying-falls-behind.md)
 - [A new feature with a long window makes the log much larger](0.6-growth-5-one-new-feature-adds-half-the-log.md)
@@ -164,6 +162,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A region on snapshots closed a real gap](0.4-vault-7-region-back-on-snapshots-closes-a-real-gap.md)
 - [An upgraded standby changed its calendar](0.4-vault-8-upgraded-standby-changes-its-calendar.md)
 - [A standby's `accept-loss` extended to later features](0.4-waiver-1-standby-drops-its-waiver.md)
+- [Repeated recoveries multiply the log and the backup](0.6-growth-1-risk-and-restore-multiply-rows.md)
 - [A returning region closed a lifetime's gap without its events](0.6-leads-1-returning-region-closes-a-lifetimes-gap.md)
 - [`promote --yes` skipped a lease that the backup named](0.6-leads-5-promotion-skips-a-lease-that-the-backup-names.md)
 - [A return on snapshots turned the lease off in both regions](0.6-leads-6-snapshots-turn-the-lease-off.md)
@@ -789,6 +788,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A newer disk's log was deleted unread](0.4-short-4-diverged-log-deleted-unread.md)
 - [Removed nodes on old snapshots run beside their cluster](0.4-short-6-removed-nodes-run-beside-the-cluster.md)
 - [An emptied peer made a replay give up a log that the third node could mend](0.4-slow-3-an-emptied-peer-makes-a-replay-give-up-its-log.md)
+- [Events that are loaded again and again grow dearer](0.4-stall-2-events-that-are-loaded-again-grow-dearer.md)
 - [After a long outage, a needless ballot unseated a replica](0.4-stall-3-a-needless-ballot-unseats-a-replica.md)
 - [With a node down, work that had met damage never went on](0.4-storage-2-erasure-blocks-mending.md)
 - [`logged_later` counted only a part of the late events](0.4-tickets-3-logged-later-counts-a-part.md)

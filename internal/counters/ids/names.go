@@ -68,6 +68,12 @@ func NamesNear(e *event.Event, c *record.Change) Names {
 	return stemOf(e, c).near(e.Time, e.Time)
 }
 
+// NamesAt is NamesNear for only the copies that have the event's time.
+func NamesAt(e *event.Event, c *record.Change) Names {
+	s := stemOf(e, c)
+	return Names{s, s.stretchAt(e.Time), s.stretchAt(e.Time)}
+}
+
 // Reaching returns them, and any later ones that list copies within the id memory of a time.
 func (n Names) Reaching(time int64) Names {
 	n.last = max(n.last, n.near(time, time).last)

@@ -155,7 +155,7 @@ func (r *Routing) Restart(version uint32) bool {
 }
 
 // An Arrival says that a shard began to take some keys at an entry of its log. Its giver then offered all their rows, so any that
-// the shard has from an earlier time with those keys needn't be passed on. They would double with each return.
+// the shard has from an earlier time with those keys needn't be passed on, if it logged them again.
 // Keys that are Returning have no Arrival, since their giver leaves out the earlier rows.
 type Arrival struct {
 	From  uint64 `json:"from"`
@@ -198,4 +198,12 @@ func (as Arrivals) With(r *Routing, shard ShardID, index uint64) (next Arrivals)
 // Outdate reports that a key has arrived since an entry.
 func (as Arrivals) Outdate(hash, index uint64) bool {
 	return slices.ContainsFunc(as, func(a Arrival) bool { return index < a.Index && a.has(hash) })
+}
+
+// Last returns the entry of the latest, or zero.
+func (as Arrivals) Last() (index uint64) {
+	for _, a := range as {
+		index = max(index, a.Index)
+	}
+	return index
 }

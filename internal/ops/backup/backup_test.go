@@ -252,6 +252,9 @@ func TestTheLogsAreReadAgainAfterAnAcceptedRisk(t *testing.T) {
 	s.record(7, 0)
 	s.backUp()
 	s.EditMap(func(m *cluster.Map) { m.Features = m.Features.Renewed(0, nil) })
+	for _, name := range s.files() { // so that it lacks what it reads
+		must.Succeed(t, os.Remove(name))
+	}
 	if again, next := s.backUp(), s.backUp(); again.Events != 7 || next.Events != 0 {
 		t.Errorf("got %+v, and then %+v", again, next)
 	}

@@ -71,7 +71,7 @@ func (w *Writer) copyStretch(ctx context.Context, r *round, shard cluster.ShardI
 	from := transfer.AnyReplica{Shard: shard}
 	err = w.Cluster.OnAnyNode(ctx, "the request for a shard's log", func(node transfer.Client) (err error) {
 		var filling part
-		end, err = node.Tail(ctx, from, q, func(e *event.Event) error { return r.add(ctx, &filling, e) })
+		end, err = node.Tail(ctx, from, q, func(e *event.Event) error { return r.take(ctx, &filling, e) })
 		if err != nil {
 			from.Turn++
 			return err

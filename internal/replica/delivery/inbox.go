@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/velocity/internal/counters"
+	"example.com/velocity/internal/counters/sieve"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
@@ -54,6 +54,7 @@ type taking struct {
 type proposal struct {
 	last  uint64
 	bytes int
+	rows  sieve.Step
 }
 
 // bytesAfter returns the size of the steps that end after an entry, and forgets the others.
@@ -63,6 +64,16 @@ func (t *taking) bytesAfter(applied uint64) (bytes int) {
 		bytes += p.bytes
 	}
 	return bytes
+}
+
+// stepsAfter returns the rows of the steps that end after an entry.
+func (t *taking) stepsAfter(applied uint64) (steps []sieve.Step) {
+	for _, p := range t.unapplied {
+		if p.last > applied {
+			steps = append(steps, p.rows)
+		}
+	}
+	return steps
 }
 
 // NewInbox returns an empty one.
@@ -126,6 +137,7 @@ func (q *Inbox) queue(m queuedOffer) {
 // Tick drops the offers that their origins have given up, and passes the rest on if another replica leads now.
 func (q *Inbox) Tick() {
 	now := q.Host.Now()
+	q.taking.bytesAfter(q.Applied) // which lets go of the others' rows
 	q.list = slices.DeleteFunc(q.list, func(m queuedOffer) bool { return m.expires < now })
 	maps.DeleteFunc(q.taking.expires, func(_ ticket, expires time.Duration) bool { return expires < now })
 	maps.DeleteFunc(q.taking.answered, func(_ ticket, until time.Duration) bool { return until < now })
@@ -153,17 +165,29 @@ func (q *Inbox) TakeIfDue() {
 		q.underWay().expires[m.ticket()] = q.Host.Now() + LongestOffer
 	}
 	packer := &entry.Packer{Time: q.member.AgreedTime(), Erasures: q.Erasures}
-	open := q.Files
-	q.Counters.Sieve(deliveredRows(step), func(sieve *counters.Sieve) { q.pack(open, packer, step, sieve) })
+	open, term, unapplied := q.Files, q.Raft.Term(), q.underWay().stepsAfter(q.Applied)
+	q.Counters.Sieve(q.toSieve(step), q.forwarder.replica.Trust(), func(v *sieve.Sieve) {
+		q.pack(open, &packing{packer, term, step, nil}, v, unapplied)
+	})
 }
 
-func (q *Inbox) pack(open *files.Set, packer *entry.Packer, step []queuedOffer, sieve *counters.Sieve) {
+// A packing is a step on its way into entries.
+type packing struct {
+	*entry.Packer
+	term   uint64 // whose proposals it relies on
+	offers []queuedOffer
+	rows   sieve.Step
+}
+
+func (q *Inbox) pack(open *files.Set, p *packing, v *sieve.Sieve, unapplied []sieve.Step) {
 	open.Jobs.Run(host.Urgent, func() error {
-		step = packOffers(packer, step, sieve.Lacking())
+		var lacking []sieve.List
+		lacking, p.rows = v.Lacking(unapplied)
+		p.offers = packOffers(p.Packer, p.offers, lacking)
 		return nil
 	}, func(error) {
 		if q.packing = false; q.Files == open && q.IsRunning() {
-			q.propose(step, packer)
+			q.propose(p)
 			q.TakeIfDue()
 		}
 	})
@@ -176,16 +200,6 @@ func (q *Inbox) CountersProgressed() {
 	}
 }
 
-// deliveredRows returns the rows of each Delivery, which are a step's first offers.
-func deliveredRows(step []queuedOffer) (lists [][]byte) {
-	for _, m := range step {
-		if m.Kind == Delivery {
-			lists = append(lists, m.Rows)
-		}
-	}
-	return lists
-}
-
 // knowsItsLog reports that the replica leads, and has applied what earlier leaders proposed.
 func (q *Inbox) knowsItsLog() bool {
 	at := q.Raft.Position()
@@ -193,9 +207,10 @@ func (q *Inbox) knowsItsLog() bool {
 }
 
 // propose queues the offers again if the leader, the ranges or the tombstones have changed while they were packed.
-func (q *Inbox) propose(step []queuedOffer, packer *entry.Packer) {
+func (q *Inbox) propose(p *packing) {
+	step, packer := p.offers, p.Packer
 	outdated := func(m queuedOffer) bool { return q.outdated(m.Offer) }
-	if !q.knowsItsLog() || q.Erasures != packer.Erasures || len(step) == 0 || slices.ContainsFunc(step, outdated) {
+	if !q.knowsItsLog() || q.Raft.Term() != p.term || q.Erasures != packer.Erasures || len(step) == 0 || slices.ContainsFunc(step, outdated) {
 		for _, m := range step {
 			delete(q.taking.expires, m.ticket())
 			q.queue(m)
@@ -213,7 +228,7 @@ func (q *Inbox) propose(step []queuedOffer, packer *entry.Packer) {
 	if step[0].Kind == Delivery {
 		q.underWay().lastDelivery = last
 	}
-	index, proposed := last-uint64(len(packer.Entries)), proposal{last: last}
+	index, proposed := last-uint64(len(packer.Entries)), proposal{last: last, rows: p.rows}
 	for _, data := range packer.Entries {
 		proposed.bytes += len(data)
 	}
@@ -330,15 +345,12 @@ func (q *Inbox) restAfter(m Offer) {
 }
 
 // packOffers gives each offer at least one entry of its own, and returns those that are well formed.
-// Of the first offers it packs only the rows that the shard lacks.
-func packOffers(p *entry.Packer, step []queuedOffer, lacking [][]byte) (packed []queuedOffer) {
+// It packs only the rows that the shard lacks.
+func packOffers(p *entry.Packer, step []queuedOffer, lacking []sieve.List) (packed []queuedOffer) {
 	for i, m := range step {
-		before, rows := len(p.Entries), m.Rows
-		if i < len(lacking) {
-			rows = lacking[i]
-		}
+		before := len(p.Entries)
 		p.Begin()
-		if event.EachRow(rows, p.Add) != nil {
+		if event.EachRow(lacking[i].Rows, p.Add) != nil {
 			p.Entries = p.Entries[:before]
 			continue
 		}

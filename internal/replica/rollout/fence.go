@@ -47,6 +47,8 @@ type Backfill struct {
 	Fence uint32 `json:"fence,omitempty"`
 	// KeptFrom is an event time from which, under any earlier definitions, no replica has let a copy of an event expire.
 	KeptFrom int64 `json:"kept_from,omitempty"`
+	// AlikeFrom is one from which none has lost anything to a retention that has since grown (trust.go). Release 0.6 leaves it zero.
+	AlikeFrom int64 `json:"alike_from,omitempty"`
 
 	Marked  uint8  `json:"marked,omitempty"` // a bit for each seat that has drained
 	End     uint64 `json:"end,omitempty"`    // the entry that made those a majority

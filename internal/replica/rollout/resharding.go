@@ -55,7 +55,7 @@ func (g *giving) add(to delivery.RowsByShard, index uint64, logged int64, row *e
 			continue
 		}
 		hash := f.Route(e).Hi
-		if taker := routes.Target.ShardOf(hash); taker != g.shard && routes.Ranges.ShardOf(hash) == g.shard && !g.isNeedless(hash, index) {
+		if taker := routes.Target.ShardOf(hash); taker != g.shard && routes.Ranges.ShardOf(hash) == g.shard && !g.isNeedless(f, hash, index) {
 			g.parts = cluster.AddToPart(g.parts, cluster.Part{Shard: taker, Groups: 1 << f.Slot})
 		}
 	}
@@ -80,8 +80,12 @@ func (g *giving) add(to delivery.RowsByShard, index uint64, logged int64, row *e
 }
 
 // isNeedless reports that a moving key's taker has its row in an entry, or is sent a later copy of it.
-func (g *giving) isNeedless(hash, index uint64) bool {
-	return g.arrivals.Outdate(hash, index) || g.arrivals.CameFromOrigin(hash, index) && g.defs.Routing.Returning.Has(hash)
+// Only a lifetime's row from before its key arrived is sure to have one. The sieve lets any other stand for the row that was offered.
+func (g *giving) isNeedless(f *feature.Group, hash, index uint64) bool {
+	if g.arrivals.Outdate(hash, index) {
+		return f.IsLifetime
+	}
+	return g.arrivals.CameFromOrigin(hash, index) && g.defs.Routing.Returning.Has(hash)
 }
 
 // followRouting comes when r.Defs have replaced other definitions at an entry.

@@ -24,6 +24,8 @@ type Rollout struct {
 	*core.Core
 	// PassRows is how many rows one pass of a backfill offers. Zero is the default.
 	PassRows int
+	// MarkedFor is how long the log keeps a call's marks.
+	MarkedFor time.Duration
 	// Tombstones are the state's, which on the control shard come with the maps.
 	Tombstones Tombstones
 
@@ -113,6 +115,7 @@ func (r *Rollout) Adopted(former *feature.Set, index uint64) {
 	if former != nil { // not by its Retention, which a log from an earlier release may fall short of
 		b.KeptFrom = max(b.KeptFrom, r.Time-former.Reach()-entry.ExpirySlack+keptSlack)
 	}
+	b.AlikeFrom = before.alikeFromAfter(former, r.Defs, r.Time)
 	if former != nil && r.Defs.Resumes == former.Version {
 		b.Through, b.Gap = before.Through, before.Gap
 	}

@@ -1,7 +1,6 @@
 package upkeep
 
 import (
-	"cmp"
 	"errors"
 	"syscall"
 	"time"
@@ -19,9 +18,6 @@ const (
 	longestSegment      = feature.Hour
 	segmentsInRetention = 8
 
-	// A call that is sent again knows its own copy by its marks. markedFor is twice the longest that a call lasts.
-	markedFor = 2 * time.Minute
-
 	// freedOver is how many times longer than SpreadOver the freeing is spread, since a whole segment falls due at once.
 	freedOver = 2
 
@@ -36,7 +32,7 @@ type Packer struct {
 	SegmentSize func() int64
 	// SpreadOver is the time for which the files that one recompute passes should keep it busy. Bursts would delay requests.
 	SpreadOver time.Duration
-	// MarkedFor is zero but in tests, whose calls are shorter.
+	// MarkedFor is how long the log keeps a call's marks.
 	MarkedFor time.Duration
 	// Needed returns the first entry that anything but the views may still read.
 	Needed func() uint64
@@ -101,7 +97,7 @@ func (p *Packer) packing() shardlog.Packing {
 	return shardlog.Packing{
 		Before: p.Counters.Recomputed() + 1, Since: entry.Horizon(p.Time) - retention + 2*span,
 		Size: p.SegmentSize(), Span: time.Duration(span) * time.Millisecond,
-		Scrub: scrubOf(p.Files), Edit: entry.NewUnmarker(), EditedAge: cmp.Or(p.MarkedFor, markedFor),
+		Scrub: scrubOf(p.Files), Edit: entry.NewUnmarker(), EditedAge: p.MarkedFor,
 	}
 }
 

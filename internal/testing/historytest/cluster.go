@@ -257,6 +257,10 @@ func (n node) Outranked(context.Context, cluster.ShardID, uint64, []event.Event)
 }
 
 func (n node) Rows(_ context.Context, shard cluster.ShardID, visit func(*event.Row) error) error {
+	return n.datedRows(shard, func(_ int64, row *event.Row) error { return visit(row) })
+}
+
+func (n node) datedRows(shard cluster.ShardID, visit func(logged int64, row *event.Row) error) error {
 	for _, logged := range n.shared.Entries() {
 		var row event.Row
 		if err := errors.Join(row.Event.Decode(logged.Event), n.shared.Fault(n.id)); err != nil {
@@ -268,7 +272,7 @@ func (n node) Rows(_ context.Context, shard cluster.ShardID, visit func(*event.R
 		if n.shared.NoHomes {
 			row.Flags = n.shared.Guest
 		}
-		if err := visit(&row); err != nil {
+		if err := visit(logged.Logged, &row); err != nil {
 			return err
 		}
 	}
@@ -295,7 +299,7 @@ func (n node) Tail(ctx context.Context, shard cluster.ShardID, q inspect.TailQue
 	}
 	size := 0
 	end.Through = uint64(n.shared.gone)
-	visit := func(row *event.Row) error {
+	visit := func(logged int64, row *event.Row) error {
 		end.More = size > q.Bytes || q.Entries != 0 && end.Through >= q.After+q.Entries
 		if end.More {
 			return nil
@@ -305,10 +309,10 @@ func (n node) Tail(ctx context.Context, shard cluster.ShardID, q inspect.TailQue
 			return nil
 		}
 		size += len(row.Event.Bytes())
-		return emit(row.Event.AppendArrived(nil, row.Event.Time))
+		return emit(row.Event.AppendArrived(nil, entry.Arrival(&row.Event, logged)))
 	}
 	if q.After != math.MaxInt64 { // which asks for no row, and so meets no Fault
-		err = n.Rows(ctx, shard, visit)
+		err = n.datedRows(shard, visit)
 	}
 	end.Through = max(end.Through, q.After)
 	end.Expired, _ = n.Expired(shard)

@@ -448,20 +448,23 @@ func TestAnArrivalOnAShardThatIsAboutToRetireIsKept(t *testing.T) {
 	r := beginResharding(t, 2, 1, false)
 	r.reach(routing.Switched)
 	r.Run(3 * time.Second)
-	before := r.stampedGuests(r.taker) // the first event may have gone unconfirmed too
+	before := r.arrivalsOn(r.taker)
 	r.strand(slices.Concat(r.holders(r.giver), r.holders(r.taker))...)
+	r.Run(300 * time.Millisecond)
+	want := r.arrivalsOn(r.giver)
+	maps.Copy(want, before)
 	r.finish()
-	if after := r.stampedGuests(r.taker); len(after) != len(before)+1 {
-		t.Errorf("the taker should gain one arrival; it had %v, and has %v", before, after)
+	if after := r.arrivalsOn(r.taker); len(after) != len(before)+1 || !maps.Equal(after, want) {
+		t.Errorf("the taker should gain one arrival, and have %v; it had %v, and has %v", want, before, after)
 	}
 }
 
-// stampedGuests returns their different ids and arrivals. A delivery may be repeated, but only with the same stamp.
-func (r *resharding) stampedGuests(id cluster.ShardID) map[string]bool {
+// arrivalsOn returns the different ids and arrivals of the rows that explain reads. A delivery may be repeated, but only with the same stamp.
+func (r *resharding) arrivalsOn(id cluster.ShardID) map[string]bool {
 	arrivals := map[string]bool{}
 	must.Succeed(r.t, withView(r.holders(id)[0].node.Replica(id), func(v inspect.View) error {
 		return v.Rows(func(row *event.Row) error {
-			if row.Flags == 0 && row.MayLackHome(0) {
+			if row.Flags&event.Home != 0 || row.MayLackHome(0) {
 				stamp, _ := row.Event.Stamp()
 				arrivals[fmt.Sprintf("%s at %d", row.Event.ID(), stamp.Arrived)] = true
 			}

@@ -10,7 +10,6 @@ import (
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/model/routing"
 	"example.com/velocity/internal/replica/files"
 )
 
@@ -165,13 +164,13 @@ func (op *operator) keepAccepting() (stop func()) {
 	return func() { stopped = true }
 }
 
-// acceptLoss ends the flags that accepted risks have left. A resharding that is under way has a limit of its own, since another may be queued behind it.
+// acceptLoss ends the flags that accepted risks have left.
 func (op *operator) acceptLoss() {
 	op.ledger.forkMetAt = 0
 	flags := func(m *machine) bool {
 		return m.up() && len(m.node.Map().Losses) > 0 && m.node.Map().Coverage.GapsEnd() != 0
 	}
-	accept := func() bool {
+	if !op.await(func() bool {
 		if !slices.ContainsFunc(op.machines, flags) {
 			return true
 		}
@@ -183,13 +182,7 @@ func (op *operator) acceptLoss() {
 		})
 		op.Run(500 * time.Millisecond)
 		return false
-	}
-	target := op.newestMap().Features.Routing.Target
-	moved := func() bool {
-		r := &op.newestMap().Features.Routing
-		return r.Step == routing.Still || !slices.Equal(r.Target, target)
-	}
-	if !op.await(func() bool { return moved() || accept() }) || !op.await(accept) {
+	}) {
 		op.broke("the loss couldn't be accepted: %s", op.newestMap().Encode())
 	}
 }

@@ -178,6 +178,7 @@ func (r *Report) add(other Report) {
 	r.Faults, r.Maps, r.Backfilling = r.Faults+other.Faults, r.Maps+other.Maps, r.Backfilling+other.Backfilling
 	r.Passed, r.Joined = r.Passed+other.Passed, r.Joined+other.Joined
 	r.Segments, r.Upgrades = r.Segments+other.Segments, r.Upgrades+other.Upgrades
+	r.Rows, r.Repeats = r.Rows+other.Rows, r.Repeats+other.Repeats
 }
 
 // told has a run tell its story, if the flag asks for that.

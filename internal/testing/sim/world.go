@@ -99,6 +99,7 @@ type Report struct {
 	Backfilling           int // flagged values of new features
 	Maps                  int // that followed the founding, or the last accepted risk
 	Segments              int // in the logs at the end
+	Rows, Repeats         int // likewise, as in a rowCount
 	Upgrades              int // that were finished
 	Passed, Joined        int // frames that went through doors, and those of them that joined an earlier one
 	// Trace is a hash of every answer and its time, which is equal when a run replays.
@@ -181,6 +182,7 @@ func Run(options Options) (report Report) {
 			w.saboteur.runFaults()
 		}
 		w.examiner.heal()
+		w.examiner.checkRepeats()
 	}
 	return w.report
 }
