@@ -94,3 +94,11 @@ func TestGiversAreCountedForEachTaker(t *testing.T) {
 		}
 	}
 }
+
+// Release 0.6 passes on no row from before an arrival, and may be given this state.
+func TestAReturnIsNoArrival(t *testing.T) {
+	r := &Routing{Ranges: Even(2), Target: Even(1), Origins: Even(1)}
+	if r.NoteOrigins(); len(r.Returning) == 0 || len(Arrivals{}.With(r, 0, 7)) > 0 {
+		t.Errorf("the keys %v return, and the shard notes %v", r.Returning, Arrivals{}.With(r, 0, 7))
+	}
+}
