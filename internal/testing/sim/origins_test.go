@@ -18,9 +18,9 @@ func (w *world) tour(counts ...int) {
 	}
 }
 
-func (r *resharding) mustCountCard(want int64) {
+func (r *resharding) mustCountOnce() {
 	r.t.Helper()
-	if got := r.readCard(r.caller()); got.Status != answer.OK || got.Value != want {
+	if got := r.readCard(r.caller()); got.Status != answer.OK || got.Value != 1 {
 		r.t.Errorf("the card reads %+v", got)
 	}
 }
@@ -49,7 +49,7 @@ func TestRowsDoNotDoubleWhenKeysComeAndGo(t *testing.T) {
 	r.finish()
 	for _, count := range []int{1, 2, 1, 2, 1} {
 		r.tour(count)
-		r.mustCountCard(1)
+		r.mustCountOnce()
 	}
 	if rows := r.rowsOf(r.giver); rows != 1 {
 		t.Errorf("after three returns, one event has %d rows", rows)
@@ -78,9 +78,9 @@ func TestRuleAShardThatHasLostItsDisksIsSentItsReturningKeysRows(t *testing.T) {
 		t.Fatal("the control shard was lost too")
 	}
 	r.operator.acceptLoss()
-	r.mustCountCard(1)
+	r.mustCountOnce()
 	r.tour(2)
-	r.mustCountCard(1)
+	r.mustCountOnce()
 }
 
 // The shards may have gone through moves that the control shard has forgotten.

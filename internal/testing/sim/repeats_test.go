@@ -41,9 +41,9 @@ func TestKeysThatComeAndGoAfterARiskKeepTheirRowsOnce(t *testing.T) {
 		r.Run(time.Second)
 		r.operator.awaitRollout()
 		r.tour(1)
-		r.mustCountCard(1)
+		r.mustCountOnce()
 		r.tour(2)
-		r.mustCountCard(1)
+		r.mustCountOnce()
 	}
 	if got := r.countRows(); got.repeats > 0 {
 		t.Errorf("the logs have %+v", got)
