@@ -189,6 +189,7 @@ Where an entry speaks of a tester, a reader or a review, that was a model which 
 | [placement](placement.md) | How seats are spread over nodes and zones |
 | [handover](handover.md) | A seat moves without a moment in which one failure stops the shard |
 | [resharding](resharding.md) | A range of keys moves as a backfill |
+| [expiring-by-arrival](expiring-by-arrival.md) | Moved and backfilled rows are pruned as their events outlive the retention |
 | [logging-once](logging-once.md) | A shard logs only the offered rows that it lacks, and a backup adds only the events that it lacks |
 | [returning-keys](returning-keys.md) | A retiring shard sends a key's former shard only the rows that it lacks |
 | [scaling](scaling.md) | What 3 to 300 separate machines served |

@@ -1,13 +1,14 @@
 # Retiring a shard restarts its events' retention
 
-**Still open.** No fix was tried, since lost data and wrong answers came first.
-
 **Found by** the test of growth, in release 0.6.
 
 **How it showed.** Every 45 days, three new nodes joined and the three old ones were removed. All 3,000 events were still there on day 135, with a retention of 62 days.
 
-**Cause.** A retiring shard passes on every home row, whatever its age. The taker logs it anew, and a log's files expire by when they were written.
+**Cause.** A retiring shard passed on every home row, whatever its age. The taker logged it anew, and a log's files expire by when they were written.
+The fix's test found a second way. A new replica of a quiet shard gets weeks of entries in one append, and so in one file, which was dated by its last. Replacing nodes one at a time restarted the retention too.
 
-**Left to try.** Pass on no row that has outlived the retention, and prune delivered rows by their arrival.
+**Fix.** A retiring shard leaves out what has outlived the retention. A taker prunes the segments of a move as their events do, and an append that spans days is spread over files. [The entry](../expiring-by-arrival.md) has the rules.
 
-**Test.** `sim.KnownBugARetiringShardsEventsAreKeptForAWholeNewRetention`, which is expected to fail. It retires one shard, by lowering the count.
+**Cost.** The segments that are written during a rollout are written again up to seven times.
+
+**Tests.** `sim.AnEventExpiresByItsArrivalWhateverHasMovedIt`, `ARetiringShardPassesOnNoEventThatHasOutlivedTheRetention`, `AFeatureWaitsForTheEventsThatOutlivedTheRetentionAfterAMove` and `ALifetimeOutlastsRotationsThatItsEventsDoNot`.

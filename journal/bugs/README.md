@@ -24,7 +24,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [If a node fails while a rebooted one catches up, the shard stays down (open)](0.6-core-5-rebooted-replica-does-not-store-while-it-catches-up.md)
 - [Handing back a kept log of large events takes a node past its `--memory`](0.6-core-6-hand-back-of-wide-events-passes-the-memory-bound.md)
 - [`last` features whose `by` is in another order describe different events (open)](0.6-final-2-last-values-with-by-in-another-order.md)
-- [Retiring a shard restarts its events' retention](0.6-growth-2-rotating-nodes-keeps-events-for-ever.md)
 - [With lifetime features, a busy shard's log may never expire](0.6-growth-3-carrying-falls-behind.md)
 - [A new feature with a long window makes the log much larger](0.6-growth-5-one-new-feature-adds-half-the-log.md)
 - [Very many shards take a small node past its `--memory`](0.6-growth-6-many-shards-pass-the-memory-bound.md)
@@ -807,6 +806,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A node that had lost its disk was never ready while erasures kept coming](0.6-final-3-emptied-node-is-never-ready-beside-erasures.md)
 - [While erasures kept coming, no erased hash left the disks](0.6-final-4-steady-erasures-starve-the-sweep.md)
 - [While erasures kept coming, one shard's corrections kept the others waiting](0.6-final-5-steady-erasures-starve-the-other-shards.md)
+- [Retiring a shard restarts its events' retention](0.6-growth-2-rotating-nodes-keeps-events-for-ever.md)
 - [A damaged log left no room for its shard to resume](0.6-leads-11-kept-log-leaves-no-room-for-the-resume.md)
 - [After an unrelated gap, a salvaged log opened none](0.6-leads-19-closed-gap-hides-a-salvaged-loss.md)
 - [Last writes came back without their field if their log had lost its end](0.6-leads-20-last-writes-lose-a-field-with-the-logs-end.md)

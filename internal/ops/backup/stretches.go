@@ -60,8 +60,12 @@ func (w *Writer) copyLog(ctx context.Context, r *round, shard cluster.ShardID, q
 	if r.carriedUntil = min(r.carriedUntil, ends[last].CarriedUntil); ends[last].More { // it hasn't read those copies yet
 		r.carriedUntil = 0
 	}
+	hadUntil := w.last.hadUntil()
+	if r.readsAgain(&w.last) {
+		hadUntil = 0
+	}
 	for i, end := range ends[:last+1] {
-		r.missed = r.missed || end.First > startOf(i)+1
+		r.missed = r.missed || end.First > startOf(i)+1 || end.OutlivedBefore > hadUntil
 	}
 	return err
 }

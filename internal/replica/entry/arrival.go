@@ -50,7 +50,7 @@ func (l *Reader) readDated(next *uint64, visit DatedVisitor, read func(each func
 	}
 	return l.read(next, l.eachRow(dated), func(each func(shardlog.Entry) error) error {
 		return read(func(stored shardlog.Entry) error {
-			logged = timeOf(stored)
+			logged = TimeOf(stored)
 			return each(stored)
 		})
 	})

@@ -37,7 +37,7 @@ func NewPruner(heritage *feature.Heritage, horizon int64) shardlog.Edit {
 	defs := heritage.Definitions()
 	retention := feature.RetentionOf(defs)
 	return func(stored shardlog.Entry) []byte {
-		logged := timeOf(stored)
+		logged := TimeOf(stored)
 		return editFrames(stored, func(f *Frame) []byte {
 			kept := make([]byte, 0, len(f.Rows))
 			err := event.EachRow(f.Rows, func(row *event.Row) error {

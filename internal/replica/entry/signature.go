@@ -25,7 +25,7 @@ func (l *Reader) Sign(index uint64) (signed Signature, _ error) {
 			return Signature{}, nil
 		}
 		err := l.Log.Read([]uint64{at}, func(stored shardlog.Entry) error {
-			logTime = timeOf(stored)
+			logTime = TimeOf(stored)
 			_, _ = sum.Write(binary.AppendVarint(binary.AppendUvarint(nil, stored.Term), logTime))
 			if !HasRows(stored.Data) {
 				_, _ = sum.Write(stored.Data)

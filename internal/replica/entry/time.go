@@ -15,7 +15,7 @@ func Horizon(agreed int64) int64 { return agreed - ExpirySlack }
 // TimeAt returns the first log time in a range of entries, or zero if none has one or they can't be read. It blocks.
 func (l *Reader) TimeAt(from, to uint64) (logTime int64) {
 	visit := func(stored shardlog.Entry) error {
-		logTime = timeOf(stored)
+		logTime = TimeOf(stored)
 		if logTime != 0 {
 			return ErrEnough
 		}
@@ -28,8 +28,8 @@ func (l *Reader) TimeAt(from, to uint64) (logTime int64) {
 	return logTime
 }
 
-// timeOf returns an entry's log time, or zero.
-func timeOf(stored shardlog.Entry) (logTime int64) {
+// TimeOf returns an entry's log time, or zero.
+func TimeOf(stored shardlog.Entry) (logTime int64) {
 	if e, err := raft.DecodeEntry(stored); err == nil && e.Change == nil {
 		logTime, _ = EachFrame(e.Data, func(*Frame) error { return ErrEnough })
 	}

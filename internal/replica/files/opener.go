@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/entry/columns"
 	"example.com/velocity/internal/storage/shardlog"
 	"example.com/velocity/internal/storage/tombstones"
@@ -108,7 +109,7 @@ func (s *Set) openLog(m *cluster.Map, repair Repair) (setAside bool, _ Fault, _ 
 	}
 	s.Log, err = shardlog.Open(s.FS, s.Path(LogFolder), shardlog.Options{
 		FileSize: s.LogFile, SealAfter: sealAfter, Scheduled: s.Scheduled, Codec: columns.New(s.Hasher), Share: s.share, FreeLater: true,
-		KeepsWaste: s.KeepsWaste, ShortOfRoom: func() bool { return !s.Space.Ample() },
+		KeepsWaste: s.KeepsWaste, ShortOfRoom: func() bool { return !s.Space.Ample() }, TimeOf: entry.TimeOf,
 	})
 	s.Tombstones = TombstonesOfLog(s.FS, s.Path(LogFolder))
 	if err == nil && repair.Rebase != nil {

@@ -78,6 +78,10 @@ func (v View) Past(ctx context.Context, q PastQuery) (explain.Past, error) {
 		s.KeptFrom = since + loggedEarly
 		s.Past.Expired = since == 0 || s.KeptFrom > s.start
 	}
+	if v.outlived != 0 {
+		s.KeptFrom = max(s.KeptFrom, v.outlived+loggedEarly)
+		s.Past.Expired = s.Past.Expired || s.KeptFrom > s.start
+	}
 	return s.Past, nil
 }
 

@@ -41,11 +41,12 @@ type Inspector struct {
 	comparer *compare.Comparer
 	breaks   *region.Breaks // in the replica's state
 	carried  *int64         // likewise, as in a TailEnd
+	outlived func() int64   // as in a TailEnd too
 }
 
 // New returns an Inspector.
-func New(c *core.Core, member membership.View, eraser *erasure.Eraser, comparer *compare.Comparer, breaks *region.Breaks, carriedUntil *int64) *Inspector {
-	return &Inspector{c, member, eraser, comparer, breaks, carriedUntil}
+func New(c *core.Core, member membership.View, eraser *erasure.Eraser, comparer *compare.Comparer, breaks *region.Breaks, carriedUntil *int64, outlivedBefore func() int64) *Inspector {
+	return &Inspector{c, member, eraser, comparer, breaks, carriedUntil, outlivedBefore}
 }
 
 // A View gives blocking access to a serving replica's files, off the loop, and keeps them open until it is closed.
@@ -61,6 +62,7 @@ type View struct {
 	ranges   routing.Table
 	breaks   region.Breaks
 	carried  int64
+	outlived int64
 	claim    *Claim
 
 	// These are set by OpenWithTail.
@@ -78,7 +80,7 @@ func (in *Inspector) Open(swept bool) (View, error) {
 	}
 	return View{
 		snapshot: in.Counters.Snapshot(), open: in.Files, release: in.Files.Jobs.Hold(), through: in.Saved, erasures: in.Erasures, swept: swept,
-		shard: in.Shard, ranges: in.ranges(), breaks: *in.breaks, carried: *in.carried,
+		shard: in.Shard, ranges: in.ranges(), breaks: *in.breaks, carried: *in.carried, outlived: in.outlived(),
 	}, nil
 }
 
@@ -149,8 +151,8 @@ func (v View) Rows(visit func(*event.Row) error) error {
 	return v.open.Rows(1, v.through, func(_ uint64, row *event.Row) error { return visit(row) })
 }
 
-// Expired reports whether the log has let any of its entries go.
-func (v View) Expired() bool { return v.open.Log.First() > 1 }
+// Expired reports whether the log may have let any of its events go.
+func (v View) Expired() bool { return v.open.Log.First() > 1 || v.outlived != 0 }
 
 // paceRows is how many rows are read between pauses.
 const paceRows = 512

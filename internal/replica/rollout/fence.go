@@ -60,6 +60,7 @@ type Backfill struct {
 	Complete Completeness     `json:"complete,omitzero"`
 	Breaks   region.Breaks    `json:"breaks,omitempty"`
 	Carrying Carrying         `json:"carrying,omitzero"`
+	Fillings []Filling        `json:"fillings,omitempty"`
 	Undone   []feature.Undone `json:"undone,omitempty"`
 }
 

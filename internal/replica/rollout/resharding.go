@@ -22,6 +22,8 @@ type giving struct {
 	arrivals routing.Arrivals
 	horizon  int64
 	retires  bool
+	outlived entry.Outliving
+	leftOut  bool // some whole event, since it has outlived the retention
 
 	parts   []cluster.Part
 	encoded []byte
@@ -33,7 +35,10 @@ func (r *Rollout) giving() *giving {
 	if !routes.OffersRows() || !routes.Retires(r.Shard) && !routes.Gives(r.Shard) {
 		return nil
 	}
-	return &giving{shard: r.Shard, defs: r.Defs, arrivals: r.backfill.Arrivals, horizon: entry.Horizon(r.Time), retires: routes.Retires(r.Shard)}
+	return &giving{
+		shard: r.Shard, defs: r.Defs, arrivals: r.backfill.Arrivals, horizon: entry.Horizon(r.Time),
+		retires: routes.Retires(r.Shard), outlived: r.outliving(),
+	}
 }
 
 // oldest returns the time before which no event is passed on.
@@ -46,8 +51,13 @@ func (g *giving) oldest() int64 {
 
 // add passes a row on to each shard that takes one of its keys. Every copy goes, with its call's marks,
 // so that a taker judges ids as the giver did. A whole event stays where it is, unless its shard retires.
+// One that has outlived the retention then goes only to the lifetime features that may still need it.
 func (g *giving) add(to delivery.RowsByShard, index uint64, logged int64, row *event.Row, step int, offered *tally) {
 	e, routes := &row.Event, &g.defs.Routing
+	outlived := g.retires && g.outlived.Has(row, logged)
+	if g.leftOut = g.leftOut || outlived; outlived && index < g.outlived.Uncarried {
+		return
+	}
 	g.parts = g.parts[:0]
 	for m := row.Groups; m != 0; m &= m - 1 {
 		f := g.defs.CountedOn(m.First(), e)
@@ -60,7 +70,7 @@ func (g *giving) add(to delivery.RowsByShard, index uint64, logged int64, row *e
 		}
 	}
 	kept := event.Row{Flags: row.Flags & event.Home, Event: *e} // delivery sees to a row that is only Forward
-	whole := g.retires && (kept.Flags != 0 || row.MayLackHome(g.defs.RenewedIn))
+	whole := g.retires && (!outlived || e.IsCarried()) && (kept.Flags != 0 || row.MayLackHome(g.defs.RenewedIn))
 	if kept.Flags != 0 {
 		kept.Event.Version = g.defs.Version // or delivery would take it for a late row, and offer it to all its shards again
 	}

@@ -115,7 +115,7 @@ func (r *Rollout) Adopted(former *feature.Set, index uint64) {
 	if former != nil { // not by its Retention, which a log from an earlier release may fall short of
 		b.KeptFrom = max(b.KeptFrom, r.Time-former.Reach()-entry.ExpirySlack+keptSlack)
 	}
-	b.AlikeFrom = before.alikeFromAfter(former, r.Defs, r.Time)
+	b.AlikeFrom, b.Fillings = before.alikeFromAfter(former, r.Defs, r.Time), before.fillingsAfter(r.Defs, index, r.Time)
 	if former != nil && r.Defs.Resumes == former.Version {
 		b.Through, b.Gap = before.Through, before.Gap
 	}

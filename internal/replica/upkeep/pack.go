@@ -25,6 +25,12 @@ const (
 	restAfterFailure = time.Minute
 )
 
+// Aging says which rows are older than their entries, and must go sooner.
+type Aging interface {
+	Filled() []shardlog.Span
+	Outliving() entry.Outliving
+}
+
 // A Packer packs a replica's log into segments, behind the recompute, and later prunes those.
 type Packer struct {
 	*core.Core
@@ -36,6 +42,7 @@ type Packer struct {
 	MarkedFor time.Duration
 	// Needed returns the first entry that anything but the views may still read.
 	Needed func() uint64
+	Aging  Aging
 
 	busy            bool
 	packAt, pruneAt time.Duration // the earliest for the next step of each

@@ -20,14 +20,19 @@ func (p *Packer) prune() time.Duration {
 	if len(p.Node.Map().Shards) > 1 { // a lone shard has too few guests
 		ages = append(ages, guestAges(defs)...)
 	}
-	if len(ages) == 0 || len(p.Files.Audits) > 0 {
+	filled := p.Aging.Filled()
+	if len(ages)+len(filled) == 0 || len(p.Files.Audits) > 0 {
 		return longestRest
 	}
 	packing := p.packing()
 	pruning := shardlog.Pruning{
-		Before: min(packing.Before, p.Needed()), Now: horizon, Since: packing.Since, Ages: ages,
+		Before: min(packing.Before, p.Needed()), Now: horizon, Since: packing.Since, Ages: ages, Aged: filled, AgedAt: filledAges(defs),
 		Edit: entry.NewPruner(p.Heritage, horizon), EditChangedAt: defs.LeanerAt,
 	}
+	isFilled := func(index uint64) bool {
+		return slices.ContainsFunc(filled, func(s shardlog.Span) bool { return s.From <= index && index <= s.To })
+	}
+	pruning.Edit = pruning.Edit.Then(p.Aging.Outliving().Pruner(isFilled))
 	pruning.Edit = pruning.Edit.Then(packing.Edit) // a joined segment still has its calls' marks
 	steps, room := log.Archive.Prunable(pruning)
 	if steps == 0 || !p.Files.Space.AmpleAfter(room) {
@@ -35,6 +40,15 @@ func (p *Packer) prune() time.Duration {
 	}
 	p.run(func() error { return log.Archive.Prune(pruning, p.pace) })
 	return restAfter(steps, prunedOver*p.SpreadOver)
+}
+
+// filledAges are for the segments of a rollout, whose events may be of any age. None then outstays the retention by more than an eighth.
+func filledAges(defs *feature.Set) (ages []int64) {
+	const steps = 8
+	for step := int64(1); step < steps; step++ {
+		ages = append(ages, defs.Retention()*step/steps)
+	}
+	return ages
 }
 
 // guestAges are few, since each costs a writing of the segment: the first is at most half the log's retention,

@@ -11,6 +11,7 @@ import (
 
 // Append stores entries and a state in one atomic, durable step. The entries are consecutive, and may be none.
 // They follow the log's last entry, or replace it from an index above the stored Commit.
+// If they span days, a crash may leave the first of them with the former state (days.go).
 func (l *Log) Append(entries []Entry, s State) error { return l.append(entries, s, false) }
 
 // AppendInHaste is Append in a fifth of the processor time, and a third more bytes. Many such entries are written again when they are packed.
@@ -36,7 +37,11 @@ func (l *Log) append(entries []Entry, s State, haste bool) error {
 			}
 			v = *l.view.Load()
 		}
-		return l.write(&v, &batch{seq: v.seq + 1, state: s, entries: entries}, haste)
+		rest, err := l.writeEarlierDays(&v, entries, s, haste)
+		if err != nil {
+			return err
+		}
+		return l.write(&v, &batch{seq: v.seq + 1, state: s, entries: rest}, haste)
 	})
 }
 
@@ -96,7 +101,10 @@ func (l *Log) write(v *view, b *batch, haste bool) error {
 }
 
 // roll ends the active file with its index, and starts another.
-func (l *Log) roll(v view) error {
+func (l *Log) roll(v view) error { return l.rollAt(v, undated) }
+
+// rollAt takes a log time that follows all the file's entries, if one is known.
+func (l *Log) rollAt(v view, logTime int64) error {
 	index := encodeIndex(v.marks, v.active.salt)
 	out := newSpool(l.active, v.active.size)
 	defer out.release()
@@ -107,7 +115,9 @@ func (l *Log) roll(v view) error {
 	full := v.active
 	full.indexOffset, full.size = full.size, full.size+int64(len(index))
 	full.time, full.loose = undated, full.loose || v.mostlyWaste() && !l.options.KeepsWaste
-	v.full = append(v.full, full)
+	if v.full = append(v.full, full); logTime != undated {
+		v.dateAll(logTime)
+	}
 	return l.startFile(v)
 }
 

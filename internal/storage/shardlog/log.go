@@ -47,6 +47,8 @@ type Options struct {
 	FileSize int64
 	// FileSpan is the age at which a file is full, so that a quiet shard's entries expire too. The default is an hour.
 	FileSpan time.Duration
+	// TimeOf, unless it is nil, returns an entry's log time, or zero if it has none.
+	TimeOf func(Entry) int64
 	// SealAfter is how long a loose file waits before Seal takes it. The default is no wait.
 	SealAfter time.Duration
 	// Scheduled gives the log's file system at a priority, as scheduler.Scheduler.For does. The default is no scheduling.

@@ -10,6 +10,9 @@ type Pruning struct {
 	Now, Since int64
 	Ages       []int64
 	Edit       Edit
+	// The segments that have entries of the Aged spans are also written again at AgedAt.
+	Aged   []Span
+	AgedAt []int64
 	// EditChangedAt is the log time from which Edit takes out more. Once that has come, earlier prunings count for nothing.
 	EditChangedAt int64
 }
@@ -20,8 +23,10 @@ func (p *Pruning) isDue(v *view, i int) bool {
 	if f.time < p.EditChangedAt-prunedAtAge && p.EditChangedAt <= p.Now {
 		prunedAtAge = 0
 	}
+	isReached := func(age int64) bool { return prunedAtAge < age && age <= p.Now-f.time }
+	isAged := func(s Span) bool { return s.From < v.end(i) && f.first <= s.To }
 	return f.segment && f.time >= p.Since && v.end(i) <= p.Before &&
-		slices.ContainsFunc(p.Ages, func(age int64) bool { return prunedAtAge < age && age <= p.Now-f.time })
+		(slices.ContainsFunc(p.Ages, isReached) || slices.ContainsFunc(p.AgedAt, isReached) && slices.ContainsFunc(p.Aged, isAged))
 }
 
 // A prunedDraft is a segment that is being written again.

@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -41,37 +40,6 @@ func (w *world) importAll(t *testing.T, events [][]byte) {
 	w.traffic.importThen(w.machines[0], events, func(err error) { must.Succeed(t, err); imported = true })
 	w.mustAwait("the import", func() bool { return imported })
 	w.Run(3 * time.Second)
-}
-
-func TestKnownBugARetiringShardsEventsAreKeptForAWholeNewRetention(t *testing.T) {
-	t.Parallel()
-	expires := func(shards int) error {
-		g := newGuestHouse(t, 1) // which keeps its log for about 20 days
-		events, _ := g.plainEvents(100)
-		g.importAll(t, events)
-		g.pass(24 * time.Hour)
-		g.pass(17 * 24 * time.Hour)
-		g.operator.fixShards(shards)
-		g.mustAwait("the shard count", func() bool { return len(g.newestMap().Shards) == shards && g.resharded() })
-		for range 3 {
-			g.pass(5 * 24 * time.Hour)
-		}
-		left := 0
-		g.inspect(g.someReplica(0), func(v inspect.View) error {
-			return v.Rows(func(row *event.Row) error {
-				if strings.HasPrefix(string(row.Event.ID()), "bulk") {
-					left++
-				}
-				return nil
-			})
-		})
-		if left > 0 {
-			return fmt.Errorf("%d of the events are still in the log on day 33", left)
-		}
-		return nil
-	}
-	must.Succeed(t, expires(2))
-	knownbug.Shows(t, "retiring a shard restarts its events' retention", expires(1), "still in the log")
 }
 
 const (

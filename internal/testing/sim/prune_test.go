@@ -37,8 +37,13 @@ type guestHouse struct {
 func newGuestHouse(t *testing.T, seed uint64) *guestHouse { return guestHouseOf(t, seed, longCards()) }
 
 func guestHouseOf(t *testing.T, seed uint64, defs *feature.Set) *guestHouse {
+	return guestHouseWith(t, Options{Seed: seed, LogFile: 16 << 10}, defs)
+}
+
+func guestHouseWith(t *testing.T, options Options, defs *feature.Set) *guestHouse {
 	needs.FullRun(t)
-	w := newWorld(told(Options{Seed: seed, Seats: 3, Nodes: 3, Shards: 2, RecomputeEvery: 300 * time.Millisecond, LogFile: 16 << 10}), defs)
+	options.Seats, options.Nodes, options.Shards, options.RecomputeEvery = 3, 3, 2, 300*time.Millisecond
+	w := newWorld(told(options), defs)
 	w.awaitHealth("starting")
 	atEnd(t, func() {
 		if len(w.report.Broken) > 0 {
