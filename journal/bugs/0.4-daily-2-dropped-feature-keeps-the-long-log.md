@@ -12,8 +12,8 @@ Leaving hidden features out of the retention would be less code. But their count
 
 **Cost.** Such a drop now takes a backfill, as far back as the features that move need. If there are more such families than free slots, it takes several, one after another.
 
-**Still open.** No family is regrouped that dates from before an accepted risk, or whose features have more than the log is known to have, as just after `--complete`. With 63 slots taken only one is, and with 64 none. Any later change tries again, but for the first case, which lasts until the family's other features are changed.
-Moving such features at once could lower an `ok` count, to save disk. Next to try: have the controller regroup once their windows and id memories have passed the risk or the gap.
+**The rest.** A group wasn't replaced if it dated from before an accepted risk, or if the log didn't cover its features, and nothing tried again. Such a group is now a misfit, which an idle cluster replaces once it safely can.
+The definitions date each risk for that, from cluster version 4. A risk from before then is dated by the next backfill. Only with all 64 slots taken does the log still stay long.
 
-**Tests.** `feature.DroppingTheLongestFeatureOfAFamilyShortensTheLog` and `ADropShortensTheLogInRoundsIfFewSlotsAreFree` failed before the fix. `ADropMovesNoFeatureNeedlesslyOrAtACost` has the limits, and `KnownBugADroppedFeatureKeepsTheLogLongAfterAnAcceptedRisk` the open case.
+**Tests.** `feature.DroppingTheLongestFeatureOfAFamilyShortensTheLog` and `ADropShortensTheLogInRoundsIfFewSlotsAreFree` failed before the fix. `ADropMovesNoFeatureNeedlesslyOrAtACost` has the limits, and `ADropShortensTheLogOnceARiskOrAGapNoLongerMatters` the rest.
 `ANameUsedAgainCarriesNothingOver` now waits for the regrouping, and `TheLogIsKeptForAHiddenFeatureAndForOneThatIsAdded` counts the understudy.

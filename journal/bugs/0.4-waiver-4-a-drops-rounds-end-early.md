@@ -6,6 +6,6 @@
 
 **Cause.** Only the end of a backfill that did nothing else begins the next round, and only on 0.5.
 
-**Open.** No fix was tried. Beginning a round after any backfill would never end for a group that can't be replaced. The next change of features goes on with the rounds.
+**Fix.** A group that a dropped feature keeps long is now a misfit, so an idle cluster goes on with the rounds. It waits while a group can't be replaced, so the rounds don't run for ever.
 
-**Test.** `feature.KnownBugAnAdditionEndsTheRoundsOfADrop`, for the addition.
+**Test.** `feature.TheRoundsOfADropGoOnAfterAnAddition`.

@@ -17,7 +17,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Under lasting overload, small nodes seemed to serve almost nothing](0.4-field-6-overload-with-little-memory-serves-almost-nothing.md)
 - [With many shards, slightly slow syncs stalled everything but requests](0.4-slow-syncs-took-turns.md)
 - [An accepted loss holds back later features though its events have returned](0.4-waiver-2-waiver-outlasts-its-events-return.md)
-- [A drop's rounds can end early](0.4-waiver-4-a-drops-rounds-end-early.md)
 - [A proxy whose machine stood still gave up its whole backlog](0.6-callers-5-standstill-drops-an-earlier-backlog.md)
 - [A cluster that is restored from a standby's backup gets a gap that neither region has](0.6-copies-5-restore-of-a-standbys-backup-opens-a-closed-gap.md)
 - [After a change of features, a replica that is needed while it catches up stores nothing (open)](0.6-core-1-feature-change-stops-a-needed-replica.md)
@@ -350,6 +349,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [rules-4: a longer feature counted the replay of an event that had expired](0.4-rules-4-new-feature-counts-replay.md)
 - [Going back to 0.4 forgot a retired shard's expiry](0.4-vault-9-going-back-forgets-a-retired-shards-expiry.md)
 - [Release 0.4 drops a waiver](0.4-waiver-3-the-last-release-drops-a-waiver.md)
+- [A drop's rounds can end early](0.4-waiver-4-a-drops-rounds-end-early.md)
 - [A lifetime `max` that was added later counted a capture that had lost](0.6-late-1-added-lifetime-counts-a-carried-capture.md)
 - [With exactly 64 fields, a retiring shard dropped its undone derived fields](0.6-late-2-full-schema-drops-undone-derived-fields.md)
 - [K54: a cluster takes 64 fields in its life](K54-64-fields-for-life.md)

@@ -7,7 +7,6 @@ import (
 
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/missing"
-	"example.com/velocity/internal/testing/knownbug"
 )
 
 const (
@@ -107,13 +106,26 @@ func TestADropMovesNoFeatureNeedlesslyOrAtACost(t *testing.T) {
 	}
 }
 
-func TestKnownBugADroppedFeatureKeepsTheLogLongAfterAnAcceptedRisk(t *testing.T) {
-	wanted := file(t, fields, count)
-	var broken error
-	if kept := settled(t, wanted, evolve(t, file(t, fields, count, card30d).Renewed(0, nil), wanted), 0).Retention(); kept > wanted.Retention() {
-		broken = fmt.Errorf("the log is kept for %s", feature.FormatEachUnit(kept))
+func TestADropShortensTheLogOnceARiskOrAGapNoLongerMatters(t *testing.T) {
+	before, wanted := file(t, fields, count, card30d), file(t, fields, count)
+	later := now + wanted.Retention() + feature.Hour
+	renewed := settled(t, before, before.Renewed(0, nil), 0)
+	for name, s := range map[string]*feature.Set{
+		"a risk":           settled(t, wanted, evolve(t, renewed, wanted), 0),
+		"a risk meanwhile": settled(t, wanted, evolve(t, before, wanted).Renewed(0, nil), 0),
+		"a gap":            settled(t, wanted, evolve(t, before, wanted), now-feature.Minute),
+	} {
+		if kept := whenIdle(t, s, now+feature.Minute).Retention(); kept != before.Retention() {
+			t.Errorf("just after %s, the log keeps only %s", name, feature.FormatEachUnit(kept))
+		}
+		if got := whenIdle(t, s, later); got.Retention() != wanted.Retention() || !got.Features[0].Whole(later) {
+			t.Errorf("long after %s, the log keeps %s, and the feature is %+v", name, feature.FormatEachUnit(got.Retention()), got.Features[0])
+		}
 	}
-	knownbug.Shows(t, "a dropped feature keeps the log long after an accepted risk", broken, "kept for 62d")
+	again := settled(t, wanted, evolve(t, renewed, wanted), 0).Renewed(0, nil).Backfilled(0, later)
+	if kept := whenIdle(t, again, later).Retention(); kept != before.Retention() {
+		t.Errorf("just after a second risk, the log keeps only %s", feature.FormatEachUnit(kept))
+	}
 }
 
 func TestDiffWarnsOfWhatExpiredBeforeTheFourthReleaseLengthenedAWindow(t *testing.T) {

@@ -30,6 +30,9 @@ func (s *Set) Backfilled(logFrom, now int64) *Set {
 		}
 	}
 	next.draft().dateLifetimes(s, now)
+	if next.RenewedIn != 0 && next.RenewedBy == 0 && next.GapsFlagLifetimes { // as it does from cluster version 4 on
+		next.RenewedBy = now
+	}
 	next.Backfilling, next.Progress = next.draft().endRegrouping(now) || next.Resharding(), 0
 	if shortened && !next.Backfilling {
 		next.Backfilling = next.draft().shortenLog(next.draft().replaceable())

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/testing/knownbug"
 )
 
 func TestAnAdditionThatIsUndoneLeavesTheLogShort(t *testing.T) {
@@ -57,12 +56,32 @@ func TestADropDoesNotSplitAGroupThatOnlySomeFeaturesCanLeave(t *testing.T) {
 	}
 }
 
-func TestKnownBugAnAdditionEndsTheRoundsOfADrop(t *testing.T) {
-	replacing := evolve(t, onKeys(t, 40, "1h", "30d"), onKeys(t, 40, "1h")).Backfilled(0, now)
-	wanted := onKeys(t, 52, "1h")
-	var tooLong error
-	if got := settled(t, replacing, evolve(t, replacing, wanted), 0); got.Retention() != wanted.Retention() {
-		tooLong = fmt.Errorf("the log keeps %s", feature.FormatEachUnit(got.Retention()))
+// whenIdle returns the definitions once the cluster has replaced every misfit that it can at a time.
+func whenIdle(t *testing.T, s *feature.Set, at int64) *feature.Set {
+	t.Helper()
+	for range feature.MaxGroups {
+		next := feature.MisfitsOf(s).Replacing(at)
+		if next == nil {
+			return s
+		}
+		for s = next; s.Backfilling; {
+			s = s.Backfilled(0, at)
+		}
 	}
-	knownbug.Shows(t, "an addition that takes all free slots ends the shortening of the log", tooLong, "keeps 62d")
+	t.Fatal("the regrouping never ends")
+	return nil
+}
+
+func TestTheRoundsOfADropGoOnAfterAnAddition(t *testing.T) {
+	for _, keys := range []int{41, 52, 63} {
+		replacing := evolve(t, onKeys(t, 40, "1h", "30d"), onKeys(t, 40, "1h")).Backfilled(0, now)
+		wanted := onKeys(t, min(keys, 52), "1h")
+		got := settled(t, replacing, evolve(t, replacing, wanted), 0)
+		if wanted = onKeys(t, keys, "1h"); keys > 52 {
+			got = settled(t, got, evolve(t, got, wanted), 0)
+		}
+		if got = whenIdle(t, got, now); got.Retention() != wanted.Retention() {
+			t.Errorf("with %d keys, the log keeps %s", keys, feature.FormatEachUnit(got.Retention()))
+		}
+	}
 }

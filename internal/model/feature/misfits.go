@@ -3,11 +3,14 @@ package feature
 import (
 	"fmt"
 	"slices"
+
+	"example.com/velocity/internal/model/missing"
 )
 
 // Misfits are the groups that arrange wouldn't make of their features today. A feature has been given another PlaceBy, or the id
 // memory has been shortened, or a short window burdens a long one's record, as release 0.5 allowed, or it ranks copies
-// as release 0.6 did. An idle cluster replaces them by itself, through understudies (regroup.go), so no value is flagged.
+// as release 0.6 did, or a dropped feature keeps the log long.
+// An idle cluster replaces them by itself, through understudies (regroup.go), so no value is flagged.
 //
 // A backfill can take hours. So a misfit waits until its understudies are sure to be whole, and gives way to an operator's change
 // and to a new gap.
@@ -64,7 +67,7 @@ func (m Misfits) PutOff() *Set {
 
 // heirsOf returns the groups that should take a group's place, or nil if it is no misfit, or too few slots are free for better ones.
 func (m Misfits) heirsOf(group *Group, freeSlots int) arrangement {
-	asked := group.unmetWish() != ""
+	asked := group.unmetWish() != "" || len(group.shown()) > 0 && m.defs.draft().prolongsLog(group)
 	if !asked && !hasBurden(group.Features) {
 		return nil
 	}
@@ -77,11 +80,11 @@ func (m Misfits) heirsOf(group *Group, freeSlots int) arrangement {
 
 // obstacle says why a group's features can't move to new groups now, or returns "".
 func (m Misfits) obstacle(group *Group, now int64) string {
-	if m.defs.predatesRisk(group) {
-		return "it is older than an accepted risk, so the log may lack events that it counts. To move it, add it again under another name"
-	}
 	if group.IsLifetime {
 		return "it has a lifetime window. To move it, add it again under another name"
+	}
+	if m.defs.predatesRisk(group) && !m.hasOutlastedRisk(group, now) {
+		return "it is older than an accepted risk, so the log may lack events that it counts. It will move by itself once those no longer count"
 	}
 	logFrom, gapsEnd := m.defs.knownLogFrom(), m.defs.gapsEnd()
 	for _, f := range group.shown() {
@@ -90,6 +93,12 @@ func (m Misfits) obstacle(group *Group, now int64) string {
 		}
 	}
 	return ""
+}
+
+// hasOutlastedRisk reports that no event from before the last accepted risk matters to a group's features any more.
+func (m Misfits) hasOutlastedRisk(group *Group, now int64) bool {
+	needsThem := func(f *Feature) bool { return now-earliestRead-f.retention() <= m.defs.RenewedBy+missing.DerivedSlack }
+	return m.defs.RenewedBy != 0 && !slices.ContainsFunc(group.shown(), needsThem)
 }
 
 // caveats names the features that don't get their PlaceBy, their shorter id memory or today's ranking at once.

@@ -30,6 +30,8 @@ type Rollout struct {
 	RenewedFor []uint64 `json:"renewed_for,omitempty"`
 	// RenewedIn is the latest version that granted any. Every accepted risk leads to one.
 	RenewedIn uint32 `json:"renewed_in,omitempty"`
+	// RenewedBy is a time by which that version's backfill had ended. It is zero until then, and before cluster version 4.
+	RenewedBy int64 `json:"renewed_by_ms,omitempty"`
 }
 
 // Resharding reports that keys are moving between shards. The definitions are Backfilling until that has ended.
@@ -60,7 +62,7 @@ func (r *Rollout) advanceKeys(former, version uint32) {
 // renew makes a version the one that grants some shards' requests. Calls before fence are refused.
 func (r *Rollout) renew(version, fence uint32, requests []uint64) {
 	r.Progress, r.Fenced = 0, fence
-	r.RenewedIn, r.RenewedFor = version, requests
+	r.RenewedIn, r.RenewedFor, r.RenewedBy = version, requests, 0
 	r.Routing.ForgetOrigins()
 	if r.Routing.Restart(version) { // a taker may have lost rows
 		r.Fenced = version
