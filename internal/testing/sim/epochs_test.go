@@ -11,6 +11,7 @@ import (
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/replica/membership"
 )
 
 // salvageAllForkedFrom does what an operator would who keeps one machine's side, if there is a fork.
@@ -159,6 +160,16 @@ func loseAChangeOfFeatures(t *testing.T) (h *twoHistories, lost *cluster.Map) {
 	return h, lost
 }
 
+// isWorthKeeping reports a node that is ready. None is if the fork has taken a seat from the control shard before its resume ended.
+// An operator then keeps the larger side.
+func (h *twoHistories) isWorthKeeping(m *machine) bool {
+	if slices.ContainsFunc(h.machines, func(other *machine) bool { return other.node.Ready() }) {
+		return m.node.Ready()
+	}
+	hasPeer := slices.ContainsFunc(h.machines, func(other *machine) bool { return other != m && !other.node.Map().Forks(m.node.Map()) })
+	return hasPeer && m.node.Replica(cluster.Control).Status().Phase == membership.Waiting
+}
+
 // The map comes before the leader proposes the epoch, while that is on its way into the log, or once some or all nodes have it.
 func TestRuleALostMapThatArrivesBetweenAResumeAndItsEpochIsFlagged(t *testing.T) {
 	t.Parallel()
@@ -176,7 +187,7 @@ func TestRuleALostMapThatArrivesBetweenAResumeAndItsEpochIsFlagged(t *testing.T)
 				}
 				h.Run(10 * time.Second)
 				h.mustCallNothingOK(t)
-				h.salvageAllForkedFrom(h.machines[slices.IndexFunc(h.machines, func(m *machine) bool { return m.node.Ready() })])
+				h.salvageAllForkedFrom(h.machines[slices.IndexFunc(h.machines, h.isWorthKeeping)])
 				h.declareLabels("later")
 				h.store("late", "later")
 				if h.mustEndFlagged(); h.labels()["late"] != "later=later " {
