@@ -37,6 +37,15 @@ Release 0.6 would still skip them, so such a row stands in for nothing until the
 **Other wrong guesses.** I first spared new shards, which "have nothing", and didn't show the sieve the unapplied steps. Runs with reshardings then ended with up to 45% repeats.
 And a delivery that was dropped during a move always left a row for its stamp, though the home nearly always has the same arrival. That was up to three fifths of a run's rows.
 
+**Cost.** Three nodes shared three cores of a crowded machine, with two shards, three features on three keys, and a million events. Each figure is one run, but for the first import.
+
+| step | before | after |
+| --- | --- | --- |
+| a first import, three runs in turn | 11.5, 10.8, 11.4 s | 12.6, 13.9, 12.1 s. The sieve had 6% of the profile, before it prefetched |
+| the same import again | 76 s | 11 s |
+| then two shards become one | 180 s, to a log of 160 MiB | 65 s, to 81 MiB |
+| then that becomes three | 55 s, to 270 MiB | 17 s, to 145 MiB |
+
 ## The backup
 
 A round holds the events that may be repeats: all of them while it reads the logs again, and otherwise those that arrived well before the last round, or that come from an earlier round of some backup.

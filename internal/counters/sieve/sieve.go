@@ -37,6 +37,7 @@ type List struct {
 // A Sieve is for some lists that will be logged together, in their order.
 type Sieve struct {
 	lists  []List
+	rows   int                       // about how many of those it sifts
 	copies map[event.Hash][]ids.Copy // by id: those that the log has, and those that it is about to get
 	tiers  tiers.Set
 	log    runs.Log
@@ -60,15 +61,8 @@ func (v *Sieve) HasWork() bool {
 func (v *Sieve) LookInRAM(index *ids.Index, older tiers.Set) {
 	v.tiers = older
 	for _, l := range v.lists {
-		for rows := l.Rows; len(rows) > 0 && l.Source != Exempt; {
-			id, size, err := event.PeekID(rows)
-			if err != nil {
-				break
-			}
-			if found := index.AppendLogged(nil, id); found != nil {
-				v.copies[id] = found
-			}
-			rows = rows[size:]
+		if l.Source != Exempt {
+			v.rows += index.FindLogged(v.copies, l.Rows)
 		}
 	}
 }
@@ -78,7 +72,7 @@ func (v *Sieve) LookInRAM(index *ids.Index, older tiers.Set) {
 func (v *Sieve) Lacking(unapplied []Step) ([]List, Step) {
 	defer v.tiers.Release()
 	v.lookOnDisk(v.decode())
-	offered := stepOf(v.lists)
+	offered := stepOf(v.lists, v.rows)
 	for _, earlier := range unapplied {
 		earlier.eachSharedWith(offered, func(r placedRow) {
 			v.copies[r.id] = append(v.copies[r.id], ids.Copy{Row: r.bytes(), Index: beingLogged})
@@ -94,11 +88,12 @@ func (v *Sieve) Lacking(unapplied []Step) ([]List, Step) {
 			lacking[i].Rows = v.sift(l, repeated)
 		}
 	}
-	return lacking, stepOf(lacking)
+	return lacking, stepOf(lacking, 0)
 }
 
 // decode returns what to seek for each row, and exempts the lists that are malformed.
-func (v *Sieve) decode() (sought []ids.Sought) {
+func (v *Sieve) decode() []ids.Sought {
+	sought := make([]ids.Sought, 0, v.rows)
 	for i := range v.lists {
 		if l := &v.lists[i]; l.Source != Exempt {
 			err := event.EachRow(l.Rows, func(row *event.Row) error {

@@ -20,7 +20,8 @@ type placedRow struct {
 func (r placedRow) bytes() []byte { return r.list.Rows[r.at:][:r.size] }
 
 // stepOf leaves out the lists that are exempt. The others must be well formed.
-func stepOf(lists []List) (s Step) {
+func stepOf(lists []List, room int) Step {
+	s := make(Step, 0, room)
 	for i := range lists {
 		for l, at := &lists[i], 0; at < len(l.Rows) && l.Source != Exempt; {
 			id, size, _ := event.PeekID(l.Rows[at:])
