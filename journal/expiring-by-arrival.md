@@ -38,6 +38,6 @@ An append that spans a day is now written as several, each with the former state
 
 ## What still stays
 
-- A slim row has no arrival, and may be of an old event that was imported yesterday. So a lifetime's slim rows are always passed on. If shards retire more often than the retention, those rows never go. They have only the fields that the feature reads.
+- A slim row has no arrival, and may be of an old event that was imported yesterday. So a lifetime's slim rows are always passed on. If shards retire more often than the retention, those rows never go. They have only the fields that the feature reads. `sim.KnownBugRotationsKeepALifetimesShortRows` shows it.
 - A restored event ages from the founding of its new cluster, or from its loading. A restore leaves out what is older than the retention, so that at most doubles it.
 - Events that an earlier release moved keep the retention that it gave them, unless their shard retires again.

@@ -58,7 +58,7 @@ A look may read 16 events for each that it holds. Without a bound, a shuffled im
 
 ## What still grows
 
-- With lifetime features, each restore adds one copy to the log, and each accepted risk one to the backup. That no longer compounds.
+- With lifetime features, each restore adds one copy to the log, and each accepted risk one to the backup. That no longer compounds. `sim.KnownBugALifetimesEventIsLoggedAgainWhenItIsLoadedAgain` shows it. Trusting older rows there would undo a late standby's reloading of an id memory, which is meant to log them again.
 - A backup whose parts have under about 250 events each, or no order of time, gains up to one copy for each accepted risk.
 - An event has a row on a shard for each backfill or move that brought it new groups there. Those go with the event.
 

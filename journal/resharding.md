@@ -262,5 +262,8 @@ With features on one key alone, no row is an old copy. Two idle shards became on
 | 2 MiB | 140,000 | 0.5 |
 | **following the taker** | **610,000**, and 770,000 once it has widened | 1.9 |
 
+A later profile, with the sieve in place, had no part to cut: listing ids in the tiers took a fifth, their filters and the log's reads a tenth each, and the sieve 7%.
+The leader now knows which rows have no older copy on their keys, but telling the three paths so is a change of format, and a later copy in RAM would take that row's search for its own.
+
 Old copies are as slow as they were. Skipping their look-ups needs each shard to record when it last held each range, which is a change of format.
 A full shard is unmeasured. Its rows also ask id tiers that are over 31 days old, whose filters are in RAM only if there is room to spare.

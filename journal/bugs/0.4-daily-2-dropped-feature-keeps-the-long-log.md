@@ -13,7 +13,7 @@ Leaving hidden features out of the retention would be less code. But their count
 **Cost.** Such a drop now takes a backfill, as far back as the features that move need. If there are more such families than free slots, it takes several, one after another.
 
 **The rest.** A group wasn't replaced if it dated from before an accepted risk, or if the log didn't cover its features, and nothing tried again. Such a group is now a misfit, which an idle cluster replaces once it safely can.
-The definitions date each risk for that, from cluster version 4. A risk from before then is dated by the next backfill. Only with all 64 slots taken does the log still stay long.
+The definitions date each risk for that, from cluster version 4. A risk from before then is dated by the next backfill. Only with all 64 slots taken does the log still stay long, as `feature.KnownBugADropShortensNothingWhileEverySlotIsTaken` shows.
 
 **Tests.** `feature.DroppingTheLongestFeatureOfAFamilyShortensTheLog` and `ADropShortensTheLogInRoundsIfFewSlotsAreFree` failed before the fix. `ADropMovesNoFeatureNeedlesslyOrAtACost` has the limits, and `ADropShortensTheLogOnceARiskOrAGapNoLongerMatters` the rest.
 `ANameUsedAgainCarriesNothingOver` now waits for the regrouping, and `TheLogIsKeptForAHiddenFeatureAndForOneThatIsAdded` counts the understudy.

@@ -17,6 +17,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Under lasting overload, small nodes seemed to serve almost nothing](0.4-field-6-overload-with-little-memory-serves-almost-nothing.md)
 - [With many shards, slightly slow syncs stalled everything but requests](0.4-slow-syncs-took-turns.md)
 - [An accepted loss holds back later features though its events have returned](0.4-waiver-2-waiver-outlasts-its-events-return.md)
+- [Loaded events need the room of a full log](0.6-K47-loaded-events-need-a-full-log.md)
 - [A proxy whose machine stood still gave up its whole backlog](0.6-callers-5-standstill-drops-an-earlier-backlog.md)
 - [A cluster that is restored from a standby's backup gets a gap that neither region has](0.6-copies-5-restore-of-a-standbys-backup-opens-a-closed-gap.md)
 - [After a change of features, a replica that is needed while it catches up stores nothing (open)](0.6-core-1-feature-change-stops-a-needed-replica.md)
@@ -281,6 +282,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [On crowded cores, an erasure held the stream until writes were refused](0.4-stall-1-an-erasure-holds-the-stream-on-crowded-cores.md)
 - [A late copy's reply went by the wrong copy while an erasure was corrected](0.5-late-copy-of-an-erased-winner.md)
 - [A second erasure didn't flag a key whose later copy was displaced](0.6-K12-second-erasure-misses-a-displaced-copy.md)
+- [An id that is sent for ever holds up its shard](0.6-K36-one-id-for-ever.md)
 - [The reply to a very old copy can have that copy's own amount](0.6-K4-reply-to-an-expired-event.md)
 - [Saving the held runs filled a nearly full disk again and again](0.6-disks-1-held-runs-fill-a-nearly-full-disk.md)
 - [A corrected lifetime max lacked its runner-up](0.6-leads-2-corrected-lifetime-max-lacks-its-runner-up.md)

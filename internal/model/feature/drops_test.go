@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/testing/knownbug"
 )
 
 func TestAnAdditionThatIsUndoneLeavesTheLogShort(t *testing.T) {
@@ -84,4 +85,18 @@ func TestTheRoundsOfADropGoOnAfterAnAddition(t *testing.T) {
 			t.Errorf("with %d keys, the log keeps %s", keys, feature.FormatEachUnit(got.Retention()))
 		}
 	}
+}
+
+func TestKnownBugADropShortensNothingWhileEverySlotIsTaken(t *testing.T) {
+	var short, long []string
+	for i := range feature.MaxGroups {
+		rule := fmt.Sprintf("events: [auth], by: [%c, %c], window: ", 'a'+i/8, 's'+i%8)
+		short, long = append(short, fmt.Sprintf("name: s%d, %s1h", i, rule)), append(long, fmt.Sprintf("name: l%d, %s30d", i, rule))
+	}
+	before, wanted := file(t, manyFields, append(long, short...)...), file(t, manyFields, short...)
+	var tooLong error
+	if got := whenIdle(t, settled(t, wanted, evolve(t, before, wanted), 0), now); got.Retention() != wanted.Retention() {
+		tooLong = fmt.Errorf("the log keeps %s", feature.FormatEachUnit(got.Retention()))
+	}
+	knownbug.Shows(t, "no group can be replaced while all 64 are in use", tooLong, "keeps 62d")
 }

@@ -74,7 +74,7 @@ func (r *Rollout) OutlivedBefore() int64 {
 	if !r.agesByArrival() {
 		return 0
 	}
-	if before := max(r.outliving().Before, r.backfill.alikeFromUnder(r.Defs)); r.Defs.BeganAt < before+announcedEarly {
+	if before := max(r.outliving().Before, r.backfill.ShorterBefore); r.Defs.BeganAt < before+announcedEarly {
 		return before
 	}
 	return 0

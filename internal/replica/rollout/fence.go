@@ -49,6 +49,8 @@ type Backfill struct {
 	KeptFrom int64 `json:"kept_from,omitempty"`
 	// AlikeFrom is one from which none has lost anything to a retention that has since grown (trust.go). Release 0.6 leaves it zero.
 	AlikeFrom int64 `json:"alike_from,omitempty"`
+	// ShorterBefore is where the retention began when it last grew.
+	ShorterBefore int64 `json:"shorter_before,omitempty"`
 
 	Marked  uint8  `json:"marked,omitempty"` // a bit for each seat that has drained
 	End     uint64 `json:"end,omitempty"`    // the entry that made those a majority

@@ -116,6 +116,9 @@ func (r *Rollout) Adopted(former *feature.Set, index uint64) {
 		b.KeptFrom = max(b.KeptFrom, r.Time-former.Reach()-entry.ExpirySlack+keptSlack)
 	}
 	b.AlikeFrom, b.Fillings = before.alikeFromAfter(former, r.Defs, r.Time), before.fillingsAfter(r.Defs, index, r.Time)
+	if b.ShorterBefore = before.ShorterBefore; former != nil && r.Defs.Retention() > former.Retention() {
+		b.ShorterBefore = max(b.ShorterBefore, entry.Horizon(r.Time)-former.Retention())
+	}
 	if former != nil && r.Defs.Resumes == former.Version {
 		b.Through, b.Gap = before.Through, before.Gap
 	}

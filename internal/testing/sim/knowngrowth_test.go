@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/replica/inspect"
+	"example.com/velocity/internal/testing/knownbug"
+)
+
+func TestKnownBugALifetimesEventIsLoggedAgainWhenItIsLoadedAgain(t *testing.T) {
+	t.Parallel()
+	g := guestHouseOf(t, 1, lifetimesOnly(false))
+	paid := g.Wall()
+	g.importPayment("once", paid)
+	g.wait(3 * time.Hour)
+	g.importPayment("once", paid)
+	g.Run(time.Second)
+	var broken error
+	if homes, _ := g.rowsBefore(paid + 1); homes > 1 {
+		broken = fmt.Errorf("one event has %d homes", homes)
+	}
+	knownbug.Shows(t, "with lifetime features, each recovery adds a copy of the events", broken, "has 2 homes")
+}
+
+func TestKnownBugRotationsKeepALifetimesShortRows(t *testing.T) {
+	t.Parallel()
+	g := guestHouseOf(t, 1, lifetimesOnly(false)) // which keeps its log for about two days
+	for n := range int64(payments) {
+		g.pay(fmt.Sprint(n), 100+n, 0)
+	}
+	paid := g.Wall()
+	for range 3 {
+		g.wait(aDay + 6*time.Hour)
+		g.rotate()
+	}
+	var broken error
+	if _, rows := g.rowsBefore(paid); rows >= payments {
+		broken = fmt.Errorf("%d short rows are left on the fourth day", rows)
+	}
+	knownbug.Shows(t, "with lifetime features, retiring shards often keeps rows that should expire", broken, "short rows are left")
+}
+
+func TestKnownBugALeanLogKeepsAnOldEventWholeOnceItIsLoaded(t *testing.T) {
+	t.Parallel()
+	g := guestHouseOf(t, 1, withLogins(true)) // which needs payments whole for 12 days
+	paid := g.Wall() - 14*feature.Day
+	g.importPayment("old", paid)
+	g.wait(5 * aDay)
+	var broken error
+	for _, s := range g.layout.Shards {
+		g.inspect(g.machines[0].node.Replica(s.ID), func(v inspect.View) error {
+			return v.Rows(func(row *event.Row) error {
+				if e := &row.Event; e.Time == paid && e.Identifiers.Has(1) && row.Flags&event.Home != 0 {
+					broken = fmt.Errorf("a payment of %d days still has its device", (g.Wall()-paid)/feature.Day)
+				}
+				return nil
+			})
+		})
+	}
+	knownbug.Shows(t, "loaded events need the room of a full log", broken, "still has its device")
+}
