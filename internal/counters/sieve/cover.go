@@ -86,7 +86,7 @@ func (c *cover) appendLacking(dst []byte, row *event.Row, from Source, copies []
 		return event.AppendRow(dst, 0, 0, e.Bytes())
 	case isResent, !whole && groups == 0:
 		return dst
-	case whole, groups == row.Groups && !isKeptWhole(row), e.IsCarried(): // a slim row would bound no extreme
+	case whole, groups == row.Groups && !isKeptWhole(row), e.IsCarried(): // whose id says what it bounds
 		return event.AppendRow(dst, row.Flags, row.Groups, e.Bytes())
 	}
 	return event.AppendSlimRow(dst, groups, e, c.rules.Defs.Needs(groups))
