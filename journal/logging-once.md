@@ -56,6 +56,17 @@ So a row that one may need is compared only with its own round.
 
 A look may read 16 events for each that it holds. Without a bound, a shuffled import would make each look read the whole backup, and a quiet cluster's parts are one file a second.
 
+## Recoveries, at two sizes
+
+Three real nodes with three shards were backed up, lost two disks, accepted the risk and were restored, four times over. Sizes are one node's, in KiB, from one run each.
+
+| events | rows in each restore | its time | backup, first and last | id files | log files |
+| --- | --- | --- | --- | --- | --- |
+| 5,000 | 5,000, where the fourth had 155,877 | 1.2 to 1.5 s | 180, 182 | 144, 144 | 652, 3,164 |
+| 50,000 | 50,000 | 1.6 to 2.2 s | 1,632, 1,633 | 1,168, 1,168 | 3,928, 7,664 |
+
+The log files gained 0.6 to 0.9 MB a round at either size, though the id files show no new row. We infer that it is the padding of small writes in the open file, which packing takes out. We didn't wait the hour for that.
+
 ## What still grows
 
 - With lifetime features, each restore adds one copy to the log, and each accepted risk one to the backup. That no longer compounds. `sim.KnownBugALifetimesEventIsLoggedAgainWhenItIsLoadedAgain` shows it. Trusting older rows there would undo a late standby's reloading of an id memory, which is meant to log them again.
@@ -64,5 +75,5 @@ A look may read 16 events for each that it holds. Without a bound, a shuffled im
 
 ## The invariant
 
-Each seeded run ends by counting the rows that bring their shard nothing new, with code of its own, and allows a quarter more than are needed. A caller's retries count as needed, and runs with lifetimes are exempt.
+Each seeded run ends by counting the rows that bring their shard nothing new, with code of its own, and allows a quarter more than are needed. Most kinds end with 1 to 7%, where they had up to two thirds. A caller's retries count as needed, and runs with lifetimes are exempt.
 That is weaker than comparing with a fresh cluster, which has no backfilled rows at all.
