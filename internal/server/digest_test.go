@@ -20,6 +20,7 @@ var leftOutOfDigest = []string{
 	"IDRule.Shortened", "Group.FormerIDRule", "Set.LogRule",
 	"Field.Prefix", "Field.Domain", "Filter.Between", "Filter.Any", "Feature.Notes",
 	"Routing.Origins", "Routing.Returning",
+	"Set.RenewedBy", // until version.Fourth
 }
 
 // fieldsOf returns a struct's fields. For a Set those are the fields of its three parts, as in its JSON and in the release's own type.
