@@ -119,7 +119,7 @@ Once leaving keys was the default, all scenarios were switched to it. Eight of 5
 | The flaw `entry-reused-though-counted` | A seeded run had caught it, and now looped on the overwritten rows | It has a scenario of its own |
 
 Choosing the keys showed a wait that luck had hidden. If a node dies while another catches up, calls on the survivor's left keys end 1.2 s after the death, where its other keys need under 0.4 s.
-The survivor counts on the dead peer for 750 ms, waits three beats, and is then asked again. We first guessed that the laggard claimed to give values, but it doesn't. The wait is a [stated limit](../docs/limits.md#refusals-and-waits).
+The survivor counts on the dead peer for 750 ms, waits three beats, and is then asked again. We first guessed that the laggard claimed to give values, but it doesn't. The wait was a stated limit, and [has since been fixed](bugs/0.6-K34-left-keys-waited.md).
 
 ## The finished build, timed
 

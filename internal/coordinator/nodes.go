@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -66,14 +67,17 @@ func (ns *nodes) add(n *node, passage *wire.Passage, f *wire.Frame, sendBy time.
 	n.unsent, n.sendBy = f.Append(n.unsent), min(n.sendBy, sendBy)
 }
 
-func (ns *nodes) canReachMajority(placement *cluster.Shard, now time.Duration) bool {
-	reachable := 0
+func (ns *nodes) unreached(placement *cluster.Shard, now time.Duration) (seats wire.Seats) {
 	for seat, id := range placement.Seats {
-		if ns.get(id).reachable(now) || ns.get(placement.Wanted(seat)).reachable(now) {
-			reachable++
+		if !ns.get(id).reachable(now) && !ns.get(placement.Wanted(seat)).reachable(now) {
+			seats |= 1 << seat
 		}
 	}
-	return reachable >= cluster.Majority(len(placement.Seats))
+	return seats
+}
+
+func (ns *nodes) canReachMajority(placement *cluster.Shard, now time.Duration) bool {
+	return len(placement.Seats)-bits.OnesCount8(uint8(ns.unreached(placement, now))) >= cluster.Majority(len(placement.Seats))
 }
 
 // lose notes that a target's replies won't come. With a door, that goes for all of them.

@@ -6,6 +6,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/platform/timeline"
 	"example.com/velocity/internal/transport/wire"
 )
@@ -69,6 +70,9 @@ func (o *outbox) sendFrame(f *frame, now time.Duration) {
 }
 
 func (o *outbox) sendDirectly(f *frame, placement *cluster.Shard, now time.Duration) {
+	if o.layout.Active >= version.Fourth {
+		f.Unreached = o.nodes.unreached(placement, now)
+	}
 	for _, id := range placement.Nodes() {
 		if n := o.nodes.get(id); !n.down && !o.nodes.spares(n, placement, now) {
 			f.targets = append(f.targets, target{node: id})

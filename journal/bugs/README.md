@@ -34,7 +34,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A standby kept a hole from before its upgrade to 0.6 was finished](0.6-leads-4-standby-keeps-a-hole-from-before-the-finish.md)
 - [Behind a balancer that retries, a library raises a mistake for a stored event](0.6-libraries-mistake-behind-a-balancer.md)
 - [With many groups, a node that returns can take four times its `--memory`](0.6-limits-3-returning-node-passes-its-memory.md)
-- [Above 16 nodes, a cut between two zones fails many of one zone's calls (open)](0.6-machines-1-replica-stays-aside-in-a-large-cluster.md)
 - [`node replace` moved seats to a disk that couldn't hold them](0.6-replacement-onto-too-small-a-disk.md)
 - [A restored cluster counted a carried capture in a lifetime `max` that had ignored it](0.6-return-4-carried-capture-raises-a-restored-maximum.md)
 - [A region that had just shortened `id_memory` could never be the standby again](0.6-tools-2-shortened-id-memory-bars-the-returning-region.md)
@@ -796,6 +795,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [`explain --at` counted the replays of expired events](0.4-tools-2-explain-at-counts-replays-of-expired-events.md)
 - [Older copies still cast out intact nodes](0.4-twig-3-old-copies-still-cast-out-the-intact-majority.md)
 - [A node joined a resume that it knew to be short](0.5-histories-a-node-joined-a-resume-that-it-knew-to-be-short.md)
+- [A replica went on leaving keys to peers that a caller got no values from](0.6-K34-left-keys-waited.md)
 - [A copy from two peers could join files of two histories](0.6-K9-a-copy-from-two-peers.md)
 - [A rebuild copied a file whose filter was damaged](0.6-T9-a-copy-took-a-damaged-filter.md)
 - [A log that had fallen far behind stayed behind](0.6-a-backlog-kept-itself-going.md)
@@ -816,6 +816,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [While one node was down, failed writes filled another's nearly full disk](0.6-limits-1-nearly-full-disk-is-filled.md)
 - [One erasure a second got most of a moderate load refused](0.6-limits-4-an-erasure-a-second-collapses-a-cluster.md)
 - [A leader that was short of CPU kept the lead, and its healthy peers refused events](0.6-limits-6-starved-leader-gets-healthy-nodes-to-refuse.md)
+- [Above 16 nodes, a cut between two zones failed many of one zone's calls](0.6-machines-1-replica-stays-aside-in-a-large-cluster.md)
 - [After a plain partition, a node logged that disks had gone back](0.6-machines-3-cut-off-leader-claims-a-loss.md)
 - [A backup took a lagging replica for a cluster that had gone back](0.6-record-4-a-lagging-replica-passed-for-a-rollback.md)
 - [A retiring shard dropped its undone fields, and whole events of an undone type](0.6-return-1-fewer-shards-drop-undone-fields.md)

@@ -24,6 +24,7 @@ type lag struct {
 	levelAt  time.Duration
 	target   uint64        // what those peers had applied
 	targetAt time.Duration // a time no later than when they had
+	behindAt time.Duration // when it last was
 	behind   bool
 	aside    bool // it is behind, or its counters have yet to recover from that
 	missed   bool // the others are too few to take writes
@@ -45,14 +46,17 @@ func (l *lag) update() {
 	if l.Applied >= others.applied {
 		l.levelAt, l.target, l.targetAt = now, others.applied, now
 	}
-	l.behind = now-l.levelAt > stepAsideAt || l.aside && now-l.levelAt > stepBackAt
+	if l.behind = now-l.levelAt > stepAsideAt || l.aside && now-l.levelAt > stepBackAt; l.behind {
+		l.behindAt = now
+	}
 	l.aside = l.behind || l.aside && l.HasCounters() && (l.Counters.Skimming() || l.needed && l.holdsBacklog(now))
 }
 
 // holdsBacklog reports old unlogged writes. They gather while a replica is needed and behind, since nothing is committed without it.
+// Later ones don't count: they may be old only because their callers wait for this replica's values, and so don't confirm them.
 func (l *lag) holdsBacklog(now time.Duration) bool {
 	arrived, exists := l.Unlogged.Oldest()
-	return exists && now-arrived > stepAsideAt
+	return exists && arrived <= l.behindAt && now-arrived > stepAsideAt
 }
 
 // reference returns the peer to measure against, or nil if none can answer for this replica. Of those that take writes and have

@@ -67,6 +67,9 @@ func (b *beat) receive(m *Member, from cluster.NodeID) (changed bool) {
 	}
 	changed = p.id != b.id || p.serving != b.serving || m.peers.awaitsAnswer(p, now)
 	p.beat, p.heardAt, p.echoedAt = *b, now, m.peers.sentAt(b.echo)
+	if b.recounted >= uint64(m.self.Amended) {
+		p.recountedAt = now
+	}
 	m.peers.hear(p, b)
 	m.self.disk.Folder().Heed(b.reminders)
 	m.role.confirm()

@@ -7,6 +7,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/message"
+	"example.com/velocity/internal/transport/wire"
 )
 
 // A peer that has missed two beats isn't relied on.
@@ -53,29 +54,40 @@ func (v View) CanBeSpared(since time.Duration, applied uint64) bool {
 }
 
 // OthersAmendedMore reports that the others have corrected their counts for more erasures than this replica, and can give
-// values.
+// values. While they are too few to do without it, any one of them is enough.
 // It takes strictly more, so replicas never all leave the values to each other.
 func (v View) OthersAmendedMore(now time.Duration) bool {
-	return v.othersGiveValues(now, v.m.self.Amended+1)
+	ahead := func(p *peer) bool { return p.givesValuesAfter(v.m.self.Amended+1) && p.reliedOn(now) }
+	return v.m.peers.othersCan(now, ahead) || v.m.lag.needed && slices.ContainsFunc(v.m.peers.list, ahead)
 }
 
 // OthersGiveValues reports that the others can give values that are as good as this replica's.
 func (v View) OthersGiveValues(now time.Duration) bool {
-	return v.othersGiveValues(now, v.m.self.Amended)
+	return v.m.peers.othersCan(now, func(p *peer) bool { return p.givesValuesAfter(v.m.self.Amended) })
 }
 
-func (v View) othersGiveValues(now time.Duration, amended int) bool {
-	return v.m.peers.othersCan(now, func(p *peer) bool { return p.recounted >= uint64(amended) && givesValues(p) && !p.damaged })
+func (p *peer) givesValuesAfter(amended int) bool {
+	return p.recounted >= uint64(amended) && givesValues(p) && !p.damaged
 }
 
 func givesValues(p *peer) bool { return p.serving && p.timely && !p.givesNoValues }
 
-// PeersCountLeftKeys reports that the peers which give values make a majority with this replica, so that one of them counts each key that it leaves.
-// A peer that stores nothing gives a write no covered values.
-func (v View) PeersCountLeftKeys(now time.Duration) bool {
+// recountWithin is how long a peer may lag in correcting its counts for erasures, before its values count as flagged.
+const recountWithin = 2 * time.Second
+
+// PeersCountLeftKeys reports that the peers which give a caller values make a majority with this replica, so that one of them
+// counts each key that it leaves. A peer that stores nothing gives a write no covered values.
+func (v View) PeersCountLeftKeys(now time.Duration, unreached wire.Seats) bool {
+	noSpare := v.HearsPeerAside(now)
 	return v.m.peers.majorityTime(now, func(p *peer) time.Duration {
-		return onlyIf(givesValues(p) && p.alive(now) && !p.storesNothing, now)
+		present := !unreached.Has(p.seat) && p.alive(now) && (!noSpare || p.reliedOn(now))
+		return onlyIf(present && givesValues(p) && !p.storesNothing && now-p.recountedAt < recountWithin, now)
 	}) != 0
+}
+
+// HearsPeerAside reports that a peer has just said that it has stepped aside. Another's silence then isn't this replica's own doing.
+func (v View) HearsPeerAside(now time.Duration) bool {
+	return slices.ContainsFunc(v.m.peers.list, func(p *peer) bool { return p.aside && p.reliedOn(now) })
 }
 
 // HasSoundPeer reports that a live peer takes writes, and knows of no damage in its files.

@@ -28,6 +28,8 @@ type peer struct {
 	proof    proof // what this replica has proven to the peer
 	heard    heard
 	former   []heard // of the logs that its node ran from before, and may go back to
+
+	recountedAt time.Duration // when it last had corrected its counts for as many erasures as this replica
 }
 
 func (p *peer) alive(now time.Duration) bool { return p.echoedAt != 0 && now-p.echoedAt < aliveFor }

@@ -2,11 +2,9 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/testing/knownbug"
@@ -78,58 +76,4 @@ func TestKnownBugCallsAreRefusedLongAfterAllClocksAreSetRight(t *testing.T) {
 		return err
 	})
 	knownbug.Shows(t, "calls are refused long after all clocks are set right", broken, "refused.*Reason:clock_skew")
-}
-
-// zonesByLeader gives each of three zones one seat of every shard. The first zone has the leaders.
-func (w *world) zonesByLeader() (zones [3][]*machine) {
-	for _, shard := range w.layout.Shards {
-		first := slices.Index(shard.Seats, w.machines[shard.Seats[0]-1].node.Replica(shard.ID).Leader())
-		for zone := range zones {
-			zones[zone] = append(zones[zone], w.machines[shard.Seats[(first+zone)%len(zones)]-1])
-		}
-	}
-	return zones
-}
-
-func TestKnownBugAReplicaStaysAsideInALargeClusterWhileTwoZonesAreCut(t *testing.T) {
-	t.Parallel()
-	broken := withAndWithout(t, func(large bool) error {
-		options := Options{Seed: 1, Seats: 3, Nodes: 15, Shards: 2, Memory: 64 << 20}
-		if large {
-			options.Nodes = 18
-		}
-		w := calmWorldOf(t, options)
-		w.gentle = false
-		zones, c, sent := w.zonesByLeader(), newCaller(w), 0
-		c.beside = zones[1][0].id
-		load := func(length time.Duration, done func(*coordinator.Call)) {
-			for end := w.Now() + length; w.Now() < end; w.Run(time.Millisecond) {
-				sent++
-				w.traffic.plainCall(c, sent, true, done)
-			}
-		}
-		w.Run(time.Second)
-		var releases []func()
-		for _, m := range zones[1] {
-			defer cutLinks(m, "is cut from the first zone", true, true, zones[0])()
-			releases = append(releases, w.network.hinderKind(hindrance{to: m, kind: raftMessage}))
-		}
-		load(time.Second, ignore) // the second zone falls behind, as it may before the third takes the lead
-		for _, release := range releases {
-			release()
-		}
-		load(2*time.Second, ignore)
-		failed := 0
-		load(time.Second, func(call *coordinator.Call) {
-			if call.Outcome != answer.Stored {
-				failed++
-			}
-		})
-		aside := slices.ContainsFunc(zones[1], func(m *machine) bool { return !m.node.Ready() })
-		if w.Run(time.Second); failed > 0 {
-			return fmt.Errorf("%d events aren't stored, and a replica is aside: %t", failed, aside)
-		}
-		return nil
-	})
-	knownbug.Shows(t, "a replica stays aside in a large cluster while two zones are cut", broken, "aside: true")
 }

@@ -9,6 +9,7 @@ import (
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/testing/must"
 )
@@ -77,11 +78,53 @@ func TestRuleEveryMajorityCountsEveryKey(t *testing.T) {
 	}
 }
 
-func TestLimitACallerThatReachesOneReplicaLacksItsLeftKeys(t *testing.T) {
+// callThrough keeps a caller that reaches only some nodes reading, for a while.
+func (w *world) callThrough(length time.Duration, machines ...*machine) {
+	caller := newCaller(w)
+	caller.beside = 0
+	caller.reachOnly(machines...)
+	for n, end := 0, w.Now()+length; w.Now() < end; n++ {
+		w.traffic.plainCall(caller, n, false, ignore)
+		w.Run(50 * time.Millisecond)
+	}
+}
+
+// The caller takes 750 ms to find that its other nodes are silent.
+const takenOnForACallerWithin = 1300 * time.Millisecond
+
+func TestRuleAReplicaTakesOnItsKeysForACallerThatReachesNoOther(t *testing.T) {
 	s := newKeysStageOfThree(t)
 	s.Run(time.Second) // so that it can date its values
+	first := s.ask(now(s.leader))
+	if s.Run(promptly); !s.leader.leavesKeys() || first.done {
+		t.Fatal("a moment's trouble has had an effect")
+	}
+	s.callThrough(takenOnForACallerWithin, s.leader)
+	if s.leader.leavesKeys() || !s.followers[0].leavesKeys() || !s.followers[1].leavesKeys() {
+		t.Fatal("the keys aren't taken on, or not only where the caller needs that")
+	}
+	s.mustReadAll(t, answer.Stale, s.leader)
+	s.mustAwait("the leaving", s.leader.leavesKeys)
+}
+
+func TestRuleAReplicaGivesNoFigureForAKeyThatItLeaves(t *testing.T) {
+	s := newKeysStage(t, Options{Seats: 3, Nodes: 3, Active: version.Third}) // whose callers can't say whom they miss
+	s.Run(time.Second)
 	if got := s.statusesFrom(s.leader); got[answer.Stale] == 0 || got[answer.Unavailable] == 0 {
 		t.Errorf("one replica of a healthy shard gives %v", got)
+	}
+}
+
+func TestRuleKeysAreTakenOnOnlyForACallerWhoseOtherReplicaGivesNoValues(t *testing.T) {
+	s := newKeysStageOfThree(t)
+	reached, missed, valueless := s.leader, s.followers[0], s.followers[1]
+	defer s.keepUncovered(valueless)()
+	s.callThrough(time.Second, s.machines...)
+	if s.callThrough(2*time.Second, reached, missed); !reached.leavesKeys() || !missed.leavesKeys() {
+		t.Fatal("keys are taken on for a caller that misses only the replica which gives no values")
+	}
+	if s.callThrough(takenOnForACallerWithin, reached, valueless); reached.leavesKeys() || !missed.leavesKeys() {
+		t.Error("the keys aren't taken on, or not only where the caller needs that")
 	}
 }
 

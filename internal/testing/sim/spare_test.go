@@ -61,20 +61,15 @@ func TestAReplicaThatIsNeededWhileItCatchesUpStoresWithoutCounting(t *testing.T)
 	}
 }
 
-// Nobody counts those keys until the survivor has missed its peer, and has then waited for three beats.
-func TestLimitTheKeysThatASurvivorLeavesWaitWhileItsOnlyPeerCatchesUp(t *testing.T) {
+func TestASurvivorCountsAllKeysAsSoonAsItsCatchingUpPeerStores(t *testing.T) {
 	t.Parallel()
 	for _, leaderDies := range []bool{false, true} {
 		s, laggard, survivor, victim, _ := newLaggardStage(t, leaderDies)
 		bringBack := kill(victim)
 		s.Run(neededWithin)
-		began := s.Now()
 		for range 10 {
 			s.ledger.addGroup()
-			s.mustBeOK(t, s.attempt(now(survivor), now(laggard)), time.Second)
-		}
-		if waited := s.Now() - began; waited < promptly || waited > time.Second {
-			t.Errorf("the events took %v", waited)
+			s.mustBeOK(t, s.attempt(now(survivor), now(laggard)), promptly)
 		}
 		s.mustReadAll(t, answer.OK, survivor, laggard)
 		bringBack()

@@ -45,7 +45,7 @@ func (x *erasure) sweepAllBut(unswept *machine) {
 	x.Run(5 * time.Second)
 }
 
-// Only a caller that also misses the key's other replica gets the flag, and that promptly.
+// Only a caller that also misses the key's other replica gets the flag, and that promptly. Each caller here makes one call, and so never finds out that it does.
 func TestRuleAReplicaThatCannotSweepGivesItsValuesLast(t *testing.T) {
 	t.Parallel()
 	flagged := 0
@@ -80,6 +80,36 @@ func TestOneReplicaThatCannotSweepFlagsNothingWhereNoKeysAreLeft(t *testing.T) {
 	x.Run(time.Second)
 	x.expectSpends("while it is needed", 0, 63, 1)
 	x.holdSweeps(false)
+}
+
+func TestOneReplicaThatCannotSweepFlagsNothingOnceCallersHaveMissedAnother(t *testing.T) {
+	t.Parallel()
+	for number := range 3 {
+		x := newErasure(calmWorld(t, 3, 1))
+		unswept := x.machines[number]
+		x.sweepAllBut(unswept)
+		for _, other := range x.machines {
+			x.callThrough(takenOnForACallerWithin, unswept, other)
+		}
+		x.expectOKBeside(t, unswept)
+		x.holdSweeps(false)
+	}
+}
+
+func TestOneReplicaThatCannotSweepFlagsNothingWhileAnotherIsDown(t *testing.T) {
+	t.Parallel()
+	for number := range 3 {
+		x := newErasure(calmWorld(t, 3, 1))
+		unswept, sound := x.machines[number], x.machines[(number+1)%3]
+		x.sweepAllBut(unswept)
+		bringBack := kill(x.machines[(number+2)%3])
+		x.Run(takenOnForACallerWithin)
+		if got := x.membersBeside(unswept, sound, true); got != (answer.Value{Status: answer.OK, Value: 1}) {
+			t.Errorf("beside n%d, the device's members are %+v", unswept.id, got)
+		}
+		bringBack()
+		x.holdSweeps(false)
+	}
 }
 
 // withOldErasures has more of them than a read looks for, all off the disks.

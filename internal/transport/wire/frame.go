@@ -61,7 +61,17 @@ const (
 	// These are set only in the encoding.
 	hasWindows
 	hasStampClock
+	hasUnreached
 )
+
+// Seats has a bit for each of some seats of a shard.
+type Seats uint8
+
+// AllSeats has every seat that a shard can have.
+const AllSeats Seats = 1<<cluster.MaxSeats - 1
+
+// Has reports whether a seat is among them.
+func (s Seats) Has(seat uint8) bool { return s>>seat&1 != 0 }
 
 // A Frame is some calls' rows for one shard. Each replica is sent the same, and it is never sent twice.
 type Frame struct {
@@ -74,7 +84,9 @@ type Frame struct {
 	AsOf int64
 	// StampClock is the earliest of its rows' (see [StampInTime]), or zero. Only from version.Fourth on can a frame have one.
 	StampClock int64
-	Rows       []byte // see event.Row
+	// Unreached has the seats that its coordinator can't reach. Only from version.Fourth on can a frame have any.
+	Unreached Seats
+	Rows      []byte // see event.Row
 	// Windows are in the order of their rows.
 	Windows []Window
 	// Lacking is all that a Confirm has after its id.
@@ -97,13 +109,17 @@ func (f *Frame) Append(dst []byte) []byte {
 		}
 		return dst
 	}
-	dst = append(dst, byte(f.Flags)|flagIf(len(f.Windows) > 0, byte(hasWindows))|flagIf(f.StampClock != 0, byte(hasStampClock)))
+	dst = append(dst, byte(f.Flags)|flagIf(len(f.Windows) > 0, byte(hasWindows))|flagIf(f.StampClock != 0, byte(hasStampClock))|
+		flagIf(f.Unreached != 0, byte(hasUnreached)))
 	dst = codec.AppendBytes(binary.AppendVarint(binary.AppendUvarint(dst, uint64(f.Definitions)), f.AsOf), f.Rows)
 	if len(f.Windows) > 0 {
 		dst = appendWindows(dst, f.Windows)
 	}
 	if f.StampClock != 0 {
 		dst = binary.AppendVarint(dst, f.StampClock-f.AsOf)
+	}
+	if f.Unreached != 0 {
+		dst = append(dst, byte(f.Unreached))
 	}
 	return dst
 }
@@ -123,6 +139,9 @@ func (f *Frame) Read(in *codec.Reader) {
 		}
 		if f.Flags&hasStampClock != 0 {
 			f.Flags, f.StampClock = f.Flags&^hasStampClock, f.AsOf+in.Varint()
+		}
+		if f.Flags&hasUnreached != 0 {
+			f.Flags, f.Unreached = f.Flags&^hasUnreached, Seats(in.Byte())&AllSeats
 		}
 	default:
 		in.Fail()
