@@ -41,10 +41,14 @@ type damage struct {
 }
 
 func (d *damage) what() string {
-	if d.kind == files.ViewsFault {
+	switch d.kind {
+	case files.ViewsFault:
 		return "run"
+	case files.ResidentsFault:
+		return "table of resident records"
+	default:
+		return "log"
 	}
-	return "log"
 }
 
 // failInBackground is fail for work that the shard can go on answering without.
@@ -54,12 +58,12 @@ func (l *lifecycle) failInBackground(kind files.Fault, err error) {
 	}
 	c, d := &l.r.core, &l.damage
 	inReplay := c.Stage() == core.Replaying && kind == files.LogFault && errors.As(err, new(shardlog.FileError))
-	canWait := inReplay || c.IsRunning() && (kind == files.LogFault || kind == files.ViewsFault && l.r.member.View().Serving())
+	canWait := inReplay || c.IsRunning() && (kind == files.LogFault || kind.OfCounts() && l.r.member.View().Serving())
 	if !canWait || !errors.Is(err, vfs.ErrDamaged) {
 		l.fail(kind, err)
 		return
 	}
-	if kind == files.ViewsFault && !l.opener.Repair.DropViews {
+	if kind.OfCounts() && !l.opener.Repair.DropViews {
 		c.Counters.Retire()
 		l.planRepair(kind, err)
 		l.opener.NoteRepair()
@@ -121,7 +125,7 @@ func (l *lifecycle) reviewDamage() {
 	spared := member.CanBeSpared(d.foundAt, d.applied)
 	d.inTheWay = d.inTheWay && c.Raft.Leading()
 	l.r.member.YieldLead(spared || d.inTheWay)
-	onlyViews := d.kind == files.ViewsFault || l.opener.Repair.DropViews && l.r.mender.Mended()
+	onlyViews := d.kind.OfCounts() || l.opener.Repair.DropViews && l.r.mender.Mended()
 	inVain := onlyViews && (!member.Serving() || !member.HasSoundPeer())
 	if !spared {
 		d.neededAt = c.Host.Now()
@@ -162,7 +166,7 @@ func (l *lifecycle) repairDamage() {
 // reviewClosing forgets the damage that a repair which is planned anyway will mend. That of the views always is.
 func (l *lifecycle) reviewClosing() {
 	l.damage.inReplay, l.damage.riskAccepted = false, false
-	if l.damage.kind == files.ViewsFault || l.opener.Repair.SetLogAside {
+	if l.damage.kind.OfCounts() || l.opener.Repair.SetLogAside {
 		l.damage = damage{}
 	}
 }

@@ -20,7 +20,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Loaded events need the room of a full log](0.6-K47-loaded-events-need-a-full-log.md)
 - [A proxy whose machine stood still gave up its whole backlog](0.6-callers-5-standstill-drops-an-earlier-backlog.md)
 - [A cluster that is restored from a standby's backup gets a gap that neither region has](0.6-copies-5-restore-of-a-standbys-backup-opens-a-closed-gap.md)
-- [After a change of features, a replica that is needed while it catches up stores nothing (open)](0.6-core-1-feature-change-stops-a-needed-replica.md)
 - [If a node fails while a rebooted one catches up, the shard stays down (open)](0.6-core-5-rebooted-replica-does-not-store-while-it-catches-up.md)
 - [Handing back a kept log of large events takes a node past its `--memory`](0.6-core-6-hand-back-of-wide-events-passes-the-memory-bound.md)
 - [`last` features whose `by` is in another order describe different events (open)](0.6-final-2-last-values-with-by-in-another-order.md)
@@ -796,11 +795,13 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Older copies still cast out intact nodes](0.4-twig-3-old-copies-still-cast-out-the-intact-majority.md)
 - [A node joined a resume that it knew to be short](0.5-histories-a-node-joined-a-resume-that-it-knew-to-be-short.md)
 - [A replica went on leaving keys to peers that a caller got no values from](0.6-K34-left-keys-waited.md)
+- [A replica whose resident records differed left service though it was needed](0.6-K35-wrong-residents-stopped-a-needed-replica.md)
 - [A copy from two peers could join files of two histories](0.6-K9-a-copy-from-two-peers.md)
 - [A rebuild copied a file whose filter was damaged](0.6-T9-a-copy-took-a-damaged-filter.md)
 - [A log that had fallen far behind stayed behind](0.6-a-backlog-kept-itself-going.md)
 - [A corrected lifetime `max` lost its flag when its key moved](0.6-a-moved-key-loses-its-bound.md)
 - [A slow network made the proxy drop all that it had kept](0.6-clients-8-slow-welcome-drops-kept-events.md)
+- [After a change of features, a replica that was needed while it caught up stored nothing](0.6-core-1-feature-change-stops-a-needed-replica.md)
 - [With one node down, a full disk and a restart left the shard down](0.6-core-2-full-disk-and-a-restart-leave-the-shard-down.md)
 - [A salvaged node whose disk was over half full never handed its events back](0.6-core-4-salvage-fills-the-disk-and-never-hands-back.md)
 - [A rebuilt node wrote an erased hash to its disk again](0.6-data-12-erased-hash-returns-from-the-leaders-memory.md)

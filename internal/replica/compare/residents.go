@@ -1,14 +1,15 @@
 package compare
 
 import (
-	"errors"
+	"fmt"
 	"time"
 
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/replica/files"
+	"example.com/velocity/internal/storage/vfs"
 )
 
-var errWrongResidents = errors.New("resident records differ from the runs")
+var errWrongResidents = fmt.Errorf("%w: resident records differ from the runs", vfs.ErrDamaged)
 
 // residentChecks compare a replica's resident records, which no digest covers, with its runs.
 type residentChecks struct {
@@ -38,12 +39,12 @@ func (c *Comparer) checkResidents() {
 	})
 }
 
-// Repair takes the replica out of service for the differences that an audit has found. It makes its runs again from its log
-// once it can be spared, unless only resident records differ, which opening its files again drops.
+// Repair ends the replica's values for the differences that an audit has found. Once it can be spared, it makes its runs again
+// from its log. If only resident records differ, it only opens its files again.
 func (c *Comparer) Repair(found audit.Result) {
 	c.Log.Error("a replica's buckets differ from a recount", "buckets", found.Differences, "samples", found.Samples)
 	if c.rebuilding = true; found.Resident == found.Differences {
-		c.fail(files.PassingFault, errWrongResidents)
+		c.Files.FailNow(files.ResidentsFault, errWrongResidents)
 	} else {
 		c.Files.FailNow(files.ViewsFault, errWrongViews)
 	}

@@ -51,7 +51,12 @@ const (
 	PassingFault Fault = iota
 	LogFault
 	ViewsFault
+	// ResidentsFault is one of the records in memory, which opening the files again drops.
+	ResidentsFault
 )
+
+// OfCounts reports a fault that leaves the log sound, so that the replica can still store events.
+func (f Fault) OfCounts() bool { return f == ViewsFault || f == ResidentsFault }
 
 // Config says where a replica's files are.
 type Config struct {

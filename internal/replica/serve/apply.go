@@ -130,27 +130,31 @@ func (p *Path) Joined() {
 }
 
 // CountUnlogged counts the writes from before the files were opened, each once the log has reached its definitions.
-// It must follow each change of those. The replica had them when it took the write, so it has them again before it serves.
+// It must follow each change of those. Until it has counted them all, the replica only stores.
 func (p *Path) CountUnlogged() {
 	if p.IsRunning() && p.HasCounters() && p.Defs != nil && !p.uncounted { // or else reviewStoring will
-		p.countUnlogged(math.MaxInt)
+		p.uncounted = !p.countUnlogged(math.MaxInt)
 	}
 }
 
-// countUnlogged stops after so many bytes, and reports whether it has counted all that it can.
+// countUnlogged stops after so many bytes, and reports whether it has counted all.
 func (p *Path) countUnlogged(bytes int) (all bool) {
+	all = true
 	for w := range p.orderer.Writes() {
-		if h := p.tracker.Find(w.ID).Data; h.batch == nil && w.Definitions <= p.Defs.Version {
-			if bytes <= 0 {
-				return false
-			}
+		switch h := p.tracker.Find(w.ID).Data; {
+		case h.batch != nil:
+		case w.Definitions > p.Defs.Version:
+			all = false
+		case bytes <= 0:
+			return false
+		default:
 			bytes -= len(w.Rows)
 			h.batch = new(counters.Batch)
 			h.batch.Rows = w.Rows
 			p.Counters.Count(h.batch, counters.Query{})
 		}
 	}
-	return true
+	return all
 }
 
 // Closed says that the replica's files have been closed. The path drops its answers and streams, and keeps only the unlogged

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"example.com/velocity/internal/counters"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/transport/wire"
 )
@@ -21,6 +22,19 @@ const mostCountedInATick = 64 << 10
 
 // storesOnly reports that the replica leaves the values to its peers.
 func (p *Path) storesOnly() bool { return p.uncounted || p.member.Lagging() }
+
+// storesAhead reports that a replica which is behind takes frames under definitions that it has yet to apply. Storing needs none.
+// Coordinators use only those that the shard has logged, so this replica will come to them. Until then it neither counts nor pushes such writes.
+// The node's map must have them, since only that can name the writes' fields if an accepted risk undoes them.
+func (p *Path) storesAhead(definitions uint32) bool {
+	m := p.Node.Map()
+	if !p.member.Lagging() || m.Active < version.Fourth || p.Defs == nil || definitions <= p.Defs.Version {
+		return false
+	}
+	latest := m.LatestFeatures()
+	return !m.Outdates(definitions) && latest.DescendsFrom(definitions) && latest.DescendsFrom(p.Defs.Version) &&
+		p.member.LossesRecorded() && !p.member.AwaitsOtherShards()
+}
 
 // reviewStoring counts some of the writes that are left, once the replica has caught up.
 func (p *Path) reviewStoring() {

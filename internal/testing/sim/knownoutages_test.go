@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/answer"
-	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/testing/knownbug"
 )
 
@@ -27,22 +26,6 @@ func withAndWithout(t *testing.T, scene func(triggered bool) error) error {
 		t.Fatalf("even without the trigger, %v", err)
 	}
 	return scene(true)
-}
-
-func TestKnownBugAfterAChangeOfFeaturesANeededReplicaStoresNothing(t *testing.T) {
-	t.Parallel()
-	broken := withAndWithout(t, func(changed bool) error {
-		s, _, _, victim, _ := newLaggardStage(t, false)
-		if changed {
-			s.operator.roll(s.operator.edited(func(f *feature.Feature) { f.Owner = "risk" }))
-			s.callers[0].learnMap()
-		}
-		defer kill(victim)()
-		s.Run(2 * time.Second)
-		s.callers[0].avoids = 0
-		return notStored(s.traffic.record(s.callers[0]))
-	})
-	knownbug.Shows(t, "after a change of features, a needed replica stores nothing", broken, "Reason:catching_up")
 }
 
 func TestKnownBugARebootedReplicaStoresNothingWhileItCatchesUp(t *testing.T) {

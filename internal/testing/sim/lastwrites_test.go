@@ -309,6 +309,58 @@ func TestLastWritesKeepAnUndoneFieldIfTheirLogHasLostItsEnd(t *testing.T) {
 	}
 }
 
+// The replica that stored them was catching up, so its log lacks the declaration of their field.
+func TestWritesThatWereStoredAheadOfTheLogKeepAnUndoneField(t *testing.T) {
+	t.Parallel()
+	for _, way := range []string{"it returns later", "the shard resumes from it"} {
+		t.Run(way, func(t *testing.T) {
+			t.Parallel()
+			w := settledWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 8, Shards: 1, Risks: true})
+			w.operator.moveControl(4, 5, 6)
+			h := &twoHistories{world: w, t: t, first: w.newestMap().Features}
+			leader := w.firstLeader()
+			laggard, victim, control := w.machines[leader.id%3], w.machines[(leader.id+1)%3], w.machines[3:6]
+			older := victim.disk.Clone()
+			control[0].kill()
+			w.network.hinderKind(hindrance{to: laggard, kind: raftMessage})
+			h.declareLabels("lost")
+			w.Run(time.Second)
+			victim.kill()
+			w.Run(neededWithin)
+			for i := range 4 {
+				h.card = fmt.Sprint(i)
+				h.store(h.card, "lost")
+			}
+			for _, m := range w.machines {
+				m.kill()
+			}
+			w.network.hindered = nil
+			survivor, emptied := laggard, []*machine{leader, victim}
+			if way == "it returns later" {
+				victim.disk, survivor, emptied = older, victim, emptied[:1]
+				victim.cutPower()
+			}
+			w.saboteur.loseDisks(w.machines[6:]...)
+			control[0].start()
+			w.operator.accept(control[0], control[1:]...)
+			survivor.start()
+			w.operator.accept(survivor, emptied...)
+			w.mustAwait("the backfill", w.resharded)
+			if _, declared := w.newestMap().Features.FieldNumber("lost"); declared {
+				t.Fatal("the field wasn't undone")
+			}
+			h.declareLabels("other", "lost")
+			laggard.start()
+			lastWrites{h, laggard}.mustBeBack()
+			for id, got := range h.labels() {
+				if got != "lost=lost " {
+					t.Errorf("event %s has the labels %q", id, got)
+				}
+			}
+		})
+	}
+}
+
 func TestStoredEventsHaveAnUndoneFieldOnceItIsDeclaredAgain(t *testing.T) {
 	t.Parallel()
 	for _, way := range []string{"whole log", "lost end", "lost end and a restart"} {

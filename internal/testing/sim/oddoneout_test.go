@@ -168,6 +168,24 @@ func TestAnAuditHasWrongResidentRecordsLoadedAgain(t *testing.T) {
 	w.machines[0].readWithoutRepair()
 }
 
+func TestAReplicaWithWrongResidentRecordsStoresUntilItCanBeSpared(t *testing.T) {
+	t.Parallel()
+	w := comparingWorld(t)
+	odd := w.machines[0]
+	bringBack := kill(w.machines[1])
+	odd.falsifyResidents(t)
+	odd.awaitDifferences(t, 0, 1)
+	w.traffic.readAllSoon() // which the ledger checks
+	if w.RunUntil(func() bool { return !odd.serves() }, 3*time.Second) {
+		t.Error("it has left the shard without a majority")
+	}
+	w.traffic.mustRecord(t, newCaller(w))
+	bringBack()
+	w.awaitHealth("after the repair")
+	w.machines[2].kill()
+	odd.readWithoutRepair()
+}
+
 func TestAReplicaWhoseLogIsTheOddOneOutCopiesTheOthers(t *testing.T) {
 	t.Parallel()
 	w := comparingWorld(t)

@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/testing/must"
@@ -73,6 +76,35 @@ func TestASurvivorCountsAllKeysAsSoonAsItsCatchingUpPeerStores(t *testing.T) {
 		}
 		s.mustReadAll(t, answer.OK, survivor, laggard)
 		bringBack()
+	}
+}
+
+func TestANeededReplicaStoresUnderDefinitionsThatItHasYetToApply(t *testing.T) {
+	t.Parallel()
+	for name, edit := range map[string]func(*feature.Feature){
+		"an owner": func(f *feature.Feature) { f.Owner = "risk" },
+		"new keys": func(f *feature.Feature) { f.By = slices.Repeat(f.By, 2) },
+	} {
+		for _, restarts := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", restarts: ", restarts), func(t *testing.T) {
+				s, laggard, survivor, victim, letCatchUp := newLaggardStage(t, restarts)
+				s.operator.roll(s.operator.edited(edit))
+				mend := isolate(victim)
+				s.Run(neededWithin)
+				for range 5 {
+					s.mustBeOK(t, s.attempt(now(survivor), now(laggard)), promptly)
+					s.mustBeOK(t, s.ask(now(survivor), now(laggard)), promptly)
+				}
+				if restarts {
+					kill(laggard)()
+				}
+				letCatchUp()
+				s.mustAwait("its return", laggard.node.Ready)
+				s.Run(promptly)
+				s.mustReadAll(t, answer.OK, survivor, laggard)
+				mend()
+			})
+		}
 	}
 }
 
