@@ -66,6 +66,9 @@ func (b *beat) receive(m *Member, from cluster.NodeID) (changed bool) {
 		m.self.disk.Compare(b.history)
 	}
 	changed = p.id != b.id || p.serving != b.serving || m.peers.awaitsAnswer(p, now)
+	if !p.alive(now) || b.reach >= m.peers.reach(now) {
+		p.reachedAt = now
+	}
 	p.beat, p.heardAt, p.echoedAt = *b, now, m.peers.sentAt(b.echo)
 	if b.recounted >= uint64(m.self.Amended) {
 		p.recountedAt = now

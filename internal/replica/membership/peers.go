@@ -29,6 +29,7 @@ type peer struct {
 	heard    heard
 	former   []heard // of the logs that its node ran from before, and may go back to
 
+	reachedAt   time.Duration // when it last reached as many nodes as this replica, or had only just appeared
 	recountedAt time.Duration // when it last had corrected its counts for as many erasures as this replica
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/testing/knownbug"
 )
 
 // zonesByLeader gives each of three zones one seat of every shard. The first zone has the leaders.
@@ -63,4 +64,42 @@ func cutTwoZones(t *testing.T, w *world, fallsBehind bool) {
 	if w.Run(time.Second); failed > 0 || aside {
 		t.Errorf("%d calls failed, and a replica is aside: %t", failed, aside)
 	}
+}
+
+// resumeBesideCut cuts the power of all nodes, and starts them again while only one reaches both of the others.
+func resumeBesideCut(t *testing.T, middle int, itIsBehind bool) error {
+	w := busyWorld(t, 3, 2)
+	w.Run(longestRequest)
+	between, left, right := w.machines[middle], w.machines[(middle+1)%3], w.machines[(middle+2)%3]
+	if itIsBehind {
+		mend := isolate(between)
+		w.traffic.sendTraffic(w.Now() + 3*time.Second)
+		w.Run(3 * time.Second)
+		mend()
+	}
+	for _, m := range w.machines {
+		m.cutPower()
+	}
+	defer cutLinks(left, "is cut from another zone", true, true, []*machine{right})()
+	for _, m := range w.machines {
+		m.start()
+	}
+	if !w.RunUntil(func() bool { return w.everyMachine(func(m *machine) bool { return m.node.Ready() }) }, 20*time.Second) {
+		return fmt.Errorf("the first shard waits for %s", between.status().WaitingFor)
+	}
+	return nil
+}
+
+func TestShardsResumeThroughTheZoneThatReachesBothOthers(t *testing.T) {
+	t.Parallel()
+	for middle := range 3 {
+		if err := resumeBesideCut(t, middle, false); err != nil {
+			t.Errorf("through n%d, %v", middle+1, err)
+		}
+	}
+}
+
+func TestKnownBugAShardWhoseLongestLogIsCutFromAZoneDoesNotResume(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, "a shard whose longest log is cut from a zone doesn't resume", resumeBesideCut(t, 0, true), "to resume the shard")
 }
