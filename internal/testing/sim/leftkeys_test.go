@@ -188,8 +188,7 @@ func TestRuleAPeerThatGivesNoValuesHasItsKeysTakenOn(t *testing.T) {
 			s := newKeysStageOfThree(t)
 			defer strike(s.followers[0])()
 			defer s.keepUncovered(s.followers[1])()
-			s.traffic.sendTraffic(s.Now() + 2*takenOnWithin)
-			s.Run(2 * takenOnWithin)
+			s.callThrough(2*takenOnWithin, s.machines...) // a caller that missed a node would have the keys taken on anyway
 			for range 10 {
 				s.ledger.addGroup()
 				s.traffic.mustRecord(t, s.freshCaller())
