@@ -315,6 +315,7 @@ A file whose name begins with a release was found in that release, or in the fix
 
 ## cover
 
+- [With a very long backlog, a stream's start was too large for its link](0.6-a-streams-start-passed-the-links-limit.md)
 - [A backlog kept a shard down long after the starvation that made it](s2-core-3-backlog-outlasted-starvation.md)
 
 ## deploy

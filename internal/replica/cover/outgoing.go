@@ -52,10 +52,18 @@ func (t *Tracker[T]) notify(s *outStream, own wire.Voice, logged uint64, frames 
 	t.owner.Send(s.to, t.out.message)
 }
 
+// mostListed frames fit in one message of a link, whatever their ids.
+const mostListed = 800_000
+
 // Restart starts a peer's stream afresh, with all that the replica holds. It is under the same conditions as Flush.
+// If that is too much for one message, the peer has no stream until it asks again once the log has taken more.
+// Sending it would break the link, which the log needs for that.
 func (t *Tracker[T]) Restart(to cluster.NodeID, own wire.Voice) {
 	t.Flush(own)
 	t.EndStreams(func(node cluster.NodeID) bool { return node == to })
+	if t.owner.Backlog()+t.reads.Len() > mostListed {
+		return
+	}
 	var frames []byte
 	for _, id := range t.owner.Unlogged() {
 		frames = appendListed(frames, id, true)

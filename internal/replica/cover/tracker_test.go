@@ -2,6 +2,7 @@ package cover
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/limits"
+	"example.com/velocity/internal/transport/link"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -25,6 +27,7 @@ type replica struct {
 
 func (r *replica) Applied() uint64                 { return r.applied }
 func (r *replica) Unlogged() []wire.FrameID        { return r.unlogged }
+func (r *replica) Backlog() int                    { return len(r.unlogged) }
 func (r *replica) Send(_ cluster.NodeID, m []byte) { r.sent = append(r.sent, bytes.Clone(m)) }
 
 // newPair returns two replicas of three. The first follows the second's stream.
@@ -375,5 +378,20 @@ func TestAFrameIsReusedOnlyOnceNobodyHasIt(t *testing.T) {
 	}
 	if again := own.write(6); again != listedFirst || again.Index != 0 || len(again.covers) != 0 {
 		t.Errorf("the next frame is %+v", again)
+	}
+}
+
+func TestAStreamStartsOnlyOnceItsStartFitsInAMessage(t *testing.T) {
+	own, peer := newPair()
+	own.DropStreams(func(cluster.NodeID) bool { return true })
+	peer.EndStreams(func(cluster.NodeID) bool { return true })
+	for _, backlog := range []int{2 * mostListed, mostListed} {
+		peer.unlogged = slices.Repeat([]wire.FrameID{id(math.MaxUint64)}, backlog)
+		own.query(peer)
+		peer.receive(own, own.take())
+		sent := peer.take()
+		if fits := backlog <= mostListed; fits != (len(sent) == 1) || fits && len(sent[0]) > link.MaxFrame-1<<10 {
+			t.Errorf("with %d writes, %d bytes were sent", backlog, len(slices.Concat(sent...)))
+		}
 	}
 }

@@ -124,6 +124,9 @@ func (o *Orderer) Writes() iter.Seq[*Write] {
 // Bytes returns the size of the unlogged writes' rows.
 func (o *Orderer) Bytes() int { return o.queue.bytes }
 
+// Frames returns how many writes are unlogged.
+func (o *Orderer) Frames() int { return o.queue.frames }
+
 // Rows returns how many rows the unlogged writes have.
 func (o *Orderer) Rows() int { return o.queue.rows }
 

@@ -33,7 +33,8 @@ type Write struct {
 type queue struct {
 	writes      fifo.Queue[*Write]
 	first       uint64 // the place of the oldest
-	rows, bytes int    // of the writes that aren't logged
+	frames      int    // the writes that aren't logged
+	rows, bytes int    // of those
 	newest      time.Duration
 	newestID    wire.FrameID
 	barriers    []barrier
@@ -75,11 +76,12 @@ func (q *queue) forgetProposals() {
 
 func (q *queue) add(w *Write) {
 	q.writes.Add(w)
+	q.frames++
 	q.bytes, q.rows, q.newest, q.newestID = q.bytes+len(w.Rows), q.rows+w.Count, w.Arrived, w.ID
 }
 
 func (q *queue) markLogged(w *Write, index uint64) {
-	q.bytes, q.rows = q.bytes-len(w.Rows), q.rows-w.Count
+	q.frames, q.bytes, q.rows = q.frames-1, q.bytes-len(w.Rows), q.rows-w.Count
 	w.logged, w.index = true, index
 	q.unsaved.Add(w)
 	for ; q.writes.Len() > 0 && q.oldest().logged; q.first++ {
