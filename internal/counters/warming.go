@@ -2,6 +2,7 @@ package counters
 
 import (
 	"math"
+	"time"
 
 	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/counters/record"
@@ -15,6 +16,9 @@ const (
 	mostPerWarmStep = 32 << 20
 	// handedAtOnce bytes of each share's records hold the workers up for under 100 µs. With no requests, they get more.
 	handedAtOnce, idleHandedAtOnce = 8 << 10, 256 << 10
+	// Workers that are behind come to each step late. They get handedAtOnce for each handedEvery that the last step took,
+	// which adds a twentieth to their work. Otherwise a replica under overload would take minutes to be ready.
+	handedEvery = 2 * time.Millisecond
 )
 
 // A warmer loads the regular keys of a store that has just started, in one pass over its runs. Otherwise each would cost
@@ -116,9 +120,11 @@ func (c *core) inParts(set runs.Set, each func(keys keyRange, next func(goOn boo
 
 // handOver has the workers go through a shipment a few records at a time, for as long as those are wanted.
 func (c *core) handOver(records *inline.Shipment, wanted func() bool, give func(upTo int, done func()), done func()) {
-	upTo := 0
+	upTo, gaveAt := 0, c.Host.Now()
 	var next func()
 	next = func() {
+		waited := c.Host.Now() - gaveAt
+		gaveAt += waited
 		switch {
 		case upTo >= records.Longest() || !wanted():
 			done()
@@ -126,7 +132,7 @@ func (c *core) handOver(records *inline.Shipment, wanted func() bool, give func(
 		case c.Idle():
 			upTo += idleHandedAtOnce
 		default:
-			upTo += handedAtOnce
+			upTo += min(handedAtOnce*max(int(waited/handedEvery), 1), idleHandedAtOnce)
 		}
 		give(upTo, next)
 	}

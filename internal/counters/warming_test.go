@@ -38,6 +38,26 @@ func TestAfterARestartTheLatestRegularKeysAreResident(t *testing.T) {
 	}
 }
 
+func TestWorkersThatAreBehindDoNotDrawOutTheLoadingOfRegularKeys(t *testing.T) {
+	t.Parallel()
+	const keys = 60_000
+	y := newTally(t, 64<<20)
+	for range 2 {
+		y.send(keys, func(n int) int { return 1 + n })
+	}
+	y.recompute()
+	y.warms = true
+	y.restart()
+	y.process.SetWorkerLag(200 * time.Millisecond)
+	began := y.sim.Now()
+	for y.Warming() {
+		y.readDevice(1)
+	}
+	if took := y.sim.Now() - began; took > 3*time.Second {
+		t.Errorf("the keys were loaded after %v", took)
+	}
+}
+
 func TestAReplayLoadsNoKeyAndIsFollowedByTheRegularOnes(t *testing.T) {
 	t.Parallel()
 	const keys = 2000
