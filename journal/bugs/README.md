@@ -17,6 +17,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Under lasting overload, small nodes seemed to serve almost nothing](0.4-field-6-overload-with-little-memory-serves-almost-nothing.md)
 - [With many shards, slightly slow syncs stalled everything but requests](0.4-slow-syncs-took-turns.md)
 - [An accepted loss holds back later features though its events have returned](0.4-waiver-2-waiver-outlasts-its-events-return.md)
+- [A node that returned under overload was slow to be ready (open)](0.6-K25-slow-return-under-overload.md)
 - [Loaded events need the room of a full log](0.6-K47-loaded-events-need-a-full-log.md)
 - [A proxy whose machine stood still gave up its whole backlog](0.6-callers-5-standstill-drops-an-earlier-backlog.md)
 - [A cluster that is restored from a standby's backup gets a gap that neither region has](0.6-copies-5-restore-of-a-standbys-backup-opens-a-closed-gap.md)
