@@ -46,7 +46,7 @@ func (l *leaver) TakeOn() {
 
 // takeOnIfDue first has the stream take steps, for as long as each halves its backlog. All requests wait while the rest is folded.
 func (l *leaver) takeOnIfDue() {
-	if !l.takingOn || l.jobs.broken {
+	if !l.takingOn || l.jobs.broken || !l.streamer.skimmer.CanLevel() {
 		return
 	}
 	if backlog := l.stream.Lag(0).Bytes; !l.streamer.running && backlog < l.backlog/2 {

@@ -56,12 +56,17 @@ func (v *Snapshot) TouchedResidents(t runs.Table, keys []event.Hash, done func(R
 }
 
 func (v *Snapshot) onLoop(done func(Residents, error), work func(*Store)) {
-	v.store.Host.After(0, func() {
-		if v.store.jobs.closed.Load() {
+	var try func()
+	try = func() {
+		switch s := v.store; {
+		case s.jobs.closed.Load():
 			done(Residents{}, ErrClosed)
-		} else {
-			v.store.level()
-			work(v.store)
+		case !s.CanLevel():
+			s.Host.After(epochLength, try)
+		default:
+			s.level()
+			work(s)
 		}
-	})
+	}
+	v.store.Host.After(0, try)
 }

@@ -28,6 +28,8 @@ const (
 	// Up to unmergedRuns of its own cost the steps less than a merge would.
 	unmergedRuns = 16
 	mostRounds   = 10
+	// Making some rows' records takes about recordsPerSorted times the memory of sorting them.
+	recordsPerSorted = 4
 	// The request path soon makes up for a lag of slightLag.
 	slightLag = 2 * time.Second
 	// A replica that has gone steadyAfter without skimming, and is level, has caught up for good.
@@ -35,7 +37,7 @@ const (
 )
 
 // A skimmer has a replica that is far behind feed only the stream, which takes a row a third of the work, on more threads.
-// The resident records and the id index are out of date meanwhile. So whatever uses them calls level first.
+// The resident records and the id index are out of date meanwhile. So whatever uses them waits for CanLevel, and calls level.
 type skimmer struct {
 	*core
 	warmer    *warmer
@@ -43,6 +45,7 @@ type skimmer struct {
 	wanted    bool
 	behind    bool
 	near      bool // to the log, by nearPerRecord
+	awaited   bool // something waits for the skim to end; see CanLevel
 	// closing says that the log has been reached. Once the refresher keeps up, the steps follow each other for as long as each halves the backlog.
 	closing bool
 	backlog int64 // at the last of those
@@ -111,7 +114,18 @@ func (k *skimmer) streamIsStuck() bool { return k.jobs.broken || len(k.jobs.wait
 func (k *skimmer) maySkim() bool { return k.wanted && k.isUndisturbed() }
 
 func (k *skimmer) isUndisturbed() bool {
-	return k.resets == 0 && k.setting.Unamended == nil && k.amendment == nil && !k.streamIsStuck()
+	return k.resets == 0 && k.setting.Unamended == nil && k.amendment == nil && !k.streamIsStuck() && !k.awaited
+}
+
+// CanLevel reports that there is memory for ending a skim at once, as a request, an erasure or a look at the records would.
+// That makes every record of the rows which the runs lack, and with many groups those take a hundred times the rows' size.
+// If it reports false, the skim takes no more rows, and ends once the stream has passed those that it has. Progress follows.
+func (k *skimmer) CanLevel() bool {
+	if !k.skimming || k.stream.Lag(0).Bytes <= k.budget().step/recordsPerSorted || k.streamIsStuck() {
+		return true
+	}
+	k.awaited = true
+	return false
 }
 
 // takesRows is false while the workers finish before it skims, and whenever it then waits for the stream.
@@ -227,7 +241,7 @@ func (k *skimmer) levelNow() {
 	if !k.skimming || k.jobs.closed.Load() {
 		return
 	}
-	k.skimming, k.wanted, k.endedAt = false, false, k.Host.Now()
+	k.skimming, k.wanted, k.awaited, k.endedAt = false, false, false, k.Host.Now()
 	if had, _ := k.workers.Resident(); had > 0 || k.closing {
 		k.rounds = min(k.rounds+1, mostRounds)
 	}

@@ -33,7 +33,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A fork that was met while one shard was down stopped the healthy shards](0.6-leads-14-fork-in-an-outage-stops-healthy-shards.md)
 - [A standby kept a hole from before its upgrade to 0.6 was finished](0.6-leads-4-standby-keeps-a-hole-from-before-the-finish.md)
 - [Behind a balancer that retries, a library raises a mistake for a stored event](0.6-libraries-mistake-behind-a-balancer.md)
-- [With many groups, a node that returns can take four times its `--memory`](0.6-limits-3-returning-node-passes-its-memory.md)
 - [`node replace` moved seats to a disk that couldn't hold them](0.6-replacement-onto-too-small-a-disk.md)
 - [After a power cut, shards waited while two zones were cut from each other (open)](0.6-resume-waits-while-two-zones-are-cut.md)
 - [A restored cluster counted a carried capture in a lifetime `max` that had ignored it](0.6-return-4-carried-capture-raises-a-restored-maximum.md)
@@ -286,6 +285,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [The reply to a very old copy can have that copy's own amount](0.6-K4-reply-to-an-expired-event.md)
 - [Saving the held runs filled a nearly full disk again and again](0.6-disks-1-held-runs-fill-a-nearly-full-disk.md)
 - [A corrected lifetime max lacked its runner-up](0.6-leads-2-corrected-lifetime-max-lacks-its-runner-up.md)
+- [With many groups, a node that returns can take four times its `--memory`](0.6-limits-3-returning-node-passes-its-memory.md)
 - [A key with only new events of an erased member was flagged](0.6-new-events-of-an-erased-member-were-flagged.md)
 - [A capture that was carried as a firm bound flagged a standby's lifetime `max` for good](0.6-return-3-firm-capture-flags-a-standbys-maximum.md)
 - [An imported revision later changed a lifetime max](0.6-rules-4-imported-revision-later-changes-a-lifetime-max.md)

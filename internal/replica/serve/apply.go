@@ -14,7 +14,12 @@ import (
 
 // CanApply reports false while the counters have no room for what an entry would add to them.
 func (p *Path) CanApply(e raft.Entry) bool {
-	if !p.HasCounters() || e.Index <= p.Applied || e.Change != nil || p.Counters.TakesBulk() {
+	switch {
+	case !p.HasCounters() || e.Index <= p.Applied || e.Change != nil:
+		return true
+	case entry.KindOf(e) == entry.Tombstones && e.Index > p.StateIndex:
+		return p.Counters.CanLevel()
+	case p.Counters.TakesBulk():
 		return true
 	}
 	_, err := entry.EachFrame(e.Data, func(logged *entry.Frame) error {

@@ -36,10 +36,21 @@ func (p *Path) storesAhead(definitions uint32) bool {
 		p.member.LossesRecorded() && !p.member.AwaitsOtherShards()
 }
 
+// storeUntilLevel has a replica that must answer in mid-skim only store, until its counters have the memory to end the skim.
+func (p *Path) storeUntilLevel() {
+	if !p.storesOnly() && !p.Counters.CanLevel() {
+		p.uncounted = true
+	}
+}
+
 // reviewStoring counts some of the writes that are left, once the replica has caught up.
 func (p *Path) reviewStoring() {
-	if p.uncounted && !p.member.Lagging() {
-		p.uncounted = !p.countUnlogged(mostCountedInATick)
+	if p.uncounted && !p.member.Lagging() && p.Counters.CanLevel() {
+		room := mostCountedInATick
+		if !p.Counters.TakesBulk() {
+			room = 0
+		}
+		p.uncounted = !p.countUnlogged(room)
 	}
 }
 
@@ -50,7 +61,7 @@ func (p *Path) storeOnly(q *Request, a *answer, f *frame) {
 	case q.Kind != wire.Write:
 		p.tracker.Hold(q.ID, false, q.Now)
 	case f != nil:
-	case p.member.Lagging() || p.Counters.Busy():
+	case p.member.Lagging() || p.Counters.Busy() || !p.Counters.CanLevel():
 		p.uncounted = true
 		f = p.hold(q.stored(bytes.Clone(q.Rows)), q.Count, nil, q.Now)
 	default:

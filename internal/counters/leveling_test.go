@@ -1,0 +1,71 @@
+package counters_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/testing/must"
+)
+
+// inManyGroups returns definitions with 20 keys, each of which has a count and a distinct count.
+func inManyGroups(usual *feature.Set) *feature.Set {
+	var all []*feature.Feature
+	for n := range 20 {
+		count := feature.Feature{Name: fmt.Sprint("count", n), Events: usual.Features[0].Events, Window: feature.Day, Bucket: feature.Hour, Kind: feature.Count}
+		count.By = append(slices.Repeat([]string{"device"}, 1+n/4), slices.Repeat([]string{"card"}, n%4)...)
+		distinct := count
+		distinct.Name, distinct.Kind, distinct.Of = fmt.Sprint("distinct", n), feature.Distinct, "card"
+		all = append(all, &count, &distinct)
+	}
+	return must.Get(feature.New(usual.Fields, all, feature.DefaultIDMemory))
+}
+
+func TestASkimEndsWithinItsMemoryWhateverEndsIt(t *testing.T) {
+	const memory = 4 << 20
+	for name, end := range map[string]func(*story){
+		"the log's end": func(*story) {},
+		"an erasure": func(s *story) {
+			s.await("room for the records", s.CanLevel)
+			s.erase(erasure{"card", -1, s.now})
+		},
+		"taking on the left keys": func(s *story) { s.TakeOn() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStory(t, withoutOracle, func(r *replica) {
+				r.memory, r.versions[0], r.seat = memory, inManyGroups(r.versions[0]), inline.Seat{Number: 0, Of: 3}
+			})
+			s.Leave()
+			s.process.Delay(host.Stream, time.Second)
+			s.Behind(time.Minute)
+			s.await("room for rows", s.TakesBulk)
+			for id := 1; s.TakesBulk(); {
+				copies := make([]auth, 100)
+				for i := range copies {
+					copies[i] = auth{id: id, device: id, card: id, time: start}
+					id++
+				}
+				s.apply(s.frameOf(copies))
+			}
+			s.sync()
+			if !s.Skimming() || !s.Leaving() {
+				t.Fatal("the replica doesn't skim, or leaves no keys")
+			}
+			end(s)
+			s.Behind(0)
+			var peak int64
+			s.await("the end of skimming", func() bool {
+				peak = max(peak, s.Stats().ResidentBytes)
+				return !s.Skimming() && !s.Warming()
+			})
+			if peak > memory {
+				t.Errorf("records took %d KiB of a memory of %d", peak>>10, memory>>10)
+			}
+		})
+	}
+}
