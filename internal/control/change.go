@@ -22,11 +22,22 @@ type Surveyor interface {
 	See(m *cluster.Map, nodes Survey)
 }
 
+// SurveyorOf returns a change that needs a survey, or nil. A number of shards needs one only if it is higher than m has.
+func SurveyorOf(c Change, m *cluster.Map) Surveyor {
+	if shards, is := c.(*SetShards); is && shards.Count <= len(m.Shards) {
+		return nil
+	}
+	surveyor, _ := c.(Surveyor)
+	return surveyor
+}
+
 // A Survey is what the nodes have just said of themselves.
 type Survey interface {
 	Health
 	// Speaks returns each node's newest cluster version, or zero if it didn't answer.
 	Speaks() map[cluster.NodeID]version.Cluster
+	// MostSeats returns how many seats a node has the memory for, or zero if it didn't say.
+	MostSeats(cluster.NodeID) int
 }
 
 // A Kind says how one type of Change is carried out.

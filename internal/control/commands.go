@@ -54,11 +54,16 @@ func (c *SetDeparture) Apply(m *cluster.Map, _ int64) (*cluster.Map, error) {
 // SetShards fixes the number of shards. With zero, their number follows the nodes.
 type SetShards struct {
 	Count int `json:"count"`
+
+	memorySeats int
 }
+
+// See implements Surveyor.
+func (c *SetShards) See(m *cluster.Map, nodes Survey) { c.memorySeats = memorySeatsIn(m, nodes) }
 
 // Apply implements Change.
 func (c *SetShards) Apply(m *cluster.Map, _ int64) (*cluster.Map, error) {
-	if err := CheckShards(m, c.Count); err != nil {
+	if err := CheckShards(m, c.Count, c.memorySeats); err != nil {
 		return nil, err
 	}
 	return FixShards(m, c.Count), nil

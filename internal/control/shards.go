@@ -24,30 +24,51 @@ func FixShards(m *cluster.Map, count int) *cluster.Map {
 // seatsOnNode is how many seats of data shards a node may have. Each beats ten times a second, and has a log of its own to sync.
 const seatsOnNode = 256
 
-// shardsThatFit returns the most that give no node more than seatsOnNode, if they are spread evenly.
-func shardsThatFit(m *cluster.Map) int { return staying(m) * seatsOnNode / m.Seats() }
+// shardsThatFit returns the most that give no node too many seats, if they are spread evenly.
+// memorySeats is how many the smallest node has the memory for, or zero if that isn't known.
+func shardsThatFit(m *cluster.Map, memorySeats int) int {
+	return staying(m) * min(cmp.Or(memorySeats, seatsOnNode), seatsOnNode) / m.Seats()
+}
+
+// memorySeatsIn returns that for the nodes that stay, if their health comes from a Survey.
+func memorySeatsIn(m *cluster.Map, health Health) (least int) {
+	survey, isSurvey := health.(Survey)
+	for _, n := range m.Nodes {
+		if isSurvey && n.Leaving == cluster.Staying {
+			least = FewerSeats(least, survey.MostSeats(n.ID))
+		}
+	}
+	return least
+}
+
+// FewerSeats returns the lower of two nodes' limits, where zero is none.
+func FewerSeats(a, b int) int { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // CheckShards refuses a growth to more shards than the nodes can serve.
-func CheckShards(m *cluster.Map, count int) error {
+func CheckShards(m *cluster.Map, count, memorySeats int) error {
 	if count <= len(m.Shards) {
 		return nil
 	}
-	return checkFit(m, count)
+	return checkFit(m, count, memorySeats)
 }
 
 // CheckFounding does so for a new cluster. It also refuses definitions that no change of features could keep.
-func CheckFounding(m *cluster.Map) error {
+func CheckFounding(m *cluster.Map, memorySeats int) error {
 	if err := CheckDefinitions(m.Features); err != nil {
 		return refuse("%v", err)
 	}
-	return checkFit(m, len(m.Shards))
+	return checkFit(m, len(m.Shards), memorySeats)
 }
 
-func checkFit(m *cluster.Map, count int) error {
-	if most := shardsThatFit(m); count > most {
+func checkFit(m *cluster.Map, count, memorySeats int) error {
+	switch most := shardsThatFit(m, memorySeats); {
+	case count <= most:
+		return nil
+	case count <= shardsThatFit(m, 0):
+		return refuse("%d nodes can serve at most %d shards within their --memory; ask for fewer, or add memory or nodes", staying(m), most)
+	default:
 		return refuse("%d nodes can serve at most %d shards; ask for fewer, or add nodes", staying(m), most)
 	}
-	return nil
 }
 
 // MostShards returns how many shards the cluster keeps. A node that is only drained is expected back.

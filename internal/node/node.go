@@ -65,6 +65,7 @@ type Config struct {
 	Hasher *event.Hasher
 
 	Memory                     int64 // for the counters
+	SeatMemory                 int64 // that each seat takes of it, whatever its data
 	CloseAfter, RecomputeEvery time.Duration
 	ReplaceAfter               time.Duration // how long a node may be silent before its seats go to others
 	FoldersNeverCopied         bool          // the operator's word that no node ever runs from a second folder; see trust.Folder

@@ -24,6 +24,9 @@ func (o Operator) Map() *cluster.Map { return o.node.Map() }
 // Memory returns what the node has for its counters.
 func (o Operator) Memory() int64 { return o.node.config.Memory }
 
+// MostSeats is its Config's.
+func (o Operator) MostSeats() int { return o.node.config.MostSeats() }
+
 // readyPatience is as long as the other nodes rely on one that is silent, and less than a probe's usual timeout.
 const readyPatience = 750 * time.Millisecond
 

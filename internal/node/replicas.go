@@ -111,16 +111,6 @@ func (n *Node) newReplica(id cluster.ShardID) *replica.Replica {
 	return r
 }
 
-// memoryShare returns what each replica's counters may use.
-func (n *Node) memoryShare() int64 {
-	l := n.layout.Load()
-	counting := len(l.list)
-	if l.replica(cluster.Control) != nil {
-		counting--
-	}
-	return n.config.Memory / int64(max(counting, 1))
-}
-
 // checkShardFolders refuses settings that lack a shard which has a folder, since the write-ahead log would let go of its writes.
 func (n *Node) checkShardFolders(m *cluster.Map) error {
 	folders, err := n.config.FS.List(filepath.Join(n.config.Dir, shardsFolder))

@@ -25,6 +25,7 @@ type Status struct {
 	Removed    bool                    `json:"removed,omitempty"`
 	Shards     []replica.Status        `json:"shards"`
 	Peers      []membership.PeerStatus `json:"peers"`
+	MostSeats  int                     `json:"most_seats,omitempty"` // that its memory allows
 
 	WALBytes        int64  `json:"wal_bytes"`
 	WALBacklogBytes int    `json:"wal_backlog_bytes"`
@@ -74,7 +75,7 @@ func (n *Node) Status() Status {
 	m := n.Map()
 	s := Status{ID: n.config.ID, Ready: n.Ready(), MapVersion: m.Version, MapResumed: m.Resumed, WALErasures: n.wal.Purged(m)}
 	s.Problem, s.KeptLogs, s.KeptErasures = cmp.Or(n.maps.Forks.Problem(), n.problem(), n.uptime.Problem()), n.kept.Paths(), min(n.kept.Clean(m), n.sweptByLeavers())
-	s.Removed = n.Removed()
+	s.Removed, s.MostSeats = n.Removed(), n.config.MostSeats()
 	s.WALBytes, s.WALBacklogBytes, s.DiskFreeBytes = n.wal.Sizes()
 	if err := n.wal.Err(); err != nil {
 		s.WALError = err.Error()

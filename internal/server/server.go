@@ -35,6 +35,8 @@ import (
 const (
 	// fixedMemory is what a busy process takes whatever its bound: its code, and connections' and Raft's buffers.
 	fixedMemory = 128 << 20
+	// seatMemory is about what a replica's buffers and queues take under load, with no data.
+	seatMemory = 1 << 20
 	// Garbage doesn't grow with the bound, so past roomyMemory the tables get a larger share.
 	roomyMemory = 1 << 30
 )
@@ -259,7 +261,7 @@ func (s *server) openNode(first *cluster.Map, parcels sender, halt func(error)) 
 	}
 	config := node.Config{
 		ID: s.id, Host: s.loop, FS: s.metrics.TimeSyncs(vfs.OS), Dir: s.DataDir, Witness: s.witness,
-		Map: first, Send: parcels.add, SendPrompt: s.peers.sendPrompt, MapChanged: mapChanged, Memory: nodeMemory(s.Memory),
+		Map: first, Send: parcels.add, SendPrompt: s.peers.sendPrompt, MapChanged: mapChanged, Memory: nodeMemory(s.Memory), SeatMemory: seatMemory,
 		CloseAfter: s.CloseAfter, RecomputeEvery: s.RecomputeEvery, ReplaceAfter: s.ReplaceAfter, FoldersNeverCopied: s.FoldersNeverCopied,
 		LeavesKeys: s.LeavesKeys, Doors: s.Doors, Log: s.Log,
 		Hasher: event.NewHasher(s.Secret), Halt: halt,

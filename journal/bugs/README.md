@@ -26,7 +26,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [`last` features whose `by` is in another order describe different events (open)](0.6-final-2-last-values-with-by-in-another-order.md)
 - [With lifetime features, a busy shard's log may never expire](0.6-growth-3-carrying-falls-behind.md)
 - [A new feature with a long window makes the log much larger](0.6-growth-5-one-new-feature-adds-half-the-log.md)
-- [Very many shards take a small node past its `--memory`](0.6-growth-6-many-shards-pass-the-memory-bound.md)
 - [`explain --event` on an id with many large copies takes a node past its `--memory`](0.6-guards-4-explain-event-passes-the-memory-bound.md)
 - [A returning region's carried copy made a lifetime `max` `ok` and too low](0.6-last-1-returning-region-lifts-a-corrected-maximums-flag.md)
 - [After all clocks step back, every call is refused for about the length of the step (open)](0.6-leads-10-clocks-step-back-and-all-is-refused.md)
@@ -575,6 +574,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [On starved cores, an import still got requests refused](0.4-press-2-import-still-fails-requests.md)
 - [With a standby, a minority gave no stale values after 10 s](0.4-regions-5-minority-loses-stale-values.md)
 - [Each new map stopped a node's answers for half a second](0.6-growth-4-each-new-map-stalls-the-nodes.md)
+- [Very many shards take a small node past its `--memory`](0.6-growth-6-many-shards-pass-the-memory-bound.md)
 - [s3-moves-6: on full cores, a restart during an import flags answers (mostly fixed)](s3-moves-6-restart-on-full-cores.md)
 
 ## objects

@@ -87,6 +87,7 @@ type Config struct {
 	Hasher    *event.Hasher
 	Log       *slog.Logger
 	Memory    int64 // that of the node's counters
+	MostSeats int   // that this allows
 	// ChangeMap is node.Operator's.
 	ChangeMap func(context.Context, func(*cluster.Map) (*cluster.Map, error)) error
 	// Audited is told how many buckets differed, after each audit of one of this node's replicas.

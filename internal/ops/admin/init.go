@@ -163,13 +163,14 @@ type start struct {
 	// Speaks is its newest cluster version.
 	Speaks      version.Cluster `json:"speaks"`
 	JustStarted bool            `json:"just_started"`
+	MostSeats   int             `json:"most_seats,omitempty"`
 }
 
 func (h *handler) describeStart(*http.Request) (start, error) {
 	m := h.Node.Map()
 	belonged, err := h.Node.HasBelonged()
 	name := cmp.Or(m.Node(h.Self), &cluster.Node{}).Name
-	return start{name, m.Cluster, m.Fingerprint, h.Node.MapDigest(), belonged, version.Newest().Cluster, h.Node.JustStarted()}, err
+	return start{name, m.Cluster, m.Fingerprint, h.Node.MapDigest(), belonged, version.Newest().Cluster, h.Node.JustStarted(), h.MostSeats}, err
 }
 
 func (h *handler) allowFounding(r *http.Request) (done, error) {
@@ -201,7 +202,9 @@ func (h *handler) init(r *http.Request) (*Init, error) {
 	if silent != "" {
 		return &Init{WaitsFor: silent}, nil
 	}
+	memorySeats := 0
 	for i, s := range starts {
+		memorySeats = control.FewerSeats(memorySeats, s.MostSeats)
 		switch n := m.Nodes[i]; {
 		case s.Name != n.Name:
 			return nil, fmt.Errorf("%w: --peers gives %s the address %s, where %s runs", control.ErrRefused, n.Name, n.Addr, s.Name)
@@ -210,7 +213,7 @@ func (h *handler) init(r *http.Request) (*Init, error) {
 				control.ErrRefused, m.Nodes[0].Name, n.Name)
 		}
 	}
-	if err := control.CheckFounding(m); err != nil {
+	if err := control.CheckFounding(m, memorySeats); err != nil {
 		return nil, err
 	}
 	if !r.URL.Query().Has(noOthers) && slices.ContainsFunc(starts, func(s *start) bool { return s.JustStarted }) {

@@ -95,6 +95,14 @@ func (s *Status) Presence(id cluster.NodeID) control.Presence {
 	return control.Away
 }
 
+// MostSeats implements control.Survey.
+func (s *Status) MostSeats(id cluster.NodeID) int {
+	if i := slices.IndexFunc(s.Nodes, func(n NodeStatus) bool { return n.ID == id }); i >= 0 {
+		return s.Nodes[i].mostSeats
+	}
+	return 0
+}
+
 // Condition implements control.Health.
 func (s *Status) Condition(id cluster.NodeID, shard cluster.ShardID) control.Condition {
 	replicas := s.Control.Replicas

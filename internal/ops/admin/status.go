@@ -49,6 +49,7 @@ type NodeStatus struct {
 	Speaks version.Cluster `json:"speaks,omitempty"` // its newest cluster version
 
 	mapVersion uint64
+	mostSeats  int
 }
 
 // A ShardState says how well a shard is served.
@@ -163,7 +164,7 @@ func Summarize(m *cluster.Map, locals []LocalStatus, errs []error) *Status {
 			continue
 		}
 		s.Nodes = append(s.Nodes, NodeStatus{Node: n, Up: true, Version: locals[i].Version, Speaks: locals[i].Speaks, Totals: Total(locals[i].Status)})
-		s.Nodes[i].mapVersion = locals[i].Status.MapVersion
+		s.Nodes[i].mapVersion, s.Nodes[i].mostSeats = locals[i].Status.MapVersion, locals[i].Status.MostSeats
 		s.Healthy = s.Healthy && locals[i].Status.WALError == "" && locals[i].Status.Problem == ""
 		for _, replica := range locals[i].Status.Shards {
 			replicas[replica.Shard] = append(replicas[replica.Shard], ReplicaStatus{n.Name, n.ID, replica})

@@ -65,7 +65,7 @@ func (l *layout) checkFounding(defs *feature.Set) error {
 	if err != nil {
 		return err
 	}
-	return control.CheckFounding(m)
+	return control.CheckFounding(m, 0)
 }
 
 // choosePorts gives the first node the port asked for. The others keep theirs if they can, or take the next free ones.
