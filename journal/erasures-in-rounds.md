@@ -73,7 +73,7 @@ We didn't read that run's story. A change of definitions just before the tombsto
 ## What it costs
 
 - An erasure waits for a search. Up to four wait no more than 2 s, and reads then look for their members as before. A fifth waits for the search, which at full size is about a minute by arithmetic. That threshold was 16.
-- The index in RAM can take an eighth of the counters' memory, which no budget counts.
+- The index in RAM can take an eighth of the counters' memory, which no budget counted at first. Resident records now give way to it.
 - A search gives way to requests as the stream does, and no longer as a long job does.
 
 ## What is still not in proportion

@@ -22,7 +22,7 @@ func (c *core) budget() budget {
 	total := c.Memory()
 	sorting, perByte := sortingRoom(total), 2*fold.MemoryPerByte(c.setting.Rules)+1 // both fold, and the recompute copies its rows
 	b := budget{recent: total / 8, step: sorting / perByte, suspects: total/32 + 1, erased: total/8 + 1}
-	rest := max(total-b.recent-sorting-c.catalog.current.Sizes().Memory-c.IDFolder.Memory(), total/8)
+	rest := max(total-b.recent-sorting-c.catalog.current.Sizes().Memory-c.IDFolder.Memory()-c.borrowed, total/8)
 	b.held = min((rest-total/8)/4, mostHeld)
 	held, most := c.Folder.Held()
 	b.resident = max(rest-max(held, min(most, b.held)), total/8) // the pages that held runs have used stay with the process

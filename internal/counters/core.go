@@ -40,6 +40,7 @@ type core struct {
 	durableTime int64
 	corrections int           // that the workers have been given
 	askedAt     time.Duration // when the last request came
+	borrowed    int64         // at the last tick
 	skimming    bool
 	flushing    bool // the stream takes a step at once, and doesn't give way
 	retired     bool

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/testing/must"
@@ -32,6 +33,14 @@ func TestASkimEndsWithinItsMemoryWhateverEndsIt(t *testing.T) {
 		"an erasure": func(s *story) {
 			s.await("room for the records", s.CanLevel)
 			s.erase(erasure{"card", -1, s.now})
+		},
+		"a search for erased members": func(s *story) {
+			rules, _ := s.rules()
+			erased := event.NewErasures(hasher.Marker(), event.Tombstone{At: s.now}.Append(nil), rules.Defs.ForTombstones())
+			s.Watch(inline.ErasedMembers{}.Search(rules, erased, roomy))
+			s.await("room for rows", s.TakesBulk)
+			s.apply(s.frameOf([]auth{{id: -1, time: start}}))
+			s.sync()
 		},
 		"taking on the left keys": func(s *story) { s.TakeOn() },
 	} {
@@ -63,9 +72,32 @@ func TestASkimEndsWithinItsMemoryWhateverEndsIt(t *testing.T) {
 				peak = max(peak, s.Stats().ResidentBytes)
 				return !s.Skimming() && !s.Warming()
 			})
-			if peak > memory {
+			if peak > memory/4 { // about the room for sorting
 				t.Errorf("records took %d KiB of a memory of %d", peak>>10, memory>>10)
 			}
 		})
+	}
+}
+
+func TestResidentRecordsGiveWayToWhatErasuresBorrow(t *testing.T) {
+	t.Parallel()
+	const memory = 8 << 20
+	residentWith := func(borrowed int64) int64 {
+		s := newStory(t, withoutOracle, func(r *replica) { r.memory, r.borrowed, r.versions[0] = memory, borrowed, inManyGroups(r.versions[0]) })
+		for id := 0; id < 6000; {
+			s.await("room for rows", s.TakesBulk)
+			copies := make([]auth, 100)
+			for i := range copies {
+				copies[i] = auth{id: id, device: id, card: id, time: start}
+				id++
+			}
+			s.apply(s.frameOf(copies))
+			s.sync()
+			s.sim.Run(time.Second)
+		}
+		return s.Stats().ResidentBytes
+	}
+	if alone, beside := residentWith(0), residentWith(memory/4); alone-beside < memory/8 {
+		t.Errorf("records take %d KiB, and %d while erasures have %d", alone>>10, beside>>10, memory/4>>10)
 	}
 }

@@ -11,35 +11,38 @@ import (
 
 // Residents are what the workers had for some keys or members. They must be right in every bucket from Horizon on.
 type Residents struct {
-	Found   []inline.Sighting
+	inline.Sightings
 	Horizon int64
 	// Recount, if it isn't nil, must be called once. It blocks, and returns what the records should be.
 	Recount func() (map[event.Hash][]byte, error)
 }
 
-// Residents may be called from any thread, and calls done on the loop. What it finds must equal the sum of all the Runs.
-func (v *Snapshot) Residents(t runs.Table, keys []event.Hash, done func(Residents, error)) {
+// Residents adds to what has been found. It may be called from any thread, and calls done on the loop.
+// What it finds must equal the sum of all the Runs.
+func (v *Snapshot) Residents(t runs.Table, keys []event.Hash, into *Residents, done func(error)) {
 	v.onLoop(done, func(s *Store) {
-		then := s.setting
-		s.workers.Inspect(then, t, keys, v.streamed, func(found []inline.Sighting) {
-			for i := 0; i < len(found) && then.Rules != v.Rules; i++ {
-				found[i].Unknown = false // its group may be gone
+		then, first := s.setting, len(into.Found)
+		into.Horizon = max(into.Horizon, then.Horizon)
+		s.workers.Inspect(then, t, keys, v.streamed, &into.Sightings, func() {
+			for i := first; i < len(into.Found) && then.Rules != v.Rules; i++ {
+				into.Found[i].Unknown = false // its group may be gone
 			}
-			done(Residents{Found: found, Horizon: then.Horizon}, nil)
+			done(nil)
 		})
 	})
 }
 
 // TouchedResidents is Residents for those that have been touched since. It takes them as they are now, with a Recount
 // from the runs and the rows that those lack. It finds none while there are more such rows than one sort takes.
-func (v *Snapshot) TouchedResidents(t runs.Table, keys []event.Hash, done func(Residents, error)) {
+func (v *Snapshot) TouchedResidents(t runs.Table, keys []event.Hash, into *Residents, done func(error)) {
 	v.onLoop(done, func(s *Store) {
 		if s.stream.Lag(0).Bytes > s.budget().step {
-			done(Residents{}, nil)
+			done(nil)
 			return
 		}
 		then, tail, job := s.setting, s.tail(), s.foldJob(host.Batch, s.catalog.files().Retain())
-		recount := func() (map[event.Hash][]byte, error) {
+		into.Horizon = max(into.Horizon, then.Horizon)
+		into.Recount = func() (map[event.Hash][]byte, error) {
 			defer job.Base.Release()
 			f, wanted := fold.New(job), map[event.Hash]runs.Table{}
 			defer f.Free()
@@ -51,16 +54,16 @@ func (v *Snapshot) TouchedResidents(t runs.Table, keys []event.Hash, done func(R
 			}
 			return f.Records(wanted)
 		}
-		s.workers.Inspect(then, t, keys, then.Epoch, func(found []inline.Sighting) { done(Residents{found, then.Horizon, recount}, nil) })
+		s.workers.Inspect(then, t, keys, then.Epoch, &into.Sightings, func() { done(nil) })
 	})
 }
 
-func (v *Snapshot) onLoop(done func(Residents, error), work func(*Store)) {
+func (v *Snapshot) onLoop(done func(error), work func(*Store)) {
 	var try func()
 	try = func() {
 		switch s := v.store; {
 		case s.jobs.closed.Load():
-			done(Residents{}, ErrClosed)
+			done(ErrClosed)
 		case !s.CanLevel():
 			s.Host.After(epochLength, try)
 		default:

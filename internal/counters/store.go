@@ -39,6 +39,8 @@ type Config struct {
 	Search   runs.Search // in that log
 	// Memory returns the store's share of its node's.
 	Memory func() int64
+	// Borrowed returns how much of that its replica has in use for erasures. Resident records give way to it. It may be nil.
+	Borrowed func() int64
 	// Unlogged returns how much of a budget is taken by the writes that the log has yet to bring. It may be nil.
 	Unlogged func(budget int64) int64
 	// RecomputeEvery is about how long a logged row waits for the recompute. It waits a third of that for the stream.
@@ -263,6 +265,9 @@ func (s *Store) RoomForBulk() int64 { return s.gauge.roomForBulk() }
 
 // TakesBulk reports whether CountBulk may be called.
 func (s *Store) TakesBulk() bool {
+	if s.watch != nil && !s.CanLevel() { // watched rows aren't skimmed
+		return false
+	}
 	return s.retired || s.takesRows() && (s.bulk < mostBulk || s.bulk < mostIdleBulk && s.Idle()) && !s.gauge.workersBehind(2) && !s.gauge.streamIsFull()
 }
 
@@ -279,6 +284,9 @@ func (s *Store) QueuedBulk() int {
 func (s *Store) Tick() {
 	s.retireIfStuck()
 	s.endVainWaits()
+	if s.Borrowed != nil {
+		s.borrowed = s.Borrowed()
+	}
 	now := s.Host.Now()
 	if now-s.epochAt >= epochLength {
 		s.epochAt = now

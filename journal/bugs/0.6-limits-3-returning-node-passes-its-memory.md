@@ -18,6 +18,7 @@
 | who asks | meanwhile |
 | --- | --- |
 | a tombstone's entry | isn't applied |
+| the log's next rows, once a search for an erasure's members watches them | aren't applied. The first fix missed this, and a run with 512 features found it: 536 MiB |
 | a request, on a replica that has no peer left to answer for it | the replica only stores, as it does while it lags |
 | taking on the left keys, and the check of resident records | wait |
 

@@ -71,6 +71,7 @@ A file whose name begins with a release was found in that release, or in the fix
 
 ## audit
 
+- [A comparison of replicas filled the heap with garbage](0.6-K71-comparing-residents-fills-the-heap.md)
 - [An imported id of zeros failed every audit](0.6-guards-5-an-imported-id-of-zeros-fails-every-audit.md)
 
 ## backtest
@@ -507,6 +508,7 @@ A file whose name begins with a release was found in that release, or in the fix
 
 ## inline
 
+- [A worker with 28 GiB of records panicked, and erasures' memory was in no budget](0.6-L11-memory-in-no-budget.md)
 - [A worker's references wrap round](heap-references-wrap.md)
 - [`--memory` didn't bound the process](stress-1-storage-3-4-memory-bound.md)
 

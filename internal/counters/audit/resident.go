@@ -63,7 +63,7 @@ func (c *residentCheck) start(done func(error)) {
 func (c *residentCheck) step() {
 	err := c.compare()
 	c.keys, c.stored, c.ends = c.keys[:0], c.stored[:0], c.ends[:0]
-	c.resident.Found, c.resident.Recount = c.resident.Found[:0], nil
+	c.resident.Recount = nil
 	for err == nil && len(c.keys) == 0 {
 		switch {
 		case len(c.touched) > 0 && (!c.more || int64(c.touchedBytes) > c.memory()):
@@ -81,6 +81,7 @@ func (c *residentCheck) step() {
 		c.host.After(0, func() { c.done(ignoreEnough(err)) })
 		return
 	}
+	c.resident.Reset(len(c.stored) + len(c.stored)/4)
 	c.ask()
 }
 
@@ -100,8 +101,7 @@ func (c *residentCheck) read() error {
 
 func (c *residentCheck) ask() {
 	rest := c.keys[len(c.resident.Found):]
-	c.Residents(c.table, rest[:min(len(rest), keysPerQuestion)], func(some counters.Residents, err error) {
-		c.resident.Found, c.resident.Horizon = append(c.resident.Found, some.Found...), max(c.resident.Horizon, some.Horizon)
+	c.Residents(c.table, rest[:min(len(rest), keysPerQuestion)], &c.resident, func(err error) {
 		switch {
 		case err != nil:
 			c.done(err)
@@ -115,14 +115,13 @@ func (c *residentCheck) ask() {
 
 // askTouched has one question for all, since each costs a sort of the rows that the runs lack.
 func (c *residentCheck) askTouched() {
-	c.keys, c.touched, c.touchedBytes = c.touched, nil, 0
-	c.TouchedResidents(c.table, c.keys, func(all counters.Residents, err error) {
+	c.resident.Reset(c.touchedBytes / 2)
+	c.keys, c.touched, c.touchedBytes = c.touched, c.keys, 0
+	c.TouchedResidents(c.table, c.keys, &c.resident, func(err error) {
 		if err != nil {
 			c.done(err)
 			return
 		}
-		all.Horizon = max(all.Horizon, c.resident.Horizon)
-		c.resident = all
 		c.host.Go(c.Priority, c.step)
 	})
 }

@@ -80,16 +80,16 @@ func (h *heap) at(r ref) []byte {
 	return h.chunks[r>>chunkBits].memory[r%(1<<chunkBits)*unit:]
 }
 
-// addChunk makes a new one the newest.
-func (h *heap) addChunk() {
+// addChunk makes a new one the newest, unless no number is left for it.
+func (h *heap) addChunk() (added bool) {
 	if len(h.chunks) == 0 {
 		h.chunks = append(h.chunks, chunk{})
 	}
 	var r ref
 	if last := len(h.spareChunks) - 1; last >= 0 {
 		r, h.spareChunks = h.spareChunks[last], h.spareChunks[:last]
-	} else if r = ref(len(h.chunks)) << chunkBits; r == firstLarge {
-		panic("a worker's records have outgrown their references")
+	} else if r = ref(len(h.chunks)) << chunkBits; r >= firstLarge {
+		return false
 	} else {
 		h.chunks = append(h.chunks, chunk{})
 	}
@@ -99,6 +99,7 @@ func (h *heap) addChunk() {
 	}
 	h.chunks[r>>chunkBits].memory, h.unused = offheap.Make[byte](offheap.ForRecords, size), h.unused+int64(size)
 	h.next, h.end = r, r+ref(size/unit)
+	return true
 }
 
 func (h *heap) freeIfEmptied(number ref) {
@@ -131,9 +132,8 @@ func (h *heap) take(c class) (r ref) {
 		if next := h.free[c]; next != 0 {
 			prefetch.ForWriting(prefetch.Address(unsafe.SliceData(h.at(next))))
 		}
-	case h.end-h.next < ref(size/unit):
-		h.addChunk()
-		fallthrough
+	case h.end-h.next < ref(size/unit) && !h.addChunk(): // only records that can't be evicted yet come so far
+		return h.addLarge(size)
 	default:
 		r, h.next = h.next, h.next+ref(size/unit)
 	}
@@ -143,7 +143,7 @@ func (h *heap) take(c class) (r ref) {
 }
 
 func (h *heap) give(r ref, c class) {
-	if h.bytes -= int64(c.size()); c.size() > largestShared {
+	if h.bytes -= int64(c.size()); r >= firstLarge {
 		offheap.Free(h.at(r))
 		h.large[r-firstLarge], h.spareLarge = nil, append(h.spareLarge, r)
 		return
@@ -158,8 +158,8 @@ func (h *heap) give(r ref, c class) {
 	h.free[c] = r
 }
 
-// mostHeapBytes leaves room below the chunks that a ref can name.
-const mostHeapBytes = fullChunk << (32 - chunkBits) / 4 * 3
+// mostHeapBytes leaves room in the chunks that a ref can name for the unused places, and for records that are twice there as they move.
+const mostHeapBytes = int64(firstLarge) * unit / 3 * 2
 
 func (h *heap) release() {
 	for _, c := range h.chunks {

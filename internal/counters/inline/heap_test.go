@@ -21,3 +21,23 @@ func TestLargeRecordsGetPlacesOfTheirOwnHoweverManyChunksThereAre(t *testing.T) 
 		}
 	}
 }
+
+func TestSmallRecordsGetPlacesOnceNoChunkCanBeNamed(t *testing.T) {
+	h := heap{chunks: make([]chunk, firstLarge>>chunkBits-1)}
+	defer h.release()
+	small := classFor(1000)
+	refs := make([]ref, 2*smallChunk/small.size())
+	for n := range refs {
+		refs[n] = h.take(small)
+		h.at(refs[n])[0] = byte(n)
+	}
+	for n, r := range refs {
+		if h.at(r)[0] != byte(n) {
+			t.Fatalf("record %d has the reference %d", n, r)
+		}
+		h.give(r, small)
+	}
+	if h.bytes != 0 || h.unused != smallChunk {
+		t.Errorf("%d bytes are in use, and %d unused", h.bytes, h.unused)
+	}
+}

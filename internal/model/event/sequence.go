@@ -69,6 +69,12 @@ func newSequence(pages []*page, index *markIndex) Sequence {
 // Len returns the number of tombstones.
 func (s Sequence) Len() int { return s.place.Count }
 
+// Memory returns about the bytes that the tombstones take, with their index.
+func (s Sequence) Memory() int64 {
+	const each = 45
+	return int64(s.Len()) * each
+}
+
 // Place returns where the sequence ends.
 func (s Sequence) Place() Place { return s.place }
 

@@ -82,6 +82,14 @@ func (s *Set) TrimRecentKeys(memory int64) {
 	}
 }
 
+// RecentKeysBytes returns the memory that the index takes.
+func (s *Set) RecentKeysBytes() (bytes int64) {
+	for _, span := range s.recent.load() {
+		bytes += int64(len(span.fingerprints)) * fingerprintBytes
+	}
+	return bytes
+}
+
 // indexRecent adds the entries of a span that neither index has, as far as there is memory. It blocks.
 // Those aren't always the last, since a sweep drops the segment that is under way.
 func (s *Set) indexRecent(p host.Priority, within shardlog.Span, step func() error) error {
@@ -94,10 +102,7 @@ func (s *Set) indexRecent(p host.Priority, within shardlog.Span, step func() err
 }
 
 func (s *Set) indexGap(p host.Priority, gap shardlog.Span, step func() error) error {
-	next, room := shardlog.Span{From: gap.From}, s.recent.memory.Load()
-	for _, span := range s.recent.load() {
-		room -= int64(len(span.fingerprints)) * fingerprintBytes
-	}
+	next, room := shardlog.Span{From: gap.From}, s.recent.memory.Load()-s.RecentKeysBytes()
 	var read []keyedSpan
 	var identifiers []byte
 	endSpan := func() {
