@@ -74,10 +74,10 @@ func (o Operator) FindIDs(ctx context.Context, id cluster.ShardID, search explai
 
 // Whole searches the local replica's log for copies with all their fields.
 func (o Operator) Whole(ctx context.Context, id cluster.ShardID, q inspect.WholeQuery) (copies []inspect.WholeCopy, err error) {
-	err = o.readLog(ctx, id, func(v inspect.View) error {
+	err = o.readLog(ctx, id, o.node.explaining.Within(ctx, func(v inspect.View) error {
 		copies, err = v.Whole(ctx, q)
 		return err
-	})
+	}))
 	return copies, err
 }
 

@@ -30,10 +30,7 @@ import (
 // It starts again after any failure, or if another risk is accepted meanwhile. Shards take erased identifiers out of an import,
 // so an erasure need only wait for this.
 
-const (
-	handBackEvery = time.Second
-	handBackRows  = 4096
-)
+const handBackEvery = time.Second
 
 var errStartAgain = errors.New("the cluster has changed meanwhile")
 
@@ -233,12 +230,12 @@ func (b *handBack) goOn(from uint64) {
 		b.inJob(func() error { return n.kept.Remove(b.path) }, b.removed)
 		return
 	}
-	split := n.importer.NewSplit()
+	split, memory := n.importer.NewSplit(), n.memoryShare()
 	b.inJob(func() (err error) {
 		if err := b.remains.Remove(from); err != nil {
 			return err
 		}
-		from, err = b.remains.Read(from, handBackRows, m.Features, func(_ uint64, logged int64, row *event.Row) error {
+		from, err = b.remains.Read(from, memory, m.Features, func(_ uint64, logged int64, row *event.Row) error {
 			return split.AddLogged(row, logged)
 		})
 		n.config.Host.Pace(host.Stream)

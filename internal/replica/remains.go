@@ -210,20 +210,23 @@ func (r *Remains) UnloggedIfAtRisk(defs *feature.Set) uint64 {
 	return r.reader.Log.Last() + 1
 }
 
-// Read visits the rows of the sound entries from an index on, as the cluster's definitions see them, until it has had about so many.
+// Read visits the rows of the sound entries from an index on, as the cluster's definitions see them, until it has had a step's worth
+// for a replica with some memory.
 // It returns where to go on, or zero at the end. Entries that the replica never saw committed may have been, so it takes those too,
 // and last the rows that it never logged.
-func (r *Remains) Read(from uint64, rows int, defs *feature.Set, visit entry.DatedVisitor) (next uint64, _ error) {
+func (r *Remains) Read(from uint64, memory int64, defs *feature.Set, visit entry.DatedVisitor) (next uint64, _ error) {
+	const mostRows, leastBytes = 4096, 64 << 10
+	rows, bytes := mostRows, max(memory/16, leastBytes)
 	visit = r.translating(defs, visit)
 	for last := r.reader.Log.Last(); from <= last; from++ {
-		if rows <= 0 {
+		if rows <= 0 || bytes <= 0 {
 			return from, nil
 		}
 		err := r.reader.DatedRows(from, last, func(index uint64, logged int64, row *event.Row) error {
-			if index >= from && rows <= 0 {
+			if index >= from && (rows <= 0 || bytes <= 0) {
 				return entry.ErrEnough
 			}
-			from, rows = index+1, rows-1
+			from, rows, bytes = index+1, rows-1, bytes-int64(len(row.Event.Bytes()))
 			return visit(index, logged, row)
 		})
 		if err == nil {

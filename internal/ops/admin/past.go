@@ -49,16 +49,16 @@ func parseEarlier(text string, now int64) (int64, error) {
 	return at.UnixMilli(), nil
 }
 
-// admitWithin counts the copies that all shards send against one claim.
-func admitWithin(claim *inspect.Claim) func() error {
+// admitWithin counts the weight of the copies that all shards send against one claim.
+func admitWithin(claim *inspect.Claim) func(weight int) error {
 	var mu sync.Mutex
 	var copies int
 	var refusal error
-	return func() error {
+	return func(weight int) error {
 		mu.Lock()
 		defer mu.Unlock()
-		if copies++; refusal == nil {
-			refusal = claim.Grow(inspect.PastWeight * copies)
+		if copies += weight; refusal == nil {
+			refusal = claim.Grow(copies)
 		}
 		return refusal
 	}
@@ -106,7 +106,7 @@ func (f *fanout) explainPast(ctx context.Context, request figureRequest, keysSha
 }
 
 // gatherPast asks one replica of each shard.
-func (f *fanout) gatherPast(ctx context.Context, query inspect.PastQuery, admit func() error) (shards []explain.Past, _ error) {
+func (f *fanout) gatherPast(ctx context.Context, query inspect.PastQuery, admit func(weight int) error) (shards []explain.Past, _ error) {
 	for _, reply := range eachShard(f, func(id cluster.ShardID) pastReply {
 		reply := pastReply{admit: admit}
 		if _, err := f.askAny(ctx, id, localPastPath, query, &reply); err != nil {

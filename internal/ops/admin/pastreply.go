@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"example.com/velocity/internal/replica/explain"
+	"example.com/velocity/internal/replica/inspect"
 )
 
 // A pastReply may say why no other replica need be asked.
@@ -16,8 +17,8 @@ type pastReply struct {
 	explain.Past
 	Refusal string
 
-	admit    func() error // is called for each further copy that is kept
-	admitted int          // also from a reply that broke off
+	admit    func(weight int) error // is called for each further copy that is kept
+	admitted int                    // also from a reply that broke off
 	err      error
 }
 
@@ -85,7 +86,7 @@ func (p *pastReply) readCopies(in *json.Decoder) error {
 			return err
 		}
 		if p.Copies = append(p.Copies, c); len(p.Copies) > p.admitted {
-			if p.admitted, p.err = len(p.Copies), p.admit(); p.err != nil {
+			if p.admitted, p.err = len(p.Copies), p.admit(inspect.PastWeight); p.err != nil {
 				return nil //nolint:nilerr // no other replica need be asked
 			}
 		}

@@ -32,7 +32,7 @@ func TestAStreamedPastIsWhatTheLibraryWritesAndReads(t *testing.T) {
 			whole.Copies = nil
 		}
 		for _, text := range []string{streamed.String(), string(must.Get(json.Marshal(whole)))} {
-			got := pastReply{admit: func() error { return nil }}
+			got := pastReply{admit: func(int) error { return nil }}
 			if got.readJSON(strings.NewReader(text[:len(text)/2])) == nil || got.readJSON(strings.NewReader(text[:len(text)-1])) == nil {
 				t.Error("a reply that was cut short passed")
 			}

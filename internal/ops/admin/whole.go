@@ -46,14 +46,25 @@ func (h *handler) localWhole(r *http.Request, id cluster.ShardID) (wholeReply, e
 
 // gatherWhole asks every shard, since any may be a copy's home. It returns the distinct copies in order of arrival.
 func (f *fanout) gatherWhole(ctx context.Context, query inspect.WholeQuery) (copies []wholeCopy, _ error) {
-	distinct := inspect.WholeCopies{}
+	claim := f.gathering.Claim(ctx)
+	defer claim.End()
+	distinct, admit := inspect.WholeCopies{}, admitWithin(claim)
 	for _, reply := range eachShard(f, func(id cluster.ShardID) (reply wholeReply) {
 		_, reply.err = f.askAny(ctx, id, localWholePath, query, &reply)
+		for i := 0; i < len(reply.Copies) && reply.err == nil; i++ {
+			reply.err = admit(reply.Copies[i].Weight())
+		}
+		if reply.err != nil {
+			reply.Copies = nil
+		}
 		return reply
 	}) {
-		if reply.err != nil {
+		switch {
+		case errors.Is(reply.err, inspect.ErrTooManyEvents):
+			return nil, fmt.Errorf("%w: %w", errInvalid, reply.err)
+		case reply.err != nil:
 			return nil, reply.err
-		} else if reply.Refusal != "" {
+		case reply.Refusal != "":
 			return nil, fmt.Errorf("%w: %s", errInvalid, reply.Refusal)
 		}
 		for _, c := range reply.Copies {

@@ -56,7 +56,7 @@ func (c *Claim) Grow(copies int) error {
 	switch {
 	case c == nil || copies <= fewCopies:
 	case copies > c.room.mostCopies:
-		return fmt.Errorf("the key has too many events to explain within a node's --memory; %w", ErrTooManyEvents)
+		return fmt.Errorf("the key's events are too many or too large to explain within a node's --memory; %w", ErrTooManyEvents)
 	case !c.hasTurn:
 		select {
 		case c.room.turn <- struct{}{}:

@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -29,6 +30,9 @@ type WholeCopy struct {
 	Imported bool
 }
 
+// Weight returns how many of an explanation's usual copies take as much memory. On its way to a reply, it is held about eight times.
+func (c *WholeCopy) Weight() int { return 1 + 8*len(c.Encoded)/copyBytes }
+
 // WholeCopies has the first arrival of each distinct copy, by its encoding. A carried copy is distinct from its original.
 type WholeCopies map[string]WholeCopy
 
@@ -46,7 +50,7 @@ func (v View) Whole(ctx context.Context, q WholeQuery) ([]WholeCopy, error) {
 	if err := key.Decode(q.Key); err != nil {
 		return nil, err
 	}
-	wanted, found, step := map[event.Hash]bool{}, WholeCopies{}, v.pacer(ctx)
+	wanted, found, step, weight := map[event.Hash]bool{}, WholeCopies{}, v.pacer(ctx), 0
 	for _, id := range q.IDs {
 		wanted[id] = true
 	}
@@ -54,12 +58,15 @@ func (v View) Whole(ctx context.Context, q WholeQuery) ([]WholeCopy, error) {
 	err := v.rowsOfKey(ctx, &key, key.Present(), within, func(_ uint64, logged int64, row *event.Row) error {
 		if e := &row.Event; wanted[e.Copy.ID()] && v.isWhole(row) && hasAllOf(e, &key) {
 			stamp, _ := e.Stamp()
-			found.Add(e, WholeCopy{slices.Clone(e.WithoutStamp()), entry.Arrival(e, logged), stamp.Imported})
+			c, had := WholeCopy{slices.Clone(e.WithoutStamp()), entry.Arrival(e, logged), stamp.Imported}, len(found)
+			if found.Add(e, c); len(found) > had {
+				weight += c.Weight()
+			}
 		}
 		if len(found) > mostWholeCopies {
 			return tooManyEvents(mostWholeCopies)
 		}
-		return step()
+		return cmp.Or(v.claim.Grow(weight), step())
 	})
 	return slices.Collect(maps.Values(found)), err
 }
