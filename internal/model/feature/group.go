@@ -58,6 +58,7 @@ type Group struct {
 // A test is a filter, and all the features that have it.
 type test struct {
 	*Filter
+	spelled  string
 	features uint8
 }
 
@@ -94,9 +95,10 @@ func (f *Group) join(feature *Feature) {
 	}
 	for i := range feature.Where {
 		filter := &feature.Where[i]
-		at := slices.IndexFunc(f.tests, func(t test) bool { return t.String() == filter.String() })
+		spelled := filter.String()
+		at := slices.IndexFunc(f.tests, func(t test) bool { return t.spelled == spelled })
 		if at < 0 {
-			at, f.tests = len(f.tests), append(f.tests, test{Filter: filter})
+			at, f.tests = len(f.tests), append(f.tests, test{Filter: filter, spelled: spelled})
 		}
 		f.tests[at].features |= bit
 	}
