@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -9,17 +11,38 @@ import (
 	"example.com/velocity/internal/model/event"
 )
 
-// mustChangeMap returns once a node has the changed map.
+// mustChangeMap returns once a node has the changed map. If another change takes its version, it edits that one's map.
 func (w *world) mustChangeMap(m *machine, edit func(*cluster.Map)) {
-	next := m.node.Map().Next()
-	edit(next)
+	var next *cluster.Map
+	var edition cluster.Edition
 	w.mustAwait("a change of the map", func() bool {
+		if next == nil || m.node.Map().Disowns(edition) {
+			next = m.node.Map().Next()
+			edit(next)
+			edition = next.Stamped().Edition()
+		}
 		if m.node.Map().Version < next.Version {
 			_ = m.node.ProposeMap(next) // it has a control seat
 			w.Run(300 * time.Millisecond)
 		}
-		return m.node.Map().Version >= next.Version
+		return m.node.Map().DescendsFrom(edition)
 	})
+}
+
+func TestAScenariosChangeOfTheMapIsMadeThoughAnotherTakesItsVersion(t *testing.T) {
+	t.Parallel()
+	w := calmWorld(t, 3, 1)
+	m := w.machines[0]
+	overtake := sync.OnceFunc(func() {
+		w.mustChangeMap(m, func(next *cluster.Map) { next.Removed = append(next.Removed, "rival") })
+	})
+	w.mustChangeMap(m, func(next *cluster.Map) {
+		overtake()
+		next.Removed = append(next.Removed, "own")
+	})
+	if got := m.node.Map().Removed; !slices.Equal(got, []string{"rival", "own"}) {
+		t.Errorf("the map has the changes %q", got)
+	}
 }
 
 func TestErasuresDoNotPileUpInTheControlLog(t *testing.T) {

@@ -25,10 +25,7 @@ func TestADemotionEndsInAnyStepOfAMoveOfKeys(t *testing.T) {
 				if !r.RunUntil(func() bool { return r.newestMap().Coverage.Stopped() }, recoverWithin) || r.newestMap().Features.Routing.Step != step {
 					t.Fatalf("the demotion waited until the step %v", r.newestMap().Features.Routing.Step)
 				}
-				r.mustAwait("the promotion", func() bool { // another change of the map may take its version
-					r.mustChangeMap(r.machines[0], func(next *cluster.Map) { next.Coverage.Promote(next.ID, true, r.Wall()) })
-					return r.machines[0].node.Map().Coverage.Standby == nil
-				})
+				r.mustChangeMap(r.machines[0], func(next *cluster.Map) { next.Coverage.Promote(next.ID, true, r.Wall()) })
 				r.finish()
 			})
 		}
