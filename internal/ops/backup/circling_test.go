@@ -108,6 +108,14 @@ func TestAPartThatIsLostAfterItWasLoadedStopsNoRestore(t *testing.T) {
 }
 
 func TestAPairOfRegionsComesToRestWhicheverBackupsItHasUsed(t *testing.T) {
+	comeToRest(t, func(p *pair) { p.regainLocally(p.sendAny) })
+}
+
+func TestAPairOfRegionsComesToRestIfItsOperatorAcceptsEachLoss(t *testing.T) {
+	comeToRest(t, func(p *pair) { p.forgetLoss(); p.regainLocally(p.sendAny); p.acceptLoss() })
+}
+
+func comeToRest(t *testing.T, regain func(*pair)) {
 	seeds := []uint64{57, 108, 275} // in which a gap is closed between two rollbacks
 	for seed := range seedCount(t) {
 		seeds = append(seeds, seed)
@@ -119,7 +127,7 @@ func TestAPairOfRegionsComesToRestWhicheverBackupsItHasUsed(t *testing.T) {
 			for range 40 {
 				switch p.rng.IntN(12) {
 				case 0:
-					p.do("regain locally", func() { p.forgetLoss(); p.regainLocally(p.sendAny); p.acceptLoss() })
+					p.do("regain locally", func() { regain(p) })
 				case 1:
 					p.do("new backup", func() { p.exchange(); p.standby().loseBackup(); p.exchange() })
 				default:

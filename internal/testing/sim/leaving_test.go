@@ -15,10 +15,14 @@ import (
 // "velocity node drain" ends at the same moment.
 func TestAShardResumesWithoutAFormerHolderThatNoReplicaReliesOn(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(4) {
-		s := newStageOf(t, Options{Seed: 1 + seed, Seats: 3, Nodes: 5, Shards: 1}) // one is left to observe
+	for run := range uint64(8) {
+		seed, nodes := run%4, 4+int(run/4)
+		s := newStageOf(t, Options{Seed: 1 + seed, Seats: 3, Nodes: nodes, Shards: 1})
 		former, holders := s.followers[0], []*machine{s.leader, s.followers[1], s.spare}
 		s.moveToSpare(former)
+		if nodes == 4 { // the former holder is then the only observer, for which a resume waits 15 s if it is drained, and else for good
+			drain(former)
+		}
 		s.awaitUnsettled(s.leader.id)
 		mend := s.network.hinderKind(hindrance{from: s.spare, kind: beatMessage}) // it gets its vote late
 		mendAt := s.Now() + time.Duration(seed)*time.Second
@@ -32,7 +36,7 @@ func TestAShardResumesWithoutAFormerHolderThatNoReplicaReliesOn(t *testing.T) {
 				mend()
 			}
 			if s.Now() > limit {
-				t.Fatalf("seed %d: the former holder is relied on for good", seed)
+				t.Fatalf("seed %d, %d nodes: the former holder is relied on for good", seed, nodes)
 			}
 		}
 		mend()
@@ -49,7 +53,7 @@ func TestAShardResumesWithoutAFormerHolderThatNoReplicaReliesOn(t *testing.T) {
 			return r != nil && r.Status().Phase == membership.Serving
 		}
 		if !s.RunUntil(serves, 20*time.Second) {
-			t.Errorf("seed %d: the shard waits for %s", seed, s.leader.node.Replica(0).Status().WaitingFor)
+			t.Errorf("seed %d, %d nodes: the shard waits for %s", seed, nodes, s.leader.node.Replica(0).Status().WaitingFor)
 		}
 		former.start()
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -41,7 +42,15 @@ func (g *guestHouse) expectExtremes(when string, before int64, mostRows int, wan
 
 func TestALifetimeOutlastsTheLogsAndFollowsItsKeys(t *testing.T) {
 	t.Parallel()
-	g := guestHouseOf(t, 1, lifetimesOnly(true))
+	for _, lean := range []bool{false, true} {
+		t.Run(fmt.Sprint("lean ", lean), func(t *testing.T) {
+			t.Parallel()
+			guestHouseOf(t, 1, lifetimesOnly(lean)).outlastTheLogs(t)
+		})
+	}
+}
+
+func (g *guestHouse) outlastTheLogs(t *testing.T) {
 	for n := range int64(payments) {
 		g.pay(fmt.Sprint("payment ", n), 100+n, 0)
 	}
@@ -56,6 +65,7 @@ func TestALifetimeOutlastsTheLogsAndFollowsItsKeys(t *testing.T) {
 	if homes, _ := g.rowsBefore(paid); homes < payments {
 		t.Errorf("only %d payments are left, although what was carried of them has yet to settle", homes)
 	}
+	g.expectExtremes("after five days", paid, math.MaxInt, ok(198), ok(100))
 	age()
 	// The logs also keep both copies of payment 99, since the one that lost was the largest.
 	g.expectExtremes("after ten days", paid, 8, ok(198), ok(100))

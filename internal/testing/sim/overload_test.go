@@ -168,7 +168,9 @@ func TestASlowImportEndsAndIsLoggedOnce(t *testing.T) {
 func TestABackfillWhoseOffersWaitLongEnds(t *testing.T) {
 	needs.FullRun(t)
 	t.Parallel()
-	runSeed(t, 93000010, Options{Seats: 5, Cramped: true, Moves: true, Features: true, KeepsAllKeys: true})
+	for _, keepsAll := range []bool{false, true} {
+		runSeed(t, 93000010, Options{Seats: 5, Cramped: true, Moves: true, Features: true, KeepsAllKeys: keepsAll})
+	}
 }
 
 func TestAStreamThatRequestsStarveCatchesUpAtTheirPriority(t *testing.T) {

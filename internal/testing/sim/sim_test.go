@@ -224,5 +224,7 @@ func TestSeedReplays(t *testing.T) {
 // In this run a founder loses power, and a move to another seat then names it, while the others still need its disk.
 func TestAFounderTakesBackItsOwnSeatBeforeItMoves(t *testing.T) {
 	t.Parallel()
-	runSeed(t, 93072025, Options{Seats: 3, Moves: true, Handovers: true, KeepsAllKeys: true})
+	for _, keepsAll := range []bool{false, true} {
+		runSeed(t, 93072025, Options{Seats: 3, Moves: true, Handovers: true, KeepsAllKeys: keepsAll})
+	}
 }
