@@ -1,6 +1,7 @@
 package check
 
 import (
+	"reflect"
 	"slices"
 	"time"
 
@@ -105,13 +106,28 @@ func (e *evidence) wasDropped(op *record.Op, feature string) bool {
 	})
 }
 
-// keyWasCorrected reports whether several copies of some event had been sent with a request's key.
-func (e *evidence) keyWasCorrected(op *record.Op, f *rules.Feature) bool {
+// spareEvents is how many of a key's events must have been taken back before a feature that picks among them can run short.
+const spareEvents = 3
+
+// displaced returns how many of the copies with a request's key may have been taken back for others, by the time of its reply.
+func (e *evidence) displaced(op *record.Op, f *rules.Feature) (count int) {
 	key, _ := f.Key(op.Fields)
-	return slices.ContainsFunc(e.Ops, func(other *record.Op) bool {
-		otherKey, _ := f.Key(other.Fields)
-		return other.MayCount() && other.Start <= op.End && otherKey == key && e.writes[other.ID][0] != other
-	})
+	copies := map[string][]*record.Op{}
+	for _, other := range e.Ops {
+		if !other.MayCount() || other.Start > op.End {
+			continue
+		} else if otherKey, _ := f.Key(other.Fields); otherKey != key {
+			continue
+		}
+		differs := !slices.ContainsFunc(copies[other.ID], func(first *record.Op) bool {
+			return other.Time != 0 && reflect.DeepEqual(first.Event, other.Event)
+		})
+		if differs && len(copies[other.ID]) > 0 {
+			count++
+		}
+		copies[other.ID] = append(copies[other.ID], other)
+	}
+	return count
 }
 
 // changeExplains reports whether an operator's change, or a caller's correction, accounts for a flag.
@@ -123,7 +139,7 @@ func (e *evidence) changeExplains(op *record.Op, feature string, v record.Value)
 	case v.Reason == "catching_up": // the caller has yet to hear that it is gone
 		return e.wasDropped(op, feature) && v.AgeMS != nil && *v.AgeMS == 0
 	case v.Reason == "correcting":
-		return e.rules.Features[i].Picks() && e.keyWasCorrected(op, e.rules.Features[i])
+		return e.rules.Features[i].Picks() && e.displaced(op, e.rules.Features[i]) >= spareEvents
 	case v.Reason == "backfilling":
 		return slices.ContainsFunc(e.Faults, func(f *record.Fault) bool { return overlaps(f, op) && slices.Contains(f.Added, feature) })
 	}

@@ -97,3 +97,29 @@ func TestASameIsErasingOnlyForAReplayThatHasLostItsField(t *testing.T) {
 		}
 	}
 }
+
+func TestAValueIsCorrectingOnlyOnceThreeCopiesMayHaveBeenTakenBack(t *testing.T) {
+	for _, c := range []struct {
+		name    string
+		copies  []string
+		earlier int64
+		card    string
+		excused bool
+	}{
+		{"three earlier copies", []string{"one", "two", "late"}, 1, "a", true},
+		{"two", []string{"one", "two"}, 1, "a", false},
+		{"one of them three times", []string{"late", "late", "late"}, 1, "a", false},
+		{"copies that agree", []string{"late", "late", "late"}, 0, "a", false},
+		{"copies on another key", []string{"one", "two", "late"}, 1, "b", false},
+	} {
+		s := pickingStory()
+		for _, id := range c.copies {
+			again := s.write(id+" again", "n1", 20, c.card, s.op[id].Fields["amount"], record.Stored, map[string]record.Value{})
+			again.ID, again.Time = id, unix(1)-c.earlier
+		}
+		s.flag("final", "largest", "correcting")
+		if report := judge(t, s); slices.Contains(report.Broken(), "available") == c.excused {
+			t.Errorf("%s: excused is not %t\n%v", c.name, c.excused, report)
+		}
+	}
+}
