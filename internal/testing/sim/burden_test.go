@@ -34,7 +34,7 @@ func ignore(*coordinator.Call) {}
 // The loads are ones that the stream has room for, unless a quarter of a second of them reaches it at once.
 func TestADeadCallersEventHoldsUpNoOtherWrites(t *testing.T) {
 	t.Parallel()
-	for _, load := range []deadCallerLoad{{1, 1, 15}, {3, 16, 15}, {3, 16, 120}} {
+	for _, load := range []deadCallerLoad{{1, 1, 15}, {3, 1, 5}, {3, 16, 15}, {3, 16, 120}} {
 		if failed := load.run(t, 1); failed > 0 {
 			t.Errorf("with %+v, %d writes weren't stored", load, failed)
 		}

@@ -1,20 +1,54 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/testing/must"
 )
 
-// The shard has lost one of the kept log's many events, which the final check requires.
-// The logs aren't packed, since a row that has lost its call's marks is no longer the same.
 func TestAHandBackLogsOnlyWhatTheShardLacks(t *testing.T) {
 	t.Parallel()
-	w := settledWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Risks: true, LogFile: 1 << 30})
+	if had, added := handBackOneEvent(t, 1); len(added) != 1 {
+		t.Errorf("%d rows were added to %d", len(added), len(had))
+	}
+}
+
+// In doubt a row is logged. The shard can't tell it from another call's copy if only one of the logs has dropped the marks of
+// its call, and looks at only a few of an id's copies.
+func TestAHandBackLogsARowAgainOnlyInDoubt(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		had, added := handBackOneEvent(t, seed+1)
+		lacked := 0
+		for _, row := range added {
+			copies := slices.DeleteFunc(slices.Clone(had), func(c loggedCopy) bool { return c.ID() != row.ID() })
+			unmarked := row.sender == 0 || slices.ContainsFunc(copies, func(c loggedCopy) bool { return c.sender == 0 })
+			if len(copies) == 0 {
+				lacked++
+			} else if len(copies) <= ids.FewCopies && (!unmarked || slices.Contains(copies, row)) {
+				t.Errorf("seed %d: %+v was added to %+v", seed+1, row, copies)
+			}
+		}
+		if lacked != 1 {
+			t.Errorf("seed %d: the shard lacked %d of the rows", seed+1, lacked)
+		}
+	}
+}
+
+type loggedCopy struct {
+	event.CopyID
+	sender event.Sender
+}
+
+// handBackOneEvent has a shard lose one of a kept log's many events, which the final check requires.
+func handBackOneEvent(t *testing.T, seed uint64) (had, added []loggedCopy) {
+	w := settledWorldOf(t, Options{Seed: seed, Seats: 3, Nodes: 3, Shards: 1, Risks: true, LogFile: 1 << 30})
 	survivor, emptied, absent := w.machines[0], w.machines[1], w.machines[2]
 	survivor.kill()
 	w.Run(3 * time.Second)
@@ -29,9 +63,14 @@ func TestAHandBackLogsOnlyWhatTheShardLacks(t *testing.T) {
 	absent.start()
 	w.mustAwait("the keeping of its log", func() bool { return w.RunUntil(absent.keepsEvents, time.Second) })
 	w.saboteur.settle()
-	if added := survivor.loggedRows(t) - before; added != 1 {
-		t.Errorf("%d rows were added to %d", added, before)
-	}
+	var all []loggedCopy
+	must.Succeed(t, withView(survivor.node.Replica(0), func(v inspect.View) error {
+		return v.Rows(func(row *event.Row) error {
+			all = append(all, loggedCopy{row.Event.Copy, row.Event.Sender})
+			return nil
+		})
+	}))
+	return all[:before], all[before:]
 }
 
 func (m *machine) loggedRows(t *testing.T) (count int) {
