@@ -71,6 +71,9 @@ func TestCopiesThatAgreeCountAlikeBesideTheLastRelease(t *testing.T) {
 		devtest.Restart(t, a)
 		devtest.Restart(t, b)
 		send(0, payments, later)
+		loseDisk(t, b) // it is now the only one of its release, so it copies the other's files
+		devtest.Restart(t, b)
+		send(0, payments, later)
 		want := map[string]int64{"auths_1h": payments / 2, "spend": 3 * payments / 2, "ips": 1}
 		for _, n := range s.Nodes {
 			s.await("the counts", func() bool { return s.ask(n, "/v1/counts", `{"fields": {"card": "other-0"}}`, want) })

@@ -98,5 +98,13 @@ func TestABusyClientOfTheLastReleaseGetsRightAnswersWhileKeysArePlacedAnew(t *te
 	s.command(own, "features", "apply", writeFile(t, filepath.Join(t.TempDir(), "reference.yaml"), []byte(featurefile.Reference().File())))
 	must.Succeed(t, <-during)
 	must.Succeed(t, load("1s"))
+	// Replicas decline a client that asks them for keys which have moved. A crowded machine has them do that too, but not in every run.
+	s.await("a run in which no replica declines", func() bool {
+		output, err := s.try(last, "load", "--rate", "500", "--duration", "1s", "--timeout", "10s", "--callers", "2", "--direct")
+		if err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+		return !strings.Contains(string(output), "catching_up")
+	})
 	s.command(own, "audit")
 }
