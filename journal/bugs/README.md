@@ -898,6 +898,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A cut row loaded from a packed pipe](0.4-sheets-2-cut-row-loads-from-a-packed-pipe.md)
 - [Two bare quotes swallow an erase list's identifiers](0.4-sheets-3-bare-quotes-in-an-erase-list.md)
 - [A link into a folder such as `run_id=7` stopped an import](0.4-spark-4-link-into-a-run-folder-stops-an-import.md)
+- [A flipped bit in a Parquet page's header gave other values](0.6-fuzz-parquet-page-headers.md)
 - [A quoted CSV cell lost a carriage return](csv-carriage-return.md)
 - [s2-restore-1: a full `$TMPDIR` silently dropped a stretch of a pipe](s2-restore-1-full-tmpdir-dropped-rows.md)
 - [A failed read of a Parquet file passed for damage](s3-parquet-read-error-passed-for-damage.md)

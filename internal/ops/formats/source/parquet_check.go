@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/parquet-go/parquet-go/deprecated"
@@ -83,11 +84,27 @@ func checkPages(file io.ReaderAt, chunk *format.ColumnMetaData, width int64, nul
 		switch {
 		case !nullable && page.DataPageHeaderV2.V.NumNulls > 0 && page.DataPageHeaderV2.V.DefinitionLevelsByteLength > 0:
 			return errors.New("is damaged: it has nulls, which its type forbids")
+		case contradicts(page, chunk):
+			return errors.New("is damaged: a page's header contradicts itself or the footer")
 		case most > maxPageValues || max(most*width, int64(page.CompressedPageSize), int64(page.UncompressedPageSize)) > maxPageBytes:
 			return errPageTooLarge
 		}
 		return nil
 	})
+}
+
+// contradicts reports that a page of data has more bytes of levels than it has bytes, or an encoding that its chunk hasn't.
+// A page's checksum leaves out its header. Only a writer that counts each encoding's pages is trusted to have listed them all.
+func contradicts(page *format.PageHeader, chunk *format.ColumnMetaData) bool {
+	encoding, second := page.DataPageHeader.V.Encoding, &page.DataPageHeaderV2.V
+	if page.Type == format.DataPageV2 {
+		encoding = second.Encoding
+	} else if page.Type != format.DataPage {
+		return false
+	}
+	counted := slices.ContainsFunc(chunk.EncodingStats, func(s format.PageEncodingStats) bool { return s.Encoding == encoding })
+	return len(chunk.EncodingStats) > 0 && !counted && !slices.Contains(chunk.Encoding, encoding) ||
+		int64(second.RepetitionLevelsByteLength)+int64(second.DefinitionLevelsByteLength) > int64(page.UncompressedPageSize)
 }
 
 func valuesIn(page *format.PageHeader) int64 {
