@@ -351,6 +351,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Going back to 0.4 forgot a retired shard's expiry](0.4-vault-9-going-back-forgets-a-retired-shards-expiry.md)
 - [Release 0.4 drops a waiver](0.4-waiver-3-the-last-release-drops-a-waiver.md)
 - [A drop's rounds can end early](0.4-waiver-4-a-drops-rounds-end-early.md)
+- [Stored definitions with an unknown kind of feature caused a panic](0.6-fuzz-unknown-kind-panics.md)
 - [A lifetime `max` that was added later counted a capture that had lost](0.6-late-1-added-lifetime-counts-a-carried-capture.md)
 - [With exactly 64 fields, a retiring shard dropped its undone derived fields](0.6-late-2-full-schema-drops-undone-derived-fields.md)
 - [K54: a cluster takes 64 fields in its life](K54-64-fields-for-life.md)

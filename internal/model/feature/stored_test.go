@@ -2,9 +2,12 @@ package feature_test
 
 import (
 	"encoding/json"
+	"fmt"
+	"strings"
 	"testing"
 
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -21,5 +24,14 @@ func TestStoredDefinitionsAreWrittenBackAsTheSameBytes(t *testing.T) {
 	must.Succeed(t, json.Unmarshal([]byte(storedSet), &defs))
 	if written := must.Get(json.Marshal(&defs)); string(written) != storedSet {
 		t.Errorf("got  %s\nwant %s", written, storedSet)
+	}
+}
+
+// A later release may have more kinds.
+func TestStoredDefinitionsWithAnUnknownKindAreRefused(t *testing.T) {
+	stored := string(must.Get(json.Marshal(featurefile.Reference())))
+	odd := strings.Replace(stored, fmt.Sprintf(`"kind":%d`, feature.Sum), fmt.Sprintf(`"kind":%d`, feature.KindCount), 1)
+	if err := json.Unmarshal([]byte(odd), new(feature.Set)); err == nil {
+		t.Error("they were taken")
 	}
 }
