@@ -18,7 +18,7 @@ If only some groups are lacking, it becomes a slim row. A leader alone decides t
 | reader | why it doesn't need the row |
 | --- | --- |
 | the counters | For each group, a logged row counts there with the same time, type and needed fields. An id counts once, and equal copies tie |
-| a call that is sent again | It is a `duplicate` if it finds another call's copy. So a row with another call's marks stands in only once that call is over, or for an import |
+| a call that is sent again | It is a `duplicate` if it finds another call's copy. So a row with another call's marks stands in only once that call is over. It may also stand for an import, or for an unmarked delivery while no keys move, since those weren't stored there before the call began |
 | backups, exports, backfills | They read whole rows. The logged one is a home with the same content, or was handed on for good by a retiring shard. A guest never covers a whole row, since it gets pruned |
 | `explain --at` | The logged row has the same arrival. For an imported row, an earlier one will do |
 | the delivery of an import | The logged home was delivered in its own time. The import still offers every other shard its row, which sieves it too |

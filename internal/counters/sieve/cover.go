@@ -69,20 +69,23 @@ func (c *cover) appendLacking(dst []byte, row *event.Row, from Source, copies []
 	e := &row.Event
 	c.rules.Erasures.Scrub(e)
 	groups, whole, isResent := row.Groups, isKeptWhole(row), false
+	// An event arrived when any shard first logged it, and the one that delivers it may be retiring. So its stamp must stay.
+	stamp := event.Row{Event: *e}
+	lacksStamp := from == Delivered && row.Flags&event.Home != 0 && c.rules.Defs.Routing.Step >= routing.Copying
 	var had loggedRow
 	for _, one := range copies[:min(len(copies), mostCompared)] {
 		_, _ = had.Decode(one.Row) // it has been decoded before
 		c.rules.Erasures.Scrub(&had.Event)
 		had.index = one.Index
 		isResent = isResent || from == Delivered && c.rules.Includes(&had.Row, row)
+		lacksStamp = lacksStamp && !c.keepsAlike(&had, &stamp)
 		if c.mayStandFor(&had, row, from) {
 			groups &^= c.countedAlike(&had, e, groups)
 			whole = whole && !c.keepsAlike(&had, row)
 		}
 	}
 	switch {
-	case isResent && whole && row.Flags&event.Home != 0 && c.rules.Defs.Routing.Step >= routing.Copying:
-		// An event arrived when any shard first logged it, and the one that delivers it may be retiring. So its stamp stays.
+	case isResent && lacksStamp:
 		return event.AppendRow(dst, 0, 0, e.Bytes())
 	case isResent, !whole && groups == 0:
 		return dst
@@ -98,9 +101,10 @@ func (c *cover) mayStandFor(had *loggedRow, row *event.Row, from Source) bool {
 	if a.Time != b.Time || a.Type != b.Type || !a.IsCarriedLike(b) || !defs.DescendsFrom(a.Version) || !defs.DescendsFrom(b.Version) {
 		return false
 	}
-	// A call that is sent again is a duplicate only if it finds another copy than its own.
+	// A call that is sent again is a duplicate only if it finds another copy than its own. That matters for a row which was stored
+	// before the call began, and so comes from another shard's log, to a new group or with its key.
 	isOthersCall := a.Sender != 0 && (a.Sender != b.Sender || a.Copy != b.Copy)
-	if isOthersCall && from != Loaded && !c.hasEnded(had) {
+	if isOthersCall && (from == Replayed || from == Delivered && (b.Sender != 0 || defs.Resharding())) && !c.hasEnded(had) {
 		return false
 	}
 	// Lifetime features go by when a row was logged. An older one may be past its carrying, or expire before the event's other rows are.

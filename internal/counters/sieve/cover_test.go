@@ -103,11 +103,17 @@ func TestARowIsLeftOutOnlyWhereALoggedCopyServesAsWell(t *testing.T) {
 		"a row from before its groups":             {had: []sample{{old: true}}, offered: slim, left: all},
 		"a row of abandoned definitions":           {had: []sample{{isAbandoned: true}}, offered: slim, left: all},
 
-		"a retry's arrival":              {had: []sample{home}, offered: homeWith(event.Stamp{Arrived: today + 1}), left: all},
-		"an import from before this one": {had: []sample{homeWith(event.Stamp{Imported: true})}, offered: homeWith(event.Stamp{Arrived: today - 1, Imported: true}), left: all},
-		"this import, restored":          {had: []sample{homeWith(event.Stamp{Imported: true})}, offered: homeWith(event.Stamp{Arrived: today, Imported: true}), left: nothing},
-		"a call that has ended":          {had: []sample{{call: 1}}, offered: slim, from: Replayed, left: nothing},
-		"a call that may be sent again":  {had: []sample{{call: 1, slim: true}}, fresh: true, offered: slim, from: Replayed, left: all},
+		"a retry's arrival":                {had: []sample{home}, offered: homeWith(event.Stamp{Arrived: today + 1}), left: all},
+		"an import from before this one":   {had: []sample{homeWith(event.Stamp{Imported: true})}, offered: homeWith(event.Stamp{Arrived: today - 1, Imported: true}), left: all},
+		"this import, restored":            {had: []sample{homeWith(event.Stamp{Imported: true})}, offered: homeWith(event.Stamp{Arrived: today, Imported: true}), left: nothing},
+		"a call that has ended":            {had: []sample{{call: 1}}, offered: slim, from: Replayed, left: nothing},
+		"a call that may be sent again":    {had: []sample{{call: 1, slim: true}}, fresh: true, offered: slim, from: Replayed, left: all},
+		"that call, and a kept log's copy": {had: []sample{{call: 1, slim: true}}, fresh: true, offered: slim, from: Delivered, left: nothing},
+		"the same in a move":               {had: []sample{{call: 1, slim: true}}, fresh: true, offered: slim, from: Delivered, moving: true, left: all},
+		"an old call's own arrival in a move": {
+			had: []sample{{flags: event.Home, call: 1}}, offered: sample{flags: event.Home, call: 1},
+			from: Delivered, moving: true, trust: func(t *Trust) { t.From = now }, left: nothing,
+		},
 		"a call's other arrival in a move": {
 			had: []sample{{flags: event.Home, call: 1}}, offered: sample{flags: event.Home, call: 1, stamp: event.Stamp{Arrived: today - 1}},
 			from: Delivered, moving: true, left: stampOnly,

@@ -66,11 +66,15 @@ func usesOf(defs *feature.Set, row *event.Row) (uses []string) {
 			uses = append(uses, fmt.Sprintf("%v in %d: %x", e.Copy.ID(), group.Slot, slim.Content()))
 		}
 	}
-	if stamp, stamped := e.Stamp(); row.Flags&event.Home != 0 || stamped && !stamp.Live {
-		uses = append(uses, fmt.Sprintf("%v whole: %x", e.Copy.ID(), e.Content()))
+	stamp, stamped := e.Stamp()
+	if stamp.Imported { // only a call's arrival tells it from an equal copy
+		stamp.Arrived = 0
+	}
+	if row.Flags&event.Home != 0 || stamped && !stamp.Live {
+		uses = append(uses, fmt.Sprintf("%v whole at %d: %x", e.Copy.ID(), stamp.Arrived, e.Content()))
 	}
 	if row.Flags&event.Home != 0 {
-		uses = append(uses, fmt.Sprintf("%v at home: %x", e.Copy.ID(), e.Content()))
+		uses = append(uses, fmt.Sprintf("%v home at %d: %x", e.Copy.ID(), stamp.Arrived, e.Content()))
 	}
 	return uses
 }
