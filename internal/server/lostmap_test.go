@@ -94,7 +94,13 @@ func TestANodeOutlivesALostMapThatReachesOnlyItsCoordinators(t *testing.T) {
 		}
 		return nil
 	})
-	if reply := adminOf(c, 0).expect(t, countsPath, aQuery, http.StatusOK); !strings.Contains(reply, `"stale"`) {
-		t.Errorf("maps were lost, and a read gives %s", reply)
-	}
+	devtest.Eventually(t, func() error { // values are unavailable until every shard has the new definitions
+		reply := adminOf(c, 0).expect(t, countsPath, aQuery, http.StatusOK)
+		if strings.Contains(reply, `"ok"`) {
+			t.Fatalf("maps were lost, and a read gives %s", reply)
+		} else if !strings.Contains(reply, `"stale"`) {
+			return errors.New(reply)
+		}
+		return nil
+	})
 }

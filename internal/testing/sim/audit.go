@@ -17,6 +17,7 @@ func (ex *examiner) audit() error {
 	for _, shard := range ex.newestMap().Shards {
 		id := shard.ID
 		var first *audit.Result
+		var firstOf *replica.Replica
 		for _, m := range ex.machines {
 			replica := m.node.Replica(id)
 			if replica == nil {
@@ -24,7 +25,10 @@ func (ex *examiner) audit() error {
 			}
 			result, err := ex.auditReplica(replica, asOf)
 			if first == nil {
-				first = &result
+				first, firstOf = &result, replica
+			} else if err == nil && result.Digest != first.Digest && result.Position > first.Position {
+				// Copies may have been carried in between, which change a lifetime's twin. A real difference shows again.
+				*first, err = ex.auditReplica(firstOf, asOf)
 			}
 			switch {
 			case err != nil:
