@@ -20,30 +20,34 @@ func TestAHandBackLogsOnlyWhatTheShardLacks(t *testing.T) {
 }
 
 // In doubt a row is logged. The shard can't tell it from another call's copy if only one of the logs has dropped the marks of
-// its call, and looks at only a few of an id's copies.
+// its call. And its id files list only an id's first few copies, and two of those that are equal.
 func TestAHandBackLogsARowAgainOnlyInDoubt(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(30) {
-		had, added := handBackOneEvent(t, seed+1)
+	for n := range *seeds {
+		seed := *first + n
+		had, added := handBackOneEvent(t, seed)
 		lacked := 0
 		for _, row := range added {
 			copies := slices.DeleteFunc(slices.Clone(had), func(c loggedCopy) bool { return c.ID() != row.ID() })
 			unmarked := row.sender == 0 || slices.ContainsFunc(copies, func(c loggedCopy) bool { return c.sender == 0 })
+			equal := slices.DeleteFunc(slices.Clone(copies), func(c loggedCopy) bool { return c.content != row.content })
+			unlisted := len(copies) > ids.FewCopies || slices.Index(equal, row) >= 2
 			if len(copies) == 0 {
 				lacked++
-			} else if len(copies) <= ids.FewCopies && (!unmarked || slices.Contains(copies, row)) {
-				t.Errorf("seed %d: %+v was added to %+v", seed+1, row, copies)
+			} else if !unlisted && (!unmarked || slices.Contains(copies, row)) {
+				t.Errorf("seed %d: %+v was added to %+v", seed, row, copies)
 			}
 		}
 		if lacked != 1 {
-			t.Errorf("seed %d: the shard lacked %d of the rows", seed+1, lacked)
+			t.Errorf("seed %d: the shard lacked %d of the rows", seed, lacked)
 		}
 	}
 }
 
 type loggedCopy struct {
 	event.CopyID
-	sender event.Sender
+	sender  event.Sender
+	content string
 }
 
 // handBackOneEvent has a shard lose one of a kept log's many events, which the final check requires.
@@ -66,7 +70,7 @@ func handBackOneEvent(t *testing.T, seed uint64) (had, added []loggedCopy) {
 	var all []loggedCopy
 	must.Succeed(t, withView(survivor.node.Replica(0), func(v inspect.View) error {
 		return v.Rows(func(row *event.Row) error {
-			all = append(all, loggedCopy{row.Event.Copy, row.Event.Sender})
+			all = append(all, loggedCopy{row.Event.Copy, row.Event.Sender, string(row.Event.Content())})
 			return nil
 		})
 	}))
