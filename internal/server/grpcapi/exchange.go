@@ -98,11 +98,7 @@ func (x *exchange) end() {
 	x.mistake = cmp.Or(x.mistake, x.call.Reply.Mistake)
 	x.call.Reply.Outcome = account.OutcomeOfAll(x.call.Reply.Outcome, x.repeated)
 	x.account.Reject(x.mistake, x.kind == recordRequest)
-	if x.call.Reply.Outcome == client.Refused {
-		x.conn.Defer(func() { x.owner.answered(x) })
-	} else {
-		x.owner.answered(x)
-	}
+	x.owner.answered(x)
 	if x.kind == countsRequest {
 		x.conn.Hurry()
 	}

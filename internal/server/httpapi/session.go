@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
-	"example.com/velocity/client"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/server/account"
 	"example.com/velocity/internal/transport/stream"
@@ -160,7 +159,6 @@ func (s *session) keepValues(h *head) (valid bool) {
 func (s *session) reply() {
 	scratch := newScratch()
 	defer scratch.release()
-	shed := s.exchange.first.call.Reply.Outcome == client.Refused
 	if s.last.route == countsRoute {
 		s.wire.Hurry()
 	}
@@ -174,15 +172,8 @@ func (s *session) reply() {
 	now := s.thread.Now()
 	last := s.express.draining.Load() || now >= s.lastsTo || s.express.SendsAway != nil && s.express.SendsAway(now-s.bornAt)
 	scratch.response = appendResponse(scratch.response[:0], status, last, scratch.body)
-	s.deadline = now + s.express.ReadTimeout
-	if shed && !last {
-		s.wire.Defer(func() {
-			s.wire.Write(scratch.response)
-			s.wire.WhenSent(s.onSent)
-		})
-		return
-	}
 	s.wire.Write(scratch.response)
+	s.deadline = now + s.express.ReadTimeout
 	if last {
 		s.wire.Finish()
 	} else {

@@ -1,10 +1,7 @@
 package stream
 
 import (
-	"os"
 	"slices"
-	"strconv"
-	"time"
 
 	"example.com/velocity/internal/platform/fifo"
 	"example.com/velocity/internal/platform/host"
@@ -30,9 +27,6 @@ type Line struct {
 	task     host.Task
 	withdraw func()
 	spreads  int // for so many more writes
-
-	reads    int // in this round
-	deferred fifo.Queue[deferral]
 }
 
 // NewLine returns one for a thread.
@@ -60,13 +54,6 @@ func (s *Stream) Hurry() {
 }
 
 func (s *Stream) flushInTurn() {
-	if s.deferring {
-		return
-	}
-	if s.deferred && s.awaits == nothing && s.receiving() {
-		s.await(arrivals)
-	}
-	s.deferred = false
 	switch {
 	case s.line == nil:
 		s.flush.Wake()
@@ -77,64 +64,7 @@ func (s *Stream) flushInTurn() {
 	}
 }
 
-type deferral struct {
-	stream *Stream
-	until  time.Duration
-}
-
-func knob(name string, usual int) int {
-	if n, err := strconv.Atoi(os.Getenv(name)); err == nil {
-		return n
-	}
-	return usual
-}
-
-var (
-	fullRound = knob("X_ROUND", 16)
-	longest   = time.Duration(knob("X_HOLD", 500)) * time.Millisecond
-	waits     = time.Duration(knob("X_WAIT", 1250)) * time.Microsecond
-	yields    = knob("X_YIELD", 0)
-	pauses    = knob("X_PAUSE", 0)
-)
-
-// Defer is a trial.
-func (s *Stream) Defer(write func()) {
-	if s.line == nil || s.lent != nil && !s.deferred || fullRound == 0 {
-		write()
-		return
-	}
-	was := s.deferred
-	s.deferring = true
-	write()
-	s.deferring = false
-	if !was && !s.inLine {
-		s.deferred = true
-		s.line.deferred.Add(deferral{s, s.thread.Now() + longest})
-		s.line.task.Wake()
-	}
-}
-
-func (l *Line) resumeSome() {
-	spare := fullRound - l.reads
-	l.reads = 0
-	if yields == 1 && l.deferred.Len() > 0 {
-		thread.Yield()
-	}
-	for l.deferred.Len() > 0 {
-		d := l.deferred.At(0)
-		if d.stream.deferred {
-			if spare <= 0 && d.stream.thread.Now() < d.until {
-				return
-			}
-			spare--
-			d.stream.flushInTurn()
-		}
-		l.deferred.TakeFirst()
-	}
-}
-
 func (l *Line) writeSome() {
-	l.resumeSome()
 	count := max(l.shelf.len(), leastWrites) // other threads have had a round for those
 	for range min(l.waiting.Len(), l.shelf.room()) {
 		s := l.waiting.TakeFirst()
@@ -158,7 +88,7 @@ func (l *Line) writeSome() {
 	if len(l.leaving) > 0 && l.packed.Len() == 0 {
 		thread.Yield() // only another thread's write is left, and that thread may be waiting for this core
 	}
-	if l.waiting.Len()+l.packed.Len()+len(l.leaving)+l.deferred.Len() > 0 {
+	if l.waiting.Len()+l.packed.Len()+len(l.leaving) > 0 {
 		l.task.Wake()
 	}
 }

@@ -55,16 +55,15 @@ type Stream struct {
 	// MostRead is the size of one read. The handler may lower it.
 	MostRead int
 
-	thread              host.Rounds
-	watcher             host.Watcher
-	socket              *Socket
-	text                io.ReadWriter
-	handler             Handler
-	flush               host.Task
-	line                *Line // may be nil
-	inLine              bool
-	deferred, deferring bool
-	parcel              parcel
+	thread  host.Rounds
+	watcher host.Watcher
+	socket  *Socket
+	text    io.ReadWriter
+	handler Handler
+	flush   host.Task
+	line    *Line // may be nil
+	inLine  bool
+	parcel  parcel
 
 	input   []byte // what the handler has left
 	output  []byte
@@ -134,8 +133,6 @@ func (s *Stream) Write(data []byte) {
 		s.lent = outputs.Get().(*[]byte)
 		s.output = *s.lent
 		s.flushInTurn()
-	} else if s.deferred {
-		s.flushInTurn()
 	}
 	s.output = append(s.output, data...)
 }
@@ -160,13 +157,7 @@ func (s *Stream) WhenSent(f func()) {
 func (s *Stream) Behind() bool { return s.kept > 0 }
 
 // Waited is its socket's.
-func (s *Stream) Waited() time.Duration {
-	w := s.socket.Waited()
-	if l := s.line; l != nil && w > waits && l.deferred.Len() > 0 && s.thread.Now()-(l.deferred.At(0).until-longest) > 10*time.Millisecond {
-		return time.Minute
-	}
-	return w
-}
+func (s *Stream) Waited() time.Duration { return s.socket.Waited() }
 
 // HeldFor returns the longest that pauses can have held back the input which Receive is given.
 func (s *Stream) HeldFor() time.Duration {
@@ -263,14 +254,10 @@ func (s *Stream) ready() {
 	switch {
 	case s.Behind():
 		s.flush.Wake()
-	case s.paused || s.deferred && pauses == 1:
+	case s.paused:
 		s.unreadSince = cmp.Or(s.unreadSince, s.thread.Now())
 		s.await(nothing)
 	default:
-		if s.line != nil {
-			s.line.reads++
-			s.line.task.Wake()
-		}
 		s.socket.readable = true
 		s.read()
 	}
