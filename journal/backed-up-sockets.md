@@ -5,6 +5,8 @@ The aims were `ok` answers at 80% of capacity under twice that load, 99% of the 
 
 **Result. The aims are missed, and the code is as it was.** Only one design helped: keeping refusals back, which slows their callers down. It breaks the promise of a reply within the timeout, and harms callers who hang up.
 
+[A later design](trickled-refusals.md) does keep refusals back, now that handshakes are bounded.
+
 ## Why both aims can't be met
 
 A node of one core that did nothing but refuse took 30,000 HTTPS calls a second, and could answer 7,000 to 10,000. So a refusal costs a third of an answer there. The nodes share an answer's work, but not a refusal's.

@@ -59,7 +59,7 @@ func (c *Call) Began() time.Duration { return c.began }
 
 // Ticket returns what a gate needs to know of the call.
 func (c *Call) Ticket() admission.Ticket {
-	return admission.Ticket{Caller: c.Caller, Writes: c.Write, Type: c.eventType, Rationed: c.Rationed, Timeout: c.Timeout, Deadline: c.deadline}
+	return admission.Ticket{Caller: c.Caller, Writes: c.Write, Type: c.eventType, Rationed: c.Rationed, Overrun: c.Overrun, Timeout: c.Timeout, Deadline: c.deadline}
 }
 
 // Needs reports whether the call has a part for a shard.

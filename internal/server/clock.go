@@ -66,7 +66,7 @@ func isOff(wall int64, agreed current.Clock, delay time.Duration) bool {
 
 // A timelyShare refuses HTTP and gRPC calls while the node's clock is wrong.
 type timelyShare struct {
-	pool.Share
+	frontShare
 	front      host.Host
 	clockWrong *atomic.Bool
 }
@@ -77,5 +77,5 @@ func (t timelyShare) Submit(call *coordinator.Call) {
 		pool.Refuse(answer.ClockSkew, call)
 		return
 	}
-	t.Share.Submit(call)
+	t.frontShare.Submit(call)
 }

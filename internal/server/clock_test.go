@@ -56,7 +56,7 @@ func TestANodeThatIsSecondsBehindStampsNoEvent(t *testing.T) {
 		})
 	}
 	await(true)
-	c := client.Over(timelyShare{pool.New(pool.Options{}, n.m, event.NewHasher(nil)).ShareOf("scorer"), realhost.New(), &wrong}, nil)
+	c := client.Over(timelyShare{frontShare{Share: pool.New(pool.Options{}, n.m, event.NewHasher(nil)).ShareOf("scorer")}, realhost.New(), &wrong}, nil)
 	defer c.Close()
 	reply, _ := c.Record(t.Context(), client.Event{ID: "a", Type: "auth", Fields: []client.Field{client.Int("card", 1)}})
 	if reply.Outcome != client.Refused || reply.Features[0].Reason != client.ClockSkew || !reply.Time.IsZero() {

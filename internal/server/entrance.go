@@ -47,7 +47,8 @@ type entrance struct {
 	cutOff       atomic.Bool // never in a proxy
 	// awaitsRevocations says that the node has no history of tokens yet, so its file may list revoked ones. See revocations.go.
 	awaitsRevocations atomic.Bool
-	top               grpcapi.TopFunc // nil in a proxy
+	top               grpcapi.TopFunc                 // nil in a proxy
+	trickles          map[host.Rounds]*stream.Trickle // likewise
 
 	// These are set by open.
 	lines    map[host.Rounds]*stream.Line // in which each front thread's replies wait

@@ -296,9 +296,11 @@ func (s *server) serve(ctx context.Context, listener net.Listener) {
 	s.pool.Store(coordinators)
 	coordinators.Adopt(ownMap()) // one may have come just now
 	s.openDesks()
+	s.trickles = newTrickles(s.fronts.All())
 	s.openAccounts(
 		func(caller string, front host.Rounds) *client.Client {
-			return client.Over(timelyShare{coordinators.ShareOf(caller), front, &s.clockWrong}, s.metrics.ObserveReply)
+			share := frontShare{coordinators.ShareOf(caller), s.trickles[front]}
+			return client.Over(timelyShare{share, front, &s.clockWrong}, s.metrics.ObserveReply)
 		},
 		func() int { return len(coordinators.Map().Features.Features) })
 	others := admin.NewClient("", s.peerTLS, "")

@@ -27,6 +27,8 @@ type visitor struct {
 
 func (v *visitor) Thread() host.Rounds { return v.entrance.frontOf(v.conn) }
 
+func (v *visitor) Trickle() *stream.Trickle { return v.entrance.trickles[v.Thread()] }
+
 func (v *visitor) Socket() *stream.Socket { return v.conn.socket.Socket }
 
 func (v *visitor) SetIdle(idle bool) { v.conn.setIdle(idle) }

@@ -16,6 +16,7 @@ type demand struct {
 	kinds   []*kind
 	began   time.Duration // the period
 	heldIn  slots         // when calls had to wait; a period that is over half held teaches nothing about what is usual
+	overrun bool          // in this period; callers are then being slowed down, so fewer calls don't mean that fewer are wanted
 	periods int           // that have taught something
 }
 
@@ -66,7 +67,7 @@ func (d *demand) advance(now time.Duration) {
 	if now-d.began < period {
 		return
 	}
-	span, teaches := now-d.began, d.heldIn.share() <= 0.5 && d.began != 0
+	span, teaches := now-d.began, d.heldIn.share() <= 0.5 && !d.overrun && d.began != 0
 	if teaches {
 		d.periods = min(d.periods+1, usualPeriods)
 	}
@@ -74,7 +75,7 @@ func (d *demand) advance(now time.Duration) {
 		if teaches && k.urgency != patient {
 			k.usual += (float64(k.sent)/span.Seconds() - k.usual) / float64(d.periods)
 		}
-		k.hadGrown, k.offered, k.sent = k.exceeds(span), 0, 0
+		k.hadGrown, k.offered, k.sent = k.exceeds(span) || k.hadGrown && d.overrun, 0, 0
 	}
-	d.began, d.heldIn = now, 0
+	d.began, d.heldIn, d.overrun = now, 0, false
 }

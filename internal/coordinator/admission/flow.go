@@ -83,7 +83,7 @@ func (f *Flow[C]) noteOffer(k *kind, t *Ticket, tooLate bool, now time.Duration)
 		return Ration{}
 	}
 	l := f.lineOf(k)
-	if l.note(t, tooLate, f.gate.grown > floodShare && !k.hasGrown(), now); l.share != 0 { // so calls are being held back, by their callers
+	if l.note(t, tooLate, f.gate.excuses(k), now); l.share != 0 || t.Overrun { // so calls are being held back, by their callers
 		f.noteHeld(now)
 	}
 	return Ration{f.shard, uint8(l.parts())}

@@ -118,6 +118,9 @@ func (g *Gate[C]) Offer(call C, t Ticket, now time.Duration) Ration {
 	g.timeouts.note(t.budget(), now)
 	g.needed = g.owner.AppendFlows(g.needed[:0], call)
 	tooLate := g.isTooLate(&t, now)
+	if t.Overrun { // otherwise the queue in the sockets would settle where calls are only just too late
+		c.demand.overrun, tooLate = true, tooLate || !g.excuses(k)
+	}
 	var ration Ration
 	var full *Flow[C]
 	for _, f := range g.needed {
@@ -133,14 +136,15 @@ func (g *Gate[C]) Offer(call C, t Ticket, now time.Duration) Ration {
 		g.refuse(call, TooLate, now)
 	case full == nil:
 		g.start(call, k, now)
-	case !t.Rationed && full.lineOf(k).Len() > 0 && full.lineOf(k).turnsAway():
-		g.refuse(call, full.whyShed(now), now)
 	default:
 		g.group.waiting.Add(1)
 		g.hold(full, waiting[C]{call: call, Ticket: t}, now)
 	}
 	return ration
 }
+
+// excuses reports that any queue in the sockets is the doing of other kinds.
+func (g *Gate[C]) excuses(k *kind) bool { return g.grown > floodShare && !k.hasGrown() }
 
 // isTooLate reports that one of the needed flows wouldn't answer a call in time.
 func (g *Gate[C]) isTooLate(t *Ticket, now time.Duration) bool {

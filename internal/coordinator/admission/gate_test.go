@@ -17,6 +17,7 @@ type call struct {
 	stream  *stream
 	load    *load
 	came    time.Duration
+	request request
 }
 
 // A testGate is a gate on a clock that moves a millisecond a step. It owns the calls.

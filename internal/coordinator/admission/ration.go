@@ -41,8 +41,7 @@ const (
 // A rationer sets the ration of one line's calls. An overload shows as calls that are shed from the line or, if the node's own
 // thread is what can't keep up, as a queue that stands in its sockets.
 type rationer struct {
-	share, growth float64 // zero while there is no ration
-	credit        int
+	share, growth float64       // zero while there is no ration
 	wasShedding   bool          // all through the last period
 	lastLeastWait time.Duration // in that period
 	arrivals
@@ -63,7 +62,7 @@ func (r *rationer) note(t *Ticket, tooLate, excused bool, now time.Duration) {
 	}
 	at, wait := now-r.began, now-t.arrival()
 	r.cameIn.mark(at, rationEvery)
-	if r.leastWait = min(r.leastWait, wait); excused || wait < t.budget()/8 {
+	if r.leastWait = min(r.leastWait, wait); excused || !HasQueued(wait, t.Timeout) {
 		r.promptIn.mark(at, rationEvery)
 	}
 	if !tooLate { // those may come from a stall of this thread, which fewer calls wouldn't cure
@@ -109,23 +108,4 @@ func (r *rationer) change() float64 {
 	return max(served/(1-shedShare), 1-mostChange)
 }
 
-// turnsAway reports whether to refuse a call that would have to wait. It applies the ration on behalf of callers that can't
-// keep to one themselves, such as those over HTTP.
-func (r *rationer) turnsAway() bool {
-	if r.share == 0 || takeTurn(&r.credit, r.parts()) {
-		return false
-	}
-	r.came-- // as if it had never come
-	return true
-}
-
 func (r *rationer) parts() int { return int(r.share * WholeShare) }
-
-// takeTurn lets a share of the calls pass, evenly spread.
-func takeTurn(credit *int, share int) bool {
-	if *credit += share; *credit < WholeShare {
-		return false
-	}
-	*credit -= WholeShare
-	return true
-}

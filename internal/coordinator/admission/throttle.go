@@ -58,3 +58,12 @@ func (t *Throttle) Refuses(kind Kind, needs func(cluster.ShardID) bool, now time
 	h := t.least(kind, needs, now)
 	return h != nil && !takeTurn(&h.credit, int(h.Share))
 }
+
+// takeTurn lets a share of the calls pass, evenly spread.
+func takeTurn(credit *int, share int) bool {
+	if *credit += share; *credit < WholeShare {
+		return false
+	}
+	*credit -= WholeShare
+	return true
+}

@@ -12,9 +12,14 @@ type Ticket struct {
 	Type   uint8 // of its event
 	// Rationed says that its caller keeps to the rations that it is told.
 	Rationed bool
+	// Overrun says that it has queued for a thread which has long had more calls than it can read.
+	Overrun bool
 	// Timeout is all the time that the call had. Some may have passed in sockets and queues.
 	Timeout, Deadline time.Duration
 }
+
+// HasQueued reports that a call has waited in its socket for longer than it would if its thread kept up.
+func HasQueued(waited, timeout time.Duration) bool { return waited >= min(timeout, Hurry)/8 }
 
 // budget is the part of the call's timeout for which it is in a Hurry. Every wait is a share of that.
 func (t *Ticket) budget() time.Duration { return min(t.Timeout, Hurry) }

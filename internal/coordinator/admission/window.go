@@ -20,6 +20,9 @@ const (
 	// fewestInFlight.
 	slowestWindow  = 8 * time.Second
 	fewestInFlight = 8
+	// A window that stays at its narrowest for narrowPeriods takes the delay for distance. Sooner than that, it may only have met
+	// other callers' queues, which it would then add to.
+	narrowPeriods = 5
 	// mostStep is the most places that a prompt answer adds.
 	mostStep = 0.5
 	// fairStep times the root of its size is what a window gains in a round trip that just meets the target.
@@ -44,6 +47,7 @@ type window struct {
 	size           float64    // under 1 while it is shut
 	usual          func() int // its size while its shard is near and well
 	widest         int
+	narrowFor      int           // periods in a row that it has been at its narrowest
 	cutAt          time.Duration // when it last shrank
 	lateSince      time.Duration // zero if the last answer was prompt
 	halvedAt       time.Duration
@@ -67,6 +71,9 @@ func (w *window) hasRoom(factor int, now time.Duration) bool {
 
 func (w *window) resize(now time.Duration) {
 	rested := !w.wasUsed() || now-w.began > calmAfter
+	if w.narrowFor++; w.size > w.narrowest() || float64(w.peak) > overdraft*w.narrowest() {
+		w.narrowFor = 0
+	}
 	w.endPeriod(w.longestRoundTrip(), float64(w.peak) <= overdraft*w.narrowest(), now)
 	w.widest = max(w.usual(), int(headroom*w.rate*w.roundTrip.Seconds()))
 	if now-w.cutAt > calmAfter && rested || w.size > float64(w.widest) {
@@ -84,7 +91,7 @@ func (w *window) longestRoundTrip() time.Duration {
 	switch {
 	case w.roundTrip == 0:
 		return never
-	case w.size <= w.narrowest() && float64(w.peak) <= overdraft*w.narrowest(): // the delay isn't this window's doing
+	case w.narrowFor >= narrowPeriods: // the delay isn't this window's doing
 		return 2 * w.roundTrip
 	case w.wasUsed(): // a standing queue would pass for distance, and the target would run away with it
 		return max(w.roundTrip, min(crept, *w.timeout/4, mostQueued/2))

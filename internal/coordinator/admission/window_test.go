@@ -184,3 +184,13 @@ func TestTheQueueOfALastingOverloadDoesNotPassForDistance(t *testing.T) {
 		}
 	}
 }
+
+func TestAnotherCallersBriefQueueDoesNotPassForDistance(t *testing.T) {
+	const near, queued = 500 * time.Microsecond, 3 * time.Millisecond
+	w, now := newTestWindow(4*time.Millisecond), time.Second
+	w.serve(&now, 400, func(int) time.Duration { return near })
+	w.serve(&now, int(3*resizeEvery/queued), func(int) time.Duration { return queued })
+	if w.size > fewestInFlight || w.roundTrip > near*11/10 {
+		t.Errorf("the window is %v, and the round trip %v", w.size, w.roundTrip)
+	}
+}

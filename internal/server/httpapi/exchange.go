@@ -169,6 +169,16 @@ func (x *exchange) endOne() {
 	}
 }
 
+// wasShed reports, before finish, that the request was one call, and that an overload left it with no value.
+func (x *exchange) wasShed() bool {
+	if len(x.items) != 1 || x.first.mistake != nil {
+		return false
+	}
+	reply := &x.first.call.Reply
+	isOther := func(f client.Feature) bool { return f.Reason != client.Overloaded }
+	return reply.Outcome != client.Stored && len(reply.Features) > 0 && !slices.ContainsFunc(reply.Features, isOther)
+}
+
 // finish appends the reply, and ends the exchange. What it held is to be ended once the reply has left.
 func (x *exchange) finish(dst []byte) (body []byte, status int, held account.Hold) {
 	defer x.release()

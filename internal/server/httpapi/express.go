@@ -21,6 +21,8 @@ type Caller interface {
 	Socket() *stream.Socket
 	// Thread returns the front thread that is to serve it.
 	Thread() host.Rounds
+	// Trickle returns that thread's, or nil if it refuses every call at once.
+	Trickle() *stream.Trickle
 	// Admit returns the account that serves a request with these headers, or nil if it may not read, or also write.
 	Admit(host, authorization string, write bool) *account.Account
 	// SetIdle says that the connection waits for a request, so that a full server may close it, or that it no longer does.

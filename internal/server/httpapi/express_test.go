@@ -31,6 +31,7 @@ type rig struct {
 	caller   *account.Account
 	express  *httpapi.Express
 	fronts   *realhost.Fronts
+	refusals atomic.Pointer[stream.Trickle]
 	accepted chan net.Conn
 	slowly   atomic.Int32 // requests that net/http served
 	returned atomic.Int64 // bytes that Express read and gave back
@@ -52,6 +53,8 @@ func (c *rigConn) Admit(_, authorization string, write bool) *account.Account {
 	}
 	return c.rig.caller
 }
+
+func (c *rigConn) Trickle() *stream.Trickle { return c.rig.refusals.Load() }
 
 func (*rigConn) SetIdle(bool) {}
 

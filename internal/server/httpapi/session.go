@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"net"
 	"net/http"
 	"os"
@@ -10,6 +11,8 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
+	"example.com/velocity/client"
+	"example.com/velocity/internal/coordinator/admission"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/server/account"
 	"example.com/velocity/internal/transport/stream"
@@ -23,7 +26,7 @@ type session struct {
 	thread  host.Rounds
 	wire    *stream.Stream
 
-	onAnswer, onSent func()
+	onAnswer, onTurn, onSent func()
 
 	state                     sessionState
 	saidIdle                  bool
@@ -40,6 +43,9 @@ type session struct {
 // idleCheck is how often a session looks whether it is idle. It doesn't say so after each request, which would cost those time.
 const idleCheck = time.Second
 
+// A wait under leastQueue is no sign of a busy thread, however short the call's timeout is.
+const leastQueue = time.Millisecond
+
 type sessionState uint8
 
 const (
@@ -53,10 +59,10 @@ func (s *session) begin(wire *stream.Stream) stream.Handler {
 	s.wire, s.bornAt = wire, s.thread.Now()
 	s.lastsTo = s.bornAt + s.express.Age()
 	wire.MostRead = maxPlainHead + maxPlainBody // the rest of a larger request waits in the kernel until it has memory
-	reply := s.reply
-	task := s.thread.NewTask(host.OnLoop, reply)
-	s.onAnswer, s.onSent = task.Wake, s.sent
-	wire.Footprints.Reading.Add(s.conn, s.caller, reply, task, s.onAnswer, s.onSent)
+	answered := s.answered
+	task := s.thread.NewTask(host.OnLoop, answered)
+	s.onAnswer, s.onTurn, s.onSent = task.Wake, s.reply, s.sent
+	wire.Footprints.Reading.Add(s.conn, s.caller, answered, task, s.onAnswer, s.onSent)
 	s.enter(idle, s.express.IdleTimeout)
 	s.checkDeadline()
 	return s
@@ -154,6 +160,18 @@ func (s *session) keepValues(h *head) (valid bool) {
 		return httpguts.ValidHostHeader(s.host)
 	}
 	return true
+}
+
+// answered replies at once, unless it is to refuse a call that had queued for this thread. Such a caller has to be slowed down.
+func (s *session) answered() {
+	p := &s.parameters
+	if p.waited >= leastQueue && admission.HasQueued(p.waited, cmp.Or(p.timeout, client.DefaultTimeout)) && s.exchange.wasShed() {
+		if refusals := s.caller.Trickle(); refusals != nil {
+			refusals.Add(s.onTurn)
+			return
+		}
+	}
+	s.reply()
 }
 
 func (s *session) reply() {
