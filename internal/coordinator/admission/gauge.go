@@ -20,7 +20,7 @@ type gauge struct {
 
 	// These are of the last period.
 	rate       float64 // answers a second
-	overloaded bool    // calls were held back all through it, or kept timing out
+	overloaded bool    // calls were held back all through it
 }
 
 // A tally is what a gauge has seen in one period.
@@ -30,8 +30,6 @@ type tally struct {
 	total    time.Duration // of their times, none of which counts for more than the timeout
 	quickest time.Duration
 	heldIn   slots
-	timeouts int
-	lateIn   slots // when those were
 }
 
 func (g *gauge) noteAnswer(took time.Duration) {
@@ -43,19 +41,10 @@ func (g *gauge) noteAnswer(took time.Duration) {
 
 func (g *gauge) noteHeld(now time.Duration) { g.heldIn.mark(now-g.began, resizeEvery) }
 
-func (g *gauge) noteTimeout(now time.Duration) {
-	g.timeouts++
-	g.lateIn.mark(now-g.began, resizeEvery)
-}
-
-// keptTimingOut reports more timeouts than uneven syncs explain, all through the period. Callers that have few connections never
-// fill a window, so their overload shows in no other way.
-func (t *tally) keptTimingOut() bool { return t.lateIn.lasted() && t.timeouts > t.answers/16 }
-
 // endPeriod learns from the period's answers, and begins the next. The round trip may rise up to longestRoundTrip. narrow says
 // that the window was too small to have made any queue.
 func (g *gauge) endPeriod(longestRoundTrip time.Duration, narrow bool, now time.Duration) {
-	g.rate, g.overloaded = float64(g.answers)/(now-g.began).Seconds(), g.heldIn.lasted() || g.keptTimingOut()
+	g.rate, g.overloaded = float64(g.answers)/(now-g.began).Seconds(), g.heldIn.lasted()
 	if g.answers > 0 {
 		g.roundTrip = min(longestRoundTrip, g.quickest)
 		g.learnBase(!g.overloaded || narrow)

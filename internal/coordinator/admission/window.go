@@ -129,7 +129,6 @@ func (w *window) follow(took, now time.Duration) {
 
 // NoteTimeout takes a call whose time has run out while the shard had it, some time after it was sent.
 func (w *window) NoteTimeout(took, now time.Duration) {
-	w.noteTimeout(now)
 	if took > w.target() {
 		w.noteLate(took, 1, now)
 	} else {
