@@ -3,7 +3,7 @@
 **Problem.** At three times their capacity, nodes answered almost no HTTPS call within 10 ms. [The first attempt](backed-up-sockets.md) found why, and kept no cure.
 The aim was `ok` answers at half of capacity, and all `ok` two seconds after the load falls.
 
-**Result.** HTTP/1.1 callers with 1,000 or 3,000 connections got 8,500 to 23,000 `ok` answers a second, where they had got 0 to 14,000. Capacity was about 24,000 at best, so most runs met the aim and the worst didn't.
+**Result.** HTTP/1.1 callers with 1,000 or 3,000 connections got 8,500 to 23,000 `ok` answers a second, where they had got 0 to 14,000. Capacity was usually about 24,000, so most runs met the aim and the worst didn't.
 The price is that a refusal can be half a second late. gRPC and small pools gain nothing.
 
 ## The rules
@@ -23,7 +23,7 @@ The first attempt gave up because late refusals made callers hang up, and their 
 ## Measuring
 
 Three nodes had one core each, TLS, and their files in RAM. The generator had eight cores, and the timeout was 10 ms. No answer was wrong.
-Other work shared the host, and capacity moved between about 15,000 and 45,000 a second. All figures are thousands of `ok` answers a second.
+Other work shared the host, and capacity moved between about 15,000 and 40,000 a second. All figures are thousands of `ok` answers a second.
 
 A refusal cost a node 41 µs, and an answer about 120. Half of the refusal is the kernel's and TLS's, so no stored reply could reach the 24 µs that the aim would need.
 
@@ -83,6 +83,6 @@ A window must now stay there for five periods first, which gives 97.6% and 99.4%
 
 - **gRPC and HTTP/2.** A waiting reply doesn't stop such a caller. Keeping its refusals back gave 5.2, and also leaving its socket unread gave 0.6 to 5.6, against 3.5 as it was.
   Every connection soon has a refusal waiting, and then all its calls are late. Lowering the number of streams that a connection may have wasn't tried.
-- **Small pools.** With 100 to 150 connections to a node, the queue can't grow much past a timeout. Few calls are refused, so the trickle doesn't begin. Single runs gave 6 to 9 where about 30 were stored.
+- **Small pools.** With 100 to 150 connections to a node, the queue can't grow much past a timeout. Few calls are refused, so the trickle doesn't begin. The worst runs gave 6 to 9 where about 30 were stored.
 - **Payments beside a flood of HTTPS logins** were 81% to 93% `ok` in each second, in one run. The model keeps 99.9%, but has no replicas on its core.
 - **Callers without a limit on connections** open a new one for each that waits. That wasn't measured.

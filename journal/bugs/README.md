@@ -65,6 +65,7 @@ A file whose name begins with a release was found in that release, or in the fix
 
 ## admission
 
+- [Past capacity, HTTP and gRPC calls got almost no answer in time (open for gRPC and small pools)](0.6-K26-http-calls-past-capacity.md)
 - [One token's short timeouts got another token's events refused](0.6-history-1-short-timeouts-refuse-another-tokens-events.md)
 
 ## audit
@@ -264,6 +265,7 @@ A file whose name begins with a release was found in that release, or in the fix
 
 ## coordinator
 
+- [A call that had waited long for room got `clock_skew`](0.6-a-long-wait-for-room-ends-in-clock-skew.md)
 - [K47: calls with seconds to spare were refused within milliseconds](K47-refused-with-time-to-spare.md)
 - [s1-callers-2: with short timeouts, a slow shard got a healthy shard's events refused](s1-callers-2-slow-shard-starved-short-timeouts.md)
 - [s1-clients-4: with nearly full disks, refused events crowded out the reads](s1-clients-4-refused-writes-crowd-out-reads.md)
