@@ -38,31 +38,35 @@ func TestOnlyTheRefusalOfACallThatHadQueuedWaitsItsTurn(t *testing.T) {
 	}}, time.Minute)
 	c, thread := r.connect(t), &clockCounter{Host: r.fronts.Next()}
 	r.refusals.Store(stream.NewTrickle(thread))
-	for _, step := range []struct {
-		reason  *answer.Reason
-		status  int
-		trickle bool
-	}{
-		{nil, http.StatusOK, false},
-		{new(answer.CatchingUp), http.StatusServiceUnavailable, false},
-		{new(answer.Overloaded), http.StatusServiceUnavailable, true},
-	} {
-		reason.Store(step.reason)
+	trickles := func(why *answer.Reason, status int) bool {
+		reason.Store(why)
 		thread.readings.Store(0)
-		var stopped sync.WaitGroup
-		goOn := make(chan struct{})
-		for _, front := range r.fronts.All() {
-			stopped.Add(1)
-			front.After(0, func() {
-				stopped.Done()
-				<-goOn
-			})
-		}
-		stopped.Wait()
+		goOn := r.stopFronts()
 		c.send(post("/v1/events?timeout_ms=10", "", auth))
-		time.AfterFunc(20*time.Millisecond, func() { close(goOn) })
-		if c.expect(step.status, "outcome"); thread.readings.Load() > 0 != step.trickle {
-			t.Errorf("%+v: the trickle read its clock %d times", step, thread.readings.Load())
+		time.AfterFunc(20*time.Millisecond, goOn)
+		c.expect(status, "outcome")
+		return thread.readings.Load() > 0
+	}
+	for tries := 0; !trickles(new(answer.Overloaded), http.StatusServiceUnavailable); tries++ { // the kernel's stamps begin a little late
+		if tries == 200 {
+			t.Fatal("every refusal left at once")
 		}
 	}
+	if trickles(nil, http.StatusOK) || trickles(new(answer.CatchingUp), http.StatusServiceUnavailable) {
+		t.Error("another reply waited its turn")
+	}
+}
+
+func (r *rig) stopFronts() (goOn func()) {
+	var stopped sync.WaitGroup
+	resumed := make(chan struct{})
+	for _, front := range r.fronts.All() {
+		stopped.Add(1)
+		front.After(0, func() {
+			stopped.Done()
+			<-resumed
+		})
+	}
+	stopped.Wait()
+	return func() { close(resumed) }
 }
