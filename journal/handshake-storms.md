@@ -100,7 +100,7 @@ Leaving out the yield, or growing the goroutine's stack in one step, each won ba
 - **While an overload lasts, callers who hang up still get little.** The node can give them only a few hundred new connections a second for each busy core.
 - **A storm can outlast its cause.** Go's client gives a new connection to its oldest waiting call, which has the least time left. We think that this is why it needs several at once to recover, but haven't shown it.
   On the node of four cores, four clients with patient dials and 2,500 calls a second each got at most 38% in the three seconds after a stall, against 0.3% before.
-- **Patient dials can still fill every place.** After about 14,000 of them on a node with 10,000 places, probes failed for seconds, as they did before, while calls were served.
+- **Patient dials can still fill every place.** After about 14,000 of them on a node with 10,000 places, probes failed for seconds, as they did before, while calls were served. [That was fixed later](bugs/0.6-K27-storms-of-handshakes.md).
 - **A CPU quota wasn't measured.** A yield does nothing there, so the only bound is one turn for each core.
 - A dialer that is asked for a second hello has its keys exchanged without a turn. So has one that speaks TLS 1.2, for half of that work.
 

@@ -96,8 +96,7 @@ func descriptorLimit() int {
 func (p *places) arrive(c *connection) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	unusedByCallers := max(p.maxCallers-p.callers, 0)
-	if p.greeting.Len()+max(p.excused-unusedByCallers, 0) >= p.maxGreeting {
+	if p.greeting.Len()+p.excessWaitersLocked() >= p.maxGreeting {
 		oldest := p.greeting.Front()
 		if oldest == nil || time.Since(oldest.Value.(*connection).since) < greetingGrace {
 			return false
@@ -107,6 +106,15 @@ func (p *places) arrive(c *connection) bool {
 	c.since, c.greeting = time.Now(), p.greeting.PushBack(c)
 	return true
 }
+
+// hasExcessWaiters reports that more connections wait for this node than callers have left places for.
+func (p *places) hasExcessWaiters() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.excessWaitersLocked() > 0
+}
+
+func (p *places) excessWaitersLocked() int { return max(p.excused-max(p.maxCallers-p.callers, 0), 0) }
 
 // excuse keeps a connection that greets from eviction while it waits for this node. Its grace begins anew at resume.
 // Meanwhile it takes a place that callers don't use, if there is one, so that the port goes on accepting.

@@ -43,6 +43,7 @@ type port struct {
 
 	places     *places
 	handshakes *turns
+	dismissed  chan struct{} // is told when a dialer that was dismissed has given up its place
 	// unsettled counts the connections that carry HTTP or gRPC, or may yet.
 	unsettled atomic.Int64
 	handlers  sync.WaitGroup
@@ -54,8 +55,8 @@ type port struct {
 func newPort(listener net.Listener, credentials *security.Credentials, places *places, serve protocols, quiet *quietLog) *port {
 	return &port{
 		listener: listener, credentials: credentials, serve: serve, quiet: quiet, places: places,
-		handshakes: newTurns(thread.Cores()),
-		http:       newHandoff(listener.Addr()), connections: map[*connection]struct{}{},
+		handshakes: newTurns(thread.Cores()), dismissed: make(chan struct{}),
+		http: newHandoff(listener.Addr()), connections: map[*connection]struct{}{},
 	}
 }
 
@@ -72,14 +73,24 @@ func (p *port) run() {
 			time.Sleep(acceptPause)
 		default:
 			c := p.newConnection(tcp)
-			for !p.places.arrive(c) {
-				p.quiet.warn("too many connections have yet to say anything", "limit", p.places.maxGreeting)
-				time.Sleep(time.Millisecond)
-			}
+			p.awaitPlace(c)
 			p.unsettled.Add(1)
 			c.unsettled.Store(true)
 			p.handlers.Go(func() { p.route(c) })
 		}
+	}
+}
+
+// awaitPlace has a dialer that waits for a handshake make room, if need be. A port that stopped accepting for those would leave
+// probes and other nodes in the kernel's queue, behind all of a storm's dials.
+func (p *port) awaitPlace(c *connection) {
+	for !p.places.arrive(c) {
+		if p.places.hasExcessWaiters() && p.handshakes.dismiss() {
+			<-p.dismissed
+			continue
+		}
+		p.quiet.warn("too many connections have yet to say anything", "limit", p.places.maxGreeting)
+		time.Sleep(time.Millisecond)
 	}
 }
 
@@ -106,6 +117,9 @@ func (p *port) route(c *connection) {
 		}
 	}
 	_ = c.Close()
+	if errors.Is(err, errDismissed) {
+		p.dismissed <- struct{}{}
+	}
 }
 
 // admit finds a place for an HTTP or gRPC connection.

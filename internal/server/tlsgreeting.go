@@ -10,7 +10,10 @@ import (
 	"example.com/velocity/internal/transport/link"
 )
 
-var errHungUp = errors.New("the dialer hung up before its turn")
+var (
+	errHungUp    = errors.New("the dialer hung up before its turn")
+	errDismissed = errors.New("more dialers wait for a handshake than this node has places")
+)
 
 // A tlsGreeting is the socket under TLS until the handshake has ended.
 //
@@ -41,7 +44,9 @@ func shakeHands(c *connection, config *tls.Config) (*tls.Conn, error) {
 
 func (h *tlsGreeting) awaitTurn() error {
 	host, _, _ := net.SplitHostPort(h.RemoteAddr().String()) // any that have none share a line
-	<-h.turns.ask(host)
+	if !<-h.turns.ask(host) {
+		return errDismissed
+	}
 	if _, hungUp := h.Poll(); hungUp {
 		h.turns.decline()
 		_, _ = io.Copy(io.Discard, h.Socket) // or closing would reset the connection

@@ -2,9 +2,11 @@ package server
 
 import (
 	"crypto/tls"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -157,6 +159,30 @@ func TestASlowDialerKeepsNoTurn(t *testing.T) {
 	p.expectLink(p.link(p.dial()))
 	close(resume)
 	p.expectLink(slow) // so the turn didn't come free by its timing out
+}
+
+func TestAStormThatFillsEveryPlaceKeepsNoProbeOut(t *testing.T) {
+	const places = 5
+	p := startSecuredPort(t, 32) // which has four places to greet, and one for a caller
+	<-p.handshakes.ask("a stall")
+	fromElsewhere := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+	early := must.Get(fromElsewhere.Dial("tcp", p.listener.Addr().String()))
+	defer early.Close()
+	probe := p.link(early)
+	var storm []net.Conn
+	for i := range 50 {
+		p.await(min(i+1, places), 0)
+		storm = append(storm, p.dial())
+		p.sayHello(storm[i])
+		if oldest := i + 1 - places; oldest >= 0 {
+			if n, err := storm[oldest].Read(make([]byte, 1)); n > 0 || errors.Is(err, os.ErrDeadlineExceeded) {
+				t.Fatalf("dial %d didn't make room for dial %d: %v", oldest, i, err)
+			}
+		}
+	}
+	p.await(places, 0)
+	p.handshakes.end()
+	p.expectLink(probe)
 }
 
 func TestConnectionsThatWaitForTurnsKeepTheirPlaces(t *testing.T) {

@@ -5,6 +5,9 @@ import (
 	"sync"
 )
 
+// dismissSearch is how many hosts' lines are compared to find a long one.
+const dismissSearch = 64
+
 // turns let a few handshakes work at a time, and choose the next among those that wait.
 //
 // Every other turn goes to the newest, whose dialer has the most time left. In the order of arrival, a crowd with short timeouts
@@ -27,21 +30,22 @@ type hostLine struct {
 }
 
 type waiter struct {
-	called        chan struct{}
+	called        chan bool
 	line          *hostLine
 	inAll, inLine *list.Element
 }
 
 func newTurns(atOnce int) *turns { return &turns{free: atOnce, byHost: map[string]*hostLine{}} }
 
-// ask returns a channel that is closed once the turn has come. The asker must then end or decline it.
-func (t *turns) ask(host string) <-chan struct{} {
-	w := &waiter{called: make(chan struct{})}
+// ask returns a channel that gives true once the turn has come, and the asker must then end or decline it. It gives false if the
+// asker is dismissed.
+func (t *turns) ask(host string) <-chan bool {
+	w := &waiter{called: make(chan bool, 1)}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.free > 0 {
 		t.free--
-		close(w.called)
+		w.called <- true
 		return w.called
 	}
 	if w.line = t.byHost[host]; w.line == nil {
@@ -78,11 +82,34 @@ func (t *turns) callNextLocked() {
 		t.round.MoveToBack(line.inRound)
 		w = line.Front().Value.(*waiter)
 	}
+	t.removeLocked(w)
+	w.called <- true
+}
+
+// dismiss sends away the oldest waiter of a host that has many, and reports false if none waits.
+func (t *turns) dismiss() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.waiting.Len() == 0 {
+		return false
+	}
+	longest, looked := t.waiting.Front().Value.(*waiter).line, 0
+	for e := t.round.Front(); e != nil && looked < dismissSearch; e, looked = e.Next(), looked+1 {
+		if line := e.Value.(*hostLine); line.Len() > longest.Len() {
+			longest = line
+		}
+	}
+	w := longest.Front().Value.(*waiter)
+	t.removeLocked(w)
+	w.called <- false
+	return true
+}
+
+func (t *turns) removeLocked(w *waiter) {
 	t.waiting.Remove(w.inAll)
 	w.line.Remove(w.inLine)
 	if w.line.Len() == 0 {
 		t.round.Remove(w.line.inRound)
 		delete(t.byHost, w.line.host)
 	}
-	close(w.called)
 }

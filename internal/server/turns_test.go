@@ -14,7 +14,7 @@ func TestTheOrderOfTurns(t *testing.T) {
 		"those that have hung up use no turn":     {"a1! a2! a3! a4 a5 a6 a7", "a7 a1! a2! a3! a4 a6 a5"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			turns, asked := newTurns(1), map[string]<-chan struct{}{}
+			turns, asked := newTurns(1), map[string]<-chan bool{}
 			<-turns.ask("first")
 			for who := range strings.FieldsSeq(c.arrivals) {
 				asked[who] = turns.ask(who[:1])
@@ -41,7 +41,7 @@ func TestTheOrderOfTurns(t *testing.T) {
 	}
 }
 
-func takeCalled(asked map[string]<-chan struct{}) (called []string) {
+func takeCalled(asked map[string]<-chan bool) (called []string) {
 	for who, turn := range asked {
 		select {
 		case <-turn:

@@ -681,6 +681,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [`explain --at` refused a window of five events](0.4-slow-1-explain-at-refuses-a-window-of-five-events.md)
 - [A stopping proxy answered 500](0.4-stopping-proxy-answered-500.md)
 - [A cut-off node said that no key was busy, and the Go client asked it](0.4-top-through-a-cut-off-node.md)
+- [A storm of handshakes kept probes out, and could outlast its cause (open in part)](0.6-K27-storms-of-handshakes.md)
 - [A removed node's key could flag or stop the cluster](0.6-K61-a-removed-nodes-key-stops-the-cluster.md)
 - [A joined node that lost its disk never came back, once the nodes in its `--join` had left](0.6-core-3-emptied-joiner-never-finds-its-cluster.md)
 - [Idle connections kept new scorers and probes out of a proxy](0.6-field-17-idle-connections-fill-the-proxy.md)

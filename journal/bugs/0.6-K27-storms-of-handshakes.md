@@ -1,0 +1,21 @@
+# A storm of handshakes kept probes out, and could outlast its cause (open in part)
+
+**Found by** the [tests of handshake storms](../handshake-storms.md#what-is-left), and listed as a known issue.
+
+**How it showed.** Go's HTTP client goes on dialling after its call has ended. Once such dials had filled every place, probes failed for seconds.
+
+**Cause.** The port stopped accepting, so probes and other nodes waited in the kernel's queue behind the storm.
+
+**Fix.** A newcomer now takes the place of the oldest dialer that waits for a handshake, from a host that has many. The port waits for that one to close, so the bound on descriptors holds.
+
+**Cost.** A crowd that is larger than all of a node's places loses some dials, where it used to wait in the kernel.
+
+**Test.** `server.AStormThatFillsEveryPlaceKeepsNoProbeOut`.
+
+## Still open
+
+Three nodes of one core were stopped for 200 ms, under `velocity load --via http --blocking` with a timeout of 10 ms. At 6,000 calls a second, all answers were back in the second full second after that.
+At 12,000 the storm came and went for the nine seconds that were left. The generator was 70 ms late then, so that run says little about the nodes.
+A probe from the callers' own address is neither the newest nor the oldest in their line, and three of 23 took over a second.
+
+We think that the client gives each new connection to its oldest call, which then runs out of time and closes it. Finishing handshakes in batches might get past those calls, and wasn't tried.
