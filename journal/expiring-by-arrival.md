@@ -22,12 +22,12 @@ A cluster that has retired a shard, and is older than its retention, now says on
 | --- | --- |
 | a backfill for a longer window, or for a lifetime | Its pass reports a gap. So does a giver that has left an event out, which the definitions then keep |
 | exports, and `explain --at` | The view says that it has expired, and from when it is whole |
-| a backup that begins late, reads again or was paused | A tail's end has the time, and the round counts as having missed events if it didn't have all up to then |
+| a backup that begins late, reads again or was paused | A tail's end has the time, and the round counts as having missed events if it didn't have all up to then. For a reader that hasn't passed the last rollout, that is a time of logging, since a loaded event may have arrived long before |
 | standbys | They take their gaps from the backup |
-| lifetimes | No entry is pruned before it is carried. A giver passes an uncarried event on as slim rows. Exports and backups already wait for a move's rows to be carried, by `FilledAt` |
+| lifetimes | With such a feature, nothing is dropped by its arrival. I first dropped what had been carried, and passed the rest on slim. That [lost loaded events](bugs/0.6-moves-1-retiring-shard-drops-events-that-the-backup-lacks.md), and [parted winners from their losers](bugs/0.6-moves-2-retiring-shard-drops-a-winner-and-passes-its-loser.md) |
 | a lean log | Its ages still count from the entry, so a paused backup has as long as before |
 | erasures and the recall | They go by what the log has, as after any expiry |
-| nodes of release 0.6 | Takers prune so only once the upgrade is finished. A giver's gap needs nothing new |
+| nodes of release 0.6 | Nothing is dropped by its arrival until the upgrade is finished |
 
 A `backup` command of release 0.6 sees that the log has expired, but not that it has missed events. That matters only for its first backup of a cluster whose shards are all younger than the retention.
 
@@ -38,6 +38,6 @@ An append that spans a day is now written as several, each with the former state
 
 ## What still stays
 
-- A slim row has no arrival, and may be of an old event that was imported yesterday. So a lifetime's slim rows are always passed on. If shards retire more often than the retention, those rows never go. They have only the fields that the feature reads. `sim.KnownBugRotationsKeepALifetimesShortRows` shows it.
+- With a lifetime feature, a retiring shard passes on every event, which then gets a new retention. `sim.KnownBugRotationsKeepTheEventsOfALifetime` shows it. A fix must drop rows in the order of the log that first had them, and only once the backup has read them.
 - A restored event ages from the founding of its new cluster, or from its loading. A restore leaves out what is older than the retention, so that at most doubles it.
 - Events that an earlier release moved keep the retention that it gave them, unless their shard retires again.

@@ -9,6 +9,6 @@ The fix's test found a second way. A new replica of a quiet shard gets weeks of 
 
 **Fix.** A retiring shard leaves out what has outlived the retention. A taker prunes the segments of a move as their events do, and an append that spans days is spread over files. [The entry](../expiring-by-arrival.md) has the rules.
 
-**Cost.** The segments that are written during a rollout are written again up to seven times.
+**Cost.** The segments that are written during a rollout are written again up to seven times. A retiring shard of a cluster with lifetime features still has the bug.
 
-**Tests.** `sim.AnEventExpiresByItsArrivalWhateverHasMovedIt`, `ARetiringShardPassesOnNoEventThatHasOutlivedTheRetention`, `AFeatureWaitsForTheEventsThatOutlivedTheRetentionAfterAMove` and `ALifetimeOutlastsRotationsThatItsEventsDoNot`.
+**Tests.** `sim.AnEventExpiresByItsArrivalWhateverHasMovedIt`, `ARetiringShardPassesOnNoEventThatHasOutlivedTheRetention`, `AFeatureWaitsForTheEventsThatOutlivedTheRetentionAfterAMove` and `AShardThatRetiresPassesOnEveryEventOfALifetime`.

@@ -78,8 +78,8 @@ func (v View) Past(ctx context.Context, q PastQuery) (explain.Past, error) {
 		s.KeptFrom = since + loggedEarly
 		s.Past.Expired = since == 0 || s.KeptFrom > s.start
 	}
-	if v.outlived != 0 {
-		s.KeptFrom = max(s.KeptFrom, v.outlived+loggedEarly)
+	if v.outlived.Before != 0 {
+		s.KeptFrom = max(s.KeptFrom, v.outlived.Before+loggedEarly)
 		s.Past.Expired = s.Past.Expired || s.KeptFrom > s.start
 	}
 	return s.Past, nil

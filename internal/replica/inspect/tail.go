@@ -31,7 +31,7 @@ type TailEnd struct {
 	Breaks region.Breaks `json:"breaks,omitempty"` // the shard's, which the map may not have yet
 	// CarriedUntil is a log time. Lifetime features need no row from before it, since the log up to Last has later copies of those.
 	CarriedUntil int64 `json:"carried_until_ms,omitempty"`
-	// OutlivedBefore is an arrival before which events that came from a retired shard may have been pruned from any entry, or zero.
+	// OutlivedBefore is zero, or a time by which a reader must have had all that was logged. Any other may lack events that were pruned.
 	OutlivedBefore int64 `json:"outlived_before_ms,omitempty"`
 }
 
@@ -66,6 +66,6 @@ func (v View) Tail(ctx context.Context, q TailQuery, emit func(encoded []byte) e
 		end.Ended, err = v.open.Sign(end.Through)
 	}
 	end.First, end.Last, end.Expired = v.open.Log.First(), v.through, v.Expired()
-	end.Breaks, end.CarriedUntil, end.OutlivedBefore = v.breaks, v.carried, v.outlived
+	end.Breaks, end.CarriedUntil, end.OutlivedBefore = v.breaks, v.carried, v.outlived.MissedUntil(q.After)
 	return end, err
 }

@@ -41,12 +41,12 @@ type Inspector struct {
 	comparer *compare.Comparer
 	breaks   *region.Breaks // in the replica's state
 	carried  *int64         // likewise, as in a TailEnd
-	outlived func() int64   // as in a TailEnd too
+	outlived func() entry.Outlived
 }
 
 // New returns an Inspector.
-func New(c *core.Core, member membership.View, eraser *erasure.Eraser, comparer *compare.Comparer, breaks *region.Breaks, carriedUntil *int64, outlivedBefore func() int64) *Inspector {
-	return &Inspector{c, member, eraser, comparer, breaks, carriedUntil, outlivedBefore}
+func New(c *core.Core, member membership.View, eraser *erasure.Eraser, comparer *compare.Comparer, breaks *region.Breaks, carriedUntil *int64, outlived func() entry.Outlived) *Inspector {
+	return &Inspector{c, member, eraser, comparer, breaks, carriedUntil, outlived}
 }
 
 // A View gives blocking access to a serving replica's files, off the loop, and keeps them open until it is closed.
@@ -62,7 +62,7 @@ type View struct {
 	ranges   routing.Table
 	breaks   region.Breaks
 	carried  int64
-	outlived int64
+	outlived entry.Outlived
 	claim    *Claim
 
 	// These are set by OpenWithTail.
@@ -152,7 +152,7 @@ func (v View) Rows(visit func(*event.Row) error) error {
 }
 
 // Expired reports whether the log may have let any of its events go.
-func (v View) Expired() bool { return v.open.Log.First() > 1 || v.outlived != 0 }
+func (v View) Expired() bool { return v.open.Log.First() > 1 || v.outlived.Before != 0 }
 
 // paceRows is how many rows are read between pauses.
 const paceRows = 512

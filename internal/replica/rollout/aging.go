@@ -51,31 +51,38 @@ func (r *Rollout) Filled() (spans []shardlog.Span) {
 	return spans
 }
 
-// agesByArrival waits for the end of an upgrade, since release 0.6 would take a log that has all its entries for whole.
-func (r *Rollout) agesByArrival() bool {
-	m := r.Node.Map()
-	return m.Active >= version.Fourth && m.HasRetiredShards() && r.Defs != nil && r.Defs.BeganAt != 0
+// mayAgeByArrival waits for the end of an upgrade, since release 0.6 would take a log that has all its entries for whole.
+func (r *Rollout) mayAgeByArrival() bool {
+	return r.Node.Map().Active >= version.Fourth && r.Defs != nil && r.Defs.BeganAt != 0
+}
+
+// outliving has no event while there are lifetime features. Their carrying, and the backups of it, rely on a log's expiring in its order.
+func (r *Rollout) outliving() entry.Outliving {
+	if !r.mayAgeByArrival() || slices.ContainsFunc(r.Defs.Groups, func(g *feature.Group) bool { return g.IsLifetime }) {
+		return entry.Outliving{}
+	}
+	return entry.Outliving{Before: entry.Horizon(r.Time) - r.Defs.Retention(), BeganAt: r.Defs.BeganAt}
 }
 
 // Outliving says which whole events may be pruned from those stretches.
 func (r *Rollout) Outliving() entry.Outliving {
-	if !r.agesByArrival() {
+	if !r.Node.Map().HasRetiredShards() {
 		return entry.Outliving{}
 	}
 	return r.outliving()
 }
 
-func (r *Rollout) outliving() entry.Outliving {
-	return entry.Outliving{Before: entry.Horizon(r.Time) - r.Defs.Retention(), BeganAt: r.Defs.BeganAt, Uncarried: r.Uncarried()}
-}
-
-// OutlivedBefore returns an arrival before which events may have been pruned so, on any replica. It is zero if none can have been.
-func (r *Rollout) OutlivedBefore() int64 {
-	if !r.agesByArrival() {
-		return 0
+// Outlived says what may have been pruned so, on any replica.
+func (r *Rollout) Outlived() (o entry.Outlived) {
+	if !r.mayAgeByArrival() || !r.Node.Map().HasRetiredShards() {
+		return o
 	}
-	if before := max(r.outliving().Before, r.backfill.ShorterBefore); r.Defs.BeganAt < before+announcedEarly {
-		return before
+	horizon := entry.Horizon(r.Time)
+	if before := max(horizon-r.Defs.Retention(), r.backfill.ShorterBefore); r.Defs.BeganAt < before+announcedEarly {
+		o.Before, o.LoggedBefore = before, horizon-(horizon-before)/entry.AgingSteps
 	}
-	return 0
+	if all := r.backfill.Fillings; len(all) > 0 {
+		o.Through = all[len(all)-1].To
+	}
+	return o
 }

@@ -51,11 +51,11 @@ func (g *giving) oldest() int64 {
 
 // add passes a row on to each shard that takes one of its keys. Every copy goes, with its call's marks,
 // so that a taker judges ids as the giver did. A whole event stays where it is, unless its shard retires.
-// One that has outlived the retention then goes only to the lifetime features that may still need it.
+// One that has outlived the retention then goes nowhere.
 func (g *giving) add(to delivery.RowsByShard, index uint64, logged int64, row *event.Row, step int, offered *tally) {
 	e, routes := &row.Event, &g.defs.Routing
-	outlived := g.retires && g.outlived.Has(row, logged)
-	if g.leftOut = g.leftOut || outlived; outlived && index < g.outlived.Uncarried {
+	if g.retires && g.outlived.Has(row, logged) {
+		g.leftOut = true
 		return
 	}
 	g.parts = g.parts[:0]
@@ -70,7 +70,7 @@ func (g *giving) add(to delivery.RowsByShard, index uint64, logged int64, row *e
 		}
 	}
 	kept := event.Row{Flags: row.Flags & event.Home, Event: *e} // delivery sees to a row that is only Forward
-	whole := g.retires && (!outlived || e.IsCarried()) && (kept.Flags != 0 || row.MayLackHome(g.defs.RenewedIn))
+	whole := g.retires && (kept.Flags != 0 || row.MayLackHome(g.defs.RenewedIn))
 	if kept.Flags != 0 {
 		kept.Event.Version = g.defs.Version // or delivery would take it for a late row, and offer it to all its shards again
 	}

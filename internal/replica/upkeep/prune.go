@@ -44,9 +44,8 @@ func (p *Packer) prune() time.Duration {
 
 // filledAges are for the segments of a rollout, whose events may be of any age. None then outstays the retention by more than an eighth.
 func filledAges(defs *feature.Set) (ages []int64) {
-	const steps = 8
-	for step := int64(1); step < steps; step++ {
-		ages = append(ages, defs.Retention()*step/steps)
+	for step := int64(1); step < entry.AgingSteps; step++ {
+		ages = append(ages, defs.Retention()*step/entry.AgingSteps)
 	}
 	return ages
 }

@@ -86,6 +86,7 @@ func TestAFeatureWaitsForTheEventsThatOutlivedTheRetentionAfterAMove(t *testing.
 	g.pass(aDay)
 	g.pass(15 * aDay)
 	g.rotate()
+	moved := g.Wall() // a backup that has been paused since may lack events that were loaded just before, whenever they arrived
 	g.pass(aDay)
 	g.pass(9 * aDay)
 	if left := g.paymentsLeft("old"); left > 0 {
@@ -94,7 +95,7 @@ func TestAFeatureWaitsForTheEventsThatOutlivedTheRetentionAfterAMove(t *testing.
 	for _, s := range g.newestMap().Shards {
 		g.inspect(g.machines[0].node.Replica(s.ID), func(v inspect.View) error {
 			end, err := v.Tail(t.Context(), inspect.TailQuery{Bytes: 1 << 20}, func([]byte) error { return nil })
-			if !end.Expired || end.OutlivedBefore == 0 || end.First != 1 {
+			if !end.Expired || end.OutlivedBefore < moved || end.First != 1 {
 				t.Errorf("a backup of shard %d is told %+v", s.ID, end)
 			}
 			return err
@@ -133,7 +134,8 @@ func TestARetiringShardPassesOnNoEventThatHasOutlivedTheRetention(t *testing.T) 
 	}
 }
 
-func TestALifetimeOutlastsRotationsThatItsEventsDoNot(t *testing.T) {
+// A winner that is dropped by its arrival may leave its loser behind, and a backup may have yet to read an event that was loaded.
+func TestAShardThatRetiresPassesOnEveryEventOfALifetime(t *testing.T) {
 	t.Parallel()
 	g := guestHouseOf(t, 1, lifetimesOnly(false))
 	for n := range int64(payments) {
@@ -143,8 +145,8 @@ func TestALifetimeOutlastsRotationsThatItsEventsDoNot(t *testing.T) {
 		g.wait(20 * time.Hour) // too short for any row to be carried
 		g.rotate()
 	}
-	if left := g.paymentsLeft("payment"); left > 0 {
-		t.Errorf("%d whole rows are left", left)
+	if left := g.paymentsLeft("payment"); left < 3*payments {
+		t.Errorf("only %d whole rows are left", left)
 	}
 	for range 5 {
 		g.wait(30 * time.Hour)

@@ -26,7 +26,7 @@ func TestKnownBugALifetimesEventIsLoggedAgainWhenItIsLoadedAgain(t *testing.T) {
 	knownbug.Shows(t, "with lifetime features, each recovery adds a copy of the events", broken, "has 2 homes")
 }
 
-func TestKnownBugRotationsKeepALifetimesShortRows(t *testing.T) {
+func TestKnownBugRotationsKeepTheEventsOfALifetime(t *testing.T) {
 	t.Parallel()
 	g := guestHouseOf(t, 1, lifetimesOnly(false)) // which keeps its log for about two days
 	for n := range int64(payments) {
@@ -38,10 +38,10 @@ func TestKnownBugRotationsKeepALifetimesShortRows(t *testing.T) {
 		g.rotate()
 	}
 	var broken error
-	if _, rows := g.rowsBefore(paid); rows >= payments {
-		broken = fmt.Errorf("%d short rows are left on the fourth day", rows)
+	if rows, _ := g.rowsBefore(paid); rows >= payments {
+		broken = fmt.Errorf("%d events are left on the fourth day", rows)
 	}
-	knownbug.Shows(t, "with lifetime features, retiring shards often keeps rows that should expire", broken, "short rows are left")
+	knownbug.Shows(t, "with lifetime features, retiring a shard restarts its events' retention", broken, "events are left")
 }
 
 func TestKnownBugALeanLogKeepsAnOldEventWholeOnceItIsLoaded(t *testing.T) {

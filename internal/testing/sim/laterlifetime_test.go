@@ -71,6 +71,7 @@ func TestALifetimeThatIsAddedLaterCountsNoCopyThatHadLost(t *testing.T) {
 					g.expectAPayment(largest)
 				}
 			}
+			g.awaitQuiet() // the last captures may have yet to be logged
 			must.Succeed(t, g.examiner.audit())
 		})
 	}
