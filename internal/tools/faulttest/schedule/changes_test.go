@@ -186,20 +186,41 @@ func (s *Schedule) replace(ctx context.Context) error {
 }
 
 // retireFirst removes a node of shard 0 from a cluster whose shards follow its nodes. Nodes must then join and restart without that shard.
-func (s *Schedule) retireFirst(ctx context.Context) error {
+func (s *Schedule) retireFirst(ctx context.Context) error { return s.retireFirstWithin(ctx, 3) }
+
+// retireFirstWithin tries again if the other shard retires. That is so if the node seems to be down, since its seat then moves at once.
+func (s *Schedule) retireFirstWithin(ctx context.Context, tries int) error {
 	nodes := s.Cluster.Nodes()
-	old := without(s.shards[0], nodes[:1])[:1]
+	old, retired := without(s.shards[0], nodes[:1])[:1], false
 	fixCount := func(ctx context.Context) error {
 		status, err := s.Target.Status(ctx, nodes[0])
-		if err != nil || status.Shards[0].ID == 0 {
-			return errors.Join(err, errors.New("shard 0 hasn't retired"))
+		if retired = err == nil && status.Shards[0].ID != 0; !retired {
+			return err
 		}
 		return s.operate("shards", strconv.Itoa(len(status.Shards)-1))(ctx)
 	}
-	if err := s.takeOut(ctx, old, fixCount, "remove", old[0]); err != nil {
+	switch err := s.takeOut(ctx, old, fixCount, "remove", old[0]); {
+	case err != nil:
 		return err
+	case retired:
+		return s.powerAll(nodes)(ctx)
+	case tries == 1:
+		return errors.New("shard 0 hasn't retired")
 	}
-	return s.powerAll(nodes)(ctx)
+	return inOrder(s.regrown, s.placed, func(ctx context.Context) error {
+		return s.inject(ctx, kind{s.kind, func(s *Schedule, ctx context.Context) error { return s.retireFirstWithin(ctx, tries-1) }})
+	})(ctx)
+}
+
+// regrown waits until the cluster has as many shards as before the fault.
+func (s *Schedule) regrown(ctx context.Context) error {
+	return s.Recorder.Await(ctx, "a shard to be added", func(ctx context.Context) error {
+		status, err := s.Target.Status(ctx, s.Cluster.Nodes()[0])
+		if err == nil && (len(status.Shards) < len(s.shards) || status.Resharding != nil) {
+			err = errors.New("the keys have yet to move")
+		}
+		return err
+	})
 }
 
 // takeOut runs `velocity node` under faults until a node is gone, and then has it join as a new one.

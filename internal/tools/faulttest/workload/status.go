@@ -10,7 +10,8 @@ import (
 
 // Status is what the test needs of `velocity status`.
 type Status struct {
-	MapVersion uint64 `json:"map_version"`
+	MapVersion uint64    `json:"map_version"`
+	Resharding *struct{} `json:"resharding"` // nil unless keys are moving
 	Moves      []json.RawMessage
 	Shards     []Shard // the last holds the cluster map
 }
