@@ -22,7 +22,10 @@ In the staged scene, two such retries let a single correction flag the value.
 | --- | --- |
 | Add the new copy before removing the old | By reading, it saves this run, but not the last value of a full ranking |
 | Cancel a removal against an equal addition in the same bucket | This is the fix. Resident records and the stream's runs both need it, and it was found too late in this release to check a change there |
+| Leave out both changes where one chain replaces another, in `ids` | One place serves both paths. But the fold and an erasure's tally match a removal with its addition by the exact time, so a later real correction would miss its addition, and a value could be wrong. Both must first go by the bucket |
 
-Neither ends the flag where three of the best events really leave a bucket. The manual allows that, and the simulator's check of `max` doesn't. So `outranked3` can fail in this way on rare seeds even after a fix. The check is unchanged. An exact excuse would count the attempts that have left the bucket.
+Seed 76000018 showed it again in 0.7, with one such retry and two real corrections.
+
+None of them ends the flag where three of the best events really leave a bucket. The manual allows that, and the simulator's check of `max` doesn't. So `outranked3` can fail in this way on rare seeds even after a fix. The check is unchanged. An exact excuse would count the attempts that have left the bucket.
 
 **Test.** `counters.KnownBugEarlierRetriesUseUpAnExtremesRanking`.
