@@ -59,17 +59,14 @@ func (v *Snapshot) TouchedResidents(t runs.Table, keys []event.Hash, into *Resid
 }
 
 func (v *Snapshot) onLoop(done func(error), work func(*Store)) {
-	var try func()
-	try = func() {
-		switch s := v.store; {
-		case s.jobs.closed.Load():
-			done(ErrClosed)
-		case !s.CanLevel():
-			s.Host.After(epochLength, try)
-		default:
-			s.level()
-			work(s)
-		}
-	}
-	v.store.Host.After(0, try)
+	s := v.store
+	s.Host.After(0, func() {
+		s.onceLevel(func() {
+			if s.jobs.closed.Load() {
+				done(ErrClosed)
+			} else {
+				work(s)
+			}
+		})
+	})
 }

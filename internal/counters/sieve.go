@@ -14,6 +14,7 @@ func (s *Store) Sieve(lists []sieve.List, trust sieve.Trust, done func(*sieve.Si
 		done(v)
 		return
 	}
-	s.level()
-	s.judge.Ask(func(index *ids.Index, older tiers.Set) { v.LookInRAM(index, older.Retain()) }, func() { done(v) })
+	s.onceLevel(func() {
+		s.judge.Ask(func(index *ids.Index, older tiers.Set) { v.LookInRAM(index, older.Retain()) }, func() { done(v) })
+	})
 }

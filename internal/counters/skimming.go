@@ -128,6 +128,16 @@ func (k *skimmer) CanLevel() bool {
 	return false
 }
 
+// onceLevel ends any skim as soon as CanLevel allows, or the store is closed, and then calls then.
+func (k *skimmer) onceLevel(then func()) {
+	if !k.jobs.closed.Load() && !k.CanLevel() {
+		k.Host.After(epochLength, func() { k.onceLevel(then) })
+		return
+	}
+	k.levelNow()
+	then()
+}
+
 // takesRows is false while the workers finish before it skims, and whenever it then waits for the stream.
 // It leaves half of the budget to the writes that its replica may have to store meanwhile.
 func (k *skimmer) takesRows() bool {

@@ -268,7 +268,8 @@ func (s *Store) TakesBulk() bool {
 	if s.watch != nil && !s.CanLevel() { // watched rows aren't skimmed
 		return false
 	}
-	return s.retired || s.takesRows() && (s.bulk < mostBulk || s.bulk < mostIdleBulk && s.Idle()) && !s.gauge.workersBehind(2) && !s.gauge.streamIsFull()
+	bulk := s.bulk * s.setting.Rules.Defs.Width()
+	return s.retired || s.takesRows() && (bulk < mostBulk || bulk < mostIdleBulk && s.Idle()) && !s.gauge.workersBehind(2) && !s.gauge.streamIsFull()
 }
 
 // QueuedBulk returns about the bytes of CountBulk's rows that wait in their keys' queues, and so hold up requests on those keys.

@@ -21,7 +21,7 @@ var (
 func (n *Node) newImporter() *ingest.Importer {
 	return ingest.New(ingest.Config{
 		Self: n.config.ID, Host: n.config.Host, Map: n.Map, Mail: n.mail, Send: shardHost{n}.Send,
-		Leader: n.leaderOf, AgreedTime: n.agreedTime, MemoryShare: n.memoryShare, Refusal: n.importRefusal,
+		Leader: n.leaderOf, AgreedTime: n.agreedTime, MemoryShare: n.memoryForOffers, Refusal: n.importRefusal,
 	})
 }
 

@@ -28,3 +28,10 @@ func (n *Node) memoryShare() int64 {
 func (c *Config) shareAmong(seats int64) int64 {
 	return max(c.Memory-(seats-1)*c.SeatMemory, c.Memory/2) / seats
 }
+
+// memoryForOffers returns the share by which an import sizes its offers. With many features each row takes more, so that is less.
+func (n *Node) memoryForOffers() int64 {
+	const least = 1 << 20 // which still fills an offer of the smallest useful size
+	share := n.memoryShare()
+	return max(share/int64(n.Map().Features.Width()), min(share, least))
+}

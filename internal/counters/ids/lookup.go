@@ -123,7 +123,7 @@ func (x *Index) Resolve(l *Lookup, found Found, visit func(*Verdict)) (all bool)
 			return false
 		}
 		v := h.decide(x, &q)
-		x.waiting--
+		x.waiting -= q.waitingBytes()
 		h.waiting[0].verdict.Store(&v)
 		if visit != nil {
 			visit(&v)
@@ -145,7 +145,7 @@ func (x *Index) acquit(h *history) bool {
 	x.table.take(free, h.id, sole, q.batch.position+uint64(p.at))
 	delete(x.histories.byID, h.id)
 	*h = history{}
-	x.waiting--
+	x.waiting -= q.waitingBytes()
 	p.verdict.Store(&simplyNew)
 	return true
 }

@@ -23,13 +23,12 @@ func (v View) LogEnd() uint64 { return v.through }
 // the log up to an entry has a copy of their event on that counter, which outranks them.
 // Like an import, it passes over the counters that an event is too old for at the agreed time, unless that is zero.
 func (v View) Outranked(ctx context.Context, through uint64, agreed int64, events []event.Event) (positions []int, _ error) {
-	const bytesPerEvent, least = 4 << 10, 256 // in a contest, with its earlier copy
 	through = min(through, v.through)
 	suspects, err := v.mayBeLogged(through, events)
 	if err != nil {
 		return nil, err
 	}
-	for places := range slices.Chunk(suspects, int(max(v.snapshot.Memory/bytesPerEvent, least))) {
+	for places := range slices.Chunk(suspects, eventsInAContest(v.snapshot.Memory, v.snapshot.Rules.Defs)) {
 		some := make([]event.Event, len(places))
 		for i, place := range places {
 			some[i] = events[place]
@@ -43,6 +42,12 @@ func (v View) Outranked(ctx context.Context, through uint64, agreed int64, event
 		}
 	}
 	return positions, nil
+}
+
+// eventsInAContest returns how many take a quarter as much as a replica's counters, which the node has to spare.
+func eventsInAContest(memory int64, defs *feature.Set) int {
+	const usualBytes, least = 4 << 10, 256 // of an event with its earlier copy
+	return int(max(memory/4/usualBytes, least)) / defs.Width()
 }
 
 // mayBeLogged returns the positions of the events of which the log may have a copy, up to an entry.

@@ -1,7 +1,9 @@
 package inspect
 
 import (
+	"fmt"
 	"testing"
+	"unsafe"
 
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/model/event"
@@ -53,5 +55,19 @@ func TestAKeyThatHasLeftIsComparedOnlyForAnImportFromBeforeItsMove(t *testing.T)
 		if c.meet(&event.Row{Groups: 1, Event: payment(t, before, 100)}); len(c.losers()) != asked.losers {
 			t.Errorf("for %+v, the losers are %v", asked, c.losers())
 		}
+	}
+}
+
+func TestAContestFitsInTheMemoryWithTheMostFeatures(t *testing.T) {
+	const memory = 64 << 20
+	file := "fields: {device: key, amount: integer}\nfeatures:\n"
+	for n := range 400 {
+		file += fmt.Sprintf("  - {name: f%d, events: [auth], by: [device], window: 24h, sum: amount}\n", n)
+	}
+	defs := must.Get(featurefile.Parse("features.yaml", []byte(file)))
+	c := newContest(record.NewRules(defs, nil, event.Marker{}), 0, 0, []event.Event{payment(t, defs.Version, 200)})
+	bids := len(c.bids[0]) * eventsInAContest(memory, defs)
+	if bytes := 2 * bids * int(unsafe.Sizeof(bid{})); bids == 0 || bytes > memory/2 { // the copies that it meets take as much again
+		t.Errorf("a contest has %d bids, and takes %d MiB", bids, bytes>>20)
 	}
 }
