@@ -81,4 +81,4 @@ We didn't read that run's story. A change of definitions just before the tombsto
 - Each round hashes the tail's identifiers twice, which took 3% of the core.
 - While erasures keep coming, amendments follow each other, and each replica counts every row again where it would have taken a peer's voucher. That took 4%.
 - A sweep writes all the runs again, whatever was erased.
-- Audits and comparisons wait for a moment with no unamended erasure, which a steady stream may never give them.
+- Audits and comparisons waited for a moment with no unamended erasure, which a steady stream never gave them. [That is fixed](bugs/0.6-steady-erasures-stop-every-check.md).

@@ -34,9 +34,9 @@ func (m *amender) abandonAmendment() {
 // An amendment makes the runs again for some erasures, beside those that serve. Package amend does so for the exact ones.
 // The provisional ones rest on those, so their rows are then counted again, in passes until that is level with the stream.
 type amendment struct {
-	rules *record.Rules // with all the erasures that there were when it began
+	rules *record.Rules // with all the erasures up to the last of the added
 	added *event.Erasures
-	// mustPass is the entry that was applied when the amendment was asked for. Any later erasure comes after it.
+	// mustPass is an entry after the added erasures, and before any later one.
 	mustPass uint64
 	done     func(error)
 
@@ -50,16 +50,33 @@ type amendment struct {
 }
 
 // Amend brings the runs and the resident records up to the erasures that are unamended now, which the log on disk must have.
+// If a comparison waits for an entry between two of those, it leaves the later ones to the next call. Amended says how far it came.
 // It calls done at once after that, since those need no longer flag values. If the store is closed first, done gets ErrClosed.
 func (m *amender) Amend(done func(error)) {
+	rules, end := m.setting.Rules, waiter{index: m.applied, tombstones: m.setting.Unamended.Erasures.Through()}
+	for _, w := range m.recomputer.waiters {
+		if w.compares && w.tombstones > m.Amended().Through() && w.tombstones <= end.tombstones {
+			end = w
+			break
+		}
+	}
 	m.amendment = &amendment{
-		rules: m.setting.Rules, added: m.setting.Unamended.Erasures, mustPass: m.applied, done: done, erased: newSuspects(m.budget().erased),
+		rules: rules.WithErasures(rules.Erasures.Before(end.tombstones)), added: m.setting.Unamended.Erasures.Before(end.tombstones),
+		mustPass: end.index, done: done, erased: newSuspects(m.budget().erased),
 	}
 	m.recomputer.Recompute(func(snapshot *Snapshot, err error) { // this has the stream come as far
 		if err == nil {
 			snapshot.Release()
 		}
 	})
+}
+
+// Amended returns the erasures that the exact runs are counted with.
+func (c *core) Amended() *event.Erasures {
+	if c.setting.Unamended == nil {
+		return c.setting.Rules.Erasures
+	}
+	return c.setting.Rules.Erasures.Before(c.catalog.amended)
 }
 
 // RoomToAmend returns about the disk that Amend needs, unless the erasures are of very many events.

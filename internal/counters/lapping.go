@@ -50,7 +50,7 @@ func (l *lapper) Lap(watch func(*Snapshot) *LapWatcher) {
 		return
 	}
 	l.nextLap = l.applied
-	l.recomputer.Recompute(func(snapshot *Snapshot, err error) {
+	l.recomputer.RecomputeToCompare(func(snapshot *Snapshot, err error) {
 		if err != nil {
 			l.nextLap = 0
 			return

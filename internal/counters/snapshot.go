@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/counters/stream"
 	"example.com/velocity/internal/counters/tiers"
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/storage/vfs"
 )
@@ -22,7 +23,9 @@ type Snapshot struct {
 	IDs  tiers.Set
 	// Position is the last log entry that the exact ones have.
 	Position uint64
-	Log      runs.Log
+	// Amended are the erasures that the exact ones are counted with. The Rules may have later ones too.
+	Amended *event.Erasures
+	Log     runs.Log
 	// Memory is about how much the job may use.
 	Memory int64
 	// Scratch returns a file without a name, unless the disk lacks room for so many bytes. It blocks, and may be nil.
@@ -36,7 +39,7 @@ type Snapshot struct {
 func (s *Store) Snapshot() *Snapshot {
 	s.nextEpoch()
 	return &Snapshot{
-		Scan: s.scan(host.Batch), Runs: s.catalog.current.Retain(), IDs: s.catalog.ids.Retain(), Position: s.position, Log: s.Log,
+		Scan: s.scan(host.Batch), Runs: s.catalog.current.Retain(), IDs: s.catalog.ids.Retain(), Position: s.position, Amended: s.Amended(), Log: s.Log,
 		Memory: max(s.Memory()/8, leastJobMemory), Scratch: s.Folder.Scratch, store: s, streamed: s.setting.Streamed,
 	}
 }

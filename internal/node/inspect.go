@@ -116,12 +116,10 @@ func afterErasures(ctx context.Context, step func() error) error {
 // Audit recounts the buckets that were closed at asOf from the whole log, and compares them with what the replica serves.
 func (o Operator) Audit(ctx context.Context, id cluster.ShardID, asOf int64) (audit.Result, error) {
 	var result audit.Result
-	err := afterErasures(ctx, func() error {
-		return o.awaitReplica(ctx, id, func(r *replica.Replica, done func(error)) {
-			r.Inspector().Audit(asOf, o.node.config.CloseAfter.Milliseconds(), func(found audit.Result, err error) {
-				result = found
-				done(err)
-			})
+	err := o.awaitReplica(ctx, id, func(r *replica.Replica, done func(error)) {
+		r.Inspector().Audit(asOf, o.node.config.CloseAfter.Milliseconds(), func(found audit.Result, err error) {
+			result = found
+			done(err)
 		})
 	})
 	if err != nil {

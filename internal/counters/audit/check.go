@@ -17,11 +17,12 @@ const mostSamples = 16
 type Result struct {
 	Position    uint64           `json:"position"`           // the last log entry covered
 	Definitions uint32           `json:"definitions"`        // their version, which may be later than that entry's
+	Erasures    int              `json:"erasures,omitempty"` // how many tombstones the buckets are counted with
 	Compared    map[string]int64 `json:"compared"`           // closed buckets, by feature
 	Differences int64            `json:"differences"`        // buckets that differ
 	Resident    int64            `json:"resident,omitempty"` // those of them that are in resident records
 	Samples     []Difference     `json:"samples,omitempty"`  // the first few of them
-	Digest      uint64           `json:"digest,string"`      // of the stored buckets; equal on replicas with the same Position and Definitions
+	Digest      uint64           `json:"digest,string"`      // of the stored buckets; equal on replicas with the same Position, Definitions and Erasures
 }
 
 // A Difference is a bucket whose stored value isn't the recounted one. A side that lacks the bucket has zero.
@@ -49,6 +50,7 @@ func (r *Result) Note(d Difference) {
 }
 
 // Check compares the exact runs with a recount of the log, and the resident records with all the runs.
+// The log must keep the identifiers of the erasures that those runs haven't been amended for.
 // It repairs nothing. It may be called from any thread, works in jobs of the store's host, and calls done on the loop.
 func Check(h host.Host, snapshot *counters.Snapshot, asOf, closeAfter int64, done func(Result, error)) {
 	if asOf < snapshot.Horizon {
@@ -57,7 +59,7 @@ func Check(h host.Host, snapshot *counters.Snapshot, asOf, closeAfter int64, don
 	}
 	c := &check{host: h, done: done, closedBy: asOf - closeAfter, residents: residentCheck{host: h, Snapshot: snapshot}, running: 3}
 	rest := *snapshot
-	rest.Memory -= c.residents.memory()
+	rest.Memory, rest.Rules = rest.Memory-c.residents.memory(), rest.Rules.WithErasures(rest.Amended)
 	c.scope = newScope(&rest, asOf, OpenBucketsToo, shown)
 	c.start(c.sumLog, c.join)
 	c.start(c.sumRuns, c.join)
@@ -110,7 +112,7 @@ func (c *check) finish(err error) {
 			r.Note(Difference{Feature: f.Name, Members: true})
 		}
 	}
-	r.Position, r.Definitions = c.Position, c.Rules.Defs.Version
+	r.Position, r.Definitions, r.Erasures = c.Position, c.Rules.Defs.Version, c.Amended.Through()
 	r.Digest, r.Compared = c.stored.digest(), map[string]int64{}
 	for _, f := range c.Rules.Defs.Features {
 		r.Compared[f.Name] = c.compared[f.Slot][f.Bit]

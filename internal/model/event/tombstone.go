@@ -175,7 +175,12 @@ func (x *Erasures) Newest() int64 {
 }
 
 // Through returns how many of the sequence's tombstones there are up to the last of these.
-func (x *Erasures) Through() int { return x.sequence.Len() }
+func (x *Erasures) Through() int {
+	if x == nil {
+		return 0
+	}
+	return x.sequence.Len()
+}
 
 // From returns those from a position of the sequence on. It isn't nil even if there are none.
 func (x *Erasures) From(position int) *Erasures {
@@ -185,12 +190,22 @@ func (x *Erasures) From(position int) *Erasures {
 }
 
 // Earlier returns those that the sequence has before these, or nil.
-func (x *Erasures) Earlier() *Erasures {
-	earlier := x.sequence.First(x.from).Erasures(x.marker, 0, Declared{Derived: x.derived})
-	if earlier != nil {
-		earlier.offsets, earlier.abandoned, earlier.undeclared = x.offsets, x.abandoned, x.undeclared
+func (x *Erasures) Earlier() *Erasures { return x.part(0, x.from) }
+
+// Before returns those before a position of the sequence, or nil.
+func (x *Erasures) Before(position int) *Erasures {
+	if position >= x.Through() {
+		return x
 	}
-	return earlier
+	return x.part(x.from, position)
+}
+
+func (x *Erasures) part(from, to int) *Erasures {
+	part := x.sequence.First(to).Erasures(x.marker, from, Declared{Derived: x.derived})
+	if part != nil {
+		part.offsets, part.abandoned, part.undeclared = x.offsets, x.abandoned, x.undeclared
+	}
+	return part
 }
 
 // MarksIn yields what Marker.Mark gives for each identifier that was erased from some fields, among hashes that stand for nothing.

@@ -27,7 +27,7 @@ type Audit struct {
 	// Differences counts the buckets whose stored value isn't the recounted one, and Samples has the first few.
 	Differences int64        `json:"differences"`
 	Samples     []Difference `json:"samples,omitempty"`
-	// Divergences are replicas that hold other buckets than a peer at the same position in the log, and under the same definitions.
+	// Divergences are replicas that hold other buckets than a peer at the same position in the log, and under the same definitions and erasures.
 	Divergences []Failure `json:"divergences,omitempty"`
 	// Failures are replicas that couldn't be compared.
 	Failures []Failure `json:"failures,omitempty"`
@@ -106,6 +106,7 @@ func (a *Audit) add(shard cluster.ShardID, result shardAudit) {
 	type moment struct {
 		position    uint64
 		definitions uint32
+		erasures    int
 	}
 	firstAt := map[moment]answer[audit.Result]{}
 	for _, replica := range result.answers {
@@ -117,7 +118,7 @@ func (a *Audit) add(shard cluster.ShardID, result shardAudit) {
 		for _, sample := range replica.reply.Samples[:min(len(replica.reply.Samples), maxSamples-len(a.Samples))] {
 			a.Samples = append(a.Samples, Difference{shard, replica.node.Name, sample})
 		}
-		at := moment{replica.reply.Position, replica.reply.Definitions}
+		at := moment{replica.reply.Position, replica.reply.Definitions, replica.reply.Erasures}
 		if peer, seen := firstAt[at]; !seen {
 			firstAt[at] = replica
 		} else if peer.reply.Digest != replica.reply.Digest {

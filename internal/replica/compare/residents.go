@@ -1,10 +1,12 @@
 package compare
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"example.com/velocity/internal/counters/audit"
+	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/storage/vfs"
 )
@@ -20,22 +22,26 @@ type residentChecks struct {
 // checkResidents follows a round that has found no fault with the runs.
 func (c *Comparer) checkResidents() {
 	r, began := &c.residents, c.Host.Now()
-	if r.running || began < r.dueAt || !c.eraser.Finished() {
+	if r.running || began < r.dueAt {
 		return
 	}
 	r.running = true
-	open, erasures, snapshot := c.Files, c.Erasures, c.Counters.Snapshot()
-	audit.Residents(c.Host, snapshot, func(result audit.Result, err error) {
-		snapshot.Release()
-		r.running, r.dueAt = false, began+restPerDigest*(c.Host.Now()-began)
+	open, snapshot := c.Files, c.Counters.Snapshot()
+	confirm := c.confirming(func(result audit.Result, err error) {
+		r.running = false
 		switch {
-		case c.Files != open || c.Erasures != erasures || !c.eraser.Finished():
+		case c.Files != open || errors.Is(err, entry.ErrClosed):
 		case err != nil:
 			open.FailNow(files.ViewsFault, err)
 		case result.Differences > 0:
 			c.Differences++
 			c.Repair(result)
 		}
+	})
+	audit.Residents(c.Host, snapshot, func(result audit.Result, err error) {
+		snapshot.Release()
+		r.dueAt = began + restPerDigest*(c.Host.Now()-began)
+		confirm(result, err)
 	})
 }
 

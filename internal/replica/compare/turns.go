@@ -68,8 +68,10 @@ func (c *Comparer) proposeCutIfDue(now time.Duration) {
 	}
 }
 
-// takesCutAt is false for a replica that is catching up, whose steps should be large.
-func (c *Comparer) takesCutAt(index uint64) bool { return c.takesPartAt(index) && !c.member.Behind() }
+// takesCutAt is false for a replica that is catching up, whose steps should be large, and for one whose amendment will count them again.
+func (c *Comparer) takesCutAt(index uint64) bool {
+	return c.takesPartAt(index) && !c.member.Behind() && c.eraser.Flagged() == nil
+}
 
 // nextSeat returns the seat whose turn is next. It passes over those whose holders aren't serving.
 func (c *Comparer) nextSeat() int {

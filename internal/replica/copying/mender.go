@@ -225,6 +225,7 @@ func (m *Mender) mend(mayHideRows bool) {
 	if mayHideRows {
 		m.doubt()
 	}
+	m.open.Audits.NoteMend(m.Amended)
 	d, entries, erasures, done := m.queue[0], slices.Clone(m.fetched), m.open.Amended.Load(), false
 	endPromise := m.open.Space.Promise(d.Size())
 	m.run(func() (err error) {

@@ -24,7 +24,7 @@ func (a *amender) giveUpTurn() {
 	}
 }
 
-// amendIfDue takes all the tombstones that are waiting.
+// amendIfDue takes the tombstones that are waiting.
 func (r *Eraser) amendIfDue() {
 	a, open := r.amender, r.Files
 	if a.inherits && r.member.Serving() {
@@ -45,14 +45,13 @@ func (r *Eraser) amendIfDue() {
 		a.release = release
 	}
 	a.busy = true
-	through := r.flagged.Through()
 	r.Counters.Amend(func(err error) {
 		a.busy = false
 		a.giveUpTurn()
 		if err != nil {
 			return
 		}
-		r.Amended = through
+		r.Amended = r.Counters.Amended().Through()
 		r.flagErasures()
 		r.amended()
 	})

@@ -69,6 +69,9 @@ func (r *Eraser) Tick(logDamaged, countsInDoubt bool) {
 			r.amender.giveUpTurn()
 		}
 		r.Files.TrimRecentKeys(r.Counters.Memory() / memoryPerIndexByte)
+		if r.Files.Amended.Load().Through() < r.scrubbable() {
+			r.allowScrubbing()
+		}
 		r.findMembersIfDue()
 		r.foreseeIfDue()
 	}
@@ -134,8 +137,15 @@ func (r *Eraser) Adopt() {
 // flagErasures finds the tombstones that the counters haven't been amended for.
 func (r *Eraser) flagErasures() {
 	r.flagged = r.state.sequence.Erasures(r.marker, r.Amended, r.Heritage.ForTombstones())
-	r.Files.Amended.Store(r.state.sequence.First(r.Amended).Erasures(r.marker, 0, r.Heritage.ForTombstones()))
+	r.allowScrubbing()
 }
+
+// allowScrubbing lets the log lose the identifiers that neither an amendment nor an audit needs.
+func (r *Eraser) allowScrubbing() {
+	r.Files.Amended.Store(r.state.sequence.First(r.scrubbable()).Erasures(r.marker, 0, r.Heritage.ForTombstones()))
+}
+
+func (r *Eraser) scrubbable() int { return r.Files.Audits.Scrubbable(r.Amended) }
 
 // Flagged returns the erasures that the counters haven't been amended for, or nil.
 func (r *Eraser) Flagged() *event.Erasures { return r.flagged }

@@ -90,7 +90,8 @@ func (r *Eraser) sweepIfDue() {
 	case s.busy || !r.unswept() || !r.member.Serving():
 	case s.step == rollLog:
 		rested := r.Host.Now() >= s.restsUntil || s.done.tombstones < s.hurriedFor
-		if rested && (r.flagged == nil || r.Amended > s.done.tombstones) && r.Files.Space.Fits(0, space.Floor) {
+		scrubbed := r.Files.Amended.Load().Through()
+		if rested && (scrubbed == r.state.sequence.Len() || scrubbed > s.done.tombstones) && r.Files.Space.Fits(0, space.Floor) {
 			r.beginSweep()
 		}
 	case s.step == rewriteLog:
@@ -105,7 +106,8 @@ func (r *Eraser) sweepIfDue() {
 func (r *Eraser) beginSweep() {
 	s, open := r.sweep, r.Files
 	s.beganAt = r.Host.Now()
-	target, erasures := Swept{r.Amended, r.Applied}, open.Amended.Load()
+	erasures := open.Amended.Load()
+	target := Swept{erasures.Through(), r.Applied}
 	s.target = target
 	marks := erasures.From(s.done.tombstones).MarksIn(r.Defs.Identifiers())
 	rewriting := &shardlog.Rewriting{Edit: func(e shardlog.Entry) []byte { return entry.Scrub(erasures, e) }}

@@ -111,15 +111,13 @@ func (in *Inspector) Close(v View, err error) error {
 // Audit recounts the buckets that are in their windows at asOf from the whole log, and compares them with the exact runs,
 // and the resident records with all the runs. The replica then repairs what differs.
 func (in *Inspector) Audit(asOf, closeAfter int64, done func(audit.Result, error)) {
-	v, err := in.Open(true)
+	v, err := in.Open(false)
 	if err != nil {
 		done(audit.Result{}, err)
 		return
 	}
 	first := v.open.Log.First()
-	ended := v.open.Audits.Begin(asOf)
-	audit.Check(in.Host, v.snapshot, asOf, closeAfter, func(result audit.Result, err error) {
-		ended()
+	in.comparer.Audit(v.snapshot, asOf, closeAfter, func() {}, func(result audit.Result, err error) {
 		switch err = in.Close(v, err); {
 		case err != nil || result.Differences == 0 || in.Files != v.open:
 		case v.open.Log.First() != first && audit.Overtaken(v.snapshot, asOf, entry.Horizon(in.Time)-in.Defs.Retention()):

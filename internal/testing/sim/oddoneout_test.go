@@ -112,6 +112,11 @@ func (tr *traffic) awaitEnd() {
 func (m *machine) falsifyResidents(t *testing.T) {
 	t.Helper()
 	m.w.traffic.awaitEnd()
+	m.inventResidents(t)
+}
+
+func (m *machine) inventResidents(t *testing.T) {
+	t.Helper()
 	inspector, invented := m.node.Replica(0).Inspector(), []byte(nil)
 	view := must.Get(inspector.Open(false))
 	must.Succeed(t, inspector.Close(view, view.Rows(func(row *event.Row) error {
