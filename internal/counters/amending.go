@@ -21,6 +21,8 @@ type amender struct {
 	recomputer *recomputer
 	corrector  *corrector
 	tierKeeper *tierKeeper
+
+	sparedAfter uint64 // where the exact runs ended when an amendment last spared the others
 }
 
 func (m *amender) abandonAmendment() {
@@ -33,11 +35,13 @@ func (m *amender) abandonAmendment() {
 
 // An amendment makes the runs again for some erasures, beside those that serve. Package amend does so for the exact ones.
 // The provisional ones rest on those, so their rows are then counted again, in passes until that is level with the stream.
+// sparing.go has the exception.
 type amendment struct {
 	rules *record.Rules // with all the erasures up to the last of the added
 	added *event.Erasures
 	// mustPass is an entry after the added erasures, and before any later one.
 	mustPass uint64
+	compared bool // a comparison waits for that entry
 	done     func(error)
 
 	begun   bool // from here on, nothing else changes the exact tiers, or adds an exact run
@@ -47,6 +51,7 @@ type amendment struct {
 	after, through uint64
 	made           fold.Files
 	erased         *suspects // the resident records that its passes have found to be changed
+	sparing        *sparing  // unless it is nil, the passes only check the rows, and made ends at its first run
 }
 
 // Amend brings the runs and the resident records up to the erasures that are unamended now, which the log on disk must have.
@@ -62,7 +67,7 @@ func (m *amender) Amend(done func(error)) {
 	}
 	m.amendment = &amendment{
 		rules: rules.WithErasures(rules.Erasures.Before(end.tombstones)), added: m.setting.Unamended.Erasures.Before(end.tombstones),
-		mustPass: end.index, done: done, erased: newSuspects(m.budget().erased),
+		mustPass: end.index, compared: end.compares, done: done, erased: newSuspects(m.budget().erased),
 	}
 	m.recomputer.Recompute(func(snapshot *Snapshot, err error) { // this has the stream come as far
 		if err == nil {
@@ -97,6 +102,8 @@ func (m *amender) amendIfDue() {
 	case a.holding && a.through == m.stream.Position():
 		a.running = true
 		m.corrector.prepareBatching(a.erased, func(residents *batching) { m.finishAmendment(a, residents) })
+	case a.sparing != nil:
+		m.checkPass(a)
 	default:
 		m.takePass(a)
 	}
@@ -106,10 +113,12 @@ func (m *amender) amendIfDue() {
 func (m *amender) beginAmendment(a *amendment) {
 	a.begun, a.running, a.after = true, true, m.recomputer.position
 	rules, unamended := m.setting.Rules, m.setting.Unamended.Erasures
-	exact := &amend.Job{
-		Through: a.after, Added: a.added, LogTime: m.durableTime,
-		Memory: m.Memory() / 16, Notice: a.erased.noteAllCopies(rules, unamended, m.setting.Horizon),
-	}
+	notice, spare, streamed, spares := a.erased.noteAllCopies(rules, unamended, m.setting.Horizon), m.planSparing(a), m.stream.Position(), false
+	exact := &amend.Job{Through: a.after, Added: a.added, LogTime: m.durableTime, Memory: m.Memory() / 16, Notice: func(rows []byte) {
+		if notice(rows); spare != nil {
+			spare.noteErased(rows)
+		}
+	}}
 	m.recomputer.recompute(m.catalog.files().Exact(), fold.Files{}, func(job *recompute.Job) (fold.Files, error) {
 		job.Rules = rules.WithErasures(a.rules.Erasures)
 		exact.Job = job.Job
@@ -118,9 +127,17 @@ func (m *amender) beginAmendment(a *amendment) {
 			return fold.Files{}, err
 		}
 		defer amended.Release()
-		first := *job
+		if spares = spare != nil && !exact.Rejudged; spares {
+			if spares, err = spare.holdsThrough(job, a.added, streamed); err != nil {
+				return fold.Files{}, err
+			}
+		}
+		first, through := *job, a.mustPass
+		if spares {
+			through = spare.first
+		}
 		first.Base = fold.Files{Runs: slices.Concat(job.Base.Runs, amended.Runs), IDs: amended.IDs}
-		made, err := a.count(&first, rules, unamended, a.after, a.mustPass)
+		made, err := a.count(&first, rules, unamended, a.after, through)
 		if err != nil {
 			return fold.Files{}, err
 		}
@@ -130,7 +147,14 @@ func (m *amender) beginAmendment(a *amendment) {
 			return fold.Files{}, err
 		}
 		return fold.Files{Runs: runs.Set{merged}}.Then(fold.Files{Runs: made.Runs[1:], IDs: slices.Concat(amended.IDs, made.IDs)}.Retain()), nil
-	}, func(made fold.Files) { m.endPass(a, made, a.mustPass) })
+	}, func(made fold.Files) {
+		if spares {
+			a.sparing, spare.checked = spare, streamed
+			m.endPass(a, made, streamed)
+		} else {
+			m.endPass(a, made, a.mustPass)
+		}
+	})
 }
 
 // takePass counts the rows that the stream has done since the last. Exact runs must all be counted with the same erasures.
@@ -173,8 +197,10 @@ func (m *amender) endPass(a *amendment, made fold.Files, through uint64) {
 
 // finishAmendment publishes the runs. Those no longer show which resident records are stale, so these are flagged by their keys until they are corrected.
 func (m *amender) finishAmendment(a *amendment, residents *batching) {
-	made := a.made
-	a.made = fold.Files{}
+	made, through := a.made, a.made.Runs.Through()
+	if a.made = (fold.Files{}); a.sparing != nil {
+		m.sparedAfter = through
+	}
 	steps := 2 // of publishing and of correcting
 	end := func() {
 		steps--
@@ -186,9 +212,9 @@ func (m *amender) finishAmendment(a *amendment, residents *batching) {
 	}
 	m.catalog.edit(edit{made: made.Runs, madeIDs: made.IDs, amended: a.added.Through(), next: func(current runs.Set) runs.Set {
 		m.corrector.suspects.noteDisplaced(current)
-		return slices.Concat(current.Exact(), made.Runs)
-	}, nextIDs: func(tiers.Set) tiers.Set {
-		return made.IDs
+		return slices.Concat(current.Exact(), made.Runs, current.Since(through))
+	}, nextIDs: func(current tiers.Set) tiers.Set {
+		return slices.Concat(made.IDs, current[len(current.Covering(through)):])
 	}, first: func() {
 		m.corrector.staleKeys = residents.stale
 		m.corrector.SetRules(m.setting.Rules, m.setting.Unamended.Erasures, false)
@@ -196,9 +222,10 @@ func (m *amender) finishAmendment(a *amendment, residents *batching) {
 		residents.followAmendedRuns(end)
 	}, done: func() {
 		r := m.recomputer
-		r.owed, r.rewrittenThrough = nil, m.catalog.current.Through()
-		if len(m.catalog.current.Provisional()) > 0 {
-			r.noteStreamed(m.Host.Now())
+		if r.rewrittenThrough = m.catalog.current.Through(); a.sparing == nil {
+			if r.owed = nil; len(m.catalog.current.Provisional()) > 0 {
+				r.noteStreamed(m.Host.Now())
+			}
 		}
 		m.recomputer.recomputed()
 		end()

@@ -85,3 +85,21 @@ func TestAnAmendmentEndsUnderALoadThatLasts(t *testing.T) {
 	}
 	s.everywhere(longSlot, distinctBit, int64(s.cards-1))
 }
+
+// The recompute has been starved, as under overload. Only a row with the erased card has the amendment count that backlog.
+func TestAnAmendmentSparesTheProvisionalRunsThatItDoesNotConcern(t *testing.T) {
+	const cards = 18
+	for erased, spares := range map[int]bool{1: true, cards: false} {
+		s := newCrowdedStory(t)
+		s.process.Hold(host.Batch)
+		s.loadUntil(func() bool { return s.cards == cards })
+		s.erase(erasure{"card", erased, s.now})
+		s.sweep()
+		s.process.Release(host.Batch)
+		s.await("the amendment", func() bool { return !s.rebuilding })
+		if stats := s.Stats(); stats.Batch < stats.Applied/2 != spares {
+			t.Errorf("with card %d erased, %d of %d entries have been recounted", erased, stats.Batch, stats.Applied)
+		}
+		s.everywhere(longSlot, distinctBit, cards-1)
+	}
+}

@@ -34,6 +34,9 @@ type Job struct {
 	// Notice is shown all the copies of each id that is judged again, together.
 	Notice func(rows []byte)
 
+	// Rejudged says that Run has done more than the first pass: another copy or an older event may have taken an erased one's place.
+	Rejudged bool
+
 	formerRules *record.Rules
 	made        fold.Files
 	changes     []record.Change // scratch

@@ -34,6 +34,7 @@ func (j *Job) rejudge(entries []uint64) error {
 	if err != nil || len(sought) == 0 {
 		return err
 	}
+	j.Rejudged = true
 	all, err := Copies(j.Job, sought)
 	if err != nil {
 		return err

@@ -30,6 +30,7 @@ func (j *Job) shortenLists(entries []uint64) error {
 	if err != nil || len(lost) == 0 {
 		return err
 	}
+	j.Rejudged = true
 	return j.add(fold.WriteWithout(j.current(), j.info(), lost))
 }
 
