@@ -67,7 +67,7 @@ In the last two runs other work took the cores, and the generator too was late b
 
 ## Long lists beside a regrouping
 
-The simulator's gentle runs with regroupings erase no long lists, since those flagged other keys. With the lists back in, the former build failed one of the seeds 20 to 59 of `revisionsregroup`, and this one none. But it failed seed 14, the only one of about 400 runs of the kinds with erasures. So the lists stay out.
+The simulator's gentle runs with regroupings erase no long lists, since those flagged other keys. With the lists back in, the former build failed one of the seeds 20 to 59 of `revisionsregroup`, and this one none. But it failed seed 14, the only one of about 400 runs of the kinds with erasures. So the lists stayed out, [until that was fixed](bugs/0.6-K37-a-long-list-flags-other-keys.md).
 We didn't read that run's story. A change of definitions just before the tombstones' entry would do it, since that ends every replica's search.
 
 ## What it costs

@@ -145,6 +145,9 @@ func (c *corrector) Narrow(found inline.ErasedMembers) bool {
 	return true
 }
 
+// FlagsEveryKey reports that so many erasures await Narrow that no key in use has a distinct count.
+func (c *corrector) FlagsEveryKey() bool { return c.setting.Unamended.FlagsEveryKey() }
+
 // Watch shows a search all the rows that are counted from now on, or with nil no longer. It returns those so far that the runs lack.
 func (c *corrector) Watch(search *inline.MemberSearch) (tail [][]byte) {
 	c.watch = search

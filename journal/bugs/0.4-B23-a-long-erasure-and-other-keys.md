@@ -8,7 +8,6 @@ We didn't check how many of those cards the load had used, and had no cores for 
 **What is left.** An erasure that changes more records than an eighth of the memory can list has them reset together. Every request waits meanwhile, while the rows that the stream lacks are folded.
 Correcting a part of the keys at a time would spare that, but a filter can't be split as a list can. We didn't attempt it, nor try a restart during an erasure.
 
-One way to those flags is still there, though nothing proves that it was that run's. A leader waits for its peers' searches only twenty times as long as for its own, and a slower peer then flags every `distinct`.
-Waiting for it without a limit would let one node hold up an erasure. It could leave its values to the leader, which we didn't build.
+Three ways to those flags [were fixed in 0.7](0.6-K37-a-long-list-flags-other-keys.md), though nothing proves that one of them was that run's.
 
-**Tests.** `counters.KnownBugAVeryLargeErasureHoldsUpNoOtherKey` and `sim.KnownBugALongListFlagsOtherKeysOnAReplicaThatSearchesSlowly`.
+**Test.** `counters.KnownBugAVeryLargeErasureHoldsUpNoOtherKey`.

@@ -18,6 +18,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [With many shards, slightly slow syncs stalled everything but requests](0.4-slow-syncs-took-turns.md)
 - [An accepted loss holds back later features though its events have returned](0.4-waiver-2-waiver-outlasts-its-events-return.md)
 - [A node that returned under overload was slow to be ready (open)](0.6-K25-slow-return-under-overload.md)
+- [A long list of erasures flagged other keys](0.6-K37-a-long-list-flags-other-keys.md)
 - [Loaded events need the room of a full log](0.6-K47-loaded-events-need-a-full-log.md)
 - [A proxy whose machine stood still gave up its whole backlog](0.6-callers-5-standstill-drops-an-earlier-backlog.md)
 - [A cluster that is restored from a standby's backup gets a gap that neither region has](0.6-copies-5-restore-of-a-standbys-backup-opens-a-closed-gap.md)
@@ -34,6 +35,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [`node replace` moved seats to a disk that couldn't hold them](0.6-replacement-onto-too-small-a-disk.md)
 - [After a power cut, shards waited while two zones were cut from each other (open)](0.6-resume-waits-while-two-zones-are-cut.md)
 - [A restored cluster counted a carried capture in a lifetime `max` that had ignored it](0.6-return-4-carried-capture-raises-a-restored-maximum.md)
+- [While erasures kept coming, no replica was ever checked](0.6-steady-erasures-stop-every-check.md)
 - [A region that had just shortened `id_memory` could never be the standby again](0.6-tools-2-shortened-id-memory-bars-the-returning-region.md)
 - [Earlier retries use up an extreme's ranking (open)](extremes-earlier-retries-use-up-a-ranking.md)
 
@@ -285,6 +287,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [An id that is sent for ever holds up its shard](0.6-K36-one-id-for-ever.md)
 - [The reply to a very old copy can have that copy's own amount](0.6-K4-reply-to-an-expired-event.md)
 - [Saving the held runs filled a nearly full disk again and again](0.6-disks-1-held-runs-fill-a-nearly-full-disk.md)
+- [One erasure stayed uncorrected for as long as an overload lasted](0.6-floods-1-erasure-outlasts-an-overload.md)
 - [A corrected lifetime max lacked its runner-up](0.6-leads-2-corrected-lifetime-max-lacks-its-runner-up.md)
 - [With many groups, a node that returns can take four times its `--memory`](0.6-limits-3-returning-node-passes-its-memory.md)
 - [A key with only new events of an erased member was flagged](0.6-new-events-of-an-erased-member-were-flagged.md)

@@ -24,6 +24,7 @@ type Unamended struct {
 	stale    map[event.Hash]bool
 	marks    [event.MaxFields][]event.Hash // of the other erasures, for each field that is some feature's members
 	anyMarks bool
+	tooMany  bool // of them, for a read to look for
 }
 
 // NewUnamended returns nil if there are no erasures. stale has the keys whose resident records await a correction that
@@ -37,11 +38,14 @@ func NewUnamended(erasures *event.Erasures, found ErasedMembers, stale map[event
 	for field := range uint8(event.MaxFields) {
 		if members.Has(field) {
 			d.marks[field] = firstMarks(erasures.From(found.Through), field)
-			d.anyMarks = d.anyMarks || d.marks[field] != nil
+			d.anyMarks, d.tooMany = d.anyMarks || d.marks[field] != nil, d.tooMany || len(d.marks[field]) > mostMarks
 		}
 	}
 	return d
 }
+
+// FlagsEveryKey reports that the distinct counts of all keys in use are flagged, until a search has narrowed them. d may be nil.
+func (d *Unamended) FlagsEveryKey() bool { return d != nil && d.tooMany }
 
 // concern reports whether they may flag a key that hasn't been erased itself.
 func (d *Unamended) concern(shape *record.Shape, key event.Hash) bool {

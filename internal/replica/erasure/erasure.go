@@ -51,7 +51,7 @@ func New(c *core.Core, state *State, marker event.Marker, member membership.View
 // Opened follows an opening of the files, which have some runs. Adopt must come next.
 func (r *Eraser) Opened(last Swept, found runs.Set) {
 	r.finder, r.amender, r.sweep = new(finder), &amender{inherits: r.Files.Log.Last() == 0}, &sweeper{done: last}
-	r.foresight = foresight{peers: map[cluster.NodeID]int{}, waitsSince: r.Host.Now()}
+	r.foresight = foresight{peers: map[cluster.NodeID]Searched{}, waitsSince: r.Host.Now()}
 	r.logged, r.flagged, r.Amended = 0, nil, 0
 	switch {
 	case r.Shard == cluster.Control:

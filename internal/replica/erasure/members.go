@@ -50,10 +50,15 @@ type search struct {
 
 // searched returns for how many tombstones the replica has searched.
 func (r *Eraser) searched() int {
-	if s := r.finder.search; s != nil {
+	if s := r.finder.search; s != nil && s.defs == r.Defs {
 		return max(s.found.Through, r.Amended)
 	}
 	return max(r.finder.found.Through, r.Amended)
+}
+
+// AwaitsSearch reports that the replica flags keys which its peers probably don't, until its search has ended.
+func (r *Eraser) AwaitsSearch() bool {
+	return r.flagged != nil && r.Counters.FlagsEveryKey() && r.searches()
 }
 
 // searches reports that the replica has a reason to search, and can.
@@ -84,9 +89,6 @@ func (r *Eraser) findMembersIfDue() {
 	f.inMap = ofMap.Len()
 	if s := f.search; s != nil {
 		isLogged := logged.Reaches(s.sequence.Place())
-		if s.defs != r.Defs { // the peers begin again too
-			clear(r.foresight.peers)
-		}
 		if !r.holdsFor(s, logged) || isLogged && !s.running || !isLogged && !ofMap.Reaches(s.sequence.Place()) {
 			r.endSearch()
 		}

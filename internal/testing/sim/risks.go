@@ -222,9 +222,6 @@ func (op *operator) eraseCards(g *group) {
 		g.tombstones = g.tombstones.With(event.Tombstone{Mark: op.hasher.Marker().Mark(op.hash(0, g.number, key)), At: op.Wall()})
 	}
 	strangers := pick(op, 0, 0, 700) // so that sequences part ways on full pages too
-	if op.gentle && op.Regroups {    // no value may be flagged, and so long a list flags every distinct count for a moment
-		strangers = 0
-	}
 	added := slices.Concat(g.tombstones, op.strangers(strangers))
 	op.changeMap(func(next *cluster.Map) {
 		if erased, _ := control.Erase(next, added); erased != nil { // they are far below the limit

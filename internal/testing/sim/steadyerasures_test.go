@@ -45,10 +45,15 @@ func (x *trickle) run(t *testing.T, lasts, every time.Duration) {
 			x.list, next = slices.Concat(x.list, x.strangers(1)), next+every
 			x.eraseABatchOf(x.list)
 		}
-		if got := x.traffic.exchange(x.other, event.Head{})[featuresPerKey+members]; got != (answer.Value{Status: answer.OK, Value: 1}) {
-			t.Fatalf("with %d tombstones in effect, the other device's members are %+v", x.inEffect, got)
-		}
+		x.readOther(t)
 		x.follow()
+	}
+}
+
+func (x *trickle) readOther(t *testing.T) {
+	t.Helper()
+	if got := x.traffic.exchange(x.other, event.Head{})[featuresPerKey+members]; got != (answer.Value{Status: answer.OK, Value: 1}) {
+		t.Fatalf("with %d tombstones in effect, the other device's members are %+v", x.inEffect, got)
 	}
 }
 
