@@ -44,6 +44,7 @@ func (c *corrector) correctTail(from int) {
 			c.correctTail(added.Through())
 		} else {
 			c.correctingTail, c.streamer.holds = false, c.streamer.holds-1
+			c.schedule() // before the next tombstones hold the stream again
 		}
 	}
 	job, atStake := c.foldJob(host.Pressing, c.catalog.files()), c.atStake(added)
@@ -64,6 +65,9 @@ func (c *corrector) correctTail(from int) {
 		c.streamer.afterStep(func() { c.prepareBatching(erased, func(g *batching) { g.correct(ended) }) })
 	})
 }
+
+// HoldsStream reports that the stream waits while its rows are corrected for new erasures. More of those would prolong that.
+func (c *corrector) HoldsStream() bool { return c.correctingTail }
 
 // atStake returns a test that passes at least the rows on the keys from which some erasures take a member, or nil if there are none.
 // Any thread may call that.

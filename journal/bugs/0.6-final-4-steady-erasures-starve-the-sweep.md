@@ -14,6 +14,6 @@ Found by the test of the last fixes. 0.6 has it too. With 600,000 events and an 
 
 **Cost.** While a sweep is under way, a correction waits for up to as long as the last one took.
 
-**Leads.** The same tester saw one erasure take 124 s during a resharding with faults, and "too many keys have an erased member" in the log with under 20,000 rows. With every `Pressing` job delayed by 3 s in the simulator, and a round of erasures each second, the first correction didn't end in two minutes. We have traced none of the three.
+**Leads.** The same tester saw one erasure take 124 s during a resharding with faults, and "too many keys have an erased member" in the log with under 20,000 rows. With every `Pressing` job delayed by 3 s in the simulator, and a round of erasures each second, the first correction didn't end in two minutes. The last [is fixed](0.6-rounds-of-erasures-hold-the-stream.md), and we have not traced the others.
 
 **Tests.** `sim.AmendmentsThatFollowEachOtherLeaveTheSweepItsTurn` and `files.LongJobsShareTheLeaseWhateverTheirStepsTake`.

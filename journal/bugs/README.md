@@ -837,6 +837,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A backup took a lagging replica for a cluster that had gone back](0.6-record-4-a-lagging-replica-passed-for-a-rollback.md)
 - [A retiring shard dropped its undone fields, and whole events of an undone type](0.6-return-1-fewer-shards-drop-undone-fields.md)
 - [An erased hash stayed in rows of an undone version](0.6-return-2-erased-hash-stays-in-undone-rows.md)
+- [Rounds of erasures held the stream for good](0.6-rounds-of-erasures-hold-the-stream.md)
 - [`explain` stated a reply that was never served, after a late erasure](0.6-tools-7-explain-states-a-reply-behind-a-late-erasure.md)
 - [K1: a majority's disks go back to older copies, and their machines reboot](K1-older-disks-after-a-reboot.md)
 - [A restart forgot that the counters were in doubt](K10-doubt-forgotten.md)

@@ -26,6 +26,9 @@ const (
 	// once a majority has searched. It gives that up after longestPatience, since a node of 0.6 doesn't say that it can't.
 	longList        = 32
 	longestPatience = 10 * time.Minute
+	// Each entry of tombstones holds the stream for a while. If the next came before that has ended, the stream would never go on.
+	// So a replica puts the next off, unless that has waited for mostPutOff.
+	mostPutOff = 30 * time.Second
 )
 
 // A foresight is what a replica knows of its shard's searches.
@@ -92,15 +95,23 @@ func (r *Eraser) tellLeader() {
 	if !r.searches() { // so there is nothing to wait for
 		searched = r.Node.Map().Tombstones.Len()
 	}
-	if searched > r.state.sequence.Len() && r.Defs != nil && r.Raft.Leader() != 0 && !r.Raft.Leading() {
+	if searched > r.state.sequence.Len() && r.Defs != nil && !r.putsOff() && r.Raft.Leader() != 0 && !r.Raft.Leading() {
 		r.foresight.toldAt = r.Host.Now()
 		r.Send(core.NodeOf(r.Raft.Leader()), Searched{uint64(searched), uint64(r.Defs.Version)})
 	}
 }
 
+// putsOff reports that the replica is still busy with the last tombstones.
+func (r *Eraser) putsOff() bool {
+	return r.HasCounters() && r.Counters.HoldsStream() && !r.Counters.Stuck() && r.Host.Now()-r.foresight.waitsSince < mostPutOff
+}
+
 // loggable returns as much of the map's sequence as a leader may log now.
 func (r *Eraser) loggable(ofMap event.Sequence) event.Sequence {
 	f, logged, now := &r.foresight, r.state.sequence, r.Host.Now()
+	if r.putsOff() {
+		return logged
+	}
 	if !r.foresees(ofMap) || ofMap.Len()-min(r.searched(), logged.Len()) <= mostUnsearched && now-f.waitsSince >= leastPatience {
 		return ofMap
 	}

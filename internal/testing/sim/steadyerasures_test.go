@@ -189,3 +189,21 @@ func TestAmendmentsThatFollowEachOtherLeaveAnotherShardItsTurn(t *testing.T) {
 	}
 	x.hurry()
 }
+
+// Each round holds the stream while the rows that it lacks are corrected, which here takes longer than the erasures are apart.
+func TestRoundsOfErasuresLeaveTheStreamAndTheAmendmentTheirTurns(t *testing.T) {
+	t.Parallel()
+	x := &trickle{erasure: newErasure(calmWorld(t, 3, 1))}
+	delay := func(by time.Duration) {
+		for _, m := range x.machines {
+			m.host.Delay(host.Pressing, by)
+		}
+	}
+	delay(3 * time.Second)
+	amended := func(m *machine) bool { return m.node.Replica(0).Inspector().Amended > 10 }
+	if !x.eraseUntil(func() bool { return x.everyMachine(amended) }) {
+		t.Errorf("after %d erasures, the counts are %+v", x.list.Len(), x.someReplica(0).Status().Counts)
+	}
+	delay(0)
+	x.hurry()
+}
