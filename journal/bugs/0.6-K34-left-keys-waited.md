@@ -12,7 +12,7 @@
 
 **Fix.**
 
-1. Each frame names the seats that its coordinator can't reach. A replica applies its usual rule to each such caller's peers too, and takes the keys on once a caller has needed that for 0.3 s.
+1. Each frame names the seats that its coordinator can't reach. A replica applies its usual rule to each such caller's peers too, and takes the keys on once a caller has needed that for 0.3 s. It ignores a caller that doesn't hear it either, which is more likely stuck itself.
 2. A replica that hears one peer say that it is aside wasn't paused itself. So it misses the other after two beats, and acts at the next tick.
 3. A peer that has lagged in its corrections for 2 s doesn't count. And while a node is down, the replica that lags lets the other's values go first.
 

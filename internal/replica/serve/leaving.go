@@ -54,11 +54,13 @@ func (p *Path) GivesValues() bool {
 // wantedAt returns when a caller last asked that doesn't get the left keys from any peer, or zero if none has lately.
 // Counters that were started for another seat count all keys, since they would leave the same ones as a peer.
 func (p *Path) wantedAt(now time.Duration) (latest time.Duration) {
-	if seat, _ := p.member.Seat(); seat != p.Counters.Seat().Number || !p.member.PeersCountLeftKeys(now, 0) {
+	seat, _ := p.member.Seat()
+	if seat != p.Counters.Seat().Number || !p.member.PeersCountLeftKeys(now, 0) {
 		return now
 	}
 	for unreached, at := range p.askedAt {
-		if at > max(latest, now-rememberCallers) && !p.member.PeersCountLeftKeys(now, wire.Seats(unreached)) {
+		hearsThis := !wire.Seats(unreached).Has(uint8(seat)) // or else more keys wouldn't help it
+		if at > max(latest, now-rememberCallers) && hearsThis && !p.member.PeersCountLeftKeys(now, wire.Seats(unreached)) {
 			latest = at
 		}
 	}

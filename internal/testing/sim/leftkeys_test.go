@@ -107,6 +107,21 @@ func TestRuleAReplicaTakesOnItsKeysForACallerThatReachesNoOther(t *testing.T) {
 	s.mustAwait("the leaving", s.leader.leavesKeys)
 }
 
+func TestRuleNoKeysAreTakenOnForACallerThatHearsNoReplica(t *testing.T) {
+	s := newKeysStageOfThree(t)
+	caller, end := s.freshCaller(), s.Now()+2*takenOnForACallerWithin
+	for _, conn := range caller.connections {
+		conn.returnAt = end
+	}
+	for n := 0; s.Now() < end; n++ {
+		s.traffic.plainCall(caller, n, false, ignore)
+		s.Run(50 * time.Millisecond)
+	}
+	if !s.everyMachine((*machine).leavesKeys) {
+		t.Error("a replica has taken on all keys")
+	}
+}
+
 func TestRuleAReplicaGivesNoFigureForAKeyThatItLeaves(t *testing.T) {
 	s := newKeysStage(t, Options{Seats: 3, Nodes: 3, Active: version.Third}) // whose callers can't say whom they miss
 	s.Run(time.Second)
