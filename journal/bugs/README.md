@@ -834,6 +834,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [After a plain partition, a node logged that disks had gone back](0.6-machines-3-cut-off-leader-claims-a-loss.md)
 - [A retiring shard dropped loaded events that the backup had yet to read](0.6-moves-1-retiring-shard-drops-events-that-the-backup-lacks.md)
 - [A retiring shard dropped a payment and passed on its capture](0.6-moves-2-retiring-shard-drops-a-winner-and-passes-its-loser.md)
+- [After a pause under overload, all nodes failed `/readyz` while they served](0.6-nodes-stayed-unready-while-the-log-was-late.md)
 - [A backup took a lagging replica for a cluster that had gone back](0.6-record-4-a-lagging-replica-passed-for-a-rollback.md)
 - [A retiring shard dropped its undone fields, and whole events of an undone type](0.6-return-1-fewer-shards-drop-undone-fields.md)
 - [An erased hash stayed in rows of an undone version](0.6-return-2-erased-hash-stays-in-undone-rows.md)

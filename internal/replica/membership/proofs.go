@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -19,7 +20,10 @@ type proofs struct {
 	proving bool
 	// completeAt is a time before which it holds them all. Zero is unknown.
 	completeAt time.Duration
-	caughtUp   bool // completeAt has been recent since the replica began to serve, and since it was last paused or cut off
+	caughtUp   bool // completeAt has been recent, or has passed backAt, since the replica was last paused or cut off
+	// backAt is when it last came to serve in a majority, and zero while it doesn't. Under overload the whole shard's log may
+	// stay seconds behind, so that completeAt is never recent.
+	backAt time.Duration
 }
 
 // prove starts the next proof for each peer. Proofs date the peers' stale answers.
@@ -64,12 +68,13 @@ func (f *proofs) update() {
 		return onlyIf(current && p.proven.index <= f.Applied, f.peers.sentAt(p.proven.stamp))
 	})
 	f.completeAt = max(f.completeAt, complete)
-	f.caughtUp = f.caughtUp && f.peers.inMajority(now) || complete != 0 && now-complete < caughtUpWithin
+	f.backAt = onlyIf(f.peers.inMajority(now), cmp.Or(f.backAt, now))
+	f.caughtUp = f.backAt != 0 && (f.caughtUp || complete >= f.backAt) || complete != 0 && now-complete < caughtUpWithin
 }
 
 // forget drops the proofs to and from a replica that no longer serves.
 func (f *proofs) forget() {
-	f.completeAt, f.caughtUp = 0, false
+	f.completeAt, f.backAt, f.caughtUp = 0, 0, false
 	for _, p := range f.peers.list {
 		p.proof = proof{}
 	}

@@ -59,7 +59,7 @@ func (v View) AgreedTime() int64 { return v.m.clock.agreed() }
 // CompleteAt returns a time before which this replica holds every acknowledged event, or zero.
 func (v View) CompleteAt() time.Duration { return v.m.proofs.completeAt }
 
-// CaughtUp reports that CompleteAt has been recent since the replica began to serve in a majority.
+// CaughtUp reports that the replica has got what it missed before it came to serve in a majority.
 func (v View) CaughtUp() bool { return v.m.proofs.caughtUp }
 
 // Led reports that a working leader has been seen lately.

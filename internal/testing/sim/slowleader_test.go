@@ -102,3 +102,24 @@ func TestALateLogTakesNoRestUntilItHasGainedOnTheWrites(t *testing.T) {
 		}
 	}
 }
+
+func TestNodesAreReadyAfterAPauseThoughTheirLogStaysLate(t *testing.T) {
+	t.Parallel()
+	w := busyWorld(t, 3, 1)
+	for _, m := range w.machines {
+		m.host.Delay(host.Urgent, 450*time.Millisecond)
+		defer m.host.Delay(host.Urgent, 0)
+	}
+	defer w.network.hinderKind(hindrance{kind: raftMessage, delay: 200 * time.Millisecond})()
+	end := w.Now() + 16*time.Second
+	w.traffic.sendTraffic(end)
+	w.Run(3 * time.Second)
+	for _, m := range w.machines {
+		w.After(2*time.Second, pause(m))
+	}
+	w.Run(3 * time.Second)
+	if !w.RunUntil(func() bool { return w.everyMachine(func(m *machine) bool { return m.node.Ready() }) }, 10*time.Second) {
+		t.Errorf("the first node waits for %q", w.machines[0].status().WaitingFor)
+	}
+	w.Run(end - w.Now())
+}
