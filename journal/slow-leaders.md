@@ -24,6 +24,16 @@ A replica keeps up if its last write of the log took under 200 ms, it has room f
 Where the nodes are far apart, every leader is late and every follower keeps up. So each try to end a spell of lateness gets twice as long as the last, up to four minutes.
 At first only new terms counted as tries. But Raft gives a transfer up after half a second, in which it takes no proposals. With a round trip of that length no term began, so nothing would have slowed the tries down.
 
+Nine runs of each build had three to eight busy loops on the leader's core, at 20,000 or 25,000 events a second. These shares of the answers were `ok`, after the first second:
+
+| build | the runs, worst first |
+| --- | --- |
+| before | 81%, 89%, 96.6%, 99.3%, 99.97%, and four of 100% |
+| after | 98.7%, 99.5%, 99.5%, and six of 100% |
+
+So the busy loops alone don't always make the leader's writes slow, and the shared disk may have had a part in it. We looked into the first two of the three misses after the change.
+They came 8 s or more after the lead had moved. A healthy node's own writes then took up to 0.6 s, and no third replica hid that.
+
 ## Why a backlog lasted
 
 We suspected the followers' pushes, and the search for writes to propose. Neither was it. A scratch build stopped all proposals for ten seconds, at 55,000 events a second, which left a backlog of 550,000 rows.
