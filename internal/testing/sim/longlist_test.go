@@ -44,9 +44,9 @@ func TestALongListFlagsNoOtherKeyWhileReplicasSearchSlowly(t *testing.T) {
 		for _, m := range followers {
 			m.host.Hold(host.Batch)
 		}
-		x.store(t, time.Minute)
+		x.store(t, 15*time.Second)
 		followers[1-slow].host.Release(host.Batch)
-		if x.run(t, time.Minute, 0); x.inEffect != x.list.Len() {
+		if x.run(t, 10*time.Second, 0); x.inEffect != x.list.Len() {
 			t.Errorf("with one slow replica, %d of %d are in effect", x.inEffect, x.list.Len())
 		}
 		followers[slow].host.Release(host.Batch)
