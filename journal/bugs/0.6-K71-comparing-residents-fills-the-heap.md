@@ -7,8 +7,10 @@ Each question of 1,024 keys made new lists, and room for all its records. For me
 
 **Fix.** The check owns one list of sightings and one buffer for their records, and reuses both in each step. Workers prefetch 128 keys at a time, with a list on their stack.
 
+**Result.** In a shorter run, of 2.4 million events, one check allocated under 0.1 GB on each of three nodes. We didn't run it at full size again.
+
 **Cost.** The buffer adds a quarter to a step's copy of the records, and a step takes 32 MiB at most.
 
-**Left.** Records that were touched since the snapshot are still recounted through maps. In the profile that was under a twentieth of the check's garbage.
+**Left.** Records that were touched since the snapshot are still recounted through maps. That made up to 30 MB of it.
 
 **Test.** `audit.ComparingResidentsMakesNoGarbageForEachRecord` finds 5 bytes for each record.
