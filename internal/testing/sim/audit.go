@@ -13,7 +13,7 @@ var errNoAudit = errors.New("it never finished")
 
 // audit recomputes every replica, compares its buckets with a recount of its log, and compares the replicas with each other.
 func (ex *examiner) audit() error {
-	asOf := ex.Wall()
+	asOf, carries := ex.Wall(), ex.newestMap().Features.HasLifetime()
 	for _, shard := range ex.newestMap().Shards {
 		id := shard.ID
 		var first *audit.Result
@@ -26,7 +26,7 @@ func (ex *examiner) audit() error {
 			result, err := ex.auditReplica(replica, asOf)
 			if first == nil {
 				first, firstOf = &result, replica
-			} else if err == nil && result.Digest != first.Digest && result.Position > first.Position {
+			} else if carries && err == nil && result.Digest != first.Digest && result.Position > first.Position {
 				// Copies may have been carried in between, which change a lifetime's twin. A real difference shows again.
 				*first, err = ex.auditReplica(firstOf, asOf)
 			}
@@ -35,7 +35,7 @@ func (ex *examiner) audit() error {
 				return fmt.Errorf("shard %d on n%d: %w", id, m.id, err)
 			case replica.Status().Comparisons.Differences > 0:
 				ex.broke("shard %d on n%d differed from another replica in the background", id, m.id)
-			case result.Differences > 0 || result.Digest != first.Digest:
+			case result.Differences+first.Differences > 0 || result.Digest != first.Digest:
 				ex.broke("shard %d on n%d differs from its log or from another replica: %+v, %+v", id, m.id, result, *first)
 			}
 		}
