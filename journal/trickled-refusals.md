@@ -3,7 +3,7 @@
 **Problem.** At three times their capacity, nodes answered almost no HTTPS call within 10 ms. [The first attempt](backed-up-sockets.md) found why, and kept no cure.
 The aim was `ok` answers at half of capacity, and all `ok` two seconds after the load falls.
 
-**Result.** HTTP/1.1 callers with 1,000 or 3,000 connections got 8,500 to 23,000 `ok` answers a second, where they had got 0 to 14,000. Capacity was usually about 24,000, so most runs met the aim and the worst didn't.
+**Result.** HTTP/1.1 callers with 1,000 or 3,000 connections got 8,500 to 30,000 `ok` answers a second, where they had got 0 to 14,000. Capacity was usually about 24,000, so most runs met the aim and the worst didn't.
 The price is that a refusal can be half a second late. gRPC and small pools gain nothing.
 
 ## The rules
@@ -70,6 +70,8 @@ Whole builds also took turns, three times, with runs of 3 s. The new one didn't 
 | 1,000; 32,000 | 22.6; 27.6; 20.5 | 24.2; 20.0; 22.0 |
 | 1,000; 66,000 | 2.6; 10.1; 0.0 | 17.0; 8.5; 13.6 |
 | 3,000; 66,000 | 0.0; 7.7; 0.0 | 10.8; 8.9; 9.1 |
+
+The final build, alone, gave 18.0, 30.4 and 21.6 of 72,000 with 1,000 callers. Just before each, 91% to 98% of 24,000 were `ok`.
 
 A load of 18,000 a second ran on through a flood of 50,000 more, twice. It was back at its earlier rate in the second full second after the flood.
 

@@ -8,6 +8,9 @@
 
 **Fix.** A newcomer now takes the place of the oldest dialer that waits for a handshake, from a host that has many. The port waits for that one to close, so the bound on descriptors holds.
 
+Nodes of one core and 256 MiB were offered 20,000 such calls a second for 14 s, and the builds took turns twice. The slowest probe from another address took 0.6 s and over 3 s before, and 0.4 and 0.5 s now.
+Under 1% of the calls were `ok` with either build, and the generator was far behind.
+
 **Cost.** A crowd that is larger than all of a node's places loses some dials, where it used to wait in the kernel.
 
 **Test.** `server.AStormThatFillsEveryPlaceKeepsNoProbeOut`.

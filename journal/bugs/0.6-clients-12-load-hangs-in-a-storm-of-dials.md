@@ -10,6 +10,8 @@
 
 With 3,000 TLS clients in one process, all were served again 12 s after three nodes were restarted, and 21 to 30 s after nine were. Clients and nodes shared four cores of a very busy machine. The clients ended with as many sockets as before.
 
+Later the 3,000 clients ran in 30 processes on eight cores, and each of three nodes had one core. In three runs, the last call failed about 7, 6 and 9 s after the nodes were started. No call was served for the first 3 to 4 s. The clients again ended with as many sockets as before.
+
 **Cost.** After a cut that drops packets, a client waits for the kernel to repeat its SYN. That takes up to 2 s, where it took half a second.
 
 **Tests.** `link.AClientsLinkHasOneDialAtATimeAndBacksOff` and `link.DialsThatHangHoldUpOnlyThoseToTheirAddress`.

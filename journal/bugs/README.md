@@ -1002,6 +1002,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A test's server could lose its port](0.4-test-servers-lost-their-ports.md)
 - [0.3's export of an upgraded cluster had no erasures](0.4-upgrade-1-old-export-command-drops-erasures.md)
 - [Restoring a cluster's own backup left a hole without a gap](0.4-vault-1-own-restore-leaves-a-hole-without-a-gap.md)
+- [A flood of logins makes payments late, and a lasting overload serves less (open)](0.6-K31-K32-floods-and-lasting-overloads.md)
 - [The libraries passed their deadline during a pause](0.6-K50-libraries-pass-their-deadline.md)
 - [The upgrade flagged a lifetime whose gap the windows had passed](0.6-copies-2-upgrade-makes-an-ok-lifetime-unavailable.md)
 - [An export of a promoted standby of 0.6 brought its overstated `since` along](0.6-copies-4-export-of-0.6-keeps-a-promoted-standbys-since.md)
