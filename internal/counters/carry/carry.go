@@ -161,8 +161,22 @@ func (s *Stretch) Needed() ([]Row, error) {
 	}
 	tied, err := j.tiedRows()
 	needed := append(slices.DeleteFunc(s.rows, func(r Row) bool { return r.Groups == 0 }), tied...)
-	slices.SortStableFunc(needed, func(a, b Row) int { return a.id.Compare(b.id) })
-	return needed, err
+	return inLogOrder(needed), err
+}
+
+// inLogOrder moves each id's rows to its first. In the order of their ids, they would all be listed on a few pages of an id file,
+// and each batch of them would have its originals all over the stretch.
+func inLogOrder(rows []Row) []Row {
+	firsts := make(map[event.Hash]int, len(rows))
+	for i := range rows {
+		if _, seen := firsts[rows[i].id]; !seen {
+			firsts[rows[i].id] = i
+		}
+	}
+	if len(firsts) < len(rows) {
+		slices.SortStableFunc(rows, func(a, b Row) int { return cmp.Compare(firsts[a.id], firsts[b.id]) })
+	}
+	return rows
 }
 
 // MustWait follows Needed. It reports that the stretch can't be carried while some cluster version is active,
