@@ -128,6 +128,7 @@ func printNodes(nodes []admin.NodeStatus) {
 			problems = append(problems, n.Name+": "+problem)
 		}
 		problems = append(problems, cpuShortages(n)...)
+		problems = append(problems, heldLogs(n)...)
 		if len(n.KeptLogs) > 0 {
 			problems = append(problems, fmt.Sprintf("%s: keeps %s, perhaps the last copy of what an accepted risk lost. "+
 				"It hands back any events, and then deletes their log. A control log is for you to delete.", n.Name, english.WordSeries(n.KeptLogs, "and")))
@@ -151,6 +152,19 @@ func printNodes(nodes []admin.NodeStatus) {
 	}
 	printTable(rows)
 	printSome(problems)
+}
+
+// heldLogs describes those that should have expired long ago, or whose holder has failed.
+func heldLogs(n admin.NodeStatus) (lines []string) {
+	for _, held := range n.HeldLogs {
+		line := fmt.Sprintf("%s: the log of shard %d is kept %s too long, for its %s", n.Name, held.Shard, held.Overdue.Round(time.Second), held.Owner)
+		if held.LastError != "" {
+			lines = append(lines, line+": "+held.LastError)
+		} else if held.Overdue > time.Hour {
+			lines = append(lines, line)
+		}
+	}
+	return lines
 }
 
 // compareNames puts n9 before n10.

@@ -175,6 +175,15 @@ groups:
           action: >-
             Run `velocity recompute` and read its errors. If it works, the node lacks spare CPU or disk bandwidth.
             Raise this threshold if you have raised --recompute-every.
+      - alert: VelocityLogNotExpiring
+        expr: max without (owner) (velocity_log_overdue_seconds) > 3600
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} keeps the log of shard {{ $labels.shard }} {{ $value | humanizeDuration }} too long"
+          action: >-
+            Counts are still exact, but the disk fills. `velocity status` names the work that still needs the old events, and its last error.
+            If there is none, the node lacks spare CPU or disk bandwidth.
 
   - name: velocity-machines
     rules:

@@ -37,6 +37,16 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 40m
         exp_samples: [{ labels: '{alertname="VelocityClientsNotStoring"}', value: 1 }]
+  - name: one log is held for a moment, and another for good
+    interval: 1m
+    input_series:
+      - { series: 'up{job="velocity"}', values: "1x45" }
+      - { series: 'velocity_log_overdue_seconds{shard="0", owner="copy"}', values: "9000x3 stale" }
+      - { series: 'velocity_log_overdue_seconds{shard="1", owner="carrying"}', values: "3700+60x45" }
+    promql_expr_test:
+      - expr: count by (alertname, shard) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples: [{ labels: '{alertname="VelocityLogNotExpiring", shard="1"}', value: 1 }]
   - name: a standby stops following, beside an active cluster
     interval: 1m
     input_series:

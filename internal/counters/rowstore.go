@@ -17,6 +17,8 @@ const (
 	// A period's rows take about so many chunks, which bounds the room that is never used.
 	chunksPerPeriod = 8
 	mostChunkBytes  = 256 << 10
+	// After longestLoan, a chunk no longer waits for a job or a command, which may have failed and never end.
+	longestLoan = time.Minute
 )
 
 // A rowStore owns the rows of callers' writes, which stay for seconds, and reuses their memory. It keeps them in chunks.
@@ -43,6 +45,7 @@ type chunk struct {
 	bytes    []byte
 	unlogged int    // of its batches
 	last     uint64 // the last entry with any of them
+	began    time.Duration
 }
 
 // Hold returns a batch with a copy of a write's rows. Count must follow. The rows are valid until Recycle names their entry.
@@ -71,7 +74,7 @@ func (r *rowStore) newBatch(rows []byte, applied uint64) *Batch {
 	if r.filling == nil || len(rows) > cap(r.filling.bytes)-len(r.filling.bytes) {
 		r.closeChunk()
 		usual := min(max(r.bytes, r.bytesInTheLast)/chunksPerPeriod, mostChunkBytes)
-		r.filling = &chunk{bytes: buffers.Get(max(usual, len(rows)))}
+		r.filling = &chunk{bytes: buffers.Get(max(usual, len(rows))), began: r.periodBegan}
 	}
 	c, b := r.filling, r.batches.New()
 	c.bytes = append(c.bytes, rows...)
@@ -120,7 +123,7 @@ func (r *rowStore) lend() (giveBack func()) {
 }
 
 // recycle reuses the chunks whose entries all users have finished with. A chunk with a write that the log still lacks is left
-// to the collector, since the later ones would wait behind it.
+// to the collector, since the later ones would wait behind it. So is one that has waited for too long.
 func (r *rowStore) recycle(through uint64) {
 	r.reads = slices.DeleteFunc(r.reads, func(read counting) bool { return read.command.Complete() })
 	for _, read := range r.reads {
@@ -131,5 +134,8 @@ func (r *rowStore) recycle(through uint64) {
 		if c.unlogged == 0 {
 			buffers.Put(c.bytes)
 		}
+	}
+	for (r.loans > 0 || len(r.reads) > 0) && r.chunks.Len() > 0 && r.periodBegan-(*r.chunks.At(0)).began > longestLoan {
+		r.chunks.TakeFirst()
 	}
 }

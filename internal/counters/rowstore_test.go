@@ -2,6 +2,7 @@ package counters
 
 import (
 	"testing"
+	"time"
 
 	"example.com/velocity/internal/counters/inline"
 )
@@ -43,5 +44,24 @@ func TestRowsThatAreAbandonedOrUnloggedHoldUpNoOthers(t *testing.T) {
 	r.closeChunk()
 	if r.recycle(1); string(abandoned.Rows) != "rows" || string(unlogged.Rows) != "rows" || string(later.Rows) == "rows" {
 		t.Errorf("the rows are %q, %q and %q", abandoned.Rows, unlogged.Rows, later.Rows)
+	}
+}
+
+func TestAReaderThatNeverEndsKeepsNoLaterRows(t *testing.T) {
+	for reader, hold := range map[string]func(*rowStore, *Batch){
+		"a job":     func(r *rowStore, _ *Batch) { r.lend() },
+		"a command": func(r *rowStore, b *Batch) { r.noteRead(b, new(inline.Command)) },
+	} {
+		r := new(rowStore)
+		first := r.newBatch([]byte("rows"), 0)
+		hold(r, first)
+		for second := range uint64(600) {
+			r.newBatch([]byte("more"), second).chunk.logged(second + 1)
+			r.endPeriodIfDue(time.Duration(second) * time.Second)
+			r.recycle(second + 1)
+		}
+		if r.chunks.Len() > 2*int(longestLoan.Seconds()) || string(first.Rows) != "rows" {
+			t.Errorf("%s keeps %d chunks, and reads %q", reader, r.chunks.Len(), first.Rows)
+		}
 	}
 }

@@ -36,10 +36,13 @@ type Snapshot struct {
 }
 
 // Snapshot retains the runs until Release.
-func (s *Store) Snapshot() *Snapshot {
+func (s *Store) Snapshot() *Snapshot { return s.SnapshotAs(host.Batch) }
+
+// SnapshotAs is Snapshot for a job of some priority.
+func (s *Store) SnapshotAs(p host.Priority) *Snapshot {
 	s.nextEpoch()
 	return &Snapshot{
-		Scan: s.scan(host.Batch), Runs: s.catalog.current.Retain(), IDs: s.catalog.ids.Retain(), Position: s.position, Amended: s.Amended(), Log: s.Log,
+		Scan: s.scan(p), Runs: s.catalog.current.Retain(), IDs: s.catalog.ids.Retain(), Position: s.position, Amended: s.Amended(), Log: s.Log,
 		Memory: max(s.Memory()/8, leastJobMemory), Scratch: s.Folder.Scratch, store: s, streamed: s.setting.Streamed,
 	}
 }
@@ -55,6 +58,9 @@ func (v *Snapshot) Release() {
 	v.IDs.Release()
 	v.Runs, v.IDs = nil, nil
 }
+
+// Stalled returns the failure that has stopped the store's own jobs, or nil.
+func (s *Store) Stalled() error { return s.jobs.stalled }
 
 // Stats describes a store. Batch ≤ Stream ≤ Applied are the log positions that divide the paths.
 type Stats struct {

@@ -10,6 +10,7 @@ import (
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/erasure"
 	"example.com/velocity/internal/replica/membership"
+	"example.com/velocity/internal/replica/upkeep"
 )
 
 // Status describes a replica to operators.
@@ -30,6 +31,7 @@ type Status struct {
 	PendingRows int                     `json:"pending_rows"`
 	Forwarding  bool                    `json:"forwarding"` // it has events that other shards may lack
 	LogBytes    int64                   `json:"log_bytes"`
+	LogHeld     upkeep.Hold             `json:"log_held,omitzero"`
 	Counts      counters.Stats          `json:"counts"`
 	Erasures    erasure.Status          `json:"erasures"`
 	Comparisons compare.Comparisons     `json:"comparisons"`
@@ -49,6 +51,7 @@ func (r *Replica) Status() Status {
 		return s
 	}
 	s.Leader, s.LogBytes, s.Forwarding = core.NodeOf(c.Raft.Leader()), c.Files.Log.Size(), !r.state.Delivery.Done()
+	s.LogHeld = r.upkeep.Hold
 	s.Holders, s.Settled = r.state.Holders()
 	s.Peers, s.LiveSeats = r.member.View().Peers()
 	if c.HasCounters() {

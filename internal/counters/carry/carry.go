@@ -11,10 +11,8 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/counters"
-	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
-	"example.com/velocity/internal/counters/tiers"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/routing"
@@ -24,8 +22,8 @@ import (
 const (
 	// bytesPerCopy is about the memory that a row takes on each of its keys, besides its own bytes.
 	bytesPerCopy = 256
-	// idsPerStep take about a millisecond to look up.
-	idsPerStep = 64
+	// keysPerStep take about 100 µs to judge.
+	keysPerStep = 64
 )
 
 // A Stretch is some consecutive entries that the exact runs of a snapshot have. No live copy may still displace one of their events.
@@ -153,7 +151,7 @@ func (s *Stretch) Needed() ([]Row, error) {
 		if err := j.judgeKey(onKey); err != nil {
 			return nil, err
 		}
-		if rest = rest[len(onKey):]; keys%idsPerStep == 0 {
+		if rest = rest[len(onKey):]; keys%keysPerStep == 0 {
 			if err := s.Pace(); err != nil {
 				return nil, err
 			}
@@ -183,8 +181,33 @@ func inLogOrder(rows []Row) []Row {
 // since that has no way to log a correction without lowering its bound.
 func (s *Stretch) MustWait(active version.Cluster) bool { return s.corrects && active < version.Fourth }
 
+// A place is that of a copy, with one of its hashes. Those are much quicker to sort than the copies.
+type place struct {
+	hash event.Hash
+	at   uint32
+}
+
+// placesBy returns the copies' places in the order of a hash, and then of their ids.
+func (s *Stretch) placesBy(hash func(*keyedCopy) event.Hash) []place {
+	places := make([]place, len(s.copies))
+	for i := range s.copies {
+		places[i] = place{hash(&s.copies[i]), uint32(i)}
+	}
+	slices.SortFunc(places, func(a, b place) int {
+		if a.hash != b.hash {
+			return a.hash.Compare(b.hash)
+		}
+		return cmp.Or(s.copies[a.at].id.Compare(s.copies[b.at].id), cmp.Compare(a.at, b.at))
+	})
+	return places
+}
+
 func (s *Stretch) sortByKey() {
-	slices.SortFunc(s.copies, func(a, b keyedCopy) int { return cmp.Or(a.Key.Compare(b.Key), a.id.Compare(b.id)) })
+	sorted := make([]keyedCopy, len(s.copies))
+	for i, p := range s.placesBy(func(c *keyedCopy) event.Hash { return c.Key }) {
+		sorted[i] = s.copies[p.at]
+	}
+	s.copies = sorted
 }
 
 // leading returns the first of some sorted copies, and those that have the same hash.
@@ -194,63 +217,6 @@ func leading(copies []keyedCopy, hash func(*keyedCopy) event.Hash) []keyedCopy {
 		n++
 	}
 	return copies[:n]
-}
-
-// addOtherCopies finds those of the stretch's ids, also in earlier entries, whose carried copies the snapshot may lack.
-// It returns the ids that may have more than the tiers list.
-func (s *Stretch) addOtherCopies() (named map[event.Hash]bool, _ error) {
-	slices.SortFunc(s.copies, func(a, b keyedCopy) int { return a.id.Compare(b.id) })
-	named = map[event.Hash]bool{}
-	for some := range slices.Chunk(slices.Clip(s.copies), idsPerStep) {
-		sought, err := s.soughtAmong(some)
-		if err != nil {
-			return nil, err
-		}
-		found, err := s.IDs.Copies(s.Log, sought)
-		if err := cmp.Or(err, s.Pace()); err != nil {
-			return nil, err
-		}
-		for i := range found {
-			named[sought[i].ID] = found[i].HasNames
-			own := some[slices.IndexFunc(some, func(c keyedCopy) bool { return c.id == sought[i].ID })]
-			s.addOthers(found[i].Copies, s.rows[own.row].Arrived)
-		}
-	}
-	return named, nil
-}
-
-// soughtAmong passes over the ids for which the tiers list no other entry, as most are. So it reads no entry for those.
-func (s *Stretch) soughtAmong(copies []keyedCopy) (sought []ids.Sought, _ error) {
-	queries := make([]tiers.Query, len(copies))
-	for i := range copies {
-		queries[i] = tiers.Query{Key: ids.Key(copies[i].id), Need: ids.AllCopies}
-	}
-	if err := s.IDs.List(queries); err != nil {
-		return nil, err
-	}
-	for i, c := range copies {
-		if !slices.ContainsFunc(queries[i].Indexes, func(index uint64) bool { return !s.has(index) }) { // as ids.ByKey is too
-			continue
-		}
-		var e event.Event
-		_ = e.Decode(s.rows[c.row].Encoded) // it has been decoded before
-		if names, last := ids.NamesNear(&e, &c.Change), len(sought)-1; last >= 0 && sought[last].ID == c.id {
-			sought[last] = ids.SoughtNear(c.id, append(sought[last].Names, names)...)
-		} else {
-			sought = append(sought, ids.SoughtNear(c.id, names))
-		}
-	}
-	return sought, nil
-}
-
-func (s *Stretch) addOthers(copies []ids.Copy, arrived int64) {
-	var row event.Row
-	for _, c := range copies {
-		if !s.has(c.Index) {
-			_, _ = row.Decode(c.Row) // it has been decoded before
-			s.add(c.Index, &row, arrived)
-		}
-	}
 }
 
 func (s *Stretch) has(index uint64) bool { return s.first <= index && index <= s.through }

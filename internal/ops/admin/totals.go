@@ -6,6 +6,7 @@ import (
 	"example.com/velocity/internal/platform/machine"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/membership"
+	"example.com/velocity/internal/replica/upkeep"
 )
 
 // Totals are a node's figures over all its replicas but the control shard's. A lag is that of the worst.
@@ -29,9 +30,16 @@ type Totals struct {
 	Problem       string `json:"problem,omitempty"` // with its being a member
 	ClockSkewMS   int64  `json:"clock_skew_ms"`     // the most by which a live peer's clock differs
 
-	KeptLogs []string `json:"kept_logs,omitempty"` // folders of logs that replicas have given up
+	KeptLogs []string  `json:"kept_logs,omitempty"` // folders of logs that replicas have given up
+	HeldLogs []HeldLog `json:"held_logs,omitempty"`
 
 	CPU machine.CPUShortage `json:"cpu"`
+}
+
+// A HeldLog is one that some work keeps from expiring.
+type HeldLog struct {
+	Shard cluster.ShardID `json:"shard"`
+	upkeep.Hold
 }
 
 // Total adds up a node's status.
@@ -55,6 +63,9 @@ func (t *Totals) add(replica replica.Status) {
 	t.Replicas++
 	if replica.Phase == membership.Serving {
 		t.Serving++
+	}
+	if replica.LogHeld.Owner != "" {
+		t.HeldLogs = append(t.HeldLogs, HeldLog{replica.Shard, replica.LogHeld})
 	}
 	c := replica.Counts
 	t.PendingRows += replica.PendingRows

@@ -61,6 +61,8 @@ type Offer struct {
 	Definitions uint32
 	Kind        OfferKind
 	Rows        []byte
+	// Rested says that its maker keeps a pace of its own, so that its node sends it at once. It doesn't travel.
+	Rested bool
 }
 
 // IsFencedBy reports new events for a standby, from an origin that may have taken it for active.
@@ -83,7 +85,7 @@ func (m Offer) Append(dst []byte) []byte {
 
 // DecodeOffer reads what follows the message's kind.
 func DecodeOffer(r *codec.Reader) Offer {
-	return Offer{cluster.NodeID(r.Uvarint()), r.Uvarint(), uint32(r.Uvarint()), OfferKind(r.Uvarint()), bytes.Clone(r.Rest())}
+	return Offer{cluster.NodeID(r.Uvarint()), r.Uvarint(), uint32(r.Uvarint()), OfferKind(r.Uvarint()), bytes.Clone(r.Rest()), false}
 }
 
 // DecodeDelivered reads what follows the message's kind.

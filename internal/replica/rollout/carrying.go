@@ -1,7 +1,9 @@
 package rollout
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/velocity/internal/counters/carry"
@@ -12,6 +14,8 @@ import (
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/delivery"
 	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/replica/files"
+	"example.com/velocity/internal/storage/vfs"
 )
 
 // Lifetime features outlast the log. So the leader reads each stretch of it once more when that has left the longest window,
@@ -19,8 +23,14 @@ import (
 // It waits while the definitions change, since a backfill or a move of keys reads the log only up to some entry.
 // It also waits for the end of an upgrade once it has met a correction, which release 0.6 has no way to carry.
 
-// carriesInIDMemory is how many stretches a quiet shard cuts its id memory into.
-const carriesInIDMemory = 16
+const (
+	// carriesInIDMemory is how many stretches a quiet shard cuts its id memory into.
+	carriesInIDMemory = 16
+	// A carrier that is behind rests so little that it goes through the log catchUp times as fast as that was written.
+	catchUp = 3
+)
+
+var errAwaitsUpgrade = errors.New("an old amount of a lifetime max or min has been corrected, and can't be carried until the upgrade is finished")
 
 // Carrying is the logged progress of that.
 type Carrying struct {
@@ -57,14 +67,27 @@ func (r *Rollout) Uncarried() uint64 {
 	}
 }
 
-// A carrier is a leader's progress in one term, under one version of the definitions.
+// CarryingError returns why this replica's carrying, if it leads, doesn't go on.
+func (r *Rollout) CarryingError() error {
+	switch m := r.Node.Map(); {
+	case m.Upcoming != nil || m.Features.Backfilling:
+		return errors.New("it waits for a change of features or a move of keys to end")
+	case r.carrier == nil || !r.Raft.Leading():
+		return nil
+	}
+	return r.carrier.failure
+}
+
+// A carrier is a leader's progress in one term, under one version of the definitions. It reads a stretch while it offers the one before.
 type carrier struct {
 	term    uint64
 	version uint32
-	busy    bool
-	through uint64 // this and until have been proposed
+	through uint64 // this and until have been read
 	until   int64
+	reading bool
+	queue   []*carriage // the first is being offered
 	dueAt   time.Duration
+	failure error           // of the last reading
 	heldIn  version.Cluster // in which some row of the next stretch must wait, or zero
 }
 
@@ -72,11 +95,12 @@ type carrier struct {
 type carriage struct {
 	after, through uint64
 	until          int64
+	span           time.Duration // in which they were logged
+	behind         bool
 	form           carriedForm
 	mostBytes      int64
 	step           int
 	rows           delivery.RowsByShard
-	held           bool
 }
 
 func (r *Rollout) carryIfDue(m *cluster.Map) {
@@ -88,30 +112,54 @@ func (r *Rollout) carryIfDue(m *cluster.Map) {
 	}
 	p, logged := r.carrier, &r.backfill.Carrying
 	p.through, p.until = max(p.through, logged.Through), max(p.until, logged.Until)
-	until := entry.Horizon(r.member.AgreedTime()) - r.Defs.Reach()
-	if !p.busy && p.heldIn != m.Active && r.Host.Now() >= p.dueAt && until-p.until >= max(r.Defs.IDMemory/carriesInIDMemory, entry.ExpirySlack/5) {
-		p.busy = true
-		r.startCarriage(p, &carriage{after: p.through, until: until, form: formFor(m), step: r.node.OfferSize(), rows: delivery.RowsByShard{}})
+	until, period := entry.Horizon(r.member.AgreedTime())-r.Defs.Reach(), max(r.Defs.IDMemory/carriesInIDMemory, entry.ExpirySlack/5)
+	if !p.reading && len(p.queue) < 2 && p.heldIn != m.Active && r.Host.Now() >= p.dueAt && until-p.until >= period {
+		r.startCarriage(p, &carriage{
+			after: p.through, until: until, behind: until-p.until >= 2*period, form: formFor(m), step: r.node.OfferSize(), rows: delivery.RowsByShard{},
+		})
 	}
 }
 
 func (r *Rollout) startCarriage(p *carrier, next *carriage) {
-	open, snapshot := r.Files, r.Counters.Snapshot()
-	next.mostBytes = min(snapshot.Memory/2, int64(r.window())*4) // few of those bytes are rows that are offered
-	open.Jobs.Run(host.Batch, func() error {
+	priority := host.Batch
+	if next.behind {
+		priority = host.Stream
+	}
+	open, snapshot := r.Files, r.Counters.SnapshotAs(priority)
+	next.mostBytes, p.reading = min(snapshot.Memory/2, int64(r.window())*4), true // few of those bytes are rows that are offered
+	open.Jobs.Run(priority, func() error {
 		defer snapshot.Release()
 		return next.gather(&open.Reader, carry.New(snapshot, r.Shard, open.Search), r.Shard)
 	}, func(err error) {
-		if next.held {
-			p.heldIn = next.form.active
-			r.Log.Warn("the log won't expire until the upgrade is finished, since an old amount of a lifetime max or min has been corrected")
-		}
-		if err != nil || next.held || r.Files != open || r.Raft == nil {
-			p.busy, p.dueAt = false, r.Host.Now()+recordEvery
+		if p.reading = false; r.Files != open || r.Raft == nil || err != nil {
+			p.dueAt = r.Host.Now() + recordEvery
+			r.carryingFailed(p, open, next, err)
 			return
 		}
-		r.offerCarriage(p, next)
+		p.through, p.until, p.failure, p.queue = next.through, max(p.until, next.until), nil, append(p.queue, next)
+		if next.through == next.after {
+			p.dueAt = r.Host.Now() + 10*recordEvery
+		}
+		if len(p.queue) == 1 {
+			r.offerCarriage(p)
+		}
+		r.Host.After(0, r.WhileRunning(r.Tick))
 	})
+}
+
+// carryingFailed has damaged runs or id files repaired. The log reports its own damage.
+func (r *Rollout) carryingFailed(p *carrier, open *files.Set, failed *carriage, err error) {
+	if err == nil || r.Files != open {
+		return
+	}
+	if p.failure == nil {
+		r.Log.Warn("the log can't expire, since old events can't be carried for lifetime features", "error", err)
+	}
+	if p.failure = err; errors.Is(err, errAwaitsUpgrade) {
+		p.heldIn = failed.form.active
+	} else if errors.Is(err, vfs.ErrDamaged) {
+		open.FailNow(files.ViewsFault, err)
+	}
 }
 
 // gather reads the entries that were logged before until, and lowers that if there are too many for one stretch.
@@ -120,12 +168,14 @@ func (c *carriage) gather(log *entry.Reader, stretch *carry.Stretch, shard clust
 		c.until = min(c.until, unseen-stretch.Rules.Defs.Reach())
 	}
 	c.through = log.LastBefore(c.until, c.after, stretch.Position)
-	read, current := 0, uint64(0)
+	read, current, began := 0, uint64(0), int64(0)
 	err := log.DatedRows(c.after+1, c.through, func(index uint64, logged int64, row *event.Row) error {
 		if index != current && (stretch.Bytes() >= c.mostBytes || read >= 16*passReadRows) {
 			c.through, c.until = index-1, logged
 			return entry.ErrEnough
 		}
+		began = cmp.Or(began, logged)
+		c.span = time.Duration(logged-began) * time.Millisecond
 		stretch.Add(index, row, entry.Arrival(&row.Event, logged))
 		if current, read = index, read+1; read%paceRows == 0 {
 			return stretch.Pace()
@@ -136,7 +186,9 @@ func (c *carriage) gather(log *entry.Reader, stretch *carry.Stretch, shard clust
 		return err
 	}
 	needed, err := stretch.Needed()
-	c.held = stretch.MustWait(c.form.active)
+	if err == nil && stretch.MustWait(c.form.active) {
+		return errAwaitsUpgrade
+	}
 	c.form.addCopies(c.rows, shard, needed, stretch.Rules.Defs, c.step)
 	return err
 }
@@ -180,11 +232,12 @@ func (r *Rollout) Rescue(rows []byte) {
 	}
 }
 
-func (r *Rollout) offerCarriage(p *carrier, next *carriage) {
+// offerCarriage offers the rows of the first in the queue, and logs its step once they have been taken.
+func (r *Rollout) offerCarriage(p *carrier) {
 	wanted := func() bool {
 		return r.carrier == p && r.Raft != nil && r.Raft.Leading() && r.Raft.Term() == p.term && r.Defs.Version == p.version
 	}
-	unanswered := 1
+	next, unanswered := p.queue[0], 1
 	done := func(taken bool) {
 		if unanswered--; !taken && r.carrier == p {
 			r.carrier = nil
@@ -193,16 +246,21 @@ func (r *Rollout) offerCarriage(p *carrier, next *carriage) {
 			return
 		}
 		step := r.stepEntry(carriedStep, next.through, uint64(max(next.until, 0)), uint64(r.member.AgreedTime()), uint64(r.Defs.IDMemory))
-		if _, proposed := r.Raft.Propose(step); proposed {
-			p.through, p.until = next.through, max(p.until, next.until)
-		}
-		if p.busy = false; next.through == next.after {
-			p.dueAt = r.Host.Now() + 10*recordEvery
+		if _, proposed := r.Raft.Propose(step); !proposed {
+			r.carrier = nil
+		} else if p.queue = slices.Delete(p.queue, 0, 1); len(p.queue) > 0 {
+			r.offerCarriage(p)
+			r.Host.After(0, r.WhileRunning(r.Tick))
 		}
 	}
-	for _, rows := range next.rows[r.Shard] {
+	lists, rest := next.rows[r.Shard], time.Duration(0)
+	for _, rows := range lists {
 		unanswered++
-		r.node.Offer(r.Shard, delivery.Offer{Definitions: p.version, Kind: delivery.Backfill, Rows: rows}, wanted, done)
+		offer := delivery.Offer{Definitions: p.version, Kind: delivery.Backfill, Rows: rows, Rested: next.behind}
+		r.Host.After(rest, func() { r.node.Offer(r.Shard, offer, wanted, done) })
+		if next.behind { // the pace of imports would give way to requests for good
+			rest += min(r.node.RestAfter(len(rows)), next.span/time.Duration(catchUp*len(lists)))
+		}
 	}
 	done(true)
 }

@@ -3,6 +3,7 @@ package upkeep
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 	"time"
 
@@ -28,8 +29,10 @@ const (
 // An Upkeep looks after one replica's log.
 type Upkeep struct {
 	*core.Core
-	member membership.View
-	needed func() uint64
+	member  membership.View
+	holders Holders
+	// Hold is as of the last attempt to let the log expire.
+	Hold Hold
 
 	trimmedAt time.Duration
 	trimming  bool
@@ -37,9 +40,10 @@ type Upkeep struct {
 	stalledAt uint64 // the applied index at which memory last ran out
 }
 
-// New returns an Upkeep. needed returns the first entry that anything but the views may still read.
-func New(c *core.Core, member membership.View, needed func() uint64) *Upkeep {
-	return &Upkeep{Core: c, member: member, needed: needed}
+// New returns an Upkeep, given all but the views that may still read the log.
+func New(c *core.Core, member membership.View, holders Holders) *Upkeep {
+	views := Holder{Owner: "recompute", Needs: func() uint64 { return c.Counters.Recomputed() + 1 }, LastError: func() error { return c.Counters.Stalled() }}
+	return &Upkeep{Core: c, member: member, holders: append(slices.Clip(holders), views)}
 }
 
 // Tick does whatever is due.
@@ -83,8 +87,17 @@ func (u *Upkeep) expiry() func() error {
 		return func() error { return log.Trim(keepFrom) }
 	}
 	before := entry.Horizon(u.Files.Audits.Earliest(u.Time)) - u.Defs.Retention()
-	log, keepFrom := u.Files.Log, min(u.Counters.Recomputed()+1, u.needed())
-	return func() error { return log.Expire(before, keepFrom) }
+	holder, keepFrom := u.holders.first()
+	open, saved := u.Files, u.Saved
+	return func() error {
+		err := open.Log.Expire(before, keepFrom)
+		var logged int64
+		if first := max(keepFrom, open.Log.First()); first <= saved {
+			logged = open.TimeAt(first, saved)
+		}
+		u.Host.After(0, u.WhileRunning(func() { u.Hold = holder.hold(logged, before) }))
+		return err
+	}
 }
 
 // trimLog lets the log expire, and seals a file that is due.

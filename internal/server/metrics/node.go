@@ -58,6 +58,7 @@ func (c nodeCollector) Collect(out chan<- prometheus.Metric) {
 	g.count("cache_misses_total", "Records that were sought in the runs.", status.Cache.Misses)
 	g.setCounters(status.Shards)
 	g.setBackground(&status)
+	g.setHeldLogs(t.HeldLogs)
 	g.set("disk_used_bytes", "Size of the logs and the runs.", float64(t.DiskBytes))
 	g.set("disk_free_bytes", "Space left for the data folder.", float64(t.DiskFreeBytes))
 	g.set("wal_backlog_bytes", "Bytes that wait for a sync of the write-ahead log.", float64(status.WALBacklogBytes))
@@ -131,6 +132,21 @@ func (g gauges) setBackground(status *node.Status) {
 		work := status.Background[priority]
 		g <- prometheus.MustNewConstMetric(backgroundBytes, prometheus.CounterValue, float64(work.Read), name, "read")
 		g <- prometheus.MustNewConstMetric(backgroundBytes, prometheus.CounterValue, float64(work.Written), name, "written")
+	}
+}
+
+var (
+	logOverdue = prometheus.NewDesc("velocity_log_overdue_seconds", "How long ago the oldest entry that some work still needs could have expired.",
+		[]string{"shard", "owner"}, nil)
+	logHolderFailing = prometheus.NewDesc("velocity_log_holder_failing", "1 if that work has failed or must wait. The status says why.",
+		[]string{"shard", "owner"}, nil)
+)
+
+func (g gauges) setHeldLogs(logs []admin.HeldLog) {
+	for _, held := range logs {
+		shard := admin.ShardName(held.Shard)
+		g <- prometheus.MustNewConstMetric(logOverdue, prometheus.GaugeValue, held.Overdue.Seconds(), shard, held.Owner)
+		g <- prometheus.MustNewConstMetric(logHolderFailing, prometheus.GaugeValue, boolean(held.LastError != ""), shard, held.Owner)
 	}
 }
 
