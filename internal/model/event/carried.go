@@ -101,6 +101,12 @@ func (e *Event) Tags() []byte {
 	return nil
 }
 
+// NeedsFourthVersion reports a carried copy that release 0.6 would take for another event, by its prefix or its tags.
+func (e *Event) NeedsFourthVersion() bool {
+	prefix := e.CarriedAs()
+	return prefix != "" && (prefix != CarriedPrefix || len(e.Tags()) > 0)
+}
+
 // IsCarriedLike reports that two events have the same prefix and tags, or that neither is a carried copy.
 func (e *Event) IsCarriedLike(other *Event) bool {
 	return e.CarriedAs() == other.CarriedAs() && bytes.Equal(e.Tags(), other.Tags())

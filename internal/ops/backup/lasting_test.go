@@ -562,8 +562,8 @@ func (upgradedNodes) Speaks() map[cluster.NodeID]version.Cluster {
 	return map[cluster.NodeID]version.Cluster{1: version.Fourth, 2: version.Fourth, 3: version.Fourth}
 }
 
-func (l *lasting) finishUpgrade(s *site) {
+func (r *regions) finishUpgradeOf(s *site) {
 	var upgrade control.Upgrade
 	upgrade.See(s.Map, upgradedNodes{})
-	s.Map = cmp.Or(must.Get(upgrade.Apply(s.Map, l.now())), s.Map)
+	s.Map = cmp.Or(must.Get(upgrade.Apply(s.Map, r.now())), s.Map)
 }

@@ -172,7 +172,7 @@ func (l *lasting) anyStep() {
 		l.doHarmlessly("switch", l.switchOver)
 	case roll < 24:
 		s := l.sites[l.rng.IntN(2)]
-		l.do("finish the upgrade of "+s.Map.ID, func() { l.finishUpgrade(s) })
+		l.do("finish the upgrade of "+s.Map.ID, func() { l.finishUpgradeOf(s) })
 	case standby.Map.Coverage.Standby.AsOf != 0 && l.mayForce(standby):
 		l.do("lose the region", l.loseRegion)
 	}
@@ -180,7 +180,7 @@ func (l *lasting) anyStep() {
 
 // settle requires that, once all has been carried and exchanged, every copy has the source's Since, and no backup keeps old rounds.
 func (l *lasting) settle() {
-	l.do("finish the upgrades", func() { l.finishUpgrade(l.active); l.finishUpgrade(l.standby()) })
+	l.do("finish the upgrades", func() { l.finishUpgradeOf(l.active); l.finishUpgradeOf(l.standby()) })
 	l.do("learn", func() { l.exchange(); l.exchange() })
 	l.do("accept loss", l.acceptLoss)
 	began, retention := l.now(), retentionOf(l.active.Map)
@@ -283,7 +283,7 @@ func TestALaterLifetimeCountsNoCarriedLoserInAnyCopy(t *testing.T) {
 					l.acknowledge(&second)
 				}
 				if step == finishedIn {
-					l.do("finish the upgrade", func() { l.finishUpgrade(l.active) })
+					l.do("finish the upgrade", func() { l.finishUpgradeOf(l.active) })
 				}
 				if step == addedIn {
 					l.apply(l.active, l.definitions(atTill, onCard))

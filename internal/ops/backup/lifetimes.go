@@ -9,6 +9,7 @@ import (
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/missing"
 	"example.com/velocity/internal/model/region"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/replica/entry"
 )
@@ -99,6 +100,7 @@ func (r *round) prove(before, after *feature.Set) map[string]feature.Holding {
 		from := max(proofs[f.RuleName()], firstRound)
 		r.Evidence.NeededFrom = min(cmp.Or(r.Evidence.NeededFrom, from), from)
 	}
+	r.Tagged = r.Tagged || r.Evidence.NeededFrom != 0 && r.ended.Map.Active >= version.Fourth
 	return holdings
 }
 

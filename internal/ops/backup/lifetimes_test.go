@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"encoding/json"
 	"errors"
 	"math"
 	"sync"
@@ -9,6 +10,8 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/ops/transfer"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -241,6 +244,33 @@ func TestAStandbyThatWasAwayGetsNoLoserWithoutItsWinner(t *testing.T) {
 	l.passDays(6, 3, l.backUpActive)
 	l.moveKeys(l.active) // so it has yet to carry the winner, which the standby forgets
 	l.passDays(4, 1, l.backUpActive)
+	l.restoreStandby()
+	l.expectLargest(l.standby(), paid)
+}
+
+// Release 0.6 reads formats up to 3, and would take a carried copy with tags for another event.
+func TestABackupWithTaggedCopiesIsRefusedUntilItsReaderHasFinishedItsUpgrade(t *testing.T) {
+	l := startLasting(t, dayOfIDs, onCard)
+	l.active.Map.Active, l.standby().Map.Active = version.Third, version.Third
+	format := func() int {
+		var stored envelope
+		l.backUpActive()
+		data, _, err := l.active.store.Get(t.Context(), manifestName)
+		must.Succeed(t, errors.Join(err, json.Unmarshal(data, &stored)))
+		return stored.Version
+	}
+	paid := l.pay("auth", 1, 100, 0)
+	before := format()
+	l.restoreStandby()
+	l.finishUpgradeOf(l.active)
+	l.passDays(3, 1)
+	if after := format(); before != 3 || after != 4 {
+		t.Errorf("the format is %d before the upgrade is finished, and %d afterwards", before, after)
+	}
+	if _, err := l.active.restore(l.standby().Cluster); !errors.Is(err, transfer.ErrUpgradeUnfinished) {
+		t.Errorf("the restore gave %v", err)
+	}
+	l.finishUpgradeOf(l.standby())
 	l.restoreStandby()
 	l.expectLargest(l.standby(), paid)
 }

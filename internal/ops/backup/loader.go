@@ -13,6 +13,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/region"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/ops/transfer"
 )
 
@@ -130,6 +131,9 @@ func (l *loader) positions() []region.Position {
 }
 
 func (l *loader) loadEvents(ctx context.Context) error {
+	if l.backup.Tagged && l.view.Map.Active < version.Fourth {
+		return l.notYet("%w", transfer.ErrUpgradeUnfinished)
+	}
 	if err := l.each(ctx, l.backup.Parts, l.addToWave); err != nil {
 		return err
 	}

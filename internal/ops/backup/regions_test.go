@@ -18,6 +18,7 @@ import (
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/ops/objects"
+	"example.com/velocity/internal/ops/transfer"
 	"example.com/velocity/internal/testing/historytest"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/testing/needs"
@@ -119,6 +120,10 @@ func (r *regions) record() {
 
 func (r *regions) restore(into, from *site) (events int64) {
 	report, err := from.restore(into.Cluster)
+	if errors.Is(err, transfer.ErrUpgradeUnfinished) { // as it tells the operator to
+		r.finishUpgradeOf(into)
+		report, err = from.restore(into.Cluster)
+	}
 	if text := fmt.Sprint(err); err != nil && !strings.Contains(text, "no backup there") && !strings.Contains(text, "yet to restore") {
 		r.t.Fatal(err)
 	}

@@ -209,7 +209,9 @@ func (e *rowEncoder) checkType(j *job, parsed *intake.Event, rejection error) er
 // takeNote takes an export's note, even from a row that is rejected.
 func (e *rowEncoder) takeNote(j *job, from jsonbody.Provenance) (transfer.ExportNote, error) {
 	exported, err := readNote(from, e.hasher)
-	if err == nil {
+	if err == nil && exported.Version >= transfer.TaggedNoteVersion && !e.takesTags {
+		err = transfer.ErrUpgradeUnfinished
+	} else if err == nil {
 		err = cmp.Or(exported.Fits(e.defs), e.checkRevisionsOf(&exported))
 	}
 	if err != nil {

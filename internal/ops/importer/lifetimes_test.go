@@ -169,3 +169,18 @@ features:
 		t.Errorf("%s counts in the features %b", e.ID(), got)
 	}
 }
+
+// Release 0.6 reads notes up to version 2, and would take a carried copy with tags for another event.
+func TestAClusterWhoseUpgradeIsUnfinishedRefusesTaggedCopies(t *testing.T) {
+	t.Parallel()
+	source, target := startLasting(t), startWith(t, sourcesLifetimes)
+	target.Map.Active = version.Third
+	tagged := fmt.Sprintf("id,type,time,card\n%s%s-0000beef,auth,%d,41\n", event.CarriedPrefix, strings.Repeat("ab", event.HashSize), daysAgo(90))
+	for name, rows := range map[string]string{"an export": exported(t, source, export.Options{}), "a row without a note": tagged} {
+		if _, err := Run(t.Context(), optionsFor(t, target, rows)); !strings.Contains(fmt.Sprint(err), "upgrade finish") || len(target.Log()) > 0 {
+			t.Errorf("%s gave %v, and %d events", name, err, len(target.Log()))
+		}
+	}
+	source.Map.Active = version.Third
+	must.Get(Run(t.Context(), optionsFor(t, target, exported(t, source, export.Options{}))))
+}

@@ -32,7 +32,7 @@ func readNote(from jsonbody.Provenance, hasher *event.Hasher) (note transfer.Exp
 		return note, errors.New("export_note belongs on a row that is hashed under this cluster's secret")
 	} else if err := json.Unmarshal([]byte(from.Note), &note); err != nil {
 		return note, fmt.Errorf("export_note is damaged: %w", err)
-	} else if note.Version > transfer.NoteVersion {
+	} else if note.Version > transfer.TaggedNoteVersion {
 		return note, fmt.Errorf("export_note has version %d, so it takes a later release to import this", note.Version)
 	}
 	return note, nil

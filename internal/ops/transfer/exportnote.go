@@ -10,11 +10,16 @@ import (
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/missing"
 	"example.com/velocity/internal/model/region"
+	"example.com/velocity/internal/model/version"
 )
 
-// NoteVersion is that of the notes that exports write. Earlier ones name none: version 1 is Counted, with a Total of
-// only ids and times, and version 0 has no Total.
-const NoteVersion = 2
+const (
+	// NoteVersion is that of the notes that most exports write. Earlier ones name none: version 1 is Counted, with a Total of
+	// only ids and times, and version 0 has no Total.
+	NoteVersion = 2
+	// TaggedNoteVersion is the same, for an export whose carried copies release 0.6 would misread. That refuses it.
+	TaggedNoteVersion = 3
+)
 
 // An ExportNote is what a cluster that is restored from an export must know besides its events.
 // Its gaps list every event type that the source had declared, with 0 for a complete one.
@@ -54,6 +59,9 @@ func NewExportNote(m *cluster.Map, asOf int64, expired bool) ExportNote {
 	}
 	note := ExportNote{ClusterID: m.ID, AsOf: asOf, Kinds: kinds, Note: control.Note{Gaps: gaps, Tombstones: m.Tombstones.List(0, m.Erased.Count)}, Counted: true}
 	note.Version, note.DefaultIDMemory = NoteVersion, defs.HasDefaultIDMemory()
+	if m.Active >= version.Fourth && (defs.HasLifetime() || m.LatestFeatures().HasLifetime()) {
+		note.Version = TaggedNoteVersion
+	}
 	note.AddGapsOf(m, asOf, expired)
 	return note
 }

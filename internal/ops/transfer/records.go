@@ -12,6 +12,7 @@ import (
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/version"
 )
 
 // MaxChunk is the most bytes of events that one import request may carry.
@@ -69,6 +70,10 @@ func readChunk(in io.Reader) ([]event.Event, error) {
 
 var errBehind = errors.New("the node hasn't heard of a change of features yet")
 
+// ErrUpgradeUnfinished refuses carried copies that a node of release 0.6 would count otherwise.
+var ErrUpgradeUnfinished = errors.New(`these events come from a cluster with lifetime features that has finished its upgrade to release 0.7; ` +
+	`upgrade this cluster too, run "velocity upgrade finish", and then try again`)
+
 // checkEvent refuses an event that a coordinator with the cluster's definitions could not have made by latest.
 func checkEvent(m *cluster.Map, encoded []byte, latest int64) error {
 	var e event.Event
@@ -83,6 +88,8 @@ func checkEvent(m *cluster.Map, encoded []byte, latest int64) error {
 			e.Version, m.Features.Version)
 	case !Describes(m.Features, &e) || len(e.ID()) == 0:
 		return errors.New("an event doesn't match the definitions")
+	case m.Active < version.Fourth && e.NeedsFourthVersion():
+		return ErrUpgradeUnfinished
 	case e.Time > latest:
 		return errors.New("an event lies in the future")
 	}
