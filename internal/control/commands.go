@@ -117,6 +117,7 @@ func (c *Upgrade) Apply(m *cluster.Map, now int64) (*cluster.Map, error) {
 	next, err := FinishUpgrade(m, c.speaks)
 	if next != nil && m.Active < version.Fourth && next.Active >= version.Fourth {
 		dateDoubtfulLifetimes(m, next, now)
+		flagHole(m, next, now)
 	}
 	return next, err
 }

@@ -5,6 +5,8 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/missing"
+	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/model/version"
 )
 
@@ -60,7 +62,26 @@ func withActive(m *cluster.Map, active version.Cluster) *cluster.Map {
 	return next
 }
 
-// dateDoubtfulLifetimes is for the map that leaves release 0.6's version. A standby, now or later, then takes its source's Since
+// flagHole is for the map that leaves release 0.6's version. That release may have promoted a standby with a hole, and flagged nothing.
+func flagHole(m, next *cluster.Map, now int64) {
+	t := &m.Coverage
+	if t.Standby != nil || t.PromotedAt == 0 || !t.MayHaveHole() {
+		return
+	}
+	end := min(t.AfterUpgrade(), t.PromotedAt+region.DatedAhead)
+	flagged := func(defs *feature.Set) *feature.Set {
+		gaps := missing.Gaps{Types: defs.GapsOfAll(end).Types}
+		for _, f := range defs.LifetimeFeatures() {
+			gaps.OfLifetimes.Raise(f.RuleName(), end)
+		}
+		return defs.WithGaps(gaps, now)
+	}
+	if next.Features = flagged(next.Features); next.Upcoming != nil {
+		next.Upcoming = flagged(next.Upcoming)
+	}
+}
+
+// dateDoubtfulLifetimes is for that map too. A standby, now or later, then takes its source's Since
 // again, so it first loads the old events that it may have left out.
 func dateDoubtfulLifetimes(m, next *cluster.Map, now int64) {
 	next.Features, next.Upcoming = m.SoundDefinitions(next.Features, now), m.SoundDefinitions(next.Upcoming, now)

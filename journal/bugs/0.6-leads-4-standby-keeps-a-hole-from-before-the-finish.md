@@ -23,10 +23,18 @@ The positions' `from_ms` shows that it has been done, so no format changes. It t
 
 That costs such a standby one more load, during which it is `unavailable`. It applies only while events from the source's upgrade are still needed.
 
-**Left.** The values of a region that 0.6 promoted with a hole aren't flagged until it is filled. Neither are those of a cluster that is restored from such a standby's backup, and follows no other.
-Its map is the same with a hole and without one, since version 2 listed no breaks. So a flag would make every region that has had such a switch `unavailable` in all its long windows, on upgrading. We didn't build that.
-The shards' own lists of resumes might narrow it to regions whose machines had all rebooted. That hasn't been tried.
+**A region that 0.6 has promoted.** Its map and its logs are the same with a hole and without one, since version 2 listed no breaks. So no exact flag is possible.
+`upgrade finish` now gives every such region a gap, unless it has restored a backup with this release. The gap ends at its promotion, or when it left version 2 if that is earlier.
 
-`backup.KnownBugARegionThatWasPromotedWithAHoleIsOKUntilItRestores` shows it. It plants the hole in the map, since this release can't make one.
+| passed over | why |
+| --- | --- |
+| Flag it once the first node has this release | Regions that restore each other's backups would be flagged too, though they mend it a step later in the upgrade |
+| Flag only a region whose shards have resumed | Their lists of resumes have no times, and every full restart is one |
+| Refuse to finish the upgrade | A region whose former source and its backup are gone could never finish |
 
-**Tests.** `backup.AThirdRegionFillsTheHoleOfTheStandbyThatFilledIt`, `backup.AStandbyThatHasRunAtClusterVersion2LoadsItsBackupAgainOnce`, `backup.AStandbyThatHasYetToLoadItsBackupAgainIsFlaggedIfItIsPromoted` and `backup.ARegionThatWasPromotedWithAHoleFillsItFromTheOthersBackup`.
+A region without a hole is flagged too, in the windows that reach back so far, until `accept-loss` or a complete import. Restoring first avoids that.
+
+**Left.** Until its upgrade is finished, such a region isn't flagged. Nor is a cluster that is restored from such a standby's backup, and follows no other.
+`backup.KnownBugARegionThatWasPromotedWithAHoleIsOKUntilItsUpgradeIsFinished` shows the first. It plants the hole in the map, since this release can't make one.
+
+**Tests.** `backup.ARegionThatMayHaveBeenPromotedWithAHoleIsFlaggedWhenItsUpgradeIsFinished`, `backup.AThirdRegionFillsTheHoleOfTheStandbyThatFilledIt`, `backup.AStandbyThatHasRunAtClusterVersion2LoadsItsBackupAgainOnce`, `backup.AStandbyThatHasYetToLoadItsBackupAgainIsFlaggedIfItIsPromoted` and `backup.ARegionThatWasPromotedWithAHoleFillsItFromTheOthersBackup`.

@@ -176,3 +176,12 @@ func (t *Table) NoteBreaks(self string, breaks Breaks) {
 func (all Breaks) lackAnEndOf(b Break) bool {
 	return Breaks{{b.From, b.From}, {b.Until, b.Until}}.Beyond(all) != nil
 }
+
+// AfterUpgrade returns a time that is later than any rewind from before the cluster began to list its breaks.
+func (t *Table) AfterUpgrade() int64 { return t.UpgradedAt + DatedAhead + 2*ClocksAgree }
+
+// MayHaveHole reports that the cluster may have followed another before then, and has yet to load those events again.
+// A standby that went back to snapshots in the middle of a pass skipped some, and nothing tells it from one that didn't.
+func (t *Table) MayHaveHole() bool {
+	return t.UpgradedAt != 0 && (t.Line != "" || t.Term != 0) && t.Positions.From < t.AfterUpgrade()
+}

@@ -115,24 +115,19 @@ func (w *whole) soundSince(defs *feature.Set, f *feature.Feature, since int64) i
 // nothing. That version listed no breaks, so a standby that went back to snapshots in the middle of a pass kept a hole.
 func reloadUnproven(view current.View) control.GoBack {
 	if t := &view.Map.Coverage; mayHaveHole(view, t) {
-		return control.GoBack{Before: afterUpgrade(t)}
+		return control.GoBack{Before: t.AfterUpgrade()}
 	}
 	return control.GoBack{}
 }
 
-// afterUpgrade returns a time that is later than any rewind from before a cluster left version 2.
-func afterUpgrade(t *region.Table) int64 {
-	return t.UpgradedAt + region.DatedAhead + 2*region.ClocksAgree
-}
-
 // needsVersion2 reports that the cluster in view may need events from when some cluster was at version 2.
 func needsVersion2(view current.View, t *region.Table) bool {
-	return t.UpgradedAt != 0 && (afterUpgrade(t) >= view.Clock.Millis()-retentionOf(view.Map) || view.Map.LatestFeatures().HasLifetime())
+	return t.UpgradedAt != 0 && (t.AfterUpgrade() >= view.Clock.Millis()-retentionOf(view.Map) || view.Map.LatestFeatures().HasLifetime())
 }
 
 // mayHaveHole reports that some cluster has followed another, and has yet to load again what it may have restored at version 2.
 func mayHaveHole(view current.View, t *region.Table) bool {
-	return needsVersion2(view, t) && (t.Line != "" || t.Term != 0) && t.Positions.From < afterUpgrade(t)
+	return needsVersion2(view, t) && t.MayHaveHole()
 }
 
 // reloadUnproven also covers a standby that release 0.6 may have filled from one with a hole, whose positions it took.
@@ -140,12 +135,12 @@ func mayHaveHole(view current.View, t *region.Table) bool {
 func (p *pass) reloadUnproven() control.GoBack {
 	own, source := &p.view.Map.Coverage, &p.source.Table
 	switch {
-	case own.UpgradedAt != 0 || own.Standby == nil || !needsVersion2(p.view, source) || own.Positions.From >= afterUpgrade(source):
+	case own.UpgradedAt != 0 || own.Standby == nil || !needsVersion2(p.view, source) || own.Positions.From >= source.AfterUpgrade():
 		return reloadUnproven(p.view)
 	case own.IsBlank(): // which costs nothing now, and spares it that later
-		return control.GoBack{Before: afterUpgrade(source)}
+		return control.GoBack{Before: source.AfterUpgrade()}
 	}
-	return control.GoBack{Before: max(afterUpgrade(source), p.view.Clock.Millis()+region.DatedAhead)}
+	return control.GoBack{Before: max(source.AfterUpgrade(), p.view.Clock.Millis()+region.DatedAhead)}
 }
 
 // disclaimUnproven keeps a standby that has yet to load that again from being promoted as if it had it.

@@ -13,7 +13,9 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/region"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/ops/transfer"
 	"example.com/velocity/internal/testing/devtest"
 	"example.com/velocity/internal/testing/knownbug"
@@ -165,7 +167,25 @@ func (r *regions) vouchesForAHole(s *site) error {
 	return nil
 }
 
-func TestKnownBugARegionThatWasPromotedWithAHoleIsOKUntilItRestores(t *testing.T) {
+func TestARegionThatMayHaveBeenPromotedWithAHoleIsFlaggedWhenItsUpgradeIsFinished(t *testing.T) {
+	for _, restores := range []bool{false, true} {
+		t.Run(fmt.Sprint("restores ", restores), func(t *testing.T) {
+			r, former, promoted := promotedWithHole(t)
+			if promoted.Map.Active = version.Third; restores {
+				r.restore(promoted, former)
+			}
+			r.finishUpgradeOf(promoted)
+			for _, f := range promoted.Map.Features.Features {
+				hasHole := !restores && f.WindowStart(r.now()) < promoted.Map.Coverage.UpgradedAt
+				if f.Whole(r.now()) == hasHole && f.Window != feature.Hour { // which ends just about then
+					t.Errorf("that %s may have a hole is %t, and it is whole from %d", f.Name, hasHole, f.WholeFrom)
+				}
+			}
+		})
+	}
+}
+
+func TestKnownBugARegionThatWasPromotedWithAHoleIsOKUntilItsUpgradeIsFinished(t *testing.T) {
 	r, _, promoted := promotedWithHole(t)
 	promoted.backUp()
 	knownbug.Shows(t, "a region that release 0.6 promoted with a hole is ok", r.vouchesForAHole(promoted), "ok with 1 events of 2")
