@@ -63,6 +63,18 @@ func (h *Heritage) Inherit(e *event.Event) bool {
 	return h.defs.Inherit(e)
 }
 
+// Declared counts the names of the abandoned versions that the definitions have. It rises when stored events get some back.
+func (h *Heritage) Declared() (names int) {
+	for i := 0; h != nil && i < len(h.numbers); i++ {
+		for _, place := range slices.Concat(h.numbers[i].Fields, h.numbers[i].Types) {
+			if place >= 0 {
+				names++
+			}
+		}
+	}
+	return names
+}
+
 // numbersOf returns nil if the names of an abandoned version aren't known.
 func (h *Heritage) numbersOf(version uint32) *event.Renumbering {
 	if i := UndoneWith(h.undone, version); i >= 0 {

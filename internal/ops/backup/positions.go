@@ -17,6 +17,9 @@ const unsignedEntries = 1024
 
 var errWentBack = errors.New("the cluster's log no longer has an entry that the backup has read")
 
+// errDeclaredAgain says that events which the backup has read have since got back fields or types that an accepted risk had undone.
+var errDeclaredAgain = errors.New("the cluster has declared undone names again")
+
 // isContinuedBy reports whether a log that was read from the backup's position is the one that it had read up to there.
 func (m *manifest) isContinuedBy(shard cluster.ShardID, read inspect.TailEnd) bool {
 	signed := m.Signatures[shard]

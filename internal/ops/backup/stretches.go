@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -20,10 +21,13 @@ func (w *Writer) copyLog(ctx context.Context, r *round, shard cluster.ShardID, q
 	ends := make([]inspect.TailEnd, max(q.Bytes/w.stretchBytes, 1))
 	q.Bytes = min(q.Bytes, w.stretchBytes)
 	ends[0], err = w.copyStretch(ctx, r, shard, q)
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
-	} else if !r.fromStart && !w.last.isContinuedBy(shard, ends[0]) {
+	case !r.fromStart && !w.last.isContinuedBy(shard, ends[0]):
 		return errWentBack
+	case q.After > 0 && ends[0].Declared > w.last.Declared[shard]:
+		return errDeclaredAgain
 	}
 	q.Entries, q.Bytes = ends[0].Through-q.After, 8*q.Bytes // later entries may be larger
 	startOf := func(i int) uint64 { return q.After + uint64(i)*q.Entries }
@@ -57,6 +61,9 @@ func (w *Writer) copyLog(ctx context.Context, r *round, shard cluster.ShardID, q
 		r.missed = true // nothing shows that the entries which have expired were those that it had read
 	}
 	r.Signatures[shard] = ends[last].Ended
+	if least := slices.MinFunc(ends[:last+1], func(a, b inspect.TailEnd) int { return a.Declared - b.Declared }); least.Declared > 0 {
+		r.Declared[shard] = least.Declared
+	}
 	if r.carriedUntil = min(r.carriedUntil, ends[last].CarriedUntil); ends[last].More { // it hasn't read those copies yet
 		r.carriedUntil = 0
 	}

@@ -37,6 +37,9 @@ type Reader struct {
 // SetDefinitions has Rows leave out the fields and event types that only abandoned definitions have.
 func (l *Reader) SetDefinitions(defs *feature.Heritage) { l.defs.Store(defs) }
 
+// Definitions returns those, or nil.
+func (l *Reader) Definitions() *feature.Heritage { return l.defs.Load() }
+
 // SetErasures names the identifiers that Rows leaves out.
 func (l *Reader) SetErasures(erasures *event.Erasures) { l.erasures.Store(erasures) }
 

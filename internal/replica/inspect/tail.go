@@ -23,6 +23,9 @@ type TailEnd struct {
 	More    bool   `json:"more"`    // the log goes on
 	Expired bool   `json:"expired"` // it has let some entries go
 
+	// Declared is that of the feature.Heritage by which the events were read. Once it has risen, old entries may have more to give.
+	Declared int `json:"declared,omitempty"`
+
 	First uint64          `json:"first"` // of the entries that the log had throughout
 	Last  uint64          `json:"last"`
 	Began entry.Signature `json:"began"` // of the query's After
@@ -37,7 +40,7 @@ type TailEnd struct {
 
 // Tail emits the events whose home the shard is, and those that may lack one. Each has a stamp.
 func (v View) Tail(ctx context.Context, q TailQuery, emit func(encoded []byte) error) (TailEnd, error) {
-	end, pace := TailEnd{Through: max(v.through, q.After)}, v.pacer(ctx)
+	end, pace := TailEnd{Through: max(v.through, q.After), Declared: v.open.Definitions().Declared()}, v.pacer(ctx)
 	if q.Entries != 0 && q.After+q.Entries < v.through {
 		end.Through, end.More = q.After+q.Entries, true
 	}

@@ -51,6 +51,8 @@ type Cluster struct {
 	KeptFrom int64
 	// CarriedUntil is as in a tail's end.
 	CarriedUntil int64
+	// Declared is too.
+	Declared int
 	// Ahead is how far the cluster's time is ahead of this machine's.
 	Ahead time.Duration
 	// Breaks are those that its shards have logged. With KeepsBreaks, the map gets a snapshot's only by ReportBreaks.
@@ -316,7 +318,7 @@ func (n node) Tail(ctx context.Context, shard cluster.ShardID, q inspect.TailQue
 	}
 	end.Through = max(end.Through, q.After)
 	end.Expired, _ = n.Expired(shard)
-	end.CarriedUntil = n.shared.CarriedUntil
+	end.CarriedUntil, end.Declared = n.shared.CarriedUntil, n.shared.Declared
 	log, gone := n.shared.Entries(), uint64(n.shared.gone)
 	sign := func(index uint64) entry.Signature {
 		if index <= gone || index > gone+uint64(len(log)) {

@@ -115,6 +115,28 @@ func TestARetiringShardPassesOnItsUndoneFieldsAndTypes(t *testing.T) {
 	u.expectAllIn(u.newestMap().Shards[0].ID)
 }
 
+// A backup reads a log again once its tail says so.
+func TestATailSaysWhenItsEventsHaveGotUndoneNamesBack(t *testing.T) {
+	t.Parallel()
+	u := undoFieldsAndAType(t)
+	read := func() (size, declared int) {
+		must.Succeed(t, withView(u.machines[u.newestMap().Shard(1).Seats[0]-1].node.Replica(1), func(v inspect.View) error {
+			end, err := v.Tail(t.Context(), inspect.TailQuery{Bytes: 1 << 30}, func(encoded []byte) error { size += len(encoded); return nil })
+			declared = end.Declared
+			return err
+		}))
+		return size, declared
+	}
+	for _, names := range [][]string{{"other"}, {"other", "account"}, {"other", "account", "more"}, {"other", "account", "more", "phone"}} {
+		size, declared := read()
+		u.declare(names...)
+		getsBack := names[len(names)-1] != "more" // the first brings the type
+		if newSize, newlyDeclared := read(); newSize > size != getsBack || newlyDeclared > declared != getsBack {
+			t.Errorf("with %v, the events go from %d to %d bytes, and the names from %d to %d", names, size, newSize, declared, newlyDeclared)
+		}
+	}
+}
+
 func TestAKeptLogHandsBackWhatAnEarlierRiskUndid(t *testing.T) {
 	t.Parallel()
 	u := undoFieldsAndAType(t)
