@@ -55,7 +55,7 @@ func Rewind(m *cluster.Map, now int64) {
 	}
 	m.Coverage = m.Coverage.Clone()
 	m.Coverage.Positions.WholeFrom = nil // a name may come to mean another feature
-	if kept := m.Features.Retention(); m.Upcoming.Retention() > kept || !m.Features.HasLifetimesOf(m.Upcoming) {
+	if kept := m.Features.Retention(); m.Upcoming.Retention() > kept || !m.Features.HasLifetimesOf(m.Upcoming) || m.Upcoming.AddsLifetime() && !m.Features.AddsLifetime() {
 		m.Coverage.Positions.Rewind(now - kept + feature.Hour) // its logs go on expiring until they have the change
 	}
 	if age, outlasts := feature.RetentionOf(m.Upcoming).Outlasts(feature.RetentionOf(m.Features)); outlasts {

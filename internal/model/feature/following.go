@@ -52,7 +52,7 @@ func (s *Set) StepTowards(wanted *Set) *Set {
 	step := wanted.clone()
 	keeps := &s.Rules
 	// A longer id memory needs new groups for all windows, so it comes with the rest.
-	if wanted.outlasts(&s.IDRule) && s.clone().draft().retakeIDRule(wanted) == nil {
+	if wanted.outlasts(&s.IDRule) {
 		step.IDRule, keeps = s.IDRule, &Rules{Features: s.LifetimeFeatures()}
 	}
 	if !slices.ContainsFunc(wanted.Features, func(f *Feature) bool { return slices.ContainsFunc(keeps.Features, f.same) }) {

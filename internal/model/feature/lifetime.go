@@ -140,6 +140,11 @@ func (r *Rules) HasLifetimesOf(other *Set) bool {
 	return !slices.ContainsFunc(other.LifetimeFeatures(), func(f *Feature) bool { return !slices.ContainsFunc(r.Features, f.same) })
 }
 
+// AddsLifetime reports that some lifetime feature is yet to be counted, though an earlier one may have had its rule.
+func (r *Rules) AddsLifetime() bool {
+	return slices.ContainsFunc(r.Features, func(f *Feature) bool { return f.IsLifetime && f.AwaitsBackfill() })
+}
+
 // HasLifetime reports whether some group is of lifetime features.
 func (r *Rules) HasLifetime() bool {
 	return slices.ContainsFunc(r.Groups, func(f *Group) bool { return f.IsLifetime })

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // Copies of an id that are each within a feature's id memory of the one before are one event.
@@ -68,19 +69,17 @@ func (d draft) takeIDRule(wanted *Set) error {
 }
 
 // retakeIDRule is takeIDRule for a standby, which may take a longer id memory too, since it can load its source's events again.
-// It then drops its windows, so that they are added anew. A lifetime feature can't be, and must have counted by that rule all along.
+// It then drops its features, so that they are added anew. It keeps the lifetime features that have counted by that rule all along.
 func (d draft) retakeIDRule(wanted *Set) error {
 	if !wanted.outlasts(&d.IDRule) {
 		return d.takeIDRule(wanted)
 	}
 	d.setIDRule(wanted.IDRule)
-	d.Features = d.dropAllBut(&Rules{Features: wanted.LifetimeFeatures()})
-	for _, f := range d.Features {
-		if f.Group.FormerIDRule.spellIDMemory() != wanted.spellIDMemory() {
-			return fmt.Errorf("id_memory can't change to %s, because the lifetime feature %s has counted by %s",
-				wanted.spellIDMemory(), f.Name, f.Group.FormerIDRule.spellIDMemory())
-		}
-	}
+	kept := slices.DeleteFunc(wanted.LifetimeFeatures(), func(f *Feature) bool {
+		own := d.Feature(f.Name)
+		return own == nil || own.Group.FormerIDRule.spellIDMemory() != wanted.spellIDMemory()
+	})
+	d.Features = d.dropAllBut(&Rules{Features: kept})
 	for _, f := range d.Features {
 		f.Group.FormerIDRule = nil
 	}

@@ -2,12 +2,10 @@ package backup
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -74,29 +72,30 @@ func TestOnlyAStandbyTakesALongerIDMemory(t *testing.T) {
 	if got := must.Get(short.Follow(long)).Feature("auths"); !got.AwaitsBackfill() || got.IDMemory != feature.Day {
 		t.Errorf("a standby has %+v", got)
 	}
-	if _, err := parsed("id_memory: 2h\n", "", first).Follow(parsed(dayOfIDs, "", first)); err == nil {
-		t.Error("a lifetime feature was replaced, though no log has all its events")
+	if got := must.Get(parsed("id_memory: 2h\n", "", first).Follow(parsed(dayOfIDs, "", first))).Feature("first"); !got.AwaitsBackfill() {
+		t.Errorf("a lifetime feature keeps what it has counted by the shorter id memory: %+v", got)
 	}
 }
 
-func TestKnownBugALifetimeFeatureOfBothRegionsBarsALongerIDMemory(t *testing.T) {
-	t.Parallel()
-	const first = "{name: first, events: auth, by: card, window: lifetime, first_seen: true}"
-	follow := func(successors ...string) error {
-		r, lost, promoted := twoRegions(t, parsed(dayOfIDs, "", authsOfAMonth))
-		r.send("auth", 0)
-		r.exchange()
-		r.shorten(lost, parsed("id_memory: 2h\n", "", authsOfAMonth), true)
-		r.apply(lost, parsed("id_memory: 2h\n", "", authsOfAMonth, first))
-		r.promote(promoted, true)
-		r.apply(promoted, parsed(dayOfIDs, "", successors...))
-		promoted.backUp()
-		if lost.backUp(); lost.Map.Coverage.Standby == nil {
-			t.Fatal("the returning region is no standby")
-		}
-		_, err := promoted.restore(lost.Cluster)
-		return err
+// The returning region has counted the feature by its shorter id memory, and counts it again from its successor's backup.
+func TestALifetimeFeatureOfBothRegionsTakesTheLongerIDMemory(t *testing.T) {
+	l := startLasting(t, dayOfIDs, authsOfAnHour)
+	lost, promoted := l.active, l.standby()
+	l.pay("auth", 1, 5, 0)
+	l.exchange()
+	l.shorten(lost, parsed("id_memory: 2h\n", lastingFields, authsOfAnHour), true)
+	l.apply(lost, parsed("id_memory: 2h\n", lastingFields, authsOfAnHour, onCard))
+	l.promote(promoted, true)
+	l.apply(promoted, l.definitions(authsOfAnHour, onCard))
+	paid := l.pay("auth", 1, 100, 0)
+	lost.backUp()
+	l.restoreActive()
+	l.passDays(10, 1, l.backUpActive)
+	l.restoreStandby()
+	if f := lost.Map.Features.Feature("largest"); f.IDMemory != feature.Day {
+		t.Errorf("the feature has an id memory of %d ms", f.IDMemory)
 	}
-	must.Succeed(t, follow(authsOfAMonth, strings.Replace(first, "first_seen", "last_seen", 1)))
-	knownbug.Shows(t, "a standby refuses its source's features", follow(authsOfAMonth, first), "can't take its source's features.*id_memory can't change")
+	l.check()
+	l.expectSince(lost)
+	l.expectLargest(lost, paid)
 }
