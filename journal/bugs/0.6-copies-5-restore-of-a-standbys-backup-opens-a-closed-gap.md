@@ -1,6 +1,6 @@
-# A cluster that is restored from a standby's backup gets a gap that neither region has
+# A cluster that was restored from a standby's backup got a gap that neither region had
 
-**Found by** the test of backups and exports, on real processes. Release 0.6 has it too. It is open.
+**Found by** the test of backups and exports, on real processes. Release 0.6 has it too.
 
 **How it shows.** Dublin has a power cut as a standby. Each region is then promoted by force in turn, and both gaps close. A new standby is restored from Dublin's backup. Its values are `unavailable`, and a second restore changes nothing.
 
@@ -11,8 +11,10 @@
 
 With the first step switched off, the gap didn't appear. Nor does it without the power cut.
 
-**Why it isn't fixed.** The first step exists for a cluster that has missed a whole term. Starting the gap at Dublin's promotion looks right here, but a table has only the time of its last promotion. A break may have taken events of an earlier term, and the gap would then close without them. A fix needs the source to say which of its terms its successors have had whole. A needless flag is the safer mistake.
+**Fix.** A standby notes when it last restored an active cluster whose closed gap accounts for its own last term. At that moment it had all of its own events. So a gap that the first step opens goes only by the breaks since then.
 
-**Way out.** Restore the active region's backup too. Its table has the closed gap, which closes this one.
+We passed over starting the gap at Dublin's promotion. A table has only the time of its last one, and a break may have taken events of an earlier term.
 
-**Test.** `backup.KnownBugAStandbysBackupGivesAGapThatNeitherRegionHas`, which also checks the way out.
+**Cost.** The table has one more member, `handed_on_at_ms`. Without it, as in a backup that 0.6 wrote, the gap stays as it did.
+
+**Test.** `backup.AStandbysBackupGivesNoGapThatNeitherRegionHas`.

@@ -30,6 +30,8 @@ type Table struct {
 	Line       string `json:"line,omitempty"`
 	Term       uint64 `json:"term,omitempty"`           // the latest that it knows of
 	PromotedAt int64  `json:"promoted_at_ms,omitempty"` // when this cluster last was
+	// HandedOnAt is when this standby last restored an active cluster that lacked nothing of its last term.
+	HandedOnAt int64 `json:"handed_on_at_ms,omitempty"`
 	// PromotedPast is the id of the backup that had to be marked then.
 	PromotedPast string `json:"promoted_past,omitempty"`
 

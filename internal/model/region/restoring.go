@@ -180,8 +180,12 @@ func (t *Table) EndRestore(self string, s *Source, now int64) {
 			g.Until, g.Restoring = max(g.Until, now), false
 		}
 	}
+	var wholeAt int64 // a time at which the source had all of its own events that this cluster may lack
 	if l.stopped && l.Active != s.Cluster && s.Cluster != self && t.TakesTurnsWith(self, s) && t.missedTermOf(s.Cluster, &s.Table) {
 		g := t.gap(s.Cluster)
+		if !g.Open() && s.Table.HandedOnAt > s.Table.PromotedAt && !s.Table.GapOf(s.Cluster).Open() {
+			wholeAt = s.Table.HandedOnAt
+		}
 		g.Until, g.Replaced = s.Table.PromotedAt, t.ListsBreaks // which this backup may close
 	}
 	t.takeGapsOf(self, s)
@@ -189,15 +193,23 @@ func (t *Table) EndRestore(self string, s *Source, now int64) {
 		t.settleActivesGap(self, s, g)
 	}
 	if g := t.findGap(s.Cluster); g != nil && s.Cluster != self && s.Table.Term >= g.Term {
-		t.settleSourcesGap(self, s, g)
+		t.settleSourcesGap(self, s, g, wholeAt)
 	}
 	if t.ListsBreaks && t.TakesFeaturesOf(self, s) && !s.Table.HasForgotten(t.Lease) {
 		t.Lease = s.Table.Lease
+	}
+	if t.ListsBreaks && t.PromotedAt != 0 && t.Follows(self, s) && s.Table.Standby == nil && s.Table.hasLastTermOf(self, t) {
+		t.HandedOnAt = now
 	}
 	if t.follows(self, l) {
 		t.follow(l)
 	}
 	t.LoadedAt = now
+}
+
+// hasLastTermOf reports that a closed gap accounts for the last term of another cluster.
+func (t *Table) hasLastTermOf(cluster string, theirs *Table) bool {
+	return !t.missedTermOf(cluster, theirs) && !t.GapOf(cluster).Open()
 }
 
 // earlierStart joins two open gaps of one cluster. They may be of different terms, and the later one's table may have missed the earlier term.
@@ -229,10 +241,10 @@ func (t *Table) settleActivesGap(self string, s *Source, g *Gap) {
 	}
 }
 
-// settleSourcesGap is for the gap of a source's own events.
-func (t *Table) settleSourcesGap(self string, s *Source, g *Gap) {
+// settleSourcesGap is for the gap of a source's own events. Its breaks before wholeAt have lost none.
+func (t *Table) settleSourcesGap(self string, s *Source, g *Gap, wholeAt int64) {
 	l, ofPromotion := s.lead(), t.IsOfPromotion(*g)
-	broken := g.Open() && ofPromotion && s.Table.HasBrokenSince(g.AsOf)
+	broken := g.Open() && ofPromotion && s.Table.HasBrokenSince(max(g.AsOf, wholeAt))
 	switch g.Broken = broken && t.ListsBreaks; {
 	case l.stopped && !broken && !t.mayHaveGoneOn(s, g):
 		g.regain()

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"example.com/velocity/internal/ops/transfer"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -69,7 +68,7 @@ func TestARestoreDoesNotNoteAGapThatAnotherHasJustClosed(t *testing.T) {
 	}
 }
 
-func TestKnownBugAStandbysBackupGivesAGapThatNeitherRegionHas(t *testing.T) {
+func TestAStandbysBackupGivesNoGapThatNeitherRegionHas(t *testing.T) {
 	t.Parallel()
 	restoreAfterTwoPromotions := func(hasPowerCut bool) error {
 		r := newRegions(t, 2)
@@ -95,13 +94,10 @@ func TestKnownBugAStandbysBackupGivesAGapThatNeitherRegionHas(t *testing.T) {
 			r.restore(third, dublin)
 		}
 		if g := third.Map.Coverage.GapOf(dublin.Map.ID); g.Open() {
-			if r.restore(third, london); third.Map.Coverage.GapsEnd() != 0 {
-				t.Error("the active region's backup doesn't close the gap")
-			}
 			return fmt.Errorf("the new cluster has the gap %+v", g)
 		}
 		return nil
 	}
 	must.Succeed(t, restoreAfterTwoPromotions(false))
-	knownbug.Shows(t, "a standby's backup gives a needless gap", restoreAfterTwoPromotions(true), "AsOf:0 .*Broken:true")
+	must.Succeed(t, restoreAfterTwoPromotions(true))
 }
