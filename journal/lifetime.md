@@ -57,7 +57,7 @@ We passed over exporting the uncarried rows too. That would keep the values, but
 ## Cost
 
 An event took 17.2 µs of a node's CPU on cold keys and 15.2 on hot ones, against 17.6 and 16.7 for a sum, by [the method for last values](last-values.md#cost).
-A cluster without such a feature reads no stretch and logs no step. The carrying itself hasn't been timed at scale.
+A cluster without such a feature reads no stretch and logs no step. The carrying itself [was timed later](bugs/0.6-growth-3-carrying-falls-behind.md).
 
 ## Left
 

@@ -11,8 +11,10 @@ import (
 
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/counters/carry"
+	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/counters/tiers"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
@@ -133,6 +135,15 @@ func (l *life) rescueRows(rows []byte) {
 
 // carryUpTo logs again what the next stretch has that is still needed, unless that must wait for the end of an upgrade.
 func (l *life) carryUpTo(through uint64) (carried bool) {
+	needed, mustWait := l.neededUpTo(through)
+	if !mustWait {
+		l.carried = through
+		l.logAgain(needed)
+	}
+	return !mustWait
+}
+
+func (l *life) neededUpTo(through uint64) (_ []carry.Row, mustWait bool) {
 	snapshot := l.Snapshot()
 	defer snapshot.Release()
 	snapshot.Pace = func() error { return nil } // this is the loop
@@ -144,12 +155,7 @@ func (l *life) carryUpTo(through uint64) (carried bool) {
 		})
 	}))
 	needed := must.Get(stretch.Needed())
-	if stretch.MustWait(l.active) {
-		return false
-	}
-	l.carried = through
-	l.logAgain(needed)
-	return true
+	return needed, stretch.MustWait(l.active)
 }
 
 func (l *life) logAgain(rows []carry.Row) {
@@ -586,6 +592,50 @@ func TestKnownBugALastSeenLacksItsThirdEventAfterTwoCorrections(t *testing.T) {
 	l.apply(l.frameOf([]auth{at(2, 10)}))
 	l.recompute()
 	knownbug.Shows(t, "a last_seen lacks its third event", l.firstComplaint(l.examine), "feature 1 of slot 0 is")
+}
+
+// withNewKeys has so many old events, each on a key of its own, and returns their rows that must be carried.
+func withNewKeys(t *testing.T, events int) (*life, []carry.Row) {
+	l := newLife(t, 0)
+	l.unchecked = true
+	copies := make([]auth, events)
+	for id := range copies {
+		copies[id] = auth{id: id, device: 1 + id, time: start}
+	}
+	l.load(copies)
+	l.now += 2 * feature.Day
+	l.recompute()
+	l.restart() // so that their ids have left RAM
+	needed, _ := l.neededUpTo(l.applied())
+	return l, needed
+}
+
+func TestKnownBugACarriedRowIsLookedUpOnDiskLikeAnyOldCopy(t *testing.T) {
+	l, needed := withNewKeys(t, 2000)
+	before := l.Stats().IDLookups
+	l.logAgain(needed)
+	l.recompute()
+	var dear error
+	if sought := l.Stats().IDLookups - before; sought >= int64(len(needed)) {
+		dear = fmt.Errorf("%d carried rows took %d look-ups", len(needed), sought)
+	}
+	knownbug.Shows(t, "carrying a row costs more than storing its event did", dear, "look-ups")
+}
+
+// Rows are logged again a few at a time, and each id file takes its hashes to be spread evenly.
+func TestCarriedRowsTakeAboutOnePageOfIDsForEachLookUp(t *testing.T) {
+	const events, inAnOffer = 20_000, 2000
+	l, needed := withNewKeys(t, events)
+	l.logAgain(needed[:inAnOffer])
+	l.recompute()
+	snapshot, before := l.Snapshot(), l.Stats().IDReads
+	defer snapshot.Release()
+	for id := range events {
+		must.Succeed(t, snapshot.IDs.List(tiers.QueriesFor([]event.Hash{hasher.ID(fmt.Append(nil, id))}, ids.AllCopies)))
+	}
+	if pages := l.Stats().IDReads - before; pages > (events+inAnOffer)*21/20 {
+		t.Errorf("%d originals and %d carried copies took %d pages", events, inAnOffer, pages)
+	}
 }
 
 func TestADormantKeyKeepsFewRows(t *testing.T) {

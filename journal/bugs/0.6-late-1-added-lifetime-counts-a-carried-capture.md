@@ -8,7 +8,7 @@
 
 It needs no carrying either. A log begins somewhere, and a capture that came hours after its payment outlasts that by as many hours. A backfill in those hours counted it too.
 
-**Fix.** The tags now name the features that count the copy. That covers every later feature, in every cluster. A backfill leaves out the copies that have no tags, which were carried before `upgrade finish`.
+**Fix.** The tags now name the features that count the copy. That covers every later feature, in every cluster. A backfill leaves out the copies that have no tags, which were carried before `upgrade finish`, unless it renews their own group after an accepted risk.
 For a lifetime it also leaves out a live revision that is dated before the log's first entry, if the log has expired. Both kinds are from before the new feature's `since`.
 
 | passed over | why |

@@ -20,7 +20,7 @@ The tags have since been [turned round](0.6-late-1-added-lifetime-counts-a-carri
 | Tag only higher revisions | An undated retry or a differing copy can lose in the same way |
 
 **Cost.** A row takes nine more bytes for each such feature, and a tagged slim row keeps its id. Counting an event in a lifetime group reads the length of its id once more.
-A restore or an import of release 0.6 takes a tagged id for that of another event, as it does one with a new prefix.
+Release 0.6 can't read such an id, and [refuses](0.6-last-release-misreads-tagged-copies.md) the backup or export.
 
 **Copies without tags.** Backups and exports of 0.6 have those for good. Such a capture may have lost, or may have been its event's only copy, and no row says which. So the right maximum can't be had.
 A restore or an import now tags it for the twin alone, which flags the key unless it has as large an amount anyway. That is done only for a revision whose fields are all those of other groups, of which one has a filter.

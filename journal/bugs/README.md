@@ -21,7 +21,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A long list of erasures flagged other keys](0.6-K37-a-long-list-flags-other-keys.md)
 - [Loaded events need the room of a full log](0.6-K47-loaded-events-need-a-full-log.md)
 - [A proxy whose machine stood still gave up its whole backlog](0.6-callers-5-standstill-drops-an-earlier-backlog.md)
-- [A cluster that is restored from a standby's backup gets a gap that neither region has](0.6-copies-5-restore-of-a-standbys-backup-opens-a-closed-gap.md)
 - [If a node fails while a rebooted one catches up, the shard stays down (open)](0.6-core-5-rebooted-replica-does-not-store-while-it-catches-up.md)
 - [With hundreds of features, corrections take a node past its `--memory` (open)](0.6-corrections-of-many-extremes.md)
 - [`last` features whose `by` is in another order describe different events (open)](0.6-final-2-last-values-with-by-in-another-order.md)
@@ -36,7 +35,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [After a power cut, shards waited while two zones were cut from each other (open)](0.6-resume-waits-while-two-zones-are-cut.md)
 - [A restored cluster counted a carried capture in a lifetime `max` that had ignored it](0.6-return-4-carried-capture-raises-a-restored-maximum.md)
 - [While erasures kept coming, no replica was ever checked](0.6-steady-erasures-stop-every-check.md)
-- [A region that had just shortened `id_memory` could never be the standby again](0.6-tools-2-shortened-id-memory-bars-the-returning-region.md)
 - [Earlier retries use up an extreme's ranking (open)](extremes-earlier-retries-use-up-a-ranking.md)
 
 ## admin
@@ -162,7 +160,9 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A region on snapshots closed a real gap](0.4-vault-7-region-back-on-snapshots-closes-a-real-gap.md)
 - [An upgraded standby changed its calendar](0.4-vault-8-upgraded-standby-changes-its-calendar.md)
 - [A standby's `accept-loss` extended to later features](0.4-waiver-1-standby-drops-its-waiver.md)
+- [A cluster that was restored from a standby's backup got a gap that neither region had](0.6-copies-5-restore-of-a-standbys-backup-opens-a-closed-gap.md)
 - [Repeated recoveries multiply the log and the backup](0.6-growth-1-risk-and-restore-multiply-rows.md)
+- [Release 0.6 took a carried copy with tags for another event](0.6-last-release-misreads-tagged-copies.md)
 - [A returning region closed a lifetime's gap without its events](0.6-leads-1-returning-region-closes-a-lifetimes-gap.md)
 - [`promote --yes` skipped a lease that the backup named](0.6-leads-5-promotion-skips-a-lease-that-the-backup-names.md)
 - [A return on snapshots turned the lease off in both regions](0.6-leads-6-snapshots-turn-the-lease-off.md)
@@ -174,6 +174,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [After a planned switch, `erase` didn't wait for the former region](0.6-operator-8-erasure-after-a-switch-skips-the-former-region.md)
 - [A round that began before the first lifetime dropped its history](0.6-record-1-round-prunes-a-new-lifetimes-history.md)
 - [A region that stepped down with an open gap kept too early a `since`](0.6-seeds-1-region-steps-down-with-an-open-gap.md)
+- [A region that had just shortened `id_memory` could never be the standby again](0.6-tools-2-shortened-id-memory-bars-the-returning-region.md)
 - [Every hour, a backup stood still while it deleted files](0.6-tools-4-backup-stands-still-while-it-prunes.md)
 - [A rehearsal on a copy of the backup took the real cluster's lease](0.6-tools-8-rehearsal-on-a-copy-takes-the-real-lease.md)
 
@@ -286,6 +287,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A second erasure didn't flag a key whose later copy was displaced](0.6-K12-second-erasure-misses-a-displaced-copy.md)
 - [An id that is sent for ever holds up its shard](0.6-K36-one-id-for-ever.md)
 - [The reply to a very old copy can have that copy's own amount](0.6-K4-reply-to-an-expired-event.md)
+- [A job that had failed could keep every later row in memory](0.6-a-failed-job-kept-every-later-row.md)
 - [Saving the held runs filled a nearly full disk again and again](0.6-disks-1-held-runs-fill-a-nearly-full-disk.md)
 - [One erasure stayed uncorrected for as long as an overload lasted](0.6-floods-1-erasure-outlasts-an-overload.md)
 - [A corrected lifetime max lacked its runner-up](0.6-leads-2-corrected-lifetime-max-lacks-its-runner-up.md)
@@ -810,6 +812,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A copy from two peers could join files of two histories](0.6-K9-a-copy-from-two-peers.md)
 - [A rebuild copied a file whose filter was damaged](0.6-T9-a-copy-took-a-damaged-filter.md)
 - [A log that had fallen far behind stayed behind](0.6-a-backlog-kept-itself-going.md)
+- [A backup and a standby lacked the fields that their source had got back](0.6-a-backup-lacks-undone-fields.md)
 - [A corrected lifetime `max` lost its flag when its key moved](0.6-a-moved-key-loses-its-bound.md)
 - [A slow network made the proxy drop all that it had kept](0.6-clients-8-slow-welcome-drops-kept-events.md)
 - [After a change of features, a replica that was needed while it caught up stored nothing](0.6-core-1-feature-change-stops-a-needed-replica.md)

@@ -52,6 +52,7 @@ func (s *Stretch) addOtherCopies() (named map[event.Hash]bool, _ error) {
 
 // repeatedIDs reads no entry of the log. Most ids have no other.
 func (s *Stretch) repeatedIDs() (repeated []repeatedID, _ error) {
+	s.IDs.NoteDemand(len(s.rows)) // or each tier that a late carrying keeps would make it later
 	queries, ofQuery := make([]tiers.Query, idsListedTogether), make([][]place, 0, idsListedTogether)
 	for rest := s.placesBy(func(c *keyedCopy) event.Hash { return c.id }); len(rest) > 0; ofQuery = ofQuery[:0] {
 		for len(rest) > 0 && len(ofQuery) < len(queries) {

@@ -138,14 +138,26 @@ func (p *Prober) passing(dst, among Set, id event.Hash, need *ids.Need) Set {
 // NoteDemand tells the tiers how often a fold's rows have asked them. That is how an import of old events gets old filters
 // back into RAM. Demand builds up while a good share of the rows ask a tier, and is halved by each fold in which they don't.
 func (p *Prober) NoteDemand() {
-	const goodShare, foldsToForget = 64, 6
+	const goodShare = 64
 	for i, t := range p.set {
-		if demand := t.demand.Load(); p.asked[i]*goodShare > p.total {
-			t.demand.Store(min(demand+p.asked[i], t.readsForFilter()<<foldsToForget))
+		if p.asked[i]*goodShare > p.total {
+			t.addDemand(p.asked[i])
 		} else {
-			t.demand.Store(demand / 2)
+			t.demand.Store(t.demand.Load() / 2)
 		}
 	}
+}
+
+// NoteDemand is that of a Prober, for a job that asks every tier about so many ids.
+func (s Set) NoteDemand(asked int) {
+	for _, t := range s {
+		t.addDemand(int64(asked))
+	}
+}
+
+func (t *Tier) addDemand(asked int64) {
+	const foldsToForget = 6
+	t.demand.Store(min(t.demand.Load()+asked, t.readsForFilter()<<foldsToForget))
 }
 
 // readsForFilter returns how many reads of a page cost about as much as reading the tier's filters in sequence.

@@ -129,3 +129,17 @@ func TestAStandbyRefusesEventsThatAreNotFromABackup(t *testing.T) {
 		t.Errorf("it has ended with %v, after %d offers", *outcomes, len(s.offered))
 	}
 }
+
+func TestARestedOfferWaitsForThePaceOnlyWhileCallsAreHarmed(t *testing.T) {
+	for _, harmed := range []bool{false, true} {
+		s := newStage(t)
+		s.pace.rate = importRate{bytesPerSecond: leastImportRate, harmed: harmed, reviewedAt: s.pace.loop.Now()}
+		for range 3 {
+			offer := delivery.Offer{Kind: delivery.Backfill, Rows: make([]byte, leastImportRate), Rested: true}
+			s.Offer(s.layout.Shards[0].ID, offer, func() bool { return true }, func(bool) {})
+		}
+		if s.Run(reviewEvery / 2); len(s.offered) == 3 == harmed {
+			t.Errorf("that calls are harmed is %t, and %d offers have left", harmed, len(s.offered))
+		}
+	}
+}

@@ -72,7 +72,8 @@ func (im *Importer) Offer(id cluster.ShardID, offer delivery.Offer, wanted func(
 	send := func() {
 		im.offers.add(addressedOffer{Offer: offer, to: id}, wanted, func(outcome takenOffer) { done(outcome.leader != 0) })
 	}
-	if offer.Kind == delivery.Backfill && !offer.Rested && !im.config.Map().Features.Resharding() { // a move's giver and taker rest by themselves
+	skipsPace := offer.Rested && !im.pace.rate.harmed
+	if offer.Kind == delivery.Backfill && !skipsPace && !im.config.Map().Features.Resharding() { // a move's giver and taker rest by themselves
 		im.pace.add(offer, send)
 	} else {
 		send()

@@ -51,6 +51,7 @@ type importRate struct {
 	totals         traffic.Totals // the node's, at that time
 	usualTail      time.Duration  // the p99 at up to the gentle rate
 	tickDelay      time.Duration  // the mean of the last several seconds
+	harmed         bool           // calls had been turned away since the review before, or had a harmfulTail
 	importing      bool           // an offer has gone out since
 }
 
@@ -61,7 +62,7 @@ func (r *importRate) review(t *traffic.Totals, busy, holdingBack bool) {
 	declined, overloaded := t.Declined > r.totals.Declined, t.Overloaded > r.totals.Overloaded
 	strained := t.Strained > r.totals.Strained
 	r.followTail(tail)
-	r.totals, r.importing = *t, false
+	r.totals, r.importing, r.harmed = *t, false, declined || overloaded || tail > harmfulTail
 	if calls == 0 && !declined && !strained {
 		r.bytesPerSecond = 0
 		return

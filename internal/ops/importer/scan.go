@@ -235,6 +235,8 @@ func (s *Scan) scanBatch(ctx context.Context, r *run, e *rowEncoder, j placedJob
 func (e *rowEncoder) scanNote(j *job, text string) (note transfer.ExportNote, _ error) {
 	if json.Unmarshal([]byte(text), &note) != nil {
 		return note, errors.New("the export's note is damaged")
+	} else if note.Version > transfer.TaggedNoteVersion {
+		return note, fmt.Errorf("export_note has version %d, so it takes a later release to read this", note.Version)
 	}
 	if !ignoresNotes(&e.source) { // a request body is read whole all the same
 		j.tally.add(tallyOf(note, e.source))

@@ -356,6 +356,6 @@ func TestTotalsCoverTheWholeOfEachRow(t *testing.T) {
 
 func TestANoteOfALaterVersionIsRefused(t *testing.T) {
 	t.Parallel()
-	later := strings.ReplaceAll(exported(t, startWithRows(t, 3), export.Options{}), `version\":2`, `version\":3`)
-	storeNothing(t, map[string]valueCase{"version 3": {content: later, want: "a later release"}})
+	later := strings.ReplaceAll(exported(t, startWithRows(t, 3), export.Options{}), `version\":2`, `version\":4`)
+	storeNothing(t, map[string]valueCase{"version 4": {content: later, want: "a later release"}})
 }

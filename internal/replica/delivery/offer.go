@@ -61,7 +61,7 @@ type Offer struct {
 	Definitions uint32
 	Kind        OfferKind
 	Rows        []byte
-	// Rested says that its maker keeps a pace of its own, so that its node sends it at once. It doesn't travel.
+	// Rested says that its maker keeps a pace of its own, so that its node sends it at once, unless its calls are slow or turned away. It doesn't travel.
 	Rested bool
 }
 

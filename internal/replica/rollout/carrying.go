@@ -258,7 +258,7 @@ func (r *Rollout) offerCarriage(p *carrier) {
 		unanswered++
 		offer := delivery.Offer{Definitions: p.version, Kind: delivery.Backfill, Rows: rows, Rested: next.behind}
 		r.Host.After(rest, func() { r.node.Offer(r.Shard, offer, wanted, done) })
-		if next.behind { // the pace of imports would give way to requests for good
+		if next.behind { // the pace of imports rises only while it costs requests nothing
 			rest += min(r.node.RestAfter(len(rows)), next.span/time.Duration(catchUp*len(lists)))
 		}
 	}

@@ -1,12 +1,16 @@
 package sim
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/replica/explain"
 	"example.com/velocity/internal/replica/inspect"
+	"example.com/velocity/internal/replica/upkeep"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -52,5 +56,37 @@ func TestAnExplanationTakesNoCarriedCopyForItsEvent(t *testing.T) {
 		if len(report.Events) != 1 || report.Events[0].ID == nil || *report.Events[0].ID != "payment" {
 			t.Errorf("%s lists %+v", report.Feature, report.Events)
 		}
+	}
+}
+
+// Release 0.6 has no way to carry a correction, so the carrying then waits for the end of the upgrade.
+func TestAStatusSaysWhatKeepsALogFromExpiring(t *testing.T) {
+	t.Parallel()
+	g := guestHouseWith(t, Options{Seed: 1, LogFile: 16 << 10, Active: version.Third}, lifetimesOnly(false))
+	holdsAfterDays := func() (all []upkeep.Hold) {
+		for range 4 {
+			g.wait(20 * time.Hour)
+		}
+		for _, m := range g.machines {
+			for _, s := range g.layout.Shards {
+				if held := m.node.Replica(s.ID).Status().LogHeld; held.Overdue > 20*time.Hour {
+					all = append(all, held)
+				}
+			}
+		}
+		return all
+	}
+	paid := g.Wall()
+	g.importAmount("mistaken", 900, paid)
+	if holds := holdsAfterDays(); holds != nil {
+		t.Fatalf("logs that are carried in time have %+v", holds)
+	}
+	g.importAmount("mistaken", 9, paid)
+	holds := holdsAfterDays()
+	namesTheCause := func(h upkeep.Hold) bool {
+		return h.Owner == "carrying" && strings.Contains(h.LastError, "upgrade is finished")
+	}
+	if len(holds) != len(g.machines) || !slices.ContainsFunc(holds, namesTheCause) {
+		t.Errorf("the replicas of one shard should be held, and their leader say why: %+v", holds)
 	}
 }
