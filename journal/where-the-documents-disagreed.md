@@ -1,49 +1,32 @@
-# Where the documents of 0.6 disagreed
+# Where the documents disagreed
 
-A reader who had written none of them listed 31 places where the brief, the contract and the manual of 0.6 disagreed, and 26 promises that had got weaker since 0.4. This says what became of each disagreement. The changelog of 0.6 now names the weaker promises that it had left out.
+A reading of release 0.4's promises found eighteen places where two pages disagreed, or one promised less than was required. Some promises had also gained conditions, or had been cut to shorten a page.
+The rule for settling them: a promise stands whole, and a case that breaks it is a [known issue](../docs/known-issues.md), and not a condition in the promise.
 
-## The product did less, and was fixed
+| | the disagreement | how it is settled |
+| --- | --- | --- |
+| D1 to D3 | 2 ms, a triple burst and hundreds of nodes are the targets, and the measurements fall short | The README says that they are missed or unproven. The known issues name each benchmark case |
+| D4 | "Never silently low", but values are `ok` while a consumer lags | Those events aren't acknowledged yet, so no promise covers them. The README's limits say so |
+| D5 | "Once for each feature", but a copy with another card counts there too, and a replay after the id memory counts again | The promise is for each counter. No value holds an id twice, unless the operator sets a short `id_memory` |
+| D6 | The minority "stores nothing", but its writes are `unknown` at first | Until it notices the cut, a write may have reached the others, so `refused` would be untrue. The fault test's page now says what it checks |
+| D7 | A streaming path keeps long windows, or the request path does | Both: the request path counts in every window, and the stream makes that durable. That gives more than was asked |
+| D8 | A reply always includes its event, but not the replay of an erased identifier | Counting it would undo the erasure. The counting rules list it |
+| D9 | A 503 has features, but not at a node's limits | Such a request is never read, so its features aren't known. The API's page now says so |
+| D10 | An undeclared name gets a 4xx, but `refused` without a majority | A 4xx tells the caller to drop the event, and that node's features may be old. It stays |
+| D11 | A resharding keeps every answer `ok`, but not on starved cores | [Partly fixed](bugs/0.4-B17-a-starved-move-copies-again.md) |
+| D12 | `--memory` bounds the process, but small nodes pass it | [A bug, since fixed](bugs/0.4-B31-memory-past-the-bound.md) |
+| D13 | An erased identifier never comes back from a backup, but does from an older one | A backup can't know of a later erasure. That is a known issue |
+| D14 | A node can die without a pause, but calls may wait for an election while a seat moves | A seat that is changing hands serves nothing for a moment, so a death then is a second fault. The README's sentence holds for one |
+| D15 | Under overload the rest is answered in time, but the served rate has fallen | What still falls is a known issue |
+| D16 | A backtest gives the served reply, but may pick another of tied members | Ties go by hashes, and a backtest of plain files lacks the cluster's secret. Its page says so |
+| D17 | Old folders open with the same counts, but some drop | Those counts held a replay twice. The formats' page now says so |
+| D18 | Resend with the same id, or with the same id and time | The id is enough to count once. The time keeps a refused event from counting late, as the page on faults now says |
 
-| the disagreement | now |
-| --- | --- |
-| The libraries' unavailable values had no age | They have it |
-| A corrected lifetime maximum could lack its runner-up, with no flag | It is flagged |
-| A standby that went back before `upgrade finish` was `ok` and low | It loads its backup again |
-| The libraries returned up to 7 ms past a deadline of 4 | [They return within about half a millisecond](bugs/0.6-K50-libraries-pass-their-deadline.md) |
-| The OpenAPI file lacked an explanation's `withdrawn`, `total_withdrawn` and `revision`, and two kinds of warning | It has them. `explain.OpenAPIDescribesEveryMemberOfAnExplanation` keeps the first three so |
+## Promises that are whole again
 
-## The product does less, and the known issues say so
+- A rolling restart flags no answer. Its condition on CPU came from [one run that doesn't repeat](bugs/0.4-B24-rolling-restart-on-one-core.md).
+- A token's calls are refused only for that token's backlog.
+- The `ok` features of a 503 have stored the event on their keys.
+- A resume takes a few seconds.
 
-The peak at 2 ms on a busy host, triple the peak over HTTP, hundreds of nodes, and events that are refused during a resharding on busy nodes.
-
-## One page said too much, and was corrected
-
-| the page said | it now says |
-| --- | --- |
-| A node can die without a pause | No call waits for an election. The slow seconds stand under Speed |
-| A burst or a pause is never refused | A burst that fits in half of the timeout isn't |
-| A reply includes its event, with two exceptions or none | One page lists the exceptions, and the others point there |
-| An erasure outlasts a forced promotion | That of a standby which the cluster knew |
-| An erased identifier leaves the disks | Its prefixes remain, and a short key is its own prefix |
-| A node always comes back by itself | Unless it is of another history |
-| No call fails in a rolling restart | With our configurations, which send a POST again |
-| No test runs systemd | A check by hand does |
-| No known issue gives a wrong `ok` value | The README names those that do |
-| The changelog's list of what waits for `upgrade finish` | It has the five that it lacked |
-
-## The manual is right, and the brief or the contract is shorter than the truth
-
-We changed nothing here. Each is on its page of the manual.
-
-| the short form | why the product differs |
-| --- | --- |
-| Never a silently low count | A cluster can't flag [what it can't know](assumptions.md), such as records that still wait in Kafka |
-| The minority refuses writes | It acknowledges none. Until it has noticed the cut, it can't know that nothing was stored, so it says `unknown` |
-| An id counts at most once for each feature | Once on each counter, within the id memory. A counter sees only its own key's events |
-| A final backup ends a forced promotion's flags | After a reboot, [the old region can't prove](breaks.md) that it has its last events |
-| `duplicate` says that some key had the id | After two sends, a library can't tell a true retry from its own first send |
-| A bad value never keeps an event from being stored | A revision without its number would be counted as the payment itself. The caller's system makes that number, and no fraudster does |
-| A 503 carries the features | A request that is turned away unread has none that could be named |
-| A lifetime doesn't lengthen the log, and works with `explain` | Each key keeps about a row, and `explain --at` can't list events that have expired |
-| A backtest gives what the reply would have been | Two kinds of tie depend on hashes or an order that its input may lack |
-| gRPC carries the same meanings as HTTP | It has no `stamp`, which only the HTTP libraries need. Adding one would be a new feature |
+One condition stays. With one node faulty, no answer fails "as long as the other two can carry the load". Without it, the promise would say that two nodes serve any load.
