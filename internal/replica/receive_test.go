@@ -25,6 +25,7 @@ var sampleMessages = [][]byte{
 	compare.Voucher{Through: 1, Step: 2, Log: 3, ExactThrough: 4}.Append(nil),
 	message.Append(nil, message.DeliveredKind, 1, 2),
 	message.Append(nil, message.SearchedKind, 1),
+	message.Append(nil, message.SearchedKind, 1, 2),
 	message.Append(nil, message.CopyingKind, 1, 2, 3, 4),
 	append(message.Append(nil, message.CopyingKind, 5, 2, 3, 4, 5), "bytes"...),
 }

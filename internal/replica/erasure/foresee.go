@@ -51,6 +51,9 @@ type Searched struct {
 
 // Append implements message.Message.
 func (m Searched) Append(dst []byte) []byte {
+	if m.definitions == 0 {
+		return message.Append(dst, message.SearchedKind, m.tombstones)
+	}
 	return message.Append(dst, message.SearchedKind, m.tombstones, m.definitions)
 }
 
