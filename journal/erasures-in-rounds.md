@@ -65,6 +65,21 @@ The times are of the calls that returned before the run ended. That was all of t
 In the last two runs other work took the cores, and the generator too was late by half a second or more. So they don't show what 1/8 does on cores of its own, but they do show that erasures take long on starved ones: a leader waits for its slowest peer's search.
 **So "each in effect within 5 s" was met only in some runs.** None of these erasures had left the disks when its run ended. The simulator's do, and we didn't trace why these were slower.
 
+## After the checks and the stream had their turns
+
+These are single runs on the same three nodes, with a load average of 60 to 200. Each had ten erasures a second for 40 s, most of them of a card with one event.
+
+| events a second | `ok` | in effect after, median and most | an audit, begun after 6 s of them |
+| --- | --- | --- | --- |
+| 4,000 | 100% | 2.2 and 3.1 s | passed in 7 s |
+| 12,000 | 100%; 100% | 2.9 and 5.2 s, of the 389 that had returned; 2.7 and 5.2 s | hadn't ended after 40 s; none |
+| 30,000 | 99.78% | 5.1 and 10.6 s | hadn't ended after 47 s |
+
+We didn't time an audit under those loads without erasures.
+
+**At 40,000 events a second, one erasure a second still gets much refused.** In the last 15 s of the find's script, 67% were `ok` before these changes, and 48% and 54% after them. With amendments that [spare runs](bugs/0.6-floods-1-erasure-outlasts-an-overload.md) only after a recompute, it was 64%. Each was 100% for the first 15 to 25 s of erasures.
+We didn't profile that, nor measure these crowded cores' capacity. The likely cause is that amendments count every row again on every replica, and press once they are behind.
+
 ## Long lists beside a regrouping
 
 The simulator's gentle runs with regroupings erase no long lists, since those flagged other keys. With the lists back in, the former build failed one of the seeds 20 to 59 of `revisionsregroup`, and this one none. But it failed seed 14, the only one of about 400 runs of the kinds with erasures. So the lists stayed out, [until that was fixed](bugs/0.6-K37-a-long-list-flags-other-keys.md).

@@ -22,7 +22,7 @@ type amender struct {
 	corrector  *corrector
 	tierKeeper *tierKeeper
 
-	sparedAfter uint64 // where the exact runs ended when an amendment last spared the others
+	leftAt uint64 // where the last amendment left the exact runs
 }
 
 func (m *amender) abandonAmendment() {
@@ -198,9 +198,7 @@ func (m *amender) endPass(a *amendment, made fold.Files, through uint64) {
 // finishAmendment publishes the runs. Those no longer show which resident records are stale, so these are flagged by their keys until they are corrected.
 func (m *amender) finishAmendment(a *amendment, residents *batching) {
 	made, through := a.made, a.made.Runs.Through()
-	if a.made = (fold.Files{}); a.sparing != nil {
-		m.sparedAfter = through
-	}
+	a.made, m.leftAt = fold.Files{}, made.Runs.Exact().Through()
 	steps := 2 // of publishing and of correcting
 	end := func() {
 		steps--

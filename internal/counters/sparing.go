@@ -34,8 +34,8 @@ type sparing struct {
 // planSparing returns nil if there is little to spare, or if the exact runs must go on.
 func (m *amender) planSparing(a *amendment) *sparing {
 	provisional := m.catalog.current.Provisional()
-	// Erasures that keep coming leave the recompute no turn, so then every other amendment does its work.
-	if len(provisional) == 0 || a.compared || m.sparedAfter != 0 && a.after == m.sparedAfter || slices.ContainsFunc(provisional, (*runs.Run).IsHeld) {
+	// Erasures that keep coming leave the recompute no turn, so then the amendments must do its work.
+	if len(provisional) == 0 || a.compared || m.leftAt != 0 && a.after == m.leftAt || slices.ContainsFunc(provisional, (*runs.Run).IsHeld) {
 		return nil
 	}
 	first := provisional[0].Through
