@@ -77,8 +77,8 @@ These are single runs on the same three nodes, with a load average of 60 to 200.
 
 We didn't time an audit under those loads without erasures.
 
-**At 40,000 events a second, one erasure a second still gets much refused.** In the last 15 s of the find's script, 67% were `ok` before these changes, and 48% and 54% after them. With amendments that [spare runs](bugs/0.6-floods-1-erasure-outlasts-an-overload.md) only after a recompute, it was 64%. Each was 100% for the first 15 to 25 s of erasures.
-We didn't profile that, nor measure these crowded cores' capacity. The likely cause is that amendments count every row again on every replica, and press once they are behind.
+**The runs at 40,000 events a second, with one erasure a second, settle nothing.** In the last 15 s of the find's script, 67% were `ok` before these changes, and 48% and 54% after them. With amendments that [spare runs](bugs/0.6-floods-1-erasure-outlasts-an-overload.md) only after a recompute, it was 64%. Each was 100% for the first 15 to 25 s of erasures.
+But one control without any erasure then fell to 10%, so that load was past what these crowded cores could carry. The script needs a quiet machine.
 
 ## Long lists beside a regrouping
 
