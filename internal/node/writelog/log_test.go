@@ -202,15 +202,16 @@ func FuzzRecord(f *testing.F) {
 	w := writeOf(1, 5)
 	f.Add(false, append(appendHead(nil, 1, w.After, &w.Frame), w.Rows...))
 	f.Add(true, appendVersion1(nil, eventOf("a", 1), [4]byte{0, byte(event.Home), 3, 100}, [4]byte{1, 0, 4, 7}))
+	logOf := func(n *testNode) *Log { return &Log{Config: n.Config, origin: origin{labelled: true}} } // so it takes records without a mark
 	f.Fuzz(func(t *testing.T, old bool, record []byte) {
 		first, again, version := newTestNode(t), newTestNode(t), recordVersion
 		if old {
 			version = 1
 		}
-		_ = (&Log{Config: first.Config}).restore(version, record)
+		_ = logOf(first).restore(version, record)
 		for id := range movedAway {
 			for _, w := range first.unlogged(id) {
-				if err := (&Log{Config: again.Config}).restore(recordVersion, append(appendHead(nil, id, w.After, &w.Frame), w.Rows...)); err != nil {
+				if err := logOf(again).restore(recordVersion, append(appendHead(nil, id, w.After, &w.Frame), w.Rows...)); err != nil {
 					t.Fatalf("%+v: %v", w, err)
 				}
 			}
