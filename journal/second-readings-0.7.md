@@ -69,3 +69,57 @@ In `kafka.NoRecordIsSteppedOverWithoutAWord` a seed doesn't fix the order of gor
 
 Another reader checked the [three mends](proving-since.md#seven-fresh-seeds) of the seeded test of lifetimes in two regions. It accepted the played judge, and narrowed the excuse at `accept-loss` to one feature.
 It rejected the excuse for `correcting`, which hid [a wrong value](bugs/0.6-last-1-returning-region-lifts-a-corrected-maximums-flag.md). We took its stricter forms of both. It also read the tests of steady erasures, and accepted them.
+
+## The fixes of the bugs that 0.6 left
+
+A third reader, who wrote none of them, went through every changed, deleted and new test from `97534be7` to `6f016347`. None hides a bug that we could find.
+
+### Tightened
+
+The simulator's audit had begun to audit the first replica again if a later one was further on and had another digest. Its reason is sound, since a carried copy changes a lifetime's digest.
+But it did so in every run, and never looked at whether that second audit matched the log. It now does so only with lifetime features, and checks both audits.
+
+### Looser for a sound reason
+
+| test | why |
+| --- | --- |
+| `sim.RuleALostMapThatArrivesBetweenAResumeAndItsEpochIsFlagged` goes on if no node is ready | One case of 36 gets there. The fork cuts a node off while the control shard resumes, and a resume needs all its seats. The other two go on serving their data shard, and their status names both the fork and `accept-risk`, which are the runbook's steps. No value may be `ok`, as before |
+| `server.ANodeOutlivesALostMapThatReachesOnlyItsCoordinators` waits for `stale` | Values are unavailable until the shards have the new definitions. Any `ok` meanwhile fails it |
+| `sim.ALifetimeThatIsAddedLaterCountsNoCopyThatHadLost` waits for quiet logs before its audit | Replicas at different entries can't be compared. Its values are checked without that wait |
+| `sim.AnArrivalOnAShardThatIsAboutToRetireIsKept` wants no extra row | A shard no longer logs a stamp that it has. The test now wants the exact set of arrivals, where it used to count them |
+| `backup.TheLogsAreReadAgainAfterAnAcceptedRisk` deletes the parts first | A round adds only what the backup lacks. `backup.ABackupHasEachEventOnceWhateverItsClusterGoesThrough` holds the other side |
+| the flaw `returning-key-arrives` is caught by a test of the routing alone | Only 0.6 relies on its rule now. No simulated cluster shows it any more |
+| `sim.RuleAPeerThatGivesNoValuesHasItsKeysTakenOn` has only callers that reach every node | The others now get keys taken on anyway, which hid its flaw |
+| `sim.AShardResumesWithoutAFormerHolderThatNoReplicaReliesOn` drains that holder of four nodes | It is the only observer, and the manual says that a resume waits for one. Its limit is unchanged |
+| `sim.ALongListFlagsNoOtherKeyWhileReplicasSearchSlowly` doesn't want the list logged while both followers are held | That wait is the fix. The test was shortened from a minute to 15 s, and passes with a minute too. A leader gives up waiting after ten minutes, which no test reaches |
+| `sim.KnownBugCallsAreRefusedLongAfterAllClocksAreSetRight` doesn't want ready nodes | They now say that they aren't, and another test requires it |
+| the counters' harness takes from the store how far an amendment came | The oracle would notice a claim that is too high, since reads would then lack their flags |
+| the backup's played regions finish an upgrade when a restore tells them to | The refusal is new, and has its own test. So the seeded pairs no longer have a standby at version 3 load its source's tagged copies |
+| the backup's played backfill asks `Group.Backfills` | It then shares that rule with the product, but the simulator's test of later lifetimes has its own oracle |
+| `schedule.PowerCutsAndOperatorsChangesKeepEveryPromise` tries three times to retire shard 0 | Only the choice of shard is tried again. Every promise is checked throughout |
+| `link.FuzzAccept`, `server.PeersDigestOnlyMembersThatTheLastReleaseKeeps` | The first had named a version that is no longer spoken. The second exempts a member that is set only from version 4 |
+
+### As strict, or stricter
+
+- The two tests of limits on left keys went with those limits. One scene still runs at version 3 and catches its flaw, and the other allows 100 ms in place of 1 s.
+- `grpcapi.ACancelledCallIsChargedUntilItsWorkIsDone` looks at the quota itself. We made a call, and then a stream, give up its charge early, and it failed five times of five for each.
+- The counters' audits beside erasures, the simulator's 45 s for `accept-loss`, its long lists in gentle runs, its new bound on repeated rows, and the fault test's excuse for `correcting`.
+- Each deleted test of a known bug has a successor. But that of `counters.KnownBugAnEventCostsMoreOnceItHasBeenLoadedManyTimes` shows only that the copies aren't logged. With lifetime features they still are, and no test now shows what those cost to count.
+
+Every planted flaw applies, and names a test that exists. We didn't plant them.
+
+### New tests
+
+None asserts nothing. These use the real clock, and passed every repeat on three cores of a crowded machine:
+
+| tests | repeats | and with the race detector |
+| --- | --- | --- |
+| the three of `deploy/prometheus` | 16 | |
+| the five new ones of `server` that use sockets or processes | 5 | 8 |
+| the batch in parts, and the trickle, in `httpapi` | 40 | 8 |
+| the stream's credit, and the cancelled call, in `grpcapi` | 20 | 8 |
+| the two changed ones of `compat` | 2 | |
+
+The alerts' tests take one reading of a gauge to last for 25 minutes, so a replica that a stall has set aside at that moment would fail them.
+`.ci/fuzz` draws new inputs in each run, so a rare bug can fail a run that changed nothing.
+Our first run of it did fail. `writelog.FuzzRecord` appended each write again without its cluster's mark, which a log without a label refuses. Its two seeds were refused for the same reason, so they had checked nothing. Its logs now have labels, and it passes 30,000 inputs.
