@@ -173,6 +173,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Adding a shard made the backup drop a lifetime's events](0.6-operator-7-resharding-drops-a-lifetime-from-the-backup.md)
 - [After a planned switch, `erase` didn't wait for the former region](0.6-operator-8-erasure-after-a-switch-skips-the-former-region.md)
 - [A round that began before the first lifetime dropped its history](0.6-record-1-round-prunes-a-new-lifetimes-history.md)
+- [Finishing the active region's upgrade first stops its standby](0.6-regions-1-finishing-the-active-region-stops-the-standby.md)
 - [A region that stepped down with an open gap kept too early a `since`](0.6-seeds-1-region-steps-down-with-an-open-gap.md)
 - [A region that had just shortened `id_memory` could never be the standby again](0.6-tools-2-shortened-id-memory-bars-the-returning-region.md)
 - [Every hour, a backup stood still while it deleted files](0.6-tools-4-backup-stands-still-while-it-prunes.md)
@@ -433,6 +434,7 @@ A file whose name begins with a release was found in that release, or in the fix
 ## httpapi
 
 - [A chunked event waited far past its timeout](0.4-clients-3-timeout-ignored-while-waiting-for-memory.md)
+- [A batch in parts let one down shard get the others' events refused](0.6-check-1-one-down-shard-refuses-a-whole-batch.md)
 - [With many features, large batches take a small node past its `--memory`](0.6-guards-3-batches-of-three-tokens-pass-the-memory-bound.md)
 - [s2-clients-1, s2-clients-2: batches took a node to three times `--memory`](s2-clients-1-2-batches-passed-the-memory.md)
 

@@ -22,7 +22,7 @@ func mayNeedParts(a *account.Account, route route, size int64) bool {
 	return route == batchRoute && memoryOfBatch(a, size, mostEventsIn(size)) > a.MostBytes()
 }
 
-// partsOf returns a batch's events in parts, or nil if it is to be served whole, or is a mistake.
+// partsOf reshares a batch's events in parts, or nil if it is to be served whole, or is a mistake.
 func partsOf(a *account.Account, body []byte) [][][]byte {
 	events, err := new(jsonbody.Decoder).Batch(body, maxBatchEvents)
 	if err != nil || len(events) == 0 || memoryOfBatch(a, int64(len(body)), len(events)) <= a.MostBytes() {
@@ -46,14 +46,16 @@ func serveParts(w http.ResponseWriter, payer *account.Account, p parameters, par
 	}
 	reply, status := newPackedReply(), http.StatusOK
 	var results []byte
+	var shares timeShares
 	for i, part := range parts {
 		own, partBegan := p, time.Now()
 		own.stampAge.Duration += partBegan.Sub(began)
 		if timed {
-			own.timeout = timeLeft(p.timeout, partBegan.Sub(began))
+			own.timeout = shares.next(timeLeft(p.timeout, partBegan.Sub(began)), len(parts)-i)
 		}
 		var ownStatus int
 		results, ownStatus = servePart(results[:0], payer, own, part)
+		shares.took(time.Since(partBegan))
 		// If the batch states no timeout, each part has the default, until one has needed all of that.
 		timed = timed || time.Since(partBegan) >= client.DefaultTimeout
 		status = max(status, ownStatus)
@@ -61,6 +63,22 @@ func serveParts(w http.ResponseWriter, payer *account.Account, p parameters, par
 	}
 	reply.send(w, status)
 }
+
+// timeShares divides a batch's timeout among its parts, so that those which wait for a shard that is down leave time for the rest.
+// A part may take half of what is left, in case of a brief stall. Once one has taken more than an equal share, each gets only that.
+type timeShares struct {
+	equal   time.Duration // the share of the latest part
+	overran bool
+}
+
+func (s *timeShares) next(left time.Duration, parts int) time.Duration {
+	if s.equal = max(left/time.Duration(parts), 1); s.overran {
+		return s.equal
+	}
+	return max(s.equal, left/2)
+}
+
+func (s *timeShares) took(d time.Duration) { s.overran = s.overran || d > s.equal }
 
 // servePart appends the reply that some events get as a batch of their own.
 func servePart(dst []byte, payer *account.Account, p parameters, events [][]byte) (reply []byte, status int) {

@@ -143,6 +143,10 @@ var (
 )
 
 func (g gauges) setHeldLogs(logs []admin.HeldLog) {
+	if len(logs) == 0 { // so that a healthy node shows zero, and not nothing
+		g <- prometheus.MustNewConstMetric(logOverdue, prometheus.GaugeValue, 0, "", "")
+		g <- prometheus.MustNewConstMetric(logHolderFailing, prometheus.GaugeValue, 0, "", "")
+	}
 	for _, held := range logs {
 		shard := admin.ShardName(held.Shard)
 		g <- prometheus.MustNewConstMetric(logOverdue, prometheus.GaugeValue, held.Overdue.Seconds(), shard, held.Owner)
