@@ -72,7 +72,7 @@ It rejected the excuse for `correcting`, which hid [a wrong value](bugs/0.6-last
 
 ## The fixes of the bugs that 0.6 left
 
-A third reader, who wrote none of them, went through every changed, deleted and new test from `97534be7` to `6f016347`. None hides a bug that we could find.
+A third reader, who wrote none of them, went through every changed, deleted and new test from `97534be7` to `df92eef7`. None hides a bug that we could find.
 
 ### Tightened
 
@@ -121,5 +121,6 @@ None asserts nothing. These use the real clock, and passed every repeat on three
 | the two changed ones of `compat` | 2 | |
 
 The alerts' tests take one reading of a gauge to last for 25 minutes, so a replica that a stall has set aside at that moment would fail them.
-`.ci/fuzz` draws new inputs in each run, so a rare bug can fail a run that changed nothing.
-Our first run of it did fail. `writelog.FuzzRecord` appended each write again without its cluster's mark, which a log without a label refuses. Its two seeds were refused for the same reason, so they had checked nothing. Its logs now have labels, and it passes 30,000 inputs.
+
+`.ci/fuzz` drew new inputs in each run, and our first run of it failed. `writelog.FuzzRecord` appended each write again without its cluster's mark, which a log without a label refuses. Its two seeds were refused for the same reason, so they had checked nothing. Its logs now have labels, and it passes 30,000 inputs.
+The other 29 older targets passed 20,000 each. The script now starts from a fixed seed.
