@@ -19,3 +19,18 @@ The generator's is 1.7 and 3.4 µs higher, and outside that spread.
 
 The host withheld more CPU from five of the fixed build's six runs than from their partners, so these p99s settle nothing. In the one run without steal, its p99 equals 0.6's worst.
 They weren't timed again by themselves. [The work on speed](where-the-time-goes.md) starts from the fixed build.
+
+## The fixes at the limits
+
+Several of these touch the request path too: the seats that a caller can't reach, the charges for streams, refusals that trickle, the flags of long erasure lists, and a client's totals.
+We timed them together, as 4e8afbba in turn with 97534be7, by the same command. That build lacks the later changes to carrying, which add a test to each tick and change the look-ups of retries.
+
+| case | build | a node's CPU | the generator's CPU | p99 in ms | steal |
+| --- | --- | --- | --- | --- | --- |
+| one Go client, 169,000/s | before | 11.8, 9.2, 13.1 | 29.9, 27.1, 27.0 | 5.79, 1.48, 47.6 | 1.25, 0.01, 8.25 |
+| | after | 10.2, 13.2, 13.0 | 28.3, 26.7, 27.0 | 1.61, 1,004, 22.5 | 0.02, 10.03, 7.38 |
+| 1,000 HTTP callers, 104,000/s | before | 28.2, 27.3, 27.5 | 33.6, 27.1, 32.2 | 6.30, 1,004, 1,004 | 0.84, 5.29, 7.64 |
+| | after | 25.3, 29.7, 25.0 | 28.9, 24.3, 33.6 | 1.32, 1,004, 172 | 0.02, 8.57, 5.52 |
+
+No answer was wrong. The host withheld up to ten cores, and five of those runs had answers that weren't `ok`, so these figures settle little.
+Each build had one calm run with the Go client. There a node's CPU was 1.0 µs higher after the fixes, and the p99 0.13 ms higher. The old build had no calm run over HTTP.
