@@ -1,4 +1,4 @@
-# A restore counts a capture whose payment the backup has let go (partly open)
+# A restore counts a capture whose payment the backup has let go (open)
 
 **Found by** the test of the fixes to regions, on real processes. Release 0.6 has it too.
 
@@ -6,13 +6,11 @@
 
 **Cause.** A backup drops whole parts by their latest event. The payment's part went, and the capture's stayed for the newer events beside it. With a lifetime feature, a restore loads events of any age. [A backfill guards against that](0.6-late-1-added-lifetime-counts-a-carried-capture.md), and a restore didn't.
 
-**Fix.** A restore leaves out a live revision if the backup has let events of its time go, it is too old for any window, and it is from before every lifetime feature's `since`. The find's script then passes.
+**Tried.** We had a restore leave out a live revision if the backup had let events of its time go, it was too old for any window, and it was from before every lifetime feature's `since`. The find's script then passed.
+But the seeded test of lifetimes in two regions lost events on many seeds. We infer that an event before `since` isn't free to go, since `since` can move back later, and a restore doesn't load a round twice. The commit "Leave a revision out of a restore if its event is gone and no feature is owed it" has that attempt, and the next one undoes it.
 
-**Left.** Writing the test showed two scenes that this doesn't reach, and both give a wrong `ok` value:
+It also missed two scenes. An earlier lifetime feature may need the capture. And if the new feature lengthens the log, the backup reads the logs again, and no longer says that it has let anything go.
 
-- An earlier lifetime feature may need the capture, so the restore must load it. It then counts in the later feature too.
-- The new feature lengthens the log. The backup then reads the logs again, and no longer says that it has let anything go, though the logs too may have lost the payment.
+**Left to try.** The row must be loaded, and kept out of one feature or flagged there. Only carried copies have tags for that, so load such a revision as a bound, as is done for [untagged copies](0.6-return-4-carried-capture-raises-a-restored-maximum.md). Or have the backup keep a part while a later one has a revision of its times.
 
-Both need the restore to keep a row out of one feature and not out of others. Only carried copies have tags for that. Loading such a revision as a tagged copy is the next thing to try.
-
-**Tests.** `backup.ARestoreLeavesOutACaptureWhosePaymentIsGone`, and `backup.KnownBugARestoredCaptureRaisesALaterLifetimeMaximum` for what is left.
+**Test.** `backup.KnownBugARestoredCaptureRaisesALaterLifetimeMaximum`, with all three scenes.

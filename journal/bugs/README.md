@@ -31,7 +31,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A fork that was met while one shard was down stopped the healthy shards](0.6-leads-14-fork-in-an-outage-stops-healthy-shards.md)
 - [A standby kept a hole from before its upgrade to 0.6 was finished](0.6-leads-4-standby-keeps-a-hole-from-before-the-finish.md)
 - [Behind a balancer that retries, a library raises a mistake for a stored event](0.6-libraries-mistake-behind-a-balancer.md)
-- [A restore counts a capture whose payment the backup has let go (partly open)](0.6-regions-2-restored-capture-raises-a-new-lifetime-maximum.md)
+- [A restore counts a capture whose payment the backup has let go (open)](0.6-regions-2-restored-capture-raises-a-new-lifetime-maximum.md)
 - [`node replace` moved seats to a disk that couldn't hold them](0.6-replacement-onto-too-small-a-disk.md)
 - [After a power cut, shards waited while two zones were cut from each other (open)](0.6-resume-waits-while-two-zones-are-cut.md)
 - [A restored cluster counted a carried capture in a lifetime `max` that had ignored it](0.6-return-4-carried-capture-raises-a-restored-maximum.md)

@@ -28,21 +28,20 @@ const (
 type loader struct {
 	*pass
 	// earlier is a pass that was still under way when this one began, or nil. Until it has ended, this one may only load events.
-	earlier       *outcome
-	features      string           // the digest of the cluster's feature file
-	had           region.Positions // as the pass began
-	tag           uint64           // that stands for this backup in those
-	rewound       int64            // the last round of which it lacks only the events before the positions' From
-	retention     int64
-	recorded      int64         // its position there
-	from          int64         // the last round that the pass needn't load
-	repeatsFrom   int64         // the first round that it loads all the same, or zero
-	lost          int64         // the last round of the cluster's own backup that it may lack, or zero
-	breaks        region.Breaks // from within which it loads its own events
-	oldest        int64         // the time of the earliest event that can still count
-	loadsFrom     int64         // oldest, or zero if lifetime features take events of any age
-	orphansBefore int64         // see isOrphan
-	leftOut       bool          // the source may have earlier ones, which the cluster never gets
+	earlier     *outcome
+	features    string           // the digest of the cluster's feature file
+	had         region.Positions // as the pass began
+	tag         uint64           // that stands for this backup in those
+	rewound     int64            // the last round of which it lacks only the events before the positions' From
+	retention   int64
+	recorded    int64         // its position there
+	from        int64         // the last round that the pass needn't load
+	repeatsFrom int64         // the first round that it loads all the same, or zero
+	lost        int64         // the last round of the cluster's own backup that it may lack, or zero
+	breaks      region.Breaks // from within which it loads its own events
+	oldest      int64         // the time of the earliest event that can still count
+	loadsFrom   int64         // oldest, or zero if lifetime features take events of any age
+	leftOut     bool          // the source may have earlier ones, which the cluster never gets
 	// onlyRestored has it load the events that the source has restored, whatever the positions say.
 	onlyRestored bool
 
@@ -71,7 +70,7 @@ func newLoader(ctx context.Context, p *pass, earlier *outcome) (l *loader, err e
 	} else if reflect.DeepEqual(p.reached, l.progress(p.reached.Through)) {
 		l.from = p.reached.Through
 	}
-	l.repeatsFrom, l.orphansBefore = l.firstRepeated(), l.endOfOrphans()
+	l.repeatsFrom = l.firstRepeated()
 	return l, err
 }
 

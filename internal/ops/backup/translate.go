@@ -44,7 +44,6 @@ func (l *loader) translatePart(ctx context.Context, part file, visit func(transl
 			"apply a feature file with the field %s of type revision, and restore again", field.Name)
 	}
 	numbers := defs.RenumberingFrom(&head.Schema)
-	revision := slices.IndexFunc(head.Fields, func(f feature.Field) bool { return f.Revision })
 	var builder event.Builder
 	var encoded []byte
 	return decodeEvents(records, func(e *event.Event) error {
@@ -55,8 +54,7 @@ func (l *loader) translatePart(ctx context.Context, part file, visit func(transl
 		restored := stamp.Origin != event.Origin{}
 		stamp.Origin = cmp.Or(stamp.Origin, head.Origin)
 		eventType, declared := numbers.Type(e)
-		if !declared || e.Time < l.loadsFrom || l.has(stamp.Origin, stamp.Origin.Round, e.Time) || l.onlyRestored && !restored ||
-			l.isOrphan(e, revision) {
+		if !declared || e.Time < l.loadsFrom || l.has(stamp.Origin, stamp.Origin.Round, e.Time) || l.onlyRestored && !restored {
 			return nil
 		}
 		numbers.Fill(&builder, e)
