@@ -14,7 +14,7 @@ func revising(r *replica) {
 // Without those traces, an audit finds a difference in the first seed, and a read counts a withdrawn event in the second.
 func TestAWithdrawalDatesTheRecordsOfTheCopyThatItBeats(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{220, 1059} {
+	for _, seed := range []uint64{220, 1059, 1577} {
 		simulate(seed, t.Errorf)
 	}
 }
