@@ -125,4 +125,5 @@ The alerts' tests take one reading of a gauge to last for 25 minutes, so a repli
 `.ci/fuzz` drew new inputs in each run, and our first run of it failed. `writelog.FuzzRecord` appended each write again without its cluster's mark, which a log without a label refuses. Its two seeds were refused for the same reason, so they had checked nothing. Its logs now have labels, and it passes 30,000 inputs.
 The other 29 older targets passed 20,000 each. The script now starts from a fixed seed.
 
-The counters' seeded world now audits more often, so the two seeds of `counters.AWithdrawalDatesTheRecordsOfTheCopyThatItBeats` no longer caught their flaw. Seed 1577 was added beside them, and is the only one of the first 1,826 that does. No second reader saw that addition.
+Two later changes had no second reader. The counters' seeded world now audits more often, so `counters.AWithdrawalDatesTheRecordsOfTheCopyThatItBeats` no longer caught its flaw, and it now also runs its seeds in the former way.
+And two runs of `sim.Seeds` [became an expected failure](bugs/0.6-seeds-4-two-runs-repeat-too-many-rows.md).

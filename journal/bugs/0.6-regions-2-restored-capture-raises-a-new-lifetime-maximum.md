@@ -7,7 +7,7 @@
 **Cause.** A backup drops whole parts by their latest event. The payment's part went, and the capture's stayed for the newer events beside it. With a lifetime feature, a restore loads events of any age. [A backfill guards against that](0.6-late-1-added-lifetime-counts-a-carried-capture.md), and a restore didn't.
 
 **Tried.** We had a restore leave out a live revision if the backup had let events of its time go, it was too old for any window, and it was from before every lifetime feature's `since`. The find's script then passed.
-But the seeded test of lifetimes in two regions lost events on many seeds. We infer that an event before `since` isn't free to go, since `since` can move back later, and a restore doesn't load a round twice. The commit "Leave a revision out of a restore if its event is gone and no feature is owed it" has that attempt, and the next one undoes it.
+But the seeded test of lifetimes in two regions lost events on many seeds. A tester showed why on real processes: `import --complete` can move `since` back later, and a restore doesn't load a round twice. So an event before `since` isn't free to go. The commit "Leave a revision out of a restore if its event is gone and no feature is owed it" has that attempt, and the next one undoes it.
 
 It also missed two scenes. An earlier lifetime feature may need the capture. And if the new feature lengthens the log, the backup reads the logs again, and no longer says that it has let anything go.
 

@@ -35,6 +35,8 @@ A file whose name begins with a release was found in that release, or in the fix
 - [`node replace` moved seats to a disk that couldn't hold them](0.6-replacement-onto-too-small-a-disk.md)
 - [After a power cut, shards waited while two zones were cut from each other (open)](0.6-resume-waits-while-two-zones-are-cut.md)
 - [A restored cluster counted a carried capture in a lifetime `max` that had ignored it](0.6-return-4-carried-capture-raises-a-restored-maximum.md)
+- [A reply to a copy of an expired event differs from the oracle (open)](0.6-seeds-3-a-reply-to-an-expired-event.md)
+- [Two simulated runs repeat over a quarter of their rows (open)](0.6-seeds-4-two-runs-repeat-too-many-rows.md)
 - [While erasures kept coming, no replica was ever checked](0.6-steady-erasures-stop-every-check.md)
 - [Earlier retries use up an extreme's ranking (open)](extremes-earlier-retries-use-up-a-ranking.md)
 
