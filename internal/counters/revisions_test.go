@@ -1,12 +1,9 @@
 package counters_test
 
 import (
-	"cmp"
-	"fmt"
 	"testing"
 
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/testing/knownbug"
 )
 
 func revising(r *replica) {
@@ -25,12 +22,10 @@ func TestAWithdrawalDatesTheRecordsOfTheCopyThatItBeats(t *testing.T) {
 	}
 }
 
-// The scored copy is 65 days old, and the first copy of its id has expired.
-func TestKnownBugAReplyToAnExpiredEventDiffersFromTheOracle(t *testing.T) {
+// The scored copy is 65 days old and has the highest revision. Of the three that were stored, only the lowest revision is left.
+func TestAReplyToACopyThatIsNotStoredGoesByTheRememberedOnes(t *testing.T) {
 	t.Parallel()
-	var first error
-	simulate(1577, func(format string, args ...any) { first = cmp.Or(first, fmt.Errorf(format, args...)) })
-	knownbug.Shows(t, "a reply to an expired event differs from the oracle", first, `^seed 1577: feature 1 of slot 1 is \{number:0 `)
+	simulate(1577, t.Errorf)
 }
 
 func TestTheRecountOfAnExtremeTakesTheLowestRevision(t *testing.T) {

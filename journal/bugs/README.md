@@ -35,7 +35,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [`node replace` moved seats to a disk that couldn't hold them](0.6-replacement-onto-too-small-a-disk.md)
 - [After a power cut, shards waited while two zones were cut from each other (open)](0.6-resume-waits-while-two-zones-are-cut.md)
 - [A restored cluster counted a carried capture in a lifetime `max` that had ignored it](0.6-return-4-carried-capture-raises-a-restored-maximum.md)
-- [A reply to a copy of an expired event differs from the oracle (open)](0.6-seeds-3-a-reply-to-an-expired-event.md)
 - [Two simulated runs repeat over a quarter of their rows (open)](0.6-seeds-4-two-runs-repeat-too-many-rows.md)
 - [While erasures kept coming, no replica was ever checked](0.6-steady-erasures-stop-every-check.md)
 - [Earlier retries use up an extreme's ranking (open)](extremes-earlier-retries-use-up-a-ranking.md)
@@ -302,6 +301,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A lifetime missed an event that is dated exactly 1970](0.6-rules-6-event-dated-1970-is-missed-by-a-lifetime.md)
 - [On a lean log, a reversal lost its card because that card had once been erased](0.6-rules-7-lean-log-drops-a-reversal-on-a-once-erased-card.md)
 - [A carried loser was let go once it had been loaded again](0.6-seeds-2-carried-loser-is-let-go-once-loaded-again.md)
+- [The oracle misjudged a reply to a copy of an expired event](0.6-seeds-3-a-reply-to-an-expired-event.md)
 - [Amounts that tied within a corrected bound all expired](0.6-ties-with-a-corrected-bound-expire.md)
 - [K18 and storage-1: an extreme keeps a displaced copy, and its recount fills the RAM](K18-storage-1-displaced-extremes.md)
 - [K19: a replay after a day counts twice](K19-an-id-counts-twice.md)
