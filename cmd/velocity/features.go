@@ -64,7 +64,7 @@ type (
 	featuresApplyCommand struct {
 		featuresFlags
 		NoWait    bool    `help:"Return once the change is accepted, without waiting for the backfill." env:"-"`
-		Yes       bool    `help:"Confirm that features are dropped, or that the longest window shrinks and history expires." env:"-"`
+		Yes       bool    `help:"Confirm that features are dropped, that the longest window shrinks and history expires, or that a backfill has room." env:"-"`
 		IfVersion *uint32 `help:"Refuse unless the cluster's features still have this version, as \"features show\" printed it." placeholder:"N" env:"-"`
 	}
 )

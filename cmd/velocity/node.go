@@ -66,15 +66,6 @@ func (c *removeCommand) Run(ctx context.Context) error {
 }
 
 func (c *replaceCommand) Run(ctx context.Context) error {
-	client, err := c.admin()
-	if err != nil {
-		return err
-	}
-	if status, err := client.Status(ctx); err == nil { // the change meets any error again
-		if err := status.CheckRoomToReplace(c.Name, c.With); err != nil {
-			return err
-		}
-	}
 	return c.change(ctx, admin.NodeChange{Action: admin.Replace, Name: c.Name, With: c.With})
 }
 

@@ -22,15 +22,6 @@ type Surveyor interface {
 	See(m *cluster.Map, nodes Survey)
 }
 
-// SurveyorOf returns a change that needs a survey, or nil. A number of shards needs one only if it is higher than m has.
-func SurveyorOf(c Change, m *cluster.Map) Surveyor {
-	if shards, is := c.(*SetShards); is && shards.Count <= len(m.Shards) {
-		return nil
-	}
-	surveyor, _ := c.(Surveyor)
-	return surveyor
-}
-
 // A Survey is what the nodes have just said of themselves.
 type Survey interface {
 	Health
@@ -38,6 +29,12 @@ type Survey interface {
 	Speaks() map[cluster.NodeID]version.Cluster
 	// MostSeats returns how many seats a node has the memory for, or zero if it didn't say.
 	MostSeats(cluster.NodeID) int
+	// FreeBytes returns the room on a node's disk.
+	FreeBytes(cluster.NodeID) (free int64, known bool)
+	// ShardBytes returns the size on disk of a shard's smallest replica that serves, or zero if none does.
+	ShardBytes(cluster.ShardID) int64
+	// TakenAt returns when the nodes were asked, in Unix milliseconds.
+	TakenAt() int64
 }
 
 // A Kind says how one type of Change is carried out.

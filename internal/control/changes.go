@@ -131,10 +131,6 @@ func checkDeparture(before, after *cluster.Map, health Health, n *cluster.Node, 
 				n.Name, n.Zone)
 		}
 	}
-	repairs := n.Heir != 0 || health.Presence(n.ID) != Up || before.FixedShards > shardsThatFit(before, memorySeatsIn(before, health))
-	if most := shardsThatFit(after, memorySeatsIn(after, health)); after.FixedShards > most && !repairs {
-		return refuse("without %s, the nodes could serve at most %d shards; lower their number with \"velocity shards\" first", n.Name, most)
-	}
 	for id, s := range after.AllShards() {
 		changingHands := s.Move != nil && health.Presence(s.Move.To) == Up && allUp(health, s.Seats)
 		canGo := func(node cluster.NodeID) bool {

@@ -30,52 +30,85 @@ type SetDeparture struct {
 	Heir   string            `json:"heir,omitempty"`   // is offered the node's seats first
 	Onward bool              `json:"onward,omitempty"` // also removes the nodes whose names end in higher numbers
 
-	health    Health
+	nodes     Survey
 	wasMember bool
 }
 
 // See implements Surveyor.
 func (c *SetDeparture) See(m *cluster.Map, nodes Survey) {
-	c.health = nodes
+	c.nodes = nodes
 	c.wasMember = m.NodeNamed(c.Name) != nil
 }
 
 // Apply implements Change.
 func (c *SetDeparture) Apply(m *cluster.Map, _ int64) (*cluster.Map, error) {
+	next, err := c.depart(m)
+	if next == nil || c.How == cluster.Staying {
+		return next, err
+	}
+	for _, n := range next.Nodes {
+		if n == *m.Node(n.ID) {
+			continue
+		}
+		if err := checkSeatsWithout(&n, m, next, c.nodes); err != nil {
+			return nil, err
+		}
+	}
+	if err := checkRoom(m, next, c.nodes); err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
+func (c *SetDeparture) depart(m *cluster.Map) (*cluster.Map, error) {
 	switch {
 	case c.Onward:
-		return RemoveOnward(m, c.health, c.Name)
+		return RemoveOnward(m, c.nodes, c.Name)
 	case c.wasMember && m.NodeNamed(c.Name) == nil && c.How == cluster.Removing:
 		return nil, nil // it held nothing, and is gone already
 	}
-	return Depart(m, c.health, c.Name, c.How, c.Heir)
+	return Depart(m, c.nodes, c.Name, c.How, c.Heir)
 }
 
 // SetShards fixes the number of shards. With zero, their number follows the nodes.
 type SetShards struct {
 	Count int `json:"count"`
 
-	memorySeats int
+	nodes Survey
 }
 
 // See implements Surveyor.
-func (c *SetShards) See(m *cluster.Map, nodes Survey) { c.memorySeats = memorySeatsIn(m, nodes) }
+func (c *SetShards) See(_ *cluster.Map, nodes Survey) { c.nodes = nodes }
 
 // Apply implements Change.
 func (c *SetShards) Apply(m *cluster.Map, _ int64) (*cluster.Map, error) {
-	if err := CheckShards(m, c.Count, c.memorySeats); err != nil {
+	next := FixShards(m, c.Count)
+	if next == nil {
+		return nil, nil
+	}
+	if err := CheckShards(m, c.Count, memorySeatsIn(m, c.nodes)); err != nil {
 		return nil, err
 	}
-	return FixShards(m, c.Count), nil
+	if err := checkRoom(m, next, c.nodes); err != nil {
+		return nil, err
+	}
+	return next, nil
 }
 
-// ApplyFeatures announces a feature file's definitions. Without consent, it refuses a file that would lose history.
+const howToConsent = "add --yes, or ?yes=true in the admin API"
+
+// ApplyFeatures announces a feature file's definitions. Without consent, it refuses a file that would lose history or fill a disk.
 type ApplyFeatures struct {
 	File    []byte `json:"file"`
 	Consent bool   `json:"consent,omitempty"`
 	// IfVersion, unless it is nil, is the FileVersion that the cluster's features must have.
 	IfVersion *uint32 `json:"if_version,omitempty"`
+
+	nodes Survey
 }
+
+// See implements Surveyor.
+func (c *ApplyFeatures) See(_ *cluster.Map, nodes Survey) { c.nodes = nodes }
 
 // Apply implements Change.
 func (c *ApplyFeatures) Apply(m *cluster.Map, now int64) (*cluster.Map, error) {
@@ -90,7 +123,12 @@ func (c *ApplyFeatures) Apply(m *cluster.Map, now int64) (*cluster.Map, error) {
 	}
 	next, err := ChangeFeatures(m, wanted)
 	if losses := feature.Compare(m.LatestFeatures(), wanted).Losses(); err == nil && losses != "" && !c.Consent {
-		return nil, refuse("the file %s; if you mean that, add --yes, or ?yes=true in the admin API", losses)
+		return nil, refuse("the file %s; if you mean that, %s", losses, howToConsent)
+	}
+	if next != nil && !c.Consent {
+		if err := checkRoomToBackfill(next, c.nodes); err != nil {
+			return nil, err
+		}
 	}
 	Rewind(next, now)
 	return next, err

@@ -7,22 +7,8 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature/featurefile"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/testing/must"
 )
-
-type allWell struct{}
-
-func (allWell) Presence(cluster.NodeID) Presence                    { return Up }
-func (allWell) Condition(cluster.NodeID, cluster.ShardID) Condition { return Serving }
-
-type withMemoryFor struct {
-	allWell
-	seats map[cluster.NodeID]int
-}
-
-func (withMemoryFor) Speaks() map[cluster.NodeID]version.Cluster { return nil }
-func (s withMemoryFor) MostSeats(id cluster.NodeID) int          { return s.seats[id] }
 
 func TestMoreShardsThanTheNodesCanServeAreRefused(t *testing.T) {
 	defs := must.Get(featurefile.Parse("f.yaml", []byte("fields: {card: key}\nfeatures: [{name: a, events: [auth], by: [card], window: 1h}]")))
@@ -38,16 +24,14 @@ func TestMoreShardsThanTheNodesCanServeAreRefused(t *testing.T) {
 		t.Errorf("512 shards give %v, and one more %v", fits, over)
 	}
 	for fixed, want := range map[int]error{426: nil, 427: ErrRefused, 513: nil} {
-		if _, err := Depart(FixShards(m, fixed), allWell{}, "n1", cluster.Removing, ""); !errors.Is(err, want) {
+		if err := (surveyed{}).refusalOf(&SetDeparture{Name: "n1", How: cluster.Removing}, FixShards(m, fixed)); !errors.Is(err, want) {
 			t.Errorf("with %d shards, a removal gives %v", fixed, err)
 		}
 	}
 
-	m, small := must.Get(cluster.NewMap("c", "", nodes, 3, 2, defs)), withMemoryFor{seats: map[cluster.NodeID]int{2: 60, 3: 300}}
+	m, small := must.Get(cluster.NewMap("c", "", nodes, 3, 2, defs)), surveyed{seats: map[cluster.NodeID]int{2: 60, 3: 300}}
 	for count, want := range map[int]error{120: nil, 121: ErrRefused} {
-		change := &SetShards{Count: count}
-		change.See(m, small)
-		if _, err := change.Apply(m, 0); !errors.Is(err, want) {
+		if err := small.refusalOf(&SetShards{Count: count}, m); !errors.Is(err, want) {
 			t.Errorf("with a small node, %d shards give %v", count, err)
 		}
 		if err := CheckFounding(must.Get(cluster.NewMap("c", "", nodes, 3, count, defs)), 60); !errors.Is(err, want) {
@@ -55,7 +39,7 @@ func TestMoreShardsThanTheNodesCanServeAreRefused(t *testing.T) {
 		}
 	}
 	for name, want := range map[string]error{"n1": ErrRefused, "n2": nil} {
-		if _, err := Depart(FixShards(m, 120), small, name, cluster.Removing, ""); !errors.Is(err, want) {
+		if err := small.refusalOf(&SetDeparture{Name: name, How: cluster.Removing}, FixShards(m, 120)); !errors.Is(err, want) {
 			t.Errorf("with n2 small, the removal of %s gives %v", name, err)
 		}
 	}

@@ -30,15 +30,23 @@ func shardsThatFit(m *cluster.Map, memorySeats int) int {
 	return staying(m) * min(cmp.Or(memorySeats, seatsOnNode), seatsOnNode) / m.Seats()
 }
 
-// memorySeatsIn returns that for the nodes that stay, if their health comes from a Survey.
-func memorySeatsIn(m *cluster.Map, health Health) (least int) {
-	survey, isSurvey := health.(Survey)
+// memorySeatsIn returns that for the nodes that stay.
+func memorySeatsIn(m *cluster.Map, nodes Survey) (least int) {
 	for _, n := range m.Nodes {
-		if isSurvey && n.Leaving == cluster.Staying {
-			least = FewerSeats(least, survey.MostSeats(n.ID))
+		if n.Leaving == cluster.Staying {
+			least = FewerSeats(least, nodes.MostSeats(n.ID))
 		}
 	}
 	return least
+}
+
+// checkSeatsWithout refuses a departure that gives the other nodes too many seats, unless it repairs the cluster.
+func checkSeatsWithout(n *cluster.Node, before, after *cluster.Map, nodes Survey) error {
+	repairs := n.Heir != 0 || nodes.Presence(n.ID) != Up || before.FixedShards > shardsThatFit(before, memorySeatsIn(before, nodes))
+	if most := shardsThatFit(after, memorySeatsIn(after, nodes)); after.FixedShards > most && !repairs {
+		return refuse("without %s, the nodes could serve at most %d shards; lower their number with \"velocity shards\" first", n.Name, most)
+	}
+	return nil
 }
 
 // FewerSeats returns the lower of two nodes' limits, where zero is none.

@@ -70,8 +70,8 @@ func (h *handler) serveAsSeat(ctx context.Context, t ticket, c control.Change) (
 		}
 		now = clock.Millis()
 	}
-	before := h.Node.Map()
-	if surveyor := control.SurveyorOf(c, before); surveyor != nil {
+	if surveyor, is := c.(control.Surveyor); is {
+		before := h.Node.Map()
 		surveyor.See(before, h.status(ctx))
 	}
 	err := rpc.Retry{Patience: commitTimeout, Pause: rolloutPoll}.Do(ctx, func() error {

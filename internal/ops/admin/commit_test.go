@@ -12,6 +12,7 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/testing/must"
 )
@@ -43,17 +44,17 @@ func (s *slowSeat) changeMap(ctx context.Context, change func(*cluster.Map) (*cl
 	return nil
 }
 
-func (s *slowSeat) freeShards(t *testing.T) error {
-	s.m = &cluster.Map{Active: version.Newest().Cluster, FixedShards: 2}
+func (s *slowSeat) noteTopic(t *testing.T) error {
+	s.m = &cluster.Map{Active: version.Newest().Cluster}
 	h := &handler{Config: Config{Node: s, ChangeMap: s.changeMap}}
-	_, err := h.serveAsSeat(t.Context(), ticket{id: "t"}, new(control.SetShards))
+	_, err := h.serveAsSeat(t.Context(), ticket{id: "t"}, &control.NoteTopics{{Reader: 1, ID: 1}})
 	return err
 }
 
 func TestASeatThatHasCommittedAChangeFinishesItsProof(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const sync = 700 * time.Millisecond
-		if err := (&slowSeat{commits: 2 * sync, proves: 6 * sync}).freeShards(t); err != nil {
+		if err := (&slowSeat{commits: 2 * sync, proves: 6 * sync}).noteTopic(t); err != nil {
 			t.Error(err)
 		}
 	})
@@ -62,7 +63,7 @@ func TestASeatThatHasCommittedAChangeFinishesItsProof(t *testing.T) {
 func TestASeatThatCannotCommitSoonLetsTheNextTry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
-		if err := (&slowSeat{commits: time.Hour}).freeShards(t); err == nil || time.Since(began) != commitTimeout {
+		if err := (&slowSeat{commits: time.Hour}).noteTopic(t); err == nil || time.Since(began) != commitTimeout {
 			t.Errorf("got %v after %v", err, time.Since(began))
 		}
 	})
@@ -71,7 +72,7 @@ func TestASeatThatCannotCommitSoonLetsTheNextTry(t *testing.T) {
 func TestAChangeIsConfirmedThoughSyncsTakeOverASecond(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const sync = 1200 * time.Millisecond
-		if err := (&slowSeat{commits: 2 * sync, proves: 6 * sync}).freeShards(t); err != nil {
+		if err := (&slowSeat{commits: 2 * sync, proves: 6 * sync}).noteTopic(t); err != nil {
 			t.Error(err)
 		}
 	})
@@ -124,7 +125,7 @@ func TestAChangeThatWasMadeIsNotProposedAgain(t *testing.T) {
 			{"the proposed map", 5, true, false, nil},
 			{"a later change", 4, true, false, errReplaced},
 		} {
-			m := &cluster.Map{Active: version.Newest().Cluster, FixedShards: step.shards, Shards: make([]cluster.Shard, 5)}
+			m := &cluster.Map{Active: version.Newest().Cluster, FixedShards: step.shards, Shards: make([]cluster.Shard, 5), Features: new(feature.Set)}
 			if step.follows {
 				m.Tickets = tickets
 			}
@@ -138,5 +139,7 @@ func TestAChangeThatWasMadeIsNotProposedAgain(t *testing.T) {
 		return nil
 	}
 	h := &handler{Config: Config{ChangeMap: changeMap}}
-	must.Succeed(t, h.commit(t.Context(), &ticket{id: "t"}, &control.SetShards{Count: 5}, 0))
+	change := &control.SetShards{Count: 5}
+	change.See(nil, new(Status))
+	must.Succeed(t, h.commit(t.Context(), &ticket{id: "t"}, change, 0))
 }

@@ -95,22 +95,9 @@ func (s *Status) Presence(id cluster.NodeID) control.Presence {
 	return control.Away
 }
 
-// MostSeats implements control.Survey.
-func (s *Status) MostSeats(id cluster.NodeID) int {
-	if i := slices.IndexFunc(s.Nodes, func(n NodeStatus) bool { return n.ID == id }); i >= 0 {
-		return s.Nodes[i].mostSeats
-	}
-	return 0
-}
-
 // Condition implements control.Health.
 func (s *Status) Condition(id cluster.NodeID, shard cluster.ShardID) control.Condition {
-	replicas := s.Control.Replicas
-	if i := slices.IndexFunc(s.Shards, func(each ShardStatus) bool { return each.ID == shard }); i >= 0 {
-		replicas = s.Shards[i].Replicas
-	} else if shard != cluster.Control {
-		return control.Absent
-	}
+	replicas := s.replicasOf(shard)
 	if i := slices.IndexFunc(replicas, func(r ReplicaStatus) bool { return r.NodeID == id }); i >= 0 {
 		return node.ConditionOf(replicas[i].Status)
 	}

@@ -36,6 +36,8 @@ type Status struct {
 	Placement
 
 	ClusterVersion version.Cluster `json:"cluster_version"` // the active one
+
+	takenAt int64
 }
 
 // NodeStatus adds up one node's replicas.
@@ -176,7 +178,7 @@ func Summarize(m *cluster.Map, locals []LocalStatus, errs []error) *Status {
 	s.Control = describeShard(m, cluster.Control, replicas[cluster.Control])
 	s.Placement, s.Rollout = describePlacement(m, s), DescribeRollout(m, time.Now())
 	s.Standby, s.Gaps = describeStandby(m), describeGaps(m, time.Now())
-	s.Lease = m.Coverage.Lease.URL
+	s.Lease, s.takenAt = m.Coverage.Lease.URL, time.Now().UnixMilli()
 	s.Healthy = s.Healthy && !slices.ContainsFunc(s.AllShards(), func(each ShardStatus) bool { return each.State != Whole })
 	return s
 }
