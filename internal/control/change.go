@@ -29,10 +29,6 @@ type Survey interface {
 	Speaks() map[cluster.NodeID]version.Cluster
 	// MostSeats returns how many seats a node has the memory for, or zero if it didn't say.
 	MostSeats(cluster.NodeID) int
-	// FreeBytes returns the room on a node's disk.
-	FreeBytes(cluster.NodeID) (free int64, known bool)
-	// ShardBytes returns the size on disk of a shard's smallest replica that serves, or zero if none does.
-	ShardBytes(cluster.ShardID) int64
 	// TakenAt returns when the nodes were asked, in Unix milliseconds.
 	TakenAt() int64
 }

@@ -197,7 +197,7 @@ func TestAReportFromBeforeAMoveDoesNotEndIt(t *testing.T) {
 	moving := c.m.Next()
 	moving.Shards[0].Move = &cluster.Move{To: target}
 	for _, version := range []uint64{c.m.Version, moving.Version} {
-		c.Observe(c.now, Report{Node: target, MapVersion: version, Shards: []Holding{{0, Settled}}})
+		c.Observe(c.now, Report{Node: target, MapVersion: version, Shards: []Holding{{0, Settled, 0}}})
 		next := c.Next(c.now, moving)
 		if ended := next != nil && next.Shards[0].Seats[0] == target; ended != (version == moving.Version) {
 			t.Errorf("a report under map %d ends a move of map %d: %v", version, moving.Version, ended)
@@ -293,7 +293,7 @@ func TestARemovedNodeStaysInTheMapWhileAShardMayNeedIt(t *testing.T) {
 }
 
 func TestReportsDecode(t *testing.T) {
-	sent := Report{300, 7, true, true, []Address{{2, "10.0.0.1:7400"}}, []cluster.NodeID{4}, []Holding{{0, Serving}, {cluster.Control, Settled}}}
+	sent := Report{300, 7, true, 1 << 40, true, []Address{{2, "10.0.0.1:7400"}}, []cluster.NodeID{4}, []Holding{{0, Serving, 1 << 33}, {cluster.Control, Settled, 1 << 33}}}
 	encoded := sent.Append(nil)
 	if got, err := DecodeReport(encoded); err != nil || !reflect.DeepEqual(got, sent) {
 		t.Errorf("got %+v, %v", got, err)

@@ -152,7 +152,22 @@ func (c *Controller) Condition(id cluster.NodeID, shard cluster.ShardID) Conditi
 		return Absent
 	}
 	if c.nodes[id].NearlyFull { // so that no seat of its shards moves for balance
-		return min(c.nodes[id].Condition(shard), Serving)
+		return min(c.nodes[id].holding(shard).Condition, Serving)
 	}
-	return c.nodes[id].Condition(shard)
+	return c.nodes[id].holding(shard).Condition
+}
+
+// FreeBytes implements Health.
+func (c *Controller) FreeBytes(id cluster.NodeID) (free int64, known bool) {
+	return c.nodes[id].FreeBytes, c.nodes[id].FreeBytes != 0
+}
+
+// ShardBytes implements Health.
+func (c *Controller) ShardBytes(shard cluster.ShardID) (least int64) {
+	for _, id := range c.layout.Shard(shard).Seats {
+		if size := c.nodes[id].holding(shard).Bytes; c.nodes[id].reports(c.now) && size != 0 {
+			least = min(cmp.Or(least, size), size)
+		}
+	}
+	return least
 }

@@ -10,6 +10,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/storage/space"
 )
 
 const testReplaceAfter = time.Minute
@@ -22,7 +23,8 @@ type model struct {
 	m       *cluster.Map
 	down    map[cluster.NodeID]bool
 	zones   int
-	started int // moves
+	started int                    // moves
+	disks   map[cluster.NodeID]int // how many shards some nodes have room for
 
 	reshardings int
 }
@@ -50,7 +52,7 @@ func newModelWithShards(tb testing.TB, seed uint64, nodes, zones, seats, shards 
 	if err != nil {
 		tb.Fatal(err)
 	}
-	c := &model{NewController(testReplaceAfter), tb, rand.New(rand.NewPCG(seed, 0)), m, map[cluster.NodeID]bool{}, zones, 0, 0}
+	c := &model{NewController(testReplaceAfter), tb, rand.New(rand.NewPCG(seed, 0)), m, map[cluster.NodeID]bool{}, zones, 0, nil, 0}
 	c.run(time.Second)
 	return c
 }
@@ -81,12 +83,12 @@ func (c *model) step() (busy bool) {
 			holders = s.WantedSeats()
 		}
 		for _, node := range holders {
-			holdings[node] = append(holdings[node], Holding{id, Settled})
+			holdings[node] = append(holdings[node], Holding{id, Settled, shardBytes})
 		}
 	}
 	for _, n := range c.m.Nodes {
 		if !c.down[n.ID] {
-			c.Observe(now, Report{Node: n.ID, MapVersion: c.m.Version, Shards: holdings[n.ID]})
+			c.Observe(now, Report{Node: n.ID, MapVersion: c.m.Version, Shards: holdings[n.ID], FreeBytes: c.freeBeside(n.ID, holdings[n.ID])})
 		}
 	}
 	next := c.Next(now, c.m)
@@ -95,6 +97,23 @@ func (c *model) step() (busy bool) {
 		c.m = next
 	}
 	return busy || next != nil
+}
+
+// freeBeside fails the test if a node's shards don't fit on its disk.
+func (c *model) freeBeside(node cluster.NodeID, held []Holding) int64 {
+	room, limited := c.disks[node]
+	if !limited {
+		return 0
+	}
+	for _, h := range held {
+		if h.Shard != cluster.Control {
+			room--
+		}
+	}
+	if room < 0 {
+		c.tb.Fatalf("node %d has more shards than fit on its disk", node)
+	}
+	return space.Reserve + int64(room)*shardBytes
 }
 
 func (c *model) run(d time.Duration) {

@@ -5,6 +5,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/placement"
+	"example.com/velocity/internal/storage/space"
 )
 
 // A node copies at most maxIncoming shards at once, and at most maxOutgoing of its own are being copied.
@@ -55,6 +56,13 @@ func candidates(m *cluster.Map, health Health) (nodes []placement.Node, position
 		if heir, known := position[n.Heir]; known {
 			nodes[i].Heirs = []int{heir}
 		}
+		free, known := health.FreeBytes(n.ID)
+		nodes[i].Room, nodes[i].Limited = free-space.Reserve, known
+	}
+	for _, s := range m.Shards {
+		if s.Move != nil { // in full, since nobody says how much has arrived
+			nodes[position[s.Move.To]].Room -= health.ShardBytes(s.ID)
+		}
 	}
 	return nodes, position
 }
@@ -81,18 +89,20 @@ func roleOf(n cluster.Node, presence Presence) placement.Role {
 // improve starts the first step for each of some shards, as far as the throttle allows.
 func (p *planner) improve(ids []cluster.ShardID) (changed bool) {
 	wanted, holders, whole := make([][]cluster.NodeID, len(ids)), make([][]int, len(ids)), make([]bool, len(ids))
+	bytes := make([]int64, len(ids))
 	for i, id := range ids {
 		wanted[i], whole[i] = p.m.Shard(id).WantedSeats(), p.whole(id)
-		holders[i] = positionsOf(wanted[i], p.position)
+		holders[i], bytes[i] = positionsOf(wanted[i], p.position), p.bytesOf(id)
 	}
 	considered := make([]bool, len(ids))
-	for _, step := range placement.Improve(p.nodes, holders, placement.Freedom{
+	for _, step := range placement.Improve(p.nodes, holders, bytes, placement.Freedom{
 		Seat:  func(shard, seat int) bool { return canSpare(p.health, ids[shard], wanted[shard], seat) },
 		Shard: func(shard int) bool { return whole[shard] },
 	}) {
 		s, to := p.m.Shard(ids[step.Shard]), p.m.Nodes[step.To].ID
-		if !considered[step.Shard] && s.Move == nil && p.hasRoom(s, to) {
+		if !considered[step.Shard] && s.Move == nil && p.underThrottle(s, to) && p.nodes[step.To].HasRoom(bytes[step.Shard]) {
 			s.Move, changed = &cluster.Move{Seat: step.Seat, To: to}, true
+			p.nodes[step.To].Room -= bytes[step.Shard]
 			p.count(s)
 		}
 		considered[step.Shard] = true
@@ -107,7 +117,15 @@ func (p *planner) whole(id cluster.ShardID) bool {
 		!slices.ContainsFunc(s.Seats, func(node cluster.NodeID) bool { return p.health.Condition(node, id) != Settled })
 }
 
-func (p *planner) hasRoom(s *cluster.Shard, to cluster.NodeID) bool {
+// bytesOf leaves the control shard out, which is small.
+func (p *planner) bytesOf(id cluster.ShardID) int64 {
+	if id == cluster.Control {
+		return 0
+	}
+	return p.health.ShardBytes(id)
+}
+
+func (p *planner) underThrottle(s *cluster.Shard, to cluster.NodeID) bool {
 	return p.incoming[to] < maxIncoming && !slices.ContainsFunc(s.Seats, func(node cluster.NodeID) bool {
 		return p.outgoing[node] >= maxOutgoing && p.health.Presence(node) == Up
 	})

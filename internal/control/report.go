@@ -13,6 +13,8 @@ type Report struct {
 	MapVersion uint64 // the node's
 	// NearlyFull says that it takes no writes. It can still hand its seats over.
 	NearlyFull bool
+	// FreeBytes is the room on its disk, or zero if it doesn't know. Release 0.6 neither sends nor relays it.
+	FreeBytes int64
 	// HasAddrs says that its settings give nodes' addresses. Moved has those that differ from the map's.
 	HasAddrs bool
 	Moved    []Address
@@ -32,11 +34,12 @@ type Address struct {
 type Holding struct {
 	Shard     cluster.ShardID
 	Condition Condition
+	Bytes     int64 // on disk; likewise zero from release 0.6
 }
 
 // Append appends the report's encoding.
 func (r *Report) Append(dst []byte) []byte {
-	m := &peerpb.Report{Node: uint32(r.Node), MapVersion: r.MapVersion, NearlyFull: r.NearlyFull, HasAddrs: r.HasAddrs}
+	m := &peerpb.Report{Node: uint32(r.Node), MapVersion: r.MapVersion, NearlyFull: r.NearlyFull, FreeBytes: r.FreeBytes, HasAddrs: r.HasAddrs}
 	for _, moved := range r.Moved {
 		m.Moved = append(m.Moved, &peerpb.Address{Node: uint32(moved.Node), Addr: []byte(moved.Addr)})
 	}
@@ -44,7 +47,7 @@ func (r *Report) Append(dst []byte) []byte {
 		m.ReliesOn = append(m.ReliesOn, uint32(node))
 	}
 	for _, h := range r.Shards {
-		m.Shards = append(m.Shards, &peerpb.Holding{Shard: uint32(h.Shard), Condition: uint32(h.Condition)})
+		m.Shards = append(m.Shards, &peerpb.Holding{Shard: uint32(h.Shard), Condition: uint32(h.Condition), Bytes: h.Bytes})
 	}
 	dst, _ = proto.MarshalOptions{}.MarshalAppend(dst, m) // numbers and bytes always encode
 	return dst
@@ -54,7 +57,7 @@ func (r *Report) Append(dst []byte) []byte {
 func DecodeReport(data []byte) (Report, error) {
 	var m peerpb.Report
 	err := proto.Unmarshal(data, &m)
-	report := Report{Node: cluster.NodeID(m.Node), MapVersion: m.MapVersion, NearlyFull: m.NearlyFull, HasAddrs: m.HasAddrs}
+	report := Report{Node: cluster.NodeID(m.Node), MapVersion: m.MapVersion, NearlyFull: m.NearlyFull, FreeBytes: m.FreeBytes, HasAddrs: m.HasAddrs}
 	for _, moved := range m.Moved {
 		report.Moved = append(report.Moved, Address{cluster.NodeID(moved.Node), string(moved.Addr)})
 	}
@@ -62,17 +65,17 @@ func DecodeReport(data []byte) (Report, error) {
 		report.ReliesOn = append(report.ReliesOn, cluster.NodeID(node))
 	}
 	for _, h := range m.Shards {
-		report.Shards = append(report.Shards, Holding{cluster.ShardID(h.Shard), Condition(h.Condition)})
+		report.Shards = append(report.Shards, Holding{cluster.ShardID(h.Shard), Condition(h.Condition), h.Bytes})
 	}
 	return report, err
 }
 
-// Condition returns how well the node holds a shard.
-func (r *Report) Condition(shard cluster.ShardID) Condition {
+// holding returns one that is Absent if the node doesn't serve a shard.
+func (r *Report) holding(shard cluster.ShardID) Holding {
 	for _, h := range r.Shards {
 		if h.Shard == shard {
-			return h.Condition
+			return h
 		}
 	}
-	return Absent
+	return Holding{}
 }

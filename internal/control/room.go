@@ -12,7 +12,7 @@ import (
 )
 
 // A command whose work would leave some disk nearly full is refused before it begins. Nothing overrides most of these refusals,
-// so the estimates are low ones. docs/sizing.md has the measurements.
+// so the estimates are low ones. journal/bugs/0.6-replacement-onto-too-small-a-disk.md compares them with measurements.
 
 // slimPerWhole is how many rows that have only some groups' fields take the room of a whole event.
 const slimPerWhole = 2
@@ -49,10 +49,10 @@ func (d demand) lack(m *cluster.Map, nodes Survey) string {
 // demandOf is for all the moves of seats and keys that the controller has yet to begin under a map.
 func demandOf(m *cluster.Map, nodes Survey) demand {
 	var staying []cluster.Shard
-	var all, given int64
+	var given int64
 	d, retiring := demand{}, Retiring(m)
 	for _, s := range m.Shards {
-		switch all += nodes.ShardBytes(s.ID); {
+		switch {
 		case !slices.Contains(retiring, s.ID):
 			staying = append(staying, s)
 		case !m.LatestFeatures().Routing.Retires(s.ID):
@@ -67,12 +67,22 @@ func demandOf(m *cluster.Map, nodes Survey) demand {
 			}
 		}
 	}
+	added := newShardBytes(m, nodes)
 	for _, holders := range NewShards(m, placeable{nodes, m}) {
 		for _, node := range holders {
-			d[node] += all / int64(MostShards(m)) / slimPerWhole
+			d[node] += added
 		}
 	}
 	return d
+}
+
+// newShardBytes returns what each shard that the cluster lacks will be sent.
+func newShardBytes(m *cluster.Map, health Health) int64 {
+	var all int64
+	for _, s := range m.Shards {
+		all += health.ShardBytes(s.ID)
+	}
+	return all / int64(max(MostShards(m), 1)) / slimPerWhole
 }
 
 // sentOnRetiring returns the share of a shard that it sends. Keys that return to their origin need only the events since they left.
@@ -95,10 +105,12 @@ func finalSeats(m *cluster.Map, nodes Survey, shards []cluster.Shard) (seats [][
 	}
 	places, position := candidates(m, placeable{nodes, m})
 	var holders [][]int
+	var bytes []int64
 	for _, s := range shards {
 		seats, holders = append(seats, slices.Clone(s.WantedSeats())), append(holders, positionsOf(s.WantedSeats(), position))
+		bytes = append(bytes, nodes.ShardBytes(s.ID))
 	}
-	for _, step := range placement.Improve(places, holders, placement.Freedom{
+	for _, step := range placement.Improve(places, holders, bytes, placement.Freedom{
 		Seat: func(int, int) bool { return true },
 		Shard: func(shard int) bool {
 			return !slices.ContainsFunc(seats[shard], func(id cluster.NodeID) bool {

@@ -3,6 +3,7 @@ package control
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -123,6 +124,46 @@ func TestUndoingAGrowthNeedsRoomOnlyForTheEventsSince(t *testing.T) {
 	for at, want := range map[int64]error{m.Features.Retention() / 4: nil, m.Features.Retention() / 2: ErrRefused} {
 		if err := (surveyed{room: map[cluster.NodeID]int64{1: shardBytes / 3}, at: at}).refusalOf(&SetShards{Count: 1}, m); !errors.Is(err, want) {
 			t.Errorf("after %d ms, got %v", at, err)
+		}
+	}
+}
+
+func TestNoSeatMovesToADiskWithoutRoomForIt(t *testing.T) {
+	for seed := range uint64(20) {
+		c := newModel(t, seed, 6, 0, 3)
+		c.join(2)
+		c.disks = map[cluster.NodeID]int{7: 0, 8: 3}
+		if c.settle(); SeatsHeld(c.m)[8] < 3 {
+			t.Errorf("a node with room for three shards is given %d", SeatsHeld(c.m)[8])
+		}
+		c.down[1] = true
+		c.run(2 * testReplaceAfter)
+		if c.settle(); SeatsHeld(c.m)[1] > 0 {
+			t.Errorf("a dead node keeps %d seats, though others have room", SeatsHeld(c.m)[1])
+		}
+		churn(c, 12)
+	}
+}
+
+func TestADeadNodeIsReplacedOnceAnotherHasRoom(t *testing.T) {
+	c := newModelWithShards(t, 1, 4, 0, 3, 0)
+	dead := c.m.Shards[0].Seats[0]
+	c.disks, c.down[dead] = map[cluster.NodeID]int{4: 0}, true
+	c.run(2 * testReplaceAfter)
+	c.disks[4] = 1
+	if c.settle(); slices.Contains(c.m.Shards[0].Seats, dead) {
+		t.Error("the dead node keeps its seat")
+	}
+}
+
+func TestNoShardIsAddedOnDisksWithoutRoomForIt(t *testing.T) {
+	c := newModelWithShards(t, 1, 3, 0, 3, 0)
+	c.join(3)
+	for room, shards := range []int{1, 2} {
+		c.disks = map[cluster.NodeID]int{6: room}
+		c.run(2 * GrowAfter)
+		if c.settle(); len(c.m.Shards) != shards {
+			t.Errorf("with room for %d more shards, the cluster has %d", room, len(c.m.Shards))
 		}
 	}
 }

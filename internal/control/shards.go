@@ -120,6 +120,12 @@ func NewShards(m *cluster.Map, health Health) (shards [][]cluster.NodeID) {
 		return nil
 	}
 	nodes, position := candidates(m, health)
+	bytes := newShardBytes(m, health)
+	for i, n := range nodes {
+		if m.FixedShards == 0 && n.Role == placement.Open && !n.HasRoom(bytes) { // a command that fixes the number is checked instead
+			nodes[i].Role = placement.Away
+		}
+	}
 	var holders [][]int
 	for _, s := range slices.Concat(m.Shards, m.Founding) {
 		holders = append(holders, positionsOf(s.WantedSeats(), position))

@@ -93,6 +93,9 @@ func (a *controlAgent) report(m *cluster.Map, now time.Duration) {
 		return
 	}
 	report := control.Report{Node: n.config.ID, MapVersion: m.Version, NearlyFull: n.wal.NearlyFull(), HasAddrs: n.config.AddrOf != nil}
+	if len(n.kept.Paths()) == 0 { // a kept log will go
+		report.FreeBytes = n.wal.Space.Free()
+	}
 	for _, member := range m.Nodes {
 		if report.HasAddrs && n.config.AddrOf(&member) != member.Addr {
 			report.Moved = append(report.Moved, control.Address{Node: member.ID, Addr: n.config.AddrOf(&member)})
@@ -103,7 +106,7 @@ func (a *controlAgent) report(m *cluster.Map, now time.Duration) {
 	}
 	for _, r := range n.replicas() {
 		if status := r.Status(); status.Phase == membership.Serving && !servesAnotherSeat(n.config.ID, m.Shard(r.Shard()), status) {
-			report.Shards = append(report.Shards, control.Holding{Shard: r.Shard(), Condition: ConditionOf(status)})
+			report.Shards = append(report.Shards, control.Holding{Shard: r.Shard(), Condition: ConditionOf(status), Bytes: status.Bytes()})
 		}
 	}
 	a.answeredAt = cmp.Or(a.answeredAt, now)

@@ -40,6 +40,9 @@ type Status struct {
 	AwaitsMend bool `json:"awaits_mend,omitempty"`
 }
 
+// Bytes returns the size of the replica's files.
+func (s Status) Bytes() int64 { return s.LogBytes + s.Counts.DiskBytes }
+
 // Status describes the replica.
 func (r *Replica) Status() Status {
 	c := &r.core

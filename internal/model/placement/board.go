@@ -1,7 +1,7 @@
 // Package placement decides which nodes hold each shard. It is pure and deterministic, and knows nodes and shards by position.
 //
-// In order of importance: no zone has a majority of a shard's seats, nodes hold equally many seats, and a node shares
-// its shards with few other nodes.
+// In order of importance: no zone has a majority of a shard's seats, each disk has room for its shards, nodes hold equally
+// many seats, and a node shares its shards with few other nodes.
 package placement
 
 import "slices"
@@ -26,7 +26,13 @@ type Node struct {
 	Role Role
 	// Heirs are offered a leaving node's seats first.
 	Heirs []int
+	// Room is how many more bytes it can take, if it is Limited.
+	Room    int64
+	Limited bool
 }
+
+// HasRoom reports whether the node's disk can take so many bytes.
+func (n Node) HasRoom(bytes int64) bool { return !n.Limited || bytes == 0 || bytes <= n.Room }
 
 // A board is a placement being worked on.
 type board struct {
@@ -35,10 +41,13 @@ type board struct {
 	held   [][]int // each node's shards
 	limit  int     // of a shard's seats in one zone
 	shared []int   // scratch for countShared
+	bytes  []int64 // each shard's size; nil for new shards
+	taken  []int64 // what each node has been assigned
 }
 
 func newBoard(nodes []Node, shards [][]int, seats int) *board {
 	b := &board{nodes: nodes, held: make([][]int, len(nodes)), limit: ZoneLimit(nodes, seats), shared: make([]int, len(nodes))}
+	b.taken = make([]int64, len(nodes))
 	for shard, holders := range shards {
 		b.shards = append(b.shards, slices.Clone(holders))
 		for _, node := range holders {
@@ -91,6 +100,11 @@ func (b *board) fits(shard, seat, node int) bool {
 	return b.nodes[node].Role == Open && !slices.Contains(b.shards[shard], node) && b.zoneMates(shard, seat, node) < b.limit
 }
 
+// hasRoom reports whether a node's disk can take a shard. The seats that it gives away don't count, since they may go later.
+func (b *board) hasRoom(shard, node int) bool {
+	return b.bytes == nil || b.nodes[node].HasRoom(b.taken[node]+b.bytes[shard])
+}
+
 // countShared returns, for each node, how many shards it shares with the given ones. The result is valid until the next call.
 func (b *board) countShared(with ...int) []int {
 	clear(b.shared)
@@ -104,19 +118,22 @@ func (b *board) countShared(with ...int) []int {
 	return b.shared
 }
 
-// bestFor returns the node that should take a seat, which may be one past the shard's last.
+// bestFor returns the node that should take a seat, which may be one past the shard's last. It lacks room only if all do.
 func (b *board) bestFor(shard, seat int) (best int, found bool) {
 	others := slices.Clone(b.shards[shard])
 	if seat < len(others) {
 		others = slices.Delete(others, seat, seat+1)
 	}
 	shared := b.countShared(others...)
-	var bestRank [3]int
+	var bestRank [4]int
 	for node := range b.nodes {
-		if found && b.load(node) > bestRank[0] || !b.fits(shard, seat, node) {
+		if found && bestRank[0] == 0 && b.load(node) > bestRank[1] || !b.fits(shard, seat, node) {
 			continue
 		}
-		rank := [3]int{b.load(node), -shared[node], b.zoneMates(shard, seat, node)}
+		rank := [4]int{0, b.load(node), -shared[node], b.zoneMates(shard, seat, node)}
+		if !b.hasRoom(shard, node) {
+			rank[0] = 1
+		}
 		if !found || slices.Compare(rank[:], bestRank[:]) < 0 {
 			best, bestRank, found = node, rank, true
 		}
@@ -134,4 +151,7 @@ func (b *board) assign(shard, seat, node int) {
 		b.shards[shard][seat] = node
 	}
 	b.held[node] = append(b.held[node], shard)
+	if b.bytes != nil {
+		b.taken[node] += b.bytes[shard]
+	}
 }

@@ -73,8 +73,10 @@ type Freedom struct {
 }
 
 // Improve returns the steps to the best placement within reach, the most urgent first. A shard's steps must be taken in order.
-func Improve(nodes []Node, shards [][]int, free Freedom) []Step {
+// bytes has the shards' sizes. A seat that must move is given to a node without room if it is the heir, or if no other has any.
+func Improve(nodes []Node, shards [][]int, bytes []int64, free Freedom) []Step {
 	b := newBoard(nodes, shards, len(shards[0]))
+	b.bytes = bytes
 	holderIs := func(role Role) func(shard, seat int) bool {
 		return func(shard, seat int) bool {
 			return nodes[b.shards[shard][seat]].Role == role && free.Seat(shard, seat)
@@ -150,7 +152,7 @@ func (b *board) bestGift(taker int, movable func(shard int) bool) (best Step, fo
 		}
 		for _, shard := range b.held[giver] {
 			seat := slices.Index(b.shards[shard], giver)
-			if !b.fits(shard, seat, taker) || !movable(shard) {
+			if !b.fits(shard, seat, taker) || !b.hasRoom(shard, taker) || !movable(shard) {
 				continue
 			}
 			if ties := b.ties(shard, seat, shared); !found || b.load(giver) > leastLoad || ties > bestTies {

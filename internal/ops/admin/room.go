@@ -7,16 +7,16 @@ import (
 	"example.com/velocity/internal/replica/membership"
 )
 
-// FreeBytes implements control.Survey. It doesn't know for a node with a kept log, since that log will go.
+// FreeBytes implements control.Health. It doesn't know for a node with a kept log, since that log will go.
 func (s *Status) FreeBytes(id cluster.NodeID) (free int64, known bool) {
 	n := s.node(id)
 	return n.DiskFreeBytes, n.Up && len(n.KeptLogs) == 0
 }
 
-// ShardBytes implements control.Survey.
+// ShardBytes implements control.Health.
 func (s *Status) ShardBytes(id cluster.ShardID) (least int64) {
 	for _, r := range s.replicasOf(id) {
-		if size := r.LogBytes + r.Counts.DiskBytes; r.Phase == membership.Serving && (least == 0 || size < least) {
+		if size := r.Bytes(); r.Phase == membership.Serving && (least == 0 || size < least) {
 			least = size
 		}
 	}

@@ -20,6 +20,9 @@ func (thirdIsAway) Presence(id cluster.NodeID) control.Presence {
 	return control.Up
 }
 
+func (thirdIsAway) FreeBytes(cluster.NodeID) (int64, bool) { return 0, false }
+func (thirdIsAway) ShardBytes(cluster.ShardID) int64       { return 0 }
+
 func (thirdIsAway) Condition(cluster.NodeID, cluster.ShardID) control.Condition {
 	return control.Serving
 }

@@ -76,5 +76,5 @@ func (t *Totals) add(replica replica.Status) {
 	t.RecomputedCopies += c.RecomputedCopies
 	t.LiveKeys += c.LiveKeys
 	t.MemoryBytes += c.MemoryBytes
-	t.DiskBytes += replica.LogBytes + c.DiskBytes
+	t.DiskBytes += replica.Bytes()
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/storage/simfs"
 	"example.com/velocity/internal/storage/space"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/testing/needs"
 )
@@ -157,22 +155,4 @@ func TestANearlyFullNodeHandsBackWhatOnlyItsKeptLogHas(t *testing.T) {
 		w.bringAllBack()
 		w.awaitHandBacks()
 	}
-}
-
-func TestKnownBugADrainMovesASeatToADiskWithoutRoomForIt(t *testing.T) {
-	t.Parallel()
-	w := busyWorld(t, 4, 1)
-	w.gentle = false
-	seats := w.newestMap().Shards[0].Seats
-	leaver := w.machines[seats[0]-1]
-	target := w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return !slices.Contains(seats, m.id) })]
-	room := leaver.bytesIn("/shards/0/log") / 4
-	w.leaveFree(space.Reserve+room, target)
-	defer w.leaveFree(simfs.Plenty, target)
-	defer drain(leaver)()
-	var broken error
-	if w.await(func() bool { return slices.Contains(w.newestMap().Shards[0].Seats, target.id) }) && target.bytesIn("/shards/0") > room {
-		broken = errors.New("the seat has taken some of the reserve")
-	}
-	knownbug.Shows(t, "a drain moves a seat to a disk without room for it", broken, "the reserve")
 }

@@ -147,3 +147,9 @@ func (w *world) Condition(id cluster.NodeID, of cluster.ShardID) control.Conditi
 	}
 	return control.Absent
 }
+
+// FreeBytes implements control.Health. A world is at rest only once all its disks have room again.
+func (*world) FreeBytes(cluster.NodeID) (free int64, known bool) { return 0, false }
+
+// ShardBytes implements control.Health.
+func (*world) ShardBytes(cluster.ShardID) int64 { return 0 }

@@ -33,6 +33,7 @@ type Report struct {
 	Moved         []*Address             `protobuf:"bytes,5,rep,name=moved,proto3" json:"moved,omitempty"`
 	ReliesOn      []uint32               `protobuf:"varint,6,rep,packed,name=relies_on,json=reliesOn,proto3" json:"relies_on,omitempty"`
 	Shards        []*Holding             `protobuf:"bytes,7,rep,name=shards,proto3" json:"shards,omitempty"`
+	FreeBytes     int64                  `protobuf:"varint,8,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,6 +117,13 @@ func (x *Report) GetShards() []*Holding {
 	return nil
 }
 
+func (x *Report) GetFreeBytes() int64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
+}
+
 type Address struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -172,6 +180,7 @@ type Holding struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Condition     uint32                 `protobuf:"varint,2,opt,name=condition,proto3" json:"condition,omitempty"`
+	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +225,13 @@ func (x *Holding) GetShard() uint32 {
 func (x *Holding) GetCondition() uint32 {
 	if x != nil {
 		return x.Condition
+	}
+	return 0
+}
+
+func (x *Holding) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
 	}
 	return 0
 }
@@ -294,7 +310,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\rvelocity.peer\"\xf6\x01\n" +
+	"peer.proto\x12\rvelocity.peer\"\x95\x02\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -304,13 +320,16 @@ const file_peer_proto_rawDesc = "" +
 	"\thas_addrs\x18\x04 \x01(\bR\bhasAddrs\x12,\n" +
 	"\x05moved\x18\x05 \x03(\v2\x16.velocity.peer.AddressR\x05moved\x12\x1b\n" +
 	"\trelies_on\x18\x06 \x03(\rR\breliesOn\x12.\n" +
-	"\x06shards\x18\a \x03(\v2\x16.velocity.peer.HoldingR\x06shards\"1\n" +
+	"\x06shards\x18\a \x03(\v2\x16.velocity.peer.HoldingR\x06shards\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\b \x01(\x03R\tfreeBytes\"1\n" +
 	"\aAddress\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
-	"\x04addr\x18\x02 \x01(\fR\x04addr\"=\n" +
+	"\x04addr\x18\x02 \x01(\fR\x04addr\"S\n" +
 	"\aHolding\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
-	"\tcondition\x18\x02 \x01(\rR\tcondition\"n\n" +
+	"\tcondition\x18\x02 \x01(\rR\tcondition\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"n\n" +
 	"\aVoucher\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x06R\x04step\x12\x10\n" +

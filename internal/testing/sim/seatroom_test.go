@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
@@ -45,5 +46,27 @@ func TestACommandIsRefusedIfItWouldMoveASeatToADiskWithoutRoom(t *testing.T) {
 				t.Errorf("with %d bytes of room for %d, %+v gives %v", room, size, c.How, err)
 			}
 		}
+	}
+}
+
+// The disk may have shrunk since a command was accepted, and nobody asks before a dead node's seat moves.
+func TestASeatMovesOnlyToADiskWithRoomForIt(t *testing.T) {
+	t.Parallel()
+	for roomy := range 2 {
+		w := busyWorld(t, 5, 1)
+		w.gentle = false
+		leaver, targets := w.machines[w.newestMap().Shards[0].Seats[0]-1], w.standingBy()
+		w.leaveFree(space.Reserve+leaver.bytesIn("/shards/0/log")/4, targets...)
+		undrain := drain(leaver)
+		hasMoved := func() bool { return !slices.Equal(w.standingBy(), targets) }
+		if w.RunUntil(func() bool { return hasMoved() || w.newestMap().Shards[0].Move != nil }, 10*time.Second) {
+			t.Error("the seat moves to a disk without room")
+		}
+		w.leaveFree(simfs.Plenty, targets[roomy])
+		if !w.await(hasMoved) || slices.Contains(w.standingBy(), targets[roomy]) {
+			t.Errorf("only n%d has room, and the seats are %v", targets[roomy].id, w.newestMap().Shards[0].Seats)
+		}
+		w.leaveFree(simfs.Plenty, targets...)
+		undrain()
 	}
 }
