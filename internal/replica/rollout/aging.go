@@ -58,7 +58,7 @@ func (r *Rollout) mayAgeByArrival() bool {
 
 // outliving has no event while there are lifetime features. Their carrying, and the backups of it, rely on a log's expiring in its order.
 func (r *Rollout) outliving() entry.Outliving {
-	if !r.mayAgeByArrival() || slices.ContainsFunc(r.Defs.Groups, func(g *feature.Group) bool { return g.IsLifetime }) {
+	if !r.mayAgeByArrival() || r.Defs.HasLifetime() {
 		return entry.Outliving{}
 	}
 	return entry.Outliving{Before: entry.Horizon(r.Time) - r.Defs.Retention(), BeganAt: r.Defs.BeganAt}
