@@ -4,6 +4,15 @@
 
 **How it shows.** Seed 22 of `reshardrisks` ends with 9,391 rows where 7,084 would do, and seed 24 of `segments3` with 916 where 716 would. The first had passed with that fix alone. Both keep every other promise. Over all 30 seeds, their kinds repeat 2.4% and 0.7% of their rows.
 
-**Cause.** Not traced. A leader logs a row again whenever it is in doubt whether its log has it, so some faults may leave many such rows.
+**Causes.** We listed each repeated row, and each offer with the way that it was sieved. Both runs met a case in which the sieve stands back on purpose.
+
+| run | its repeats | why they were logged |
+| --- | --- | --- |
+| seed 22 | 2,254 of 2,307 are on one new shard | That shard skimmed while it was sent its keys, and a look would end the skim. So 173 of the 319 KB that it was sent weren't sieved. Several of a giver's rows can come to the same slim row, and each was logged |
+| seed 24 | All 200 are slim rows of the last backfill, for events two hours past the retention | The clocks had leapt during that backfill. The sieve trusts no copy from before the retention, since a peer may have let it go. So equal slim rows were all logged |
+
+The second is nearly harmless, since those rows are due to expire. The first can happen whenever a shard is added on idle nodes after earlier moves, backfills or risks, and lasts until its events expire.
+
+**Not fixed.** Sieving a skimming shard would slow every growth of an idle cluster. Comparing only the rows of one step would be cheap, but it is one more rule that leaves rows out, and it came too late for this release.
 
 **Test.** `sim.KnownBugSomeRunsRepeatOverAQuarterOfTheirRows` runs both in place of `sim.Seeds`, and allows no other failure. The bound is unchanged for all other runs.
