@@ -32,7 +32,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A standby kept a hole from before its upgrade to 0.6 was finished](0.6-leads-4-standby-keeps-a-hole-from-before-the-finish.md)
 - [Behind a balancer that retries, a library raises a mistake for a stored event](0.6-libraries-mistake-behind-a-balancer.md)
 - [A restore counts a capture whose payment the backup has let go (open)](0.6-regions-2-restored-capture-raises-a-new-lifetime-maximum.md)
-- [`node replace` moved seats to a disk that couldn't hold them](0.6-replacement-onto-too-small-a-disk.md)
 - [After a power cut, shards waited while two zones were cut from each other (open)](0.6-resume-waits-while-two-zones-are-cut.md)
 - [A restored cluster counted a carried capture in a lifetime `max` that had ignored it](0.6-return-4-carried-capture-raises-a-restored-maximum.md)
 - [Two simulated runs repeat over a quarter of their rows (open)](0.6-seeds-4-two-runs-repeat-too-many-rows.md)
@@ -266,6 +265,7 @@ A file whose name begins with a release was found in that release, or in the fix
 
 - [A cluster of an earlier release claimed every event since 1970](0.6-K3-a-lifetime-since-1970.md)
 - [`explain --event` blamed an expiry in a new cluster](0.6-field-12-explain-fails-for-lifetimes-after-a-move.md)
+- [Seats and keys moved to disks that couldn't hold them](0.6-replacement-onto-too-small-a-disk.md)
 - [A lifetime was `ok` across an open gap](0.6-rules-1-lifetime-is-ok-across-an-open-gap.md)
 - [The upgrade made a sound lifetime `unavailable`](0.6-upgrade-3-upgrade-flags-a-whole-lifetime.md)
 - [tools-2: shards waited for a node that "can be stopped"](tools-2-drained-node-still-needed.md)
