@@ -15,3 +15,5 @@
 | Have the third zone's replica fetch the entries that it lacks first | The one to try. Only a leader sends entries now, so it needs a way to do that without one |
 
 **Tests.** `sim.ShardsResumeThroughTheZoneThatReachesBothOthers`, and `sim.KnownBugAShardWhoseLongestLogIsCutFromAZoneDoesNotResume` for the rest.
+
+**A second look at the third option.** A replica's log also shows whether its disk is an older copy, since peers and observers remind it of how far it once was. An older disk that fetched the entries before such a reminder came would pass for intact, though its write-ahead log lacks events. So the fetch needs a saved note of where the log had ended. We didn't build it.

@@ -55,6 +55,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [`explain` said that a key had no events while its feature moved](0.6-data-5-explain-says-0-while-a-feature-moves.md)
 - [`explain --at` read the wrong operand while a feature was added](0.6-data-7-explain-at-mixes-up-features-as-one-is-added.md)
 - [`erase` slept through a step of the clocks](0.6-leads-13-erase-sleeps-through-a-step-of-the-clocks.md)
+- [A node of release 0.6 joined an upgraded cluster, and stayed as a dead member](0.6-old-joiner-stays-in-the-map.md)
 - [Between `demote` and `promote`, `erase` exited 0 in the region that wasn't promoted](0.6-tools-3-erase-exits-0-beside-a-planned-switch.md)
 - [After `accept-loss`, an erasure missed the lost region's events that were dated ahead](0.6-tools-5-erasure-after-accept-loss-misses-events-dated-ahead.md)
 - [Programs of 0.6 couldn't match the new mark of `--every-field`](0.6-upgrade-1-old-proxy-brings-an-erased-card-back.md)
@@ -1016,6 +1017,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [An export of a promoted standby of 0.6 brought its overstated `since` along](0.6-copies-4-export-of-0.6-keeps-a-promoted-standbys-since.md)
 - [Leads that didn't show](0.6-leads-that-did-not-show.md)
 - [With TLS, a node that was removed while paused stayed ready](0.6-record-3-removed-node-stays-ready-with-tls.md)
+- [A slow restart of all nodes didn't repeat](0.6-slow-restart-did-not-repeat.md)
 - [A slow round of a backup pruned a new lifetime's imported history](0.6-tools-6-backup-round-prunes-a-lifetimes-imported-history.md)
 - [Two messages blamed the wrong cause](0.6-two-messages-blamed-the-wrong-cause.md)
 - [A balancer's retry gave an event a second stamp, and its revisions had no effect](0.6-ways-2-balancer-retry-voids-revisions.md)

@@ -18,11 +18,17 @@ var publicRoutes = []string{
 	"accept-risk", "audit", "current", "erase", "erasures", "explain", "features", "init", "map", "nodes", "recompute", "shards", "status", "top", "upgrade",
 }
 
+// isNodesOwnJoin tells a node that asks to join from another program that asks for it. Only NodeChange.path adds onward to a join.
+func isNodesOwnJoin(r *http.Request) bool {
+	return r.URL.Path == nodesPath+string(Join) && r.URL.Query().Has("onward")
+}
+
 // CheckRelease refuses a command whose release doesn't speak the cluster's active version.
 // Such a command would pass over whatever it doesn't know in the map and the logs, and so load or export wrong data.
+// It also refuses such a node's join, which would leave a member that can't start.
 func CheckRelease(m *cluster.Map, r *http.Request) error {
 	route, isAdmin := strings.CutPrefix(r.URL.Path, Prefix)
-	if route, _, _ = strings.Cut(route, "/"); !isAdmin || slices.Contains(publicRoutes, route) {
+	if route, _, _ = strings.Cut(route, "/"); !isAdmin || slices.Contains(publicRoutes, route) && !isNodesOwnJoin(r) {
 		return nil
 	}
 	speaks := version.Third // commands before release 0.7 don't say

@@ -27,6 +27,11 @@ func TestACallerMustSpeakTheActiveVersionUnlessItsRouteIsPublic(t *testing.T) {
 		{statusPath, "3", version.Fourth, false},
 		{erasePreviewPath, "", version.Fourth, false},
 		{ExplainPath, "", version.Fourth, false},
+		{NodeChange{Action: Join}.path(), "", version.Third, false},
+		{NodeChange{Action: Join}.path(), "", version.Fourth, true},
+		{NodeChange{Action: Join}.path(), "4", version.Fourth, false},
+		{NodeChange{Action: Drain}.path(), "", version.Fourth, false},
+		{nodesPath + "join?name=n4&addr=a:1&zone=", "", version.Fourth, false},
 	} {
 		r := httptest.NewRequest(http.MethodGet, c.path, nil)
 		r.Header.Set(rpc.SpeaksHeader, c.speaks)
