@@ -80,6 +80,32 @@ We didn't time an audit under those loads without erasures.
 **The runs at 40,000 events a second, with one erasure a second, settle nothing.** In the last 15 s of the find's script, 67% were `ok` before these changes, and 48% and 54% after them. With amendments that [spare runs](bugs/0.6-floods-1-erasure-outlasts-an-overload.md) only after a recompute, it was 64%. Each was 100% for the first 15 to 25 s of erasures.
 But one control without any erasure then fell to 10%, so that load was past what these crowded cores could carry. The script needs a quiet machine.
 
+## Amendments that follow each other
+
+We feared that the last changes had made the find's script worse, so the builds before and after them ran side by side, three times, and swapped cores. In its last 15 s, 35%, 77% and 58% were `ok` before, and 36%, 88% and 63% after. So there was no regression.
+
+**Wrong guess:** that 40,000 events a second is half of capacity. Without any erasure it took 90% to 100% of each core after half a minute, and one run of 100 s refused 0.5%. Erasures add about a fifth, so that load can't fit on this host.
+
+At 22,000, with ten erasures a second, a real fault showed. The amendments ended after about 3, 7 and 17 s, and the next hadn't after 77 s. Runs piled up to 33, since only exact ones are merged.
+An amendment counted the rows up to its erasures, and then chased the stream. What it counted on that chase was provisional, since more erasures had come, so the next amendment counted it again.
+If counting is s times as fast as the load, each amendment leaves 1 ÷ (s − 1) times the backlog that it found. That grows without end unless s is over 2, which a background job on a busy core doesn't reach.
+
+Now such an amendment counts up to its own erasures, and [spares](bugs/0.6-floods-1-erasure-outlasts-an-overload.md) the runs after those. The test for sparing is unchanged: no provisional row at all, counted or spared, may concern the erasures.
+So it does what an amendment that spares and a recompute would do in turn. Each row is counted once, and s need only be a little over 1.
+
+These are single runs at 22,000 events and ten erasures a second, with a load average of 90 to 150. No value was wrong.
+
+| build | erasures for | `ok` | in effect after, median and most | counting's share of one node's CPU, at the end |
+| --- | --- | --- | --- | --- |
+| before | 90 s | 94% | 9.9 and 37 s | 14% |
+| after | 90 s | 97% | 13.5 and 34 s | 2.5% |
+| after | 50 s | 100% | 3.8 and 7.8 s | not noted |
+
+The times are of the three quarters that had returned in the longer runs. **So the target is still missed,** and at 40,000 with one erasure a second, a run of 90 s still fell to 30% `ok`.
+The node that took the commands did worst. Amendments still took up to 50 s, with 5% of a core, beside searches (9%), laps and sweeps (3% each) and the maps (3%).
+
+An amendment that meets an erased identifier in a provisional row still chases the stream. To spare runs then, it would have to show that its count had let no other copy take that row's place. We didn't try that.
+
 ## Long lists beside a regrouping
 
 The simulator's gentle runs with regroupings erase no long lists, since those flagged other keys. With the lists back in, the former build failed one of the seeds 20 to 59 of `revisionsregroup`, and this one none. But it failed seed 14, the only one of about 400 runs of the kinds with erasures. So the lists stayed out, [until that was fixed](bugs/0.6-K37-a-long-list-flags-other-keys.md).

@@ -51,7 +51,7 @@ type amendment struct {
 	after, through uint64
 	made           fold.Files
 	erased         *suspects // the resident records that its passes have found to be changed
-	sparing        *sparing  // unless it is nil, the passes only check the rows, and made ends at its first run
+	sparing        *sparing  // unless it is nil, the passes only check the rows, and made ends where it says
 }
 
 // Amend brings the runs and the resident records up to the erasures that are unamended now, which the log on disk must have.
@@ -134,7 +134,7 @@ func (m *amender) beginAmendment(a *amendment) {
 		}
 		first, through := *job, a.mustPass
 		if spares {
-			through = spare.first
+			through = spare.counted
 		}
 		first.Base = fold.Files{Runs: slices.Concat(job.Base.Runs, amended.Runs), IDs: amended.IDs}
 		made, err := a.count(&first, rules, unamended, a.after, through)
@@ -142,6 +142,7 @@ func (m *amender) beginAmendment(a *amendment) {
 			return fold.Files{}, err
 		}
 		defer made.Release()
+		job.Rows = first.Rows
 		merged, err := slices.Concat(amended.Runs, made.Runs[:1]).Merge(job.Scan)
 		if err != nil {
 			return fold.Files{}, err

@@ -1,10 +1,12 @@
 package counters_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -102,4 +104,39 @@ func TestAnAmendmentSparesTheProvisionalRunsThatItDoesNotConcern(t *testing.T) {
 		}
 		s.everywhere(longSlot, distinctBit, cards-1)
 	}
+}
+
+// recountsBesideErasures keeps erasures coming on crowded cores. It returns an error if the amendments count some rows twice.
+// card picks the one to erase, from the number of the erasure and that of the latest card.
+func recountsBesideErasures(t *testing.T, card func(erasure, latest int) int) error {
+	s := newCrowdedStory(t)
+	s.loadUntil(func() bool { return s.cards == 50 })
+	s.recompute()
+	s.cores.rest = 200 * time.Millisecond
+	before, erasures := s.Stats(), 0
+	s.loadUntil(func() bool {
+		if erasures >= 40 && !s.rebuilding {
+			return true
+		}
+		erasures++
+		s.erase(erasure{"card", card(erasures, s.cards), s.now})
+		s.sweep()
+		return false
+	})
+	if s.rebuilds < 3 {
+		t.Fatalf("only %d amendments began", s.rebuilds)
+	}
+	if rows, loaded := s.Stats().RecomputedCopies-before.RecomputedCopies, int64(erasures*100); rows > loaded*5/4 {
+		return fmt.Errorf("the amendments counted %d rows while %d came", rows, loaded)
+	}
+	return nil
+}
+
+func TestAmendmentsThatFollowEachOtherCountEachRowOnce(t *testing.T) {
+	must.Succeed(t, recountsBesideErasures(t, func(erasure, _ int) int { return erasure }))
+}
+
+func TestKnownBugSteadyErasuresOfCardsInUseHaveRowsCountedTwice(t *testing.T) {
+	broken := recountsBesideErasures(t, func(_, latest int) int { return latest })
+	knownbug.Shows(t, "A steady stream of erasures slows busy nodes", broken, "the amendments counted")
 }

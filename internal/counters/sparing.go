@@ -22,30 +22,37 @@ const bytesPerErasedID = 64
 
 var errConcerned = errors.New("a row concerns the erasures")
 
-// A sparing is an amendment's plan to keep the provisional runs after its first.
+// A sparing is an amendment's plan to keep the provisional runs after some entry.
 type sparing struct {
-	// first is the last entry of that run, which is counted again since the voids must join one that has entries.
-	first     uint64
+	// counted is that entry. It ends at least the first run, which is counted again since the voids must join one that has entries.
+	counted   uint64
 	checked   uint64              // the last entry that is known to have no row of concern
 	erasedIDs map[event.Hash]bool // nil once there are too many
 	most      int
 }
 
-// planSparing returns nil if there is little to spare, or if the exact runs must go on.
+// planSparing returns nil if the amendment is to count all the provisional runs.
 func (m *amender) planSparing(a *amendment) *sparing {
 	provisional := m.catalog.current.Provisional()
-	// Erasures that keep coming leave the recompute no turn, so then the amendments must do its work.
-	if len(provisional) == 0 || a.compared || m.leftAt != 0 && a.after == m.leftAt || slices.ContainsFunc(provisional, (*runs.Run).IsHeld) {
+	if len(provisional) == 0 || slices.ContainsFunc(provisional, (*runs.Run).IsHeld) {
 		return nil
 	}
-	first := provisional[0].Through
-	if merging := m.recomputer.merging; len(merging) > 0 && merging[0][0] == provisional[0] {
-		first = merging[0].Through()
+	// Erasures that keep coming leave the recompute no turn, so then the amendments must do its work. Each stops at its own erasures.
+	// What it counted beyond those, the next would count again, and on busy cores each would take longer than the last.
+	mustGoOn := a.compared || m.leftAt != 0 && a.after == m.leftAt
+	counted := provisional[0].Through
+	if mustGoOn {
+		counted = provisional.Covering(a.mustPass).Through()
 	}
-	if first >= a.mustPass || provisional.Since(first).Sizes().Disk <= m.budget().step {
+	for _, merging := range m.recomputer.merging {
+		if merging[0].After < counted {
+			counted = max(counted, merging.Through())
+		}
+	}
+	if mustGoOn && counted != a.mustPass || !mustGoOn && (counted >= a.mustPass || provisional.Since(counted).Sizes().Disk <= m.budget().step) {
 		return nil
 	}
-	return &sparing{first: first, checked: a.after, erasedIDs: map[event.Hash]bool{}, most: int(m.budget().erased / bytesPerErasedID)}
+	return &sparing{counted: counted, checked: a.after, erasedIDs: map[event.Hash]bool{}, most: int(m.budget().erased / bytesPerErasedID)}
 }
 
 // noteErased takes the rows that the amendment of the exact runs has found.
@@ -93,7 +100,7 @@ func (m *amender) checkPass(a *amendment) {
 		return fold.Files{}, err
 	}, func(fold.Files) {
 		if s.checked = through; !holds {
-			a.sparing, through = nil, s.first
+			a.sparing, through = nil, s.counted
 			if a.holding { // the stream can't wait for all that
 				a.holding, m.streamer.holds = false, m.streamer.holds-1
 			}

@@ -9,7 +9,7 @@ Found by the test of overload with faults. 0.6 has it too. Three nodes of one co
 - The amendment has only voided records. If another copy or an older event takes an erased one's place, later runs may have that member too.
 - No row of theirs has an erased identifier, or the id of an erased row.
 
-Then nothing that those runs rest on has changed. Otherwise it counts them, as before. While erasures keep coming the recompute has no turn, so then the amendments count them in any case. At first every other one spared them, which only added its scan to the work.
+Then nothing that those runs rest on has changed. Otherwise it counts them, as before. While erasures keep coming the recompute has no turn, so then each amendment counts them [as far as its own erasures](../erasures-in-rounds.md#amendments-that-follow-each-other).
 
 | option | why not |
 | --- | --- |

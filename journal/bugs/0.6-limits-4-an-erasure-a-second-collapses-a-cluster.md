@@ -1,4 +1,4 @@
-# One erasure a second got most of a moderate load refused
+# One erasure a second got most of a moderate load refused (open)
 
 **Found by** the test of the limits. Three nodes of one core took half of their capacity, and one unknown card was erased each second. `ok` fell to 11 to 31%. At ten a second, every answer also had a value flagged `erasing`, and only 134 of 339 erasures were in effect after 20 s.
 
@@ -12,7 +12,12 @@
 **Fix.** Replicas search for every tombstone before it is logged, in rounds a second apart. Older copies are sought only on the keys that the search has found. The latest entries get an index in RAM, and a node's commands share their polls.
 [The options and numbers](../erasures-in-rounds.md) have a page of their own.
 
+A fifth cause showed later. Amendments that followed each other [counted every row twice](../erasures-in-rounds.md#amendments-that-follow-each-other), so each took longer than the last. They now count it once.
+
+**What is left.** The script still fails on a crowded host, where its load takes nine tenths of each core without any erasure. Rows are still counted twice if the erased identifiers were in use just before. `counters.KnownBugSteadyErasuresOfCardsInUseHaveRowsCountedTwice` shows that.
+
 **Cost.** An erasure takes effect up to about two seconds later. On a large log, more than four at once wait for the search.
 
 **Tests.** `sim.RuleTenErasuresASecondTakeEffectInARoundASecond`, `sim.RuleOnlyAFewErasuresTakeEffectWithoutASearch`, `counters.AnErasureSeeksTheOlderCopiesOfOnlyTheKeysThatItChanges`, `files.ASearchReadsOnlyTheEntriesThatAreNewOrMayHaveItsKeys` and `admin.ErasuresThatAreUnderWayTogetherShareTheirPolls`.
 No property test had searched ahead of an erasure, so `counters.EveryReadAgreesWithARecountWhenErasuresAreForeseen` now does.
+`counters.AmendmentsThatFollowEachOtherCountEachRowOnce` shows the fifth cause, and `counters.EveryReadAgreesWithARecountWhileErasuresKeepComing` checks its fix. That passed 1,600 seeds, and its first 100 spare runs in the new way 45 times.

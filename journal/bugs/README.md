@@ -296,6 +296,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [One erasure stayed uncorrected for as long as an overload lasted](0.6-floods-1-erasure-outlasts-an-overload.md)
 - [A corrected lifetime max lacked its runner-up](0.6-leads-2-corrected-lifetime-max-lacks-its-runner-up.md)
 - [With many groups, a node that returns can take four times its `--memory`](0.6-limits-3-returning-node-passes-its-memory.md)
+- [One erasure a second got most of a moderate load refused (open)](0.6-limits-4-an-erasure-a-second-collapses-a-cluster.md)
 - [A key with only new events of an erased member was flagged](0.6-new-events-of-an-erased-member-were-flagged.md)
 - [A capture that was carried as a firm bound flagged a standby's lifetime `max` for good](0.6-return-3-firm-capture-flags-a-standbys-maximum.md)
 - [An imported revision later changed a lifetime max](0.6-rules-4-imported-revision-later-changes-a-lifetime-max.md)
@@ -837,7 +838,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Last writes came back without their field if their log had lost its end](0.6-leads-20-last-writes-lose-a-field-with-the-logs-end.md)
 - [An observer that restarted forgot its proof of a rollback](0.6-leads-7-observer-forgets-its-proof.md)
 - [While one node was down, failed writes filled another's nearly full disk](0.6-limits-1-nearly-full-disk-is-filled.md)
-- [One erasure a second got most of a moderate load refused](0.6-limits-4-an-erasure-a-second-collapses-a-cluster.md)
 - [A leader that was short of CPU kept the lead, and its healthy peers refused events](0.6-limits-6-starved-leader-gets-healthy-nodes-to-refuse.md)
 - [Above 16 nodes, a cut between two zones failed many of one zone's calls](0.6-machines-1-replica-stays-aside-in-a-large-cluster.md)
 - [After a plain partition, a node logged that disks had gone back](0.6-machines-3-cut-off-leader-claims-a-loss.md)
