@@ -26,28 +26,20 @@ type front struct {
 const (
 	frontTimeout                      = 10 * time.Millisecond
 	readCost, refusalCost, answerCost = 15 * time.Microsecond, 25 * time.Microsecond, 105 * time.Microsecond
-	handshakeCost                     = 500 * time.Microsecond
 	frontCapacity                     = float64(time.Second / (readCost + answerCost))
 	frontRoundTrip, callersRoundTrip  = time.Millisecond, 200 * time.Microsecond
 )
 
 // A scorer sends one type of event, at a share of the front's capacity.
 type scorer struct {
-	eventType   uint8
-	load        float64
-	connections int
-	// multiplexes says that its calls don't wait for each other's replies, as over gRPC. No refusal of theirs trickles.
-	multiplexes bool
-	// hangsUp says that it closes a connection whose reply is late, and dials again.
-	hangsUp bool
-
-	idle                    fifo.Queue[*sockets.Patience] // one for each such connection
-	calls, ok, late, waited int                           // waited counts the refusals that were given to the trickle
+	eventType uint8
+	load      float64
+	idle      int // connections
+	calls, ok int
 }
 
 type request struct {
 	from         *scorer
-	connection   *sockets.Patience
 	came, waited time.Duration
 }
 
@@ -55,9 +47,6 @@ func newFront(seed uint64, scorers ...*scorer) *front {
 	f := &front{Scheduler: simhost.New(seed), gate: newTestGate()}
 	f.refusals = sockets.NewTrickle(f.NewHost())
 	for _, s := range scorers {
-		for range s.connections {
-			s.idle.Add(new(sockets.Patience))
-		}
 		f.callFrom(s)
 	}
 	f.tick()
@@ -65,8 +54,9 @@ func newFront(seed uint64, scorers ...*scorer) *front {
 }
 
 func (f *front) callFrom(s *scorer) {
-	if s.calls++; s.idle.Len() > 0 {
-		f.unread.Add(request{from: s, connection: s.idle.TakeFirst(), came: f.Now()})
+	if s.calls++; s.idle > 0 {
+		s.idle--
+		f.unread.Add(request{from: s, came: f.Now()})
 		if !f.working {
 			f.work()
 		}
@@ -114,10 +104,9 @@ func (f *front) settle() {
 	for _, c := range refused {
 		refuse := func() {
 			f.spend(refusalCost)
-			f.reply(c.request)
+			f.After(callersRoundTrip, func() { c.request.from.idle++ })
 		}
-		if r := c.request; HasQueued(r.waited, frontTimeout) && r.connection.Lasts(f.Now()) && !r.from.multiplexes {
-			r.from.waited++
+		if HasQueued(c.request.waited, frontTimeout) {
 			f.refusals.Add(refuse)
 		} else {
 			refuse()
@@ -125,23 +114,9 @@ func (f *front) settle() {
 	}
 }
 
-// reply frees a call's connection.
-func (f *front) reply(r request) (late bool) {
-	r.connection.NoteReply(f.Now(), r.came+frontTimeout)
-	if late = f.Now() > r.came+frontTimeout; late {
-		r.from.late++
-	}
-	if late && r.from.hangsUp {
-		r.connection = new(sockets.Patience)
-		f.spend(handshakeCost)
-	}
-	f.After(callersRoundTrip, func() { r.from.idle.Add(r.connection) })
-	return late
-}
-
 func (f *front) answer(r request, took time.Duration) {
-	late := f.reply(r)
-	if !late {
+	late := f.Now() > r.came+frontTimeout
+	if r.from.idle++; !late {
 		r.from.ok++
 	}
 	flow := f.gate.Flow(Route{})
@@ -157,15 +132,14 @@ func (f *front) answer(r request, took time.Duration) {
 // count runs for a time, and leaves the scorers with the counts of that time alone.
 func (f *front) count(span time.Duration, scorers ...*scorer) {
 	for _, s := range scorers {
-		s.calls, s.ok, s.late, s.waited = 0, 0, 0, 0
+		s.calls, s.ok = 0, 0
 	}
 	f.Run(span)
 }
 
 // overrun has some connections bring a multiple of capacity for two seconds, and then less than capacity.
-func overrun(s *scorer, load float64) error {
-	s.load = 0.7
-	connections := s.connections
+func overrun(connections int, load float64) error {
+	s := &scorer{load: 0.7, idle: connections}
 	f := newFront(uint64(connections), s)
 	f.Run(time.Second)
 	s.load = load
@@ -185,7 +159,7 @@ func TestAnOverrunThreadGoesOnServingAndRecovers(t *testing.T) {
 	t.Parallel()
 	for _, connections := range []int{300, 1000} {
 		for _, load := range []float64{2, 3, 10} {
-			if err := overrun(&scorer{connections: connections}, load); err != nil {
+			if err := overrun(connections, load); err != nil {
 				t.Error(err)
 			}
 		}
@@ -193,13 +167,13 @@ func TestAnOverrunThreadGoesOnServingAndRecovers(t *testing.T) {
 }
 
 func TestKnownBugAQueueOfAboutOneTimeoutGetsTooFewCallsRefused(t *testing.T) {
-	knownbug.Shows(t, "A small pool of HTTP connections gets late answers under an overload", overrun(&scorer{connections: 100}, 2), "got only")
+	knownbug.Shows(t, "A small pool of HTTP connections gets late answers under an overload", overrun(100, 2), "got only")
 }
 
 func TestAnOverrunThreadRefusesTheKindThatHasGrown(t *testing.T) {
 	t.Parallel()
 	for seed, usualLogins := range []float64{0.05, 0.3, 0.5} { // once they are slowed down, the last don't look like a flood
-		payments, logins := &scorer{eventType: payment, load: 0.25, connections: 100}, &scorer{eventType: login, load: usualLogins, connections: 300}
+		payments, logins := &scorer{eventType: payment, load: 0.25, idle: 100}, &scorer{eventType: login, load: usualLogins, idle: 300}
 		f := newFront(uint64(seed), payments, logins)
 		f.Run(3 * time.Second)
 		logins.load = 3

@@ -31,8 +31,6 @@ type session struct {
 	state                     sessionState
 	saidIdle                  bool
 	deadline, bornAt, lastsTo time.Duration // on the thread's clock
-	replyBy                   time.Duration // the end of the call's timeout
-	patience                  stream.Patience
 	exchange                  *exchange
 	held                      account.Hold // for a reply that has yet to leave
 
@@ -70,17 +68,13 @@ func (s *session) begin(wire *stream.Stream) stream.Handler {
 	return s
 }
 
-func (s *session) enter(state sessionState, timeout time.Duration) (now time.Duration) {
-	now = s.thread.Now()
-	s.state, s.deadline = state, now+timeout
+func (s *session) enter(state sessionState, timeout time.Duration) {
+	s.state, s.deadline = state, s.thread.Now()+timeout
 	if s.saidIdle {
 		s.saidIdle = false
 		s.caller.SetIdle(false)
 	}
-	return now
 }
-
-func (s *session) timeout() time.Duration { return cmp.Or(s.parameters.timeout, client.DefaultTimeout) }
 
 // checkDeadline runs often enough for any deadline that is set meanwhile, so that no request has to set a timer.
 func (s *session) checkDeadline() {
@@ -109,10 +103,9 @@ func (s *session) Receive(input []byte) (used int, _ error) {
 		payer = nil
 	}
 	if size := h.size + h.bodySize; payer != nil && len(request) >= size {
-		now := s.enter(answering, account.ReplyTimeout)
+		s.enter(answering, account.ReplyTimeout)
 		s.wire.Pause()
 		s.exchange, s.parameters.waited = newExchange(), s.wire.Waited()
-		s.replyBy = now + s.timeout() - s.parameters.waited
 		s.parameters.stampAge.queuedFor = s.wire.HeldFor()
 		s.exchange.startWithCopy(payer, h.route, s.parameters, request[h.size:size], s.onAnswer)
 		return used + size, nil
@@ -169,11 +162,10 @@ func (s *session) keepValues(h *head) (valid bool) {
 	return true
 }
 
-// answered replies at once, unless it is to refuse a call that had queued for this thread. Such a caller has to be slowed down,
-// if it will wait.
+// answered replies at once, unless it is to refuse a call that had queued for this thread. Such a caller has to be slowed down.
 func (s *session) answered() {
-	waited := s.parameters.waited
-	if waited >= leastQueue && admission.HasQueued(waited, s.timeout()) && s.patience.Lasts(s.thread.Now()) && s.exchange.wasShed() {
+	p := &s.parameters
+	if p.waited >= leastQueue && admission.HasQueued(p.waited, cmp.Or(p.timeout, client.DefaultTimeout)) && s.exchange.wasShed() {
 		if refusals := s.caller.Trickle(); refusals != nil {
 			refusals.Add(s.onTurn)
 			return
@@ -196,7 +188,6 @@ func (s *session) reply() {
 		return
 	}
 	now := s.thread.Now()
-	s.patience.NoteReply(now, s.replyBy)
 	last := s.express.draining.Load() || now >= s.lastsTo || s.express.SendsAway != nil && s.express.SendsAway(now-s.bornAt)
 	scratch.response = appendResponse(scratch.response[:0], status, last, scratch.body)
 	s.wire.Write(scratch.response)

@@ -55,9 +55,6 @@ func TestOnlyTheRefusalOfACallThatHadQueuedWaitsItsTurn(t *testing.T) {
 	if trickles(nil, http.StatusOK) || trickles(new(answer.CatchingUp), http.StatusServiceUnavailable) {
 		t.Error("another reply waited its turn")
 	}
-	if c = r.connect(t); trickles(new(answer.Overloaded), http.StatusServiceUnavailable) {
-		t.Error("a refusal waited its turn, though no reply on its connection had been late")
-	}
 }
 
 func (r *rig) stopFronts() (goOn func()) {

@@ -15,8 +15,6 @@ const (
 	trickleSaves = time.Second
 	// longestTrickle is the most that a refusal waits.
 	longestTrickle = 500 * time.Millisecond
-	// patienceLasts spans several waits, so it ends only with the overload.
-	patienceLasts = 4 * longestTrickle
 )
 
 // A Trickle limits the rate at which a thread refuses the calls that it was too slow to read.
@@ -70,17 +68,3 @@ func (t *Trickle) Outlasts(timeout time.Duration) bool {
 	since := time.Duration(t.since.Load())
 	return since != 0 && t.thread.Now()-since > timeout
 }
-
-// Patience says whether a connection's refusals may wait in a Trickle, which can make them late. They may only if a reply on it
-// has just been late anyway. So a thread that can refuse in time does, and a caller that hangs up at its timeout is never kept waiting.
-type Patience struct{ until time.Duration }
-
-// NoteReply is told of each reply as it leaves, with its call's deadline.
-func (p *Patience) NoteReply(now, deadline time.Duration) {
-	if now > deadline {
-		p.until = now + patienceLasts
-	}
-}
-
-// Lasts reports that a refusal may wait.
-func (p *Patience) Lasts(now time.Duration) bool { return now < p.until }

@@ -36,14 +36,3 @@ func TestATrickleLetsABurstPassAndThenKeepsItsPace(t *testing.T) {
 		clock.Run(2 * trickleSaves)
 	}
 }
-
-func TestOnlyALateReplyShowsPatienceAndOnlyForAWhile(t *testing.T) {
-	const now = time.Minute
-	var p Patience
-	if p.NoteReply(now, now); p.Lasts(now) {
-		t.Error("a reply in time has shown it")
-	}
-	if p.NoteReply(now, now-1); !p.Lasts(now+longestTrickle) || p.Lasts(now+patienceLasts) {
-		t.Errorf("after a late reply it is %+v", p)
-	}
-}
