@@ -81,6 +81,8 @@ A file whose name begins with a release was found in that release, or in the fix
 - [rules-1: a backtest's calendar windows ignored summer time before 2024](0.4-rules-1-calendar-before-2024.md)
 - [A backtest took the middle of an export for all of it](0.6-K14-part-of-an-export-without-notes.md)
 - [A backtest of an export with `--until` gave late events low values](0.6-data-4-backtest-of-an-export-until-counts-low.md)
+- [After a history was imported again, a backtest forgot a lifetime's old events](0.6-round-1-backtest-drops-a-carried-copy-for-a-later-import.md)
+- [A backtest counted a capture beside the carried payment that hides it](0.6-round-5-backtest-counts-a-capture-beside-its-carried-payment.md)
 - [A backtest and `explain` let an event see its own carried copy](0.6-rules-3-backtest-sees-an-events-own-carried-copy.md)
 
 ## backup

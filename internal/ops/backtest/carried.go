@@ -1,41 +1,96 @@
 package backtest
 
 import (
-	"slices"
-
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
 )
 
 // An export may have an event both under its own id and as a carried copy. The copy's id spells a hash under the cluster's secret,
-// so here the two look like different events. The original is therefore recognized by its key, its time and its amounts.
+// so here the two look like different events. The event is therefore recognized by its key, its time, and its amounts or its revision.
 
-// A matcher takes the touches that one lifetime key has in one millisecond, and drops the carried ones whose originals are there.
-// Each is its id, its key and a touch. The originals come first, without a time of arrival, and have been passed on already.
+// sameArrival is how far apart two shards may date one arrival, in milliseconds.
+const sameArrival = 60_000
+
+// A matcher takes the touches that one lifetime key has in one millisecond, and passes them on to a judge.
+// It gives each carried copy the id of its event, if the input has another copy of that.
 type matcher struct {
 	rules   *record.Rules
 	repeats *inlet
 
-	group     event.Hash
-	originals []record.Change
+	group              event.Hash
+	originals, carried []arrival
+	lowest             map[event.Hash]int64 // each original id's lowest revision
+	body               []byte
 }
 
+// An arrival is one copy's touch.
+type arrival struct {
+	order
+	record.Change
+	id event.Hash
+}
+
+// take is given whether the copy is carried, and then its id, its key and its touch.
 func (m *matcher) take(o order, body []byte) error {
 	if o.group != m.group {
-		m.group, m.originals = o.group, m.originals[:0]
+		if err := m.passCarried(); err != nil {
+			return err
+		}
+		m.group = o.group
 	}
-	id, keyed := event.ReadHash(body), body[event.HashSize:]
-	var c record.Change
-	readTouch(new(codec.NewReader(keyed[event.HashSize:])), &c, event.ReadHash(keyed), m.rules)
-	if o.arrived == 0 {
-		m.originals = append(m.originals, c)
-		return nil
-	} else if slices.ContainsFunc(m.originals, func(original record.Change) bool { return covers(&original, &c) }) {
+	a, keyed := arrival{order: o, id: event.ReadHash(body[1:])}, body[1+event.HashSize:]
+	readTouch(new(codec.NewReader(keyed[event.HashSize:])), &a.Change, event.ReadHash(keyed), m.rules)
+	if body[0] != 0 {
+		m.carried = append(m.carried, a)
 		return nil
 	}
-	o.group = id.Combine(c.Key)
-	return m.repeats.add(o, keyed)
+	m.originals = append(m.originals, a)
+	return m.pass(&a, a.id)
+}
+
+// passCarried ends a millisecond.
+func (m *matcher) passCarried() error {
+	if len(m.carried) > 0 {
+		m.lowest = make(map[event.Hash]int64, len(m.originals))
+		for _, original := range m.originals {
+			if lowest, known := m.lowest[original.id]; !known || original.Revision < lowest {
+				m.lowest[original.id] = original.Revision
+			}
+		}
+	}
+	for i := range m.carried {
+		for _, id := range m.idsOf(&m.carried[i]) {
+			if err := m.pass(&m.carried[i], id); err != nil {
+				return err
+			}
+		}
+	}
+	m.originals, m.carried = m.originals[:0], m.carried[:0]
+	return nil
+}
+
+// idsOf returns the ids under which a carried copy counts. Several do no harm, since a lifetime feature only keeps an extreme.
+func (m *matcher) idsOf(carried *arrival) (ids []event.Hash) {
+	isThere := false
+	for _, original := range m.originals {
+		covered := covers(&original.Change, &carried.Change)
+		switch {
+		case covered && original.arrived <= carried.arrived+sameArrival:
+			isThere = true
+		case covered, m.lowest[original.id] > carried.Revision: // it was loaded again, or is a revision whose first copy has expired
+			ids = append(ids, original.id)
+		}
+	}
+	if len(ids) == 0 && !isThere {
+		return []event.Hash{carried.id}
+	}
+	return ids
+}
+
+func (m *matcher) pass(a *arrival, id event.Hash) error {
+	m.body = appendTouch(a.Key.Append(m.body[:0]), &a.Change)
+	return m.repeats.add(order{id.Combine(a.Key), a.arrived, a.place}, m.body)
 }
 
 // covers reports whether an original gives each feature all that a carried copy would.
@@ -51,4 +106,9 @@ func covers(original, carried *record.Change) bool {
 	return true
 }
 
-func (m *matcher) finish() error { return m.repeats.flush() }
+func (m *matcher) finish() error {
+	if err := m.passCarried(); err != nil {
+		return err
+	}
+	return m.repeats.flush()
+}

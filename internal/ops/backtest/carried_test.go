@@ -59,3 +59,44 @@ func TestNoEventSeesItsOwnCarriedCopyOrLacksAnothers(t *testing.T) {
 		}
 	}
 }
+
+// An event's first copy has expired and is carried, and the log has a later one: a revision, or the same copy from an import.
+// Each row that is left gets the values that it has in a backtest of every copy.
+func TestACarriedCopyAndALaterOneAreOneEvent(t *testing.T) {
+	t.Parallel()
+	const start, hour, events, expired = 1_799_143_200_000, 3_600_000, 60, 20
+	defs := must.Get(featurefile.Parse("", []byte(`{fields: {card: key, amount: integer, rev: revision}, features: [
+{name: first, events: auth, by: card, window: lifetime, first_seen: true, exclude_current: true},
+{name: most, events: auth, by: card, window: lifetime, max: amount, exclude_current: true},
+{name: least, events: auth, by: card, window: lifetime, min: amount},
+{name: net, events: refund, by: card, window: 30d, sum: amount, revisions: latest}]}`)))
+	valuesOf := func(rows []string) []string {
+		b := prepared(t, CSV, "id,type,time,arrived,card,amount,rev\n"+strings.Join(rows, ""))
+		b.Features = defs
+		lines := slices.Sorted(strings.Lines(outputOf(t, b)))
+		return slices.DeleteFunc(lines, func(line string) bool { return !strings.HasPrefix(line, "kept") })
+	}
+	for seed := range uint64(10) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var history, export []string
+		for n := range events {
+			at, card, amount := start+n*hour, random.IntN(12), 100+random.IntN(100)
+			row := func(id string, arrived, amount, revision int) string {
+				return fmt.Sprintf("%s,auth,%d,%d,c%d,%d,%d\n", id, at, arrived, card, amount, revision)
+			}
+			id := fmt.Sprint(map[bool]string{true: "expired", false: "kept"}[n < expired], n)
+			first, later := row(id, at+10, amount, 0), start+(expired+random.IntN(events-expired))*hour+5
+			history = append(history, first)
+			if n >= expired {
+				export = append(export, first)
+				continue
+			}
+			export = append(export, row(event.BoundPrefix+event.Hash{Hi: random.Uint64()}.String(), at+10, amount, 0))
+			again := []string{row(id, later, amount, 0), row(id, later, amount+90, 1), row(id, later, amount-90, 2), ""}[random.IntN(4)]
+			history, export = append(history, again), append(export, again)
+		}
+		if got, want := valuesOf(export), valuesOf(history); len(got) != events-expired || !slices.Equal(got, want) {
+			t.Errorf("seed %d gives\n%s\nand not\n%s", seed, got, want)
+		}
+	}
+}

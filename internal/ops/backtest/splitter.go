@@ -10,7 +10,7 @@ import (
 )
 
 // A splitter takes the copies of one id after another, and splits each into its row's head and a touch for each key.
-// Those of a first copy go straight to their keys, and the others to a judge. Those of a carried copy first go to a matcher.
+// Those of a first copy go straight to their keys, and the others to a judge. Those that may be of a carried event first go to a matcher.
 type splitter struct {
 	rules                              *record.Rules
 	places                             spread
@@ -43,17 +43,20 @@ func (s *splitter) take(o order, body []byte) error {
 	if err := s.heads.add(s.places.head(o.place), s.body); err != nil {
 		return err
 	}
-	s.row.Groups = 0
+	var lifetimes, others event.GroupMask
 	for _, group := range s.rules.Defs.Groups {
-		if group.Applies(e) && (group.IsLifetime || !e.IsCarried()) {
-			s.row.Groups |= 1 << group.Slot
+		switch {
+		case !group.Applies(e):
+		case group.IsLifetime && e.Time <= s.lastCarried:
+			lifetimes |= 1 << group.Slot
+		default:
+			others |= 1 << group.Slot
 		}
 	}
-	if e.Time <= s.lastCarried {
-		if err := s.toMatcher(o); err != nil || e.IsCarried() {
-			return err
-		}
+	if err := s.toMatcher(lifetimes, o); err != nil || e.IsCarried() {
+		return err
 	}
+	s.row.Groups = others
 	if id := event.ReadHash(encoded); id != o.group { // it was scattered
 		s.changes = s.rules.AppendChanges(s.changes[:0], &s.row)
 		return s.toJudge(id, s.changes, o)
@@ -87,17 +90,18 @@ func (s *splitter) toJudge(id event.Hash, changes []record.Change, o order) (err
 	return err
 }
 
-func (s *splitter) toMatcher(o order) (err error) {
-	e := &s.row.Event
-	if !e.IsCarried() {
-		o.arrived = 0
+func (s *splitter) toMatcher(groups event.GroupMask, o order) (err error) {
+	e, isCarried := &s.row.Event, byte(0)
+	if e.IsCarried() {
+		isCarried = 1
 	}
+	s.row.Groups = groups
 	s.changes = s.rules.AppendChanges(s.changes[:0], &s.row)
 	for i := 0; i < len(s.changes) && err == nil; i++ {
-		if c := &s.changes[i]; c.Shape.Group.IsLifetime {
-			o.group, s.body = c.Key.Combine(event.Hash{Hi: uint64(c.Time)}), appendTouch(c.Key.Append(e.Copy.ID().Append(s.body[:0])), c)
-			err = s.lifetimes.add(o, s.body)
-		}
+		c := &s.changes[i]
+		s.body = appendTouch(c.Key.Append(e.Copy.ID().Append(append(s.body[:0], isCarried))), c)
+		o.group = c.Key.Combine(event.Hash{Hi: uint64(c.Time)})
+		err = s.lifetimes.add(o, s.body)
 	}
 	return err
 }
