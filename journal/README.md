@@ -275,6 +275,7 @@ Where an entry speaks of a tester, a reader or a review, that was a model which 
 | [timing-0.4](timing-0.4.md) | Every run behind the figures of 0.4 |
 | [timing-0.6](timing-0.6.md) | Every run of 0.6 on a quiet machine so far, the starved ones too |
 | [where-the-time-goes](where-the-time-goes.md) | The main job against its limit, before and after the work on speed for 0.7, and what stands in the way |
+| [past-capacity-on-many-machines](past-capacity-on-many-machines.md) | Power losses and lost zones on 18 overloaded machines, and what 102 served |
 | [time-at-full-size](time-at-full-size.md) | The same with 300 million cards on 18 machines, and a backlog that lasted |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes to 0.2 cost |
 | [cost-of-the-fixes-to-0.4](cost-of-the-fixes-to-0.4.md) | What the fixes to 0.4 cost |
@@ -327,4 +328,5 @@ Where an entry speaks of a tester, a reader or a review, that was a model which 
 | [memory-as-a-bound](memory-as-a-bound.md) | What a node takes under a real limit on memory, and what still passes it |
 | [loosened-tests](loosened-tests.md) | What became of each test that 0.6 had loosened, and the fuzz targets |
 | [where-the-documents-disagreed-0.6](where-the-documents-disagreed-0.6.md) | The 31 places where the brief, the contract and the manual of 0.6 disagreed, and what became of each |
+| [a-shorter-manual](a-shorter-manual.md) | What left the manual of 0.7, by which rules, and where its pages disagreed |
 | [second-readings-0.7](second-readings-0.7.md) | What a second reader found in the tests that 0.7 changed |
