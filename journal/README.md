@@ -314,6 +314,7 @@ Where an entry speaks of a tester, a reader or a review, that was a model which 
 | --- | --- |
 | [proving-since](proving-since.md) | How a backup proves a lifetime's `since`, which gaps flag it, and what the upgrade corrects |
 | [late-copies-in-lifetimes](late-copies-in-lifetimes.md) | What an old copy of an event does to a lifetime |
+| [orphans](orphans.md) | Why a lifetime that is added later ignores some revisions, in every copy |
 | [revisions-before-times](revisions-before-times.md) | A revision's number decides an event's value, and its earliest copy the time |
 | [erasures-in-rounds](erasures-in-rounds.md) | Replicas search for every erasure before it takes effect, and index their latest entries |
 | [consumer-losses](consumer-losses.md) | How a consumer accounts for every record |

@@ -22,6 +22,6 @@ We had passed over such tags once, since a rule that is spelled otherwise loses 
 
 **Cost.** Every carried copy takes nine bytes for each feature that counts it, and keeps its id in slim rows. A feature whose rule changes no longer gets the old events that were carried for its former rule.
 
-**Left.** A revision that was sent without its payment's time can still outlast the payment, and count in a feature that is added just then. So can one in a backup that begins between the two. Both are copies of a forgotten event, which count as new ones.
+**Left.** A revision that was sent without its payment's time can still outlast the payment, and count in a feature that is added just then. So can one in a backup that begins between the two. [The note on orphans](../orphans.md) has what has become of those.
 
 **Tests.** The seeded `sim.ALifetimeThatIsAddedLaterCountsNoCopyThatHadLost` and `backup.ALaterLifetimeCountsNoCarriedLoserInAnyCopy`, and `counters.AFeatureThatIsAddedLaterCountsNoCarriedCopyThatHadLost`.

@@ -3,7 +3,6 @@ package sieve
 import (
 	"bytes"
 	"math"
-	"slices"
 
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/record"
@@ -91,6 +90,8 @@ func (c *cover) appendLacking(dst []byte, row *event.Row, from Source, copies []
 		return dst
 	case whole, groups == row.Groups && !isKeptWhole(row), e.IsCarried(): // whose id says what it bounds
 		return event.AppendRow(dst, row.Flags, row.Groups, e.Bytes())
+	case isKeptWhole(row) && groups&c.rules.Lifetimes != 0: // a restore may keep the earlier copy out of that feature, as its backfill did
+		return event.AppendRow(dst, row.Flags, row.Groups, e.Bytes())
 	}
 	return event.AppendSlimRow(dst, groups, e, c.rules.Defs.Needs(groups))
 }
@@ -115,8 +116,7 @@ func (c *cover) mayStandFor(had *loggedRow, row *event.Row, from Source) bool {
 }
 
 func (c *cover) isForLifetime(row *event.Row) bool {
-	return row.Groups&c.rules.Lifetimes != 0 || c.rules.Lifetimes != 0 && isKeptWhole(row) &&
-		slices.ContainsFunc(c.rules.Defs.Groups, func(g *feature.Group) bool { return g.IsLifetime && g.Applies(&row.Event) })
+	return row.Groups&c.rules.Lifetimes != 0 || c.rules.Lifetimes != 0 && isKeptWhole(row) && c.rules.Defs.LifetimeAppliesTo(&row.Event)
 }
 
 // countedAlike returns those of some groups in which a copy counts just as an event would, or in which that wouldn't count.

@@ -125,6 +125,7 @@ func TestARowIsLeftOutOnlyWhereALoggedCopyServesAsWell(t *testing.T) {
 		"a lifetime's old row":                {features: lifetime, had: []sample{slim}, offered: slim, left: all},
 		"a lifetime's fresh row":              {features: lifetime, had: []sample{slim}, fresh: true, offered: slim, left: nothing},
 		"the old home of another's lifetime":  {features: lifetime, had: []sample{home}, offered: sample{flags: event.Home, only: "count"}, left: all},
+		"a home that a lifetime lacks":        {features: lifetime, had: []sample{{flags: event.Home, only: "count"}}, fresh: true, offered: home, left: all},
 		"a lifetime from before it came back": {features: lifetime, had: []sample{slim}, fresh: true, offered: sample{slim: true, only: "first"}, trust: func(t *Trust) { t.KeysArrived = 3 }, left: all},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/missing"
 )
 
@@ -148,6 +149,11 @@ func (r *Rules) AddsLifetime() bool {
 // HasLifetime reports whether some group is of lifetime features.
 func (r *Rules) HasLifetime() bool {
 	return slices.ContainsFunc(r.Groups, func(f *Group) bool { return f.IsLifetime })
+}
+
+// LifetimeAppliesTo reports whether an event's rows name some group of lifetime features.
+func (r *Rules) LifetimeAppliesTo(e *event.Event) bool {
+	return slices.ContainsFunc(r.Groups, func(f *Group) bool { return f.IsLifetime && f.Applies(e) })
 }
 
 // KeepsAnyAge reports whether some lifetime feature takes a type of event, so that none of those is too old to be loaded.

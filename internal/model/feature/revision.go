@@ -57,11 +57,13 @@ func (s *Set) RevisionAge(eventType string, now int64) int64 {
 }
 
 // RevisionOf returns an event's revision, which is 0 if it has none.
-func (f *Group) RevisionOf(e *event.Event) int64 {
-	if e.Integers&f.revision == 0 {
+func (f *Group) RevisionOf(e *event.Event) int64 { return revisionIn(e, f.revision) }
+
+func revisionIn(e *event.Event, field event.FieldMask) int64 {
+	if e.Integers&field == 0 {
 		return 0
 	}
-	return e.Integer(uint8(bits.TrailingZeros64(uint64(f.revision))))
+	return e.Integer(uint8(bits.TrailingZeros64(uint64(field))))
 }
 
 // Withdrawn returns the Latest features from which a revision takes its event: those with a filter that one of its values fails.

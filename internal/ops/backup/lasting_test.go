@@ -115,6 +115,10 @@ func (s *site) logGuest(e *event.Event, groups event.GroupMask) {
 
 // backfill gives each new group a row for the homes from before it.
 func (s *site) backfill(filled map[string]bool) {
+	var keptFrom int64
+	if log := s.Entries(); s.Expired() && len(log) > 0 {
+		keptFrom = min(log[0].Logged, s.KeptFrom-s.Map.Features.IDMemory)
+	}
 	for _, f := range lifetimesOf(s.Map.Features) {
 		name := fmt.Sprint(f.Slot, f.Group.Since, f.RuleName())
 		if filled[name] || f.AwaitsBackfill() {
@@ -123,7 +127,8 @@ func (s *site) backfill(filled map[string]bool) {
 		filled[name] = true
 		for _, entry := range s.Entries() {
 			e := decoded(entry)
-			if _, counts := s.factOf(f, e); counts && f.Group.Backfills(e) && !entry.Guest && e.Version < f.Group.Since {
+			if _, counts := s.factOf(f, e); counts && f.Group.Backfills(e) && !entry.Guest && e.Version < f.Group.Since &&
+				!s.Map.Features.MayBeOrphan(e, keptFrom) {
 				s.logGuest(e, 1<<f.Slot)
 			}
 		}
@@ -257,6 +262,7 @@ type sentCopy struct {
 	time, amount     int64
 	revision         int64
 	ackedAt          int64
+	isLive           bool     // its rows say so
 	lostTo           []string // the features that do without it
 	erasedAt, lostAt int64    // its card; or when its loss was accepted
 }
@@ -318,8 +324,14 @@ func (l *lasting) acknowledge(c *sentCopy) {
 }
 
 func (l *lasting) store(c *sentCopy) {
-	l.active.Append(historytest.Entry{Event: l.encode(c, l.active.Map.Features), Groups: math.MaxUint64})
+	encoded := l.encode(c, l.active.Map.Features)
+	if c.isLive && c.ackedAt == 0 {
+		encoded = event.Stamp{Arrived: l.now(), Live: true}.Append(encoded, c.time)
+	}
+	l.active.Append(historytest.Entry{Event: encoded, Groups: math.MaxUint64})
 }
+
+const importedAmount = 900_000
 
 // importHistory loads every copy again, and a new event of each type, with the word that nothing is lacking since then.
 func (l *lasting) importHistory(age time.Duration) {
@@ -330,7 +342,7 @@ func (l *lasting) importHistory(age time.Duration) {
 		}
 	}
 	for _, eventType := range defs.Types {
-		l.pay(eventType, 0, 900_000+int64(len(l.copies)), age)
+		l.pay(eventType, 0, importedAmount+int64(len(l.copies)), age)
 	}
 	from := defs.Lifetimes(func(*feature.Feature) int64 { return l.now() - age.Milliseconds() - feature.Minute })
 	must.Get(l.active.Client.TakeNote(l.t.Context(), control.Note{Imported: true, LifetimesFrom: from}, defs.Version))

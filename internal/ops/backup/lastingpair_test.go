@@ -290,7 +290,7 @@ func TestALaterLifetimeCountsNoCarriedLoserInAnyCopy(t *testing.T) {
 				}
 				l.do("wait", l.passAnyDays)
 				for _, s := range []*site{l.active, l.standby(), l.blank} {
-					l.expectNoneReaches(s, "largest", 500)
+					l.expectNoLoser(s)
 				}
 			}
 		})
@@ -313,7 +313,7 @@ func restoreUntaggedCapture(t *testing.T, active version.Cluster) (*lasting, *si
 
 func TestACaptureThatWasCarriedBeforeTheUpgradeIsRestoredOnlyAsABound(t *testing.T) {
 	l, s := restoreUntaggedCapture(t, version.Fourth)
-	l.expectNoneReaches(s, "largest", 500)
+	l.expectNoLoser(s)
 	for name, f := range map[string]*feature.Feature{"bound": s.Map.Features.Feature("largest").Carried, "pair": s.Map.Features.Feature("largest_at_till")} {
 		if !slices.ContainsFunc(slices.Collect(maps.Values(s.values(f, math.MaxInt64))), func(c fact) bool { return c.score == 620 }) {
 			t.Errorf("the %s lacks the capture", name)
@@ -332,12 +332,12 @@ func TestKnownBugAClusterWhoseUpgradeIsUnfinishedRestoresACarriedCopyIntoEveryGr
 	knownbug.Shows(t, "a restored copy counts where it had lost", err, "is 620")
 }
 
-// expectNoneReaches takes an amount that only losers have, of any age.
-func (l *lasting) expectNoneReaches(s *site, name string, amount int64) {
-	if f := s.Map.Features.Feature(name); f != nil {
+// expectNoLoser is for histories in which only losers reach 500, besides the event that importHistory adds.
+func (l *lasting) expectNoLoser(s *site) {
+	if f := s.Map.Features.Feature("largest"); f != nil {
 		for _, value := range s.values(f, math.MaxInt64) {
-			if value.score >= amount {
-				l.fail(fmt.Sprintf("%s of %s counts a loser: %+v", name, s.Map.ID, value))
+			if value.score >= 500 && value.score < importedAmount {
+				l.fail(fmt.Sprintf("%s of %s counts a loser: %+v", f.Name, s.Map.ID, value))
 			}
 		}
 	}

@@ -42,6 +42,7 @@ type loader struct {
 	oldest      int64         // the time of the earliest event that can still count
 	loadsFrom   int64         // oldest, or zero if lifetime features take events of any age
 	leftOut     bool          // the source may have earlier ones, which the cluster never gets
+	orphans     feature.Orphans
 	// onlyRestored has it load the events that the source has restored, whatever the positions say.
 	onlyRestored bool
 
@@ -133,6 +134,9 @@ func (l *loader) positions() []region.Position {
 func (l *loader) loadEvents(ctx context.Context) error {
 	if l.backup.Tagged && l.view.Map.Active < version.Fourth {
 		return l.notYet("%w", transfer.ErrUpgradeUnfinished)
+	}
+	if err := l.findOrphans(ctx); err != nil {
+		return err
 	}
 	if err := l.each(ctx, l.backup.Parts, l.addToWave); err != nil {
 		return err

@@ -95,9 +95,8 @@ func (r *round) hold(ctx context.Context, e *event.Event) error {
 	if _, isHeld := s.byCopy[digest]; isHeld {
 		return nil
 	}
-	lasting := slices.ContainsFunc(r.defs.Groups, func(g *feature.Group) bool { return g.IsLifetime && g.Applies(e) })
 	s.byCopy[digest] = len(s.held)
-	s.held = append(s.held, suspect{len(s.encoded), len(s.encoded) + len(e.Bytes()), e.Time, lasting || e.IsCarried()})
+	s.held = append(s.held, suspect{len(s.encoded), len(s.encoded) + len(e.Bytes()), e.Time, r.defs.LifetimeAppliesTo(e) || e.IsCarried()})
 	if s.encoded = append(s.encoded, e.Bytes()...); len(s.encoded) < suspectBytes {
 		return nil
 	}

@@ -57,6 +57,9 @@ func (l *loader) translatePart(ctx context.Context, part file, visit func(transl
 		if !declared || e.Time < l.loadsFrom || l.has(stamp.Origin, stamp.Origin.Round, e.Time) || l.onlyRestored && !restored {
 			return nil
 		}
+		if part.Round > l.backup.WentBack { // or else its version is of another history
+			e = l.orphans.Tagged(e, &head.Schema)
+		}
 		numbers.Fill(&builder, e)
 		encoded = builder.Append(encoded[:0], l.Hasher, event.Head{ID: string(e.ID()) + l.tagsInDoubt(e, &head), Type: eventType, Time: e.Time, Version: defs.Version})
 		encoded = stamp.Append(encoded, e.Time)

@@ -47,6 +47,20 @@ func (s *Sender) CarriedUntil(ctx context.Context, m *cluster.Map) (int64, error
 	return until, err
 }
 
+// KeptFrom returns about the time from which a backfill will find every event in the logs, or zero if none has expired.
+// That is the backfill of the latest definitions.
+func (s *Sender) KeptFrom(ctx context.Context, m *cluster.Map, now int64) (from int64, _ error) {
+	ends, err := s.logEnds(ctx, m, "the request for what a shard has let go", func(*inspect.TailEnd) error { return nil })
+	for _, end := range ends {
+		if end.Expired && m.Upcoming != nil { // which the shard has yet to take
+			from = max(from, now-m.Features.Reach())
+		} else if end.Expired {
+			from = max(from, end.KeptFrom)
+		}
+	}
+	return from, err
+}
+
 // logEnds asks every shard for a tail without rows, and asks again while check refuses its answer.
 func (s *Sender) logEnds(ctx context.Context, m *cluster.Map, what string, check func(*inspect.TailEnd) error) ([]inspect.TailEnd, error) {
 	ends := make([]inspect.TailEnd, len(m.Shards))

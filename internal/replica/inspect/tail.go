@@ -34,6 +34,8 @@ type TailEnd struct {
 	Breaks region.Breaks `json:"breaks,omitempty"` // the shard's, which the map may not have yet
 	// CarriedUntil is a log time. Lifetime features need no row from before it, since the log up to Last has later copies of those.
 	CarriedUntil int64 `json:"carried_until_ms,omitempty"`
+	// KeptFrom is the event time from which a backfill under the present definitions finds every event, if the log has Expired.
+	KeptFrom int64 `json:"kept_from_ms,omitempty"`
 	// OutlivedBefore is zero, or a time by which a reader must have had all that was logged. Any other may lack events that were pruned.
 	OutlivedBefore int64 `json:"outlived_before_ms,omitempty"`
 }
@@ -70,5 +72,6 @@ func (v View) Tail(ctx context.Context, q TailQuery, emit func(encoded []byte) e
 	}
 	end.First, end.Last, end.Expired = v.open.Log.First(), v.through, v.Expired()
 	end.Breaks, end.CarriedUntil, end.OutlivedBefore = v.breaks, v.carried, v.outlived.MissedUntil(q.After)
+	end.KeptFrom = v.keptFrom
 	return end, err
 }

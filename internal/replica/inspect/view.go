@@ -41,12 +41,13 @@ type Inspector struct {
 	comparer *compare.Comparer
 	breaks   *region.Breaks // in the replica's state
 	carried  *int64         // likewise, as in a TailEnd
+	keptFrom *int64         // likewise
 	outlived func() entry.Outlived
 }
 
 // New returns an Inspector.
-func New(c *core.Core, member membership.View, eraser *erasure.Eraser, comparer *compare.Comparer, breaks *region.Breaks, carriedUntil *int64, outlived func() entry.Outlived) *Inspector {
-	return &Inspector{c, member, eraser, comparer, breaks, carriedUntil, outlived}
+func New(c *core.Core, member membership.View, eraser *erasure.Eraser, comparer *compare.Comparer, breaks *region.Breaks, carriedUntil, keptFrom *int64, outlived func() entry.Outlived) *Inspector {
+	return &Inspector{c, member, eraser, comparer, breaks, carriedUntil, keptFrom, outlived}
 }
 
 // A View gives blocking access to a serving replica's files, off the loop, and keeps them open until it is closed.
@@ -62,6 +63,7 @@ type View struct {
 	ranges   routing.Table
 	breaks   region.Breaks
 	carried  int64
+	keptFrom int64
 	outlived entry.Outlived
 	claim    *Claim
 
@@ -80,7 +82,7 @@ func (in *Inspector) Open(swept bool) (View, error) {
 	}
 	return View{
 		snapshot: in.Counters.Snapshot(), open: in.Files, release: in.Files.Jobs.Hold(), through: in.Saved, erasures: in.Erasures, swept: swept,
-		shard: in.Shard, ranges: in.ranges(), breaks: *in.breaks, carried: *in.carried, outlived: in.outlived(),
+		shard: in.Shard, ranges: in.ranges(), breaks: *in.breaks, carried: *in.carried, keptFrom: *in.keptFrom, outlived: in.outlived(),
 	}, nil
 }
 

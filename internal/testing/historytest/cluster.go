@@ -318,7 +318,7 @@ func (n node) Tail(ctx context.Context, shard cluster.ShardID, q inspect.TailQue
 	}
 	end.Through = max(end.Through, q.After)
 	end.Expired, _ = n.Expired(shard)
-	end.CarriedUntil, end.Declared = n.shared.CarriedUntil, n.shared.Declared
+	end.CarriedUntil, end.Declared, end.KeptFrom = n.shared.CarriedUntil, n.shared.Declared, n.shared.KeptFrom
 	log, gone := n.shared.Entries(), uint64(n.shared.gone)
 	sign := func(index uint64) entry.Signature {
 		if index <= gone || index > gone+uint64(len(log)) {
