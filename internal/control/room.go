@@ -46,7 +46,7 @@ func (d demand) lack(m *cluster.Map, nodes Survey) string {
 	return ""
 }
 
-// demandOf is for all the moves of seats and keys that the controller has yet to begin under a map.
+// demandOf is for the moves of seats and keys that a map asks for, and that have yet to begin.
 func demandOf(m *cluster.Map, nodes Survey) demand {
 	var staying []cluster.Shard
 	var given int64
@@ -98,7 +98,7 @@ func shareOfLog(m *cluster.Map, age int64) float64 {
 	return min(max(float64(age)/float64(max(m.Features.Retention(), 1)), 0), 1)
 }
 
-// finalSeats returns who will hold some shards once no seat is left to move.
+// finalSeats returns who will hold some shards once the leaving nodes have none. Moves for balance wait for room, and are left out.
 func finalSeats(m *cluster.Map, nodes Survey, shards []cluster.Shard) (seats [][]cluster.NodeID) {
 	if len(shards) == 0 {
 		return nil
@@ -111,12 +111,8 @@ func finalSeats(m *cluster.Map, nodes Survey, shards []cluster.Shard) (seats [][
 		bytes = append(bytes, nodes.ShardBytes(s.ID))
 	}
 	for _, step := range placement.Improve(places, holders, bytes, placement.Freedom{
-		Seat: func(int, int) bool { return true },
-		Shard: func(shard int) bool {
-			return !slices.ContainsFunc(seats[shard], func(id cluster.NodeID) bool {
-				return m.Node(id).Leaving == cluster.Staying && placeable{nodes, m}.Presence(id) != Up
-			})
-		},
+		Seat:  func(int, int) bool { return true },
+		Shard: func(int) bool { return false },
 	}) {
 		seats[step.Shard][step.Seat] = m.Nodes[step.To].ID
 	}

@@ -10,7 +10,7 @@ A drain, a removal, a dead node's replacement, a change of shards and a backfill
 **Fix.** A first one checked only `node replace`, in the command. Two parts replace it.
 
 - Nodes report their free space and their shards' sizes. Placement prefers a node with room, and no seat begins to move that doesn't fit. No shard is added by itself on nodes without room.
-- The control seat that takes a command asks the nodes, runs the same placement to its end, and adds up what each disk would get. It refuses the command if some node would lose its reserve, and would get more than without the command.
+- The control seat that takes a command asks the nodes, places the leaving nodes' seats as the controller will, and adds up what each disk would get. It refuses the command if some node would lose its reserve, and would get more than without the command.
 
 Neither touches what a replica stores or when it serves. A node of release 0.6 reports no sizes, and drops them when it relays a report. A node with a kept log reports no free space. Seats then move as before.
 
@@ -27,6 +27,8 @@ Neither touches what a replica stores or when it serves. A node of release 0.6 r
 Two thirds of so young a shard are runs, against 3% in [the sizing example](../../docs/sizing.md). Runs move whole with their keys, and so does much of a young log, so adding a shard took up to three times its estimate. One such run was accepted, and did take two nodes into their reserve.
 We kept the half. By arithmetic it is about right for a log that has reached its retention, and nothing overrides that refusal.
 A backfill's estimate is high instead, and far too high for a feature of rare events. So `--yes` overrides it.
+
+**A wrong guess.** The forecast first included the moves for balance. While 500 nodes were doubling, that took 35 s, and a seat has 3 s to commit a change. Those moves never overfill a disk, so it now leaves them out.
 
 **Cost.** `shards` and `features apply` now ask every node first, which takes 2 s if one hangs. A dead node's seat stays unfilled while no disk has room for it.
 
