@@ -38,10 +38,14 @@ Two of its first 24 seeds had a following standby count a capture. The payment h
 By reading, a log that begins after a long lull could likewise have left out revisions from after `since`. We didn't manage to stage that in the simulator.
 The backfill now leaves out nothing from an id memory before `since` on.
 
+Two of 150 fresh seeds then showed a mistake of the fix. A standby's log had a numbered payment from before it got the feature, and again from after. Its backup kept only the first, which a restore tagged, so the capture counted.
+A round now tells such copies apart.
+
 ## Left
 
 - **A revision that is dated later than its event** is no orphan by this rule, and can count in a feature that is added within those hours. The manual asks for the event's time.
   We weighed leaving out all revisions of the first id memory. With timestamps as revision numbers that is every event, and a history that is imported up to the log's start would then leave a hole.
 - **A feature that an export's source lacks** counts the export's orphans. An export without arrivals doesn't say which rows were live, and an import may read its rows before its note.
 - A backup that begins between a payment and its capture may count the capture if it was logged after the feature was added. It is from before that backup's `since`. By reading, the source then carries the winner, which mends it.
+- Where a payment has a revision number too, a restore can take it for an orphan, and count a capture that was logged after the feature. That needs both to be from before the backup's `since`. No seed shows it any more.
 - A restore tags nothing from the rounds before its source went back or accepted a risk, since their versions are of another history.

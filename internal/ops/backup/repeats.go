@@ -47,7 +47,8 @@ type suspects struct {
 	scratch []byte
 }
 
-// A copyDigest stands for a copy's id, content and arrival.
+// A copyDigest stands for a copy's id, content and arrival, and for the lifetime features that were added after it was logged.
+// A restore may keep it out of those (orphans.go), so it doesn't stand for an equal copy that was logged later.
 type copyDigest [2]uint64
 
 type suspect struct {
@@ -79,9 +80,17 @@ func (r *round) mayRepeat(stamp event.Stamp) bool {
 	return slices.ContainsFunc(s.origins, func(o event.Origin) bool { return o.Backup == from.Backup && o.Round > from.Round })
 }
 
-func (s *suspects) digestOf(e *event.Event, scratch *[]byte) copyDigest {
+func (r *round) digestOf(e *event.Event, scratch *[]byte) copyDigest {
+	s := &r.suspects
 	stamp, _ := e.Stamp()
 	text := codec.AppendBool(binary.AppendVarint(e.Copy.ID().Append((*scratch)[:0]), stamp.Arrived), stamp.Imported)
+	var addedLater event.GroupMask
+	for _, g := range r.defs.Groups {
+		if g.IsLifetime && e.Version < g.Since && g.Applies(e) {
+			addedLater |= 1 << g.Slot
+		}
+	}
+	text = binary.AppendUvarint(text, uint64(addedLater))
 	*scratch = append(codec.AppendBytes(text, e.ID()), e.Content()...)
 	return copyDigest{maphash.Bytes(s.seeds[0], *scratch), maphash.Bytes(s.seeds[1], *scratch)}
 }
@@ -91,7 +100,7 @@ func (r *round) hold(ctx context.Context, e *event.Event) error {
 	s := &r.suspects
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	digest := s.digestOf(e, &s.scratch)
+	digest := r.digestOf(e, &s.scratch)
 	if _, isHeld := s.byCopy[digest]; isHeld {
 		return nil
 	}
@@ -197,7 +206,7 @@ func (l *look) inPart(ctx context.Context, part file) error {
 	var scratch []byte
 	return decodeEvents(records, func(e *event.Event) error {
 		s := &l.suspects
-		if i, isHeld := s.byCopy[s.digestOf(e, &scratch)]; isHeld && (!s.held[i].lasting || part.Round == l.Round) {
+		if i, isHeld := s.byCopy[l.digestOf(e, &scratch)]; isHeld && (!s.held[i].lasting || part.Round == l.Round) {
 			l.found[i].Store(true)
 		}
 		return nil
