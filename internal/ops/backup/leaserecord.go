@@ -20,27 +20,36 @@ func (w *whole) keepLease(last *whole) {
 	}
 }
 
-// restoreLease gives an active cluster the lease that its backup has kept.
+// forgottenLease returns the change that gives an active cluster a lease which some backup has kept, or nil if it hasn't forgotten that.
+func (c *command) forgottenLease(t *region.Table, kept region.Lease) *control.SetLease {
+	if t.Standby != nil || !t.HasForgotten(kept) {
+		return nil
+	}
+	c.Log.Warn(forgottenLeaseWarning, "lease", kept.URL)
+	return &control.SetLease{URL: kept.URL}
+}
+
+// restoreLease goes by the cluster's own backup.
 func (w *Writer) restoreLease(ctx context.Context, view current.View) {
 	if w.last.Whole == nil {
 		return
 	}
 	kept, t := &w.last.Whole.Coverage, view.Map.Coverage
 	t.Breaks = t.Breaks.With(kept.Breaks...) // which the map gets only later
-	if t.Standby == nil && t.HasForgotten(kept.Lease) {
-		w.Log.Warn(forgottenLeaseWarning, "lease", kept.Lease.URL)
-		w.tell(ctx, view, "its lease", &control.SetLease{URL: kept.Lease.URL})
+	if change := w.forgottenLease(&t, kept.Lease); change != nil {
+		w.tell(ctx, view, "its lease", change)
 	}
 }
 
-// restoreLease gives an active cluster the lease that its standby, or its own backup, has kept.
-func (p *pass) restoreLease(ctx context.Context) error {
-	t, kept := &p.view.Map.Coverage, p.source.Table.Lease
-	if t.Standby != nil || !t.TakesTurnsWith(p.view.Map.ID, p.source) || !t.HasForgotten(kept) {
+// restoreLease goes by that or by its standby's.
+func (p *pass) restoreLease(ctx context.Context) (err error) {
+	t := &p.view.Map.Coverage
+	if !t.TakesTurnsWith(p.view.Map.ID, p.source) {
 		return nil
 	}
-	p.Log.Warn(forgottenLeaseWarning, "lease", kept.URL)
-	_, err := p.change(ctx, &control.SetLease{URL: kept.URL})
+	if change := p.forgottenLease(t, p.source.Table.Lease); change != nil {
+		_, err = p.change(ctx, change)
+	}
 	return err
 }
 

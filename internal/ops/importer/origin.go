@@ -30,10 +30,15 @@ func (o origin) restores() bool { return o == unnamedExport || o == anotherClust
 func readNote(from jsonbody.Provenance, hasher *event.Hasher) (note transfer.ExportNote, _ error) {
 	if from.Fingerprint != hasher.Fingerprint() {
 		return note, errors.New("export_note belongs on a row that is hashed under this cluster's secret")
-	} else if err := json.Unmarshal([]byte(from.Note), &note); err != nil {
+	}
+	return decodeNote(from.Note)
+}
+
+func decodeNote(text string) (note transfer.ExportNote, _ error) {
+	if err := json.Unmarshal([]byte(text), &note); err != nil {
 		return note, fmt.Errorf("export_note is damaged: %w", err)
 	} else if note.Version > transfer.TaggedNoteVersion {
-		return note, fmt.Errorf("export_note has version %d, so it takes a later release to import this", note.Version)
+		return note, fmt.Errorf("export_note has version %d, so it takes a later release to read this", note.Version)
 	}
 	return note, nil
 }

@@ -3,7 +3,6 @@ package importer
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -232,11 +231,10 @@ func (s *Scan) scanBatch(ctx context.Context, r *run, e *rowEncoder, j placedJob
 }
 
 // scanNote tallies an export's note. It refuses one that shows that a field holds something else than the features take it for.
-func (e *rowEncoder) scanNote(j *job, text string) (note transfer.ExportNote, _ error) {
-	if json.Unmarshal([]byte(text), &note) != nil {
-		return note, errors.New("the export's note is damaged")
-	} else if note.Version > transfer.TaggedNoteVersion {
-		return note, fmt.Errorf("export_note has version %d, so it takes a later release to read this", note.Version)
+func (e *rowEncoder) scanNote(j *job, text string) (transfer.ExportNote, error) {
+	note, err := decodeNote(text)
+	if err != nil {
+		return note, err
 	}
 	if !ignoresNotes(&e.source) { // a request body is read whole all the same
 		j.tally.add(tallyOf(note, e.source))
