@@ -157,6 +157,10 @@ func withPromotionAdvice(err error) error {
 
 func printPromotion(p backup.Promoted) {
 	switch {
+	case p.DroppedLease && p.Forgot:
+		fmt.Println("The cluster takes events without a lease now. It has forgotten its standbys, until it restores a later backup of one.")
+	case p.DroppedLease:
+		fmt.Println("The cluster takes events without a lease now.")
 	case p.Forgot:
 		fmt.Println("The cluster takes events already. It has forgotten its standbys, until it restores a later backup of one.")
 	case !p.Changed:

@@ -217,7 +217,9 @@ func TestALeaseOutlastsAReturnOnSnapshotsUntilItIsTurnedOff(t *testing.T) {
 			}
 			off := r.promotion(first, true)
 			off.Lease = NoLease
-			must.Get(off.Run(t.Context()))
+			if !must.Get(off.Run(t.Context())).DroppedLease {
+				r.fail("the promotion doesn't say that the lease is off")
+			}
 			for range 2 {
 				if r.exchange(); first.Map.Coverage.Lease.URL != "" || second.Map.Coverage.Lease.URL != "" {
 					r.fail("the lease has outlasted the operator's word")

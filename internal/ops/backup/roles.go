@@ -83,6 +83,8 @@ type Promoted struct {
 	Changed bool `json:"changed"`
 	// Forgot says that the cluster was active, and has forgotten its standbys until it restores a later backup of theirs.
 	Forgot bool `json:"forgot_standbys,omitempty"`
+	// DroppedLease says that it was active, and no longer needs the lease that it had.
+	DroppedLease bool `json:"dropped_lease,omitempty"`
 	// Claimed says that the cluster was the first to claim a final backup, so that it lacks nothing.
 	Claimed bool `json:"claimed"`
 	// Marked says that the backup now tells its source to stop. If it doesn't, Unclaimed says why.
@@ -162,12 +164,13 @@ func (p Promotion) Run(ctx context.Context) (Promoted, error) {
 
 // stayActive takes a forced promotion of an active cluster for the word that it has no standby to look out for.
 func (p Promotion) stayActive(ctx context.Context, m *cluster.Map) (report Promoted, err error) {
+	dropsLease := p.Lease == NoLease && m.Coverage.Lease.URL != ""
 	if p.Lease == NoLease {
 		if m, err = (leaseTaker{Promotion: p}).record(ctx, m); err != nil {
 			return report, err
 		}
 	}
-	if report = (Promoted{Map: m, Forgot: p.Force && m.Coverage.MayBeReplaced()}); report.Forgot {
+	if report = (Promoted{Map: m, DroppedLease: dropsLease, Forgot: p.Force && m.Coverage.MayBeReplaced()}); report.Forgot {
 		report.Map, err = p.Cluster.Change(ctx, m, new(control.DropStandbys))
 	}
 	return report, err
