@@ -3,10 +3,16 @@ package main
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/ops/admin"
+	"example.com/velocity/internal/ops/backup"
+	"example.com/velocity/internal/ops/objects"
 )
+
+// standbyShowsWithin is how long a following backup may take to show that a standby has finished its upgrade.
+const standbyShowsWithin = 5 * time.Second
 
 type upgradeCommand struct {
 	Finish finishUpgradeCommand `cmd:"" help:"Turn on a new release's formats, once every node runs it."`
@@ -26,7 +32,13 @@ type finishUpgradeCommand struct {
 }
 
 func (c *finishUpgradeCommand) Run(ctx context.Context) error {
-	m, err := ask(ctx, &c.clusterFlags, (*admin.Client).FinishUpgrade)
+	m, err := ask(ctx, &c.clusterFlags, (*admin.Client).Map)
+	if err == nil {
+		err = backup.CheckStandbysFinished(ctx, m, objects.Open, standbyShowsWithin)
+	}
+	if err == nil {
+		m, err = ask(ctx, &c.clusterFlags, (*admin.Client).FinishUpgrade)
+	}
 	if err != nil {
 		return err
 	}
