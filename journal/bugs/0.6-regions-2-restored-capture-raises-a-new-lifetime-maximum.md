@@ -13,6 +13,6 @@ The commit "Leave a revision out of a restore if its event is gone and no featur
 [The rule and its reasons](../orphans.md) are in one place now.
 
 **Cost.** Such a row has a carried copy's id in the restored cluster, and in an export. A restore asks each shard one more question in a pass while a lifetime awaits its backfill.
-A cluster whose upgrade is unfinished can't store tags, and [counts the capture](0.6-return-4-carried-capture-raises-a-restored-maximum.md) as before.
+A cluster whose upgrade is unfinished can't store tags, so it [refuses such a restore](0.6-return-4-carried-capture-raises-a-restored-maximum.md).
 
 **Tests.** `backup.ARestoredCaptureRaisesNoLaterLifetimeMaximum`, the seeded `backup.ALaterLifetimeCountsNoLiveLoserInAnyCopy`, and `importer.AnExportKeepsAnOrphanOutOfOnlyTheLifetimeThatWasAddedLater`.

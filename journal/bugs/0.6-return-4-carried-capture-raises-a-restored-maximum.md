@@ -1,6 +1,6 @@
 # A restored cluster counted a carried capture in a lifetime `max` that had ignored it
 
-**Found by** the test of returning regions, on real processes, in five runs of five. Release 0.6 wasn't tried, but it carries rows in the same way. This is fixed in clusters at version 4.
+**Found by** the test of returning regions, on real processes, in five runs of five. Release 0.6 wasn't tried, but it carries rows in the same way.
 
 **How it showed.** `card_max` is by card, and `pair_max` is by card and merchant and counts only captures. A card pays 100, which is captured as 120, and then pays 110.
 A week later the source has 110. A restored cluster was `ok` at 120, and its audit passed. A standby that had followed all along was `correcting` for good.
@@ -26,13 +26,16 @@ Release 0.6 can't read such an id, and [refuses](0.6-last-release-misreads-tagge
 A restore or an import now tags it for the twin alone, which flags the key unless it has as large an amount anyway. That is done only for a revision whose fields are all those of other groups, of which one has a filter.
 Doubting every revision would have flagged all keys of a caller whose revisions begin at 1.
 
-**Left.** A cluster whose upgrade is unfinished can't store tags, and counts such a copy as 0.6 does. We didn't refuse its restores, since that would stop a standby for as long as the way back is kept open.
-An import goes by its own cluster's groups, since an export doesn't have its source's. A `first_seen` or `last_seen` has no twin, and counts the copy, whose time is its event's.
+**A cluster whose upgrade is unfinished** can't store tags. At first it counted such a copy as 0.6 does, since refusing its restores would stop a standby for as long as the way back is kept open.
+Now a restore or an import stops at the first row that needs tags, [an orphan](../orphans.md) too, and names `upgrade finish`. A standby that has followed the backup and missed nothing goes on: it has had the winner, so its value is right or flagged.
+The cost falls on a standby that loads old rounds meanwhile: a new one, one that was away for longer than the backup keeps, or one that a new feature has rewound. What release 0.6 has already counted stays.
+
+**Left.** An import goes by its own cluster's groups, since an export doesn't have its source's. A `first_seen` or `last_seen` has no twin, and counts the copy, whose time is its event's.
 
 **Tests.** `counters.ATipThatIsCarriedForOneGroupCountsInNoOther`, and the seeded `counters.RestoredCarriedCopiesChangeNoLifetime` and `backup.ACopyThatIsCarriedForOneGroupIsRestoredIntoNoOther`.
 The earlier seeded tests had no group whose rows have another's key and a filter.
 For copies without tags: `counters.ATipThatWasCarriedBeforeTheUpgradeOnlyFlagsAMaximumThatItWouldRaise`, `backup.ACaptureThatWasCarriedBeforeTheUpgradeIsRestoredOnlyAsABound` and `importer.ACaptureThatRelease06CarriedIsImportedOnlyAsABound`.
-`backup.KnownBugAClusterWhoseUpgradeIsUnfinishedRestoresACarriedCopyIntoEveryGroup` shows what is left.
+The last two also show the refusal, and `backup.AStandbyThatHasMissedNothingFollowsWhileItsUpgradeIsUnfinished` its exception.
 
 **A mistake of the test.** Seed 7600626 of `backup.APairOfRegionsHasEveryEventOfALifetimeSinceItsSince` seemed to be this bug, and isn't. A lost region had an event's winner, and let it go before it had the feature.
 Both regions flagged that gap. Once the loss was accepted, the oracle excused a lost winner only if it would have raised the value. Now it also excuses one within the gap whose loser is the value.

@@ -32,7 +32,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A standby kept a hole from before its upgrade to 0.6 was finished](0.6-leads-4-standby-keeps-a-hole-from-before-the-finish.md)
 - [Behind a balancer that retries, a library raises a mistake for a stored event](0.6-libraries-mistake-behind-a-balancer.md)
 - [After a power cut, shards waited while two zones were cut from each other (open)](0.6-resume-waits-while-two-zones-are-cut.md)
-- [A restored cluster counted a carried capture in a lifetime `max` that had ignored it](0.6-return-4-carried-capture-raises-a-restored-maximum.md)
 - [Two simulated runs repeat over a quarter of their rows (open)](0.6-seeds-4-two-runs-repeat-too-many-rows.md)
 - [While erasures kept coming, no replica was ever checked](0.6-steady-erasures-stop-every-check.md)
 - [Earlier retries use up an extreme's ranking (open)](extremes-earlier-retries-use-up-a-ranking.md)
@@ -176,7 +175,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Adding a shard made the backup drop a lifetime's events](0.6-operator-7-resharding-drops-a-lifetime-from-the-backup.md)
 - [After a planned switch, `erase` didn't wait for the former region](0.6-operator-8-erasure-after-a-switch-skips-the-former-region.md)
 - [A round that began before the first lifetime dropped its history](0.6-record-1-round-prunes-a-new-lifetimes-history.md)
-- [Finishing the active region's upgrade first stops its standby](0.6-regions-1-finishing-the-active-region-stops-the-standby.md)
+- [Finishing the active region's upgrade first stopped its standby](0.6-regions-1-finishing-the-active-region-stops-the-standby.md)
 - [A restore counted a capture whose payment the backup had let go](0.6-regions-2-restored-capture-raises-a-new-lifetime-maximum.md)
 - [A region that stepped down with an open gap kept too early a `since`](0.6-seeds-1-region-steps-down-with-an-open-gap.md)
 - [A region that had just shortened `id_memory` could never be the standby again](0.6-tools-2-shortened-id-memory-bars-the-returning-region.md)
@@ -301,6 +300,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [One erasure a second got most of a moderate load refused (open)](0.6-limits-4-an-erasure-a-second-collapses-a-cluster.md)
 - [A key with only new events of an erased member was flagged](0.6-new-events-of-an-erased-member-were-flagged.md)
 - [A capture that was carried as a firm bound flagged a standby's lifetime `max` for good](0.6-return-3-firm-capture-flags-a-standbys-maximum.md)
+- [A restored cluster counted a carried capture in a lifetime `max` that had ignored it](0.6-return-4-carried-capture-raises-a-restored-maximum.md)
 - [An imported revision later changed a lifetime max](0.6-rules-4-imported-revision-later-changes-a-lifetime-max.md)
 - [A lifetime missed an event that is dated exactly 1970](0.6-rules-6-event-dated-1970-is-missed-by-a-lifetime.md)
 - [On a lean log, a reversal lost its card because that card had once been erased](0.6-rules-7-lean-log-drops-a-reversal-on-a-once-erased-card.md)

@@ -474,7 +474,11 @@ func (l *lasting) isCorrecting(s *site, f *feature.Feature, key event.Hash, forg
 			return f.Carried != nil
 		}
 	}
-	return false
+	return f.Carried != nil && slices.ContainsFunc(s.Entries(), func(entry historytest.Entry) bool { // a restore has tagged it for the twin alone
+		c, bounds := s.countedFact(f.Carried, entry)
+		_, counts := s.countedFact(f, entry)
+		return bounds && !counts && c.key == key && c.score >= forgotten
+	})
 }
 
 func (l *lasting) check() {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -13,7 +14,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/version"
-	"example.com/velocity/internal/testing/knownbug"
+	"example.com/velocity/internal/ops/transfer"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/testing/needs"
 )
@@ -297,22 +298,34 @@ func TestALaterLifetimeCountsNoCarriedLoserInAnyCopy(t *testing.T) {
 	}
 }
 
-// restoreUntaggedCapture returns a standby at some version, which has loaded a capture of 620 that was carried without its payment.
-func restoreUntaggedCapture(t *testing.T, active version.Cluster) (*lasting, *site) {
+// carryUntaggedCapture has the active region carry a capture of 620 without its payment, before any upgrade is finished.
+// The standby follows all along, or not at all.
+func carryUntaggedCapture(t *testing.T, follows bool) *lasting {
 	l := startLasting(t, dayOfIDs, onCard, atTill)
 	l.active.Map.Active, l.active.Map.Features = version.Third, l.active.Map.Features.WithGapsAsSince()
+	l.standby().Map.Active = version.Third
 	capture := *l.pay("auth", 1, 100, 0)
 	capture.time, capture.revision, capture.amount = capture.time+1, capture.revision+1, 620
 	l.acknowledge(&capture)
 	l.pay("auth", 1, 110, 0)
-	l.passDays(12, 1, l.backUpActive)
-	l.afterStep, l.standby().Map.Active = func() {}, active
-	l.restoreStandby()
-	return l, l.standby()
+	if follows {
+		l.backUpActive()
+		l.restoreStandby()
+		l.passDays(12, 1, l.backUpActive, l.restoreStandby)
+	} else {
+		l.passDays(12, 1, l.backUpActive)
+	}
+	return l
 }
 
 func TestACaptureThatWasCarriedBeforeTheUpgradeIsRestoredOnlyAsABound(t *testing.T) {
-	l, s := restoreUntaggedCapture(t, version.Fourth)
+	l := carryUntaggedCapture(t, false)
+	s := l.standby()
+	if _, err := l.active.restore(s.Cluster); !errors.Is(err, transfer.ErrUpgradeUnfinished) {
+		t.Errorf("a standby whose upgrade is unfinished got %v", err)
+	}
+	l.finishUpgradeOf(s)
+	l.restoreStandby()
 	l.expectNoLoser(s)
 	for name, f := range map[string]*feature.Feature{"bound": s.Map.Features.Feature("largest").Carried, "pair": s.Map.Features.Feature("largest_at_till")} {
 		if !slices.ContainsFunc(slices.Collect(maps.Values(s.values(f, math.MaxInt64))), func(c fact) bool { return c.score == 620 }) {
@@ -321,15 +334,11 @@ func TestACaptureThatWasCarriedBeforeTheUpgradeIsRestoredOnlyAsABound(t *testing
 	}
 }
 
-func TestKnownBugAClusterWhoseUpgradeIsUnfinishedRestoresACarriedCopyIntoEveryGroup(t *testing.T) {
-	_, s := restoreUntaggedCapture(t, version.Third)
-	var err error
-	for _, value := range s.values(s.Map.Features.Feature("largest"), math.MaxInt64) {
-		if value.score != 110 {
-			err = fmt.Errorf("the maximum is %d", value.score)
-		}
+func TestAStandbyThatHasMissedNothingFollowsWhileItsUpgradeIsUnfinished(t *testing.T) {
+	l := carryUntaggedCapture(t, true)
+	if l.expectNoLoser(l.standby()); l.standby().Map.Active != version.Third {
+		t.Error("it had to finish its upgrade")
 	}
-	knownbug.Shows(t, "a restored copy counts where it had lost", err, "is 620")
 }
 
 // expectNoLoser is for histories in which only losers reach 500, besides the event that importHistory adds.

@@ -13,7 +13,6 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/region"
-	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/ops/transfer"
 )
 
@@ -132,8 +131,8 @@ func (l *loader) positions() []region.Position {
 }
 
 func (l *loader) loadEvents(ctx context.Context) error {
-	if l.backup.Tagged && l.view.Map.Active < version.Fourth {
-		return l.notYet("%w", transfer.ErrUpgradeUnfinished)
+	if err := l.checkUpgrade(); err != nil {
+		return err
 	}
 	if err := l.findOrphans(ctx); err != nil {
 		return err

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/model/version"
 )
 
 // A restore loads every row, but keeps a revision out of a lifetime feature if it may be an orphan (feature.Orphans). All of these hold then:
@@ -20,7 +19,7 @@ import (
 func (l *loader) findOrphans(ctx context.Context) (err error) {
 	m, b := l.view.Map, &l.backup
 	lacked, latest := b.lacksAfter(0, l.wanted), m.LatestFeatures()
-	if m.Active < version.Fourth || len(lacked.Expired) == 0 || l.wanted.RevisionField() == nil {
+	if len(lacked.Expired) == 0 || l.wanted.RevisionField() == nil {
 		return nil
 	}
 	var logFrom int64

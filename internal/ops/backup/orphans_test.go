@@ -12,6 +12,7 @@ import (
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 const ofADay = "{name: daily, events: auth, by: card, window: 24h}" // beside which a lifetime needs no longer log
@@ -41,14 +42,14 @@ type orphanScene struct {
 	features  []string
 	hours     int
 	datedLate bool            // the capture doesn't have its payment's time
-	standby   version.Cluster // or zero for the newest
+	active    version.Cluster // of both regions, or zero for the newest
 }
 
 // restore returns an error if a new standby counts the capture in that maximum.
 func (o orphanScene) restore(t *testing.T) error {
 	l := startLasting(t, dayOfIDs, o.features...)
-	if l.afterStep = func() {}; o.standby != 0 {
-		l.active.Map.Active, l.standby().Map.Active = o.standby, o.standby
+	if l.afterStep = func() {}; o.active != 0 {
+		l.active.Map.Active, l.standby().Map.Active = o.active, o.active
 	}
 	payment, later := l.pay("auth", 1, 100, 0), time.Millisecond
 	l.backUpActive()
@@ -83,6 +84,7 @@ func (o orphanScene) restore(t *testing.T) error {
 func TestARestoredCaptureRaisesNoLaterLifetimeMaximum(t *testing.T) {
 	for name, scene := range map[string]orphanScene{
 		"it is the first":                       {features: []string{ofADay}, hours: 32},
+		"no upgrade is finished":                {features: []string{ofADay}, hours: 32, active: version.Third},
 		"the new feature lengthens the log":     {features: []string{authsOfAnHour}, hours: 8},
 		"an earlier lifetime needs the capture": {features: []string{atTill, authsOfAnHour}, hours: 32},
 	} {
@@ -104,11 +106,22 @@ func TestALaterLifetimeCountsNoLiveLoserInAnyCopy(t *testing.T) {
 	}
 }
 
+// In this history a payment is a revision too, and a standby's log has it from before and after it got the feature.
+func TestABackupKeepsTheCopyOfAWinnerThatALaterLifetimeCounts(t *testing.T) {
+	needs.FullRun(t)
+	tryLateCaptures(t, 9100137)
+}
+
 func tryLateCaptures(t *testing.T, seed uint64) {
 	t.Parallel()
 	p := newPair(t, rand.NewPCG(seed, 12))
 	features := [][]string{{ofADay}, {authsOfAnHour}, {ofADay, atTill}}[p.rng.IntN(3)]
 	l := newLasting(p, dayOfIDs, features...)
+	if seed%3 == 0 { // a region then finishes its upgrade only once a restore is refused
+		for _, s := range l.sites {
+			s.Map.Active, s.Map.Features = version.Third, s.Map.Features.WithGapsAsSince()
+		}
+	}
 	addedIn, followsIn100, importsIn := 6+l.rng.IntN(6), []int{0, 30, 100}[l.rng.IntN(3)], l.rng.IntN(30)
 	var uncaptured []*sentCopy
 	for step := range 18 {

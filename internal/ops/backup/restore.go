@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"reflect"
+	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/control"
@@ -36,6 +37,8 @@ type Restore struct {
 	decoded     *feature.Set
 	decodedText string
 	notedAsOf   int64 // the source's AsOf, when noteStandby last saw to it
+	// needsTags says that a pass has been refused for some row, so that later ones needn't load all that comes before it again.
+	needsTags atomic.Bool
 }
 
 // A progress is a position that holds for as long as the cluster has recorded an earlier one.

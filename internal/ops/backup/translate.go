@@ -9,7 +9,6 @@ import (
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/model/version"
 )
 
 // A partHead is a part's first record.
@@ -57,26 +56,15 @@ func (l *loader) translatePart(ctx context.Context, part file, visit func(transl
 		if !declared || e.Time < l.loadsFrom || l.has(stamp.Origin, stamp.Origin.Round, e.Time) || l.onlyRestored && !restored {
 			return nil
 		}
-		if part.Round > l.backup.WentBack { // or else its version is of another history
-			e = l.orphans.Tagged(e, &head.Schema)
+		id, err := l.taggedID(e, &head, part.Round)
+		if err != nil {
+			return err
 		}
 		numbers.Fill(&builder, e)
-		encoded = builder.Append(encoded[:0], l.Hasher, event.Head{ID: string(e.ID()) + l.tagsInDoubt(e, &head), Type: eventType, Time: e.Time, Version: defs.Version})
+		encoded = builder.Append(encoded[:0], l.Hasher, event.Head{ID: id, Type: eventType, Time: e.Time, Version: defs.Version})
 		encoded = stamp.Append(encoded, e.Time)
 		return visit(translated{encoded, e.Time, stamp.Origin, restored})
 	})
-}
-
-// tagsInDoubt returns what to add to the id of a copy that was carried before its cluster's upgrade was finished.
-func (l *loader) tagsInDoubt(e *event.Event, head *partHead) string {
-	if l.view.Map.Active < version.Fourth || !e.IsCarried() || len(e.Tags()) > 0 {
-		return ""
-	}
-	renumbered, numbers := *e, l.wanted.RenumberingFrom(&head.Schema)
-	if !numbers.Apply(&renumbered) {
-		return ""
-	}
-	return string(l.wanted.TagsInDoubt(&renumbered))
 }
 
 // cutHead returns a part's first record, and the others.

@@ -73,18 +73,9 @@ func (e *rowEncoder) encodeBatch(ctx context.Context, j *job, path string, rows 
 		row := &rows[i]
 		parsed, from, err := e.rows.read(row)
 		fingerprint := from.Fingerprint
-		switch {
-		case errors.Is(err, spelling.ErrMarks): // in a pipe, which the survey hasn't read
-			return nil, fmt.Errorf("%s:%d: %w", path, row.Number, err)
-		case err != nil:
-		case fingerprint != "" && fingerprint != ours:
-			return nil, fmt.Errorf("%s:%d: this export comes from a cluster with another secret (this cluster's is %s), "+
-				"so its keys would match nothing here", path, row.Number, e.hasher.Fingerprint())
-		case fingerprint == "" && e.rows.arrived != "":
-			return nil, fmt.Errorf("%s:%d: only an export's rows keep their arrival, and others arrive when they are imported; "+
-				"pass --ignore %s, and give a backtest this file itself", path, row.Number, source.ArrivedName)
-		default:
-			err = e.prepare(parsed, fingerprint, now)
+		err, stop := e.encodeRow(parsed, err, fingerprint, ours, now)
+		if stop != nil {
+			return nil, fmt.Errorf("%s:%d: %w", path, row.Number, stop)
 		}
 		if from.Note != "" {
 			if note, err := e.takeNote(j, from); err != nil {
@@ -138,12 +129,33 @@ func (e *rowEncoder) encodeBatch(ctx context.Context, j *job, path string, rows 
 	return append(chunks, chunk), err
 }
 
+// encodeRow takes a row as it was read, with any mistake. It returns why the row is rejected, or why the whole import must stop.
+func (e *rowEncoder) encodeRow(parsed *intake.Event, mistake error, fingerprint, ours string, now int64) (rejection, stop error) {
+	switch {
+	case errors.Is(mistake, spelling.ErrMarks): // in a pipe, which the survey hasn't read
+		return nil, mistake
+	case mistake != nil:
+		return mistake, nil
+	case fingerprint != "" && fingerprint != ours:
+		return nil, fmt.Errorf("this export comes from a cluster with another secret (this cluster's is %s), so its keys would match nothing here", ours)
+	case fingerprint == "" && e.rows.arrived != "":
+		return nil, fmt.Errorf("only an export's rows keep their arrival, and others arrive when they are imported; "+
+			"pass --ignore %s, and give a backtest this file itself", source.ArrivedName)
+	}
+	if rejection = e.prepare(parsed, fingerprint, now); errors.Is(rejection, transfer.ErrUpgradeUnfinished) {
+		return nil, rejection
+	}
+	return rejection, nil
+}
+
 // prepare fills the request, and stamps its event if an export says when it arrived.
 func (e *rowEncoder) prepare(parsed *intake.Event, fingerprint string, now int64) error {
 	if err := e.request.Import(e.defs, e.hasher, parsed, fingerprint, now); err != nil || fingerprint == "" {
 		return err
 	}
-	if tags := e.tagsInDoubt(parsed.ID); tags != "" {
+	if tags := e.tagsInDoubt(parsed.ID); tags != "" && !e.takesTags {
+		return transfer.ErrUpgradeUnfinished
+	} else if tags != "" {
 		tagged := *parsed
 		tagged.ID += tags
 		return e.prepare(&tagged, fingerprint, now)
@@ -163,7 +175,7 @@ func (e *rowEncoder) prepare(parsed *intake.Event, fingerprint string, now int64
 // tagsInDoubt returns what to add to the id of the request's event, if that is a copy which was carried without tags.
 func (e *rowEncoder) tagsInDoubt(id string) string {
 	var encoded event.Event
-	if _, carried := event.HashInCarriedID(id); !carried || !e.takesTags || encoded.Decode(e.request.Encoded) != nil {
+	if _, carried := event.HashInCarriedID(id); !carried || encoded.Decode(e.request.Encoded) != nil {
 		return ""
 	}
 	return string(e.defs.TagsInDoubt(&encoded))

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/ops/export"
+	"example.com/velocity/internal/ops/transfer"
 	"example.com/velocity/internal/testing/historytest"
 	"example.com/velocity/internal/testing/must"
 )
@@ -161,7 +163,13 @@ features:
 	source, target := startWith(t, features), startWith(t, features)
 	id := event.CarriedPrefix + strings.Repeat("ab", event.HashSize)
 	must.Get(Run(t.Context(), optionsFor(t, source, fmt.Sprintf("id,type,time,card,shop,amount,status,rev\n%s,auth,%d,41,7,120,captured,1\n", id, daysAgo(90)))))
-	must.Get(Run(t.Context(), optionsFor(t, target, exported(t, source, export.Options{}))))
+	source.Map.Active, target.Map.Active = version.Third, version.Third
+	rows := exported(t, source, export.Options{})
+	if _, err := Run(t.Context(), optionsFor(t, target, rows)); !errors.Is(err, transfer.ErrUpgradeUnfinished) || len(target.Log()) > 0 {
+		t.Errorf("a cluster whose upgrade is unfinished got %v, and %d events", err, len(target.Log()))
+	}
+	target.Map.Active = version.Fourth
+	must.Get(Run(t.Context(), optionsFor(t, target, rows)))
 	var e event.Event
 	must.Succeed(t, e.Decode(target.Entries()[0].Event))
 	largest, captured := target.Map.Features.Feature("largest"), target.Map.Features.Feature("captured")

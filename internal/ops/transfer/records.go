@@ -70,9 +70,9 @@ func readChunk(in io.Reader) ([]event.Event, error) {
 
 var errBehind = errors.New("the node hasn't heard of a change of features yet")
 
-// ErrUpgradeUnfinished refuses carried copies that a node of release 0.6 would count otherwise.
-var ErrUpgradeUnfinished = errors.New(`these events come from a cluster with lifetime features that has finished its upgrade to release 0.7; ` +
-	`upgrade this cluster too, run "velocity upgrade finish", and then try again`)
+// ErrUpgradeUnfinished refuses copies that a node of release 0.6 would count in the wrong lifetime features.
+var ErrUpgradeUnfinished = errors.New(`these events need release 0.7, since 0.6 may count some of them in the wrong lifetime features; ` +
+	`upgrade this cluster, run "velocity upgrade finish", and then try again`)
 
 // checkEvent refuses an event that a coordinator with the cluster's definitions could not have made by latest.
 func checkEvent(m *cluster.Map, encoded []byte, latest int64) error {
