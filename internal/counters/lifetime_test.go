@@ -705,12 +705,80 @@ func TestABoundFromBeforeTheUpgradeIsFirmOnceItIsCarriedAgain(t *testing.T) {
 	l.examine()
 }
 
-// The two rows are just like those of a payment and its tip, which release 0.6 may carry together.
-func TestKnownBugARegionsCopyLiftsTheFlagOfAMaximumThatWasCarriedBeforeTheUpgrade(t *testing.T) {
-	l, other := twoRegions(t, version.Third)
+func TestABoundFromBeforeTheUpgradeOutlastsACopyThatWasCarriedWithoutIt(t *testing.T) {
+	for _, correctionCarriedIn := range []version.Cluster{version.Third, version.Fourth} {
+		l, _ := twoRegions(t, version.Third)
+		_, other := twoRegions(t, correctionCarriedIn)
+		l.active = version.Fourth
+		l.restoreFirst(other)
+		l.examine()
+		l.age()
+		l.examine()
+	}
+}
+
+// The correction comes by an import while the bound is loose, and much later as another region has carried it.
+func TestABoundThatFlagsAMaximumIsFirmOnceItIsCarriedAgain(t *testing.T) {
+	l, _ := twoRegions(t, version.Third)
+	_, other := twoRegions(t, version.Fourth)
+	l.apply(l.frameOf([]auth{other.copies[0].auth}))
+	l.recompute()
 	l.active = version.Fourth
+	l.age()
 	l.restoreFirst(other)
-	knownbug.Shows(t, "a carried copy lifts a flag", l.firstComplaint(l.examine), "is .number:446 .*want .number:690 ")
+	l.examine()
+}
+
+// The two rows are just like those of the test above, but they come together.
+func TestATipThatIsRestoredBeforeItsPaymentFlagsNothing(t *testing.T) {
+	l, source := newLife(t, 0), newLife(t, 0)
+	paid, tip := auth{id: 1, device: 1, time: start, amount: 446}, auth{id: 1, device: 1, time: start, amount: 906, revision: 1}
+	l.age()
+	for _, a := range []auth{tip, paid} {
+		restored := source.frameOf([]auth{a})
+		var row event.Row
+		must.Get(row.Decode(restored.Rows))
+		restored.Rows = event.AppendRow(nil, event.Home, row.Groups, row.Event.AppendCarried(nil, row.Event.Present(), event.CarriedPrefix, nil))
+		l.now += 10 * feature.Minute
+		l.apply(restored)
+		l.recompute()
+	}
+	l.examine()
+	l.age()
+	l.examine()
+}
+
+// The mistake is the least declined amount, and has lost to its payment in the maximum of the same key.
+func TestACopyThatLosesInOneFeatureIsAFirmBoundInAnother(t *testing.T) {
+	l, other := newLife(t, 0), newLife(t, 0)
+	paid, mistake := auth{id: 1, device: 1, time: start, amount: 900}, auth{id: 1, device: 1, time: start, amount: 5, revision: 2, declined: true, version: 1}
+	other.record(auth{id: 1, device: 1, time: start, amount: 446, revision: 1, declined: true})
+	other.age()
+	l.record(paid, mistake, auth{id: 2, device: 1, time: start - 2, amount: 69, declined: true})
+	for id, after := range []int64{-4, -3, 1, 2} { // the first and the last, which other features keep
+		l.record(auth{id: 3 + id, device: 1, time: start + after})
+	}
+	l.age()
+	l.corrected = []auth{mistake}
+	l.restoreFirst(other)
+	l.examine()
+	l.age()
+	l.examine()
+}
+
+// In one case the shard can't log a firm bound yet. In the other, the mistaken amount is just like a tip that comes back alone.
+func TestKnownBugARegionsCopyLiftsTheFlagOfAMaximumThatWasCarriedBeforeTheUpgrade(t *testing.T) {
+	const wrong = "is .number:446 .*want .number:690 "
+	l, other := twoRegions(t, version.Third)
+	l.restoreFirst(other)
+	l.active = version.Fourth
+	l.age()
+	knownbug.Shows(t, "a carried copy lifts a flag", l.firstComplaint(l.examine), wrong)
+
+	mistaken, l := twoRegions(t, version.Third)
+	l.active, l.copies, l.corrected = version.Fourth, append(l.copies, mistaken.copies...), mistaken.corrected
+	l.loadLogOf(mistaken, false)
+	knownbug.Shows(t, "a region with the right copy takes no flag from another's bound", l.firstComplaint(l.examine), wrong)
 }
 
 func TestACorrectionBeforeTheEndOfAnUpgradeKeepsItsFlag(t *testing.T) {

@@ -32,19 +32,39 @@ The first wait was only for a correction that had to be carried. In seed 7502048
 **Cost.** A standby that carries a mistaken amount before it has the correction now flags the key in the active region too. A log doesn't expire between a correction's turn and `upgrade finish`.
 Describing a row takes one more test of a mask.
 
-## Left
+## Bounds with the old prefix
 
-A bound with the old prefix can still be displaced by another region's carried copy. That is so for an amount that was carried before `upgrade finish`, until it is carried again and becomes firm, which takes one longest window.
-It is also so for a giver's rows, and for a copy that loses in another feature of its own group, since one prefix holds for the whole group.
+Such a bound could still be displaced by another region's carried copy. There were three kinds.
 
-No reading of 0.6's rows can mend that. Take two logs:
+| kind | now |
+| --- | --- |
+| A copy that had lost in any other feature, since one prefix held for the whole row | It is carried as two rows with different tags: a firm one for the features in which it wins, and one for the rest |
+| A mistaken amount that was already flagged when it was carried again. It counted as a loser, and so never became firm | It becomes firm |
+| An amount that was last carried before `upgrade finish`. It is loose until it is carried again, which takes one longest window | A fold has it logged again as firm, if the winner comes over an hour after it |
+
+No reading of 0.6's rows alone can mend the third. Take two logs:
 
 1. A payment of 446 and its tip to 906, which 0.6 carried together after a backfill. The maximum is 446.
 2. A copy of 906 that one region carried, and the payment of 446 that the other did. The maximum is a forgotten 690.
 
-Both hold the same two rows, and a restore or an import may bring them in any order. A rule that flags the second flags the first, for good, and the first is plain use.
+Both hold the same two rows, and a restore or an import may bring them in any order. But the first two come together, and so the log's times tell them apart. Rows that come while keys move are exempt, since those have no order.
+
+**What failed.** We built two more rules, and ran them on about 400 seeds that begin before the upgrade. Six then flagged a right value for good, so we took both out.
+
+- Make a loose bound firm if it comes long *after* its winner. A tip that returns alone from a backup looks just the same.
+- Have the judge apply both rules, so that they hold for a copy that came before `upgrade finish`. The id files don't list every copy of the winner, so a tip can seem older than its payment. A fold only needs the winner that they do list.
+
+Without those, about 570 such seeds passed.
+
+## Left
+
+- The value is wrong for the seconds between the copy's arrival and the stream's next step.
+- A region misses the flag if it gets the other's carried copy before `upgrade finish`.
+- So does the region that had the right copy first, until the other's firm bound reaches it.
+- A giver's rows never become firm.
 
 **Tests.** `counters.AnotherRegionsCarriedCopyLeavesACorrectedMaximumFlagged`, `counters.ACorrectionBeforeTheEndOfAnUpgradeKeepsItsFlag`, `counters.ATipThatAFilterMakesTheWinnerStaysABound`, `counters.ABoundFromBeforeTheUpgradeIsFirmOnceItIsCarriedAgain` and the seeded `counters.ABoundOutlastsAnUpgradeAndTheCopiesOfOtherRegions`.
+The old prefix has `counters.ACopyThatLosesInOneFeatureIsAFirmBoundInAnother`, `counters.ABoundThatFlagsAMaximumIsFirmOnceItIsCarriedAgain`, `counters.ABoundFromBeforeTheUpgradeOutlastsACopyThatWasCarriedWithoutIt` and `counters.ATipThatIsRestoredBeforeItsPaymentFlagsNothing`.
 `counters.KnownBugARegionsCopyLiftsTheFlagOfAMaximumThatWasCarriedBeforeTheUpgrade` shows what is left.
 
 **A mistake of the test.** Three seeds failed an audit of the resident records. Days passed for their events, and almost no time for the host. So the id index still had a row in RAM that the log had lost, and took its return for a retry.

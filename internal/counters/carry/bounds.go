@@ -3,13 +3,14 @@ package carry
 import (
 	"slices"
 
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 )
 
 // A max or a min forgets events for a carried copy that is more extreme, and its twin keeps that copy's amount as their bound.
 // The id of a carried copy says what it means to the twin:
 //
-//   - event.BoundPrefix is for a copy that is not known to lose anywhere. Its bound stands whatever comes later, from any region.
+//   - event.BoundPrefix is for a copy that is not known to lose there, or that flags the value already. Its bound stands whatever comes later, from any region.
 //   - event.CarriedPrefix is for one that may be carried beside its winner, as a tip is. Such copies rank as usual, below the firm ones.
 //   - event.KeptPrefix is for a correction, which must not displace one of those.
 
@@ -20,10 +21,14 @@ func (j *judge) noteBounds(copies []keyedCopy) {
 		if f := group.Features[i]; f.Carried != nil {
 			j.eachEvent(f, copies, func(ranked []rankedCopy, _ feature.Extent) {
 				bound := slices.IndexFunc(ranked, func(c rankedCopy) bool { return c.bounds })
-				corrected = corrected || bound > 0 && ranked[bound].Exceeds(f, &ranked[0].Change)
+				flags := bound > 0 && ranked[bound].Exceeds(f, &ranked[0].Change)
+				corrected = corrected || flags
 				j.noteTies(f, ranked)
 				for _, c := range ranked[1:] {
-					j.rows[c.row].firm = j.rows[c.row].firm && c.claim.SameValue(&ranked[0].claim)
+					keepsFlag := flags && c.bounds && c.claim == ranked[bound].claim
+					if row := &j.rows[c.row]; !keepsFlag && !c.claim.SameValue(&ranked[0].claim) && !slices.Contains(row.losesIn, f) {
+						row.losesIn = append(row.losesIn, f)
+					}
 				}
 			})
 		}
@@ -33,6 +38,21 @@ func (j *judge) noteBounds(copies []keyedCopy) {
 			row.kept, j.corrects = row.kept|1<<group.Slot, true
 		}
 	}
+}
+
+// divide returns the features for which a row is carried as a firm bound, and the others that it is carried for as a bound.
+func (r *Row) divide(defs *feature.Set, e *event.Event) (firm, others feature.Selection) {
+	others = defs.LifetimesCounting(e, r.Groups&^r.kept)
+	for m := others.Groups(); m != 0; m &= m - 1 {
+		for _, f := range defs.Group(m.First()).Features {
+			isOwn := func(lost *feature.Feature) bool { return lost.Slot == f.Slot && lost.Bit == f.Bit }
+			if f.Carried != nil && !slices.ContainsFunc(r.losesIn, isOwn) {
+				firm[f.Slot] |= others[f.Slot] & f.Bits()
+				others[f.Slot] &^= f.Bits()
+			}
+		}
+	}
+	return firm, others
 }
 
 func (j *judge) isCorrected(c *keyedCopy) bool {

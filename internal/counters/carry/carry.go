@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/counters"
+	"example.com/velocity/internal/counters/fold"
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/model/event"
@@ -50,9 +51,11 @@ type Row struct {
 	// kept has the groups in which it is to bound nothing. It is a correction in those, unless it has been rescued.
 	kept event.GroupMask
 	firm bool // it may become a firm bound
+	// losesIn has the maxima and minima in which it may not, since another copy gives its event a different amount.
+	losesIn []*feature.Feature
 }
 
-// EachCopy visits the one or two carried copies that take the row's place. Their version is that of some definitions.
+// EachCopy visits the carried copies, of which there is usually one, that take the row's place. Their version is that of some definitions.
 func (r *Row) EachCopy(defs *feature.Set, active version.Cluster, visit func(groups event.GroupMask, encoded []byte, time int64)) {
 	var e event.Event
 	_ = e.Decode(r.Encoded) // it has been decoded before
@@ -61,7 +64,8 @@ func (r *Row) EachCopy(defs *feature.Set, active version.Cluster, visit func(gro
 	if active < version.Fourth {
 		keptAs = event.CarriedPrefix
 	}
-	if e.CarriedAs() == event.BoundPrefix || r.firm && active >= version.Fourth {
+	becomesFirm := r.firm && active >= version.Fourth && e.CarriedAs() != event.BoundPrefix
+	if e.CarriedAs() == event.BoundPrefix || becomesFirm {
 		boundAs = event.BoundPrefix
 	}
 	carry := func(groups event.GroupMask, prefix string) {
@@ -71,18 +75,33 @@ func (r *Row) EachCopy(defs *feature.Set, active version.Cluster, visit func(gro
 			visit(groups, defs.AppendCarried(nil, &e, groups, prefix), e.Time)
 		}
 	}
-	carry(r.Groups&^r.kept, boundAs)
+	carryFor := func(features feature.Selection, prefix string) {
+		if groups := features.Groups(); groups != 0 {
+			visit(groups, defs.AppendCarriedFor(nil, &e, &features, prefix), e.Time)
+		}
+	}
+	if becomesFirm && len(r.losesIn) > 0 {
+		firm, others := r.divide(defs, &e)
+		carryFor(firm, event.BoundPrefix)
+		carryFor(others, event.CarriedPrefix)
+	} else {
+		carry(r.Groups&^r.kept, boundAs)
+	}
 	carry(r.Groups&r.kept, keptAs)
 }
 
 // Rescued returns the rows that counters.Config.Rescue is given, for those of their groups that some definitions still have.
-// The judge has yet to say whether they bound anything.
+// The judge has yet to say whether they bound anything, but for those that a fold has made firm.
 // It leaves out a correction that would lower its bound. The log keeps that, since the carrying MustWait.
 func Rescued(defs *feature.Set, active version.Cluster, rows []byte) (rescued []Row) {
 	_ = event.EachRow(rows, func(row *event.Row) error { // a fold has encoded them
-		if e := &row.Event; defs.CountedOn(row.Groups.First(), e) != nil && (active >= version.Fourth || e.CarriedAs() != event.KeptPrefix) {
+		e, kept := &row.Event, row.Groups
+		if row.Flags == fold.MadeFirm {
+			kept = 0
+		}
+		if defs.CountedOn(row.Groups.First(), e) != nil && (active >= version.Fourth || e.CarriedAs() != event.KeptPrefix && kept != 0) {
 			stamp, _ := e.Stamp()
-			rescued = append(rescued, Row{Encoded: e.Bytes(), Arrived: cmp.Or(stamp.Arrived, e.Time), Groups: row.Groups, kept: row.Groups})
+			rescued = append(rescued, Row{Encoded: e.Bytes(), Arrived: cmp.Or(stamp.Arrived, e.Time), Groups: row.Groups, kept: kept})
 		}
 		return nil
 	})

@@ -18,10 +18,22 @@ const judgedEarly = feature.Hour
 
 // lastJudged returns an entry after which carry has judged none without this fold's rows. It is zero if no row needs a rescue.
 func (f *Fold) lastJudged() uint64 {
-	if f.Rescue == nil || f.Rules.Lifetimes == 0 || len(f.pieces) == 0 {
+	if !f.rescues() || len(f.pieces) == 0 {
 		return 0
 	}
 	return f.Log.Before(f.Horizon+judgedEarly-f.Rules.Defs.Reach(), f.pieces[0].index)
+}
+
+func (f *Fold) rescues() bool { return f.Rescue != nil && f.Rules.Lifetimes != 0 }
+
+// mayNeedRescue reports that an older copy has been judged, or is a loose bound.
+func (f *Fold) mayNeedRescue(c ids.Copy) bool {
+	if c.Index <= f.judged || !f.rescues() {
+		return c.Index <= f.judged
+	}
+	var row event.Row
+	_, _ = row.Decode(c.Row) // it has been decoded before
+	return isLoose(&row.Event)
 }
 
 // A rescue takes the copies of one id at a time.
@@ -35,6 +47,7 @@ type rescue struct {
 type lifetimeCopy struct {
 	record.Change
 	ids.Copy
+	loose bool // as by isLoose
 }
 
 func (r *rescue) add(c ids.Copy) {
@@ -43,7 +56,7 @@ func (r *rescue) add(c ids.Copy) {
 	r.changes = r.Rules.AppendChanges(r.changes[:0], &row)
 	for _, change := range r.changes {
 		if change.Shape.Group.IsLifetime {
-			r.copies = append(r.copies, lifetimeCopy{change, c})
+			r.copies = append(r.copies, lifetimeCopy{change, c, isLoose(&row.Event)})
 		}
 	}
 }
@@ -64,6 +77,7 @@ func (r *rescue) endID(wanted func(*feature.Feature, lifetimeCopy) bool) {
 				if slices.ContainsFunc(ranked, func(c lifetimeCopy) bool { return wanted(f, c) }) {
 					needed = r.appendJudged(needed, f, ranked, extent.Last-extent.First > f.IDMemory)
 					corrected = corrected || correctsBound(f, ranked)
+					r.makeFirm(f, ranked)
 				}
 			}
 		}
@@ -116,7 +130,7 @@ func (r *rescue) end() {
 	}
 }
 
-// rescueWinners takes the fold's copies of some ids, and the older copies of those among them that have any which are judged.
+// rescueWinners takes the fold's copies of some ids, and the older copies of those among them that have one which mayNeedRescue.
 func (l *lane) rescueWinners(places []copyPlace, older map[event.Hash][]ids.Copy) {
 	r := rescue{lane: l}
 	for len(older) > 0 && len(places) > 0 {

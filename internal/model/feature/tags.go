@@ -54,12 +54,43 @@ func (f *Group) lifetimesCounting(e *event.Event) uint8 {
 	return f.Fact(e).Counts
 }
 
+// A Selection has some features' bits, by their group's slot.
+type Selection [MaxGroups]uint8
+
+// Groups returns those that have a selected feature.
+func (s *Selection) Groups() (groups event.GroupMask) {
+	for slot, features := range s {
+		if features != 0 {
+			groups |= 1 << slot
+		}
+	}
+	return groups
+}
+
+// LifetimesCounting returns the lifetime features of some groups that count an event.
+func (s *Set) LifetimesCounting(e *event.Event, groups event.GroupMask) (counting Selection) {
+	for m := groups; m != 0; m &= m - 1 {
+		counting[m.First()] = s.Group(m.First()).lifetimesCounting(e)
+	}
+	return counting
+}
+
 // AppendCarried appends a copy of an event that counts in some lifetime groups as the event does, and in no feature with another rule.
 func (s *Set) AppendCarried(dst []byte, e *event.Event, groups event.GroupMask, prefix string) []byte {
+	counting := s.LifetimesCounting(e, groups)
+	return s.appendTagged(dst, e, groups, &counting, prefix)
+}
+
+// AppendCarriedFor is AppendCarried for only some of the features that count the event.
+func (s *Set) AppendCarriedFor(dst []byte, e *event.Event, features *Selection, prefix string) []byte {
+	return s.appendTagged(dst, e, features.Groups(), features, prefix)
+}
+
+func (s *Set) appendTagged(dst []byte, e *event.Event, groups event.GroupMask, features *Selection, prefix string) []byte {
 	var tags [][]byte
 	for m := groups; m != 0; m &= m - 1 {
 		if group := s.Group(m.First()); group != nil {
-			tags = group.appendTags(tags, group.lifetimesCounting(e))
+			tags = group.appendTags(tags, features[group.Slot])
 		}
 	}
 	if len(tags) == 0 { // without any, it would count everywhere
