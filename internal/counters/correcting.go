@@ -115,11 +115,17 @@ func (x *suspects) recount(corrected *inline.Corrected, job fold.Job, tail []*st
 	return err
 }
 
+// bytesPerDisplaced is about what a fold of the tail takes for each key on which a row displaces a copy. The row's size says nothing of that.
+const bytesPerDisplaced = 512
+
 // takeNotices learns what the judge has found.
 func (c *corrector) takeNotices() {
 	for _, n := range c.judge.Notices() {
 		if n.Batch == nil {
 			c.suspects.noteKey(n.Displaced, false)
+			if n.Entry > c.stream.Position() {
+				c.recent.chargeEntry(n.Entry, bytesPerDisplaced)
+			}
 		} else {
 			c.recent.charge(n.Batch)
 		}

@@ -1,14 +1,11 @@
 package counters_test
 
 import (
-	"fmt"
 	"runtime"
 	"testing"
 
 	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/platform/host"
-	"example.com/velocity/internal/testing/knownbug"
-	"example.com/velocity/internal/testing/must"
 )
 
 // lower sends the copies that displace some events, each of whose amounts was its id.
@@ -46,26 +43,30 @@ func TestAnExtremeThatHasLostAllItsRankedCopiesIsUnsureUntilTheRecompute(t *test
 }
 
 // Each retry is dated a little earlier, in the same bucket and with the same amount, so it changes no figure.
-func TestKnownBugEarlierRetriesUseUpAnExtremesRanking(t *testing.T) {
-	lowerTheLargestAfterRetries := func(retried ...int) error {
-		s := newStory(t)
-		for id := 1; id <= 4; id++ {
-			s.record(auth{id: id, device: 1, time: start + 1, amount: int64(id)})
-		}
-		for _, id := range retried {
-			s.record(auth{id: id, device: 1, time: start, amount: int64(id)})
-		}
-		s.lower(4)
-		var flagged error
-		if x := s.readDevice(1); x.got[place{0, longSlot}].Unsure != 0 {
-			flagged = fmt.Errorf("the max is unsure after one correction: %+v", x.got)
-		}
-		s.recompute()
-		s.want(s.readDevice(1), longSlot, maxBit, 3)
-		return flagged
+func TestEarlierRetriesUseUpNoPlaceInAnExtremesRanking(t *testing.T) {
+	nothing, reload := func(*story) {}, func(s *story) { s.streamAtOnce(); s.restart() }
+	for name, steps := range map[string][2]func(*story){
+		"in a resident record": {nothing, nothing},
+		"in a provisional run": {(*story).recompute, reload},
+		"in an exact run":      {(*story).recompute, func(s *story) { s.recompute(); s.restart() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t)
+			for id := 1; id <= 5; id++ {
+				s.record(auth{id: id, device: 1, time: start + 2, amount: int64(id)})
+			}
+			steps[0](s)
+			for _, at := range []int64{start + 1, start} {
+				s.record(auth{id: 3, device: 1, time: at, amount: 3}, auth{id: 4, device: 1, time: at, amount: 4})
+			}
+			steps[1](s)
+			s.want(s.lower(5), longSlot, maxBit, 4)
+			s.want(s.lower(4), longSlot, maxBit, 3)
+			s.lower(3)
+			s.recompute()
+			s.everywhere(longSlot, maxBit, 2)
+		})
 	}
-	must.Succeed(t, lowerTheLargestAfterRetries())
-	knownbug.Shows(t, "earlier retries use up an extreme's ranking", lowerTheLargestAfterRetries(2, 3), "unsure after one correction")
 }
 
 // busyKey has a device with so many events in one bucket, whose amounts are their ids.

@@ -15,7 +15,7 @@ type recent struct {
 	epochs   []*epoch           // those with a batch that the runs lack
 	counting []counting
 
-	// Of the logged batches that the runs lack: their ids' histories, and all that the offered ones take.
+	// Of the logged batches that the runs lack: their ids' histories and displaced copies, and all that the offered ones take.
 	extra, offered unstreamed
 }
 
@@ -101,11 +101,15 @@ func (r *recent) unlogged() (batches []*Batch) {
 // charge counts a batch's Extra, from when both that and its entry are known.
 func (r *recent) charge(b *ids.Batch) {
 	b.Charged = b.Extra
-	if b.Index == 0 {
-		return
+	if b.Index != 0 {
+		r.chargeEntry(b.Index, b.Charged)
 	}
-	r.extra.add(b.Index, b.Charged)
-	if r.offered.has(b.Index) {
-		r.offered.add(b.Index, b.Charged)
+}
+
+// chargeEntry counts some bytes until the runs have a log entry.
+func (r *recent) chargeEntry(index uint64, bytes int64) {
+	r.extra.add(index, bytes)
+	if r.offered.has(index) {
+		r.offered.add(index, bytes)
 	}
 }

@@ -1,16 +1,17 @@
 package counters_test
 
 import (
+	"cmp"
 	"fmt"
 	"runtime"
 	"slices"
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/host"
-	"example.com/velocity/internal/storage/vfs"
-	"example.com/velocity/internal/testing/knownbug"
+	"example.com/velocity/internal/platform/offheap"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/testing/needs"
 )
@@ -47,31 +48,60 @@ func TestRowsWithManyFeaturesAreTakenInBulkAFewAtATime(t *testing.T) {
 	}
 }
 
-func TestKnownBugAFoldKeepsEveryCorrectionOfAnExtremeInMemory(t *testing.T) {
+// The corrector may fold all the rows that the runs lack, and takes hundreds of bytes for each key on which they displace a copy.
+func TestRowsThatDisplaceManyExtremesCountAgainstTheBudget(t *testing.T) {
+	t.Parallel()
+	const memory, events, keys = 32 << 20, 100, 40
+	s := newStory(t, withoutOracle, func(r *replica) { r.memory, r.versions[0] = memory, withManyExtremes(r.versions[0]) })
+	s.load(newAuths(0, events, start))
+	s.recompute()
+	s.process.Hold(host.Stream)
+	s.process.Hold(host.Pressing)
+	s.load(newAuths(0, events, start-1))
+	s.sim.Run(time.Second)
+	if taken := s.Fill() * memory / 8; taken < (events-1)*(keys-1)*400 {
+		t.Errorf("%d corrections on %d keys each take %.0f bytes", events, keys, taken)
+	}
+}
+
+// This test measures the process's memory, so it runs alone.
+func TestAFoldOfCorrectionsOfManyExtremesFitsInTheMemory(t *testing.T) {
 	needs.FullRun(t)
 	const memory, events = 32 << 20, 600
-	liveHeap := func() int64 {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&stats)
-		return int64(stats.HeapAlloc)
-	}
-	s := newStory(t, withoutOracle, func(r *replica) { r.memory, r.versions[0] = memory, withManyExtremes(r.versions[0]) })
-	load := func(at int64) error {
-		s.load(newAuths(0, events, at))
-		s.sim.Run(time.Millisecond)
-		before, added, paced := liveHeap(), int64(0), s.Folder.Paced
-		s.Folder.Paced = func(p host.Priority) vfs.FS {
-			added = max(added, liveHeap()-before)
-			return paced(p)
+	for name, eventsOnAKey := range map[string]int{"each list stands": 1, "each list is counted again": 4} {
+		s := newStory(t, withoutOracle, func(r *replica) { r.memory, r.versions[0] = memory, withManyExtremes(r.versions[0]) })
+		copies := newAuths(0, events, start)
+		for id := range copies {
+			copies[id].device, copies[id].card = 1+id/eventsOnAKey, 1+id/eventsOnAKey
 		}
+		s.load(copies)
 		s.recompute()
-		s.Folder.Paced = paced
-		if added > memory {
-			return fmt.Errorf("a fold took %d MiB, and the replica has %d", added>>20, memory>>20)
+		for id := range copies {
+			copies[id].amount--
 		}
-		return nil
+		s.load(copies)
+		s.streamAtOnce()
+		s.cutPower()
+		var before, most int64
+		pauses := 0
+		s.process = s.sim.NewHost()
+		must.Succeed(t, s.open(pacedHost{s.process, func() {
+			if pauses++; pauses%500 == 1 {
+				most = max(most, memoryInUse())
+				before = cmp.Or(before, most)
+			}
+		}}, s.disk))
+		s.recompute()
+		s.want(s.answer(s.read(s.frameOf([]auth{{device: 1}}), inline.KeyValues, s.now)), 0, 0, 4)
+		if pauses < 2000 || most-before > memory/4 {
+			t.Errorf("%s: in %d pauses, the folds took %d MiB of the replica's %d", name, pauses, (most-before)>>20, memory>>20)
+		}
 	}
-	must.Succeed(t, load(start))
-	knownbug.Shows(t, "correcting many extremes passes the bound on memory", load(start-1), "a fold took")
+}
+
+func memoryInUse() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc) + offheap.Resident()
 }

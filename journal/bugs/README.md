@@ -22,7 +22,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Loaded events need the room of a full log](0.6-K47-loaded-events-need-a-full-log.md)
 - [A proxy whose machine stood still gave up its whole backlog](0.6-callers-5-standstill-drops-an-earlier-backlog.md)
 - [If a node fails while a rebooted one catches up, the shard stays down (open)](0.6-core-5-rebooted-replica-does-not-store-while-it-catches-up.md)
-- [With hundreds of features, corrections take a node past its `--memory` (open)](0.6-corrections-of-many-extremes.md)
 - [`last` features whose `by` is in another order describe different events (open)](0.6-final-2-last-values-with-by-in-another-order.md)
 - [With lifetime features, a busy shard's log may never expire](0.6-growth-3-carrying-falls-behind.md)
 - [A new feature with a long window makes the log much larger](0.6-growth-5-one-new-feature-adds-half-the-log.md)
@@ -34,7 +33,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [After a power cut, shards waited while two zones were cut from each other (open)](0.6-resume-waits-while-two-zones-are-cut.md)
 - [Two simulated runs repeat over a quarter of their rows (open)](0.6-seeds-4-two-runs-repeat-too-many-rows.md)
 - [While erasures kept coming, no replica was ever checked](0.6-steady-erasures-stop-every-check.md)
-- [Earlier retries use up an extreme's ranking (open)](extremes-earlier-retries-use-up-a-ranking.md)
 
 ## admin
 
@@ -293,6 +291,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [An id that is sent for ever holds up its shard](0.6-K36-one-id-for-ever.md)
 - [The reply to a very old copy can have that copy's own amount](0.6-K4-reply-to-an-expired-event.md)
 - [A job that had failed could keep every later row in memory](0.6-a-failed-job-kept-every-later-row.md)
+- [With hundreds of features, corrections take a node past its `--memory`](0.6-corrections-of-many-extremes.md)
 - [Saving the held runs filled a nearly full disk again and again](0.6-disks-1-held-runs-fill-a-nearly-full-disk.md)
 - [One erasure stayed uncorrected for as long as an overload lasted](0.6-floods-1-erasure-outlasts-an-overload.md)
 - [A corrected lifetime max lacked its runner-up](0.6-leads-2-corrected-lifetime-max-lacks-its-runner-up.md)
@@ -319,6 +318,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A recent copy behind an erased one in the runs left a distinct count wrong](erasure-a-recent-copy-behind-an-erased-one-in-the-runs.md)
 - [A read that waited through an amendment counted an erased member](erasure-a-waiting-read-kept-an-erased-member.md)
 - [`explain` took 10 s with a damaged run](explain-waited-on-a-damaged-run.md)
+- [Earlier retries use up an extreme's ranking](extremes-earlier-retries-use-up-a-ranking.md)
 - [A run that the disk wouldn't remove outlasted an erasure](lead-refused-removal-kept-an-erased-key.md)
 - [Background work filled the disk (reader-4, reader-5)](reader-4-5-background-work-filled-the-disk.md)
 - [A reply took a later copy once the earliest had left the window](reply-took-a-later-copy.md)

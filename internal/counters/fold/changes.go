@@ -60,14 +60,15 @@ func WriteWithout(job Job, info runs.Info, lost []Loss) (*runs.Run, error) {
 		}
 	}
 	f.collect()
-	if err := l.restate(); err != nil {
-		return nil, err
-	}
-	r := f.newRecount(func(key event.Hash, list *record.Shortlist) bool {
+	f.sortLosses()
+	wanted := func(key event.Hash, list *record.Shortlist) bool {
 		return list.FallsShort() || rivalled[key]>>list.Feature.Bit&1 != 0
+	}
+	err := f.eachRecount(wanted, func(r *recount) error {
+		r.marks = marks
+		return r.run(info.Through)
 	})
-	r.marks = marks
-	if err := r.run(info.Through); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	return f.writeRun(info)

@@ -79,8 +79,8 @@ type Fold struct {
 
 	judged uint64 // as by lastJudged, if there are copies
 
-	losses
-	restated map[event.Hash][]*restated // the shortlists of the displaced copies
+	hasLosses bool                  // some item takes a copy out of a shortlist
+	recounted map[event.Hash][]byte // by key, a record that replaces the shortlists which have been counted again
 }
 
 type piece struct {
@@ -110,9 +110,9 @@ func (t *rowTotals) addTotals(more rowTotals) {
 
 // New starts a fold. Free must follow.
 func New(job Job) *Fold {
-	f := &Fold{Job: job, rowTotals: noRows, losses: newLosses(), restated: map[event.Hash][]*restated{}}
+	f := &Fold{Job: job, rowTotals: noRows, recounted: map[event.Hash][]byte{}}
 	for number := range uint32(1 + job.Helpers.Count) {
-		f.lanes = append(f.lanes, &lane{Fold: f, number: number, earlier: job.Base.Runs.NewReader(job.Rules, job.Horizon), lost: newLosses()})
+		f.lanes = append(f.lanes, &lane{Fold: f, number: number, earlier: job.Base.Runs.NewReader(job.Rules, job.Horizon)})
 	}
 	return f
 }
@@ -232,7 +232,8 @@ func (f *Fold) deal() error {
 		return err
 	}
 	f.collect()
-	return f.own().restate()
+	f.sortLosses()
+	return nil
 }
 
 func (f *Fold) startSorters(rows, changes int64) {
@@ -250,8 +251,8 @@ func (f *Fold) collect() {
 		f.byListing.collect(&l.ids)
 		f.byMember.collect(&l.members)
 		f.byKey.collect(&l.keys)
+		f.byKey.items, l.joined = f.byKey.items+l.joined, 0 // a run's filter is sized by that, as in every release
 		f.longEntries, l.long = f.longEntries+l.long, 0
 		f.departures = f.departures.With(l.departing)
-		f.takeLosses(l.lost)
 	}
 }

@@ -15,6 +15,8 @@ import (
 const (
 	// mostEntrants wait in memory at once, however many events the buckets have.
 	mostEntrants = 1 << 15
+	// A contest takes about a kilobyte. A recount has fewContests at once, or one for so many of the fold's rows, which it reads each time.
+	fewContests, rowsPerContest = 1 << 13, 4
 	// firstJudged of a bucket's are judged together. Each further round takes twice as many, up to mostJudged.
 	firstJudged, mostJudged = 4, 1 << 10
 )
@@ -31,7 +33,7 @@ type recount struct {
 }
 
 type contest struct {
-	*restated
+	*record.Shortlist
 	key      event.Hash
 	from, to int64 // this round takes the copies from one time, and before the other
 	newest   int64 // that the list had
@@ -57,37 +59,58 @@ type listed struct {
 
 // recountUnsure has the restated shortlists that fall short counted again, from the log up to an entry.
 func (f *Fold) recountUnsure(through uint64) error {
-	r := f.newRecount(func(_ event.Hash, list *record.Shortlist) bool { return list.FallsShort() })
-	if len(r.contests) == 0 {
-		return nil
-	}
-	err := f.everyRow(func(row *event.Row) { // those have displaced the copies, so they have every key
-		r.eachContested(row, func(c *record.Change) { r.marks[c.Key] = f.Rules.MarkOfKey(c.Shape.Group, &row.Event) })
+	return f.eachRecount(func(_ event.Hash, list *record.Shortlist) bool { return list.FallsShort() }, func(r *recount) error {
+		err := f.everyRow(func(row *event.Row) { // those have displaced the copies, so they have every key
+			r.eachContested(row, func(c *record.Change) { r.marks[c.Key] = f.Rules.MarkOfKey(c.Shape.Group, &row.Event) })
+		})
+		if err != nil {
+			return err
+		}
+		contests := r.undecided()
+		if err := r.run(through); err != nil || f.judged == 0 {
+			return err
+		}
+		return r.rescueBest(contests)
 	})
-	if err != nil {
-		return err
-	}
-	contests := r.undecided()
-	if err := r.run(through); err != nil || f.judged == 0 {
-		return err
-	}
-	return r.rescueBest(contests)
 }
 
-// newRecount empties the restated shortlists that are wanted.
-func (f *Fold) newRecount(wanted func(key event.Hash, list *record.Shortlist) bool) *recount {
-	r := &recount{lane: f.own(), contests: map[event.Hash][]*contest{}, marks: map[event.Hash]event.Hash{}}
-	for key, lists := range f.restated {
-		for _, list := range lists {
-			if wanted(key, list.Shortlist) {
-				c := &contest{restated: list, key: key, to: math.MaxInt64}
-				c.from, c.newest = list.Span()
-				list.Clear()
-				list.recounted, r.contests[key] = true, append(r.contests[key], c)
+// eachRecount empties the restated shortlists that are wanted, has them filled, and keeps the results. It takes some keys at a time.
+func (f *Fold) eachRecount(wanted func(key event.Hash, list *record.Shortlist) bool, fill func(*recount) error) error {
+	most := max(fewContests, int(f.count)/rowsPerContest)
+	for keys := f.displacedKeys(); len(keys) > 0; {
+		r := &recount{lane: f.own(), contests: map[event.Hash][]*contest{}, marks: map[event.Hash]event.Hash{}}
+		emptied := map[event.Hash][]*record.Shortlist{}
+		for contests := 0; len(keys) > 0 && contests < most; keys = keys[1:] {
+			key := keys[0]
+			lists, err := r.restate(key, new(f.lossesOn(key)))
+			if err != nil {
+				return err
+			}
+			for _, list := range lists {
+				if wanted(key, list) {
+					r.begin(key, list)
+					emptied[key], contests = append(emptied[key], list), contests+1
+				}
 			}
 		}
+		if len(emptied) == 0 {
+			return nil
+		} else if err := fill(r); err != nil {
+			return err
+		}
+		for key, lists := range emptied {
+			records := replacementsOf(lists)
+			f.recounted[key] = r.mergeAll(records, f.Rules.ShapeOf(records[0]))
+		}
 	}
-	return r
+	return nil
+}
+
+func (r *recount) begin(key event.Hash, list *record.Shortlist) {
+	c := &contest{Shortlist: list, key: key, to: math.MaxInt64}
+	c.from, c.newest = list.Span()
+	list.Clear()
+	r.contests[key] = append(r.contests[key], c)
 }
 
 func (r *recount) run(through uint64) error {

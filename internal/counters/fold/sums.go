@@ -152,15 +152,13 @@ func (l *lane) sumKeys(part int, visit visitor) error {
 	var s summed
 	return l.byKey.eachIn(part, &l.table, l.Pace, func(sameKey []item) (err error) {
 		s.hash, s.key = sameKey[0].key(), sameKey[0].key()
-		var undone map[extreme]int
-		if len(l.undone) > 0 {
-			undone = l.undone[s.key]
+		if l.hasLosses {
+			s.shape, s.record, err = l.sumWithLosses(sameKey, &e)
+		} else {
+			s.shape, s.record, err = l.sum(sameKey, &e, nil)
 		}
-		if s.shape, s.record, err = l.sum(sameKey, &e, undone); err != nil {
+		if err != nil {
 			return err
-		}
-		if undone != nil {
-			s.record = l.withRestated(s.key, s.record)
 		}
 		return visit(&s)
 	})

@@ -52,7 +52,7 @@ func (f *Fold) both(run, tier func() error) error {
 // Confirm takes the place of Write for the range of one provisional run. If that is just what Write would make as an exact one,
 // it returns it as such, retained once, with a tier that it has confirmed likewise or written anew. Otherwise it returns no files.
 func (f *Fold) Confirm(provisional Files) (Files, error) {
-	if err := f.deal(); err != nil || len(f.displaced) > 0 {
+	if err := f.deal(); err != nil || f.displaces() {
 		return Files{}, err
 	}
 	run, sameRun, sameTier := provisional.Runs[0], false, false

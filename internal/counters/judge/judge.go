@@ -115,6 +115,7 @@ type Notice struct {
 	Batch *ids.Batch
 	// Otherwise an extreme has lost a copy on this key.
 	Displaced event.Hash
+	Entry     uint64 // that has the row which displaced it, or zero if that is not logged yet
 }
 
 // Notices returns those that have come since it was last called. They are valid until the next call.

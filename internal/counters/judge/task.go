@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/tiers"
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/offheap"
 	"example.com/velocity/internal/platform/prefetch"
 )
@@ -108,9 +109,11 @@ func (t *taskState) judge(cmd *inline.Command, b *ids.Batch) {
 }
 
 func (t *taskState) noteDisplaced(v *ids.Verdict) {
+	var last event.Hash // a key's changes are together
 	for i := range v.Changes {
-		if change := &v.Changes[i]; change.Undo && change.Features&change.Shape.Shortlisted() != 0 {
-			t.notices.put(Notice{Displaced: change.Key})
+		if change := &v.Changes[i]; change.Undo && change.Features&change.Shape.Shortlisted() != 0 && change.Key != last {
+			last = change.Key
+			t.notices.put(Notice{Displaced: last, Entry: v.Batch.Entry()})
 		}
 	}
 }

@@ -18,6 +18,8 @@ type Shape struct {
 	Members [feature.GroupSize]*Shape
 	// These have a bit for each feature of that sort. An extreme is a max, min, first_seen or last_seen, and Recents are last and same.
 	Distinct, Extremes, Resettable, Recents, Same uint8
+	// RankAmounts has the maxima and minima.
+	RankAmounts uint8
 	// Excluding has the features that leave an event out of its own reply.
 	Excluding uint8
 	// Bounded has the features that have a Carried.
@@ -63,6 +65,9 @@ func newShape(group *feature.Group) *Shape {
 		}
 		if f.Carried != nil {
 			s.Bounded |= 1 << f.Bit
+		}
+		if f.Kind == feature.Max || f.Kind == feature.Min {
+			s.RankAmounts |= 1 << f.Bit
 		}
 		if f.Kind.Input() == feature.OfAmounts {
 			s.OfAmount[f.Operand] |= 1 << f.Bit
