@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path/filepath"
 	"runtime"
 	"sync/atomic"
 
 	"example.com/velocity/internal/counters/ribbon"
+	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/storage/vfs"
 )
@@ -19,6 +21,7 @@ type file struct {
 	filter atomic.Pointer[ribbon.Filter] // as much of it as is in RAM, or nil
 
 	folder   *Folder
+	dir      string
 	number   uint64
 	pages    uint64 // its tier's, and any that the last has spilled into
 	shape    ribbon.Shape
@@ -39,7 +42,9 @@ const (
 	stepSize = 256 << 10
 )
 
-func (f *file) path() string { return f.folder.pathOf(f.number) }
+func (f *file) path() string {
+	return filepath.Join(f.dir, fmt.Sprintf("%012d%s", f.number, runs.IDFileSuffix))
+}
 
 func (f *file) filterAt() int64 { return int64(f.pages) * pageSize }
 

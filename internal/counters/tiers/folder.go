@@ -1,14 +1,10 @@
 package tiers
 
 import (
-	"encoding/binary"
-	"fmt"
 	"path/filepath"
 	"sync/atomic"
 
 	"example.com/velocity/internal/counters/runs"
-	"example.com/velocity/internal/model/codec"
-	"example.com/velocity/internal/storage/vfs"
 )
 
 // A Folder is the id files of one replica. They lie beside its runs, and the runs' manifest names them, so that the two
@@ -26,7 +22,7 @@ type Folder struct {
 // It reads no filter: see Set.Fit. It blocks.
 func Open(disk *runs.Folder) (*Folder, Set, error) {
 	f := &Folder{disk: disk}
-	set, err := f.decode(disk.IDs, (*file).open)
+	set, err := f.open()
 	if err == nil {
 		err = f.removeAllBut(set)
 	}
@@ -37,8 +33,22 @@ func Open(disk *runs.Folder) (*Folder, Set, error) {
 	return f, set, nil
 }
 
-func (f *Folder) pathOf(number uint64) string {
-	return filepath.Join(f.disk.Dir, fmt.Sprintf("%012d%s", number, runs.IDFileSuffix))
+// open returns the tiers of the manifest. With an error, it returns those that have any file open.
+func (f *Folder) open() (set Set, _ error) {
+	listed, err := parseManifest(f.disk.Dir, f.disk.IDs)
+	for i := 0; i < len(listed) && err == nil; i++ {
+		t := listed[i]
+		for at := t.firstPart(); at < len(t.files) && err == nil; at++ {
+			next := t.files[at]
+			next.folder = f
+			f.lastNumber.Store(max(f.lastNumber.Load(), next.number))
+			if err = next.open(); err != nil {
+				t.files = t.files[:at]
+			}
+		}
+		set = append(set, t.retained())
+	}
+	return set, err
 }
 
 func (f *Folder) removeAllBut(set Set) error {
@@ -69,53 +79,6 @@ func Publish(former, next Set, write func(manifest []byte) error) error {
 		}
 	}
 	return nil
-}
-
-// Encode returns what a manifest says of the set.
-func (s Set) Encode() (dst []byte) {
-	for _, t := range s {
-		dst = codec.AppendUvarints(dst, t.After, t.Through, uint64(t.First), uint64(t.Last), uint64(t.Clock), uint64(t.Version))
-		dst = codec.AppendUvarints(dst, t.parts, t.pages, t.filter.Pieces, t.filter.Blocks, uint64(t.filter.Planes))
-		dst = codec.AppendUvarints(dst, uint64(t.counts.Keys), uint64(t.counts.Entries), uint64(t.counts.Long), t.digest)
-		for stay := range stays {
-			dst = codec.AppendUvarints(dst, uint64(t.counts.ByStay[stay]), uint64(t.Departures[stay]))
-		}
-		dst = codec.AppendUvarints(dst, t.from, uint64(len(t.present())))
-		for _, f := range t.present() {
-			dst = binary.LittleEndian.AppendUint32(codec.AppendUvarints(dst, f.number, f.pages-t.pages), f.checksum)
-		}
-	}
-	return dst
-}
-
-// decode calls open for each file. With an error, it returns the tiers that have any open.
-func (f *Folder) decode(manifest []byte, open func(*file) error) (set Set, err error) {
-	for in := codec.NewReader(manifest); in.Len() > 0 && err == nil; {
-		t := new(Tier)
-		t.After, t.Through, t.First, t.Last = in.Uvarint(), in.Uvarint(), int64(in.Uvarint()), int64(in.Uvarint())
-		t.Clock, t.Version = int64(in.Uvarint()), uint32(in.Uvarint())
-		t.parts, t.pages, t.filter.Pieces, t.filter.Blocks, t.filter.Planes = in.Uvarint(), in.Uvarint(), in.Uvarint(), in.Uvarint(), int(in.Uvarint())
-		t.counts, t.digest = Counts{Keys: int64(in.Uvarint()), Entries: int64(in.Uvarint()), Long: int64(in.Uvarint())}, in.Uvarint()
-		for stay := range stays {
-			t.counts.ByStay[stay], t.Departures[stay] = int64(in.Uvarint()), int64(in.Uvarint())
-		}
-		t.from = in.Uvarint()
-		t.files = make([]*file, t.firstPart())
-		for range in.Count() {
-			next := &file{folder: f, number: in.Uvarint(), pages: t.pages + in.Uvarint(), checksum: in.Uint32(), shape: t.filter}
-			next.listed.Store(true)
-			f.lastNumber.Store(max(f.lastNumber.Load(), next.number))
-			if err = open(next); err != nil {
-				break
-			}
-			t.files = append(t.files, next)
-		}
-		set = append(set, t.retained())
-		if in.Err() != nil {
-			err = vfs.Damaged(f.disk.Dir, "the manifest's list of id files is malformed")
-		}
-	}
-	return set, err
 }
 
 // Memory returns the bytes of the filters that are in RAM.

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"path/filepath"
 
-	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/storage/vfs"
 )
 
@@ -21,21 +20,19 @@ func (s Set) Listed() (listed []vfs.Listed) {
 
 // Check reads an id file of a manifest, or a copy of it, and returns vfs.ErrDamaged unless all of it is intact. It blocks.
 func Check(handle vfs.File, name string, manifest []byte, pace func()) error {
-	var named *file
-	_, err := (&Folder{disk: new(runs.Folder)}).decode(manifest, func(f *file) error {
-		if f.path() == name {
-			named = f
+	tiers, err := parseManifest("", manifest)
+	for _, t := range tiers {
+		for _, f := range t.present() {
+			if f.path() == name {
+				f.handle = handle
+				return f.check(Job{Pace: func() error {
+					pace()
+					return nil
+				}})
+			}
 		}
-		return nil
-	})
-	if named == nil {
-		return cmp.Or(err, vfs.Damaged(name, "the manifest doesn't list it"))
 	}
-	named.handle = handle
-	return named.check(Job{Pace: func() error {
-		pace()
-		return nil
-	}})
+	return cmp.Or(err, vfs.Damaged(name, "the manifest doesn't list it"))
 }
 
 func (f *file) check(job Job) error {

@@ -85,7 +85,7 @@ type writer struct {
 
 func (f *Folder) newWriter(job Job, t *Tier) *writer {
 	w := &writer{job: job, tier: t, filter: ribbon.NewBuilder(t.filter), buffer: buffers.Get().(*[stepSize]byte), at: entriesAt}
-	w.file, w.page = &file{folder: f, number: f.lastNumber.Add(1), shape: t.filter}, (*page)(w.buffer[:])
+	w.file, w.page = &file{folder: f, dir: f.disk.Dir, number: f.lastNumber.Add(1), shape: t.filter}, (*page)(w.buffer[:])
 	w.handle, w.filled, w.err = f.disk.Create(f.disk.Paced(job.Priority), w.file.path(), t.fileBytes())
 	return w
 }
