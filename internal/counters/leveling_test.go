@@ -26,6 +26,17 @@ func inManyGroups(usual *feature.Set) *feature.Set {
 	return must.Get(feature.New(usual.Fields, all, feature.DefaultIDMemory))
 }
 
+const newKeysInAFrame = 100
+
+// applyNewKeys logs a frame of events from an id on, each with keys of its own.
+func (s *story) applyNewKeys(first int) {
+	copies := make([]auth, newKeysInAFrame)
+	for i := range copies {
+		copies[i] = auth{id: first + i, device: first + i, card: first + i, time: start}
+	}
+	s.apply(s.frameOf(copies))
+}
+
 func TestASkimEndsWithinItsMemoryWhateverEndsIt(t *testing.T) {
 	const memory = 4 << 20
 	for name, end := range map[string]func(*story){
@@ -53,13 +64,8 @@ func TestASkimEndsWithinItsMemoryWhateverEndsIt(t *testing.T) {
 			s.process.Delay(host.Stream, time.Second)
 			s.Behind(time.Minute)
 			s.await("room for rows", s.TakesBulk)
-			for id := 1; s.TakesBulk(); {
-				copies := make([]auth, 100)
-				for i := range copies {
-					copies[i] = auth{id: id, device: id, card: id, time: start}
-					id++
-				}
-				s.apply(s.frameOf(copies))
+			for id := 1; s.TakesBulk(); id += newKeysInAFrame {
+				s.applyNewKeys(id)
 			}
 			s.sync()
 			if !s.Skimming() || !s.Leaving() {
@@ -84,14 +90,9 @@ func TestResidentRecordsGiveWayToWhatErasuresBorrow(t *testing.T) {
 	const memory = 8 << 20
 	residentWith := func(borrowed int64) int64 {
 		s := newStory(t, withoutOracle, func(r *replica) { r.memory, r.borrowed, r.versions[0] = memory, borrowed, inManyGroups(r.versions[0]) })
-		for id := 0; id < 6000; {
+		for id := 0; id < 6000; id += newKeysInAFrame {
 			s.await("room for rows", s.TakesBulk)
-			copies := make([]auth, 100)
-			for i := range copies {
-				copies[i] = auth{id: id, device: id, card: id, time: start}
-				id++
-			}
-			s.apply(s.frameOf(copies))
+			s.applyNewKeys(id)
 			s.sync()
 			s.sim.Run(time.Second)
 		}
