@@ -88,25 +88,29 @@ func TestAnAmendmentEndsUnderALoadThatLasts(t *testing.T) {
 	s.everywhere(longSlot, distinctBit, int64(s.cards-1))
 }
 
-// The recompute has been starved, as under overload. Only a row with the erased card has the amendment count that backlog.
+const backlogCards = 18
+
+// amendBehindABacklog erases a card after the recompute has been starved, as under overload. It returns numbers of entries.
+func amendBehindABacklog(t *testing.T, card int) (recounted, applied uint64) {
+	s := newCrowdedStory(t)
+	s.process.Hold(host.Batch)
+	s.loadUntil(func() bool { return s.cards == backlogCards })
+	s.erase(erasure{"card", card, s.now})
+	s.sweep()
+	s.process.Release(host.Batch)
+	s.await("the amendment", func() bool { return !s.rebuilding })
+	stats := s.Stats()
+	s.everywhere(longSlot, distinctBit, backlogCards-1)
+	return stats.Batch, stats.Applied
+}
+
 func TestAnAmendmentSparesTheProvisionalRunsThatItDoesNotConcern(t *testing.T) {
-	const cards = 18
-	for erased, spares := range map[int]bool{1: true, cards: false} {
-		s := newCrowdedStory(t)
-		s.process.Hold(host.Batch)
-		s.loadUntil(func() bool { return s.cards == cards })
-		s.erase(erasure{"card", erased, s.now})
-		s.sweep()
-		s.process.Release(host.Batch)
-		s.await("the amendment", func() bool { return !s.rebuilding })
-		if stats := s.Stats(); stats.Batch < stats.Applied/2 != spares {
-			t.Errorf("with card %d erased, %d of %d entries have been recounted", erased, stats.Batch, stats.Applied)
-		}
-		s.everywhere(longSlot, distinctBit, cards-1)
+	if recounted, applied := amendBehindABacklog(t, 1); recounted >= applied/2 {
+		t.Errorf("%d of %d entries have been recounted", recounted, applied)
 	}
 }
 
-// recountsBesideErasures keeps erasures coming on crowded cores. It returns an error if the amendments count some rows twice.
+// recountsBesideErasures keeps erasures coming on crowded cores. It returns an error if the amendments count many rows twice.
 // card picks the one to erase, from the number of the erasure and that of the latest card.
 func recountsBesideErasures(t *testing.T, card func(erasure, latest int) int) error {
 	s := newCrowdedStory(t)
@@ -139,4 +143,12 @@ func TestAmendmentsThatFollowEachOtherCountEachRowOnce(t *testing.T) {
 func TestKnownBugSteadyErasuresOfCardsInUseHaveRowsCountedTwice(t *testing.T) {
 	broken := recountsBesideErasures(t, func(_, latest int) int { return latest })
 	knownbug.Shows(t, "A steady stream of erasures slows busy nodes", broken, "the amendments counted")
+}
+
+func TestKnownBugAnErasureOfACardInUseHasTheWholeBacklogCounted(t *testing.T) {
+	var broken error
+	if recounted, applied := amendBehindABacklog(t, backlogCards); recounted >= applied/2 {
+		broken = fmt.Errorf("for one card of %d, %d of %d entries were recounted", backlogCards, recounted, applied)
+	}
+	knownbug.Shows(t, "Under an overload, an erasure can take as long as the overload has lasted", broken, "were recounted")
 }

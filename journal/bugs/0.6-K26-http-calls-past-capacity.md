@@ -8,7 +8,8 @@
 
 **Fix.** A thread that can't keep up [lets its refusals trickle](../trickled-refusals.md), which slows HTTP/1.1 callers down. That entry has what was tried for gRPC.
 
-**Cost.** Such a refusal can be half a second late.
+**Cost.** Such a refusal can be half a second late, if its call's timeout is under a second. At first a longer one could be passed too.
 
 **Tests.** `admission.AnOverrunThreadGoesOnServingAndRecovers`, `admission.AnOverrunThreadRefusesTheKindThatHasGrown`, `stream.ATrickleLetsABurstPassAndThenKeepsItsPace` and `httpapi.OnlyTheRefusalOfACallThatHadQueuedWaitsItsTurn`.
-`admission.KnownBugAQueueOfAboutOneTimeoutGetsTooFewCallsRefused` shows the small pools.
+`admission.KnownBugAQueueOfAboutOneTimeoutGetsTooFewCallsRefused` shows the small pools, `admission.KnownBugCallersThatDoNotWaitForRepliesLeaveNoTimeToAnswer` gRPC, and `admission.KnownBugAnOverrunThreadRefusesCallsAfterTheirTimeout` the cost.
+All three are models of one thread, with the real gate and trickle, and with costs that were measured.

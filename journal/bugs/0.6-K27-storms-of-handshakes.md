@@ -22,3 +22,6 @@ At 12,000 the storm came and went for the nine seconds that were left. The gener
 A probe from the callers' own address is neither the newest nor the oldest in their line, and three of 23 took over a second.
 
 We think that the client gives each new connection to its oldest call, which then runs out of time and closes it. Finishing handshakes in batches might get past those calls, and wasn't tried.
+
+`admission.KnownBugCallersThatHangUpGetFewAnswersUnderAnOverload` shows the overload that feeds itself. It is a model, in which each late reply costs a handshake. It has neither the handshakes' turns nor the probes, since only real time shows those.
+[Trickled refusals](../trickled-refusals.md#callers-that-hang-up) mostly help such callers.

@@ -1,4 +1,4 @@
-# A long list of erasures flagged other keys
+# A long list of erasures flagged other keys (open in part)
 
 Found in the list of known bugs, and by the reading of the tests that had been changed: the simulator's gentle runs with regroupings had stopped erasing long lists, since 700 identifiers flagged every `distinct` count for a moment. No value was wrong.
 
@@ -21,3 +21,4 @@ A replica that can't search, because too many keys are concerned, now tells its 
 **What is left.** If a peer's values are over 3 ms late, the flags still win. [An erasure that changes very many keys](0.4-B23-a-long-erasure-and-other-keys.md) still pauses its shard.
 
 **Tests.** `sim.ALongListFlagsNoOtherKeyWhileReplicasSearchSlowly`, `sim.ALongListFlagsNoOtherKeyOnANodeThatReturns`, and the gentle seeds of `sim.Seeds`, which erase long lists again.
+`sim.KnownBugALongListFlagsOtherKeysIfTheReplicasThatHaveSearchedAreSlower` shows the flags that are left.

@@ -1,4 +1,4 @@
-# One erasure stayed uncorrected for as long as an overload lasted
+# One erasure stayed uncorrected for as long as an overload lasted (open in part)
 
 Found by the test of overload with faults. 0.6 has it too. Three nodes of one core were offered 80,000 calls a second for 100 s, and then an identifier with 12 events was erased. The `distinct` counts that had it were still `erasing` 45 s later, and `ok` 6 s after the load stopped. No value was wrong.
 
@@ -18,5 +18,9 @@ Then nothing that those runs rest on has changed. Otherwise it counts them, as b
 | Amend the provisional runs by key too | They are counted under mixed erasures, so what to take back isn't known |
 
 **What is left.** An identifier that was in use during the overload, or that a `same` compares, still has the backlog counted. The scan grows with the backlog too, though it sorts, looks up and writes nothing. We didn't time it.
+The same chase kept an emptied node unready for 89 s, in a run with many faults: two profiles a minute apart both found it in a pass.
+
+The script was run once more after the fix, and the counts were corrected under load, 31 s after the command returned.
 
 **Tests.** `counters.AnAmendmentSparesTheProvisionalRunsThatItDoesNotConcern`, and `counters.EveryReadAgreesWithARecountAmidErasuresBehindAStarvedRecompute`, whose first 100 seeds spare runs 73 times.
+`counters.KnownBugAnErasureOfACardInUseHasTheWholeBacklogCounted` shows what is left.

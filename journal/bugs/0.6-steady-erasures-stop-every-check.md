@@ -1,4 +1,4 @@
-# While erasures kept coming, no replica was ever checked
+# While erasures kept coming, no replica was ever checked (open for exports and the highest values)
 
 Found by reading every use of `Eraser.Flagged` and `Eraser.Finished`, and then shown in the simulator. 0.6 has it too. It takes a new erasure before the last amendment has ended, which at full size is about one a minute.
 
@@ -28,3 +28,4 @@ Found by reading every use of `Eraser.Flagged` and `Eraser.Finished`, and then s
 **What still waits.** An export fails if an erasure comes during it, [on purpose](operator-12-export-overlapped-an-erasure.md). The search for the highest values needs a moment with no unamended erasure, since it has no way to flag a key.
 
 **Tests.** `sim.ADoubtEndsWhileErasuresKeepComing`, `sim.AuditsPassWhileErasuresKeepComing`, `sim.ReplicasCompareTheirCountsWhileErasuresKeepComing`, `sim.LapsAreComparedWhileErasuresKeepComing` and `sim.WrongResidentRecordsAreFoundWhileErasuresKeepComing`.
+`export.KnownBugAnExportFailsIfAnErasureComesDuringIt` and `sim.KnownBugTheSearchForTheHighestValuesNeverBeginsWhileErasuresKeepComing` show what still waits. We tried no fix for either.

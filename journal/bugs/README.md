@@ -18,11 +18,12 @@ A file whose name begins with a release was found in that release, or in the fix
 - [With many shards, slightly slow syncs stalled everything but requests](0.4-slow-syncs-took-turns.md)
 - [An accepted loss holds back later features though its events have returned](0.4-waiver-2-waiver-outlasts-its-events-return.md)
 - [A node that returned under overload was slow to be ready (open)](0.6-K25-slow-return-under-overload.md)
-- [A long list of erasures flagged other keys](0.6-K37-a-long-list-flags-other-keys.md)
+- [A long list of erasures flagged other keys (open in part)](0.6-K37-a-long-list-flags-other-keys.md)
 - [Loaded events need the room of a full log](0.6-K47-loaded-events-need-a-full-log.md)
 - [A proxy whose machine stood still gave up its whole backlog](0.6-callers-5-standstill-drops-an-earlier-backlog.md)
 - [If a node fails while a rebooted one catches up, the shard stays down (open)](0.6-core-5-rebooted-replica-does-not-store-while-it-catches-up.md)
 - [`last` features whose `by` is in another order describe different events (open)](0.6-final-2-last-values-with-by-in-another-order.md)
+- [One erasure stayed uncorrected for as long as an overload lasted (open in part)](0.6-floods-1-erasure-outlasts-an-overload.md)
 - [With lifetime features, a busy shard's log may never expire](0.6-growth-3-carrying-falls-behind.md)
 - [A new feature with a long window makes the log much larger](0.6-growth-5-one-new-feature-adds-half-the-log.md)
 - [A returning region's carried copy made a lifetime `max` `ok` and too low](0.6-last-1-returning-region-lifts-a-corrected-maximums-flag.md)
@@ -32,7 +33,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Behind a balancer that retries, a library raises a mistake for a stored event](0.6-libraries-mistake-behind-a-balancer.md)
 - [After a power cut, shards waited while two zones were cut from each other (open)](0.6-resume-waits-while-two-zones-are-cut.md)
 - [Two simulated runs repeat over a quarter of their rows (open)](0.6-seeds-4-two-runs-repeat-too-many-rows.md)
-- [While erasures kept coming, no replica was ever checked](0.6-steady-erasures-stop-every-check.md)
+- [While erasures kept coming, no replica was ever checked (open for exports and the highest values)](0.6-steady-erasures-stop-every-check.md)
 
 ## admin
 
@@ -65,6 +66,7 @@ A file whose name begins with a release was found in that release, or in the fix
 ## admission
 
 - [Past capacity, HTTP and gRPC calls got almost no answer in time (open for gRPC and small pools)](0.6-K26-http-calls-past-capacity.md)
+- [A flood of logins makes payments late, and a lasting overload serves less (open)](0.6-K31-K32-floods-and-lasting-overloads.md)
 - [One token's short timeouts got another token's events refused](0.6-history-1-short-timeouts-refuse-another-tokens-events.md)
 
 ## audit
@@ -293,7 +295,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A job that had failed could keep every later row in memory](0.6-a-failed-job-kept-every-later-row.md)
 - [With hundreds of features, corrections take a node past its `--memory`](0.6-corrections-of-many-extremes.md)
 - [Saving the held runs filled a nearly full disk again and again](0.6-disks-1-held-runs-fill-a-nearly-full-disk.md)
-- [One erasure stayed uncorrected for as long as an overload lasted](0.6-floods-1-erasure-outlasts-an-overload.md)
 - [A corrected lifetime max lacked its runner-up](0.6-leads-2-corrected-lifetime-max-lacks-its-runner-up.md)
 - [With many groups, a node that returns can take four times its `--memory`](0.6-limits-3-returning-node-passes-its-memory.md)
 - [One erasure a second got most of a moderate load refused (open)](0.6-limits-4-an-erasure-a-second-collapses-a-cluster.md)
@@ -1013,7 +1014,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A test's server could lose its port](0.4-test-servers-lost-their-ports.md)
 - [0.3's export of an upgraded cluster had no erasures](0.4-upgrade-1-old-export-command-drops-erasures.md)
 - [Restoring a cluster's own backup left a hole without a gap](0.4-vault-1-own-restore-leaves-a-hole-without-a-gap.md)
-- [A flood of logins makes payments late, and a lasting overload serves less (open)](0.6-K31-K32-floods-and-lasting-overloads.md)
 - [The libraries passed their deadline during a pause](0.6-K50-libraries-pass-their-deadline.md)
 - [The upgrade flagged a lifetime whose gap the windows had passed](0.6-copies-2-upgrade-makes-an-ok-lifetime-unavailable.md)
 - [An export of a promoted standby of 0.6 brought its overstated `since` along](0.6-copies-4-export-of-0.6-keeps-a-promoted-standbys-since.md)

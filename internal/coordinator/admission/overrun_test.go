@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/platform/fifo"
 	"example.com/velocity/internal/platform/host/simhost"
 	"example.com/velocity/internal/testing/knownbug"
+	"example.com/velocity/internal/testing/must"
 	sockets "example.com/velocity/internal/transport/stream"
 )
 
@@ -26,6 +27,7 @@ type front struct {
 const (
 	frontTimeout                      = 10 * time.Millisecond
 	readCost, refusalCost, answerCost = 15 * time.Microsecond, 25 * time.Microsecond, 105 * time.Microsecond
+	handshakeCost                     = 500 * time.Microsecond
 	frontCapacity                     = float64(time.Second / (readCost + answerCost))
 	frontRoundTrip, callersRoundTrip  = time.Millisecond, 200 * time.Microsecond
 )
@@ -35,7 +37,12 @@ type scorer struct {
 	eventType uint8
 	load      float64
 	idle      int // connections
-	calls, ok int
+	// multiplexes says that its calls don't wait for each other's replies, as over gRPC. No refusal of theirs trickles.
+	multiplexes bool
+	// hangsUp says that it closes a connection whose reply is late, and dials again.
+	hangsUp bool
+
+	calls, ok, refusedLate int
 }
 
 type request struct {
@@ -104,9 +111,12 @@ func (f *front) settle() {
 	for _, c := range refused {
 		refuse := func() {
 			f.spend(refusalCost)
+			if f.noteReply(c.request) {
+				c.request.from.refusedLate++
+			}
 			f.After(callersRoundTrip, func() { c.request.from.idle++ })
 		}
-		if HasQueued(c.request.waited, frontTimeout) {
+		if HasQueued(c.request.waited, frontTimeout) && !c.request.from.multiplexes {
 			f.refusals.Add(refuse)
 		} else {
 			refuse()
@@ -114,8 +124,15 @@ func (f *front) settle() {
 	}
 }
 
+func (f *front) noteReply(r request) (late bool) {
+	if late = f.Now() > r.came+frontTimeout; late && r.from.hangsUp {
+		f.spend(handshakeCost)
+	}
+	return late
+}
+
 func (f *front) answer(r request, took time.Duration) {
-	late := f.Now() > r.came+frontTimeout
+	late := f.noteReply(r)
 	if r.from.idle++; !late {
 		r.from.ok++
 	}
@@ -132,14 +149,15 @@ func (f *front) answer(r request, took time.Duration) {
 // count runs for a time, and leaves the scorers with the counts of that time alone.
 func (f *front) count(span time.Duration, scorers ...*scorer) {
 	for _, s := range scorers {
-		s.calls, s.ok = 0, 0
+		s.calls, s.ok, s.refusedLate = 0, 0, 0
 	}
 	f.Run(span)
 }
 
-// overrun has some connections bring a multiple of capacity for two seconds, and then less than capacity.
-func overrun(connections int, load float64) error {
-	s := &scorer{load: 0.7, idle: connections}
+// overrun has a scorer bring a multiple of capacity for two seconds, and then less than capacity.
+func overrun(s *scorer, load float64) error {
+	connections := s.idle
+	s.load = 0.7
 	f := newFront(uint64(connections), s)
 	f.Run(time.Second)
 	s.load = load
@@ -159,7 +177,7 @@ func TestAnOverrunThreadGoesOnServingAndRecovers(t *testing.T) {
 	t.Parallel()
 	for _, connections := range []int{300, 1000} {
 		for _, load := range []float64{2, 3, 10} {
-			if err := overrun(connections, load); err != nil {
+			if err := overrun(&scorer{idle: connections}, load); err != nil {
 				t.Error(err)
 			}
 		}
@@ -167,7 +185,30 @@ func TestAnOverrunThreadGoesOnServingAndRecovers(t *testing.T) {
 }
 
 func TestKnownBugAQueueOfAboutOneTimeoutGetsTooFewCallsRefused(t *testing.T) {
-	knownbug.Shows(t, "A small pool of HTTP connections gets late answers under an overload", overrun(100, 2), "got only")
+	knownbug.Shows(t, "A small pool of HTTP connections gets late answers under an overload", overrun(&scorer{idle: 100}, 2), "got only")
+}
+
+// Each of the next two scorers is served if it lacks its one habit, as the first test shows.
+
+func TestKnownBugCallersThatDoNotWaitForRepliesLeaveNoTimeToAnswer(t *testing.T) {
+	broken := overrun(&scorer{idle: 1000, multiplexes: true}, 3)
+	knownbug.Shows(t, "A flood over gRPC or HTTP/2 can make every call late", broken, "got only")
+}
+
+func TestKnownBugCallersThatHangUpGetFewAnswersUnderAnOverload(t *testing.T) {
+	broken := overrun(&scorer{idle: 300, hangsUp: true}, 2)
+	knownbug.Shows(t, "HTTPS callers that hang up make an overload worse", broken, "got only")
+}
+
+func TestKnownBugAnOverrunThreadRefusesCallsAfterTheirTimeout(t *testing.T) {
+	s := &scorer{load: 2, idle: 1000}
+	f := newFront(1, s)
+	f.Run(2 * time.Second)
+	var broken error
+	if f.count(time.Second, s); s.refusedLate > s.calls/100 {
+		broken = fmt.Errorf("%d of %d calls were refused late", s.refusedLate, s.calls)
+	}
+	knownbug.Shows(t, "Past its capacity, a node refuses some HTTP/1.1 calls after their timeout", broken, "refused late")
 }
 
 func TestAnOverrunThreadRefusesTheKindThatHasGrown(t *testing.T) {
@@ -182,4 +223,19 @@ func TestAnOverrunThreadRefusesTheKindThatHasGrown(t *testing.T) {
 			t.Errorf("where logins are usually %v of capacity, %d of %d payments were ok", usualLogins, payments.ok, payments.calls)
 		}
 	}
+}
+
+func TestKnownBugPaymentsAreLateInTheFirstSecondOfAFloodOfLogins(t *testing.T) {
+	payments, logins := &scorer{eventType: payment, load: 0.25, idle: 100}, &scorer{eventType: login, load: 0.05, idle: 300}
+	f := newFront(1, payments, logins)
+	nextSecond := func() error {
+		if f.count(time.Second, payments); float64(payments.ok) < 0.99*float64(payments.calls) {
+			return fmt.Errorf("%d of %d payments were ok", payments.ok, payments.calls)
+		}
+		return nil
+	}
+	f.Run(2 * time.Second)
+	must.Succeed(t, nextSecond())
+	logins.load = 3
+	knownbug.Shows(t, "A flood of one event type delays others at first", nextSecond(), "payments were ok")
 }

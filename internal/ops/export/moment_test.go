@@ -14,6 +14,7 @@ import (
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/model/missing"
 	"example.com/velocity/internal/testing/historytest"
+	"example.com/velocity/internal/testing/knownbug"
 )
 
 // startChanging returns a cluster with two events and a bucket, whose map is edited once an export reads any.
@@ -58,6 +59,15 @@ func TestAnExportIsOfOneMomentOrFails(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestKnownBugAnExportFailsIfAnErasureComesDuringIt(t *testing.T) {
+	t.Parallel()
+	c := startChanging(t, func(m *cluster.Map) {
+		m.SetTombstones(event.Sequence{}.With(event.TombstoneList{}.With(event.Tombstone{At: 1})))
+	})
+	_, err := Events(t.Context(), io.Discard, Options{Client: c.Client})
+	knownbug.Shows(t, "A steady stream of erasures can hold up other work", err, "was erased")
 }
 
 func TestBucketsAreNotExportedWhileShardsDifferInTheirRules(t *testing.T) {

@@ -164,9 +164,11 @@ func (s *session) keepValues(h *head) (valid bool) {
 
 // answered replies at once, unless it is to refuse a call that had queued for this thread. Such a caller has to be slowed down.
 func (s *session) answered() {
-	p := &s.parameters
-	if p.waited >= leastQueue && admission.HasQueued(p.waited, cmp.Or(p.timeout, client.DefaultTimeout)) && s.exchange.wasShed() {
-		if refusals := s.caller.Trickle(); refusals != nil {
+	waited, timeout := s.parameters.waited, cmp.Or(s.parameters.timeout, client.DefaultTimeout)
+	if waited >= leastQueue && admission.HasQueued(waited, timeout) && s.exchange.wasShed() {
+		readAt := s.deadline - account.ReplyTimeout
+		left := timeout - waited - (s.thread.Now() - readAt)
+		if refusals := s.caller.Trickle(); refusals != nil && stream.MayTrickle(timeout, left) {
 			refusals.Add(s.onTurn)
 			return
 		}

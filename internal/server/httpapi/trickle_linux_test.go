@@ -38,12 +38,13 @@ func TestOnlyTheRefusalOfACallThatHadQueuedWaitsItsTurn(t *testing.T) {
 	}}, time.Minute)
 	c, thread := r.connect(t), &clockCounter{Host: r.fronts.Next()}
 	r.refusals.Store(stream.NewTrickle(thread))
+	query, stall := "?timeout_ms=10", 20*time.Millisecond
 	trickles := func(why *answer.Reason, status int) bool {
 		reason.Store(why)
 		thread.readings.Store(0)
 		goOn := r.stopFronts()
-		c.send(post("/v1/events?timeout_ms=10", "", auth))
-		time.AfterFunc(20*time.Millisecond, goOn)
+		c.send(post("/v1/events"+query, "", auth))
+		time.AfterFunc(stall, goOn)
 		c.expect(status, "outcome")
 		return thread.readings.Load() > 0
 	}
@@ -54,6 +55,9 @@ func TestOnlyTheRefusalOfACallThatHadQueuedWaitsItsTurn(t *testing.T) {
 	}
 	if trickles(nil, http.StatusOK) || trickles(new(answer.CatchingUp), http.StatusServiceUnavailable) {
 		t.Error("another reply waited its turn")
+	}
+	if query, stall = "", 600*time.Millisecond; trickles(new(answer.Overloaded), http.StatusServiceUnavailable) {
+		t.Error("a refusal waited its turn, though that could outlast the default timeout")
 	}
 }
 

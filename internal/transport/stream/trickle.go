@@ -15,6 +15,8 @@ const (
 	trickleSaves = time.Second
 	// longestTrickle is the most that a refusal waits.
 	longestTrickle = 500 * time.Millisecond
+	// A call with a timeout of keptTimeout or more is never made late. Its refusal waits only if it has trickleMargin to spare.
+	keptTimeout, trickleMargin = time.Second, 50 * time.Millisecond
 )
 
 // A Trickle limits the rate at which a thread refuses the calls that it was too slow to read.
@@ -39,6 +41,12 @@ func NewTrickle(thread host.Host) *Trickle {
 	t := &Trickle{thread: thread, nextAt: thread.Now() - trickleSaves}
 	t.onTimer = t.sendDue
 	return t
+}
+
+// MayTrickle reports whether a call's refusal may wait, given how much of its timeout is left.
+// A short timeout can't be kept: refusing so many calls that soon would leave the thread no time to answer any.
+func MayTrickle(timeout, left time.Duration) bool {
+	return timeout < keptTimeout || left >= longestTrickle+trickleMargin
 }
 
 // Add has send called in its turn, perhaps at once. Only the thread may call it.

@@ -36,3 +36,11 @@ func TestATrickleLetsABurstPassAndThenKeepsItsPace(t *testing.T) {
 		clock.Run(2 * trickleSaves)
 	}
 }
+
+func TestATrickleMakesNoCallLateThatHasASecondOrMore(t *testing.T) {
+	for _, timeout := range []time.Duration{time.Second, time.Minute} {
+		if MayTrickle(timeout, longestTrickle) || !MayTrickle(timeout, timeout*7/8) {
+			t.Errorf("a call of %v may wait too long, or not at all", timeout)
+		}
+	}
+}
