@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/limits"
 	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/replica/membership"
@@ -124,8 +125,11 @@ func (e *eraser) awaitEffect(ctx context.Context) (inEffectBy time.Time, drained
 // newestMissed returns the time of the newest logged event that the tombstones have missed, or zero.
 func (e *eraser) newestMissed(ctx context.Context) (newest int64, err error) {
 	warned := false
+	search := func(ctx context.Context, m *cluster.Map, q inspect.Query) (*inspect.Found, error) {
+		return e.newFanout(m).sight(ctx, q)
+	}
 	err = e.poll(ctx, func() bool {
-		found, err := e.newFanout(e.m).sight(ctx, inspect.Query{Marks: e.marks, Since: e.stored.At.UnixMilli() + 1})
+		found, err := e.searches.sight(ctx, e.m, inspect.Query{Marks: e.marks, Since: e.stored.At.UnixMilli() + 1}, search)
 		if err != nil {
 			if !warned {
 				e.Log.Warn("an erasure can't yet search for events that it missed", "number", e.stored.Number, "error", err)

@@ -103,6 +103,7 @@ type handler struct {
 	gathering  *inspect.Room // for the copies that shards send
 	sampling   sync.Mutex    // held while the cluster is asked for its busiest keys
 	polled     polledProgress
+	searches   searchRounds
 }
 
 // A Handler also finds the busiest keys for callers that don't use HTTP, and changes the map for the routes of package transfer.
