@@ -66,3 +66,39 @@ func takeUntilQuiet(started <-chan *coordinator.Call) []*coordinator.Call {
 		}
 	}
 }
+
+func TestAStreamGivesBackWhatABurstTook(t *testing.T) {
+	t.Parallel()
+	const memory, eventBytes, burst = 4 << 20, 2 << 10, 400
+	share, started := quota.New(memory, false).For(""), make(chan *coordinator.Call, burst)
+	cluster := &apitest.Cluster{Answer: func(call *coordinator.Call) { started <- call }}
+	stream := must.Get(pb.NewVelocityServiceClient(connect(t, cluster, node{memory: &share, eventBytes: eventBytes})).Stream(t.Context()))
+	isFree := func() bool {
+		const most = memory - burst*eventBytes/2
+		took := share.Take(most)
+		if took {
+			share.Return(most)
+		}
+		return took
+	}
+	request := &pb.StreamRequest{Request: &pb.StreamRequest_Record{Record: &pb.RecordRequest{Id: "a", Type: "auth", Fields: map[string]string{"card": "c"}}}}
+	for range 2 {
+		calls := make([]*coordinator.Call, burst)
+		for i := range calls {
+			must.Succeed(t, stream.Send(request))
+			calls[i] = <-started
+		}
+		if isFree() {
+			t.Fatal("the burst isn't charged")
+		}
+		for _, call := range calls[1:] { // so the stream is never idle
+			call.Done()
+			must.Get(stream.Recv())
+		}
+		if !isFree() {
+			t.Fatal("with one request left, the stream keeps the burst's memory")
+		}
+		calls[0].Done()
+		must.Get(stream.Recv())
+	}
+}

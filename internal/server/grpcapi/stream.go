@@ -11,6 +11,7 @@ import (
 
 // A stream pays for its requests in flight from a credit of bytes. When that is used up the server stops reading, and flow control
 // holds the caller. The credit starts with room for usualAtOnce requests, and grows while the node has memory to spare.
+// It shrinks again once a burst has been answered.
 const (
 	usualAtOnce   = 16
 	usualMessage  = 512 // which an account's EventBytes covers. Any more counts twice, as in a unary call
@@ -24,6 +25,7 @@ type stream struct {
 	terms
 	wire         h2.Stream
 	credit, used int64
+	firstCredit  int64
 	moreCredit   []account.Hold
 	unanswered   int
 
@@ -45,7 +47,7 @@ func openStream(conn *h2.Conn, t *terms) error {
 	if err := t.charge(streamBytes + credit); err != nil {
 		return err
 	}
-	s := &stream{terms: *t, credit: credit}
+	s := &stream{terms: *t, credit: credit, firstCredit: credit}
 	conn.Accept(&s.wire, s)
 	conn.Footprint().Add(s, s.token)
 	return nil
@@ -61,6 +63,7 @@ func (s *stream) Receive(body []byte, ended bool) (used int) {
 		used, s.verdict = s.takeRequests(body, ended)
 	}
 	s.ending = s.verdict != nil || ended && used == len(body)
+	s.shrinkCredit()
 	s.endIfAnswered()
 	return used
 }
@@ -99,6 +102,20 @@ func (s *stream) findCredit(cost int64) bool {
 	return granted
 }
 
+// shrinkCredit waits until any held replies have left, since the credit pays for those too.
+func (s *stream) shrinkCredit() {
+	if len(s.moreCredit) > 0 && s.used <= s.firstCredit/2 && !s.stalled && !s.wire.Held() {
+		s.endMoreCredit()
+	}
+}
+
+func (s *stream) endMoreCredit() {
+	for i := range s.moreCredit {
+		s.moreCredit[i].End()
+	}
+	s.moreCredit, s.credit = s.moreCredit[:0], s.firstCredit
+}
+
 func (s *stream) take(message []byte, cost int64) error {
 	r := decodeRequest(noRequest, message)
 	defer r.release()
@@ -127,6 +144,7 @@ func (s *stream) answered(x *exchange) {
 	if s.stalled {
 		s.wire.Resume()
 	}
+	s.shrinkCredit()
 	s.endIfAnswered()
 }
 
@@ -140,9 +158,7 @@ func (s *stream) endIfAnswered() {
 	case s.unanswered > 0:
 	case s.closed:
 		s.charged.End()
-		for i := range s.moreCredit {
-			s.moreCredit[i].End()
-		}
+		s.endMoreCredit()
 	case s.ending && s.replied:
 		s.wire.End(nil, trailersOf(s.verdict))
 	case s.ending:
