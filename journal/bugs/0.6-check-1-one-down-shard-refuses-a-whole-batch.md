@@ -6,7 +6,7 @@
 
 **Cause.** [Such a batch goes in parts](0.6-guards-3-batches-of-three-tokens-pass-the-memory-bound.md), one after another. Each part could use all the time that was left, and waited about 200 ms for the down shard.
 
-**Fix.** A part may take half of what is left. Once one has taken more than an equal share, each later one gets only that. The find's script then stored all of the healthy shard's events, with timeouts of 100, 500 and 1,000 ms.
+**Fix.** A part may take half of what is left. Once one has taken more than an equal share, each later one gets only that, with [a later exception](0.6-ledger-2-equal-shares-fail-every-part.md). The find's script then stored all of the healthy shard's events, with timeouts of 100, 500 and 1,000 ms.
 
 **Cost.** A stall that takes over half of the time that is left now fails one part, where the batch might still have been in time.
 

@@ -13,6 +13,7 @@
 [The options and numbers](../erasures-in-rounds.md) have a page of their own.
 
 A fifth cause showed later. Amendments that followed each other [counted every row twice](../erasures-in-rounds.md#amendments-that-follow-each-other), so each took longer than the last. They now count it once.
+A sixth was each command's own search for missed events, once the index in RAM was full. A node's commands now search together.
 
 **What is left.** The script still fails on a crowded host, where its load takes nine tenths of each core without any erasure. Rows are still counted twice if the erased identifiers were in use just before. `counters.KnownBugSteadyErasuresOfCardsInUseHaveRowsCountedTwice` shows that.
 
@@ -21,3 +22,4 @@ A fifth cause showed later. Amendments that followed each other [counted every r
 **Tests.** `sim.RuleTenErasuresASecondTakeEffectInARoundASecond`, `sim.RuleOnlyAFewErasuresTakeEffectWithoutASearch`, `counters.AnErasureSeeksTheOlderCopiesOfOnlyTheKeysThatItChanges`, `files.ASearchReadsOnlyTheEntriesThatAreNewOrMayHaveItsKeys` and `admin.ErasuresThatAreUnderWayTogetherShareTheirPolls`.
 No property test had searched ahead of an erasure, so `counters.EveryReadAgreesWithARecountWhenErasuresAreForeseen` now does.
 `counters.AmendmentsThatFollowEachOtherCountEachRowOnce` shows the fifth cause, and `counters.EveryReadAgreesWithARecountWhileErasuresKeepComing` checks its fix. That passed 1,600 seeds, and its first 100 spare runs in the new way 45 times.
+`admin.ErasuresThatAreUnderWayTogetherShareTheirSearches` and `admin.ASharedSearchShowsEachErasureOnlyTheEventsThatItMissed` are for the sixth.

@@ -30,6 +30,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [After all clocks step back, every call is refused for about the length of the step (open)](0.6-leads-10-clocks-step-back-and-all-is-refused.md)
 - [A fork that was met while one shard was down stopped the healthy shards](0.6-leads-14-fork-in-an-outage-stops-healthy-shards.md)
 - [A standby kept a hole from before its upgrade to 0.6 was finished](0.6-leads-4-standby-keeps-a-hole-from-before-the-finish.md)
+- [Equal shares of a timeout failed every part of a batch (open in part)](0.6-ledger-2-equal-shares-fail-every-part.md)
 - [Behind a balancer that retries, a library raises a mistake for a stored event](0.6-libraries-mistake-behind-a-balancer.md)
 - [After a power cut, shards waited while two zones were cut from each other (open)](0.6-resume-waits-while-two-zones-are-cut.md)
 - [Two simulated runs repeat over a quarter of their rows (open)](0.6-seeds-4-two-runs-repeat-too-many-rows.md)
@@ -413,6 +414,7 @@ A file whose name begins with a release was found in that release, or in the fix
 
 - [Three edges of gRPC](0.4-O22-edges-of-grpc.md)
 - [gRPC streams of large events take a node past its `--memory`](0.6-guards-7-grpc-streams-of-large-events-pass-the-memory-bound.md)
+- [Two idle gRPC streams kept their token's large batches out](0.6-ledger-1-idle-streams-keep-batches-out.md)
 - [K42: a short gRPC deadline gave an error in place of the flagged reply](K42-short-grpc-deadline.md)
 - [Unary gRPC calls that timed out leaked the memory for calls](s3-load-1-timed-out-grpc-calls-leaked-memory.md)
 - [Large or cancelled gRPC calls took a node to several times its memory](s4-clients-2-large-and-cancelled-grpc-calls.md)

@@ -22,7 +22,7 @@ func mayNeedParts(a *account.Account, route route, size int64) bool {
 	return route == batchRoute && memoryOfBatch(a, size, mostEventsIn(size)) > a.MostBytes()
 }
 
-// partsOf reshares a batch's events in parts, or nil if it is to be served whole, or is a mistake.
+// partsOf returns a batch's events in parts, or nil if it is to be served whole, or is a mistake.
 func partsOf(a *account.Account, body []byte) [][][]byte {
 	events, err := new(jsonbody.Decoder).Batch(body, maxBatchEvents)
 	if err != nil || len(events) == 0 || memoryOfBatch(a, int64(len(body)), len(events)) <= a.MostBytes() {
@@ -54,8 +54,9 @@ func serveParts(w http.ResponseWriter, payer *account.Account, p parameters, par
 			own.timeout = shares.next(timeLeft(p.timeout, partBegan.Sub(began)), len(parts)-i)
 		}
 		var ownStatus int
-		results, ownStatus = servePart(results[:0], payer, own, part)
-		shares.took(time.Since(partBegan))
+		var stored bool
+		results, ownStatus, stored = servePart(results[:0], payer, own, part)
+		shares.took(time.Since(partBegan), stored)
 		// If the batch states no timeout, each part has the default, until one has needed all of that.
 		timed = timed || time.Since(partBegan) >= client.DefaultTimeout
 		status = max(status, ownStatus)
@@ -65,29 +66,42 @@ func serveParts(w http.ResponseWriter, payer *account.Account, p parameters, par
 }
 
 // timeShares divides a batch's timeout among its parts, so that those which wait for a shard that is down leave time for the rest.
-// A part may take half of what is left, in case of a brief stall. Once one has taken more than an equal share, each gets only that.
+// A part may take half of what is left, in case of a brief stall. Once one has failed after more than an equal share, each gets
+// only that. But none gets too little for what a part is known to need, or all of them would fail.
 type timeShares struct {
 	equal   time.Duration // the share of the latest part
+	needed  time.Duration // by the slowest part that was stored whole
 	overran bool
 }
 
 func (s *timeShares) next(left time.Duration, parts int) time.Duration {
-	if s.equal = max(left/time.Duration(parts), 1); s.overran {
-		return s.equal
+	s.equal = max(left/time.Duration(parts), 1)
+	least := max(s.equal, min(2*s.needed, left))
+	if s.overran {
+		return least
 	}
-	return max(s.equal, left/2)
+	return max(least, left/2)
 }
 
-func (s *timeShares) took(d time.Duration) { s.overran = s.overran || d > s.equal }
+func (s *timeShares) took(d time.Duration, stored bool) {
+	if stored {
+		s.needed = max(s.needed, d)
+	} else if d > s.equal {
+		s.overran = true
+	}
+}
 
-// servePart appends the reply that some events get as a batch of their own.
-func servePart(dst []byte, payer *account.Account, p parameters, events [][]byte) (reply []byte, status int) {
+// servePart appends the reply that some events get as a batch of their own. stored says that all were, but for mistakes.
+func servePart(dst []byte, payer *account.Account, p parameters, events [][]byte) (reply []byte, status int, stored bool) {
 	x, answered := newExchange(), make(chan struct{})
 	decoder := x.begin(payer, batchRoute, p, func() { close(answered) })
 	payer.Client.Together(func() { x.startItems(decoder, events, p) })
 	<-answered
+	stored = !slices.ContainsFunc(x.items, func(it *item) bool {
+		return it.mistake == nil && it.call.Reply.Mistake == nil && it.call.Reply.Outcome != client.Stored
+	})
 	reply, status, _ = x.finish(dst)
-	return reply, status
+	return reply, status, stored
 }
 
 // joinable edits a part's reply, so that those of all parts make one list.
