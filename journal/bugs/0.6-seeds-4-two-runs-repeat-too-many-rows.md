@@ -11,7 +11,9 @@
 | seed 22 | 2,254 of 2,307 are on one new shard | That shard skimmed while it was sent its keys, and a look would end the skim. So 173 of the 319 KB that it was sent weren't sieved. Several of a giver's rows can come to the same slim row, and each was logged |
 | seed 24 | All 200 are slim rows of the last backfill, for events two hours past the retention | The clocks had leapt during that backfill. The sieve trusts no copy from before the retention, since a peer may have let it go. So equal slim rows were all logged |
 
-The second is nearly harmless, since those rows are due to expire. The first can happen whenever a shard is added on idle nodes after earlier moves, backfills or risks, and lasts until its events expire.
+A later search found two more, with the same causes. Seed 7100051 of `demoted5` has 514 of its 528 repeats on a new shard that skimmed. All 224 of seed 7100045 of `segments3` are past the retention.
+
+The second cause is nearly harmless, since those rows are due to expire. The first can happen whenever a shard is added on idle nodes after earlier moves, backfills or risks, and lasts until its events expire.
 
 **Not fixed.** Sieving a skimming shard would slow every growth of an idle cluster. Comparing only the rows of one step would be cheap, but it is one more rule that leaves rows out, and it came too late for this release.
 
