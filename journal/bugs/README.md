@@ -372,6 +372,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Stored definitions with an unknown kind of feature caused a panic](0.6-fuzz-unknown-kind-panics.md)
 - [A lifetime `max` that was added later counted a capture that had lost](0.6-late-1-added-lifetime-counts-a-carried-capture.md)
 - [With exactly 64 fields, a retiring shard dropped its undone derived fields](0.6-late-2-full-schema-drops-undone-derived-fields.md)
+- [On a lean log, a live revision of a pruned payment raised a lifetime `max`](0.6-round-4-lean-log-takes-a-live-capture-of-a-pruned-payment.md)
 - [K54: a cluster takes 64 fields in its life](K54-64-fields-for-life.md)
 - [K7: repeated resumes used a number twice](K7-numbers-used-twice.md)
 - [`--complete` and `accept-loss` vouched for windows that came later (operator-1, members-1)](operator-1-complete-vouched-too-far.md)
@@ -852,6 +853,8 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A backup took a lagging replica for a cluster that had gone back](0.6-record-4-a-lagging-replica-passed-for-a-rollback.md)
 - [A retiring shard dropped its undone fields, and whole events of an undone type](0.6-return-1-fewer-shards-drop-undone-fields.md)
 - [An erased hash stayed in rows of an undone version](0.6-return-2-erased-hash-stays-in-undone-rows.md)
+- [On a lean log, a lifetime `max` that was added later counted captures whose payments were pruned](0.6-round-2-lean-log-gives-a-new-lifetime-the-capture.md)
+- [A lifetime `max` that was added later counted imported captures whose payments had expired](0.6-round-3-consumed-capture-raises-a-new-lifetime.md)
 - [Rounds of erasures held the stream for good](0.6-rounds-of-erasures-hold-the-stream.md)
 - [`explain` stated a reply that was never served, after a late erasure](0.6-tools-7-explain-states-a-reply-behind-a-late-erasure.md)
 - [K1: a majority's disks go back to older copies, and their machines reboot](K1-older-disks-after-a-reboot.md)

@@ -11,13 +11,19 @@ import (
 // and is then an orphan. A lifetime feature that was there for both has had the winner carried. One that is added later would count the
 // orphan for good, so it ignores what may be one. Such a revision is from before its Since, and an import that moves that back brings it anew.
 
-// MayBeOrphan reports a live revision in a history that may lack the events which are dated before keptFrom.
+// MayBeOrphan reports a revision in a history that may lack the events which are dated before keptFrom.
 func (s *Schema) MayBeOrphan(e *event.Event, keptFrom int64) bool {
-	if e.Time >= keptFrom || e.IsCarried() {
-		return false
+	return e.Time < keptFrom && revisionIn(e, s.revisionMask()) > 0 && !e.IsCarried()
+}
+
+// PrunedOrphansEnd returns the time before which a backfill may find a revision without its event, since a lean log has pruned that.
+// It is no later than the Since that a new feature will get.
+func (s *Set) PrunedOrphansEnd(f *Feature, now int64) int64 {
+	if !f.IsLifetime || !f.AwaitsBackfill() {
+		return 0
 	}
-	stamp, stamped := e.Stamp()
-	return stamped && !stamp.Imported && revisionIn(e, s.revisionMask()) > 0
+	now -= prunedMargin // logs are pruned later still, and another clock will date the feature
+	return min(s.PrunedBefore(f, now), max(s.gapsEnd()(f), s.EndOfGaps(s.Pruned(now), f)))
 }
 
 // An Edge says which revisions of a history may be orphans to one lifetime feature.
@@ -74,8 +80,11 @@ func (o *Orphans) Tagged(e *event.Event, schema *Schema) *event.Event {
 	if !isOrphan {
 		return e
 	}
-	stamp, _ := e.Stamp()
+	encoded := e.AppendCarried(nil, e.Present(), event.KeptPrefix, joinTags(tags))
+	if stamp, stamped := e.Stamp(); stamped {
+		encoded = stamp.Append(encoded, e.Time)
+	}
 	tagged := new(event.Event)
-	_ = tagged.Decode(stamp.Append(e.AppendCarried(nil, e.Present(), event.KeptPrefix, joinTags(tags)), e.Time)) // it has just been encoded
+	_ = tagged.Decode(encoded) // it has just been encoded
 	return tagged
 }

@@ -111,3 +111,32 @@ func TestADroppedFeatureStopsHoldingItsTypeInALeanLog(t *testing.T) {
 		t.Errorf("the ages are %v, since %d", got, after.LeanerAt)
 	}
 }
+
+// Payments are pruned after two days, and logins can be revised for thirty.
+func TestARevisionIsRefusedIfALifetimeMaxMayLackItsPrunedEvent(t *testing.T) {
+	file := func(retention, more string) *feature.Set {
+		return must.Get(featurefile.Parse("test", []byte("retention: "+retention+`
+fields: {card: key, amount: integer, rev: revision}
+features:
+  - {name: payments, events: [auth], by: [card], window: 24h}
+  - {name: logins, events: [login], by: [card], window: 30d, revisions: latest}
+`+more)))
+	}
+	const largest = "  - {name: largest, events: [auth], by: [card], window: lifetime, max: amount}"
+	for retention, prunes := range map[string]bool{"lean": true, "full": false} {
+		adding := evolve(t, file(retention, ""), file(retention, largest))
+		added := adding.Backfilled(0, now)
+		for _, c := range []struct {
+			defs *feature.Set
+			days int64
+		}{{adding, 0}, {added, 0}, {added, 10}, {added, 40}} {
+			want := int64(30)
+			if prunes {
+				want = min(2+c.days, want)
+			}
+			if age := c.defs.RevisionAge("auth", now+c.days*feature.Day); age/feature.Day-want > 1 || age/feature.Day < want {
+				t.Errorf("%d days after a %s log got the feature, a revision may be %d hours old", c.days, retention, age/feature.Hour)
+			}
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/missing"
 )
 
 // A revision is a copy of an event with the same id, and a number above 0 in the schema's revision field.
@@ -50,10 +51,18 @@ func (s *Set) RevisionAge(eventType string, now int64) int64 {
 	}
 	for _, f := range s.Features {
 		if f.IsLifetime && f.TellsCopiesApart() && slices.Contains(f.Events, eventType) {
-			revised = min(revised, logged, now-s.LogFrom, now-s.ExpiredBefore(f))
+			revised = min(revised, logged, now-s.LogFrom, now-s.ExpiredBefore(f), now-s.prunedForLifetime(f, now))
 		}
 	}
 	return max(revised, s.IDMemory)
+}
+
+// prunedForLifetime is PrunedBefore, but quicker. Once a lifetime feature has been backfilled, the log keeps all that it reads.
+func (s *Set) prunedForLifetime(f *Feature, now int64) int64 {
+	if f.AwaitsBackfill() {
+		return s.PrunedBefore(f, now)
+	}
+	return s.PruningFor(s.names(), f.reader(), missing.Gaps{})
 }
 
 // RevisionOf returns an event's revision, which is 0 if it has none.

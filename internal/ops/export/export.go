@@ -110,7 +110,6 @@ func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 	defer distinct.discard()
 	wholeUntil := x.summary.AsOf.UnixMilli()
 	orphans := x.orphans(&rows.note)
-	x.selection.Arrived = x.selection.Arrived || orphans.ArePossible() // only its stamp shows that a revision is live
 	add := inTurn(x, func(e *event.Event) error {
 		if !transfer.Describes(x.layout.Features, e) {
 			return errFeaturesChanged

@@ -33,48 +33,81 @@ func capturedAndLater(later bool) *feature.Set {
 	return must.Get(feature.New(fields, all, feature.DefaultIDMemory))
 }
 
-// Each payment is captured hours later. So the log has captures that are carried, and others whose payments have just expired.
+// prunedAndLater has a lean log, which loses its cards after six days of ten. The card's largest payment may come first.
+func prunedAndLater(later bool) *feature.Set {
+	all := []*feature.Feature{
+		{Name: "largest", Events: []string{"auth"}, By: []string{"card"}, Kind: feature.Max, Of: "amount"},
+		countOf("on_card", "auth", "card", feature.Day), countOf("on_device", "auth", "device", 5*feature.Day),
+	}
+	if all[0].UseLifetime(); !later {
+		all = all[1:]
+	}
+	defs := must.Get(feature.New(capturedAndLater(false).Fields, all, feature.DefaultIDMemory))
+	defs.Lean = true
+	return defs
+}
+
+// A capturedHistory has payments that are each captured hours later.
+type capturedHistory struct {
+	features    func(later bool) *feature.Set
+	firstChance int  // the first round in which a feature may be added
+	imported    bool // its captures are, as a consumer's late ones are
+}
+
+// The log has captures that are carried, and others whose payments have just expired or been pruned.
 func TestALifetimeThatIsAddedLaterCountsNoCopyThatHadLost(t *testing.T) {
 	needs.FullRun(t)
 	t.Parallel()
-	for seed := *first; seed < *first+max(*seeds/10, 2); seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			g := guestHouseOf(t, seed, capturedAndLater(false))
-			revision, _ := g.layout.Features.FieldNumber("revision")
-			largest := map[int]map[int64]int64{} // of each card, by time
-			addedIn, movedIn := 6+g.rng.IntN(4), g.rng.IntN(16)
-			for round := range 14 {
-				paid := g.Wall()
-				send := func(n int, amount, number int64) {
-					b := g.payment(amount)
-					b.SetInteger(revision, number)
-					g.traffic.exchange(b, event.Head{ID: fmt.Sprint(round, "-", n), Time: paid})
-				}
-				g.onEachCard(func(n int) {
-					if largest[n] == nil {
-						largest[n] = map[int64]int64{}
-					}
-					largest[n][paid] = 1 + g.rng.Int64N(leastCapture-1)
-					send(n, largest[n][paid], 0)
-				})
-				g.wait(time.Duration(10+g.rng.IntN(10)) * time.Hour)
-				g.onEachCard(func(n int) { send(n, leastCapture+g.rng.Int64N(leastCapture), 1) })
-				if round == movedIn {
-					g.reshard(3)
-				}
-				if round == addedIn {
-					g.apply(capturedAndLater(true))
-					g.layout = g.newestMap()
-				}
-				if round >= addedIn {
-					g.expectAPayment(largest)
-				}
-			}
-			g.awaitQuiet() // the last captures may have yet to be logged
-			must.Succeed(t, g.examiner.audit())
-		})
+	for name, history := range map[string]capturedHistory{
+		"live":     {features: capturedAndLater, firstChance: 6},
+		"imported": {features: capturedAndLater, firstChance: 6, imported: true},
+		"lean":     {features: prunedAndLater, firstChance: 11},
+	} {
+		for seed := *first; seed < *first+max(*seeds/10, 2); seed++ {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				history.play(guestHouseOf(t, seed, history.features(false)))
+			})
+		}
 	}
+}
+
+func (h capturedHistory) play(g *guestHouse) {
+	revision, _ := g.layout.Features.FieldNumber("revision")
+	largest := map[int]map[int64]int64{} // of each card, by time
+	addedIn, movedIn := h.firstChance+g.rng.IntN(4), g.rng.IntN(16)
+	for round := range h.firstChance + 8 {
+		paid := g.Wall()
+		send := func(n int, amount, number int64) {
+			b, head := g.payment(amount), event.Head{ID: fmt.Sprint(round, "-", n), Time: paid}
+			if b.SetInteger(revision, number); h.imported && number > 0 {
+				g.importEvent(b, head)
+			} else {
+				g.traffic.exchange(b, head)
+			}
+		}
+		g.onEachCard(func(n int) {
+			if largest[n] == nil {
+				largest[n] = map[int64]int64{}
+			}
+			largest[n][paid] = 1 + g.rng.Int64N(leastCapture-1)
+			send(n, largest[n][paid], 0)
+		})
+		g.wait(time.Duration(10+g.rng.IntN(10)) * time.Hour)
+		g.onEachCard(func(n int) { send(n, leastCapture+g.rng.Int64N(leastCapture), 1) })
+		if round == movedIn {
+			g.reshard(3)
+		}
+		if round == addedIn {
+			g.apply(h.features(true))
+			g.layout = g.newestMap()
+		}
+		if round >= addedIn {
+			g.expectAPayment(largest)
+		}
+	}
+	g.awaitQuiet() // the last captures may have yet to be logged
+	must.Succeed(g.t, g.examiner.audit())
 }
 
 // expectAPayment wants each card's value to be one of its amounts, and no less than any since the feature's Since.

@@ -179,7 +179,12 @@ func TestALifetimesReplayStaysHiddenWhenItsKeyReturns(t *testing.T) {
 }
 
 func (g *guestHouse) importAmount(id string, amount, time int64) {
-	encoded, imported := g.payment(amount).Append(nil, g.hasher, event.Head{ID: id, Time: time, Version: g.newestMap().Features.Version}), false
+	g.importEvent(g.payment(amount), event.Head{ID: id, Time: time})
+}
+
+func (g *guestHouse) importEvent(b *event.Builder, head event.Head) {
+	head.Version = g.newestMap().Features.Version
+	encoded, imported := b.Append(nil, g.hasher, head), false
 	g.traffic.importThen(g.machines[0], [][]byte{encoded}, func(err error) { imported = err == nil })
 	g.mustAwait("an import", func() bool { return imported })
 }
