@@ -78,5 +78,6 @@ No bounded number of rows gives the right value. If a key keeps its last k event
 | Keep every event within an id memory of the last | Built, and reverted in the commit "Revert the keeping of every event near a last_seen". The known bug's test no longer showed it. But a dormant key with 1,000 events in its last day had 2,000 rows in an idle log, against under 20. A key that lives less than a day, as many devices and addresses do, would keep all its events, and log them again daily |
 | Keep the third event under an id of its own | Not built. No copy could move it, so the value would be too late instead, and importing the whole history would no longer mend it |
 | Flag it, by a twin that counts the runner-up | Not built. A stored group has no place for a twin, and lifetime groups can't regroup, so it would help only new features. Tags could now say which rows it counts. But a client of 0.6 numbers a group's features itself, and would read the values after such a twin from the wrong places |
+| Flag it without a twin, by having the recount leave the ranking unsure if two carried copies have lost above its best | Not built. The record has that form already, and a later event would end it. But a rebuild counts both copies in one fold and recounts nothing, so the fold, the audit and `explain` would each need the rule. It would also flag every dormant key whose last two events share a second, once a history in whole seconds is loaded |
 
 `counters.ADormantKeyKeepsFewRows` holds on to what the first would cost.

@@ -22,7 +22,7 @@ With a limit of four times the bound, we also ran an audit, an export, an import
 ## What broke
 
 - A search for an erasure's members [ended a skim](bugs/0.6-limits-3-returning-node-passes-its-memory.md) by a way that the first fix had missed.
-- [Events with other copies](bugs/0.6-corrections-of-many-extremes.md), under hundreds of features. Part of that is still open.
+- [Events with other copies](bugs/0.6-corrections-of-many-extremes.md), under hundreds of features.
 
 ## Where a small node's memory goes
 

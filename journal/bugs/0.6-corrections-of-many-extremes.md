@@ -37,7 +37,7 @@ These are from one node of 256 MiB on two cores of a crowded machine, with 480 f
 - A verdict has a removal and an addition for each feature, and each became an item to sort: 30 KB for a row. A fold now joins those of one key.
 - When too many keys have lost a copy, the corrector folds all the rows that the stream has yet to do. Those were limited by their own bytes. Each displaced key now counts 512 bytes against the same budget, so an import waits for the stream.
 
-We didn't time those two apart. The imports are no slower than before: the fourth took 27 s, against 66.
+We didn't time those two apart. The imports are no slower than before: the fourth took 27 s, against 66. After all five corrections the peak was 216 MiB.
 
 **The same bytes.** Replicas of 0.6 must come to the same runs. A run's filter is sized by the fold's items, so joined changes still count there. And a key with one item has a record of another form, so a key's first change is never joined.
 Without that, 46 of 1,437 random runs differed from the unjoined ones. With it none did.
