@@ -3,8 +3,11 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
+	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/ops/backup"
@@ -29,12 +32,23 @@ Examples:
 type finishUpgradeCommand struct {
 	clusterFlags
 	reportFlags
+	Yes bool `help:"Finish even if that makes features unavailable, since this cluster may lack events from before it was promoted." env:"-"`
+}
+
+// check refuses a finish that would do more than the operator expects.
+func (c *finishUpgradeCommand) check(ctx context.Context, m *cluster.Map) error {
+	if flagged := control.FlaggedByFinish(m, time.Now().UnixMilli()); len(flagged) > 0 && !c.Yes {
+		return fmt.Errorf(`finishing would make %s unavailable, since this cluster has run release 0.5 or earlier, and may lack events from before it was promoted. `+
+			`First run "velocity restore" on the backup of the region that it replaced, and then this again. `+
+			`If there is none, add --yes, and then run "velocity accept-loss" or import the history`, strings.Join(flagged, ", "))
+	}
+	return backup.CheckStandbysFinished(ctx, m, objects.Open, standbyShowsWithin)
 }
 
 func (c *finishUpgradeCommand) Run(ctx context.Context) error {
 	m, err := ask(ctx, &c.clusterFlags, (*admin.Client).Map)
 	if err == nil {
-		err = backup.CheckStandbysFinished(ctx, m, objects.Open, standbyShowsWithin)
+		err = c.check(ctx, m)
 	}
 	if err == nil {
 		m, err = ask(ctx, &c.clusterFlags, (*admin.Client).FinishUpgrade)
@@ -56,6 +70,6 @@ func printUpgrade(s *admin.Status) {
 		}
 	}
 	if upgraded > 0 {
-		fmt.Printf("\n%d of %d nodes run a newer release, and can still go back. Once all do, run \"velocity upgrade finish\".\n", upgraded, len(s.Nodes))
+		fmt.Printf("\n%d of %d nodes run a newer release, and can still go back to the one just before it. Once all do, run \"velocity upgrade finish\".\n", upgraded, len(s.Nodes))
 	}
 }

@@ -81,6 +81,23 @@ func flagHole(m, next *cluster.Map, now int64) {
 	}
 }
 
+// FlaggedByFinish names the features that are whole, and that flagHole would flag if the upgrade were finished now.
+func FlaggedByFinish(m *cluster.Map, now int64) (names []string) {
+	if m.Active >= version.Fourth {
+		return nil
+	}
+	next := withActive(m, version.Fourth)
+	dateDoubtfulLifetimes(m, next, now)
+	before := next.Features
+	flagHole(m, next, now)
+	for i, f := range next.Features.Features {
+		if before.Features[i].Whole(now) && !f.Whole(now) {
+			names = append(names, f.Name)
+		}
+	}
+	return names
+}
+
 // dateDoubtfulLifetimes is for that map too. A standby, now or later, then takes its source's Since
 // again, so it first loads the old events that it may have left out.
 func dateDoubtfulLifetimes(m, next *cluster.Map, now int64) {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -174,8 +175,12 @@ func TestARegionThatMayHaveBeenPromotedWithAHoleIsFlaggedWhenItsUpgradeIsFinishe
 			if promoted.Map.Active = version.Third; restores {
 				r.restore(promoted, former)
 			}
+			foreseen := control.FlaggedByFinish(promoted.Map, r.now())
 			r.finishUpgradeOf(promoted)
 			for _, f := range promoted.Map.Features.Features {
+				if slices.Contains(foreseen, f.Name) == f.Whole(r.now()) && f.Window != feature.Hour {
+					t.Errorf("the finish was to flag %v, and %s is whole from %d", foreseen, f.Name, f.WholeFrom)
+				}
 				hasHole := !restores && f.WindowStart(r.now()) < promoted.Map.Coverage.UpgradedAt
 				if f.Whole(r.now()) == hasHole && f.Window != feature.Hour { // which ends just about then
 					t.Errorf("that %s may have a hole is %t, and it is whole from %d", f.Name, hasHole, f.WholeFrom)
