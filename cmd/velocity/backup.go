@@ -198,7 +198,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	restore := &backup.Restore{Options: o}
+	restore := &backup.Restore{Options: o, Erasures: c.erasureCheck()}
 	err = o.Persist(ctx, func() error {
 		secretHolder, err := c.dialPool(ctx, addr, pool.Options{Lanes: 1})
 		if err == nil {

@@ -124,6 +124,7 @@ func (c *importCommand) options(ctx context.Context) (o importer.Options, clock 
 	o = importer.Options{
 		Files: c.Files, DryRun: c.DryRun, Resume: c.Resume, Rate: int(c.Rate), Patience: c.Wait, Rejects: c.Rejects,
 		RawRejects: c.RawRejects, Complete: c.Complete, Stream: c.Stream, Empty: importer.EmptyFile(c.Empty), StateDir: stateDir(),
+		Erasures: c.erasureCheck(),
 	}
 	if o.Rejects == "" && !c.DryRun {
 		o.Rejects = filepath.Base(c.Files[0]) + ".rejected.csv"

@@ -59,6 +59,15 @@ func (f *clusterFlags) sender(ctx context.Context, patience time.Duration) (_ *t
 	return transfer.NewSender(client, view.Map, view.Map.Fingerprint, patience), client.Addr, nil
 }
 
+// erasureCheck asks the admin API how far erasures have come.
+func (f *clusterFlags) erasureCheck() transfer.ErasureCheck {
+	client, err := f.admin()
+	if err != nil {
+		return func(context.Context, string, int) (bool, error) { return false, err }
+	}
+	return client.ErasuresInEffect
+}
+
 // unprovenSender is sender for the calls that need no current map.
 func (f *clusterFlags) unprovenSender() (*transfer.Sender, error) {
 	client, err := f.admin()
@@ -99,7 +108,7 @@ func (c *promoteCommand) promote(ctx context.Context) (backup.Promoted, error) {
 	if err != nil {
 		return backup.Promoted{}, err
 	}
-	promotion := backup.Promotion{Cluster: sender, Open: objects.Open, Force: c.Yes, Lease: c.Lease, OpenLease: objects.Open}
+	promotion := backup.Promotion{Cluster: sender, Open: objects.Open, Force: c.Yes, Lease: c.Lease, OpenLease: objects.Open, Erasures: c.erasureCheck()}
 	promotion.Wait = func(left time.Duration) {
 		if left > time.Second {
 			fmt.Fprintf(os.Stderr, "The cluster has taken the lease. Waiting %s for the source's to end.\n", left.Round(time.Second))
@@ -174,6 +183,9 @@ func printPromotion(p backup.Promoted) {
 	}
 	if p.Unerased != "" {
 		fmt.Printf("It lacks the backup's last erasures until \"velocity restore\" has run: %s.\n", p.Unerased)
+	}
+	if p.Pending != "" {
+		fmt.Printf("Erased identifiers may keep their counts for a while: %s.\n", p.Pending)
 	}
 	if url := p.Map.Coverage.Lease.URL; url != "" {
 		fmt.Printf("It stores events only while \"velocity backup --follow\" renews its lease at %s.\n", url)

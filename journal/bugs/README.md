@@ -178,6 +178,8 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A round that began before the first lifetime dropped its history](0.6-record-1-round-prunes-a-new-lifetimes-history.md)
 - [Finishing the active region's upgrade first stopped its standby](0.6-regions-1-finishing-the-active-region-stops-the-standby.md)
 - [A restore counted a capture whose payment the backup had let go](0.6-regions-2-restored-capture-raises-a-new-lifetime-maximum.md)
+- [`upgrade finish` flagged a once-promoted cluster without a word](0.6-releases-1-finish-silently-flags-a-promoted-cluster.md)
+- [`restore` and `promote` returned before the backup's erasures were in effect](0.6-round-6-promotion-counts-erased-cards.md)
 - [A region that stepped down with an open gap kept too early a `since`](0.6-seeds-1-region-steps-down-with-an-open-gap.md)
 - [A region that had just shortened `id_memory` could never be the standby again](0.6-tools-2-shortened-id-memory-bars-the-returning-region.md)
 - [Every hour, a backup stood still while it deleted files](0.6-tools-4-backup-stands-still-while-it-prunes.md)

@@ -40,6 +40,19 @@ func (c *Client) Erasures(ctx context.Context) (*Erasures, error) {
 	return fetch[Erasures](ctx, c, http.MethodGet, erasuresPath)
 }
 
+// ErasuresInEffect is a transfer.ErasureCheck. It passes over a shard that is down, which gives no value meanwhile.
+func (c *Client) ErasuresInEffect(ctx context.Context, addr string, stored int) (bool, error) {
+	var status Status
+	err := c.decode(ctx, addr, http.MethodGet, statusPath, &status)
+	return err == nil && status.hasInEffect(stored), err
+}
+
+func (s *Status) hasInEffect(stored int) bool {
+	return !slices.ContainsFunc(s.Shards, func(shard ShardStatus) bool {
+		return shard.Serving >= cluster.Majority(len(shard.Seats)) && shard.inEffect() < stored
+	})
+}
+
 func (h *handler) erasures(r *http.Request, view current.View) (*Erasures, error) {
 	progress, _ := h.progress(r.Context(), view.Map)
 	return progress, nil

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 
 	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/objects"
 	"example.com/velocity/internal/ops/rpc"
@@ -16,6 +17,13 @@ func (l *loader) erase(ctx context.Context, f file) error {
 		_, err = l.Cluster.TakeNote(ctx, control.Note{Tombstones: tombstones}, 0)
 	}
 	return err
+}
+
+// mustAwaitErasures reports that the command ends with this pass, or that the pass may make values ok.
+// A standby that follows would only fall behind: its values are stale, and its promotion waits.
+func (p *pass) mustAwaitErasures() bool {
+	t := &p.view.Map.Coverage
+	return !p.follows || t.Standby == nil && t.HasUntil(0) != region.Whole
 }
 
 // erasedBySource counts this cluster's tombstones that the source has restored. It returns nil if that restores none of its backups.

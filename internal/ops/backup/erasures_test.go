@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
@@ -120,5 +121,38 @@ func TestABackupGivesItsClusterBackTheErasuresThatItHasLost(t *testing.T) {
 		if s.backUp(); s.Map.Erased.Count != 3 {
 			t.Errorf("the cluster has %d tombstones", s.Map.Erased.Count)
 		}
+	}
+}
+
+func TestNoPromotionOrRestoreEndsBeforeItsErasuresAreInEffect(t *testing.T) {
+	for _, way := range []string{"restore", "planned", "forced"} {
+		t.Run(way, func(t *testing.T) {
+			t.Parallel()
+			r, source, standby := twoRegions(t, definitionsOf("", authsOfAMonth))
+			r.send("auth", 0)
+			r.demote(source)
+			r.follow()
+			r.eraseCard(source)
+			source.backUp()
+			asked := 0
+			third := func(_ context.Context, _ string, stored int) (bool, error) {
+				if asked++; stored != 1 || standby.Map.Coverage.Standby == nil {
+					t.Errorf("it waits for %d erasures, or takes events already", stored)
+				}
+				return asked == 3, nil
+			}
+			if way == "restore" {
+				restore := Restore{Options: source.options(standby.Cluster), Hasher: standby.Hasher, Erasures: third}
+				_, _, err := restore.Run(t.Context())
+				must.Succeed(t, err)
+			} else {
+				promotion := r.promotion(standby, way == "forced")
+				promotion.Erasures = third
+				must.Get(promotion.Run(t.Context()))
+			}
+			if asked != 3 {
+				t.Errorf("it has asked %d times", asked)
+			}
+		})
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"example.com/velocity/internal/model/region"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/rpc"
+	"example.com/velocity/internal/ops/transfer"
 )
 
 // replicatedWithin is how long a following restore waits for a new file, since a bucket's replica gets them in any order.
@@ -25,6 +26,8 @@ const replicatedWithin = feature.Hour
 type Restore struct {
 	Options
 	Hasher *event.Hasher
+	// Erasures says when those that it has loaded are in effect.
+	Erasures transfer.ErasureCheck
 
 	waveParts int // zero but in tests
 
@@ -217,6 +220,11 @@ func (p *pass) end(ctx context.Context, l *loader) error {
 		return err
 	}
 	erasedMore := !reflect.DeepEqual(new(l.backup.Erased), l.had.Find(l.tag, l.life).Erased)
+	if erasedMore && p.mustAwaitErasures() {
+		if err := p.Cluster.AwaitErasures(ctx, p.Erasures); err != nil {
+			return err
+		}
+	}
 	if l.events > 0 || erasedMore || l.leftOut || l.from == 0 || p.view.Map.Coverage.Standby != nil {
 		if err := l.checkBreaks(ctx); err != nil {
 			return err

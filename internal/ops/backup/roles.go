@@ -70,6 +70,8 @@ type Promotion struct {
 	Open func(url string) (objects.Store, error)
 	// Force goes on without a claim.
 	Force bool
+	// Erasures says when those that the standby has restored are in effect.
+	Erasures transfer.ErasureCheck
 
 	// Lease is where this machine finds the lease, or NoLease. If it is empty, the cluster's map says where.
 	Lease     string
@@ -92,6 +94,8 @@ type Promoted struct {
 	Unclaimed string `json:"unclaimed,omitempty"`
 	// Unerased says why the cluster may lack erasures of a backup that could be opened.
 	Unerased string `json:"unerased,omitempty"`
+	// Pending says why a forced promotion has gone on, though erasures that the cluster has may not be in effect.
+	Pending string `json:"pending_erasures,omitempty"`
 
 	Map *cluster.Map `json:"-"`
 }
@@ -143,6 +147,11 @@ func (p Promotion) Run(ctx context.Context) (Promoted, error) {
 	}
 	if found.unerased != nil {
 		report.Unerased = found.unerased.Error()
+	}
+	if err := p.Cluster.AwaitErasures(ctx, p.Erasures); err != nil && !p.Force {
+		return Promoted{}, fmt.Errorf("%w. Only this cluster can claim the backup now, so run this again", err)
+	} else if err != nil {
+		report.Pending = err.Error()
 	}
 	term := view.Map.Coverage.Term + 1
 	if found.overtaken != nil {

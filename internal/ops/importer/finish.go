@@ -100,6 +100,9 @@ func (r *run) finish(ctx context.Context, book *ledger) (refusal, err error) {
 	} else if lost != nil {
 		return refusal, fmt.Errorf("the shards didn't confirm that they still have the rows: %w", lost)
 	}
+	if err := r.awaitErasures(ctx, book); err != nil {
+		return refusal, err
+	}
 	if err := r.sendNote(ctx, r.lastNote(ctx, book, lost == nil), 0); err != nil || r.DryRun || !completes {
 		return refusal, err
 	}
@@ -123,6 +126,14 @@ func (r *run) finish(ctx context.Context, book *ledger) (refusal, err error) {
 		}
 		return refusal, r.sendNote(ctx, note, defs.Version)
 	}
+}
+
+// awaitErasures comes before the end of a restore, which may make values ok.
+func (r *run) awaitErasures(ctx context.Context, book *ledger) error {
+	if r.DryRun || !book.Origin.restores() {
+		return nil
+	}
+	return r.sender.AwaitErasures(ctx, r.Erasures)
 }
 
 // vouches reports that a complete import names a whole backup, and that no other restore has had a later note or row.

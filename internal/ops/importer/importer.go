@@ -34,6 +34,9 @@ const (
 
 // Options describe one import.
 type Options struct {
+	// Erasures says when those that an export has brought are in effect.
+	Erasures transfer.ErasureCheck
+
 	Files   []string
 	Reading Reading
 	Client  transfer.Client
