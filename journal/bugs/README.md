@@ -857,6 +857,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [An erased hash stayed in rows of an undone version](0.6-return-2-erased-hash-stays-in-undone-rows.md)
 - [On a lean log, a lifetime `max` that was added later counted captures whose payments were pruned](0.6-round-2-lean-log-gives-a-new-lifetime-the-capture.md)
 - [A lifetime `max` that was added later counted imported captures whose payments had expired](0.6-round-3-consumed-capture-raises-a-new-lifetime.md)
+- [After shards were added, a later lifetime `max` counted captures whose payments had expired](0.6-round-7-added-shard-gives-a-new-lifetime-the-capture.md)
 - [Rounds of erasures held the stream for good](0.6-rounds-of-erasures-hold-the-stream.md)
 - [`explain` stated a reply that was never served, after a late erasure](0.6-tools-7-explain-states-a-reply-behind-a-late-erasure.md)
 - [K1: a majority's disks go back to older copies, and their machines reboot](K1-older-disks-after-a-reboot.md)

@@ -72,13 +72,18 @@ func (r *Rollout) Outliving() entry.Outliving {
 	return r.outliving()
 }
 
+// mayHaveExpiredBefore returns the time before which any shard may have let events go, under these definitions or earlier ones.
+func (r *Rollout) mayHaveExpiredBefore() int64 {
+	return max(entry.Horizon(r.Time)-r.Defs.Retention(), r.backfill.ShorterBefore)
+}
+
 // Outlived says what may have been pruned so, on any replica.
 func (r *Rollout) Outlived() (o entry.Outlived) {
 	if !r.mayAgeByArrival() || !r.Node.Map().HasRetiredShards() {
 		return o
 	}
 	horizon := entry.Horizon(r.Time)
-	if before := max(horizon-r.Defs.Retention(), r.backfill.ShorterBefore); r.Defs.BeganAt < before+announcedEarly {
+	if before := r.mayHaveExpiredBefore(); r.Defs.BeganAt < before+announcedEarly {
 		o.Before, o.LoggedBefore = before, horizon-(horizon-before)/entry.AgingSteps
 	}
 	if all := r.backfill.Fillings; len(all) > 0 {

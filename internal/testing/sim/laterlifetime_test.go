@@ -110,6 +110,35 @@ func (h capturedHistory) play(g *guestHouse) {
 	must.Succeed(g.t, g.examiner.audit())
 }
 
+// The captures' homes are on new shards, whose logs have lost nothing.
+func TestALaterLifetimeCountsNoCaptureWhosePaymentHasExpiredOnAnotherShard(t *testing.T) {
+	t.Parallel()
+	g := guestHouseOf(t, 1, capturedAndLater(false))
+	revision, _ := g.layout.Features.FieldNumber("revision")
+	amounts := map[int]map[int64]int64{}
+	sendAll := func(paid, amount, number int64) {
+		g.onEachCard(func(n int) {
+			b := g.payment(amount)
+			b.SetInteger(revision, number)
+			g.traffic.exchange(b, event.Head{ID: fmt.Sprint(paid, "-", n), Time: paid})
+		})
+	}
+	paid := g.Wall()
+	sendAll(paid, 100, 0)
+	g.wait(20 * time.Hour)
+	g.reshard(4)
+	g.layout = g.newestMap()
+	sendAll(paid, leastCapture, 1)
+	g.wait(20 * time.Hour)
+	g.wait(20 * time.Hour)
+	g.apply(capturedAndLater(true))
+	g.layout = g.newestMap()
+	now := g.Wall()
+	sendAll(now, 110, 0)
+	g.onEachCard(func(n int) { amounts[n] = map[int64]int64{paid: 100, now: 110} })
+	g.expectAPayment(amounts)
+}
+
 // expectAPayment wants each card's value to be one of its amounts, and no less than any since the feature's Since.
 func (g *guestHouse) expectAPayment(amounts map[int]map[int64]int64) {
 	g.t.Helper()
