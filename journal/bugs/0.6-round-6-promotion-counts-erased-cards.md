@@ -12,5 +12,6 @@ They pass over a shard that is down, which gives no value. After two minutes the
 **Cost.** A switch just after a long list takes as much longer as that list does.
 
 **Left.** A standby that follows doesn't wait, since its passes end in order, and it would fall behind by a minute for each list. So its `stale` values may count an erased card for that long after `erase` has returned.
+`on_standbys` still counts stored tombstones. That is all that a promotion needs now, and counting those in effect would make `erase` run out of its minute on a long list.
 
 **Tests.** `backup.NoPromotionOrRestoreEndsBeforeItsErasuresAreInEffect` and `importer.ARestoredExportIsFlaggedUntilItsErasuresAreInEffect`.
