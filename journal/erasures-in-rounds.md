@@ -99,12 +99,34 @@ These are single runs at 22,000 events and ten erasures a second, with a load av
 | --- | --- | --- | --- | --- |
 | before | 90 s | 94% | 9.9 and 37 s | 14% |
 | after | 90 s | 97% | 13.5 and 34 s | 2.5% |
+| before, beside the next | 90 s | 90% | 11.0 and 30 s | not noted |
+| after | 90 s | 77% | 9.4 and 41 s | 5% |
 | after | 50 s | 100% | 3.8 and 7.8 s | not noted |
 
-The times are of the three quarters that had returned in the longer runs. **So the target is still missed,** and at 40,000 with one erasure a second, a run of 90 s still fell to 30% `ok`.
+The times are of the three quarters that had returned in the longer runs. **So that fix alone showed no gain in `ok` answers,** and at 40,000 with one erasure a second, a run of 90 s still fell to 30% `ok`.
 The node that took the commands did worst. Amendments still took up to 50 s, with 5% of a core, beside searches (9%), laps and sweeps (3% each) and the maps (3%).
 
 An amendment that meets an erased identifier in a provisional row still chases the stream. To spare runs then, it would have to show that its count had let no other copy take that row's place. We didn't try that.
+
+## One search for each command
+
+We had profiled the wrong node. The first replica of each shard takes every command's search for missed events, and in the worst run above those took 38% of its core.
+We think that packing had fallen so far behind the amendments that the index in RAM was full. Each command then reads the rest of the log for itself, which slows the amendments further.
+
+Now the commands on one node search in rounds. A round seeks all their identifiers from the earliest of their times, and begins only after each has joined. If it finds nothing, so would each of them. Otherwise each searches again alone.
+
+The build with both fixes ran beside the one with neither, on cores that they swapped. Each run had 22,000 events a second for 105 s, and 900 erasures in 90 s of those. The load average was about 100.
+
+| build | `ok` | calls that returned | after, median | after, most |
+| --- | --- | --- | --- | --- |
+| before | 98.3%; 97.7%; 98.2%; 94.7% | 780; 537; 710; 721 | 4.9; 9.2; 5.9; 5.7 s | 19; 45; 27; 60 s |
+| after | 98.2%; 100%; 100%; 99.5% | 900; 832; 764; 829 | 4.0; 7.0; 7.4; 5.7 s | 10; 25; 21; 18 s |
+
+Some of the former build's calls returned an error. **So 99.9% was met in two runs of four, and "each in effect within 5 s" in none.**
+
+The find's script then passed three times with each build, since the host was faster by then. Its last 15 s were 96%, 93% and 99% `ok` before, and 97%, 97% and 100% after.
+
+Commands that are sent to different nodes don't share a round. Nor does it help if most rounds find an event, as when the identifiers are still in use.
 
 ## Long lists beside a regrouping
 

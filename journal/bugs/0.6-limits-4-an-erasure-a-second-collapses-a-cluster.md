@@ -15,7 +15,7 @@
 A fifth cause showed later. Amendments that followed each other [counted every row twice](../erasures-in-rounds.md#amendments-that-follow-each-other), so each took longer than the last. They now count it once.
 A sixth was each command's own search for missed events, once the index in RAM was full. A node's commands now search together.
 
-**What is left.** The script still fails on a crowded host, where its load takes nine tenths of each core without any erasure. Rows are still counted twice if the erased identifiers were in use just before. `counters.KnownBugSteadyErasuresOfCardsInUseHaveRowsCountedTwice` shows that.
+**What is left.** The script's load takes nine tenths of each core without any erasure, so it passes or fails with the host's other work. At half of that load and ten erasures a second, 98% to 100% were `ok`, and an erasure took up to 25 s. Rows are still counted twice if the erased identifiers were in use just before. `counters.KnownBugSteadyErasuresOfCardsInUseHaveRowsCountedTwice` shows that.
 
 **Cost.** An erasure takes effect up to about two seconds later. On a large log, more than four at once wait for the search.
 
