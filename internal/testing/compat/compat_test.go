@@ -2,6 +2,7 @@ package compat
 
 import (
 	"flag"
+	"fmt"
 	"maps"
 	"os"
 	"path"
@@ -24,7 +25,13 @@ import (
 var save = flag.String("save", "", "keep the fresh folders in this archive")
 
 // firstWithRuns is the earliest archive whose views this version keeps. It rebuilds the others' from the logs.
-const firstWithRuns = "formats-7-released.tar.gz"
+const firstWithRuns = 7
+
+// numberOf returns the number in an archive's name.
+func numberOf(name string) (number int) {
+	must.Get(fmt.Sscanf(filepath.Base(name), "formats-%d", &number))
+	return number
+}
 
 func TestArchivedFolders(t *testing.T) {
 	needs.FullRun(t)
@@ -38,7 +45,7 @@ func TestArchivedFolders(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			checkArchive(t, packed, filepath.Base(name) >= firstWithRuns)
+			checkArchive(t, packed, numberOf(name) >= firstWithRuns)
 			checkNeedsWriteAheadLogs(t, packed)
 		})
 	}
@@ -91,6 +98,9 @@ func TestFreshFolders(t *testing.T) {
 		if !hasFile(disk, "/n1/"+pattern) {
 			t.Errorf("the history leaves no %s among %v", pattern, disk.Files("/n1"))
 		}
+	}
+	if !hasFile(disk, "/n2/shards/?/log/*.joined") {
+		t.Errorf("the history leaves no joined segment among %v", disk.Files("/n2"))
 	}
 	packed, err := pack(disk)
 	if err == nil && *save != "" {

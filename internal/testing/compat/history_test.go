@@ -12,6 +12,7 @@ import (
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/platform/host/simhost"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/entry"
@@ -94,7 +95,9 @@ func writeHistory(t *testing.T) *simfs.FS {
 		t.Fatal(err)
 	}
 	disk := simfs.New(1)
-	c := start(t, disk, firstMap(t, "archived", defs), 70*time.Second)
+	c := start(t, disk, firstMap(t, "archived", defs), 70*time.Second, func(config *node.Config) {
+		config.Sizes.KeepsWaste = config.ID == 2 // so that its segments are joined, and the others' are copied
+	})
 	c.recordPayments(0, recomputed)
 	c.retireAShard()
 	c.erase("erased", 1100) // enough to fill a page of tombstones
