@@ -11,7 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/client"
 	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/platform/quota"
 	"example.com/velocity/internal/server/account"
 	"example.com/velocity/internal/server/httpapi"
@@ -61,5 +63,26 @@ func TestABatchWithManyFeaturesKeepsToItsCallersMemory(t *testing.T) {
 		if !memory.Take(size) {
 			t.Errorf("%v: the batch didn't return what it took", c)
 		}
+	}
+}
+
+func TestABatchWhosePartsFailKeepsToTheDefaultTimeout(t *testing.T) {
+	memory := quota.New(32<<20, false).For("")
+	var wasShared atomic.Bool
+	cluster := &apitest.Cluster{Answer: func(call *coordinator.Call) {
+		if call.Timeout <= client.DefaultTimeout/2 {
+			wasShared.Store(true)
+		}
+		call.Outcome = answer.Unknown
+		go call.Done()
+	}}
+	payer := &account.Account{Client: cluster.Client(), Memory: &memory, EventBytes: func() int64 { return 84 << 10 }}
+	const event = `{"id": "a", "type": "auth", "fields": {"card": "c"}}`
+	r, held := httpapi.AwaitMemory(payer, httptest.NewRequest(http.MethodPost, httpapi.BatchPath,
+		strings.NewReader(`{"events": [`+strings.Repeat(event+",", 999)+event+"]}")))
+	httpapi.New(func(*http.Request) *account.Account { return payer }, nil).ServeHTTP(httptest.NewRecorder(), r)
+	held.End()
+	if !wasShared.Load() {
+		t.Error("each part had the whole default")
 	}
 }
