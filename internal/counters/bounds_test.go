@@ -244,3 +244,12 @@ func TestOneOfTheAmountsThatEqualACorrectedMaximumIsCarried(t *testing.T) {
 		t.Errorf("an idle log keeps %d rows", l.rowsInLog())
 	}
 }
+
+// The id memory is shorter than the longest window, so two equal amounts expire before the bound that flags them is judged.
+func TestKnownBugTheBestAmountsOfAFlaggedMaximumExpireBeforeItsBoundIsJudged(t *testing.T) {
+	t.Parallel()
+	const seed = 90000089
+	l := newLife(t, seed)
+	l.late, l.foreign = true, true
+	knownbug.Shows(t, "an audit differs on a flagged maximum", l.firstComplaint(func() { l.live(seed) }), "Feature:largest .* Stored:2 Recounted:1 ")
+}

@@ -34,6 +34,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Behind a balancer that retries, a library raises a mistake for a stored event](0.6-libraries-mistake-behind-a-balancer.md)
 - [After a power cut, shards waited while two zones were cut from each other (open)](0.6-resume-waits-while-two-zones-are-cut.md)
 - [Two simulated runs repeat over a quarter of their rows (open)](0.6-seeds-4-two-runs-repeat-too-many-rows.md)
+- [An audit can differ on a lifetime maximum that is flagged (open)](0.6-seeds-5-ties-expire-before-their-bound-is-judged.md)
 - [While erasures kept coming, no replica was ever checked (open for exports and the highest values)](0.6-steady-erasures-stop-every-check.md)
 
 ## admin
