@@ -9,7 +9,7 @@ A lifetime feature ignores a revision that was logged before the feature was add
 
 On a lean log, the history starts where [the feature's type or key was pruned](bugs/0.6-round-2-lean-log-gives-a-new-lifetime-the-capture.md). At first the rule [spared imported revisions](bugs/0.6-round-3-consumed-capture-raises-a-new-lifetime.md).
 
-`Schema.MayBeOrphan` is that test, for all three. A backfill gives such a row no group. A restore and an export have no groups, so `feature.Orphans` turns the row into a carried copy whose tags name the other features.
+`Schema.MayBeOrphan` is that test, for a backfill and a restore. A backfill gives such a row no group. A backup has no groups, so `feature.Orphans` turns the row into a carried copy whose tags name the other features.
 No row is dropped: windows and earlier lifetimes count it as before.
 
 "Logged before the feature was added" is what the first attempt lacked. It makes the rule safe when `since` moves back:
@@ -47,7 +47,7 @@ A round now tells such copies apart.
 
 - **A revision that is dated later than its event** is no orphan by this rule, and can count in a feature that is added within those hours. The manual asks for the event's time.
   We weighed leaving out all revisions of the first id memory. With timestamps as revision numbers that is every event, and a history that is imported up to the log's start would then leave a hole.
-- **A feature that an export's source lacks** counts the export's orphans. An import may read its rows before its note.
+- **An export's orphans** count in a feature that its source lacks or added later. We [tagged them there too, and undid that](bugs/0.6-again-1-tagged-revisions-leave-a-backtests-windows.md). Tagging at the import would be right, but an import may read its rows before its note.
 - A backup that begins between a payment and its capture may count the capture if it was logged after the feature was added. It is from before that backup's `since`. By reading, the source then carries the winner, which mends it.
 - Where a payment has a revision number too, a restore can take it for an orphan, and count a capture that was logged after the feature. That needs both to be from before the backup's `since`. No seed shows it any more.
 - A restore tags nothing from the rounds before its source went back or accepted a risk, since their versions are of another history.

@@ -9,10 +9,10 @@
 **A first attempt** left the row out, and lost events on many seeds: `import --complete` or a later proof can move `since` back, and a restore doesn't load a round twice.
 The commit "Leave a revision out of a restore if its event is gone and no feature is owed it" has it, and the next one undoes it.
 
-**Fix.** A restore loads every row. It tags such a revision so that only the features which the source added later ignore it, as their backfill did. An export had the same mistake, and does the same.
+**Fix.** A restore loads every row. It tags such a revision so that only the features which the source added later ignore it, as their backfill did. An export has the same mistake, and [this fix made it worse there](0.6-again-1-tagged-revisions-leave-a-backtests-windows.md).
 [The rule and its reasons](../orphans.md) are in one place now.
 
-**Cost.** Such a row has a carried copy's id in the restored cluster, and in an export. A restore asks each shard one more question in a pass while a lifetime awaits its backfill.
+**Cost.** Such a row has a carried copy's id in the restored cluster. A restore asks each shard one more question in a pass while a lifetime awaits its backfill.
 A cluster whose upgrade is unfinished can't store tags, so it [refuses such a restore](0.6-return-4-carried-capture-raises-a-restored-maximum.md).
 
-**Tests.** `backup.ARestoredCaptureRaisesNoLaterLifetimeMaximum`, the seeded `backup.ALaterLifetimeCountsNoLiveLoserInAnyCopy`, and `importer.AnExportKeepsAnOrphanOutOfOnlyTheLifetimeThatWasAddedLater`.
+**Tests.** `backup.ARestoredCaptureRaisesNoLaterLifetimeMaximum` and the seeded `backup.ALaterLifetimeCountsNoLiveLoserInAnyCopy`.

@@ -6,7 +6,7 @@
 
 **Cause.** The backtest joined a carried copy only to a row with the same amounts, so it took the payment and the capture for two events.
 
-**Fix.** A carried copy also takes the id of each revision with its key and time whose first copy the input lacks. A lifetime counts an event's lowest revision, so the join only hides the revision, and a wrong pairing within one millisecond changes no value.
+**Fix.** A carried copy also takes the id of each revision with its key and time whose first copy the input lacks. A lifetime counts an event's lowest revision, so the join only hides the revision. It isn't made if the carried copy's own original is there, [as it was at first](0.6-again-2-backtest-joins-two-payments-of-one-instant.md).
 
 | passed over | why |
 | --- | --- |

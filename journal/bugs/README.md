@@ -80,6 +80,7 @@ A file whose name begins with a release was found in that release, or in the fix
 
 - [rules-1: a backtest's calendar windows ignored summer time before 2024](0.4-rules-1-calendar-before-2024.md)
 - [A backtest took the middle of an export for all of it](0.6-K14-part-of-an-export-without-notes.md)
+- [A backtest took two payments of one instant for one event](0.6-again-2-backtest-joins-two-payments-of-one-instant.md)
 - [A backtest of an export with `--until` gave late events low values](0.6-data-4-backtest-of-an-export-until-counts-low.md)
 - [After a history was imported again, a backtest forgot a lifetime's old events](0.6-round-1-backtest-drops-a-carried-copy-for-a-later-import.md)
 - [A backtest counted a capture beside the carried payment that hides it](0.6-round-5-backtest-counts-a-capture-beside-its-carried-payment.md)
@@ -486,6 +487,8 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A backtest of half an export exited 0](0.4-tickets-4-backtest-of-a-part-of-an-export.md)
 - [upgrade-2: a restore that an earlier release began never ended](0.4-upgrade-2-interrupted-restore-never-ends.md)
 - [upgrade-3: a killed restore never ended from a copy of its file](0.4-upgrade-3-refetched-old-export-never-ends.md)
+- [An export's tagged revisions left a backtest's windows](0.6-again-1-tagged-revisions-leave-a-backtests-windows.md)
+- [A restored export's tagged payments counted in no other lifetime feature](0.6-again-3-restored-export-drops-tagged-payments-from-lifetimes.md)
 - [An export of 0.6 brought an overstated `since` into a new cluster](0.6-copies-1-export-of-0.6-brings-an-overstated-since.md)
 - [An import from a pipe took a revision's number for an amount](0.6-data-11-pipe-takes-a-revision-for-an-amount.md)
 - [An import from an open pipe never noticed a break](0.6-data-8-open-pipe-never-notices-a-break.md)

@@ -39,7 +39,7 @@ func (s *Set) OrphansEnd(f *Feature, gaps missing.Gaps, since int64) int64 {
 	return min(since, s.EndOfGaps(gaps, f)+Minute) - f.IDMemory // a revision's time may differ a little from its event's
 }
 
-// Orphans does for a restore or an export what a backfill does by itself. Their rows name no groups, so it tags them.
+// Orphans does for a restore what a backfill does by itself. A backup's rows name no groups, so it tags them.
 type Orphans struct {
 	features []*Feature
 	edges    []Edge
@@ -57,9 +57,6 @@ func NewOrphans(features []*Feature, edgeOf func(*Feature) Edge) Orphans {
 	}
 	return o
 }
-
-// ArePossible reports whether Tagged may change any event.
-func (o *Orphans) ArePossible() bool { return o.keptFrom > 0 }
 
 // Tagged returns an event as it is, unless it may be an orphan to some of the features. It then returns a carried copy with the same
 // fields and stamp, which counts in all windows and in the other features. The schema is the event's own.

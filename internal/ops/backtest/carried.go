@@ -70,19 +70,19 @@ func (m *matcher) passCarried() error {
 	return nil
 }
 
-// idsOf returns the ids under which a carried copy counts. Several do no harm, since a lifetime feature only keeps an extreme.
+// idsOf returns the ids under which a carried copy counts: none if its original arrived with it.
+// Several do no harm, since a lifetime feature only keeps an extreme.
 func (m *matcher) idsOf(carried *arrival) (ids []event.Hash) {
-	isThere := false
 	for _, original := range m.originals {
 		covered := covers(&original.Change, &carried.Change)
 		switch {
 		case covered && original.arrived <= carried.arrived+sameArrival:
-			isThere = true
+			return nil
 		case covered, m.lowest[original.id] > carried.Revision: // it was loaded again, or is a revision whose first copy has expired
 			ids = append(ids, original.id)
 		}
 	}
-	if len(ids) == 0 && !isThere {
+	if len(ids) == 0 {
 		return []event.Hash{carried.id}
 	}
 	return ids

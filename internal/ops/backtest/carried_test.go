@@ -100,3 +100,19 @@ func TestACarriedCopyAndALaterOneAreOneEvent(t *testing.T) {
 		}
 	}
 }
+
+// Revision numbers that are timestamps differ from event to event, so a higher one doesn't make a row a revision of the carried one.
+func TestACarriedCopyWhoseOriginalIsThereHidesNoOtherEvent(t *testing.T) {
+	t.Parallel()
+	b := prepared(t, CSV, `id,type,time,arrived,card,amount,rev
+small,auth,1799143200000,1799143200010,c1,500,1000
+large,auth,1799143200000,1799143200020,c1,900,2000
+`+event.BoundPrefix+event.Hash{Hi: 1}.String()+`,auth,1799143200000,1799143200010,c1,500,1000
+next,auth,1799143300000,1799143300010,c1,5,3000
+`)
+	b.Features = must.Get(featurefile.Parse("", []byte(`{fields: {card: key, amount: integer, rev: revision}, features: [
+{name: most, events: auth, by: card, window: lifetime, max: amount}, {name: refunds, events: refund, by: card, window: 1d}]}`)))
+	if output := outputOf(t, b); !strings.HasSuffix(output, ",900,\n") {
+		t.Errorf("the last payment lacks the maximum of 900:\n%s", output)
+	}
+}

@@ -102,6 +102,9 @@ func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 		rows.rows = newEventParquet(out, x.layout, o.Arrived)
 	}
 	write := func(e *event.Event) error {
+		if !transfer.Describes(x.layout.Features, e) {
+			return errFeaturesChanged
+		}
 		x.summary.Rows++
 		return rows.add(e)
 	}
@@ -109,13 +112,9 @@ func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 	distinct.earliest = o.Arrived
 	defer distinct.discard()
 	wholeUntil := x.summary.AsOf.UnixMilli()
-	orphans := x.orphans(&rows.note)
 	add := inTurn(x, func(e *event.Event) error {
-		if !transfer.Describes(x.layout.Features, e) {
-			return errFeaturesChanged
-		}
 		if o.selectsTime(e.Time) {
-			return distinct.add(orphans.Tagged(e, &x.layout.Features.Schema))
+			return distinct.add(e)
 		} else if o.Arrived && !time.UnixMilli(e.Time).Before(o.Since) {
 			wholeUntil = min(wholeUntil, max(arrivalOf(e)-1, 1))
 		}

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/missing"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/transfer"
@@ -41,20 +40,4 @@ func (x *exporter) lifetimes(end current.View, carriedUntil int64) missing.Times
 		}
 	}
 	return all
-}
-
-// orphans returns the revisions that the cluster's backfills have kept out of its lifetime features, as must a cluster that is restored
-// from the export. It takes the first note.
-func (x *exporter) orphans(note *transfer.ExportNote) (none feature.Orphans) {
-	defs, latest := x.layout.Features, x.layout.LatestFeatures()
-	if note.Version < transfer.TaggedNoteVersion || note.Selection || len(note.Expired) == 0 || defs.RevisionField() == nil {
-		return none
-	}
-	return feature.NewOrphans(slices.Concat(defs.LifetimeFeatures(), latest.LifetimeFeatures()), func(f *feature.Feature) feature.Edge {
-		since := f.Since()
-		if f.AwaitsBackfill() {
-			since = note.AsOf
-		}
-		return feature.Edge{KeptFrom: latest.OrphansEnd(f, note.Gaps, since), AddedIn: f.Group.Since}
-	})
 }

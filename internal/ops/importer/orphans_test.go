@@ -66,24 +66,29 @@ func agesCounted(t *testing.T, export string) string {
 	return counted.String()
 }
 
-func TestAnExportKeepsAnOrphanOutOfOnlyTheLifetimeThatWasAddedLater(t *testing.T) {
-	t.Parallel()
+// withLaterMaximum returns a source that got its lifetime maximum after the payment of the older capture had expired.
+func withLaterMaximum(t *testing.T) *historytest.Cluster {
 	source := startWithCaptures(t, 3, 16)
 	wanted := startWith(t, withLargest).Map.Features
 	source.Map.Features = must.Get(source.Map.Features.Evolve(wanted)).Backfilled(source.Now()-7*feature.Day, source.Now())
-	logCapture(source, 17) // as a history is imported with its arrivals
-	for _, o := range []export.Options{{}, {Arrived: true}, {Format: export.Parquet}} {
-		if got := agesCounted(t, exported(t, source, o)); got != " week 3 16 17 captured 3 16 17 largest 3 17" {
-			t.Errorf("with %+v, the features count%s", o, got)
-		}
+	return source
+}
+
+// A carried copy would count in no window of a backtest, and in no lifetime feature that the source lacks.
+func TestAnExportGivesEveryRevisionItsOwnID(t *testing.T) {
+	t.Parallel()
+	if rows := exported(t, withLaterMaximum(t), export.Options{}); strings.Contains(rows, event.KeptPrefix) {
+		t.Errorf("the export has a carried copy:\n%s", rows)
 	}
 }
 
-func TestKnownBugALifetimeThatAnExportsSourceLacksCountsAnOrphan(t *testing.T) {
+func TestKnownBugAnExportsOrphanCountsInALaterLifetime(t *testing.T) {
 	t.Parallel()
-	var err error
-	if got := agesCounted(t, exported(t, startWithCaptures(t, 3, 16), export.Options{})); !strings.HasSuffix(got, "largest 3") {
-		err = fmt.Errorf("the features count%s", got)
+	for name, source := range map[string]*historytest.Cluster{"that the source lacks": startWithCaptures(t, 3, 16), "that the source added later": withLaterMaximum(t)} {
+		var err error
+		if got := agesCounted(t, exported(t, source, export.Options{})); !strings.HasSuffix(got, "largest 3") {
+			err = fmt.Errorf("the features count%s", got)
+		}
+		knownbug.Shows(t, "a capture whose payment an export lacks counts in a lifetime maximum "+name, err, "largest 3 16")
 	}
-	knownbug.Shows(t, "a capture whose payment an export lacks counts in a new lifetime maximum", err, "largest 3 16")
 }
