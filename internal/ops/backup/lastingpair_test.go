@@ -299,11 +299,17 @@ func TestALaterLifetimeCountsNoCarriedLoserInAnyCopy(t *testing.T) {
 }
 
 // carryUntaggedCapture has the active region carry a capture of 620 without its payment, before any upgrade is finished.
-// The standby follows all along, or not at all.
-func carryUntaggedCapture(t *testing.T, follows bool) *lasting {
+// The standby may restore once before the payment, and may follow after it.
+func carryUntaggedCapture(t *testing.T, restoresFirst, follows bool) *lasting {
 	l := startLasting(t, dayOfIDs, onCard, atTill)
 	l.active.Map.Active, l.active.Map.Features = version.Third, l.active.Map.Features.WithGapsAsSince()
 	l.standby().Map.Active = version.Third
+	if restoresFirst {
+		l.pay("auth", 2, 5, 0)
+		l.backUpActive()
+		l.restoreStandby()
+		l.wait(time.Hour)
+	}
 	capture := *l.pay("auth", 1, 100, 0)
 	capture.time, capture.revision, capture.amount = capture.time+1, capture.revision+1, 620
 	l.acknowledge(&capture)
@@ -319,7 +325,7 @@ func carryUntaggedCapture(t *testing.T, follows bool) *lasting {
 }
 
 func TestACaptureThatWasCarriedBeforeTheUpgradeIsRestoredOnlyAsABound(t *testing.T) {
-	l := carryUntaggedCapture(t, false)
+	l := carryUntaggedCapture(t, false, false)
 	s := l.standby()
 	if _, err := l.active.restore(s.Cluster); !errors.Is(err, transfer.ErrUpgradeUnfinished) {
 		t.Errorf("a standby whose upgrade is unfinished got %v", err)
@@ -335,10 +341,18 @@ func TestACaptureThatWasCarriedBeforeTheUpgradeIsRestoredOnlyAsABound(t *testing
 }
 
 func TestAStandbyThatHasMissedNothingFollowsWhileItsUpgradeIsUnfinished(t *testing.T) {
-	l := carryUntaggedCapture(t, true)
+	l := carryUntaggedCapture(t, false, true)
 	if l.expectNoLoser(l.standby()); l.standby().Map.Active != version.Third {
 		t.Error("it had to finish its upgrade")
 	}
+}
+
+func TestAStandbyThatHasMissedThePaymentMustFinishItsUpgradeFirst(t *testing.T) {
+	l := carryUntaggedCapture(t, true, false)
+	if l.restoreStandby(); l.standby().Map.Active != version.Fourth {
+		t.Error("it has loaded the capture before its upgrade was finished")
+	}
+	l.expectNoLoser(l.standby())
 }
 
 // expectNoLoser is for histories in which only losers reach 500, besides the event that importHistory adds.
