@@ -17,4 +17,6 @@ The second cause is nearly harmless, since those rows are due to expire. The fir
 
 **Not fixed.** Sieving a skimming shard would slow every growth of an idle cluster. Comparing only the rows of one step would be cheap, but it is one more rule that leaves rows out, and it came too late for this release.
 
-**Test.** `sim.KnownBugSomeRunsRepeatOverAQuarterOfTheirRows` runs both in place of `sim.Seeds`, and allows no other failure. The bound is unchanged for all other runs.
+**Test.** `sieve.KnownBugEqualRowsOfOneOfferAreAllLogged` shows both causes on the sieve alone.
+The first two runs were an expected failure for a while. Later changes left the causes alone, yet all four runs then kept the bound, presumably since their draws had shifted. So `sim.Seeds` exempts no run any more, and can fail in this way on a rare seed.
+We tried to stage a new shard that skims while it is sent equal rows, with up to 24,000 rows, and got no repeat.

@@ -2,6 +2,7 @@ package sieve
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"example.com/velocity/internal/counters/ids"
@@ -11,6 +12,7 @@ import (
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/model/routing"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -174,4 +176,20 @@ func TestARowIsLoggedOnceThoughItsFirstCopyIsYetToBeApplied(t *testing.T) {
 	if sizes(first) != fmt.Sprint(len(row), 2, len(row), 0) || sizes(second) != fmt.Sprint(len(row), 2, 0, 0) {
 		t.Errorf("of rows of %d bytes, one step has %s, and the next %s", len(row), sizes(first), sizes(second))
 	}
+}
+
+// Several of a giver's rows can come to the same slim row.
+func TestKnownBugEqualRowsOfOneOfferAreAllLogged(t *testing.T) {
+	defs := featurefile.Reference()
+	row, rules := sample{slim: true}.encode(defs), record.NewRules(defs, nil, hasher.Marker())
+	offerTwice := func(from Source, trust Trust) error {
+		lacking, _ := New([]List{{slices.Concat(row, row), from}}, rules, twoEntries{}, trust).Lacking(nil)
+		if logged := len(lacking[0].Rows) / len(row); logged != 1 {
+			return fmt.Errorf("the row is logged %d times", logged)
+		}
+		return nil
+	}
+	must.Succeed(t, offerTwice(Replayed, Trust{Now: now}))
+	knownbug.Shows(t, "a shard that skims logs equal rows", offerTwice(Exempt, Trust{Now: now}), "2 times")
+	knownbug.Shows(t, "equal rows from before the retention are logged", offerTwice(Replayed, Trust{Now: now, From: today + 1}), "2 times")
 }
