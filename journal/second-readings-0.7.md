@@ -127,3 +127,45 @@ The other 29 older targets passed 20,000 each. The script now starts from a fixe
 
 Two later changes had no second reader. The counters' seeded world now audits more often, so `counters.AWithdrawalDatesTheRecordsOfTheCopyThatItBeats` no longer caught its flaw, and it now also runs its seeds in the former way.
 And two runs of `sim.Seeds` [became an expected failure](bugs/0.6-seeds-4-two-runs-repeat-too-many-rows.md).
+
+## The last landing
+
+A fourth reader, who wrote none of them, read those two changes, and every test that was changed or deleted from `c0a09d4e` to `a9a950c7`. None hides a bug that we could find.
+
+### The two earlier changes
+
+- **`auditsAtRest`** only adds a run. Both seeds also run with the frequent audits, and no other test sets it.
+- **The two exempted runs** loosened nothing else. Repeats are checked last, and their test allowed no other failure. But it put no bound on those repeats, and it rested on two seeds' draws. Those had shifted, so it failed. Both runs are back in `sim.Seeds`, and [the sieve shows the bug](bugs/0.6-seeds-4-two-runs-repeat-too-many-rows.md).
+
+### Changed tests
+
+We ran the first three of the former known bugs below, unchanged, on the new code.
+
+| test | reading |
+| --- | --- |
+| `counters.KnownBugEarlierRetriesUseUpAnExtremesRanking` | It still passes, and so seems to show its bug. But its `max` is now right and unflagged. It took any flag for that of the `max`, and its `last_seen` has really lost three times. The new test looks at the `max` alone |
+| `counters.KnownBugAFoldKeepsEveryCorrectionOfAnExtremeInMemory` | It no longer shows. Its successor allows a quarter of the memory, and counts what is off the heap too |
+| `sim.KnownBugADrainMovesASeatToADiskWithoutRoomForIt` | It no longer shows, and has two stricter successors |
+| the counters' oracle, `remainders` | The old one was wrong. The manual says that a reply goes by the copy that counts, and by a later one once that is forgotten. A copy that isn't stored can't outrank one that is remembered. The new form allows one figure for each remainder, as the old one did |
+| the counters' oracle, for retries in one bucket | Stricter |
+| `counters.KnownBugARegionsCopyLiftsTheFlagOfAMaximumThatWasCarriedBeforeTheUpgrade` | Its former scene is an ordinary test now, and it has the two that are left |
+| `counters.AnAmendmentSparesTheProvisionalRunsThatItDoesNotConcern` | Split in two, with the same bound and values |
+| the backup's `isCorrecting` | It sees one more source of a flag, a row that counts only for the bound. That row must reach the forgotten amount, like the others |
+| the backup's played backfill, and `expectNoLoser` | The first now shares `MayBeOrphan` with the product, so a mistake in that rule is left to `expectNoLoser` and to the simulator's own oracle. The second passes over only the amount that an import adds |
+| `admin.AReplacementIsRefusedOnlyIfItSurelyLacksRoom`, deleted | `control`'s tests keep its exact edge, a repeated command and an unknown disk. We found no successor to its cases of a kept log and of another zone |
+| the tests of the slow seat, the seats' limit, `overrun`, the archives' numbers and four flaws | They follow the code, and have the same bounds. The simulator's own view of health knows no disk's room, so only `sim.ASeatMovesOnlyToADiskWithRoomForIt` and the controller's model wait for room |
+
+### Fixes that were taken out
+
+| what we took out | what failed |
+| --- | --- |
+| A restore's refusal of rows that need tags, and its search for orphans before the finish | `backup.ARestoredCaptureRaisesNoLaterLifetimeMaximum` and the seeded test, for each |
+| The exception for a standby that has missed nothing | `backup.AStandbyThatHasMissedNothingFollowsWhileItsUpgradeIsUnfinished` |
+| That exception's check that it has missed nothing | **None of those,** though a standby then counts a loser. `backup.AStandbyThatHasMissedThePaymentMustFinishItsUpgradeFirst` is new, and fails |
+| An import's refusal | `importer.ACaptureThatRelease06CarriedIsImportedOnlyAsABound` |
+| The check of standbys, and the forecast of flags | Each one's own test |
+| The call of both by `upgrade finish` | **No test ran it.** `velocity.AFinishIsRefusedUntilTheStandbyHasFinished` and `velocity.AFinishThatWouldFlagFeaturesNeedsAYes` are new, and fail |
+| The wait for erasures in a restore, a promotion and an import | Each one's own test |
+| The commands' question whether those are in effect | **No test asked it.** A new one does, and fails |
+
+No test notices if one of those three commands passes no check at all. We wrote one on real processes, and dropped it: on so small a log, even 5,000 erasures were in effect by the next request.

@@ -1,4 +1,4 @@
-# Two accepted risks could give two nodes one id (rarer, and open)
+# Two accepted risks could give two nodes one id
 
 **Found by** the list of known bugs.
 
@@ -11,3 +11,5 @@
 **Cost.** A resume uses up 2,300 of 65,535 ids on average.
 
 **Tests.** `cluster.TwoResumesFromOneMapGiveNodesDifferentIDs` was expected to fail, and passes. `cluster.KnownBugTwoResumesCanStillGiveNodesOneID` shows the rest.
+
+**Since then** nodes refuse a forked map, and a resume skips no ids. Both tests went with the skip.

@@ -10,3 +10,5 @@ Seed 22 of `reshardrisks` had shown the same in the simulator, where its limit w
 **Fix.** A leader logs only what its log lacks of any offer, and a round adds only what the backup lacks. [The entry](../logging-once.md) has the rules, their cost, and what still grows.
 
 **Tests.** `backup.ABackupHasEachEventOnceWhateverItsClusterGoesThrough`, `sieve.ARowIsLeftOutOnlyWhereALoggedCopyServesAsWell`, and the bound on repeats at the end of each of `sim.Seeds`.
+
+**Still open** with lifetime features, as `sim.KnownBugALifetimesEventIsLoggedAgainWhenItIsLoadedAgain` shows.

@@ -12,3 +12,4 @@ The fix's test found a second way. A new replica of a quiet shard gets weeks of 
 **Cost.** The segments that are written during a rollout are written again up to seven times. A retiring shard of a cluster with lifetime features still has the bug.
 
 **Tests.** `sim.AnEventExpiresByItsArrivalWhateverHasMovedIt`, `ARetiringShardPassesOnNoEventThatHasOutlivedTheRetention`, `AFeatureWaitsForTheEventsThatOutlivedTheRetentionAfterAMove` and `AShardThatRetiresPassesOnEveryEventOfALifetime`.
+`sim.KnownBugRotationsKeepTheEventsOfALifetime` shows what is still open.

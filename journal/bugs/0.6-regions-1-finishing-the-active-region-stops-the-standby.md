@@ -18,3 +18,4 @@
 **Left.** The command checks only a standby whose backup the active region restores, and which this machine can read. For any other, the upgrade's steps give the order.
 
 **Tests.** `backup.AnActiveRegionMayNotFinishItsUpgradeIfThatWouldStopItsStandby`. `backup.ABackupWithTaggedCopiesIsRefusedUntilItsReaderHasFinishedItsUpgrade` shows what it prevents.
+`velocity.AFinishIsRefusedUntilTheStandbyHasFinished` runs the command.

@@ -16,3 +16,5 @@ The commit "Leave a revision out of a restore if its event is gone and no featur
 A cluster whose upgrade is unfinished can't store tags, so it [refuses such a restore](0.6-return-4-carried-capture-raises-a-restored-maximum.md).
 
 **Tests.** `backup.ARestoredCaptureRaisesNoLaterLifetimeMaximum` and the seeded `backup.ALaterLifetimeCountsNoLiveLoserInAnyCopy`.
+
+**Still open** in [two cases](../orphans.md#left). `backup.KnownBugACaptureWithItsOwnTimeRaisesALaterLifetimeMaximum` and `importer.KnownBugAnExportsOrphanCountsInALaterLifetime` show them.

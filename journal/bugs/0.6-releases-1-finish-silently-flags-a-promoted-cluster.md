@@ -9,4 +9,4 @@
 **Fix.** The command refuses, names the features, and says what to restore. A cluster without such a backup finishes with `--yes`, and is flagged as before. The admin API doesn't refuse.
 `status` also said that the nodes "can still go back", which holds only for release 0.6. It now says so.
 
-**Test.** `backup.ARegionThatMayHaveBeenPromotedWithAHoleIsFlaggedWhenItsUpgradeIsFinished` checks that the features which would be named are those that get flagged.
+**Test.** `backup.ARegionThatMayHaveBeenPromotedWithAHoleIsFlaggedWhenItsUpgradeIsFinished` checks that the features which would be named are those that get flagged. `velocity.AFinishThatWouldFlagFeaturesNeedsAYes` checks the refusal.

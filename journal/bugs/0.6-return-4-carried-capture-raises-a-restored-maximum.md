@@ -39,3 +39,4 @@ The last two also show the refusal, and `backup.AStandbyThatHasMissedNothingFoll
 
 **A mistake of the test.** Seed 7600626 of `backup.APairOfRegionsHasEveryEventOfALifetimeSinceItsSince` seemed to be this bug, and isn't. A lost region had an event's winner, and let it go before it had the feature.
 Both regions flagged that gap. Once the loss was accepted, the oracle excused a lost winner only if it would have raised the value. Now it also excuses one within the gap whose loser is the value.
+`backup.AStandbyThatHasMissedThePaymentMustFinishItsUpgradeFirst` is for one that had restored before, and then fell behind.

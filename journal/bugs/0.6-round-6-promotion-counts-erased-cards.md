@@ -15,3 +15,4 @@ They pass over a shard that is down, which gives no value. After two minutes the
 `on_standbys` still counts stored tombstones. That is all that a promotion needs now, and counting those in effect would make `erase` run out of its minute on a long list.
 
 **Tests.** `backup.NoPromotionOrRestoreEndsBeforeItsErasuresAreInEffect` and `importer.ARestoredExportIsFlaggedUntilItsErasuresAreInEffect`.
+`velocity.RestoredErasuresAreInEffectOnceAMajorityOfEachServingShardHasLoggedThem` checks what they wait for.

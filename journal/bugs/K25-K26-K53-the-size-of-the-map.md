@@ -31,7 +31,7 @@ A first map may now have 1 MiB, which all have that ever worked. Any change that
 
 **Tests.** `control.AMapThatIsTooLargeIsRefused`, and `sim.TheControlShardOutlastsTheLargestMap`, which fails with the former limit.
 
-## A cluster takes 8,000 erasures (K53, open)
+## A cluster takes 8,000 erasures (K53)
 
 None of these was built:
 
@@ -43,3 +43,5 @@ None of these was built:
 | tombstones outside the map | This is the fix. The control shard keeps them in numbered pieces that never change, the map has only their count and digest, and shards, coordinators and exports fetch pieces. That is a new stored format and protocol, with its own recovery after an accepted risk. Go clients need the recent ones too, to [check replays](erased-event-returned-without-its-time.md), and an export would spread them over rows |
 
 **Test.** `control.AClusterTakesAnErasureWhateverItErasedLongAgo` is expected to fail.
+
+**Since then** the last way was built, and the limit is gone.

@@ -1,4 +1,4 @@
-# s4-erase-4: the last erasure may lack room for its second tombstone (open, with the limit)
+# s4-erase-4: the last erasure may lack room for its second tombstone
 
 **Found by** a tester of erasure, on real processes.
 
@@ -8,3 +8,5 @@
 and a third tombstone or a second caller would meet the same edge. It ends with [the limit](K25-K26-K53-the-size-of-the-map.md).
 
 **Test.** `admin.AnErasureThatHasNoRoomForItsSecondTombstoneSaysWhatIsLeft` holds the message, and the limit has its expected failure.
+
+**Since then** the tombstones have left the map, and this bug and its test went with that limit.

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"example.com/velocity/internal/coordinator/admission"
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -132,6 +134,16 @@ func TestWithinCapacitySlowSyncsGetNoCallRefusedAndFewHedged(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownBugNewWindowsRefuseCallsUntilTheyHaveLearnedSlowSyncs(t *testing.T) {
+	t.Parallel()
+	c := newGatedCrowd(t, 12*medianSync/5)
+	var broken error
+	if calls := len(c.call(500 * time.Millisecond)); c.refused > calls/1000 {
+		broken = fmt.Errorf("%d of %d calls were refused", c.refused, calls)
+	}
+	knownbug.Shows(t, "New clients refuse calls at first if syncs are slow", broken, "were refused")
 }
 
 // newSmallCrowd has nodes whose front threads can answer, or refuse, 60,000 calls a second.

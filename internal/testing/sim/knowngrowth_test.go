@@ -26,6 +26,27 @@ func TestKnownBugALifetimesEventIsLoggedAgainWhenItIsLoadedAgain(t *testing.T) {
 	knownbug.Shows(t, "with lifetime features, each recovery adds a copy of the events", broken, "has 2 homes")
 }
 
+func TestKnownBugAShardGoesOnCarryingTheKeysThatItGaveAway(t *testing.T) {
+	t.Parallel()
+	g := guestHouseOf(t, 1, lifetimesOnly(false))
+	g.onEachCard(func(n int) { g.pay(fmt.Sprint(n), 100, 0) })
+	paid := g.Wall()
+	carriedRows := func() int {
+		for range 10 {
+			g.wait(30 * time.Hour)
+		}
+		homes, guests := g.rowsBefore(paid)
+		return homes + guests
+	}
+	before := carriedRows()
+	g.reshard(5)
+	var broken error
+	if after := carriedRows(); after > before*5/4 { // on more shards, a few events have their keys apart
+		broken = fmt.Errorf("the same keys have %d rows, and had %d before they moved", after, before)
+	}
+	knownbug.Shows(t, "with lifetime features, a shard goes on carrying the keys that it gave away", broken, "before they moved")
+}
+
 func TestKnownBugRotationsKeepTheEventsOfALifetime(t *testing.T) {
 	t.Parallel()
 	g := guestHouseOf(t, 1, lifetimesOnly(false)) // which keeps its log for about two days
